@@ -44,8 +44,9 @@ func hang(_ http.ResponseWriter, r *http.Request) {
 func hangUp(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }
 
 func refuse(code string) http.HandlerFunc {
-	return func(w http.ResponseWriter, _ *http.Request) {
+	return func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set(client.ProblemHeader, code)
+		w.Header().Set(client.PeerHeader, r.RemoteAddr)
 		writeProblem(w, client.NewProblem(code, "refused"))
 	}
 }
@@ -241,6 +242,7 @@ func answerBatch() http.HandlerFunc {
 			tries[request.Key]++
 			reply.Results = append(reply.Results, result)
 		}
+		w.Header().Set(client.PeerHeader, r.RemoteAddr)
 		_ = json.MarshalWrite(w, reply)
 	}
 }

@@ -67,3 +67,28 @@ func TestAGatewaysNotFoundIsNotKestrels(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+// behindGateway shows an executor a gateway's address. That may have made an earlier try, which was saved.
+func behindGateway(executor http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		r.RemoteAddr = "127.0.0.1:1"
+		executor(w, r)
+	}
+}
+
+func TestAGatewaysOwnRetryHidesNoSavedOrder(t *testing.T) {
+	for _, code := range []string{client.CodeUnavailable, client.CodeDiskFull, client.CodeOverloaded, client.CodeRequestTimeout} {
+		c := newCluster(t, patience, behindGateway(refuse(code)))
+		c.giveUpAfter = 1
+		if _, err := c.Submit(c.ctx, &order); !errors.Is(err, client.ErrUnknown) {
+			t.Errorf("%s: got %v", code, err)
+		}
+		for want, executor := range map[error]http.HandlerFunc{client.ErrNotSaved: answerBatch(), client.ErrUnknown: behindGateway(answerBatch())} {
+			c = newCluster(t, patience, executor)
+			c.giveUpAfter = 1
+			if _, err := c.SubmitBatch(c.ctx, []client.Request{{Key: "k " + code}}); !errors.Is(err, want) {
+				t.Errorf("%s in a batch: want %v, got %v", code, want, err)
+			}
+		}
+	}
+}

@@ -22,6 +22,10 @@ var (
 // ProblemHeader repeats a problem's code. Only Kestrel sends it, which tells its refusals from a gateway's.
 const ProblemHeader = "Kestrel-Problem"
 
+// PeerHeader has the address that a request came from, in a reply that asks for another try. Unless that is the client's own, a
+// gateway may have made an earlier try by itself.
+const PeerHeader = "Kestrel-Peer"
+
 // Problem is an RFC 9457 problem document.
 type Problem struct {
 	Type   string `json:"type"`

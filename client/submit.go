@@ -214,7 +214,7 @@ func (c *call) sendPart(ctx context.Context, items []*item) (again []*item, answ
 			if it.result.Err = verdict(err, it.unsure); end.answer != nil {
 				it.result.Status, it.result.Problem = end.answer.Status, end.answer.problem
 			}
-		} else if !it.settle(reply.Results[i]) {
+		} else if !it.settle(reply.Results[i], end.answer) {
 			again = append(again, it)
 			continue
 		}
@@ -225,9 +225,9 @@ func (c *call) sendPart(ctx context.Context, items []*item) (again []*item, answ
 	return again, end.answer
 }
 
-func (it *item) settle(result Result) bool {
+func (it *item) settle(result Result, from *Try) bool {
 	if result.Key = it.Key; result.Problem != nil {
-		it.unsure = it.unsure || result.Problem.unknown()
+		it.unsure = it.unsure || from.leavesOpen(result.Problem)
 		result.Err = verdict(result.Problem, it.unsure)
 	}
 	*it.result = result

@@ -4,11 +4,14 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -37,7 +40,9 @@ type Try struct {
 	items    []*item
 	problem  *Problem
 	// vouched means that the problem is surely Kestrel's. A gateway may refuse a request that it has passed on.
-	vouched    bool
+	vouched bool
+	// direct means that the executor named this try's own socket as its peer, so no gateway has repeated the try.
+	direct     bool
 	retryAfter time.Duration
 }
 
@@ -47,12 +52,13 @@ func (t *Try) Unknown() bool {
 		failure, ok := errors.AsType[*net.OpError](t.Err)
 		return !ok || failure.Op != "dial"
 	}
-	return t.problem != nil && (!t.vouched || t.problem.unknown())
+	return t.problem != nil && (!t.vouched || t.leavesOpen(t.problem))
 }
 
-// unknown reports whether a problem of Kestrel's leaves the outcome open.
-func (p *Problem) unknown() bool {
-	return p.Status >= http.StatusInternalServerError && p.Status != http.StatusServiceUnavailable
+// leavesOpen reports whether a problem of Kestrel's in this try's reply leaves the outcome open. One that passes, such
+// as a lack of a leader, says nothing of a gateway's earlier try.
+func (t *Try) leavesOpen(p *Problem) bool {
+	return p.Status >= http.StatusInternalServerError && p.Status != http.StatusServiceUnavailable || !settles(p.Status) && !t.direct
 }
 
 // settles reports whether asking again would be pointless.
@@ -85,8 +91,12 @@ func (c *Client) send(ctx context.Context, t *Try, timeout time.Duration, replie
 	defer cancel(nil)
 	silence := time.AfterFunc(timeout, func() { cancel(context.DeadlineExceeded) })
 	defer silence.Stop()
-	response, err := c.open(ctx, t)
+	var local atomic.Pointer[net.Addr]
+	trace := httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) { local.Store(new(got.Conn.LocalAddr())) }}
+	response, err := c.open(httptrace.WithClientTrace(ctx, &trace), t)
 	if t.Err = err; err == nil {
+		peer, own := response.Header.Get(PeerHeader), local.Load()
+		t.direct = peer != "" && own != nil && peer == fmt.Sprint(*own)
 		response.Body = watchedBody{response.Body, func(bytes int) { silence.Reset(tryTimeout); replies.moved(bytes) }}
 		t.read(response)
 		_ = response.Body.Close() // The reply is whole, or t.Err says that it is not.

@@ -21,5 +21,24 @@ vouches for a final verdict. It does not for 408, 429 and 503, which a gateway g
 
 **Cost.** A 429 or 503 from an executor of version 4, or through a gateway that strips the header, ends as unknown.
 
-**Still open.** A gateway that retries a `POST` by itself can hide its first try behind Kestrel's refusal of the second. The client gets the same bytes as if there had been one try, and an executor that has no leader cannot know of the other.
-So the only cure is never to believe a 429 or a 503, which would take "nothing was saved" from every client that has no such gateway. The manual forbids those retries. `TestOpenBug10AGatewaysOwnRetryHidesNoSavedOrder`.
+## A gateway's own retry
+
+A gateway that retries a `POST` by itself hid its first try behind Kestrel's refusal of the second. That is likely: the fault that loses the first answer also leaves the next executor without a leader.
+
+**Fix.** A refusal that passes (408, 429, 503) counts only over a connection that is shown to be direct. The executor names its peer in `Kestrel-Peer`, and the Go client compares that with its socket. `fetch` shows no socket, so the TypeScript client never counts one.
+
+| Option | Verdict |
+|---|---|
+| Never believe a 429 or a 503 | Takes "nothing was saved" from every client, and from the soak's judge. Chosen for TypeScript. |
+| Look for `Via` or `X-Forwarded-For` | A gateway need not send them. |
+| Compare addresses | Chosen for Go. Nothing that ends the connection can pass for the client. |
+
+**Tests.** `TestAGatewaysOwnRetryHidesNoSavedOrder` failed first. In `retries.test.ts`, a 503 and then a refusal had been expected to give `NotSavedError`.
+
+REALRUN
+
+**Cost.** Behind any proxy or NAT, and always in TypeScript, a write that has met a 408, 429 or 503 and is not saved in the end is unknown.
+
+**Still open.** A lasting refusal is believed, though the gateway's first try may have met a token that has since been revoked, or another policy while that try is still on its way.
+The client gets the same bytes as for a wrong token, and an executor must tell a caller without one nothing about a key. So the only cure is to call every 401, 403 and 422 behind a proxy unknown, and a program that follows the manual would then send a mistaken order for ever.
+`TestOpenBug10AGatewaysOwnRetryAcrossARevocationHidesNoSavedOrder`.

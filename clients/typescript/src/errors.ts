@@ -47,5 +47,8 @@ export const isFinal = (problem?: Problem): boolean =>
   problem !== undefined &&
   (problem.code === "recovering" || (problem.status < 500 && problem.status !== 408 && problem.status !== 429));
 
-/** Whether a problem of Kestrel's leaves the outcome open. */
-export const mayHaveApplied = ({ status }: Problem): boolean => status >= 500 && status !== 503;
+/**
+ * Whether a problem of Kestrel's leaves the outcome open. One that passes, such as a 503, says nothing of an earlier
+ * try that a gateway made by itself, and `fetch` cannot show that there is no gateway.
+ */
+export const mayHaveApplied = (problem: Problem): boolean => problem.status >= 500 || !isFinal(problem);

@@ -1,5 +1,5 @@
 // Tells Kestrel's refusals from a gateway's, which may have passed the request on before it refused.
-import { type Fault, isFinal, mayHaveApplied } from "./errors.ts";
+import { type Fault, mayHaveApplied } from "./errors.ts";
 import { decode } from "./json.ts";
 import type { Problem } from "./types.ts";
 
@@ -28,10 +28,7 @@ const unmarkedCodes: Record<number, string[]> = {
   504: ["outcome_unknown", "recovering"],
 };
 
-/**
- * Reads a reply that is not a success. Without the header, Kestrel's form vouches for a verdict, but not for the
- * statuses that a gateway gives when it loses its backend.
- */
+/** Reads a reply that is not a success. Without the header, Kestrel's form vouches for a verdict. */
 export async function refusal(response: Response): Promise<Fault & { retryAfterMs: number }> {
   const { status, headers } = response;
   const said = problemIn(await response.text());
@@ -42,9 +39,8 @@ export async function refusal(response: Response): Promise<Fault & { retryAfterM
     said.status === status &&
     unmarkedCodes[status]?.includes(said.code ?? "");
   const problem = marked || formed ? { ...said, status } : { status };
-  const vouched = marked || (formed && isFinal(problem));
   const retryAfterMs = 1000 * Number(headers.get("retry-after")) || 0;
-  return { problem, retryAfterMs, unsure: !vouched || mayHaveApplied(problem) };
+  return { problem, retryAfterMs, unsure: !(marked || formed) || mayHaveApplied(problem) };
 }
 
 function problemIn(text: string): Problem | undefined {

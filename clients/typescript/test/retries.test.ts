@@ -119,7 +119,7 @@ test("a cluster that refuses is left alone for Retry-After", async (t) => {
 const policy = refuse(422, "policy");
 for (const [name, steps, expected] of [
   ["a refusal", [policy], NotSavedError],
-  ["Kestrel's 503, then a refusal", [refuse(503, "unavailable"), policy], NotSavedError],
+  ["Kestrel's 503, then a refusal", [refuse(503, "unavailable"), policy], UnknownOutcomeError],
   ["a redirect", [reply(302, {}, { location: "/v1/orders" })], UnknownOutcomeError],
   ["a gateway's 503 with a code, then a refusal", [unmarked(503, "ServiceUnavailable"), policy], UnknownOutcomeError],
   ["a 503 in Kestrel's very form, then a refusal", [unmarked(503, "unavailable"), policy], UnknownOutcomeError],
@@ -148,6 +148,12 @@ test("a refusal while another try is open is unknown", async (t) => {
 test("giving up on a silent executor is unknown", async (t) => {
   const { kestrel } = await cluster(t, [hang], { timeoutMs: 50 });
   await assert.rejects(kestrel.submit(order), UnknownOutcomeError);
+});
+
+test("a gateway's own retry hides no saved order", async (t) => {
+  const failed = (status: number, code: string) => reply(200, { results: [{ status, error: { status, code } }] });
+  const { kestrel } = await cluster(t, [failed(429, "overloaded"), failed(422, "policy")]);
+  assert.equal((await kestrel.submitBatch([order]))[0]?.error?.name, "UnknownOutcomeError");
 });
 
 test("a refused connection saved nothing", async (t) => {

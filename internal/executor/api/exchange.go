@@ -167,6 +167,9 @@ func (x *exchange) begin(status int, contentType []string) {
 	if mustWait(status) {
 		x.askToRetry()
 	}
+	if status == http.StatusRequestTimeout || header["Retry-After"] != nil {
+		header.Set(client.PeerHeader, x.request.RemoteAddr)
+	}
 	x.extendDeadline()
 	x.status = status
 	x.writer.WriteHeader(status)
