@@ -213,6 +213,8 @@ func (c *call) sendPart(ctx context.Context, items []*item) (again []*item, answ
 		if err != nil {
 			if it.result.Err = verdict(err, it.unsure); end.answer != nil {
 				it.result.Status, it.result.Problem = end.answer.Status, end.answer.problem
+			} else if last := it.result.Problem; last != nil && it.unsure {
+				it.result.Err = fmt.Errorf("%w; last answer: %s", it.result.Err, last.Error())
 			}
 		} else if !it.settle(reply.Results[i], end.answer) {
 			again = append(again, it)

@@ -35,7 +35,7 @@ A gateway that retries a `POST` by itself hid its first try behind Kestrel's ref
 
 **Tests.** `TestAGatewaysOwnRetryHidesNoSavedOrder` failed first. In `retries.test.ts`, a 503 and then a refusal had been expected to give `NotSavedError`.
 
-REALRUN
+**On real processes.** A gateway dropped one executor's answer and asked another that was cut off from the stores. `kestrel submit` said `refused` of a confirmed order before the fix, and `unknown` after. Without the gateway it still says `refused`.
 
 **Cost.** Behind any proxy or NAT, and always in TypeScript, a write that has met a 408, 429 or 503 and is not saved in the end is unknown.
 
