@@ -10,7 +10,11 @@ The cost is that a cluster with no backup is always `degraded`.
 It went on signing under a warning, so a cluster could trade for months with nobody who would notice a rollback. It now withdraws, as a misplaced one does, until a write and a sync succeed. Other signers take its work.
 `TestASignerThatCannotKeepItsFileSignsNothingUntilItCan` runs on real processes. It replaces a test which demanded that such a signer sign.
 
-**Cost.** If no signer has a writable directory, orders wait. The released unit file gives each one. A write that hangs, and does not fail, is not noticed: `TestOpenBug79AWitnessWhoseDiskHangsSaysSo`.
+**Cost.** If no signer has a writable directory, orders wait. The released unit file gives each one.
+
+A write that hung, and did not fail, went unnoticed. Now 4 s without an answer from the disk count as a failure, until it answers. `TestAWitnessWhoseDiskHangsSaysSo` was the open test.
+On real processes, with each `fsync` of both signers delayed by 15 s, an order was signed with no warning before the fix. Now `witness_unsaved` named both, and the order waited and confirmed once the delay ended. The control passed.
+The cost is that a signer whose disk stalls for that long hands its work to the others.
 
 ## The newest objects are gone
 

@@ -9,8 +9,8 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-// retryPeriod is how often a signer tries again to write its file.
-const retryPeriod = 5 * time.Second
+// retryPeriod is how often a signer tries again to write its file, and watchPeriod how often it looks how that goes.
+const retryPeriod, watchPeriod = 5 * time.Second, 250 * time.Millisecond
 
 // keepWitness gives a signer back the commit that it was last shown, and keeps the newer ones on disk until ctx ends.
 func (s *Shard) keepWitness(ctx context.Context) {
@@ -21,11 +21,22 @@ func (s *Shard) keepWitness(ctx context.Context) {
 	}
 	s.tasks.Go(func() {
 		for ctx.Err() == nil {
-			if err := s.witness.Keep(ctx, path, func() { s.node.Warnings.Set(name) }); err != nil {
-				s.node.Warnings.Set(name, wire.Warning{Kind: wire.WitnessUnsaved, Detail: err.Error()})
-			}
+			_ = s.witness.Keep(ctx, path) // Unsaved has the error.
 			select {
 			case <-time.After(retryPeriod):
+			case <-ctx.Done():
+			}
+		}
+	})
+	s.tasks.Go(func() { // A write that hangs cannot speak for itself.
+		for ctx.Err() == nil {
+			var warnings []wire.Warning
+			if err := s.witness.Unsaved(); err != nil {
+				warnings = []wire.Warning{{Kind: wire.WitnessUnsaved, Detail: err.Error()}}
+			}
+			s.node.Warnings.Set(name, warnings...)
+			select {
+			case <-time.After(watchPeriod):
 			case <-ctx.Done():
 			}
 		}

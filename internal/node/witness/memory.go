@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -13,8 +14,14 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-// syncPeriod is how much of a signer's memory a power cut can take. A crash of its process takes none.
-const syncPeriod = time.Second
+const (
+	// syncPeriod is how much of a signer's memory a power cut can take. A crash of its process takes none.
+	syncPeriod = time.Second
+	// stallLimit is how long Keep may wait for the disk before that counts as a failure.
+	stallLimit = 4 * time.Second
+)
+
+var errStalled = fmt.Errorf("its disk has not answered for %s", stallLimit)
 
 // Memory is the latest commit that one shard's leaders showed a node. It is safe for concurrent use.
 type Memory struct {
@@ -23,6 +30,8 @@ type Memory struct {
 	// shown means that last came from a leader, not from the disk.
 	shown   bool
 	unsaved atomic.Pointer[error]
+	// waitingSince is nil unless Keep waits for the disk.
+	waitingSince atomic.Pointer[time.Time]
 }
 
 // Precedes reports whether a commit is older than another.
@@ -73,12 +82,12 @@ func (m *Memory) Load(path string) error {
 }
 
 // Keep writes each new commit to a file, until ctx ends or a write fails. Nothing waits for it.
-// opened is called once the file has what is known so far.
 //
 // It writes in place, since replacing the file would need a sync each time. A torn write spoils the
 // signature, and leaves a witness that knows nothing.
-func (m *Memory) Keep(ctx context.Context, path string, opened func()) (err error) {
-	defer func() { m.unsaved.Store(&err) }()
+func (m *Memory) Keep(ctx context.Context, path string) (err error) {
+	m.awaitDisk()
+	defer func() { m.unsaved.Store(&err); m.waitingSince.Store(nil) }()
 	file, err := create(path)
 	if err != nil {
 		return err
@@ -95,23 +104,30 @@ func (m *Memory) Keep(ctx context.Context, path string, opened func()) (err erro
 	}
 	if err = errors.Join(write(), file.Sync()); err == nil {
 		m.unsaved.Store(nil)
-		opened()
 	}
 	for err == nil {
+		m.waitingSince.Store(nil)
+		step := write
 		select {
 		case <-m.changed:
-			err = write()
 		case <-syncs.C:
-			err = file.Sync()
+			step = file.Sync
 		case <-ctx.Done():
 			return errors.Join(write(), file.Sync())
 		}
+		m.awaitDisk()
+		err = step()
 	}
 	return err
 }
 
-// Unsaved returns why the last Keep failed, until another has written the file.
+func (m *Memory) awaitDisk() { m.waitingSince.Store(new(time.Now())) }
+
+// Unsaved returns why the last Keep failed, until another has written the file, or that the disk hangs.
 func (m *Memory) Unsaved() error {
+	if since := m.waitingSince.Load(); since != nil && time.Since(*since) > stallLimit {
+		return errStalled
+	}
 	if err := m.unsaved.Load(); err != nil {
 		return *err
 	}

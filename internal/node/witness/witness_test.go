@@ -93,11 +93,11 @@ func TestAMemoryOutlastsItsProcess(t *testing.T) {
 		m := NewMemory()
 		must.Do(t, m.Load(path))
 		ctx, stop := context.WithCancel(t.Context())
-		defer stop()
+		stop()
 		if found = m.Last(); shown != nil {
 			m.Remember(shown)
 		}
-		must.Do(t, m.Keep(ctx, path, stop))
+		must.Do(t, m.Keep(ctx, path))
 		return found
 	}
 	long, short := &wire.Commit{Index: 1 << 40, Signature: make([]byte, 600)}, &wire.Commit{Index: 7}
