@@ -13,3 +13,8 @@ A lane that cannot get signatures still shows `slow_checks`, but now with the si
 **On real processes,** with SoftHSM and a KMS emulator, all four cases and their controls passed. I did not run the case of a token behind p11-kit, or any real HSM.
 
 **Cost.** While one token is missing, the module's other tokens log in again every 2 s. A restart waits for calls in flight, so a token that hangs beside one that is missing would hold the module's others.
+
+**A gap in the fix.** Another independent tester, a model, found that a store which hangs held the start for 30 s for each of its keys, since they were read in turn: a sound key waited 90 s.
+Stores are now asked side by side, and a start that has one key to serve ends after 3 s without an answer. A reload still waits for every key. `TestAKeyStoreThatHangsAtTheStartHoldsUpNoOtherKey` failed first.
+On real processes the sound key signed 3.6 s after the start, and 3.7 s in the control, where the store answers 500. The cost is that a wrong `uri` on a slow store shows only at its first signature, which is refused.
+Asking for every key at once was rejected: it would open a session of an HSM for each.

@@ -5,7 +5,9 @@ import (
 	"crypto/ecdsa"
 	"fmt"
 	"maps"
+	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -13,6 +15,9 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/signer/keys"
 	"github.com/kestrel-perps/kestrel/internal/signer/keys/remote"
 )
+
+// startSilence is how long a silent key store may hold up a signer's other keys at its start.
+const startSilence = 3 * time.Second
 
 // Backend turns a decrypted key into what signs with it.
 type Backend func(*config.Cluster, *ecdsa.PrivateKey) keys.Key
@@ -47,7 +52,7 @@ func (r *keyring) find(address common.Address) heldKey {
 func (r *keyring) load(cluster *config.Cluster) error {
 	fresh := map[common.Address]keys.Key{}
 	var encrypted []common.Address
-	var unread []error
+	var named []*remote.Key
 	for _, address := range cluster.Addresses() {
 		switch held, uri := r.find(address), cluster.KeyURIs[address]; {
 		case held.key != nil && held.uri == uri:
@@ -59,13 +64,12 @@ func (r *keyring) load(cluster *config.Cluster) error {
 			if err != nil {
 				return fmt.Errorf("[[key]] %s: %w", address, err)
 			}
-			if found, err := key.ReadAddress(context.Background()); err != nil {
-				unread = append(unread, fmt.Errorf("[[key]] %s: %w", address, err))
-			} else if found != address {
-				return fmt.Errorf("[[key]] %s: its uri names the key of %s", address, found)
-			}
-			fresh[address] = key
+			fresh[address], named = key, append(named, key)
 		}
+	}
+	unread, err := r.verify(named, len(encrypted) > 0)
+	if err != nil {
+		return err
 	}
 	// A key that is away at the start must not stop the others, and signs once it is back. A reload can wait for it.
 	if len(unread) > 0 && (r.held.Load() != nil || len(unread) == len(cluster.Keys)) {
@@ -85,6 +89,38 @@ func (r *keyring) load(cluster *config.Cluster) error {
 	}
 	r.held.Store(&held)
 	return nil
+}
+
+// verify asks the keys' stores whose they are, and says why any could not be read. A start that has a key to serve
+// waits only while answers keep coming.
+func (r *keyring) verify(named []*remote.Key, hasKey bool) (unread []error, err error) {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	readings := remote.ReadAddresses(ctx, named)
+	for len(named) > 0 {
+		var silence <-chan time.Time
+		if hasKey && r.held.Load() == nil {
+			silence = time.After(startSilence)
+		}
+		select {
+		case <-silence:
+			for _, key := range named {
+				unread = append(unread, fmt.Errorf("[[key]] %s: its store gave no answer for %s", key.Address, startSilence))
+			}
+			return unread, nil
+		case read := <-readings:
+			named = slices.DeleteFunc(named, func(key *remote.Key) bool { return key == read.Key })
+			switch {
+			case read.Err != nil:
+				unread = append(unread, fmt.Errorf("[[key]] %s: %w", read.Key.Address, read.Err))
+			case read.Found != read.Key.Address:
+				return nil, fmt.Errorf("[[key]] %s: its uri names the key of %s", read.Key.Address, read.Found)
+			default:
+				hasKey = true
+			}
+		}
+	}
+	return unread, nil
 }
 
 // decrypt needs the passphrase only if there is something to decrypt.

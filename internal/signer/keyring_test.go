@@ -1,6 +1,9 @@
 package signer
 
 import (
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -40,5 +43,33 @@ func TestAKeyThatIsDisabledAtTheStartStopsNoOther(t *testing.T) {
 	}
 	if enable(); !signs(1) {
 		t.Error("the key does not sign once it is enabled")
+	}
+}
+
+func TestAKeyStoreThatHangsAtTheStartHoldsUpNoOtherKey(t *testing.T) {
+	fakekms.UseTestCredentials(t)
+	var asked atomic.Int32
+	over := make(chan struct{})
+	hung := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { asked.Add(1); <-over }))
+	defer hung.Close()
+	defer close(over)
+	kms, cluster := fakekms.Start(t), &config.Cluster{KeyURIs: map[common.Address]string{}}
+	for i, alias := range []string{"hung-1", "hung-2", "sound"} {
+		uri, address := kms.NewKey(alias)
+		if i < 2 {
+			uri = "awskms:alias/" + alias + "?region=test&endpoint=" + hung.URL
+		}
+		cluster.Keys, cluster.KeyURIs[address] = append(cluster.Keys, config.Key{Address: address}), uri
+	}
+	ring := &keyring{node: &config.Node{Log: quiet}}
+	ring.stores.MaxCheckAge = time.Minute
+	if err := ring.load(cluster); err != nil {
+		t.Fatal(err)
+	}
+	if asked.Load() > 1 {
+		t.Error("the start waited until a hanging read timed out")
+	}
+	if _, err := ring.find(cluster.Keys[2].Address).key.Sign(t.Context(), []common.Hash{{1}}); err != nil {
+		t.Error(err)
 	}
 }
