@@ -25,6 +25,15 @@ Now one request asks each shard to try them, and the store's filter of keys answ
 
 `TestAKeyIsFoundWithoutItsBraces` tests the search, and `TestCancellingAKeyThatNamesNoOrderSaysSo` has the open test's case. On real processes curl got 404 for an open `stop-{acct-17}` and a confirmed one, and 200 for a key that resembled none. The release gave 200 to all.
 
-**Cost.** A checkpoint in each shard when curl cancels an unknown key. A shard that is down, or whose leader is of version 4, is not searched, and nor are keys with two pairs of braces. `TestOpenBug45AKeyIsFoundWithoutItsTwoPairsOfBraces` shows the last.
+**Cost.** A checkpoint in each shard when curl cancels an unknown key.
 
-**Other slips are no fault of the answer.** A mistyped key and the key of a submission that is still on its way are the same request. The second must be barred with a 200, which is true of the key that was named, and `unknown_key` says that there was no order.
+## Several pairs, and shards that cannot be searched
+
+Those still got 200. The first pair decides a key's place in the index, so the store seeks to each possible first pair, and follows the rest of the key for as long as some key starts so. That finds any number of pairs.
+A shard that is down, or whose leader is of version 4, may hold the order that was meant. The key is then barred, since it may be right, and the answer is 504 with the cause.
+
+Both tests above failed first in their new cases. On real processes, with two shards of which one was down, 3 of 9 stops were live after a 200 before the fix, and none after. With `-g` all was as before.
+
+**Cost.** Seeks replace the filter: 0.16 s for the longest key where it was 0.06 s, and no difference that shows for a usual one. curl's cancellation of an unknown key without braces gets 504 until every shard has a leader of this build.
+
+**Other slips are no fault of the answer.** That includes curl's lists and ranges, such as `{a,b}` and `[1-3]`, of which it makes several keys. A mistyped key and the key of a submission that is still on its way are the same request. The second must be barred with a 200, which is true of the key that was named, and `unknown_key` says that there was no order.

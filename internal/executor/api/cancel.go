@@ -20,8 +20,9 @@ func (s *server) cancel(x *exchange) *client.Problem {
 	if refusal != nil {
 		return refusal
 	}
-	if refusal := s.lostItsBraces(x, key); refusal != nil {
-		return refusal
+	doubt := s.lostItsBraces(x, key)
+	if doubt != nil && doubt.Code == client.CodeNotFound {
+		return doubt
 	}
 	reply, unsure, refusal := x.change(s.Store.Owner(key), wire.Request{Cancel: []string{order.FirstKey(key)}})
 	if refusal != nil {
@@ -29,37 +30,44 @@ func (s *server) cancel(x *exchange) *client.Problem {
 	}
 	a := answerTo(reply.Results[0], unsure)
 	if a.saved != nil && a.saved.CancelledInAdvance() {
+		if doubt != nil {
+			return doubt
+		}
 		a.saved.Failure.Detail += x.bracesHint(key) // The order that was meant may still be live.
 	}
 	x.sendAnswer(a)
 	return nil
 }
 
-// lostItsBraces refuses a key of curl's that names no order, if with braces around some part it names one that may run, or has.
-// A shard that is down must not keep a key from being barred, so it is taken to have none.
+// lostItsBraces refuses a key of curl's that names no order, if with braces around some parts it names one that may run, or has.
+// If a shard cannot be searched the outcome is unknown, which must not keep the key from being barred.
 func (s *server) lostItsBraces(x *exchange, key string) *client.Problem {
 	if x.bracesHint(key) == "" {
 		return nil
 	}
-	find := func(shard *storeclient.Shard, request wire.Request) []*order.Order {
-		request.By = x.token.Name
-		if reply, refusal := read(x.request.Context(), shard, request); refusal == nil {
-			return reply.Page()
+	ctx, first := x.request.Context(), order.FirstKey(key)
+	if reply, refusal := read(ctx, s.Store.Owner(key), wire.Request{Get: &wire.Get{Key: key}, By: x.token.Name}); refusal == nil {
+		if o := cmp.Or(reply.Page()...); o != nil && !o.CancelledInAdvance() {
+			return nil
 		}
-		return nil
 	}
-	if o := cmp.Or(find(s.Store.Owner(key), wire.Request{Get: &wire.Get{Key: key}})...); o != nil && !o.CancelledInAdvance() {
-		return nil
-	}
-	first := order.FirstKey(key)
-	return cmp.Or(onEach(s.Store.Shards, func(shard *storeclient.Shard) *client.Problem {
-		for _, o := range find(shard, wire.Request{List: &wire.List{Prefix: first, Unbraced: true}}) {
+	found := onEach(s.Store.Shards, func(shard *storeclient.Shard) *client.Problem {
+		reply, refusal := read(ctx, shard, wire.Request{List: &wire.List{Prefix: first, Unbraced: true}, By: x.token.Name})
+		if refusal != nil || reply.Cursor == 0 {
+			return problem(client.CodeOutcomeUnknown, "no order has the key %q, which is now barred; but curl drops braces unless it is given -g, and shard %d "+
+				"is down, busy or of version 4, so an order that you meant may still be live there; if the key is right, send another User-Agent", key, shard.Number)
+		}
+		for _, o := range reply.Page() {
 			if meant := o.Spec.Key; dropBraces.Replace(meant) == first && meant != first && x.mayUse(meant) && (o.State != order.Failed || o.Successor != "") {
 				return problem(client.CodeNotFound, "no order has the key %q, so nothing was cancelled; curl drops braces unless it is given -g, and there is an order %q", key, meant)
 			}
 		}
 		return nil
-	})...)
+	})
+	if i := slices.IndexFunc(found, func(p *client.Problem) bool { return p != nil && p.Code == client.CodeNotFound }); i >= 0 {
+		return found[i]
+	}
+	return cmp.Or(found...)
 }
 
 var dropBraces = strings.NewReplacer("{", "", "}", "")

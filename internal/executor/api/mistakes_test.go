@@ -2,6 +2,7 @@ package api
 
 import (
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/kestrel-perps/kestrel/client"
@@ -12,13 +13,16 @@ import (
 func TestCancellingAKeyThatNamesNoOrderSaysSo(t *testing.T) {
 	r := newRig(t, 2)
 	live := []string{"{acct-17}stop", "stop-{acct-17}"}
-	r.play(func(_ int, request *wire.Request) *wire.Reply {
+	var version4 atomic.Bool
+	var bars atomic.Int32
+	r.play(func(shard int, request *wire.Request) *wire.Reply {
 		switch {
 		case request.Cancel != nil:
+			bars.Add(1)
 			barred := &order.Order{Spec: order.Tombstone(request.Cancel[0]), State: order.Failed, Failure: &order.Failure{Reason: order.Cancelled}}
 			return &wire.Reply{Results: []wire.Result{{Status: wire.NeverExecutes, Order: order.Redact(barred)}}}
-		case request.List != nil && request.List.Unbraced:
-			return &wire.Reply{Orders: []order.Redacted{order.Redact(openOrder(live[0])), order.Redact(openOrder(live[1]))}}
+		case request.List != nil && request.List.Unbraced && (shard == 0 || !version4.Load()):
+			return &wire.Reply{Cursor: 3, Orders: []order.Redacted{order.Redact(openOrder(live[0])), order.Redact(openOrder(live[1]))}}
 		}
 		return &wire.Reply{}
 	})
@@ -35,6 +39,17 @@ func TestCancellingAKeyThatNamesNoOrderSaysSo(t *testing.T) {
 	if got := curl("other"); got.status != 200 || !strings.Contains(string(got.body), `"unknown_key":true`) {
 		t.Errorf("an unknown key got %d %s", got.status, got.body)
 	}
+	expectDoubt := func(why string) {
+		before := bars.Load()
+		if got := curl("other"); got.problem.Code != client.CodeOutcomeUnknown || bars.Load() == before {
+			t.Errorf("beside a shard that is %s, it got %d %s", why, got.status, got.body)
+		}
+	}
+	version4.Store(true)
+	expectDoubt("of version 4")
+	version4.Store(false)
+	r.stopShard[1-order.ShardOf("other", 2)]()
+	expectDoubt("down")
 }
 
 func TestARevertAlwaysHasADetail(t *testing.T) {

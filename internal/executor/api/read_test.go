@@ -92,7 +92,9 @@ func TestAnyKeyTravelsInAPath(t *testing.T) {
 	r.always(wire.Reply{})
 	r.expect("GET /v1/orders/k?wait=sent", "", 404, client.CodeNotFound)
 
-	r.always(verdict(wire.NeverExecutes, &order.Order{Spec: &order.Spec{Key: "a:bc"}, State: order.Failed, Failure: &order.Failure{Reason: order.Cancelled}}))
+	barred := verdict(wire.NeverExecutes, &order.Order{Spec: &order.Spec{Key: "a:bc"}, State: order.Failed, Failure: &order.Failure{Reason: order.Cancelled}})
+	barred.Cursor = 1 // It answers the search too.
+	r.always(barred)
 	globbed := r.request("POST /v1/orders/a:bc/cancel", "")
 	globbed.Header.Set("User-Agent", "curl/8.5.0")
 	if got := as[client.Order](t, r.send(globbed)); !strings.Contains(got.Failure.Detail, "curl -g") {

@@ -67,13 +67,3 @@ func TestOpenBug80AnAdoptedOrderWhoseFinalBlockWasUndoneIsNotConfirmed(t *testin
 		t.Error("it is still confirmed, and another transaction is final at its nonce")
 	}
 }
-
-func TestOpenBug45AKeyIsFoundWithoutItsTwoPairsOfBraces(t *testing.T) {
-	knownbug.Expect(t, 45)
-	r := newRig(t, ledger.Format, false)
-	r.submit(spec("{a1}stop-{eth}"), wire.Saved)
-	r.save()
-	if found := ledger.Scan(r.disk, &wire.Request{List: &wire.List{Prefix: "a1stop-eth", Unbraced: true}}).Page(); len(found) != 1 {
-		t.Errorf("it finds %d orders, so the cancellation gets 200", len(found))
-	}
-}

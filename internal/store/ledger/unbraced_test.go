@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"maps"
 	"testing"
 
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
@@ -10,6 +11,7 @@ import (
 func TestAKeyIsFoundWithoutItsBraces(t *testing.T) {
 	run(t, func(r *rig) {
 		keys := map[string]string{"a1stop": "{a1}stop", "stop-a1": "stop-{a1}", "x-a1-y": "x-{a1}-y", "a1": "{a1}", "a1sto": "", "plain": ""}
+		maps.Copy(keys, map[string]string{"b1stop-eth": "{b1}stop-{eth}", "x-b2y3z": "x-{b2}{y}{3}z", "b1stop-et": "", "b1stop-eth2": "", "b3-ended": "{b3}-{ended}"})
 		r.submit(spec("plain"), wire.Saved)
 		for _, key := range keys {
 			if key != "" {
@@ -17,6 +19,7 @@ func TestAKeyIsFoundWithoutItsBraces(t *testing.T) {
 			}
 		}
 		r.cancel("{a1}", wire.NeverExecutes)
+		r.cancel("{b3}-{ended}", wire.NeverExecutes)
 		r.save()
 		for typed, want := range keys {
 			got := ""
