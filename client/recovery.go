@@ -163,7 +163,11 @@ func (c *Client) OutsideAsIfHeard(ctx context.Context, from string) (*OutsidePag
 // BeginRecovery declares that the stores have lost data, which a restore does by itself. It needs an
 // admin token, like the calls below. While some shard is down it halts the others, and fails.
 func (c *Client) BeginRecovery(ctx context.Context) (*Recovery, error) {
-	asking, cancel := context.WithTimeout(ctx, positionPatience)
+	patience := positionPatience
+	if deadline, ok := ctx.Deadline(); ok {
+		patience = min(patience, time.Until(deadline)/2)
+	}
+	asking, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	r, err := c.Recovery(asking)
 	if err != nil { // A late try can only halt a shard, which is better than leaving one that has lost data to sign.
