@@ -20,10 +20,13 @@
 | The same | None | 5,500, from 9000001 | 9000851, 9004183, 9004599 |
 | c7bab52 | `-endpoints` | 3,000, from 7100001 | None |
 
-Between the first two commits, five of 1,850 seeds raised the false alarm of [bug 83](bug-83-lenient-simulation.md), and all five pass since. None of the other four failures is fixed, and only the first has a test, under [bug 56](bug-56-urgent-orders-wait.md). Their causes were read from the stories, and not proved.
+Between the first two commits, five of 1,850 seeds raised the false alarm of [bug 83](bug-83-lenient-simulation.md), and all five pass since. The other four were traced on the commits where they failed.
 
-- **8001001.** A normal order passed an urgent one. One address had lost its rights, and the urgent order's call had reverted from it. When they returned, that lane took the normal order, while the urgent one waited for room in the other.
-- **9000851.** After a reorg of a final block, an exclusive order ended while the checker counted an earlier turn as open. Its call did revert in every block around that time, so the checker may be at fault.
-- **9004183 and 9004599.** Recoveries after rollbacks took 62.5 and 65 s, as in [bug 47](bug-47-gaps-without-a-bound.md). The first had one lane, a chain without empty blocks and a raised tip floor. The second was not traced.
+- **8001001.** A normal order passed an urgent one. One address had lost its rights, and the urgent order's call had reverted from it. When they returned, that lane took the normal order, while the urgent one waited for room in the other. That is [bug 56](bug-56-urgent-orders-wait.md).
+- **9000851** was [bug 117](bug-117-doom-on-an-undone-order.md), which is fixed.
+- **9004183** took 62.5 s. Miners wanted a higher tip than endpoints suggested, and its only lane signed three orders whose limits were under that. The last came after the first was cleared, so two waits of 25 s followed each other.
+- **9004599** took 65 s. Two EIP-7702 delegations had each used a nonce, and the ledger believes each only after 15 readings, so the recovery ended after 35 s. Then one such order held its lane for 25 s.
+
+In those two, no gap lasted over 31 s. They pass the simulation's own limit, that every order ends within 60 s of the healing, by waits that are each allowed, as in [bug 47](bug-47-gaps-without-a-bound.md#seven-slow-recoveries). I changed neither the waits nor that limit.
 
 **Test.** `TestOpenBug87AScenarioKeepsTheFinalityOfItsModelChain` shows the easing: 8 blocks, where Ethereum's model has 64. The failing runs take too long to be tests in CI.

@@ -18,7 +18,7 @@ func (l *Ledger) Fate(d *order.Doom) (awaited []order.ID, lifted bool) {
 		switch o := l.order(p.Order); {
 		case o == nil || blockOf(o) != p.Block:
 			return nil, true
-		case !o.Ended():
+		case !o.Ended() || len(l.notFinal([]order.Slot{o.Slot()})) > 0: // A reorg may have undone its final block.
 			awaited = append(awaited, o.ID)
 		}
 	}
@@ -26,8 +26,12 @@ func (l *Ledger) Fate(d *order.Doom) (awaited []order.ID, lifted bool) {
 }
 
 func blockOf(o *order.Order) (block order.BlockRef) {
-	if o.Inclusion != nil {
-		block = o.Inclusion.Block
+	in := o.Inclusion
+	if amends(o).Undone {
+		in = amends(o).Anew
+	}
+	if in != nil {
+		block = in.Block
 	}
 	return block
 }
