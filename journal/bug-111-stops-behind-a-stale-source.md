@@ -1,4 +1,4 @@
-# Bug 111: a stale source blocked fired stops under `healthy` (partly open)
+# Bug 111: a stale source blocked fired stops under `healthy`
 
 **Found** by an independent tester, a model.
 
@@ -13,6 +13,24 @@ It still rests at once if a call was signed with its feed in the last 2 s and an
 
 **Cost.** At a quiet time such a stop takes about 5 s to go back to rest, and a cross-check each time. It is checked about once a second meanwhile.
 
-**Open: many such stops at once.** With 1,500 such stops past their limit price, an independent tester, a model, counted 265,000 RPC calls in 30 s, where the release made 98,000. Other orders' p99 was 2 to 3 s, and 0.8 s in the release.
-Without the inquiry's fetches, a run on a busy machine still gave a p99 of 1.5 s, and once the price was back the stops took 8 s at the median to be signed, and 30 s at most. All confirmed.
-Each stop has an inquiry of its own, which `TestOpenBug111StopsThatRevertAlikeBesideASoundSourceShareAnInquiry` shows. One that clears a source could let the feed's other stops rest at once. That was not tried.
+**A fault of that fix: many such stops at once.** With 1,500 such stops past their limit price, an independent tester, a model, counted 265,000 RPC calls in 30 s, where the release made 98,000.
+Other orders' p99 was 2 to 3 s, and once the price was back the last stop was signed after 30 s. Each stop had an inquiry of its own.
+
+A stop is not lost by resting, so it is looked into only to learn of its source. One stop at a time now does that for a feed and a contract (`schedule/scouts.go`). The others rest at once, or wait for the source if that one has found fault with it.
+
+I expected that to bring the calls down, and it did not: 262,000. The stops that now rested at once were each tried from all 16 addresses whenever they fired again. A revert that has come from every address now counts as common for 5 s,
+and a stop that gives it twice running is tried from two (`schedule/rounds.go`). A stop's first firing, and any other revert, still get the whole round.
+
+`TestStopsThatRevertAlikeBesideASoundSourceShareAnInquiry` and `TestStopsThatKeepRevertingAlikeAreNotEachTriedFromEveryAddress` fail without those. `TestStopsWaitTogetherOnceOneHasFoundTheirSourceStale` and
+`TestAStopIsLookedIntoOnceTheOneBeforeItHasLeftOrIsSetAside` guard the first fix.
+
+| 1,500 stops for 30 s, on real processes | The release | Now |
+|---|---|---|
+| Estimates | 80,000 | 87,000 |
+| `eth_simulateV1` | 13,000 | 86,000 |
+| Other orders' p99 | 0.9 s | 0.6 to 0.9 s |
+| The last stop is signed, after the price is back | 4 s | 4 to 5 s |
+
+The further simulations are what [bug 34](bug-34-gas-limit-too-low.md)'s fix costs any order without `gas_limit`. Beside a stale source, 20 of 20 stops still waited under `source_failing`, and were signed 0.3 s after it mended.
+
+**Cost.** A stop that only one address may send can take up to 5 s longer to find it, if it has rested with a revert that all addresses give for another stop. While other stops keep that revert common, it is tried from two addresses at each firing.

@@ -39,7 +39,10 @@ type Chain struct {
 	// unfedOf counts the sleepers for each set of sources.
 	unfedOf   map[string]int
 	accepted  accepted
+	scouts    map[post]scout
 	functions functions
+	// common says until when each such revert counts as that.
+	common map[commonRevert]time.Duration
 
 	// Ceiling is the configured one for calls, or zero if that is not known.
 	Ceiling uint64
@@ -60,7 +63,7 @@ func (s *Scheduler) Chain(id uint64) *Chain {
 	c := s.chains[id]
 	if c == nil {
 		c = &Chain{
-			id: id, byKey: map[common.Address]*Lane{}, sleeping: map[wire.Obstacle]int{}, unfedOf: map[string]int{}, pacing: pacing{window: firstWindow},
+			id: id, byKey: map[common.Address]*Lane{}, sleeping: map[wire.Obstacle]int{}, unfedOf: map[string]int{}, scouts: map[post]scout{}, pacing: pacing{window: firstWindow},
 			named:     ledger.NewTree((*Ticket).older),
 			deadlines: ledger.NewTree(deadline.before),
 			forBlock:  ledger.NewTree(by(func(t *Ticket) uint64 { return t.nap.block })),

@@ -93,9 +93,10 @@ type suspicion struct {
 
 // revert is an order's simulation that failed from one address.
 type revert struct {
-	from  common.Address
-	block uint64
-	at    time.Duration
+	from   common.Address
+	block  uint64
+	at     time.Duration
+	detail string
 	// fetched, unless zero, is the hash of the bytes that it had from a source.
 	fetched uint64
 }

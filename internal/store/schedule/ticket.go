@@ -76,6 +76,8 @@ type Ticket struct {
 	// blame is what the last inquiry found wrong with its source. Until inquiredUntil one may be going on.
 	blame         string
 	inquiredUntil time.Duration
+	// post, if set, is where it has been the scout.
+	post *post
 }
 
 // state says where a ticket is.
@@ -190,6 +192,7 @@ func (s *Scheduler) move(t *Ticket, next state) {
 		if t.named() {
 			c.named.Delete(t)
 		}
+		t.leavePost()
 		delete(s.tickets, t.order.ID)
 		for _, at := range t.seats {
 			at.tickets--

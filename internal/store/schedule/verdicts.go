@@ -179,7 +179,7 @@ func (s *Scheduler) counts(ln *Lane, t *Ticket, item *wire.Item, verdict *wire.V
 	}
 	t.failures.Fetched(verdict, ln.state.Holder)
 	standing := t.failures.Weigh(verdict, evidence.DueAt(spec, t.checkableSince, now, s.now.Interval()), began, now)
-	retry := s.noteRevert(ln, t, verdict) && (t.triesAnother() || standing == evidence.Senders)
+	retry := s.noteRevert(ln, t, verdict) && (t.triesAnother(&verdict.Failure, now) || standing == evidence.Senders)
 	keepsTurn := false
 	switch {
 	case retry && standing != evidence.Own && len(item.After) == 0 && s.betterLane(ln, t) != nil:
@@ -187,12 +187,18 @@ func (s *Scheduler) counts(ln *Lane, t *Ticket, item *wire.Item, verdict *wire.V
 		return false
 	case spec.Trigger != nil && !s.mayBeItsSource(t, item, verdict): // It only goes back to rest.
 		return true
+	case spec.Trigger != nil && s.scoutFor(t, item, verdict) != t:
+		why := s.scoutFor(t, item, verdict).sourceFault(now)
+		if why != "" {
+			s.awaitSource(ln, t, item, verdict, why, r)
+		}
+		return why == ""
 	case standing == evidence.Frozen:
 		// Only one executor's answers can show that the source moves, and only another's adapter may be sound. So they take turns.
 		if t.frozenOn = cmp.Or(t.frozenOn, ln); ln != t.frozenOn {
 			t.backTo = t.frozenOn
 		}
-		s.awaitSource(ln, t, item, verdict, cmp.Or(t.blame, "its check fails, but its source has given no new bytes since: "+verdict.Failure.Detail), r)
+		s.awaitSource(ln, t, item, verdict, cmp.Or(t.blame, noNewBytes+": "+verdict.Failure.Detail), r)
 		return false
 	case standing == evidence.Own:
 		return true
@@ -243,7 +249,7 @@ func (s *Scheduler) noteRevert(ln *Lane, t *Ticket, verdict *wire.Verdict) bool 
 	t.backTo = t.passedOn
 	from := ln.state.ID.Signer
 	t.reverts = slices.DeleteFunc(t.reverts, func(r revert) bool { return r.from == from })
-	t.reverts = append(t.reverts, revert{from: from, block: verdict.Block, at: s.now.Monotonic, fetched: verdict.Fetched})
+	t.reverts = append(t.reverts, revert{from: from, block: verdict.Block, at: s.now.Monotonic, fetched: verdict.Fetched, detail: verdict.Failure.Detail})
 	return true
 }
 
@@ -252,12 +258,6 @@ func (t *Ticket) passed(ln *Lane) {
 	if t.passedOn = ln; len(t.reverts) > 0 {
 		t.backTo = ln
 	}
-}
-
-// triesAnother reports whether an order that has just reverted is tried from another address at once. A stop gets no
-// cross-check to find one, and forgets its reverts when it rests. So it tries them all, unless many orders are waiting.
-func (t *Ticket) triesAnother() bool {
-	return len(t.reverts) == 1 || t.backTo != nil || t.order.Spec.Trigger != nil && t.chain.ready() < fullBatch
 }
 
 // heard takes the findings of a lane's cross-check.
