@@ -14,3 +14,6 @@
 
 **One token with many tags** still took all of it. Calls are now counted by token too, and a token stops once the room that is used, plus a twentieth of its own, is the whole. So whoever has less than the largest still has room.
 `TestOneTokenWithManyTagsLeavesRoomForTriggerCalls` fails without that. On real processes one token got 244 calls of 16 KiB, and another's stop got 202, where it had got 429. A cluster with one token now has about 9,500 distinct calls, not 10,000.
+
+**A batch passed both reserves.** An independent tester, a model, sent 10,500 stops in requests of 1,000, and one token got all 10,000 calls. Every order of a request, and of those still on their way through the log, was admitted against the same old count.
+The leader now counts a new call from when it admits the order until that is applied (`ledger.Claims`). `TestTriggerCallsCountBeforeTheirOrdersAreSaved` fails without that. On real processes the token got 9,524, and another's stop got 202.

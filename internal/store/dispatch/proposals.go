@@ -48,6 +48,8 @@ type proposals struct {
 	// paced are the blocks and parts of observations that have several. They are not in pendingBytes.
 	paced    []proposal
 	inFlight []entry
+	// claims are of the orders in requests and in flight.
+	claims ledger.Claims
 	// nextAt is when the next entry may be proposed, and took how long the last took to be applied.
 	nextAt, took time.Duration
 	pacer        schedule.Pacer
@@ -151,5 +153,8 @@ func takeBytes[T any](list []T, limit int, size func(T) int) []T {
 func (p *proposals) finish(now time.Duration) []proposal {
 	oldest := p.inFlight[0]
 	p.inFlight[0], p.inFlight, p.took = entry{}, p.inFlight[1:], now-oldest.sentAt
+	for i := range oldest.proposals {
+		p.claims.Release(oldest.proposals[i].op.Submit)
+	}
 	return oldest.proposals
 }

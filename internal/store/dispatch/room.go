@@ -13,7 +13,7 @@ import (
 // maxSpecBytes bounds the orders in memory, however large each is.
 const maxSpecBytes = 2 << 30
 
-// room returns why there is no room for a token's new order, or zero.
+// room returns why there is no room for a token's new order, or zero. It must then be proposed.
 func (l *Leader) room(spec *order.Spec, token string) wire.Status {
 	used, waiting := l.used(l.ledger.Share(token))
 	rests := spec.Trigger != nil || spec.NotBefore > l.now.Interval().Earliest
@@ -27,6 +27,8 @@ func (l *Leader) room(spec *order.Spec, token string) wire.Status {
 		spec.Trigger != nil && !l.mayWatch(spec, token),
 		!l.ration.Take(spec, used, l.now.Monotonic):
 		return wire.Overloaded
+	case spec.Trigger != nil:
+		l.ledger.Claim(spec, token, &l.proposals.claims)
 	}
 	return 0
 }
@@ -39,8 +41,7 @@ const tokenReserve = 0.05
 
 // mayWatch keeps the end of that room for the tags and the tokens that have little of it.
 func (l *Leader) mayWatch(spec *order.Spec, token string) bool {
-	used := l.ledger.Watched(spec.ChainID)
-	byTag, byToken := l.ledger.WatchedFor(spec, token)
+	used, byTag, byToken := l.ledger.WatchedFor(spec, token, &l.proposals.claims)
 	return l.ledger.CanWatch(spec.ChainID, &spec.Trigger.Probe) && (used < schedule.ReserveFrom || byTag < watchShare) &&
 		(byToken == 0 || used+tokenReserve*byToken < 1)
 }

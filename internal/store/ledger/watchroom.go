@@ -3,6 +3,8 @@ package ledger
 import (
 	"cmp"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
@@ -12,6 +14,12 @@ type watchRoom struct{ probes, bytes int }
 func (r watchRoom) part() float64 {
 	return max(float64(r.probes)/maxProbes, float64(r.bytes)/maxProbeBytes)
 }
+
+func (r watchRoom) plus(more watchRoom) watchRoom {
+	return watchRoom{r.probes + more.probes, r.bytes + more.bytes}
+}
+
+func (t *triggers) room() watchRoom { return watchRoom{len(t.watches), t.bytes} }
 
 func watchOwner(spec *order.Spec) order.TagHash {
 	return order.HashTag(cmp.Or(order.Tag(spec.Key), spec.Key))
@@ -35,15 +43,57 @@ func addRoom[K comparable](taken map[K]watchRoom, owner K, probes, bytes int) {
 // Watched returns the part of a chain's room for distinct trigger calls that is used.
 func (l *Ledger) Watched(chainID uint64) float64 {
 	if c := l.chains[chainID]; c != nil {
-		return watchRoom{len(c.triggers.watches), c.triggers.bytes}.part()
+		return c.triggers.room().part()
 	}
 	return 0
 }
 
-// WatchedFor returns the parts of that room that an order's tag and its token have taken, or zero if its trigger's call needs no more.
-func (l *Ledger) WatchedFor(spec *order.Spec, token string) (byTag, byToken float64) {
-	if c := l.chains[spec.ChainID]; c != nil && c.triggers.watches[spec.Trigger.Probe.Digest()] == nil {
-		return c.triggers.taken[watchOwner(spec)].part(), c.triggers.takenBy[token].part()
+// Claims is the room that orders will need which a leader has admitted, and the ledger has yet to see. The zero value has none.
+type Claims struct {
+	chains map[uint64]*triggers
+	// first has the call that each order was the first to claim.
+	first map[*order.Spec]common.Hash
+}
+
+// WatchedFor returns the parts of a chain's room that are taken or claimed: in all, by an order's tag and by its token.
+// All are zero if its trigger's call needs no more.
+func (l *Ledger) WatchedFor(spec *order.Spec, token string, claims *Claims) (all, byTag, byToken float64) {
+	c, name := l.chains[spec.ChainID], spec.Trigger.Probe.Digest()
+	claimed := cmp.Or(claims.chains[spec.ChainID], &triggers{})
+	if c == nil || c.triggers.watches[name] != nil || claimed.watches[name] != nil {
+		return 0, 0, 0
 	}
-	return 0, 0
+	t, tag := &c.triggers, watchOwner(spec)
+	return t.room().plus(claimed.room()).part(), t.taken[tag].plus(claimed.taken[tag]).part(), t.takenBy[token].plus(claimed.takenBy[token]).part()
+}
+
+// Claim counts an order's trigger call until Release, if that needs room.
+func (l *Ledger) Claim(spec *order.Spec, token string, claims *Claims) {
+	c, name := l.chains[spec.ChainID], spec.Trigger.Probe.Digest()
+	if c == nil || c.triggers.watches[name] != nil {
+		return
+	}
+	if claims.chains == nil {
+		*claims = Claims{map[uint64]*triggers{}, map[*order.Spec]common.Hash{}}
+	}
+	if claims.chains[spec.ChainID] == nil {
+		claims.chains[spec.ChainID] = &triggers{watches: map[common.Hash]*watch{}, taken: map[order.TagHash]watchRoom{}, takenBy: map[string]watchRoom{}}
+	}
+	if t := claims.chains[spec.ChainID]; t.watches[name] == nil {
+		t.watches[name], claims.first[spec] = &watch{probe: spec.Trigger.Probe, owner: watchOwner(spec), token: token}, name
+		t.count(t.watches[name], 1)
+	}
+}
+
+// Release ends the claims of submissions that have been applied.
+func (c *Claims) Release(applied []Submission) {
+	for i := 0; i < len(applied) && len(c.first) > 0; i++ {
+		spec := applied[i].Spec
+		if name, claimed := c.first[spec]; claimed {
+			t := c.chains[spec.ChainID]
+			t.count(t.watches[name], -1)
+			delete(t.watches, name)
+			delete(c.first, spec)
+		}
+	}
 }
