@@ -57,6 +57,12 @@ I had not heeded this page's own warning. Once the offer has been multiplied, a 
 A suggestion above every tip that we have offered or paid meanwhile cannot be our echo, so it is now taken. The multiple is dropped then, or two shards would multiply each other's echoes. `TestASuggestionAboveAllThatWasOfferedIsNoEcho` failed first.
 On real processes 18 expired, 2 of them later than 3 s after the rise. In the echo's own case the tip peaked at 0.4 gwei and came back, and a call cost 7,174 gwei on average.
 
+**And of that one.** A third tester, a model, let blocks take nothing for 10 s. Orders expired, their no-ops were raised to 3.5 gwei and more, and the echo of that was taken for the market: 1,650 times the usual tip, for good.
+Only calls' tips had been counted as ours. Every transaction now counts as it is signed, and a no-op that tips over the suggestion starts the wait for its echo.
+That alone would bring back the ignored true rise, whenever a no-op had paid more. So the steps may now pass 64 times, up to what the endpoints suggest, and fall like any others.
+`TestTheEchoOfANoOpsTipIsNotTakenForTheMarket` failed first, and `TestATrueRiseIsFollowedThoughANoOpHasPaidMore` guards the other side. On real processes the tip was 0.13 gwei after the hiccup, and back at 0.0021 within 45 s.
+The cost is that a true rise just after a dear no-op is followed step by step, which can lose the first short-lived orders.
+
 **Cost, and what stays open.** A short-lived order that waits by chance can pay up to 64 times the suggested tip, within its own limit, and so can others meanwhile.
 A floor can only be found by being passed over, so the order that first meets it is still lost if it lives for too few blocks to try each step. So can one that meets a fall, or a new leader, which starts from the suggestion again.
 Offering the most at once would save them, and overpay on every chain whose endpoints are right. `TestOpenBug35TheFirstOrderToMeetAHiddenFloorIsMinedInAFewBlocks` shows it.

@@ -1,6 +1,8 @@
 package schedule
 
 import (
+	"cmp"
+	"slices"
 	"testing"
 	"time"
 
@@ -126,5 +128,49 @@ func TestASuggestionAboveAllThatWasOfferedIsNoEcho(t *testing.T) {
 	}
 	if offer := r.queue.Prices().Suggested; offer < risen || offer > hurryStep*risen {
 		t.Errorf("the offer is %d", offer)
+	}
+}
+
+// hiccup has blocks take no call for ten blocks, and then a no-op that was raised meanwhile. It returns the offers of the blocks
+// after that, in which miners want floor, and endpoints suggest that or whatever was last paid.
+func hiccup(usual, noop, floor uint64) (offers []uint64) {
+	r := newRig(1)
+	r.queue.Suggest(usual)
+	for block := range 60 {
+		id := r.submit(order.Spec{Key: "brief", ExpiresAt: r.clock.Wall.Add(4 * r.profile.BlockTime)})
+		r.sign()
+		offer := r.queue.Prices().Suggested
+		switch {
+		case block == 9:
+			r.change(id, func(o *order.Order) {
+				o.Attempts = append(o.Attempts, order.Attempt{Kind: order.Noop, Fees: order.Fees{Tip: noop}})
+			})
+			r.queue.Suggest(cmp.Or(floor, noop))
+			r.change(id, func(o *order.Order) { o.State, o.Inclusion = order.Included, &order.Inclusion{} })
+		case block > 9 && offer >= floor:
+			r.change(id, func(o *order.Order) {
+				o.State, o.Inclusion = order.Included, &order.Inclusion{Outcome: order.CallSucceeded}
+			})
+			r.queue.Suggest(offer)
+		}
+		if r.block(wire.Load{BaseFee: baseFee / 10}); block > 9 {
+			offers = append(offers, offer)
+		}
+	}
+	return offers
+}
+
+func TestTheEchoOfANoOpsTipIsNotTakenForTheMarket(t *testing.T) {
+	const usual = 20_000_000
+	if offers := hiccup(usual, 2000*usual, 0); slices.Max(offers) > maxHurry*usual || offers[len(offers)-1] != usual {
+		t.Errorf("the offers are %d", offers)
+	}
+}
+
+func TestATrueRiseIsFollowedThoughANoOpHasPaidMore(t *testing.T) {
+	const usual, risen = 20_000_000, 300 * 20_000_000
+	offers := hiccup(usual, 2000*usual, risen)
+	if first := slices.IndexFunc(offers, func(offer uint64) bool { return offer >= risen }); first < 0 || first > 8 || slices.Max(offers) > hurryStep*risen {
+		t.Errorf("the offers are %d", offers)
 	}
 }

@@ -10,7 +10,7 @@ import (
 // suggestion as far as it can. If blocks with room still take no call of ours, that offer is multiplied, in time for the order that waits.
 
 const (
-	// The offer rises and falls by hurryStep, and never passes maxHurry times what it would be without that.
+	// The offer rises and falls by hurryStep, and never passes maxHurry times what it would be without that, unless the endpoints ask for more.
 	hurryStep, maxHurry = 4, 64
 	// It rises once a call has waited for hurryBlocks, and for a part in hurryTries of the life that it had left.
 	hurryBlocks, hurryTries = 2, 4
@@ -21,10 +21,12 @@ type hurry struct {
 	suggested uint64
 	until     time.Duration
 	active    bool
-	// Until echoesUntil, unless that is zero, a higher suggestion may only be an echo of our multiplied offer. No echo is
-	// above highest, which is the most that we have offered meanwhile.
-	echoesUntil time.Duration
-	highest     uint64
+	// Until echoesUntil, unless that is zero, a higher suggestion may only be an echo of our multiplied offer, or of a no-op.
+	// No echo is above highest, which is the most that we have offered meanwhile. heard is the last suggestion, taken or not.
+	echoesUntil    time.Duration
+	highest, heard uint64
+	// Until noopUntil, unless that is zero, a no-op's echo may be yet to come.
+	noopUntil time.Duration
 	// steps is how often the offer has been multiplied. One is taken back at fallsAt, which is life after the last change.
 	// worked means that a call has been mined since, and fell that it was a fall from an offer that had worked.
 	steps         int
@@ -41,6 +43,8 @@ type hurry struct {
 type hurriedCall struct {
 	since, patience, expires time.Duration
 	block                    uint64
+	// heard is what the endpoints suggested when it was signed.
+	heard uint64
 }
 
 // noteHurry looks for a due order that is in a hurry.
@@ -53,13 +57,13 @@ func (c *Chain) noteHurry(now Clock) {
 
 // suggest takes no echo, which would be multiplied again, and then hold the tip up for ever.
 func (h *hurry) suggest(tip uint64) {
-	if h.echoesUntil != 0 && h.suggested != 0 && tip > h.suggested {
+	if h.heard = tip; h.echoesUntil != 0 && h.suggested != 0 && tip > h.suggested {
 		if tip <= h.highest {
 			return
 		}
 		h.steps = 0 // It has passed the multiplied offer, and may be the echo of another shard's.
 	}
-	if h.suggested = tip; h.steps == 0 {
+	if h.suggested = tip; h.steps == 0 && h.noopUntil == 0 {
 		h.echoesUntil = 0
 	}
 }
@@ -72,16 +76,16 @@ func (h *hurry) offered(tip uint64) {
 	h.highest = max(h.highest, tip)
 }
 
-func (h *hurry) offeredFor(o *order.Order) {
-	for i := range o.Attempts {
-		h.offered(o.Attempts[i].Fees.Tip)
+// attempted takes a transaction as it is signed, and again if it is mined. A no-op is raised blindly, so its tip says nothing of the market.
+func (h *hurry) attempted(a *order.Attempt, m *market, now time.Duration) {
+	if h.offered(a.Fees.Tip); a.Kind == order.Noop && a.Fees.Tip > h.suggested && m.profile != nil {
+		h.echoesUntil, h.noopUntil = now+maxFloorLife, now+firstFloorLife(m.profile)
 	}
 }
 
 func (h *hurry) signed(o *order.Order, m *market, now Clock) {
-	h.offeredFor(o)
 	if life := o.Deadline.Sub(now.Wall); h.active && h.waiting == nil && o.Deadline != 0 && life < timeToRaise(m.profile) {
-		h.waiting = &hurriedCall{since: now.Monotonic, patience: life / hurryTries, expires: now.Monotonic + life, block: m.last.Block}
+		h.waiting = &hurriedCall{since: now.Monotonic, patience: life / hurryTries, expires: now.Monotonic + life, block: m.last.Block, heard: h.heard}
 		if h.provenAt != 0 && now.Monotonic < h.provenAt+firstFloorLife(m.profile) && o.Attempts[0].Fees.Tip >= h.proven {
 			h.waiting.since += h.waiting.patience // Such a tip has just been enough, so a wait is likelier to be chance.
 		}
@@ -90,7 +94,6 @@ func (h *hurry) signed(o *order.Order, m *market, now Clock) {
 
 // mined takes one of our calls.
 func (h *hurry) mined(o *order.Order, now time.Duration) {
-	h.offeredFor(o)
 	if h.waiting, h.provenAt, h.worked = nil, 0, true; o.Attempts[0].Hash == o.Inclusion.Hash {
 		h.proven, h.provenAt = o.Attempts[0].Fees.Tip, now
 	}
@@ -105,6 +108,9 @@ func (h *hurry) review(m *market, now time.Duration) {
 	default:
 		h.life, h.fell = 0, false
 	}
+	if now >= h.noopUntil {
+		h.noopUntil = 0
+	}
 	if h.steps > 0 {
 		h.echoesUntil = now + maxFloorLife
 	} else if now >= h.echoesUntil {
@@ -115,7 +121,7 @@ func (h *hurry) review(m *market, now time.Duration) {
 	case m.full() || m.firstCome():
 		h.waiting = nil
 	case m.last.Block >= call.block+hurryBlocks && now-call.since >= call.patience:
-		if h.factor() < maxHurry {
+		if h.factor() < maxHurry || h.multiplied(m) < min(call.heard, h.heard) {
 			h.rise(m, now)
 		}
 		if call.since, call.block = now, m.last.Block; now >= call.expires {
@@ -149,5 +155,9 @@ func (h *hurry) offer(m *market) uint64 {
 	case h.steps == 0:
 		return h.suggested
 	}
+	return h.multiplied(m)
+}
+
+func (h *hurry) multiplied(m *market) uint64 {
 	return times(max(h.suggested, m.leastAbove(0)), h.factor())
 }

@@ -139,7 +139,12 @@ func (s *Scheduler) Changed(change ledger.Change, now Clock) {
 	if old == nil {
 		return
 	}
-	if old.State == order.Sent && o.State != order.Sent && o.Inclusion != nil && o.Adoption == nil {
+	mined := old.State == order.Sent && o.State != order.Sent && o.Inclusion != nil && o.Adoption == nil
+	if len(o.Attempts) > len(old.Attempts) || mined && len(o.Attempts) > 0 {
+		c := s.Chain(o.Spec.ChainID)
+		c.hurry.attempted(o.Newest(), &c.market, now.Monotonic)
+	}
+	if mined {
 		s.Chain(o.Spec.ChainID).mined(o, now.Monotonic)
 	}
 	s.reviewDoomed(old, o)
