@@ -19,3 +19,13 @@ I began with the last two. They mended the dead source, and the stale one starve
 **On real processes** plain orders waited about 105 ms, as in the control: beside 600 orders of a dead or a stale source, and beside 1,500 of a stale one at 50 ms. Once it mended, all had ended within 5 s, where it took 28 s.
 
 **Cost.** Over 500 orders of one source are tried less often than once a second, where that began at 2,000. The first that goes through still wakes the rest.
+
+**Several sources.** An independent tester, a model, spread the 600 orders over 2 to 12 stale sources, and plain orders starved as before. Both bounds were for each set of sources, and a lane checks all of them in one line.
+
+- A lane now gets three such batches in all, also of orders that name its address. If there are more sets than that, the last batch takes the rest.
+- Orders that have already waited for a source share one batch, whichever they name.
+- All sets share the 500 tries a second equally.
+
+`TestALaneGetsNoMoreBatchesOfManySourcesThanItCanCheckInTime` and `TestOrdersThatWaitForManySourcesShareOneBatchAndOnePace` failed first. On real processes, beside 3 and 12 stale sources, plain orders and those of a sound source
+waited about 220 ms and at most 0.9 s, where they waited 110 ms before the fault. All 600 had ended 4 s after it.
+The cost is that a slow source can delay another's orders by its 250 ms, where they have waited too or a lane has more than three sets at once.

@@ -11,38 +11,52 @@ import (
 // Orders that append a source's bytes go to a lane as a batch of their own, which it puts aside until those have come.
 // Meanwhile it takes other batches, so nobody waits for a source that they do not name.
 
-// maxAsides is how many such batches a lane gets for one set of sources. It checks them one after another, so more would run out of time,
-// and their orders would come back in ever smaller batches.
-const maxAsides = 2
+// A lane checks such batches one after another, so it gets at most maxAsides. More would run out of time, and their orders would
+// come back in ever smaller batches. One set of sources has at most maxOfOneSet of them, and all orders that have already waited share one.
+const maxAsides, maxOfOneSet = 3, 2
+
+// retries is the kind of that batch. No source has this name.
+const retries = "\n"
+
+// asideKind names the orders with which one that fetches shares a batch.
+func (t *Ticket) asideKind() string {
+	if t.unfedAt != 0 {
+		return retries
+	}
+	return sourcesOf(t.order.Spec)
+}
 
 // swamped reports whether an order that fetches must find another lane, or wait.
-func (ln *Lane) swamped(spec *order.Spec) bool {
-	if len(ln.aside) < maxAsides || !spec.Fetches() {
+func (ln *Lane) swamped(t *Ticket) bool {
+	if len(ln.aside) == 0 || !t.order.Spec.Fetches() {
 		return false
 	}
-	name, count := sourcesOf(spec), 0
+	kind, count := t.asideKind(), 0
 	for _, b := range ln.aside {
-		if sourcesOf(b.items[0].Spec) == name {
+		if b.kind == kind {
 			count++
 		}
 	}
-	return count >= maxAsides
+	return len(ln.aside) >= maxAsides || count >= maxOfOneSet || count > 0 && kind == retries
 }
 
-// splitOff moves the orders that fetch into new batches, one for each set of sources.
-func (b *batch) splitOff() (asides []*batch) {
+// splitOff moves the orders that fetch into new batches, one for each kind. If there is no room for so many, the last takes the rest.
+func (b *batch) splitOff(room int) (asides []*batch) {
 	kept := 0
-	var names []string
 	for i, t := range b.tickets {
 		if !b.items[i].Spec.Fetches() {
 			b.tickets[kept], b.items[kept], kept = t, b.items[i], kept+1
 			continue
 		}
-		name := sourcesOf(b.items[i].Spec)
-		if !slices.Contains(names, name) {
-			names, asides = append(names, name), append(asides, &batch{aside: true, suspect: b.suspect})
+		kind := t.asideKind()
+		at := slices.IndexFunc(asides, func(aside *batch) bool { return aside.kind == kind })
+		if at < 0 {
+			if len(asides) < room {
+				asides = append(asides, &batch{aside: true, kind: kind, suspect: b.suspect})
+			}
+			at = len(asides) - 1
 		}
-		aside := asides[slices.Index(names, name)]
+		aside := asides[at]
 		aside.tickets, aside.items = append(aside.tickets, t), append(aside.items, b.items[i])
 		aside.gas, b.gas, t.batch = aside.gas+t.expected, b.gas-t.expected, aside
 		aside.slow = aside.slow || t.priority() != order.Urgent

@@ -41,8 +41,9 @@ type batch struct {
 	slow, suspect bool
 	// spoilt means that one of its orders has been revised or has ended, so the ledger takes none after that one.
 	spoilt bool
-	// aside means that its orders wait for a source first.
+	// aside means that its orders wait for a source first, and kind is then the first one's asideKind.
 	aside bool
+	kind  string
 }
 
 // HandOut gives a chain's due orders to lanes that have room, and returns when it could next.
@@ -130,7 +131,7 @@ func (c *Chain) serves(p order.Priority, u usage) bool {
 // In a backlog its first choice is one that is empty, and so can take a whole batch.
 func (s *Scheduler) nextLane(c *Chain, u usage, first bool) (free *Lane, passed int) {
 	for i := 0; c.sleeping[wire.ForLane] > 0 && i < len(c.lanes); i++ {
-		if t, ok := c.lanes[i].tied.Min(); ok && c.serves(t.priority(), u) && s.free(c.lanes[i]) {
+		if t := c.lanes[i].firstTied(); t != nil && c.serves(t.priority(), u) && s.free(c.lanes[i]) {
 			return c.lanes[i], 1
 		}
 	}
@@ -192,7 +193,7 @@ func (s *Scheduler) fill(ln *Lane, limit int, u *usage) bool {
 		return false
 	}
 	f.survivorsFirst()
-	for _, aside := range f.splitOff() {
+	for _, aside := range f.splitOff(maxAsides - len(ln.aside)) {
 		ln.aside = append(ln.aside, s.hand(ln, aside))
 	}
 	if len(f.items) > 0 {
@@ -253,7 +254,7 @@ func (s *Scheduler) offer(f *filling, t *Ticket, charged bool) bool {
 		s.park(t, waitsAt, waits)
 	case only == nil && spec.Signer != nil: // Its key has no lane yet.
 		s.nap(t, false)
-	case only != nil && only != f.lane:
+	case only != nil && (only != f.lane || only.swamped(t)):
 		s.tie(t, only)
 	case only == nil && s.betterLane(f.lane, t) != nil:
 		return s.passOver(f, t)

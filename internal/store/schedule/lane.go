@@ -148,14 +148,22 @@ func (s *Scheduler) free(ln *Lane) bool {
 func (ln *Lane) next(p order.Priority) *Ticket {
 	c := ln.chain
 	front := c.lines[p].front()
-	t, tied := ln.tied.Min()
-	if !tied || t.priority() != p {
+	t := ln.firstTied()
+	if t == nil || t.priority() != p {
 		return front
 	}
 	if c.tiedWent = front == nil || !c.tiedWent; !c.tiedWent {
 		return front
 	}
 	return t
+}
+
+// firstTied returns the next of the orders that only this lane may send, if it can take that now.
+func (ln *Lane) firstTied() *Ticket {
+	if t, ok := ln.tied.Min(); ok && !ln.swamped(t) {
+		return t
+	}
+	return nil
 }
 
 // prospect is how well a lane suits an order. The best is the least.
@@ -197,7 +205,7 @@ func (s *Scheduler) prospect(ln *Lane, t *Ticket) prospect {
 
 // betterLane returns a working lane that suits an order better, a free one if it can, or nil. A lane that is swamped is itself better later.
 func (s *Scheduler) betterLane(ln *Lane, t *Ticket) (better *Lane) {
-	if t.order.Spec.Signer == nil && ln.swamped(t.order.Spec) {
+	if t.order.Spec.Signer == nil && ln.swamped(t) {
 		return ln
 	}
 	own := s.prospect(ln, t)

@@ -18,6 +18,7 @@ const (
 	// An order that waits for its source is tried again after a share of the time that it has waited, within bounds.
 	sourceNapShare, maxSourceNap = 2, time.Second
 	// Where many wait for one source, each adds sourceNapEach to the others' naps, so that their tries do not crowd out other orders.
+	// That counts once for each set of sources that has any waiting, so all sets share one pace equally.
 	sourceNapEach = 2 * time.Millisecond
 	// adapterPatience is how long an order waits before the adapters beside its lanes are suspected.
 	adapterPatience = 2 * time.Second
@@ -69,7 +70,7 @@ func (c *Chain) firstWorking(otherwise *Lane) *Lane {
 func (s *Scheduler) sleepForSource(t *Ticket, n nap, why string) {
 	c, now := t.chain, s.now.Monotonic
 	if n.reason, n.sources = wire.ForSource, sourcesOf(t.order.Spec); c.sleeping[wire.ForSource] >= cheapBatch {
-		until := max(n.until-maxSourceNap, now+time.Duration(c.unfedOf[n.sources])*sourceNapEach)
+		until := max(n.until-maxSourceNap, now+time.Duration(c.unfedOf[n.sources]*len(c.unfedOf))*sourceNapEach)
 		n.until, n.block = until.Truncate(maxSourceNap)+maxSourceNap, 0
 	}
 	if s.sleep(t, n); now-t.unfedAt >= sourcePatience {

@@ -208,3 +208,47 @@ func TestALaneGetsNoMoreBatchesOfOneSourceThanItCanCheckInTime(t *testing.T) {
 		t.Fatal("those that waited do not go together")
 	}
 }
+
+func TestALaneGetsNoMoreBatchesOfManySourcesThanItCanCheckInTime(t *testing.T) {
+	for _, named := range []bool{false, true} {
+		r, asides := newRig(1), 0
+		for round := range 4 {
+			for i := range 6 {
+				spec := order.Spec{Append: &order.Feed{Source: fmt.Sprint(round, i)}}
+				if named {
+					spec.Signer = &r.lanes[0].ID.Signer
+				}
+				r.flood(spec.Append.Source, 1, spec)
+			}
+			asides += len(r.round())
+			r.tell(r.queue.lanes[0], wire.Ready{})
+		}
+		r.submit(order.Spec{Key: "plain"})
+		if handed := r.round(); asides > maxAsides || len(handed) != 1 || handed[0].Aside {
+			t.Errorf("named %t: it has %d batches that fetch, and then gets %d", named, asides, len(handed))
+		}
+	}
+}
+
+func TestOrdersThatWaitForManySourcesShareOneBatchAndOnePace(t *testing.T) {
+	const sources, each = 8, 250
+	r, tries := newRig(1), 0
+	r.verdict = func(*order.Spec) *wire.Verdict {
+		tries++
+		return &wire.Verdict{Unfed: true}
+	}
+	for i := range sources {
+		r.flood(fmt.Sprint(i), each, order.Spec{Append: &order.Feed{Source: fmt.Sprint(i)}})
+	}
+	r.signForAbout(10 * time.Second)
+	tries = 0
+	if took := r.signForAbout(10 * time.Second); float64(tries) > 700*took.Seconds() {
+		t.Errorf("they were tried %d times in %s", tries, took)
+	}
+	r.pass(10 * time.Second)
+	retries := len(r.round())
+	r.tell(r.queue.lanes[0], wire.Ready{})
+	if retries += len(r.round()); retries != 1 {
+		t.Errorf("they take %d of the lane's batches", retries)
+	}
+}

@@ -166,8 +166,10 @@ func (s *Scheduler) move(t *Ticket, next state) {
 		if c.sleeping[t.nap.reason]--; t.nap.rationed {
 			c.rationed--
 		}
-		if t.nap.sources != "" {
-			c.unfedOf[t.nap.sources]--
+		if name := t.nap.sources; name != "" {
+			if c.unfedOf[name]--; c.unfedOf[name] == 0 {
+				delete(c.unfedOf, name)
+			}
 		}
 		if t.nap.lane != nil {
 			t.nap.lane.tied.Delete(t)
