@@ -66,7 +66,16 @@ func (s source) BlocksSoFar(ctx context.Context, from uint64, count int, signers
 }
 
 func (s source) ConfirmBlocks(ctx context.Context, from uint64, count int, signers map[common.Address]bool) ([]wire.Block, error) {
-	return s.Client.ConfirmBlocks(ctx, from, count, signers, s.shards())
+	shards := s.shards()
+	for signer := range signers {
+		if shards == nil {
+			break
+		}
+		if _, another := shards.Of[signer]; another {
+			shards = nil // This shard's journal knows nothing of another's address.
+		}
+	}
+	return s.Client.ConfirmBlocks(ctx, from, count, signers, shards)
 }
 
 // Headers gives none where there are other shards, since their gas shows only in receipts.

@@ -49,6 +49,8 @@ type ChainState struct {
 	Accounts Fingerprint
 	// Clear means that, with nothing in doubt, no order waits for a block. Idle means that none waits for finality either.
 	Idle, Clear bool
+	// Uncovered is what must be read of other shards' addresses.
+	Uncovered []Uncovered
 }
 
 // Fingerprint sums up some accounts, so that one call shows whether any has changed. Zero means that there is none.
@@ -92,6 +94,8 @@ type Observation struct {
 	Leap *Leap
 	// Suggested is the endpoints' suggested tip, or zero. The leader keeps it out of the log.
 	Suggested uint64
+	// Covers answer ChainState.Uncovered. The leader makes each an operation of its own.
+	Covers []Cover
 }
 
 // Leap says that endpoints agree on a later block, after which the signers' nonces are the same as at the cursor.

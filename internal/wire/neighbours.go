@@ -1,12 +1,14 @@
 package wire
 
 import (
+	"fmt"
+
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
-//msgp:vartuple OutsideNews SharedTx
+//msgp:vartuple OutsideNews SharedTx Cover Vouch Uncovered
 
 // OutsideNews is what a shard tells the others of its outside transactions, from version 5. Executors carry it
 // from leader to leader, and it is stored in the Raft log.
@@ -21,6 +23,8 @@ type OutsideNews struct {
 	Untold []uint64
 	// Taken are other shards' transactions that its keys have adopted.
 	Taken []Adopt
+	// Given counts its transactions that keys of other shards have ever adopted.
+	Given uint64
 }
 
 // SharedTx is an outside transaction that succeeded.
@@ -35,11 +39,45 @@ type SharedTx struct {
 	Start    *order.Call
 	// For is the key of another shard that has adopted it, if one has.
 	For string
-	// InRecovery means that only a recovering shard has told of it, so it is likely a lost order's.
-	InRecovery bool
 }
 
 // Follows reports whether the news is later than other news of its shard, which may be nil.
 func (n *OutsideNews) Follows(other *OutsideNews) bool {
 	return other == nil || n.Generation > other.Generation || n.Generation == other.Generation && n.Index > other.Index
+}
+
+// ShardSilent means that orders wait because another shard has not accounted for its addresses' transactions.
+const ShardSilent WarningKind = "shard_silent"
+
+// Cover accounts for the transactions of one shard's addresses on a chain, up to a block. It is stored in the Raft log, from version 5.
+type Cover struct {
+	ChainID uint64
+	Shard   int
+	// Through has no hash if not even the block From is whole.
+	Through order.BlockRef
+	// Next has, where it is known, each address's first nonce that is not accounted for.
+	Next []order.Slot
+	// From is zero in that shard's own word. Otherwise it is the first block that another's follower has read, and Txs are the calls that succeeded.
+	From uint64
+	Txs  []SharedTx
+}
+
+// Vouch is a shard's word that its news of a generation and index has every outside transaction up to a block.
+type Vouch struct {
+	Cover
+	Generation, News uint64
+}
+
+// Uncovered asks a follower for a Cover of another shard's addresses.
+type Uncovered struct {
+	ChainID uint64
+	Shard   int
+	From    uint64
+	Signers []common.Address
+	Next    []order.Slot
+}
+
+// Reserved refuses the adoption of a transaction that is kept for another key.
+func Reserved(key string) string {
+	return fmt.Sprintf("the key %q is adopting it; if that command failed, repeat it, which finishes it or frees the transaction", key)
 }

@@ -51,6 +51,8 @@ type Recover struct {
 	Lost *Commit
 	// Roll goes with Heard. It has the Roll that the client last saw of each shard.
 	Roll []uint64
+	// Reserve keeps outside transactions for the keys of other shards that are about to adopt them. Unreserve follows a refusal.
+	Reserve, Unreserve []Adopt
 }
 
 // RecoveryPosition names the last rollback, and counts the steps since that named a position.
@@ -194,6 +196,8 @@ type Suggestion struct {
 	Unheard bool
 	// SetsDiffer means that it would be Unique, but that the key's revisions with this call name different oco sets.
 	SetsDiffer bool
+	// For is the key of another shard for which it is reserved, if it is.
+	For string
 }
 
 // Resolution is what came of adopting or dismissing one transaction.

@@ -658,8 +658,8 @@ func (z *ChainRules) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ChainState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 18
-	o = append(o, 0xdc, 0x0, 0x12)
+	// array header, size 19
+	o = append(o, 0xdc, 0x0, 0x13)
 	o, err = z.Chain.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Chain")
@@ -735,6 +735,14 @@ func (z *ChainState) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.Idle)
 	o = msgp.AppendBool(o, z.Clear)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Uncovered)))
+	for za0007 := range z.Uncovered {
+		o, err = z.Uncovered[za0007].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Uncovered", za0007)
+			return
+		}
+	}
 	return
 }
 
@@ -1019,6 +1027,31 @@ func (z *ChainState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0009 uint32
+		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Uncovered")
+			return
+		}
+		if zb0009 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Uncovered) >= int(zb0009) {
+			z.Uncovered = (z.Uncovered)[:zb0009]
+		} else {
+			z.Uncovered = make([]Uncovered, zb0009)
+		}
+		for za0007 := range z.Uncovered {
+			bts, err = z.Uncovered[za0007].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Uncovered", za0007)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1057,7 +1090,10 @@ func (z *ChainState) Msgsize() (s int) {
 	for za0006 := range z.Settled {
 		s += z.Settled[za0006].Msgsize()
 	}
-	s += 1 + (*packedAmount)(&z.Accounts.Balances).Msgsize() + (*packedAmount)(&z.Accounts.Nonces).Msgsize() + msgp.BoolSize + msgp.BoolSize
+	s += 1 + (*packedAmount)(&z.Accounts.Balances).Msgsize() + (*packedAmount)(&z.Accounts.Nonces).Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0007 := range z.Uncovered {
+		s += z.Uncovered[za0007].Msgsize()
+	}
 	return
 }
 
@@ -2017,6 +2053,154 @@ func (z *Configure) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += msgp.Uint64Size
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Cover) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 6
+	o = append(o, 0x96)
+	o = msgp.AppendUint64(o, z.ChainID)
+	o = msgp.AppendInt(o, z.Shard)
+	o, err = z.Through.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Through")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Next)))
+	for za0001 := range z.Next {
+		o, err = z.Next[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Next", za0001)
+			return
+		}
+	}
+	o = msgp.AppendUint64(o, z.From)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Txs)))
+	for za0002 := range z.Txs {
+		o, err = z.Txs[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Txs", za0002)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Cover) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.ChainID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ChainID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Shard, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Shard")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Through.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Through")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Next")
+			return
+		}
+		if zb0002 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Next) >= int(zb0002) {
+			z.Next = (z.Next)[:zb0002]
+		} else {
+			z.Next = make([]order.Slot, zb0002)
+		}
+		for za0001 := range z.Next {
+			bts, err = z.Next[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Next", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.From, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "From")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Txs")
+			return
+		}
+		if zb0003 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Txs) >= int(zb0003) {
+			z.Txs = (z.Txs)[:zb0003]
+		} else {
+			z.Txs = make([]SharedTx, zb0003)
+		}
+		for za0002 := range z.Txs {
+			bts, err = z.Txs[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Txs", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Cover) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.IntSize + z.Through.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Next {
+		s += z.Next[za0001].Msgsize()
+	}
+	s += msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0002 := range z.Txs {
+		s += z.Txs[za0002].Msgsize()
 	}
 	return
 }
@@ -4008,8 +4192,8 @@ func (z Member) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Message) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 19
-	o = append(o, 0xdc, 0x0, 0x13)
+	// array header, size 20
+	o = append(o, 0xdc, 0x0, 0x14)
 	if z.Request == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -4188,6 +4372,19 @@ func (z *Message) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "OutsideNews")
 			return
 		}
+	}
+	if z.Vouch == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 3
+		o = append(o, 0x93)
+		o, err = z.Vouch.Cover.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Vouch", "Cover")
+			return
+		}
+		o = msgp.AppendUint64(o, z.Vouch.Generation)
+		o = msgp.AppendUint64(o, z.Vouch.News)
 	}
 	return
 }
@@ -4732,6 +4929,59 @@ func (z *Message) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Vouch = nil
+		} else {
+			if z.Vouch == nil {
+				z.Vouch = new(Vouch)
+			}
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Vouch")
+				return
+			}
+			for zb0010 > 0 {
+				bts, err = z.Vouch.Cover.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Vouch", "Cover")
+					return
+				}
+				if zb0010--; zb0010 == 0 {
+					break
+				}
+				z.Vouch.Generation, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Vouch", "Generation")
+					return
+				}
+				if zb0010--; zb0010 == 0 {
+					break
+				}
+				z.Vouch.News, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Vouch", "News")
+					return
+				}
+				if zb0010--; zb0010 == 0 {
+					break
+				}
+				for ; zb0010 > 0; zb0010-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4843,6 +5093,11 @@ func (z *Message) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.OutsideNews.Msgsize()
+	}
+	if z.Vouch == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + z.Vouch.Cover.Msgsize() + msgp.Uint64Size + msgp.Uint64Size
 	}
 	return
 }
@@ -5136,8 +5391,8 @@ func (z *Note) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Observation) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 19
-	o = append(o, 0xdc, 0x0, 0x13)
+	// array header, size 20
+	o = append(o, 0xdc, 0x0, 0x14)
 	o = msgp.AppendUint64(o, z.ChainID)
 	o, err = z.Epoch.MarshalMsg(o)
 	if err != nil {
@@ -5311,6 +5566,14 @@ func (z *Observation) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint64(o, z.Suggested)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Covers)))
+	for za0010 := range z.Covers {
+		o, err = z.Covers[za0010].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Covers", za0010)
+			return
+		}
+	}
 	return
 }
 
@@ -5881,6 +6144,31 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0018 uint32
+		zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Covers")
+			return
+		}
+		if zb0018 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Covers) >= int(zb0018) {
+			z.Covers = (z.Covers)[:zb0018]
+		} else {
+			z.Covers = make([]Cover, zb0018)
+		}
+		for za0010 := range z.Covers {
+			bts, err = z.Covers[za0010].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Covers", za0010)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5954,7 +6242,10 @@ func (z *Observation) Msgsize() (s int) {
 	} else {
 		s += 1 + z.Leap.To.Msgsize() + z.Leap.Final.Msgsize()
 	}
-	s += msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0010 := range z.Covers {
+		s += z.Covers[za0010].Msgsize()
+	}
 	return
 }
 
@@ -5989,8 +6280,8 @@ func (z Obstacle) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *OutsideNews) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendInt(o, z.Shard)
 	o = msgp.AppendUint64(o, z.Generation)
 	o = msgp.AppendUint64(o, z.Index)
@@ -6015,6 +6306,7 @@ func (z *OutsideNews) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint64(o, z.Given)
 	return
 }
 
@@ -6134,6 +6426,14 @@ func (z *OutsideNews) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Given, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Given")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -6156,6 +6456,7 @@ func (z *OutsideNews) Msgsize() (s int) {
 	for za0003 := range z.Taken {
 		s += z.Taken[za0003].Msgsize()
 	}
+	s += msgp.Uint64Size
 	return
 }
 
@@ -8060,8 +8361,8 @@ func (z *Receipt) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Recover) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 20
-	o = append(o, 0xdc, 0x0, 0x14)
+	// array header, size 22
+	o = append(o, 0xdc, 0x0, 0x16)
 	if z.Begin == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -8161,6 +8462,22 @@ func (z *Recover) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Roll)))
 	for za0006 := range z.Roll {
 		o = msgp.AppendUint64(o, z.Roll[za0006])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Reserve)))
+	for za0007 := range z.Reserve {
+		o, err = z.Reserve[za0007].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Reserve", za0007)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Unreserve)))
+	for za0008 := range z.Unreserve {
+		o, err = z.Unreserve[za0008].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Unreserve", za0008)
+			return
+		}
 	}
 	return
 }
@@ -8558,6 +8875,56 @@ func (z *Recover) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0011 uint32
+		zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Reserve")
+			return
+		}
+		if zb0011 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Reserve) >= int(zb0011) {
+			z.Reserve = (z.Reserve)[:zb0011]
+		} else {
+			z.Reserve = make([]Adopt, zb0011)
+		}
+		for za0007 := range z.Reserve {
+			bts, err = z.Reserve[za0007].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Reserve", za0007)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0012 uint32
+		zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unreserve")
+			return
+		}
+		if zb0012 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Unreserve) >= int(zb0012) {
+			z.Unreserve = (z.Unreserve)[:zb0012]
+		} else {
+			z.Unreserve = make([]Adopt, zb0012)
+		}
+		for za0008 := range z.Unreserve {
+			bts, err = z.Unreserve[za0008].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unreserve", za0008)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -8621,7 +8988,14 @@ func (z *Recover) Msgsize() (s int) {
 	} else {
 		s += z.Lost.Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (len(z.Roll) * (msgp.Uint64Size))
+	s += msgp.ArrayHeaderSize + (len(z.Roll) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize
+	for za0007 := range z.Reserve {
+		s += z.Reserve[za0007].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0008 := range z.Unreserve {
+		s += z.Unreserve[za0008].Msgsize()
+	}
 	return
 }
 
@@ -11145,8 +11519,8 @@ func (z *Second) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SharedTx) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Slot.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Slot")
@@ -11175,7 +11549,6 @@ func (z *SharedTx) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendString(o, z.For)
-	o = msgp.AppendBool(o, z.InRecovery)
 	return
 }
 
@@ -11263,14 +11636,6 @@ func (z *SharedTx) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.InRecovery, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "InRecovery")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -11291,7 +11656,7 @@ func (z *SharedTx) Msgsize() (s int) {
 	} else {
 		s += z.Start.Msgsize()
 	}
-	s += msgp.StringPrefixSize + len(z.For) + msgp.BoolSize
+	s += msgp.StringPrefixSize + len(z.For)
 	return
 }
 
@@ -12107,8 +12472,8 @@ func (z *Submission) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Suggestion) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o, err = z.Slot.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Slot")
@@ -12136,6 +12501,7 @@ func (z *Suggestion) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.InTurn)
 	o = msgp.AppendBool(o, z.Unheard)
 	o = msgp.AppendBool(o, z.SetsDiffer)
+	o = msgp.AppendString(o, z.For)
 	return
 }
 
@@ -12261,6 +12627,14 @@ func (z *Suggestion) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.For, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "For")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -12279,7 +12653,7 @@ func (z *Suggestion) Msgsize() (s int) {
 	for za0001 := range z.Keys {
 		s += msgp.StringPrefixSize + len(z.Keys[za0001])
 	}
-	s += msgp.BoolSize + msgp.IntSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s += msgp.BoolSize + msgp.IntSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.For)
 	return
 }
 
@@ -12441,6 +12815,141 @@ func (z *Transaction) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Start.Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Uncovered) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o = msgp.AppendUint64(o, z.ChainID)
+	o = msgp.AppendInt(o, z.Shard)
+	o = msgp.AppendUint64(o, z.From)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Signers)))
+	for za0001 := range z.Signers {
+		o, err = (*packedAddress)(&z.Signers[za0001]).MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Signers", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Next)))
+	for za0002 := range z.Next {
+		o, err = z.Next[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Next", za0002)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Uncovered) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.ChainID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ChainID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Shard, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Shard")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.From, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "From")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Signers")
+			return
+		}
+		if zb0002 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Signers) >= int(zb0002) {
+			z.Signers = (z.Signers)[:zb0002]
+		} else {
+			z.Signers = make([]common.Address, zb0002)
+		}
+		for za0001 := range z.Signers {
+			bts, err = (*packedAddress)(&z.Signers[za0001]).UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Signers", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Next")
+			return
+		}
+		if zb0003 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Next) >= int(zb0003) {
+			z.Next = (z.Next)[:zb0003]
+		} else {
+			z.Next = make([]order.Slot, zb0003)
+		}
+		for za0002 := range z.Next {
+			bts, err = z.Next[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Next", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Uncovered) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.IntSize + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Signers {
+		s += (*packedAddress)(&z.Signers[za0001]).Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Next {
+		s += z.Next[za0002].Msgsize()
 	}
 	return
 }
@@ -13098,6 +13607,72 @@ func (z *Versions) Msgsize() (s int) {
 	for za0001 := range z.Nodes {
 		s += 1 + msgp.StringPrefixSize + len(z.Nodes[za0001].Name) + msgp.StringPrefixSize + len(z.Nodes[za0001].Role) + msgp.Uint8Size
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Vouch) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Cover.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Cover")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Generation)
+	o = msgp.AppendUint64(o, z.News)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Vouch) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Cover.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Cover")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Generation, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Generation")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.News, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "News")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Vouch) Msgsize() (s int) {
+	s = 1 + z.Cover.Msgsize() + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

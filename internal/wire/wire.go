@@ -68,6 +68,7 @@ type Message struct {
 
 	// From a leader to an executor, and from there to the other shards' leaders.
 	OutsideNews *OutsideNews
+	Vouch       *Vouch
 }
 
 // Member is a voter of a shard.

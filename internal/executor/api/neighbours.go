@@ -45,20 +45,20 @@ func (s *server) sharedHash(adoptions []wire.Adopt) *client.Problem {
 	return nil
 }
 
-// adoptElsewhere makes the adoptions that depend on what other shards know, if their transactions are still listed.
+// adoptElsewhere makes the adoptions that depend on what other shards know, once their transactions are reserved for them.
 // It puts what came of that into views.
 func (s *server) adoptElsewhere(x *exchange, adoptions []wire.Adopt, views []*wire.Recovery) *client.Problem {
 	var places []int
-	list := wire.ListOutside{Limit: outsidePage}
+	ask := wire.Recover{List: &wire.ListOutside{Limit: outsidePage}}
 	for i, a := range adoptions {
 		if slices.ContainsFunc(views, func(view *wire.Recovery) bool { return view.Resolutions[i].Hearsay }) {
-			places, list.Hashes = append(places, i), append(list.Hashes, a.Hash)
+			places, ask.List.Hashes, ask.Reserve = append(places, i), append(ask.List.Hashes, a.Hash), append(ask.Reserve, a)
 		}
 	}
 	if places == nil {
 		return nil
 	}
-	lists, refusal := s.changeShards(x, wire.Recover{List: &list})
+	lists, refusal := s.changeShards(x, ask)
 	if refusal != nil {
 		return refusal
 	}
@@ -66,7 +66,14 @@ func (s *server) adoptElsewhere(x *exchange, adoptions []wire.Adopt, views []*wi
 	for _, tx := range suggestions(lists) {
 		listed[tx.Hash] = tx.Keys
 	}
-	places = slices.DeleteFunc(places, func(i int) bool { _, found := listed[adoptions[i].Hash]; return !found })
+	places = slices.DeleteFunc(places, func(i int) bool {
+		owner := s.Store.Owner(adoptions[i].Key).Number
+		free, refused := freeFor(adoptions[i], owner, lists)
+		if refused != "" {
+			views[owner].Resolutions[i] = wire.Resolution{Refused: refused}
+		}
+		return !free
+	})
 	var step wire.Recover
 	for _, i := range places {
 		a := adoptions[i]
@@ -80,12 +87,37 @@ func (s *server) adoptElsewhere(x *exchange, adoptions []wire.Adopt, views []*wi
 	if refusal != nil {
 		return refusal
 	}
-	for shard, view := range again {
-		for n, i := range places {
+	var undo wire.Recover
+	for n, i := range places {
+		for shard, view := range again {
 			views[shard].Resolutions[i] = view.Resolutions[n]
 		}
+		if done := again[s.Store.Owner(adoptions[i].Key).Number].Resolutions[n]; done.Unknown || done.Refused != "" {
+			undo.Unreserve = append(undo.Unreserve, adoptions[i])
+		}
 	}
-	return nil
+	if undo.Unreserve != nil {
+		_, refusal = s.changeShards(x, undo)
+	}
+	return refusal
+}
+
+// freeFor reports whether a transaction is of the key's own shard, or has been reserved for the key. It gives no reason if no shard lists it.
+func freeFor(a wire.Adopt, owner int, lists []*wire.Recovery) (free bool, refused string) {
+	for shard, list := range lists {
+		switch i := slices.IndexFunc(list.Suggestions, func(tx wire.Suggestion) bool { return tx.Hash == a.Hash }); {
+		case i < 0:
+		case shard == owner || list.Suggestions[i].For == a.Key:
+			return true, ""
+		case list.Suggestions[i].For != "":
+			return false, wire.Reserved(list.Suggestions[i].For)
+		case !list.Suggestions[i].Final:
+			return false, "its block is not final yet"
+		default:
+			return false, "the shard that has its address is below version 5: run `kestrel upgrade`"
+		}
+	}
+	return false, ""
 }
 
 // tellOfAdoptions has each shard forget its transactions that the others' keys have adopted.

@@ -20,7 +20,7 @@ func TestAnotherShardsTransactionIsAdoptedOnlyWhileThatShardListsIt(t *testing.T
 		r.play(func(shard int, request *wire.Request) *wire.Reply {
 			view, owner := new(wire.Recovery), shard == order.ShardOf("k", 2)
 			if listed && !owner && request.Recover.List != nil {
-				view.Suggestions = []wire.Suggestion{{Hash: hash}}
+				view.Suggestions = []wire.Suggestion{{Hash: hash, For: request.Recover.Reserve[0].Key}}
 			}
 			for _, a := range request.Recover.Adopt {
 				done := wire.Resolution{Unknown: true, Hearsay: owner}
@@ -58,5 +58,33 @@ func TestAnAdoptionNamesAKeyOfAnotherShardThatMakesTheCall(t *testing.T) {
 	})
 	if got := must.Get(r.client().Adopt(t.Context(), []client.Adoption{{Key: "k", TxHash: hash}})); len(got.Refused) != 1 || got.Refused[0].Why != rival {
 		t.Errorf("got %+v", got)
+	}
+}
+
+func TestAnotherShardsTransactionIsAdoptedOnlyByTheKeyForWhichItIsReserved(t *testing.T) {
+	for reserved, want := range map[string]string{"rival": wire.Reserved("rival"), "k": "the key has already run"} {
+		r, hash := newRig(t, 2), common.Hash{1}
+		var freed atomic.Bool
+		r.play(func(shard int, request *wire.Request) *wire.Reply {
+			view, owner := new(wire.Recovery), shard == order.ShardOf("k", 2)
+			if !owner && request.Recover.List != nil {
+				view.Suggestions = []wire.Suggestion{{Hash: hash, For: reserved}}
+			}
+			if !owner && len(request.Recover.Unreserve) > 0 {
+				freed.Store(true)
+			}
+			for _, a := range request.Recover.Adopt {
+				done := wire.Resolution{Unknown: true, Hearsay: owner}
+				if owner && !a.OwnOnly {
+					done = wire.Resolution{Refused: "the key has already run"}
+				}
+				view.Resolutions = append(view.Resolutions, done)
+			}
+			return &wire.Reply{Recovery: view}
+		})
+		got := must.Get(r.client().Adopt(t.Context(), []client.Adoption{{Key: "k", TxHash: hash}}))
+		if len(got.Refused) != 1 || got.Refused[0].Why != want || freed.Load() != (reserved == "k") {
+			t.Errorf("reserved for %s: got %+v", reserved, got)
+		}
 	}
 }

@@ -62,6 +62,7 @@ type Follower struct {
 	probes     probes
 	suggestion suggestion
 	agreement  agreement
+	covering   errand[[]wire.Cover]
 	// rest are the parts that did not fit in the last observation.
 	rest []wire.Block
 	// descent is the search for a base, while the ledger wants one.
@@ -107,6 +108,7 @@ func (f *Follower) Tell(state *wire.ChainState) (stuck bool) {
 	for _, signer := range state.Signers {
 		f.signers[signer] = true
 	}
+	f.seekCovers()
 	return stuck
 }
 
@@ -128,7 +130,7 @@ func (f *Follower) Due(head chain.Head, now time.Duration) bool {
 	// A new trigger may already be true. Each block is read again at most once for such.
 	newTrigger := f.probes.unread && !f.repeated
 	return head.BlockRef != cursor || newTrigger || f.state.Compare || f.state.Stopped || f.stateless || f.accounts.unexplained ||
-		f.agreement.ready() || now-f.observedAt >= idlePeriod
+		f.agreement.ready() || len(f.covering.done) > 0 || now-f.observedAt >= idlePeriod
 }
 
 // Observe reads the chain up to head, or part of the way.
@@ -142,7 +144,7 @@ func (f *Follower) Observe(ctx context.Context, head chain.Head, now time.Durati
 	}
 	f.observedAt, f.observed, f.repeated = now, head.BlockRef, head.BlockRef == f.state.Chain.Cursor
 	seen := &wire.Observation{ChainID: f.profile.ID, Epoch: f.state.Chain.Epoch}
-	seen.Suggested = f.suggested(head.BlockRef, now)
+	seen.Suggested, seen.Covers = f.suggested(head.BlockRef, now), f.collectCovers()
 	if f.waiting {
 		return seen, nil // The answer will say whether an order has come meanwhile.
 	}

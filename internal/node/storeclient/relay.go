@@ -22,6 +22,9 @@ func (r *relay) before(listen Listener) Listener {
 		case m.OutsideNews != nil:
 			r.spread(shard, m)
 			return
+		case m.Vouch != nil: // It is soon repeated.
+			r.pass(shard, m)
+			return
 		case m.Leader != nil:
 			r.brief(shard)
 		}
@@ -36,6 +39,10 @@ func (r *relay) spread(from int, m *wire.Message) {
 		return
 	}
 	r.latest[from] = m.OutsideNews
+	r.pass(from, m)
+}
+
+func (r *relay) pass(from int, m *wire.Message) {
 	for _, to := range r.shards {
 		if to.Number != from {
 			to.Send(m)

@@ -69,6 +69,10 @@ var Meanings = map[wire.WarningKind]Meaning{
 		Why:    "Every store has restarted, and no chain signs until this one has been compared with the journal, which may have lost data.",
 		Advice: "Mend the chain's endpoints. If it will stay down, and no store was restored from an old disk, pause it so that the others go on.",
 	},
+	wire.ShardSilent: {
+		Why:    "Another shard is down, behind or recovering. A person may have sent an order's call from one of its addresses, so some orders wait.",
+		Advice: "Bring that shard back, or finish its recovery. If all orders wait, check the chain's endpoints too.",
+	},
 	wire.LostCommits: {
 		Urgent: true,
 		Why:    "A store came back after an outage with commits that the others have lost, so the shard is halted.",

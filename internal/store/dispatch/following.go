@@ -31,6 +31,7 @@ type following struct {
 	outliving bool
 	advance   advance
 	symptoms  symptoms
+	covers    covers
 	// omitted are the lanes that the follower was last told to leave out of its blocks.
 	omitted []*laneState
 	// deferred means that the follower is not told to begin until the witnesses agree. A recovery has to
@@ -80,6 +81,7 @@ func (l *Leader) observation(s *session, seen *wire.Observation) {
 	if seen.Suggested != 0 {
 		c.queue.Suggest(seen.Suggested)
 	}
+	l.takeCovers(c, seen)
 	ruled, from := l.underFinality(seen), c.state.Cursor.Number
 	ruled.Debt = c.queue.DebtAfter(seen.Loads)
 	ops, propose := observationOps(ruled), l.propose
@@ -126,7 +128,7 @@ func (l *Leader) underFinality(seen *wire.Observation) *wire.Observation {
 // observationOps gives each block or part an operation of its own, so that orders can pass between them.
 func observationOps(seen *wire.Observation) (ops []ledger.Op) {
 	rest := *seen
-	rest.Unreadable, rest.OutsideTxs, rest.Loads, rest.Suggested = nil, nil, nil, 0
+	rest.Unreadable, rest.OutsideTxs, rest.Loads, rest.Suggested, rest.Covers = nil, nil, nil, 0, nil
 	for len(rest.Blocks) > 1 {
 		ops = append(ops, ledger.Op{Observation: &wire.Observation{ChainID: rest.ChainID, Epoch: rest.Epoch, Blocks: rest.Blocks[:1]}})
 		rest.Blocks = rest.Blocks[1:]
@@ -259,6 +261,7 @@ func (l *Leader) tellFollower(c *chainState, followed ledger.Followed) {
 	m := &wire.ChainState{
 		Chain: *c.state, Next: followed.Next, Explain: followed.Explain, Stopped: followed.Stopped, Compare: !c.matched,
 		Confirm: followed.Stopped && followed.Next == wanted.Confirm, AgreedTo: wanted.AgreedTo, Tag: rule.Tag, Pools: wanted.Pools,
+		Uncovered: l.uncovered(c),
 	}
 	if wanted.Base {
 		m.Next = wanted.Confirm

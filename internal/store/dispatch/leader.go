@@ -217,6 +217,8 @@ func (l *Leader) Receive(peer Peer, m *wire.Message, now Clock) {
 		l.observation(s, m.Observation)
 	case m.OutsideNews != nil && executor:
 		l.hearNeighbour(m.OutsideNews)
+	case m.Vouch != nil && executor:
+		l.hearVouch(m.Vouch)
 	}
 }
 
@@ -237,7 +239,7 @@ func (l *Leader) Step(now Clock) time.Duration {
 		if c.deferred && c.holder != nil {
 			c.attach(l)
 		}
-		if c.compared {
+		if l.covered(c) && c.compared {
 			next = min(next, l.schedule.HandOut(c.queue, now))
 		}
 	}

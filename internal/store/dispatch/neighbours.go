@@ -62,6 +62,7 @@ func (l *Leader) reviewNeighbours() {
 			s.Send(&wire.Message{OutsideNews: n.own})
 		}
 	}
+	l.reviewCovers()
 }
 
 func saysSame(a, b *wire.OutsideNews) bool {

@@ -112,6 +112,8 @@ func (l *Leader) laneView(ln *laneState) wire.LaneView {
 		view.Health, view.Detail = wire.Reconciling, "waiting for an outside transaction to become final"
 	case !ln.chain.compared:
 		view.Health = wire.Reconciling
+	case l.waitsForCover(ln.chain) != "":
+		view.Health, view.Detail = wire.Reconciling, l.waitsForCover(ln.chain)
 	default:
 		view.Health, view.Detail = ln.queue.Health, ln.queue.Detail
 	}

@@ -72,6 +72,8 @@ func (l *Ledger) adopt(a wire.Adopt, by string, others *rivals) wire.Resolution 
 		return wire.Resolution{Unknown: true, Hearsay: true}
 	case !final:
 		return wire.Resolution{Refused: notFinal}
+	case tx.For != "":
+		return wire.Resolution{Refused: wire.Reserved(tx.For)}
 	case saved != nil && callRan(saved):
 		return wire.Resolution{Refused: "the key has already run, as transaction " + saved.Inclusion.Hash.Hex()}
 	case saved != nil && saved.HasSlot() && !saved.Ended():

@@ -144,6 +144,8 @@ func (l *Ledger) apply(op *Op) (out Outcome) {
 		l.raise(op.Raise)
 	case op.Recover != nil:
 		out.Recovery = l.takeStep(op.Recover)
+	case op.Cover != nil:
+		l.legally(func() { l.cover(op.Cover) })
 	case op.HaltAll != "":
 		l.haltInWords(op.HaltAll)
 	}

@@ -90,6 +90,7 @@ func (l *Ledger) rewind(c *chain, from uint64) {
 	}
 	if from <= c.newest().Ref.Number {
 		l.undoOutside(c, from)
+		c.uncover(from)
 	}
 	for len(c.blocks) > 0 && c.newest().Ref.Number >= from {
 		last := len(c.blocks) - 1

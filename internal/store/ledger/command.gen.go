@@ -223,8 +223,8 @@ func (z *Grant) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Op) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 23
-	o = append(o, 0xdc, 0x0, 0x17)
+	// array header, size 24
+	o = append(o, 0xdc, 0x0, 0x18)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Submit)))
 	for za0001 := range z.Submit {
 		o, err = z.Submit[za0001].MarshalMsg(o)
@@ -370,6 +370,15 @@ func (z *Op) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendNil(o)
 	} else {
 		o = msgp.AppendUint64(o, *z.Generation)
+	}
+	if z.Cover == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Cover.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Cover")
+			return
+		}
 	}
 	return
 }
@@ -825,6 +834,25 @@ func (z *Op) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Cover = nil
+		} else {
+			if z.Cover == nil {
+				z.Cover = new(wire.Cover)
+			}
+			bts, err = z.Cover.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Cover")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -912,6 +940,11 @@ func (z *Op) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += msgp.Uint64Size
+	}
+	if z.Cover == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Cover.Msgsize()
 	}
 	return
 }

@@ -61,6 +61,8 @@ type Op struct {
 	AfterRule *AfterRule
 	// Generation, if set, is the only one in which Submit counts. It counts from version 5.
 	Generation *uint64
+	// Cover counts from version 5.
+	Cover *wire.Cover
 
 	// proven may hold, for each transaction of Journal, the version of its order that it is known to sign. It is not in the log.
 	proven []*order.Order

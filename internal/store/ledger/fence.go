@@ -88,6 +88,9 @@ func (l *Ledger) fenceProgress(ln *order.Lane, configured []wire.LaneWindow) (wi
 	if lost := l.chains[ln.ID.ChainID].Unrecorded; lost > 0 {
 		view.Unwatched = fmt.Sprintf("its chain has had %d more outside transactions than can be listed", lost)
 	}
+	if l.recovery.Forgot {
+		view.Unwatched = fmt.Sprintf("keys may have adopted over %d transactions of another shard's addresses in the lost history, and only the last of those are remembered", maxGiven)
+	}
 	view.Window = configured[known].Window
 	i := findWindow(l.recovery.Fences, ln.ID)
 	if i < 0 || l.recovery.Fences[i].Window < view.Window {

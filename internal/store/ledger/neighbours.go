@@ -17,11 +17,7 @@ import (
 // Those transactions take no part in their recoveries, since Kestrel never sends an order from another shard's address.
 
 const (
-	// sharedInRecovery is how many of a chain's transactions a recovering shard tells of. They are the newest, since
-	// it can have very many, and what a person sends during the recovery comes after those.
-	sharedInRecovery = 128
-	// maxShared and maxSharedBytes bound the transactions that a shard tells of at once. Past maxKept, those of its recovery are thinned out.
-	maxKept        = 2 * maxShared
+	// maxShared and maxSharedBytes bound the transactions that a shard tells of at once.
 	maxShared      = 4096
 	maxSharedBytes = 2 << 20
 	// maxGiven is how many transactions a shard remembers that other shards' keys have adopted, and how many that its own have.
@@ -61,24 +57,24 @@ func (l *Ledger) NewsMark() (mark [3]uint64) {
 
 // OutsideNews returns what other shards must know of this one's outside transactions.
 func (l *Ledger) OutsideNews() *wire.OutsideNews {
-	// A shard that has gone back in time has yet to see again what it once told.
+	// A shard that has gone back in time has yet to see again what it once told. It vouches for nothing, so the others read for themselves.
 	news := &wire.OutsideNews{Shard: l.shard, Generation: l.Generation(), Index: l.meta.Applied, Whole: !l.Recovering(), Txs: slices.Clone(l.neighbours.given.Txs)}
-	news.Taken = slices.Clone(l.neighbours.given.Taken)
+	news.Taken, news.Given = slices.Clone(l.neighbours.given.Taken), l.neighbours.given.Given
 	size := news.Msgsize()
 	for _, c := range l.sortedChains() {
-		if c.calls.successes == nil {
+		if c.calls.successes == nil || l.Recovering() {
 			continue
 		}
 		told := 0
 		c.calls.successes.Reverse(func(tx *Outside) bool {
 			shared := l.shared(tx)
-			if size+shared.Msgsize() > maxSharedBytes || len(news.Txs) == maxShared || l.Recovering() && told == sharedInRecovery {
+			if size+shared.Msgsize() > maxSharedBytes || len(news.Txs) == maxShared {
 				return false
 			}
 			news.Txs, size, told = append(news.Txs, shared), size+shared.Msgsize(), told+1
 			return true
 		})
-		if told < c.calls.successes.Len() && !l.Recovering() {
+		if told < c.calls.successes.Len() {
 			news.Whole, news.Untold = false, append(news.Untold, c.ID)
 		}
 	}
@@ -88,7 +84,6 @@ func (l *Ledger) OutsideNews() *wire.OutsideNews {
 func (l *Ledger) shared(tx *Outside) wire.SharedTx {
 	return wire.SharedTx{
 		Slot: tx.Slot, Inclusion: tx.Inclusion, Final: l.isFinal(tx), Call: tx.Call, Checksum: tx.Checksum, Summed: tx.Summed, Start: tx.Start,
-		InRecovery: l.Recovering(),
 	}
 }
 
@@ -109,62 +104,52 @@ func (l *Ledger) hearNeighbour(news *wire.OutsideNews) {
 		return
 	}
 	n := &l.neighbours
-	old, fresh := cmp.Or(n.byShard[news.Shard], new(neighbour)), &neighbour{News: *news}
+	old := cmp.Or(n.byShard[news.Shard], new(neighbour))
+	fresh := &neighbour{News: *news, Sighted: old.Sighted}
 	fresh.News.Txs = l.merged(old.News.Txs, news)
 	listed := map[common.Hash]bool{}
 	for _, tx := range fresh.News.Txs {
 		listed[tx.Inclusion.Hash] = true
 	}
 	fresh.Adopted = slices.DeleteFunc(slices.Clone(old.Adopted), func(hash common.Hash) bool { return !listed[hash] })
-	before := n.open
-	n.byShard[news.Shard], n.unsaved = fresh, true
-	n.index()
+	if l.Recovering() && news.Given > old.News.Given+maxGiven {
+		l.recovery.Forgot = true
+	}
+	n.byShard[news.Shard] = fresh
+	l.reviewNeighbours()
 	for _, tx := range fresh.News.Txs { // An operator has said so, in a history that this shard has lost.
 		if tx.For != "" && n.open[tx.Inclusion.Hash] != nil {
 			l.adopt(wire.Adopt{Key: tx.For, Hash: tx.Inclusion.Hash, OtherCall: true, AnyRevision: true, Indexed: true}, RestraintsBy, nil)
 		}
 	}
 	l.dropAdoptedElsewhere(news.Taken)
-	changed := !slices.Equal(old.News.Untold, news.Untold)
-	l.outsideResolved = l.outsideResolved || changed || hasMore(before, n.open)
+}
+
+// reviewNeighbours holds and frees orders by what is now known of other shards.
+func (l *Ledger) reviewNeighbours() {
+	n := &l.neighbours
+	before, untold := n.open, n.untold
+	n.index()
+	changed := !slices.Equal(untold, n.untold)
+	n.unsaved, l.outsideResolved = true, l.outsideResolved || changed || hasMore(before, n.open)
 	if (changed || hasMore(n.open, before)) && !l.Recovering() { // A recovery holds every order.
 		l.holdSuspects(l.residents(func(o *order.Order) bool { return n.suspect(o.Spec) }))
 	}
 }
 
-// merged returns what is kept of a shard's transactions. Of those that partial news leaves out, the ones that a
-// recovery alone has told of go first, unless they hold an order.
+// merged returns what is kept of a shard's transactions. What partial news leaves out stays.
 func (l *Ledger) merged(old []wire.SharedTx, news *wire.OutsideNews) (kept []wire.SharedTx) {
-	firm, told := map[common.Hash]bool{}, map[common.Hash]bool{}
-	for _, tx := range old {
-		firm[tx.Inclusion.Hash] = !tx.InRecovery
-	}
+	told := map[common.Hash]bool{}
 	for _, tx := range news.Txs {
-		hash := tx.Inclusion.Hash
-		if tx.InRecovery = tx.InRecovery && !firm[hash]; !told[hash] && (tx.For == "" || l.owns(tx.For)) {
+		if !told[tx.Inclusion.Hash] && (tx.For == "" || l.owns(tx.For)) {
 			kept = append(kept, tx)
 		}
-		told[hash] = true
+		told[tx.Inclusion.Hash] = true
 	}
 	if !news.Whole {
-		kept = append(kept, slices.DeleteFunc(slices.Clone(old), func(tx wire.SharedTx) bool { return told[tx.Inclusion.Hash] })...)
+		kept = append(kept, without(old, func(tx wire.SharedTx) bool { return told[tx.Inclusion.Hash] })...)
 	}
-	if len(kept) <= maxKept {
-		return kept
-	}
-	holding, seen := map[common.Hash]bool{}, map[*Outside]bool{}
-	for _, o := range l.residents(func(o *order.Order) bool { return heldInDoubt(o) && firstOf(l.neighbours.making(o.Spec)) != nil }) {
-		if first := firstOf(l.neighbours.making(o.Spec)); !seen[first] {
-			seen[first] = true
-			for tx := range l.neighbours.making(o.Spec) {
-				holding[tx.Inclusion.Hash] = true
-			}
-		}
-	}
-	kept = slices.DeleteFunc(kept, func(tx wire.SharedTx) bool {
-		return tx.InRecovery && !told[tx.Inclusion.Hash] && !holding[tx.Inclusion.Hash]
-	})
-	return kept[:min(len(kept), maxOutside)]
+	return kept[:min(len(kept), maxSighted)]
 }
 
 // hasMore reports whether a set has a transaction that another lacks.
@@ -187,8 +172,10 @@ func (n *neighbours) index() {
 	for _, shard := range slices.Sorted(maps.Keys(n.byShard)) {
 		known := n.byShard[shard]
 		n.untold = append(n.untold, known.News.Untold...)
-		for i := range known.News.Txs {
-			n.open[known.News.Txs[i].Inclusion.Hash] = &known.News.Txs[i]
+		for _, txs := range [][]wire.SharedTx{known.Sighted, known.News.Txs} {
+			for i := range txs {
+				n.open[txs[i].Inclusion.Hash] = &txs[i]
+			}
 		}
 		for _, hash := range known.Adopted {
 			delete(n.open, hash)
@@ -219,7 +206,8 @@ func (l *Ledger) findAnywhere(hash common.Hash) (tx *Outside, final bool) {
 		return tx, l.isFinal(tx)
 	}
 	if shared := l.neighbours.open[hash]; shared != nil {
-		return outsideOf(shared), shared.Final
+		c, block := l.chains[shared.Slot.Lane.ChainID], shared.Inclusion.Block
+		return outsideOf(shared), shared.Final || c != nil && block.Number <= c.Final && l.Follows(c.ID, block)
 	}
 	return nil, false
 }
@@ -232,9 +220,13 @@ func (l *Ledger) dropAdopted(slot order.Slot, hash common.Hash) (elsewhere bool)
 		return false
 	}
 	if n := &l.neighbours; n.open[hash] != nil {
+		adopted := func(tx wire.SharedTx) bool { return tx.Inclusion.Hash == hash }
 		for _, known := range n.byShard {
-			if slices.ContainsFunc(known.News.Txs, func(tx wire.SharedTx) bool { return tx.Inclusion.Hash == hash }) {
+			if slices.ContainsFunc(known.News.Txs, adopted) {
 				known.Adopted = append(known.Adopted, hash)
+			}
+			if slices.ContainsFunc(known.Sighted, adopted) {
+				known.Sighted = without(known.Sighted, adopted)
 			}
 		}
 		n.calls[slot.Lane.ChainID].remove(outsideOf(n.open[hash]))
@@ -250,10 +242,27 @@ func (l *Ledger) dropAdoptedElsewhere(adoptions []wire.Adopt) {
 	for _, a := range adoptions {
 		if tx := l.findOutside(a.Hash); tx != nil && l.isFinal(tx) && l.version >= 5 {
 			n, given := &l.neighbours, l.shared(tx)
-			given.For, given.InRecovery = a.Key, false
+			given.For = a.Key
+			n.given.Given++
 			n.given.Txs, n.unsaved = append(n.given.Txs[max(len(n.given.Txs)+1-maxGiven, 0):], given), true
 			l.dropAdopted(tx.Slot, a.Hash)
 		}
+	}
+}
+
+// reserve keeps final transactions for the keys of other shards that are about to adopt them, or with keep unset gives them up.
+// It is the one place at which two adoptions of a transaction meet.
+func (l *Ledger) reserve(adoptions []wire.Adopt, keep bool) {
+	for _, a := range adoptions {
+		tx := l.findOutside(a.Hash)
+		if tx == nil || l.version < 5 || l.owns(a.Key) || !l.isFinal(tx) || tx.For != "" && tx.For != a.Key {
+			continue
+		}
+		reserved := *tx
+		if reserved.For = ""; keep {
+			reserved.For = a.Key
+		}
+		l.chains[tx.Slot.Lane.ChainID].setOutside(a.Hash, &reserved)
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -112,17 +111,6 @@ func TestNoRecoveryEndsTheHoldOfAnotherShardsTransaction(t *testing.T) {
 	})
 }
 
-// The shard that has the address is down, so no news comes.
-func TestOpenBug105ACallFromTheAddressOfAShardThatIsDownHoldsItsOrder(t *testing.T) {
-	knownbug.Expect(t, 105)
-	runBeside(t, func(r, _ *rig, tag string) {
-		stop := spec(tag + "stop")
-		r.submit(stop, wire.Saved)
-		r.mine(outsideTx(order.LaneID{ChainID: 1, Signer: common.Address{0xa, 1}}, 0, stop.Call))
-		r.journal(r.write(laneB, stop.Key, order.Original), ledger.ErrOrder)
-	})
-}
-
 func TestEveryCallOfAnotherShardsAddressHoldsItsOrderHoweverMany(t *testing.T) {
 	for count, othersWait := range map[int]bool{200: false, 5000: true} {
 		runBeside(t, func(r, other *rig, tag string) {
@@ -207,32 +195,6 @@ func TestARestoredShardIsToldWhichOfItsTransactionsOthersHaveAdopted(t *testing.
 	})
 }
 
-func TestAnotherShardsLostOrdersPushOutNoHold(t *testing.T) {
-	runBeside(t, func(r, other *rig, tag string) {
-		early, during := spec(tag+"early"), spec(tag+"during")
-		r.submit(during, wire.Saved)
-		other.ranOutside(early)
-		r.hear(other.news())
-		other.restore()
-		other.ranOutside(during)
-		news := other.news()
-		news.Txs = news.Txs[:1]
-		r.hear(news)
-		for round := range 10 {
-			lost := news.Txs[0]
-			news.Index, news.Txs, lost.Call = news.Index+1, nil, common.Hash{1}
-			for i := range 1000 {
-				lost.Inclusion.Hash = common.Hash{byte(round), byte(i), byte(i >> 8)}
-				news.Txs = append(news.Txs, lost)
-			}
-			r.hear(news)
-		}
-		r.submit(early, wire.Saved)
-		r.expect(early.Key, order.Waiting, "")
-		r.expect(during.Key, order.Waiting, "")
-	})
-}
-
 func TestAnUnknownKeyTakesNoTransactionThatAnotherShardsKeyMayHaveSent(t *testing.T) {
 	runBeside(t, func(r, other *rig, tag string) {
 		other.ranOutside(spec("first")) // Both rigs number their hashes alike.
@@ -247,5 +209,49 @@ func TestAnUnknownKeyTakesNoTransactionThatAnotherShardsKeyMayHaveSent(t *testin
 		}
 		r.adoptAs(wire.Adopt{Key: tag + "new", Hash: ours, Rival: "by hand"}, `"by hand"`)
 		r.adopt(tag+"new", ours, "")
+	})
+}
+
+func TestARecoveryDoesNotEndPastAdoptionsThatAreForgotten(t *testing.T) {
+	runBeside(t, func(r, other *rig, tag string) {
+		oldest := spec(tag + "oldest")
+		r.submit(oldest, wire.Saved)
+		given := []wire.Adopt{{Key: oldest.Key, Hash: other.ranOutside(oldest)}}
+		var later []wire.Receipt
+		for i := range order.Nonce(1024) {
+			receipt := outsideTx(laneA, 1+i, spec("later").Call)
+			receipt.Hash = common.Hash{0xad, byte(i), byte(i >> 8)}
+			later, given = append(later, receipt), append(given, wire.Adopt{Key: tag + receipt.Hash.Hex(), Hash: receipt.Hash})
+		}
+		other.mine(later...)
+		other.finalize()
+		other.step(wire.Recover{AdoptedElsewhere: given})
+		r.restore()
+		r.hear(other.news())
+		r.submit(oldest, wire.AlreadySaved)
+		r.fence()
+		r.endRecovery("only the last of those are remembered")
+	})
+}
+
+func TestATransactionIsReservedForOneKeyOfAnotherShard(t *testing.T) {
+	runBeside(t, func(r, _ *rig, tag string) {
+		theirs := "{0}"
+		for i := 0; order.ShardOf(theirs, 2) == 0; i++ {
+			theirs = fmt.Sprintf("{%d}", i)
+		}
+		ours := spec(tag + "stop")
+		r.submit(ours, wire.Saved)
+		hash := r.ranOutside(ours)
+		r.finalize()
+		first, second := []wire.Adopt{{Key: theirs + "a", Hash: hash}}, []wire.Adopt{{Key: theirs + "b", Hash: hash}}
+		r.step(wire.Recover{Reserve: first})
+		r.step(wire.Recover{Reserve: second, Unreserve: second})
+		if listed, _ := r.Suggest(&wire.ListOutside{Limit: 1}); listed[0].For != first[0].Key {
+			r.Errorf("it is kept for %q", listed[0].For)
+		}
+		r.adopt(ours.Key, hash, first[0].Key)
+		r.step(wire.Recover{Unreserve: first})
+		r.adopt(ours.Key, hash, "")
 	})
 }

@@ -60,6 +60,7 @@ func (l *Ledger) observe(seen *wire.Observation) *Followed {
 	if len(c.blocks) == 0 && !c.begin(seen) {
 		return &Followed{}
 	}
+	l.beginCoverage(c)
 	if l.version >= 4 && seen.Debt != nil {
 		c.Debt = *seen.Debt
 	}

@@ -9,10 +9,104 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Coverage) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendInt(o, z.Shard)
+	o = msgp.AppendUint64(o, z.Seen)
+	o = msgp.AppendUint64(o, z.Vouched)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Next)))
+	for za0001 := range z.Next {
+		o, err = z.Next[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Next", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Coverage) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Shard, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Shard")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Seen, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Seen")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Vouched, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Vouched")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Next")
+			return
+		}
+		if cap(z.Next) >= int(zb0002) {
+			z.Next = (z.Next)[:zb0002]
+		} else {
+			z.Next = make([]order.Slot, zb0002)
+		}
+		for za0001 := range z.Next {
+			bts, err = z.Next[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Next", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Coverage) Msgsize() (s int) {
+	s = 1 + msgp.IntSize + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Next {
+		s += z.Next[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Outside) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o, err = z.Slot.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Slot")
@@ -51,6 +145,7 @@ func (z *Outside) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.Undone)
 	o = msgp.AppendBool(o, z.Again)
+	o = msgp.AppendString(o, z.For)
 	return
 }
 
@@ -154,6 +249,14 @@ func (z *Outside) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.For, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "For")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -174,7 +277,7 @@ func (z *Outside) Msgsize() (s int) {
 	} else {
 		s += z.Start.Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.For)
 	return
 }
 
@@ -595,8 +698,8 @@ func (z *causeRecord) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *chainRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o = msgp.AppendBool(o, z.Restarted)
 	o = msgp.AppendUint64(o, z.RestartWindowEnd)
 	o = msgp.AppendUint64(o, z.Fork)
@@ -628,6 +731,14 @@ func (z *chainRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Tallied")
 		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Coverages)))
+	for za0001 := range z.Coverages {
+		o, err = z.Coverages[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Coverages", za0001)
+			return
+		}
 	}
 	return
 }
@@ -771,6 +882,27 @@ func (z *chainRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Coverages")
+			return
+		}
+		if cap(z.Coverages) >= int(zb0003) {
+			z.Coverages = (z.Coverages)[:zb0003]
+		} else {
+			z.Coverages = make([]Coverage, zb0003)
+		}
+		for za0001 := range z.Coverages {
+			bts, err = z.Coverages[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Coverages", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -785,7 +917,10 @@ func (z *chainRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *chainRecord) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + z.Suspicion.Msgsize() + 1 + msgp.StringPrefixSize + len(z.Doubt.Why) + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + z.Halts.Msgsize() + z.AcceptedFork.Msgsize() + msgp.Uint64Size + z.Tallied.Msgsize()
+	s = 1 + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + z.Suspicion.Msgsize() + 1 + msgp.StringPrefixSize + len(z.Doubt.Why) + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + z.Halts.Msgsize() + z.AcceptedFork.Msgsize() + msgp.Uint64Size + z.Tallied.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Coverages {
+		s += z.Coverages[za0001].Msgsize()
+	}
 	return
 }
 

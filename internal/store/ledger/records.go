@@ -12,7 +12,7 @@ import (
 //go:generate go tool msgp -io=false -tests=false -unexported -o records.gen.go
 //msgp:replace common.Address with:packedAddress
 //msgp:replace common.Hash with:packedHash
-//msgp:vartuple meta laneRecord block group chainRecord Outside doubt alarm move halts causeRecord
+//msgp:vartuple meta laneRecord block group chainRecord Coverage Outside doubt alarm move halts causeRecord
 
 type (
 	packedAddress [20]byte
@@ -62,6 +62,17 @@ type chainRecord struct {
 	RestartedIn uint64
 	// Tallied is kept from version 5.
 	Tallied Tallied
+	// Coverages has one for each other shard that has an address, from version 5.
+	Coverages []Coverage
+}
+
+// Coverage is how far the blocks of a chain are accounted for, as to one other shard.
+type Coverage struct {
+	Shard int
+	// Seen is the last such block, and Vouched the last for which that shard has vouched.
+	Seen, Vouched uint64
+	// Next has, where it is known, each address's first nonce that is not accounted for.
+	Next []order.Slot
 }
 
 // Outside is a mined transaction from one of our keys that belongs to no order in the journal.
@@ -79,6 +90,8 @@ type Outside struct {
 	Start *order.Call
 	// Undone means that a reorg has taken it out of its block, and that it can be mined again. Again means that it has been. Both count from version 5.
 	Undone, Again bool
+	// For is the key of another shard that is about to adopt it, if one is. It counts from version 5.
+	For string
 }
 
 // halts holds why a lane or a chain may be halted.

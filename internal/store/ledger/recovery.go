@@ -75,6 +75,8 @@ func (l *Ledger) takeStep(step *wire.Recover) *wire.Recovery {
 		out.Resolutions = append(out.Resolutions, resolution)
 	}
 	l.dropAdoptedElsewhere(step.AdoptedElsewhere)
+	l.reserve(step.Reserve, true)
+	l.reserve(step.Unreserve, false)
 	for _, hash := range step.Dismiss {
 		out.Resolutions = append(out.Resolutions, l.dismiss(hash))
 	}
@@ -174,7 +176,7 @@ func (l *Ledger) beginRecovery(rollback wire.Rollback) {
 		r.KeptGeneration, r.BeganIn = unfinished.Rollback.Generation, l.meta.Applied
 	}
 	if unfinished.Active {
-		r.NewestLost = unfinished.NewestLost
+		r.NewestLost, r.Forgot = unfinished.NewestLost, unfinished.Forgot
 	}
 	l.meta.LastEvent, l.events = r.EventFloor, eventLog{taken: r.EventFloor}
 	l.startSweep(holding, "")

@@ -12,8 +12,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *neighbour) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.News.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "News")
@@ -24,6 +24,14 @@ func (z *neighbour) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = (*packedHash)(&z.Adopted[za0001]).MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Adopted", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Sighted)))
+	for za0002 := range z.Sighted {
+		o, err = z.Sighted[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Sighted", za0002)
 			return
 		}
 	}
@@ -68,6 +76,27 @@ func (z *neighbour) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sighted")
+			return
+		}
+		if cap(z.Sighted) >= int(zb0003) {
+			z.Sighted = (z.Sighted)[:zb0003]
+		} else {
+			z.Sighted = make([]wire.SharedTx, zb0003)
+		}
+		for za0002 := range z.Sighted {
+			bts, err = z.Sighted[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Sighted", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -86,14 +115,18 @@ func (z *neighbour) Msgsize() (s int) {
 	for za0001 := range z.Adopted {
 		s += (*packedHash)(&z.Adopted[za0001]).Msgsize()
 	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Sighted {
+		s += z.Sighted[za0002].Msgsize()
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *recoveryRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 18
-	o = append(o, 0xdc, 0x0, 0x12)
+	// array header, size 19
+	o = append(o, 0xdc, 0x0, 0x13)
 	o, err = z.Rollback.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Rollback")
@@ -169,6 +202,7 @@ func (z *recoveryRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0007 := range z.Saw {
 		o = msgp.AppendUint64(o, z.Saw[za0007])
 	}
+	o = msgp.AppendBool(o, z.Forgot)
 	return
 }
 
@@ -416,6 +450,14 @@ func (z *recoveryRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Forgot, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Forgot")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -454,7 +496,7 @@ func (z *recoveryRecord) Msgsize() (s int) {
 	for za0006 := range z.Replays {
 		s += msgp.StringPrefixSize + len(z.Replays[za0006])
 	}
-	s += z.NewestLost.Msgsize() + msgp.ArrayHeaderSize + (len(z.Saw) * (msgp.Uint64Size))
+	s += z.NewestLost.Msgsize() + msgp.ArrayHeaderSize + (len(z.Saw) * (msgp.Uint64Size)) + msgp.BoolSize
 	return
 }
 

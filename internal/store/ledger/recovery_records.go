@@ -45,6 +45,8 @@ type recoveryRecord struct {
 	NewestLost wire.Commit
 	// Saw has, for each of Replays, how many of those its client has seen.
 	Saw []uint64
+	// Forgot means that another shard no longer knows of all that this one's keys may have adopted in the lost history.
+	Forgot bool
 }
 
 // neighbour is what is known of another shard's outside transactions.
@@ -52,6 +54,8 @@ type neighbour struct {
 	News wire.OutsideNews
 	// Adopted are those of them that keys of this shard have adopted.
 	Adopted []common.Hash
+	// Sighted are the calls of its addresses that this shard has read itself, in blocks for which it has not vouched.
+	Sighted []wire.SharedTx
 }
 
 // sweep has yet to visit the orders from Next to Last.

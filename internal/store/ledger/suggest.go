@@ -74,7 +74,7 @@ func (l *Ledger) suggest(m *match, calls map[string]int, to map[*Outside]wire.Su
 		to[tx] = wire.Suggestion{
 			Slot: tx.Slot, Hash: tx.Inclusion.Hash, Block: tx.Inclusion.Block.Number, Final: l.isFinal(tx), To: tx.To,
 			Reverted: tx.Inclusion.Outcome == order.CallReverted, Keys: turns[i].keys, MoreKeys: len(m.keys) + len(m.strangers) - len(turns[i].keys),
-			Unique: sole && !setsDiffer, InTurn: inTurn, Unheard: unheard, SetsDiffer: setsDiffer,
+			Unique: sole && !setsDiffer, InTurn: inTurn, Unheard: unheard, SetsDiffer: setsDiffer, For: tx.For,
 		}
 	}
 }
