@@ -31,3 +31,29 @@ func TestACallSentFromAnotherShardsAddressHoldsItsOrder(t *testing.T) {
 	}
 	c.step(true, "nothing to recover")
 }
+
+// The stop's shard comes back alone, to a chain on which the stop is due.
+func TestACallSentFromTheAddressOfAShardThatIsDownHoldsItsOrder(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devnet.Options{Layout: devnet.Layout{Shards: 2, Stores: 1, Keys: 2}})
+	stop, sound := c.stopAtZero("{a}by-hand"), c.stopAtZero("{a}sound")
+	c.submit(stop, sound)
+	own, lanes, shards := order.ShardOf(stop.Key, 2), must.Get(c.api.Lanes(c.ctx())), must.Get(c.api.Status(c.ctx())).Shards
+	other := lanes[slices.IndexFunc(lanes, func(ln client.Lane) bool { return ln.Shard != own })]
+	must.Do(t, c.Kill(shards[own].Leader, shards[other.Shard].Leader))
+	hash := must.Get(c.control().MineOutside(c.ctx(), simchain.Outside{From: other.Signer, To: stop.To, Data: stop.Data}))
+	c.crashPrice()
+	must.Do(t, c.Restart(shards[own].Leader))
+	c.reach(client.Included, sound.Key)
+	if o := c.order(stop.Key); !o.Held || len(o.Attempts) > 0 {
+		t.Fatalf("it is %+v", o)
+	}
+	must.Do(t, c.Restart(shards[other.Shard].Leader))
+	eventually(t, "the transaction is final, and adopted", func() bool {
+		_, err := c.tryRecover("adopt", stop.Key, hash.Hex())
+		return err == nil
+	})
+	if o := c.order(stop.Key); o.State != client.Confirmed || o.TxHash != hash || len(o.Attempts) > 0 {
+		t.Errorf("adopted as %+v", o)
+	}
+}

@@ -21,8 +21,8 @@ func runCovered(t *testing.T, test func(r, other *rig, tag string)) {
 	})
 }
 
-// sight follows a block in which the other shard's address makes a spec's call, and reads that.
-func (r *rig) sight(s *order.Spec) common.Hash {
+// readOther follows a block in which the other shard's address makes a spec's call, and reads that.
+func (r *rig) readOther(s *order.Spec) common.Hash {
 	r.mine()
 	at, from := r.Chain(1).Cursor, r.Coverages(1)[0].Seen+1
 	tx := wire.SharedTx{Slot: order.Slot{Lane: theirLane}, Inclusion: order.Inclusion{Block: at, Hash: s.Call.Digest(), Outcome: order.CallSucceeded}, Call: s.Call.Digest()}
@@ -38,7 +38,7 @@ func TestACallThatIsSightedHoldsItsOrdersUntilItsShardVouches(t *testing.T) {
 	runCovered(t, func(r, _ *rig, tag string) {
 		stop, before := spec(tag+"stop"), r.Chain(1).Cursor
 		r.submit(stop, wire.Saved)
-		r.sight(stop)
+		r.readOther(stop)
 		r.submit(spec(tag+"late", calling(stop)), wire.Saved)
 		r.vouchFor(before)
 		r.vouchFor(order.BlockRef{Number: r.Chain(1).Cursor.Number, Hash: common.Hash{0xff}}) // That is of another fork.
@@ -59,7 +59,7 @@ func TestACallOfARecoveringShardHoldsItsOrderAndIsAdopted(t *testing.T) {
 		if other.Vouch(1) != nil {
 			r.Fatal("a recovering shard vouches")
 		}
-		hash := r.sight(stop)
+		hash := r.readOther(stop)
 		r.hear(other.news())
 		r.journal(r.write(laneB, stop.Key, order.Original), ledger.ErrOrder)
 		r.adopt(stop.Key, hash, "not final")
@@ -74,7 +74,7 @@ func TestAReorgUncoversBlocksAndEndsNoHold(t *testing.T) {
 	runCovered(t, func(r, _ *rig, tag string) {
 		stop := spec(tag + "stop")
 		r.submit(stop, wire.Saved)
-		r.sight(stop)
+		r.readOther(stop)
 		r.mine()
 		late := &wire.Cover{ChainID: 1, Shard: 1, From: firstBlock + 2, Through: r.Chain(1).Cursor}
 		r.mineAt(firstBlock + 1)
