@@ -12,9 +12,9 @@ A key adopts such a transaction by its hash. The executor then tells the shard t
 
 | Choice | Why |
 |---|---|
-| A recovering shard tells of only the newest 128 transactions of each chain, and its news only adds. | A recovery can list 500,000, and a restored shard has yet to see again what it once told. Neither may lift a hold. |
+| A recovering shard's news only adds. | A restored shard has yet to see again what it once told, and that may lift no hold. |
 | Other shards' transactions take no part in a recovery's matches, and do not keep it from ending. | Kestrel never sends an order from another shard's address. The order with that call stays held after the end. |
-| Every shard following every address was rejected. | It cannot tell another shard's orders from outside transactions without that shard's journal. |
+| Every shard following every address all the time was rejected. | It cannot tell another shard's orders from outside transactions without that shard's journal, and would read and log every transaction of the cluster. |
 
 **Tests.** `TestACallSentFromAnotherShardsAddressHoldsItsOrder`, on real processes, failed before the fix. It now waits for the hold, since the news takes a moment, and goes on to adopt the transaction and fire the stop.
 `neighbours_test.go` has late news, a dismissal, a repeated adoption and both shards' recoveries. It was written with the fix.
@@ -31,18 +31,33 @@ Another independent tester, a model, broke it in five ways.
 | A restore lost such an adoption, and the key traded again. | The shard that has the address keeps the last 1,024 with their keys, and goes on telling of them. A shard that lacks one adopts it again. | `TestAShardThatLosesAnAdoptionIsToldOfItAgain` |
 | A stop that was still held at `resume` lost its replayed revision, and expired. That undid the fix of [bug 106](bug-106-replaced-terms.md). | An order that stays held keeps what was replayed of it. | `TestARevisionOutlastsAHoldThatOutlastsTheRecovery` |
 | A restore of the shard that has the address gave an adopted transaction to a second key. | The adopting shard keeps its last 1,024 too, and tells of them. | `TestARestoredShardIsToldWhichOfItsTransactionsOthersHaveAdopted` |
-| The 15,000 lost orders of a recovering shard pushed an older call out of what the other kept, and its stop traded again. | Only what a recovery alone has told of is dropped for room, and only if it holds no order. | `TestAnotherShardsLostOrdersPushOutNoHold` |
+| The 15,000 lost orders of a recovering shard pushed an older call out of what the other kept, and its stop traded again. | At first, only what held no order was dropped for room. Now a recovering shard tells of none, as below. | Gone with that rule |
 
 On processes the five cases and their controls passed.
 
 That tester also suspected that keys of two shards could adopt one transaction, since a shard's knowledge of another's is a little old. The executor now asks the shard that has the address just before.
-`TestAnotherShardsTransactionIsAdoptedOnlyWhileThatShardListsIt` failed before this. Two operators who name different keys for one hash in the same instant can still both succeed.
-A shard that is at version 4, as after the restore of an old backup, neither tells nor hears until it is raised.
+`TestAnotherShardsTransactionIsAdoptedOnlyWhileThatShardListsIt` failed before this.
+
+## One rule for a shard that cannot tell
+
+No news came from a shard that was down or at version 4, and a recovering one told of only 128 transactions. This page had said that the only cure was to stop every shard whenever one is down. That was wrong: the chain has those transactions too.
+
+**Fix.** Each block must be accounted for, as to each other shard's addresses. That shard vouches for it, naming the news that is whole up to there. If it has not for 1.5 s, the follower reads the addresses itself, from the last block that was vouched for.
+Each call that it sights holds orders until that shard vouches. The leader hands out nothing while over 3 s of the chain is unaccounted for, by the clock or by the blocks' times, and a new leader waits for all of it.
+A recovering shard now tells of nothing and vouches for nothing, so the 128 and the rules that thinned them out are gone. While the addresses' nonces stand still, reading them costs one batch of calls and no block.
+
+| Also | Fix | Test |
+|---|---|---|
+| Keys of two shards could adopt one transaction at the same instant. | The shard that has the address first reserves it for one key. A refusal frees it. | `TestATransactionIsReservedForOneKeyOfAnotherShard`, `TestAnotherShardsTransactionIsAdoptedOnlyByTheKeyForWhichItIsReserved` |
+| A restore lost all but the last 1,024 adoptions between shards. | The news counts them. A recovery that finds more than that missing calls its lanes unwatched, so `resume` is refused. The older ones are not brought back. | `TestARecoveryDoesNotEndPastAdoptionsThatAreForgotten` |
+
+**Tests.** `TestACallSentFromTheAddressOfAShardThatIsDownHoldsItsOrder`, on real processes, failed before the fix. Those above and `covers_test.go` were written with it.
+
+**Cost.** With several shards, up to ten small messages and log entries a second for each chain and other shard. Where blocks are over 3 s apart, orders wait after each block until the others have followed it too.
+While a shard is down, an order with the same call as one of its last transactions is held.
 
 ## Still open
 
-Nothing holds the order while the shard that has the address is down, since nobody reads that address. The only cure is to stop every shard whenever one is down, which is what shards are there to avoid.
-`TestOpenBug105ACallFromTheAddressOfAShardThatIsDownHoldsItsOrder`.
-Neither does a call that is not among the newest 128 of a shard that is recovering.
-`TestOpenBug105AnOlderCallOfARecoveringShardHoldsItsOrder` shows that, and `TestOpenBug105ARestoreLosesNoneOfManyAdoptionsFromAnotherShard` that the oldest of 1,025 adoptions is queued again after a restore.
-A shard at version 4, two adoptions in one instant, and an order that falls due before the news arrives have no test.
+An order that falls due within a moment of the block can be signed before the other shard has vouched for that, and within 3 s if that shard has just failed.
+Waiting for its word before every signature was not tried. It would tie each order to the slowest shard, and still miss a call that is sent by hand and not mined yet, as a single shard does.
+`TestOpenBug105AnOrderThatFallsDueBeforeItsBlockIsAccountedForIsHeld`. A shard that is itself at version 4 holds nothing for another's address, like the last release.

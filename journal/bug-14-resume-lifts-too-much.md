@@ -41,11 +41,28 @@ The witnesses are now also shown each lane's lasting halt. A thief's empty trans
 `TestALostPauseOfALaneThatIsNewerThanTheKeptStateComesBack` failed before the fix. `TestALaterLeaderTakesNoPauseFromAnOlderWitness` and `TestAHaltOfTheLostHistoryOutlastsTheRecovery` were written with it.
 On processes the case of the thief and its control passed. The newer lane was not run there.
 
+## Pauses that were still dropped
+
+An independent tester, a model, found two. The leader leaves alone what an operator has set since the recovery began, and judged that by the time of the last change.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A signer with an older commit was heard first and brought back a ceiling. A newer one's pause was then dropped. | The recovery's own change passed for an operator's. | It no longer does. `TestALateWitnessBringsBackAPauseAfterAnEarlierOnesCeiling` failed first. |
+| After a restore of a backup that ended inside a recovery, pauses were dropped on each chain that had been changed before. | That recovery began at the time of the newest order, before changes that the kept state had. | It begins at the time of the last entry. |
+
+On processes both cases passed.
+
+## A thief's empty transaction while the stores are down
+
+The table below had called this the same as a lost no-op. But Kestrel signs a no-op only for a slot that it has opened, a probe aside, and the witnesses know how far each lane had come.
+A self-send past that now keeps its lane halted, unless the lost history had a recovery, whose fence no witness is told of. `TestASelfSendPastTheLostJournalKeepsItsLaneHalted` failed first. It was not run on processes.
+A lost no-op can now leave a lane halted, if the witnesses that are left had fallen behind.
+
 ## Still open
 
 | Part | Why no rule can do it |
 |---|---|
 | A pause or a halt is lost if every witness went back too, and a pause that was lifted comes back if the witnesses that are heard first had all left before that. | Nothing that is left has the later change. A history with it and one without it leave the same disks and the same chain. |
-| A thief's empty transaction to the key's own address leaves no halt if no witness saw that halt, as when it was mined while the stores were down. | A thief can sign the very bytes of a lost no-op. Keeping the halt for each would stop lanes after ordinary recoveries, and the operator could not tell them apart either. |
+| A thief's empty transaction to the key's own address leaves no halt if no witness saw that halt, and it took the nonce of a lost order, or the lost history had a recovery, or no witness knows how far that went. | A thief can sign the very bytes of a lost no-op. Keeping the halt for each would stop lanes after ordinary recoveries, and the operator could not tell them apart either. |
 
 `TestOpenBug14AStrangersSelfSendInTheLostHistoryKeepsItsLaneHalted` shows the second.

@@ -20,3 +20,8 @@ An order's only attempt was not found by its hash once every node had pruned it.
 `TestAnOnlyAttemptIsFoundByItsHashWithoutTheChain` failed before the fix. On processes the hash was found behind endpoints that denied knowing it.
 
 **Cost.** One scattered write of about 37 bytes for each signed order, which [was left out](after.md) for speed. Orders that were signed before version 5 still need the chain's nodes.
+
+## A probe's replaced attempt
+
+An independent tester, a model, found that a probe's first no-op gave 404 by its hash once it had been replaced. Only orders were indexed by every attempt. From version 5 a probe is too, and so is the no-op of a vacant nonce.
+`TestANoopWithoutAnOrderIsFoundByEachHash` failed first. A fence's no-ops are left out, since there can be tens of thousands.

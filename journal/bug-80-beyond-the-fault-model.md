@@ -36,6 +36,18 @@ On processes, with a miner that revives only the first call, the key traded twic
 
 **Cost.** If both no-ops are mined the key has no trade, and says so, where the successor used to run again. Waiting for the first no-op to be final would save that trade, but would leave the successor's nonce a gap until then.
 
+## What was to follow such a successor
+
+An independent tester, a model, showed that this stopped a confirmed entry and sent the confirmed exit that was `after` it again. The exit traded alone, and said nothing of that. The last release sent both again.
+
+**Cause.** An order that has met its dependency leaves the index of dependents, so no review reached it.
+
+**Fix.** An undone order meets no dependency until it is final again, so unsigned dependents wait. Once no call of its line has run again or is being sent, every unmined dependent gets a no-op, ended or not, and so do theirs.
+One whose call is mined before its prerequisite's all the same shows `out_of_turn`, with a new event. `TestNothingFollowsAConfirmedSuccessorThatIsStopped` and `TestAnUndoneOrderSaysIfItRanAgainWithoutItsPrerequisite` failed first.
+On processes, the tester's three exits failed as `dependency_failed` with no trade.
+
+**Not done.** A confirmed dependent is sent again beside its prerequisite, not after it, so from another lane it can be mined first. Holding it back would make its nonce a gap.
+
 ## A majority of wrong clocks
 
 **Fix, in part.** Clocks that share a time service go wrong together, but the leap shows against the leader's monotonic clock. The leader takes a leap of over a minute as a dispute, so nothing expires or starts, and `clocks_disagree` says why.

@@ -37,6 +37,8 @@ type Restored struct {
 	// NewestOrder is when the last of its clients' orders was accepted. Recovering means that it has itself lost later ones.
 	NewestOrder order.Time
 	Recovering  bool
+	// lastEntry is the time of the last that was kept. The recovery begins then, so that no kept change passes for a later one.
+	lastEntry order.Time
 }
 
 // readOrigin returns where in a backup the state was last restored from. That reaches the shard's other stores in
@@ -102,7 +104,7 @@ func Restore(ctx context.Context, node *config.Node, from backup.Reading, partia
 		return nil, err
 	}
 	begin := ledger.Encode(&ledger.Command{
-		Time: restored.Time, Margin: order.Margin{Disputed: true},
+		Time: restored.lastEntry, Margin: order.Margin{Disputed: true},
 		Ops: []ledger.Op{ledger.BeginRecovery("the store was restored from a backup", order.TimeOf(time.Now()), 0)},
 	})
 	cfg.Dir, restored.At.Term = filepath.Join(work, filepath.Base(logDir)), max(restored.At.Term, 1)
@@ -158,7 +160,7 @@ func (r *rebuilder) rebuild(ctx context.Context, from backup.Reading, partial bo
 		return nil, err
 	}
 	state := r.store.ledger
-	restored := &Restored{Reached: reached, Keys: state.Keys(), NewestOrder: state.NewestOrder(), Recovering: state.Recovering()}
+	restored := &Restored{Reached: reached, Keys: state.Keys(), NewestOrder: state.NewestOrder(), Recovering: state.Recovering(), lastEntry: reached.Time}
 	if restored.Recovering { // Its later entries hold nothing of what it lost.
 		restored.Time = restored.NewestOrder
 	}

@@ -15,7 +15,7 @@ export interface History {
   orders: readonly NewOrder[];
   /** The keys that were cancelled, singly or by a prefix. None of them will run. */
   cancelled: readonly string[];
-  /** The keys that were seen to fail. None of them will run either. */
+  /** The keys that were seen to fail without a successor. None of them will run either. */
   failed: readonly string[];
   /** Called once the recovery has heard all of it, and only waits for its operator. */
   onHeard?: () => void;

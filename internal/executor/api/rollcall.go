@@ -25,16 +25,21 @@ func (s *server) heard(x *exchange) *client.Problem {
 	} else if !ok || roll.encode(s.rollSalt()) != input.Roll {
 		return fieldProblem(client.CodeInvalidField, "roll", "must be the roll that GET /v1/recovery gave")
 	}
+	for shard := range roll {
+		roll[shard] = max(roll[shard], 1) - 1
+	}
 	return s.answerStep(x, s.stepShards, wire.Recover{Heard: input.Generations, Client: input.Client, Roll: roll})
 }
 
 func (s *server) rollSalt() string { return s.Node.Cluster.ID + " roll" }
 
-// roll changes with each new client that a shard hears. It is empty before the first.
+// roll changes when a shard begins to count clients, as after an upgrade, and with each new one that it hears.
 func (s *server) roll(views []*wire.Recovery) string {
 	lengths := make(cursor, len(views))
 	for shard, view := range views {
-		lengths[shard] = view.Roll
+		if view.CountsHeard {
+			lengths[shard] = 1 + view.Roll
+		}
 	}
 	if slices.Max(lengths) == 0 {
 		return ""

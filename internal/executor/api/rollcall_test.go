@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -110,5 +111,30 @@ func TestEachWaitingClientOfATokenIsCountedOnce(t *testing.T) {
 		if got != max(i, 1) {
 			t.Errorf("after replay %d it counts %d clients", i+1, got)
 		}
+	}
+}
+
+func TestAReplayFromBeforeAnUpgradeIsHeardAfterIt(t *testing.T) {
+	r := newRig(t, 2)
+	var raised, heard [2]atomic.Bool
+	r.play(func(shard int, request *wire.Request) *wire.Reply {
+		view := &wire.Recovery{Active: true, Generation: 7, CountsHeard: raised[shard].Load()}
+		if view.CountsHeard && request.Recover.Heard != nil {
+			heard[shard].Store(true)
+		}
+		return &wire.Reply{Recovery: view}
+	})
+	ctx, stop := context.WithTimeout(t.Context(), 30*time.Second)
+	var waiting sync.WaitGroup
+	defer waiting.Wait()
+	defer stop()
+	waiting.Go(func() { _, _ = r.client().Replay(ctx, client.History{OnHeard: func() { raised[0].Store(true) }}) })
+	for shard := range heard {
+		for ; !heard[shard].Load(); time.Sleep(10 * time.Millisecond) {
+			if ctx.Err() != nil {
+				t.Fatalf("shard %d never hears it", shard)
+			}
+		}
+		raised[1].Store(true)
 	}
 }

@@ -117,3 +117,17 @@ func TestARecoveryAtVersion4NamesAKeyThatNoFileLists(t *testing.T) {
 		}
 	}
 }
+
+func TestALateWitnessBringsBackAPauseAfterAnEarlierOnesCeiling(t *testing.T) {
+	s := startedShard(t)
+	limited := wire.Restraint{Lane: lane, Mode: order.Active, Ceilings: order.Ceilings{Call: 20}}
+	s.wentBack(t, wire.Commit{TermID: 9, Index: 800, Restraints: []wire.Restraint{limited}})
+	limited.Mode = order.Paused
+	s.witnesses.Hear(pki.Identity{Name: "late", Role: pki.Signer}, wire.Commit{TermID: 9, Index: 900, Restraints: []wire.Restraint{limited}}, s.now.Monotonic)
+	for range 3 {
+		s.pass(t, time.Second)
+	}
+	if ln := s.ledger.Lanes()[0]; ln.Mode != order.Paused || ln.Ceilings.Call != 20 {
+		t.Errorf("the lane is %+v", ln)
+	}
+}

@@ -47,7 +47,7 @@ func (l *Leader) lostRestraints(attestations []witness.Attestation) (changes []l
 	}
 	l.eachSetting(func(id order.LaneID, s order.Settings) {
 		i := slices.IndexFunc(newest.Restraints, func(r wire.Restraint) bool { return r.Lane == id })
-		if i < 0 || !l.ledger.Recovering() || l.ledger.SinceRecoveryBegan(s.Changed.At) {
+		if i < 0 || !l.ledger.Recovering() || s.Changed.By != ledger.RestraintsBy && l.ledger.SinceRecoveryBegan(s.Changed.At) {
 			return
 		}
 		lost := newest.Restraints[i]

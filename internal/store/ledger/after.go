@@ -22,7 +22,7 @@ type dependents struct {
 	stale btree.Set[order.ID]
 	// unagreed have a prerequisite in a block that is not agreed yet, and go stale with the next observation.
 	unagreed map[order.ID]struct{}
-	// revoked means that this command has failed a confirmed order. Those that were to follow it have left the index.
+	// revoked means that this command has changed an order whose end is undone. Those that were to follow it have left the index.
 	revoked bool
 }
 
@@ -87,7 +87,7 @@ func (l *Ledger) prerequisite(spec *order.Spec) (*order.Order, order.Dependency)
 	switch p := l.newest(spec.After); {
 	case settling(p) && spec.Revision == 0: // Only a revision could close a ring of these, which would then never expire.
 		return p, order.Settling
-	case p == nil || !succeeded(p) || l.inUnagreedBlock(p):
+	case p == nil || !succeeded(p) || l.inUnagreedBlock(p) || amends(p).Undone:
 		return p, order.Unmet
 	case p.State == order.Confirmed:
 		return p, order.Met
@@ -146,6 +146,7 @@ func (l *Ledger) dependencyFailure(p *order.Order) *order.Failure {
 func (l *Ledger) reviewDependents() {
 	if l.dependents.revoked {
 		l.legally(l.waitAgain)
+		l.legally(l.stopUndoneDependents)
 	}
 	stale := &l.dependents.stale
 	for left := reviewsPerApply; left > 0 && stale.Len() > 0; {
@@ -187,8 +188,8 @@ func (l *Ledger) review(o *order.Order) *order.Order {
 	switch failure := l.dependencyFailure(p); {
 	case o.HasSlot():
 		// It would be mined right behind whatever takes that nonce, so it cannot wait to see which.
-		if (dependency == order.Unmet || settling(p)) && !unagreed && (p.State != order.Sent || p.Failure != nil || p.Inclusion != nil) {
-			return l.stop(o, &order.Failure{Reason: order.DependencyFailed, Detail: "a reorg undid " + o.Spec.After + ", which then failed or was stopped"})
+		if (dependency == order.Unmet || settling(p)) && !unagreed && !amends(p).Undone && (p.State != order.Sent || p.Failure != nil || p.Inclusion != nil) {
+			return l.stop(o, prerequisiteUndone(o))
 		}
 	case failure != nil:
 		return l.stop(o, failure)
@@ -199,6 +200,10 @@ func (l *Ledger) review(o *order.Order) *order.Order {
 		return l.update(o, func(o *order.Order) { o.Dependency = dependency })
 	}
 	return o
+}
+
+func prerequisiteUndone(o *order.Order) *order.Failure {
+	return &order.Failure{Reason: order.DependencyFailed, Detail: "a reorg undid " + o.Spec.After + ", which then failed or was stopped"}
 }
 
 // Stranded reports whether a reorg has undone the success on which an order was signed, and no block has brought it back.

@@ -146,7 +146,7 @@ func (l *Ledger) fill(ln *lane, signed *wire.Signed, checked order.BlockRef) err
 		spec.Key = order.FenceKey(signed.Hash, try)
 	}
 	o := l.create(&order.Order{
-		Spec: spec, State: order.Sent, Signer: ln.ID.Signer, Nonce: tx.Nonce, Failure: why,
+		Spec: spec, State: order.Sent, Signer: ln.ID.Signer, Nonce: tx.Nonce, Failure: why, Indexed: l.version >= 5 && why != fenceNoop,
 		Attempts: []order.Attempt{{Kind: order.Noop, Fees: tx.Fees, Hash: signed.Hash, Signature: signed.Signature, Epoch: ln.Epoch, Checked: checked, At: l.now}},
 	})
 	if vacant {

@@ -70,7 +70,7 @@ func (l *Ledger) haltOf(c *chain) cause {
 func (l *Ledger) resumed(c *chain, ln *lane) {
 	h := &c.Halts
 	if ln != nil {
-		h, ln.Foreign = &ln.Halts, none
+		h, ln.Foreign, ln.SelfSend = &ln.Halts, none, none
 	}
 	switch h.Shown.Kind {
 	case forked, forkedDeep:

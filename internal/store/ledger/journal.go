@@ -156,6 +156,9 @@ func (l *Ledger) record(ln *lane, o *order.Order, signed *wire.Signed, checked o
 			}
 		}
 	})
+	if amends(o).Undone {
+		l.dependents.revoked = true
+	}
 	if tx.Kind == order.Original {
 		ln.ids = append(ln.ids, o.ID)
 		ln.Next++

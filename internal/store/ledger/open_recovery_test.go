@@ -9,7 +9,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-// To the ledger, this is the same as a no-op that the lost history signed.
+// No witness says how far the lost journal went. To the ledger, this is the same as a no-op that the lost history signed.
 func TestOpenBug14AStrangersSelfSendInTheLostHistoryKeepsItsLaneHalted(t *testing.T) {
 	knownbug.Expect(t, 14)
 	r := newRig(t, ledger.Format, false)

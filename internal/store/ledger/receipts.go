@@ -127,6 +127,8 @@ func (l *Ledger) consume(c *chain, u use) (outside bool) {
 				record.MinedAt, record.Checksum, record.Summed, record.Start = u.minedAt, tx.Checksum, true, tx.Start
 			}
 			c.recordOutside(record)
+		} else if l.version >= 5 && l.Recovering() {
+			ln.SelfSend = outsideUse(u)
 		}
 		inclusion = order.Inclusion{Block: inclusion.Block, Hash: receipt.Hash, Outcome: order.TakenByOutsideTx}
 	case !receipt.Reverted: // The order's own call has run, even if a wallet signed it again.

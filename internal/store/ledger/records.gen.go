@@ -1158,8 +1158,8 @@ func (z *halts) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *laneRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 17
-	o = append(o, 0xdc, 0x0, 0x11)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	o, err = z.Lane.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Lane")
@@ -1230,6 +1230,11 @@ func (z *laneRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Adopted.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Adopted")
+		return
+	}
+	o, err = z.SelfSend.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "SelfSend")
 		return
 	}
 	return
@@ -1406,6 +1411,14 @@ func (z *laneRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.SelfSend.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SelfSend")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1420,7 +1433,7 @@ func (z *laneRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *laneRecord) Msgsize() (s int) {
-	s = 3 + z.Lane.Msgsize() + z.Base.Msgsize() + z.SettleTo.Msgsize() + z.TakenBelow.Msgsize() + z.Ahead.Msgsize() + z.AheadAt.Msgsize() + msgp.IntSize + z.Behind.Msgsize() + z.Pending.Msgsize() + msgp.BoolSize + 1 + msgp.StringPrefixSize + len(z.Doubt.Why) + msgp.BoolSize + msgp.IntSize + z.Outside.Msgsize() + z.Halts.Msgsize() + z.Stall.Msgsize() + z.Foreign.Msgsize() + z.Adopted.Msgsize()
+	s = 3 + z.Lane.Msgsize() + z.Base.Msgsize() + z.SettleTo.Msgsize() + z.TakenBelow.Msgsize() + z.Ahead.Msgsize() + z.AheadAt.Msgsize() + msgp.IntSize + z.Behind.Msgsize() + z.Pending.Msgsize() + msgp.BoolSize + 1 + msgp.StringPrefixSize + len(z.Doubt.Why) + msgp.BoolSize + msgp.IntSize + z.Outside.Msgsize() + z.Halts.Msgsize() + z.Stall.Msgsize() + z.Foreign.Msgsize() + z.Adopted.Msgsize() + z.SelfSend.Msgsize()
 	return
 }
 

@@ -148,6 +148,8 @@ type laneRecord struct {
 	Stall   wire.Stall
 	// Foreign is a halt that no lost history is known to explain, and Adopted the last whose transaction was adopted. Both count from version 5.
 	Foreign, Adopted cause
+	// SelfSend is the last no-op that a recovery has seen and the journal lacks, from version 5.
+	SelfSend cause
 }
 
 // block is a canonical block and the nonces that it used. That is enough to undo or finalize it.

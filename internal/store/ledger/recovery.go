@@ -284,6 +284,7 @@ func (l *Ledger) liftRecovery(c *chain, by string) {
 	for _, ln := range c.lanes {
 		ln.Halts.resume()
 		ln.Foreign, ln.Fence = l.staysHalted(ln), 0
+		ln.SelfSend = none
 		ln.Halts.Proved = ln.Foreign
 		ln.SettingsVersion++
 	}
@@ -307,9 +308,20 @@ func (l *Ledger) explainHalt(tx *Outside) {
 // for a lost order's transaction before the recovery began.
 func (l *Ledger) staysHalted(ln *lane) cause {
 	if l.recovery.Rollback.ServedSince != 0 && ln.Foreign == ln.Adopted {
+		return l.strangersSelfSend(ln)
+	}
+	return cmp.Or(ln.Foreign, l.strangersSelfSend(ln))
+}
+
+// strangersSelfSend returns the halt for a no-op at a nonce that the witnesses never saw the lost journal reach. Nobody is
+// asked about a no-op, so nothing else would keep that halt. They are not told of a fence's, so a lost recovery explains any.
+func (l *Ledger) strangersSelfSend(ln *lane) cause {
+	lost := &l.recovery.NewestLost
+	if len(lost.Starts) == 0 || lost.Generation != l.recovery.KeptGeneration ||
+		slices.ContainsFunc(lost.Reached, func(next order.Slot) bool { return next.Lane == ln.ID && next.Nonce > ln.SelfSend.Nonce }) {
 		return none
 	}
-	return ln.Foreign
+	return ln.SelfSend
 }
 
 // progress says where the recovery stands, but for its held orders.

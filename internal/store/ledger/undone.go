@@ -1,6 +1,11 @@
 package ledger
 
-import "github.com/kestrel-perps/kestrel/internal/order"
+import (
+	"iter"
+	"slices"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
 
 // The reorg of a final block reopens the slots of orders that have ended. Their holders try to make the new fork match, so each
 // keeps its end meanwhile. From version 5 it then ends as its new final block says, with a new event if that differs.
@@ -21,20 +26,86 @@ func (l *Ledger) noteUndone(o *order.Order, anew *order.Inclusion) {
 	if o.Successor != "" || order.IsSuccessor(o.Spec.Key) {
 		l.stopUndoneSuccessors(o.Spec.Key)
 	}
+	l.dependents.revoked = true
+}
+
+// standing returns what the chain now does with an order's slot, or nil.
+func standing(o *order.Order) *order.Inclusion {
+	if a := amends(o); a.Undone {
+		return a.Anew
+	}
+	return o.Inclusion
+}
+
+// line visits the orders of a key.
+func (l *Ledger) line(key string) iter.Seq[*order.Order] {
+	return func(yield func(*order.Order) bool) {
+		for o := l.Order(order.FirstKey(key)); o != nil && yield(o) && o.Successor != ""; {
+			o = l.Order(o.Successor)
+		}
+	}
+}
+
+// undoneForGood reports whether a key's end has been undone, and no call of it has run again or is being sent again.
+func (l *Ledger) undoneForGood(key string) (undone bool) {
+	for o := range l.line(key) {
+		in := standing(o)
+		if in != nil && in.Outcome == order.CallSucceeded || in == nil && o.Failure == nil && o.HasSlot() && o.Newest().Kind != order.Noop {
+			return false
+		}
+		undone = undone || amends(o).Undone
+	}
+	return undone
+}
+
+// stopUndoneDependents gives no-ops to the unmined calls that were to follow such a key, and to those that were to follow them.
+func (l *Ledger) stopUndoneDependents() {
+	var dependents []order.ID
+	for _, c := range l.sortedChains() {
+		for _, ln := range c.lanes {
+			for nonce := ln.Mined; nonce < ln.Next; nonce++ {
+				if o := l.order(ln.orderAt(nonce)); o != nil && o.Spec.After != "" && o.Failure == nil && o.Adoption == nil {
+					dependents = append(dependents, o.ID)
+				}
+			}
+		}
+	}
+	for before := -1; before != len(dependents); {
+		before = len(dependents)
+		dependents = slices.DeleteFunc(dependents, func(id order.ID) bool {
+			o := l.order(id)
+			if !l.undoneForGood(o.Spec.After) {
+				return false
+			}
+			if why := prerequisiteUndone(o); o.Ended() {
+				l.update(o, func(o *order.Order) { o.Failure = why })
+			} else {
+				l.stop(o, why)
+			}
+			return true
+		})
+	}
+}
+
+// followsAgain reports whether an order's call, in a block of the new fork, has its prerequisite's behind it.
+func (l *Ledger) followsAgain(o *order.Order, block uint64) bool {
+	for p := range l.line(o.Spec.After) {
+		if in := standing(p); in != nil && in.Outcome == order.CallSucceeded && (p.Spec.ChainID != o.Spec.ChainID || in.Block.Number <= block) {
+			return true
+		}
+	}
+	return o.Spec.After == ""
 }
 
 // stopUndoneSuccessors keeps the holder of a confirmed successor from sending its call again, once an earlier call of its line may run.
 func (l *Ledger) stopUndoneSuccessors(key string) {
 	var why *order.Failure
-	for o := l.Order(order.FirstKey(key)); o != nil; o = l.Order(o.Successor) {
+	for o := range l.line(key) {
 		switch undone := amends(o).Undone; {
 		case undone && why == nil:
 			why = noopUndone(o)
 		case undone && o.Failure == nil:
 			l.update(o, func(o *order.Order) { o.Failure = why })
-		}
-		if o.Successor == "" {
-			return
 		}
 	}
 }
@@ -51,7 +122,9 @@ func (l *Ledger) endAgain(o *order.Order) {
 		amend(o, func(a *order.Amends) { a.Undone, a.Anew = false, nil })
 		switch o.Inclusion = in; in.Outcome {
 		case order.CallSucceeded: // Its successors have been stopped, unless one has run too.
-			o.State, o.Failure = order.Confirmed, nil
+			if o.State, o.Failure = order.Confirmed, nil; !l.followsAgain(o, in.Block.Number) {
+				o.Dependency = order.OutOfTurn
+			}
 		case order.CallReverted:
 			o.State, o.Failure = order.Failed, in.Failure()
 		case was.Outcome:
@@ -64,9 +137,6 @@ func (l *Ledger) endAgain(o *order.Order) {
 			o.State = order.Failed
 		}
 	})
-	if was.Outcome == order.CallSucceeded && o.State != order.Confirmed {
-		l.dependents.revoked = true
-	}
 	if o.State == order.Confirmed && was.Outcome != in.Outcome && o.Spec.OCO != "" {
 		l.winOCO(o)
 	}
@@ -74,7 +144,7 @@ func (l *Ledger) endAgain(o *order.Order) {
 
 // endChanges reports whether a change tells more of an ended order's end, though its state may stay.
 func endChanges(old, fresh *order.Order) bool {
-	return old.Amends != nil && old.Ended() && old.HasSlot() && (old.Successor != fresh.Successor || old.Inclusion.Outcome != fresh.Inclusion.Outcome)
+	return old.Amends != nil && old.Ended() && old.HasSlot() && (old.Successor != fresh.Successor || old.Inclusion.Outcome != fresh.Inclusion.Outcome || old.Dependency != fresh.Dependency)
 }
 
 // Undone returns the keys of a lane's first orders that have ended in slots which are no longer final.

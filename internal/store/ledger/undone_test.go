@@ -149,3 +149,69 @@ func TestOnlyTheEventOfAChangedEndIsACorrection(t *testing.T) {
 		}
 	})
 }
+
+func TestNothingFollowsAConfirmedSuccessorThatIsStopped(t *testing.T) {
+	run(t, func(r *rig) {
+		r.submit(spec(entry, rearms(1)), wire.Saved)
+		_, noop := r.giveUp(entry, order.FeeLimit)
+		r.mine(noop)
+		r.finalize()
+		r.mine(r.sign(laneB, order.SuccessorKey(entry), order.Original))
+		r.finalize()
+		for _, s := range []*order.Spec{spec(exit, after(entry)), spec("{t}next", after(exit))} {
+			r.submit(s, wire.Saved)
+			r.mine(r.sign(laneA, s.Key, order.Original))
+			r.finalize()
+		}
+		r.submit(spec("{t}signed", after(entry)), wire.Saved)
+		r.submit(spec("{t}unsigned", after(entry)), wire.Saved)
+		r.sign(laneB, "{t}signed", order.Original)
+		r.forkFinal(r.block(firstBlock + 1))
+		r.expect(exit, order.Confirmed, order.DependencyFailed)
+		r.expect("{t}next", order.Confirmed, order.DependencyFailed)
+		r.expect("{t}signed", order.Sent, order.DependencyFailed)
+		r.expect("{t}unsigned", order.Waiting, "")
+	})
+}
+
+func TestAnUndoneOrderSaysIfItRanAgainWithoutItsPrerequisite(t *testing.T) {
+	for _, inTurn := range []bool{true, false} {
+		run(t, func(r *rig) {
+			first := r.follows()
+			r.mine(first)
+			r.finalize()
+			second := r.sign(laneB, exit, order.Original)
+			r.submit(spec("{t}unsigned", after(entry)), wire.Saved)
+			cursor := r.undo(second)
+			r.expect(exit, order.Confirmed, "")
+			if !inTurn {
+				first, second = second, first
+			}
+			r.mine(first)
+			r.mine(second)
+			r.finalize()
+			r.expect("{t}unsigned", order.Queued, "")
+			events, _ := r.RecentEvents(cursor, 9)
+			told := r.restarts && !inTurn || slices.ContainsFunc(events, func(e order.Event) bool { return e.Key == exit && e.OutOfTurn })
+			if (r.Order(exit).Dependency == order.OutOfTurn) == inTurn || told == inTurn {
+				r.Errorf("in turn is %t, and it is %+v", inTurn, r.Order(exit))
+			}
+		})
+	}
+}
+
+func TestANoopWithoutAnOrderIsFoundByEachHash(t *testing.T) {
+	run(t, func(r *rig) {
+		r.undo(outsideTx(laneA, 0, spec("by hand").Call))
+		write := r.fenceWrite(laneA)
+		tx := &write.Txs[0]
+		tx.Tx.Nonce = 0
+		tx.Hash = order.NewTx(order.Slot{Lane: laneA}, order.Noop, order.Call{}, tx.Tx.Fees).Hash(&[65]byte{})
+		r.journal(write, nil)
+		r.mine(r.sign(laneA, r.At(order.Slot{Lane: laneA}).Spec.Key, order.Noop))
+		r.finalize()
+		if r.save(); len(ledger.Scan(r.disk, &wire.Request{Find: &tx.Hash}).Orders) != 1 {
+			r.Error("its replaced attempt is not found")
+		}
+	})
+}
