@@ -67,8 +67,8 @@ func (v *covers) behind(block uint64, now time.Duration) (known, span time.Durat
 
 func (v *covers) follow(cursor uint64, now time.Duration) {
 	if n := len(v.marks); n == 0 || v.marks[n-1].block != cursor {
-		kept := slices.DeleteFunc(v.marks[max(n+1-maxMarks, 0):], func(m mark) bool { return m.block >= cursor })
-		v.marks, v.cursorTime = append(kept, mark{cursor, now, v.cursorTime}), v.newest
+		v.marks = slices.DeleteFunc(v.marks[max(n+1-maxMarks, 0):], func(m mark) bool { return m.block >= cursor })
+		v.marks, v.cursorTime = append(v.marks, mark{cursor, now, v.cursorTime}), v.newest
 	}
 }
 
