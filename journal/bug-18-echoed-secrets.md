@@ -15,6 +15,10 @@ since a wider net would otherwise garble the words that are matched. A failed po
 
 **Cost.** A webhook's failure says less.
 
-**Other encodings.** A key that was echoed in hex, in base64 or percent-encoded still showed. Those are now blanked too, wherever the encoded text begins, and `TestNoCommonEncodingOfACredentialIsRepeated` failed first. That was not run on real processes.
-No rule can do so for every encoding. A provider that wants to publish the key can spell it in revert data, which clients must get whole. It holds the key already, so that is its leak and not Kestrel's.
-`TestOpenBug18ACredentialIsNotRepeatedInARareEncoding` shows it with base32.
+**Other encodings.** A key that was echoed in hex, in base64 or percent-encoded still showed. Searching for those too left base32, and no search can find every encoding. So the rule is now the other way round:
+if an endpoint's URL can hold a credential, its errors are shown only in listed words, with three short numbers at most. The search for encodings is gone.
+
+`TestNoEncodingOfACredentialIsRepeated` has nine encodings, among them the base32 of the open test, which failed until now. `TestUsualErrorsStayReadableBesideAKey` holds that common errors are unchanged. The tester's case still gives 0 pairs on real processes.
+
+The cost is that a rare word in such an endpoint's error is blanked, and so is a revert's reason that a node gives only as text. Revert data is the contract's, and clients get it whole.
+A provider that wants to publish its key could forge such data, or spell the key in its choice of words. That is no echo, and it holds the key already.

@@ -45,7 +45,16 @@ It also took a stop beside a slow endpoint to 838 ms, past the limit of `TestASt
 
 What was kept carries the higher head to the repeat as a second number, which that executor's own head must reach. No second endpoint is waited for at that block, so a lagging one stalls nothing.
 It applies where no endpoint is spare, and both are then waited for, as the check does anyway. A block does not count if the other endpoint has it by then and usually shows blocks promptly:
-it was made during the check. That keeps the stop within its three round trips. It also leaves a gap of 200 ms: an endpoint that is no later than that is not taken for stale. `TestOpenBug27ACallMustPassOnABlockThatOneEndpointGetsALittleLate` shows that.
+it was made during the check. That keeps the stop within its three round trips. It also leaves a gap of 200 ms: an endpoint that is no later than that is not taken for stale. That gap is narrowed below.
 
 `TestACallIsCheckedOnABlockThatOnlyOneEndpointHas` failed first, and now also gives the repeat to another executor. On real processes, with one head cached for 2 s, 3 of 12 orders traded before. None did in two runs after, nor in the control.
 The cost is a second check for some orders beside an endpoint that lags, and another try whenever one of two endpoints fails to give its head.
+
+**The gap of 200 ms.** A block is now excused only if the endpoint that lacked it is, as a rule, the first to show blocks. One that shows them late at all is taken for stale, and the check is repeated.
+`TestACallMustPassOnABlockThatOneEndpointGetsALittleLate` failed first, and the stop keeps its three round trips. The tester's first case still passes on real processes. The new one was not run there.
+The cost is a second check for a few more orders, where two endpoints take turns at being first.
+
+**What is left, and why.** The near endpoint may get blocks late and still show them first, because the other's news is longer on its way or is only polled. A block that the distant one got just before the check then looks
+exactly like one that was made just after the check began: the same messages arrive at the same times, if the distant one's path is slow in one direction more than in the other. So the only rule that covers it repeats every check during which a block
+is made. That is the rule that took a stop to 838 ms above. `TestOpenBug27ACallMustPassOnABlockThatOnlyADistantEndpointHas` shows it.
+Not tried: reading only the near endpoint again, inside the same check.

@@ -1,6 +1,6 @@
 # Bug 29: conditions read a base fee of zero
 
-**Found by** an independent tester, a model. The manual knew only that honest nodes can differ on it. **It is open: the fix below was undone.**
+**Found by** an independent tester, a model. The manual knew only that honest nodes can differ on it. A first fix was undone, and the second holds for nodes that take overrides.
 
 **How it showed.** A precondition and a trigger of "base fee under 0.01 gwei" both ran at 0.1 gwei.
 
@@ -27,8 +27,26 @@ A view that requires a gas price of zero could no longer be read. One stray erro
 
 Conditions are plain calls again, and the fix's tests went with it. `TestEachCallOfABatchSeesWhatAPlainCallDoes` now holds a condition's sender and gas price against a plain call's, and failed with the fix in. The tester's two cases pass on real processes.
 
-**What is open.** On nodes like go-ethereum a condition reads a base fee of zero. `TestOpenBug29AConditionSeesItsBlocksBaseFee` shows it. A true base fee takes a price, which a view can see.
-Left to try: ask from address zero both free and funded, and wait where the two values differ. That doubles the calls, and such a condition would never run.
+## The second fix
 
-go-ethereum 1.17 sets the base fee to zero whenever the price is zero, after any block override (`internal/ethapi/api.go`), so no `eth_call` there shows both as a plain call should.
-Also untried: two runs of `eth_simulateV1` that differ only in the block's base fee would show exactly which conditions read it. That triples their calls, and runs them in the next block.
+go-ethereum 1.17 sets the base fee to zero whenever the price is zero, after any block override, so no one `eth_call` shows both as a plain call should. But three calls can tell which of the two a condition reads.
+All come from address zero: a plain one, a paid one, and a paid one whose block has no base fee.
+
+| Answers | The value is |
+|---|---|
+| Plain and paid are alike | The plain one, and the third call is not made |
+| The two paid ones are alike | The plain one. Only the price or the sender's funds mattered. |
+| The third is like the plain one | The paid one. Only the base fee mattered. |
+| All differ | Unknown, and the order says why |
+
+So the views that broke the first fix get what they got before. A check always makes the second call. A resting trigger makes it when it is first read and then about every 45 s, since it is read in every block. One that
+starts to read the base fee only in a later state can thus fire up to a minute late, and is still checked before it is signed.
+An endpoint is taken to lack overrides only if it refuses three paid calls of a precompile and answers the plain one in the same request. One stray error only leaves that read unknown.
+
+**Tests.** `TestAConditionSeesItsBlocksBaseFeeAndIsOtherwiseAPlainCall` takes the place of the open test, which failed until now, and runs on go-ethereum, anvil and the simulator. `TestOnlyALackOfOverridesLetsAPlainCallStandAlone` has the stray errors.
+On real processes the tester's case passes: the precondition reads the true base fee and fails, and the trigger rests.
+
+**Cost.** Each distinct condition of a check takes two calls on each endpoint, and three if it reads fees. A condition that depends on both the price and the base fee waits, where it had a wrong value.
+
+**What is open.** On a node like go-ethereum that takes no overrides, a condition still reads zero: `TestOpenBug29AConditionSeesItsBlocksBaseFeeWithoutOverrides`. Address zero cannot pay there, and any other sender changes what the call sees.
+The only safe rule would hold every condition on such a node. A view that refuses any gas price also keeps reading zero, since no call gets past that refusal with a base fee.

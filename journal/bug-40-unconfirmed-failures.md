@@ -32,8 +32,15 @@ That is a node in trouble, and `TestAnInternalErrorForEveryCallIsNoRevert` now d
 My first version missed the precondition, because Hardhat has its own default sender. Besu has not been run.
 
 **Two faults of that fix,** found by an independent tester, a model. A contract that refuses senders with code failed the relayed run, so a node's passing trouble with estimates failed 10 of 10 sound orders. An estimate's error now counts only if a plain call fails too.
-Trouble with both plain calls and estimates of such a contract, while relayed calls run, still fails its orders (`TestOpenBug40TroubleWithAllButRelayedCallsIsNoRevert`). And a URL with "internal" in its path had the words redacted, which turned the fix off.
+Trouble with both plain calls and estimates of such a contract, while relayed calls run, still failed its orders, until the wrapper below. And a URL with "internal" in its path had the words redacted, which turned the fix off.
 `TestAnInternalErrorForAnEstimateIsNoRevertIfThePlainCallPasses` and `TestAnInternalErrorIsKnownWhateverTheURLHolds` failed first. On real processes the 10 orders confirm, and the revert behind such a URL ends its order.
 
-**Cost.** One more request for such calls, and two for estimates. On a node with those words and no state overrides, the order still waits. I know of none.
-`TestOpenBug40ARevertThatIsCalledAnInternalErrorIsConfirmedWithoutStateOverrides` shows it. Such a node answers as one that has trouble with only that contract does.
+**The wrapper.** The call must now also fail from its plain sender. An override moves the contract's code elsewhere, and puts in its place a wrapper that delegates to it and returns whether it succeeded.
+The contract sees its own address, storage and caller, and its calls to itself are passed on. Only its own code's size and hash differ. A sound call would have to refuse both that and a sender with code, on a node that fails its plain call alone.
+`TestTroubleWithPlainCallsIsNoRevertThoughTheContractRefusesTheRelay` runs on go-ethereum, and takes the place of the open test. `TestTheWrapperPassesOnAContractsCallsToItself` runs on every client. Neither was run on real processes.
+
+**Cost.** Three more requests for such calls, and four for estimates.
+
+**What has no fix.** On a node with those words and no state overrides, the order still waits. I know of no such node. `TestOpenBug40ARevertThatIsCalledAnInternalErrorIsConfirmedWithoutStateOverrides` shows it.
+Without overrides, the only call from the order's sender to its contract is the plain one. A node whose call reverts and a node that has trouble with that call answer it alike, and every other call too, if the contract serves only that sender.
+One must fail the order and the other must not, so no rule is right for both. Waiting is the safe one.

@@ -112,6 +112,8 @@ type Query struct {
 	Price uint64
 	// Time, unless zero, is the timestamp that a Call is to see in place of its block's. Its answer only says whether it passed.
 	Time uint64
+	// Fees is what a condition sees of them. Only the reader of conditions sets it.
+	Fees Fees
 	// Decisive means that this read of accounts is compared, with an endpoint that is prompt. Calls always are.
 	Decisive bool
 	// FirstWord is where the part of a Call's result begins that its answer keeps, which is at most WindowWords long.
@@ -126,6 +128,16 @@ type Query struct {
 	// Append names bytes that are to follow Call.Data, or what a Fetch asks for. Only Complete acts on it.
 	Append *order.Feed
 }
+
+// Fees is what a call sees of the gas price and the base fee.
+type Fees uint8
+
+// A Free call names no price, and some nodes then show it no base fee. A Paid one has a price, and a sender who is given the funds.
+const (
+	Free Fees = iota
+	Paid
+	PaidWithoutBaseFee
+)
 
 // WindowWords is how many 32-byte words of a call's result are kept.
 const WindowWords = 64

@@ -79,6 +79,9 @@ func takeWorse(q *chain.Query, a, other *chain.Answer) {
 	}
 }
 
+// Alike reports whether two answers to a query give the same verdict.
+func Alike(q *chain.Query, a, b *chain.Answer) bool { return compareAnswers(q, a, b) == same }
+
 // compareAnswers looks only at what a verdict rests on. Clients word reverts differently.
 func compareAnswers(q *chain.Query, a, b *chain.Answer) relation {
 	alike := a.Status == b.Status

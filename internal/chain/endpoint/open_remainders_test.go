@@ -11,17 +11,10 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
-// One endpoint gets each block 150 ms late. The check begins 100 ms after a block was made, which the other has.
-func TestOpenBug27ACallMustPassOnABlockThatOneEndpointGetsALittleLate(t *testing.T) {
+// One endpoint gets each block 100 ms late, and still shows it first, since the other's news takes 150 ms.
+func TestOpenBug27ACallMustPassOnABlockThatOnlyADistantEndpointHas(t *testing.T) {
 	knownbug.Expect(t, 27)
-	r := newRig(t, &node{trip: 80 * ms}, &node{trip: 10 * ms, lag: 150 * ms})
-	for r.now.Sub(start)%(250*ms) != 100*ms {
-		r.tick()
-	}
-	made := r.nodes[0].head(r.now)
-	if served, known, _ := r.served(); known && max(served.Block, served.Shown) < made {
-		t.Errorf("block %d was made before the check, which need only pass on %+v", made, served)
-	}
+	requireCheckOnABlockJustMade(newRig(t, &node{trip: 300 * ms}, &node{trip: 10 * ms, lag: 100 * ms}), 50*ms)
 }
 
 // There are 16 addresses, and a quota of 100 calls a second, of which four sound orders a second take 40. Version 4 ended such orders within 30 s.

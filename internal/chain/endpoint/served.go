@@ -53,7 +53,7 @@ func (s *Set) Served(maxAge time.Duration, now time.Time) *Ballot[uint64, chain.
 		}
 		// With no endpoint to spare, one whose head is stale sets the quorum's. The check waits for all of these anyway.
 		votes = slices.DeleteFunc(slices.Clone(votes), func(v vote[uint64]) bool { return !slices.Contains(all, v.by) })
-		if slices.ContainsFunc(votes, func(v vote[uint64]) bool { return v.value < highest && !v.by.gotPromptly(highest) }) {
+		if slices.ContainsFunc(votes, func(v vote[uint64]) bool { return v.value < highest && !v.by.gotFirst(highest) }) {
 			served.Shown = highest
 		}
 		return served, len(votes) == len(all), progress{wanting: len(votes) < len(all)}
@@ -62,10 +62,10 @@ func (s *Set) Served(maxAge time.Duration, now time.Time) *Ballot[uint64, chain.
 	return b
 }
 
-// gotPromptly reports whether e has a block by now, and is not given to showing blocks late. If it lacked that block when it
-// was asked, the block is no older than the question.
-func (e *Endpoint) gotPromptly(number uint64) bool {
-	return e.highest.Number >= number && e.lags.high() <= grace && e.lags.latest[0] <= grace
+// gotFirst reports whether e has a block by now, and as a rule shows blocks before any other does. If it lacked that block when it
+// was asked, the block is no older than the question, as far as anyone here can tell.
+func (e *Endpoint) gotFirst(number uint64) bool {
+	return e.highest.Number >= number && e.lags.high() == 0 && e.lags.latest[0] == 0
 }
 
 // Showed takes a head that e gave to Served, and reports whether it was news.

@@ -62,6 +62,25 @@ func TestServedIsTheNewestBlockOfAQuorum(t *testing.T) {
 	}
 }
 
+// requireCheckOnABlockJustMade begins a check so long after the first node has got a block.
+func requireCheckOnABlockJustMade(r *rig, after time.Duration) {
+	for r.now.Sub(start)%(250*ms) != after {
+		r.tick()
+	}
+	made := r.nodes[0].head(r.now)
+	if served, known, _ := r.served(); known && max(served.Block, served.Shown) < made {
+		r.Errorf("block %d was made %s before the check, which need only pass on %+v", made, after, served)
+	}
+}
+
+func TestACallMustPassOnABlockThatOneEndpointGetsALittleLate(t *testing.T) {
+	for _, lag := range []time.Duration{50 * ms, 150 * ms, 200 * ms} {
+		for after := 10 * ms; after < lag; after += 30 * ms {
+			requireCheckOnABlockJustMade(newRig(t, &node{trip: 80 * ms}, &node{trip: 10 * ms, lag: lag}), after)
+		}
+	}
+}
+
 func TestServedWaitsForNoEndpointThatCannotChangeIt(t *testing.T) {
 	r := newRig(t, &node{trip: 10 * ms}, &node{trip: 10 * ms}, &node{trip: 300 * ms})
 	r.nextBlock()

@@ -63,6 +63,9 @@ var witnesses = []string{
 	`CALLER ISZERO @yes JUMPI 0 0 REVERT yes: 32 0 RETURN ; serves only address zero`,
 	`0 CALLDATALOAD TIMESTAMP EQ @yes JUMPI 0 0 REVERT yes: ; passes only at the time that it is given`,
 	`200 200 MUL 40 MUL GAS LT @skip JUMPI 1 BALANCE 200 200 MUL MLOAD skip: ; does a little work, if it has 1,600,000 gas`,
+	`BASEFEE GASPRICE ADD 0 MSTORE 32 0 RETURN`,
+	`CALLER EXTCODESIZE ISZERO @yes JUMPI 0 0 REVERT yes: ; refuses a sender with code`,
+	`CALLDATASIZE 1 EQ @inner JUMPI 32 0 1 0 0 ADDRESS GAS CALL 0 MLOAD AND @yes JUMPI 0 0 REVERT inner: 1 0 MSTORE 32 0 RETURN yes: ; passes if a call to itself gives 1`,
 }
 
 const (
@@ -77,6 +80,9 @@ const (
 	oracle
 	punctual
 	gated
+	bothFees
+	noCode
+	reentrant
 )
 
 func witness(i int) common.Address { return crypto.CreateAddress(testSigner, uint64(i)) }

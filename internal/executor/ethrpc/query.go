@@ -10,7 +10,9 @@ import (
 func (r *request) query(q *chain.Query, at order.BlockRef, estimateByNumber bool) {
 	switch q.Kind {
 	case chain.Call:
-		if r.method("eth_call").call(q).pin(at.Hash); q.Time != 0 {
+		if q.Fees != chain.Free {
+			r.paid(q, at)
+		} else if r.method("eth_call").call(q).pin(at.Hash); q.Time != 0 {
 			r.text(`,{},{"time":`).quantity(q.Time).text("}")
 		}
 	case chain.Estimate:

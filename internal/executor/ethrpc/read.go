@@ -49,27 +49,37 @@ func (c *Client) inParts(ctx context.Context, purpose endpoint.Purpose, at order
 		}
 	}
 	answers := make([]chain.Answer, len(queries))
-	size := max(c.profile().MaxBatch-int(canaryKinds), 1)
+	// next returns where the batch that begins at a place ends. Outside triggers, a condition takes two calls.
+	next := func(end int) int {
+		for room := max(c.profile().MaxBatch-int(canaryKinds), 1); end < len(queries) && room > 0; end++ {
+			if room--; purpose != endpoint.Watch && isCondition(&queries[end]) {
+				room--
+			}
+		}
+		return end
+	}
 	var parts errgroup.Group
 	parts.SetLimit(maxParallel)
-	for from := size; from < len(queries); from += size {
-		end := min(from+size, len(queries))
+	first := next(0)
+	for end := first; end < len(queries); {
+		from, to := end, next(end)
 		parts.Go(func() error {
-			read(queries[from:end], answers[from:end])
+			read(queries[from:to], answers[from:to])
 			return nil
 		})
+		end = to
 	}
-	if end := min(size, len(queries)); end > 0 {
-		read(queries[:end], answers[:end])
+	if first > 0 {
+		read(queries[:first], answers[:first])
 	}
 	_ = parts.Wait() // Failures are in the answers.
 	return answers
 }
 
 // carryOut runs a reading's parts, and puts an Unknown answer that has no detail down to their failure.
-func (c *Client) carryOut(ctx context.Context, reading *endpoint.Reading, patient bool, answers []chain.Answer) (sequel *endpoint.Reading) {
+func (c *Client) carryOut(ctx context.Context, reading *endpoint.Reading, watched bool, answers []chain.Answer) (sequel *endpoint.Reading) {
 	run := func(part *endpoint.Part) error {
-		a := asking{Client: c, request: &part.Request, patient: patient, prepare: func(try *endpoint.Try) attempt { return c.tryPart(part, try) }}
+		a := asking{Client: c, request: &part.Request, patient: watched, prepare: func(try *endpoint.Try) attempt { return c.tryPart(part, try, watched) }}
 		return a.run(ctx)
 	}
 	var others errgroup.Group
@@ -89,14 +99,14 @@ func (c *Client) carryOut(ctx context.Context, reading *endpoint.Reading, patien
 	return sequel
 }
 
-func (c *Client) tryPart(part *endpoint.Part, try *endpoint.Try) attempt {
+func (c *Client) tryPart(part *endpoint.Part, try *endpoint.Try, watched bool) attempt {
 	queries, indexes := part.Asks(try)
 	return func(ctx context.Context, e *remote) (func(time.Time), error) {
 		var canaries []canary
 		if try.Leads {
 			canaries = canariesFor(queries, part.Strict)
 		}
-		answers, err := c.queryAtAnyPrice(ctx, e, part.Block(), queries, canaries)
+		answers, err := c.queryAtAnyPrice(ctx, e, part.Block(), queries, canaries, watched)
 		c.unveil(ctx, e, part.Block(), queries, answers)
 		if errors.Is(err, errNoBlock) || !slices.ContainsFunc(answers, func(a chain.Answer) bool { return a.Status != chain.Unknown || a.Limit != 0 }) {
 			return nil, err

@@ -2,8 +2,6 @@ package ethrpc
 
 import (
 	"encoding/base64"
-	"encoding/hex"
-	"fmt"
 	"net/url"
 	"slices"
 	"strings"
@@ -22,6 +20,8 @@ const (
 type redactor struct {
 	// pieces are in lower case.
 	pieces []string
+	// keyed means that some of the URL may be a credential.
+	keyed bool
 }
 
 func basicCredentials(user *url.Userinfo) string {
@@ -35,7 +35,6 @@ func newRedactor(u *url.URL) *redactor {
 		for _, secret := range secrets {
 			for start, run := 0, min(len(secret), minRun); len(secret) >= least && start+run <= len(secret); start++ {
 				r.pieces = append(r.pieces, lowerASCII(secret[start:start+run]))
-				r.pieces = append(r.pieces, encodings([]byte(secret[start:start+run]))...)
 			}
 		}
 	}
@@ -48,7 +47,7 @@ func newRedactor(u *url.URL) *redactor {
 		add(minRun, u.User.Username())
 		add(minSecret, password, basicCredentials(u.User))
 	}
-	if len(u.Hostname()) >= minRun {
+	if r.keyed = len(r.pieces) > 0; len(u.Hostname()) >= minRun {
 		r.pieces = append(r.pieces, lowerASCII(u.Hostname()))
 	}
 	slices.Sort(r.pieces)
@@ -56,21 +55,16 @@ func newRedactor(u *url.URL) *redactor {
 	return r
 }
 
-// encodings returns a piece in hex, in percent-encoding and in both kinds of base64. Pieces begin at every place of their
-// secret, so some line up with base64's groups wherever the encoded text begins.
-func encodings(piece []byte) []string {
-	groups := piece[:len(piece)/3*3]
-	if len(groups) < 6 { // A shorter one would match ordinary words.
-		groups = piece
+// Replace returns what may be shown of a text.
+func (r *redactor) Replace(text string) string {
+	if text = r.withoutPieces(text); r.keyed {
+		return inHarmlessWords(text)
 	}
-	return []string{
-		hex.EncodeToString(piece), "%" + strings.ReplaceAll(fmt.Sprintf("% x", piece), " ", "%"),
-		lowerASCII(base64.StdEncoding.EncodeToString(groups)), lowerASCII(base64.URLEncoding.EncodeToString(groups)),
-	}
+	return text
 }
 
-// Replace returns the start of a text, with each stretch that the pieces cover blanked. No more than that is ever shown.
-func (r *redactor) Replace(text string) string {
+// withoutPieces returns the start of a text, with each stretch that the pieces cover blanked.
+func (r *redactor) withoutPieces(text string) string {
 	const most = 8 * maxDetail
 	lower, hidden := lowerASCII(text[:min(len(text), 2*most)]), []bool(nil)
 	for _, piece := range r.pieces {
@@ -93,7 +87,7 @@ func (r *redactor) Replace(text string) string {
 		if !hidden[i] {
 			shown.WriteByte(text[i])
 		} else if i == 0 || !hidden[i-1] {
-			shown.WriteString("[redacted]")
+			shown.WriteString(redacted)
 		}
 	}
 	return shown.String()

@@ -16,7 +16,8 @@ import (
 
 // Some nodes call a revert only "Internal error", as they do their own troubles. Such a call is run again from code that is put
 // at its sender, and that returns whether it succeeded. A node in trouble gives no such result. A contract can tell that its
-// sender has code, so this passes no call. It only shows what an error was.
+// sender has code, and may refuse that. So the call must also fail from its plain sender, inside a wrapper that is put around the
+// contract. Neither run passes a call. They only show what an error was.
 
 // The relay ignores any caller but itself, and calls the address between its two parts with the data and value that it was given.
 // It returns whether that succeeded, and the gas before and after.
@@ -30,6 +31,20 @@ func (r *request) relayed(q *chain.Query, at order.BlockRef) {
 	r.method("eth_call").text(`{"data":`).hex(q.Call.Data).text(`,"from":`).hex(q.From[:]).text(`,"to":`).hex(q.From[:])
 	r.text(`,"value":"`).text(q.Call.Value.Hex()).text(`"}`).pin(at.Hash)
 	r.text(",{").hex(q.From[:]).text(`:{"code":`).hex(slices.Concat(relayHead, q.Call.To[:], relayTail)).text("}}")
+}
+
+// The wrapper runs the contract's own code, which is moved to the address between its two parts. It gives the
+// transaction's sender the same result as the relay, and any other caller what that code gave.
+var (
+	wrapperHead = common.FromHex("366000600037" + "5a" + "6000600036600073")
+	wrapperTail = common.FromHex("5af4" + "333214603d57" + "3d600060003e" + "603857" + "3d6000fd" + "5b3d6000f3" + "5b" + "600052" + "602052" + "5a604052" + "60606000f3")
+)
+
+func (r *request) wrapped(q *chain.Query, code []byte, at order.BlockRef) {
+	r.method("eth_call").text(`{"data":`).hex(q.Call.Data).text(`,"from":`).hex(q.From[:]).text(`,"to":`).hex(q.Call.To[:])
+	r.text(`,"value":"`).text(q.Call.Value.Hex()).text(`"}`).pin(at.Hash)
+	r.text(",{").hex(q.Call.To[:]).text(`:{"code":`).hex(slices.Concat(wrapperHead, keyless[:], wrapperTail))
+	r.text("},").hex(keyless[:]).text(`:{"code":`).hex(code).text("}}")
 }
 
 // relayFailed reports whether the relay's result shows a failure that more gas would not mend.
@@ -79,15 +94,27 @@ func (c *Client) unveil(ctx context.Context, e *remote, at order.BlockRef, queri
 		}
 	}
 	veiled = c.failsPlainly(ctx, e, at, queries, veiled)
-	// A failure leaves the answers unknown.
-	_ = c.exchange(ctx, e, batch{
-		size:  len(veiled),
-		most:  modestReply,
-		write: func(r *request, k int) { r.relayed(queries[veiled[k]], at) },
-		read: decoding(func(d *decoder, k int, result *fastjson.Value) {
-			if a := &answers[veiled[k]]; relayFailed(d.bytes(result)) && d.err == nil {
-				a.Status, a.Limit = chain.Reverted, 0
-			}
-		}),
+	// each makes a call for each query that is left, and keeps those whose result suits. A failure leaves the answers unknown.
+	each := func(write func(r *request, i int), suits func(i int, result []byte) bool) {
+		kept := map[int]bool{}
+		_ = c.exchange(ctx, e, batch{
+			size:  len(veiled),
+			most:  modestReply,
+			write: func(r *request, k int) { write(r, veiled[k]) },
+			read: decoding(func(d *decoder, k int, result *fastjson.Value) {
+				kept[veiled[k]] = suits(veiled[k], d.bytes(result)) && d.err == nil
+			}),
+		})
+		veiled = slices.DeleteFunc(veiled, func(i int) bool { return !kept[i] })
+	}
+	codes, failed := map[int][]byte{}, func(_ int, result []byte) bool { return relayFailed(result) }
+	each(func(r *request, i int) { r.relayed(queries[i], at) }, failed)
+	each(func(r *request, i int) { r.method("eth_getCode").hex(queries[i].Call.To[:]).pin(at.Hash) }, func(i int, code []byte) bool {
+		codes[i] = code
+		return true
 	})
+	each(func(r *request, i int) { r.wrapped(queries[i], codes[i], at) }, failed)
+	for _, i := range veiled {
+		answers[i].Status, answers[i].Limit = chain.Reverted, 0
+	}
 }

@@ -147,31 +147,31 @@ func (x *exchange) poolView() uint64 {
 	return pool.Everywhere
 }
 
-// beginCall reads the arguments of eth_call or eth_estimateGas. seconds, unless zero, replaces the block's time.
+// beginCall reads the arguments of eth_call or eth_estimateGas. block may replace the time and the base fee.
 // The caller puts the machine back in x.machines.
-func (x *exchange) beginCall(p *ethjson.Params, seconds uint64) (*evm.Machine, *core.Message, error) {
+func (x *exchange) beginCall(p *ethjson.Params, block ethjson.SimulatedBlock) (*evm.Machine, *core.Message, error) {
 	message := p.Message(0, x.cfg.ChainID)
 	ref, state, err := x.state(p, 1)
 	if err != nil {
 		return nil, nil, err
 	}
-	machine := x.machines.Get().(*evm.Machine)
+	machine, baseFee := x.machines.Get().(*evm.Machine), uint64(*cmp.Or(block.BaseFee, new(hexutil.Uint64(ref.BaseFee))))
 	machine.Begin(state, evm.Env{
-		Number: ref.Number, Seconds: cmp.Or(seconds, ref.Seconds), GasLimit: x.cfg.headerGas(ref.GasLimit), BaseFee: ref.BaseFee,
+		Number: ref.Number, Seconds: cmp.Or(uint64(block.Time), ref.Seconds), GasLimit: x.cfg.headerGas(ref.GasLimit), BaseFee: baseFee,
 		ExtraGas: x.terms.Load().ExtraGas, Random: ref.Parent, ShowsBaseFee: x.fault.Dialect == DialectBaseFee,
 		HashOf: func(number uint64) common.Hash { return x.blocks.Ancestor(ref, number) },
 	})
-	return machine, message.Priced(ref.BaseFee), nil
+	return machine, message.Priced(baseFee), nil
 }
 
 func (x *exchange) ethCall(p *ethjson.Params, out []byte) ([]byte, error) {
 	overrides, block := p.Overrides(2), p.BlockOverrides(3)
 	if block.Number != 0 {
-		return nil, ethjson.InvalidParams("only a block's time can be overridden")
-	} else if (overrides != nil || block.Time != 0) && x.fault.Dialect == DialectFewMethods {
+		return nil, ethjson.InvalidParams("only a block's time and base fee can be overridden")
+	} else if (overrides != nil || block.Time != 0 || block.BaseFee != nil) && x.fault.Dialect == DialectFewMethods {
 		return nil, p.Expect(1, 2)
 	}
-	machine, msg, err := x.beginCall(p, uint64(block.Time))
+	machine, msg, err := x.beginCall(p, block)
 	if err != nil {
 		return nil, err
 	}
@@ -193,7 +193,7 @@ func (x *exchange) ethCall(p *ethjson.Params, out []byte) ([]byte, error) {
 }
 
 func (x *exchange) estimateGas(p *ethjson.Params, out []byte) ([]byte, error) {
-	machine, msg, err := x.beginCall(p, 0)
+	machine, msg, err := x.beginCall(p, ethjson.SimulatedBlock{})
 	if err != nil {
 		return nil, err
 	}

@@ -12,7 +12,9 @@ import (
 type SimulatedBlock struct {
 	// Number and Time are zero unless they are overridden.
 	Number, Time hexutil.Uint64
-	Calls        []*Message
+	// BaseFee is nil unless it is overridden.
+	BaseFee *hexutil.Uint64
+	Calls   []*Message
 }
 
 // Override is what an eth_call is to see of an account. Each field is nil unless it was given.
@@ -52,8 +54,8 @@ func (p *Params) Overrides(i int) (overrides map[common.Address]Override) {
 func (p *Params) Simulation(i int, chainID uint64) (blocks []SimulatedBlock) {
 	for _, v := range p.at(i).GetArray("blockStateCalls") {
 		block := p.blockOverrides(i, v.Get("blockOverrides"))
-		if present(v.Get("stateOverrides")) {
-			p.note(i, errors.New("state overrides are not supported"))
+		if present(v.Get("stateOverrides")) || block.BaseFee != nil {
+			p.note(i, errors.New("overrides of state and of the base fee are not supported"))
 		}
 		calls := Params{values: v.GetArray("calls")}
 		for k := range calls.values {
@@ -78,8 +80,11 @@ func (p *Params) blockOverrides(i int, v *fastjson.Value) (block SimulatedBlock)
 			p.note(i, text(value, &block.Number))
 		case "time":
 			p.note(i, text(value, &block.Time))
+		case "baseFeePerGas":
+			block.BaseFee = new(hexutil.Uint64)
+			p.note(i, text(value, block.BaseFee))
 		default:
-			p.note(i, errors.New("only a block's number and time can be overridden"))
+			p.note(i, errors.New("only a block's number, time and base fee can be overridden"))
 		}
 	})
 	return block
