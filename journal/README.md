@@ -141,3 +141,4 @@ Each has who found it, its cause, its fix and what that cost. The README lists [
 | [115](bug-115-mistyped-adoption.md) | A mistyped key in an adoption made the right key trade twice |
 | [116](bug-116-undone-outside-nonce.md) | A reorg of a final block that drops an outside transaction stops its lane |
 | [117](bug-117-doom-on-an-undone-order.md) | A failed check counted while an undone order of its tag was not final again |
+| [118](bug-118-shards-outbid-each-other.md) | Two shards bid each other up to the ceiling for a block's room |

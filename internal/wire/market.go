@@ -38,6 +38,8 @@ type Prices struct {
 	Foreseen uint64
 	// Suggested, unless zero, is a tip that each order offers as far as it can, while some have no time for a raise. No order waits for it.
 	Suggested uint64
+	// Shared means that Block mined a transaction of another shard.
+	Shared bool
 }
 
 // Place is where a queued order stands.

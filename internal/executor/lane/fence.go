@@ -46,7 +46,7 @@ func (l *Lane) vacant() (nonces []order.Nonce) {
 }
 
 func (f *fence) step(l *Lane) {
-	if l.now >= f.askAt && len(l.intake.batches) == 0 && len(l.intake.done) == 0 && (l.line.WantsBlock(&l.view) || l.wantsWitness()) {
+	if l.now >= f.askAt && len(l.intake.batches) == 0 && len(l.intake.done) == 0 && l.line.WantsBlock(&l.view) {
 		told := l.intake.told
 		f.askAt, told.Verdicts, told.Stall, told.WantsBlock = l.now+slot.ProbePeriod, nil, nil, true
 		l.world.Ready(&told)

@@ -6,3 +6,6 @@ func (s *Slot) crowdedOut(v *View) bool {
 	gas := s.Attempt.Fees.Gas
 	return s.isCall() && !v.full() && gas <= v.Head.GasLimit && gas > v.Head.GasLimit-v.Head.GasUsed
 }
+
+// minedAnotherShards reports whether the newest block mined a transaction of another shard. The prices may be a block behind the cursor.
+func (v *View) minedAnotherShards() bool { return v.Prices.Shared && v.Prices.Block+1 >= v.Cursor }

@@ -32,6 +32,19 @@ func TestACallThatOurOthersLeaveNoRoomForIsNotGivenUp(t *testing.T) {
 	})
 }
 
+func TestACallThatAnotherShardLeavesNoRoomForDoesNotOutbidIt(t *testing.T) {
+	onEachPace(t, "with a whole block's gas", func(t *testing.T, r *rig) {
+		s := r.crowded(0)
+		for len(r.slots) > 0 && r.Now < 3*promise {
+			r.Prices.Block, r.Prices.Shared = r.Cursor+1, true
+			r.block()
+		}
+		if isNoop(s.Order) || len(s.Order.Attempts) > 2 { // One raise tests whether the crowd is the cause.
+			t.Errorf("it has a %s that tips %s", s.Attempt.Kind, order.Gwei(s.Attempt.Fees.Tip))
+		}
+	})
+}
+
 func TestOtherPeoplesTrafficHidesALargeIgnoredCallOnlyForAWhile(t *testing.T) {
 	onEachPace(t, "with a whole block's gas", func(t *testing.T, r *rig) {
 		r.crowded(0)

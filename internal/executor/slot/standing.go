@@ -52,7 +52,7 @@ func (l *Line) judge(s *Slot, idle bool, v *View) Standing {
 		return Unreachable
 	case idle && s.mayAwaitAHalt(v):
 		return Idle
-	case !idle && s.crowdedOut(v) && v.minedOurs(): // Our own calls take turns at the front, and may pass it without its being shunned.
+	case !idle && s.crowdedOut(v) && (v.minedOurs() || v.minedAnotherShards()): // Our own calls take turns at the front, and may pass it without its being shunned.
 		return Queued
 	case idle || s.overtaken(v) || l.outbidsMarket(s, v):
 		return Skipped

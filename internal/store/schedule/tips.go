@@ -76,7 +76,7 @@ func (m *market) prices(gas float64) wire.Prices {
 		urgent = max(times(tip, urgentMargin), m.tipFor(m.Limit, m.UrgentTip))
 	}
 	prices := wire.Prices{Block: m.last.Block, Tip: [order.Priorities]uint64{order.Urgent: urgent, order.Normal: tip, order.Low: tip}}
-	prices.Foreseen = m.foreseen(gas, tip)
+	prices.Foreseen, prices.Shared = m.foreseen(gas, tip), m.last.OtherShards > 0
 	if floor := max(m.profile.MinTip, m.TipFloor); !m.full() && tip == m.leastTip() && tip > floor {
 		prices.Enough = max(floor, m.BaseFee/baseFeeOverTip)
 	}
