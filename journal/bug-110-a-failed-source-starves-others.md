@@ -29,3 +29,7 @@ I began with the last two. They mended the dead source, and the stale one starve
 `TestALaneGetsNoMoreBatchesOfManySourcesThanItCanCheckInTime` and `TestOrdersThatWaitForManySourcesShareOneBatchAndOnePace` failed first. On real processes, beside 3 and 12 stale sources, plain orders and those of a sound source
 waited about 220 ms and at most 0.9 s, where they waited 110 ms before the fault. All 600 had ended 4 s after it.
 The cost is that a slow source can delay another's orders by its 250 ms, where they have waited too or a lane has more than three sets at once.
+
+**IDs that hang.** Another independent tester, a model, had a source hang on 3,000 IDs and answer one. Each that hung made the whole source count as silent, so the sound ID's fetches failed at once, and 15 of 15 of its orders were unsigned after 30 s.
+A feed whose own last fetch was in time is now always asked, and so is a new one if the source has answered in the last 3 s. `TestIDsThatHangDoNotSilenceThoseThatAnswer` fails without that.
+On real processes those orders waited 75 ms at most, and 1.5 s beside 20 new hanging IDs a second. When a whole source hangs, each of its feeds now costs one wait of 250 ms.

@@ -1,7 +1,7 @@
 // Package sources fetches the bytes that orders append to their calls, from the sources in the configuration.
 //
 // Orders keep their room in a lane while they wait for a source. So once one has gone silent,
-// its fetches fail at once, until a trial in the background is answered.
+// its fetches fail at once, until a trial in the background is answered. A feed that has not been silent itself may be spared that.
 package sources
 
 import (
@@ -46,6 +46,8 @@ type Client struct {
 	links map[string]*link
 	// silent says when feeds' last fetches ran out of time. One without an ID stands for its whole source.
 	silent map[order.Feed]time.Time
+	// answers says whether feeds' last fetches were in time, for at most maxSilent of them.
+	answers map[order.Feed]bool
 	// onTrial has those that are being fetched in the background.
 	onTrial map[order.Feed]bool
 }
@@ -55,6 +57,8 @@ type link struct {
 	http *http.Transport
 	// watching has an element for each fetch of a watched feed that is under way.
 	watching chan struct{}
+	// answeredAt is when a fetch was last in time. The client's lock guards it.
+	answeredAt time.Time
 }
 
 // link uses HTTP/1.1, where a fetch that runs out of time closes its connection. With HTTP/2 all would go on using one that is dead.
@@ -74,7 +78,7 @@ func (c *Client) link(source string) *link {
 func New(life context.Context, tasks *sync.WaitGroup, urlOf func(source string) string, patience time.Duration) *Client {
 	return &Client{
 		life: life, tasks: tasks, urlOf: urlOf, patience: patience, memory: silenceMemory, late: fmt.Errorf("it did not answer within %s", patience),
-		links: map[string]*link{}, silent: map[order.Feed]time.Time{}, onTrial: map[order.Feed]bool{},
+		links: map[string]*link{}, silent: map[order.Feed]time.Time{}, answers: map[order.Feed]bool{}, onTrial: map[order.Feed]bool{},
 	}
 }
 
@@ -112,7 +116,7 @@ func complete(queries []chain.Query, fetch func(order.Feed) chain.Fetched, read 
 
 func (c *Client) fetch(feed order.Feed) chain.Fetched {
 	c.mu.Lock()
-	silent := c.givesNothing(feed)
+	silent := c.givesNothing(feed) && !c.spared(feed)
 	if silent && !c.onTrial[feed] {
 		c.onTrial[feed] = true
 		c.tasks.Go(func() { c.try(feed) })
@@ -124,30 +128,40 @@ func (c *Client) fetch(feed order.Feed) chain.Fetched {
 	return c.try(feed)
 }
 
-// try fetches a feed, and notes whether it was silent. Only its first silence counts against its source's other feeds.
+// try fetches a feed, and notes whether it was silent.
 func (c *Client) try(feed order.Feed) chain.Fetched {
 	via := c.link(feed.Source).http
 	got, wasIdle := c.ask(via, feed)
+	if first := c.note(feed, got.Err); first && wasIdle { // What cut its connection may have cut the idle ones too.
+		c.tasks.Go(via.CloseIdleConnections)
+	}
+	return got
+}
+
+// note takes the end of a fetch, and reports whether it begins a silence. Only a feed's first silence counts against its source's other feeds.
+func (c *Client) note(feed order.Feed, err error) (first bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	delete(c.onTrial, feed)
-	whole := order.Feed{Source: feed.Source}
-	if !errors.Is(got.Err, c.late) {
-		delete(c.silent, feed)
-		delete(c.silent, whole)
-		return got
-	}
 	if len(c.silent) >= maxSilent {
 		clear(c.silent)
 	}
-	if wasIdle && !c.isSilent(feed) && !c.isSilent(whole) { // What cut its connection may have cut the idle ones too.
-		c.tasks.Go(via.CloseIdleConnections)
+	if _, known := c.answers[feed]; !known && len(c.answers) >= maxSilent {
+		clear(c.answers)
 	}
+	whole := order.Feed{Source: feed.Source}
+	if c.answers[feed] = !errors.Is(err, c.late); c.answers[feed] {
+		c.links[feed.Source].answeredAt = time.Now()
+		delete(c.silent, feed)
+		delete(c.silent, whole)
+		return false
+	}
+	first = !c.isSilent(feed) && !c.isSilent(whole)
 	if !c.isSilent(feed) || c.isSilent(whole) {
 		c.silent[whole] = time.Now()
 	}
 	c.silent[feed] = time.Now()
-	return got
+	return first
 }
 
 // ask waits for an answer for the client's patience, and reports whether it asked on a connection that had been idle.
@@ -179,6 +193,12 @@ func (c *Client) ask(via *http.Transport, feed order.Feed) (got chain.Fetched, w
 
 func (c *Client) givesNothing(feed order.Feed) bool {
 	return c.isSilent(feed) || c.isSilent(order.Feed{Source: feed.Source})
+}
+
+// spared reports whether only other IDs of a silent source may be hanging: this one has last answered, or it is new and another just has.
+func (c *Client) spared(feed order.Feed) bool {
+	answers, known := c.answers[feed]
+	return answers || !known && time.Since(c.links[feed.Source].answeredAt) < c.memory
 }
 
 func (c *Client) isSilent(feed order.Feed) bool { return time.Since(c.silent[feed]) < c.memory }

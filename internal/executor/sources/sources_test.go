@@ -151,3 +151,18 @@ func TestAWatchWaitsOnlyForItsFirstFetch(t *testing.T) {
 		t.Fatalf("the last read has %x", got)
 	}
 }
+
+func TestIDsThatHangDoNotSilenceThoseThatAnswer(t *testing.T) {
+	c := serve(t, time.Minute, func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write([]byte("0x01")) })
+	c.memory = time.Hour
+	for i, id := range []string{"good", "good", "new"} {
+		if got := c.fetch(price(id)); got.Err != nil {
+			t.Errorf("after %d others have hung, %q gives: %v", i, id, got.Err)
+		}
+		c.note(price(fmt.Sprint("bad", i)), c.late)
+	}
+	c.link("prices").answeredAt = time.Time{}
+	if got := c.fetch(price("good")); got.Err != nil {
+		t.Errorf("after a lull: %v", got.Err)
+	}
+}
