@@ -31,13 +31,17 @@ On real processes a flood of 4,800 orders took the fee to 0.96 of the ceiling, w
 
 **Cost.** While others hold the fee in the last 4% under the ceiling and use the whole target, normal orders wait although they could pay. The rule does not apply on Arbitrum, whose fee follows no single block.
 
+**With quick blocks it still passed.** An independent tester, a model, sent 2,000 orders on 250 ms blocks, and 20 of 61 blocks were over the ceiling, by a tenth at most. The limit was on each block's gas, and four blocks' worth is signed ahead there.
+All that is signed and unmined is now bounded too: by what others leave of a target, plus the gas that would lift the fee to 96% of the ceiling. `TestAFloodLeavesRoomUnderTheCeilingWithQuickBlocks` failed first.
+On real processes a flood of 4,000 took the fee to 0.96 of the ceiling, where it had reached 1.11. It drained in 8.5 s, and in 7.9 s before.
+
+## Fixed: an address whose rights have returned
+
+An unsigned order remembers each address from which it has reverted, and waited for any other lane that works. So a normal order could pass it in a lane whose rights had returned, as the simulation's [seed 8001001](bug-87-model-chain-runs.md) found.
+While no better lane has room, an urgent order is now tried there again once in each block time. That costs a check each time. `TestAnUrgentOrderIsNotPassedInALaneWhoseRightHasReturned` failed first. It was not run on real processes.
+
 ## Open
 
 An urgent order that is signed behind one that miners shun waits until that nonce is cleared, as `TestOpenBug56UrgentOrdersDoNotWaitBehindOneThatMinersShun` shows. It cannot move to another lane without a second nonce for its key.
 Giving each urgent order a lane of its own was not tried, and would fail once there are more of them than lanes.
 [Simulating full chains](simulating-full-chains.md) also tells of urgent orders that wait where a pool keeps fewer than the window. Those seeds were not run again, and have no test of their own.
-
-An unsigned order also remembers each address from which it has reverted, and waits for any other lane that works. So a normal order can pass it in a lane whose rights have returned.
-The simulation's [seed 8001001](bug-87-model-chain-runs.md) found that, and `TestOpenBug56AnUrgentOrderIsNotPassedInALaneWhoseRightHasReturned` shows it. No fix was tried.
-
-**The limit on floods is partial.** An independent tester, a model, sent 2,000 orders on 250 ms blocks, and 20 of 61 blocks were over the ceiling, by a tenth at most. By its reading, the calls that are already signed fill several blocks. That has no test, and no fix was tried.

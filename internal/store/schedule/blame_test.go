@@ -195,3 +195,22 @@ func TestALaneIsStarvedWhileItsOwnOrderHasStaleBytes(t *testing.T) {
 		}
 	}
 }
+
+// The order reverts from one address, which then gets its right back. The other lane has no room.
+func TestAnUrgentOrderIsNotPassedInALaneWhoseRightHasReturned(t *testing.T) {
+	r := newRig(2)
+	denied, busy := r.queue.lanes[0], r.queue.lanes[1]
+	r.Ready(busy, &wire.Ready{Health: wire.Healthy}, r.clock)
+	r.verdict = func(*order.Spec) *wire.Verdict {
+		return &wire.Verdict{Failure: order.Failure{Reason: order.SimulationReverted}, Block: 1, BlockTime: r.profile.BlockTime}
+	}
+	urgent := r.submit(order.Spec{Key: "urgent", Priority: order.Urgent})
+	r.sign()
+	r.verdict = nil
+	r.pass(r.profile.BlockTime)
+	r.tell(denied, wire.Ready{})
+	r.submit(order.Spec{Key: "normal"})
+	if signed := keysOf(r.sign()); len(signed) > 0 && r.orders[urgent].State != order.Sent {
+		t.Errorf("the lane has signed %q, and the urgent order waits", signed)
+	}
+}

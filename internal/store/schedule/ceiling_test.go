@@ -2,6 +2,7 @@ package schedule
 
 import (
 	"testing"
+	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -33,5 +34,26 @@ func TestNearTheCeilingOrdersStillGetWhatOthersLeaveOfTheTarget(t *testing.T) {
 	}
 	if r.block(wire.Load{BaseFee: baseFee, GasUsed: blockGas / 4}); len(r.sign()) < 25 {
 		t.Fatal("they still wait once others use half")
+	}
+}
+
+// Several quick blocks' worth is signed ahead, and each block takes all of that for which it has room.
+func TestAFloodLeavesRoomUnderTheCeilingWithQuickBlocks(t *testing.T) {
+	for _, others := range []uint64{0, blockGas / 4, blockGas / 2} {
+		r, mined := newRig(16), uint64(0)
+		r.profile.BlockTime, r.queue.Ceiling = 250*time.Millisecond, 2*baseFee
+		r.flood("flood", 10_000, order.Spec{})
+		for range 60 {
+			r.sign()
+			taken := min(uint64(r.queue.survey().orders), (blockGas-others)/orderGas)
+			r.mines, mined = new(taken), mined+taken
+			r.block(wire.Load{BaseFee: r.queue.market.BaseFee, GasUsed: others + taken*orderGas, OurGas: taken * orderGas})
+			if r.queue.market.BaseFee > r.queue.Ceiling {
+				t.Fatalf("beside %d gas of others, the base fee has passed the ceiling by block %d", others, r.state.Cursor.Number)
+			}
+		}
+		if left := 60 * (blockGas/2 - others) / orderGas; mined < left {
+			t.Errorf("others have left room for %d orders, and %d are mined", left, mined)
+		}
 	}
 }

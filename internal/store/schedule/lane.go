@@ -213,13 +213,21 @@ func (s *Scheduler) betterLane(ln *Lane, t *Ticket) (better *Lane) {
 		return nil
 	}
 	for _, other := range ln.chain.lanes {
-		if other.working() && s.ledger.NextNonceFree(other.state.ID) && s.prospect(other, t) < own {
+		if other.working() && s.ledger.NextNonceFree(other.state.ID) && s.prospect(other, t) < own && (other.hasPlace() || !s.mayRunAgain(ln, t)) {
 			if better = other; s.free(other) {
 				break
 			}
 		}
 	}
 	return better
+}
+
+// mayRunAgain reports whether an urgent order is worth another try from an address that it has reverted from, while no better lane
+// has room. The address may have its rights back, and slower orders would then pass it there.
+func (s *Scheduler) mayRunAgain(ln *Lane, t *Ticket) bool {
+	return t.priority() == order.Urgent && slices.ContainsFunc(t.reverts, func(r revert) bool {
+		return r.from == ln.state.ID.Signer && s.now.Monotonic-r.at >= ln.chain.profile.BlockTime
+	})
 }
 
 // reserve keeps the last working lane for urgent orders while more is wanted than the next block, or the other lanes, will take.

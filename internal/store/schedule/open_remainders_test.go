@@ -31,23 +31,3 @@ func TestOpenBug35ANewLeaderTakesNoEchoForTheSuggestion(t *testing.T) {
 		t.Errorf("90 blocks after miners went back to %d, the offer is %d", usual, offer)
 	}
 }
-
-// The order reverts from one address, which then gets its right back. The other lane has no room.
-func TestOpenBug56AnUrgentOrderIsNotPassedInALaneWhoseRightHasReturned(t *testing.T) {
-	knownbug.Expect(t, 56)
-	r := newRig(2)
-	denied, busy := r.queue.lanes[0], r.queue.lanes[1]
-	r.Ready(busy, &wire.Ready{Health: wire.Healthy}, r.clock)
-	r.verdict = func(*order.Spec) *wire.Verdict {
-		return &wire.Verdict{Failure: order.Failure{Reason: order.SimulationReverted}, Block: 1, BlockTime: r.profile.BlockTime}
-	}
-	urgent := r.submit(order.Spec{Key: "urgent", Priority: order.Urgent})
-	r.sign()
-	r.verdict = nil
-	r.pass(r.profile.BlockTime)
-	r.tell(denied, wire.Ready{})
-	r.submit(order.Spec{Key: "normal"})
-	if signed := keysOf(r.sign()); len(signed) > 0 && r.orders[urgent].State != order.Sent {
-		t.Errorf("the lane has signed %q, and the urgent order waits", signed)
-	}
-}

@@ -40,6 +40,8 @@ type rig struct {
 	playing *order.Lane
 	// shunned, unless zero, is an address that blocks leave out.
 	shunned common.Address
+	// mines, if set, is how many slots the next block takes.
+	mines *uint64
 	// estimates, if set, gives the gas of orders, which then have no limit of their own.
 	estimates func(*order.Spec) uint64
 }
@@ -171,7 +173,10 @@ func (r *rig) block(load wire.Load) {
 	r.state.Debt, r.state.Cursor.Number = *r.queue.DebtAfter([]wire.Load{load}), load.Block
 	r.Followed(r.queue, []wire.Load{load}, from, r.clock)
 	for _, ln := range r.queue.lanes {
-		if r.shunned == (common.Address{}) || ln.state.ID.Signer != r.shunned {
+		if r.mines != nil {
+			count := min(*r.mines, uint64(ln.state.Unmined()))
+			ln.state.Mined, *r.mines = ln.state.Mined+order.Nonce(count), *r.mines-count
+		} else if r.shunned == (common.Address{}) || ln.state.ID.Signer != r.shunned {
 			ln.state.Mined = ln.state.Next
 		}
 		r.tell(ln, wire.Ready{})
