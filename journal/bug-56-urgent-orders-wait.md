@@ -44,4 +44,5 @@ While no better lane has room, an urgent order is now tried there again once in 
 
 An urgent order that is signed behind one that miners shun waits until that nonce is cleared, as `TestOpenBug56UrgentOrdersDoNotWaitBehindOneThatMinersShun` shows. It cannot move to another lane without a second nonce for its key.
 Giving each urgent order a lane of its own was not tried, and would fail once there are more of them than lanes.
-[Simulating full chains](simulating-full-chains.md) also tells of urgent orders that wait where a pool keeps fewer than the window. Those seeds were not run again, and have no test of their own.
+[Simulating full chains](simulating-full-chains.md) also tells of urgent orders that wait where a pool keeps fewer than the window. Its cure was tried there, and made other orders wait.
+Without the checker's allowance for it, 1 of 400 markets fails today, by 7 blocks against 4. `TestOpenBug56AFloodLeavesUrgentOrdersALaneWhileAShortPoolHoldsTheOthers` shows the cause.
