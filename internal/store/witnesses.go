@@ -21,7 +21,7 @@ func (s *store) newPanel() *witness.Panel {
 	panel := &witness.Panel{Nonce: rand.Uint64()}
 	panel.Sign = func(c *wire.Commit) {
 		heard, _ := panel.Attestations()
-		c.BackedUp = backedUp(s.saver.backup.Saved(), heard)
+		c.BackedUp = backedUp(s.saver.backup.Saved(), heard, c.Index)
 		notaryOf(s.node, s.shard).Sign(c)
 	}
 	for _, id := range s.node.Cluster.Identities() {
@@ -34,13 +34,18 @@ func (s *store) newPanel() *witness.Panel {
 
 // backedUp is the furthest that the backup is known to have reached. What witnesses are shown takes the place of what
 // they remembered, and a store that has restarted knows nothing until the backup next reports.
-func backedUp(reported wire.LogPlace, heard []witness.Attestation) wire.LogPlace {
+//
+// A place past the leader's own commit is of a history that a rollback has lost. It goes once the backup holds the new one.
+func backedUp(reported wire.LogPlace, heard []witness.Attestation, commit uint64) wire.LogPlace {
+	furthest := reported
 	for i := range heard {
-		if remembered := heard[i].Commit.BackedUp; reported.Before(remembered) {
-			reported = remembered
+		remembered := heard[i].Commit.BackedUp
+		lost := reported.Index != 0 && remembered.Generation == reported.Generation && remembered.Index > commit
+		if !lost && furthest.Before(remembered) {
+			furthest = remembered
 		}
 	}
-	return reported
+	return furthest
 }
 
 // hear takes a witness's attestation. It waits for the lock, so a leader has judged it before the
