@@ -21,10 +21,11 @@ const (
 	retryFor = 10 * time.Second
 	// scoutAfter is how long posts that hang may keep every untried letter from its turn.
 	scoutAfter = time.Second
+	// shutAfter is how long a receiver must have taken nothing for its refusals to be put down to a quota or an outage.
+	shutAfter = time.Second
+	// limitedFor replaces retryFor while a receiver answers 429, if another executor would spend its quota on repeats.
+	limitedFor = 5 * time.Minute
 )
-
-// overloads are the statuses that may speak of the receiver and not of the letter. Zero is no answer.
-var overloads = []int{0, http.StatusRequestTimeout, http.StatusTooManyRequests, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout}
 
 // letter is one message, and the number of its event.
 type letter struct {
@@ -64,9 +65,11 @@ type outbox struct {
 	read  uint64
 	lines map[string]*line
 	owed  int
-	// fresh lines have a first letter that is untried, and failed ones are in the order in which they fall due. Neither is being posted.
+	// fresh lines count as untried, and are in the order of their events. Failed ones are in the order in which they fall due. Neither is being posted.
 	fresh, failed []*line
 	retriedLast   bool
+	// reopened means that the receiver has taken a letter after none for long, and no retry has been answered since.
+	reopened bool
 	// posting of window posts are under way. The window grows by one with each letter that is taken, and shrinks by one with each that
 	// is refused. It halves at a sign of overload: a 429, or no answer.
 	posting, postingOwn, window int
@@ -126,8 +129,10 @@ func (o *outbox) next(now time.Time) (l letter, ok bool) {
 		// Another executor would repeat all that was taken beyond the cursor. So first see whether only some keys are refused.
 		through, _ := o.progress()
 		o.hopeless = o.lastTaken.number <= through
-		o.testing = !o.hopeless
-		return o.lastTaken, o.testing
+		if o.hopeless || o.status != http.StatusTooManyRequests || now.Sub(o.failingSince) >= limitedFor {
+			o.testing = !o.hopeless
+			return o.lastTaken, o.testing
+		}
 	}
 	mayRetry := len(o.failed) > 0 && !now.Before(o.failed[0].due) && !now.Before(o.retryAt)
 	var first *line
@@ -167,7 +172,7 @@ func (o *outbox) note(r receipt, now time.Time) {
 			for _, l := range o.lines {
 				l.own = l.failure != nil
 			}
-			o.failure, o.takenAt = nil, now
+			o.works(now)
 		}
 		return
 	}
@@ -176,7 +181,7 @@ func (o *outbox) note(r receipt, now time.Time) {
 		o.postingOwn, l.apart = o.postingOwn-1, false
 	}
 	if r.err == nil {
-		if o.takenAt = now; l.scout {
+		if o.works(now); l.scout {
 			o.scoutAt = now // The next newest is likely to be taken too.
 		}
 		o.taken(l, r)
@@ -186,9 +191,31 @@ func (o *outbox) note(r receipt, now time.Time) {
 	}
 }
 
+// works notes that the receiver has taken a letter. If it was shut, one that it has refused is tried at once.
+func (o *outbox) works(now time.Time) {
+	if now.Sub(o.takenAt) >= shutAfter && o.failure != nil && len(o.failed) > 0 {
+		o.reopened, o.retryAt, o.retriedLast, o.failed[0].due = true, time.Time{}, false, time.Time{}
+	}
+	o.failure, o.takenAt = nil, now
+}
+
+func byNumber(a, b *line) int { return cmp.Compare(a.letters[0].number, b.letters[0].number) }
+
+// beginAgain forgets the refusals of a receiver that was shut. Only what is taken in order moves the cursor, and
+// all else is repeated if it shuts for so long again that the turn passes on.
+func (o *outbox) beginAgain() {
+	for _, l := range o.failed {
+		*l = line{letters: l.letters}
+	}
+	o.fresh, o.failed, o.reopened = append(o.fresh, o.failed...), nil, false
+	slices.SortFunc(o.fresh, byNumber)
+}
+
 func (o *outbox) taken(l *line, r receipt) {
-	if o.failure, o.owed = nil, o.owed-1; l.failure != nil {
-		o.retryAt = time.Time{} // The receiver may have been mended.
+	if o.owed--; l.failure != nil {
+		if o.retryAt = (time.Time{}); o.reopened { // The receiver may have been mended.
+			o.beginAgain()
+		}
 	}
 	o.window, o.takenCount = min(o.window+1, postsAtOnce), o.takenCount+1
 	if r.number > o.lastTaken.number && !o.testing {
@@ -197,7 +224,8 @@ func (o *outbox) taken(l *line, r receipt) {
 	if *l = (line{letters: l.letters[1:]}); len(l.letters) == 0 {
 		delete(o.lines, r.key)
 	} else {
-		o.fresh = append(o.fresh, l)
+		at, _ := slices.BinarySearchFunc(o.fresh, l, byNumber)
+		o.fresh = slices.Insert(o.fresh, at, l)
 	}
 }
 
@@ -205,7 +233,9 @@ func (o *outbox) refused(l *line, r receipt, now time.Time) {
 	if r.number > o.backlog {
 		o.backlog = 0
 	}
+	o.reopened = o.reopened && l.failure == nil
 	limited := r.status == http.StatusTooManyRequests // That says little about this key.
+	asksToWait := limited || r.status == http.StatusServiceUnavailable && r.retryAfter > 0
 	l.own = l.own || l.failure != nil && o.takenCount > l.takenThen && !limited
 	l.failure, l.takenThen = fmt.Errorf("the event of %q: %w", r.key, r.err), o.takenCount
 	if l.backoff = min(cmp.Or(2*l.backoff, retryPause), maxBackoff); limited {
@@ -221,7 +251,7 @@ func (o *outbox) refused(l *line, r receipt, now time.Time) {
 		o.failingSince = now
 	}
 	// A receiver that has just taken one letter, and refuses another with no sign of overload, is sent no less for it.
-	if now.Sub(o.takenAt) < retryFor && !slices.Contains(overloads, r.status) {
+	if now.Sub(o.takenAt) < retryFor && r.status != 0 && !asksToWait {
 		o.failure, o.status, o.window = l.failure, r.status, min(o.window+1, postsAtOnce)
 		return
 	}
@@ -229,7 +259,7 @@ func (o *outbox) refused(l *line, r receipt, now time.Time) {
 		o.window = max(o.window/2, 1)
 	}
 	rest := failureGap
-	if limited { // That speaks for every key.
+	if asksToWait { // That speaks for every key.
 		rest = max(rest, r.retryAfter)
 	}
 	if until := now.Add(rest); until.After(o.quietUntil) && (o.window == 1 || rest > failureGap) {

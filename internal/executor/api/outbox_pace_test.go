@@ -3,6 +3,7 @@ package api
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"testing"
@@ -93,6 +94,7 @@ func TestSoundEventsAreTakenInTimeBesideAReceiversFaults(t *testing.T) {
 		"a run of 1,000":                {arrivals: runOf(1000), within: 45 * time.Second, refused: func(n uint64) bool { return n <= 1000 }, status: 500, took: ms},
 		"a run of 3,000":                {arrivals: runOf(3000), within: 150 * time.Second, refused: func(n uint64) bool { return n <= 3000 }, status: 500, took: ms},
 		"100 keys a second are refused": {arrivals: steadily(12_000, 0, 10*ms), within: 125 * time.Second, refused: func(n uint64) bool { return n%100 != 0 }, status: 500, took: 20 * ms},
+		"100 keys a second get a 502":   {arrivals: steadily(12_000, 0, 10*ms), within: 125 * time.Second, refused: func(n uint64) bool { return n%100 != 0 }, status: 502, took: 20 * ms},
 		"two keys hang":                 {arrivals: runOf(2), within: 70 * time.Second, refused: func(n uint64) bool { return n <= 2 }, took: postTimeout},
 	} {
 		refused := func(n uint64) bool { return c.refused != nil && c.refused(n) }
@@ -113,6 +115,61 @@ func TestSoundEventsAreTakenInTimeBesideAReceiversFaults(t *testing.T) {
 		if missing > 0 {
 			t.Errorf("%s: %d were not taken within %s", name, missing, c.within)
 		}
+	}
+}
+
+// The turn passes on each time that the quota is shut, and the next holder knows only the cursor.
+func TestAQuotaThatShutsForLongIsNotSpentOnRepeats(t *testing.T) {
+	for _, status := range []int{http.StatusTooManyRequests, http.StatusServiceUnavailable, http.StatusForbidden} {
+		for _, c := range []struct {
+			quota, burst int
+			period       time.Duration
+		}{{300, 1000, 15 * time.Second}, {100, 1000, 15 * time.Second}, {600, 1000, time.Minute}, {300, 1000, 23 * time.Second}, {1000, 4500, 17 * time.Second}} {
+			// One more period than the quota needs, while a tenth of it keeps coming.
+			periods := c.burst*10/9/c.quota + 2
+			within, every := time.Duration(periods)*c.period, 10*c.period/time.Duration(c.quota)
+			arrivals, used := append(steadily(c.burst, 0, 0), steadily(int((within-c.period)/every), every, every)...), map[time.Duration]int{}
+			taken := courierFor(within, arrivals, func(_ letter, at time.Duration) (int, time.Duration) {
+				if used[at/c.period]++; used[at/c.period] > c.quota {
+					return status, 5 * time.Millisecond
+				}
+				return http.StatusOK, 5 * time.Millisecond
+			})
+			maps.DeleteFunc(taken, func(_ uint64, taken bool) bool { return !taken })
+			if len(taken) < len(arrivals) {
+				t.Errorf("%d and %+v: %d of %d were taken within %s", status, c, len(taken), len(arrivals), within)
+			}
+		}
+	}
+}
+
+func TestAQuotaIsNotSpentOnRepeatsBehindARefusedKey(t *testing.T) {
+	used := map[time.Duration]int{}
+	taken := courierFor(75*time.Second, steadily(1000, 0, 0), func(l letter, at time.Duration) (int, time.Duration) {
+		if used[at/(15*time.Second)]++; used[at/(15*time.Second)] > 300 {
+			return http.StatusTooManyRequests, time.Millisecond
+		} else if l.number == 1 {
+			return http.StatusBadRequest, time.Millisecond
+		}
+		return http.StatusOK, time.Millisecond
+	})
+	for n := uint64(2); n <= 1000; n++ {
+		if !taken[n] {
+			t.Fatalf("event %d was not taken", n)
+		}
+	}
+}
+
+func TestA503sRetryAfterHoldsBackEveryKey(t *testing.T) {
+	box, now := newOutbox(0, false), time.Unix(1e9, 0)
+	box.add([]letter{{number: 1, key: "a"}, {number: 2, key: "b"}}, 2)
+	first, _ := box.next(now)
+	box.note(receipt{first, errors.New("refused"), http.StatusServiceUnavailable, 5 * time.Second}, now)
+	if _, posts := box.next(now.Add(4 * time.Second)); posts {
+		t.Error("it posts too soon")
+	}
+	if _, posts := box.next(now.Add(5 * time.Second)); !posts {
+		t.Error("it does not go on")
 	}
 }
 
