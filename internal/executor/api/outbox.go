@@ -23,8 +23,9 @@ const (
 	scoutAfter = time.Second
 	// shutAfter is how long a receiver must have taken nothing for its refusals to be put down to a quota or an outage.
 	shutAfter = time.Second
-	// limitedFor replaces retryFor while a receiver answers 429, if another executor would spend its quota on repeats.
-	limitedFor = 5 * time.Minute
+	// A receiver that refuses may only have used up a quota, which another executor would spend on repeats. So each letter that it
+	// would repeat, up to maxSpared, adds sparePause to retryFor.
+	maxSpared, sparePause = 300, time.Second
 )
 
 // letter is one message, and the number of its event.
@@ -83,6 +84,9 @@ type outbox struct {
 	// failure is the last that may be the receiver's, which has taken nothing since failingSince.
 	failure      error
 	failingSince time.Time
+	// spared is how many letters another executor would repeat, as of retryFor after that. newest has the numbers of the last ones taken.
+	spared int
+	newest [maxSpared]uint64
 	// status is that failure's, or zero if it had no answer.
 	status int
 	// lastTaken is the letter with the highest number that was taken. testing means that it is being posted again.
@@ -125,14 +129,12 @@ func (o *outbox) next(now time.Time) (l letter, ok bool) {
 	}
 	// A receiver that answers may take the events that are still unread, and the next turn would only start again.
 	untried := o.backlog != 0 && o.status != 0 && len(o.fresh) > 0
-	if o.failure != nil && now.Sub(o.failingSince) >= retryFor && !untried {
+	if o.failure != nil && !untried && o.outOfPatience(now) {
 		// Another executor would repeat all that was taken beyond the cursor. So first see whether only some keys are refused.
 		through, _ := o.progress()
 		o.hopeless = o.lastTaken.number <= through
-		if o.hopeless || o.status != http.StatusTooManyRequests || now.Sub(o.failingSince) >= limitedFor {
-			o.testing = !o.hopeless
-			return o.lastTaken, o.testing
-		}
+		o.testing = !o.hopeless
+		return o.lastTaken, o.testing
 	}
 	mayRetry := len(o.failed) > 0 && !now.Before(o.failed[0].due) && !now.Before(o.retryAt)
 	var first *line
@@ -163,6 +165,23 @@ func (o *outbox) next(now time.Time) (l letter, ok bool) {
 		o.postingOwn, first.apart = o.postingOwn+1, true
 	}
 	return first.letters[0], true
+}
+
+// outOfPatience is for a receiver that is failing. One that does not answer, or whose gateway does for it, gets only retryFor.
+func (o *outbox) outOfPatience(now time.Time) bool {
+	over := now.Sub(o.failingSince) - retryFor
+	if over < 0 || o.status == 0 || o.status == http.StatusBadGateway || o.status == http.StatusGatewayTimeout {
+		return over >= 0
+	}
+	if o.spared == 0 {
+		through, _ := o.progress()
+		for _, number := range o.newest {
+			if number > through {
+				o.spared++
+			}
+		}
+	}
+	return over >= time.Duration(o.spared)*sparePause
 }
 
 // note takes the receipt of a letter that next has given.
@@ -217,6 +236,7 @@ func (o *outbox) taken(l *line, r receipt) {
 			o.beginAgain()
 		}
 	}
+	o.newest[o.takenCount%maxSpared] = r.number
 	o.window, o.takenCount = min(o.window+1, postsAtOnce), o.takenCount+1
 	if r.number > o.lastTaken.number && !o.testing {
 		o.lastTaken = r.letter
@@ -248,7 +268,7 @@ func (o *outbox) refused(l *line, r receipt, now time.Time) {
 		return
 	}
 	if o.failure == nil {
-		o.failingSince = now
+		o.failingSince, o.spared = now, 0
 	}
 	// A receiver that has just taken one letter, and refuses another with no sign of overload, is sent no less for it.
 	if now.Sub(o.takenAt) < retryFor && r.status != 0 && !asksToWait {

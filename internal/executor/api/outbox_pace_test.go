@@ -143,19 +143,33 @@ func TestAQuotaThatShutsForLongIsNotSpentOnRepeats(t *testing.T) {
 	}
 }
 
+// One event that comes too late for each period, or is always refused, keeps the cursor back.
 func TestAQuotaIsNotSpentOnRepeatsBehindARefusedKey(t *testing.T) {
-	used := map[time.Duration]int{}
-	taken := courierFor(75*time.Second, steadily(1000, 0, 0), func(l letter, at time.Duration) (int, time.Duration) {
-		if used[at/(15*time.Second)]++; used[at/(15*time.Second)] > 300 {
-			return http.StatusTooManyRequests, time.Millisecond
-		} else if l.number == 1 {
-			return http.StatusBadRequest, time.Millisecond
+	for _, status := range []int{http.StatusTooManyRequests, http.StatusServiceUnavailable, http.StatusForbidden} {
+		used := map[time.Duration]int{}
+		taken := courierFor(75*time.Second, steadily(1000, 0, 0), func(l letter, at time.Duration) (int, time.Duration) {
+			if l.number == 1 || used[at/(15*time.Second)] == 300 {
+				return status, time.Millisecond
+			}
+			used[at/(15*time.Second)]++
+			return http.StatusOK, time.Millisecond
+		})
+		if maps.DeleteFunc(taken, func(_ uint64, taken bool) bool { return !taken }); len(taken) != 999 {
+			t.Errorf("%d: %d events were taken", status, len(taken))
 		}
-		return http.StatusOK, time.Millisecond
-	})
-	for n := uint64(2); n <= 1000; n++ {
-		if !taken[n] {
-			t.Fatalf("event %d was not taken", n)
+	}
+}
+
+func TestAnExecutorThatIsRefusedKeepsItsTurnForLongerOnlyToSpareRepeats(t *testing.T) {
+	for passed, want := range map[uint64]time.Duration{0: retryFor, 5: retryFor + 5*time.Second, 900: retryFor + 5*time.Minute} {
+		for _, period := range []time.Duration{want - time.Second, want + time.Second} {
+			box := newOutbox(0, false)
+			deliverFor(box, period, 950, time.Hour, func(l letter, _ time.Duration) int {
+				return map[bool]int{true: http.StatusOK, false: http.StatusForbidden}[l.number > 1 && l.number <= 1+passed && box.takenCount < int(passed)]
+			})
+			if box.hopeless != (period > want) {
+				t.Errorf("with %d taken past the cursor, giving up after %s is %t", passed, period, box.hopeless)
+			}
 		}
 	}
 }
