@@ -3,7 +3,6 @@
 package remote
 
 import (
-	"context"
 	"encoding/asn1"
 	"errors"
 	"fmt"
@@ -13,7 +12,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
 	"github.com/miekg/pkcs11"
 
 	"github.com/kestrel-perps/kestrel/internal/node/config"
@@ -86,24 +84,32 @@ type tokenKey struct {
 	pinFile string
 }
 
-// openPKCS11 also returns a name for the token.
-func openPKCS11(uri *url.URL, paths config.Paths) (device, string, error) {
+// parseToken returns a key without its token, and that one's module and label.
+func parseToken(uri *url.URL, paths config.Paths) (key *tokenKey, module, label string, err error) {
 	path, err := url.ParseQuery(strings.NewReplacer(";", "&", "&", "%26", "+", "%2B").Replace(uri.Opaque))
 	query := uri.Query()
 	if err := errors.Join(err, only(path, "token", "object", "id"), only(query, "module-path", "pin-source")); err != nil {
-		return nil, "", err
+		return nil, "", "", err
 	}
-	key := &tokenKey{pinFile: paths.Resolve(strings.TrimPrefix(query.Get("pin-source"), "file:"))}
+	key = &tokenKey{pinFile: paths.Resolve(strings.TrimPrefix(query.Get("pin-source"), "file:"))}
 	for name, attribute := range map[string]uint{"object": pkcs11.CKA_LABEL, "id": pkcs11.CKA_ID} {
 		if path.Has(name) {
 			key.names = append(key.names, pkcs11.NewAttribute(attribute, path.Get(name)))
 		}
 	}
 	if key.names == nil || !path.Has("token") || !query.Has("module-path") || !query.Has("pin-source") {
-		return nil, "", errors.New("write a key on a token as pkcs11:token=LABEL;object=LABEL?module-path=FILE&pin-source=FILE")
+		return nil, "", "", errors.New("write a key on a token as pkcs11:token=LABEL;object=LABEL?module-path=FILE&pin-source=FILE")
 	}
-	key.token, err = loadToken(query.Get("module-path"), path.Get("token"))
-	return key, query.Get("module-path") + " " + path.Get("token"), err
+	return key, query.Get("module-path"), path.Get("token"), nil
+}
+
+// openToken loads a key's module into this process.
+func openToken(uri *url.URL, paths config.Paths) (*tokenKey, error) {
+	key, module, label, err := parseToken(uri, paths)
+	if err == nil {
+		key.token, err = loadToken(module, label)
+	}
+	return key, err
 }
 
 func loadToken(modulePath, label string) (*token, error) {
@@ -217,7 +223,7 @@ func (k *tokenKey) find(s *session, class uint, half string) (pkcs11.ObjectHandl
 	return found[0], nil
 }
 
-func (k *tokenKey) public(context.Context) (point []byte, err error) {
+func (k *tokenKey) public() (point []byte, err error) {
 	err = k.with(func(s *session) error {
 		if _, err := k.find(s, pkcs11.CKO_PRIVATE_KEY, "private"); err != nil {
 			return err
@@ -239,8 +245,7 @@ func (k *tokenKey) public(context.Context) (point []byte, err error) {
 	return point, err
 }
 
-// sign cannot be interrupted. A token that hangs keeps its places in the queue, so the threads that wait for it are bounded.
-func (k *tokenKey) sign(_ context.Context, digest common.Hash) (r, s *big.Int, err error) {
+func (k *tokenKey) sign(digest []byte) (r, s *big.Int, err error) {
 	var signature []byte
 	err = k.with(func(in *session) (err error) {
 		private, known := in.private[k]
@@ -253,7 +258,7 @@ func (k *tokenKey) sign(_ context.Context, digest common.Hash) (r, s *big.Int, e
 		if err := k.module.SignInit(in.handle, []*pkcs11.Mechanism{pkcs11.NewMechanism(pkcs11.CKM_ECDSA, nil)}, private); err != nil {
 			return err
 		}
-		signature, err = k.module.Sign(in.handle, digest[:])
+		signature, err = k.module.Sign(in.handle, digest)
 		return err
 	})
 	half := len(signature) / 2

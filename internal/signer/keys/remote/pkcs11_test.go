@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -18,13 +19,11 @@ import (
 
 const softHSM = "/usr/lib/softhsm/libsofthsm2.so"
 
-// addToken has another process make a token, and puts a key on it with the PIN in dir.
-func addToken(t *testing.T, stores *Stores, dir, label string) *Key {
+// addToken has another process make a token, and puts a key on it with the PIN in dir. The key is then used through module.
+func addToken(t *testing.T, stores *Stores, dir, label, module string) (key *Key) {
 	must.Get(exec.Command("softhsm2-util", "--init-token", "--free", "--label", label, "--pin", "4711", "--so-pin", "unused").CombinedOutput())
 	uri := fmt.Sprintf("pkcs11:token=%s;object=key?module-path=%s&pin-source=%s/pin", label, softHSM, dir)
-	opened, _, err := openPKCS11(must.Get(url.Parse(uri)), stores.Paths)
-	must.Do(t, err)
-	token := opened.(*tokenKey)
+	token := must.Get(openToken(must.Get(url.Parse(uri)), stores.Paths))
 	soon(t, "the new token is found", func() error {
 		return token.with(func(s *session) error {
 			ctx := token.module
@@ -38,7 +37,11 @@ func addToken(t *testing.T, stores *Stores, dir, label string) *Key {
 			return err
 		})
 	})
-	return must.Get(stores.Open(t.Context(), uri))
+	soon(t, "the new key is read", func() (err error) {
+		key, err = stores.Open(t.Context(), strings.Replace(uri, softHSM, module, 1))
+		return err
+	})
+	return key
 }
 
 func soon(t *testing.T, what string, try func() error) {
@@ -52,17 +55,60 @@ func soon(t *testing.T, what string, try func() error) {
 	}
 }
 
-func TestATokenThatIsNewOrWasAwayIsFound(t *testing.T) {
+func useSoftHSM(t *testing.T) (dir, tokens string) {
 	if _, err := os.Stat(softHSM); err != nil {
 		t.Skip("needs Debian's softhsm2")
 	}
-	dir, stores := t.TempDir(), &Stores{MaxCheckAge: time.Minute}
-	tokens := filepath.Join(dir, "tokens")
+	dir = t.TempDir()
+	tokens = filepath.Join(dir, "tokens")
 	must.Do(t, os.Mkdir(tokens, 0o700))
 	must.Do(t, os.WriteFile(filepath.Join(dir, "pin"), []byte("4711"), 0o600))
 	must.Do(t, os.WriteFile(filepath.Join(dir, "conf"), []byte("directories.tokendir = "+tokens+"\n"), 0o600))
 	t.Setenv("SOFTHSM2_CONF", filepath.Join(dir, "conf"))
-	first, second := addToken(t, stores, dir, "first"), addToken(t, stores, dir, "second")
+	return dir, tokens
+}
+
+// crashing passes every call on to SoftHSM, but C_Sign crashes while the file CRASH exists.
+const crashing = `
+#include <dlfcn.h>
+#include <string.h>
+#include <unistd.h>
+typedef unsigned long call(void*, void*, void*, void*, void*);
+enum { sign = 44, entries = 69 };
+static call **real, *own[entries];
+static unsigned long crash(void *a, void *b, void *c, void *d, void *e) {
+	return access(CRASH, F_OK) ? real[sign](a, b, c, d, e) : *(volatile int*)0;
+}
+unsigned long C_GetFunctionList(call ***list) {
+	((unsigned long (*)(call***))dlsym(dlopen(REAL, RTLD_NOW), "C_GetFunctionList"))(&real);
+	*list = memcpy(own, real, sizeof own);
+	own[sign] = crash;
+	return 0;
+}`
+
+func TestAModulesCrashOnlyFailsItsCalls(t *testing.T) {
+	dir, _ := useSoftHSM(t)
+	module, crash := filepath.Join(dir, "crashing.so"), filepath.Join(dir, "crash")
+	compile := exec.Command("cc", "-shared", "-fPIC", fmt.Sprintf("-DREAL=%q", softHSM), fmt.Sprintf("-DCRASH=%q", crash), "-o", module, "-xc", "-", "-ldl")
+	compile.Stdin, compile.Stderr = strings.NewReader(crashing), t.Output()
+	must.Do(t, compile.Run())
+	key := addToken(t, &Stores{MaxCheckAge: time.Minute}, dir, "crashing", module)
+	must.Get(key.Sign(t.Context(), digests(1)))
+	must.Do(t, os.WriteFile(crash, nil, 0o600))
+	if _, err := key.Sign(t.Context(), digests(3)); err == nil || !strings.Contains(err.Error(), "crashing.so has ended") {
+		t.Errorf("got %v", err)
+	}
+	must.Do(t, os.Remove(crash))
+	soon(t, "it signs again", func() error {
+		_, err := key.Sign(t.Context(), digests(3))
+		return err
+	})
+}
+
+func TestATokenThatIsNewOrWasAwayIsFound(t *testing.T) {
+	dir, tokens := useSoftHSM(t)
+	stores := &Stores{MaxCheckAge: time.Minute}
+	first, second := addToken(t, stores, dir, "first", softHSM), addToken(t, stores, dir, "second", softHSM)
 	sign := func(key *Key) func() error {
 		return func() error {
 			_, err := key.Sign(t.Context(), digests(1))

@@ -41,6 +41,8 @@ type Stores struct {
 
 	mu     sync.Mutex
 	queues map[string]*queue
+	// modules has the process of each PKCS#11 module, by its path.
+	modules sync.Map
 }
 
 // Key is a keys.Key.
@@ -75,7 +77,7 @@ func (s *Stores) Name(ctx context.Context, uri string, address common.Address) (
 		key.device, store, err = openKMS(ctx, parsed)
 		most = kmsCalls
 	case config.PKCS11:
-		key.device, store, err = openPKCS11(parsed, s.Paths)
+		key.device, store, err = s.openPKCS11(parsed)
 		most = pkcs11Calls
 	default:
 		err = fmt.Errorf("a key's URI starts with %s: or %s:, and not %q", config.AWSKMS, config.PKCS11, parsed.Scheme)

@@ -1,0 +1,195 @@
+//go:build cgo
+
+package remote
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/big"
+	"net/rpc"
+	"net/url"
+	"os"
+	"os/exec"
+	"sync"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/internal/node/config"
+	"github.com/kestrel-perps/kestrel/internal/signer/keys"
+)
+
+// A vendor's library runs in a child process, so that its crash fails only the calls to its own keys.
+
+// childVariable turns a copy of this program into that child, before it reads its arguments.
+const childVariable = "KESTREL_PKCS11_CHILD"
+
+func init() {
+	if os.Getenv(childVariable) != "" {
+		server := rpc.NewServer()
+		_ = server.RegisterName("Module", new(childKeys)) // It has a fitting method.
+		server.ServeConn(pipes{untilOrphaned{os.NewFile(3, "calls")}, os.NewFile(4, "answers")})
+		os.Exit(1)
+	}
+}
+
+// pipes are a connection of their own, since a library may use the standard streams.
+type pipes struct {
+	io.Reader
+	io.WriteCloser
+}
+
+// untilOrphaned ends the child with its parent, even while a call hangs.
+type untilOrphaned struct{ io.Reader }
+
+func (u untilOrphaned) Read(into []byte) (int, error) {
+	n, err := u.Reader.Read(into)
+	if err != nil {
+		os.Exit(0)
+	}
+	return n, err
+}
+
+// ModuleCall asks the child for a key's point or for a signature. With neither, it only loads the key's module.
+type ModuleCall struct {
+	URI    string
+	Paths  config.Paths
+	Public bool
+	Digest []byte
+}
+
+// ModuleAnswer is the child's answer to a ModuleCall.
+type ModuleAnswer struct {
+	Point     []byte
+	R, S      *big.Int
+	Throttled bool
+}
+
+// childKeys holds the keys that the child has opened, by URI.
+type childKeys struct{ opened sync.Map }
+
+// Call answers the parent.
+func (c *childKeys) Call(call ModuleCall, answer *ModuleAnswer) (err error) {
+	found, known := c.opened.Load(call.URI)
+	if !known {
+		uri, _ := url.Parse(call.URI) // The parent has read it.
+		if found, err = openToken(uri, call.Paths); err != nil {
+			return err
+		}
+		found, _ = c.opened.LoadOrStore(call.URI, found)
+	}
+	if key := found.(*tokenKey); call.Public {
+		answer.Point, err = key.public()
+	} else if call.Digest != nil {
+		answer.R, answer.S, err = key.sign(call.Digest)
+	}
+	if answer.Throttled = errors.Is(err, keys.ErrThrottled); answer.Throttled {
+		return nil
+	}
+	return err
+}
+
+// moduleProcess is the parent's side of one module's child.
+type moduleProcess struct {
+	path string
+
+	mu        sync.Mutex
+	client    *rpc.Client
+	startedAt time.Time
+	// ended says how the last child did, and is nil while one runs.
+	ended error
+}
+
+// running starts a child if there is none. One that keeps crashing is started once in a restartPeriod.
+func (p *moduleProcess) running() (*rpc.Client, error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.startedAt.IsZero() || p.ended != nil && time.Since(p.startedAt) >= restartPeriod {
+		if p.startedAt, p.ended = time.Now(), p.start(); p.ended != nil {
+			p.ended = fmt.Errorf("starting a process for %s: %w", p.path, p.ended)
+		}
+	}
+	return p.client, p.ended
+}
+
+func (p *moduleProcess) start() error {
+	program := "/proc/self/exe" // It is still this build after an upgrade has replaced the file.
+	if _, err := os.Stat(program); err != nil {
+		if program, err = os.Executable(); err != nil {
+			return err
+		}
+	}
+	calls, toChild, err := os.Pipe()
+	if err != nil {
+		return err
+	}
+	fromChild, answers, err := os.Pipe()
+	child := &exec.Cmd{
+		Path: program, Args: []string{"kestrel-pkcs11", p.path}, Env: append(os.Environ(), childVariable+"=1"),
+		Stderr: os.Stderr, ExtraFiles: []*os.File{calls, answers},
+	}
+	if err == nil {
+		err = child.Start()
+	}
+	if _, _ = calls.Close(), answers.Close(); err != nil { // The child has its own copies.
+		_, _ = toChild.Close(), fromChild.Close()
+		return err
+	}
+	client := rpc.NewClient(pipes{fromChild, toChild})
+	p.client = client
+	go func() {
+		_ = child.Wait()                         // Its state says how it ended.
+		_, _ = client.Close(), fromChild.Close() // Calls end even if a process of the library's has inherited the pipes.
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.ended = fmt.Errorf("the process of %s has ended with %s, and is started again", p.path, child.ProcessState)
+	}()
+	return nil
+}
+
+// childKey is a key on a token, as the parent has it.
+type childKey struct {
+	process *moduleProcess
+	named   ModuleCall
+}
+
+// openPKCS11 also returns a name for the token.
+func (s *Stores) openPKCS11(uri *url.URL) (device, string, error) {
+	_, module, label, err := parseToken(uri, s.Paths)
+	if err != nil {
+		return nil, "", err
+	}
+	process, _ := s.modules.LoadOrStore(module, &moduleProcess{path: module})
+	key := &childKey{process.(*moduleProcess), ModuleCall{URI: uri.String(), Paths: s.Paths}}
+	_, err = key.call(false, nil)
+	return key, module + " " + label, err
+}
+
+// call cannot be interrupted. A token that hangs keeps its places in the queue, so the threads that wait for it are bounded.
+func (k *childKey) call(public bool, digest []byte) (answer ModuleAnswer, err error) {
+	client, err := k.process.running()
+	if err != nil {
+		return answer, err
+	}
+	call := k.named
+	call.Public, call.Digest = public, digest
+	err = client.Call("Module.Call", call, &answer)
+	if _, answered := errors.AsType[rpc.ServerError](err); err != nil && !answered {
+		err = fmt.Errorf("the process of %s has ended: %w", k.process.path, err)
+	} else if answer.Throttled {
+		err = keys.ErrThrottled
+	}
+	return answer, err
+}
+
+func (k *childKey) public(context.Context) ([]byte, error) {
+	answer, err := k.call(true, nil)
+	return answer.Point, err
+}
+
+func (k *childKey) sign(_ context.Context, digest common.Hash) (r, s *big.Int, err error) {
+	answer, err := k.call(false, digest[:])
+	return answer.R, answer.S, err
+}
