@@ -14,3 +14,25 @@ a 429 had lengthened its key's back-off to seconds. A 429 now does not. The test
 **On real processes.** All 1,700 ends were posted, with no repeat, as in the control.
 
 **Cost.** That of bug 65.
+
+## A quota that shuts for over 10 s
+
+An independent tester, a model, found the bug again with quotas such as 300 in 15 s, and worse than in the last release: 497 to 958 of 1,000 events after 194 s, with up to 3,400 repeats.
+
+**Cause.** While the quota was shut, hundreds of keys failed, and were then taken in the order of their back-offs. The cursor hardly moved. After 10 s of refusals the turn passed on, and the next holder repeated all that lay past the cursor.
+
+**Fix.**
+
+- When a receiver that had taken nothing for a second takes a letter that it refused, those refusals say nothing about their keys. They are forgotten, and posting goes on in order.
+- Each letter that another executor would repeat, up to 300, adds a second to the 10 s. That is not so if no answer comes, or a 502 or 504, which another executor may well get past.
+- A 503's `Retry-After` holds back every key, as a 429's does.
+
+My first fix had the longer wait only for a 429. It passed 400 random quotas on simulated time, and on real processes receivers that answer 503 or 403 still got 1,500 repeats.
+I took the cause to be one early post that arrives after the quota has shut, which keeps the cursor back as a refused key does. A test with such a key showed the same, and the second rule cured both.
+
+**Tests.** `TestAQuotaThatShutsForLongIsNotSpentOnRepeats`, `TestAQuotaIsNotSpentOnRepeatsBehindARefusedKey`, `TestAnExecutorThatIsRefusedKeepsItsTurnForLongerOnlyToSpareRepeats` and `TestA503sRetryAfterHoldsBackEveryKey` failed first.
+
+**On real processes.** All 17 of the tester's receivers with a quota got their whole quota of new events in nearly every period, with at most 2 repeats, and six under a steady flow caught up.
+The script still reports a fault, for a receiver that takes one post at a time. The last release does no better with that, and [bug 65](bug-65-refused-webhook-event.md) has it.
+
+**Cost.** An executor that alone is refused, with an answer, can keep its turn for up to five minutes more. A key that is always refused gets one more try after each outage.

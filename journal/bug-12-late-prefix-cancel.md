@@ -46,6 +46,7 @@ The generation alone was not enough: a `begin` during a recovery does nothing, a
 
 **A fault of that fix,** found by an independent tester, a model. While one shard was down, `begin` got no position and halted no shard, so 10 of 20 orders ran. It now goes on without a position after 5 s.
 Such a try may arrive late, but can only halt a shard again. `TestBeginHaltsAShardWhileAnotherIsDown` failed before. On processes, 0 of 20 orders then ran.
+To do harm, it must be held up for a whole recovery. A position for only the shards that answer would close that, and was not built. `TestOpenBug12ALateBeginWithoutAPositionHaltsNothingThatWasResumed`.
 
 Another found that a deadline of 5 s or less was used up by that wait, so no shard was halted. The wait now takes at most half of the time that is left.
 `TestBeginIsSentWithinAShortDeadlineThoughNoPositionComes` failed first. On processes, `--timeout 5s` halted 6 of 6 lanes, as the default did.

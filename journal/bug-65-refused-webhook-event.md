@@ -40,5 +40,14 @@ A second tester, also a model, found two that still held others back. One refuse
 
 `TestSoundEventsAreTakenBesideManyKeysWhosePostsHang` was the open test, and `TestSoundEventsAreTakenInTimeBesideAReceiversFaults` has the other case. On real processes, 45 of 45 sound events came beside 100 refused keys a second, and 20 of 20 beside 200 keys that hang.
 
-**Still open.** Keys whose posts hang, if they keep coming faster than 64 connections time out, which is four a second. So too a steady flood that gets 502 to 504. The second rule was tried on this, and the newest event is then nearly always one that hangs. Nothing tells a sound event before it is posted,
-unless the bad keys share a tag, and counting by tag was not built. `TestOpenBug65SoundEventsAreTakenBesideASteadyFlowOfKeysWhosePostsHang`.
+A steady flood that got 502 to 504 still held others back, since those statuses shrank the window. They now count like any other refusal, unless a 503 has a `Retry-After`. That case of `TestSoundEventsAreTakenInTimeBesideAReceiversFaults` failed first. On real processes, beside 99 such keys a second, 6 or 7 of 45 sound events came before the fix, and all after.
+The cost is that a receiver which says 503 when it is overloaded is sent no fewer first tries, for as long as it takes some.
+
+## Still open
+
+**Keys whose posts hang,** if over four come in a second. The manual promises a receiver 15 s for each post and no more than 64 at once, so at most 64 posts that hang can be tried in 15 s. Nothing tells a sound event before it is posted.
+So if they come faster, some untried events must wait ever longer, and in any order of trying, those can be the sound ones. Only breaking one of the two promises helps, and that moves the rate without removing it.
+On real processes, a burst of 198 such keys held nearly all later events for 50 s. Where the bad keys share a tag, counting by tag would spare the others. That was not built. `TestOpenBug65SoundEventsAreTakenBesideASteadyFlowOfKeysWhosePostsHang`.
+
+**A receiver that queues its posts,** and needs over 15 s for 64, works through posts that have timed out, so about half of what it takes are repeats. The last release does the same.
+Not growing the window after a slow post was the first courier's rule, and starved a receiver that is only slow. Nothing else was tried. `TestOpenBug65AReceiverThatTakesOnePostAtATimeGetsFewRepeats`.

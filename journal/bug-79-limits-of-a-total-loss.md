@@ -39,7 +39,7 @@ One greeting from a later generation stopped a store for good. A restored store 
 
 `TestAGenerationThatHasNeverServedOutdatesNobody`. On real processes a restored store was started beside two running ones. The release answered 503 from then on, and this build accepted orders.
 
-A drill whose whole shard has served, and which then reaches production, still stops it. That must be so: it is exactly a real restore whose former stores come back, and both would sign with the same keys.
+A drill whose whole shard has served, and which then reaches production, still stops it. That must be so: it is exactly a real restore whose former stores come back, and both would sign with the same keys. `TestOpenBug79ADrillsShardThatHasServedStopsNobody`.
 
 ## The fence was finite
 
@@ -48,7 +48,8 @@ A fence that is mined and ends less than a window past the highest of those asks
 
 `TestTheFenceReachesPastAReorgOfSeveralWindows` fails without it: a lost signature is mined after the recovery. On real processes, with a window of 4, a lost journal at nonce 16 and a reorg of 12, the release's fence ended at 8, and this build's at 20. The control needed no second step.
 
-**Cost.** About 35 bytes for each lane in each commit that is shown. With every witness lost too, or before version 5, the fence is as it was.
+**Cost.** About 35 bytes for each lane in each commit that is shown. With every witness lost too, or before version 5, the fence is as it was: `TestOpenBug79TheFenceReachesPastADeepReorgWithEveryWitnessLost`.
+No fence can be sure then. The chain, once it has dropped those blocks and its pools are empty, and the backup are the same whether ten or ten thousand more nonces were signed, and whoever kept those transactions can send them when their turn comes.
 
 ## No fix exists for these
 
@@ -57,6 +58,8 @@ A fence that is mined and ends less than a window past the highest of those asks
 | A rollback of the stores and of every witness goes unnoticed | Take two histories that are the same up to a snapshot of every disk. In one the power fails then. In the other a stop is cancelled, and all is put back. Every process starts with the same bytes, and the chain is the same, since a cancellation sends nothing. So both act alike, and the first must fire the stop. Only one more party that is not rolled back can tell, and that is a witness. |
 | `store open` beside an old disk can lose a commit | A commit is on three of five. With two away and the third rolled back, no running voter has it. Refusing is the default, and the command is how an operator overrules that. |
 | The last second is lost with every disk | An order survives only if some disk that is left has it when it is accepted. Waiting for the backup would do that, but makes its target one more voter, without which nothing is accepted or cancelled, and whose loss is again "every disk". A store in another place does the same at no such cost. |
+
+`TestOpenBug79ARollbackOfTheStoresAndTheSignersIsNoticed`, `TestOpenBug79OpeningBesideAnOldDiskLosesNoCommit` and `TestOpenBug79TheLastSecondOutlivesEveryDisk` show these three.
 
 ## Not attempted
 
@@ -67,3 +70,9 @@ What is left takes a majority of stores that lose synced writes of just that sec
 
 An independent tester, a model, restarted the stores in turn while the backup was down. The new leader showed the witnesses a reach of zero, so a restore of a cut backup only gave a notice.
 A leader now shows the furthest that it or any witness knows. `TestAStoreThatHasNotHeardTheBackupLetsNoWitnessForgetItsReach` tests the new function, so it could not be run before it. The tester's case and its control pass.
+
+## And kept it after a rollback
+
+Another independent tester, a model, rolled the stores back and began a backup to an empty target. The witnesses still had the lost history's reach, so `restore` called the sound backup damaged.
+A reach past the leader's own commit is now dropped, once the backup has reported a place in the new history. `TestWitnessesForgetHowFarALostHistoryWasBackedUp` tests the changed function, so it could not be run before it. The tester's case failed before and passes now, and so does its control.
+If that backup then stops, and the log passes the old reach before the stores restart, a restore asks for `--partial` again. It is then truly behind.

@@ -35,6 +35,16 @@ On real processes, a backup that the release wrote passed with its own key file,
 | One executor can report false outcomes | A second executor could confirm each end for the stores. But the first also serves the API and posts webhooks, so it can tell its clients anything whatever the stores hold. Only clients that check the chain, or a store's signature, escape that, and released ones do neither. |
 | A pool shares one certificate | Its members start from the same files, with no operator. Whatever in those files gets a member a certificate of its own gets a thief one too, and revoking it cuts off all. Only an identity from the platform tells them apart. Executors with a table each have their own. |
 
-## Not attempted
+`TestOpenBug81AStoresDiskShowsNoEntry`, `TestOpenBug81OneExecutorsInventedReceiptConfirmsNothing` and `TestOpenBug81OneMemberOfAPoolCanBeRevoked` show these three. None of the remedies that they name was built.
 
-A crash of a PKCS#11 module ends its signer. Other signers take over, as after any crash. Running the module in a process of its own would spare only that signer's other keys the restart.
+## A PKCS#11 module's crash ended its signer
+
+A fault in a vendor's library took the signer's other keys with it, and a request that crashed one signer would crash the next.
+
+**Fix.** Each library runs in a child process, which is the same program, reached with `net/rpc` over two pipes. A crash fails the calls under way, and the next call after 2 s starts another child. The child ends with its parent, even while a call hangs.
+
+**Test.** `TestAModulesCrashOnlyFailsItsCalls` wraps SoftHSM in a library whose `C_Sign` reads address zero. Before the fix it crashed the test's process.
+
+**On real processes.** With that library crashing for 5 s under 50 orders a second, the only signer used to end. Now it stayed up, and all 600 orders confirmed once, as in the control.
+
+**Cost.** One more process for each library, and a round trip over a pipe for each signature, which was not measured. A child forgets that a PIN was refused, as a restarted signer does, and still leaves a token's last try.

@@ -57,6 +57,14 @@ func TestOpenBug79ARestoreThatHearsNoWitnessNoticesThatTheNewestObjectsAreGone(t
 	}
 }
 
+func TestOpenBug79TheLastSecondOutlivesEveryDisk(t *testing.T) {
+	knownbug.Expect(t, 79)
+	r, _ := inDirectory(t)
+	r.seconds(2)
+	r.commit(1)
+	r.expectWhole(1)
+}
+
 // forge replaces the base. Without an author it has no signature, like one of version 4.
 func (r *rig) forge(dir directory, author *tls.Certificate) {
 	name := r.catalog().newest().bases[0].Name
