@@ -43,32 +43,32 @@ so an order past its limit price never ended, and traded later. The release fail
 A wrong trade is worse than a sound order that fails, so the source is no longer sampled. The case "beside two slow adapters" of `TestAnOrdersOwnRevertIsConfirmedBesideASoundSource` failed first.
 On real processes the order now fails after 6 s, and after 5 s beside a rate limit or stray errors.
 
-## Fixed: prices that are too old or far ahead, and frozen adapters behind one URL
+## Undone: running the call at the price's own time
 
-No experiment on the chain's own blocks tells these from an order that the contract refuses between the signature and the age. But a signed price names its time, and `eth_call` takes a block's time as an override.
-So the inquiry now runs the call on the same state at each time that the bytes may name (`check/dating.go`). If it reverts at the block's time and passes at the price's, only the price's age is in its way.
-Reading a time from opaque bytes is a guess, so a guess alone decides nothing: only a pass does.
+A signed price names its time, and `eth_call` takes a block's time as an override. So 2fed983f looked in the bytes for a Unix time, and blamed the source if the call reverted at the block's time and passed at that one.
+On real processes 20 of 20 orders then waited and confirmed beside prices that were a minute old, and beside frozen adapters behind one URL. The build before failed all 20.
 
-| Weighed, and not built | Why not |
+An independent tester, a model, broke it in both directions.
+
+| Case | What happened |
 |---|---|
-| Run it on older blocks | Their state differs too. An order for a position that has just closed passes there, and would stay live. |
-| Try times at growing distances | A contract that takes a price for 5 s leaves a window that such steps miss. |
-| Blame the source for any other revert at the other time | Bytes of a signature that look like a time give "too old", so an order past its limit price would stay live. |
+| A sound source's bytes hold only an expiry, and the account is locked for 30 s | The call passed at the expiry, so 20 of 20 stayed live, and traded when the lock ended. |
+| The contract subtracts its last use from `block.timestamp`, as funding does | The run at the old time is on today's state, and underflows. 20 of 20 sound orders failed as before. |
+| The bytes hold 1,100 of signatures and proofs | Some read as times by chance and hid the true one, so up to 11 of 20 failed. |
 
-An endpoint that ignores the override must not come into dispute with one that obeys it. So such a run has no result but "passed", and its revert contradicts nobody. The runs go in a request of their own, which is tried three times at most.
+I had thought that a pass proves the guess. It proves only that the call depends on time, and an order's own terms may do that too. Trying only earlier times would mend the first case, but not a market that closes and opens again,
+and by the second it would seldom help on a venue that is in use. So all of it is removed. Running the bytes on older blocks was weighed and not built: an order for a position that has just closed passes there too.
 
-**Tests.** `TestASourceIsBlamedIfTheCallPassesAtTheTimeThatItsBytesName` failed first. It takes over four tests of the open bug, whose prices now carry a binary time, as real ones do.
-`TestACallSeesTheTimeThatItNames` runs on go-ethereum, anvil and the simulator. Four new cases of `TestAnOrdersOwnRevertIsConfirmedBesideASoundSource` guard the other side.
+## Open: frozen adapters behind one URL
 
-**On real processes** prices were a minute old for 30 s. The build before failed 20 of 20 orders. Now all wait under `source_failing` and then confirm, as they do beside two frozen adapters behind one URL.
-Orders past their limit price still fail beside a source that lags by 3 s, also where endpoints refuse overrides.
-
-**Cost.** Up to five more calls for an inquiry, and three times that on nodes without overrides. None if the price is within 2 s of the block.
+They fail sound orders again, as in the release. `TestOpenBug38FrozenAdaptersBehindOneURLFailNoOrder` and `TestOpenBug38FrozenAdaptersBehindAStickyBalancerFailNoOrder` show it.
 
 ## Open: bytes that look just like an order's own fault
 
-- **Bad signatures with no good bytes to compare,** because the feed has never worked or the leader is new. A contract that always reverts gives the same answer to any bytes that Kestrel can make, at any time.
-  So Kestrel can only end both orders or neither. Ending neither would keep every order for a closed position live until its deadline, which is [bug 39](bug-39-false-exclusive-stays-live.md)'s harm for a far commoner case.
-  `TestOpenBug38BytesThatHaveNeverBeenGoodFailNoOrder` shows it. Keeping good bytes in the log would help a new leader, and was not tried.
-- **Old or early prices where the new experiment cannot run:** the bytes hold no plain time, or nodes take no block overrides.
-  `TestOpenBug38OldPricesThatNameNoPlainTimeFailNoOrder` and `TestOpenBug38OldPricesFailNoOrderWhereNodesCannotChangeTheTime` show it. An order that the old price would not let trade either fails too.
+- **Prices that move, and are all too old.** Fresh bytes revert, the same bytes revert later, and old good ones revert alike. An order that the contract refuses after it has checked the signature, and before the age, gives the same in every experiment.
+  `TestOpenBug38PricesThatMoveAndAreAlwaysTooOldFailNoOrder` shows it. An adapter that answers 503 for an old price avoids it.
+- **Bad signatures with no good bytes to compare,** because the feed has never worked or the leader is new. A contract that always reverts gives the same answer to any bytes that Kestrel can make.
+- **A price that is over 3 s and two blocks ahead,** since the experiments do not last long enough to see that.
+  `TestOpenBug38PricesThatAreFarAheadFailNoOrder` shows it.
+
+For the first two, Kestrel can only end both orders or neither. Ending neither would keep every order for a closed position live until its deadline, which is [bug 39](bug-39-false-exclusive-stays-live.md)'s harm for a far commoner case.

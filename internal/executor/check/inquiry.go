@@ -21,10 +21,9 @@ const (
 	proofBytes = 16
 )
 
-// Inquiry finds out whether a source is to blame for a revert with its bytes. It is if any of these holds:
+// Inquiry finds out whether a source is to blame for a revert with its bytes. It is if either of these holds:
 //
 //   - The very same bytes pass on a later block, so they were only too new.
-//   - They pass at a time that they name, so they are too old or too new.
 //   - Bytes that the contract once took give this revert if they are spoilt, and not otherwise.
 type Inquiry struct {
 	// Finding is what stands if the source is not to blame.
@@ -43,7 +42,6 @@ type Inquiry struct {
 
 	// These are the reads that are out. A check is nil if it is not among them.
 	again, accepted, spoilt *Check
-	dating                  dating
 }
 
 // Fetches adds a read of each of an order's feeds.
@@ -63,12 +61,12 @@ func (p *Plan) fetch(feed order.Feed) int {
 func (r *Result) RevertsWithBytes() bool { return evidence.RevertsWithBytes(&r.Failure, r.Fetched) }
 
 // Inquire begins an inquiry into a cross-check's finding at a block. fetches are from that check's plan.
-func Inquire(item *wire.Item, signer common.Address, finding Result, fetches map[order.Feed]int, answers []chain.Answer, head *chain.Head, now time.Duration) *Inquiry {
-	q := &Inquiry{Finding: finding, item: item, signer: signer, fetched: map[order.Feed][]byte{}, first: head.Number, last: head.Number, since: now, ranAt: now}
+func Inquire(item *wire.Item, signer common.Address, finding Result, fetches map[order.Feed]int, answers []chain.Answer, block uint64, now time.Duration) *Inquiry {
+	q := &Inquiry{Finding: finding, item: item, signer: signer, fetched: map[order.Feed][]byte{}, first: block, last: block, since: now, ranAt: now}
 	for feed := range item.Spec.Feeds() {
 		if answer := &answers[fetches[feed]]; answer.Status == chain.Answered {
 			if q.fetched[feed] = answer.Data; chain.HashFetched(answer.Data) == finding.Fetched {
-				q.feed, q.dating = feed, dating{now: head.Time, times: namedTimes(answer.Data, head.Time)}
+				q.feed = feed
 			}
 		}
 	}
@@ -96,12 +94,6 @@ func (q *Inquiry) Ask(p *Plan, profile *chain.Profile, head uint64, now time.Dur
 
 // Heard takes the answers to Ask, and returns the result if the inquiry is over. That is Unfed if the source is to blame.
 func (q *Inquiry) Heard(answers []chain.Answer) (result Result, over bool) {
-	if len(q.dating.out) > 0 {
-		if fault := q.dating.heard(answers); fault != "" {
-			return q.blame(fault), true
-		}
-		return Result{}, false
-	}
 	if q.again != nil {
 		switch again := q.again.Result(answers); {
 		case again.Passed:

@@ -68,22 +68,9 @@ func (l *Lane) stepCrossChecks() {
 	if len(h.waiting)+len(h.inquiring) == 0 || len(h.open) > 0 || !l.current {
 		return
 	}
-	plan := check.Plan{Price: l.view.TrialPrice}
-	if h.openInquiries(&plan, func(q *check.Inquiry) bool { return q.AskDated(&plan, l.now) }); len(h.open) == 0 {
-		l.openWaiting(&plan)
-		h.openInquiries(&plan, func(q *check.Inquiry) bool { return q.Ask(&plan, &l.cfg.Profile, l.head.Number, l.now) })
-	}
-	if len(h.open) > 0 {
-		h.id, h.head = l.nextID(), l.head
-		l.world.Confirm(h.id, h.head.BlockRef, plan.Queries)
-	}
-}
-
-// openWaiting adds the reads of the first cases that wait.
-func (l *Lane) openWaiting(plan *check.Plan) {
-	h := &l.crossChecks
 	signer, count := l.state.ID.Signer, min(len(h.waiting), maxCrossChecked)
 	others := slices.DeleteFunc(l.world.Addresses(), func(a common.Address) bool { return a == signer })
+	plan := check.Plan{Price: l.view.TrialPrice}
 	for _, c := range h.waiting[:count] {
 		otherSenders := others
 		switch {
@@ -101,19 +88,18 @@ func (l *Lane) openWaiting(plan *check.Plan) {
 		}
 		h.open = append(h.open, c)
 	}
-	h.waiting = slices.Delete(h.waiting, 0, count)
-}
-
-// openInquiries lets inquiries add their reads, while there is room.
-func (h *crossChecks) openInquiries(plan *check.Plan, ask func(*check.Inquiry) bool) {
 	most := len(plan.Queries) + maxInquiryQueries
 	h.inquiring = slices.DeleteFunc(h.inquiring, func(c crossCheckCase) bool {
-		asks := len(plan.Queries) < most && ask(c.inquiry)
+		asks := len(plan.Queries) < most && c.inquiry.Ask(&plan, &l.cfg.Profile, l.head.Number, l.now)
 		if asks {
 			h.open = append(h.open, c)
 		}
 		return asks
 	})
+	if h.waiting = slices.Delete(h.waiting, 0, count); len(h.open) > 0 {
+		h.id, h.head = l.nextID(), l.head
+		l.world.Confirm(h.id, h.head.BlockRef, plan.Queries)
+	}
 }
 
 func (l *Lane) heard(answers []chain.Answer) {
@@ -135,7 +121,7 @@ func (l *Lane) heard(answers []chain.Answer) {
 		switch result := c.crossCheck.Result(answers); {
 		case result.Failure.Reason == order.Undecided:
 		case c.slot == nil && result.RevertsWithBytes() && result.Support == wire.Confirmed:
-			c.finding, c.inquiry = l.verdictOn(&c.item, &result, &h.head), check.Inquire(&c.item, l.state.ID.Signer, result, c.fetches, answers, &h.head, l.now)
+			c.finding, c.inquiry = l.verdictOn(&c.item, &result, &h.head), check.Inquire(&c.item, l.state.ID.Signer, result, c.fetches, answers, h.head.Number, l.now)
 			if c.finding.Support = wire.Confirmed; len(h.inquiring) < maxAwaitingCrossCheck {
 				h.inquire(c)
 			}

@@ -1,8 +1,6 @@
 package lane
 
 import (
-	"cmp"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"strings"
@@ -10,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -26,49 +25,24 @@ type oracleRig struct {
 	// neverGood means that no call has been signed with its bytes.
 	neverGood bool
 	// refuses, unless zero, has the source fail every so many fetches.
-	refuses int
-	fetches int
-	// undated leaves the time out of the bytes. lostDated is how many runs at another time get no answer.
-	undated   bool
-	lostDated int
-	// from and until, unless zero, are the blocks between which the order's own terms let it run.
-	from, until uint64
-	findings    []wire.Verdict
+	refuses  int
+	fetches  int
+	findings []wire.Verdict
 }
 
 func (r *oracleRig) Ready(ready *wire.Ready) { r.findings = append(r.findings, ready.Findings...) }
 
-// Each block is stamped a second after its parent.
-const genesisTime = 1_800_000_000
-
-func (r *oracleRig) Head() (chain.Head, bool) {
-	head, current := r.rig.Head()
-	head.Time = genesisTime + head.Number
-	return head, current
-}
-
-func (r *oracleRig) price(made uint64, signature string) []byte {
-	stamp := uint32(genesisTime + made)
-	if r.undated {
-		stamp = 0
-	}
-	return fmt.Append(binary.BigEndian.AppendUint32(nil, stamp), made, " ", signature)
-}
-
-func (r *oracleRig) revert(query *chain.Query) string {
+func (r *oracleRig) revert(data []byte) string {
 	var made uint64
 	var signature string
-	now := cmp.Or(query.Time, genesisTime+r.head.Number) - genesisTime
-	switch _, _ = fmt.Sscan(string(query.Call.Data[min(4, len(query.Call.Data)):]), &made, &signature); {
+	switch _, _ = fmt.Sscan(string(data), &made, &signature); {
 	case r.before != "":
 		return r.before
-	case now < r.from, r.until != 0 && now > r.until:
-		return "own"
 	case signature != publisher:
 		return "not signed"
-	case made > now:
+	case made > r.head.Number:
 		return "too new"
-	case made+30 < now:
+	case made+30 < r.head.Number:
 		return "too old"
 	}
 	return r.after
@@ -79,7 +53,7 @@ func (r *oracleRig) Confirm(id uint64, _ order.BlockRef, queries []chain.Query) 
 	for _, feed := range chain.Feeds(queries) {
 		r.fetches++
 		made, signature := r.source(r.fetches, r.head.Number)
-		fetched[feed] = chain.Fetched{Data: r.price(made, signature)}
+		fetched[feed] = chain.Fetched{Data: fmt.Append(nil, made, " ", signature)}
 		if r.refuses != 0 && r.fetches%r.refuses == 0 {
 			fetched[feed] = chain.Fetched{Err: errors.New("too many requests")}
 		}
@@ -87,15 +61,8 @@ func (r *oracleRig) Confirm(id uint64, _ order.BlockRef, queries []chain.Query) 
 	whole, merge := chain.Complete(queries, fetched)
 	answers := make([]chain.Answer, len(whole))
 	for i, query := range whole {
-		switch revert := r.revert(&query); {
-		case query.Time != 0 && r.lostDated > 0:
-			r.lostDated--
-		case revert == "":
-			answers[i] = chain.Answer{Status: chain.Answered, Data: make([]byte, 32)}
-		case query.Time != 0:
-			answers[i] = chain.Answer{Limit: chain.FailsThen}
-		default:
-			answers[i] = chain.Answer{Status: chain.Reverted, Detail: revert}
+		if answers[i] = (chain.Answer{Status: chain.Answered, Data: make([]byte, 32)}); r.revert(query.Call.Data) != "" {
+			answers[i] = chain.Answer{Status: chain.Reverted, Detail: r.revert(query.Call.Data)}
 		}
 	}
 	r.replies = append(r.replies, func() { r.Answered(id, merge(answers), r.clock) })
@@ -109,7 +76,7 @@ func (r *oracleRig) inquire(t *testing.T, chainID uint64, spec order.Spec) wire.
 	r.run(40 * r.cfg.Profile.BlockTime)
 	item := wire.Item{Order: 1, Spec: &spec}
 	if spec.Append != nil && !r.neverGood {
-		item.Accepted = r.price(1, publisher)
+		item.Accepted = []byte("1 " + publisher)
 	}
 	r.Work(&wire.Work{CrossCheck: true, Items: []wire.Item{item}}, r.clock)
 	if r.run(4*time.Second + 2*r.cfg.Profile.BlockTime); len(r.findings) != 1 {
@@ -145,16 +112,12 @@ func TestARevertIsBlamedOnASourceThatCausesIt(t *testing.T) {
 func TestAnOrdersOwnRevertIsConfirmedBesideASoundSource(t *testing.T) {
 	sound := func(_ int, head uint64) (uint64, string) { return head, publisher }
 	for name, r := range map[string]*oracleRig{
-		"before the price is looked at":      {source: sound, before: "own"},
-		"after that":                         {source: sound, after: "own"},
-		"beside two adapters":                {source: func(fetch int, head uint64) (uint64, string) { return head - uint64(fetch%2), publisher }, after: "own"},
-		"beside two slow adapters":           {source: func(fetch int, _ uint64) (uint64, string) { return 40 - uint64(fetch%2), publisher }, after: "own"},
-		"beside stray errors":                {source: sound, after: "own", refuses: 3},
-		"past its own deadline":              {source: sound, until: 30},
-		"before its own time":                {source: sound, from: 1000},
-		"beside a source that lags":          {source: func(_ int, head uint64) (uint64, string) { return head - 20, publisher }, after: "own"},
-		"where nodes cannot change the time": {source: func(_ int, head uint64) (uint64, string) { return head - 20, publisher }, after: "own", lostDated: 1000},
-		"beside a slow source":               {source: func(int, uint64) (uint64, string) { return 40, publisher }, after: "own"},
+		"before the price is looked at": {source: sound, before: "own"},
+		"after that":                    {source: sound, after: "own"},
+		"beside two adapters":           {source: func(fetch int, head uint64) (uint64, string) { return head - uint64(fetch%2), publisher }, after: "own"},
+		"beside two slow adapters":      {source: func(fetch int, _ uint64) (uint64, string) { return 40 - uint64(fetch%2), publisher }, after: "own"},
+		"beside stray errors":           {source: sound, after: "own", refuses: 3},
+		"beside a slow source":          {source: func(int, uint64) (uint64, string) { return 40, publisher }, after: "own"},
 	} {
 		if got := r.inquire(t, simulatedID, pulledCall); got.Support != wire.Confirmed || got.Failure.Detail != "own" {
 			t.Errorf("%s: the finding is %+v", name, got)
@@ -162,22 +125,10 @@ func TestAnOrdersOwnRevertIsConfirmedBesideASoundSource(t *testing.T) {
 	}
 }
 
-func TestASourceIsBlamedIfTheCallPassesAtTheTimeThatItsBytesName(t *testing.T) {
-	for name, source := range map[string]func(int, uint64) (uint64, string){
-		"moving, and always too old":     func(_ int, head uint64) (uint64, string) { return head - 35, publisher },
-		"far ahead":                      func(_ int, head uint64) (uint64, string) { return head + 40, publisher },
-		"frozen adapters behind one URL": func(fetch int, _ uint64) (uint64, string) { return uint64(fetch % 3), publisher },
-		"behind a sticky balancer":       func(fetch int, _ uint64) (uint64, string) { return uint64(min(fetch, 2)), publisher },
-	} {
-		for _, chainID := range []uint64{simulatedID, ethereumID} {
-			for _, spec := range []order.Spec{pulledCall, pulledCondition} {
-				for lost := range 3 {
-					r := &oracleRig{source: source, lostDated: lost}
-					if got := r.inquire(t, chainID, spec); !got.Unfed || !strings.Contains(got.Failure.Detail, "source prices") {
-						t.Errorf("%s, on chain %d, with %d answers lost: the finding is %+v", name, chainID, lost, got)
-					}
-				}
-			}
-		}
+func TestOpenBug38FrozenAdaptersBehindOneURLFailNoOrder(t *testing.T) {
+	knownbug.Expect(t, 38)
+	r := &oracleRig{source: func(fetch int, _ uint64) (uint64, string) { return uint64(fetch % 3), publisher }}
+	if got := r.inquire(t, simulatedID, pulledCall); !got.Unfed {
+		t.Errorf("the finding is %+v", got)
 	}
 }

@@ -6,9 +6,9 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 )
 
-func TestOpenBug38OldPricesThatNameNoPlainTimeFailNoOrder(t *testing.T) {
+func TestOpenBug38PricesThatMoveAndAreAlwaysTooOldFailNoOrder(t *testing.T) {
 	knownbug.Expect(t, 38)
-	r := &oracleRig{undated: true, source: func(_ int, head uint64) (uint64, string) { return head - 35, publisher }}
+	r := &oracleRig{source: func(_ int, head uint64) (uint64, string) { return head - 35, publisher }}
 	if got := r.inquire(t, simulatedID, pulledCall); !got.Unfed {
 		t.Errorf("the finding is %+v", got)
 	}
@@ -22,9 +22,9 @@ func TestOpenBug38BytesThatHaveNeverBeenGoodFailNoOrder(t *testing.T) {
 	}
 }
 
-func TestOpenBug38OldPricesFailNoOrderWhereNodesCannotChangeTheTime(t *testing.T) {
+func TestOpenBug38PricesThatAreFarAheadFailNoOrder(t *testing.T) {
 	knownbug.Expect(t, 38)
-	r := &oracleRig{lostDated: 1000, source: func(_ int, head uint64) (uint64, string) { return head - 35, publisher }}
+	r := &oracleRig{source: func(_ int, head uint64) (uint64, string) { return head + 40, publisher }}
 	if got := r.inquire(t, simulatedID, pulledCall); !got.Unfed {
 		t.Errorf("the finding is %+v", got)
 	}
