@@ -46,6 +46,7 @@ A token counts as the most clients that were on the roll and still running at on
 
 **Tests.** `TestAClientThatRestartsAndReplaysAgainIsCountedOnce` failed before the fix. `TestClientsOfATokenCountAsSeveralOnlyIfTheyRanTogether` has the late messages.
 `TestEachClientOfATokenIsCountedOnce` stopped each replay before the next, which is just what a restart does. It is now `TestEachWaitingClientOfATokenIsCountedOnce`.
+On processes, with two shards, a client that had restarted three times was refused as one of two. A second client, after an election, was counted.
 
 **Cost.** Each waiting client sends one request when others are heard, at most twice a second. A client counts up to half a second later, so `adopt` looks again after 2 s before it refuses.
 Clients of one token that replay with plain requests must send the roll back too.
@@ -53,4 +54,4 @@ Clients of one token that replay with plain requests must send the roll back too
 ## An upgrade during the recovery
 
 An independent tester, a model, restored a backup of version 4, replayed, and then ran `kestrel upgrade`. Version 4 does not record who was heard, so `adopt` waited for a client that was itself waiting.
-The roll now also changes when a shard begins to count, so each waiting client says again that it has replayed. `TestAReplayFromBeforeAnUpgradeIsHeardAfterIt` was written with the fix.
+The roll now also changes when a shard begins to count, so each waiting client says again that it has replayed. `TestAReplayFromBeforeAnUpgradeIsHeardAfterIt` was written with the fix, and the tester's case passed on processes.

@@ -52,6 +52,8 @@ A recovering shard now tells of nothing and vouches for nothing, so the 128 and 
 | A restore lost all but the last 1,024 adoptions between shards. | The news counts them. A recovery that finds more than that missing calls its lanes unwatched, so `resume` is refused. The older ones are not brought back. | `TestARecoveryDoesNotEndPastAdoptionsThatAreForgotten` |
 
 **Tests.** `TestACallSentFromTheAddressOfAShardThatIsDownHoldsItsOrder`, on real processes, failed before the fix. Those above and `covers_test.go` were written with it.
+Under 100 orders a second in each of two shards, three calls were sent by hand while one shard was killed, paused, or restored with 600 lost orders, and once across a restart of the other's stores.
+All twelve stops were held and then adopted, and the live shard's median time to a signature did not change.
 
 **Cost.** With several shards, up to ten small messages and log entries a second for each chain and other shard. Where blocks are over 3 s apart, orders wait after each block until the others have followed it too.
 While a shard is down, an order with the same call as one of its last transactions is held.

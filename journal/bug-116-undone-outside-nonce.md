@@ -13,4 +13,6 @@ The holder cannot find them by itself: a slot that it lacks may only be on its w
 **Tests.** `TestANoopFillsTheNonceOfAnUndoneOutsideTransaction`, and `TestALaneGoesOnAfterAFinalReorgDropsAnOutsideTransaction` in the simulation, failed before the fix.
 The simulation's checker knew only fences and probes as no-ops without an order. It now also takes one at the nonce of an outside transaction, on a chain that has halted for the reorg of a final block.
 
+On processes, the five later orders were mined once each within 8 s of the resumption, and a new one confirmed.
+
 **Cost.** The no-op competes with the transaction that was sent by hand, if nodes still have that. Kestrel lacks its bytes, and cannot send it again.

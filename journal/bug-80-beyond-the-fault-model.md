@@ -21,7 +21,11 @@ Such a command now restarts every unsigned order whose dependency is no longer m
 Those stops also held up unrelated orders. The ledger takes nothing of a write after an order that it refuses, and the scheduler never heard of the refusal, so the same order led the next batch.
 Now an order that is refused a second time, for any cause but its lane's, naps, shows the cause, and goes last in its batches. `TestOrdersThatTheLedgerKeepsRefusingHoldUpNoOthers` failed before.
 
-**Limits.** What an old end caused stays, such as a superseded member of its set. An adopted order is not corrected. `TestOpenBug80AnAdoptedOrderWhoseFinalBlockWasUndoneIsNotConfirmed` shows that.
+**Limits.** What an old end caused stays, such as a superseded member of its set.
+
+An adopted order was not corrected, since no slot leads to it. From version 5 the disk lists adopted orders by their blocks. Such an order now shows `undone`, and ends again once its transaction is final again, or fails as `nonce_taken` once its nonce is used without it.
+`TestAnAdoptedOrderEndsAgainAsTheNewForkSays` replaces the open test. On processes, my first fix made the API panic on such a failed order, which has no attempt to show.
+`TestAnOrderWhoseAdoptedTransactionWasUndoneShowsItsHashAndNoBlock` covers that. One that adopted another shard's transaction stays `undone` unless that succeeds again, and so does one whose nonce was used below the base of a very deep fork. One that was adopted at version 4 is not listed.
 
 A webhook's ID named a key and a state, so a receiver that drops repeats missed a change from one failure to another, or a return to an earlier end. The event of a changed end is now marked, and its ID is its number.
 `TestAChangeFromOneFailureToAnotherHasItsOwnWebhookID` failed before this. An order that ends as before in another block still gets no event, for the reason above: a program that books each `confirmed` would book it twice.

@@ -10,8 +10,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Adoption) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendString(o, z.By)
 	o, err = z.Slot.MarshalMsg(o)
 	if err != nil {
@@ -43,6 +43,7 @@ func (z *Adoption) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.Indexed)
 	o = msgp.AppendBool(o, z.Named)
+	o = msgp.AppendBool(o, z.Listed)
 	return
 }
 
@@ -156,6 +157,14 @@ func (z *Adoption) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Listed, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Listed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -176,7 +185,7 @@ func (z *Adoption) Msgsize() (s int) {
 	} else {
 		s += 1 + (*packedAddress)(&z.Start.To).Msgsize() + (*packedAmount)(&z.Start.Value).Msgsize() + msgp.BytesPrefixSize + len(z.Start.Data)
 	}
-	s += msgp.BoolSize + msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -273,6 +273,8 @@ type Adoption struct {
 	Indexed bool
 	// Named means that the operator said which revision ran, from version 5.
 	Named bool
+	// Listed means that the disk finds the order by the transaction's block, as it does from version 5.
+	Listed bool
 }
 
 // LastCheck is a failed check that did not end its order.

@@ -164,9 +164,12 @@ func (o *object) failure(name string, f *order.Failure) {
 func (o *object) slot(saved *order.Order, slot order.Slot) {
 	o.hex("signer", slot.Lane.Signer[:])
 	o.number("nonce", uint64(slot.Nonce))
-	if saved.Inclusion.Ours() {
-		o.mined(saved.Inclusion)
-	} else {
+	switch in := saved.Inclusion; {
+	case in.Ours():
+		o.mined(in)
+	case saved.Adoption != nil && in != nil: // A reorg has undone the transaction that it adopted.
+		o.hex("tx_hash", in.Hash[:])
+	default:
 		o.hex("tx_hash", saved.Newest().Hash[:])
 	}
 }

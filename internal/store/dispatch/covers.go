@@ -186,7 +186,7 @@ func (l *Leader) reviewCovers() {
 		l.vouch(c)
 		why := l.waitsForCover(c)
 		for _, coverage := range l.ledger.Coverages(c.state.ID) {
-			if why == "" && l.ledger.Sighted(coverage.Shard) > 0 && l.unvouched(c, &coverage) > coverWarning && !l.ledger.Recovering() {
+			if why == "" && l.unvouched(c, &coverage) > coverWarning && !l.ledger.Recovering() && l.ledger.HasSighted(c.state.ID, coverage.Shard) {
 				why = fmt.Sprintf("shard %d has yet to say which of its addresses' last transactions were its own orders, so an order with the same call as one of them is held", coverage.Shard)
 			}
 		}

@@ -62,7 +62,9 @@ func (l *Ledger) adopt(a wire.Adopt, by string, others *rivals) wire.Resolution 
 		a.Key = saved.Spec.Key
 	}
 	switch {
-	case saved != nil && saved.Adoption != nil && saved.Inclusion.Hash == a.Hash && l.version >= 5:
+	case amends(saved).Undone && saved.Adoption != nil:
+		return wire.Resolution{Refused: "a reorg has undone the transaction that the key adopted, whose nonce is not final again yet"}
+	case saved != nil && saved.Adoption != nil && callRan(saved) && saved.Inclusion.Hash == a.Hash && l.version >= 5:
 		return l.adopted(saved.Adoption.Slot, a) // The other shard may not have heard.
 	case saved != nil && saved.Ended() && callRan(saved) && saved.Inclusion.Hash == a.Hash:
 		return wire.Resolution{}
@@ -91,7 +93,7 @@ func (l *Ledger) adopt(a wire.Adopt, by string, others *rivals) wire.Resolution 
 		return wire.Resolution{Refused: refused}
 	}
 	adoption := &order.Adoption{By: by, Slot: tx.Slot, Call: tx.Call, Bare: specs == nil, Start: tx.Start, Indexed: a.Indexed && l.version >= 4}
-	adoption.Named = a.Revision != nil && l.version >= 5
+	adoption.Named, adoption.Listed = a.Revision != nil && l.version >= 5, l.version >= 5
 	adopted := order.Order{
 		Spec: cmp.Or(cmp.Or(specs...), &order.Spec{Key: a.Key, ChainID: tx.Slot.Lane.ChainID}), State: order.Confirmed,
 		Inclusion: new(tx.Inclusion), Adoption: adoption,

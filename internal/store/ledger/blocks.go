@@ -87,6 +87,7 @@ func (l *Ledger) advance(c *chain, ln *lane, end order.Nonce) {
 func (l *Ledger) rewind(c *chain, from uint64) {
 	if from <= c.Final && from <= c.newest().Ref.Number {
 		c.Final = from - 1
+		l.undoAdoptions(c, from)
 	}
 	if from <= c.newest().Ref.Number {
 		l.undoOutside(c, from)

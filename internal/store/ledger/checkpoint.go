@@ -193,6 +193,7 @@ func (cp *Checkpoint) index(written, o *order.Order) {
 	for _, a := range indexedAttempts(o)[len(indexedAttempts(written)):] {
 		cp.set(attemptKey(a.Hash), id)
 	}
+	cp.listAdopted(written, o)
 	switch listed := written != nil && !written.Ended(); {
 	case !listed && !o.Ended():
 		cp.set(openKey(o.Spec.Key), id)

@@ -134,10 +134,9 @@ func (c *chain) uncover(from uint64) {
 	}
 }
 
-// Sighted returns how many of another shard's transactions hold orders until it vouches.
-func (l *Ledger) Sighted(shard int) int {
-	if known := l.neighbours.byShard[shard]; known != nil {
-		return len(known.Sighted)
-	}
-	return 0
+// HasSighted reports whether another shard's transactions on a chain hold orders until it vouches.
+func (l *Ledger) HasSighted(chainID uint64, shard int) bool {
+	known := l.neighbours.byShard[shard]
+	return known != nil && l.neighbours.calls[chainID] != nil &&
+		slices.ContainsFunc(known.Sighted, func(tx wire.SharedTx) bool { return tx.Slot.Lane.ChainID == chainID })
 }

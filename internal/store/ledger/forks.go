@@ -73,6 +73,8 @@ func (l *Ledger) rebase(c *chain, base *wire.Nonces) {
 	}
 	l.undoOutside(c, base.At.Number+1)
 	c.uncover(base.At.Number + 1)
+	l.undoAdoptions(c, base.At.Number+1)
+	l.forgetAdoptedBelowBase(c)
 	c.push(base.At, true)
 	c.Final, c.Fork, c.Confirm = base.At.Number, 0, 0
 }

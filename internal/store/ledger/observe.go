@@ -65,6 +65,7 @@ func (l *Ledger) observe(seen *wire.Observation) *Followed {
 		c.Debt = *seen.Debt
 	}
 	followed := l.believe(c, seen)
+	l.endAdoptedAgain(c)
 	l.reviewDoubts(c)
 	if followed.Compared && c.Restarted {
 		c.Restarted, c.RestartWindowEnd = false, c.Cursor.Number+restartWindowBlocks

@@ -698,8 +698,8 @@ func (z *causeRecord) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *chainRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o = msgp.AppendBool(o, z.Restarted)
 	o = msgp.AppendUint64(o, z.RestartWindowEnd)
 	o = msgp.AppendUint64(o, z.Fork)
@@ -737,6 +737,14 @@ func (z *chainRecord) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Coverages[za0001].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Coverages", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.UndoneAdopted)))
+	for za0002 := range z.UndoneAdopted {
+		o, err = z.UndoneAdopted[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "UndoneAdopted", za0002)
 			return
 		}
 	}
@@ -903,6 +911,27 @@ func (z *chainRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UndoneAdopted")
+			return
+		}
+		if cap(z.UndoneAdopted) >= int(zb0004) {
+			z.UndoneAdopted = (z.UndoneAdopted)[:zb0004]
+		} else {
+			z.UndoneAdopted = make([]order.ID, zb0004)
+		}
+		for za0002 := range z.UndoneAdopted {
+			bts, err = z.UndoneAdopted[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "UndoneAdopted", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -920,6 +949,10 @@ func (z *chainRecord) Msgsize() (s int) {
 	s = 1 + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + z.Suspicion.Msgsize() + 1 + msgp.StringPrefixSize + len(z.Doubt.Why) + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + z.Halts.Msgsize() + z.AcceptedFork.Msgsize() + msgp.Uint64Size + z.Tallied.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Coverages {
 		s += z.Coverages[za0001].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.UndoneAdopted {
+		s += z.UndoneAdopted[za0002].Msgsize()
 	}
 	return
 }

@@ -64,6 +64,8 @@ type chainRecord struct {
 	Tallied Tallied
 	// Coverages has one for each other shard that has an address, from version 5.
 	Coverages []Coverage
+	// UndoneAdopted are the adopted orders whose final blocks are gone, from version 5.
+	UndoneAdopted []order.ID
 }
 
 // Coverage is how far the blocks of a chain are accounted for, as to one other shard.

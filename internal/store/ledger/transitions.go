@@ -55,7 +55,7 @@ func checkTransition(old, fresh *order.Order) error {
 
 // mayMove reports whether an order may go from one state to another. A new order comes from state zero.
 func mayMove(old, fresh *order.Order) bool {
-	if fresh.Adoption != nil {
+	if fresh.Adoption != nil && (old.Adoption == nil || !amends(old).Undone) {
 		// An outside transaction ends a key whose own call has not run, and never will.
 		return fresh.Ended() && !callRan(old) && (old.Ended() || !old.HasSlot())
 	}

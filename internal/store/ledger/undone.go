@@ -117,7 +117,9 @@ func (l *Ledger) endAgain(o *order.Order) {
 		l.report(o, o) // Its oco set has waited again.
 		return
 	}
-	l.chains[o.Spec.ChainID].spend(was, in)
+	if o.Adoption == nil {
+		l.chains[o.Spec.ChainID].spend(was, in)
+	}
 	o = l.update(o, func(o *order.Order) {
 		amend(o, func(a *order.Amends) { a.Undone, a.Anew = false, nil })
 		switch o.Inclusion = in; in.Outcome {
@@ -129,7 +131,9 @@ func (l *Ledger) endAgain(o *order.Order) {
 			o.State, o.Failure = order.Failed, in.Failure()
 		case was.Outcome:
 		case order.TakenByOutsideTx:
-			o.State, o.Failure = order.Failed, nonceTaken(in)
+			if o.State, o.Failure = order.Failed, nonceTaken(in); o.Adoption != nil {
+				o.Failure.Detail = "a reorg undid the transaction that it had adopted, and another has used that nonce"
+			}
 		default:
 			if o.State != order.Confirmed || o.Failure == nil { // A successor that was stopped has its reason.
 				o.Failure = &order.Failure{Reason: order.Unincludable, Detail: "the final block in which it had ended was reorganised away, and a no-op has used its nonce"}
@@ -144,12 +148,17 @@ func (l *Ledger) endAgain(o *order.Order) {
 
 // endChanges reports whether a change tells more of an ended order's end, though its state may stay.
 func endChanges(old, fresh *order.Order) bool {
-	return old.Amends != nil && old.Ended() && old.HasSlot() && (old.Successor != fresh.Successor || old.Inclusion.Outcome != fresh.Inclusion.Outcome || old.Dependency != fresh.Dependency)
+	return old.Amends != nil && old.Ended() && (old.HasSlot() || old.Amends.Undone) && (old.Successor != fresh.Successor || old.Inclusion.Outcome != fresh.Inclusion.Outcome || old.Dependency != fresh.Dependency)
 }
 
 // Undone returns the keys of a lane's first orders that have ended in slots which are no longer final.
 func (l *Ledger) Undone(id order.LaneID) (keys []string) {
-	_, ln := l.lane(id)
+	c, ln := l.lane(id)
+	for _, adopted := range c.UndoneAdopted[:min(len(c.UndoneAdopted), maxUndoneRead)] {
+		if o := l.order(adopted); o.Adoption.Slot.Lane == id && len(keys) < maxNamed {
+			keys = append(keys, o.Spec.Key)
+		}
+	}
 	for nonce := ln.Final; nonce < min(ln.Next, ln.Final+maxUndoneRead) && len(keys) < maxNamed; nonce++ {
 		switch o := l.order(ln.orderAt(nonce)); {
 		case o == nil:

@@ -215,3 +215,41 @@ func TestANoopWithoutAnOrderIsFoundByEachHash(t *testing.T) {
 		}
 	})
 }
+
+func TestAnAdoptedOrderEndsAgainAsTheNewForkSays(t *testing.T) {
+	for name, c := range map[string]struct {
+		anew   func(wire.Receipt) wire.Receipt
+		state  order.State
+		reason order.Reason
+	}{
+		"mined again": {func(r wire.Receipt) wire.Receipt { return r }, order.Confirmed, ""},
+		"reverted":    {func(r wire.Receipt) wire.Receipt { r.Reverted = true; return r }, order.Failed, order.Reverted},
+		"replaced": {func(wire.Receipt) wire.Receipt {
+			other := outsideTx(laneA, 0, order.Call{To: laneA.Signer})
+			other.Hash[31]++
+			return other
+		}, order.Failed, order.NonceTaken},
+	} {
+		run(t, func(r *rig) {
+			stop := spec("stop")
+			r.submit(stop, wire.Saved)
+			receipt := outsideTx(laneA, 0, stop.Call)
+			r.mine(receipt)
+			r.finalize()
+			r.adopt(stop.Key, receipt.Hash, "")
+			r.resume(order.LaneID{ChainID: 1})
+			cursor := r.LastEvent()
+			r.forkFinal(r.block(firstBlock + 1))
+			r.mine(c.anew(receipt))
+			r.adopt(stop.Key, receipt.Hash, "not final again")
+			if keys := r.Undone(laneA); !slices.Equal(keys, []string{stop.Key}) || !r.Order(stop.Key).Amends.Undone {
+				r.Fatalf("%s: it names %q", name, keys)
+			}
+			r.finalize()
+			r.expect(stop.Key, c.state, c.reason)
+			if o := r.Order(stop.Key); o.Amends != nil || (r.LastEvent() != cursor) != (c.state == order.Failed) || len(r.Outside(1)) > 0 {
+				r.Errorf("%s: after %d events it is %+v", name, r.LastEvent()-cursor, o)
+			}
+		})
+	}
+}

@@ -1,0 +1,98 @@
+package follow
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// theirChain has some calls of one address in each of some blocks. A call's hash is its nonce.
+type theirChain struct {
+	Source
+	calls map[uint64]int
+	// stateless means that no nonce can be read, and reads counts the blocks that were.
+	stateless bool
+	reads     int
+}
+
+var theirLane = order.LaneID{ChainID: 1, Signer: common.Address{1}}
+
+func theirBlock(number uint64) order.BlockRef {
+	return order.BlockRef{Number: number, Hash: common.Hash{1}}
+}
+
+func (c *theirChain) nonceAfter(block uint64) (nonce int) {
+	for number, count := range c.calls {
+		if number <= block {
+			nonce += count
+		}
+	}
+	return nonce
+}
+
+func (c *theirChain) Confirm(_ context.Context, at order.BlockRef, _ []chain.Query) []chain.Answer {
+	answers := make([]chain.Answer, 1)
+	if !c.stateless {
+		answers[0].Status = chain.Answered
+		answers[0].Number.SetUint64(uint64(c.nonceAfter(at.Number)))
+	}
+	return answers
+}
+
+func (c *theirChain) ConfirmBlocks(_ context.Context, from uint64, count int, signers map[common.Address]bool) (blocks []wire.Block, _ error) {
+	if !signers[theirLane.Signer] {
+		return nil, errors.New("another address is asked for")
+	}
+	for number := from; len(blocks) < count; number++ {
+		b := wire.Block{Ref: theirBlock(number)}
+		for nonce := c.nonceAfter(number - 1); nonce < c.nonceAfter(number); nonce++ {
+			b.Receipts = append(b.Receipts, wire.Receipt{Signer: theirLane.Signer, Hash: common.Hash{byte(nonce), byte(nonce >> 8)}})
+		}
+		blocks, c.reads = append(blocks, b), c.reads+1
+	}
+	return blocks, nil
+}
+
+func (*theirChain) OutsideTxs(_ context.Context, _ order.BlockRef, hashes []common.Hash) (txs []wire.OutsideTx, _ error) {
+	for _, hash := range hashes {
+		txs = append(txs, wire.OutsideTx{Hash: hash, Nonce: order.Nonce(hash[0]) + order.Nonce(hash[1])<<8, Call: order.Call{Data: make([]byte, order.MaxStem)}})
+	}
+	return txs, nil
+}
+
+func TestEachCallOfAnotherShardIsSightedOnceInAsFewBlocksAsTheNoncesAllow(t *testing.T) {
+	const cursor = 1000
+	for name, c := range map[string]struct {
+		theirChain
+		mostReads int
+	}{
+		"no call":               {theirChain{}, 0},
+		"its last calls":        {theirChain{calls: map[uint64]int{2: 3, 5: 1}}, chain.MaxBlocks},
+		"a late call":           {theirChain{calls: map[uint64]int{2: 3, 990: 1}}, cursor},
+		"more than a cover":     {theirChain{calls: map[uint64]int{2: 2500}}, 4 * chain.MaxBlocks},
+		"nonces cannot be read": {theirChain{calls: map[uint64]int{2: 3}, stateless: true}, cursor},
+	} {
+		gap := wire.Uncovered{ChainID: 1, From: 1, Signers: []common.Address{theirLane.Signer}, Next: []order.Slot{{Lane: theirLane}}}
+		var nonces []order.Nonce
+		for gap.From <= cursor {
+			cover := readCover(t.Context(), &c.theirChain, gap, theirBlock(cursor))
+			if cover == nil || cover.Msgsize() > 2*maxCoverBytes {
+				t.Fatalf("%s: it gets nowhere from block %d", name, gap.From)
+			}
+			for _, tx := range cover.Txs {
+				nonces = append(nonces, tx.Slot.Nonce)
+			}
+			gap.From, gap.Next = cover.Through.Number+1, cover.Next
+		}
+		if want := c.nonceAfter(cursor); len(nonces) != want || len(slices.Compact(nonces)) != want || c.reads > c.mostReads {
+			t.Errorf("%s: it sights %d of %d calls, in %d blocks", name, len(nonces), want, c.reads)
+		}
+	}
+}

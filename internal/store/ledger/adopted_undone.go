@@ -1,0 +1,89 @@
+package ledger
+
+import (
+	"math"
+	"slices"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// No slot leads to an adopted order, so the disk lists those by their blocks, from version 5. The reorg of such a block makes
+// the order undone. It ends again once its transaction is final again, or its nonce is used in a final block without it.
+
+// tableAdopted holds chain, block number, order ID → nothing.
+const tableAdopted = 'q'
+
+func listedByBlock(o *order.Order) bool { return o != nil && o.Adoption != nil && o.Adoption.Listed }
+
+func (cp *Checkpoint) listAdopted(written, o *order.Order) {
+	if listedByBlock(o) && (!listedByBlock(written) || written.Inclusion.Block != o.Inclusion.Block) {
+		cp.set(numberKey(tableAdopted, o.Adoption.Slot.Lane.ChainID, o.Inclusion.Block.Number, uint64(o.ID)), []byte{})
+	}
+}
+
+// undoAdoptions takes the reorg of the final blocks from a number on.
+func (l *Ledger) undoAdoptions(c *chain, from uint64) {
+	var ids []order.ID
+	for key := range l.disk.Scan(numberKey(tableAdopted, c.ID, from), numberKey(tableAdopted, c.ID, math.MaxUint64)) {
+		ids = append(ids, order.ID(lastNumber(key)))
+	}
+	for o := range l.orders.byID.all { // The disk lacks what no checkpoint has saved yet.
+		if listedByBlock(o) {
+			ids = append(ids, o.ID)
+		}
+	}
+	slices.Sort(ids)
+	for _, id := range slices.Compact(ids) {
+		if o := l.order(id); o.Adoption.Slot.Lane.ChainID == c.ID && o.Inclusion.Block.Number >= from && callRan(o) && !amends(o).Undone {
+			l.update(o, func(o *order.Order) { amend(o, func(a *order.Amends) { a.Undone = true }) })
+			c.UndoneAdopted, l.dependents.revoked = append(c.UndoneAdopted, id), true
+		}
+	}
+}
+
+// endAdoptedAgain ends the undone adopted orders of which the final blocks now tell.
+func (l *Ledger) endAdoptedAgain(c *chain) {
+	c.UndoneAdopted = slices.DeleteFunc(slices.Clone(c.UndoneAdopted), func(id order.ID) bool {
+		o := l.order(id)
+		slot, hash := o.Adoption.Slot, o.Inclusion.Hash
+		in := l.finalAgain(c, o)
+		if in == nil {
+			return false
+		}
+		if l.endAgain(l.update(o, func(o *order.Order) { amend(o, func(a *order.Amends) { a.Anew = in }) })); in.Ours() {
+			l.dropAdopted(slot, hash)
+		}
+		return true
+	})
+}
+
+// finalAgain returns what a final block has done with the nonce of an undone adopted order, or nil.
+func (l *Ledger) finalAgain(c *chain, o *order.Order) *order.Inclusion {
+	slot, hash := o.Adoption.Slot, o.Inclusion.Hash
+	if tx := c.outside[hash]; tx != nil && l.isFinal(tx) {
+		return new(tx.Inclusion)
+	}
+	if ln := c.lane(slot.Lane.Signer); ln != nil && ln.SettleTo > slot.Nonce {
+		return &order.Inclusion{Block: order.BlockRef{Number: c.Final}, Hash: hash, Outcome: order.TakenByOutsideTx}
+	}
+	for shard := range l.shards {
+		if known := l.neighbours.byShard[shard]; known != nil {
+			if i := slices.IndexFunc(known.News.Txs, func(tx wire.SharedTx) bool { return tx.Inclusion.Hash == hash }); i >= 0 {
+				if in := known.News.Txs[i].Inclusion; in.Block != o.Inclusion.Block && in.Block.Number <= c.Final && l.Follows(c.ID, in.Block) {
+					return &in
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// forgetAdoptedBelowBase leaves undone the orders whose nonces a new fork has used in blocks that are never read. Either transaction may have used them.
+func (l *Ledger) forgetAdoptedBelowBase(c *chain) {
+	c.UndoneAdopted = slices.DeleteFunc(slices.Clone(c.UndoneAdopted), func(id order.ID) bool {
+		slot := l.order(id).Adoption.Slot
+		ln := c.lane(slot.Lane.Signer)
+		return ln != nil && ln.SettleTo > slot.Nonce
+	})
+}
