@@ -18,7 +18,8 @@ A chain that is only cut back, with no new block, looks just like lag, and is fo
 After every store restarted, a chain that was down stopped signing on all others, since it might hold the only sign that the disks had gone back in time.
 
 The others now go on if every configured executor and signer remembers a commit from before the restart, and the ledger has them all. An executor keeps that only in memory, so it was not rolled back with the disks.
-The dead chain is still compared before it signs. A later leader of the same outage hears only newer commits, so it waits as before, and so does a cluster with a pool.
+The dead chain is still compared before it signs. A later leader hears only newer commits, so from version 5 the first one records their word in the log. The next restart of every store takes that back.
+`TestADeadChainStopsNoOtherUnderALaterLeaderUntilThePowerIsCut` failed before this. It was run only in the simulation.
 
 `TestADeadChainStopsNoOtherAfterEveryStoreRestarts` fails without the fix. On real processes an order was signed beside a dead chain, where it had waited.
 `TestAfterATotalRestartEveryChainWaitsForEachThatIsNotPaused` demanded the wait in that very case, so it now restarts the executors too.
@@ -27,5 +28,7 @@ The dead chain is still compared before it signs. A later leader of the same out
 
 If the executors restart too, all chains still wait, under an urgent warning, until the dead one returns or is paused. `TestOpenBug66ADeadChainStopsNoOtherAfterAPowerCut` shows it.
 
-No safe fix exists. Take a power cut, and a rollback of every disk whose lost history signed only on the dead chain. Every disk, every memory and every live chain is the same in both.
+So does a cluster with a pool. Its members are not listed, so nothing shows that none of them has restarted and forgotten the newest commit.
+
+No safe fix exists for the power cut. Take a power cut, and a rollback of every disk whose lost history signed only on the dead chain. Every disk, every memory and every live chain is the same in both.
 Going on in the first is going on in the second, with lost cancellations undone. Only the dead chain or an operator can tell them apart.

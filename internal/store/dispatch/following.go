@@ -29,9 +29,11 @@ type following struct {
 	matched, compared bool
 	// outliving means that a proposal to take back the chain's restart is on its way.
 	outliving bool
-	advance   advance
-	symptoms  symptoms
-	covers    covers
+	// vouching means that the witnesses' word for that restart has been proposed.
+	vouching bool
+	advance  advance
+	symptoms symptoms
+	covers   covers
 	// omitted are the lanes that the follower was last told to leave out of its blocks.
 	omitted []*laneState
 	// deferred means that the follower is not told to begin until the witnesses agree. A recovery has to
@@ -148,8 +150,12 @@ func (l *Leader) observed(c *chainState, follower *session, answer ledger.Follow
 }
 
 // reviewRestart takes back a new leader's suspicion that every store has restarted, if one that follows
-// this leader had followed one before that.
+// this leader had followed one before that. It also records the witnesses' word, which no later leader can hear.
 func (l *Leader) reviewRestart(c *chainState) {
+	if id := c.state.ID; l.ledger.Version() >= 5 && l.ledger.Restarted(id) && !c.vouching && !l.ledger.RestartVouched(id) && l.vouchedFor(c) {
+		c.vouching = true
+		l.propose(ledger.Op{VouchedRestart: id}, func(ledger.Outcome) {})
+	}
 	for _, r := range l.reports {
 		if r.Role == pki.Store && r.WarmFrom != 0 && r.WarmTo == l.term && !c.outliving && l.ledger.RestartedAfter(c.state.ID, r.WarmFrom) {
 			c.outliving = true
@@ -166,7 +172,7 @@ func (l *Leader) reviewRestart(c *chainState) {
 func (l *Leader) reviewComparisons() {
 	var awaited []wire.Warning
 	for _, c := range l.chains {
-		if l.ledger.Restarted(c.state.ID) && c.state.Mode != order.Paused && !l.vouchedFor(c) && slices.ContainsFunc(c.lanes, func(ln *laneState) bool { return ln.configured }) {
+		if l.ledger.Restarted(c.state.ID) && c.state.Mode != order.Paused && !l.ledger.RestartVouched(c.state.ID) && !l.vouchedFor(c) && slices.ContainsFunc(c.lanes, func(ln *laneState) bool { return ln.configured }) {
 			awaited = append(awaited, wire.Warning{
 				Kind: wire.ChainNotCompared, ChainID: c.state.ID,
 				Detail: fmt.Sprintf("Every store has restarted, and no chain signs until chain %d has been compared with the journal.", c.state.ID),

@@ -136,6 +136,8 @@ func (l *Ledger) apply(op *Op) (out Outcome) {
 		l.noteDelivered(op.Delivered)
 	case op.Restarted:
 		l.restarted(op.RestartedIn)
+	case op.VouchedRestart != 0:
+		l.vouchForRestart(op.VouchedRestart)
 	case op.Outlived != 0:
 		l.outlived(op.Outlived)
 	case op.Term != 0:

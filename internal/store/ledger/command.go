@@ -63,6 +63,8 @@ type Op struct {
 	Generation *uint64
 	// Cover counts from version 5.
 	Cover *wire.Cover
+	// VouchedRestart is a chain for whose restart the witnesses vouch. It counts from version 5.
+	VouchedRestart uint64
 
 	// proven may hold, for each transaction of Journal, the version of its order that it is known to sign. It is not in the log.
 	proven []*order.Order

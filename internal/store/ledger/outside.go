@@ -159,12 +159,21 @@ func (l *Ledger) loadFollowing(c *chain) {
 // restarted marks the chains on which the journal could have forgotten a signature.
 func (l *Ledger) restarted(term uint64) {
 	for _, c := range l.chains {
-		if !c.Restarted && l.version >= 4 {
-			c.RestartedIn = term
+		if (!c.Restarted || c.RestartVouched) && l.version >= 4 {
+			c.RestartedIn, c.RestartVouched = term, false
 		}
 		c.Restarted = c.Restarted || slices.ContainsFunc(c.lanes, func(ln *lane) bool { return ln.Started })
 	}
 }
+
+func (l *Ledger) vouchForRestart(chainID uint64) {
+	if c := l.chains[chainID]; c != nil && l.version >= 5 {
+		c.RestartVouched = c.Restarted
+	}
+}
+
+// RestartVouched reports whether an earlier leader has heard the witnesses vouch for a chain's restart. They have since been shown newer commits.
+func (l *Ledger) RestartVouched(chainID uint64) bool { return l.chains[chainID].RestartVouched }
 
 func (l *Ledger) outlived(since uint64) {
 	for id, c := range l.chains {

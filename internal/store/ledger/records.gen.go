@@ -698,8 +698,8 @@ func (z *causeRecord) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *chainRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o = msgp.AppendBool(o, z.Restarted)
 	o = msgp.AppendUint64(o, z.RestartWindowEnd)
 	o = msgp.AppendUint64(o, z.Fork)
@@ -748,6 +748,7 @@ func (z *chainRecord) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.RestartVouched)
 	return
 }
 
@@ -932,6 +933,14 @@ func (z *chainRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RestartVouched, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RestartVouched")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -946,7 +955,7 @@ func (z *chainRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *chainRecord) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + z.Suspicion.Msgsize() + 1 + msgp.StringPrefixSize + len(z.Doubt.Why) + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + z.Halts.Msgsize() + z.AcceptedFork.Msgsize() + msgp.Uint64Size + z.Tallied.Msgsize() + msgp.ArrayHeaderSize
+	s = 3 + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + z.Suspicion.Msgsize() + 1 + msgp.StringPrefixSize + len(z.Doubt.Why) + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + z.Halts.Msgsize() + z.AcceptedFork.Msgsize() + msgp.Uint64Size + z.Tallied.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Coverages {
 		s += z.Coverages[za0001].Msgsize()
 	}
@@ -954,6 +963,7 @@ func (z *chainRecord) Msgsize() (s int) {
 	for za0002 := range z.UndoneAdopted {
 		s += z.UndoneAdopted[za0002].Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 

@@ -66,6 +66,8 @@ type chainRecord struct {
 	Coverages []Coverage
 	// UndoneAdopted are the adopted orders whose final blocks are gone, from version 5.
 	UndoneAdopted []order.ID
+	// RestartVouched means that the witnesses have shown that Restarted lost nothing. It counts from version 5.
+	RestartVouched bool
 }
 
 // Coverage is how far the blocks of a chain are accounted for, as to one other shard.
