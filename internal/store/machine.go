@@ -56,7 +56,6 @@ func (s *store) warmUp(term uint64) {
 
 func (s *store) Apply(entries []replica.Entry) error {
 	if s.proposer == nil {
-		defer s.second()
 		return s.applyDecoded(entries)
 	}
 	for _, entry := range entries {
@@ -83,7 +82,6 @@ func (s *store) apply(entry replica.Entry, command *ledger.Command) {
 	before, leading := s.ledger.Version(), s.leader != nil && command != nil
 	if leading {
 		outcomes, changes = applyBeside(s.ledger, s.leader, entry.Index, command, s.clock)
-		s.seconds.applied(s.ledger.Checksum(), len(s.voters()))
 	} else {
 		s.ledger.Apply(entry.Index, command)
 	}
@@ -123,7 +121,6 @@ func (s *store) Follow() {
 	defer s.mu.Unlock()
 	s.node.Log.Info("no longer leading", "shard", s.shard, "term", s.term)
 	s.proposer.stop()
-	s.seconds.drop()
 	s.leader, s.proposer, s.term = nil, nil, 0
 	s.announce()
 }

@@ -97,10 +97,6 @@ func (s *store) sendNote(to string, note *wire.Note) {
 }
 
 func (s *store) receiveNote(from string, data []byte) {
-	if len(data) == 17 && data[0] == sumNote {
-		s.seconds.hear(from, data)
-		return
-	}
 	var note wire.Note
 	if _, err := note.UnmarshalMsg(data); err != nil {
 		s.node.Log.Error("cannot read a store's note", "peer", from, "error", err)

@@ -19,8 +19,7 @@ import (
 // peer is a connected executor, signer or operator.
 type peer struct {
 	*link.Conn
-	paces   *paces
-	seconds *seconding
+	paces *paces
 	// pulsed is when it last sent a pulse or a heartbeat. It is nil until its first pulse, since builds of version 4 send none.
 	pulsed atomic.Pointer[time.Time]
 }
@@ -38,9 +37,7 @@ func (p *peer) silentFor(d time.Duration) bool {
 
 // Send encodes nothing, since the store's lock is what limits a shard's rate. It loses a message
 // only by closing the connection, which its reader reports.
-func (p *peer) Send(m *wire.Message) { p.seconds.pass(func() { p.send(m) }) }
-
-func (p *peer) send(m *wire.Message) {
+func (p *peer) Send(m *wire.Message) {
 	if m.Reply != nil {
 		reply, delay := p.paces.paced(m.Reply, time.Now())
 		if delay > 0 {
@@ -70,7 +67,7 @@ func (s *store) serve(ctx context.Context, conn *link.Conn) {
 		s.serveBackup(ctx, conn)
 		return
 	}
-	p := &peer{Conn: conn, paces: &s.paces, seconds: &s.seconds}
+	p := &peer{Conn: conn, paces: &s.paces}
 	s.join(p)
 	defer s.part(p)
 	var replacing sync.WaitGroup

@@ -49,7 +49,6 @@ type store struct {
 	inbox   inbox
 	notes   notes
 	paces   paces
-	seconds seconding
 	// warmFrom is the first term of which this process applied a command while its leader was alive, or zero. warmTo is the last.
 	warmFrom, warmTo atomic.Uint64
 	// turns counts the times that findHeir has had the lock.
