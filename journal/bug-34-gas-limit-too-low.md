@@ -59,7 +59,7 @@ On real processes, 300 of 300 confirm with no no-op, both with one endpoint that
 - *At the floor.* Each run carries an access list of unused addresses, whose price lifts it off the floor, and gets that much more gas. I had thought that Amsterdam rules this out. It charges the list's bytes in the floor and in the intrinsic gas alike, so the list still lifts.
   A run that stays under the highest floor, as on a node that ignores the list, lowers no limit.
 - *Without the method, or with it on one endpoint.* go-ethereum first runs an estimate with all the gas that it is allowed, and searches from what that run used. So two estimates that allow different gas are equal only if the call did the same with both, and they stand in for the two runs.
-  anvil looks for the least gas that does not revert, which shows nothing. Two probes in the same request tell the kinds apart. Estimates do not see the coming block, so such a limit gets up to 1,000,000 gas of headroom.
+  anvil looks for the least gas that does not revert, which shows nothing. Two probes in the same request tell the kinds apart.
 - Where neither works, the call still gets all of `max_gas`, and `status` now warns.
 
 | Stand-in for the method | Verdict |
@@ -71,7 +71,12 @@ On real processes, 300 of 300 confirm with no no-op, both with one endpoint that
 `TestAGasLimitIsSmallUnlessTheCallSkipsItsWorkWithThat` runs on go-ethereum, with and without Amsterdam, on anvil and on the simulator. It replaces the open test of calls that share a block, which failed until now, and the test of the floor's formula.
 `TestEstimatesStandInWhereTooFewEndpointsSimulate` has the lane's part. On real processes 900 of 900 orders trade, a tenth of them gated: with no method, with one endpoint's, and with 3,000 bytes of data. Behind a gateway that also rounds estimates, 775 expire as before, under the warning.
 
-**Cost.** Without the method an order takes two more estimates on each endpoint, and a request two probes. Work that only the coming block has, beyond the headroom, makes such a call revert, as it did in the release. An order with `max_fee` gets no headroom.
+**Broken again, by a guess of mine.** The estimates first ran in the checked block, with 1,000,000 gas of headroom for work that only the coming block has (commit c909667c). I thought that too little could only make a call revert.
+An independent tester, a model, had a venue accrue funding once a block and then trade if gas was left: up to 28 of 40 orders were confirmed with no trade. The headroom is gone. The estimates now name the coming block's number and time as overrides,
+and the probes differ only if a node honours both. `TestAGasLimitCoversWorkThatOnlyTheComingBlockHas` and `TestEstimatesThatIgnoreTheComingBlockLowerNoLimit` came with that.
+On real processes the tester's case trades 80 of 80, and the 900 orders above still all trade, now on limits as small as with the method.
+
+**Cost.** Without the method an order takes two more estimates on each endpoint, and a request two probes. A node that is too old for the method may also be too old for overrides in an estimate, and its calls then get all of `max_gas`.
 
 **What stays open** is for calls that still get most of a block's gas.
 

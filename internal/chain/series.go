@@ -9,7 +9,7 @@ type Series struct {
 	Start uint64
 	// BlockGas is the most that a block holds.
 	BlockGas uint64
-	// Estimated means that its one call is estimated in the block that is asked about, for nodes that run no coming block.
+	// Estimated means that its one call is estimated, with that block's number and time, for nodes that lack eth_simulateV1.
 	// The run's gas is then that estimate, which is the same for two limits only if the call does the same with both.
 	Estimated bool
 }

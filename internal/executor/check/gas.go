@@ -21,9 +21,6 @@ const (
 	maxSlack = 2
 	// climb is how many times a limit is raised when the call does something else with it than with all the gas.
 	climb = 4
-	// Estimates do not see work that only a coming block has. A limit that rests on them leaves headroom for
-	// that, but no more than one part of a block in headroomShare.
-	headroom, headroomShare = 1_000_000, 8
 )
 
 // Gas chooses gas limits for the block after Head.
@@ -81,32 +78,20 @@ type Trial struct {
 	Ample, Limited *chain.Run
 	// Lone means that only one of several endpoints made them.
 	Lone bool
-	// Estimated means that they are estimates in the checked block.
+	// Estimated means that estimates stood in for them.
 	Estimated bool
 	// Unanswered, unless nil, is the answer that should have held a run.
 	Unanswered *chain.Answer
 }
 
-// NeedsEstimates reports whether a trial's runs in a coming block cannot show a limit, for want of endpoints that make them.
+// NeedsEstimates reports whether a trial's simulations cannot show a limit, for want of endpoints that make them.
 func (g Gas) NeedsEstimates(t Trial) bool {
 	return t.Estimate != params.TxGas && t.Unanswered == nil && (t.Ample == nil || t.Lone && t.Ample.Succeeded && !g.usedAll(t))
 }
 
-// WithEstimates returns the trial that rests on the runs of estimates, or that asks for some if those are nil. What
-// one endpoint saw in a coming block may raise its limit.
-func (g Gas) WithEstimates(t Trial, estimates *Trial) Trial {
-	whole := Trial{Data: t.Data, HasMaxFee: t.HasMaxFee, Ample: &chain.Run{Succeeded: true}}
-	if estimates != nil {
-		whole = *estimates
-	}
-	whole.Estimated, whole.Estimate = true, t.Estimate
-	if t.Ample != nil && whole.Ample != nil {
-		whole.Estimate = max(t.Estimate, min(t.Ample.GasUsed, g.ample()))
-		if t.Limited != nil && *t.Limited != *t.Ample {
-			whole.Limited = &chain.Run{}
-		}
-	}
-	return whole
+// Untried returns a trial whose Limit is one to try with estimates.
+func (t Trial) Untried() Trial {
+	return Trial{Data: t.Data, Estimate: t.Estimate, HasMaxFee: t.HasMaxFee, Ample: &chain.Run{Succeeded: true}}
 }
 
 // Obstacle returns why no limit can be chosen for a call now, or nothing.
@@ -143,9 +128,6 @@ func (g Gas) Limit(t Trial) (limit uint64, sign bool) {
 	}
 	need := max(t.Estimate, min(t.Ample.GasUsed, g.ample()))
 	margin := g.Margin(need, t.Data)
-	if t.Estimated && !t.HasMaxFee {
-		margin = max(margin, min(margin+min(headroom, g.Head.GasLimit/headroomShare), g.ample()))
-	}
 	switch limit = max(margin, least); {
 	case limit >= g.ample():
 		return limit, true
@@ -174,7 +156,7 @@ type Sizing struct {
 // Pair is the indexes of the answers for a call's two runs. limited is -1 if there is no limit to try.
 type Pair struct{ ample, limited int }
 
-// Add runs an item's call with all the gas there is, and with the limit tried, in a coming block or else as estimates.
+// Add runs an item's call with all the gas there is, and with the limit tried, in a coming block, as simulations or else as estimates.
 func (s *Sizing) Add(p *Plan, from common.Address, item *wire.Item, estimated bool) *Pair {
 	run := func(gas uint64) int {
 		call := chain.Query{From: from, Call: item.Spec.Call, Append: item.Spec.Append, Gas: gas}

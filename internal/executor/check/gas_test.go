@@ -37,9 +37,6 @@ func TestGasLimits(t *testing.T) {
 		"one endpoint alone simulates": {Trial{Tried: 140_000, Lone: true, Ample: usual, Limited: usual}, ample, true},
 		"and sees a dearer call":       {Trial{Tried: 340_000, Lone: true, Ample: used(400_000), Limited: usual}, ample, true},
 		"its runs are at the floor":    {Trial{Tried: 140_000, Ample: floored, Limited: floored}, ample, true},
-		"estimates leave headroom":     {Trial{Tried: 140_000, Estimated: true, Ample: usual, Limited: usual}, 1_140_000, false},
-		"and show that it is enough":   {Trial{Tried: 1_140_000, Estimated: true, Ample: usual, Limited: usual}, 1_140_000, true},
-		"but not beside a max_fee":     {Trial{Tried: 140_000, Estimated: true, HasMaxFee: true, Ample: usual, Limited: usual}, 140_000, true},
 	} {
 		c.Data, c.Estimate = []byte{1}, 80_000
 		if limit, sign := (Gas{Head: &chain.Head{GasLimit: 3 * ample}, Most: ample}).Limit(c.Trial); limit != c.limit || sign != c.sign {

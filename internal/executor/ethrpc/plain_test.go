@@ -66,6 +66,7 @@ var witnesses = []string{
 	`BASEFEE GASPRICE ADD 0 MSTORE 32 0 RETURN`,
 	`CALLER EXTCODESIZE ISZERO @yes JUMPI 0 0 REVERT yes: ; refuses a sender with code`,
 	`CALLDATASIZE 1 EQ @inner JUMPI 32 0 1 0 0 ADDRESS GAS CALL 0 MLOAD AND @yes JUMPI 0 0 REVERT inner: 1 0 MSTORE 32 0 RETURN yes: ; passes if a call to itself gives 1`,
+	`0 CALLDATALOAD NUMBER EQ @done JUMPI 200 200 MUL 32 MUL MLOAD done: ; takes over 3,000,000 gas, except in the block that it is given`,
 }
 
 const (
@@ -83,6 +84,7 @@ const (
 	bothFees
 	noCode
 	reentrant
+	accruing
 )
 
 func witness(i int) common.Address { return crypto.CreateAddress(testSigner, uint64(i)) }

@@ -25,7 +25,7 @@ func (r *request) query(q *chain.Query, at order.BlockRef, estimateByNumber bool
 		r.method("eth_maxPriorityFeePerGas")
 	case chain.Simulate:
 		if q.Series.Estimated {
-			r.method("eth_estimateGas").weighted(q.Series.Calls[0], q.Series).block(at, estimateByNumber)
+			r.estimatedRun(q.Series, at, estimateByNumber)
 		} else {
 			r.series(q.Series, at)
 		}

@@ -133,9 +133,9 @@ func (c *Client) query(ctx context.Context, e *remote, at order.BlockRef, querie
 		asked = append(asked, k.query(at))
 	}
 	asked = append(asked, queries...)
-	probed := slices.ContainsFunc(queries, isEstimatedRun)
-	if probed {
-		asked = append(asked, workProbes...)
+	estimated := slices.IndexFunc(queries, isEstimatedRun)
+	if estimated >= 0 {
+		asked = append(asked, workProbes(queries[estimated].Series, at)...)
 	}
 	answers := make([]chain.Answer, len(asked)-len(canaries))
 	byNumber := e.estimatesByNumber.Load()
@@ -149,7 +149,7 @@ func (c *Client) query(ctx context.Context, e *remote, at order.BlockRef, querie
 		write: func(r *request, i int) { r.query(asked[i], at, byNumber) },
 		read: func(i int, result *fastjson.Value, refused *refusal) error {
 			replied = true
-			hashRefused = hashRefused || isEstimate(asked[i]) && refused != nil && refused.refusesHash()
+			hashRefused = hashRefused || asked[i].Kind == chain.Estimate && refused != nil && refused.refusesHash()
 			if refused != nil && refused.lacksBlock() {
 				lack = fmt.Errorf("%w: %s", errNoBlock, refused.Error())
 			}
@@ -175,7 +175,9 @@ func (c *Client) query(ctx context.Context, e *remote, at order.BlockRef, querie
 		e.estimatesByNumber.Store(true)
 		return c.query(ctx, e, at, queries, canaries)
 	case !replied && forbidden(err) && slices.ContainsFunc(queries, isSimulation):
-		return c.queryWithoutSimulations(ctx, e, at, queries, canaries)
+		return c.queryWithout(ctx, e, at, queries, canaries, isSimulation)
+	case !replied && forbidden(err) && estimated >= 0:
+		return c.queryWithout(ctx, e, at, queries, canaries, isEstimatedRun)
 	case slices.ContainsFunc(canaries, func(k canary) bool { return !passed[k] }):
 		return make([]chain.Answer, len(queries)), err
 	case byNumber && slices.ContainsFunc(queries, isEstimate):
@@ -184,7 +186,7 @@ func (c *Client) query(ctx context.Context, e *remote, at order.BlockRef, querie
 			return make([]chain.Answer, len(queries)), err
 		}
 	}
-	if probed {
+	if estimated >= 0 {
 		doubtEstimates(queries, answers, answers[len(queries):])
 	}
 	return answers[:len(queries)], err
@@ -193,16 +195,16 @@ func (c *Client) query(ctx context.Context, e *remote, at order.BlockRef, querie
 func isEstimate(q *chain.Query) bool   { return q.Kind == chain.Estimate || isEstimatedRun(q) }
 func isSimulation(q *chain.Query) bool { return q.Kind == chain.Simulate && !q.Series.Estimated }
 
-// queryWithoutSimulations is for a gateway that refuses a whole request if it does not list one of its methods.
-func (c *Client) queryWithoutSimulations(ctx context.Context, e *remote, at order.BlockRef, queries []*chain.Query, canaries []canary) ([]chain.Answer, error) {
-	answers, err := c.query(ctx, e, at, slices.DeleteFunc(slices.Clone(queries), isSimulation), canaries)
-	var simulation chain.Answer
+// queryWithout is for a gateway that refuses a whole request if it does not list one of its methods, or takes no overrides.
+func (c *Client) queryWithout(ctx context.Context, e *remote, at order.BlockRef, queries []*chain.Query, canaries []canary, isRun func(*chain.Query) bool) ([]chain.Answer, error) {
+	answers, err := c.query(ctx, e, at, slices.DeleteFunc(slices.Clone(queries), isRun), canaries)
+	var run chain.Answer
 	if responded(err) {
-		simulation.Limit, err = chain.NoMethod, &refusal{code: codeNoMethod, message: "the endpoint refuses eth_simulateV1"}
+		run.Limit, err = chain.NoMethod, &refusal{code: codeNoMethod, message: "the endpoint refuses to run a call in a coming block"}
 	}
 	for i, q := range queries {
-		if isSimulation(q) {
-			answers = slices.Insert(answers, i, simulation)
+		if isRun(q) {
+			answers = slices.Insert(answers, i, run)
 		}
 	}
 	return answers, err

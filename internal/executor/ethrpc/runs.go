@@ -2,6 +2,7 @@ package ethrpc
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -89,28 +90,42 @@ func (d *decoder) runs(result *fastjson.Value, s *chain.Series) (runs []chain.Ru
 	return runs
 }
 
-// go-ethereum and reth run a call with all the gas that an estimate allows, and search from what it used. So two estimates that
-// allow different gas are equal only if the call did the same with each. Other nodes look for the least gas that does not revert,
-// and their estimates show nothing. The two probes tell which kind a node is: they are creation code that reverts alike when gas
-// is short, and differs only in how much memory it touches when gas is plentiful.
-var workProbes = []*chain.Query{workProbe(0x01), workProbe(0x10)}
+// estimatedRun estimates a series' call in the block in which eth_simulateV1 would run it.
+func (r *request) estimatedRun(s *chain.Series, at order.BlockRef, byNumber bool) {
+	r.method("eth_estimateGas").weighted(s.Calls[0], s).block(at, byNumber)
+	r.text(`,{},{"number":`).quantity(at.Number + 2).text(`,"time":`).quantity(s.Start + 1).text("}")
+}
 
-func workProbe(memory byte) *chain.Query {
+// go-ethereum and reth run a call with all the gas that an estimate allows, and search from what it used. So two estimates that
+// allow different gas are equal only if the call did the same with each. Other nodes look for the least gas that does not revert, or
+// ignore the block's overrides, and their estimates show nothing. Two probes tell which kind a node is: they are creation code that
+// reverts alike when gas is short, and differs only in how much memory it touches when gas is plentiful and the block is the coming one.
+func workProbes(s *chain.Series, at order.BlockRef) (probes []*chain.Query) {
 	const gas = 1_000_000
-	code := slices.Concat(common.FromHex("620186a05a11600d57600080fd5b"+"62061a805a1161"), []byte{memory}, common.FromHex("01025100"))
-	return &chain.Query{Kind: chain.Estimate, From: keyless, Call: order.Call{Data: code}, Gas: gas}
+	for _, memory := range []byte{0x01, 0x10} {
+		call := chain.Query{From: keyless, Call: order.Call{To: chain.Creation, Data: workProbe(at.Number+2, s.Start+1, memory)}, Gas: gas}
+		probes = append(probes, &chain.Query{Kind: chain.Simulate, Series: &chain.Series{Calls: []chain.Query{call}, Start: s.Start, Estimated: true}})
+	}
+	return probes
+}
+
+func workProbe(number, time uint64, memory byte) []byte {
+	code := common.FromHex("620186a05a11600d57600080fd5b" + "62061a805a11")
+	code = binary.BigEndian.AppendUint64(append(code, common.FromHex("4367")...), number)
+	code = binary.BigEndian.AppendUint64(append(code, common.FromHex("14164267")...), time)
+	return slices.Concat(code, common.FromHex("141661"), []byte{memory}, common.FromHex("01025100"))
 }
 
 func isEstimatedRun(q *chain.Query) bool { return q.Kind == chain.Simulate && q.Series.Estimated }
 
 // doubtEstimates takes back the estimated runs among some answers, unless the probes' answers show that they can be believed.
 func doubtEstimates(queries []*chain.Query, answers, probes []chain.Answer) {
-	doubt := chain.Answer{Limit: chain.NoMethod, Detail: "its estimates do not show how much work a call does"}
-	switch {
-	case probes[0].Status == chain.Answered && probes[1].Status == chain.Answered && probes[0].Number != probes[1].Number:
+	doubt := chain.Answer{Limit: chain.NoMethod, Detail: "its estimates do not show how much work a call does in a coming block"}
+	switch a, b := &probes[0], &probes[1]; {
+	case a.Status != chain.Answered || b.Status != chain.Answered:
+		doubt = chain.Answer{Limit: chain.BadSeries, Detail: "it gave no estimate for a test: " + cmp.Or(a.Detail, b.Detail)}
+	case a.Runs[0].Succeeded && a.Runs[0].GasUsed != b.Runs[0].GasUsed && b.Runs[0].Succeeded:
 		return
-	case probes[0].Status != chain.Answered || probes[1].Status != chain.Answered:
-		doubt = chain.Answer{Limit: chain.BadSeries, Detail: "it gave no estimate for a test: " + probes[0].Detail + probes[1].Detail}
 	}
 	for i, q := range queries {
 		if isEstimatedRun(q) && answers[i].Status == chain.Answered {

@@ -2,14 +2,22 @@ package ethrpc
 
 import (
 	"bytes"
+	"io"
+	"math/big"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"regexp"
 	"strings"
 	"testing"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/core/vm/program"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/executor/check"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -56,6 +64,17 @@ func TestAGasLimitIsSmallUnlessTheCallSkipsItsWorkWithThat(t *testing.T) {
 	})
 }
 
+func TestAGasLimitCoversWorkThatOnlyTheComingBlockHas(t *testing.T) {
+	onEveryClient(t, func(t *testing.T, n *witnessNode) {
+		done := common.BigToHash(new(big.Int).SetUint64(n.head.Number)).Bytes()
+		for _, estimated := range []bool{false, true} {
+			if limit, _ := n.limitFor(t, accruing, done, estimated); limit < 3_000_000 {
+				t.Errorf("estimated %v: it gets %d gas", estimated, limit)
+			}
+		}
+	})
+}
+
 func TestARunShowsNothingIfItsNodeIgnoresTheBallast(t *testing.T) {
 	const size, floor = 1300, 21_000 + 40*1300
 	call, series := &chain.Query{Call: order.Call{Data: bytes.Repeat([]byte{1}, size)}, Gas: 1_000_000}, &chain.Series{BlockGas: 30_000_000}
@@ -68,9 +87,28 @@ func TestARunShowsNothingIfItsNodeIgnoresTheBallast(t *testing.T) {
 
 func TestTheWorkProbeMatchesItsSource(t *testing.T) {
 	const enough = 13
+	const number, time = 0x0102030405060708, 0x1112131415161718
 	want := program.New().Push(100_000).Op(vm.GAS, vm.GT).Push(enough).Op(vm.JUMPI).Push(0).Op(vm.DUP1, vm.REVERT, vm.JUMPDEST).
-		Push(400_000).Op(vm.GAS, vm.GT).Push(0x1001).Op(vm.MUL, vm.MLOAD, vm.STOP).Bytes()
-	if !bytes.Equal(workProbe(0x10).Call.Data, want) {
+		Push(400_000).Op(vm.GAS, vm.GT, vm.NUMBER).Push(number).Op(vm.EQ, vm.AND, vm.TIMESTAMP).Push(time).Op(vm.EQ, vm.AND).
+		Push(0x1001).Op(vm.MUL, vm.MLOAD, vm.STOP).Bytes()
+	if !bytes.Equal(workProbe(number, time, 0x10), want) {
 		t.Errorf("it should be %x", want)
+	}
+}
+
+// The node's estimates show a call's work, but only in the block that it is asked about.
+func TestEstimatesThatIgnoreTheComingBlockLowerNoLimit(t *testing.T) {
+	node := startGeth(t)
+	upstream, overrides := node.url, regexp.MustCompile(`,\{\},\{"number":[^}]*\}`)
+	gateway := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
+		body, _ := io.ReadAll(r.In.Body) // A broken request is the node's to refuse.
+		body = overrides.ReplaceAll(body, nil)
+		r.SetURL(must.Get(url.Parse(upstream)))
+		r.Out.Body, r.Out.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
+	}})
+	t.Cleanup(gateway.Close)
+	node.url = gateway.URL
+	if limit, all := newWitnessNode(t, node).limitFor(t, whoCalls, []byte{1}, true); limit != all {
+		t.Errorf("it gets %d gas", limit)
 	}
 }

@@ -134,9 +134,9 @@ func (c *Client) try(ctx context.Context, e *remote) (found []Finding) {
 		return err
 	}
 	err = run()
-	note("eth_simulateV1", err, Costs, "gas limits are tried before they are signed", "gas limits are tried by estimates, and are wider")
+	note("eth_simulateV1", err, Costs, "gas limits are tried before they are signed", "estimates must stand in for it")
 	if series.Series.Estimated = true; err != nil {
-		note("estimates", run(), Costs, "they show how much work a call does", "a call without gas_limit is given all of max_gas")
+		note("estimates", run(), Costs, "they show how much work a call does in a coming block", "a call without gas_limit is given all of max_gas")
 	}
 
 	most := c.profile().MaxBatch

@@ -27,7 +27,7 @@ type gasFacts struct {
 	// slotPrice is the gas for filling a storage slot, which is next read at slotPriceAt.
 	slotPrice   uint64
 	slotPriceAt time.Duration
-	// simulations in a coming block try a limit best, and estimates stand in for them.
+	// simulations try a limit, and estimates stand in for them.
 	simulations, estimates means
 	// fewSimulate means that too few endpoints made the last call's simulations, so estimates are asked for too.
 	fewSimulate bool
@@ -111,9 +111,10 @@ func (l *Lane) size(i int, result *check.Result, answers []chain.Answer) (again 
 	} else if in.sizing.NeedsEstimates(trial) {
 		l.fewSimulate = true
 		if pair := in.runs[i].estimated; pair != nil {
-			trial = in.sizing.WithEstimates(trial, new(try(&l.estimates, pair)))
+			trial = try(&l.estimates, pair)
+			trial.Estimated = true
 		} else if l.now >= l.estimates.at {
-			trial = in.sizing.WithEstimates(trial, nil)
+			trial = trial.Untried()
 		}
 		if trial.Estimated && trial.Lone {
 			l.estimates.at = l.now + simulationPatience

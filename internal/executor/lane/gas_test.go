@@ -126,15 +126,14 @@ func TestEstimatesStandInWhereTooFewEndpointsSimulate(t *testing.T) {
 	ran := func(gas uint64, alone bool) chain.Answer {
 		return chain.Answer{Status: chain.Answered, Alone: alone, Runs: []chain.Run{{Succeeded: true, GasUsed: gas}}}
 	}
-	const wide, all = triedGas + 1_000_000, 0
+	const all = 0
 	for name, c := range map[string]struct {
 		simulation, estimated chain.Answer
 		want                  uint64
 	}{
-		"none simulates":                {chain.Answer{Limit: chain.NoMethod}, ran(80_000, false), wide},
-		"simulations keep failing":      {chain.Answer{Limit: chain.BadSeries}, ran(80_000, false), wide},
-		"one simulates":                 {ran(80_000, true), ran(80_000, false), wide},
-		"and sees a dearer call":        {ran(2_000_000, true), ran(80_000, false), 3_540_000},
+		"none simulates":                {chain.Answer{Limit: chain.NoMethod}, ran(80_000, false), triedGas},
+		"simulations keep failing":      {chain.Answer{Limit: chain.BadSeries}, ran(80_000, false), triedGas},
+		"one simulates":                 {ran(80_000, true), ran(80_000, false), triedGas},
 		"and estimates show nothing":    {ran(80_000, true), chain.Answer{Limit: chain.NoMethod}, all},
 		"only one's estimates show it":  {chain.Answer{Limit: chain.NoMethod}, ran(80_000, true), all},
 		"estimates keep going unserved": {chain.Answer{Limit: chain.NoMethod}, chain.Answer{}, all},

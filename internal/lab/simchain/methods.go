@@ -28,7 +28,7 @@ var methods = map[string]method{
 	"eth_feeHistory":           {2, 3, (*exchange).feeHistory},
 
 	"eth_call":                {1, 4, (*exchange).ethCall},
-	"eth_estimateGas":         {1, 2, (*exchange).estimateGas},
+	"eth_estimateGas":         {1, 4, (*exchange).estimateGas},
 	"eth_simulateV1":          {1, 2, (*exchange).simulate},
 	"eth_getBalance":          {2, 2, (*exchange).getBalance},
 	"eth_getCode":             {2, 2, (*exchange).getCode},

@@ -147,7 +147,7 @@ func (x *exchange) poolView() uint64 {
 	return pool.Everywhere
 }
 
-// beginCall reads the arguments of eth_call or eth_estimateGas. block may replace the time and the base fee.
+// beginCall reads the arguments of eth_call or eth_estimateGas. block may replace the number, the time and the base fee.
 // The caller puts the machine back in x.machines.
 func (x *exchange) beginCall(p *ethjson.Params, block ethjson.SimulatedBlock) (*evm.Machine, *core.Message, error) {
 	message := p.Message(0, x.cfg.ChainID)
@@ -157,9 +157,9 @@ func (x *exchange) beginCall(p *ethjson.Params, block ethjson.SimulatedBlock) (*
 	}
 	machine, baseFee := x.machines.Get().(*evm.Machine), uint64(*cmp.Or(block.BaseFee, new(hexutil.Uint64(ref.BaseFee))))
 	machine.Begin(state, evm.Env{
-		Number: ref.Number, Seconds: cmp.Or(uint64(block.Time), ref.Seconds), GasLimit: x.cfg.headerGas(ref.GasLimit), BaseFee: baseFee,
+		Number: cmp.Or(uint64(block.Number), ref.Number), Seconds: cmp.Or(uint64(block.Time), ref.Seconds), GasLimit: x.cfg.headerGas(ref.GasLimit), BaseFee: baseFee,
 		ExtraGas: x.terms.Load().ExtraGas, Random: ref.Parent, ShowsBaseFee: x.fault.Dialect == DialectBaseFee,
-		HashOf: func(number uint64) common.Hash { return x.blocks.Ancestor(ref, number) },
+		HashOf: func(number uint64) common.Hash { return x.blocks.Ancestor(ref, min(number, ref.Number)) },
 	})
 	return machine, message.Priced(baseFee), nil
 }
@@ -193,7 +193,13 @@ func (x *exchange) ethCall(p *ethjson.Params, out []byte) ([]byte, error) {
 }
 
 func (x *exchange) estimateGas(p *ethjson.Params, out []byte) ([]byte, error) {
-	machine, msg, err := x.beginCall(p, ethjson.SimulatedBlock{})
+	overrides, block := p.Overrides(2), p.BlockOverrides(3)
+	if overrides != nil && x.fault.Dialect == DialectFewMethods {
+		return nil, p.Expect(1, 2)
+	} else if len(overrides) > 0 {
+		return nil, ethjson.InvalidParams("an estimate takes no state overrides")
+	}
+	machine, msg, err := x.beginCall(p, block)
 	if err != nil {
 		return nil, err
 	}
