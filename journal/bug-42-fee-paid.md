@@ -1,6 +1,6 @@
 # Bug 42: `fee_paid` was one endpoint's word, and passes `max_fee` on the OP Stack
 
-**Found** by independent testers, which were models. The missing operator fee was a documented limit. Two parts are fixed, and one is open.
+**Found** by independent testers, which were models. The missing operator fee was a documented limit. Two parts are fixed, and the third as far as it can be.
 
 **How it showed.** One endpoint gave a price 1,000 times too high in its receipts, and 94 of 100 orders showed that fee. On Base's model with a dear L1, 4 of 4 orders paid more than their `max_fee`.
 
@@ -15,4 +15,11 @@ I did not compute the price from the attempt instead: Arbitrum charges no tip, a
 
 **Cost.** Two honest endpoints that did report fees differently would hold the chain until one is replaced or a third is added. A tentative block from an older follower is read once more after an upgrade.
 
-**Open: `max_fee` leaves out the L1 fee and the operator fee.** `TestOpenBug42MaxFeeCoversTheL1Fee` shows it. A transaction cannot cap those, so no fix can be exact. Taking the oracle's figure out of the budget before signing would come close. There was no time to try that.
+**`max_fee` left out the L1 fee and the operator fee.** Beside a check of an order with `max_fee`, a lane now asks the chain's oracle for both, at most every 4 s. It takes the operator fee and twice the L1 fee's upper bound out of the budget, for first attempts and bumps alike.
+Ethereum's base fee takes over a minute to double. The functions' names and formulas are from the oracle's published source. I ran no OP Stack node, and the simulator got an oracle of its own.
+
+`TestMaxFeeCoversTheL1Fee` is the open test, which failed until now, with `l1_fee_reserve` set and a second order that must go through. On real processes the tester's four orders wait and say why, where all four overpaid. With Base's usual L1 fee, all four run.
+
+The cost is three calls on each endpoint every 4 s for a lane that has such orders. An order whose `max_fee` barely covered its gas now waits, since the bound ignores compression. A lane that has just changed hands and cannot read the oracle bumps as before.
+
+**What has no fix.** The L1 fee is set by the block that takes the call, a transaction has no field that caps it, and a signed one cannot be called back. So any margin can be passed: `TestOpenBug42MaxFeeCoversAnL1FeeThatRisesFurther`.

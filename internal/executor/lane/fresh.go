@@ -23,6 +23,8 @@ type freshness struct {
 	// served is their answer, if known.
 	served chain.Served
 	known  bool
+	// surcharge, unless zero, is one past the index of the first answer on a rollup's fees.
+	surcharge int
 }
 
 // readFresh begins the check of a job that may sign calls.
@@ -30,7 +32,7 @@ func (l *Lane) readFresh(j *job, queries []chain.Query) {
 	if j.asking = j.plan.ReadsState; j.asking {
 		l.world.AskServed(j.id)
 	}
-	l.world.Read(j.id, j.head.BlockRef, queries)
+	l.world.Read(j.id, j.head.BlockRef, l.withSurcharge(j, queries))
 }
 
 // onceServed runs what follows from a job's answers, as soon as it has both.

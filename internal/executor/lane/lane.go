@@ -328,7 +328,7 @@ func (l *Lane) Answered(id uint64, answers []chain.Answer, now time.Duration) {
 	if l.now = now; l.intake.fetched(id, answers, now) {
 		return
 	}
-	if id != l.crossChecks.id {
+	if l.noteSurcharge(id, answers); id != l.crossChecks.id {
 		l.reads.heard(answers, now)
 	}
 	if j := l.intake.job; j != nil && j.id == id {

@@ -68,7 +68,7 @@ func (v *View) TrialPrice(spec *order.Spec, gas uint64) uint64 {
 func (v *View) ownLimit(spec *order.Spec, gas uint64) uint64 {
 	budget := v.nodeFeeCap()
 	if !spec.MaxFee.IsZero() && spec.MaxFee.LtUint64(budget) {
-		budget = spec.MaxFee.Uint64()
+		budget = above(spec.MaxFee.Uint64(), v.Surcharge.of(spec, gas))
 	}
 	return budget / max(gas, 1)
 }
@@ -131,10 +131,16 @@ func (v *View) First(item *wire.Item, gas, funds uint64) (order.Fees, *Delay) {
 		return order.Fees{}, &Delay{Detail: fmt.Sprintf("it needs %d gas, and a block holds %d", gas, v.Head.GasLimit)}
 	case price > v.Ceilings.Call:
 		return order.Fees{}, &Delay{Detail: v.describe(least, limit)}
+	case v.Surcharge.Unread && !spec.MaxFee.IsZero():
+		return order.Fees{}, &Delay{Detail: "its max_fee must cover the L1 fee, and the chain's fee oracle could not be read"}
 	case own < v.Ceilings.Call && mayMeet > own:
 		// One full block, or the backlog's next few, would leave it in the way of orders that can pay.
 		needs := min(own-(own-min(least, own))/9, price-1)
-		return order.Fees{}, &Delay{Detail: v.describe(least, limit) + ", where it may meet " + order.Gwei(mayMeet), Needs: max(needs, 1)}
+		detail := v.describe(least, limit) + ", where it may meet " + order.Gwei(mayMeet)
+		if aside := v.Surcharge.of(spec, gas); aside > 0 && !spec.MaxFee.IsZero() {
+			detail += fmt.Sprintf("; %s of its max_fee is kept for the L1 and operator fees", order.Gwei(aside))
+		}
+		return order.Fees{}, &Delay{Detail: detail, Needs: max(needs, 1)}
 	}
 	if item.Ahead { // Blocks take equal tips as they came, so it would be left out before any of the flood.
 		tip++

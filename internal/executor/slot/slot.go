@@ -31,6 +31,7 @@ type View struct {
 	// Ceilings are those in force, which an operator may have set below the Configured ones.
 	Ceilings, Configured order.Ceilings
 	NoopGas, MaxGas      uint64
+	Surcharge            Surcharge
 
 	// Mined is the lane's first open nonce, Next its next new one, and Ends one past its last slot of each priority.
 	Mined, Next order.Nonce

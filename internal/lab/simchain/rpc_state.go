@@ -179,6 +179,9 @@ func (x *exchange) ethCall(p *ethjson.Params, out []byte) ([]byte, error) {
 	if msg.GasLimit == 0 || msg.GasLimit > callGasCap {
 		msg.GasLimit = callGasCap
 	}
+	if x.cfg.L1FeePerByte > 0 && msg.To != nil && *msg.To == feeOracle {
+		machine.Override(feeOracle, new(feeOracleCode(x.cfg.L1FeePerByte)), nil)
+	}
 	for address, override := range overrides {
 		machine.Override(address, (*[]byte)(override.Code), (*uint256.Int)(override.Balance))
 	}

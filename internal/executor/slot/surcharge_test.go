@@ -1,0 +1,52 @@
+package slot
+
+import (
+	"testing"
+
+	"github.com/ethereum/go-ethereum/params"
+
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// overpays signs an order whose max_fee barely covers it, and reports whether it can pay more once the L1 fee has risen so many times.
+func overpays(t *testing.T, rise uint64) bool {
+	const size, perByte = 200, 100 * params.GWei
+	r := newRig(fast)
+	r.Surcharge.PerByte = perByte
+	item := &wire.Item{Spec: &order.Spec{Call: order.Call{Data: make([]byte, size)}}}
+	for budget := uint64(params.GWei); budget < params.Ether; budget += budget / 50 {
+		item.Spec.MaxFee.SetUint64(budget)
+		if fees, delay := r.First(item, callGas, params.Ether); delay == nil {
+			return fees.Gas*fees.Cap+rise*perByte*(size+120) > budget
+		}
+	}
+	t.Fatal("no max_fee is enough")
+	return false
+}
+
+func TestMaxFeeCoversAnL1FeeThatDoubles(t *testing.T) {
+	if overpays(t, 2) {
+		t.Error("it can pay more than its max_fee")
+	}
+}
+
+func TestOpenBug42MaxFeeCoversAnL1FeeThatRisesFurther(t *testing.T) {
+	knownbug.Expect(t, 42)
+	if overpays(t, 4) {
+		t.Error("it can pay more than its max_fee")
+	}
+}
+
+func TestAnOrderWithAMaxFeeWaitsWhileTheL1FeeIsUnknown(t *testing.T) {
+	r := newRig(fast)
+	r.Surcharge.Unread = true
+	for _, maxFee := range []uint64{0, params.Ether} {
+		item := &wire.Item{Spec: &order.Spec{}}
+		item.Spec.MaxFee.SetUint64(maxFee)
+		if _, delay := r.First(item, callGas, params.Ether); (delay != nil) != (maxFee != 0) {
+			t.Errorf("with a max_fee of %d, its delay is %+v", maxFee, delay)
+		}
+	}
+}
