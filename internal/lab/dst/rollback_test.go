@@ -184,8 +184,9 @@ func (k *checker) auditRecovered(r *record, old *order.Order) bool {
 	case o.HasSlot() && o.Attempts[0].Kind == order.Noop:
 		before := k.slots[order.Slot{Lane: o.Slot().Lane, Nonce: o.Nonce - 1}]
 		behindCall := old.HasSlot() || before != nil && !before.order().FillsFence() && before.order().Inclusion == nil
+		witness := k.w.chain(o.Spec.ChainID).refuses != nil
 		vacated := k.lane(order.WholeChain(o.Spec.ChainID)).alarmed && slices.ContainsFunc(k.w.chain(o.Spec.ChainID).seen[o.Slot()], func(tx *transaction) bool { return tx.outside })
-		require((k.rollbacks > 0 || !k.w.chain(o.Spec.ChainID).emptyBlocks || behindCall || vacated) && len(r.sent) == 0 && o.Newest().Kind == order.Noop && o.State != order.Confirmed, "%s is neither a no-op of a fence nor a probe", r.key)
+		require((k.rollbacks > 0 || !k.w.chain(o.Spec.ChainID).emptyBlocks || behindCall || vacated || witness) && len(r.sent) == 0 && o.Newest().Kind == order.Noop && o.State != order.Confirmed, "%s is neither a no-op of a fence nor a probe", r.key)
 		require(k.slots[o.Slot()] == nil || k.slots[o.Slot()] == r, "slot %v has two orders", o.Slot())
 		if k.slots[o.Slot()] = r; o.Ended() && !old.Ended() {
 			k.w.counts["ended: no-op of a fence"]++
