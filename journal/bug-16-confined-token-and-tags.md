@@ -61,5 +61,6 @@ The API now says whether some confined token has an outsider's tag. If one has, 
 Comparing `submitted_by` with the tokens' names was rejected: version 3 recorded none, a token can be renamed, and a set does not remember its winner.
 
 `TestASetThatATeamMayHaveJoinedAtVersion4TakesNoKeyOutsideItsPrefix` replaces the open test, which failed before the fix.
+An independent tester, a model, got past the first fix with such a member's successor, which is a newer order. The rule now goes by the first order of its line.
 
 **Cost.** Where a team has the tag, an unconfined program that adds `risk{a}stop` to its own set from before the upgrade gets 403 too. Two such keys that already shared a set at version 4 stay in it, since splitting it would let both trade.

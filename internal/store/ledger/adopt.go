@@ -119,7 +119,7 @@ func (l *Ledger) adopt(a wire.Adopt, by string, others *rivals) wire.Resolution 
 	if adoption.Bare && l.version >= 5 {
 		specs = known // The revision that ran is lost, and only these tell its set.
 	}
-	l.settleOCO(adopted.ID, adopted.State, specs...)
+	l.settleOCO(adopted.State, specs...)
 	return l.adopted(tx.Slot, a)
 }
 
@@ -190,10 +190,10 @@ func those(specs []*order.Spec, chosen func(*order.Spec) bool) (found []*order.S
 }
 
 // settleOCO lets an adopted order win the set of each of its specs, since any of them may be the one that ran.
-func (l *Ledger) settleOCO(id order.ID, state order.State, specs ...*order.Spec) {
+func (l *Ledger) settleOCO(state order.State, specs ...*order.Spec) {
 	for _, spec := range specs {
 		if state == order.Confirmed && spec.OCO != "" {
-			l.winOCO(&order.Order{ID: id, Spec: spec})
+			l.winOCO(&order.Order{Spec: spec})
 		}
 	}
 }
@@ -205,7 +205,7 @@ func (l *Ledger) repeatAdopted(saved *order.Order, spec *order.Spec) wire.Result
 	makes := spec.ChainID == adoption.Slot.Lane.ChainID && spec.Makes(adoption.Call, adoption.Start)
 	// This revision may be the one that ran. If that one is lost, any other tells the key's set.
 	if l.version >= 5 && (adoption.Bare || makes && !adoption.Named && spec.OCO != saved.Spec.OCO) {
-		l.settleOCO(saved.ID, saved.State, spec)
+		l.settleOCO(saved.State, spec)
 	}
 	switch {
 	case !makes && spec.Revision == saved.Spec.Revision:
@@ -215,7 +215,7 @@ func (l *Ledger) repeatAdopted(saved *order.Order, spec *order.Spec) wire.Result
 	case adoption.Bare:
 		adoption.Bare = false
 		saved = l.update(saved, func(o *order.Order) { o.Spec, o.Adoption = spec, &adoption })
-		l.settleOCO(saved.ID, saved.State, spec)
+		l.settleOCO(saved.State, spec)
 	}
 	return wire.Result{Status: wire.AlreadySaved, Order: order.Redact(saved)}
 }

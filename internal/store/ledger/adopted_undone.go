@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -40,6 +42,14 @@ func (l *Ledger) undoAdoptions(c *chain, from uint64) {
 			c.UndoneAdopted, l.dependents.revoked = append(c.UndoneAdopted, id), true
 		}
 	}
+}
+
+func (l *Ledger) undoneAdoptedHashes(c *chain) map[common.Hash]bool {
+	hashes := make(map[common.Hash]bool, len(c.UndoneAdopted))
+	for _, id := range c.UndoneAdopted {
+		hashes[l.order(id).Inclusion.Hash] = true
+	}
+	return hashes
 }
 
 // endAdoptedAgain ends the undone adopted orders of which the final blocks now tell.

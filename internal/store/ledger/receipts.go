@@ -21,6 +21,8 @@ type use struct {
 	attempt *order.Attempt
 	// position is how many of the lane's receipts come before it in its block.
 	position int
+	// adopted means that a key had adopted it before the reorg of its final block, so that it alarms nobody.
+	adopted bool
 }
 
 // explain finds each receipt's nonce, from the journal or else from its transaction, and returns the
@@ -134,7 +136,7 @@ func (l *Ledger) consume(c *chain, u use) (outside bool) {
 	case !receipt.Reverted: // The order's own call has run, even if a wallet signed it again.
 		ln.debit(&o.Spec.Call.Value)
 	}
-	if u.attempt == nil {
+	if u.attempt == nil && !u.adopted {
 		raised := alarm{Signer: ln.ID.Signer, Why: outsideUse(u), End: u.nonce + 1}
 		if receipt.Tx.Size > 0 && inclusion.Block.Number <= c.RestartWindowEnd {
 			raised.Shard = c.lostInRestart()

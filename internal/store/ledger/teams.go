@@ -52,7 +52,11 @@ func (l *Ledger) hasOutsider(name string) (found bool) {
 
 // unvetted reports whether a confined token may have sent an order without marking its set, as it did before version 5. o may be nil.
 func (l *Ledger) unvetted(o *order.Order) bool {
-	return o != nil && o.ID != 0 && o.ID <= l.meta.LastBefore5 && startsWithItsTag(o.Spec)
+	if o == nil || l.meta.LastBefore5 == 0 || !startsWithItsTag(o.Spec) {
+		return false
+	}
+	first := l.Order(order.FirstKey(o.Spec.Key)) // A successor was sent with that.
+	return first != nil && first.ID <= l.meta.LastBefore5
 }
 
 // hasUnvetted reports whether such an order has won a set, or still can.
@@ -62,7 +66,7 @@ func (l *Ledger) hasUnvetted(name string) bool {
 	if set := l.ocoSets[name]; set != nil && !found {
 		set.Scan(func(id order.ID) bool {
 			found = l.unvetted(l.order(id))
-			return !found && id < l.meta.LastBefore5
+			return !found
 		})
 	}
 	return found

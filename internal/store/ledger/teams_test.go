@@ -72,6 +72,12 @@ func TestASetThatATeamMayHaveJoinedAtVersion4TakesNoKeyOutsideItsPrefix(t *testi
 	win := func(r *rig) { sign(r); r.finalize() }
 	raise := func(r *rig) { r.do(ledger.Op{Raise: 5}) }
 	join := func(r *rig) { r.submit(spec(bot, oco), wire.Saved) }
+	rearming := func(r *rig) { r.submit(spec(bot, oco, rearms(1)), wire.Saved) }
+	lapse := func(r *rig) {
+		_, noop := r.giveUp(bot, order.FeeLimit)
+		r.mine(noop)
+		r.finalize()
+	}
 	earlier := func(r *rig) { r.submit(spec("other"), wire.Saved) }
 	for name, c := range map[string]struct {
 		steps   []func(*rig)
@@ -81,6 +87,7 @@ func TestASetThatATeamMayHaveJoinedAtVersion4TakesNoKeyOutsideItsPrefix(t *testi
 		"mined":            {[]func(*rig){join, sign, raise}, true},
 		"won":              {[]func(*rig){join, win, raise}, true},
 		"won later":        {[]func(*rig){join, raise, win}, true},
+		"rearmed":          {[]func(*rig){rearming, raise, lapse}, true},
 		"a newer set":      {[]func(*rig){earlier, raise, join}, false},
 		"a newer set, won": {[]func(*rig){earlier, raise, join, win}, false},
 	} {

@@ -238,9 +238,12 @@ func TestAnAdoptedOrderEndsAgainAsTheNewForkSays(t *testing.T) {
 			r.finalize()
 			r.adopt(stop.Key, receipt.Hash, "")
 			r.resume(order.LaneID{ChainID: 1})
+			r.resume(laneA)
 			cursor := r.LastEvent()
 			r.forkFinal(r.block(firstBlock + 1))
-			r.mine(c.anew(receipt))
+			if r.mine(c.anew(receipt)); (r.lane(laneA).Halt != "") != (c.reason == order.NonceTaken) {
+				r.Errorf("%s: the lane's halt is %q", name, r.lane(laneA).Halt)
+			}
 			r.adopt(stop.Key, receipt.Hash, "not final again")
 			if keys := r.Undone(laneA); !slices.Equal(keys, []string{stop.Key}) || !r.Order(stop.Key).Amends.Undone {
 				r.Fatalf("%s: it names %q", name, keys)
