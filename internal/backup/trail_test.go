@@ -56,3 +56,18 @@ func TestABaseIsWrittenOnceTheLogHasReachedIt(t *testing.T) {
 		}
 	}
 }
+
+func TestNoTrailGrowsWhileATargetRefusesABase(t *testing.T) {
+	r, _ := inDirectory(t)
+	r.seconds(2)
+	u := r.upkeep
+	r.target.before = true
+	if err := u.writeBase(r.Context(), u.series, u.survey.ranked); err == nil || u.base == nil || u.trail != nil {
+		t.Errorf("got %v, with the base %v and the trail %v", err, u.base, u.trail)
+	}
+	r.target.before = false
+	r.seconds(1)
+	if reached := r.expectWhole(1); reached.Base != 6 {
+		t.Errorf("the base is of %d", reached.Base)
+	}
+}

@@ -33,7 +33,7 @@ const (
 type spooled struct {
 	object
 	file *os.File
-	// trail is the writer's, for as long as it writes the base's series.
+	// trail is the writer's, unless that has left the series. It is nil once the log has reached the base.
 	trail *trail
 }
 
@@ -115,20 +115,8 @@ func (u *upkeep) writeBase(ctx context.Context, to *series, sources []polled) er
 			return err
 		}
 	}
-	u.mu.Lock()
-	sum, reached := u.base.trail.at(u.base.last)
-	outdated := u.base.trail != u.trail
-	u.mu.Unlock()
-	switch {
-	case outdated:
-		u.dropBase()
-		return nil
-	case !reached:
-		return nil
-	case sum != u.base.sum:
-		u.dropBase()
-		u.failures++
-		return errOtherHistory
+	if fits, err := u.baseFits(to); !fits {
+		return err
 	}
 	base := u.base.object
 	ctx, cancel := context.WithTimeout(ctx, putTimeout+time.Duration(base.Size/minBaseRate)*time.Second)
@@ -143,6 +131,30 @@ func (u *upkeep) writeBase(ctx context.Context, to *series, sources []polled) er
 	to.add(base)
 	to.inherited, u.failures = false, 0
 	return nil
+}
+
+// baseFits reports whether the base in hand is known to be of a series' history. It drops one that never will be.
+func (u *upkeep) baseFits(s *series) (bool, error) {
+	u.mu.Lock()
+	outdated := u.base.series != s.seriesID || u.base.trail != u.trail
+	sum, reached := u.base.sum, true
+	if u.base.trail != nil {
+		sum, reached = u.base.trail.at(u.base.last)
+	}
+	if reached { // A target may refuse the base for days, and the trail must not grow meanwhile.
+		u.base.trail, u.trail = nil, nil
+	}
+	u.mu.Unlock()
+	switch {
+	case outdated:
+		u.dropBase()
+		return false, nil
+	case reached && sum != u.base.sum:
+		u.dropBase()
+		u.failures++
+		return false, errOtherHistory
+	}
+	return reached, nil
 }
 
 var (

@@ -56,7 +56,7 @@ type writer struct {
 	// series is the one being written, and tip the end of its log, even if the target has since lost that.
 	series *series
 	tip    object
-	// trail is kept up while the upkeep has a base in hand.
+	// trail is kept up while the upkeep has a base that the log has yet to reach.
 	trail *trail
 	// saved is the furthest that the series has been reported to reach.
 	saved uint64
