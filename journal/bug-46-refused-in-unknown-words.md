@@ -75,6 +75,14 @@ So after 40 s in which blocks came, the leader lets one lane sign it. That clear
 
 **My first version** lost the two sound calls behind the refused one where nodes refuse whatever is ahead. Later calls are now suspects only while nodes answer for the probe, which is ahead too.
 
+**A sweep of my own** crossed five kinds of chain, three paces, one to four keys, eight kinds of refusal or outage, and takeovers, elections or rising fees. It found three faults. The first two tests failed first.
+
+| Fault | Now |
+|---|---|
+| A sequencer gets the calls behind a refused one over and over. One whose last two sends failed by chance was given up with it, as it was before this change. | Only a call that was never answered is cleared with others, and any call needs eight failed sends in a row. `TestFlakySendsCostNoCallBehindARefusedOne` |
+| One lucky send of the probe to a sequencer was proof, or allowed the no-op. | It takes five, or three in a row. `TestARareSendThatReachesASequencerCostsNoCall` |
+| Each takeover cost 4.5 s of suspicion, and three took a gap past 60 s. | A new holder that finds a probe compares at once. |
+
 **Cost.** The probe is signed five times. Where other lanes are the proof, a free one sends about five no-ops.
 
 ## Still open
@@ -86,3 +94,6 @@ In each of these, every answer that the lane can get is the same as in an outage
 | Nodes refuse the probe too, and no other lane is mined or the address has no earlier transaction. The release cleared it if there was one, and lost a call whenever nodes validated and passed nothing on. | `TestOpenBug46ALoneLaneClearsACallWhereNodesRefuseItsProbeToo` |
 | A sequencer refuses it, no block comes and no lane is free. The release cleared that too, and lost a call in a halt. | `TestOpenBug46ALoneLaneClearsACallThatAnIdleSequencerRefuses` |
 | At version 4, the lane has nothing else to send: the call is alone, and is its address's first, or follows a revert or an idle holder's restart. The release waited too. | `TestOpenBug46BeforeVersion5TheOnlyCallOfAnAddressIsCleared` |
+
+Proof can also come too late. Where only other lanes can give it, it takes five blocks, which on 12 s blocks is too many: `TestOpenBug46OtherLanesShowInTimeOnSlowBlocksThatACallIsRefused` is expected to fail.
+In the sweep, three takeovers or elections within the minute also took some gaps past it: with 12 s blocks, and on a sequencer with 2 s blocks whose lanes were all refused.

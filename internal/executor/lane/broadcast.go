@@ -127,7 +127,7 @@ func (l *Lane) stepBroadcast() {
 		if b.setbacks++; len(last.txs) > 0 {
 			b.silence.missed(l.now)
 			if s := last.txs[0]; s.Attempt == s.offered {
-				s.refusedAt = cmp.Or(s.refusedAt, l.now)
+				s.refusedAt, s.refusals = cmp.Or(s.refusedAt, l.now), s.refusals+1
 			}
 		}
 	}

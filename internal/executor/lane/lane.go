@@ -128,6 +128,8 @@ type openSlot struct {
 	// refusedAt, unless zero, is since when no node has given its attempt a known answer. singledOut counts the other transactions for which they have answered in a row since.
 	refusedAt  time.Duration
 	singledOut int
+	// refusals counts the sends in a row, of whatever attempt, that got no known answer.
+	refusals int
 	// unreadAt, unless zero, is when its last check, made by itself, came to nothing.
 	unreadAt time.Duration
 	// unreads counts those since its last verdict beside which another call's worked.
@@ -306,7 +308,7 @@ func (l *Lane) learn(o *order.Order) {
 		l.broadcast.setbacks, l.broadcast.nextAt = 0, 0
 	}
 	l.reserved.Sub(&l.reserved, &s.cost)
-	*s = openSlot{Slot: s.Slot, learntAt: l.now, checkedAt: l.signing.checkedAt(s.Attempt), checkedOn: s.Attempt.Checked, displacement: s.displacement}
+	*s = openSlot{Slot: s.Slot, learntAt: l.now, checkedAt: l.signing.checkedAt(s.Attempt), checkedOn: s.Attempt.Checked, displacement: s.displacement, refusals: s.refusals}
 	s.cost = l.cost(order.NewTx(o.Slot(), s.Attempt.Kind, o.Spec.Call, s.Attempt.Fees))
 	l.reserved.Add(&l.reserved, &s.cost)
 	l.broadcast.offer(o.Nonce)

@@ -18,6 +18,9 @@ import (
 // enoughPassed is more than one because sends may get through by luck, and a pool then says "already known" for ever.
 const enoughPassed = 5
 
+// steadyGaps is how often in a row nodes must have said that the probe's nonce is ahead, for that to be no luck either.
+const steadyGaps = 3
+
 // proof is what shows that to a lane. It holds for the slots below a nonce, until a call that was refused gets through after all.
 type proof struct {
 	below   order.Nonce
@@ -63,16 +66,14 @@ func (l *Lane) followProof() {
 	p.from, p.fromAt = max(l.head.Number, slices.Max(l.view.Progress.Served[:])+1), l.now
 }
 
-// probeTaken counts an attempt once, and asks for another if more are needed.
+// probeTaken counts an attempt once, and asks for another if more are needed. Without replacement it can have no other, and each send counts.
 func (l *Lane) probeTaken(probe sentTx) {
 	p := &l.comparison.proof
-	if p.lastTaken != probe.offered.Hash {
+	replaces := l.cfg.Profile.Replacement
+	if p.lastTaken != probe.offered.Hash || !replaces {
 		p.lastTaken, p.taken = probe.offered.Hash, p.taken+1
 	}
-	if !l.cfg.Profile.Replacement { // It can have no other.
-		p.taken = enoughPassed
-	}
-	if probe.Attempt == probe.offered && !l.proven() {
+	if replaces && probe.Attempt == probe.offered && !l.proven() {
 		probe.Renew = true
 		l.repair.hurry(l.now)
 	}
@@ -80,12 +81,12 @@ func (l *Lane) probeTaken(probe sentTx) {
 
 func (l *Lane) wantsWitness() bool {
 	s := l.refusedCall()
-	return s != nil && s.Suspect && !s.Ignored && !l.proven() && l.comparison.probeSaid != chain.Acknowledged
+	return s != nil && s.Suspect && !s.Ignored && l.line.WantsWitness(&l.view) && !l.proven() && l.comparison.probeSaid != chain.Acknowledged
 }
 
 // wantsOwnTest reports whether only its own no-op can still clear the first call in time. If nodes refuse a probe, they would refuse that too.
 func (l *Lane) wantsOwnTest() bool {
-	return l.wantsWitness() && l.line.LongSuspect(&l.view) && (l.lastProbe() == nil || l.comparison.probeSaid == chain.NonceGap)
+	return l.wantsWitness() && l.line.LongSuspect(&l.view) && (l.lastProbe() == nil || l.comparison.gaps >= steadyGaps)
 }
 
 // askForProof asks the leader for another lane's transaction, or for leave to do without.

@@ -20,8 +20,8 @@ const (
 	comparePeriod, quickPeriod = time.Second, 250 * time.Millisecond
 	// hangsAfter is longer than a sequencer holds a transaction whose nonce is ahead.
 	hangsAfter = 2 * time.Second
-	// ignoredAfter is how many comparisons in a row must single a call out.
-	ignoredAfter = 2
+	// A call is ignored only once so many comparisons in a row have singled it out, and so many of its sends have failed.
+	ignoredAfter, leastRefusals = 2, 8
 	// callsPerProbe is how often the call goes out for each send of the probe. That bounds the chance that luck alone gives a proof.
 	callsPerProbe = 3
 )
@@ -46,8 +46,9 @@ type comparison struct {
 	// alone is the call that last went by itself, and calls how often it has since the probe did.
 	alone sentTx
 	calls int
-	// probeSaid is what nodes last said of the probe. No new one is signed before probeAt.
+	// probeSaid is what nodes last said of the probe, and gaps how often in a row that its nonce is ahead. No new one is signed before probeAt.
 	probeSaid chain.Class
+	gaps      int
 	probeAt   time.Duration
 	proof     proof
 	askAt     time.Duration
@@ -56,7 +57,10 @@ type comparison struct {
 // refusedCall returns the first slot, if it holds a call that has long gone unanswered.
 func (l *Lane) refusedCall() *openSlot {
 	s := l.slots[l.state.Mined]
-	if s == nil || s.Sent || s.refusedAt == 0 || l.now-s.refusedAt < probeAfter || s.Attempt.Kind == order.Noop || s.Stopping() || l.view.Paused {
+	if s == nil || s.Sent || s.refusedAt == 0 || s.Attempt.Kind == order.Noop || s.Stopping() || l.view.Paused {
+		return nil
+	}
+	if l.now-s.refusedAt < probeAfter && !l.line.WasSuspect() && l.lastProbe() == nil { // A new holder or attempt does not wait again.
 		return nil
 	}
 	return s
@@ -196,7 +200,10 @@ func (l *Lane) compared(classes []chain.Class) {
 			c.turn = probeAlone
 		}
 	case probeAlone:
-		if c.probeSaid = last; last == chain.Acknowledged {
+		if c.probeSaid, c.gaps = last, c.gaps+1; last != chain.NonceGap {
+			c.gaps = 0
+		}
+		if last == chain.Acknowledged {
 			l.probeTaken(sent.txs[0])
 		}
 		if c.turn = minedAlone; answered {
@@ -208,7 +215,9 @@ func (l *Lane) compared(classes []chain.Class) {
 		if c.turn = callAlone; answered {
 			l.broadcast.window = maxWindow
 			for _, tx := range sent.txs {
-				l.singleOut(tx)
+				if tx.AnsweredAt == 0 { // A sequencer gets each call over and over, so some meet a run of bad luck.
+					l.singleOut(tx)
+				}
 			}
 		}
 	}
@@ -241,18 +250,17 @@ func (l *Lane) concluded(answered bool) {
 func (l *Lane) singleOut(tx sentTx) {
 	if tx.Attempt == tx.offered && tx.refusedAt != 0 && tx.Attempt.Kind != order.Noop {
 		tx.singledOut++
-		tx.Suspect = tx.singledOut >= ignoredAfter
-		tx.Ignored = tx.Ignored || tx.Suspect && l.proven()
+		tx.Suspect, tx.Ignored = true, tx.Ignored || tx.singledOut >= ignoredAfter && tx.refusals >= leastRefusals && l.proven()
 	}
 }
 
 // noteClass takes what a node has just said of a slot's attempt.
 func (l *Lane) noteClass(s *openSlot, class chain.Class) {
 	if s.Complaint = class; class == chain.Unanswered {
-		s.refusedAt = cmp.Or(s.refusedAt, l.now)
+		s.refusedAt, s.refusals = cmp.Or(s.refusedAt, l.now), s.refusals+1
 		return
 	}
-	s.AnsweredAt, s.refusedAt, s.singledOut, s.Suspect, s.Ignored = l.now, 0, 0, false, false
+	s.AnsweredAt, s.refusedAt, s.refusals, s.singledOut, s.Suspect, s.Ignored = l.now, 0, 0, 0, false, false
 	switch class {
 	case chain.Acknowledged, chain.NonceLow, chain.SlotHeld:
 		s.Sent, s.takenAt = true, l.now

@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -138,6 +139,49 @@ func TestOtherLanesShowThatNodesRefuseACallAndItsProbe(t *testing.T) {
 		}
 		if r.hasNoop(1) != othersMined || r.hasNoop(2) || r.hasNoop(3) {
 			t.Errorf("with others mined %v, it has %d attempts", othersMined, len(r.orders[1].Attempts))
+		}
+	}
+}
+
+// A sequencer keeps none of the calls behind a refused one, so each is sent over and over, and some sends fail by chance.
+func TestFlakySendsCostNoCallBehindARefusedOne(t *testing.T) {
+	r, chance := newRig(arbitrumID), rand.New(rand.NewPCG(1, 0))
+	r.node = func(nonces []order.Nonce) (sent chain.Sent, _ bool) {
+		for _, nonce := range nonces {
+			if sent.Classes = append(sent.Classes, chain.NonceGap); nonce == r.state.Lane.Mined {
+				sent.Classes[len(sent.Classes)-1] = chain.Acknowledged
+			}
+		}
+		return sent, false
+	}
+	r.refuses = func(tx *types.Transaction) bool { return ofCalls(tx) && (tx.Nonce() == 0 || chance.IntN(3) == 0) }
+	r.mines = func(o *order.Order) bool { return r.slots[o.Nonce].Sent }
+	r.offer(50)
+	for range 90 {
+		r.run(time.Second)
+		r.state.Progress = &wire.Progress{Served: [3]uint64{r.head.Number}}
+	}
+	if len(r.whys) != 1 || !r.hasNoop(0) {
+		t.Errorf("the no-ops are %v", r.whys)
+	}
+}
+
+// Nodes answer for a mined transaction by themselves.
+func TestARareSendThatReachesASequencerCostsNoCall(t *testing.T) {
+	for _, class := range []chain.Class{chain.Acknowledged, chain.NonceGap} {
+		r := afterACall(arbitrumID)
+		r.node, r.grantsTests = r.answering(class), true
+		probes := 0
+		r.refuses = func(tx *types.Transaction) bool {
+			if !ofCalls(tx) {
+				probes++
+				return probes%40 != 0
+			}
+			return tx.Nonce() > 0
+		}
+		r.offer(1)
+		if r.run(3 * time.Minute); r.hasNoop(1) {
+			t.Errorf("with class %d it is given up", class)
 		}
 	}
 }

@@ -163,7 +163,8 @@ func (l *Line) Follow(first *Slot, v *View) (leftOut, slow bool) {
 	l.cursor = min(l.cursor, v.Cursor)
 	blocks, elapsed := v.Cursor-l.cursor, v.Now-l.at
 	// Some chains make no block until a transaction is good enough, so time has to count too.
-	idle := blocks == 0 && v.mayIdle() && v.Head.Number <= v.Cursor && elapsed >= 2*v.Profile.BlockTime
+	missed := elapsed >= 2*v.Profile.BlockTime || first != nil && first.Suspect && elapsed >= v.Profile.BlockTime+time.Second
+	idle := blocks == 0 && v.mayIdle() && v.Head.Number <= v.Cursor && missed
 	if first == nil || blocks == 0 && !idle {
 		return false, false
 	}

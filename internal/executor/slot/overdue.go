@@ -41,6 +41,8 @@ func (l *Line) failedTrial(v *View) bool {
 		return false
 	case mayRise && s.underpriced(v):
 		return false
+	case s.Ignored && s.State(v) == Unsent: // No block could have taken it.
+		return true
 	case l.behindNoop() && (s.obstacle(v) != nil || l.failedShortTrial(mayRise, v)):
 		return true
 	}

@@ -19,6 +19,14 @@ func (l *Line) countSuspicion(open time.Duration, v *View) {
 	}
 }
 
+// WasSuspect reports whether the first call has been a Suspect since a node last took it.
+func (l *Line) WasSuspect() bool { return l.suspected > 0 }
+
+// WantsWitness reports whether it has been one for so long that other lanes' transactions are worth their fees.
+func (l *Line) WantsWitness(v *View) bool {
+	return l.first != nil && l.blocked(l.first, v)+l.suspected >= trial
+}
+
 // LongSuspect reports whether the first call has been a Suspect for as long as the promise allows, and blocks come. Without them the chain may have halted.
 func (l *Line) LongSuspect(v *View) bool {
 	return l.first != nil && l.blocked(l.first, v)+l.suspected+v.Profile.BlockTime >= v.inTime(lastResort) && v.Now-l.blockAt <= trial+v.Profile.BlockTime

@@ -141,6 +141,18 @@ func TestOpenBug46ALoneLaneClearsACallThatAnIdleSequencerRefuses(t *testing.T) {
 	scenario(t, idleRollup, clearsACallThatASequencerRefuses, withKeys(1))
 }
 
+// Five transactions of another lane take five blocks.
+func TestOpenBug46OtherLanesShowInTimeOnSlowBlocksThatACallIsRefused(t *testing.T) {
+	knownbug.Expect(t, 46)
+	pacedScenario(t, idlePool, 12*time.Second, func(w *world, c *modelChain) {
+		w.awaitState(order.Included, sendOnLane(w, c, 0))
+		c.refuses = func(tx *transaction) bool { return tx.from == keyAddress(0) && (calls(tx) || tx.nonce > 1) }
+		since := w.now
+		sendOnLane(w, c, 0)
+		w.fills(c, 2, since)
+	}, withKeys(2))
+}
+
 func TestNodesThatValidateAndPassNothingOnCostNoCall(t *testing.T) {
 	scenario(t, publicPool, func(w *world, c *modelChain) {
 		w.confirms(sendOnLane(w, c, 0), sendOnLane(w, c, 1))
