@@ -50,7 +50,7 @@ A failed send no longer undoes anything, so flaky sends use up no attempts. Luck
 Whatever share of sends gets through, five probes come before one call at most once in 1,024 times, and the call must then stay unlucky for the rest of its 25 s. A probe that has had 24 attempts is followed by another.
 
 Where no lane is free, no proof can come. Nodes that refuse the call and nodes that check nonces and pass nothing on then give exactly the same answers, and only the call's own no-op tells them apart.
-So after 40 s in which blocks came, the leader lets one lane sign it. That clears the refusal, and in such an outage it [costs that one call](bug-32-time-without-a-chance.md#still-open), where the release lost one on each lane after 25 s.
+So after 40 s in which blocks came, or two blocks of 12 s, the leader lets one lane sign it. That clears the refusal, and in such an outage it [costs that one call](bug-32-time-without-a-chance.md#still-open), where the release lost one on each lane after 25 s.
 
 | Option for that case | |
 |---|---|
@@ -83,6 +83,14 @@ So after 40 s in which blocks came, the leader lets one lane sign it. That clear
 | One lucky send of the probe to a sequencer was proof, or allowed the no-op. | It takes five, or three in a row. `TestARareSendThatReachesASequencerCostsNoCall` |
 | Each takeover cost 4.5 s of suspicion, and three took a gap past 60 s. | A new holder that finds a probe compares at once. |
 
+**An independent tester, a model, found three gaps** on real processes. The first two tests failed first.
+
+| Find | Now | On real processes |
+|---|---|---|
+| A free lane's probe that nodes refused, as from a banned address, kept every other lane from probing, for good. | A probe that is late while blocks come, or that no node answers for, no longer does. `TestAFreeLaneThatNodesRefuseDoesNotKeepOthersFromProbing` | REAL1 |
+| With 12 s blocks, five transactions of other lanes took 95 s and more. | It takes as many as fit in 25 s, and at least two. `TestOtherLanesShowInTimeOnSlowBlocksThatACallIsRefused` | REAL2 |
+| With 12 s blocks and no empty ones, a proven refusal still waited for three skips, and took 83 s. | A call that no node has needs no trial by blocks. | REAL3 |
+
 **Cost.** The probe is signed five times. Where other lanes are the proof, a free one sends about five no-ops.
 
 ## Still open
@@ -95,5 +103,5 @@ In each of these, every answer that the lane can get is the same as in an outage
 | A sequencer refuses it, no block comes and no lane is free. The release cleared that too, and lost a call in a halt. | `TestOpenBug46ALoneLaneClearsACallThatAnIdleSequencerRefuses` |
 | At version 4, the lane has nothing else to send: the call is alone, and is its address's first, or follows a revert or an idle holder's restart. The release waited too. | `TestOpenBug46BeforeVersion5TheOnlyCallOfAnAddressIsCleared` |
 
-Proof can also come too late. Where only other lanes can give it, it takes five blocks, which on 12 s blocks is too many: `TestOpenBug46OtherLanesShowInTimeOnSlowBlocksThatACallIsRefused` is expected to fail.
-In the sweep, three takeovers or elections within the minute also took some gaps past it: with 12 s blocks, and on a sequencer with 2 s blocks whose lanes were all refused.
+Proof can also come too late, since each new holder gathers its own. In the sweep, three takeovers or elections within the minute took some gaps past it: with 12 s blocks, and on a sequencer with 2 s blocks whose lanes were all refused.
+`TestOpenBug46ARefusedCallIsClearedInTimeThroughTakeoversOnSlowBlocks` is expected to fail.

@@ -18,6 +18,9 @@ import (
 // enoughPassed is more than one because sends may get through by luck, and a pool then says "already known" for ever.
 const enoughPassed = 5
 
+// witnessAfter is how long a call is refused before other lanes' transactions are worth their fees.
+const witnessAfter = 5 * time.Second
+
 // steadyGaps is how often in a row nodes must have said that the probe's nonce is ahead, for that to be no luck either.
 const steadyGaps = 3
 
@@ -38,7 +41,7 @@ type proof struct {
 
 func (l *Lane) proven() bool {
 	p := &l.comparison.proof
-	return p.taken >= enoughPassed || p.witnesses >= enoughPassed || p.tested != nil && p.tested.Order.Nonce < l.state.Mined
+	return p.taken >= enoughPassed || p.witnesses >= min(enoughPassed, l.view.BlocksToSpare()) || p.tested != nil && p.tested.Order.Nonce < l.state.Mined
 }
 
 // followProof drops a proof that is out of date, and counts witnesses.
@@ -81,7 +84,7 @@ func (l *Lane) probeTaken(probe sentTx) {
 
 func (l *Lane) wantsWitness() bool {
 	s := l.refusedCall()
-	return s != nil && s.Suspect && !s.Ignored && l.line.WantsWitness(&l.view) && !l.proven() && l.comparison.probeSaid != chain.Acknowledged
+	return s != nil && s.Suspect && !s.Ignored && (l.now-s.refusedAt >= witnessAfter || l.line.WasSuspect(witnessAfter)) && !l.proven() && l.comparison.probeSaid != chain.Acknowledged
 }
 
 // wantsOwnTest reports whether only its own no-op can still clear the first call in time. If nodes refuse a probe, they would refuse that too.

@@ -71,7 +71,8 @@ func (l *Line) Take(s *Slot, o *order.Order, v *View) bool {
 		return false
 	}
 	passes := l.passes + int(int64(attempt.Checked.Number-v.Cursor))
-	*s = Slot{Order: o, Attempt: attempt, Gas: attempt.Fees.Gas, AnsweredAt: s.AnsweredAt, signedAt: s.signedAt, lost: s.lost, passes: passes, raised: s.raised, raisedAt: s.raisedAt}
+	*s = Slot{Order: o, Attempt: attempt, Gas: attempt.Fees.Gas, AnsweredAt: s.AnsweredAt, signedAt: s.signedAt, lost: s.lost, passes: passes, raised: s.raised, raisedAt: s.raisedAt,
+		Suspect: s.Suspect && attempt.Kind != order.Noop}
 	if late := attempt.At.Sub(o.Attempts[0].At) >= patience-time.Second; !s.raised && late && attempt.Fees.Tip/2 >= v.tipAt(o) {
 		s.raised, s.raisedAt = true, v.Now
 	}

@@ -19,13 +19,11 @@ func (l *Line) countSuspicion(open time.Duration, v *View) {
 	}
 }
 
-// WasSuspect reports whether the first call has been a Suspect since a node last took it.
-func (l *Line) WasSuspect() bool { return l.suspected > 0 }
+// WasSuspect reports whether the first call has been a Suspect for so long, under any holder, since a node last took it.
+func (l *Line) WasSuspect(span time.Duration) bool { return l.suspected >= span }
 
-// WantsWitness reports whether it has been one for so long that other lanes' transactions are worth their fees.
-func (l *Line) WantsWitness(v *View) bool {
-	return l.first != nil && l.blocked(l.first, v)+l.suspected >= trial
-}
+// BlocksToSpare returns how many blocks a call can wait for proof against it, within the promise.
+func (v *View) BlocksToSpare() int { return max(int(patience/v.Profile.BlockTime), 2) }
 
 // LongSuspect reports whether the first call has been a Suspect for as long as the promise allows, and blocks come. Without them the chain may have halted.
 func (l *Line) LongSuspect(v *View) bool {

@@ -141,16 +141,57 @@ func TestOpenBug46ALoneLaneClearsACallThatAnIdleSequencerRefuses(t *testing.T) {
 	scenario(t, idleRollup, clearsACallThatASequencerRefuses, withKeys(1))
 }
 
-// Five transactions of another lane take five blocks.
-func TestOpenBug46OtherLanesShowInTimeOnSlowBlocksThatACallIsRefused(t *testing.T) {
+func TestOtherLanesShowInTimeOnSlowBlocksThatACallIsRefused(t *testing.T) {
+	for _, f := range []flavour{publicPool, idlePool} {
+		for _, pace := range []time.Duration{6 * time.Second, 12 * time.Second} {
+			for tenths := 0; tenths < 10; tenths += 4 {
+				t.Run(fmt.Sprint(f.name, "/", pace, "/", tenths), func(t *testing.T) {
+					pacedScenario(t, f, pace, func(w *world, c *modelChain) {
+						w.awaitState(order.Included, sendOnLane(w, c, 0))
+						w.run(pace * time.Duration(tenths) / 10)
+						c.refuses = func(tx *transaction) bool { return tx.from == keyAddress(0) && (calls(tx) || tx.nonce > 1) }
+						since := w.now
+						sendOnLane(w, c, 0)
+						w.fills(c, 2, since)
+					}, withKeys(2))
+				})
+			}
+		}
+	}
+}
+
+// Each new holder gathers its own proof, and slow blocks leave no time for that.
+func TestOpenBug46ARefusedCallIsClearedInTimeThroughTakeoversOnSlowBlocks(t *testing.T) {
 	knownbug.Expect(t, 46)
-	pacedScenario(t, idlePool, 12*time.Second, func(w *world, c *modelChain) {
+	pacedScenario(t, publicPool, 12*time.Second, func(w *world, c *modelChain) {
 		w.awaitState(order.Included, sendOnLane(w, c, 0))
 		c.refuses = func(tx *transaction) bool { return tx.from == keyAddress(0) && (calls(tx) || tx.nonce > 1) }
 		since := w.now
 		sendOnLane(w, c, 0)
+		for range 3 {
+			w.run(12 * time.Second)
+			w.restartExecutors()
+		}
 		w.fills(c, 2, since)
 	}, withKeys(2))
+}
+
+func TestAFreeLaneThatNodesRefuseDoesNotKeepOthersFromProbing(t *testing.T) {
+	for _, f := range []flavour{sequencer, idleRollup, idlePool} {
+		t.Run(f.name, func(t *testing.T) {
+			scenario(t, f, func(w *world, c *modelChain) {
+				c.refuses = func(tx *transaction) bool {
+					return tx.from == keyAddress(1) || c.sequencer && tx.from == keyAddress(0) && calls(tx)
+				}
+				if !c.sequencer {
+					c.shunned = calls
+				}
+				since := w.now
+				sendOnLane(w, c, 0)
+				w.fills(c, 1, since)
+			}, withKeys(3))
+		})
+	}
 }
 
 func TestNodesThatValidateAndPassNothingOnCostNoCall(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-// testTime, and two blocks, is how long a lane that may test the chain with its call's no-op has to get that mined.
+// testTime, and two blocks, is how long a no-op that tests the chain has to get mined.
 const testTime = 5 * time.Second
 
 // ownTest is the slot that last had that leave, at a time.
@@ -18,13 +18,13 @@ type ownTest struct {
 }
 
 // probe has a lane with nothing to do send a no-op for one that is stuck, which shows whether the chain takes anything. If none can, and nodes
-// refuse the stuck lane's call, its own no-op may be the test. Only one test is out at a time, so an outage costs one.
+// refuse the stuck lane's call, its own no-op may be the test. Only one test is out at a time, so a halt costs one.
 func (l *Leader) probe(stuck *laneState, wantsOwn bool) {
 	var free *laneState
 	noopOut := false
 	for _, ln := range stuck.chain.lanes {
 		first := l.ledger.At(order.Slot{Lane: ln.id, Nonce: ln.state.Mined})
-		if first != nil && first.FillsFence() {
+		if first != nil && first.FillsFence() && !l.leftOut(ln, first) {
 			return
 		}
 		noopOut = noopOut || first != nil && first.Newest().Kind == order.Noop
@@ -42,6 +42,13 @@ func (l *Leader) probe(stuck *laneState, wantsOwn bool) {
 		m.OwnTest = true
 		stuck.holder.Send(&wire.Message{LaneState: m})
 	}
+}
+
+// leftOut reports whether a probe is late for a cause that may be its own lane's: blocks come without it, or nodes do not answer for it.
+func (l *Leader) leftOut(ln *laneState, probe *order.Order) bool {
+	c, signed := ln.chain, &probe.Attempts[0]
+	late := l.now.Wall.Sub(signed.At) > testTime+2*c.profile.BlockTime
+	return late && (c.state.Cursor.Number > signed.Checked.Number+1 || ln.queue.Health == wire.ChainUnreachable)
 }
 
 // mayTest lets one lane be the test. If its no-op is soon mined, the chain takes transactions, and the others need not wait their turn.
