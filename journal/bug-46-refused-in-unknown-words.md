@@ -50,7 +50,7 @@ A failed send no longer undoes anything, so flaky sends use up no attempts. Luck
 Whatever share of sends gets through, five probes come before one call at most once in 1,024 times, and the call must then stay unlucky for the rest of its 25 s. A probe that has had 24 attempts is followed by another.
 
 Where no lane is free, no proof can come. Nodes that refuse the call and nodes that check nonces and pass nothing on then give exactly the same answers, and only the call's own no-op tells them apart.
-So after 40 s in which blocks came, or two blocks of 12 s, the leader lets one lane sign it. That clears the refusal, and in such an outage it [costs that one call](bug-32-time-without-a-chance.md#still-open), where the release lost one on each lane after 25 s.
+So after 40 s in which blocks came, or three blocks of 12 s, the leader lets one lane sign it. That clears the refusal, and in such an outage it [costs that one call](bug-32-time-without-a-chance.md#still-open), where the release lost one on each lane after 25 s.
 
 | Option for that case | |
 |---|---|
@@ -87,9 +87,9 @@ So after 40 s in which blocks came, or two blocks of 12 s, the leader lets one l
 
 | Find | Now | On real processes |
 |---|---|---|
-| A free lane's probe that nodes refused, as from a banned address, kept every other lane from probing, for good. | A probe that is late while blocks come, or that no node answers for, no longer does. `TestAFreeLaneThatNodesRefuseDoesNotKeepOthersFromProbing` | REAL1 |
-| With 12 s blocks, five transactions of other lanes took 95 s and more. | It takes as many as fit in 25 s, and at least two. `TestOtherLanesShowInTimeOnSlowBlocksThatACallIsRefused` | REAL2 |
-| With 12 s blocks and no empty ones, a proven refusal still waited for three skips, and took 83 s. | A call that no node has needs no trial by blocks. | REAL3 |
+| A free lane's probe that nodes refused, as from a banned address, kept every other lane from probing, for good. | A probe that is late while blocks come, or that no node answers for, no longer does. `TestAFreeLaneThatNodesRefuseDoesNotKeepOthersFromProbing` | 30 s |
+| With 12 s blocks, five transactions of other lanes took 95 s and more. | It takes as many as fit in 25 s, and at least two. `TestOtherLanesShowInTimeOnSlowBlocksThatACallIsRefused` | 47 s |
+| With 12 s blocks and no empty ones, a proven refusal still waited for three skips, and took 83 s. | A call that no node has needs no trial by blocks. | 36 s |
 
 **Cost.** The probe is signed five times. Where other lanes are the proof, a free one sends about five no-ops.
 

@@ -153,9 +153,7 @@ func (l *Line) Follow(first *Slot, v *View) (leftOut, slow bool) {
 		return false, false
 	}
 	if first != nil {
-		if first.Sent {
-			l.suspected = 0
-		}
+		l.settleSuspicion(v)
 		l.watchIdling(v)
 		if l.watch(v); first.isLive() {
 			l.shut = first.isShut() || l.shut && l.gapGoesOn(v)

@@ -11,11 +11,19 @@ const mostRenewed = order.MaxAttempts / 4
 
 // countSuspicion keeps the time for which the first call is only a Suspect apart, since that may be an outage.
 func (l *Line) countSuspicion(open time.Duration, v *View) {
-	switch s := l.first; {
-	case s.Ignored && l.Standing == Skipped && !l.hindrance.active:
-		l.lost, l.skips, l.suspected = l.lost+l.suspected, l.skips+int(l.suspected/v.Profile.BlockTime), 0
-	case s.Suspect && l.Standing == Unreachable && v.Answering && !s.refusedByOne(v):
+	if s := l.first; s.Suspect && l.Standing == Unreachable && v.Answering && !s.refusedByOne(v) {
 		l.suspected += open
+	}
+}
+
+// settleSuspicion drops that time once a node has the call, and counts it once the call is Ignored, with no wait for another block.
+func (l *Line) settleSuspicion(v *View) {
+	switch s := l.first; {
+	case s.Sent:
+		l.suspected = 0
+	case l.suspected > 0 && s.Ignored && !l.hindrance.active && (!s.Hangs || l.Standing == Skipped) && l.judge(s, false, v) == Skipped:
+		blocks := max(int(l.suspected/v.Profile.BlockTime), 1)
+		l.Standing, l.lost, l.skips, l.passes, l.suspected = Skipped, l.lost+l.suspected, l.skips+blocks, l.passes+blocks, 0
 	}
 }
 
@@ -27,7 +35,7 @@ func (v *View) BlocksToSpare() int { return max(int(patience/v.Profile.BlockTime
 
 // LongSuspect reports whether the first call has been a Suspect for as long as the promise allows, and blocks come. Without them the chain may have halted.
 func (l *Line) LongSuspect(v *View) bool {
-	return l.first != nil && l.blocked(l.first, v)+l.suspected+v.Profile.BlockTime >= v.inTime(lastResort) && v.Now-l.blockAt <= trial+v.Profile.BlockTime
+	return l.first != nil && l.blocked(l.first, v)+l.suspected >= v.inTime(lastResort) && v.Now-l.blockAt <= trial+v.Profile.BlockTime
 }
 
 // MayRenew reports whether a no-op can be signed again for the sake of new bytes.
