@@ -22,7 +22,8 @@ in place of tests that demanded the old rule. `TestARaiseGetsItsTimeOnAChainThat
 That case blocks its lanes with too low a gas limit, which no longer holds a lane. I ran it before that change, and it now needs another blocker.
 
 **Cost.** One span of 60 s clears 128 ignored calls with 250 ms blocks, 28 with 1 s blocks and 12 with 2 s blocks. With 12 s blocks each after the first takes 36 s, so a lane of 16 takes ten minutes.
-The one-block trial still loses the first sound call behind a long line if a builder passes it over just then.
+The one-block trial still loses the first sound call behind a long line if a builder passes it over just then: `TestOpenBug33ASoundCallInALongLineOutlastsOneBlockThatPassesItOver` is expected to fail.
+No rule spares it and clears 128 in time, since that call looks like an ignored one, and the 35 s after the first no-op hold 140 blocks, not 256.
 
 **Still open.** A whole line of ignored calls on 12 s blocks outlasts the 60 s. [No rule can clear it and spare sound calls](slot-decision.md#with-12-s-blocks), since a block reveals one call and there are five.
 `TestOpenBug33ALineOfIgnoredCallsOnSlowBlocksIsClearedInTime` is expected to fail.

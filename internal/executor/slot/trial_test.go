@@ -38,6 +38,24 @@ func TestOpenBug33ALineOfIgnoredCallsOnSlowBlocksIsClearedInTime(t *testing.T) {
 	r.fills(t, time.Hour, order.Unincludable)
 }
 
+func TestOpenBug33ASoundCallInALongLineOutlastsOneBlockThatPassesItOver(t *testing.T) {
+	knownbug.Expect(t, 33)
+	const ignored = 3
+	r := newRig(fast)
+	r.shun(ignored, 128)
+	sound, shuns, passed := r.slots[ignored], r.takes, false
+	r.takes = func(o *order.Order) bool {
+		if o.Nonce == ignored && !passed {
+			passed = true
+			return false
+		}
+		return shuns(o)
+	}
+	if r.run(promise); isNoop(sound.Order) {
+		t.Error(sound.Order.Failure.Detail)
+	}
+}
+
 func TestEachIgnoredCallHasItsOwnTimeAndCostsNoOther(t *testing.T) {
 	for _, ignored := range []int{1, 2, 3, 15, 100} {
 		for _, takeovers := range []time.Duration{time.Hour, 9 * time.Second} {
