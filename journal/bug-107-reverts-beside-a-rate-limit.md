@@ -42,3 +42,15 @@ So a burst of such reverts can again delay others, which was not measured. The s
 While lanes have little room, any other order that has reverted once lets others pass for up to 15 s.
 
 **Still open.** `TestOpenBug107AHundredRevertsAreConfirmedInHalfAMinuteOnASmallQuota` shows the slow ends, against a model of the quota. The sound orders' wait at 60 calls a second has no test.
+
+**Why the rest is a cost of other fixes.** I counted the calls at 40 orders a second behind 100 calls a second on each of two endpoints, on real processes, one run each.
+
+| Orders | Signed a second | Simulations a second, on both endpoints |
+|---|---|---|
+| Without `gas_limit` | 21 | 143 |
+| With `gas_limit` | 40 | 97 |
+| Without, in the release | 40 | 126 |
+
+An order without `gas_limit` takes an estimate and two runs of its own on each endpoint, since [shared ones](bug-34-gas-limit-too-low.md) confirmed orders with no trade. With half a send, 100 calls carry under 29 of those.
+A revert takes a plain call from each address, since [bundles](bug-28-bundles.md) changed verdicts and a contract may serve only one address. A hundred take 1,600 calls, which is 27 s of the 60 that are spare, before any canary.
+So neither figure of the release can be had without giving up one of those fixes. Not tried: leaving the two runs out of a first check while many orders revert, which would shorten the sound orders' wait.

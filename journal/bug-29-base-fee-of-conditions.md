@@ -41,12 +41,20 @@ All come from address zero: a plain one, a paid one, and a paid one whose block 
 
 So the views that broke the first fix get what they got before. A check always makes the second call. A resting trigger makes it when it is first read and then about every 45 s, since it is read in every block. One that
 starts to read the base fee only in a later state can thus fire up to a minute late, and is still checked before it is signed.
-An endpoint is taken to lack overrides only if it refuses three paid calls of a precompile and answers the plain one in the same request. One stray error only leaves that read unknown.
+One stray error only leaves that read unknown.
 
 **Tests.** `TestAConditionSeesItsBlocksBaseFeeAndIsOtherwiseAPlainCall` takes the place of the open test, which failed until now, and runs on go-ethereum, anvil and the simulator. `TestOnlyALackOfOverridesLetsAPlainCallStandAlone` has the stray errors.
 On real processes the tester's case passes: the precondition reads the true base fee and fails, and the trigger rests.
 
 **Cost.** Each distinct condition of a check takes two calls on each endpoint, and three if it reads fees. A condition that depends on both the price and the base fee waits, where it had a wrong value.
 
-**What is open.** On a node like go-ethereum that takes no overrides, a condition still reads zero: `TestOpenBug29AConditionSeesItsBlocksBaseFeeWithoutOverrides`. Address zero cannot pay there, and any other sender changes what the call sees.
-The only safe rule would hold every condition on such a node. A view that refuses any gas price also keeps reading zero, since no call gets past that refusal with a base fee.
+**Broken again.** Another independent tester, a model, had both endpoints fail 30% of calls at random, and 97 of 101 orders traded on a false condition. Three refused probes had passed for a lack of overrides, for a minute.
+Now an endpoint that has served a paid call must serve none for 30 s before it is believed to lack them. One that is believed so is still asked, and its first answer ends the belief. The test of stray errors now fails without that wait.
+A trigger with `append` was also taken for a new one at each price, which doubled its calls. It is now known without the appended bytes.
+
+**What is open.**
+
+- On a node like go-ethereum that takes no overrides, a condition still reads zero: `TestOpenBug29AConditionSeesItsBlocksBaseFeeWithoutOverrides`. Address zero cannot pay there, and any other sender changes what the call sees.
+  The only safe rule would hold every condition on such a node. An executor's very first reads can take a node for such, if five calls in a row fail by chance.
+- A price must be at least the base fee, so it hides the base fee from a view of `max(tx.gasprice, block.basefee)`, and from one that refuses any price: `TestOpenBug29AConditionSeesTheBaseFeeThatAPriceWouldHide`.
+  Those look like views of the price alone, which must keep their value. Not tried: two runs of `eth_simulateV1`, which can have a base fee with no price, would find them.

@@ -78,7 +78,10 @@ On real processes the tester's case trades 80 of 80, and the 900 orders above st
 
 **Cost.** Without the method an order takes two more estimates on each endpoint, and a request two probes. A node that is too old for the method may also be too old for overrides in an estimate, and its calls then get all of `max_gas`.
 
-**What stays open** is for calls that still get most of a block's gas.
+**The list hides a little gas.** A run with all the gas cannot be given more for its list. The same tester had a call of 16,000 bytes trade only with 16,000,000 gas, and both runs skipped it. The list may now take only a 32nd of the gas,
+and a call that needs a longer one gets all of `max_gas`, with a warning. A call that works only with that last 32nd is still missed, as is one that needs more than `max_gas`: `TestOpenBug34ARunWithAllTheGasLeavesTheContractAllOfIt`.
+
+**The rest that stays open** is for calls that still get most of a block's gas.
 
 - They are mined one to a block. No smaller limit can be shown safe where no answer depends on the work that a call does: a contract that skips its work below any chosen limit answers exactly as one that never skips. `TestOpenBug34SmallCallsWhoseRunsShowNothingShareABlock` shows it.
 - If miners really ignore such a call, that looks the same for as long as each block takes another of ours, so it holds its nonce past 60 s: `TestOpenBug34AnIgnoredCallWithAWholeBlocksGasIsClearedBesideOurOthers`.

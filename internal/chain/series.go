@@ -44,6 +44,4 @@ const (
 	NoMethod
 	// BadSeries means that the node would not run a series, whether for a fault of its own or an invalid call.
 	BadSeries
-	// FailsThen means that a call with a Time failed. That contradicts no other node, since this one may have ignored the time.
-	FailsThen
 )

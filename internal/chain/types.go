@@ -110,8 +110,6 @@ type Query struct {
 	Gas uint64
 	// Price, unless zero, is the wei that a simulation offers for a gas. An endpoint that gives no verdict is asked again without it.
 	Price uint64
-	// Time, unless zero, is the timestamp that a Call is to see in place of its block's. Its answer only says whether it passed.
-	Time uint64
 	// Fees is what a condition sees of them. Only the reader of conditions sets it.
 	Fees Fees
 	// Decisive means that this read of accounts is compared, with an endpoint that is prompt. Calls always are.
@@ -127,6 +125,8 @@ type Query struct {
 	Accounts []common.Address
 	// Append names bytes that are to follow Call.Data, or what a Fetch asks for. Only Complete acts on it.
 	Append *order.Feed
+	// Appended is how many bytes of Call.Data came so.
+	Appended int
 }
 
 // Fees is what a call sees of the gas price and the base fee.

@@ -79,6 +79,8 @@ func (s *Set) noteRuns(queries []chain.Query, answers []chain.Answer, now time.T
 		lone := a.Status == chain.Answered && a.Alone && len(s.all) > 1
 		switch {
 		case series == nil || len(series.Calls) == 0:
+		case len(a.Runs) > 0 && a.Runs[0].Floored && a.Runs[0].Succeeded && series.Calls[0].Gas > series.BlockGas/largeShare:
+			s.flooredUntil = now.Add(unsizedLasts)
 		case a.Status == chain.Answered && !lone:
 			s.unsizedUntil = time.Time{}
 		case series.Estimated && series.Calls[0].Gas > series.BlockGas/largeShare && (a.Limit != 0 || lone && s.quorum() > 1):

@@ -63,4 +63,7 @@ func TestCallsThatGetAllTheGasForWantOfRunsAreWarnedOf(t *testing.T) {
 	if warnsAfter(block/largeShare, lacking) || !warnsAfter(block/2, lacking) || warnsAfter(block/2, chain.Answer{Status: chain.Answered, Runs: []chain.Run{{}}}) {
 		t.Errorf("the warnings are %v", r.Warnings(r.now))
 	}
+	if !warnsAfter(block/2, chain.Answer{Status: chain.Answered, Runs: []chain.Run{{Succeeded: true, Floored: true}}}) {
+		t.Error("a call at the floor for its data is not warned of")
+	}
 }

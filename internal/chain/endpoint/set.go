@@ -25,8 +25,8 @@ type Set struct {
 	routes   map[common.Address]*route
 	reserved map[common.Address]reservation
 	checks   checkWindow
-	// unsizedUntil is how long it is known that no runs can show a gas limit to be enough.
-	unsizedUntil time.Time
+	// unsizedUntil is how long it is known that no runs can show a gas limit to be enough, and flooredUntil that some call's cannot.
+	unsizedUntil, flooredUntil time.Time
 	// bulkAt is when BulkTurn last gave one.
 	bulkAt time.Time
 	// accountsSampled is when a spot check of accounts last began.

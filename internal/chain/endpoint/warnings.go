@@ -43,6 +43,10 @@ func (s *Set) Warnings(now time.Time) (all []wire.Warning) {
 		warn(wire.Degraded, "too few RPC endpoints serve eth_simulateV1, or estimates that can stand in for it. So an order without gas_limit is given all of max_gas, "+
 			"and may wait for a block with that much room. Give gas_limit, lower max_gas, or add endpoints that serve the method")
 	}
+	if now.Before(s.flooredUntil) {
+		warn(wire.Degraded, "some calls carry so much data that no simulation shows what gas they need. So an order for one is given all of max_gas, "+
+			"and may wait for a block with that much room. Give those orders gas_limit, or lower max_gas")
+	}
 	if len(parties) >= 2 {
 		warn(wire.EndpointsDisagree, "RPC endpoints %v disagree on the %s, and nothing shows which is wrong; whatever they disagree on waits", parties, disputed)
 	}

@@ -22,10 +22,10 @@ import (
 const (
 	// paidPrice is above any base fee, and paidFunds pays for any gas at that price.
 	paidPrice, paidFunds = 1e15, `"0x100000000000000000000000000000000"`
-	// feeFactsLast is how long it is believed that a trigger does not read the base fee, and that an endpoint takes no overrides.
+	// feeFactsLast is how long it is believed that a trigger does not read the base fee, and that an endpoint refuses a form of call.
 	feeFactsLast = time.Minute
-	// overrideProbes in a row must be refused, so that stray errors do not pass for a lack of overrides.
-	overrideProbes = 3
+	// An endpoint lacks a form if it refuses formProbes such calls that cannot fail. One that has served it must also have served none for formPatience.
+	formProbes, formPatience = 4, 30 * time.Second
 
 	readsPriceAndBaseFee = "it depends on both the base fee and the gas price or address zero's balance, and no call shows the first without changing those"
 )
@@ -40,7 +40,7 @@ func (r *request) paid(q *chain.Query, at order.BlockRef) {
 }
 
 func isCondition(q *chain.Query) bool {
-	return q.Kind == chain.Call && q.From == common.Address{} && q.Words != 0 && q.Time == 0
+	return q.Kind == chain.Call && q.From == common.Address{} && q.Words != 0
 }
 
 func under(fees chain.Fees, q *chain.Query) *chain.Query {
@@ -55,8 +55,17 @@ type feeFacts struct {
 	// conditions are known by a hash.
 	conditions map[uint64]feeFact
 	sweptAt    time.Time
-	// plainUntil is how long it is asked only plain calls.
+	// forms is by chain.Fees.
+	forms [3]formRecord
+	// plainUntil is how long it is asked only plain calls, since it refuses whole requests for the others.
 	plainUntil time.Time
+}
+
+// formRecord is how an endpoint has answered one form of call. Any answer wipes out the refusals before it.
+type formRecord struct {
+	served bool
+	// It has refused them since refusedSince, unless that is zero, and is believed to lack them until lacksUntil.
+	refusedSince, lacksUntil time.Time
 }
 
 type feeFact struct {
@@ -66,11 +75,11 @@ type feeFact struct {
 }
 
 func hashCondition(q *chain.Query) uint64 {
-	return xxhash.Sum64(slices.Concat(q.Call.To[:], q.Call.Data)) ^ q.Words ^ uint64(q.FirstWord)<<32
+	return xxhash.Sum64(slices.Concat(q.Call.To[:], q.Call.Data[:len(q.Call.Data)-q.Appended])) ^ q.Words ^ uint64(q.FirstWord)<<32
 }
 
-// forms returns the calls that must go with a condition's plain one. A trigger is read in every block, so it gets them only now and then.
-func (f *feeFacts) forms(q *chain.Query, watched bool, now time.Time) []chain.Fees {
+// due returns the calls that must go with a condition's plain one. A trigger is read in every block, so it gets them only now and then.
+func (f *feeFacts) due(q *chain.Query, watched bool, now time.Time) []chain.Fees {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	switch fact := f.conditions[hashCondition(q)]; {
@@ -97,10 +106,22 @@ func (f *feeFacts) note(q *chain.Query, differs bool, now time.Time) {
 	f.conditions[hash] = feeFact{differs, now.Add(feeFactsLast/2 + time.Duration(hash%uint64(feeFactsLast/2)))}
 }
 
-func (f *feeFacts) noteNoOverrides(now time.Time) {
+// form runs a function on the record of one.
+func (f *feeFacts) form(fees chain.Fees, use func(*formRecord)) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.plainUntil = now.Add(feeFactsLast)
+	use(&f.forms[fees])
+}
+
+// noteServed takes the answers to some queries, and reports whether there was any to a paid one.
+func (f *feeFacts) noteServed(asked []*chain.Query, answers []chain.Answer) (served bool) {
+	for i, q := range asked {
+		if q.Fees != chain.Free && answers[i].Status != chain.Unknown {
+			served = true
+			f.form(q.Fees, func(r *formRecord) { *r = formRecord{served: true} })
+		}
+	}
+	return served
 }
 
 // threeWays is a condition's answers, by chain.Fees. One that was not asked for is nil.
@@ -109,22 +130,22 @@ type threeWays struct {
 	answers [3]*chain.Answer
 }
 
-// verdict returns the answer that a plain call would give if it saw its block's base fee, or false if the answers do not tell yet.
-func (w *threeWays) verdict() (chain.Answer, bool) {
+// verdict returns the answer that a plain call would give if it saw its block's base fee, and the form whose answer it lacks for that, or Free.
+func (w *threeWays) verdict() (_ chain.Answer, missing chain.Fees) {
 	alike := func(a, b *chain.Answer) bool { return endpoint.Alike(w.query, a, b) }
 	switch plain, paid, blind := w.answers[chain.Free], w.answers[chain.Paid], w.answers[chain.PaidWithoutBaseFee]; {
 	case plain.Status == chain.Unknown || alike(plain, paid):
-		return *plain, true
+		return *plain, chain.Free
 	case paid.Status == chain.Unknown:
-		return chain.Answer{Detail: paid.Detail}, false
-	case blind == nil || blind.Status == chain.Unknown:
-		return chain.Answer{Detail: cmp.Or(blind, plain).Detail}, false
-	case alike(blind, paid): // Only the price mattered.
-		return *plain, true
+		return chain.Answer{Detail: paid.Detail}, chain.Paid
+	case blind.Status == chain.Unknown:
+		return chain.Answer{Detail: blind.Detail}, chain.PaidWithoutBaseFee
+	case alike(blind, paid): // Only the price mattered, unless it hides the base fee.
+		return *plain, chain.Free
 	case alike(blind, plain): // Only the base fee did.
-		return *paid, true
+		return *paid, chain.Free
 	}
-	return chain.Answer{Detail: readsPriceAndBaseFee, Limit: chain.NoMethod}, true
+	return chain.Answer{Detail: readsPriceAndBaseFee, Limit: chain.NoMethod}, chain.Free
 }
 
 // queryWithBaseFee is query, but each condition sees its block's base fee. watched means that they are triggers at rest.
@@ -132,7 +153,7 @@ func (c *Client) queryWithBaseFee(ctx context.Context, e *remote, at order.Block
 	asked, owners := slices.Clip(queries), []int(nil)
 	for i, q := range queries {
 		if isCondition(q) {
-			for _, fees := range e.fees.forms(q, watched, time.Now()) {
+			for _, fees := range e.fees.due(q, watched, time.Now()) {
 				asked, owners = append(asked, under(fees, q)), append(owners, i)
 			}
 		}
@@ -141,7 +162,8 @@ func (c *Client) queryWithBaseFee(ctx context.Context, e *remote, at order.Block
 	if len(owners) == 0 {
 		return answers, err
 	}
-	if forbidden(err) && c.lacksOverrides(ctx, e, at) { // A gateway may refuse the whole request for them.
+	if e.fees.noteServed(asked, answers); forbidden(err) && c.lacks(ctx, e, at, chain.Paid) { // A gateway may refuse the whole request for them.
+		e.fees.form(chain.Paid, func(r *formRecord) { e.fees.plainUntil = r.lacksUntil })
 		return c.query(ctx, e, at, queries, canaries)
 	}
 	ways := map[int]*threeWays{}
@@ -152,16 +174,16 @@ func (c *Client) queryWithBaseFee(ctx context.Context, e *remote, at order.Block
 		ways[i].answers[asked[len(queries)+k].Fees] = &answers[len(queries)+k]
 	}
 	err = cmp.Or(c.askWithoutBaseFee(ctx, e, at, ways), err)
-	var doubtful []int
+	lacking := map[chain.Fees]bool{chain.Free: false}
 	for i, w := range ways {
-		var told bool
-		if answers[i], told = w.verdict(); !told {
-			doubtful = append(doubtful, i)
+		var missing chain.Fees
+		answers[i], missing = w.verdict()
+		if _, known := lacking[missing]; !known {
+			lacking[missing] = (responded(err) || forbidden(err)) && c.lacks(ctx, e, at, missing)
 		}
-	}
-	if len(doubtful) > 0 && responded(err) && c.lacksOverrides(ctx, e, at) {
-		for _, i := range doubtful {
-			answers[i] = *ways[i].answers[chain.Free]
+		if lacking[missing] {
+			answers[i] = *w.answers[chain.Free]
+			e.fees.note(w.query, false, time.Now())
 		}
 	}
 	if answers = answers[:len(queries)]; !slices.ContainsFunc(answers, func(a chain.Answer) bool { return a.Status == chain.Unknown }) {
@@ -188,23 +210,33 @@ func (c *Client) askWithoutBaseFee(ctx context.Context, e *remote, at order.Bloc
 		return nil
 	}
 	answers, err := c.query(ctx, e, at, asked, nil)
+	e.fees.noteServed(asked, answers)
 	for k, w := range lacking {
 		w.answers[chain.PaidWithoutBaseFee] = &answers[k]
 	}
 	return err
 }
 
-// lacksOverrides finds out whether an endpoint refuses a paid call that cannot fail, while it answers the plain one.
-func (c *Client) lacksOverrides(ctx context.Context, e *remote, at order.BlockRef) bool {
-	plain := hashCanary.query(at)
-	answers, err := c.query(ctx, e, at, slices.Repeat([]*chain.Query{under(chain.PaidWithoutBaseFee, plain)}, overrideProbes), []canary{hashCanary})
+// lacks is called when an endpoint has refused a form of call, and finds out whether it refuses them all while it answers plain ones.
+func (c *Client) lacks(ctx context.Context, e *remote, at order.BlockRef, fees chain.Fees) (lacks bool) {
+	now := time.Now()
+	if e.fees.form(fees, func(r *formRecord) { lacks = now.Before(r.lacksUntil) }); lacks {
+		return true
+	}
+	probes := slices.Repeat([]*chain.Query{under(fees, hashCanary.query(at))}, formProbes)
+	answers, err := c.query(ctx, e, at, probes, []canary{hashCanary})
+	refused := !e.fees.noteServed(probes, answers) && !slices.ContainsFunc(answers, func(a chain.Answer) bool { return a.Detail == "" })
 	if forbidden(err) {
 		_, err = c.query(ctx, e, at, nil, []canary{hashCanary})
-		answers = nil
+		refused = err == nil
 	}
-	lacks := !slices.ContainsFunc(answers, func(a chain.Answer) bool { return a.Status != chain.Unknown || a.Detail == "" }) && (answers != nil || err == nil)
-	if lacks {
-		e.fees.noteNoOverrides(time.Now())
-	}
+	e.fees.form(fees, func(r *formRecord) {
+		if !refused {
+			return
+		}
+		if r.refusedSince = cmp.Or(r.refusedSince, now); !r.served || now.Sub(r.refusedSince) >= formPatience {
+			r.lacksUntil, lacks = now.Add(feeFactsLast), true
+		}
+	})
 	return lacks
 }

@@ -61,12 +61,12 @@ var witnesses = []string{
 	`1 34 SHL GASPRICE LT @yes JUMPI 0 0 REVERT yes: ; reverts at a price of 2^34 wei`,
 	`0 BALANCE 0 MSTORE 32 0 RETURN`,
 	`CALLER ISZERO @yes JUMPI 0 0 REVERT yes: 32 0 RETURN ; serves only address zero`,
-	`0 CALLDATALOAD TIMESTAMP EQ @yes JUMPI 0 0 REVERT yes: ; passes only at the time that it is given`,
 	`200 200 MUL 40 MUL GAS LT @skip JUMPI 1 BALANCE 200 200 MUL MLOAD skip: ; does a little work, if it has 1,600,000 gas`,
 	`BASEFEE GASPRICE ADD 0 MSTORE 32 0 RETURN`,
 	`CALLER EXTCODESIZE ISZERO @yes JUMPI 0 0 REVERT yes: ; refuses a sender with code`,
 	`CALLDATASIZE 1 EQ @inner JUMPI 32 0 1 0 0 ADDRESS GAS CALL 0 MLOAD AND @yes JUMPI 0 0 REVERT inner: 1 0 MSTORE 32 0 RETURN yes: ; passes if a call to itself gives 1`,
 	`0 CALLDATALOAD NUMBER EQ @done JUMPI 200 200 MUL 32 MUL MLOAD done: ; takes over 3,000,000 gas, except in the block that it is given`,
+	`GASPRICE DUP1 BASEFEE LT @price JUMPI POP BASEFEE price: 0 MSTORE 32 0 RETURN ; gives the higher of the two`,
 }
 
 const (
@@ -79,12 +79,12 @@ const (
 	thrifty
 	burnt
 	oracle
-	punctual
 	gated
 	bothFees
 	noCode
 	reentrant
 	accruing
+	higherFee
 )
 
 func witness(i int) common.Address { return crypto.CreateAddress(testSigner, uint64(i)) }

@@ -12,8 +12,8 @@ func (r *request) query(q *chain.Query, at order.BlockRef, estimateByNumber bool
 	case chain.Call:
 		if q.Fees != chain.Free {
 			r.paid(q, at)
-		} else if r.method("eth_call").call(q).pin(at.Hash); q.Time != 0 {
-			r.text(`,{},{"time":`).quantity(q.Time).text("}")
+		} else {
+			r.method("eth_call").call(q).pin(at.Hash)
 		}
 	case chain.Estimate:
 		r.method("eth_estimateGas").call(q).block(at, estimateByNumber)
@@ -50,13 +50,6 @@ func (r *request) block(at order.BlockRef, byNumber bool) {
 func decodeAnswer(a *chain.Answer, q *chain.Query, result *fastjson.Value, refused *refusal) error {
 	var d decoder
 	switch {
-	case q.Time != 0 && refused == nil: // Its result is left out, since that differs on a node that ignores the time.
-		*a = chain.Answer{Status: chain.Answered}
-		d.window(result, q)
-	case q.Time != 0 && refused.reverted():
-		*a = chain.Answer{Limit: chain.FailsThen}
-	case q.Time != 0 && refused.limit() == nil: // It may have no block overrides, which is no fault.
-		*a = chain.Answer{Limit: chain.NoMethod}
 	case refused != nil && isEstimatedRun(q) && (refused.reverted() || refused.outOfGas()):
 		*a = chain.Answer{Status: chain.Answered, Runs: []chain.Run{{}}}
 	case refused != nil:

@@ -24,8 +24,8 @@ type ballast struct {
 	gas, floor uint64
 }
 
-// ballastShare is the part of a block that ballast may take, since a run with all of the block has that much less left.
-const ballastShare = 16
+// ballastShare is the part of the most gas for a call that ballast may take, since a run with all of that has so much less left.
+const ballastShare = 32
 
 func ballastFor(call *chain.Query, s *chain.Series) ballast {
 	b, size, zeros := ballast{gas: call.Gas}, uint64(len(call.Call.Data)), uint64(bytes.Count(call.Call.Data, []byte{0}))
@@ -35,10 +35,11 @@ func ballastFor(call *chain.Query, s *chain.Series) ballast {
 	// Amsterdam has the dearest bytes in its floor, and the lowest base.
 	b.floor = (params.TxGas + params.TxCostFloorPerToken7976*params.TxTokenPerNonZeroByte*size) / 50 * 51
 	charged := params.TxBaseCost2780 + params.TxDataZeroGas*zeros + params.TxDataNonZeroGasEIP2028*(size-zeros)
-	if b.addresses = (b.floor-charged)/params.TxAccessListAddressGas + 1; b.price() > s.BlockGas/ballastShare {
+	most := min(s.BlockGas, params.MaxTxGas)
+	if b.addresses = (b.floor-charged)/params.TxAccessListAddressGas + 1; b.price() > most/ballastShare {
 		b.addresses = 0
 	}
-	b.gas = max(call.Gas, min(call.Gas+b.price(), s.BlockGas, params.MaxTxGas))
+	b.gas = max(call.Gas, min(call.Gas+b.price(), most))
 	return b
 }
 

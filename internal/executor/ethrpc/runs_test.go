@@ -14,9 +14,11 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/core/vm/program"
+	"github.com/ethereum/go-ethereum/params"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/executor/check"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -110,5 +112,13 @@ func TestEstimatesThatIgnoreTheComingBlockLowerNoLimit(t *testing.T) {
 	node.url = gateway.URL
 	if limit, all := newWitnessNode(t, node).limitFor(t, whoCalls, []byte{1}, true); limit != all {
 		t.Errorf("it gets %d gas", limit)
+	}
+}
+
+func TestOpenBug34ARunWithAllTheGasLeavesTheContractAllOfIt(t *testing.T) {
+	knownbug.Expect(t, 34)
+	call := &chain.Query{Call: order.Call{Data: make([]byte, 3000)}, Gas: params.MaxTxGas}
+	if b := ballastFor(call, &chain.Series{BlockGas: 60_000_000}); b.gas-b.price() < call.Gas {
+		t.Errorf("it has %d gas less, so work that needs that would be skipped in both runs", call.Gas+b.price()-b.gas)
 	}
 }
