@@ -16,10 +16,11 @@ during trading and after it. It counts blocks that have room and no blocking fau
 A soak of 4 minutes at 150 orders/s, from a40bbd0 through an upgrade and a restore, passed both judges. Its record also passes the new rule, which was written while it ran: the longest such wait was 1.3 s.
 So light a load builds no long queue, and says little of how the rule fares at 3,000 orders/s.
 
+**Fixed: a whole soak has passed** its judge as that stood when the run began: [30 minutes at 3,000 orders/s](soak.md#version-5-at-7da51b63).
+
 **Open.**
 
 - On the full chain, one order in each block is enough, until the run's last limit: 3 minutes, and the part of the fee target that blocks used. A fee over the ceiling is excused even if Kestrel's own load caused it.
   `TestOpenBug85TheJudgeNoticesATrickleOnTheFullChain` shows the first.
 - The judge lets an order with `after` be signed once its prerequisite has run, and does not ask for finality. The simulation does.
-- No soak of 30 minutes has passed its judge as that stood when the run began.
 - The soak has one shard, no 12 s blocks and no pools, and rests its load during the recovery.

@@ -180,3 +180,11 @@ for another 43 s. There a trigger that turns false cancels a signed stop. The ju
 
 A second reader confirmed the cause, and found the new excuse too wide: it covers upgraded executors too, for the minute that the upgrade takes. The record does not say who held a lane, so that is left.
 The audit passed.
+
+## Version 5, at 7da51b63
+
+Seed 435273205 ran for 30 minutes at 3,000 orders a second, from a40bbd0 through the upgrade and a restore: 5,303,458 orders and 450 faults. It was the first such run of this version, and neither judge was changed for it.
+**Both passed.** The nodes had 16 cores, which they shared with other work.
+
+The longest gap that the judge counted was 53 s, and the longest that an order waited unsigned with nothing to hold it back 49 s. Both limits are 60 s, so there was little to spare. The orders took 2 min 18 s to end, of which the full chain excused 1 min 34 s.
+Judging took 22 minutes and the audit five more, on a busy machine.
