@@ -33,3 +33,13 @@ The cost is that a slow source can delay another's orders by its 250 ms, where t
 **IDs that hang.** Another independent tester, a model, had a source hang on 3,000 IDs and answer one. Each that hung made the whole source count as silent, so the sound ID's fetches failed at once, and 15 of 15 of its orders were unsigned after 30 s.
 A feed whose own last fetch was in time is now always asked, and so is a new one if the source has answered in the last 3 s. `TestIDsThatHangDoNotSilenceThoseThatAnswer` fails without that.
 On real processes those orders waited 75 ms at most, and 1.5 s beside 20 new hanging IDs a second. When a whole source hangs, each of its feeds now costs one wait of 250 ms.
+
+**Orders that name a signer.** A third independent tester, a model, gave all 600 one `signer`. 47 of 60 plain orders of that address stayed unsigned: the lane could not keep up with the retries, which are the oldest, and so always stood first.
+
+- A retry that no lane can take now stands by outside the line, and is called in turn when a batch ends (`schedule/standby.go`). Retries leave an eighth of a lane's window.
+- An order counts as a retry from its first failure with a source's bytes, and not only once it waits for them.
+- A batch that only waited for a slow source, and had nothing to sign, no longer shrinks the chain's batches.
+
+I began with the first, and real processes were no better. A trace of each batch showed the other two: the window had fallen from 4,096 to 16, and each order needed three checks before it counted as waiting.
+`TestRetriesThatALaneCannotKeepUpWithHoldNoOtherOrder` failed first, on retries that never had a turn, and `TestASlowStaleSourceDoesNotShrinkEveryonesBatches` fails without the third.
+On real processes, with a source that takes 200 ms, that address's plain orders waited 0.5 s, and 1 s at most. Once the source mended, its 600 took 16 s through the one lane.

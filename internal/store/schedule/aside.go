@@ -12,7 +12,7 @@ import (
 // Meanwhile it takes other batches, so nobody waits for a source that they do not name.
 
 // A lane checks such batches one after another, so it gets at most maxAsides. More would run out of time, and their orders would
-// come back in ever smaller batches. One set of sources has at most maxOfOneSet of them, and all orders that have already waited share one.
+// come back in ever smaller batches. One set of sources has at most maxOfOneSet of them, and all retries share one.
 const maxAsides, maxOfOneSet = 3, 2
 
 // retries is the kind of that batch. No source has this name.
@@ -20,7 +20,7 @@ const retries = "\n"
 
 // asideKind names the orders with which one that fetches shares a batch.
 func (t *Ticket) asideKind() string {
-	if t.unfedAt != 0 {
+	if t.isRetry() {
 		return retries
 	}
 	return sourcesOf(t.order.Spec)
@@ -28,7 +28,9 @@ func (t *Ticket) asideKind() string {
 
 // swamped reports whether an order that fetches must find another lane, or wait.
 func (ln *Lane) swamped(t *Ticket) bool {
-	if len(ln.aside) == 0 || !t.order.Spec.Fetches() {
+	if t.isRetry() && ln.retrying >= ln.chain.mostRetries() {
+		return true
+	} else if len(ln.aside) == 0 || !t.order.Spec.Fetches() {
 		return false
 	}
 	kind, count := t.asideKind(), 0
@@ -100,6 +102,7 @@ func (s *Scheduler) releaseAside(ln *Lane, verdicts []wire.Verdict, chosen func(
 		if chosen(b) {
 			ln.aside = slices.Delete(ln.aside, i, i+1)
 			s.end(ln, b, verdicts)
+			s.callStandby(ln.chain)
 		}
 	}
 }

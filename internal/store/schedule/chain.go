@@ -25,6 +25,8 @@ type Chain struct {
 	// deadlines holds the ready tickets that have one. forBlock and forPrice hold sleepers.
 	deadlines          *btree.BTreeG[deadline]
 	forBlock, forPrice *btree.BTreeG[*Ticket]
+	// standby holds the sleepers whose retries are due.
+	standby *tickets
 	// named holds the exclusive orders that name their signer. They are next looked at when it is namedAt.
 	named      *tickets
 	namedAt    time.Duration
@@ -67,6 +69,7 @@ func (s *Scheduler) Chain(id uint64) *Chain {
 			named:     ledger.NewTree((*Ticket).older),
 			deadlines: ledger.NewTree(deadline.before),
 			forBlock:  ledger.NewTree(by(func(t *Ticket) uint64 { return t.nap.block })),
+			standby:   ledger.NewTree((*Ticket).calledSooner),
 			forPrice:  ledger.NewTree(by(func(t *Ticket) uint64 { return ^t.nap.price })),
 		}
 		for i := range c.lines {

@@ -189,6 +189,7 @@ func (s *Scheduler) fill(ln *Lane, limit int, u *usage) bool {
 			break
 		}
 	}
+	ln.retrying = 0
 	if s.putBack(f); len(f.items) == 0 {
 		return false
 	}
@@ -254,6 +255,8 @@ func (s *Scheduler) offer(f *filling, t *Ticket, charged bool) bool {
 		s.park(t, waitsAt, waits)
 	case only == nil && spec.Signer != nil: // Its key has no lane yet.
 		s.nap(t, false)
+	case s.standsBy(t, f.lane, only):
+		s.standBy(t)
 	case only != nil && (only != f.lane || only.swamped(t)):
 		s.tie(t, only)
 	case only == nil && s.betterLane(f.lane, t) != nil:
@@ -303,7 +306,9 @@ func (s *Scheduler) take(f *filling, t *Ticket, item wire.Item, charged bool) {
 		}
 	}
 	s.enter(t, inHand)
-	s.markOut(t, true)
+	if s.markOut(t, true); t.isRetry() {
+		t.standingSince, f.lane.retrying = 0, f.lane.retrying+1
+	}
 	f.tickets, f.items, f.size = append(f.tickets, t), append(f.items, item), f.size+t.size
 	if spec.Append != nil {
 		f.size += order.MaxAppended / 2

@@ -33,6 +33,8 @@ type Lane struct {
 	batch *batch
 	// aside are the batches that wait in it for a source.
 	aside []*batch
+	// retrying counts the retries in the batch that is being put together.
+	retrying int
 	// tied are the sleepers that only this lane may send.
 	tied *btree.BTreeG[*Ticket]
 	// expected is the gas of each slot that was not yet seen mined, in nonce order, and gas their sum for each priority.
@@ -160,7 +162,7 @@ func (ln *Lane) next(p order.Priority) *Ticket {
 
 // firstTied returns the next of the orders that only this lane may send, if it can take that now.
 func (ln *Lane) firstTied() *Ticket {
-	if t, ok := ln.tied.Min(); ok && !ln.swamped(t) {
+	if t, ok := ln.tied.Min(); ok && (t.isRetry() || !ln.swamped(t)) { // A retry goes on to stand by.
 		return t
 	}
 	return nil

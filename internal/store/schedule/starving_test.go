@@ -252,3 +252,71 @@ func TestOrdersThatWaitForManySourcesShareOneBatchAndOnePace(t *testing.T) {
 		t.Errorf("they take %d of the lane's batches", retries)
 	}
 }
+
+// holdAsides plays a lane for 300 ms. It returns the batches that fetch, which keep their room meanwhile.
+func (r *rig) holdAsides(ln *Lane) (out []*wire.Work) {
+	for room, rounds := laneRoom-ln.state.Unmined(), 0; rounds < 3; rounds++ {
+		for _, work := range r.round() {
+			if room -= len(work.Items); work.Aside {
+				out = append(out, work)
+			} else {
+				r.play(work)
+			}
+		}
+		r.Ready(ln, &wire.Ready{Health: wire.Healthy, Room: room}, r.clock)
+	}
+	return out
+}
+
+// The lane has room for 64 orders, and is through with a batch of retries after each 300 ms.
+func TestRetriesThatALaneCannotKeepUpWithHoldNoOtherOrder(t *testing.T) {
+	const waiting = 600
+	for _, named := range []bool{false, true} {
+		r, plain, tried := newRig(1), order.Spec{Key: "plain"}, map[order.ID]bool{}
+		ln, stale := r.queue.lanes[0], pulled
+		if r.profile.BlockTime = time.Hour; named {
+			plain.Signer, stale.Signer = &ln.state.ID.Signer, &ln.state.ID.Signer
+		}
+		r.verdict = func(spec *order.Spec) *wire.Verdict {
+			if spec.Append == nil {
+				return nil
+			}
+			return &wire.Verdict{Unfed: true}
+		}
+		r.flood("stale", waiting, stale)
+		r.signFor(4)
+		for step := range 40 {
+			id := r.submit(plain)
+			out := r.holdAsides(ln)
+			if r.orders[id].State != order.Sent {
+				t.Fatalf("named %t: plain order %d waits", named, step)
+			}
+			ln.state.Mined = ln.state.Next
+			for _, work := range out {
+				for _, item := range work.Items {
+					tried[item.Order] = true
+				}
+				r.play(work)
+			}
+		}
+		if len(tried) != waiting {
+			t.Errorf("named %t: only %d have had a try", named, len(tried))
+		}
+	}
+}
+
+func TestASlowStaleSourceDoesNotShrinkEveryonesBatches(t *testing.T) {
+	r := newRig(1)
+	r.verdict = func(*order.Spec) *wire.Verdict { return failure(order.SimulationReverted, "too old", 1) }
+	r.flood("stale", 100, pulled)
+	for range 20 {
+		handed := r.round()
+		r.pass(r.limits.MaxCheckAge * 7 / 10)
+		for _, work := range handed {
+			r.play(work)
+		}
+	}
+	if r.queue.window < firstWindow {
+		t.Errorf("the window is %d", r.queue.window)
+	}
+}

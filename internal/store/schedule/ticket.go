@@ -73,6 +73,8 @@ type Ticket struct {
 	forbiddenAt time.Duration
 	// unfedAt, unless zero, is when it began to wait for a source.
 	unfedAt time.Duration
+	// standingSince, unless zero, is when its retry first found no lane.
+	standingSince time.Duration
 	// blame is what the last inquiry found wrong with its source. Until inquiredUntil one may be going on.
 	blame         string
 	inquiredUntil time.Duration
@@ -163,6 +165,7 @@ func (s *Scheduler) move(t *Ticket, next state) {
 		s.asleep.Delete(t)
 		c.forBlock.Delete(t)
 		c.forPrice.Delete(t)
+		c.standby.Delete(t)
 		if c.sleeping[t.nap.reason]--; t.nap.rationed {
 			c.rationed--
 		}

@@ -51,6 +51,7 @@ func (s *Scheduler) end(ln *Lane, b *batch, verdicts []wire.Verdict) {
 	if !late && !b.aside { // One slow order or source must not space out everyone's batches.
 		c.cycle += (span - c.cycle) / cycleSmoothing
 	}
+	b.suspect = b.suspect || b.aside && !slices.ContainsFunc(verdicts, passes) && len(verdicts) == len(b.items) // Its source may be slow, and nothing was to be signed.
 	c.finished(b, len(c.lanes), took, s.tuning.MaxCheckAge)
 	c.meter.spend(-b.gas)
 	verdictOf := make(map[order.ID]*wire.Verdict, len(verdicts))
@@ -75,7 +76,7 @@ func (s *Scheduler) end(ln *Lane, b *batch, verdicts []wire.Verdict) {
 			if t.naps > napsUntilShown && verdict == nil {
 				s.checksMended(c)
 			}
-		case verdict != nil && (verdict.Gas != 0 || verdict.Served != 0):
+		case verdict != nil && passes(*verdict):
 			t.gasLimit, t.failures = cmp.Or(verdict.Gas, t.gasLimit), evidence.Failures{}
 			t.served, t.shown, t.servedRevision, t.servedAt = verdict.Served, verdict.Shown, verdict.Revision, s.now.Monotonic
 			t.passed(ln)
@@ -101,6 +102,9 @@ func (s *Scheduler) end(ln *Lane, b *batch, verdicts []wire.Verdict) {
 	}
 	s.propose(ln, r)
 }
+
+// passes reports whether a verdict only asks for another check.
+func passes(v wire.Verdict) bool { return v.Gas != 0 || v.Served != 0 }
 
 // judge decides what a lane's verdict on an item means. Its check began no earlier than began.
 func (s *Scheduler) judge(ln *Lane, t *Ticket, item *wire.Item, verdict *wire.Verdict, began time.Duration, r *rulings) {
