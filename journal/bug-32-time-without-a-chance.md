@@ -90,3 +90,6 @@ If no order for any other contract is at hand, the gap stays. No rule can close 
 
 Nodes that check nonces and pass nothing on for over 40 s, while blocks come and no lane is free, cost the chain one call: its no-op is the only test that tells them from nodes that refuse it.
 Before version 5 no lane is free for that, and nodes that merely answer for a mined transaction are enough. `TestOpenBug32NodesThatCheckNoncesAndPassNothingOnCostNoCall` is expected to fail.
+
+So does a lane whose nodes, under every holder that is tried, answer for its mined transaction and pass nothing on, while other lanes are mined. Those are the answers of nodes that refuse the call and whatever is ahead of it,
+which must be cleared. The release lost it too. `TestOpenBug32NodesThatFailEveryHolderOfOneLaneCostNoCall` is expected to fail.

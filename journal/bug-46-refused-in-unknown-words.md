@@ -50,7 +50,7 @@ A failed send no longer undoes anything, so flaky sends use up no attempts. Luck
 Whatever share of sends gets through, five probes come before one call at most once in 1,024 times, and the call must then stay unlucky for the rest of its 25 s. A probe that has had 24 attempts is followed by another.
 
 Where no lane is free, no proof can come. Nodes that refuse the call and nodes that check nonces and pass nothing on then give exactly the same answers, and only the call's own no-op tells them apart.
-So after 40 s in which blocks came, or three blocks of 12 s, the leader lets one lane sign it. That clears the refusal, and in such an outage it [costs that one call](bug-32-time-without-a-chance.md#still-open), where the release lost one on each lane after 25 s.
+So after 40 s in which blocks came, the leader lets one lane sign it. That clears the refusal, and in such an outage it [costs that one call](bug-32-time-without-a-chance.md#still-open), where the release lost one on each lane after 25 s.
 
 | Option for that case | |
 |---|---|
@@ -91,6 +91,11 @@ So after 40 s in which blocks came, or three blocks of 12 s, the leader lets one
 | With 12 s blocks, five transactions of other lanes took 95 s and more. | It takes as many as fit in 25 s, and at least two. `TestOtherLanesShowInTimeOnSlowBlocksThatACallIsRefused` | 47 s |
 | With 12 s blocks and no empty ones, a proven refusal still waited for three skips, and took 83 s. | A call that no node has needs no trial by blocks. | 36 s |
 
+**The same tester then lost a sound order** to this change. One executor's nodes answered for a mined transaction and passed nothing on. Its lane no longer said `chain_unreachable`, so it stayed there, and other executors' lanes were taken for proof.
+A suspect's lane now says that for its first 10 s, so the leader tries other holders, and other lanes count only from then. "Nonce too high" behind a refused no-op no longer keeps a lane with its holder either.
+Those moves each lost some suspicion while it was counted by blocks, so it now goes by the clock. The stores keep it as a negative `Clearing`, since a new field would change their state before version 5.
+`TestAHolderWhoseNodesPassNothingOnLosesItsLaneAndNoCall` failed first. On real processes its two cases on a sequencer lost none of 180 and of 240 orders. I could not get its rig to start on a pool. If every holder that is tried has such nodes, the call is [still given up](bug-32-time-without-a-chance.md#still-open).
+
 **Cost.** The probe is signed five times. Where other lanes are the proof, a free one sends about five no-ops.
 
 ## Still open
@@ -103,5 +108,5 @@ In each of these, every answer that the lane can get is the same as in an outage
 | A sequencer refuses it, no block comes and no lane is free. The release cleared that too, and lost a call in a halt. | `TestOpenBug46ALoneLaneClearsACallThatAnIdleSequencerRefuses` |
 | At version 4, the lane has nothing else to send: the call is alone, and is its address's first, or follows a revert or an idle holder's restart. The release waited too. | `TestOpenBug46BeforeVersion5TheOnlyCallOfAnAddressIsCleared` |
 
-Proof can also come too late, since each new holder gathers its own. In the sweep, three takeovers or elections within the minute took some gaps past it: with 12 s blocks, and on a sequencer with 2 s blocks whose lanes were all refused.
+Proof can also come too late, since each new holder gathers its own. In the sweep, three takeovers or elections within the minute took some gaps past it: with 12 s blocks where only other lanes give proof, and on a sequencer with 2 s blocks whose lanes were all refused.
 `TestOpenBug46ARefusedCallIsClearedInTimeThroughTakeoversOnSlowBlocks` is expected to fail.

@@ -211,7 +211,9 @@ func (l *Lane) Sent(id uint64, result chain.Sent, now time.Duration) {
 	heard := slices.ContainsFunc(result.Classes, func(c chain.Class) bool { return c != chain.Unanswered })
 	ignored := first != nil && (first.Suspect || first.Ignored)
 	if len(result.Classes) > 0 {
-		b.silence.note(heard || ignored, now)
+		// Any node can say that a nonce is ahead of one that it has not passed on.
+		passed := slices.ContainsFunc(result.Classes, func(c chain.Class) bool { return c != chain.Unanswered && c != chain.NonceGap })
+		b.silence.note(passed || result.Classes[0] == chain.NonceGap || ignored, now)
 	}
 	i := slices.IndexFunc(b.sends, func(s *send) bool { return s.id == id })
 	if i < 0 {

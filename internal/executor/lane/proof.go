@@ -18,9 +18,6 @@ import (
 // enoughPassed is more than one because sends may get through by luck, and a pool then says "already known" for ever.
 const enoughPassed = 5
 
-// witnessAfter is how long a call is refused before other lanes' transactions are worth their fees.
-const witnessAfter = 5 * time.Second
-
 // steadyGaps is how often in a row nodes must have said that the probe's nonce is ahead, for that to be no luck either.
 const steadyGaps = 3
 
@@ -59,7 +56,7 @@ func (l *Lane) followProof() {
 		return
 	}
 	switch {
-	case !first.Suspect || l.now-p.fromAt > slot.ProbePeriod+2*l.cfg.Profile.BlockTime:
+	case !first.Suspect || !l.line.TriedHolders(&l.view) || l.now-p.fromAt > slot.ProbePeriod+2*l.cfg.Profile.BlockTime:
 		p.witnesses = 0
 	case slices.Max(l.view.Progress.Served[:]) >= p.from:
 		p.witnesses++
@@ -82,10 +79,16 @@ func (l *Lane) probeTaken(probe sentTx) {
 	}
 }
 
-func (l *Lane) wantsWitness() bool {
+// lacksProof reports whether the first call is a suspect, and nothing has shown that this holder's nodes pass anything on.
+func (l *Lane) lacksProof() bool {
 	s := l.refusedCall()
-	return s != nil && s.Suspect && !s.Ignored && (l.now-s.refusedAt >= witnessAfter || l.line.WasSuspect(witnessAfter)) && !l.proven() && l.comparison.probeSaid != chain.Acknowledged
+	return s != nil && s.Suspect && !s.Ignored && !l.proven() && l.comparison.probeSaid != chain.Acknowledged
 }
+
+// wantsOtherHolder comes before wantsWitness, since other lanes may have other nodes.
+func (l *Lane) wantsOtherHolder() bool { return l.lacksProof() && !l.line.TriedHolders(&l.view) }
+
+func (l *Lane) wantsWitness() bool { return l.lacksProof() && l.line.TriedHolders(&l.view) }
 
 // wantsOwnTest reports whether only its own no-op can still clear the first call in time. If nodes refuse a probe, they would refuse that too.
 func (l *Lane) wantsOwnTest() bool {

@@ -60,7 +60,7 @@ func (l *Lane) refusedCall() *openSlot {
 	if s == nil || s.Sent || s.refusedAt == 0 || s.Attempt.Kind == order.Noop || s.Stopping() || l.view.Paused {
 		return nil
 	}
-	if l.now-s.refusedAt < probeAfter && !l.line.WasSuspect(probeAfter) && l.lastProbe() == nil { // A new holder or attempt does not wait again.
+	if l.now-s.refusedAt < probeAfter && !l.line.WasSuspect() && l.lastProbe() == nil { // A new holder or attempt does not wait again.
 		return nil
 	}
 	return s

@@ -29,8 +29,8 @@ type Line struct {
 	floor     floor
 	// shut means that the gap has had a call as its first that cannot be signed again. Those behind it may share its trouble.
 	shut bool
-	// blockAt is when a block last left a slot out.
-	blockAt time.Duration
+	// blockAt is when a block last left a slot out, and blocksSince when such blocks began to come with no pause.
+	blockAt, blocksSince time.Duration
 	// saved is what the stores last had of these counts.
 	saved wire.Stall
 }
@@ -52,8 +52,8 @@ type front struct {
 	idled time.Duration
 	// asksAhead means that another lane is to cause each block before it is missed.
 	asksAhead bool
-	// suspected is how long it has been a Suspect. That counts against it once it is Ignored.
-	suspected time.Duration
+	// suspected is how long it had been a Suspect at watchedAt. That counts against it once it is Ignored.
+	suspected, watchedAt time.Duration
 	// cursor is the last block judged, at a time that was interval after the one before.
 	cursor       uint64
 	at, interval time.Duration
@@ -100,8 +100,8 @@ func (l *Line) Stall(v *View) *wire.Stall {
 			Nonce: l.first.Order.Nonce, Next: v.Next, Block: l.cursor, Skips: l.skips,
 			Lost: l.lost - max(l.first.lost, l.forgiven), Clearing: l.clearing, Ignored: l.first.Ignored,
 		}
-		if !l.behindNoop() {
-			stall.Clearing = l.suspected
+		if l.suspected > 0 {
+			stall.Clearing = -l.suspected
 		}
 	}
 	if (stall.Lost + stall.Clearing - l.saved.Lost - l.saved.Clearing).Abs() < time.Second {
@@ -113,7 +113,7 @@ func (l *Line) Stall(v *View) *wire.Stall {
 
 // Resume takes the slots that a new holder finds open, and goes on from the counts that the stores have kept.
 func (l *Line) Resume(slots []*Slot, saved wire.Stall, v *View) {
-	l.lost, l.clearing, l.saved = saved.Lost, saved.Clearing, saved
+	l.lost, l.clearing, l.saved = saved.Lost, max(saved.Clearing, 0), saved
 	if len(slots) == 0 {
 		return
 	}
@@ -133,16 +133,14 @@ func (l *Line) Resume(slots []*Slot, saved wire.Stall, v *View) {
 	}
 	if first.Nonce == saved.Nonce {
 		l.skips, l.sinceAt, slots[0].Ignored = saved.Skips, v.Now-v.blockTimes(uint64(saved.Skips)), saved.Ignored
-		if slots[0].Hangs = saved.Ignored; !l.behindNoop() {
-			l.suspected, l.clearing = saved.Clearing, 0
-		}
+		l.suspected, slots[0].Suspect, slots[0].Hangs = max(-saved.Clearing, 0), saved.Clearing < 0, saved.Ignored
 	}
 	l.inherited = &inheritance{lost: l.lost, skips: l.skips, attempts: len(first.Attempts)}
 	l.resumed, l.unseen = true, min(above(v.Cursor, max(l.since, saved.Block)), uint64(max(takeover/v.Profile.BlockTime, 1)))
 }
 
 func (l *Line) begin(first *Slot, v *View) {
-	l.Standing, l.front = Moving, front{first: first, since: v.Cursor, sinceAt: v.Now, cursor: v.Cursor, at: v.Now, interval: l.interval}
+	l.Standing, l.front = Moving, front{first: first, since: v.Cursor, sinceAt: v.Now, cursor: v.Cursor, at: v.Now, watchedAt: v.Now, interval: l.interval}
 }
 
 // Follow takes the lane's first open slot, or nil, at any time. It reports whether another block has left that slot out,
@@ -153,7 +151,7 @@ func (l *Line) Follow(first *Slot, v *View) (leftOut, slow bool) {
 		return false, false
 	}
 	if first != nil {
-		l.settleSuspicion(v)
+		l.watchSuspect(v)
 		l.watchIdling(v)
 		if l.watch(v); first.isLive() {
 			l.shut = first.isShut() || l.shut && l.gapGoesOn(v)
@@ -185,7 +183,8 @@ func (l *Line) Follow(first *Slot, v *View) (leftOut, slow bool) {
 		l.passes, l.seenPasses = l.passes+int(blocks), l.seenPasses+int(blocks)
 	}
 	if !idle {
-		blocks, l.blockAt = min(blocks, above(v.Cursor, l.hindrance.until)), v.Now
+		l.noteBlock(v)
+		blocks = min(blocks, above(v.Cursor, l.hindrance.until))
 	}
 	l.count(blocks, open, moved, v)
 	if hadRoom := idle || !v.full(); hadRoom && l.passedOver(v) && l.previous != nil {
@@ -228,7 +227,6 @@ func (l *Line) count(blocks uint64, open time.Duration, moved bool, v *View) {
 	} else {
 		open, l.idled = open+l.vouchedFor(v), 0
 	}
-	l.countSuspicion(open, v)
 	switch {
 	case l.Standing == Unreachable || l.Standing == Skipped && (l.hindrance.active || blocks == 0):
 		return

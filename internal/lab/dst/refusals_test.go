@@ -63,6 +63,17 @@ func TestALoneLaneClearsACallThatASequencerRefuses(t *testing.T) {
 	scenario(t, sequencer, clearsACallThatASequencerRefuses, withKeys(1))
 }
 
+func TestALoneLaneClearsASecondRefusedCallAsSoonAsTheFirst(t *testing.T) {
+	scenario(t, sequencer, func(w *world, c *modelChain) {
+		c.refuses = calls
+		for range 2 {
+			since, spec := w.now, w.send(c)
+			w.fills(c, w.order(spec).Nonce+2, since) // Its probe's nonce too.
+			w.fails(order.Unincludable, spec)
+		}
+	})
+}
+
 func TestALoneLaneClearsARefusedCallThroughTakeovers(t *testing.T) {
 	scenario(t, sequencer, func(w *world, c *modelChain) {
 		c.refuses = calls
@@ -98,7 +109,7 @@ func lostBehindNonceChecks(w *world, c *modelChain, lasting time.Duration) (lost
 		specs = append(specs, sendOnLane(w, c, key))
 	}
 	w.run(lasting)
-	c.refuses = nil
+	c.refuses = func(*transaction) bool { return false } // A probe that was asked for may yet come.
 	w.awaitState(order.Confirmed, specs...)
 	for _, spec := range specs {
 		if w.order(spec).State != order.Confirmed {
@@ -192,6 +203,45 @@ func TestAFreeLaneThatNodesRefuseDoesNotKeepOthersFromProbing(t *testing.T) {
 			}, withKeys(3))
 		})
 	}
+}
+
+// Other executors' lanes are mined all along, which shows nothing of this holder's nodes.
+func TestAHolderWhoseNodesPassNothingOnLosesItsLaneAndNoCall(t *testing.T) {
+	for _, f := range []flavour{publicPool, sequencer} {
+		for _, checksAhead := range []bool{false, true} {
+			for _, cancelled := range []bool{false, true} {
+				t.Run(fmt.Sprint(f.name, "/", checksAhead, "/", cancelled), func(t *testing.T) {
+					scenario(t, f, func(w *world, c *modelChain) {
+						w.confirms(sendOnLane(w, c, 0))
+						broken := w.holder()
+						c.refuses = func(tx *transaction) bool {
+							return tx.from == keyAddress(0) && w.holder() == broken && (tx.nonce == c.head.nonces[0] || !checksAhead || !c.sequencer)
+						}
+						since, first, second := w.now, sendOnLane(w, c, 0), sendOnLane(w, c, 0)
+						if cancelled {
+							w.cancel(first.Key)
+						}
+						w.fills(c, 3, since)
+						if w.runsWithoutNoop(second); !cancelled {
+							w.runsWithoutNoop(first)
+						}
+					}, withKeys(2))
+				})
+			}
+		}
+	}
+}
+
+func TestOpenBug32NodesThatFailEveryHolderOfOneLaneCostNoCall(t *testing.T) {
+	knownbug.Expect(t, 32)
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		w.confirms(sendOnLane(w, c, 0))
+		c.refuses = func(tx *transaction) bool { return tx.from == keyAddress(0) }
+		spec := sendOnLane(w, c, 0)
+		w.run(40 * time.Second)
+		c.refuses = func(*transaction) bool { return false }
+		w.runsWithoutNoop(spec)
+	}, withKeys(2))
 }
 
 func TestNodesThatValidateAndPassNothingOnCostNoCall(t *testing.T) {
