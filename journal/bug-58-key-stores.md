@@ -18,3 +18,8 @@ A lane that cannot get signatures still shows `slow_checks`, but now with the si
 Stores are now asked side by side, and a start that has one key to serve ends after 3 s without an answer. A reload still waits for every key. `TestAKeyStoreThatHangsAtTheStartHoldsUpNoOtherKey` failed first.
 On real processes the sound key signed 3.6 s after the start, and 3.7 s in the control, where the store answers 500. The cost is that a wrong `uri` on a slow store shows only at its first signature, which is refused.
 Asking for every key at once was rejected: it would open a session of an HSM for each.
+
+**Two more gaps,** found by another independent tester, a model. A PKCS#11 library was loaded as its keys were named, before any of this, so one that hung or failed as it started held or ended the signer. It is now loaded at its first use.
+And keys that hung held up the others of their own store, for 30 s each. The next key is now asked after half a second.
+`TestNamingAKeyAsksNothingOfItsModule` and `TestAKeyThatHangsHoldsUpNoOtherOfItsStore` failed first. The test above counted the requests that hung, and now fails if the start lasts until one has timed out.
+On real processes the sound keys signed after 2.6 to 5.7 s in the three cases, where they had waited 61 s or for ever. The control passed. The cost is that a wrong `module-path` is only a warning if the signer has another key.

@@ -48,9 +48,10 @@ func TestAKeyThatIsDisabledAtTheStartStopsNoOther(t *testing.T) {
 
 func TestAKeyStoreThatHangsAtTheStartHoldsUpNoOtherKey(t *testing.T) {
 	fakekms.UseTestCredentials(t)
-	var asked atomic.Int32
+	var timedOut atomic.Bool
 	over := make(chan struct{})
-	hung := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { asked.Add(1); <-over }))
+	hung := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { <-over }))
+	defer time.AfterFunc(25*time.Second, func() { timedOut.Store(true) }).Stop() // A read has 30 s.
 	defer hung.Close()
 	defer close(over)
 	kms, cluster := fakekms.Start(t), &config.Cluster{KeyURIs: map[common.Address]string{}}
@@ -66,7 +67,7 @@ func TestAKeyStoreThatHangsAtTheStartHoldsUpNoOtherKey(t *testing.T) {
 	if err := ring.load(cluster); err != nil {
 		t.Fatal(err)
 	}
-	if asked.Load() > 1 {
+	if timedOut.Load() {
 		t.Error("the start waited until a hanging read timed out")
 	}
 	if _, err := ring.find(cluster.Keys[2].Address).key.Sign(t.Context(), []common.Hash{{1}}); err != nil {

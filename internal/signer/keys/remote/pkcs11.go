@@ -121,6 +121,7 @@ func loadToken(modulePath, label string) (*token, error) {
 			return nil, fmt.Errorf("%s cannot be loaded as a PKCS#11 module", modulePath)
 		}
 		if err := library.Initialize(); err != nil && !is(err, pkcs11.CKR_CRYPTOKI_ALREADY_INITIALIZED) {
+			library.Destroy() // Each use loads it again.
 			return nil, fmt.Errorf("starting %s: %w", modulePath, err)
 		}
 		loaded.modules[modulePath] = &module{Ctx: library, startedAt: time.Now()}

@@ -52,11 +52,10 @@ func (u untilOrphaned) Read(into []byte) (int, error) {
 	return n, err
 }
 
-// ModuleCall asks the child for a key's point or for a signature. With neither, it only loads the key's module.
+// ModuleCall asks the child for a signature, or without a digest for the key's point.
 type ModuleCall struct {
 	URI    string
 	Paths  config.Paths
-	Public bool
 	Digest []byte
 }
 
@@ -80,9 +79,9 @@ func (c *childKeys) Call(call ModuleCall, answer *ModuleAnswer) (err error) {
 		}
 		found, _ = c.opened.LoadOrStore(call.URI, found)
 	}
-	if key := found.(*tokenKey); call.Public {
+	if key := found.(*tokenKey); call.Digest == nil {
 		answer.Point, err = key.public()
-	} else if call.Digest != nil {
+	} else {
 		answer.R, answer.S, err = key.sign(call.Digest)
 	}
 	if answer.Throttled = errors.Is(err, keys.ErrThrottled); answer.Throttled {
@@ -155,41 +154,44 @@ type childKey struct {
 	named   ModuleCall
 }
 
-// openPKCS11 also returns a name for the token.
+// openPKCS11 also returns a name for the token. The module is loaded at its first use, since that may fail or hang.
 func (s *Stores) openPKCS11(uri *url.URL) (device, string, error) {
 	_, module, label, err := parseToken(uri, s.Paths)
 	if err != nil {
 		return nil, "", err
 	}
 	process, _ := s.modules.LoadOrStore(module, &moduleProcess{path: module})
-	key := &childKey{process.(*moduleProcess), ModuleCall{URI: uri.String(), Paths: s.Paths}}
-	_, err = key.call(false, nil)
-	return key, module + " " + label, err
+	return &childKey{process.(*moduleProcess), ModuleCall{URI: uri.String(), Paths: s.Paths}}, module + " " + label, nil
 }
 
-// call cannot be interrupted. A token that hangs keeps its places in the queue, so the threads that wait for it are bounded.
-func (k *childKey) call(public bool, digest []byte) (answer ModuleAnswer, err error) {
+func (k *childKey) call(ctx context.Context, digest []byte) (ModuleAnswer, error) {
 	client, err := k.process.running()
 	if err != nil {
-		return answer, err
+		return ModuleAnswer{}, err
 	}
-	call := k.named
-	call.Public, call.Digest = public, digest
-	err = client.Call("Module.Call", call, &answer)
+	call, answer := k.named, new(ModuleAnswer)
+	call.Digest = digest
+	select {
+	case <-ctx.Done():
+		return ModuleAnswer{}, fmt.Errorf("%s does not answer: %w", k.process.path, ctx.Err())
+	case ended := <-client.Go("Module.Call", call, answer, nil).Done:
+		err = ended.Error
+	}
 	if _, answered := errors.AsType[rpc.ServerError](err); err != nil && !answered {
 		err = fmt.Errorf("the process of %s has ended: %w", k.process.path, err)
 	} else if answer.Throttled {
 		err = keys.ErrThrottled
 	}
-	return answer, err
+	return *answer, err
 }
 
-func (k *childKey) public(context.Context) ([]byte, error) {
-	answer, err := k.call(true, nil)
+func (k *childKey) public(ctx context.Context) ([]byte, error) {
+	answer, err := k.call(ctx, nil)
 	return answer.Point, err
 }
 
-func (k *childKey) sign(_ context.Context, digest common.Hash) (r, s *big.Int, err error) {
-	answer, err := k.call(false, digest[:])
+// sign cannot be interrupted. A token that hangs keeps its places in the queue, so the threads that wait for it are bounded.
+func (k *childKey) sign(ctx context.Context, digest common.Hash) (r, s *big.Int, err error) {
+	answer, err := k.call(context.WithoutCancel(ctx), digest[:])
 	return answer.R, answer.S, err
 }

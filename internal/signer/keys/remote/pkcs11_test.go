@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/miekg/pkcs11"
 
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
@@ -103,6 +104,15 @@ func TestAModulesCrashOnlyFailsItsCalls(t *testing.T) {
 		_, err := key.Sign(t.Context(), digests(3))
 		return err
 	})
+}
+
+// A signer names its keys in turn, and ends at the first error.
+func TestNamingAKeyAsksNothingOfItsModule(t *testing.T) {
+	key, err := new(Stores).Name(t.Context(), "pkcs11:token=t;object=key?module-path=/absent.so&pin-source=pin", common.Address{})
+	must.Do(t, err)
+	if _, err := key.ReadAddress(t.Context()); err == nil || !strings.Contains(err.Error(), "cannot be loaded") {
+		t.Errorf("got %v", err)
+	}
 }
 
 func TestATokenThatIsNewOrWasAwayIsFound(t *testing.T) {

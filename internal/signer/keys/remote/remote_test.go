@@ -180,3 +180,24 @@ func TestAQuotaGoesByPriorityAndThenEvenly(t *testing.T) {
 		}
 	})
 }
+
+// pointless is a key whose store fails at once, or hangs.
+type pointless struct {
+	device
+	hangs bool
+}
+
+func (p pointless) public(ctx context.Context) ([]byte, error) {
+	if p.hangs {
+		<-ctx.Done()
+	}
+	return nil, errors.New("no point")
+}
+
+func TestAKeyThatHangsHoldsUpNoOtherOfItsStore(t *testing.T) {
+	store := new(queue)
+	hung, other := &Key{device: pointless{hangs: true}, queue: store}, &Key{device: pointless{}, queue: store}
+	if first := <-ReadAddresses(t.Context(), []*Key{hung, other}); first.Key != other {
+		t.Error("it waited until the hanging read timed out")
+	}
+}
