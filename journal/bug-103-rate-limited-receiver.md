@@ -25,14 +25,16 @@ An independent tester, a model, found the bug again with quotas such as 300 in 1
 
 - When a receiver that had taken nothing for a second takes a letter that it refused, those refusals say nothing about their keys. They are forgotten, and posting goes on in order.
 - Each letter that another executor would repeat, up to 300, adds a second to the 10 s. That is not so if no answer comes, or a 502 or 504, which another executor may well get past.
-- A 503's `Retry-After` holds back every key, as a 429's does.
 
 My first fix had the longer wait only for a 429. It passed 400 random quotas on simulated time, and on real processes receivers that answer 503 or 403 still got 1,500 repeats.
 I took the cause to be one early post that arrives after the quota has shut, which keeps the cursor back as a refused key does. A test with such a key showed the same, and the second rule cured both.
 
-**Tests.** `TestAQuotaThatShutsForLongIsNotSpentOnRepeats`, `TestAQuotaIsNotSpentOnRepeatsBehindARefusedKey`, `TestAnExecutorThatIsRefusedKeepsItsTurnForLongerOnlyToSpareRepeats` and `TestA503sRetryAfterHoldsBackEveryKey` failed first.
+**Tests.** `TestAQuotaThatShutsForLongIsNotSpentOnRepeats`, `TestAQuotaIsNotSpentOnRepeatsBehindARefusedKey` and `TestAnExecutorThatIsRefusedKeepsItsTurnForLongerOnlyToSpareRepeats` failed first.
 
 **On real processes.** All 17 of the tester's receivers with a quota got their whole quota of new events in nearly every period, with at most 2 repeats, and six under a steady flow caught up.
 The script still reports a fault, for a receiver that takes one post at a time. The last release does no better with that, and [bug 65](bug-65-refused-webhook-event.md) has it.
 
 **Cost.** An executor that alone is refused, with an answer, can keep its turn for up to five minutes more. A key that is always refused gets one more try after each outage.
+
+**A rule that was taken back.** I also had a 503's `Retry-After` hold back every key. Another independent tester, a model, had five keys always answered so, and 1 of 200 other events came in 80 s.
+Such a reply cannot show whom it speaks for, so it again holds only its own key. `TestA503sRetryAfterHoldsBackOnlyItsKey` failed first. On real processes all 200 came within 2.3 s, and a quota that answers so still got no repeat, in 2,200 posts where it was 1,165.

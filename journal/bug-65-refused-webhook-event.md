@@ -40,7 +40,7 @@ A second tester, also a model, found two that still held others back. One refuse
 
 `TestSoundEventsAreTakenBesideManyKeysWhosePostsHang` was the open test, and `TestSoundEventsAreTakenInTimeBesideAReceiversFaults` has the other case. On real processes, 45 of 45 sound events came beside 100 refused keys a second, and 20 of 20 beside 200 keys that hang.
 
-A steady flood that got 502 to 504 still held others back, since those statuses shrank the window. They now count like any other refusal, unless a 503 has a `Retry-After`. That case of `TestSoundEventsAreTakenInTimeBesideAReceiversFaults` failed first. On real processes, beside 99 such keys a second, 6 or 7 of 45 sound events came before the fix, and all after.
+A steady flood that got 502 to 504 still held others back, since those statuses shrank the window. They now count like any other refusal. That case of `TestSoundEventsAreTakenInTimeBesideAReceiversFaults` failed first. On real processes, beside 99 such keys a second, 6 or 7 of 45 sound events came before the fix, and all after.
 The cost is that a receiver which says 503 when it is overloaded is sent no fewer first tries, for as long as it takes some.
 
 ## Still open

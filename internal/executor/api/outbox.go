@@ -255,7 +255,6 @@ func (o *outbox) refused(l *line, r receipt, now time.Time) {
 	}
 	o.reopened = o.reopened && l.failure == nil
 	limited := r.status == http.StatusTooManyRequests // That says little about this key.
-	asksToWait := limited || r.status == http.StatusServiceUnavailable && r.retryAfter > 0
 	l.own = l.own || l.failure != nil && o.takenCount > l.takenThen && !limited
 	l.failure, l.takenThen = fmt.Errorf("the event of %q: %w", r.key, r.err), o.takenCount
 	if l.backoff = min(cmp.Or(2*l.backoff, retryPause), maxBackoff); limited {
@@ -271,7 +270,7 @@ func (o *outbox) refused(l *line, r receipt, now time.Time) {
 		o.failingSince, o.spared = now, 0
 	}
 	// A receiver that has just taken one letter, and refuses another with no sign of overload, is sent no less for it.
-	if now.Sub(o.takenAt) < retryFor && r.status != 0 && !asksToWait {
+	if now.Sub(o.takenAt) < retryFor && r.status != 0 && !limited {
 		o.failure, o.status, o.window = l.failure, r.status, min(o.window+1, postsAtOnce)
 		return
 	}
@@ -279,7 +278,7 @@ func (o *outbox) refused(l *line, r receipt, now time.Time) {
 		o.window = max(o.window/2, 1)
 	}
 	rest := failureGap
-	if asksToWait { // That speaks for every key.
+	if limited { // That speaks for every key.
 		rest = max(rest, r.retryAfter)
 	}
 	if until := now.Add(rest); until.After(o.quietUntil) && (o.window == 1 || rest > failureGap) {

@@ -174,16 +174,15 @@ func TestAnExecutorThatIsRefusedKeepsItsTurnForLongerOnlyToSpareRepeats(t *testi
 	}
 }
 
-func TestA503sRetryAfterHoldsBackEveryKey(t *testing.T) {
+func TestA503sRetryAfterHoldsBackOnlyItsKey(t *testing.T) {
 	box, now := newOutbox(0, false), time.Unix(1e9, 0)
 	box.add([]letter{{number: 1, key: "a"}, {number: 2, key: "b"}}, 2)
 	first, _ := box.next(now)
 	box.note(receipt{first, errors.New("refused"), http.StatusServiceUnavailable, 5 * time.Second}, now)
-	if _, posts := box.next(now.Add(4 * time.Second)); posts {
-		t.Error("it posts too soon")
-	}
-	if _, posts := box.next(now.Add(5 * time.Second)); !posts {
-		t.Error("it does not go on")
+	for i, want := range []string{"b", "", "", "", "a"} {
+		if l, _ := box.next(now.Add(time.Duration(i+1) * time.Second)); l.key != want {
+			t.Errorf("after %d s it posts %q, want %q", i+1, l.key, want)
+		}
 	}
 }
 
