@@ -11,7 +11,7 @@ Five later orders of the lane stayed `confirmed` and `undone` with no trade, and
 The holder cannot find them by itself: a slot that it lacks may only be on its way in the stream.
 
 **Tests.** `TestANoopFillsTheNonceOfAnUndoneOutsideTransaction`, and `TestALaneGoesOnAfterAFinalReorgDropsAnOutsideTransaction` in the simulation, failed before the fix.
-The simulation's checker knew only fences and probes as no-ops without an order. It now also takes one at the nonce of an outside transaction, on a chain that has halted for the reorg of a final block.
+The simulation's checker knew only fences and probes as no-ops without an order. It now also takes one at a nonce that an outside transaction had used in a final block which the model chain has left.
 
 On processes, the five later orders were mined once each within 8 s of the resumption, and a new one confirmed.
 

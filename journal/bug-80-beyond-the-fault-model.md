@@ -74,4 +74,13 @@ They now go by the last entry whose time was not disputed, if that is earlier. `
 | Undone calls that nodes refuse get their no-ops in turn. In the simulation, eight take 40 s, and thirty over a minute. | `TestOpenBug80ReopenedSlotsAreFilledWithinAMinute` | Giving them no-ops together would give up confirmed calls that might still be mined. [Bug 33](bug-33-no-trial-of-its-own.md) has the same conflict. |
 | After a reorg of a final no-op, miners that have kept both calls can run an order and its successor. | `TestOpenBug80AKeyAndItsSuccessorDoNotBothRunInANewFork` | Both are signed and public, at different nonces, and can be mined before Kestrel sees the reorg. Only the contract can refuse the second. |
 | A sole endpoint is believed. | `TestOpenBug80ASoleEndpointsInventedRevertIsNotBelieved` | With no second source, a consistent lie is the same to Kestrel as the truth. Only running a node or a light client would tell them apart. |
-| A leader whose state has diverged answers until checksums are compared, which is within a second. | None | Each answer would have to wait until a majority has applied its entry and sent its checksum. That was not tried. |
+| A leader whose state has diverged answers until checksums are compared, about a second after that first affects a change. Until then it answers reads from the wrong record. | `TestOpenBug80ADivergedLeaderGivesNoAnswerToAChange`, `TestOpenBug80ADivergedLeaderGivesNoAnswerToARead` | A fix for changes was built and not kept, as told below. |
+
+## Waiting for a majority's checksum
+
+The commit "Hold a leader's messages until a majority shows its checksum" has each follower send its checksum after it applies entries. The leader holds all that it sends until a majority has shown the one that it had then.
+On real processes, with one record altered in the leader, the cancellation was then answered by the next leader, rightly. A read was still wrong, since it changes nothing that is summed. Only serving each read from several stores would cure that, which was not tried.
+
+At 500 orders a second, in one run each on a busy machine, a submission's median went from 6.7 ms to 15 ms, or to 11.6 ms once followers were told of each commit at once.
+It was removed for another reason, found by reading: every lease and answer then waits until a majority has *applied* the log. A follower that is replaying, or one lost note, would stall a shard that serves today, and followers of version 4 send no such note.
+Those cases could be handled, but the simulation does not run this layer, so only a long soak would show that they were. That is an unproven risk in ordinary faults, against a fault that takes a bug or bad hardware.

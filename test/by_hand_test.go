@@ -57,3 +57,22 @@ func TestACallSentFromTheAddressOfAShardThatIsDownHoldsItsOrder(t *testing.T) {
 		t.Errorf("adopted as %+v", o)
 	}
 }
+
+// Triggers are read ahead of a follower that is catching up, and so is the stop's check.
+func TestACallSentFromAnotherShardsAddressDuringAnOutageHoldsItsOrder(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devnet.Options{Layout: devnet.Layout{Shards: 2, Stores: 1, Keys: 2}})
+	stop, sound := c.stopAtZero("{a}by-hand"), c.stopAtZero("{a}sound")
+	c.submit(stop, sound)
+	lanes := must.Get(c.api.Lanes(c.ctx()))
+	other := lanes[slices.IndexFunc(lanes, func(ln client.Lane) bool { return ln.Shard != order.ShardOf(stop.Key, 2) })]
+	must.Do(t, c.Kill(c.Names("executor")...))
+	must.Get(c.control().Mine(c.ctx(), 2000))
+	must.Get(c.control().MineOutside(c.ctx(), simchain.Outside{From: other.Signer, To: stop.To, Data: stop.Data}))
+	c.crashPrice()
+	must.Do(t, c.Restart(c.Names("executor")...))
+	c.reach(client.Included, sound.Key)
+	if o := c.order(stop.Key); !o.Held || len(o.Attempts) > 0 {
+		t.Errorf("it is %+v", o)
+	}
+}

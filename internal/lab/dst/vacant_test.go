@@ -1,11 +1,20 @@
 package dst
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
+
+// undidOutside reports whether an outside transaction used a slot in a block that was final, and that the chain has since left.
+func (c *modelChain) undidOutside(slot order.Slot) bool {
+	return slices.ContainsFunc(c.onceFinal, func(b *block) bool {
+		was := b.receipt(slot.Lane.Signer, slot.Nonce)
+		return was != nil && was.outside && was != c.head.receipt(slot.Lane.Signer, slot.Nonce)
+	})
+}
 
 func TestALaneGoesOnAfterAFinalReorgDropsAnOutsideTransaction(t *testing.T) {
 	for name, restarts := range map[string]bool{"one holder": false, "a new holder": true} {

@@ -7,6 +7,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -35,6 +36,8 @@ type covers struct {
 	marks []mark
 	// newest is the time of the newest block that the follower has shown, and cursorTime that of the last mark's. Both are Unix seconds, or zero.
 	newest, cursorTime uint64
+	// atHead is when the follower last reported the head as its cursor. It is zero while that is catching up.
+	atHead time.Duration
 	// vouches are each shard's that the ledger has not taken, and taking the shards of which one is on its way.
 	vouches map[int][]*wire.Vouch
 	taking  map[int]bool
@@ -127,7 +130,21 @@ func (l *Leader) covered(c *chainState) bool {
 			}
 		}
 	}
-	return v.waitingSince == 0
+	return v.waitingSince == 0 && !l.catchesUp(c)
+}
+
+// catchesUp reports whether orders would be checked on blocks that are far past the cursor, and so accounted for by nobody.
+func (l *Leader) catchesUp(c *chainState) bool {
+	return len(l.ledger.Coverages(c.state.ID)) > 0 && (c.covers.atHead == 0 || l.now.Monotonic-c.covers.atHead > coverPatience)
+}
+
+// applied takes an observation that the ledger has had.
+func (v *covers) applied(seen *wire.Observation, cursor order.BlockRef, now time.Duration) {
+	if seen.At == cursor {
+		v.atHead = now
+	} else if seen.At.Number > cursor.Number {
+		v.atHead = 0
+	}
 }
 
 // uncovered returns what a chain's follower is to read of other shards.

@@ -103,6 +103,7 @@ func (l *Leader) observation(s *session, seen *wire.Observation) {
 			}
 			if i == len(ops)-1 && out.Followed != nil {
 				l.schedule.Followed(c.queue, seen.Loads, from, l.now)
+				c.covers.applied(seen, c.state.Cursor, l.now.Monotonic)
 				c.answered(seen, answer.Stopped, l.now.Monotonic)
 				l.observed(c, s, *answer)
 			}
