@@ -142,3 +142,4 @@ Each has who found it, its cause, its fix and what that cost. The README lists [
 | [116](bug-116-undone-outside-nonce.md) | A reorg of a final block that drops an outside transaction stops its lane |
 | [117](bug-117-doom-on-an-undone-order.md) | A failed check counted while an undone order of its tag was not final again |
 | [118](bug-118-shards-outbid-each-other.md) | Two shards bid each other up to the ceiling for a block's room |
+| [119](bug-119-by-hand-ahead-of-the-follower.md) | A stop that fired while the follower caught up repeated a call that was sent by hand |

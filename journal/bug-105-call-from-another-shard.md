@@ -58,6 +58,14 @@ All twelve stops were held and then adopted, and the live shard's median time to
 **Cost.** With several shards, up to ten small messages and log entries a second for each chain and other shard. Where blocks are over 3 s apart, orders wait after each block until the others have followed it too.
 While a shard is down, an order with the same call as one of its last transactions is held.
 
+## After an outage
+
+An independent tester, a model, broke that fix by stopping the executors. A follower that is catching up reads triggers at the head, and lanes check there, but the rule counted only the blocks up to the cursor.
+With several shards, nothing is now handed out unless the follower has been at the head within 3 s. Once it is back there, every block up to it must be accounted for.
+My first try left that last part to the blocks' times, and failed where many blocks had one timestamp. The same hole in a lone shard is [bug 119](bug-119-by-hand-ahead-of-the-follower.md).
+
+`TestACallSentByHandDuringAnOutageHoldsItsOrder` failed before this, and the tester's cases pass. **Cost.** With several shards, stops wait for the follower to catch up, as in the last release, and so do other orders.
+
 ## Still open
 
 An order that falls due within a moment of the block can be signed before the other shard has vouched for that, and within 3 s if that shard has just failed.

@@ -59,20 +59,25 @@ func TestACallSentFromTheAddressOfAShardThatIsDownHoldsItsOrder(t *testing.T) {
 }
 
 // Triggers are read ahead of a follower that is catching up, and so is the stop's check.
-func TestACallSentFromAnotherShardsAddressDuringAnOutageHoldsItsOrder(t *testing.T) {
+func TestACallSentByHandDuringAnOutageHoldsItsOrder(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, devnet.Options{Layout: devnet.Layout{Shards: 2, Stores: 1, Keys: 2}})
-	stop, sound := c.stopAtZero("{a}by-hand"), c.stopAtZero("{a}sound")
-	c.submit(stop, sound)
-	lanes := must.Get(c.api.Lanes(c.ctx()))
-	other := lanes[slices.IndexFunc(lanes, func(ln client.Lane) bool { return ln.Shard != order.ShardOf(stop.Key, 2) })]
-	must.Do(t, c.Kill(c.Names("executor")...))
-	must.Get(c.control().Mine(c.ctx(), 2000))
-	must.Get(c.control().MineOutside(c.ctx(), simchain.Outside{From: other.Signer, To: stop.To, Data: stop.Data}))
-	c.crashPrice()
-	must.Do(t, c.Restart(c.Names("executor")...))
-	c.reach(client.Included, sound.Key)
-	if o := c.order(stop.Key); !o.Held || len(o.Attempts) > 0 {
-		t.Errorf("it is %+v", o)
+	for name, shards := range map[string]int{"one shard": 1, "two shards": 2} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, devnet.Options{Layout: devnet.Layout{Shards: shards, Stores: 1, Keys: 2}})
+			stop, lanes := c.stopAtZero("by-hand"), must.Get(c.api.Lanes(c.ctx()))
+			own := slices.IndexFunc(lanes, func(ln client.Lane) bool { return ln.Shard == order.ShardOf(stop.Key, shards) })
+			stop.Signer = lanes[own].Signer
+			c.submit(stop)
+			must.Do(t, c.Kill(c.Names("executor")...))
+			must.Get(c.control().Mine(c.ctx(), 400))
+			must.Get(c.control().MineOutside(c.ctx(), simchain.Outside{From: lanes[1-own].Signer, To: stop.To, Data: stop.Data}))
+			c.crashPrice()
+			must.Do(t, c.Restart(c.Names("executor")...))
+			eventually(t, "it is held or signed", func() bool { o := c.order(stop.Key); return o.Held || len(o.Attempts) > 0 })
+			if o := c.order(stop.Key); len(o.Attempts) > 0 {
+				t.Errorf("it is %s", o.State)
+			}
+		})
 	}
 }

@@ -5391,8 +5391,8 @@ func (z *Note) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Observation) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 20
-	o = append(o, 0xdc, 0x0, 0x14)
+	// array header, size 21
+	o = append(o, 0xdc, 0x0, 0x15)
 	o = msgp.AppendUint64(o, z.ChainID)
 	o, err = z.Epoch.MarshalMsg(o)
 	if err != nil {
@@ -5571,6 +5571,14 @@ func (z *Observation) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Covers[za0010].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Covers", za0010)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Ahead)))
+	for za0011 := range z.Ahead {
+		o, err = z.Ahead[za0011].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Ahead", za0011)
 			return
 		}
 	}
@@ -6169,6 +6177,31 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0019 uint32
+		zb0019, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ahead")
+			return
+		}
+		if zb0019 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Ahead) >= int(zb0019) {
+			z.Ahead = (z.Ahead)[:zb0019]
+		} else {
+			z.Ahead = make([]order.Slot, zb0019)
+		}
+		for za0011 := range z.Ahead {
+			bts, err = z.Ahead[za0011].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ahead", za0011)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -6245,6 +6278,10 @@ func (z *Observation) Msgsize() (s int) {
 	s += msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0010 := range z.Covers {
 		s += z.Covers[za0010].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0011 := range z.Ahead {
+		s += z.Ahead[za0011].Msgsize()
 	}
 	return
 }

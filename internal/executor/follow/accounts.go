@@ -112,3 +112,25 @@ func (f *Follower) readAccounts(ctx context.Context, source Source, l *look, see
 	seen.Pools = everywhere != nil
 	seen.Compared = f.state.Compare && seen.Pools && len(seen.Accounts) == len(signers)
 }
+
+// readNonces leaves out whatever it cannot read.
+func (f *Follower) readNonces(ctx context.Context, source Source, at order.BlockRef) []order.Slot {
+	return slotsOf(f.profile.ID, f.state.Signers, source.Read(ctx, at, nonceQueries(f.state.Signers)))
+}
+
+func nonceQueries(signers []common.Address) []chain.Query {
+	queries := make([]chain.Query, len(signers))
+	for i, signer := range signers {
+		queries[i] = chain.Query{Kind: chain.Nonce, From: signer}
+	}
+	return queries
+}
+
+func slotsOf(chainID uint64, signers []common.Address, nonces []chain.Answer) (slots []order.Slot) {
+	for i, answer := range nonces {
+		if answer.Status == chain.Answered {
+			slots = append(slots, order.Slot{Lane: order.LaneID{ChainID: chainID, Signer: signers[i]}, Nonce: order.Nonce(answer.Number.Uint64())})
+		}
+	}
+	return slots
+}

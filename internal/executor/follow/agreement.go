@@ -127,16 +127,7 @@ func (f *Follower) agreeBlocks(seen *wire.Observation, now time.Duration) {
 
 // agreedNonces leaves out the signers whose nonces are not agreed, and returns nil if that is all.
 func agreedNonces(ctx context.Context, source Source, chainID uint64, at order.BlockRef, signers []common.Address) *wire.Nonces {
-	queries := make([]chain.Query, len(signers))
-	for i, signer := range signers {
-		queries[i] = chain.Query{Kind: chain.Nonce, From: signer}
-	}
-	nonces := &wire.Nonces{At: at}
-	for i, answer := range source.Confirm(ctx, at, queries) {
-		if answer.Status == chain.Answered {
-			nonces.Slots = append(nonces.Slots, order.Slot{Lane: order.LaneID{ChainID: chainID, Signer: signers[i]}, Nonce: order.Nonce(answer.Number.Uint64())})
-		}
-	}
+	nonces := &wire.Nonces{At: at, Slots: slotsOf(chainID, signers, source.Confirm(ctx, at, nonceQueries(signers)))}
 	if len(nonces.Slots) == 0 {
 		return nil
 	}

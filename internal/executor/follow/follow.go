@@ -177,6 +177,9 @@ func (f *Follower) Observe(ctx context.Context, head chain.Head, now time.Durati
 	if ahead || !f.stateless {
 		reads = append(reads, func(source Source) { f.probes.read(ctx, source, state) })
 	}
+	if ahead {
+		reads = append(reads, func(source Source) { seen.Ahead = f.readNonces(ctx, source, head.BlockRef) })
+	}
 	if !f.stateless && look.needsRead(len(headers) > 0) {
 		reads = append(reads, func(source Source) { f.readAccounts(ctx, source, look, state) })
 	}

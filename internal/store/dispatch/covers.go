@@ -2,7 +2,6 @@ package dispatch
 
 import (
 	"fmt"
-	"math"
 	"slices"
 	"sort"
 	"time"
@@ -38,6 +37,10 @@ type covers struct {
 	newest, cursorTime uint64
 	// atHead is when the follower last reported the head as its cursor. It is zero while that is catching up.
 	atHead time.Duration
+	// caughtUp is the block at which it last ended that. No order goes out before all up to there is accounted for.
+	caughtUp uint64
+	// strayAhead means that a block which has yet to be followed may hold an outside transaction of this shard's own addresses.
+	strayAhead bool
 	// vouches are each shard's that the ledger has not taken, and taking the shards of which one is on its way.
 	vouches map[int][]*wire.Vouch
 	taking  map[int]bool
@@ -56,13 +59,13 @@ type mark struct {
 	fromTime uint64
 }
 
-// behind returns how long the blocks after one have been known, and how much of the chain's time they span. That has no bound at a term's start.
+// behind returns how long the blocks after one have been known, and how much of the chain's time they span.
 func (v *covers) behind(block uint64, now time.Duration) (known, span time.Duration) {
 	switch i := sort.Search(len(v.marks), func(i int) bool { return v.marks[i].block > block }); {
 	case i == len(v.marks):
 		return 0, 0
 	case v.marks[i].fromTime == 0:
-		return now - v.marks[i].at, math.MaxInt64
+		return now - v.marks[i].at, 0
 	default:
 		return now - v.marks[i].at, time.Duration(max(v.cursorTime, v.marks[i].fromTime)-v.marks[i].fromTime) * time.Second
 	}
@@ -124,7 +127,8 @@ func (l *Leader) covered(c *chainState) bool {
 	v.waitingSince = 0
 	for _, coverage := range l.ledger.Coverages(c.state.ID) {
 		v.follow(c.state.Cursor.Number, l.now.Monotonic)
-		if known, span := v.behind(max(coverage.Seen, l.vouchedTo(c, &coverage)), l.now.Monotonic); max(known, span) > coverPatience {
+		reached := max(coverage.Seen, l.vouchedTo(c, &coverage))
+		if known, span := v.behind(reached, l.now.Monotonic); max(known, span) > coverPatience || reached < min(v.caughtUp, c.state.Cursor.Number) {
 			if v.waitingSince, v.awaited = since, coverage.Shard; since == 0 {
 				v.waitingSince = l.now.Monotonic
 			}
@@ -133,15 +137,37 @@ func (l *Leader) covered(c *chainState) bool {
 	return v.waitingSince == 0 && !l.catchesUp(c)
 }
 
-// catchesUp reports whether orders would be checked on blocks that are far past the cursor, and so accounted for by nobody.
+// catchesUp reports whether orders would be checked far past the cursor, where a person may have sent their call.
+// A lone shard can tell that from its nonces. Another shard's say nothing without its journal.
 func (l *Leader) catchesUp(c *chainState) bool {
-	return len(l.ledger.Coverages(c.state.ID)) > 0 && (c.covers.atHead == 0 || l.now.Monotonic-c.covers.atHead > coverPatience)
+	return c.covers.strayAhead || len(l.ledger.Coverages(c.state.ID)) > 0 && c.covers.away(l.now.Monotonic)
+}
+
+// away reports whether the follower has not lately been at the head.
+func (v *covers) away(now time.Duration) bool { return v.atHead == 0 || now-v.atHead > coverPatience }
+
+// lookAhead takes the nonces that were read with the triggers, if that was far past the blocks. Each must be known to be the journal's.
+func (c *chainState) lookAhead(seen *wire.Observation) {
+	last := c.state.Cursor
+	if n := len(seen.Blocks); n > 0 {
+		last = seen.Blocks[n-1].Ref
+	}
+	if seen.At.Number <= last.Number {
+		return
+	}
+	c.covers.strayAhead = slices.ContainsFunc(c.lanes, func(ln *laneState) bool {
+		return ln.state.Started && !slices.Contains(c.omitted, ln) &&
+			!slices.ContainsFunc(seen.Ahead, func(next order.Slot) bool { return next.Lane == ln.id && next.Nonce <= max(ln.state.Next, ln.state.Mined) })
+	})
 }
 
 // applied takes an observation that the ledger has had.
 func (v *covers) applied(seen *wire.Observation, cursor order.BlockRef, now time.Duration) {
 	if seen.At == cursor {
-		v.atHead = now
+		if v.away(now) {
+			v.caughtUp = cursor.Number
+		}
+		v.atHead, v.strayAhead = now, false
 	} else if seen.At.Number > cursor.Number {
 		v.atHead = 0
 	}

@@ -79,6 +79,7 @@ func (l *Leader) observation(s *session, seen *wire.Observation) {
 	}
 	if seen.At != (order.BlockRef{}) {
 		c.noteUnreadable(seen, l.now.Wall)
+		c.lookAhead(seen)
 	}
 	if seen.Suggested != 0 {
 		c.queue.Suggest(seen.Suggested)
@@ -131,7 +132,7 @@ func (l *Leader) underFinality(seen *wire.Observation) *wire.Observation {
 // observationOps gives each block or part an operation of its own, so that orders can pass between them.
 func observationOps(seen *wire.Observation) (ops []ledger.Op) {
 	rest := *seen
-	rest.Unreadable, rest.OutsideTxs, rest.Loads, rest.Suggested, rest.Covers = nil, nil, nil, 0, nil
+	rest.Unreadable, rest.OutsideTxs, rest.Loads, rest.Suggested, rest.Covers, rest.Ahead = nil, nil, nil, 0, nil, nil
 	for len(rest.Blocks) > 1 {
 		ops = append(ops, ledger.Op{Observation: &wire.Observation{ChainID: rest.ChainID, Epoch: rest.Epoch, Blocks: rest.Blocks[:1]}})
 		rest.Blocks = rest.Blocks[1:]
