@@ -22,4 +22,8 @@ Ethereum's base fee takes over a minute to double. The functions' names and form
 
 The cost is three calls on each endpoint every 4 s for a lane that has such orders. An order whose `max_fee` barely covered its gas now waits, since the bound ignores compression. A lane that has just changed hands and cannot read the oracle bumps as before.
 
+**Two faults of that fix,** found by an independent tester, a model. An order that the L1 fee priced out slept until the gas price should fall, so for a minute, and an urgent one expired. It now names no price, and is tried again as after any unanswered check.
+And each order was charged for the largest bytes that any feed had given its lane, so another desk's large prices made 10 of 17 sound orders expire. The size is now kept for each feed.
+`TestAnOrderDoesNotSleepOnTheGasPriceForAnL1Fee` failed first, and `TestAnOrderIsChargedOnlyForItsOwnFeedsBytes` came with the fix. Both of the tester's cases pass on real processes.
+
 **What has no fix.** The L1 fee is set by the block that takes the call, a transaction has no field that caps it, and a signed one cannot be called back. So any margin can be passed: `TestOpenBug42MaxFeeCoversAnL1FeeThatRisesFurther`.

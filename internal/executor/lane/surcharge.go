@@ -1,10 +1,12 @@
 package lane
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
 // surchargeLasts is how long a reading of a rollup's fees beside gas is used.
@@ -16,16 +18,18 @@ func (l *Lane) withSurcharge(j *job, queries []chain.Query) []chain.Query {
 		return queries
 	}
 	s, limited := &l.view.Surcharge, false
-	s.Appended = 0
+	s.Appended = map[order.Feed]int{}
+	note := func(spec *order.Spec, appended []byte) {
+		if limited = limited || !spec.MaxFee.IsZero(); spec.Append != nil {
+			s.Appended[*spec.Append] = max(s.Appended[*spec.Append], len(appended))
+		}
+	}
 	for _, open := range l.slots {
-		limited, s.Appended = limited || !open.Order.Spec.MaxFee.IsZero(), max(s.Appended, len(open.Order.Appended))
+		note(open.Order.Spec, open.Order.Appended)
 	}
 	for _, b := range l.intake.batches {
 		for _, item := range b.Items {
-			if !item.Spec.MaxFee.IsZero() && item.Spec.Append != nil {
-				s.Appended = max(s.Appended, len(b.fetched[*item.Spec.Append].Data))
-			}
-			limited = limited || !item.Spec.MaxFee.IsZero()
+			note(item.Spec, b.fetched[*cmp.Or(item.Spec.Append, &order.Feed{})].Data)
 		}
 	}
 	if !limited || l.now < s.Until {

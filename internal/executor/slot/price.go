@@ -66,9 +66,14 @@ func (v *View) TrialPrice(spec *order.Spec, gas uint64) uint64 {
 
 // ownLimit returns the highest cap that an order's max_fee allows with this gas limit.
 func (v *View) ownLimit(spec *order.Spec, gas uint64) uint64 {
+	return v.limitBeside(v.Surcharge.of(spec, gas), spec, gas)
+}
+
+// limitBeside is ownLimit with so many wei kept for other fees.
+func (v *View) limitBeside(kept uint64, spec *order.Spec, gas uint64) uint64 {
 	budget := v.nodeFeeCap()
 	if !spec.MaxFee.IsZero() && spec.MaxFee.LtUint64(budget) {
-		budget = above(spec.MaxFee.Uint64(), v.Surcharge.of(spec, gas))
+		budget = above(spec.MaxFee.Uint64(), kept)
 	}
 	return budget / max(gas, 1)
 }
@@ -118,7 +123,7 @@ type Delay struct {
 // First prices an order's first attempt, which may offer funds wei for its gas.
 func (v *View) First(item *wire.Item, gas, funds uint64) (order.Fees, *Delay) {
 	spec := item.Spec
-	base, own := v.Head.BaseFee, v.ownLimit(spec, gas)
+	base, own, forGas := v.Head.BaseFee, v.ownLimit(spec, gas), v.limitBeside(0, spec, gas)
 	tip := v.Tip(spec.Priority)
 	least := min(tip, v.Tip(order.Normal))
 	price, limit := add(base, least), min(own, v.Ceilings.Call)
@@ -133,14 +138,12 @@ func (v *View) First(item *wire.Item, gas, funds uint64) (order.Fees, *Delay) {
 		return order.Fees{}, &Delay{Detail: v.describe(least, limit)}
 	case v.Surcharge.Unread && !spec.MaxFee.IsZero():
 		return order.Fees{}, &Delay{Detail: "its max_fee must cover the L1 fee, and the chain's fee oracle could not be read"}
-	case own < v.Ceilings.Call && mayMeet > own:
+	case forGas < v.Ceilings.Call && mayMeet > forGas:
 		// One full block, or the backlog's next few, would leave it in the way of orders that can pay.
-		needs := min(own-(own-min(least, own))/9, price-1)
-		detail := v.describe(least, limit) + ", where it may meet " + order.Gwei(mayMeet)
-		if aside := v.Surcharge.of(spec, gas); aside > 0 && !spec.MaxFee.IsZero() {
-			detail += fmt.Sprintf("; %s of its max_fee is kept for the L1 and operator fees", order.Gwei(aside))
-		}
-		return order.Fees{}, &Delay{Detail: detail, Needs: max(needs, 1)}
+		needs := min(forGas-(forGas-min(least, forGas))/9, price-1)
+		return order.Fees{}, &Delay{Detail: v.describe(least, limit) + ", where it may meet " + order.Gwei(mayMeet), Needs: max(needs, 1)}
+	case own < v.Ceilings.Call && mayMeet > own: // It names no price to wake at, since the leader does not see those fees fall.
+		return order.Fees{}, &Delay{Detail: fmt.Sprintf("%s, since %s of its max_fee is kept for the L1 and operator fees", v.describe(least, limit), order.Gwei(v.Surcharge.of(spec, gas)))}
 	}
 	if item.Ahead { // Blocks take equal tips as they came, so it would be left out before any of the flood.
 		tip++

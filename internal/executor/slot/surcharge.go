@@ -13,14 +13,14 @@ type Surcharge struct {
 	// Until is when they must be read again, and Unread means that the last try failed.
 	Until  time.Duration
 	Unread bool
-	// Appended is the most bytes that a source has added to a call in hand.
-	Appended int
+	// Appended is the most bytes that each feed has added to a call in hand.
+	Appended map[order.Feed]int
 }
 
 func (s *Surcharge) of(spec *order.Spec, gas uint64) uint64 {
 	size := len(spec.Call.Data)
 	if spec.Append != nil {
-		size += s.Appended
+		size += s.Appended[*spec.Append]
 	}
 	return s.Most(size, gas)
 }

@@ -50,3 +50,29 @@ func TestAnOrderWithAMaxFeeWaitsWhileTheL1FeeIsUnknown(t *testing.T) {
 		}
 	}
 }
+
+// The leader wakes an order when the gas price falls to what it needs, and knows no L1 fee.
+func TestAnOrderDoesNotSleepOnTheGasPriceForAnL1Fee(t *testing.T) {
+	r := newRig(fast)
+	needs := func(maxFee, perByte uint64) uint64 {
+		item := &wire.Item{Spec: &order.Spec{}}
+		item.Spec.MaxFee.SetUint64(maxFee)
+		r.Surcharge.PerByte = perByte
+		_, delay := r.First(item, callGas, params.Ether)
+		return delay.Needs
+	}
+	if price := needs(4*callGas*r.Price(), params.Ether); price != 0 {
+		t.Errorf("its max_fee covers its gas, and it sleeps until a price of %d", price)
+	}
+	if short := callGas * r.Price() / 2; needs(short, params.Ether) != needs(short, 0) {
+		t.Error("the L1 fee changes the price at which it wakes")
+	}
+}
+
+func TestAnOrderIsChargedOnlyForItsOwnFeedsBytes(t *testing.T) {
+	small, large := order.Feed{Source: "small"}, order.Feed{Source: "large"}
+	s := Surcharge{Appended: map[order.Feed]int{small: 100, large: 4000}}
+	if s.PerByte = 1; s.of(&order.Spec{Append: &small}, callGas) != s.Most(100, callGas) {
+		t.Error("it is charged for another's")
+	}
+}
