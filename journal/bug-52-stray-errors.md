@@ -1,6 +1,6 @@
 # Bug 52: stray errors were learnt as limits
 
-**Found** by independent testers, which were models. Two parts are fixed, and one is open.
+**Found** by independent testers, which were models. Two parts are fixed, and the third for sends alone.
 
 **How it showed.** With a gateway's error on 1 request in 100, requests shrank to one call, and up to 513 of 1,200 orders were left unsigned. With "internal error" on 2 in 100, the rate collapsed.
 With half of all sends refused at random as "over rate limit", under 2 orders a second went out.
@@ -15,7 +15,7 @@ With half of all sends refused at random as "over rate limit", under 2 orders a 
 
 **Cost.** One more request each time that a true limit on batches is met anew.
 
-**Open: refusals in a rate limit's own words that come at any rate.** `TestOpenBug52RefusalsThatComeAtAnyRateAreNoLimit` shows it.
+**Refusals in a rate limit's own words that come at any rate.**
 I tried to put them to the test: after a run of refusals that cuts did not end, stop cutting for as long as their share does not rise. Sixteen processes on a quota of 40 calls a second look the same.
 
 | Rule | Half refused at random: sends a second, of 100 possible | 16 processes on 40 a second: refused a second |
@@ -28,5 +28,13 @@ Both fail `TestProcessesThatShareAQuotaUseMostOfItAndAreMostlyNotRefused`. The s
 
 A third rule cut the rate only while over 60% of the last 64 sends were refused. It got 101 of 200 through in the open test, but beside a true quota of 40 it had 69 to 89 refused a second, and beside one of 250 about 400. It fails the same test, and was not kept.
 
-No rule inside one process can do both. To one of many that share a quota, refusals come at a steady share whatever its own rate is, which is just what random ones do. It must cut in the first case and not in the second.
-Left to try: let the leader compare the share of refusals with the rate of all executors together.
+I concluded that no rule inside one process can do both, since to one of many that share a quota, refusals come at a steady share whatever its own rate is. That holds only for small changes of its rate.
+
+**What was kept: a trial.** Once sends have been limited for 10 s, their rate has fallen to a crawl and no read has been refused for a minute, the limit is lifted. The trial ends when six more sends are refused than the share before it explains, or when a read is.
+A true quota ends it within a request or two, and the next comes a minute later. Random refusals never do.
+
+`TestRefusalsThatComeAtAnyRateAreNoLimit` is the open test, which failed until now, with 10% to 70% refused. On real processes the tester's 400 orders confirm in 40 s, where 207 had after 90 s. The control takes 10 s.
+The cost is more refusals under a true quota that refuses only sends: 37 a second for 23, with 16 processes on 40 a second.
+
+**What is open.** If reads are refused too, a trial would take their quota if that is true, so none is made, and sends still crawl: `TestOpenBug52RefusalsOfReadsAndSendsThatComeAtAnyRateAreNoLimit`. They also do if nine in ten are refused.
+In the model, with 1% to 3% refused, it can take minutes before the rate falls far enough for a trial, and 20 to 70 of 200 sends a second get through meanwhile.

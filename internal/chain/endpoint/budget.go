@@ -26,6 +26,7 @@ const (
 // also keep to the rate bulk, which gives way faster.
 type Budget struct {
 	sends, reads, bulk rate
+	trial              trial
 	// refused is when a read was last refused.
 	refused time.Time
 	// The rates were last cut at cut, and that of sends began at firstCut.
@@ -119,7 +120,7 @@ func (b *Budget) grant(count int, starved bool, now time.Time) int {
 		count = min(count, credit)
 		r.spend(count, now)
 	}
-	return count
+	return b.trial.most(count, now)
 }
 
 // Took notes how many calls of a request got through, and whether the rate limit refused any.
@@ -143,6 +144,9 @@ func (b *Budget) Took(calls int, sends, refused bool, retryAfter time.Duration, 
 	if !refused {
 		return
 	}
+	if !sends && b.trial.running(now) {
+		b.endTrial(now)
+	}
 	if b.Rest(now) == 0 && (!sends || retryAfter > 0) { // Requests that are refused together count once.
 		b.rest = min(max(2*b.rest, minRest), maxRest)
 		b.restUntil = now.Add(max(b.rest, min(retryAfter, maxRetryAfter)))
@@ -153,11 +157,12 @@ func (b *Budget) Took(calls int, sends, refused bool, retryAfter time.Duration, 
 			b.reads.cut(readsKeep, minReads, now)
 			b.bulk.cut(bulkKeep, minBulk, now)
 		}
-		if sends || now.Sub(b.sends.second) < 2*time.Second {
+		if (sends || now.Sub(b.sends.second) < 2*time.Second) && !b.trial.running(now) {
 			if !now.Before(b.sends.end) {
 				b.firstCut = now
 			}
 			b.sends.cut(sendsKeep, minSends, now)
+			b.considerTrial(now)
 		}
 	}
 }

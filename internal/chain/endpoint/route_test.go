@@ -103,6 +103,7 @@ func TestProcessesThatShareAQuotaUseMostOfItAndAreMostlyNotRefused(t *testing.T)
 					taken := min(sent, int(bucket))
 					bucket, through, refused = bucket-float64(taken), through+taken, refused+sent-taken
 					b.Took(taken, true, taken < sent, 0, now)
+					b.Offered(taken, sent-taken, now)
 				}
 			}
 			if through < quota*seconds*9/10 || refused > through {

@@ -40,6 +40,8 @@ type batch struct {
 	most int64
 	// sends means that it holds transactions, which the caller has budgeted and will repeat.
 	sends bool
+	// txs is how many of its first calls those are.
+	txs int
 	// sure means that its calls cannot fail on their own account, so refusals that repeat show how the endpoint words a limit.
 	sure bool
 	// header means that it asks for a block, and reads none of its transactions.
@@ -186,6 +188,11 @@ func (c *Client) post(ctx context.Context, e *remote, b batch, calls []int, bare
 		asked, _ := errors.AsType[retryAfter](err)
 		c.locked(func(now time.Time) {
 			e.Budget.Took(len(calls)-len(rationed), b.sends, len(rationed) > 0, time.Duration(asked), now)
+			if b.sends {
+				offered, _ := slices.BinarySearch(calls, b.txs)
+				refused, _ := slices.BinarySearch(rationed, b.txs)
+				e.Budget.Offered(offered-refused, refused, now)
+			}
 		})
 	}
 	return len(calls), rationed, err

@@ -139,6 +139,7 @@ func sendBatch(signer common.Address, raws [][]byte, sent *chain.Sent, readPendi
 	return batch{
 		size:  size,
 		sends: len(raws) > 0,
+		txs:   len(raws),
 		write: func(r *request, i int) {
 			if i < len(raws) {
 				r.method("eth_sendRawTransaction").hex(raws[i])
