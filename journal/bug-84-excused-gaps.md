@@ -5,7 +5,7 @@
 | Excuse | Where | State |
 |---|---|---|
 | A sound call may be given up because a nonce ahead of it was stuck. | `internal/lab/audit/stuck.go`: `objectToGivingUp` | Fixed. A block must have left out the call in its own turn, or it must have had an obstacle of its own. |
-| A call may be given up after 20 s, summed over several nonces. The manual says 25 s. | The same | Open. |
+| A call may be given up after 20 s, summed over several nonces. The manual says 25 s. | The same | Fixed. It takes 25 s, less half a second for the journal's dates. The manual too sums over a lane's nonces. |
 | A gap's time leaves out three full blocks, even after they refused a very high tip, and every missed slot. Only its longest piece counts. | `internal/lab/audit/lane.go`: `unexcused` | Fixed in part: a full block that took cheaper gas than the call's excuses nothing. The rest is open. |
 | On Ethereum's model, no block counts between a no-op's signing and its mining, so one that is unsent or underpriced passes. | `internal/lab/chaos/gaps.go`: `blocksToClear` | Open. |
 | With two endpoints, a fault of one excuses every gap on its chain, though only a call that needs a bump or a resend must wait. | `internal/lab/chaos/lies.go`: `mayHoldOrders` | Open. The twins with three endpoints have no such excuse. |
@@ -15,4 +15,6 @@
 It cannot see that a check was unreadable, so it would object to a call that is rightly given up for that. No scenario makes one call's check alone unreadable.
 
 **Tests.** `TestACallBehindAStuckNonceGoesOnlyForAFaultOfItsOwn` failed first. It replaces a test that asserted the excuse.
-The open test of cheaper gas is now a case of `TestThreeFullBlocksMayHideAGap`. `TestOpenBug84TheAuditNoticesACallThatIsGivenUpAfter21Seconds` shows the second row, and is expected to fail.
+The open test of cheaper gas is now a case of `TestThreeFullBlocksMayHideAGap`. `TestACallIsNotGivenUpBefore25Seconds` is of the second row, and was this bug's open test.
+Two older tests planted no-ops after 22 to 24.5 s as sound, and now plant them later. Every scenario passed its short run under the new limit, even without the half second.
+`TestOpenBug84TheAuditNoticesAGapThatAShortFaultDivides` shows the third and fifth rows, and is expected to fail. No fix of those or of the fourth was tried.

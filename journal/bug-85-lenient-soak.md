@@ -18,9 +18,11 @@ So light a load builds no long queue, and says little of how the rule fares at 3
 
 **Fixed: a whole soak has passed** its judge as that stood when the run began: [30 minutes at 3,000 orders/s](soak.md#version-5-at-7da51b63).
 
+**Fixed: a trickle, and `after`.** One order in each block of the full chain was enough. Now the part of Kestrel's quarter of the target that it leaves unused counts as waiting, and `TestTheJudgeNoticesATrickleOnTheFullChain` takes over the open test.
+An order with `after` that is made after the upgrade must also wait for its prerequisite's finality. A soak of 5 minutes at 1,000 orders/s passed both rules, with 3,851 such orders. No soak of 30 minutes has been judged by them.
+
 **Open.**
 
-- On the full chain, one order in each block is enough, until the run's last limit: 3 minutes, and the part of the fee target that blocks used. A fee over the ceiling is excused even if Kestrel's own load caused it.
-  `TestOpenBug85TheJudgeNoticesATrickleOnTheFullChain` shows the first.
-- The judge lets an order with `after` be signed once its prerequisite has run, and does not ask for finality. The simulation does.
+- On the full chain, a quarter of the target in each block is enough, whether or not the fee has risen, until the run's last limit. A fee over the ceiling is excused even if Kestrel's own load caused it.
+  `TestOpenBug85TheJudgeNoticesADrainAtAQuarterOfTheTarget` shows the first.
 - The soak has one shard, no 12 s blocks and no pools, and rests its load during the recovery.

@@ -8,24 +8,21 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 )
 
-func TestOpenBug84TheAuditNoticesACallThatIsGivenUpAfter21Seconds(t *testing.T) {
+func TestOpenBug84TheAuditNoticesAGapThatAShortFaultDivides(t *testing.T) {
 	knownbug.Expect(t, 84)
 	w := new(world)
+	w.faults = []Fault{{Name: "one endpoint of two is down", Start: moment(150, 0), End: moment(154, 0), Blocking: true}}
 	o := w.accept("k", 2, unguarded)
 	w.sign(o, original, 2)
-	w.sign(o, noop, 86)
-	o.mine(87, client.Failed, "unincludable")
-	if report := must.Get(Check(w.record(t))); report.OK() {
-		t.Errorf("the manual gives a lone call 25 s:\n%s", report)
+	o.mine(300, client.Confirmed, "")
+	if report := must.Get(Check(w.record(t))); report.ByRule[longGap.name] != 1 {
+		t.Errorf("the 60 s only stand still for that:\n%s", report)
 	}
 }
 
-func TestOpenBug86TheAuditNoticesACheckOfABlockThatWasReplacedTwoSecondsBefore(t *testing.T) {
+func TestOpenBug86TheAuditNoticesAStaleCheckBesideAHarmlessFaultOfItsChain(t *testing.T) {
 	knownbug.Expect(t, 86)
-	w := new(world)
-	a := &w.confirm("k", 20, unguarded).final.Attempts[0]
-	a.CheckedBlock, a.CheckedBlockHash = 11, blockHash(11)
-	if report := must.Get(Check(w.record(t))); report.ByRule[staleCheck.name] != 1 {
+	if report := checkedBefore(t, 9, Fault{Name: "sends are lost", ChainID: testChain, End: moment(30, 0), Start: moment(1, 0)}); report.ByRule[staleCheck.name] != 1 {
 		t.Errorf("a check is of the newest block, and lasts 500 ms:\n%s", report)
 	}
 }

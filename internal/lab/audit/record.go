@@ -74,6 +74,8 @@ type Setup struct {
 	// Used means that the cluster had orders before the record began. Those are checked only for
 	// their slots.
 	Used bool `json:"used"`
+	// Prompt means that endpoints serve each block as it is made, except under a fault of their chain that the record holds.
+	Prompt bool `json:"prompt,omitempty"`
 	// RecoveredAt is when a recovery ended. The journals lack its lost transactions and begin
 	// its fence with no-ops, so nonces that were first used earlier are not held against them.
 	RecoveredAt int64 `json:"recovered_at,omitempty"`

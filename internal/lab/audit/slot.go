@@ -99,6 +99,20 @@ func (j *judge) checkFee(s *story, paid uint64) {
 // staleLimit is how long after the next block was made a signature may still rest on a block.
 func (e *evidence) staleLimit(f *chainFacts) int64 { return int64(f.MaxHeadAge + e.Setup.MaxCheckAge) }
 
+// servingTime is how long a prompt endpoint may take to serve a block that it has made, on a busy machine.
+const servingTime = 500 * time.Millisecond
+
+// checkLimit is staleLimit for an order's own check between two times. That begins on the newest block that endpoints serve, if it reads any.
+func (e *evidence) checkLimit(s *story, from, until int64) int64 {
+	reads := s.spec.Simulate || len(s.spec.Preconditions) > 0
+	if !e.Setup.Prompt || !reads || slices.ContainsFunc(e.Faults, func(f Fault) bool {
+		return f.ChainID == s.chain.ID && f.Start.UnixNano() <= until && from <= f.End.UnixNano()+e.staleLimit(s.chain)
+	}) {
+		return e.staleLimit(s.chain)
+	}
+	return int64(e.Setup.MaxCheckAge + servingTime)
+}
+
 // checkSignature checks that a money-moving attempt followed a fresh check that really passed.
 func (j *judge) checkSignature(s *story, a attempt) {
 	at, exists := s.chain.byHash[a.CheckedHash]
@@ -118,7 +132,7 @@ func (j *judge) checkSignature(s *story, a attempt) {
 			a.Hash, clock(a.SignedAt), clock(s.sentAt), b.number, clock(b.made), clock(latest))
 	}
 	if b.outdated < earliest {
-		if j.StalestCheck = max(j.StalestCheck, time.Duration(earliest-b.outdated)); earliest-b.outdated > j.staleLimit(s.chain) {
+		if j.StalestCheck = max(j.StalestCheck, time.Duration(earliest-b.outdated)); earliest-b.outdated > j.checkLimit(s, b.made, latest) {
 			j.violate(staleCheck, s.key, "%s was signed at %s, %s after block %d of chain %d stopped being the head",
 				a.Hash, clock(a.SignedAt), between(b.outdated, earliest), b.number, s.chain.ID)
 		}

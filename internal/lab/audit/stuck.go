@@ -9,8 +9,10 @@ import (
 )
 
 const (
-	// leastStuck is how long a lane must have stood still before the gap's limit is at stake.
-	leastStuck = GapLimit / 3
+	// leastStuck is how long a lane must have stood still before a call may be given up, as the manual has it.
+	leastStuck = 25 * time.Second
+	// journalLag is how long after its signature an attempt may be dated.
+	journalLag = 500 * time.Millisecond
 	// leastShunned is how many blocks must leave a call out, or nodes reject it. Anything may be skipped once.
 	leastShunned = 2
 	// A replacement raises a cap by a tenth, so one that is this near its limit can rise no more.
@@ -31,7 +33,7 @@ func (j *judge) objectToGivingUp(s *story) string {
 	gaveUp, slack := s.last.Attempts[i].SignedAt, j.slack(s.last.Attempts[i].SignedAt)+j.slack(signed)
 	objection := fmt.Sprintf("its lane had never stood still for %s when it was given up", leastStuck)
 	first, reopened := s.chain.openBetween(s.last.Signer, signed-slack, gaveUp)
-	stood := time.Duration(slack)
+	stood := time.Duration(slack) + journalLag
 	for nonce := first; nonce <= s.last.Nonce; nonce++ {
 		from, until := signed, gaveUp
 		for _, seen := range lane.sent[nonce] {

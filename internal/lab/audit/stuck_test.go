@@ -63,17 +63,17 @@ func TestACallBehindAStuckNonceGoesOnlyForAFaultOfItsOwn(t *testing.T) {
 		maxFee, noopIn uint64
 		excused        bool
 	}{
-		"no block could have taken it": {0, 100, false},
-		"a block then leaves it out":   {0, 103, true},
-		"its own max_fee is too low":   {1, 100, true},
+		"no block could have taken it": {0, 102, false},
+		"a block then leaves it out":   {0, 105, true},
+		"its own max_fee is too low":   {1, 102, true},
 	} {
 		w := new(world)
 		first := w.accept("first", 2)
 		second := w.accept("second", 90, unguarded, func(q *client.Request) { q.MaxFee = client.Int(int64(c.maxFee * perps.OrderGas)) })
 		w.sign(first, original, 2)
 		w.sign(second, original, 90)
-		w.sign(first, noop, 100)
-		first.mine(101, client.Failed, "unincludable")
+		w.sign(first, noop, 102)
+		first.mine(103, client.Failed, "unincludable")
 		w.sign(second, noop, c.noopIn)
 		second.mine(c.noopIn+1, client.Failed, "unincludable")
 		if report := must.Get(Check(w.record(t))); report.OK() != c.excused || report.Violations != report.ByRule[falseReason.name] {
@@ -92,8 +92,8 @@ func TestAReopenedNonceHasStoodStillSinceItsReorg(t *testing.T) {
 		w.sign(first, original, 2)
 		w.sign(second, original, c.reorg-1)
 		for i, o := range []*fakeOrder{first, second} {
-			w.sign(o, noop, uint64(100+3*i))
-			o.mine(uint64(101+3*i), client.Failed, "unincludable")
+			w.sign(o, noop, uint64(112+3*i))
+			o.mine(uint64(113+3*i), client.Failed, "unincludable")
 		}
 		// Its nonce counts as used for a while, which is all that the audit reads of a reorg.
 		w.change = func(b *history.Block) {
@@ -179,5 +179,18 @@ func TestOnlyASlotWithoutABlockIsMissed(t *testing.T) {
 	f := &chainFacts{Chain: Chain{Slot: 12}, blocks: []block{{made: 0, outdated: 13}, {made: 13, outdated: 36}, {made: 36, outdated: never}}}
 	if all, first := f.missed(0, 36), f.missed(0, 13); all != 12 || first != 0 {
 		t.Errorf("%d is missed, and %d by the first block", all, first)
+	}
+}
+
+func TestACallIsNotGivenUpBefore25Seconds(t *testing.T) {
+	for noopIn, excused := range map[uint64]bool{86: false, 98: false, 102: true} {
+		w := new(world)
+		o := w.accept("k", 2, unguarded)
+		w.sign(o, original, 2)
+		w.sign(o, noop, noopIn)
+		o.mine(noopIn+1, client.Failed, "unincludable")
+		if report := must.Get(Check(w.record(t))); report.OK() != excused {
+			t.Errorf("with a no-op at block %d:\n%s", noopIn, report)
+		}
 	}
 }

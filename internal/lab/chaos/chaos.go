@@ -136,7 +136,7 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	err = t.play(scenario, t.cluster.Info(), audit.Setup{MaxCheckAge: scenario.patience})
+	err = t.play(scenario, t.cluster.Info(), audit.Setup{MaxCheckAge: scenario.patience, Prompt: true})
 	t.check(t.cluster.Stop())
 	if err != nil {
 		return nil, err

@@ -93,7 +93,8 @@ func (k *checker) auditRelease(c *modelChain, noop *transaction) {
 
 // auditTurn requires a confirmed order to say whether it ran without its prerequisite.
 func (k *checker) auditTurn(c *modelChain, o *order.Order) {
-	if o.Spec.After == "" || o.State != order.Confirmed || o.Adoption != nil || c.finalReorged() {
+	if o.Spec.After == "" || o.State != order.Confirmed || o.Adoption != nil || c.undid(o) ||
+		slices.ContainsFunc(k.line(k.record(o.Spec.After)), func(p *record) bool { return c.undid(p.order()) }) {
 		return
 	}
 	inTurn := slices.ContainsFunc(k.line(k.record(o.Spec.After)), func(p *record) bool {

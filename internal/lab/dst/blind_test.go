@@ -31,11 +31,21 @@ func TestTheCheckerNoticesAGapUnlessAFaultHampersItsLane(t *testing.T) {
 		fault   func(*world)
 		excused bool
 	}{
-		"after healing":        {func(w *world) { w.healed = true }, false},
-		"before it":            {func(*world) {}, false},
-		"with a signer down":   {func(w *world) { w.signers[0].kill() }, false},
-		"with the leader down": {func(w *world) { w.leader().kill() }, false},
-		"with no signer":       {func(w *world) { w.signers[0].kill(); w.signers[1].kill() }, true},
+		"after healing":         {func(w *world) { w.healed = true }, false},
+		"before it":             {func(*world) {}, false},
+		"with a signer down":    {func(w *world) { w.signers[0].kill() }, false},
+		"with the leader down":  {func(w *world) { w.leader().kill() }, false},
+		"beside a harmless cut": {func(w *world) { w.cutFromAll(w.followers()[0].host, w.signers) }, false},
+		"with every signer cut off": {func(w *world) {
+			for _, e := range w.executorHosts() {
+				w.cutFromAll(e, w.signers)
+			}
+		}, true},
+		"across a healing": {func(w *world) {
+			w.after(gapLimit*3/4, func() { w.heal(); w.chains[0].shunned = everything })
+			w.after(gapLimit*3/2, func() { w.chains[0].shunned = nil })
+		}, false},
+		"with no signer": {func(w *world) { w.signers[0].kill(); w.signers[1].kill() }, true},
 	} {
 		if failure := plantedGap(c.fault); c.excused && failure != "" || !c.excused && !strings.Contains(failure, "leaves a gap") {
 			t.Errorf("%s, the checker says %q", name, failure)
@@ -43,13 +53,37 @@ func TestTheCheckerNoticesAGapUnlessAFaultHampersItsLane(t *testing.T) {
 	}
 }
 
-func TestOpenBug83TheCheckerNoticesAGapBesideACutThatHarmsNobody(t *testing.T) {
+// gapAfterAFinalReorg undoes the final block of one key's order, and then keeps a nonce of some key unused for twice the limit.
+func gapAfterAFinalReorg(key int) string {
+	w := tracedWorld(*firstSeed)
+	return w.play(func() {
+		w.keys = 2
+		w.addChain(publicPool, blockTime, 1, true)
+		w.found()
+		c := w.chains[0]
+		undone, held := w.newOrder(c, 0), w.newOrder(c, 1)
+		undone.Signer, held.Signer = new(keyAddress(0)), new(keyAddress(key))
+		w.submit(undone)
+		w.confirms(undone)
+		w.undo(c, undone, true)
+		w.run(5 * time.Second)
+		c.shunned = everything
+		w.submit(held)
+		w.run(2 * gapLimit)
+	})
+}
+
+func TestTheCheckerNoticesAGapAfterAReorgOfAnotherLanesFinalBlock(t *testing.T) {
+	t.Parallel()
+	if failure := gapAfterAFinalReorg(1); !strings.Contains(failure, "leaves a gap") {
+		t.Errorf("the checker says %q", failure)
+	}
+}
+
+func TestOpenBug83TheCheckerNoticesAGapInALaneThatAFinalReorgHasUndone(t *testing.T) {
 	t.Parallel()
 	knownbug.Expect(t, 83)
-	failure := plantedGap(func(w *world) {
-		w.cutFromAll(w.followers()[0].host, w.signers)
-	})
-	if !strings.Contains(failure, "leaves a gap") {
+	if failure := gapAfterAFinalReorg(0); !strings.Contains(failure, "leaves a gap") {
 		t.Errorf("the checker says %q", failure)
 	}
 }

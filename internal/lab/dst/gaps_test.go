@@ -12,7 +12,7 @@ const (
 	// gapLimit is the promise: a slot is filled before its lane has stood still for this long.
 	gapLimit = 60 * time.Second
 	// leastPatience is how long a lane must have stood still before the 60 s are at stake.
-	leastPatience = 20 * time.Second
+	leastPatience = 25 * time.Second
 )
 
 // standstill is a lane's clock. It runs while the lane has a journaled slot that the chain does not mine, although
@@ -77,8 +77,18 @@ func (k *checker) timeGaps(c *modelChain, before *block) {
 		}
 		// The slot may have been journaled at the very end of the first block time that counted.
 		stood := min(k.stoodStill(r.order()), clock.total-clock.healthyAt) - c.BlockTime
-		require(stood < gapLimit || c.finalReorged(), "%s leaves a gap for %s:%s", r.key, stood, lazy(k.w.describe))
+		require(stood < gapLimit || k.undidIn(c, id), "%s leaves a gap for %s:%s", r.key, stood, lazy(k.w.describe))
 	}
+}
+
+// undidIn reports whether a reorg of a final block has undone an order of a lane.
+func (k *checker) undidIn(c *modelChain, id order.LaneID) bool {
+	for at, r := range k.slots {
+		if at.Lane == id && c.undid(r.order()) {
+			return true
+		}
+	}
+	return false
 }
 
 // stoodStill is for how long an order's lane has stood still since the order got its slot.

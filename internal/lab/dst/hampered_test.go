@@ -32,15 +32,24 @@ func (c *modelChain) lacksEndpoints() bool {
 	return sound < min(2, len(c.nodes)) || c.gasCapped || c.unreadable || c.w.rates.hungSend == 1 || c.w.rates.droppedSend == 1
 }
 
+// lacksNodes is false if a majority of the stores, a signer and an executor are sound, and all reach each other.
 func (w *world) lacksNodes(c *modelChain) bool {
-	sound := func(h *host) bool {
-		return h.awake() && h.defects == defects{} && h.skew.Abs() < time.Second && !c.cutFrom[h] && !h.cutFrom[c.host] &&
-			!slices.ContainsFunc(w.hosts, func(other *host) bool { return h.cutFrom[other] || other.cutFrom[h] })
+	var stores []*host
+	for _, s := range w.stores {
+		if !s.full && s.stalledUntil <= w.now && s.damagedUntil == 0 {
+			stores = append(stores, s.host)
+		}
 	}
-	stores := count(w.stores, func(s *storeHost) bool {
-		return sound(s.host) && !s.full && s.stalledUntil <= w.now && s.damagedUntil == 0
+	needs := append(slices.Repeat([][]*host{stores}, len(w.stores)/2+1), w.signers, w.executorHosts())
+	return w.rates.keyFailure == 1 || !completes([]*host{c.host}, needs)
+}
+
+// completes reports whether a team can take one more host of each list, which is sound and reaches all of it.
+func completes(team []*host, needs [][]*host) bool {
+	return len(needs) == 0 || slices.ContainsFunc(needs[0], func(h *host) bool {
+		return h.awake() && h.defects == defects{} && h.skew.Abs() < time.Second &&
+			!slices.ContainsFunc(team, func(member *host) bool { return member == h || !h.reaches(member) }) && completes(append(team, h), needs[1:])
 	})
-	return stores <= len(w.stores)/2 || count(w.signers, sound) == 0 || w.rates.keyFailure == 1 || count(w.executorHosts(), sound) == 0
 }
 
 func count[T any](among []T, is func(T) bool) (n int) {

@@ -26,9 +26,6 @@ func (w *world) heal() {
 		if c.finalReorged() { // A confirmed order's call is sent again as it was, since it can have no bump.
 			c.tipFloor = 0
 		}
-		for key := range c.standstills {
-			c.standstills[key].healthyAt = c.standstills[key].total
-		}
 		c.calm()
 	}
 	w.mendNetwork()

@@ -321,6 +321,8 @@ func (c *court) judgeSignature(o *Order, t *tx) {
 		c.fails(o, "stale_check", "it was signed at %s, on block %d of %s", clock(at), b.Number, clock(b.Time))
 	case o.follows() && a.Kind == "original" && !c.ranBy(o.N^1, b):
 		c.fails(o, "false_check", "its prerequisite had not run by block %d, and it was signed at %s", b.Number, clock(at))
+	case o.follows() && o.Modern && a.Kind == "original" && !c.wasFinal(o.N^1, at+int64(clockSlack)):
+		c.fails(o, "false_check", "its prerequisite was not final, and it was signed at %s", clock(at))
 	case o.Kind == pulled && a.Kind == "original" && at-c.served(t) > int64(fetchLimit+maxCheckAge+clockSlack):
 		c.fails(o, "stale_price", "it was signed at %s, with a price of %s", clock(at), clock(c.served(t)))
 	case o.isGuarded() && b.guardLow:

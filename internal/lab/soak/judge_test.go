@@ -161,7 +161,7 @@ func (w *world) pair(end, prerequisiteEnd string) (o, prerequisite *Order) {
 func (w *world) strand(ownNoop int, says bool) {
 	w.move(8, high, low)
 	o, prerequisite := w.pair("", "precondition_failed")
-	o.Ends[0].OutOfTurn = says
+	o.Modern, o.Ends[0].OutOfTurn = false, says // Only the last release signs before finality.
 	w.sign(prerequisite, 0, 5, 6)
 	w.orphaned, w.mined[6] = map[int][]history.Receipt{6: w.mined[6]}, nil
 	w.sign(nil, 0, 9, 11)
@@ -174,7 +174,7 @@ func (w *world) strand(ownNoop int, says bool) {
 func (w *world) follow(second int) {
 	o, prerequisite := w.pair("", "")
 	w.sign(prerequisite, 0, 5, 6)
-	w.sign(o, 1, second, 8)
+	w.sign(o, 1, second, 9)
 }
 
 func (w *world) revert(block int) {
@@ -246,7 +246,9 @@ func TestTheJudgeFindsEachPlantedViolationAndNothingElse(t *testing.T) {
 		{"a long gap", "long_gap", func(w *world) { late(w, plain, 5, 70) }},
 		{"a standstill", "standstill", func(w *world) { w.Trading.To = at(60); late(w, plain, 50, 51) }},
 		{"an urgent order behind the flood", "urgent_passed", func(w *world) { late(w, flood, 8, 9); late(w, urgent, 15, 16) }},
-		{"a sound order after another", "", func(w *world) { w.follow(6) }},
+		{"a sound order after another", "", func(w *world) { w.follow(8) }},
+		{"signed before its prerequisite is final", "false_check", func(w *world) { w.follow(7) }},
+		{"as the last release may", "", func(w *world) { w.follow(6); w.Orders[0].Modern = false }},
 		{"checked before its prerequisite ran", "false_check", func(w *world) { w.follow(5) }},
 		{"mined ahead of its prerequisite", "out_of_turn", func(w *world) {
 			o, prerequisite := w.pair("", "")
@@ -259,7 +261,7 @@ func TestTheJudgeFindsEachPlantedViolationAndNothingElse(t *testing.T) {
 		{"and it does not say so", "out_of_turn", func(w *world) { w.strand(8, false) }},
 		{"its no-op comes after its prerequisite's", "out_of_turn", func(w *world) { w.strand(10, true) }},
 		{"its no-op was refused", "out_of_turn", func(w *world) { w.strand(8, true); w.arrivals[len(w.arrivals)-1].Verdict = history.Refused }},
-		{"it says so wrongly", "out_of_turn", func(w *world) { w.follow(6); w.Orders[0].Ends[0].OutOfTurn = true }},
+		{"it says so wrongly", "out_of_turn", func(w *world) { w.follow(8); w.Orders[0].Ends[0].OutOfTurn = true }},
 		{"a prerequisite that failed", "", func(w *world) { w.move(2, high, low); w.pair("dependency_failed", "precondition_failed") }},
 		{"a prerequisite that did not fail", "untrue_reason", func(w *world) { _, first := w.pair("dependency_failed", ""); w.sign(first, 0, 5, 6) }},
 		{"a sound price", "", func(w *world) { w.run(pulled) }},

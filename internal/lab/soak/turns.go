@@ -51,6 +51,15 @@ func (c *court) firstNoop(at slot) int64 {
 	return first
 }
 
+// wasFinal reports whether an order had succeeded in a block that was final at a time.
+func (c *court) wasFinal(n int, at int64) bool {
+	if !c.ran(n) {
+		return false
+	}
+	final := c.stories[n].mined[0].block.Number + c.FinalityDepth
+	return final < uint64(len(c.canonical)) && c.reached[final] <= at
+}
+
 // ranInOrphan reports whether an order succeeded in a block that a reorg removed.
 func (c *court) ranInOrphan(n int) bool {
 	for _, b := range c.stories[n].ranIn {

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/lab/market"
 )
 
 // waitLimit is how long an order that nothing holds back may stay unsigned. A gap in its lane may take as long.
@@ -35,15 +37,27 @@ func (c *court) judgeWaits() {
 	}
 }
 
-// freeTime adds up, to each block, the time that counts against Kestrel. The full chain has less room than orders, so its queue
-// may be long. Only its blocks without any of them count.
+// freeTime adds up, to each block, the time that counts against Kestrel.
 func (c *court) freeTime() []time.Duration {
 	free := make([]time.Duration, len(c.canonical))
 	for n := 1; n < len(free); n++ {
 		b := c.canonical[n]
-		if free[n] = free[n-1]; c.ID != fullChain || !slices.ContainsFunc(b.mined, func(r receipt) bool { return r.tx.order != notOurs }) {
-			free[n] += c.owed(c.canonical[n-1].Time, b)
-		}
+		free[n] = free[n-1] + time.Duration(float64(c.owed(c.canonical[n-1].Time, b))*c.unused(b))
 	}
 	return free
+}
+
+// unused returns the part of a block's time that counts. The full chain has less room than orders, so its queue may be long.
+// But a quarter of each block's target is always Kestrel's, and what it leaves of that counts.
+func (c *court) unused(b *block) float64 {
+	if c.ID != fullChain {
+		return 1
+	}
+	ours, share := 0.0, float64(market.Base.Sized(fullChainGas).Target)/4
+	for _, r := range b.mined {
+		if r.tx.order != notOurs {
+			ours += heavyGas
+		}
+	}
+	return max(1-ours/share, 0)
 }

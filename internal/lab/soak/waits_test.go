@@ -27,3 +27,16 @@ func TestTheJudgeNoticesAnIdleDrain(t *testing.T) {
 		}
 	}
 }
+
+func TestTheJudgeNoticesATrickleOnTheFullChain(t *testing.T) {
+	for perBlock, excused := range map[int]bool{1: false, 4: false, 67: true} {
+		w := newWorld()
+		w.chain.ID = fullChain
+		for n := range 100 * perBlock {
+			w.sign(w.order(plain, ended("", 115)), uint64(n), 2+n/perBlock, 3+n/perBlock)
+		}
+		if got := w.judge(); excused && len(got) > 0 || !excused && !slices.Equal(got, []string{"left_waiting"}) {
+			t.Errorf("a queue drains at %d orders a block: the judge finds %v", perBlock, got)
+		}
+	}
+}

@@ -1,0 +1,39 @@
+package audit
+
+import (
+	"testing"
+
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
+)
+
+// checkedBefore audits an order that was checked so many blocks before its signature, where endpoints are prompt.
+func checkedBefore(t *testing.T, blocks uint64, faults ...Fault) *Report {
+	t.Helper()
+	w := &world{faults: faults}
+	a := &w.confirm("k", 20, unguarded).final.Attempts[0]
+	a.CheckedBlock, a.CheckedBlockHash = 20-blocks, blockHash(20-blocks)
+	record := w.record(t)
+	record.run.Setup.Prompt = true
+	return must.Get(Check(record))
+}
+
+func TestACheckIsOfTheNewestBlockUnlessItsChainHasAFault(t *testing.T) {
+	during := func(chainID uint64) []Fault {
+		return []Fault{{ChainID: chainID, Start: moment(1, 0), End: moment(30, 0)}}
+	}
+	for name, c := range map[string]struct {
+		blocks uint64
+		faults []Fault
+		stale  int
+	}{
+		"half a second old":       {3, nil, 0},
+		"two seconds old":         {9, nil, 1},
+		"under a node's fault":    {9, during(0), 1},
+		"under another chain's":   {9, during(testChain + 1), 1},
+		"while endpoints may lag": {9, []Fault{{Name: "every endpoint is behind", ChainID: testChain, Start: moment(1, 0), End: moment(30, 0), Blocking: true}}, 0},
+	} {
+		if report := checkedBefore(t, c.blocks, c.faults...); report.ByRule[staleCheck.name] != c.stale {
+			t.Errorf("%s:\n%s", name, report)
+		}
+	}
+}
