@@ -157,7 +157,9 @@ func (c *chainState) lookAhead(seen *wire.Observation) {
 	}
 	c.covers.strayAhead = slices.ContainsFunc(c.lanes, func(ln *laneState) bool {
 		return ln.state.Started && !slices.Contains(c.omitted, ln) &&
-			!slices.ContainsFunc(seen.Ahead, func(next order.Slot) bool { return next.Lane == ln.id && next.Nonce <= max(ln.state.Next, ln.state.Mined) })
+			!slices.ContainsFunc(seen.Ahead, func(next order.Slot) bool {
+				return next.Lane == ln.id && next.Nonce <= max(ln.state.Next, ln.state.Mined)
+			})
 	})
 }
 
