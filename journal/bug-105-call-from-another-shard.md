@@ -71,3 +71,6 @@ My first try left that last part to the blocks' times, and failed where many blo
 An order that falls due within a moment of the block can be signed before the other shard has vouched for that, and within 3 s if that shard has just failed.
 Waiting for its word before every signature was not tried. It would tie each order to the slowest shard, and still miss a call that is sent by hand and not mined yet, as a single shard does.
 `TestOpenBug105AnOrderThatFallsDueBeforeItsBlockIsAccountedForIsHeld`. A shard that is itself at version 4 holds nothing for another's address, like the last release.
+
+When an outage ends, a lone shard can sign an order that was already queued before its follower has reported, as the last release does.
+`TestOpenBug105AnOrderThatWasSentByHandInAnOutageIsNotSignedAtItsEnd`. A short wait for that report was not tried.
