@@ -44,7 +44,7 @@ type Stall struct {
 	Block uint64
 	Skips int
 	// Lost is the time for which the lane was skipped with that slot open, and Clearing that for which only no-ops have moved it.
-	// If no no-op is ahead of that slot, Clearing is the time for which nodes refused it in what may have been an outage.
+	// Below zero, Clearing is the time for which nodes refused it in what may have been an outage.
 	Lost, Clearing time.Duration
 	// Ignored means that nodes gave no answer for that slot, and took a probe.
 	Ignored bool
