@@ -85,4 +85,4 @@ and a call that needs a longer one gets all of `max_gas`, with a warning. A call
 
 - They are mined one to a block. No smaller limit can be shown safe where no answer depends on the work that a call does: a contract that skips its work below any chosen limit answers exactly as one that never skips. `TestOpenBug34SmallCallsWhoseRunsShowNothingShareABlock` shows it.
 - If miners really ignore such a call, that looks the same for as long as each block takes another of ours, so it holds its nonce past 60 s: `TestOpenBug34AnIgnoredCallWithAWholeBlocksGasIsClearedBesideOurOthers`.
-- Where only other people's transactions leave it no room, it is still given up once five times the market's tip has not got it in, as in a full block.
+- Where only other people's transactions leave it no room, it is still given up once five times the market's tip has not got it in, as in a full block: `TestOpenBug34ASoundCallThatOtherSendersCrowdOutIsNotGivenUp`.

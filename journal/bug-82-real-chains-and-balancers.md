@@ -4,7 +4,7 @@
 
 **A false halt.** If every endpoint is a load balancer with a node on one lost fork, two can agree on that fork's blocks, and Kestrel takes that for a reorg of a final block.
 `TestOpenBug82BalancersWithANodeOnALostForkHaltNothing` shows it. It sends 7 reads in 10 astray, since with 1 in 3 no halt came in three seeds. These are two endpoints that are wrong alike.
-A fix would confirm the fork by asking for the old final block by its hash, several times, before halting.
+A fix would confirm the fork by asking for the old final block by its hash, several times, before halting. That has not been tried. It would leave the wait, and delay a true halt beside an endpoint that lags.
 
 I ran the tester's case once after [bug 24](bug-24-one-endpoint-believed-alone.md). No halt came, and 1,200 of 1,200 orders confirmed. But an endpoint was judged wrong nearly throughout, so orders waited under `endpoints_too_few` until the node was mended.
 
