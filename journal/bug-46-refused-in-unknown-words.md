@@ -108,5 +108,5 @@ In each of these, every answer that the lane can get is the same as in an outage
 | A sequencer refuses it, no block comes and no lane is free. The release cleared that too, and lost a call in a halt. | `TestOpenBug46ALoneLaneClearsACallThatAnIdleSequencerRefuses` |
 | At version 4, the lane has nothing else to send: the call is alone, and is its address's first, or follows a revert or an idle holder's restart. The release waited too. | `TestOpenBug46BeforeVersion5TheOnlyCallOfAnAddressIsCleared` |
 
-Proof can also come too late, since each new holder gathers its own. In the sweep, three takeovers or elections within the minute took some gaps past it: with 12 s blocks where only other lanes give proof, and on a sequencer with 2 s blocks whose lanes were all refused.
-`TestOpenBug46ARefusedCallIsClearedInTimeThroughTakeoversOnSlowBlocks` is expected to fail.
+Proof can also come too late, since each new holder gathers its own. In the sweep, three takeovers or elections within the minute took some gaps past it on 12 s blocks: on a chain without empty ones, and now and then where only other lanes give proof.
+`TestOpenBug46ARefusedCallIsClearedInTimeThroughTakeoversOnASlowIdleChain` is expected to fail.

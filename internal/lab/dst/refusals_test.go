@@ -171,9 +171,22 @@ func TestOtherLanesShowInTimeOnSlowBlocksThatACallIsRefused(t *testing.T) {
 	}
 }
 
-// Each new holder gathers its own proof, and slow blocks leave no time for that.
-func TestOpenBug46ARefusedCallIsClearedInTimeThroughTakeoversOnSlowBlocks(t *testing.T) {
+// Each new holder gathers its own proof, and has to see a block missing.
+func TestOpenBug46ARefusedCallIsClearedInTimeThroughTakeoversOnASlowIdleChain(t *testing.T) {
 	knownbug.Expect(t, 46)
+	pacedScenario(t, idlePool, 12*time.Second, func(w *world, c *modelChain) {
+		c.refuses = calls
+		since := w.now
+		w.send(c)
+		for range 4 {
+			w.run(10 * time.Second)
+			w.restartExecutors()
+		}
+		w.fills(c, 1, since)
+	})
+}
+
+func TestARefusedCallIsClearedInTimeThroughTakeoversOnSlowBlocks(t *testing.T) {
 	pacedScenario(t, publicPool, 12*time.Second, func(w *world, c *modelChain) {
 		w.awaitState(order.Included, sendOnLane(w, c, 0))
 		c.refuses = func(tx *transaction) bool { return tx.from == keyAddress(0) && (calls(tx) || tx.nonce > 1) }

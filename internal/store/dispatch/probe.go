@@ -32,16 +32,25 @@ func (l *Leader) probe(stuck *laneState, wantsOwn bool) {
 			free = ln
 		}
 	}
+	test := &stuck.chain.test
+	running := test.lane != nil && test.lane != stuck && l.now.Monotonic-test.at <= testTime+2*stuck.chain.profile.BlockTime
 	switch {
+	case wantsOwn && running && l.passed(test):
+		stuck.allowTest()
 	case free != nil:
 		m := free.header()
 		m.Probe = true
 		free.holder.Send(&wire.Message{LaneState: m})
-	case wantsOwn && l.mayTest(stuck, noopOut):
-		m := stuck.header()
-		m.OwnTest = true
-		stuck.holder.Send(&wire.Message{LaneState: m})
+	case wantsOwn && !running && !noopOut:
+		*test = ownTest{lane: stuck, nonce: stuck.state.Mined, at: l.now.Monotonic}
+		stuck.allowTest()
 	}
+}
+
+func (ln *laneState) allowTest() {
+	m := ln.header()
+	m.OwnTest = true
+	ln.holder.Send(&wire.Message{LaneState: m})
 }
 
 // leftOut reports whether a probe is late for a cause that may be its own lane's: blocks come without it, or nodes do not answer for it.
@@ -51,16 +60,8 @@ func (l *Leader) leftOut(ln *laneState, probe *order.Order) bool {
 	return late && (c.state.Cursor.Number > signed.Checked.Number+1 || ln.queue.Health == wire.ChainUnreachable)
 }
 
-// mayTest lets one lane be the test. If its no-op is soon mined, the chain takes transactions, and the others need not wait their turn.
-func (l *Leader) mayTest(stuck *laneState, noopOut bool) bool {
-	c := stuck.chain
-	test := &c.test
-	if test.lane != nil && test.lane != stuck && l.now.Monotonic-test.at <= testTime+2*c.profile.BlockTime {
-		o := l.ledger.At(order.Slot{Lane: test.lane.id, Nonce: test.nonce})
-		return test.lane.state.Mined > test.nonce && o != nil && o.Newest().Kind == order.Noop
-	}
-	if !noopOut {
-		*test = ownTest{lane: stuck, nonce: stuck.state.Mined, at: l.now.Monotonic}
-	}
-	return !noopOut
+// passed reports whether a test's no-op is mined. The chain then takes transactions, and other lanes need not wait their turn.
+func (l *Leader) passed(test *ownTest) bool {
+	o := l.ledger.At(order.Slot{Lane: test.lane.id, Nonce: test.nonce})
+	return test.lane.state.Mined > test.nonce && o != nil && o.Newest().Kind == order.Noop
 }
