@@ -47,4 +47,6 @@ A fault in a vendor's library took the signer's other keys with it, and a reques
 
 **On real processes.** With that library crashing for 5 s under 50 orders a second, the only signer used to end. Now it stayed up, and all 600 orders confirmed once, as in the control.
 
-**Cost.** One more process for each library, and a round trip over a pipe for each signature, which was not measured. A child forgets that a PIN was refused, as a restarted signer does, and still leaves a token's last try.
+**Cost.** One more process for each library, and a round trip over a pipe for each signature, which was not measured.
+
+At first a new child forgot that a PIN had been refused, so each crash cost the token a try, as an independent tester, a model, saw by reading. The signer now keeps that. `TestAModulesNextProcessDoesNotTryARefusedPIN` failed first, against SoftHSM.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math/big"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -67,8 +68,8 @@ type token struct {
 	// idle are sessions from the module's start with that number.
 	idle  []*session
 	start int
-	// refused is a PIN that the token has refused. Trying it again would lock the token.
-	refused *string
+	// refused has the last PIN that the token has refused, if any. Trying it again would lock the token.
+	refused []string
 }
 
 // session remembers the objects that it has found, since their handles may not outlive it.
@@ -188,7 +189,7 @@ func (k *tokenKey) logIn(slot uint, info *pkcs11.TokenInfo) (*session, error) {
 	switch {
 	case err != nil:
 		return nil, fmt.Errorf("the token's PIN: %w", err)
-	case k.refused != nil && *k.refused == pin:
+	case slices.Contains(k.refused, pin):
 		return nil, fmt.Errorf("the token has refused the PIN in %s", k.pinFile)
 	case info.Flags&pkcs11.CKF_USER_PIN_FINAL_TRY != 0: // A signer that is restarted for ever would use it up.
 		return nil, errors.New("one more wrong PIN would lock the token: log in to it by hand")
@@ -201,7 +202,7 @@ func (k *tokenKey) logIn(slot uint, info *pkcs11.TokenInfo) (*session, error) {
 	}
 	if err := k.module.Login(handle, pkcs11.CKU_USER, pin); err != nil && !is(err, pkcs11.CKR_USER_ALREADY_LOGGED_IN) {
 		if _ = k.module.CloseSession(handle); is(err, pkcs11.CKR_PIN_INCORRECT) { // The login's error says more.
-			k.refused = &pin
+			k.refused = []string{pin}
 		}
 		return nil, fmt.Errorf("logging in with the PIN in %s: %w", k.pinFile, err)
 	}

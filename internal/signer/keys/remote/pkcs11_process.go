@@ -57,13 +57,17 @@ type ModuleCall struct {
 	URI    string
 	Paths  config.Paths
 	Digest []byte
+	// Refused has the PIN that the token has refused, if any. The parent keeps it, so that no later child tries it again.
+	Refused []string
 }
 
 // ModuleAnswer is the child's answer to a ModuleCall.
 type ModuleAnswer struct {
 	Point     []byte
 	R, S      *big.Int
+	Failure   string
 	Throttled bool
+	Refused   []string
 }
 
 // childKeys holds the keys that the child has opened, by URI.
@@ -79,20 +83,34 @@ func (c *childKeys) Call(call ModuleCall, answer *ModuleAnswer) (err error) {
 		}
 		found, _ = c.opened.LoadOrStore(call.URI, found)
 	}
-	if key := found.(*tokenKey); call.Digest == nil {
+	key := found.(*tokenKey)
+	key.refusedPIN(call.Refused)
+	if call.Digest == nil {
 		answer.Point, err = key.public()
 	} else {
 		answer.R, answer.S, err = key.sign(call.Digest)
 	}
-	if answer.Throttled = errors.Is(err, keys.ErrThrottled); answer.Throttled {
-		return nil
+	if answer.Refused = key.refusedPIN(nil); err != nil {
+		answer.Failure, answer.Throttled = err.Error(), errors.Is(err, keys.ErrThrottled)
 	}
-	return err
+	return nil
+}
+
+// refusedPIN returns the PIN that the token has refused, if any. It takes that of an earlier child, unless it knows of its own.
+func (t *token) refusedPIN(earlier []string) []string {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.refused == nil {
+		t.refused = earlier
+	}
+	return t.refused
 }
 
 // moduleProcess is the parent's side of one module's child.
 type moduleProcess struct {
 	path string
+	// refused has the Refused of each token, by its label.
+	refused sync.Map
 
 	mu        sync.Mutex
 	client    *rpc.Client
@@ -151,6 +169,7 @@ func (p *moduleProcess) start() error {
 // childKey is a key on a token, as the parent has it.
 type childKey struct {
 	process *moduleProcess
+	label   string
 	named   ModuleCall
 }
 
@@ -161,7 +180,7 @@ func (s *Stores) openPKCS11(uri *url.URL) (device, string, error) {
 		return nil, "", err
 	}
 	process, _ := s.modules.LoadOrStore(module, &moduleProcess{path: module})
-	return &childKey{process.(*moduleProcess), ModuleCall{URI: uri.String(), Paths: s.Paths}}, module + " " + label, nil
+	return &childKey{process.(*moduleProcess), label, ModuleCall{URI: uri.String(), Paths: s.Paths}}, module + " " + label, nil
 }
 
 func (k *childKey) call(ctx context.Context, digest []byte) (ModuleAnswer, error) {
@@ -170,7 +189,9 @@ func (k *childKey) call(ctx context.Context, digest []byte) (ModuleAnswer, error
 		return ModuleAnswer{}, err
 	}
 	call, answer := k.named, new(ModuleAnswer)
+	refused, _ := k.process.refused.Load(k.label)
 	call.Digest = digest
+	call.Refused, _ = refused.([]string) // It is nil if there is none.
 	select {
 	case <-ctx.Done():
 		return ModuleAnswer{}, fmt.Errorf("%s does not answer: %w", k.process.path, ctx.Err())
@@ -181,6 +202,11 @@ func (k *childKey) call(ctx context.Context, digest []byte) (ModuleAnswer, error
 		err = fmt.Errorf("the process of %s has ended: %w", k.process.path, err)
 	} else if answer.Throttled {
 		err = keys.ErrThrottled
+	} else if answer.Failure != "" {
+		err = errors.New(answer.Failure)
+	}
+	if answer.Refused != nil {
+		k.process.refused.Store(k.label, answer.Refused)
 	}
 	return *answer, err
 }

@@ -106,6 +106,28 @@ func TestAModulesCrashOnlyFailsItsCalls(t *testing.T) {
 	})
 }
 
+func TestAModulesNextProcessDoesNotTryARefusedPIN(t *testing.T) {
+	dir, _ := useSoftHSM(t)
+	key := addToken(t, &Stores{MaxCheckAge: time.Minute}, dir, "guarded", softHSM)
+	must.Do(t, os.WriteFile(filepath.Join(dir, "pin"), []byte("wrong"), 0o600))
+	process := key.device.(*childKey).process
+	for _, want := range []string{"CKR_PIN_INCORRECT", "has refused the PIN"} {
+		must.Do(t, must.Get(process.running()).Close())
+		var err error
+		soon(t, "another process answers", func() error {
+			if _, err = key.ReadAddress(t.Context()); err != nil && strings.Contains(err.Error(), "has ended") {
+				return err
+			}
+			return nil
+		})
+		if err == nil || !strings.Contains(err.Error(), want) {
+			t.Fatalf("want %q, got %v", want, err)
+		}
+	}
+	must.Do(t, os.WriteFile(filepath.Join(dir, "pin"), []byte("4711"), 0o600))
+	must.Get(key.Sign(t.Context(), digests(1)))
+}
+
 // A signer names its keys in turn, and ends at the first error.
 func TestNamingAKeyAsksNothingOfItsModule(t *testing.T) {
 	key, err := new(Stores).Name(t.Context(), "pkcs11:token=t;object=key?module-path=/absent.so&pin-source=pin", common.Address{})
