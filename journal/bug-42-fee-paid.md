@@ -25,5 +25,6 @@ The cost is three calls on each endpoint every 4 s for a lane that has such orde
 **Two faults of that fix,** found by an independent tester, a model. An order that the L1 fee priced out slept until the gas price should fall, so for a minute, and an urgent one expired. It now names no price, and is tried again as after any unanswered check.
 And each order was charged for the largest bytes that any feed had given its lane, so another desk's large prices made 10 of 17 sound orders expire. The size is now kept for each feed.
 `TestAnOrderDoesNotSleepOnTheGasPriceForAnL1Fee` failed first, and `TestAnOrderIsChargedOnlyForItsOwnFeedsBytes` came with the fix. Both of the tester's cases pass on real processes.
+The tester also saw that a wait for an oracle that endpoints refuse was not shown in `status`. It now is, after 3 s: `TestAFeeOracleThatIsRefusedIsWarnedOf`. On real processes the order went on at once when the oracle came back. The warning can outlast that by 90 s, on an executor that asks no more.
 
 **What has no fix.** The L1 fee is set by the block that takes the call, a transaction has no field that caps it, and a signed one cannot be called back. So any margin can be passed: `TestOpenBug42MaxFeeCoversAnL1FeeThatRisesFurther`.

@@ -38,6 +38,11 @@ func SurchargeQueries() []Query {
 	return []Query{ask(l1FeeUpperBound, sampleBytes), ask(operatorFee, 0), ask(operatorFee, sampleGas)}
 }
 
+// ReadsSurcharge reports whether a query is one of those.
+func (q *Query) ReadsSurcharge() bool {
+	return q.Call.To == feeOracle && q.Words == 0 && !q.Simulates()
+}
+
 // SurchargeOf reads the oracle's answers. A chain without the oracle, or without one of its functions, is taken not to charge that fee.
 func SurchargeOf(answers []Answer) (_ Surcharge, known bool) {
 	var fees [3]uint64

@@ -88,3 +88,31 @@ func (s *Set) noteRuns(queries []chain.Query, answers []chain.Answer, now time.T
 		}
 	}
 }
+
+// oraclePatience is how long the fee oracle may go unread before that is shown.
+const oraclePatience = 3 * time.Second
+
+// noteOracle takes the answers to a check. One that gave nothing at all is an outage, which is shown otherwise.
+func (s *Set) noteOracle(queries []chain.Query, answers []chain.Answer, now time.Time) {
+	given := func(a chain.Answer) bool { return a.Status != chain.Unknown && !a.Short }
+	var asked, unread bool
+	for i := range queries {
+		if queries[i].ReadsSurcharge() {
+			asked, unread = true, unread || !given(answers[i])
+		}
+	}
+	switch {
+	case asked && !unread:
+		s.oracleSince = time.Time{}
+	case asked && slices.ContainsFunc(answers, given):
+		if !s.oracleUnread(0, now) {
+			s.oracleSince = now
+		}
+		s.oracleAt = now
+	}
+}
+
+// oracleUnread reports whether recent checks have lacked the oracle's answer for at least so long.
+func (s *Set) oracleUnread(span time.Duration, now time.Time) bool {
+	return !s.oracleSince.IsZero() && s.oracleAt.Sub(s.oracleSince) >= span && now.Sub(s.oracleAt) < unsizedLasts
+}

@@ -67,3 +67,22 @@ func TestCallsThatGetAllTheGasForWantOfRunsAreWarnedOf(t *testing.T) {
 		t.Error("a call at the floor for its data is not warned of")
 	}
 }
+
+func TestAFeeOracleThatIsRefusedIsWarnedOf(t *testing.T) {
+	r := newRig(t, &node{trip: ms}, &node{trip: ms})
+	warnsAfter := func(simulation, oracle chain.Status) bool {
+		for range 5 {
+			r.pass(time.Second)
+			reading := r.Read(Check, r.head.BlockRef, append(chain.SurchargeQueries(), chain.Query{Kind: chain.Estimate}), maxAge, r.now)
+			answers := []chain.Answer{{Status: oracle}, {Status: oracle}, {Status: oracle}, {Status: simulation}}
+			for _, e := range r.all {
+				reading.Parts[0].Enter(&Try{Endpoint: e, Leads: true}, []int{0, 1, 2, 3}, answers, r.now)
+			}
+			reading.Answers(make([]chain.Answer, len(answers)), r.now)
+		}
+		return r.warns("fee oracle")
+	}
+	if warnsAfter(chain.Unknown, chain.Unknown) || !warnsAfter(chain.Answered, chain.Unknown) || warnsAfter(chain.Answered, chain.Answered) {
+		t.Errorf("the warnings are %v", r.Warnings(r.now))
+	}
+}

@@ -288,6 +288,7 @@ func (r *Reading) Answers(answers []chain.Answer, now time.Time) {
 	if r.conclude(calls, now); r.purpose == Check {
 		first := r.Parts[0]
 		first.set.noteRuns(r.queries, calls, now)
+		first.set.noteOracle(r.queries, calls, now)
 		first.set.checks.end(len(calls), first.began, first.crowdedOut(calls, now), now)
 	}
 	for k, s := range r.settles {

@@ -47,6 +47,10 @@ func (s *Set) Warnings(now time.Time) (all []wire.Warning) {
 		warn(wire.Degraded, "some calls carry so much data that no simulation shows what gas they need. So an order for one is given all of max_gas, "+
 			"and may wait for a block with that much room. Give those orders gas_limit, or lower max_gas")
 	}
+	if s.oracleUnread(oraclePatience, now) {
+		warn(wire.Degraded, "too few RPC endpoints answer calls of the chain's fee oracle, so orders with max_fee wait. "+
+			"If your provider allows only listed contracts, list 0x420000000000000000000000000000000000000F")
+	}
 	if len(parties) >= 2 {
 		warn(wire.EndpointsDisagree, "RPC endpoints %v disagree on the %s, and nothing shows which is wrong; whatever they disagree on waits", parties, disputed)
 	}
