@@ -17,7 +17,7 @@ From version 5 witnesses are shown every lane, where they had been shown only th
 ## A kept state of version 4
 
 Such a ledger cannot keep the lost commit, and the witnesses forgot its lanes with the next that they were shown. Now the leader takes the lanes from the witnesses themselves, and shows them again for as long as the recovery lasts, at any version.
-`TestARecoveryAtVersion4NamesAKeyThatNoFileLists` failed before this. It goes through three terms and a raise.
+`TestARecoveryAtVersion4NamesAKeyThatNoFileLists` failed before this. It goes through three terms and a raise. This was not run on processes.
 A store of the last release cannot check a commit that names lanes. But these are only shown after a lost history of version 5, whose commits it could not check either.
 
 ## Still open
