@@ -10,7 +10,7 @@
 `TestTheJudgeFindsEachPlantedViolationAndNothingElse` plants both, and failed on both before the change.
 
 **Fixed: an idle drain.** No rule asked that an unsigned order is ever signed before the run's last minutes. Now `left_waiting` in `waits.go` gives an order that nothing holds back 60 s,
-during trading and after it. It counts blocks that have room and no blocking fault. On the full chain, whose queue may rightly be long, it counts only those that hold none of our orders.
+during trading and after it. It counts blocks that have room and no blocking fault. On the full chain, whose queue may rightly be long, it counted only those that hold none of our orders.
 `TestTheJudgeNoticesAnIdleDrain` plants a wait on each side of the limit. Its first case was this bug's open test, which the old judge passed.
 
 A soak of 4 minutes at 150 orders/s, from a40bbd0 through an upgrade and a restore, passed both judges. Its record also passes the new rule, which was written while it ran: the longest such wait was 1.3 s.
