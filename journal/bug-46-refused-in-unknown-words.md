@@ -106,7 +106,11 @@ In each of these, every answer that the lane can get is the same as in an outage
 |---|---|
 | Nodes refuse the probe too, and no other lane is mined or the address has no earlier transaction. The release cleared it if there was one, and lost a call whenever nodes validated and passed nothing on. | `TestOpenBug46ALoneLaneClearsACallWhereNodesRefuseItsProbeToo` |
 | A sequencer refuses it, no block comes and no lane is free. The release cleared that too, and lost a call in a halt. | `TestOpenBug46ALoneLaneClearsACallThatAnIdleSequencerRefuses` |
+| A sequencer refuses it, no other lane is mined, and some lane's no-op is refused too, as from a banned address. The release cleared that as well. | `TestOpenBug46ARefusedCallIsClearedBesideOnlyABannedAddress` |
 | At version 4, the lane has nothing else to send: the call is alone, and is its address's first, or follows a revert or an idle holder's restart. The release waited too. | `TestOpenBug46BeforeVersion5TheOnlyCallOfAnAddressIsCleared` |
 
 Proof can also come too late, since each new holder gathers its own. In the sweep, three takeovers or elections within the minute took some gaps past it on 12 s blocks: on a chain without empty ones, and now and then where only other lanes give proof.
 `TestOpenBug46ARefusedCallIsClearedInTimeThroughTakeoversOnASlowIdleChain` is expected to fail.
+
+With 12 s blocks, nodes that say "nonce too high" and a refused call on every lane, the lanes after the first get their no-ops only for the last block in time. In six runs of a tester's case on real processes, three lanes took 47 to 60 s and one took 71 s.
+In the run that I read, a block had left that lane's first no-op out. I did not find out why, and the simulation does not show it, so it has no test.

@@ -200,6 +200,17 @@ func TestARefusedCallIsClearedInTimeThroughTakeoversOnSlowBlocks(t *testing.T) {
 	}, withKeys(2))
 }
 
+// The only other lane's probe is refused too, as it would be in an outage.
+func TestOpenBug46ARefusedCallIsClearedBesideOnlyABannedAddress(t *testing.T) {
+	knownbug.Expect(t, 46)
+	scenario(t, sequencer, func(w *world, c *modelChain) {
+		c.refuses = func(tx *transaction) bool { return tx.from == keyAddress(1) || calls(tx) }
+		since := w.now
+		sendOnLane(w, c, 0)
+		w.fills(c, 1, since)
+	}, withKeys(2))
+}
+
 func TestAFreeLaneThatNodesRefuseDoesNotKeepOthersFromProbing(t *testing.T) {
 	for _, f := range []flavour{sequencer, idleRollup, idlePool} {
 		t.Run(f.name, func(t *testing.T) {

@@ -20,6 +20,12 @@ type ownTest struct {
 // probe has a lane with nothing to do send a no-op for one that is stuck, which shows whether the chain takes anything. If none can, and nodes
 // refuse the stuck lane's call, its own no-op may be the test. Only one test is out at a time, so a halt costs one.
 func (l *Leader) probe(stuck *laneState, wantsOwn bool) {
+	test := &stuck.chain.test
+	running := test.lane != nil && test.lane != stuck && l.now.Monotonic-test.at <= testTime+2*stuck.chain.profile.BlockTime
+	if wantsOwn && running && l.passed(test) {
+		stuck.allowTest()
+		return
+	}
 	var free *laneState
 	noopOut := false
 	for _, ln := range stuck.chain.lanes {
@@ -32,11 +38,7 @@ func (l *Leader) probe(stuck *laneState, wantsOwn bool) {
 			free = ln
 		}
 	}
-	test := &stuck.chain.test
-	running := test.lane != nil && test.lane != stuck && l.now.Monotonic-test.at <= testTime+2*stuck.chain.profile.BlockTime
 	switch {
-	case wantsOwn && running && l.passed(test):
-		stuck.allowTest()
 	case free != nil:
 		m := free.header()
 		m.Probe = true
