@@ -47,7 +47,7 @@ Its counters had grown because one thing had to do two jobs. They are now apart 
 - **Proof** that nodes pass new transactions on turns that time into the call's count. So it has 25 s in which to come, and can be strict: five attempts of the probe, or five transactions of other lanes in a row.
 
 A failed send no longer undoes anything, so flaky sends use up no attempts. Luck is bounded another way: the call goes out three times for each send of the probe.
-Whatever share of sends gets through, five probes come before one call at most once in 1,024 times, and the call must then stay unlucky for the rest of its 25 s. A probe that has had 24 attempts is followed by another.
+Whatever share of sends gets through, five probes come before one call about once in a thousand times at most, and the call must then stay unlucky for the rest of its 25 s. A probe that has had 24 attempts is followed by another.
 
 Where no lane is free, no proof can come. Nodes that refuse the call and nodes that check nonces and pass nothing on then give exactly the same answers, and only the call's own no-op tells them apart.
 So after 40 s in which blocks came, the leader lets one lane sign it. That clears the refusal, and in such an outage it [costs that one call](bug-32-time-without-a-chance.md#still-open), where the release lost one on each lane after 25 s.
@@ -79,7 +79,7 @@ So after 40 s in which blocks came, the leader lets one lane sign it. That clear
 
 | Fault | Now |
 |---|---|
-| A sequencer gets the calls behind a refused one over and over. One whose last two sends failed by chance was given up with it, as it was before this change. | Only a call that was never answered is cleared with others, and any call needs eight failed sends in a row. `TestFlakySendsCostNoCallBehindARefusedOne` |
+| A sequencer gets the calls behind a refused one over and over. One whose last two sends failed by chance was given up with it. By my reading the earlier rule did that too. | Only a call that was never answered is cleared with others, and any call needs eight failed sends in a row. `TestFlakySendsCostNoCallBehindARefusedOne` |
 | One lucky send of the probe to a sequencer was proof, or allowed the no-op. | It takes five, or three in a row. `TestARareSendThatReachesASequencerCostsNoCall` |
 | Each takeover cost 4.5 s of suspicion, and three took a gap past 60 s. | A new holder that finds a probe compares at once. |
 
@@ -108,6 +108,7 @@ In each of these, every answer that the lane can get is the same as in an outage
 | A sequencer refuses it, no block comes and no lane is free. The release cleared that too, and lost a call in a halt. | `TestOpenBug46ALoneLaneClearsACallThatAnIdleSequencerRefuses` |
 | A sequencer refuses it, no other lane is mined, and some lane's no-op is refused too, as from a banned address. The release cleared that as well. | `TestOpenBug46ARefusedCallIsClearedBesideOnlyABannedAddress` |
 | At version 4, the lane has nothing else to send: the call is alone, and is its address's first, or follows a revert or an idle holder's restart. The release waited too. | `TestOpenBug46BeforeVersion5TheOnlyCallOfAnAddressIsCleared` |
+| During an upgrade, a store of the release leads, which gives no leave for a no-op, and no other lane is mined. That ends when the last store runs the new build. | `TestOpenBug46ARefusedCallIsClearedUnderALeaderOfVersion4` |
 
 Proof can also come too late, since each new holder gathers its own. In the sweep, three takeovers or elections within the minute took some gaps past it on 12 s blocks: on a chain without empty ones, and now and then where only other lanes give proof.
 `TestOpenBug46ARefusedCallIsClearedInTimeThroughTakeoversOnASlowIdleChain` is expected to fail.

@@ -59,3 +59,13 @@ func TestOpenBug46BeforeVersion5TheOnlyCallOfAnAddressIsCleared(t *testing.T) {
 		t.Error("it keeps its nonce")
 	}
 }
+
+func TestOpenBug46ARefusedCallIsClearedUnderALeaderOfVersion4(t *testing.T) {
+	knownbug.Expect(t, 46)
+	r := afterACall(simulatedID)
+	r.world, r.refuses = version4Rig{r}, func(tx *types.Transaction) bool { return ofCalls(tx) && tx.Nonce() > 0 }
+	r.offer(1)
+	if r.run(time.Minute); !r.hasNoop(1) {
+		t.Error("it keeps its nonce")
+	}
+}
