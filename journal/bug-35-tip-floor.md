@@ -51,7 +51,7 @@ The other let the offer fall while a learnt floor hid that it was too low. It no
 
 **A fault of that fix.** An independent tester, a model, let blocks take nothing for 8 s beside go-ethereum's oracle. It suggested our own multiplied tip, which was multiplied again: 17,800 times the usual, and it stayed there.
 I had not heeded this page's own warning. Once the offer has been multiplied, a higher suggestion is now ignored, until the offer is back and the suggestion has followed it down, or for an hour.
-`TestAMultipliedOfferIsNotMultipliedAgainByItsEcho` fails without that. On real processes the tip was back at 0.0021 gwei within the run, and a call cost 6,682 gwei on average, where it had cost 1,223,508. A leader that is elected while the echo is up still takes it for the suggestion: in `TestOpenBug35ANewLeaderTakesNoEchoForTheSuggestion` the offer is still 64 times the usual 90 blocks later.
+`TestAMultipliedOfferIsNotMultipliedAgainByItsEcho` fails without that. On real processes the tip was back at 0.0021 gwei within the run, and a call cost 6,682 gwei on average, where it had cost 1,223,508. A leader that was elected while the echo was up still took it for the suggestion, which is mended below.
 
 **A fault of that one.** Another independent tester, a model, let blocks take nothing for 4 s, and then raised the floor and the suggestion 300 times. The true rise was ignored as an echo, and 186 of 280 short-lived orders expired.
 A suggestion above every tip that we have offered or paid meanwhile cannot be our echo, so it is now taken. The multiple is dropped then, or two shards would multiply each other's echoes. `TestASuggestionAboveAllThatWasOfferedIsNoEcho` failed first.
@@ -63,6 +63,16 @@ That alone would bring back the ignored true rise, whenever a no-op had paid mor
 `TestTheEchoOfANoOpsTipIsNotTakenForTheMarket` failed first, and `TestATrueRiseIsFollowedThoughANoOpHasPaidMore` guards the other side. On real processes the tip was 0.13 gwei after the hiccup, and back at 0.0021 within 45 s.
 The cost is that a true rise just after a dear no-op is followed step by step, which can lose the first short-lived orders.
 
+**One rule for every echo.** A fourth tester, a model, had one ordinary call raised to 50 gwei while blocks took nothing. Short-lived orders then paid 37 gwei for good. I had seen that case, and kept to no-ops for fear of ignoring a true rise.
+The three cases are now one rule: a rise of the suggestion is not taken while any tip that we have offered above it can account for it. Such a tip is forgotten once endpoints have shown no echo for a while, or after an hour.
+If a short-lived call then waits, the offer goes at once to what the endpoints ask, and falls from there by steps. So a true rise costs one wait, and an echo costs a minute or two of overpaying if blocks stall again.
+`TestNoTipOfOursIsTakenForTheMarket` failed first. On real processes the later orders paid 0.03 gwei and then 0.0021. After a true rise of 300 times, with and without a stall before it, no order was lost but those of the stall.
+The first case of this page lost 1 order of 200 in two runs of five, and in one of four on the build before: that chain can keep a transaction for three of its four seconds.
+
+**Elections.** A new leader knew nothing of the multiplied offer. So it took the echo for the market, and lost the next short-lived order to a hidden floor.
+From version 5 the suggestion, the highest tip and the steps are saved with each block, in `order.Debt`. `TestANewLeaderTakesNoEchoForTheSuggestion` and `TestANewLeaderKeepsTheOfferThatMinersWant` failed first.
+On real processes the leader was killed while the offer was 64 times the usual. It was back within 45 s, where the build before stayed there. A step that is made in the last block before an election is lost.
+
 **Cost, and what stays open.** A short-lived order that waits by chance can pay up to 64 times the suggested tip, within its own limit, and so can others meanwhile.
-A floor can only be found by being passed over, so the order that first meets it is still lost if it lives for too few blocks to try each step. So can one that meets a fall, or a new leader, which starts from the suggestion again.
+A floor can only be found by being passed over, so the order that first meets it is still lost if it lives for too few blocks to try each step. So can one that meets a fall, and a new leader begins with the shortest time between falls.
 Offering the most at once would save them, and overpay on every chain whose endpoints are right. `TestOpenBug35TheFirstOrderToMeetAHiddenFloorIsMinedInAFewBlocks` shows it.

@@ -35,6 +35,9 @@ On real processes a flood of 4,800 orders took the fee to 0.96 of the ceiling, w
 All that is signed and unmined is now bounded too: by what others leave of a target, plus the gas that would lift the fee to 96% of the ceiling. `TestAFloodLeavesRoomUnderTheCeilingWithQuickBlocks` failed first.
 On real processes a flood of 4,000 took the fee to 0.96 of the ceiling, where it had reached 1.11. It drained in 8.5 s, and in 7.9 s before.
 
+With two or three shards it still reached 1.10, as another independent tester, a model, showed: each took all of that gas for its own. They now divide it equally. `TestShardsShareTheRoomUnderTheCeiling` failed first,
+and on real processes the fee reached 0.95 and 0.99 of the ceiling. A shard that floods alone now levels off further under it.
+
 ## Fixed: an address whose rights have returned
 
 An unsigned order remembers each address from which it has reverted, and waited for any other lane that works. So a normal order could pass it in a lane whose rights had returned, as the simulation's [seed 8001001](bug-87-model-chain-runs.md) found.

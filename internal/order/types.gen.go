@@ -1110,8 +1110,8 @@ func (z *Condition) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Debt) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendUint64(o, z.Gas)
 	o = msgp.AppendUint64(o, z.Anchor)
 	o = msgp.AppendUint64(o, z.Since)
@@ -1120,6 +1120,9 @@ func (z *Debt) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Tip)
 	o = msgp.AppendUint64(o, z.UrgentTip)
 	o = msgp.AppendUint64(o, z.TipFloor)
+	o = msgp.AppendUint64(o, z.Suggested)
+	o = msgp.AppendUint64(o, z.Highest)
+	o = msgp.AppendUint8(o, z.Steps)
 	return
 }
 
@@ -1196,6 +1199,30 @@ func (z *Debt) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Suggested, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Suggested")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Highest, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Highest")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Steps, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Steps")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1210,7 +1237,7 @@ func (z *Debt) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Debt) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint8Size
 	return
 }
 

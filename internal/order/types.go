@@ -469,6 +469,10 @@ type Debt struct {
 	// The rest is the market as the leader last saw it, so that the next need not wait for a block.
 	BaseFee, GasLimit        uint64
 	Tip, UrgentTip, TipFloor uint64
+	// From version 5, while endpoints may echo our own tips: the suggestion from before that, the highest of those tips,
+	// and how often the offer to short-lived orders has been multiplied.
+	Suggested, Highest uint64
+	Steps              uint8
 }
 
 // Event is one change of an order's state.

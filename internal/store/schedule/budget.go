@@ -130,13 +130,15 @@ func (m *market) leeway(p order.Priority) float64 {
 	return max(m.Target-m.othersGas(), 0) + m.gasUntil(stopsAt*float64(m.ceiling))/3
 }
 
-// mostUnmined is the gas that a priority may have signed. Quick blocks have several blocks' worth signed ahead, and all of it lifts the fee.
-func (m *market) mostUnmined(p order.Priority) float64 {
+// mostUnmined is the gas that a priority may have signed in one of so many shards. Quick blocks have several blocks' worth signed
+// ahead, and all of it lifts the fee. No shard sees what another has signed, so they divide the way to the ceiling equally.
+func (m *market) mostUnmined(p order.Priority, share float64, shards int) float64 {
 	leeway := m.leeway(p)
 	if math.IsInf(leeway, 1) {
 		return leeway
 	}
-	return leeway + max(m.gasUntil(stopsAt*float64(m.ceiling))*2/3, 0)
+	lift := max(m.gasUntil(stopsAt*float64(m.ceiling)), 0)
+	return share*(leeway-lift/3) + lift/float64(shards)
 }
 
 // level is the gas that we can go on using without moving the fee, or our share if that is more.

@@ -57,3 +57,21 @@ func TestAFloodLeavesRoomUnderTheCeilingWithQuickBlocks(t *testing.T) {
 		}
 	}
 }
+
+// Three shards that have yet to see each other's transactions sign at once.
+func TestShardsShareTheRoomUnderTheCeiling(t *testing.T) {
+	const shards = 3
+	r := newRig(16)
+	r.Scheduler = New(r.limits, shards, r, r, nil, r.clock)
+	r.profile.BlockTime, r.profile.MaxInFlight = 250*time.Millisecond, 100_000
+	r.queue = r.Track(&r.state, &r.profile)
+	for _, state := range r.lanes {
+		r.queue.AddLane(state, nil, func() bool { return true })
+	}
+	r.queue.Ceiling = baseFee * 3 / 2
+	r.block(wire.Load{BaseFee: baseFee, GasUsed: blockGas / 2})
+	r.flood("flood", 2000, order.Spec{})
+	if gas, room := float64(shards*len(r.sign())*orderGas), r.queue.market.gasUntil(float64(r.queue.Ceiling)); gas > room || gas < room/2 {
+		t.Errorf("together they sign %.0f gas, and %.0f lifts the fee to the ceiling", gas, room)
+	}
+}

@@ -14,7 +14,9 @@ import (
 
 // Chain is one chain's queue, lanes and market.
 type Chain struct {
-	id uint64
+	id     uint64
+	ledger Ledger
+	shards int
 	// state and profile are nil until the shard has a lane on the chain.
 	state   *order.Chain
 	profile *chain.Profile
@@ -65,7 +67,7 @@ func (s *Scheduler) Chain(id uint64) *Chain {
 	c := s.chains[id]
 	if c == nil {
 		c = &Chain{
-			id: id, byKey: map[common.Address]*Lane{}, sleeping: map[wire.Obstacle]int{}, unfedOf: map[string]int{}, scouts: map[post]scout{}, pacing: pacing{window: firstWindow},
+			id: id, ledger: s.ledger, shards: s.shards, byKey: map[common.Address]*Lane{}, sleeping: map[wire.Obstacle]int{}, unfedOf: map[string]int{}, scouts: map[post]scout{}, pacing: pacing{window: firstWindow},
 			named:     ledger.NewTree((*Ticket).older),
 			deadlines: ledger.NewTree(deadline.before),
 			forBlock:  ledger.NewTree(by(func(t *Ticket) uint64 { return t.nap.block })),
@@ -85,6 +87,7 @@ func (s *Scheduler) Track(state *order.Chain, profile *chain.Profile) *Chain {
 	c := s.Chain(state.ID)
 	c.state, c.profile, c.market = state, profile, newMarket(profile, state.Debt)
 	c.floor.until, c.pricedAt = s.now.Monotonic+firstFloorLife(profile), s.now.Monotonic
+	c.hurry = savedHurry(&state.Debt, profile, s.now.Monotonic)
 	c.meter.refill(&c.market)
 	return c
 }
@@ -131,7 +134,11 @@ func (c *Chain) DebtAfter(loads []wire.Load) *order.Debt {
 	if len(loads) == 0 {
 		return nil
 	}
-	return new(c.after(loads, c.state.Cursor.Number, loads[len(loads)-1].Block, func(*market) {}).Debt)
+	debt := c.after(loads, c.state.Cursor.Number, loads[len(loads)-1].Block, func(*market) {}).Debt
+	if c.ledger.Version() >= hurrySavedFrom {
+		c.hurry.save(&debt)
+	}
+	return &debt
 }
 
 // Followed takes the loads of an observation that has been applied. The chain's cursor was at from

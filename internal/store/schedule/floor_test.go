@@ -174,3 +174,81 @@ func TestATrueRiseIsFollowedThoughANoOpHasPaidMore(t *testing.T) {
 		t.Errorf("the offers are %d", offers)
 	}
 }
+
+// Blocks take nothing at first, and endpoints suggest whatever Kestrel last offered.
+func TestANewLeaderTakesNoEchoForTheSuggestion(t *testing.T) {
+	const usual = 20_000_000
+	r, offer := newRig(1), uint64(usual)
+	r.version = 5
+	for block := range 100 {
+		if block == 10 {
+			r.elect()
+		}
+		r.queue.Suggest(offer)
+		id := r.submit(order.Spec{Key: "brief", ExpiresAt: r.clock.Wall.Add(4 * r.profile.BlockTime)})
+		r.sign()
+		if offer = r.queue.Prices().Suggested; block >= 10 {
+			r.change(id, func(o *order.Order) {
+				o.State, o.Inclusion = order.Included, &order.Inclusion{Outcome: order.CallSucceeded}
+			})
+		}
+		r.block(wire.Load{BaseFee: baseFee / 10})
+	}
+	if offer != usual {
+		t.Errorf("90 blocks after miners went back to %d, the offer is %d", usual, offer)
+	}
+}
+
+func TestANewLeaderKeepsTheOfferThatMinersWant(t *testing.T) {
+	for version, kept := range map[uint8]bool{4: false, 5: true} {
+		r := newRig(1)
+		r.version = version
+		r.queue.Suggest(20_000_000)
+		offer := func() uint64 {
+			r.submit(order.Spec{Key: "brief", ExpiresAt: r.clock.Wall.Add(4 * r.profile.BlockTime)})
+			r.sign()
+			return r.queue.Prices().Suggested
+		}
+		for range 5 { // A step is saved with the block after it.
+			offer()
+			r.block(wire.Load{BaseFee: baseFee / 10})
+		}
+		before := offer()
+		r.elect()
+		r.queue.Suggest(20_000_000)
+		if after := offer(); before == 20_000_000 || after == before != kept {
+			t.Errorf("at version %d the offer was %d, and is %d", version, before, after)
+		}
+	}
+}
+
+// One order with no expiry has tipped far over the suggestion. Endpoints then suggest whatever was last paid.
+func TestNoTipOfOursIsTakenForTheMarket(t *testing.T) {
+	const usual, dear = 20_000_000, 2000 * 20_000_000
+	for _, attempt := range []order.Attempt{{Kind: order.Original}, {Kind: order.FeeBump}, {Kind: order.Noop}} {
+		r := newRig(1)
+		r.queue.Suggest(usual)
+		id := r.submit(order.Spec{Key: "dear"})
+		r.sign()
+		attempt.Fees.Tip = dear
+		r.change(id, func(o *order.Order) { o.Attempts = append(o.Attempts, attempt) })
+		offer := func(suggested uint64) uint64 {
+			r.queue.Suggest(suggested)
+			id := r.submit(order.Spec{Key: "brief", ExpiresAt: r.clock.Wall.Add(4 * r.profile.BlockTime)})
+			r.sign()
+			r.change(id, func(o *order.Order) {
+				o.State, o.Inclusion = order.Included, &order.Inclusion{Outcome: order.CallSucceeded}
+			})
+			defer r.block(wire.Load{BaseFee: baseFee / 10})
+			return r.queue.Prices().Suggested
+		}
+		for block := range 40 {
+			if got := offer([]uint64{dear, usual}[block/20]); got != usual {
+				t.Fatalf("%d blocks after a %s, the offer is %d", block, attempt.Kind, got)
+			}
+		}
+		if got := offer(dear / 2); got != dear/2 {
+			t.Errorf("long after a %s, a true rise gives an offer of %d", attempt.Kind, got)
+		}
+	}
+}

@@ -3,6 +3,7 @@ package schedule
 import (
 	"time"
 
+	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
@@ -21,12 +22,9 @@ type hurry struct {
 	suggested uint64
 	until     time.Duration
 	active    bool
-	// Until echoesUntil, unless that is zero, a higher suggestion may only be an echo of our multiplied offer, or of a no-op.
-	// No echo is above highest, which is the most that we have offered meanwhile. heard is the last suggestion, taken or not.
-	echoesUntil    time.Duration
-	highest, heard uint64
-	// Until noopUntil, unless that is zero, a no-op's echo may be yet to come.
-	noopUntil time.Duration
+	// heard is the last suggestion, taken or not.
+	heard uint64
+	own   ownTips
 	// steps is how often the offer has been multiplied. One is taken back at fallsAt, which is life after the last change.
 	// worked means that a call has been mined since, and fell that it was a fall from an offer that had worked.
 	steps         int
@@ -39,12 +37,47 @@ type hurry struct {
 	waiting *hurriedCall
 }
 
+// ownTips bounds what endpoints may echo: the tips that we have offered above their suggestion. One is forgotten once
+// they have shown no echo a while after it, or else after maxFloorLife.
+type ownTips struct {
+	// recent is the highest since the last turn, and highest since the one before. The next is due at turnAt.
+	highest, recent uint64
+	turnAt          time.Duration
+	// faded means that the last suggestion since that turn was no echo.
+	faded bool
+}
+
+func (o *ownTips) review(p *chain.Profile, now time.Duration) {
+	if now >= o.turnAt && o.faded || now >= o.turnAt+maxFloorLife || o.highest == 0 {
+		*o = ownTips{highest: o.recent, turnAt: now + firstFloorLife(p)}
+	}
+}
+
 // hurriedCall has waited since a time and a block at the present offer.
 type hurriedCall struct {
 	since, patience, expires time.Duration
 	block                    uint64
 	// heard is what the endpoints suggested when it was signed.
 	heard uint64
+}
+
+// hurrySavedFrom is the version from which the log holds a multiplied offer, so that it outlasts a term.
+const hurrySavedFrom = 5
+
+// save adds to a debt what a new leader could not tell from the endpoints' echo.
+func (h *hurry) save(d *order.Debt) {
+	d.Suggested, d.Highest, d.Steps = 0, 0, 0
+	if h.own.highest != 0 {
+		d.Suggested, d.Highest, d.Steps = h.suggested, h.own.highest, uint8(h.steps)
+	}
+}
+
+func savedHurry(d *order.Debt, p *chain.Profile, now time.Duration) hurry {
+	if d.Highest == 0 {
+		return hurry{}
+	}
+	life := firstFloorLife(p)
+	return hurry{suggested: d.Suggested, own: ownTips{highest: d.Highest, turnAt: now + life}, steps: int(d.Steps), life: life, fallsAt: now + life}
 }
 
 // noteHurry looks for a due order that is in a hurry.
@@ -55,31 +88,21 @@ func (c *Chain) noteHurry(now Clock) {
 	}
 }
 
-// suggest takes no echo, which would be multiplied again, and then hold the tip up for ever.
+// suggest takes no rise that a tip of ours can account for. Offering it would hold the suggestion up for ever.
 func (h *hurry) suggest(tip uint64) {
-	if h.heard = tip; h.echoesUntil != 0 && h.suggested != 0 && tip > h.suggested {
-		if tip <= h.highest {
-			return
-		}
+	rose := h.suggested != 0 && tip > h.suggested
+	if h.heard, h.own.faded = tip, !rose || tip > h.own.highest; !h.own.faded {
+		return
+	}
+	if h.suggested = tip; rose {
 		h.steps = 0 // It has passed the multiplied offer, and may be the echo of another shard's.
 	}
-	if h.suggested = tip; h.steps == 0 && h.noopUntil == 0 {
-		h.echoesUntil = 0
-	}
 }
 
-// offered takes a tip that the endpoints may come to echo.
+// offered takes a tip of ours, of any kind.
 func (h *hurry) offered(tip uint64) {
-	if h.echoesUntil == 0 {
-		h.highest = 0
-	}
-	h.highest = max(h.highest, tip)
-}
-
-// attempted takes a transaction as it is signed, and again if it is mined. A no-op is raised blindly, so its tip says nothing of the market.
-func (h *hurry) attempted(a *order.Attempt, m *market, now time.Duration) {
-	if h.offered(a.Fees.Tip); a.Kind == order.Noop && a.Fees.Tip > h.suggested && m.profile != nil {
-		h.echoesUntil, h.noopUntil = now+maxFloorLife, now+firstFloorLife(m.profile)
+	if tip > h.suggested {
+		h.own.highest, h.own.recent = max(h.own.highest, tip), max(h.own.recent, tip)
 	}
 }
 
@@ -108,20 +131,15 @@ func (h *hurry) review(m *market, now time.Duration) {
 	default:
 		h.life, h.fell = 0, false
 	}
-	if now >= h.noopUntil {
-		h.noopUntil = 0
-	}
-	if h.steps > 0 {
-		h.echoesUntil = now + maxFloorLife
-	} else if now >= h.echoesUntil {
-		h.echoesUntil = 0
-	}
+	h.own.review(m.profile, now)
 	switch call := h.waiting; {
 	case call == nil:
 	case m.full() || m.firstCome():
 		h.waiting = nil
 	case m.last.Block >= call.block+hurryBlocks && now-call.since >= call.patience:
-		if h.factor() < maxHurry || h.multiplied(m) < min(call.heard, h.heard) {
+		// What endpoints have asked all along may be no echo after all, and the call has no time to get there by steps.
+		asked := min(call.heard, h.heard, maxPrice)
+		for first := true; first && h.factor() < maxHurry || h.multiplied(m) < asked; first = false {
 			h.rise(m, now)
 		}
 		if call.since, call.block = now, m.last.Block; now >= call.expires {
@@ -136,7 +154,6 @@ func (h *hurry) rise(m *market, now time.Duration) {
 		h.life = min(h.life*floorLifeGrowth, maxFloorLife)
 	}
 	h.steps, h.fallsAt, h.fell, h.worked = h.steps+1, now+h.life, false, false
-	h.echoesUntil = now + maxFloorLife
 }
 
 func (h *hurry) factor() float64 {
@@ -159,5 +176,6 @@ func (h *hurry) offer(m *market) uint64 {
 }
 
 func (h *hurry) multiplied(m *market) uint64 {
-	return times(max(h.suggested, m.leastAbove(0)), h.factor())
+	base := max(h.suggested, m.leastAbove(0), 1)
+	return min(times(base, h.factor()), max(times(base, maxHurry), h.heard))
 }

@@ -140,9 +140,8 @@ func (s *Scheduler) Changed(change ledger.Change, now Clock) {
 		return
 	}
 	mined := old.State == order.Sent && o.State != order.Sent && o.Inclusion != nil && o.Adoption == nil
-	if len(o.Attempts) > len(old.Attempts) || mined && len(o.Attempts) > 0 {
-		c := s.Chain(o.Spec.ChainID)
-		c.hurry.attempted(o.Newest(), &c.market, now.Monotonic)
+	if len(o.Attempts) > len(old.Attempts) || mined && len(o.Attempts) > 1 { // A raise may have waited long.
+		s.Chain(o.Spec.ChainID).hurry.offered(o.Newest().Fees.Tip)
 	}
 	if mined {
 		s.Chain(o.Spec.ChainID).mined(o, now.Monotonic)

@@ -99,5 +99,8 @@ func (m *market) under(prices wire.Prices) wire.Prices {
 	return prices
 }
 
-// times multiplies a price. The bound is far above any ceiling, and keeps an endpoint's wild figure from overflowing.
-func times(price uint64, by float64) uint64 { return uint64(min(float64(price)*by, 1<<60)) }
+// maxPrice is far above any ceiling, and keeps an endpoint's wild figure from overflowing.
+const maxPrice = 1 << 60
+
+// times multiplies a price.
+func times(price uint64, by float64) uint64 { return uint64(min(float64(price)*by, maxPrice)) }
