@@ -114,4 +114,5 @@ Proof can also come too late, since each new holder gathers its own. In the swee
 `TestOpenBug46ARefusedCallIsClearedInTimeThroughTakeoversOnASlowIdleChain` is expected to fail.
 
 With 12 s blocks, nodes that say "nonce too high" and a refused call on every lane, the lanes after the first get their no-ops only for the last block in time. In six runs of a tester's case on real processes, three lanes took 47 to 60 s and one took 71 s.
-In the run that I read, a block had left that lane's first no-op out. I did not find out why, and the simulation does not show it, so it has no test.
+In the run that I read, a block had left that lane's first no-op out. I did not find out why, though the model's builders pass over one transaction in a hundred.
+`TestOpenBug46CallsRefusedOnEveryLaneAreClearedThoughASlowBlockLeavesANoopOut` shows that no block is left to spare, and is expected to fail.

@@ -101,6 +101,25 @@ func TestCallsThatASequencerRefusesOnEveryLaneAreCleared(t *testing.T) {
 	}, withKeys(maxKeys))
 }
 
+// The lanes that wait for the first one's no-op have one block left for their own.
+func TestOpenBug46CallsRefusedOnEveryLaneAreClearedThoughASlowBlockLeavesANoopOut(t *testing.T) {
+	knownbug.Expect(t, 46)
+	pacedScenario(t, sequencer, 12*time.Second, func(w *world, c *modelChain) {
+		c.refuses = calls
+		since, before := w.now, c.head.nonces
+		for key := range maxKeys {
+			sendOnLane(w, c, key)
+		}
+		w.await("the first no-op", func() bool { return c.head.nonces != before })
+		last := c.head.Number
+		c.shunned = func(*transaction) bool { return c.head.Number == last }
+		for key := range maxKeys {
+			cleared := func() bool { return c.head.nonces[key] > before[key] }
+			require(w.until(since+gapLimit-w.now, cleared), "the nonces are %v", c.head.nonces)
+		}
+	}, withKeys(maxKeys))
+}
+
 // lostBehindNonceChecks returns how many sound calls, one on each lane, are lost while nodes check nonces and pass nothing on.
 func lostBehindNonceChecks(w *world, c *modelChain, lasting time.Duration) (lost int) {
 	c.refuses = func(tx *transaction) bool { return tx.nonce == c.head.nonces[keyOf(tx.from)] }
