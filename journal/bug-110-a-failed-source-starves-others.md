@@ -43,3 +43,6 @@ On real processes those orders waited 75 ms at most, and 1.5 s beside 20 new han
 I began with the first, and real processes were no better. A trace of each batch showed the other two: the window had fallen from 4,096 to 16, and each order needed three checks before it counted as waiting.
 `TestRetriesThatALaneCannotKeepUpWithHoldNoOtherOrder` failed first, on retries that never had a turn, and `TestASlowStaleSourceDoesNotShrinkEveryonesBatches` fails without the third.
 On real processes, with a source that takes 200 ms, that address's plain orders waited 0.5 s, and 1 s at most. Once the source mended, its 600 took 16 s through the one lane.
+
+If those 600 were urgent, the address still starved, as a fourth tester, a model, showed. In a backlog a lane is kept for an urgent order that waits in it for its source, and some retry always did. A retry no longer keeps a lane.
+`TestUrgentRetriesKeepNoLaneToThemselves` fails without that. On real processes the others waited 0.3 s, and 26 s before. The cost is that a slower order can take a nonce ahead of an urgent one whose source has just mended.

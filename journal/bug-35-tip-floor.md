@@ -76,3 +76,4 @@ On real processes the leader was killed while the offer was 64 times the usual. 
 **Cost, and what stays open.** A short-lived order that waits by chance can pay up to 64 times the suggested tip, within its own limit, and so can others meanwhile.
 A floor can only be found by being passed over, so the order that first meets it is still lost if it lives for too few blocks to try each step. So can one that meets a fall, and a new leader begins with the shortest time between falls.
 Offering the most at once would save them, and overpay on every chain whose endpoints are right. `TestOpenBug35TheFirstOrderToMeetAHiddenFloorIsMinedInAFewBlocks` shows it.
+A true rise that one of our own tips can account for looks just like its echo, so an order with two blocks to live is lost to that too: `TestOpenBug35ATrueRiseIsTakenJustAfterAsHighATipOfOurs`.

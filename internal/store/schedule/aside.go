@@ -76,14 +76,15 @@ func sourcesOf(spec *order.Spec) string {
 	return strings.Join(slices.Compact(names), "\n")
 }
 
-func urgentlyFetches(item wire.Item) bool {
-	return item.Spec.Priority == order.Urgent && item.Spec.Fetches()
+// urgentlyFetches leaves out a retry, which is unlikely to be signed, and would keep its lane for as long as its source fails.
+func (t *Ticket) urgentlyFetches() bool {
+	return t.priority() == order.Urgent && t.order.Spec.Fetches() && !t.isRetry()
 }
 
 // keptForAside reports whether an urgent order waits in the lane for its source while the chain is full.
 // A slower order that took a nonce meanwhile would hold it up for blocks.
 func (ln *Lane) keptForAside() bool {
-	return ln.chain.backlog && slices.ContainsFunc(ln.aside, func(b *batch) bool { return slices.ContainsFunc(b.items, urgentlyFetches) })
+	return ln.chain.backlog && slices.ContainsFunc(ln.aside, func(b *batch) bool { return slices.ContainsFunc(b.tickets, (*Ticket).urgentlyFetches) })
 }
 
 // batchOf returns the batch that a write of new orders is for, or nil.

@@ -180,7 +180,7 @@ func (s *Scheduler) fill(ln *Lane, limit int, u *usage) bool {
 				break
 			}
 		}
-		if s.putBack(f); c.backlog && slices.ContainsFunc(f.items, urgentlyFetches) {
+		if s.putBack(f); c.backlog && slices.ContainsFunc(f.tickets, (*Ticket).urgentlyFetches) {
 			f.limit = len(f.items)
 		}
 	}

@@ -23,3 +23,21 @@ func TestOpenBug56AFloodLeavesUrgentOrdersALaneWhileAShortPoolHoldsTheOthers(t *
 		t.Errorf("the flood has %d nonces of the last lane", r.lanes[3].Next)
 	}
 }
+
+// A call was raised past the new floor before the leader heard the new suggestion.
+func TestOpenBug35ATrueRiseIsTakenJustAfterAsHighATipOfOurs(t *testing.T) {
+	knownbug.Expect(t, 35)
+	const usual, risen = 20_000_000, 300 * 20_000_000
+	r := newRig(1)
+	r.queue.Suggest(usual)
+	id := r.submit(order.Spec{Key: "raised"})
+	r.sign()
+	r.change(id, func(o *order.Order) {
+		o.Attempts = append(o.Attempts, order.Attempt{Kind: order.FeeBump, Fees: order.Fees{Tip: risen}})
+	})
+	r.queue.Suggest(risen)
+	r.submit(order.Spec{Key: "brief", ExpiresAt: r.clock.Wall.Add(2 * r.profile.BlockTime)})
+	if r.sign(); r.queue.Prices().Suggested < risen {
+		t.Errorf("an order with two blocks to live offers %d", r.queue.Prices().Suggested)
+	}
+}

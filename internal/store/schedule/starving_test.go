@@ -320,3 +320,27 @@ func TestASlowStaleSourceDoesNotShrinkEveryonesBatches(t *testing.T) {
 		t.Errorf("the window is %d", r.queue.window)
 	}
 }
+
+func TestUrgentRetriesKeepNoLaneToThemselves(t *testing.T) {
+	r, stale := newRig(1), pulled
+	ln := r.queue.lanes[0]
+	stale.Priority, stale.Signer = order.Urgent, &ln.state.ID.Signer
+	r.verdict = func(spec *order.Spec) *wire.Verdict {
+		if spec.Append == nil {
+			return nil
+		}
+		return &wire.Verdict{Unfed: true}
+	}
+	r.flood("stale", 600, stale)
+	r.signFor(4)
+	r.pass(2 * time.Second)
+	r.flood("plain", 2*laneRoom, order.Spec{}) // They make a backlog.
+	for range 3 {
+		for _, work := range r.holdAsides(ln) {
+			r.play(work)
+		}
+	}
+	if ln.state.Next == 0 {
+		t.Error("no plain order is signed")
+	}
+}
