@@ -66,7 +66,21 @@ My first try left that last part to the blocks' times, and failed where many blo
 
 `TestACallSentByHandDuringAnOutageHoldsItsOrder` failed before this, and the tester's cases pass. **Cost.** With several shards, stops wait for the follower to catch up, as in the last release, and so do other orders.
 
+## Reading too slowly
+
+Another independent tester, a model, showed that the reading itself stopped a sound shard. It fetched one block's transactions after another, and 16 blocks for each observation.
+It now fetches a run's transactions together, and 16 runs at once if the first does not explain the nonces. `TestBlocksThatEachHaveACallAreReadInFewRoundTrips` failed first.
+
+| On processes, one run each | Before | After |
+|---|---|---|
+| A call by hand in each block of 250 ms, with a round trip of 200 ms | 64 of 81 orders unsigned | None, and the slowest took 0.5 s |
+| A shard at version 4 that trades, with a round trip of 300 ms | 34 of 34 unsigned | None, and the slowest took 2.3 s |
+| One call at the end of an outage of 2,400 blocks, with 50 ms | A stop waited 38 s | 3 s |
+| The same with 10,000 blocks | Over 130 s | 10 s, where the last release takes about 1 s and holds nothing |
+
 ## Still open
+
+That last wait grows with the outage: `TestOpenBug105OneCallAtTheEndOfALongOutageIsFoundWithoutReadingAllOfIt`. Bisecting by nonces was not tried. It needs old state, which ordinary nodes keep for only about 128 blocks.
 
 An order that falls due within a moment of the block can be signed before the other shard has vouched for that, and within 3 s if that shard has just failed.
 Waiting for its word before every signature was not tried. It would tie each order to the slowest shard, and still miss a call that is sent by hand and not mined yet, as a single shard does.

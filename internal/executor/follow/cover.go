@@ -16,6 +16,9 @@ import (
 // maxCoverBytes keeps a cover within one log entry.
 const maxCoverBytes = 1 << 20
 
+// maxRuns is how many runs of blocks are read at once.
+const maxRuns = 16
+
 // seekCovers starts to read what the leader asks for, up to the cursor.
 func (f *Follower) seekCovers() {
 	if wanted, cursor := f.state.Uncovered, f.state.Chain.Cursor; len(wanted) > 0 && f.covering.idle(f.observedAt) {
@@ -46,17 +49,10 @@ func readCover(ctx context.Context, source Source, gap wire.Uncovered, cursor or
 	complete := func() bool {
 		return allRead && !slices.ContainsFunc(used.Slots, func(slot order.Slot) bool { return !slices.Contains(cover.Next, slot) })
 	}
-	if !complete() {
-		signers := map[common.Address]bool{}
-		for _, signer := range gap.Signers {
-			signers[signer] = true
-		}
-		blocks, _ := source.ConfirmBlocks(ctx, gap.From, int(min(cursor.Number+1-gap.From, chain.MaxBlocks)), signers) // It is asked again.
-		for _, b := range blocks {
-			if explained, _ := explain(ctx, source, []wire.Block{b}); len(explained) == 0 || !sight(cover, &b) {
-				break
-			}
-			cover.Through = b.Ref
+	// The first run is alone, since a shard's last transactions are mined soon after it stops.
+	for _, runs := range []int{1, maxRuns} {
+		if complete() || cover.Through == cursor || !readRuns(ctx, source, cover, gap.Signers, min(cursor.Number, cover.Through.Number+uint64(runs)*chain.MaxBlocks)) {
+			break
 		}
 	}
 	if allRead && (complete() || cover.Through == cursor) {
@@ -66,6 +62,54 @@ func readCover(ctx context.Context, source Source, gap wire.Uncovered, cursor or
 		return nil
 	}
 	return cover
+}
+
+// readRuns extends a cover to a block, and reports whether it got there. It makes its reads side by side, since a round trip can take longer than a block.
+func readRuns(ctx context.Context, source Source, cover *wire.Cover, addresses []common.Address, last uint64) bool {
+	signers := map[common.Address]bool{}
+	for _, signer := range addresses {
+		signers[signer] = true
+	}
+	var reads []func(Source)
+	runs := make([][]wire.Block, maxRuns)
+	for from := cover.Through.Number + 1; from <= last; from += chain.MaxBlocks {
+		run := &runs[len(reads)]
+		reads = append(reads, func(source Source) {
+			*run, _ = source.ConfirmBlocks(ctx, from, int(min(last+1-from, chain.MaxBlocks)), signers) // It is asked again.
+		})
+	}
+	if len(reads) == 0 {
+		return false
+	}
+	source.Together(reads...)
+	for some := range slices.Chunk(slices.Concat(runs...), chain.MaxBlocks) {
+		for i, explained := range explainTogether(ctx, source, some) {
+			b, at := &some[i], cover.Through
+			if !explained || b.Ref.Number != at.Number+1 || at.Hash != (common.Hash{}) && b.Parent != at.Hash || !sight(cover, b) {
+				return false
+			}
+			cover.Through = b.Ref
+		}
+	}
+	return cover.Through.Number == last
+}
+
+// explainTogether gives each block's receipts their transactions, and says for which blocks it could.
+func explainTogether(ctx context.Context, source Source, blocks []wire.Block) []bool {
+	var reads []func(Source)
+	explained := make([]bool, len(blocks))
+	for i := range blocks {
+		if explained[i] = len(blocks[i].Receipts) == 0; !explained[i] {
+			reads = append(reads, func(source Source) {
+				_, err := explain(ctx, source, blocks[i:i+1])
+				explained[i] = err == nil
+			})
+		}
+	}
+	if len(reads) > 0 {
+		source.Together(reads...)
+	}
+	return explained
 }
 
 // sight adds a block's calls that succeeded and are not accounted for, and reports whether all had room.

@@ -9,6 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -20,6 +21,24 @@ type theirChain struct {
 	// stateless means that no nonce can be read, and reads counts the blocks that were.
 	stateless bool
 	reads     int
+	// trips counts the round trips that were made one after another, and together means that several are being made as one.
+	trips    int
+	together bool
+}
+
+func (c *theirChain) trip() {
+	if !c.together {
+		c.trips++
+	}
+}
+
+func (c *theirChain) Together(reads ...func(Source)) {
+	c.trip()
+	c.together = true
+	for _, read := range reads {
+		read(c)
+	}
+	c.together = false
 }
 
 var theirLane = order.LaneID{ChainID: 1, Signer: common.Address{1}}
@@ -38,6 +57,7 @@ func (c *theirChain) nonceAfter(block uint64) (nonce int) {
 }
 
 func (c *theirChain) Confirm(_ context.Context, at order.BlockRef, _ []chain.Query) []chain.Answer {
+	c.trip()
 	answers := make([]chain.Answer, 1)
 	if !c.stateless {
 		answers[0].Status = chain.Answered
@@ -50,8 +70,9 @@ func (c *theirChain) ConfirmBlocks(_ context.Context, from uint64, count int, si
 	if !signers[theirLane.Signer] {
 		return nil, errors.New("another address is asked for")
 	}
+	c.trip()
 	for number := from; len(blocks) < count; number++ {
-		b := wire.Block{Ref: theirBlock(number)}
+		b := wire.Block{Ref: theirBlock(number), Parent: theirBlock(number - 1).Hash}
 		for nonce := c.nonceAfter(number - 1); nonce < c.nonceAfter(number); nonce++ {
 			b.Receipts = append(b.Receipts, wire.Receipt{Signer: theirLane.Signer, Hash: common.Hash{byte(nonce), byte(nonce >> 8)}})
 		}
@@ -60,7 +81,8 @@ func (c *theirChain) ConfirmBlocks(_ context.Context, from uint64, count int, si
 	return blocks, nil
 }
 
-func (*theirChain) OutsideTxs(_ context.Context, _ order.BlockRef, hashes []common.Hash) (txs []wire.OutsideTx, _ error) {
+func (c *theirChain) OutsideTxs(_ context.Context, _ order.BlockRef, hashes []common.Hash) (txs []wire.OutsideTx, _ error) {
+	c.trip()
 	for _, hash := range hashes {
 		txs = append(txs, wire.OutsideTx{Hash: hash, Nonce: order.Nonce(hash[0]) + order.Nonce(hash[1])<<8, Call: order.Call{Data: make([]byte, order.MaxStem)}})
 	}
@@ -94,5 +116,35 @@ func TestEachCallOfAnotherShardIsSightedOnceInAsFewBlocksAsTheNoncesAllow(t *tes
 		if want := c.nonceAfter(cursor); len(nonces) != want || len(slices.Compact(nonces)) != want || c.reads > c.mostReads {
 			t.Errorf("%s: it sights %d of %d calls, in %d blocks", name, len(nonces), want, c.reads)
 		}
+	}
+}
+
+// readAll returns how many round trips it takes to account for some blocks.
+func (c *theirChain) readAll(t *testing.T, blocks uint64) int {
+	gap := wire.Uncovered{ChainID: 1, From: 1, Signers: []common.Address{theirLane.Signer}, Next: []order.Slot{{Lane: theirLane}}}
+	for gap.From <= blocks {
+		cover := readCover(t.Context(), c, gap, theirBlock(blocks))
+		gap.From, gap.Next = cover.Through.Number+1, cover.Next
+	}
+	return c.trips
+}
+
+// A round trip may take as long as a block does, and orders wait for all that is unread.
+func TestBlocksThatEachHaveACallAreReadInFewRoundTrips(t *testing.T) {
+	c := theirChain{calls: map[uint64]int{}}
+	for number := range uint64(chain.MaxBlocks) {
+		c.calls[1+number] = 1
+	}
+	if trips := c.readAll(t, chain.MaxBlocks); trips > 3 {
+		t.Errorf("it takes %d", trips)
+	}
+}
+
+// The nonces say that there is a call, and not in which block.
+func TestOpenBug105OneCallAtTheEndOfALongOutageIsFoundWithoutReadingAllOfIt(t *testing.T) {
+	knownbug.Expect(t, 105)
+	c := theirChain{calls: map[uint64]int{9990: 1}}
+	if c.readAll(t, 10_000); c.reads > 1000 {
+		t.Errorf("orders wait while %d blocks are read", c.reads)
 	}
 }
