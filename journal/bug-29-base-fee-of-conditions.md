@@ -41,20 +41,25 @@ All come from address zero: a plain one, a paid one, and a paid one whose block 
 
 So the views that broke the first fix get what they got before. A check always makes the second call. A resting trigger makes it when it is first read and then about every 45 s, since it is read in every block. One that
 starts to read the base fee only in a later state can thus fire up to a minute late, and is still checked before it is signed.
-One stray error only leaves that read unknown.
 
-**Tests.** `TestAConditionSeesItsBlocksBaseFeeAndIsOtherwiseAPlainCall` takes the place of the open test, which failed until now, and runs on go-ethereum, anvil and the simulator. `TestOnlyALackOfOverridesLetsAPlainCallStandAlone` has the stray errors.
+
+**Tests.** `TestAConditionSeesItsBlocksBaseFeeAndIsOtherwiseAPlainCall` takes the place of the open test, which failed until now, and runs on go-ethereum, anvil and the simulator. `TestStrayErrorsDoNotHideTheBaseFeeFromANewCondition` has the stray errors.
 On real processes the tester's case passes: the precondition reads the true base fee and fails, and the trigger rests.
 
 **Cost.** Each distinct condition of a check takes two calls on each endpoint, and three if it reads fees. A condition that depends on both the price and the base fee waits, where it had a wrong value.
 
 **Broken again.** Another independent tester, a model, had both endpoints fail 30% of calls at random, and 97 of 101 orders traded on a false condition. Three refused probes had passed for a lack of overrides, for a minute.
-Now an endpoint that has served a paid call must serve none for 30 s before it is believed to lack them. One that is believed so is still asked, and its first answer ends the belief. The test of stray errors now fails without that wait.
+My repair (commit 6bd63f34) made an endpoint that had served a paid call serve none for 30 s before it was believed to lack them.
 A trigger with `append` was also taken for a new one at each price, which doubled its calls. It is now known without the appended bytes.
+
+**That repair held ordinary stops.** A third tester, a model, put a load balancer before nodes that differ in taking overrides. Its refusals never passed for a lack, so 59 of 80 orders whose conditions read no fee expired, with no warning.
+Judging the endpoint was the mistake, and the probes and their timers are gone. The rule is now about the condition: a refused paid call holds it only if that endpoint has shown it to read the base fee, and `status` then names the endpoint.
+Any other keeps its plain value. A condition that is new is first tried three more times, in one request, unless the endpoint has answered no paid call since it last refused all of such a request.
+`TestRefusedOverridesHoldOnlyAConditionThatIsKnownToReadTheBaseFee` came with that. On real processes all 80 confirm, behind the balancer and where overrides stop, and the case of 30% errors still trades none.
 
 **What is open.**
 
 - On a node like go-ethereum that takes no overrides, a condition still reads zero: `TestOpenBug29AConditionSeesItsBlocksBaseFeeWithoutOverrides`. Address zero cannot pay there, and any other sender changes what the call sees.
-  The only safe rule would hold every condition on such a node. An executor's very first reads can take a node for such, if five calls in a row fail by chance.
+  The only safe rule would hold every condition on such a node. The same goes for a condition's first reads on an executor, if the paid calls happen to be refused on both endpoints.
 - A price must be at least the base fee, so it hides the base fee from a view of `max(tx.gasprice, block.basefee)`, and from one that refuses any price: `TestOpenBug29AConditionSeesTheBaseFeeThatAPriceWouldHide`.
   Those look like views of the price alone, which must keep their value. Not tried: two runs of `eth_simulateV1`, which can have a base fee with no price, would find them.

@@ -1,6 +1,7 @@
 package endpoint
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -20,6 +21,8 @@ type lacks struct {
 	unreadSince, unreadAt time.Time
 	// capped is for how long reads have lacked a quorum because they met a limit of its own.
 	capped silence
+	// feeUnread is for how long it has refused the calls that show the base fee to a condition that reads it.
+	feeUnread gap
 }
 
 func (l *lacks) lacksReceipts() bool {
@@ -89,30 +92,48 @@ func (s *Set) noteRuns(queries []chain.Query, answers []chain.Answer, now time.T
 	}
 }
 
-// oraclePatience is how long the fee oracle may go unread before that is shown.
-const oraclePatience = 3 * time.Second
+// BaseFeeUnread is the Detail of a condition's answer that an endpoint would not show the base fee.
+const BaseFeeUnread = "an RPC endpoint did not answer the call with overrides that shows it the base fee"
+
+// unreadPatience is how long something that orders wait for may go unread before that is shown.
+const unreadPatience = 3 * time.Second
+
+// gap is a run of reads that failed, from since, unless that is zero, to last.
+type gap struct{ since, last time.Time }
+
+func (u *gap) note(read bool, now time.Time) {
+	if read {
+		*u = gap{}
+	} else {
+		*u = gap{cmp.Or(u.run(now), now), now}
+	}
+}
+
+// run returns since, unless the run is too old to matter.
+func (u *gap) run(now time.Time) time.Time {
+	if now.Sub(u.last) >= unsizedLasts {
+		return time.Time{}
+	}
+	return u.since
+}
+
+func (u *gap) shows(now time.Time) bool {
+	return !u.run(now).IsZero() && u.last.Sub(u.since) >= unreadPatience
+}
+
+// NoteBaseFee takes whether the endpoint showed the base fee to a condition that reads it.
+func (e *Endpoint) NoteBaseFee(shown bool, now time.Time) { e.feeUnread.note(shown, now) }
 
 // noteOracle takes the answers to a check. One that gave nothing at all is an outage, which is shown otherwise.
 func (s *Set) noteOracle(queries []chain.Query, answers []chain.Answer, now time.Time) {
 	given := func(a chain.Answer) bool { return a.Status != chain.Unknown && !a.Short }
-	var asked, unread bool
+	var asked, lacking bool
 	for i := range queries {
 		if queries[i].ReadsSurcharge() {
-			asked, unread = true, unread || !given(answers[i])
+			asked, lacking = true, lacking || !given(answers[i])
 		}
 	}
-	switch {
-	case asked && !unread:
-		s.oracleSince = time.Time{}
-	case asked && slices.ContainsFunc(answers, given):
-		if !s.oracleUnread(0, now) {
-			s.oracleSince = now
-		}
-		s.oracleAt = now
+	if asked && slices.ContainsFunc(answers, given) {
+		s.oracle.note(!lacking, now)
 	}
-}
-
-// oracleUnread reports whether recent checks have lacked the oracle's answer for at least so long.
-func (s *Set) oracleUnread(span time.Duration, now time.Time) bool {
-	return !s.oracleSince.IsZero() && s.oracleAt.Sub(s.oracleSince) >= span && now.Sub(s.oracleAt) < unsizedLasts
 }

@@ -86,3 +86,16 @@ func TestAFeeOracleThatIsRefusedIsWarnedOf(t *testing.T) {
 		t.Errorf("the warnings are %v", r.Warnings(r.now))
 	}
 }
+
+func TestAnEndpointThatHidesTheBaseFeeIsNamed(t *testing.T) {
+	r := newRig(t, &node{trip: ms}, &node{trip: ms})
+	for _, shown := range []bool{false, true} {
+		for range 5 {
+			r.pass(time.Second)
+			r.all[1].NoteBaseFee(shown, r.now)
+		}
+		if r.warns("endpoint 1 refuses eth_call with overrides") == shown {
+			t.Errorf("the warnings are %v", r.Warnings(r.now))
+		}
+	}
+}

@@ -27,8 +27,8 @@ type Set struct {
 	checks   checkWindow
 	// unsizedUntil is how long it is known that no runs can show a gas limit to be enough, and flooredUntil that some call's cannot.
 	unsizedUntil, flooredUntil time.Time
-	// The fee oracle has gone unread from oracleSince, unless that is zero, to oracleAt.
-	oracleSince, oracleAt time.Time
+	// oracle is for how long the fee oracle has gone unread.
+	oracle gap
 	// bulkAt is when BulkTurn last gave one.
 	bulkAt time.Time
 	// accountsSampled is when a spot check of accounts last began.

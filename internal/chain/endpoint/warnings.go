@@ -30,6 +30,9 @@ func (s *Set) Warnings(now time.Time) (all []wire.Warning) {
 		} else if trouble != "" && len(s.all) > 1 {
 			warn(wire.Degraded, "RPC endpoint %d %s%s", e.Place, trouble, s.without(e, now))
 		}
+		if e.feeUnread.shows(now) {
+			warn(wire.Degraded, "RPC endpoint %d refuses eth_call with overrides, so conditions that read the base fee get no answer from it, and their orders may wait", e.Place)
+		}
 		if e.capped.long() {
 			warn(wire.EndpointsTooFew, "RPC endpoint %d runs out of gas on calls that another endpoint runs. That leaves one opinion on them, so their orders wait. "+
 				"Raise its cap on gas, or add another endpoint to rpc", e.Place)
@@ -47,7 +50,7 @@ func (s *Set) Warnings(now time.Time) (all []wire.Warning) {
 		warn(wire.Degraded, "some calls carry so much data that no simulation shows what gas they need. So an order for one is given all of max_gas, "+
 			"and may wait for a block with that much room. Give those orders gas_limit, or lower max_gas")
 	}
-	if s.oracleUnread(oraclePatience, now) {
+	if s.oracle.shows(now) {
 		warn(wire.Degraded, "too few RPC endpoints answer calls of the chain's fee oracle, so orders with max_fee wait. "+
 			"If your provider allows only listed contracts, list 0x420000000000000000000000000000000000000F")
 	}

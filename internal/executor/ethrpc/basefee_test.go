@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"net/http"
-	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -59,45 +58,42 @@ func TestAConditionOnBothThePriceAndTheBaseFeeHasNoValue(t *testing.T) {
 	}
 }
 
-// feeReader is a node on which a plain call gives 0, and a paid one 7 unless it sees no base fee. It counts the calls with overrides, and refuses those that refuses says.
-func feeReader(t *testing.T, refuses func(count int64) bool) (read func(q chain.Query) string) {
+// feeReader is a node on which a plain call gives 0. A paid one gives 7 if it has a byte of data and sees a base fee. It
+// refuses the calls with overrides that refuses says, by their count.
+func feeReader(t *testing.T, refuses func(count int64) bool) (read func(data ...byte) string) {
 	var overridden atomic.Int64
-	c := startScripted(t, &script{answersCanaries: true, reply: func(call scriptedCall) string {
+	c := startScripted(t, &script{reply: func(call scriptedCall) string {
 		if len(call.Params) > 2 && refuses(overridden.Add(1)) {
 			return `"error":{"code":-32000,"message":"no"}`
-		} else if canary := call.canary(); canary != "" {
-			return canary
+		} else if len(call.Params) == 3 && !bytes.Contains(call.Params[0], []byte(`"data":"0x"`)) {
+			return fmt.Sprintf(`"result":"0x%064x"`, 7)
 		}
-		return fmt.Sprintf(`"result":"0x%064x"`, map[int]int{3: 7}[len(call.Params)])
+		return fmt.Sprintf(`"result":"0x%064x"`, 0)
 	}})
-	return func(q chain.Query) string {
-		a := c.Read(t.Context(), genesis, []chain.Query{q})[0]
+	return func(data ...byte) string {
+		q := conditionOn(baseFee)
+		q.Call.Data = data
+		a := c.Confirm(t.Context(), genesis, []chain.Query{q})[0]
 		return fmt.Sprintf("%x", a.Data[max(len(a.Data)-1, 0):])
 	}
 }
 
-func TestOnlyALackOfOverridesLetsAPlainCallStandAlone(t *testing.T) {
-	for name, c := range map[string]struct {
-		from, to int64
-		// plain is whether any read gives the plain call's value, and last what the last gives.
-		plain bool
-		last  string
-	}{
-		"one stray error":                   {1, 1, false, "07"},
-		"a few at the start":                {1, formProbes, false, "07"},
-		"a long run, after it served some":  {3, 20, false, "07"},
-		"a run at the start, and then none": {1, formProbes + 1, true, "07"},
-		"it takes none":                     {1, 1000, true, "00"},
-	} {
-		read := feeReader(t, func(count int64) bool { return c.from <= count && count <= c.to })
-		var values []string
-		for i := range byte(10) {
-			q := conditionOn(baseFee)
-			q.Call.Data = []byte{i}
-			values = append(values, read(q))
+func TestRefusedOverridesHoldOnlyAConditionThatIsKnownToReadTheBaseFee(t *testing.T) {
+	var refusing atomic.Bool
+	read := feeReader(t, func(int64) bool { return refusing.Load() })
+	for i, refuses := range []bool{false, true, true, false, true, false} {
+		refusing.Store(refuses)
+		if ordinary, fee := read(), read(1); ordinary != "00" || fee != map[bool]string{false: "07"}[refuses] {
+			t.Errorf("round %d: an ordinary condition gives %q, and one on the base fee %q", i, ordinary, fee)
 		}
-		if slices.Contains(values, "00") != c.plain || values[len(values)-1] != c.last {
-			t.Errorf("%s: the reads give %q", name, values)
+	}
+}
+
+func TestStrayErrorsDoNotHideTheBaseFeeFromANewCondition(t *testing.T) {
+	for strays := range int64(secondTries + 1) {
+		read := feeReader(t, func(count int64) bool { return count <= strays })
+		if first, second := read(1), read(1); first == "00" || second != "07" {
+			t.Errorf("after %d errors, it gives %q and %q", strays, first, second)
 		}
 	}
 }
@@ -109,10 +105,10 @@ func TestARestingTriggerIsNotAskedAnewForEachPriceThatItIsGiven(t *testing.T) {
 		trigger := conditionOn(baseFee)
 		trigger.Append = &feed
 		asked, _ := chain.Complete([]chain.Query{trigger}, map[order.Feed]chain.Fetched{feed: {Data: []byte{i}}})
-		if due := facts.due(&asked[0], true, now); (len(due) > 0) != (i == 0) {
+		if _, due := facts.due(&asked[0], true, now); (len(due) > 0) != (i == 0) {
 			t.Errorf("read %d goes with %v", i, due)
 		}
-		facts.note(&asked[0], false, now)
+		facts.note(&asked[0], feeFact{}, now)
 	}
 }
 
