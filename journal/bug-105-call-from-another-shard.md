@@ -88,3 +88,6 @@ Waiting for its word before every signature was not tried. It would tie each ord
 
 When an outage ends, a lone shard can sign an order that was already queued before its follower has reported, as the last release does.
 `TestOpenBug105AnOrderThatWasSentByHandInAnOutageIsNotSignedAtItsEnd`. A short wait for that report was not tried.
+
+The wait for the follower also holds where it only lags, which is worse than the last release. An independent tester, a model, delayed whole blocks by 2.5 s with two shards: orders waited up to 13 s, and under 1 s in the release or with one shard.
+With 1 s they did not wait. It was found too late to try a fix. Without the wait, a call that was sent by hand in the unread blocks trades again. `TestOpenBug105AFollowerThatLagsHoldsNoOrderAmongSeveralShards`.
