@@ -73,7 +73,8 @@ allows no order to be given up: 28 were, all on Ethereum, and 20 of those in C3.
 
 ## At bbe1ebb
 
-[The manual](../docs/performance.md) has the worst of three runs. Each of three machines ran C3 beside the other cases.
+[The manual](../docs/performance.md) has the worst of three runs, but for C1, which was [measured again](version-5-figures.md). Each of three machines ran C3 beside the other cases.
+Here C1 took 120, 20 and 27.3 s on Ethereum, Base and Arbitrum, against the ideal's 108, 20 and 27.0. It cost 1.04, 1.04 and 1.00 times the ideal's, and C7 counted 1.80, 1.31 and 1.39 calls for each of its orders.
 
 | Case | Seeds |
 |---|---|
