@@ -57,6 +57,10 @@ Judging the endpoint was the mistake, and the probes and their timers are gone. 
 Any other keeps its plain value. A condition that is new is first tried three more times, in one request, unless the endpoint has answered no paid call since it last refused all of such a request.
 `TestRefusedOverridesHoldOnlyAConditionThatIsKnownToReadTheBaseFee` came with that. On real processes all 80 confirm, behind the balancer and where overrides stop, and the case of 30% errors still trades none.
 
+**That rule forgot.** A fourth tester, a model, used a view of whether the fee is low. While it is low, the paid call is like the plain one, and that wiped the record that the view reads the base fee.
+One stray 403 on each endpoint then let 40 of 40 orders trade at a high fee. The record now lasts for as long as the condition is read, and a day more, at three calls a read.
+`TestAConditionThatHasReadTheBaseFeeIsNotForgottenWhileTheFeeMakesNoDifference` failed first. On real processes none traded, in that case, its control, with the 403 on one endpoint, and with half of the paid calls refused.
+
 **What is open.**
 
 - On a node like go-ethereum that takes no overrides, a condition still reads zero: `TestOpenBug29AConditionSeesItsBlocksBaseFeeWithoutOverrides`. Address zero cannot pay there, and any other sender changes what the call sees.

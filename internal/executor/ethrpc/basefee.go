@@ -151,10 +151,10 @@ func (w *threeWays) verdict() (chain.Answer, *feeFact) {
 		return *plain, &feeFact{differs: true}
 	case missing != chain.Free:
 		return chain.Answer{Detail: endpoint.BaseFeeUnread}, &feeFact{differs: true, reads: w.known.reads}
-	case endpoint.Alike(w.query, plain, paid):
-		return *plain, &feeFact{}
+	case endpoint.Alike(w.query, plain, paid): // So is a view of whether the fee is low, while it is.
+		return *plain, &feeFact{differs: w.known.reads, reads: w.known.reads}
 	case endpoint.Alike(w.query, blind, paid): // Only the price mattered, unless it hides the base fee.
-		return *plain, &feeFact{differs: true}
+		return *plain, &feeFact{differs: true, reads: w.known.reads}
 	case endpoint.Alike(w.query, blind, plain): // Only the base fee did.
 		return *paid, &feeFact{differs: true, reads: true}
 	}

@@ -89,6 +89,27 @@ func TestRefusedOverridesHoldOnlyAConditionThatIsKnownToReadTheBaseFee(t *testin
 	}
 }
 
+func TestAConditionThatHasReadTheBaseFeeIsNotForgottenWhileTheFeeMakesNoDifference(t *testing.T) {
+	value := func(v byte) chain.Answer {
+		return chain.Answer{Status: chain.Answered, Data: common.Hash{31: v}.Bytes()}
+	}
+	refused := chain.Answer{Detail: "no"}
+	w := threeWays{query: new(conditionOn(baseFee))}
+	read := func(plain, paid, blind chain.Answer) chain.Answer {
+		w.answers[chain.Free], w.answers[chain.Paid], w.answers[chain.PaidWithoutBaseFee] = plain, paid, blind
+		answer, learnt := w.verdict()
+		if learnt != nil {
+			w.known, w.known.until = *learnt, time.Now()
+		}
+		return answer
+	}
+	read(value(1), value(0), value(1)) // The view says whether the fee is low, and it is high.
+	read(value(1), value(1), value(1))
+	if a := read(value(1), refused, refused); a.Status != chain.Unknown {
+		t.Errorf("it reads %x from a base fee of zero", a.Data)
+	}
+}
+
 func TestStrayErrorsDoNotHideTheBaseFeeFromANewCondition(t *testing.T) {
 	for strays := range int64(secondTries + 1) {
 		read := feeReader(t, func(count int64) bool { return count <= strays })
