@@ -73,6 +73,14 @@ The first case of this page lost 1 order of 200 in two runs of five, and in one 
 From version 5 the suggestion, the highest tip and the steps are saved with each block, in `order.Debt`. `TestANewLeaderTakesNoEchoForTheSuggestion` and `TestANewLeaderKeepsTheOfferThatMinersWant` failed first.
 On real processes the leader was killed while the offer was 64 times the usual. It was back within 45 s, where the build before stayed there. A step that is made in the last block before an election is lost.
 
+**Another shard's echo.** A fifth tester, a model, raised one call to 50 gwei in one shard, and sent short-lived orders in the other. They paid 37 gwei for good: a shard knows only its own tips, and a suggestion that was offered was never tested downwards.
+Now a suggestion over four times the term's lowest falls like a step, once a call has been mined. If a call then waits, the offer goes back at once, and the next fall comes four times as late. Nothing falls while orders come with under five blocks to live, since they would not outlast the test.
+`TestAPassingRiseIsNotHeldUpByOfferingIt` failed first. `TestATrueRiseIsTestedRarelyAndOnlyByOrdersWithTimeForIt` guards the other side. I first guessed that a test holds calls up for three blocks. In that rig it is four, of a life of seven.
+On real processes the tip fell from 49.9 gwei to 0.003 in about 90 s, against a usual 0.0021. The tester's script stops after 50 s, at 0.19 gwei, so it still reports a fault. With 700 orders in place of 250 it passes.
+After a true rise, 200 of 200 orders confirmed in three runs of this page's first case, and in one at 300 times on chain 9001.
+The cost is that a true rise is now tested too, which delays calls and can lose an order that meets the fall.
+The tip still stays up under orders with fewer than five blocks to live: `TestOpenBug35APassingRiseFallsUnderOrdersWithFewBlocksToLive`. It also stays where it is if a leader is elected before it has fallen, since the lowest suggestion is not saved: `TestOpenBug35APassingRiseFallsAfterAnElection`.
+
 **Cost, and what stays open.** A short-lived order that waits by chance can pay up to 64 times the suggested tip, within its own limit, and so can others meanwhile.
 A floor can only be found by being passed over, so the order that first meets it is still lost if it lives for too few blocks to try each step. So can one that meets a fall, and a new leader begins with the shortest time between falls.
 Offering the most at once would save them, and overpay on every chain whose endpoints are right. `TestOpenBug35TheFirstOrderToMeetAHiddenFloorIsMinedInAFewBlocks` shows it.

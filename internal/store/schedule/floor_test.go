@@ -8,6 +8,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -250,5 +251,70 @@ func TestNoTipOfOursIsTakenForTheMarket(t *testing.T) {
 		if got := offer(dear / 2); got != dear/2 {
 			t.Errorf("long after a %s, a true rise gives an offer of %d", attempt.Kind, got)
 		}
+	}
+}
+
+// afterARise has endpoints suggest a tip that this shard never offered, and from then on what it last paid. Miners want floor.
+// An order comes in each block and lives for life blocks. It returns each block's offer.
+func afterARise(risen, floor uint64, life int, meanwhile ...func(*rig)) (offers []uint64) {
+	const usual = 20_000_000
+	r := newRig(1)
+	r.version = 5
+	r.queue.Suggest(usual)
+	r.block(wire.Load{BaseFee: baseFee / 10})
+	for _, happen := range meanwhile {
+		happen(r)
+	}
+	r.queue.Suggest(risen)
+	for range 100 {
+		id := r.submit(order.Spec{Key: "brief", ExpiresAt: r.clock.Wall.Add(time.Duration(life) * r.profile.BlockTime)})
+		r.sign()
+		offer := r.queue.Prices().Suggested
+		if offers = append(offers, offer); offer >= floor {
+			r.change(id, func(o *order.Order) {
+				o.State, o.Inclusion = order.Included, &order.Inclusion{Outcome: order.CallSucceeded}
+			})
+			r.queue.Suggest(offer)
+		}
+		r.block(wire.Load{BaseFee: baseFee / 10})
+	}
+	return offers
+}
+
+func TestAPassingRiseIsNotHeldUpByOfferingIt(t *testing.T) {
+	const usual, risen = 20_000_000, 2000 * 20_000_000
+	if offers := afterARise(risen, 0, 7); offers[0] != risen || offers[len(offers)-1] > hurryStep*usual {
+		t.Errorf("the offers are %d", offers)
+	}
+}
+
+func TestATrueRiseIsTestedRarelyAndOnlyByOrdersWithTimeForIt(t *testing.T) {
+	const risen = 300 * 20_000_000
+	for life, allowed := range map[int]int{4: 0, 7: 9} {
+		offers, low, run := afterARise(risen, risen, life), 0, 0
+		for _, offer := range offers {
+			if run++; offer >= risen {
+				run = 0
+			}
+			if low += min(run, 1); low > allowed || run > life-hurryBlocks-1 || offer > hurryStep*risen {
+				t.Fatalf("with %d blocks to live, the offers are %d", life, offers)
+			}
+		}
+	}
+}
+
+func TestOpenBug35APassingRiseFallsUnderOrdersWithFewBlocksToLive(t *testing.T) {
+	knownbug.Expect(t, 35)
+	const usual = 20_000_000
+	if offers := afterARise(2000*usual, 0, 4); offers[len(offers)-1] > hurryStep*usual {
+		t.Errorf("the offer stays at %d", offers[len(offers)-1])
+	}
+}
+
+func TestOpenBug35APassingRiseFallsAfterAnElection(t *testing.T) {
+	knownbug.Expect(t, 35)
+	const usual = 20_000_000
+	if offers := afterARise(2000*usual, 0, 7, func(r *rig) { r.elect() }); offers[len(offers)-1] > hurryStep*usual {
+		t.Errorf("the offer stays at %d", offers[len(offers)-1])
 	}
 }

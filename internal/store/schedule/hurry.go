@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
@@ -15,6 +16,8 @@ const (
 	hurryStep, maxHurry = 4, 64
 	// It rises once a call has waited for hurryBlocks, and for a part in hurryTries of the life that it had left.
 	hurryBlocks, hurryTries = 2, 4
+	// An order with testBlocks to live has time to be passed over and raised again.
+	testBlocks = 5
 )
 
 type hurry struct {
@@ -25,6 +28,9 @@ type hurry struct {
 	// heard is the last suggestion, taken or not.
 	heard uint64
 	own   ownTips
+	// lowest is the least suggestion of this term. A rise from it is not tested before testsFrom, for the sake of orders that have no time for that.
+	lowest    uint64
+	testsFrom time.Duration
 	// steps is how often the offer has been multiplied. One is taken back at fallsAt, which is life after the last change.
 	// worked means that a call has been mined since, and fell that it was a fall from an offer that had worked.
 	steps         int
@@ -90,6 +96,7 @@ func (c *Chain) noteHurry(now Clock) {
 
 // suggest takes no rise that a tip of ours can account for. Offering it would hold the suggestion up for ever.
 func (h *hurry) suggest(tip uint64) {
+	h.lowest = min(cmp.Or(h.lowest, h.suggested, tip), tip)
 	rose := h.suggested != 0 && tip > h.suggested
 	if h.heard, h.own.faded = tip, !rose || tip > h.own.highest; !h.own.faded {
 		return
@@ -107,6 +114,9 @@ func (h *hurry) offered(tip uint64) {
 }
 
 func (h *hurry) signed(o *order.Order, m *market, now Clock) {
+	if o.Deadline != 0 && o.Deadline.Sub(now.Wall) < testBlocks*m.profile.BlockTime {
+		h.testsFrom = now.Monotonic + timeToRaise(m.profile)
+	}
 	if life := o.Deadline.Sub(now.Wall); h.active && h.waiting == nil && o.Deadline != 0 && life < timeToRaise(m.profile) {
 		h.waiting = &hurriedCall{since: now.Monotonic, patience: life / hurryTries, expires: now.Monotonic + life, block: m.last.Block, heard: h.heard}
 		if h.provenAt != 0 && now.Monotonic < h.provenAt+firstFloorLife(m.profile) && o.Attempts[0].Fees.Tip >= h.proven {
@@ -128,6 +138,12 @@ func (h *hurry) review(m *market, now time.Duration) {
 	case now < h.fallsAt || m.TipFloor != 0: // A learnt floor would hide that a lower offer is too low, and then lapse.
 	case h.steps > 0:
 		h.steps, h.fallsAt, h.fell, h.worked = h.steps-1, now+h.life, h.worked, false
+	case h.active && h.worked && now >= h.testsFrom && h.suggested/hurryStep > h.lowest:
+		// Offering a rise holds it up, whoever's tip began it. So it falls like a step, and what was offered counts as ours.
+		paid := h.suggested
+		h.suggested, h.life = (paid-1)/hurryStep+1, max(h.life, firstFloorLife(m.profile))
+		h.fallsAt, h.fell, h.worked = now+h.life, true, false
+		h.offered(paid)
 	default:
 		h.life, h.fell = 0, false
 	}
