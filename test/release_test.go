@@ -39,7 +39,7 @@ func releasedData(format int) string {
 }
 
 // lastReleased is the newest format that has such a file.
-const lastReleased = 4
+const lastReleased = 5
 
 var makeReleasedData = flag.Bool("make-released-data", false, "overwrite "+releasedData(ledger.Format))
 
