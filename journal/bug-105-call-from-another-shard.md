@@ -91,3 +91,7 @@ When an outage ends, a lone shard can sign an order that was already queued befo
 
 The wait for the follower also holds where it only lags, which is worse than the last release. An independent tester, a model, delayed whole blocks by 2.5 s with two shards: orders waited up to 13 s, and under 1 s in the release or with one shard.
 With 1 s they did not wait. It was found too late to try a fix. Without the wait, a call that was sent by hand in the unread blocks trades again. `TestOpenBug105AFollowerThatLagsHoldsNoOrderAmongSeveralShards`.
+
+**Reading side by side is worse behind a small quota.** An independent tester, a model, gave the endpoints 100 calls a second. After an outage of 1,200 blocks beside a dead shard, an urgent stop waited 78 s or more, against 21 s when runs were read in turn, and 1.6 s in the last release.
+At 300 calls a second it is the other way round, 4.7 s against 19.7 s. By reading, the runs compete for the quota, and all that follows the first incomplete one is read again. There was no time to mend it.
+`TestOpenBug105OneCallAtTheEndOfALongOutageIsFoundWithoutReadingAllOfIt` shows the reading that both have in common. No test has the quota.

@@ -46,3 +46,7 @@ On real processes, with a source that takes 200 ms, that address's plain orders 
 
 If those 600 were urgent, the address still starved, as a fourth tester, a model, showed. In a backlog a lane is kept for an urgent order that waits in it for its source, and some retry always did. A retry no longer keeps a lane.
 `TestUrgentRetriesKeepNoLaneToThemselves` fails without that. On real processes the others waited 0.3 s, and 26 s before. The cost is that a slower order can take a nonce ahead of an urgent one whose source has just mended.
+
+**Still open.** A fifth tester, a model, failed a sound source for 1.5 s beside those 600. Its orders for that address then waited 18 s to over 26 s, in 5 of 5 runs, against 0.2 s with no failure and 2.1 s with no `signer`. The last release signed none.
+By reading, one failed fetch makes an order a retry, and retries stand in one line whichever source has mended. Taking turns by source should cure it. There was no time to try.
+`TestOpenBug110AnOrderWhoseSourceHasMendedDoesNotWaitBehindAnothersRetries` shows it.

@@ -72,6 +72,19 @@ T1 ran three times against a40bbd0 when only some of the fixes were in. Only the
 
 So later fixes added 3.9 calls an order. They were not measured one by one.
 
+## Whether C2 to C4 lose an order
+
+These ran at 74f708c, on cores that other work shared, so their times are not recorded.
+
+| Case | Seed | Result |
+|---|---|---|
+| C2 | 1607721368 | Did not finish: its last cancellation got no answer ([bug 120](bug-120-long-prefix-cancel.md)) |
+| C2, on a quieter machine | The same | None lost, and every target met |
+| C3 | 1755701248 | The same |
+| C4 | 2511605295 | The same |
+
+An earlier run of all the cases at once, at d8b89a4 on an overloaded machine, ended in C5 as C2 did, and gave no result.
+
 ## Not measured
 
 No other case was timed in these runs. C6, whose providers ration calls, has most to lose from them. Fixes made after 9da97a2, some to tips and to urgent orders, are in none of these figures.
