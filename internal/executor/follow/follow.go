@@ -258,12 +258,16 @@ func (f *Follower) readBlocks(ctx context.Context, source Source, head chain.Hea
 
 func (f *Follower) nextBlocks(ctx context.Context, source Source, head chain.Head) (blocks []wire.Block, err error) {
 	from, agreed := min(f.state.Next, head.Number), 1
+	shorter := head.Number < f.state.Chain.Cursor.Number
+	if shorter {
+		from = max(from, f.state.Chain.Final+1)
+	}
 	switch {
 	case !f.begun():
 		if blocks, err = source.ConfirmBlocks(ctx, head.Number, 1, f.signers); err == nil {
 			blocks[0].Receipts = nil // No lane has started.
 		}
-	case f.state.Confirm || head.Number < f.state.Chain.Cursor.Number:
+	case f.state.Confirm || shorter:
 		if blocks, err = source.ConfirmBlocks(ctx, from, 1, f.signers); err != nil {
 			return nil, fmt.Errorf("%w: %w", errUnconfirmed, err)
 		}

@@ -10,10 +10,12 @@ import (
 
 // A head below the cursor mostly means that these endpoints are behind those of the last follower. But the chain may have become shorter.
 // The ledger tells the two apart by the hash, so it is shown that block once the endpoints agree on it.
+// It is shown no final block, since endpoints that differ there may only be behind on an orphan. A chain that has truly lost
+// a final block halts when it is as long again.
 
-// mayBeShorter reports whether to show it now. A head that is not past the final block is left alone.
+// mayBeShorter reports whether to show it now.
 func (f *Follower) mayBeShorter(head chain.Head, now time.Duration) bool {
-	descending := f.observed == head.BlockRef && f.state.Next <= head.Number && !f.failed
+	descending := f.observed == head.BlockRef && f.state.Next > f.state.Chain.Final && f.state.Next <= head.Number && !f.failed
 	return head.Number > f.state.Chain.Final && f.state.Settled == nil && (descending || now-f.observedAt >= idlePeriod)
 }
 
