@@ -144,3 +144,4 @@ Each has who found it, its cause, its fix and what that cost. The README lists [
 | [118](bug-118-shards-outbid-each-other.md) | Two shards bid each other up to the ceiling for a block's room |
 | [119](bug-119-by-hand-ahead-of-the-follower.md) | A stop that fired while the follower caught up repeated a call that was sent by hand |
 | [120](bug-120-long-prefix-cancel.md) | A long cancellation by prefix is never answered |
+| [121](bug-121-behind-on-an-orphan.md) | An endpoint that was behind on an orphan halted the chain |

@@ -29,4 +29,12 @@ Between the first two commits, five of 1,850 seeds raised the false alarm of [bu
 
 In those two, no gap lasted over 31 s. They pass the simulation's own limit, that every order ends within 60 s of the healing, by waits that are each allowed, as in [bug 47](bug-47-gaps-without-a-bound.md#seven-slow-recoveries). I changed neither the waits nor that limit.
 
+**Three more of 7,000 seeds failed at 359bf631.**
+
+- **12100998** with `-endpoints` was [bug 121](bug-121-behind-on-an-orphan.md), which is fixed.
+- **12200783** with `-full 1 -slow 0.4` left a gap for 60 s, and the fault was the simulation's. Healing set a node's lag to zero, but left the imports that the lag had already put off.
+  The only node stood at block 2 or on an orphan from 36 s to 84 s, while the checker took it for sound from 48 s. I could have told the checker to excuse that time, and did not: healing now makes the node catch up, and the checker is unchanged.
+  `TestHealingEndsANodesLag` fails without that.
+- **12001593** took 68 s, in the way of 9004183: orders whose `max_fee` was under the miners' tip each held the lane for 25 s.
+
 **Test.** `TestOpenBug87AScenarioKeepsTheFinalityOfItsModelChain` shows the easing: 8 blocks, where Ethereum's model has 64. The failing runs take too long to be tests in CI.

@@ -240,6 +240,7 @@ func (c *modelChain) calm() {
 			c.publish()
 		}
 		n.tell("")
+		n.catchUp()
 	}
 	if c.crowd != nil {
 		c.crowd.rush = 1

@@ -24,6 +24,8 @@ type node struct {
 	head, final *block
 	// lag is how late it imports blocks, the last of them at importAt.
 	lag, importAt time.Duration
+	// catchUps counts the times that it dropped the imports that it had yet to make.
+	catchUps int
 	// delay is added to each round trip. Its last head reaches a client at pushedAt.
 	delay, pushedAt time.Duration
 	// hangs means that it answers nothing, and refuses nothing either.
@@ -59,7 +61,21 @@ func (c *modelChain) publish() {
 	w, head, final := c.w, c.head, c.final
 	for _, n := range c.nodes {
 		n.importAt = max(n.importAt, w.now+n.lag)
-		w.after(n.importAt-w.now, func() { n.importBlock(head, final) })
+		catchUps := n.catchUps
+		w.after(n.importAt-w.now, func() {
+			if n.catchUps == catchUps {
+				n.importBlock(head, final)
+			}
+		})
+	}
+}
+
+// catchUp ends what is left of a lag.
+func (n *node) catchUp() {
+	if c := n.chain; n.importAt > c.w.now {
+		n.importAt = c.w.now
+		n.catchUps++
+		n.importBlock(c.head, c.final)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"testing"
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -43,6 +44,19 @@ func (w *world) heal() {
 	for _, h := range w.hosts {
 		h.process.resume()
 	}
+}
+
+func TestHealingEndsANodesLag(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		n := c.nodes[0]
+		n.lag = time.Minute
+		w.run(time.Second)
+		w.heal()
+		for range 70 {
+			w.run(time.Second)
+			require(n.head.Number+1 >= c.head.Number, "the node has block %d of %d", n.head.Number, c.head.Number)
+		}
+	})
 }
 
 func (w *world) settle() {
