@@ -25,8 +25,8 @@ type LaneState struct {
 	Progress *Progress
 	// Probe asks a lane with no open slot to send a no-op, for another's Ready.WantsBlock.
 	Probe bool
-	// OwnTest answers Ready.WantsOwnTest.
-	OwnTest bool
+	// OwnTest answers Ready.WantsOwnTest. A leader of version 4 never does, and does not set Arbitrates.
+	OwnTest, Arbitrates bool
 }
 
 // Ready says how much work a lane has room for, and ends the batch that it was last given.
@@ -48,6 +48,8 @@ type Ready struct {
 	WantsBlock bool
 	// WantsOwnTest, beside it, means that nodes refuse that call, and that its no-op is to be the test if no other lane can be.
 	WantsOwnTest bool
+	// NoBlocks, beside that, means that none come. TestTaken says instead that a node took such a no-op at once.
+	NoBlocks, TestTaken bool
 }
 
 // Support is what stands behind a failed check.
