@@ -13,6 +13,8 @@ type CancelInput struct {
 	Prefix string `json:"prefix" jsonschema:"required,format=name"`
 	// Position, from GET /v1/position, spares the orders that were saved after it. A request without one cancels whatever is open when it arrives, however late.
 	Position string `json:"position,omitzero"`
+	// Stepwise asks for an answer after about a second, with a next if orders are left. It needs a position.
+	Stepwise bool `json:"stepwise,omitzero"`
 }
 
 // HeardInput is the body of POST /v1/recovery/heard.

@@ -305,6 +305,8 @@ type CancelSummary struct {
 	MayExecute int `json:"may_execute"`
 	// Confirmed orders confirmed before the cancellation reached them.
 	Confirmed int `json:"confirmed"`
+	// Next is the position for the orders that a stepwise request has not reached yet.
+	Next string `json:"next,omitzero"`
 }
 
 // Event is one change of an order's state.

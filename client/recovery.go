@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -48,6 +49,8 @@ type Recovery struct {
 	// History changes whenever a shard goes back in time, and Position also with each begin, resume and release. Both are set from version 5.
 	History  string `json:"history,omitzero"`
 	Position string `json:"position,omitzero"`
+	// Partial means that some shard is left out. Only a GET with the parameter within does that, and a begin with its position.
+	Partial bool `json:"partial,omitzero"`
 	// Released is how many orders this request released.
 	Released int `json:"released,omitzero"`
 }
@@ -161,23 +164,27 @@ func (c *Client) OutsideAsIfHeard(ctx context.Context, from string) (*OutsidePag
 }
 
 // BeginRecovery declares that the stores have lost data, which a restore does by itself. It needs an
-// admin token, like the calls below. While some shard is down it halts the others, and fails.
+// admin token, like the calls below. While some shard is down it halts the others, and waits for that one.
 func (c *Client) BeginRecovery(ctx context.Context) (*Recovery, error) {
-	patience := positionPatience
-	if deadline, ok := ctx.Deadline(); ok {
-		patience = min(patience, time.Until(deadline)/2)
+	for halted := false; ; halted = true {
+		at, err := read[Recovery](ctx, c, request{path: fmt.Sprintf("/v1/recovery?within=%dms", 1+patienceWithin(ctx).Milliseconds()), patience: bulkPatience})
+		switch {
+		case knowsNoPosition(err):
+			at = new(Recovery)
+		case err != nil && halted:
+			return nil, verdict(fmt.Errorf("some shards are halted, but another has not answered: %w", err), true)
+		case err != nil:
+			return nil, verdict(err, false)
+		}
+		r, err := c.stepAt(ctx, at, "/v1/recovery/begin", struct{}{})
+		if err != nil && halted {
+			return nil, verdict(errors.New("some shards are halted, but another may not be"), true)
+		} else if err != nil || !r.Partial {
+			return r, err
+		}
+		time.Sleep(maxPause)
 	}
-	asking, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	r, err := c.Recovery(asking)
-	if err != nil { // A late try can only halt a shard, which is better than leaving one that has lost data to sign.
-		r = new(Recovery)
-	}
-	return c.stepAt(ctx, r, "/v1/recovery/begin", struct{}{})
 }
-
-// positionPatience is how long BeginRecovery waits for every shard to answer, before it goes on without a position.
-const positionPatience = 5 * time.Second
 
 // stepOnce takes a step at the recovery's present position, so that no try of it acts after another has been answered.
 func (c *Client) stepOnce(ctx context.Context, path string, input any) (*Recovery, error) {

@@ -9,22 +9,17 @@ import (
 )
 
 // CancelPrefix cancels every open order whose key starts with prefix, which must not be empty.
-// No try of it, however late, reaches an order that is submitted after it has returned.
+// No try of it, however late, reaches an order that is submitted after it has returned, unless
+// the cluster has nodes of version 4 and a shard that is down.
 // During a recovery the error is ErrUnknown, since the stores may lack some of the orders.
 func (c *Client) CancelPrefix(ctx context.Context, prefix string) (*CancelSummary, error) {
 	var total CancelSummary
 	for wrote := false; ; wrote = true {
 		at, err := read[Position](ctx, c, request{path: "/v1/position?partial=true&prefix=" + url.QueryEscape(prefix), patience: bulkPatience})
-		if err == nil && at.Position == "" {
-			err = errors.New("the reply holds no position")
-		}
 		if err == nil {
-			var part CancelSummary
-			end := c.ask(ctx, http.MethodPost, "/v1/orders/cancel", CancelInput{Prefix: prefix, Position: at.Position})
-			err = end.decode(&part)
-			wrote = wrote || end.unsure
-			// Signed orders stay open, so each round counts them again.
-			total = CancelSummary{total.Cancelled + part.Cancelled, part.MayExecute, total.Confirmed + part.Confirmed}
+			var changed bool
+			changed, err = c.cancelAt(ctx, prefix, at.Position, &total)
+			wrote = wrote || changed
 		}
 		switch {
 		case knowsNoPosition(err):
@@ -41,17 +36,51 @@ func (c *Client) CancelPrefix(ctx context.Context, prefix string) (*CancelSummar
 	}
 }
 
+// cancelAt goes through the orders of a position step by step, so that no try takes long however many there are.
+func (c *Client) cancelAt(ctx context.Context, prefix, position string, total *CancelSummary) (wrote bool, err error) {
+	if position == "" {
+		return false, errors.New("the reply holds no position")
+	}
+	total.MayExecute = 0 // Signed orders stay open, so each position counts them again.
+	for ; position != ""; wrote = true {
+		var part CancelSummary
+		end := c.ask(ctx, http.MethodPost, "/v1/orders/cancel", CancelInput{Prefix: prefix, Position: position, Stepwise: true})
+		if err := end.decode(&part); err != nil {
+			return wrote || end.unsure, err
+		}
+		total.Cancelled += part.Cancelled
+		total.MayExecute += part.MayExecute
+		total.Confirmed += part.Confirmed
+		position = part.Next
+	}
+	return true, nil
+}
+
 // knowsNoPosition reports whether the answer came from an executor or a store of version 4, or from a gateway that does not pass that call on.
 func knowsNoPosition(err error) bool {
 	p, ok := err.(*Problem) //nolint:errorlint // A wrapped problem is an earlier try's.
 	return ok && (p.Status == http.StatusNotFound || p.Code == CodeNeedsUpgrade || p.Code == CodeUnknownField)
 }
 
+// patienceWithin is how long to wait for every shard to answer, which leaves time to go on without one.
+func patienceWithin(ctx context.Context) time.Duration {
+	if deadline, ok := ctx.Deadline(); ok {
+		return min(bulkPatience, time.Until(deadline)/2)
+	}
+	return bulkPatience
+}
+
 // cancelListed is slower than a position, and as safe: a late try names only a key that was open during the call.
 func (c *Client) cancelListed(ctx context.Context, prefix string, wrote bool) (*CancelSummary, error) {
-	recovery, err := c.Recovery(ctx)
-	if err != nil {
-		return nil, verdict(err, wrote)
+	asking, cancel := context.WithTimeout(ctx, patienceWithin(ctx))
+	defer cancel()
+	recovery, err := c.Recovery(asking)
+	if err != nil { // Version 4 lists nothing while a shard is down, and that must not keep the other shards' orders live.
+		summary, err := change[CancelSummary](ctx, c, http.MethodPost, "/v1/orders/cancel", CancelInput{Prefix: prefix})
+		if err != nil && wrote {
+			err = verdict(errors.New(err.Error()), true)
+		}
+		return summary, err
 	}
 	var keys []string
 	for order, err := range c.Orders(ctx, prefix) {

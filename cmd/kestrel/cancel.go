@@ -5,11 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"slices"
 	"strconv"
 	"strings"
 
+	"github.com/go-json-experiment/json"
 	"golang.org/x/term"
 
 	"github.com/kestrel-perps/kestrel/client"
@@ -38,7 +40,7 @@ func (c *cancelCommand) Run(ctx context.Context) error {
 				return err
 			}
 		}
-		return askAPI(ctx, &c.apiFlags, tables.CancelSummary, c.sweep)
+		return c.cancelPrefix(ctx)
 	}
 	return c.withClient(func(api *client.Client) error {
 		results := make([]client.Result, len(c.Keys))
@@ -96,6 +98,34 @@ func (c *cancelCommand) count(ctx context.Context, api *client.Client) (string, 
 		}
 	}
 	return strconv.Itoa(count), nil
+}
+
+// cancelPrefix gives each step the whole timeout, so that no number of orders is too many. Steps that only repeat
+// earlier ones, while a shard is down, get no more time.
+func (c *cancelCommand) cancelPrefix(ctx context.Context) error {
+	ctx, renew, done := c.whileAnswered(ctx)
+	defer done()
+	var positions int
+	var repeating bool
+	answered := func(try *client.Try) {
+		var at client.Position
+		switch {
+		case try.Status != http.StatusOK && try.Status != http.StatusAccepted:
+		case !strings.HasPrefix(try.Path, "/v1/position"):
+			if !repeating {
+				renew()
+			}
+		case json.Unmarshal(try.Reply, &at) == nil:
+			repeating, positions = at.Partial && positions > 0, positions+1
+		}
+	}
+	return c.withWatchedClient(answered, func(api *client.Client) error {
+		summary, err := c.sweep(ctx, api)
+		if err != nil {
+			return err
+		}
+		return printAnswer(&c.apiFlags, tables.CancelSummary, summary)
+	})
 }
 
 // sweep says when nothing matched, since a mistyped prefix leaves its orders live.

@@ -103,6 +103,14 @@ func (f *apiFlags) trying(ctx context.Context) (context.Context, context.CancelF
 	return context.WithTimeoutCause(ctx, limit, silent)
 }
 
+// whileAnswered bounds a call of many requests. Each renew gives it the whole limit again.
+func (f *apiFlags) whileAnswered(ctx context.Context) (_ context.Context, renew, done func()) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	limit, silent := f.patience()
+	silence := time.AfterFunc(limit, func() { cancel(silent) })
+	return ctx, func() { silence.Reset(limit) }, func() { silence.Stop(); cancel(nil) }
+}
+
 // waiting bounds a wait for an order, or for events.
 func (f *apiFlags) waiting(ctx context.Context) (context.Context, context.CancelFunc) {
 	if f.Timeout == 0 {
@@ -127,18 +135,15 @@ func askAPI[T any](ctx context.Context, f *apiFlags, table func(io.Writer, T) er
 // listAPI prints up to limit orders, or all if that is 0. The timeout is for each page, so a long
 // list is not cut short.
 func listAPI(ctx context.Context, f *apiFlags, limit uint, table func(io.Writer, []*client.Order) error, call func(context.Context, *client.Client) iter.Seq2[*client.Order, error]) error {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	patience, silent := f.patience()
-	silence := time.AfterFunc(patience, func() { cancel(silent) })
-	defer silence.Stop()
+	ctx, renew, done := f.whileAnswered(ctx)
+	defer done()
 	warn := sync.OnceFunc(func() { fmt.Fprintln(os.Stderr, "kestrel: a recovery is under way, so orders may be missing") })
 	answered := func(try *client.Try) {
 		var page struct {
 			Recovering bool `json:"recovering"`
 		}
 		if try.Status == http.StatusOK { // A page may be empty.
-			if silence.Reset(patience); json.Unmarshal(try.Reply, &page) == nil && page.Recovering {
+			if renew(); json.Unmarshal(try.Reply, &page) == nil && page.Recovering {
 				warn()
 			}
 		}

@@ -38,7 +38,7 @@ export interface KestrelConfig {
    * write six times what such writes have been taking, from 50 to 250.
    */
   hedgeAfterMs?: number;
-  /** How long a call keeps retrying. Default 30,000. `wait`, `events` and `replay` end only with their signal. */
+  /** How long a call keeps retrying. Default 30,000. `wait`, `events` and `replay` end only with their signal, and `cancelPrefix` has this for each step. */
   timeoutMs?: number;
 }
 
@@ -158,12 +158,19 @@ export class Kestrel {
    * submitted after it has returned. The counts leave out what a lost try cancelled.
    */
   cancelPrefix(prefix: string, options?: CallOptions): Promise<CancelSummary> {
-    const { signal, end } = new Deadline(this.#timeoutMs, options?.signal);
-    const send = <T>(request: Request) => this.#executors.send<T>({ ...request, patienceMs: bulkPatienceMs }, signal);
+    const limit = new Deadline(this.#timeoutMs, options?.signal);
+    const { signal } = limit;
+    const progressed = () => limit.reset(this.#timeoutMs);
+    const send = <T>(request: Request, until = signal) =>
+      this.#executors.send<T>({ ...request, patienceMs: bulkPatienceMs }, until);
+    const recovery = () => {
+      const brief = new Deadline(Math.min(bulkPatienceMs, this.#timeoutMs / 2), signal);
+      return send<Recovery>({ method: "GET", path: "/v1/recovery" }, brief.signal).finally(brief.end);
+    };
     const list = () => this.list(prefix, { signal });
     // Many run at once, and Node warns of a signal with over ten listeners.
-    const cancel = (key: string) => this.cancel(key, { signal: AbortSignal.any([signal]) });
-    return sweep({ send, list, cancel }, prefix, signal).finally(end);
+    const cancel = (key: string) => this.cancel(key, { signal: AbortSignal.any([signal]) }).finally(progressed);
+    return sweep({ send, recovery, progressed, list, cancel }, prefix, signal).finally(limit.end);
   }
 
   /**

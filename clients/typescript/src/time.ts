@@ -14,7 +14,7 @@ export class Deadline {
 
   reset(ms: number): void {
     clearTimeout(this.#timer);
-    if (ms === Infinity) return;
+    if (ms === Infinity || this.signal.aborted) return;
     this.#timer = setTimeout(() => this.#controller.abort(new DOMException("timed out", "TimeoutError")), ms);
   }
 

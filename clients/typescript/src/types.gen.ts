@@ -486,6 +486,10 @@ export interface CancelSummary {
    * `confirmed` orders confirmed before the cancellation reached them.
    */
   confirmed: number;
+  /**
+   * `next` is the position for the orders that a stepwise request has not reached yet.
+   */
+  next?: string;
 }
 
 /**
@@ -931,6 +935,10 @@ export interface Recovery {
    */
   history?: string;
   position?: string;
+  /**
+   * `partial` means that some shard is left out. Only a GET with the parameter within does that, and a begin with its position.
+   */
+  partial?: boolean;
   /**
    * `released` is how many orders this request released.
    */

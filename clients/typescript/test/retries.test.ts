@@ -307,6 +307,35 @@ test("every try of a cancellation by prefix carries a position, until one covers
   );
 });
 
+test("a cancellation by prefix goes on from each step's next, and adds the steps up", async (t) => {
+  const step = (next?: string) => reply(200, { cancelled: 1, may_execute: 2, confirmed: 0, next });
+  const { kestrel, seen } = await cluster(t, [reply(200, { position: "p1" }), step("p2"), cut, step()]);
+  assert.deepEqual(await kestrel.cancelPrefix("{a}"), { cancelled: 2, mayExecute: 4, confirmed: 0 });
+  assert.deepEqual(
+    seen.slice(1).map(({ body }) => JSON.parse(body)),
+    ["p1", "p2", "p2"].map((position) => ({ prefix: "{a}", position, stepwise: true })),
+  );
+});
+
+test("each step of a cancellation by prefix has the whole timeout", async (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  let steps = 0;
+  t.mock.method(globalThis, "fetch", async (_: string, { signal }: { signal: AbortSignal }) => {
+    await new Promise(setImmediate);
+    t.mock.timers.tick(100);
+    signal.throwIfAborted();
+    const next = ++steps < 20 ? "p" : undefined;
+    return Response.json({ position: "p", cancelled: 1, may_execute: 0, confirmed: 0, next });
+  });
+  assert.equal((await new Kestrel({ api: ["http://a"], token: "t", timeoutMs: 500 }).cancelPrefix("a")).cancelled, 19);
+});
+
+test("version 4 is sent the bare prefix if it cannot show every shard", async (t) => {
+  const { kestrel, seen } = await cluster(t, [unmarked(404, "not_found"), unmarked(404, "not_found"), counts(1)]);
+  assert.equal((await kestrel.cancelPrefix("{a}")).cancelled, 1);
+  assert.equal(seen.at(-1)?.body, '{"prefix":"{a}"}');
+});
+
 for (const [name, first] of Object.entries({
   "gives no position": [unmarked(404, "not_found")],
   "takes no position": [reply(200, { position: "p" }), unmarked(400, "unknown_field")],

@@ -43,6 +43,8 @@ const (
 // flood of one kind leaves room for the others, cancellations above all.
 type limits struct {
 	connections, bodyBytes quota
+	// sweepStep is how long a stepwise cancellation goes on to further pages.
+	sweepStep time.Duration
 	// pauses bounds how long a change of settings may have waited to be read.
 	pauses                                                                    pauses
 	submits, batches, cancels, positions, reads, pages, waits, streams, admin quota
@@ -50,6 +52,7 @@ type limits struct {
 
 func newLimits() *limits {
 	return &limits{
+		sweepStep: time.Second,
 		// A quarter of the descriptors is kept for the stores, the signers and the chains.
 		connections: quota{max: int64(min(32_768, ops.Descriptors()/4*3))},
 		bodyBytes:   quota{max: 256 << 20, of: "bytes of request bodies"},

@@ -2,7 +2,10 @@ package api
 
 import (
 	"cmp"
+	"encoding/base64"
+	"math"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"github.com/kestrel-perps/kestrel/client"
@@ -10,9 +13,46 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-// A position is each shard's next order ID, or zero for a shard that it leaves out. A cancellation by prefix
-// that carries one has the same effect whenever it arrives, so it may be retried and hedged. One more number follows,
-// which is not zero if a shard was recovering: orders that it had lost come back after the position. Then come the shards' generations.
+// pastEveryKey sorts after every key, since keys are printable ASCII.
+const pastEveryKey = "\x7f"
+
+// A position stands for the orders under a prefix that had been saved when it was taken. A cancellation
+// that carries one has the same effect whenever it arrives, so it may be retried and hedged.
+type position struct {
+	// before holds each shard's next order ID, or zero for a shard that is left out.
+	before cursor
+	// generations are the shards' own. They are nil without a position, and then every ID is below before.
+	generations cursor
+	// recovering means that a shard was: orders that it had lost come back after the position.
+	recovering bool
+	// after holds each shard's last key that has been dealt with.
+	after []string
+}
+
+func (p *position) encode(salt string) string {
+	keys, recovering := strings.Join(p.after, "\n"), cursor{0}
+	if p.recovering {
+		recovering[0] = 1
+	}
+	text := slices.Concat(p.before, recovering, p.generations).encode(salt + keys)
+	if keys != "" {
+		text += "." + base64.RawURLEncoding.EncodeToString([]byte(keys))
+	}
+	return text
+}
+
+func parsePosition(text, salt string, shards int) (p position, valid bool) {
+	if p.after = make([]string, shards); text == "" {
+		p.before = slices.Repeat(cursor{math.MaxUint64}, shards)
+		return p, true
+	}
+	numbers, tail, _ := strings.Cut(text, ".")
+	keys, _ := base64.RawURLEncoding.DecodeString(tail) // The checksum covers them.
+	all, _ := parseCursor(numbers, salt+string(keys), 2*shards+1)
+	copy(p.after, strings.Split(string(keys), "\n"))
+	p.before, p.recovering, p.generations = all[:shards], all[shards] != 0, all[shards+1:]
+	return p, all.encode(salt+string(keys)) == numbers
+}
 
 func (s *server) positionSalt(prefix string) string { return s.Node.Cluster.ID + " position " + prefix }
 
@@ -27,15 +67,15 @@ func (s *server) position(x *exchange) *client.Problem {
 		return refusal
 	}
 	next, generations := make(cursor, len(s.Store.Shards)), make(cursor, len(s.Store.Shards))
-	var recovering atomic.Uint64
+	var recovering atomic.Bool
 	refusals := onEach(s.shardsWith(prefix), func(shard *storeclient.Shard) *client.Problem {
-		const pastEveryKey = "\x7f" // The page is empty, so it takes no share of what may be read.
+		// The page is empty, so it takes no share of what may be read.
 		page, refusal := read(x.request.Context(), shard, wire.Request{List: &wire.List{Prefix: prefix, After: pastEveryKey, Limit: 1}, By: x.token.Name})
 		if refusal != nil {
 			return refusal
 		}
 		if incomplete(page) {
-			recovering.Store(1)
+			recovering.Store(true)
 		}
 		if next[shard.Number], generations[shard.Number] = page.Cursor, page.Generation; page.Cursor == 0 {
 			return problem(client.CodeNeedsUpgrade, "the leader of shard %d has an older build, which gives no position; list the orders and cancel each by its key", shard.Number)
@@ -49,6 +89,7 @@ func (s *server) position(x *exchange) *client.Problem {
 	if refusal != nil && (!partial || !slices.Contains(refusals, nil)) {
 		return refusal
 	}
-	x.sendValue(client.Position{Position: slices.Concat(next, cursor{recovering.Load()}, generations).encode(s.positionSalt(prefix)), Partial: refusal != nil})
+	at := position{before: next, generations: generations, recovering: recovering.Load()}
+	x.sendValue(client.Position{Position: at.encode(s.positionSalt(prefix)), Partial: refusal != nil})
 	return nil
 }

@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"slices"
 	"strconv"
@@ -59,16 +60,25 @@ func (s *server) stepShards(x *exchange, step wire.Recover) ([]*wire.Recovery, *
 }
 
 func (s *server) stepShardsAt(x *exchange, step wire.Recover, position cursor) ([]*wire.Recovery, *client.Problem) {
+	views, refusals := s.tryShards(x.request.Context(), x, step, position)
+	return views, cmp.Or(refusals...)
+}
+
+// tryShards takes a step on the shards that the position does not leave out. Those, and any that fail, get the view absent.
+func (s *server) tryShards(ctx context.Context, x *exchange, step wire.Recover, position cursor) ([]*wire.Recovery, []*client.Problem) {
 	step.By = x.token.Name
-	views := make([]*wire.Recovery, len(s.Store.Shards))
-	refusal := cmp.Or(onEach(s.Store.Shards, func(shard *storeclient.Shard) *client.Problem {
-		reply, refusal := read(x.request.Context(), shard, wire.Request{Recover: stepOn(position, shard.Number, step)})
+	views := slices.Repeat([]*wire.Recovery{absent}, len(s.Store.Shards))
+	return views, onEach(s.Store.Shards, func(shard *storeclient.Shard) *client.Problem {
+		own := stepOn(position, shard.Number, step)
+		if own.At != nil && *own.At == *absent.At {
+			return nil
+		}
+		reply, refusal := read(ctx, shard, wire.Request{Recover: own})
 		if refusal == nil {
 			views[shard.Number] = reply.Recovery
 		}
 		return refusal
-	})...)
-	return views, refusal
+	})
 }
 
 // changeShards is stepShards for a step that changes something.
@@ -111,6 +121,9 @@ func (s *server) answerStep(x *exchange, take func(*exchange, wire.Recover) ([]*
 	all.Clients, _ = replays(views)
 	all.Roll = s.roll(views)
 	all.History, all.Position = s.nameStanding(views)
+	if all.Partial = slices.Contains(views, absent); all.Partial {
+		all.History = ""
+	}
 	x.sendValue(all)
 	return nil
 }
@@ -130,7 +143,22 @@ func shardRecoveryOf(shard int, view *wire.Recovery) client.ShardRecovery {
 }
 
 func (s *server) recovery(x *exchange) *client.Problem {
-	return s.answerStep(x, s.stepShards, wire.Recover{})
+	if !x.query.Has("within") {
+		return s.answerStep(x, s.stepShards, wire.Recover{})
+	}
+	within, valid := parseDuration(x.query.Get("within"))
+	if !valid || within <= 0 {
+		return fieldProblem(client.CodeInvalidField, "within", "must be a duration, such as 2s or 500ms")
+	}
+	return s.answerStep(x, func(x *exchange, step wire.Recover) ([]*wire.Recovery, *client.Problem) {
+		ctx, cancel := context.WithTimeout(x.request.Context(), within)
+		defer cancel()
+		views, refusals := s.tryShards(ctx, x, step, nil)
+		if !slices.Contains(refusals, nil) {
+			return nil, refusals[0]
+		}
+		return views, nil
+	}, wire.Recover{})
 }
 
 func (s *server) begin(x *exchange) *client.Problem {

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"math"
 	"slices"
 
 	"github.com/kestrel-perps/kestrel/client"
@@ -9,6 +10,9 @@ import (
 
 // A request that a network holds up must not act in a recovery that its sender never saw. So a replay's submissions name
 // the history, which is each shard's generation. An operator's step names the position, which also counts the steps taken.
+
+// absent stands for a shard that has not answered. A position leaves it out, so that begin can halt the others and yet never acts late.
+var absent = &wire.Recovery{Next: wire.StepNone, At: &wire.RecoveryPosition{Generation: math.MaxUint64}}
 
 func (s *server) historySalt() string { return s.Node.Cluster.ID + " history" }
 func (s *server) stepsSalt() string   { return s.Node.Cluster.ID + " steps" }
@@ -55,6 +59,16 @@ func (s *server) atPosition(handle func(*exchange) *client.Problem) func(*exchan
 		}
 		return handle(x)
 	}
+}
+
+// everywhere is atPosition for a step that may not leave a shard out.
+func (s *server) everywhere(handle func(*exchange) *client.Problem) func(*exchange) *client.Problem {
+	return s.atPosition(func(x *exchange) *client.Problem {
+		if slices.Contains(x.position, absent.At.Generation) {
+			return fieldProblem(client.CodeInvalidField, "position", "leaves a shard out, which only begin allows")
+		}
+		return handle(x)
+	})
 }
 
 // stepOn returns a step as it is for one shard of a position, which may be nil.

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/kestrel-perps/kestrel/client"
@@ -21,14 +23,19 @@ type played struct {
 	ledger *ledger.Ledger
 	// beforeSubmit may take the request's place, by returning false.
 	beforeSubmit func() bool
+	// others plays every shard but the first.
+	others func(*wire.Request) *wire.Reply
 }
 
 func (r *rig) playLedger() *played {
 	p := &played{ledger: must.Get(ledger.Open(&memdisk.Disk{}, 0, 1))}
 	p.apply(ledger.Op{Raise: ledger.Format})
-	r.play(func(_ int, request *wire.Request) *wire.Reply {
+	r.play(func(shard int, request *wire.Request) *wire.Reply {
 		p.mu.Lock()
 		defer p.mu.Unlock()
+		if shard > 0 {
+			return p.others(request)
+		}
 		if step := request.Recover; step != nil {
 			if p.ledger.Recovering() {
 				step.Begin = nil
@@ -149,5 +156,32 @@ func TestBeginHaltsAShardWhileAnotherIsDown(t *testing.T) {
 	})
 	if _, err := r.client().BeginRecovery(ctx); !errors.Is(context.Cause(ctx), halted) {
 		t.Errorf("shard 0 was not told: %v", err)
+	}
+}
+
+func TestALateBeginThatWasSentWhileAShardWasDownHaltsNothingThatWasResumed(t *testing.T) {
+	r := newRig(t, 2)
+	p := r.playLedger()
+	var back, told atomic.Bool
+	p.with(func() {
+		p.others = func(request *wire.Request) *wire.Reply {
+			if !back.Load() {
+				return &wire.Reply{Problem: wire.Busy}
+			}
+			told.Store(told.Load() || request.Recover.Begin != nil)
+			return &wire.Reply{Recovery: &wire.Recovery{Next: wire.StepNone, At: new(wire.RecoveryPosition)}}
+		}
+	})
+	var first *client.Try
+	must.Get(r.watchedClient(func(try *client.Try) {
+		if try.Method == http.MethodPost && !back.Swap(true) {
+			first = try
+		}
+	}).BeginRecovery(t.Context()))
+	r.expect("POST "+strings.Replace(first.Path, "begin", "resume", 1), "{}", http.StatusBadRequest, client.CodeInvalidField)
+	must.Get(r.client().Resume(t.Context(), false))
+	r.send(r.request("POST "+first.Path, ""))
+	if now := must.Get(r.client().Recovery(t.Context())); len(now.Shards) > 0 || !told.Load() {
+		t.Errorf("shard 1 was told: %t; the late try left %+v", told.Load(), now)
 	}
 }
