@@ -39,6 +39,8 @@ A gateway that retries a `POST` by itself hid its first try behind Kestrel's ref
 
 **Cost.** Behind any proxy or NAT, and always in TypeScript, a write that has met a 408, 429 or 503 and is not saved in the end is unknown.
 
-**Still open.** A lasting refusal is believed, though the gateway's first try may have met a token that has since been revoked, or another policy while that try is still on its way.
+## What is left
+
+**No fix is possible** that keeps refusals usable. A lasting refusal is believed, though the gateway's first try may have met a token that has since been revoked, or another policy while that try is still on its way.
 The client gets the same bytes as for a wrong token, and an executor must tell a caller without one nothing about a key. So the only cure is to call every 401, 403 and 422 behind a proxy unknown, and a program that follows the manual would then send a mistaken order for ever.
 `TestOpenBug10AGatewaysOwnRetryAcrossARevocationHidesNoSavedOrder`.

@@ -24,12 +24,6 @@ Both new clients cancelled 30 of 30 on a cluster of the last release, and so did
 
 **Cost.** One more round trip and one more checkpoint for each call.
 
-**Still open.**
-
-- A request with no position, as released clients send. No fix exists. Take a client that cancels, gets 200, places a stop, and then either cancels again or has its first call's other try arrive. Released clients send no time, number or key with a try,
-  and a proxy can deliver it on a new connection, so the executor gets the same bytes at the same moment in both histories. One needs the stop cancelled, and the other spared. Refusing the second request would leave a released client's deliberate cancellation undone, and its stop would trade.
-  `TestOpenBug12ALateCancellationWithoutAPositionSparesLaterOrders`.
-
 **A position from before a restore.** Another independent tester, a model, sent one again after a recovery, and it cancelled a newer order, since IDs are used again. A position now has each shard's generation,
 and with another it cancels nothing and gets 504 `recovering`. `TestAPositionFromBeforeARestoreCancelsNothing` was written after the fix.
 
@@ -46,7 +40,27 @@ The generation alone was not enough: a `begin` during a recovery does nothing, a
 
 **A fault of that fix,** found by an independent tester, a model. While one shard was down, `begin` got no position and halted no shard, so 10 of 20 orders ran. It now goes on without a position after 5 s.
 Such a try may arrive late, but can only halt a shard again. `TestBeginHaltsAShardWhileAnotherIsDown` failed before. On processes, 0 of 20 orders then ran.
-To do harm, it must be held up for a whole recovery. A position for only the shards that answer would close that, and was not built. `TestOpenBug12ALateBeginWithoutAPositionHaltsNothingThatWasResumed`.
 
 Another found that a deadline of 5 s or less was used up by that wait, so no shard was halted. The wait now takes at most half of the time that is left.
 `TestBeginIsSentWithinAShortDeadlineThoughNoPositionComes` failed first. On processes, `--timeout 5s` halted 6 of 6 lanes, as the default did.
+
+**The rule that replaced both.** `GET /v1/recovery?within=D` gives a position that leaves out the shards which have not answered by then. `begin` halts the others at that position, and the client repeats both until no shard is left out.
+So no `begin` goes without a position, and `resume` and `release` refuse one that leaves a shard out. The test of a short deadline had demanded the blind try, and is now `TestBeginHaltsTheOtherShardsWithinAShortDeadline`.
+
+`TestALateBeginThatWasSentWhileAShardWasDownHaltsNothingThatWasResumed` has a real ledger. On real processes, with one shard of two down, `--timeout 2s` halted the other's 6 lanes.
+Every `begin` was then sent again after the recovery. The build before halted both shards again, and this one none.
+
+## A shard of version 4 that is down
+
+Listing and cancelling by key began by reading the recovery, which needs every shard. So while one was down during an upgrade, the new clients cancelled nothing, where the released ones cancelled the other shards' orders.
+If that reading has no answer in 3 s, or in half of the time that is left, they now send the bare prefix, as the released clients do. An order that stays live is worse than the chance of a late try.
+
+`TestAShardOfVersion4ThatIsDownKeepsNoOtherShardsOrdersLive`. On processes of the last release with one shard of two down, RESULT12C
+
+## What is left
+
+| Part | Standing |
+|---|---|
+| A cancellation by prefix without a position | **No fix is possible.** Take a client that cancels, gets 200, places a stop, and then either cancels again or has its first call's other try arrive. Released clients send no time, number or key with a try, and a proxy can deliver it on a new connection. So the executor gets the same bytes at the same moment in both histories. One needs the stop cancelled, and the other spared. Refusing both would leave a released client's deliberate cancellation undone, and its stop would trade. `TestOpenBug12ALateCancellationWithoutAPositionSparesLaterOrders` |
+| A `begin`, `resume` or `release` without a position | **No fix is possible,** by the same argument: a late try is the bytes of a fresh call, which a released command must still be able to make. `TestOpenBug12ALateBeginWithoutAPositionHaltsNothingThatWasResumed` |
+| New clients on nodes of version 4 | **No fix is possible** in this build. Those nodes give no position, and while a shard is down they list no orders of the others, except under a whole tag. |

@@ -1,13 +1,28 @@
-# Bug 120: a long cancellation by prefix is never answered
+# Bug 120: a long cancellation by prefix was never answered
 
-**Found by** a model that ran the benchmarks on a machine which was short of CPU. **Open.** There was no time for a fix.
+**Found by** a model that ran the benchmarks on a machine which was short of CPU.
 
-**How it showed.** `C2` ends by cancelling its flood. With 97,000 included orders under the prefix, the queued ones were cancelled within 20 s, but the call had no answer after 90 s. `C5` had failed in the same way, with 58,000.
-The same seed of `C2` passed on a quieter machine.
+**How it showed.** `C2` ends by cancelling its flood. With 97,000 included orders under the prefix, the call had no answer after 90 s.
+To show the cause, a cluster got 60,000 signed orders and then 100 stops whose keys sort last, and its executors were frozen for 200 ms in every 210. One pass took 27 s.
+`kestrel cancel` and the TypeScript client both gave up, and all 100 stops stayed live.
 
-**Cause, by reading.** The executor goes through the open orders page by page, and a signed order stays open, so each try goes through all of those again. Both clients end a try after 8 s.
-If one pass takes longer, none finishes, and each hedge adds to the load. The passes were not timed. The last release has the same limit, and was not run.
+**Cause.** The executor goes through the open orders page by page, and a signed order stays open, so each try went through all of those again. Both clients end a try after 8 s.
 
-**Test.** `TestOpenBug120ACancellationByPrefixThatTakesTenSecondsIsAnswered` has executors that take 10 s. Its control, with 5 s, passes.
+**Fix.** A request may be `stepwise`. It then stops after a second, and answers with a position that also holds each shard's last key. The clients go on from there, so a try that fails costs one step.
+A shard that fails keeps its place while the others finish. The command's `--timeout` and the TypeScript client's `timeoutMs` now apply to each step, or a long enough pass would have outlasted those in the same way.
 
-**Left to try.** A try that ran out of time could double the next one's, in both clients. Or the executor could answer with the key that it has reached, and the client go on from there.
+| Option | Verdict |
+|---|---|
+| Double each try's time | An election would still cost the whole pass, and a hanging executor would cost ever more. Not built. |
+| One key for all shards, as in a listing | A shard that fails would stop the others. Not built. |
+| A key for each shard, in the position | Chosen |
+
+**Tests.** `TestACancellationByPrefixThatTakesTenSecondsIsAnswered` was the open test, whose executors now know of steps. Those in `api/sweep_test.go`, and two in the TypeScript `retries.test.ts`, came with the fix.
+
+**On real processes.** RESULT120
+
+**Cost.** One round trip for each second of work. A client of version 4 still asks for the whole pass at once, and must be updated.
+
+## What is left
+
+Nothing.

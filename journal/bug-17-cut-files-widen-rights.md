@@ -30,5 +30,16 @@ the manual's own example ended so. So the stores remember that a name has had a 
 
 **Cost.** Whoever deletes a `prefix` on purpose must write an empty one.
 
-**No fix exists for a table that no node has ever read whole.** Such a file is byte for byte one that the last release documents as asking for every key, and nothing else in the cluster differs. A node must treat both alike, so it can only refuse released files or take cut ones.
-The manual now puts `prefix` before the required keys, where a cut is refused. `TestOpenBug17AFileThatIsCutBeforeAWebhooksPrefixPostsNoOtherKeys` shows what is left.
+## A table that no node has read whole
+
+The stores' memory cannot help a webhook that is new. Its cut file is byte for byte one that the last release documents as asking for every key, so a node can only refuse such files or take cut ones.
+It now refuses them, by the rule for `selectors`: a file whose last table is a `[[webhook]]` must give that table a `prefix`. A table that another follows cannot have been cut, and needs none.
+
+`TestAFileThatIsCutAnywherePostsNoOtherKeys` cuts at every byte, and failed first. On real processes, the build before started on the cut file and posted another team's event. This one refused it, at a start and in a reload, and the whole file posted only its own keys.
+
+**Cost.** Most released files with a webhook end in such a table, and need `prefix = ""` before the upgrade. Version 4 takes that line. Without it, the first node that is upgraded says so and does not start.
+Holding only the events of webhooks that are new to the stores would have spared those files. It was not built: a webhook that waits is noticed later than a file that is refused.
+
+## What is left
+
+Nothing.

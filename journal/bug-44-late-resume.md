@@ -14,5 +14,7 @@
 
 **Cost.** A script that resumes with a bare `PATCH` must read the version first. One tester's load did so, and was changed.
 
-**Still open.** A late pause without a version can stop what was resumed since. It is the same bytes as a fresh pause, so either both act or neither does, and an emergency pause by a released script must act. Orders wait, `status` shows the pause, and any that expire meanwhile fail.
+## What is left
+
+**No fix is possible.** A late pause without a version can stop what was resumed since. It is the same bytes as a fresh pause, so either both act or neither does, and an emergency pause by a released script must act. Orders wait, `status` shows the pause, and any that expire meanwhile fail.
 `TestOpenBug44ALatePauseWithoutAVersionStopsNothingThatWasResumed`.

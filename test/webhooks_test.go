@@ -57,7 +57,7 @@ func newReceiver(t *testing.T, name string, answer func(int) int) *receiver {
 		w.WriteHeader(r.take(t, request.Header.Get(standardwebhooks.HeaderWebhookID), body))
 	}))
 	t.Cleanup(server.Close)
-	r.WebhookFile = config.WebhookFile{Name: name, URL: server.URL + secretPath, Secret: "file:" + file}
+	r.WebhookFile = config.WebhookFile{Name: name, URL: server.URL + secretPath, Secret: "file:" + file, Prefix: new("")}
 	return r
 }
 

@@ -61,7 +61,7 @@ func (r *run) addServices() {
 	path, secret := r.cluster.Paths().Config(), filepath.Join(r.Dir, "books.secret")
 	r.check(cmp.Or(config.ReadTOML(path, &file), os.WriteFile(secret, []byte("whsec_"+base64.StdEncoding.EncodeToString(hookKey)), 0o600)))
 	file.Sources = []config.SourceFile{{Name: sourceName, URL: r.source.URL}}
-	file.Webhooks = []config.WebhookFile{{Name: "books", URL: r.receiver.URL, Secret: "file:" + secret}}
+	file.Webhooks = []config.WebhookFile{{Name: "books", URL: r.receiver.URL, Secret: "file:" + secret, Prefix: new("")}}
 	r.check(config.WriteTOML(path, &file))
 	for _, name := range r.nodes() {
 		r.check(r.cluster.SetApart(name, nil))

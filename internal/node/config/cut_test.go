@@ -5,7 +5,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -30,7 +29,7 @@ func TestAFileThatIsCutAnywhereAllowsNoMoreAtAStart(t *testing.T) {
 func TestAWebhooksMissingPrefixIsToldFromAnEmptyOne(t *testing.T) {
 	const upToThePrefix = twoShards + "[[webhook]]\nname = 'desk'\nurl = 'https://desk.example/'\nsecret = 'env:SECRET'\n"
 	for line, want := range map[string]wire.Audience{"": wire.Unstated, "prefix = ''": 0, "prefix = '{desk'": wire.Prefixed} {
-		if got := must.Get(Parse("f", []byte(upToThePrefix+line))).Webhooks[0].Audience; got != want {
+		if got := must.Get(Parse("f", []byte(upToThePrefix+line+"\n[backup]\n"))).Webhooks[0].Audience; got != want {
 			t.Errorf("%q gives %d, want %d", line, got, want)
 		}
 	}
@@ -85,10 +84,12 @@ func TestAFileThatHasGrownAtItsEndIsNotHeldBack(t *testing.T) {
 	}
 }
 
-func TestOpenBug17AFileThatIsCutBeforeAWebhooksPrefixPostsNoOtherKeys(t *testing.T) {
-	knownbug.Expect(t, 17)
-	const upToThePrefix = twoShards + "[[webhook]]\nname = 'desk'\nurl = 'https://desk.example/'\nsecret = 'env:SECRET'\n"
-	if cluster, err := Parse("f", []byte(upToThePrefix)); err == nil && cluster.Webhooks[0].Prefix == "" {
-		t.Error("a cluster that has never read the whole table would post every key's events")
+func TestAFileThatIsCutAnywherePostsNoOtherKeys(t *testing.T) {
+	const text = twoShards + "[[Webhook]]\nname = 'desk'\nurl = 'https://desk.example/'\nsecret = 'env:SECRET'\n# Its own.\nstates = ['failed']\nprefix = '{desk'\n"
+	for end := len(twoShards); end <= len(text); end++ {
+		cluster, err := Parse("f", []byte(text[:end]))
+		if err == nil && len(cluster.Webhooks) > 0 && cluster.Webhooks[0].Prefix != "{desk" || err != nil && end == len(text) {
+			t.Fatalf("a file that ends %q gives %v", text[end-30:end], err)
+		}
 	}
 }

@@ -34,15 +34,21 @@ func headings(text []byte) (all []heading) {
 	return all
 }
 
-// endsOpen refuses a file whose last table allows any data only by lacking its selectors.
+// endsOpen refuses a file whose last table permits more only by lacking a line, since that is what a cut leaves.
 func (f *File) endsOpen(path string, text []byte) error {
+	const cut = "%s: it may have been cut short, since it ends in a table that would "
 	all := headings(text)
-	if len(all) == 0 || all[len(all)-1].name != "chain.allow" || len(f.Chains) == 0 {
-		return nil
-	}
-	allow := f.Chains[len(f.Chains)-1].Allow
-	if last := allow[len(allow)-1]; last.Selectors == nil {
-		return fmt.Errorf(`%s: it may have been cut short, since it ends in a table that would allow any data at %#x: list its selectors, or write selectors = ["*"]`, path, last.To[:])
+	switch {
+	case len(all) == 0:
+	case all[len(all)-1].name == "chain.allow" && len(f.Chains) > 0:
+		allow := f.Chains[len(f.Chains)-1].Allow
+		if last := allow[len(allow)-1]; last.Selectors == nil {
+			return fmt.Errorf(cut+`allow any data at %#x: list its selectors, or write selectors = ["*"]`, path, last.To[:])
+		}
+	case all[len(all)-1].name == "webhook" && len(f.Webhooks) > 0:
+		if last := f.Webhooks[len(f.Webhooks)-1]; last.Prefix == nil {
+			return fmt.Errorf(cut+`give webhook %s every key's events: give it a prefix, or write prefix = ""`, path, last.Name)
+		}
 	}
 	return nil
 }
