@@ -55,7 +55,7 @@ Every `begin` was then sent again after the recovery. The build before halted bo
 Listing and cancelling by key began by reading the recovery, which needs every shard. So while one was down during an upgrade, the new clients cancelled nothing, where the released ones cancelled the other shards' orders.
 If that reading has no answer in 3 s, or in half of the time that is left, they now send the bare prefix, as the released clients do. An order that stays live is worse than the chance of a late try.
 
-`TestAShardOfVersion4ThatIsDownKeepsNoOtherShardsOrdersLive`. On processes of the last release with one shard of two down, RESULT12C
+`TestAShardOfVersion4ThatIsDownKeepsNoOtherShardsOrdersLive`. On processes of the last release with one shard of two down, the command before cancelled none of the other shard's 18 stops, and this one all.
 
 ## What is left
 

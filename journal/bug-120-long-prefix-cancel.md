@@ -19,7 +19,8 @@ A shard that fails keeps its place while the others finish. The command's `--tim
 
 **Tests.** `TestACancellationByPrefixThatTakesTenSecondsIsAnswered` was the open test, whose executors now know of steps. Those in `api/sweep_test.go`, and two in the TypeScript `retries.test.ts`, came with the fix.
 
-**On real processes.** RESULT120
+**On real processes.** The same case, on a busier machine where one pass took 41 s: both clients answered, in 54 and 66 s, with exact counts and no stop left.
+A run on two shards, with a load of about 190 on seven cores, failed: the frozen executors lost their leases, the stores changed leader every 2 s, and no step was answered for 10 s. Both clients said that the outcome was unknown.
 
 **Cost.** One round trip for each second of work. A client of version 4 still asks for the whole pass at once, and must be updated.
 

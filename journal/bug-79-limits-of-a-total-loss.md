@@ -51,20 +51,17 @@ A fence that is mined and ends less than a window past the highest of those asks
 **Cost.** About 35 bytes for each lane in each commit that is shown. With every witness lost too, or before version 5, the fence is as it was: `TestOpenBug79TheFenceReachesPastADeepReorgWithEveryWitnessLost`.
 No fence can be sure then. The chain, once it has dropped those blocks and its pools are empty, and the backup are the same whether ten or ten thousand more nonces were signed, and whoever kept those transactions can send them when their turn comes.
 
-## No fix exists for these
+## `store open` beside an old disk
 
-| Limit | Why |
-|---|---|
-| A rollback of the stores and of every witness goes unnoticed | Take two histories that are the same up to a snapshot of every disk. In one the power fails then. In the other a stop is cancelled, and all is put back. Every process starts with the same bytes, and the chain is the same, since a cancellation sends nothing. So both act alike, and the first must fire the stop. Only one more party that is not rolled back can tell, and that is a witness. |
-| `store open` beside an old disk can lose a commit | A commit is on three of five. With two away and the third rolled back, no running voter has it. Refusing is the default, and the command is how an operator overrules that. |
-| The last second is lost with every disk | An order survives only if some disk that is left has it when it is accepted. Waiting for the backup would do that, but makes its target one more voter, without which nothing is accepted or cancelled, and whose loss is again "every disk". A store in another place does the same at no such cost. |
+A commit is on three of five. With two away and the third rolled back, no running voter has it. The command went on all the same, and the witnesses then halted the shard for a recovery, though the missing voters' disks still had everything.
 
-`TestOpenBug79ARollbackOfTheStoresAndTheSignersIsNoticed`, `TestOpenBug79OpeningBesideAnOldDiskLosesNoCommit` and `TestOpenBug79TheLastSecondOutlivesEveryDisk` show these three.
+This page used to say that no fix exists, which was wrong: a store hears the witnesses while it waits at its gate. The command now waits for them, as a leader does, and refuses if the longest running log ends before the newest commit that they name.
+It names the voters that can have it. `--accept-loss` goes on as before, for disks that are gone.
 
-## Not attempted
+`TestOpeningBesideAnOldDiskIsRefusedIfAWitnessKnowsMore`, and on real processes `TestStoreOpenBesideAnOldDiskLosesNoOrder`, which fails without the fix. There the missing voter is then started, and all 20 orders confirm.
+`TestAVoterThatReturnsWithLostCommitsHaltsTheShard` stops its signer in order to lose commits, so it now gives the flag.
 
-A cancellation is answered before a signer's file has it, and a power cut takes up to a second of that file. Following the chains commits all the time, so any rollback that goes further than that second is still noticed, and clients then replay.
-What is left takes a majority of stores that lose synced writes of just that second, while every executor restarts. Waiting for a signer's disk would close it, and nothing could then be cancelled while the signers are down.
+**Cost.** A signer must run before the command, and the shard serves nothing without one anyway.
 
 ## Witnesses forgot how far the backup had reached
 
@@ -76,3 +73,15 @@ A leader now shows the furthest that it or any witness knows. `TestAStoreThatHas
 Another independent tester, a model, rolled the stores back and began a backup to an empty target. The witnesses still had the lost history's reach, so `restore` called the sound backup damaged.
 A reach past the leader's own commit is now dropped, once the backup has reported a place in the new history. `TestWitnessesForgetHowFarALostHistoryWasBackedUp` tests the changed function, so it could not be run before it. The tester's case failed before and passes now, and so does its control.
 If that backup then stops, and the log passes the old reach before the stores restart, a restore asks for `--partial` again. It is then truly behind.
+
+## What is left
+
+| Part | Standing |
+|---|---|
+| The last second is lost with every disk | **No fix is possible.** An order survives only if some disk that is left has it when it is accepted. Waiting for the backup would do that, but makes its target one more voter, without which nothing is accepted or cancelled, and whose loss is again "every disk". A store in another place does the same at no such cost. `TestOpenBug79TheLastSecondOutlivesEveryDisk` |
+| `store open` loses a commit that no witness remembers | **No fix is possible** short of never opening. Such a commit is of the last 20 ms, or its witnesses went back too. Everything that runs then has the same bytes as if it had never been made. Only the missing voters can tell, and one that returns halts the shard. `TestOpenBug79OpeningBesideAnOldDiskLosesNoCommitThatNoWitnessKnows` |
+| A rollback of the stores and of every witness goes unnoticed | **No fix is possible.** Take two histories that are the same up to a snapshot of every disk. In one the power fails then. In the other a stop is cancelled, and all is put back. Every process starts with the same bytes, and the chain is the same, since a cancellation sends nothing. So both act alike, and the first must fire the stop. `TestOpenBug79ARollbackOfTheStoresAndTheSignersIsNoticed` |
+| The same, within the last second of a signer's file | **Not tried.** A power cut takes up to a second of that file, so this needs a majority of stores that lose synced writes of just that second, while every executor restarts. Waiting for a signer's disk would close it, and nothing could then be cancelled while the signers are down. |
+| A restore with no witness cannot tell that the newest objects are gone | **No fix is possible:** see [above](#the-newest-objects-are-gone). `restore` says that it heard none. |
+| The fence with no witness | **No fix is possible:** see [above](#the-fence-was-finite). |
+| A drill's shard that has served stops production | **No fix is possible.** It has production's certificates and keys, and a later generation that has served. That is all that a real restore has, whose former stores must stop, or both would sign. A flag on `restore` would help only those who remember it. The drill must also dial a production store's address, which a configuration of its own does not have, and `backup verify` rehearses without starting a store. |

@@ -50,3 +50,13 @@ A fault in a vendor's library took the signer's other keys with it, and a reques
 **Cost.** One more process for each library, and a round trip over a pipe for each signature, which was not measured.
 
 At first a new child forgot that a PIN had been refused, so each crash cost the token a try, as an independent tester, a model, saw by reading. The signer now keeps that. `TestAModulesNextProcessDoesNotTryARefusedPIN` failed first, against SoftHSM.
+
+## What is left
+
+| Part | Standing |
+|---|---|
+| A key file of version 4 takes a forged backup | **No fix is possible** while that version's backups must restore, as [above](#a-backup-was-not-authenticated). `backup init` ends it. |
+| A store's disk is not encrypted | **Not tried.** A store starts unattended, so its key would lie on its host, as an encrypted volume's does. |
+| It holds refused signatures | **No fix is possible:** a signature is on disk before anyone can know that it has committed. |
+| A compromised executor can report false outcomes | **No fix is possible** for released clients, which believe whichever executor answers them. Having a second executor confirm each end for the stores was **not tried**. |
+| A pool shares one certificate | **No fix is possible** from shared files alone. An identity from the platform was **not tried**. |

@@ -1,6 +1,7 @@
 package test_test
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -103,7 +104,7 @@ func TestAVoterThatReturnsWithLostCommitsHaltsTheShard(t *testing.T) {
 	names := c.votersByRole()
 	data := c.Paths().Data
 	open := func() error {
-		return exec.Command(c.info.Nodes[0].Argv[0], "store", "open", "--config", c.info.Config, "--name", names[1]).Run()
+		return exec.Command(c.info.Nodes[0].Argv[0], "store", "open", "--config", c.info.Config, "--name", names[1], "--accept-loss").Run()
 	}
 	if open() == nil {
 		t.Fatal("an open gate took the command")
@@ -137,4 +138,34 @@ func TestAVoterThatReturnsWithLostCommitsHaltsTheShard(t *testing.T) {
 	must.Do(t, c.Restart(names[0]))
 	eventually(t, "the chain halts", halted(true))
 	eventually(t, "the voter says what to do", func() bool { return c.logged(names[0], "move its data directory aside") })
+}
+
+// Two of three have the newest orders. One of those stays away, and the other comes back with an old disk.
+func TestStoreOpenBesideAnOldDiskLosesNoOrder(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devnet.Options{Layout: devnet.Layout{Stores: 3}})
+	names := c.votersByRole()
+	away, old, behind := names[0], c.Paths().Data(names[1]), names[2]
+	c.setMode(client.Draining)
+	must.Do(t, c.Terminate(names[1]))
+	must.Do(t, os.CopyFS(old+".old", os.DirFS(old)))
+	must.Do(t, c.Restart(names[1]))
+	c.votersByRole()
+	must.Do(t, c.Kill(behind))
+	keys := c.submit(c.trades("accepted", 20)...)
+	c.setMode(client.Paused) // A change of settings is shown to the witnesses before its reply.
+	must.Do(t, c.Kill(names[:2]...))
+	must.Do(t, errors.Join(os.RemoveAll(old), os.Rename(old+".old", old)))
+	must.Do(t, c.Restart(names[1:]...))
+	eventually(t, "the command names the old disk", func() bool {
+		said, err := exec.Command(c.info.Nodes[0].Argv[0], "store", "open", "--config", c.info.Config, "--name", behind).CombinedOutput()
+		if err == nil {
+			t.Fatalf("it went on: %s", said)
+		}
+		return strings.Contains(string(said), "can only be on "+away)
+	})
+	must.Do(t, c.Restart(away))
+	c.reach(client.Queued, keys...)
+	c.setMode(client.Active)
+	c.finish()
 }

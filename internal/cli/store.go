@@ -96,14 +96,17 @@ func BootstrapStores(configFile string, cluster *config.Cluster) error {
 	return nil
 }
 
-type storeOpenCmd struct{ storeFlags }
+type storeOpenCmd struct {
+	storeFlags
+	AcceptLoss bool `help:"Go on though the signers or executors know of commits that the running voters lack, or no signer runs."`
+}
 
 func (c *storeOpenCmd) Run(ctx context.Context) error {
 	node, err := c.load(pki.Store)
 	if err != nil {
 		return err
 	}
-	absent, err := store.OpenWithMajority(ctx, node)
+	absent, err := store.OpenWithMajority(ctx, node, c.AcceptLoss)
 	if err != nil {
 		return err
 	}

@@ -2,22 +2,50 @@ package store
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/node/config"
+	"github.com/kestrel-perps/kestrel/internal/node/witness"
 	"github.com/kestrel-perps/kestrel/internal/store/dispatch"
 	"github.com/kestrel-perps/kestrel/internal/store/replica"
+	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-const conflictPeriod = 100 * time.Millisecond
+const (
+	conflictPeriod = 100 * time.Millisecond
+	// witnessPatience is longer than a store that has just started waits for the witnesses that run.
+	witnessPatience = 12 * time.Second
+)
 
 // OpenWithMajority tells this node's running process to stop waiting for the voters that have not reported, and names them.
-func OpenWithMajority(ctx context.Context, node *config.Node) (absent []string, err error) {
+func OpenWithMajority(ctx context.Context, node *config.Node, acceptLoss bool) (absent []string, err error) {
 	_, cfg, err := replicaConfig(node)
 	if err != nil {
 		return nil, err
 	}
-	return replica.OpenWithMajority(ctx, cfg)
+	for until := time.Now().Add(witnessPatience); ; time.Sleep(conflictPeriod) {
+		if absent, err = replica.OpenWithMajority(ctx, cfg, acceptLoss); !errors.Is(err, replica.ErrUnheard) {
+			return absent, err
+		} else if time.Now().After(until) {
+			return nil, fmt.Errorf("%w. Start a signer, without which the shard serves nothing anyway, or add --accept-loss", err)
+		}
+	}
+}
+
+// witnessed returns the newest commit that a witness has named, unless a recovery has dealt with its loss.
+func (s *store) witnessed() (commit replica.Position, heard bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	newest := &wire.Commit{Generation: s.ledger.Generation()}
+	attestations, _ := s.witnesses.Attestations()
+	for i := range attestations {
+		if named := &attestations[i].Commit; witness.Precedes(newest, named) {
+			newest = named
+		}
+	}
+	return replica.Position{Term: newest.Term, Index: newest.Index}, s.witnesses.Complete(s.clock().Monotonic)
 }
 
 // watchRoster tells the dispatcher of a voter that the restart gate keeps out because its commits are not the shard's.

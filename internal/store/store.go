@@ -114,6 +114,7 @@ func run(ctx context.Context, node *config.Node) error {
 	}
 	registry := ops.NewRegistry()
 	s.metrics, cfg.Metrics, cfg.OnNote = newMetrics(s, registry), registry, s.receiveNote
+	cfg.Witnessed = s.witnessed
 	if s.replica, err = replica.Open(cfg, s); err != nil {
 		return errors.Join(err, s.disk.close())
 	}

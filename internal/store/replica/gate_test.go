@@ -58,7 +58,7 @@ func TestAnOperatorOpensAMajority(t *testing.T) {
 	want := c.commit(5, 10)
 	c.agree(want)
 	last := c.hosts[4]
-	open := func() ([]string, error) { return OpenWithMajority(t.Context(), c.config(last)) }
+	open := func() ([]string, error) { return OpenWithMajority(t.Context(), c.config(last), false) }
 	_, err := open()
 	wantError(t, err, "not waiting")
 	for _, h := range c.hosts {

@@ -35,6 +35,8 @@ type hello struct {
 	Errand     errand
 	// Untried means that no gate is known to have opened in this generation. A restore that was a drill may never get further.
 	Untried bool
+	// AcceptLoss goes with errandOpen, and means that no witness is to be asked.
+	AcceptLoss bool
 }
 
 // errand is the one thing that a connection was dialled for, if it is not for messages.

@@ -99,7 +99,7 @@ func (c *Core) tickGate() {
 		return
 	}
 	if c.cfg.AbsenceTicks > 0 && c.now-c.gate.since >= c.cfg.AbsenceTicks {
-		_, _ = c.leaveOutMissing(Absent) // With too few reports, the wait goes on.
+		_, _ = c.leaveOutMissing(Absent, Position{}) // With too few reports, the wait goes on.
 	}
 	c.askAll()
 	c.askAround()

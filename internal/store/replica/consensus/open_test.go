@@ -1,20 +1,21 @@
 package consensus
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 )
 
-// Three of five have the newest commits. Two of those stay away, and the third comes back with an old disk.
-func TestOpenBug79OpeningBesideAnOldDiskLosesNoCommit(t *testing.T) {
-	knownbug.Expect(t, 79)
+// besideAnOldDisk returns a waiting voter and the last commit. Three of five had the newest commits. Two of those stay away, and the third has an old disk.
+func besideAnOldDisk(t *testing.T) (w *world, waiting *node, commit Position) {
 	w, leader := calm(t, 1)
 	others := slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return n == leader })
 	others[0].side, others[1].side = 1, 1
 	old := others[2].storage
 	w.busy(20)
+	leader.do(func(c *Core) { commit = c.log.committed() })
 	for _, n := range w.nodes {
 		n.crash(false)
 		n.side = 0
@@ -22,6 +23,22 @@ func TestOpenBug79OpeningBesideAnOldDiskLosesNoCommit(t *testing.T) {
 	others[2].storage = old
 	start(others[:3]...)
 	w.idle(10)
-	others[0].do(func(c *Core) { _, _ = c.OpenWithMajority() }) // A refusal would lose nothing.
-	w.busy(testAbsence)                                         // The world fails the test if another entry takes a committed one's place.
+	return w, others[0], commit
+}
+
+func TestOpeningBesideAnOldDiskIsRefusedIfAWitnessKnowsMore(t *testing.T) {
+	w, waiting, commit := besideAnOldDisk(t)
+	waiting.do(func(c *Core) {
+		if _, err := c.OpenKeeping(commit); !errors.Is(err, ErrWouldLose) {
+			t.Errorf("got %v", err)
+		}
+	})
+	w.busy(testAbsence) // The world fails the test if another entry takes a committed one's place.
+}
+
+func TestOpenBug79OpeningBesideAnOldDiskLosesNoCommitThatNoWitnessKnows(t *testing.T) {
+	knownbug.Expect(t, 79)
+	w, waiting, _ := besideAnOldDisk(t)
+	waiting.do(func(c *Core) { _, _ = c.OpenKeeping(Position{}) }) // A refusal would lose nothing.
+	w.busy(testAbsence)
 }

@@ -101,8 +101,8 @@ func (c *Core) excused(s census) bool {
 	return c.spares(s, standing)
 }
 
-// leaveOutMissing declares the missing voters absent, if the gate could then open. The next Asks tell the others.
-func (c *Core) leaveOutMissing(standing Standing) (absent []string, err error) {
+// leaveOutMissing declares the missing voters absent, if the gate could then open and keep a commit. The next Asks tell the others.
+func (c *Core) leaveOutMissing(standing Standing, keep Position) (absent []string, err error) {
 	for _, name := range c.electorate() {
 		id := IDOf(name)
 		switch r, reported := c.gate.reports[id]; {
@@ -117,6 +117,9 @@ func (c *Core) leaveOutMissing(standing Standing) (absent []string, err error) {
 	if !c.mayOpen() || !c.spares(s, standing) {
 		return nil, fmt.Errorf("less than a majority of the voters is running on its own data (no answer from: %s; empty or behind: %s)",
 			list(s.missing), list(s.behind))
+	}
+	if len(s.missing) > 0 && s.floor.Less(keep) {
+		return nil, fmt.Errorf("%w: entry %d of term %d was committed, and can only be on %s", ErrWouldLose, keep.Index, keep.Term, strings.Join(s.missing, " or "))
 	}
 	for _, name := range s.missing {
 		i := c.log.Incarnations.of(IDOf(name))
@@ -140,12 +143,21 @@ func list(names []string) string {
 
 // OpenWithMajority is an operator's command to do without the voters that have not reported, whom it names. Commits are
 // lost if a disk that did report is an old one. A voter that returns with such commits halts the shard.
-func (c *Core) OpenWithMajority() (absent []string, err error) {
+func (c *Core) OpenWithMajority() (absent []string, err error) { return c.OpenKeeping(Position{}) }
+
+// Waiting reports whether the node is behind its gate, with nothing but missing voters in its way.
+func (c *Core) Waiting() bool { return c.raft == nil && c.obstacle == nil }
+
+// ErrWouldLose refuses to open without the only voters that can have a commit.
+var ErrWouldLose = errors.New("a running voter's disk is an old copy")
+
+// OpenKeeping is OpenWithMajority, unless the voters that have reported lack a commit that is known from elsewhere.
+func (c *Core) OpenKeeping(commit Position) (absent []string, err error) {
 	switch {
 	case c.obstacle != nil:
 		return nil, c.obstacle
 	case c.raft != nil:
 		return nil, errors.New("this store is not waiting at its restart gate")
 	}
-	return c.leaveOutMissing(Waived)
+	return c.leaveOutMissing(Waived, commit)
 }
