@@ -177,6 +177,8 @@ func (e *executor) fromLeader(shard int, m *wire.Message) {
 		}
 	case m.ChainState != nil:
 		e.chainState(shard, m.ChainState)
+	case m.Look != nil:
+		e.look(shard, m.Look)
 	}
 }
 

@@ -22,6 +22,8 @@ import (
 const (
 	// followPoll is how often a follower looks again when no head has come, or a read has failed.
 	followPoll = 100 * time.Millisecond
+	// lookTimeout is how long a look at the nonces is of use.
+	lookTimeout = 2 * time.Second
 	// warnAfter is how long a follower's reads may fail before it says so, and then says so again.
 	warnAfter = 5 * time.Second
 )
@@ -231,6 +233,23 @@ func (e *executor) observe(ctx context.Context, f *follower, core *follow.Follow
 		}
 	}
 	return nil
+}
+
+// look answers only from a current head. The leader soon asks again.
+func (e *executor) look(shard int, ask *wire.Look) {
+	link := e.chains[ask.ChainID]
+	if link == nil {
+		return
+	}
+	e.tasks.Go(func() {
+		ctx, cancel := context.WithTimeout(e.life, lookTimeout)
+		defer cancel()
+		if head, current := link.Current(); current {
+			if answer := follow.Looked(ask, head, link.Read(ctx, head.BlockRef, follow.LookQueries(ask))); answer != nil {
+				e.store.Shards[shard].Send(&wire.Message{Look: answer})
+			}
+		}
+	})
 }
 
 func (f *follower) pause(ctx context.Context) {

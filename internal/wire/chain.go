@@ -96,8 +96,6 @@ type Observation struct {
 	Suggested uint64
 	// Covers answer ChainState.Uncovered. The leader makes each an operation of its own.
 	Covers []Cover
-	// Ahead has the signers' next nonces at At, if that is far past the cursor. The leader keeps it out of the log.
-	Ahead []order.Slot
 }
 
 // Leap says that endpoints agree on a later block, after which the signers' nonces are the same as at the cursor.

@@ -8,7 +8,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
-//msgp:vartuple OutsideNews SharedTx Cover Vouch Uncovered
+//msgp:vartuple OutsideNews SharedTx Cover Vouch Uncovered Look
 
 // OutsideNews is what a shard tells the others of its outside transactions, from version 5. Executors carry it
 // from leader to leader, and it is stored in the Raft log.
@@ -66,6 +66,17 @@ type Cover struct {
 type Vouch struct {
 	Cover
 	Generation, News uint64
+	// Signed has each address's first nonce that is neither in its journal nor accounted for. It is empty while the shard is in doubt of that.
+	Signed []order.Slot
+}
+
+// Look asks an executor for some addresses' nonces at the head, from version 5. Its answer has Block and Nonces in place of Signers.
+type Look struct {
+	ChainID uint64
+	Asked   Stamp
+	Signers []common.Address
+	Block   uint64
+	Nonces  []order.Slot
 }
 
 // Uncovered asks a follower for a Cover of another shard's addresses.

@@ -4146,6 +4146,145 @@ func (z LogPlace) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Look) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o = msgp.AppendUint64(o, z.ChainID)
+	o, err = z.Asked.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Asked")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Signers)))
+	for za0001 := range z.Signers {
+		o, err = (*packedAddress)(&z.Signers[za0001]).MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Signers", za0001)
+			return
+		}
+	}
+	o = msgp.AppendUint64(o, z.Block)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Nonces)))
+	for za0002 := range z.Nonces {
+		o, err = z.Nonces[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Nonces", za0002)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Look) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.ChainID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ChainID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Asked.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Asked")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Signers")
+			return
+		}
+		if zb0002 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Signers) >= int(zb0002) {
+			z.Signers = (z.Signers)[:zb0002]
+		} else {
+			z.Signers = make([]common.Address, zb0002)
+		}
+		for za0001 := range z.Signers {
+			bts, err = (*packedAddress)(&z.Signers[za0001]).UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Signers", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Block, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Block")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Nonces")
+			return
+		}
+		if zb0003 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Nonces) >= int(zb0003) {
+			z.Nonces = (z.Nonces)[:zb0003]
+		} else {
+			z.Nonces = make([]order.Slot, zb0003)
+		}
+		for za0002 := range z.Nonces {
+			bts, err = z.Nonces[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Nonces", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Look) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + z.Asked.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Signers {
+		s += (*packedAddress)(&z.Signers[za0001]).Msgsize()
+	}
+	s += msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0002 := range z.Nonces {
+		s += z.Nonces[za0002].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Member) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -4201,8 +4340,8 @@ func (z Member) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Message) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 20
-	o = append(o, 0xdc, 0x0, 0x14)
+	// array header, size 21
+	o = append(o, 0xdc, 0x0, 0x15)
 	if z.Request == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -4385,15 +4524,20 @@ func (z *Message) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Vouch == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 3
-		o = append(o, 0x93)
-		o, err = z.Vouch.Cover.MarshalMsg(o)
+		o, err = z.Vouch.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Vouch", "Cover")
+			err = msgp.WrapError(err, "Vouch")
 			return
 		}
-		o = msgp.AppendUint64(o, z.Vouch.Generation)
-		o = msgp.AppendUint64(o, z.Vouch.News)
+	}
+	if z.Look == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Look.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Look")
+			return
+		}
 	}
 	return
 }
@@ -4948,44 +5092,29 @@ func (z *Message) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Vouch == nil {
 				z.Vouch = new(Vouch)
 			}
-			var zb0010 uint32
-			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Vouch.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Vouch")
 				return
 			}
-			for zb0010 > 0 {
-				bts, err = z.Vouch.Cover.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Vouch", "Cover")
-					return
-				}
-				if zb0010--; zb0010 == 0 {
-					break
-				}
-				z.Vouch.Generation, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Vouch", "Generation")
-					return
-				}
-				if zb0010--; zb0010 == 0 {
-					break
-				}
-				z.Vouch.News, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Vouch", "News")
-					return
-				}
-				if zb0010--; zb0010 == 0 {
-					break
-				}
-				for ; zb0010 > 0; zb0010-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Look = nil
+		} else {
+			if z.Look == nil {
+				z.Look = new(Look)
+			}
+			bts, err = z.Look.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Look")
+				return
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -5106,7 +5235,12 @@ func (z *Message) Msgsize() (s int) {
 	if z.Vouch == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + z.Vouch.Cover.Msgsize() + msgp.Uint64Size + msgp.Uint64Size
+		s += z.Vouch.Msgsize()
+	}
+	if z.Look == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Look.Msgsize()
 	}
 	return
 }
@@ -5400,8 +5534,8 @@ func (z *Note) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Observation) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 21
-	o = append(o, 0xdc, 0x0, 0x15)
+	// array header, size 20
+	o = append(o, 0xdc, 0x0, 0x14)
 	o = msgp.AppendUint64(o, z.ChainID)
 	o, err = z.Epoch.MarshalMsg(o)
 	if err != nil {
@@ -5580,14 +5714,6 @@ func (z *Observation) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Covers[za0010].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Covers", za0010)
-			return
-		}
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Ahead)))
-	for za0011 := range z.Ahead {
-		o, err = z.Ahead[za0011].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Ahead", za0011)
 			return
 		}
 	}
@@ -6186,31 +6312,6 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0019 uint32
-		zb0019, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Ahead")
-			return
-		}
-		if zb0019 > z120873c7limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Ahead) >= int(zb0019) {
-			z.Ahead = (z.Ahead)[:zb0019]
-		} else {
-			z.Ahead = make([]order.Slot, zb0019)
-		}
-		for za0011 := range z.Ahead {
-			bts, err = z.Ahead[za0011].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Ahead", za0011)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -6287,10 +6388,6 @@ func (z *Observation) Msgsize() (s int) {
 	s += msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0010 := range z.Covers {
 		s += z.Covers[za0010].Msgsize()
-	}
-	s += msgp.ArrayHeaderSize
-	for za0011 := range z.Ahead {
-		s += z.Ahead[za0011].Msgsize()
 	}
 	return
 }
@@ -13686,8 +13783,8 @@ func (z *Versions) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Vouch) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Cover.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Cover")
@@ -13695,6 +13792,14 @@ func (z *Vouch) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.Generation)
 	o = msgp.AppendUint64(o, z.News)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Signed)))
+	for za0001 := range z.Signed {
+		o, err = z.Signed[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Signed", za0001)
+			return
+		}
+	}
 	return
 }
 
@@ -13731,6 +13836,31 @@ func (z *Vouch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Signed")
+			return
+		}
+		if zb0002 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Signed) >= int(zb0002) {
+			z.Signed = (z.Signed)[:zb0002]
+		} else {
+			z.Signed = make([]order.Slot, zb0002)
+		}
+		for za0001 := range z.Signed {
+			bts, err = z.Signed[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Signed", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -13745,7 +13875,10 @@ func (z *Vouch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Vouch) Msgsize() (s int) {
-	s = 1 + z.Cover.Msgsize() + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + z.Cover.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Signed {
+		s += z.Signed[za0001].Msgsize()
+	}
 	return
 }
 

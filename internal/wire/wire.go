@@ -69,6 +69,9 @@ type Message struct {
 	// From a leader to an executor, and from there to the other shards' leaders.
 	OutsideNews *OutsideNews
 	Vouch       *Vouch
+
+	// From the leader to an executor, and back.
+	Look *Look
 }
 
 // Member is a voter of a shard.

@@ -113,11 +113,6 @@ func (f *Follower) readAccounts(ctx context.Context, source Source, l *look, see
 	seen.Compared = f.state.Compare && seen.Pools && len(seen.Accounts) == len(signers)
 }
 
-// readNonces leaves out whatever it cannot read.
-func (f *Follower) readNonces(ctx context.Context, source Source, at order.BlockRef) []order.Slot {
-	return slotsOf(f.profile.ID, f.state.Signers, source.Read(ctx, at, nonceQueries(f.state.Signers)))
-}
-
 func nonceQueries(signers []common.Address) []chain.Query {
 	queries := make([]chain.Query, len(signers))
 	for i, signer := range signers {

@@ -174,7 +174,9 @@ func (f *Follower) Observe(ctx context.Context, head chain.Head, now time.Durati
 		reads = append(reads, func(source Source) { f.finality.read(ctx, source, head, now) })
 	}
 	ahead := f.planState(head, now)
-	reads = append(reads, f.readsOfTriggers(ctx, ahead, state)...)
+	if ahead || !f.stateless {
+		reads = append(reads, func(source Source) { f.probes.read(ctx, source, state) })
+	}
 	if !f.stateless && look.needsRead(len(headers) > 0) {
 		reads = append(reads, func(source Source) { f.readAccounts(ctx, source, look, state) })
 	}
@@ -197,7 +199,7 @@ func (f *Follower) Observe(ctx context.Context, head chain.Head, now time.Durati
 	f.countQuiet(seen.Blocks)
 	reached := !f.stateless && last == head.BlockRef && whole
 	if reached || ahead {
-		seen.At, seen.Readings, seen.Unreadable, seen.Ahead = state.At, state.Readings, state.Unreadable, state.Ahead
+		seen.At, seen.Readings, seen.Unreadable = state.At, state.Readings, state.Unreadable
 	}
 	if reached {
 		seen.Accounts, seen.Pools, seen.Compared = state.Accounts, state.Pools, state.Compared
@@ -219,17 +221,6 @@ func (f *Follower) planState(head chain.Head, now time.Duration) (ahead bool) {
 		f.aheadAt = now + idlePeriod
 	}
 	return ahead
-}
-
-// readsOfTriggers includes the signers' nonces where that is ahead of the blocks, in which a person may have sent a stop's call.
-func (f *Follower) readsOfTriggers(ctx context.Context, ahead bool, state *wire.Observation) (reads []func(Source)) {
-	if ahead || !f.stateless {
-		reads = append(reads, func(source Source) { f.probes.read(ctx, source, state) })
-	}
-	if ahead {
-		reads = append(reads, func(source Source) { state.Ahead = f.readNonces(ctx, source, state.At) })
-	}
-	return reads
 }
 
 func (f *Follower) begun() bool { return f.state.Chain.Cursor.Hash != (common.Hash{}) }

@@ -125,6 +125,8 @@ func (e *executor) fromLeader(m *wire.Message) {
 		}
 	case m.ChainState != nil:
 		e.chainState(m.ChainState)
+	case m.Look != nil:
+		e.look(m.Look)
 	}
 }
 

@@ -61,6 +61,17 @@ func (e *executor) chainState(m *wire.ChainState) {
 	f.wake()
 }
 
+func (e *executor) look(ask *wire.Look) {
+	client := e.chains[e.w.chain(ask.ChainID).index]
+	if head, current := client.Head(); current {
+		client.read(endpoint.Watch, head.BlockRef, follow.LookQueries(ask), 2*followTimeout, func(answers []chain.Answer) {
+			if answer := follow.Looked(ask, head, answers); answer != nil {
+				e.store.send(&wire.Message{Look: answer})
+			}
+		})
+	}
+}
+
 func (f *follower) wake() {
 	if f.executor.followers[f.chain.index] == cmp.Or(f.owner, f) {
 		f.resume()

@@ -1,12 +1,12 @@
 package dispatch
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sort"
 	"time"
 
-	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -35,21 +35,22 @@ type covers struct {
 	marks []mark
 	// newest is the time of the newest block that the follower has shown, and cursorTime that of the last mark's. Both are Unix seconds, or zero.
 	newest, cursorTime uint64
-	// atHead is when the follower last reported the head as its cursor. It is zero while that is catching up.
-	atHead time.Duration
-	// caughtUp is the block at which it last ended that. No order goes out before all up to there is accounted for.
-	caughtUp uint64
-	// strayAhead means that a block which has yet to be followed may hold an outside transaction of this shard's own addresses.
-	strayAhead bool
 	// vouches are each shard's that the ledger has not taken, and taking the shards of which one is on its way.
 	vouches map[int][]*wire.Vouch
 	taking  map[int]bool
+	// latest is each shard's last vouch.
+	latest map[int]heardVouch
 	// vouched is this shard's last word.
 	vouched   *wire.Vouch
 	vouchedAt time.Duration
 	// waitingSince, unless zero, is since when orders have waited for the shard awaited.
 	waitingSince time.Duration
 	awaited      int
+}
+
+type heardVouch struct {
+	*wire.Vouch
+	at time.Duration
 }
 
 // mark says when the cursor came to a block, and the time of the block at which it had been.
@@ -87,8 +88,9 @@ func (v *covers) saw(blocks []wire.Block) {
 func (l *Leader) hearVouch(vouch *wire.Vouch) {
 	if c, shard := l.chain(vouch.ChainID), vouch.Shard; c != nil && shard >= 0 && shard < l.cfg.Shards && vouch.From == 0 && len(vouch.Txs) == 0 {
 		if c.covers.vouches == nil {
-			c.covers.vouches, c.covers.taking = map[int][]*wire.Vouch{}, map[int]bool{}
+			c.covers.vouches, c.covers.taking, c.covers.latest = map[int][]*wire.Vouch{}, map[int]bool{}, map[int]heardVouch{}
 		}
+		c.covers.latest[shard] = heardVouch{vouch, l.now.Monotonic}
 		older := c.covers.vouches[shard]
 		c.covers.vouches[shard] = append(older[max(len(older)+1-maxVouches, 0):], vouch)
 	}
@@ -121,58 +123,36 @@ func (l *Leader) vouchedTo(c *chainState, coverage *ledger.Coverage) uint64 {
 	return reached
 }
 
+// restsOnKnownNews reports whether the ledger has every outside transaction that a shard knew of when it vouched.
+func (l *Leader) restsOnKnownNews(vouch *wire.Vouch) bool {
+	news := l.neighbours.heard[vouch.Shard]
+	return news != nil && !l.ledger.Learns(news) && vouch.Generation == news.Generation && vouch.News == news.Index
+}
+
 // covered reports whether a chain's orders may be handed out.
 func (l *Leader) covered(c *chainState) bool {
-	v, since := &c.covers, c.covers.waitingSince
+	v, k, now, since := &c.covers, &c.looks, l.now.Monotonic, c.covers.waitingSince
 	v.waitingSince = 0
+	l.settleLooks(c)
 	for _, coverage := range l.ledger.Coverages(c.state.ID) {
-		v.follow(c.state.Cursor.Number, l.now.Monotonic)
+		v.follow(c.state.Cursor.Number, now)
 		reached := max(coverage.Seen, l.vouchedTo(c, &coverage))
-		if known, span := v.behind(reached, l.now.Monotonic); max(known, span) > coverPatience || reached < min(v.caughtUp, c.state.Cursor.Number) {
-			if v.waitingSince, v.awaited = since, coverage.Shard; since == 0 {
-				v.waitingSince = l.now.Monotonic
-			}
+		if recent(k.sure.at, now) {
+			reached = max(reached, k.sure.block)
+		}
+		if known, span := v.behind(reached, now); max(known, span) > coverPatience || k.owed != nil && reached < min(k.owed.block, c.state.Cursor.Number) {
+			v.waitingSince, v.awaited = cmp.Or(since, now), coverage.Shard
 		}
 	}
 	return v.waitingSince == 0 && !l.catchesUp(c)
 }
 
-// catchesUp reports whether orders would be checked far past the cursor, where a person may have sent their call.
-// A lone shard can tell that from its nonces. Another shard's say nothing without its journal.
-func (l *Leader) catchesUp(c *chainState) bool {
-	return c.covers.strayAhead || len(l.ledger.Coverages(c.state.ID)) > 0 && c.covers.away(l.now.Monotonic)
-}
-
-// away reports whether the follower has not lately been at the head.
-func (v *covers) away(now time.Duration) bool { return v.atHead == 0 || now-v.atHead > coverPatience }
-
-// lookAhead takes the nonces that were read with the triggers, if that was far past the blocks. Each must be known to be the journal's.
-func (c *chainState) lookAhead(seen *wire.Observation) {
-	last := c.state.Cursor
-	if n := len(seen.Blocks); n > 0 {
-		last = seen.Blocks[n-1].Ref
-	}
-	if seen.At.Number <= last.Number {
-		return
-	}
-	c.covers.strayAhead = slices.ContainsFunc(c.lanes, func(ln *laneState) bool {
-		return ln.state.Started && !slices.Contains(c.omitted, ln) &&
-			!slices.ContainsFunc(seen.Ahead, func(next order.Slot) bool {
-				return next.Lane == ln.id && next.Nonce <= max(ln.state.Next, ln.state.Mined)
-			})
+// othersLag reports whether some followed block has gone unaccounted for, so that orders wait or soon will.
+func (l *Leader) othersLag(c *chainState) bool {
+	return slices.ContainsFunc(l.ledger.Coverages(c.state.ID), func(coverage ledger.Coverage) bool {
+		known, span := c.covers.behind(max(coverage.Seen, l.vouchedTo(c, &coverage)), l.now.Monotonic)
+		return known > lookPeriod || span > coverPatience && known > vouchRepeat
 	})
-}
-
-// applied takes an observation that the ledger has had.
-func (v *covers) applied(seen *wire.Observation, cursor order.BlockRef, now time.Duration) {
-	if seen.At == cursor {
-		if v.away(now) {
-			v.caughtUp = cursor.Number
-		}
-		v.atHead, v.strayAhead = now, false
-	} else if seen.At.Number > cursor.Number {
-		v.atHead = 0
-	}
 }
 
 // uncovered returns what a chain's follower is to read of other shards.
@@ -213,6 +193,9 @@ func (l *Leader) vouch(c *chainState) {
 	}
 	if cover := l.ledger.Vouch(c.state.ID); cover != nil {
 		v.vouched, v.vouchedAt = &wire.Vouch{Cover: *cover, Generation: n.own.Generation, News: n.own.Index}, l.now.Monotonic
+		if c.looks.owed == nil {
+			v.vouched.Signed = c.ownNonces(true)
+		}
 		c.holder.Send(&wire.Message{Vouch: v.vouched})
 	}
 }

@@ -34,6 +34,7 @@ type following struct {
 	advance  advance
 	symptoms symptoms
 	covers   covers
+	looks    looks
 	// omitted are the lanes that the follower was last told to leave out of its blocks.
 	omitted []*laneState
 	// deferred means that the follower is not told to begin until the witnesses agree. A recovery has to
@@ -52,6 +53,7 @@ func (l *Leader) reviewFollowing() {
 	for _, c := range l.chains {
 		l.reviewRestart(c)
 		l.reviewAdvance(c)
+		l.askForLook(c)
 		l.reviewSight(&c.lease, len(c.unreadable) > 0, func() []order.Feed { return l.unreadFeeds(c) })
 		l.schedule.ReviewNamed(c.queue, l.now)
 		for _, ln := range c.lanes {
@@ -79,7 +81,6 @@ func (l *Leader) observation(s *session, seen *wire.Observation) {
 	}
 	if seen.At != (order.BlockRef{}) {
 		c.noteUnreadable(seen, l.now.Wall)
-		c.lookAhead(seen)
 	}
 	if seen.Suggested != 0 {
 		c.queue.Suggest(seen.Suggested)
@@ -104,7 +105,7 @@ func (l *Leader) observation(s *session, seen *wire.Observation) {
 			}
 			if i == len(ops)-1 && out.Followed != nil {
 				l.schedule.Followed(c.queue, seen.Loads, from, l.now)
-				c.covers.applied(seen, c.state.Cursor, l.now.Monotonic)
+				c.looks.followed(seen, c.state.Cursor, l.now.Monotonic)
 				c.answered(seen, answer.Stopped, l.now.Monotonic)
 				l.observed(c, s, *answer)
 			}
@@ -132,7 +133,7 @@ func (l *Leader) underFinality(seen *wire.Observation) *wire.Observation {
 // observationOps gives each block or part an operation of its own, so that orders can pass between them.
 func observationOps(seen *wire.Observation) (ops []ledger.Op) {
 	rest := *seen
-	rest.Unreadable, rest.OutsideTxs, rest.Loads, rest.Suggested, rest.Covers, rest.Ahead = nil, nil, nil, 0, nil, nil
+	rest.Unreadable, rest.OutsideTxs, rest.Loads, rest.Suggested, rest.Covers = nil, nil, nil, 0, nil
 	for len(rest.Blocks) > 1 {
 		ops = append(ops, ledger.Op{Observation: &wire.Observation{ChainID: rest.ChainID, Epoch: rest.Epoch, Blocks: rest.Blocks[:1]}})
 		rest.Blocks = rest.Blocks[1:]
@@ -298,5 +299,6 @@ func (l *Leader) tellFollower(c *chainState, followed ledger.Followed) {
 	if version := l.ledger.ProbesVersion(c.state.ID); version != c.toldProbes {
 		m.NewProbes, m.Probes, c.toldProbes = true, l.ledger.ListProbes(c.state.ID), version
 	}
+	c.looks.toldAt = l.now.Monotonic
 	c.holder.Send(&wire.Message{ChainState: m})
 }

@@ -41,13 +41,23 @@ type shard struct {
 	otherLanes []order.LaneID
 	// These bounds, unless zero, replace the usual ones.
 	maxQueued, maxWaiting, maxBytes int
+	// shards, unless zero, is how many there are.
+	shards int
+	// The executor answers each look, unless it is blind. The head is so many blocks ahead of the cursor, and has those nonces, or zero.
+	blind  bool
+	ahead  uint64
+	nonces map[common.Address]order.Nonce
 }
 
-type peer struct{ heard []*wire.Message }
+type peer struct {
+	heard []*wire.Message
+	// look is the last that has not been answered.
+	look *wire.Look
+}
 
 func (p *peer) Send(m *wire.Message) {
 	_, _ = m.MarshalMsg(nil) // Only a panic matters.
-	p.heard = append(p.heard, m)
+	p.heard, p.look = append(p.heard, m), cmp.Or(m.Look, p.look)
 }
 
 func (s *shard) Propose(c *ledger.Command) { s.proposed = append(s.proposed, ledger.Encode(c)) }
@@ -69,12 +79,12 @@ func (s *shard) save() {
 // restart begins a term from what is on disk.
 func (s *shard) restart(t testing.TB) {
 	var err error
-	if s.ledger, err = ledger.Open(&s.disk, 0, 1); err != nil {
+	if s.ledger, err = ledger.Open(&s.disk, 0, max(s.shards, 1)); err != nil {
 		t.Fatal(err)
 	}
 	profile, _, _ := chain.DefaultProfile(lane.ChainID)
 	profile.Window = cmp.Or(s.window, profile.Window)
-	cfg := dispatch.Config{Shards: 1, Lanes: append([]order.LaneID{lane}, s.otherLanes...), Chains: map[uint64]chain.Profile{lane.ChainID: profile}, Tuning: config.DefaultTuning()}
+	cfg := dispatch.Config{Shards: max(s.shards, 1), Lanes: append([]order.LaneID{lane}, s.otherLanes...), Chains: map[uint64]chain.Profile{lane.ChainID: profile}, Tuning: config.DefaultTuning()}
 	cfg.Witnesses, cfg.Policy = s.witnesses, func(uint64) *policy.Rules { return s.rules }
 	cfg.Tuning.Lease, cfg.Tuning.MaxCheckAge = cmp.Or(s.lease, time.Hour), cmp.Or(s.maxCheckAge, time.Hour)
 	cfg.Tuning.MaxQueued, cfg.Tuning.MaxWaiting = cmp.Or(s.maxQueued, cfg.Tuning.MaxQueued), cmp.Or(s.maxWaiting, cfg.Tuning.MaxWaiting)
@@ -106,6 +116,15 @@ func (s *shard) pass(t testing.TB, d time.Duration) {
 		}
 		outcomes, changes := s.ledger.Apply(s.ledger.Applied()+1, command)
 		s.Applied(outcomes, changes, s.now)
+	}
+	if ask := s.executor.look; ask != nil && !s.blind {
+		s.executor.look = nil
+		answer := &wire.Look{ChainID: ask.ChainID, Asked: ask.Asked, Block: s.ledger.Chain(ask.ChainID).Cursor.Number + s.ahead}
+		for _, signer := range ask.Signers {
+			answer.Nonces = append(answer.Nonces, order.Slot{Lane: order.LaneID{ChainID: ask.ChainID, Signer: signer}, Nonce: s.nonces[signer]})
+		}
+		s.Receive(s.executor, &wire.Message{Look: answer}, s.now)
+		s.pass(t, 0)
 	}
 }
 

@@ -219,6 +219,8 @@ func (l *Leader) Receive(peer Peer, m *wire.Message, now Clock) {
 		l.hearNeighbour(m.OutsideNews)
 	case m.Vouch != nil && executor:
 		l.hearVouch(m.Vouch)
+	case m.Look != nil && executor:
+		l.hearLook(m.Look)
 	}
 }
 

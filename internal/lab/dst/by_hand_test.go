@@ -1,14 +1,9 @@
 package dst
 
-import (
-	"testing"
+import "testing"
 
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
-)
-
-// The order is queued already, so its lane checks it before the follower has reported anything.
-func TestOpenBug105AnOrderThatWasSentByHandInAnOutageIsNotSignedAtItsEnd(t *testing.T) {
-	knownbug.Expect(t, 105)
+// The order is queued already, so its lane could check it before the follower has reported anything.
+func TestAnOrderThatWasSentByHandInAnOutageIsNotSignedAtItsEnd(t *testing.T) {
 	scenario(t, publicPool, func(w *world, c *modelChain) {
 		spec := w.newOrder(c, 0)
 		spec.Signer = new(keyAddress(0))
