@@ -2,7 +2,9 @@ package follow
 
 import (
 	"context"
+	"math"
 	"slices"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -16,15 +18,30 @@ import (
 // maxCoverBytes keeps a cover within one log entry.
 const maxCoverBytes = 1 << 20
 
-// maxRuns is how many runs of blocks are read at once.
-const maxRuns = 16
+const (
+	// maxRuns is the most runs of blocks that are read at once.
+	maxRuns = 16
+	// sparse is how many unread blocks there must be for each missing nonce, for a search to be cheaper than reading them.
+	sparse = 8 * chain.MaxBlocks
+	// stateTimeout is how long a search waits for an old block's state, and searchRest how many covers go without one after it has found none.
+	stateTimeout = 2 * time.Second
+	searchRest   = 16
+)
+
+// coverer reads covers, one at a time.
+type coverer struct {
+	// runs grows while they are all read, and is halved if not. Behind a quota they compete, and all that follows an incomplete one is lost.
+	runs int
+	// rest counts down to the next search.
+	rest int
+}
 
 // seekCovers starts to read what the leader asks for, up to the cursor.
 func (f *Follower) seekCovers() {
 	if wanted, cursor := f.state.Uncovered, f.state.Chain.Cursor; len(wanted) > 0 && f.covering.idle(f.observedAt) {
 		f.covering.start(f.source, func(ctx context.Context, source Source) (covers []wire.Cover) {
 			for _, gap := range wanted {
-				if cover := readCover(ctx, source, gap, cursor); cover != nil {
+				if cover := f.coverer.read(ctx, source, gap, cursor); cover != nil {
 					covers = append(covers, *cover)
 				}
 			}
@@ -41,19 +58,24 @@ func (f *Follower) collectCovers() []wire.Cover {
 	return covers
 }
 
-// readCover returns nil if it got nowhere. It reads no block once every nonce that is used at the cursor is accounted for.
-func readCover(ctx context.Context, source Source, gap wire.Uncovered, cursor order.BlockRef) *wire.Cover {
+// read returns nil if it got nowhere. It reads no block once every nonce that is used at the cursor is accounted for.
+func (r *coverer) read(ctx context.Context, source Source, gap wire.Uncovered, cursor order.BlockRef) *wire.Cover {
 	cover := &wire.Cover{ChainID: gap.ChainID, Shard: gap.Shard, From: gap.From, Through: order.BlockRef{Number: gap.From - 1}, Next: slices.Clone(gap.Next)}
 	used := agreedNonces(ctx, source, gap.ChainID, cursor, gap.Signers)
 	allRead := used != nil && len(used.Slots) == len(gap.Signers)
-	complete := func() bool {
-		return allRead && !slices.ContainsFunc(used.Slots, func(slot order.Slot) bool { return !slices.Contains(cover.Next, slot) })
+	complete := func() bool { return allRead && len(missing(cover, used.Slots)) == 0 }
+	extend := func(runs int) bool {
+		return readRuns(ctx, source, cover, gap.Signers, min(cursor.Number, cover.Through.Number+uint64(runs)*chain.MaxBlocks))
 	}
 	// The first run is alone, since a shard's last transactions are mined soon after it stops.
-	for _, runs := range []int{1, maxRuns} {
-		if complete() || cover.Through == cursor || !readRuns(ctx, source, cover, gap.Signers, min(cursor.Number, cover.Through.Number+uint64(runs)*chain.MaxBlocks)) {
-			break
-		}
+	switch {
+	case complete() || !extend(1) || complete() || cover.Through == cursor:
+	case allRead && r.search(ctx, source, cover, used):
+		extend(1)
+	case extend(max(r.runs, 1)):
+		r.runs = min(r.runs+2, maxRuns)
+	default:
+		r.runs /= 2
 	}
 	if allRead && (complete() || cover.Through == cursor) {
 		cover.Through, cover.Next = cursor, used.Slots
@@ -62,6 +84,67 @@ func readCover(ctx context.Context, source Source, gap wire.Uncovered, cursor or
 		return nil
 	}
 	return cover
+}
+
+// missing returns, for each address that has some, how many of the nonces below those given a cover has not accounted for.
+func missing(cover *wire.Cover, used []order.Slot) map[common.Address]uint64 {
+	counts := map[common.Address]uint64{}
+	for _, slot := range used {
+		var next order.Nonce
+		if i := slices.IndexFunc(cover.Next, func(next order.Slot) bool { return next.Lane == slot.Lane }); i >= 0 {
+			next = cover.Next[i].Nonce
+		}
+		if slot.Nonce != next { // One that has gone back is of another fork, and counts as too many to search for.
+			counts[slot.Lane.Signer] = min(uint64(slot.Nonce-next), math.MaxUint32)
+		}
+	}
+	return counts
+}
+
+// search moves a cover to just before its next transaction, by the nonces in old blocks, and reports whether it could. It begins
+// near the end, since most nodes keep the state of only the last 128 blocks or so.
+func (r *coverer) search(ctx context.Context, source Source, cover *wire.Cover, used *wire.Nonces) (moved bool) {
+	var count uint64
+	var signers []common.Address
+	counts := missing(cover, used.Slots)
+	for _, slot := range used.Slots {
+		if n := counts[slot.Lane.Signer]; n > 0 {
+			count, signers = count+n, append(signers, slot.Lane.Signer)
+		}
+	}
+	low, high := cover.Through.Number, used.At.Number
+	if r.rest = max(r.rest-1, 0); r.rest > 0 || high < low+count*sparse {
+		return false
+	}
+	for step := uint64(chain.MaxBlocks); high-low > chain.MaxBlocks; step = min(4*step, high-low) {
+		middle := high - min(step, (high-low)/2)
+		switch nonces := noncesAfter(ctx, source, cover.ChainID, middle, signers); {
+		case nonces == nil:
+			low = middle
+		case len(missing(cover, nonces.Slots)) == 0:
+			low, cover.Through, moved = middle, nonces.At, true
+		default:
+			high = middle
+		}
+	}
+	if !moved {
+		r.rest = searchRest
+	}
+	return moved
+}
+
+// noncesAfter returns nil unless all are agreed.
+func noncesAfter(ctx context.Context, source Source, chainID, number uint64, signers []common.Address) *wire.Nonces {
+	blocks, err := source.ConfirmBlocks(ctx, number, 1, nil)
+	if err != nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, stateTimeout) //nolint:forbidigo // It only bounds a call of the Source.
+	defer cancel()
+	if nonces := agreedNonces(ctx, source, chainID, blocks[0].Ref, signers); nonces != nil && len(nonces.Slots) == len(signers) {
+		return nonces
+	}
+	return nil
 }
 
 // readRuns extends a cover to a block, and reports whether it got there. It makes its reads side by side, since a round trip can take longer than a block.

@@ -21,6 +21,10 @@ type theirChain struct {
 	// stateless means that no nonce can be read, and reads counts the blocks that were.
 	stateless bool
 	reads     int
+	// prunedBelow is the first block that has its state. quota, unless zero, is how many runs get through together.
+	prunedBelow  uint64
+	quota, spent int
+	coverer
 	// trips counts the round trips that were made one after another, and together means that several are being made as one.
 	trips    int
 	together bool
@@ -34,8 +38,8 @@ func (c *theirChain) trip() {
 
 func (c *theirChain) Together(reads ...func(Source)) {
 	c.trip()
-	c.together = true
-	for _, read := range reads {
+	c.together, c.spent = true, 0
+	for _, read := range slices.Backward(reads) {
 		read(c)
 	}
 	c.together = false
@@ -59,7 +63,7 @@ func (c *theirChain) nonceAfter(block uint64) (nonce int) {
 func (c *theirChain) Confirm(_ context.Context, at order.BlockRef, _ []chain.Query) []chain.Answer {
 	c.trip()
 	answers := make([]chain.Answer, 1)
-	if !c.stateless {
+	if !c.stateless && at.Number >= c.prunedBelow {
 		answers[0].Status = chain.Answered
 		answers[0].Number.SetUint64(uint64(c.nonceAfter(at.Number)))
 	}
@@ -67,10 +71,13 @@ func (c *theirChain) Confirm(_ context.Context, at order.BlockRef, _ []chain.Que
 }
 
 func (c *theirChain) ConfirmBlocks(_ context.Context, from uint64, count int, signers map[common.Address]bool) (blocks []wire.Block, _ error) {
-	if !signers[theirLane.Signer] {
+	if signers != nil && !signers[theirLane.Signer] {
 		return nil, errors.New("another address is asked for")
 	}
 	c.trip()
+	if c.spent++; c.quota > 0 && c.together && c.spent > c.quota {
+		return nil, errors.New("rate limited")
+	}
 	for number := from; len(blocks) < count; number++ {
 		b := wire.Block{Ref: theirBlock(number), Parent: theirBlock(number - 1).Hash}
 		for nonce := c.nonceAfter(number - 1); nonce < c.nonceAfter(number); nonce++ {
@@ -95,16 +102,19 @@ func TestEachCallOfAnotherShardIsSightedOnceInAsFewBlocksAsTheNoncesAllow(t *tes
 		theirChain
 		mostReads int
 	}{
-		"no call":               {theirChain{}, 0},
-		"its last calls":        {theirChain{calls: map[uint64]int{2: 3, 5: 1}}, chain.MaxBlocks},
-		"a late call":           {theirChain{calls: map[uint64]int{2: 3, 990: 1}}, cursor},
-		"more than a cover":     {theirChain{calls: map[uint64]int{2: 2500}}, 4 * chain.MaxBlocks},
-		"nonces cannot be read": {theirChain{calls: map[uint64]int{2: 3}, stateless: true}, cursor},
+		"no call":                       {theirChain{}, 0},
+		"its last calls":                {theirChain{calls: map[uint64]int{2: 3, 5: 1}}, chain.MaxBlocks},
+		"a late call":                   {theirChain{calls: map[uint64]int{2: 3, 990: 1}}, 5 * chain.MaxBlocks},
+		"calls far apart":               {theirChain{calls: map[uint64]int{300: 1, 301: 1, 700: 1}}, cursor / 4},
+		"a late call, and no old state": {theirChain{calls: map[uint64]int{930: 1}, prunedBelow: cursor - 128}, 5 * chain.MaxBlocks},
+		"an old call, and no old state": {theirChain{calls: map[uint64]int{500: 1, 999: 1}, prunedBelow: cursor - 128}, cursor + 2*chain.MaxBlocks},
+		"more than a cover":             {theirChain{calls: map[uint64]int{2: 2500}}, 4 * chain.MaxBlocks},
+		"nonces cannot be read":         {theirChain{calls: map[uint64]int{2: 3}, stateless: true}, cursor},
 	} {
 		gap := wire.Uncovered{ChainID: 1, From: 1, Signers: []common.Address{theirLane.Signer}, Next: []order.Slot{{Lane: theirLane}}}
 		var nonces []order.Nonce
 		for gap.From <= cursor {
-			cover := readCover(t.Context(), &c.theirChain, gap, theirBlock(cursor))
+			cover := c.read(t.Context(), &c.theirChain, gap, theirBlock(cursor))
 			if cover == nil || cover.Msgsize() > 2*maxCoverBytes {
 				t.Fatalf("%s: it gets nowhere from block %d", name, gap.From)
 			}
@@ -123,7 +133,7 @@ func TestEachCallOfAnotherShardIsSightedOnceInAsFewBlocksAsTheNoncesAllow(t *tes
 func (c *theirChain) readAll(t *testing.T, blocks uint64) int {
 	gap := wire.Uncovered{ChainID: 1, From: 1, Signers: []common.Address{theirLane.Signer}, Next: []order.Slot{{Lane: theirLane}}}
 	for gap.From <= blocks {
-		cover := readCover(t.Context(), c, gap, theirBlock(blocks))
+		cover := c.read(t.Context(), c, gap, theirBlock(blocks))
 		gap.From, gap.Next = cover.Through.Number+1, cover.Next
 	}
 	return c.trips
@@ -140,10 +150,25 @@ func TestBlocksThatEachHaveACallAreReadInFewRoundTrips(t *testing.T) {
 	}
 }
 
-// The nonces say that there is a call, and not in which block.
-func TestOpenBug105OneCallAtTheEndOfALongOutageIsFoundWithoutReadingAllOfIt(t *testing.T) {
+func TestOneCallAtTheEndOfALongOutageIsFoundWithoutReadingAllOfIt(t *testing.T) {
+	c := theirChain{calls: map[uint64]int{9990: 1}, prunedBelow: 10_000 - 128}
+	if c.readAll(t, 10_000); c.reads > 100 {
+		t.Errorf("orders wait while %d blocks are read", c.reads)
+	}
+}
+
+// The quota refuses the first runs, so that all the others are read in vain.
+func TestBehindAQuotaMostBlocksAreNotReadAgainAndAgain(t *testing.T) {
+	c := theirChain{stateless: true, quota: 6}
+	if c.readAll(t, 10_000); c.reads > 20_000 {
+		t.Errorf("it reads %d", c.reads)
+	}
+}
+
+// The nonces say that there is a call, and no node has the state that would say in which block.
+func TestOpenBug105OneCallInTheMiddleOfALongOutageIsFoundWithoutReadingUpToIt(t *testing.T) {
 	knownbug.Expect(t, 105)
-	c := theirChain{calls: map[uint64]int{9990: 1}}
+	c := theirChain{calls: map[uint64]int{5000: 1}, prunedBelow: 10_000 - 128}
 	if c.readAll(t, 10_000); c.reads > 1000 {
 		t.Errorf("orders wait while %d blocks are read", c.reads)
 	}

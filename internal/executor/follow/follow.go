@@ -63,6 +63,8 @@ type Follower struct {
 	suggestion suggestion
 	agreement  agreement
 	covering   errand[[]wire.Cover]
+	// coverer belongs to that errand.
+	coverer coverer
 	// rest are the parts that did not fit in the last observation.
 	rest []wire.Block
 	// descent is the search for a base, while the ledger wants one.

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -60,7 +61,7 @@ func (k *looks) followed(seen *wire.Observation, cursor order.BlockRef, now time
 // askForLook goes round the executors, since the follower's own may be the slow one.
 func (l *Leader) askForLook(c *chainState) {
 	k, now := &c.looks, l.now.Monotonic
-	last := max(k.seenAt, l.began.Monotonic)
+	last := cmp.Or(k.seenAt, l.began.Monotonic)
 	if l.othersLag(c) {
 		last = min(last, k.askedAt)
 	}

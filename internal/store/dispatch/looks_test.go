@@ -20,16 +20,21 @@ var theirLane = order.LaneID{ChainID: 1, Signer: common.Address{0xee}}
 func laggingShard(t *testing.T, shards int) *shard {
 	s := &shard{now: dispatch.Clock{Monotonic: time.Second, Wall: 1}, shards: shards, ahead: 100, nonces: map[common.Address]order.Nonce{}}
 	s.restart(t)
+	s.ledger.Apply(s.ledger.Applied()+1, &ledger.Command{Ops: []ledger.Op{{AddLanes: []order.LaneID{lane}}}})
+	s.save()
+	s.restart(t)
 	s.receive(t, story()[0])
 	if shards > 1 {
 		s.ledger.Apply(s.ledger.Applied()+1, &ledger.Command{Ops: []ledger.Op{{Cede: []wire.KeyPlace{{Address: theirLane.Signer, Shard: 1}}}}})
 		s.receive(t, &wire.Message{OutsideNews: &wire.OutsideNews{Shard: 1, Whole: true}})
+		s.receive(t, story()[0])
 	}
+	s.report(node{s.executor, &wire.Configuration{Placement: wire.Placement{Shards: shards}}})
 	s.submitOwn("first")
 	s.receive(t, story()[2])
 	s.receive(t, story()[3])
 	s.receive(t, &wire.Message{Ready: &wire.Ready{Lane: lane, Epoch: 1, Batch: 1, Room: 10, Health: wire.Healthy}})
-	if s.ledger.Lane(lane).Next != 1 {
+	if s.ledger.At(order.Slot{Lane: lane}) == nil {
 		t.Fatal("the first order is not signed")
 	}
 	return s
