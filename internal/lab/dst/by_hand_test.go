@@ -20,8 +20,7 @@ func TestAnOrderThatWasSentByHandInAnOutageIsNotSignedAtItsEnd(t *testing.T) {
 		})
 		w.await("its hold or its signature", func() bool { return w.order(spec).Hold != 0 || w.attempts(spec) > 0 })
 		require(w.attempts(spec) == 0, "it is signed")
-		w.cancel(spec.Key)
-		w.await("its cancellation", func() bool { return w.order(spec).Failure != nil })
-		w.ask(wire.Request{Recover: &wire.Recover{Dismiss: []common.Hash{sent}}}, func(*wire.Reply) bool { return w.order(spec).Hold == 0 })
+		adopt := wire.Adopt{Key: spec.Key, Hash: sent, OtherCall: true, Indexed: true}
+		w.ask(wire.Request{Recover: &wire.Recover{Adopt: []wire.Adopt{adopt}}}, func(*wire.Reply) bool { return w.order(spec).Ended() })
 	}, func(w *world) { w.keys = 2 })
 }
