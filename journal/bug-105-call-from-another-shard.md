@@ -78,20 +78,45 @@ It now fetches a run's transactions together, and 16 runs at once if the first d
 | One call at the end of an outage of 2,400 blocks, with 50 ms | A stop waited 38 s | 3 s |
 | The same with 10,000 blocks | Over 130 s | 10 s, where the last release takes about 1 s and holds nothing |
 
-## Still open
+## Waiting only for nonces that nobody explains
 
-That last wait grows with the outage: `TestOpenBug105OneCallAtTheEndOfALongOutageIsFoundWithoutReadingAllOfIt`. Bisecting by nonces was not tried. It needs old state, which ordinary nodes keep for only about 128 blocks.
+Three faults were left. A lone shard signed a queued order at the end of an outage, before its follower had reported. With several shards, orders waited for any follower that lagged, which the last release does not do.
+And behind a quota, reading side by side was four times slower than reading in turn. Independent testers, models, found the last two.
 
-An order that falls due within a moment of the block can be signed before the other shard has vouched for that, and within 3 s if that shard has just failed.
-Waiting for its word before every signature was not tried. It would tie each order to the slowest shard, and still miss a call that is sent by hand and not mined yet, as a single shard does.
-`TestOpenBug105AnOrderThatFallsDueBeforeItsBlockIsAccountedForIsHeld`. A shard that is itself at version 4 holds nothing for another's address, like the last release.
+**Fix.** One rule replaces the lone shard's and that for several: orders go out only if the head was accounted for in the last 3 s. A follower does that by reaching it.
+If none has for 2 s, the leader asks an executor for a *look*, which is every address's nonce at the head and takes no block. It counts if no nonce is past its journal. A shard's vouch now says how far its journals go.
 
-When an outage ends, a lone shard can sign an order that was already queued before its follower has reported, as the last release does.
-`TestOpenBug105AnOrderThatWasSentByHandInAnOutageIsNotSignedAtItsEnd`. A short wait for that report was not tried.
+| Choice | Why |
+|---|---|
+| A look is no part of an observation. | The nonces used to come with the blocks, and so came as late. |
+| The first look after 3 s without any must be explained by blocks, and so must one that is past this shard's journal. | In an outage the journal has transactions that were never sent, and a person takes just their nonces. |
+| A silent shard's journal explains nothing after 3 s. | For the same reason. |
 
-The wait for the follower also holds where it only lags, which is worse than the last release. An independent tester, a model, delayed whole blocks by 2.5 s with two shards: orders waited up to 13 s, and under 1 s in the release or with one shard.
-With 1 s they did not wait. It was found too late to try a fix. Without the wait, a call that was sent by hand in the unread blocks trades again. `TestOpenBug105AFollowerThatLagsHoldsNoOrderAmongSeveralShards`.
+The blocks of a silent shard's calls are now searched for by the nonces, from the newest block back. The runs that are read at once begin at one, grow by two, and are halved when one is incomplete.
 
-**Reading side by side is worse behind a small quota.** An independent tester, a model, gave the endpoints 100 calls a second. After an outage of 1,200 blocks beside a dead shard, an urgent stop waited 78 s or more, against 21 s when runs were read in turn, and 1.6 s in the last release.
-At 300 calls a second it is the other way round, 4.7 s against 19.7 s. By reading, the runs compete for the quota, and all that follows the first incomplete one is read again. There was no time to mend it.
-`TestOpenBug105OneCallAtTheEndOfALongOutageIsFoundWithoutReadingAllOfIt` shows the reading that both have in common. No test has the quota.
+| On processes, one run each on a busy machine | Before | After |
+|---|---|---|
+| Two shards, and whole blocks take 2.5 s: the slowest of 120 orders | 13 s | 0.05 s |
+| One call at the end of an outage of 10,000 blocks, with state for 128 | 10 s | 1.7 s |
+| The same with 1,200 blocks, all state, and 100 calls a second | 78 s | 3.9 s |
+| A call 300 blocks before the end of 1,500, with state for 128 and 100 calls a second | Not run. Reading in turn took 21 s for 1,200 | 23 s |
+| The same with 2,700 blocks and no quota | Not run | 5.4 s |
+
+The tester's stops that were sent by hand while the executors or the endpoints were down were held, with the other shard up and down.
+
+**Tests.** `TestAnOrderThatWasSentByHandInAnOutageIsNotSignedAtItsEnd` and `TestOneCallAtTheEndOfALongOutageIsFoundWithoutReadingAllOfIt` were open tests, and so was the lagging follower, which is now a case of `TestOrdersPassAFollowerThatLagsOnlyIfTheNoncesAreExplained`.
+`TestBehindAQuotaMostBlocksAreNotReadAgainAndAgain` was written with the fix.
+
+**Cost.** One call for each address every 2 s while a follower lags. After an outage, a lone shard's orders wait until it has read the blocks of the nonces that were used meanwhile, where the last release made only stops wait.
+Several shards give up a protection that only the wait gave, which is the second row below.
+
+## What is left
+
+| Part | State | Why | Test |
+|---|---|---|---|
+| An order that falls due before the call is mined, or up to 3 s after, trades again. | No fix is possible for a call that is not mined when the order is checked, since nothing need show it. Closing the 3 s was not tried. | It would make each order wait for every shard's word on its block, and leave the same race. | `TestOpenBug105AnOrderThatFallsDueBeforeItsBlockIsAccountedForIsHeld` |
+| While the follower lags, a call that takes the nonce of a journal's transaction is noticed only with its block, as in the last release. | Tried and undone | Waiting for the blocks closed it for several shards, and held orders for 13 s with no fault but slow blocks. Reading the receipt of each of our own transactions instead was not tried. | `TestOpenBug105ACallThatTakesAJournalsNonceHoldsOrdersWhileTheFollowerLags` |
+| Beside a shard that is down, orders wait while an outage is read, up to a call that is older than the endpoints' state. | No fix is possible on such endpoints | The nonces prove that there is a call, and only its block says which. No standard method finds a transaction by its nonce. | `TestOpenBug105OneCallInTheMiddleOfALongOutageIsFoundWithoutReadingUpToIt` |
+| An order with the same call as one of that shard's last transactions waits for its return. | No fix is possible | Only its journal tells its order from a person's call. | `TestACallThatIsSightedHoldsItsOrdersUntilItsShardVouches` shows the wait. |
+
+The last two are waits that the last release lacks. They are kept, since without them such an order trades twice. A shard that is itself at version 4 holds nothing for another's address, like the last release.

@@ -12,5 +12,4 @@
 
 **Cost.** One call for each signer, once a second, while a follower is far behind.
 
-**Limits,** which bug 105 lists. An order that was already due can be signed before the follower's first report, as in the last release. A call that took the nonce of one of our unmined transactions does not show in the nonces.
-Making a lone shard wait for its follower, as several now do, was not tried: it would stop every order while blocks cannot be read.
+[Bug 105](bug-105-call-from-another-shard.md#waiting-only-for-nonces-that-nobody-explains) has since replaced this with one rule for any number of shards, and lists what is left.
