@@ -90,6 +90,7 @@ If none has for 2 s, the leader asks an executor for a *look*, which is every ad
 |---|---|
 | A look is no part of an observation. | The nonces used to come with the blocks, and so came as late. |
 | The first look after 3 s without any must be explained by blocks, and so must one that is past this shard's journal. | In an outage the journal has transactions that were never sent, and a person takes just their nonces. |
+| So must one that is over 3 s of blocks past the last. | My first try went by the clock alone, and failed `TestACallSentByHandDuringAnOutageHoldsItsOrder`, whose 400 blocks come in a moment. |
 | A silent shard's journal explains nothing after 3 s. | For the same reason. |
 
 The blocks of a silent shard's calls are now searched for by the nonces, from the newest block back. The runs that are read at once begin at one, grow by two, and are halved when one is incomplete.

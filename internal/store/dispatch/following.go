@@ -81,6 +81,7 @@ func (l *Leader) observation(s *session, seen *wire.Observation) {
 	}
 	if seen.At != (order.BlockRef{}) {
 		c.noteUnreadable(seen, l.now.Wall)
+		l.readAhead(c, seen)
 	}
 	if seen.Suggested != 0 {
 		c.queue.Suggest(seen.Suggested)

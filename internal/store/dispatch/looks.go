@@ -31,6 +31,8 @@ type looks struct {
 	// askedAt is when a look was last asked for, of which there have been so many. seenAt is the time of the last look or atHead.
 	askedAt, seenAt time.Duration
 	asked           int
+	// seenBlock is the newest head that either has had.
+	seenBlock uint64
 	// owed must be explained by blocks before any order goes out. newest has yet to be explained, and sure is the last that was.
 	owed, newest *look
 	sure         look
@@ -55,7 +57,21 @@ func (k *looks) followed(seen *wire.Observation, cursor order.BlockRef, now time
 	} else if k.owed != nil && k.owed.at <= k.toldAt { // The chain may have become shorter.
 		k.owed.block = min(k.owed.block, cursor.Number)
 	}
-	k.seenAt = max(k.seenAt, k.atHead)
+	if k.seenAt <= k.atHead {
+		k.seenAt, k.seenBlock = k.atHead, cursor.Number
+	}
+}
+
+// leapt reports whether a head is as far past the last as after an outage. Endpoints that had stalled bring that about in no time.
+func (l *Leader) leapt(c *chainState, head uint64) bool {
+	return head > c.looks.seenBlock+uint64(coverPatience/max(l.cfg.Chains[c.state.ID].BlockTime, time.Millisecond))+1
+}
+
+// readAhead must come before an observation is applied. One that is far behind has its triggers read at the head.
+func (l *Leader) readAhead(c *chainState, seen *wire.Observation) {
+	if k, n := &c.looks, len(seen.Blocks); n > 0 && seen.At.Number > seen.Blocks[n-1].Ref.Number && l.leapt(c, seen.At.Number) {
+		k.owed, k.seenBlock = &look{at: l.now.Monotonic, block: seen.At.Number}, seen.At.Number
+	}
 }
 
 // askForLook goes round the executors, since the follower's own may be the slow one.
@@ -65,10 +81,10 @@ func (l *Leader) askForLook(c *chainState) {
 	if l.othersLag(c) {
 		last = min(last, k.askedAt)
 	}
-	if l.ledger.Version() < 5 || now-last < lookPeriod || now-k.askedAt < lookRetry {
+	if wanted := now-last >= lookPeriod || k.owed != nil && k.owed.nonces == nil && k.owed.block > c.state.Cursor.Number; !wanted || l.ledger.Version() < 5 || now-k.askedAt < lookRetry {
 		return
 	}
-	able := slices.DeleteFunc(slices.Clone(l.sessions), func(s *session) bool { return !l.fit(s, &c.lease) })
+	able := slices.DeleteFunc(slices.Clone(l.sessions), func(s *session) bool { return !l.fit(s, &c.lease) || l.lags(s, c.state.ID) })
 	own := c.ownNonces(false)
 	if len(able) == 0 || len(own) == 0 {
 		return
@@ -91,10 +107,10 @@ func (l *Leader) hearLook(answer *wire.Look) {
 	}
 	k, seen := &c.looks, &look{at, answer.Block, answer.Nonces}
 	// A nonce that is past the journal is owed too, lest a lane that signs for it seem to explain it.
-	if !recent(k.seenAt, at) || k.owed != nil && k.owed.nonces == nil && k.owed.at <= at || !c.explainsOwn(seen, true) {
+	if !recent(k.seenAt, at) || l.leapt(c, seen.block) || k.owed != nil && k.owed.nonces == nil && k.owed.at <= at && k.owed.block <= seen.block || !c.explainsOwn(seen, true) {
 		k.owed = seen
 	}
-	k.newest, k.seenAt = seen, max(k.seenAt, at)
+	k.newest, k.seenAt, k.seenBlock = seen, max(k.seenAt, at), max(k.seenBlock, seen.block)
 }
 
 // ownNonces returns each watched lane's first nonce that no block has shown as used, or with signed the first that the journal lacks too.

@@ -18,7 +18,7 @@ var theirLane = order.LaneID{ChainID: 1, Signer: common.Address{0xee}}
 
 // laggingShard has followed up to block 2, and its follower then falls silent. Its journal has nonce 0, which is unmined.
 func laggingShard(t *testing.T, shards int) *shard {
-	s := &shard{now: dispatch.Clock{Monotonic: time.Second, Wall: 1}, shards: shards, ahead: 100, nonces: map[common.Address]order.Nonce{}}
+	s := &shard{now: dispatch.Clock{Monotonic: time.Second, Wall: 1}, shards: shards, ahead: 1, nonces: map[common.Address]order.Nonce{}}
 	s.restart(t)
 	s.ledger.Apply(s.ledger.Applied()+1, &ledger.Command{Ops: []ledger.Op{{AddLanes: []order.LaneID{lane}}}})
 	s.save()
