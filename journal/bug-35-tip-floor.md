@@ -79,9 +79,35 @@ Now a suggestion over four times the term's lowest falls like a step, once a cal
 On real processes the tip fell from 49.9 gwei to 0.003 in about 90 s, against a usual 0.0021. The tester's script stops after 50 s, at 0.19 gwei, so it still reports a fault. With 700 orders in place of 250 it passes.
 After a true rise, 200 of 200 orders confirmed in three runs of this page's first case, and in one at 300 times on chain 9001.
 The cost is that a true rise is now tested too, which delays calls and can lose an order that meets the fall.
-The tip still stays up under orders with fewer than five blocks to live: `TestOpenBug35APassingRiseFallsUnderOrdersWithFewBlocksToLive`. It also stays where it is if a leader is elected before it has fallen, since the lowest suggestion is not saved: `TestOpenBug35APassingRiseFallsAfterAnElection`.
+The tip still stayed up under orders with fewer than five blocks to live, and after an election. Both were worse than the release. That fix is replaced by the next.
 
-**Cost, and what stays open.** A short-lived order that waits by chance can pay up to 64 times the suggested tip, within its own limit, and so can others meanwhile.
-A floor can only be found by being passed over, so the order that first meets it is still lost if it lives for too few blocks to try each step. So can one that meets a fall, and a new leader begins with the shortest time between falls.
-Offering the most at once would save them, and overpay on every chain whose endpoints are right. `TestOpenBug35TheFirstOrderToMeetAHiddenFloorIsMinedInAFewBlocks` shows it.
-A true rise that one of our own tips can account for looks just like its echo, so an order with two blocks to live is lost to that too: `TestOpenBug35ATrueRiseIsTakenJustAfterAsHighATipOfOurs`.
+## One rule: a no-op makes the test
+
+Each fix above guessed from the suggestion whether it was an echo. Only a lower tip can tell, and the last fix made orders carry it. Now the offer is one number (`schedule/hurry.go`).
+It rises with the suggestion or when a call is passed over, and falls only to a tip of ours that has been mined. `schedule/trial.go` sees that a lower one is tried, by a no-op in a lane that orders avoid meanwhile.
+Its phases are holding, clearing, trying, spoilt and risking. The timed falls, the term's lowest suggestion and the rule for orders with five blocks to live are deleted. A new leader needs no history, since it just makes a trial.
+
+- The lane gives such a no-op a whole round, and then raises it to the offer. It does so at once if a call gets behind it.
+- The ledger takes it only from version 5, and while the log shows an offer.
+- Where four tries give no verdict, the orders offer the lower tip after all. Overpaying without end was judged worse than an order that the release would have lost too.
+
+A wrong guess: I kept the rule that a suggestion above all our tips is no echo. Beside a node that adds 1% to what was paid, each fall was then undone. An echo may now be up to twice our tip (`TestANoisySuggestionDoesNotPutOffTheTrial`).
+
+**Tests.** The two tests that were expected to fail, for few blocks to live and for an election, are cases of `TestAPassingRiseIsNotHeldUpByOfferingIt`. The guard that had let a test hold calls up for four blocks, where three was meant,
+is now `TestNoOrderTestsATrueRise`, which allows none, and `TestOrdersInOneBusyLaneTestATrueRiseRarelyAndBriefly`, which allows two. `TestAPassingRiseFallsAndNoShortLivedOrderIsSpentOnThat` plays both rises in the simulation, with three blocks to live.
+Both judges reject a no-op without a cause, so each has learnt this one: an order on the chain must have been short-lived just then. Tests that wanted the tip back at the suggestion now also pass a lower one.
+
+**On real processes.** After the other shard's 50 gwei, 9 of 250 orders paid too much, and seven no-ops brought the tip to 0.0023 gwei. Before, that took 90 s. After blocks had taken nothing for 8 s, it was back within 5 s.
+With miners and endpoints at 30 times the tip, 200 of 200 orders confirmed.
+
+**Cost.** A no-op for each factor of four that the offer falls, and one in each 4 minutes (16 on Ethereum) while a true floor stands and short-lived orders come. One lane takes no orders meanwhile.
+A short-lived order that waits by chance can still pay up to 64 times the suggested tip, within its own limit, and so can others until the next trial.
+
+## What is left
+
+- **The first order to meet a floor that endpoints do not show. No fix is possible** short of always overpaying. Until a transaction has been passed over, that chain looks like one whose endpoints are right, and an order with three blocks has time for one step.
+  `TestOpenBug35TheFirstOrderToMeetAHiddenFloorIsMinedInAFewBlocks` shows it.
+- **A true rise to under twice a recent tip of ours. No fix is possible** that does not also pay every echo, since the two look the same until a call has waited. Overpaying is the commoner harm, so an order with two blocks to live is lost.
+  `TestOpenBug35ATrueRiseIsTakenJustAfterAsHighATipOfOurs` shows it.
+- **No lane for a trial. No fix is possible.** If every transaction has an order behind it or is one, a lower tip puts an order at risk, and without a lower tip a passing rise is paid for ever.
+  `TestOpenBug35NoOrderTestsATrueRiseInOneBusyLane` shows it.

@@ -121,7 +121,7 @@ func (l *Line) bump(s *Slot, v *View) Action {
 	if l.doubts(s, v) {
 		want.Tip = max(want.Tip, times(v.tipAt(s.Order), farAbove+1))
 	}
-	if action.Raise && kind == order.Noop {
+	if action.Raise && kind == order.Noop && !s.isTrial(v) { // Other lanes are mined at the suggested tip, so that comes first.
 		rounds := int((v.inTime(lastResort)-l.blocked(s, v))/v.blockTimes(uint64(l.spacing(s, v)))) + 1
 		want.Tip = max(want.Tip, towards(want.Tip/2, limit, replacementsLeft(last.Cap, limit, rounds)))
 	}
@@ -147,8 +147,13 @@ func (s *Slot) behind(tip uint64, v *View) bool {
 	if v.Prices.Enough != 0 && last.Tip >= v.Prices.Enough && s.Complaint != chain.Cheap && tip == v.Tip(s.Order.Spec.Priority) {
 		tip = min(tip, last.Tip) // Unless it holds up a more urgent order.
 	}
-	holdsUrgent := v.Prices.Foreseen != 0 && s.Order.Spec.Priority != order.Urgent && s.Order.Nonce < v.Ends[order.Urgent]
-	leftOut := holdsUrgent || s.Attempt.Checked.Number < v.Cursor || !s.Sent && s.Complaint > chain.Acknowledged
+	holdsUp := v.Prices.Foreseen != 0 && s.Order.Spec.Priority != order.Urgent && s.Order.Nonce < v.Ends[order.Urgent]
+	if s.isTrial(v) { // It gets a whole round, unless it holds up another slot.
+		if holdsUp = s.Order.Nonce+1 < v.Next; !holdsUp {
+			tip = min(tip, last.Tip)
+		}
+	}
+	leftOut := holdsUp || s.Attempt.Checked.Number < v.Cursor || !s.Sent && s.Complaint > chain.Acknowledged
 	return last.Cap < add(base, min(last.Tip, tip)) || leftOut && (tip >= enough || last.Cap < add(v.nextBaseFee(), min(last.Tip, tip)))
 }
 

@@ -40,6 +40,11 @@ func (v *View) tipAt(o *order.Order) uint64 {
 	return tip
 }
 
+// isTrial reports whether a slot is a no-op that may be finding out whether miners need the suggested tip.
+func (s *Slot) isTrial(v *View) bool {
+	return v.Prices.Suggested != 0 && s.Order.FillsFence() && len(s.Order.Attempts) == 1
+}
+
 // Price returns the least that a normal order must be able to pay now.
 func (v *View) Price() uint64 { return add(v.Head.BaseFee, v.Tip(order.Normal)) }
 
@@ -163,6 +168,9 @@ func (v *View) FirstNoop(funds uint64) (order.Fees, bool) {
 	limit := v.NoopLimit(v.NoopGas, 0)
 	if v.Price() > limit {
 		return order.Fees{}, false
+	}
+	if fees, funded := v.first(v.NoopGas, max(v.Tip(order.Normal), wire.TrialTip(v.suggested(&order.Spec{}, v.NoopGas))), limit, funds); funded {
+		return fees, true
 	}
 	return v.first(v.NoopGas, v.Tip(order.Normal), limit, funds)
 }

@@ -38,9 +38,14 @@ type judge struct {
 	*evidence
 	*Report
 	claims map[Lane][]claim
+	// deadlines are those that its keys have shown on each chain. A judge of lanes has the judges of all keys.
+	deadlines map[uint64][]int64
+	keyJudges []*judge
 }
 
-func (e *evidence) newJudge() *judge { return &judge{e, newReport(), map[Lane][]claim{}} }
+func (e *evidence) newJudge() *judge {
+	return &judge{evidence: e, Report: newReport(), claims: map[Lane][]claim{}, deadlines: map[uint64][]int64{}}
+}
 
 // Check audits a record that Collect has completed. The error means that there could be no audit;
 // broken promises are in the report.
@@ -58,6 +63,7 @@ func Check(r *Record) (*Report, error) {
 		for _, other := range keyJudges {
 			claims = append(claims, other.claims[e.Lanes[i]]...)
 		}
+		j.keyJudges = keyJudges
 		j.checkArrivals(e.Lanes[i], claims)
 		j.checkLane(e.Lanes[i], claims)
 		return nil

@@ -9,6 +9,8 @@ import (
 const (
 	// A probe follows a call that has waited for leastRefused, or a chain that has made no block for leastIdle past its slot.
 	leastRefused, leastIdle = 2 * time.Second, 3 * time.Second
+	// An order is short-lived with under shortLife or shortSlots to live.
+	shortLife, shortSlots = 15 * time.Second, 8
 )
 
 // isProbe reports whether a key is that of a no-op which Kestrel sent of its own accord, and which nobody asked for.
@@ -18,7 +20,8 @@ func (s *story) isProbe() bool {
 		(!s.last.State.ended() || s.last.State == failed && s.last.Reason == "fenced")
 }
 
-// mayProbe reports whether a slot is a probe that had cause: it is directly behind a call, in a lane that had been waiting, or the chain stood still.
+// mayProbe reports whether a slot is a probe that had cause: it is directly behind a call, in a lane that had been waiting, or the chain stood still,
+// or it tried a tip for short-lived orders in a free lane.
 // journal holds the slots up to it.
 func (j *judge) mayProbe(lane Lane, journal map[uint64]claim, c claim) bool {
 	if !c.probe {
@@ -29,9 +32,31 @@ func (j *judge) mayProbe(lane Lane, journal map[uint64]claim, c claim) bool {
 	if chain.blocks[chain.headAt(at-slack)].made <= at+slack-int64(leastIdle+chain.Slot) {
 		return true
 	}
+	for head := chain.headAt(at - slack - j.staleLimit(chain)); head <= chain.headAt(at+slack); head++ {
+		if chain.nonceAt(lane.Signer, head) >= c.nonce && j.shortLivedNear(lane.ChainID, at) {
+			return true
+		}
+	}
 	// Kestrel may hear of a block as late as of any.
 	first, _ := chain.openBetween(lane.Signer, at-slack-j.staleLimit(chain), at)
 	before, waiting := journal[c.nonce-1], journal[first]
 	return first < c.nonce && len(before.attempts) > 0 && before.attempts[0].Kind == original &&
 		len(waiting.attempts) > 0 && waiting.attempts[0].SignedAt-j.slack(waiting.attempts[0].SignedAt) <= at+slack-int64(leastRefused)
+}
+
+func (j *judge) noteDeadlines(s *story) {
+	var last int64
+	for _, e := range s.replies {
+		if v := e.View; v != nil && v.Deadline != 0 && v.Deadline != last {
+			last, j.deadlines[v.ChainID] = v.Deadline, append(j.deadlines[v.ChainID], v.Deadline)
+		}
+	}
+}
+
+// shortLivedNear reports whether an order can have been short-lived at a time, or as long before it as such an order's offer lasts.
+func (j *judge) shortLivedNear(chainID uint64, at int64) bool {
+	chain := j.chains[chainID]
+	span := int64(max(shortLife, shortSlots*chain.Slot)) + j.slack(at)
+	near := func(deadline int64) bool { return at-span-j.staleLimit(chain) <= deadline && deadline <= at+span }
+	return slices.ContainsFunc(j.keyJudges, func(k *judge) bool { return slices.ContainsFunc(k.deadlines[chainID], near) })
 }

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"testing"
+	"time"
 
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
@@ -37,6 +38,20 @@ func TestAProbeNeedsACallThatWaitsAheadOfIt(t *testing.T) {
 		report := must.Get(Check(w.record(t)))
 		if c.legal && (len(report.ByRule) > 0 || report.Noops > 0) || !c.legal && report.ByRule[wrongKind.name] == 0 {
 			t.Errorf("%s:\n%s", name, report)
+		}
+	}
+}
+
+func TestAProbeInAFreeLaneNeedsAShortLivedOrder(t *testing.T) {
+	for life, legal := range map[time.Duration]bool{5 * time.Second: true, time.Hour: false} {
+		w := new(world)
+		o := w.accept("k", 2)
+		o.final.Deadline = moment(2, 10).Add(life)
+		w.sign(o, original, 2)
+		o.mine(3, client.Confirmed, "")
+		w.probe("fence-a-0", 4, 5)
+		if report := must.Get(Check(w.record(t))); report.ByRule[wrongKind.name] == 0 != legal {
+			t.Errorf("with %s to live:\n%s", life, report)
 		}
 	}
 }

@@ -140,6 +140,7 @@ func (j *judge) checkKey(s *story, tag []*story) {
 	if j.claimSlots(s); s.isProbe() {
 		return
 	}
+	j.noteDeadlines(s)
 	facts, asked := j.tally(s)
 	if s.predecessor != nil && s.spec != nil {
 		facts.Meant, facts.ChainID, facts.Exclusive, facts.Triggered = s.sentAt, s.spec.ChainID, s.spec.Exclusive, s.spec.Trigger != nil

@@ -1,11 +1,44 @@
 package dst
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
+
+// triesTip reports whether a no-op had cause to try a lower tip: an order on its chain was lately short-lived.
+func (k *checker) triesTip(noop *order.Order) bool {
+	c, at := k.w.chain(noop.Spec.ChainID), noop.Attempts[0].At
+	span := max(15*time.Second, 8*c.BlockTime)
+	return slices.ContainsFunc(k.records, func(r *record) bool {
+		return slices.ContainsFunc(r.versions, func(o *order.Order) bool {
+			return o.Spec.ChainID == noop.Spec.ChainID && o.State == order.Queued && o.Deadline != 0 && o.Deadline.Sub(at) < span+time.Second && at.Sub(o.Deadline) < 2*span
+		})
+	})
+}
+
+// Endpoints suggest what was last paid, and once suggest far more.
+func TestAPassingRiseFallsAndNoShortLivedOrderIsSpentOnThat(t *testing.T) {
+	for name, floor := range map[string]uint64{"passing": 0, "true": 300 * usualTip} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, publicPool, func(w *world, c *modelChain) {
+				c.tipFloor, c.suggestedTip = floor, 2000*usualTip
+				w.run(3 * time.Second)
+				var specs []*order.Spec
+				for range 100 {
+					spec := w.submitTimed(c, 0, 3*blockTime)
+					w.run(blockTime)
+					specs, c.suggestedTip = append(specs, spec), w.order(spec).Attempts[0].Fees.Tip
+					require(c.suggestedTip >= floor, "order %d offers only %d", len(specs), c.suggestedTip)
+				}
+				require(c.suggestedTip <= 4*max(floor, usualTip), "the tip stays at %d", c.suggestedTip)
+				w.confirms(specs...)
+			})
+		})
+	}
+}
 
 func TestAShortLivedOrderIsMinedWhereMinersWantMoreThanNodesSuggest(t *testing.T) {
 	scenario(t, publicPool, func(w *world, c *modelChain) {
@@ -51,6 +84,6 @@ func TestAShortLivedOrdersTipIsBoundedWhileBlocksTakeNothingAndThenFalls(t *test
 		for range 15 {
 			offers()
 		}
-		require(offers() == usual, "the tip has stayed up")
+		require(offers() <= usual, "the tip has stayed up")
 	})
 }

@@ -186,7 +186,7 @@ func (k *checker) auditRecovered(r *record, old *order.Order) bool {
 		behindCall := old.HasSlot() || before != nil && !before.order().FillsFence() && before.order().Inclusion == nil
 		witness := k.w.chain(o.Spec.ChainID).refuses != nil
 		vacated := k.w.chain(o.Spec.ChainID).undidOutside(o.Slot())
-		require((k.rollbacks > 0 || !k.w.chain(o.Spec.ChainID).emptyBlocks || behindCall || vacated || witness) && len(r.sent) == 0 && o.Newest().Kind == order.Noop && o.State != order.Confirmed, "%s is neither a no-op of a fence nor a probe", r.key)
+		require((k.rollbacks > 0 || !k.w.chain(o.Spec.ChainID).emptyBlocks || behindCall || vacated || witness || k.triesTip(o)) && len(r.sent) == 0 && o.Newest().Kind == order.Noop && o.State != order.Confirmed, "%s is neither a no-op of a fence nor a probe", r.key)
 		require(k.slots[o.Slot()] == nil || k.slots[o.Slot()] == r, "slot %v has two orders", o.Slot())
 		if k.slots[o.Slot()] = r; o.Ended() && !old.Ended() {
 			k.w.counts["ended: no-op of a fence"]++

@@ -40,13 +40,17 @@ func (l *Leader) probe(stuck *laneState, wantsOwn bool) {
 	}
 	switch {
 	case free != nil:
-		m := free.header()
-		m.Probe = true
-		free.holder.Send(&wire.Message{LaneState: m})
+		free.askForProbe()
 	case wantsOwn && !running && !noopOut:
 		*test = ownTest{lane: stuck, nonce: stuck.state.Mined, at: l.now.Monotonic}
 		stuck.allowTest()
 	}
+}
+
+func (ln *laneState) askForProbe() {
+	m := ln.header()
+	m.Probe = true
+	ln.holder.Send(&wire.Message{LaneState: m})
 }
 
 func (ln *laneState) allowTest() {

@@ -63,6 +63,9 @@ func (l *Leader) reviewQueues() {
 				l.touch(ln)
 			}
 		}
+		if from, due := l.schedule.TryLowerTip(c.queue, l.now); due {
+			l.lanes[order.LaneID{ChainID: c.state.ID, Signer: from}].askForProbe()
+		}
 		warnings = append(warnings, c.queue.LackingRights(l.now.Monotonic)...)
 	}
 	l.warnings.Set("rights", warnings...)

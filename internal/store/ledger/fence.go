@@ -102,13 +102,14 @@ func (l *Ledger) fenceProgress(ln *order.Lane, configured []wire.LaneWindow) (wi
 	return view, wire.StepResume
 }
 
-// MayProbe reports whether a lane may send one no-op that replaces nothing, to find out whether its chain makes blocks while another lane waits.
+// MayProbe reports whether a lane may send one no-op that replaces nothing, to find out whether its chain makes blocks while another lane waits,
+// or whether miners need the tip that is offered to short-lived orders.
 func (l *Ledger) MayProbe(id order.LaneID) bool {
 	c, ln := l.lane(id)
 	if ln == nil || l.version < 5 || l.Recovering() || ln.Unmined() > 0 || ln.ModeOn(&c.Chain) != order.Active {
 		return false
 	}
-	return slices.ContainsFunc(c.lanes, func(other *lane) bool { return other.Unmined() > 0 })
+	return c.Debt.Suggested != 0 || slices.ContainsFunc(c.lanes, func(other *lane) bool { return other.Unmined() > 0 })
 }
 
 // mayProbeBehind reports whether a lane may put one no-op behind its open calls, to find out whether nodes take anything of it.
@@ -177,6 +178,6 @@ func (l *Ledger) Vacant(id order.LaneID, most int) (nonces []order.Nonce) {
 var (
 	fenceNoop   = &order.Failure{Reason: order.Fenced, Detail: "no client's order, but a no-op that uses up a nonce after the store went back in time"}
 	vacancyNoop = &order.Failure{Reason: order.Fenced, Detail: "no client's order, but a no-op that uses the nonce of an outside transaction which a reorg has undone"}
-	probeNoop   = &order.Failure{Reason: order.Fenced, Detail: "no client's order, but a no-op that tests whether the chain makes blocks"}
+	probeNoop   = &order.Failure{Reason: order.Fenced, Detail: "no client's order, but a no-op that tests whether the chain makes blocks, or what tip it takes"}
 	sendsNoop   = &order.Failure{Reason: order.Fenced, Detail: "no client's order, but a no-op that tests whether nodes take its lane's transactions"}
 )

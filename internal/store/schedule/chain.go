@@ -110,8 +110,8 @@ func (c *Chain) mined(o *order.Order, now time.Duration) {
 	if outcome := o.Inclusion.Outcome; outcome == order.CallSucceeded || outcome == order.CallReverted {
 		c.functions.mined(o)
 		c.floor.mined(o, &c.market)
-		c.hurry.mined(o, now)
 	}
+	c.hurry.mined(o, &c.market, now)
 }
 
 // after returns the market once the loads of the blocks between two numbers have been seen.
@@ -136,7 +136,7 @@ func (c *Chain) DebtAfter(loads []wire.Load) *order.Debt {
 	}
 	debt := c.after(loads, c.state.Cursor.Number, loads[len(loads)-1].Block, func(*market) {}).Debt
 	if c.ledger.Version() >= hurrySavedFrom {
-		c.hurry.save(&debt)
+		c.hurry.save(&debt, &c.market)
 	}
 	return &debt
 }
@@ -201,7 +201,7 @@ func (c *Chain) inSight(u usage) float64 {
 }
 
 // Suggest takes the tip that the chain's endpoints suggest.
-func (c *Chain) Suggest(tip uint64) { c.hurry.suggest(tip) }
+func (c *Chain) Suggest(tip uint64) { c.hurry.suggest(tip, &c.market) }
 
 // Prices returns what the chain's lanes are to offer.
 func (c *Chain) Prices() wire.Prices { return c.offered }

@@ -44,6 +44,8 @@ type Lane struct {
 	unfed map[order.Feed]time.Duration
 	// slowUntil is the nonce after its last order that is not urgent.
 	slowUntil order.Nonce
+	// usedAt is when it last signed a call, or was chosen for a trial.
+	usedAt time.Duration
 }
 
 type slotGas struct {
@@ -74,6 +76,7 @@ func (ln *Lane) Late(now time.Duration) bool {
 func (ln *Lane) signed(o *order.Order, gas float64, now time.Duration) {
 	ln.expected = append(ln.expected, slotGas{o.Nonce, o.Spec.Priority, gas, now})
 	ln.gas[o.Spec.Priority] += gas
+	ln.usedAt = now
 	if o.Spec.Priority != order.Urgent {
 		ln.slowUntil = o.Nonce + 1
 	}
@@ -197,7 +200,7 @@ func (s *Scheduler) prospect(ln *Lane, t *Ticket) prospect {
 		return shunned
 	case urgent && (ln.Health == wire.SlowChecks || slices.Contains(t.tooPoor, ln)):
 		return unable
-	case urgent && c.backlog && (ln.urgentCanAvoid((*Lane).clear) || ln.urgentCanAvoid((*Lane).prompt)), !urgent && ln == c.reserved:
+	case urgent && c.backlog && (ln.urgentCanAvoid((*Lane).clear) || ln.urgentCanAvoid((*Lane).prompt)), !urgent && ln == c.reserved, c.hurry.trial.keeps(ln):
 		return misplaced
 	case !urgent && c.express != nil && (ln == c.express) != (t.sparse() && c.express.hasPlace()):
 		return misplaced

@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
@@ -39,5 +40,16 @@ func TestOpenBug35ATrueRiseIsTakenJustAfterAsHighATipOfOurs(t *testing.T) {
 	r.submit(order.Spec{Key: "brief", ExpiresAt: r.clock.Wall.Add(2 * r.profile.BlockTime)})
 	if r.sign(); r.queue.Prices().Suggested < risen {
 		t.Errorf("an order with two blocks to live offers %d", r.queue.Prices().Suggested)
+	}
+}
+
+func TestOpenBug35NoOrderTestsATrueRiseInOneBusyLane(t *testing.T) {
+	knownbug.Expect(t, 35)
+	const risen = 300 * usualTip
+	s := newStream(1, 2)
+	s.queue.Suggest(risen)
+	s.floor = risen
+	if least := slices.Min(s.run(100)); least < risen {
+		t.Errorf("an order with two blocks to live offers %d", least)
 	}
 }

@@ -169,6 +169,7 @@ func (s *Scheduler) signed(t *Ticket, o *order.Order) {
 	}
 	if ln := c.lane(o.Signer); ln != nil {
 		ln.signed(o, t.tag.gas, s.now.Monotonic)
+		c.hurry.trial.signed(ln)
 		if t.unfedAt != 0 {
 			for feed := range o.Spec.Feeds() {
 				delete(ln.unfed, feed)
