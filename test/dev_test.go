@@ -170,9 +170,13 @@ func (d *dev) audit() {
 	}
 }
 
-// probes reports whether a transaction is a journaled no-op with which a lane tested a chain that made no block for a while, or nodes that gave no answer.
+// probes reports whether a transaction is a journaled no-op with which a lane tested a lower tip, a chain that made no block for a while, or nodes that gave no answer.
+// It may have been sent after the last order, and shows its cause only once it is final.
 func (d *dev) probes(hash common.Hash, tx mined) bool {
 	o, err := d.api.Transaction(d.ctx(), hash)
+	if err == nil && !o.State.Ended() {
+		return strings.HasPrefix(o.Key, "fence-") && o.Attempts[0].Kind == "noop" && isNoop(tx)
+	}
 	return err == nil && o.Failure != nil && o.Failure.Reason == "fenced" &&
 		strings.Contains(o.Failure.Detail, "a no-op that tests whether") && isNoop(tx)
 }
