@@ -51,7 +51,18 @@ An independent tester, a model, showed that this stopped a confirmed entry and s
 One whose call is mined before its prerequisite's all the same shows `out_of_turn`, with a new event. `TestNothingFollowsAConfirmedSuccessorThatIsStopped` and `TestAnUndoneOrderSaysIfItRanAgainWithoutItsPrerequisite` failed first.
 On processes, the tester's three exits failed as `dependency_failed` with no trade.
 
-**Not done.** A confirmed dependent is sent again beside its prerequisite, not after it, so from another lane it can be mined first. Holding it back would make its nonce a gap.
+## An exit that was sent again beside its entry
+
+An independent tester, a model, had a reorg drop 24 confirmed entries and their exits. Kestrel sent all again at once, and about 40% of the exits ran first, in the same block, without `out_of_turn`. The last release kept the order, since it sent both from one address.
+
+**Cause.** A confirmed call was always sent again at once. And `out_of_turn` compared only the blocks' numbers, and only of orders that had ended.
+
+**Fix.** A signed order, ended or not, is not sent while its prerequisite on that chain has not succeeded again. No two lanes can wait for each other, since each such order was signed after its prerequisite was mined.
+Whether it ran out of turn is judged as its receipt is applied. For that, the follower leaves a block's receipts in their order while any end is undone, unless it has over 1,024 of ours.
+
+**Tests.** `TestAnUndoneExitIsSentAgainOnlyBehindItsEntry`, `TestAnOpenOrderSaysIfItRanWhileItsPrerequisiteWasUndone` and a new case of `TestAnUndoneOrderSaysIfItRanAgainWithoutItsPrerequisite` failed first.
+
+**Cost.** The exit's nonce is a gap until its entry is mined again, which is usually one block.
 
 ## A majority of wrong clocks
 

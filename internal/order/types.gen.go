@@ -192,8 +192,8 @@ func (z *Adoption) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Amends) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendInt64(o, int64(z.Deadline))
 	o = msgp.AppendBool(o, z.MayRearm)
 	o = msgp.AppendBool(o, z.Undone)
@@ -206,6 +206,7 @@ func (z *Amends) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.Early)
 	return
 }
 
@@ -265,6 +266,14 @@ func (z *Amends) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Early, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Early")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -285,6 +294,7 @@ func (z *Amends) Msgsize() (s int) {
 	} else {
 		s += z.Anew.Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 

@@ -515,4 +515,6 @@ type Amends struct {
 	// Undone means that the final block in which it ended is gone. Anew is what has used its nonce since, if anything has.
 	Undone bool
 	Anew   *Inclusion
+	// Early means that Anew came while its prerequisite had not succeeded again.
+	Early bool
 }

@@ -51,6 +51,8 @@ type ChainState struct {
 	Idle, Clear bool
 	// Uncovered is what must be read of other shards' addresses.
 	Uncovered []Uncovered
+	// InOrder asks for receipts as their block has them, since an order may be mined again beside its prerequisite.
+	InOrder bool
 }
 
 // Fingerprint sums up some accounts, so that one call shows whether any has changed. Zero means that there is none.

@@ -238,7 +238,11 @@ func (f *Follower) readBlocks(ctx context.Context, source Source, head chain.Hea
 				return err
 			}
 		}
-		f.rest, f.scanAt = inParts(blocks, f.partSize), f.observedAt+scanPeriod
+		size := f.partSize
+		if f.state.InOrder {
+			size = inOrderSize
+		}
+		f.rest, f.scanAt = inParts(blocks, size), f.observedAt+scanPeriod
 	}
 	seen.Blocks, f.rest = oneObservation(f.rest)
 	for i := range seen.Blocks {

@@ -13,6 +13,8 @@ import (
 const (
 	// PartSize is how many receipts a store applies in about a millisecond. No order moves meanwhile.
 	PartSize = 256
+	// inOrderSize takes its place while a block must not be sorted. So many still fit in a log entry, with their transactions.
+	inOrderSize = partStretch * PartSize
 	// partStretch is how many times its size a part may grow, to keep a signer's receipts together.
 	partStretch = 4
 	// maxReceipts is the count past which an observation takes no more parts.

@@ -1,6 +1,8 @@
 package dispatch
 
 import (
+	"sync"
+
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -80,8 +82,8 @@ type outline struct {
 	tag                order.TagHash
 	checked            uint64
 	triggered, stopped bool
-	// follows means that it was signed before its prerequisite was final.
-	follows bool
+	// after means that it has a prerequisite, and follows that it was signed before that was final.
+	after, follows bool
 }
 
 func outlineOf(o *order.Order) (slot outline) {
@@ -92,7 +94,7 @@ func outlineOf(o *order.Order) (slot outline) {
 		slot.tag = order.HashTag(tag)
 	}
 	slot.checked, slot.triggered, slot.stopped = o.Attempts[0].Checked.Number, o.Spec.Trigger != nil, o.Failure != nil
-	slot.follows = o.Dependency != order.Met
+	slot.after, slot.follows = o.Spec.After != "", o.Dependency != order.Met
 	return slot
 }
 
@@ -155,13 +157,13 @@ func (l *Leader) progressOf(ln *laneState) *wire.Progress {
 		p.Stall = new(l.ledger.Stall(ln.id))
 	}
 	p.Vacant = l.ledger.Vacant(ln.id, maxVacant)
-	earliest := l.earliestCalls(c)
+	earliest, reopened := l.earliestCalls(c), sync.OnceValue(func() bool { return l.ledger.Reopened(c.state.ID) })
 	for i, slot := range l.outlinesUntil(ln, ln.state.Next) {
 		nonce := ln.state.Mined + order.Nonce(i)
 		if slot.triggered && l.ledger.Orphaned(c.state.ID, l.ledger.At(order.Slot{Lane: ln.id, Nonce: nonce}).Attempts[0].Checked) {
 			p.Unfired = append(p.Unfired, nonce)
 		}
-		if slot.follows && l.ledger.Stranded(l.ledger.At(order.Slot{Lane: ln.id, Nonce: nonce})) {
+		if at := (order.Slot{Lane: ln.id, Nonce: nonce}); slot.follows && l.ledger.Stranded(l.ledger.At(at)) || slot.after && reopened() && l.ledger.Overtakes(l.ledger.At(at)) {
 			p.Stranded = append(p.Stranded, nonce)
 		}
 		if first, known := earliest[slot.tag]; known && first < slot.checked {

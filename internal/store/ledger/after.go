@@ -211,9 +211,12 @@ func (l *Ledger) Stranded(o *order.Order) bool {
 	return o.Dependency != order.Met && !o.Ended() && !succeeded(l.Prerequisite(o))
 }
 
-// noteTurn edits a signed order whose inclusion has changed. Its prerequisite has an earlier nonce, so what became of that is known.
+// noteTurn edits a signed order whose inclusion has changed. Receipts are applied in turn, so what became of its prerequisite by then is known.
 func (l *Ledger) noteTurn(o *order.Order) {
-	if succeeded(o) && l.Stranded(o) {
+	revoked := func() bool {
+		return l.version >= 5 && o.Spec.After != "" && (o.Failure != nil || l.Reopened(o.Spec.ChainID)) && !l.followsAgain(o)
+	}
+	if succeeded(o) && (l.Stranded(o) || revoked()) {
 		o.Dependency = order.OutOfTurn
 	} else if o.Dependency == order.OutOfTurn {
 		o.Dependency = order.Provisional

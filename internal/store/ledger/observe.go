@@ -22,12 +22,13 @@ type Wanted struct {
 	Confirm uint64
 	// Certain means that nothing of the chain is in doubt.
 	Certain bool
+	InOrder bool
 }
 
 // Wanted says what a chain's follower must read besides new blocks.
 func (l *Ledger) Wanted(chainID uint64) Wanted {
 	c := l.chains[chainID]
-	w := Wanted{AgreedTo: c.agreedTo(), Confirm: c.Confirm, Base: l.needsBase(c), Certain: l.certain(c)}
+	w := Wanted{AgreedTo: c.agreedTo(), Confirm: c.Confirm, Base: l.needsBase(c), Certain: l.certain(c), InOrder: c.Fork != 0 || l.Reopened(chainID)}
 	for _, ln := range c.lanes {
 		if ln.doubted() {
 			w.Doubted = append(w.Doubted, ln.ID.Signer)

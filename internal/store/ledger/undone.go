@@ -19,9 +19,10 @@ func (l *Ledger) noteUndone(o *order.Order, anew *order.Inclusion) {
 		l.report(o, o)
 		return
 	}
+	early := anew != nil && !l.followsAgain(o)
 	l.update(o, func(o *order.Order) {
 		o.Indexed = true // Which attempts an older order has indexed depends on its end.
-		amend(o, func(a *order.Amends) { a.Undone, a.Anew, a.MayRearm = true, anew, false })
+		amend(o, func(a *order.Amends) { a.Undone, a.Anew, a.Early, a.MayRearm = true, anew, early, false })
 	})
 	if o.Successor != "" || order.IsSuccessor(o.Spec.Key) {
 		l.stopUndoneSuccessors(o.Spec.Key)
@@ -87,14 +88,36 @@ func (l *Ledger) stopUndoneDependents() {
 	}
 }
 
-// followsAgain reports whether an order's call, in a block of the new fork, has its prerequisite's behind it.
-func (l *Ledger) followsAgain(o *order.Order, block uint64) bool {
+// followsAgain reports whether an order's prerequisite stands as a success in the blocks that have been applied, or it has none.
+func (l *Ledger) followsAgain(o *order.Order) bool {
+	if o.Spec.After == "" {
+		return true
+	}
 	for p := range l.line(o.Spec.After) {
-		if in := standing(p); in != nil && in.Outcome == order.CallSucceeded && (p.Spec.ChainID != o.Spec.ChainID || in.Block.Number <= block) {
+		if in := standing(p); in != nil && in.Outcome == order.CallSucceeded {
 			return true
 		}
 	}
-	return o.Spec.After == ""
+	return false
+}
+
+// Reopened reports whether some order of a chain has ended in a slot that is no longer final.
+func (l *Ledger) Reopened(chainID uint64) bool {
+	c := l.chains[chainID]
+	return len(c.UndoneAdopted) > 0 || slices.ContainsFunc(c.lanes, func(ln *lane) bool {
+		for nonce := ln.Final; nonce < min(ln.Next, ln.Final+maxUndoneRead); nonce++ {
+			if o := l.order(ln.orderAt(nonce)); o != nil && !o.FillsFence() {
+				return o.Ended()
+			}
+		}
+		return false
+	})
+}
+
+// Overtakes reports whether a signed order's call would run ahead of a prerequisite that had been final. It may read the disk, so ask only while its chain is Reopened.
+func (l *Ledger) Overtakes(o *order.Order) bool {
+	p := l.Prerequisite(o)
+	return l.Version() >= 5 && p != nil && !l.followsAgain(o) && p.Spec.ChainID == o.Spec.ChainID
 }
 
 // stopUndoneSuccessors keeps the holder of a confirmed successor from sending its call again, once an earlier call of its line may run.
@@ -112,7 +135,7 @@ func (l *Ledger) stopUndoneSuccessors(key string) {
 
 // endAgain takes an ended order whose slot is final once more.
 func (l *Ledger) endAgain(o *order.Order) {
-	in, was := amends(o).Anew, o.Inclusion
+	in, was, early := amends(o).Anew, o.Inclusion, amends(o).Early
 	if in == nil {
 		l.report(o, o) // Its oco set has waited again.
 		return
@@ -121,10 +144,10 @@ func (l *Ledger) endAgain(o *order.Order) {
 		l.chains[o.Spec.ChainID].spend(was, in)
 	}
 	o = l.update(o, func(o *order.Order) {
-		amend(o, func(a *order.Amends) { a.Undone, a.Anew = false, nil })
+		amend(o, func(a *order.Amends) { a.Undone, a.Anew, a.Early = false, nil, false })
 		switch o.Inclusion = in; in.Outcome {
 		case order.CallSucceeded: // Its successors have been stopped, unless one has run too.
-			if o.State, o.Failure = order.Confirmed, nil; !l.followsAgain(o, in.Block.Number) {
+			if o.State, o.Failure = order.Confirmed, nil; early || !l.followsAgain(o) {
 				o.Dependency = order.OutOfTurn
 			}
 		case order.CallReverted:

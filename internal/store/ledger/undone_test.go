@@ -175,7 +175,8 @@ func TestNothingFollowsAConfirmedSuccessorThatIsStopped(t *testing.T) {
 }
 
 func TestAnUndoneOrderSaysIfItRanAgainWithoutItsPrerequisite(t *testing.T) {
-	for _, inTurn := range []bool{true, false} {
+	for _, c := range []struct{ inTurn, oneBlock bool }{{true, false}, {false, false}, {true, true}, {false, true}} {
+		inTurn := c.inTurn
 		run(t, func(r *rig) {
 			first := r.follows()
 			r.mine(first)
@@ -187,8 +188,12 @@ func TestAnUndoneOrderSaysIfItRanAgainWithoutItsPrerequisite(t *testing.T) {
 			if !inTurn {
 				first, second = second, first
 			}
-			r.mine(first)
-			r.mine(second)
+			if c.oneBlock {
+				r.mine(first, second)
+			} else {
+				r.mine(first)
+				r.mine(second)
+			}
 			r.finalize()
 			r.expect("{t}unsigned", order.Queued, "")
 			events, _ := r.RecentEvents(cursor, 9)
@@ -198,6 +203,20 @@ func TestAnUndoneOrderSaysIfItRanAgainWithoutItsPrerequisite(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAnOpenOrderSaysIfItRanWhileItsPrerequisiteWasUndone(t *testing.T) {
+	run(t, func(r *rig) {
+		first := r.follows()
+		r.mine(first)
+		r.finalize()
+		second := r.sign(laneB, exit, order.Original)
+		r.forkFinal(r.block(firstBlock + 1))
+		r.mine(second, first)
+		if r.finalize(); r.Order(exit).Dependency != order.OutOfTurn {
+			r.Errorf("it is %+v", r.Order(exit))
+		}
+	})
 }
 
 func TestANoopWithoutAnOrderIsFoundByEachHash(t *testing.T) {
