@@ -47,6 +47,13 @@ On real processes, with a source that takes 200 ms, that address's plain orders 
 If those 600 were urgent, the address still starved, as a fourth tester, a model, showed. In a backlog a lane is kept for an urgent order that waits in it for its source, and some retry always did. A retry no longer keeps a lane.
 `TestUrgentRetriesKeepNoLaneToThemselves` fails without that. On real processes the others waited 0.3 s, and 26 s before. The cost is that a slower order can take a nonce ahead of an urgent one whose source has just mended.
 
-**Still open.** A fifth tester, a model, failed a sound source for 1.5 s beside those 600. Its orders for that address then waited 18 s to over 26 s, in 5 of 5 runs, against 0.2 s with no failure and 2.1 s with no `signer`. The last release signed none.
-By reading, one failed fetch makes an order a retry, and retries stand in one line whichever source has mended. Taking turns by source should cure it. There was no time to try.
-`TestOpenBug110AnOrderWhoseSourceHasMendedDoesNotWaitBehindAnothersRetries` shows it.
+**A source that has mended.** A fifth tester, a model, failed a sound source for 1.5 s beside those 600. Its orders for that address then waited 18 s to over 26 s, in 5 of 5 runs, against 0.2 s with no failure and 2.1 s with no `signer`. The last release signed none.
+One failed fetch makes an order a retry, and retries stood in one line, by priority, whichever source had mended.
+
+- A retry that stands by now gets a number. Each set of sources has an equal share of the numbers, and divides it among its IDs, with more for higher priorities.
+- Those that are called lead the lane's next batch. Back in the line, older and more urgent retries took their room.
+- An ID for which few wait is no longer paced like the thousands of another ID of its source. I found that one by the test: its orders slept for 6 s.
+
+The test that was expected to fail is now `TestOrdersWhoseFeedHasMendedDoNotWaitBehindAnothersRetries`, with cases for small batches, an ID for each order, and another ID of the same source.
+On real processes the tester's orders were signed after 2.5 s and 2.9 s, the failure's 1.5 s included, beside 600 urgent and 600 normal ones.
+The cost is that a source's urgent retries get four fifths of its turns beside normal ones, and no longer all.

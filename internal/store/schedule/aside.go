@@ -76,6 +76,13 @@ func sourcesOf(spec *order.Spec) string {
 	return strings.Join(slices.Compact(names), "\n")
 }
 
+func idsOf(spec *order.Spec) (ids string) {
+	for feed := range spec.Feeds() {
+		ids += feed.ID + "\n"
+	}
+	return ids
+}
+
 // urgentlyFetches leaves out a retry, which is unlikely to be signed, and would keep its lane for as long as its source fails.
 func (t *Ticket) urgentlyFetches() bool {
 	return t.priority() == order.Urgent && t.order.Spec.Fetches() && !t.isRetry()
@@ -103,7 +110,7 @@ func (s *Scheduler) releaseAside(ln *Lane, verdicts []wire.Verdict, chosen func(
 		if chosen(b) {
 			ln.aside = slices.Delete(ln.aside, i, i+1)
 			s.end(ln, b, verdicts)
-			s.callStandby(ln.chain)
+			s.callStandby(ln)
 		}
 	}
 }

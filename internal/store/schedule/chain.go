@@ -28,7 +28,7 @@ type Chain struct {
 	deadlines          *btree.BTreeG[deadline]
 	forBlock, forPrice *btree.BTreeG[*Ticket]
 	// standby holds the sleepers whose retries are due.
-	standby *tickets
+	standby standby
 	// named holds the exclusive orders that name their signer. They are next looked at when it is namedAt.
 	named      *tickets
 	namedAt    time.Duration
@@ -41,7 +41,7 @@ type Chain struct {
 	mendedAt time.Duration
 	unfed    unfed
 	// unfedOf counts the sleepers for each set of sources.
-	unfedOf   map[string]int
+	unfedOf   unfedCounts
 	accepted  accepted
 	scouts    map[post]scout
 	functions functions
@@ -67,11 +67,11 @@ func (s *Scheduler) Chain(id uint64) *Chain {
 	c := s.chains[id]
 	if c == nil {
 		c = &Chain{
-			id: id, ledger: s.ledger, shards: s.shards, byKey: map[common.Address]*Lane{}, sleeping: map[wire.Obstacle]int{}, unfedOf: map[string]int{}, scouts: map[post]scout{}, pacing: pacing{window: firstWindow},
+			id: id, ledger: s.ledger, shards: s.shards, byKey: map[common.Address]*Lane{}, sleeping: map[wire.Obstacle]int{}, unfedOf: unfedCounts{}, scouts: map[post]scout{}, pacing: pacing{window: firstWindow},
 			named:     ledger.NewTree((*Ticket).older),
 			deadlines: ledger.NewTree(deadline.before),
 			forBlock:  ledger.NewTree(by(func(t *Ticket) uint64 { return t.nap.block })),
-			standby:   ledger.NewTree((*Ticket).calledSooner),
+			standby:   newStandby(),
 			forPrice:  ledger.NewTree(by(func(t *Ticket) uint64 { return ^t.nap.price })),
 		}
 		for i := range c.lines {

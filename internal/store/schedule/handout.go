@@ -170,6 +170,7 @@ func (s *Scheduler) fill(ln *Lane, limit int, u *usage) bool {
 	f := &filling{lane: ln, usage: u, limit: limit, gasLimit: c.batchGas(*u)}
 	most := min(limit, c.ready())
 	f.tickets, f.items = make([]*Ticket, 0, most), make([]wire.Item, 0, most)
+	s.offerCalled(f)
 	for _, p := range serviceOrder {
 		for f.hasRoom() && c.serves(p, *u) {
 			if f.tried%prefetch.Run == 0 {
@@ -307,7 +308,7 @@ func (s *Scheduler) take(f *filling, t *Ticket, item wire.Item, charged bool) {
 	}
 	s.enter(t, inHand)
 	if s.markOut(t, true); t.isRetry() {
-		t.standingSince, f.lane.retrying = 0, f.lane.retrying+1
+		t.number, f.lane.retrying = 0, f.lane.retrying+1
 	}
 	f.tickets, f.items, f.size = append(f.tickets, t), append(f.items, item), f.size+t.size
 	if spec.Append != nil {

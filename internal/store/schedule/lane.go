@@ -35,6 +35,8 @@ type Lane struct {
 	aside []*batch
 	// retrying counts the retries in the batch that is being put together.
 	retrying int
+	// called are the retries that are to lead its next batch.
+	called []*Ticket
 	// tied are the sleepers that only this lane may send.
 	tied *btree.BTreeG[*Ticket]
 	// expected is the gas of each slot that was not yet seen mined, in nonce order, and gas their sum for each priority.

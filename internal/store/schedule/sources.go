@@ -18,7 +18,7 @@ const (
 	// An order that waits for its source is tried again after a share of the time that it has waited, within bounds.
 	sourceNapShare, maxSourceNap = 2, time.Second
 	// Where many wait for one source, each adds sourceNapEach to the others' naps, so that their tries do not crowd out other orders.
-	// That counts once for each set of sources that has any waiting, so all sets share one pace equally.
+	// That counts once for each set of sources that has any waiting, so all sets share one pace equally. A feed for which few wait gets its equal part of that.
 	sourceNapEach = 2 * time.Millisecond
 	// adapterPatience is how long an order waits before the adapters beside its lanes are suspected.
 	adapterPatience = 2 * time.Second
@@ -32,6 +32,28 @@ const (
 type unfed struct {
 	at  time.Duration
 	why string
+}
+
+// unfedCounts counts the sleepers for each set of sources, in all and by their feeds' IDs.
+type unfedCounts map[string]struct {
+	all   int
+	ofIDs map[string]int
+}
+
+func (u unfedCounts) add(n *nap, count int) {
+	if n.sources == "" {
+		return
+	}
+	set := u[n.sources]
+	if set.all += count; set.ofIDs == nil {
+		set.ofIDs = map[string]int{}
+	}
+	if set.ofIDs[n.ids] += count; set.ofIDs[n.ids] == 0 {
+		delete(set.ofIDs, n.ids)
+	}
+	if u[n.sources] = set; set.all == 0 {
+		delete(u, n.sources)
+	}
 }
 
 // awaitSource sets an order aside whose source gives no bytes, or no new ones.
@@ -50,7 +72,7 @@ func (s *Scheduler) awaitSource(ln *Lane, t *Ticket, item *wire.Item, verdict *w
 	}
 	if scout == nil {
 		scout = t.chain.firstWorking(ln)
-		if scout != ln && t.chain.unfedOf[t.nap.sources] < cheapBatch { // Of many, some reach it anyway.
+		if scout != ln && t.chain.unfedOf[t.nap.sources].all < cheapBatch { // Of many, some reach it anyway.
 			t.backTo, t.frozenOn = scout, scout
 		}
 	}
@@ -69,8 +91,9 @@ func (c *Chain) firstWorking(otherwise *Lane) *Lane {
 // sleepForSource lengthens a nap where many wait. They then wake together, since each batch costs a lane a round trip however small it is.
 func (s *Scheduler) sleepForSource(t *Ticket, n nap, why string) {
 	c, now := t.chain, s.now.Monotonic
-	if n.reason, n.sources = wire.ForSource, sourcesOf(t.order.Spec); c.sleeping[wire.ForSource] >= cheapBatch {
-		until := max(n.until-maxSourceNap, now+time.Duration(c.unfedOf[n.sources]*len(c.unfedOf))*sourceNapEach)
+	if n.reason, n.sources, n.ids = wire.ForSource, sourcesOf(t.order.Spec), idsOf(t.order.Spec); c.sleeping[wire.ForSource] >= cheapBatch {
+		set := c.unfedOf[n.sources]
+		until := max(n.until-maxSourceNap, now+time.Duration(min(set.all, (set.ofIDs[n.ids]+1)*len(set.ofIDs))*len(c.unfedOf))*sourceNapEach)
 		n.until, n.block = until.Truncate(maxSourceNap)+maxSourceNap, 0
 	}
 	if s.sleep(t, n); now-t.unfedAt >= sourcePatience {

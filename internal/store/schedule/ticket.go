@@ -73,8 +73,8 @@ type Ticket struct {
 	forbiddenAt time.Duration
 	// unfedAt, unless zero, is when it began to wait for a source.
 	unfedAt time.Duration
-	// standingSince, unless zero, is when its retry first found no lane.
-	standingSince time.Duration
+	// number, unless zero, is the place on standby that its retry got when it first found no lane.
+	number float64
 	// blame is what the last inquiry found wrong with its source. Until inquiredUntil one may be going on.
 	blame         string
 	inquiredUntil time.Duration
@@ -118,8 +118,8 @@ type nap struct {
 	keepsTurn bool
 	// rationed means that many checks have given it no verdict.
 	rationed bool
-	// sources names those that it waits for.
-	sources string
+	// sources names those that it waits for, and ids its feeds there.
+	sources, ids string
 	// doom, if set, is weighed when the nap ends.
 	doom *doom
 }
@@ -165,15 +165,11 @@ func (s *Scheduler) move(t *Ticket, next state) {
 		s.asleep.Delete(t)
 		c.forBlock.Delete(t)
 		c.forPrice.Delete(t)
-		c.standby.Delete(t)
+		c.standby.tickets.Delete(t)
 		if c.sleeping[t.nap.reason]--; t.nap.rationed {
 			c.rationed--
 		}
-		if name := t.nap.sources; name != "" {
-			if c.unfedOf[name]--; c.unfedOf[name] == 0 {
-				delete(c.unfedOf, name)
-			}
-		}
+		c.unfedOf.add(&t.nap, -1)
 		if t.nap.lane != nil {
 			t.nap.lane.tied.Delete(t)
 		}
@@ -213,9 +209,7 @@ func (s *Scheduler) sleep(t *Ticket, n nap) {
 	if t.chain.sleeping[n.reason]++; n.rationed {
 		t.chain.rationed++
 	}
-	if n.sources != "" {
-		t.chain.unfedOf[n.sources]++
-	}
+	t.chain.unfedOf.add(&n, 1)
 	if n.block != 0 {
 		t.chain.forBlock.Set(t)
 	}
