@@ -26,7 +26,7 @@ type catalog struct {
 	unfinished []Stored
 }
 
-// series lists its bases and its logs by index. Logs overlap if two processes wrote at once, or a reply was lost.
+// series lists its bases and its logs by index. Logs overlap if two processes wrote at once, or version 4 lost a reply.
 type series struct {
 	seriesID
 	label       *label

@@ -104,7 +104,9 @@ func (r Reading) Replay(ctx context.Context, sink Sink) (*Reached, error) {
 	if err := r.readBase(ctx, chosen, sink, reached); err != nil {
 		return nil, err
 	}
-	if err := r.readLogs(ctx, chosen, sink, reached); err != nil {
+	err = r.readLogs(ctx, chosen, sink, reached)
+	mixed := errors.Is(err, errMixed)
+	if err != nil && !mixed {
 		return nil, err
 	}
 	reached.Time = r.timeAt(ctx, chosen, reached.At.Index)
@@ -113,7 +115,7 @@ func (r Reading) Replay(ctx context.Context, sink Sink) (*Reached, error) {
 		reached.Damage = append(reached.Damage, fmt.Sprintf("series %d is newer, but its base is missing or was never finished", unfinished[0].number))
 	} else if missing := found.missing(r.Witnessed); missing != "" {
 		reached.Damage = append(reached.Damage, missing)
-	} else if reached.At.Index == chosen.end() {
+	} else if reached.At.Index == chosen.end() && !mixed {
 		return reached, nil
 	}
 	return reached, ErrDamaged
@@ -146,12 +148,32 @@ type fetched struct {
 	damage, err error
 }
 
+// rival names a log that ends within this one, with another entry. Of two that overlap, one always ends within the other.
+func (f *fetched) rival(endingAt map[uint64][]object) string {
+	for _, entry := range f.entries {
+		for _, other := range endingAt[entry.Index] {
+			if other.sum != sumOf(entry) {
+				return other.Name
+			}
+		}
+	}
+	return ""
+}
+
+var errMixed = errors.New("a series holds two histories")
+
 func (r Reading) readLogs(ctx context.Context, s *series, sink Sink, reached *Reached) error {
 	logs := slices.DeleteFunc(slices.Clone(s.logs), func(o object) bool { return o.last <= reached.Base })
 	unreadable := uint64(0)
+	endingAt := map[uint64][]object{}
+	for _, log := range s.logs {
+		if log.last >= reached.Base {
+			endingAt[log.last] = append(endingAt[log.last], log)
+		}
+	}
 	for batch := range slices.Chunk(logs, readAhead) {
 		for _, log := range r.fetch(ctx, batch) {
-			switch next := reached.At.Index + 1; {
+			switch next, rival := reached.At.Index+1, log.rival(endingAt); {
 			case log.err != nil:
 				return log.err
 			case log.first > next:
@@ -161,6 +183,9 @@ func (r Reading) readLogs(ctx context.Context, s *series, sink Sink, reached *Re
 				return nil
 			case log.damage != nil: // Another object may hold the same entries.
 				unreadable, reached.Damage = max(unreadable, log.last), append(reached.Damage, log.damage.Error())
+			case rival != "":
+				reached.Damage = append(reached.Damage, fmt.Sprintf("%s and %s are of different histories, since the stores went back in time", log.Name, rival))
+				return errMixed
 			case log.last >= next:
 				if err := sink.Apply(reached.Base, log.entries[next-log.first:]); err != nil {
 					return err

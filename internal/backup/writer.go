@@ -50,6 +50,9 @@ type writer struct {
 	polls sync.WaitGroup
 	// unmoved reports whether the target is still the place where the series was found or begun. Only the log's goroutine uses it.
 	unmoved func() bool
+	// unsure is a log whose writing failed. The target may have it all the same, so nothing else is written until it surely does.
+	// Only then are the stores compared with the series' true end. Only the log's goroutine uses it.
+	unsure *sealedLog
 
 	mu     sync.Mutex
 	survey survey
@@ -144,7 +147,7 @@ func (w *writer) attach(ctx context.Context, store polled) (again bool, err erro
 }
 
 func (w *writer) follow(s *series) {
-	w.unmoved = w.shelf.Pin()
+	w.unmoved, w.unsure = w.shelf.Pin(), nil
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.series, w.tip, w.trail, w.saved, w.absent = s, s.tip(), nil, 0, false
@@ -234,6 +237,10 @@ func (w *writer) advance(ctx context.Context) (again bool, err error) {
 	} else if err != nil {
 		return false, err
 	}
+	if w.unsure != nil {
+		err := w.putUnsure(ctx, w.series)
+		return err == nil, err
+	}
 	entries, err := w.fetch(ctx, best.Generation, cmp.Or(w.tip.last, best.Commit, 1))
 	parent := Point{w.series.number, w.series.generation, best.Commit}
 	w.mu.Lock()
@@ -318,29 +325,44 @@ func (w *writer) hasKeysOf(s *series) bool {
 	return s.label != nil && s.label.keys == digestOf(w.recipients)
 }
 
+// sealedLog is an object on its way to the target.
+type sealedLog struct {
+	object
+	sealed []byte
+	sums   []uint64
+}
+
 // put reports whether the object was full.
 func (w *writer) put(ctx context.Context, to *series, entries []replica.Entry) (full bool, err error) {
 	last := entries[len(entries)-1]
-	o := object{series: to.seriesID, first: entries[0].Index, last: last.Index, sum: sumOf(last)}.named(w.shelf.prefix)
+	log := &sealedLog{object: object{series: to.seriesID, first: entries[0].Index, last: last.Index, sum: sumOf(last)}.named(w.shelf.prefix)}
 	content := appendEntries(nil, entries...)
 	var sealed bytes.Buffer
-	if err := seal(&sealed, o.Name, w.recipients, w.author, bytes.NewReader(content)); err != nil {
+	if err := seal(&sealed, log.Name, w.recipients, w.author, bytes.NewReader(content)); err != nil {
 		return false, err
 	}
+	log.sealed, log.Size = sealed.Bytes(), int64(sealed.Len())
+	for _, e := range entries {
+		log.sums = append(log.sums, sumOf(e))
+	}
+	w.unsure = log
+	err = w.putUnsure(ctx, to)
+	return err == nil && len(content) > maxLogBytes/2, err
+}
+
+func (w *writer) putUnsure(ctx context.Context, to *series) error {
 	ctx, cancel := context.WithTimeout(ctx, putTimeout)
 	defer cancel()
-	o.Size = int64(sealed.Len())
-	if err := w.shelf.Put(ctx, o.Name, io.NewSectionReader(bytes.NewReader(sealed.Bytes()), 0, o.Size)); err != nil {
-		return false, fmt.Errorf("writing to the target: %w", err)
+	log := w.unsure
+	if err := w.shelf.Put(ctx, log.Name, io.NewSectionReader(bytes.NewReader(log.sealed), 0, log.Size)); err != nil {
+		return fmt.Errorf("writing to the target: %w", err)
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	to.add(o)
-	w.tip = o
+	to.add(log.object)
+	w.tip, w.unsure = log.object, nil
 	if w.trail != nil {
-		for _, e := range entries {
-			w.trail.sums = append(w.trail.sums, sumOf(e))
-		}
+		w.trail.sums = append(w.trail.sums, log.sums...)
 	}
-	return len(content) > maxLogBytes/2, nil
+	return nil
 }
