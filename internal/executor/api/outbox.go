@@ -75,6 +75,7 @@ type outbox struct {
 	// is refused. It halves at a sign of overload: a 429, or no answer.
 	posting, postingOwn, window int
 	takenCount                  int
+	pacer                       pacer
 	// backlog is the end of the last page of events that was full, until a later event has been refused.
 	backlog uint64
 	// Nothing is posted before quietUntil, and nothing is retried before retryAt.
@@ -139,7 +140,7 @@ func (o *outbox) next(now time.Time) (l letter, ok bool) {
 	mayRetry := len(o.failed) > 0 && !now.Before(o.failed[0].due) && !now.Before(o.retryAt)
 	var first *line
 	switch {
-	case o.posting == postsAtOnce:
+	case o.posting == postsAtOnce, !o.pacer.allows(now):
 		return l, false
 	case o.posting-o.postingOwn >= o.window:
 		if len(o.fresh) == 0 || now.Before(o.scoutAt) || o.status == http.StatusTooManyRequests {
@@ -158,7 +159,7 @@ func (o *outbox) next(now time.Time) (l letter, ok bool) {
 	default:
 		return l, false
 	}
-	if first.failure == nil || o.scoutAt.IsZero() {
+	if o.pacer.posted(now); first.failure == nil || o.scoutAt.IsZero() {
 		o.scoutAt = now.Add(scoutAfter)
 	}
 	if o.posting++; first.own || first.scout {
@@ -236,6 +237,7 @@ func (o *outbox) taken(l *line, r receipt) {
 			o.beginAgain()
 		}
 	}
+	o.pacer.took()
 	o.newest[o.takenCount%maxSpared] = r.number
 	o.window, o.takenCount = min(o.window+1, postsAtOnce), o.takenCount+1
 	if r.number > o.lastTaken.number && !o.testing {
@@ -279,7 +281,9 @@ func (o *outbox) refused(l *line, r receipt, now time.Time) {
 	}
 	rest := failureGap
 	if limited { // That speaks for every key.
-		rest = max(rest, r.retryAfter)
+		if rest = max(rest, r.retryAfter); r.retryAfter > 0 {
+			o.pacer.refused(r.retryAfter)
+		}
 	}
 	if until := now.Add(rest); until.After(o.quietUntil) && (o.window == 1 || rest > failureGap) {
 		o.quietUntil = until

@@ -18,6 +18,11 @@ type timedReceiver func(l letter, at time.Duration) (status int, took time.Durat
 // courierFor plays a courier on events that arrive at the given times. Each turn that gives up is followed by
 // another from its cursor. It returns the events that were taken.
 func courierFor(period time.Duration, arrivals []time.Duration, answer timedReceiver) map[uint64]bool {
+	return courierToldToWait(period, arrivals, answer, func(time.Duration) time.Duration { return 0 })
+}
+
+// courierToldToWait is courierFor with a Retry-After on each refusal.
+func courierToldToWait(period time.Duration, arrivals []time.Duration, answer timedReceiver, retryAfter func(at time.Duration) time.Duration) map[uint64]bool {
 	type post struct {
 		receipt
 		ends time.Duration
@@ -48,7 +53,7 @@ func courierFor(period time.Duration, arrivals []time.Duration, answer timedRece
 			status, took := answer(l, at)
 			p := post{receipt{letter: l, status: status}, at + took}
 			if status != http.StatusOK {
-				p.err = errors.New("refused")
+				p.err, p.retryAfter = errors.New("refused"), retryAfter(at)
 			}
 			open = append(open, p)
 		}
