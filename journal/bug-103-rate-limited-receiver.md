@@ -38,3 +38,24 @@ The script still reports a fault, for a receiver that takes one post at a time. 
 
 **A rule that was taken back.** I also had a 503's `Retry-After` hold back every key. Another independent tester, a model, had five keys always answered so, and 1 of 200 other events came in 80 s.
 Such a reply cannot show whom it speaks for, so it again holds only its own key. `TestA503sRetryAfterHoldsBackOnlyItsKey` failed first. On real processes all 200 came within 2.3 s, and a quota that answers so still got no repeat, in 2,200 posts where it was 1,165.
+
+## A 429 with `Retry-After`
+
+An independent tester, a model, found that a receiver which takes 8 posts at once, and answers more with `Retry-After: 5`, got 1.8 of the 40 a second that it could take. The last release gave it more.
+
+**Cause.** Such an answer stops every key. The window then doubled each round and remembered no limit, so it earned the next pause within a second.
+
+**Fix.** From the second such pause, posts are spaced in time (`pacer.go`), which suits a limit on posts at once and one on their rate alike. The pace starts at what the receiver took without one, and doubles each second.
+After a refusal it falls to 70%, and takes about ten pauses to get back. It ends after twenty without a refusal, and is set aside whenever it does worse than none, as with refusals that come by chance.
+
+| Posts a second, of a backlog, on simulated time | Could take | Before | Now |
+|---|---|---|---|
+| 8 at once, wait 1 s | 40 | 8 | 31 |
+| 8 at once, wait 5 s | 40 | 1.6 | 27 |
+| 20 a second, 5 ahead | 20 | 5 | 17 |
+| 300 in 15 s | 20 | 20 | 20 |
+| One in 100 refused by chance | | 129 | 108 |
+
+The last row is the cost. It was 68 while a pace was tried again after every round without one.
+
+`TestAReceiverThatSaysWhenToRetryIsSentMuchOfWhatItCanTake` failed first. On real processes the tester's four receivers had got 128 to 551 of 789 ends, and now 787 or 788 of 788, with no repeat, like the controls.

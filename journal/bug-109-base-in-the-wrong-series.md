@@ -34,3 +34,18 @@ A store of version 4 sends none, so its entry is asked for right after the base.
 **On real processes.** A bucket refused log objects and took bases, while the backup restarted and every disk went back. Before the fix, a restore had 10 orders that the stores had lost, and lacked the 10 that came after. Now it equals the stores. The control passed.
 
 **Cost.** A base is written about a second later, and so is a series' first. While the log cannot be written, no base is.
+
+## Logs of another history
+
+An independent tester, a model, had a bucket store each put but answer 504, and then rolled every disk back. A later restore lacked ten orders and five cancellations, while `verify` passed. The last release does the same.
+
+**Cause.** The writer compared the stores only with the last log that it knew to be written. Each failed put was followed by a longer one, and those had landed. The series then went on with the new history, and a restore joined the logs by index alone.
+
+**Fix.** A log whose put failed is written again, unchanged, until that succeeds, and nothing else meanwhile. So the stores are always compared with the series' true end.
+A series can still be mixed by version 4, or by a second writer. Each log's name has its last entry's sum, so a restore checks every log that ends within one that it reads. If they differ it reports damage, and names both.
+
+**Tests.** `TestAPutWhoseReplyWasLostMixesNoHistories` and `TestLogsOfTwoHistoriesInOneSeriesAreDamage` failed first.
+
+**On real processes.** The tester's restore now equals the stores, as its control's does.
+
+**Cost.** One more object after an outage of the target.

@@ -56,6 +56,7 @@ Listing and cancelling by key began by reading the recovery, which needs every s
 If that reading has no answer in 3 s, or in half of the time that is left, they now send the bare prefix, as the released clients do. An order that stays live is worse than the chance of a late try.
 
 `TestAShardOfVersion4ThatIsDownKeepsNoOtherShardsOrdersLive`. On processes of the last release with one shard of two down, the command before cancelled none of the other shard's 18 stops, and this one all.
+An independent tester, a model, found the same, and their script now passes at each stage of an upgrade. Cancelling 100,000 stops by key took the new command 9 s on the release's cluster, where the old one takes 3 s.
 
 ## What is left
 

@@ -43,11 +43,34 @@ A second tester, also a model, found two that still held others back. One refuse
 A steady flood that got 502 to 504 still held others back, since those statuses shrank the window. They now count like any other refusal. That case of `TestSoundEventsAreTakenInTimeBesideAReceiversFaults` failed first. On real processes, beside 99 such keys a second, 6 or 7 of 45 sound events came before the fix, and all after.
 The cost is that a receiver which says 503 when it is overloaded is sent no fewer first tries, for as long as it takes some.
 
-## Still open
+## A receiver that queues its posts
 
-**Keys whose posts hang,** if over four come in a second. The manual promises a receiver 15 s for each post and no more than 64 at once, so at most 64 posts that hang can be tried in 15 s. Nothing tells a sound event before it is posted.
+One that needs over 15 s for 64 posts works through posts that have timed out, and then gets them again. Two rules now keep its queue short (`queuewatch.go`).
+
+- When a post takes over 3.75 s, and twice as long as the quickest, the window is at most what was taken in the last 7.5 s. If a post within that bound still takes over 11 s, the receiver is slow by itself, and that counts as its quickest.
+- The wait for a post beside the window is no less than the last answer took, and doubles until the next. At one a second, those posts alone had kept such a queue full for good.
+
+Distinct events taken of a backlog in 30 minutes, on simulated time:
+
+| Receiver | Could take | Before | Now |
+|---|---|---|---|
+| One at a time, 400 ms | 4,500 | 2,213 | 4,460 |
+| One at a time, 1 s | 1,800 | 15 | 1,732 |
+| One at a time, 2 s | 900 | 7 | 761 |
+| One at a time, 3 s | 600 | 5 | 207 |
+| One at a time, 5 s | 360 | 3 | 3 |
+| Four at a time, 1 to 3 s | 3,600 | 1,540 | 3,252 |
+| No queue, 8 to 10 s | 13,100 | 13,078 | 12,289 |
+| No queue, 5 to 20 s, so a third time out | | 2,468 | 797 |
+
+The last two rows are the cost. In five minutes, the first rule with a span of 10 s did nothing for 1 s without the second, and with it gave 491 of 750 where posts take 100 to 700 ms. With 7.5 s that was 696.
+`TestAReceiverThatQueuesItsPostsGetsFewRepeats` has the open test's case, and `TestAReceiverThatTurnsSlowWithoutAQueueIsSentNoLess` guards the cost.
+
+## What is left
+
+**Keys whose posts hang, if over four come in a second. No fix is possible.** The manual promises a receiver 15 s for each post and no more than 64 at once, so at most 64 posts that hang can be tried in 15 s. Nothing tells a sound event before it is posted.
 So if they come faster, some untried events must wait ever longer, and in any order of trying, those can be the sound ones. Only breaking one of the two promises helps, and that moves the rate without removing it.
 On real processes, a burst of 198 such keys held nearly all later events for 50 s. Where the bad keys share a tag, counting by tag would spare the others. That was not built. `TestOpenBug65SoundEventsAreTakenBesideASteadyFlowOfKeysWhosePostsHang`.
 
-**A receiver that queues its posts,** and needs over 15 s for 64, works through posts that have timed out, so about half of what it takes are repeats. The last release does the same.
-Not growing the window after a slow post was the first courier's rule, and starved a receiver that is only slow. Nothing else was tried. `TestOpenBug65AReceiverThatTakesOnePostAtATimeGetsFewRepeats`.
+**A receiver that takes one post at a time, and over 2 s for each. Tried and failed,** as above: with 3 s it gets a third of what it could take, and with 5 s almost nothing, since even a turn that fails sends it more than it works through.
+A turn would have to send no more than one post in 15 s, which is what let two hanging keys hold back all others. `TestOpenBug65AReceiverThatTakesOnePostInFiveSecondsGetsFewRepeats`.

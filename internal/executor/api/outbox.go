@@ -49,6 +49,9 @@ type line struct {
 	apart bool
 	// scout means that it was posted so because the window stood still.
 	scout bool
+	// postedAt is when its post began, and hadRoom what a queueWatch then thought of it.
+	postedAt time.Time
+	hadRoom  bool
 }
 
 // receipt is what came of a post.
@@ -76,12 +79,15 @@ type outbox struct {
 	posting, postingOwn, window int
 	takenCount                  int
 	pacer                       pacer
+	queue                       queueWatch
 	// backlog is the end of the last page of events that was full, until a later event has been refused.
 	backlog uint64
 	// Nothing is posted before quietUntil, and nothing is retried before retryAt.
 	quietUntil, retryAt time.Time
 	// takenAt is when a letter was last taken, and scoutAt when the newest untried one may pass a full window.
 	takenAt, scoutAt time.Time
+	// scoutGap is the wait for that. It is no less than the last answer took, and doubles until the next, or scouts alone could keep a receiver's queue full.
+	scoutGap time.Duration
 	// failure is the last that may be the receiver's, which has taken nothing since failingSince.
 	failure      error
 	failingSince time.Time
@@ -99,7 +105,7 @@ type outbox struct {
 
 // newOutbox starts after an event, and with one post at a time if the last turn failed.
 func newOutbox(after uint64, warily bool) *outbox {
-	o := &outbox{read: after, lines: map[string]*line{}, window: postsAtOnce}
+	o := &outbox{read: after, lines: map[string]*line{}, window: postsAtOnce, scoutGap: scoutAfter}
 	if warily {
 		o.window = 1
 	}
@@ -147,7 +153,7 @@ func (o *outbox) next(now time.Time) (l letter, ok bool) {
 			return l, false
 		}
 		first, o.fresh = o.fresh[len(o.fresh)-1], o.fresh[:len(o.fresh)-1]
-		first.scout = true
+		first.scout, o.scoutGap = true, min(2*o.scoutGap, postTimeout)
 	case mayRetry && o.postingOwn < postsAtOnce/2 && (!o.retriedLast || len(o.fresh) == 0):
 		first, o.failed, o.retriedLast = o.failed[0], o.failed[1:], true
 		o.retryAt = now.Add(failureGap)
@@ -160,8 +166,9 @@ func (o *outbox) next(now time.Time) (l letter, ok bool) {
 		return l, false
 	}
 	if o.pacer.posted(now); first.failure == nil || o.scoutAt.IsZero() {
-		o.scoutAt = now.Add(scoutAfter)
+		o.scoutAt = now.Add(o.scoutGap)
 	}
+	first.postedAt, first.hadRoom = now, o.posting <= o.queue.inSpan(now)
 	if o.posting++; first.own || first.scout {
 		o.postingOwn, first.apart = o.postingOwn+1, true
 	}
@@ -197,6 +204,9 @@ func (o *outbox) note(r receipt, now time.Time) {
 		return
 	}
 	l := o.lines[r.key]
+	if r.status != 0 {
+		o.scoutGap = max(scoutAfter, now.Sub(l.postedAt))
+	}
 	if o.posting--; l.apart {
 		o.postingOwn, l.apart = o.postingOwn-1, false
 	}
@@ -204,7 +214,9 @@ func (o *outbox) note(r receipt, now time.Time) {
 		if o.works(now); l.scout {
 			o.scoutAt = now // The next newest is likely to be taken too.
 		}
+		most := o.queue.took(now.Sub(l.postedAt), l.hadRoom, now)
 		o.taken(l, r)
+		o.window = min(o.window, most)
 	} else {
 		l.scout = false
 		o.refused(l, r, now)

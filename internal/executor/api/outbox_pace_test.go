@@ -220,18 +220,3 @@ func TestOpenBug65SoundEventsAreTakenBesideASteadyFlowOfKeysWhosePostsHang(t *te
 		}
 	}
 }
-
-// It works through every post that it has been sent, one in 400 ms.
-func TestOpenBug65AReceiverThatTakesOnePostAtATimeGetsFewRepeats(t *testing.T) {
-	knownbug.Expect(t, 65)
-	var free time.Duration
-	taken := courierFor(2*time.Minute, steadily(250, 0, 0), func(_ letter, at time.Duration) (int, time.Duration) {
-		if free = max(free, at) + 400*time.Millisecond; free-at > postTimeout {
-			return 0, postTimeout
-		}
-		return http.StatusOK, free - at
-	})
-	if maps.DeleteFunc(taken, func(_ uint64, taken bool) bool { return !taken }); len(taken) < 200 {
-		t.Errorf("%d were taken in the time of 300", len(taken))
-	}
-}

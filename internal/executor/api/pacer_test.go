@@ -43,8 +43,8 @@ func refusingWhen(refuses func(at time.Duration) bool) timedReceiver {
 func TestAReceiverThatSaysWhenToRetryIsSentMuchOfWhatItCanTake(t *testing.T) {
 	const period, slow = 2 * time.Minute, 200 * time.Millisecond
 	random, used := rand.New(rand.NewPCG(1, 1)), map[time.Duration]int{}
-	always := func(seconds time.Duration) func(time.Duration) time.Duration {
-		return func(time.Duration) time.Duration { return seconds * time.Second }
+	always := func(seconds int) func(time.Duration) time.Duration {
+		return func(time.Duration) time.Duration { return time.Duration(seconds) * time.Second }
 	}
 	for name, c := range map[string]struct {
 		answer     timedReceiver

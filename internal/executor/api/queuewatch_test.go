@@ -1,0 +1,56 @@
+package api
+
+import (
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
+)
+
+// workers works through every post that it has been sent, even one that has timed out. Each takes from least to most.
+func workers(count int, least, most time.Duration) timedReceiver {
+	free, random := make([]time.Duration, count), rand.New(rand.NewPCG(1, 2))
+	return func(_ letter, at time.Duration) (int, time.Duration) {
+		first := slices.Index(free, slices.Min(free))
+		if free[first] = max(free[first], at) + least + time.Duration(random.Int64N(int64(most-least)+1)); free[first]-at > postTimeout {
+			return 0, postTimeout
+		}
+		return http.StatusOK, free[first] - at
+	}
+}
+
+func expectTaken(t *testing.T, name string, receiver timedReceiver, period time.Duration, least int) {
+	taken := courierFor(period, steadily(2*least, 0, 0), receiver)
+	if maps.DeleteFunc(taken, func(_ uint64, taken bool) bool { return !taken }); len(taken) < least {
+		t.Errorf("%s: %d were taken in %s, and not %d", name, len(taken), period, least)
+	}
+}
+
+func TestAReceiverThatQueuesItsPostsGetsFewRepeats(t *testing.T) {
+	const ms, period = time.Millisecond, 10 * time.Minute
+	expectTaken(t, "400 ms", workers(1, 400*ms, 400*ms), 2*time.Minute, 200)
+	expectTaken(t, "100 to 700 ms", workers(1, 100*ms, 700*ms), period, 1300)
+	expectTaken(t, "1 s", workers(1, time.Second, time.Second), period, 480)
+	expectTaken(t, "four workers", workers(4, time.Second, 3*time.Second), period, 960)
+}
+
+func TestAReceiverThatTurnsSlowWithoutAQueueIsSentNoLess(t *testing.T) {
+	for _, mean := range []time.Duration{6 * time.Second, 9 * time.Second, 11 * time.Second, 13 * time.Second} {
+		slow := workers(2*postsAtOnce, mean-time.Second, mean+time.Second)
+		expectTaken(t, mean.String(), func(l letter, at time.Duration) (int, time.Duration) {
+			if at < time.Second {
+				return http.StatusOK, 200 * time.Millisecond
+			}
+			return slow(l, at)
+		}, 5*time.Minute, int(postsAtOnce*5*time.Minute/mean)*9/10)
+	}
+}
+
+func TestOpenBug65AReceiverThatTakesOnePostInFiveSecondsGetsFewRepeats(t *testing.T) {
+	knownbug.Expect(t, 65)
+	expectTaken(t, "5 s", workers(1, 5*time.Second, 5*time.Second), 10*time.Minute, 60)
+}
