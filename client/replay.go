@@ -61,7 +61,7 @@ func (c *Client) Replay(ctx context.Context, h History) ([]Result, error) {
 			break
 		}
 		submits = r.submit(ctx, wanted)
-		if err = unanswered(submits); err == nil && len(before) > 0 {
+		if err = unanswered(submits, len(before) > 0); err == nil && len(before) > 0 {
 			err = r.beHeard(ctx, unwanted, before, h.OnHeard)
 		}
 		if err != nil {
@@ -112,7 +112,7 @@ func (c *replay) submit(ctx context.Context, orders []Request) []Result {
 func (c *replay) beHeard(ctx context.Context, unwanted []Request, generations []uint64, onHeard func()) error {
 	// One of these may have been mined before its cancellation. They go last, so that none is taken for
 	// the only key with its call while a wanted one is unheard.
-	if err := unanswered(c.submit(ctx, unwanted)); err != nil {
+	if err := unanswered(c.submit(ctx, unwanted), true); err != nil {
 		return err
 	}
 	err := c.sayHeard(ctx, generations, "")
@@ -189,11 +189,13 @@ func (c *Client) cancelAll(ctx context.Context, keys []string) ([]Result, error)
 
 func (r Result) recovering() bool { return r.Problem.recovering() }
 
-// unanswered returns the error of a result that says nothing about its order.
-func unanswered(results []Result) error {
+// unanswered returns the error of a result that says nothing about its order. During a recovery that includes one which
+// the token may not submit: it may have run, and the stores have not heard of it.
+func unanswered(results []Result, recovering bool) error {
 	for _, r := range results {
 		judged := r.Problem != nil && r.Problem.Code != "" &&
-			(r.Status == http.StatusBadRequest || r.Status == http.StatusConflict || r.Status == http.StatusUnprocessableEntity)
+			(r.Status == http.StatusBadRequest || r.Status == http.StatusConflict || r.Status == http.StatusUnprocessableEntity ||
+				r.Status == http.StatusForbidden && !recovering)
 		if r.Err != nil && !judged && !r.recovering() {
 			return fmt.Errorf("submitting %q: %w", r.Key, r.Err)
 		}

@@ -29,3 +29,20 @@ func TestAReplayDoesNotGiveASecondRecoveryItsOldHistory(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+// During a recovery such an order is unheard, and may have run. Afterwards the refusal is its result.
+func TestAForbiddenOrderEndsAReplayOnlyDuringARecovery(t *testing.T) {
+	for shards, finishes := range map[string]bool{`{"shard":0,"generation":1}`: false, "": true} {
+		c := newCluster(t, patience, func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/v1/orders/batch" {
+				answerBatch()(w, r)
+			} else {
+				_, _ = fmt.Fprintf(w, `{"shards":[%s]}`, shards)
+			}
+		})
+		results, err := c.Replay(c.ctx, client.History{Orders: []client.Request{{Key: "a forbidden"}, {Key: "b"}}})
+		if finishes != (err == nil) || finishes && (results[0].Status != http.StatusForbidden || results[1].Err != nil) {
+			t.Errorf("got %+v, %v", results, err)
+		}
+	}
+}

@@ -63,11 +63,11 @@ export async function replay(calls: Calls, history: History, signal?: AbortSigna
     const generations = shards.map((s) => s.generation);
     // Cancellations go first, since a held order is freed by its submission.
     const cancels = await cancelAll(calls, stopped);
-    const submits = answered(await calls.submitBatch(wanted, began));
+    const submits = answered(await calls.submitBatch(wanted, began), before !== "");
     if (before) {
       // One of these may have been mined before its cancellation. They go last, so that none is taken for
       // the only key with its call while a wanted one is unheard.
-      answered(await calls.submitBatch(unwanted, began));
+      answered(await calls.submitBatch(unwanted, began), true);
       roll = await calls.heard(generations);
       await answerRoll(generations);
       onHeard?.();
@@ -115,12 +115,14 @@ export async function cancelAll(calls: Pick<Calls, "cancel">, keys: Set<string>)
 
 const isRecovering = (error?: KestrelError) => error?.problem?.code === "recovering";
 
-const isJudged = ({ problem }: KestrelError) => problem?.code && [400, 409, 422].includes(problem.status);
+// A recovery has not heard of an order that the token may not submit.
+const isJudged = ({ problem }: KestrelError, recovering: boolean) =>
+  problem?.code && ([400, 409, 422].includes(problem.status) || (problem.status === 403 && !recovering));
 
 /** Throws if a result says nothing about its order. That order may have run, whatever became of this try. */
-function answered(results: BatchResult[]): BatchResult[] {
+function answered(results: BatchResult[], recovering: boolean): BatchResult[] {
   for (const { error } of results) {
-    if (error && !isRecovering(error) && !isJudged(error)) {
+    if (error && !isRecovering(error) && !isJudged(error, recovering)) {
       throw new UnknownOutcomeError({ problem: error.problem, cause: error });
     }
   }
