@@ -15,13 +15,32 @@ import (
 	"github.com/kestrel-perps/kestrel/client"
 )
 
-// endsInHash matches a line whose columns are parted by something else than a comma. A key that looks so is followed by a comma.
-var endsInHash = regexp.MustCompile(`[;|\s]"?0[xX][0-9a-fA-F]{64}"?\s*$`)
+const hashColumn = ` *"?0[xX][0-9a-fA-F]{64}"?(?m:\s*$)`
+
+var (
+	// endsInHash matches a line whose columns are parted by something else than the file's separator. A key that looks so is followed by that.
+	endsInHash = regexp.MustCompile(`[,;|\s]` + hashColumn)
+	// A key may have commas and semicolons, so only a hash or a heading shows which of them parts the columns.
+	byComma     = regexp.MustCompile(`,\t*` + hashColumn + `|\A"?(?i:key)"?,`)
+	bySemicolon = regexp.MustCompile(`;` + hashColumn + `|\A"?(?i:key)"?;[\pL _"]*\r?\n`)
+)
+
+// separator is a comma, or what spreadsheets save in its place.
+func separator(text []byte) rune {
+	switch {
+	case byComma.Match(text):
+	case bytes.ContainsRune(text, '\t'):
+		return '\t'
+	case bySemicolon.Match(text):
+		return ';'
+	}
+	return ','
+}
 
 // Parse reads CSV with a key on each line, and its transaction's hash if that is known. The first line may be a heading.
 func Parse(text []byte) (adoptions []client.Adoption, err error) {
 	reader := csv.NewReader(bytes.NewReader(text))
-	reader.FieldsPerRecord = -1
+	reader.Comma, reader.FieldsPerRecord = separator(text), -1
 	for first := true; ; first = false {
 		fields, err := reader.Read()
 		switch {
@@ -36,7 +55,7 @@ func Parse(text []byte) (adoptions []client.Adoption, err error) {
 		}
 		line, _ := reader.FieldPos(0)
 		if len(fields) > 2 || len(fields) == 1 && endsInHash.MatchString(fields[0]) {
-			return nil, fmt.Errorf("line %d: expected a key, or a key and a transaction hash with one comma between them", line)
+			return nil, fmt.Errorf("line %d: expected a key, or a key and a transaction hash with one comma, semicolon or tab between them, the same on each line", line)
 		}
 		// Spaces are a key's own.
 		adoption, hash := client.Adoption{Key: fields[0]}, strings.TrimSpace(strings.Join(fields[1:], ""))

@@ -16,6 +16,10 @@ func TestParseTakesWhatSpreadsheetsSave(t *testing.T) {
 	for _, text := range []string{
 		"{7}:stop 1," + a.Hex() + "\n\"a,b\"," + b.Hex(),
 		"Key,Transaction\r\n{7}:stop 1, " + strings.ToUpper(a.Hex()) + " \r\n\r\n\"a,b\",\"" + b.Hex() + "\"\r\n,\r\n",
+		"{7}:stop 1;" + a.Hex() + "\na,b;" + b.Hex(),
+		"Key;Transaction hash\r\n{7}:stop 1; " + a.Hex() + "\r\n\"a,b\";\"" + b.Hex() + "\"\r\n;\r\n",
+		"key\thash\n{7}:stop 1\t" + a.Hex() + "\na,b\t" + b.Hex(),
+		"{7}:stop 1,\t" + a.Hex() + "\n\"a,b\",\t" + b.Hex(),
 	} {
 		if got, err := Parse([]byte(text)); err != nil || !slices.Equal(got, want) {
 			t.Errorf("%q: got %v, %v", text, got, err)
@@ -26,13 +30,13 @@ func TestParseTakesWhatSpreadsheetsSave(t *testing.T) {
 func TestParseNamesTheLineAtFault(t *testing.T) {
 	good := "k," + common.Hash{1}.Hex() + "\n"
 	for text, want := range map[string]string{
-		"":                                "no transaction",
-		"k,0x12\n":                        "line 1",
-		good + "j,0x12,3\n":               "line 2: expected",
-		good + "j," + common.Hash{}.Hex(): "line 2",
-		"k;" + common.Hash{1}.Hex():       "line 1: expected",
-		"k\t" + common.Hash{1}.Hex():      "line 1: expected",
-		good + "key,hash\n":               "line 2",
+		"":                                 "no transaction",
+		"k,0x12\n":                         "line 1",
+		good + "j,0x12,3\n":                "line 2: expected",
+		good + "j," + common.Hash{}.Hex():  "line 2",
+		good + "j;" + common.Hash{1}.Hex(): "line 2: expected",
+		"k|" + common.Hash{1}.Hex():        "line 1: expected",
+		good + "key,hash\n":                "line 2",
 	} {
 		if _, err := Parse([]byte(text)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: got %v, want %q", text, err, want)
@@ -41,7 +45,14 @@ func TestParseNamesTheLineAtFault(t *testing.T) {
 }
 
 func TestParseTakesKeysWithoutHashes(t *testing.T) {
-	if got, err := Parse([]byte("key\na\nb,\n")); err != nil || !slices.Equal(got, []client.Adoption{{Key: "a"}, {Key: "b"}}) {
-		t.Errorf("got %v, %v", got, err)
+	for text, want := range map[string][]client.Adoption{
+		"key\na\nb,\n":       {{Key: "a"}, {Key: "b"}},
+		"key;hash\na;\nb;\n": {{Key: "a"}, {Key: "b"}},
+		"a\t\nb\t\n":         {{Key: "a"}, {Key: "b"}},
+		"key;1\na;\n":        {{Key: "key;1"}, {Key: "a;"}},
+	} {
+		if got, err := Parse([]byte(text)); err != nil || !slices.Equal(got, want) {
+			t.Errorf("%q: got %v, %v", text, got, err)
+		}
 	}
 }
