@@ -17,11 +17,25 @@ From version 5 witnesses are shown every lane, where they had been shown only th
 ## A kept state of version 4
 
 Such a ledger cannot keep the lost commit, and the witnesses forgot its lanes with the next that they were shown. Now the leader takes the lanes from the witnesses themselves, and shows them again for as long as the recovery lasts, at any version.
-`TestARecoveryAtVersion4NamesAKeyThatNoFileLists` failed before this. It goes through three terms and a raise. This was not run on processes.
+`TestARecoveryAtVersion4NamesAKeyThatNoFileLists` failed before this. It goes through three terms and a raise.
+On processes, with a backup of version 4, a raise, a new key and its retirement, `resume` was refused, also after every store had restarted.
 A store of the last release cannot check a commit that names lanes. But these are only shown after a lost history of version 5, whose commits it could not check either.
 
-## Still open
+## A lost history of version 4
 
-A key that no file lists any more is missed if no witness was told of it: the lost history too ran at version 4, or every witness went back.
-No rule can name it then. A history that added the key and one that did not leave the same disks, files and memories, and on the chain the key is one of many strangers that call the same contracts.
-`TestOpenBug114ARecoveryNamesAKeyThatNoWitnessWasToldOf` shows it.
+Its commits name no lanes. On processes, a key was added after the backup, sent 9 of 40 orders and was retired. Every step of the recovery passed, and those 9 ran twice.
+
+This page had said that no rule could name such a key, since nothing is left of it. That was wrong: retiring a key leaves its file in the keystore.
+
+**Fix.** Each signer reports the keystore's keys that its configuration lacks. Unless a witness has named the lost history's lanes, one that the ledger has never placed is unwatched.
+`TestARecoveryNamesAKeyThatOnlyAKeystoreHas` failed first. On processes `resume` was then refused, and named the key.
+
+**Cost.** A signer lists one directory for each report. A stray key file holds up such a recovery until it is removed.
+
+## What is left
+
+| Part | State | Why | Test |
+|---|---|---|---|
+| A key is missed if no configuration lists it, no keystore has it, and no witness was told of it. That takes a KMS or a deleted file, and a lost history of version 4 or the loss of every witness. | No fix is possible from the cluster's own data. Searching the chain was not tried. | A history with that key and one without it leave the same disks, files and memories. A search would have to record every stranger's call since the kept state, and would take another keeper's same call for the order's. | `TestOpenBug114ARecoveryNamesAKeyThatNoWitnessWasToldOf` |
+
+Putting such a key back has it fenced, but does not list the transactions that it had sent. Its lane stays unwatched, and the operator must find those keys from the chain.

@@ -48,7 +48,7 @@ An independent tester, a model, found two. The leader leaves alone what an opera
 | How it showed | Cause | Fix |
 |---|---|---|
 | A signer with an older commit was heard first and brought back a ceiling. A newer one's pause was then dropped. | The recovery's own change passed for an operator's. | It no longer does. `TestALateWitnessBringsBackAPauseAfterAnEarlierOnesCeiling` failed first. |
-| After a restore of a backup that ended inside a recovery, pauses were dropped on each chain that had been changed before. | That recovery began at the time of the newest order, before changes that the kept state had. | It begins at the time of the last entry. |
+| After a restore of a backup that ended inside a recovery, pauses were dropped on each chain that had been changed before. | That recovery began at the time of the newest order, before changes that the kept state had. | It begins at the time of the last entry. `TestAPauseOutlastsARestoreOfABackupThatEndsInARecovery` came later, and fails with the fix taken out. |
 
 On processes both cases passed.
 

@@ -22,6 +22,8 @@ type Configuration struct {
 	Tokens uint64
 	// Signers counts those that it lists.
 	Signers int
+	// Unlisted are the keys in a signer's keystore that its configuration lacks.
+	Unlisted []common.Address
 }
 
 // Part is the digest of one part of a configuration.

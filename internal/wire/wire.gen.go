@@ -1692,8 +1692,8 @@ func (z *Commit) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Configuration) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Placement.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Placement")
@@ -1726,6 +1726,14 @@ func (z *Configuration) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendDuration(o, z.EventRetention)
 	o = msgp.AppendUint64(o, z.Tokens)
 	o = msgp.AppendInt(o, z.Signers)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Unlisted)))
+	for za0004 := range z.Unlisted {
+		o, err = (*packedAddress)(&z.Unlisted[za0004]).MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Unlisted", za0004)
+			return
+		}
+	}
 	return
 }
 
@@ -1879,6 +1887,31 @@ func (z *Configuration) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unlisted")
+			return
+		}
+		if zb0006 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Unlisted) >= int(zb0006) {
+			z.Unlisted = (z.Unlisted)[:zb0006]
+		} else {
+			z.Unlisted = make([]common.Address, zb0006)
+		}
+		for za0004 := range z.Unlisted {
+			bts, err = (*packedAddress)(&z.Unlisted[za0004]).UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unlisted", za0004)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1905,7 +1938,10 @@ func (z *Configuration) Msgsize() (s int) {
 	for za0003 := range z.Ceded {
 		s += (*packedAddress)(&z.Ceded[za0003]).Msgsize()
 	}
-	s += msgp.DurationSize + msgp.Uint64Size + msgp.IntSize
+	s += msgp.DurationSize + msgp.Uint64Size + msgp.IntSize + msgp.ArrayHeaderSize
+	for za0004 := range z.Unlisted {
+		s += (*packedAddress)(&z.Unlisted[za0004]).Msgsize()
+	}
 	return
 }
 

@@ -13,6 +13,8 @@ import (
 
 const whyLaneless = "the lost history may have used it, and the stores have no such lane: put its key and chain in every node's configuration, and start every shard"
 
+const whyStored = "a signer's keystore has its key, which the lost history may have added and retired: put it back in every node's configuration, or, if it never signed, remove its file from each signer"
+
 // attestedLanes returns those that witnesses know of, and that a recovery's ledger has never had. Before version 5 only they can remember such a lane.
 func (l *Leader) attestedLanes() (ids []order.LaneID) {
 	if l.cfg.Witnesses == nil || !l.ledger.Recovering() {
@@ -58,19 +60,45 @@ func (l *Leader) laneless() (lanes []wire.LaneRecovery) {
 		}
 	}
 	slices.SortFunc(ids, order.LaneID.Compare)
-	for _, id := range slices.Compact(ids) {
+	ids = slices.Compact(ids)
+	for _, id := range ids {
 		if l.lanes[id] == nil {
 			lanes = append(lanes, wire.LaneRecovery{Lane: id, Unwatched: whyLaneless})
 		}
 	}
+	for _, id := range l.storedLanes() {
+		if !slices.Contains(ids, id) {
+			lanes = append(lanes, wire.LaneRecovery{Lane: id, Unwatched: whyStored})
+		}
+	}
 	return lanes
+}
+
+// storedLanes returns those of the keys that only a signer's keystore knows of, unless a witness has named the lost history's lanes.
+func (l *Leader) storedLanes() (ids []order.LaneID) {
+	if len(l.ledger.LostLanes()) > 0 {
+		return nil
+	}
+	placement := l.ledger.Placement()
+	placed := placement.ShardOf()
+	for _, node := range l.files.byName {
+		for _, key := range node.Unlisted {
+			for _, c := range l.chains {
+				if _, known := placed[key]; !known {
+					ids = append(ids, order.LaneID{ChainID: c.state.ID, Signer: key})
+				}
+			}
+		}
+	}
+	slices.SortFunc(ids, order.LaneID.Compare)
+	return slices.Compact(ids)
 }
 
 // barLaneless keeps a step from ending the recovery past such a lane, and returns why.
 func (l *Leader) barLaneless(step *wire.Recover) (refused string) {
 	if lanes := l.laneless(); step.Resume && !step.AcceptUnwatched && lanes != nil {
 		step.Resume = false
-		return fmt.Sprintf("lane %s is unwatched: %s", lanes[0].Lane, whyLaneless)
+		return fmt.Sprintf("lane %s is unwatched: %s", lanes[0].Lane, lanes[0].Unwatched)
 	}
 	return ""
 }
