@@ -1,6 +1,6 @@
 # Bug 29: conditions read a base fee of zero
 
-**Found by** an independent tester, a model. The manual knew only that honest nodes can differ on it. A first fix was undone, and the second holds for nodes that take overrides.
+**Found by** an independent tester, a model. The manual knew only that honest nodes can differ on it. A first fix was undone, the second was broken four times, and the third replaced it with one rule.
 
 **How it showed.** A precondition and a trigger of "base fee under 0.01 gwei" both ran at 0.1 gwei.
 
@@ -61,9 +61,39 @@ Any other keeps its plain value. A condition that is new is first tried three mo
 One stray 403 on each endpoint then let 40 of 40 orders trade at a high fee. The record now lasts for as long as the condition is read, and a day more, at three calls a read.
 `TestAConditionThatHasReadTheBaseFeeIsNotForgottenWhileTheFeeMakesNoDifference` failed first. On real processes none traded, in that case, its control, with the 403 on one endpoint, and with half of the paid calls refused.
 
-**What is open.**
+## The third fix
 
-- On a node like go-ethereum that takes no overrides, a condition still reads zero: `TestOpenBug29AConditionSeesItsBlocksBaseFeeWithoutOverrides`. Address zero cannot pay there, and any other sender changes what the call sees.
-  The only safe rule would hold every condition on such a node. The same goes for a condition's first reads on an executor, if the paid calls happen to be refused on both endpoints.
-- A price must be at least the base fee, so it hides the base fee from a view of `max(tx.gasprice, block.basefee)`, and from one that refuses any price: `TestOpenBug29AConditionSeesTheBaseFeeThatAPriceWouldHide`.
-  Those look like views of the price alone, which must keep their value. Not tried: two runs of `eth_simulateV1`, which can have a base fee with no price, would find them.
+Each of those breaks came from one choice: when a paid call was refused, the plain value stood unless memory spoke against it. The choice seemed forced, since address zero cannot pay without an override,
+and holding every condition on such a node is worse than the release. But a signer address can pay.
+
+The rule is now that **a condition has a value only if a call that saw the block's base fee gave it, in this very reading.** Memory only says which calls to make first. The tests of the second fix's records went with them.
+
+| Proof | Serves |
+|---|---|
+| A call from address zero that pays exactly the base fee, by an override | Nearly every condition. With the call that has no base fee, also those that read it. |
+| The same from an account with funds | Ordinary conditions where overrides are refused. It can only confirm the plain value. |
+| `eth_simulateV1` with the block's base fee and no price | Views of the price, and `max(tx.gasprice, block.basefee)`. It runs in a coming block, so it only chooses between the plain value and the paid one. A probe in it shows that the override was obeyed. |
+| A probe beside the plain call | Nodes that show plain calls the base fee |
+
+All but the first call have a request of their own, so a gateway that fails a whole request, with any status, loses only that proof.
+
+| Option | Verdict |
+|---|---|
+| Always pay from a signer, with no override | Not built. It is simpler, but a view that treats address zero apart would be misread on every node. |
+| Hold every condition where overrides are refused | Not built. The repair of commit 6bd63f34 showed what that costs. |
+| Prove each resting trigger in each block | Not built. It doubles the calls of all triggers for good. |
+
+**Tests.** The two open tests, which failed until now, became `TestAConditionSeesItsBlocksBaseFeeAndIsOtherwiseAPlainCall` and `TestAConditionThatNoCallShowsTheBaseFeeHasNoValueAndHoldsNoOther`.
+`TestNoChoiceOfAnswersGivesAConditionAWrongValue` fails every subset of the calls. On real processes no order traded falsely in the testers' cases of `max`, 30% stray errors and the stray 403.
+All 120 ordinary orders were signed within a second behind the balancer, and behind gateways that answer overrides or an `eth_call` without `to` with a bare 500, or all of those and `eth_simulateV1` with 403.
+
+**Cost.** A view of the gas price now waits on a node like go-ethereum that lacks `eth_simulateV1`, where the release read it. So does a view of its sender or of the gas left, if overrides are refused too.
+No call there can tell those from a view that hides the base fee, and a wait is better than a wrong trade. A resting trigger costs two calls in each block while the base fee climbs. A condition with no value costs seven.
+
+## What is left
+
+- **A view that reads the base fee only for address zero,** and gives any other sender what it gives zero at no fee, reads zero while overrides are refused and address zero has no funds. The payer's call then agrees with the plain one.
+  *No fix is possible* without holding every condition there, if `eth_simulateV1` is lacking too: every call that such a node runs gives what a constant view would. The value is also what any real transaction gets.
+  Where that method is served, asking it for every condition would do: *not tried*. `TestOpenBug29AViewThatGivesOtherSendersWhatItGivesAtNoFeeSeesTheBaseFeeWithoutOverrides` shows it.
+- **A resting trigger can fire up to a minute late,** if the base fee starts to matter to it through a change of state, a fall of the fee, or a rise behind a rate limit. It cannot trade falsely.
+  *Not tried:* the cure is the last option above, whose cost falls on every stop. `TestOpenBug29ARestingTriggerSeesTheBaseFeeAsSoonAsThatMatters` shows it.

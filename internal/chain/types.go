@@ -132,7 +132,7 @@ type Query struct {
 // Fees is what a call sees of the gas price and the base fee.
 type Fees uint8
 
-// A Free call names no price, and some nodes then show it no base fee. A Paid one has a price, and a sender who is given the funds.
+// A Free call names no price, and some nodes then show it no base fee. The others have a price, and a sender who is given the funds.
 const (
 	Free Fees = iota
 	Paid

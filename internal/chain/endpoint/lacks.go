@@ -21,7 +21,7 @@ type lacks struct {
 	unreadSince, unreadAt time.Time
 	// capped is for how long reads have lacked a quorum because they met a limit of its own.
 	capped silence
-	// feeUnread is for how long it has refused the calls that show the base fee to a condition that reads it.
+	// feeUnread is for how long some condition has had no value from it, for want of a call that sees the base fee.
 	feeUnread gap
 }
 
@@ -93,10 +93,13 @@ func (s *Set) noteRuns(queries []chain.Query, answers []chain.Answer, now time.T
 }
 
 // BaseFeeUnread is the Detail of a condition's answer that an endpoint would not show the base fee.
-const BaseFeeUnread = "an RPC endpoint did not answer the call with overrides that shows it the base fee"
+const BaseFeeUnread = "it may depend on the base fee, and no call that an RPC endpoint serves shows its value with that"
 
 // unreadPatience is how long something that orders wait for may go unread before that is shown.
 const unreadPatience = 3 * time.Second
+
+// feeUnreadLasts outlasts the time between two checks of an order whose condition has no value.
+const feeUnreadLasts = 15 * time.Second
 
 // gap is a run of reads that failed, from since, unless that is zero, to last.
 type gap struct{ since, last time.Time }
@@ -121,8 +124,11 @@ func (u *gap) shows(now time.Time) bool {
 	return !u.run(now).IsZero() && u.last.Sub(u.since) >= unreadPatience
 }
 
-// NoteBaseFee takes whether the endpoint showed the base fee to a condition that reads it.
-func (e *Endpoint) NoteBaseFee(shown bool, now time.Time) { e.feeUnread.note(shown, now) }
+// NoteBaseFeeUnread takes a condition to which the endpoint could not show the base fee.
+func (e *Endpoint) NoteBaseFeeUnread(now time.Time) {
+	e.feeUnread.note(now.Sub(e.feeUnread.last) >= feeUnreadLasts, now) // That ends an old run.
+	e.feeUnread.note(false, now)
+}
 
 // noteOracle takes the answers to a check. One that gave nothing at all is an outage, which is shown otherwise.
 func (s *Set) noteOracle(queries []chain.Query, answers []chain.Answer, now time.Time) {

@@ -90,11 +90,12 @@ func TestAFeeOracleThatIsRefusedIsWarnedOf(t *testing.T) {
 func TestAnEndpointThatHidesTheBaseFeeIsNamed(t *testing.T) {
 	r := newRig(t, &node{trip: ms}, &node{trip: ms})
 	for _, shown := range []bool{false, true} {
-		for range 5 {
-			r.pass(time.Second)
-			r.all[1].NoteBaseFee(shown, r.now)
+		for range feeUnreadLasts / time.Second {
+			if r.pass(time.Second); !shown {
+				r.all[1].NoteBaseFeeUnread(r.now)
+			}
 		}
-		if r.warns("endpoint 1 refuses eth_call with overrides") == shown {
+		if r.warns("endpoint 1 cannot show the base fee") == shown {
 			t.Errorf("the warnings are %v", r.Warnings(r.now))
 		}
 	}

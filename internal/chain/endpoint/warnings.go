@@ -30,8 +30,9 @@ func (s *Set) Warnings(now time.Time) (all []wire.Warning) {
 		} else if trouble != "" && len(s.all) > 1 {
 			warn(wire.Degraded, "RPC endpoint %d %s%s", e.Place, trouble, s.without(e, now))
 		}
-		if e.feeUnread.shows(now) {
-			warn(wire.Degraded, "RPC endpoint %d refuses eth_call with overrides, so conditions that read the base fee get no answer from it, and their orders may wait", e.Place)
+		if e.feeUnread.shows(now) && now.Sub(e.feeUnread.last) < feeUnreadLasts {
+			warn(wire.Degraded, "RPC endpoint %d cannot show the base fee to some conditions that may depend on it, so their orders may wait. "+
+				"Use endpoints that serve eth_simulateV1, and eth_call with overrides", e.Place)
 		}
 		if e.capped.long() {
 			warn(wire.EndpointsTooFew, "RPC endpoint %d runs out of gas on calls that another endpoint runs. That leaves one opinion on them, so their orders wait. "+

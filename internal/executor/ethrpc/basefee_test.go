@@ -2,15 +2,16 @@ package ethrpc
 
 import (
 	"bytes"
-	"fmt"
+	"math"
 	"net/http"
-	"sync/atomic"
+	"regexp"
 	"testing"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/chain/endpoint"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -30,130 +31,123 @@ func (n *witnessNode) baseFee(t *testing.T) common.Hash {
 	return common.BigToHash(fee)
 }
 
-func TestAConditionSeesItsBlocksBaseFeeAndIsOtherwiseAPlainCall(t *testing.T) {
-	onEveryClient(t, func(t *testing.T, n *witnessNode) {
-		contracts := []int{whoCalls, pricer, burnt, oracle, thrifty, gasLeft, baseFee}
-		for _, read := range []func(chain.Query) chain.Answer{
-			func(q chain.Query) chain.Answer { return n.Read(t.Context(), n.head, []chain.Query{q})[0] },
-			func(q chain.Query) chain.Answer { return n.Read(t.Context(), n.head, []chain.Query{q})[0] },
-			func(q chain.Query) chain.Answer { return n.Confirm(t.Context(), n.head, []chain.Query{q})[0] },
-		} {
-			for _, contract := range contracts {
-				want := read(probeOf(contract)).Data // With no word to read, it is no condition.
-				if contract == baseFee {
-					want = n.baseFee(t).Bytes()
-				}
-				if got := read(conditionOn(contract)); got.Status != chain.Answered || !bytes.Equal(got.Data, want) {
-					t.Errorf("witness %d gives %x (%s), want %x", contract, got.Data, got.Detail, want)
-				}
+// requireConditions reads some witnesses together, as new triggers, as resting ones and as preconditions. Those in feeReaders must
+// give the base fee, those in unread nothing, and the rest what a plain call gives.
+func (n *witnessNode) requireConditions(t *testing.T, plain, feeReaders, unread []int) {
+	t.Helper()
+	var queries []chain.Query
+	var wanted [][]byte
+	for _, contract := range plain {
+		queries = append(queries, conditionOn(contract))
+		wanted = append(wanted, n.Read(t.Context(), n.head, []chain.Query{probeOf(contract)})[0].Data) // With no word to read, it is no condition.
+	}
+	for _, contract := range feeReaders {
+		queries, wanted = append(queries, conditionOn(contract)), append(wanted, n.baseFee(t).Bytes())
+	}
+	for _, contract := range unread {
+		queries = append(queries, conditionOn(contract))
+	}
+	for round, answers := range [][]chain.Answer{n.Read(t.Context(), n.head, queries), n.Read(t.Context(), n.head, queries), n.Confirm(t.Context(), n.head, queries)} {
+		for i, got := range answers {
+			if i >= len(wanted) && (got.Status != chain.Unknown || got.Detail != endpoint.BaseFeeUnread) {
+				t.Errorf("round %d: condition %d gives %x (%s), want no value", round, i, got.Data, got.Detail)
+			} else if i < len(wanted) && (got.Status != chain.Answered || !bytes.Equal(got.Data, wanted[i])) {
+				t.Errorf("round %d: condition %d gives %x (%s), want %x", round, i, got.Data, got.Detail, wanted[i])
 			}
 		}
+	}
+}
+
+func (n *witnessNode) refuse(status int64, pattern string) {
+	n.refused.Store(regexp.MustCompile(pattern))
+	n.refusal.Store(status)
+	n.remotes[0].fees.locked(func() { n.remotes[0].fees.conditions, n.remotes[0].fees.unpaidUntil = nil, time.Time{} })
+}
+
+func TestAConditionSeesItsBlocksBaseFeeAndIsOtherwiseAPlainCall(t *testing.T) {
+	onEveryClient(t, func(t *testing.T, n *witnessNode) {
+		n.requireConditions(t, []int{whoCalls, pricer, burnt, oracle, thrifty, gasLeft, unpriced}, []int{baseFee, higherFee, shyFee}, nil)
 	})
 }
 
-func TestAConditionOnBothThePriceAndTheBaseFeeHasNoValue(t *testing.T) {
+func TestAConditionThatNoCallShowsTheBaseFeeHasNoValueAndHoldsNoOther(t *testing.T) {
+	const overrides, simulations, creations = `"balance"`, `eth_simulateV1`, `"data":"0x48`
 	n := newWitnessNode(t, startGeth(t))
-	if a := n.Confirm(t.Context(), n.head, []chain.Query{conditionOn(bothFees)})[0]; a.Status != chain.Unknown || a.Detail != readsPriceAndBaseFee {
-		t.Errorf("%+v", a)
+	n.requireConditions(t, []int{codeSizes}, nil, []int{bothFees})
+	for _, status := range []int64{http.StatusBadRequest, http.StatusInternalServerError} {
+		n.refuse(status, simulations+"|"+creations)
+		n.requireConditions(t, []int{whoCalls, oracle, codeSizes}, []int{baseFee, shyFee}, []int{higherFee})
+		n.refuse(status, overrides)
+		n.requireConditions(t, []int{whoCalls, oracle, codeSizes, unpriced}, nil, []int{baseFee, higherFee})
+		n.refuse(status, overrides+"|"+simulations+"|"+creations)
+		n.requireConditions(t, []int{codeSizes}, nil, []int{baseFee, higherFee})
 	}
 }
 
-// feeReader is a node on which a plain call gives 0. A paid one gives 7 if it has a byte of data and sees a base fee. It
-// refuses the calls with overrides that refuses says, by their count.
-func feeReader(t *testing.T, refuses func(count int64) bool) (read func(data ...byte) string) {
-	var overridden atomic.Int64
-	c := startScripted(t, &script{reply: func(call scriptedCall) string {
-		if len(call.Params) > 2 && refuses(overridden.Add(1)) {
-			return `"error":{"code":-32000,"message":"no"}`
-		} else if len(call.Params) == 3 && !bytes.Contains(call.Params[0], []byte(`"data":"0x"`)) {
-			return fmt.Sprintf(`"result":"0x%064x"`, 7)
+func TestANodeThatShowsPlainCallsTheBaseFeeNeedsNothingElse(t *testing.T) {
+	n := newWitnessNode(t, startAnvil(t))
+	n.refuse(http.StatusForbidden, `"balance"|eth_simulateV1`)
+	n.requireConditions(t, []int{whoCalls, oracle, pricer, unpriced}, []int{baseFee, higherFee}, nil)
+}
+
+// Any of the calls may fail, as by stray errors.
+func TestNoChoiceOfAnswersGivesAConditionAWrongValue(t *testing.T) {
+	const fee, coming = 50, 2
+	for name, view := range map[string]func(price, baseFee, block byte) byte{
+		"the base fee":      func(_, baseFee, _ byte) byte { return baseFee },
+		"whether it is low": func(_, baseFee, _ byte) byte { return min(baseFee/fee, 1) },
+		"the higher":        func(price, baseFee, _ byte) byte { return max(price, baseFee) },
+		"the price":         func(price, _, _ byte) byte { return price },
+		"their sum":         func(price, baseFee, _ byte) byte { return price + baseFee },
+		"the block":         func(_, _, block byte) byte { return block },
+		"fee and block":     func(_, baseFee, block byte) byte { return baseFee + block },
+	} {
+		run := func(price, baseFee, block byte) chain.Answer {
+			return chain.Answer{Status: chain.Answered, Data: common.Hash{31: view(price, baseFee, block)}.Bytes()}
 		}
-		return fmt.Sprintf(`"result":"0x%064x"`, 0)
-	}})
-	return func(data ...byte) string {
-		q := conditionOn(baseFee)
-		q.Call.Data = data
-		a := c.Confirm(t.Context(), genesis, []chain.Query{q})[0]
-		return fmt.Sprintf("%x", a.Data[max(len(a.Data)-1, 0):])
-	}
-}
-
-func TestRefusedOverridesHoldOnlyAConditionThatIsKnownToReadTheBaseFee(t *testing.T) {
-	var refusing atomic.Bool
-	read := feeReader(t, func(int64) bool { return refusing.Load() })
-	for i, refuses := range []bool{false, true, true, false, true, false} {
-		refusing.Store(refuses)
-		if ordinary, fee := read(), read(1); ordinary != "00" || fee != map[bool]string{false: "07"}[refuses] {
-			t.Errorf("round %d: an ordinary condition gives %q, and one on the base fee %q", i, ordinary, fee)
-		}
-	}
-}
-
-func TestAConditionThatHasReadTheBaseFeeIsNotForgottenWhileTheFeeMakesNoDifference(t *testing.T) {
-	value := func(v byte) chain.Answer {
-		return chain.Answer{Status: chain.Answered, Data: common.Hash{31: v}.Bytes()}
-	}
-	refused := chain.Answer{Detail: "no"}
-	w := threeWays{query: new(conditionOn(baseFee))}
-	read := func(plain, paid, blind chain.Answer) chain.Answer {
-		w.answers[chain.Free], w.answers[chain.Paid], w.answers[chain.PaidWithoutBaseFee] = plain, paid, blind
-		answer, learnt := w.verdict()
-		if learnt != nil {
-			w.known, w.known.until = *learnt, time.Now()
-		}
-		return answer
-	}
-	read(value(1), value(0), value(1)) // The view says whether the fee is low, and it is high.
-	read(value(1), value(1), value(1))
-	if a := read(value(1), refused, refused); a.Status != chain.Unknown {
-		t.Errorf("it reads %x from a base fee of zero", a.Data)
-	}
-}
-
-func TestStrayErrorsDoNotHideTheBaseFeeFromANewCondition(t *testing.T) {
-	for strays := range int64(secondTries + 1) {
-		read := feeReader(t, func(count int64) bool { return count <= strays })
-		if first, second := read(1), read(1); first == "00" || second != "07" {
-			t.Errorf("after %d errors, it gives %q and %q", strays, first, second)
+		for failed := range 1 << 4 {
+			trial := feeTrial{query: new(conditionOn(baseFee)), plain: run(0, 0, 0), paid: run(fee, fee, 0), blind: run(200, 0, 0), simulated: run(0, fee, coming), byPayer: run(2*fee, fee, 0)}
+			for i, answer := range []*chain.Answer{&trial.paid, &trial.blind, &trial.simulated, &trial.byPayer} {
+				if failed>>i&1 == 1 {
+					*answer = chain.Answer{}
+				}
+			}
+			if got, _, shown := trial.verdict(); shown && !bytes.Equal(got.Data, run(0, fee, 0).Data) {
+				t.Errorf("%s, without the answers %04b, is %x", name, failed, got.Data)
+			}
 		}
 	}
 }
 
-func TestARestingTriggerIsNotAskedAnewForEachPriceThatItIsGiven(t *testing.T) {
-	var facts feeFacts
+func TestARestingTriggerIsProvedAnewWhenTheBaseFeeRisesAndNotForEachPriceThatItIsGiven(t *testing.T) {
+	var hints feeHints
 	feed, now := order.Feed{Source: "prices"}, time.Now()
 	for i := range byte(3) {
 		trigger := conditionOn(baseFee)
 		trigger.Append = &feed
 		asked, _ := chain.Complete([]chain.Query{trigger}, map[order.Feed]chain.Fetched{feed: {Data: []byte{i}}})
-		if _, due := facts.due(&asked[0], true, now); (len(due) > 0) != (i == 0) {
-			t.Errorf("read %d goes with %v", i, due)
+		if hint := hints.of(&asked[0]); hint.spares(7, false, now) != (i > 0) || hint.spares(8, false, now) || hint.spares(7, false, now.Add(hintsLast)) {
+			t.Errorf("read %d goes by %+v", i, hint)
 		}
-		facts.note(&asked[0], feeFact{}, now)
+		hints.note(&asked[0], 0, 7, now)
 	}
 }
 
-func TestOpenBug29AConditionSeesTheBaseFeeThatAPriceWouldHide(t *testing.T) {
+func TestOpenBug29AViewThatGivesOtherSendersWhatItGivesAtNoFeeSeesTheBaseFeeWithoutOverrides(t *testing.T) {
 	knownbug.Expect(t, 29)
 	n := newWitnessNode(t, startGeth(t))
-	if a := n.Read(t.Context(), n.head, []chain.Query{conditionOn(higherFee)})[0]; a.Status == chain.Answered && common.Hash(a.Data) != n.baseFee(t) {
-		t.Errorf("the higher of the price and the base fee reads %x", a.Data)
-	}
-}
-
-func TestAConditionNeedsNoStateOverride(t *testing.T) {
-	n := newWitnessNode(t, startGeth(t))
-	n.refusal.Store(http.StatusBadRequest)
-	if a := n.Read(t.Context(), n.head, []chain.Query{conditionOn(whoCalls)})[0]; a.Status != chain.Answered || common.Hash(a.Data) != (common.Hash{}) {
-		t.Errorf("%+v", a)
-	}
-}
-
-func TestOpenBug29AConditionSeesItsBlocksBaseFeeWithoutOverrides(t *testing.T) {
-	knownbug.Expect(t, 29)
-	n := newWitnessNode(t, startGeth(t))
-	n.refusal.Store(http.StatusBadRequest)
-	if a := n.Read(t.Context(), n.head, []chain.Query{conditionOn(baseFee)})[0]; a.Status == chain.Answered && common.Hash(a.Data) != n.baseFee(t) {
+	n.refuse(http.StatusBadRequest, `"balance"|eth_simulateV1`)
+	if a := n.Confirm(t.Context(), n.head, []chain.Query{conditionOn(shyFee)})[0]; a.Status == chain.Answered && common.Hash(a.Data) != n.baseFee(t) {
 		t.Errorf("a condition sees a base fee of %x", a.Data)
+	}
+}
+
+func TestOpenBug29ARestingTriggerSeesTheBaseFeeAsSoonAsThatMatters(t *testing.T) {
+	knownbug.Expect(t, 29)
+	n := newWitnessNode(t, startGeth(t))
+	trigger := conditionOn(baseFee)
+	n.remotes[0].fees.note(&trigger, 0, math.MaxUint64, time.Now()) // The fee made no difference in an earlier state.
+	if a := n.Read(t.Context(), n.head, []chain.Query{trigger})[0]; a.Status == chain.Answered && common.Hash(a.Data) != n.baseFee(t) {
+		t.Errorf("it sees a base fee of %x", a.Data)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -67,6 +68,8 @@ var witnesses = []string{
 	`CALLDATASIZE 1 EQ @inner JUMPI 32 0 1 0 0 ADDRESS GAS CALL 0 MLOAD AND @yes JUMPI 0 0 REVERT inner: 1 0 MSTORE 32 0 RETURN yes: ; passes if a call to itself gives 1`,
 	`0 CALLDATALOAD NUMBER EQ @done JUMPI 200 200 MUL 32 MUL MLOAD done: ; takes over 3,000,000 gas, except in the block that it is given`,
 	`GASPRICE DUP1 BASEFEE LT @price JUMPI POP BASEFEE price: 0 MSTORE 32 0 RETURN ; gives the higher of the two`,
+	`GASPRICE ISZERO @yes JUMPI 0 0 REVERT yes: 7 0 MSTORE 32 0 RETURN ; refuses any price`,
+	`CALLER ISZERO BASEFEE MUL 0 MSTORE 32 0 RETURN ; gives the base fee to address zero, and 0 to any other sender`,
 }
 
 const (
@@ -85,6 +88,8 @@ const (
 	reentrant
 	accruing
 	higherFee
+	unpriced
+	shyFee
 )
 
 func witness(i int) common.Address { return crypto.CreateAddress(testSigner, uint64(i)) }
@@ -94,8 +99,9 @@ type witnessNode struct {
 	*running
 	direct *ethclient.Client
 	head   order.BlockRef
-	// refusal, if set, is the HTTP status for a request with a state override.
+	// refusal, if set, is the HTTP status for a request with a state override, or for one that refused matches.
 	refusal atomic.Int64
+	refused atomic.Pointer[regexp.Regexp]
 }
 
 func onEveryClient(t *testing.T, test func(*testing.T, *witnessNode)) {
@@ -129,9 +135,10 @@ func newWitnessNode(t *testing.T, node realNode) *witnessNode {
 		node.mine()
 		return len(must.Get(n.direct.CodeAt(t.Context(), witness(len(witnesses)-1), nil))) > 0
 	})
+	n.refused.Store(regexp.MustCompile(`"balance"`))
 	gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body) // A broken request is the node's to refuse.
-		if status := n.refusal.Load(); status != 0 && bytes.Contains(body, []byte(`"balance"`)) {
+		if status := n.refusal.Load(); status != 0 && n.refused.Load().Match(body) {
 			w.WriteHeader(int(status))
 			return
 		}
@@ -142,6 +149,7 @@ func newWitnessNode(t *testing.T, node realNode) *witnessNode {
 	}))
 	t.Cleanup(gateway.Close)
 	n.running = start(t, profileOf(node.chainID), gateway.URL)
+	n.PayWith(func() []common.Address { return []common.Address{{7}, testSigner} })
 	n.head = n.headAt(t, must.Get(n.direct.BlockNumber(t.Context()))).BlockRef
 	return n
 }

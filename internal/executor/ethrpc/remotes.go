@@ -38,7 +38,8 @@ type remote struct {
 	unfinished atomic.Pointer[partialScan]
 	kept       keptScans
 	balances   keptBalances
-	fees       feeFacts
+	fees       feeHints
+	payer      atomic.Pointer[payer]
 	failing    atomic.Pointer[failingBlock]
 	// addsUp means that the receipts of the last block that it listed added up to its gas.
 	addsUp atomic.Bool

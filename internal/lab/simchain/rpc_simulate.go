@@ -36,7 +36,7 @@ func (x *exchange) simulate(p *ethjson.Params, out []byte) ([]byte, error) {
 	machine := x.machines.Get().(*evm.Machine)
 	defer x.machines.Put(machine)
 	machine.Begin(state, evm.Env{
-		Number: ref.Number, Seconds: ref.Seconds, GasLimit: ref.GasLimit, ExtraGas: x.terms.Load().ExtraGas, Random: ref.Parent,
+		Number: ref.Number, Seconds: ref.Seconds, GasLimit: ref.GasLimit, ExtraGas: x.terms.Load().ExtraGas, Random: ref.Parent, ShowsBaseFee: true,
 		HashOf: func(number uint64) common.Hash { return x.blocks.Ancestor(ref, min(number, ref.Number)) },
 	})
 	results, seconds, gasLeft := make([]simulatedBlock, len(blocks)), ref.Seconds, uint64(callGasCap)
@@ -46,9 +46,10 @@ func (x *exchange) simulate(p *ethjson.Params, out []byte) ([]byte, error) {
 			return nil, errors.New("blocks must be consecutive, and their timestamps in order")
 		}
 		seconds = next
-		machine.Advance(seconds)
+		machine.Advance(seconds, uint64(*cmp.Or(block.BaseFee, new(hexutil.Uint64))))
 		for _, call := range block.Calls {
 			msg := call.Priced(0)
+			msg.Nonce = machine.Nonce(msg.From)
 			if msg.GasLimit > ref.GasLimit {
 				return nil, errors.New("block gas limit reached")
 			}

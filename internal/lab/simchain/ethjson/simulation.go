@@ -50,12 +50,12 @@ func (p *Params) Overrides(i int) (overrides map[common.Address]Override) {
 	return overrides
 }
 
-// Simulation reads the options of eth_simulateV1. It refuses every override but those of a block's number and time.
+// Simulation reads the options of eth_simulateV1. It refuses every override but those of a block's number, time and base fee.
 func (p *Params) Simulation(i int, chainID uint64) (blocks []SimulatedBlock) {
 	for _, v := range p.at(i).GetArray("blockStateCalls") {
 		block := p.blockOverrides(i, v.Get("blockOverrides"))
-		if present(v.Get("stateOverrides")) || block.BaseFee != nil {
-			p.note(i, errors.New("overrides of state and of the base fee are not supported"))
+		if present(v.Get("stateOverrides")) {
+			p.note(i, errors.New("overrides of state are not supported"))
 		}
 		calls := Params{values: v.GetArray("calls")}
 		for k := range calls.values {
