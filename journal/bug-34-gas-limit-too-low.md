@@ -79,10 +79,25 @@ On real processes the tester's case trades 80 of 80, and the 900 orders above st
 **Cost.** Without the method an order takes two more estimates on each endpoint, and a request two probes. A node that is too old for the method may also be too old for overrides in an estimate, and its calls then get all of `max_gas`.
 
 **The list hides a little gas.** A run with all the gas cannot be given more for its list. The same tester had a call of 16,000 bytes trade only with 16,000,000 gas, and both runs skipped it. The list may now take only a 32nd of the gas,
-and a call that needs a longer one gets all of `max_gas`, with a warning. A call that works only with that last 32nd is still missed, as is one that needs more than `max_gas`: `TestOpenBug34ARunWithAllTheGasLeavesTheContractAllOfIt`.
+and a call that needs a longer one gets all of `max_gas`, with a warning. A call that worked only with that last 32nd was still missed.
 
-**The rest that stays open** is for calls that still get most of a block's gas.
+**A run may have more than a transaction.** I had assumed that it may not. go-ethereum and anvil hold only estimates to that cap, and `eth_simulateV1` can raise its block's gas limit. So a simulated run now gets the list's price on top,
+and a list may be of any length. The run with all the gas gets the price twice, since Amsterdam charges more for a list: the test showed that. If a node refuses such a run and serves it within the cap, its runs stay within the cap for a minute.
 
-- They are mined one to a block. No smaller limit can be shown safe where no answer depends on the work that a call does: a contract that skips its work below any chosen limit answers exactly as one that never skips. `TestOpenBug34SmallCallsWhoseRunsShowNothingShareABlock` shows it.
-- If miners really ignore such a call, that looks the same for as long as each block takes another of ours, so it holds its nonce past 60 s: `TestOpenBug34AnIgnoredCallWithAWholeBlocksGasIsClearedBesideOurOthers`.
-- Where only other people's transactions leave it no room, it is still given up once five times the market's tip has not got it in, as in a full block: `TestOpenBug34ASoundCallThatOtherSendersCrowdOutIsNotGivenUp`.
+`TestBallastTakesNoGasFromACallHoweverLarge` failed first in both ways, on go-ethereum with and without Amsterdam, anvil and the simulator. `TestANodeThatRefusesRunsOverTheCapOnGasStillShowsALimit` came with it.
+On real processes, on the simulator and on anvil, all 70 of the tester's calls traded, with gates of up to 16,400,000 gas. Calls of 16,000 bytes got 270,000 to 875,000 gas, where they had got 16,777,216.
+The cost is a longer request for a large call, and one more request for a run that a node refuses.
+
+## What is left
+
+Where nothing shows a limit, the release signed a margin over the estimate. All of `max_gas` is worse for throughput, and was chosen because the margin confirmed orders with no trade, in silence.
+
+- **Calls whose runs show nothing get all of `max_gas`,** and are mined one to a block. That is where neither `eth_simulateV1` nor go-ethereum's estimates are served, and for over about 9 KB of data where estimates stand in or a node keeps the cap.
+  *No fix is possible* from those answers: a contract that skips its work below any chosen limit answers exactly as one that never skips. `TestOpenBug34SmallCallsWhoseRunsShowNothingShareABlock` shows it.
+  `eth_createAccessList` might serve some such nodes: *not tried*.
+- **If miners really ignore such a call,** it holds its nonce past 60 s. *No fix is possible:* while each block takes another of ours, the blocks are those of a sound call that waits its turn, and giving that up lost 93 of 300 orders.
+  `TestOpenBug34AnIgnoredCallWithAWholeBlocksGasIsClearedBesideOurOthers` shows it.
+- **Where other senders leave it no room,** it is given up once five times the market's tip has not got it in. *No fix is possible* that also clears an ignored call in 60 s, since the blocks are again the same.
+  `TestOpenBug34ASoundCallThatOtherSendersCrowdOutIsNotGivenUp` shows it.
+- **A call that works only with the last 32nd of `max_gas`** is still missed where estimates stand in, or a node keeps the cap. *Tried and failed:* the fix above cannot reach those. Without the list, both runs are charged the floor.
+  A node that silently cuts a run to a cap of its own hides whatever needs more, too. `TestOpenBug34AnEstimatedRunWithAllTheGasLeavesTheContractAllOfIt` shows it.

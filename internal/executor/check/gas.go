@@ -158,14 +158,14 @@ type Pair struct{ ample, limited int }
 
 // Add runs an item's call with all the gas there is, and with the limit tried, in a coming block, as simulations or else as estimates.
 func (s *Sizing) Add(p *Plan, from common.Address, item *wire.Item, estimated bool) *Pair {
-	run := func(gas uint64) int {
+	run := func(gas uint64, ample bool) int {
 		call := chain.Query{From: from, Call: item.Spec.Call, Append: item.Spec.Append, Gas: gas}
-		series := chain.Series{Calls: []chain.Query{call}, Start: s.Start, BlockGas: s.Head.GasLimit, Estimated: estimated}
+		series := chain.Series{Calls: []chain.Query{call}, Start: s.Start, BlockGas: s.Head.GasLimit, Estimated: estimated, Ample: ample}
 		return p.Add(chain.Query{Kind: chain.Simulate, Series: &series})
 	}
-	at := &Pair{ample: run(s.ample()), limited: -1}
+	at := &Pair{ample: run(s.ample(), true), limited: -1}
 	if item.Gas != 0 {
-		at.limited = run(min(item.Gas, s.ample()))
+		at.limited = run(min(item.Gas, s.ample()), false)
 	}
 	return at
 }

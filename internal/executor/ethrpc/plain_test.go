@@ -70,6 +70,7 @@ var witnesses = []string{
 	`GASPRICE DUP1 BASEFEE LT @price JUMPI POP BASEFEE price: 0 MSTORE 32 0 RETURN ; gives the higher of the two`,
 	`GASPRICE ISZERO @yes JUMPI 0 0 REVERT yes: 7 0 MSTORE 32 0 RETURN ; refuses any price`,
 	`CALLER ISZERO BASEFEE MUL 0 MSTORE 32 0 RETURN ; gives the base fee to address zero, and 0 to any other sender`,
+	`0 CALLDATALOAD GAS LT @skip JUMPI 1 BALANCE 200 200 MUL MLOAD skip: ; does a little work, if it has the gas that it is given`,
 }
 
 const (
@@ -90,6 +91,7 @@ const (
 	higherFee
 	unpriced
 	shyFee
+	gatedAt
 )
 
 func witness(i int) common.Address { return crypto.CreateAddress(testSigner, uint64(i)) }

@@ -47,6 +47,8 @@ type remote struct {
 	lacksWhole atomic.Pointer[time.Time]
 	// estimatesByNumber is set once the endpoint has refused a block hash in eth_estimateGas.
 	estimatesByNumber atomic.Bool
+	// cappedUntil is how long its runs keep within the most gas that a transaction may have, since it has refused more.
+	cappedUntil atomic.Pointer[time.Time]
 	// rationing is how it last refused, twice in a row, a call that cannot fail. refusedSure is nil unless it refused the last such call.
 	rationing   atomic.Pointer[wording]
 	refusedSure atomic.Pointer[refusal]

@@ -3,8 +3,10 @@ package ethrpc
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/params"
@@ -24,8 +26,15 @@ type ballast struct {
 	gas, floor uint64
 }
 
-// ballastShare is the part of the most gas for a call that ballast may take, since a run with all of that has so much less left.
-const ballastShare = 32
+const (
+	// ballastShare is the part of the most gas for a call that ballast may take from a capped run, which has so much less left.
+	ballastShare = 32
+	// capLasts is how long a node is believed to refuse runs over the cap.
+	capLasts = time.Minute
+)
+
+// gasCap is the most that a transaction may have. Nodes hold estimates to it, and most do not hold simulations to it.
+func gasCap(s *chain.Series) uint64 { return min(s.BlockGas, params.MaxTxGas) }
 
 func ballastFor(call *chain.Query, s *chain.Series) ballast {
 	b, size, zeros := ballast{gas: call.Gas}, uint64(len(call.Call.Data)), uint64(bytes.Count(call.Call.Data, []byte{0}))
@@ -35,12 +44,63 @@ func ballastFor(call *chain.Query, s *chain.Series) ballast {
 	// Amsterdam has the dearest bytes in its floor, and the lowest base.
 	b.floor = (params.TxGas + params.TxCostFloorPerToken7976*params.TxTokenPerNonZeroByte*size) / 50 * 51
 	charged := params.TxBaseCost2780 + params.TxDataZeroGas*zeros + params.TxDataNonZeroGasEIP2028*(size-zeros)
-	most := min(s.BlockGas, params.MaxTxGas)
-	if b.addresses = (b.floor-charged)/params.TxAccessListAddressGas + 1; b.price() > most/ballastShare {
+	if b.addresses = (b.floor-charged)/params.TxAccessListAddressGas + 1; !s.Capped && !s.Estimated {
+		if b.gas += b.price(); s.Ample {
+			b.gas += b.price() // Amsterdam charges nearly twice the price.
+		}
+		return b
+	}
+	if b.price() > gasCap(s)/ballastShare {
 		b.addresses = 0
 	}
-	b.gas = max(call.Gas, min(call.Gas+b.price(), most))
+	b.gas = max(call.Gas, min(call.Gas+b.price(), gasCap(s)))
 	return b
+}
+
+// refusedOverCap reports whether a run that was over the cap may not have been made for that.
+func refusedOverCap(q *chain.Query, a *chain.Answer) bool {
+	if !isSimulation(q) || q.Series.Capped || len(q.Series.Calls) == 0 || ballastFor(&q.Series.Calls[0], q.Series).gas <= max(gasCap(q.Series), q.Series.Calls[0].Gas) {
+		return false
+	}
+	return a.Limit == chain.BadSeries || len(a.Runs) > 0 && (a.Runs[0] == chain.Run{Floored: true} || a.Runs[0] == chain.Run{GasUsed: q.Series.Calls[0].Gas})
+}
+
+// queryAtAnyCap is queryWithBaseFee, but makes the runs again within the cap if the node may have refused one for being over it.
+func (c *Client) queryAtAnyCap(ctx context.Context, e *remote, at order.BlockRef, queries []*chain.Query, canaries []canary, watched bool) ([]chain.Answer, error) {
+	capped := func(q *chain.Query) *chain.Query {
+		if isSimulation(q) {
+			q = new(*q)
+			q.Series = new(*q.Series)
+			q.Series.Capped = true
+		}
+		return q
+	}
+	if until := e.cappedUntil.Load(); until != nil && time.Now().Before(*until) {
+		queries = slices.Clone(queries)
+		for i, q := range queries {
+			queries[i] = capped(q)
+		}
+	}
+	answers, err := c.queryWithBaseFee(ctx, e, at, queries, canaries, watched)
+	var runs []*chain.Query
+	var places []int
+	for i, q := range queries {
+		// A call's ample run is followed by its run with less. The two must have the same ballast.
+		if refusedOverCap(q, &answers[i]) || slices.Contains(places, i-1) && isSimulation(q) && !q.Series.Ample {
+			runs, places = append(runs, capped(q)), append(places, i)
+		}
+	}
+	if len(runs) == 0 {
+		return answers, err
+	}
+	again, failure := c.query(ctx, e, at, runs, canaries)
+	for k, i := range places {
+		if refusedOverCap(queries[i], &answers[i]) && len(again[k].Runs) > 0 && again[k].Runs[0].Succeeded {
+			e.cappedUntil.Store(new(time.Now().Add(capLasts)))
+		}
+		answers[i] = again[k]
+	}
+	return answers, cmp.Or(err, failure)
 }
 
 // price is the least that any chain charges for it.
@@ -110,10 +170,10 @@ func workProbes(s *chain.Series, at order.BlockRef) (probes []*chain.Query) {
 	return probes
 }
 
-func workProbe(number, time uint64, memory byte) []byte {
+func workProbe(number, seconds uint64, memory byte) []byte {
 	code := common.FromHex("620186a05a11600d57600080fd5b" + "62061a805a11")
 	code = binary.BigEndian.AppendUint64(append(code, common.FromHex("4367")...), number)
-	code = binary.BigEndian.AppendUint64(append(code, common.FromHex("14164267")...), time)
+	code = binary.BigEndian.AppendUint64(append(code, common.FromHex("14164267")...), seconds)
 	return slices.Concat(code, common.FromHex("141661"), []byte{memory}, common.FromHex("01025100"))
 }
 

@@ -32,7 +32,7 @@ func (n *witnessNode) limitFor(t *testing.T, contract int, data []byte, estimate
 	head := n.headAt(t, n.head.Number)
 	item := &wire.Item{Spec: &order.Spec{Call: order.Call{To: witness(contract), Data: data}}}
 	sizing := check.Sizing{Gas: check.Gas{Head: &head, Most: 1 << 24}, Start: head.Time + 1}
-	for range 5 {
+	for range 8 {
 		var plan check.Plan
 		checked, pair := plan.Order(item.Spec, testSigner, 0, nil), sizing.Add(&plan, testSigner, item, estimated)
 		answers := n.Read(t.Context(), n.head, plan.Queries)
@@ -64,6 +64,56 @@ func TestAGasLimitIsSmallUnlessTheCallSkipsItsWorkWithThat(t *testing.T) {
 			}
 		}
 	})
+}
+
+// gatedData is that of a call that works only with so much gas left.
+func gatedData(gas uint64, size int) []byte {
+	return append(common.BigToHash(new(big.Int).SetUint64(gas)).Bytes(), bytes.Repeat([]byte{1}, size)...)
+}
+
+func TestBallastTakesNoGasFromACallHoweverLarge(t *testing.T) {
+	onEveryClient(t, func(t *testing.T, n *witnessNode) {
+		for _, size := range []int{3000, 16_000} {
+			limit, all := n.limitFor(t, gatedAt, gatedData(1, size), false)
+			if limit > gate {
+				t.Errorf("with %d bytes, a plain call gets %d gas", size, limit)
+			}
+			need := all - 30_000 - 30_000 - 16*uint64(size) // It pays a base, any surcharge and for its data.
+			if limit, _ := n.limitFor(t, gatedAt, gatedData(need, size), false); limit != all {
+				t.Errorf("with %d bytes, a call that works only with nearly all of %d gas gets %d", size, all, limit)
+			}
+		}
+	})
+}
+
+// gethBehind returns geth behind a gateway that changes requests.
+func gethBehind(t *testing.T, pattern, with string) *witnessNode {
+	node := startGeth(t)
+	upstream, found := node.url, regexp.MustCompile(pattern)
+	gateway := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
+		body, _ := io.ReadAll(r.In.Body) // A broken request is the node's to refuse.
+		body = found.ReplaceAll(body, []byte(with))
+		r.SetURL(must.Get(url.Parse(upstream)))
+		r.Out.Body, r.Out.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
+	}})
+	t.Cleanup(gateway.Close)
+	node.url = gateway.URL
+	return newWitnessNode(t, node)
+}
+
+func TestANodeThatRefusesRunsOverTheCapOnGasStillShowsALimit(t *testing.T) {
+	n := gethBehind(t, `"gas":"0x10(0[1-9a-f]|[1-9a-f].)[0-9a-f]{3}"`, `"gas":"0xffffffffff"`)
+	for range 2 {
+		if limit, _ := n.limitFor(t, gatedAt, gatedData(1, 3000), false); limit > gate {
+			t.Errorf("a plain call gets %d gas", limit)
+		}
+		if limit, all := n.limitFor(t, gatedAt, gatedData(16_000_000, 16_000), false); limit != all {
+			t.Errorf("a large call that works only with nearly all of %d gas gets %d", all, limit)
+		}
+	}
+	if n.remotes[0].cappedUntil.Load() == nil {
+		t.Error("the node refused nothing")
+	}
 }
 
 func TestAGasLimitCoversWorkThatOnlyTheComingBlockHas(t *testing.T) {
@@ -100,25 +150,15 @@ func TestTheWorkProbeMatchesItsSource(t *testing.T) {
 
 // The node's estimates show a call's work, but only in the block that it is asked about.
 func TestEstimatesThatIgnoreTheComingBlockLowerNoLimit(t *testing.T) {
-	node := startGeth(t)
-	upstream, overrides := node.url, regexp.MustCompile(`,\{\},\{"number":[^}]*\}`)
-	gateway := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
-		body, _ := io.ReadAll(r.In.Body) // A broken request is the node's to refuse.
-		body = overrides.ReplaceAll(body, nil)
-		r.SetURL(must.Get(url.Parse(upstream)))
-		r.Out.Body, r.Out.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
-	}})
-	t.Cleanup(gateway.Close)
-	node.url = gateway.URL
-	if limit, all := newWitnessNode(t, node).limitFor(t, whoCalls, []byte{1}, true); limit != all {
+	if limit, all := gethBehind(t, `,\{\},\{"number":[^}]*\}`, "").limitFor(t, whoCalls, []byte{1}, true); limit != all {
 		t.Errorf("it gets %d gas", limit)
 	}
 }
 
-func TestOpenBug34ARunWithAllTheGasLeavesTheContractAllOfIt(t *testing.T) {
+func TestOpenBug34AnEstimatedRunWithAllTheGasLeavesTheContractAllOfIt(t *testing.T) {
 	knownbug.Expect(t, 34)
 	call := &chain.Query{Call: order.Call{Data: make([]byte, 3000)}, Gas: params.MaxTxGas}
-	if b := ballastFor(call, &chain.Series{BlockGas: 60_000_000}); b.gas-b.price() < call.Gas {
+	if b := ballastFor(call, &chain.Series{BlockGas: 60_000_000, Estimated: true}); b.gas-b.price() < call.Gas {
 		t.Errorf("it has %d gas less, so work that needs that would be skipped in both runs", call.Gas+b.price()-b.gas)
 	}
 }

@@ -17,8 +17,13 @@ func (r *request) series(s *chain.Series, at order.BlockRef) {
 			r.text(",")
 		}
 		// Unless it is told the number, anvil runs the first in the block that it starts from.
-		r.text(`{"blockOverrides":{"number":`).quantity(at.Number + 1 + i).text(`,"time":`).quantity(s.Start + i).text(`},"calls":[`)
-		if i > 0 {
+		r.text(`{"blockOverrides":{"number":`).quantity(at.Number + 1 + i).text(`,"time":`).quantity(s.Start + i)
+		if i > 0 && s.BlockGas != 0 {
+			if gas := ballastFor(&s.Calls[i-1], s).gas; gas > s.BlockGas {
+				r.text(`,"gasLimit":`).quantity(gas)
+			}
+		}
+		if r.text(`},"calls":[`); i > 0 {
 			r.weighted(s.Calls[i-1], s)
 		}
 		r.text("]}")

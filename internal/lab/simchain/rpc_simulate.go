@@ -50,7 +50,7 @@ func (x *exchange) simulate(p *ethjson.Params, out []byte) ([]byte, error) {
 		for _, call := range block.Calls {
 			msg := call.Priced(0)
 			msg.Nonce = machine.Nonce(msg.From)
-			if msg.GasLimit > ref.GasLimit {
+			if msg.GasLimit > cmp.Or(uint64(block.GasLimit), ref.GasLimit) {
 				return nil, errors.New("block gas limit reached")
 			}
 			msg.GasLimit = min(cmp.Or(msg.GasLimit, ref.GasLimit), gasLeft)

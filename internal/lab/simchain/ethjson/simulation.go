@@ -10,8 +10,8 @@ import (
 
 // SimulatedBlock is one block of an eth_simulateV1.
 type SimulatedBlock struct {
-	// Number and Time are zero unless they are overridden.
-	Number, Time hexutil.Uint64
+	// Number, Time and GasLimit are zero unless they are overridden.
+	Number, Time, GasLimit hexutil.Uint64
 	// BaseFee is nil unless it is overridden.
 	BaseFee *hexutil.Uint64
 	Calls   []*Message
@@ -50,7 +50,7 @@ func (p *Params) Overrides(i int) (overrides map[common.Address]Override) {
 	return overrides
 }
 
-// Simulation reads the options of eth_simulateV1. It refuses every override but those of a block's number, time and base fee.
+// Simulation reads the options of eth_simulateV1. It refuses every override but those of a block's number, time, gas limit and base fee.
 func (p *Params) Simulation(i int, chainID uint64) (blocks []SimulatedBlock) {
 	for _, v := range p.at(i).GetArray("blockStateCalls") {
 		block := p.blockOverrides(i, v.Get("blockOverrides"))
@@ -80,11 +80,13 @@ func (p *Params) blockOverrides(i int, v *fastjson.Value) (block SimulatedBlock)
 			p.note(i, text(value, &block.Number))
 		case "time":
 			p.note(i, text(value, &block.Time))
+		case "gasLimit":
+			p.note(i, text(value, &block.GasLimit))
 		case "baseFeePerGas":
 			block.BaseFee = new(hexutil.Uint64)
 			p.note(i, text(value, block.BaseFee))
 		default:
-			p.note(i, errors.New("only a block's number, time and base fee can be overridden"))
+			p.note(i, errors.New("only a block's number, time, gas limit and base fee can be overridden"))
 		}
 	})
 	return block
