@@ -40,9 +40,11 @@ The second is asked for the missing block again every 2 s, and raises `degraded`
 **A lone endpoint could refuse a call until it got a no-op.** With the other out, a sound order failed as `unincludable`. A refusal now counts only while the call's checks have a quorum, so the call waits with the rest of the chain.
 `TestTheOnlyEndpointThatAnswersCannotHaveACallGivenUp` failed first. It was not run on real processes.
 
-**What one wrong endpoint can still do,** and why that stays.
+## What is left
 
-- While no other answers, it can have a signed call sent again. It could as well send the copy that it was given, so no rule of Kestrel's can stop that.
-- While the others are behind, it can hide a change in the blocks that they lack. Only it has those blocks, and it could as well keep quiet about them. The endpoints then look exactly like honest ones that all lag. No fix exists, and `max_head_age` and `min_block` bound it.
-
-`TestOpenBug24NoChangeIsHiddenWhileTheOtherEndpointIsBehind` shows the second, and is expected to fail.
+- **While the others are behind, one endpoint can hide a change in the blocks that they lack.** *No fix is possible.* Take two runs, in each of which every endpoint shows block N, and N is younger than `max_head_age`.
+  In the first, N is the chain's head and the precondition holds, so the order must be signed. In the second, block N+1 has made it false, one endpoint has not got that block, and the other withholds it.
+  Kestrel gets the same answers at the same times in both, so it acts alike in both. Waiting for N+1 only moves the argument on by a block, and on an idle chain it never comes.
+  The block's age does not tell them apart either: slots are missed, and timestamps are whole seconds. `max_head_age` bounds the harm, and `min_block` ends it for what the client has seen.
+  If the endpoint that has the block does show it, the call must pass there: see [bug 27](bug-27-stale-head.md). `TestOpenBug24NoChangeIsHiddenWhileTheOtherEndpointIsBehind` shows it.
+- **While no other answers, it can have a signed call sent again.** *No fix is possible:* it could as well send the copy that it was given.

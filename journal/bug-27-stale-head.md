@@ -54,7 +54,16 @@ The cost is a second check for some orders beside an endpoint that lags, and ano
 `TestACallMustPassOnABlockThatOneEndpointGetsALittleLate` failed first, and the stop keeps its three round trips. The tester's first case still passes on real processes. The new one was not run there.
 The cost is a second check for a few more orders, where two endpoints take turns at being first.
 
-**What is left, and why.** The near endpoint may get blocks late and still show them first, because the other's news is longer on its way or is only polled. A block that the distant one got just before the check then looks
-exactly like one that was made just after the check began: the same messages arrive at the same times, if the distant one's path is slow in one direction more than in the other. So the only rule that covers it repeats every check during which a block
-is made. That is the rule that took a stop to 838 ms above. `TestOpenBug27ACallMustPassOnABlockThatOnlyADistantEndpointHas` shows it.
-Not tried: reading only the near endpoint again, inside the same check.
+**A near endpoint that is late and still first.** It may get blocks late and still show them first, because the other's news is longer on its way or is only polled. A block that the distant one got just before the check then looks
+exactly like one that was made just after the check began. So no block can be excused, and the excuse is deleted.
+
+Repeating all those checks took a stop to 838 ms above. Instead, a near endpoint that has got a newer block while the distant one was awaited is asked about that block, inside the same check. A pass there counts as reaching the block,
+and a failure holds the order. Where that does not fit the check's time, or the endpoint is at its rate limit, the check is repeated as before.
+
+The open test, which failed until now, is `TestACallMustPassOnABlockThatOnlyADistantEndpointHas`. `TestABlockThatIsMadeDuringACheckIsReadInItAndDoesNotRepeatIt` replaces the test of the excuse,
+and `TestTwoHonestEndpointsCostTheSlowerOnesRoundTrip` now allows the near one's round trip on top when a block comes. `TestAStopIsSentWithinThreeRoundTripsOfTheSlowerEndpoint` is unchanged, and passes.
+
+On real processes, with one endpoint 150 ms late and the other's replies 280 ms away, 20 of 20 orders traded on a false precondition before, and none after. In the control all 20 were signed, in 293 ms at the median for 289 ms.
+The cost is one more round of calls to the near endpoint, for each check during which a block comes.
+
+Blocks that no endpoint shows are [bug 24](bug-24-one-endpoint-believed-alone.md). Among three endpoints, a check need only reach the newest block that two of them serve.

@@ -187,6 +187,8 @@ type Answer struct {
 	Alone, Short bool
 	// Earlier, unless nil, is the answer at the newest block that a second endpoint has. A check must pass on both.
 	Earlier *Earlier
+	// Later, unless nil, is one endpoint's answer at a block that it got during a check, which must not fail on that either.
+	Later *Earlier
 	// Runs are the worst that any endpoint made, and Voices what each did.
 	Runs   []Run
 	Voices []Voice

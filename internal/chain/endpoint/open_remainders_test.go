@@ -13,12 +13,6 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-// One endpoint gets each block 100 ms late, and still shows it first, since the other's news takes 150 ms.
-func TestOpenBug27ACallMustPassOnABlockThatOnlyADistantEndpointHas(t *testing.T) {
-	knownbug.Expect(t, 27)
-	requireCheckOnABlockJustMade(newRig(t, &node{trip: 300 * ms}, &node{trip: 10 * ms, lag: 100 * ms}), 50*ms)
-}
-
 // There are 16 addresses, and a quota of 100 calls a second, of which four sound orders a second take 40. Version 4 ended such orders within 30 s.
 func TestOpenBug107AHundredRevertsAreConfirmedInHalfAMinuteOnASmallQuota(t *testing.T) {
 	knownbug.Expect(t, 107)

@@ -47,6 +47,8 @@ type Reading struct {
 	accounts bool
 	// splits are the estimates that pass on one endpoint and revert on another. A sequel settles those of its original.
 	splits, settles []split
+	// passed index the answers of a check that may be read again at a later block. That sequel follows those of its original.
+	passed, follows []int
 }
 
 type split struct {
@@ -281,6 +283,10 @@ func (p *Part) noteUnheard(now time.Time) {
 
 // Answers writes the answers, once every part is done or its time is up.
 func (r *Reading) Answers(answers []chain.Answer, now time.Time) {
+	if r.follows != nil {
+		r.addLater(answers, now)
+		return
+	}
 	calls := answers
 	if r.settles != nil {
 		calls = make([]chain.Answer, len(r.settles))
@@ -290,6 +296,9 @@ func (r *Reading) Answers(answers []chain.Answer, now time.Time) {
 		first.set.noteRuns(r.queries, calls, now)
 		first.set.noteOracle(r.queries, calls, now)
 		first.set.checks.end(len(calls), first.began, first.crowdedOut(calls, now), now)
+		if r.settles == nil {
+			r.noteCatchUp(calls)
+		}
 	}
 	for k, s := range r.settles {
 		if call := calls[k]; call.Agreed && call.Status == chain.Answered {
@@ -301,10 +310,10 @@ func (r *Reading) Answers(answers []chain.Answer, now time.Time) {
 }
 
 // Sequel returns the reading that must follow Answers, or nil. It runs as calls the estimates that are split,
-// since clients run those alike. Its Answers writes to the same list.
+// since clients run those alike, or else catches up with a newer block. Its Answers writes to the same list.
 func (r *Reading) Sequel(now time.Time) *Reading {
 	if len(r.splits) == 0 {
-		return nil
+		return r.catchUp(now)
 	}
 	calls := make([]chain.Query, len(r.splits))
 	for k, s := range r.splits {

@@ -47,7 +47,11 @@ func TestTwoHonestEndpointsCostTheSlowerOnesRoundTrip(t *testing.T) {
 	r := newRig(t, &node{trip: 20 * ms}, &node{trip: 250 * ms})
 	for _, purpose := range []Purpose{Watch, Check, Watch, Check} {
 		r.nextBlock()
-		if a, took := r.read(purpose, probe); !a.Agreed || a.Alone || took > 251*ms {
+		a, took := r.read(purpose, probe)
+		if a.Later != nil { // A block was made during the check, and the quicker one is asked about it.
+			took -= 20 * ms
+		}
+		if !a.Agreed || a.Alone || took > 251*ms {
 			t.Errorf("%+v took %s", a, took)
 		}
 	}

@@ -76,6 +76,8 @@ type Request struct {
 	whole bool
 	// limit is zero except for a check. It is the longest usual time for which an endpoint is waited for.
 	limit time.Duration
+	// until, unless zero, is when it is done, whatever is missing.
+	until time.Time
 	tally func(now time.Time) progress
 	// keepsSilence says whether a try's end may change its endpoint's silence. Nil means yes.
 	keepsSilence func(*Try) bool
@@ -117,10 +119,11 @@ func (s *Set) newRequest(subject Subject, need need, tally func(time.Time) progr
 // Step returns the tries to start, and whether the replies are as good as they will get in good time.
 func (r *Request) Step(now time.Time) (start []*Try, wake time.Time, done bool) {
 	p := r.tally(now)
-	if !p.open && !p.wanting {
+	if !p.open && !p.wanting || !r.until.IsZero() && !now.Before(r.until) {
 		return nil, now, true
 	}
 	r.starting, r.wake = nil, now.Add(time.Second)
+	r.wakeAt(r.until, now)
 	need := r.need
 	if r.contested = p.contested; p.contested {
 		need = needAgreed

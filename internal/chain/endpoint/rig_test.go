@@ -166,14 +166,15 @@ func (r *rig) read(purpose Purpose, queries ...chain.Query) (chain.Answer, time.
 	if purpose == Check {
 		age, limit = maxAge, maxAge
 	}
-	reading := r.Read(purpose, r.head.BlockRef, queries, age, r.now)
-	for parts := slices.Clone(reading.Parts); r.now.Sub(began) < limit; r.tick() {
-		if parts = slices.DeleteFunc(parts, r.step); len(parts) == 0 {
-			break
-		}
-	}
 	answers := make([]chain.Answer, len(queries))
-	reading.Answers(answers, r.now)
+	for reading := r.Read(purpose, r.head.BlockRef, queries, age, r.now); reading != nil; reading = reading.Sequel(r.now) {
+		for parts := slices.Clone(reading.Parts); r.now.Sub(began) < limit; r.tick() {
+			if parts = slices.DeleteFunc(parts, r.step); len(parts) == 0 {
+				break
+			}
+		}
+		reading.Answers(answers, r.now)
+	}
 	return answers[0], r.now.Sub(began)
 }
 

@@ -53,19 +53,13 @@ func (s *Set) Served(maxAge time.Duration, now time.Time) *Ballot[uint64, chain.
 		}
 		// With no endpoint to spare, one whose head is stale sets the quorum's. The check waits for all of these anyway.
 		votes = slices.DeleteFunc(slices.Clone(votes), func(v vote[uint64]) bool { return !slices.Contains(all, v.by) })
-		if slices.ContainsFunc(votes, func(v vote[uint64]) bool { return v.value < highest && !v.by.gotFirst(highest) }) {
+		if slices.ContainsFunc(votes, func(v vote[uint64]) bool { return v.value < highest }) {
 			served.Shown = highest
 		}
 		return served, len(votes) == len(all), progress{wanting: len(votes) < len(all)}
 	})
 	b.limit, b.keepsSilence = check.limit, func(*Try) bool { return false } // Polls decide that.
 	return b
-}
-
-// gotFirst reports whether e has a block by now, and as a rule shows blocks before any other does. If it lacked that block when it
-// was asked, the block is no older than the question, as far as anyone here can tell.
-func (e *Endpoint) gotFirst(number uint64) bool {
-	return e.highest.Number >= number && e.lags.high() == 0 && e.lags.latest[0] == 0
 }
 
 // Showed takes a head that e gave to Served, and reports whether it was news.

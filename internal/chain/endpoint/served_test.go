@@ -89,14 +89,39 @@ func TestServedWaitsForNoEndpointThatCannotChangeIt(t *testing.T) {
 	}
 }
 
-func TestABlockThatIsMadeDuringACheckDoesNotRepeatIt(t *testing.T) {
-	r := newRig(t, &node{trip: 10 * ms}, &node{trip: 300 * ms})
-	for range 20 {
-		r.pass(37 * ms)
-		before := r.head.Number
-		if served, known, _ := r.served(); !known || served.Shown > before+1 || served.Shown > before && r.all[1].highest.Number >= served.Shown {
-			t.Fatalf("after block %d it gives %+v and %v", before, served, known)
+// One endpoint gets each block 100 ms late, and still shows it first, since the other's news takes 150 ms.
+func TestACallMustPassOnABlockThatOnlyADistantEndpointHas(t *testing.T) {
+	requireCheckOnABlockJustMade(newRig(t, &node{trip: 300 * ms}, &node{trip: 10 * ms, lag: 100 * ms}), 50*ms)
+}
+
+func TestABlockThatIsMadeDuringACheckIsReadInItAndDoesNotRepeatIt(t *testing.T) {
+	byBlock := func(block uint64) byte { return byte(block) }
+	for _, lag := range []time.Duration{0, 100 * ms} {
+		for after := time.Duration(0); after < 250*ms; after += 37 * ms {
+			// The two run alike, so one can hold the ballot that goes beside the other's check.
+			var twins [2]*rig
+			for i := range twins {
+				twins[i] = newRig(t, &node{trip: 10 * ms, lag: lag, price: byBlock}, &node{trip: 300 * ms, price: byBlock})
+				twins[i].pass(after)
+			}
+			checked := twins[0].head.Number
+			served, known, _ := twins[0].served()
+			a, took := twins[1].read(Check, probe)
+			if a.Later != nil && a.Later.Data[0] == byte(a.Later.Block.Number) {
+				checked = a.Later.Block.Number
+			}
+			if !known || checked < served.Shown || took > 320*ms {
+				t.Errorf("with a lag of %s, %s on, a check of %s reaches block %d, and must reach %+v", lag, after, took, checked, served)
+			}
 		}
+	}
+}
+
+func TestAnEndpointThatHangsOnTheNewerBlockDoesNotSpoilTheCheck(t *testing.T) {
+	r := newRig(t, &node{trip: 10 * ms}, &node{trip: 300 * ms})
+	r.pending = append(r.pending, reply{r.now.Add(290 * ms), func() { r.nodes[0].hangs = true }})
+	if a, took := r.read(Check, probe); !believes(a, 1) || a.Later != nil || took > maxAge*3/4 {
+		t.Errorf("after %s: %+v", took, a)
 	}
 }
 

@@ -160,6 +160,8 @@ type Result struct {
 	Alone bool
 	// Agreed, unless zero, is the earlier block on which a pass rests, since no second endpoint had the one that was asked about.
 	Agreed order.BlockRef
+	// Later, unless zero, is the number of a newer block on which it has passed too.
+	Later uint64
 	// Appended is the bytes with which the call passed.
 	Appended []byte
 	// Unfed and Fetched are as in a wire.Verdict.
@@ -196,24 +198,46 @@ func (c *Check) Result(answers []chain.Answer) Result {
 		mixed = mixed || i > 0 && block != result.Agreed
 		result.Alone, result.Agreed = result.Alone || answers[at].Short, block
 	}
+	earlier := func(at int) *chain.Answer { return other(&answers[at], answers[at].Earlier) }
 	switch {
 	case !result.Passed:
 	case mixed: // A large plan is read in parts, and the endpoint got a block between them.
 		return unknown("the endpoints agreed on its reads at different blocks")
-	case result.Agreed != order.BlockRef{} && (result.Agreed.Number < c.minBlock || !c.result(earlier(answers)).Passed):
+	case result.Agreed != order.BlockRef{} && (result.Agreed.Number < c.minBlock || !c.result(earlier).Passed):
 		return unknown("it passes on the newest block, which no second endpoint has yet")
+	}
+	if later := c.laterBlock(answers); result.Passed && later != 0 {
+		if again := c.result(func(at int) *chain.Answer { return other(&answers[at], answers[at].Later) }); again.Passed {
+			result.Later = later
+		} else if again.Failure.Reason != order.Undecided {
+			return unknown("it no longer passes on block %d, which one endpoint got during the check", later)
+		}
 	}
 	return result
 }
 
-// earlier gives the answers at the second endpoint's block. What a source gave belongs to no block.
-func earlier(answers []chain.Answer) func(at int) *chain.Answer {
-	return func(at int) *chain.Answer {
-		if answers[at].Earlier == nil {
-			return &answers[at]
+// laterBlock returns the number of the one newer block at which all of the check was read again, or zero.
+func (c *Check) laterBlock(answers []chain.Answer) uint64 {
+	var block order.BlockRef
+	for _, at := range append(c.reads, c.run) {
+		if at < 0 {
+			continue
 		}
-		return &answers[at].Earlier.Answer
+		later := answers[at].Later
+		if later == nil || block.Number != 0 && later.Block != block {
+			return 0
+		}
+		block = later.Block
 	}
+	return block.Number
+}
+
+// other gives an answer at another block, if there is one. What a source gave belongs to no block.
+func other(a *chain.Answer, at *chain.Earlier) *chain.Answer {
+	if at == nil {
+		return a
+	}
+	return &at.Answer
 }
 
 func (c *Check) result(answer func(at int) *chain.Answer) Result {

@@ -69,6 +69,30 @@ func TestOnlyAFailedTriggerIsMarkedFalse(t *testing.T) {
 	}
 }
 
+func TestAFailureOnALaterBlockHoldsAnOrderAndOnlyAWholePassCountsThere(t *testing.T) {
+	at := func(number, value uint64) chain.Answer {
+		answer := word(5)
+		answer.Later = &chain.Earlier{Block: order.BlockRef{Number: number}, Answer: word(value)}
+		return answer
+	}
+	for name, c := range map[string]struct {
+		answers []chain.Answer
+		passed  bool
+		later   uint64
+	}{
+		"it passes there":     {[]chain.Answer{at(7, 5), at(7, 5)}, true, 7},
+		"it fails there":      {[]chain.Answer{at(7, 6), at(7, 5)}, false, 0},
+		"at two later blocks": {[]chain.Answer{at(7, 5), at(8, 5)}, true, 0},
+		"one read is lacking": {[]chain.Answer{at(7, 5), word(5)}, true, 0},
+	} {
+		var plan Plan
+		check := plan.Order(&order.Spec{Preconditions: []order.Condition{atMost(1, 5)}}, common.Address{}, 1, nil)
+		if got := check.Result(c.answers); got.Passed != c.passed || got.Later != c.later || got.Failure.Reason != order.Undecided {
+			t.Errorf("%s: got %+v", name, got)
+		}
+	}
+}
+
 func TestAPassRestsOnOneBlockThatIsNotBeforeTheFinalOne(t *testing.T) {
 	at := func(number uint64) chain.Answer {
 		answer := word(5)

@@ -69,7 +69,7 @@ func (l *Lane) staleness(j *job, c *check.Check, result *check.Result, told chai
 		return "no RPC endpoint said in time which block is its newest"
 	case checked.Number < served.Block:
 		return fmt.Sprintf("it passed on block %d, and the endpoints already had block %d", checked.Number, served.Block)
-	case j.head.Number < served.Shown:
+	case max(j.head.Number, result.Later) < served.Shown:
 		return fmt.Sprintf("it passed on block %d, and one endpoint already had block %d", j.head.Number, served.Shown)
 	}
 	return ""
