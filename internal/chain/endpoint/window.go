@@ -126,8 +126,3 @@ func (s *Set) BulkTurn(queries int, now time.Time) (count int, wait time.Duratio
 	}
 	return count, 0
 }
-
-// MayAskTwice reports whether a check should save a rationed endpoint calls, at the price of a second round trip.
-func (s *Set) MayAskTwice(e *Endpoint, now time.Time) bool {
-	return e.Budget.Rationed(now) && 3*e.roundTrip() <= s.checkLimit
-}

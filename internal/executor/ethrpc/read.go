@@ -102,13 +102,11 @@ func (c *Client) carryOut(ctx context.Context, reading *endpoint.Reading, watche
 func (c *Client) tryPart(part *endpoint.Part, try *endpoint.Try, watched bool) attempt {
 	queries, indexes := part.Asks(try)
 	return func(ctx context.Context, e *remote) (func(time.Time), error) {
-		canaries := func(queries []*chain.Query) []canary {
-			if !try.Leads {
-				return nil
-			}
-			return canariesFor(queries, part.Strict)
+		var canaries []canary
+		if try.Leads {
+			canaries = canariesFor(queries, part.Strict)
 		}
-		answers, err := c.queryRunsLast(ctx, e, part.Block(), queries, canaries, watched)
+		answers, err := c.queryAtAnyPrice(ctx, e, part.Block(), queries, canaries, watched)
 		c.unveil(ctx, e, part.Block(), queries, answers)
 		if errors.Is(err, errNoBlock) || !slices.ContainsFunc(answers, func(a chain.Answer) bool { return a.Status != chain.Unknown || a.Limit != 0 }) {
 			return nil, err

@@ -49,8 +49,6 @@ type remote struct {
 	estimatesByNumber atomic.Bool
 	// cappedUntil is how long its runs keep within the most gas that a transaction may have, since it has refused more.
 	cappedUntil atomic.Pointer[time.Time]
-	// reverting means that at least half of the estimates in its last check with runs reverted.
-	reverting atomic.Bool
 	// rationing is how it last refused, twice in a row, a call that cannot fail. refusedSure is nil unless it refused the last such call.
 	rationing   atomic.Pointer[wording]
 	refusedSure atomic.Pointer[refusal]
