@@ -28,7 +28,7 @@ type Client struct {
 	log      *slog.Logger
 	registry prometheus.Registerer
 	onHead   func()
-	payers   func() []common.Address
+	payers   atomic.Pointer[[]common.Address]
 	current  atomic.Pointer[currentHead]
 	board    atomic.Pointer[warning.Board]
 	// limited means that an endpoint has met a rate limit at some time. Until then Room takes no lock.

@@ -19,8 +19,8 @@ type payer struct {
 	funds   uint256.Int
 }
 
-// PayWith names accounts that are likely to have funds. It must be called before any read.
-func (c *Client) PayWith(accounts func() []common.Address) { c.payers = accounts }
+// PayWith names accounts that are likely to have funds.
+func (c *Client) PayWith(accounts []common.Address) { c.payers.Store(&accounts) }
 
 // gas returns how much it can pay for, with slack for a rise of the base fee and a fall of its funds.
 func (p *payer) gas(baseFee uint64) (gas, price uint64) {
@@ -47,8 +47,8 @@ func (p *payer) call(q *chain.Query, baseFee uint64) *chain.Query {
 // findPayer prefers address zero, which is a condition's own sender, and is rich on most public chains.
 func (r *feeReading) findPayer(ctx context.Context) (best *payer) {
 	asked := []*chain.Query{{Kind: chain.Balance}}
-	if r.payers != nil {
-		for _, account := range r.payers() {
+	if payers := r.payers.Load(); payers != nil {
+		for _, account := range *payers {
 			asked = append(asked, &chain.Query{Kind: chain.Balance, From: account})
 		}
 	}
