@@ -83,6 +83,10 @@ prefix = "${tag}"
     async until(done: () => boolean): Promise<void> {
       while (!done()) await once(handled, "event");
     },
-    close: () => void server.close(),
+    /** A connection that Kestrel has opened and not yet used would keep the process alive. The last reply leaves first. */
+    close() {
+      server.close();
+      setImmediate(() => server.closeAllConnections());
+    },
   };
 }

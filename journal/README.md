@@ -147,3 +147,5 @@ Each has who found it, its cause, its fix and what that cost. The README lists [
 | [121](bug-121-behind-on-an-orphan.md) | An endpoint that was behind on an orphan halted the chain |
 | [123](bug-123-forbidden-order-in-a-replay.md) | A 403 for one order kept a replay from ever finishing |
 | [124](bug-124-adoption-file-separators.md) | The adoption file could not have semicolons or tabs |
+| [125](bug-125-upgrade-shuts-out-the-backup.md) | An upgrade shut out a backup of the old build |
+| [126](bug-126-example-did-not-exit.md) | An example did not exit |

@@ -22,3 +22,6 @@ The client now reads 4 KiB at a time, and `TestAChunkedPageFinishesOnASlowLink` 
 Without `--timeout`, a batch now also gets the time that its bytes need, up to a minute. `TestABatchHasTheTimeThatASlowLinkNeeds` covers the rule; it was written with it, so the failure was seen on real processes only.
 There, at 1 Mbit/s, 6 of 6 runs finished, in 16 to 31 s, and the control took 0.8 s. The cost is that a large file waits that much longer before it reports a dead cluster.
 Smaller batches were rejected: one order with a lasting refusal would then keep the later ones from being sent.
+
+**A third gap.** That minute was still too short for large orders. On real processes at 1 Mbit/s, 1,000 orders of 5 KB ended after 70 s with 400 saved, and a rerun begins at the top.
+The first answer to each request of a batch now gives it its time again, so a lasting refusal still ends. All 1,000 were then saved, in 163 s. `TestASubmissionsTimeoutIsForEachPart` fails without that.

@@ -50,7 +50,7 @@ One that needs over 15 s for 64 posts works through posts that have timed out, a
 - When a post takes over 3.75 s, and twice as long as the quickest, the window is at most what was taken in the last 7.5 s. If a post within that bound still takes over 11 s, the receiver is slow by itself, and that counts as its quickest.
 - The wait for a post beside the window is no less than the last answer took, and doubles until the next. At one a second, those posts alone had kept such a queue full for good.
 
-Distinct events taken of a backlog in 30 minutes, on simulated time:
+Events of a backlog whose posts were answered in time, in 30 minutes, on simulated time:
 
 | Receiver | Could take | Before | Now |
 |---|---|---|---|
@@ -65,6 +65,16 @@ Distinct events taken of a backlog in 30 minutes, on simulated time:
 
 The last two rows are the cost. In five minutes, the first rule with a span of 10 s did nothing for 1 s without the second, and with it gave 491 of 750 where posts take 100 to 700 ms. With 7.5 s that was 696.
 `TestAReceiverThatQueuesItsPostsGetsFewRepeats` has the open test's case, and `TestAReceiverThatTurnsSlowWithoutAQueueIsSentNoLess` guards the cost.
+
+On real processes, with a burst of 300 and three more a second for 8 minutes, the receivers themselves counted:
+
+| Receiver | New events and repeats, before | Now |
+|---|---|---|
+| One at a time, 400 ms | 649, 547 | 1,159, 37 |
+| One at a time, 1 s | 372, 106 | 402, 76 |
+| Four at a time, 2 s | 522, 434 | 908, 47 |
+
+A turn still begins with 64 posts, so a burst costs such a receiver up to about 70 repeats once. In a run of only 150 s, the one of 1 s had 83 new events where it had had 143, whose repeats were yet to come.
 
 ## What is left
 

@@ -19,16 +19,17 @@ After every store restarted, a chain that was down stopped signing on all others
 
 The others now go on if every configured executor and signer remembers a commit from before the restart, and the ledger has them all. An executor keeps that only in memory, so it was not rolled back with the disks.
 The dead chain is still compared before it signs. A later leader hears only newer commits, so from version 5 the first one records their word in the log. The next restart of every store takes that back.
-`TestADeadChainStopsNoOtherUnderALaterLeaderUntilThePowerIsCut` failed before this. It was run only in the simulation.
+`TestADeadChainStopsNoOtherUnderALaterLeaderUntilThePowerIsCut` failed before this. On real processes, with five stores and a dead chain, orders confirmed after all stores restarted, after each of two leaders was killed, and after an executor's restart and a third.
+After a restart of every node they waited under `chain_not_compared`, and confirmed once the dead chain was paused.
 
 `TestADeadChainStopsNoOtherAfterEveryStoreRestarts` fails without the fix. On real processes an order was signed beside a dead chain, where it had waited.
 `TestAfterATotalRestartEveryChainWaitsForEachThatIsNotPaused` demanded the wait in that very case, so it now restarts the executors too.
 
-## Open: the same after a power cut
+## What is left
 
-If the executors restart too, all chains still wait, under an urgent warning, until the dead one returns or is paused. `TestOpenBug66ADeadChainStopsNoOtherAfterAPowerCut` shows it.
+In each case all chains wait, under an urgent warning, until the dead one returns or is paused. `TestOpenBug66ADeadChainStopsNoOtherAfterAPowerCut` shows it.
 
-So does a cluster with a pool. Its members are not listed, so nothing shows that none of them has restarted and forgotten the newest commit.
-
-No safe fix exists for the power cut. Take a power cut, and a rollback of every disk whose lost history signed only on the dead chain. Every disk, every memory and every live chain is the same in both.
-Going on in the first is going on in the second, with lost cancellations undone. Only the dead chain or an operator can tell them apart.
+| Part | Standing |
+|---|---|
+| The executors and the signers restart with the stores | **No fix is possible.** Take a power cut, and a rollback of every disk whose lost history signed only on the dead chain. Every disk, every memory and every live chain is the same in both. Going on in the first is going on in the second, with lost cancellations undone. Only the dead chain or an operator can tell them apart. |
+| Some executor restarts, or there is a pool, while every signer runs on | **Not tried.** Nothing shows that the executor which knew the newest commit is still there. The signers' word could do, if they said that it is from memory and not from their files. But they hear of a signature's commit up to 20 ms after it is sent, so that would trade this wait for a small chance of a wrong answer. |

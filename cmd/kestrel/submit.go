@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"net/http"
 	"os"
 	"slices"
 	"time"
@@ -71,7 +72,18 @@ func (c *submitCommand) orders() ([]client.Encoded, error) {
 }
 
 func (c *submitCommand) Run(ctx context.Context) error {
-	return c.withClient(func(api *client.Client) error {
+	// A batch goes in parts, and has its time again with the first answer to each.
+	var renew func()
+	answered := map[string]bool{}
+	see := func(try *client.Try) {
+		if try.Method == http.MethodPost && try.Status == http.StatusOK && !answered[try.Keys[0]] {
+			for _, key := range try.Keys {
+				answered[key] = true
+			}
+			renew()
+		}
+	}
+	return c.withWatchedClient(see, func(api *client.Client) error {
 		orders, err := c.orders()
 		if err != nil {
 			return err
@@ -80,12 +92,13 @@ func (c *submitCommand) Run(ctx context.Context) error {
 		sending, giveUp := context.WithCancelCause(ctx)
 		defer giveUp(nil)
 		for batch := range slices.Chunk(orders, client.MaxBatch) {
-			trying, cancel := c.forBatch(batch).trying(sending)
+			trying, again, done := c.forBatch(batch).whileAnswered(sending)
+			renew = again
 			part, _ := api.SubmitEncodedBatch(trying, batch) // Each result has its own error.
 			if results = append(results, part...); trying.Err() != nil {
 				giveUp(errors.New("not sent, because earlier orders got no answer"))
 			}
-			cancel()
+			done()
 		}
 		if c.Wait != nil {
 			err = c.await(ctx, api, results)

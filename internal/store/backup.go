@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/node/config"
 	"github.com/kestrel-perps/kestrel/internal/node/link"
 	"github.com/kestrel-perps/kestrel/internal/store/replica"
+	"github.com/kestrel-perps/kestrel/internal/version"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
@@ -21,7 +22,25 @@ const outgoingDir = "outgoing"
 func (s *store) outgoing() string { return filepath.Join(s.node.DataDir, outgoingDir) }
 
 func (s *store) serveBackup(ctx context.Context, conn *link.Conn) {
+	s.lastBackup.Store(&seenBackup{conn.Version, time.Now()})
 	s.saver.backup.Serve(ctx, conn, s, s.outgoing())
+}
+
+// backupSilence is how long a backup counts as running after a request. It asks every store each second.
+const backupSilence = 5 * time.Second
+
+// seenBackup is a request of the backup's, and the version that it was made in.
+type seenBackup struct {
+	version uint8
+	at      time.Time
+}
+
+// barsUpgrade says why a version may not be raised, if the backup that runs would then be refused.
+func (b *seenBackup) barsUpgrade(to uint8, now time.Time) string {
+	if b == nil || b.version >= min(to, version.Newest) || now.Sub(b.at) >= backupSilence {
+		return ""
+	}
+	return fmt.Sprintf("the backup runs a build of version %d", b.version)
 }
 
 func (s *store) Standing() backup.Standing {

@@ -79,6 +79,12 @@ func (s *store) serve(ctx context.Context, conn *link.Conn) {
 		case m.Ask:
 		case m.Request != nil && m.Request.Replace != nil && conn.Peer.Role == pki.Operator:
 			replacing.Go(func() { s.replace(ctx, p, m.Request) })
+		case m.Request != nil && m.Request.Upgrade != nil && conn.Peer.Role == pki.Operator:
+			if why := s.lastBackup.Load().barsUpgrade(m.Request.Upgrade.To, time.Now()); why != "" {
+				p.refuse(m.Request, wire.Denied, why)
+			} else {
+				s.receive(ctx, inbound{p, m})
+			}
 		case m.Commit != nil:
 			s.hear(p, *m.Commit)
 		default:

@@ -55,6 +55,8 @@ type store struct {
 	turns atomic.Uint64
 	// locked means that it has not had it for stuckAfter.
 	locked atomic.Bool
+	// lastBackup is the backup's last request, if it has made any.
+	lastBackup atomic.Pointer[seenBackup]
 
 	mu        sync.Mutex
 	disk      *disk
