@@ -38,5 +38,19 @@ After it has been passed for two finalities it now stands among the urgent ones,
 On real processes, beside an urgent order each second, it was signed after 13 s, where it was unsigned after 40 s. The paused lane let its tag go too.
 The cost is that such urgent orders wait for one finality. A new leader counts the two finalities afresh.
 
-**Still open.** Stops, or short-lived urgent orders, that come more often than finality takes still keep it waiting, as `TestOpenBug53ExclusiveStopsDoNotStarveOneThatWaitsForFinality` shows.
-No fix exists that keeps both promises. Only a later nonce of the same address stays behind an order in a reorg, so the change of address needs that quiet finality, and a stop that fires in it would wait: 13 minutes on Ethereum. The stop is preferred.
+**A lane that changes hands.** A record of an independent tester, a model, suggested that younger orders pass one that names its signer. They did, whenever its lane took no orders for a moment while another did, as when its holder pauses:
+the rule for paused lanes covered any. Such an order now keeps its turn for 5 s and two blocks, unless an operator has stopped the lane. Stops and urgent orders pass it meanwhile, so they wait no longer than before.
+The paused holder in `TestAnExclusiveOrderKeepsItsTurnWhileTheLaneThatItNamesChangesHands` failed first. My first two guesses, an election and a dead holder, showed nothing, since the lane is back within milliseconds.
+On real processes an executor was stopped as 8 such pairs fell due: 3 ran out of order before, and none now.
+
+The same record had `low` orders wait for 164 s. That was not looked into, as the record is gone. They wait by design while any other order is ready, or the fee is lifted.
+
+## What is left
+
+**Stops, or short-lived urgent orders, that come more often than finality takes keep it waiting. No fix is possible** that keeps both promises. `TestOpenBug53ExclusiveStopsDoNotStarveOneThatWaitsForFinality` shows it.
+
+1. An exclusive order must run after the one before it in every history. Only a later nonce of the same address is sure to, so the tag can change its address only when all its orders are final.
+2. So the named order can be signed only after a whole finality in which nothing of its tag is signed.
+3. If stops come more often than that, one falls due in every such span. Either it waits for the rest of the span, up to 13 minutes on Ethereum, or the span begins again.
+
+The stop is preferred. A client that wants the other choice gives the named order a higher priority than the stops, and one that names the same address in all of a tag's orders never meets it.

@@ -48,6 +48,8 @@ type Lane struct {
 	slowUntil order.Nonce
 	// usedAt is when it last signed a call, or was chosen for a trial.
 	usedAt time.Duration
+	// workedAt is when it was last seen to take orders, or no lane did.
+	workedAt time.Duration
 }
 
 type slotGas struct {
@@ -59,7 +61,7 @@ type slotGas struct {
 
 // AddLane tracks a lane of the chain. unmined lists the orders in its unmined slots.
 func (c *Chain) AddLane(state *order.Lane, unmined []*order.Order, open func() bool) *Lane {
-	ln := &Lane{state: state, chain: c, open: open, unfed: map[order.Feed]time.Duration{}, tied: ledger.NewTree((*Ticket).servedSooner)}
+	ln := &Lane{state: state, chain: c, open: open, workedAt: c.pricedAt, unfed: map[order.Feed]time.Duration{}, tied: ledger.NewTree((*Ticket).servedSooner)}
 	for _, o := range unmined {
 		ln.signed(o, float64(o.Attempts[0].Fees.Gas), c.pricedAt)
 	}
@@ -276,6 +278,11 @@ func (s *Scheduler) stillTied(t *Ticket, ln *Lane) bool {
 
 // tie sets an order aside for a lane.
 func (s *Scheduler) tie(t *Ticket, ln *Lane) {
+	if t.named() && ln.returning(s.now.Monotonic) {
+		s.park(t, t.tagSeat(), stayed)
+		t.forLane = true
+		return
+	}
 	until, spec := never, t.order.Spec // It named its signer, or is woken when its prerequisite is final.
 	if spec.Exclusive {
 		until = s.now.Monotonic + tieRetry

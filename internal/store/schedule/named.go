@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -15,6 +16,12 @@ const (
 )
 
 func (t *Ticket) named() bool { return t.order.Spec.Exclusive && t.order.Spec.Signer != nil }
+
+// returning reports whether a lane that takes no orders may only be changing hands. An order that names it keeps its turn meanwhile.
+func (ln *Lane) returning(now time.Duration) bool {
+	c := ln.chain
+	return !ln.working() && ln.state.ModeOn(c.state) == order.Active && now-ln.workedAt < turnPatience+turnBlocks*c.profile.BlockTime
+}
 
 // finalityBlocks is how far the final block is behind.
 func (c *Chain) finalityBlocks() uint64 {
@@ -31,10 +38,16 @@ func (s *Scheduler) ReviewNamed(c *Chain, now Clock) {
 		return
 	}
 	c.namedAt = s.now.Monotonic + namedPeriod
+	anyWorks := slices.ContainsFunc(c.lanes, (*Lane).working)
+	for _, ln := range c.lanes {
+		if ln.working() || !anyWorks {
+			ln.workedAt = now.Monotonic
+		}
+	}
 	for _, t := range c.named.Items() {
 		at, signer := t.tagSeat(), *t.order.Spec.Signer
 		switch ln := c.lane(signer); {
-		case ln == nil || !ln.working():
+		case ln == nil || !ln.working() || t.forLane:
 			if t.state == stayed {
 				s.enter(t, ready)
 			}

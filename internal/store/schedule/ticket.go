@@ -39,6 +39,8 @@ type Ticket struct {
 	// passedAt, unless zero, is the block since which later orders of its tag have passed it from another address. overdue means that this has lasted too long.
 	passedAt uint64
 	overdue  bool
+	// forLane means that it is stayed until the lane that it names takes orders again.
+	forLane bool
 
 	// naps counts the checks that ended without a verdict.
 	naps     int
@@ -98,7 +100,7 @@ const (
 	asleep
 	// parked waits for another order of its exclusive tag or oco set.
 	parked
-	// stayed waits for its tag's orders to be final, as it or an order ahead of it cannot follow them on their lane.
+	// stayed waits for its tag's orders to be final, as it or an order ahead of it cannot follow them on their lane. See also forLane.
 	stayed
 	// quarantined has run out of time even alone, and waits in line with its like.
 	quarantined
@@ -175,7 +177,7 @@ func (s *Scheduler) move(t *Ticket, next state) {
 		}
 		t.nap = nap{}
 	case parked, stayed:
-		t.parkedAt = nil
+		t.parkedAt, t.forLane = nil, false
 	case quarantined:
 		c.quarantine.count--
 	default:
