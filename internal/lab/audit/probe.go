@@ -47,6 +47,9 @@ func (j *judge) mayProbe(lane Lane, journal map[uint64]claim, c claim) bool {
 func (j *judge) noteDeadlines(s *story) {
 	var last int64
 	for _, e := range s.replies {
+		if sent := e.Spec; sent != nil && sent.ExpiresAt != 0 && sent.ExpiresAt != last { // It is in line before it is saved, and may never be.
+			last, j.deadlines[sent.ChainID] = sent.ExpiresAt, append(j.deadlines[sent.ChainID], sent.ExpiresAt)
+		}
 		if v := e.View; v != nil && v.Deadline != 0 && v.Deadline != last {
 			last, j.deadlines[v.ChainID] = v.Deadline, append(j.deadlines[v.ChainID], v.Deadline)
 		}

@@ -12,10 +12,12 @@ import (
 func (k *checker) triesTip(noop *order.Order) bool {
 	c, at := k.w.chain(noop.Spec.ChainID), noop.Attempts[0].At
 	span := max(15*time.Second, 8*c.BlockTime)
-	return slices.ContainsFunc(k.records, func(r *record) bool {
-		return slices.ContainsFunc(r.versions, func(o *order.Order) bool {
-			return o.Spec.ChainID == noop.Spec.ChainID && o.State == order.Queued && o.Deadline != 0 && o.Deadline.Sub(at) < span+time.Second && at.Sub(o.Deadline) < 2*span
-		})
+	near := func(spec *order.Spec, deadline order.Time) bool {
+		return spec.ChainID == noop.Spec.ChainID && deadline != 0 && deadline.Sub(at) < span+time.Second && at.Sub(deadline) < 2*span
+	}
+	return slices.ContainsFunc(k.records, func(r *record) bool { // An order is in line before it is saved, and may never be.
+		return slices.ContainsFunc(r.sent, func(spec *order.Spec) bool { return near(spec, spec.ExpiresAt) }) ||
+			slices.ContainsFunc(r.versions, func(o *order.Order) bool { return o.State == order.Queued && near(o.Spec, o.Deadline) })
 	})
 }
 
