@@ -252,9 +252,9 @@ func (byChain unreadableTriggers) shown(o *order.Order) order.Redacted {
 func (ln *laneState) retired() bool { return !ln.configured && ln.state.Final >= ln.state.Next }
 
 // unwatched reports whether a follower may leave a lane out. A block is read only once, so one node's
-// file that lists the key is enough to watch it, and so is a lost history that may have used it.
+// file that lists the key is enough to watch it, and so is a lost history that may have used it, or a fork that may mine its transactions again.
 func (l *Leader) unwatched(ln *laneState) bool {
-	return ln.retired() && !l.ledger.Recovering() && !slices.ContainsFunc(l.files.live, func(node *file) bool {
+	return ln.retired() && !l.ledger.Recovering() && !l.ledger.Forked(ln.id.ChainID) && !slices.ContainsFunc(l.files.live, func(node *file) bool {
 		return slices.ContainsFunc(node.Placement.Keys, func(key wire.KeyPlace) bool { return key.Address == ln.id.Signer })
 	})
 }

@@ -173,5 +173,5 @@ func (l *Leader) settleLooks(c *chainState) {
 
 // catchesUp reports whether orders would be checked far past what is accounted for.
 func (l *Leader) catchesUp(c *chainState) bool {
-	return l.ledger.Version() >= 5 && (c.looks.owed != nil || !recent(max(c.looks.atHead, c.looks.sure.at), l.now.Monotonic))
+	return l.ledger.Forked(c.state.ID) || l.ledger.Version() >= 5 && (c.looks.owed != nil || !recent(max(c.looks.atHead, c.looks.sure.at), l.now.Monotonic))
 }

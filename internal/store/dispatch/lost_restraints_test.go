@@ -8,6 +8,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/node/pki"
 	"github.com/kestrel-perps/kestrel/internal/node/witness"
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -129,5 +130,46 @@ func TestALateWitnessBringsBackAPauseAfterAnEarlierOnesCeiling(t *testing.T) {
 	}
 	if ln := s.ledger.Lanes()[0]; ln.Mode != order.Paused || ln.Ceilings.Call != 20 {
 		t.Errorf("the lane is %+v", ln)
+	}
+}
+
+func TestALateWitnessLiftsWhatAnEarlierOneBroughtBack(t *testing.T) {
+	for _, stolen := range []bool{false, true} {
+		s := startedShard(t)
+		if stolen {
+			s.receive(t, &wire.Message{Observation: &wire.Observation{ChainID: 1, Epoch: 1, Blocks: []wire.Block{block(3, wire.Receipt{Signer: lane.Signer, Tx: &wire.Transaction{}})}}})
+		}
+		reached, paused := []order.Slot{{Lane: lane}}, wire.Restraint{Lane: lane, Mode: order.Paused, Ceilings: order.Ceilings{Call: 20}}
+		s.wentBack(t, wire.Commit{TermID: 9, Index: 800, Reached: reached, Restraints: []wire.Restraint{{Lane: order.WholeChain(1), Mode: order.Paused}, paused}})
+		s.witnesses.Hear(pki.Identity{Name: "late", Role: pki.Signer}, wire.Commit{TermID: 9, Index: 900, Reached: reached}, s.now.Monotonic)
+		for range 3 {
+			s.pass(t, time.Second)
+		}
+		ln, c := s.ledger.Lanes()[0], s.ledger.Chain(1)
+		if (ln.Mode == order.Paused) != stolen || (ln.Halt != "") != stolen || ln.Ceilings.Call != 0 || c.Mode != order.Active || c.Halt == "" {
+			t.Errorf("the lane is %+v, and the chain %+v", ln, c)
+		}
+	}
+}
+
+// Nothing shows that the witness which left first was not the last to hear anything.
+func TestOpenBug14APauseThatWasLiftedAfterEveryWitnessLeftStaysLifted(t *testing.T) {
+	knownbug.Expect(t, 14)
+	s := startedShard(t)
+	s.wentBack(t, wire.Commit{TermID: 9, Index: 800, Restraints: []wire.Restraint{{Lane: lane, Mode: order.Paused}}})
+	if mode := s.ledger.Lanes()[0].Mode; mode != order.Active {
+		t.Errorf("the lane is %s", mode)
+	}
+}
+
+func TestOpenBug14APauseThatNoWitnessRemembersComesBack(t *testing.T) {
+	knownbug.Expect(t, 14)
+	s := startedShard(t)
+	s.save()
+	s.answer(t, wire.Request{Configure: &wire.Configure{Lane: lane, Mode: order.Paused}})
+	s.restart(t)
+	s.answer(t, wire.Request{Recover: &wire.Recover{Begin: &wire.Rollback{}}})
+	if mode := s.ledger.Lanes()[0].Mode; mode != order.Paused {
+		t.Errorf("the lane is %s", mode)
 	}
 }

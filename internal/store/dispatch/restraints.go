@@ -11,7 +11,7 @@ import (
 )
 
 // No client can replay a pause, a draining mode or a ceiling that an operator set in a history that is lost, nor a halt.
-// So the witnesses are shown them with each commit, and a recovery puts them back. It never lifts one.
+// So the witnesses are shown them with each commit, and a recovery puts them back. It lifts only what it has itself put back, on a newer commit's word.
 
 // eachSetting visits every chain and lane of the ledger, since witnesses are heard before the leader has its own list.
 func (l *Leader) eachSetting(visit func(order.LaneID, order.Settings)) {
@@ -45,16 +45,24 @@ func (l *Leader) lostRestraints(attestations []witness.Attestation) (changes []l
 	if newest != l.ledger.NewestLost() && l.ledger.Recovering() && l.ledger.Version() >= 5 {
 		changes = append(changes, ledger.Op{Recover: &wire.Recover{Lost: new(*newest)}})
 	}
+	// Only commits of version 5 have Reached, and only they tell of every restraint.
+	older := l.ledger.NewestLost()
+	corrects := newest != older && older.Index != 0 && newest.Generation == older.Generation && len(newest.Reached) > 0
 	l.eachSetting(func(id order.LaneID, s order.Settings) {
-		i := slices.IndexFunc(newest.Restraints, func(r wire.Restraint) bool { return r.Lane == id })
-		if i < 0 || !l.ledger.Recovering() || s.Changed.By != ledger.RestraintsBy && l.ledger.SinceRecoveryBegan(s.Changed.At) {
+		fresh := l.ledger.SinceRecoveryBegan(s.Changed.At)
+		if !l.ledger.Recovering() || fresh && s.Changed.By != ledger.RestraintsBy {
 			return
 		}
-		lost := newest.Restraints[i]
-		ceilings := s.Ceilings.Lower(lost.Ceilings)
-		change := &wire.Configure{Lane: id, CallCeiling: &ceilings.Call, NoopCeiling: &ceilings.Noop, By: ledger.RestraintsBy, Version: &s.Version}
-		if lost.Mode > s.Mode {
-			change.Mode = lost.Mode
+		want := wire.Restraint{Mode: order.Active}
+		if i := slices.IndexFunc(newest.Restraints, func(r wire.Restraint) bool { return r.Lane == id }); i >= 0 {
+			want = newest.Restraints[i]
+		}
+		if !corrects || !fresh {
+			want.Mode, want.Ceilings = max(want.Mode, s.Mode), s.Ceilings.Lower(want.Ceilings)
+		}
+		change := &wire.Configure{Lane: id, CallCeiling: &want.Ceilings.Call, NoopCeiling: &want.Ceilings.Noop, By: ledger.RestraintsBy, Version: &s.Version}
+		if want.Mode != s.Mode {
+			change.Mode = want.Mode
 		}
 		if change.Resumes() && s.Halt != "" && !strings.HasSuffix(s.Halt, wire.RecoveryHint) { // Only an operator may clear that halt.
 			change.Mode = order.Paused

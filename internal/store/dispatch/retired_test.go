@@ -1,11 +1,14 @@
 package dispatch_test
 
 import (
+	"cmp"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/kestrel-perps/kestrel/internal/node/pki"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/store/dispatch"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -35,4 +38,32 @@ func TestWhatHasLeftTheConfigurationIsNoTroubleUnlessOrdersRestOnIt(t *testing.T
 	s.expectForbidden(t, "chain 2 has left the configuration")
 	s.answer(t, wire.Request{Cancel: []string{"stop"}})
 	s.expectForbidden(t, "")
+}
+
+func TestARetiredKeyIsWatchedInTheBlocksOfANewFork(t *testing.T) {
+	retired := order.LaneID{ChainID: lane.ChainID, Signer: common.Address{7}}
+	s := &shard{now: dispatch.Clock{Monotonic: time.Second, Wall: 1}, otherLanes: []order.LaneID{retired}}
+	s.restart(t)
+	s.save()
+	s.otherLanes = nil
+	s.restart(t)
+	watched := func(b wire.Block) bool {
+		seen := story()[0]
+		seen.Observation.Blocks, seen.Observation.At, seen.Observation.Final = []wire.Block{b}, b.Ref, &b.Ref
+		seen.Observation.Agreed, seen.Observation.Nonces, seen.Observation.Epoch = nil, nil, s.ledger.Chain(1).Epoch
+		s.receive(t, seen)
+		var told *wire.ChainState
+		for _, m := range s.executor.heard {
+			told = cmp.Or(m.ChainState, told)
+		}
+		return slices.Contains(told.Signers, retired.Signer)
+	}
+	s.Reported(pki.Identity{Name: "store", Role: pki.Store}, &wire.Report{Wall: s.now.Wall, Config: &wire.Configuration{
+		Placement: wire.Placement{Shards: 1, Keys: []wire.KeyPlace{{Address: lane.Signer}}}, Chains: []wire.ChainRules{{ID: 1}},
+	}}, s.now)
+	fork := block(3)
+	fork.Ref.Hash[1]++
+	if watched(block(2)) || watched(block(3)) || !watched(fork) {
+		t.Errorf("the chain is %+v", s.ledger.Chain(1))
+	}
 }

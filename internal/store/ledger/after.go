@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/tidwall/btree"
 
@@ -214,7 +215,7 @@ func (l *Ledger) Stranded(o *order.Order) bool {
 // noteTurn edits a signed order whose inclusion has changed. Receipts are applied in turn, so what became of its prerequisite by then is known.
 func (l *Ledger) noteTurn(o *order.Order) {
 	revoked := func() bool {
-		return l.version >= 5 && o.Spec.After != "" && (o.Failure != nil || l.Reopened(o.Spec.ChainID)) && !l.followsAgain(o)
+		return l.version >= 5 && o.Spec.After != "" && (o.Failure != nil || slices.ContainsFunc(l.sortedChains(), func(c *chain) bool { return l.Reopened(c.ID) })) && !l.followsAgain(o)
 	}
 	if succeeded(o) && (l.Stranded(o) || revoked()) {
 		o.Dependency = order.OutOfTurn
@@ -265,6 +266,9 @@ func (l *Ledger) slotToFollow(spec *order.Spec) []order.Slot {
 // followsPrerequisite reports whether an order may get a slot in a lane, on a check of a block.
 func (l *Ledger) followsPrerequisite(o *order.Order, ln *lane, checked order.BlockRef) bool {
 	p, dependency := l.prerequisite(o.Spec)
+	if p != nil && l.version >= 5 && l.mayBeUndone(p) {
+		return false
+	}
 	return dependency == order.Met || dependency == order.Provisional &&
 		p.Signer == ln.ID.Signer && checked.Number >= p.Inclusion.Block.Number && !l.Orphaned(ln.ID.ChainID, checked)
 }

@@ -27,6 +27,15 @@ func (c *chain) unacceptedFork() cause {
 	return c.fork()
 }
 
+// Forked reports whether endpoints no longer show one of a chain's final blocks, and the ledger has yet to undo it.
+func (l *Ledger) Forked(chainID uint64) bool { return l.chains[chainID].Fork != 0 }
+
+// mayBeUndone reports whether an order is in such a block.
+func (l *Ledger) mayBeUndone(o *order.Order) bool {
+	c := l.chains[o.Spec.ChainID]
+	return c != nil && c.Fork != 0 && o.Inclusion != nil && (c.Unlinked || o.Inclusion.Block.Number >= c.Fork)
+}
+
 // forkAccepted reports whether an operator has resumed the chain from its fork's halt.
 func (l *Ledger) forkAccepted(c *chain) bool {
 	if l.Version() < 4 {

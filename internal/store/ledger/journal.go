@@ -99,7 +99,7 @@ func (l *Ledger) admitOriginal(c *chain, ln *lane, o *order.Order, tx *wire.Unsi
 	switch {
 	case ln.ModeOn(&c.Chain) != order.Active:
 		return ErrMode
-	case c.Fork != 0 && order.IsSuccessor(o.Spec.Key): // The fork may be about to undo the no-op before it.
+	case c.Fork != 0 && (l.version >= 5 || order.IsSuccessor(o.Spec.Key)): // The fork may be about to undo what the order follows.
 		return ErrMode
 	case tx.Nonce != ln.Next || !ln.nextFree():
 		return ErrNonce

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
@@ -274,4 +276,32 @@ func TestAnAdoptedOrderEndsAgainAsTheNewForkSays(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestNothingIsSignedBetweenAForksAcceptanceAndItsFirstBlock(t *testing.T) {
+	run(t, func(r *rig) {
+		r.mine(r.follows())
+		r.finalize()
+		r.observe(wire.Observation{Blocks: []wire.Block{r.block(firstBlock + 1)}})
+		r.resume(order.LaneID{ChainID: 1})
+		r.journal(r.write(laneB, exit, order.Original), ledger.ErrMode)
+	})
+}
+
+func TestNoOrderFollowsOneOfAnotherChainWhoseFinalBlockIsGone(t *testing.T) {
+	run(t, func(r *rig) {
+		other, head := order.LaneID{ChainID: 2, Signer: laneA.Signer}, wire.Block{Ref: order.BlockRef{Number: 1, Hash: common.Hash{2}}}
+		r.do(ledger.Op{AddLanes: []order.LaneID{other}})
+		r.do(ledger.Op{Grant: &ledger.Grant{Lane: order.WholeChain(2), Holder: "e"}})
+		r.do(ledger.Op{Grant: &ledger.Grant{Lane: other, Holder: "e"}})
+		r.do(ledger.Op{Observation: &wire.Observation{
+			ChainID: 2, Epoch: 1, Blocks: []wire.Block{head}, At: head.Ref, Final: &head.Ref, Accounts: []wire.Account{{Signer: other.Signer, Quiet: true}},
+		}})
+		r.mine(r.follows(func(s *order.Spec) { s.ChainID = 2 }))
+		r.finalize()
+		r.observe(wire.Observation{Blocks: []wire.Block{r.block(firstBlock + 1)}})
+		write := r.write(other, exit, order.Original)
+		write.Txs[0].Tx.Nonce = 0
+		r.journal(write, ledger.ErrOrder)
+	})
 }
