@@ -43,8 +43,8 @@ func (l *Leader) ready(s *session, r *wire.Ready) {
 				l.reviewLeases()
 			}
 		}
-		if r.WantsBlock {
-			l.probe(ln, r.WantsOwnTest)
+		if r.WantsBlock || r.TestTaken {
+			l.probe(ln, r)
 		}
 		if r.Stall != nil && l.ledger.Version() >= 4 {
 			l.propose(ledger.Op{Stall: &ledger.Stall{Lane: r.Lane, Count: *r.Stall}}, func(ledger.Outcome) {})
