@@ -26,7 +26,7 @@ const (
 	probePeriod = 250 * time.Millisecond
 	// unsentPatience is how long the first slot may stay out of the pool before the lane is stuck.
 	unsentPatience = 150 * time.Millisecond
-	// checkLifetime is how long after its last check a call may be sent without another, once the head has changed.
+	// checkLifetime is how long after its last check a call may be sent again without another, once the head has changed.
 	checkLifetime = time.Second
 	// blindAfter is how often a pending nonce must have missed a transaction that is then mined, to show that it omits our sends.
 	blindAfter = 3
@@ -108,7 +108,11 @@ func (l *Lane) sendable(s *openSlot) bool {
 	if s.Attempt.Kind == order.Noop || s.Order.State == order.Confirmed {
 		return true
 	}
-	recent := s.checkedAt != 0 && l.now-s.checkedAt < checkLifetime
+	lifetime := l.cfg.MaxCheckAge // The leader has tested that age, but before the commit, which may be slow.
+	if s.offeredAt != 0 {
+		lifetime = max(lifetime, checkLifetime)
+	}
+	recent := s.checkedAt != 0 && l.now-s.checkedAt < lifetime
 	unchanged := l.current && l.stamped && s.checkedOn == l.head.BlockRef && s.Order.InTime(l.stamp.Interval())
 	return !s.Stopping() && !l.stranded(s) && (recent || unchanged) && l.stillOnBranch(s)
 }

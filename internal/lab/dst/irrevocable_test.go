@@ -56,19 +56,23 @@ func TestOpenBug78ARevertedAlternativeHoldsNoOther(t *testing.T) {
 	})
 }
 
-func TestOpenBug78NoCheckIsOldWhenItsSignatureCommits(t *testing.T) {
-	knownbug.Expect(t, 78)
+// No entry can be taken back from the log, so it is the holder that keeps such a call from the chain.
+func TestACallWhoseCheckGrewOldInASlowCommitIsNotSent(t *testing.T) {
 	scenario(t, publicPool, func(w *world, c *modelChain) {
+		for _, n := range c.nodes {
+			n.delay = w.tuning.MaxCheckAge / 2
+		}
+		w.run(5 * time.Second)
+		spec := w.newOrder(c, 0)
+		spec.Preconditions = []order.Condition{*priceIs(order.Gte, c.price)}
 		w.ambush(afterSign, func(*host) {
+			c.price--
 			for _, s := range w.stores {
-				if s != w.leader() {
-					s.pause(2 * w.tuning.MaxCheckAge)
-				}
+				s.stalledUntil = w.now + w.tuning.MaxCheckAge*6/10
 			}
 		})
-		spec := w.submitPlain(c, 1)[0]
-		w.awaitState(order.Sent, spec)
-		age := w.now - w.signatureAt(w.order(spec).Attempts[0].Signature[:]).check.began
-		require(age <= w.tuning.MaxCheckAge, "its check was %s old", age)
+		w.submit(spec)
+		w.awaitAttempts(spec, 1)
+		w.fails(order.PreconditionFailed, spec)
 	})
 }
