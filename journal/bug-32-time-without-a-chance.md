@@ -83,13 +83,13 @@ Where they refused the only contract that signed orders had called, the lane too
 A stuck lane is now also given an unsigned order that has fallen due for another contract. `TestAnUnreadableContractHoldsNoOrderOfAnother` shows it.
 On real processes, with one key, such an order was still queued after 105 s before, and confirmed after 33 s now. A new leader knows only of the orders that fall due in its term.
 
-## Still open
+## What is left
 
 If no order for any other contract is at hand, the gap stays. No rule can close it and still lose no call to an outage: the lane gets exactly the answers of the case "no call can be run" in
 `TestTimeInWhichALaneCannotActCostsNoCall`, which must lose nothing. The gap then holds up only orders that could not be checked either. `TestOpenBug32AGapClosesThoughNoKnownCallCanBeChecked` is expected to fail.
 
-Nodes that check nonces and pass nothing on for over 40 s, or 36 s with 12 s blocks, while blocks come and no lane is free, cost each shard one call on that chain: its no-op is the only test that tells them from nodes that refuse it.
-Before version 5 no lane is free for that, and nodes that merely answer for a mined transaction are enough. `TestOpenBug32NodesThatCheckNoncesAndPassNothingOnCostNoCall` is expected to fail.
+Nodes that check nonces and pass nothing on for over 45 s, or three blocks of 12 s, cost each shard one call on that chain unless two lanes are free: [its no-op is the only test](bug-46-refused-in-unknown-words.md#one-rule) that tells them from nodes that refuse it.
+Nodes that merely answer for a mined transaction do so after 53 s. Before version 5 no lane is free for that, and under a leader of the release each lane makes its own test. `TestOpenBug32NodesThatCheckNoncesAndPassNothingOnCostNoCall` is expected to fail.
 
 So does a lane whose nodes, under every holder that is tried, answer for its mined transaction and pass nothing on, while other lanes are mined. Those are the answers of nodes that refuse the call and whatever is ahead of it,
 which must be cleared. The release lost it too. `TestOpenBug32NodesThatFailEveryHolderOfOneLaneCostNoCall` is expected to fail.

@@ -50,7 +50,7 @@ A failed send no longer undoes anything, so flaky sends use up no attempts. Luck
 Whatever share of sends gets through, five probes come before one call about once in a thousand times at most, and the call must then stay unlucky for the rest of its 25 s. A probe that has had 24 attempts is followed by another.
 
 Where no lane is free, no proof can come. Nodes that refuse the call and nodes that check nonces and pass nothing on then give exactly the same answers, and only the call's own no-op tells them apart.
-So after 40 s in which blocks came, the leader lets one lane sign it. That clears the refusal, and in such an outage it [costs that one call](bug-32-time-without-a-chance.md#still-open), where the release lost one on each lane after 25 s.
+So after 40 s in which blocks came, the leader lets one lane sign it. That clears the refusal, and in such an outage it [costs that one call](bug-32-time-without-a-chance.md#what-is-left), where the release lost one on each lane after 25 s.
 
 | Option for that case | |
 |---|---|
@@ -94,25 +94,44 @@ So after 40 s in which blocks came, the leader lets one lane sign it. That clear
 **The same tester then lost a sound order** to this change. One executor's nodes answered for a mined transaction and passed nothing on. Its lane no longer said `chain_unreachable`, so it stayed there, and other executors' lanes were taken for proof.
 A suspect's lane now says that for its first 10 s, so the leader tries other holders, and other lanes count only from then. "Nonce too high" behind a refused no-op no longer keeps a lane with its holder either.
 Those moves each lost some suspicion while it was counted by blocks, so it now goes by the clock. The stores keep it as a negative `Clearing`, since a new field would change their state before version 5.
-`TestAHolderWhoseNodesPassNothingOnLosesItsLaneAndNoCall` failed first. On real processes its two cases on a sequencer lost none of 180 and of 240 orders. I could not get its rig to start on a pool. If every holder that is tried has such nodes, the call is [still given up](bug-32-time-without-a-chance.md#still-open).
+`TestAHolderWhoseNodesPassNothingOnLosesItsLaneAndNoCall` failed first. On real processes its two cases on a sequencer lost none of 180 and of 240 orders. I could not get its rig to start on a pool. If every holder that is tried has such nodes, the call is [still given up](bug-32-time-without-a-chance.md#what-is-left).
 
 **Cost.** The probe is signed five times. Where other lanes are the proof, a free one sends about five no-ops.
 
-## Still open
+## One rule
 
-In each of these, every answer that the lane can get is the same as in an outage or a halt. The call holds its nonce until it expires or is cancelled.
+That left five cases waiting, four of which the release had cleared, and two that were cleared late. The code had become a dozen predicates over `lane/refusal.go` and `lane/proof.go`.
+It is now one table in a pure core. `slot/inquiry.go` gathers a *finding*, `slot/refusal.go` turns that and the time into a *step*, and `lane/refusal.go` only sends.
+The weaker the finding, the later the call's own no-op is the test, but every finding that the release acted on now leads to one. [Mechanisms](../docs/mechanisms.md#fees-and-stuck-nonces) has the table.
 
-| Case | Test, expected to fail |
-|---|---|
-| Nodes refuse the probe too, and no other lane is mined or the address has no earlier transaction. The release cleared it if there was one, and lost a call whenever nodes validated and passed nothing on. | `TestOpenBug46ALoneLaneClearsACallWhereNodesRefuseItsProbeToo` |
-| A sequencer refuses it, no block comes and no lane is free. The release cleared that too, and lost a call in a halt. | `TestOpenBug46ALoneLaneClearsACallThatAnIdleSequencerRefuses` |
-| A sequencer refuses it, no other lane is mined, and some lane's no-op is refused too, as from a banned address. The release cleared that as well. | `TestOpenBug46ARefusedCallIsClearedBesideOnlyABannedAddress` |
-| At version 4, the lane has nothing else to send: the call is alone, and is its address's first, or follows a revert or an idle holder's restart. The release waited too. | `TestOpenBug46BeforeVersion5TheOnlyCallOfAnAddressIsCleared` |
-| During an upgrade, a store of the release leads, which gives no leave for a no-op, and no other lane is mined. That ends when the last store runs the new build. | `TestOpenBug46ARefusedCallIsClearedUnderALeaderOfVersion4` |
+| Case | Change | On real processes |
+|---|---|---|
+| Nodes refuse the probe too | The test comes after 53 s. | One lane 54 s, four lanes 54 to 55 s |
+| A lone lane on a sequencer that makes no block | A prompt refusal allows the test, and a send that hangs does not. | 48 s |
+| The only other address is banned | One refused probe no longer shows an outage. | 46 s |
+| An old store leads | A new leader says that it arbitrates. Under any other, the lane needs no leave. | Not run |
+| Every lane, with 12 s blocks, where one run took 71 s | The test follows the third block, and other lanes follow once a node has taken it, not once it is mined. Each has two blocks. | 47 to 59 s, in two runs of four lanes |
+| Takeovers on an idle chain of slow blocks | That time goes by the clock, and a takeover is credited 2 s. | Not run |
 
-Proof can also come too late, since each new holder gathers its own. In the sweep, three takeovers or elections within the minute took some gaps past it on 12 s blocks: on a chain without empty ones, and now and then where only other lanes give proof.
-`TestOpenBug46ARefusedCallIsClearedInTimeThroughTakeoversOnASlowIdleChain` is expected to fail.
+**Tests.** Five open tests now pass, without their marks. The one for slow blocks now has every no-op miss its first block, at four moments in a block.
+`TestOnAChainThatMakesNoBlockOnlyARefusalCostsACall` again has no other lane at all, as when it was first written, with a leader that gives leave.
+`TestOtherLanesShowThatNodesRefuseACallAndItsProbe` demanded that a lone lane wait although it had leave, which was the bug. It now has none, and `TestALoneLaneClearsACallWhereNodesRefuseItsProbeTooOnlyAtTheLastMoment` has that case.
 
-With 12 s blocks, nodes that say "nonce too high" and a refused call on every lane, the lanes after the first get their no-ops only for the last block in time. In six runs of a tester's case on real processes, three lanes took 47 to 60 s and one took 71 s.
-In the run that I read, a block had left that lane's first no-op out. I did not find out why, though the model's builders pass over one transaction in a hundred.
-`TestOpenBug46CallsRefusedOnEveryLaneAreClearedThoughASlowBlockLeavesANoopOut` shows that no block is left to spare, and is expected to fail.
+**Cost.** Nodes that answer for a mined transaction and pass nothing on for over 53 s now cost a shard one call, if fewer than two lanes are free. They cost none before, and the release lost one on each lane after 25 s.
+Those answers are exactly those of the first case above, so one of the two had to give. I kept the promise of 60 s, since the order fails with a reason and `rearm` mends it, while the gap had no end.
+On real processes such an outage of 100 s cost 1 of 40 orders. One of 120 s in which 1% of sends got through cost none, nor did 42 s behind nodes that check nonces.
+
+**My first version** gave up the next call as soon as the test's no-op got through by luck, since the time of the outage had counted against it too. A test that nodes refuse now clears that count: `TestATestThatIsMinedLateCostsNoCallBehindIt`.
+
+## What is left
+
+In each of these, every answer that any lane can get is the same as in an outage or a halt. A rule that clears the one loses a sound call in the other, so **no fix is possible** while a no-op ends its order.
+A no-op that does not end it was **not tried**: the ledger would have to take a bump after a no-op. The call holds its nonce until it expires or is cancelled.
+
+| Case | The release | Test, expected to fail |
+|---|---|---|
+| Nodes answer for no other transaction of the lane. The address has no earlier one that may be sent again, and they refuse the probe, or the shard is at version 4. | Waited too | `TestOpenBug46TheFirstCallOfAnAddressIsClearedWhereNodesRefuseItsProbeToo`, `TestOpenBug46BeforeVersion5TheOnlyCallOfAnAddressIsCleared` |
+| No block comes, and another lane waits too, or a store of the release leads. | Cleared it, and lost a call on each lane in a halt | `TestOpenBug46CallsThatAnIdleSequencerRefusesOnEveryLaneAreCleared` |
+| No other lane is mined, and nodes refuse two other lanes' no-ops, or another lane's test, as they would from banned addresses. | Cleared it, and lost a call on each lane in an outage | `TestOpenBug46ARefusedCallIsClearedBesideOnlyTwoBannedAddresses` |
+
+The last two wait by choice. Halts and outages of a sequencer are common, while these refusals need every lane to be hit at once, and the wait then holds up little that could be sent.

@@ -1,7 +1,6 @@
 package lane
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -131,7 +130,7 @@ func (l *Lane) stepBroadcast() {
 		if b.setbacks++; len(last.txs) > 0 {
 			b.silence.missed(l.now)
 			if s := last.txs[0]; s.Attempt == s.offered {
-				s.refusedAt, s.refusals = cmp.Or(s.refusedAt, l.now), s.refusals+1
+				s.Unheard(l.now)
 			}
 		}
 	}

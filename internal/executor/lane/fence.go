@@ -45,11 +45,18 @@ func (l *Lane) vacant() (nonces []order.Nonce) {
 	return nonces
 }
 
+// repeatReady returns what the leader last heard of the lane, to carry a request.
+func (l *Lane) repeatReady() *wire.Ready {
+	told := l.intake.told
+	told.Verdicts, told.Stall = nil, nil
+	return &told
+}
+
 func (f *fence) step(l *Lane) {
 	if l.now >= f.askAt && len(l.intake.batches) == 0 && len(l.intake.done) == 0 && l.line.WantsBlock(&l.view) {
-		told := l.intake.told
-		f.askAt, told.Verdicts, told.Stall, told.WantsBlock = l.now+slot.ProbePeriod, nil, nil, true
-		l.world.Ready(&told)
+		ask := l.repeatReady()
+		f.askAt, ask.WantsBlock = l.now+slot.ProbePeriod, true
+		l.world.Ready(ask)
 	}
 	if f.job != nil || l.fenceRoom() <= 0 || l.now < f.nextAt || !l.current || !l.stamped {
 		return

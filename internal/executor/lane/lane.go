@@ -14,6 +14,7 @@ package lane
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -125,11 +126,8 @@ type openSlot struct {
 	cost uint256.Int
 	// offeredAt is when its attempt last went out, and takenAt when a node last took it.
 	offeredAt, takenAt time.Duration
-	// refusedAt, unless zero, is since when no node has given its attempt a known answer. singledOut counts the other transactions for which they have answered in a row since.
-	refusedAt  time.Duration
-	singledOut int
-	// refusals counts the sends in a row, of whatever attempt, that got no known answer.
-	refusals int
+	// replied means that a send of its attempt has come back.
+	replied bool
 	// unreadAt, unless zero, is when its last check, made by itself, came to nothing.
 	unreadAt time.Duration
 	// unreads counts those since its last verdict beside which another call's worked.
@@ -218,12 +216,8 @@ func (l *Lane) followLine() {
 		if len(l.slots) < l.state.Unmined() || len(l.slots) > 0 && !l.stamped {
 			return
 		}
-		var found []*slot.Slot
-		for s := range l.unmined(l.state.Mined) {
-			found = append(found, &s.Slot)
-		}
 		l.following = true
-		l.line.Resume(found, l.stall, &l.view)
+		l.line.Resume(slices.Collect(l.openSlots), l.stall, &l.view)
 	}
 	var first *slot.Slot
 	if s := l.slots[l.state.Mined]; s != nil {
@@ -271,7 +265,7 @@ func (l *Lane) State(m *wire.LaneState, now time.Duration) {
 	if m.Probe {
 		l.fence.probeUntil = now + slot.ProbePeriod/2
 	}
-	if m.OwnTest {
+	if l.comparison.arbitrated = m.Arbitrates; m.OwnTest {
 		l.ownTest()
 	}
 	if m.Write != 0 {
@@ -308,7 +302,7 @@ func (l *Lane) learn(o *order.Order) {
 		l.broadcast.setbacks, l.broadcast.nextAt = 0, 0
 	}
 	l.reserved.Sub(&l.reserved, &s.cost)
-	*s = openSlot{Slot: s.Slot, learntAt: l.now, checkedAt: l.signing.checkedAt(s.Attempt), checkedOn: s.Attempt.Checked, displacement: s.displacement, refusals: s.refusals}
+	*s = openSlot{Slot: s.Slot, learntAt: l.now, checkedAt: l.signing.checkedAt(s.Attempt), checkedOn: s.Attempt.Checked, displacement: s.displacement}
 	s.cost = l.cost(order.NewTx(o.Slot(), s.Attempt.Kind, o.Spec.Call, s.Attempt.Fees))
 	l.reserved.Add(&l.reserved, &s.cost)
 	l.broadcast.offer(o.Nonce)
@@ -323,6 +317,11 @@ func (l *Lane) unmined(from order.Nonce) func(yield func(*openSlot) bool) {
 			}
 		}
 	}
+}
+
+// openSlots visits them all, as package slot sees them.
+func (l *Lane) openSlots(yield func(*slot.Slot) bool) {
+	l.unmined(l.state.Mined)(func(s *openSlot) bool { return yield(&s.Slot) })
 }
 
 // Answered takes the answers to a Read or a Confirm.

@@ -73,7 +73,7 @@ func newRig(chainID uint64) *rig {
 	r := &rig{clock: time.Hour, blockAt: time.Hour, head: chain.Head{BlockRef: order.BlockRef{Number: 1, Hash: common.Hash{1}}, BaseFee: params.GWei / 200, GasLimit: 30_000_000}}
 	r.node, r.mines = r.answering(chain.Acknowledged), func(*order.Order) bool { return false }
 	r.state.Lane = order.Lane{ID: order.LaneID{ChainID: chainID}, Started: true, Balance: uint256.Int{params.Ether}}
-	r.state.Chain.Cursor, r.whys = r.head.BlockRef, map[order.Nonce]order.Reason{}
+	r.state.Chain.Cursor, r.state.Arbitrates, r.whys = r.head.BlockRef, true, map[order.Nonce]order.Reason{}
 	r.Lane = New(Config{Profile: profile, Policy: &policy.Rules{Ceilings: ceilings, MaxGas: 1 << 20}, MaxCheckAge: time.Second / 2}, r)
 	r.tell()
 	r.run(2 * tick)

@@ -1,69 +1,43 @@
 package lane
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/executor/slot"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
-// A call that gets no known answer may have met an outage, a rate limit, or a refusal in words that we do not know. The lane
-// compares it with another transaction of its own: a probe, which is a no-op behind its last slot, or else its last mined one.
-// While nodes answer for that and not for the call, the call is a suspect. Any node can give such an answer by itself, so that
-// time counts against the call only once there is proof that nodes pass new transactions on.
+// hangsAfter is longer than a sequencer holds a transaction whose nonce is ahead.
+const hangsAfter = 2 * time.Second
 
-const (
-	// probeAfter is how long the first call goes unanswered before it is compared.
-	probeAfter = 2 * time.Second
-	// A comparison makes a send every quickPeriod, and rests for comparePeriod after a round in which nodes answer for nothing.
-	comparePeriod, quickPeriod = time.Second, 250 * time.Millisecond
-	// hangsAfter is longer than a sequencer holds a transaction whose nonce is ahead.
-	hangsAfter = 2 * time.Second
-	// A call is ignored only once so many comparisons in a row have singled it out, and so many of its sends have failed.
-	ignoredAfter, leastRefusals = 2, 8
-	// callsPerProbe is how often the call goes out for each send of the probe. That bounds the chance that luck alone gives a proof.
-	callsPerProbe = 3
-)
-
-// pairing is what one send of a comparison carries.
-type pairing uint8
-
-const (
-	// One transaction can spoil a whole request, so these each go alone.
-	callAlone pairing = iota
-	probeAlone
-	minedAlone
-	// together sends every waiting call before the probe, so that a line of refused ones is found at once.
-	together
-)
-
-// comparison has at most one send in flight, beside the broadcast's.
+// comparison makes the sends of a slot.Inquiry, one at a time and beside the broadcast's, and takes its steps.
 type comparison struct {
-	send   *send
-	turn   pairing
-	nextAt time.Duration
-	// alone is the call that last went by itself, and calls how often it has since the probe did.
-	alone sentTx
-	calls int
-	// probeSaid is what nodes last said of the probe, and gaps how often in a row that its nonce is ahead. No new one is signed before probeAt.
-	probeSaid chain.Class
-	gaps      int
-	probeAt   time.Duration
-	proof     proof
-	askAt     time.Duration
+	slot.Inquiry
+	send *send
+	// No new probe is signed before probeAt, and the leader is asked nothing before askAt.
+	probeAt, askAt time.Duration
+	// arbitrated means that the leader answers a request for a test.
+	arbitrated bool
 }
 
 // refusedCall returns the first slot, if it holds a call that has long gone unanswered.
 func (l *Lane) refusedCall() *openSlot {
 	s := l.slots[l.state.Mined]
-	if s == nil || s.Sent || s.refusedAt == 0 || s.Attempt.Kind == order.Noop || s.Stopping() || l.view.Paused {
+	if s == nil || s.RefusedSince() == 0 || l.view.Paused {
 		return nil
 	}
-	if l.now-s.refusedAt < probeAfter && !l.line.WasSuspect() && l.lastProbe() == nil { // A new holder or attempt does not wait again.
+	if l.now-s.RefusedSince() < slot.CompareAfter && !l.line.WasSuspect() && l.lastProbe() == nil { // A new holder or attempt does not wait again.
 		return nil
 	}
 	return s
+}
+
+func (l *Lane) refusalStep() slot.Step {
+	if s := l.refusedCall(); s != nil {
+		return l.comparison.Step(&s.Slot, &l.line, &l.view)
+	}
+	return slot.Compare
 }
 
 // lastProbe returns the lane's last slot, if that was opened by a no-op.
@@ -95,27 +69,31 @@ func (l *Lane) wantsProbe() bool {
 }
 
 // putOffProbe starts the wait for a probe afresh. While reads fail too the outage is plain, and worth no transaction.
-func (l *Lane) putOffProbe() { l.comparison.probeAt = l.now + probeAfter }
+func (l *Lane) putOffProbe() { l.comparison.probeAt = l.now + slot.CompareAfter }
 
 func (l *Lane) stepComparison() {
 	c := &l.comparison
 	if !l.abreast {
 		l.putOffProbe()
 	}
-	l.followProof()
-	l.askForProof()
+	var refused *slot.Slot
+	if s := l.refusedCall(); s != nil {
+		refused = &s.Slot
+	}
+	c.Follow(refused, l.lastProbe() != nil, &l.line, &l.view)
+	l.askLeader()
 	if c.send != nil && l.now-c.send.at >= hangsAfter {
 		l.compared(nil)
 	}
 	first := l.refusedCall()
-	if first != nil && c.send == nil && l.now-c.nextAt > 2*hangsAfter { // Nothing is known of a call that cannot be sent.
+	if first != nil && c.send == nil && l.now-c.NextAt > 2*hangsAfter { // Nothing is known of a call that cannot be sent.
 		first.Suspect = false
 	}
-	if c.send != nil || l.now < c.nextAt || !l.abreast {
+	if c.send != nil || l.now < c.NextAt || !l.abreast {
 		return
 	}
 	if first == nil {
-		c.turn, c.calls = callAlone, 0
+		c.Restart()
 		return
 	}
 	next, raws := l.pair(first)
@@ -123,14 +101,14 @@ func (l *Lane) stepComparison() {
 	case len(raws) > 0:
 		next.id, c.send = l.nextID(), next
 		l.world.Send(next.id, raws, false)
-	case c.turn == callAlone || c.turn == together:
-		c.turn = callAlone
+	case c.Turn == slot.ProbeAlone:
+		c.NoProbe()
+	case c.Turn == slot.MinedAlone: // Only the calls behind it can show anything.
+		c.MinedSent(l.lastProbe() == nil && l.answeredBehind(first), l.openSlots, &l.view)
+		c.Pace(l.now)
+	default:
+		c.Turn = slot.CallAlone
 		l.repair.hurry(l.now)
-	case c.turn == probeAlone:
-		c.turn, c.probeSaid = minedAlone, chain.Unanswered
-	default: // Only the calls behind it can show anything.
-		l.concluded(l.lastProbe() == nil && l.answeredBehind(first))
-		l.pace(l.now)
 	}
 }
 
@@ -142,14 +120,14 @@ func (l *Lane) pair(first *openSlot) (next *send, raws [][]byte) {
 		next.txs, raws, size = append(next.txs, sentTx{openSlot: s, offered: s.Attempt}), append(raws, raw), size+len(raw)
 	}
 	probe, mined := l.lastProbe(), l.lastMined()
-	switch turn := l.comparison.turn; {
-	case turn == callAlone && l.sendable(first):
+	switch turn := l.comparison.Turn; {
+	case turn == slot.CallAlone && l.sendable(first):
 		add(first)
-	case turn == probeAlone && probe != nil:
+	case turn == slot.ProbeAlone && probe != nil:
 		add(probe)
-	case turn == minedAlone && mined != nil:
+	case turn == slot.MinedAlone && mined != nil:
 		raws = append(raws, mined.Raw(mined.Newest()))
-	case turn == together && probe != nil && l.sendable(first):
+	case turn == slot.Together && probe != nil && l.sendable(first):
 		for s := range l.unmined(first.Order.Nonce) {
 			if len(raws) > 0 && len(raws)+1 >= l.sendLimit() || size > maxSendBytes {
 				break
@@ -165,7 +143,7 @@ func (l *Lane) pair(first *openSlot) (next *send, raws [][]byte) {
 
 func (l *Lane) answeredBehind(first *openSlot) bool {
 	for s := range l.unmined(first.Order.Nonce + 1) {
-		if s.AnsweredAt >= first.refusedAt {
+		if s.AnsweredAt >= first.RefusedSince() {
 			return true
 		}
 	}
@@ -180,92 +158,71 @@ func (l *Lane) compared(classes []chain.Class) {
 	if c.send = nil; hangs {
 		classes = make([]chain.Class, size)
 	}
+	var heard []*slot.Slot
 	for i, tx := range sent.txs {
 		if tx.Attempt == tx.offered {
 			l.noteClass(tx.openSlot, classes[i])
+			heard = append(heard, &tx.Slot)
 		}
 	}
 	last := classes[size-1]
-	answered := last == chain.Acknowledged || last == chain.NonceGap || last == chain.NonceLow
-	if answered {
+	if slot.Answers(last) {
 		l.broadcast.answering, l.broadcast.silence = true, silence{}
 	}
-	switch c.turn {
-	case callAlone:
-		c.alone, sent.txs[0].Hangs = sent.txs[0], hangs
-		if c.calls++; last == chain.Unanswered {
-			c.proof.refused = c.alone.openSlot
+	switch c.Turn {
+	case slot.CallAlone:
+		c.CallSent(&sent.txs[0].Slot, last, hangs, &l.view)
+	case slot.ProbeAlone:
+		if c.ProbeSent(&sent.txs[0].Slot, sent.txs[0].offered, last, &l.view); sent.txs[0].Renew {
+			l.repair.hurry(l.now)
 		}
-		if c.calls >= callsPerProbe || hangs || l.proven() {
-			c.turn = probeAlone
-		}
-	case probeAlone:
-		if c.probeSaid, c.gaps = last, c.gaps+1; last != chain.NonceGap {
-			c.gaps = 0
-		}
-		if last == chain.Acknowledged {
-			l.probeTaken(sent.txs[0])
-		}
-		if c.turn = minedAlone; answered {
-			l.concluded(true)
-		}
-	case minedAlone:
-		l.concluded(answered)
-	case together:
-		if c.turn = callAlone; answered {
+	case slot.MinedAlone:
+		c.MinedSent(slot.Answers(last), l.openSlots, &l.view)
+	case slot.Together:
+		if c.AllSent(heard, last, &l.view); slot.Answers(last) {
 			l.broadcast.window = maxWindow
-			for _, tx := range sent.txs {
-				if tx.AnsweredAt == 0 { // A sequencer gets each call over and over, so some meet a run of bad luck.
-					l.singleOut(tx)
-				}
-			}
 		}
 	}
-	l.pace(sent.at)
+	c.Pace(sent.at)
 }
 
-// pace sets the time of the send after one. A round that has singled no call out is followed by a rest.
-func (l *Lane) pace(last time.Duration) {
-	c := &l.comparison
-	if c.nextAt = last + quickPeriod; c.turn == callAlone && c.calls == 0 && c.alone.singledOut == 0 {
-		c.nextAt = last + comparePeriod
-	}
-}
-
-// concluded ends a round, in which nodes have answered for another transaction than the call, or have not.
-func (l *Lane) concluded(answered bool) {
-	c := &l.comparison
-	if c.turn, c.calls = callAlone, 0; !answered {
-		for s := range l.unmined(l.state.Mined) {
-			s.singledOut, s.Suspect, s.Ignored = 0, false, false
-		}
+// askLeader asks for another lane's transaction, or for leave to do without. A leader of version 4 gives neither, and
+// its lanes never waited for them.
+func (l *Lane) askLeader() {
+	c, step := &l.comparison, l.refusalStep()
+	if step < slot.AskWitness || l.now < c.askAt || len(l.intake.batches) > 0 || len(l.intake.done) > 0 {
 		return
 	}
-	if l.singleOut(c.alone); l.proven() && c.probeSaid != chain.Unanswered { // Nodes may refuse whatever is ahead of its turn.
-		c.turn = together
+	if c.askAt = l.now + 2*slot.SendPeriod; step == slot.AskTest && !c.arbitrated {
+		l.ownTest()
+		return
 	}
+	ask := l.repeatReady()
+	ask.WantsBlock, ask.WantsOwnTest, ask.NoBlocks = true, step >= slot.AskTest, step == slot.AskLoneTest
+	l.world.Ready(ask)
 }
 
-// singleOut notes that nodes have answered for another transaction, if they have not for this call.
-func (l *Lane) singleOut(tx sentTx) {
-	if tx.Attempt == tx.offered && tx.refusedAt != 0 && tx.Attempt.Kind != order.Noop {
-		tx.singledOut++
-		tx.Suspect, tx.Ignored = true, tx.Ignored || tx.singledOut >= ignoredAfter && tx.refusals >= leastRefusals && l.proven()
+// ownTest takes that leave.
+func (l *Lane) ownTest() {
+	if l.refusalStep() >= slot.AskTest {
+		l.comparison.Test(&l.refusedCall().Slot)
 	}
 }
 
 // noteClass takes what a node has just said of a slot's attempt.
 func (l *Lane) noteClass(s *openSlot, class chain.Class) {
-	if s.Complaint = class; class == chain.Unanswered {
-		s.refusedAt, s.refusals = cmp.Or(s.refusedAt, l.now), s.refusals+1
-		return
-	}
-	s.AnsweredAt, s.refusedAt, s.refusals, s.singledOut, s.Suspect, s.Ignored = l.now, 0, 0, 0, false, false
-	switch class {
+	switch s.Heard(class, l.now); class {
 	case chain.Acknowledged, chain.NonceLow, chain.SlotHeld:
 		s.Sent, s.takenAt = true, l.now
 	case chain.BadGas:
 		l.noteBadGas(s)
 	default:
 	}
+	// Only a first answer is no luck.
+	if class == chain.Acknowledged && !s.replied && l.comparison.Tested(&s.Slot) {
+		news := l.repeatReady()
+		news.TestTaken = true
+		l.world.Ready(news)
+	}
+	s.replied = true
 }

@@ -130,7 +130,6 @@ func TestOtherLanesShowThatNodesRefuseACallAndItsProbe(t *testing.T) {
 	for _, othersMined := range []bool{false, true} {
 		r := afterACall(simulatedID)
 		r.refuseCallAndProbe()
-		r.grantsTests = true
 		r.offer(3)
 		for range 55 {
 			if r.run(time.Second); othersMined {
@@ -191,8 +190,17 @@ func TestAProbeWhoseAttemptsRunOutIsFollowedByAnother(t *testing.T) {
 	r := newRig(simulatedID)
 	r.mines = func(o *order.Order) bool { return r.slots[o.Nonce].Sent }
 	// Each call gets through just before there is proof against it, but the last.
+	const enoughPassed = 5
+	taken, passed := map[common.Hash]bool{}, map[uint64]bool{}
 	r.refuses = func(tx *types.Transaction) bool {
-		return ofCalls(tx) && (tx.Nonce() == lucky || order.Nonce(tx.Nonce()) > r.state.Lane.Mined || r.comparison.proof.taken < enoughPassed-1)
+		if !ofCalls(tx) {
+			taken[tx.Hash()] = true
+			return false
+		}
+		if nonce := tx.Nonce(); nonce != lucky && order.Nonce(nonce) == r.state.Lane.Mined && !passed[nonce] && len(taken) >= enoughPassed-1 {
+			passed[nonce], taken = true, map[common.Hash]bool{}
+		}
+		return !passed[tx.Nonce()]
 	}
 	r.offer(lucky + 1)
 	for end := r.clock + 5*time.Minute; r.state.Lane.Mined < lucky && r.clock < end; {
@@ -203,7 +211,33 @@ func TestAProbeWhoseAttemptsRunOutIsFollowedByAnother(t *testing.T) {
 	}
 }
 
-func TestOpenBug46ALoneLaneClearsACallWhereNodesRefuseItsProbeToo(t *testing.T) {
+func TestALoneLaneClearsACallWhereNodesRefuseItsProbeTooOnlyAtTheLastMoment(t *testing.T) {
+	r := afterACall(simulatedID)
+	r.refuseCallAndProbe()
+	r.grantsTests = true
+	r.offer(3)
+	if r.run(52 * time.Second); r.hasNoop(1) {
+		t.Error("it is given up early")
+	}
+	if r.run(5 * time.Second); !r.hasNoop(1) || r.hasNoop(2) || r.hasNoop(3) || r.state.Lane.Mined < 4 {
+		t.Errorf("%d are mined, and the no-ops are %v", r.state.Lane.Mined, r.whys)
+	}
+}
+
+// Nodes that pass nothing on may let the test's no-op through in the end, by luck.
+func TestATestThatIsMinedLateCostsNoCallBehindIt(t *testing.T) {
+	r := afterACall(arbitrumID)
+	lucky := r.clock + 70*time.Second
+	r.grantsTests, r.refuses = true, func(tx *types.Transaction) bool {
+		return tx.Nonce() > 1 || tx.Nonce() == 1 && (ofCalls(tx) || r.clock < lucky)
+	}
+	r.offer(3)
+	if r.run(110 * time.Second); r.state.Lane.Mined != 2 || r.hasNoop(2) {
+		t.Errorf("%d are mined, and the no-ops are %v", r.state.Lane.Mined, r.whys)
+	}
+}
+
+func TestOpenBug46TheFirstCallOfAnAddressIsClearedWhereNodesRefuseItsProbeToo(t *testing.T) {
 	knownbug.Expect(t, 46)
 	r := newRig(simulatedID)
 	r.refuseCallAndProbe()
@@ -217,7 +251,7 @@ func TestOpenBug46ALoneLaneClearsACallWhereNodesRefuseItsProbeToo(t *testing.T) 
 func TestOnAChainThatMakesNoBlockOnlyARefusalCostsACall(t *testing.T) {
 	for _, halted := range []bool{false, true} {
 		r := newRig(arbitrumID)
-		r.cfg.Profile.Idling, r.blockAt = chain.MayIdle, r.blockAt+time.Hour
+		r.cfg.Profile.Idling, r.blockAt, r.grantsTests = chain.MayIdle, r.blockAt+time.Hour, true
 		ahead := r.answering(chain.NonceGap)
 		r.node = func(nonces []order.Nonce) (chain.Sent, bool) {
 			sent, _ := ahead(nonces)
@@ -228,12 +262,7 @@ func TestOnAChainThatMakesNoBlockOnlyARefusalCostsACall(t *testing.T) {
 			return sent, halted
 		}
 		r.offer(1)
-		for served := range uint64(55) {
-			r.state.Progress = &wire.Progress{Served: [3]uint64{r.head.Number + served}}
-			r.tell()
-			r.run(time.Second)
-		}
-		if r.hasNoop(0) == halted {
+		if r.run(55 * time.Second); r.hasNoop(0) == halted {
 			t.Errorf("with halted %v, it has %d attempts", halted, len(r.orders[0].Attempts))
 		}
 	}

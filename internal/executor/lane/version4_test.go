@@ -60,9 +60,9 @@ func TestOpenBug46BeforeVersion5TheOnlyCallOfAnAddressIsCleared(t *testing.T) {
 	}
 }
 
-func TestOpenBug46ARefusedCallIsClearedUnderALeaderOfVersion4(t *testing.T) {
-	knownbug.Expect(t, 46)
+func TestARefusedCallIsClearedUnderALeaderOfVersion4(t *testing.T) {
 	r := afterACall(simulatedID)
+	r.state.Arbitrates = false
 	r.world, r.refuses = version4Rig{r}, func(tx *types.Transaction) bool { return ofCalls(tx) && tx.Nonce() > 0 }
 	r.offer(1)
 	if r.run(time.Minute); !r.hasNoop(1) {

@@ -72,7 +72,7 @@ func (l *Line) Take(s *Slot, o *order.Order, v *View) bool {
 	}
 	passes, bump := l.passes+int(int64(attempt.Checked.Number-v.Cursor)), attempt.Kind == order.FeeBump
 	*s = Slot{Order: o, Attempt: attempt, Gas: attempt.Fees.Gas, AnsweredAt: s.AnsweredAt, signedAt: s.signedAt, lost: s.lost, passes: passes, raised: s.raised, raisedAt: s.raisedAt,
-		Suspect: s.Suspect && bump, Ignored: s.Ignored && bump, Hangs: s.Hangs && bump}
+		Suspect: s.Suspect && bump, Ignored: s.Ignored && bump, Hangs: s.Hangs && bump, refusals: refusals{inARow: s.refusals.inARow}}
 	if late := attempt.At.Sub(o.Attempts[0].At) >= patience-time.Second; !s.raised && late && attempt.Fees.Tip/2 >= v.tipAt(o) {
 		s.raised, s.raisedAt = true, v.Now
 	}
@@ -133,7 +133,9 @@ func (l *Line) Resume(slots []*Slot, saved wire.Stall, v *View) {
 	}
 	if first.Nonce == saved.Nonce {
 		l.skips, l.sinceAt, slots[0].Ignored = saved.Skips, v.Now-v.blockTimes(uint64(saved.Skips)), saved.Ignored
-		l.suspected, slots[0].Suspect, slots[0].Hangs = max(-saved.Clearing, 0), saved.Clearing < 0, saved.Ignored
+		if slots[0].Hangs = saved.Ignored; saved.Clearing < 0 {
+			l.suspected, slots[0].Suspect = actsWithin-saved.Clearing, true // A takeover takes about that long.
+		}
 	}
 	l.inherited = &inheritance{lost: l.lost, skips: l.skips, attempts: len(first.Attempts)}
 	l.resumed, l.unseen = true, min(above(v.Cursor, max(l.since, saved.Block)), uint64(max(takeover/v.Profile.BlockTime, 1)))

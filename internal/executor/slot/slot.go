@@ -78,6 +78,7 @@ type Slot struct {
 	// Renew asks for another attempt of a no-op, for the sake of new bytes.
 	Renew bool
 
+	refusals refusals
 	// signedAt is when the slot was opened, and lost the line's count then.
 	signedAt, lost time.Duration
 	// passes is the line's count at the block on which Attempt was priced.

@@ -1,6 +1,7 @@
 package dst
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -89,35 +90,40 @@ func TestALoneLaneClearsARefusedCallThroughTakeovers(t *testing.T) {
 	})
 }
 
-func TestCallsThatASequencerRefusesOnEveryLaneAreCleared(t *testing.T) {
-	scenario(t, sequencer, func(w *world, c *modelChain) {
-		c.refuses = calls
-		since := w.now
-		for key := range maxKeys {
-			sendOnLane(w, c, key)
-		}
-		cleared := func() bool { return slices.Min(c.head.nonces[:]) > 0 }
-		require(w.until(since+gapLimit-w.now, cleared), "the nonces are %v", c.head.nonces)
-	}, withKeys(maxKeys))
+func clearsEveryLane(w *world, c *modelChain) {
+	c.refuses = calls
+	clearsACallOnEachLane(w, c)
 }
 
-// The lanes that wait for the first one's no-op have one block left for their own.
-func TestOpenBug46CallsRefusedOnEveryLaneAreClearedThoughASlowBlockLeavesANoopOut(t *testing.T) {
-	knownbug.Expect(t, 46)
-	pacedScenario(t, sequencer, 12*time.Second, func(w *world, c *modelChain) {
-		c.refuses = calls
-		since, before := w.now, c.head.nonces
-		for key := range maxKeys {
-			sendOnLane(w, c, key)
-		}
-		w.await("the first no-op", func() bool { return c.head.nonces != before })
-		last := c.head.Number
-		c.shunned = func(*transaction) bool { return c.head.Number == last }
-		for key := range maxKeys {
-			cleared := func() bool { return c.head.nonces[key] > before[key] }
-			require(w.until(since+gapLimit-w.now, cleared), "the nonces are %v", c.head.nonces)
-		}
-	}, withKeys(maxKeys))
+func clearsACallOnEachLane(w *world, c *modelChain) {
+	since, before := w.now, c.head.nonces
+	for key := range w.keys {
+		sendOnLane(w, c, key)
+	}
+	for key := range w.keys {
+		require(w.until(since+gapLimit-w.now, func() bool { return c.head.nonces[key] > before[key] }), "the nonces are %v", c.head.nonces)
+	}
+}
+
+func TestCallsThatASequencerRefusesOnEveryLaneAreCleared(t *testing.T) {
+	scenario(t, sequencer, clearsEveryLane, withKeys(maxKeys))
+}
+
+func TestCallsRefusedOnEveryLaneAreClearedThoughASlowBlockLeavesANoopOut(t *testing.T) {
+	for tenths := 0; tenths < 10; tenths += 3 {
+		t.Run(fmt.Sprint(tenths), func(t *testing.T) {
+			pacedScenario(t, sequencer, 12*time.Second, func(w *world, c *modelChain) {
+				w.run(c.BlockTime * time.Duration(tenths) / 10)
+				var first [maxKeys]uint64
+				c.shunned = func(tx *transaction) bool { // Each lane's no-op misses its first block.
+					key := keyOf(tx.from)
+					first[key] = cmp.Or(first[key], c.head.Number)
+					return first[key] == c.head.Number
+				}
+				clearsEveryLane(w, c)
+			}, withKeys(maxKeys))
+		})
+	}
 }
 
 // lostBehindNonceChecks returns how many sound calls, one on each lane, are lost while nodes check nonces and pass nothing on.
@@ -166,8 +172,61 @@ func TestOpenBug32NodesThatCheckNoncesAndPassNothingOnCostNoCall(t *testing.T) {
 	})
 }
 
-func TestOpenBug46ALoneLaneClearsACallThatAnIdleSequencerRefuses(t *testing.T) {
+// A halt looks the same, and would stop every lane too.
+func TestOpenBug46CallsThatAnIdleSequencerRefusesOnEveryLaneAreCleared(t *testing.T) {
 	knownbug.Expect(t, 46)
+	scenario(t, idleRollup, clearsEveryLane, withKeys(2))
+}
+
+func TestAHaltedSequencerThatRefusesEveryLaneCostsNoCall(t *testing.T) {
+	scenario(t, idleRollup, func(w *world, c *modelChain) {
+		c.halted = true
+		w.after(150*time.Second, func() { c.halted = false })
+		require(lostBehindNonceChecks(w, c, 150*time.Second) == 0, "one is lost")
+	}, withKeys(2))
+}
+
+func TestCallsAreClearedOnEveryLaneWhereNodesRefuseTheirProbesToo(t *testing.T) {
+	for _, pace := range []time.Duration{blockTime, 2 * time.Second, slowBlockTime} {
+		t.Run(pace.String(), func(t *testing.T) {
+			pacedScenario(t, publicPool, pace, func(w *world, c *modelChain) {
+				mineOnEveryLane(w, c)
+				c.refuses = func(tx *transaction) bool { return calls(tx) || tx.nonce > c.head.nonces[keyOf(tx.from)] }
+				clearsACallOnEachLane(w, c)
+			}, withKeys(maxKeys))
+		})
+	}
+}
+
+func mineOnEveryLane(w *world, c *modelChain) {
+	var specs []*order.Spec
+	for key := range w.keys {
+		specs = append(specs, sendOnLane(w, c, key))
+	}
+	w.awaitState(order.Included, specs...)
+}
+
+func TestALongOutageBehindNodesThatValidateCostsOneCallAtWorst(t *testing.T) {
+	for busy, most := range map[int]int{1: 0, maxKeys: 1} {
+		t.Run(fmt.Sprint(busy, " busy"), func(t *testing.T) {
+			scenario(t, publicPool, func(w *world, c *modelChain) {
+				mineOnEveryLane(w, c)
+				c.refuses, w.beyondRemedy = everything, true
+				var specs []*order.Spec
+				for key := range busy {
+					specs = append(specs, sendOnLane(w, c, key))
+				}
+				w.run(150 * time.Second)
+				kept := slices.DeleteFunc(specs, func(s *order.Spec) bool { return w.order(s).Failure != nil })
+				require(busy-len(kept) <= most, "%d are kept", len(kept))
+				c.refuses = func(*transaction) bool { return false }
+				w.runsWithoutNoop(kept...)
+			}, withKeys(maxKeys))
+		})
+	}
+}
+
+func TestALoneLaneClearsACallThatAnIdleSequencerRefuses(t *testing.T) {
 	scenario(t, idleRollup, clearsACallThatASequencerRefuses, withKeys(1))
 }
 
@@ -190,9 +249,7 @@ func TestOtherLanesShowInTimeOnSlowBlocksThatACallIsRefused(t *testing.T) {
 	}
 }
 
-// Each new holder gathers its own proof, and has to see a block missing.
-func TestOpenBug46ARefusedCallIsClearedInTimeThroughTakeoversOnASlowIdleChain(t *testing.T) {
-	knownbug.Expect(t, 46)
+func TestARefusedCallIsClearedInTimeThroughTakeoversOnASlowIdleChain(t *testing.T) {
 	pacedScenario(t, idlePool, 12*time.Second, func(w *world, c *modelChain) {
 		c.refuses = calls
 		since := w.now
@@ -219,15 +276,21 @@ func TestARefusedCallIsClearedInTimeThroughTakeoversOnSlowBlocks(t *testing.T) {
 	}, withKeys(2))
 }
 
-// The only other lane's probe is refused too, as it would be in an outage.
-func TestOpenBug46ARefusedCallIsClearedBesideOnlyABannedAddress(t *testing.T) {
+func clearsACallBesideBannedAddresses(w *world, c *modelChain) {
+	c.refuses = func(tx *transaction) bool { return tx.from != keyAddress(0) || calls(tx) }
+	since := w.now
+	sendOnLane(w, c, 0)
+	w.fills(c, 1, since)
+}
+
+func TestARefusedCallIsClearedBesideOnlyABannedAddress(t *testing.T) {
+	scenario(t, sequencer, clearsACallBesideBannedAddresses, withKeys(2))
+}
+
+// Two other lanes' probes are refused too, as they would be in an outage.
+func TestOpenBug46ARefusedCallIsClearedBesideOnlyTwoBannedAddresses(t *testing.T) {
 	knownbug.Expect(t, 46)
-	scenario(t, sequencer, func(w *world, c *modelChain) {
-		c.refuses = func(tx *transaction) bool { return tx.from == keyAddress(1) || calls(tx) }
-		since := w.now
-		sendOnLane(w, c, 0)
-		w.fills(c, 1, since)
-	}, withKeys(2))
+	scenario(t, sequencer, clearsACallBesideBannedAddresses, withKeys(3))
 }
 
 func TestAFreeLaneThatNodesRefuseDoesNotKeepOthersFromProbing(t *testing.T) {

@@ -57,7 +57,7 @@ func (ln *laneState) detach(l *Leader) {
 }
 
 func (ln *laneState) header() *wire.LaneState {
-	return &wire.LaneState{Lane: *ln.state, Chain: *ln.chain.state, Prices: ln.chain.queue.Prices()}
+	return &wire.LaneState{Lane: *ln.state, Chain: *ln.chain.state, Prices: ln.chain.queue.Prices(), Arbitrates: true}
 }
 
 // journal admits a signer's write. What it refuses never reaches the log or anyone else.
