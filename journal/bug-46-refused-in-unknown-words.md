@@ -122,6 +122,7 @@ Those answers are exactly those of the first case above, so one of the two had t
 On real processes such an outage of 100 s cost 1 of 40 orders. One of 120 s in which 1% of sends got through cost none, nor did 42 s behind nodes that check nonces.
 
 **My first version** gave up the next call as soon as the test's no-op got through by luck, since the time of the outage had counted against it too. A test that nodes refuse now clears that count: `TestATestThatIsMinedLateCostsNoCallBehindIt`.
+A sweep of four kinds of chain, four paces and seven faults then found that a restarted executor took an old transaction of another lane for a lucky one, and made no test: `TestALateRestartDoesNotPutOffTheTest`.
 
 ## What is left
 
@@ -135,3 +136,7 @@ A no-op that does not end it was **not tried**: the ledger would have to take a 
 | No other lane is mined, and nodes refuse two other lanes' no-ops, or another lane's test, as they would from banned addresses. | Cleared it, and lost a call on each lane in an outage | `TestOpenBug46ARefusedCallIsClearedBesideOnlyTwoBannedAddresses` |
 
 The last two wait by choice. Halts and outages of a sequencer are common, while these refusals need every lane to be hit at once, and the wait then holds up little that could be sent.
+
+Nodes that refuse whatever is ahead of its turn refuse a sound call behind a refused one too. So each call of a line is found only in its turn, and takes about 2 s and a block, which can pass 60 s in all.
+**No fix is possible** that spares the sound ones, which the release gave up with the rest. `TestOpenBug46ALineOfRefusedCallsIsClearedWhereNodesRefuseWhateverIsAhead` is expected to fail.
+The same sweep cleared a line at one call a block on a sequencer with blocks of 6 s or more. No such chain is known, and a fix was **not tried**.

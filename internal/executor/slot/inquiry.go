@@ -135,7 +135,7 @@ func (q *Inquiry) Follow(first *Slot, hasProbe bool, l *Line, v *View) {
 		return
 	}
 	switch served := slices.Max(v.Progress.Served[:]); {
-	case !first.Suspect || l.suspectFor(v) < tryHolders || v.Now-e.fromAt > ProbePeriod+2*v.Profile.BlockTime:
+	case !first.Suspect || l.suspectFor(v) < tryHolders || e.fromAt == 0 || v.Now-e.fromAt > ProbePeriod+2*v.Profile.BlockTime:
 		e.witnesses, e.lucky = 0, e.lucky || e.witnesses > 0
 	case served >= e.from:
 		e.witnesses++

@@ -190,12 +190,35 @@ func TestCallsAreClearedOnEveryLaneWhereNodesRefuseTheirProbesToo(t *testing.T) 
 	for _, pace := range []time.Duration{blockTime, 2 * time.Second, slowBlockTime} {
 		t.Run(pace.String(), func(t *testing.T) {
 			pacedScenario(t, publicPool, pace, func(w *world, c *modelChain) {
-				mineOnEveryLane(w, c)
-				c.refuses = func(tx *transaction) bool { return calls(tx) || tx.nonce > c.head.nonces[keyOf(tx.from)] }
+				refusesCallsAndProbes(w, c)
 				clearsACallOnEachLane(w, c)
 			}, withKeys(maxKeys))
 		})
 	}
+}
+
+func refusesCallsAndProbes(w *world, c *modelChain) {
+	mineOnEveryLane(w, c)
+	c.refuses = func(tx *transaction) bool { return calls(tx) || tx.nonce > c.head.nonces[keyOf(tx.from)] }
+}
+
+func TestALateRestartDoesNotPutOffTheTest(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		refusesCallsAndProbes(w, c)
+		w.after(48*time.Second, w.restartExecutors)
+		clearsACallOnEachLane(w, c)
+	})
+}
+
+// Such nodes refuse a sound call behind a refused one too, so each is found only in its turn.
+func TestOpenBug46ALineOfRefusedCallsIsClearedWhereNodesRefuseWhateverIsAhead(t *testing.T) {
+	knownbug.Expect(t, 46)
+	pacedScenario(t, publicPool, 2*time.Second, func(w *world, c *modelChain) {
+		refusesCallsAndProbes(w, c)
+		since := w.now
+		w.awaitState(order.Sent, w.submitPlain(c, 8)...)
+		w.fills(c, 9, since)
+	})
 }
 
 func mineOnEveryLane(w *world, c *modelChain) {
