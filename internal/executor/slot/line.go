@@ -72,7 +72,7 @@ func (l *Line) Take(s *Slot, o *order.Order, v *View) bool {
 	}
 	passes, bump := l.passes+int(int64(attempt.Checked.Number-v.Cursor)), attempt.Kind == order.FeeBump
 	*s = Slot{Order: o, Attempt: attempt, Gas: attempt.Fees.Gas, AnsweredAt: s.AnsweredAt, signedAt: s.signedAt, lost: s.lost, passes: passes, raised: s.raised, raisedAt: s.raisedAt,
-		Suspect: s.Suspect && bump, Ignored: s.Ignored && bump, Hangs: s.Hangs && bump, refusals: refusals{inARow: s.refusals.inARow}}
+		Suspect: s.Suspect && bump, Ignored: s.Ignored && bump, Hangs: s.Hangs && bump, AwaitedTag: s.AwaitedTag, refusals: refusals{inARow: s.refusals.inARow}}
 	if late := attempt.At.Sub(o.Attempts[0].At) >= patience-time.Second; !s.raised && late && attempt.Fees.Tip/2 >= v.tipAt(o) {
 		s.raised, s.raisedAt = true, v.Now
 	}

@@ -24,12 +24,20 @@ const (
 //   - a later one has an obstacle, or is shut out of a raise as the one ahead was, and so would block as soon as that one's no-op is mined.
 func (l *Line) overdue(s *Slot, v *View) bool {
 	switch {
-	case l.first == nil || l.blocked(s, v) < v.inTime(patience):
+	case l.first == nil || l.blocked(s, v) < v.inTime(s.patience()):
 		return false
 	case s == l.first:
 		return l.Standing == Skipped && l.failedTrial(v)
 	}
 	return !l.first.isCall() && (s.obstacle(v) != nil || l.shut && s.isShut() && !v.Paused)
+}
+
+// patience returns how long a call may block its lane. One that waits for another lane must outlast the clearing of that one.
+func (s *Slot) patience() time.Duration {
+	if s.AwaitedTag {
+		return lastResort
+	}
+	return patience
 }
 
 // failedTrial reports whether the first slot has been skipped often enough, after all that could be done for it.

@@ -75,6 +75,8 @@ type Slot struct {
 	Lapsed, Barred *order.Failure
 	// Shut means that it is Barred by signers or endpoints, and not by the chain's state, which the calls ahead of it may change.
 	Shut bool
+	// AwaitedTag means that its check has failed while an earlier call of its tag was not mined.
+	AwaitedTag bool
 	// Renew asks for another attempt of a no-op, for the sake of new bytes.
 	Renew bool
 

@@ -9,6 +9,27 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
+// The first call's lane is cleared only after the usual 25 s, so the second must wait for longer than those.
+func TestACallOutlastsTheClearingOfTheLaneThatItsTagWaitsFor(t *testing.T) {
+	for _, pace := range []time.Duration{blockTime, 2 * time.Second} {
+		t.Run(pace.String(), func(t *testing.T) {
+			pacedScenario(t, publicPool, pace, func(w *world, c *modelChain) {
+				other, opening, closing := w.newOrder(c, 1), w.newOrder(c, 0), w.newOrder(c, 0)
+				other.Signer, opening.Signer, closing.Signer = new(keyAddress(0)), new(keyAddress(0)), new(keyAddress(1))
+				closing.Preconditions = []order.Condition{*condition(readPosition, 0, order.Ne, 0)}
+				w.submit(other, opening)
+				w.awaitState(order.Included, other, opening)
+				w.submit(closing)
+				w.awaitState(order.Included, closing)
+				c.shunned = func(tx *transaction) bool { return tx.from == keyAddress(0) && tx.nonce == 0 && calls(tx) }
+				c.reorg(finalityBlocks, false)
+				w.fails(order.Unincludable, other)
+				w.runsWithoutNoop(opening, closing)
+			}, threeKeys)
+		})
+	}
+}
+
 func TestOpenBug43AStuckLaneFailsNoOrderOfAnotherThroughItsTag(t *testing.T) {
 	knownbug.Expect(t, 43)
 	scenario(t, publicPool, func(w *world, c *modelChain) {
@@ -21,7 +42,7 @@ func TestOpenBug43AStuckLaneFailsNoOrderOfAnotherThroughItsTag(t *testing.T) {
 		}
 		w.configure(wire.Configure{Lane: w.lanes[0], Mode: order.Paused})
 		c.reorg(finalityBlocks, false)
-		w.run(35 * time.Second)
+		w.run(50 * time.Second)
 		w.resume(c)
 		w.confirms(opening, closing)
 	}, threeKeys)
