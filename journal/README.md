@@ -145,6 +145,7 @@ Each has who found it, its cause, its fix and what that cost. The README lists [
 | [119](bug-119-by-hand-ahead-of-the-follower.md) | A stop that fired while the follower caught up repeated a call that was sent by hand |
 | [120](bug-120-long-prefix-cancel.md) | A long cancellation by prefix is never answered |
 | [121](bug-121-behind-on-an-orphan.md) | An endpoint that was behind on an orphan halted the chain |
+| [122](bug-122-slow-checks-never-sent.md) | A call whose checks took over a second was signed and never sent |
 | [123](bug-123-forbidden-order-in-a-replay.md) | A 403 for one order kept a replay from ever finishing |
 | [124](bug-124-adoption-file-separators.md) | The adoption file could not have semicolons or tabs |
 | [125](bug-125-upgrade-shuts-out-the-backup.md) | An upgrade shut out a backup of the old build |

@@ -85,6 +85,8 @@ On real processes, with one key, such an order was still queued after 105 s befo
 
 ## What is left
 
+**No fix is possible** for any of these three, since each gives exactly the answers of a case that needs the opposite.
+
 If no order for any other contract is at hand, the gap stays. No rule can close it and still lose no call to an outage: the lane gets exactly the answers of the case "no call can be run" in
 `TestTimeInWhichALaneCannotActCostsNoCall`, which must lose nothing. The gap then holds up only orders that could not be checked either. `TestOpenBug32AGapClosesThoughNoKnownCallCanBeChecked` is expected to fail.
 

@@ -22,11 +22,6 @@ in place of tests that demanded the old rule. `TestARaiseGetsItsTimeOnAChainThat
 That case blocks its lanes with too low a gas limit, which no longer holds a lane. I ran it before that change, and it now needs another blocker.
 
 **Cost.** One span of 60 s clears 128 ignored calls with 250 ms blocks, 28 with 1 s blocks and 12 with 2 s blocks. With 12 s blocks each after the first takes 36 s, so a lane of 16 takes ten minutes.
-The one-block trial still loses the first sound call behind a long line if a builder passes it over just then: `TestOpenBug33ASoundCallInALongLineOutlastsOneBlockThatPassesItOver` is expected to fail.
-No rule spares it and clears 128 in time, since that call looks like an ignored one, and the 35 s after the first no-op hold 140 blocks, not 256.
-
-**Still open.** A whole line of ignored calls on 12 s blocks outlasts the 60 s. [No rule can clear it and spare sound calls](slot-decision.md#with-12-s-blocks), since a block reveals one call and there are five.
-`TestOpenBug33ALineOfIgnoredCallsOnSlowBlocksIsClearedInTime` is expected to fail.
 
 ## A line of forbidden or unreadable calls
 
@@ -51,8 +46,13 @@ The search now starts with three calls, and goes on only as far as it finds trou
 
 **Cost.** A few sound calls behind a shut one pay twice the market's tip. A shut call behind it is given up although a pool may hold it, and miners might have taken it.
 
-**Still open:** a line of calls whose checks each run out of time. A lane makes one check at a time, and needs several of each call alone, so 60 s clear about 22.
-Checks side by side would mend it, but they would slow the endpoint by which the lane tells an outage, and I did not build that. `TestOpenBug33ALineOfCallsWhoseChecksAllTimeOutIsClearedTogether` is expected to fail.
-
 **Two tests were looser than they needed to be,** as the same tester found. `timeGaps` restarted the clock for any `unincludable` no-op while miners shun, and now does so only for a call that they shunned.
 `TestAnOrdersOwnMaxFee` gives its third call 48 s more than the first two. A second model found that right: miners ignore that call, so it needs a trial of its own.
+
+## What is left
+
+| Part | | Test, expected to fail |
+|---|---|---|
+| A line of ignored calls on 12 s blocks outlasts the 60 s | **No fix is possible** that [spares sound calls](slot-decision.md#with-12-s-blocks), since a block reveals one call and there are five. | `TestOpenBug33ALineOfIgnoredCallsOnSlowBlocksIsClearedInTime` |
+| The one-block trial loses the first sound call behind a long line, if a builder passes it over just then | **No fix is possible** that also clears 128 in time. That call looks like an ignored one, and the 35 s after the first no-op hold 140 blocks, not 256. | `TestOpenBug33ASoundCallInALongLineOutlastsOneBlockThatPassesItOver` |
+| A line of calls whose checks each run out of time | **Tried and failed.** A lane makes one check at a time, and 60 s clear 8 of 400. Giving a call up for one such check, in place of three, cleared only 22. Checks side by side were **not tried**: they would slow the endpoint by which the lane tells an outage. | `TestOpenBug33ALineOfCallsWhoseChecksAllTimeOutIsClearedTogether` |

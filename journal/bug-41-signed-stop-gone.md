@@ -12,16 +12,24 @@
 
 **Cost.** A stop that has lapsed for good holds its lane for 5 s, and a copy that a pool still has can be mined for that much longer.
 
-## Still open
+## An attempt: the same key again
 
-A key never gets a second nonce, and a nonce must be used within 60 s. So some length of trouble ends any signed stop, and only a new key can try again. `rearm` does that.
-It cannot be the default, since a client that places the failed stop again would then trade twice.
+A nonce must be used within 60 s, and a trouble may last longer. So no length of wait saves a signed stop, and a longer one leaves a pooled copy minable on a false precondition for longer. Only a second nonce can.
+`rearm` gives that to a new key. It cannot be the default, since a client that places the failed stop again, as the manual says, would trade twice.
 
-| Part | Test, expected to fail |
-|---|---|
-| A precondition or simulation that fails for over 5 s | `TestOpenBug41ASignedStopOutlastsAFalsePrecondition` |
-| A fee past its `max_fee` for 25 s | `TestOpenBug41ASignedStopOutlastsAFeePastItsLimit` |
-| A revert on chain, as on a price that has aged. Even `rearm` gives no successor, since the manual calls a new key safe after `reverted`. A client that follows it would trade twice beside a successor, so this needs a new option, which I did not try. | `TestOpenBug41AStopThatRevertsOnChainIsTriedAgain` |
+So I built the other design, as a few lines in the ledger's `end`, which were not kept. Once a stop's no-op or revert is final, the same key goes back to rest. On real processes, with a precondition that was false for 13 s:
 
-No length of wait mends the first two. A trouble may outlast the 60 s, and until then the lane cannot tell it from one that is about to end. A longer grace also leaves a pooled copy minable on a false precondition for longer.
-One design could mend them: once the no-op is final, return the same key to rest and show no failure, so that no client places it again. That gives a key a second nonce, which the ledger, the recovery, the API and every judge rule out. **It has not been tried.**
+| | Today | The same key again |
+|---|---|---|
+| Nothing else happens | The stop is lost. | It trades once. |
+| The no-op's final block is then reorganised away, and a miner has kept the first call | It trades once. | **It trades twice.** |
+
+Today a key has at most one effect even if a final block is undone, or endpoints are wrong about finality, because it has one nonce. That promise is the product, so I did not give it up for this.
+
+## What is left
+
+| Part | | Test, expected to fail |
+|---|---|---|
+| A precondition or simulation that fails for over 5 s | **Tried and failed,** as above | `TestOpenBug41ASignedStopOutlastsAFalsePrecondition` |
+| A fee past its `max_fee` for 25 s | **No fix is possible** within one nonce, and a second has the same flaw. | `TestOpenBug41ASignedStopOutlastsAFeePastItsLimit` |
+| A revert on chain, as on a price that has aged | The same. Even `rearm` gives no successor, since the manual calls a new key safe after `reverted`, and a client that follows it would trade twice. A new option for that was **not tried**. | `TestOpenBug41AStopThatRevertsOnChainIsTriedAgain` |

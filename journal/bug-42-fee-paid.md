@@ -27,4 +27,6 @@ And each order was charged for the largest bytes that any feed had given its lan
 `TestAnOrderDoesNotSleepOnTheGasPriceForAnL1Fee` failed first, and `TestAnOrderIsChargedOnlyForItsOwnFeedsBytes` came with the fix. Both of the tester's cases pass on real processes.
 The tester also saw that a wait for an oracle that endpoints refuse was not shown in `status`. It now is, after 3 s: `TestAFeeOracleThatIsRefusedIsWarnedOf`. On real processes the order went on at once when the oracle came back. The warning can outlast that by 90 s, on an executor that asks no more.
 
-**What has no fix.** The L1 fee is set by the block that takes the call, a transaction has no field that caps it, and a signed one cannot be called back. So any margin can be passed: `TestOpenBug42MaxFeeCoversAnL1FeeThatRisesFurther`.
+## What is left
+
+**No fix is possible.** The L1 fee is set by the block that takes the call, a transaction has no field that caps it, and a signed one cannot be called back. So any margin can be passed: `TestOpenBug42MaxFeeCoversAnL1FeeThatRisesFurther`.

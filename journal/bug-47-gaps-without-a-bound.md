@@ -43,11 +43,11 @@ Now, once a call has waited for nearly a block and the head is older than one, i
 
 **Cost.** On such a chain, a lone call that is signed in the first second after a block's time costs a probe although it is mined.
 
-## Still open
+## What is left
 
 | Part | Why | Test, expected to fail |
 |---|---|---|
-| An idle chain with no free lane | With no block and no other sender, nothing tells a halt from an ignored call. Its own no-op would, but signing that ends the order. | `TestOpenBug47ALoneLaneClearsACallThatAnIdleChainIgnores` |
+| An idle chain with no free lane | **No fix is possible.** With no block and no other sender, nothing tells a halt from an ignored call. Its own no-op would, but signing that ends the order. | `TestOpenBug47ALoneLaneClearsACallThatAnIdleChainIgnores` |
 
 **A test that a probe broke.** On a very busy machine, the cascade on anvil made no block for 17 s, and its audit found a transaction that belonged to no order. A pause of 20 s with one call open showed a probe to be such a transaction.
 That audit now accepts one if the journal has it as `fenced`, and it is an empty transfer to its own sender.

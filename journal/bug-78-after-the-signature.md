@@ -1,12 +1,6 @@
 # Bug 78: what a check cannot promise after the signature
 
-**Found** earlier, and listed in the manual. **Open.** One part had an attempt, and the others have none that could work.
-
-| Part | Why | Test, expected to fail |
-|---|---|---|
-| For 60 s a fired stop is bumped without its trigger | Commit b9824eee asks for the trigger before each bump. This test then passes, and in `TestASignedStopHasFired` a wick destroys the stop, [as it once did](independent-check.md). An underpriced stop whose trigger stays false can only be bumped, be ended, or hold its nonce past 60 s. A client that wants it ended can give the trigger as a precondition too. [After a reorg](bug-30-lane-ahead-of-the-store.md) the trigger is now asked for in time. | `TestOpenBug78NoBumpIsSignedOnAFalseTrigger` |
-| A signed call can be mined after its condition has turned false | A transaction has no deadline, and any node may keep it. A no-op only competes with it, and the state can change in the very block that mines it. Only the contract can refuse it. | `TestOpenBug78NoCallRunsAfterItsPreconditionHasTurnedFalse` |
-| A reverted member of an `oco` set holds the others until it is final | Until then a reorg can let the same transaction succeed, and both would trade. Nothing revokes a signed transaction but a final use of its nonce, and putting the second behind it in one lane does not help, since both then run. | `TestOpenBug78ARevertedAlternativeHoldsNoOther` |
+**Found** earlier, and listed in the manual. **Partly fixed.**
 
 ## A slow commit
 
@@ -17,3 +11,24 @@ A call used to go out on a check of up to a second. It now first goes out within
 On real processes, with checks of 350 ms and followers paused for 240 ms, 8 of 10 calls went out 582 to 623 ms after their check began. Now all are checked again, and went out within 124 ms of that.
 
 **Cost.** One more check for a call whose check, signature and commit together outlast `max_check_age`.
+
+## Attempts at a fired stop's trigger
+
+For 60 s a fired stop is bumped or sent again without its trigger. Commit b9824eee asked for it before each bump, and a wick then destroyed the stop.
+I tried two more rules, each one line in `HasFired`, on real processes. A wick fires 100 stops and passes, and no block takes them meanwhile.
+
+| The trigger is asked for | Pools keep the calls | Pools lose them |
+|---|---|---|
+| Not for 60 s, as today | 100 trade | 100 trade |
+| Before every bump and resend | 100 trade | **100 are lost,** as `unincludable` |
+| For the first 15 s, and then not | 100 trade | 100 trade, but cannot go out for those 15 s |
+
+The first column shows that no such rule stops the trade, since the first signature is enough. The strict rule only makes a trader's stop depend on whether a pool or a fee happened to keep its call.
+
+## What is left
+
+| Part | | Test, expected to fail |
+|---|---|---|
+| For 60 s a fired stop is bumped without its trigger | **Tried and failed,** as above. A stop that needs a bump while its trigger is false can only be bumped, be ended, or hold its nonce past 60 s. A client that wants it ended can give the trigger as a precondition too. | `TestOpenBug78NoBumpIsSignedOnAFalseTrigger` |
+| A signed call can be mined after its condition has turned false | **No fix is possible.** A transaction has no deadline, and any node may keep it. A no-op only competes with it, and the state can change in the very block that mines it. Only the contract can refuse it. | `TestOpenBug78NoCallRunsAfterItsPreconditionHasTurnedFalse` |
+| A reverted member of an `oco` set holds the others until it is final | **No fix is possible.** Until then a reorg can let the same transaction succeed, and both would trade. Nothing revokes a signed transaction but a final use of its nonce, and putting the second behind it in one lane does not help, since both then run. | `TestOpenBug78ARevertedAlternativeHoldsNoOther` |
