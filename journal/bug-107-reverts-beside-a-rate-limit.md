@@ -53,4 +53,38 @@ While lanes have little room, any other order that has reverted once lets others
 
 An order without `gas_limit` takes an estimate and two runs of its own on each endpoint, since [shared ones](bug-34-gas-limit-too-low.md) confirmed orders with no trade. With half a send, 100 calls carry under 29 of those.
 A revert takes a plain call from each address, since [bundles](bug-28-bundles.md) changed verdicts and a contract may serve only one address. A hundred take 1,600 calls, which is 27 s of the 60 that are spare, before any canary.
-So neither figure of the release can be had without giving up one of those fixes. Not tried: leaving the two runs out of a first check while many orders revert, which would shorten the sound orders' wait.
+So neither figure of the release can be had without giving up one of those fixes.
+
+**Where the calls go.** A gateway counted one endpoint's calls a second, at 40 orders a second behind a quota of 100. Version 5 signed 18 a second, and the release 40.
+
+| Calls | Version 5 | The release | They buy |
+|---|---|---|---|
+| Estimates | 21 | 41 | The check itself |
+| Runs | 41 | 17 | A limit that hides no trade |
+| Sends | 11 | 18 | |
+| Heads | 5 | 0 | A check of the newest block |
+| Balances | 4 | 0 | No revert for want of funds |
+| Canaries | 6 | 12 | |
+| Following | 12 | 14 | |
+
+The only calls that buy nothing are the runs of a call that reverts.
+
+**Leaving those out did not help.** In commit 54d4a88c, runs waited for their estimate while a rationed endpoint's estimates mostly reverted. These are the sound orders' median waits behind a burst of 100 reverts, on busy cores:
+
+| Calls a second | Without it | With it | The release |
+|---|---|---|---|
+| 100 | 0.8, 1.3 and 1.7 s | 0.2 and 2.7 s | 0.4 s |
+| 60 | 7, 27 and 35 s | 27 and 27 s | 3.5 s |
+
+It saved up to half of the runs, and more estimates took their place. It also seems to have made lanes doubt `eth_simulateV1`, since estimates began to stand in. So it was taken out.
+
+**No test on processes has returned.** I tried one that needs no clock: sound orders must confirm before most of 400 reverts have ended, behind 400 calls a second. The code from before the first fix passed that too, once, in 138 s,
+and timed out once. Today's took 14 to 42 s. Only time tells them apart, so the test would be slow and need a quiet machine.
+
+## What is left
+
+Each is worse than the release, and was chosen over the wrong answers of bugs 28 and 34.
+
+- **Fewer orders without `gas_limit` get through.** *No fix is possible* while each has its own two runs on two endpoints: 40 orders take 120 calls.
+- **Reverting orders end slowly.** *No fix is possible* while a contract may serve only one address: each takes a call from every address.
+- **A burst of reverts holds sound orders** on a very small quota. *Tried and failed*, in commit 54d4a88c.

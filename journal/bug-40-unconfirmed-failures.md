@@ -41,6 +41,8 @@ The contract sees its own address, storage and caller, and its calls to itself a
 
 **Cost.** Three more requests for such calls, and four for estimates.
 
-**What has no fix.** On a node with those words and no state overrides, the order still waits. I know of no such node. `TestOpenBug40ARevertThatIsCalledAnInternalErrorIsConfirmedWithoutStateOverrides` shows it.
+## What is left
+
+**On a node with those words and no state overrides, the order still waits.** *No fix is possible.* I know of no such node. `TestOpenBug40ARevertThatIsCalledAnInternalErrorIsConfirmedWithoutStateOverrides` shows it.
 Without overrides, the only call from the order's sender to its contract is the plain one. A node whose call reverts and a node that has trouble with that call answer it alike, and every other call too, if the contract serves only that sender.
 One must fail the order and the other must not, so no rule is right for both. Waiting is the safe one.

@@ -1,6 +1,6 @@
 # Bug 52: stray errors were learnt as limits
 
-**Found** by independent testers, which were models. Two parts are fixed, and the third for sends alone.
+**Found** by independent testers, which were models. Two parts are fixed, and the third for sends.
 
 **How it showed.** With a gateway's error on 1 request in 100, requests shrank to one call, and up to 513 of 1,200 orders were left unsigned. With "internal error" on 2 in 100, the rate collapsed.
 With half of all sends refused at random as "over rate limit", under 2 orders a second went out.
@@ -36,5 +36,25 @@ A true quota ends it within a request or two, and the next comes a minute later.
 `TestRefusalsThatComeAtAnyRateAreNoLimit` is the open test, which failed until now, with 10% to 70% refused. On real processes the tester's 400 orders confirm in 40 s, where 207 had after 90 s. The control takes 10 s.
 The cost is more refusals under a true quota that refuses only sends: 37 a second for 23, with 16 processes on 40 a second.
 
-**What is open.** If reads are refused too, a trial would take their quota if that is true, so none is made, and sends still crawl: `TestOpenBug52RefusalsOfReadsAndSendsThatComeAtAnyRateAreNoLimit`. They also do if nine in ten are refused.
-In the model, with 1% to 3% refused, it can take minutes before the rate falls far enough for a trial, and 20 to 70 of 200 sends a second get through meanwhile.
+**Where reads are refused too,** no trial was made, since I feared that it would take their part of a true quota. I had not measured that. In a model of 1, 3 and 16 processes on quotas of 40, 100 and 250, with 20 reads a second,
+trials cost at most 0.8 reads a second. So that exception is deleted. `TestRefusalsOfReadsAndSendsThatComeAtAnyRateAreNoLimitOnSends` takes the place of the open test, which failed until now.
+`TestTrialsLeaveReadsTheirPartOfATrueQuota` replaces the test that a refused read ends a trial.
+
+These are the orders that were mined, of 2,400 in a minute, on real processes with one run each:
+
+| Both endpoints refuse | Before | After | The release |
+|---|---|---|---|
+| A fifth of requests | 703 | 2,062 | 1,545 |
+| The same, for orders without `gas_limit` | | 2,400 | 291 |
+| 30% of calls | 470 | 1,588 | |
+| What is over 60 calls a second | 993 | 1,127 | |
+| What is over 100, for orders without `gas_limit` | 1,228 | 1,176 | |
+
+The cost is more refusals where many processes share a true quota. In the model's worst case, 16 on 100 a second, they rose from 11 a second to 182, and as many sends got through.
+
+## What is left
+
+- **Checks are held to 30 to 40 calls a second** on each executor, if reads are refused at random. *Not tried.* A trial for reads would flood a true quota with checks that are thrown away, which is [bug 108](bug-108-checks-that-use-up-a-quota.md).
+  `TestOpenBug52RefusalsOfReadsThatComeAtAnyRateAreNoLimitOnChecks` shows it.
+- **Sends crawl until a trial begins,** which takes 10 s or more, and for good if nine in ten are refused. *Tried and failed:* the three quicker rules above. With 1% to 3% refused it takes minutes in the model,
+  which gets 20 to 70 of 200 sends a second through meanwhile. On real processes, with 2% of requests refused, all of 100 orders a second got through. `TestOpenBug52SendsDoNotCrawlBeforeATrial` shows it.

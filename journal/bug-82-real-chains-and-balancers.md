@@ -12,6 +12,10 @@ I ran the tester's case once after [bug 24](bug-24-one-endpoint-believed-alone.m
 With heads going astray too, it halted within 6 s. On real processes, with 7 in 10 reads by number astray on both endpoints, the chain halted in 3 of 171 samples, and in 0 of 173 without the change. That is one run of each.
 My guess is that the repeated reads gave the two more chances to agree on the fork, wherever a header had been missed. With all reads astray, orders waited about a minute either way. It was not kept.
 
-**Real chains.** Nitro's simulations leave out L1 gas. Monad charges the whole limit. HyperEVM and reth keep few transactions of a sender. A private relay may not take a no-op. None of those clients can be run here, and these have no test.
+**Raft's local reply** to an append is still delivered before the write is durable. Votes and acknowledgements are held until it is, in `internal/store/replica/consensus/writes.go`: `hold`, and no failure is known. It has no test of its own.
 
-**Raft's local reply** to an append is still delivered before the write is durable. Votes and acknowledgements are held until it is, in `internal/store/replica/consensus/writes.go`: `hold`, and no failure is known. It has no test of its own either.
+## What is left
+
+- **A halt without cause** behind such balancers: *tried and failed*, as above. Asking for the old final block by its hash was *not tried*.
+- **The wait** behind them: *no fix is possible* where most reads go astray. Two endpoints then agree on each fork in turn, and either may be the chain. Ending orders on one would be a guess.
+- **Real chains:** *not tried.* Nitro's simulations leave out L1 gas. Monad charges the whole limit. HyperEVM and reth keep few transactions of a sender. A private relay may not take a no-op. None of those clients was run, and these have no test.

@@ -144,9 +144,6 @@ func (b *Budget) Took(calls int, sends, refused bool, retryAfter time.Duration, 
 	if !refused {
 		return
 	}
-	if !sends && b.trial.running(now) {
-		b.endTrial(now)
-	}
 	if b.Rest(now) == 0 && (!sends || retryAfter > 0) { // Requests that are refused together count once.
 		b.rest = min(max(2*b.rest, minRest), maxRest)
 		b.restUntil = now.Add(max(b.rest, min(retryAfter, maxRetryAfter)))

@@ -6,7 +6,7 @@ import (
 )
 
 // Some endpoints refuse a share of sends in a rate limit's words, however few they get. Cuts would then end in a crawl. So once
-// cuts have long failed to end the refusals, the limit is lifted on trial. A true quota then refuses a larger share, or reads too.
+// cuts have long failed to end the refusals, the limit is lifted on trial. A true quota then refuses a larger share.
 
 const (
 	// A trial begins once sends have been limited for strayPatience, and their rate has fallen to a crawl or to a strayFall of its height.
@@ -47,7 +47,7 @@ func (b *Budget) considerTrial(now time.Time) {
 	}
 	t.height = max(t.height, b.sends.perSecond)
 	fallen := b.sends.perSecond <= max(t.height/strayFall, crawl) && now.Sub(b.firstCut) >= strayPatience
-	if fallen && t.tried > 0 && now.Sub(b.refused) >= limitLasts && !now.Before(t.notBefore) {
+	if fallen && t.tried > 0 && !now.Before(t.notBefore) {
 		// Few sends give a rough share.
 		borne := min(t.refused/t.tried+1/math.Sqrt(t.tried)+strayMargin, mostStray)
 		*t, b.sends.end = trial{until: now.Add(limitLasts), held: b.sends.perSecond, borne: borne}, now
