@@ -25,3 +25,10 @@ Giving a successor for every no-op that the journal lacks was rejected: outside 
 **Cost.** The order's `failed` event comes a second time, now with its successor.
 
 On processes the stop got its successor and traded once, and did not if it was listed as failed.
+
+## A deadline that passed before the restore
+
+An independent tester, a model, let such an order's `expires_at` pass between its successor's trade and the restore. The restored order expired first, and so got no successor back.
+It ended as `nonce_taken` under a new webhook ID, and the adoption's `confirmed` was dropped as a repeat, so a receiver's last word on a stop that had traded was `failed`.
+
+During a recovery an expired order now gets its successor too, which can only be adopted or expire. `TestAStopThatExpiredAfterItsLostNoopHasTheSuccessorThatMayHaveRun` failed first. On real processes the receiver's books now equal the control's.

@@ -76,7 +76,9 @@ func (l *Ledger) nameSuccessor(o *order.Order) {
 // A lost history may have signed that, and given it a successor. Only no-ops are not recorded as outside transactions.
 func (l *Ledger) lostItsNoop(o *order.Order) bool {
 	hash := o.Inclusion.Hash
-	return l.version >= 5 && o.Spec.Rearm > 0 && (o.Failure == nil || o.Failure.Reason == order.Fenced || wantsSuccessor(o)) &&
+	// The successor of one that has expired since is barred, and only waits to be adopted.
+	expiredSince := l.Recovering() && o.Failure != nil && o.Failure.Reason == order.Expired && o.ExpiredAt(l.time.Earliest)
+	return l.version >= 5 && o.Spec.Rearm > 0 && (o.Failure == nil || o.Failure.Reason == order.Fenced || expiredSince || wantsSuccessor(o)) &&
 		hash != (common.Hash{}) && l.OutsideByHash(o.Spec.ChainID, hash) == nil
 }
 
