@@ -134,8 +134,12 @@ func (q *Inquiry) Follow(first *Slot, hasProbe bool, l *Line, v *View) {
 		e.taken = enoughPassed
 		return
 	}
+	soon := ProbePeriod + 2*v.Profile.BlockTime
+	if e.fromAt == 0 { // A new holder counts the last witness of the one before.
+		e.from, e.fromAt = max(l.since+1, above(v.Cursor, uint64(soon/v.Profile.BlockTime))), v.Now
+	}
 	switch served := slices.Max(v.Progress.Served[:]); {
-	case !first.Suspect || l.suspectFor(v) < tryHolders || e.fromAt == 0 || v.Now-e.fromAt > ProbePeriod+2*v.Profile.BlockTime:
+	case !first.Suspect || l.suspectFor(v) < tryHolders || v.Now-e.fromAt > soon:
 		e.witnesses, e.lucky = 0, e.lucky || e.witnesses > 0
 	case served >= e.from:
 		e.witnesses++
