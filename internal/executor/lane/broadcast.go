@@ -104,7 +104,7 @@ func (b *broadcast) backOff() time.Duration {
 // sendable reports whether a slot may go out as it is. A call that has waited is checked again
 // first, and one that is to be stopped waits for its no-op.
 func (l *Lane) sendable(s *openSlot) bool {
-	if s.Attempt.Kind == order.Noop || s.Order.State == order.Confirmed {
+	if s.Attempt.Kind == order.Noop || s.Order.State == order.Confirmed && !l.stranded(s) {
 		return true
 	}
 	lifetime := l.cfg.MaxCheckAge // The leader has tested that age, but before the commit, which may be slow.

@@ -264,3 +264,23 @@ func TestAfter(t *testing.T) {
 		require(w.order(entry).State == order.Included, "it waited until the entry was %s", w.order(entry).State)
 	})
 }
+
+func TestAnUndoneExitIsSentAgainOnlyBehindItsEntry(t *testing.T) {
+	for name, pace := range map[string]time.Duration{"quick blocks": blockTime, "slow blocks": 12 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			pacedScenario(t, publicPool, pace, func(w *world, c *modelChain) {
+				entry, exit := w.newOrder(c, 0), w.newOrder(c, 0)
+				entry.Signer, exit.Signer, exit.After = new(keyAddress(1)), new(keyAddress(0)), entry.Key
+				w.submit(entry, exit)
+				w.confirms(entry, exit)
+				w.undo(c, entry, false)
+				for _, undone := range []bool{true, false} {
+					w.await("the new ends", func() bool { return (w.order(exit).Amends != nil) == undone })
+				}
+				first, second := w.order(entry), w.order(exit)
+				require(second.State == order.Confirmed && second.Dependency != order.OutOfTurn && first.Inclusion.Block.Number < second.Inclusion.Block.Number,
+					"the entry is in block %d, and the exit is %s in %d", first.Inclusion.Block.Number, second.State, second.Inclusion.Block.Number)
+			}, func(w *world) { w.keys = 2 })
+		})
+	}
+}
