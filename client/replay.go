@@ -26,8 +26,8 @@ var ErrStaleHistory = errors.New("the stores have gone back in time again; repla
 
 // History is what a client did in the time that the stores may have lost. Too long a time does no harm.
 type History struct {
-	// Orders are all that were open at any moment of that time, whatever became of them, each in its last
-	// revision that was not refused.
+	// Orders are all that were open at any moment of that time, whatever became of them. Each comes in its last
+	// revision that was accepted, and then in each later one whose outcome is unknown: any of those may have run.
 	Orders []Request
 	// Cancelled are the keys that were cancelled, singly or by a prefix, and Failed those that were seen to fail without a successor.
 	// None of either will run.

@@ -58,11 +58,18 @@ The table below had called this the same as a lost no-op. But Kestrel signs a no
 A self-send past that now keeps its lane halted, unless the lost history had a recovery, whose fence no witness is told of. `TestASelfSendPastTheLostJournalKeepsItsLaneHalted` failed first. It was not run on processes.
 A lost no-op can now leave a lane halted, if the witnesses that are left had fallen behind.
 
-## Still open
+## A lifted pause that a late witness knew of
 
-| Part | Why no rule can do it |
-|---|---|
-| A pause or a halt is lost if every witness went back too, and a pause that was lifted comes back if the witnesses that are heard first had all left before that. | Nothing that is left has the later change. A history with it and one without it leave the same disks and the same chain. |
-| A thief's empty transaction to the key's own address leaves no halt if no witness saw that halt, and it took the nonce of a lost order, or the lost history had a recovery, or no witness knows how far that went. | A thief can sign the very bytes of a lost no-op. Keeping the halt for each would stop lanes after ordinary recoveries, and the operator could not tell them apart either. |
+A signer that had left during a pause was heard first, and the recovery set the pause again. The other signer, which had seen it lifted, then changed nothing, since a recovery only tightened.
 
-`TestOpenBug14AStrangersSelfSendInTheLostHistoryKeepsItsLaneHalted` shows the second.
+**Fix.** A newer commit of the same generation replaces what the recovery itself has set. It leaves alone what an operator has set, and keeps a halted lane paused, since making it active would clear the halt.
+`TestALateWitnessLiftsWhatAnEarlierOneBroughtBack` fails without it. On processes the chain was paused after `resume` before the fix, and active after it. The late witness of a pause still brought that back.
+
+## What is left
+
+| Part | State | Why | Test |
+|---|---|---|---|
+| A pause or a halt is lost if every witness went back too. | No fix is possible | Nothing that is left has the change. A history with it and one without it leave the same disks and the same chain. | `TestOpenBug14APauseThatNoWitnessRemembersComesBack` |
+| A pause that was lifted comes back if no witness that is heard saw it lifted. | No fix is possible | The same | `TestOpenBug14APauseThatWasLiftedAfterEveryWitnessLeftStaysLifted` |
+| A pause that the kept state has stays, though the lost history lifted it. | Not tried | The kept state's word is sure, and no witness can show that its own is the last. Staying paused is the safe error, and `kestrel lanes` shows it. | `TestOpenBug14APauseOfTheKeptStateThatWasLiftedStaysLifted` |
+| A thief's empty transaction to the key's own address leaves no halt if no witness saw that halt, and it took the nonce of a lost order, or the lost history had a recovery, or no witness knows how far that went. | No fix is possible | A thief can sign the very bytes of a lost no-op. Keeping the halt for each would stop lanes after ordinary recoveries, and the operator could not tell them apart either. | `TestOpenBug14AStrangersSelfSendInTheLostHistoryKeepsItsLaneHalted` |

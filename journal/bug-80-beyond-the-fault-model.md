@@ -25,7 +25,7 @@ Now an order that is refused a second time, for any cause but its lane's, naps, 
 
 An adopted order was not corrected, since no slot leads to it. From version 5 the disk lists adopted orders by their blocks. Such an order now shows `undone`, and ends again once its transaction is final again, or fails as `nonce_taken` once its nonce is used without it.
 `TestAnAdoptedOrderEndsAgainAsTheNewForkSays` replaces the open test. On processes, my first fix made the API panic on such a failed order, which has no attempt to show.
-`TestAnOrderWhoseAdoptedTransactionWasUndoneShowsItsHashAndNoBlock` covers that. One that adopted another shard's transaction stays `undone` unless that succeeds again, and so does one whose nonce was used below the base of a very deep fork. One that was adopted at version 4 is not listed.
+`TestAnOrderWhoseAdoptedTransactionWasUndoneShowsItsHashAndNoBlock` covers that. One whose nonce was used below the base of a very deep fork stays `undone`. One that was adopted at version 4 is not listed.
 An independent tester, a model, showed two results of the old state: the transaction, mined again, was adopted for a second key, and an exit was sent again behind the no-op that had replaced its adopted entry. Both cases now pass on processes. That transaction no longer halts its lane a second time either.
 
 A webhook's ID named a key and a state, so a receiver that drops repeats missed a change from one failure to another, or a return to an earlier end. The event of a changed end is now marked, and its ID is its number.
@@ -64,6 +64,28 @@ Whether it ran out of turn is judged as its receipt is applied. For that, the fo
 
 **Cost.** The exit's nonce is a gap until its entry is mined again, which is usually one block.
 
+On processes the tester's 24 exits all ran second. With a miner that kept some calls, the 9 that it mined first all showed `out_of_turn`.
+
+## Between the resume and the rewind
+
+The same tester found two faults in the moment after an operator accepts a fork, before the follower has shown its first block.
+
+| How it showed | Fix | Test, which fails without it |
+|---|---|---|
+| Exits that had fallen due during the halt were signed at once, and 12 of 12 traded with no entry. | Nothing is signed on that chain until the blocks are undone. Nor is an order of another chain that is `after` one in those blocks, which I found by reading. | `TestNothingIsSignedBetweenAForksAcceptanceAndItsFirstBlock`, `TestNoOrderFollowsOneOfAnotherChainWhoseFinalBlockIsGone` |
+| The new fork was read without a retired key's transactions, so its orders failed as `nonce_taken` though they had run. | A retired key is watched while its chain has a fork. | `TestARetiredKeyIsWatchedInTheBlocksOfANewFork` |
+
+The tester's cases pass on processes. The one across chains was not run there.
+
+## An adoption of another shard's transaction
+
+Such an order stayed `undone` for good, since only the other shard follows that address.
+
+**Fix.** When that nonce is final again, the shard that has the address puts the outcome in its news, and the order ends by it. `TestAnOrderThatAdoptedAnotherShardsTransactionEndsAgainAsThatShardSays` failed first.
+
+On processes that was not enough, and the truth was worse than this page had said: the order stayed plainly `confirmed`, with no trade. An idle shard seldom reads the final block, and had adopted on the other's word, so it took the reorg for an ordinary one.
+Any reorg of a block with an adoption now undoes it. `TestAnAdoptionIsUndoneWithABlockThatOnlyTheOtherShardKnewToBeFinal` failed first. On processes the order then failed as `nonce_taken`, or confirmed if the transaction was mined again.
+
 ## A majority of wrong clocks
 
 **Fix, in part.** Clocks that share a time service go wrong together, but the leap shows against the leader's monotonic clock. The leader takes a leap of over a minute as a dispute, so nothing expires or starts, and `clocks_disagree` says why.
@@ -77,15 +99,17 @@ With the executors ahead too it first expired after two minutes, since they foll
 Each store deleted old events by the agreed time, which it does not doubt as a leader does. So a leap of a day deleted a day of events, even while no order expired.
 They now go by the last entry whose time was not disputed, if that is earlier. `TestACheckpointTakesNoTimeThatIsDisputed` was written with the fix. It was found by reading, and not run on processes.
 
-## Still open
+## What is left
 
-| Fault | Test | What is known |
-|---|---|---|
-| Wrong clocks are believed by a leader that begins with them, if they drift slowly, or if no chain makes a block. | `TestOpenBug80ClocksThatAreADayAheadOfTheChainExpireNothing` | A new leader would have to hold every timer until it sees a block. On an idle chain that is two minutes after each election. |
-| Undone calls that nodes refuse get their no-ops in turn. In the simulation, eight take 40 s, and thirty over a minute. | `TestOpenBug80ReopenedSlotsAreFilledWithinAMinute` | Giving them no-ops together would give up confirmed calls that might still be mined. [Bug 33](bug-33-no-trial-of-its-own.md) has the same conflict. |
-| After a reorg of a final no-op, miners that have kept both calls can run an order and its successor. | `TestOpenBug80AKeyAndItsSuccessorDoNotBothRunInANewFork` | Both are signed and public, at different nonces, and can be mined before Kestrel sees the reorg. Only the contract can refuse the second. |
-| A sole endpoint is believed. | `TestOpenBug80ASoleEndpointsInventedRevertIsNotBelieved` | With no second source, a consistent lie is the same to Kestrel as the truth. Only running a node or a light client would tell them apart. |
-| A leader whose state has diverged answers until checksums are compared, about a second after that first affects a change. Until then it answers reads from the wrong record. | `TestOpenBug80ADivergedLeaderGivesNoAnswerToAChange`, `TestOpenBug80ADivergedLeaderGivesNoAnswerToARead` | A fix for changes was built and not kept, as told below. |
+| Part | State | Why | Test |
+|---|---|---|---|
+| An order's end is untrue from the reorg of its final block until its nonce is final again. | No fix is possible | Until the reorg, the chain is the same as one that keeps the block. After it, no end is sure before the new finality, and the order shows `undone`. | `TestAnOrderWhoseFinalBlockWasUndoneIsNotConfirmed` shows that state. |
+| An adopted order stays `undone` if its nonce was used below the base of a fork over 256 final blocks deep, or if it adopted another shard's transaction and 1,024 more such adoptions have followed. | Not tried | It would take asking endpoints for that one receipt. | `TestOpenBug80AnAdoptedOrderEndsAgainBelowTheBaseOfADeepFork` |
+| Undone calls that nodes refuse get their no-ops in turn. In the simulation, eight take 40 s, and thirty over a minute. | Not tried | Giving them no-ops together would give up confirmed calls that might still be mined. [Bug 33](bug-33-no-trial-of-its-own.md) has the same conflict. | `TestOpenBug80ReopenedSlotsAreFilledWithinAMinute` |
+| After a reorg of a final no-op, miners that have kept both calls can run an order and its successor. | No fix is possible | Both are signed and public, at different nonces, and can be mined before Kestrel sees the reorg. Only the contract can refuse the second. | `TestOpenBug80AKeyAndItsSuccessorDoNotBothRunInANewFork` |
+| A sole endpoint is believed. | No fix is possible | With no second source, a consistent lie is the same to Kestrel as the truth. Only running a node or a light client would tell them apart. | `TestOpenBug80ASoleEndpointsInventedRevertIsNotBelieved` |
+| Wrong clocks are believed by a leader that begins with them, if they drift slowly, or if no chain makes a block. | No fix is possible without a block. The other two were not tried. | A new leader would have to hold every timer until it sees a block. On an idle chain that is two minutes after each election. | `TestOpenBug80ClocksThatAreADayAheadOfTheChainExpireNothing` |
+| A leader whose state has diverged answers until checksums are compared, about a second after that first affects a change. Until then it answers reads from the wrong record. | Tried and failed for changes, as told below. Not tried for reads. | | `TestOpenBug80ADivergedLeaderGivesNoAnswerToAChange`, `TestOpenBug80ADivergedLeaderGivesNoAnswerToARead` |
 
 ## Waiting for a majority's checksum
 

@@ -27,7 +27,7 @@ type OutsideNews struct {
 	Given uint64
 }
 
-// SharedTx is an outside transaction that succeeded.
+// SharedTx is an outside transaction that succeeded. If it is adopted, a reorg of its final block may give it another outcome.
 type SharedTx struct {
 	Slot      order.Slot
 	Inclusion order.Inclusion

@@ -11,7 +11,10 @@ const pollMs = 500;
 
 /** What a client did in the time that the stores may have lost. Too long a time does no harm. */
 export interface History {
-  /** All that were open at any moment of that time, whatever became of them, each in its last revision that was not refused. */
+  /**
+   * All that were open at any moment of that time, whatever became of them. Each comes in its last revision that was
+   * accepted, and then in each later one whose outcome is unknown: any of those may have run.
+   */
   orders: readonly NewOrder[];
   /** The keys that were cancelled, singly or by a prefix. None of them will run. */
   cancelled: readonly string[];

@@ -294,6 +294,7 @@ func (l *Leader) tellFollower(c *chainState, followed ledger.Followed) {
 			m.Doubted = append(m.Doubted, ln.id.Signer)
 		}
 	}
+	m.Idle = m.Idle && !wanted.InOrder // An undone order waits for finality.
 	if !wanted.Certain || len(m.Unstarted) > 0 {
 		m.Accounts, m.Idle, m.Clear = wire.Fingerprint{}, false, false
 	}

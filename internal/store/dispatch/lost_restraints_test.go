@@ -173,3 +173,13 @@ func TestOpenBug14APauseThatNoWitnessRemembersComesBack(t *testing.T) {
 		t.Errorf("the lane is %s", mode)
 	}
 }
+
+func TestOpenBug14APauseOfTheKeptStateThatWasLiftedStaysLifted(t *testing.T) {
+	knownbug.Expect(t, 14)
+	s := startedShard(t)
+	s.answer(t, wire.Request{Configure: &wire.Configure{Lane: lane, Mode: order.Paused}})
+	s.wentBack(t, wire.Commit{TermID: 9, Index: 900, Reached: []order.Slot{{Lane: lane}}})
+	if mode := s.ledger.Lanes()[0].Mode; mode != order.Active {
+		t.Errorf("the lane is %s", mode)
+	}
+}

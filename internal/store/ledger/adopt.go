@@ -119,6 +119,9 @@ func (l *Ledger) adopt(a wire.Adopt, by string, others *rivals) wire.Resolution 
 	if adoption.Bare && l.version >= 5 {
 		specs = known // The revision that ran is lost, and only these tell its set.
 	}
+	if c := l.chains[tx.Slot.Lane.ChainID]; c != nil && adoption.Listed {
+		c.AdoptedIn = max(c.AdoptedIn, tx.Inclusion.Block.Number)
+	}
 	l.settleOCO(adopted.State, specs...)
 	return l.adopted(tx.Slot, a)
 }

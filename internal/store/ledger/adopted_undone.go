@@ -37,11 +37,19 @@ func (l *Ledger) undoAdoptions(c *chain, from uint64) {
 	}
 	slices.Sort(ids)
 	for _, id := range slices.Compact(ids) {
-		if o := l.order(id); o.Adoption.Slot.Lane.ChainID == c.ID && o.Inclusion.Block.Number >= from && callRan(o) && !amends(o).Undone {
+		if o := l.order(id); o.Adoption.Slot.Lane.ChainID == c.ID && o.Inclusion.Block.Number >= from && callRan(o) && !amends(o).Undone && c.mayHold(o.Inclusion.Block) {
 			l.update(o, func(o *order.Order) { amend(o, func(a *order.Amends) { a.Undone = true }) })
 			c.UndoneAdopted, l.dependents.revoked = append(c.UndoneAdopted, id), true
 		}
 	}
+}
+
+// mayHold is false for a block that the chain, as it is followed, is known to lack. Another shard may be ahead of this one.
+func (c *chain) mayHold(ref order.BlockRef) bool {
+	if b := c.block(ref.Number); b != nil {
+		return b.Ref == ref
+	}
+	return len(c.blocks) == 0 || ref.Number <= c.Cursor.Number
 }
 
 func (l *Ledger) undoneAdoptedHashes(c *chain) map[common.Hash]bool {
@@ -96,4 +104,23 @@ func (l *Ledger) forgetAdoptedBelowBase(c *chain) {
 		ln := c.lane(slot.Lane.Signer)
 		return ln != nil && ln.SettleTo > slot.Nonce
 	})
+}
+
+// settleGiven takes a lane's nonces that have become final. If a key of another shard had adopted a transaction with one of them,
+// that was before a reorg, and only this shard can tell what has now become of it.
+func (l *Ledger) settleGiven(c *chain, m move, block order.BlockRef) {
+	n := &l.neighbours
+	for i := range n.given.Txs {
+		given := &n.given.Txs[i]
+		if slot := given.Slot; slot.Nonce < m.From || slot.Nonce >= m.To || slot.Lane != (order.LaneID{ChainID: c.ID, Signer: m.Signer}) {
+			continue
+		}
+		if tx := c.outside[given.Inclusion.Hash]; tx != nil && !tx.Undone {
+			given.Inclusion = tx.Inclusion
+		} else if c.Unrecorded == 0 {
+			given.Inclusion = order.Inclusion{Block: block, Hash: given.Inclusion.Hash, Outcome: order.TakenByOutsideTx}
+		}
+		n.unsaved = true
+		n.adoptions++
+	}
 }

@@ -85,8 +85,8 @@ func (l *Ledger) advance(c *chain, ln *lane, end order.Nonce) {
 
 // rewind undoes every block from a number on.
 func (l *Ledger) rewind(c *chain, from uint64) {
-	if from <= c.Final && from <= c.newest().Ref.Number {
-		c.Final = from - 1
+	if from <= max(c.Final, c.AdoptedIn) && from <= c.newest().Ref.Number {
+		c.Final = min(c.Final, from-1)
 		l.undoAdoptions(c, from)
 	}
 	if from <= c.newest().Ref.Number {
@@ -114,6 +114,7 @@ func (l *Ledger) finalize(c *chain, final uint64) {
 	for number := max(c.Final+1, c.blocks[0].Ref.Number); number <= final; number++ {
 		for _, m := range c.block(number).Moves {
 			c.lane(m.Signer).SettleTo, l.unsettled = m.To, true
+			l.settleGiven(c, m, c.block(number).Ref)
 		}
 	}
 	c.Final = max(c.Final, final)

@@ -174,7 +174,9 @@ func (n *neighbours) index() {
 		n.untold = append(n.untold, known.News.Untold...)
 		for _, txs := range [][]wire.SharedTx{known.Sighted, known.News.Txs} {
 			for i := range txs {
-				n.open[txs[i].Inclusion.Hash] = &txs[i]
+				if txs[i].Inclusion.Ours() {
+					n.open[txs[i].Inclusion.Hash] = &txs[i]
+				}
 			}
 		}
 		for _, hash := range known.Adopted {

@@ -68,6 +68,8 @@ type chainRecord struct {
 	UndoneAdopted []order.ID
 	// RestartVouched means that the witnesses have shown that Restarted lost nothing. It counts from version 5.
 	RestartVouched bool
+	// AdoptedIn is the newest block with an adopted transaction, from version 5. Another shard may know that it is final before this one does.
+	AdoptedIn uint64
 }
 
 // Coverage is how far the blocks of a chain are accounted for, as to one other shard.

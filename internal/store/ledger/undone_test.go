@@ -305,3 +305,101 @@ func TestNoOrderFollowsOneOfAnotherChainWhoseFinalBlockIsGone(t *testing.T) {
 		r.journal(write, ledger.ErrOrder)
 	})
 }
+
+func TestAnOrderThatAdoptedAnotherShardsTransactionEndsAgainAsThatShardSays(t *testing.T) {
+	for reason, anew := range map[order.Reason]func(*wire.Receipt){
+		"":               func(*wire.Receipt) {},
+		order.Reverted:   func(r *wire.Receipt) { r.Reverted = true },
+		order.NonceTaken: func(r *wire.Receipt) { r.Hash[31]++; r.Tx = &wire.Transaction{Noop: true} },
+	} {
+		runBeside(t, func(r, other *rig, tag string) {
+			stop := spec(tag + "stop")
+			r.submit(stop, wire.Saved)
+			receipt := outsideTx(laneA, 0, stop.Call)
+			both := func(receipts ...wire.Receipt) {
+				other.mine(receipts...)
+				other.finalize()
+				r.mine()
+				r.hear(other.news())
+				r.finalize()
+			}
+			both(receipt)
+			r.adopt(stop.Key, receipt.Hash, "")
+			other.step(wire.Recover{AdoptedElsewhere: []wire.Adopt{{Key: stop.Key, Hash: receipt.Hash}}})
+			for _, shard := range []*rig{r, other} {
+				shard.forkFinal(shard.block(firstBlock + 1))
+			}
+			if both(); !r.Order(stop.Key).Amends.Undone {
+				r.Fatal("it ends before its nonce is used")
+			}
+			anew(&receipt)
+			both(receipt)
+			r.observe(wire.Observation{})
+			if o := r.Order(stop.Key); o.Amends != nil || (o.State == order.Confirmed) != (reason == "") || reason != "" && o.Failure.Reason != reason {
+				r.Errorf("%q: it is %+v", reason, o)
+			}
+		})
+	}
+}
+
+// An idle shard seldom reads the final block, and adopts on the other's word for that.
+func TestAnAdoptionIsUndoneWithABlockThatOnlyTheOtherShardKnewToBeFinal(t *testing.T) {
+	runBeside(t, func(r, other *rig, tag string) {
+		stop := spec(tag + "stop")
+		r.submit(stop, wire.Saved)
+		hash := other.ranOutside(stop)
+		other.finalize()
+		r.mine()
+		r.hear(other.news())
+		r.adopt(stop.Key, hash, "")
+		if r.mineAt(firstBlock + 1); r.Order(stop.Key).Amends == nil {
+			r.Error("it does not show as undone")
+		}
+	})
+}
+
+func TestAnAdoptionOutlastsTheReorgThatBringsItsShardToThatBlock(t *testing.T) {
+	runBeside(t, func(r, other *rig, tag string) {
+		stop := spec(tag + "stop")
+		r.submit(stop, wire.Saved)
+		r.mine()
+		other.mine()
+		other.mineAt(firstBlock+1, outsideTx(laneA, 0, stop.Call))
+		other.finalize()
+		r.hear(other.news())
+		r.adopt(stop.Key, other.Outside(1)[0].Inclusion.Hash, "")
+		if r.mineAt(firstBlock + 1); r.Order(stop.Key).Amends != nil {
+			r.Error("it shows as undone")
+		}
+	})
+}
+
+// Either its transaction or another has used the nonce, in blocks that are never read.
+func TestOpenBug80AnAdoptedOrderEndsAgainBelowTheBaseOfADeepFork(t *testing.T) {
+	knownbug.Expect(t, 80)
+	r := newRig(t, ledger.Format, false)
+	long := func(number uint64, fork byte) wire.Block {
+		hash := func(n uint64) common.Hash { return common.Hash{0xff, fork, byte(n), byte(n >> 8)} }
+		return wire.Block{Ref: order.BlockRef{Number: number, Hash: hash(number)}, Parent: hash(number - 1)}
+	}
+	stop := spec("stop")
+	r.submit(stop, wire.Saved)
+	r.mine()
+	hash := r.ranOutside(stop)
+	var blocks []wire.Block
+	for number := uint64(firstBlock + 3); number < firstBlock+300; number++ {
+		blocks = append(blocks, long(number, 1))
+	}
+	blocks[0].Parent = r.Chain(1).Cursor.Hash
+	r.observe(wire.Observation{Blocks: blocks, Final: &blocks[len(blocks)-1].Ref})
+	r.adopt(stop.Key, hash, "")
+	r.resume(order.LaneID{ChainID: 1})
+	for next := uint64(firstBlock + 300); !r.Forked(1); {
+		next = r.observe(wire.Observation{Blocks: []wire.Block{long(next, 2)}}).Next
+	}
+	r.resume(order.LaneID{ChainID: 1})
+	r.observe(wire.Observation{Base: &wire.Nonces{At: long(firstBlock+1, 2).Ref, Slots: []order.Slot{{Lane: laneA, Nonce: 1}, {Lane: laneB}}}})
+	if r.finalize(); r.Order(stop.Key).Amends != nil {
+		t.Error("it stays undone")
+	}
+}
