@@ -43,9 +43,38 @@ and on real processes the fee reached 0.95 and 0.99 of the ceiling. A shard that
 An unsigned order remembers each address from which it has reverted, and waited for any other lane that works. So a normal order could pass it in a lane whose rights had returned, as the simulation's [seed 8001001](bug-87-model-chain-runs.md) found.
 While no better lane has room, an urgent order is now tried there again once in each block time. That costs a check each time. `TestAnUrgentOrderIsNotPassedInALaneWhoseRightHasReturned` failed first. It was not run on real processes.
 
-## Open
+## Fixed: a flood where a pool keeps fewer than the window
 
-An urgent order that is signed behind one that miners shun waits until that nonce is cleared, as `TestOpenBug56UrgentOrdersDoNotWaitBehindOneThatMinersShun` shows. It cannot move to another lane without a second nonce for its key.
-Giving each urgent order a lane of its own was not tried, and would fail once there are more of them than lanes.
-[Simulating full chains](simulating-full-chains.md) also tells of urgent orders that wait where a pool keeps fewer than the window. Its cure was tried there, and made other orders wait.
-Without the checker's allowance for it, 1 of 400 markets fails today, by 7 blocks against 4. `TestOpenBug56AFloodLeavesUrgentOrdersALaneWhileAShortPoolHoldsTheOthers` shows the cause.
+Such lanes look stuck for a block at a time. Fewer than four then worked, so none was kept for urgent orders, and the flood filled the last.
+A stuck lane now *falters* for two blocks more than it takes to be called stuck. It counts towards the four, and other orders wait for it and stay out of the kept lane. If its last slot has just been mined, its gas still counts as signed.
+
+I made every market of the simulation such a one, with no fault, and took out the checker's allowance.
+
+| Rule | Markets in which an urgent order waited over 4 blocks | Normal orders over their limit |
+|---|---|---|
+| Before | 75 of 1,200, up to 19 blocks | 0 |
+| Count such lanes towards the four, as [tried before](simulating-full-chains.md) | 20 of 400, up to 9 | 0 |
+| And have orders wait for them | 4 of 400, all 5 | 1 |
+| And count their gas, and divide batches by them | 4 of 2,000, all 5 | 0 |
+
+The checker allowed urgent orders 20 blocks or more there, and now allows 7. `TestAFloodLeavesUrgentOrdersALaneWhileAShortPoolHoldsTheOthers` failed first.
+
+On real processes that was not enough. I had let only a lane falter that had had a slot mined, and on 12 s blocks a flood that just misses its first block makes every lane stuck. The blocks now count from the first signing too.
+With the model of Ethereum, four keys, a window of 256 and a flood of 1,600, each of 14 urgent orders was in the next block. Before, none had been mined when the run ended.
+The cost is that a flood waits up to two more blocks before it takes the kept lane from three that are really stuck.
+
+## Fixed: a lane that a block has left out
+
+Only in a backlog did urgent orders avoid such a lane before it was called stuck. They now always do. `TestAnUrgentOrderAvoidsALaneThatABlockHasLeftOut` failed first. It was not run on real processes.
+
+## No fault: a lone busy shard
+
+Shards divide the room under the ceiling equally, which might have slowed one that floods alone. On real processes 4,000 orders of one tag took 5.2 s with 1, 4 or 8 shards, and 7.1 to 7.2 s with the ceiling at 1.5 times the base fee.
+
+## What is left
+
+- **An urgent order that is already signed behind one that miners shun** waits until that nonce is cleared. **No fix is possible** in general: nothing tells which call will be shunned, more orders than lanes must share one,
+  and moving an order needs a second nonce for its key. A lane for each urgent order, while there are few, was **not tried**. It would cost five RPC calls for each order where a batch now shares them.
+  `TestOpenBug56UrgentOrdersDoNotWaitBehindOneThatMinersShun` shows it.
+- **A burst that one block could take** is no backlog, so it uses every lane. A short pool then needs several blocks for it, and an urgent order waits behind it. Keeping a lane in every such burst was **not tried**,
+  since it would slow all chains for the sake of a window that is set too high. `TestOpenBug56ABurstThatFitsInABlockLeavesUrgentOrdersAShortLane` shows it.

@@ -137,7 +137,7 @@ All 20,040 lasting faults passed.
 journaled 1 to 3 ms after it, and started that clock. Seconds later another lane's batch beat the order's own to the journal. An order whose check has begun now passes none that comes later, and all four pass with that change alone.
 
 **The long waits need a pool that keeps fewer of a sender's transactions than the window.** Such lanes look stuck for a block at a time. Fewer than four then work, so none is kept for urgent orders, and the flood fills the last.
-We tried counting a lane that has been stuck for under two blocks. In market 3000204 at 7ad43aa a normal order of a quiet tag then waited the 21 blocks instead, so that was dropped. The cure is a window that fits the pool, as each preset's does.
+We tried counting a lane that has been stuck for under two blocks. In market 3000204 at 7ad43aa a normal order of a quiet tag then waited the 21 blocks instead, so that was dropped. [Bug 56](bug-56-urgent-orders-wait.md) has the rule that worked. Each preset's window fits its pool.
 
 ### Passing over a ticket
 

@@ -76,14 +76,17 @@ func (w *world) market() {
 }
 
 // blocksAllowed is how long an order of a quiet tag may wait. The lanes hold two blocks' worth, or a second's.
-// With enough lanes, one is kept for urgent orders, unless the others are stuck on a pool that holds less than their window.
+// With enough lanes, one is kept for urgent orders, but not in a burst that one block could take. A pool that holds less than the window is slow with that.
 func (w *world) blocksAllowed(c *modelChain, p order.Priority) uint64 {
 	ahead := max(2, uint64(time.Second/c.BlockTime))
 	overflows := c.perSender != 0 && int(c.perSender) < w.inFlight
-	if p == order.Urgent && w.keys == maxKeys && !c.sequencer && !overflows {
-		return 4
+	switch {
+	case p != order.Urgent || w.keys != maxKeys || c.sequencer:
+		return 4*ahead + 12
+	case overflows:
+		return 7
 	}
-	return 4*ahead + 12
+	return 4
 }
 
 // disturb plans what else happens during a cascade, and reports whether that is nothing.

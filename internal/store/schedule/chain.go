@@ -107,6 +107,9 @@ func (c *Chain) Empty() bool { return c.ready()+c.out+c.forBlock.Len()+c.forPric
 // mined learns from a slot that a new block has used.
 func (c *Chain) mined(o *order.Order, now time.Duration) {
 	c.meter.ownGas += float64(o.Inclusion.GasUsed)
+	if ln := c.lane(o.Signer); ln != nil {
+		ln.movedIn, ln.flowing = o.Inclusion.Block.Number, true
+	}
 	if outcome := o.Inclusion.Outcome; outcome == order.CallSucceeded || outcome == order.CallReverted {
 		c.functions.mined(o)
 		c.floor.mined(o, &c.market)

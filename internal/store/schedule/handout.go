@@ -106,7 +106,7 @@ func (c *Chain) batchGas(u usage) float64 {
 	if !c.market.known() {
 		return math.Inf(1)
 	}
-	lanes := u.working
+	lanes := u.working + u.faltering
 	if c.reserved != nil {
 		lanes--
 	}

@@ -17,6 +17,8 @@ const (
 	tieRetry, ocoTieRetry = 100 * time.Millisecond, time.Second
 	// leastLanesToReserve is how many must work before one is kept for urgent orders. Fewer cannot spare one.
 	leastLanesToReserve = 4
+	// A stuck lane counts among those for falterBlocks more than it takes to be called stuck.
+	falterBlocks = 2
 )
 
 // Lane is what the scheduler knows of a lane.
@@ -48,6 +50,9 @@ type Lane struct {
 	slowUntil order.Nonce
 	// usedAt is when it last signed a call, or was chosen for a trial.
 	usedAt time.Duration
+	// movedIn is the block since which its first open slot has been that, and flowing means that the block mined the one before.
+	movedIn uint64
+	flowing bool
 	// workedAt is when it was last seen to take orders, or no lane did.
 	workedAt time.Duration
 }
@@ -80,7 +85,9 @@ func (ln *Lane) Late(now time.Duration) bool {
 func (ln *Lane) signed(o *order.Order, gas float64, now time.Duration) {
 	ln.expected = append(ln.expected, slotGas{o.Nonce, o.Spec.Priority, gas, now})
 	ln.gas[o.Spec.Priority] += gas
-	ln.usedAt = now
+	if ln.usedAt = now; len(ln.expected) == 1 {
+		ln.movedIn, ln.flowing = o.Attempts[0].Checked.Number, false
+	}
 	if o.Spec.Priority != order.Urgent {
 		ln.slowUntil = o.Nonce + 1
 	}
@@ -103,6 +110,12 @@ func (ln *Lane) working() bool {
 	return (ln.Health == wire.Healthy || ln.Health == wire.SlowChecks) && ln.open()
 }
 
+// falters reports whether a lane is stuck, but not for long yet. That is how it looks when its calls just miss a block, or while a pool that keeps fewer than its window is refilled.
+func (ln *Lane) falters() bool {
+	c := ln.chain
+	return ln.Health == wire.Stuck && ln.open() && c.state.Cursor.Number <= ln.movedIn+c.profile.InclusionBlocks+falterBlocks
+}
+
 // clear reports whether an urgent order would soon be taken, and have only its like ahead of it.
 func (ln *Lane) clear() bool {
 	if !ln.prompt() || ln.Health == wire.SlowChecks {
@@ -118,8 +131,9 @@ func (ln *Lane) clear() bool {
 }
 
 // prompt is false once a block has left out an urgent order that is the lane's first. Miners may be shunning it.
+// Outside a backlog that goes for any order.
 func (ln *Lane) prompt() bool {
-	return len(ln.expected) == 0 || ln.expected[0].priority != order.Urgent || ln.chain.pricedAt-ln.expected[0].signedAt <= lead
+	return len(ln.expected) == 0 || ln.chain.backlog && ln.expected[0].priority != order.Urgent || ln.chain.pricedAt-ln.expected[0].signedAt <= lead
 }
 
 // urgentCanAvoid reports whether a lane lacks a quality, and those that have it can hold all the urgent orders. If they
@@ -204,7 +218,7 @@ func (s *Scheduler) prospect(ln *Lane, t *Ticket) prospect {
 		return shunned
 	case urgent && (ln.Health == wire.SlowChecks || slices.Contains(t.tooPoor, ln)):
 		return unable
-	case urgent && c.backlog && (ln.urgentCanAvoid((*Lane).clear) || ln.urgentCanAvoid((*Lane).prompt)), !urgent && ln == c.reserved, c.hurry.trial.keeps(ln):
+	case urgent && (c.backlog && ln.urgentCanAvoid((*Lane).clear) || ln.urgentCanAvoid((*Lane).prompt)), !urgent && ln == c.reserved, c.hurry.trial.keeps(ln):
 		return misplaced
 	case !urgent && c.express != nil && (ln == c.express) != (t.sparse() && c.express.hasPlace()):
 		return misplaced
@@ -222,7 +236,8 @@ func (s *Scheduler) betterLane(ln *Lane, t *Ticket) (better *Lane) {
 		return nil
 	}
 	for _, other := range ln.chain.lanes {
-		if other.working() && s.ledger.NextNonceFree(other.state.ID) && s.prospect(other, t) < own && (other.hasPlace() || !s.mayRunAgain(ln, t)) {
+		soon := own == misplaced && ln == ln.chain.reserved && other.falters()
+		if (other.working() || soon) && s.ledger.NextNonceFree(other.state.ID) && s.prospect(other, t) < own && (other.hasPlace() || !s.mayRunAgain(ln, t)) {
 			if better = other; s.free(other) {
 				break
 			}
@@ -247,7 +262,7 @@ func (c *Chain) reserve(u usage) {
 	if !c.market.known() { // Nothing is held back yet, so a flood would fill every lane.
 		c.backlog = u.orders+c.ready() > c.laneWindow()
 	}
-	if c.backlog && u.working >= leastLanesToReserve {
+	if c.backlog && u.working+u.faltering >= leastLanesToReserve {
 		for _, ln := range c.lanes {
 			if ln.working() && ln.Health != wire.SlowChecks {
 				c.reserved, c.express = ln, c.reserved

@@ -54,10 +54,11 @@ func (t *meter) spend(gas float64) {
 
 // usage is what a chain's lanes have in hand, and signed but not yet seen mined.
 type usage struct {
-	// gas leaves out the lanes that are blocked, since none of theirs is about to be mined.
+	// gas leaves out the lanes that are blocked, since none of theirs is about to be mined, unless a pool is only being refilled.
 	gas, urgentGas float64
 	orders         int
-	working        int
+	// working counts lanes, and faltering those that soon will again.
+	working, faltering int
 }
 
 func (u *usage) add(gas float64, urgent bool) {
@@ -70,7 +71,7 @@ func (c *Chain) survey() usage {
 	u := usage{orders: c.out}
 	for _, ln := range c.lanes {
 		u.orders += ln.state.Unmined()
-		if all, urgent := ln.unminedGas(); ln.Health != wire.Stuck && ln.Health != wire.FeesTooHigh && ln.Health != wire.Unfunded {
+		if all, urgent := ln.unminedGas(); (ln.Health != wire.Stuck || ln.flowing && ln.falters()) && ln.Health != wire.FeesTooHigh && ln.Health != wire.Unfunded {
 			u.gas, u.urgentGas = u.gas+all, u.urgentGas+urgent
 		}
 		if ln.batch != nil {
@@ -81,6 +82,8 @@ func (c *Chain) survey() usage {
 		}
 		if ln.batch != nil || ln.working() {
 			u.working++
+		} else if ln.falters() {
+			u.faltering++
 		}
 	}
 	return u
