@@ -104,6 +104,7 @@ The blocks of a silent shard's calls are now searched for by the nonces, from th
 | The same with 2,700 blocks and no quota | Not run | 5.4 s |
 
 The tester's stops that were sent by hand while the executors or the endpoints were down were held, with the other shard up and down.
+So was one whose call took the nonce of an unsent transaction in an outage of 600 blocks, which a lone shard had traded twice. With a round trip of 100 ms, the time to a signature did not change, with both shards up or one down.
 
 **Tests.** `TestAnOrderThatWasSentByHandInAnOutageIsNotSignedAtItsEnd` and `TestOneCallAtTheEndOfALongOutageIsFoundWithoutReadingAllOfIt` were open tests, and so was the lagging follower, which is now a case of `TestOrdersPassAFollowerThatLagsOnlyIfTheNoncesAreExplained`.
 `TestBehindAQuotaMostBlocksAreNotReadAgainAndAgain` was written with the fix.

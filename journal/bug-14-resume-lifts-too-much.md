@@ -57,6 +57,7 @@ On processes both cases passed.
 The table below had called this the same as a lost no-op. But Kestrel signs a no-op only for a slot that it has opened, a probe aside, and the witnesses know how far each lane had come.
 A self-send past that now keeps its lane halted, unless the lost history had a recovery, whose fence no witness is told of. `TestASelfSendPastTheLostJournalKeepsItsLaneHalted` failed first. It was not run on processes.
 A lost no-op can now leave a lane halted, if the witnesses that are left had fallen behind.
+One of 400 seeds of the simulation with `-endpoints` showed that for a lost probe, and its checker calls it a false alarm. It is kept: `kestrel recover` names the lane, and the other error would trade from a stolen key.
 
 ## A lifted pause that a late witness knew of
 
