@@ -59,16 +59,23 @@ An independent tester, a model, broke it in both directions.
 I had thought that a pass proves the guess. It proves only that the call depends on time, and an order's own terms may do that too. Trying only earlier times would mend the first case, but not a market that closes and opens again,
 and by the second it would seldom help on a venue that is in use. So all of it is removed. Running the bytes on older blocks was weighed and not built: an order for a position that has just closed passes there too.
 
-## Open: frozen adapters behind one URL
+## Fixed: bad signatures after an election
 
-They fail sound orders again, as in the release. `TestOpenBug38FrozenAdaptersBehindOneURLFailNoOrder` and `TestOpenBug38FrozenAdaptersBehindAStickyBalancerFailNoOrder` show it.
+Only the leader remembered the bytes that were once good, so an election failed every order that waited for such a source. When an inquiry first lacks them, the leader now looks through the lanes' last slots, 4,096 in all, once in a term.
+`TestANewLeaderKnowsTheBytesThatWereLastGood` failed first. On real processes the leader was killed while a source signed with a stranger's key: 40 of 40 orders waited and then confirmed, where the build before failed all 40.
+The cost is one read of those orders from the leader's disk.
 
-## Open: bytes that look just like an order's own fault
+## What is left
 
-- **Prices that move, and are all too old.** Fresh bytes revert, the same bytes revert later, and old good ones revert alike. An order that the contract refuses after it has checked the signature, and before the age, gives the same in every experiment.
-  `TestOpenBug38PricesThatMoveAndAreAlwaysTooOldFailNoOrder` shows it. An adapter that answers 503 for an old price avoids it.
-- **Bad signatures with no good bytes to compare,** because the feed has never worked or the leader is new. A contract that always reverts gives the same answer to any bytes that Kestrel can make.
-- **A price that is over 3 s and two blocks ahead,** since the experiments do not last long enough to see that.
+Kestrel sees only which bytes give which revert. Where a source's fault and an order's own give the same, it can end both orders or neither. Ending neither lets an order that is past its limit trade later,
+and keeps every order for a closed position live, which is [bug 39](bug-39-false-exclusive-stays-live.md)'s harm for a far commoner case.
+
+- **Prices that move, and are all too old. Tried and failed,** in 2fed983f, and no fix is possible without reading the bytes. Fresh bytes revert, the same bytes revert later, and old good ones revert alike.
+  An order that the contract refuses after it has checked the signature, and before the age, gives the same in every experiment. `TestOpenBug38PricesThatMoveAndAreAlwaysTooOldFailNoOrder` shows it.
+- **A price that is over 3 s and two blocks ahead. Tried and failed,** in the same commit. An inquiry cannot see the bytes pass unless it waits that long, or moves the block's time. Either way an order whose own lock ends meanwhile passes too, and trades.
   `TestOpenBug38PricesThatAreFarAheadFailNoOrder` shows it.
-
-For the first two, Kestrel can only end both orders or neither. Ending neither would keep every order for a closed position live until its deadline, which is [bug 39](bug-39-false-exclusive-stays-live.md)'s harm for a far commoner case.
+- **Bad signatures with no good bytes to compare,** because the feed has never worked, or not since the last election and not in the last 4,096 calls before. **No fix is possible** for the first: a contract that always reverts gives the same answer to any bytes that Kestrel can make.
+  Saving good bytes for every feed was **not tried**. `TestOpenBug38BytesThatHaveNeverBeenGoodFailNoOrder` shows it.
+- **Frozen adapters behind one URL. Tried and failed:** sampling the source, above, let an order past its limit trade. Having the leader wait for an answer that it has never seen was weighed and **not tried**,
+  since it needs many samples from one executor, and an order's own revert would stay live meanwhile. A balancer that moves once looks just like a slow source that moves once, so no fix is possible there.
+  `TestOpenBug38FrozenAdaptersBehindOneURLFailNoOrder` and `TestOpenBug38FrozenAdaptersBehindAStickyBalancerFailNoOrder` show them.

@@ -45,6 +45,7 @@ type Ledger interface {
 	Fate(*order.Doom) (awaited []order.ID, lifted bool)
 	InFlight(*order.Spec) bool
 	NextNonceFree(order.LaneID) bool
+	LastSlots(order.LaneID, order.Nonce) []*order.Order
 	Version() uint8
 }
 

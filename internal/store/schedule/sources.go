@@ -26,6 +26,8 @@ const (
 	sourceShownAfter, sourcePatience = 200 * time.Millisecond, 5 * time.Second
 	// acceptedFeeds is for how many feeds, at least, a chain remembers bytes that were good.
 	acceptedFeeds = 1024
+	// recalledSlots is in how many of a chain's last slots a new leader looks for those.
+	recalledSlots = 4096
 )
 
 // unfed is the latest sign that an order has waited long for its source.
@@ -110,7 +112,11 @@ func (s *Scheduler) mayBeItsSource(t *Ticket, item *wire.Item, verdict *wire.Ver
 }
 
 // accepted holds the bytes with which a call was last signed, for the feeds of the latest calls. An inquiry compares others with them.
-type accepted struct{ newer, older map[feedTo]goodBytes }
+type accepted struct {
+	newer, older map[feedTo]goodBytes
+	// recalled holds those from before this term, once they have been wanted.
+	recalled *accepted
+}
 
 type goodBytes struct {
 	data []byte
@@ -141,6 +147,23 @@ func (a *accepted) of(spec *order.Spec) goodBytes {
 		return good
 	}
 	return a.older[key]
+}
+
+// onceGood returns bytes with which a call like an order's has been signed, or nil.
+func (c *Chain) onceGood(spec *order.Spec) []byte {
+	a := &c.accepted
+	if good := a.of(spec); good.data != nil || spec.Append == nil {
+		return good.data
+	}
+	if a.recalled == nil {
+		a.recalled = new(accepted)
+		for _, ln := range c.lanes {
+			for _, o := range c.ledger.LastSlots(ln.state.ID, order.Nonce(recalledSlots/len(c.lanes))) {
+				a.recalled.note(o, 0)
+			}
+		}
+	}
+	return a.recalled.of(spec).data
 }
 
 // sourceMended wakes the orders that share a source with one that has waited for it, and has now gone through.

@@ -174,3 +174,30 @@ func TestAFailedFetchDoesNotVoidAnInquiry(t *testing.T) {
 		t.Fatal("the finding was dropped")
 	}
 }
+
+func TestANewLeaderKnowsTheBytesThatWereLastGood(t *testing.T) {
+	r, fetched := newRig(2), uint64(0)
+	good := r.submit(pulled)
+	r.sign()
+	r.change(good, func(o *order.Order) { o.Appended = []byte("good") })
+	r.elect()
+	r.verdict = func(*order.Spec) *wire.Verdict {
+		fetched++
+		return &wire.Verdict{Failure: order.Failure{Reason: order.SimulationReverted}, Block: 1, Fetched: fetched, BlockTime: r.profile.BlockTime}
+	}
+	r.submit(pulled)
+	for range 120 {
+		r.pass(time.Second)
+		r.Wake(r.clock)
+		for r.HandOut(r.queue, r.clock); len(r.handed) > 0; r.handed = r.handed[1:] {
+			if work := r.handed[0]; !work.CrossCheck {
+				r.play(work)
+			} else if got := string(work.Items[0].Accepted); got != "good" {
+				t.Fatalf("the inquiry compares with %q", got)
+			} else {
+				return
+			}
+		}
+	}
+	t.Fatal("there was no inquiry")
+}

@@ -229,7 +229,7 @@ func (s *Scheduler) askCrossCheck(t *Ticket, checked *wire.Item, verdict *wire.V
 		if s.now.Monotonic < t.inquiredUntil {
 			return
 		}
-		t.inquiredUntil, item.Accepted = s.now.Monotonic+evidence.InquirySpan(verdict.BlockTime), t.chain.accepted.of(item.Spec).data
+		t.inquiredUntil, item.Accepted = s.now.Monotonic+evidence.InquirySpan(verdict.BlockTime), t.chain.onceGood(item.Spec)
 	}
 	r.crossCheck.MinBlock, r.crossCheck.Items = verdict.Block, append(r.crossCheck.Items, item)
 }
