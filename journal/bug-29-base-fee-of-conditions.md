@@ -87,12 +87,15 @@ All but the first call have a request of their own, so a gateway that fails a wh
 `TestNoChoiceOfAnswersGivesAConditionAWrongValue` fails every subset of the calls. On real processes no order traded falsely in the testers' cases of `max`, 30% stray errors and the stray 403.
 All 120 ordinary orders were signed within a second behind the balancer, and behind gateways that answer overrides or an `eth_call` without `to` with a bare 500, or all of those and `eth_simulateV1` with 403.
 
+**A fault in it, on distant endpoints.** With a round trip of 250 ms and a 403 for overrides, orders waited 12 s or more, and some expired. The second fix did the same. A check had no time to learn of the refusal and to find a payer, so each began anew.
+That is now learnt beside the checks, and tested again there every 30 s. `TestAnEndpointsWayToPayIsLearntBesideChecks` came with it. On real processes all 120 orders confirm, after 0.5 to 1 s at the median, where the release took 3 s.
+
 **Cost.** A view of the gas price now waits on a node like go-ethereum that lacks `eth_simulateV1`, where the release read it. So does a view of its sender or of the gas left, if overrides are refused too.
 No call there can tell those from a view that hides the base fee, and a wait is better than a wrong trade. A resting trigger costs two calls in each block while the base fee climbs. A condition with no value costs seven.
 
 ## What is left
 
-- **A view that reads the base fee only for address zero,** and gives any other sender what it gives zero at no fee, reads zero while overrides are refused and address zero has no funds. The payer's call then agrees with the plain one.
+- **A view that reads the base fee only for address zero,** and gives any other sender what it gives zero at no fee, reads zero while address zero has no funds and overrides are refused, and for 30 s after two such refusals. The payer's call then agrees with the plain one.
   *No fix is possible* without holding every condition there, if `eth_simulateV1` is lacking too: every call that such a node runs gives what a constant view would. The value is also what any real transaction gets.
   Where that method is served, asking it for every condition would do: *not tried*. `TestOpenBug29AViewThatGivesOtherSendersWhatItGivesAtNoFeeSeesTheBaseFeeWithoutOverrides` shows it.
 - **A resting trigger can fire up to a minute late,** if the base fee starts to matter to it through a change of state, a fall of the fee, or a rise behind a rate limit. It cannot trade falsely.

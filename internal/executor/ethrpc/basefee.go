@@ -71,6 +71,10 @@ func (t *feeTrial) verdict() (_ chain.Answer, needs proofs, shown bool) {
 	return chain.Answer{Detail: endpoint.BaseFeeUnread, Limit: chain.NoMethod}, everyProof, false
 }
 
+func (t *feeTrial) isPriced() bool {
+	return t.paid.Status != chain.Unknown || t.byPayer.Status != chain.Unknown
+}
+
 // keep takes an answer, unless it is Unknown.
 func keep(kept *chain.Answer, a chain.Answer) {
 	if a.Status != chain.Unknown {

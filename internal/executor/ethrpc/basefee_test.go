@@ -61,7 +61,7 @@ func (n *witnessNode) requireConditions(t *testing.T, plain, feeReaders, unread 
 func (n *witnessNode) refuse(status int64, pattern string) {
 	n.refused.Store(regexp.MustCompile(pattern))
 	n.refusal.Store(status)
-	n.remotes[0].fees.locked(func() { n.remotes[0].fees.conditions, n.remotes[0].fees.unpaidUntil = nil, time.Time{} })
+	n.remotes[0].fees.locked(func() { n.remotes[0].fees.conditions = nil })
 }
 
 func TestAConditionSeesItsBlocksBaseFeeAndIsOtherwiseAPlainCall(t *testing.T) {
@@ -74,14 +74,42 @@ func TestAConditionThatNoCallShowsTheBaseFeeHasNoValueAndHoldsNoOther(t *testing
 	const overrides, simulations, creations = `"balance"`, `eth_simulateV1`, `"data":"0x48`
 	n := newWitnessNode(t, startGeth(t))
 	n.requireConditions(t, []int{codeSizes}, nil, []int{bothFees})
-	for _, status := range []int64{http.StatusBadRequest, http.StatusInternalServerError} {
+	statuses := []int64{http.StatusBadRequest, http.StatusInternalServerError}
+	for _, status := range statuses {
 		n.refuse(status, simulations+"|"+creations)
 		n.requireConditions(t, []int{whoCalls, oracle, codeSizes}, []int{baseFee, shyFee}, []int{higherFee})
+	}
+	for _, status := range statuses {
 		n.refuse(status, overrides)
 		n.requireConditions(t, []int{whoCalls, oracle, codeSizes, unpriced}, nil, []int{baseFee, higherFee})
 		n.refuse(status, overrides+"|"+simulations+"|"+creations)
 		n.requireConditions(t, []int{codeSizes}, nil, []int{baseFee, higherFee})
 	}
+}
+
+// On a distant endpoint, a check has time for only one round of requests.
+func TestAnEndpointsWayToPayIsLearntBesideChecks(t *testing.T) {
+	n := newWitnessNode(t, startGeth(t))
+	paying, queries := &n.remotes[0].paying, []*chain.Query{new(conditionOn(codeSizes))}
+	firstRoundShows := func() bool {
+		r, trial := feeReading{Client: n.Client, e: n.remotes[0], at: n.head, head: n.headAt(t, n.head.Number)}, &feeTrial{query: queries[0]}
+		answers, _ := r.first(t.Context(), queries, nil, []*feeTrial{trial})
+		trial.plain = answers[0]
+		_, _, shown := trial.verdict()
+		return shown
+	}
+	n.refuse(http.StatusForbidden, `"balance"`)
+	eventually(t, "a payer goes with the plain call", firstRoundShows)
+	n.refusal.Store(0)
+	eventually(t, "overrides are used again", func() bool {
+		if refusedAt := paying.refusedAt.Load(); refusedAt != nil {
+			paying.refusedAt.CompareAndSwap(refusedAt, new(time.Now().Add(-2*refusalLasts)))
+		}
+		if !firstRoundShows() {
+			t.Fatal("a check is lost to the test of overrides")
+		}
+		return paying.refusedAt.Load() == nil
+	})
 }
 
 func TestANodeThatShowsPlainCallsTheBaseFeeNeedsNothingElse(t *testing.T) {

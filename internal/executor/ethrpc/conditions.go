@@ -27,8 +27,6 @@ type feeHints struct {
 	// conditions are known by a hash.
 	conditions map[uint64]feeHint
 	sweptAt    time.Time
-	// unpaidUntil is how long a payer's call stands in for the one with overrides, which the endpoint has refused twice running.
-	unpaidUntil time.Time
 }
 
 // feeHint is the proofs that a condition needed, when the base fee was baseFee.
@@ -98,7 +96,7 @@ func (c *Client) queryWithBaseFee(ctx context.Context, e *remote, at order.Block
 			trials, places, hinted[t] = append(trials, t), append(places, i), hint.needs
 		}
 	}
-	enterHinted := r.prove(ctx, trials, func(t *feeTrial) proofs { return hinted[t] })
+	enterHinted := r.prove(ctx, trials, func(t *feeTrial) proofs { return hinted[t] &^ byPayer }) // A payer goes with the plain call.
 	answers, err := r.first(ctx, queries, canaries, trials)
 	enterHinted()
 	for k, t := range trials {
@@ -109,20 +107,25 @@ func (c *Client) queryWithBaseFee(ctx context.Context, e *remote, at order.Block
 	r.prove(ctx, trials, func(t *feeTrial) proofs {
 		if _, _, shown := t.verdict(); shown || limited || !isOpen(t) {
 			return 0
+		} else if t.isPriced() {
+			return everyProof &^ t.asked &^ byPayer
 		}
 		return everyProof &^ t.asked
 	})()
 	for k, t := range trials {
-		switch answer, needs, shown := t.verdict(); {
-		case !isOpen(t):
-		case limited && !shown:
-			answers[places[k]] = chain.Answer{}
-		default:
-			answers[places[k]] = answer
-			if e.fees.note(t.query, needs, r.head.BaseFee, now); !shown {
-				c.locked(e.NoteBaseFeeUnread)
-			}
+		answer, needs, shown := t.verdict()
+		if !isOpen(t) {
+			continue
 		}
+		if shown || t.isPriced() { // Otherwise the fault is not the condition's.
+			e.fees.note(t.query, needs, r.head.BaseFee, now)
+		}
+		if !shown && (limited || ctx.Err() != nil) {
+			answer = chain.Answer{}
+		} else if !shown {
+			c.locked(e.NoteBaseFeeUnread)
+		}
+		answers[places[k]] = answer
 	}
 	if !slices.ContainsFunc(answers, func(a chain.Answer) bool { return a.Status == chain.Unknown && a.Limit == 0 }) && responded(err) {
 		err = nil
@@ -135,23 +138,28 @@ func (r *feeReading) feeless() bool { return r.head.BlockRef == r.at && r.head.B
 
 // first asks the queries, and for each trial a call with a price.
 func (r *feeReading) first(ctx context.Context, queries []*chain.Query, canaries []canary, trials []*feeTrial) ([]chain.Answer, error) {
-	var unpaid bool
-	r.e.fees.locked(func() { unpaid = time.Now().Before(r.e.fees.unpaidUntil) })
 	asked, kept := slices.Clip(queries), []*chain.Answer(nil)
-	payer := r.e.payer.Load()
+	payer, unpaid := r.e.paying.payer.Load(), r.e.paying.refusedAt.Load()
 	for _, t := range trials {
-		if !unpaid {
+		if unpaid == nil {
 			asked, kept = append(asked, under(chain.Paid, t.query)), append(kept, &t.paid)
 		} else if call := payer.call(t.query, r.head.BaseFee); call != nil {
 			asked, kept = append(asked, call), append(kept, &t.byPayer)
 		}
 	}
 	answers, err := r.query(ctx, r.e, r.at, asked, canaries)
-	if len(kept) > 0 && !unpaid && !responded(err) && !errors.Is(err, errRateLimited) && !errors.Is(err, errFailedCanary) && ctx.Err() == nil {
-		return r.query(ctx, r.e, r.at, queries, canaries) // A gateway may have failed it all for the overrides.
-	}
 	for k, a := range answers[len(queries):] {
 		keep(kept[k], a)
+	}
+	if len(trials) == 0 || errors.Is(err, errRateLimited) || errors.Is(err, errFailedCanary) || errors.Is(err, errNoBlock) {
+		return answers[:len(queries)], err
+	}
+	refused := !slices.ContainsFunc(kept, func(a *chain.Answer) bool { return a.Status != chain.Unknown })
+	if refused || unpaid != nil && time.Since(*unpaid) > refusalLasts {
+		r.learnPaying(trials[0].query)
+	}
+	if refused && unpaid == nil && !responded(err) && ctx.Err() == nil { // A gateway may have failed it all for the overrides.
+		return r.query(ctx, r.e, r.at, queries, canaries)
 	}
 	return answers[:len(queries)], err
 }
@@ -185,22 +193,12 @@ func (r *feeReading) askOverrides(ctx context.Context, trials []*feeTrial) func(
 	for _, t := range trials {
 		asked = append(asked, under(chain.Paid, t.query), under(chain.PaidWithoutBaseFee, t.query))
 	}
-	answers, err := r.query(ctx, r.e, r.at, asked, nil)
-	cut := errors.Is(err, errRateLimited) || errors.Is(err, errNoBlock) || ctx.Err() != nil
+	answers, _ := r.query(ctx, r.e, r.at, asked, nil) // A failure leaves them unknown.
 	return func() {
-		served := false
 		for k, t := range trials {
 			keep(&t.paid, answers[2*k])
 			keep(&t.blind, answers[2*k+1])
-			served = served || t.paid.Status != chain.Unknown || t.blind.Status != chain.Unknown
 		}
-		r.e.fees.locked(func() {
-			if now := time.Now(); served {
-				r.e.fees.unpaidUntil = time.Time{}
-			} else if !cut && now.After(r.e.fees.unpaidUntil) {
-				r.e.fees.unpaidUntil = now.Add(hintsLast / 2)
-			}
-		})
 	}
 }
 

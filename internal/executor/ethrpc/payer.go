@@ -2,6 +2,9 @@ package ethrpc
 
 import (
 	"context"
+	"errors"
+	"sync/atomic"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/params"
@@ -10,8 +13,45 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/chain"
 )
 
-// leastPaidGas is the least with which a payer's call is worth making.
-const leastPaidGas = 100_000
+const (
+	// leastPaidGas is the least with which a payer's call is worth making.
+	leastPaidGas = 100_000
+	// refusalLasts is when an endpoint that has refused overrides is asked again. Tests of that are learnGap apart at least.
+	refusalLasts, learnGap = 30 * time.Second, time.Second
+)
+
+// paying is how a condition's first call with a price is paid for on an endpoint.
+type paying struct {
+	// refusedAt is nil unless it has refused overrides twice running. payer then stands in, if there is one.
+	refusedAt atomic.Pointer[time.Time]
+	payer     atomic.Pointer[payer]
+	learning  atomic.Bool
+}
+
+// learnPaying tests overrides with a condition, and looks for a payer if they are refused. That is done beside checks, which have no time for it on a distant endpoint.
+func (r *feeReading) learnPaying(q *chain.Query) {
+	p, asked := &r.e.paying, under(chain.Paid, q)
+	if p.learning.Swap(true) {
+		return
+	}
+	learn := func(ctx context.Context) {
+		defer p.learning.Store(false)
+		answers, err := r.query(ctx, r.e, r.at, []*chain.Query{asked}, nil)
+		if answers[0].Status != chain.Unknown {
+			p.refusedAt.Store(nil)
+		} else if !errors.Is(err, errRateLimited) && !errors.Is(err, errNoBlock) {
+			if r.findPayer(ctx); p.payer.Load() != nil {
+				p.refusedAt.Store(new(time.Now()))
+			}
+		}
+		sleep(ctx, learnGap, nil)
+	}
+	r.locked(func(time.Time) {
+		if r.remoteOf(r.e.Endpoint) != nil && r.watch != nil {
+			r.e.spawn(learn)
+		}
+	})
+}
 
 // payer is an account that can pay for a call on an endpoint that takes no overrides. Nothing is sent from it.
 type payer struct {
@@ -44,8 +84,8 @@ func (p *payer) call(q *chain.Query, baseFee uint64) *chain.Query {
 	return &call
 }
 
-// findPayer prefers address zero, which is a condition's own sender, and is rich on most public chains.
-func (r *feeReading) findPayer(ctx context.Context) (best *payer) {
+// findPayer prefers address zero, which is a condition's own sender, and is rich on most public chains. It keeps the last payer if it finds none.
+func (r *feeReading) findPayer(ctx context.Context) {
 	asked := []*chain.Query{{Kind: chain.Balance}}
 	if payers := r.payers.Load(); payers != nil {
 		for _, account := range *payers {
@@ -53,24 +93,25 @@ func (r *feeReading) findPayer(ctx context.Context) (best *payer) {
 		}
 	}
 	balances, _ := r.query(ctx, r.e, r.at, asked, nil) // A failure leaves them zero.
+	best := new(payer)
 	for i := range balances {
-		p := &payer{asked[i].From, balances[i].Number}
-		if gas, _ := p.gas(r.head.BaseFee); gas == params.MaxTxGas {
-			return p
-		} else if best == nil || p.funds.Gt(&best.funds) {
-			best = p
+		if gas, _ := best.gas(r.head.BaseFee); gas < params.MaxTxGas && balances[i].Number.Gt(&best.funds) {
+			best = &payer{asked[i].From, balances[i].Number}
 		}
 	}
-	return best
+	if !best.funds.IsZero() {
+		r.e.paying.payer.Store(best)
+	}
 }
 
 // askPayer looks for a payer anew if the last does not do.
 func (r *feeReading) askPayer(ctx context.Context, trials []*feeTrial) func() {
 	var answers []chain.Answer
-	ask := func(p *payer) (done bool) {
+	ask := func() (done bool) {
 		var asked []*chain.Query
+		payer := r.e.paying.payer.Load()
 		for _, t := range trials {
-			asked = append(asked, p.call(t.query, r.head.BaseFee))
+			asked = append(asked, payer.call(t.query, r.head.BaseFee))
 		}
 		if asked[0] == nil {
 			return false
@@ -79,10 +120,9 @@ func (r *feeReading) askPayer(ctx context.Context, trials []*feeTrial) func() {
 		answers, err = r.query(ctx, r.e, r.at, asked, nil)
 		return err == nil || !responded(err)
 	}
-	if !ask(r.e.payer.Load()) {
-		p := r.findPayer(ctx)
-		r.e.payer.Store(p)
-		ask(p)
+	if !ask() {
+		r.findPayer(ctx)
+		ask()
 	}
 	return func() {
 		for k := range answers {

@@ -39,7 +39,7 @@ type remote struct {
 	kept       keptScans
 	balances   keptBalances
 	fees       feeHints
-	payer      atomic.Pointer[payer]
+	paying     paying
 	failing    atomic.Pointer[failingBlock]
 	// addsUp means that the receipts of the last block that it listed added up to its gas.
 	addsUp atomic.Bool
