@@ -88,6 +88,8 @@ and a list may be of any length. The run with all the gas gets the price twice, 
 On real processes, on the simulator and on anvil, all 70 of the tester's calls traded, with gates of up to 16,400,000 gas. Calls of 16,000 bytes got 270,000 to 875,000 gas, where they had got 16,777,216.
 The cost is a longer request for a large call, and one more request for a run that a node refuses.
 
+My first version learnt of a cap only from the second answer. With endpoints 280 ms away that never came in time, and orders waited 26 s on real processes. They now wait 0.6 s. `TestACapIsLearntThoughTheCheckEndsBeforeTheSecondAnswer` came with that.
+
 ## What is left
 
 Where nothing shows a limit, the release signed a margin over the estimate. All of `max_gas` is worse for throughput, and was chosen because the margin confirmed orders with no trade, in silence.

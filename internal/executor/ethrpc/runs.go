@@ -95,7 +95,8 @@ func (c *Client) queryAtAnyCap(ctx context.Context, e *remote, at order.BlockRef
 	}
 	again, failure := c.query(ctx, e, at, runs, canaries)
 	for k, i := range places {
-		if refusedOverCap(queries[i], &answers[i]) && len(again[k].Runs) > 0 && again[k].Runs[0].Succeeded {
+		// On a distant endpoint the check ends before the second answer, which must not keep the next from being capped.
+		if refusedOverCap(queries[i], &answers[i]) && (ctx.Err() != nil || len(again[k].Runs) > 0 && again[k].Runs[0].Succeeded) {
 			e.cappedUntil.Store(new(time.Now().Add(capLasts)))
 		}
 		answers[i] = again[k]

@@ -2,6 +2,7 @@ package ethrpc
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"math/big"
 	"net/http/httptest"
@@ -113,6 +114,21 @@ func TestANodeThatRefusesRunsOverTheCapOnGasStillShowsALimit(t *testing.T) {
 	}
 	if n.remotes[0].cappedUntil.Load() == nil {
 		t.Error("the node refused nothing")
+	}
+}
+
+func TestACapIsLearntThoughTheCheckEndsBeforeTheSecondAnswer(t *testing.T) {
+	ctx, end := context.WithCancel(t.Context())
+	defer end()
+	c := startScripted(t, &script{reply: func(call scriptedCall) string {
+		if bytes.Contains(call.Params[0], []byte(`"gas":"0x1000000"`)) {
+			end()
+		}
+		return `"error":{"code":-32000,"message":"transaction gas limit too high"}`
+	}})
+	series := &chain.Series{Calls: []chain.Query{{Call: order.Call{Data: []byte{1}}, Gas: params.MaxTxGas}}, BlockGas: 60_000_000, Ample: true}
+	if _, err := c.queryAtAnyCap(ctx, c.remotes[0], genesis, []*chain.Query{{Kind: chain.Simulate, Series: series}}, nil, false); c.remotes[0].cappedUntil.Load() == nil {
+		t.Errorf("the next check will be refused too (%v)", err)
 	}
 }
 
