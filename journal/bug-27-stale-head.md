@@ -64,6 +64,6 @@ The open test, which failed until now, is `TestACallMustPassOnABlockThatOnlyADis
 and `TestTwoHonestEndpointsCostTheSlowerOnesRoundTrip` now allows the near one's round trip on top when a block comes. `TestAStopIsSentWithinThreeRoundTripsOfTheSlowerEndpoint` is unchanged, and passes.
 
 On real processes, with one endpoint 150 ms late and the other's replies 280 ms away, 20 of 20 orders traded on a false precondition before, and none after. In the control all 20 were signed, in 293 ms at the median for 289 ms.
-The cost is one more round of calls to the near endpoint, for each check during which a block comes.
+The cost is one more round of calls to the near endpoint, for each check during which a block comes. Where that does not fit, more checks are repeated: with round trips of 60 and 330 ms and 250 ms blocks, the median time to a signature rose from 446 to 715 ms.
 
 Blocks that no endpoint shows are [bug 24](bug-24-one-endpoint-believed-alone.md). Among three endpoints, a check need only reach the newest block that two of them serve.
