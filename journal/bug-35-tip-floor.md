@@ -98,7 +98,8 @@ is now `TestNoOrderTestsATrueRise`, which allows none, and `TestOrdersInOneBusyL
 Both judges reject a no-op without a cause, so each has learnt this one: an order on the chain must have been short-lived just then. Tests that wanted the tip back at the suggestion now also pass a lower one.
 
 **On real processes.** After the other shard's 50 gwei, 9 of 250 orders paid too much, and seven no-ops brought the tip to 0.0023 gwei. Before, that took 90 s. After blocks had taken nothing for 8 s, it was back within 5 s.
-With miners and endpoints at 30 times the tip, 200 of 200 orders confirmed.
+With miners and endpoints at 30 times the tip, 200 of 200 orders confirmed. At 300 times, none of 450 orders with 1.5 s to live was lost in 90 s, beside 3 to 7 no-ops: with four keys, with one, and with two shards and an election.
+Sweeps of the simulation then showed two faults of its checker. It missed an order that was in line but never saved as a cause, and it held a no-op's end against the chain's newest final block, where an order's may rest on one that a reorg has just undone.
 
 **Cost.** A no-op for each factor of four that the offer falls, and one in each 4 minutes (16 on Ethereum) while a true floor stands and short-lived orders come. One lane takes no orders meanwhile.
 A short-lived order that waits by chance can still pay up to 64 times the suggested tip, within its own limit, and so can others until the next trial.

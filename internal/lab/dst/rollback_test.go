@@ -191,8 +191,9 @@ func (k *checker) auditRecovered(r *record, old *order.Order) bool {
 		if k.slots[o.Slot()] = r; o.Ended() && !old.Ended() {
 			k.w.counts["ended: no-op of a fence"]++
 			k.open--
-			fault := faultOfEnd(o, k.w.chain(o.Spec.ChainID).final)
-			require(fault == "", "%s ends %s", r.key, fault)
+			c := k.w.chain(o.Spec.ChainID)
+			agrees := slices.ContainsFunc(c.finals(), func(final *block) bool { return faultOfEnd(o, final) == "" })
+			require(agrees, "%s ends %s", r.key, faultOfEnd(o, c.final))
 		}
 	default:
 		return false
