@@ -91,7 +91,7 @@ If no order for any other contract is at hand, the gap stays. No rule can close 
 `TestTimeInWhichALaneCannotActCostsNoCall`, which must lose nothing. The gap then holds up only orders that could not be checked either. `TestOpenBug32AGapClosesThoughNoKnownCallCanBeChecked` is expected to fail.
 
 Nodes that check nonces and pass nothing on for over 45 s, or three blocks of 12 s, cost each shard one call on that chain unless two lanes are free: [its no-op is the only test](bug-46-refused-in-unknown-words.md#one-rule) that tells them from nodes that refuse it.
-Nodes that merely answer for a mined transaction do so after 53 s. Before version 5 no lane is free for that, and under a leader of the release each lane makes its own test. `TestOpenBug32NodesThatCheckNoncesAndPassNothingOnCostNoCall` is expected to fail.
+Nodes that merely answer for a mined transaction do so after 51 s. Before version 5 no lane is free for that, and under a leader of the release each lane makes its own test. `TestOpenBug32NodesThatCheckNoncesAndPassNothingOnCostNoCall` is expected to fail.
 
 So does a lane whose nodes, under every holder that is tried, answer for its mined transaction and pass nothing on, while other lanes are mined. Those are the answers of nodes that refuse the call and whatever is ahead of it,
 which must be cleared. The release lost it too. `TestOpenBug32NodesThatFailEveryHolderOfOneLaneCostNoCall` is expected to fail.

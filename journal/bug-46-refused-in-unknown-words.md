@@ -106,7 +106,7 @@ The weaker the finding, the later the call's own no-op is the test, but every fi
 
 | Case | Change | On real processes |
 |---|---|---|
-| Nodes refuse the probe too | The test comes after 53 s. | One lane 54 s, four lanes 54 to 55 s |
+| Nodes refuse the probe too | The test comes after 51 s. | One lane 51 s, four lanes 52 to 54 s, and up to 59 s with an election at that moment |
 | A lone lane on a sequencer that makes no block | A prompt refusal allows the test, and a send that hangs does not. | 48 s |
 | The only other address is banned | One refused probe no longer shows an outage. | 46 s |
 | An old store leads | A new leader says that it arbitrates. Under any other, the lane needs no leave. | Not run |
@@ -117,12 +117,21 @@ The weaker the finding, the later the call's own no-op is the test, but every fi
 `TestOnAChainThatMakesNoBlockOnlyARefusalCostsACall` again has no other lane at all, as when it was first written, with a leader that gives leave.
 `TestOtherLanesShowThatNodesRefuseACallAndItsProbe` demanded that a lone lane wait although it had leave, which was the bug. It now has none, and `TestALoneLaneClearsACallWhereNodesRefuseItsProbeTooOnlyAtTheLastMoment` has that case.
 
-**Cost.** Nodes that answer for a mined transaction and pass nothing on for over 53 s now cost a shard one call, if fewer than two lanes are free. They cost none before, and the release lost one on each lane after 25 s.
+**Cost.** Nodes that answer for a mined transaction and pass nothing on for over 51 s now cost a shard one call, if fewer than two lanes are free. They cost none before, and the release lost one on each lane after 25 s.
 Those answers are exactly those of the first case above, so one of the two had to give. I kept the promise of 60 s, since the order fails with a reason and `rearm` mends it, while the gap had no end.
 On real processes such an outage of 100 s cost 1 of 40 orders. One of 120 s in which 1% of sends got through cost none, nor did 42 s behind nodes that check nonces.
 
 **My first version** gave up the next call as soon as the test's no-op got through by luck, since the time of the outage had counted against it too. A test that nodes refuse now clears that count: `TestATestThatIsMinedLateCostsNoCallBehindIt`.
 A sweep of four kinds of chain, four paces and seven faults then found that a restarted executor took an old transaction of another lane for a lucky one, and made no test: `TestALateRestartDoesNotPutOffTheTest`.
+The first repair of that lost a takeover's witnesses, which `TestARefusedCallIsClearedInTimeThroughTakeoversOnSlowBlocks` noticed.
+
+**More runs on real processes found three faults in the late test.** Both new tests failed first.
+
+| Fault | Now | On real processes |
+|---|---|---|
+| Nodes that had yet to see the test's no-op still refused the sound call behind it, which was given up within a second. | Where nodes answer for no probe, a call must be refused for 5 s in its own turn. `TestACallBehindARefusedOneOutlastsNodesThatLag` | With a lag of 2 s, 4 of 4 were lost, and now none. |
+| So late in the 60 s, that call had the one-block trial of a line that miners ignore. | Behind a refused call it has a full one. `TestACallBehindARefusedOneHasAFullTrial` | It got a no-op in 2 of 4 runs, and now in none of 8. |
+| With the test at 53 s, an election just then took the gaps to 60.2 s. | It comes at 51 s, and a new holder need not watch blocks for 5 s first. | 53 to 59 s |
 
 ## What is left
 
@@ -137,6 +146,6 @@ A no-op that does not end it was **not tried**: the ledger would have to take a 
 
 The last two wait by choice. Halts and outages of a sequencer are common, while these refusals need every lane to be hit at once, and the wait then holds up little that could be sent.
 
-Nodes that refuse whatever is ahead of its turn refuse a sound call behind a refused one too. So each call of a line is found only in its turn, and takes about 2 s and a block, which can pass 60 s in all.
+Nodes that refuse whatever is ahead of its turn refuse a sound call behind a refused one too. So each call of a line is found only in its turn, and takes 5 s and a block, which can pass 60 s in all.
 **No fix is possible** that spares the sound ones, which the release gave up with the rest. `TestOpenBug46ALineOfRefusedCallsIsClearedWhereNodesRefuseWhateverIsAhead` is expected to fail.
 The same sweep cleared a line at one call a block on a sequencer with blocks of 6 s or more. No such chain is known, and a fix was **not tried**.

@@ -216,10 +216,45 @@ func TestALoneLaneClearsACallWhereNodesRefuseItsProbeTooOnlyAtTheLastMoment(t *t
 	r.refuseCallAndProbe()
 	r.grantsTests = true
 	r.offer(3)
-	if r.run(52 * time.Second); r.hasNoop(1) {
+	if r.run(50 * time.Second); r.hasNoop(1) {
 		t.Error("it is given up early")
 	}
 	if r.run(5 * time.Second); !r.hasNoop(1) || r.hasNoop(2) || r.hasNoop(3) || r.state.Lane.Mined < 4 {
+		t.Errorf("%d are mined, and the no-ops are %v", r.state.Lane.Mined, r.whys)
+	}
+}
+
+// Such nodes go on refusing the next call until they have seen the block with the no-op.
+func TestACallBehindARefusedOneOutlastsNodesThatLag(t *testing.T) {
+	r := afterACall(simulatedID)
+	var seen uint64 = 1
+	minedAt := r.clock
+	r.grantsTests, r.refuses = true, func(tx *types.Transaction) bool {
+		if mined := uint64(r.state.Lane.Mined); mined == seen {
+			minedAt = r.clock
+		} else if r.clock-minedAt > 3*time.Second {
+			seen = mined
+		}
+		return tx.Nonce() > seen || tx.Nonce() == 1 && ofCalls(tx)
+	}
+	r.offer(2)
+	if r.run(70 * time.Second); !r.hasNoop(1) || r.hasNoop(2) || r.state.Lane.Mined < 3 {
+		t.Errorf("%d are mined, and the no-ops are %v", r.state.Lane.Mined, r.whys)
+	}
+}
+
+// A refusal ahead of it shows nothing of what miners ignore, however little is left of the 60 s.
+func TestACallBehindARefusedOneHasAFullTrial(t *testing.T) {
+	r := afterACall(arbitrumID)
+	r.cfg.Profile.PendingNonce, r.broadcast.showsPool = true, true
+	r.node, r.grantsTests = r.answering(chain.Acknowledged), true
+	r.refuseCallAndProbe()
+	r.mines = func(o *order.Order) bool {
+		s := r.slots[o.Nonce]
+		return s.Sent && (onlyNoops(o) || r.clock-s.takenAt > time.Second)
+	}
+	r.offer(2)
+	if r.run(70 * time.Second); !r.hasNoop(1) || r.hasNoop(2) || r.state.Lane.Mined < 3 {
 		t.Errorf("%d are mined, and the no-ops are %v", r.state.Lane.Mined, r.whys)
 	}
 }

@@ -47,8 +47,9 @@ type Inquiry struct {
 	// Turn is due at NextAt.
 	Turn   Turn
 	NextAt time.Duration
-	// call last went by itself, and has done so calls times in this round.
+	// call last went by itself. It first did at callAt, and has calls times in this round.
 	call     *Slot
+	callAt   time.Duration
 	calls    int
 	evidence evidence
 }
@@ -154,7 +155,9 @@ func (q *Inquiry) Restart() { q.Turn, q.calls = CallAlone, 0 }
 
 // CallSent takes the reply to CallAlone, of which the slot has heard.
 func (q *Inquiry) CallSent(s *Slot, class chain.Class, hangs bool, v *View) {
-	q.call, s.Hangs = s, hangs
+	if s.Hangs = hangs; s != q.call {
+		q.call, q.callAt = s, v.Now
+	}
 	if q.calls++; class == chain.Unanswered {
 		q.evidence.refused = s
 	}
@@ -215,8 +218,10 @@ func (q *Inquiry) singleOutCall(v *View) {
 
 func (q *Inquiry) singleOut(s *Slot, v *View) {
 	if r := &s.refusals; r.since != 0 && s.isCall() {
+		// Nodes that refuse whatever is ahead of its turn may not yet have seen that this call's has come.
+		hadTurn := q.evidence.probeSaid != chain.Unanswered || v.Now-q.callAt >= trial
 		r.singledOut++
-		s.Suspect, s.Ignored = true, s.Ignored || r.singledOut >= ignoredAfter && r.inARow >= leastRefusals && q.proven(v)
+		s.Suspect, s.Ignored = true, s.Ignored || r.singledOut >= ignoredAfter && r.inARow >= leastRefusals && hadTurn && q.proven(v)
 	}
 }
 

@@ -29,6 +29,8 @@ type Line struct {
 	floor     floor
 	// shut means that the gap has had a call as its first that cannot be signed again. Those behind it may share its trouble.
 	shut bool
+	// unseenByMiners means that it has had one that nodes refused, or that waited for its tag. That shows nothing of the calls behind it.
+	unseenByMiners bool
 	// blockAt is when a block last left a slot out, and blocksSince when such blocks began to come with no pause.
 	blockAt, blocksSince time.Duration
 	// saved is what the stores last had of these counts.
@@ -82,7 +84,7 @@ func (l *Line) Take(s *Slot, o *order.Order, v *View) bool {
 // Mined takes the last slot that a block has mined.
 func (l *Line) Mined(o *order.Order) {
 	if l.previous = o; o.Newest().Kind != order.Noop {
-		l.noopsFrom, l.clearing, l.shut = o.Nonce+1, 0, false
+		l.noopsFrom, l.clearing, l.shut, l.unseenByMiners = o.Nonce+1, 0, false, false
 	}
 }
 
@@ -157,6 +159,7 @@ func (l *Line) Follow(first *Slot, v *View) (leftOut, slow bool) {
 		l.watchIdling(v)
 		if l.watch(v); first.isLive() {
 			l.shut = first.isShut() || l.shut && l.gapGoesOn(v)
+			l.unseenByMiners = first.Ignored || first.AwaitedTag || l.unseenByMiners && l.gapGoesOn(v)
 		}
 	}
 	l.cursor = min(l.cursor, v.Cursor)

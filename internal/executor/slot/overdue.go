@@ -65,7 +65,7 @@ func (l *Line) failedShortTrial(mayRise bool, v *View) bool {
 	if s.raised {
 		offeredAt = s.raisedAt
 	}
-	if v.slowBlocks() || mayRise && !s.raised || v.Now-offeredAt < v.blockTimes(uint64(round)) {
+	if v.slowBlocks() || l.unseenByMiners || mayRise && !s.raised || v.Now-offeredAt < v.blockTimes(uint64(round)) {
 		return false
 	}
 	// Each gets a single block if that is the only way to try them all in time.

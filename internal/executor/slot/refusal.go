@@ -85,7 +85,7 @@ func (q *Inquiry) finding(s *Slot, v *View) finding {
 // testIsDue reports whether the first call has been kept for as long as leaves its no-op, and those of other lanes, two blocks
 // within the promise. Nodes that check nonces get less, so that there is time for the calls behind it too.
 func (l *Line) testIsDue(found finding, v *View) bool {
-	const late, last = 45 * time.Second, 53 * time.Second
+	const late, last = 45 * time.Second, 51 * time.Second
 	moment, waited := late, l.suspectFor(v)
 	if found == knowMined {
 		moment = last

@@ -41,9 +41,10 @@ func (l *Line) blocksCome(v *View) bool {
 // WasSuspect reports whether the first call has been a Suspect, under any holder, since a node last took it.
 func (l *Line) WasSuspect() bool { return l.suspected > 0 }
 
-// blocksKeepComing reports whether they have done so for a while. Without them the chain may have halted.
+// blocksKeepComing reports whether they have done so for a while, or, which a new holder can see at once, for most of the first call's wait.
+// Without them the chain may have halted.
 func (l *Line) blocksKeepComing(v *View) bool {
-	return l.blocksCome(v) && v.Now-l.blocksSince >= trial
+	return l.blocksCome(v) && (v.Now-l.blocksSince >= trial || v.blockTimes(above(v.Cursor, l.since)) >= l.suspectFor(v)*9/10)
 }
 
 // suspectFor returns how long the first call has held its lane, as a Suspect or otherwise.

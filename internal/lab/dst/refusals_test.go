@@ -205,7 +205,7 @@ func refusesCallsAndProbes(w *world, c *modelChain) {
 func TestALateRestartDoesNotPutOffTheTest(t *testing.T) {
 	scenario(t, publicPool, func(w *world, c *modelChain) {
 		refusesCallsAndProbes(w, c)
-		w.after(48*time.Second, w.restartExecutors)
+		w.after(50*time.Second, w.restartExecutors)
 		clearsACallOnEachLane(w, c)
 	})
 }
