@@ -261,7 +261,7 @@ func faultOfEnd(o *order.Order, final *block) string {
 	switch {
 	case !consumed(final, o):
 		return "before its slot is final"
-	case taken != (mined == nil || mined.outside && !mined.call.Equal(o.Call())):
+	case taken != (mined == nil || mined.outside && (o.FillsFence() || !mined.call.Equal(o.Call()))):
 		return "and is wrong about who had its nonce"
 	case taken:
 	case o.Inclusion.Hash != mined.hash || o.Inclusion.Block != mined.block.BlockRef:

@@ -122,7 +122,7 @@ func (l *Ledger) consume(c *chain, u use) (outside bool) {
 	switch tx := receipt.Tx; {
 	case u.attempt != nil && u.attempt.Kind == order.Noop:
 		inclusion.Outcome, inclusion.Revert, inclusion.RevertData = order.NoopMined, "", ""
-	case u.attempt == nil && (o == nil || o.Call().Digest() != tx.Call):
+	case u.attempt == nil && (o == nil || o.Call().Digest() != tx.Call || l.version >= 5 && o.FillsFence()):
 		if outside = !tx.Noop; outside {
 			record := &Outside{Slot: order.Slot{Lane: ln.ID, Nonce: u.nonce}, Inclusion: inclusion, To: tx.To, Call: tx.Call}
 			if l.version >= 4 {

@@ -403,3 +403,20 @@ func TestOpenBug80AnAdoptedOrderEndsAgainBelowTheBaseOfADeepFork(t *testing.T) {
 		t.Error("it stays undone")
 	}
 }
+
+// A no-op without an order has the empty call, which is also that of a transfer of nothing to address zero.
+func TestANoopWithoutAnOrderNeverConfirms(t *testing.T) {
+	run(t, func(r *rig) {
+		empty := outsideTx(laneA, 0, order.Call{})
+		r.undo(empty)
+		write := r.fenceWrite(laneA)
+		tx := &write.Txs[0]
+		tx.Tx.Nonce = 0
+		tx.Hash = order.NewTx(order.Slot{Lane: laneA}, order.Noop, order.Call{}, tx.Tx.Fees).Hash(&[65]byte{})
+		r.journal(write, nil)
+		r.mine(empty)
+		if r.finalize(); r.At(order.Slot{Lane: laneA}).State != order.Failed {
+			r.Errorf("it is %+v", r.At(order.Slot{Lane: laneA}))
+		}
+	})
+}
