@@ -41,4 +41,5 @@ That is within the promise, and I left it. A check with a fresh price would show
 | The first call's lane stays stuck for over 40 s, or 25 s with 12 s blocks or `append` | **No fix is possible.** The second call's nonce must be used within 60 s, and a pause has no bound. So its lane must send a call whose check is false, break the 60 s, or end the order. Keeping both in one lane avoids the case, as `exclusive` does, but cannot where they name different signers. | `TestOpenBug43AStuckLaneFailsNoOrderOfAnotherThroughItsTag` |
 | A price ages behind a stop that is not sent again | **Tried and failed,** in c2554ad5, as above. A new price at the same nonce would be a second call. | `TestOpenBug43AFreshPriceDoesNotAgeBehindAStopWhoseTriggerWasUndone` |
 
-With 12 s blocks, a takeover counts one block that nobody judged, so such a call can be given up a block early. `TestSeeds -seed 8067 -seeds 1 -full 1 -slow 0.4` shows that, 32 s after the signature. A fix was **not tried**.
+The simulation's seed 8067, with `-full 1 -slow 0.4`, had such a call cleared with a no-op ahead of it, 32 s after its signature and long before its turn. Before its turn it now waits 40 s on any chain:
+`TestACallThatWaitsForItsTagIsNotClearedEarlyOnSlowBlocks`.

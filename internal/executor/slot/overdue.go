@@ -28,6 +28,8 @@ func (l *Line) overdue(s *Slot, v *View) bool {
 		return false
 	case s == l.first:
 		return l.Standing == Skipped && l.failedTrial(v)
+	case s.AwaitedTag && l.blocked(s, v) < lastResort: // Slow blocks may yet mine what it waits for before its turn comes.
+		return false
 	}
 	return !l.first.isCall() && (s.obstacle(v) != nil || l.shut && s.isShut() && !v.Paused)
 }

@@ -115,3 +115,14 @@ func TestABlockCountsAlthoughTheBumpThatItCausedIsStillOnItsWay(t *testing.T) {
 		t.Fatalf("it stands at %d, and has blocked for %s", r.line.Standing, r.line.blocked(s, &r.View))
 	}
 }
+
+func TestACallThatWaitsForItsTagIsNotClearedEarlyOnSlowBlocks(t *testing.T) {
+	r := newRig(slow)
+	first, later := r.open(order.Spec{}), r.open(order.Spec{})
+	for block := 1; block <= 4; block++ {
+		later.Sent, later.AwaitedTag, later.Barred = false, true, &order.Failure{Reason: order.Unincludable}
+		if r.block(); isNoop(first.Order) != (block >= 3) || isNoop(later.Order) != (block >= 4) {
+			t.Fatalf("after block %d they have %d and %d attempts", block, len(first.Order.Attempts), len(later.Order.Attempts))
+		}
+	}
+}
