@@ -21,6 +21,9 @@
 
 **Cost.** A whole file that lacks its last line break loses that token, with a warning that says what to do. A cut line that an editor later finishes looks whole.
 
+**A prefix further down.** An independent tester, a model, noted that a `prefix=` below a blank line still left its token unconfined. So did one below a comment, with a capital or with spaces,
+and `token add` could write its line between the two. The token now admits nobody in each case. `TestNoDamageWidensAToken` has them, and failed first. They were not run on real processes.
+
 ## A webhook's prefix
 
 A file that was cut just before its last webhook's `prefix` posted every key there, if most nodes had the same cut. Refusing such a file, as for `selectors`, would stop nearly every released cluster that has a webhook:

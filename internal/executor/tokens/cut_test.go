@@ -16,6 +16,10 @@ func TestNoDamageWidensAToken(t *testing.T) {
 	must.Get(Add(path, desk))
 	whole := string(must.Get(os.ReadFile(path)))
 	damaged := []string{strings.Replace(whole, " prefix=", "\nprefix=", 1), strings.Replace(whole, "-a:", "#a:", 1)}
+	for _, wrap := range []string{"\n\nprefix=", "\r\n \r\n# Its own keys.\r\n\tprefix=", "\nPrefix=", "\nprefix = "} {
+		damaged = append(damaged, strings.Replace(whole, " prefix=", wrap, 1))
+	}
+	damaged = append(damaged, strings.TrimSpace(damaged[0]))
 	for end := strings.Index(whole, "desk") + 1; end < len(whole); end++ {
 		damaged = append(damaged, whole[:end])
 	}

@@ -143,10 +143,16 @@ func edit(path string, change func(lines []string) ([]string, error)) error {
 func split(text []byte) []string {
 	lines := strings.Split(lineEnd.Replace(string(textfile.Decode(text))), "\n")
 	last := lines[len(lines)-1]
-	if last != "" && (len(fields(last)) == 0 || strings.Contains(last, "#") || strings.EqualFold(field(last, scopeField), Admin.String())) {
+	if last != "" && (len(fields(last)) == 0 || wrapped([]string{last}) || strings.Contains(last, "#") || strings.EqualFold(field(last, scopeField), Admin.String())) {
 		return append(lines, "") // Nothing more on that line could narrow its token.
 	}
 	return lines
+}
+
+// wrapped reports whether the first of some lines that is not blank or a comment is a prefix, which then belongs to a line before.
+func wrapped(lines []string) bool {
+	i := slices.IndexFunc(lines, func(line string) bool { return len(fields(line)) > 0 })
+	return i >= 0 && strings.HasPrefix(strings.ToLower(strings.Join(fields(lines[i]), "")), confinement)
 }
 
 // fields leaves out a comment. A # within a prefix begins none, since that would shorten the prefix.
@@ -179,7 +185,7 @@ func parse(path string, text []byte) (entries []entry, damage error) {
 			continue
 		}
 		e, err := parseEntry(fields(line))
-		if err == nil && (number == len(lines)-1 || strings.HasPrefix(field(lines[number+1], nameField), confinement)) {
+		if err == nil && (number == len(lines)-1 || wrapped(lines[number+1:])) {
 			err = errCut
 		}
 		if err == nil && (names[e.Name] || hashes[e.hash]) {
