@@ -23,3 +23,7 @@ Asking for every key at once was rejected: it would open a session of an HSM for
 And keys that hung held up the others of their own store, for 30 s each. The next key is now asked after half a second.
 `TestNamingAKeyAsksNothingOfItsModule` and `TestAKeyThatHangsHoldsUpNoOtherOfItsStore` failed first. The test above counted the requests that hung, and now fails if the start lasts until one has timed out.
 On real processes the sound keys signed after 2.6 to 5.7 s in the three cases, where they had waited 61 s or for ever. The control passed. The cost is that a wrong `module-path` is only a warning if the signer has another key.
+
+**A key that was away showed nowhere.** Another independent tester, a model, started a signer with a PIN that its token refuses. `status` was healthy until an order needed the key. The signer now raises `key_unread`, and asks for the key every 2 s until it is back.
+`TestAKeyThatIsDisabledAtTheStartStopsNoOther` now demands both. On real processes the idle cluster was `degraded` and named the PIN's file, and the warning ended once that was mended.
+A key that goes away after the start is still noticed only at its next use. Asking for every key all the time was not tried.

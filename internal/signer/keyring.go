@@ -14,10 +14,15 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/node/config"
 	"github.com/kestrel-perps/kestrel/internal/signer/keys"
 	"github.com/kestrel-perps/kestrel/internal/signer/keys/remote"
+	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-// startSilence is how long a silent key store may hold up a signer's other keys at its start.
-const startSilence = 3 * time.Second
+const (
+	// startSilence is how long a silent key store may hold up a signer's other keys at its start.
+	startSilence = 3 * time.Second
+	// rereadPeriod is how often a key that was away at the start is asked for.
+	rereadPeriod = 2 * time.Second
+)
 
 // Backend turns a decrypted key into what signs with it.
 type Backend func(*config.Cluster, *ecdsa.PrivateKey) keys.Key
@@ -31,6 +36,8 @@ type keyring struct {
 	backend Backend
 	stores  remote.Stores
 	held    atomic.Pointer[map[common.Address]heldKey]
+	// away says why each key that was not read at the start still is not. After the start, only reread uses it.
+	away map[*remote.Key]error
 }
 
 type heldKey struct {
@@ -73,10 +80,10 @@ func (r *keyring) load(cluster *config.Cluster) error {
 	}
 	// A key that is away at the start must not stop the others, and signs once it is back. A reload can wait for it.
 	if len(unread) > 0 && (r.held.Load() != nil || len(unread) == len(cluster.Keys)) {
-		return unread[0]
-	}
-	for _, err := range unread {
-		r.node.Log.Warn("starting without a key, whose store is asked again at each use", "cause", err)
+		return causes(unread)[0]
+	} else if len(unread) > 0 {
+		r.away = unread
+		r.warn()
 	}
 	decrypted, err := r.decrypt(encrypted)
 	if err != nil {
@@ -93,7 +100,8 @@ func (r *keyring) load(cluster *config.Cluster) error {
 
 // verify asks the keys' stores whose they are, and says why any could not be read. A start that has a key to serve
 // waits only while answers keep coming.
-func (r *keyring) verify(named []*remote.Key, hasKey bool) (unread []error, err error) {
+func (r *keyring) verify(named []*remote.Key, hasKey bool) (unread map[*remote.Key]error, err error) {
+	unread = map[*remote.Key]error{}
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	readings := remote.ReadAddresses(ctx, named)
@@ -105,14 +113,14 @@ func (r *keyring) verify(named []*remote.Key, hasKey bool) (unread []error, err 
 		select {
 		case <-silence:
 			for _, key := range named {
-				unread = append(unread, fmt.Errorf("[[key]] %s: its store gave no answer for %s", key.Address, startSilence))
+				unread[key] = fmt.Errorf("its store gave no answer for %s", startSilence)
 			}
 			return unread, nil
 		case read := <-readings:
 			named = slices.DeleteFunc(named, func(key *remote.Key) bool { return key == read.Key })
 			switch {
 			case read.Err != nil:
-				unread = append(unread, fmt.Errorf("[[key]] %s: %w", read.Key.Address, read.Err))
+				unread[read.Key] = read.Err
 			case read.Found != read.Key.Address:
 				return nil, fmt.Errorf("[[key]] %s: its uri names the key of %s", read.Key.Address, read.Found)
 			default:
@@ -121,6 +129,52 @@ func (r *keyring) verify(named []*remote.Key, hasKey bool) (unread []error, err 
 		}
 	}
 	return unread, nil
+}
+
+// causes names each key with its error, in order of address.
+func causes(unread map[*remote.Key]error) (all []error) {
+	for _, key := range slices.SortedFunc(maps.Keys(unread), func(a, b *remote.Key) int { return a.Address.Cmp(b.Address) }) {
+		all = append(all, fmt.Errorf("[[key]] %s: %w", key.Address, unread[key]))
+	}
+	return all
+}
+
+func (r *keyring) warn() {
+	var warnings []wire.Warning
+	for _, cause := range causes(r.away) {
+		warnings = append(warnings, wire.Warning{Kind: wire.KeyUnread, Node: r.node.Name, Detail: cause.Error()})
+	}
+	r.node.Warnings.Set("keys", warnings...)
+}
+
+// keepRereading shows the keys that were away at the start, until each is back. Nothing else would while no order needs one.
+func (r *keyring) keepRereading(ctx context.Context) {
+	for len(r.away) > 0 {
+		select {
+		case <-time.After(rereadPeriod):
+			r.reread(ctx)
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (r *keyring) reread(ctx context.Context) {
+	maps.DeleteFunc(r.away, func(key *remote.Key, _ error) bool { return r.find(key.Address).key != key }) // A reload has retired or moved it.
+	readings := remote.ReadAddresses(ctx, slices.Collect(maps.Keys(r.away)))
+	for range len(r.away) {
+		select {
+		case read := <-readings:
+			if r.away[read.Key] = read.Err; read.Err == nil && read.Found == read.Key.Address {
+				delete(r.away, read.Key)
+			} else if read.Err == nil {
+				r.away[read.Key] = fmt.Errorf("its uri names the key of %s", read.Found)
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
+	r.warn()
 }
 
 // decrypt needs the passphrase only if there is something to decrypt.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/internal/lab/fakekms"
 	"github.com/kestrel-perps/kestrel/internal/node/config"
+	"github.com/kestrel-perps/kestrel/internal/node/warning"
 )
 
 func TestAKeyThatIsDisabledAtTheStartStopsNoOther(t *testing.T) {
@@ -21,7 +22,7 @@ func TestAKeyThatIsDisabledAtTheStartStopsNoOther(t *testing.T) {
 		cluster.Keys, cluster.KeyURIs[address] = append(cluster.Keys, config.Key{Address: address}), uri
 	}
 	start := func() (*keyring, error) {
-		ring := &keyring{node: &config.Node{Log: quiet}}
+		ring := &keyring{node: &config.Node{Log: quiet, Warnings: warning.NewBoard(nil)}}
 		ring.stores.MaxCheckAge = time.Minute
 		return ring, ring.load(cluster)
 	}
@@ -37,12 +38,19 @@ func TestAKeyThatIsDisabledAtTheStartStopsNoOther(t *testing.T) {
 	if !signs(0) || signs(1) {
 		t.Fatal("the wrong keys sign")
 	}
+	shown := func() int {
+		ring.reread(t.Context())
+		return len(ring.node.Warnings.List())
+	}
+	if len(ring.node.Warnings.List()) != 1 || shown() != 1 {
+		t.Errorf("the warnings are %v", ring.node.Warnings.List())
+	}
 	kms.Disable("sound")
 	if _, err := start(); err == nil {
 		t.Error("a signer starts with no key at all")
 	}
-	if enable(); !signs(1) {
-		t.Error("the key does not sign once it is enabled")
+	if enable(); shown() != 0 || !signs(1) {
+		t.Error("the key is still named, or does not sign, once it is enabled")
 	}
 }
 

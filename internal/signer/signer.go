@@ -64,6 +64,7 @@ func Run(ctx context.Context, node *config.Node, backend Backend) error {
 	group.Go(func() error { node.Watch(ctx, func(*config.Cluster) { s.tellFitness() }); return nil })
 	group.Go(func() error { s.stores.Run(ctx); return nil })
 	group.Go(func() error { s.beat(ctx); return nil })
+	group.Go(func() error { s.keys.keepRereading(ctx); return nil })
 	link.Serve(ctx, s.log, listener, node.TLS, func(conn *link.Conn) { s.serve(ctx, conn) })
 	return group.Wait()
 }

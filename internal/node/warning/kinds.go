@@ -59,6 +59,10 @@ var Meanings = map[wire.WarningKind]Meaning{
 		Why:    "A signer cannot write its file, so after a restart it would not notice stores that have gone back in time. It signs nothing meanwhile.",
 		Advice: "Give it a writable directory with --data-dir.",
 	},
+	wire.KeyUnread: {
+		Why:    "A signer has started without a key of a KMS or an HSM, and still cannot read it. Unless another signer has that key, its lanes can sign nothing.",
+		Advice: "Mend what the detail names, such as the PIN's file. No restart is needed.",
+	},
 	wire.AwaitingWitness: {
 		Urgent: true,
 		Why:    "The stores and executors have restarted, and only a signer can tell whether the stores went back in time. The shard serves nothing.",
