@@ -27,6 +27,12 @@ On real processes, a backup that the release wrote passed with its own key file,
 **No fix exists for a key file that version 4 made.** Its backups must still restore, and they hold nothing that a forger with the public key could not write. `verify` and `restore` say so each time, until `backup init` is run again.
 `TestOpenBug81AKeyFileOfVersion4RefusesABaseThatNoBackupWrote`.
 
+### An authority that was replaced
+
+An independent tester, a model, saw by reading that a key file trusted every authority that it had ever named. So whoever had a leaked `ca.key` could forge a backup for good, and the steps for replacing the authority left out the backup.
+Only the last one that `backup init` has named now counts, beside the present `ca.crt`, and those steps end with that command. `TestAKeyFileStopsTrustingAnAuthorityThatWasReplaced` fails without that. The whole replacement was not run on real processes.
+The cost is that what the old authority's certificate signed needs `--unauthenticated`.
+
 ## What Kestrel cannot mend by itself
 
 | Limit | Why |

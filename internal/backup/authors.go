@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"bytes"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/base64"
@@ -84,30 +83,37 @@ func authorityMark(cluster string) string {
 	return fmt.Sprintf("# Signed under the authority of %q: ", cluster)
 }
 
-// LoadAuthors returns nil if a key file asks for no signatures. Otherwise the authorities that it names count, and the present one.
-func LoadAuthors(keyFile string, cluster *config.Cluster, paths config.Paths) (*Authors, error) {
-	text, err := textfile.ReadSecret(keyFile)
-	if err != nil || !bytes.Contains(text, []byte(authorityMark(cluster.ID))) {
-		return nil, err
-	}
-	authors := &Authors{x509.NewCertPool(), cluster}
+// namedAuthority returns the last that a key file names, encoded. An earlier one has been replaced, perhaps because its key had leaked.
+func namedAuthority(text []byte, cluster string) (encoded string, found bool) {
 	for line := range strings.Lines(string(text)) {
-		if _, encoded, found := strings.Cut(line, authorityMark(cluster.ID)); found {
-			der, _ := base64.StdEncoding.DecodeString(strings.TrimSpace(encoded)) // What is damaged then fails to parse.
-			cert, err := x509.ParseCertificate(der)
-			if err != nil {
-				return nil, fmt.Errorf("%s: the line that names the authority is damaged: %w", keyFile, err)
-			}
-			authors.roots.AddCert(cert)
+		if _, rest, marked := strings.Cut(line, authorityMark(cluster)); marked {
+			encoded, found = strings.TrimSpace(rest), true
 		}
 	}
+	return encoded, found
+}
+
+// LoadAuthors returns nil if a key file asks for no signatures. Otherwise the authority that it names counts, and the present one.
+func LoadAuthors(keyFile string, cluster *config.Cluster, paths config.Paths) (*Authors, error) {
+	text, err := textfile.ReadSecret(keyFile)
+	encoded, found := namedAuthority(text, cluster.ID)
+	if err != nil || !found {
+		return nil, err
+	}
+	der, _ := base64.StdEncoding.DecodeString(encoded) // What is damaged then fails to parse.
+	cert, err := x509.ParseCertificate(der)
+	if err != nil {
+		return nil, fmt.Errorf("%s: the line that names the authority is damaged: %w", keyFile, err)
+	}
+	authors := &Authors{x509.NewCertPool(), cluster}
+	authors.roots.AddCert(cert)
 	if present, err := textfile.Read(paths.AuthorityCert()); err == nil { // It may have been lost with the stores.
 		authors.roots.AppendCertsFromPEM(present)
 	}
 	return authors, nil
 }
 
-// askForSignatures names the cluster's authority in a key file, unless it is there.
+// askForSignatures names the cluster's authority in a key file, unless it does so already.
 func askForSignatures(keyFile string, cluster *config.Cluster, paths config.Paths) error {
 	authority, err := textfile.Read(paths.AuthorityCert())
 	if err != nil {
@@ -117,14 +123,15 @@ func askForSignatures(keyFile string, cluster *config.Cluster, paths config.Path
 	if block == nil {
 		return fmt.Errorf("%s holds no certificate", paths.AuthorityCert())
 	}
-	line := authorityMark(cluster.ID) + base64.StdEncoding.EncodeToString(block.Bytes)
-	if text, err := textfile.ReadSecret(keyFile); err != nil || bytes.Contains(text, []byte(line)) {
+	present := base64.StdEncoding.EncodeToString(block.Bytes)
+	text, err := textfile.ReadSecret(keyFile)
+	if named, _ := namedAuthority(text, cluster.ID); err != nil || named == present {
 		return err
 	}
 	file, err := os.OpenFile(keyFile, os.O_WRONLY|os.O_APPEND, 0)
 	if err != nil {
 		return err
 	}
-	_, err = fmt.Fprintf(file, "\n%s\n", line)
+	_, err = fmt.Fprintf(file, "\n%s%s\n", authorityMark(cluster.ID), present)
 	return errors.Join(err, file.Sync(), file.Close())
 }

@@ -112,6 +112,20 @@ func TestOnlyAKeyFileThatInitHasSeenAsksForSignatures(t *testing.T) {
 	r.expectWhole(1)
 }
 
+func TestAKeyFileStopsTrustingAnAuthorityThatWasReplaced(t *testing.T) {
+	r, _ := inDirectory(t)
+	r.seconds(1)
+	paths, file, cluster := config.Paths(t.TempDir()), filepath.Join(t.TempDir(), "key"), &config.Cluster{ID: "test"}
+	must.Do(t, os.WriteFile(file, []byte(r.key.String()), 0o600))
+	for _, present := range []pki.Pair{authority, must.Get(pki.NewAuthority("test")), authority} {
+		must.Do(t, errors.Join(os.WriteFile(paths.AuthorityCert(), present.Cert, 0o600), askForSignatures(file, cluster, paths), os.Remove(paths.AuthorityCert())))
+		r.authors = must.Get(LoadAuthors(file, cluster, paths))
+		if _, _, err := r.read(0); (err == nil) != bytes.Equal(present.Cert, authority.Cert) {
+			t.Errorf("got %v", err)
+		}
+	}
+}
+
 func TestOpenBug81AKeyFileOfVersion4RefusesABaseThatNoBackupWrote(t *testing.T) {
 	knownbug.Expect(t, 81)
 	r, dir := inDirectory(t)

@@ -22,6 +22,7 @@ type notes struct {
 	agreement *clock.Agreement
 	// reports holds each store's latest, and unread those that the dispatcher has yet to see.
 	reports, unread map[string]*wire.Report
+	heardAt         map[string]time.Duration
 	// checksum and handicap are recent ones of this store's.
 	checksum wire.Checksum
 	handicap wire.Handicap
@@ -42,7 +43,10 @@ func (n *notes) setHandicap(handicap wire.Handicap) {
 }
 
 func newNotes(self string) notes {
-	return notes{agreement: clock.New(self), reports: map[string]*wire.Report{}, unread: map[string]*wire.Report{}, handicap: wire.Unreached, news: make(chan struct{}, 1)}
+	return notes{
+		agreement: clock.New(self), reports: map[string]*wire.Report{}, unread: map[string]*wire.Report{}, heardAt: map[string]time.Duration{},
+		handicap: wire.Unreached, news: make(chan struct{}, 1),
+	}
 }
 
 func (s *store) clock() dispatch.Clock {
@@ -117,22 +121,33 @@ func (s *store) receiveNote(from string, data []byte) {
 
 // keepReport leaves a report for keepReading, since the connection's reader must not wait for the store's lock.
 func (s *store) keepReport(from string, report *wire.Report) {
-	s.notes.mu.Lock()
-	s.notes.reports[from], s.notes.unread[from] = report, report
-	s.notes.mu.Unlock()
+	s.notes.keep(from, report, time.Since(s.began))
 	s.inbox.post()
 }
 
-// readReports gives the dispatcher the stores' reports: all of them, or only the new. It needs the store's lock.
-func (s *store) readReports(all bool) {
-	s.notes.mu.Lock()
-	reports := s.notes.unread
+func (n *notes) keep(from string, report *wire.Report, now time.Duration) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.reports[from], n.unread[from], n.heardAt[from] = report, report, now
+}
+
+// take returns the reports that still stand: all of them, or only the new.
+func (n *notes) take(all bool, now time.Duration) map[string]*wire.Report {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	reports := n.unread
 	if all {
-		reports = s.notes.reports
+		reports = n.reports
 	}
 	reports = maps.Clone(reports)
-	clear(s.notes.unread)
-	s.notes.mu.Unlock()
+	clear(n.unread)
+	maps.DeleteFunc(reports, func(name string, _ *wire.Report) bool { return now-n.heardAt[name] > dispatch.ReportLifetime })
+	return reports
+}
+
+// readReports gives the dispatcher the stores' reports. It needs the store's lock.
+func (s *store) readReports(all bool) {
+	reports := s.notes.take(all, time.Since(s.began))
 	if s.leader != nil {
 		for name, report := range reports {
 			s.leader.Reported(pki.Identity{Name: name, Role: pki.Store}, report, s.clock())

@@ -11,8 +11,8 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-// reportLifetime is how long a silent node's last report stands.
-const reportLifetime = 5 * wire.ReportPeriod
+// ReportLifetime is how long a silent node's last report stands.
+const ReportLifetime = 5 * wire.ReportPeriod
 
 // report is the latest that one node has said of itself.
 type report struct {
@@ -36,7 +36,7 @@ func (l *Leader) Reported(who pki.Identity, said *wire.Report, now Clock) {
 }
 
 func (l *Leader) forgetSilentNodes() {
-	l.reports = slices.DeleteFunc(l.reports, func(r *report) bool { return l.now.Monotonic-r.at > reportLifetime })
+	l.reports = slices.DeleteFunc(l.reports, func(r *report) bool { return l.now.Monotonic-r.at > ReportLifetime })
 }
 
 // Warnings returns the leader's own warnings and those that nodes report. One of a node's that names
