@@ -199,12 +199,15 @@ func (f *chainFacts) pricedOut() (spans []Fault) {
 	return spans
 }
 
-// unblocked returns the longest part of a span in which no blocking fault was in force.
+// unblocked returns the most time of a span that adds up while no blocking fault is in force. One that does not only suspend starts it again.
 func (f *chainFacts) unblocked(from, until int64) time.Duration {
-	var longest int64
+	var longest, sum int64
 	for _, fault := range f.blocking {
-		longest = max(longest, min(fault.Start.UnixNano(), until)-from)
+		sum += max(min(fault.Start.UnixNano(), until)-from, 0)
+		if longest = max(longest, sum); !fault.Suspends {
+			sum = 0
+		}
 		from = max(from, fault.End.UnixNano())
 	}
-	return time.Duration(max(longest, until-from))
+	return time.Duration(max(longest, sum+max(until-from, 0)))
 }

@@ -74,7 +74,7 @@ type Setup struct {
 	// Used means that the cluster had orders before the record began. Those are checked only for
 	// their slots.
 	Used bool `json:"used"`
-	// Prompt means that endpoints serve each block as it is made, except under a fault of their chain that the record holds.
+	// Prompt means that endpoints serve each block as it is made, except under a fault that Lags.
 	Prompt bool `json:"prompt,omitempty"`
 	// RecoveredAt is when a recovery ended. The journals lack its lost transactions and begin
 	// its fence with no-ops, so nonces that were first used earlier are not held against them.
@@ -90,11 +90,17 @@ type Fault struct {
 	// ChainID narrows that to one chain.
 	Blocking bool   `json:"blocking,omitempty"`
 	ChainID  uint64 `json:"chain_id,omitempty"`
+	// Suspends means that those 60 seconds only stand still, and go on at End from where they were.
+	Suspends bool `json:"suspends,omitempty"`
+	// Lags means that endpoints may serve blocks late meanwhile, or that executors may not ask for the newest.
+	Lags bool `json:"lags,omitempty"`
 	// Forbids means that the policy in force forbade the load's calls meanwhile, on ChainID or on every chain.
 	Forbids bool `json:"forbids,omitempty"`
 	// Skew is how far it moved a node's clock.
 	Skew time.Duration `json:"skew,omitempty"`
 }
+
+func (f Fault) strikes(chainID uint64) bool { return f.ChainID == 0 || f.ChainID == chainID }
 
 // Lane is one signer on one chain.
 type Lane struct {

@@ -106,7 +106,7 @@ const servingTime = 500 * time.Millisecond
 func (e *evidence) checkLimit(s *story, from, until int64) int64 {
 	reads := s.spec.Simulate || len(s.spec.Preconditions) > 0
 	if !e.Setup.Prompt || !reads || slices.ContainsFunc(e.Faults, func(f Fault) bool {
-		return f.ChainID == s.chain.ID && f.Start.UnixNano() <= until && from <= f.End.UnixNano()+e.staleLimit(s.chain)
+		return f.Lags && f.strikes(s.chain.ID) && f.Start.UnixNano() <= until && from <= f.End.UnixNano()+e.staleLimit(s.chain)
 	}) {
 		return e.staleLimit(s.chain)
 	}

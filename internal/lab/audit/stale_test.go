@@ -17,7 +17,7 @@ func checkedBefore(t *testing.T, blocks uint64, faults ...Fault) *Report {
 	return must.Get(Check(record))
 }
 
-func TestACheckIsOfTheNewestBlockUnlessItsChainHasAFault(t *testing.T) {
+func TestACheckIsOfTheNewestBlockUnlessItsEndpointsMayLag(t *testing.T) {
 	during := func(chainID uint64) []Fault {
 		return []Fault{{ChainID: chainID, Start: moment(1, 0), End: moment(30, 0)}}
 	}
@@ -26,11 +26,12 @@ func TestACheckIsOfTheNewestBlockUnlessItsChainHasAFault(t *testing.T) {
 		faults []Fault
 		stale  int
 	}{
-		"half a second old":       {3, nil, 0},
-		"two seconds old":         {9, nil, 1},
-		"under a node's fault":    {9, during(0), 1},
-		"under another chain's":   {9, during(testChain + 1), 1},
-		"while endpoints may lag": {9, []Fault{{Name: "every endpoint is behind", ChainID: testChain, Start: moment(1, 0), End: moment(30, 0), Blocking: true}}, 0},
+		"half a second old":                       {3, nil, 0},
+		"two seconds old":                         {9, nil, 1},
+		"under a node's fault":                    {9, during(0), 1},
+		"under its chain's":                       {9, during(testChain), 1},
+		"while another chain's endpoints may lag": {9, []Fault{{ChainID: testChain + 1, Start: moment(1, 0), End: moment(30, 0), Lags: true}}, 1},
+		"while endpoints may lag":                 {9, []Fault{{Name: "every endpoint is behind", ChainID: testChain, Start: moment(1, 0), End: moment(30, 0), Lags: true}}, 0},
 	} {
 		if report := checkedBefore(t, c.blocks, c.faults...); report.ByRule[staleCheck.name] != c.stale {
 			t.Errorf("%s:\n%s", name, report)

@@ -22,6 +22,13 @@ func onChain(chainID uint64, blocks bool, format string, args ...any) audit.Faul
 	return audit.Fault{Name: fmt.Sprintf("chain %d: %s", chainID, fmt.Sprintf(format, args...)), ChainID: chainID, Blocking: blocks}
 }
 
+// onEndpoint is a fault of one endpoint, or of all. If it blocks, a gap's 60 s only stand still.
+func onEndpoint(chainID uint64, blocks bool, endpoint int, faults simchain.EndpointFaults) audit.Fault {
+	f := onChain(chainID, blocks, "endpoint %d %s", endpoint, describe(faults))
+	f.Suspends, f.Lags = true, faults.MayDelayBlocks()
+	return f
+}
+
 func describe(faults any) string {
 	text, _ := json.Marshal(faults) // Numbers and strings always encode.
 	return string(text)
@@ -108,8 +115,10 @@ func (t *trial) standingFaults(d dice, chainID uint64, span time.Duration) {
 	if faults.Winner = d.winner(); d.coin() {
 		faults.Send = d.sendFaults()
 	}
-	blocks := faults.Halt || faults.HaltInclusion || faults.GasLimit > 0 || faults.FeeSpike.BaseFeeFactor > 1
-	t.fault(onChain(chainID, blocks, "%s for %s", describe(faults), span), func() {
+	halts := faults.Halt || faults.HaltInclusion
+	f := onChain(chainID, halts || faults.GasLimit > 0 || faults.FeeSpike.BaseFeeFactor > 1, "%s for %s", describe(faults), span)
+	f.Suspends = halts
+	t.fault(f, func() {
 		t.mineFinality(chainID, true)
 		t.check(t.chains[chainID].SetFaults(t.ctx, faults))
 		t.sleep(span)
@@ -134,7 +143,7 @@ func (t *trial) harmEndpoints(d dice, chainID uint64) {
 		simchain.EndpointFaults{FinalStuck: true, SuggestedTip: wildTip}, simchain.Provider(10_000),
 		// Kestrel signs no transaction that a chain without EIP-1559 would take.
 		simchain.EndpointFaults{Dialect: pick(d, slices.DeleteFunc(slices.Clone(simchain.Dialects), isLegacy)...), BatchLimit: pick(d, 0, 10)})
-	t.fault(onChain(chainID, endpoint == simchain.AllEndpoints || t.mayHoldOrders(faults), "endpoint %d %s for %s", endpoint, describe(faults), span), func() {
+	t.fault(onEndpoint(chainID, endpoint == simchain.AllEndpoints || t.mayHoldOrders(faults), endpoint, faults), func() {
 		t.check(t.chains[chainID].SetEndpointFaults(t.ctx, endpoint, faults))
 		t.sleep(span)
 		t.check(t.chains[chainID].SetEndpointFaults(t.ctx, endpoint, simchain.EndpointFaults{}))

@@ -137,6 +137,9 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 		return nil, err
 	}
 	err = t.play(scenario, t.cluster.Info(), audit.Setup{MaxCheckAge: scenario.patience, Prompt: true})
+	if err == nil && scenario.excused != nil && !t.failed() {
+		err = t.tradeOn()
+	}
 	t.check(t.cluster.Stop())
 	if err != nil {
 		return nil, err

@@ -11,7 +11,7 @@ import (
 func lagEveryEndpoint(t *trial) {
 	const lag, span = 3, 6 * time.Second
 	for _, chainID := range t.chainIDs {
-		t.fault(onChain(chainID, true, "every endpoint is %d blocks behind for %s", lag, span), func() {
+		t.fault(onEndpoint(chainID, true, simchain.AllEndpoints, simchain.EndpointFaults{Lag: lag}), func() {
 			t.check(t.chains[chainID].SetEndpointFaults(t.ctx, simchain.AllEndpoints, simchain.EndpointFaults{Lag: lag}))
 			t.sleep(span)
 			t.check(t.chains[chainID].SetEndpointFaults(t.ctx, simchain.AllEndpoints, simchain.EndpointFaults{}))

@@ -15,7 +15,7 @@ const liar = 1
 
 // spoil gives the liar faults while during runs. Without a third endpoint, orders may wait for it.
 func (t *trial) spoil(chainID uint64, faults simchain.EndpointFaults, during func()) {
-	t.fault(onChain(chainID, t.mayHoldOrders(faults), "endpoint %d %s", liar, describe(faults)), func() {
+	t.fault(onEndpoint(chainID, t.mayHoldOrders(faults), liar, faults), func() {
 		t.check(t.chains[chainID].SetEndpointFaults(t.ctx, liar, faults))
 		during()
 		t.check(t.chains[chainID].SetEndpointFaults(t.ctx, liar, simchain.EndpointFaults{}))

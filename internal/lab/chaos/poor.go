@@ -33,7 +33,7 @@ func serveEachPoorly(t *trial) {
 	}
 	chainID := t.chainIDs[0]
 	for _, way := range ways[:size(t, len(ways), 4)] {
-		t.fault(onChain(chainID, false, "endpoint %d %s", way.endpoint, describe(way.faults)), func() {
+		t.fault(onEndpoint(chainID, false, way.endpoint, way.faults), func() {
 			t.check(t.chains[chainID].SetEndpointFaults(t.ctx, way.endpoint, way.faults))
 			t.awaitFlow()
 			t.awaitRecovery()

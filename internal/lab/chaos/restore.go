@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/lab/audit"
 	"github.com/kestrel-perps/kestrel/internal/lab/devnet"
 	"github.com/kestrel-perps/kestrel/internal/lab/drill"
 	"github.com/kestrel-perps/kestrel/internal/lab/simchain"
@@ -27,9 +28,27 @@ const (
 // byLostHistory are the audit's rules that a recovery breaks, since the audit knows of no lost history, fence or
 // adoption, and does not wait for orders to end. The drill judges each key's end in their place. The rules for
 // a slot's transactions are not among them: those hold for every nonce that is first used after the recovery.
+// See tradeOn for the orders that come after it.
 var byLostHistory = []string{
 	"lost", "never_ended", "confirmed_without_effect", "untrue_reason", "end_changed", "not_linearizable",
 	"second_slot", "journal_changed", "unrequested",
+}
+
+// tradeOn sends new orders after a recovery. They have a record of their own, in which every rule holds.
+func (t *trial) tradeOn() error {
+	options := t.Options
+	options.Dir, options.Seed = filepath.Join(t.Dir, "recovered"), t.Seed+1
+	next := newTrial(t.ctx, options)
+	next.cluster, next.configs = t.cluster, t.configs
+	calm := Scenario{play: (*trial).awaitFlow}
+	if err := next.play(calm, t.info, audit.Setup{Used: true, Prompt: true, RecoveredAt: time.Now().UnixNano()}); err != nil {
+		return err
+	}
+	result, err := next.judge(calm)
+	if err == nil {
+		t.expect(result.OK(), "after the recovery:\n%s", result)
+	}
+	return err
 }
 
 func shortenFences(f *config.File) {

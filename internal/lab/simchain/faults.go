@@ -131,6 +131,14 @@ type EndpointFaults struct {
 	Lie Lie `json:"lie,omitempty" toml:"lie,omitempty"`
 }
 
+// MayDelayBlocks reports whether the endpoint may be late to serve a new block, or its state.
+func (f EndpointFaults) MayDelayBlocks() bool {
+	return f != EndpointFaults{
+		SeparatePool: f.SeparatePool, NullReceipts: f.NullReceipts, Indexing: f.Indexing, ShuffleBatches: f.ShuffleBatches,
+		Send: f.Send, FinalStuck: f.FinalStuck, SuggestedTip: f.SuggestedTip,
+	}
+}
+
 // Hold keeps one nonce of one sender, and so all behind it, from being includable.
 type Hold struct {
 	Sender common.Address `json:"sender"`

@@ -149,6 +149,7 @@ func (r *run) cut(role string, others []string) card {
 func (r *run) harmEndpoint(f Fault, faults simchain.EndpointFaults, last func()) {
 	endpoint := int((r.Seed + f.ChainID) % 2)
 	f.Name += fmt.Sprint(", on endpoint ", endpoint)
+	f.Lags = faults.MayDelayBlocks()
 	r.fault(f, func() {
 		r.check(r.chains[f.ChainID].SetEndpointFaults(r.ctx, endpoint, faults))
 		last()

@@ -100,6 +100,8 @@ type Fault struct {
 	Nonce   uint64
 	// Forbids means that every node's policy forbade the chain's orders.
 	Forbids bool
+	// Lags means that an endpoint may have served blocks late.
+	Lags bool
 }
 
 // upgrading names the fault that lasts while some nodes run the last release.

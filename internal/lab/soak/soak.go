@@ -153,6 +153,7 @@ func (r *run) runAudit() error {
 	for _, f := range r.record.Faults {
 		r.audit.NoteFault(audit.Fault{
 			Name: f.Name, Start: time.Unix(0, f.From), End: time.Unix(0, f.To), ChainID: f.ChainID, Blocking: f.Blocking, Forbids: f.Forbids, Skew: clockSlack,
+			Lags: f.Lags,
 		})
 	}
 	if err := r.audit.Save(filepath.Join(r.Dir, "record")); err != nil {
@@ -218,7 +219,7 @@ func (r *run) connect() (err error) {
 }
 
 func (r *run) startAudit() (err error) {
-	r.auditSetup.Used, r.auditSetup.RecoveredAt = true, now()
+	r.auditSetup.Used, r.auditSetup.Prompt, r.auditSetup.RecoveredAt = true, true, now()
 	r.audit = audit.NewRecord(r.auditSetup)
 	r.apiConfig.OnTry = r.audit.Observe
 	r.audited, err = client.New(r.apiConfig)
