@@ -6,7 +6,7 @@
 |---|---|---|
 | `paused-holder` passes without the epoch check. | A woken holder's write is also too old, or names a used nonce. The record holds no leases, so the audit sees only epochs that fall. | Fixed, by the scenario `stale-holder`. |
 | A send before its commit passes. | The audit compares arrivals with the final journal, whose times are those of proposals. It shows only if that entry is then lost. | Fixed, by the scenario `lost-proposal`. |
-| The four scenarios that lose history excused twelve rules for the whole run. | The audit knows of no lost history, fence or adoption. | Three are fixed, and nine are open. |
+| The four scenarios that lose history excused twelve rules for the whole run. | The audit knows of no lost history, fence or adoption. | Fixed for all that follows the recovery. Nine rules are still excused for the orders before it, which the drill judges. |
 | A check is stale only 3.25 s after its block was replaced, and only the test contract's conditions are worked out again. | See [audit.md](audit.md#where-it-is-lenient). | Fixed in part, see below. |
 | The model of the restart gate checks only the design's safety. Some benchmarks withdraw their flood, or leave out markets. | See [gate-model-check.md](gate-model-check.md#what-it-leaves-out) and [full-chain-figures.md](full-chain-figures.md). | Open. |
 
@@ -28,6 +28,14 @@ Six of the other nine were broken in every run, as a lost history and unfinished
 It failed once the patch moved that too, as a real early notice would.
 
 **Fix of the fourth row.** A scenario's record holds every fault, so the audit knows when endpoints were prompt. A check may then be only `max_check_age` out of date, and 500 ms more for a busy machine. That holds under any fault of nodes or links.
-`TestACheckIsOfTheNewestBlockUnlessItsChainHasAFault` takes over the open test. Every scenario passed its short run on a loaded machine, and the stalest such check was 361 ms out of date, or 652 ms where `max_check_age` is 30 s.
+`TestACheckIsOfTheNewestBlockUnlessItsEndpointsMayLag` takes over the open test. Every scenario passed its short run on a loaded machine, and the stalest such check was 361 ms out of date, or 652 ms where `max_check_age` is 30 s.
 
-**Test of what is open.** Any fault of a chain or its endpoints brings back the 3.25 s, as `TestOpenBug86TheAuditNoticesAStaleCheckBesideAHarmlessFaultOfItsChain` shows. So do soaks, drills and benchmarks. The other nine rules of restores, and the last row, were not tried again.
+At first any fault of a chain brought back the 3.25 s. Now only one that can make an endpoint late with a block does (`Fault.Lags`), so reorgs, lost sends, fee spikes and halts do not. The soak's audit has the same limit.
+
+**Fix of the third row.** After its drill, each such scenario trades on with a record of its own, which the audit judges with no excuse (`tradeOn`).
+
+**What is left.** None of it was tried.
+
+- One late endpoint brings back the 3.25 s even if two others are prompt, as `TestOpenBug86OneEndpointOfThreeExcusesNoStaleCheck` shows. The audit would have to know what each endpoint served, since two tracks of `mixed` can harm different ones at once.
+- Benchmarks and runs against a cluster that is already up keep the 3.25 s.
+- The last row.
