@@ -32,7 +32,7 @@ It failed once the patch moved that too, as a real early notice would.
 
 At first any fault of a chain brought back the 3.25 s. Now only one that can make an endpoint late with a block does (`Fault.Lags`), so reorgs, lost sends, fee spikes and halts do not. The soak's audit has the same limit.
 
-**Fix of the third row.** After its drill, each such scenario trades on with a record of its own, which the audit judges with no excuse (`tradeOn`).
+**Fix of the third row.** After its drill, each such scenario trades on with a record of its own, which the audit judges with no excuse (`tradeOn`). My first version judged the drill after that, and all four scenarios failed, since the chain by then had transactions that the drill's copy of the journals lacked.
 
 **What is left.** None of it was tried.
 

@@ -137,8 +137,8 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 		return nil, err
 	}
 	err = t.play(scenario, t.cluster.Info(), audit.Setup{MaxCheckAge: scenario.patience, Prompt: true})
-	if err == nil && scenario.excused != nil && !t.failed() {
-		err = t.tradeOn()
+	if err == nil && scenario.excused != nil {
+		return t.tradeOn(scenario)
 	}
 	t.check(t.cluster.Stop())
 	if err != nil {

@@ -34,21 +34,28 @@ var byLostHistory = []string{
 	"second_slot", "journal_changed", "unrequested",
 }
 
-// tradeOn sends new orders after a recovery. They have a record of their own, in which every rule holds.
-func (t *trial) tradeOn() error {
-	options := t.Options
+// tradeOn judges a drill, sends new orders, and stops the cluster. Those have a record of their own, in which every rule holds.
+func (t *trial) tradeOn(drilled Scenario) (*Result, error) {
+	options, calm := t.Options, Scenario{play: (*trial).awaitFlow}
 	options.Dir, options.Seed = filepath.Join(t.Dir, "recovered"), t.Seed+1
 	next := newTrial(t.ctx, options)
 	next.cluster, next.configs = t.cluster, t.configs
-	calm := Scenario{play: (*trial).awaitFlow}
-	if err := next.play(calm, t.info, audit.Setup{Used: true, Prompt: true, RecoveredAt: time.Now().UnixNano()}); err != nil {
-		return err
+	result, err := t.judge(drilled)
+	if err == nil && result.OK() {
+		err = next.play(calm, t.info, audit.Setup{Used: true, Prompt: true, RecoveredAt: time.Now().UnixNano()})
 	}
-	result, err := next.judge(calm)
-	if err == nil {
-		t.expect(result.OK(), "after the recovery:\n%s", result)
+	if t.check(t.cluster.Stop()); err != nil {
+		return nil, err
 	}
-	return err
+	if result.OK() {
+		later, err := next.judge(calm)
+		if err != nil {
+			return nil, err
+		}
+		t.expect(later.OK(), "after the recovery:\n%s", later)
+	}
+	result.Findings = t.findings
+	return result, nil
 }
 
 func shortenFences(f *config.File) {
