@@ -19,7 +19,7 @@ So light a load builds no long queue, and says little of how the rule fares at 3
 **Fixed: a whole soak has passed** its judge as that stood when the run began: [30 minutes at 3,000 orders/s](soak.md#version-5-at-7da51b63).
 
 **Fixed: a trickle, and `after`.** One order in each block of the full chain was enough. Now the part of Kestrel's quarter of the target that it leaves unused counts as waiting, and `TestTheJudgeNoticesATrickleOnTheFullChain` takes over the open test.
-An order with `after` that is made after the upgrade must also wait for its prerequisite's finality. A soak of 5 minutes at 1,000 orders/s passed both rules, with 3,851 such orders. No soak of 30 minutes has been judged by them.
+An order with `after` that is made after the upgrade must also wait for its prerequisite's finality. A soak of 5 minutes at 1,000 orders/s passed both rules, with 3,851 such orders. So has [one of 30 minutes](soak.md#version-5-at-359bf631).
 
 **Open.**
 

@@ -188,3 +188,10 @@ Seed 435273205 ran for 30 minutes at 3,000 orders a second, from a40bbd0 through
 
 The longest gap that the judge counted was 53 s, and the longest that an order waited unsigned with nothing to hold it back 49 s. Both limits are 60 s, so there was little to spare. The orders took 2 min 18 s to end, of which the full chain excused 1 min 34 s.
 Judging took 22 minutes and the audit five more, on a busy machine.
+
+## Version 5, at 359bf631
+
+Seed 1454210562 ran the same way: 5,291,658 orders and 454 faults. Its judges were those of that commit, which had been tightened since the run above. **Both passed.** The nodes had 16 cores of their own, on a busy machine.
+
+The longest gap that the judge counted was 30 s, and the longest wait unsigned 25 s. The audit counted a gap of 32 s outside blocking faults. Its stalest check was 307 ms out of date.
+An order of the flood waited 1 min 59 s by the audit's count, which does not allow for a full chain.
