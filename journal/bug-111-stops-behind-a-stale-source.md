@@ -34,3 +34,7 @@ and a stop that gives it twice running is tried from two (`schedule/rounds.go`).
 The further simulations are what [bug 34](bug-34-gas-limit-too-low.md)'s fix costs any order without `gas_limit`. Beside a stale source, 20 of 20 stops still waited under `source_failing`, and were signed 0.3 s after it mended.
 
 **Cost.** A stop that only one address may send can take up to 5 s longer to find it, if it has rested with a revert that all addresses give for another stop. While other stops keep that revert common, it is tried from two addresses at each firing.
+
+**A stop with two feeds.** Another independent tester, a model, froze the feed of a precondition while other orders were being signed with the call's own. That was taken to clear the source, so the stops rested with no warning.
+It now clears only the call's revert, or a stop with no other feed, and a scout stands for all of a stop's feeds. `TestAStopWaitsForTheStaleFeedOfItsPrecondition` failed first.
+On real processes all 36 stops stayed `queued`, and `source_failing` showed after 8 to 10 s, as in the control.

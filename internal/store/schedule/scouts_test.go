@@ -113,3 +113,26 @@ func TestStopsThatKeepRevertingAlikeAreNotEachTriedFromEveryAddress(t *testing.T
 		t.Errorf("a later stop has had %d checks", checks)
 	}
 }
+
+// Other orders are being signed with the feed of its call.
+func TestAStopWaitsForTheStaleFeedOfItsPrecondition(t *testing.T) {
+	r, fetched := newRig(2), uint64(1)
+	r.verdict = func(spec *order.Spec) *wire.Verdict {
+		if spec.Trigger == nil {
+			return nil
+		}
+		return failure(order.PreconditionFailed, "preconditions[0]: its call reverted: too old", fetched)
+	}
+	stop := pulled
+	stop.Trigger, stop.Preconditions = &order.Condition{}, []order.Condition{{Probe: order.Probe{Append: &order.Feed{Source: "collateral"}}}}
+	r.submit(pulled)
+	r.sign()
+	id := r.submit(stop)
+	for range 10 {
+		r.submit(pulled)
+		r.signFor(1)
+	}
+	if r.ended() || r.Place(id).WaitingFor != wire.ForSource {
+		t.Errorf("it waits for %s, after %+v", r.Place(id).WaitingFor, r.ruled)
+	}
+}

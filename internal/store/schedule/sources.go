@@ -107,6 +107,11 @@ func (s *Scheduler) sleepForSource(t *Ticket, n nap, why string) {
 func (s *Scheduler) mayBeItsSource(t *Ticket, item *wire.Item, verdict *wire.Verdict) bool {
 	spec := t.order.Spec
 	good := t.chain.accepted.of(spec)
+	for feed := range spec.Feeds() {
+		if good.at != 0 && feed != *spec.Append && verdict.Failure.Reason != order.SimulationReverted { // A condition may have had other bytes.
+			good.at = 0
+		}
+	}
 	return evidence.RevertsWithBytes(&verdict.Failure, verdict.Fetched) &&
 		(good.at == 0 || s.now.Monotonic-good.at > adapterPatience || t.chain.tiedTo(spec, item) != nil)
 }
