@@ -105,6 +105,7 @@ They now go by the last entry whose time was not disputed, if that is earlier. `
 |---|---|---|---|
 | An order's end is untrue from the reorg of its final block until its nonce is final again. | No fix is possible | Until the reorg, the chain is the same as one that keeps the block. After it, no end is sure before the new finality, and the order shows `undone`. | `TestAnOrderWhoseFinalBlockWasUndoneIsNotConfirmed` shows that state. |
 | An adopted order stays `undone` if its nonce was used below the base of a fork over 256 final blocks deep, or if it adopted another shard's transaction and 1,024 more such adoptions have followed. | Not tried | It would take asking endpoints for that one receipt. | `TestOpenBug80AnAdoptedOrderEndsAgainBelowTheBaseOfADeepFork` |
+| An adopted order lacks `out_of_turn` if it ran first in its prerequisite's block, or if that one had succeeded or been adopted by the time of the adoption. | Not tried | An outside transaction's record has no place in its block. It takes a reorg of a final block, `after_included` or a person to run them so. | `TestOpenBug80AnAdoptedOrderSaysIfItRanBeforeItsPrerequisite` |
 | Undone calls that nodes refuse get their no-ops in turn. In the simulation, eight take 40 s, and thirty over a minute. | Not tried | Giving them no-ops together would give up confirmed calls that might still be mined. [Bug 33](bug-33-no-trial-of-its-own.md) has the same conflict. | `TestOpenBug80ReopenedSlotsAreFilledWithinAMinute` |
 | After a reorg of a final no-op, miners that have kept both calls can run an order and its successor. | No fix is possible | Both are signed and public, at different nonces, and can be mined before Kestrel sees the reorg. Only the contract can refuse the second. | `TestOpenBug80AKeyAndItsSuccessorDoNotBothRunInANewFork` |
 | A sole endpoint is believed. | No fix is possible | With no second source, a consistent lie is the same to Kestrel as the truth. Only running a node or a light client would tell them apart. | `TestOpenBug80ASoleEndpointsInventedRevertIsNotBelieved` |

@@ -420,3 +420,18 @@ func TestANoopWithoutAnOrderNeverConfirms(t *testing.T) {
 		}
 	})
 }
+
+func TestOpenBug80AnAdoptedOrderSaysIfItRanBeforeItsPrerequisite(t *testing.T) {
+	knownbug.Expect(t, 80)
+	r := newRig(t, ledger.Format, false)
+	first, second := spec(entry), spec(exit, after(entry))
+	r.submit(first, wire.Saved)
+	r.submit(second, wire.Saved)
+	early, late := outsideTx(laneA, 0, second.Call), outsideTx(laneA, 1, first.Call)
+	r.mine(early, late)
+	r.finalize()
+	r.adopt(exit, early.Hash, "")
+	if r.adopt(entry, late.Hash, ""); r.Order(exit).Dependency != order.OutOfTurn {
+		t.Error("it does not show out_of_turn")
+	}
+}
