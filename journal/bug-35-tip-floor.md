@@ -95,7 +95,7 @@ A wrong guess: I kept the rule that a suggestion above all our tips is no echo. 
 
 **Tests.** The two tests that were expected to fail, for few blocks to live and for an election, are cases of `TestAPassingRiseIsNotHeldUpByOfferingIt`. The guard that had let a test hold calls up for four blocks, where three was meant,
 is now `TestNoOrderTestsATrueRise`, which allows none, and `TestOrdersInOneBusyLaneTestATrueRiseRarelyAndBriefly`, which allows two. `TestAPassingRiseFallsAndNoShortLivedOrderIsSpentOnThat` plays both rises in the simulation, with three blocks to live.
-Both judges reject a no-op without a cause, so each has learnt this one: an order on the chain must have been short-lived just then. Tests that wanted the tip back at the suggestion now also pass a lower one.
+Both judges reject a no-op without a cause, so each has learnt this one: the lane must be free, and an order on the chain near its deadline. That is looser than before, since they bound neither the number of such no-ops nor their tips. Only the tests above do. Tests that wanted the tip back at the suggestion now also pass a lower one.
 
 **On real processes.** After the other shard's 50 gwei, 9 of 250 orders paid too much, and seven no-ops brought the tip to 0.0023 gwei. Before, that took 90 s. After blocks had taken nothing for 8 s, it was back within 5 s.
 With miners and endpoints at 30 times the tip, 200 of 200 orders confirmed. At 300 times, none of 450 orders with 1.5 s to live was lost in 90 s, beside 3 to 7 no-ops: with four keys, with one, and with two shards and an election.

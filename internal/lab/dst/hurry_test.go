@@ -8,8 +8,12 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
-// triesTip reports whether a no-op had cause to try a lower tip: an order on its chain was lately short-lived.
+// triesTip reports whether a no-op had cause to try a lower tip: its lane was free, and an order on its chain was lately short-lived.
 func (k *checker) triesTip(noop *order.Order) bool {
+	before := k.slots[order.Slot{Lane: noop.Slot().Lane, Nonce: noop.Nonce - 1}]
+	if before != nil && !slices.ContainsFunc(before.versions, func(o *order.Order) bool { return o.Inclusion != nil }) {
+		return false
+	}
 	c, at := k.w.chain(noop.Spec.ChainID), noop.Attempts[0].At
 	span := max(15*time.Second, 8*c.BlockTime)
 	near := func(spec *order.Spec, deadline order.Time) bool {
@@ -37,6 +41,8 @@ func TestAPassingRiseFallsAndNoShortLivedOrderIsSpentOnThat(t *testing.T) {
 				}
 				require(c.suggestedTip <= 4*max(floor, usualTip), "the tip stays at %d", c.suggestedTip)
 				w.confirms(specs...)
+				trials := len(w.checker.records) - len(specs)
+				require(trials <= 9, "that took %d no-ops", trials)
 			})
 		})
 	}
