@@ -38,7 +38,7 @@ The cost is more refusals under a true quota that refuses only sends: 37 a secon
 
 **Where reads are refused too,** no trial was made, since I feared that it would take their part of a true quota. I had not measured that. In a model of 1, 3 and 16 processes on quotas of 40, 100 and 250, with 20 reads a second,
 trials cost at most 0.8 reads a second. So that exception is deleted. `TestRefusalsOfReadsAndSendsThatComeAtAnyRateAreNoLimitOnSends` takes the place of the open test, which failed until now.
-`TestTrialsLeaveReadsTheirPartOfATrueQuota` replaces the test that a refused read ends a trial.
+`TestTrialsLeaveReadsTheirPartOfATrueQuota` and `TestALiftedLimitReturnsWithinASecondOnceMoreSendsAreRefused` replace the test that a refused read ends a trial.
 
 These are the orders that were mined, of 2,400 in a minute, on real processes with one run each:
 

@@ -33,6 +33,22 @@ func TestRefusalsThatComeAtAnyRateAreNoLimit(t *testing.T) {
 	}
 }
 
+func TestALiftedLimitReturnsWithinASecondOnceMoreSendsAreRefused(t *testing.T) {
+	var b Budget
+	offer(&b, 50, start)
+	if b.grant(1000, false, at(60)) < 1000 {
+		t.Fatal("the limit is not lifted")
+	}
+	for now := at(60); now.Before(at(61)); now = now.Add(5 * ms) {
+		sent := b.grant(1, false, now)
+		b.Took(0, true, sent > 0, 0, now)
+		b.Offered(0, sent, now)
+	}
+	if granted := b.grant(1000, false, at(61)); granted > 100 {
+		t.Errorf("%d sends are granted", granted)
+	}
+}
+
 // share runs some processes for four minutes. Each tries 200 sends a second, and together they make 20 reads. take says how many
 // of some calls get through. It returns how many sends and reads did so in a second.
 func share(processes int, take func(calls int, now time.Time) int) (sends, reads float64) {

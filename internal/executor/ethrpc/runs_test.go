@@ -33,7 +33,11 @@ func (n *witnessNode) limitFor(t *testing.T, contract int, data []byte, estimate
 	head := n.headAt(t, n.head.Number)
 	item := &wire.Item{Spec: &order.Spec{Call: order.Call{To: witness(contract), Data: data}}}
 	sizing := check.Sizing{Gas: check.Gas{Head: &head, Most: 1 << 24}, Start: head.Time + 1}
-	for range 8 {
+	checks := 5
+	if contract == gatedAt {
+		checks++ // Its limit may have to climb to all the gas.
+	}
+	for range checks {
 		var plan check.Plan
 		checked, pair := plan.Order(item.Spec, testSigner, 0, nil), sizing.Add(&plan, testSigner, item, estimated)
 		answers := n.Read(t.Context(), n.head, plan.Queries)
