@@ -166,8 +166,8 @@ func (c *Client) OutsideAsIfHeard(ctx context.Context, from string) (*OutsidePag
 // BeginRecovery declares that the stores have lost data, which a restore does by itself. It needs an
 // admin token, like the calls below. While some shard is down it halts the others, and waits for that one.
 func (c *Client) BeginRecovery(ctx context.Context) (*Recovery, error) {
-	for halted := false; ; halted = true {
-		at, err := read[Recovery](ctx, c, request{path: fmt.Sprintf("/v1/recovery?within=%dms", 1+patienceWithin(ctx).Milliseconds()), patience: bulkPatience})
+	for round, halted := 0, false; ; round, halted = round+1, true {
+		at, err := read[Recovery](ctx, c, request{path: "/v1/recovery?" + within(round), patience: bulkPatience})
 		switch {
 		case knowsNoPosition(err):
 			at = new(Recovery)

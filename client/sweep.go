@@ -14,8 +14,8 @@ import (
 // During a recovery the error is ErrUnknown, since the stores may lack some of the orders.
 func (c *Client) CancelPrefix(ctx context.Context, prefix string) (*CancelSummary, error) {
 	var total CancelSummary
-	for wrote := false; ; wrote = true {
-		at, err := read[Position](ctx, c, request{path: "/v1/position?partial=true&prefix=" + url.QueryEscape(prefix), patience: bulkPatience})
+	for round, wrote := 0, false; ; round, wrote = round+1, true {
+		at, err := read[Position](ctx, c, request{path: "/v1/position?partial=true&prefix=" + url.QueryEscape(prefix) + "&" + within(round), patience: bulkPatience})
 		if err == nil {
 			var changed bool
 			changed, err = c.cancelAt(ctx, prefix, at.Position, &total)
@@ -62,17 +62,15 @@ func knowsNoPosition(err error) bool {
 	return ok && (p.Status == http.StatusNotFound || p.Code == CodeNeedsUpgrade || p.Code == CodeUnknownField)
 }
 
-// patienceWithin is how long to wait for every shard to answer, which leaves time to go on without one.
-func patienceWithin(ctx context.Context) time.Duration {
-	if deadline, ok := ctx.Deadline(); ok {
-		return min(bulkPatience, time.Until(deadline)/2)
-	}
-	return bulkPatience
-}
+// everyShardPatience is how long the shards that answer are kept waiting for the others, at first.
+const everyShardPatience = 500 * time.Millisecond
+
+// within is the query for that. It grows, so that a shard which is only slow is not left out for ever.
+func within(round int) string { return "within=" + (everyShardPatience << min(round, 2)).String() }
 
 // cancelListed is slower than a position, and as safe: a late try names only a key that was open during the call.
 func (c *Client) cancelListed(ctx context.Context, prefix string, wrote bool) (*CancelSummary, error) {
-	asking, cancel := context.WithTimeout(ctx, patienceWithin(ctx))
+	asking, cancel := context.WithTimeout(ctx, 2*everyShardPatience)
 	defer cancel()
 	recovery, err := c.Recovery(asking)
 	if err != nil { // Version 4 lists nothing while a shard is down, and that must not keep the other shards' orders live.

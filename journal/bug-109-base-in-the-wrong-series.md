@@ -49,3 +49,6 @@ A series can still be mixed by version 4, or by a second writer. Each log's name
 **On real processes.** The tester's restore now equals the stores, as its control's does.
 
 **Cost.** One more object after an outage of the target.
+
+**What that broke.** Another independent tester, a model, had a bucket that refuses to replace an object. After one lost reply, the same log was refused for ever, and 8 of 593 orders were restored.
+A log that a bucket refuses now counts as written if it is there with the right size. `TestALostReplyOfATargetThatReplacesNothingStopsNoBackup` came with that. The tester's case now restores all 624.

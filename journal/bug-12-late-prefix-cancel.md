@@ -53,10 +53,13 @@ Every `begin` was then sent again after the recovery. The build before halted bo
 ## A shard of version 4 that is down
 
 Listing and cancelling by key began by reading the recovery, which needs every shard. So while one was down during an upgrade, the new clients cancelled nothing, where the released ones cancelled the other shards' orders.
-If that reading has no answer in 3 s, or in half of the time that is left, they now send the bare prefix, as the released clients do. An order that stays live is worse than the chance of a late try.
+If that reading has no answer in a second, they now send the bare prefix, as the released clients do. An order that stays live is worse than the chance of a late try.
 
 `TestAShardOfVersion4ThatIsDownKeepsNoOtherShardsOrdersLive`. On processes of the last release with one shard of two down, the command before cancelled none of the other shard's 18 stops, and this one all.
 An independent tester, a model, found the same, and their script now passes at each stage of an upgrade. Cancelling 100,000 stops by key took the new command 9 s on the release's cluster, where the old one takes 3 s.
+
+Another found that with `--timeout 2s` nothing was cancelled beside a frozen shard: the position waited 2 s for it, and that reading 3 s. A position now takes `within` too, which counts only once some shard has answered.
+The clients ask for half a second, and for up to two in later rounds, so that a slow shard is not left out for ever. `TestAPositionDoesNotWaitForASilentShardOnceAnotherHasAnswered` came with that. On real processes both clients then cancelled all of the sound shard's stops in 2 s.
 
 ## What is left
 

@@ -47,23 +47,22 @@ The cost is that a receiver which says 503 when it is overloaded is sent no fewe
 
 One that needs over 15 s for 64 posts works through posts that have timed out, and then gets them again. Two rules now keep its queue short (`queuewatch.go`).
 
-- When a post takes over 3.75 s, and twice as long as the quickest, the window is at most what was taken in the last 7.5 s. If a post within that bound still takes over 11 s, the receiver is slow by itself, and that counts as its quickest.
-- The wait for a post beside the window is no less than the last answer took, and doubles until the next. At one a second, those posts alone had kept such a queue full for good.
+- When a post takes over 3.75 s, and twice as long as the quickest, the window is at most what was taken in the last 7.5 s. In a queue, a post takes about the same time for each that is ahead of it. If that time doubles as the window falls, the receiver is slow by itself, and the post counts as its quickest.
+- The wait for a post beside the window is no less than the last answer took, and doubles while none has been taken for 15 s. At one a second, those posts alone had kept such a queue full for good.
 
 Events of a backlog whose posts were answered in time, in 30 minutes, on simulated time:
 
 | Receiver | Could take | Before | Now |
 |---|---|---|---|
 | One at a time, 400 ms | 4,500 | 2,213 | 4,460 |
-| One at a time, 1 s | 1,800 | 15 | 1,732 |
-| One at a time, 2 s | 900 | 7 | 761 |
-| One at a time, 3 s | 600 | 5 | 207 |
+| One at a time, 1 s | 1,800 | 15 | 1,731 |
+| One at a time, 2 s | 900 | 7 | 760 |
+| One at a time, 3 s | 600 | 5 | 195 |
 | One at a time, 5 s | 360 | 3 | 3 |
-| Four at a time, 1 to 3 s | 3,600 | 1,540 | 3,252 |
-| No queue, 8 to 10 s | 13,100 | 13,078 | 12,289 |
-| No queue, 5 to 20 s, so a third time out | | 2,468 | 797 |
+| Four at a time, 1 to 3 s | 3,600 | 1,540 | 3,548 |
+| No queue, 5 to 20 s, so a third time out | | 2,468 | 400 to 800 |
 
-The last two rows are the cost. In five minutes, the first rule with a span of 10 s did nothing for 1 s without the second, and with it gave 491 of 750 where posts take 100 to 700 ms. With 7.5 s that was 696.
+The last row is the cost. In five minutes, the first rule with a span of 10 s did nothing for 1 s without the second, and with it gave 491 of 750 where posts take 100 to 700 ms. With 7.5 s that was 696.
 `TestAReceiverThatQueuesItsPostsGetsFewRepeats` has the open test's case, and `TestAReceiverThatTurnsSlowWithoutAQueueIsSentNoLess` guards the cost.
 
 On real processes, with a burst of 300 and three more a second for 8 minutes, the receivers themselves counted:
@@ -76,9 +75,23 @@ On real processes, with a burst of 300 and three more a second for 8 minutes, th
 
 A turn still begins with 64 posts, so a burst costs such a receiver up to about 70 repeats once. In a run of only 150 s, the one of 1 s had 83 new events where it had had 143, whose repeats were yet to come.
 
+### What that broke at first
+
+An independent tester, a model, found two faults in those rules on real processes. The runs just above are from before their repair.
+
+| Receiver | What happened | Cause |
+|---|---|---|
+| Quick, and then 8 to 10 s a post, with no queue | It got a quarter to a half of the 64 posts at once, and fell behind a flow that it could take. | It counted as slow by itself only over 11 s. My table hid that, since a backlog's posts all end together. |
+| Hangs on one new key a second | Sound events came after 15 to 20 s, and not 4. | The wait beside the window doubled with each post that hung, though others were taken. |
+
+`TestAReceiverThatTurnsSlowKeepsUpWithAFlowThatItCanTake` failed first. Taking a rise of a half for slowness, in place of a doubling, cost queues with uneven posts a fifth of their rate.
+On simulated time, the sound events beside one to four hanging keys a second now come exactly as they do with no doubling at all.
+
 ## What is left
 
-**Keys whose posts hang, if over four come in a second. No fix is possible.** The manual promises a receiver 15 s for each post and no more than 64 at once, so at most 64 posts that hang can be tried in 15 s. Nothing tells a sound event before it is posted.
+**Keys whose posts hang, at two to four a second. Not tried.** The window shrinks at each post that hangs, so few of the 64 are used. At 2.7 a second, about half of the sound events came in 150 s.
+
+**Over four a second. No fix is possible.** The manual promises a receiver 15 s for each post and no more than 64 at once, so at most 64 posts that hang can be tried in 15 s. Nothing tells a sound event before it is posted.
 So if they come faster, some untried events must wait ever longer, and in any order of trying, those can be the sound ones. Only breaking one of the two promises helps, and that moves the rate without removing it.
 On real processes, a burst of 198 such keys held nearly all later events for 50 s. Where the bad keys share a tag, counting by tag would spare the others. That was not built. `TestOpenBug65SoundEventsAreTakenBesideASteadyFlowOfKeysWhosePostsHang`.
 

@@ -76,8 +76,13 @@ func openBucket(text string) (*bucket, error) {
 	return b, err
 }
 
+var errRefused = errors.New("the bucket refuses it")
+
 func (b *bucket) Put(ctx context.Context, name string, content *io.SectionReader) error {
 	_, err := b.client.PutObject(ctx, b.name, b.prefix+name, content, content.Size(), minio.PutObjectOptions{SendContentMd5: true})
+	if minio.ToErrorResponse(err).StatusCode/100 == 4 {
+		return fmt.Errorf("%w: %w", errRefused, err)
+	}
 	return err
 }
 

@@ -1,7 +1,9 @@
 package backup
 
 import (
+	"context"
 	"errors"
+	"io"
 	"strings"
 	"testing"
 
@@ -57,4 +59,24 @@ func TestLogsOfTwoHistoriesInOneSeriesAreDamage(t *testing.T) {
 		}
 		expectText(t, reached.Damage, "different histories")
 	}
+}
+
+// writeOnce stores an object only under a new name.
+type writeOnce struct{ Target }
+
+func (w writeOnce) Put(ctx context.Context, name string, content *io.SectionReader) error {
+	if _, err := w.Size(ctx, name); err == nil {
+		return errRefused
+	}
+	return w.Target.Put(ctx, name, content)
+}
+
+func TestALostReplyOfATargetThatReplacesNothingStopsNoBackup(t *testing.T) {
+	r := newRig(t, writeOnce{directory(t.TempDir())})
+	r.seconds(2)
+	r.target.after = true
+	_ = r.second() // It fails.
+	r.target.after = false
+	r.seconds(1)
+	r.expectWhole(1)
 }

@@ -354,7 +354,13 @@ func (w *writer) putUnsure(ctx context.Context, to *series) error {
 	ctx, cancel := context.WithTimeout(ctx, putTimeout)
 	defer cancel()
 	log := w.unsure
-	if err := w.shelf.Put(ctx, log.Name, io.NewSectionReader(bytes.NewReader(log.sealed), 0, log.Size)); err != nil {
+	err := w.shelf.Put(ctx, log.Name, io.NewSectionReader(bytes.NewReader(log.sealed), 0, log.Size))
+	if errors.Is(err, errRefused) { // A bucket may refuse to replace what an earlier try has stored.
+		if size, absent := w.shelf.Size(ctx, log.Name); absent == nil && size == log.Size {
+			err = nil
+		}
+	}
+	if err != nil {
 		return fmt.Errorf("writing to the target: %w", err)
 	}
 	w.mu.Lock()

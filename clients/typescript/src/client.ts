@@ -4,7 +4,7 @@ import { follow } from "./events.ts";
 import { type Ending, Executors, type Request } from "./executors.ts";
 import { encode } from "./json.ts";
 import { type History, replay } from "./replay.ts";
-import { sweep } from "./sweep.ts";
+import { everyShardMs, sweep } from "./sweep.ts";
 import { Deadline } from "./time.ts";
 import type {
   Address,
@@ -164,7 +164,7 @@ export class Kestrel {
     const send = <T>(request: Request, until = signal) =>
       this.#executors.send<T>({ ...request, patienceMs: bulkPatienceMs }, until);
     const recovery = () => {
-      const brief = new Deadline(Math.min(bulkPatienceMs, this.#timeoutMs / 2), signal);
+      const brief = new Deadline(2 * everyShardMs, signal);
       return send<Recovery>({ method: "GET", path: "/v1/recovery" }, brief.signal).finally(brief.end);
     };
     const list = () => this.list(prefix, { signal });

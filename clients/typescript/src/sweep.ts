@@ -8,6 +8,8 @@ import type { CancelSummary, Order, Position, Recovery } from "./types.ts";
 
 /** How often a shard that is down is asked again. */
 const retryMs = 250;
+/** How long the shards that answer are kept waiting for the others, at first. */
+export const everyShardMs = 500;
 
 const cancellation = { method: "POST", path: "/v1/orders/cancel" } as const;
 
@@ -26,7 +28,9 @@ export async function sweep(calls: Calls, prefix: string, signal: AbortSignal): 
   const total = { cancelled: 0, mayExecute: 0, confirmed: 0 };
   const path = `/v1/position?${new URLSearchParams({ prefix, partial: "true" })}`;
   for (let [wrote, round] = [false, 0]; ; round++) {
-    const at = await calls.send<Position>({ method: "GET", path });
+    // The wait for every shard grows, so that one which is only slow is not left out for ever.
+    const within = `&within=${everyShardMs << Math.min(round, 2)}ms`;
+    const at = await calls.send<Position>({ method: "GET", path: path + within });
     let position = at.reply?.position;
     total.mayExecute = 0; // Signed orders stay open, so each round counts them again.
     do {

@@ -49,9 +49,9 @@ type line struct {
 	apart bool
 	// scout means that it was posted so because the window stood still.
 	scout bool
-	// postedAt is when its post began, and hadRoom what a queueWatch then thought of it.
+	// postedAt is when its post began, behind so many others.
 	postedAt time.Time
-	hadRoom  bool
+	behind   int
 }
 
 // receipt is what came of a post.
@@ -86,7 +86,7 @@ type outbox struct {
 	quietUntil, retryAt time.Time
 	// takenAt is when a letter was last taken, and scoutAt when the newest untried one may pass a full window.
 	takenAt, scoutAt time.Time
-	// scoutGap is the wait for that. It is no less than the last answer took, and doubles until the next, or scouts alone could keep a receiver's queue full.
+	// scoutGap is the wait for that. It is no less than the last answer took, and doubles while none is taken for long, or scouts alone could keep a receiver's queue full.
 	scoutGap time.Duration
 	// failure is the last that may be the receiver's, which has taken nothing since failingSince.
 	failure      error
@@ -153,7 +153,9 @@ func (o *outbox) next(now time.Time) (l letter, ok bool) {
 			return l, false
 		}
 		first, o.fresh = o.fresh[len(o.fresh)-1], o.fresh[:len(o.fresh)-1]
-		first.scout, o.scoutGap = true, min(2*o.scoutGap, postTimeout)
+		if first.scout = true; now.Sub(o.takenAt) >= postTimeout {
+			o.scoutGap = min(2*o.scoutGap, postTimeout)
+		}
 	case mayRetry && o.postingOwn < postsAtOnce/2 && (!o.retriedLast || len(o.fresh) == 0):
 		first, o.failed, o.retriedLast = o.failed[0], o.failed[1:], true
 		o.retryAt = now.Add(failureGap)
@@ -168,7 +170,7 @@ func (o *outbox) next(now time.Time) (l letter, ok bool) {
 	if o.pacer.posted(now); first.failure == nil || o.scoutAt.IsZero() {
 		o.scoutAt = now.Add(o.scoutGap)
 	}
-	first.postedAt, first.hadRoom = now, o.posting <= o.queue.inSpan(now)
+	first.postedAt, first.behind = now, o.posting
 	if o.posting++; first.own || first.scout {
 		o.postingOwn, first.apart = o.postingOwn+1, true
 	}
@@ -214,7 +216,7 @@ func (o *outbox) note(r receipt, now time.Time) {
 		if o.works(now); l.scout {
 			o.scoutAt = now // The next newest is likely to be taken too.
 		}
-		most := o.queue.took(now.Sub(l.postedAt), l.hadRoom, now)
+		most := o.queue.took(now.Sub(l.postedAt), l.behind, now)
 		o.taken(l, r)
 		o.window = min(o.window, most)
 	} else {

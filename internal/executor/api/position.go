@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"context"
 	"encoding/base64"
 	"math"
 	"slices"
@@ -68,9 +69,9 @@ func (s *server) position(x *exchange) *client.Problem {
 	}
 	next, generations := make(cursor, len(s.Store.Shards)), make(cursor, len(s.Store.Shards))
 	var recovering atomic.Bool
-	refusals := onEach(s.shardsWith(prefix), func(shard *storeclient.Shard) *client.Problem {
+	refusals, badWithin := x.onPrompt(s.shardsWith(prefix), func(ctx context.Context, shard *storeclient.Shard) *client.Problem {
 		// The page is empty, so it takes no share of what may be read.
-		page, refusal := read(x.request.Context(), shard, wire.Request{List: &wire.List{Prefix: prefix, After: pastEveryKey, Limit: 1}, By: x.token.Name})
+		page, refusal := read(ctx, shard, wire.Request{List: &wire.List{Prefix: prefix, After: pastEveryKey, Limit: 1}, By: x.token.Name})
 		if refusal != nil {
 			return refusal
 		}
@@ -82,6 +83,9 @@ func (s *server) position(x *exchange) *client.Problem {
 		}
 		return nil
 	})
+	if badWithin != nil {
+		return badWithin
+	}
 	if i := slices.IndexFunc(refusals, func(p *client.Problem) bool { return p != nil && p.Code == client.CodeNeedsUpgrade }); i >= 0 {
 		return refusals[i]
 	}

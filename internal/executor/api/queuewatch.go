@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -15,6 +16,8 @@ type queueWatch struct {
 	answers []time.Time
 	// quickest is the shortest time that one took, since the receiver was last shown to be slow by itself.
 	quickest time.Duration
+	// leastEach is the least that a slow one has taken since, for each post that was under way as it began. In a queue that hardly changes.
+	leastEach time.Duration
 }
 
 // inSpan returns how many posts were taken in the last queueSpan, up to postsAtOnce.
@@ -23,14 +26,18 @@ func (q *queueWatch) inSpan(now time.Time) int {
 	return len(q.answers) - old
 }
 
-// took notes a post that was taken, and returns the largest window. hadRoom means that a queue would have reached it within queueSpan.
-func (q *queueWatch) took(took time.Duration, hadRoom bool, now time.Time) int {
+// took notes a post that was taken, and began behind some others. It returns the largest window.
+func (q *queueWatch) took(took time.Duration, behind int, now time.Time) int {
 	q.answers = append(q.answers[max(len(q.answers)+1-postsAtOnce, 0):], now)
-	// A post that had room and still took so long shows that fewer at once are no quicker.
-	if q.quickest == 0 || took < q.quickest || hadRoom && took > queueSpan*3/2 {
+	if q.quickest == 0 || took < q.quickest {
 		q.quickest = took
 	}
 	if took < queueSpan/2 || took < 2*q.quickest {
+		return postsAtOnce
+	}
+	each := took / time.Duration(behind+1)
+	if q.leastEach = min(cmp.Or(q.leastEach, each), each); took > queueSpan && each > 2*q.leastEach { // Fewer at once are no quicker.
+		q.quickest, q.leastEach = took, 0
 		return postsAtOnce
 	}
 	return q.inSpan(now)

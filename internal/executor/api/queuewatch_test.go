@@ -54,3 +54,20 @@ func TestOpenBug65AReceiverThatTakesOnePostInFiveSecondsGetsFewRepeats(t *testin
 	knownbug.Expect(t, 65)
 	expectTaken(t, "5 s", workers(1, 5*time.Second, 5*time.Second), 10*time.Minute, 60)
 }
+
+// A steady flow spreads the posts, so that fewer end in any one span than are under way.
+func TestAReceiverThatTurnsSlowKeepsUpWithAFlowThatItCanTake(t *testing.T) {
+	const period, every = 3 * time.Minute, 250 * time.Millisecond
+	for _, c := range [][2]int{{8, 8}, {9, 9}, {10, 10}, {8, 10}, {7, 12}, {12, 12}} {
+		slow := workers(2*postsAtOnce, time.Duration(c[0])*time.Second, time.Duration(c[1])*time.Second)
+		taken := courierFor(period+20*time.Second, steadily(int(period/every), 0, every), func(l letter, at time.Duration) (int, time.Duration) {
+			if at < 6*time.Second {
+				return http.StatusOK, 5 * time.Millisecond
+			}
+			return slow(l, at)
+		})
+		if len(taken) < int(period/every) {
+			t.Errorf("%d to %d s: %d of %d were taken", c[0], c[1], len(taken), period/every)
+		}
+	}
+}

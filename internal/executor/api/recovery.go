@@ -60,15 +60,9 @@ func (s *server) stepShards(x *exchange, step wire.Recover) ([]*wire.Recovery, *
 }
 
 func (s *server) stepShardsAt(x *exchange, step wire.Recover, position cursor) ([]*wire.Recovery, *client.Problem) {
-	views, refusals := s.tryShards(x.request.Context(), x, step, position)
-	return views, cmp.Or(refusals...)
-}
-
-// tryShards takes a step on the shards that the position does not leave out. Those, and any that fail, get the view absent.
-func (s *server) tryShards(ctx context.Context, x *exchange, step wire.Recover, position cursor) ([]*wire.Recovery, []*client.Problem) {
 	step.By = x.token.Name
 	views := slices.Repeat([]*wire.Recovery{absent}, len(s.Store.Shards))
-	return views, onEach(s.Store.Shards, func(shard *storeclient.Shard) *client.Problem {
+	refusals, badWithin := x.onPrompt(s.Store.Shards, func(ctx context.Context, shard *storeclient.Shard) *client.Problem {
 		own := stepOn(position, shard.Number, step)
 		if own.At != nil && *own.At == *absent.At {
 			return nil
@@ -79,6 +73,10 @@ func (s *server) tryShards(ctx context.Context, x *exchange, step wire.Recover, 
 		}
 		return refusal
 	})
+	if x.query.Get("within") != "" && slices.Contains(refusals, nil) { // Only GET /v1/recovery takes that.
+		return views, nil
+	}
+	return views, cmp.Or(badWithin, cmp.Or(refusals...))
 }
 
 // changeShards is stepShards for a step that changes something.
@@ -143,22 +141,7 @@ func shardRecoveryOf(shard int, view *wire.Recovery) client.ShardRecovery {
 }
 
 func (s *server) recovery(x *exchange) *client.Problem {
-	if !x.query.Has("within") {
-		return s.answerStep(x, s.stepShards, wire.Recover{})
-	}
-	within, valid := parseDuration(x.query.Get("within"))
-	if !valid || within <= 0 {
-		return fieldProblem(client.CodeInvalidField, "within", "must be a duration, such as 2s or 500ms")
-	}
-	return s.answerStep(x, func(x *exchange, step wire.Recover) ([]*wire.Recovery, *client.Problem) {
-		ctx, cancel := context.WithTimeout(x.request.Context(), within)
-		defer cancel()
-		views, refusals := s.tryShards(ctx, x, step, nil)
-		if !slices.Contains(refusals, nil) {
-			return nil, refusals[0]
-		}
-		return views, nil
-	}, wire.Recover{})
+	return s.answerStep(x, s.stepShards, wire.Recover{})
 }
 
 func (s *server) begin(x *exchange) *client.Problem {

@@ -33,7 +33,7 @@ func (s *server) routes() []route {
 		{"POST /v1/orders/batch", s.inHistory(s.submitBatch), tokens.Submit, &l.batches, maxBatchBody, []string{"history"}},
 		{"POST /v1/orders/{key}/cancel", s.cancel, tokens.Submit, &l.cancels, 0, nil},
 		{"POST /v1/orders/cancel", s.cancelPrefix, tokens.Submit, &l.cancels, maxOrderBody, nil},
-		{"GET /v1/position", s.position, tokens.Read, &l.positions, 0, []string{"prefix", "partial"}},
+		{"GET /v1/position", s.position, tokens.Read, &l.positions, 0, []string{"prefix", "partial", "within"}},
 		{"GET /v1/orders/{key}", s.get, tokens.Read, nil, 0, []string{"wait", "timeout", "include"}},
 		{"GET /v1/orders", s.list, tokens.Read, &l.pages, 0, []string{"prefix", "state", "reason", "after", "limit"}},
 		{"GET /v1/transactions/{hash}", s.transaction, tokens.Read, &l.pages, 0, nil},

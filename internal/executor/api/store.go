@@ -73,3 +73,22 @@ func onEach(shards []*storeclient.Shard, visit func(*storeclient.Shard) *client.
 	visits.Wait()
 	return refusals
 }
+
+// onPrompt is onEach, but if the query has within, it gives up on the others once that time has passed and some shard has answered.
+func (x *exchange) onPrompt(shards []*storeclient.Shard, visit func(context.Context, *storeclient.Shard) *client.Problem) ([]*client.Problem, *client.Problem) {
+	within, valid := parseDuration(cmp.Or(x.query.Get("within"), maxWait.String()))
+	if !valid {
+		return nil, fieldProblem(client.CodeInvalidField, "within", "must be a duration, such as 2s or 500ms")
+	}
+	ctx, cancel := context.WithCancel(x.request.Context())
+	defer cancel()
+	until, alarm := time.Now().Add(within), time.AfterFunc(maxWait, cancel)
+	defer alarm.Stop()
+	return onEach(shards, func(shard *storeclient.Shard) *client.Problem {
+		refusal := visit(ctx, shard)
+		if refusal == nil {
+			alarm.Reset(time.Until(until))
+		}
+		return refusal
+	}), nil
+}

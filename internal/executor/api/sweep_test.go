@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
@@ -75,4 +76,19 @@ func TestARecoveryDuringOneStepLeavesTheWholeCancellationUnknown(t *testing.T) {
 	if _, err := r.client().CancelPrefix(t.Context(), "a"); !errors.Is(err, client.ErrUnknown) || len(b.keys) > 0 {
 		t.Errorf("got %v, leaving %q", err, b.keys)
 	}
+}
+
+func TestAPositionDoesNotWaitForASilentShardOnceAnotherHasAnswered(t *testing.T) {
+	r := newRig(t, 2)
+	b := newBook(r, nil)
+	r.play(func(shard int, request *wire.Request) *wire.Reply {
+		if shard == 1 {
+			time.Sleep(storeTimeout * 3 / 4)
+		}
+		return b.answer(shard, request)
+	})
+	eventually(t, "the slow shard to be left out", func() bool {
+		return as[client.Position](t, r.expect("GET /v1/position?prefix=a&partial=true&within=1ms", "", 200, "")).Partial
+	})
+	r.expect("GET /v1/position?prefix=a&within=soon", "", 400, client.CodeInvalidField)
 }
