@@ -86,6 +86,7 @@ An independent tester, a model, found two faults in those rules on real processe
 
 `TestAReceiverThatTurnsSlowKeepsUpWithAFlowThatItCanTake` failed first. Taking a rise of a half for slowness, in place of a doubling, cost queues with uneven posts a fifth of their rate.
 On simulated time, the sound events beside one to four hanging keys a second now come exactly as they do with no doubling at all.
+On real processes, receivers that turn to 8 to 10 s now keep up with four events a second. The cost is one dip, in which events are up to 11 s later, while the window halves and recovers.
 
 ## What is left
 
