@@ -64,6 +64,10 @@ Whether it ran out of turn is judged as its receipt is applied. For that, the fo
 
 **Cost.** The exit's nonce is a gap until its entry is mined again, which is usually one block.
 
+**A fault of that fix,** found by another independent tester, a model. The wait had no bound, so one unfunded address stopped every lane that held an exit of its entry, and no new order was signed.
+Once the entry's lane has stood still for 30 s, for a cause of its own, such exits get no-ops and fail as `unincludable`. Sending them, as the last release does, would trade without the entry. A lane that waits so shows `reconciling`, with the entry's key.
+`TestAnUndoneExitWhoseEntryCannotBeSentHoldsItsLaneForUnderAMinute` failed first. The wait goes on while that lane advances, and an election starts the 30 s again.
+
 On processes the tester's 24 exits all ran second. With a miner that kept some calls, the 9 that it mined first all showed `out_of_turn`.
 
 ## Between the resume and the rewind

@@ -284,3 +284,18 @@ func TestAnUndoneExitIsSentAgainOnlyBehindItsEntry(t *testing.T) {
 		})
 	}
 }
+
+func TestAnUndoneExitWhoseEntryCannotBeSentHoldsItsLaneForUnderAMinute(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		entry, exit := w.newOrder(c, 0), w.newOrder(c, 0)
+		entry.Signer, exit.Signer, exit.After = new(keyAddress(1)), new(keyAddress(0)), entry.Key
+		w.submit(entry, exit)
+		w.confirms(entry, exit)
+		c.funds[1] = 0
+		w.undo(c, entry, false)
+		w.run(time.Minute)
+		require(c.head.nonces[1] == w.order(entry).Nonce, "the entry has been mined")
+		require(c.head.nonces[0] > w.order(exit).Nonce && w.order(exit).State == order.Failed, "the exit is %s, and its lane at nonce %d", w.order(exit).State, c.head.nonces[0])
+		c.funds[1] = usualFunds
+	}, func(w *world) { w.keys = 2 })
+}

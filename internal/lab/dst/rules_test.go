@@ -131,7 +131,8 @@ func (k *checker) auditChange(o *order.Order, now order.Time) {
 		k.w.counts["triggers fired"]++
 	}
 	if old.Ended() {
-		c, same := k.w.chain(o.Spec.ChainID), o.State == old.State && (o.Failure == nil || *o.Failure == *old.Failure)
+		c, same := k.w.chain(o.Spec.ChainID), o.State == old.State && (o.Failure == nil || old.Failure != nil && *o.Failure == *old.Failure)
+		same = same || o.State == order.Confirmed && old.State == order.Confirmed && old.Failure == nil && c.undid(old) // It is only marked for a no-op.
 		require(same || o.HasSlot() && c.undid(old) && faultOfEnd(o, c.head) == "", "%s changes its end", r.key)
 	} else if o.Ended() {
 		k.open--

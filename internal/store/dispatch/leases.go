@@ -66,6 +66,7 @@ type laneState struct {
 	chain *chainState
 	// configured means that this leader's configuration has the lane's key and chain.
 	configured bool
+	overtaking overtaking
 	stream
 	queue *schedule.Lane
 }

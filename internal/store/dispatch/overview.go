@@ -112,6 +112,8 @@ func (l *Leader) laneView(ln *laneState) wire.LaneView {
 		view.Health, view.Detail = wire.Reconciling, "waiting for an outside transaction to become final"
 	case !ln.chain.compared:
 		view.Health = wire.Reconciling
+	case ln.overtaking.order != 0:
+		view.Health, view.Detail = wire.Reconciling, "its next call waits until a reorg's undone order has been mined again: "+ln.overtaking.key
 	case l.waitsForCover(ln.chain) != "":
 		view.Health, view.Detail = wire.Reconciling, l.waitsForCover(ln.chain)
 	case ln.queue.Health == wire.Healthy && l.catchesUp(ln.chain):

@@ -3,9 +3,63 @@ package dispatch
 import (
 	"fmt"
 	"strings"
+	"time"
 
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
+
+// overtakingPatience is how long a lane waits for another that stands still. That one clears a call of its own in 25 s.
+const overtakingPatience = 30 * time.Second
+
+// overtaking is the wait of a lane's first open slot for its prerequisite to be mined again. It is zero if there is none.
+type overtaking struct {
+	order order.ID
+	key   string
+	// behind is the first open slot of the prerequisite's lane, which it has been since then.
+	behind order.Slot
+	since  time.Duration
+}
+
+// awaitedLane returns the lane of the undone prerequisite for which a signed call waits, or nil.
+func (l *Leader) awaitedLane(o *order.Order) *laneState {
+	if o == nil || o.Failure != nil || o.Spec.After == "" || !l.ledger.Overtakes(o) || !l.ledger.Prerequisite(o).HasSlot() {
+		return nil
+	}
+	return l.lanes[l.ledger.Prerequisite(o).Slot().Lane]
+}
+
+func (ln *laneState) firstOpen() order.Slot { return order.Slot{Lane: ln.id, Nonce: ln.state.Mined} }
+
+// reviewOvertaking gives up the calls that wait for a lane which stands still for a cause of its own, lest that stop every other.
+func (l *Leader) reviewOvertaking(c *chainState) {
+	reopened, now := l.ledger.Reopened(c.state.ID), l.now.Monotonic
+	for _, ln := range c.lanes {
+		was := ln.overtaking
+		if ln.overtaking = (overtaking{}); !reopened {
+			continue
+		}
+		first := l.ledger.At(ln.firstOpen())
+		awaited := l.awaitedLane(first)
+		if awaited == nil {
+			continue
+		}
+		ln.overtaking = overtaking{first.ID, first.Spec.After, awaited.firstOpen(), was.since}
+		if ln.overtaking != was || c.state.Halt != "" || l.catchesUp(c) || l.awaitedLane(l.ledger.At(awaited.firstOpen())) != nil {
+			ln.overtaking.since = now
+		}
+		if now-ln.overtaking.since >= overtakingPatience {
+			var ids []order.ID
+			for o := range l.unmined(ln) {
+				if l.awaitedLane(o) == awaited {
+					ids = append(ids, o.ID)
+				}
+			}
+			l.propose(ledger.Op{Overtaking: ids}, func(ledger.Outcome) {})
+		}
+	}
+}
 
 // reviewUndone names the orders whose ends the reorg of a final block has put in doubt.
 func (l *Leader) reviewUndone() {
@@ -15,6 +69,7 @@ func (l *Leader) reviewUndone() {
 	l.undoneAt = l.now.Monotonic + symptomsPeriod
 	var warnings []wire.Warning
 	for _, c := range l.chains {
+		l.reviewOvertaking(c)
 		var lanes []string
 		for _, ln := range c.lanes {
 			if keys := l.ledger.Undone(ln.id); keys != nil {

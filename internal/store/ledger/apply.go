@@ -148,6 +148,8 @@ func (l *Ledger) apply(op *Op) (out Outcome) {
 		out.Recovery = l.takeStep(op.Recover)
 	case op.Cover != nil:
 		l.legally(func() { l.cover(op.Cover) })
+	case op.Overtaking != nil:
+		l.legally(func() { l.stopOvertaking(op.Overtaking) })
 	case op.HaltAll != "":
 		l.haltInWords(op.HaltAll)
 	}

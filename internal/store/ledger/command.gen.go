@@ -223,8 +223,8 @@ func (z *Grant) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Op) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 25
-	o = append(o, 0xdc, 0x0, 0x19)
+	// array header, size 26
+	o = append(o, 0xdc, 0x0, 0x1a)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Submit)))
 	for za0001 := range z.Submit {
 		o, err = z.Submit[za0001].MarshalMsg(o)
@@ -381,6 +381,14 @@ func (z *Op) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint64(o, z.VouchedRestart)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Overtaking)))
+	for za0006 := range z.Overtaking {
+		o, err = z.Overtaking[za0006].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Overtaking", za0006)
+			return
+		}
+	}
 	return
 }
 
@@ -862,6 +870,27 @@ func (z *Op) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0010 uint32
+		zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Overtaking")
+			return
+		}
+		if cap(z.Overtaking) >= int(zb0010) {
+			z.Overtaking = (z.Overtaking)[:zb0010]
+		} else {
+			z.Overtaking = make([]order.ID, zb0010)
+		}
+		for za0006 := range z.Overtaking {
+			bts, err = z.Overtaking[za0006].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Overtaking", za0006)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -955,7 +984,10 @@ func (z *Op) Msgsize() (s int) {
 	} else {
 		s += z.Cover.Msgsize()
 	}
-	s += msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0006 := range z.Overtaking {
+		s += z.Overtaking[za0006].Msgsize()
+	}
 	return
 }
 

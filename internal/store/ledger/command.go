@@ -65,6 +65,8 @@ type Op struct {
 	Cover *wire.Cover
 	// VouchedRestart is a chain for whose restart the witnesses vouch. It counts from version 5.
 	VouchedRestart uint64
+	// Overtaking are signed orders that have waited too long for an undone prerequisite. It counts from version 5.
+	Overtaking []order.ID
 
 	// proven may hold, for each transaction of Journal, the version of its order that it is known to sign. It is not in the log.
 	proven []*order.Order

@@ -78,13 +78,28 @@ func (l *Ledger) stopUndoneDependents() {
 			if !l.undoneForGood(o.Spec.After) {
 				return false
 			}
-			if why := prerequisiteUndone(o); o.Ended() {
-				l.update(o, func(o *order.Order) { o.Failure = why })
-			} else {
-				l.stop(o, why)
-			}
+			l.stopUnmined(o, prerequisiteUndone(o))
 			return true
 		})
+	}
+}
+
+// stopUnmined gives a signed order a no-op, though it may have ended.
+func (l *Ledger) stopUnmined(o *order.Order, why *order.Failure) {
+	if o.Ended() {
+		l.update(o, func(o *order.Order) { o.Failure = why })
+	} else {
+		l.stop(o, why)
+	}
+}
+
+// stopOvertaking frees the lanes of orders that still wait for their prerequisites to be mined again.
+func (l *Ledger) stopOvertaking(ids []order.ID) {
+	for _, id := range ids {
+		if o := l.order(id); l.version >= 5 && o != nil && o.HasSlot() && o.Failure == nil && standing(o) == nil && !l.followsAgain(o) {
+			l.stopUnmined(o, &order.Failure{Reason: order.Unincludable, Detail: "it blocked its lane while it waited for " + o.Spec.After + ", which a reorg had undone"})
+			l.dependents.revoked = true
+		}
 	}
 }
 
