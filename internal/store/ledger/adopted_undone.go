@@ -60,6 +60,15 @@ func (l *Ledger) undoneAdoptedHashes(c *chain) map[common.Hash]bool {
 	return hashes
 }
 
+// adoptedRanAgain reports whether an undone adopted order's transaction has succeeded again, in a block that need not be final.
+func (l *Ledger) adoptedRanAgain(o *order.Order) bool {
+	if o.Adoption == nil || !amends(o).Undone {
+		return false
+	}
+	tx := l.OutsideByHash(o.Adoption.Slot.Lane.ChainID, o.Inclusion.Hash)
+	return tx != nil && !tx.Undone && tx.succeeded()
+}
+
 // endAdoptedAgain ends the undone adopted orders of which the final blocks now tell.
 func (l *Ledger) endAdoptedAgain(c *chain) {
 	c.UndoneAdopted = slices.DeleteFunc(slices.Clone(c.UndoneAdopted), func(id order.ID) bool {

@@ -215,7 +215,7 @@ func (l *Ledger) Stranded(o *order.Order) bool {
 // noteTurn edits a signed order whose inclusion has changed. Receipts are applied in turn, so what became of its prerequisite by then is known.
 func (l *Ledger) noteTurn(o *order.Order) {
 	revoked := func() bool {
-		return l.version >= 5 && o.Spec.After != "" && (o.Failure != nil || slices.ContainsFunc(l.sortedChains(), func(c *chain) bool { return l.Reopened(c.ID) })) && !l.followsAgain(o)
+		return l.version >= 5 && o.Spec.After != "" && (o.Failure != nil || slices.ContainsFunc(l.sortedChains(), func(c *chain) bool { return l.Reopened(c.ID) })) && l.runsEarly(o)
 	}
 	if succeeded(o) && (l.Stranded(o) || revoked()) {
 		o.Dependency = order.OutOfTurn

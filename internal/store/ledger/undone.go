@@ -19,7 +19,7 @@ func (l *Ledger) noteUndone(o *order.Order, anew *order.Inclusion) {
 		l.report(o, o)
 		return
 	}
-	early := anew != nil && !l.followsAgain(o)
+	early := anew != nil && l.runsEarly(o)
 	l.update(o, func(o *order.Order) {
 		o.Indexed = true // Which attempts an older order has indexed depends on its end.
 		amend(o, func(a *order.Amends) { a.Undone, a.Anew, a.Early, a.MayRearm = true, anew, early, false })
@@ -109,11 +109,23 @@ func (l *Ledger) followsAgain(o *order.Order) bool {
 		return true
 	}
 	for p := range l.line(o.Spec.After) {
-		if in := standing(p); in != nil && in.Outcome == order.CallSucceeded {
+		if in := standing(p); in != nil && in.Outcome == order.CallSucceeded || l.adoptedRanAgain(p) {
 			return true
 		}
 	}
 	return false
+}
+
+// runsEarly reports whether a call that is mined now is known to come before its prerequisite's. Another shard tells of its transaction only once that is final.
+func (l *Ledger) runsEarly(o *order.Order) bool {
+	if l.followsAgain(o) {
+		return false
+	}
+	if p := l.Prerequisite(o); amends(p).Undone && p.Adoption != nil {
+		_, own := l.lane(p.Adoption.Slot.Lane)
+		return own != nil
+	}
+	return true
 }
 
 // Reopened reports whether some order of a chain has ended in a slot that is no longer final.

@@ -435,3 +435,29 @@ func TestOpenBug80AnAdoptedOrderSaysIfItRanBeforeItsPrerequisite(t *testing.T) {
 		t.Error("it does not show out_of_turn")
 	}
 }
+
+func TestAnExitIsJudgedByWhenItsAdoptedEntryIsMinedAgain(t *testing.T) {
+	for _, inTurn := range []bool{true, false} {
+		run(t, func(r *rig) {
+			adopted := spec(entry)
+			r.submit(adopted, wire.Saved)
+			first := outsideTx(laneA, 0, adopted.Call)
+			r.mine(first)
+			r.finalize()
+			r.adopt(entry, first.Hash, "")
+			r.resume(order.LaneID{ChainID: 1})
+			r.submit(spec(exit, after(entry)), wire.Saved)
+			second := r.sign(laneB, exit, order.Original)
+			r.undo(second)
+			if !inTurn {
+				first, second = second, first
+			}
+			r.mine(first)
+			r.mine(second)
+			r.finalize()
+			if r.pass(0); r.Order(exit).Amends != nil || (r.Order(exit).Dependency == order.OutOfTurn) == inTurn {
+				r.Errorf("in turn is %t, and it is %+v", inTurn, r.Order(exit))
+			}
+		})
+	}
+}
