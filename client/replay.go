@@ -99,12 +99,36 @@ type replay struct {
 	roll, answered string
 }
 
+// submit gives a key's older revisions only once its newest has an answer. One that was saved first could expire, and end the key.
 func (c *replay) submit(ctx context.Context, orders []Request) []Result {
+	newest := map[string]uint64{}
+	for i := range orders {
+		newest[orders[i].Key] = max(newest[orders[i].Key], orders[i].Revision)
+	}
+	var first, later []int
+	for i := range orders {
+		if orders[i].Revision == newest[orders[i].Key] {
+			first = append(first, i)
+		} else {
+			later = append(later, i)
+		}
+	}
+	slices.Reverse(later)
 	tries := &call{Client: c.Client}
 	if c.history != "" {
 		tries.batchQuery = "?history=" + url.QueryEscape(c.history)
 	}
-	results, _ := tries.submitAll(ctx, encodeAll(orders))
+	encoded, results := encodeAll(orders), make([]Result, len(orders))
+	for _, part := range [][]int{first, later} {
+		batch := make([]Encoded, len(part))
+		for at, i := range part {
+			batch[at] = encoded[i]
+		}
+		answers, _ := tries.submitAll(ctx, batch) // Each has its own error.
+		for at, i := range part {
+			results[i] = answers[at]
+		}
+	}
 	return results
 }
 

@@ -18,6 +18,9 @@ An exit that had wrongly shown `out_of_turn`, because its entry's call was hidde
 
 **Cost.** A program must keep the revision that was last accepted until a later one is, and one that replays by the old rule keeps the risk.
 
+**What that broke.** Another independent tester, a model, replayed a short-lived stop and the revision that had extended it. After the recovery the first was saved as `expired`, and the second came too late.
+Both clients now send each key's newest revision, and its older ones only once that has an answer. `TestAReplayGivesEachKeysNewestRevisionFirst` failed first. The tester's stops all stay now, and the first case still trades once.
+
 ## A plain client's roll
 
 The manual told a client without a library to answer a new `roll` only if it shared its token. But `kestrel upgrade` during a recovery starts the count afresh, so a lone client was never counted again.

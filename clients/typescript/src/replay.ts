@@ -66,7 +66,7 @@ export async function replay(calls: Calls, history: History, signal?: AbortSigna
     const generations = shards.map((s) => s.generation);
     // Cancellations go first, since a held order is freed by its submission.
     const cancels = await cancelAll(calls, stopped);
-    const submits = answered(await calls.submitBatch(wanted, began), before !== "");
+    const submits = answered(await newestFirst(calls, wanted, began), before !== "");
     if (before) {
       // One of these may have been mined before its cancellation. They go last, so that none is taken for
       // the only key with its call while a wanted one is unheard.
@@ -91,6 +91,17 @@ export async function replay(calls: Calls, history: History, signal?: AbortSigna
       throw stale();
     }
   }
+}
+
+/** Gives a key's older revisions only once its newest has an answer. One that was saved first could expire, and end the key. */
+async function newestFirst(calls: Calls, orders: readonly NewOrder[], began?: string): Promise<BatchResult[]> {
+  const newest = new Map<string, number>();
+  for (const { key, revision } of orders) newest.set(key, Math.max(newest.get(key) ?? 0, Number(revision ?? 0)));
+  const isNewest = ({ key, revision }: NewOrder) => Number(revision ?? 0) === newest.get(key);
+  const first = await calls.submitBatch(orders.filter(isNewest), began);
+  const later = await calls.submitBatch(orders.filter((order) => !isNewest(order)).reverse(), began);
+  first.reverse();
+  return orders.flatMap((order) => (isNewest(order) ? first : later).pop() ?? []);
 }
 
 /** The stores may have lost cancellations that came after this history was taken. */

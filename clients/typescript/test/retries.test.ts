@@ -378,3 +378,21 @@ test("two tries of a large request get the time that a slow link needs", () => {
   const executors = new Executors(["http://127.0.0.1:1"], "t");
   assert.deepEqual([executors.hedgeDelayMs(large, 1), executors.hedgeDelayMs(large, 2)], [250, 8250]);
 });
+
+test("a replay gives each key's newest revision first, and its results in the history's order", async (t) => {
+  const results = (...revisions: number[]) =>
+    reply(200, { results: revisions.map((revision) => ({ order: { ...saved, revision } })) });
+  const none = reply(200, { shards: [] });
+  const { kestrel, seen } = await cluster(t, [none, results(2), results(1, 0), none]);
+  const orders = [0, 1, 2].map((revision) => ({ ...order, revision }));
+  const got = await kestrel.replay({ orders, cancelled: [], failed: [] });
+  assert.deepEqual(
+    got.map(({ order }) => order?.revision),
+    [0, 1, 2],
+  );
+  const sent = seen.flatMap(({ body }) => (body ? JSON.parse(body).orders : []));
+  assert.deepEqual(
+    sent.map(({ revision }) => revision),
+    [2, 1, 0],
+  );
+});

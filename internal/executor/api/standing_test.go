@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -183,5 +184,20 @@ func TestALateBeginThatWasSentWhileAShardWasDownHaltsNothingThatWasResumed(t *te
 	r.send(r.request("POST "+first.Path, ""))
 	if now := must.Get(r.client().Recovery(t.Context())); len(now.Shards) > 0 || !told.Load() {
 		t.Errorf("shard 1 was told: %t; the late try left %+v", told.Load(), now)
+	}
+}
+
+// Were the older one saved first, it could expire or run, and the newer would come too late.
+func TestAReplayGivesEachKeysNewestRevisionFirst(t *testing.T) {
+	r := newRig(t, 1)
+	r.playLedger()
+	var history client.History
+	for i, key := range []string{"k", "other", "k", "k"} {
+		history.Orders = append(history.Orders, as[client.Request](t, reply{body: []byte(orderJSON(key))}))
+		history.Orders[i].Revision = uint64(i)
+	}
+	statuses := convertEach(must.Get(r.client().Replay(t.Context(), history)), func(result *client.Result) int { return result.Status })
+	if !slices.Equal(statuses, []int{http.StatusConflict, http.StatusAccepted, http.StatusConflict, http.StatusAccepted}) {
+		t.Errorf("got %v", statuses)
 	}
 }
