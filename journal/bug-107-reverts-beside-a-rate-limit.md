@@ -83,8 +83,12 @@ and timed out once. Today's took 14 to 42 s. Only time tells them apart, so the 
 
 ## What is left
 
-Each is worse than the release, and was chosen over the wrong answers of bugs 28 and 34.
+Each is worse than the release, and was chosen over the wrong answers of bugs 27, 28 and 34.
 
 - **Fewer orders without `gas_limit` get through.** *No fix is possible* while each has its own two runs on two endpoints: 40 orders take 120 calls.
 - **Reverting orders end slowly.** *No fix is possible* while a contract may serve only one address: each takes a call from every address.
 - **A burst of reverts holds sound orders** on a very small quota. *Tried and failed*, in commit 54d4a88c.
+
+- **Distant endpoints cost more, also with `gas_limit`.** An independent tester, a model, added a round trip of 100 ms to a quota of 100, with 250 ms blocks. About 25 orders got through in a second, and 15 to 25 with a precondition,
+  where the release signed 40. Up to half of those that lived 10 s expired, and `status` did not warn. The likely cause, from reading, is that a check which falls short of a new block is [repeated whole](bug-27-stale-head.md).
+  *Not tried.* `TestOpenBug107ChecksBesideTwoDistantEndpointsAreMadeOnce` counts the repeats.

@@ -66,4 +66,7 @@ and `TestTwoHonestEndpointsCostTheSlowerOnesRoundTrip` now allows the near one's
 On real processes, with one endpoint 150 ms late and the other's replies 280 ms away, 20 of 20 orders traded on a false precondition before, and none after. In the control all 20 were signed, in 293 ms at the median for 289 ms.
 The cost is one more round of calls to the near endpoint, for each check during which a block comes. Where that does not fit, more checks are repeated: with round trips of 60 and 330 ms and 250 ms blocks, the median time to a signature rose from 446 to 715 ms.
 
+With both endpoints distant and 250 ms blocks, nearly every check is repeated, as it has been since the first fix. An independent tester, a model, timed stops at 711 to 736 ms with round trips of 200 ms, where the release took 504 to 603 ms.
+Behind a quota that also [lowers the rate](bug-107-reverts-beside-a-rate-limit.md).
+
 Blocks that no endpoint shows are [bug 24](bug-24-one-endpoint-believed-alone.md). Among three endpoints, a check need only reach the newest block that two of them serve.
