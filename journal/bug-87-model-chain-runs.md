@@ -37,4 +37,12 @@ In those two, no gap lasted over 31 s. They pass the simulation's own limit, tha
   `TestHealingEndsANodesLag` fails without that.
 - **12001593** took 68 s, in the way of 9004183: orders whose `max_fee` was under the miners' tip each held the lane for 25 s.
 
+**Three of 26,000 failed at 7e55c50f:** 20,000 with `-endpoints` from 41000001, and 6,000 with `-full 1 -slow 0.4` from 40000001. All three still fail. No judge was changed for them.
+
+- **41002235** never settled, by a fault of the simulated client. It sent one key with two contents, and in two rollbacks each was once refused as a conflict. So it replayed neither, and the store rightly held the order for an operator, whom the simulation lacks.
+- **40000429 and 40002211** left a gap for 60 s on 12 s blocks, where miners skip any transaction four times in ten. In both, a node held a no-op at its ceiling from 60 s on, and three blocks in a row left it out.
+  Before that, nodes had refused cheaper no-ops for 24 s or more because another transaction held the nonce, by all signs an outsider's. The lane answered that with a higher bid only once in two blocks. A quicker raise was not tried.
+
+Shorter sweeps of other commits found two seeds that give a call its no-op early ([bug 32](bug-32-time-without-a-chance.md)), and two that showed bug 128.
+
 **Test.** `TestOpenBug87AScenarioKeepsTheFinalityOfItsModelChain` shows the easing: 8 blocks, where Ethereum's model has 64. The failing runs take too long to be tests in CI.
