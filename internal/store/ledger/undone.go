@@ -174,7 +174,7 @@ func (l *Ledger) endAgain(o *order.Order) {
 		amend(o, func(a *order.Amends) { a.Undone, a.Anew, a.Early = false, nil, false })
 		switch o.Inclusion = in; in.Outcome {
 		case order.CallSucceeded: // Its successors have been stopped, unless one has run too.
-			if o.State, o.Failure = order.Confirmed, nil; early || !l.followsAgain(o) {
+			if o.State, o.Failure = order.Confirmed, nil; early || l.runsEarly(o) {
 				o.Dependency = order.OutOfTurn
 			}
 		case order.CallReverted:

@@ -461,3 +461,40 @@ func TestAnExitIsJudgedByWhenItsAdoptedEntryIsMinedAgain(t *testing.T) {
 		})
 	}
 }
+
+// endsBeforeTheNews reports whether an exit shows out_of_turn that is final again before another shard has told of its adopted entry.
+func endsBeforeTheNews(r, other *rig, tag string) bool {
+	first := spec(tag + "entry")
+	r.submit(first, wire.Saved)
+	hash := other.ranOutside(first)
+	other.finalize()
+	r.mine()
+	r.hear(other.news())
+	r.adopt(first.Key, hash, "")
+	r.submit(spec(tag+"exit", after(first.Key)), wire.Saved)
+	second := r.sign(laneB, tag+"exit", order.Original)
+	r.undo(second)
+	r.mine(second)
+	r.finalize()
+	return r.Order(tag+"exit").Dependency == order.OutOfTurn
+}
+
+func TestAnExitIsNotCalledOutOfTurnForWantOfAnotherShardsNews(t *testing.T) {
+	runBeside(t, func(r, other *rig, tag string) {
+		if endsBeforeTheNews(r, other, tag) {
+			t.Error("it is")
+		}
+	})
+}
+
+// The other shard never tells of the entry, which has not run again.
+func TestOpenBug80AnExitSaysIfItRanWithoutAnEntryOfAnotherShardsAddress(t *testing.T) {
+	knownbug.Expect(t, 80)
+	runBeside(t, func(r, other *rig, tag string) {
+		endsBeforeTheNews(r, other, tag)
+		other.forkFinal(other.block(firstBlock + 1))
+		if r.hear(other.news()); r.Order(tag+"exit").Dependency != order.OutOfTurn {
+			t.Error("it does not")
+		}
+	})
+}
