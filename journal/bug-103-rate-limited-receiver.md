@@ -59,3 +59,7 @@ After a refusal it falls to 70%, and takes about ten pauses to get back. It ends
 The last row is the cost. It was 68 while a pace was tried again after every round without one.
 
 `TestAReceiverThatSaysWhenToRetryIsSentMuchOfWhatItCanTake` failed first. On real processes the tester's four receivers had got 128 to 551 of 789 ends, and now 787 or 788 of 788, with no repeat, like the controls.
+
+**What that broke.** Another independent tester, a model, gave three stray 429s in a quiet time. The pace then settled on the flow of that time, and a later burst of 1,000 took over 44 s, where the last release needs 2.
+A round in which the courier ran out of events now sets no pace and ends any, and a pause counts for at most 5 s, so a pace lasts at most 100 s without a refusal.
+`TestStrayRefusalsInAQuietTimeSlowNoLaterBurst` failed first. On real processes none of the tester's 17 receivers is held now, and those with true limits still keep up.

@@ -146,7 +146,7 @@ func (o *outbox) next(now time.Time) (l letter, ok bool) {
 	mayRetry := len(o.failed) > 0 && !now.Before(o.failed[0].due) && !now.Before(o.retryAt)
 	var first *line
 	switch {
-	case o.posting == postsAtOnce, !o.pacer.allows(now):
+	case o.posting == postsAtOnce, !o.pacer.allows(now, len(o.fresh) > 0):
 		return l, false
 	case o.posting-o.postingOwn >= o.window:
 		if len(o.fresh) == 0 || now.Before(o.scoutAt) || o.status == http.StatusTooManyRequests {

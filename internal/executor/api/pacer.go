@@ -9,6 +9,8 @@ const (
 	quickRise = 0.7
 	// paceMemory is how many of the receiver's pauses a pace lasts without another refusal. It doubles in that time, once it is near the limit.
 	paceMemory = 20
+	// longestPause is the most that a pause counts for in that, so that a limit which has gone is soon forgotten.
+	longestPause = 5 * time.Second
 	// maxLosses bounds the rounds between two tries of a pace.
 	maxLosses = 8
 )
@@ -41,33 +43,36 @@ type pacer struct {
 	taken   int
 	pausing bool
 	pause   time.Duration
+	// ranDry means that it has been short of events, so that what it took shows the flow and not the receiver's limit.
+	ranDry bool
 }
 
 // allows reports whether a post may begin. It is not asked during a pause.
-func (p *pacer) allows(now time.Time) bool {
+func (p *pacer) allows(now time.Time, backlog bool) bool {
 	if p.pausing {
 		p.endRound(now)
 	} else if now.Sub(p.began) > paceMemory*p.pause {
 		*p = pacer{}
 	}
+	p.ranDry = p.ranDry || !backlog
 	return p.stage < seeking || !now.Before(p.nextAt)
 }
 
 func (p *pacer) endRound(now time.Time) {
 	switch got := float64(p.taken) / now.Sub(p.began).Seconds(); {
-	case p.stage == measuring && p.taken > 0:
+	case p.stage == measuring && p.taken > 0 && !p.ranDry:
 		p.measured++
 		if p.unpaced += (got - p.unpaced) / float64(p.measured); p.measured > p.losses {
 			p.stage, p.rate = seeking, p.unpaced
 		}
-	case p.stage < seeking:
+	case p.stage < seeking, p.ranDry:
 		p.stage = measuring
 	case got >= p.unpaced:
 		p.stage, p.rate = holding, max(paceFall*p.rate, got)
 	default:
 		p.stage, p.losses, p.measured = measuring, min(p.losses+1, maxLosses), 0
 	}
-	p.began, p.taken, p.pausing = now, 0, false
+	p.began, p.taken, p.pausing, p.ranDry = now, 0, false, false
 }
 
 func (p *pacer) posted(now time.Time) {
@@ -90,4 +95,4 @@ func (p *pacer) took() {
 	}
 }
 
-func (p *pacer) refused(pause time.Duration) { p.pausing, p.pause = true, pause }
+func (p *pacer) refused(pause time.Duration) { p.pausing, p.pause = true, min(pause, longestPause) }

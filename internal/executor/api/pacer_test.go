@@ -76,3 +76,21 @@ func TestAReceiverThatSaysWhenToRetryIsSentMuchOfWhatItCanTake(t *testing.T) {
 		}
 	}
 }
+
+func TestStrayRefusalsInAQuietTimeSlowNoLaterBurst(t *testing.T) {
+	const burstAt = 45 * time.Second
+	arrivals := append(steadily(90, 0, time.Second/2), steadily(1000, burstAt, 0)...)
+	for third := 22 * time.Second; third < 30*time.Second; third += time.Second {
+		strays := []time.Duration{5 * time.Second, 13 * time.Second, third}
+		taken := courierToldToWait(burstAt+5*time.Second, arrivals, refusingWhen(func(at time.Duration) bool {
+			refuses := len(strays) > 0 && at >= strays[0]
+			if refuses {
+				strays = strays[1:]
+			}
+			return refuses
+		}), func(time.Duration) time.Duration { return 5 * time.Second })
+		if len(taken) < len(arrivals) {
+			t.Errorf("with the third at %s, %d of %d were taken", third, len(taken), len(arrivals))
+		}
+	}
+}
