@@ -30,7 +30,7 @@ This page had said that no rule could name such a key, since nothing is left of 
 **Fix.** Each signer reports the keystore's keys that its configuration lacks. Unless a witness has named the lost history's lanes, one that the ledger has never placed is unwatched.
 `TestARecoveryNamesAKeyThatOnlyAKeystoreHas` failed first. On processes `resume` was then refused, and named the key.
 
-**Cost.** A signer lists one directory for each report. A stray key file holds up such a recovery until it is removed.
+**Cost.** A signer lists one directory for each report. A stray key file holds up such a recovery until it is removed. `TestAnOrderOfVersion4RunsOnceThroughARollbackToVersion3` failed on that, since its setup swapped a new cluster's key for the fixture's and left the first one's file. The setup now removes it, and the test's steps and demands are unchanged.
 
 ## What is left
 

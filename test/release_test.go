@@ -78,6 +78,9 @@ func layOutReleased(t *testing.T) (dir string, paths config.Paths) {
 	c := startCluster(t, devnet.Options{Configure: func(f *config.File) { f.ID = "released" }})
 	must.Do(t, c.Stop())
 	paths = c.Paths()
+	for _, unused := range must.Get(filepath.Glob(filepath.Join(paths.Keystore(), "*"))) { // The released cluster never had it.
+		must.Do(t, os.Remove(unused))
+	}
 	private := must.Get(crypto.ToECDSA(crypto.Keccak256([]byte("a throwaway key for tests"))))
 	address := must.Get(must.Get(keys.Open(paths.Keystore(), paths.Passphrase())).Save(private, keys.Light))
 	editTOML(t, paths.Config(), func(f *config.File) { f.Keys[0].Address = config.Address(address) })
