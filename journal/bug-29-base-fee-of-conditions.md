@@ -93,6 +93,11 @@ That is now learnt beside the checks, and tested again there every 30 s. `TestAn
 **Cost.** A view of the gas price now waits on a node like go-ethereum that lacks `eth_simulateV1`, where the release read it. So does a view of its sender or of the gas left, if overrides are refused too.
 No call there can tell those from a view that hides the base fee, and a wait is better than a wrong trade. A resting trigger costs two calls in each block while the base fee climbs. A condition with no value costs seven.
 
+## A balancer over mixed nodes
+
+An independent tester, a model, put both endpoints behind balancers that route each call by itself, over nodes of which a third show plain calls the base fee. Up to 23 of 80 false conditions traded, against 80 in version 4.
+The probe reached one kind of node and the plain call beside it the other, and that outweighed overrides which had shown that the fee matters. Overrides now come first. `TestAProbeOfAnotherNodeDoesNotOutweighOverrides` failed before. The tester's script then gave 0 of 80, twice.
+
 ## What is left
 
 - **A view that reads the base fee only for address zero,** and gives any other sender what it gives zero at no fee, reads zero while address zero has no funds and overrides are refused, and for 30 s after two such refusals. The payer's call then agrees with the plain one.
@@ -100,3 +105,7 @@ No call there can tell those from a view that hides the base fee, and a wait is 
   Where that method is served, asking it for every condition would do: *not tried*. `TestOpenBug29AViewThatGivesOtherSendersWhatItGivesAtNoFeeSeesTheBaseFeeWithoutOverrides` shows it.
 - **A resting trigger can fire up to a minute late,** if the base fee starts to matter to it through a change of state, a fall of the fee, or a rise behind a rate limit. It cannot trade falsely.
   *Not tried:* the cure is the last option above, whose cost falls on every stop. `TestOpenBug29ARestingTriggerSeesTheBaseFeeAsSoonAsThatMatters` shows it.
+- **Such a balancer can still pass a false condition where overrides settle nothing:** they are refused or unanswered, or the view reads the gas price too. *Not tried:* it would take one call that runs both the probe and the condition, which changes what the condition sees.
+  `TestOpenBug29AProbeOfAnotherNodePassesNothingWithoutOverrides` shows it.
+- **A view of both the fee and the block's number or time can pass two blocks early,** in the same cases. The same tester saw 7 to 10 of 20 trade early on "the fee is low, or block N has come". The simulation runs two blocks on, and its yes is taken to confirm the plain call's.
+  These are the very answers of a view of the gas price alone, so the cure is to hold those too. *Not tried.* `TestOpenBug29AViewOfTheFeeAndTheBlockPassesNoSoonerWithoutOverrides` shows it.

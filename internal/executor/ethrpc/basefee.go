@@ -59,10 +59,10 @@ func (t *feeTrial) verdict() (_ chain.Answer, needs proofs, shown bool) {
 	switch {
 	case alike(&t.paid, &t.plain), byPayer && alike(&t.byPayer, &t.plain):
 		return t.plain, 0, true
-	case alike(&t.probed, &t.plain):
-		return t.plain, byProbe, true
 	case given(&t.paid) && alike(&t.blind, &t.plain): // A price changes nothing, so the base fee did.
 		return t.paid, byOverrides, true
+	case alike(&t.probed, &t.plain): // A balancer may have sent the probe to another node, so overrides come first.
+		return t.plain, byProbe, true
 	case simulated && alike(&t.simulated, &t.plain):
 		return t.plain, byOverrides | bySimulation, true
 	case simulated && alike(&t.simulated, &t.paid):

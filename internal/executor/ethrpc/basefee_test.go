@@ -179,3 +179,31 @@ func TestOpenBug29ARestingTriggerSeesTheBaseFeeAsSoonAsThatMatters(t *testing.T)
 		t.Errorf("it sees a base fee of %x", a.Data)
 	}
 }
+
+// yes and no are what a view answers.
+var yes, no = chain.Answer{Status: chain.Answered, Data: common.Hash{31: 1}.Bytes()}, chain.Answer{Status: chain.Answered, Data: common.Hash{}.Bytes()}
+
+// requireNotYes is for a view that says no in the block that is checked.
+func requireNotYes(t *testing.T, trial feeTrial) {
+	t.Helper()
+	trial.query = new(conditionOn(baseFee))
+	if got, _, shown := trial.verdict(); shown && !bytes.Equal(got.Data, no.Data) {
+		t.Error("a false condition passes")
+	}
+}
+
+// A balancer sends the probe to a node that shows the base fee, and the plain call beside it to one that does not.
+func TestAProbeOfAnotherNodeDoesNotOutweighOverrides(t *testing.T) {
+	requireNotYes(t, feeTrial{plain: yes, probed: yes, paid: no, blind: yes})
+}
+
+func TestOpenBug29AProbeOfAnotherNodePassesNothingWithoutOverrides(t *testing.T) {
+	knownbug.Expect(t, 29)
+	requireNotYes(t, feeTrial{plain: yes, probed: yes, byPayer: no})
+}
+
+// The view is "the fee is low, or block N has come", and only the simulation is as late as that.
+func TestOpenBug29AViewOfTheFeeAndTheBlockPassesNoSoonerWithoutOverrides(t *testing.T) {
+	knownbug.Expect(t, 29)
+	requireNotYes(t, feeTrial{plain: yes, simulated: yes, byPayer: no})
+}
