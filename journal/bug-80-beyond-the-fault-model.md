@@ -65,8 +65,9 @@ Whether it ran out of turn is judged as its receipt is applied. For that, the fo
 **Cost.** The exit's nonce is a gap until its entry is mined again, which is usually one block.
 
 **A fault of that fix,** found by another independent tester, a model. The wait had no bound, so one unfunded address stopped every lane that held an exit of its entry, and no new order was signed.
-Once the entry's lane has stood still for 30 s, for a cause of its own, such exits get no-ops and fail as `unincludable`. Sending them, as the last release does, would trade without the entry. A lane that waits so shows `reconciling`, with the entry's key.
-`TestAnUndoneExitWhoseEntryCannotBeSentHoldsItsLaneForUnderAMinute` failed first. The wait goes on while that lane advances, and an election starts the 30 s again.
+Once the entry's lane has been unfunded for 30 s, such exits get no-ops and fail as `unincludable`. Sending them, as the last release does, would trade without the entry. A lane that waits so shows `reconciling`, with the entry's key.
+`TestAnUndoneExitWhoseEntryCannotBeSentHoldsItsLaneForUnderAMinute` failed first. An election starts the 30 s again.
+At first I counted any standstill. A third tester, a model, showed that 36 s in which no endpoint took sends then cost every exit. `TestAnOutageOfSendsCostsNoUndoneExit` failed before the rule was narrowed, and both testers' cases pass on processes.
 
 That tester also had exits show `out_of_turn` though they ran after their adopted entries, which counted as run only once final again. Such an entry now counts from its block. `TestAnExitIsJudgedByWhenItsAdoptedEntryIsMinedAgain` failed first.
 With two shards, four of six exits still showed it on processes, since they ended before the other shard had told of their entries. Nothing is now claimed while that is unknown. `TestAnExitIsNotCalledOutOfTurnForWantOfAnotherShardsNews` failed first, and the tester's case passes with one shard and two.
@@ -114,6 +115,7 @@ They now go by the last entry whose time was not disputed, if that is earlier. `
 | An adopted order stays `undone` if its nonce was used below the base of a fork over 256 final blocks deep, or if it adopted another shard's transaction and 1,024 more such adoptions have followed. | Not tried | It would take asking endpoints for that one receipt. | `TestOpenBug80AnAdoptedOrderEndsAgainBelowTheBaseOfADeepFork` |
 | An adopted order lacks `out_of_turn` if it ran first in its prerequisite's block, or if that one had succeeded or been adopted by the time of the adoption. | Not tried | An outside transaction's record has no place in its block. It takes a reorg of a final block, `after_included` or a person to run them so. | `TestOpenBug80AnAdoptedOrderSaysIfItRanBeforeItsPrerequisite` |
 | An exit lacks `out_of_turn` if it ends while its entry, adopted from another shard's address, is still undone. | Not tried | It would have to be judged again when that shard tells. The last release flags none. | `TestOpenBug80AnExitSaysIfItRanWithoutAnEntryOfAnotherShardsAddress` |
+| An undone exit holds its lane for as long as its entry's lane can mine nothing, for another cause than funds. The last release sent the exit without its entry, which is worse than this wait. | Tried and undone | Giving up after any 30 s cost sound exits in an outage. | `TestOpenBug80AnUndoneExitBehindABannedAddressHoldsItsLaneForUnderAMinute` |
 | Undone calls that nodes refuse get their no-ops in turn. In the simulation, eight take 40 s, and thirty over a minute. | Not tried | Giving them no-ops together would give up confirmed calls that might still be mined. [Bug 33](bug-33-no-trial-of-its-own.md) has the same conflict. | `TestOpenBug80ReopenedSlotsAreFilledWithinAMinute` |
 | After a reorg of a final no-op, miners that have kept both calls can run an order and its successor. | No fix is possible | Both are signed and public, at different nonces, and can be mined before Kestrel sees the reorg. Only the contract can refuse the second. | `TestOpenBug80AKeyAndItsSuccessorDoNotBothRunInANewFork` |
 | A sole endpoint is believed. | No fix is possible | With no second source, a consistent lie is the same to Kestrel as the truth. Only running a node or a light client would tell them apart. | `TestOpenBug80ASoleEndpointsInventedRevertIsNotBelieved` |

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -297,5 +298,37 @@ func TestAnUndoneExitWhoseEntryCannotBeSentHoldsItsLaneForUnderAMinute(t *testin
 		require(c.head.nonces[1] == w.order(entry).Nonce, "the entry has been mined")
 		require(c.head.nonces[0] > w.order(exit).Nonce && w.order(exit).State == order.Failed, "the exit is %s, and its lane at nonce %d", w.order(exit).State, c.head.nonces[0])
 		c.funds[1] = usualFunds
+	}, func(w *world) { w.keys = 2 })
+}
+
+// undoneBehind leaves an undone exit that waits for its entry, while nodes refuse some transactions.
+func (w *world) undoneBehind(c *modelChain, refused func(*transaction) bool) (exit *order.Spec) {
+	entry, exit := w.newOrder(c, 0), w.newOrder(c, 0)
+	entry.Signer, exit.Signer, exit.After = new(keyAddress(1)), new(keyAddress(0)), entry.Key
+	w.submit(entry, exit)
+	w.confirms(entry, exit)
+	c.refuses = refused
+	w.undo(c, entry, false)
+	return exit
+}
+
+func TestAnOutageOfSendsCostsNoUndoneExit(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		exit := w.undoneBehind(c, everything)
+		w.run(36 * time.Second)
+		c.refuses = nil
+		w.await("its new end", func() bool { return w.order(exit).Amends == nil })
+		require(w.order(exit).State == order.Confirmed, "it has failed: %+v", w.order(exit).Failure)
+	}, func(w *world) { w.keys = 2 })
+}
+
+// Nodes refuse all that the entry's address sends, its no-op too.
+func TestOpenBug80AnUndoneExitBehindABannedAddressHoldsItsLaneForUnderAMinute(t *testing.T) {
+	knownbug.Expect(t, 80)
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		exit := w.undoneBehind(c, func(tx *transaction) bool { return tx.from == keyAddress(1) })
+		w.run(time.Minute)
+		require(c.head.nonces[0] > w.order(exit).Nonce, "its nonce is a gap")
+		c.refuses = nil
 	}, func(w *world) { w.keys = 2 })
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-// overtakingPatience is how long a lane waits for another that stands still. That one clears a call of its own in 25 s.
+// overtakingPatience is how long a lane waits for another that has no funds.
 const overtakingPatience = 30 * time.Second
 
 // overtaking is the wait of a lane's first open slot for its prerequisite to be mined again. It is zero if there is none.
@@ -32,7 +32,8 @@ func (l *Leader) awaitedLane(o *order.Order) *laneState {
 
 func (ln *laneState) firstOpen() order.Slot { return order.Slot{Lane: ln.id, Nonce: ln.state.Mined} }
 
-// reviewOvertaking gives up the calls that wait for a lane which stands still for a cause of its own, lest that stop every other.
+// reviewOvertaking gives up the calls that wait for an unfunded lane, lest that stop every other.
+// Any other cause may be common to all lanes, or ends with the prerequisite's own no-op.
 func (l *Leader) reviewOvertaking(c *chainState) {
 	reopened, now := l.ledger.Reopened(c.state.ID), l.now.Monotonic
 	for _, ln := range c.lanes {
@@ -46,7 +47,7 @@ func (l *Leader) reviewOvertaking(c *chainState) {
 			continue
 		}
 		ln.overtaking = overtaking{first.ID, first.Spec.After, awaited.firstOpen(), was.since}
-		if ln.overtaking != was || c.state.Halt != "" || l.catchesUp(c) || l.awaitedLane(l.ledger.At(awaited.firstOpen())) != nil {
+		if ln.overtaking != was || c.state.Halt != "" || l.catchesUp(c) || awaited.queue.Health != wire.Unfunded {
 			ln.overtaking.since = now
 		}
 		if now-ln.overtaking.since >= overtakingPatience {
