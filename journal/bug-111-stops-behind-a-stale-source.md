@@ -38,3 +38,5 @@ The further simulations are what [bug 34](bug-34-gas-limit-too-low.md)'s fix cos
 **A stop with two feeds.** Another independent tester, a model, froze the feed of a precondition while other orders were being signed with the call's own. That was taken to clear the source, so the stops rested with no warning.
 It now clears only the call's revert, or a stop with no other feed, and a scout stands for all of a stop's feeds. `TestAStopWaitsForTheStaleFeedOfItsPrecondition` failed first.
 On real processes all 36 stops stayed `queued`, and `source_failing` showed after 8 to 10 s, as in the control.
+
+An election clears `source_failing` until the new leader has found the fault for itself, since only the leader knows how long an order has waited. An independent tester, a model, saw 9 s of that. The orders wait as before. Saving the wait was not tried.
