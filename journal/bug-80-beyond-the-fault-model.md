@@ -74,6 +74,9 @@ With two shards, four of six exits still showed it on processes, since they ende
 
 On processes the tester's 24 exits all ran second. With a miner that kept some calls, the 9 that it mined first all showed `out_of_turn`.
 
+A further tester, a model, mined adopted entries again and dropped their exits. Those got no-ops, since an undone adopted order counted as lost at once. Its exits now wait until it has succeeded again, and are stopped once its nonce is used without it.
+For another shard's transaction either is known only at finality, and the exit's lane waits that long. `TestAnUndoneExitIsStoppedOnlyOnceItsAdoptedEntrysNonceIsLost` failed first, and the tester's case passes on processes with one shard and two.
+
 ## Between the resume and the rewind
 
 The same tester found two faults in the moment after an operator accepts a fork, before the follower has shown its first block.
@@ -115,7 +118,7 @@ They now go by the last entry whose time was not disputed, if that is earlier. `
 | An adopted order stays `undone` if its nonce was used below the base of a fork over 256 final blocks deep, or if it adopted another shard's transaction and 1,024 more such adoptions have followed. | Not tried | It would take asking endpoints for that one receipt. | `TestOpenBug80AnAdoptedOrderEndsAgainBelowTheBaseOfADeepFork` |
 | An adopted order lacks `out_of_turn` if it ran first in its prerequisite's block, or if that one had succeeded or been adopted by the time of the adoption. | Not tried | An outside transaction's record has no place in its block. It takes a reorg of a final block, `after_included` or a person to run them so. | `TestOpenBug80AnAdoptedOrderSaysIfItRanBeforeItsPrerequisite` |
 | An exit lacks `out_of_turn` if it ends while its entry, adopted from another shard's address, is still undone. | Not tried | It would have to be judged again when that shard tells. The last release flags none. | `TestOpenBug80AnExitSaysIfItRanWithoutAnEntryOfAnotherShardsAddress` |
-| An undone exit holds its lane for as long as its entry's lane can mine nothing, for another cause than funds. The last release sent the exit without its entry, which is worse than this wait. | Tried and undone | Giving up after any 30 s cost sound exits in an outage. | `TestOpenBug80AnUndoneExitBehindABannedAddressHoldsItsLaneForUnderAMinute` |
+| An undone exit holds its lane for as long as its entry's lane can mine nothing, for another cause than funds, or until finality if the entry adopted another shard's transaction. The last release sent the exit without its entry, which is worse than this wait. | Tried and undone | Giving up after any 30 s cost sound exits in an outage. | `TestOpenBug80AnUndoneExitBehindABannedAddressHoldsItsLaneForUnderAMinute` |
 | Undone calls that nodes refuse get their no-ops in turn. In the simulation, eight take 40 s, and thirty over a minute. | Not tried | Giving them no-ops together would give up confirmed calls that might still be mined. [Bug 33](bug-33-no-trial-of-its-own.md) has the same conflict. | `TestOpenBug80ReopenedSlotsAreFilledWithinAMinute` |
 | After a reorg of a final no-op, miners that have kept both calls can run an order and its successor. | No fix is possible | Both are signed and public, at different nonces, and can be mined before Kestrel sees the reorg. Only the contract can refuse the second. | `TestOpenBug80AKeyAndItsSuccessorDoNotBothRunInANewFork` |
 | A sole endpoint is believed. | No fix is possible | With no second source, a consistent lie is the same to Kestrel as the truth. Only running a node or a light client would tell them apart. | `TestOpenBug80ASoleEndpointsInventedRevertIsNotBelieved` |

@@ -69,8 +69,20 @@ func (l *Ledger) adoptedRanAgain(o *order.Order) bool {
 	return tx != nil && !tx.Undone && tx.succeeded()
 }
 
+// adoptedMayRun reports whether an undone adopted order's transaction has succeeded again, or its nonce is not known to be lost.
+func (l *Ledger) adoptedMayRun(o *order.Order) bool {
+	if a := amends(o); o.Adoption == nil || !a.Undone || a.Anew != nil {
+		return false
+	}
+	c, ln := l.lane(o.Adoption.Slot.Lane)
+	return l.adoptedRanAgain(o) || slices.Contains(c.UndoneAdopted, o.ID) && (ln == nil || ln.Mined <= o.Adoption.Slot.Nonce)
+}
+
 // endAdoptedAgain ends the undone adopted orders of which the final blocks now tell.
 func (l *Ledger) endAdoptedAgain(c *chain) {
+	if len(c.UndoneAdopted) > 0 {
+		l.stopUndoneDependents()
+	}
 	c.UndoneAdopted = slices.DeleteFunc(slices.Clone(c.UndoneAdopted), func(id order.ID) bool {
 		o := l.order(id)
 		slot, hash := o.Adoption.Slot, o.Inclusion.Hash
@@ -78,7 +90,11 @@ func (l *Ledger) endAdoptedAgain(c *chain) {
 		if in == nil {
 			return false
 		}
-		if l.endAgain(l.update(o, func(o *order.Order) { amend(o, func(a *order.Amends) { a.Anew = in }) })); in.Ours() {
+		o = l.update(o, func(o *order.Order) { amend(o, func(a *order.Amends) { a.Anew = in }) })
+		if in.Outcome != order.CallSucceeded {
+			l.stopUndoneDependents() // Once it has ended again, nothing shows that it was undone.
+		}
+		if l.endAgain(o); in.Ours() {
 			l.dropAdopted(slot, hash)
 		}
 		return true

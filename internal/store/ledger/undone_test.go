@@ -498,3 +498,29 @@ func TestOpenBug80AnExitSaysIfItRanWithoutAnEntryOfAnotherShardsAddress(t *testi
 		}
 	})
 }
+
+func TestAnUndoneExitIsStoppedOnlyOnceItsAdoptedEntrysNonceIsLost(t *testing.T) {
+	for _, minedAgain := range []bool{true, false} {
+		run(t, func(r *rig) {
+			adopted := spec(entry)
+			r.submit(adopted, wire.Saved)
+			first := outsideTx(laneA, 0, adopted.Call)
+			r.mine(first)
+			r.finalize()
+			r.adopt(entry, first.Hash, "")
+			r.resume(order.LaneID{ChainID: 1})
+			r.submit(spec(exit, after(entry)), wire.Saved)
+			r.undo(r.sign(laneB, exit, order.Original))
+			if r.expect(exit, order.Confirmed, ""); !r.Overtakes(r.Order(exit)) {
+				r.Fatal("it would be sent without its entry")
+			}
+			if !minedAgain {
+				first = outsideTx(laneA, 0, order.Call{To: laneA.Signer})
+				first.Hash[31]++
+			}
+			if r.mine(first); r.Overtakes(r.Order(exit)) == minedAgain || (r.Order(exit).Failure == nil) != minedAgain {
+				r.Errorf("mined again is %t, and it has %+v", minedAgain, r.Order(exit).Failure)
+			}
+		})
+	}
+}
