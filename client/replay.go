@@ -99,35 +99,26 @@ type replay struct {
 	roll, answered string
 }
 
-// submit gives a key's older revisions only once its newest has an answer. One that was saved first could expire, and end the key.
+// submit gives all of a key's revisions at the place of its first, so that it keeps its age. The newest leads, since an older one could expire and end the key.
 func (c *replay) submit(ctx context.Context, orders []Request) []Result {
-	newest := map[string]uint64{}
-	for i := range orders {
-		newest[orders[i].Key] = max(newest[orders[i].Key], orders[i].Revision)
+	place, turns := map[string]int{}, make([]int, len(orders))
+	for i := range slices.Backward(orders) {
+		place[orders[i].Key], turns[i] = i, i
 	}
-	var first, later []int
-	for i := range orders {
-		if orders[i].Revision == newest[orders[i].Key] {
-			first = append(first, i)
-		} else {
-			later = append(later, i)
-		}
-	}
-	slices.Reverse(later)
+	slices.SortStableFunc(turns, func(a, b int) int {
+		return cmp.Or(cmp.Compare(place[orders[a].Key], place[orders[b].Key]), cmp.Compare(orders[b].Revision, orders[a].Revision))
+	})
 	tries := &call{Client: c.Client}
 	if c.history != "" {
 		tries.batchQuery = "?history=" + url.QueryEscape(c.history)
 	}
-	encoded, results := encodeAll(orders), make([]Result, len(orders))
-	for _, part := range [][]int{first, later} {
-		batch := make([]Encoded, len(part))
-		for at, i := range part {
-			batch[at] = encoded[i]
-		}
-		answers, _ := tries.submitAll(ctx, batch) // Each has its own error.
-		for at, i := range part {
-			results[i] = answers[at]
-		}
+	encoded, batch, results := encodeAll(orders), make([]Encoded, len(orders)), make([]Result, len(orders))
+	for at, i := range turns {
+		batch[at] = encoded[i]
+	}
+	answers, _ := tries.submitAll(ctx, batch) // Each has its own error.
+	for at, i := range turns {
+		results[i] = answers[at]
 	}
 	return results
 }

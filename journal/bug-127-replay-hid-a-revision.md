@@ -19,7 +19,10 @@ An exit that had wrongly shown `out_of_turn`, because its entry's call was hidde
 **Cost.** A program must keep the revision that was last accepted until a later one is, and one that replays by the old rule keeps the risk.
 
 **What that broke.** Another independent tester, a model, replayed a short-lived stop and the revision that had extended it. After the recovery the first was saved as `expired`, and the second came too late.
-Both clients now send each key's newest revision, and its older ones only once that has an answer. `TestAReplayGivesEachKeysNewestRevisionFirst` failed first. The tester's stops all stay now, and the first case still trades once.
+Both clients now send each key's newest revision before its older ones. `TestAReplayGivesEachKeysNewestRevisionFirst` failed first. The tester's stops all stay now, and the first case still trades once.
+
+At first they sent the older ones in a second request, which moved a revised order behind later ones, and a tester saw exclusive orders swap. A key's revisions now go together, at the place of its first, and the tester's script passes with the TypeScript client.
+If a full shard refuses only the newest, an older one can still be saved ahead of it.
 
 ## A plain client's roll
 

@@ -93,15 +93,21 @@ export async function replay(calls: Calls, history: History, signal?: AbortSigna
   }
 }
 
-/** Gives a key's older revisions only once its newest has an answer. One that was saved first could expire, and end the key. */
+/** Gives all of a key's revisions at the place of its first, so that it keeps its age. The newest leads, since an older one could expire and end the key. */
 async function newestFirst(calls: Calls, orders: readonly NewOrder[], began?: string): Promise<BatchResult[]> {
-  const newest = new Map<string, number>();
-  for (const { key, revision } of orders) newest.set(key, Math.max(newest.get(key) ?? 0, Number(revision ?? 0)));
-  const isNewest = ({ key, revision }: NewOrder) => Number(revision ?? 0) === newest.get(key);
-  const first = await calls.submitBatch(orders.filter(isNewest), began);
-  const later = await calls.submitBatch(orders.filter((order) => !isNewest(order)).reverse(), began);
-  first.reverse();
-  return orders.flatMap((order) => (isNewest(order) ? first : later).pop() ?? []);
+  const places = new Map<string, number>();
+  const turns = orders.map((order, i) => {
+    const place = places.get(order.key) ?? i;
+    places.set(order.key, place);
+    return { order, i, place, revision: Number(order.revision ?? 0) };
+  });
+  turns.sort((a, b) => a.place - b.place || b.revision - a.revision);
+  const answers = await calls.submitBatch(
+    turns.map(({ order }) => order),
+    began,
+  );
+  const results = turns.map(({ i }, at) => ({ i, answer: answers[at] }));
+  return results.sort((a, b) => a.i - b.i).flatMap(({ answer }) => answer ?? []);
 }
 
 /** The stores may have lost cancellations that came after this history was taken. */

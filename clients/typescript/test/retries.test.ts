@@ -383,7 +383,7 @@ test("a replay gives each key's newest revision first, and its results in the hi
   const results = (...revisions: number[]) =>
     reply(200, { results: revisions.map((revision) => ({ order: { ...saved, revision } })) });
   const none = reply(200, { shards: [] });
-  const { kestrel, seen } = await cluster(t, [none, results(2), results(1, 0), none]);
+  const { kestrel, seen } = await cluster(t, [none, results(2, 1, 0), none]);
   const orders = [0, 1, 2].map((revision) => ({ ...order, revision }));
   const got = await kestrel.replay({ orders, cancelled: [], failed: [] });
   assert.deepEqual(

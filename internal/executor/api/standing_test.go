@@ -190,7 +190,7 @@ func TestALateBeginThatWasSentWhileAShardWasDownHaltsNothingThatWasResumed(t *te
 // Were the older one saved first, it could expire or run, and the newer would come too late.
 func TestAReplayGivesEachKeysNewestRevisionFirst(t *testing.T) {
 	r := newRig(t, 1)
-	r.playLedger()
+	p := r.playLedger()
 	var history client.History
 	for i, key := range []string{"k", "other", "k", "k"} {
 		history.Orders = append(history.Orders, as[client.Request](t, reply{body: []byte(orderJSON(key))}))
@@ -200,4 +200,9 @@ func TestAReplayGivesEachKeysNewestRevisionFirst(t *testing.T) {
 	if !slices.Equal(statuses, []int{http.StatusConflict, http.StatusAccepted, http.StatusConflict, http.StatusAccepted}) {
 		t.Errorf("got %v", statuses)
 	}
+	p.with(func() {
+		if p.ledger.Order("k").ID > p.ledger.Order("other").ID {
+			t.Error("the revised order has lost its age")
+		}
+	})
 }
