@@ -43,6 +43,12 @@ In those two, no gap lasted over 31 s. They pass the simulation's own limit, tha
 - **40000429 and 40002211** left a gap for 60 s on 12 s blocks, where miners skip any transaction four times in ten. In both, a node held a no-op at its ceiling from 60 s on, and three blocks in a row left it out.
   Before that, nodes had refused cheaper no-ops for 24 s or more because another transaction held the nonce, by all signs an outsider's. The lane answered that with a higher bid only once in two blocks. A quicker raise was not tried.
 
-Shorter sweeps of other commits found two seeds that give a call its no-op early ([bug 32](bug-32-time-without-a-chance.md)), and two that showed bug 128.
+**Four of 6,000 failed at 0dbe83ed,** with no flags, from 42000001. They too still fail.
+
+- **42001015** is the checker's mistake. It took a failed check for one that rested on an exclusive order which was not final. But that order was signed after the checked block, in which a delegation had used its nonce. I first took it for a bug of the scheduler.
+- **42002193** has a no-op that tests the tip or the chain, for which the checker knows no cause. It costs no order. **Not traced.**
+- **42001708** gave a call its no-op after 24 s by the checker's count, and **42002033** settled in 63 s after three rollbacks. They look like the kinds above, and were **not traced.**
+
+Shorter sweeps of other commits found two seeds that give a call its no-op early ([bug 32](bug-32-time-without-a-chance.md)), and two that showed bug 128. In 22000281, with `-endpoints`, a lost probe left its lane halted, which is a cost of [bug 14](bug-14-resume-lifts-too-much.md).
 
 **Test.** `TestOpenBug87AScenarioKeepsTheFinalityOfItsModelChain` shows the easing: 8 blocks, where Ethereum's model has 64. The failing runs take too long to be tests in CI.
