@@ -39,4 +39,4 @@ The further simulations are what [bug 34](bug-34-gas-limit-too-low.md)'s fix cos
 It now clears only the call's revert, or a stop with no other feed, and a scout stands for all of a stop's feeds. `TestAStopWaitsForTheStaleFeedOfItsPrecondition` failed first.
 On real processes all 36 stops stayed `queued`, and `source_failing` showed after 8 to 10 s, as in the control.
 
-An election clears `source_failing` until the new leader has found the fault for itself, since only the leader knows how long an order has waited. An independent tester, a model, saw 9 s of that. The orders wait as before. Saving the wait was not tried.
+An election clears `source_failing` until the new leader has found the fault for itself, since only the leader knows how long an order has waited. An independent tester, a model, saw 9 s of that. The orders wait as before. Saving the wait was not tried. So this part is open, as `TestOpenBug111TheWarningOfAFailingSourceOutlastsAnElection` shows.

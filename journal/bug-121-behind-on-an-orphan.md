@@ -12,4 +12,4 @@ That node did not call block 6 final. It was only behind.
 
 **Cost.** A true reorg of a final block to a shorter chain halts the chain only when it is as long as before, as in version 4. Nothing is signed meanwhile. A shorter fork that starts just above the final block is followed up to a second later.
 
-**Tests.** `TestAnEndpointThatIsBehindOnAnOrphanHaltsNothing` failed first with the same words. `TestAShorterChainThatLostAFinalBlockGetsNoCallAndHalts` is the control. The seed passes.
+**Tests.** `TestAnEndpointThatIsBehindOnAnOrphanHaltsNothing` failed first with the same words. `TestAShorterChainThatLostAFinalBlockGetsNoCallAndHalts` is the control. The seed passes. On real processes, an independent tester, a model, ran the control with anvil. The case itself has run only in the simulation.

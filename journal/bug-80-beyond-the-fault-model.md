@@ -26,7 +26,7 @@ Now an order that is refused a second time, for any cause but its lane's, naps, 
 An adopted order was not corrected, since no slot leads to it. From version 5 the disk lists adopted orders by their blocks. Such an order now shows `undone`, and ends again once its transaction is final again, or fails as `nonce_taken` once its nonce is used without it.
 `TestAnAdoptedOrderEndsAgainAsTheNewForkSays` replaces the open test. On processes, my first fix made the API panic on such a failed order, which has no attempt to show.
 `TestAnOrderWhoseAdoptedTransactionWasUndoneShowsItsHashAndNoBlock` covers that. One whose nonce was used below the base of a very deep fork stays `undone`. One that was adopted at version 4 is not listed.
-An independent tester, a model, showed two results of the old state: the transaction, mined again, was adopted for a second key, and an exit was sent again behind the no-op that had replaced its adopted entry. Both cases now pass on processes. That transaction no longer halts its lane a second time either, unless a key of another shard had adopted it.
+An independent tester, a model, showed two results of the old state: the transaction, mined again, was adopted for a second key, and an exit was sent again behind the no-op that had replaced its adopted entry. Both cases now pass on processes. That transaction no longer halts its lane a second time either, unless a key of another shard had adopted it. That is open and was not tried: `TestOpenBug80ATransactionThatAnotherShardAdoptedHaltsNoLaneAgain` shows it.
 
 A webhook's ID named a key and a state, so a receiver that drops repeats missed a change from one failure to another, or a return to an earlier end. The event of a changed end is now marked, and its ID is its number.
 `TestAChangeFromOneFailureToAnotherHasItsOwnWebhookID` failed before this. An order that ends as before in another block still gets no event, for the reason above: a program that books each `confirmed` would book it twice.

@@ -524,3 +524,26 @@ func TestAnUndoneExitIsStoppedOnlyOnceItsAdoptedEntrysNonceIsLost(t *testing.T) 
 		})
 	}
 }
+
+func TestOpenBug80ATransactionThatAnotherShardAdoptedHaltsNoLaneAgain(t *testing.T) {
+	knownbug.Expect(t, 80)
+	runBeside(t, func(r, other *rig, tag string) {
+		stop := spec(tag + "stop")
+		r.submit(stop, wire.Saved)
+		receipt := outsideTx(laneA, 0, stop.Call)
+		other.mine(receipt)
+		other.finalize()
+		r.mine()
+		r.hear(other.news())
+		r.finalize()
+		r.adopt(stop.Key, receipt.Hash, "")
+		other.step(wire.Recover{AdoptedElsewhere: []wire.Adopt{{Key: stop.Key, Hash: receipt.Hash}}})
+		other.resume(laneA)
+		if other.forkFinal(other.block(firstBlock + 1)); other.lane(laneA).Halt != "" {
+			r.Fatal("the lane is halted before the transaction is mined again")
+		}
+		if other.mine(receipt); other.lane(laneA).Halt != "" {
+			r.Errorf("the lane halts again: %s", other.lane(laneA).Halt)
+		}
+	})
+}
