@@ -49,6 +49,14 @@ var revised = map[string]wire.Revised{client.KeepRevised: wire.KeepRevised, clie
 const outsideAdvice = "If the stores' disks may have been rolled back, run `kestrel recover begin`. Otherwise find out who used the keys; `kestrel recover list` shows the transactions. " +
 	"Before you resume a halted lane or chain, use `kestrel recover adopt KEY HASH` for each that ran an order, and `kestrel recover dismiss` for the others."
 
+const unwatchedAdvice = "Some lanes are unwatched, so `kestrel recover resume` is refused: their lost transactions may not be listed, or may still be mined. " +
+	"If a lane's key or chain is missing from the configuration, put it back and ask again. For a lane that stays unwatched, find on the chain which keys ran from its address, " +
+	"and stop clients from submitting those again, as a waiting `replay` would. Then check the modes and ceilings in `kestrel lanes`, and run `kestrel recover resume --accept-unwatched`."
+
+func hasUnwatched(view *wire.Recovery) bool {
+	return slices.ContainsFunc(view.Lanes, func(ln wire.LaneRecovery) bool { return ln.Unwatched != "" })
+}
+
 func recovering() *client.Problem {
 	return problem(client.CodeRecovering, "this key may have run in a transaction that the store does not hold; never use a new key for this order, "+
 		"and call your client's replay, or send the same request again once the operator has ended the recovery")
@@ -110,8 +118,11 @@ func (s *server) answerStep(x *exchange, take func(*exchange, wire.Recover) ([]*
 		}
 	}
 	all.Next, all.Advice = steps[next].name, steps[next].advice
-	if next == wire.StepAdopt && len(all.Shards) == 0 {
+	switch {
+	case next == wire.StepAdopt && len(all.Shards) == 0:
 		all.Advice = outsideAdvice
+	case next == wire.StepResume && slices.ContainsFunc(views, hasUnwatched):
+		all.Advice = unwatchedAdvice
 	}
 	if x.token.Prefix == "" {
 		all.Unheard = s.unheard(x, views)

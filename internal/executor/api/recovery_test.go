@@ -168,3 +168,21 @@ func TestARefusedOrderHoldsUpNoLaterPartOfItsBatch(t *testing.T) {
 		t.Errorf("got %+v", results[0])
 	}
 }
+
+func TestAPlainResumeIsNotAdvisedBesideAnUnwatchedLane(t *testing.T) {
+	for _, why := range []string{"", "its key is not in the configuration"} {
+		r := newRig(t, 2)
+		r.play(func(shard int, _ *wire.Request) *wire.Reply {
+			view := &wire.Recovery{Active: true, Next: wire.StepResume, Lanes: make([]wire.LaneRecovery, 2)}
+			if shard == 1 {
+				view.Lanes[1].Unwatched = why
+			}
+			return &wire.Reply{Recovery: view}
+		})
+		got := as[client.Recovery](t, r.expect("GET /v1/recovery", "", http.StatusOK, ""))
+		safe, warned := strings.Contains(got.Advice, "No lost signature can be mined"), strings.Contains(got.Advice, "--accept-unwatched")
+		if got.Next != client.StepResume || safe != (why == "") || warned == safe {
+			t.Errorf("unwatched %q: the next step is %s: %s", why, got.Next, got.Advice)
+		}
+	}
+}
