@@ -174,12 +174,35 @@ func TestOpenBug14APauseThatNoWitnessRemembersComesBack(t *testing.T) {
 	}
 }
 
+// liftedOnce loses a history in which the kept state's pause was lifted, as its witness saw, and returns the lane's mode afterwards.
+func liftedOnce(t *testing.T, pausedAgain bool) order.Mode {
+	s := startedShard(t)
+	set := func(mode order.Mode) {
+		s.answer(t, wire.Request{Configure: &wire.Configure{Lane: lane, Mode: mode, Version: new(s.ledger.Lanes()[0].SettingsVersion)}})
+		if got := s.ledger.Lanes()[0].Mode; got != mode {
+			t.Fatalf("the lane is %s, and was set %s", got, mode)
+		}
+	}
+	set(order.Paused)
+	s.save()
+	if set(order.Active); pausedAgain {
+		set(order.Paused)
+	}
+	s.restart(t)
+	s.wentBack(t, wire.Commit{TermID: 9, Index: 900, Reached: []order.Slot{{Lane: lane}}})
+	return s.ledger.Lanes()[0].Mode
+}
+
 func TestOpenBug14APauseOfTheKeptStateThatWasLiftedStaysLifted(t *testing.T) {
 	knownbug.Expect(t, 14)
-	s := startedShard(t)
-	s.answer(t, wire.Request{Configure: &wire.Configure{Lane: lane, Mode: order.Paused}})
-	s.wentBack(t, wire.Commit{TermID: 9, Index: 900, Reached: []order.Slot{{Lane: lane}}})
-	if mode := s.ledger.Lanes()[0].Mode; mode != order.Active {
+	if mode := liftedOnce(t, false); mode != order.Active {
+		t.Errorf("the lane is %s", mode)
+	}
+}
+
+// The stores and the witness are left exactly as in the test above, so no rule passes both.
+func TestAPauseOfTheKeptStateOutlastsAWitnessThatMissedItsReturn(t *testing.T) {
+	if mode := liftedOnce(t, true); mode != order.Paused {
 		t.Errorf("the lane is %s", mode)
 	}
 }
