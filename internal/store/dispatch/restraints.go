@@ -57,7 +57,7 @@ func (l *Leader) lostRestraints(attestations []witness.Attestation) (changes []l
 		if i := slices.IndexFunc(newest.Restraints, func(r wire.Restraint) bool { return r.Lane == id }); i >= 0 {
 			want = newest.Restraints[i]
 		}
-		if fresh && !corrects || len(newest.Reached) == 0 {
+		if !corrects || !fresh {
 			want.Mode, want.Ceilings = max(want.Mode, s.Mode), s.Ceilings.Lower(want.Ceilings)
 		}
 		change := &wire.Configure{Lane: id, CallCeiling: &want.Ceilings.Call, NoopCeiling: &want.Ceilings.Noop, By: ledger.RestraintsBy, Version: &s.Version}
