@@ -66,11 +66,23 @@ A signer that had left during a pause was heard first, and the recovery set the 
 **Fix.** A newer commit of the same generation replaces what the recovery itself has set. It leaves alone what an operator has set, and keeps a halted lane paused, since making it active would clear the halt.
 `TestALateWitnessLiftsWhatAnEarlierOneBroughtBack` fails without it. On processes the chain was paused after `resume` before the fix, and active after it. The late witness of a pause still brought that back.
 
+## Lifting a pause that the kept state has
+
+The commit "Lift a kept pause on a witness's word" lets the newest lost commit replace the kept settings. That one line passes the open test, and fails
+`TestAPauseOfTheKeptStateOutlastsAWitnessThatMissedItsReturn`: the lane trades through a pause. So the next commit removes it. It was not run on processes.
+
+No rule does better. Take two histories, in each of which the kept state has a pause, an operator lifts it, and every witness sees that. In the second the operator then pauses again and gets 200.
+In both, the power now fails and the stores' disks are lost. Executors keep nothing, and a signer syncs its file once a second, so both can leave the same backup, the same files and the same chain.
+The first needs the lane active and the second needs it paused. Hearing every witness does not help, since none needs to be away or rolled back.
+
+Holding each pause's answer until a signer's disk has it would not be enough either: that signer can be lost with the stores, and nothing could be paused while the signers are down.
+Of the two errors, staying paused moves no money, shows in `status`, and is mended with one command.
+
 ## What is left
 
 | Part | State | Why | Test |
 |---|---|---|---|
 | A pause or a halt is lost if every witness went back too. | No fix is possible | Nothing that is left has the change. A history with it and one without it leave the same disks and the same chain. | `TestOpenBug14APauseThatNoWitnessRemembersComesBack` |
 | A pause that was lifted comes back if no witness that is heard saw it lifted. | No fix is possible | The same | `TestOpenBug14APauseThatWasLiftedAfterEveryWitnessLeftStaysLifted` |
-| A pause that the kept state has stays, though the lost history lifted it. | Not tried | The kept state's word is sure, and no witness can show that its own is the last. Staying paused is the safe error, and `kestrel lanes` shows it. | `TestOpenBug14APauseOfTheKeptStateThatWasLiftedStaysLifted` |
+| A pause that the kept state has stays, though the lost history lifted it. | Tried and failed. No fix is possible that never lifts a pause wrongly. | No witness can show that its word is the last, as told [above](#lifting-a-pause-that-the-kept-state-has). | `TestOpenBug14APauseOfTheKeptStateThatWasLiftedStaysLifted` |
 | A thief's empty transaction to the key's own address leaves no halt if no witness saw that halt, and it took the nonce of a lost order, or the lost history had a recovery, or no witness knows how far that went. | No fix is possible | A thief can sign the very bytes of a lost no-op. Keeping the halt for each would stop lanes after ordinary recoveries, and the operator could not tell them apart either. | `TestOpenBug14AStrangersSelfSendInTheLostHistoryKeepsItsLaneHalted` |
