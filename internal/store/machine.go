@@ -84,7 +84,6 @@ func (s *store) apply(entry replica.Entry, command *ledger.Command) {
 		outcomes, changes = applyBeside(s.ledger, s.leader, entry.Index, command, s.clock)
 	} else {
 		s.ledger.Apply(entry.Index, command)
-		s.vouch()
 	}
 	if s.ledger.Version() > before {
 		s.dropOutdated()

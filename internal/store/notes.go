@@ -101,10 +101,6 @@ func (s *store) sendNote(to string, note *wire.Note) {
 }
 
 func (s *store) receiveNote(from string, data []byte) {
-	if len(data) > 0 && data[0] == vouchNote {
-		s.receiveDoubt(from, data[1:])
-		return
-	}
 	var note wire.Note
 	if _, err := note.UnmarshalMsg(data); err != nil {
 		s.node.Log.Error("cannot read a store's note", "peer", from, "error", err)

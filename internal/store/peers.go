@@ -20,7 +20,6 @@ import (
 type peer struct {
 	*link.Conn
 	paces *paces
-	store *store
 	// pulsed is when it last sent a pulse or a heartbeat. It is nil until its first pulse, since builds of version 4 send none.
 	pulsed atomic.Pointer[time.Time]
 }
@@ -39,14 +38,6 @@ func (p *peer) silentFor(d time.Duration) bool {
 // Send encodes nothing, since the store's lock is what limits a shard's rate. It loses a message
 // only by closing the connection, which its reader reports.
 func (p *peer) Send(m *wire.Message) {
-	if m.Reply != nil && p.store != nil {
-		p.store.sendVouched(p, m)
-	} else {
-		p.send(m)
-	}
-}
-
-func (p *peer) send(m *wire.Message) {
 	if m.Reply != nil {
 		reply, delay := p.paces.paced(m.Reply, time.Now())
 		if delay > 0 {
@@ -76,7 +67,7 @@ func (s *store) serve(ctx context.Context, conn *link.Conn) {
 		s.serveBackup(ctx, conn)
 		return
 	}
-	p := &peer{Conn: conn, paces: &s.paces, store: s}
+	p := &peer{Conn: conn, paces: &s.paces}
 	s.join(p)
 	defer s.part(p)
 	var replacing sync.WaitGroup

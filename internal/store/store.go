@@ -40,16 +40,15 @@ const (
 )
 
 type store struct {
-	node     *config.Node
-	shard    int
-	began    time.Time
-	replica  *replica.Node
-	metrics  *metrics
-	saver    saver
-	inbox    inbox
-	notes    notes
-	paces    paces
-	vouching vouching
+	node    *config.Node
+	shard   int
+	began   time.Time
+	replica *replica.Node
+	metrics *metrics
+	saver   saver
+	inbox   inbox
+	notes   notes
+	paces   paces
 	// warmFrom is the first term of which this process applied a command while its leader was alive, or zero. warmTo is the last.
 	warmFrom, warmTo atomic.Uint64
 	// turns counts the times that findHeir has had the lock.

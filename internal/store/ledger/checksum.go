@@ -31,17 +31,6 @@ func (l *Ledger) ChecksumAt(index uint64) (sum uint64, known bool) {
 	return c.Sum, index != 0 && c.Index == index
 }
 
-// SumOf returns a sum of the orders that some keys have now.
-func (l *Ledger) SumOf(keys []string) uint64 {
-	var b summand
-	for _, key := range keys {
-		if o := l.Order(key); o != nil {
-			b = b.order(o).orderSince4(o)
-		}
-	}
-	return xxhash.Sum64(b)
-}
-
 // report lists a change for Apply to return. What it adds to the checksum is written down now, while the order is in the processor's cache,
 // after room for the sum of all before it.
 func (l *Ledger) report(old, fresh *order.Order) {

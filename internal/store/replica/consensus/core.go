@@ -313,7 +313,7 @@ func (c *Core) route(m *pb.Message) {
 	case pb.MsgApp:
 		// Raft announces every commit with an empty append, which doubles the messages. The next entry or heartbeat
 		// carries the same news.
-		if p := c.peer(m.GetTo()); len(m.GetEntries()) > 0 || p.probe || !p.batched {
+		if p := c.peer(m.GetTo()); len(m.GetEntries()) > 0 || p.probe {
 			p.probe = false
 			c.sendAppend(m)
 		}
