@@ -153,3 +153,4 @@ Each has who found it, its cause, its fix and what that cost. The README lists [
 | [127](bug-127-replay-hid-a-revision.md) | A replay hid the revision that had run |
 | [128](bug-128-confirmed-noop.md) | A no-op without an order could end as `confirmed` |
 | [129](bug-129-stale-report-after-an-election.md) | A new leader took a silent store's last report for a fresh one |
+| [130](bug-130-resume-advised-too-soon.md) | `kestrel recover` called `resume` safe beside an unwatched lane |

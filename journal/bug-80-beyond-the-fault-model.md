@@ -123,13 +123,26 @@ They now go by the last entry whose time was not disputed, if that is earlier. `
 | After a reorg of a final no-op, miners that have kept both calls can run an order and its successor. | No fix is possible | Both are signed and public, at different nonces, and can be mined before Kestrel sees the reorg. Only the contract can refuse the second. | `TestOpenBug80AKeyAndItsSuccessorDoNotBothRunInANewFork` |
 | A sole endpoint is believed. | No fix is possible | With no second source, a consistent lie is the same to Kestrel as the truth. Only running a node or a light client would tell them apart. | `TestOpenBug80ASoleEndpointsInventedRevertIsNotBelieved` |
 | Wrong clocks are believed by a leader that begins with them, if they drift slowly, or if no chain makes a block. | No fix is possible without a block. The other two were not tried. | A new leader would have to hold every timer until it sees a block. On an idle chain that is two minutes after each election. | `TestOpenBug80ClocksThatAreADayAheadOfTheChainExpireNothing` |
-| A leader whose state has diverged answers until checksums are compared, about a second after that first affects a change. Until then it answers reads from the wrong record. | Tried and failed for changes, as told below. Not tried for reads. | | `TestOpenBug80ADivergedLeaderGivesNoAnswerToAChange`, `TestOpenBug80ADivergedLeaderGivesNoAnswerToARead` |
+| A leader whose state has diverged answers until checksums are compared, about a second after that first affects a change. Until then it answers reads from the wrong record. | Tried twice and not kept | Both attempts are told below. Each makes every answer wait for followers. | `TestOpenBug80ADivergedLeaderGivesNoAnswerToAChange`, `TestOpenBug80ADivergedLeaderGivesNoAnswerToARead` |
+| A leader hands out an altered order, which trades. Nothing notices if the field is not in the checksum, as a precondition is not. | Tried and failed | The second attempt below does not stop it. | `TestOpenBug80ADivergedLeaderSignsNoOrderWhosePreconditionItHasLost` |
 
 ## Waiting for a majority's checksum
 
 The commit "Hold a leader's messages until a majority shows its checksum" has each follower send its checksum after it applies entries. The leader holds all that it sends until a majority has shown the one that it had then.
-On real processes, with one record altered in the leader, the cancellation was then answered by the next leader, rightly. A read was still wrong, since it changes nothing that is summed. Only serving each read from several stores would cure that, which was not tried.
+On real processes, with one record altered in the leader, the cancellation was then answered by the next leader, rightly. A read was still wrong, since it changes nothing that is summed.
 
 At 500 orders a second, in one run each on a busy machine, a submission's median went from 6.7 ms to 15 ms, or to 11.6 ms once followers were told of each commit at once.
 It was removed for another reason, found by reading: every lease and answer then waits until a majority has *applied* the log. A follower that is replaying, or one lost note, would stall a shard that serves today, and followers of version 4 send no such note.
 Those cases could be handled, but the simulation does not run this layer, so only a long soak would show that they were. That is an unproven risk in ordinary faults, against a fault that takes a bug or bad hardware.
+
+## Having followers vouch for each reply
+
+The commit "Hold replies until a majority has the same orders" covers reads too. The leader sends the followers a sum of the orders in a reply, and holds it until a majority has the same. If a majority differs, it hands over.
+On real processes both open tests then passed. Its cost could not be measured: on a busy machine a read's median was 11 and 21 ms in two runs, against 11 and 9 ms without it.
+
+It passed the tests without closing the bug. With that build I removed a resting stop's precondition in the leader alone, and let the stop fire while that was false. It traded, and no store raised a warning. The control rested.
+An executor checks the leader's copy of an order, and the log records only that it was signed, so every store makes the same change and the checksums agree for good. The manual had said that a wrong record is noticed when it next affects a change, which holds only for some fields.
+An altered trigger did not trade in one run, since each store judges triggers for itself.
+
+Closing it would take a majority's word on every message of a leader: work for executors, events, a key that is not found, and signatures. That is Byzantine replication, where this log is built for stores that stop or forget.
+The part that was built has the first attempt's risk, since a follower that is slow to apply then holds up answers. So it was removed.
