@@ -1,6 +1,7 @@
 package slot
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
@@ -27,6 +28,8 @@ type Line struct {
 	previous  *order.Order
 	noopsFrom order.Nonce
 	floor     floor
+	// early are the slots that were checked on a block which is yet to be judged.
+	early []*Slot
 	// shut means that the gap has had a call as its first that cannot be signed again. Those behind it may share its trouble.
 	shut bool
 	// unseenByMiners means that it has had one that nodes refused, or that waited for its tag. That shows nothing of the calls behind it.
@@ -67,7 +70,9 @@ func (l *Line) Take(s *Slot, o *order.Order, v *View) bool {
 	attempt := attemptToSend(o)
 	switch {
 	case s.Order == nil:
-		s.signedAt, s.lost = v.Now, l.lost
+		if s.signedAt, s.lost = v.Now, l.lost; l.first != nil && attempt.Checked.Number > l.cursor {
+			l.early = append(l.early, s)
+		}
 	case s.Attempt.Hash == attempt.Hash:
 		s.Order = o
 		return false
@@ -192,6 +197,7 @@ func (l *Line) Follow(first *Slot, v *View) (leftOut, slow bool) {
 		blocks = min(blocks, above(v.Cursor, l.hindrance.until))
 	}
 	l.count(blocks, open, moved, v)
+	l.spareEarly(v)
 	if hadRoom := idle || !v.full(); hadRoom && l.passedOver(v) && l.previous != nil {
 		l.learnFloor(l.previous, first, v)
 	}
@@ -207,6 +213,7 @@ func (l *Line) move(first *Slot, v *View) bool {
 	}
 	if l.begin(first, v); before.first == nil || before.first.Order.Nonce < l.noopsFrom || !l.gapGoesOn(v) {
 		l.clearing, l.shut = 0, false
+		l.forgetEarly(v.Cursor)
 		return false
 	}
 	l.cursor, l.at = before.cursor, before.at
@@ -247,6 +254,21 @@ func (l *Line) count(blocks uint64, open time.Duration, moved bool, v *View) {
 		l.forgiven, l.clearing, l.suspected, l.skips, l.seenPasses = l.lost, 0, 0, 0, 0
 	}
 	l.resumed = false
+}
+
+// spareEarly keeps the block that was just judged from counting against slots that were signed after it.
+func (l *Line) spareEarly(v *View) {
+	for _, s := range l.early {
+		if s.Order.Attempts[0].Checked.Number >= v.Cursor {
+			s.lost = l.lost
+		}
+	}
+	l.forgetEarly(v.Cursor)
+}
+
+// forgetEarly drops the slots that were checked on blocks up to one that will not be judged again.
+func (l *Line) forgetEarly(judged uint64) {
+	l.early = slices.DeleteFunc(l.early, func(s *Slot) bool { return l.first == nil || s.Order.Attempts[0].Checked.Number <= judged })
 }
 
 // Stuck reports whether the lane has been skipped for longer than a well-priced transaction waits.

@@ -126,3 +126,23 @@ func TestACallThatWaitsForItsTagIsNotClearedEarlyOnSlowBlocks(t *testing.T) {
 		}
 	}
 }
+
+// News of a block may come after a call that was checked on it has been signed.
+func TestABlockThatWasMadeBeforeACallDoesNotCountAgainstIt(t *testing.T) {
+	r := newRig(2 * time.Second)
+	r.open(order.Spec{})
+	r.block()
+	r.wait(r.Profile.BlockTime)
+	r.Head.Number++
+	later := r.open(order.Spec{})
+	r.Cursor++
+	r.wait(time.Second / 2)
+	r.line.Follow(r.slots[0], &r.View)
+	if blocked := r.line.blocked(later, &r.View); blocked != 0 {
+		t.Errorf("it has blocked its lane for %s, though no block could have taken it", blocked)
+	}
+	r.block()
+	if blocked := r.line.blocked(later, &r.View); blocked != r.Profile.BlockTime {
+		t.Errorf("after one block it has blocked its lane for %s", blocked)
+	}
+}
