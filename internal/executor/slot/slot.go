@@ -151,5 +151,7 @@ func (s *Slot) HasFired(v *View, now order.Interval) bool {
 	_, unfired := slices.BinarySearch(v.Progress.Unfired, s.Order.Nonce)
 	// The margin is for the check and the write, so that the signature too is within the minute.
 	const margin = 2 * time.Second
-	return !unfired && first.Checked.Number <= v.Progress.Cursor && now.Latest < first.At.Add(firedFor-margin)
+	// While the time is disputed, a signature is dated by the leader's own clock, which may be hours ahead.
+	recent := v.Now-s.signedAt < firedFor-margin && first.At.Add(-margin) <= now.Latest && now.Latest < first.At.Add(firedFor-margin)
+	return !unfired && first.Checked.Number <= v.Progress.Cursor && recent
 }
