@@ -93,7 +93,7 @@ func (s *Set) noteRuns(queries []chain.Query, answers []chain.Answer, now time.T
 }
 
 // BaseFeeUnread is the Detail of a condition's answer that an endpoint would not show the base fee.
-const BaseFeeUnread = "it may depend on the base fee, and no call that an RPC endpoint serves shows its value with that"
+const BaseFeeUnread = "it may depend on the base fee or the gas price, and no call that an RPC endpoint serves shows its value at the block's base fee"
 
 // unreadPatience is how long something that orders wait for may go unread before that is shown.
 const unreadPatience = 3 * time.Second

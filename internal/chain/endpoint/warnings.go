@@ -32,7 +32,7 @@ func (s *Set) Warnings(now time.Time) (all []wire.Warning) {
 		}
 		if e.feeUnread.shows(now) && now.Sub(e.feeUnread.last) < feeUnreadLasts {
 			warn(wire.Degraded, "RPC endpoint %d cannot show the base fee to some conditions that may depend on it, so their orders may wait. "+
-				"Use endpoints that serve eth_simulateV1, and eth_call with overrides", e.Place)
+				"Use endpoints that serve eth_call with overrides, and views that do not depend on the gas price", e.Place)
 		}
 		if e.capped.long() {
 			warn(wire.EndpointsTooFew, "RPC endpoint %d runs out of gas on calls that another endpoint runs. That leaves one opinion on them, so their orders wait. "+

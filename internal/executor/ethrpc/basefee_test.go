@@ -2,6 +2,7 @@ package ethrpc
 
 import (
 	"bytes"
+	"fmt"
 	"math"
 	"net/http"
 	"regexp"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/chain/endpoint"
@@ -66,24 +68,16 @@ func (n *witnessNode) refuse(status int64, pattern string) {
 
 func TestAConditionSeesItsBlocksBaseFeeAndIsOtherwiseAPlainCall(t *testing.T) {
 	onEveryClient(t, func(t *testing.T, n *witnessNode) {
-		n.requireConditions(t, []int{whoCalls, pricer, burnt, oracle, thrifty, gasLeft, unpriced}, []int{baseFee, higherFee, shyFee}, nil)
+		n.requireConditions(t, []int{whoCalls, oracle, thrifty, gasLeft}, []int{baseFee, shyFee}, []int{pricer, burnt, unpriced, bothFees})
 	})
 }
 
 func TestAConditionThatNoCallShowsTheBaseFeeHasNoValueAndHoldsNoOther(t *testing.T) {
-	const overrides, simulations, creations = `"balance"`, `eth_simulateV1`, `"data":"0x48`
 	n := newWitnessNode(t, startGeth(t))
-	n.requireConditions(t, []int{codeSizes}, nil, []int{bothFees})
-	statuses := []int64{http.StatusBadRequest, http.StatusInternalServerError}
-	for _, status := range statuses {
-		n.refuse(status, simulations+"|"+creations)
-		n.requireConditions(t, []int{whoCalls, oracle, codeSizes}, []int{baseFee, shyFee}, []int{higherFee})
-	}
-	for _, status := range statuses {
-		n.refuse(status, overrides)
-		n.requireConditions(t, []int{whoCalls, oracle, codeSizes, unpriced}, nil, []int{baseFee, higherFee})
-		n.refuse(status, overrides+"|"+simulations+"|"+creations)
-		n.requireConditions(t, []int{codeSizes}, nil, []int{baseFee, higherFee})
+	n.requireConditions(t, []int{whoCalls, oracle, codeSizes}, []int{baseFee, shyFee}, []int{higherFee, bothFees})
+	for _, status := range []int64{http.StatusBadRequest, http.StatusInternalServerError} {
+		n.refuse(status, `"balance"`)
+		n.requireConditions(t, []int{codeSizes}, nil, []int{baseFee, higherFee, oracle})
 	}
 }
 
@@ -114,96 +108,125 @@ func TestAnEndpointsWayToPayIsLearntBesideChecks(t *testing.T) {
 
 func TestANodeThatShowsPlainCallsTheBaseFeeNeedsNothingElse(t *testing.T) {
 	n := newWitnessNode(t, startAnvil(t))
-	n.refuse(http.StatusForbidden, `"balance"|eth_simulateV1`)
-	n.requireConditions(t, []int{whoCalls, oracle, pricer, unpriced}, []int{baseFee, higherFee}, nil)
+	n.refuse(http.StatusForbidden, `"balance"`)
+	n.requireConditions(t, []int{codeSizes}, []int{baseFee}, nil)
 }
 
-// Any of the calls may fail, as by stray errors.
+// Any of the calls may fail, as by stray errors, and a load balancer may give the plain one to a node that shows it the base fee.
 func TestNoChoiceOfAnswersGivesAConditionAWrongValue(t *testing.T) {
-	const fee, coming = 50, 2
-	for name, view := range map[string]func(price, baseFee, block byte) byte{
-		"the base fee":      func(_, baseFee, _ byte) byte { return baseFee },
-		"whether it is low": func(_, baseFee, _ byte) byte { return min(baseFee/fee, 1) },
-		"the higher":        func(price, baseFee, _ byte) byte { return max(price, baseFee) },
-		"the price":         func(price, _, _ byte) byte { return price },
-		"their sum":         func(price, baseFee, _ byte) byte { return price + baseFee },
-		"the block":         func(_, _, block byte) byte { return block },
-		"fee and block":     func(_, baseFee, block byte) byte { return baseFee + block },
+	const fee = 50
+	for name, view := range map[string]func(price, baseFee byte) byte{
+		"the base fee":              func(_, baseFee byte) byte { return baseFee },
+		"whether it is low":         func(_, baseFee byte) byte { return min(baseFee/fee, 1) },
+		"the higher":                func(price, baseFee byte) byte { return max(price, baseFee) },
+		"whether the higher is low": func(price, baseFee byte) byte { return min(max(price, baseFee)/fee, 1) },
+		"the price":                 func(price, _ byte) byte { return price },
+		"their sum":                 func(price, baseFee byte) byte { return price + baseFee },
 	} {
-		run := func(price, baseFee, block byte) chain.Answer {
-			return chain.Answer{Status: chain.Answered, Data: common.Hash{31: view(price, baseFee, block)}.Bytes()}
+		run := func(price, baseFee byte) chain.Answer {
+			return chain.Answer{Status: chain.Answered, Data: common.Hash{31: view(price, baseFee)}.Bytes()}
 		}
-		for failed := range 1 << 4 {
-			trial := feeTrial{query: new(conditionOn(baseFee)), plain: run(0, 0, 0), paid: run(fee, fee, 0), blind: run(200, 0, 0), simulated: run(0, fee, coming), byPayer: run(2*fee, fee, 0)}
-			for i, answer := range []*chain.Answer{&trial.paid, &trial.blind, &trial.simulated, &trial.byPayer} {
-				if failed>>i&1 == 1 {
-					*answer = chain.Answer{}
+		for _, plainFee := range []byte{0, fee} {
+			for failed := range 1 << 3 {
+				trial := feeTrial{query: new(conditionOn(baseFee)), plain: run(0, plainFee), paid: run(fee, fee), blind: run(200, 0), byPayer: run(2*fee, fee)}
+				for i, answer := range []*chain.Answer{&trial.paid, &trial.blind, &trial.byPayer} {
+					if failed>>i&1 == 1 {
+						*answer = chain.Answer{}
+					}
 				}
-			}
-			if got, _, shown := trial.verdict(); shown && !bytes.Equal(got.Data, run(0, fee, 0).Data) {
-				t.Errorf("%s, without the answers %04b, is %x", name, failed, got.Data)
+				if got, _, shown := trial.verdict(); shown && !bytes.Equal(got.Data, run(0, fee).Data) {
+					t.Errorf("%s, without the answers %03b, is %x", name, failed, got.Data)
+				}
 			}
 		}
 	}
 }
 
-func TestARestingTriggerIsProvedAnewWhenTheBaseFeeRisesAndNotForEachPriceThatItIsGiven(t *testing.T) {
+func TestARestingTriggerTakesOneCallWhateverPriceItIsGiven(t *testing.T) {
 	var hints feeHints
 	feed, now := order.Feed{Source: "prices"}, time.Now()
 	for i := range byte(3) {
 		trigger := conditionOn(baseFee)
 		trigger.Append = &feed
 		asked, _ := chain.Complete([]chain.Query{trigger}, map[order.Feed]chain.Fetched{feed: {Data: []byte{i}}})
-		if hint := hints.of(&asked[0]); hint.spares(7, false, now) != (i > 0) || hint.spares(8, false, now) || hint.spares(7, false, now.Add(hintsLast)) {
+		q := &asked[0]
+		if hint := hints.of(q); (hint.alone(q, new(paying), 7, now) != nil) != (i > 0) || hint.alone(q, new(paying), 7, now.Add(hintsLast)) != nil {
 			t.Errorf("read %d goes by %+v", i, hint)
 		}
-		hints.note(&asked[0], 0, 7, now)
+		hints.note(q, 0, common.Address{}, now)
+	}
+}
+
+// A view may treat senders apart.
+func TestARestingTriggerGoesOnlyByASenderThatHasAgreedWithItsPlainCall(t *testing.T) {
+	var p paying
+	now := time.Now()
+	p.payer.Store(&payer{testSigner, *uint256.NewInt(math.MaxUint64)})
+	p.refusedAt.Store(&now)
+	for hint, want := range map[feeHint]bool{{}: false, {needs: byPayer}: false, {needs: byPayer, payer: testSigner}: true} {
+		hint.until = now.Add(time.Second)
+		if call := hint.alone(new(conditionOn(oracle)), &p, 7, now); (call != nil) != want {
+			t.Errorf("after %+v it goes by %+v", hint, call)
+		}
+	}
+}
+
+func TestARestingTriggerIsReadAtOnceWhenOverridesStop(t *testing.T) {
+	n := newWitnessNode(t, startGeth(t))
+	for _, status := range []int64{0, http.StatusForbidden, http.StatusForbidden} {
+		n.refusal.Store(status)
+		if a := n.Read(t.Context(), n.head, []chain.Query{conditionOn(codeSizes)})[0]; a.Status != chain.Answered {
+			t.Errorf("with status %d it is %+v", status, a)
+		}
 	}
 }
 
 func TestOpenBug29AViewThatGivesOtherSendersWhatItGivesAtNoFeeSeesTheBaseFeeWithoutOverrides(t *testing.T) {
 	knownbug.Expect(t, 29)
 	n := newWitnessNode(t, startGeth(t))
-	n.refuse(http.StatusBadRequest, `"balance"|eth_simulateV1`)
+	n.refuse(http.StatusBadRequest, `"balance"`)
 	if a := n.Confirm(t.Context(), n.head, []chain.Query{conditionOn(shyFee)})[0]; a.Status == chain.Answered && common.Hash(a.Data) != n.baseFee(t) {
 		t.Errorf("a condition sees a base fee of %x", a.Data)
 	}
 }
 
-func TestOpenBug29ARestingTriggerSeesTheBaseFeeAsSoonAsThatMatters(t *testing.T) {
-	knownbug.Expect(t, 29)
+func TestARestingTriggerSeesTheBaseFeeAsSoonAsThatMatters(t *testing.T) {
 	n := newWitnessNode(t, startGeth(t))
 	trigger := conditionOn(baseFee)
-	n.remotes[0].fees.note(&trigger, 0, math.MaxUint64, time.Now()) // The fee made no difference in an earlier state.
-	if a := n.Read(t.Context(), n.head, []chain.Query{trigger})[0]; a.Status == chain.Answered && common.Hash(a.Data) != n.baseFee(t) {
-		t.Errorf("it sees a base fee of %x", a.Data)
+	n.remotes[0].fees.note(&trigger, 0, common.Address{}, time.Now()) // The fee made no difference in an earlier state.
+	if a := n.Read(t.Context(), n.head, []chain.Query{trigger})[0]; !bytes.Equal(a.Data, n.baseFee(t).Bytes()) {
+		t.Errorf("it sees a base fee of %x (%s)", a.Data, a.Detail)
 	}
 }
 
-// yes and no are what a view answers.
-var yes, no = chain.Answer{Status: chain.Answered, Data: common.Hash{31: 1}.Bytes()}, chain.Answer{Status: chain.Answered, Data: common.Hash{}.Bytes()}
-
-// requireNotYes is for a view that says no in the block that is checked.
-func requireNotYes(t *testing.T, trial feeTrial) {
-	t.Helper()
-	trial.query = new(conditionOn(baseFee))
-	if got, _, shown := trial.verdict(); shown && !bytes.Equal(got.Data, no.Data) {
-		t.Error("a false condition passes")
+func TestAViewOfTheFeeAndTheBlockPassesNoSooner(t *testing.T) {
+	n := newWitnessNode(t, startGeth(t))
+	condition := conditionOn(freeOrLate)
+	condition.Call.Data = uint256.NewInt(n.head.Number).PaddedBytes(common.HashLength)
+	for _, status := range []int64{0, http.StatusBadRequest} {
+		n.refuse(status, `"balance"`)
+		if a := n.Confirm(t.Context(), n.head, []chain.Query{condition})[0]; a.Detail != endpoint.BaseFeeUnread {
+			t.Errorf("with status %d for overrides it gives %x (%s)", status, a.Data, a.Detail)
+		}
 	}
 }
 
-// A balancer sends the probe to a node that shows the base fee, and the plain call beside it to one that does not.
-func TestAProbeOfAnotherNodeDoesNotOutweighOverrides(t *testing.T) {
-	requireNotYes(t, feeTrial{plain: yes, probed: yes, paid: no, blind: yes})
-}
-
-func TestOpenBug29AProbeOfAnotherNodePassesNothingWithoutOverrides(t *testing.T) {
-	knownbug.Expect(t, 29)
-	requireNotYes(t, feeTrial{plain: yes, probed: yes, byPayer: no})
-}
-
-// The view is "the fee is low, or block N has come", and only the simulation is as late as that.
-func TestOpenBug29AViewOfTheFeeAndTheBlockPassesNoSoonerWithoutOverrides(t *testing.T) {
-	knownbug.Expect(t, 29)
-	requireNotYes(t, feeTrial{plain: yes, simulated: yes, byPayer: no})
+// The plain call reaches a node that hides the base fee. Any code that reads the fee by itself reaches one that shows it.
+func TestAnotherNodeOfALoadBalancerPassesNoCondition(t *testing.T) {
+	const fee = 50
+	word := func(value int) string { return fmt.Sprintf(`"result":"0x%064x"`, value) }
+	c := startScripted(t, &script{reply: func(call scriptedCall) string {
+		switch {
+		case call.Method != "eth_call" || len(call.Params) > 2:
+			return `"error":{"code":-32602,"message":"too many arguments, want at most 2"}`
+		case !bytes.Contains(call.Params[0], []byte(`"to"`)):
+			return word(fee)
+		}
+		return word(0)
+	}})
+	r := feeReading{Client: c.Client, e: c.remotes[0], at: genesis, head: chain.Head{BlockRef: genesis, BaseFee: fee}}
+	queries := []*chain.Query{new(conditionOn(baseFee))}
+	if answers, _ := r.read(t.Context(), queries, queries, nil); answers[0].Detail != endpoint.BaseFeeUnread {
+		t.Errorf("it gives %+v", answers[0])
+	}
 }

@@ -1,6 +1,7 @@
 package ethrpc
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -9,7 +10,7 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
-	"github.com/valyala/fastjson"
+	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -29,16 +30,25 @@ type feeHints struct {
 	sweptAt    time.Time
 }
 
-// feeHint is the proofs that a condition needed, when the base fee was baseFee.
+// feeHint is the proofs that a condition needed, and the payer if that was one.
 type feeHint struct {
-	needs   proofs
-	baseFee uint64
-	until   time.Time
+	needs proofs
+	payer common.Address
+	until time.Time
 }
 
-// spares reports whether a resting trigger may go by its plain call. It is read in every block, and is checked before it is signed.
-func (h feeHint) spares(baseFee uint64, rationed bool, now time.Time) bool {
-	return h.needs == 0 && now.Before(h.until) && (baseFee <= h.baseFee || rationed)
+// alone returns the one call by which a resting trigger may go, or nil. It is read in every block, and is checked before it is signed.
+// That is the call with a price that last gave what the plain one did, since it sees the base fee as soon as that matters.
+func (h feeHint) alone(q *chain.Query, p *paying, baseFee uint64, now time.Time) *chain.Query {
+	unpaid, payer := p.refusedAt.Load() != nil, p.payer.Load() // The payer is set first.
+	switch {
+	case !now.Before(h.until):
+	case h.needs == 0 && !unpaid:
+		return under(chain.Paid, q)
+	case h.needs == byPayer && unpaid && payer.address == h.payer:
+		return payer.call(q, baseFee)
+	}
+	return nil
 }
 
 func hashCondition(q *chain.Query) uint64 {
@@ -56,7 +66,7 @@ func (f *feeHints) of(q *chain.Query) (hint feeHint) {
 	return hint
 }
 
-func (f *feeHints) note(q *chain.Query, needs proofs, baseFee uint64, now time.Time) {
+func (f *feeHints) note(q *chain.Query, needs proofs, payer common.Address, now time.Time) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if now.Sub(f.sweptAt) > hintsLast {
@@ -67,7 +77,7 @@ func (f *feeHints) note(q *chain.Query, needs proofs, baseFee uint64, now time.T
 		f.conditions = map[uint64]feeHint{}
 	}
 	hash := hashCondition(q) // It also spreads the next proofs out.
-	f.conditions[hash] = feeHint{needs, baseFee, now.Add(hintsLast/2 + time.Duration(hash%uint64(hintsLast/2)))}
+	f.conditions[hash] = feeHint{needs, payer, now.Add(hintsLast/2 + time.Duration(hash%uint64(hintsLast/2)))}
 }
 
 // feeReading is the conditions of one request to one endpoint.
@@ -85,19 +95,61 @@ func (c *Client) queryWithBaseFee(ctx context.Context, e *remote, at order.Block
 		return c.query(ctx, e, at, queries, canaries)
 	}
 	r, now := feeReading{Client: c, e: e, at: at}, time.Now()
-	var rationed bool
-	c.locked(func(now time.Time) { r.head, rationed = c.set.HeaderOf(e.Endpoint, at), e.Budget.Rationed(now) })
+	c.locked(func(time.Time) { r.head = c.set.HeaderOf(e.Endpoint, at) })
+	if r.feeless() {
+		return c.query(ctx, e, at, queries, canaries)
+	}
+	asked := slices.Clone(queries)
+	for i, q := range queries {
+		if watched && isCondition(q) {
+			asked[i] = cmp.Or(e.fees.of(q).alone(q, &e.paying, r.head.BaseFee, now), q)
+		}
+	}
+	answers, err := r.read(ctx, queries, asked, canaries)
+	var again []*chain.Query
+	var places []int
+	for i, q := range queries {
+		if asked[i] != q && (answers[i].Status == chain.Unknown || answers[i].Limit != 0) {
+			again, places = append(again, q), append(places, i)
+		}
+	}
+	if len(again) == 0 || isOver(err) {
+		return answers, err
+	}
+	if ctx.Err() != nil { // Their price may be what was not answered.
+		r.learnPaying(again[0])
+		return answers, err
+	}
+	proved, failure := r.read(ctx, again, again, canaries)
+	for k, i := range places {
+		answers[i] = proved[k]
+	}
+	if failure != nil || !slices.ContainsFunc(answers, isUnanswered) {
+		err = failure
+	}
+	return answers, err
+}
+
+func isUnanswered(a chain.Answer) bool { return a.Status == chain.Unknown && a.Limit == 0 }
+
+// isOver reports whether asking in another way is of no use.
+func isOver(err error) bool {
+	return errors.Is(err, errRateLimited) || errors.Is(err, errFailedCanary) || errors.Is(err, errNoBlock)
+}
+
+// read makes the calls in asked, and proves each condition that is asked as it stands in queries.
+func (r *feeReading) read(ctx context.Context, queries, asked []*chain.Query, canaries []canary) ([]chain.Answer, error) {
 	var trials []*feeTrial
 	var places []int
-	hinted := map[*feeTrial]proofs{}
+	hinted, now := map[*feeTrial]proofs{}, time.Now()
 	for i, q := range queries {
-		if hint := e.fees.of(q); isCondition(q) && !r.feeless() && (!watched || !hint.spares(r.head.BaseFee, rationed, now)) {
+		if isCondition(q) && asked[i] == q {
 			t := &feeTrial{query: q}
-			trials, places, hinted[t] = append(trials, t), append(places, i), hint.needs
+			trials, places, hinted[t] = append(trials, t), append(places, i), r.e.fees.of(q).needs
 		}
 	}
 	enterHinted := r.prove(ctx, trials, func(t *feeTrial) proofs { return hinted[t] &^ byPayer }) // A payer goes with the plain call.
-	answers, err := r.first(ctx, queries, canaries, trials)
+	answers, err := r.first(ctx, asked, canaries, trials)
 	enterHinted()
 	for k, t := range trials {
 		t.plain = answers[places[k]]
@@ -118,16 +170,16 @@ func (c *Client) queryWithBaseFee(ctx context.Context, e *remote, at order.Block
 			continue
 		}
 		if shown || t.isPriced() { // Otherwise the fault is not the condition's.
-			e.fees.note(t.query, needs, r.head.BaseFee, now)
+			r.e.fees.note(t.query, needs, t.payer, now)
 		}
 		if !shown && (limited || ctx.Err() != nil) {
 			answer = chain.Answer{}
 		} else if !shown {
-			c.locked(e.NoteBaseFeeUnread)
+			r.locked(r.e.NoteBaseFeeUnread)
 		}
 		answers[places[k]] = answer
 	}
-	if !slices.ContainsFunc(answers, func(a chain.Answer) bool { return a.Status == chain.Unknown && a.Limit == 0 }) && responded(err) {
+	if !slices.ContainsFunc(answers, isUnanswered) && responded(err) {
 		err = nil
 	}
 	return answers, err
@@ -144,14 +196,14 @@ func (r *feeReading) first(ctx context.Context, queries []*chain.Query, canaries
 		if unpaid == nil {
 			asked, kept = append(asked, under(chain.Paid, t.query)), append(kept, &t.paid)
 		} else if call := payer.call(t.query, r.head.BaseFee); call != nil {
-			asked, kept = append(asked, call), append(kept, &t.byPayer)
+			asked, kept, t.payer = append(asked, call), append(kept, &t.byPayer), call.From
 		}
 	}
 	answers, err := r.query(ctx, r.e, r.at, asked, canaries)
 	for k, a := range answers[len(queries):] {
 		keep(kept[k], a)
 	}
-	if len(trials) == 0 || errors.Is(err, errRateLimited) || errors.Is(err, errFailedCanary) || errors.Is(err, errNoBlock) {
+	if len(trials) == 0 || isOver(err) {
 		return answers[:len(queries)], err
 	}
 	refused := !slices.ContainsFunc(kept, func(a *chain.Answer) bool { return a.Status != chain.Unknown })
@@ -167,8 +219,8 @@ func (r *feeReading) first(ctx context.Context, queries []*chain.Query, canaries
 // prove starts a request for each proof that some trial wants. The result waits for them, and gives the trials their answers.
 func (r *feeReading) prove(ctx context.Context, trials []*feeTrial, wants func(*feeTrial) proofs) (enter func()) {
 	var running sync.WaitGroup
-	var entries [4]func()
-	for i, ask := range [...]func(context.Context, []*feeTrial) func(){r.askOverrides, r.askSimulation, r.askProbe, r.askPayer} {
+	var entries [3]func()
+	for i, ask := range [...]func(context.Context, []*feeTrial) func(){r.askOverrides, r.askHeader, r.askPayer} {
 		proof := proofs(1) << i
 		some := slices.DeleteFunc(slices.Clone(trials), func(t *feeTrial) bool { return wants(t)&proof == 0 })
 		for _, t := range some {
@@ -202,56 +254,15 @@ func (r *feeReading) askOverrides(ctx context.Context, trials []*feeTrial) func(
 	}
 }
 
-// header returns that of the block, by this endpoint's own word or by its hash.
-func (r *feeReading) header(ctx context.Context) (chain.Head, bool) {
+// askHeader is for a block whose header this endpoint has not given.
+func (r *feeReading) askHeader(ctx context.Context, trials []*feeTrial) func() {
 	if r.head.BlockRef == r.at {
-		return r.head, true
+		return nil
 	}
 	head, err := fetchFrom(ctx, r.Client, r.e, false, func(w *request) { w.method("eth_getBlockByHash").hex(r.at.Hash[:]).text(",false") }, (*decoder).header)
-	return head, err == nil && head.BlockRef == r.at
-}
-
-func (r *feeReading) askSimulation(ctx context.Context, trials []*feeTrial) func() {
-	head, known := r.header(ctx)
-	if !known {
-		return nil
-	}
-	answers := make([]chain.Answer, len(trials))
-	_ = r.exchange(ctx, r.e, batch{ // A failure leaves them unknown.
-		size:  len(trials),
-		most:  modestReply,
-		write: func(w *request, k int) { w.simulatedCondition(trials[k].query, &head) },
-		read: decoding(func(d *decoder, k int, result *fastjson.Value) {
-			answers[k] = d.simulatedCondition(result, trials[k].query, &head)
-		}),
-	})
 	return func() {
-		for k, t := range trials {
-			keep(&t.simulated, answers[k])
-		}
-	}
-}
-
-// askProbe repeats the plain calls beside the probe, since a load balancer's nodes may differ.
-func (r *feeReading) askProbe(ctx context.Context, trials []*feeTrial) func() {
-	head, known := r.header(ctx)
-	if !known {
-		return nil
-	}
-	var asked []*chain.Query
-	for _, t := range trials {
-		asked = append(asked, t.query)
-	}
-	if head.BaseFee != 0 {
-		asked = append(asked, &chain.Query{Kind: chain.Call, Call: baseFeeProbe, Gas: probeGas})
-	}
-	answers, _ := r.query(ctx, r.e, r.at, asked, nil) // A failure leaves them unknown.
-	if head.BaseFee != 0 && !sawBaseFee(answers[len(trials)].Data, &head) {
-		return nil
-	}
-	return func() {
-		for k, t := range trials {
-			keep(&t.probed, answers[k])
+		for _, t := range trials {
+			t.feeless = err == nil && head.BlockRef == r.at && head.BaseFee == 0
 		}
 	}
 }

@@ -107,6 +107,7 @@ func (r *feeReading) findPayer(ctx context.Context) {
 // askPayer looks for a payer anew if the last does not do.
 func (r *feeReading) askPayer(ctx context.Context, trials []*feeTrial) func() {
 	var answers []chain.Answer
+	var from common.Address
 	ask := func() (done bool) {
 		var asked []*chain.Query
 		payer := r.e.paying.payer.Load()
@@ -117,6 +118,7 @@ func (r *feeReading) askPayer(ctx context.Context, trials []*feeTrial) func() {
 			return false
 		}
 		var err error
+		from = payer.address
 		answers, err = r.query(ctx, r.e, r.at, asked, nil)
 		return err == nil || !responded(err)
 	}
@@ -126,7 +128,9 @@ func (r *feeReading) askPayer(ctx context.Context, trials []*feeTrial) func() {
 	}
 	return func() {
 		for k := range answers {
-			keep(&trials[k].byPayer, answers[k])
+			if answers[k].Status != chain.Unknown {
+				trials[k].byPayer, trials[k].payer = answers[k], from
+			}
 		}
 	}
 }

@@ -71,6 +71,7 @@ var witnesses = []string{
 	`GASPRICE ISZERO @yes JUMPI 0 0 REVERT yes: 7 0 MSTORE 32 0 RETURN ; refuses any price`,
 	`CALLER ISZERO BASEFEE MUL 0 MSTORE 32 0 RETURN ; gives the base fee to address zero, and 0 to any other sender`,
 	`0 CALLDATALOAD GAS LT @skip JUMPI 1 BALANCE 200 200 MUL MLOAD skip: ; does a little work, if it has the gas that it is given`,
+	`GASPRICE BASEFEE OR ISZERO 0 CALLDATALOAD NUMBER GT OR 0 MSTORE 32 0 RETURN ; gives 1 if gas is free, or after the block that it is given`,
 }
 
 const (
@@ -92,6 +93,7 @@ const (
 	unpriced
 	shyFee
 	gatedAt
+	freeOrLate
 )
 
 func witness(i int) common.Address { return crypto.CreateAddress(testSigner, uint64(i)) }
