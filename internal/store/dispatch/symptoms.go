@@ -34,6 +34,8 @@ type symptoms struct {
 	stalled               bool
 	// fedAt is when every trigger's source last answered.
 	fedAt time.Duration
+	// unfedFound means that this leader has found a source at fault, and savingFault that a change of that is on its way to the log.
+	unfedFound, savingFault bool
 	// final became the final block at finalAt, with the cursor at finalCursor.
 	final, finalCursor uint64
 	finalAt            time.Duration
@@ -59,7 +61,7 @@ func (l *Leader) reviewSymptoms() {
 			{Kind: wire.OrdersLost, Detail: losses(&tallies)},
 			{Kind: wire.OrdersReverting, Detail: reverts(&tallies)},
 			{Kind: wire.TriggersUnreadable, Detail: c.unreadableCalls(now)},
-			{Kind: wire.SourceFailing, Detail: c.unfedOrders(now)},
+			{Kind: wire.SourceFailing, Detail: l.sourceFault(c)},
 			{Kind: wire.FinalityStalled, Detail: c.stalledFinality(now)},
 		} {
 			if w.Detail != "" {
@@ -131,6 +133,20 @@ func (c *chainState) unreadableCalls(now time.Duration) string {
 	}
 	first := slices.MinFunc(slices.Collect(maps.Values(c.unreadable)), func(a, b *order.LastCheck) int { return cmp.Compare(a.Failure.Detail, b.Failure.Detail) })
 	return fmt.Sprintf("the trigger calls with no value number %d; one %s", len(c.unreadable), first.Failure.Detail)
+}
+
+// sourceFault repeats the last leader's warning until this one has found a fault for itself, or has had the time to.
+func (l *Leader) sourceFault(c *chainState) string {
+	s, found, saved := &c.symptoms, c.unfedOrders(l.now.Monotonic), l.ledger.SourceFault(c.state.ID)
+	s.unfedFound = s.unfedFound || found != ""
+	if saved != "" && !s.unfedFound && l.now.Monotonic-l.began.Monotonic < stallPatience+stallBlocks*c.profile.BlockTime {
+		return "before the last election, " + saved
+	}
+	if (found == "") != (saved == "") && !s.savingFault && l.ledger.Version() >= 5 {
+		s.savingFault = true
+		l.propose(ledger.Op{SourceFault: &ledger.SourceFault{ChainID: c.state.ID, Detail: found}}, func(ledger.Outcome) { s.savingFault = false })
+	}
+	return found
 }
 
 func (c *chainState) unfedOrders(now time.Duration) string {

@@ -132,6 +132,8 @@ func (l *Ledger) apply(op *Op) (out Outcome) {
 		l.setWindow(op.Window)
 	case op.AfterRule != nil:
 		l.setAfterRule(op.AfterRule)
+	case op.SourceFault != nil:
+		l.noteSourceFault(op.SourceFault)
 	case op.Delivered != nil:
 		l.noteDelivered(op.Delivered)
 	case op.Restarted:

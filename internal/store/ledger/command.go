@@ -8,7 +8,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false -o command.gen.go
-//msgp:vartuple Command Op Submission Grant Stall Ruling
+//msgp:vartuple Command Op Submission Grant Stall Ruling SourceFault
 //msgp:ignore Outcome Change Followed
 
 // Command is one log entry. Even one without operations moves time on.
@@ -67,6 +67,8 @@ type Op struct {
 	VouchedRestart uint64
 	// Overtaking are signed orders that have waited too long for an undone prerequisite. It counts from version 5.
 	Overtaking []order.ID
+	// SourceFault counts from version 5.
+	SourceFault *SourceFault
 
 	// proven may hold, for each transaction of Journal, the version of its order that it is known to sign. It is not in the log.
 	proven []*order.Order
@@ -76,6 +78,12 @@ type Op struct {
 type AfterRule struct {
 	ChainID  uint64
 	Included bool
+}
+
+// SourceFault begins a chain's warning of a failing source, or ends it if Detail is empty.
+type SourceFault struct {
+	ChainID uint64
+	Detail  string
 }
 
 // Submission is an order to save.

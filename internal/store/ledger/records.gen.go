@@ -698,8 +698,8 @@ func (z *causeRecord) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *chainRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 17
-	o = append(o, 0xdc, 0x0, 0x11)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	o = msgp.AppendBool(o, z.Restarted)
 	o = msgp.AppendUint64(o, z.RestartWindowEnd)
 	o = msgp.AppendUint64(o, z.Fork)
@@ -749,6 +749,7 @@ func (z *chainRecord) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.RestartVouched)
+	o = msgp.AppendString(o, z.SourceFault)
 	o = msgp.AppendUint64(o, z.AdoptedIn)
 	return
 }
@@ -942,6 +943,14 @@ func (z *chainRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.SourceFault, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SourceFault")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		z.AdoptedIn, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "AdoptedIn")
@@ -972,7 +981,7 @@ func (z *chainRecord) Msgsize() (s int) {
 	for za0002 := range z.UndoneAdopted {
 		s += z.UndoneAdopted[za0002].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.Uint64Size
+	s += msgp.BoolSize + msgp.StringPrefixSize + len(z.SourceFault) + msgp.Uint64Size
 	return
 }
 

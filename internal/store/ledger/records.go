@@ -68,6 +68,8 @@ type chainRecord struct {
 	UndoneAdopted []order.ID
 	// RestartVouched means that the witnesses have shown that Restarted lost nothing. It counts from version 5.
 	RestartVouched bool
+	// SourceFault is the standing warning of a failing source, for the next leader. It counts from version 5.
+	SourceFault string
 	// AdoptedIn is the newest block with an adopted transaction, from version 5. Another shard may know that it is final before this one does.
 	AdoptedIn uint64
 }

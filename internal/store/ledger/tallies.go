@@ -90,3 +90,12 @@ func (l *Ledger) tally(old, o *order.Order) {
 		t.Refused++
 	}
 }
+
+func (l *Ledger) noteSourceFault(fault *SourceFault) {
+	if c := l.chains[fault.ChainID]; c != nil && l.version >= 5 {
+		c.SourceFault = fault.Detail
+	}
+}
+
+// SourceFault returns a chain's standing warning of a failing source as it began, or "".
+func (l *Ledger) SourceFault(chainID uint64) string { return l.chains[chainID].SourceFault }
