@@ -39,4 +39,10 @@ The further simulations are what [bug 34](bug-34-gas-limit-too-low.md)'s fix cos
 It now clears only the call's revert, or a stop with no other feed, and a scout stands for all of a stop's feeds. `TestAStopWaitsForTheStaleFeedOfItsPrecondition` failed first.
 On real processes all 36 stops stayed `queued`, and `source_failing` showed after 8 to 10 s, as in the control.
 
-An election clears `source_failing` until the new leader has found the fault for itself, since only the leader knows how long an order has waited. An independent tester, a model, saw 9 s of that. The orders wait as before. Saving the wait was not tried. So this part is open, as `TestOpenBug111TheWarningOfAFailingSourceOutlastsAnElection` shows.
+**An election cleared the warning.** Only the leader knew how long an order had waited, so an independent tester, a model, saw no `source_failing` for 9 s after an election.
+From version 5 the warning's start and end go through the log. A new leader repeats it from its first answer, until it has found a fault for itself or 15 s and five blocks have passed.
+`TestTheWarningOfAFailingSourceOutlastsElectionsAndEndsWithItsCause` takes the place of the open test, which failed until now.
+
+On real processes the leader was killed beside a frozen source, a hanging one, and one that only triggers name. At first one poll in two of the runs still had no warning: a new leader looked at its symptoms only after 20 ms. It now does so as it begins.
+
+**Cost.** Two log entries for each failure of a source. If the source mends just as the leader changes, the warning stays for those 15 s and five blocks, and says that it is from before the election.

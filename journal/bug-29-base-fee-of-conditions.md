@@ -98,14 +98,45 @@ No call there can tell those from a view that hides the base fee, and a wait is 
 An independent tester, a model, put both endpoints behind balancers that route each call by itself, over nodes of which a third show plain calls the base fee. Up to 23 of 80 false conditions traded, against 80 in version 4.
 The probe reached one kind of node and the plain call beside it the other, and that outweighed overrides which had shown that the fee matters. Overrides now come first. `TestAProbeOfAnotherNodeDoesNotOutweighOverrides` failed before. The tester's script then gave 0 of 80, twice.
 
+## The fourth fix: only a call in the block itself counts
+
+Two wrong answers were left, both from the third fix's last two proofs. Behind that balancer, a probe still passed a false condition where overrides were refused.
+And the same tester saw 7 to 10 of 20 orders trade early on "the fee is low, or block N has come", since the simulation runs two blocks on, and its yes was taken to confirm the plain call's.
+
+Both proofs are deleted. A value is now always one that a call gave which ran in the condition's block, and paid its base fee. A view that only they vouched for waits, and `status` says so.
+
+| Option | Verdict |
+|---|---|
+| Also run the priced call in the simulated block, and trust the simulation only if the later block changes nothing | Not built. It still passes view B below two blocks early. |
+| Keep the plain value where the two priced calls agree | That was the second fix, and `max(tx.gasprice, block.basefee)` broke it. |
+| **Hold every view whose answer depends on the gas price** | Built |
+
+**Why such a view must wait.** Let view A revert at any price, and otherwise say yes. Let B do the same, but say yes only if the fee is low or the block is a later one.
+go-ethereum hides the fee from every call without a price in the block itself, and simulates only later blocks. So it answers every call of A and B alike, and to pass A is to pass B.
+
+**Resting triggers.** A trigger went by its plain call between proofs, so it could fire a minute late when the fee began to matter. I had thought that the cure doubles every trigger's calls.
+But a value is now always the priced call's, so that one call is enough. A trigger goes by it, from the same sender that last agreed with the plain call. If it is not answered, the whole proof is made in the same reading.
+
+**Tests.** `TestAViewOfTheFeeAndTheBlockPassesNoSooner` and `TestARestingTriggerSeesTheBaseFeeAsSoonAsThatMatters` failed before, on go-ethereum. `TestAnotherNodeOfALoadBalancerPassesNoCondition` takes the place of the probe's open test, whose answer no longer exists.
+`TestARestingTriggerIsReadAtOnceWhenOverridesStop` and `TestARestingTriggerGoesOnlyByASenderThatHasAgreedWithItsPlainCall` guard the fix's own risks. The older tests now demand no value for the views that wait.
+
+| On real processes | Before | Now |
+|---|---|---|
+| False conditions that traded, behind the balancer with overrides refused and every probe sent to the other kind of node | 80 of 80 | 0 |
+| Orders that traded early on the fee or the block, with overrides refused | 3 of 20 | 0, and all 20 after block N |
+| Resting triggers that fired within 8 s of the fee's starting to matter | 0 of 20 | 20, mined in the next block |
+| Ordinary stops that confirmed when overrides stopped just as they fired, at a round trip of 250 ms | 20 of 20 | 20 of 20, and no later |
+
+In two runs of that last kind, on overloaded cores, most stops were not mined within the 8 s that the script waited. Five other runs passed, and so did ordinary stops beside a gateway that refused half of the overrides.
+
+**Cost.** This is worse than version 4 for a view whose answer depends on the gas price or on the balance of address zero, as one that demands a price of zero does: its order waits, on any node.
+So does a view of its sender or of the gas left, where overrides are refused. I chose that over a false trade. A resting trigger's call is about 200 bytes longer, and it no longer takes two while the base fee climbs.
+
 ## What is left
 
 - **A view that reads the base fee only for address zero,** and gives any other sender what it gives zero at no fee, reads zero while address zero has no funds and overrides are refused, and for 30 s after two such refusals. The payer's call then agrees with the plain one.
-  *No fix is possible* without holding every condition there, if `eth_simulateV1` is lacking too: every call that such a node runs gives what a constant view would. The value is also what any real transaction gets.
-  Where that method is served, asking it for every condition would do: *not tried*. `TestOpenBug29AViewThatGivesOtherSendersWhatItGivesAtNoFeeSeesTheBaseFeeWithoutOverrides` shows it.
-- **A resting trigger can fire up to a minute late,** if the base fee starts to matter to it through a change of state, a fall of the fee, or a rise behind a rate limit. It cannot trade falsely.
-  *Not tried:* the cure is the last option above, whose cost falls on every stop. `TestOpenBug29ARestingTriggerSeesTheBaseFeeAsSoonAsThatMatters` shows it.
-- **Such a balancer can still pass a false condition where overrides settle nothing:** they are refused or unanswered, or the view reads the gas price too. *Not tried:* it would take one call that runs both the probe and the condition, which changes what the condition sees.
-  `TestOpenBug29AProbeOfAnotherNodePassesNothingWithoutOverrides` shows it.
-- **A view of both the fee and the block's number or time can pass two blocks early,** in the same cases. The same tester saw 7 to 10 of 20 trade early on "the fee is low, or block N has come". The simulation runs two blocks on, and its yes is taken to confirm the plain call's.
-  These are the very answers of a view of the gas price alone, so the cure is to hold those too. *Not tried.* `TestOpenBug29AViewOfTheFeeAndTheBlockPassesNoSoonerWithoutOverrides` shows it.
+  *No fix is possible* without holding every condition there: each call that such a node runs in that block gives what a constant view would, and a simulation proves nothing, as above.
+  Holding them all was *tried and failed*, in commit 6bd63f34: 59 of 80 ordinary orders expired. The value is also what any real transaction gets.
+  `TestOpenBug29AViewThatGivesOtherSendersWhatItGivesAtNoFeeSeesTheBaseFeeWithoutOverrides` shows it.
+- **A view whose answer depends on the gas price has no value,** so its order waits. *No fix is possible* on nodes like go-ethereum, by views A and B above. On a node that shows plain calls the base fee, a probe could tell, which was *tried and failed* behind a balancer.
+  `TestOpenBug29AViewThatDemandsAPriceOfZeroHasAValue` shows it.

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"net/http"
-	"regexp"
 	"testing"
 	"time"
 
@@ -60,15 +59,14 @@ func (n *witnessNode) requireConditions(t *testing.T, plain, feeReaders, unread 
 	}
 }
 
-func (n *witnessNode) refuse(status int64, pattern string) {
-	n.refused.Store(regexp.MustCompile(pattern))
+func (n *witnessNode) refuseOverrides(status int64) {
 	n.refusal.Store(status)
 	n.remotes[0].fees.locked(func() { n.remotes[0].fees.conditions = nil })
 }
 
 func TestAConditionSeesItsBlocksBaseFeeAndIsOtherwiseAPlainCall(t *testing.T) {
 	onEveryClient(t, func(t *testing.T, n *witnessNode) {
-		n.requireConditions(t, []int{whoCalls, oracle, thrifty, gasLeft}, []int{baseFee, shyFee}, []int{pricer, burnt, unpriced, bothFees})
+		n.requireConditions(t, []int{whoCalls, oracle, thrifty, gasLeft}, []int{baseFee, shyFee}, []int{pricer, burnt, bothFees})
 	})
 }
 
@@ -76,7 +74,7 @@ func TestAConditionThatNoCallShowsTheBaseFeeHasNoValueAndHoldsNoOther(t *testing
 	n := newWitnessNode(t, startGeth(t))
 	n.requireConditions(t, []int{whoCalls, oracle, codeSizes}, []int{baseFee, shyFee}, []int{higherFee, bothFees})
 	for _, status := range []int64{http.StatusBadRequest, http.StatusInternalServerError} {
-		n.refuse(status, `"balance"`)
+		n.refuseOverrides(status)
 		n.requireConditions(t, []int{codeSizes}, nil, []int{baseFee, higherFee, oracle})
 	}
 }
@@ -92,7 +90,7 @@ func TestAnEndpointsWayToPayIsLearntBesideChecks(t *testing.T) {
 		_, _, shown := trial.verdict()
 		return shown
 	}
-	n.refuse(http.StatusForbidden, `"balance"`)
+	n.refuseOverrides(http.StatusForbidden)
 	eventually(t, "a payer goes with the plain call", firstRoundShows)
 	n.refusal.Store(0)
 	eventually(t, "overrides are used again", func() bool {
@@ -108,7 +106,7 @@ func TestAnEndpointsWayToPayIsLearntBesideChecks(t *testing.T) {
 
 func TestANodeThatShowsPlainCallsTheBaseFeeNeedsNothingElse(t *testing.T) {
 	n := newWitnessNode(t, startAnvil(t))
-	n.refuse(http.StatusForbidden, `"balance"`)
+	n.refuseOverrides(http.StatusForbidden)
 	n.requireConditions(t, []int{codeSizes}, []int{baseFee}, nil)
 }
 
@@ -184,10 +182,15 @@ func TestARestingTriggerIsReadAtOnceWhenOverridesStop(t *testing.T) {
 func TestOpenBug29AViewThatGivesOtherSendersWhatItGivesAtNoFeeSeesTheBaseFeeWithoutOverrides(t *testing.T) {
 	knownbug.Expect(t, 29)
 	n := newWitnessNode(t, startGeth(t))
-	n.refuse(http.StatusBadRequest, `"balance"`)
+	n.refuseOverrides(http.StatusBadRequest)
 	if a := n.Confirm(t.Context(), n.head, []chain.Query{conditionOn(shyFee)})[0]; a.Status == chain.Answered && common.Hash(a.Data) != n.baseFee(t) {
 		t.Errorf("a condition sees a base fee of %x", a.Data)
 	}
+}
+
+func TestOpenBug29AViewThatDemandsAPriceOfZeroHasAValue(t *testing.T) {
+	knownbug.Expect(t, 29)
+	newWitnessNode(t, startGeth(t)).requireConditions(t, []int{unpriced}, nil, nil)
 }
 
 func TestARestingTriggerSeesTheBaseFeeAsSoonAsThatMatters(t *testing.T) {
@@ -204,7 +207,7 @@ func TestAViewOfTheFeeAndTheBlockPassesNoSooner(t *testing.T) {
 	condition := conditionOn(freeOrLate)
 	condition.Call.Data = uint256.NewInt(n.head.Number).PaddedBytes(common.HashLength)
 	for _, status := range []int64{0, http.StatusBadRequest} {
-		n.refuse(status, `"balance"`)
+		n.refuseOverrides(status)
 		if a := n.Confirm(t.Context(), n.head, []chain.Query{condition})[0]; a.Detail != endpoint.BaseFeeUnread {
 			t.Errorf("with status %d for overrides it gives %x (%s)", status, a.Data, a.Detail)
 		}

@@ -7,7 +7,6 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
-	"regexp"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -103,9 +102,8 @@ type witnessNode struct {
 	*running
 	direct *ethclient.Client
 	head   order.BlockRef
-	// refusal, if set, is the HTTP status for a request with a state override, or for one that refused matches.
+	// refusal, if set, is the HTTP status for a request with a state override.
 	refusal atomic.Int64
-	refused atomic.Pointer[regexp.Regexp]
 }
 
 func onEveryClient(t *testing.T, test func(*testing.T, *witnessNode)) {
@@ -139,10 +137,9 @@ func newWitnessNode(t *testing.T, node realNode) *witnessNode {
 		node.mine()
 		return len(must.Get(n.direct.CodeAt(t.Context(), witness(len(witnesses)-1), nil))) > 0
 	})
-	n.refused.Store(regexp.MustCompile(`"balance"`))
 	gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body) // A broken request is the node's to refuse.
-		if status := n.refusal.Load(); status != 0 && n.refused.Load().Match(body) {
+		if status := n.refusal.Load(); status != 0 && bytes.Contains(body, []byte(`"balance"`)) {
 			w.WriteHeader(int(status))
 			return
 		}

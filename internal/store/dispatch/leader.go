@@ -161,6 +161,7 @@ func New(cfg Config, state *ledger.Ledger, host Host, term uint64, now Clock) *L
 		l.propose(ledger.Op{Restarted: true, RestartedIn: term}, func(ledger.Outcome) {})
 	}
 	l.addOwnLanes()
+	l.reviewSymptoms() // Its first answer may come before its first tick.
 	return l
 }
 
