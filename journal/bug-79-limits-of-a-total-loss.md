@@ -63,6 +63,13 @@ It names the voters that can have it. `--accept-loss` goes on as before, for dis
 
 **Cost.** A signer must run before the command, and the shard serves nothing without one anyway.
 
+**A hole in that fix,** found by an independent tester, a model. Nobody was asked: the store went by what each witness had said as it connected. One that had waited at its gate through a partition
+so opened without 10 orders and a cancellation that were 13 s old. The command now closes the witnesses' connections, and waits for what they say on dialling again. That needs no new message, so it works with witnesses of version 4.
+Having them repeat their word each second was rejected, since it leaves that second, and the time in which a dead leader still seems connected.
+
+`TestOpeningAGateHearsTheWitnessesAnew` failed first. On processes the tester's case lost 10 of 10 orders before, and none after, with three voters and with five. The control passed.
+The command now takes 1 s longer if a witness is down, and 6 s if every signer is.
+
 ## Witnesses forgot how far the backup had reached
 
 An independent tester, a model, restarted the stores in turn while the backup was down. The new leader showed the witnesses a reach of zero, so a restore of a cut backup only gave a notice.
@@ -81,7 +88,7 @@ If that backup then stops, and the log passes the old reach before the stores re
 | The last second is lost with every disk | **No fix is possible.** An order survives only if some disk that is left has it when it is accepted. Waiting for the backup would do that, but makes its target one more voter, without which nothing is accepted or cancelled, and whose loss is again "every disk". A store in another place does the same at no such cost. `TestOpenBug79TheLastSecondOutlivesEveryDisk` |
 | `store open` loses a commit that no witness remembers | **No fix is possible** short of never opening. Such a commit is of the last 20 ms, or its witnesses went back too. Everything that runs then has the same bytes as if it had never been made. Only the missing voters can tell, and one that returns halts the shard. `TestOpenBug79OpeningBesideAnOldDiskLosesNoCommitThatNoWitnessKnows` |
 | A rollback of the stores and of every witness goes unnoticed | **No fix is possible.** Take two histories that are the same up to a snapshot of every disk. In one the power fails then. In the other a stop is cancelled, and all is put back. Every process starts with the same bytes, and the chain is the same, since a cancellation sends nothing. So both act alike, and the first must fire the stop. `TestOpenBug79ARollbackOfTheStoresAndTheSignersIsNoticed` |
-| The same, within the last second of a signer's file | **Not tried.** A power cut takes up to a second of that file, so this needs a majority of stores that lose synced writes of just that second, while every executor restarts. Waiting for a signer's disk would close it, and nothing could then be cancelled while the signers are down. |
+| The same, within the last second of a signer's file | **No fix is possible** while a cancellation is answered without a signer. A power cut takes up to a second of that file, and every executor's memory. If a majority of stores loses its synced writes of just that second, this is the case above, and has the same test. Waiting for a signer's disk was **not tried**: nothing could then be cancelled while the signers are down, so an ordinary outage would fire stops that their clients had tried to cancel. |
 | A restore with no witness cannot tell that the newest objects are gone | **No fix is possible:** see [above](#the-newest-objects-are-gone). `restore` says that it heard none. |
 | The fence with no witness | **No fix is possible:** see [above](#the-fence-was-finite). |
 | A drill's shard that has served stops production | **No fix is possible.** It has production's certificates and keys, and a later generation that has served. That is all that a real restore has, whose former stores must stop, or both would sign. A flag on `restore` would help only those who remember it. The drill must also dial a production store's address, which a configuration of its own does not have, and `backup verify` rehearses without starting a store. |

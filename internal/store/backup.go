@@ -26,10 +26,11 @@ func (s *store) serveBackup(ctx context.Context, conn *link.Conn) {
 	s.saver.backup.Serve(ctx, conn, s, s.outgoing())
 }
 
-// backupSilence is how long a backup counts as running after a request. It asks every store each second.
-const backupSilence = 5 * time.Second
+// backupSilence is how long a backup counts as running after a request. It asks every store each second,
+// but only between its steps, and each of those may wait 20 s twice for the target.
+const backupSilence = time.Minute
 
-// seenBackup is a request of the backup's, and the version that it was made in.
+// seenBackup is a request of the backup's, and the version that it was made in. With no version, it is the store's start.
 type seenBackup struct {
 	version uint8
 	at      time.Time
@@ -40,7 +41,11 @@ func (b *seenBackup) barsUpgrade(to uint8, now time.Time) string {
 	if b == nil || b.version >= min(to, version.Newest) || now.Sub(b.at) >= backupSilence {
 		return ""
 	}
-	return fmt.Sprintf("the backup runs a build of version %d", b.version)
+	wait := (backupSilence - now.Sub(b.at)).Truncate(time.Second) + time.Second
+	if b.version == 0 {
+		return fmt.Sprintf("the backup has not been heard since the leader started: start it with the new build, or wait %s if it is to stay stopped", wait)
+	}
+	return fmt.Sprintf("the backup runs a build of version %d: restart it with the new build, or wait %s if you have stopped it", b.version, wait)
 }
 
 func (s *store) Standing() backup.Standing {

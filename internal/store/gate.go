@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/node/config"
+	"github.com/kestrel-perps/kestrel/internal/node/pki"
 	"github.com/kestrel-perps/kestrel/internal/node/witness"
 	"github.com/kestrel-perps/kestrel/internal/store/dispatch"
 	"github.com/kestrel-perps/kestrel/internal/store/replica"
@@ -17,6 +18,8 @@ const (
 	conflictPeriod = 100 * time.Millisecond
 	// witnessPatience is longer than a store that has just started waits for the witnesses that run.
 	witnessPatience = 12 * time.Second
+	// canvassLapse is the pause between a command's tries after which it is taken for another command.
+	canvassLapse = 2 * time.Second
 )
 
 // OpenWithMajority tells this node's running process to stop waiting for the voters that have not reported, and names them.
@@ -34,6 +37,33 @@ func OpenWithMajority(ctx context.Context, node *config.Node, acceptLoss bool) (
 	}
 }
 
+// canvass is the witnesses' answers to one `store open`. What they said earlier may be long out of date,
+// since a witness speaks to a store that does not lead only as it connects.
+type canvass struct {
+	witness.Panel
+	triedAt time.Duration
+}
+
+// canvassed reports whether the witnesses have been heard since the command began. It asks them by closing
+// their connections, which works with every build. It needs the lock.
+func (s *store) canvassed() bool {
+	now := s.clock().Monotonic
+	if s.canvass == nil || now-s.canvass.triedAt > canvassLapse {
+		s.canvass = &canvass{Panel: witness.Panel{Expected: s.witnesses.Expected}}
+		for p := range s.peers {
+			if p.Peer.Role != pki.Operator {
+				p.Close()
+			}
+		}
+	}
+	s.canvass.triedAt = now
+	complete := s.canvass.Complete(now)
+	if complete {
+		s.canvass = nil
+	}
+	return complete
+}
+
 // witnessed returns the newest commit that a witness has named, unless a recovery has dealt with its loss.
 func (s *store) witnessed() (commit replica.Position, heard bool) {
 	s.mu.Lock()
@@ -45,7 +75,7 @@ func (s *store) witnessed() (commit replica.Position, heard bool) {
 			newest = named
 		}
 	}
-	return replica.Position{Term: newest.Term, Index: newest.Index}, s.witnesses.Complete(s.clock().Monotonic)
+	return replica.Position{Term: newest.Term, Index: newest.Index}, s.canvassed()
 }
 
 // watchRoster tells the dispatcher of a voter that the restart gate keeps out because its commits are not the shard's.

@@ -55,7 +55,7 @@ type store struct {
 	turns atomic.Uint64
 	// locked means that it has not had it for stuckAfter.
 	locked atomic.Bool
-	// lastBackup is the backup's last request, if it has made any.
+	// lastBackup is the backup's last request. It is nil if there is no backup.
 	lastBackup atomic.Pointer[seenBackup]
 
 	mu        sync.Mutex
@@ -63,6 +63,8 @@ type store struct {
 	ledger    *ledger.Ledger
 	peers     map[*peer]struct{}
 	witnesses *witness.Panel
+	// canvass is set while a `store open` waits for the witnesses.
+	canvass *canvass
 	// disputed means that the checksums do not show this store's state to be the right one.
 	disputed bool
 	// leader is set while this node leads, in term. timer steps it at wakeAt.
@@ -144,6 +146,9 @@ func run(ctx context.Context, node *config.Node) error {
 func open(node *config.Node, shard int) (s *store, err error) {
 	s = &store{node: node, shard: shard, began: time.Now().Add(-time.Second), peers: map[*peer]struct{}{}, inbox: newInbox(), notes: newNotes(node.Name)}
 	s.witnesses = s.newPanel()
+	if node.Cluster.Backup.Target != "" {
+		s.lastBackup.Store(&seenBackup{at: time.Now()})
+	}
 	s.saver.scans = make(chan scan, maxScans)
 	s.saver.sound, s.saver.fail = context.WithCancelCause(context.Background())
 	s.timer = time.AfterFunc(time.Hour, func() { s.lead(func(dispatch.Clock) { s.wakeAt = 0 }) })

@@ -60,6 +60,9 @@ func (s *store) hear(from *peer, commit wire.Commit) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.witnesses.Hear(from.Peer, commit, s.clock().Monotonic)
+	if s.canvass != nil {
+		s.canvass.Hear(from.Peer, commit, s.clock().Monotonic)
+	}
 	s.leadLocked(func(dispatch.Clock) {})
 }
 

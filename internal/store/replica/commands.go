@@ -85,8 +85,8 @@ func OpenWithMajority(ctx context.Context, cfg Config, acceptLoss bool) (absent 
 
 func (n *Node) serveOpen(s *session) {
 	var answer opened
-	commit, heard := Position{}, true
-	if n.cfg.Witnessed != nil && !s.AcceptLoss {
+	commit, heard := Position{}, n.cfg.Witnessed == nil || s.AcceptLoss
+	if !heard && n.Status().Gate == GateWaiting {
 		commit, heard = n.cfg.Witnessed()
 	}
 	err := errStopped

@@ -84,7 +84,8 @@ type Config struct {
 	// OnNote is given what a peer passed to SendNote, and may keep it. It is called from several goroutines, with no lock
 	// held. That peer's other messages wait until it returns.
 	OnNote func(from string, note []byte)
-	// Witnessed returns the newest commit that nodes outside the shard remember, and whether enough have been heard. It is called with no lock held.
+	// Witnessed returns the newest commit that nodes outside the shard remember, and whether enough have been heard. It is called
+	// with no lock held, and only while the gate waits.
 	Witnessed func() (commit Position, heard bool)
 
 	Heartbeat       time.Duration // default 40 ms
