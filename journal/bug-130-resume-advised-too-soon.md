@@ -1,4 +1,4 @@
-# Bug 130: `kestrel recover` called `resume` safe beside an unwatched lane
+# Bug 130 (open in part): `kestrel recover` called `resume` safe beside an unwatched lane
 
 **Found by** an independent tester, a model.
 
@@ -9,6 +9,8 @@ An operator who believed the advice had every reason to add `--accept-unwatched`
 
 **Fix.** While any shard has an unwatched lane, the advice says that `resume` is refused, and why. It gives the remedy, and what to do before using the flag. `next` is still `resume`, so programs are not affected.
 
+The tester showed what that costs: with a chain that was added in the lost history, the flag let a waiting replay trade 18 keys twice.
+
 The only other refusal at that step is the question about revised orders. Its advice is true, and the refusal names the keys and the flags, so it was left.
 
 **Test.** `TestAPlainResumeIsNotAdvisedBesideAnUnwatchedLane` failed first.
@@ -16,3 +18,14 @@ The only other refusal at that step is the question about revised orders. Its ad
 **On real processes.** With a key's table deleted, the advised command was refused before the fix, and worked after it. With the key put back, the advice went to `fence` and then to a plain `resume`, which worked. The control passed.
 
 **Cost.** None.
+
+## A key that was retired long before
+
+The tester also retired a key by the manual before the backup's end. Its lane was unwatched too, and the manual said to put the key back. That made things worse: moving its balance had used a nonce that nobody saw,
+so the lane stayed unwatched, and with no funds its fence never ended. The advice and the manual now say to leave such a key out, and that one which is put back needs funds.
+
+## What is left
+
+| Part | State | Why | Test |
+|---|---|---|---|
+| Once a key has been retired, every recovery needs `--accept-unwatched`, which also waives any other unwatched lane. | Not tried | The witnesses could show that the lane signed nothing more. But none can show that its word is the last, as in [bug 14](bug-14-resume-lifts-too-much.md#lifting-a-pause-that-the-kept-state-has), and such a lane has no fence. A refusal is the safe error. | `TestOpenBug130AKeyThatWasRetiredBeforeTheKeptStateNeedsNoFlag` |
