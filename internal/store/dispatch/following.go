@@ -288,7 +288,7 @@ func (l *Leader) tellFollower(c *chainState, followed ledger.Followed) {
 		if m.Idle = m.Idle && ln.state.Final >= max(ln.state.Next, ln.state.Mined); !ln.state.Started {
 			m.Unstarted = append(m.Unstarted, ln.id.Signer)
 		} else if wanted.Base {
-			m.Settled = append(m.Settled, order.Slot{Lane: ln.id, Nonce: ln.state.Final})
+			m.Settled = append(m.Settled, order.Slot{Lane: ln.id, Nonce: l.ledger.Lasting(ln.id)})
 		}
 		if slices.Contains(wanted.Doubted, ln.id.Signer) {
 			m.Doubted = append(m.Doubted, ln.id.Signer)

@@ -24,8 +24,8 @@ func (cp *Checkpoint) listAdopted(written, o *order.Order) {
 	}
 }
 
-// undoAdoptions takes the reorg of the final blocks from a number on.
-func (l *Ledger) undoAdoptions(c *chain, from uint64) {
+// undoAdoptions takes the reorg of those adopted transactions, from a block on, that are gone.
+func (l *Ledger) undoAdoptions(c *chain, from uint64, gone func(*order.Order) bool) {
 	var ids []order.ID
 	for key := range l.disk.Scan(numberKey(tableAdopted, c.ID, from), numberKey(tableAdopted, c.ID, math.MaxUint64)) {
 		ids = append(ids, order.ID(lastNumber(key)))
@@ -37,7 +37,7 @@ func (l *Ledger) undoAdoptions(c *chain, from uint64) {
 	}
 	slices.Sort(ids)
 	for _, id := range slices.Compact(ids) {
-		if o := l.order(id); o.Adoption.Slot.Lane.ChainID == c.ID && o.Inclusion.Block.Number >= from && callRan(o) && !amends(o).Undone && c.mayHold(o.Inclusion.Block) {
+		if o := l.order(id); o.Adoption.Slot.Lane.ChainID == c.ID && o.Inclusion.Block.Number >= from && callRan(o) && !amends(o).Undone && gone(o) {
 			l.update(o, func(o *order.Order) { amend(o, func(a *order.Amends) { a.Undone = true }) })
 			c.UndoneAdopted, l.dependents.revoked = append(c.UndoneAdopted, id), true
 		}
@@ -52,8 +52,14 @@ func (c *chain) mayHold(ref order.BlockRef) bool {
 	return len(c.blocks) == 0 || ref.Number <= c.Cursor.Number
 }
 
-func (l *Ledger) undoneAdoptedHashes(c *chain) map[common.Hash]bool {
+// adoptedHashes returns the transactions that a key of any shard has, and that a reorg may bring again.
+func (l *Ledger) adoptedHashes(c *chain) map[common.Hash]bool {
 	hashes := make(map[common.Hash]bool, len(c.UndoneAdopted))
+	for i := range l.neighbours.given.Txs {
+		if in := &l.neighbours.given.Txs[i].Inclusion; in.Ours() {
+			hashes[in.Hash] = true
+		}
+	}
 	for _, id := range c.UndoneAdopted {
 		hashes[l.order(id).Inclusion.Hash] = true
 	}
@@ -83,6 +89,7 @@ func (l *Ledger) endAdoptedAgain(c *chain) {
 	if len(c.UndoneAdopted) > 0 {
 		l.stopUndoneDependents()
 	}
+	undone := len(c.UndoneAdopted)
 	c.UndoneAdopted = slices.DeleteFunc(slices.Clone(c.UndoneAdopted), func(id order.ID) bool {
 		o := l.order(id)
 		slot, hash := o.Adoption.Slot, o.Inclusion.Hash
@@ -99,6 +106,48 @@ func (l *Ledger) endAdoptedAgain(c *chain) {
 		}
 		return true
 	})
+	if len(c.UndoneAdopted) < undone {
+		c.Unjudged = slices.DeleteFunc(slices.Clone(c.Unjudged), l.judgeTurn)
+	}
+}
+
+// putOffJudging notes an order that has been mined while only another shard can tell what has become of its prerequisite.
+func (l *Ledger) putOffJudging(o *order.Order) {
+	if l.version < 5 || l.shards == 1 || o.Spec.After == "" || !slices.ContainsFunc(l.sortedChains(), func(c *chain) bool { return len(c.UndoneAdopted) > 0 }) {
+		return
+	}
+	if p := l.Prerequisite(o); l.undoneElsewhere(p) {
+		c := l.chains[p.Adoption.Slot.Lane.ChainID]
+		c.Unjudged = append(c.Unjudged, o.ID)
+	}
+}
+
+// undoneElsewhere reports whether an order, which may be nil, has adopted a transaction of another shard that is undone.
+func (l *Ledger) undoneElsewhere(o *order.Order) bool {
+	if !amends(o).Undone || o.Adoption == nil {
+		return false
+	}
+	_, own := l.lane(o.Adoption.Slot.Lane)
+	return own == nil
+}
+
+// judgeTurn marks such an order if it ran before its prerequisite, and reports whether that one has ended again.
+func (l *Ledger) judgeTurn(id order.ID) bool {
+	o := l.order(id)
+	p, in := l.Prerequisite(o), standing(o)
+	if l.undoneElsewhere(p) {
+		return false
+	}
+	if in != nil && in.Outcome == order.CallSucceeded && (!succeeded(p) || p.Spec.ChainID == o.Spec.ChainID && p.Inclusion.Block.Number > in.Block.Number) {
+		l.update(o, func(o *order.Order) {
+			if amends(o).Undone {
+				amend(o, func(a *order.Amends) { a.Early = true })
+			} else {
+				o.Dependency = order.OutOfTurn
+			}
+		})
+	}
+	return true
 }
 
 // finalAgain returns what a final block has done with the nonce of an undone adopted order, or nil.

@@ -227,8 +227,15 @@ func (l *Ledger) noteTurn(o *order.Order) {
 // ranFirst reports whether an outside transaction made a spec's call without its prerequisite, which may still be adopted too.
 func (l *Ledger) ranFirst(spec *order.Spec, tx *Outside) bool {
 	p, _ := l.prerequisite(spec)
-	if spec.After == "" || p != nil && succeeded(p) {
+	if spec.After == "" {
 		return false
+	}
+	if p != nil && succeeded(p) {
+		slot := p.Slot()
+		if p.Adoption != nil {
+			slot = p.Adoption.Slot
+		}
+		return !amends(p).Undone && l.mustFollow(slot, p.Inclusion.Block, tx)
 	}
 	before := func(other *Outside) bool {
 		return other.Slot.Lane.ChainID != spec.ChainID || other.Inclusion.Block.Number <= tx.Inclusion.Block.Number
@@ -238,7 +245,7 @@ func (l *Ledger) ranFirst(spec *order.Spec, tx *Outside) bool {
 		for other := range l.making(known) {
 			if !before(other) && known.Append == nil { // They come in the order of their blocks.
 				break
-			} else if other != tx && other.succeeded() && before(other) && l.maySend(known, other) {
+			} else if other != tx && other.succeeded() && before(other) && !l.mustFollow(other.Slot, other.Inclusion.Block, tx) && l.maySend(known, other) {
 				return false
 			}
 		}
@@ -247,12 +254,18 @@ func (l *Ledger) ranFirst(spec *order.Spec, tx *Outside) bool {
 		for other := range c.calls.succeeded {
 			if specs != nil || !before(other) {
 				break
-			} else if other != tx {
+			} else if other != tx && !l.mustFollow(other.Slot, other.Inclusion.Block, tx) {
 				return false
 			}
 		}
 	}
 	return true
+}
+
+// mustFollow reports whether a slot's transaction, in a block, is known to have run after an outside one. That counts from version 5.
+func (l *Ledger) mustFollow(slot order.Slot, block order.BlockRef, tx *Outside) bool {
+	return l.version >= 5 && slot.Lane.ChainID == tx.Slot.Lane.ChainID &&
+		(block.Number > tx.Inclusion.Block.Number || slot.Lane == tx.Slot.Lane && slot.Nonce > tx.Slot.Nonce)
 }
 
 // slotToFollow returns the slot of a spec's prerequisite for as long as a reorg could undo it. That is so again once one has undone a final block.

@@ -87,7 +87,7 @@ func (l *Ledger) advance(c *chain, ln *lane, end order.Nonce) {
 func (l *Ledger) rewind(c *chain, from uint64) {
 	if from <= max(c.Final, c.AdoptedIn) && from <= c.newest().Ref.Number {
 		c.Final = min(c.Final, from-1)
-		l.undoAdoptions(c, from)
+		l.undoAdoptions(c, from, func(o *order.Order) bool { return c.mayHold(o.Inclusion.Block) })
 	}
 	if from <= c.newest().Ref.Number {
 		l.undoOutside(c, from)

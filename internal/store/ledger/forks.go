@@ -59,6 +59,23 @@ func (c *chain) settledSince(number uint64) bool {
 // needsBase reports whether an accepted fork is below every remembered block.
 func (l *Ledger) needsBase(c *chain) bool { return c.Unlinked && l.forkAccepted(c) }
 
+// Lasting returns the nonce below which a lane's slots outlast the remembered blocks. A base that has used a later one
+// would leave its order undone for good, since no block that is read would tell of it.
+func (l *Ledger) Lasting(id order.LaneID) order.Nonce {
+	c, ln := l.lane(id)
+	lasting := ln.Final
+	for _, b := range slices.Backward(c.blocks) {
+		// The search for a base counts receipts, so it would never get below a nonce that was used without one.
+		if slices.ContainsFunc(b.Alarms, func(a alarm) bool { return a.Unseen && a.Signer == id.Signer }) {
+			break
+		}
+		if i := b.moveOf(ln); i >= 0 {
+			lasting = min(lasting, b.Moves[i].From)
+		}
+	}
+	return lasting
+}
+
 // rebase forgets every block, and starts again from one of the new chain. That need not be the
 // fork itself: it is deep enough if it has used no slot whose order is still open.
 func (l *Ledger) rebase(c *chain, base *wire.Nonces) {
@@ -82,7 +99,10 @@ func (l *Ledger) rebase(c *chain, base *wire.Nonces) {
 	}
 	l.undoOutside(c, base.At.Number+1)
 	c.uncover(base.At.Number + 1)
-	l.undoAdoptions(c, base.At.Number+1)
+	l.undoAdoptions(c, 0, func(o *order.Order) bool { // The fork may be below the base.
+		nonce, listed := used[c.lane(o.Adoption.Slot.Lane.Signer)]
+		return o.Inclusion.Block.Number > base.At.Number || listed && o.Adoption.Slot.Nonce >= nonce
+	})
 	l.forgetAdoptedBelowBase(c)
 	c.push(base.At, true)
 	c.Final, c.Fork, c.Confirm = base.At.Number, 0, 0

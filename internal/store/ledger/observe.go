@@ -234,7 +234,7 @@ func (l *Ledger) follow(c *chain, b *wire.Block) *Followed {
 // take applies a part to the newest block.
 func (l *Ledger) take(c *chain, b *wire.Block, uses []use) {
 	var outside []*wire.Receipt
-	adopted := l.undoneAdoptedHashes(c)
+	adopted := l.adoptedHashes(c)
 	for _, u := range uses {
 		if u.adopted = adopted[u.receipt.Hash]; l.consume(c, u) && !u.adopted {
 			outside = append(outside, u.receipt)

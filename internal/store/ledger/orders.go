@@ -40,8 +40,8 @@ func (l *Ledger) put(old, fresh *order.Order) *order.Order {
 		fresh.EndedAt = l.now
 	}
 	// An adopted order may learn its spec after it has ended, which is no event.
-	if old == nil || old.State != fresh.State || old.Spec != fresh.Spec && (old.Adoption == nil || l.version < 5) || endChanges(old, fresh) {
-		l.emit(fresh, old != nil && amends(old).Undone)
+	if old == nil || old.State != fresh.State || old.Spec != fresh.Spec && (old.Adoption == nil || l.version < 5) || endChanges(old, fresh) || judgedLate(old, fresh) {
+		l.emit(fresh, old != nil && amends(old).Undone || judgedLate(old, fresh))
 	}
 	l.reindex(old, fresh)
 	l.report(old, fresh)

@@ -166,6 +166,9 @@ func (l *Ledger) include(ln *lane, nonce order.Nonce, inclusion *order.Inclusion
 	if o == nil {
 		return
 	}
+	if inclusion != nil {
+		l.putOffJudging(o)
+	}
 	if o.Ended() {
 		// Only a reorg of a final block comes here. Its holder must learn that the slot needs filling again.
 		l.reopenTurn(o)

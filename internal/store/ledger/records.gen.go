@@ -698,8 +698,8 @@ func (z *causeRecord) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *chainRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 18
-	o = append(o, 0xdc, 0x0, 0x12)
+	// array header, size 19
+	o = append(o, 0xdc, 0x0, 0x13)
 	o = msgp.AppendBool(o, z.Restarted)
 	o = msgp.AppendUint64(o, z.RestartWindowEnd)
 	o = msgp.AppendUint64(o, z.Fork)
@@ -751,6 +751,14 @@ func (z *chainRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.RestartVouched)
 	o = msgp.AppendString(o, z.SourceFault)
 	o = msgp.AppendUint64(o, z.AdoptedIn)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Unjudged)))
+	for za0003 := range z.Unjudged {
+		o, err = z.Unjudged[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Unjudged", za0003)
+			return
+		}
+	}
 	return
 }
 
@@ -959,6 +967,27 @@ func (z *chainRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unjudged")
+			return
+		}
+		if cap(z.Unjudged) >= int(zb0005) {
+			z.Unjudged = (z.Unjudged)[:zb0005]
+		} else {
+			z.Unjudged = make([]order.ID, zb0005)
+		}
+		for za0003 := range z.Unjudged {
+			bts, err = z.Unjudged[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unjudged", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -981,7 +1010,10 @@ func (z *chainRecord) Msgsize() (s int) {
 	for za0002 := range z.UndoneAdopted {
 		s += z.UndoneAdopted[za0002].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.StringPrefixSize + len(z.SourceFault) + msgp.Uint64Size
+	s += msgp.BoolSize + msgp.StringPrefixSize + len(z.SourceFault) + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0003 := range z.Unjudged {
+		s += z.Unjudged[za0003].Msgsize()
+	}
 	return
 }
 

@@ -72,6 +72,8 @@ type chainRecord struct {
 	SourceFault string
 	// AdoptedIn is the newest block with an adopted transaction, from version 5. Another shard may know that it is final before this one does.
 	AdoptedIn uint64
+	// Unjudged are the orders that were mined while their prerequisites were among UndoneAdopted, with another shard's transactions.
+	Unjudged []order.ID
 }
 
 // Coverage is how far the blocks of a chain are accounted for, as to one other shard.

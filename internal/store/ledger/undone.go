@@ -118,14 +118,7 @@ func (l *Ledger) followsAgain(o *order.Order) bool {
 
 // runsEarly reports whether a call that is mined now is known to come before its prerequisite's. Another shard tells of its transaction only once that is final.
 func (l *Ledger) runsEarly(o *order.Order) bool {
-	if l.followsAgain(o) {
-		return false
-	}
-	if p := l.Prerequisite(o); amends(p).Undone && p.Adoption != nil {
-		_, own := l.lane(p.Adoption.Slot.Lane)
-		return own != nil
-	}
-	return true
+	return !l.followsAgain(o) && !l.undoneElsewhere(l.Prerequisite(o))
 }
 
 // Reopened reports whether some order of a chain has ended in a slot that is no longer final.
@@ -199,6 +192,11 @@ func (l *Ledger) endAgain(o *order.Order) {
 // endChanges reports whether a change tells more of an ended order's end, though its state may stay.
 func endChanges(old, fresh *order.Order) bool {
 	return old.Amends != nil && old.Ended() && (old.HasSlot() || old.Amends.Undone) && (old.Successor != fresh.Successor || old.Inclusion.Outcome != fresh.Inclusion.Outcome || old.Dependency != fresh.Dependency)
+}
+
+// judgedLate reports whether a change only finds that a confirmed order ran out of turn.
+func judgedLate(old, fresh *order.Order) bool {
+	return old != nil && old.State == order.Confirmed && old.Dependency != order.OutOfTurn && fresh.Dependency == order.OutOfTurn
 }
 
 // Undone returns the keys of a lane's first orders that have ended in slots which are no longer final.

@@ -374,33 +374,104 @@ func TestAnAdoptionOutlastsTheReorgThatBringsItsShardToThatBlock(t *testing.T) {
 	})
 }
 
+// longFork names the blocks of two long chains.
+func longFork(number uint64, fork byte, receipts ...wire.Receipt) wire.Block {
+	hash := func(n uint64) common.Hash { return common.Hash{0xff, fork, byte(n), byte(n >> 8)} }
+	return wire.Block{Ref: order.BlockRef{Number: number, Hash: hash(number)}, Parent: hash(number - 1), Receipts: receipts}
+}
+
+// forget makes more blocks final than are remembered. The last has the receipts.
+func (r *rig) forget(receipts ...wire.Receipt) {
+	var blocks []wire.Block
+	for number := r.Chain(1).Cursor.Number + 1; number < firstBlock+300; number++ {
+		blocks = append(blocks, longFork(number, 1))
+	}
+	blocks[0].Parent, blocks[len(blocks)-1].Receipts = r.Chain(1).Cursor.Hash, receipts
+	r.observe(wire.Observation{Blocks: blocks, Final: &blocks[len(blocks)-1].Ref})
+}
+
+// forkDeep accepts a fork that is below every remembered block.
+func (r *rig) forkDeep() {
+	for next := uint64(firstBlock + 300); !r.Forked(1); {
+		next = r.observe(wire.Observation{Blocks: []wire.Block{longFork(next, 2)}}).Next
+	}
+	r.resume(order.LaneID{ChainID: 1})
+}
+
+// base answers for the new fork, on which laneA has a nonce at some block.
+func (r *rig) base(number uint64, nonce order.Nonce) {
+	r.observe(wire.Observation{Base: &wire.Nonces{At: longFork(number, 2).Ref, Slots: []order.Slot{{Lane: laneA, Nonce: nonce}, {Lane: laneB}}}})
+}
+
+// The new fork has used both nonces long before the old one did.
+func TestTheBaseOfADeepForkIsBelowEveryEndThatItUndoes(t *testing.T) {
+	run(t, func(r *rig) {
+		stop := spec("stop")
+		r.submit(stop, wire.Saved)
+		own, byHand := r.sent(laneA, "own"), outsideTx(laneA, 1, stop.Call)
+		r.forget(own, byHand)
+		r.adopt(stop.Key, byHand.Hash, "")
+		r.resume(order.LaneID{ChainID: 1})
+		if r.forkDeep(); r.Lasting(laneA) >= 2 {
+			r.base(firstBlock+20, 2)
+		} else {
+			r.base(firstBlock+5, 0)
+			r.observe(wire.Observation{Blocks: []wire.Block{longFork(firstBlock+6, 2, own, byHand)}})
+		}
+		r.finalize()
+		for _, key := range []string{"own", stop.Key} {
+			if o := r.Order(key); o.Amends != nil || o.State != order.Confirmed || o.Inclusion.Block.Number != firstBlock+6 {
+				r.Errorf("%s is %+v", key, o)
+			}
+		}
+	})
+}
+
+func TestAnAdoptionBelowTheBaseOfADeepForkIsUndoneIfItsNonceIsFree(t *testing.T) {
+	for _, nonce := range []order.Nonce{0, 1} {
+		run(t, func(r *rig) {
+			stop := spec("stop")
+			r.submit(stop, wire.Saved)
+			hash := r.ranOutside(stop)
+			r.forget()
+			r.adopt(stop.Key, hash, "")
+			r.resume(order.LaneID{ChainID: 1})
+			r.forkDeep()
+			if r.base(firstBlock+20, nonce); (r.Order(stop.Key).Amends != nil) != (nonce == 0) {
+				r.Errorf("at nonce %d it is %+v", nonce, r.Order(stop.Key))
+			}
+		})
+	}
+}
+
 // Either its transaction or another has used the nonce, in blocks that are never read.
 func TestOpenBug80AnAdoptedOrderEndsAgainBelowTheBaseOfADeepFork(t *testing.T) {
 	knownbug.Expect(t, 80)
 	r := newRig(t, ledger.Format, false)
-	long := func(number uint64, fork byte) wire.Block {
-		hash := func(n uint64) common.Hash { return common.Hash{0xff, fork, byte(n), byte(n >> 8)} }
-		return wire.Block{Ref: order.BlockRef{Number: number, Hash: hash(number)}, Parent: hash(number - 1)}
-	}
 	stop := spec("stop")
 	r.submit(stop, wire.Saved)
 	r.mine()
 	hash := r.ranOutside(stop)
-	var blocks []wire.Block
-	for number := uint64(firstBlock + 3); number < firstBlock+300; number++ {
-		blocks = append(blocks, long(number, 1))
-	}
-	blocks[0].Parent = r.Chain(1).Cursor.Hash
-	r.observe(wire.Observation{Blocks: blocks, Final: &blocks[len(blocks)-1].Ref})
+	r.forget()
 	r.adopt(stop.Key, hash, "")
 	r.resume(order.LaneID{ChainID: 1})
-	for next := uint64(firstBlock + 300); !r.Forked(1); {
-		next = r.observe(wire.Observation{Blocks: []wire.Block{long(next, 2)}}).Next
-	}
-	r.resume(order.LaneID{ChainID: 1})
-	r.observe(wire.Observation{Base: &wire.Nonces{At: long(firstBlock+1, 2).Ref, Slots: []order.Slot{{Lane: laneA, Nonce: 1}, {Lane: laneB}}}})
+	r.forkDeep()
+	r.base(firstBlock+1, 1)
 	if r.finalize(); r.Order(stop.Key).Amends != nil {
 		t.Error("it stays undone")
+	}
+}
+
+// The new fork has another block in place of the order's, and has used its nonce.
+func TestOpenBug80AnEndInAForgottenBlockIsCheckedAgainstADeepFork(t *testing.T) {
+	knownbug.Expect(t, 80)
+	r := newRig(t, ledger.Format, false)
+	r.mine(r.sent(laneA, "k"))
+	r.forget()
+	r.forkDeep()
+	r.base(firstBlock+1, 1)
+	if o := r.Order("k"); o.Amends == nil && o.Inclusion.Block != longFork(firstBlock+1, 2).Ref {
+		t.Error("it is plainly confirmed, in a block that is gone")
 	}
 }
 
@@ -421,17 +492,50 @@ func TestANoopWithoutAnOrderNeverConfirms(t *testing.T) {
 	})
 }
 
-func TestOpenBug80AnAdoptedOrderSaysIfItRanBeforeItsPrerequisite(t *testing.T) {
+// adoptedOutOfTurn adopts an entry and an exit, in some order, and reports whether the exit shows out_of_turn.
+func (r *rig) adoptedOutOfTurn(keys []string, entryTx, exitTx wire.Receipt) bool {
+	r.finalize()
+	for _, key := range keys {
+		r.adopt(key, map[string]common.Hash{entry: entryTx.Hash, exit: exitTx.Hash}[key], "")
+	}
+	return r.Order(exit).Dependency == order.OutOfTurn
+}
+
+func TestAnAdoptedOrderSaysIfItRanBeforeItsPrerequisite(t *testing.T) {
+	for _, keys := range [][]string{{entry, exit}, {exit, entry}} {
+		for _, c := range []struct{ early, oneBlock bool }{{true, true}, {true, false}, {false, true}, {false, false}} {
+			run(t, func(r *rig) {
+				first, second := spec(entry), spec(exit, after(entry))
+				r.submit(first, wire.Saved)
+				r.submit(second, wire.Saved)
+				entryTx, exitTx := outsideTx(laneA, 0, first.Call), outsideTx(laneA, 1, second.Call)
+				mined := []wire.Receipt{entryTx, exitTx}
+				if c.early {
+					entryTx, exitTx = outsideTx(laneA, 1, first.Call), outsideTx(laneA, 0, second.Call)
+					mined = []wire.Receipt{exitTx, entryTx}
+				}
+				if c.oneBlock {
+					r.mine(mined...)
+				} else {
+					r.mine(mined[0])
+					r.mine(mined[1])
+				}
+				if r.adoptedOutOfTurn(keys, entryTx, exitTx) != c.early {
+					r.Errorf("%+v, adopted as %q: it is %+v", c, keys, r.Order(exit))
+				}
+			})
+		}
+	}
+}
+
+func TestOpenBug80AnAdoptedOrderSaysIfItRanFirstInItsPrerequisitesBlockFromAnotherAddress(t *testing.T) {
 	knownbug.Expect(t, 80)
 	r := newRig(t, ledger.Format, false)
 	first, second := spec(entry), spec(exit, after(entry))
 	r.submit(first, wire.Saved)
 	r.submit(second, wire.Saved)
-	early, late := outsideTx(laneA, 0, second.Call), outsideTx(laneA, 1, first.Call)
-	r.mine(early, late)
-	r.finalize()
-	r.adopt(exit, early.Hash, "")
-	if r.adopt(entry, late.Hash, ""); r.Order(exit).Dependency != order.OutOfTurn {
+	entryTx, exitTx := outsideTx(laneB, 0, first.Call), outsideTx(laneA, 0, second.Call)
+	if r.mine(exitTx, entryTx); !r.adoptedOutOfTurn([]string{exit, entry}, entryTx, exitTx) {
 		t.Error("it does not show out_of_turn")
 	}
 }
@@ -487,16 +591,52 @@ func TestAnExitIsNotCalledOutOfTurnForWantOfAnotherShardsNews(t *testing.T) {
 	})
 }
 
-// The other shard never tells of the entry, which has not run again.
-func TestOpenBug80AnExitSaysIfItRanWithoutAnEntryOfAnotherShardsAddress(t *testing.T) {
-	knownbug.Expect(t, 80)
-	runBeside(t, func(r, other *rig, tag string) {
-		endsBeforeTheNews(r, other, tag)
-		other.forkFinal(other.block(firstBlock + 1))
-		if r.hear(other.news()); r.Order(tag+"exit").Dependency != order.OutOfTurn {
-			t.Error("it does not")
+func TestAnExitIsJudgedOnceAnotherShardTellsOfItsAdoptedEntry(t *testing.T) {
+	for _, entryIs := range []string{"first", "second", "lost"} {
+		for _, exitEnds := range []bool{true, false} {
+			runBeside(t, func(r, other *rig, tag string) {
+				first, exit := spec(tag+"entry"), tag+"exit"
+				r.submit(first, wire.Saved)
+				entryTx := outsideTx(laneA, 0, first.Call)
+				other.mine(entryTx)
+				other.finalize()
+				r.mine()
+				r.hear(other.news())
+				r.adopt(first.Key, entryTx.Hash, "")
+				other.step(wire.Recover{AdoptedElsewhere: []wire.Adopt{{Key: first.Key, Hash: entryTx.Hash}}})
+				r.submit(spec(exit, after(first.Key)), wire.Saved)
+				exitTx := r.sign(laneB, exit, order.Original)
+				r.undo(exitTx)
+				other.mine()
+				other.forkFinal(other.block(firstBlock + 1))
+				if entryIs == "lost" {
+					entryTx.Hash[31]++
+					entryTx.Tx = &wire.Transaction{Noop: true}
+				}
+				if entryIs == "second" {
+					r.mine(exitTx)
+					other.mine()
+				}
+				other.mine(entryTx)
+				other.finalize()
+				r.mine()
+				if r.finalize(); entryIs != "second" {
+					r.mine(exitTx)
+				}
+				if exitEnds {
+					r.finalize()
+				}
+				cursor := r.LastEvent()
+				r.hear(other.news())
+				r.observe(wire.Observation{})
+				r.finalize()
+				events := map[string]uint64{"first": 0, "second": 1, "lost": 2}[entryIs]
+				if o := r.Order(exit); o.Amends != nil || r.Order(first.Key).Amends != nil || (o.Dependency == order.OutOfTurn) == (entryIs == "first") || r.LastEvent() != cursor+events {
+					r.Errorf("the entry is %s, and after %d events the exit is %+v", entryIs, r.LastEvent()-cursor, o)
+				}
+			})
 		}
-	})
+	}
 }
 
 func TestAnUndoneExitIsStoppedOnlyOnceItsAdoptedEntrysNonceIsLost(t *testing.T) {
@@ -525,25 +665,36 @@ func TestAnUndoneExitIsStoppedOnlyOnceItsAdoptedEntrysNonceIsLost(t *testing.T) 
 	}
 }
 
-func TestOpenBug80ATransactionThatAnotherShardAdoptedHaltsNoLaneAgain(t *testing.T) {
-	knownbug.Expect(t, 80)
-	runBeside(t, func(r, other *rig, tag string) {
-		stop := spec(tag + "stop")
-		r.submit(stop, wire.Saved)
-		receipt := outsideTx(laneA, 0, stop.Call)
-		other.mine(receipt)
-		other.finalize()
-		r.mine()
-		r.hear(other.news())
-		r.finalize()
-		r.adopt(stop.Key, receipt.Hash, "")
-		other.step(wire.Recover{AdoptedElsewhere: []wire.Adopt{{Key: stop.Key, Hash: receipt.Hash}}})
-		other.resume(laneA)
-		if other.forkFinal(other.block(firstBlock + 1)); other.lane(laneA).Halt != "" {
-			r.Fatal("the lane is halted before the transaction is mined again")
-		}
-		if other.mine(receipt); other.lane(laneA).Halt != "" {
-			r.Errorf("the lane halts again: %s", other.lane(laneA).Halt)
-		}
-	})
+// That key ends as nonce_taken once another transaction is final in its place, so only an operator can then account for the first.
+func TestATransactionThatAnotherShardAdoptedHaltsItsLaneAgainOnlyIfItsKeyHasLostIt(t *testing.T) {
+	for _, lost := range []bool{false, true} {
+		runBeside(t, func(r, other *rig, tag string) {
+			stop := spec(tag + "stop")
+			r.submit(stop, wire.Saved)
+			receipt := outsideTx(laneA, 0, stop.Call)
+			other.mine(receipt)
+			other.finalize()
+			r.mine()
+			r.hear(other.news())
+			r.finalize()
+			r.adopt(stop.Key, receipt.Hash, "")
+			other.step(wire.Recover{AdoptedElsewhere: []wire.Adopt{{Key: stop.Key, Hash: receipt.Hash}}})
+			other.resume(laneA)
+			if other.forkFinal(other.block(firstBlock + 1)); lost {
+				rival := receipt
+				rival.Hash[31]++
+				rival.Tx = &wire.Transaction{Noop: true}
+				other.mine(rival)
+				other.finalize()
+				other.resume(laneA)
+				other.forkFinal(other.block(firstBlock + 2))
+			}
+			if other.lane(laneA).Halt != "" {
+				r.Fatal("the lane is halted before the transaction is mined again")
+			}
+			if other.mine(receipt); (other.lane(laneA).Halt != "") != lost {
+				r.Errorf("lost is %t, and the lane's halt is %q", lost, other.lane(laneA).Halt)
+			}
+		})
+	}
 }
