@@ -301,6 +301,33 @@ func TestAnUndoneExitWhoseEntryCannotBeSentHoldsItsLaneForUnderAMinute(t *testin
 	}, func(w *world) { w.keys = 2 })
 }
 
+func TestAnUndoneExitWhoseAdoptedEntryIsUnfundedHoldsItsLaneForUnderAMinute(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		entry, exit := w.newOrder(c, 0), w.newOrder(c, 0)
+		entry.Trigger, exit.Signer, exit.After = priceIs(order.Eq, 1), new(keyAddress(0)), entry.Key
+		w.submit(entry, exit)
+		w.run(time.Second)
+		byHand := c.meddle(1, entry.Call)
+		adopt := wire.Adopt{Key: entry.Key, Hash: byHand.hash, Indexed: true}
+		w.ask(wire.Request{Recover: &wire.Recover{Adopt: []wire.Adopt{adopt}}}, func(*wire.Reply) bool { return w.order(entry).Ended() })
+		w.await("the adoption", func() bool { return w.order(entry).Ended() })
+		w.resume(c)
+		w.configure(wire.Configure{Lane: w.lanes[1], Mode: order.Active})
+		w.confirms(exit)
+		c.funds[1] = 0
+		w.undo(c, entry, false)
+		w.run(time.Minute)
+		require(c.head.nonces[1] == byHand.nonce, "the entry's nonce has been used")
+		require(c.head.nonces[0] > w.order(exit).Nonce && w.order(exit).State == order.Failed, "the exit is %s, and its lane at nonce %d", w.order(exit).State, c.head.nonces[0])
+		c.funds[1], c.refuses = usualFunds, everything
+		for _, n := range c.nodes {
+			n.pool[1][byHand.nonce] = byHand
+		}
+		w.await("the entry's new end", func() bool { return w.order(entry).Amends == nil })
+		c.refuses = nil
+	}, func(w *world) { w.keys = 2 })
+}
+
 // undoneBehind leaves an undone exit that waits for its entry, while nodes refuse some transactions.
 func (w *world) undoneBehind(c *modelChain, refused func(*transaction) bool) (exit *order.Spec) {
 	entry, exit := w.newOrder(c, 0), w.newOrder(c, 0)

@@ -10,7 +10,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-// overtakingPatience is how long a lane waits for another that has no funds.
+// overtakingPatience is how long a lane waits for another that has no funds or no key.
 const overtakingPatience = 30 * time.Second
 
 // overtaking is the wait of a lane's first open slot for its prerequisite to be mined again. It is zero if there is none.
@@ -22,17 +22,28 @@ type overtaking struct {
 	since  time.Duration
 }
 
-// awaitedLane returns the lane of the undone prerequisite for which a signed call waits, or nil.
-func (l *Leader) awaitedLane(o *order.Order) *laneState {
-	if o == nil || o.Failure != nil || o.Spec.After == "" || !l.ledger.Overtakes(o) || !l.ledger.Prerequisite(o).HasSlot() {
-		return nil
+// awaits reports whether a signed call waits for an undone prerequisite, and returns that one's lane unless another shard has it.
+func (l *Leader) awaits(o *order.Order) (awaited *laneState, waits bool) {
+	if o == nil || o.Failure != nil || o.Spec.After == "" || !l.ledger.Overtakes(o) {
+		return nil, false
 	}
-	return l.lanes[l.ledger.Prerequisite(o).Slot().Lane]
+	switch p := l.ledger.Prerequisite(o); {
+	case p.Adoption != nil:
+		return l.lanes[p.Adoption.Slot.Lane], true
+	case p.HasSlot():
+		return l.lanes[p.Slot().Lane], true
+	}
+	return nil, false
+}
+
+// hopeless reports whether a call waits for a nonce that its lane cannot use: it has no funds, or it needs a no-op and has no key.
+func (l *Leader) hopeless(o *order.Order, awaited *laneState) bool {
+	return awaited != nil && (awaited.queue.Health == wire.Unfunded || !awaited.configured && l.ledger.Prerequisite(o).Adoption != nil)
 }
 
 func (ln *laneState) firstOpen() order.Slot { return order.Slot{Lane: ln.id, Nonce: ln.state.Mined} }
 
-// reviewOvertaking gives up the calls that wait for an unfunded lane, lest that stop every other.
+// reviewOvertaking gives up the calls whose wait is hopeless, lest one lane stop every other.
 // Any other cause may be common to all lanes, or ends with the prerequisite's own no-op.
 func (l *Leader) reviewOvertaking(c *chainState) {
 	reopened, now := l.ledger.Reopened(c.state.ID), l.now.Monotonic
@@ -42,18 +53,20 @@ func (l *Leader) reviewOvertaking(c *chainState) {
 			continue
 		}
 		first := l.ledger.At(ln.firstOpen())
-		awaited := l.awaitedLane(first)
-		if awaited == nil {
+		awaited, waits := l.awaits(first)
+		if !waits {
 			continue
 		}
-		ln.overtaking = overtaking{first.ID, first.Spec.After, awaited.firstOpen(), was.since}
-		if ln.overtaking != was || c.state.Halt != "" || l.catchesUp(c) || awaited.queue.Health != wire.Unfunded {
+		if ln.overtaking = (overtaking{order: first.ID, key: first.Spec.After, since: was.since}); awaited != nil {
+			ln.overtaking.behind = awaited.firstOpen()
+		}
+		if ln.overtaking != was || c.state.Halt != "" || l.catchesUp(c) || !l.hopeless(first, awaited) {
 			ln.overtaking.since = now
 		}
 		if now-ln.overtaking.since >= overtakingPatience {
 			var ids []order.ID
 			for o := range l.unmined(ln) {
-				if l.awaitedLane(o) == awaited {
+				if same, _ := l.awaits(o); same == awaited && l.hopeless(o, awaited) {
 					ids = append(ids, o.ID)
 				}
 			}
