@@ -90,6 +90,8 @@ func (l *Line) Take(s *Slot, o *order.Order, v *View) bool {
 func (l *Line) Mined(o *order.Order) {
 	if l.previous = o; o.Newest().Kind != order.Noop {
 		l.noopsFrom, l.clearing, l.shut, l.unseenByMiners = o.Nonce+1, 0, false, false
+	} else { // A reorg may have undone the calls that were mined above it.
+		l.noopsFrom = min(l.noopsFrom, o.Nonce)
 	}
 }
 

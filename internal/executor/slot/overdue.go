@@ -24,14 +24,28 @@ const (
 //   - a later one has an obstacle, or is shut out of a raise as the one ahead was, and so would block as soon as that one's no-op is mined.
 func (l *Line) overdue(s *Slot, v *View) bool {
 	switch {
-	case l.first == nil || l.blocked(s, v) < v.inTime(s.patience()):
+	case l.first == nil || l.waited(s, v) < v.inTime(s.patience()):
 		return false
 	case s == l.first:
 		return l.Standing == Skipped && l.failedTrial(v)
-	case s.AwaitedTag && l.blocked(s, v) < lastResort: // Slow blocks may yet mine what it waits for before its turn comes.
+	case s.AwaitedTag && !l.first.AwaitedTag && l.waited(s, v) < lastResort:
+		// Slow blocks may yet mine what it waits for before its turn comes. They are too few for that once the first has waited in vain too.
 		return false
 	}
 	return !l.first.isCall() && (s.obstacle(v) != nil || l.shut && s.isShut() && !v.Paused)
+}
+
+// waited returns how much of its patience a call has used. Calls that wait for one another come to their no-ops in turn,
+// so the blocks that mine those count too, or a line of them would outlast the promise.
+func (l *Line) waited(s *Slot, v *View) time.Duration {
+	if s == l.first || !s.AwaitedTag {
+		return l.blocked(s, v)
+	}
+	waited := l.blocked(s, v) + l.clearing
+	if l.first.AwaitedTag && l.behindNoop() { // Two turns take a block to show each failure and one for the no-op between, which may all be uncounted.
+		waited = max(waited, v.blockTimes(3))
+	}
+	return min(waited, v.Now-s.signedAt)
 }
 
 // patience returns how long a call may block its lane. One that waits for another lane must outlast the clearing of that one.

@@ -146,3 +146,28 @@ func TestABlockThatWasMadeBeforeACallDoesNotCountAgainstIt(t *testing.T) {
 		t.Errorf("after one block it has blocked its lane for %s", blocked)
 	}
 }
+
+// A reorg has undone every call of the lane. Each one's failure counts a block after the one before it is mined.
+func TestCallsThatWaitForOneAnotherAreClearedWithinThePromise(t *testing.T) {
+	const calls = 20
+	for _, pace := range []time.Duration{time.Second, 2 * time.Second, 4 * time.Second, slow} {
+		r := newRig(pace)
+		r.takes = isNoop
+		r.line.Mined(&order.Order{Nonce: calls - 1, Attempts: []order.Attempt{{Kind: order.Original}}})
+		for range calls {
+			r.open(order.Spec{})
+		}
+		for first := r.slots[0]; len(r.slots) > 0 && r.Now < 2*promise; {
+			for _, s := range r.slots {
+				if !isNoop(s.Order) {
+					s.Sent, s.AwaitedTag, s.Barred = false, s != first, &order.Failure{Reason: order.Unincludable}
+				}
+			}
+			r.slots[0].Lapsed = &order.Failure{Reason: order.PreconditionFailed}
+			r.block()
+		}
+		if r.minedAt > promise || len(r.slots) > 0 {
+			t.Errorf("with blocks of %s, %d are left after %s", pace, len(r.slots), r.minedAt)
+		}
+	}
+}

@@ -65,3 +65,20 @@ func TestOpenBug43AFreshPriceDoesNotAgeBehindAStopWhoseTriggerWasUndone(t *testi
 		require(w.until(priceLife, func() bool { return w.order(pulled).Inclusion != nil }), "it is not mined while its price is good")
 	})
 }
+
+// Each one's failed check counts only once the one before has been mined, so they would get their no-ops in turn.
+func TestALineOfOneTagWhosePreconditionAReorgHasUndoneIsClearedWithinAMinute(t *testing.T) {
+	pacedScenario(t, publicPool, slowBlockTime, func(w *world, c *modelChain) {
+		for range finalityBlocks {
+			spec := w.newOrder(c, 0)
+			spec.Preconditions = []order.Condition{*priceIs(order.Eq, 0)}
+			w.submit(spec)
+			w.awaitState(order.Included, spec)
+		}
+		c.price = 1
+		c.emptyPools()
+		c.reorg(finalityBlocks, false)
+		w.run(time.Minute)
+		require(c.head.nonces[0] == w.lane().Next, "%d of %d nonces are used", c.head.nonces[0], w.lane().Next)
+	})
+}
