@@ -25,8 +25,8 @@ Now an order that is refused a second time, for any cause but its lane's, naps, 
 
 An adopted order was not corrected, since no slot leads to it. From version 5 the disk lists adopted orders by their blocks. Such an order now shows `undone`, and ends again once its transaction is final again, or fails as `nonce_taken` once its nonce is used without it.
 `TestAnAdoptedOrderEndsAgainAsTheNewForkSays` replaces the open test. On processes, my first fix made the API panic on such a failed order, which has no attempt to show.
-`TestAnOrderWhoseAdoptedTransactionWasUndoneShowsItsHashAndNoBlock` covers that. One whose nonce was used below the base of a very deep fork stays `undone`. One that was adopted at version 4 is not listed.
-An independent tester, a model, showed two results of the old state: the transaction, mined again, was adopted for a second key, and an exit was sent again behind the no-op that had replaced its adopted entry. Both cases now pass on processes. That transaction no longer halts its lane a second time either, unless a key of another shard had adopted it. That is open and was not tried: `TestOpenBug80ATransactionThatAnotherShardAdoptedHaltsNoLaneAgain` shows it.
+`TestAnOrderWhoseAdoptedTransactionWasUndoneShowsItsHashAndNoBlock` covers that. One that was adopted at version 4 is not listed.
+An independent tester, a model, showed two results of the old state: the transaction, mined again, was adopted for a second key, and an exit was sent again behind the no-op that had replaced its adopted entry. Both cases now pass on processes. That transaction no longer halts its lane a second time either.
 
 A webhook's ID named a key and a state, so a receiver that drops repeats missed a change from one failure to another, or a return to an earlier end. The event of a changed end is now marked, and its ID is its number.
 `TestAChangeFromOneFailureToAnotherHasItsOwnWebhookID` failed before this. An order that ends as before in another block still gets no event, for the reason above: a program that books each `confirmed` would book it twice.
@@ -97,6 +97,38 @@ Such an order stayed `undone` for good, since only the other shard follows that 
 On processes that was not enough, and the truth was worse than this page had said: the order stayed plainly `confirmed`, with no trade. An idle shard seldom reads the final block, and had adopted on the other's word, so it took the reorg for an ordinary one.
 Any reorg of a block with an adoption now undoes it. `TestAnAdoptionIsUndoneWithABlockThatOnlyTheOtherShardKnewToBeFinal` failed first. On processes the order then failed as `nonce_taken`, or confirmed if the transaction was mined again.
 
+That transaction, mined again, halted its lane a second time, since its shard knew only its own keys' adoptions. It now knows those that it gave away too.
+It still halts the lane if that key has meanwhile ended as `nonce_taken`, since no key then accounts for it. `TestATransactionThatAnotherShardAdoptedHaltsItsLaneAgainOnlyIfItsKeyHasLostIt` failed first, and on processes the lane halted before the fix and not after.
+
+## Adoptions that ran out of turn
+
+| How it showed | Fix | Test, which failed first |
+|---|---|---|
+| An adopted exit lacked `out_of_turn` if its entry had succeeded by the time of the adoption, or came later in the same block. | From version 5 it shows it if the entry is in a later block, or has a later nonce of the same address. | `TestAnAdoptedOrderSaysIfItRanBeforeItsPrerequisite` |
+| An exit lacked it if it was mined while its entry, adopted from another shard's address, was undone. | The chain's record lists such exits. When that shard tells, each is judged by the two blocks, with a new event if it has ended. | `TestAnExitIsJudgedOnceAnotherShardTellsOfItsAdoptedEntry` |
+
+On processes with two shards, four exits that ran first showed nothing before the fix. All four show it now, whether their entries are mined later or never, and none does that ran second.
+
+## An adopted entry whose address can send nothing
+
+An independent tester, a model, emptied or retired the address of an adopted entry, and had a reorg undo it and its exits. They waited for its nonce without limit and held every other lane, which did not say why. The last release sent them without their entry.
+
+**Cause.** The rule of 30 s looked for the entry's slot, and an adopted order has none.
+
+**Fix.** It now goes by the adopted transaction's lane, and also applies if that key has left the configuration, since no no-op can then be signed. A lane that waits for another shard's transaction names the entry too.
+`TestAnUndoneExitWhoseAdoptedEntryIsUnfundedHoldsItsLaneForUnderAMinute` failed first. The tester's two cases pass on processes: the lanes are free 31 s after the resume. Only that run covers the retired key.
+
+## A fork below every remembered block
+
+The ledger remembers 256 final blocks, and fewer just after it has begun or has leapt an outage. Below those it starts again from a *base*, of which it knows only the nonces. Reading that code for the adopted order that stays `undone` showed two worse faults.
+
+| How it showed on processes | Fix | Test, which failed first |
+|---|---|---|
+| The new fork had mined the same calls below the base. Kestrel's own order and an adopted one both stayed `undone` for good, with their old blocks. | The follower is asked for a base below every nonce that the remembered blocks had used, where it was asked only for one below the open slots. | `TestTheBaseOfADeepForkIsBelowEveryEndThatItUndoes` |
+| An adoption was 400 blocks old, and the new fork lacked its transaction. The order stayed plainly `confirmed`, with no trade. | An adoption is undone if its nonce is free at the base, however old its block. | `TestAnAdoptionBelowTheBaseOfADeepForkIsUndoneIfItsNonceIsFree` |
+
+Both cases pass on processes now. **Cost.** The search for a base may read further back, though never past the fork. It does not go below a nonce that was used without a receipt, which its count would miss.
+
 ## A majority of wrong clocks
 
 **Fix, in part.** Clocks that share a time service go wrong together, but the leap shows against the leader's monotonic clock. The leader takes a leap of over a minute as a dispute, so nothing expires or starts, and `clocks_disagree` says why.
@@ -115,9 +147,9 @@ They now go by the last entry whose time was not disputed, if that is earlier. `
 | Part | State | Why | Test |
 |---|---|---|---|
 | An order's end is untrue from the reorg of its final block until its nonce is final again. | No fix is possible | Until the reorg, the chain is the same as one that keeps the block. After it, no end is sure before the new finality, and the order shows `undone`. | `TestAnOrderWhoseFinalBlockWasUndoneIsNotConfirmed` shows that state. |
-| An adopted order stays `undone` if its nonce was used below the base of a fork over 256 final blocks deep, or if it adopted another shard's transaction and 1,024 more such adoptions have followed. | Not tried | It would take asking endpoints for that one receipt. | `TestOpenBug80AnAdoptedOrderEndsAgainBelowTheBaseOfADeepFork` |
-| An adopted order lacks `out_of_turn` if it ran first in its prerequisite's block, or if that one had succeeded or been adopted by the time of the adoption. | Not tried | An outside transaction's record has no place in its block. It takes a reorg of a final block, `after_included` or a person to run them so. | `TestOpenBug80AnAdoptedOrderSaysIfItRanBeforeItsPrerequisite` |
-| An exit lacks `out_of_turn` if it ends while its entry, adopted from another shard's address, is still undone. | Not tried | It would have to be judged again when that shard tells. The last release flags none. | `TestOpenBug80AnExitSaysIfItRanWithoutAnEntryOfAnotherShardsAddress` |
+| After a fork below every remembered block, an end in a forgotten block is kept unchecked if the new fork has used its nonce below the base. It may be untrue. | Not tried | The ledger cannot tell where the chains part. It would take asking endpoints for each such receipt. | `TestOpenBug80AnEndInAForgottenBlockIsCheckedAgainstADeepFork` |
+| An adopted order stays `undone` if its block was forgotten but lies above the base, and its nonce was used below it. So does one that adopted another shard's transaction, once 1,024 more such adoptions have followed. | Fixed for remembered blocks, as above. The rest was not tried. | It too would take asking for that receipt. | `TestOpenBug80AnAdoptedOrderEndsAgainBelowTheBaseOfADeepFork` |
+| An adopted order lacks `out_of_turn` if it ran first in its prerequisite's block, from another address, or if an earlier transaction that might have been its prerequisite is then dismissed. So does an exit that shares a block with its entry, adopted from another shard. | Fixed where blocks or nonces tell, as above. The rest was not tried. | No record has a transaction's place in its block. It takes a reorg of a final block, `after_included` or a person to run them so. | `TestOpenBug80AnAdoptedOrderSaysIfItRanFirstInItsPrerequisitesBlockFromAnotherAddress` |
 | An undone exit holds its lane for as long as its entry's lane can mine nothing, for another cause than funds, or until finality if the entry adopted another shard's transaction. The last release sent the exit without its entry, which is worse than this wait. | Tried and undone | Giving up after any 30 s cost sound exits in an outage. | `TestOpenBug80AnUndoneExitBehindABannedAddressHoldsItsLaneForUnderAMinute` |
 | Undone calls that nodes refuse get their no-ops in turn. In the simulation, eight take 40 s, and thirty over a minute. | Not tried | Giving them no-ops together would give up confirmed calls that might still be mined. [Bug 33](bug-33-no-trial-of-its-own.md) has the same conflict. | `TestOpenBug80ReopenedSlotsAreFilledWithinAMinute` |
 | After a reorg of a final no-op, miners that have kept both calls can run an order and its successor. | No fix is possible | Both are signed and public, at different nonces, and can be mined before Kestrel sees the reorg. Only the contract can refuse the second. | `TestOpenBug80AKeyAndItsSuccessorDoNotBothRunInANewFork` |

@@ -42,8 +42,8 @@ func (l *Line) waited(s *Slot, v *View) time.Duration {
 		return l.blocked(s, v)
 	}
 	waited := l.blocked(s, v) + l.clearing
-	if l.first.AwaitedTag && l.behindNoop() { // Two turns take a block to show each failure and one for the no-op between, which may all be uncounted.
-		waited = max(waited, v.blockTimes(3))
+	if l.first.AwaitedTag && l.behindNoop() { // The first turn's two blocks may be uncounted, and a turn comes only in every other block.
+		waited += v.blockTimes(3)
 	}
 	return min(waited, v.Now-s.signedAt)
 }

@@ -150,7 +150,7 @@ func TestABlockThatWasMadeBeforeACallDoesNotCountAgainstIt(t *testing.T) {
 // A reorg has undone every call of the lane. Each one's failure counts a block after the one before it is mined.
 func TestCallsThatWaitForOneAnotherAreClearedWithinThePromise(t *testing.T) {
 	const calls = 20
-	for _, pace := range []time.Duration{time.Second, 2 * time.Second, 4 * time.Second, slow} {
+	for _, pace := range []time.Duration{time.Second, 2 * time.Second, 4 * time.Second, 7 * time.Second, 10 * time.Second, slow} {
 		r := newRig(pace)
 		r.takes = isNoop
 		r.line.Mined(&order.Order{Nonce: calls - 1, Attempts: []order.Attempt{{Kind: order.Original}}})
