@@ -155,3 +155,4 @@ Each has who found it, its cause, its fix and what that cost. The README lists [
 | [129](bug-129-stale-report-after-an-election.md) | A new leader took a silent store's last report for a fresh one |
 | [130](bug-130-resume-advised-too-soon.md) | `kestrel recover` called `resume` safe beside an unwatched lane |
 | [131](bug-131-misdated-stop.md) | A stop that a wrong clock had dated skipped its trigger for hours |
+| [132](bug-132-no-ops-in-turn.md) | Calls of one tag that waited for one another got their no-ops in turn |

@@ -104,6 +104,20 @@ Sweeps of the simulation then showed two faults of its checker. It missed an ord
 **Cost.** A no-op for each factor of four that the offer falls, and one in each 4 minutes (16 on Ethereum) while a true floor stands and short-lived orders come. One lane takes no orders meanwhile.
 A short-lived order that waits by chance can still pay up to 64 times the suggested tip, within its own limit, and so can others until the next trial.
 
+## An attempt for orders whose `max_fee` is under the floor
+
+Such an order waits unsigned once a floor has been learnt. But only a raised call that is mined teaches one, so where every order is capped below it, each is signed and holds its lane for 25 s. That is within the promise, and is why seeds 9004183 and 12001593 settled late ([bug 87](bug-87-model-chain-runs.md)).
+The lane does not know the miners' tip then. All that was mined is a no-op, which had to outbid the call, and that happens just so where miners ignore the call.
+
+The commit "Learn a tip floor from the no-op of a call at its max_fee" takes it for a floor all the same. In the simulation, three capped orders came one after another:
+
+| Why the first is not mined | Without the rule | With it |
+|---|---|---|
+| Miners want more than any can pay. | Each holds the lane for 25 s. All three take 78 s. | The second waits 15 s and the third 60 s, until the floor lapses. Each then holds the lane for 25 s all the same. All three take 153 s. |
+| Miners ignore that call. | The second is signed at once, and mined. | It waits 15 s for nothing, and every other order pays the false floor. |
+
+A floor has to lapse, or one ignored call would keep sound orders waiting for ever, and then the next order is the test again. I took the rule out.
+
 ## What is left
 
 - **The first order to meet a floor that endpoints do not show. No fix is possible** short of always overpaying. Until a transaction has been passed over, that chain looks like one whose endpoints are right, and an order with three blocks has time for one step.

@@ -113,8 +113,6 @@ func (c *Chain) mined(o *order.Order, now time.Duration) {
 	if outcome := o.Inclusion.Outcome; outcome == order.CallSucceeded || outcome == order.CallReverted {
 		c.functions.mined(o)
 		c.floor.mined(o, &c.market)
-	} else if outcome == order.NoopMined {
-		c.floor.cleared(o, &c.market, now)
 	}
 	c.hurry.mined(o, &c.market, now)
 }

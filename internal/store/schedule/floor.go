@@ -1,7 +1,6 @@
 package schedule
 
 import (
-	"slices"
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
@@ -45,17 +44,6 @@ func (f *floorLesson) mined(o *order.Order, m *market) {
 		if a := &o.Attempts[i]; a.Hash == o.Inclusion.Hash && (f.needed == 0 || a.Fees.Tip < f.needed) {
 			f.needed = a.Fees.Tip
 		}
-	}
-}
-
-// cleared notes the no-op of a call that offered its whole max_fee in vain. Orders that can offer no more then wait unsigned.
-func (f *floorLesson) cleared(o *order.Order, m *market, now time.Duration) {
-	i := slices.IndexFunc(o.Attempts, func(a order.Attempt) bool { return a.Kind == order.Noop })
-	if i > 0 && !o.Spec.MaxFee.IsZero() && o.Failure != nil && o.Failure.Reason == order.Unincludable && !m.full() {
-		if m.TipFloor == 0 {
-			f.begin(m.profile, now)
-		}
-		m.TipFloor = max(m.TipFloor, o.Attempts[i-1].Fees.Cap)
 	}
 }
 
