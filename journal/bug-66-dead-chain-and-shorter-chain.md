@@ -25,6 +25,13 @@ After a restart of every node they waited under `chain_not_compared`, and confir
 `TestADeadChainStopsNoOtherAfterEveryStoreRestarts` fails without the fix. On real processes an order was signed beside a dead chain, where it had waited.
 `TestAfterATotalRestartEveryChainWaitsForEachThatIsNotPaused` demanded the wait in that very case, so it now restarts the executors too.
 
+## A fix that failed: the signers' word alone
+
+I made `vouchedFor` pass over the executors, so that the other chains went on once every signer named a commit from before the restart. The open test passed with those three lines, which were not committed.
+But a signer hears of a commit only afterwards, and nothing waits for that. In `TestSignersAloneDoNotVouchForARestartBesideADeadChain` the signers miss the leader's last messages, while a stop is cancelled
+and a call is sent on the other chain. The disks then go back, the executors restart, and that chain dies. With the change the cancelled stop was signed. Without it the stop waits, and the chain's return halts the shard.
+A wrong trade is worse than a wait that an operator can end, so only the test stays. That was in the simulation only.
+
 ## What is left
 
 In each case all chains wait, under an urgent warning, until the dead one returns or is paused. `TestOpenBug66ADeadChainStopsNoOtherAfterAPowerCut` shows it.
@@ -32,4 +39,4 @@ In each case all chains wait, under an urgent warning, until the dead one return
 | Part | Standing |
 |---|---|
 | The executors and the signers restart with the stores | **No fix is possible.** Take a power cut, and a rollback of every disk whose lost history signed only on the dead chain. Every disk, every memory and every live chain is the same in both. Going on in the first is going on in the second, with lost cancellations undone. Only the dead chain or an operator can tell them apart. |
-| Some executor restarts, or there is a pool, while every signer runs on | **Not tried.** Nothing shows that the executor which knew the newest commit is still there. The signers' word could do, if they said that it is from memory and not from their files. But they hear of a signature's commit up to 20 ms after it is sent, so that would trade this wait for a small chance of a wrong answer. |
+| Some executor restarts, or there is a pool, while every signer runs on | **Tried and failed,** as above. **No fix is possible** from the commits that nodes remember: in that test they are the same as after a plain restart. Signers could also say that they have signed nothing for the dead chain, which then has nothing to tell. That needs a new message and a memory of lanes in the signer, and was **not tried**. |
