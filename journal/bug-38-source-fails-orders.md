@@ -74,8 +74,9 @@ and keeps every order for a closed position live, which is [bug 39](bug-39-false
   An order that the contract refuses after it has checked the signature, and before the age, gives the same in every experiment. `TestOpenBug38PricesThatMoveAndAreAlwaysTooOldFailNoOrder` shows it.
 - **A price that is over 3 s and two blocks ahead. Tried and failed,** in the same commit. An inquiry cannot see the bytes pass unless it waits that long, or moves the block's time. Either way an order whose own lock ends meanwhile passes too, and trades.
   `TestOpenBug38PricesThatAreFarAheadFailNoOrder` shows it.
-- **Bad signatures with no good bytes to compare,** because the feed has never worked, or not since the last election and not in the last 4,096 calls before. **No fix is possible** for the first: a contract that always reverts gives the same answer to any bytes that Kestrel can make.
-  Saving good bytes for every feed was **not tried**. `TestOpenBug38BytesThatHaveNeverBeenGoodFailNoOrder` shows it.
+- **Bad signatures with no good bytes to compare,** because the feed has never worked, or not since the last election and not in any lane's last calls before, of which the lanes share 4,096 equally. **No fix is possible** for the first: a contract that always reverts gives the same answer to any bytes that Kestrel can make.
+  An independent tester, a model, failed 25 of 25 orders after 1,500 calls on one lane of four, when the manual still promised the shard's last 4,096.
+  Reading that many from every lane, which would hold up the leader, and saving good bytes for every feed were **not tried**. `TestOpenBug38BytesThatHaveNeverBeenGoodFailNoOrder` shows it.
 - **Frozen adapters behind one URL. Tried and failed:** sampling the source, above, let an order past its limit trade. Having the leader wait for an answer that it has never seen was weighed and **not tried**,
   since it needs many samples from one executor, and an order's own revert would stay live meanwhile. A balancer that moves once looks just like a slow source that moves once, so no fix is possible there.
   `TestOpenBug38FrozenAdaptersBehindOneURLFailNoOrder` and `TestOpenBug38FrozenAdaptersBehindAStickyBalancerFailNoOrder` show them.
