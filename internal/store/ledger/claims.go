@@ -23,13 +23,18 @@ func callOf(spec *order.Spec) chainCall {
 	return chainCall{spec.ChainID, spec.Call.Digest(), spec.Append != nil}
 }
 
-// addClaim keeps a key's highest revision for each call, oco set and signer.
+// sameTimes reports whether two specs may run at the same times, as far as a block's time could tell.
+func sameTimes(a, b *order.Spec) bool {
+	return a.NotBefore == b.NotBefore && a.ExpiresAt == b.ExpiresAt && (a.Trigger == nil) == (b.Trigger == nil)
+}
+
+// addClaim keeps a key's highest revision for each call, oco set, signer and time to run.
 func (l *Ledger) addClaim(spec *order.Spec) {
 	r := &l.recovery
 	fresh, claims := claim{spec, callOf(spec)}, r.claims[spec.Key]
 	i := slices.IndexFunc(claims, func(c claim) bool {
 		sameSigner := c.Signer == spec.Signer || c.Signer != nil && spec.Signer != nil && *c.Signer == *spec.Signer
-		return c.call == fresh.call && c.OCO == spec.OCO && (sameSigner || l.version < 5)
+		return c.call == fresh.call && c.OCO == spec.OCO && (sameSigner && sameTimes(c.Spec, spec) || l.version < 5)
 	})
 	switch {
 	case i >= 0 && claims[i].Revision >= spec.Revision:

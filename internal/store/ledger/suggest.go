@@ -23,6 +23,22 @@ type candidate struct {
 	unheard bool
 	// setsDiffer means that its revisions with this call name different oco sets.
 	setsDiffer bool
+	// timesDiffer means that they run at different times. The spec then spans those times.
+	timesDiffer bool
+}
+
+// cover takes in an older revision, which may be the one that ran.
+func (c *candidate) cover(older *order.Spec) {
+	c.setsDiffer = c.setsDiffer || c.OCO != older.OCO
+	if sameTimes(c.Spec, older) {
+		return
+	}
+	span := *c.Spec
+	span.NotBefore, span.ExpiresAt = min(c.NotBefore, older.NotBefore), max(c.ExpiresAt, older.ExpiresAt)
+	if c.ExpiresAt == 0 || older.ExpiresAt == 0 {
+		span.ExpiresAt = 0
+	}
+	c.Spec, c.timesDiffer = &span, true
 }
 
 // match is the outside transactions and the keys that share a call.
@@ -212,7 +228,7 @@ func (l *Ledger) candidates(chosen func(*order.Spec) bool) (found []candidate) {
 	return found
 }
 
-// arranged returns each key's latest revision, in the order of time.
+// arranged returns each key's latest revision, covering the others, in the order of time.
 func arranged(revisions []candidate) (keys []candidate) {
 	slices.SortStableFunc(revisions, func(a, b candidate) int {
 		return cmp.Or(cmp.Compare(a.Key, b.Key), cmp.Compare(b.Revision, a.Revision))
@@ -220,8 +236,8 @@ func arranged(revisions []candidate) (keys []candidate) {
 	for _, c := range revisions {
 		if last := len(keys) - 1; last < 0 || keys[last].Key != c.Key {
 			keys = append(keys, c)
-		} else if keys[last].OCO != c.OCO {
-			keys[last].setsDiffer = true
+		} else {
+			keys[last].cover(c.Spec)
 		}
 	}
 	slices.SortStableFunc(keys, func(a, b candidate) int { return cmp.Compare(a.NotBefore, b.NotBefore) })

@@ -101,3 +101,34 @@ func TestAKeyIsAdoptedWithoutItsHash(t *testing.T) {
 		}
 	})
 }
+
+// Either revision may be the one that ran, so the later one's time does not leave the transaction to the cancelled slice.
+func TestASliceWhoseRevisionsDifferInTimeIsNotInTurn(t *testing.T) {
+	for name, replayed := range map[string][]uint64{"newest first": {1, 0}, "oldest first": {0, 1}} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(r *rig) {
+				r.restore()
+				slice := func(key string, revision uint64) *order.Spec {
+					s := spec(key, calling(spec("slice")))
+					s.Revision, s.NotBefore = revision, r.now.Add(time.Duration(revision)*time.Hour)
+					return s
+				}
+				r.cancel("cancelled", wire.MayExecute)
+				for _, revision := range replayed {
+					r.submit(slice("postponed", revision), wire.Recovering)
+				}
+				r.submit(slice("cancelled", 0), wire.Recovering)
+				b := r.block(r.Chain(1).Cursor.Number+1, outsideTx(laneA, r.lane(laneA).Mined, spec("slice").Call))
+				b.Time = uint64(r.now.Add(time.Second).Std().Unix())
+				r.observe(wire.Observation{Blocks: []wire.Block{b}})
+				r.finalize()
+				if page, _ := r.Suggest(&wire.ListOutside{Limit: 100}); page[0].InTurn || page[0].Unique || len(page[0].Keys) != 2 {
+					r.Errorf("got %+v", page[0])
+				}
+				if r.Pair([]wire.Adopt{{Key: "postponed"}})[0].Hash == (common.Hash{}) {
+					r.Errorf("the key cannot be adopted without its hash")
+				}
+			})
+		})
+	}
+}
