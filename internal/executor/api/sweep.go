@@ -61,7 +61,7 @@ func (s *server) cancelPrefix(x *exchange) *client.Problem {
 		status, w.summary.Next, refusal = http.StatusAccepted, w.encode(s.positionSalt(w.prefix)), nil
 	}
 	switch {
-	case refusal == nil && w.recovering && w.summary.Next == "":
+	case refusal == nil && w.recovering && status == http.StatusOK: // An error would stop a client that has orders left to cancel.
 		return problem(client.CodeRecovering, "the orders that the store knows are cancelled, but it has gone back in time, and a replay may bring back others; "+
 			"cancel those by key, or cancel the prefix again once every replay has returned")
 	case refusal == nil:

@@ -92,3 +92,28 @@ func TestAPositionDoesNotWaitForASilentShardOnceAnotherHasAnswered(t *testing.T)
 	})
 	r.expect("GET /v1/position?prefix=a&within=soon", "", 400, client.CodeInvalidField)
 }
+
+func TestAShardInRecoveryLeavesNoSlowShardsOrdersLive(t *testing.T) {
+	r := newRig(t, 2)
+	b := newBook(r, numbered("a", 6))
+	var back atomic.Bool
+	r.play(func(shard int, request *wire.Request) *wire.Reply {
+		if shard == 1 && !back.Load() {
+			return &wire.Reply{Problem: wire.Busy}
+		}
+		reply := b.answer(shard, request)
+		if shard == 0 && request.List != nil {
+			reply.Detail = wire.Incomplete
+		}
+		return reply
+	})
+	c := r.watchedClient(func(try *client.Try) {
+		if try.Method == http.MethodPost {
+			back.Store(true)
+		}
+	})
+	_, err := c.CancelPrefix(t.Context(), "a")
+	if p, _ := errors.AsType[*client.Problem](err); p == nil || p.Code != client.CodeRecovering || len(b.keys) > 0 {
+		t.Errorf("got %v, leaving %q", err, b.keys)
+	}
+}
