@@ -43,6 +43,11 @@ It now refuses them, by the rule for `selectors`: a file whose last table is a `
 **Cost.** Most released files with a webhook end in such a table, and need `prefix = ""` before the upgrade. Version 4 takes that line. Without it, the first node that is upgraded says so and does not start.
 Holding only the events of webhooks that are new to the stores would have spared those files. It was not built: a webhook that waits is noticed later than a file that is refused.
 
+## Removing a token whose prefix had slipped
+
+An independent tester, a model, removed such a token. Its `prefix=` line stayed, and was then taken for the prefix of the token above, which got 401 even if it was the admin's. `remove` now takes that line too.
+A slipped `--prefix=` or `prefix:` is also noticed. `TestRemovingATokenTakesItsSlippedPrefixToo` failed first, and the tester's script passes on real processes.
+
 ## What is left
 
 Nothing.

@@ -39,15 +39,17 @@ const (
 var (
 	validName   = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@-]{0,63}$`)
 	validPrefix = regexp.MustCompile(`^[ -.0-~]{1,256}$`)
+	strayPrefix = regexp.MustCompile(`(?i)^-*prefix ?[=:]`)
 	escapes     = strings.NewReplacer("%", "%25", " ", "%20", "#", "%23")
 	lineEnd     = strings.NewReplacer("\r\n", "\n", "\r", "\n")
 
 	// No error repeats a field, in case someone pasted a secret into it.
-	errScope  = errors.New("the scope must be read, submit or admin")
-	errName   = errors.New("a token's name is up to 64 letters, digits and . _ @ -")
-	errPrefix = errors.New("a key prefix is up to 256 printable ASCII characters other than /, with %23 for # in the file, and is only for the scopes read and submit")
-	errCut    = errors.New("the line may have been cut short, and lost its prefix; if it is whole, end it with a line break")
-	errHash   = errors.New(`the hash must be "sha256:" and 64 hex digits`)
+	errScope   = errors.New("the scope must be read, submit or admin")
+	errName    = errors.New("a token's name is up to 64 letters, digits and . _ @ -")
+	errPrefix  = errors.New("a key prefix is up to 256 printable ASCII characters other than /, with %23 for # in the file, and is only for the scopes read and submit")
+	errCut     = errors.New("the line may have been cut short, and lost its prefix; if it is whole, end it with a line break")
+	errWrapped = errors.New("a prefix follows on a line of its own: move it to the end of its token's line, or delete it")
+	errHash    = errors.New(`the hash must be "sha256:" and 64 hex digits`)
 )
 
 type entry struct {
@@ -93,10 +95,19 @@ func Remove(path, name string) error {
 		revoked := func(line string) bool {
 			return field(line, nameField) == name || hashes[strings.ToLower(field(line, hashField))]
 		}
-		if last := &lines[len(lines)-1]; revoked(*last) {
-			*last = "" // The line before keeps its line break.
+		var kept []string
+		gone := false
+		for i, line := range lines {
+			if len(fields(line)) > 0 {
+				gone = revoked(line) || gone && wrapped(lines[i:]) // A prefix that stayed would seem the token's above.
+			}
+			if !gone || len(fields(line)) == 0 {
+				kept = append(kept, line)
+			} else if i == len(lines)-1 {
+				kept = append(kept, "") // The line before keeps its line break.
+			}
 		}
-		return slices.DeleteFunc(lines, revoked), nil
+		return kept, nil
 	})
 }
 
@@ -152,7 +163,7 @@ func split(text []byte) []string {
 // wrapped reports whether the first of some lines that is not blank or a comment is a prefix, which then belongs to a line before.
 func wrapped(lines []string) bool {
 	i := slices.IndexFunc(lines, func(line string) bool { return len(fields(line)) > 0 })
-	return i >= 0 && strings.HasPrefix(strings.ToLower(strings.Join(fields(lines[i]), "")), confinement)
+	return i >= 0 && strayPrefix.MatchString(strings.Join(fields(lines[i]), " "))
 }
 
 // fields leaves out a comment. A # within a prefix begins none, since that would shorten the prefix.
@@ -185,8 +196,11 @@ func parse(path string, text []byte) (entries []entry, damage error) {
 			continue
 		}
 		e, err := parseEntry(fields(line))
-		if err == nil && (number == len(lines)-1 || wrapped(lines[number+1:])) {
+		if err == nil && number == len(lines)-1 {
 			err = errCut
+		}
+		if err == nil && wrapped(lines[number+1:]) {
+			err = errWrapped
 		}
 		if err == nil && (names[e.Name] || hashes[e.hash]) {
 			err = errors.New("an earlier line has the same name or hash")
