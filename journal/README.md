@@ -156,3 +156,6 @@ Each has who found it, its cause, its fix and what that cost. The README lists [
 | [130](bug-130-resume-advised-too-soon.md) | `kestrel recover` called `resume` safe beside an unwatched lane |
 | [131](bug-131-misdated-stop.md) | A stop that a wrong clock had dated skipped its trigger for hours |
 | [132](bug-132-no-ops-in-turn.md) | Calls of one tag that waited for one another got their no-ops in turn |
+| [133](bug-133-revision-hides-a-time.md) | A replayed revision hid the time of the one that ran |
+| [134](bug-134-resume-during-a-replay.md) | A resume in the middle of a replay saves its later orders first |
+| [135](bug-135-slow-shard-beside-a-recovery.md) | Beside a recovery, a cancellation by prefix left a slow shard out |

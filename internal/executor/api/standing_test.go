@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/memdisk"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -203,6 +204,32 @@ func TestAReplayGivesEachKeysNewestRevisionFirst(t *testing.T) {
 	p.with(func() {
 		if p.ledger.Order("k").ID > p.ledger.Order("other").ID {
 			t.Error("the revised order has lost its age")
+		}
+	})
+}
+
+func TestOpenBug134AResumeInTheMiddleOfAReplayKeepsItsOrder(t *testing.T) {
+	knownbug.Expect(t, 134)
+	r := newRig(t, 1)
+	p := r.playLedger()
+	must.Get(r.client().BeginRecovery(t.Context()))
+	var history client.History
+	keys := numbered("k", maxBatch+1)
+	for _, key := range keys {
+		history.Orders = append(history.Orders, as[client.Request](t, reply{body: []byte(orderJSON(key))}))
+	}
+	p.with(func() {
+		p.beforeSubmit = func() bool {
+			if p.ledger.Recovery(nil).Replayed >= maxBatch {
+				p.apply(ledger.Op{Recover: &wire.Recover{Resume: true}})
+			}
+			return true
+		}
+	})
+	must.Get(r.client().Replay(t.Context(), history))
+	p.with(func() {
+		if p.ledger.Order(keys[0]).ID > p.ledger.Order(keys[maxBatch]).ID {
+			t.Error("the youngest order was saved before the oldest")
 		}
 	})
 }
