@@ -27,15 +27,24 @@ Its commits name no lanes. On processes, a key was added after the backup, sent 
 
 This page had said that no rule could name such a key, since nothing is left of it. That was wrong: retiring a key leaves its file in the keystore.
 
-**Fix.** Each signer reports the keystore's keys that its configuration lacks. Unless a witness has named the lost history's lanes, one that the ledger has never placed is unwatched.
+**Fix.** Each signer reports the keystore's keys that its configuration lacks. One that the ledger has never placed is unwatched.
 `TestARecoveryNamesAKeyThatOnlyAKeystoreHas` failed first. On processes `resume` was then refused, and named the key.
 
 **Cost.** A signer lists one directory for each report. A stray key file holds up such a recovery until it is removed. `TestAnOrderOfVersion4RunsOnceThroughARollbackToVersion3` failed on that, since its setup swapped a new cluster's key for the fixture's and left the first one's file. The setup now removes it, and the test's steps and demands are unchanged.
+
+## A witness that had left before the key came
+
+At first the keystores were not consulted once any witness had named the lost history's lanes. An independent tester, a model, left only a signer that had been down since before the key was added, and 9 of 40 keys traded twice with no flag.
+
+**Fix.** The shortcut is deleted, since no witness can show that its word is the last. The case of `TestARecoveryNamesAKeyThatOnlyAKeystoreHas` that had demanded it now demands the refusal, and failed first.
+On processes the tester's case was then refused, and named the key.
+
+**Cost.** A stray key file holds up every recovery until it is removed.
 
 ## What is left
 
 | Part | State | Why | Test |
 |---|---|---|---|
-| A key is missed if no configuration lists it, no keystore has it, and no witness was told of it. That takes a KMS or a deleted file, and a lost history of version 4 or the loss of every witness. | No fix is possible from the cluster's own data. Searching the chain was not tried. | A history with that key and one without it leave the same disks, files and memories. A search would have to record every stranger's call since the kept state, and would take another keeper's same call for the order's. | `TestOpenBug114ARecoveryNamesAKeyThatNoWitnessWasToldOf` |
+| A key is missed if no configuration lists it, no keystore has it, and no witness was told of it. That takes a KMS or a deleted file, and a lost history of version 4 or the loss of every witness that saw the key. | No fix is possible from the cluster's own data. Searching the chain was not tried. | A history with that key and one without it leave the same disks, files and memories. A search would have to record every stranger's call since the kept state, and would take another keeper's same call for the order's. | `TestOpenBug114ARecoveryNamesAKeyThatNoWitnessWasToldOf` |
 
 Putting such a key back has it fenced, but does not list the transactions that it had sent. Its lane stays unwatched, and the operator must find those keys from the chain.

@@ -74,11 +74,8 @@ func (l *Leader) laneless() (lanes []wire.LaneRecovery) {
 	return lanes
 }
 
-// storedLanes returns those of the keys that only a signer's keystore knows of, unless a witness has named the lost history's lanes.
+// storedLanes returns those of the keys that only a signer's keystore knows of. A witness that does not name one may have left before it was added.
 func (l *Leader) storedLanes() (ids []order.LaneID) {
-	if len(l.ledger.LostLanes()) > 0 {
-		return nil
-	}
 	placement := l.ledger.Placement()
 	placed := placement.ShardOf()
 	for _, node := range l.files.byName {

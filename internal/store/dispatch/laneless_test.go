@@ -17,9 +17,9 @@ func TestARecoveryNamesAKeyThatOnlyAKeystoreHas(t *testing.T) {
 		stored common.Address
 		named  bool
 	}{
-		"no witness knows the lanes": {stored: common.Address{0xee}, named: true},
-		"a witness knows them":       {stored: common.Address{0xee}, starts: []order.Slot{{Lane: lane}}},
-		"it has a lane":              {stored: lane.Signer},
+		"no witness knows the lanes":        {stored: common.Address{0xee}, named: true},
+		"a witness may have left before it": {stored: common.Address{0xee}, starts: []order.Slot{{Lane: lane}}, named: true},
+		"it has a lane":                     {stored: lane.Signer},
 	} {
 		s := startedShard(t)
 		s.wentBack(t, wire.Commit{TermID: 9, Index: 900, Starts: c.starts})
