@@ -66,6 +66,20 @@ A signer that had left during a pause was heard first, and the recovery set the 
 **Fix.** A newer commit of the same generation replaces what the recovery itself has set. It leaves alone what an operator has set, and keeps a halted lane paused, since making it active would clear the halt.
 `TestALateWitnessLiftsWhatAnEarlierOneBroughtBack` fails without it. On processes the chain was paused after `resume` before the fix, and active after it. The late witness of a pause still brought that back.
 
+## One record for the mode and the ceilings
+
+An independent tester, a model, found three faults with a witness that returns late. The first two came from judging a whole setting by who had changed it last.
+
+| How it showed | Fix | Test, which failed first |
+|---|---|---|
+| An operator set a ceiling during the recovery. The late witness's pause was then dropped, and the chain traded. | A newer lost commit tightens every setting, whoever changed it. It is noted only once that is in force, and yields to operators from then on. | `TestAnOperatorsCeilingHidesNoPauseOfALateWitness` |
+| The recovery had added a ceiling to a pause of the kept state, and the late witness lifted both. | A witness lifts a setting only if the recovery alone has restrained it. | `TestALateWitnessLiftsNoPauseThatTheRecoveryDidNotSet` |
+| It lifted nothing if no lane had ever signed. | The older commit's restraints show the version. | `TestALateWitnessLiftsAPauseOfALaneThatHasNeverSigned` |
+
+On processes the tester's case and its control passed.
+
+**Cost.** A late witness can lower a ceiling that an operator has just raised. And it no longer lifts a pause beside a setting that is not the recovery's.
+
 ## Lifting a pause that the kept state has
 
 The commit "Lift a kept pause on a witness's word" lets the newest lost commit replace the kept settings. That one line passes the open test, and fails
@@ -82,7 +96,8 @@ Of the two errors, staying paused moves no money, shows in `status`, and is mend
 
 | Part | State | Why | Test |
 |---|---|---|---|
-| A pause or a halt is lost if every witness went back too. | No fix is possible | Nothing that is left has the change. A history with it and one without it leave the same disks and the same chain. | `TestOpenBug14APauseThatNoWitnessRemembersComesBack` |
+| A pause or a halt is lost if no witness that saw it is left. | No fix is possible | Nothing that is left has the change. A history with it and one without it leave the same disks and the same chain. | `TestOpenBug14APauseThatNoWitnessRemembersComesBack` |
 | A pause that was lifted comes back if no witness that is heard saw it lifted. | No fix is possible | The same | `TestOpenBug14APauseThatWasLiftedAfterEveryWitnessLeftStaysLifted` |
 | A pause that the kept state has stays, though the lost history lifted it. | Tried and failed. No fix is possible that never lifts a pause wrongly. | No witness can show that its word is the last, as told [above](#lifting-a-pause-that-the-kept-state-has). | `TestOpenBug14APauseOfTheKeptStateThatWasLiftedStaysLifted` |
+| A pause that an early witness brought back stays, though a late one saw it lifted, if the kept state or an operator had restrained that lane or chain too. | Tried and undone | Lifting it lifted the kept state's pauses too. Keeping the settings from before the recovery would tell them apart, and was not tried. | `TestOpenBug14ALateWitnessLiftsAPauseBesideAKeptCeiling` |
 | A thief's empty transaction to the key's own address leaves no halt if no witness saw that halt, and it took the nonce of a lost order, or the lost history had a recovery, or no witness knows how far that went. | No fix is possible | A thief can sign the very bytes of a lost no-op. Keeping the halt for each would stop lanes after ordinary recoveries, and the operator could not tell them apart either. | `TestOpenBug14AStrangersSelfSendInTheLostHistoryKeepsItsLaneHalted` |

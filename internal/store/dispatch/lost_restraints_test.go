@@ -152,6 +152,71 @@ func TestALateWitnessLiftsWhatAnEarlierOneBroughtBack(t *testing.T) {
 	}
 }
 
+// hearLate has one more witness tell of a lost commit, with these restraints.
+func (s *shard) hearLate(t *testing.T, index uint64, restraints ...wire.Restraint) {
+	commit := wire.Commit{TermID: 9, Index: index, Restraints: restraints, Reached: []order.Slot{{Lane: lane}}}
+	s.witnesses.Hear(pki.Identity{Name: "late", Role: pki.Signer}, commit, s.now.Monotonic)
+	for range 3 {
+		s.pass(t, time.Second)
+	}
+}
+
+func (s *shard) expectSettings(t *testing.T, mode order.Mode, ceiling uint64) {
+	t.Helper()
+	if ln := s.ledger.Lanes()[0]; ln.Mode != mode || ln.Ceilings.Call != ceiling {
+		t.Errorf("the lane is %s with a ceiling of %d, and should be %s with %d", ln.Mode, ln.Ceilings.Call, mode, ceiling)
+	}
+}
+
+func TestAnOperatorsCeilingHidesNoPauseOfALateWitness(t *testing.T) {
+	s, paused := startedShard(t), wire.Restraint{Lane: lane, Mode: order.Paused}
+	s.wentBack(t, wire.Commit{TermID: 9, Index: 800})
+	s.answer(t, wire.Request{Configure: &wire.Configure{Lane: lane, CallCeiling: new(uint64(30))}})
+	s.hearLate(t, 900, paused)
+	s.expectSettings(t, order.Paused, 30)
+
+	// What the operator sets once that is known stands, however often the witness repeats it.
+	s.answer(t, wire.Request{Configure: &wire.Configure{Lane: lane, Mode: order.Active, Version: new(s.ledger.Lanes()[0].SettingsVersion)}})
+	s.hearLate(t, 900, paused)
+	s.expectSettings(t, order.Active, 30)
+}
+
+func TestALateWitnessLiftsNoPauseThatTheRecoveryDidNotSet(t *testing.T) {
+	limited := wire.Restraint{Lane: lane, Mode: order.Paused, Ceilings: order.Ceilings{Call: 20}}
+	for _, kept := range []bool{true, false} {
+		s := startedShard(t)
+		pause := func() { s.answer(t, wire.Request{Configure: &wire.Configure{Lane: lane, Mode: order.Paused}}) }
+		if kept {
+			pause()
+		}
+		if s.wentBack(t, wire.Commit{TermID: 9, Index: 700}); !kept {
+			pause()
+		}
+		s.hearLate(t, 800, limited)
+		s.hearLate(t, 900)
+		s.expectSettings(t, order.Paused, 20)
+	}
+}
+
+func TestALateWitnessLiftsAPauseOfALaneThatHasNeverSigned(t *testing.T) {
+	s := startedShard(t)
+	s.wentBack(t, wire.Commit{TermID: 9, Index: 800, Restraints: []wire.Restraint{{Lane: lane, Mode: order.Paused}}})
+	s.witnesses.Hear(pki.Identity{Name: "late", Role: pki.Signer}, wire.Commit{TermID: 9, Index: 900}, s.now.Monotonic)
+	for range 3 {
+		s.pass(t, time.Second)
+	}
+	s.expectSettings(t, order.Active, 0)
+}
+
+func TestOpenBug14ALateWitnessLiftsAPauseBesideAKeptCeiling(t *testing.T) {
+	knownbug.Expect(t, 14)
+	s, limited := startedShard(t), wire.Restraint{Lane: lane, Mode: order.Active, Ceilings: order.Ceilings{Call: 20}}
+	s.answer(t, wire.Request{Configure: &wire.Configure{Lane: lane, CallCeiling: &limited.Ceilings.Call}})
+	s.wentBack(t, wire.Commit{TermID: 9, Index: 800, Restraints: []wire.Restraint{{Lane: lane, Mode: order.Paused, Ceilings: limited.Ceilings}}})
+	s.hearLate(t, 900, limited)
+	s.expectSettings(t, order.Active, 20)
+}
+
 // Nothing shows that the witness which left first was not the last to hear anything.
 func TestOpenBug14APauseThatWasLiftedAfterEveryWitnessLeftStaysLifted(t *testing.T) {
 	knownbug.Expect(t, 14)

@@ -34,33 +34,42 @@ func (l *Leader) restraints() (restraints []wire.Restraint) {
 	return restraints
 }
 
-// lostRestraints returns the changes that bring back those of the newest lost commit, but for what an operator has set since.
+// addedBy stands for the token where the recovery has tightened what the kept state or an operator had restrained. No witness may lift that.
+const addedBy = ledger.RestraintsBy + ", over an earlier setting"
+
+// lostRestraints returns the changes that bring back those of the newest lost commit. Only once they are in force is that commit noted,
+// and from then on it yields to what an operator sets.
 func (l *Leader) lostRestraints(attestations []witness.Attestation) (changes []ledger.Op) {
-	newest := l.ledger.NewestLost()
+	if !l.ledger.Recovering() {
+		return nil
+	}
+	noted := l.ledger.NewestLost()
+	newest := noted
 	for i := range attestations {
 		if c := &attestations[i].Commit; l.ledger.Lost(c) && witness.Precedes(newest, c) {
 			newest = c
 		}
 	}
-	if newest != l.ledger.NewestLost() && l.ledger.Recovering() && l.ledger.Version() >= 5 {
-		changes = append(changes, ledger.Op{Recover: &wire.Recover{Lost: new(*newest)}})
-	}
-	// Only commits of version 5 have Reached, and only they tell of every restraint.
-	older := l.ledger.NewestLost()
-	corrects := newest != older && older.Index != 0 && newest.Generation == older.Generation && len(newest.Reached) > 0
+	news := newest != noted && l.ledger.Version() >= 5
+	// A commit that has restraints is of version 5, so a later one of its generation tells of every restraint too.
+	corrects := news && newest.Generation == noted.Generation && len(noted.Restraints) > 0
 	l.eachSetting(func(id order.LaneID, s order.Settings) {
 		fresh := l.ledger.SinceRecoveryBegan(s.Changed.At)
-		if !l.ledger.Recovering() || fresh && s.Changed.By != ledger.RestraintsBy {
+		own := fresh && s.Changed.By == ledger.RestraintsBy
+		if fresh && !own && s.Changed.By != addedBy && !news {
 			return
 		}
 		want := wire.Restraint{Mode: order.Active}
 		if i := slices.IndexFunc(newest.Restraints, func(r wire.Restraint) bool { return r.Lane == id }); i >= 0 {
 			want = newest.Restraints[i]
 		}
-		if !corrects || !fresh {
+		if !corrects || !own {
 			want.Mode, want.Ceilings = max(want.Mode, s.Mode), s.Ceilings.Lower(want.Ceilings)
 		}
 		change := &wire.Configure{Lane: id, CallCeiling: &want.Ceilings.Call, NoopCeiling: &want.Ceilings.Noop, By: ledger.RestraintsBy, Version: &s.Version}
+		if !own && (s.Mode != order.Active || s.Ceilings != order.Ceilings{}) {
+			change.By = addedBy
+		}
 		if want.Mode != s.Mode {
 			change.Mode = want.Mode
 		}
@@ -71,5 +80,8 @@ func (l *Leader) lostRestraints(attestations []witness.Attestation) (changes []l
 			changes = append(changes, ledger.Op{Configure: change})
 		}
 	})
+	if news && changes == nil {
+		return []ledger.Op{{Recover: &wire.Recover{Lost: new(*newest)}}}
+	}
 	return changes
 }
