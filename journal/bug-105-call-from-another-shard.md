@@ -112,11 +112,25 @@ So was one whose call took the nonce of an unsent transaction in an outage of 60
 **Cost.** One call for each address every 2 s while a follower lags. After an outage, a lone shard's orders wait until it has read the blocks of the nonces that were used meanwhile, where the last release made only stops wait.
 Several shards give up a protection that only the wait gave, which is the second row below.
 
+## An attempt at the last 3 s
+
+The commit "Journal no call that was checked on a block not accounted for" has the ledger refuse a first signature until every shard has accounted for the checked block. The order is then checked again, often on a newer block that is not accounted for either.
+These are the times from acceptance to signature on processes, with two shards, 250 ms blocks and 60 orders at ten a second. Each is one run on a busy machine, with no fault.
+
+| Round trip | Without it: median, slowest | With it |
+|---|---|---|
+| None | 7 ms, 52 ms | 9 ms, 57 ms |
+| 100 ms | 0.16 s, 0.3 s | 0.41 s, 1.6 s |
+| 200 ms | 0.46 s, 0.8 s | 1.6 s, and two were unsigned after 10 s |
+
+So sound stops starve once a round trip nears a block's time, and a call that is mined one block later still trades twice. I took it out.
+Holding the signed write in place of refusing it was not tried. Its check would age meanwhile, against `max_check_age`.
+
 ## What is left
 
 | Part | State | Why | Test |
 |---|---|---|---|
-| An order that falls due before the call is mined, or up to 3 s after, trades again. | No fix is possible for a call that is not mined when the order is checked, since nothing need show it. Closing the 3 s was not tried. | It would make each order wait for every shard's word on its block, and leave the same race. | `TestOpenBug105AnOrderThatFallsDueBeforeItsBlockIsAccountedForIsHeld` |
+| An order that falls due before the call is mined, or up to 3 s after, trades again. | No fix is possible for a call that is not mined when the order is checked, since nothing need show it. Closing the 3 s was tried and failed. | Each order had to wait for every shard's word on its block, as above, and the same race was left. | `TestOpenBug105AnOrderThatFallsDueBeforeItsBlockIsAccountedForIsHeld` |
 | While the follower lags, a call that takes the nonce of a journal's transaction is noticed only with its block, as in the last release. | Tried and undone | Waiting for the blocks closed it for several shards, and held orders for 13 s with no fault but slow blocks. Reading the receipt of each of our own transactions instead was not tried. | `TestOpenBug105ACallThatTakesAJournalsNonceHoldsOrdersWhileTheFollowerLags` |
 | Beside a shard that is down, orders wait while an outage is read, up to a call that is older than the endpoints' state. | No fix is possible on such endpoints | The nonces prove that there is a call, and only its block says which. No standard method finds a transaction by its nonce. | `TestOpenBug105OneCallInTheMiddleOfALongOutageIsFoundWithoutReadingUpToIt` |
 | An order with the same call as one of that shard's last transactions waits for its return. | No fix is possible | Only its journal tells its order from a person's call. | `TestACallThatIsSightedHoldsItsOrdersUntilItsShardVouches` shows the wait. |

@@ -107,9 +107,6 @@ func (l *Ledger) admitOriginal(c *chain, ln *lane, o *order.Order, tx *wire.Unsi
 		return ErrWindow
 	case o.State != order.Queued || l.awaitsHold(o) || !o.Spec.Allows(ln.ID.Signer) || !l.followsPrerequisite(o, ln, checked):
 		return ErrOrder
-	// A person may have sent its call in a block that is not accounted for.
-	case l.version >= 5 && (checked.Number > c.Cursor.Number || slices.ContainsFunc(c.Coverages, func(v Coverage) bool { return v.Seen < checked.Number })):
-		return ErrOrder
 	}
 	if item, blockedBy := l.Item(o); blockedBy != "" || item.Turn != tx.Turn {
 		return ErrGroup
