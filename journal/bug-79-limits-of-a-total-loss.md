@@ -86,7 +86,7 @@ If that backup then stops, and the log passes the old reach before the stores re
 | Part | Standing |
 |---|---|
 | The last second is lost with every disk | **No fix is possible.** An order survives only if some disk that is left has it when it is accepted. Waiting for the backup would do that, but makes its target one more voter, without which nothing is accepted or cancelled, and whose loss is again "every disk". A store in another place does the same at no such cost. `TestOpenBug79TheLastSecondOutlivesEveryDisk` |
-| `store open` loses a commit that no witness remembers | **No fix is possible** short of never opening. Such a commit is of the last 20 ms, or its witnesses went back too. Everything that runs then has the same bytes as if it had never been made. Only the missing voters can tell, and one that returns halts the shard. `TestOpenBug79OpeningBesideAnOldDiskLosesNoCommitThatNoWitnessKnows` |
+| `store open` loses a commit that no witness remembers | **No fix is possible** short of never opening. Such a commit is of the last 20 ms, or 100 ms if only executors are heard, or its witnesses went back too. Everything that runs then has the same bytes as if it had never been made. Only the missing voters can tell, and one that returns halts the shard. `TestOpenBug79OpeningBesideAnOldDiskLosesNoCommitThatNoWitnessKnows` |
 | A rollback of the stores and of every witness goes unnoticed | **No fix is possible.** Take two histories that are the same up to a snapshot of every disk. In one the power fails then. In the other a stop is cancelled, and all is put back. Every process starts with the same bytes, and the chain is the same, since a cancellation sends nothing. So both act alike, and the first must fire the stop. `TestOpenBug79ARollbackOfTheStoresAndTheSignersIsNoticed` |
 | The same, within the last second of a signer's file | **No fix is possible** while a cancellation is answered without a signer. A power cut takes up to a second of that file, and every executor's memory. If a majority of stores loses its synced writes of just that second, this is the case above, and has the same test. Waiting for a signer's disk was **not tried**: nothing could then be cancelled while the signers are down, so an ordinary outage would fire stops that their clients had tried to cancel. |
 | A restore with no witness cannot tell that the newest objects are gone | **No fix is possible:** see [above](#the-newest-objects-are-gone). `restore` says that it heard none. |

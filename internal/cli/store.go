@@ -135,8 +135,8 @@ func (c *storeRecoverCmd) Run() error {
 	if err := store.ForceRecover(node); err != nil {
 		return err
 	}
-	fmt.Printf("%s is now its shard's only voter, and every chain is paused.\n"+
-		"Start it, add voters with `kestrel store replace --new NAME`, and compare the journal with each chain before you resume it.\n", c.Name)
+	fmt.Printf("%s is now its shard's only voter, and every chain is halted.\n"+
+		"Start it, add voters with `kestrel store replace --new NAME`, and run `kestrel recover`, which leads you through the recovery.\n", c.Name)
 	return nil
 }
 
