@@ -2,6 +2,7 @@ package test_test
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"math/big"
 	"os"
@@ -11,11 +12,13 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/lab/audit"
 	"github.com/kestrel-perps/kestrel/internal/lab/devnet"
 	"github.com/kestrel-perps/kestrel/internal/lab/devnet/devnettest"
 	"github.com/kestrel-perps/kestrel/internal/lab/perps"
@@ -162,6 +165,7 @@ func (d *dev) audit() {
 			paid.Add(paid, o.Value.Big())
 		}
 	}
+	d.auditTrials(unexplained)
 	maps.DeleteFunc(unexplained, d.probes)
 	fills, balance := d.fillsOn(d.node.Client), must.Get(d.node.BalanceAt(d.ctx(), payee, nil))
 	if len(unexplained) > 0 || trades != fills || paid.Cmp(balance) != 0 {
@@ -179,6 +183,34 @@ func (d *dev) probes(hash common.Hash, tx mined) bool {
 	}
 	return err == nil && o.Failure != nil && o.Failure.Reason == "fenced" &&
 		strings.Contains(o.Failure.Detail, "a no-op that tests whether") && isNoop(tx)
+}
+
+// auditTrials bounds the transactions that no order explains. A lane may send them in a row only while some call waits.
+func (d *dev) auditTrials(unexplained map[common.Hash]mined) {
+	d.t.Helper()
+	trials := map[common.Address][]audit.Trial{}
+	for _, tx := range slices.SortedFunc(maps.Values(unexplained), func(a, b mined) int { return cmp.Compare(a.Nonce(), b.Nonce()) }) {
+		o, err := d.api.Transaction(d.ctx(), tx.Hash())
+		if err != nil {
+			continue // It stays unexplained.
+		}
+		first := o.Attempts[0]
+		trials[tx.from] = append(trials[tx.from], audit.Trial{At: first.At, Tip: first.MaxPriorityFeePerGas.Big().Uint64()})
+		since, tooMany := audit.TooManyTrials(trials[tx.from], 0)
+		if tooMany && !slices.ContainsFunc(d.keys, func(key string) bool { return d.waitedBetween(d.order(key), since, first.At) }) {
+			d.t.Fatalf("%s tries one tip again and again: %+v", tx.from, trials[tx.from])
+		}
+	}
+}
+
+// waitedBetween reports whether an order was open within a span, and two blocks or two seconds passed it by.
+func (d *dev) waitedBetween(o *client.Order, from, until time.Time) bool {
+	if len(o.Attempts) == 0 || o.Attempts[0].At.After(until) {
+		return false
+	}
+	first, block := o.Attempts[0], must.Get(d.node.HeaderByNumber(d.ctx(), number(o.BlockNumber)))
+	minedBy := time.Unix(int64(block.Time)+1, 0)
+	return minedBy.After(from) && (o.BlockNumber > first.CheckedBlock+2 || minedBy.Sub(first.At) > 2*time.Second)
 }
 
 func isNoop(tx mined) bool {

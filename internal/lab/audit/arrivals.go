@@ -1,10 +1,5 @@
 package audit
 
-import "time"
-
-// datingError is how far the stores' agreed time may be ahead. An entry that is lost is not made again sooner, since that takes an election.
-const datingError = 200 * time.Millisecond
-
 // checkArrivals requires that the chain had no transaction before the journal did. Signing is deterministic, so one that was
 // sent from an entry that was then lost may be journaled again with the same hash.
 func (j *judge) checkArrivals(lane Lane, claims []claim) {
@@ -12,7 +7,7 @@ func (j *judge) checkArrivals(lane Lane, claims []claim) {
 	for _, c := range claims {
 		for _, a := range c.attempts {
 			for _, seen := range sent[c.nonce] {
-				if seen.hash == a.Hash && seen.arrived >= j.Setup.RecoveredAt && seen.arrived < a.SignedAt-j.slack(a.SignedAt)-int64(datingError) {
+				if seen.hash == a.Hash && seen.arrived >= j.Setup.RecoveredAt && seen.arrived < a.SignedAt-j.slack(a.SignedAt) {
 					j.violate(sentEarly, slotName(lane, c.nonce), "the chain received %s at %s, and the journal at %s", seen.hash, clock(seen.arrived), clock(a.SignedAt))
 				}
 			}

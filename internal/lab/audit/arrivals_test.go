@@ -8,7 +8,7 @@ import (
 )
 
 func TestTheAuditNoticesASendFromAnEntryThatWasLostAndMadeAgain(t *testing.T) {
-	for early, want := range map[time.Duration]int{0: 0, datingError: 0, datingError + time.Millisecond: 1} {
+	for early, want := range map[time.Duration]int{0: 0, time.Millisecond: 1, time.Second: 1} {
 		w := new(world)
 		o := w.confirm("k", 4)
 		o.tx.arrived = o.final.Attempts[0].At.Add(-early)

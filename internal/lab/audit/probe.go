@@ -21,7 +21,7 @@ func (s *story) isProbe() bool {
 }
 
 // mayProbe reports whether a slot is a probe that had cause: it is directly behind a call, in a lane that had been waiting, or the chain stood still,
-// or it tried a tip for short-lived orders in a free lane.
+// or it tried a tip for short-lived orders in a free lane, when a trial was due.
 // journal holds the slots up to it.
 func (j *judge) mayProbe(lane Lane, journal map[uint64]claim, c claim) bool {
 	if !c.probe {
@@ -33,7 +33,7 @@ func (j *judge) mayProbe(lane Lane, journal map[uint64]claim, c claim) bool {
 		return true
 	}
 	for head := chain.headAt(at - slack - j.staleLimit(chain)); head <= chain.headAt(at+slack); head++ {
-		if chain.nonceAt(lane.Signer, head) >= c.nonce && j.shortLivedNear(lane.ChainID, at) {
+		if chain.nonceAt(lane.Signer, head) >= c.nonce && j.shortLivedNear(lane.ChainID, at) && j.trialIsDue(lane, journal, c) {
 			return true
 		}
 	}
@@ -42,6 +42,47 @@ func (j *judge) mayProbe(lane Lane, journal map[uint64]claim, c claim) bool {
 	before, waiting := journal[c.nonce-1], journal[first]
 	return first < c.nonce && len(before.attempts) > 0 && before.attempts[0].Kind == original &&
 		len(waiting.attempts) > 0 && waiting.attempts[0].SignedAt-j.slack(waiting.attempts[0].SignedAt) <= at+slack-int64(leastRefused)
+}
+
+// trialIsDue holds a probe against its lane's others, since each shard has trials of its own. A fault may have started them afresh.
+func (j *judge) trialIsDue(lane Lane, journal map[uint64]claim, c claim) bool {
+	chain, at := j.chains[lane.ChainID], c.attempts[0].SignedAt
+	var trials []Trial
+	for nonce, earlier := range journal {
+		first := earlier.attempts[0]
+		if earlier.probe {
+			sent := chain.lanes[lane.Signer].sent[nonce]
+			if i := slices.IndexFunc(sent, func(seen sighting) bool { return seen.hash == first.Hash }); i >= 0 {
+				trials = append(trials, Trial{time.Unix(0, first.SignedAt), sent[i].tipCap})
+			}
+		}
+	}
+	if len(trials) == 0 {
+		return true
+	}
+	slices.SortFunc(trials, func(a, b Trial) int { return a.At.Compare(b.At) })
+	since, tooMany := TooManyTrials(trials, chain.Slot)
+	return !tooMany || chain.passedOverBetween(since.UnixNano(), at) || slices.ContainsFunc(j.Faults, func(f Fault) bool {
+		return f.strikes(lane.ChainID) && f.Start.UnixNano() <= at && f.End.After(since)
+	})
+}
+
+// passedOverBetween reports whether a call of any lane was open within a span, and waited for two blocks, or long enough to cause a probe.
+func (f *chainFacts) passedOverBetween(from, until int64) bool {
+	for signer, lane := range f.lanes {
+		for nonce, sent := range lane.sent {
+			call := slices.IndexFunc(sent, func(seen sighting) bool { return !seen.noop && seen.arrived <= until })
+			if call < 0 {
+				continue
+			}
+			b, used := f.usedIn(signer, nonce)
+			if arrived := sent[call].arrived; !used ||
+				b.made > from && (b.number > f.blocks[f.headAt(arrived)].number+2 || b.made-arrived >= int64(leastRefused+f.Slot)) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (j *judge) noteDeadlines(s *story) {

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -52,6 +53,54 @@ func TestAProbeInAFreeLaneNeedsAShortLivedOrder(t *testing.T) {
 		w.probe("fence-a-0", 4, 5)
 		if report := must.Get(Check(w.record(t))); report.ByRule[wrongKind.name] == 0 != legal {
 			t.Errorf("with %s to live:\n%s", life, report)
+		}
+	}
+}
+
+func TestTrialsOfOneTipNeedAPause(t *testing.T) {
+	for name, c := range map[string]struct {
+		trials, minedIn uint64
+		faults          []Fault
+		wrong           int
+	}{
+		"three":                     {3, 3, nil, 0},
+		"five":                      {5, 3, nil, 2},
+		"under a fault":             {5, 3, []Fault{{Start: moment(1, 0), End: moment(30, 0)}}, 0},
+		"after a call is passed by": {5, 6, nil, 0},
+	} {
+		w := &world{faults: c.faults}
+		o := w.accept("k", 2)
+		o.final.Deadline = moment(2, 10).Add(10 * time.Second)
+		w.sign(o, original, 2)
+		o.mine(c.minedIn, client.Confirmed, "")
+		for i := range c.trials {
+			w.probe(fmt.Sprint("fence-a-", i), 20+2*i, 21+2*i)
+		}
+		if report := must.Get(Check(w.record(t))); report.ByRule[wrongKind.name] != c.wrong {
+			t.Errorf("%s:\n%s", name, report)
+		}
+	}
+}
+
+func TestATrialFollowsAtOnceOnlyWithALowerTipOrAfterALeap(t *testing.T) {
+	for name, c := range map[string]struct {
+		tips    []uint64
+		every   time.Duration
+		tooMany bool
+	}{
+		"ever lower":    {[]uint64{1024, 256, 64, 16, 4, 1}, time.Second, false},
+		"the same":      {[]uint64{16, 16, 16, 16}, time.Second, true},
+		"up and down":   {[]uint64{16, 4, 16, 4, 16, 4, 16}, time.Second, true},
+		"after a leap":  {[]uint64{16, 16, 16, 64}, time.Second, false},
+		"with a pause":  {[]uint64{16, 16, 16, 16}, 15 * time.Second, false},
+		"without a tip": {[]uint64{0, 0, 0, 0}, time.Second, true},
+	} {
+		var trials []Trial
+		for i, tip := range c.tips {
+			trials = append(trials, Trial{moment(0, 0).Add(time.Duration(i) * c.every), tip})
+		}
+		if _, got := TooManyTrials(trials, blockTime); got != c.tooMany {
+			t.Errorf("%s: got %v", name, got)
 		}
 	}
 }

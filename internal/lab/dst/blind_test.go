@@ -1,11 +1,12 @@
 package dst
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
+	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
@@ -73,17 +74,74 @@ func gapAfterAFinalReorg(key int) string {
 	})
 }
 
-func TestTheCheckerNoticesAGapAfterAReorgOfAnotherLanesFinalBlock(t *testing.T) {
+func TestTheCheckerNoticesAGapAfterAReorgOfAFinalBlock(t *testing.T) {
 	t.Parallel()
-	if failure := gapAfterAFinalReorg(1); !strings.Contains(failure, "leaves a gap") {
-		t.Errorf("the checker says %q", failure)
+	for key, lane := range []string{"the lane that it undid", "another lane"} {
+		if failure := gapAfterAFinalReorg(key); !strings.Contains(failure, "leaves a gap") {
+			t.Errorf("of %s, the checker says %q", lane, failure)
+		}
 	}
 }
 
-func TestOpenBug83TheCheckerNoticesAGapInALaneThatAFinalReorgHasUndone(t *testing.T) {
+// Only an order that was signed after a block, for a nonce that was gone by then, cannot have changed what that block shows.
+func TestTheCheckerNoticesAFailureThatRestsOnAnOpenTurn(t *testing.T) {
+	for name, rests := range map[string]bool{"mined": true, "delegated after its signing": true, "delegated before": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := tracedWorld(*firstSeed)
+			if failure := w.play(func() {
+				w.addChain(publicPool, blockTime, 1, true)
+				w.found()
+				c := w.chains[0]
+				w.confirms(w.send(c))
+				first := w.exclusive(c)
+				if name != "mined" {
+					c.shunned = everything
+				}
+				w.submit(first)
+				w.awaitState(order.Sent, first)
+				c.delegating[0] = name != "mined"
+				w.await("the nonce's use", func() bool { return consumed(c.head, w.order(first)) })
+				if !rests {
+					w.order(first).Attempts[0].Checked = c.head.BlockRef
+				}
+				require(w.checker.restsOnOpenTurn(&order.Order{Spec: w.exclusive(c)}, c.head, c.final) == rests, "the checker is wrong")
+			}); failure != "" {
+				t.Error(failure)
+			}
+		})
+	}
+}
+
+// One trial follows another, though none of them offers less.
+func TestTheCheckerNoticesTrialsWithoutEnd(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, 83)
-	if failure := gapAfterAFinalReorg(0); !strings.Contains(failure, "leaves a gap") {
-		t.Errorf("the checker says %q", failure)
+	w, asked := tracedWorld(*firstSeed), 0
+	failure := w.play(func() {
+		w.addChain(publicPool, blockTime, 1, true)
+		w.found()
+		c := w.chains[0]
+		w.confirms(w.send(c))
+		w.submitTimed(c, 0, 10*time.Second)
+		w.run(5 * time.Second)
+		for c.trials = nil; asked < 10; asked++ {
+			noop := &order.Order{Spec: &order.Spec{Key: fmt.Sprint("fence-", asked), ChainID: c.ID}, Signer: keyAddress(0), Nonce: c.head.nonces[0]}
+			noop.Attempts = w.checker.slots[order.Slot{Lane: c.laneOf(0), Nonce: noop.Nonce - 1}].order().Attempts
+			w.checker.record(noop.Spec.Key)
+			require(w.checker.triesTip(noop), "it is refused")
+		}
+	})
+	if asked != 3 {
+		t.Errorf("the checker allows %d trials of one tip: %s", asked, failure)
+	}
+}
+
+func TestAClientReplaysWhatOneHistoryRefusedAndAnotherSaved(t *testing.T) {
+	k := newChecker(nil)
+	first, second := &order.Spec{Key: "k", ChainID: 1}, &order.Spec{Key: "k", ChainID: 2}
+	r := k.record("k")
+	r.sent, r.abandoned, r.saved = []*order.Spec{first, second}, []*order.Spec{second, first}, []*order.Spec{second}
+	if got := k.replayed(); len(got) != 1 || got[0] != second {
+		t.Errorf("it replays %v", got)
 	}
 }

@@ -40,3 +40,26 @@ func TestAfterALongOutageOneEndpointIsEnoughToLeapWhereOneOpinionIs(t *testing.T
 		c.calm()
 	})
 }
+
+// A node that has fallen behind works through its backlog, under load and amid reorgs, and no healing helps it.
+func TestANodeThatCatchesUpSlowlyCostsNoOrder(t *testing.T) {
+	t.Parallel()
+	sweep(t, *seedCount/20, func(w *world) {
+		w.keys, w.gossip = 1+w.rand.IntN(2), w.chance(0.5)
+		w.addChain(publicPool, blockTime, 1+w.rand.IntN(3), w.chance(0.5))
+		c := w.chains[0]
+		w.found()
+		w.confirms(w.flow(c, 4, time.Second)...)
+		n, lag := c.anyNode(), time.Second+w.upTo(5*time.Second)
+		n.lag, n.importTime = lag, pick(w, blockTime/4, blockTime/2, 3*blockTime/4)
+		specs := w.flow(c, 4, lag)
+		for n.lag = 0; n.importAt > w.now; specs = append(specs, w.flow(c, 4, 2*time.Second)...) {
+			require(w.now < 3*time.Minute, "the node never catches up")
+			if w.chance(0.3) {
+				c.reorg(1+w.rand.Uint64N(finalityBlocks), w.chance(0.5))
+			}
+		}
+		w.runsWithoutNoop(specs...)
+		w.settle()
+	})
+}

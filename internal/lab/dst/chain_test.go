@@ -9,6 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/lab/audit"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
@@ -164,6 +165,9 @@ type modelChain struct {
 	finality uint64
 	// standstills are the checker's.
 	standstills [maxKeys]standstill
+	// trials are the checker's too: the no-ops that have tried a lower tip in trialTerm.
+	trials    []audit.Trial
+	trialTerm uint64
 
 	head, final  *block
 	blocks       map[common.Hash]*block
@@ -234,7 +238,7 @@ func (c *modelChain) calm() {
 	c.halted, c.shunned, c.favoured, c.delegated, c.callFaults = false, nil, nil, [maxKeys]bool{}, callFaults{}
 	c.suggestedTip, c.refuses = max(c.tipFloor, usualTip), nil
 	for _, n := range c.nodes {
-		n.lag, n.delay, n.hangs = 0, 0, false
+		n.lag, n.importTime, n.delay, n.hangs = 0, 0, 0, false
 		if n.frozen {
 			n.frozen = false
 			c.publish()

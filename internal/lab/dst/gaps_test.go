@@ -54,7 +54,7 @@ func (k *checker) timeGaps(c *modelChain, before *block) {
 		for _, mined := range c.head.receipts {
 			switch r := k.slots[order.Slot{Lane: id, Nonce: mined.nonce}]; {
 			case c.head == before || mined.from != id.Signer:
-			case !mined.noop():
+			case !mined.noop(), r != nil && c.undid(r.order()): // Each nonce that a reorg of a final block has reopened has 60 s of its own.
 				clock.healthyAt, clock.ignored = clock.total, 0
 			case r != nil && c.shuns(r.order()) && r.order().Failure != nil && r.order().Failure.Reason == order.Unincludable:
 				if clock.ignored++; time.Duration(clock.ignored+2)*2*c.BlockTime > gapLimit-15*time.Second {
@@ -77,18 +77,8 @@ func (k *checker) timeGaps(c *modelChain, before *block) {
 		}
 		// The slot may have been journaled at the very end of the first block time that counted.
 		stood := min(k.stoodStill(r.order()), clock.total-clock.healthyAt) - c.BlockTime
-		require(stood < gapLimit || k.undidIn(c, id), "%s leaves a gap for %s:%s", r.key, stood, lazy(k.w.describe))
+		require(stood < gapLimit, "%s leaves a gap for %s:%s", r.key, stood, lazy(k.w.describe))
 	}
-}
-
-// undidIn reports whether a reorg of a final block has undone an order of a lane.
-func (k *checker) undidIn(c *modelChain, id order.LaneID) bool {
-	for at, r := range k.slots {
-		if at.Lane == id && c.undid(r.order()) {
-			return true
-		}
-	}
-	return false
 }
 
 // stoodStill is for how long an order's lane has stood still since the order got its slot.

@@ -5,23 +5,54 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-perps/kestrel/internal/lab/audit"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
-// triesTip reports whether a no-op had cause to try a lower tip: its lane was free, and an order on its chain was lately short-lived.
+// triesTip reports whether a no-op had cause to try a lower tip: its lane was free, an order on its chain was lately short-lived, and a trial was due.
 func (k *checker) triesTip(noop *order.Order) bool {
 	before := k.slots[order.Slot{Lane: noop.Slot().Lane, Nonce: noop.Nonce - 1}]
 	if before != nil && !slices.ContainsFunc(before.versions, func(o *order.Order) bool { return o.Inclusion != nil }) {
 		return false
 	}
-	c, at := k.w.chain(noop.Spec.ChainID), noop.Attempts[0].At
+	c, at := k.w.chain(noop.Spec.ChainID), k.proposedAt(noop)
 	span := max(15*time.Second, 8*c.BlockTime)
 	near := func(spec *order.Spec, deadline order.Time) bool {
 		return spec.ChainID == noop.Spec.ChainID && deadline != 0 && deadline.Sub(at) < span+time.Second && at.Sub(deadline) < 2*span
 	}
-	return slices.ContainsFunc(k.records, func(r *record) bool { // An order is in line before it is saved, and may never be.
+	return k.trialIsDue(noop) && slices.ContainsFunc(k.records, func(r *record) bool { // An order is in line before it is saved, and may never be.
 		return slices.ContainsFunc(r.sent, func(spec *order.Spec) bool { return near(spec, spec.ExpiresAt) }) ||
 			slices.ContainsFunc(r.versions, func(o *order.Order) bool { return o.State == order.Queued && near(o.Spec, o.Deadline) })
+	})
+}
+
+// proposedAt is the true time of an order's first signature. The journal's is only a guess while the time is disputed.
+func (k *checker) proposedAt(o *order.Order) order.Time {
+	return k.w.wall().Add(k.w.signatureAt(o.Attempts[0].Signature[:]).proposed - k.w.now)
+}
+
+// trialIsDue holds a new no-op against the others of its term, since the last call that two blocks passed over.
+func (k *checker) trialIsDue(noop *order.Order) bool {
+	r, c := k.keys[noop.Spec.Key], k.w.chain(noop.Spec.ChainID)
+	if len(r.versions) > 1 {
+		return true
+	}
+	term := k.log[len(k.log)-1].Term
+	if c.trialTerm != term {
+		c.trials, c.trialTerm = nil, term
+	}
+	c.trials = append(c.trials, audit.Trial{At: k.proposedAt(noop).Std(), Tip: noop.Attempts[0].Fees.Tip})
+	since, tooMany := audit.TooManyTrials(c.trials, c.BlockTime)
+	return !tooMany || slices.ContainsFunc(k.records, func(r *record) bool {
+		o := r.order()
+		if o == nil || !o.HasSlot() || o.FillsFence() || o.Spec.ChainID != c.ID {
+			return false
+		}
+		until := c.head
+		if consumed(until, o) {
+			until = until.consumer(o).parent
+		}
+		return until.Number >= o.Attempts[0].Checked.Number+2 && k.w.wall().Add(until.minedAt+c.BlockTime-k.w.now).Std().After(since)
 	})
 }
 

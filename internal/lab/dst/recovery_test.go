@@ -105,11 +105,12 @@ func (w *world) replayAndRecover() {
 	await(nil)
 }
 
-// replayed returns all that clients have sent, but for what was refused for good.
+// replayed returns all that clients have sent, but for what was refused for good. What one history refused, a later one may have saved.
 func (k *checker) replayed() (specs []*order.Spec) {
 	for _, r := range k.records {
 		for i, spec := range r.sent {
-			if !r.isSuccessor() && !slices.Contains(r.sent[:i], spec) && !slices.ContainsFunc(r.abandoned, spec.Equal) {
+			refused := slices.ContainsFunc(r.abandoned, spec.Equal) && !slices.ContainsFunc(r.saved, spec.Equal)
+			if !r.isSuccessor() && !slices.Contains(r.sent[:i], spec) && !refused {
 				specs = append(specs, spec)
 			}
 		}

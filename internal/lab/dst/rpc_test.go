@@ -24,6 +24,8 @@ type node struct {
 	head, final *block
 	// lag is how late it imports blocks, the last of them at importAt.
 	lag, importAt time.Duration
+	// importTime is how long each import takes while it is behind.
+	importTime time.Duration
 	// catchUps counts the times that it dropped the imports that it had yet to make.
 	catchUps int
 	// delay is added to each round trip. Its last head reaches a client at pushedAt.
@@ -60,7 +62,7 @@ func (c *modelChain) anyNode() *node { return pick(c.w, c.nodes...) }
 func (c *modelChain) publish() {
 	w, head, final := c.w, c.head, c.final
 	for _, n := range c.nodes {
-		n.importAt = max(n.importAt, w.now+n.lag)
+		n.importAt = max(n.importAt+n.importTime, w.now+n.lag)
 		catchUps := n.catchUps
 		w.after(n.importAt-w.now, func() {
 			if n.catchUps == catchUps {

@@ -322,6 +322,11 @@ func (k *checker) checkWasFalse(r *record) bool {
 func (k *checker) restsOnOpenTurn(o *order.Order, b, final *block) bool {
 	return o.Spec.Exclusive && slices.ContainsFunc(k.turns[tagOf(o.Spec)], func(earlier *record) bool {
 		e := earlier.order()
-		return e.Spec.ChainID == o.Spec.ChainID && consumed(b, e) && !consumed(final, e)
+		return e.Spec.ChainID == o.Spec.ChainID && consumed(b, e) && !consumed(final, e) && !b.precedes(e)
 	})
+}
+
+// precedes reports whether an order was signed only after b, for a nonce that b had used without a transaction, as a delegation does.
+func (b *block) precedes(o *order.Order) bool {
+	return b.receipt(o.Signer, o.Nonce) == nil && o.Attempts[0].Checked.Number >= b.Number
 }
