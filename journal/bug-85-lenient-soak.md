@@ -21,8 +21,12 @@ So light a load builds no long queue, and says little of how the rule fares at 3
 **Fixed: a trickle, and `after`.** One order in each block of the full chain was enough. Now the part of Kestrel's quarter of the target that it leaves unused counts as waiting, and `TestTheJudgeNoticesATrickleOnTheFullChain` takes over the open test.
 An order with `after` that is made after the upgrade must also wait for its prerequisite's finality. A soak of 5 minutes at 1,000 orders/s passed both rules, with 3,851 such orders. So has [one of 30 minutes](soak.md#version-5-at-359bf631).
 
-**Open.**
+**Fixed: a drain at a quarter of the target.** The manual promises whole blocks until Kestrel's own gas has lifted the fee `max_fee_lift` times. The judge now keeps its own upper bound of that gas, and counts what Kestrel leaves of the budget that follows.
+`TestTheJudgeNoticesATrickleOnTheFullChain` takes over the open test, and also plants a drain at the whole target and one at a fee that others have lifted.
+The record of a soak of 30 minutes at c2377487 was judged by both rules: its longest wait on the full chain counts as 12 s by the old one and 22 s by the new, where the limit is 60. No other record was at hand.
 
-- On the full chain, a quarter of the target in each block is enough, whether or not the fee has risen, until the run's last limit. A fee over the ceiling is excused even if Kestrel's own load caused it.
-  `TestOpenBug85TheJudgeNoticesADrainAtAQuarterOfTheTarget` shows the first.
-- The soak has one shard, no 12 s blocks and no pools, and rests its load during the recovery.
+## What is left
+
+- **Not tried.** Over half the ceiling the judge asks for only a quarter of the target, and a fee past the ceiling is excused even if Kestrel's own load caused it.
+  It would have to tell the gas of urgent orders and of the crowd's spikes from that of a flood. `TestOpenBug85TheJudgeNoticesAFloodThatLiftsTheFeePastTheCeiling` is expected to fail.
+- **Not tried.** The soak has one shard, no 12 s blocks and no pools, and rests its load during the recovery.

@@ -20,6 +20,8 @@ type world struct {
 	arrivals []history.Arrival
 	mined    map[int][]history.Receipt
 	full     bool
+	// baseFee, if set, gives each block's.
+	baseFee func(block int) uint64
 	// orphaned are the transactions of blocks that a reorg replaced at once.
 	orphaned map[int][]history.Receipt
 }
@@ -101,6 +103,9 @@ func (w *world) judge() []string {
 	log.addUnsent(&w.Record)
 	for n := range worldBlocks {
 		header := history.Header{Number: uint64(n), Hash: hashOf(n), Parent: hashOf(n - 1), Time: at(n), GasLimit: 1e7}
+		if w.baseFee != nil {
+			header.BaseFee = w.baseFee(n)
+		}
 		if w.full {
 			header.GasUsed = header.GasLimit
 		}

@@ -3,6 +3,7 @@ package soak
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -39,25 +40,42 @@ func (c *court) judgeWaits() {
 
 // freeTime adds up, to each block, the time that counts against Kestrel.
 func (c *court) freeTime() []time.Duration {
-	free := make([]time.Duration, len(c.canonical))
+	free, budget := make([]time.Duration, len(c.canonical)), budget{Rules: market.Base.Sized(fullChainGas), lowestFee: math.Inf(1)}
 	for n := 1; n < len(free); n++ {
-		b := c.canonical[n]
-		free[n] = free[n-1] + time.Duration(float64(c.owed(c.canonical[n-1].Time, b))*c.unused(b))
+		b, unused := c.canonical[n], 1.0
+		if c.ID == fullChain {
+			unused = budget.unused(b, c.Ceiling)
+		}
+		free[n] = free[n-1] + time.Duration(float64(c.owed(c.canonical[n-1].Time, b))*unused)
 	}
 	return free
 }
 
-// unused returns the part of a block's time that counts. The full chain has less room than orders, so its queue may be long.
-// But a quarter of each block's target is always Kestrel's, and what it leaves of that counts.
-func (c *court) unused(b *block) float64 {
-	if c.ID != fullChain {
-		return 1
-	}
-	ours, share := 0.0, float64(market.Base.Sized(fullChainGas).Target)/4
+// maxFeeLift is how many times Kestrel's own gas may lift the full chain's base fee.
+const maxFeeLift = 64
+
+// budget follows the gas that Kestrel is to put into each block of the full chain, whose queue may rightly be long.
+type budget struct {
+	market.Rules
+	// added is at least the gas with which Kestrel has lifted the fee. No lift is from under lowestFee.
+	added, lowestFee float64
+}
+
+// unused returns the part of its budget that Kestrel has left in the next block. That is whole blocks until it has lifted the fee as far as
+// it may, and never less than a quarter of the target. It spends half of what is left in a block, and spares the fees near the ceiling.
+func (g *budget) unused(b *block, ceiling uint64) float64 {
+	ours, target, fee := 0.0, float64(g.Target), float64(max(b.BaseFee, 1))
 	for _, r := range b.mined {
 		if r.tx.order != notOurs {
 			ours += heavyGas
 		}
 	}
+	fold, share := target*float64(g.Denominator), target/4
+	g.lowestFee = min(g.lowestFee, fee)
+	g.added = min(g.added, fold*math.Log(fee/g.lowestFee))
+	if room := float64(g.Limit) - max(float64(b.GasUsed)-ours, 0); b.BaseFee <= ceiling/2 {
+		share = max(share, min((fold*math.Log(maxFeeLift)-g.added+target)/2, room))
+	}
+	g.added = max(g.added+ours-target/4, 0)
 	return max(1-ours/share, 0)
 }

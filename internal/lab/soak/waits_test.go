@@ -28,15 +28,34 @@ func TestTheJudgeNoticesAnIdleDrain(t *testing.T) {
 	}
 }
 
+// A quarter of the target is 17 orders, the target 67, and a whole block 400.
 func TestTheJudgeNoticesATrickleOnTheFullChain(t *testing.T) {
-	for perBlock, excused := range map[int]bool{1: false, 4: false, 67: true} {
+	const floor, ceiling = 1000, 1 << 40
+	flat := func(int) uint64 { return floor }
+	risen := func(fee uint64) func(int) uint64 {
+		return func(block int) uint64 { return max(floor, fee*uint64(min(block/2, 1))) }
+	}
+	for name, c := range map[string]struct {
+		first, perBlock int
+		baseFee         func(int) uint64
+		excused         bool
+	}{
+		"one order a block": {0, 1, risen(ceiling - 1), false},
+		"four":              {0, 4, risen(ceiling - 1), false},
+		"a quarter of the target near the ceiling":     {0, 17, risen(ceiling - 1), true},
+		"a quarter, though the fee has not risen":      {0, 17, flat, false},
+		"the target, though the fee has not risen":     {0, 67, flat, false},
+		"a quarter, though others have lifted it":      {0, 17, risen(100 * floor), false},
+		"a quarter, after lifting it as far as it may": {35_000, 17, risen(100 * floor), true},
+	} {
 		w := newWorld()
-		w.chain.ID = fullChain
-		for n := range 100 * perBlock {
-			w.sign(w.order(plain, ended("", 115)), uint64(n), 2+n/perBlock, 3+n/perBlock)
+		w.chain.ID, w.chain.Ceiling, w.baseFee = fullChain, ceiling, c.baseFee
+		for n := range c.first + 100*c.perBlock {
+			block := max(n-c.first, 0) / c.perBlock
+			w.sign(w.order(plain, ended("", 115)), uint64(n), 2+block, 3+block)
 		}
-		if got := w.judge(); excused && len(got) > 0 || !excused && !slices.Equal(got, []string{"left_waiting"}) {
-			t.Errorf("a queue drains at %d orders a block: the judge finds %v", perBlock, got)
+		if got := w.judge(); c.excused && len(got) > 0 || !c.excused && !slices.Equal(got, []string{"left_waiting"}) {
+			t.Errorf("a queue drains at %s: the judge finds %v", name, got)
 		}
 	}
 }
