@@ -13,6 +13,8 @@ It was still bumped and sent after 65 s, where the manual promises 60.
 
 **Test.** `TestAMisdatedStopNeedsItsTriggerAfterAMinute` failed first in all three cases. My first version of it passed on the old code: it set a running leader's clock wrong, and that one goes on from the last agreed time.
 
+On processes, built with `-tags faults`, a stop that was dated 2 h ahead was sent and confirmed 65 s after its signature, with its trigger false. With the fix, or with that clock 3 s behind, it waited for its trigger and then confirmed.
+
 ## What is left
 
 **Not tried.** A lane's new holder has only the date. So once the true time has reached that, it takes the stop for fired for another minute. With a clock 20 s ahead that is 80 s in all.

@@ -96,5 +96,7 @@ Nodes that merely answer for a mined transaction do so after 51 s. Before versio
 So does a lane whose nodes, under every holder that is tried, answer for its mined transaction and pass nothing on, while other lanes are mined. Those are the answers of nodes that refuse the call and whatever is ahead of it,
 which must be cleared. The release lost it too. `TestOpenBug32NodesThatFailEveryHolderOfOneLaneCostNoCall` is expected to fail.
 
-**Two seeds of the simulation give a call its no-op slightly early,** after 24 s by the checker's count where it asks for 25. In seed 33606, a call at its fee limit met an election and a takeover, each of which is credited blocks that nobody judged.
-In seed 9230, with `-full 1 -slow 0.4`, three blocks of 12 s left out a call that the policy had come to forbid, and the checker excuses one. A fix was **not tried**, since less credit would put the 60 s at risk.
+**Two seeds of the simulation give a call its no-op slightly early,** after 24 s by the checker's count where it asks for 25. [Bug 87](bug-87-model-chain-runs.md#what-is-left) traces them. A fix was **not tried**, since less credit would put the 60 s at risk.
+
+A third, 42001708, is fixed. A block whose news came after a call's signature counted against that call, though it was checked on that block. `TestABlockThatWasMadeBeforeACallDoesNotCountAgainstIt` failed first.
+The call now waits as long as if the news had come first. That was not run on processes.

@@ -21,7 +21,7 @@ Six of the other nine were broken in every run, as a lost history and unfinished
 - `stale-holder` takes away what covered for the epoch. It raises `max_check_age` and the lease to 30 s, freezes a signer with a write, replaces every executor, and freezes the new holder before it uses the nonce.
   The journal shows the lane's epoch and not the write's, so the scenario judges by the checked block. Without the epoch check: "nonce 94 was checked in block 5, by a holder that was killed after block 11".
 - `lost-proposal` lets writes reach a leader that is cut from its followers, and so loses their entries. With a send before the commit, a lane halted on a transaction that its journal lacked.
-  Signing is deterministic, so a lost transaction may also be journaled again under the same hash. The audit's new rule `sent_before_commit` objects if the chain had it over 200 ms earlier.
+  Signing is deterministic, so a lost transaction may also be journaled again under the same hash. The audit's new rule `sent_before_commit` objects if the chain had it earlier, beyond the error that the record states for its clocks. At first it allowed 200 ms more, which nothing promised.
   `TestTheAuditNoticesASendFromAnEntryThatWasLostAndMadeAgain` plants that. It replaces the open test, which planted a send at the very moment of a proposal that then commits. No record shows that, so the scenario makes the entry get lost.
 
 **Wrong guesses.** A first `stale-holder` had one signer, and no lease is granted while none answers. And `lost-proposal` passed with the patch of `sabotage.sh`, which hands the holder a signature but leaves the lane's next nonce as it was.
@@ -34,8 +34,16 @@ At first any fault of a chain brought back the 3.25 s. Now only one that can mak
 
 **Fix of the third row.** After its drill, each such scenario trades on with a record of its own, which the audit judges with no excuse (`tradeOn`). My first version judged the drill after that, and all four scenarios failed, since the chain by then had transactions that the drill's copy of the journals lacked.
 
-**What is left.** None of it was tried.
+**No-ops that try a tip had no bound** in the audit, the simulation or the tests on real nodes: one short-lived order excused any number. All three now ask `audit.TooManyTrials`.
+In 15 s or five blocks it allows three trials that offer no less than the one before, unless the tip has leapt. The scheduler starts afresh after an election, or when a call is passed over, so the count is excused where that may have happened.
+The simulation knows the term, and counts by chain. The other two count by lane, since each shard has trials of its own, and the audit excuses any fault.
+`TestTrialsOfOneTipNeedAPause` and `TestTheCheckerNoticesTrialsWithoutEnd` plant too many. No-ops on a chain that stands still have no such bound.
+
+## What is left
+
+None of it was tried.
 
 - One late endpoint brings back the 3.25 s even if two others are prompt, as `TestOpenBug86OneEndpointOfThreeExcusesNoStaleCheck` shows. The audit would have to know what each endpoint served, since two tracks of `mixed` can harm different ones at once.
+  Kestrel would probably pass: in a short run of `wrong-endpoint`, the stalest of 4,108 checks was 148 ms out of date.
 - Benchmarks and runs against a cluster that is already up keep the 3.25 s.
 - The last row.

@@ -37,18 +37,30 @@ In those two, no gap lasted over 31 s. They pass the simulation's own limit, tha
   `TestHealingEndsANodesLag` fails without that.
 - **12001593** took 68 s, in the way of 9004183: orders whose `max_fee` was under the miners' tip each held the lane for 25 s.
 
-**Three of 26,000 failed at 7e55c50f:** 20,000 with `-endpoints` from 41000001, and 6,000 with `-full 1 -slow 0.4` from 40000001. All three still fail. No judge was changed for them.
+**Three of 26,000 failed at 7e55c50f:** 20,000 with `-endpoints` from 41000001, and 6,000 with `-full 1 -slow 0.4` from 40000001. **Four of 6,000 failed at 0dbe83ed,** with no flags, from 42000001.
+Shorter sweeps found two that showed bug 128, and 33606, 9230 and 22000281. All were traced. These four are mended:
 
-- **41002235** never settled, by a fault of the simulated client. It sent one key with two contents, and in two rollbacks each was once refused as a conflict. So it replayed neither, and the store rightly held the order for an operator, whom the simulation lacks.
-- **40000429 and 40002211** left a gap for 60 s on 12 s blocks, where miners skip any transaction four times in ten. In both, a node held a no-op at its ceiling from 60 s on, and three blocks in a row left it out.
-  Before that, nodes had refused cheaper no-ops for 24 s or more because another transaction held the nonce, by all signs an outsider's. The lane answered that with a higher bid only once in two blocks. A quicker raise was not tried.
+- **42001708** gave a call its no-op a block early. News of the block on which it was checked came after its signature, and that block counted against it. The lane is fixed ([bug 32](bug-32-time-without-a-chance.md)).
+- **42002193** had a rightful trial of a tip. The checker went by the journal's date, which a leader had set ten days ahead while the time was disputed. It now goes by the true time. That date led to [bug 131](bug-131-misdated-stop.md).
+- **42001015** was the checker's mistake. It took a failed check for one that rested on an exclusive order which was not final. But that order was signed after the checked block, in which a delegation had used its nonce.
+  Only that case is now let through, as `TestTheCheckerNoticesAFailureThatRestsOnAnOpenTurn` shows. I first took it for a bug of the scheduler.
+- **41002235** never settled, by a fault of the simulated client. It sent one key with two contents, and in two rollbacks each was once refused as a conflict, so it replayed neither.
+  It now replays what the kept history has saved. With that change alone the seed passes at 7e55c50f.
 
-**Four of 6,000 failed at 0dbe83ed,** with no flags, from 42000001. They too still fail.
+With those changes and the stricter rules of bugs 83 and 86, 1,500 seeds from 51000001 passed, and 500 with `-full 1 -slow 0.4` from 52000001. That is too few to show a lower rate of failures.
 
-- **42001015** is the checker's mistake. It took a failed check for one that rested on an exclusive order which was not final. But that order was signed after the checked block, in which a delegation had used its nonce. I first took it for a bug of the scheduler.
-- **42002193** has a no-op that tests the tip or the chain, for which the checker knows no cause. It costs no order. **Not traced.**
-- **42001708** gave a call its no-op after 24 s by the checker's count, and **42002033** settled in 63 s after three rollbacks. They look like the kinds above, and were **not traced.**
+Healing ends a node's lag at once, so `TestANodeThatCatchesUpSlowlyCostsNoOrder` has one work through its backlog before that, under load and amid reorgs. 300 seeds of it passed.
 
-Shorter sweeps of other commits found two seeds that give a call its no-op early ([bug 32](bug-32-time-without-a-chance.md)), and two that showed bug 128. In 22000281, with `-endpoints`, a lost probe left its lane halted, which is a cost of [bug 14](bug-14-resume-lifts-too-much.md).
+## What is left
 
-**Test.** `TestOpenBug87AScenarioKeepsTheFinalityOfItsModelChain` shows the easing: 8 blocks, where Ethereum's model has 64. The failing runs take too long to be tests in CI.
+| Seed | Cause | State |
+|---|---|---|
+| 33606 | A no-op came 1 s early. The chain halted for 2 s, and a lane counts a block as up to 1 s longer than usual. | Not tried. A lane cannot tell that from late news of a block, and counting less would put the 60 s at risk. |
+| 9230, with `-full 1 -slow 0.4` | A no-op came a block early, for a call that the policy forbade. That block's fee was over the ceiling, which an operator lifted just before the lane heard of it. | Not tried. The lane would have to know each block's ceiling. The call had waited for 35 s. |
+| 42002033, and 12001593 before it | The run settled in 63 s. A fence waited about 20 s until the ledger believed a delegation, and then a call that could not be raised held its lane for 25 s. | Not tried. Each wait is allowed. |
+| 40000429 and 40002211, with `-full 1 -slow 0.4` | A gap reached 60 s on 12 s blocks. Miners skip any transaction four times in ten, and skipped a no-op at its ceiling three times in a row. One block was lost before that: in the first no node was answering, and in the second the holder died as it raised the no-op, and the next waited for a block of its own. | No fix is possible for the skips. A raise at once after a takeover was not tried. My first reading, that a lane raises only once in two blocks, was wrong. |
+| 22000281, with `-endpoints` | A rollback lost a probe, whose lane then stayed halted. | Kept, as a cost of [bug 14](bug-14-resume-lifts-too-much.md). |
+
+More scenarios on model chains in CI, and their real finality, were **not tried**.
+
+**Tests.** `TestOpenBug87TheSeedsThatHaveFailedPass` plays these seeds, but for 12001593 and 42002033, which take longer. `TestOpenBug87AScenarioKeepsTheFinalityOfItsModelChain` shows the easing: 8 blocks, where Ethereum's model has 64.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -143,5 +144,26 @@ func TestAClientReplaysWhatOneHistoryRefusedAndAnotherSaved(t *testing.T) {
 	r.sent, r.abandoned, r.saved = []*order.Spec{first, second}, []*order.Spec{second, first}, []*order.Spec{second}
 	if got := k.replayed(); len(got) != 1 || got[0] != second {
 		t.Errorf("it replays %v", got)
+	}
+}
+
+// Miners take one no-op of the reopened nonces every 40 s.
+func TestOpenBug83TheCheckerNoticesASlowLineOfReopenedNonces(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, 83)
+	w := tracedWorld(*firstSeed)
+	failure := w.play(func() {
+		w.addChain(publicPool, blockTime, 1, true)
+		w.found()
+		c := w.chains[0]
+		specs := w.submitPlain(c, 3)
+		w.confirms(specs...)
+		since := w.now
+		c.shunned = func(tx *transaction) bool { return calls(tx) || w.now-since < time.Duration(tx.nonce+1)*40*time.Second }
+		w.undo(c, specs[0], true)
+		w.run(2 * gapLimit)
+	})
+	if !strings.Contains(failure, "leaves a gap") {
+		t.Errorf("the checker says %q", failure)
 	}
 }
