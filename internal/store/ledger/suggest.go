@@ -23,22 +23,17 @@ type candidate struct {
 	unheard bool
 	// setsDiffer means that its revisions with this call name different oco sets.
 	setsDiffer bool
-	// timesDiffer means that they run at different times. The spec then spans those times.
-	timesDiffer bool
 }
 
-// cover takes in an older revision, which may be the one that ran.
+// cover takes in an older revision, which may be the one that ran. The spec then spans the times of both.
 func (c *candidate) cover(older *order.Spec) {
 	c.setsDiffer = c.setsDiffer || c.OCO != older.OCO
-	if sameTimes(c.Spec, older) {
-		return
-	}
 	span := *c.Spec
 	span.NotBefore, span.ExpiresAt = min(c.NotBefore, older.NotBefore), max(c.ExpiresAt, older.ExpiresAt)
 	if c.ExpiresAt == 0 || older.ExpiresAt == 0 {
 		span.ExpiresAt = 0
 	}
-	c.Spec, c.timesDiffer = &span, true
+	c.Spec = &span
 }
 
 // match is the outside transactions and the keys that share a call.
@@ -84,7 +79,7 @@ func (l *Ledger) suggest(m *match, calls map[string]int, to map[*Outside]wire.Su
 	sole := sure && len(m.transactions) == 1 && len(m.keys) == 1
 	setsDiffer := sole && m.keys[0].setsDiffer && m.transactions[0].succeeded()
 	turns := m.takeTurns()
-	inTurn := sure && !sole && m.inTurn(turns)
+	inTurn := sure && !sole && m.inTurn(turns) && !slices.ContainsFunc(m.keys, l.inSeveralRevisions)
 	for i, tx := range m.transactions {
 		turns[i].name(m.strangers)
 		to[tx] = wire.Suggestion{
@@ -93,6 +88,11 @@ func (l *Ledger) suggest(m *match, calls map[string]int, to map[*Outside]wire.Su
 			Unique: sole && !setsDiffer, InTurn: inTurn, Unheard: unheard, SetsDiffer: setsDiffer, For: tx.For,
 		}
 	}
+}
+
+// inSeveralRevisions keeps a key out of a match by turns: nothing shows which was in force, and so when it was due or what it called.
+func (l *Ledger) inSeveralRevisions(c candidate) bool {
+	return slices.ContainsFunc(l.specsOf(c.Key, l.Order(c.Key)), func(s *order.Spec) bool { return s.Revision != c.Revision })
 }
 
 // Pair gives each adoption that names no transaction one that made its key's call, if there is any and the choice does not decide how the order ends.

@@ -132,3 +132,36 @@ func TestASliceWhoseRevisionsDifferInTimeIsNotInTurn(t *testing.T) {
 		})
 	}
 }
+
+// Nothing shows which revision was in force, so the slice may not have had this call at all.
+func TestASliceThatWasRevisedToAnotherCallIsNotInTurn(t *testing.T) {
+	for name, revise := range map[string]func(*order.Spec){
+		"another call":   calling(spec("resized")),
+		"another signer": func(s *order.Spec) { s.Signer = &laneB.Signer },
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(r *rig) {
+				slice := func(key string, due time.Duration) *order.Spec {
+					s := spec(key, calling(spec("slice")))
+					s.NotBefore = r.now.Add(due)
+					return s
+				}
+				first, second := slice("first", time.Minute), slice("second", 2*time.Minute)
+				r.submit(first, wire.Saved)
+				r.restore()
+				revised := *first
+				revised.Revision = 1
+				revise(&revised)
+				r.submit(&revised, wire.Recovering)
+				r.submit(second, wire.Recovering)
+				b := r.block(r.Chain(1).Cursor.Number+1, outsideTx(laneA, r.lane(laneA).Mined, first.Call))
+				b.Time = uint64(second.NotBefore.Std().Unix())
+				r.observe(wire.Observation{Blocks: []wire.Block{b}})
+				r.finalize()
+				if page, _ := r.Suggest(&wire.ListOutside{Limit: 100}); page[0].InTurn || page[0].Unique || len(page[0].Keys) != 2 {
+					r.Errorf("got %+v", page[0])
+				}
+			})
+		})
+	}
+}

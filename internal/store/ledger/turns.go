@@ -117,8 +117,7 @@ func (m *match) inTurn(turns []turn) bool {
 	mayHaveRun := func(c candidate) bool {
 		return !taken[c.Key] && c.dueBy(times[len(times)-1]) && (untimed || c.NotBefore <= latest || c.stopped && open)
 	}
-	inDoubt := func(c candidate) bool { return c.timesDiffer || mayHaveRun(c) }
-	return !slices.ContainsFunc(m.keys, inDoubt) && m.alike() && (m.ordered(taken) && m.endAlike()(m.keys[0].Spec) || m.oneAtATime(times))
+	return !slices.ContainsFunc(m.keys, mayHaveRun) && m.alike() && (m.ordered(taken) && m.endAlike()(m.keys[0].Spec) || m.oneAtATime(times))
 }
 
 // ordered reports whether their times, and not the alphabet, say which of the keys that ran came first.
