@@ -195,3 +195,9 @@ Seed 1454210562 ran the same way: 5,291,658 orders and 454 faults. Its judges we
 
 The longest gap that the judge counted was 30 s, and the longest wait unsigned 25 s. The audit counted a gap of 32 s outside blocking faults. Its stalest check was 307 ms out of date.
 An order of the flood waited 1 min 59 s by the audit's count, which does not allow for a full chain.
+
+## Version 5, at c2377487
+
+Seed 3118562282 ran the same way: 5,274,314 orders and 429 faults. It was the first run under the audit's stricter rules for the 60 s and for fresh checks. **Both judges passed.**
+
+The longest gap that the judge counted was 28 s, and the longest wait unsigned 12 s. The audit counted a gap of 30 s, and its stalest check was 249 ms out of date.
