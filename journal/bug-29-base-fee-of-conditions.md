@@ -132,6 +132,22 @@ In two runs of that last kind, on overloaded cores, most stops were not mined wi
 **Cost.** This is worse than version 4 for a view whose answer depends on the gas price or on the balance of address zero, as one that demands a price of zero does: its order waits, on any node.
 So does a view of its sender or of the gas left, where overrides are refused. I chose that over a false trade. A resting trigger's call is about 200 bytes longer, and it no longer takes two while the base fee climbs.
 
+## A fault of the fourth fix: ordinary stops queued behind triggers with no value
+
+An independent tester, a model, rested 2,000 triggers on a view of the gas price, and paused one endpoint for 2 s. Twenty ordinary stops were then not read for 24 to 31 s.
+The follower took the prompt answer "no value" for a call that may be slow, and set those triggers aside to be tried singly, 16 a block. A stop that met a passing fault joined the end of that queue.
+
+Such an answer is now reported like a revert, and its trigger is read again in the next block (`follow/probes.go`). I did not move those triggers straight to the queue of slow calls: an ordinary stop lands there too in a longer outage.
+`TestManyTriggersWithoutAValueDoNotDelayRecoveryFromAFault` failed first.
+
+| From the price to the signature, on real processes | Before | Now | The release |
+|---|---|---|---|
+| Beside 2,000 such triggers | 24 s | 0.11 and 0.12 s | 0.19 s |
+| Beside 1,000, with 2 s blocks | 36 s | 0.05 s | Not run |
+| Beside 8,000 | Not run | 0.53 s | 0.09 s |
+
+**Cost.** A trigger with no value gets its whole proof in every block, which is four calls to each endpoint. A view of the base fee costs as much.
+
 ## What is left
 
 - **A view that reads the base fee only for address zero,** and gives any other sender what it gives zero at no fee, reads zero while address zero has no funds and overrides are refused, and for 30 s after two such refusals. The payer's call then agrees with the plain one.

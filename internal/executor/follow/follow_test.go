@@ -24,6 +24,7 @@ var (
 	slow      = common.Address{2}
 	reverting = common.Address{3}
 	empty     = common.Address{4}
+	valueless = common.Address{6}
 )
 
 const maxBatch = 100
@@ -157,6 +158,8 @@ func (r *rig) answer(queries []chain.Query) (answers []chain.Answer) {
 				answer = chain.Answer{Status: chain.Reverted, Detail: "paused"}
 			case q.Call.To == empty:
 				answer.Data = nil
+			case q.Call.To == valueless:
+				answer = chain.Answer{Limit: chain.NoMethod, Detail: "it reads the gas price"}
 			}
 			answers = append(answers, answer)
 		}
@@ -201,6 +204,21 @@ func TestManySlowTriggersDoNotDelayRecoveryFromAFault(t *testing.T) {
 	r.expect(r.passes(3), 200, 1000)
 }
 
+func TestManyTriggersWithoutAValueDoNotDelayRecoveryFromAFault(t *testing.T) {
+	for _, before := range []int{1, 10} {
+		for _, outage := range []int{1, 10} {
+			r := newRig(t)
+			r.watch(valueless, 2000)
+			r.watch(prompt, 20)
+			r.expect(r.passes(before), 20, 2000)
+			r.capacity = 0
+			r.expect(r.passes(outage), 0, 2020)
+			r.capacity = 1 << 20
+			r.expect(r.passes(7), 20, 2000)
+		}
+	}
+}
+
 func TestTriggersAreSoonReadAgainAfterAnOutage(t *testing.T) {
 	r := newRig(t)
 	r.watch(prompt, 10_000)
@@ -228,9 +246,11 @@ func TestATriggerWithoutAValueIsReported(t *testing.T) {
 	r := newRig(t)
 	r.watch(reverting, 1)
 	r.watch(empty, 1)
+	r.watch(valueless, 1)
 	want := []wire.Unreadable{
 		{Probe: r.state.Probes[0].Digest(), Detail: "its call reverted: paused"},
 		{Probe: r.state.Probes[1].Digest(), Detail: "its call returned 0 bytes, too few for word 0"},
+		{Probe: r.state.Probes[2].Digest(), Detail: "its call has no value: it reads the gas price"},
 	}
 	if got := r.passes(1).Unreadable; !slices.Equal(got, want) {
 		t.Fatalf("%+v", got)

@@ -152,9 +152,10 @@ func (p *probes) takeGroups() (groups [][]*probe) {
 	return groups
 }
 
-// unanswered reports whether a probe may be slow. One whose source has failed was not even sent.
+// unanswered reports whether a probe may be slow. One whose source has failed was not even sent, and one
+// that no endpoint can give a value was answered in time. In a quarantine those would never leave, and would hold up the rest.
 func unanswered(answer *chain.Answer) bool {
-	return answer.Status == chain.Unknown && !answer.FromSource
+	return answer.Status == chain.Unknown && !answer.FromSource && answer.Limit != chain.NoMethod
 }
 
 func queries(probes []*probe) []chain.Query {
@@ -169,6 +170,8 @@ func (one *probe) report(answer *chain.Answer, seen *wire.Observation) {
 	switch word, lack := check.Word(&one.Probe, answer); {
 	case answer.FromSource:
 		seen.Unreadable = append(seen.Unreadable, wire.Unreadable{Probe: one.digest, Detail: answer.Detail, Unfed: true})
+	case answer.Status == chain.Unknown:
+		one.reportUnreadable("its call has no value: "+answer.Detail, seen)
 	case answer.Status == chain.Reverted:
 		one.reportUnreadable("its call reverted: "+answer.Detail, seen)
 	case lack != "":
