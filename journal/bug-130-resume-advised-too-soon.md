@@ -24,6 +24,11 @@ The only other refusal at that step is the question about revised orders. Its ad
 The tester also retired a key by the manual before the backup's end. Its lane was unwatched too, and the manual said to put the key back. That made things worse: moving its balance had used a nonce that nobody saw,
 so the lane stayed unwatched, and with no funds its fence never ended. The advice and the manual now say to leave such a key out, and that one which is put back needs funds.
 
+## The new advice was not enough
+
+Another independent tester, a model, followed it to the letter, and 6 to 8 keys traded twice in each of three runs. It said to stop submitting the keys that had run. But an order of the kept state is freed by the replay, which comes earlier.
+The advice and the manual now say to cancel those keys, and that they then read as cancelled though they ran. With that, none of 40 traded twice, in two runs on real processes. Only words changed, so no new test goes with it.
+
 ## What is left
 
 | Part | State | Why | Test |

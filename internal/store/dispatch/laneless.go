@@ -2,8 +2,10 @@ package dispatch
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
+	"github.com/kestrel-perps/kestrel/internal/node/pki"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -91,11 +93,20 @@ func (l *Leader) storedLanes() (ids []order.LaneID) {
 	return slices.Compact(ids)
 }
 
-// barLaneless keeps a step from ending the recovery past such a lane, and returns why.
+// barLaneless keeps a step from ending the recovery past such a lane, or while one could not be seen, and returns why.
 func (l *Leader) barLaneless(step *wire.Recover) (refused string) {
-	if lanes := l.laneless(); step.Resume && !step.AcceptUnwatched && lanes != nil {
-		step.Resume = false
-		return fmt.Sprintf("lane %s is unwatched: %s", lanes[0].Lane, lanes[0].Unwatched)
+	if !step.Resume || step.AcceptUnwatched || !l.ledger.Recovering() {
+		return ""
 	}
-	return ""
+	if lanes := l.laneless(); lanes != nil {
+		refused = fmt.Sprintf("lane %s is unwatched: %s", lanes[0].Lane, lanes[0].Unwatched)
+	} else if !l.knowsAKeystore() {
+		refused = "no signer is connected, and only a keystore may tell of a key that the lost history used: start a signer, and resume again"
+	}
+	step.Resume = refused == ""
+	return refused
+}
+
+func (l *Leader) knowsAKeystore() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(l.files.byName)), func(node *file) bool { return node.Role == pki.Signer })
 }

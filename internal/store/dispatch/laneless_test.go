@@ -2,6 +2,7 @@ package dispatch_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -39,5 +40,20 @@ func TestOpenBug114ARecoveryNamesAKeyThatNoWitnessWasToldOf(t *testing.T) {
 	view := s.answer(t, wire.Request{Recover: &wire.Recover{}}).Recovery
 	if !slices.ContainsFunc(view.Lanes, func(ln wire.LaneRecovery) bool { return ln.Lane != lane && ln.Unwatched != "" }) {
 		t.Errorf("its orders would run again, since the recovery is %+v", view)
+	}
+}
+
+func TestNoRecoveryEndsWithoutAFlagWhileNoKeystoreIsKnown(t *testing.T) {
+	s := startedShard(t)
+	s.wentBack(t, wire.Commit{TermID: 9, Index: 900})
+	wantsSigner := func(step wire.Recover) bool {
+		return strings.Contains(s.answer(t, wire.Request{Recover: &step}).Recovery.Refused, "start a signer")
+	}
+	if !wantsSigner(wire.Recover{Resume: true}) || wantsSigner(wire.Recover{Resume: true, AcceptUnwatched: true}) {
+		t.Error("with no signer, only a plain resume must be refused for that")
+	}
+	s.report(node{s.signer, &wire.Configuration{Placement: wire.Placement{Shards: 1}}})
+	if wantsSigner(wire.Recover{Resume: true}) {
+		t.Error("the refusal outlasted its cause")
 	}
 }

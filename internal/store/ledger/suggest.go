@@ -23,17 +23,18 @@ type candidate struct {
 	unheard bool
 	// setsDiffer means that its revisions with this call name different oco sets.
 	setsDiffer bool
+	// span is its spec with the times of all those revisions, or nil if there is only one.
+	span *order.Spec
 }
 
-// cover takes in an older revision, which may be the one that ran. The spec then spans the times of both.
+// cover takes in an older revision, which may be the one that ran.
 func (c *candidate) cover(older *order.Spec) {
-	c.setsDiffer = c.setsDiffer || c.OCO != older.OCO
-	span := *c.Spec
-	span.NotBefore, span.ExpiresAt = min(c.NotBefore, older.NotBefore), max(c.ExpiresAt, older.ExpiresAt)
-	if c.ExpiresAt == 0 || older.ExpiresAt == 0 {
-		span.ExpiresAt = 0
+	span := *cmp.Or(c.span, c.Spec)
+	span.NotBefore = min(span.NotBefore, older.NotBefore)
+	if span.ExpiresAt != 0 && (older.ExpiresAt == 0 || older.ExpiresAt > span.ExpiresAt) {
+		span.ExpiresAt = older.ExpiresAt
 	}
-	c.Spec = &span
+	c.span, c.setsDiffer = &span, c.setsDiffer || c.OCO != older.OCO
 }
 
 // match is the outside transactions and the keys that share a call.
@@ -115,7 +116,7 @@ func (l *Ledger) Pair(adoptions []wire.Adopt) []wire.Adopt {
 		for _, c := range m.keys {
 			certain[c.Key] = calls[c.Key] == 1 && endAlike(c.Spec)
 		}
-		for i, t := range m.takeTurns() {
+		for i, t := range m.fullestTurns() {
 			if t.taken && certain[t.keys[0]] {
 				hashes[order.FirstKey(t.keys[0])] = m.transactions[i].Inclusion.Hash
 			}

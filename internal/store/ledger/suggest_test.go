@@ -165,3 +165,29 @@ func TestASliceThatWasRevisedToAnotherCallIsNotInTurn(t *testing.T) {
 		})
 	}
 }
+
+func TestASliceThatWasPostponedBehindAnotherGetsTheLaterTransaction(t *testing.T) {
+	run(t, func(r *rig) {
+		slice := func(key string, revision uint64, due time.Duration) *order.Spec {
+			s := spec(key, calling(spec("slice")))
+			s.Revision, s.NotBefore = revision, r.now.Add(due)
+			return s
+		}
+		r.submit(slice("postponed", 0, time.Minute), wire.Saved)
+		r.restore()
+		var hashes []common.Hash
+		for _, s := range []*order.Spec{slice("other", 0, 2*time.Minute), slice("postponed", 1, 3*time.Minute)} {
+			r.submit(s, wire.Recovering)
+			b := r.block(r.Chain(1).Cursor.Number+1, outsideTx(laneA, r.lane(laneA).Mined, s.Call))
+			b.Time = uint64(s.NotBefore.Std().Unix())
+			r.observe(wire.Observation{Blocks: []wire.Block{b}})
+		}
+		r.finalize()
+		for _, tx := range r.Outside(1) {
+			hashes = append(hashes, tx.Inclusion.Hash)
+		}
+		if got := r.Pair([]wire.Adopt{{Key: "other"}, {Key: "postponed"}}); got[0].Hash != hashes[0] || got[1].Hash != hashes[1] {
+			r.Errorf("got %+v of %v", got, hashes)
+		}
+	})
+}

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -54,6 +55,24 @@ func (m *match) takeTurns() []turn {
 		turns[i].name(free)
 	}
 	return turns
+}
+
+// fullestTurns goes by each key's latest revision, unless the times of the older ones give more transactions a key.
+func (m *match) fullestTurns() []turn {
+	spanned := match{transactions: m.transactions}
+	for _, c := range m.keys {
+		c.Spec = cmp.Or(c.span, c.Spec)
+		spanned.keys = append(spanned.keys, c)
+	}
+	spanned.keys = arranged(spanned.keys)
+	taken := func(turns []turn) int {
+		return len(slices.DeleteFunc(slices.Clone(turns), func(t turn) bool { return !t.taken }))
+	}
+	latest := m.takeTurns()
+	if wider := spanned.takeTurns(); taken(wider) > taken(latest) {
+		return wider
+	}
+	return latest
 }
 
 // offer gives each chosen transaction, as they were mined, the key that had been due longest and had not expired. A key
