@@ -242,5 +242,25 @@ func arranged(revisions []candidate) (keys []candidate) {
 		}
 	}
 	slices.SortStableFunc(keys, func(a, b candidate) int { return cmp.Compare(a.NotBefore, b.NotBefore) })
-	return keys
+	return behindPrerequisites(keys)
+}
+
+// behindPrerequisites moves each key that stands before its prerequisite to just behind it. Keys that wait for one another go last.
+func behindPrerequisites(keys []candidate) (line []candidate) {
+	unplaced, waiting := map[string]bool{}, map[string][]candidate{}
+	for _, c := range keys {
+		unplaced[c.Key] = true
+	}
+	for _, c := range keys {
+		if unplaced[c.After] {
+			waiting[c.After] = append(waiting[c.After], c)
+			continue
+		}
+		next := len(line)
+		for line = append(line, c); next < len(line); next++ {
+			delete(unplaced, line[next].Key)
+			line = append(line, waiting[line[next].Key]...)
+		}
+	}
+	return append(line, slices.DeleteFunc(keys, func(c candidate) bool { return !unplaced[c.Key] })...)
 }

@@ -8,7 +8,9 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
@@ -188,6 +190,44 @@ func TestASliceThatWasPostponedBehindAnotherGetsTheLaterTransaction(t *testing.T
 		}
 		if got := r.Pair([]wire.Adopt{{Key: "other"}, {Key: "postponed"}}); got[0].Hash != hashes[0] || got[1].Hash != hashes[1] {
 			r.Errorf("got %+v of %v", got, hashes)
+		}
+	})
+}
+
+// pairedInTheOrderMined replays specs, mines their calls a block apart, and reports whether each key is given its own.
+func (r *rig) pairedInTheOrderMined(specs ...*order.Spec) bool {
+	r.restore()
+	var keys []wire.Adopt
+	for _, s := range specs {
+		r.submit(s, wire.Recovering)
+		b := r.block(r.Chain(1).Cursor.Number+1, outsideTx(laneA, r.lane(laneA).Mined, s.Call))
+		r.observe(wire.Observation{Blocks: []wire.Block{b}})
+		keys = append(keys, wire.Adopt{Key: s.Key})
+	}
+	r.finalize()
+	return slices.EqualFunc(r.Pair(keys), r.Outside(1), func(a wire.Adopt, tx *ledger.Outside) bool { return a.Hash == tx.Inclusion.Hash })
+}
+
+func sliceAfter(key, prerequisite string) *order.Spec {
+	s := spec(key, calling(spec("slice")))
+	s.After = prerequisite
+	return s
+}
+
+func TestEqualOrdersArePairedBehindTheirPrerequisites(t *testing.T) {
+	run(t, func(r *rig) {
+		if !r.pairedInTheOrderMined(sliceAfter("{a}9", ""), sliceAfter("{a}10", "{a}9"), sliceAfter("{a}11", "{a}10")) {
+			r.Errorf("they were paired by the alphabet")
+		}
+	})
+}
+
+// The wrong transaction is from before its key's prerequisite, so that key would show out_of_turn.
+func TestOpenBug80EqualOrdersAfterDifferentPrerequisitesGetTheirOwnTransactions(t *testing.T) {
+	knownbug.Expect(t, 80)
+	run(t, func(r *rig) {
+		if !r.pairedInTheOrderMined(spec("{a}first"), sliceAfter("{a}z", "{a}first"), spec("{a}second"), sliceAfter("{a}y", "{a}second")) {
+			r.Errorf("they were paired by the alphabet")
 		}
 	})
 }
