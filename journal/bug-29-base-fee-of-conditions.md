@@ -148,6 +148,20 @@ Such an answer is now reported like a revert, and its trigger is read again in t
 
 **Cost.** A trigger with no value gets its whole proof in every block, which is four calls to each endpoint. A view of the base fee costs as much.
 
+## Another fault of the fourth fix: signed calls with no value held their lane
+
+An independent tester, a model, signed three calls with a precondition of `tx.gasprice < X`, and raised the base fee past X. They needed a bump, their view now had no value, and the lane stood still for the whole 90 s run.
+A lane gives up a call that it cannot check only if a control call can be checked. Every control had the same precondition, so this passed for an outage.
+
+An answer now says whether a quorum of endpoints ran both calls with overrides and still showed no value (`Valueless`). A control with such an answer has worked. Refused overrides do not count, so they are waited out as before.
+I did not take any one priced call as proof: a payer's call is priced too, so a loss of overrides would have cost sound calls that read the base fee.
+
+`TestCallsWhoseConditionHasNoValueAreGivenUpOnlyIfTheEndpointsWork` failed first. `TestAConditionIsValuelessOnlyWhileOverridesAreServed` and `TestAConditionIsValuelessOnlyOnTheWordOfAQuorum` guard the fix's own risks.
+On real processes the gap now lasts 24 to 25 s, with 3 calls, with 20, and with dropped calls. No tester has tried this fix.
+
+**Cost.** The release took 0.7 s, since it read the view as false. Where too few endpoints serve overrides, such a lane still waits, as in bug 32.
+Endpoints that silently ignore overrides, on a chain where address zero has funds, make a view of the base fee look like one of the price, so its blocked call is given up. That is reasoned, and was not run.
+
 ## What is left
 
 - **A view that reads the base fee only for address zero,** and gives any other sender what it gives zero at no fee, reads zero while address zero has no funds and overrides are refused, and for 30 s after two such refusals. The payer's call then agrees with the plain one.

@@ -50,6 +50,8 @@ func countAnswers(p panel, quorum int, q *chain.Query, votes []vote[*chain.Answe
 	answer := *winner
 	answer.Agreed, answer.Alone, answer.Lowest = outcome.agreed(), outcome != seconded, answer.Number
 	answer.Short = quorum > 1 && !answer.Agreed
+	valueless := slices.DeleteFunc(limited, func(v vote[*chain.Answer]) bool { return !v.value.Valueless || v.by.wrong() })
+	answer.Valueless = answer.Status == chain.Unknown && len(valueless) >= max(quorum, 1)
 	for _, v := range full {
 		if v.by.wrong() {
 			continue

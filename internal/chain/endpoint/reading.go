@@ -367,6 +367,7 @@ func (r *Reading) conclude(answers []chain.Answer, now time.Time) {
 			for _, voice := range before.Voices {
 				answers[i].Voices = append(answers[i].Voices, chain.Voice{Source: ^voice.Source, Run: voice.Run})
 			}
+			answers[i].Valueless = before.Valueless && answers[i].Limit == chain.NoMethod
 			answers[i].Earlier, answers[i].Alone, answers[i].Short = &chain.Earlier{Block: second.block, Answer: before}, before.Alone, before.Short
 		}
 	}

@@ -60,7 +60,8 @@ func (t *feeTrial) verdict() (_ chain.Answer, needs proofs, shown bool) {
 	case given(&t.paid) && likePlain(&t.blind): // A price changes nothing, so the base fee did.
 		return t.paid, byOverrides, true
 	}
-	return chain.Answer{Detail: endpoint.BaseFeeUnread, Limit: chain.NoMethod}, everyProof, false
+	ran := func(a *chain.Answer) bool { return given(a) && a.Limit == 0 }
+	return chain.Answer{Detail: endpoint.BaseFeeUnread, Limit: chain.NoMethod, Valueless: ran(&t.paid) && ran(&t.blind)}, everyProof, false
 }
 
 func (t *feeTrial) isPriced() bool {

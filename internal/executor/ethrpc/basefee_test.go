@@ -79,6 +79,19 @@ func TestAConditionThatNoCallShowsTheBaseFeeHasNoValueAndHoldsNoOther(t *testing
 	}
 }
 
+func TestAConditionIsValuelessOnlyWhileOverridesAreServed(t *testing.T) {
+	n := newWitnessNode(t, startGeth(t))
+	if a := n.Confirm(t.Context(), n.head, []chain.Query{conditionOn(pricer)})[0]; !a.Valueless {
+		t.Errorf("a view of the price gives %+v", a)
+	}
+	n.refuseOverrides(http.StatusForbidden)
+	for _, a := range n.Confirm(t.Context(), n.head, []chain.Query{conditionOn(pricer), conditionOn(baseFee)}) {
+		if a.Valueless {
+			t.Errorf("with overrides refused, a view gives %+v", a)
+		}
+	}
+}
+
 // On a distant endpoint, a check has time for only one round of requests.
 func TestAnEndpointsWayToPayIsLearntBesideChecks(t *testing.T) {
 	n := newWitnessNode(t, startGeth(t))

@@ -98,7 +98,8 @@ func (c *control) begin(l *Lane, s *openSlot) {
 }
 
 func (c *control) answered(l *Lane, answers []chain.Answer) {
-	unknown := slices.ContainsFunc(answers, func(a chain.Answer) bool { return a.Status == chain.Unknown || a.Short })
+	// A condition that has no value on endpoints that work is no sign of an outage.
+	unknown := slices.ContainsFunc(answers, func(a chain.Answer) bool { return a.Status == chain.Unknown && !a.Valueless || a.Short })
 	// Endpoints that only just make the time would miss it for any call now and then.
 	if c.id, c.workedAt = 0, 0; !unknown && l.now-c.began < l.cfg.MaxCheckAge/2 {
 		c.workedAt = c.began

@@ -112,6 +112,27 @@ func TestACallWhoseCheckAloneCannotBeReadIsGivenUp(t *testing.T) {
 	}
 }
 
+// Every control has the same condition.
+func TestCallsWhoseConditionHasNoValueAreGivenUpOnlyIfTheEndpointsWork(t *testing.T) {
+	view := common.Address{1}
+	for _, valueless := range []bool{true, false} {
+		r := newRig(simulatedID)
+		r.offer(3)
+		for _, o := range r.orders {
+			o.Spec.Preconditions = []order.Condition{{Probe: order.Probe{To: view}}}
+		}
+		r.mines = func(o *order.Order) bool { return o.Newest().Kind == order.Noop }
+		r.alter = func(q *chain.Query, a *chain.Answer) {
+			if q.Call.To == view {
+				*a = chain.Answer{Detail: endpoint.BaseFeeUnread, Limit: chain.NoMethod, Agreed: true, Valueless: valueless}
+			}
+		}
+		if r.run(55 * time.Second); r.hasNoop(0) != valueless || r.hasNoop(2) != valueless {
+			t.Errorf("with overrides served %t, the first has %d attempts and the last %d", valueless, len(r.orders[0].Attempts), len(r.orders[2].Attempts))
+		}
+	}
+}
+
 func TestAPauseHoldsCallsThatNodesHaveLost(t *testing.T) {
 	for _, chainID := range []uint64{simulatedID, baseID} {
 		r := newRig(chainID)
