@@ -22,6 +22,7 @@ Six of the other nine were broken in every run, as a lost history and unfinished
   The journal shows the lane's epoch and not the write's, so the scenario judges by the checked block. Without the epoch check: "nonce 94 was checked in block 5, by a holder that was killed after block 11".
 - `lost-proposal` lets writes reach a leader that is cut from its followers, and so loses their entries. With a send before the commit, a lane halted on a transaction that its journal lacked.
   Signing is deterministic, so a lost transaction may also be journaled again under the same hash. The audit's new rule `sent_before_commit` objects if the chain had it earlier, beyond the error that the record states for its clocks. At first it allowed 200 ms more, which nothing promised.
+  It still does while a store's clock is set wrong, and only then. Such a leader dates by its slower follower's answer and commits by the faster one: a second reader, a model, made an answer 100 ms late, and the date was 100 ms ahead. No record shows that delay, so 200 ms is the old figure and no derived bound.
   `TestTheAuditNoticesASendFromAnEntryThatWasLostAndMadeAgain` plants that. It replaces the open test, which planted a send at the very moment of a proposal that then commits. No record shows that, so the scenario makes the entry get lost.
 
 **Wrong guesses.** A first `stale-holder` had one signer, and no lease is granted while none answers. And `lost-proposal` passed with the patch of `sabotage.sh`, which hands the holder a signature but leaves the lane's next nonce as it was.
@@ -37,6 +38,9 @@ At first any fault of a chain brought back the 3.25 s. Now only one that can mak
 **No-ops that try a tip had no bound** in the audit, the simulation or the tests on real nodes: one short-lived order excused any number. All three now ask `audit.TooManyTrials`.
 In 15 s or five blocks it allows three trials that offer no less than the one before, unless the tip has leapt. The scheduler starts afresh after an election, or when a call is passed over, so the count is excused where that may have happened.
 The simulation knows the term, and counts by chain. The other two count by lane, since each shard has trials of its own, and the audit excuses any fault.
+The second reader found two ways for the audit to fail a sound run, neither seen in one. It counted a call's wait from its arrival at the chain, so a late send was no excuse; it now counts from the checked block, as the other two do.
+And it did not excuse an election that load alone causes. It now reads terms from the statuses that its clients fetch, and allows three more trials for each election that may lie in the span. The tests on real nodes do so for each election of the whole test.
+That is looser than the simulation, and looser the fewer statuses a run reads. The soak's audit sees only the last ones, so there the bound says little.
 `TestTrialsOfOneTipNeedAPause` and `TestTheCheckerNoticesTrialsWithoutEnd` plant too many. No-ops on a chain that stands still have no such bound.
 
 ## What is left

@@ -196,7 +196,7 @@ func (d *dev) auditTrials(unexplained map[common.Hash]mined) {
 		}
 		first := o.Attempts[0]
 		trials[tx.from] = append(trials[tx.from], audit.Trial{At: first.At, Tip: first.MaxPriorityFeePerGas.Big().Uint64()})
-		since, tooMany := audit.TooManyTrials(trials[tx.from], 0)
+		since, tooMany := audit.TooManyTrials(trials[tx.from], 0, func(time.Time) int { return audit.Elections(must.Get(d.api.Status(d.ctx()))) })
 		if tooMany && !slices.ContainsFunc(d.keys, func(key string) bool { return d.waitedBetween(d.order(key), since, first.At) }) {
 			d.t.Fatalf("%s tries one tip again and again: %+v", tx.from, trials[tx.from])
 		}

@@ -19,6 +19,7 @@ import (
 
 const (
 	ordersPath = "/v1/orders"
+	statusPath = "/v1/status"
 	// notSent is the status of a try that provably reached no executor.
 	notSent = -1
 	// unreadable is the code of a reply that is not what its status calls for.
@@ -41,6 +42,8 @@ func (r *Record) Observe(t *client.Try) {
 	}
 	path, _, _ := strings.Cut(t.Path, "?")
 	switch get := t.Method == http.MethodGet; {
+	case path == statusPath:
+		r.observeStatus(e, t)
 	case get && path == ordersPath:
 		r.observeList(e, t)
 	case path == ordersPath:

@@ -61,23 +61,25 @@ func (j *judge) trialIsDue(lane Lane, journal map[uint64]claim, c claim) bool {
 		return true
 	}
 	slices.SortFunc(trials, func(a, b Trial) int { return a.At.Compare(b.At) })
-	since, tooMany := TooManyTrials(trials, chain.Slot)
-	return !tooMany || chain.passedOverBetween(since.UnixNano(), at) || slices.ContainsFunc(j.Faults, func(f Fault) bool {
+	since, tooMany := TooManyTrials(trials, chain.Slot, func(since time.Time) int { return j.electionsBetween(since.UnixNano(), at) })
+	return !tooMany || j.passedOverBetween(chain, since.UnixNano(), at) || slices.ContainsFunc(j.Faults, func(f Fault) bool {
 		return f.strikes(lane.ChainID) && f.Start.UnixNano() <= at && f.End.After(since)
 	})
 }
 
-// passedOverBetween reports whether a call of any lane was open within a span, and waited for two blocks, or long enough to cause a probe.
-func (f *chainFacts) passedOverBetween(from, until int64) bool {
-	for signer, lane := range f.lanes {
-		for nonce, sent := range lane.sent {
-			call := slices.IndexFunc(sent, func(seen sighting) bool { return !seen.noop && seen.arrived <= until })
-			if call < 0 {
-				continue
-			}
-			b, used := f.usedIn(signer, nonce)
-			if arrived := sent[call].arrived; !used ||
-				b.made > from && (b.number > f.blocks[f.headAt(arrived)].number+2 || b.made-arrived >= int64(leastRefused+f.Slot)) {
+// passedOverBetween reports whether a call of any lane was open within a span, and waited for two blocks after its check, or long enough
+// to cause a probe. The scheduler cannot tell whether it had reached the chain by then.
+func (j *judge) passedOverBetween(chain *chainFacts, from, until int64) bool {
+	for _, k := range j.keyJudges {
+		for lane, claims := range k.claims {
+			if lane.ChainID == chain.ID && slices.ContainsFunc(claims, func(c claim) bool {
+				if len(c.attempts) == 0 || c.attempts[0].Kind == noop || c.attempts[0].SignedAt > until {
+					return false
+				}
+				b, used := chain.usedIn(lane.Signer, c.nonce)
+				first := c.attempts[0]
+				return !used || b.made > from && (b.number > first.CheckedNumber+2 || b.made-first.SignedAt >= int64(leastRefused+chain.Slot))
+			}) {
 				return true
 			}
 		}

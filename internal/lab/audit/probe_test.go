@@ -2,6 +2,7 @@ package audit
 
 import (
 	"fmt"
+	"net/http"
 	"testing"
 	"time"
 
@@ -82,6 +83,52 @@ func TestTrialsOfOneTipNeedAPause(t *testing.T) {
 	}
 }
 
+// trials has a short-lived order mined in a block, and then tries one tip in every other block from the hundredth.
+func (w *world) trials(count, minedIn uint64) *fakeOrder {
+	o := w.accept("k", 90)
+	o.final.Deadline = moment(90, 10).Add(10 * time.Second)
+	w.sign(o, original, 90)
+	o.mine(minedIn, client.Confirmed, "")
+	for i := range count {
+		w.probe(fmt.Sprint("fence-a-", i), 100+2*i, 101+2*i)
+	}
+	return o
+}
+
+func TestACallThatIsSentLateIsPassedOverToo(t *testing.T) {
+	for minedIn, wrong := range map[uint64]int{92: 2, 93: 0} {
+		w := new(world)
+		w.trials(5, minedIn).tx.arrived = moment(minedIn-1, 10)
+		if report := must.Get(Check(w.record(t))); report.ByRule[wrongKind.name] != wrong {
+			t.Errorf("mined in block %d:\n%s", minedIn, report)
+		}
+	}
+}
+
+func TestEachElectionStartsTheTrialsAfresh(t *testing.T) {
+	for name, c := range map[string]struct {
+		termAt map[uint64]uint64
+		wrong  int
+	}{
+		"none":       {map[uint64]uint64{1: 5, 200: 5}, 5},
+		"one":        {map[uint64]uint64{1: 5, 200: 6}, 2},
+		"two":        {map[uint64]uint64{1: 5, 200: 7}, 0},
+		"long since": {map[uint64]uint64{1: 5, 10: 7, 200: 7}, 5},
+		"afterwards": {map[uint64]uint64{1: 5, 150: 5, 200: 7}, 5},
+		"the first":  {map[uint64]uint64{200: firstTerm}, 5},
+	} {
+		w := new(world)
+		w.trials(8, 91)
+		r := w.record(t)
+		for block, number := range c.termAt {
+			r.Observe(try(http.MethodGet, statusPath, "", moment(block, 0), http.StatusOK, nil, client.Status{Shards: []client.Shard{{Leader: "s", Term: number}}}))
+		}
+		if report := must.Get(Check(r)); report.ByRule[wrongKind.name] != c.wrong {
+			t.Errorf("%s:\n%s", name, report)
+		}
+	}
+}
+
 func TestATrialFollowsAtOnceOnlyWithALowerTipOrAfterALeap(t *testing.T) {
 	for name, c := range map[string]struct {
 		tips    []uint64
@@ -99,7 +146,7 @@ func TestATrialFollowsAtOnceOnlyWithALowerTipOrAfterALeap(t *testing.T) {
 		for i, tip := range c.tips {
 			trials = append(trials, Trial{moment(0, 0).Add(time.Duration(i) * c.every), tip})
 		}
-		if _, got := TooManyTrials(trials, blockTime); got != c.tooMany {
+		if _, got := TooManyTrials(trials, blockTime, func(time.Time) int { return 0 }); got != c.tooMany {
 			t.Errorf("%s: got %v", name, got)
 		}
 	}

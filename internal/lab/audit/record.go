@@ -98,6 +98,8 @@ type Fault struct {
 	Forbids bool `json:"forbids,omitempty"`
 	// Skew is how far it moved a node's clock.
 	Skew time.Duration `json:"skew,omitempty"`
+	// Misdates means that the node was a store, which as a leader then dates entries by its followers' clocks.
+	Misdates bool `json:"misdates,omitempty"`
 }
 
 func (f Fault) strikes(chainID uint64) bool { return f.ChainID == 0 || f.ChainID == chainID }
@@ -123,6 +125,7 @@ type run struct {
 	Setup  Setup              `json:"setup"`
 	Faults []Fault            `json:"faults"`
 	Sweeps map[string][]sweep `json:"sweeps"`
+	Terms  []term             `json:"terms,omitempty"`
 	// Lanes are those whose journals were collected, at CollectedAt.
 	Lanes       []Lane `json:"lanes"`
 	CollectedAt int64  `json:"collected_at"`

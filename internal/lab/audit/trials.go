@@ -16,8 +16,8 @@ const mostFreshTrials = 3
 
 // TooManyTrials judges the last of one shard's trials on a chain, or of one lane's. A trial follows at once only to offer less than the
 // one before, or after the suggested tip has leapt. Any other waits for a pause of 15 s or five blocks, which began at since.
-// An election starts the trials afresh, and so does a call that is passed over. The caller must rule those out.
-func TooManyTrials(trials []Trial, blockTime time.Duration) (since time.Time, tooMany bool) {
+// Each election since then starts the trials afresh. So does a call that is passed over, which the caller must rule out.
+func TooManyTrials(trials []Trial, blockTime time.Duration, elections func(since time.Time) int) (since time.Time, tooMany bool) {
 	since = trials[len(trials)-1].At.Add(-max(15*time.Second, 5*blockTime))
 	trials = trials[slices.IndexFunc(trials, func(t Trial) bool { return t.At.After(since) }):]
 	fresh, highest := 0, uint64(0)
@@ -29,5 +29,5 @@ func TooManyTrials(trials []Trial, blockTime time.Duration) (since time.Time, to
 		}
 		highest = max(highest, t.Tip, 1)
 	}
-	return since, fresh > mostFreshTrials
+	return since, fresh > mostFreshTrials && fresh > mostFreshTrials*(1+elections(since))
 }

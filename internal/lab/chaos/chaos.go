@@ -189,6 +189,7 @@ func (t *trial) play(scenario Scenario, info devnet.Info, setup audit.Setup) (er
 		}
 		stopLoad, patience = t.startLoad(scenario), endLimit
 	}
+	t.leader(0) // The record learns the terms that the run begins in.
 	t.sleep(time.Second)
 	scenario.play(t)
 	t.logf("waiting for orders to end")

@@ -18,9 +18,9 @@ func (d dice) skew() time.Duration {
 	return time.Duration(d.Int64N(int64(2*most)) - int64(most)).Round(time.Millisecond)
 }
 
-// skewClock sets one node's clock wrong while during runs. The audit allows only dateError for it.
+// skewClock sets one node's clock wrong while during runs. The audit allows only dateError for it, except in sent_before_commit.
 func (t *trial) skewClock(f audit.Fault, name string, by time.Duration, during func()) {
-	f.Skew = dateError
+	f.Skew, f.Misdates = dateError, slices.Contains(t.cluster.Names(devnet.RoleStore), name)
 	t.fault(f, func() {
 		t.tell(name, "skew/"+by.String())
 		during()

@@ -42,7 +42,7 @@ func (k *checker) trialIsDue(noop *order.Order) bool {
 		c.trials, c.trialTerm = nil, term
 	}
 	c.trials = append(c.trials, audit.Trial{At: k.proposedAt(noop).Std(), Tip: noop.Attempts[0].Fees.Tip})
-	since, tooMany := audit.TooManyTrials(c.trials, c.BlockTime)
+	since, tooMany := audit.TooManyTrials(c.trials, c.BlockTime, func(time.Time) int { return 0 })
 	return !tooMany || slices.ContainsFunc(k.records, func(r *record) bool {
 		o := r.order()
 		if o == nil || !o.HasSlot() || o.FillsFence() || o.Spec.ChainID != c.ID {

@@ -74,6 +74,9 @@ func onChain(id uint64, blocking bool, format string, args ...any) Fault {
 
 const leader = "leader"
 
+// skewing begins the name of a fault that sets a clock wrong. The role follows.
+const skewing = "skew the clock of "
+
 // some picks the leader, or any node of a role.
 func (r *run) some(d dice, role string) (name string) {
 	if role != leader {
@@ -103,7 +106,7 @@ func (r *run) wrongParts() (deck []card) {
 		}, func(d dice, last func()) {
 			name, by := r.some(d, role), d.span(pick(d, 10*time.Second, 3*time.Hour, 240*time.Hour))
 			by = pick(d, by, -by)
-			r.fault(named("skew the clock of %s %s by %s", role, name, by), func() {
+			r.fault(named(skewing+"%s %s by %s", role, name, by), func() {
 				r.ask(http.MethodPost, name, "/debug/skew/"+by.String())
 				last()
 				r.ask(http.MethodPost, name, "/debug/skew/0s")

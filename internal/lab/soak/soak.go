@@ -14,6 +14,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -153,7 +154,7 @@ func (r *run) runAudit() error {
 	for _, f := range r.record.Faults {
 		r.audit.NoteFault(audit.Fault{
 			Name: f.Name, Start: time.Unix(0, f.From), End: time.Unix(0, f.To), ChainID: f.ChainID, Blocking: f.Blocking, Forbids: f.Forbids, Skew: clockSlack,
-			Lags: f.Lags,
+			Lags: f.Lags, Misdates: strings.HasPrefix(f.Name, skewing+leader) || strings.HasPrefix(f.Name, skewing+devnet.RoleStore),
 		})
 	}
 	if err := r.audit.Save(filepath.Join(r.Dir, "record")); err != nil {
