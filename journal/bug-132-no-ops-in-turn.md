@@ -20,3 +20,18 @@ I first changed only the clock, as the tester proposed. On processes that change
 **On real processes** the tester's cases take 43 s and 41 s.
 
 **Cost.** A call whose check fails while an earlier call of its tag is unmined, and that stands behind such a line, is given up with it, though that earlier call might yet have made it sound. That is after 40 s by the clock, or up to three blocks sooner if a call ahead of it has waited in vain too.
+
+## A line between sound calls, or in several lanes
+
+Another independent tester, a model, showed that this missed two plain shapes. With an unrelated call behind each slice, the line took 83 s on Base's model, where the last release took 67 s, and 102 s on Ethereum's. Spread over two or four lanes on Ethereum's, it took 66 to 97 s.
+
+**Cause.** The block that mined a slice's no-op also mined the sound call behind it. That ended the gap, and with it the count of such blocks. And they never counted for a lane's first slot, which in several lanes is mostly the one that waits.
+
+**Fix.** The line counts every block that mines its first slot's no-op, whatever else it mines. Those since a waiting call's slot was opened count for that call, even as the first.
+The tester proposed to count by the clock. I did not, since a halt or a pause would then use up a sound call's wait.
+
+**Tests.** `TestCallsThatWaitForOneAnotherBetweenSoundOnesAreClearedWithinThePromise` failed first, and so did two new shapes of the simulation's test.
+
+**On real processes** the four cases take 43 s, 55 s, 54 s and 53 s, and every sound call ran.
+
+**Cost.** A call that waits for its tag can be given up sooner than before, though not before 40 s by the clock, or 25 s with 12 s blocks. A new holder does not inherit this count.
