@@ -203,6 +203,13 @@ func TestAStopThatEndedBeforeTheRollbackWasNoticedComesBack(t *testing.T) {
 	}
 }
 
+func TestAStopComesBackIfTheUpgradeIsRepeatedBeforeItsLostNoopIsSeen(t *testing.T) {
+	runAt(t, 4, func(r *rig) {
+		r.loseNoop(spec("stop", rearms(1)), func() { r.do(ledger.Op{Raise: 5}) })
+		r.expectSuccessor("stop", "stop/1")
+	})
+}
+
 func TestALateSuccessorIsOnlyForAStopThatIsStillWanted(t *testing.T) {
 	for _, when := range []string{"never", "before the recovery", "before the replay", "after the replay"} {
 		run(t, func(r *rig) {

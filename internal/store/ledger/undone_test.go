@@ -50,6 +50,19 @@ func TestAnUndoneOrderThatEndsAsBeforeOnlyShowsItsNewBlock(t *testing.T) {
 	})
 }
 
+// A miner has kept the attempt that a bump replaced.
+func TestOpenBug80AnOrderThatConfirmsAgainByAnotherAttemptTellsOfItsHash(t *testing.T) {
+	knownbug.Expect(t, 80)
+	r := newRig(t, ledger.Format, false)
+	original := r.sent(laneA, "k")
+	cursor := r.undo(r.sign(laneA, "k", order.FeeBump))
+	r.mine(original)
+	r.finalize()
+	if events, _ := r.RecentEvents(cursor, 9); len(events) != 1 || events[0].Mined.Hash != original.Hash {
+		t.Errorf("the new events are %+v", events)
+	}
+}
+
 func TestAFailedOrderWhoseCallRunsInTheNewForkConfirms(t *testing.T) {
 	run(t, func(r *rig) {
 		r.submit(spec(stopKey, oco, rearms(1)), wire.Saved)
@@ -442,6 +455,25 @@ func TestAnAdoptionBelowTheBaseOfADeepForkIsUndoneIfItsNonceIsFree(t *testing.T)
 			}
 		})
 	}
+}
+
+// Only the other shard learns that its address's nonce is free at the base.
+func TestOpenBug80AnAdoptionOfAnotherShardsTransactionIsUndoneBelowTheBaseOfADeepFork(t *testing.T) {
+	knownbug.Expect(t, 80)
+	runBeside(t, func(r, other *rig, tag string) {
+		stop := spec(tag + "stop")
+		r.submit(stop, wire.Saved)
+		hash := other.ranOutside(stop)
+		other.finalize()
+		r.mine()
+		r.hear(other.news())
+		r.adopt(stop.Key, hash, "")
+		r.forget()
+		r.forkDeep()
+		if r.base(firstBlock+20, 0); r.Order(stop.Key).Amends == nil {
+			r.Error("it is plainly confirmed, in a block that is gone")
+		}
+	})
 }
 
 // Either its transaction or another has used the nonce, in blocks that are never read.
