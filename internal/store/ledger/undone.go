@@ -191,7 +191,7 @@ func (l *Ledger) endAgain(o *order.Order) {
 
 // endChanges reports whether a change tells more of an ended order's end, though its state may stay.
 func endChanges(old, fresh *order.Order) bool {
-	return old.Amends != nil && old.Ended() && (old.HasSlot() || old.Amends.Undone) && (old.Successor != fresh.Successor || old.Inclusion.Outcome != fresh.Inclusion.Outcome || old.Inclusion.Hash != fresh.Inclusion.Hash || old.Dependency != fresh.Dependency)
+	return old.Amends != nil && old.Ended() && (old.HasSlot() || old.Amends.Undone) && (old.Successor != fresh.Successor || old.Inclusion.Outcome != fresh.Inclusion.Outcome || old.Dependency != fresh.Dependency)
 }
 
 // judgedLate reports whether a change only finds that a confirmed order ran out of turn.
