@@ -24,8 +24,10 @@ type Line struct {
 	passes         int
 	// clearing is the time for which only no-ops have moved the lane. It uses up the promise, but is held against no call.
 	clearing time.Duration
-	// turns counts the blocks that have mined a first slot's no-op, whatever came behind it. Those up to turnsForgiven count against no slot.
+	// turns counts the blocks that have ended a first slot's turn, whatever came behind it. Those up to turnsForgiven count against no slot.
 	turns, turnsForgiven uint64
+	// afterTurn means that such a block was the last to move the lane.
+	afterTurn bool
 	// previous is the last slot that was mined, if that is known. Those from noopsFrom up to it had no-ops.
 	previous  *order.Order
 	noopsFrom order.Nonce
@@ -211,7 +213,7 @@ func (l *Line) Follow(first *Slot, v *View) (leftOut, slow bool) {
 // move takes a new first slot, and reports whether the block that moved the lane is to be judged for it too. It is if that block only cleared a gap.
 func (l *Line) move(first *Slot, v *View) bool {
 	before := l.front
-	if before.first != nil && !before.first.isCall() && first != nil && first.Order.Nonce > before.first.Order.Nonce {
+	if l.afterTurn = first != nil && before.tookATurn() && first.Order.Nonce > before.first.Order.Nonce; l.afterTurn {
 		l.turns++
 	}
 	// The block that took the last slot could have taken this one too. One that took it for a small raise wanted that.
@@ -225,6 +227,15 @@ func (l *Line) move(first *Slot, v *View) bool {
 	}
 	l.cursor, l.at = before.cursor, before.at
 	return true
+}
+
+// tookATurn reports whether the first slot has got a no-op because its check failed.
+func (f *front) tookATurn() bool {
+	if f.first == nil || f.first.isCall() || f.first.Order.Failure == nil {
+		return false
+	}
+	why := f.first.Order.Failure.Reason
+	return why == order.PreconditionFailed || why == order.SimulationReverted || why == order.Unincludable && f.first.AwaitedTag
 }
 
 // passedOver reports whether this holder has seen the first slot left out for a round, with no excuse but perhaps its tip.

@@ -46,7 +46,7 @@ func (l *Line) waited(s *Slot, v *View) time.Duration {
 		return min(l.blocked(s, v)+v.blockTimes(turns), v.Now-s.signedAt)
 	}
 	waited := l.blocked(s, v) + max(l.clearing, v.blockTimes(turns))
-	if l.first.AwaitedTag && (turns > 0 || l.behindNoop()) { // The first turn's two blocks may be uncounted, and a turn comes only in every other block.
+	if l.first.AwaitedTag && (l.afterTurn && l.skips > 0 || l.behindNoop()) { // The first turn's two blocks may be uncounted, and a turn comes only in every other block.
 		waited += v.blockTimes(3)
 	}
 	return min(waited, v.Now-s.signedAt)
