@@ -27,11 +27,12 @@ Another independent tester, a model, showed that this missed two plain shapes. W
 
 **Cause.** The block that mined a slice's no-op also mined the sound call behind it. That ended the gap, and with it the count of such blocks. And they never counted for a lane's first slot, which in several lanes is mostly the one that waits.
 
-**Fix.** The line counts every block that mines its first slot's no-op, whatever else it mines. Those since a waiting call's slot was opened count for that call, even as the first.
+**Fix.** The line counts every block that mines the no-op of a first slot whose check failed, whatever else it mines. Those since a waiting call's slot was opened count for that call, even as the first.
 The tester proposed to count by the clock. I did not, since a halt or a pause would then use up a sound call's wait.
+At first I counted every no-op. With `-full 1 -slow 0.4`, the simulation's seeds 8067 and 9286 then gave up a waiting call in a lane that had stood still for only 12 s. Both pass now.
 
 **Tests.** `TestCallsThatWaitForOneAnotherBetweenSoundOnesAreClearedWithinThePromise` failed first, and so did two new shapes of the simulation's test.
 
-**On real processes** the four cases take 43 s, 55 s, 54 s and 53 s, and every sound call ran.
+**On real processes** the four cases take 44 s, 56 s, 55 s and 53 s, and every sound call ran.
 
 **Cost.** A call that waits for its tag can be given up sooner than before, though not before 40 s by the clock, or 25 s with 12 s blocks. A new holder does not inherit this count.

@@ -132,6 +132,21 @@ The ledger remembers 256 final blocks, and fewer just after it has begun or has 
 
 Both cases pass on processes now. **Cost.** The search for a base may read further back, though never past the fork. It does not go below a nonce that was used without a receipt, which its count would miss.
 
+## An order that confirms again by another attempt
+
+An independent tester, a model, saw that such an order gets no event, so a receiver keeps a `tx_hash` that is not on chain. A read gives the true one.
+Kestrel sends again only the attempt that had confirmed, and never bumps it. So it takes a miner that kept another attempt.
+
+The commit "Send a new event when an order ends again by another attempt" gives it an event with a new webhook ID. On processes, four orders confirmed by their bumps, and a reorg mined their originals:
+
+| | Stale hashes | Fills booked twice by a receiver that books each new ID |
+|---|---|---|
+| Without the event | 4 | 0 |
+| With it | 0 | 4 |
+| The control, in which the bumps are mined again | 0 | 0 |
+
+The last release's manual asks for just such a receiver. A fill that is booked twice is worse than a stale hash, so I took it out again. A message of a new type, which receivers may ignore, was not tried.
+
 ## A majority of wrong clocks
 
 **Fix, in part.** Clocks that share a time service go wrong together, but the leap shows against the leader's monotonic clock. The leader takes a leap of over a minute as a dispute, so nothing expires or starts, and `clocks_disagree` says why.
@@ -151,6 +166,8 @@ They now go by the last entry whose time was not disputed, if that is earlier. `
 |---|---|---|---|
 | An order's end is untrue from the reorg of its final block until its nonce is final again. | No fix is possible | Until the reorg, the chain is the same as one that keeps the block. After it, no end is sure before the new finality, and the order shows `undone`. | `TestAnOrderWhoseFinalBlockWasUndoneIsNotConfirmed` shows that state. |
 | After a fork below every remembered block, an end in a forgotten block is kept unchecked if the new fork has used its nonce below the base. It may be untrue. | Not tried | The ledger cannot tell where the chains part. It would take asking endpoints for each such receipt. | `TestOpenBug80AnEndInAForgottenBlockIsCheckedAgainstADeepFork` |
+| An order that ends again as before, but by another attempt or in another block, gets no event. Its last event names a block, and perhaps a `tx_hash`, that is gone. | Tried and undone | The event had receivers book the fill twice, as above. | `TestOpenBug80AnOrderThatConfirmsAgainByAnotherAttemptTellsOfItsHash` |
+| After a fork below every remembered block, an order that adopted another shard's transaction below the base stays plainly `confirmed`, even if that nonce is free. Its exit is sent again and trades alone, without `out_of_turn`. An independent tester, a model, showed this on processes. | Not tried | The base has only this shard's nonces. Undoing every such adoption would leave the sound ones `undone` for good, and the other shard's word comes after the exit is sent. It would take reading other shards' nonces at the base. | `TestOpenBug80AnAdoptionOfAnotherShardsTransactionIsUndoneBelowTheBaseOfADeepFork` |
 | An adopted order stays `undone` if its block was forgotten but lies above the base, and its nonce was used below it. So does one that adopted another shard's transaction, once 1,024 more such adoptions have followed. | Fixed for remembered blocks, as above. The rest was not tried. | It too would take asking for that receipt. | `TestOpenBug80AnAdoptedOrderEndsAgainBelowTheBaseOfADeepFork` |
 | An adopted order lacks `out_of_turn` if it ran first in its prerequisite's block, from another address, or if an earlier transaction that might have been its prerequisite is then dismissed. So does an exit that shares a block with its entry, adopted from another shard. | Fixed where blocks or nonces tell, as above. The rest was not tried. | No record has a transaction's place in its block. It takes a reorg of a final block, `after_included` or a person to run them so. | `TestOpenBug80AnAdoptedOrderSaysIfItRanFirstInItsPrerequisitesBlockFromAnotherAddress` |
 | An undone exit holds its lane for as long as its entry's lane can mine nothing, for another cause than funds, or until finality if the entry adopted another shard's transaction. The last release sent the exit without its entry, which is worse than this wait. | Tried and undone | Giving up after any 30 s cost sound exits in an outage. | `TestOpenBug80AnUndoneExitBehindABannedAddressHoldsItsLaneForUnderAMinute` |

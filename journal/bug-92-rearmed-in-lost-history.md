@@ -32,3 +32,11 @@ An independent tester, a model, let such an order's `expires_at` pass between it
 It ended as `nonce_taken` under a new webhook ID, and the adoption's `confirmed` was dropped as a repeat, so a receiver's last word on a stop that had traded was `failed`.
 
 During a recovery an expired order now gets its successor too, which can only be adopted or expire. `TestAStopThatExpiredAfterItsLostNoopHasTheSuccessorThatMayHaveRun` failed first. On real processes the receiver's books now equal the control's.
+
+## A kept state of version 4
+
+An independent tester, a model, rolled back to a state from before the upgrade. Stops ended as `nonce_taken`, with no successor. That is version 4's rule, and the last release does the same.
+The manual was wrong: it promised the successor without naming a version, and allowed `kestrel upgrade` at any time in the recovery. It now says to keep the executors stopped until that has run, since no chain is followed without them.
+
+On processes the stop got no successor if the executors ran, even with an upgrade straight after the restore. With them stopped it got one and traded once, after a restore and after a rollback.
+`TestAStopComesBackIfTheUpgradeIsRepeatedBeforeItsLostNoopIsSeen` covers the ledger's part, which needed no change.
