@@ -159,3 +159,5 @@ Each has who found it, its cause, its fix and what that cost. The README lists [
 | [133](bug-133-revision-hides-a-time.md) | A replayed revision hid the time of the one that ran |
 | [134](bug-134-resume-during-a-replay.md) | A resume in the middle of a replay saves its later orders first |
 | [135](bug-135-slow-shard-beside-a-recovery.md) | Beside a recovery, a cancellation by prefix left a slow shard out |
+| [136](bug-136-resting-trigger-reads-its-sender.md) | A resting trigger that begins to read its sender makes honest endpoints disagree |
+| [137](bug-137-odd-refusals-of-overrides.md) | Some ways of refusing overrides hold every condition |

@@ -162,6 +162,27 @@ On real processes the gap now lasts 24 to 25 s, with 3 calls, with 20, and with 
 **Cost.** The release took 0.7 s, since it read the view as false. Where too few endpoints serve overrides, such a lane still waits, as in bug 32.
 Endpoints that silently ignore overrides, on a chain where address zero has funds, make a view of the base fee look like one of the price, so its blocked call is given up. That is reasoned, and was not run.
 
+## Two more faults: slow overrides, and a payer's price
+
+An independent tester, a model, found both.
+
+**One endpoint of two was slow only for calls with overrides.** If they hung, ordinary stops were up to 26 s late. If they took 1.5 s, nothing was signed. Overrides were tested only after a request had failed, and any answer within 15 s passed, though a check has about one.
+They are now tested as soon as a request with them has taken 0.4 s. If the call twice takes 0.4 s more than twice the plain one's time, that counts as a refusal, and a payer stands in.
+An endpoint that has lately met its rate limit is not timed. That and two other ways to refuse are [bug 137](bug-137-odd-refusals-of-overrides.md).
+
+**An honest endpoint was called wrong.** A resting trigger saw the base fee as its price by overrides, and twice that by a payer, so a guard on `tx.gasprice` could give two values. A payer's lone call now pays just the base fee.
+If the endpoint has not given that block's header, the whole proof is made. The senders still differ, which is [bug 136](bug-136-resting-trigger-reads-its-sender.md).
+
+**Tests.** `TestAPayerStandsInWhileRequestsWithOverridesHang` and `TestARestingTriggerSeesTheSamePriceWhoeverPays` failed first. No independent tester has tried these two fixes.
+
+| On real processes | Before | Now |
+|---|---|---|
+| Overrides hang on one endpoint | Stops up to 26 s late | The first 1.5 s late, the rest on time |
+| They take 1.5 s | 0 of 30 signed | All, the first 2 s late |
+| The guarded trigger, and then one endpoint of three goes down | `endpoint_wrong`, and stops wait 6 s | No such warning, and 0.5 s |
+
+**Cost.** A test of overrides has one more plain call. An endpoint whose usual requests take over 0.4 s gets a test, of two calls, at most once a second. The first case below now also arises for 30 s after overrides were slow.
+
 ## What is left
 
 - **A view that reads the base fee only for address zero,** and gives any other sender what it gives zero at no fee, reads zero while address zero has no funds and overrides are refused, and for 30 s after two such refusals. The payer's call then agrees with the plain one.

@@ -2,13 +2,17 @@ package ethrpc
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"math"
 	"net/http"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/params"
 	"github.com/holiman/uint256"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
@@ -245,4 +249,106 @@ func TestAnotherNodeOfALoadBalancerPassesNoCondition(t *testing.T) {
 	if answers, _ := r.read(t.Context(), queries, queries, nil); answers[0].Detail != endpoint.BaseFeeUnread {
 		t.Errorf("it gives %+v", answers[0])
 	}
+}
+
+// Endpoints' answers are compared, so a resting trigger must see the same price on each.
+func TestARestingTriggerSeesTheSamePriceWhoeverPays(t *testing.T) {
+	n := newWitnessNode(t, startGeth(t))
+	if a := n.restByPayer(t, pricer); !bytes.Equal(a[0].Data, a[1].Data) {
+		t.Errorf("it gives %x by overrides, and %x by a payer", a[0].Data, a[1].Data)
+	}
+}
+
+func TestOpenBug136ARestingTriggerThatBeginsToReadItsSenderIsNotReadInTwoWays(t *testing.T) {
+	knownbug.Expect(t, 136)
+	n := newWitnessNode(t, startGeth(t))
+	if a := n.restByPayer(t, whoCalls); a[1].Status != chain.Unknown && !bytes.Equal(a[0].Data, a[1].Data) {
+		t.Errorf("it gives %x by overrides, and %x by a payer", a[0].Data, a[1].Data)
+	}
+}
+
+// restByPayer reads a trigger by overrides and then by a payer, as if neither had made a difference in an earlier state.
+func (n *witnessNode) restByPayer(t *testing.T, contract int) (answers [2]chain.Answer) {
+	e, trigger := n.remotes[0], conditionOn(contract)
+	e.paying.learning.Store(true) // Nothing else changes its way to pay.
+	e.fees.note(&trigger, 0, common.Address{}, time.Now())
+	answers[0] = n.Read(t.Context(), n.head, []chain.Query{trigger})[0]
+	e.paying.payer.Store(&payer{testSigner, *uint256.NewInt(params.Ether)})
+	e.paying.refusedAt.Store(new(time.Now()))
+	e.fees.note(&trigger, byPayer, testSigner, time.Now())
+	answers[1] = n.Read(t.Context(), n.head, []chain.Query{trigger})[0]
+	return answers
+}
+
+func TestAPayerStandsInWhileRequestsWithOverridesHang(t *testing.T) {
+	for name, fees := range map[string]chain.Fees{"a check": chain.Free, "a resting trigger": chain.Paid} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startScripted(t, &script{
+				reply: func(call scriptedCall) string {
+					if call.Method == "eth_getBalance" {
+						return `"result":"0xffffffffffffffff"`
+					}
+					return fmt.Sprintf(`"result":"0x%064x"`, 1)
+				},
+				intercept: func(_ http.ResponseWriter, r *http.Request, calls []scriptedCall) bool {
+					hangs := slices.ContainsFunc(calls, func(call scriptedCall) bool { return len(call.Params) > 2 })
+					if hangs {
+						<-r.Context().Done()
+					}
+					return hangs
+				},
+			})
+			r := feeReading{Client: c.Client, e: c.remotes[0], at: genesis, head: chain.Head{BlockRef: genesis, BaseFee: 50}}
+			queries := []*chain.Query{new(conditionOn(oracle))}
+			asked := queries
+			if fees == chain.Paid {
+				asked = []*chain.Query{under(fees, queries[0])}
+			}
+			var ended atomic.Bool
+			go func() {
+				_, _ = r.read(t.Context(), queries, asked, nil)
+				ended.Store(true)
+			}()
+			eventually(t, "a payer stands in", func() bool { return ended.Load() || r.e.paying.refusedAt.Load() != nil })
+			if ended.Load() {
+				t.Fatal("nothing was learnt until the request timed out")
+			}
+			if answers, err := r.read(t.Context(), queries, queries, nil); answers[0].Status != chain.Answered {
+				t.Errorf("the next reading gives %+v, %v", answers[0], err)
+			}
+		})
+	}
+}
+
+func TestOpenBug137APayerStandsInWhereOverridesGiveAnEmptyResult(t *testing.T) {
+	knownbug.Expect(t, 137)
+	c := startScripted(t, &script{reply: func(call scriptedCall) string {
+		switch {
+		case call.Method == "eth_getBalance":
+			return `"result":"0xffffffffffffffff"`
+		case len(call.Params) > 2:
+			return `"result":"0x"`
+		}
+		return fmt.Sprintf(`"result":"0x%064x"`, 1)
+	}})
+	r := feeReading{Client: c.Client, e: c.remotes[0], at: genesis, head: chain.Head{BlockRef: genesis, BaseFee: 50}}
+	queries := []*chain.Query{new(conditionOn(oracle))}
+	if answers, _ := r.read(t.Context(), queries, queries, nil); answers[0].Status != chain.Answered {
+		t.Errorf("it gives %+v", answers[0])
+	}
+}
+
+func TestOpenBug137APayerStandsInWhereOnlyOverridesAreRationed(t *testing.T) {
+	knownbug.Expect(t, 137)
+	n := newWitnessNode(t, startGeth(t))
+	n.refuseOverrides(http.StatusTooManyRequests)
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	defer cancel()
+	for sleep(ctx, learnGap/4, nil); ctx.Err() == nil; sleep(ctx, learnGap/4, nil) {
+		if n.Read(ctx, n.head, []chain.Query{conditionOn(codeSizes)})[0].Status == chain.Answered {
+			return
+		}
+	}
+	t.Error("an ordinary condition has no value")
 }

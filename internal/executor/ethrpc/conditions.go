@@ -39,14 +39,18 @@ type feeHint struct {
 
 // alone returns the one call by which a resting trigger may go, or nil. It is read in every block, and is checked before it is signed.
 // That is the call with a price that last gave what the plain one did, since it sees the base fee as soon as that matters.
+// Endpoints' answers are compared, so a payer too pays just baseFee, which is zero if it is not known.
 func (h feeHint) alone(q *chain.Query, p *paying, baseFee uint64, now time.Time) *chain.Query {
 	unpaid, payer := p.refusedAt.Load() != nil, p.payer.Load() // The payer is set first.
 	switch {
 	case !now.Before(h.until):
 	case h.needs == 0 && !unpaid:
 		return under(chain.Paid, q)
-	case h.needs == byPayer && unpaid && payer.address == h.payer:
-		return payer.call(q, baseFee)
+	case h.needs == byPayer && unpaid && payer.address == h.payer && baseFee != 0:
+		if call := payer.call(q, baseFee); call != nil {
+			call.Price = baseFee
+			return call
+		}
 	}
 	return nil
 }
@@ -99,10 +103,13 @@ func (c *Client) queryWithBaseFee(ctx context.Context, e *remote, at order.Block
 	if r.feeless() {
 		return c.query(ctx, e, at, queries, canaries)
 	}
-	asked := slices.Clone(queries)
+	asked, baseFee := slices.Clone(queries), uint64(0)
+	if r.head.BlockRef == at {
+		baseFee = r.head.BaseFee
+	}
 	for i, q := range queries {
 		if watched && isCondition(q) {
-			asked[i] = cmp.Or(e.fees.of(q).alone(q, &e.paying, r.head.BaseFee, now), q)
+			asked[i] = cmp.Or(e.fees.of(q).alone(q, &e.paying, baseFee, now), q)
 		}
 	}
 	answers, err := r.read(ctx, queries, asked, canaries)
@@ -199,7 +206,9 @@ func (r *feeReading) first(ctx context.Context, queries []*chain.Query, canaries
 			asked, kept, t.payer = append(asked, call), append(kept, &t.byPayer), call.From
 		}
 	}
+	stop := r.learnIfSlow(asked)
 	answers, err := r.query(ctx, r.e, r.at, asked, canaries)
+	stop()
 	for k, a := range answers[len(queries):] {
 		keep(kept[k], a)
 	}

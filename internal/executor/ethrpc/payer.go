@@ -3,6 +3,7 @@ package ethrpc
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -18,11 +19,13 @@ const (
 	leastPaidGas = 100_000
 	// refusalLasts is when an endpoint that has refused overrides is asked again. Tests of that are learnGap apart at least.
 	refusalLasts, learnGap = 30 * time.Second, time.Second
+	// overridesSlack is how much longer than twice a plain call's time one with overrides may take. Checks have about a second.
+	overridesSlack = 400 * time.Millisecond
 )
 
 // paying is how a condition's first call with a price is paid for on an endpoint.
 type paying struct {
-	// refusedAt is nil unless it has refused overrides twice running. payer then stands in, if there is one.
+	// refusedAt is nil unless it has refused overrides, or been slow with them, twice running. payer then stands in, if there is one.
 	refusedAt atomic.Pointer[time.Time]
 	payer     atomic.Pointer[payer]
 	learning  atomic.Bool
@@ -30,14 +33,17 @@ type paying struct {
 
 // learnPaying tests overrides with a condition, and looks for a payer if they are refused. That is done beside checks, which have no time for it on a distant endpoint.
 func (r *feeReading) learnPaying(q *chain.Query) {
-	p, asked := &r.e.paying, under(chain.Paid, q)
+	p := &r.e.paying
 	if p.learning.Swap(true) {
 		return
 	}
 	learn := func(ctx context.Context) {
 		defer p.learning.Store(false)
-		answers, err := r.query(ctx, r.e, r.at, []*chain.Query{asked}, nil)
-		if answers[0].Status != chain.Unknown {
+		taken, late, err := r.testOverrides(ctx, q)
+		if late { // Once may be chance.
+			taken, _, err = r.testOverrides(ctx, q)
+		}
+		if taken {
 			p.refusedAt.Store(nil)
 		} else if !errors.Is(err, errRateLimited) && !errors.Is(err, errNoBlock) {
 			if r.findPayer(ctx); p.payer.Load() != nil {
@@ -51,6 +57,35 @@ func (r *feeReading) learnPaying(q *chain.Query) {
 			r.e.spawn(learn)
 		}
 	})
+}
+
+// testOverrides makes a condition's call with overrides. It is given up as late if it takes far longer than the plain one, unless a rate limit may be why.
+func (r *feeReading) testOverrides(ctx context.Context, q *chain.Query) (taken, late bool, _ error) {
+	if began := time.Now(); !r.isRationed() {
+		if plain, _ := r.query(ctx, r.e, r.at, []*chain.Query{under(chain.Free, q)}, nil); plain[0].Status != chain.Unknown {
+			var cancel func()
+			ctx, cancel = context.WithTimeout(ctx, 2*time.Since(began)+overridesSlack)
+			defer cancel()
+		}
+	}
+	answers, err := r.query(ctx, r.e, r.at, []*chain.Query{under(chain.Paid, q)}, nil)
+	taken = answers[0].Status != chain.Unknown
+	return taken, !taken && ctx.Err() != nil, err
+}
+
+func (r *feeReading) isRationed() (rationed bool) {
+	r.locked(func(now time.Time) { rationed = r.e.Budget.Rationed(now) })
+	return rationed
+}
+
+// learnIfSlow has overrides tested if a request that holds some is slow. It may run on for long after its check has given up.
+func (r *feeReading) learnIfSlow(asked []*chain.Query) (stop func() bool) {
+	i := slices.IndexFunc(asked, func(q *chain.Query) bool { return q.Fees == chain.Paid })
+	if i < 0 || r.isRationed() {
+		return func() bool { return false }
+	}
+	q := *asked[i]
+	return time.AfterFunc(overridesSlack, func() { r.learnPaying(&q) }).Stop
 }
 
 // payer is an account that can pay for a call on an endpoint that takes no overrides. Nothing is sent from it.
