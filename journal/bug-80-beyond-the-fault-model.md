@@ -107,7 +107,8 @@ It still halts the lane if that key has meanwhile ended as `nonce_taken`, since 
 | An adopted exit lacked `out_of_turn` if its entry had succeeded by the time of the adoption, or came later in the same block. | From version 5 it shows it if the entry is in a later block, or has a later nonce of the same address. | `TestAnAdoptedOrderSaysIfItRanBeforeItsPrerequisite` |
 | An exit lacked it if it was mined while its entry, adopted from another shard's address, was undone. | The chain's record lists such exits. When that shard tells, each is judged by the two blocks, with a new event if it has ended. | `TestAnExitIsJudgedOnceAnotherShardTellsOfItsAdoptedEntry` |
 
-On processes with two shards, four exits that ran first showed nothing before the fix. All four show it now, whether their entries are mined later or never, and none does that ran second.
+On processes with two shards, four exits that ran first showed nothing before the fix. All four show it now, once the entry's nonce is final again, by the entry or by another transaction. None does that ran second.
+Until then such an exit is plainly `confirmed`. The fix had removed the open test of that case, which still fails. A second reader, a model, noticed, and it is back.
 
 **What that broke.** An independent tester, a model, adopted twelve equal slices by key, each `after` the one before. They were paired with their transactions by the alphabet, as in the last release, so `slice-10` now showed an untrue `out_of_turn`.
 A key is now paired behind its prerequisite. `TestEqualOrdersArePairedBehindTheirPrerequisites` failed first, and on real processes all twelve got their own transactions.
@@ -169,6 +170,7 @@ They now go by the last entry whose time was not disputed, if that is earlier. `
 | An order that ends again as before, but by another attempt or in another block, gets no event. Its last event names a block, and perhaps a `tx_hash`, that is gone. | Tried and undone | The event had receivers book the fill twice, as above. | `TestOpenBug80AnOrderThatConfirmsAgainByAnotherAttemptTellsOfItsHash` |
 | After a fork below every remembered block, an order that adopted another shard's transaction below the base stays plainly `confirmed`, even if that nonce is free. Its exit is sent again and trades alone, without `out_of_turn`. An independent tester, a model, showed this on processes. | Not tried | The base has only this shard's nonces. Undoing every such adoption would leave the sound ones `undone` for good, and the other shard's word comes after the exit is sent. It would take reading other shards' nonces at the base. | `TestOpenBug80AnAdoptionOfAnotherShardsTransactionIsUndoneBelowTheBaseOfADeepFork` |
 | An adopted order stays `undone` if its block was forgotten but lies above the base, and its nonce was used below it. So does one that adopted another shard's transaction, once 1,024 more such adoptions have followed. | Fixed for remembered blocks, as above. The rest was not tried. | It too would take asking for that receipt. | `TestOpenBug80AnAdoptedOrderEndsAgainBelowTheBaseOfADeepFork` |
+| An exit that ends while its entry, adopted from another shard's address, is undone lacks `out_of_turn` until that nonce is final again. By reading, that has no end if the address sends nothing more. | Fixed from then on, as above. The rest was not tried. | The other shard tells only of a final nonce, and until it does the entry may have run first. The last release flags none. | `TestOpenBug80AnExitSaysIfItRanWithoutAnEntryOfAnotherShardsAddress` |
 | An adopted order lacks `out_of_turn` if it ran first in its prerequisite's block, from another address, or if an earlier transaction that might have been its prerequisite is then dismissed. So does an exit that shares a block with its entry, adopted from another shard. | Fixed where blocks or nonces tell, as above. The rest was not tried. | No record has a transaction's place in its block. It takes a reorg of a final block, `after_included` or a person to run them so. | `TestOpenBug80AnAdoptedOrderSaysIfItRanFirstInItsPrerequisitesBlockFromAnotherAddress` |
 | An undone exit holds its lane for as long as its entry's lane can mine nothing, for another cause than funds, or until finality if the entry adopted another shard's transaction. The last release sent the exit without its entry, which is worse than this wait. | Tried and undone | Giving up after any 30 s cost sound exits in an outage. | `TestOpenBug80AnUndoneExitBehindABannedAddressHoldsItsLaneForUnderAMinute` |
 | Undone calls that nodes refuse get their no-ops in turn. In the simulation, eight take 40 s, and thirty over a minute. | Not tried | Giving them no-ops together would give up confirmed calls that might still be mined. [Bug 33](bug-33-no-trial-of-its-own.md) has the same conflict. | `TestOpenBug80ReopenedSlotsAreFilledWithinAMinute` |

@@ -20,7 +20,7 @@ Both ends of any cut link once counted as unsound, so a cut between one follower
 That test has cases for this, and for a gap across a healing. The checker also asks 25 s of standstill before a call is given up, where it asked 20. With all of that, 1,200 new seeds passed.
 
 **Fix of the fifth row.** A lane that such a reorg had undone was excused for the rest of the run. Now each reopened nonce has 60 s of its own, and every other nonce the usual limit.
-`TestTheCheckerNoticesAGapAfterAReorgOfAFinalBlock` takes over the open test. 1,200 seeds with that fault and faults of tips made more frequent, 2,525 such reorgs in all, passed.
+`TestTheCheckerNoticesAGapAfterAReorgOfAFinalBlock` takes over the open test, and `TestTheCheckerNoticesAReopenedNonceThatStaysOpen` shows that such a nonce has only 60 s. 1,200 seeds with that fault and faults of tips made more frequent, 2,525 such reorgs in all, passed.
 
 **Tried, and not kept.** Asserting the limit whatever the faults failed seven scripted tests. The first `hampers` failed three: in one no check can be read, in one no key signs,
 and in one miners take not even a no-op for five minutes. The first two are now part of the rule, and the third says so itself.

@@ -63,4 +63,4 @@ Healing ends a node's lag at once, so `TestANodeThatCatchesUpSlowlyCostsNoOrder`
 
 More scenarios on model chains in CI, and their real finality, were **not tried**.
 
-**Tests.** `TestOpenBug87TheSeedsThatHaveFailedPass` plays these seeds, but for 12001593 and 42002033, which take longer. `TestOpenBug87AScenarioKeepsTheFinalityOfItsModelChain` shows the easing: 8 blocks, where Ethereum's model has 64.
+**Tests.** Each of these seeds has a test of its own, such as `TestOpenBug87Seed33606Passes`, but for 12001593 and 42002033, which take longer. `TestOpenBug87AScenarioKeepsTheFinalityOfItsModelChain` shows the easing: 8 blocks, where Ethereum's model has 64.

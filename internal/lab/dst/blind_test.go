@@ -84,9 +84,32 @@ func TestTheCheckerNoticesAGapAfterAReorgOfAFinalBlock(t *testing.T) {
 	}
 }
 
+func TestTheCheckerNoticesAReopenedNonceThatStaysOpen(t *testing.T) {
+	t.Parallel()
+	w := tracedWorld(*firstSeed)
+	failure := w.play(func() {
+		w.addChain(publicPool, blockTime, 1, true)
+		w.found()
+		c := w.chains[0]
+		specs := w.submitPlain(c, 1)
+		w.confirms(specs...)
+		c.shunned = everything
+		w.undo(c, specs[0], true)
+		w.run(2 * gapLimit)
+	})
+	if !strings.Contains(failure, "leaves a gap") {
+		t.Errorf("the checker says %.200q", failure)
+	}
+}
+
 // Only an order that was signed after a block, for a nonce that was gone by then, cannot have changed what that block shows.
 func TestTheCheckerNoticesAFailureThatRestsOnAnOpenTurn(t *testing.T) {
-	for name, rests := range map[string]bool{"mined": true, "delegated after its signing": true, "delegated before": false} {
+	for name, use := range map[string]struct{ delegated, checkedThere, rests bool }{
+		"mined":                       {false, false, true},
+		"mined in its checked block":  {false, true, true},
+		"delegated after its signing": {true, false, true},
+		"delegated before":            {true, true, false},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			w := tracedWorld(*firstSeed)
@@ -96,17 +119,17 @@ func TestTheCheckerNoticesAFailureThatRestsOnAnOpenTurn(t *testing.T) {
 				c := w.chains[0]
 				w.confirms(w.send(c))
 				first := w.exclusive(c)
-				if name != "mined" {
+				if use.delegated {
 					c.shunned = everything
 				}
 				w.submit(first)
 				w.awaitState(order.Sent, first)
-				c.delegating[0] = name != "mined"
+				c.delegating[0] = use.delegated
 				w.await("the nonce's use", func() bool { return consumed(c.head, w.order(first)) })
-				if !rests {
+				if use.checkedThere {
 					w.order(first).Attempts[0].Checked = c.head.BlockRef
 				}
-				require(w.checker.restsOnOpenTurn(&order.Order{Spec: w.exclusive(c)}, c.head, c.final) == rests, "the checker is wrong")
+				require(w.checker.restsOnOpenTurn(&order.Order{Spec: w.exclusive(c)}, c.head, c.final) == use.rests, "the checker is wrong")
 			}); failure != "" {
 				t.Error(failure)
 			}

@@ -6,21 +6,46 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 )
 
-// The journal traces each of these. A change to the code may make a seed draw another run.
-func TestOpenBug87TheSeedsThatHaveFailedPass(t *testing.T) {
+// The journal traces each of these seeds. A change to the code may make one draw another run.
+
+func TestOpenBug87Seed33606Passes(t *testing.T) {
 	knownbug.Expect(t, 87)
-	defer func(full, slow float64, endpoints bool) { *fullShare, *slowShare, *ofEndpoints = full, slow, endpoints }(*fullShare, *slowShare, *ofEndpoints)
-	play := func(seeds ...uint64) {
-		for _, seed := range seeds {
-			w := tracedWorld(seed)
-			if failure := w.play(w.storm); failure != "" {
-				t.Errorf("seed %d fails %.200s", seed, failure)
-			}
-		}
-	}
-	play(33606)
+	playSeed(t, 33606)
+}
+
+func TestOpenBug87Seed22000281OfEndpointsPasses(t *testing.T) {
+	knownbug.Expect(t, 87)
+	defer func(was bool) { *ofEndpoints = was }(*ofEndpoints)
 	*ofEndpoints = true
-	play(22000281)
-	*fullShare, *slowShare, *ofEndpoints = 1, 0.4, false
-	play(9230, 40000429, 40002211)
+	playSeed(t, 22000281)
+}
+
+func TestOpenBug87Seed9230OfFullChainsPasses(t *testing.T) {
+	knownbug.Expect(t, 87)
+	playFullSeed(t, 9230)
+}
+
+func TestOpenBug87Seed40000429OfFullChainsPasses(t *testing.T) {
+	knownbug.Expect(t, 87)
+	playFullSeed(t, 40000429)
+}
+
+func TestOpenBug87Seed40002211OfFullChainsPasses(t *testing.T) {
+	knownbug.Expect(t, 87)
+	playFullSeed(t, 40002211)
+}
+
+func playFullSeed(t *testing.T, seed uint64) {
+	t.Helper()
+	defer func(full, slow float64) { *fullShare, *slowShare = full, slow }(*fullShare, *slowShare)
+	*fullShare, *slowShare = 1, 0.4
+	playSeed(t, seed)
+}
+
+func playSeed(t *testing.T, seed uint64) {
+	t.Helper()
+	w := tracedWorld(seed)
+	if failure := w.play(w.storm); failure != "" {
+		t.Errorf("seed %d fails %.200s", seed, failure)
+	}
 }

@@ -623,6 +623,18 @@ func TestAnExitIsNotCalledOutOfTurnForWantOfAnotherShardsNews(t *testing.T) {
 	})
 }
 
+// The other shard never tells of the entry, which has not run again.
+func TestOpenBug80AnExitSaysIfItRanWithoutAnEntryOfAnotherShardsAddress(t *testing.T) {
+	knownbug.Expect(t, 80)
+	runBeside(t, func(r, other *rig, tag string) {
+		endsBeforeTheNews(r, other, tag)
+		other.forkFinal(other.block(firstBlock + 1))
+		if r.hear(other.news()); r.Order(tag+"exit").Dependency != order.OutOfTurn {
+			t.Error("it does not")
+		}
+	})
+}
+
 func TestAnExitIsJudgedOnceAnotherShardTellsOfItsAdoptedEntry(t *testing.T) {
 	for _, entryIs := range []string{"first", "second", "lost"} {
 		for _, exitEnds := range []bool{true, false} {
