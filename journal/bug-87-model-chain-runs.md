@@ -59,6 +59,7 @@ Healing ends a node's lag at once, so `TestANodeThatCatchesUpSlowlyCostsNoOrder`
 | 9230, with `-full 1 -slow 0.4` | A no-op came a block early, for a call that the policy forbade. That block's fee was over the ceiling, which an operator lifted just before the lane heard of it. | Not tried. The lane would have to know each block's ceiling. The call had waited for 35 s. |
 | 42002033, and 12001593 before it | The run settled in 63 s. A fence waited about 20 s until the ledger believed a delegation, and then a call that could not be raised held its lane for 25 s. | Not tried. Each wait is allowed. |
 | 40000429 and 40002211, with `-full 1 -slow 0.4` | A gap reached 60 s on 12 s blocks. Miners skip any transaction four times in ten, and skipped a no-op at its ceiling three times in a row. One block was lost before that: in the first no node was answering, and in the second the holder died as it raised the no-op, and the next waited for a block of its own. | No fix is possible for the skips. A raise at once after a takeover was not tried. My first reading, that a lane raises only once in two blocks, was wrong. |
+| 8636, with `-full 1 -slow 0.4` | A gap reached 60 s on 12 s blocks, while a call waited for a check or a signature. | Not traced, and not tried. |
 | 22000281, with `-endpoints` | A rollback lost a probe, whose lane then stayed halted. | Kept, as a cost of [bug 14](bug-14-resume-lifts-too-much.md). |
 
 More scenarios on model chains in CI, and their real finality, were **not tried**.

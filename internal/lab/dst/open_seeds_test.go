@@ -6,7 +6,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 )
 
-// The journal traces each of these seeds. A change to the code may make one draw another run.
+// The journal lists each of these seeds. A change to the code may make one draw another run.
 
 func TestOpenBug87Seed33606Passes(t *testing.T) {
 	knownbug.Expect(t, 87)
