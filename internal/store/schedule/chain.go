@@ -37,6 +37,8 @@ type Chain struct {
 	// rationed counts the sleepers whose naps are. They are not woken together again before wakeRationedAt.
 	rationed       int
 	wakeRationedAt time.Duration
+	// noValueWatchAt is when an order whose condition has no value is next tried for them all.
+	noValueWatchAt time.Duration
 	// mendedAt is when the orders of a source that had mended were last woken.
 	mendedAt time.Duration
 	unfed    unfed

@@ -1,8 +1,10 @@
 package schedule
 
 import (
+	"strings"
 	"time"
 
+	"github.com/kestrel-perps/kestrel/internal/chain/endpoint"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
@@ -14,7 +16,28 @@ const (
 	napsUntilShown = 5
 	// retryShare is how many times longer orders sleep than their rationed tries take.
 	retryShare = 2
+	// An order whose condition has no value sleeps noValueEach for every order that is ready or rationed, but at most noValueGrowth times as long as it has waited.
+	noValueEach, noValueGrowth = 500 * time.Millisecond, 3
+	// One of them sleeps no longer than noValueWatch, which keeps their warning up and shows when their cause ends.
+	noValueWatch = 2 * time.Second
 )
+
+// napUndecided delays an order whose check gave no verdict, and reports whether it is time to show why.
+func (s *Scheduler) napUndecided(t *Ticket, why string) (shown bool) {
+	t.valueless = strings.HasSuffix(why, endpoint.BaseFeeUnread)
+	s.nap(t, true)
+	return t.naps > napsUntilShown || t.nap.until-s.now.Monotonic >= firstNap<<napsUntilShown
+}
+
+// noValueNap keeps the tries of such orders few. Each takes several calls, and behind a rate limit they would take all.
+func (t *Ticket) noValueNap(now time.Duration) time.Duration {
+	c := t.chain
+	span := min(noValueEach*time.Duration(c.rationed+c.ready()), noValueGrowth*(now-t.checkableSince), setAsideFor)
+	if span > noValueWatch && now >= c.noValueWatchAt {
+		span, c.noValueWatchAt = noValueWatch, now+noValueWatch
+	}
+	return span
+}
 
 // nap delays an order's next try. shared means that the cause may be one that the rest of its tag has too.
 func (s *Scheduler) nap(t *Ticket, shared bool) {
@@ -22,6 +45,9 @@ func (s *Scheduler) nap(t *Ticket, shared bool) {
 	n := nap{reason: wire.ForCheck, keepsTurn: shared && t.mayKeepTurn(span)}
 	if n.rationed = t.naps > napsUntilShown && !n.keepsTurn; n.rationed {
 		span = max(span, t.chain.rationedNap(), t.tagNap())
+	}
+	if t.valueless && !n.keepsTurn {
+		n.rationed, span = true, max(span, t.noValueNap(s.now.Monotonic))
 	}
 	n.until = s.now.Monotonic + span
 	s.sleep(t, n)

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-perps/kestrel/internal/chain/endpoint"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -51,6 +52,60 @@ func TestOrdersThatCannotBeCheckedDoNotStarveLaterOnes(t *testing.T) {
 	r.verdict = nil
 	if r.rounds(20); r.queue.sleeping[wire.ForCheck] > 0 {
 		t.Fatalf("%d still sleep 2 s after their cause has ended", r.queue.sleeping[wire.ForCheck])
+	}
+}
+
+func noValue() *wire.Verdict {
+	return &wire.Verdict{Failure: order.Failure{Detail: "preconditions[0] could not be read: " + endpoint.BaseFeeUnread}}
+}
+
+// A rate limit leaves room for four orders in each check of 100 ms.
+func TestOrdersWhoseConditionsHaveNoValueDoNotStarveLaterOnesBehindARateLimit(t *testing.T) {
+	r := newRig(1)
+	r.verdict = func(spec *order.Spec) *wire.Verdict {
+		if spec.Preconditions == nil {
+			return nil
+		}
+		return noValue()
+	}
+	limited := func(rounds int) (signed int) {
+		for range rounds {
+			r.queue.window = minBatch
+			signed += len(r.rounds(1))
+		}
+		return signed
+	}
+	for i := range 200 {
+		r.submit(order.Spec{Key: fmt.Sprint("odd", i), Preconditions: make([]order.Condition, 1)})
+	}
+	limited(150)
+	for second := range 30 {
+		if r.submit(order.Spec{Key: fmt.Sprint(second)}); limited(10) != 1 {
+			t.Fatalf("sound order %d is unsigned after a second", second)
+		}
+	}
+	r.verdict = nil
+	if r.rounds(30); r.queue.sleeping[wire.ForCheck] > 0 {
+		t.Fatalf("%d still sleep 3 s after their cause has ended", r.queue.sleeping[wire.ForCheck])
+	}
+}
+
+func TestAnOrderWhoseConditionHasNoValueForAMomentIsSoonTriedAgain(t *testing.T) {
+	r := newRig(4)
+	r.verdict = func(*order.Spec) *wire.Verdict { return noValue() }
+	r.flood("odd", 200, order.Spec{})
+	r.rounds(300)
+	checks := 0
+	r.verdict = func(spec *order.Spec) *wire.Verdict {
+		if spec.Key == "sound" {
+			if checks++; checks > 1 {
+				return nil
+			}
+		}
+		return noValue()
+	}
+	if r.submit(order.Spec{Key: "sound"}); len(r.rounds(10)) != 1 {
+		t.Fatal("it is unsigned after a second")
 	}
 }
 

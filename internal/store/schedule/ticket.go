@@ -71,6 +71,8 @@ type Ticket struct {
 	company int
 	// slow counts its checks in a row that ran out of time although it was alone.
 	slow int
+	// valueless means that a condition had no value in the last check that gave no verdict.
+	valueless bool
 	// forbiddenAt, unless zero, is when the policy first forbade it.
 	forbiddenAt time.Duration
 	// unfedAt, unless zero, is when it began to wait for a source.

@@ -73,7 +73,7 @@ func (s *Scheduler) end(ln *Lane, b *batch, verdicts []wire.Verdict) {
 			if t.unfedAt != 0 && verdict == nil {
 				s.sourceMended(t)
 			}
-			if t.naps > napsUntilShown && verdict == nil {
+			if (t.naps > napsUntilShown || t.valueless) && verdict == nil {
 				s.checksMended(c)
 			}
 		case verdict != nil && passes(*verdict):
@@ -125,7 +125,7 @@ func (s *Scheduler) judge(ln *Lane, t *Ticket, item *wire.Item, verdict *wire.Ve
 		}
 		if verdict.Needs != 0 && verdict.Needs < t.chain.price() {
 			s.sleep(t, nap{reason: wire.ForFees, until: s.now.Monotonic + setAsideFor, price: verdict.Needs})
-		} else if s.nap(t, true); t.naps <= napsUntilShown {
+		} else if !s.napUndecided(t, verdict.Failure.Detail) {
 			return
 		}
 		s.show(t, verdict.Block, verdict.Failure, r)
