@@ -252,6 +252,9 @@ func (s *Scheduler) offer(f *filling, t *Ticket, charged bool) bool {
 		s.sleep(t, nap{reason: wire.ForRoom, until: s.now.Monotonic + c.profile.BlockTime, block: c.state.Cursor.Number + 1})
 	case t.givesWay(f.lane.room, s.now.Monotonic, s.now.Wall):
 		s.sleep(t, nap{reason: wire.ForCheck, until: s.now.Monotonic + giveWayFor, keepsTurn: t.mayKeepTurn(giveWayFor)})
+		if t.blame != "" {
+			t.noteUnfed(t.blame, s.now.Monotonic)
+		}
 	case waitsAt != nil && (waits != stayed || spec.Signer == nil || only == f.lane || only != nil && only.working()): // One whose named lane takes no orders must not hold its row until finality.
 		s.park(t, waitsAt, waits)
 	case only == nil && spec.Signer != nil: // Its key has no lane yet.

@@ -98,8 +98,14 @@ func (s *Scheduler) sleepForSource(t *Ticket, n nap, why string) {
 		until := max(n.until-maxSourceNap, now+time.Duration(min(set.all, (set.ofIDs[n.ids]+1)*len(set.ofIDs))*len(c.unfedOf))*sourceNapEach)
 		n.until, n.block = until.Truncate(maxSourceNap)+maxSourceNap, 0
 	}
-	if s.sleep(t, n); now-t.unfedAt >= sourcePatience {
-		c.unfed = unfed{max(min(n.until, now+c.profile.BlockTime), c.unfed.at), why}
+	s.sleep(t, n)
+	t.noteUnfed(why, now)
+}
+
+// noteUnfed keeps the warning up for an order that has just gone to sleep, and has long waited for its source.
+func (t *Ticket) noteUnfed(why string, now time.Duration) {
+	if c := t.chain; now-t.unfedAt >= sourcePatience {
+		c.unfed = unfed{max(min(t.nap.until, now+c.profile.BlockTime), c.unfed.at), why}
 	}
 }
 

@@ -159,6 +159,56 @@ func TestAnOrderWhoseSourceIsToBlameWaitsUnderASteadyWarning(t *testing.T) {
 	}
 }
 
+func TestACheckThatDecidesNothingDoesNotEndTheWarningOfASource(t *testing.T) {
+	r, unanswered := newRig(1), false
+	r.verdict = func(*order.Spec) *wire.Verdict {
+		if unanswered {
+			unanswered = false
+			return &wire.Verdict{Failure: order.Failure{Reason: order.Undecided, Detail: "the call could not be simulated"}}
+		}
+		return &wire.Verdict{Unfed: true, Failure: order.Failure{Detail: "no bytes"}}
+	}
+	r.submit(pulled)
+	r.signFor(10)
+	for second := range 30 {
+		unanswered = unanswered || second%3 == 0
+		if r.signFor(1); r.queue.Unfed(r.clock.Monotonic) == "" {
+			t.Fatalf("nothing warns after %d s", second)
+		}
+	}
+}
+
+// Only the first inquiry into each order is answered, so their further checks thin out.
+func TestTheWarningOfASourceStandsWhileItsOrdersGiveWay(t *testing.T) {
+	r, fetched, blamed := newRig(4), uint64(0), map[order.ID]bool{}
+	r.profile.BlockTime = time.Second
+	r.flood("blamed", 40, pulled)
+	r.verdict = func(*order.Spec) *wire.Verdict {
+		fetched++
+		return &wire.Verdict{Failure: order.Failure{Reason: order.SimulationReverted}, Block: 1, Fetched: fetched, BlockTime: time.Second}
+	}
+	for step := range 600 {
+		r.pass(100 * time.Millisecond)
+		r.Wake(r.clock)
+		for r.HandOut(r.queue, r.clock); len(r.handed) > 0; r.handed = r.handed[1:] {
+			work := r.handed[0]
+			if !work.CrossCheck {
+				r.play(work)
+				continue
+			}
+			for _, item := range work.Items {
+				if !blamed[item.Order] {
+					blamed[item.Order] = true
+					r.heard(r.queue.lane(work.Lane.Signer), []wire.Verdict{{Order: item.Order, Unfed: true, Failure: order.Failure{Detail: "bad bytes"}}})
+				}
+			}
+		}
+		if step > 200 && r.queue.Unfed(r.clock.Monotonic) == "" {
+			t.Fatalf("nothing warns after %d s", step/10)
+		}
+	}
+}
+
 func TestAFailedFetchDoesNotVoidAnInquiry(t *testing.T) {
 	r, fetched := newRig(1), uint64(0)
 	r.verdict = func(*order.Spec) *wire.Verdict {

@@ -108,7 +108,8 @@ func passes(v wire.Verdict) bool { return v.Gas != 0 || v.Served != 0 }
 
 // judge decides what a lane's verdict on an item means. Its check began no earlier than began.
 func (s *Scheduler) judge(ln *Lane, t *Ticket, item *wire.Item, verdict *wire.Verdict, began time.Duration, r *rulings) {
-	if !verdict.Unfed && verdict.Fetched == 0 {
+	// A check that an endpoint left undecided says nothing of the source. One that only needs a lower price has passed.
+	if !verdict.Unfed && verdict.Fetched == 0 && (verdict.Failure.Reason != order.Undecided || verdict.Needs != 0) {
 		t.unfedAt, t.blame = 0, ""
 	}
 	switch reason := verdict.Failure.Reason; {
