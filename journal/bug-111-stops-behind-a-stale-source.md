@@ -46,3 +46,9 @@ From version 5 the warning's start and end go through the log. A new leader repe
 On real processes the leader was killed beside a frozen source, a hanging one, and one that only triggers name. At first one poll in two of the runs still had no warning: a new leader looked at its symptoms only after 20 ms. It now does so as it begins.
 
 **Cost.** Two log entries for each failure of a source. If the source mends just as the leader changes, the warning stays for those 15 s and five blocks, and says that it is from before the election.
+
+**The warning lapsed with no election.** An independent tester, a model, twice saw `healthy` while 35 orders waited for a source with bad signatures. In 6 of my 29 runs of 100 s it lapsed too, for 1 to 3 s.
+Only a failed check kept it up, and orders whose cross-checks are pending give way to others. Now and then all did so for more than 5 s. An order whose source has been blamed now keeps the warning up while it gives way.
+`TestTheWarningOfASourceStandsWhileItsOrdersGiveWay` failed first. On real processes it then lapsed in none of 10 runs.
+
+My first guess was that a check which decided nothing had made an order forget its wait. A trace showed that this was not the cause here, but it did happen in `TestACheckThatDecidesNothingDoesNotEndTheWarningOfASource`, and is fixed too.

@@ -183,8 +183,24 @@ If the endpoint has not given that block's header, the whole proof is made. The 
 
 **Cost.** A test of overrides has one more plain call. An endpoint whose usual requests take over 0.4 s gets a test, of two calls, at most once a second. The first case below now also arises for 30 s after overrides were slow.
 
+## Another: due orders with no value starved later ones
+
+The same tester put 100 or 200 due orders with such a precondition behind a limit of 300 calls a second. One of 140 later orders was signed in 70 s.
+They keep their ages and were tried again at once, at four calls each. The rationing of orders without a verdict began only after six tries, and assumed whole batches.
+
+Such an order now sleeps half a second for each order that is ready or rationed, but no more than a minute, or three times as long as it has waited. One of them is tried every 2 s, and all are woken when one goes through (`schedule/naps.go`).
+My first version counted only the sleepers. Where the checks were slow enough, none was ever asleep beside another, so the naps stayed short.
+
+`TestOrdersWhoseConditionsHaveNoValueDoNotStarveLaterOnesBehindARateLimit` fails without the fix, and `TestAnOrderWhoseConditionHasNoValueForAMomentIsSoonTriedAgain` guards it.
+In ten runs on real processes, seven signed every later order within 13 s, and within 0.7 s at the median. One took 28 s, and two had signed almost nothing after 42 s: see below. Of eight more, seven took up to 12 s and one 30 s, and with an ordinary view in its place they took up to 11 s. With no limit and 2,000 such orders, the longest wait fell from 12 to 19 s to 0.5 s.
+
+**Cost.** An order whose condition has no value for a while can be tried again up to a minute after that ends, if many others wait too.
+
 ## What is left
 
+- **Behind a rate limit, a burst of orders with no value still holds later ones** until each has had its first try, which takes four calls or more. That is usually 5 to 13 s for 100 or 200, and was over 42 s in two runs of ten.
+  Those made about 30 to 45 calls a second, so the burst had probably cut the learnt rate to its floor, as in [bug 52](bug-52-stray-errors.md). I did not prove that, nor see those runs end. *Not tried.*
+  `TestOpenBug29ABurstOfOrdersWithNoValueHoldsNoLaterOneBehindARateLimit` shows the wait.
 - **A view that reads the base fee only for address zero,** and gives any other sender what it gives zero at no fee, reads zero while address zero has no funds and overrides are refused, and for 30 s after two such refusals. The payer's call then agrees with the plain one.
   *No fix is possible* without holding every condition there: each call that such a node runs in that block gives what a constant view would, and a simulation proves nothing, as above.
   Holding them all was *tried and failed*, in commit 6bd63f34: 59 of 80 ordinary orders expired. The value is also what any real transaction gets.

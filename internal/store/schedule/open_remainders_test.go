@@ -1,11 +1,13 @@
 package schedule
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
 // A pool may keep only 16 of a sender's transactions, and nothing has shown that yet.
@@ -46,5 +48,28 @@ func TestOpenBug35NoOrderTestsATrueRiseInOneBusyLane(t *testing.T) {
 	s.floor = risen
 	if least := slices.Min(s.run(100)); least < risen {
 		t.Errorf("an order with two blocks to live offers %d", least)
+	}
+}
+
+// A rate limit leaves room for four orders in each check of 100 ms.
+func TestOpenBug29ABurstOfOrdersWithNoValueHoldsNoLaterOneBehindARateLimit(t *testing.T) {
+	knownbug.Expect(t, 29)
+	r := newRig(1)
+	r.verdict = func(spec *order.Spec) *wire.Verdict {
+		if spec.Key == "sound" {
+			return nil
+		}
+		return noValue()
+	}
+	for i := range 200 {
+		r.submit(order.Spec{Key: fmt.Sprint(i)})
+	}
+	id := r.submit(order.Spec{Key: "sound"})
+	for range 20 {
+		r.queue.window = minBatch
+		r.rounds(1)
+	}
+	if r.orders[id].State != order.Sent {
+		t.Fatal("it is unsigned after 2 s")
 	}
 }
