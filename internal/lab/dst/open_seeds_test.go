@@ -20,6 +20,11 @@ func TestOpenBug87Seed22000281OfEndpointsPasses(t *testing.T) {
 	playSeed(t, 22000281)
 }
 
+func TestOpenBug87Seed8636OfFullChainsPasses(t *testing.T) {
+	knownbug.Expect(t, 87)
+	playFullSeed(t, 8636)
+}
+
 func TestOpenBug87Seed9230OfFullChainsPasses(t *testing.T) {
 	knownbug.Expect(t, 87)
 	playFullSeed(t, 9230)
