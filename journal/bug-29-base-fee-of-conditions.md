@@ -118,7 +118,8 @@ go-ethereum hides the fee from every call without a price in the block itself, a
 But a value is now always the priced call's, so that one call is enough. A trigger goes by it, from the same sender that last agreed with the plain call. If it is not answered, the whole proof is made in the same reading.
 
 **Tests.** `TestAViewOfTheFeeAndTheBlockPassesNoSooner` and `TestARestingTriggerSeesTheBaseFeeAsSoonAsThatMatters` failed before, on go-ethereum. `TestAnotherNodeOfALoadBalancerPassesNoCondition` takes the place of the probe's open test, whose answer no longer exists.
-`TestARestingTriggerIsReadAtOnceWhenOverridesStop` and `TestARestingTriggerGoesOnlyByASenderThatHasAgreedWithItsPlainCall` guard the fix's own risks. The older tests now demand no value for the views that wait.
+`TestARestingTriggerIsReadAtOnceWhenOverridesStop` and `TestARestingTriggerGoesOnlyByASenderThatHasAgreedWithItsPlainCall` guard the fix's own risks. The older tests now demand no value for the views that wait. At first they dropped some of those with no assertion, as a second reader, a model, found.
+Nor did any test notice a header taken for one without a base fee. `TestAPlainCallAloneCountsOnlyIfItsBlocksHeaderHasNoBaseFee` now does.
 
 | On real processes | Before | Now |
 |---|---|---|

@@ -7,6 +7,7 @@ import (
 	"math"
 	"net/http"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -70,7 +71,12 @@ func (n *witnessNode) refuseOverrides(status int64) {
 
 func TestAConditionSeesItsBlocksBaseFeeAndIsOtherwiseAPlainCall(t *testing.T) {
 	onEveryClient(t, func(t *testing.T, n *witnessNode) {
-		n.requireConditions(t, []int{whoCalls, oracle, thrifty, gasLeft}, []int{baseFee, shyFee}, []int{pricer, burnt, bothFees})
+		n.requireConditions(t, []int{whoCalls, oracle, thrifty, gasLeft}, []int{baseFee, shyFee}, []int{pricer, burnt, unpriced, bothFees})
+		for _, a := range n.Confirm(t.Context(), n.head, []chain.Query{conditionOn(higherFee)}) {
+			if a.Status != chain.Unknown && !bytes.Equal(a.Data, n.baseFee(t).Bytes()) { // Anvil gives it a value, and geth none.
+				t.Errorf("the higher of the price and the base fee is %x (%s)", a.Data, a.Detail)
+			}
+		}
 	})
 }
 
@@ -79,7 +85,7 @@ func TestAConditionThatNoCallShowsTheBaseFeeHasNoValueAndHoldsNoOther(t *testing
 	n.requireConditions(t, []int{whoCalls, oracle, codeSizes}, []int{baseFee, shyFee}, []int{higherFee, bothFees})
 	for _, status := range []int64{http.StatusBadRequest, http.StatusInternalServerError} {
 		n.refuseOverrides(status)
-		n.requireConditions(t, []int{codeSizes}, nil, []int{baseFee, higherFee, oracle})
+		n.requireConditions(t, []int{codeSizes}, nil, []int{baseFee, higherFee, oracle, whoCalls, unpriced})
 	}
 }
 
@@ -121,10 +127,10 @@ func TestAnEndpointsWayToPayIsLearntBesideChecks(t *testing.T) {
 	})
 }
 
-func TestANodeThatShowsPlainCallsTheBaseFeeNeedsNothingElse(t *testing.T) {
+func TestWithoutOverridesANodeThatShowsPlainCallsTheBaseFeeAnswersWhatAPayerConfirms(t *testing.T) {
 	n := newWitnessNode(t, startAnvil(t))
 	n.refuseOverrides(http.StatusForbidden)
-	n.requireConditions(t, []int{codeSizes}, []int{baseFee}, nil)
+	n.requireConditions(t, []int{codeSizes}, []int{baseFee}, []int{whoCalls, oracle, pricer, unpriced, higherFee})
 }
 
 // Any of the calls may fail, as by stray errors, and a load balancer may give the plain one to a node that shows it the base fee.
@@ -248,6 +254,38 @@ func TestAnotherNodeOfALoadBalancerPassesNoCondition(t *testing.T) {
 	queries := []*chain.Query{new(conditionOn(baseFee))}
 	if answers, _ := r.read(t.Context(), queries, queries, nil); answers[0].Detail != endpoint.BaseFeeUnread {
 		t.Errorf("it gives %+v", answers[0])
+	}
+}
+
+// The endpoint refuses overrides and has no payer, and its newest header is of another block.
+func TestAPlainCallAloneCountsOnlyIfItsBlocksHeaderHasNoBaseFee(t *testing.T) {
+	for name, header := range map[string]struct {
+		reply    string
+		answered bool
+	}{
+		"no base fee":    {`"result":` + blockJSON(0, "[]"), true},
+		"a base fee":     {`"result":` + strings.Replace(blockJSON(0, "[]"), `"baseFeePerGas":"0x0"`, `"baseFeePerGas":"0x32"`, 1), false},
+		"another block":  {`"result":` + blockJSON(1, "[]"), false},
+		"a failed fetch": {`"error":{"code":-32603,"message":"internal error"}`, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startScripted(t, &script{reply: func(call scriptedCall) string {
+				switch {
+				case call.Method == "eth_getBlockByHash":
+					return header.reply
+				case call.Method != "eth_call" || len(call.Params) > 2 || bytes.Contains(call.Params[0], []byte(`"gasPrice"`)):
+					return `"error":{"code":-32602,"message":"too many arguments, want at most 2"}`
+				}
+				return fmt.Sprintf(`"result":"0x%064x"`, 0)
+			}})
+			r := feeReading{Client: c.Client, e: c.remotes[0], at: genesis, head: chain.Head{BlockRef: order.BlockRef{Number: 1, Hash: hashOf(1)}}}
+			queries := []*chain.Query{new(conditionOn(baseFee))}
+			answers, _ := r.read(t.Context(), queries, queries, nil)
+			if a := answers[0]; header.answered && a.Status != chain.Answered || !header.answered && a.Detail != endpoint.BaseFeeUnread {
+				t.Errorf("it gives %+v", a)
+			}
+		})
 	}
 }
 
