@@ -161,3 +161,4 @@ Each has who found it, its cause, its fix and what that cost. The README lists [
 | [135](bug-135-slow-shard-beside-a-recovery.md) | Beside a recovery, a cancellation by prefix left a slow shard out |
 | [136](bug-136-resting-trigger-reads-its-sender.md) | A resting trigger that begins to read its sender makes honest endpoints disagree |
 | [137](bug-137-odd-refusals-of-overrides.md) | Some ways of refusing overrides hold every condition |
+| [138](bug-138-paired-by-a-guess.md) | `adopt` by key can give equal orders each other's transactions |

@@ -45,7 +45,7 @@ On processes the tester's case was then refused, and named the key.
 
 An independent tester, a model, stopped both signers after `resume` had been refused for a keystore's key. The same command then passed, and 5 and 9 of 40 keys traded twice. The leader had taken no report for no stray key.
 A plain `resume` is now refused while no signer is connected. Nothing could be signed then anyway. `TestNoRecoveryEndsWithoutAFlagWhileNoKeystoreIsKnown` failed first, and the tester's case is refused on real processes.
-One signer is enough, so a key that only a stopped signer's keystore has is still overlooked.
+One signer is enough, so a key that only a stopped signer's keystore has is still overlooked. So is one whose signers all run version 4, since they report no keystore. A second tester, a model, showed that with 9 of 40 keys. No fix was tried: only a signer's upgrade could end such a refusal.
 
 ## What is left
 

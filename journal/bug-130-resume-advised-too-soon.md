@@ -29,8 +29,13 @@ so the lane stayed unwatched, and with no funds its fence never ended. The advic
 Another independent tester, a model, followed it to the letter, and 6 to 8 keys traded twice in each of three runs. It said to stop submitting the keys that had run. But an order of the kept state is freed by the replay, which comes earlier.
 The advice and the manual now say to cancel those keys, and that they then read as cancelled though they ran. With that, none of 40 traded twice, in two runs on real processes. Only words changed, so no new test goes with it.
 
+A third tester, a model, then had a slice trade twice in 1 to 4 of 16 TWAPs. The first slice had run from the unwatched lane, so `adopt --in-turn` gave it the second's transaction, before any advice to cancel was shown.
+No match is now `in turn` on a chain with an unwatched lane, and the advice warns at that step too. `TestNoMatchIsInTurnBesideAnUnwatchedLane` fails without that. On real processes, those steps now adopt no slice and `resume` is refused.
+Cancelling first and adopting by hash doubled none of 16. The cost is that a cluster with a retired key must name its slices' keys.
+
 ## What is left
 
 | Part | State | Why | Test |
 |---|---|---|---|
 | Once a key has been retired, every recovery needs `--accept-unwatched`, which also waives any other unwatched lane. | Not tried | The witnesses could show that the lane signed nothing more. But none can show that its word is the last, as in [bug 14](bug-14-resume-lifts-too-much.md#lifting-a-pause-that-the-kept-state-has), and such a lane has no fence. A refusal is the safe error. | `TestOpenBug130AKeyThatWasRetiredBeforeTheKeptStateNeedsNoFlag` |
+| A key that ran from an unwatched lane cannot be adopted, only cancelled. Its exits then fail, and it does not win its `oco` set. | Not tried | Its transaction is not listed. The advice says what to do by hand. | None of its own |

@@ -7,7 +7,7 @@ It replayed both revisions, as the manual says. `adopt --in-turn` gave the trade
 
 **Cause.** The stores kept only a key's highest revision for each call, set and signer. So the slice seemed not to have been due, and its time ruled it out.
 
-**Fix.** They also keep revisions that differ in `not_before`, in `expires_at`, or in having a trigger. No match is `in turn` if the stores know one of its keys in several revisions.
+**Fix.** They also keep its lowest, which is the accepted one if the others got no verdict. No match is `in turn` if the stores know one of its keys in several revisions.
 
 **What failed.** At first I only marked the match as `ambiguous`. On real processes nothing traded twice, but `adopt KEY` then found no transaction for the key, which still seemed not to have been due. Spanning the times mended that.
 
@@ -15,10 +15,13 @@ That fix was too narrow: it doubted only revisions with the same call. A second 
 That slice traded again, and the resized one never ran: 3 of 3 cases, on the last release too. Hence the rule about any second revision.
 
 That tester also found that the span did harm. A slice that was postponed behind another sorted first, so `adopt` by key gave each the other's hash, in 4 of 4 pairs.
-Keys are now paired by their latest times, and by the spans only if those give more transactions a key. Between equal calls with equal outcomes this is still a best guess. Give hashes to be sure.
+Keys are now paired by their latest times, and by the spans only if those give more transactions a key. Between equal calls with equal outcomes this is [still a guess](bug-138-paired-by-a-guess.md).
+
+At first the stores kept an older revision only if its times differed. A third tester, a model, revised only `after` or `max_fee`, and the next slice traded twice again, in 3 of 3 cases.
+Keeping every revision would let a trailing stop fill the recovery's memory, so they keep the lowest and the highest. `TestASliceThatWasReplayedInTwoRevisionsWithOneTimeIsNotInTurn` failed first, and that tester's script passes on real processes.
 
 **Tests.** `TestASliceWhoseRevisionsDifferInTimeIsNotInTurn`, `TestASliceThatWasRevisedToAnotherCallIsNotInTurn` and `TestASliceThatWasPostponedBehindAnotherGetsTheLaterTransaction` failed first.
 
 **On real processes.** Both testers' seven cases were `ambiguous`, were adopted by key, and traded once, with each client. Their controls passed too, and the postponed slices got their own hashes.
 
-**Cost.** If a slice was revised in the lost history, the operator names the keys that ran, where `--in-turn` used to choose.
+**Cost.** If a slice was revised in the lost history, the operator names the keys that ran, where `--in-turn` used to choose. A key that is replayed in several revisions takes twice the memory. A recovery at version 4 keeps the old rule.

@@ -97,6 +97,7 @@ Of the two errors, staying paused moves no money, shows in `status`, and is mend
 | Part | State | Why | Test |
 |---|---|---|---|
 | A pause or a halt is lost if no witness that saw it is left. | No fix is possible | Nothing that is left has the change. A history with it and one without it leave the same disks and the same chain. | `TestOpenBug14APauseThatNoWitnessRemembersComesBack` |
+| A pause, a ceiling or a halt is lost if its only witness returns after `resume`. An independent tester, a model, had 5 of 5 orders trade on such a chain. | Not tried | `resume` would have to wait for every signer, or a shard that is trading would have to take a lost history's word. | `TestOpenBug14AWitnessThatReturnsAfterTheResumeBringsBackItsPause` |
 | A pause that was lifted comes back if no witness that is heard saw it lifted. | No fix is possible | The same | `TestOpenBug14APauseThatWasLiftedAfterEveryWitnessLeftStaysLifted` |
 | A pause that the kept state has stays, though the lost history lifted it. | Tried and failed. No fix is possible that never lifts a pause wrongly. | No witness can show that its word is the last, as told [above](#lifting-a-pause-that-the-kept-state-has). | `TestOpenBug14APauseOfTheKeptStateThatWasLiftedStaysLifted` |
 | A pause that an early witness brought back stays, though a late one saw it lifted, if the kept state or an operator had restrained that lane or chain too. | Tried and undone | Lifting it lifted the kept state's pauses too. Keeping the settings from before the recovery would tell them apart, and was not tried. | `TestOpenBug14ALateWitnessLiftsAPauseBesideAKeptCeiling` |

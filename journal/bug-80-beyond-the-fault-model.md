@@ -111,7 +111,7 @@ On processes with two shards, four exits that ran first showed nothing before th
 Until then such an exit is plainly `confirmed`. The fix had removed the open test of that case, which still fails. A second reader, a model, noticed, and it is back.
 
 **What that broke.** An independent tester, a model, adopted twelve equal slices by key, each `after` the one before. They were paired with their transactions by the alphabet, as in the last release, so `slice-10` now showed an untrue `out_of_turn`.
-A key is now paired behind its prerequisite. `TestEqualOrdersArePairedBehindTheirPrerequisites` failed first, and on real processes all twelve got their own transactions.
+A key is now paired behind its prerequisite. `TestEqualOrdersArePairedBehindTheirPrerequisites` failed first, and on real processes all twelve got their own transactions. Other shapes are [bug 138](bug-138-paired-by-a-guess.md).
 
 ## An adopted entry whose address can send nothing
 
@@ -175,7 +175,6 @@ They now go by the last entry whose time was not disputed, if that is earlier. `
 | An undone exit holds its lane for as long as its entry's lane can mine nothing, for another cause than funds, or until finality if the entry adopted another shard's transaction. The last release sent the exit without its entry, which is worse than this wait. | Tried and undone | Giving up after any 30 s cost sound exits in an outage. | `TestOpenBug80AnUndoneExitBehindABannedAddressHoldsItsLaneForUnderAMinute` |
 | Undone calls that nodes refuse get their no-ops in turn. In the simulation, eight take 40 s, and thirty over a minute. | Not tried | Giving them no-ops together would give up confirmed calls that might still be mined. [Bug 33](bug-33-no-trial-of-its-own.md) has the same conflict. | `TestOpenBug80ReopenedSlotsAreFilledWithinAMinute` |
 | After a reorg of a final no-op, miners that have kept both calls can run an order and its successor. | No fix is possible | Both are signed and public, at different nonces, and can be mined before Kestrel sees the reorg. Only the contract can refuse the second. | `TestOpenBug80AKeyAndItsSuccessorDoNotBothRunInANewFork` |
-| Equal orders that are `after` different prerequisites, and are adopted without hashes, can get each other's transactions, and so an untrue `out_of_turn`. | Not tried | The pairing would have to follow each prerequisite's own transaction, which may be a guess too. | `TestOpenBug80EqualOrdersAfterDifferentPrerequisitesGetTheirOwnTransactions` |
 | A sole endpoint is believed. | No fix is possible | With no second source, a consistent lie is the same to Kestrel as the truth. Only running a node or a light client would tell them apart. | `TestOpenBug80ASoleEndpointsInventedRevertIsNotBelieved` |
 | Wrong clocks are believed by a leader that begins with them, if they drift slowly, or if no chain makes a block. | No fix is possible without a block. The other two were not tried. | A new leader would have to hold every timer until it sees a block. On an idle chain that is two minutes after each election. | `TestOpenBug80ClocksThatAreADayAheadOfTheChainExpireNothing` |
 | A leader whose state has diverged answers until checksums are compared, about a second after that first affects a change. Until then it answers reads from the wrong record. | Tried twice and not kept | Both attempts are told below. Each makes every answer wait for followers. | `TestOpenBug80ADivergedLeaderGivesNoAnswerToAChange`, `TestOpenBug80ADivergedLeaderGivesNoAnswerToARead` |

@@ -52,7 +52,7 @@ const outsideAdvice = "If the stores' disks may have been rolled back, run `kest
 const unwatchedAdvice = "Some lanes are unwatched, so `kestrel recover resume` is refused: their lost transactions may not be listed, or may still be mined. " +
 	"If a key or chain that the lost history may have used is missing from the configuration, put it back, with funds for its fence, and ask again. " +
 	"Leave out a key that was retired before the kept state and not used since. For any other lane that stays unwatched, find on the chain which keys ran from its address, " +
-	"and cancel each of them, or they run again. They then read as cancelled, though they ran. Then check the modes and ceilings in `kestrel lanes`, and run `kestrel recover resume --accept-unwatched`."
+	"and cancel each of them, or they run again. They then read as cancelled, though they ran: cancel the rest of their `oco` sets too, and place their exits anew. Then check the modes and ceilings in `kestrel lanes`, and run `kestrel recover resume --accept-unwatched`."
 
 func hasUnwatched(view *wire.Recovery) bool {
 	return slices.ContainsFunc(view.Lanes, func(ln wire.LaneRecovery) bool { return ln.Unwatched != "" })
@@ -122,6 +122,8 @@ func (s *server) answerStep(x *exchange, take func(*exchange, wire.Recover) ([]*
 	switch {
 	case next == wire.StepAdopt && len(all.Shards) == 0:
 		all.Advice = outsideAdvice
+	case next == wire.StepAdopt && slices.ContainsFunc(views, hasUnwatched):
+		all.Advice += " Some lanes are unwatched, so their transactions may not be listed. Adopt no key that ran from one of those: cancel it."
 	case next == wire.StepResume && slices.ContainsFunc(views, hasUnwatched):
 		all.Advice = unwatchedAdvice
 	}

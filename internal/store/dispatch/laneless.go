@@ -93,6 +93,16 @@ func (l *Leader) storedLanes() (ids []order.LaneID) {
 	return slices.Compact(ids)
 }
 
+// doubtTurns takes back each match by turns on a chain with an unwatched lane, since an earlier key may have run there, unlisted.
+func doubtTurns(view *wire.Recovery) {
+	for i := range view.Suggestions {
+		s := &view.Suggestions[i]
+		s.InTurn = s.InTurn && !slices.ContainsFunc(view.Lanes, func(ln wire.LaneRecovery) bool {
+			return ln.Unwatched != "" && ln.Lane.ChainID == s.Slot.Lane.ChainID
+		})
+	}
+}
+
 // barLaneless keeps a step from ending the recovery past such a lane, or while one could not be seen, and returns why.
 func (l *Leader) barLaneless(step *wire.Recover) (refused string) {
 	if !step.Resume || step.AcceptUnwatched || !l.ledger.Recovering() {

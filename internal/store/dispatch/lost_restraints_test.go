@@ -271,3 +271,12 @@ func TestAPauseOfTheKeptStateOutlastsAWitnessThatMissedItsReturn(t *testing.T) {
 		t.Errorf("the lane is %s", mode)
 	}
 }
+
+func TestOpenBug14AWitnessThatReturnsAfterTheResumeBringsBackItsPause(t *testing.T) {
+	knownbug.Expect(t, 14)
+	s := startedShard(t)
+	s.wentBack(t, wire.Commit{TermID: 9, Index: 800})
+	s.ledger.Apply(s.ledger.Applied()+1, &ledger.Command{Ops: []ledger.Op{{Recover: &wire.Recover{Resume: true, AcceptUnwatched: true}}}})
+	s.hearLate(t, 900, wire.Restraint{Lane: lane, Mode: order.Paused})
+	s.expectSettings(t, order.Paused, 0)
+}

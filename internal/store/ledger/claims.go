@@ -23,21 +23,25 @@ func callOf(spec *order.Spec) chainCall {
 	return chainCall{spec.ChainID, spec.Call.Digest(), spec.Append != nil}
 }
 
-// sameTimes reports whether two specs may run at the same times, as far as a block's time could tell.
-func sameTimes(a, b *order.Spec) bool {
-	return a.NotBefore == b.NotBefore && a.ExpiresAt == b.ExpiresAt && (a.Trigger == nil) == (b.Trigger == nil)
-}
-
-// addClaim keeps a key's highest revision for each call, oco set, signer and time to run.
+// addClaim keeps a key's highest revision for each call, oco set and signer. From version 5 it keeps the lowest too,
+// which is the one that was accepted if the others got no verdict.
 func (l *Ledger) addClaim(spec *order.Spec) {
 	r := &l.recovery
 	fresh, claims := claim{spec, callOf(spec)}, r.claims[spec.Key]
-	i := slices.IndexFunc(claims, func(c claim) bool {
+	var kept []uint64
+	alike := func(c claim) bool {
 		sameSigner := c.Signer == spec.Signer || c.Signer != nil && spec.Signer != nil && *c.Signer == *spec.Signer
-		return c.call == fresh.call && c.OCO == spec.OCO && (sameSigner && sameTimes(c.Spec, spec) || l.version < 5)
-	})
+		return c.call == fresh.call && c.OCO == spec.OCO && (sameSigner || l.version < 5)
+	}
+	for _, c := range claims {
+		if alike(c) {
+			kept = append(kept, c.Revision)
+		}
+	}
+	all := slices.Sorted(slices.Values(append(kept, spec.Revision)))
+	i := slices.IndexFunc(claims, func(c claim) bool { return alike(c) && !l.keepsRevision(c.Revision, all) })
 	switch {
-	case i >= 0 && claims[i].Revision >= spec.Revision:
+	case slices.Contains(kept, spec.Revision) || !l.keepsRevision(spec.Revision, all):
 		return
 	case l.claimMemory() > maxClaimBytes:
 		r.Overflowed = true
@@ -48,6 +52,10 @@ func (l *Ledger) addClaim(spec *order.Spec) {
 	}
 	r.claims[spec.Key], r.unsaved[spec.Key] = append(claims, fresh), struct{}{}
 	r.count(spec, 1)
+}
+
+func (l *Ledger) keepsRevision(revision uint64, sorted []uint64) bool {
+	return revision == sorted[len(sorted)-1] || l.version >= 5 && revision == sorted[0]
 }
 
 func (r *recovery) count(spec *order.Spec, times int) {

@@ -223,11 +223,36 @@ func TestEqualOrdersArePairedBehindTheirPrerequisites(t *testing.T) {
 }
 
 // The wrong transaction is from before its key's prerequisite, so that key would show out_of_turn.
-func TestOpenBug80EqualOrdersAfterDifferentPrerequisitesGetTheirOwnTransactions(t *testing.T) {
-	knownbug.Expect(t, 80)
+func TestOpenBug138EqualOrdersAfterDifferentPrerequisitesGetTheirOwnTransactions(t *testing.T) {
+	knownbug.Expect(t, 138)
 	run(t, func(r *rig) {
 		if !r.pairedInTheOrderMined(spec("{a}first"), sliceAfter("{a}z", "{a}first"), spec("{a}second"), sliceAfter("{a}y", "{a}second")) {
 			r.Errorf("they were paired by the alphabet")
 		}
 	})
+}
+
+// Its first revision may have been in force, and have kept it from running.
+func TestASliceThatWasReplayedInTwoRevisionsWithOneTimeIsNotInTurn(t *testing.T) {
+	for _, replayed := range [][]uint64{{1, 0}, {0, 1}, {2, 1, 0, 3}} {
+		run(t, func(r *rig) {
+			r.restore()
+			second := spec("second", calling(spec("slice")))
+			second.NotBefore = r.now.Add(time.Minute)
+			for _, revision := range replayed {
+				first := spec("first", calling(second))
+				if first.Revision, first.NotBefore = revision, r.now; revision == 0 {
+					first.MinBlock = 1 << 20
+				}
+				r.submit(first, wire.Recovering)
+			}
+			r.submit(second, wire.Recovering)
+			b := r.block(r.Chain(1).Cursor.Number+1, outsideTx(laneA, r.lane(laneA).Mined, second.Call))
+			b.Time = uint64(second.NotBefore.Std().Unix())
+			r.observe(wire.Observation{Blocks: []wire.Block{b}})
+			if page, _ := r.Suggest(&wire.ListOutside{Limit: 100}); page[0].InTurn {
+				r.Errorf("after revisions %v: %+v", replayed, page[0])
+			}
+		})
+	}
 }
