@@ -33,6 +33,9 @@ A third tester, a model, then had a slice trade twice in 1 to 4 of 16 TWAPs. The
 No match is now `in turn` on a chain with an unwatched lane, and the advice warns at that step too. `TestNoMatchIsInTurnBesideAnUnwatchedLane` fails without that. On real processes, those steps now adopt no slice and `resume` is refused.
 Cancelling first and adopting by hash doubled none of 16. The cost is that a cluster with a retired key must name its slices' keys.
 
+A fourth tester, a model, got `in turn` back by stopping the signers, or by adopting before a key that had been put back had started its lane. Up to 5 of 24 slices traded twice. Both states now count as unwatched for that purpose.
+The test's two new cases failed first, and the tester's three runs doubled none of 24 each. In one of them no slice happened to be exposed.
+
 ## What is left
 
 | Part | State | Why | Test |

@@ -1,4 +1,4 @@
-# Bug 133: a replayed revision hid the time of the one that ran
+# Bug 133 (open in part): a replayed revision hid the time of the one that ran
 
 **Found by** an independent tester, a model, who was trying the fix of [bug 127](bug-127-replay-hid-a-revision.md).
 
@@ -24,4 +24,13 @@ Keeping every revision would let a trailing stop fill the recovery's memory, so 
 
 **On real processes.** Both testers' seven cases were `ambiguous`, were adopted by key, and traded once, with each client. Their controls passed too, and the postponed slices got their own hashes.
 
-**Cost.** If a slice was revised in the lost history, the operator names the keys that ran, where `--in-turn` used to choose. A key that is replayed in several revisions takes twice the memory. A recovery at version 4 keeps the old rule.
+**Cost.** If a slice was revised in the lost history, the operator names the keys that ran, where `--in-turn` used to choose. A key that is replayed in several revisions takes twice the memory.
+
+## What is left
+
+A fourth tester, a model, found both.
+
+| Part | State | Why |
+|---|---|---|
+| A replay that is heard at version 4 loses its older revisions, and still counts after `kestrel upgrade`. 4 of 4 revised slices traded twice. Upgrading first doubled none, and so did sending those revisions again. | Not tried | What an entry does at version 4 cannot change. The raise could mark the recovery as one that matches nothing in turn, but there was no time to test a new field of the ledger. `TestOpenBug133ASliceThatWasReplayedInTwoRevisionsAtVersion4IsNotInTurn` |
+| With two revisions that got no verdict, the times of the earlier one are dropped. If it was the one that ran, the key needs its hash, or gets another slice's. Nothing runs twice. | Kept | It is the price of the bound on memory, and the last release does the same. It counts under [bug 138](bug-138-paired-by-a-guess.md). |

@@ -93,13 +93,18 @@ func (l *Leader) storedLanes() (ids []order.LaneID) {
 	return slices.Compact(ids)
 }
 
-// doubtTurns takes back each match by turns on a chain with an unwatched lane, since an earlier key may have run there, unlisted.
-func doubtTurns(view *wire.Recovery) {
+// doubtTurns takes back each match by turns on a chain where an earlier key may have run unlisted: from a lane that is unwatched,
+// from one that has not started and so may prove to be, or from a key that only a keystore could tell of.
+func (l *Leader) doubtTurns(view *wire.Recovery) {
+	blind, unlisted := l.ledger.Recovering() && !l.knowsAKeystore(), map[uint64]bool{}
+	for _, ln := range view.Lanes {
+		if known := l.lanes[ln.Lane]; ln.Unwatched != "" || known == nil || !known.state.Started {
+			unlisted[ln.Lane.ChainID] = true
+		}
+	}
 	for i := range view.Suggestions {
 		s := &view.Suggestions[i]
-		s.InTurn = s.InTurn && !slices.ContainsFunc(view.Lanes, func(ln wire.LaneRecovery) bool {
-			return ln.Unwatched != "" && ln.Lane.ChainID == s.Slot.Lane.ChainID
-		})
+		s.InTurn = s.InTurn && !blind && !unlisted[s.Slot.Lane.ChainID]
 	}
 }
 

@@ -62,10 +62,24 @@ func TestNoRecoveryEndsWithoutAFlagWhileNoKeystoreIsKnown(t *testing.T) {
 
 // The first slice may have run from that lane, unlisted. The transaction is then the second's, which would run again.
 func TestNoMatchIsInTurnBesideAnUnwatchedLane(t *testing.T) {
-	for _, unlisted := range [][]common.Address{nil, {{0xee}}} {
+	stray := common.Address{0xee}
+	keystore := func(s *shard, unlisted ...common.Address) {
+		s.report(node{s.signer, &wire.Configuration{Placement: wire.Placement{Shards: 1}, Unlisted: unlisted}})
+	}
+	for name, prepare := range map[string]func(*shard){
+		"none":                 func(s *shard) { keystore(s) },
+		"a keystore's key":     func(s *shard) { keystore(s, stray) },
+		"no keystore is known": func(*shard) {},
+		"a lane has not started": func(s *shard) {
+			s.otherLanes = []order.LaneID{{ChainID: 1, Signer: stray}}
+			s.ledger.Apply(s.ledger.Applied()+1, &ledger.Command{Ops: []ledger.Op{{AddLanes: s.otherLanes}}})
+			s.wentBack(t, wire.Commit{TermID: 9, Index: 900})
+			keystore(s)
+		},
+	} {
 		s := startedShard(t)
 		s.wentBack(t, wire.Commit{TermID: 9, Index: 900})
-		s.report(node{s.signer, &wire.Configuration{Placement: wire.Placement{Shards: 1}, Unlisted: unlisted}})
+		prepare(s)
 		tx := wire.OutsideTx{Hash: common.Hash{0xee}, Call: order.Call{To: common.Address{2}}}
 		ran := block(3, wire.Receipt{Signer: lane.Signer, Hash: tx.Hash, Tx: tx.Summary(lane.Signer)})
 		ran.Time = 100
@@ -77,8 +91,8 @@ func TestNoMatchIsInTurnBesideAnUnwatchedLane(t *testing.T) {
 			{Observation: &wire.Observation{ChainID: 1, Epoch: s.ledger.Chain(1).Epoch, Blocks: []wire.Block{ran}}},
 		}})
 		got := s.answer(t, wire.Request{Recover: &wire.Recover{List: &wire.ListOutside{}}}).Recovery.Suggestions
-		if len(got) != 1 || got[0].InTurn != (unlisted == nil) {
-			t.Errorf("with the keys %v unlisted: %+v", unlisted, got)
+		if len(got) != 1 || got[0].InTurn != (name == "none") {
+			t.Errorf("%s: %+v", name, got)
 		}
 	}
 }

@@ -58,7 +58,7 @@ func (l *Leader) stepRecovery(s *session, r *wire.Request) {
 		view.Lanes = append(view.Lanes, l.laneless()...)
 		if list := r.Recover.List; list != nil {
 			view.Suggestions, view.More = l.ledger.Suggest(list)
-			doubtTurns(view)
+			l.doubtTurns(view)
 			view.Elsewhere = l.ledger.SuggestElsewhere()
 		}
 		s.reply(r, &wire.Reply{Recovery: view})

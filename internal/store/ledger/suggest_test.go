@@ -232,27 +232,37 @@ func TestOpenBug138EqualOrdersAfterDifferentPrerequisitesGetTheirOwnTransactions
 	})
 }
 
-// Its first revision may have been in force, and have kept it from running.
+// twoRevisionsAreNotInTurn replays a slice whose first revision may have been in force, and have kept it from running.
+func (r *rig) twoRevisionsAreNotInTurn(replayed ...uint64) {
+	r.restore()
+	second := spec("second", calling(spec("slice")))
+	second.NotBefore = r.now.Add(time.Minute)
+	for _, revision := range replayed {
+		first := spec("first", calling(second))
+		if first.Revision, first.NotBefore = revision, r.now; revision == 0 {
+			first.MinBlock = 1 << 20
+		}
+		r.submit(first, wire.Recovering)
+	}
+	r.submit(second, wire.Recovering)
+	if r.Version() < 5 {
+		r.do(ledger.Op{Raise: 5})
+	}
+	b := r.block(r.Chain(1).Cursor.Number+1, outsideTx(laneA, r.lane(laneA).Mined, second.Call))
+	b.Time = uint64(second.NotBefore.Std().Unix())
+	r.observe(wire.Observation{Blocks: []wire.Block{b}})
+	if page, _ := r.Suggest(&wire.ListOutside{Limit: 100}); page[0].InTurn {
+		r.Errorf("after revisions %v: %+v", replayed, page[0])
+	}
+}
+
 func TestASliceThatWasReplayedInTwoRevisionsWithOneTimeIsNotInTurn(t *testing.T) {
 	for _, replayed := range [][]uint64{{1, 0}, {0, 1}, {2, 1, 0, 3}} {
-		run(t, func(r *rig) {
-			r.restore()
-			second := spec("second", calling(spec("slice")))
-			second.NotBefore = r.now.Add(time.Minute)
-			for _, revision := range replayed {
-				first := spec("first", calling(second))
-				if first.Revision, first.NotBefore = revision, r.now; revision == 0 {
-					first.MinBlock = 1 << 20
-				}
-				r.submit(first, wire.Recovering)
-			}
-			r.submit(second, wire.Recovering)
-			b := r.block(r.Chain(1).Cursor.Number+1, outsideTx(laneA, r.lane(laneA).Mined, second.Call))
-			b.Time = uint64(second.NotBefore.Std().Unix())
-			r.observe(wire.Observation{Blocks: []wire.Block{b}})
-			if page, _ := r.Suggest(&wire.ListOutside{Limit: 100}); page[0].InTurn {
-				r.Errorf("after revisions %v: %+v", replayed, page[0])
-			}
-		})
+		run(t, func(r *rig) { r.twoRevisionsAreNotInTurn(replayed...) })
 	}
+}
+
+func TestOpenBug133ASliceThatWasReplayedInTwoRevisionsAtVersion4IsNotInTurn(t *testing.T) {
+	knownbug.Expect(t, 133)
+	runAt(t, 4, func(r *rig) { r.twoRevisionsAreNotInTurn(1, 0) })
 }
