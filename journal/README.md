@@ -162,3 +162,6 @@ Each has who found it, its cause, its fix and what that cost. The README lists [
 | [136](bug-136-resting-trigger-reads-its-sender.md) | A resting trigger that begins to read its sender makes honest endpoints disagree |
 | [137](bug-137-odd-refusals-of-overrides.md) | Some ways of refusing overrides hold every condition |
 | [138](bug-138-paired-by-a-guess.md) | `adopt` by key can give equal orders each other's transactions |
+| [139](bug-139-exclusive-behind-a-noop.md) | An exclusive order is signed behind a no-op or a revert that a reorg turns into a trade |
+| [140](bug-140-triggers-use-up-the-quota.md) | Resting triggers that want more than the quota stop all signing |
+| [141](bug-141-late-by-chance.md) | Endpoints with a tail of latency fill the quarantine of slow orders |

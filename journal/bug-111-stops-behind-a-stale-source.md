@@ -52,3 +52,5 @@ Only a failed check kept it up, and orders whose cross-checks are pending give w
 `TestTheWarningOfASourceStandsWhileItsOrdersGiveWay` failed first. On real processes it then lapsed in none of 10 runs.
 
 My first guess was that a check which decided nothing had made an order forget its wait. A trace showed that this was not the cause here, but it did happen in `TestACheckThatDecidesNothingDoesNotEndTheWarningOfASource`, and is fixed too.
+
+Another independent tester, a model, then froze a source under 200 and 400 orders, with and without a rate limit, and saw no lapse.

@@ -158,7 +158,7 @@ An answer now says whether a quorum of endpoints ran both calls with overrides a
 I did not take any one priced call as proof: a payer's call is priced too, so a loss of overrides would have cost sound calls that read the base fee.
 
 `TestCallsWhoseConditionHasNoValueAreGivenUpOnlyIfTheEndpointsWork` failed first. `TestAConditionIsValuelessOnlyWhileOverridesAreServed` and `TestAConditionIsValuelessOnlyOnTheWordOfAQuorum` guard the fix's own risks.
-On real processes the gap now lasts 24 to 25 s, with 3 calls, with 20, and with dropped calls. No tester has tried this fix.
+On real processes the gap now lasts 24 to 25 s, with 3 calls, with 20, and with dropped calls. Another independent tester, a model, then measured 24.5 s with dropped calls.
 
 **Cost.** The release took 0.7 s, since it read the view as false. Where too few endpoints serve overrides, such a lane still waits, as in bug 32.
 Endpoints that silently ignore overrides, on a chain where address zero has funds, make a view of the base fee look like one of the price, so its blocked call is given up. That is reasoned, and was not run.
@@ -174,7 +174,7 @@ An endpoint that has lately met its rate limit is not timed. That and two other 
 **An honest endpoint was called wrong.** A resting trigger saw the base fee as its price by overrides, and twice that by a payer, so a guard on `tx.gasprice` could give two values. A payer's lone call now pays just the base fee.
 If the endpoint has not given that block's header, the whole proof is made. The senders still differ, which is [bug 136](bug-136-resting-trigger-reads-its-sender.md).
 
-**Tests.** `TestAPayerStandsInWhileRequestsWithOverridesHang` and `TestARestingTriggerSeesTheSamePriceWhoeverPays` failed first. No independent tester has tried these two fixes.
+**Tests.** `TestAPayerStandsInWhileRequestsWithOverridesHang` and `TestARestingTriggerSeesTheSamePriceWhoeverPays` failed first. Another independent tester, a model, tried these two fixes and broke neither, but found [bug 140](bug-140-triggers-use-up-the-quota.md), which is older.
 
 | On real processes | Before | Now |
 |---|---|---|
@@ -196,6 +196,7 @@ My first version counted only the sleepers. Where the checks were slow enough, n
 In ten runs on real processes, seven signed every later order within 13 s, and within 0.7 s at the median. One took 28 s, and two had signed almost nothing after 42 s: see below. Of eight more, seven took up to 12 s and one 30 s, and with an ordinary view in its place they took up to 11 s. With no limit and 2,000 such orders, the longest wait fell from 12 to 19 s to 0.5 s.
 
 **Cost.** An order whose condition has no value for a while can be tried again up to a minute after that ends, if many others wait too.
+Another independent tester, a model, met this: beside 60 orders that never have a value, sound ones waited 7 and 30 s after endpoints served overrides again, where they had waited 0.9 s before the fix. By reading, the one that is tried for all can be one that never gets a value.
 
 ## What is left
 

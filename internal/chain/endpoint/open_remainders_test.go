@@ -9,6 +9,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/executor/check"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
+	"github.com/kestrel-perps/kestrel/internal/node/config"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -82,4 +83,28 @@ func firstChecks(orders int) int {
 		sizing.Add(&plan, common.Address{1}, item, false)
 	}
 	return len(plan.Queries)
+}
+
+// Sixty resting triggers are read in each block of 250 ms, of a quota of 200 calls a second. Their reads wait for no turn.
+func TestOpenBug140RestingTriggersLeaveChecksAShareOfAQuota(t *testing.T) {
+	knownbug.Expect(t, 140)
+	const triggers, quota, blocksPerSecond = 60, 200, 4
+	r := newRig(t, &node{trip: ms})
+	b, maxCheckAge := &r.all[0].Budget, config.DefaultTuning().MaxCheckAge
+	for second := range 20 {
+		room, turns := quota, 0
+		for range blocksPerSecond {
+			taken := min(triggers, room)
+			b.Took(taken, false, taken < triggers, 0, r.now)
+			room -= taken
+			for range time.Second / blocksPerSecond / ms {
+				if r.pass(ms); b.checkWait(r.now) < maxCheckAge {
+					turns++
+				}
+			}
+		}
+		if turns == 0 {
+			t.Fatalf("in second %d, no check could have had its turn within max_check_age", second)
+		}
+	}
 }

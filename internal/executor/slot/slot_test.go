@@ -39,6 +39,8 @@ type rig struct {
 	minedAt time.Duration
 	// stall is what the stores keep.
 	stall wire.Stall
+	// together has a block's decisions all taken before any is signed.
+	together bool
 }
 
 func newRig(blockTime time.Duration) *rig {
@@ -93,8 +95,15 @@ func (r *rig) block() {
 	}
 	view := r.View
 	view.Hint = r.hint
-	for _, s := range r.slots {
-		switch action, o := Decide(s, &r.line, &view), *s.Order; action.Verb {
+	var decided []Action
+	for i := 0; r.together && i < len(r.slots); i++ {
+		decided = append(decided, Decide(r.slots[i], &r.line, &view))
+	}
+	for i, s := range r.slots {
+		if !r.together {
+			decided = append(decided, Decide(s, &r.line, &view))
+		}
+		switch action, o := decided[i], *s.Order; action.Verb {
 		case Replace:
 			r.sign(s, o, order.FeeBump, action.Fees)
 		case Cancel:

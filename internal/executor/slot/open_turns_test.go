@@ -1,0 +1,65 @@
+package slot
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+// undonePairs plays a line that a reorg has undone: pairs of a call of one tag whose precondition is now false, and a sound call.
+// fails says whether the former's failed check counts at the next block. If chained, each sound call needs the one before it.
+func (r *rig) undonePairs(pairs int, chained bool, fails func(*rig, order.Nonce) bool) (lost int) {
+	for range 2 * pairs {
+		r.open(order.Spec{})
+	}
+	all := r.slots
+	r.takes = func(o *order.Order) bool { return isNoop(o) || all[o.Nonce].Sent }
+	for len(r.slots) > 0 && r.Now < 2*promise {
+		for _, s := range r.slots {
+			sound, waits := s.Order.Nonce%2 == 1, s.Order.Nonce >= r.Mined+2
+			switch {
+			case isNoop(s.Order):
+			case sound && (!chained || !waits):
+				s.Sent, s.Barred = true, nil
+			case !sound && fails(r, s.Order.Nonce):
+				s.Sent, s.Lapsed = false, &order.Failure{Reason: order.PreconditionFailed}
+			case waits:
+				s.Sent, s.AwaitedTag, s.Barred = false, true, &order.Failure{Reason: order.Unincludable}
+			default:
+				s.Sent = false
+			}
+		}
+		r.block()
+	}
+	for _, s := range all {
+		if s.Order.Nonce%2 == 1 && isNoop(s.Order) {
+			lost++
+		}
+	}
+	return lost
+}
+
+// The failed checks count when they did on real processes: the first a block late, and the second in the block after it.
+func TestOpenBug132ThreePairsAreClearedWithinThePromiseWithSlowBlocks(t *testing.T) {
+	knownbug.Expect(t, 132)
+	r := newRig(slow)
+	r.together = true
+	r.undonePairs(3, false, func(r *rig, nonce order.Nonce) bool {
+		return r.Now >= slow && nonce == r.Mined || r.Now >= 2*slow && nonce == 2
+	})
+	if r.minedAt > promise || len(r.slots) > 0 {
+		t.Errorf("the last was mined after %s, and %d are left", r.minedAt, len(r.slots))
+	}
+}
+
+// Each pair takes two blocks, so all would be mined within the promise.
+func TestOpenBug132AnotherTagsNoopsCostNoSoundCallThatIsInTime(t *testing.T) {
+	knownbug.Expect(t, 132)
+	r := newRig(2 * time.Second)
+	lost := r.undonePairs(14, true, func(r *rig, nonce order.Nonce) bool { return nonce == r.Mined })
+	if lost > 0 || r.minedAt > promise {
+		t.Errorf("%d sound calls were given up, and the line was gone after %s", lost, r.minedAt)
+	}
+}
