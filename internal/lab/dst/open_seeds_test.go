@@ -40,6 +40,31 @@ func TestOpenBug87Seed40002211OfFullChainsPasses(t *testing.T) {
 	playFullSeed(t, 40002211)
 }
 
+func TestOpenBug87Seed50003778OfFullChainsPasses(t *testing.T) {
+	knownbug.Expect(t, 87)
+	playFullSeed(t, 50003778)
+}
+
+func TestOpenBug87Seed50003869OfFullChainsPasses(t *testing.T) {
+	knownbug.Expect(t, 87)
+	playFullSeed(t, 50003869)
+}
+
+func TestOpenBug87Seed50003908OfFullChainsPasses(t *testing.T) {
+	knownbug.Expect(t, 87)
+	playFullSeed(t, 50003908)
+}
+
+func TestOpenBug87Seed50004199OfFullChainsPasses(t *testing.T) {
+	knownbug.Expect(t, 87)
+	playFullSeed(t, 50004199)
+}
+
+func TestOpenBug87Seed50005953OfFullChainsPasses(t *testing.T) {
+	knownbug.Expect(t, 87)
+	playFullSeed(t, 50005953)
+}
+
 func playFullSeed(t *testing.T, seed uint64) {
 	t.Helper()
 	defer func(full, slow float64) { *fullShare, *slowShare = full, slow }(*fullShare, *slowShare)
