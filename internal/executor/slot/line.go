@@ -24,10 +24,6 @@ type Line struct {
 	passes         int
 	// clearing is the time for which only no-ops have moved the lane. It uses up the promise, but is held against no call.
 	clearing time.Duration
-	// turns counts the blocks that have ended a first slot's turn, whatever came behind it. Those up to turnsForgiven count against no slot.
-	turns, turnsForgiven uint64
-	// afterTurn means that such a block was the last to move the lane.
-	afterTurn bool
 	// previous is the last slot that was mined, if that is known. Those from noopsFrom up to it had no-ops.
 	previous  *order.Order
 	noopsFrom order.Nonce
@@ -74,7 +70,7 @@ func (l *Line) Take(s *Slot, o *order.Order, v *View) bool {
 	attempt := attemptToSend(o)
 	switch {
 	case s.Order == nil:
-		if s.signedAt, s.lost, s.turns = v.Now, l.lost, l.turns; l.first != nil && attempt.Checked.Number > l.cursor {
+		if s.signedAt, s.lost = v.Now, l.lost; l.first != nil && attempt.Checked.Number > l.cursor {
 			l.early = append(l.early, s)
 		}
 	case s.Attempt.Hash == attempt.Hash:
@@ -82,7 +78,7 @@ func (l *Line) Take(s *Slot, o *order.Order, v *View) bool {
 		return false
 	}
 	passes, bump := l.passes+int(int64(attempt.Checked.Number-v.Cursor)), attempt.Kind == order.FeeBump
-	*s = Slot{Order: o, Attempt: attempt, Gas: attempt.Fees.Gas, AnsweredAt: s.AnsweredAt, signedAt: s.signedAt, lost: s.lost, turns: s.turns, passes: passes, raised: s.raised, raisedAt: s.raisedAt,
+	*s = Slot{Order: o, Attempt: attempt, Gas: attempt.Fees.Gas, AnsweredAt: s.AnsweredAt, signedAt: s.signedAt, lost: s.lost, passes: passes, raised: s.raised, raisedAt: s.raisedAt,
 		Suspect: s.Suspect && bump, Ignored: s.Ignored && bump, Hangs: s.Hangs && bump, AwaitedTag: s.AwaitedTag, refusals: refusals{inARow: s.refusals.inARow}}
 	if late := attempt.At.Sub(o.Attempts[0].At) >= patience-time.Second; !s.raised && late && attempt.Fees.Tip/2 >= v.tipAt(o) {
 		s.raised, s.raisedAt = true, v.Now
@@ -213,9 +209,6 @@ func (l *Line) Follow(first *Slot, v *View) (leftOut, slow bool) {
 // move takes a new first slot, and reports whether the block that moved the lane is to be judged for it too. It is if that block only cleared a gap.
 func (l *Line) move(first *Slot, v *View) bool {
 	before := l.front
-	if l.afterTurn = first != nil && before.tookATurn() && first.Order.Nonce > before.first.Order.Nonce; l.afterTurn {
-		l.turns++
-	}
 	// The block that took the last slot could have taken this one too. One that took it for a small raise wanted that.
 	if first != nil && before.first != nil && before.first.Order == l.previous && l.passedOver(v) && l.raises(before.first) <= trialRaises && !v.full() {
 		l.learnFloor(l.previous, first, v)
@@ -227,15 +220,6 @@ func (l *Line) move(first *Slot, v *View) bool {
 	}
 	l.cursor, l.at = before.cursor, before.at
 	return true
-}
-
-// tookATurn reports whether the first slot has got a no-op because its check failed.
-func (f *front) tookATurn() bool {
-	if f.first == nil || f.first.isCall() || f.first.Order.Failure == nil {
-		return false
-	}
-	why := f.first.Order.Failure.Reason
-	return why == order.PreconditionFailed || why == order.SimulationReverted || why == order.Unincludable && f.first.AwaitedTag
 }
 
 // passedOver reports whether this holder has seen the first slot left out for a round, with no excuse but perhaps its tip.
@@ -269,7 +253,7 @@ func (l *Line) count(blocks uint64, open time.Duration, moved bool, v *View) {
 	case l.Standing == Skipped:
 		l.skips, l.lost = l.skips+int(blocks), l.lost+open
 	case l.Standing >= PricedOut:
-		l.forgiven, l.turnsForgiven, l.clearing, l.suspected, l.skips, l.seenPasses = l.lost, l.turns, 0, 0, 0, 0
+		l.forgiven, l.clearing, l.suspected, l.skips, l.seenPasses = l.lost, 0, 0, 0, 0
 	}
 	l.resumed = false
 }

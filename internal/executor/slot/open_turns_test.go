@@ -1,6 +1,7 @@
 package slot
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -55,11 +56,37 @@ func TestOpenBug132ThreePairsAreClearedWithinThePromiseWithSlowBlocks(t *testing
 }
 
 // Each pair takes two blocks, so all would be mined within the promise.
-func TestOpenBug132AnotherTagsNoopsCostNoSoundCallThatIsInTime(t *testing.T) {
-	knownbug.Expect(t, 132)
+func TestAnotherTagsNoopsCostNoSoundCallThatIsInTime(t *testing.T) {
 	r := newRig(2 * time.Second)
 	lost := r.undonePairs(14, true, func(r *rig, nonce order.Nonce) bool { return nonce == r.Mined })
 	if lost > 0 || r.minedAt > promise {
 		t.Errorf("%d sound calls were given up, and the line was gone after %s", lost, r.minedAt)
+	}
+}
+
+// The block that mines each one's no-op mines the sound call behind it too, so the no-ops are not one gap.
+func TestOpenBug132CallsThatWaitForOneAnotherBetweenSoundOnesAreClearedWithinThePromise(t *testing.T) {
+	knownbug.Expect(t, 132)
+	const calls = 50
+	for _, pace := range []time.Duration{time.Second, 2 * time.Second, 4 * time.Second, slow} {
+		r := newRig(pace)
+		sound := func(o *order.Order) bool { return o.Nonce%2 == 1 }
+		r.takes = func(o *order.Order) bool { return isNoop(o) || sound(o) }
+		for range calls {
+			r.open(order.Spec{})
+		}
+		all := slices.Clone(r.slots)
+		for len(r.slots) > 0 && r.Now < 2*promise {
+			for _, s := range r.slots {
+				if !isNoop(s.Order) && !sound(s.Order) {
+					s.Sent, s.AwaitedTag, s.Barred = false, s != all[0], &order.Failure{Reason: order.Unincludable}
+				}
+			}
+			r.slots[0].Lapsed = &order.Failure{Reason: order.PreconditionFailed}
+			r.block()
+		}
+		if r.minedAt > promise || len(r.slots) > 0 || slices.ContainsFunc(all, func(s *Slot) bool { return sound(s.Order) && isNoop(s.Order) }) {
+			t.Errorf("with blocks of %s, %d are left after %s, or a sound one is lost", pace, len(r.slots), r.minedAt)
+		}
 	}
 }

@@ -38,15 +38,11 @@ func (l *Line) overdue(s *Slot, v *View) bool {
 // waited returns how much of its patience a call has used. Calls that wait for one another come to their no-ops in turn,
 // so the blocks that mine those count too, or a line of them would outlast the promise.
 func (l *Line) waited(s *Slot, v *View) time.Duration {
-	if !s.AwaitedTag {
+	if s == l.first || !s.AwaitedTag {
 		return l.blocked(s, v)
 	}
-	turns := l.turns - max(s.turns, l.turnsForgiven)
-	if s == l.first {
-		return min(l.blocked(s, v)+v.blockTimes(turns), v.Now-s.signedAt)
-	}
-	waited := l.blocked(s, v) + max(l.clearing, v.blockTimes(turns))
-	if l.first.AwaitedTag && (l.afterTurn && l.skips > 0 || l.behindNoop()) { // The first turn's two blocks may be uncounted, and a turn comes only in every other block.
+	waited := l.blocked(s, v) + l.clearing
+	if l.first.AwaitedTag && l.behindNoop() { // The first turn's two blocks may be uncounted, and a turn comes only in every other block.
 		waited += v.blockTimes(3)
 	}
 	return min(waited, v.Now-s.signedAt)

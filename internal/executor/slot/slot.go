@@ -83,8 +83,6 @@ type Slot struct {
 	refusals refusals
 	// signedAt is when the slot was opened, and lost the line's count then.
 	signedAt, lost time.Duration
-	// turns is the line's count when the slot was opened.
-	turns uint64
 	// passes is the line's count at the block on which Attempt was priced.
 	passes int
 	// raised means that it has had a bump to twice the market's tip since it could be overdue, the first at raisedAt.

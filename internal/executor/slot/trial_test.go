@@ -171,29 +171,3 @@ func TestCallsThatWaitForOneAnotherAreClearedWithinThePromise(t *testing.T) {
 		}
 	}
 }
-
-// The block that mines each one's no-op mines the sound call behind it too, so the no-ops are not one gap.
-func TestCallsThatWaitForOneAnotherBetweenSoundOnesAreClearedWithinThePromise(t *testing.T) {
-	const calls = 50
-	for _, pace := range []time.Duration{time.Second, 2 * time.Second, 4 * time.Second, slow} {
-		r := newRig(pace)
-		sound := func(o *order.Order) bool { return o.Nonce%2 == 1 }
-		r.takes = func(o *order.Order) bool { return isNoop(o) || sound(o) }
-		for range calls {
-			r.open(order.Spec{})
-		}
-		all := slices.Clone(r.slots)
-		for len(r.slots) > 0 && r.Now < 2*promise {
-			for _, s := range r.slots {
-				if !isNoop(s.Order) && !sound(s.Order) {
-					s.Sent, s.AwaitedTag, s.Barred = false, s != all[0], &order.Failure{Reason: order.Unincludable}
-				}
-			}
-			r.slots[0].Lapsed = &order.Failure{Reason: order.PreconditionFailed}
-			r.block()
-		}
-		if r.minedAt > promise || len(r.slots) > 0 || slices.ContainsFunc(all, func(s *Slot) bool { return sound(s.Order) && isNoop(s.Order) }) {
-			t.Errorf("with blocks of %s, %d are left after %s, or a sound one is lost", pace, len(r.slots), r.minedAt)
-		}
-	}
-}

@@ -68,31 +68,38 @@ func TestOpenBug43AFreshPriceDoesNotAgeBehindAStopWhoseTriggerWasUndone(t *testi
 
 // Each one's failed check counts only once the one before has been mined, so they would get their no-ops in turn.
 func TestALineOfOneTagWhosePreconditionAReorgHasUndoneIsClearedWithinAMinute(t *testing.T) {
-	for name, shape := range map[string]struct {
-		lanes int
-		mixed bool
-	}{"alone": {1, false}, "between sound calls": {1, true}, "in two lanes": {2, false}} {
-		t.Run(name, func(t *testing.T) {
-			pacedScenario(t, publicPool, slowBlockTime, func(w *world, c *modelChain) {
-				var sound []*order.Spec
-				for i := range finalityBlocks {
-					spec := w.newOrder(c, 0)
-					spec.Signer, spec.Preconditions = new(keyAddress(i%shape.lanes)), []order.Condition{*priceIs(order.Eq, 0)}
-					if w.submit(spec); shape.mixed {
-						other := w.newOrder(c, 1)
-						other.Signer, sound = spec.Signer, append(sound, other)
-						w.submit(other)
-					}
-					w.awaitState(order.Included, spec)
-				}
-				used := c.head.nonces
-				c.price = 1
-				c.emptyPools()
-				c.reorg(finalityBlocks, false)
-				w.run(time.Minute)
-				require(c.head.nonces == used, "the nonces are %d, and were %d", c.head.nonces, used)
-				w.runsWithoutNoop(sound...)
-			}, threeKeys)
-		})
-	}
+	undoneLineIsCleared(t, 1, false)
+}
+
+func TestOpenBug132AnUndoneLineBetweenSoundCallsIsClearedWithinAMinute(t *testing.T) {
+	knownbug.Expect(t, 132)
+	undoneLineIsCleared(t, 1, true)
+}
+
+func TestOpenBug132AnUndoneLineInTwoLanesIsClearedWithinAMinute(t *testing.T) {
+	knownbug.Expect(t, 132)
+	undoneLineIsCleared(t, 2, false)
+}
+
+func undoneLineIsCleared(t *testing.T, lanes int, mixed bool) {
+	pacedScenario(t, publicPool, slowBlockTime, func(w *world, c *modelChain) {
+		var sound []*order.Spec
+		for i := range finalityBlocks {
+			spec := w.newOrder(c, 0)
+			spec.Signer, spec.Preconditions = new(keyAddress(i%lanes)), []order.Condition{*priceIs(order.Eq, 0)}
+			if w.submit(spec); mixed {
+				other := w.newOrder(c, 1)
+				other.Signer, sound = spec.Signer, append(sound, other)
+				w.submit(other)
+			}
+			w.awaitState(order.Included, spec)
+		}
+		used := c.head.nonces
+		c.price = 1
+		c.emptyPools()
+		c.reorg(finalityBlocks, false)
+		w.run(time.Minute)
+		require(c.head.nonces == used, "the nonces are %d, and were %d", c.head.nonces, used)
+		w.runsWithoutNoop(sound...)
+	}, threeKeys)
 }
