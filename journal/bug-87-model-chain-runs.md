@@ -52,11 +52,11 @@ With those changes and the stricter rules of bugs 83 and 86, 1,500 seeds from 51
 Healing ends a node's lag at once, so `TestANodeThatCatchesUpSlowlyCostsNoOrder` has one work through its backlog before that, under load and amid reorgs. 300 seeds of it passed.
 
 **At 643c5a92, 5 of 6,000 failed** with `-full 1 -slow 0.4` from 50000001, which is one in 1,200, and none of 20,000 with `-endpoints` from 51000001.
-All five are faults of the product on 12 s blocks, and are in the table below with 8636. None was mended.
+All five are faults of the product on 12 s blocks. Two are long gaps, which are in the table below with 8636. In 50003869, 50004199 and 50005953, a call that waited for its tag got its no-op after 24 s, not 25 s.
 With the one rule that it breaks lifted, in a copy of the checker, each of the six runs to its end and passes the audit: nothing is lost or runs twice.
 
 To see what the fixes of [bug 132](bug-132-no-ops-in-turn.md) had caused, I played each with `slot/overdue.go` as it was before e590fb0f, and as it was before 3cd2e650.
-The three early no-ops pass with both, and their stories first differ at that no-op. So **3cd2e650 causes them,** even as 071f20fe narrowed it, and e590fb0f does not. The three long gaps fail alike with all three versions.
+The three early no-ops pass with both, and their stories first differ at that no-op. So **3cd2e650 causes them,** even as 071f20fe narrowed it, and e590fb0f does not. The three long gaps fail alike with all three versions. That commit was then undone, and the three early no-ops are gone.
 
 ## What is left
 
@@ -66,7 +66,6 @@ The three early no-ops pass with both, and their stories first differ at that no
 | 9230, with `-full 1 -slow 0.4` | A no-op came a block early, for a call that the policy forbade. That block's fee was over the ceiling, which an operator lifted just before the lane heard of it. | Not tried. The lane would have to know each block's ceiling. The call had waited for 35 s. |
 | 42002033, and 12001593 before it | The run settled in 63 s. A fence waited about 20 s until the ledger believed a delegation, and then a call that could not be raised held its lane for 25 s. | Not tried. Each wait is allowed. |
 | 40000429 and 40002211, with `-full 1 -slow 0.4` | A gap reached 60 s on 12 s blocks. Miners skip any transaction four times in ten, and skipped a no-op at its ceiling three times in a row. One block was lost before that: in the first no node was answering, and in the second the holder died as it raised the no-op, and the next waited for a block of its own. | No fix is possible for the skips. A raise at once after a takeover was not tried. My first reading, that a lane raises only once in two blocks, was wrong. |
-| 50003869, 50004199 and 50005953, with `-full 1 -slow 0.4` | A call that had waited for its tag got its no-op when its lane had stood still for 24 s, not 25 s, because a block that mined a no-op ahead of it counted too. By the clock it had been signed for 36 to 64 s. Without 3cd2e650 the first gets its no-op a block later, and the others within 25 ms, as `simulation_reverted` and `precondition_failed`. With it they fail as `unincludable`, and the detail still says that an earlier call is not mined, which was out of date. | Kept, as a cost of bug 132, whose gaps of up to 102 s were worse. Correcting the detail was not tried. |
 | 8636, with `-full 1 -slow 0.4` | A gap lasted 72 s by the checker's count. The call's tip was under the miners', and its precondition had turned false, so it could not be raised. The lane heard of only every second block, and was restarted by elections and a pause, so the failure was not confirmed before the sixth block. Its no-op then began under the miners' tip too, and lost a block. Meanwhile the lane said that it waited for a check or a signature. | Not tried. Why the news of blocks came late was not traced. |
 | 50003778, with `-full 1 -slow 0.4` | A gap reached 60 s. Miners wanted a higher tip than the lane offered. Four calls in a row could not be raised: one reverted, one had expired, one's trigger was false, and one's precondition failed while it waited for its tag. Their no-ops came in turn, and three of them began under the miners' tip. | Not tried. |
 | 50003908, with `-full 1 -slow 0.4` | A gap lasted 84 s by the checker's count. After a reorg, a call that waited for its tag held the lane for three blocks. Behind it stood one whose limit on fees was under the miners' tip. That one was not given up with the line: it had a trial of its own, and then its no-op began too low as well. | Not tried. |

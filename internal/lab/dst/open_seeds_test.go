@@ -45,8 +45,7 @@ func TestOpenBug87Seed50003778OfFullChainsPasses(t *testing.T) {
 	playFullSeed(t, 50003778)
 }
 
-func TestOpenBug87Seed50003869OfFullChainsPasses(t *testing.T) {
-	knownbug.Expect(t, 87)
+func TestSeed50003869OfFullChainsGivesNoWaitingCallItsNoopEarly(t *testing.T) {
 	playFullSeed(t, 50003869)
 }
 
@@ -55,13 +54,11 @@ func TestOpenBug87Seed50003908OfFullChainsPasses(t *testing.T) {
 	playFullSeed(t, 50003908)
 }
 
-func TestOpenBug87Seed50004199OfFullChainsPasses(t *testing.T) {
-	knownbug.Expect(t, 87)
+func TestSeed50004199OfFullChainsGivesNoWaitingCallItsNoopEarly(t *testing.T) {
 	playFullSeed(t, 50004199)
 }
 
-func TestOpenBug87Seed50005953OfFullChainsPasses(t *testing.T) {
-	knownbug.Expect(t, 87)
+func TestSeed50005953OfFullChainsGivesNoWaitingCallItsNoopEarly(t *testing.T) {
 	playFullSeed(t, 50005953)
 }
 
