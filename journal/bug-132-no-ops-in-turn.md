@@ -43,7 +43,7 @@ On real processes the four cases then took 44 s, 56 s, 55 s and 53 s.
 | Ethereum, 4 pairs | 2 steps lost, 40 s | All ran, 88 s | All ran, 89 s |
 
 We first kept it, in the belief that the last release gave such calls up sooner, since its limit is 25 s and not 40 s. The runs above show that it does not. A late lane is the lesser harm than a lost order.
-`TestAnotherTagsNoopsCostNoSoundCallThatIsInTime` fails with the attempt, and passes without it.
+`TestAnotherTagsNoopsCostNoSoundCallThatIsInTime` fails with the attempt, and passes without it. On real processes the two Base cases now run every step, in 47 s and 55 s.
 
 ## What is left
 

@@ -251,3 +251,20 @@ At 86a0e60 the other assertions of all 64 cases held, over 87,325 orders and 552
 
 At aadc59a, with another seed, 63 of 64 held, over 83,145 orders and 574 faults. The case of the liar beside a slow endpoint failed: an order was signed
 after its precondition had lapsed, in the same millisecond as others that the liar passed. That is the unfixed fault above, in a form that the recorder did not excuse.
+
+## Version 5's last records
+
+Two independent testers, both models, recorded clients' requests under faults on real processes. They covered the three kinds of recovery, upgrades from a40bbd0, full disks, wrong endpoints and two shards.
+In neither did a key run twice, a nonce carry two calls, or an accepted order go missing. Their cores were often saturated, so they say little about timing.
+
+| At | Runs | Orders | Faults | Result |
+|---|---|---|---|---|
+| c2377487 | 24 | About 85,000 | About 1,600 | No find. Three more runs stopped for the recorder's own reasons. |
+| c6257408 | 27 | 90,769 | 1,802 | 13 passed, and 14 failed. |
+
+Of those 14, one found [bug 139](bug-139-exclusive-behind-a-noop.md), and one showed [bug 41](bug-41-signed-stop-gone.md). Two met faults of version 4 in the middle of an upgrade of two shards, going by their timing, and that mix never passed.
+In eight the checker was wrong. It was mended, and each was run anew. In two no rule broke, but the checker missed 2 of 85 planted violations.
+
+The second tester also found that the first one's checker was too lenient. After a loss of data, one judge's failures never reached its exit status, and gaps went unchecked. So the first row is weaker than it looks.
+
+Three things were seen once and not followed up: a fee bump that lowered its cap by 1 wei, a younger `exclusive` order that went first as fees fell under the ceiling, and a 504 for the retry of a long failed order during a recovery, which is deliberate.
