@@ -35,6 +35,7 @@ Cancelling first and adopting by hash doubled none of 16. The cost is that a clu
 
 A fourth tester, a model, got `in turn` back by stopping the signers, or by adopting before a key that had been put back had started its lane. Up to 5 of 24 slices traded twice. Both states now count as unwatched for that purpose.
 The test's two new cases failed first, and the tester's three runs doubled none of 24 each. In one of them no slice happened to be exposed.
+A fifth tester, a model, could not break that, and seven ordinary recoveries still matched in turn. But `kestrel recover list` does not say when a missing signer is why a match is `ambiguous`. Only the manual does.
 
 ## What is left
 
