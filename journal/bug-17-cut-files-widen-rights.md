@@ -46,7 +46,7 @@ Holding only the events of webhooks that are new to the stores would have spared
 ## Removing a token whose prefix had slipped
 
 An independent tester, a model, removed such a token. Its `prefix=` line stayed, and was then taken for the prefix of the token above, which got 401 even if it was the admin's. `remove` now takes that line too.
-A slipped `--prefix=` or `prefix:` is also noticed. `TestRemovingATokenTakesItsSlippedPrefixToo` failed first, and the tester's script passes on real processes.
+A slipped `--prefix=` or `prefix:` is also noticed, and so is a `prefix` alone on its line. `TestRemovingATokenTakesItsSlippedPrefixToo` failed first, and the tester's script passes on real processes.
 
 ## What is left
 

@@ -16,7 +16,7 @@ func TestNoDamageWidensAToken(t *testing.T) {
 	must.Get(Add(path, desk))
 	whole := string(must.Get(os.ReadFile(path)))
 	damaged := []string{strings.Replace(whole, " prefix=", "\nprefix=", 1), strings.Replace(whole, "-a:", "#a:", 1)}
-	for _, wrap := range []string{"\n\nprefix=", "\r\n \r\n# Its own keys.\r\n\tprefix=", "\nPrefix=", "\nprefix = ", "\n--prefix=", "\nprefix: "} {
+	for _, wrap := range []string{"\n\nprefix=", "\r\n \r\n# Its own keys.\r\n\tprefix=", "\nPrefix=", "\nprefix = ", "\n--prefix=", "\nprefix: ", "\nprefix\n="} {
 		damaged = append(damaged, strings.Replace(whole, " prefix=", wrap, 1))
 	}
 	damaged = append(damaged, strings.TrimSpace(damaged[0]))

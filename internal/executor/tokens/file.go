@@ -39,7 +39,7 @@ const (
 var (
 	validName   = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@-]{0,63}$`)
 	validPrefix = regexp.MustCompile(`^[ -.0-~]{1,256}$`)
-	strayPrefix = regexp.MustCompile(`(?i)^-*prefix ?[=:]`)
+	strayPrefix = regexp.MustCompile(`(?i)^-*prefix( ?[=:]|$)`)
 	escapes     = strings.NewReplacer("%", "%25", " ", "%20", "#", "%23")
 	lineEnd     = strings.NewReplacer("\r\n", "\n", "\r", "\n")
 
