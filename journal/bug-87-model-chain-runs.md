@@ -56,7 +56,7 @@ All five are faults of the product on 12 s blocks. Two are long gaps, which are 
 With the one rule that it breaks lifted, in a copy of the checker, each of the six runs to its end and passes the audit: nothing is lost or runs twice.
 
 To see what the fixes of [bug 132](bug-132-no-ops-in-turn.md) had caused, I played each with `slot/overdue.go` as it was before e590fb0f, and as it was before 3cd2e650.
-The three early no-ops pass with both, and their stories first differ at that no-op. So **3cd2e650 causes them,** even as 071f20fe narrowed it, and e590fb0f does not. The three long gaps fail alike with all three versions. That commit was then undone, and the three early no-ops are gone.
+The three early no-ops pass with both, and their stories first differ at that no-op. So **3cd2e650 causes them,** even as 071f20fe narrowed it, and e590fb0f does not. The three long gaps fail alike with all three versions. That commit was then undone, and the three early no-ops are gone. At ba74d6e4, only the two long gaps of the same 6,000 seeds fail.
 
 ## What is left
 

@@ -201,3 +201,12 @@ An order of the flood waited 1 min 59 s by the audit's count, which does not all
 Seed 3118562282 ran the same way: 5,274,314 orders and 429 faults. It was the first run under the audit's stricter rules for the 60 s and for fresh checks. **Both judges passed.**
 
 The longest gap that the judge counted was 28 s, and the longest wait unsigned 12 s. The audit counted a gap of 30 s, and its stalest check was 249 ms out of date.
+
+## Version 5, at c6257408
+
+Seed 2685829775 ran the same way: 5,279,370 orders and 441 faults. Its judge had been tightened before the run, to ask for a full chain's whole gas budget. **The judge failed it,** with 956 `left_waiting` and one `standstill`, all on Base's model.
+Both came while the base fee lay just under the ceiling, which is [bug 142](bug-142-just-under-the-ceiling.md). The standstill's rule had not changed. No judge was changed afterwards, and the run was not repeated.
+
+No other rule broke, so no key had two effects, no order was lost and every end was true. The audit passed. The longest gap that the judge counted was 47 s, and the audit's was 40 s outside blocking faults.
+
+A run at 643c5a92 had been stopped by hand after six minutes, so that this one could include a later fix. Three small changes came after this one, and have had no soak: one to matches in a recovery, one to the token file, and the undoing of [an attempt at bug 132](bug-132-no-ops-in-turn.md).

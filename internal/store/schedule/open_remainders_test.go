@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -107,5 +108,16 @@ func TestOpenBug141ChecksThatAreLateByChanceDoNotPileUp(t *testing.T) {
 		if orders-signed > orders/20 {
 			t.Errorf("with %v of tries late, %d of %d are unsigned 3 s after the last came, %d of them in quarantine", lateShare, orders-signed, orders, r.queue.quarantine.count)
 		}
+	}
+}
+
+func TestOpenBug142JustUnderTheCeilingOrdersGetWhatOthersLeaveOfTheTarget(t *testing.T) {
+	knownbug.Expect(t, 142)
+	profile, ceilings, _ := chain.DefaultProfile(8453)
+	m := newMarket(&profile, order.Debt{})
+	m.ceiling = ceilings.Call
+	m.see(&wire.Load{Block: 1, GasLimit: 120_000_000, BaseFee: ceilings.Call / 100 * 99})
+	if got := m.budget(order.Normal); got < ownShare*m.Target {
+		t.Errorf("after an empty block they get %.0f gas, of a target of %.0f", got, m.Target)
 	}
 }
