@@ -124,11 +124,17 @@ func (r *refusal) reverted() bool {
 	if r.code == codeExecution && (strings.HasPrefix(r.text, "err: ") || r.says("vm execution error.: ")) {
 		return !r.outOfGas() && !r.says("insufficient sender balance")
 	}
-	// As a substring, "evm error" would match reth's "Revm error", which is a fault of the node.
-	return !r.outOfGas() && (strings.HasPrefix(r.text, "evm error") || r.says(
+	return !r.outOfGas() && (r.halted() || r.says(
 		"invalid opcode", "invalid instruction", "bad instruction", "badinstruction", "invalid jump", "gas uint64 overflow",
 		"stack underflow", "stack limit reached", "write protection", "return data out of bounds",
 	))
+}
+
+// halted reports whether reth or anvil says that the call's own code halted. Both begin so for a sender who lacks the call's value,
+// and reth for a fault of its own, which it gives the code that anvil gives every halt. Only reth writes a colon.
+func (r *refusal) halted() bool {
+	rethsOwnFault := r.code == codeInternal && strings.HasPrefix(r.text, "evm error:")
+	return strings.HasPrefix(r.text, "evm error") && !rethsOwnFault && !r.says("outoffunds")
 }
 
 func (r *refusal) outOfGas() bool {
