@@ -7,6 +7,8 @@ type FeeRule struct {
 	// Backlog, if set, stands in for both. The base fee then follows backlogs of gas, which no header
 	// shows, and transactions are taken in order of arrival whatever they tip.
 	Backlog *Capacity
+	// Reserved is the part of a block that contract calls cannot have, even while it goes unused.
+	Reserved float64
 }
 
 // Capacity is a block's room, in gas.
@@ -21,8 +23,10 @@ var (
 	ethereumFees = FeeRule{Elasticity: 2, Denominator: 8}
 	baseFees     = FeeRule{Elasticity: 6, Denominator: 125}
 	arbitrumFees = FeeRule{Backlog: &Capacity{Limit: 32e6, Target: 15e6, Fold: 408e6}}
+	// BSC keeps a twentieth of each block for payments (BEP-703).
+	bscFees = FeeRule{Elasticity: 2, Denominator: 8, Reserved: 0.05}
 
-	feeRules = map[uint64]FeeRule{8453: baseFees, 84532: baseFees, 42161: arbitrumFees, 421614: arbitrumFees}
+	feeRules = map[uint64]FeeRule{56: bscFees, 97: bscFees, 8453: baseFees, 84532: baseFees, 42161: arbitrumFees, 421614: arbitrumFees}
 )
 
 // FeeRule returns the chain's rule, or Ethereum's if it is not known. A wrong rule changes how fast
@@ -40,5 +44,5 @@ func (r FeeRule) Capacity(gasLimit uint64) Capacity {
 		return *r.Backlog
 	}
 	target := float64(gasLimit) / float64(r.Elasticity)
-	return Capacity{Limit: float64(gasLimit), Target: target, Fold: target * float64(r.Denominator)}
+	return Capacity{Limit: float64(gasLimit) * (1 - r.Reserved), Target: target, Fold: target * float64(r.Denominator)}
 }

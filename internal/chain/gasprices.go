@@ -1,0 +1,32 @@
+package chain
+
+// GasPrices are what a chain charges for the parts of a transaction that do not depend on a contract's code. Each is in gas.
+type GasPrices struct {
+	// Call is the least that a transaction to another account costs, and SelfSend one to its own sender. Neither carries value.
+	Call, SelfSend uint64
+	// ListedAddress and ListedKey are for one entry of an access list.
+	ListedAddress, ListedKey uint64
+	// ZeroByteFloor and ByteFloor are the least that a byte of data costs, however little the call does.
+	ZeroByteFloor, ByteFloor uint64
+	// NewSlot fills a storage slot that was empty and cold.
+	NewSlot uint64
+}
+
+var (
+	osakaGas       = GasPrices{Call: 21_000, SelfSend: 21_000, ListedAddress: 2400, ListedKey: 1900, ZeroByteFloor: 10, ByteFloor: 40, NewSlot: 22_100}
+	glamsterdamGas = GasPrices{Call: 15_000, SelfSend: 12_000, ListedAddress: 4180, ListedKey: 4048, ZeroByteFloor: 64, ByteFloor: 64, NewSlot: 110_020}
+)
+
+// GasPrices returns the chain's prices. A chain that is not known to have had the Glamsterdam fork is taken to have Osaka's.
+func (p *Profile) GasPrices() GasPrices {
+	const sepolia, hoodi = 11155111, 560048
+	if p.ID == sepolia || p.ID == hoodi {
+		return glamsterdamGas
+	}
+	return osakaGas
+}
+
+// AccessList returns the gas of an access list.
+func (g GasPrices) AccessList(addresses, keys uint64) uint64 {
+	return addresses*g.ListedAddress + keys*g.ListedKey
+}
