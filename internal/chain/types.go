@@ -243,6 +243,8 @@ const (
 	Delegated
 	// NodeLimit covers that node's own cap on a transaction's fee or size.
 	NodeLimit
+	// Reverts means that the node runs what it is sent, and refuses a call that fails.
+	Reverts
 )
 
 // Sent is the result of sending one signer's transactions.

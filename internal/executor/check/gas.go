@@ -15,8 +15,6 @@ const (
 	spareSlots = 2
 	// maxSlotPrice bounds what an endpoint can make us believe of a slot. Under Amsterdam one costs about half of it.
 	maxSlotPrice = 200_000
-	// wideMargin is the least that Wide adds.
-	wideMargin = 200_000
 	// maxSlack is how many times the limit that it needs a call may be given, to save it a second check.
 	maxSlack = 2
 	// climb is how many times a limit is raised when the call does something else with it than with all the gas.
@@ -51,16 +49,6 @@ func (g Gas) Margin(need uint64, data []byte) uint64 {
 		limit += spareSlots * slot
 	}
 	return max(need, min(limit, g.ample()))
-}
-
-// Wide returns a limit that leaves much room over an estimate. An order with a
-// max_fee gets no more than Margin, since more gas would lower the price that it can offer.
-func (g Gas) Wide(estimate uint64, data []byte, hasMaxFee bool) uint64 {
-	limit := g.Margin(estimate, data)
-	if hasMaxFee || estimate == params.TxGas || limit >= g.ample() {
-		return limit
-	}
-	return min(limit+max(estimate, wideMargin), g.ample())
 }
 
 // Trial is what is known of one call's gas.

@@ -217,6 +217,8 @@ var sendErrors = []struct {
 	class   chain.Class
 	phrases []string
 }{
+	// What follows this word is a contract's text, which may hold any of the phrases below.
+	{chain.Reverts, []string{"revert"}},
 	{chain.Acknowledged, []string{"already known", "alreadyknown", "already imported"}},
 	{chain.NonceLow, []string{"nonce too low", "oldnonce"}},
 	{chain.NonceGap, []string{"nonce too high", "nonce too far", "nonce gap", "noncegap", "nonce is too distant"}},
@@ -229,12 +231,14 @@ var sendErrors = []struct {
 		"underpriced", "pool is full", "feetoolow", "fee_too_low", "gas price below", "less than block base fee",
 		"transaction fee too low", "priority fee below minimum",
 	}},
-	{chain.NoFunds, []string{"insufficient funds", "insufficientfunds", "upfront cost exceeds", "insufficient balance"}},
+	{chain.NoFunds, []string{"insufficient funds", "insufficientfunds", "upfront cost exceeds", "upfront gas cost exceeds", "insufficient balance"}},
 	{chain.BadGas, []string{
 		"intrinsic gas", "intrinsicgas", "exceeds block gas limit", "gas limit too high", "gas limit is too high",
 		"gas limit reached", "floor data gas", "gas limit too low", "transaction gas limit",
 	}},
-	{chain.NodeLimit, []string{"oversized data", "transaction too large", "exceeds the configured cap", "transaction fee cap exceeded"}},
+	{chain.NodeLimit, []string{
+		"oversized data", "transaction too large", "transaction size exceeds", "exceeds the configured cap", "transaction fee cap exceeded",
+	}},
 }
 
 // class translates the refusal of a send.

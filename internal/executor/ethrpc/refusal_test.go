@@ -40,7 +40,7 @@ func TestEveryClientsSendErrors(t *testing.T) {
 		},
 		chain.NoFunds: {
 			"insufficient funds for gas * price + value: balance 0", "InsufficientFunds", "INTERNAL_ERROR: insufficient funds",
-			"Upfront cost exceeds account balance", "Signer had insufficient balance",
+			"Upfront cost exceeds account balance", "Signer had insufficient balance", "Upfront gas cost exceeds account balance",
 		},
 		chain.BadGas: {
 			"intrinsic gas too low: gas 1, minimum needed 21000", "transaction invalid, intrinsic gas too low",
@@ -51,6 +51,11 @@ func TestEveryClientsSendErrors(t *testing.T) {
 		},
 		chain.NodeLimit: {
 			"oversized data", "transaction too large", "tx fee (2.10 ether) exceeds the configured cap (1.00 ether)", "Transaction fee cap exceeded",
+			"Transaction size exceeds the maximum allowed size",
+		},
+		chain.Reverts: {
+			"execution reverted: vault: insufficient balance", "execution reverted: already known", "execution reverted: nonce too low",
+			"simulation failed: reverted with reason string 'order underpriced'",
 		},
 		chain.Delegated:  {"in-flight transaction limit reached for delegated accounts"},
 		chain.Unanswered: {"", "sequencer temporarily not available", "request timed out", "unknown transaction type", "sender is over rate limit"},

@@ -325,7 +325,7 @@ func (l *Lane) before(s *openSlot) *slot.Slot {
 }
 
 // judgeRecheck reports whether a slot's call may be signed again. A limit that we chose and that no longer suits
-// the call is replaced in a fee bump.
+// the call is replaced in a fee bump, by all the gas there is.
 func (l *Lane) judgeRecheck(j *job, c repairCase, result check.Result) (passed bool) {
 	s, spec := c.openSlot, c.Order.Spec
 	gas, need := s.Attempt.Fees.Gas, l.gas(&j.head).Estimate(&result)
@@ -356,11 +356,13 @@ func (l *Lane) judgeRecheck(j *job, c repairCase, result check.Result) (passed b
 		s.checkedAt, s.checkedOn, s.reverted, s.Gas, s.restUntil = j.began, j.head.BlockRef, false, gas, 0
 		return true
 	}
-	if s.restUntil = l.now + restPeriod; need > min(j.head.GasLimit, l.cfg.Policy.MaxGas) {
+	all := min(j.head.GasLimit, l.cfg.Policy.MaxGas)
+	s.restUntil = l.now + restPeriod
+	if need > all {
 		s.Barred = &order.Failure{Reason: order.Unincludable, Detail: "it has come to need more gas than a transaction may have"}
 		return false
 	}
-	s.Gas = l.gas(&j.head).Wide(need, spec.Call.Data, !spec.MaxFee.IsZero())
+	s.Gas = all // An estimate shows only what the call needs not to revert. With that much it may skip its work.
 	return true
 }
 

@@ -142,7 +142,7 @@ func (s *Slot) obstacle(v *View) *order.Failure {
 	case !s.isCall() || v.Paused && !s.Order.Ended():
 	case fees.Gas > v.Head.GasLimit:
 		return unincludable(fmt.Sprintf("its gas limit is %d, and a block holds %d", fees.Gas, v.Head.GasLimit))
-	case state == Unsent && (s.Complaint == chain.BadGas || s.Complaint == chain.NodeLimit || s.Complaint == chain.NoFunds || s.Ignored):
+	case state == Unsent && (s.Complaint == chain.BadGas || s.Complaint == chain.NodeLimit || s.Complaint == chain.Reverts || s.Complaint == chain.NoFunds || s.Ignored):
 		return unincludable(s.Trouble())
 	case s.pricedOut(v):
 	case s.Barred != nil && (state == Unsent || s.underpriced(v)):
@@ -160,6 +160,7 @@ var complaints = map[chain.Class]string{
 	chain.NoFunds:   "the node says that the balance is too low",
 	chain.BadGas:    "the node refuses its gas limit",
 	chain.NodeLimit: "the node's own cap on a transaction's fee or size refuses it",
+	chain.Reverts:   "the node says that it reverts",
 	chain.Delegated: "the signer has an EIP-7702 delegation, so nodes take few of its transactions",
 }
 
