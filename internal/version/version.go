@@ -7,5 +7,5 @@
 package version
 
 // Oldest is the version at which this build runs an existing cluster until an operator raises it. A new one
-// starts at Newest. Data of earlier versions is read as it is, but their nodes cannot connect.
-const Oldest = 3
+// starts at Newest. A shard with older data raises itself to Oldest, and nodes of older builds cannot connect.
+const Oldest = 5

@@ -2,15 +2,13 @@ package ledger
 
 import (
 	"slices"
-
-	build "github.com/kestrel-perps/kestrel/internal/version"
 )
 
 // termsKept is how many of the newest terms are remembered. A witness of an earlier one proves nothing.
 const termsKept = 256
 
 // Version returns the version at which the shard runs. Nothing newer may be written or sent.
-func (l *Ledger) Version() uint8 { return max(build.Oldest, l.lineage.Raised) }
+func (l *Ledger) Version() uint8 { return max(firstSummed, l.lineage.Raised) }
 
 // Blank reports whether the shard has had no chain, no order and no version of its own, so that it may start at the newest.
 func (l *Ledger) Blank() bool {
@@ -20,7 +18,7 @@ func (l *Ledger) Blank() bool {
 // oldestReader returns the format of a command's entry. Only one that raises the version needs the
 // new number: an older build stops there, and so reads none that follows.
 func (c *Command) oldestReader() uint8 {
-	format := uint8(build.Oldest)
+	format := uint8(firstSummed)
 	for i := range c.Ops {
 		format = max(format, c.Ops[i].Raise)
 	}
