@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"testing"
 
 	"github.com/kestrel-perps/kestrel/client"
@@ -17,7 +18,7 @@ func page(status int, contentType, body string) http.HandlerFunc {
 	}
 }
 
-// unmarked is a refusal without the header, as a build of version 4 sends it and as a gateway might.
+// unmarked is a refusal without the header, as a gateway might send it.
 func unmarked(code string) http.HandlerFunc {
 	return func(w http.ResponseWriter, _ *http.Request) { writeProblem(w, client.NewProblem(code, "refused")) }
 }
@@ -40,10 +41,11 @@ func TestOnlyKestrelSaysThatNothingWasSaved(t *testing.T) {
 		"Kestrel's 503":                     {refuse(client.CodeDiskFull), client.ErrNotSaved},
 		"a later Kestrel's new code": {func(w http.ResponseWriter, r *http.Request) {
 			w.Header().Set(client.ProblemHeader, "new")
+			w.Header().Set(client.PeerHeader, r.RemoteAddr)
 			page(422, problem, `{"code":"new"}`)(w, r)
 		}, client.ErrNotSaved},
-		"version 4's verdict":  {unmarked(client.CodePolicy), client.ErrNotSaved},
-		"version 4's conflict": {unmarked(client.CodeConflict), client.ErrConflict},
+		"a verdict in that form":  {unmarked(client.CodePolicy), client.ErrUnknown},
+		"a conflict in that form": {unmarked(client.CodeConflict), client.ErrUnknown},
 	} {
 		t.Run(name, func(t *testing.T) {
 			for call, write := range map[string]func(*cluster) error{
@@ -77,10 +79,12 @@ func behindGateway(executor http.HandlerFunc) http.HandlerFunc {
 }
 
 func TestAGatewaysOwnRetryHidesNoSavedOrder(t *testing.T) {
-	for _, code := range []string{client.CodeUnavailable, client.CodeDiskFull, client.CodeOverloaded, client.CodeRequestTimeout} {
+	// Between a gateway's tries a token may be revoked, the policy may change, or an older executor may be asked.
+	lasting := []string{client.CodeUnauthorized, client.CodeForbidden, client.CodePolicy, client.CodeUnknownField}
+	for _, code := range slices.Concat(lasting, []string{client.CodeUnavailable, client.CodeDiskFull, client.CodeOverloaded, client.CodeRequestTimeout}) {
 		c := newCluster(t, patience, behindGateway(refuse(code)))
 		c.giveUpAfter = 1
-		if _, err := c.Submit(c.ctx, &order); !errors.Is(err, client.ErrUnknown) {
+		if _, err := c.Submit(c.ctx, &order); !errors.Is(err, client.ErrUnknown) || errors.Is(err, client.ErrRefused) != slices.Contains(lasting, code) {
 			t.Errorf("%s: got %v", code, err)
 		}
 		for want, executor := range map[error]http.HandlerFunc{client.ErrNotSaved: answerBatch(), client.ErrUnknown: behindGateway(answerBatch())} {

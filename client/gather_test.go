@@ -44,6 +44,7 @@ func byKey(status func(key string) int) http.HandlerFunc {
 			code, field, reply := answer(o.Key)
 			results = append(results, map[string]any{"key": o.Key, "status": code, field: reply})
 		}
+		w.Header().Set(client.PeerHeader, r.RemoteAddr)
 		_ = json.MarshalWrite(w, map[string]any{"results": results})
 	}
 }

@@ -11,9 +11,9 @@ type BatchInput struct {
 type CancelInput struct {
 	// Prefix cannot be empty, so that an unset variable in a script does not cancel every order of every trader.
 	Prefix string `json:"prefix" jsonschema:"required,format=name"`
-	// Position, from GET /v1/position, spares the orders that were saved after it. A request without one cancels whatever is open when it arrives, however late.
-	Position string `json:"position,omitzero"`
-	// Stepwise asks for an answer after about a second, with a next if orders are left. It needs a position.
+	// Position, from GET /v1/position, spares the orders that were saved after it, however late the request arrives.
+	Position string `json:"position" jsonschema:"required"`
+	// Stepwise asks for an answer after about a second, with a next if orders are left.
 	Stepwise bool `json:"stepwise,omitzero"`
 }
 

@@ -19,10 +19,19 @@ var (
 	ErrConflict = errors.New("what is saved stands in the way")
 )
 
+// ErrRefused comes with ErrNotSaved or ErrUnknown, and means that the same request would be refused again. With ErrUnknown,
+// an earlier try may have been saved all the same: mend the cause and use the same key, or cancel that key.
+var ErrRefused = errors.New("the last try was refused")
+
+// Is reports whether target is ErrRefused, and the problem is one of Kestrel's that lasts until its cause is mended.
+func (p *Problem) Is(target error) bool {
+	return target == ErrRefused && p.Code != "" && settles(p.Status) && p.Status != http.StatusConflict
+}
+
 // ProblemHeader repeats a problem's code. Only Kestrel sends it, which tells its refusals from a gateway's.
 const ProblemHeader = "Kestrel-Problem"
 
-// PeerHeader has the address that a request came from, in a reply that asks for another try. Unless that is the client's own, a
+// PeerHeader has the address that a request came from, in a reply that refuses anything. Unless that is the client's own, a
 // gateway may have made an earlier try by itself.
 const PeerHeader = "Kestrel-Peer"
 

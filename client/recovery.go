@@ -169,8 +169,6 @@ func (c *Client) BeginRecovery(ctx context.Context) (*Recovery, error) {
 	for round, halted := 0, false; ; round, halted = round+1, true {
 		at, err := read[Recovery](ctx, c, request{path: "/v1/recovery?" + within(round), patience: bulkPatience})
 		switch {
-		case knowsNoPosition(err):
-			at = new(Recovery)
 		case err != nil && halted:
 			return nil, verdict(fmt.Errorf("some shards are halted, but another has not answered: %w", err), true)
 		case err != nil:
@@ -196,10 +194,7 @@ func (c *Client) stepOnce(ctx context.Context, path string, input any) (*Recover
 }
 
 func (c *Client) stepAt(ctx context.Context, r *Recovery, path string, input any) (*Recovery, error) {
-	if r.Position != "" {
-		path += "?position=" + url.QueryEscape(r.Position)
-	}
-	return change[Recovery](ctx, c, http.MethodPost, path, input)
+	return change[Recovery](ctx, c, http.MethodPost, path+"?position="+url.QueryEscape(r.Position), input)
 }
 
 // Fence starts the no-ops after which no lost signature can be mined. A window above

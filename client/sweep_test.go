@@ -43,23 +43,6 @@ func TestACancellationByPrefixThatTakesTenSecondsIsAnswered(t *testing.T) {
 	})
 }
 
-func TestAShardOfVersion4ThatIsDownKeepsNoOtherShardsOrdersLive(t *testing.T) {
-	serve := func(w http.ResponseWriter, r *http.Request) {
-		switch r.URL.Path {
-		case "/v1/position":
-			w.WriteHeader(http.StatusNotFound)
-		case "/v1/orders/cancel":
-			_, _ = io.WriteString(w, `{"cancelled":1}`)
-		default:
-			w.WriteHeader(http.StatusServiceUnavailable)
-		}
-	}
-	overSlowLink(t, plain, serve, func(ctx context.Context, c *client.Client) error {
-		_, err := c.CancelPrefix(ctx, "{a}")
-		return err
-	})
-}
-
 func TestBeginHaltsTheOtherShardsWithinAShortDeadline(t *testing.T) {
 	var begun atomic.Bool
 	serve := func(w http.ResponseWriter, r *http.Request) {

@@ -10,7 +10,6 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"strconv"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -39,8 +38,6 @@ type Try struct {
 	executor *executor
 	items    []*item
 	problem  *Problem
-	// vouched means that the problem is surely Kestrel's. A gateway may refuse a request that it has passed on.
-	vouched bool
 	// direct means that the executor named this try's own socket as its peer, so no gateway has repeated the try.
 	direct     bool
 	retryAfter time.Duration
@@ -52,13 +49,14 @@ func (t *Try) Unknown() bool {
 		failure, ok := errors.AsType[*net.OpError](t.Err)
 		return !ok || failure.Op != "dial"
 	}
-	return t.problem != nil && (!t.vouched || t.leavesOpen(t.problem))
+	return t.problem != nil && t.leavesOpen(t.problem)
 }
 
-// leavesOpen reports whether a problem of Kestrel's in this try's reply leaves the outcome open. One that passes, such
-// as a lack of a leader, says nothing of a gateway's earlier try.
+// leavesOpen reports whether a problem in this try's reply leaves the outcome open. Through a gateway any does: that may
+// have made an earlier try by itself, which met a leader, a valid token or another policy.
 func (t *Try) leavesOpen(p *Problem) bool {
-	return p.Status >= http.StatusInternalServerError && p.Status != http.StatusServiceUnavailable || !settles(p.Status) && !t.direct
+	undecided := p.Status >= http.StatusInternalServerError && p.Status != http.StatusServiceUnavailable
+	return undecided || p.Code == "" || !t.direct
 }
 
 // settles reports whether asking again would be pointless.
@@ -132,17 +130,12 @@ func (t *Try) read(response *http.Response) {
 	}
 }
 
-// readProblem leaves the code empty unless the reply has Kestrel's header, or else its very form. Builds of version 4 send
-// no such header. Their form vouches for a verdict, but not for the statuses that a gateway gives when it loses its backend.
+// readProblem leaves the code empty unless the reply has Kestrel's header.
 func (t *Try) readProblem(header http.Header) {
 	var said Problem
-	read := json.Unmarshal(t.Reply, &said) == nil && said.Code != ""
-	marked := read && header.Get(ProblemHeader) == said.Code
-	formed := read && strings.HasPrefix(header.Get("Content-Type"), "application/problem+json") &&
-		said.Type == "about:blank" && said.Status == t.Status && statusOf[said.Code] == t.Status
-	if !marked && !formed {
+	if json.Unmarshal(t.Reply, &said) != nil || said.Code == "" || header.Get(ProblemHeader) != said.Code {
 		said = Problem{Title: http.StatusText(t.Status)}
 	}
 	said.Status = t.Status
-	t.problem, t.vouched = &said, marked || formed && settles(t.Status)
+	t.problem = &said
 }

@@ -39,8 +39,21 @@ A gateway that retries a `POST` by itself hid its first try behind Kestrel's ref
 
 **Cost.** Behind any proxy or NAT, and always in TypeScript, a write that has met a 408, 429 or 503 and is not saved in the end is unknown.
 
-## What is left
+## The rule of version 6
 
-**No fix is possible** that keeps refusals usable. A lasting refusal is believed, though the gateway's first try may have met a token that has since been revoked, or another policy while that try is still on its way.
-The client gets the same bytes as for a wrong token, and an executor must tell a caller without one nothing about a key. So the only cure is to call every 401, 403 and 422 behind a proxy unknown, and a program that follows the manual would then send a mistaken order for ever.
-`TestOpenBug10AGatewaysOwnRetryAcrossARevocationHidesNoSavedOrder`.
+Version 5 still believed a lasting refusal, though the gateway's first try may have met a token that has since been revoked, another policy, or a newer executor.
+This page said that no fix was possible, since a program would send a mistaken order for ever. That ran two questions together: whether anything was saved, and whether asking again can help.
+
+**Rule.** "Not saved" needs proof about every try: it never connected, or Kestrel refused it on the client's own socket. Whether to ask again is a separate mark, `ErrRefused` or `error.refused`.
+
+| Option | Verdict |
+|---|---|
+| Never say "not saved" once a try has left | Simplest, but it calls a proven refusal unknown. Every program of version 5 would resend a mistyped order for ever, with no gateway in sight. Not built. |
+| Still believe a 400, which seems to depend on the bytes alone | Wrong during an upgrade: a new executor saves what an old one calls `unknown_field`. |
+| The executor names its own address, and the client compares that with the URL | Needs no socket, but a transparent sidecar, which is the kind that retries, passes it. |
+| Cancel the key after a doubtful refusal | It makes "not saved" true, but bars the key that the mended order needs. |
+| Every refusal names its peer | Chosen. I had believed that `fetch` shows no socket. Node does, on its diagnostics channel, so a direct 503 now counts in TypeScript too. |
+
+**Tests.** `TestAGatewaysOwnRetryHidesNoSavedOrder` now has 400, 401, 403 and 422, alone and in a batch. Its 401 was the open test. `retries.test.ts` has the same.
+
+**Cost.** One header on each refusal. Behind a proxy a program must look at the new mark. The split by status went, and so did both clients' recognition of a refusal by its form.

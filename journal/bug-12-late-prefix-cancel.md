@@ -61,10 +61,16 @@ An independent tester, a model, found the same, and their script now passes at e
 Another found that with `--timeout 2s` nothing was cancelled beside a frozen shard: the position waited 2 s for it, and that reading 3 s. A position now takes `within` too, which counts only once some shard has answered.
 The clients ask for half a second, and for up to two in later rounds, so that a slow shard is not left out for ever. `TestAPositionDoesNotWaitForASilentShardOnceAnotherHasAnswered` came with that. On real processes both clients then cancelled all of the sound shard's stops in 2 s.
 
-## What is left
+## The rule of version 6
 
-| Part | Standing |
-|---|---|
-| A cancellation by prefix without a position | **No fix is possible.** Take a client that cancels, gets 200, places a stop, and then either cancels again or has its first call's other try arrive. Released clients send no time, number or key with a try, and a proxy can deliver it on a new connection. So the executor gets the same bytes at the same moment in both histories. One needs the stop cancelled, and the other spared. Refusing both would leave a released client's deliberate cancellation undone, and its stop would trade. `TestOpenBug12ALateCancellationWithoutAPositionSparesLaterOrders` |
-| A `begin`, `resume` or `release` without a position | **No fix is possible,** by the same argument: a late try is the bytes of a fresh call, which a released command must still be able to make. `TestOpenBug12ALateBeginWithoutAPositionHaltsNothingThatWasResumed` |
-| New clients on nodes of version 4 | **No fix is possible** in this build. Those nodes give no position, and while a shard is down they list no orders of the others, except under a whole tag. |
+A late try without a position is the same bytes as a fresh call, so either both act or neither does. Version 5 let both act, for the sake of clients of version 4, and called that unfixable.
+
+**Rule.** A request that would do harm if it came late names its position, or is refused: a cancellation by prefix, `resume` and `release`. One that only stops things, a pause or `begin`, always works.
+A refusal is seen at once and says where to get a position, where a late cancellation took away stops in silence.
+
+I did not build a `force` flag for a bare pause or `begin`: a late try would carry it too.
+
+**Tests.** `TestALateTryOfACancellationByPrefixSparesLaterOrders` now sends the bare prefix, as the open test did. `TestWithoutAPositionARecoveryCanBeginButNotEnd` is new.
+The open test of a late bare `begin` went, since the rule decides the other way. That is a limit in the guarantees, with [bug 44](bug-44-late-resume.md).
+
+**Cost.** A script needs one more request. Both clients lost their fallback of listing and cancelling by key, about 100 lines.

@@ -17,4 +17,4 @@
 ## What is left
 
 **No fix is possible.** A late pause without a version can stop what was resumed since. It is the same bytes as a fresh pause, so either both act or neither does, and an emergency pause by a released script must act. Orders wait, `status` shows the pause, and any that expire meanwhile fail.
-`TestOpenBug44ALatePauseWithoutAVersionStopsNothingThatWasResumed`.
+From version 6 that is a stated limit, under the [rule of positions](bug-12-late-prefix-cancel.md#the-rule-of-version-6), and no longer a known issue. `TestAPauseWithoutAVersionAlwaysWorks` replaced the open test.

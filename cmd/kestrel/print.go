@@ -35,10 +35,14 @@ func printAnswers[T any](f *apiFlags, table func(io.Writer, []T) error, answers 
 // printResults returns an error if any result has one.
 func printResults(f *apiFlags, table func(io.Writer, []client.Result) error, results []client.Result) error {
 	var refused, unknown int
+	var mend string
 	var first error
 	for i := range results {
 		switch result := &results[i]; {
 		case errors.Is(result.Err, client.ErrUnknown):
+			if errors.Is(result.Err, client.ErrRefused) {
+				mend = "the last try was refused, but an earlier one may have been saved, so mend the cause and "
+			}
 			// A program that reads only the status must not take the last try's refusal for the truth.
 			result.Problem = client.NewProblem(client.CodeOutcomeUnknown, result.Err.Error())
 			result.Status, unknown = result.Problem.Status, unknown+1
@@ -56,7 +60,7 @@ func printResults(f *apiFlags, table func(io.Writer, []client.Result) error, res
 	case err != nil:
 		return err
 	case unknown > 0:
-		return fmt.Errorf("%d of %d unknown, %d refused; run the same command again, with the same keys", unknown, len(results), refused)
+		return fmt.Errorf("%d of %d unknown, %d refused; %srun the same command again, with the same keys", unknown, len(results), refused, mend)
 	case refused > 0:
 		return fmt.Errorf("%d of %d refused; %w", refused, len(results), first)
 	}

@@ -76,7 +76,7 @@ async function submitPart(executors: Executors, path: string, part: Item[], sign
       return false;
     }
     // A reply that says nothing about this order may still have saved it.
-    item.unsure ||= ending.unsure || (error ? mayHaveApplied(error) : ending.reply !== undefined);
+    item.unsure ||= ending.unsure || (error ? mayHaveApplied(error, ending.direct) : ending.reply !== undefined);
     const problem = error ? { ...error, order } : (ending.problem ?? item.result?.error?.problem);
     const cause = ending.cause ?? (problem ? undefined : "the reply does not match the batch");
     item.result = { key: item.key, error: writeError({ problem, cause, unsure: item.unsure }) };

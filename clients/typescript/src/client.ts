@@ -4,7 +4,7 @@ import { follow } from "./events.ts";
 import { type Ending, Executors, type Request } from "./executors.ts";
 import { encode } from "./json.ts";
 import { type History, replay } from "./replay.ts";
-import { everyShardMs, sweep } from "./sweep.ts";
+import { sweep } from "./sweep.ts";
 import { Deadline } from "./time.ts";
 import type {
   Address,
@@ -161,16 +161,8 @@ export class Kestrel {
     const limit = new Deadline(this.#timeoutMs, options?.signal);
     const { signal } = limit;
     const progressed = () => limit.reset(this.#timeoutMs);
-    const send = <T>(request: Request, until = signal) =>
-      this.#executors.send<T>({ ...request, patienceMs: bulkPatienceMs }, until);
-    const recovery = () => {
-      const brief = new Deadline(2 * everyShardMs, signal);
-      return send<Recovery>({ method: "GET", path: "/v1/recovery" }, brief.signal).finally(brief.end);
-    };
-    const list = () => this.list(prefix, { signal });
-    // Many run at once, and Node warns of a signal with over ten listeners.
-    const cancel = (key: string) => this.cancel(key, { signal: AbortSignal.any([signal]) }).finally(progressed);
-    return sweep({ send, recovery, progressed, list, cancel }, prefix, signal).finally(limit.end);
+    const send = <T>(request: Request) => this.#executors.send<T>({ ...request, patienceMs: bulkPatienceMs }, signal);
+    return sweep({ send, progressed }, prefix, signal).finally(limit.end);
   }
 
   /**

@@ -11,6 +11,15 @@ export class KestrelError extends Error {
     super(answer ?? String(cause), { cause });
     this.problem = problem;
   }
+
+  /**
+   * Whether the same request would be refused again. Of an `UnknownOutcomeError`, an earlier try may have been saved
+   * all the same: mend the cause and use the same key, or cancel that key.
+   */
+  get refused(): boolean {
+    const { code, status = 0 } = this.problem ?? {};
+    return code !== undefined && status < 500 && status !== 409 && isFinal(this.problem);
+  }
 }
 
 /** No try saved anything, and none still can. */
@@ -48,7 +57,8 @@ export const isFinal = (problem?: Problem): boolean =>
   (problem.code === "recovering" || (problem.status < 500 && problem.status !== 408 && problem.status !== 429));
 
 /**
- * Whether a problem of Kestrel's leaves the outcome open. One that passes, such as a 503, says nothing of an earlier
- * try that a gateway made by itself, and `fetch` cannot show that there is no gateway.
+ * Whether a problem leaves the outcome open. Unless the try was `direct`, any does: a gateway may have made an earlier
+ * try by itself, which met a leader, a valid token or another policy.
  */
-export const mayHaveApplied = (problem: Problem): boolean => problem.status >= 500 || !isFinal(problem);
+export const mayHaveApplied = ({ status, code }: Problem, direct = false): boolean =>
+  !direct || !code || (status >= 500 && status !== 503);

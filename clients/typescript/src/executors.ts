@@ -1,4 +1,5 @@
 // Sends one request to a cluster: the same bytes to one executor after another, until one settles it.
+import { isDirect } from "./direct.ts";
 import { type Fault, isFinal } from "./errors.ts";
 import { decode } from "./json.ts";
 import { refusal } from "./refusal.ts";
@@ -34,6 +35,8 @@ export interface Request {
 /** What came of a request or of one try. It succeeded if it has a reply. */
 export interface Ending<T> extends Fault {
   reply?: T;
+  /** The reply refuses part of a batch, and no gateway has repeated the try. */
+  direct?: boolean;
   retryAfterMs?: number;
 }
 
@@ -159,6 +162,7 @@ export class Executors {
       const began = performance.now();
       const response = await this.open(executor, request, limit.signal);
       if (!response.ok) return await refusal(response);
+      const direct = isDirect(response);
       this.took(request, performance.now() - began);
       const [reader, decoder] = [response.body?.getReader(), new TextDecoder()];
       let text = "";
@@ -167,7 +171,7 @@ export class Executors {
         limit.reset(tryTimeoutMs);
         moved(chunk.value.length);
       }
-      return { reply: decode<T>(text) };
+      return { reply: decode<T>(text), direct };
     } catch (cause) {
       return { cause, unsure: !neverConnected(cause) };
     } finally {

@@ -30,9 +30,10 @@ const reply =
   (status: number, body: object, headers = {}): Step =>
   (response) => {
     const type = status < 300 ? "application/json" : "application/problem+json";
-    response.writeHead(status, { "content-type": type, ...headers }).end(JSON.stringify(body));
+    const peer = `127.0.0.1:${response.socket?.remotePort}`;
+    response.writeHead(status, { "content-type": type, "kestrel-peer": peer, ...headers }).end(JSON.stringify(body));
   };
-/** A refusal as a build of version 4 sends it, and as a gateway might. */
+/** A refusal as a gateway might send it. */
 const unmarked = (status: number, code: string, headers = {}) =>
   reply(status, { type: "about:blank", status, code, detail: code }, headers);
 const refuse = (status: number, code: string, headers = {}) =>
@@ -117,16 +118,24 @@ test("a cluster that refuses is left alone for Retry-After", async (t) => {
 });
 
 const policy = refuse(422, "policy");
+const throughGateway = { "kestrel-peer": "127.0.0.1:1" };
 for (const [name, steps, expected] of [
   ["a refusal", [policy], NotSavedError],
-  ["Kestrel's 503, then a refusal", [refuse(503, "unavailable"), policy], UnknownOutcomeError],
+  ["a refusal that closes the connection", [refuse(401, "unauthorized", { connection: "close" })], NotSavedError],
+  ["Kestrel's 503, then a refusal", [refuse(503, "unavailable"), policy], NotSavedError],
+  [
+    "its 503 through a gateway, then a refusal",
+    [refuse(503, "unavailable", throughGateway), policy],
+    UnknownOutcomeError,
+  ],
+  ["its 401 through a gateway", [refuse(401, "unauthorized", throughGateway)], UnknownOutcomeError],
   ["a redirect", [reply(302, {}, { location: "/v1/orders" })], UnknownOutcomeError],
   ["a gateway's 503 with a code, then a refusal", [unmarked(503, "ServiceUnavailable"), policy], UnknownOutcomeError],
   ["a 503 in Kestrel's very form, then a refusal", [unmarked(503, "unavailable"), policy], UnknownOutcomeError],
   ["a gateway's 429, then a refusal", [reply(429, {}), policy], UnknownOutcomeError],
   ["a gateway's 403", [unmarked(403, "blocked")], UnknownOutcomeError],
   ["a gateway's 409", [reply(409, { code: "conflict" })], UnknownOutcomeError],
-  ["a verdict of version 4", [unmarked(422, "policy")], NotSavedError],
+  ["a verdict in Kestrel's very form", [unmarked(422, "policy")], UnknownOutcomeError],
   ["a later Kestrel's new code", [refuse(422, "new")], NotSavedError],
   ["a proxy's 503, then a refusal", [proxyError, policy], UnknownOutcomeError],
   ["a 504, then a refusal", [refuse(504, "outcome_unknown"), policy], UnknownOutcomeError],
@@ -151,9 +160,13 @@ test("giving up on a silent executor is unknown", async (t) => {
 });
 
 test("a gateway's own retry hides no saved order", async (t) => {
-  const failed = (status: number, code: string) => reply(200, { results: [{ status, error: { status, code } }] });
-  const { kestrel } = await cluster(t, [failed(429, "overloaded"), failed(422, "policy")]);
-  assert.equal((await kestrel.submitBatch([order]))[0]?.error?.name, "UnknownOutcomeError");
+  const failed = (status: number, code: string) =>
+    reply(200, { results: [{ status, error: { status, code } }] }, throughGateway);
+  for (const steps of [[failed(429, "overloaded"), failed(422, "policy")], [failed(403, "forbidden")]]) {
+    const { kestrel } = await cluster(t, steps);
+    const error = (await kestrel.submitBatch([order]))[0]?.error;
+    assert.deepEqual([error?.name, error?.refused], ["UnknownOutcomeError", true]);
+  }
 });
 
 test("a refused connection saved nothing", async (t) => {
@@ -330,28 +343,11 @@ test("each step of a cancellation by prefix has the whole timeout", async (t) =>
   assert.equal((await new Kestrel({ api: ["http://a"], token: "t", timeoutMs: 500 }).cancelPrefix("a")).cancelled, 19);
 });
 
-test("version 4 is sent the bare prefix if it cannot show every shard", async (t) => {
-  const { kestrel, seen } = await cluster(t, [unmarked(404, "not_found"), unmarked(404, "not_found"), counts(1)]);
-  assert.equal((await kestrel.cancelPrefix("{a}")).cancelled, 1);
-  assert.equal(seen.at(-1)?.body, '{"prefix":"{a}"}');
+test("no cancellation by prefix is sent without a position", async (t) => {
+  const { kestrel, seen } = await cluster(t, [unmarked(404, "not_found"), counts(1)]);
+  await assert.rejects(kestrel.cancelPrefix("{a}"), NotSavedError);
+  assert.equal(seen.length, 1);
 });
-
-for (const [name, first] of Object.entries({
-  "gives no position": [unmarked(404, "not_found")],
-  "takes no position": [reply(200, { position: "p" }), unmarked(400, "unknown_field")],
-})) {
-  test(`an executor that ${name} is sent each key, and never the bare prefix`, async (t) => {
-    const steps = [
-      ...first,
-      reply(200, { shards: [] }),
-      reply(200, { orders: [saved] }),
-      reply(200, { ...saved, state: "failed" }),
-    ];
-    const { kestrel, seen } = await cluster(t, steps);
-    assert.deepEqual(await kestrel.cancelPrefix("{a}"), { cancelled: 1, mayExecute: 0, confirmed: 0 });
-    assert.deepEqual([seen.length, seen.at(-1)?.url], [steps.length, "/v1/orders/%7Ba%7Dk/cancel"]);
-  });
-}
 
 test("a reply that keeps arriving is neither hedged nor timed out", async (t) => {
   let now = 0;

@@ -167,13 +167,16 @@ func (x *exchange) begin(status int, contentType []string) {
 	if mustWait(status) {
 		x.askToRetry()
 	}
-	if status == http.StatusRequestTimeout || header["Retry-After"] != nil {
-		header.Set(client.PeerHeader, x.request.RemoteAddr)
+	if status >= http.StatusBadRequest {
+		x.namePeer()
 	}
 	x.extendDeadline()
 	x.status = status
 	x.writer.WriteHeader(status)
 }
+
+// namePeer lets a client tell that a refusal answers its own try, and not a gateway's second.
+func (x *exchange) namePeer() { x.writer.Header().Set(client.PeerHeader, x.request.RemoteAddr) }
 
 func (x *exchange) askToRetry() { x.writer.Header().Set("Retry-After", retryAfter) }
 

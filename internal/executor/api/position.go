@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/base64"
-	"math"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -22,7 +21,7 @@ const pastEveryKey = "\x7f"
 type position struct {
 	// before holds each shard's next order ID, or zero for a shard that is left out.
 	before cursor
-	// generations are the shards' own. They are nil without a position, and then every ID is below before.
+	// generations are the shards' own.
 	generations cursor
 	// recovering means that a shard was: orders that it had lost come back after the position.
 	recovering bool
@@ -43,10 +42,7 @@ func (p *position) encode(salt string) string {
 }
 
 func parsePosition(text, salt string, shards int) (p position, valid bool) {
-	if p.after = make([]string, shards); text == "" {
-		p.before = slices.Repeat(cursor{math.MaxUint64}, shards)
-		return p, true
-	}
+	p.after = make([]string, shards)
 	numbers, tail, _ := strings.Cut(text, ".")
 	keys, _ := base64.RawURLEncoding.DecodeString(tail) // The checksum covers them.
 	all, _ := parseCursor(numbers, salt+string(keys), 2*shards+1)

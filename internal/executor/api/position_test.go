@@ -32,28 +32,31 @@ func (r *rig) watchedClient(see func(*client.Try)) *client.Client {
 }
 
 func TestALateTryOfACancellationByPrefixSparesLaterOrders(t *testing.T) {
-	for name, released := range map[string]bool{"stores that give a position": false, "stores of version 4": true} {
-		t.Run(name, func(t *testing.T) {
-			r := newRig(t, 2)
-			b := newBook(r, []string{"a-old", "a-older", "b"})
-			b.released = released
-			var mu sync.Mutex
-			var tries []*client.Try
-			c := r.watchedClient(func(try *client.Try) { mu.Lock(); tries = append(tries, try); mu.Unlock() })
-			if got := must.Get(c.CancelPrefix(t.Context(), "a-")); got.Cancelled != 2 {
-				t.Errorf("got %+v", got)
-			}
-			b.add("a-new")
-			b.add("a-rearmed")
-			b.add("a-rearmed/1")
-			for _, try := range tries {
-				r.send(r.request(try.Method+" "+try.Path, string(try.Body)))
-			}
-			if !slices.Equal(b.keys, []string{"a-new", "a-rearmed/1", "b"}) {
-				t.Errorf("after each try had come again, the open orders were %q", b.keys)
-			}
-		})
+	r := newRig(t, 2)
+	b := newBook(r, []string{"a-old", "a-older", "b"})
+	var mu sync.Mutex
+	var tries []*client.Try
+	c := r.watchedClient(func(try *client.Try) { mu.Lock(); tries = append(tries, try); mu.Unlock() })
+	if got := must.Get(c.CancelPrefix(t.Context(), "a-")); got.Cancelled != 2 {
+		t.Errorf("got %+v", got)
 	}
+	b.add("a-new")
+	b.add("a-rearmed")
+	b.add("a-rearmed/1")
+	for _, try := range tries {
+		r.send(r.request(try.Method+" "+try.Path, string(try.Body)))
+	}
+	r.expect("POST /v1/orders/cancel", `{"prefix":"a-"}`, 400, client.CodeMissingField)
+	r.expect("POST /v1/orders/cancel", `{"prefix":"a-","position":""}`, 400, client.CodeInvalidField)
+	if !slices.Equal(b.keys, []string{"a-new", "a-rearmed/1", "b"}) {
+		t.Errorf("after each try had come again, the open orders were %q", b.keys)
+	}
+}
+
+// positioned returns the body of a cancellation of prefix that is made now.
+func (r *rig) positioned(prefix string) string {
+	at := as[client.Position](r.t, r.expect("GET /v1/position?prefix="+prefix, "", 200, "")).Position
+	return `{"prefix":"` + prefix + `","position":"` + at + `"}`
 }
 
 func TestAPositionReachesTheSuccessorsOfItsOrders(t *testing.T) {
@@ -89,27 +92,22 @@ func TestAShardThatIsDownKeepsNoOtherShardsOrdersLive(t *testing.T) {
 }
 
 func TestACancellationByPrefixDuringARecoveryIsUnknown(t *testing.T) {
-	for name, c := range map[string]struct{ atPosition, atSweep, released bool }{
-		"throughout":             {true, true, false},
-		"only at first":          {true, false, false},
-		"only later":             {false, true, false},
-		"on stores of version 4": {true, true, true},
+	for name, c := range map[string]struct{ atPosition, atSweep bool }{
+		"throughout":    {true, true},
+		"only at first": {true, false},
+		"only later":    {false, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, 1)
 			b := newBook(r, []string{"a"})
-			b.released = c.released
 			r.play(func(shard int, request *wire.Request) *wire.Reply {
-				if request.Recover != nil {
-					return &wire.Reply{Recovery: &wire.Recovery{Active: true, Next: wire.StepFence}}
-				}
 				reply := b.answer(shard, request)
-				if list := request.List; list != nil && !c.released && (list.Limit == 1 && c.atPosition || list.Limit > 1 && c.atSweep) {
+				if list := request.List; list != nil && (list.Limit == 1 && c.atPosition || list.Limit > 1 && c.atSweep) {
 					reply.Detail = wire.Incomplete
 				}
 				return reply
 			})
-			if got := as[client.OrderPage](t, r.expect("GET /v1/orders?limit=1", "", 200, "")); got.Recovering != (c.atPosition && !c.released) {
+			if got := as[client.OrderPage](t, r.expect("GET /v1/orders?limit=1", "", 200, "")); got.Recovering != c.atPosition {
 				t.Errorf("got %+v", got)
 			}
 			_, err := r.client().CancelPrefix(t.Context(), "a")

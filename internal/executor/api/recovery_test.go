@@ -28,17 +28,18 @@ func TestARecoveryStandsWhereItsSlowestShardDoes(t *testing.T) {
 				view.Refused = "too early"
 			}
 		}
+		view.At = new(wire.RecoveryPosition)
 		return &wire.Reply{Recovery: view}
 	})
 	got := as[client.Recovery](t, r.expect("GET /v1/recovery", "", http.StatusOK, ""))
 	if got.Next != client.StepAdopt || got.Held != 3 || len(got.Shards) != 1 || got.Shards[0].Shard != 1 {
 		t.Errorf("got %+v", got)
 	}
-	if refusal := r.expect("POST /v1/recovery/resume", "{}", http.StatusConflict, client.CodeConflict).problem; !strings.Contains(refusal.Detail, "too early") {
+	if refusal := r.expect("POST /v1/recovery/resume?position="+got.Position, "{}", http.StatusConflict, client.CodeConflict).problem; !strings.Contains(refusal.Detail, "too early") {
 		t.Errorf("got %+v", refusal)
 	}
-	r.expect("POST /v1/recovery/release", "{}", http.StatusBadRequest, client.CodeMissingField)
-	r.expect("POST /v1/recovery/release", `{"prefix":""}`, http.StatusBadRequest, client.CodeInvalidField)
+	r.expect("POST /v1/recovery/release?position="+got.Position, "{}", http.StatusBadRequest, client.CodeMissingField)
+	r.expect("POST /v1/recovery/release?position="+got.Position, `{"prefix":""}`, http.StatusBadRequest, client.CodeInvalidField)
 	r.expect("POST /v1/recovery/fence", `{"window":1000000}`, http.StatusBadRequest, client.CodeInvalidField)
 	r.expect("POST /v1/recovery/adopt", `{"adoptions":[{"key":"k","tx_hash":"0x12"}]}`, http.StatusBadRequest, client.CodeInvalidField)
 	r.expect("GET /v1/recovery/transactions?from=x", "", http.StatusBadRequest, client.CodeInvalidField)
@@ -106,7 +107,7 @@ func TestARiskyStepMustNameHowManyItConcerns(t *testing.T) {
 	trade, reverted, foreign, matched := common.Hash{1}, common.Hash{2}, common.Hash{3}, common.Hash{4}
 	r.play(func(shard int, request *wire.Request) *wire.Reply {
 		step := request.Recover
-		view := &wire.Recovery{Next: wire.StepRelease, Held: 2 - len(step.HeldPrefix), Resolutions: make([]wire.Resolution, len(step.Dismiss))}
+		view := &wire.Recovery{Next: wire.StepRelease, Held: 2 - len(step.HeldPrefix), Resolutions: make([]wire.Resolution, len(step.Dismiss)), At: new(wire.RecoveryPosition)}
 		if step.Release != nil || step.Dismiss != nil {
 			taken.Add(1)
 		}
@@ -121,12 +122,13 @@ func TestARiskyStepMustNameHowManyItConcerns(t *testing.T) {
 	dismiss := func(a, b common.Hash, risk int) string {
 		return fmt.Sprintf(`{"tx_hashes":["%s","%s"],"accept_risk":%d}`, a, b, risk)
 	}
+	release := "release?position=" + as[client.Recovery](t, r.expect("GET /v1/recovery", "", http.StatusOK, "")).Position
 	for _, c := range []struct{ step, body, refusal string }{
-		{"release", `{"all":true}`, "--accept-risk 4"},
-		{"release", `{"all":true,"accept_risk":5}`, "would run"},
-		{"release", `{"all":true,"accept_risk":4}`, ""},
-		{"release", `{"prefix":"a","accept_risk":2}`, ""},
-		{"release", `{"prefix":"ab"}`, ""},
+		{release, `{"all":true}`, "--accept-risk 4"},
+		{release, `{"all":true,"accept_risk":5}`, "would run"},
+		{release, `{"all":true,"accept_risk":4}`, ""},
+		{release, `{"prefix":"a","accept_risk":2}`, ""},
+		{release, `{"prefix":"ab"}`, ""},
 		{"dismiss", dismiss(trade, matched, 0), "accept_risk = 2"},
 		{"dismiss", dismiss(trade, foreign, 2), "trade twice"},
 		{"dismiss", dismiss(trade, foreign, 1), ""},

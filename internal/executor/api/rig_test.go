@@ -205,7 +205,7 @@ func (r *rig) send(request *http.Request) reply {
 			r.t.Errorf("HTTP status %d with %s", got.status, got.body)
 		}
 	}
-	if response.Header.Get("Retry-After") != "" && response.Header.Get(client.PeerHeader) == "" {
+	if (got.status >= http.StatusBadRequest || bytes.Contains(got.body, []byte(`"error":{`))) && response.Header.Get(client.PeerHeader) == "" {
 		r.t.Errorf("HTTP status %d does not name its peer", got.status)
 	}
 	conform(r.t, request, got)

@@ -144,7 +144,7 @@ func TestACancellationByPrefixEndsWithItsToken(t *testing.T) {
 		}
 		return b.answer(shard, request)
 	})
-	if r.expect("POST /v1/orders/cancel", `{"prefix":"a"}`, 504, client.CodeOutcomeUnknown); writes.Load() != 1 {
+	if r.expect("POST /v1/orders/cancel", r.positioned("a"), 504, client.CodeOutcomeUnknown); writes.Load() != 1 {
 		t.Errorf("it wrote %d times", writes.Load())
 	}
 }

@@ -233,3 +233,11 @@ func TestALateChangeWithoutAVersionLoosensNothing(t *testing.T) {
 	o.expectModes(order.Paused, order.Paused)
 	o.expect(patchChain, withVersion("active", o.version()), 200, "")
 }
+
+func TestAPauseWithoutAVersionAlwaysWorks(t *testing.T) {
+	o := newOperated(t)
+	o.expect(patchChain, `{"mode":"paused"}`, 200, "")
+	o.expect(patchChain, withVersion("active", o.version()), 200, "")
+	o.expect(patchChain, `{"mode":"paused"}`, 200, "")
+	o.expectModes(order.Paused, order.Paused)
+}

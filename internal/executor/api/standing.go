@@ -61,9 +61,17 @@ func (s *server) atPosition(handle func(*exchange) *client.Problem) func(*exchan
 	}
 }
 
-// everywhere is atPosition for a step that may not leave a shard out.
+// needsPosition refuses a request that would do harm if it came late, and does not say when it was made.
+func needsPosition(from string) *client.Problem {
+	return fieldProblem(client.CodeMissingField, "position", "is required, so that a delayed try cannot act later; nothing was done. Take it from %s, as both clients and kestrel do", from)
+}
+
+// everywhere is atPosition for a step that lets orders run. It needs a position, which may not leave a shard out.
 func (s *server) everywhere(handle func(*exchange) *client.Problem) func(*exchange) *client.Problem {
 	return s.atPosition(func(x *exchange) *client.Problem {
+		if x.position == nil {
+			return needsPosition("GET /v1/recovery")
+		}
 		if slices.Contains(x.position, absent.At.Generation) {
 			return fieldProblem(client.CodeInvalidField, "position", "leaves a shard out, which only begin allows")
 		}

@@ -101,6 +101,18 @@ func TestALateTryOfARecoverysStepDoesNothing(t *testing.T) {
 	r.expect("POST /v1/recovery/resume?position=now", "{}", http.StatusBadRequest, client.CodeInvalidField)
 }
 
+func TestWithoutAPositionARecoveryCanBeginButNotEnd(t *testing.T) {
+	r := newRig(t, 1)
+	r.playLedger()
+	r.expect("POST /v1/orders", orderJSON("k"), http.StatusAccepted, "")
+	r.expect("POST /v1/recovery/begin", "", http.StatusOK, "")
+	r.expect("POST /v1/recovery/resume", "{}", http.StatusBadRequest, client.CodeMissingField)
+	r.expect("POST /v1/recovery/release", `{"all":true,"accept_risk":1}`, http.StatusBadRequest, client.CodeMissingField)
+	if now := must.Get(r.client().Recovery(t.Context())); len(now.Shards) != 1 || now.Held != 1 {
+		t.Errorf("they left %+v", now)
+	}
+}
+
 func TestAReleaseThatWasRefusedDoesNotActLater(t *testing.T) {
 	r, ctx := newRig(t, 1), t.Context()
 	r.playLedger()
@@ -154,7 +166,7 @@ func TestBeginHaltsAShardWhileAnotherIsDown(t *testing.T) {
 		} else if request.Recover.Begin != nil {
 			begun(halted)
 		}
-		return &wire.Reply{Recovery: new(wire.Recovery)}
+		return &wire.Reply{Recovery: &wire.Recovery{At: new(wire.RecoveryPosition)}}
 	})
 	if _, err := r.client().BeginRecovery(ctx); !errors.Is(context.Cause(ctx), halted) {
 		t.Errorf("shard 0 was not told: %v", err)

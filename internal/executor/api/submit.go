@@ -86,6 +86,9 @@ func (s *server) submitBatch(x *exchange) *client.Problem {
 	}) {
 		x.askToRetry()
 	}
+	if slices.ContainsFunc(entries, func(e *entry) bool { return e.refusal != nil }) {
+		x.namePeer()
+	}
 	sendList(x, "results", entries, appendEntry, "")
 	return nil
 }

@@ -183,8 +183,6 @@ type book struct {
 	keys   []string
 	asked  map[int]bool
 	ids    map[string]order.ID
-	// released stands for stores of version 4, whose listings have no cursor.
-	released bool
 }
 
 func newBook(r *rig, keys []string) *book {
@@ -212,7 +210,7 @@ func (b *book) answer(shard int, request *wire.Request) *wire.Reply {
 		reply.Recovery = &wire.Recovery{Next: wire.StepNone}
 	case request.Get != nil:
 		reply.Orders = append(reply.Orders, b.order(request.Get.Key))
-	case request.List != nil && !b.released:
+	case request.List != nil:
 		reply.Cursor = uint64(len(b.ids) + 1)
 	}
 	for _, key := range request.Cancel {
@@ -271,17 +269,18 @@ func TestCancelByPrefix(t *testing.T) {
 	if got := must.Get(r.client().CancelPrefix(t.Context(), "{a}")); got.Cancelled != 5 || len(b.asked) != 1 {
 		t.Errorf("got %+v from the shards %v", got, b.asked)
 	}
-	got := as[client.CancelSummary](t, r.expect("POST /v1/orders/cancel", `{"prefix":"twap"}`, 200, ""))
+	got := as[client.CancelSummary](t, r.expect("POST /v1/orders/cancel", r.positioned("twap"), 200, ""))
 	if got != (client.CancelSummary{Cancelled: 90, MayExecute: 10}) || len(b.keys) != 11 {
 		t.Errorf("got %+v, leaving %q", got, b.keys)
 	}
 
+	other := r.positioned("other")
 	r.play(func(shard int, request *wire.Request) *wire.Reply {
 		if shard == order.ShardOf("other", 3) {
 			return b.answer(shard, request)
 		}
 		return &wire.Reply{Problem: wire.Busy}
 	})
-	r.expect("POST /v1/orders/cancel", `{"prefix":"other"}`, 504, client.CodeOutcomeUnknown)
-	r.expect("POST /v1/orders/cancel", `{"prefix":"other"}`, 503, client.CodeUnavailable)
+	r.expect("POST /v1/orders/cancel", other, 504, client.CodeOutcomeUnknown)
+	r.expect("POST /v1/orders/cancel", other, 503, client.CodeUnavailable)
 }

@@ -34,7 +34,9 @@ var cancelRule = ruleFor[client.CancelInput]("CancelInput")
 
 func (s *server) cancelPrefix(x *exchange) *client.Problem {
 	input, refusal := decode[client.CancelInput](x.body, cancelRule)
-	if refusal != nil {
+	if refusal != nil && refusal.Code == client.CodeMissingField && refusal.Field == "position" {
+		return needsPosition("GET /v1/position?prefix=PREFIX")
+	} else if refusal != nil {
 		return refusal
 	}
 	w := &sweep{x: x}
@@ -42,7 +44,7 @@ func (s *server) cancelPrefix(x *exchange) *client.Problem {
 		return refusal
 	}
 	var valid bool
-	if w.position, valid = parsePosition(input.Position, s.positionSalt(w.prefix), len(s.Store.Shards)); !valid || input.Stepwise && input.Position == "" {
+	if w.position, valid = parsePosition(input.Position, s.positionSalt(w.prefix), len(s.Store.Shards)); !valid {
 		return fieldProblem(client.CodeInvalidField, "position", "must be one that GET /v1/position gave for this prefix")
 	}
 	if input.Stepwise {
@@ -99,7 +101,7 @@ func (w *sweep) cancelPage(ctx context.Context, shard *storeclient.Shard) *clien
 	if incomplete(page) {
 		w.lacking.Store(true)
 	}
-	if w.generations != nil && w.generations[shard.Number] != page.Generation {
+	if w.generations[shard.Number] != page.Generation {
 		return problem(client.CodeRecovering, "the store has gone back in time since this position was taken, so it no longer tells old orders from new; cancel the prefix again")
 	}
 	orders := page.Page()

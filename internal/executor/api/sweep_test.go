@@ -37,7 +37,7 @@ func TestEachStepOfACancellationByPrefixGoesOnFromTheLast(t *testing.T) {
 	if *got != (client.CancelSummary{Cancelled: 1, MayExecute: 30}) || steps < 4 || slices.Contains(b.keys, "az") || !slices.Contains(b.keys, "ay") {
 		t.Errorf("got %+v in %d steps, leaving %q", got, steps, b.keys)
 	}
-	r.expect("POST /v1/orders/cancel", `{"prefix":"a","stepwise":true}`, 400, client.CodeInvalidField)
+	r.expect("POST /v1/orders/cancel", `{"prefix":"a","stepwise":true}`, 400, client.CodeMissingField)
 	r.expect("POST /v1/orders/cancel", `{"prefix":"a","position":"now"}`, 400, client.CodeInvalidField)
 }
 
