@@ -148,6 +148,10 @@ func (h *heldLane) SendRoom() int { return h.chain.Room(h.id.Signer) }
 
 func (h *heldLane) ReserveSends(count int) { h.chain.Reserve(h.id.Signer, count) }
 
+func (h *heldLane) CheckRoom() int { return h.SendRoom() }
+
+func (h *heldLane) ReserveChecks(_ uint64, count int, _ bool) { h.ReserveSends(count) }
+
 func (h *heldLane) Missed() { h.chain.Missed(h.id.Signer) }
 
 func (h *heldLane) Send(id uint64, raws [][]byte, again bool) {

@@ -219,7 +219,7 @@ func (l *Lane) room(promised int) (int, wire.Health, string) {
 	if len(l.slots) == 0 {
 		affordable = max(affordable, 1)
 	}
-	room := max(min(min(int(min(affordable, math.MaxInt32)), l.window()-len(l.slots), l.world.SendRoom())-promised, maxBatch), 0)
+	room := max(min(min(int(min(affordable, math.MaxInt32)), l.window()-len(l.slots), l.world.CheckRoom())-promised, maxBatch), 0)
 	if usual := l.intake.usualGas*(v.Price()+v.Head.BaseFee/4) + l.cfg.Profile.L1FeeReserve; v.Spare < usual && len(l.slots) == 0 {
 		// It keeps its room, for a smaller order.
 		return room, wire.Unfunded, fmt.Sprintf("an order like its last needs %s coins", order.Coins(new(big.Int).SetUint64(v.Reserve()+usual)))
@@ -257,7 +257,7 @@ func (l *Lane) check(b *batch, items []wire.Item) {
 	if slices.ContainsFunc(items, func(item wire.Item) bool { return item.Spec.Priority == order.Urgent }) {
 		j.priority = order.Urgent
 	}
-	l.world.ReserveSends(len(items))
+	l.world.ReserveChecks(j.id, len(items), !slices.ContainsFunc(items, func(item wire.Item) bool { return item.Spec.Priority != order.Urgent }))
 	in.job, in.checks = j, make([]check.Check, len(items))
 	in.sizing, in.runs = check.Sizing{Gas: l.gas(&j.head), Start: l.cfg.Profile.NextTime(j.head.Time)}, make([]runs, len(items))
 	if in.slotPrice = -1; l.now >= l.slotPriceAt && slices.ContainsFunc(items, func(i wire.Item) bool { return i.Spec.GasLimit == 0 }) {

@@ -66,6 +66,9 @@ type World interface {
 	// SendRoom returns how many calls the endpoints' rate limits would let the lane send, and ReserveSends keeps some of that.
 	SendRoom() int
 	ReserveSends(count int)
+	// CheckRoom returns how many new orders those limits would let the lane check. ReserveChecks keeps some of that for a Read that follows.
+	CheckRoom() int
+	ReserveChecks(id uint64, count int, urgent bool)
 	// Send is answered through Lane.Sent, unless it hangs. again means that an earlier one does.
 	Send(id uint64, raws [][]byte, again bool)
 	// Missed says that a transaction is to be repeated because a node may have lost it, or has refused it for another cause than its price.

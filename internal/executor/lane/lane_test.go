@@ -146,12 +146,14 @@ func (r *rig) cancel(nonce order.Nonce) {
 
 func (r *rig) hasNoop(nonce order.Nonce) bool { return r.orders[nonce].Newest().Kind == order.Noop }
 
-func (r *rig) Head() (chain.Head, bool)  { return r.head, !r.noHead }
-func (*rig) Stamp() (wire.Stamp, bool)   { return wire.Stamp{}, true }
-func (*rig) Addresses() []common.Address { return nil }
-func (*rig) SendRoom() int               { return maxWindow }
-func (*rig) ReserveSends(int)            {}
-func (r *rig) Missed()                   { r.missed = true }
+func (r *rig) Head() (chain.Head, bool)      { return r.head, !r.noHead }
+func (*rig) Stamp() (wire.Stamp, bool)       { return wire.Stamp{}, true }
+func (*rig) Addresses() []common.Address     { return nil }
+func (*rig) CheckRoom() int                  { return maxWindow }
+func (*rig) ReserveChecks(uint64, int, bool) {}
+func (*rig) SendRoom() int                   { return maxWindow }
+func (*rig) ReserveSends(int)                {}
+func (r *rig) Missed()                       { r.missed = true }
 
 func (r *rig) Confirm(id uint64, at order.BlockRef, queries []chain.Query) {
 	if r.confirms {

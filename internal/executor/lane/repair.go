@@ -99,7 +99,7 @@ func (l *Lane) stepRepair() {
 		l.world.Read(j.id, j.head.BlockRef, j.plan.Queries)
 		return
 	}
-	l.world.ReserveSends(min(len(calls), l.world.SendRoom()))
+	l.world.ReserveSends(len(calls))
 	for i := range calls {
 		l.planRecheck(j, &calls[i])
 	}
@@ -145,7 +145,7 @@ func (l *Lane) review() (noops, calls []repairCase, raise bool) {
 		return c.restUntil
 	}
 	slices.SortStableFunc(calls, func(a, b repairCase) int { return cmp.Compare(turn(a), turn(b)) })
-	return noops, calls[:min(len(calls), r.most)], raise
+	return noops, calls[:min(len(calls), r.most, max(l.world.SendRoom(), 1))], raise
 }
 
 func (l *Lane) rests(s *openSlot) bool {

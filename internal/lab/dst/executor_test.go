@@ -284,6 +284,10 @@ func (h *heldLane) ReserveSends(count int) {
 	h.set.Reserve(h.w.lanes[h.index].Signer, count, h.clock())
 }
 
+func (h *heldLane) CheckRoom() int { return h.SendRoom() }
+
+func (h *heldLane) ReserveChecks(_ uint64, count int, _ bool) { h.ReserveSends(count) }
+
 func (h *heldLane) Missed() { h.set.Missed(h.w.lanes[h.index].Signer) }
 
 func (h *heldLane) Send(id uint64, raws [][]byte, again bool) {
