@@ -1,6 +1,8 @@
 package client
 
 import (
+	"cmp"
+	"math"
 	"math/big"
 	"strconv"
 	"strings"
@@ -47,7 +49,7 @@ type Request struct {
 	Value Amount `json:"value,omitzero"`
 	// GasLimit is estimated if it is left out.
 	GasLimit uint64 `json:"gas_limit,omitzero" jsonschema:"minimum=21000" jsonschema_extras:"x-bigint=true"`
-	// MaxFee is the most wei that the call may spend on gas. It cannot be 0.
+	// MaxFee is the most wei that the call may spend on gas, over all its tries. It cannot be 0.
 	MaxFee Amount `json:"max_fee,omitzero" jsonschema:"format=fee-limit"`
 	// Preconditions must all hold immediately before signing.
 	Preconditions []Condition `json:"preconditions,omitzero" jsonschema:"maxItems=64"`
@@ -69,9 +71,9 @@ type Request struct {
 	ExpiresAt time.Time `json:"expires_at,omitzero"`
 	// Priority says which orders go first when a chain is full. It is Normal if it is left out.
 	Priority Priority `json:"priority,omitzero"`
-	// Rearm is how many successors the order may have. One takes over if the order is signed, but then ends by a
-	// no-op because a check failed or the chain would not take it.
-	Rearm uint8 `json:"rearm,omitzero" jsonschema:"maximum=100,default=0"`
+	// Rearm is how many further tries the order may have after no-ops. A no-op ends a try when a check fails after signing,
+	// or the chain will not take the call.
+	Rearm Rearm `json:"rearm,omitzero" jsonschema:"maximum=100,default=3"`
 	// Signer is the address that must send the order. The key's shard must own it. If it is left out, Kestrel chooses one.
 	Signer common.Address `json:"signer,omitzero"`
 	// Append names bytes that are fetched just before the check, and appended to Data, which must hold the selector and
@@ -79,6 +81,34 @@ type Request struct {
 	Append *Feed `json:"append,omitzero"`
 	// After is a key with the same tag. This order waits until that one is included and has succeeded, and fails if that one does.
 	After string `json:"after,omitzero" jsonschema:"format=key"`
+	// Once gives the order a single try, and so a single nonce.
+	Once bool `json:"once,omitzero" jsonschema:"default=false"`
+	// RetryReverts is how many further tries the order may have after calls that revert on chain. Each of those is paid for.
+	RetryReverts uint8 `json:"retry_reverts,omitzero" jsonschema:"maximum=100,default=0"`
+}
+
+// Rearm is a number of further tries. Zero leaves the field out, and so asks for its default.
+type Rearm uint8
+
+// NoRearm asks for none. It is 0 in JSON.
+const NoRearm Rearm = math.MaxUint8
+
+// MarshalJSON implements json.Marshaler.
+func (r Rearm) MarshalJSON() ([]byte, error) {
+	if r == NoRearm {
+		r = 0
+	}
+	return json.Marshal(uint8(r))
+}
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (r *Rearm) UnmarshalJSON(text []byte) error {
+	var given *uint8
+	err := json.Unmarshal(text, &given)
+	if given != nil {
+		*r = cmp.Or(Rearm(*given), NoRearm)
+	}
+	return err
 }
 
 // Feed names bytes that a source serves afresh each time, such as a signed price.
@@ -130,7 +160,7 @@ const (
 // State is how far an order has come.
 type State string
 
-// The states, in order. Confirmed and Failed change only by an operator's adoption, or after the reorg of a final block.
+// The states, in order. An order that tries again goes back to Waiting or Queued. Confirmed and Failed change only by an operator's adoption, or after the reorg of a final block.
 const (
 	Waiting   State = "waiting"
 	Queued    State = "queued"
@@ -160,7 +190,7 @@ type Order struct {
 	Held bool `json:"held,omitzero"`
 	// Queue is where a Queued order stands. Only a read of that one order shows it.
 	Queue *Place `json:"queue,omitzero"`
-	// Successor is the key of the order that took over when this one failed.
+	// Successor is the key of the order that took over when this one failed. Only an order that ended before version 6 has one.
 	Successor string `json:"successor,omitzero"`
 	// OutOfTurn means that its call ran although the order that After names had not succeeded. Only a reorg can cause that.
 	OutOfTurn bool `json:"out_of_turn,omitzero"`
@@ -177,26 +207,55 @@ type Order struct {
 	EndedAt    time.Time  `json:"ended_at,omitzero"`
 	// Deadline is ExpiresAt or its default.
 	Deadline time.Time `json:"deadline,omitzero"`
-	// Signer and Nonce are set for ever with the first attempt. Before that, Signer is the one that the order named, if any.
+	// Signer and Nonce are those of the current try. Without one, Signer is the one that the order named, if any.
 	Signer common.Address `json:"signer,omitzero"`
 	Nonce  *uint64        `json:"nonce,omitzero"`
 	// SignerNamed means that the order was submitted with this Signer.
 	SignerNamed bool `json:"signer_named,omitzero"`
-	// Appended is the bytes that were fetched for Append. They are set for ever with the first attempt.
+	// Appended is the bytes that were fetched for Append. Each try fetches its own.
 	Appended hexutil.Bytes `json:"appended,omitzero"`
 	// TxHash is the mined attempt's, or else the newest's.
 	TxHash      common.Hash `json:"tx_hash,omitzero"`
 	BlockNumber uint64      `json:"block_number,omitzero" jsonschema_extras:"x-bigint=true"`
 	BlockHash   common.Hash `json:"block_hash,omitzero"`
 	GasUsed     uint64      `json:"gas_used,omitzero" jsonschema_extras:"x-bigint=true"`
-	// FeePaid is the wei paid for gas in all.
+	// FeePaid is the wei paid for gas in all, by earlier tries too.
 	FeePaid      Amount `json:"fee_paid,omitzero"`
 	RevertReason string `json:"revert_reason,omitzero"`
 	// RevertData is the bytes of RevertReason.
 	RevertData hexutil.Bytes `json:"revert_data,omitzero"`
-	Attempts   []Attempt     `json:"attempts"`
+	// Attempts are those of the current try.
+	Attempts []Attempt `json:"attempts"`
+	// Tries are the earlier tries, oldest first. None of them took effect, and none can.
+	Tries []EarlierTry `json:"tries,omitzero"`
+	// Void marks a row of a lane's journal that holds an earlier try. Its nonce, attempts, outcome and fee are that try's.
+	Void bool `json:"void,omitzero"`
 	// Logs are the receipt's. Only a read that asks for them shows them, once the order is mined.
 	Logs []Log `json:"logs,omitzero"`
+}
+
+// EarlierTry is a try that an order has given up. A final block used its nonce, and its call took no effect.
+type EarlierTry struct {
+	// Failure is why it was given up.
+	Failure  Failure        `json:"failure"`
+	Revision uint64         `json:"revision"`
+	ChainID  uint64         `json:"chain_id"`
+	Signer   common.Address `json:"signer"`
+	Nonce    uint64         `json:"nonce"`
+	Appended hexutil.Bytes  `json:"appended,omitzero"`
+	// These describe the transaction that used the nonce, as in Order.
+	Outcome      string        `json:"outcome,omitzero" jsonschema:"format=outcome"`
+	TxHash       common.Hash   `json:"tx_hash,omitzero"`
+	BlockNumber  uint64        `json:"block_number,omitzero" jsonschema_extras:"x-bigint=true"`
+	BlockHash    common.Hash   `json:"block_hash,omitzero"`
+	GasUsed      uint64        `json:"gas_used,omitzero" jsonschema_extras:"x-bigint=true"`
+	FeePaid      Amount        `json:"fee_paid,omitzero"`
+	RevertReason string        `json:"revert_reason,omitzero"`
+	RevertData   hexutil.Bytes `json:"revert_data,omitzero"`
+	EndedAt      time.Time     `json:"ended_at"`
+	// Undone means that the final block which used its nonce was reorganised away.
+	Undone   bool      `json:"undone,omitzero"`
+	Attempts []Attempt `json:"attempts"`
 }
 
 // Log is one event in a receipt.
@@ -315,10 +374,12 @@ type Event struct {
 	State    State     `json:"state"`
 	Revision uint64    `json:"revision"`
 	At       time.Time `json:"at"`
-	// Reason is why a Failed order failed.
+	// Reason is why a Failed order failed, or why an order that is Waiting or Queued again gave up its last try.
 	Reason  string `json:"reason,omitzero" jsonschema:"format=reason"`
 	Outcome string `json:"outcome,omitzero" jsonschema:"format=outcome"`
-	// Successor is the key of the order that takes over from a Failed one.
+	// Tries counts the order's earlier tries.
+	Tries uint64 `json:"tries,omitzero"`
+	// Successor is the key of the order that takes over from a Failed one, before version 6.
 	Successor string `json:"successor,omitzero"`
 	// OutOfTurn is as in Order.
 	OutOfTurn bool `json:"out_of_turn,omitzero"`

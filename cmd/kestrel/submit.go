@@ -25,18 +25,20 @@ type submitCommand struct {
 
 // orderFlags stay text, so that the API judges them exactly as it judges a file.
 type orderFlags struct {
-	Key       *string `json:"key,omitzero" help:"Names this one occasion for ever. Use the same key to retry."`
-	ChainID   *string `json:"chain_id,omitzero" aliases:"chain" placeholder:"ID" help:"The chain."`
-	To        *string `json:"to,omitzero" placeholder:"ADDRESS" help:"The address to call."`
-	Data      *string `json:"data,omitzero" placeholder:"0x…" help:"The calldata."`
-	Value     *string `json:"value,omitzero" placeholder:"WEI" help:"The wei to send."`
-	GasLimit  *string `json:"gas_limit,omitzero" placeholder:"GAS" help:"Estimated when absent."`
-	MaxFee    *string `json:"max_fee,omitzero" placeholder:"WEI" help:"The most wei to spend on gas."`
-	ExpiresAt *string `json:"expires_at,omitzero" placeholder:"TIME" help:"An RFC 3339 time after which nothing is signed."`
-	Priority  *string `json:"priority,omitzero" placeholder:"CLASS" help:"urgent, normal or low: which orders go first when the chain is full."`
-	Rearm     *string `json:"rearm,omitzero" placeholder:"N" help:"How many successors may take over if the order ends by a no-op."`
-	Signer    *string `json:"signer,omitzero" placeholder:"ADDRESS" help:"The address that must send it."`
-	After     *string `json:"after,omitzero" placeholder:"KEY" help:"A key with the same tag, whose order must succeed first."`
+	Key          *string `json:"key,omitzero" help:"Names this one occasion for ever. Use the same key to retry."`
+	ChainID      *string `json:"chain_id,omitzero" aliases:"chain" placeholder:"ID" help:"The chain."`
+	To           *string `json:"to,omitzero" placeholder:"ADDRESS" help:"The address to call."`
+	Data         *string `json:"data,omitzero" placeholder:"0x…" help:"The calldata."`
+	Value        *string `json:"value,omitzero" placeholder:"WEI" help:"The wei to send."`
+	GasLimit     *string `json:"gas_limit,omitzero" placeholder:"GAS" help:"Estimated when absent."`
+	MaxFee       *string `json:"max_fee,omitzero" placeholder:"WEI" help:"The most wei to spend on gas."`
+	ExpiresAt    *string `json:"expires_at,omitzero" placeholder:"TIME" help:"An RFC 3339 time after which nothing is signed."`
+	Priority     *string `json:"priority,omitzero" placeholder:"CLASS" help:"urgent, normal or low: which orders go first when the chain is full."`
+	Rearm        *string `json:"rearm,omitzero" placeholder:"N" help:"How many further tries the order may have after no-ops. The default is 3."`
+	Once         bool    `json:"once,omitzero" help:"Give the order a single try."`
+	RetryReverts *string `json:"retry_reverts,omitzero" placeholder:"N" help:"How many further tries it may have after calls that revert on chain."`
+	Signer       *string `json:"signer,omitzero" placeholder:"ADDRESS" help:"The address that must send it."`
+	After        *string `json:"after,omitzero" placeholder:"KEY" help:"A key with the same tag, whose order must succeed first."`
 
 	Append feedFlags `json:"append,omitzero" embed:"" prefix:"append-"`
 }

@@ -17,7 +17,7 @@ func (o *Order) Ended() bool { return o.State >= Confirmed }
 // Reached reports whether the order has come as far as a state, or ended.
 func (o *Order) Reached(state State) bool { return o.State >= state || o.Ended() }
 
-// HasSlot reports whether anything was ever signed for the order.
+// HasSlot reports whether the order has a current try. One that has none may have had earlier ones.
 func (o *Order) HasSlot() bool { return len(o.Attempts) > 0 }
 
 // Slot returns the slot of an order that has one.
@@ -51,6 +51,10 @@ func (s *Spec) IsTombstone() bool { return s.ChainID == 0 }
 // NeedsVersion returns the oldest version that can hold the spec, and a field that earlier ones lack.
 func (s *Spec) NeedsVersion() (version uint8, field string) {
 	switch {
+	case s.Once:
+		return 6, "once"
+	case s.RetryReverts != 0:
+		return 6, "retry_reverts"
 	case s.Priority != Normal:
 		return 4, "priority"
 	case s.Rearm != 0:
@@ -69,6 +73,7 @@ func (s *Spec) NeedsVersion() (version uint8, field string) {
 func (s *Spec) Plain() *Spec {
 	plain := *s
 	plain.Priority, plain.Rearm, plain.Signer, plain.Append, plain.After = Normal, 0, nil, nil, ""
+	plain.Once, plain.NoRearm, plain.RetryReverts = false, false, 0
 	plain.Preconditions = slices.Clone(s.Preconditions)
 	for i := range plain.Preconditions {
 		plain.Preconditions[i].Probe.Append = nil
@@ -104,8 +109,13 @@ func (in *Inclusion) Failure() *Failure {
 	return &Failure{Reason: Reverted, Detail: in.Revert, RevertData: in.RevertData}
 }
 
-// Equal reports whether two specs say the same.
+// Equal reports whether two specs say the same. It overlooks NoRearm: before version 6 that was not saved, and an order from then
+// must still equal its own replay.
 func (s *Spec) Equal(t *Spec) bool {
+	if s.NoRearm != t.NoRearm {
+		t = new(*t)
+		t.NoRearm = s.NoRearm
+	}
 	a, _ := s.MarshalMsg(nil) // Encoding to memory cannot fail.
 	b, _ := t.MarshalMsg(nil)
 	return bytes.Equal(a, b)

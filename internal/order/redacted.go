@@ -13,15 +13,23 @@ type Redacted struct{ order *Order }
 
 // Redact blanks the signatures in a copy of an order. One that is nil or unsigned needs no copy.
 func Redact(o *Order) Redacted {
-	if o == nil || !o.HasSlot() {
+	if o == nil || !o.HasSlot() && len(o.Tries) == 0 {
 		return Redacted{o}
 	}
 	blanked := *o
-	blanked.Attempts = slices.Clone(o.Attempts)
-	for i := range blanked.Attempts {
-		clear(blanked.Attempts[i].Signature[:])
+	blanked.Attempts, blanked.Tries = withoutSignatures(o.Attempts), slices.Clone(o.Tries)
+	for i := range blanked.Tries {
+		blanked.Tries[i].Attempts = withoutSignatures(o.Tries[i].Attempts)
 	}
 	return Redacted{&blanked}
+}
+
+func withoutSignatures(attempts []Attempt) []Attempt {
+	attempts = slices.Clone(attempts)
+	for i := range attempts {
+		clear(attempts[i].Signature[:])
+	}
+	return attempts
 }
 
 // Order returns the order, or nil.

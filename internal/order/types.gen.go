@@ -4,6 +4,7 @@ package order
 
 import (
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -1428,8 +1429,8 @@ func (z Epoch) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Event) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o = msgp.AppendString(o, z.Key)
 	o = msgp.AppendUint8(o, uint8(z.State))
 	o = msgp.AppendUint64(o, z.Revision)
@@ -1450,6 +1451,16 @@ func (z *Event) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.OutOfTurn)
 	o = msgp.AppendUint8(o, uint8(z.Owner))
 	o = msgp.AppendBool(o, z.Corrects)
+	o = msgp.AppendInt(o, z.Tries)
+	if z.PaidBefore == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = (*packedAmount)(z.PaidBefore).MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "PaidBefore")
+			return
+		}
+	}
 	return
 }
 
@@ -1589,6 +1600,33 @@ func (z *Event) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Tries, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Tries")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.PaidBefore = nil
+		} else {
+			if z.PaidBefore == nil {
+				z.PaidBefore = new(uint256.Int)
+			}
+			bts, err = (*packedAmount)(z.PaidBefore).UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PaidBefore")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1609,7 +1647,12 @@ func (z *Event) Msgsize() (s int) {
 	} else {
 		s += z.Mined.Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize
+	s += msgp.Uint64Size + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize + msgp.IntSize
+	if z.PaidBefore == nil {
+		s += msgp.NilSize
+	} else {
+		s += (*packedAmount)(z.PaidBefore).Msgsize()
+	}
 	return
 }
 
@@ -2640,8 +2683,8 @@ func (z Op) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 25
-	o = append(o, 0xdc, 0x0, 0x19)
+	// array header, size 27
+	o = append(o, 0xdc, 0x0, 0x1b)
 	o = msgp.AppendUint64(o, uint64(z.ID))
 	if z.Spec == nil {
 		o = msgp.AppendNil(o)
@@ -2726,6 +2769,15 @@ func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.Indexed)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Tries)))
+	for za0002 := range z.Tries {
+		o, err = z.Tries[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Tries", za0002)
+			return
+		}
+	}
+	o = msgp.AppendUint8(o, z.SignedIn)
 	return
 }
 
@@ -3057,6 +3109,35 @@ func (z *Order) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0013 uint32
+		zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Tries")
+			return
+		}
+		if cap(z.Tries) >= int(zb0013) {
+			z.Tries = (z.Tries)[:zb0013]
+		} else {
+			z.Tries = make([]Try, zb0013)
+		}
+		for za0002 := range z.Tries {
+			bts, err = z.Tries[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Tries", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.SignedIn, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SignedIn")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3109,7 +3190,11 @@ func (z *Order) Msgsize() (s int) {
 	} else {
 		s += z.Amends.Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0002 := range z.Tries {
+		s += z.Tries[za0002].Msgsize()
+	}
+	s += msgp.Uint8Size
 	return
 }
 
@@ -3532,8 +3617,8 @@ func (z *Slot) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Spec) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 19
-	o = append(o, 0xdc, 0x0, 0x13)
+	// array header, size 22
+	o = append(o, 0xdc, 0x0, 0x16)
 	o = msgp.AppendString(o, z.Key)
 	o = msgp.AppendUint64(o, z.ChainID)
 	// array header, size 3
@@ -3599,6 +3684,9 @@ func (z *Spec) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendString(o, z.Append.ID)
 	}
 	o = msgp.AppendString(o, z.After)
+	o = msgp.AppendBool(o, z.Once)
+	o = msgp.AppendBool(o, z.NoRearm)
+	o = msgp.AppendUint8(o, z.RetryReverts)
 	return
 }
 
@@ -3881,6 +3969,30 @@ func (z *Spec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Once, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Once")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.NoRearm, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NoRearm")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RetryReverts, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RetryReverts")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3915,7 +4027,7 @@ func (z *Spec) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.StringPrefixSize + len(z.Append.Source) + msgp.StringPrefixSize + len(z.Append.ID)
 	}
-	s += msgp.StringPrefixSize + len(z.After)
+	s += msgp.StringPrefixSize + len(z.After) + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size
 	return
 }
 
@@ -3972,6 +4084,195 @@ func (z *Time) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Time) Msgsize() (s int) {
 	s = msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Try) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 10
+	o = append(o, 0x9a)
+	o, err = z.Slot.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Slot")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Revision)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Attempts)))
+	for za0001 := range z.Attempts {
+		o, err = z.Attempts[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Attempts", za0001)
+			return
+		}
+	}
+	o, err = z.Inclusion.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Inclusion")
+		return
+	}
+	o, err = z.Failure.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Failure")
+		return
+	}
+	o = msgp.AppendInt64(o, int64(z.EndedAt))
+	o = msgp.AppendBytes(o, z.Appended)
+	o = msgp.AppendUint8(o, z.SignedIn)
+	o = msgp.AppendBool(o, z.Undone)
+	if z.Anew == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Anew.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Anew")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Try) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Slot.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Slot")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Revision, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Revision")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Attempts")
+			return
+		}
+		if cap(z.Attempts) >= int(zb0002) {
+			z.Attempts = (z.Attempts)[:zb0002]
+		} else {
+			z.Attempts = make([]Attempt, zb0002)
+		}
+		for za0001 := range z.Attempts {
+			bts, err = z.Attempts[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Attempts", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Inclusion.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Inclusion")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Failure.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Failure")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 int64
+			zb0003, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "EndedAt")
+				return
+			}
+			z.EndedAt = Time(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Appended, bts, err = msgp.ReadBytesBytes(bts, z.Appended)
+		if err != nil {
+			err = msgp.WrapError(err, "Appended")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.SignedIn, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SignedIn")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Undone, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Undone")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Anew = nil
+		} else {
+			if z.Anew == nil {
+				z.Anew = new(Inclusion)
+			}
+			bts, err = z.Anew.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Anew")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Try) Msgsize() (s int) {
+	s = 1 + z.Slot.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Attempts {
+		s += z.Attempts[za0001].Msgsize()
+	}
+	s += z.Inclusion.Msgsize() + z.Failure.Msgsize() + msgp.Int64Size + msgp.BytesPrefixSize + len(z.Appended) + msgp.Uint8Size + msgp.BoolSize
+	if z.Anew == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Anew.Msgsize()
+	}
 	return
 }
 

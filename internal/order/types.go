@@ -21,7 +21,7 @@ import (
 //msgp:replace common.Hash with:packedHash
 //msgp:replace uint256.Int with:packedAmount
 //msgp:vartuple Amends Adoption Spec Condition Order Attempt Inclusion Failure LastCheck Lane Chain Ceilings Change Event Margin
-//msgp:vartuple Debt LaneID Slot BlockRef Fees Call Probe Feed Doom Predecessor
+//msgp:vartuple Debt LaneID Slot BlockRef Fees Call Probe Feed Doom Predecessor Try
 
 type (
 	packedAddress [20]byte
@@ -71,7 +71,7 @@ type Spec struct {
 	NotBefore     Time
 	ExpiresAt     Time
 	Priority      Priority
-	// Rearm is how many successors the order may have.
+	// Rearm is how many further tries may follow no-ops. Order.Rearms applies its default.
 	Rearm uint8
 	// Signer, if set, is the only address that may send the order.
 	Signer *common.Address
@@ -79,6 +79,12 @@ type Spec struct {
 	Append *Feed
 	// After is the key of an order with the same tag, which must have succeeded first.
 	After string
+	// Once gives the order a single try. It, NoRearm and RetryReverts count from version 6.
+	Once bool
+	// NoRearm means that the client wrote a Rearm of zero, and did not leave it out.
+	NoRearm bool
+	// RetryReverts is how many further tries may follow calls that revert on chain.
+	RetryReverts uint8
 }
 
 // Feed names bytes that a source serves afresh each time, such as a signed price.
@@ -197,7 +203,7 @@ type Order struct {
 	// LastCheck is the check that last sent a triggered order back to rest or, if it is Undecided,
 	// why a queued order cannot be signed yet.
 	LastCheck *LastCheck
-	// Signer and Nonce are set for ever with the first attempt.
+	// Signer, Nonce, Attempts and Inclusion are those of the current try, if there is one.
 	Signer    common.Address
 	Nonce     Nonce
 	Attempts  []Attempt
@@ -208,11 +214,11 @@ type Order struct {
 	Adoption *Adoption
 	// DueAt is when the order joined the queue. A revision that stays queued keeps it. It is zero before version 4.
 	DueAt Time
-	// Successor is the key of the order that took over when this one failed.
+	// Successor is the key of the order that took over when this one failed. None is made from version 6.
 	Successor string
-	// Disarmed is why an order that was already being stopped will have no successor.
+	// Disarmed is why an order that was already being stopped will have no successor. It is not set from version 6.
 	Disarmed Reason
-	// Appended is the bytes of Spec.Append. They are set for ever with the first attempt.
+	// Appended is the bytes of Spec.Append. They are set with the first attempt of each try.
 	Appended []byte
 	// Dependency is how far the order that Spec.After names had come while this one was unsigned, unless it is OutOfTurn.
 	Dependency Dependency
@@ -222,6 +228,29 @@ type Order struct {
 	Amends *Amends
 	// Indexed means that the disk finds the order by the hash of every attempt. It is set from version 5.
 	Indexed bool
+	// Tries are the earlier tries, oldest first. There are none before version 6.
+	Tries []Try
+	// SignedIn is the version at which the current try got its slot. It is zero without one, and before version 6.
+	SignedIn uint8
+	// Void is set only in what InSlot returns for an earlier try, and is the order itself. It is never stored or sent.
+	Void *Order `msg:"-"`
+}
+
+// Try is an earlier try of an order. A final block has made it void: its nonce is used, and its call took no effect.
+type Try struct {
+	Slot     Slot
+	Revision uint64
+	Attempts []Attempt
+	// Inclusion is what used the slot, and Failure why the try was given up.
+	Inclusion Inclusion
+	Failure   Failure
+	EndedAt   Time
+	// Appended and SignedIn are as they were in the order.
+	Appended []byte
+	SignedIn uint8
+	// Undone means that the final block is gone, and Anew is what has used the slot since, if anything has.
+	Undone bool
+	Anew   *Inclusion
 }
 
 // Dependency is how far an order's prerequisite has come.
@@ -494,6 +523,10 @@ type Event struct {
 	Owner Owner
 	// Corrects means that the reorg of a final block has changed an end that was told before.
 	Corrects bool
+	// Tries counts the order's void tries, and PaidBefore is what they paid. In the event of an order that is unsigned again,
+	// Reason says why the last was given up.
+	Tries      int
+	PaidBefore *uint256.Int
 }
 
 // Owner says whose order an event is about. It is zero in events from before version 5.

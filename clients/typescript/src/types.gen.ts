@@ -29,7 +29,7 @@ export interface NewOrder {
    */
   gasLimit?: bigint;
   /**
-   * `maxFee` is the most wei that the call may spend on gas. It cannot be 0.
+   * `maxFee` is the most wei that the call may spend on gas, over all its tries. It cannot be 0.
    */
   maxFee?: bigint;
   /**
@@ -73,7 +73,7 @@ export interface NewOrder {
    */
   priority?: Priority;
   /**
-   * `rearm` is how many successors the order may have. One takes over if the order is signed, but then ends by a no-op because a check failed or the chain would not take it.
+   * `rearm` is how many further tries the order may have after no-ops. A no-op ends a try when a check fails after signing, or the chain will not take the call.
    */
   rearm?: number;
   /**
@@ -88,6 +88,14 @@ export interface NewOrder {
    * `after` is a key with the same tag. This order waits until that one is included and has succeeded, and fails if that one does.
    */
   after?: string;
+  /**
+   * `once` gives the order a single try, and so a single nonce.
+   */
+  once?: boolean;
+  /**
+   * `retryReverts` is how many further tries the order may have after calls that revert on chain. Each of those is paid for.
+   */
+  retryReverts?: number;
 }
 
 /**
@@ -228,6 +236,38 @@ export interface Attempt {
 }
 
 /**
+ * A try that an order has given up. A final block used its nonce, and its call took no effect.
+ */
+export interface EarlierTry {
+  /**
+   * `failure` is why it was given up.
+   */
+  failure: Failure;
+  revision: number;
+  chainId: number;
+  signer: Address;
+  nonce: number;
+  appended?: Hex;
+  /**
+   * These describe the transaction that used the nonce, as in Order.
+   */
+  outcome?: Outcome;
+  txHash?: Hex;
+  blockNumber?: bigint;
+  blockHash?: Hex;
+  gasUsed?: bigint;
+  feePaid?: bigint;
+  revertReason?: string;
+  revertData?: Hex;
+  endedAt: Date;
+  /**
+   * `undone` means that the final block which used its nonce was reorganised away.
+   */
+  undone?: boolean;
+  attempts: Attempt[];
+}
+
+/**
  * One event in a receipt.
  */
 export interface Log {
@@ -263,7 +303,7 @@ export interface Order {
    */
   gasLimit?: bigint;
   /**
-   * `maxFee` is the most wei that the call may spend on gas. It cannot be 0.
+   * `maxFee` is the most wei that the call may spend on gas, over all its tries. It cannot be 0.
    */
   maxFee?: bigint;
   /**
@@ -307,11 +347,11 @@ export interface Order {
    */
   priority?: Priority;
   /**
-   * `rearm` is how many successors the order may have. One takes over if the order is signed, but then ends by a no-op because a check failed or the chain would not take it.
+   * `rearm` is how many further tries the order may have after no-ops. A no-op ends a try when a check fails after signing, or the chain will not take the call.
    */
   rearm?: number;
   /**
-   * `signer` and `nonce` are set for ever with the first attempt. Before that, `signer` is the one that the order named, if any.
+   * `signer` and `nonce` are those of the current try. Without one, `signer` is the one that the order named, if any.
    */
   signer?: Address;
   /**
@@ -322,6 +362,14 @@ export interface Order {
    * `after` is a key with the same tag. This order waits until that one is included and has succeeded, and fails if that one does.
    */
   after?: string;
+  /**
+   * `once` gives the order a single try, and so a single nonce.
+   */
+  once?: boolean;
+  /**
+   * `retryReverts` is how many further tries the order may have after calls that revert on chain. Each of those is paid for.
+   */
+  retryReverts?: number;
   state: State;
   /**
    * `outcome` is "succeeded", "reverted" or "noop". It is provisional while the order is `included`.
@@ -348,7 +396,7 @@ export interface Order {
    */
   queue?: Place;
   /**
-   * `successor` is the key of the order that took over when this one failed.
+   * `successor` is the key of the order that took over when this one failed. Only an order that ended before version 6 has one.
    */
   successor?: string;
   /**
@@ -384,7 +432,7 @@ export interface Order {
    */
   signerNamed?: boolean;
   /**
-   * `appended` is the bytes that were fetched for `append`. They are set for ever with the first attempt.
+   * `appended` is the bytes that were fetched for `append`. Each try fetches its own.
    */
   appended?: Hex;
   /**
@@ -395,7 +443,7 @@ export interface Order {
   blockHash?: Hex;
   gasUsed?: bigint;
   /**
-   * `feePaid` is the wei paid for gas in all.
+   * `feePaid` is the wei paid for gas in all, by earlier tries too.
    */
   feePaid?: bigint;
   revertReason?: string;
@@ -403,7 +451,18 @@ export interface Order {
    * `revertData` is the bytes of `revertReason`.
    */
   revertData?: Hex;
+  /**
+   * `attempts` are those of the current try.
+   */
   attempts: Attempt[];
+  /**
+   * `tries` are the earlier tries, oldest first. None of them took effect, and none can.
+   */
+  tries?: EarlierTry[];
+  /**
+   * `void` marks a row of a lane's journal that holds an earlier try. Its nonce, attempts, outcome and fee are that try's.
+   */
+  void?: boolean;
   /**
    * `logs` are the receipt's. Only a read that asks for them shows them, once the order is mined.
    */
@@ -441,12 +500,16 @@ export interface OrderEvent {
   revision: number;
   at: Date;
   /**
-   * `reason` is why a `failed` order failed.
+   * `reason` is why a `failed` order failed, or why an order that is `waiting` or `queued` again gave up its last try.
    */
   reason?: Reason;
   outcome?: Outcome;
   /**
-   * `successor` is the key of the order that takes over from a `failed` one.
+   * `tries` counts the order's earlier tries.
+   */
+  tries?: number;
+  /**
+   * `successor` is the key of the order that takes over from a `failed` one, before version 6.
    */
   successor?: string;
   /**

@@ -31,11 +31,16 @@ func specOf(r *client.Request) *order.Spec {
 		Revision:      r.Revision,
 		NotBefore:     storedTime(r.NotBefore),
 		ExpiresAt:     storedTime(r.ExpiresAt),
-		Rearm:         r.Rearm,
+		Once:          r.Once,
+		RetryReverts:  r.RetryReverts,
 		Append:        (*order.Feed)(r.Append),
 		After:         r.After,
 	}
 	s.Priority, _ = order.ParsePriority(string(r.Priority))
+	s.NoRearm = r.Rearm == client.NoRearm
+	if !s.NoRearm {
+		s.Rearm = uint8(r.Rearm)
+	}
 	if r.Signer != (common.Address{}) {
 		s.Signer = new(r.Signer)
 	}
@@ -78,8 +83,14 @@ func (o *object) spec(s *order.Spec) {
 	if s.Priority != order.Normal {
 		o.text("priority", s.Priority.String())
 	}
-	if s.Rearm != 0 {
+	if s.Rearm != 0 || s.NoRearm {
 		o.number("rearm", uint64(s.Rearm))
+	}
+	if s.Once {
+		o.raw("once", "true")
+	}
+	if s.RetryReverts != 0 {
+		o.number("retry_reverts", uint64(s.RetryReverts))
 	}
 	if s.Signer != nil { // appendOrder writes the address.
 		o.raw("signer_named", "true")

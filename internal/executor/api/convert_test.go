@@ -14,13 +14,34 @@ import (
 
 // A field that is described but not converted would be accepted and then ignored.
 func TestEveryFieldOfAnOrderIsSavedAndShown(t *testing.T) {
-	spec := parsed(parseOrder([]byte(fullOrder)))
-	shown := as[client.Order](t, reply{body: appendOrder(nil, &order.Order{Spec: spec, State: order.Queued})})
-	for _, whole := range []any{*spec, shown.Request} {
-		for field, value := range reflect.ValueOf(whole).Fields() {
-			if value.IsZero() {
-				t.Errorf("%T.%s is empty: give it in fullOrder, and convert it in specOf and object.spec", whole, field.Name)
+	filled := map[string]bool{}
+	for _, text := range []string{fullOrder, singleTryOrder} {
+		spec := parsed(parseOrder([]byte(text)))
+		shown := as[client.Order](t, reply{body: appendOrder(nil, &order.Order{Spec: spec, State: order.Queued})})
+		for _, whole := range []any{*spec, shown.Request} {
+			for field, value := range reflect.ValueOf(whole).Fields() {
+				name := fmt.Sprintf("%T.%s", whole, field.Name)
+				filled[name] = filled[name] || !value.IsZero()
 			}
+		}
+	}
+	for name, ok := range filled {
+		if !ok {
+			t.Errorf("%s is empty: give it in fullOrder, and convert it in specOf and object.spec", name)
+		}
+	}
+}
+
+// singleTryOrder has the fields that cannot stand beside those of fullOrder.
+var singleTryOrder = orderJSON("k", `"once":true,"rearm":0`)
+
+func TestARearmOfZeroIsKeptApartFromTheDefault(t *testing.T) {
+	for members, want := range map[string]int{`"value":0`: order.DefaultRearm, `"rearm":null`: order.DefaultRearm, `"rearm":0`: 0, `"rearm":"0"`: 0, `"once":true`: 0, `"rearm":7`: 7} {
+		saved := &order.Order{Spec: parsed(parseOrder([]byte(orderJSON("k", members)))), State: order.Queued}
+		shown := as[client.Order](t, reply{body: appendOrder(nil, saved)})
+		replayed := &order.Order{Spec: parsed(parseOrder(appendValue(nil, shown.Request)))}
+		if saved.Rearms() != want || replayed.Rearms() != want {
+			t.Errorf("%s gives %d further tries, and %d once the Go client has sent it back; want %d", members, saved.Rearms(), replayed.Rearms(), want)
 		}
 	}
 }
@@ -31,7 +52,11 @@ func TestEveryLaterFieldWaitsForItsVersion(t *testing.T) {
 	last, _ := full.Type().FieldByName("ExpiresAt")
 	for i := last.Index[0] + 1; i < full.NumField(); i++ {
 		var spec order.Spec
+		if full.Type().Field(i).Name == "NoRearm" { // Version 5 accepts it, and its ledger drops it.
+			continue
+		}
 		reflect.ValueOf(&spec).Elem().Field(i).Set(full.Field(i))
+		spec.Once = full.Type().Field(i).Name == "Once"
 		if version, _ := spec.NeedsVersion(); version < 4 || !spec.Plain().Equal(&order.Spec{}) {
 			t.Errorf("an older store would drop Spec.%s: name it in NeedsVersion and Plain", full.Type().Field(i).Name)
 		}

@@ -72,6 +72,7 @@ const needsSelector = "must hold the function's selector, which appended bytes m
 // checkOrder and checkCondition apply the rules that join several fields.
 func checkOrder(r *client.Request) error {
 	const needsTag = "needs a key with a tag, such as {account-17}stop-42"
+	const asksForTries = "asks for further tries, which once forbids"
 	tagged, scheduled := order.Tag(r.Key) != "", !r.NotBefore.IsZero()
 	switch {
 	case order.IsSuccessor(r.Key):
@@ -88,6 +89,10 @@ func checkOrder(r *client.Request) error {
 		return blame("after", client.CodeInvalidField, "is this order's own key")
 	case order.IsSuccessor(r.After):
 		return blame("after", client.CodeInvalidField, "is a successor's key; name the key that was submitted, which stands for its successors too")
+	case r.Once && r.Rearm != 0 && r.Rearm != client.NoRearm:
+		return blame("rearm", client.CodeInvalidField, asksForTries)
+	case r.Once && r.RetryReverts != 0:
+		return blame("retry_reverts", client.CodeInvalidField, asksForTries)
 	case scheduled && r.ExpiresAt.IsZero():
 		return blame("expires_at", client.CodeMissingField, "is required with not_before, so that an outage cannot fire the order long after its time")
 	case scheduled && order.TimeOf(r.ExpiresAt) <= order.TimeOf(r.NotBefore):

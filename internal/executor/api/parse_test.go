@@ -20,7 +20,7 @@ import (
 )
 
 const fullOrder = `{"key": "{acct-17:ETH}stop-42", "chain_id": 9001, "to": "` + contract + `", "data": "0xA9059cbb00", "value": "0x10",
- "gas_limit": 120000, "max_fee": "2000000000000000", "exclusive": true, "oco": "bracket", "revision": 3, "min_block": 77, "priority": "urgent", "rearm": 2, "signer": "` + contract + `",
+ "gas_limit": 120000, "max_fee": "2000000000000000", "exclusive": true, "oco": "bracket", "revision": 3, "min_block": 77, "priority": "urgent", "rearm": 2, "retry_reverts": 1, "signer": "` + contract + `",
  "append": {"source": "prices", "id": "ETH"}, "after": "{acct-17:ETH}entry-41",
  "simulate": false, "not_before": "2027-01-05T10:00:00.5Z", "expires_at": "2027-01-05T11:05:00+01:00",
  "trigger": {"to": "` + contract + `", "data": "0x01", "op": "lt", "signed": true, "value": -5},
@@ -36,7 +36,7 @@ func TestParseReadsEveryField(t *testing.T) {
 		Key: "{acct-17:ETH}stop-42", ChainID: 9001, Call: order.Call{To: to, Value: *uint256.NewInt(16), Data: []byte{0xa9, 0x05, 0x9c, 0xbb, 0}},
 		GasLimit: 120000, MaxFee: *uint256.NewInt(2e15), Exclusive: true, OCO: "bracket", Revision: 3, MinBlock: 77, SkipSimulate: true,
 		Append: &order.Feed{Source: "prices", ID: "ETH"}, After: "{acct-17:ETH}entry-41",
-		Priority: order.Urgent, Rearm: 2, Signer: &to,
+		Priority: order.Urgent, Rearm: 2, RetryReverts: 1, Signer: &to,
 		NotBefore: 1799143200_500000, ExpiresAt: 1799143500_000000,
 		Trigger:       &order.Condition{Probe: order.Probe{To: to, Data: []byte{1}}, Op: order.Lt, Signed: true, Value: *uint256.MustFromBig(big.NewInt(-5))},
 		Preconditions: []order.Condition{{Probe: order.Probe{To: to, Data: []byte{2}, Word: 1}, Op: order.Lte, Value: *uint256.NewInt(2450)}},

@@ -92,7 +92,7 @@ func appendOrder(b []byte, saved *order.Order) []byte {
 	if saved.Failure == nil && saved.Hold != 0 && saved.Hold != order.Wanted {
 		o.raw("held", "true")
 	}
-	if saved.Amends != nil && saved.Amends.Undone {
+	if saved.Amends != nil && saved.Amends.Undone || saved.HasUndoneTry() {
 		o.raw("undone", "true")
 	}
 	if saved.Dependency == order.OutOfTurn {
@@ -123,12 +123,55 @@ func appendOrder(b []byte, saved *order.Order) []byte {
 	} else if !saved.CancelledInAdvance() {
 		o.spec(saved.Spec)
 	}
-	o.raw("attempts", "[")
-	for i := range saved.Attempts {
-		o = separate(o, i)
-		o.attempt(&saved.Attempts[i])
+	if len(saved.Tries) > 0 {
+		o.tries(saved)
 	}
-	return append(o, ']', '}')
+	if saved.Void != nil {
+		o.raw("void", "true")
+	}
+	o.attempts(saved.Attempts)
+	o.close()
+	return o
+}
+
+func (o *object) tries(saved *order.Order) {
+	if !saved.Inclusion.Ours() { // Otherwise slot has counted it in.
+		o.amount("fee_paid", new(saved.PaidBefore()), false)
+	}
+	o.raw("tries", "[")
+	for i := range saved.Tries {
+		try := &saved.Tries[i]
+		*o = separate(*o, i)
+		o.open()
+		o.failure("failure", &try.Failure)
+		o.close()
+		o.number("revision", try.Revision)
+		o.number("chain_id", try.Slot.Lane.ChainID)
+		o.hex("signer", try.Slot.Lane.Signer[:])
+		o.number("nonce", uint64(try.Slot.Nonce))
+		if len(try.Appended) > 0 {
+			o.hex("appended", try.Appended)
+		}
+		if try.Inclusion.Ours() {
+			o.mined(&try.Inclusion, nil)
+		}
+		o.time("ended_at", try.EndedAt)
+		if try.Undone {
+			o.raw("undone", "true")
+		}
+		o.attempts(try.Attempts)
+		o.close()
+	}
+	*o = append(*o, ']')
+}
+
+func (o *object) attempts(attempts []order.Attempt) {
+	o.raw("attempts", "[")
+	for i := range attempts {
+		*o = separate(*o, i)
+		o.attempt(&attempts[i])
+	}
+	*o = append(*o, ']')
 }
 
 // appendPlace adds a place in the queue, if there is one, to the order with which b ends.
@@ -166,7 +209,8 @@ func (o *object) slot(saved *order.Order, slot order.Slot) {
 	o.number("nonce", uint64(slot.Nonce))
 	switch in := saved.Inclusion; {
 	case in.Ours():
-		o.mined(in)
+		paidBefore := saved.PaidBefore()
+		o.mined(in, &paidBefore)
 	case saved.Adoption != nil && in != nil: // A reorg has undone the transaction that it adopted.
 		o.hex("tx_hash", in.Hash[:])
 	default:
@@ -174,13 +218,18 @@ func (o *object) slot(saved *order.Order, slot order.Slot) {
 	}
 }
 
-func (o *object) mined(mined *order.Inclusion) {
+// mined adds what earlier tries paid, if that is not nil, to the fee.
+func (o *object) mined(mined *order.Inclusion, paidBefore *uint256.Int) {
+	paid := mined.Fee
+	if paidBefore != nil {
+		paid.Add(&paid, paidBefore)
+	}
 	o.hex("tx_hash", mined.Hash[:])
 	o.text("outcome", mined.Outcome.String())
 	o.number("block_number", mined.Block.Number)
 	o.hex("block_hash", mined.Block.Hash[:])
 	o.number("gas_used", mined.GasUsed)
-	o.amount("fee_paid", &mined.Fee, false)
+	o.amount("fee_paid", &paid, false)
 	if mined.Revert != "" {
 		o.text("revert_reason", mined.Revert)
 	}
@@ -230,12 +279,18 @@ func appendEvent(b []byte, e *order.Event, cursor string) []byte {
 	o.text("state", e.State.String())
 	o.number("revision", e.Revision)
 	o.time("at", e.At)
-	if e.State == order.Failed {
+	if e.State == order.Failed || e.Reason != "" {
 		o.text("reason", string(e.Reason))
+	}
+	if e.Tries > 0 {
+		o.number("tries", uint64(e.Tries))
+	}
+	if e.Mined == nil && e.PaidBefore != nil {
+		o.amount("fee_paid", e.PaidBefore, false)
 	}
 	if e.Mined != nil {
 		o.number("chain_id", e.ChainID)
-		o.mined(e.Mined)
+		o.mined(e.Mined, e.PaidBefore)
 	} else if e.Outcome != 0 && e.Outcome != order.TakenByOutsideTx {
 		o.text("outcome", e.Outcome.String())
 	}

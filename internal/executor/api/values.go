@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/hex"
 	"fmt"
 	"math"
@@ -32,6 +33,10 @@ func readValue(raw jsontext.Value, target any, r *rule) (err error) {
 		return nil
 	case *client.Amount:
 		*target, err = readAmount(raw, r)
+		return err
+	case *client.Rearm:
+		n, err := readCount(raw, r.Minimum, r.Maximum)
+		*target = cmp.Or(client.Rearm(n), client.NoRearm)
 		return err
 	case *time.Time:
 		*target, err = readTime(raw)

@@ -173,7 +173,7 @@ func specOf(q *client.Request) *spec {
 		ChainID: q.ChainID, Append: feedOf(q.Append), To: q.To, Value: wordOf(q.Value), Data: q.Data, GasLimit: q.GasLimit, MaxFee: wordOf(q.MaxFee),
 		MinBlock: q.MinBlock, Simulate: q.Simulate == nil || *q.Simulate, Exclusive: q.Exclusive, OCO: q.OCO, Revision: q.Revision,
 		NotBefore: nanos(q.NotBefore.Truncate(time.Microsecond)), ExpiresAt: nanos(q.ExpiresAt.Truncate(time.Microsecond)),
-		Priority: string(cmp.Or(q.Priority, client.Normal)), Rearm: q.Rearm, Signer: q.Signer, After: q.After,
+		Priority: string(cmp.Or(q.Priority, client.Normal)), Rearm: uint8(q.Rearm), Signer: q.Signer, After: q.After,
 	}
 	for i := range q.Preconditions {
 		s.Preconditions = append(s.Preconditions, conditionOf(&q.Preconditions[i]))

@@ -231,7 +231,7 @@ func (s *story) chain(ctx context.Context) {
 	s.swinging()
 	entry, next := s.begin(".entry"), s.begin(".next")
 	stop, profit := s.exits()
-	entry.Data, entry.Rearm = s.trade(entry.Key, s.size(), s.level()), uint8(s.IntN(2))
+	entry.Data, entry.Rearm = s.trade(entry.Key, s.size(), s.level()), client.Rearm(s.IntN(2))
 	next.After, stop.After, profit.After = entry.Key, next.Key, next.Key
 	if s.submitAtOnce(ctx, entry, next, stop, profit); s.IntN(5) == 0 && s.pause(ctx) {
 		_, _ = s.g.client.Cancel(ctx, entry.Key)

@@ -105,7 +105,7 @@ func (l *Ledger) admitOriginal(c *chain, ln *lane, o *order.Order, tx *wire.Unsi
 		return ErrNonce
 	case c.Window != 0 && uint64(ln.Unmined()) >= c.Window:
 		return ErrWindow
-	case o.State != order.Queued || l.awaitsHold(o) || !o.Spec.Allows(ln.ID.Signer) || !l.followsPrerequisite(o, ln, checked):
+	case !l.mayStartTry(o) || !o.Spec.Allows(ln.ID.Signer) || !l.followsPrerequisite(o, ln, checked):
 		return ErrOrder
 	}
 	if item, blockedBy := l.Item(o); blockedBy != "" || item.Turn != tx.Turn {
@@ -149,6 +149,9 @@ func (l *Ledger) record(ln *lane, o *order.Order, signed *wire.Signed, checked o
 		if tx.Kind == order.Original {
 			o.State, o.Signer, o.Nonce, o.Appended = order.Sent, ln.ID.Signer, tx.Nonce, tx.Appended
 			o.Indexed = l.version >= 5
+			if l.version >= 6 {
+				o.SignedIn = l.version
+			}
 		}
 		if tx.Kind == order.Noop && o.Failure == nil && !o.Ended() {
 			if o.Failure = tx.Why; o.Failure == nil {

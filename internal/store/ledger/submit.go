@@ -23,6 +23,10 @@ func (l *Ledger) submit(s Submission) wire.Result {
 	if !l.owns(spec.Key) {
 		return wire.Result{Status: wire.WrongShard}
 	}
+	if spec.NoRearm && l.version < 6 { // The replicas of an older build drop it too.
+		s.Spec = new(*spec)
+		s.Spec.NoRearm = false
+	}
 	result := l.saveApart(l.catchUp(l.Order(spec.Key)), s)
 	if result.Status == wire.Forbidden || result.Status == wire.SetTaken || result.Status == wire.AlreadyExpired { // Its client will not try again.
 		l.recovery.setAwaited(spec.Key, false)

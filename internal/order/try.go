@@ -1,0 +1,113 @@
+package order
+
+import (
+	"slices"
+
+	"github.com/holiman/uint256"
+)
+
+// An order has a series of tries under one key, each in a slot of its own. The current one is in the order's Signer, Nonce,
+// Attempts, Appended and Inclusion. Once a final block has made it void it moves to Tries, and the order is unsigned again.
+
+// DefaultRearm is how many further tries no-ops may cost an order that does not say. Each holds a lane up, so a call that
+// no miner takes must not come back for ever.
+const DefaultRearm = 3
+
+// EndsOrder reports whether a reason is the order's own, so that it gets no further try. Any other only ends a try.
+func (r Reason) EndsOrder() bool { return r == Cancelled || r == Expired || r == Superseded }
+
+// MayPass reports whether a reason for a no-op is trouble that a lane's holder has met. If that passes before the no-op is mined,
+// the call may outbid it, from version 6. The store's own reasons stand.
+func (r Reason) MayPass() bool {
+	return r == PreconditionFailed || r == SimulationReverted || r == FeeLimit || r == Unincludable || r == Policy
+}
+
+// Rearms returns how many further tries may follow the no-ops of the order's tries.
+func (o *Order) Rearms() int {
+	switch s := o.Spec; {
+	case s.Rearm != 0:
+		return int(s.Rearm)
+	case s.Once || s.NoRearm || IsSuccessor(s.Key) || o.FillsFence():
+		return 0
+	case o.HasSlot() && o.SignedIn == 0: // An earlier version kept no record of a cancellation that came after its no-op.
+		return 0
+	}
+	return DefaultRearm
+}
+
+// MayTryAfterNoop reports whether a no-op in the order's slot would leave it another try.
+func (o *Order) MayTryAfterNoop() bool { return len(o.Tries)-o.Reverts() < o.Rearms() }
+
+// Reverts counts the earlier tries whose calls reverted.
+func (o *Order) Reverts() (count int) {
+	for i := range o.Tries {
+		if o.Tries[i].Inclusion.Outcome == CallReverted {
+			count++
+		}
+	}
+	return count
+}
+
+// PaidBefore returns the wei that the earlier tries have paid in fees.
+func (o *Order) PaidBefore() (paid uint256.Int) {
+	for i := range o.Tries {
+		paid.Add(&paid, &o.Tries[i].Inclusion.Fee)
+	}
+	return paid
+}
+
+// MaxFee returns what is left of Spec.MaxFee after the calls of earlier tries, or zero if the order has no such limit.
+// No-ops do not count, since a nonce must be filled whatever that costs.
+func (o *Order) MaxFee() uint256.Int {
+	left := o.Spec.MaxFee
+	if left.IsZero() {
+		return left
+	}
+	for i := range o.Tries {
+		switch in := &o.Tries[i].Inclusion; {
+		case in.Outcome != CallReverted:
+		case in.Fee.Lt(&left):
+			left.Sub(&left, &in.Fee)
+		default:
+			left.SetOne() // A revision has lowered the limit. Zero would lift it.
+		}
+	}
+	return left
+}
+
+// MayOutbidNoop reports whether the order's call may replace its own no-op, once the trouble that led to it has passed.
+// A cancellation, a deadline or the store's own reason for a no-op takes the place of that trouble in Failure.
+func (o *Order) MayOutbidNoop() bool {
+	return o.State == Sent && o.SignedIn != 0 && o.Newest().Kind == Noop && o.Failure != nil && o.Failure.Reason.MayPass()
+}
+
+// HasUndoneTry reports whether the reorg of a final block has reopened the slot of an earlier try.
+func (o *Order) HasUndoneTry() bool {
+	return slices.ContainsFunc(o.Tries, func(t Try) bool { return t.Undone })
+}
+
+// TryIn returns the index of the earlier try that had a slot, or -1.
+func (o *Order) TryIn(slot Slot) int {
+	return slices.IndexFunc(o.Tries, func(t Try) bool { return t.Slot == slot })
+}
+
+// InSlot returns what one of the order's slots holds. That is the order itself, unless an earlier try had the slot. For such a try
+// it is an order that has failed there, with Void set, so that a lane can treat the slot like any other. It may lack the call.
+func (o *Order) InSlot(slot Slot) *Order {
+	i := o.TryIn(slot)
+	if i < 0 {
+		return o
+	}
+	try := &o.Tries[i]
+	void := &Order{
+		ID: o.ID, Spec: o.Spec, State: Failed, AcceptedAt: o.AcceptedAt, EndedAt: try.EndedAt, Failure: &try.Failure, Signer: slot.Lane.Signer, Nonce: slot.Nonce,
+		Attempts: try.Attempts, Inclusion: &try.Inclusion, Appended: try.Appended, SignedIn: try.SignedIn, SubmittedBy: o.SubmittedBy, Void: o,
+	}
+	if try.Revision != o.Spec.Revision {
+		void.Spec = &Spec{Key: o.Spec.Key, ChainID: slot.Lane.ChainID, Revision: try.Revision}
+	}
+	if try.Undone {
+		void.Amends = &Amends{Undone: true, Anew: try.Anew}
+	}
+	return void
+}
