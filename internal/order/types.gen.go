@@ -302,14 +302,14 @@ func (z *Amends) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Attempt) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint8(o, uint8(z.Kind))
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendUint64(o, z.Fees.Gas)
-	o = msgp.AppendUint64(o, z.Fees.Tip)
-	o = msgp.AppendUint64(o, z.Fees.Cap)
+	o, err = z.Fees.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Fees")
+		return
+	}
 	o, err = (*packedHash)(&z.Hash).MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Hash")
@@ -333,6 +333,11 @@ func (z *Attempt) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Agreed", "Hash")
 		return
+	}
+	if z.Mark == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o = msgp.AppendBytes(o, (*z.Mark)[:])
 	}
 	return
 }
@@ -358,44 +363,10 @@ func (z *Attempt) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Fees.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Fees")
 			return
-		}
-		for zb0003 > 0 {
-			z.Fees.Gas, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Fees", "Gas")
-				return
-			}
-			if zb0003--; zb0003 == 0 {
-				break
-			}
-			z.Fees.Tip, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Fees", "Tip")
-				return
-			}
-			if zb0003--; zb0003 == 0 {
-				break
-			}
-			z.Fees.Cap, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Fees", "Cap")
-				return
-			}
-			if zb0003--; zb0003 == 0 {
-				break
-			}
-			for ; zb0003 > 0; zb0003-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -417,30 +388,30 @@ func (z *Attempt) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		{
-			var zb0004 uint64
-			zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Epoch")
 				return
 			}
-			z.Epoch = Epoch(zb0004)
+			z.Epoch = Epoch(zb0003)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0005 uint32
-		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Checked")
 			return
 		}
-		for zb0005 > 0 {
+		for zb0004 > 0 {
 			z.Checked.Number, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Checked", "Number")
 				return
 			}
-			if zb0005--; zb0005 == 0 {
+			if zb0004--; zb0004 == 0 {
 				break
 			}
 			bts, err = (*packedHash)(&z.Checked.Hash).UnmarshalMsg(bts)
@@ -448,10 +419,10 @@ func (z *Attempt) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Checked", "Hash")
 				return
 			}
-			if zb0005--; zb0005 == 0 {
+			if zb0004--; zb0004 == 0 {
 				break
 			}
-			for ; zb0005 > 0; zb0005-- {
+			for ; zb0004 > 0; zb0004-- {
 				bts, err = msgp.Skip(bts)
 				if err != nil {
 					err = msgp.WrapError(err)
@@ -463,30 +434,30 @@ func (z *Attempt) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		{
-			var zb0006 int64
-			zb0006, bts, err = msgp.ReadInt64Bytes(bts)
+			var zb0005 int64
+			zb0005, bts, err = msgp.ReadInt64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "At")
 				return
 			}
-			z.At = Time(zb0006)
+			z.At = Time(zb0005)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0007 uint32
-		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Agreed")
 			return
 		}
-		for zb0007 > 0 {
+		for zb0006 > 0 {
 			z.Agreed.Number, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Agreed", "Number")
 				return
 			}
-			if zb0007--; zb0007 == 0 {
+			if zb0006--; zb0006 == 0 {
 				break
 			}
 			bts, err = (*packedHash)(&z.Agreed.Hash).UnmarshalMsg(bts)
@@ -494,15 +465,34 @@ func (z *Attempt) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Agreed", "Hash")
 				return
 			}
-			if zb0007--; zb0007 == 0 {
+			if zb0006--; zb0006 == 0 {
 				break
 			}
-			for ; zb0007 > 0; zb0007-- {
+			for ; zb0006 > 0; zb0006-- {
 				bts, err = msgp.Skip(bts)
 				if err != nil {
 					err = msgp.WrapError(err)
 					return
 				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Mark = nil
+		} else {
+			if z.Mark == nil {
+				z.Mark = new(Mark)
+			}
+			bts, err = msgp.ReadExactBytes(bts, (*z.Mark)[:])
+			if err != nil {
+				err = msgp.WrapError(err, "Mark")
+				return
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -522,7 +512,12 @@ func (z *Attempt) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Attempt) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + (*packedHash)(&z.Hash).Msgsize() + msgp.ArrayHeaderSize + (65 * (msgp.ByteSize)) + msgp.Uint64Size + 1 + msgp.Uint64Size + (*packedHash)(&z.Checked.Hash).Msgsize() + msgp.Int64Size + 1 + msgp.Uint64Size + (*packedHash)(&z.Agreed.Hash).Msgsize()
+	s = 1 + msgp.Uint8Size + z.Fees.Msgsize() + (*packedHash)(&z.Hash).Msgsize() + msgp.ArrayHeaderSize + (65 * (msgp.ByteSize)) + msgp.Uint64Size + 1 + msgp.Uint64Size + (*packedHash)(&z.Checked.Hash).Msgsize() + msgp.Int64Size + 1 + msgp.Uint64Size + (*packedHash)(&z.Agreed.Hash).Msgsize()
+	if z.Mark == nil {
+		s += msgp.NilSize
+	} else {
+		s += msgp.ArrayHeaderSize + (52 * (msgp.ByteSize))
+	}
 	return
 }
 
@@ -1776,13 +1771,14 @@ func (z Feed) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Fees) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Fees) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint64(o, z.Gas)
 	o = msgp.AppendUint64(o, z.Tip)
 	o = msgp.AppendUint64(o, z.Cap)
+	o = msgp.AppendUint64(o, z.MarkGas)
 	return
 }
 
@@ -1819,6 +1815,14 @@ func (z *Fees) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.MarkGas, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MarkGas")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1832,8 +1836,8 @@ func (z *Fees) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Fees) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+func (z *Fees) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -2033,6 +2037,30 @@ func (z *Inclusion) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Inclusion) Msgsize() (s int) {
 	s = 1 + 1 + msgp.Uint64Size + (*packedHash)(&z.Block.Hash).Msgsize() + msgp.Uint8Size + (*packedHash)(&z.Hash).Msgsize() + msgp.Uint64Size + (*packedAmount)(&z.Fee).Msgsize() + msgp.StringPrefixSize + len(z.Revert) + msgp.StringPrefixSize + len(z.RevertData)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *KeyMark) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendBytes(o, (z)[:])
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *KeyMark) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	bts, err = msgp.ReadExactBytes(bts, (z)[:])
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *KeyMark) Msgsize() (s int) {
+	s = msgp.ArrayHeaderSize + (16 * (msgp.ByteSize))
 	return
 }
 
@@ -2597,6 +2625,54 @@ func (z Margin) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Mark) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendBytes(o, (z)[:])
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Mark) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	bts, err = msgp.ReadExactBytes(bts, (z)[:])
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Mark) Msgsize() (s int) {
+	s = msgp.ArrayHeaderSize + (52 * (msgp.ByteSize))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *MarkSecret) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendBytes(o, (z)[:])
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *MarkSecret) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	bts, err = msgp.ReadExactBytes(bts, (z)[:])
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *MarkSecret) Msgsize() (s int) {
+	s = msgp.ArrayHeaderSize + (32 * (msgp.ByteSize))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Mode) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint8(o, uint8(z))
@@ -2621,6 +2697,68 @@ func (z *Mode) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Mode) Msgsize() (s int) {
 	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Name) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendBytes(o, (z.Key)[:])
+	o = msgp.AppendBytes(o, (z.Set)[:])
+	o = msgp.AppendUint64(o, z.Revision)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Name) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = msgp.ReadExactBytes(bts, (z.Key)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = msgp.ReadExactBytes(bts, (z.Set)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "Set")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Revision, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Revision")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Name) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (16 * (msgp.ByteSize)) + msgp.ArrayHeaderSize + (12 * (msgp.ByteSize)) + msgp.Uint64Size
 	return
 }
 
@@ -3521,6 +3659,30 @@ func (z *Reason) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Reason) Msgsize() (s int) {
 	s = msgp.StringPrefixSize + len(string(z))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *SetMark) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendBytes(o, (z)[:])
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *SetMark) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	bts, err = msgp.ReadExactBytes(bts, (z)[:])
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *SetMark) Msgsize() (s int) {
+	s = msgp.ArrayHeaderSize + (12 * (msgp.ByteSize))
 	return
 }
 

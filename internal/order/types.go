@@ -21,7 +21,7 @@ import (
 //msgp:replace common.Hash with:packedHash
 //msgp:replace uint256.Int with:packedAmount
 //msgp:vartuple Amends Adoption Spec Condition Order Attempt Inclusion Failure LastCheck Lane Chain Ceilings Change Event Margin
-//msgp:vartuple Debt LaneID Slot BlockRef Fees Call Probe Feed Doom Predecessor Try
+//msgp:vartuple Debt LaneID Slot BlockRef Fees Call Probe Feed Doom Predecessor Try Name
 
 type (
 	packedAddress [20]byte
@@ -344,6 +344,28 @@ type Fees struct {
 	Gas uint64
 	Tip uint64
 	Cap uint64
+	// MarkGas pays for the mark, and is zero without one. The transaction's gas limit is Gas and this together.
+	MarkGas uint64
+}
+
+// Mark is the one entry of a transaction's access list, from version 6: an address and a storage key that nothing uses.
+// It holds a Name that only the cluster can read, and shows that the cluster made it for that slot and call.
+type Mark [52]byte
+
+type (
+	// MarkSecret seals and opens marks. A cluster has one, for all its shards and for good. Zero is none.
+	MarkSecret [32]byte
+	// KeyMark is the keyed hash of an order's key.
+	KeyMark [16]byte
+	// SetMark is the keyed hash of an oco set's name. Zero is no set.
+	SetMark [12]byte
+)
+
+// Name is what a mark says. That of a no-op which holds no client's order, such as a fence's, is zero.
+type Name struct {
+	Key      KeyMark
+	Set      SetMark
+	Revision uint64
 }
 
 // BlockRef names a block.
@@ -372,6 +394,8 @@ type Attempt struct {
 	At      Time
 	// Agreed, unless zero, is the earlier block on which two endpoints passed the check, since only one had Checked. It is zero before version 4.
 	Agreed BlockRef
+	// Mark is nil before version 6.
+	Mark *Mark
 }
 
 // RestsOn returns the block on which the attempt's check passed, whichever one endpoint may have been wrong.

@@ -167,6 +167,8 @@ type Transaction struct {
 	Noop     bool
 	// Start is what order.Call.Start returns. A follower of version 3 sends none.
 	Start *order.Call
+	// Mark is as in OutsideTx. Only MarkSecret.Open tells whether it is ours.
+	Mark *order.Mark
 }
 
 // OutsideTx is a mined transaction from one of our keys that the journal does not hold.
@@ -174,13 +176,15 @@ type OutsideTx struct {
 	Hash  common.Hash
 	Nonce order.Nonce
 	Call  order.Call
+	// Mark is the first entry of its access list that has a mark's form, or nil.
+	Mark *order.Mark
 }
 
 // Summary returns what the ledger needs to know of the transaction, which signer sent.
 func (s *OutsideTx) Summary(signer common.Address) *Transaction {
 	return &Transaction{
 		Nonce: s.Nonce, To: s.Call.To, Call: s.Call.Digest(), Size: len(s.Call.Data), Checksum: crc32.ChecksumIEEE(s.Call.Data),
-		Noop: s.Call.Equal(order.Call{To: signer}), Start: s.Call.Start(),
+		Noop: s.Call.Equal(order.Call{To: signer}), Start: s.Call.Start(), Mark: s.Mark,
 	}
 }
 

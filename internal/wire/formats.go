@@ -10,12 +10,16 @@ type Upgrade struct {
 	To uint8
 	// DryRun only asks whether it could be raised.
 	DryRun bool
+	// MarkSecret is for a shard that has none.
+	MarkSecret *order.MarkSecret
 }
 
 // Versions says what a shard runs at, and how far each of its nodes could follow.
 type Versions struct {
 	Cluster uint8
 	Nodes   []NodeVersion
+	// MarkSecret is the fingerprint of the shard's, or zero.
+	MarkSecret uint64
 }
 
 // NodeVersion is the newest version of a node's build.

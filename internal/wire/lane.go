@@ -27,6 +27,8 @@ type LaneState struct {
 	Probe bool
 	// OwnTest answers Ready.WantsOwnTest. A leader of version 4 never does, and does not set Arbitrates.
 	OwnTest, Arbitrates bool
+	// MarkSecret is nil before version 6.
+	MarkSecret *order.MarkSecret
 }
 
 // Ready says how much work a lane has room for, and ends the batch that it was last given.
@@ -174,6 +176,8 @@ type Unsigned struct {
 	Appended []byte
 	// Agreed is as in an order.Attempt.
 	Agreed order.BlockRef
+	// Mark is nil before version 6.
+	Mark *order.Mark
 }
 
 // Refusal tells an executor that a signer left out part of a Sign. It says nothing about the journal.

@@ -3244,8 +3244,8 @@ func (z *LaneRecovery) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LaneState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o, err = z.Lane.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Lane")
@@ -3287,6 +3287,15 @@ func (z *LaneState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Probe)
 	o = msgp.AppendBool(o, z.OwnTest)
 	o = msgp.AppendBool(o, z.Arbitrates)
+	if z.MarkSecret == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.MarkSecret.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "MarkSecret")
+			return
+		}
+	}
 	return
 }
 
@@ -3418,6 +3427,25 @@ func (z *LaneState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.MarkSecret = nil
+		} else {
+			if z.MarkSecret == nil {
+				z.MarkSecret = new(order.MarkSecret)
+			}
+			bts, err = z.MarkSecret.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MarkSecret")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3447,6 +3475,11 @@ func (z *LaneState) Msgsize() (s int) {
 		s += z.Progress.Msgsize()
 	}
 	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	if z.MarkSecret == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.MarkSecret.Msgsize()
+	}
 	return
 }
 
@@ -5598,21 +5631,9 @@ func (z *Observation) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.OutsideTxs)))
 	for za0002 := range z.OutsideTxs {
-		// array header, size 3
-		o = append(o, 0x93)
-		o, err = (*packedHash)(&z.OutsideTxs[za0002].Hash).MarshalMsg(o)
+		o, err = z.OutsideTxs[za0002].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "OutsideTxs", za0002, "Hash")
-			return
-		}
-		o, err = z.OutsideTxs[za0002].Nonce.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "OutsideTxs", za0002, "Nonce")
-			return
-		}
-		o, err = z.OutsideTxs[za0002].Call.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "OutsideTxs", za0002, "Call")
+			err = msgp.WrapError(err, "OutsideTxs", za0002)
 			return
 		}
 	}
@@ -5832,44 +5853,10 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.OutsideTxs = make([]OutsideTx, zb0003)
 		}
 		for za0002 := range z.OutsideTxs {
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.OutsideTxs[za0002].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "OutsideTxs", za0002)
 				return
-			}
-			for zb0004 > 0 {
-				bts, err = (*packedHash)(&z.OutsideTxs[za0002].Hash).UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "OutsideTxs", za0002, "Hash")
-					return
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				bts, err = z.OutsideTxs[za0002].Nonce.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "OutsideTxs", za0002, "Nonce")
-					return
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				bts, err = z.OutsideTxs[za0002].Call.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "OutsideTxs", za0002, "Call")
-					return
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				for ; zb0004 > 0; zb0004-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -5902,20 +5889,20 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0005 uint32
-		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Accounts")
 			return
 		}
-		if zb0005 > z120873c7limitArrays {
+		if zb0004 > z120873c7limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Accounts) >= int(zb0005) {
-			z.Accounts = (z.Accounts)[:zb0005]
+		if cap(z.Accounts) >= int(zb0004) {
+			z.Accounts = (z.Accounts)[:zb0004]
 		} else {
-			z.Accounts = make([]Account, zb0005)
+			z.Accounts = make([]Account, zb0004)
 		}
 		for za0003 := range z.Accounts {
 			bts, err = z.Accounts[za0003].UnmarshalMsg(bts)
@@ -5927,35 +5914,35 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0006 uint32
-		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Readings")
 			return
 		}
-		if zb0006 > z120873c7limitArrays {
+		if zb0005 > z120873c7limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Readings) >= int(zb0006) {
-			z.Readings = (z.Readings)[:zb0006]
+		if cap(z.Readings) >= int(zb0005) {
+			z.Readings = (z.Readings)[:zb0005]
 		} else {
-			z.Readings = make([]Reading, zb0006)
+			z.Readings = make([]Reading, zb0005)
 		}
 		for za0004 := range z.Readings {
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Readings", za0004)
 				return
 			}
-			for zb0007 > 0 {
+			for zb0006 > 0 {
 				bts, err = (*packedHash)(&z.Readings[za0004].Probe).UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Readings", za0004, "Probe")
 					return
 				}
-				if zb0007--; zb0007 == 0 {
+				if zb0006--; zb0006 == 0 {
 					break
 				}
 				bts, err = (*packedAmount)(&z.Readings[za0004].Value).UnmarshalMsg(bts)
@@ -5963,10 +5950,10 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Readings", za0004, "Value")
 					return
 				}
-				if zb0007--; zb0007 == 0 {
+				if zb0006--; zb0006 == 0 {
 					break
 				}
-				for ; zb0007 > 0; zb0007-- {
+				for ; zb0006 > 0; zb0006-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -5986,35 +5973,35 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0008 uint32
-		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Unreadable")
 			return
 		}
-		if zb0008 > z120873c7limitArrays {
+		if zb0007 > z120873c7limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Unreadable) >= int(zb0008) {
-			z.Unreadable = (z.Unreadable)[:zb0008]
+		if cap(z.Unreadable) >= int(zb0007) {
+			z.Unreadable = (z.Unreadable)[:zb0007]
 		} else {
-			z.Unreadable = make([]Unreadable, zb0008)
+			z.Unreadable = make([]Unreadable, zb0007)
 		}
 		for za0005 := range z.Unreadable {
-			var zb0009 uint32
-			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Unreadable", za0005)
 				return
 			}
-			for zb0009 > 0 {
+			for zb0008 > 0 {
 				bts, err = (*packedHash)(&z.Unreadable[za0005].Probe).UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Unreadable", za0005, "Probe")
 					return
 				}
-				if zb0009--; zb0009 == 0 {
+				if zb0008--; zb0008 == 0 {
 					break
 				}
 				z.Unreadable[za0005].Detail, bts, err = msgp.ReadStringBytes(bts)
@@ -6022,7 +6009,7 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Unreadable", za0005, "Detail")
 					return
 				}
-				if zb0009--; zb0009 == 0 {
+				if zb0008--; zb0008 == 0 {
 					break
 				}
 				z.Unreadable[za0005].Unfed, bts, err = msgp.ReadBoolBytes(bts)
@@ -6030,10 +6017,10 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Unreadable", za0005, "Unfed")
 					return
 				}
-				if zb0009--; zb0009 == 0 {
+				if zb0008--; zb0008 == 0 {
 					break
 				}
-				for ; zb0009 > 0; zb0009-- {
+				for ; zb0008 > 0; zb0008-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -6061,35 +6048,35 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0010 uint32
-		zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0009 uint32
+		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Agreed")
 			return
 		}
-		if zb0010 > z120873c7limitArrays {
+		if zb0009 > z120873c7limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Agreed) >= int(zb0010) {
-			z.Agreed = (z.Agreed)[:zb0010]
+		if cap(z.Agreed) >= int(zb0009) {
+			z.Agreed = (z.Agreed)[:zb0009]
 		} else {
-			z.Agreed = make([]AgreedBlock, zb0010)
+			z.Agreed = make([]AgreedBlock, zb0009)
 		}
 		for za0006 := range z.Agreed {
-			var zb0011 uint32
-			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Agreed", za0006)
 				return
 			}
-			for zb0011 > 0 {
+			for zb0010 > 0 {
 				bts, err = z.Agreed[za0006].Ref.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Agreed", za0006, "Ref")
 					return
 				}
-				if zb0011--; zb0011 == 0 {
+				if zb0010--; zb0010 == 0 {
 					break
 				}
 				bts, err = (*packedHash)(&z.Agreed[za0006].Digest).UnmarshalMsg(bts)
@@ -6097,10 +6084,10 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Agreed", za0006, "Digest")
 					return
 				}
-				if zb0011--; zb0011 == 0 {
+				if zb0010--; zb0010 == 0 {
 					break
 				}
-				for ; zb0011 > 0; zb0011-- {
+				for ; zb0010 > 0; zb0010-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -6122,35 +6109,35 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Nonces == nil {
 				z.Nonces = new(Nonces)
 			}
-			var zb0012 uint32
-			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0011 uint32
+			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Nonces")
 				return
 			}
-			for zb0012 > 0 {
+			for zb0011 > 0 {
 				bts, err = z.Nonces.At.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Nonces", "At")
 					return
 				}
-				if zb0012--; zb0012 == 0 {
+				if zb0011--; zb0011 == 0 {
 					break
 				}
-				var zb0013 uint32
-				zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0012 uint32
+				zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Nonces", "Slots")
 					return
 				}
-				if zb0013 > z120873c7limitArrays {
+				if zb0012 > z120873c7limitArrays {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				if cap(z.Nonces.Slots) >= int(zb0013) {
-					z.Nonces.Slots = (z.Nonces.Slots)[:zb0013]
+				if cap(z.Nonces.Slots) >= int(zb0012) {
+					z.Nonces.Slots = (z.Nonces.Slots)[:zb0012]
 				} else {
-					z.Nonces.Slots = make([]order.Slot, zb0013)
+					z.Nonces.Slots = make([]order.Slot, zb0012)
 				}
 				for za0007 := range z.Nonces.Slots {
 					bts, err = z.Nonces.Slots[za0007].UnmarshalMsg(bts)
@@ -6159,10 +6146,10 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						return
 					}
 				}
-				if zb0012--; zb0012 == 0 {
+				if zb0011--; zb0011 == 0 {
 					break
 				}
-				for ; zb0012 > 0; zb0012-- {
+				for ; zb0011 > 0; zb0011-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -6184,35 +6171,35 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Base == nil {
 				z.Base = new(Nonces)
 			}
-			var zb0014 uint32
-			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0013 uint32
+			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Base")
 				return
 			}
-			for zb0014 > 0 {
+			for zb0013 > 0 {
 				bts, err = z.Base.At.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Base", "At")
 					return
 				}
-				if zb0014--; zb0014 == 0 {
+				if zb0013--; zb0013 == 0 {
 					break
 				}
-				var zb0015 uint32
-				zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0014 uint32
+				zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Base", "Slots")
 					return
 				}
-				if zb0015 > z120873c7limitArrays {
+				if zb0014 > z120873c7limitArrays {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				if cap(z.Base.Slots) >= int(zb0015) {
-					z.Base.Slots = (z.Base.Slots)[:zb0015]
+				if cap(z.Base.Slots) >= int(zb0014) {
+					z.Base.Slots = (z.Base.Slots)[:zb0014]
 				} else {
-					z.Base.Slots = make([]order.Slot, zb0015)
+					z.Base.Slots = make([]order.Slot, zb0014)
 				}
 				for za0008 := range z.Base.Slots {
 					bts, err = z.Base.Slots[za0008].UnmarshalMsg(bts)
@@ -6221,10 +6208,10 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						return
 					}
 				}
-				if zb0014--; zb0014 == 0 {
+				if zb0013--; zb0013 == 0 {
 					break
 				}
-				for ; zb0014 > 0; zb0014-- {
+				for ; zb0013 > 0; zb0013-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -6236,20 +6223,20 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0016 uint32
-		zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0015 uint32
+		zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Loads")
 			return
 		}
-		if zb0016 > z120873c7limitArrays {
+		if zb0015 > z120873c7limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Loads) >= int(zb0016) {
-			z.Loads = (z.Loads)[:zb0016]
+		if cap(z.Loads) >= int(zb0015) {
+			z.Loads = (z.Loads)[:zb0015]
 		} else {
-			z.Loads = make([]Load, zb0016)
+			z.Loads = make([]Load, zb0015)
 		}
 		for za0009 := range z.Loads {
 			bts, err = z.Loads[za0009].UnmarshalMsg(bts)
@@ -6290,19 +6277,19 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Leap == nil {
 				z.Leap = new(Leap)
 			}
-			var zb0017 uint32
-			zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0016 uint32
+			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Leap")
 				return
 			}
-			for zb0017 > 0 {
+			for zb0016 > 0 {
 				bts, err = z.Leap.To.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Leap", "To")
 					return
 				}
-				if zb0017--; zb0017 == 0 {
+				if zb0016--; zb0016 == 0 {
 					break
 				}
 				bts, err = z.Leap.Final.UnmarshalMsg(bts)
@@ -6310,10 +6297,10 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Leap", "Final")
 					return
 				}
-				if zb0017--; zb0017 == 0 {
+				if zb0016--; zb0016 == 0 {
 					break
 				}
-				for ; zb0017 > 0; zb0017-- {
+				for ; zb0016 > 0; zb0016-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -6333,20 +6320,20 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0018 uint32
-		zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0017 uint32
+		zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Covers")
 			return
 		}
-		if zb0018 > z120873c7limitArrays {
+		if zb0017 > z120873c7limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Covers) >= int(zb0018) {
-			z.Covers = (z.Covers)[:zb0018]
+		if cap(z.Covers) >= int(zb0017) {
+			z.Covers = (z.Covers)[:zb0017]
 		} else {
-			z.Covers = make([]Cover, zb0018)
+			z.Covers = make([]Cover, zb0017)
 		}
 		for za0010 := range z.Covers {
 			bts, err = z.Covers[za0010].UnmarshalMsg(bts)
@@ -6378,7 +6365,7 @@ func (z *Observation) Msgsize() (s int) {
 	}
 	s += msgp.ArrayHeaderSize
 	for za0002 := range z.OutsideTxs {
-		s += 1 + (*packedHash)(&z.OutsideTxs[za0002].Hash).Msgsize() + z.OutsideTxs[za0002].Nonce.Msgsize() + z.OutsideTxs[za0002].Call.Msgsize()
+		s += z.OutsideTxs[za0002].Msgsize()
 	}
 	if z.Final == nil {
 		s += msgp.NilSize
@@ -6652,8 +6639,8 @@ func (z *OutsideNews) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *OutsideTx) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = (*packedHash)(&z.Hash).MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Hash")
@@ -6668,6 +6655,15 @@ func (z *OutsideTx) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Call")
 		return
+	}
+	if z.Mark == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Mark.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Mark")
+			return
+		}
 	}
 	return
 }
@@ -6705,6 +6701,25 @@ func (z *OutsideTx) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Mark = nil
+		} else {
+			if z.Mark == nil {
+				z.Mark = new(order.Mark)
+			}
+			bts, err = z.Mark.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Mark")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -6720,6 +6735,11 @@ func (z *OutsideTx) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *OutsideTx) Msgsize() (s int) {
 	s = 1 + (*packedHash)(&z.Hash).Msgsize() + z.Nonce.Msgsize() + z.Call.Msgsize()
+	if z.Mark == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Mark.Msgsize()
+	}
 	return
 }
 
@@ -6789,16 +6809,10 @@ func (z *Overview) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint8(o, z.Versions.Cluster)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Versions.Nodes)))
-	for za0009 := range z.Versions.Nodes {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendString(o, z.Versions.Nodes[za0009].Name)
-		o = msgp.AppendString(o, z.Versions.Nodes[za0009].Role)
-		o = msgp.AppendUint8(o, z.Versions.Nodes[za0009].Newest)
+	o, err = z.Versions.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Versions")
+		return
 	}
 	o = msgp.AppendBool(o, z.Recovering)
 	return
@@ -7053,87 +7067,10 @@ func (z *Overview) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0010 uint32
-		zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Versions.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Versions")
 			return
-		}
-		for zb0010 > 0 {
-			z.Versions.Cluster, bts, err = msgp.ReadUint8Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Versions", "Cluster")
-				return
-			}
-			if zb0010--; zb0010 == 0 {
-				break
-			}
-			var zb0011 uint32
-			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Versions", "Nodes")
-				return
-			}
-			if zb0011 > z120873c7limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Versions.Nodes) >= int(zb0011) {
-				z.Versions.Nodes = (z.Versions.Nodes)[:zb0011]
-			} else {
-				z.Versions.Nodes = make([]NodeVersion, zb0011)
-			}
-			for za0009 := range z.Versions.Nodes {
-				var zb0012 uint32
-				zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Versions", "Nodes", za0009)
-					return
-				}
-				for zb0012 > 0 {
-					z.Versions.Nodes[za0009].Name, bts, err = msgp.ReadStringBytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Versions", "Nodes", za0009, "Name")
-						return
-					}
-					if zb0012--; zb0012 == 0 {
-						break
-					}
-					z.Versions.Nodes[za0009].Role, bts, err = msgp.ReadStringBytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Versions", "Nodes", za0009, "Role")
-						return
-					}
-					if zb0012--; zb0012 == 0 {
-						break
-					}
-					z.Versions.Nodes[za0009].Newest, bts, err = msgp.ReadUint8Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Versions", "Nodes", za0009, "Newest")
-						return
-					}
-					if zb0012--; zb0012 == 0 {
-						break
-					}
-					for ; zb0012 > 0; zb0012-- {
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err)
-							return
-						}
-					}
-				}
-			}
-			if zb0010--; zb0010 == 0 {
-				break
-			}
-			for ; zb0010 > 0; zb0010-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -7188,11 +7125,7 @@ func (z *Overview) Msgsize() (s int) {
 	for za0008 := range z.Warnings {
 		s += z.Warnings[za0008].Msgsize()
 	}
-	s += 1 + msgp.Uint8Size + msgp.ArrayHeaderSize
-	for za0009 := range z.Versions.Nodes {
-		s += 1 + msgp.StringPrefixSize + len(z.Versions.Nodes[za0009].Name) + msgp.StringPrefixSize + len(z.Versions.Nodes[za0009].Role) + msgp.Uint8Size
-	}
-	s += msgp.BoolSize
+	s += z.Versions.Msgsize() + msgp.BoolSize
 	return
 }
 
@@ -10703,10 +10636,11 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Upgrade == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendUint8(o, z.Upgrade.To)
-		o = msgp.AppendBool(o, z.Upgrade.DryRun)
+		o, err = z.Upgrade.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Upgrade")
+			return
+		}
 	}
 	if z.Deliver == nil {
 		o = msgp.AppendNil(o)
@@ -11074,36 +11008,10 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Upgrade == nil {
 				z.Upgrade = new(Upgrade)
 			}
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Upgrade.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Upgrade")
 				return
-			}
-			for zb0008 > 0 {
-				z.Upgrade.To, bts, err = msgp.ReadUint8Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Upgrade", "To")
-					return
-				}
-				if zb0008--; zb0008 == 0 {
-					break
-				}
-				z.Upgrade.DryRun, bts, err = msgp.ReadBoolBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Upgrade", "DryRun")
-					return
-				}
-				if zb0008--; zb0008 == 0 {
-					break
-				}
-				for ; zb0008 > 0; zb0008-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -11164,13 +11072,13 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		{
-			var zb0009 uint8
-			zb0009, bts, err = msgp.ReadUint8Bytes(bts)
+			var zb0008 uint8
+			zb0008, bts, err = msgp.ReadUint8Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Audience")
 				return
 			}
-			z.Audience = Audience(zb0009)
+			z.Audience = Audience(zb0008)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -11259,7 +11167,7 @@ func (z *Request) Msgsize() (s int) {
 	if z.Upgrade == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + msgp.Uint8Size + msgp.BoolSize
+		s += z.Upgrade.Msgsize()
 	}
 	if z.Deliver == nil {
 		s += msgp.NilSize
@@ -12904,8 +12812,8 @@ func (z Support) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Transaction) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Nonce.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Nonce")
@@ -12930,6 +12838,15 @@ func (z *Transaction) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Start.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Start")
+			return
+		}
+	}
+	if z.Mark == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Mark.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Mark")
 			return
 		}
 	}
@@ -13012,6 +12929,25 @@ func (z *Transaction) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Mark = nil
+		} else {
+			if z.Mark == nil {
+				z.Mark = new(order.Mark)
+			}
+			bts, err = z.Mark.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Mark")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -13031,6 +12967,11 @@ func (z *Transaction) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Start.Msgsize()
+	}
+	if z.Mark == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Mark.Msgsize()
 	}
 	return
 }
@@ -13239,8 +13180,8 @@ func (z *Unreadable) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Unsigned) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o, err = z.Order.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Order")
@@ -13292,6 +13233,15 @@ func (z *Unsigned) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Agreed")
 		return
+	}
+	if z.Mark == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Mark.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Mark")
+			return
+		}
 	}
 	return
 }
@@ -13439,6 +13389,25 @@ func (z *Unsigned) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Mark = nil
+		} else {
+			if z.Mark == nil {
+				z.Mark = new(order.Mark)
+			}
+			bts, err = z.Mark.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Mark")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -13465,16 +13434,30 @@ func (z *Unsigned) Msgsize() (s int) {
 		s += z.Replaces.Msgsize()
 	}
 	s += msgp.BytesPrefixSize + len(z.Appended) + z.Agreed.Msgsize()
+	if z.Mark == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Mark.Msgsize()
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Upgrade) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Upgrade) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint8(o, z.To)
 	o = msgp.AppendBool(o, z.DryRun)
+	if z.MarkSecret == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.MarkSecret.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "MarkSecret")
+			return
+		}
+	}
 	return
 }
 
@@ -13503,6 +13486,25 @@ func (z *Upgrade) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.MarkSecret = nil
+		} else {
+			if z.MarkSecret == nil {
+				z.MarkSecret = new(order.MarkSecret)
+			}
+			bts, err = z.MarkSecret.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MarkSecret")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -13516,8 +13518,13 @@ func (z *Upgrade) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Upgrade) Msgsize() (s int) {
+func (z *Upgrade) Msgsize() (s int) {
 	s = 1 + msgp.Uint8Size + msgp.BoolSize
+	if z.MarkSecret == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.MarkSecret.Msgsize()
+	}
 	return
 }
 
@@ -13715,8 +13722,8 @@ func (z *Verdict) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Versions) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint8(o, z.Cluster)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Nodes)))
 	for za0001 := range z.Nodes {
@@ -13726,6 +13733,7 @@ func (z *Versions) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendString(o, z.Nodes[za0001].Role)
 		o = msgp.AppendUint8(o, z.Nodes[za0001].Newest)
 	}
+	o = msgp.AppendUint64(o, z.MarkSecret)
 	return
 }
 
@@ -13805,6 +13813,14 @@ func (z *Versions) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.MarkSecret, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MarkSecret")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -13823,6 +13839,7 @@ func (z *Versions) Msgsize() (s int) {
 	for za0001 := range z.Nodes {
 		s += 1 + msgp.StringPrefixSize + len(z.Nodes[za0001].Name) + msgp.StringPrefixSize + len(z.Nodes[za0001].Role) + msgp.Uint8Size
 	}
+	s += msgp.Uint64Size
 	return
 }
 

@@ -146,6 +146,7 @@ func (l *Ledger) apply(op *Op) (out Outcome) {
 		l.beginTerm(op.Term)
 	case op.Raise != 0:
 		l.raise(op.Raise)
+		l.keepSecret(op.MarkSecret)
 	case op.Recover != nil:
 		out.Recovery = l.takeStep(op.Recover)
 	case op.Cover != nil:

@@ -223,8 +223,8 @@ func (z *Grant) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Op) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 27
-	o = append(o, 0xdc, 0x0, 0x1b)
+	// array header, size 28
+	o = append(o, 0xdc, 0x0, 0x1c)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Submit)))
 	for za0001 := range z.Submit {
 		o, err = z.Submit[za0001].MarshalMsg(o)
@@ -396,6 +396,15 @@ func (z *Op) MarshalMsg(b []byte) (o []byte, err error) {
 		o = append(o, 0x92)
 		o = msgp.AppendUint64(o, z.SourceFault.ChainID)
 		o = msgp.AppendString(o, z.SourceFault.Detail)
+	}
+	if z.MarkSecret == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.MarkSecret.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "MarkSecret")
+			return
+		}
 	}
 	return
 }
@@ -944,6 +953,25 @@ func (z *Op) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.MarkSecret = nil
+		} else {
+			if z.MarkSecret == nil {
+				z.MarkSecret = new(order.MarkSecret)
+			}
+			bts, err = z.MarkSecret.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MarkSecret")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1045,6 +1073,11 @@ func (z *Op) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += 1 + msgp.Uint64Size + msgp.StringPrefixSize + len(z.SourceFault.Detail)
+	}
+	if z.MarkSecret == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.MarkSecret.Msgsize()
 	}
 	return
 }

@@ -69,6 +69,8 @@ type Op struct {
 	Overtaking []order.ID
 	// SourceFault counts from version 5.
 	SourceFault *SourceFault
+	// MarkSecret goes with a Raise to version 6.
+	MarkSecret *order.MarkSecret
 
 	// proven may hold, for each transaction of Journal, the version of its order that it is known to sign. It is not in the log.
 	proven []*order.Order

@@ -1533,8 +1533,8 @@ func (z *laneRecord) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *meta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint64(o, z.Applied)
 	o, err = z.LastOrder.MarshalMsg(o)
 	if err != nil {
@@ -1570,6 +1570,11 @@ func (z *meta) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.LastBefore5.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "LastBefore5")
+		return
+	}
+	o, err = z.MarkSecret.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "MarkSecret")
 		return
 	}
 	return
@@ -1707,6 +1712,14 @@ func (z *meta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.MarkSecret.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MarkSecret")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1733,7 +1746,7 @@ func (z *meta) Msgsize() (s int) {
 	for za0004 := range z.Superseding {
 		s += msgp.StringPrefixSize + len(z.Superseding[za0004])
 	}
-	s += z.LastBefore5.Msgsize()
+	s += z.LastBefore5.Msgsize() + z.MarkSecret.Msgsize()
 	return
 }
 

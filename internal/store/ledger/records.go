@@ -34,6 +34,8 @@ type meta struct {
 	Superseding []string
 	// LastBefore5 is the last order that was accepted before version 5.
 	LastBefore5 order.ID
+	// MarkSecret is kept from version 6.
+	MarkSecret order.MarkSecret
 }
 
 // chainRecord is what the ledger keeps of a chain besides order.Chain.
