@@ -11,8 +11,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Adoption) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendString(o, z.By)
 	o, err = z.Slot.MarshalMsg(o)
 	if err != nil {
@@ -45,6 +45,7 @@ func (z *Adoption) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Indexed)
 	o = msgp.AppendBool(o, z.Named)
 	o = msgp.AppendBool(o, z.Listed)
+	o = msgp.AppendBool(o, z.Marked)
 	return
 }
 
@@ -166,6 +167,14 @@ func (z *Adoption) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Marked, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Marked")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -186,15 +195,15 @@ func (z *Adoption) Msgsize() (s int) {
 	} else {
 		s += 1 + (*packedAddress)(&z.Start.To).Msgsize() + (*packedAmount)(&z.Start.Value).Msgsize() + msgp.BytesPrefixSize + len(z.Start.Data)
 	}
-	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Amends) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendInt64(o, int64(z.Deadline))
 	o = msgp.AppendBool(o, z.MayRearm)
 	o = msgp.AppendBool(o, z.Undone)
@@ -208,6 +217,10 @@ func (z *Amends) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.Early)
+	o = msgp.AppendBool(o, z.Unconfirmed)
+	o = msgp.AppendUint64(o, z.Revision)
+	o = msgp.AppendUint64(o, z.ReplayedIn)
+	o = msgp.AppendString(o, z.FormerSets)
 	return
 }
 
@@ -275,6 +288,38 @@ func (z *Amends) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Unconfirmed, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unconfirmed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Revision, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Revision")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ReplayedIn, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ReplayedIn")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.FormerSets, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FormerSets")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -295,7 +340,7 @@ func (z *Amends) Msgsize() (s int) {
 	} else {
 		s += z.Anew.Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.FormerSets)
 	return
 }
 

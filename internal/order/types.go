@@ -287,9 +287,11 @@ const (
 	Unclaimed
 	// Suspect takes the place of Wanted outside a recovery, from version 5: an outside transaction has made its call.
 	Suspect
+	// Unreplayed takes the place of Unclaimed from version 6. It may also have been revised, so it does not expire.
+	Unreplayed
 )
 
-// Adoption is an operator's word that an outside transaction was an order's.
+// Adoption says that an outside transaction was an order's: by its mark, or else on an operator's word.
 type Adoption struct {
 	By   string
 	Slot Slot
@@ -304,6 +306,8 @@ type Adoption struct {
 	Named bool
 	// Listed means that the disk finds the order by the transaction's block, as it does from version 5.
 	Listed bool
+	// Marked means that the transaction's mark named the key, and the revision that Spec has.
+	Marked bool
 }
 
 // LastCheck is a failed check that did not end its order.
@@ -574,4 +578,12 @@ type Amends struct {
 	Anew   *Inclusion
 	// Early means that Anew came while its prerequisite had not succeeded again.
 	Early bool
+	// The rest counts from version 6, until a recovery has ended. Unconfirmed means that the recovery has saved this revision,
+	// so an earlier one may have run. Revision is a later one that it could not save.
+	Unconfirmed bool
+	Revision    uint64
+	// ReplayedIn is the generation in which a client replayed the order while it had a slot.
+	ReplayedIn uint64
+	// FormerSets names the oco sets of its other revisions, each after a line break.
+	FormerSets string
 }

@@ -71,6 +71,8 @@ type Op struct {
 	SourceFault *SourceFault
 	// MarkSecret goes with a Raise to version 6.
 	MarkSecret *order.MarkSecret
+	// LookUp is a key that is about to be read, and that a lost history may have run. It counts from version 6.
+	LookUp string
 
 	// proven may hold, for each transaction of Journal, the version of its order that it is known to sign. It is not in the log.
 	proven []*order.Order

@@ -284,8 +284,8 @@ func (z *Outside) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *alarm) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = (*packedAddress)(&z.Signer).MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Signer")
@@ -309,6 +309,16 @@ func (z *alarm) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Inferred)
 	o = msgp.AppendBool(o, z.Proved)
 	o = msgp.AppendBool(o, z.Unseen)
+	o, err = z.Lost.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Lost")
+		return
+	}
+	o, err = z.SelfSend.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "SelfSend")
+		return
+	}
 	return
 }
 
@@ -377,6 +387,22 @@ func (z *alarm) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Lost.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lost")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.SelfSend.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SelfSend")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -391,15 +417,15 @@ func (z *alarm) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *alarm) Msgsize() (s int) {
-	s = 1 + (*packedAddress)(&z.Signer).Msgsize() + z.Why.Msgsize() + z.End.Msgsize() + z.Shard.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s = 1 + (*packedAddress)(&z.Signer).Msgsize() + z.Why.Msgsize() + z.End.Msgsize() + z.Shard.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + z.Lost.Msgsize() + z.SelfSend.Msgsize()
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *block) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Ref.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ref")
@@ -437,6 +463,21 @@ func (z *block) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Alarms[za0002].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Alarms", za0002)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Lost)))
+	for za0003 := range z.Lost {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Lost[za0003].Tx.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Lost", za0003, "Tx")
+			return
+		}
+		o, err = z.Lost[za0003].Name.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Lost", za0003, "Name")
 			return
 		}
 	}
@@ -560,6 +601,53 @@ func (z *block) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lost")
+			return
+		}
+		if cap(z.Lost) >= int(zb0005) {
+			z.Lost = (z.Lost)[:zb0005]
+		} else {
+			z.Lost = make([]lostCall, zb0005)
+		}
+		for za0003 := range z.Lost {
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lost", za0003)
+				return
+			}
+			for zb0006 > 0 {
+				bts, err = z.Lost[za0003].Tx.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Lost", za0003, "Tx")
+					return
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				bts, err = z.Lost[za0003].Name.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Lost", za0003, "Name")
+					return
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				for ; zb0006 > 0; zb0006-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -581,6 +669,10 @@ func (z *block) Msgsize() (s int) {
 	s += msgp.IntSize + msgp.BoolSize + (*packedHash)(&z.Digest).Msgsize() + msgp.ArrayHeaderSize
 	for za0002 := range z.Alarms {
 		s += z.Alarms[za0002].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.Lost {
+		s += 1 + z.Lost[za0003].Tx.Msgsize() + z.Lost[za0003].Name.Msgsize()
 	}
 	return
 }
@@ -698,8 +790,8 @@ func (z *causeRecord) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *chainRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 19
-	o = append(o, 0xdc, 0x0, 0x13)
+	// array header, size 20
+	o = append(o, 0xdc, 0x0, 0x14)
 	o = msgp.AppendBool(o, z.Restarted)
 	o = msgp.AppendUint64(o, z.RestartWindowEnd)
 	o = msgp.AppendUint64(o, z.Fork)
@@ -758,6 +850,11 @@ func (z *chainRecord) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Unjudged", za0003)
 			return
 		}
+	}
+	o, err = z.LostHistory.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "LostHistory")
+		return
 	}
 	return
 }
@@ -988,6 +1085,14 @@ func (z *chainRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.LostHistory.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LostHistory")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1014,6 +1119,7 @@ func (z *chainRecord) Msgsize() (s int) {
 	for za0003 := range z.Unjudged {
 		s += z.Unjudged[za0003].Msgsize()
 	}
+	s += z.LostHistory.Msgsize()
 	return
 }
 
@@ -1251,8 +1357,8 @@ func (z *halts) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *laneRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 18
-	o = append(o, 0xdc, 0x0, 0x12)
+	// array header, size 19
+	o = append(o, 0xdc, 0x0, 0x13)
 	o, err = z.Lane.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Lane")
@@ -1328,6 +1434,11 @@ func (z *laneRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.SelfSend.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "SelfSend")
+		return
+	}
+	o, err = z.Kept.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Kept")
 		return
 	}
 	return
@@ -1512,6 +1623,14 @@ func (z *laneRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Kept.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Kept")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1526,15 +1645,76 @@ func (z *laneRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *laneRecord) Msgsize() (s int) {
-	s = 3 + z.Lane.Msgsize() + z.Base.Msgsize() + z.SettleTo.Msgsize() + z.TakenBelow.Msgsize() + z.Ahead.Msgsize() + z.AheadAt.Msgsize() + msgp.IntSize + z.Behind.Msgsize() + z.Pending.Msgsize() + msgp.BoolSize + 1 + msgp.StringPrefixSize + len(z.Doubt.Why) + msgp.BoolSize + msgp.IntSize + z.Outside.Msgsize() + z.Halts.Msgsize() + z.Stall.Msgsize() + z.Foreign.Msgsize() + z.Adopted.Msgsize() + z.SelfSend.Msgsize()
+	s = 3 + z.Lane.Msgsize() + z.Base.Msgsize() + z.SettleTo.Msgsize() + z.TakenBelow.Msgsize() + z.Ahead.Msgsize() + z.AheadAt.Msgsize() + msgp.IntSize + z.Behind.Msgsize() + z.Pending.Msgsize() + msgp.BoolSize + 1 + msgp.StringPrefixSize + len(z.Doubt.Why) + msgp.BoolSize + msgp.IntSize + z.Outside.Msgsize() + z.Halts.Msgsize() + z.Stall.Msgsize() + z.Foreign.Msgsize() + z.Adopted.Msgsize() + z.SelfSend.Msgsize() + z.Kept.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *lostCall) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Tx.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Tx")
+		return
+	}
+	o, err = z.Name.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Name")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *lostCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Tx.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Tx")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Name.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Name")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *lostCall) Msgsize() (s int) {
+	s = 1 + z.Tx.Msgsize() + z.Name.Msgsize()
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *meta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendUint64(o, z.Applied)
 	o, err = z.LastOrder.MarshalMsg(o)
 	if err != nil {
@@ -1577,6 +1757,7 @@ func (z *meta) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "MarkSecret")
 		return
 	}
+	o = msgp.AppendUint64(o, z.LostCalls)
 	return
 }
 
@@ -1720,6 +1901,14 @@ func (z *meta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.LostCalls, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LostCalls")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1746,7 +1935,7 @@ func (z *meta) Msgsize() (s int) {
 	for za0004 := range z.Superseding {
 		s += msgp.StringPrefixSize + len(z.Superseding[za0004])
 	}
-	s += z.LastBefore5.Msgsize() + z.MarkSecret.Msgsize()
+	s += z.LastBefore5.Msgsize() + z.MarkSecret.Msgsize() + msgp.Uint64Size
 	return
 }
 

@@ -12,7 +12,7 @@ import (
 //go:generate go tool msgp -io=false -tests=false -unexported -o records.gen.go
 //msgp:replace common.Address with:packedAddress
 //msgp:replace common.Hash with:packedHash
-//msgp:vartuple meta laneRecord block group chainRecord Coverage Outside doubt alarm move halts causeRecord
+//msgp:vartuple lostCall meta laneRecord block group chainRecord Coverage Outside doubt alarm move halts causeRecord
 
 type (
 	packedAddress [20]byte
@@ -36,6 +36,8 @@ type meta struct {
 	LastBefore5 order.ID
 	// MarkSecret is kept from version 6.
 	MarkSecret order.MarkSecret
+	// LostCalls counts those that have ever been kept, from version 6. While it is zero, no key needs looking up.
+	LostCalls uint64
 }
 
 // chainRecord is what the ledger keeps of a chain besides order.Chain.
@@ -76,6 +78,8 @@ type chainRecord struct {
 	AdoptedIn uint64
 	// Unjudged are the orders that were mined while their prerequisites were among UndoneAdopted, with another shard's transactions.
 	Unjudged []order.ID
+	// LostHistory is a transaction with our mark that the journal lacks, until a recovery begins. It counts from version 6.
+	LostHistory cause
 }
 
 // Coverage is how far the blocks of a chain are accounted for, as to one other shard.
@@ -160,8 +164,10 @@ type laneRecord struct {
 	Stall   wire.Stall
 	// Foreign is a halt that no lost history is known to explain, and Adopted the last whose transaction was adopted. Both count from version 5.
 	Foreign, Adopted cause
-	// SelfSend is the last no-op that a recovery has seen and the journal lacks, from version 5.
+	// SelfSend is a no-op without our mark that the journal lacks. At version 5 it was the last that a recovery had seen.
 	SelfSend cause
+	// Kept is what Next was when the last recovery began, from version 6.
+	Kept order.Nonce
 }
 
 // block is a canonical block and the nonces that it used. That is enough to undo or finalize it.
@@ -174,6 +180,14 @@ type block struct {
 	Tentative bool
 	Digest    common.Hash
 	Alarms    []alarm
+	// Lost are its calls that have our mark and that the journal lacks, from version 6.
+	Lost []lostCall
+}
+
+// lostCall is a mined call that a lost history signed, with what its mark names.
+type lostCall struct {
+	Tx   Outside
+	Name order.Name
 }
 
 // alarm is the first thing that a block did to a lane which the journal does not explain.
@@ -189,6 +203,8 @@ type alarm struct {
 	Proved   bool
 	// Unseen means that one of those nonces was used without a receipt.
 	Unseen bool
+	// Lost is such a transaction with our mark, and SelfSend such a no-op without, until they are proved. Both count from version 6.
+	Lost, SelfSend cause
 }
 
 type move struct {
