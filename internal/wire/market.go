@@ -1,6 +1,10 @@
 package wire
 
-import "time"
+import (
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
 
 //msgp:vartuple Load Bid Prices Place QueueView
 
@@ -36,11 +40,17 @@ type Prices struct {
 	Enough uint64
 	// Foreseen is the price of a gas to which a backlog may lead while an order that is signed now waits, or zero.
 	Foreseen uint64
-	// Suggested, unless zero, is a tip that each order offers as far as it can, while some have no time for a raise. No order waits for it.
+	// Suggested, unless zero, is what blocks with room are thought to need. Each order offers it as far as it can, and none waits for it.
 	Suggested uint64
 	// Shared means that Block mined a transaction of another shard.
 	Shared bool
+	// TrialTip, unless zero, is offered in place of Suggested by the order Trial, or by a no-op that opens a slot if Trial is zero.
+	TrialTip uint64
+	Trial    order.ID
 }
+
+// UrgentMargin is the least by which an urgent order's tip exceeds the usual one.
+const UrgentMargin = 2
 
 // Place is where a queued order stands.
 type Place struct {

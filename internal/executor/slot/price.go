@@ -24,17 +24,32 @@ func (v *View) Tip(priority order.Priority) uint64 {
 	return max(v.Prices.Tip[priority], v.Profile.MinTip)
 }
 
-// suggested returns as much of the suggested tip as a call's limits leave room for. It adds no margin, since a suggestion may echo our own tips.
-func (v *View) suggested(spec *order.Spec, gas uint64) uint64 {
-	return min(v.Prices.Suggested, above(min(v.ownLimit(spec, gas), v.Ceilings.Call)/4*3, v.nextBaseFee()))
+// offer returns the market's tip, or as much of the suggested one as a call's limits leave room for.
+func (v *View) offer(priority order.Priority, suggested uint64, spec *order.Spec, gas uint64) uint64 {
+	if priority == order.Urgent {
+		suggested = times(suggested, wire.UrgentMargin)
+	}
+	return max(v.Tip(priority), min(suggested, above(min(v.ownLimit(spec, gas), v.Ceilings.Call)/4*3, v.nextBaseFee())))
+}
+
+// suggestedTo returns the tip that is suggested to an order, or with no ID to a no-op that opens a slot.
+func (v *View) suggestedTo(id order.ID) uint64 {
+	if v.Prices.TrialTip != 0 && v.Prices.Trial == id {
+		return v.Prices.TrialTip
+	}
+	return v.Prices.Suggested
 }
 
 // tipAt returns what a slot should offer: no less than any that waits behind it.
 func (v *View) tipAt(o *order.Order) uint64 {
-	tip := max(v.Tip(o.Spec.Priority), v.suggested(o.Spec, o.Newest().Fees.Gas))
+	suggested, gas := v.suggestedTo(o.ID), o.Newest().Fees.Gas
+	if o.FillsFence() {
+		suggested = v.suggestedTo(0)
+	}
+	tip := v.offer(o.Spec.Priority, suggested, o.Spec, gas)
 	for priority, end := range v.Ends {
 		if o.Nonce < end {
-			tip = max(tip, v.Tip(order.Priority(priority)))
+			tip = max(tip, v.offer(order.Priority(priority), suggested, o.Spec, gas))
 		}
 	}
 	return tip
@@ -42,7 +57,7 @@ func (v *View) tipAt(o *order.Order) uint64 {
 
 // isTrial reports whether a slot is a no-op that may be finding out whether miners need the suggested tip.
 func (s *Slot) isTrial(v *View) bool {
-	return v.Prices.Suggested != 0 && s.Order.FillsFence() && len(s.Order.Attempts) == 1
+	return v.Prices.TrialTip != 0 && s.Order.FillsFence() && len(s.Order.Attempts) == 1
 }
 
 // Price returns the least that a normal order must be able to pay now.
@@ -150,10 +165,11 @@ func (v *View) First(item *wire.Item, gas, funds uint64) (order.Fees, *Delay) {
 	case own < v.Ceilings.Call && mayMeet > own: // It names no price to wake at, since the leader does not see those fees fall.
 		return order.Fees{}, &Delay{Detail: fmt.Sprintf("%s, since %s of its max_fee is kept for the L1 and operator fees", v.describe(least, limit), order.Gwei(v.Surcharge.of(spec, gas)))}
 	}
+	offer := v.offer(spec.Priority, v.suggestedTo(item.Order), spec, gas)
 	if item.Ahead { // Blocks take equal tips as they came, so it would be left out before any of the flood.
-		tip++
+		tip, offer = tip+1, offer+1
 	}
-	fees, funded := v.first(gas, max(tip, v.suggested(spec, gas)), limit, funds)
+	fees, funded := v.first(gas, offer, limit, funds)
 	if !funded {
 		fees, funded = v.first(gas, tip, limit, funds)
 	}
@@ -169,7 +185,7 @@ func (v *View) FirstNoop(funds uint64) (order.Fees, bool) {
 	if v.Price() > limit {
 		return order.Fees{}, false
 	}
-	if fees, funded := v.first(v.NoopGas, max(v.Tip(order.Normal), wire.TrialTip(v.suggested(&order.Spec{}, v.NoopGas))), limit, funds); funded {
+	if fees, funded := v.first(v.NoopGas, v.offer(order.Normal, v.suggestedTo(0), &order.Spec{}, v.NoopGas), limit, funds); funded {
 		return fees, true
 	}
 	return v.first(v.NoopGas, v.Tip(order.Normal), limit, funds)

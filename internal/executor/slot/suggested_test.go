@@ -18,7 +18,7 @@ func TestASuggestedTipIsOfferedAsFarAsAnOrderCanPay(t *testing.T) {
 		least, most uint64
 	}{
 		"no limit":      {order.Spec{}, 1e18, suggested, suggested},
-		"urgent":        {order.Spec{Priority: order.Urgent}, 1e18, suggested, suggested},
+		"urgent":        {order.Spec{Priority: order.Urgent}, 1e18, 2 * suggested, 2 * suggested},
 		"a low max_fee": {order.Spec{MaxFee: uint256.Int{callGas * gwei}}, 1e18, gwei / 2, gwei},
 		"a low balance": {order.Spec{}, callGas * gwei, 1, gwei},
 	} {

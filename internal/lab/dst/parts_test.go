@@ -16,8 +16,14 @@ func inParts(w *world) { w.keys, w.partSizes = 3, []int{1} }
 func (w *world) fillLanes(c *modelChain, each int) (specs []*order.Spec) {
 	c.halted = true
 	w.run(blockTime)
-	for slices.ContainsFunc(w.lanes, func(id order.LaneID) bool { return w.checker.lane(id).Unmined() < each }) {
-		specs = append(specs, w.send(c))
+	for _, id := range w.lanes {
+		for w.checker.lane(id).Unmined() < each {
+			spec := w.newOrder(c, 0)
+			spec.Signer = &id.Signer
+			w.submit(spec)
+			w.awaitAttempts(spec, 1)
+			specs = append(specs, spec)
+		}
 	}
 	return specs
 }

@@ -18,10 +18,8 @@ const (
 	ownShare = 0.25
 	// debtLifetime lets a lasting load through.
 	debtLifetime = time.Hour
-	// liftsTo is the part of the ceiling to which the budget lifts the base fee. The rest is for urgent orders, which it would otherwise lock out.
-	liftsTo = 0.875
-	// stopsAt is the part past which even our own share is only what others leave of the target.
-	stopsAt = 0.96
+	// liftsTo is the part of the ceiling to which orders that are not urgent may lift the base fee. They would otherwise lock the urgent ones out.
+	liftsTo = 0.96
 	// A signed order may wait so many blocks, or so long if that is more, through no fault of its own.
 	foresightBlocks, foresight = 3, 3 * time.Second
 )
@@ -36,9 +34,8 @@ type market struct {
 	last wire.Load
 	// idle means that no block has followed it for long, so nobody is bidding.
 	idle bool
-	// ceiling is the one for calls, or zero if that is not known. spared means that room is kept under it for urgent orders.
+	// ceiling is the one for calls, or zero if that is not known.
 	ceiling uint64
-	spared  bool
 	// climb is the factor by which the base fee rose in that block, less one.
 	climb float64
 	chain.Capacity
@@ -89,11 +86,7 @@ func (m *market) headroom(p order.Priority) float64 {
 	case p == order.Low:
 		return -float64(m.Gas)
 	}
-	headroom := m.Fold*math.Log(m.profile.MaxFeeLift) - float64(m.Gas)
-	if m.spared && m.ceiling != 0 {
-		headroom = min(headroom, m.gasUntil(liftsTo*float64(m.ceiling)))
-	}
-	return headroom
+	return m.Fold*math.Log(m.profile.MaxFeeLift) - float64(m.Gas)
 }
 
 // gasUntil is the gas above the target that lifts the base fee to a price.
@@ -118,27 +111,17 @@ func (m *market) budget(p order.Priority) float64 {
 	if m.Gas == 0 {
 		budget = max(budget, m.level())
 	}
-	return min(max(budget, ownShare*m.Target), m.Limit, max(m.leeway(p), 1))
+	return min(max(budget, ownShare*m.Target), m.Limit, max(m.underCeiling(p, 1, 1), 1))
 }
 
-// leeway is the gas that a priority may put in the next block, and still leave room under the ceiling for urgent orders. Past the
-// ceiling it would get none either. It takes a third of the way there, since a block may be on its way that has not been seen.
-func (m *market) leeway(p order.Priority) float64 {
+// underCeiling is the most gas that a priority may have signed and unmined: its share of what others leave of the target, and what
+// would lift the fee to liftsTo. No shard sees what another has signed, so they divide the latter equally.
+func (m *market) underCeiling(p order.Priority, share float64, shards int) float64 {
 	if p == order.Urgent || m.ceiling == 0 || m.BaseFee == 0 || m.idle || m.firstCome() {
 		return math.Inf(1)
 	}
-	return max(m.Target-m.othersGas(), 0) + m.gasUntil(stopsAt*float64(m.ceiling))/3
-}
-
-// mostUnmined is the gas that a priority may have signed in one of so many shards. Quick blocks have several blocks' worth signed
-// ahead, and all of it lifts the fee. No shard sees what another has signed, so they divide the way to the ceiling equally.
-func (m *market) mostUnmined(p order.Priority, share float64, shards int) float64 {
-	leeway := m.leeway(p)
-	if math.IsInf(leeway, 1) {
-		return leeway
-	}
-	lift := max(m.gasUntil(stopsAt*float64(m.ceiling)), 0)
-	return share*(leeway-lift/3) + lift/float64(shards)
+	left, lift := max(m.Target-m.othersGas(), 0), max(m.gasUntil(liftsTo*float64(m.ceiling)), 0)
+	return share*left + lift/float64(shards)
 }
 
 // level is the gas that we can go on using without moving the fee, or our share if that is more.

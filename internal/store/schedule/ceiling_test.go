@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -73,5 +74,15 @@ func TestShardsShareTheRoomUnderTheCeiling(t *testing.T) {
 	r.flood("flood", 2000, order.Spec{})
 	if gas, room := float64(shards*len(r.sign())*orderGas), r.queue.market.gasUntil(float64(r.queue.Ceiling)); gas > room || gas < room/2 {
 		t.Errorf("together they sign %.0f gas, and %.0f lifts the fee to the ceiling", gas, room)
+	}
+}
+
+func TestJustUnderTheCeilingOrdersGetWhatOthersLeaveOfTheTarget(t *testing.T) {
+	profile, ceilings, _ := chain.DefaultProfile(8453)
+	m := newMarket(&profile, order.Debt{})
+	m.ceiling = ceilings.Call
+	m.see(&wire.Load{Block: 1, GasLimit: 120_000_000, BaseFee: ceilings.Call / 100 * 99})
+	if got := m.budget(order.Normal); got < ownShare*m.Target {
+		t.Errorf("after an empty block they get %.0f gas, of a target of %.0f", got, m.Target)
 	}
 }

@@ -52,15 +52,12 @@ type Chain struct {
 
 	// Ceiling is the configured one for calls, or zero if that is not known.
 	Ceiling uint64
-	// hadUrgent means that an urgent order has been due in this term.
-	hadUrgent bool
-	market    market
-	floor     floorLesson
-	meter     meter
+	market  market
+	offer   offer
+	meter   meter
 	// offered are the prices for the next block. They have only risen since pricedAt.
 	offered  wire.Prices
 	pricedAt time.Duration
-	hurry    hurry
 	pacing
 }
 
@@ -88,8 +85,7 @@ func (s *Scheduler) Chain(id uint64) *Chain {
 func (s *Scheduler) Track(state *order.Chain, profile *chain.Profile) *Chain {
 	c := s.Chain(state.ID)
 	c.state, c.profile, c.market = state, profile, newMarket(profile, state.Debt)
-	c.floor.until, c.pricedAt = s.now.Monotonic+firstFloorLife(profile), s.now.Monotonic
-	c.hurry = savedHurry(&state.Debt, profile, s.now.Monotonic)
+	c.offer, c.pricedAt = savedOffer(&state.Debt, profile, s.now.Monotonic), s.now.Monotonic
 	c.meter.refill(&c.market)
 	return c
 }
@@ -114,9 +110,8 @@ func (c *Chain) mined(o *order.Order, now time.Duration) {
 	}
 	if outcome := o.Inclusion.Outcome; outcome == order.CallSucceeded || outcome == order.CallReverted {
 		c.functions.mined(o)
-		c.floor.mined(o, &c.market)
 	}
-	c.hurry.mined(o, &c.market, now)
+	c.offer.mined(o, c.offered.Tip[order.Normal], &c.market, now)
 }
 
 // after returns the market once the loads of the blocks between two numbers have been seen.
@@ -140,9 +135,7 @@ func (c *Chain) DebtAfter(loads []wire.Load) *order.Debt {
 		return nil
 	}
 	debt := c.after(loads, c.state.Cursor.Number, loads[len(loads)-1].Block, func(*market) {}).Debt
-	if c.ledger.Version() >= hurrySavedFrom {
-		c.hurry.save(&debt, &c.market)
-	}
+	c.offer.save(&debt)
 	return &debt
 }
 
@@ -154,6 +147,7 @@ func (s *Scheduler) Followed(c *Chain, loads []wire.Load, from uint64, now Clock
 	c.market = c.after(loads, from, c.state.Cursor.Number, func(m *market) {
 		seen++
 		c.meter.refill(m)
+		c.offer.saw(m)
 	})
 	if seen > 0 {
 		c.meter.ownGas = 0
@@ -177,20 +171,18 @@ func (s *Scheduler) noteIdling(c *Chain) bool {
 
 func (c *Chain) priceAnew(now time.Duration) {
 	c.offered, c.pricedAt = wire.Prices{}, now
-	c.hurry.review(&c.market, now)
-	c.floor.conclude(&c.market, now)
-	c.reprice(c.survey())
+	c.offer.review(&c.market, now)
+	c.reprice(c.survey(), now)
 }
 
 // reprice raises the tips to what the gas that we now want needs.
-func (c *Chain) reprice(u usage) {
+func (c *Chain) reprice(u usage, now time.Duration) {
 	if !c.market.known() {
 		return
 	}
-	c.market.ceiling, c.market.spared = c.state.Ceilings.Lower(order.Ceilings{Call: c.Ceiling}).Call, c.hadUrgent
-	prices := c.market.prices(c.inSight(u))
-	prices.Suggested = c.hurry.offer(&c.market)
-	c.hurry.offered(prices.Suggested)
+	c.market.ceiling = c.state.Ceilings.Lower(order.Ceilings{Call: c.Ceiling}).Call
+	c.reviewTrial(now)
+	prices := c.withOffer(c.market.prices(c.inSight(u)), now)
 	if prices.Tip[order.Normal] < c.offered.Tip[order.Normal] { // It has had to beat a bid.
 		prices.Enough = 0
 	}
@@ -198,6 +190,7 @@ func (c *Chain) reprice(u usage) {
 		prices.Tip[p] = max(prices.Tip[p], tip)
 	}
 	c.offered = c.market.under(prices)
+	c.priceTrial()
 }
 
 // inSight is the gas that all shards want mined.
@@ -206,7 +199,7 @@ func (c *Chain) inSight(u usage) float64 {
 }
 
 // Suggest takes the tip that the chain's endpoints suggest.
-func (c *Chain) Suggest(tip uint64) { c.hurry.suggest(tip, &c.market) }
+func (c *Chain) Suggest(tip uint64) { c.offer.suggest(tip, &c.market) }
 
 // Prices returns what the chain's lanes are to offer.
 func (c *Chain) Prices() wire.Prices { return c.offered }

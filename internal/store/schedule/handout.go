@@ -59,7 +59,7 @@ func (s *Scheduler) HandOut(c *Chain, now Clock) time.Duration {
 	u := c.survey()
 	c.reserve(u)
 	c.noteHurry(now)
-	c.reprice(u)
+	c.reprice(u, now.Monotonic)
 	// Each free lane in turn may find that the next order is for another.
 	for declined := 0; declined < len(c.lanes); {
 		most := s.batchLimit(c, u)
@@ -322,6 +322,9 @@ func (s *Scheduler) take(f *filling, t *Ticket, item wire.Item, charged bool) {
 	f.slow = f.slow || t.priority() != order.Urgent
 	if t.company != 0 {
 		f.limit, f.suspect = min(f.limit, t.company), true
+	}
+	if c.carriesTrial(t, f.lane, s.now) { // Nothing is to wait behind it.
+		f.limit = len(f.items)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -218,7 +219,7 @@ func (s *Scheduler) prospect(ln *Lane, t *Ticket) prospect {
 		return shunned
 	case urgent && (ln.Health == wire.SlowChecks || slices.Contains(t.tooPoor, ln)):
 		return unable
-	case urgent && (c.backlog && ln.urgentCanAvoid((*Lane).clear) || ln.urgentCanAvoid((*Lane).prompt)), !urgent && ln == c.reserved, c.hurry.trial.keeps(ln):
+	case urgent && ((c.backlog || c.reserved != nil) && ln.urgentCanAvoid((*Lane).clear) || ln.urgentCanAvoid((*Lane).prompt)), !urgent && ln == c.reserved, c.offer.trial.keeps(ln):
 		return misplaced
 	case !urgent && c.express != nil && (ln == c.express) != (t.sparse() && c.express.hasPlace()):
 		return misplaced
@@ -262,16 +263,25 @@ func (c *Chain) reserve(u usage) {
 	if !c.market.known() { // Nothing is held back yet, so a flood would fill every lane.
 		c.backlog = u.orders+c.ready() > c.laneWindow()
 	}
-	if c.backlog && u.working+u.faltering >= leastLanesToReserve {
+	overflowsPools := u.orders+c.ready() > max(u.working-1, 1)*c.surePlaces()
+	if (c.backlog || overflowsPools) && u.working+u.faltering >= leastLanesToReserve {
 		for _, ln := range c.lanes {
 			if ln.working() && ln.Health != wire.SlowChecks {
 				c.reserved, c.express = ln, c.reserved
 			}
 		}
 	}
-	if u.working < 2*leastLanesToReserve || !c.lines[order.Normal].flooded() || c.market.firstCome() {
+	if !c.backlog || u.working < 2*leastLanesToReserve || !c.lines[order.Normal].flooded() || c.market.firstCome() {
 		c.express = nil
 	}
+}
+
+// surePlaces is how many transactions of a lane the chain's pool is sure to keep. A window may be set higher.
+func (c *Chain) surePlaces() int {
+	if preset, _, known := chain.DefaultProfile(c.id); known {
+		return min(c.laneWindow(), preset.Window)
+	}
+	return c.laneWindow()
 }
 
 // tiedTo returns the only lane that may send an item, or nil if any may. While an order that it must

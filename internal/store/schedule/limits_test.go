@@ -9,8 +9,8 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-func TestAFloodLeavesRoomUnderTheCeilingOnceUrgentOrdersAreInUse(t *testing.T) {
-	for first, spared := range map[string]bool{"liquidation!": true, "stop": false} {
+func TestAFloodLiftsTheFeeToJustUnderTheCeiling(t *testing.T) {
+	for _, first := range []string{"liquidation!", "stop"} {
 		r, peak := newRig(16), 0.0
 		r.queue.Ceiling = 2 * baseFee
 		r.submit(specs(first)[0])
@@ -20,7 +20,7 @@ func TestAFloodLeavesRoomUnderTheCeilingOnceUrgentOrdersAreInUse(t *testing.T) {
 			r.block(wire.Load{BaseFee: r.queue.market.BaseFee, OurGas: gas, GasUsed: min(gas+blockGas/4, blockGas)})
 			peak = max(peak, float64(r.queue.market.BaseFee)/float64(r.queue.Ceiling))
 		}
-		if peak < 0.8 || peak < 0.95 != spared {
+		if peak < 0.95 || peak > 0.97 {
 			t.Errorf("after %s, the base fee has reached %.2f of the ceiling", first, peak)
 		}
 	}

@@ -2,9 +2,7 @@ package schedule
 
 import (
 	"math"
-	"slices"
 	"testing"
-	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -51,7 +49,7 @@ func TestTheBudget(t *testing.T) {
 		{"what the fee no longer shows is forgiven", 1, baseFee, []blocks{{30, 60, 0, 0}, {10, 0, 0, 0}}, 60},
 		{"so is a debt of an hour", 1, baseFee, []blocks{{30, 60, 0, 0}, {272, 30, 0, 0}}, 60},
 		{"a raised floor is no lift", 1, baseFee, []blocks{{1, 20, 0, 0}, {200, 20, 0, 100 * baseFee}}, 60},
-		{"no base fee", 56, 0, []blocks{{100, 60, 0, 0}}, 60},
+		{"no base fee, and a reserved share", 56, 0, []blocks{{100, 60, 0, 0}}, 57},
 		{"Arbitrum's limit is not its header's", 42161, baseFee, []blocks{{1, 0, 0, 0}}, 32},
 		{"and its level fee is no floor", 42161, baseFee, []blocks{{1, 0, 0, 0}, {200, 14, 0, 100 * baseFee}}, 3.75},
 	} {
@@ -104,42 +102,6 @@ func TestTheLeastTipKeepsUpWithTheBaseFeeInDoublings(t *testing.T) {
 		if got := marketAfter(1, fee, blocks{1, 0, 30, 0}).leastTip(); got != want {
 			t.Errorf("at a base fee of %d it is %d, want %d", fee, got, want)
 		}
-	}
-}
-
-func TestAFloorIsLearntOnlyFromBlocksThatTookNothingCheaper(t *testing.T) {
-	const least = 10_000_000
-	for _, c := range []struct {
-		name  string
-		used  uint64
-		mined []*order.Order
-		want  uint64
-	}{
-		{"only replacements", 30, []*order.Order{minedAt(least, 5*least), minedAt(least, 3*least)}, 3 * least},
-		{"one lesson is bounded", 30, []*order.Order{minedAt(least, 1000*least)}, 16 * least},
-		{"a first offer was enough", 30, []*order.Order{minedAt(least, 5*least), minedAt(least)}, least},
-		{"the block was full", 60, []*order.Order{minedAt(least, 5*least)}, least},
-	} {
-		m, lesson := marketAfter(1, baseFee/2, blocks{1, 0, c.used, 0}), floorLesson{hadRoom: true}
-		for o := range slices.Values(c.mined) {
-			lesson.mined(o, m)
-		}
-		if lesson.conclude(m, time.Hour); m.leastTip() != c.want {
-			t.Errorf("%s: the least tip is %d, want %d", c.name, m.leastTip(), c.want)
-		}
-		if lesson.conclude(m, time.Hour+2*firstFloorLife(m.profile)); m.leastTip() != least {
-			t.Errorf("%s: the least tip is still %d", c.name, m.leastTip())
-		}
-	}
-}
-
-func TestAFloorThatIsLearntEarlyInATermLasts(t *testing.T) {
-	r := newRig(1)
-	m, lesson := &r.queue.market, &r.queue.floor
-	lesson.needed = 2 * m.leastTip()
-	lesson.conclude(m, r.clock.Monotonic)
-	if lesson.conclude(m, r.clock.Monotonic+firstFloorLife(m.profile)/2); m.TipFloor == 0 {
-		t.Fatal("it was given up at once")
 	}
 }
 

@@ -109,9 +109,7 @@ func (c *Chain) admits(p order.Priority, u usage, loan float64) bool {
 	switch {
 	case p == order.Urgent: // Half of this is theirs, however much the rest have turned out to need.
 		return min(u.gas, u.urgentGas+c.depth(limit)) < 2*c.depth(limit)
-	case c.market.leeway(p) <= u.gas-u.urgentGas && c.market.leeway(p) < ownShare*c.market.Target: // Not even a loan.
-		return false
-	case c.market.mostUnmined(p, c.meter.share, c.shards) <= u.gas-u.urgentGas:
+	case c.market.underCeiling(p, c.meter.share, c.shards) <= u.gas-u.urgentGas:
 		return false
 	case budget < limit && c.meter.allowance[p] <= -loan && (c.profile.EmptyBlocks || u.gas > 0):
 		return false // It waits for the next block's budget, unless only a transaction would bring that block.

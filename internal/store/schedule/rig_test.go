@@ -166,7 +166,11 @@ func (r *rig) play(work *wire.Work) (signed []*order.Order) {
 			if gas == 0 {
 				gas = r.estimates(o.Spec)
 			}
-			o.Attempts = []order.Attempt{{Fees: order.Fees{Gas: gas, Tip: work.Prices.Tip[o.Spec.Priority]}}}
+			suggested := work.Prices.Suggested
+			if work.Prices.Trial == item.Order {
+				suggested = work.Prices.TrialTip
+			}
+			o.Attempts = []order.Attempt{{Checked: work.Cursor, Fees: order.Fees{Gas: gas, Tip: max(work.Prices.Tip[o.Spec.Priority], suggested)}}}
 		})
 		signed = append(signed, r.orders[item.Order])
 	}

@@ -101,7 +101,6 @@ func New(tuning config.Tuning, shards int, state Ledger, host Host, queued []*or
 func (s *Scheduler) issue(o *order.Order, due time.Duration, rank order.ID) *Ticket {
 	t := &Ticket{order: o, chain: s.Chain(o.Spec.ChainID), size: o.Spec.Msgsize(), due: due, rank: rank, turn: turn{at: due, rank: rank}, checkableSince: s.now.Monotonic}
 	t.chain.functions.mean = cmp.Or(t.chain.functions.mean, float64(o.Spec.GasLimit))
-	t.chain.hadUrgent = t.chain.hadUrgent || t.priority() == order.Urgent
 	t.line().join(t)
 	s.joinGroups(t)
 	if check := o.LastCheck; check != nil && check.Doom != nil {
@@ -142,7 +141,7 @@ func (s *Scheduler) Changed(change ledger.Change, now Clock) {
 	}
 	mined := old.State == order.Sent && o.State != order.Sent && o.Inclusion != nil && o.Adoption == nil
 	if len(o.Attempts) > len(old.Attempts) || mined && len(o.Attempts) > 1 { // A raise may have waited long.
-		s.Chain(o.Spec.ChainID).hurry.offered(o.Newest().Fees.Tip)
+		s.Chain(o.Spec.ChainID).offer.own.add(o.Newest().Fees.Tip)
 	}
 	if mined {
 		s.Chain(o.Spec.ChainID).mined(o, now.Monotonic)
@@ -160,7 +159,8 @@ func (s *Scheduler) signed(t *Ticket, o *order.Order) {
 		at.last, at.lastFrom = t, o.Signer
 	}
 	c.accepted.note(o, s.now.Monotonic)
-	c.hurry.signed(o, &c.market, s.now)
+	c.offer.signed(o, &c.market, s.now)
+	c.signedBesideTrial(t, o, s.now)
 	t.tag.gas = c.functions.signed(o, t.reverts, s.now.Monotonic)
 	if t.batch != nil {
 		t.batch.gas -= t.expected
@@ -170,7 +170,6 @@ func (s *Scheduler) signed(t *Ticket, o *order.Order) {
 	}
 	if ln := c.lane(o.Signer); ln != nil {
 		ln.signed(o, t.tag.gas, s.now.Monotonic)
-		c.hurry.trial.signed(ln)
 		if t.unfedAt != 0 {
 			for feed := range o.Spec.Feeds() {
 				delete(ln.unfed, feed)

@@ -2,15 +2,13 @@ package schedule
 
 import (
 	"math/bits"
-	"time"
 
-	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-// A tip comes from what others paid in the last block, and never from our own tips, so that we cannot
-// bid against ourselves. Only orders that have no time to find out go by more. journal/tips.md compares this with the endpoints' suggestion.
+// The market's tip comes from what others paid in the last block, and never from our own tips, so that we cannot
+// bid against ourselves. journal/tips.md compares this with the endpoints' suggestion. offer.go adds what blocks with room need.
 
 const (
 	// leftToOthers of a block goes to the highest outside bids, which are not worth beating.
@@ -19,28 +17,22 @@ const (
 	outbid = 1.25
 	// fade lowers a tip after a block that we filled, which hides what those left out had offered.
 	fade = 0.9
-	// urgentMargin is the least by which an urgent tip exceeds the usual one.
-	urgentMargin = 2
 	// baseFeeOverTip is the most times that the base fee may exceed a tip.
 	baseFeeOverTip = 64
 	// maxClimb bounds what one wild block is taken to say of the next.
 	maxClimb = 2
-	// fullAt is the use of a block past which it counts as full.
-	fullAt = 0.95
 )
 
-// timeToRaise is what an order needs to be passed over, raised and mined, twice over.
-func timeToRaise(p *chain.Profile) time.Duration { return max(15*time.Second, 8*p.BlockTime) }
+// full reports whether the newest block had no gas to spare.
+func (m *market) full() bool {
+	return m.last.Block != 0 && !m.idle && m.profile.Spare(m.last.GasUsed, m.last.GasLimit) == 0
+}
 
-func (m *market) full() bool { return float64(m.last.GasUsed) > fullAt*m.Limit }
-
-// leastTip is what gets a transaction into a block that has room.
+// leastTip is the least that is offered for a block that has room.
 // Miners want more as fees rise, and finding that out costs blocks. So it keeps up with a small part of the base fee that two more
 // blocks like the last would bring, in doublings, since every rise has waiting transactions signed again.
-func (m *market) leastTip() uint64 { return m.leastAbove(m.TipFloor) }
-
-func (m *market) leastAbove(floor uint64) uint64 {
-	least := max(m.profile.MinTip, floor)
+func (m *market) leastTip() uint64 {
+	least := m.profile.MinTip
 	if part := times(m.BaseFee, (1+m.climb)*(1+m.climb)/baseFeeOverTip); part > least && !m.firstCome() {
 		return 1 << bits.Len64(part)
 	}
@@ -73,11 +65,11 @@ func (m *market) prices(gas float64) wire.Prices {
 	tip, urgent := m.leastTip(), m.leastTip()
 	if !m.firstCome() {
 		tip = m.tipFor(min(2*gas, m.budget(order.Normal)), m.Tip)
-		urgent = max(times(tip, urgentMargin), m.tipFor(m.Limit, m.UrgentTip))
+		urgent = max(times(tip, wire.UrgentMargin), m.tipFor(m.Limit, m.UrgentTip))
 	}
 	prices := wire.Prices{Block: m.last.Block, Tip: [order.Priorities]uint64{order.Urgent: urgent, order.Normal: tip, order.Low: tip}}
 	prices.Foreseen, prices.Shared = m.foreseen(gas, tip), m.last.OtherShards > 0
-	if floor := max(m.profile.MinTip, m.TipFloor); !m.full() && tip == m.leastTip() && tip > floor {
+	if floor := m.profile.MinTip; !m.full() && tip == m.leastTip() && tip > floor {
 		prices.Enough = max(floor, m.BaseFee/baseFeeOverTip)
 	}
 	return prices
@@ -93,7 +85,7 @@ func (m *market) under(prices wire.Prices) wire.Prices {
 			most = room
 		}
 		if m.ceiling != 0 {
-			prices.Tip[p] = min(tip, max(most, m.leastAbove(0)))
+			prices.Tip[p] = min(tip, max(most, m.profile.MinTip))
 		}
 	}
 	return prices

@@ -6,109 +6,173 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-// An offer over the market stands only while trials keep showing that miners need it. A trial is a no-op at a lower tip, in a lane
-// that is kept clear of orders. Only where no lane can be had for that do the orders themselves offer less.
+// An offer over the least tip stands only while trials keep showing that miners need it. A trial is one transaction at a lower tip,
+// in a lane that other orders avoid. An order with time for a raise carries it. Among orders in a hurry a no-op does.
 
-const (
-	// maxTries is how many lanes are tried for a verdict, each for firstFloorLife.
-	maxTries = 4
-	// The pause after a failed trial grows by floorLifeGrowth, up to maxPauses times the first. If it has put orders at risk, up to maxFloorLife.
-	maxPauses = 16
-)
+// The pause after a failed trial grows by pauseGrowth, up to maxPauses times the first.
+const pauseGrowth, maxPauses = 4, 16
 
 type phase uint8
 
 const (
-	// holding lasts until a call is mined after the trial's time.
-	holding phase = iota
-	// clearing waits for a lane to be empty.
-	clearing
-	// trying waits for that lane's no-op.
+	// resting lasts until a call is mined after the pause. While blocks take nothing a trial would show nothing.
+	resting phase = iota
+	// wanted waits for an order to carry it, or for its lane to be empty.
+	wanted
+	// trying waits for a block to take the lower tip.
 	trying
-	// spoilt waits for the next try, since a call has got behind the no-op, which is raised for it.
-	spoilt
-	// risking has orders offer the lower tip, until a call is passed over.
-	risking
 )
 
 type trial struct {
 	phase phase
-	// at is when the phase or the try is over, and pause the last one after a failure.
-	at, pause time.Duration
-	// lane is that of the try, or nil. tries counts those since the last verdict.
-	lane  *Lane
-	tries int
+	// until is when the phase is over at the latest, or the pause. pause is the last after a failure.
+	until, pause time.Duration
+	// failed means that the pause follows a lower tip that blocks have left out.
+	failed bool
+	// lane, unless nil, is kept for it. ticket is its order's, which lanes know as carrier. Both are zero for a no-op.
+	lane    *Lane
+	ticket  *Ticket
+	carrier order.ID
+	// lastBlock is the last in which the lower tip may be mined, or zero until it is signed.
+	lastBlock uint64
 }
 
-// begin is for a call that has been mined. While blocks take nothing a trial would show nothing.
-func (t *trial) begin(now time.Duration) {
-	if t.phase == holding && now >= t.at {
-		t.phase = clearing
-	}
+func (t *trial) enter(p phase, until time.Duration) {
+	*t = trial{phase: p, until: until, pause: t.pause}
 }
 
-// signed takes the lane of a new call.
-func (t *trial) signed(ln *Lane) {
-	if t.phase == trying && t.lane == ln {
-		t.phase = spoilt
-	}
-}
-
-// mined takes a no-op that opened its slot, and whether it has lowered the offer.
-func (t *trial) mined(from common.Address, lowered bool, p *chain.Profile, now time.Duration) {
-	switch {
-	case lowered:
-		*t = trial{phase: clearing}
-	case t.phase == trying && t.lane.state.ID.Signer == from:
-		t.fail(p, now)
-	}
-}
+// hasten ends a pause, or a trial of a tip that is no longer the offer's.
+func (t *trial) hasten() { t.enter(resting, 0) }
 
 func (t *trial) fail(p *chain.Profile, now time.Duration) {
-	longest := maxPauses * firstFloorLife(p)
-	if t.phase == risking {
-		longest = maxFloorLife
-	}
-	pause := min(max(t.pause*floorLifeGrowth, firstFloorLife(p)), longest)
-	*t = trial{at: now + pause, pause: pause}
+	pause := min(max(t.pause*pauseGrowth, recently(p)), maxPauses*recently(p))
+	*t = trial{until: now + pause, pause: pause, failed: true}
 }
 
-// keeps reports whether orders are to avoid a lane.
-func (t *trial) keeps(ln *Lane) bool { return t.lane == ln && t.phase != spoilt }
+// proves reports whether the offer is known to be needed, so that an order which cannot pay it had better wait.
+func (t *trial) proves(now time.Duration) bool { return t.failed && now < t.until }
 
-// TryLowerTip moves a chain's trial on, and returns the address that is to send its no-op now, if any.
+// keeps reports whether orders are to avoid a lane. A backlog needs them all.
+func (t *trial) keeps(ln *Lane) bool { return t.lane == ln && !ln.chain.backlog }
+
+func (t *trial) isIn(o *order.Order) bool {
+	return t.phase == trying && t.lane.state.ID.Signer == o.Signer && (o.ID == t.carrier || t.carrier == 0 && o.FillsFence())
+}
+
+// mined takes one of our transactions, and whether it has lowered the offer.
+func (t *trial) mined(o *order.Order, lowered bool, p *chain.Profile, now time.Duration) {
+	switch {
+	case lowered && (t.isIn(o) || t.phase == resting):
+		t.enter(wanted, 0)
+	case t.isIn(o):
+		t.fail(p, now)
+	case t.phase == resting && now >= t.until && o.Newest().Kind != order.Noop:
+		t.enter(wanted, 0)
+	}
+}
+
+// signedBesideTrial takes a new call. One that is behind the trial and cannot wait cuts it short.
+func (c *Chain) signedBesideTrial(ticket *Ticket, o *order.Order, now Clock) {
+	t := &c.offer.trial
+	switch {
+	case t.phase != trying || t.lane.state.ID.Signer != o.Signer:
+	case ticket == t.ticket:
+		t.carrier = o.ID
+		c.beginCount(o.Attempts[0].Checked.Number, now.Monotonic)
+	case !c.hasTimeForTrial(o.Deadline, now) || o.Spec.Priority == order.Urgent:
+		t.enter(resting, now.Monotonic+recently(c.profile))
+	}
+	c.priceTrial()
+}
+
+// trialBlocks is how many blocks a lower tip is given.
+func (c *Chain) trialBlocks() uint64 { return max(c.profile.InclusionBlocks, hurryBlocks) }
+
+// beginCount is for a trial that has been signed on a block. Some chains make none until a tip suits them, so time counts too.
+func (c *Chain) beginCount(checked uint64, now time.Duration) {
+	t := &c.offer.trial
+	t.lastBlock = max(checked, c.market.last.Block) + c.trialBlocks()
+	t.until = now + time.Duration(c.trialBlocks())*c.profile.BlockTime + lead
+}
+
+// hasTimeForTrial reports whether an order would outlast a trial that fails.
+func (c *Chain) hasTimeForTrial(deadline order.Time, now Clock) bool {
+	return deadline == 0 || deadline.Sub(now.Wall) > time.Duration(2*c.trialBlocks())*c.profile.BlockTime+deadlineSlack
+}
+
+// overpays reports whether orders offer so many times the market's tip, where that is all that they would need.
+func (c *Chain) overpays(factor float64) bool {
+	return !c.backlog && !c.market.full() && c.offer.tip(&c.market) > times(c.market.leastTip(), factor)
+}
+
+// carriesTrial makes an order that a lane is about to take the trial, if it may be. While some are in a hurry, that is only one
+// which has come to the lane that is kept for a no-op, and so has no other.
+func (c *Chain) carriesTrial(ticket *Ticket, ln *Lane, now Clock) bool {
+	t := &c.offer.trial
+	suits := ticket.priority() != order.Urgent && c.hasTimeForTrial(ticket.deadline, now) && (!c.offer.hurried || t.keeps(ln))
+	if t.phase != wanted || !suits || !c.overpays(1) {
+		return false
+	}
+	t.enter(trying, now.Monotonic+recently(c.profile))
+	t.lane, t.ticket, t.carrier = ln, ticket, ticket.order.ID
+	c.priceTrial()
+	return true
+}
+
+// priceTrial tells lanes of the trial. Once they hear of none, its transaction follows the market like any other.
+func (c *Chain) priceTrial() {
+	c.offered.Trial, c.offered.TrialTip = 0, 0
+	if t := &c.offer.trial; t.phase == trying {
+		c.offered.Trial, c.offered.TrialTip = t.carrier, max(c.offer.tip(&c.market)/offerStep, c.market.leastTip(), 1)
+	}
+}
+
+// reviewTrial ends a trial that has had its blocks, or its time.
+func (c *Chain) reviewTrial(now time.Duration) {
+	t := &c.offer.trial
+	if t.phase != trying {
+		return
+	}
+	if t.lastBlock == 0 && t.carrier == 0 && t.lane.state.Unmined() > 0 {
+		c.beginCount(0, now)
+	}
+	switch {
+	case t.lastBlock != 0 && (c.market.last.Block >= t.lastBlock || now >= t.until):
+		t.fail(c.profile, now)
+	case now >= t.until, t.lastBlock == 0 && t.carrier != 0 && !t.lane.Busy(): // It was never signed.
+		t.enter(wanted, 0)
+	}
+}
+
+// TryLowerTip returns the address that is to send a trial's no-op now, if any.
 func (s *Scheduler) TryLowerTip(c *Chain, now Clock) (from common.Address, due bool) {
 	s.now = now
-	t := &c.hurry.trial
-	switch {
-	case t.phase == holding:
-	case t.phase == risking:
-		if c.hurry.tip <= c.market.leastTip() {
-			*t = trial{}
-		}
-	case !c.hurry.overpays(&c.market):
-		if t.phase != trying || now.Monotonic >= t.at {
-			t.phase, t.lane = holding, nil
-		}
-	case now.Monotonic >= t.at && t.tries >= maxTries:
-		t.phase, t.lane = risking, nil
-	case now.Monotonic >= t.at:
-		t.phase, t.lane, t.at, t.tries = clearing, c.leastUsed(now.Monotonic), now.Monotonic+firstFloorLife(c.profile), t.tries+1
+	t := &c.offer.trial
+	if t.phase != wanted {
+		return from, false
 	}
-	if ln := t.lane; t.phase == clearing && ln != nil && ln.state.Unmined() == 0 && !ln.Busy() && ln.working() && c.state.Debt.Suggested != 0 {
-		t.phase = trying
-		return ln.state.ID.Signer, true
+	if worthItsGas := c.offer.needed > c.market.leastTip() || c.overpays(offerStep); !c.offer.hurried || !c.overpays(1) || !worthItsGas {
+		t.enter(wanted, 0)
+		return from, false
 	}
-	return from, false
+	if now.Monotonic >= t.until {
+		t.lane, t.until = c.leastUsed(now.Monotonic), now.Monotonic+recently(c.profile)
+	}
+	ln := t.lane
+	if ln == nil || ln.state.Unmined() > 0 || ln.Busy() || !ln.working() || c.state.Debt.Suggested == 0 {
+		return from, false
+	}
+	t.phase, t.until = trying, now.Monotonic+recently(c.profile)
+	c.priceTrial()
+	return ln.state.ID.Signer, true
 }
 
-// leastUsed takes the working lane that has gone longest without a call or a try, or nil. Orders are least likely to name that one.
+// leastUsed takes the working lane that has gone longest without a call or a trial, or nil. Orders are least likely to name that one.
 func (c *Chain) leastUsed(now time.Duration) (least *Lane) {
-	if c.ledger.Version() < hurrySavedFrom { // The ledger takes no such no-op yet.
-		return nil
-	}
 	for _, ln := range c.lanes {
 		if ln.working() && (least == nil || ln.usedAt < least.usedAt) {
 			least = ln
@@ -118,4 +182,18 @@ func (c *Chain) leastUsed(now time.Duration) (least *Lane) {
 		least.usedAt = now
 	}
 	return least
+}
+
+// withOffer adds the offer to the market's prices.
+func (c *Chain) withOffer(prices wire.Prices, now time.Duration) wire.Prices {
+	tip := c.offer.tip(&c.market)
+	if tip <= prices.Tip[order.Normal] {
+		return prices
+	}
+	prices.Suggested = tip
+	if c.offer.trial.proves(now) {
+		prices.Tip = [order.Priorities]uint64{order.Urgent: max(prices.Tip[order.Urgent], times(tip, wire.UrgentMargin)), order.Normal: tip, order.Low: tip}
+		prices.Enough = 0
+	}
+	return prices
 }

@@ -45,3 +45,14 @@ func TestAnUrgentOrderAvoidsALaneThatABlockHasLeftOut(t *testing.T) {
 		}
 	}
 }
+
+// A pool may keep only 16 of a sender's transactions, and nothing has shown that yet.
+func TestABurstThatFitsInABlockLeavesUrgentOrdersAShortLane(t *testing.T) {
+	r := newRig(4)
+	r.flood("burst", 120, order.Spec{})
+	r.sign()
+	r.submit(order.Spec{Key: "urgent", Priority: order.Urgent})
+	if signed := r.sign(); signed[0].Nonce >= 16 {
+		t.Errorf("it has %d ahead of it", signed[0].Nonce)
+	}
+}

@@ -1,0 +1,210 @@
+package schedule
+
+import (
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+// The offer is the tip that gets a transaction into a block with room. It rises to a suggestion that is news, and when blocks
+// show that it is too low. It falls only with the suggestion, or to a lower tip of ours that is mined, and trial.go sees that one
+// is tried. journal/first-offer.md has the rules that lost to this one.
+
+const (
+	// A suggestion is wild past wildAbove times what is known to be needed.
+	wildAbove = 64
+	// echoMargin allows for nodes that suggest somewhat more than was paid.
+	echoMargin = 1.25
+	// echoLife is the longest that a tip of ours accounts for a suggestion.
+	echoLife = time.Hour
+	// maxLesson bounds what one mined raise can teach, since the call may have waited for another reason than its tip.
+	maxLesson = 16
+	// offerStep divides the offer for a trial, and multiplies it for a call in a hurry that is passed over.
+	offerStep = 4
+	// Such a call has waited for hurryBlocks, and for a part in hurryTries of the life that it had left.
+	hurryBlocks, hurryTries = 2, 4
+)
+
+// timeToRaise is what an order needs to be passed over, raised and mined, twice over. One with less is in a hurry.
+func timeToRaise(p *chain.Profile) time.Duration { return max(15*time.Second, 8*p.BlockTime) }
+
+// recently is how long what a block has shown counts as fresh.
+func recently(p *chain.Profile) time.Duration { return max(15*time.Second, 5*p.BlockTime) }
+
+type offer struct {
+	// heard is the endpoints' last suggestion, and suggested as much of it as is neither an echo nor refuted.
+	heard, suggested uint64
+	// needed is what blocks have shown that miners want.
+	needed uint64
+	own    ownTips
+	// roseAt is the last block that may be older than the offer's last leap, and so says nothing against it.
+	roseAt uint64
+	// excusedAt is the last block that was full, or took the offer. It shows that a call which it left out had no need of more.
+	excusedAt uint64
+	// sufficedAt is when a block last took the offer.
+	sufficedAt time.Duration
+	// lesson is the lowest raise that the block at hand has mined, of a call that no block has excused.
+	lesson uint64
+	// hurried means that an order in a hurry has been due, which lasts until hurriedUntil.
+	hurried      bool
+	hurriedUntil time.Duration
+	// waiting, if set, is the first call in a hurry that was signed since any was mined.
+	waiting *hurriedCall
+	trial   trial
+}
+
+// hurriedCall has waited since a time and a block at the present offer.
+type hurriedCall struct {
+	since, patience, expires time.Duration
+	block                    uint64
+	// heard is what the endpoints suggested when it was signed.
+	heard uint64
+}
+
+// ownTips bounds what endpoints may echo. A tip is forgotten once they have shown no echo a while after it, or else after echoLife.
+type ownTips struct {
+	// recent is the highest since the last turn, and highest since the one before. The next is due at turnAt.
+	highest, recent uint64
+	turnAt          time.Duration
+	// echoed means that the last suggestion was taken for an echo, or that none has come since the last turn.
+	echoed bool
+}
+
+func (o *ownTips) add(tip uint64) { o.highest, o.recent = max(o.highest, tip), max(o.recent, tip) }
+
+func (o *ownTips) review(p *chain.Profile, now time.Duration) {
+	if now >= o.turnAt && !o.echoed || now >= o.turnAt+echoLife {
+		*o = ownTips{highest: o.recent, turnAt: now + recently(p), echoed: true}
+	}
+}
+
+func savedOffer(d *order.Debt, p *chain.Profile, now time.Duration) offer {
+	return offer{suggested: d.Suggested, needed: d.TipFloor, own: ownTips{highest: d.Highest, turnAt: now + recently(p), echoed: true}}
+}
+
+// save adds the offer to a debt, since a new leader could not tell it from the endpoints' echo. The ledger takes
+// a trial's no-op only while Suggested is set.
+func (f *offer) save(d *order.Debt) {
+	d.Suggested, d.TipFloor, d.Highest, d.Steps = max(f.suggested, min(f.needed, 1)), f.needed, f.own.highest, 0
+}
+
+// tip returns the offer. Only orders that have no time to find out go by a wild suggestion.
+func (f *offer) tip(m *market) uint64 {
+	known := max(f.needed, m.leastTip())
+	if wild := f.suggested > times(known, wildAbove); wild && !f.hurried {
+		return known
+	}
+	return max(known, f.suggested)
+}
+
+// suggest follows the endpoints down, and up to what no tip of ours can account for. After a full block they tell of the bids in it.
+func (f *offer) suggest(tip uint64, m *market) {
+	f.heard = min(tip, maxPrice)
+	rose := f.heard > f.suggested
+	f.own.echoed = rose && f.heard <= times(f.own.highest, echoMargin)
+	switch {
+	case !rose:
+		f.suggested = f.heard
+	case !f.own.echoed && !m.full():
+		f.riseTo(f.heard, m)
+		f.suggested = f.heard
+	}
+}
+
+// riseTo precedes a rise. What earlier blocks and trials found says nothing of a leap.
+func (f *offer) riseTo(tip uint64, m *market) {
+	if tip/2 >= f.tip(m) {
+		f.roseAt = m.last.Block + 1
+		f.trial.hasten()
+	}
+}
+
+// noteHurry looks for a due order that is in a hurry.
+func (c *Chain) noteHurry(now Clock) {
+	span := timeToRaise(c.profile)
+	if first, ok := c.deadlines.Min(); ok && first.at.Sub(now.Wall) < span {
+		c.offer.hurried, c.offer.hurriedUntil = true, now.Monotonic+span
+	}
+}
+
+// signed takes an order's first attempt.
+func (f *offer) signed(o *order.Order, m *market, now Clock) {
+	life := o.Deadline.Sub(now.Wall)
+	inAHurry := o.Deadline != 0 && life < timeToRaise(m.profile)
+	if !inAHurry || f.waiting != nil || o.Attempts[0].Fees.Tip < f.tip(m) {
+		return
+	}
+	f.waiting = &hurriedCall{since: now.Monotonic, patience: life / hurryTries, expires: now.Monotonic + life, block: m.last.Block, heard: f.heard}
+	if f.sufficedAt != 0 && now.Monotonic < f.sufficedAt+recently(m.profile) {
+		f.waiting.since += f.waiting.patience // The offer has just been enough, so a wait is likelier to be chance.
+	}
+}
+
+// mined takes one of our transactions in the block that comes next. usual is the tip that a normal order has had to pay.
+func (f *offer) mined(o *order.Order, usual uint64, m *market, now time.Duration) {
+	attempt := minedAttempt(o)
+	if attempt == nil {
+		return
+	}
+	first, tip, offered := &o.Attempts[0], attempt.Fees.Tip, f.tip(m)
+	refutes := tip < max(f.needed, f.suggested) && o.Inclusion.Block.Number > f.roseAt
+	if refutes {
+		f.own.add(f.heard) // A suggestion that has been refuted is no news when it is repeated.
+		f.needed, f.suggested = min(f.needed, tip), min(f.suggested, tip)
+	}
+	isCall := attempt.Kind != order.Noop
+	f.trial.mined(o, refutes, m.profile, now)
+	if isCall {
+		f.waiting = nil
+	}
+	offeredEnough := first.Fees.Tip >= offered && first.Fees.Cap/2 >= m.BaseFee
+	switch {
+	case tip <= max(offered, usual)+1: // An order that passes a flood adds a wei.
+		f.excusedAt, f.sufficedAt, f.lesson = o.Inclusion.Block.Number, now, 0
+	case isCall && attempt != first && offeredEnough && first.Checked.Number >= f.excusedAt && (f.lesson == 0 || tip < f.lesson):
+		f.lesson = tip
+	}
+}
+
+func minedAttempt(o *order.Order) *order.Attempt {
+	for i := range o.Attempts {
+		if o.Attempts[i].Hash == o.Inclusion.Hash {
+			return &o.Attempts[i]
+		}
+	}
+	return nil
+}
+
+// saw takes a block, after the transactions of ours that it has mined.
+func (f *offer) saw(m *market) {
+	if f.own.add(m.last.ShardsTip); m.full() {
+		f.excusedAt, f.lesson, f.waiting = m.last.Block, 0, nil
+	}
+}
+
+// review follows the newest block, and raises the offer if that has shown it to be too low.
+func (f *offer) review(m *market, now time.Duration) {
+	f.hurried = now < f.hurriedUntil
+	f.own.review(m.profile, now)
+	if f.lesson != 0 {
+		f.need(min(f.lesson, times(max(f.tip(m), 1), maxLesson)), m)
+		f.lesson = 0
+	}
+	call := f.waiting
+	if call == nil || m.last.Block < call.block+hurryBlocks || now-call.since < call.patience {
+		return
+	}
+	// Blocks that take nothing look the same, so the steps are bounded. What endpoints have asked all along may be no echo after all.
+	stepped := min(times(max(f.tip(m), 1), offerStep), max(times(max(f.suggested, m.leastTip(), 1), wildAbove), f.heard))
+	f.need(max(stepped, min(call.heard, f.heard)), m)
+	call.since, call.block = now, m.last.Block
+	if now >= call.expires {
+		f.waiting = nil
+	}
+}
+
+func (f *offer) need(tip uint64, m *market) {
+	f.riseTo(tip, m)
+	f.needed = max(f.needed, tip)
+}
