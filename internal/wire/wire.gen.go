@@ -7378,8 +7378,8 @@ func (z *Placement) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Prices) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint64(o, z.Block)
 	o = msgp.AppendArrayHeader(o, uint32(3))
 	for za0001 := range z.Tip {
@@ -7389,6 +7389,12 @@ func (z *Prices) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Foreseen)
 	o = msgp.AppendUint64(o, z.Suggested)
 	o = msgp.AppendBool(o, z.Shared)
+	o = msgp.AppendUint64(o, z.TrialTip)
+	o, err = z.Trial.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Trial")
+		return
+	}
 	return
 }
 
@@ -7461,6 +7467,22 @@ func (z *Prices) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.TrialTip, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TrialTip")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Trial.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Trial")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -7475,7 +7497,7 @@ func (z *Prices) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Prices) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (3 * (msgp.Uint64Size)) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (3 * (msgp.Uint64Size)) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + z.Trial.Msgsize()
 	return
 }
 
