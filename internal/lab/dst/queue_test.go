@@ -35,7 +35,8 @@ func TestAnIdleChainsBudgetDoesNotWaitForABlock(t *testing.T) {
 // learnAWildTip has an order mined only after raises that follow a wild suggestion, and returns one that cannot pay that tip.
 func (w *world) learnAWildTip(c *modelChain) (thrifty *order.Spec) {
 	c.suggestedTip, c.shunned = 80*gwei, func(tx *transaction) bool { return tx.fees.Tip < 4*gwei }
-	for range 4 {
+	for orders := 0; w.leader().running.leader.Overview().Chains[0].Queue.Tip < gwei; orders++ {
+		require(orders < 8, "the tip has not been learnt")
 		w.confirms(w.submitPlain(c, 1)...)
 	}
 	c.suggestedTip, c.shunned = usualTip, nil

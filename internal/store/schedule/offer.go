@@ -154,7 +154,7 @@ func (f *offer) mined(o *order.Order, usual uint64, m *market, now time.Duration
 		f.needed, f.suggested = min(f.needed, tip), min(f.suggested, tip)
 	}
 	isCall := attempt.Kind != order.Noop
-	f.trial.mined(o, refutes, m.profile, now)
+	f.trial.mined(o, refutes, offered, m.profile, now)
 	if isCall {
 		f.waiting = nil
 	}

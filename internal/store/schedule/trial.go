@@ -29,8 +29,8 @@ const (
 
 type trial struct {
 	phase phase
-	// until is when the phase is over at the latest, or the pause. pause is the last after a failure.
-	until, pause time.Duration
+	// until is when the phase is over at the latest, or the pause.
+	until time.Duration
 	// failed means that the pause follows a lower tip that blocks have left out.
 	failed bool
 	// lane, unless nil, is kept for it. ticket is its order's, which lanes know as carrier. Both are zero for a no-op.
@@ -39,18 +39,29 @@ type trial struct {
 	carrier order.ID
 	// lastBlock is the last in which the lower tip may be mined, or zero until it is signed.
 	lastBlock uint64
+	backOff
+}
+
+// backOff is the pause after the last failure, and the offer that then stood.
+type backOff struct {
+	pause time.Duration
+	offer uint64
 }
 
 func (t *trial) enter(p phase, until time.Duration) {
-	*t = trial{phase: p, until: until, pause: t.pause}
+	*t = trial{phase: p, until: until, backOff: t.backOff}
 }
 
 // hasten ends a pause, or a trial of a tip that is no longer the offer's.
 func (t *trial) hasten() { t.enter(resting, 0) }
 
-func (t *trial) fail(p *chain.Profile, now time.Duration) {
-	pause := min(max(t.pause*pauseGrowth, recently(p)), maxPauses*recently(p))
-	*t = trial{until: now + pause, pause: pause, failed: true}
+// fail begins a pause, which grows unless the offer is far higher than last time.
+func (t *trial) fail(offer uint64, p *chain.Profile, now time.Duration) {
+	pause := recently(p)
+	if offer/offerStep < t.offer {
+		pause = min(t.pause*pauseGrowth, maxPauses*pause)
+	}
+	*t = trial{until: now + pause, failed: true, backOff: backOff{pause, offer}}
 }
 
 // proves reports whether the offer is known to be needed, so that an order which cannot pay it had better wait.
@@ -64,12 +75,12 @@ func (t *trial) isIn(o *order.Order) bool {
 }
 
 // mined takes one of our transactions, and whether it has lowered the offer.
-func (t *trial) mined(o *order.Order, lowered bool, p *chain.Profile, now time.Duration) {
+func (t *trial) mined(o *order.Order, lowered bool, offer uint64, p *chain.Profile, now time.Duration) {
 	switch {
 	case lowered && (t.isIn(o) || t.phase == resting):
 		t.enter(wanted, 0)
 	case t.isIn(o):
-		t.fail(p, now)
+		t.fail(offer, p, now)
 	case t.phase == resting && now >= t.until && o.Newest().Kind != order.Noop:
 		t.enter(wanted, 0)
 	}
@@ -142,7 +153,7 @@ func (c *Chain) reviewTrial(now time.Duration) {
 	}
 	switch {
 	case t.lastBlock != 0 && (c.market.last.Block >= t.lastBlock || now >= t.until):
-		t.fail(c.profile, now)
+		t.fail(c.offer.tip(&c.market), c.profile, now)
 	case now >= t.until, t.lastBlock == 0 && t.carrier != 0 && !t.lane.Busy(): // It was never signed.
 		t.enter(wanted, 0)
 	}
