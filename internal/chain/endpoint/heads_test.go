@@ -245,3 +245,16 @@ func TestAnEndpointIsNotWrongToLackAHeadThatItHasTakenBack(t *testing.T) {
 		t.Errorf("it is wrong, since %s", s.a.evidence)
 	}
 }
+
+func TestPushedHeadsWithWrongHashesDoNotStopTriggers(t *testing.T) {
+	r, unread := newRig(t, &node{trip: ms, mispushes: true}, &node{trip: 30 * ms}, &node{trip: 60 * ms}), 0
+	for range 40 {
+		r.nextBlock()
+		if a, _ := r.read(Watch, probe); a.Status != chain.Answered || r.head.BlockRef != block(r.head.Number).BlockRef {
+			unread++
+		}
+	}
+	if unread > 1 {
+		t.Errorf("%d of 40 heads were false, or their triggers went unread", unread)
+	}
+}

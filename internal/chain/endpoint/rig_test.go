@@ -42,6 +42,8 @@ type node struct {
 	// fails is the result of every request, unless it is Answered.
 	fails Result
 	hangs bool
+	// mispushes means that the heads that it pushes have wrong hashes.
+	mispushes bool
 	// declines means that it refuses every read, though it passes its exams.
 	declines bool
 	// noReceipts means that it fails exams of those.
@@ -125,7 +127,11 @@ func (r *rig) tick() {
 		n := r.nodes[i]
 		if head := n.head(r.now.Add(-n.trip / 2)); head > r.pushedUpTo[i] && !n.hangs {
 			r.pushedUpTo[i] = head
-			r.Pushed(e, Header{Head: block(head)}, r.now, r.now)
+			header := Header{Head: block(head)}
+			if n.mispushes {
+				header.Hash[9]++
+			}
+			r.Pushed(e, header, r.now, r.now)
 		}
 		if !r.NextPoll(e).After(r.now) {
 			poll := r.BeginPoll(e, r.now)
@@ -187,7 +193,7 @@ func (r *rig) step(p *Part) (done bool) {
 			n.canaries++
 		}
 		r.call(try.Endpoint, func(result Result, head uint64) {
-			if result == Answered && head < p.block.Number {
+			if result == Answered && (head < p.block.Number || p.block.Hash[9] != 0) {
 				result = Lacks
 			}
 			if n.declines {

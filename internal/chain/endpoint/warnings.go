@@ -116,7 +116,7 @@ func (s *Set) lacking(subject Subject, now time.Time) string {
 			causes = append(causes, fmt.Sprintf("RPC endpoint %d %s", e.Place, s.trouble(e, now)))
 		}
 	}
-	return cmp.Or(strings.Join(causes, ". "), "RPC endpoint 0 is listed twice")
+	return cmp.Or(strings.Join(causes, ". "), "RPC endpoint 0 is listed twice, or its host is")
 }
 
 // finalizing returns the endpoints that report a final block. Only a chain's follower asks them, and it may have ceased to be that.

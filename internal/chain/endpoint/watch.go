@@ -34,14 +34,15 @@ type watch struct {
 	answered, identified time.Time
 
 	subscribed bool
-	// pushed is when it last pushed a head, and pushedNumber which.
-	pushed       time.Time
-	pushedNumber uint64
+	// pushed is when it last pushed a head, and pushedBlock which.
+	pushed      time.Time
+	pushedBlock order.BlockRef
 	// missed counts the new heads that polls have found since the last push.
 	missed int
 	// silenced means that a subscription has gone silent, and none has pushed since.
 	silenced bool
-	// Until hintsUntil a push only causes a poll, because requests reach a node that is behind the one that pushes.
+	// Until hintsUntil a push only causes a poll, because a poll has not found the block that was pushed. Requests may
+	// reach a node that is behind the one that pushes, or its pushes may have wrong hashes.
 	hintsUntil time.Time
 	// Until timidUntil it is not asked about a block before it has shown it.
 	timidUntil time.Time
@@ -136,7 +137,20 @@ type Poll struct {
 	Identify bool
 	began    time.Time
 	// pushed is the head that had been pushed when it began.
-	pushed uint64
+	pushed order.BlockRef
+}
+
+// refutes reports whether the head that a poll found shows that requests would not find the block that had been pushed.
+func (p Poll) refutes(found *Header) bool {
+	switch {
+	case p.pushed == order.BlockRef{}:
+		return false
+	case found.Number == p.pushed.Number:
+		return found.Hash != p.pushed.Hash
+	case found.Number == p.pushed.Number+1:
+		return found.Parent != p.pushed.Hash
+	}
+	return found.Number < p.pushed.Number
 }
 
 // BeginPoll must be followed by Polled, within chain.SilenceLimit.
@@ -148,7 +162,7 @@ func (s *Set) BeginPoll(e *Endpoint, now time.Time) Poll {
 	s.Review(now)
 	// A subscription checks the chain ID too, and one to another chain would soon contradict the polls.
 	identify := e.pollEnd != Answered || !e.polled || now.Sub(e.identified) > chain.SilenceLimit && (!e.subscribed || e.missed > 0)
-	return Poll{identify, now, e.pushedNumber}
+	return Poll{identify, now, e.pushedBlock}
 }
 
 func (e *Endpoint) failPoll(result Result, now time.Time) {
@@ -188,7 +202,7 @@ func (s *Set) Polled(e *Endpoint, poll Poll, header Header, result Result, now, 
 	if s.firstAnswer.IsZero() {
 		s.firstAnswer = now
 	}
-	if header.Number < poll.pushed && e.subscribed {
+	if poll.refutes(&header) && e.subscribed {
 		e.hintsUntil = now.Add(maxPollGap)
 	}
 	hinted := now.Before(e.hintsUntil)
@@ -214,7 +228,8 @@ func (s *Set) Subscribed(e *Endpoint, subscribed bool) {
 
 // Pushed takes a head from e's subscription.
 func (s *Set) Pushed(e *Endpoint, header Header, now, wall time.Time) {
-	if e.pushed, e.pushedNumber, e.missed, e.silenced = now, header.Number, 0, false; now.Before(e.hintsUntil) {
+	e.pushed, e.pushedBlock, e.missed, e.silenced = now, header.BlockRef, 0, false
+	if now.Before(e.hintsUntil) {
 		e.missed = 1
 		s.poll(e)
 		return

@@ -28,8 +28,6 @@ const (
 	maxRationed, maxRationedAwaited = 3, 8
 	// maxWait is the longest that a request waits for an endpoint that has asked to be left alone.
 	maxWait = time.Second
-	// wordingLasts is how long a refusal's words are taken for a rate limit.
-	wordingLasts = time.Minute
 )
 
 // batch is a list of calls.
@@ -42,7 +40,7 @@ type batch struct {
 	sends bool
 	// txs is how many of its first calls those are.
 	txs int
-	// sure means that its calls cannot fail on their own account, so refusals that repeat show how the endpoint words a limit.
+	// sure means that its calls cannot fail on their own account, so a bad request can only be too large a batch.
 	sure bool
 	// header means that it asks for a block, and reads none of its transactions.
 	header bool
@@ -174,9 +172,6 @@ func (c *Client) post(ctx context.Context, e *remote, b batch, calls []int, bare
 			}
 		}
 	}
-	if refused, _ := errors.AsType[*refusal](err); b.sure && responded(err) {
-		e.refusedSure.Store(refused)
-	}
 	e.metrics.observe(ctx, len(calls), time.Since(began), err)
 	for k, i := range calls {
 		if s.open[k] && errors.Is(err, errRateLimited) {
@@ -242,7 +237,7 @@ func (e *remote) deliver(s *scratch, b batch, calls []int) (err error) {
 		if field := reply.Get("error"); !isNull(field) {
 			refused = newRefusal(field, e.redact)
 			// One error for several calls, or for none of them, is about the request.
-			met := e.limitMet(refused, b.sure, len(replies) == 1 && (len(calls) > 1 || !own))
+			met := limitMet(refused, len(replies) == 1 && (len(calls) > 1 || !own))
 			if limit = cmp.Or(limit, met); met != nil && (len(calls) > 1 || !errors.Is(met, errBatchLimit)) {
 				continue
 			}
@@ -265,21 +260,12 @@ func (e *remote) deliver(s *scratch, b batch, calls []int) (err error) {
 	return cmp.Or(limit, failure)
 }
 
-// limitMet returns the limit that a refusal shows, by its words or by what it refuses, if any.
-func (e *remote) limitMet(r *refusal, sure, whole bool) error {
-	known, before := e.rationing.Load(), e.refusedSure.Load()
-	switch {
-	case r.limit() != nil || r.reverted():
-		return r.limit()
-	case known != nil && known.words == r.words() && time.Now().Before(known.until):
-	case whole:
-		return fmt.Errorf("%w: %s", errBatchLimit, r.Error())
-	case sure && !r.lacksBlock() && before != nil && before.words() == r.words():
-		e.rationing.Store(&wording{r.words(), time.Now().Add(wordingLasts)})
-	default:
-		return nil
+// limitMet returns the limit that a refusal shows, if any. whole means that it is about the request, and not one call.
+func limitMet(r *refusal, whole bool) error {
+	if limit := r.limit(); limit != nil || r.reverted() || !whole {
+		return limit
 	}
-	return fmt.Errorf("%w: %s", errRateLimited, r.Error())
+	return fmt.Errorf("%w: %s", errBatchLimit, r.Error())
 }
 
 // decoding adapts a function that wants only results. A refusal is an error, and null is ErrNotFound.

@@ -10,7 +10,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 	"unicode"
 
 	"github.com/ethereum/go-ethereum/accounts/abi"
@@ -78,7 +77,7 @@ func (r *refusal) says(phrases ...string) bool {
 	return slices.ContainsFunc(phrases, func(p string) bool { return strings.Contains(r.text, p) })
 }
 
-// limit returns the endpoint's limit that the refusal plainly reports, if any. Others are learnt from what they refuse.
+// limit returns the endpoint's limit that the refusal plainly reports, if any.
 func (r *refusal) limit() error {
 	switch {
 	case r.reverted(): // A contract may give any reason, "rate limit" included.
@@ -87,25 +86,16 @@ func (r *refusal) limit() error {
 		return errReplyLimit
 	case r.says("sender is over"): // That is one address's share, and not the endpoint's.
 		return nil
-	case r.code == http.StatusTooManyRequests || r.says("rate limit", "too many requests", "request limit"):
+	case r.code == http.StatusTooManyRequests || r.says(rateLimitWords...):
 		return errRateLimited
 	}
 	return nil
 }
 
-// wording is a refusal without its numbers, and until when it stands for a rate limit.
-type wording struct {
-	words string
-	until time.Time
-}
-
-func (r *refusal) words() string {
-	return strconv.Itoa(r.code) + strings.Map(func(c rune) rune {
-		if unicode.IsDigit(c) {
-			return -1
-		}
-		return c
-	}, r.text)
+// rateLimitWords are how providers and gateways refuse a call for its rate under HTTP 200. Their codes also have other meanings.
+var rateLimitWords = []string{
+	"rate limit", "rate-limit", "ratelimit", "too many requests", "request limit", "request rate", "request count exceeded",
+	"requests per", "per second", "compute units", "quota", "throttl", "credit limit", "usage limit",
 }
 
 // lacksBlock reports whether a query was refused because the node does not know its block.

@@ -4,9 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"net/netip"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -49,9 +47,6 @@ type remote struct {
 	estimatesByNumber atomic.Bool
 	// cappedUntil is how long its runs keep within the most gas that a transaction may have, since it has refused more.
 	cappedUntil atomic.Pointer[time.Time]
-	// rationing is how it last refused, twice in a row, a call that cannot fail. refusedSure is nil unless it refused the last such call.
-	rationing   atomic.Pointer[wording]
-	refusedSure atomic.Pointer[refusal]
 }
 
 // remoteOf needs the lock. It returns nil for an endpoint that has been retired.
@@ -78,7 +73,7 @@ func (c *Client) Reconfigure(profile chain.Profile, urls []string) {
 			c.listing = append(c.listing, wire.Warning{Kind: wire.Degraded, ChainID: profile.ID, Detail: fmt.Sprintf(format, args...)})
 		}
 		former := slices.DeleteFunc(slices.Clone(c.remotes), func(e *remote) bool {
-			gone := slices.Index(urls, e.url) != e.Place
+			gone := slices.Index(urls, e.url) != e.Place || voterOf(urls, e.Place, &profile) != e.Place
 			if gone {
 				c.retire(e)
 			}
@@ -88,8 +83,8 @@ func (c *Client) Reconfigure(profile chain.Profile, urls []string) {
 		var endpoints []*endpoint.Endpoint
 		for place, url := range urls {
 			var e *remote
-			if first := slices.Index(urls, url); first < place {
-				warn("RPC endpoint %d has the same URL as endpoint %d, so the two are one opinion", place, first)
+			if voter := voterOf(urls, place, &profile); voter != place {
+				warn("RPC endpoint %d is not used, because it has the same URL or public host as endpoint %d, and the two are one opinion", place, voter)
 			} else if i := slices.IndexFunc(former, func(e *remote) bool { return e.Place == place }); i >= 0 {
 				e = former[i]
 			} else {
@@ -99,21 +94,12 @@ func (c *Client) Reconfigure(profile chain.Profile, urls []string) {
 				c.remotes, endpoints = append(c.remotes, e), append(endpoints, e.Endpoint)
 			}
 		}
-		if len(c.remotes) > 1 && isPublic(c.remotes[0].host) && !slices.ContainsFunc(c.remotes, func(e *remote) bool { return e.host != c.remotes[0].host }) {
+		if len(c.remotes) > 1 && onePublicHost(urls) {
 			warn("RPC endpoints all have the same public host, so they may be one opinion; add one of another operator")
 		}
 		c.set.Configure(profile, endpoints)
 		c.set.Review(now)
 	})
-}
-
-// isPublic reports whether a host may be a provider's. On a private one, each port or path may be a node of its own.
-func isPublic(host string) bool {
-	if address, err := netip.ParseAddr(host); err == nil {
-		return address.IsGlobalUnicast() && !address.IsPrivate()
-	}
-	dot := strings.LastIndexByte(host, '.')
-	return dot >= 0 && !slices.Contains([]string{"localhost", "local", "internal", "lan", "svc"}, host[dot+1:])
 }
 
 // enlist returns a new endpoint, or nil if its URL is of no use. It needs the lock.

@@ -1,6 +1,7 @@
 package ethrpc
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -32,24 +33,18 @@ func TestOneRequestThatIsRefusedWholeTeachesNoLimit(t *testing.T) {
 	})
 }
 
-func TestAnErrorIsTakenForARateLimitOnlyIfItRepeats(t *testing.T) {
-	for failures, want := range map[int64]bool{1: false, 2: true} {
-		var asked atomic.Int64
-		c := startScripted(t, &script{reply: func(scriptedCall) string {
-			if asked.Add(1) <= failures {
-				return `"error":{"code":-32603,"message":"internal error"}`
-			}
-			return `"result":"0x1"`
-		}})
+func TestAnErrorIsNoRateLimitHoweverOftenItRepeats(t *testing.T) {
+	for _, refusal := range []string{`{"code":-32603,"message":"internal error"}`, `{"code":-32601,"message":"method not supported"}`} {
+		c := startScripted(t, &script{reply: func(scriptedCall) string { return `"error":` + refusal }})
 		// Another remote, since polls would come between the calls.
 		e := &remote{Endpoint: c.remotes[0].Endpoint, transport: c.remotes[0].transport, log: c.log, metrics: c.remotes[0].metrics}
-		for range 3 {
-			_ = c.exchange(t.Context(), e, batch{ // The first fails.
+		for range 4 {
+			err := c.exchange(t.Context(), e, batch{
 				size: 1, sure: true, write: func(r *request, _ int) { r.method("eth_blockNumber") }, read: decoding(func(*decoder, int, *fastjson.Value) {}),
 			})
-		}
-		if learnt := e.rationing.Load() != nil; learnt != want {
-			t.Errorf("after %d errors, whether they count as a rate limit is %t", failures, learnt)
+			if err == nil || errors.Is(err, errRateLimited) {
+				t.Fatalf("%s gives %v", refusal, err)
+			}
 		}
 	}
 }

@@ -33,7 +33,6 @@ const (
 type transport struct {
 	// httpURL is empty for a ws or wss URL, whose requests travel over WebSocket.
 	httpURL, socketURL string
-	host               string
 	header             http.Header
 	http               *http.Transport
 	sockets            chan *websocket.Conn
@@ -59,7 +58,6 @@ func newTransport(rawURL string) (*transport, error) {
 		sockets: make(chan *websocket.Conn, maxIdleConns),
 		large:   make(chan struct{}, maxLarge),
 		redact:  newRedactor(u),
-		host:    strings.ToLower(u.Hostname()),
 		http: &http.Transport{
 			Proxy:               http.ProxyFromEnvironment,
 			DialContext:         dialTCP,

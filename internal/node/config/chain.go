@@ -43,7 +43,8 @@ func (c *checker) chain(index int, f *ChainFile) Chain {
 	c.unique(place, fmt.Sprint("id ", f.ID))
 	c.require(len(f.RPC) >= 1 && len(f.RPC) <= maxEndpoints, place, "rpc: expected from 1 to %d endpoints", maxEndpoints)
 	for i, source := range f.RPC {
-		if source = strings.TrimSpace(source); !strings.HasPrefix(source, fromEnv) && !strings.HasPrefix(source, fromFile) {
+		source = strings.TrimSpace(source)
+		if c.require(!anotherEndpoint.MatchString(source), place, "rpc number %d: %s", i+1, holdsSeveral) && !isIndirect(source) {
 			c.require(isEndpoint(source), place, `rpc number %d: expected an http, https, ws or wss URL, "env:NAME" or "file:PATH"`, i+1)
 		}
 	}
@@ -138,12 +139,20 @@ func isEndpoint(text string) bool {
 	return err == nil && parsed.Hostname() != "" && slices.Contains([]string{"http", "https", "ws", "wss"}, parsed.Scheme)
 }
 
+// anotherEndpoint finds the start of a second endpoint. Taken for one URL, a list would give the first provider the others' keys.
+var anotherEndpoint = regexp.MustCompile(`(?i)[\s,;|]["']?((https?|wss?)://|env:|file:)`)
+
+const holdsSeveral = "holds several endpoints, separated by commas or spaces; give each an entry of its own in rpc"
+
 var variableName = regexp.MustCompile(`^\w+$`)
 
 // ResolveRPC returns the URL of an RPC endpoint that is written as a URL, "env:NAME" or
 // "file:PATH". No error repeats a URL.
 func (p Paths) ResolveRPC(source string) (string, error) {
 	endpoint, holder, err := p.lookUp(source, textfile.Read)
+	if anotherEndpoint.MatchString(endpoint) {
+		return "", fmt.Errorf("%s %s", holder, holdsSeveral)
+	}
 	if err == nil && !isEndpoint(endpoint) {
 		return "", fmt.Errorf("%s is not an http, https, ws or wss URL", holder)
 	}

@@ -143,6 +143,18 @@ func TestResolveRPC(t *testing.T) {
 	}
 }
 
+func TestSeveralEndpointsInOneVariableAreRefused(t *testing.T) {
+	for _, between := range []string{",", ", ", " ", ";", "\r\n", `","`} {
+		t.Setenv("RPC", "https://a.example/SECRET"+between+"wss://b.example/SECRET")
+		if _, err := Paths(".").ResolveRPC("env:RPC"); err == nil || !strings.Contains(err.Error(), "several") || strings.Contains(err.Error(), "SECRET") {
+			t.Errorf("with %q between them: %v", between, err)
+		}
+	}
+	if _, err := Paths(".").ResolveRPC("https://gateway.example/?to=https://a.example/&tags=x,y"); err != nil {
+		t.Error(err)
+	}
+}
+
 func FuzzParse(f *testing.F) {
 	f.Add(example)
 	f.Fuzz(func(t *testing.T, text string) {
