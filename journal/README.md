@@ -166,3 +166,4 @@ Each has who found it, its cause, its fix and what that cost. The README lists [
 | [140](bug-140-triggers-use-up-the-quota.md) | Resting triggers that want more than the quota stop all signing |
 | [141](bug-141-late-by-chance.md) | Endpoints with a tail of latency fill the quarantine of slow orders |
 | [142](bug-142-just-under-the-ceiling.md) | Just under the fee ceiling, orders wait although blocks are nearly empty |
+| [148](bug-148-outage-reorders-a-tag.md) | An outage swapped a tag's exclusive orders |

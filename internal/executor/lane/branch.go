@@ -126,8 +126,9 @@ func (l *Lane) stillOnBranch(s *openSlot) bool {
 	return kin == sameBranch || kin == unlinked && s.offeredAt < s.checkedAt
 }
 
-// followsPrerequisite reports whether a job's block is on the branch on which an unsigned order's prerequisite has succeeded.
+// followsPrerequisite reports whether a job's block is on the branch on which an unsigned order's prerequisite,
+// and the earlier exclusive orders of its tag, have succeeded.
 func (l *Lane) followsPrerequisite(item *wire.Item, work *wire.Work, j *job) bool {
-	return item.Spec.After == "" || len(item.After) == 0 || j.link.holds ||
+	return len(item.After) == 0 || j.link.holds ||
 		l.lineage.relate(j.head.BlockRef, cmp.Or(work.Cursor, l.chain.Cursor)) == sameBranch
 }

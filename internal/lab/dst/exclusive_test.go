@@ -272,3 +272,66 @@ func TestUrgentExclusiveOrdersDoNotStarveOneThatWaitsForFinality(t *testing.T) {
 		require(w.order(pinned).HasSlot(), "after 240 blocks it is still %s", w.order(pinned).State)
 	}, threeKeys)
 }
+
+// mayFollow reports whether an exclusive order may be signed behind an earlier one, on a check of a block of some chain.
+// Unless the earlier one's nonce is final, its call must have succeeded: as the stores see it, and on the fork of the check.
+func (k *checker) mayFollow(earlier *order.Order, checked *block, chainID uint64) bool {
+	c := k.w.chain(earlier.Spec.ChainID)
+	if consumed(c.final, earlier) || c.undid(earlier) {
+		return true
+	}
+	if c.ID != chainID {
+		checked = c.blocks[earlier.Inclusion.Block.Hash]
+	}
+	ran := checked.receipt(earlier.Signer, earlier.Nonce)
+	return earlier.Inclusion.Outcome == order.CallSucceeded && ran != nil && !ran.reverted && !ran.noop()
+}
+
+func TestAnExclusiveOrderWaitsUntilANoopBeforeItIsFinal(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		c.finality, c.shunned = 1000, func(tx *transaction) bool { return !tx.noop() }
+		first, next := w.exclusive(c), w.exclusive(c)
+		w.submit(first, next)
+		w.awaitState(order.Sent, first)
+		w.cancel(first.Key)
+		w.awaitState(order.Included, first)
+		c.shunned = nil
+		w.run(10 * time.Second)
+		require(!w.order(next).HasSlot(), "the next is %s", w.order(next).State)
+		c.finality = finalityBlocks
+		w.confirms(next)
+	}, threeKeys, finalByTag)
+}
+
+func TestAnOutageReordersNoTag(t *testing.T) {
+	outages := map[string]func(w *world, c *modelChain, out bool){
+		"one endpoint of two": func(_ *world, c *modelChain, out bool) { c.nodes[1].hangs = out },
+		"both endpoints":      func(_ *world, c *modelChain, out bool) { c.nodes[0].hangs, c.nodes[1].hangs = out, out },
+		"every signer": func(w *world, _ *modelChain, out bool) {
+			if !out {
+				w.startAll()
+				return
+			}
+			for _, s := range w.signers {
+				s.kill()
+			}
+		},
+	}
+	for name, outage := range outages {
+		for _, span := range []time.Duration{6300 * time.Millisecond, 8 * time.Second, 12 * time.Second, 17500 * time.Millisecond, 31 * time.Second} {
+			t.Run(name+" for "+span.String(), func(t *testing.T) {
+				scenario(t, publicPool, func(w *world, c *modelChain) {
+					specs := w.twap(c, 2)
+					outage(w, c, true)
+					specs = append(specs, w.twap(c, 10)...)
+					w.run(span - 10*blockTime)
+					outage(w, c, false)
+					w.confirms(specs...)
+					for i, spec := range specs[1:] {
+						require(w.order(spec).Inclusion.Block.Number > w.order(specs[i]).Inclusion.Block.Number, "%s ran before %s", spec.Key, specs[i].Key)
+					}
+				}, threeKeys, func(w *world) { w.addChain(publicPool, blockTime, 2, false) })
+			})
+		}
+	}
+}

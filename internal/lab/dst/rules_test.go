@@ -227,6 +227,7 @@ func (k *checker) takeTurn(r *record, checked *block) {
 			require(o.Inclusion != nil, "%s is signed while exclusive %s is in flight", r.key, earlier.key)
 			require(o.Spec.ChainID != spec.ChainID || consumed(checked, o) || k.w.chain(spec.ChainID).undid(o),
 				"%s is checked at a block without exclusive %s", r.key, earlier.key)
+			require(k.mayFollow(o, checked, spec.ChainID), "%s follows exclusive %s, whose failure is not final", r.key, earlier.key)
 		}
 		k.turns[tagOf(spec)] = append(k.turns[tagOf(spec)], r)
 	}

@@ -99,6 +99,7 @@ func (*shard) Item(o *order.Order) (wire.Item, string) {
 func (*shard) Predecessors([]order.Slot) []order.Predecessor      { return nil }
 func (*shard) Fate(*order.Doom) ([]order.ID, bool)                { return nil, false }
 func (*shard) InFlight(*order.Spec) bool                          { return false }
+func (*shard) Unagreed(*order.Spec) bool                          { return false }
 func (*shard) LastSlots(order.LaneID, order.Nonce) []*order.Order { return nil }
 func (*shard) NextNonceFree(order.LaneID) bool                    { return true }
 func (*shard) Version() uint8                                     { return 4 }

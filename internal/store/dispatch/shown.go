@@ -58,16 +58,23 @@ func (l *Leader) withSibling(o *order.Order) *order.Order {
 		return o
 	case sibling.Hold != 0:
 		return delayed(o, l.now.Wall, fmt.Sprintf("it waits for %s, of its oco set, which is held because it may already have run", sibling.Spec.Key))
+	case !ofOCO && sibling.Inclusion != nil && sibling.Inclusion.Outcome != order.CallSucceeded:
+		return delayed(o, l.now.Wall, fmt.Sprintf("%s, an exclusive order of its tag, %s", sibling.Spec.Key, missNote(sibling)))
+	case !ofOCO && sibling.State == order.Included && l.ledger.Unagreed(o.Spec):
+		return delayed(o, l.now.Wall, fmt.Sprintf("it waits for a second endpoint to report %s, an exclusive order of its tag", sibling.Spec.Key))
 	case !ofOCO && sibling.State == order.Included:
 		return delayed(o, l.now.Wall, fmt.Sprintf("it waits for %s, an exclusive order of its tag from another address, to be final", sibling.Spec.Key))
 	case !ofOCO:
 		return delayed(o, l.now.Wall, fmt.Sprintf("it waits for %s, an exclusive order of its tag, to be mined", sibling.Spec.Key))
 	case sibling.State == order.Included && sibling.Inclusion.Outcome != order.CallSucceeded:
-		return delayed(o, l.now.Wall, fmt.Sprintf("%s, of its oco set, had no effect in block %d, but a reorg could still let that call succeed; so it waits until the block is final",
-			sibling.Spec.Key, sibling.Inclusion.Block.Number))
+		return delayed(o, l.now.Wall, fmt.Sprintf("%s, of its oco set, %s", sibling.Spec.Key, missNote(sibling)))
 	default:
 		return delayed(o, l.now.Wall, fmt.Sprintf("it waits for %s, of its oco set, to end", sibling.Spec.Key))
 	}
+}
+
+func missNote(sibling *order.Order) string {
+	return fmt.Sprintf("had no effect in block %d, but a reorg could still let that call succeed; so it waits until the block is final", sibling.Inclusion.Block.Number)
 }
 
 // lister is a peer that is being sent a listing from the disk.

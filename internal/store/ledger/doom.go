@@ -25,12 +25,16 @@ func (l *Ledger) Fate(d *order.Doom) (awaited []order.ID, lifted bool) {
 	return awaited, false
 }
 
-func blockOf(o *order.Order) (block order.BlockRef) {
-	in := o.Inclusion
+// inclusionOf returns what the followed chain has done with an order's slot, which differs from its end once a final block is undone.
+func inclusionOf(o *order.Order) *order.Inclusion {
 	if amends(o).Undone {
-		in = amends(o).Anew
+		return amends(o).Anew
 	}
-	if in != nil {
+	return o.Inclusion
+}
+
+func blockOf(o *order.Order) (block order.BlockRef) {
+	if in := inclusionOf(o); in != nil {
 		block = in.Block
 	}
 	return block

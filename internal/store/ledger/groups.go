@@ -62,7 +62,7 @@ func (l *Ledger) Item(o *order.Order) (item wire.Item, blockedBy string) {
 	}
 	if o.Spec.Exclusive {
 		g := l.group(tagGroup(o.Spec))
-		if item.Turn = g.Turns; l.InFlight(o.Spec) {
+		if item.Turn = g.Turns; l.InFlight(o.Spec) || l.Unagreed(o.Spec) || l.missed(g) != nil {
 			return item, tagGroup(o.Spec)
 		}
 		for _, slot := range l.notFinal(g.Slots) {
@@ -88,12 +88,47 @@ func (l *Ledger) InFlight(spec *order.Spec) bool {
 	})
 }
 
+// Unagreed reports whether an exclusive order of a tag is in a block that is only partly known, or only on one endpoint's word.
+func (l *Ledger) Unagreed(spec *order.Spec) bool {
+	return l.followsOnlySuccess() && slices.ContainsFunc(l.notFinal(l.group(tagGroup(spec)).Slots), func(slot order.Slot) bool {
+		o := l.At(slot)
+		return o != nil && (l.inUnagreedBlock(o) || blockOf(o).Number > l.chains[slot.Lane.ChainID].Cursor.Number)
+	})
+}
+
+func (l *Ledger) followsOnlySuccess() bool { return max(l.version, l.Version()) >= 6 }
+
+// missed returns an order of a tag whose nonce was used without its call succeeding, in a block that is not final, or nil.
+// A reorg could still make it a trade that the next order's check has not seen.
+func (l *Ledger) missed(g group) *order.Order {
+	for _, slot := range l.notFinal(g.Slots) {
+		if o := l.At(slot); l.followsOnlySuccess() && o != nil && isMiss(inclusionOf(o)) {
+			return o
+		}
+	}
+	return nil
+}
+
+func isMiss(in *order.Inclusion) bool { return in != nil && in.Outcome != order.CallSucceeded }
+
+// noteMiss takes a slot's new inclusion. Its tag has forgotten the slot if that had succeeded before a reorg, and a later one followed.
+func (l *Ledger) noteMiss(o *order.Order, in *order.Inclusion) {
+	if !l.followsOnlySuccess() || !o.Spec.Exclusive || !isMiss(in) {
+		return
+	}
+	if g := l.group(tagGroup(o.Spec)); !slices.Contains(g.Slots, o.Slot()) {
+		g.Slots = append(slices.Clip(g.Slots), o.Slot())
+		l.putGroup(tagGroup(o.Spec), g)
+	}
+}
+
 // Sibling returns the order whose turn a queued one waits for, or nil.
 func (l *Ledger) Sibling(o *order.Order) (sibling *order.Order, ofOCO bool) {
 	_, name := l.Item(o)
 	if name == "" {
 		return nil, false
 	}
+	sibling = l.missed(l.group(name))
 	for _, slot := range l.notFinal(l.group(name).Slots) {
 		if holder := l.At(slot); holder != nil && (sibling == nil || holder.State == order.Sent) {
 			sibling = holder
@@ -115,8 +150,8 @@ func (l *Ledger) notFinal(slots []order.Slot) (open []order.Slot) {
 	return open
 }
 
-// takeTurn records an order's new slot in its groups. A lane's slots are consumed in order, so
-// only its newest matters.
+// takeTurn records an order's new slot in its groups. A lane's slots are consumed in order, and a turn comes only
+// once the earlier ones have succeeded or are final, so only its newest matters.
 func (l *Ledger) takeTurn(o *order.Order) {
 	slot := o.Slot()
 	for _, name := range Groups(o.Spec) {

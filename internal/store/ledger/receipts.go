@@ -168,6 +168,7 @@ func (l *Ledger) include(ln *lane, nonce order.Nonce, inclusion *order.Inclusion
 	}
 	if inclusion != nil {
 		l.putOffJudging(o)
+		l.noteMiss(o, inclusion)
 	}
 	if o.Ended() {
 		// Only a reorg of a final block comes here. Its holder must learn that the slot needs filling again.

@@ -215,7 +215,7 @@ type move struct {
 type group struct {
 	// Turns counts the slots that the group's orders have had.
 	Turns uint64
-	// Slots holds, for each lane, the newest of them that was not final when last looked at.
+	// Slots holds, for each lane, the newest of them that was not final when last looked at. A tag adds those that have missed since.
 	Slots []order.Slot
 	// Won means that a member of an oco set has confirmed.
 	Won bool

@@ -9,9 +9,6 @@ import (
 // An exclusive order's check may fail because of an earlier order that a reorg can still undo. Once that failure counts, the
 // order is not checked again and holds up nobody. It ends when those orders are final, or starts afresh if one is undone.
 
-// doomsFrom is the version from which the log holds a doom, so that it outlasts a term.
-const doomsFrom = 5
-
 // doom is such a failure, and the block of its check.
 type doom struct {
 	*order.Doom
@@ -26,10 +23,7 @@ func undone(old, o *order.Order) bool {
 func (s *Scheduler) condemn(t *Ticket, verdict *wire.Verdict, after []order.Slot, r *rulings) {
 	d := &order.Doom{Failure: verdict.Failure, After: s.ledger.Predecessors(after)}
 	s.sentence(t, &doom{d, verdict.Block})
-	ruling := r.add(t, verdict.Block, order.Failure{Detail: "its check has failed, and it ends once the earlier orders of its tag are final: " + verdict.Failure.Detail})
-	if s.ledger.Version() >= doomsFrom {
-		ruling.Doom = d
-	}
+	r.add(t, verdict.Block, order.Failure{Detail: "its check has failed, and it ends once the earlier orders of its tag are final: " + verdict.Failure.Detail}).Doom = d
 }
 
 // sentence keeps a ticket out of its line, and has its doom weighed.

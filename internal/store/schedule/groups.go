@@ -16,11 +16,8 @@ import (
 // The due orders of an exclusive tag or an oco set stand in a row, by priority and then by age, and only the first may go.
 // One that waits for something of its own leaves the row meanwhile, and comes back to the same place.
 
-const (
-	// An exclusive order keeps the turn for turnPatience and turnBlocks blocks while its check has no verdict.
-	// That is mostly an endpoint that lacks the last order's block, and so would stop any of them.
-	turnPatience, turnBlocks = 5 * time.Second, 2
-)
+// agreementRetry bounds the wait for news that a block is agreed, which wakes an order only if it is of the same chain.
+const agreementRetry = 250 * time.Millisecond
 
 // group is the queue for one of the ledger's groups: an exclusive tag or an oco set.
 type group struct {
@@ -30,8 +27,7 @@ type group struct {
 	out     bool
 	// rows are kept by chain, so that a chain that is down holds up only its own orders.
 	rows map[uint64]*row
-	// kept is how long sleepers have kept the turn since one of its orders was signed.
-	kept time.Duration
+	patience
 	// last is the ticket that was last signed, and lastFrom its address.
 	last     *Ticket
 	lastFrom common.Address
@@ -48,7 +44,8 @@ type row struct{ waiting, stayed *tickets }
 type seat struct {
 	*group
 	*row
-	in *tickets
+	in    *tickets
+	lapse lapse
 }
 
 // aheadInRow orders the tickets of one group. One that is overdue stands among the urgent ones.
@@ -175,7 +172,7 @@ func (s *Scheduler) groupsChanged(old, o *order.Order) {
 				g.undoneAt = s.now.Monotonic
 			}
 			if o.HasSlot() && !old.HasSlot() {
-				g.kept = 0
+				g.kept, g.proven = 0, false
 			}
 			s.stir(g)
 		}
@@ -202,32 +199,28 @@ func (s *Scheduler) turnOf(t *Ticket) (item wire.Item, at *seat, waits state) {
 			return item, at, parked
 		case blocked && (t.order.Spec.OCO != "" && i == 0 || s.ledger.InFlight(t.order.Spec)):
 			return item, at, parked
+		case blocked && s.ledger.Unagreed(t.order.Spec):
+			return item, at, asleep
 		case blocked, at.stayed.Len() > 0 && t.staysBehind(first(at.stayed), s.now.Wall):
 			return item, at, stayed
 		}
+	}
+	if t.wouldPassLapsed() {
+		item.Turn |= rehearsal
+		t.survived = -1 // It goes last in its batch, where its refusal sets nobody back.
 	}
 	return item, nil, 0
 }
 
 // park sets a ticket aside until its group's turn may have come.
 func (s *Scheduler) park(t *Ticket, at *seat, waits state) {
+	if waits == asleep { // No order changes when a block becomes agreed, so its chain's next report wakes it.
+		s.sleep(t, nap{reason: wire.ForSibling, until: s.now.Monotonic + agreementRetry, block: t.chain.state.Cursor.Number, keepsTurn: true})
+		return
+	}
 	s.move(t, waits)
 	t.parkedAt = at
 	s.reseat(t)
-}
-
-// mayKeepTurn reports whether an order keeps its tag's turn through a nap, and counts the nap if so. The bound on the tag
-// keeps many unreadable orders from adding up, and that on the order keeps one from delaying every turn.
-func (t *Ticket) mayKeepTurn(span time.Duration) bool {
-	if !t.order.Spec.Exclusive {
-		return false
-	}
-	g := t.tagSeat().group
-	if max(t.kept, g.kept) >= turnPatience+turnBlocks*t.chain.profile.BlockTime {
-		return false
-	}
-	t.kept, g.kept = t.kept+span, g.kept+span
-	return true
 }
 
 // Ahead returns the key of the unsigned order whose turn a queued one waits for, or "".

@@ -20,7 +20,7 @@ func (t *Ticket) named() bool { return t.order.Spec.Exclusive && t.order.Spec.Si
 // returning reports whether a lane that takes no orders may only be changing hands. An order that names it keeps its turn meanwhile.
 func (ln *Lane) returning(now time.Duration) bool {
 	c := ln.chain
-	return !ln.working() && ln.state.ModeOn(c.state) == order.Active && now-ln.workedAt < turnPatience+turnBlocks*c.profile.BlockTime
+	return !ln.working() && ln.state.ModeOn(c.state) == order.Active && now-ln.workedAt < c.turnPatience()
 }
 
 // finalityBlocks is how far the final block is behind.

@@ -18,7 +18,9 @@ func (s *Scheduler) Refused(tx *wire.Unsigned, why error) {
 	if t == nil || t.batch == nil || tx.Kind != order.Original || ofLane {
 		return
 	}
-	if t.refusals++; t.refusals > 1 {
+	if tx.Turn&rehearsal != 0 {
+		s.rehearsed(t)
+	} else if t.refusals++; t.refusals > 1 {
 		t.survived, t.refusal = -1, why
 	}
 }

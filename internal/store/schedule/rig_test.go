@@ -50,6 +50,7 @@ func (*rig) Item(o *order.Order) (wire.Item, string)       { return wire.Item{Or
 func (*rig) Predecessors([]order.Slot) []order.Predecessor { return nil }
 func (*rig) Fate(*order.Doom) ([]order.ID, bool)           { return nil, false }
 func (*rig) InFlight(*order.Spec) bool                     { return false }
+func (*rig) Unagreed(*order.Spec) bool                     { return false }
 func (*rig) NextNonceFree(order.LaneID) bool               { return true }
 func (*rig) Waited(time.Duration)                          {}
 func (r *rig) Version() uint8                              { return r.version }

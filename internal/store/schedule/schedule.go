@@ -44,6 +44,7 @@ type Ledger interface {
 	Predecessors([]order.Slot) []order.Predecessor
 	Fate(*order.Doom) (awaited []order.ID, lifted bool)
 	InFlight(*order.Spec) bool
+	Unagreed(*order.Spec) bool
 	NextNonceFree(order.LaneID) bool
 	LastSlots(order.LaneID, order.Nonce) []*order.Order
 	Version() uint8
@@ -132,6 +133,8 @@ func (s *Scheduler) Changed(change ledger.Change, now Clock) {
 		}
 		s.enter(t, gone)
 		due, rank = t.due, t.rank
+	} else if old != nil && old.HasSlot() && o.DueAt != 0 { // Its next try keeps its place.
+		due -= max(now.Wall.Sub(o.DueAt), 0)
 	}
 	if o.State == order.Queued && s.tickets[o.ID] == nil { // An early order has its ticket.
 		s.tickets[o.ID] = s.issue(o, due, rank)

@@ -88,7 +88,9 @@ func (s *Scheduler) end(ln *Lane, b *batch, verdicts []wire.Verdict) {
 			s.ranOutOfTime(t, len(b.tickets), &r)
 		case verdict != nil:
 			t.company = 0
-			s.judge(ln, t, &b.items[i], verdict, b.handedAt, &r)
+			item := b.items[i]
+			item.Turn &^= rehearsal
+			s.judge(ln, t, &item, verdict, b.handedAt, &r)
 		case t.refusal != nil:
 			s.setBack(t, &r)
 		default:
