@@ -98,13 +98,15 @@ type impostor struct {
 	store, signer *peer
 	lane          order.Lane
 	writes        uint64
+	secret        *order.MarkSecret
+	specs         map[order.ID]*order.Spec
 }
 
 var (
 	holderID    = pki.Identity{Name: "executor-1", Role: pki.Executor}
 	bystanderID = pki.Identity{Name: "executor-2", Role: pki.Executor}
 	signerID    = pki.Identity{Name: "signer-1", Role: pki.Signer}
-	fees        = order.Fees{Gas: 200_000, Tip: params.GWei, Cap: 2 * params.GWei}
+	fees        = order.Fees{Gas: 200_000, MarkGas: 4300, Tip: params.GWei, Cap: 2 * params.GWei}
 )
 
 const maxCheckAge = 10 * time.Second
@@ -117,7 +119,7 @@ func startImpostor(t *testing.T, stores int) *impostor {
 	}})
 	// A clean stop would wait as long as an election for someone to hand over to.
 	t.Cleanup(func() { must.Do(t, c.Kill(c.Names(devnet.RoleStore)...)) })
-	x := &impostor{cluster: c, leader: pki.Identity{Name: devnettest.FullStatus(c.ctx(), t, c.api).Shards[0].Leader, Role: pki.Store}}
+	x := &impostor{cluster: c, specs: map[order.ID]*order.Spec{}, leader: pki.Identity{Name: devnettest.FullStatus(c.ctx(), t, c.api).Shards[0].Leader, Role: pki.Store}}
 	must.Do(t, c.Kill(c.Names(devnet.RoleExecutor)...))
 	x.signer = c.dial(holderID, signerID)
 	x.takeLane()
@@ -127,7 +129,8 @@ func startImpostor(t *testing.T, stores int) *impostor {
 func (x *impostor) takeLane() {
 	x.store = x.dial(holderID, x.leader)
 	x.stamp()
-	x.lane = x.store.await("the lease", func(m *wire.Message) bool { return m.LaneState != nil && m.LaneState.Lane.Holder == holderID.Name }).LaneState.Lane
+	state := x.store.await("the lease", func(m *wire.Message) bool { return m.LaneState != nil && m.LaneState.Lane.Holder == holderID.Name }).LaneState
+	x.lane, x.secret = state.Lane, state.MarkSecret
 }
 
 func (x *impostor) stamp() wire.Stamp {
@@ -138,7 +141,18 @@ func (x *impostor) stamp() wire.Stamp {
 
 // save passes by the API, and so by its check of the policy.
 func (x *impostor) save(key string, call order.Call) *order.Order {
-	return x.store.ask(wire.Request{Submit: []wire.Submission{{Spec: &order.Spec{Key: key, ChainID: simulatedID, Call: call}}}}).Results[0].Order.Order()
+	o := x.store.ask(wire.Request{Submit: []wire.Submission{{Spec: &order.Spec{Key: key, ChainID: simulatedID, Call: call}}}}).Results[0].Order.Order()
+	x.specs[o.ID] = o.Spec
+	return o
+}
+
+// marked gives a request the marks that it should have, so that no refusal is owed to them.
+func (x *impostor) marked(request *wire.Sign) *wire.Sign {
+	tx := &request.Txs[0]
+	if spec := x.specs[tx.Order]; spec != nil {
+		tx.Mark = x.secret.Mark(x.secret.Name(spec), order.NewTx(order.Slot{Lane: request.Lane, Nonce: tx.Nonce}, tx.Kind, tx.Call, tx.Fees))
+	}
+	return request
 }
 
 func tradeCall(key string) order.Call {
@@ -148,10 +162,10 @@ func tradeCall(key string) order.Call {
 // request asks, rightly, for an order's first attempt.
 func (x *impostor) request(o *order.Order) *wire.Sign {
 	x.writes++
-	return &wire.Sign{
+	return x.marked(&wire.Sign{
 		Lane: x.lane.ID, Epoch: x.lane.Epoch, Write: x.writes, Stamp: x.stamp(),
 		Txs: []wire.Unsigned{{Order: o.ID, Nonce: x.lane.Next, Kind: order.Original, Fees: fees, Call: o.Spec.Call}},
-	}
+	})
 }
 
 // sign returns once the signer or the store has dealt with a request, with the signer's refusal.
@@ -245,11 +259,18 @@ func TestAnExecutorObtainsOnlyAcceptedCallsAndNoops(t *testing.T) {
 		if c.edit != nil {
 			c.edit(request, &request.Txs[0])
 		}
-		if refusal := x.sign(request); (refusal != nil) != c.policy {
+		if refusal := x.sign(x.marked(request)); (refusal != nil) != c.policy {
 			t.Errorf("%s: the signer said %+v", name, refusal)
 		}
 		x.expectObtained(name, 0)
 	}
+
+	for _, mark := range []order.Mark{{}, x.request(b).Txs[0].Mark} {
+		request := x.request(a)
+		request.Txs[0].Mark = mark
+		x.sign(request)
+	}
+	x.expectObtained("no mark, and another order's", 0)
 
 	x.sign(x.request(a))
 	x.expectObtained("a right request", 1)
@@ -257,14 +278,14 @@ func TestAnExecutorObtainsOnlyAcceptedCallsAndNoops(t *testing.T) {
 		request := x.request(o)
 		request.Txs[0].Kind, request.Txs[0].Position, request.Txs[0].Call = kind, position, call
 		request.Txs[0].Fees.Cap += x.writes
-		return request
+		return x.marked(request)
 	}
 	x.sign(slotOfA(b, order.Original, 0, b.Spec.Call))
 	x.sign(slotOfA(b, order.FeeBump, 0, b.Spec.Call))
 	x.sign(slotOfA(a, order.FeeBump, 1, b.Spec.Call))
 	second := x.request(a)
 	second.Txs[0].Nonce++
-	x.sign(second)
+	x.sign(x.marked(second))
 	x.expectObtained("a second call for a slot, and a second slot for a call", 1)
 	x.sign(slotOfA(a, order.Noop, 1, theft))
 	x.sign(slotOfA(a, order.FeeBump, 2, a.Spec.Call))
@@ -327,7 +348,7 @@ func TestOnlyASignerWritesToTheJournalAndOnlyInTheCurrentEpoch(t *testing.T) {
 	write := func(p *peer, epoch order.Epoch) {
 		r := x.request(a)
 		signed := wire.Signed{Tx: r.Txs[0], Signature: [65]byte{1}}
-		signed.Hash = order.NewTx(order.Slot{Lane: r.Lane, Nonce: x.lane.Next}, order.Original, a.Spec.Call, fees).Hash(&signed.Signature)
+		signed.Hash = order.NewTx(order.Slot{Lane: r.Lane, Nonce: x.lane.Next}, order.Original, a.Spec.Call, fees).With(signed.Tx.Mark).Hash(&signed.Signature)
 		p.send(&wire.Message{Journal: &wire.Journal{Lane: r.Lane, Epoch: epoch, Write: r.Write, Stamp: r.Stamp, Txs: []wire.Signed{signed}}})
 	}
 	expect := func(p *peer, who string, want int) {

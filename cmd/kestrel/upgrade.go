@@ -4,13 +4,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/cli"
 	"github.com/kestrel-perps/kestrel/internal/node/config"
 	"github.com/kestrel-perps/kestrel/internal/node/storeclient"
+	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/version"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -37,12 +40,14 @@ func (c *upgradeCmd) Run(ctx context.Context) error {
 
 	// No shard is raised unless all can be, or the others could not go back either.
 	var outdated []*storeclient.Shard
+	var inUse []uint64
 	for _, shard := range stores.Shards {
-		now, problem := c.ask(ctx, shard, true)
+		now, problem := c.ask(ctx, shard, wire.Upgrade{To: version.Newest, DryRun: true})
 		switch err = errors.Join(err, problem); {
 		case problem != nil:
-		case now >= version.Newest:
-			fmt.Printf("Shard %d is at version %d already.\n", shard.Number, now)
+		case now.Cluster >= version.Newest:
+			fmt.Printf("Shard %d is at version %d already.\n", shard.Number, now.Cluster)
+			inUse = append(inUse, now.MarkSecret)
 		default:
 			outdated = append(outdated, shard)
 		}
@@ -50,10 +55,14 @@ func (c *upgradeCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("nothing was raised: %w", err)
 	}
+	secret, err := c.markSecret(node.Paths(), inUse)
+	if err != nil {
+		return fmt.Errorf("nothing was raised: %w", err)
+	}
 	for _, shard := range outdated {
 		if c.DryRun {
 			fmt.Printf("Shard %d can be raised to version %d.\n", shard.Number, version.Newest)
-		} else if _, err := c.ask(ctx, shard, false); err != nil {
+		} else if _, err := c.ask(ctx, shard, wire.Upgrade{To: version.Newest, MarkSecret: secret}); err != nil {
 			return fmt.Errorf("%w; it is safe to run this again", err)
 		} else {
 			fmt.Printf("Shard %d is now at version %d.\n", shard.Number, version.Newest)
@@ -62,19 +71,43 @@ func (c *upgradeCmd) Run(ctx context.Context) error {
 	return nil
 }
 
-// ask returns the version at which a shard then runs.
-func (c *upgradeCmd) ask(ctx context.Context, shard *storeclient.Shard, dryRun bool) (uint8, error) {
+// markSecret returns the operator's copy of the secret, which must be the one that any shard has in use. If none has, it makes one.
+func (c *upgradeCmd) markSecret(paths config.Paths, inUse []uint64) (*order.MarkSecret, error) {
+	secret, err := paths.ReadMarkSecret()
+	missing := errors.Is(err, fs.ErrNotExist)
+	switch {
+	case missing && len(inUse) > 0:
+		return nil, fmt.Errorf("%s is missing: copy it from the machine on which the cluster was made or upgraded", paths.MarkSecret())
+	case missing && c.DryRun:
+		return nil, nil
+	case missing:
+		secret = config.NewMarkSecret()
+		if err := paths.WriteMarkSecret(secret); err != nil {
+			return nil, err
+		}
+		fmt.Printf("Wrote %s. Back it up with the rest of operator/: a recovery needs it to read the marks of lost transactions.\n", paths.MarkSecret())
+	case err != nil:
+		return nil, err
+	}
+	if slices.ContainsFunc(inUse, func(fingerprint uint64) bool { return fingerprint != secret.Fingerprint() }) {
+		return nil, fmt.Errorf("%s is not the secret that the cluster uses: copy it from the machine on which the cluster was made or upgraded", paths.MarkSecret())
+	}
+	return secret, nil
+}
+
+// ask returns the versions that a shard then has.
+func (c *upgradeCmd) ask(ctx context.Context, shard *storeclient.Shard, upgrade wire.Upgrade) (wire.Versions, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
 	for {
-		reply, _, err := shard.Do(ctx, wire.Request{Upgrade: &wire.Upgrade{To: version.Newest, DryRun: dryRun}})
+		reply, _, err := shard.Do(ctx, wire.Request{Upgrade: &upgrade})
 		switch {
 		case err == nil && reply.Problem == 0:
-			return reply.Overview.Versions.Cluster, nil
+			return reply.Overview.Versions, nil
 		case err == nil:
-			return 0, fmt.Errorf("shard %d cannot go to version %d: %s", shard.Number, version.Newest, reply.Detail)
+			return wire.Versions{}, fmt.Errorf("shard %d cannot go to version %d: %s", shard.Number, version.Newest, reply.Detail)
 		case ctx.Err() != nil:
-			return 0, fmt.Errorf("shard %d: %w", shard.Number, err)
+			return wire.Versions{}, fmt.Errorf("shard %d: %w", shard.Number, err)
 		}
 		time.Sleep(upgradePause)
 	}

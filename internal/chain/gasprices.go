@@ -30,3 +30,6 @@ func (p *Profile) GasPrices() GasPrices {
 func (g GasPrices) AccessList(addresses, keys uint64) uint64 {
 	return addresses*g.ListedAddress + keys*g.ListedKey
 }
+
+// Mark returns the gas of a transaction's mark.
+func (g GasPrices) Mark() uint64 { return g.AccessList(1, 1) }

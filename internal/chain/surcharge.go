@@ -21,7 +21,7 @@ var (
 const (
 	// The oracle is asked about so many bytes and so much gas. Both fees rise no faster beyond those.
 	sampleBytes, sampleGas = 1000, 1_000_000
-	// envelopeBytes is more than a transaction adds to its data.
+	// envelopeBytes is more than a transaction adds to its data, with its mark.
 	envelopeBytes = 200
 	// l1FeeRise is how many times the L1 fee may rise while a call waits. Ethereum's base fee takes over a minute to double.
 	l1FeeRise = 2

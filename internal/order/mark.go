@@ -63,6 +63,22 @@ func (s *MarkSecret) Name(spec *Spec) Name {
 	return Name{Key: s.Key(spec.Key), Set: s.Set(spec), Revision: spec.Revision}
 }
 
+// NameOf is Name for an order that has a slot, which may be no client's.
+func (s *MarkSecret) NameOf(o *Order) Name {
+	if o.FillsFence() {
+		return Name{}
+	}
+	return s.Name(o.Spec)
+}
+
+// Mark returns the mark that a transaction must carry. Without a secret that is none.
+func (s *MarkSecret) Mark(name Name, tx Tx) Mark {
+	if s.IsZero() {
+		return Mark{}
+	}
+	return s.Seal(name, tx.Slot, tx.Call.Digest())
+}
+
 // Seal returns the mark of every transaction that has this name and slot, and a call with this digest.
 func (s *MarkSecret) Seal(name Name, slot Slot, call common.Hash) Mark {
 	plain := binary.BigEndian.AppendUint64(append(name.Key[:], name.Set[:]...), name.Revision)
@@ -114,6 +130,9 @@ func MarkOf(address common.Address, storageKey common.Hash) *Mark {
 	}
 	return &mark
 }
+
+// IsZero reports whether there is no mark.
+func (m *Mark) IsZero() bool { return *m == Mark{} }
 
 func (m *Mark) hasPrefix() bool { return string(m[:len(markPrefix)]) == markPrefix }
 

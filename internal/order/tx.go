@@ -2,6 +2,7 @@ package order
 
 import (
 	"bytes"
+	"math"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -17,6 +18,8 @@ type Tx struct {
 	Slot Slot
 	Call Call
 	Fees Fees
+	// Mark is zero before version 6.
+	Mark Mark
 }
 
 // NewTx returns the transaction of one kind for a slot. A no-op ignores call: it sends nothing to
@@ -28,9 +31,15 @@ func NewTx(slot Slot, kind Kind, call Call, fees Fees) Tx {
 	return Tx{Slot: slot, Call: call, Fees: fees}
 }
 
+// With returns the transaction with a mark, which may be zero.
+func (t Tx) With(mark Mark) Tx {
+	t.Mark = mark
+	return t
+}
+
 // Raw returns the signed bytes of one of the order's attempts.
 func (o *Order) Raw(a *Attempt) []byte {
-	return NewTx(o.Slot(), a.Kind, o.Call(), a.Fees).encode(&a.Signature)
+	return NewTx(o.Slot(), a.Kind, o.Call(), a.Fees).With(a.Mark).encode(&a.Signature)
 }
 
 // FloorGas is the least gas limit under EIP-7623.
@@ -54,9 +63,12 @@ func (t Tx) MaxCost() uint256.Int {
 	return cost
 }
 
+// Limit is the transaction's gas limit.
+func (f Fees) Limit() uint64 { return f.Gas + min(f.MarkGas, math.MaxUint64-f.Gas) }
+
 // MaxFee is the most wei that a transaction with these fees can spend on gas.
 func (f Fees) MaxFee() (fee uint256.Int) {
-	fee.Mul(uint256.NewInt(f.Gas), uint256.NewInt(f.Cap))
+	fee.Mul(uint256.NewInt(f.Limit()), uint256.NewInt(f.Cap))
 	return fee
 }
 
@@ -65,13 +77,23 @@ func (f Fees) MaxFee() (fee uint256.Int) {
 func (t Tx) encode(signature *[65]byte) []byte {
 	w := rlp.NewEncoderBuffer(nil)
 	fields := w.List()
-	for _, n := range [...]uint64{t.Slot.Lane.ChainID, uint64(t.Slot.Nonce), t.Fees.Tip, t.Fees.Cap, t.Fees.Gas} {
+	for _, n := range [...]uint64{t.Slot.Lane.ChainID, uint64(t.Slot.Nonce), t.Fees.Tip, t.Fees.Cap, t.Fees.Limit()} {
 		w.WriteUint64(n)
 	}
 	w.WriteBytes(t.Call.To[:])
 	w.WriteUint256(&t.Call.Value)
 	w.WriteBytes(t.Call.Data)
-	w.ListEnd(w.List()) // The access list is empty.
+	accessList := w.List()
+	if !t.Mark.IsZero() {
+		address, storageKey := t.Mark.Entry()
+		entry := w.List()
+		w.WriteBytes(address[:])
+		storageKeys := w.List()
+		w.WriteBytes(storageKey[:])
+		w.ListEnd(storageKeys)
+		w.ListEnd(entry)
+	}
+	w.ListEnd(accessList)
 	if signature != nil {
 		var word uint256.Int
 		w.WriteUint64(uint64(signature[64]))
@@ -80,7 +102,7 @@ func (t Tx) encode(signature *[65]byte) []byte {
 	}
 	w.ListEnd(fields)
 	const overhead = 192
-	encoded := w.AppendToBytes(append(make([]byte, 0, overhead+len(t.Call.Data)), types.DynamicFeeTxType))
+	encoded := w.AppendToBytes(append(make([]byte, 0, overhead+len(t.Mark)+len(t.Call.Data)), types.DynamicFeeTxType))
 	_ = w.Flush() // With no writer, Flush only returns the buffer to its pool.
 	return encoded
 }

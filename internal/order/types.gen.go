@@ -379,11 +379,7 @@ func (z *Attempt) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Agreed", "Hash")
 		return
 	}
-	if z.Mark == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o = msgp.AppendBytes(o, (*z.Mark)[:])
-	}
+	o = msgp.AppendBytes(o, (z.Mark)[:])
 	return
 }
 
@@ -524,21 +520,10 @@ func (z *Attempt) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		if msgp.IsNil(bts) {
-			bts, err = msgp.ReadNilBytes(bts)
-			if err != nil {
-				return
-			}
-			z.Mark = nil
-		} else {
-			if z.Mark == nil {
-				z.Mark = new(Mark)
-			}
-			bts, err = msgp.ReadExactBytes(bts, (*z.Mark)[:])
-			if err != nil {
-				err = msgp.WrapError(err, "Mark")
-				return
-			}
+		bts, err = msgp.ReadExactBytes(bts, (z.Mark)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "Mark")
+			return
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -557,12 +542,7 @@ func (z *Attempt) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Attempt) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + z.Fees.Msgsize() + (*packedHash)(&z.Hash).Msgsize() + msgp.ArrayHeaderSize + (65 * (msgp.ByteSize)) + msgp.Uint64Size + 1 + msgp.Uint64Size + (*packedHash)(&z.Checked.Hash).Msgsize() + msgp.Int64Size + 1 + msgp.Uint64Size + (*packedHash)(&z.Agreed.Hash).Msgsize()
-	if z.Mark == nil {
-		s += msgp.NilSize
-	} else {
-		s += msgp.ArrayHeaderSize + (52 * (msgp.ByteSize))
-	}
+	s = 1 + msgp.Uint8Size + z.Fees.Msgsize() + (*packedHash)(&z.Hash).Msgsize() + msgp.ArrayHeaderSize + (65 * (msgp.ByteSize)) + msgp.Uint64Size + 1 + msgp.Uint64Size + (*packedHash)(&z.Checked.Hash).Msgsize() + msgp.Int64Size + 1 + msgp.Uint64Size + (*packedHash)(&z.Agreed.Hash).Msgsize() + msgp.ArrayHeaderSize + (52 * (msgp.ByteSize))
 	return
 }
 

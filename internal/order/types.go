@@ -353,7 +353,7 @@ type Fees struct {
 }
 
 // Mark is the one entry of a transaction's access list, from version 6: an address and a storage key that nothing uses.
-// It holds a Name that only the cluster can read, and shows that the cluster made it for that slot and call.
+// It holds a Name that only the cluster can read, and shows that the cluster made it for that slot and call. Zero is none.
 type Mark [52]byte
 
 type (
@@ -398,8 +398,8 @@ type Attempt struct {
 	At      Time
 	// Agreed, unless zero, is the earlier block on which two endpoints passed the check, since only one had Checked. It is zero before version 4.
 	Agreed BlockRef
-	// Mark is nil before version 6.
-	Mark *Mark
+	// Mark is zero before version 6.
+	Mark Mark
 }
 
 // RestsOn returns the block on which the attempt's check passed, whichever one endpoint may have been wrong.

@@ -16,6 +16,9 @@ import (
 // ErrFees marks a refusal of a transaction's price, not of its call.
 var ErrFees = errors.New("fees above the ceiling")
 
+// mostMarkGas is how far a mark may take a transaction past MaxGas. It is above any chain's price for one.
+const mostMarkGas = 10_000
+
 // Violation is a rule that one field of an order breaks.
 type Violation struct {
 	// Field is spelt as in the API.
@@ -35,7 +38,7 @@ type Rules struct {
 	Allow []Allow
 	// Ceilings bound the fee cap of calls and of no-ops. Both are set.
 	Ceilings order.Ceilings
-	// MaxGas bounds the gas limit of calls and of no-ops.
+	// MaxGas bounds the gas limit of calls and of no-ops, before their marks.
 	MaxGas uint64
 }
 
@@ -83,6 +86,9 @@ func (r *Rules) Tx(kind order.Kind, call order.Call, fees order.Fees) error {
 	}
 	if err := r.Gas(fees.Gas); err != nil {
 		return err
+	}
+	if most := r.MaxGas + mostMarkGas; fees.Limit() > most {
+		return &Violation{"gas_limit", fmt.Sprintf("%d, with its mark, is above the chain's limit of %d", fees.Limit(), most)}
 	}
 	if fees.Cap > ceiling || fees.Tip > fees.Cap {
 		return fmt.Errorf("%w: cap %d, tip %d, ceiling %d", ErrFees, fees.Cap, fees.Tip, ceiling)

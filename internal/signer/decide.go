@@ -33,7 +33,7 @@ func Decide(ctx context.Context, request *wire.Sign, key keys.Key, rules *policy
 	txs, digests := make([]order.Tx, len(permitted)), make([]common.Hash, len(permitted))
 	for i := range permitted {
 		unsigned := &permitted[i]
-		txs[i] = order.NewTx(order.Slot{Lane: request.Lane, Nonce: unsigned.Nonce}, unsigned.Kind, unsigned.Call, unsigned.Fees)
+		txs[i] = order.NewTx(order.Slot{Lane: request.Lane, Nonce: unsigned.Nonce}, unsigned.Kind, unsigned.Call, unsigned.Fees).With(unsigned.Mark)
 		digests[i] = txs[i].Digest()
 	}
 	signatures, err := key.Sign(keys.WithPriority(ctx, request.Priority), digests)
@@ -84,7 +84,7 @@ func outbidsOwnCall(lane order.LaneID, tx *wire.Unsigned, rules *policy.Rules) b
 	if tx.Fees.Cap > order.ReplacementCeiling(old.Fees.Cap) || tx.Fees.Tip > mostTip {
 		return false
 	}
-	digest := order.Tx{Slot: order.Slot{Lane: lane, Nonce: tx.Nonce}, Call: old.Call, Fees: old.Fees}.Digest()
+	digest := order.Tx{Slot: order.Slot{Lane: lane, Nonce: tx.Nonce}, Call: old.Call, Fees: old.Fees, Mark: old.Mark}.Digest()
 	key, err := crypto.SigToPub(digest[:], old.Signature[:])
 	return err == nil && crypto.PubkeyToAddress(*key) == lane.Signer
 }

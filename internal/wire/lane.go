@@ -176,8 +176,8 @@ type Unsigned struct {
 	Appended []byte
 	// Agreed is as in an order.Attempt.
 	Agreed order.BlockRef
-	// Mark is nil before version 6.
-	Mark *order.Mark
+	// Mark is zero before version 6.
+	Mark order.Mark
 }
 
 // Refusal tells an executor that a signer left out part of a Sign. It says nothing about the journal.

@@ -55,4 +55,5 @@ type Replaced struct {
 	Call      order.Call
 	Fees      order.Fees
 	Signature [65]byte
+	Mark      order.Mark
 }

@@ -74,7 +74,9 @@ func (s *Set) Nonces(now time.Time) *Ballot[[]chain.Nonces, []chain.Nonces] {
 func (s *Set) OutsideTxs(block order.BlockRef, now time.Time) *Ballot[[]wire.OutsideTx, []wire.OutsideTx] {
 	b := newBallot(s, Blocks, needAgreed, now, func(votes []vote[[]wire.OutsideTx], now time.Time) ([]wire.OutsideTx, bool, progress) {
 		txs, outcome := count(s.all, s.quorum(), Blocks, votes, func(a, b []wire.OutsideTx) relation {
-			if slices.EqualFunc(a, b, func(x, y wire.OutsideTx) bool { return x.Nonce == y.Nonce && x.Call.Equal(y.Call) }) {
+			if slices.EqualFunc(a, b, func(x, y wire.OutsideTx) bool {
+				return x.Nonce == y.Nonce && x.Call.Equal(y.Call) && x.Mark.Equal(y.Mark)
+			}) {
 				return same
 			}
 			return contradictory

@@ -8,6 +8,7 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -206,5 +207,14 @@ func issue(paths config.Paths, authority pki.Pair, id pki.Identity) error {
 	if err != nil {
 		return err
 	}
-	return textfile.Replace(paths.Credential(id), slices.Concat(pair.Cert, pair.Key))
+	credential := slices.Concat(pair.Cert, pair.Key)
+	if id.Role == pki.Store {
+		secret, err := paths.ReadMarkSecret()
+		if err == nil {
+			credential = append(credential, config.EncodeMarkSecret(secret)...)
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return textfile.Replace(paths.Credential(id), credential)
 }

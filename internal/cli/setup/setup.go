@@ -51,6 +51,9 @@ func Create(dir string, plan Plan) (*config.Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := paths.WriteMarkSecret(config.NewMarkSecret()); err != nil {
+		return nil, err
+	}
 	if err := createCertificates(paths, cluster); err != nil {
 		return nil, err
 	}

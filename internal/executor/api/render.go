@@ -247,7 +247,7 @@ func (o *object) attempt(a *order.Attempt) {
 	o.text("kind", a.Kind.String())
 	o.hex("tx_hash", a.Hash[:])
 	o.number("epoch", uint64(a.Epoch))
-	o.number("gas_limit", a.Fees.Gas)
+	o.number("gas_limit", a.Fees.Limit())
 	o.amount("max_fee_per_gas", uint256.NewInt(a.Fees.Cap), false)
 	o.amount("max_priority_fee_per_gas", uint256.NewInt(a.Fees.Tip), false)
 	checked := a.RestsOn()

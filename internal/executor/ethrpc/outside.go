@@ -76,9 +76,24 @@ func (d *decoder) transaction(v *fastjson.Value, hash common.Hash) transaction {
 	if to := v.Get("to"); !isNull(to) {
 		t.Call.To = d.address(to)
 	}
+	t.Mark = d.mark(v.GetArray("accessList"))
 	t.price = new(decoder).uint64(v.Get("gasPrice")) // It only helps to find why a call reverted.
 	d.require(t.Hash == hash)
 	return t
+}
+
+// mark returns the first entry of an access list that has a mark's form, or nil.
+func (d *decoder) mark(accessList []*fastjson.Value) *order.Mark {
+	for _, entry := range accessList {
+		storageKeys := entry.GetArray("storageKeys")
+		if len(storageKeys) != 1 {
+			continue
+		}
+		if mark := order.MarkOf(d.address(entry.Get("address")), d.hash(storageKeys[0])); mark != nil {
+			return mark
+		}
+	}
+	return nil
 }
 
 // transaction takes one endpoint's word.

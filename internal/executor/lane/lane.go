@@ -252,6 +252,7 @@ func (l *Lane) State(m *wire.LaneState, now time.Duration) {
 		l.repair.hurry(now)
 	}
 	l.view.Now, l.view.Cursor = now, l.floor
+	l.noteSecret(m.MarkSecret)
 	l.notePrices(m.Prices)
 	if m.Progress != nil {
 		l.forgetDisplacements(m.Progress.Stranded)

@@ -310,7 +310,7 @@ func (l *Lane) remedy(j *job, c repairCase, answers []chain.Answer, view *slot.V
 	case action.Verb == slot.Cancel:
 		tx.Kind, tx.Why = order.Noop, action.Why
 		if call := o.DearestCall(); call != nil {
-			tx.Replaces = &wire.Replaced{Call: o.Call(), Fees: call.Fees, Signature: call.Signature}
+			tx.Replaces = &wire.Replaced{Call: o.Call(), Fees: call.Fees, Signature: call.Signature, Mark: call.Mark}
 		}
 	}
 	return tx, tx.Kind != 0

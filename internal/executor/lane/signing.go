@@ -51,6 +51,7 @@ type signing struct {
 	staleWrites int
 	// trouble is why a signer last could not sign, since the last write that was in time.
 	trouble string
+	secret  order.MarkSecret
 }
 
 func newSigning(maxCheckAge time.Duration) signing {
@@ -73,6 +74,7 @@ func (l *Lane) sign(j *job, txs []wire.Unsigned) {
 		j.finish()
 		return
 	}
+	l.mark(txs)
 	j.request = &wire.Sign{Lane: l.state.ID, Epoch: l.state.Epoch, Write: j.id, Stamp: j.stamp, Checked: j.head.BlockRef, Txs: txs, Priority: j.priority}
 	j.askedAt, j.hedgeAt = l.now, l.now+l.hedgeDelay(j)
 	l.signing.jobs = append(l.signing.jobs, j)

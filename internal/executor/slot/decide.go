@@ -224,7 +224,7 @@ func (s *Slot) capped(v *View) bool {
 }
 
 func (s *Slot) affordsBump(v *View) bool {
-	return s.funds(order.FeeBump, v)/max(s.Gas, 1) >= max(outbid(s.Attempt.Fees.Cap), v.Price())
+	return s.funds(order.FeeBump, v)/v.withMark(s.Gas) >= max(outbid(s.Attempt.Fees.Cap), v.Price())
 }
 
 // highest returns the fees that a new attempt must outbid, since a pool may hold any earlier one.
@@ -259,10 +259,10 @@ func (s *Slot) funds(kind order.Kind, v *View) uint64 {
 }
 
 // reserved returns the wei that the slot's attempt offers for gas.
-func (s *Slot) reserved() uint64 { return times(s.Attempt.Fees.Gas, s.Attempt.Fees.Cap) }
+func (s *Slot) reserved() uint64 { return times(s.Attempt.Fees.Limit(), s.Attempt.Fees.Cap) }
 
 // Reserve returns the wei that a lane keeps for one no-op at the ceiling. Only its first slot can need that much.
-func (v *View) Reserve() uint64 { return v.NoopGas * v.NoopLimit(v.NoopGas, 0) }
+func (v *View) Reserve() uint64 { return v.withMark(v.NoopGas) * v.NoopLimit(v.NoopGas, 0) }
 
 // tip returns what the slot's attempt would pay a block's maker now.
 func (s *Slot) tip(v *View) uint64 {

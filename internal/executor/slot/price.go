@@ -86,7 +86,7 @@ func (v *View) TrialPrice(spec *order.Spec, gas uint64) uint64 {
 
 // ownLimit returns the highest cap that an order's max_fee allows with this gas limit.
 func (v *View) ownLimit(spec *order.Spec, gas uint64) uint64 {
-	return v.limitBeside(v.Surcharge.of(spec, gas), spec, gas)
+	return v.limitBeside(v.Surcharge.of(spec, v.withMark(gas)), spec, gas)
 }
 
 // limitBeside is ownLimit with so many wei kept for other fees.
@@ -95,21 +95,21 @@ func (v *View) limitBeside(kept uint64, spec *order.Spec, gas uint64) uint64 {
 	if !spec.MaxFee.IsZero() && spec.MaxFee.LtUint64(budget) {
 		budget = above(spec.MaxFee.Uint64(), kept)
 	}
-	return budget / max(gas, 1)
+	return budget / v.withMark(gas)
 }
 
 // NoopLimit returns the highest cap for a no-op that is to replace a call with callCap. No lowered ceiling
 // keeps it from replacing that call, or any that is allowed now: the gap would never be filled.
 func (v *View) NoopLimit(gas, callCap uint64) uint64 {
 	ceiling := min(max(v.Ceilings.Noop, order.ReplacementCeiling(v.Ceilings.Call)), v.Configured.Noop)
-	return min(max(ceiling, order.ReplacementCeiling(callCap)), v.nodeFeeCap()/max(gas, 1))
+	return min(max(ceiling, order.ReplacementCeiling(callCap)), v.nodeFeeCap()/v.withMark(gas))
 }
 
 // capFor returns a cap for a tip. Only the block's base fee is paid, so it is generous, but it leaves room under
 // the limit for replacements unless the next two blocks need that room.
 func (v *View) capFor(gas, tip, limit uint64) uint64 {
 	base, headroom := v.Head.BaseFee, v.Profile.FeeHeadroom
-	generous := min(add(times(base, headroom), tip), limit/4, v.Share/max(gas, 1))
+	generous := min(add(times(base, headroom), tip), limit/4, v.Share/v.withMark(gas))
 	usual := min(add(times(base, min(headroom, usualHeadroom)), tip), limit/4*3)
 	return max(generous, usual, add(add(base, base/4), tip))
 }
@@ -163,7 +163,7 @@ func (v *View) First(item *wire.Item, gas, funds uint64) (order.Fees, *Delay) {
 		needs := min(forGas-(forGas-min(least, forGas))/9, price-1)
 		return order.Fees{}, &Delay{Detail: v.describe(least, limit) + ", where it may meet " + order.Gwei(mayMeet), Needs: max(needs, 1)}
 	case own < v.Ceilings.Call && mayMeet > own: // It names no price to wake at, since the leader does not see those fees fall.
-		return order.Fees{}, &Delay{Detail: fmt.Sprintf("%s, since %s of its max_fee is kept for the L1 and operator fees", v.describe(least, limit), order.Gwei(v.Surcharge.of(spec, gas)))}
+		return order.Fees{}, &Delay{Detail: fmt.Sprintf("%s, since %s of its max_fee is kept for the L1 and operator fees", v.describe(least, limit), order.Gwei(v.Surcharge.of(spec, v.withMark(gas))))}
 	}
 	offer := v.offer(spec.Priority, v.suggestedTo(item.Order), spec, gas)
 	if item.Ahead { // Blocks take equal tips as they came, so it would be left out before any of the flood.
@@ -194,8 +194,8 @@ func (v *View) FirstNoop(funds uint64) (order.Fees, bool) {
 func (v *View) first(gas, tip, limit, funds uint64) (fees order.Fees, funded bool) {
 	base := v.Head.BaseFee
 	tip = min(tip, limit-base)
-	affordable := funds / max(gas, 1)
-	fees = v.fit(order.Fees{Gas: gas, Tip: tip, Cap: min(v.capFor(gas, tip, limit), affordable)}, order.Fees{}, limit)
+	affordable := funds / v.withMark(gas)
+	fees = v.fit(order.Fees{Gas: gas, MarkGas: v.markGas(gas), Tip: tip, Cap: min(v.capFor(gas, tip, limit), affordable)}, order.Fees{}, limit)
 	return fees, affordable >= min(add(base+tip, base/4), limit) && affordable >= fees.Cap
 }
 
@@ -207,7 +207,7 @@ func (v *View) describe(tip, limit uint64) string {
 // It reports whether there is one, and whether a block could take it.
 func (v *View) replacement(last, want order.Fees, limit uint64) (order.Fees, bool) {
 	least := order.Fees{Tip: outbid(last.Tip), Cap: outbid(last.Cap)}
-	fees := order.Fees{Gas: want.Gas, Tip: max(want.Tip, least.Tip)}
+	fees := order.Fees{Gas: want.Gas, MarkGas: v.markGas(want.Gas), Tip: max(want.Tip, least.Tip)}
 	fees.Cap = max(want.Cap, least.Cap, v.capFor(want.Gas, fees.Tip, limit))
 	fees = v.fit(fees, least, limit)
 	return fees, fees.Cap >= least.Cap && fees.Cap >= v.Head.BaseFee
@@ -217,7 +217,7 @@ func (v *View) replacement(last, want order.Fees, limit uint64) (order.Fees, boo
 // node that holds none of them: one that has refused the last, or has dropped it and may call it "already known" for ever.
 func (v *View) reissue(o *order.Order, want order.Fees, limit uint64) (order.Fees, bool) {
 	last := o.Newest().Fees
-	fees := order.Fees{Gas: want.Gas, Cap: min(last.Cap, limit)}
+	fees := order.Fees{Gas: want.Gas, MarkGas: v.markGas(want.Gas), Cap: min(last.Cap, limit)}
 	used := func(a order.Attempt) bool { return a.Fees.Cap == fees.Cap }
 	for ; slices.ContainsFunc(o.Attempts, used); fees.Cap-- {
 		if fees.Cap == 0 {
@@ -232,7 +232,7 @@ func (v *View) reissue(o *order.Order, want order.Fees, limit uint64) (order.Fee
 // Beyond what it must offer, a call takes only its part of what is spare, since the other slots may need bumps too.
 func (s *Slot) afford(kind order.Kind, fees order.Fees, v *View) (order.Fees, bool) {
 	least := min(max(outbid(s.highest().Cap), add(v.Head.BaseFee, fees.Tip)), fees.Cap)
-	funds, gas := s.funds(kind, v), max(fees.Gas, 1)
+	funds, gas := s.funds(kind, v), max(fees.Limit(), 1)
 	part := funds
 	if kind != order.Noop {
 		part = min(add(s.reserved(), v.Spare/max(uint64(v.Next-v.Mined), 1)), funds)

@@ -32,6 +32,8 @@ type View struct {
 	Ceilings, Configured order.Ceilings
 	NoopGas, MaxGas      uint64
 	Surcharge            Surcharge
+	// MarkGas is what a mark costs. It is zero before version 6.
+	MarkGas uint64
 
 	// Mined is the lane's first open nonce, Next its next new one, and Ends one past its last slot of each priority.
 	Mined, Next order.Nonce
@@ -51,7 +53,7 @@ type View struct {
 
 // Spend takes from Spare what an attempt reserves beyond the one that it replaces.
 func (v *View) Spend(replaced, fees order.Fees) {
-	v.Spare = above(v.Spare, above(times(fees.Gas, fees.Cap), times(replaced.Gas, replaced.Cap)))
+	v.Spare = above(v.Spare, above(times(fees.Limit(), fees.Cap), times(replaced.Limit(), replaced.Cap)))
 }
 
 // Slot is an unmined slot. Line.Take fills it.

@@ -140,8 +140,8 @@ func (s *Slot) obstacle(v *View) *order.Failure {
 	unincludable := func(detail string) *order.Failure { return &order.Failure{Reason: order.Unincludable, Detail: detail} }
 	switch state, fees := s.State(v), s.Attempt.Fees; {
 	case !s.isCall() || v.Paused && !s.Order.Ended():
-	case fees.Gas > v.Head.GasLimit:
-		return unincludable(fmt.Sprintf("its gas limit is %d, and a block holds %d", fees.Gas, v.Head.GasLimit))
+	case fees.Limit() > v.Head.GasLimit:
+		return unincludable(fmt.Sprintf("its gas limit is %d, and a block holds %d", fees.Limit(), v.Head.GasLimit))
 	case state == Unsent && (s.Complaint == chain.BadGas || s.Complaint == chain.NodeLimit || s.Complaint == chain.Reverts || s.Complaint == chain.NoFunds || s.Ignored):
 		return unincludable(s.Trouble())
 	case s.pricedOut(v):

@@ -2,6 +2,7 @@ package dst
 
 import (
 	"encoding/binary"
+	"github.com/ethereum/go-ethereum/core/types"
 	"slices"
 	"time"
 
@@ -58,7 +59,9 @@ type transaction struct {
 	from  common.Address
 	nonce order.Nonce
 	call  order.Call
-	fees  order.Fees
+	// fees has the transaction's whole limit as its Gas.
+	fees order.Fees
+	list types.AccessList
 	// outside means that Kestrel did not sign it.
 	outside bool
 	// arrived is when a node first had it, and sent when one last did.
@@ -123,21 +126,23 @@ func (b *block) receipt(from common.Address, nonce order.Nonce) *receipt {
 }
 
 func (b *block) affords(tx *transaction) bool {
-	return tx.fees.Cap >= b.BaseFee && tx.fees.Gas <= b.GasLimit && tx.cost() <= b.balance(keyOf(tx.from))
+	return tx.fees.Cap >= b.BaseFee && tx.fees.Gas <= b.GasLimit && tx.fees.Gas >= plainGas+listGas(tx.list) && tx.cost() <= b.balance(keyOf(tx.from))
 }
 
 func (b *block) tip(tx *transaction) uint64 { return min(tx.fees.Tip, tx.fees.Cap-b.BaseFee) }
 
 func (b *block) include(tx *transaction) {
 	r, key := &receipt{transaction: tx, block: b, gas: plainGas}, keyOf(tx.from)
+	listed := listGas(tx.list)
 	if b.conditions.denied[key] && tx.call.To == exchange {
 		r.reverted = true
-	} else if _, ok := b.market.execute(tx.call, tx.fees.Gas, true); !ok {
-		r.reverted, r.gas = true, tx.fees.Gas
+	} else if _, ok := b.market.execute(tx.call, tx.fees.Gas-listed, true); !ok {
+		r.reverted, r.gas = true, tx.fees.Gas-listed
 	} else if tx.call.To == exchange {
 		r.gas = tradeGas
 		b.spent[key] += tx.call.Value.Uint64()
 	}
+	r.gas += listed
 	r.fee = r.gas * (b.BaseFee + b.tip(tx))
 	b.spent[key] += r.fee
 	b.nonces[key]++

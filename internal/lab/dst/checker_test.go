@@ -172,6 +172,7 @@ func (k *checker) digest(state *ledger.Ledger, outcomes []ledger.Outcome, change
 
 // released is shown everything that is sent to an executor.
 func (k *checker) released(data []byte, m *wire.Message, to string) {
+	require(m.LaneState != nil || !bytes.Contains(data, clusterSecret[:]), "%s is sent the secret of the marks outside a lane's stream", to)
 	for at := bytes.Index(data, signatureMark); at >= 0; at = bytes.Index(data, signatureMark) {
 		require(k.w.signatureAt(data[at:]).committed, "%s is sent a signature that the journal has not committed", to)
 		require(m.LaneState != nil, "%s is sent a signature outside a lane's stream", to)
@@ -183,6 +184,7 @@ func (k *checker) released(data []byte, m *wire.Message, to string) {
 func (k *checker) broadcast(c *modelChain, signed *signature) {
 	tx := signed.tx
 	require(signed.committed, "chain %d gets a transaction that the journal has not committed", c.ID)
+	auditMarked(c, signed)
 	if tx.outside = k.lost[signed]; tx.noop() {
 		k.auditRelease(c, tx)
 		return

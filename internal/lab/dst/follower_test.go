@@ -274,7 +274,7 @@ func (f *follower) OutsideTxs(_ context.Context, block order.BlockRef, hashes []
 		var outsideTxs []wire.OutsideTx
 		for _, hash := range hashes {
 			tx := f.chain.transactions[hash]
-			outsideTxs = append(outsideTxs, wire.OutsideTx{Hash: hash, Nonce: tx.nonce, Call: tx.call})
+			outsideTxs = append(outsideTxs, wire.OutsideTx{Hash: hash, Nonce: tx.nonce, Call: tx.call, Mark: tx.mark()})
 		}
 		has := n.has(block)
 		return func() ([]wire.OutsideTx, bool) { return outsideTxs, has }

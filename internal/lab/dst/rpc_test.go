@@ -155,6 +155,7 @@ func (c *modelChain) decode(raw []byte) *transaction {
 			hash: decoded.Hash(), from: signed.signer, nonce: order.Nonce(decoded.Nonce()),
 			call: order.Call{To: *decoded.To(), Value: *uint256.MustFromBig(decoded.Value()), Data: decoded.Data()},
 			fees: order.Fees{Gas: decoded.Gas(), Tip: decoded.GasTipCap().Uint64(), Cap: decoded.GasFeeCap().Uint64()},
+			list: decoded.AccessList(),
 		}
 		c.see(signed.tx)
 		c.w.checker.broadcast(c, signed)
@@ -170,7 +171,7 @@ func (n *node) accept(tx *transaction) chain.Class {
 	switch {
 	case tx.nonce < n.head.nonces[key], c.sequencer && tx.nonce < pending:
 		return chain.NonceLow
-	case tx.fees.Gas > n.head.GasLimit:
+	case tx.fees.Gas > n.head.GasLimit, tx.fees.Gas < plainGas+listGas(tx.list):
 		return chain.BadGas
 	case tx.cost() > n.head.balance(key):
 		return chain.NoFunds

@@ -98,6 +98,7 @@ func (k *checker) auditChange(o *order.Order, now order.Time) {
 	r := k.record(o.Spec.Key)
 	old := r.order()
 	r.versions, k.byID[o.ID] = append(r.versions, o), r
+	k.noteSigned(o)
 	k.w.logf("order %d %s is %s with %d attempts at %d/%x/%d %v", o.ID, r.key, o.State, len(o.Attempts), o.Spec.ChainID, o.Signer[0], o.Nonce, o.Failure)
 	if old == nil {
 		old = &order.Order{ID: o.ID, Spec: o.Spec}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/signer"
 	"github.com/kestrel-perps/kestrel/internal/signer/keys"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -32,6 +33,8 @@ type signature struct {
 	standstill time.Duration
 	// revision is that of the order when it was checked.
 	revision uint64
+	// order is as the journal had it with this signature.
+	order *order.Order
 	// tx is set once the chain has seen it.
 	tx *transaction
 }

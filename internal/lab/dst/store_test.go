@@ -327,6 +327,7 @@ func (s *store) Lead(term uint64) {
 	for _, c := range w.chains {
 		cfg.Chains[c.ID] = c.Profile
 	}
+	cfg.MarkSecret = &clusterSecret
 	s.configure(&cfg)
 	s.leader, s.term = dispatch.New(cfg, s.ledger, s, term, s.clock()), term
 	s.lead(func(now dispatch.Clock) {

@@ -185,6 +185,7 @@ func (n *Node) loadCredential(paths Paths, id pki.Identity) error {
 	if err != nil {
 		return fmt.Errorf("%s, with %s: %w", paths.Credential(id), paths.AuthorityCert(), err)
 	}
+	n.MarkSecret = markSecretIn(credential)
 	n.TLS.VerifyConnection = n.verifyPeer
 	link.Offer(n.TLS, n.Cluster.ID, version.Oldest, version.Newest)
 	if table := n.Cluster.Executor(id.Name); table != nil && table.Pool {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/internal/node/pki"
 	"github.com/kestrel-perps/kestrel/internal/node/warning"
+	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
@@ -20,6 +21,8 @@ type Node struct {
 	Cluster *Cluster
 	// TLS serves and dials other nodes.
 	TLS *tls.Config
+	// MarkSecret is in the credentials of a new cluster's stores, which found their shards with it. It may be nil.
+	MarkSecret *order.MarkSecret
 	// DataDir holds a store's or a signer's state. An executor keeps none.
 	DataDir string
 	// KeystoreDir and PassphraseFile are a signer's.

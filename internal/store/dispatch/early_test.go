@@ -32,8 +32,7 @@ func (s *shard) work() *wire.Work {
 func (s *shard) sign(work *wire.Work) {
 	write := &wire.Journal{Lane: lane, Epoch: work.Epoch, Write: work.Batch, Stamp: work.Stamp}
 	for i, item := range work.Items {
-		tx := order.Tx{Slot: order.Slot{Lane: lane, Nonce: order.Nonce(i)}}
-		write.Txs = append(write.Txs, wire.Signed{Tx: wire.Unsigned{Order: item.Order, Nonce: tx.Slot.Nonce, Kind: order.Original}, Hash: tx.Hash(&[65]byte{})})
+		write.Txs = append(write.Txs, original(s.ledger.MarkSecret(), item.Order, item.Spec, order.Nonce(i)))
 	}
 	s.Receive(s.signer, &wire.Message{Journal: write}, s.now)
 }

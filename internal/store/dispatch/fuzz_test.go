@@ -76,6 +76,8 @@ func (s *shard) save() {
 	s.ledger.Saved(checkpoint)
 }
 
+var secret = &order.MarkSecret{1}
+
 // restart begins a term from what is on disk.
 func (s *shard) restart(t testing.TB) {
 	var err error
@@ -88,7 +90,7 @@ func (s *shard) restart(t testing.TB) {
 	cfg.Witnesses, cfg.Policy = s.witnesses, func(uint64) *policy.Rules { return s.rules }
 	cfg.Tuning.Lease, cfg.Tuning.MaxCheckAge = cmp.Or(s.lease, time.Hour), cmp.Or(s.maxCheckAge, time.Hour)
 	cfg.Tuning.MaxQueued, cfg.Tuning.MaxWaiting = cmp.Or(s.maxQueued, cfg.Tuning.MaxQueued), cmp.Or(s.maxWaiting, cfg.Tuning.MaxWaiting)
-	cfg.MaxBytes = s.maxBytes
+	cfg.MaxBytes, cfg.MarkSecret = s.maxBytes, secret
 	s.Leader, s.proposed, s.executor, s.signer = dispatch.New(cfg, s.ledger, s, 1, s.now), nil, &peer{}, &peer{}
 	s.Connect(s.executor, pki.Identity{Name: "executor", Role: pki.Executor})
 	s.Connect(s.signer, pki.Identity{Name: "signer", Role: pki.Signer})
@@ -132,6 +134,13 @@ func block(number uint64, receipts ...wire.Receipt) wire.Block {
 	return wire.Block{Ref: order.BlockRef{Number: number, Hash: common.Hash{byte(number)}}, Parent: common.Hash{byte(number - 1)}, Receipts: receipts}
 }
 
+// original signs an order whose call is empty.
+func original(secret *order.MarkSecret, id order.ID, spec *order.Spec, nonce order.Nonce) wire.Signed {
+	tx := order.Tx{Slot: order.Slot{Lane: lane, Nonce: nonce}}
+	tx.Mark = secret.Mark(secret.Name(spec), tx)
+	return wire.Signed{Tx: wire.Unsigned{Order: id, Nonce: nonce, Kind: order.Original, Mark: tx.Mark}, Hash: tx.Hash(&[65]byte{})}
+}
+
 // story takes orders from submit to a final block, with one message of nearly every kind.
 func story() []*wire.Message {
 	probe := order.Probe{To: common.Address{2}}
@@ -142,7 +151,7 @@ func story() []*wire.Message {
 			Agreed: []wire.AgreedBlock{{Ref: b.Ref}}, Nonces: &wire.Nonces{At: b.Ref, Slots: []order.Slot{{Lane: lane, Nonce: nonce}}}, Base: &wire.Nonces{},
 		}}
 	}
-	signed := wire.Signed{Tx: wire.Unsigned{Order: 1, Kind: order.Original}, Hash: order.Tx{Slot: order.Slot{Lane: lane}}.Hash(&[65]byte{})}
+	signed := original(secret, 1, &order.Spec{Key: "{t}a", OCO: "o"}, 0)
 	ask := func(r wire.Request) *wire.Message { return &wire.Message{Request: &r} }
 	return []*wire.Message{
 		observe(block(2), 0),

@@ -48,6 +48,8 @@ type Config struct {
 	Witnesses *witness.Panel
 	// Policy, if set, returns a chain's rules as they are in this store's file now, or nil.
 	Policy func(chainID uint64) *policy.Rules
+	// MarkSecret, if set, is from this store's credentials.
+	MarkSecret *order.MarkSecret
 }
 
 // Peer is a connection. Send must not block, and may lose messages only by ending the connection.
@@ -151,9 +153,7 @@ func New(cfg Config, state *ledger.Ledger, host Host, term uint64, now Clock) *L
 		byPeer: map[Peer]*session{}, lanes: map[order.LaneID]*laneState{},
 		early: early{keys: map[string]struct{}{}}, waits: newWaits(), warnings: warning.NewBoard(cfg.Log),
 	}
-	if state.Blank() {
-		l.propose(ledger.Op{Raise: ledger.Format}, func(ledger.Outcome) {})
-	}
+	l.found()
 	l.schedule = schedule.New(cfg.Tuning, cfg.Shards, state, scheduleHost{l}, state.Queued(), now)
 	l.trackLanes()
 	l.beginWitnessing()

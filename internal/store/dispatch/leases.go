@@ -64,6 +64,8 @@ type laneState struct {
 	lease
 	state *order.Lane
 	chain *chainState
+	// secret is the ledger's.
+	secret *order.MarkSecret
 	// configured means that this leader's configuration has the lane's key and chain.
 	configured bool
 	overtaking overtaking
@@ -84,7 +86,7 @@ func (l *Leader) trackLanes() {
 			c.lease = lease{id: order.WholeChain(c.state.ID), recorded: &c.state.Follower, inherited: true, user: c}
 			l.chains = append(l.chains, c)
 		}
-		ln := &laneState{state: state, chain: c, configured: slices.Contains(l.cfg.Lanes, state.ID)}
+		ln := &laneState{state: state, chain: c, secret: l.ledger.MarkSecret(), configured: slices.Contains(l.cfg.Lanes, state.ID)}
 		ln.lease = lease{id: state.ID, recorded: &state.Holder, inherited: true, user: ln}
 		ln.queue = c.queue.AddLane(state, slices.Collect(l.unmined(ln)), ln.open)
 		l.inheritGap(ln)

@@ -1,6 +1,7 @@
 package dispatch_test
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"testing"
@@ -102,7 +103,7 @@ func TestAnExecutorGetsNoLaneWhileItHasManySlotsToRead(t *testing.T) {
 	deep, other := s.ledger.Lanes()[0], s.ledger.Lanes()[1]
 	work := &wire.Work{Epoch: deep.Epoch, Batch: 1, Stamp: wire.Stamp{Term: 1}}
 	for i := range slots {
-		work.Items = append(work.Items, wire.Item{Order: order.ID(i + 1)})
+		work.Items = append(work.Items, wire.Item{Order: order.ID(i + 1), Spec: &order.Spec{Key: fmt.Sprint("a", i)}})
 	}
 	s.submit("a", slots)
 	s.pass(t, time.Second)

@@ -32,7 +32,9 @@ func laggingShard(t *testing.T, shards int) *shard {
 	s.report(node{s.executor, &wire.Configuration{Placement: wire.Placement{Shards: shards}}})
 	s.submitOwn("first")
 	s.receive(t, story()[2])
-	s.receive(t, story()[3])
+	write := story()[3]
+	write.Journal.Txs[0] = original(secret, 1, s.ledger.Queued()[0].Spec, 0)
+	s.receive(t, write)
 	s.receive(t, &wire.Message{Ready: &wire.Ready{Lane: lane, Epoch: 1, Batch: 1, Room: 10, Health: wire.Healthy}})
 	if s.ledger.At(order.Slot{Lane: lane}) == nil {
 		t.Fatal("the first order is not signed")

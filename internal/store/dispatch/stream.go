@@ -57,7 +57,11 @@ func (ln *laneState) detach(l *Leader) {
 }
 
 func (ln *laneState) header() *wire.LaneState {
-	return &wire.LaneState{Lane: *ln.state, Chain: *ln.chain.state, Prices: ln.chain.queue.Prices(), Arbitrates: true}
+	m := &wire.LaneState{Lane: *ln.state, Chain: *ln.chain.state, Prices: ln.chain.queue.Prices(), Arbitrates: true}
+	if !ln.secret.IsZero() {
+		m.MarkSecret = new(*ln.secret)
+	}
+	return m
 }
 
 // journal admits a signer's write. What it refuses never reaches the log or anyone else.

@@ -12,11 +12,18 @@ import (
 )
 
 func (l *Leader) versions() wire.Versions {
-	versions := wire.Versions{Cluster: l.ledger.Version()}
+	versions := wire.Versions{Cluster: l.ledger.Version(), MarkSecret: l.ledger.MarkSecret().Fingerprint()}
 	for _, r := range l.reports {
 		versions.Nodes = append(versions.Nodes, wire.NodeVersion{Name: r.Name, Role: string(r.Role), Newest: r.Version})
 	}
 	return versions
+}
+
+// found starts a blank shard at the newest version. That takes the secret of the marks, and without it the shard waits for an upgrade to bring one.
+func (l *Leader) found() {
+	if l.ledger.Blank() && l.cfg.MarkSecret != nil {
+		l.propose(ledger.Op{Raise: ledger.Format, MarkSecret: l.cfg.MarkSecret}, func(ledger.Outcome) {})
+	}
 }
 
 // freshReportWait is how long an upgrade waits to hear from a node.
@@ -41,15 +48,19 @@ func (l *Leader) reviewUpgrades() {
 		var op ledger.Op
 		to := u.request.Upgrade.To
 		obstacles := l.cannotFollow(to, u.at)
+		if asked := u.request.Upgrade; !asked.DryRun && (asked.MarkSecret == nil || asked.MarkSecret.IsZero()) {
+			obstacles = append(obstacles, "the request lacks the secret of the marks")
+		}
 		switch {
 		case to <= l.ledger.Version():
 			obstacles = nil
 		case len(obstacles) > 0 && l.now.Monotonic-u.at < freshReportWait:
 			return false
 		case len(obstacles) == 0 && !u.request.Upgrade.DryRun:
-			op.Raise = to
+			op.Raise, op.MarkSecret = to, u.request.Upgrade.MarkSecret
 		}
 		l.propose(op, func(ledger.Outcome) {
+			l.tellOfSecret()
 			if len(obstacles) > 0 && to > l.ledger.Version() {
 				u.session.reply(u.request, &wire.Reply{Problem: wire.Denied, Detail: strings.Join(obstacles, "; ")})
 			} else {
@@ -80,4 +91,13 @@ func (l *Leader) cannotFollow(version uint8, since time.Duration) (obstacles []s
 		}
 	}
 	return obstacles
+}
+
+// tellOfSecret has every holder hear of the secret, without which it can sign nothing more.
+func (l *Leader) tellOfSecret() {
+	for _, c := range l.chains {
+		for _, ln := range c.lanes {
+			l.touch(ln)
+		}
+	}
 }

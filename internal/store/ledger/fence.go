@@ -140,7 +140,7 @@ func (l *Ledger) fill(ln *lane, signed *wire.Signed, checked order.BlockRef) err
 		return ErrOrder
 	case !vacant && (tx.Nonce != ln.Next || !ln.nextFree()):
 		return ErrNonce
-	case !signs(ln.ID, signed, spec.Call):
+	case !signs(l.MarkSecret(), ln.ID, signed, order.Name{}, spec.Call):
 		return ErrCall
 	}
 	for try := 0; spec.Key == "" || !l.owns(spec.Key) || l.Order(spec.Key) != nil; try++ {
@@ -148,7 +148,7 @@ func (l *Ledger) fill(ln *lane, signed *wire.Signed, checked order.BlockRef) err
 	}
 	o := l.create(&order.Order{
 		Spec: spec, State: order.Sent, Signer: ln.ID.Signer, Nonce: tx.Nonce, Failure: why, Indexed: l.version >= 5 && why != fenceNoop,
-		Attempts: []order.Attempt{{Kind: order.Noop, Fees: tx.Fees, Hash: signed.Hash, Signature: signed.Signature, Epoch: ln.Epoch, Checked: checked, At: l.now}},
+		Attempts: []order.Attempt{{Kind: order.Noop, Fees: tx.Fees, Hash: signed.Hash, Signature: signed.Signature, Epoch: ln.Epoch, Checked: checked, At: l.now, Mark: tx.Mark}},
 	})
 	if vacant {
 		ln.ids[tx.Nonce-ln.Base] = o.ID

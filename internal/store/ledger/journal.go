@@ -61,7 +61,7 @@ func (l *Ledger) journal(write *wire.Journal, proven []*order.Order) (int, error
 		if err := l.admit(c, ln, o, signed, write.Checked); err != nil {
 			return i, err
 		}
-		if known := proven != nil && proven[i] == o; !known && !signs(ln.ID, signed, o.Call().Extended(signed.Tx.Appended)) {
+		if !l.signsFor(o, ln.ID, signed, proven != nil && proven[i] == o) {
 			return i, ErrCall
 		}
 		if !l.legally(func() { l.record(ln, o, signed, write.Checked) }) {
@@ -140,7 +140,7 @@ func (l *Ledger) admitCall(c *chain, ln *lane, o *order.Order, tx *wire.Unsigned
 
 func (l *Ledger) record(ln *lane, o *order.Order, signed *wire.Signed, checked order.BlockRef) {
 	tx := &signed.Tx
-	attempt := order.Attempt{Kind: tx.Kind, Fees: tx.Fees, Hash: signed.Hash, Signature: signed.Signature, Epoch: ln.Epoch, Checked: checked, At: l.now}
+	attempt := order.Attempt{Kind: tx.Kind, Fees: tx.Fees, Hash: signed.Hash, Signature: signed.Signature, Epoch: ln.Epoch, Checked: checked, At: l.now, Mark: tx.Mark}
 	if l.version >= 4 {
 		attempt.Agreed = tx.Agreed
 	}

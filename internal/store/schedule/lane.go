@@ -69,7 +69,7 @@ type slotGas struct {
 func (c *Chain) AddLane(state *order.Lane, unmined []*order.Order, open func() bool) *Lane {
 	ln := &Lane{state: state, chain: c, open: open, workedAt: c.pricedAt, unfed: map[order.Feed]time.Duration{}, tied: ledger.NewTree((*Ticket).servedSooner)}
 	for _, o := range unmined {
-		ln.signed(o, float64(o.Attempts[0].Fees.Gas), c.pricedAt)
+		ln.signed(o, float64(o.Attempts[0].Fees.Limit()), c.pricedAt)
 	}
 	c.lanes, c.byKey[state.ID.Signer] = append(c.lanes, ln), ln
 	return ln
