@@ -9903,8 +9903,8 @@ func (z *Replace) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Replaced) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Call.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Call")
@@ -9916,6 +9916,11 @@ func (z *Replaced) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBytes(o, (z.Signature)[:])
+	o, err = z.Mark.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Mark")
+		return
+	}
 	return
 }
 
@@ -9952,6 +9957,14 @@ func (z *Replaced) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Mark.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Mark")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -9966,7 +9979,7 @@ func (z *Replaced) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Replaced) Msgsize() (s int) {
-	s = 1 + z.Call.Msgsize() + z.Fees.Msgsize() + msgp.ArrayHeaderSize + (65 * (msgp.ByteSize))
+	s = 1 + z.Call.Msgsize() + z.Fees.Msgsize() + msgp.ArrayHeaderSize + (65 * (msgp.ByteSize)) + z.Mark.Msgsize()
 	return
 }
 
@@ -13256,14 +13269,10 @@ func (z *Unsigned) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Agreed")
 		return
 	}
-	if z.Mark == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Mark.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Mark")
-			return
-		}
+	o, err = z.Mark.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Mark")
+		return
 	}
 	return
 }
@@ -13411,21 +13420,10 @@ func (z *Unsigned) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		if msgp.IsNil(bts) {
-			bts, err = msgp.ReadNilBytes(bts)
-			if err != nil {
-				return
-			}
-			z.Mark = nil
-		} else {
-			if z.Mark == nil {
-				z.Mark = new(order.Mark)
-			}
-			bts, err = z.Mark.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Mark")
-				return
-			}
+		bts, err = z.Mark.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Mark")
+			return
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -13455,12 +13453,7 @@ func (z *Unsigned) Msgsize() (s int) {
 	} else {
 		s += z.Replaces.Msgsize()
 	}
-	s += msgp.BytesPrefixSize + len(z.Appended) + z.Agreed.Msgsize()
-	if z.Mark == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Mark.Msgsize()
-	}
+	s += msgp.BytesPrefixSize + len(z.Appended) + z.Agreed.Msgsize() + z.Mark.Msgsize()
 	return
 }
 
