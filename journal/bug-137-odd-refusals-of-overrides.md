@@ -1,5 +1,7 @@
 # Bug 137: some ways of refusing overrides hold every condition
 
+Version 6 replaced what this page describes by [one stated call](stated-calls.md).
+
 **Found by** an independent tester, a model. **Open,** and worse than version 4, which made no such calls. It comes from the fix of [bug 29](bug-29-base-fee-of-conditions.md), which stays, since a false trade is worse than a wait.
 
 **How it showed.** A gateway answered calls with overrides with HTTP 429, or with the result `0x`, and passed all others. Nothing with a condition was signed in the 11 s that were watched. Each was seen once.

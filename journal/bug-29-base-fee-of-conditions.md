@@ -1,5 +1,7 @@
 # Bug 29: conditions read a base fee of zero
 
+Version 6 replaced what this page describes by [one stated call](stated-calls.md).
+
 **Found by** an independent tester, a model. The manual knew only that honest nodes can differ on it. A first fix was undone, the second was broken four times, and the third replaced it with one rule.
 
 **How it showed.** A precondition and a trigger of "base fee under 0.01 gwei" both ran at 0.1 gwei.

@@ -1,5 +1,7 @@
 # Bug 34: orders confirmed with no trade, on a gas limit that was too low (partly open)
 
+Version 6 replaced what this page describes by [one stated call](stated-calls.md).
+
 **Found by** two independent testers, both models. The case of endpoints without `eth_simulateV1` was already in [the journal](gas-limits.md).
 
 **How it showed.** A contract skips its work, and succeeds, when gas is short. Its orders were `confirmed` with no trade in four cases.

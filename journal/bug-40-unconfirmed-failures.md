@@ -1,5 +1,7 @@
 # Bug 40: a failed check was never confirmed, so its order stayed live
 
+Version 6 replaced what this page describes by [one stated call](stated-calls.md).
+
 **Found by** independent testers, which were models.
 
 | Case | Cause | Now |

@@ -350,6 +350,7 @@ func TestDoctorNamesWhatAnEndpointLacksAndSendsNothing(t *testing.T) {
 	}
 	doctor(simchain.EndpointFaults{Dialect: simchain.DialectFewMethods, BatchLimit: 10}, true,
 		"endpoint 0 ok receipts", "endpoint 1 warn receipts", "endpoint 1 warn eth_simulateV1", "endpoint 1 warn new heads", "all ok agreement", "all warn spare", "At most")
+	doctor(simchain.EndpointFaults{Dialect: simchain.DialectNoOverrides}, false, "endpoint 0 ok overrides", "endpoint 0 ok reverts", "endpoint 1 FAIL overrides")
 	doctor(simchain.EndpointFaults{Lie: simchain.LieZero}, false, "endpoint 0 ok state", "endpoint 1 FAIL state")
 	if sends := must.Get(c.control().Status(c.ctx())).Calls["eth_sendRawTransaction"]; sends > 0 {
 		t.Errorf("%d transactions were sent", sends)

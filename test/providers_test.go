@@ -99,9 +99,6 @@ func providerFaults() map[string]fault {
 			return ""
 		}},
 		"has few methods": {both: true, call: func(c *rpcCall) string {
-			if c.Method == "eth_call" && len(c.Params) > 2 {
-				return refusal("-32602", "too many arguments, want at most 2")
-			}
 			return answering(refusal("-32601", "no such method"), "eth_getBlockReceipts", "eth_simulateV1", "eth_maxPriorityFeePerGas")(c)
 		}},
 	}

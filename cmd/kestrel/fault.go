@@ -142,7 +142,7 @@ type faultEndpointCmd struct {
 	SwallowSends   bool             `help:"Acknowledge every send, and forget it."`
 	FinalStuck     bool             `help:"Keep 'finalized' where it is."`
 	SuggestedTip   uint64           `placeholder:"WEI" help:"Suggest this tip."`
-	Dialect        simchain.Dialect `placeholder:"HOW" help:"Differ as some honest nodes do: words, socket-ahead, no-pending, few-methods, no-price, base-fee or legacy."`
+	Dialect        simchain.Dialect `placeholder:"HOW" help:"Differ as some honest nodes do: words, socket-ahead, no-pending, few-methods, no-overrides, no-price, base-fee or legacy."`
 	Lag            uint64           `placeholder:"BLOCKS" help:"Hide the latest blocks."`
 	NullReceipts   float64          `placeholder:"CHANCE" help:"From 0 to 1: a receipt comes back null."`
 	PartialBatches float64          `placeholder:"CHANCE" help:"A batch is answered in part."`

@@ -9,12 +9,9 @@ type Series struct {
 	Start uint64
 	// BlockGas is the most that a block holds.
 	BlockGas uint64
-	// Estimated means that its one call is estimated, with that block's number and time, for nodes that lack eth_simulateV1.
-	// The run's gas is then that estimate, which is the same for two limits only if the call does the same with both.
-	Estimated bool
 	// Ample means that its calls must have at least their gas, where others must have at most that.
 	Ample bool
-	// Capped means that no run may have more gas than a transaction can, even to pay for what is only added to measure it.
+	// Capped means that no run may have more gas than a transaction can, so nothing is added to measure it.
 	Capped bool
 }
 

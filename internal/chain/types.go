@@ -110,8 +110,8 @@ type Query struct {
 	Gas uint64
 	// Price, unless zero, is the wei that a simulation offers for a gas. An endpoint that gives no verdict is asked again without it.
 	Price uint64
-	// Fees is what a condition sees of them. Only the reader of conditions sets it.
-	Fees Fees
+	// Code, unless nil, is put at the address that a condition calls, by a state override.
+	Code []byte
 	// Decisive means that this read of accounts is compared, with an endpoint that is prompt. Calls always are.
 	Decisive bool
 	// FirstWord is where the part of a Call's result begins that its answer keeps, which is at most WindowWords long.
@@ -125,19 +125,7 @@ type Query struct {
 	Accounts []common.Address
 	// Append names bytes that are to follow Call.Data, or what a Fetch asks for. Only Complete acts on it.
 	Append *order.Feed
-	// Appended is how many bytes of Call.Data came so.
-	Appended int
 }
-
-// Fees is what a call sees of the gas price and the base fee.
-type Fees uint8
-
-// A Free call names no price, and some nodes then show it no base fee. The others have a price, and a sender who is given the funds.
-const (
-	Free Fees = iota
-	Paid
-	PaidWithoutBaseFee
-)
 
 // WindowWords is how many 32-byte words of a call's result are kept.
 const WindowWords = 64
@@ -168,7 +156,15 @@ const (
 	Fingerprint
 	// Fetch is the bytes of Append. It answers in Data, and no node is asked.
 	Fetch
+	// Codeless answers in Number: 1 if Call.To has no code, and otherwise 0.
+	Codeless
 )
+
+// NoCodeAt says what follows from a contract's having no code.
+func NoCodeAt(contract common.Address) string {
+	return "there is no code at " + contract.Hex() + ", so a call with data would do nothing, and orders for it wait. " +
+		"Deploy the contract or correct the address. If it is meant to have no code, set no_code = true in its allow entry"
+}
 
 // Answer is a Query's result.
 type Answer struct {

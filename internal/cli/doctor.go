@@ -39,7 +39,7 @@ func (c *doctorCmd) Run(ctx context.Context) error {
 				return fmt.Errorf("chain %d, endpoint %d: %w", chain.ID, i, err)
 			}
 		}
-		survey := ethrpc.Try(ctx, chain.Profile, urls)
+		survey := ethrpc.Try(ctx, chain.Profile, urls, chain.Policy.Contracts())
 		_, _ = fmt.Fprintf(out, "Chain %d\n", chain.ID)
 		for _, place := range slices.Sorted(maps.Keys(survey.Endpoints)) {
 			show(fmt.Sprint("endpoint ", place), survey.Endpoints[place])

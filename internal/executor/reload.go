@@ -11,7 +11,6 @@ import (
 func (e *executor) reconfigure(cluster *config.Cluster) {
 	for id, link := range e.chains {
 		link.Reconfigure(link.config.Profile, cluster.Chain(id).RPC)
-		link.PayWith(cluster.Addresses())
 	}
 	e.mu.RLock()
 	defer e.mu.RUnlock()

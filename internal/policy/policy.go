@@ -48,6 +48,10 @@ type Allow struct {
 	// Selectors are the permitted functions. If there are none, any data is permitted.
 	Selectors [][4]byte
 	MaxValue  uint256.Int
+	// GasLimit, unless zero, is that of the calls whose orders give none.
+	GasLimit uint64
+	// NoCode means that the address is meant to have no code, though calls to it have data.
+	NoCode bool
 }
 
 // Call returns the *Violation that forbids a call, or nil. Of several entries for one address any

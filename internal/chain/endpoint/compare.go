@@ -50,8 +50,6 @@ func countAnswers(p panel, quorum int, q *chain.Query, votes []vote[*chain.Answe
 	answer := *winner
 	answer.Agreed, answer.Alone, answer.Lowest = outcome.agreed(), outcome != seconded, answer.Number
 	answer.Short = quorum > 1 && !answer.Agreed
-	valueless := slices.DeleteFunc(limited, func(v vote[*chain.Answer]) bool { return !v.value.Valueless || v.by.wrong() })
-	answer.Valueless = answer.Status == chain.Unknown && len(valueless) >= max(quorum, 1)
 	for _, v := range full {
 		if v.by.wrong() {
 			continue
@@ -80,9 +78,6 @@ func takeWorse(q *chain.Query, a, other *chain.Answer) {
 		}
 	}
 }
-
-// Alike reports whether two answers to a query give the same verdict.
-func Alike(q *chain.Query, a, b *chain.Answer) bool { return compareAnswers(q, a, b) == same }
 
 // compareAnswers looks only at what a verdict rests on. Clients word reverts differently.
 func compareAnswers(q *chain.Query, a, b *chain.Answer) relation {

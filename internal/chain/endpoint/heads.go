@@ -110,14 +110,6 @@ func (s *Set) Headers(from uint64, last order.BlockRef) (headers []chain.Head) {
 	return headers
 }
 
-// HeaderOf returns a block's header if its hash proves it, and otherwise the last that e reported.
-func (s *Set) HeaderOf(e *Endpoint, block order.BlockRef) chain.Head {
-	if proved := s.Headers(block.Number, block); proved != nil {
-		return proved[0]
-	}
-	return e.last.Head
-}
-
 // Shown returns the Headers from a number up to the head that e last reported.
 func (s *Set) Shown(e *Endpoint, from uint64) []chain.Head { return s.Headers(from, e.last.BlockRef) }
 

@@ -2,8 +2,11 @@ package endpoint
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
+
+	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
 )
@@ -21,8 +24,8 @@ type lacks struct {
 	unreadSince, unreadAt time.Time
 	// capped is for how long reads have lacked a quorum because they met a limit of its own.
 	capped silence
-	// feeUnread is for how long some condition has had no value from it, for want of a call that sees the base fee.
-	feeUnread gap
+	// overrides is for how long it has answered no request that holds a condition.
+	overrides silence
 }
 
 func (l *lacks) lacksReceipts() bool {
@@ -75,7 +78,7 @@ const (
 	largeShare = 8
 )
 
-// noteRuns takes the answers to a reading. Estimated runs are the last means of choosing a gas limit, so a call that gets none has all the gas there is.
+// noteRuns takes the answers to a reading. A call that gets no runs has all the gas there is.
 func (s *Set) noteRuns(queries []chain.Query, answers []chain.Answer, now time.Time) {
 	for i := range queries {
 		series, a := queries[i].Series, &answers[i]
@@ -86,20 +89,17 @@ func (s *Set) noteRuns(queries []chain.Query, answers []chain.Answer, now time.T
 			s.flooredUntil = now.Add(unsizedLasts)
 		case a.Status == chain.Answered && !lone:
 			s.unsizedUntil = time.Time{}
-		case series.Estimated && series.Calls[0].Gas > series.BlockGas/largeShare && (a.Limit != 0 || lone && s.quorum() > 1):
+		case series.Calls[0].Gas > series.BlockGas/largeShare && (a.Limit != 0 || lone && s.quorum() > 1):
 			s.unsizedUntil = now.Add(unsizedLasts)
 		}
 	}
 }
 
-// BaseFeeUnread is the Detail of a condition's answer that an endpoint would not show the base fee.
-const BaseFeeUnread = "it may depend on the base fee or the gas price, and no call that an RPC endpoint serves shows its value at the block's base fee"
+// BaseFeeUnread is the Detail of a condition's answer from an endpoint that does not obey state overrides.
+const BaseFeeUnread = "the RPC endpoint refuses or ignores state overrides in eth_call"
 
 // unreadPatience is how long something that orders wait for may go unread before that is shown.
 const unreadPatience = 3 * time.Second
-
-// feeUnreadLasts outlasts the time between two checks of an order whose condition has no value.
-const feeUnreadLasts = 15 * time.Second
 
 // gap is a run of reads that failed, from since, unless that is zero, to last.
 type gap struct{ since, last time.Time }
@@ -124,10 +124,38 @@ func (u *gap) shows(now time.Time) bool {
 	return !u.run(now).IsZero() && u.last.Sub(u.since) >= unreadPatience
 }
 
-// NoteBaseFeeUnread takes a condition to which the endpoint could not show the base fee.
-func (e *Endpoint) NoteBaseFeeUnread(now time.Time) {
-	e.feeUnread.note(now.Sub(e.feeUnread.last) >= feeUnreadLasts, now) // That ends an old run.
-	e.feeUnread.note(false, now)
+// NoteOverrides takes the end of a request that tested state overrides. A refusal, a rate limit and silence all count against them.
+func (e *Endpoint) NoteOverrides(obeyed bool, asked, now time.Time) {
+	if obeyed {
+		e.overrides.heard(now)
+	} else {
+		e.overrides.missed(asked, now)
+	}
+}
+
+func (l *lacks) lacksOverrides(now time.Time) bool {
+	return l.overrides.long() && now.Sub(l.overrides.until) < unsizedLasts
+}
+
+// noteCode takes the answers to a check.
+func (s *Set) noteCode(queries []chain.Query, answers []chain.Answer, now time.Time) {
+	for i := range queries {
+		switch q, a := &queries[i], &answers[i]; {
+		case q.Kind != chain.Codeless || a.Status != chain.Answered:
+		case a.Number.IsZero():
+			delete(s.codeless, q.Call.To)
+		case s.codeless == nil:
+			s.codeless = map[common.Address]time.Time{q.Call.To: now}
+		default:
+			s.codeless[q.Call.To] = now
+		}
+	}
+}
+
+// lackingCode returns the contracts that checks have lately found to have no code.
+func (s *Set) lackingCode(now time.Time) []common.Address {
+	maps.DeleteFunc(s.codeless, func(_ common.Address, seen time.Time) bool { return now.Sub(seen) >= unsizedLasts })
+	return slices.SortedFunc(maps.Keys(s.codeless), common.Address.Cmp)
 }
 
 // noteOracle takes the answers to a check. One that gave nothing at all is an outage, which is shown otherwise.

@@ -51,7 +51,7 @@ func TestCallsThatGetAllTheGasForWantOfRunsAreWarnedOf(t *testing.T) {
 	const block = 30_000_000
 	r := newRig(t, &node{trip: ms}, &node{trip: ms})
 	warnsAfter := func(gas uint64, answer chain.Answer) bool {
-		series := &chain.Series{Calls: []chain.Query{{Gas: gas}}, BlockGas: block, Estimated: true}
+		series := &chain.Series{Calls: []chain.Query{{Gas: gas}}, BlockGas: block}
 		reading := r.Read(Check, r.head.BlockRef, []chain.Query{{Kind: chain.Simulate, Series: series}}, maxAge, r.now)
 		for _, e := range r.all {
 			reading.Parts[0].Enter(&Try{Endpoint: e, Leads: true}, []int{0}, []chain.Answer{answer}, r.now)
@@ -87,15 +87,14 @@ func TestAFeeOracleThatIsRefusedIsWarnedOf(t *testing.T) {
 	}
 }
 
-func TestAnEndpointThatHidesTheBaseFeeIsNamed(t *testing.T) {
+func TestAnEndpointThatObeysNoOverridesIsNamed(t *testing.T) {
 	r := newRig(t, &node{trip: ms}, &node{trip: ms})
-	for _, shown := range []bool{false, true} {
-		for range feeUnreadLasts / time.Second {
-			if r.pass(time.Second); !shown {
-				r.all[1].NoteBaseFeeUnread(r.now)
-			}
+	for _, obeyed := range []bool{false, true} {
+		for range 12 {
+			r.pass(time.Second)
+			r.all[1].NoteOverrides(obeyed, r.now, r.now)
 		}
-		if r.warns("endpoint 1 cannot show the base fee") == shown {
+		if r.warns("endpoint 1 has obeyed no state override") == obeyed {
 			t.Errorf("the warnings are %v", r.Warnings(r.now))
 		}
 	}

@@ -80,7 +80,7 @@ func firstChecks(orders int) int {
 	for range orders {
 		item := &wire.Item{Spec: new(order.Spec), Gas: 100_000}
 		plan.Order(item.Spec, common.Address{1}, 0, nil)
-		sizing.Add(&plan, common.Address{1}, item, false)
+		sizing.Add(&plan, common.Address{1}, item)
 	}
 	return len(plan.Queries)
 }

@@ -295,6 +295,7 @@ func (r *Reading) Answers(answers []chain.Answer, now time.Time) {
 		first := r.Parts[0]
 		first.set.noteRuns(r.queries, calls, now)
 		first.set.noteOracle(r.queries, calls, now)
+		first.set.noteCode(r.queries, calls, now)
 		first.set.checks.end(len(calls), first.began, first.crowdedOut(calls, now), now)
 		if r.settles == nil {
 			r.noteCatchUp(calls)
@@ -367,7 +368,6 @@ func (r *Reading) conclude(answers []chain.Answer, now time.Time) {
 			for _, voice := range before.Voices {
 				answers[i].Voices = append(answers[i].Voices, chain.Voice{Source: ^voice.Source, Run: voice.Run})
 			}
-			answers[i].Valueless = before.Valueless && answers[i].Limit == chain.NoMethod
 			answers[i].Earlier, answers[i].Alone, answers[i].Short = &chain.Earlier{Block: second.block, Answer: before}, before.Alone, before.Short
 		}
 	}

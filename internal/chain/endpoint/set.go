@@ -29,6 +29,8 @@ type Set struct {
 	unsizedUntil, flooredUntil time.Time
 	// oracle is for how long the fee oracle has gone unread.
 	oracle gap
+	// codeless has when each contract was last found to have no code.
+	codeless map[common.Address]time.Time
 	// bulkAt is when BulkTurn last gave one.
 	bulkAt time.Time
 	// accountsSampled is when a spot check of accounts last began.

@@ -30,9 +30,9 @@ func (s *Set) Warnings(now time.Time) (all []wire.Warning) {
 		} else if trouble != "" && len(s.all) > 1 {
 			warn(wire.Degraded, "RPC endpoint %d %s%s", e.Place, trouble, s.without(e, now))
 		}
-		if e.feeUnread.shows(now) && now.Sub(e.feeUnread.last) < feeUnreadLasts {
-			warn(wire.Degraded, "RPC endpoint %d cannot show the base fee to some conditions that may depend on it, so their orders may wait. "+
-				"Use endpoints that serve eth_call with overrides, and views that do not depend on the gas price", e.Place)
+		if e.lacksOverrides(now) && e.reachable {
+			warn(wire.Degraded, "RPC endpoint %d has obeyed no state override in eth_call for %s, so it gives no trigger or precondition a value. "+
+				"Replace it with one that serves overrides", e.Place, chain.SilenceLimit)
 		}
 		if e.capped.long() {
 			warn(wire.EndpointsTooFew, "RPC endpoint %d runs out of gas on calls that another endpoint runs. That leaves one opinion on them, so their orders wait. "+
@@ -44,12 +44,15 @@ func (s *Set) Warnings(now time.Time) (all []wire.Warning) {
 			"Mend that endpoint, or add another to rpc", s.lacking(subject, now))
 	}
 	if now.Before(s.unsizedUntil) {
-		warn(wire.Degraded, "too few RPC endpoints serve eth_simulateV1, or estimates that can stand in for it. So an order without gas_limit is given all of max_gas, "+
-			"and may wait for a block with that much room. Give gas_limit, lower max_gas, or add endpoints that serve the method")
+		warn(wire.Degraded, "too few RPC endpoints serve eth_simulateV1. So an order without gas_limit is given all of max_gas, "+
+			"and may wait for a block with that much room. Give gas_limit in the order or its allow entry, lower max_gas, or add endpoints that serve the method")
 	}
 	if now.Before(s.flooredUntil) {
 		warn(wire.Degraded, "some calls carry so much data that no simulation shows what gas they need. So an order for one is given all of max_gas, "+
 			"and may wait for a block with that much room. Give those orders gas_limit, or lower max_gas")
+	}
+	for _, contract := range s.lackingCode(now) {
+		warn(wire.Degraded, "%s", chain.NoCodeAt(contract))
 	}
 	if s.oracle.shows(now) {
 		warn(wire.Degraded, "too few RPC endpoints answer calls of the chain's fee oracle, so orders with max_fee wait. "+

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -28,6 +29,8 @@ type Gas struct {
 	Most uint64
 	// SlotPrice is what the chain charges for filling an empty storage slot, or zero if that is not known.
 	SlotPrice uint64
+	// CallPrice is the least that a transaction without value costs, or zero for params.TxGas.
+	CallPrice uint64
 }
 
 func (g Gas) ample() uint64 { return min(g.Most, g.Head.GasLimit) }
@@ -54,9 +57,9 @@ func (g Gas) Margin(need uint64, data []byte) uint64 {
 // Trial is what is known of one call's gas.
 type Trial struct {
 	// Data is the whole of the call's, with what is appended.
-	Data      []byte
-	Estimate  uint64
-	HasMaxFee bool
+	Data                []byte
+	Estimate            uint64
+	HasMaxFee, HasValue bool
 	// Tried is a limit that the call was simulated with, or zero. Own means that it was chosen for this
 	// very order, and not for the last one that called the same function.
 	Tried uint64
@@ -66,28 +69,23 @@ type Trial struct {
 	Ample, Limited *chain.Run
 	// Lone means that only one of several endpoints made them.
 	Lone bool
-	// Estimated means that estimates stood in for them.
-	Estimated bool
 	// Unanswered, unless nil, is the answer that should have held a run.
 	Unanswered *chain.Answer
 }
 
-// NeedsEstimates reports whether a trial's simulations cannot show a limit, for want of endpoints that make them.
-func (g Gas) NeedsEstimates(t Trial) bool {
-	return t.Estimate != params.TxGas && t.Unanswered == nil && (t.Ample == nil || t.Lone && t.Ample.Succeeded && !g.usedAll(t))
-}
-
-// Untried returns a trial whose Limit is one to try with estimates.
-func (t Trial) Untried() Trial {
-	return Trial{Data: t.Data, Estimate: t.Estimate, HasMaxFee: t.HasMaxFee, Ample: &chain.Run{Succeeded: true}}
+// RunsNoCode reports whether a call's estimate is the price of a bare transaction. No gas can change what that does.
+func (g Gas) RunsNoCode(t Trial) bool {
+	bare := cmp.Or(g.CallPrice, params.TxGas)
+	if t.HasValue {
+		bare = params.TxGas
+	}
+	return len(t.Data) == 0 && t.Estimate == bare
 }
 
 // Obstacle returns why no limit can be chosen for a call now, or nothing.
 func (g Gas) Obstacle(t Trial) string {
 	switch {
-	case t.Estimate == params.TxGas:
-	case t.Unanswered != nil && t.Estimated:
-		return "its gas limit could not be tried with eth_estimateGas: " + t.Unanswered.Detail
+	case g.RunsNoCode(t):
 	case t.Unanswered != nil:
 		return "its gas limit could not be tried with eth_simulateV1: " + t.Unanswered.Detail
 	case g.usedAll(t) && t.Limited != nil && t.Tried < g.ample() && *t.Limited == chain.Run{Succeeded: true, GasUsed: t.Tried}:
@@ -105,8 +103,8 @@ func (g Gas) usedAll(t Trial) bool {
 func (g Gas) Limit(t Trial) (limit uint64, sign bool) {
 	least := g.Margin(t.Estimate, t.Data)
 	switch {
-	case t.Estimate == params.TxGas: // It runs no code.
-		return least, true
+	case g.RunsNoCode(t):
+		return t.Estimate, true
 	case t.Ample == nil || !t.Ample.Succeeded:
 		return max(g.ample(), t.Estimate), true
 	case g.usedAll(t) && least < g.ample() && (t.Tried == 0 || t.Tried == g.ample() && !t.Own): // The chain may charge for it all.
@@ -144,11 +142,11 @@ type Sizing struct {
 // Pair is the indexes of the answers for a call's two runs. limited is -1 if there is no limit to try.
 type Pair struct{ ample, limited int }
 
-// Add runs an item's call with all the gas there is, and with the limit tried, in a coming block, as simulations or else as estimates.
-func (s *Sizing) Add(p *Plan, from common.Address, item *wire.Item, estimated bool) *Pair {
+// Add runs an item's call with all the gas there is, and with the limit tried, in a coming block.
+func (s *Sizing) Add(p *Plan, from common.Address, item *wire.Item) *Pair {
 	run := func(gas uint64, ample bool) int {
 		call := chain.Query{From: from, Call: item.Spec.Call, Append: item.Spec.Append, Gas: gas}
-		series := chain.Series{Calls: []chain.Query{call}, Start: s.Start, BlockGas: s.Head.GasLimit, Estimated: estimated, Ample: ample}
+		series := chain.Series{Calls: []chain.Query{call}, Start: s.Start, BlockGas: s.Head.GasLimit, Ample: ample}
 		return p.Add(chain.Query{Kind: chain.Simulate, Series: &series})
 	}
 	at := &Pair{ample: run(s.ample(), true), limited: -1}

@@ -64,7 +64,7 @@ func TestNoLimitIsChosenUntilTheRunsShowOne(t *testing.T) {
 		sizing, item := Sizing{Gas: Gas{Head: &chain.Head{GasLimit: ample}, Most: ample}}, &wire.Item{Spec: &order.Spec{}, Gas: guess}
 		check := plan.Order(item.Spec, common.Address{1}, 0, nil)
 		trial := Trial{Data: []byte{1}, Estimate: 80_000, Tried: guess}
-		sizing.Fill(&trial, sizing.Add(&plan, common.Address{1}, item, false), &check, []chain.Answer{{}, c.ample, c.limited})
+		sizing.Fill(&trial, sizing.Add(&plan, common.Address{1}, item), &check, []chain.Answer{{}, c.ample, c.limited})
 		if obstacle := sizing.Obstacle(trial); (obstacle != "") != c.waits {
 			t.Errorf("%s: the obstacle is %q", name, obstacle)
 		}
@@ -75,7 +75,7 @@ func TestEachCallIsSimulatedAlone(t *testing.T) {
 	var plan Plan
 	sizing := Sizing{Gas: Gas{Head: &chain.Head{GasLimit: 1_000_000}, Most: 1_000_000}}
 	for range 3 {
-		sizing.Add(&plan, common.Address{1}, &wire.Item{Spec: &order.Spec{}, Gas: 100_000}, false)
+		sizing.Add(&plan, common.Address{1}, &wire.Item{Spec: &order.Spec{}, Gas: 100_000})
 	}
 	for _, q := range plan.Queries {
 		if len(q.Series.Calls) != 1 {

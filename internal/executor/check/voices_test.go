@@ -32,7 +32,7 @@ func TestEachEndpointsTwoRunsAreHeldAgainstEachOther(t *testing.T) {
 		"the chain charges for all of it": {[]uint64{most, most}, []uint64{tried, tried}, "held"},
 	} {
 		sizing := Sizing{Gas: Gas{Head: &chain.Head{GasLimit: most}, Most: most}}
-		place := sizing.Add(new(Plan), common.Address{1}, &wire.Item{Spec: &order.Spec{}, Gas: tried}, false)
+		place := sizing.Add(new(Plan), common.Address{1}, &wire.Item{Spec: &order.Spec{}, Gas: tried})
 		trial := Trial{Estimate: 100_000, Tried: tried, Own: true}
 		sizing.Fill(&trial, place, &Check{}, []chain.Answer{answer(tc.ample), answer(tc.limited)})
 		got := "held"

@@ -2,8 +2,10 @@ package ethrpc
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/params"
@@ -15,7 +17,10 @@ import (
 
 var errFailedCanary = errors.New("an RPC endpoint answered a test wrongly")
 
-const keylessNonce = "it gave a nonce to an address that has no key"
+const (
+	keylessNonce = "it gave a nonce to an address that has no key"
+	wrongCall    = "it gave a wrong answer to an eth_call whose result is known"
+)
 
 // canary is a query whose answer is known on every chain, with no contract deployed.
 type canary uint8
@@ -30,10 +35,13 @@ const (
 	passingCanary
 	// nonceCanary reads the nonce of an address that has no key.
 	nonceCanary
+	// overridesCanary is a condition whose code and funds come from state overrides.
+	overridesCanary
 	canaryKinds
 )
 
 var (
+	// everyCanary is those that any endpoint must pass, whatever it is asked.
 	everyCanary = []canary{hashCanary, failingCanary, passingCanary, nonceCanary}
 
 	sha256Precompile = common.Address{19: 2}
@@ -50,7 +58,7 @@ func canaryFor(kind chain.QueryKind) (canary, bool) {
 		return failingCanary, true
 	case chain.Nonce:
 		return nonceCanary, true
-	case chain.Balance, chain.Tip, chain.Fingerprint:
+	case chain.Balance, chain.Tip, chain.Fingerprint, chain.Codeless:
 	}
 	return 0, false
 }
@@ -59,10 +67,11 @@ func canaryFor(kind chain.QueryKind) (canary, bool) {
 func (k canary) query(at order.BlockRef) *chain.Query {
 	hash := order.Call{To: sha256Precompile, Data: at.Hash[:]}
 	return &[]chain.Query{
-		hashCanary:    {Kind: chain.Call, Call: hash},
-		failingCanary: {Kind: chain.Estimate, From: keyless, Call: order.Call{Data: revertingCode}},
-		passingCanary: {Kind: chain.Estimate, From: keyless, Call: hash},
-		nonceCanary:   {Kind: chain.Nonce, From: keyless},
+		hashCanary:      {Kind: chain.Call, Call: hash},
+		failingCanary:   {Kind: chain.Estimate, From: keyless, Call: order.Call{Data: revertingCode}},
+		passingCanary:   {Kind: chain.Estimate, From: keyless, Call: hash},
+		nonceCanary:     {Kind: chain.Nonce, From: keyless},
+		overridesCanary: {Kind: chain.Call, Call: order.Call{To: keyless, Data: at.Hash[:]}, Words: 1, Code: fundedHasher},
 	}[k]
 }
 
@@ -74,13 +83,18 @@ func (k canary) judge(at order.BlockRef, result *fastjson.Value, refused *refusa
 	if k == passingCanary && refused != nil && refused.outOfGas() {
 		return "", nil // That is the node's own cap on gas, which is no lie.
 	}
+	if k == overridesCanary && refused != nil {
+		return "", cmp.Or(refused.limit(), fmt.Errorf("%w: %w", errNoOverrides, refused))
+	}
 	var a chain.Answer
 	if err := decodeAnswer(&a, k.query(at), result, refused); err != nil {
 		return "", err
 	}
 	switch digest := sha256.Sum256(at.Hash[:]); {
+	case k == overridesCanary:
+		return judgeOverrides(&a, at)
 	case k == hashCanary && !bytes.Equal(a.Data, digest[:]):
-		return "it gave a wrong answer to an eth_call whose result is known", nil
+		return wrongCall, nil
 	case k == failingCanary:
 		return "it estimated gas for a call that must fail", nil
 	case k == passingCanary && !a.Number.GtUint64(params.TxGas/2):

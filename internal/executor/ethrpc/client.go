@@ -12,7 +12,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
@@ -28,7 +27,6 @@ type Client struct {
 	log      *slog.Logger
 	registry prometheus.Registerer
 	onHead   func()
-	payers   atomic.Pointer[[]common.Address]
 	current  atomic.Pointer[currentHead]
 	board    atomic.Pointer[warning.Board]
 	// limited means that an endpoint has met a rate limit at some time. Until then Room takes no lock.

@@ -150,7 +150,6 @@ func newWitnessNode(t *testing.T, node realNode) *witnessNode {
 	}))
 	t.Cleanup(gateway.Close)
 	n.running = start(t, profileOf(node.chainID), gateway.URL)
-	n.PayWith([]common.Address{{7}, testSigner})
 	n.head = n.headAt(t, must.Get(n.direct.BlockNumber(t.Context()))).BlockRef
 	return n
 }

@@ -10,8 +10,8 @@ import (
 func (r *request) query(q *chain.Query, at order.BlockRef, estimateByNumber bool) {
 	switch q.Kind {
 	case chain.Call:
-		if q.Fees != chain.Free {
-			r.paid(q, at)
+		if isCondition(q) {
+			r.direct(&q.Call, q.Code, at)
 		} else {
 			r.method("eth_call").call(q).pin(at.Hash)
 		}
@@ -24,11 +24,9 @@ func (r *request) query(q *chain.Query, at order.BlockRef, estimateByNumber bool
 	case chain.Tip:
 		r.method("eth_maxPriorityFeePerGas")
 	case chain.Simulate:
-		if q.Series.Estimated {
-			r.estimatedRun(q.Series, at, estimateByNumber)
-		} else {
-			r.series(q.Series, at)
-		}
+		r.series(q.Series, at)
+	case chain.Codeless:
+		r.method("eth_getCode").hex(q.Call.To[:]).pin(at.Hash)
 	case chain.SlotPrice:
 		r.slotPrice(at)
 	case chain.Fingerprint:
@@ -50,8 +48,6 @@ func (r *request) block(at order.BlockRef, byNumber bool) {
 func decodeAnswer(a *chain.Answer, q *chain.Query, result *fastjson.Value, refused *refusal) error {
 	var d decoder
 	switch {
-	case refused != nil && isEstimatedRun(q) && (refused.reverted() || refused.outOfGas()):
-		*a = chain.Answer{Status: chain.Answered, Runs: []chain.Run{{}}}
 	case refused != nil:
 		*a = chain.Answer{Detail: refused.reason(), RevertData: refused.wholeData()}
 		if a.Status, a.Limit = refused.meaning(q); q.Kind == chain.Simulate && a.Limit == 0 && refused.limit() == nil {
@@ -68,6 +64,11 @@ func decodeAnswer(a *chain.Answer, q *chain.Query, result *fastjson.Value, refus
 	case q.Kind == chain.Fingerprint:
 		if *a = (chain.Answer{Status: chain.Answered, Data: d.bytes(result)}); len(a.Data) == 0 {
 			*a = chain.Answer{Limit: chain.NoMethod} // It has ignored the overrides.
+		}
+	case q.Kind == chain.Codeless:
+		*a = chain.Answer{Status: chain.Answered}
+		if len(d.digits(result)) == 0 {
+			a.Number.SetOne()
 		}
 	case q.Kind == chain.Simulate:
 		*a = chain.Answer{Status: chain.Answered, Runs: d.runs(result, q.Series)}

@@ -49,27 +49,17 @@ func (c *Client) inParts(ctx context.Context, purpose endpoint.Purpose, at order
 		}
 	}
 	answers := make([]chain.Answer, len(queries))
-	// next returns where the batch that begins at a place ends. Outside triggers, a condition takes two calls.
-	next := func(end int) int {
-		for room := max(c.profile().MaxBatch-int(canaryKinds), 1); end < len(queries) && room > 0; end++ {
-			if room--; purpose != endpoint.Watch && isCondition(&queries[end]) {
-				room--
-			}
-		}
-		return end
-	}
+	size := max(c.profile().MaxBatch-len(everyCanary), 1)
 	var parts errgroup.Group
 	parts.SetLimit(maxParallel)
-	first := next(0)
-	for end := first; end < len(queries); {
-		from, to := end, next(end)
+	for from := size; from < len(queries); from += size {
+		to := min(from+size, len(queries))
 		parts.Go(func() error {
 			read(queries[from:to], answers[from:to])
 			return nil
 		})
-		end = to
 	}
-	if first > 0 {
+	if first := min(size, len(queries)); first > 0 {
 		read(queries[:first], answers[:first])
 	}
 	_ = parts.Wait() // Failures are in the answers.
@@ -79,7 +69,7 @@ func (c *Client) inParts(ctx context.Context, purpose endpoint.Purpose, at order
 // carryOut runs a reading's parts, and puts an Unknown answer that has no detail down to their failure.
 func (c *Client) carryOut(ctx context.Context, reading *endpoint.Reading, watched bool, answers []chain.Answer) (sequel *endpoint.Reading) {
 	run := func(part *endpoint.Part) error {
-		a := asking{Client: c, request: &part.Request, patient: watched, prepare: func(try *endpoint.Try) attempt { return c.tryPart(part, try, watched) }}
+		a := asking{Client: c, request: &part.Request, patient: watched, prepare: func(try *endpoint.Try) attempt { return c.tryPart(part, try) }}
 		return a.run(ctx)
 	}
 	var others errgroup.Group
@@ -99,15 +89,14 @@ func (c *Client) carryOut(ctx context.Context, reading *endpoint.Reading, watche
 	return sequel
 }
 
-func (c *Client) tryPart(part *endpoint.Part, try *endpoint.Try, watched bool) attempt {
+func (c *Client) tryPart(part *endpoint.Part, try *endpoint.Try) attempt {
 	queries, indexes := part.Asks(try)
 	return func(ctx context.Context, e *remote) (func(time.Time), error) {
 		var canaries []canary
 		if try.Leads {
 			canaries = canariesFor(queries, part.Strict)
 		}
-		answers, err := c.queryAtAnyPrice(ctx, e, part.Block(), queries, canaries, watched)
-		c.unveil(ctx, e, part.Block(), queries, answers)
+		answers, err := c.queryAtAnyPrice(ctx, e, part.Block(), queries, canaries)
 		if errors.Is(err, errNoBlock) || !slices.ContainsFunc(answers, func(a chain.Answer) bool { return a.Status != chain.Unknown || a.Limit != 0 }) {
 			return nil, err
 		}
@@ -133,16 +122,13 @@ func (c *Client) query(ctx context.Context, e *remote, at order.BlockRef, querie
 		asked = append(asked, k.query(at))
 	}
 	asked = append(asked, queries...)
-	estimated := slices.IndexFunc(queries, isEstimatedRun)
-	if estimated >= 0 {
-		asked = append(asked, workProbes(queries[estimated].Series, at)...)
-	}
-	answers := make([]chain.Answer, len(asked)-len(canaries))
+	answers := make([]chain.Answer, len(queries))
 	byNumber := e.estimatesByNumber.Load()
 	var replied, hashRefused bool
-	var lack error
+	var lack, failedTest error
 	var passed [canaryKinds]bool
 	var evidence string
+	began := time.Now()
 	err := c.exchange(ctx, e, batch{
 		size:  len(asked),
 		most:  modestReply,
@@ -154,17 +140,17 @@ func (c *Client) query(ctx context.Context, e *remote, at order.BlockRef, querie
 				lack = fmt.Errorf("%w: %s", errNoBlock, refused.Error())
 			}
 			if i >= len(canaries) {
-				err := decodeAnswer(&answers[i-len(canaries)], asked[i], result, refused)
-				if i-len(canaries) >= len(queries) {
-					return nil // A chain may forbid the probes' creation code.
-				}
-				return err
+				return decodeAnswer(&answers[i-len(canaries)], asked[i], result, refused)
 			}
 			found, err := canaries[i].judge(at, result, refused)
 			evidence, passed[canaries[i]] = cmp.Or(evidence, found), err == nil
+			failedTest = cmp.Or(failedTest, err)
 			return err
 		},
 	})
+	if lack == nil && slices.Contains(canaries, overridesCanary) {
+		c.locked(func(now time.Time) { e.NoteOverrides(passed[overridesCanary], began, now) })
+	}
 	switch {
 	case lack != nil:
 		return make([]chain.Answer, len(queries)), lack
@@ -175,9 +161,9 @@ func (c *Client) query(ctx context.Context, e *remote, at order.BlockRef, querie
 		e.estimatesByNumber.Store(true)
 		return c.query(ctx, e, at, queries, canaries)
 	case !replied && forbidden(err) && slices.ContainsFunc(queries, isSimulation):
-		return c.queryWithout(ctx, e, at, queries, canaries, isSimulation)
-	case !replied && forbidden(err) && estimated >= 0:
-		return c.queryWithout(ctx, e, at, queries, canaries, isEstimatedRun)
+		return c.queryWithout(ctx, e, at, queries, canaries, isSimulation, "the endpoint refuses to run a call in a coming block")
+	case errors.Is(failedTest, errNoOverrides): // The conditions' own refusals may have come first.
+		return make([]chain.Answer, len(queries)), failedTest
 	case slices.ContainsFunc(canaries, func(k canary) bool { return !passed[k] }):
 		return make([]chain.Answer, len(queries)), err
 	case byNumber && slices.ContainsFunc(queries, isEstimate):
@@ -186,25 +172,26 @@ func (c *Client) query(ctx context.Context, e *remote, at order.BlockRef, querie
 			return make([]chain.Answer, len(queries)), err
 		}
 	}
-	if estimated >= 0 {
-		doubtEstimates(queries, answers, answers[len(queries):])
-	}
-	return answers[:len(queries)], err
+	return answers, err
 }
 
-func isEstimate(q *chain.Query) bool   { return q.Kind == chain.Estimate || isEstimatedRun(q) }
-func isSimulation(q *chain.Query) bool { return q.Kind == chain.Simulate && !q.Series.Estimated }
+func isEstimate(q *chain.Query) bool   { return q.Kind == chain.Estimate }
+func isSimulation(q *chain.Query) bool { return q.Kind == chain.Simulate }
 
-// queryWithout is for a gateway that refuses a whole request if it does not list one of its methods, or takes no overrides.
-func (c *Client) queryWithout(ctx context.Context, e *remote, at order.BlockRef, queries []*chain.Query, canaries []canary, isRun func(*chain.Query) bool) ([]chain.Answer, error) {
-	answers, err := c.query(ctx, e, at, slices.DeleteFunc(slices.Clone(queries), isRun), canaries)
-	var run chain.Answer
-	if responded(err) {
-		run.Limit, err = chain.NoMethod, &refusal{code: codeNoMethod, message: "the endpoint refuses to run a call in a coming block"}
+// queryWithout leaves out the queries that an endpoint does not serve, and for which a gateway may refuse a whole request.
+func (c *Client) queryWithout(ctx context.Context, e *remote, at order.BlockRef, queries []*chain.Query, canaries []canary, unserved func(*chain.Query) bool, why string) ([]chain.Answer, error) {
+	rest := slices.DeleteFunc(slices.Clone(queries), unserved)
+	if len(rest) == 0 && len(canaries) == 0 {
+		canaries = []canary{hashCanary} // Something must tell a lack from an outage.
+	}
+	answers, err := c.query(ctx, e, at, rest, canaries)
+	var lacking chain.Answer
+	if responded(err) && !errors.Is(err, errNoBlock) {
+		lacking, err = chain.Answer{Limit: chain.NoMethod, Detail: why}, &refusal{code: codeNoMethod, message: why}
 	}
 	for i, q := range queries {
-		if isRun(q) {
-			answers = slices.Insert(answers, i, run)
+		if unserved(q) {
+			answers = slices.Insert(answers, i, lacking)
 		}
 	}
 	return answers, err

@@ -146,8 +146,6 @@ func (r *refusal) meaning(q *chain.Query) (chain.Status, chain.Limit) {
 	switch runs := q.Kind == chain.Call || q.Kind == chain.Estimate; {
 	case r.code == codeNoMethod, q.Kind == chain.Simulate && r.says("method") && r.code != codeInternal && r.limit() == nil:
 		return chain.Unknown, chain.NoMethod
-	case isEstimatedRun(q) && r.code == codeInvalidParams: // It takes no overrides.
-		return chain.Unknown, chain.NoMethod
 	case runs && r.reverted(), q.Kind == chain.Estimate && r.allowance() >= cmp.Or(q.Gas, params.MaxTxGas):
 		return chain.Reverted, 0
 	case runs && r.outOfGas() && (q.From == common.Address{}):

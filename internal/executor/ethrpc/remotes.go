@@ -36,8 +36,6 @@ type remote struct {
 	unfinished atomic.Pointer[partialScan]
 	kept       keptScans
 	balances   keptBalances
-	fees       feeHints
-	paying     paying
 	failing    atomic.Pointer[failingBlock]
 	// addsUp means that the receipts of the last block that it listed added up to its gas.
 	addsUp atomic.Bool

@@ -6,16 +6,11 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
-	"slices"
 	"sync/atomic"
 	"testing"
 
-	"github.com/ethereum/go-ethereum/params"
-	"github.com/holiman/uint256"
-
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
-	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
 func TestNethermindsAndHardhatsRevertsAreRecognised(t *testing.T) {
@@ -86,37 +81,21 @@ func startVeiled(t *testing.T, troubled *atomic.Bool) *witnessNode {
 	return newWitnessNode(t, node)
 }
 
-func TestARevertThatIsCalledAnInternalErrorIsConfirmed(t *testing.T) {
-	var troubled atomic.Bool
-	n := startVeiled(t, &troubled)
-	estimate := func(contract int) chain.Query {
-		return chain.Query{Kind: chain.Estimate, From: testSigner, Call: order.Call{To: witness(contract)}}
+// Bug 40: nothing tells such a revert from a node's own trouble.
+func TestANodeThatCallsARevertAnInternalErrorFailsNoOrderAndIsNamed(t *testing.T) {
+	n := startVeiled(t, new(atomic.Bool))
+	if a := n.Confirm(t.Context(), n.head, []chain.Query{simulation(oracle, 100_000, 0)})[0]; a.Status != chain.Unknown {
+		t.Errorf("a revert gives %+v", a)
 	}
-	for _, q := range []chain.Query{estimate(oracle), simulation(oracle, 100_000, 0)} {
-		if a := n.Confirm(t.Context(), n.head, []chain.Query{q})[0]; a.Status != chain.Reverted || !a.Agreed {
-			t.Errorf("a query of kind %d gives %+v", q.Kind, a)
-		}
+	if n.tryRevert(t.Context(), n.remotes[0], n.head) == nil {
+		t.Error("the survey passes it")
 	}
-	troubled.Store(true)
-	for _, q := range []chain.Query{estimate(hungry), probeOf(oracle)} {
-		if a := n.Confirm(t.Context(), n.head, []chain.Query{q})[0]; a.Status != chain.Unknown {
-			t.Errorf("from a node in trouble, a sound query of kind %d gives %+v", q.Kind, a)
-		}
-	}
+	onEveryClient(t, func(t *testing.T, n *witnessNode) { must.Do(t, n.tryRevert(t.Context(), n.remotes[0], n.head)) })
 }
 
 func TestAnInternalErrorForEveryCallIsNoRevert(t *testing.T) {
 	c := startScripted(t, &script{reply: func(scriptedCall) string { return `"error":{"code":-32603,"message":"Internal error"}` }})
 	if a := c.Confirm(t.Context(), genesis, []chain.Query{{Kind: chain.Estimate, From: testSigner}})[0]; a.Status != chain.Unknown {
 		t.Errorf("%+v", a)
-	}
-}
-
-func TestARelayedCallThatUsesUpANodesLowCapHasNotFailed(t *testing.T) {
-	for gas, want := range map[uint64]bool{1_000_000: false, params.MaxTxGas: true} {
-		before, after := uint256.NewInt(gas).Bytes32(), uint256.NewInt(gas/64).Bytes32()
-		if got := relayFailed(slices.Concat(make([]byte, 32), before[:], after[:])); got != want {
-			t.Errorf("with %d gas: %v", gas, got)
-		}
 	}
 }

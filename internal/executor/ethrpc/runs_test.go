@@ -9,17 +9,13 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"regexp"
-	"strings"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/core/vm"
-	"github.com/ethereum/go-ethereum/core/vm/program"
 	"github.com/ethereum/go-ethereum/params"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/executor/check"
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -29,7 +25,7 @@ import (
 const gate = 1_600_000
 
 // limitFor checks an order until it may be signed, as a lane does, and returns its gas limit and all that it could have had.
-func (n *witnessNode) limitFor(t *testing.T, contract int, data []byte, estimated bool) (limit, all uint64) {
+func (n *witnessNode) limitFor(t *testing.T, contract int, data []byte) (limit, all uint64) {
 	head := n.headAt(t, n.head.Number)
 	item := &wire.Item{Spec: &order.Spec{Call: order.Call{To: witness(contract), Data: data}}}
 	sizing := check.Sizing{Gas: check.Gas{Head: &head, Most: 1 << 24}, Start: head.Time + 1}
@@ -39,9 +35,9 @@ func (n *witnessNode) limitFor(t *testing.T, contract int, data []byte, estimate
 	}
 	for range checks {
 		var plan check.Plan
-		checked, pair := plan.Order(item.Spec, testSigner, 0, nil), sizing.Add(&plan, testSigner, item, estimated)
+		checked, pair := plan.Order(item.Spec, testSigner, 0, nil), sizing.Add(&plan, testSigner, item)
 		answers := n.Read(t.Context(), n.head, plan.Queries)
-		trial := check.Trial{Data: data, Estimate: checked.Result(answers).Gas, Tried: item.Gas, Own: item.OwnGas, Estimated: estimated}
+		trial := check.Trial{Data: data, Estimate: checked.Result(answers).Gas, Tried: item.Gas, Own: item.OwnGas}
 		if sizing.Fill(&trial, pair, &checked, answers); trial.Unanswered != nil && trial.Unanswered.Limit != chain.NoMethod {
 			t.Fatalf("%+v", trial.Unanswered)
 		}
@@ -58,14 +54,11 @@ func (n *witnessNode) limitFor(t *testing.T, contract int, data []byte, estimate
 func TestAGasLimitIsSmallUnlessTheCallSkipsItsWorkWithThat(t *testing.T) {
 	onEveryClient(t, func(t *testing.T, n *witnessNode) {
 		for name, data := range map[string][]byte{"little data": {1, 2, 3, 4}, "data that is charged the floor": bytes.Repeat([]byte{1}, 1300)} {
-			for _, estimated := range []bool{false, true} {
-				blind := estimated && strings.HasSuffix(t.Name(), "anvil") // It looks for the least gas that does not revert.
-				if limit, all := n.limitFor(t, whoCalls, data, estimated); blind && limit != all || !blind && limit > gate {
-					t.Errorf("%s, estimated %v: a plain call gets %d gas", name, estimated, limit)
-				}
-				if limit, all := n.limitFor(t, gated, data, estimated); limit < gate || !blind && limit == all {
-					t.Errorf("%s, estimated %v: a call that works only with %d gas gets %d", name, estimated, gate, limit)
-				}
+			if limit, _ := n.limitFor(t, whoCalls, data); limit > gate {
+				t.Errorf("%s: a plain call gets %d gas", name, limit)
+			}
+			if limit, all := n.limitFor(t, gated, data); limit < gate || limit == all {
+				t.Errorf("%s: a call that works only with %d gas gets %d", name, gate, limit)
 			}
 		}
 	})
@@ -79,12 +72,12 @@ func gatedData(gas uint64, size int) []byte {
 func TestBallastTakesNoGasFromACallHoweverLarge(t *testing.T) {
 	onEveryClient(t, func(t *testing.T, n *witnessNode) {
 		for _, size := range []int{3000, 16_000} {
-			limit, all := n.limitFor(t, gatedAt, gatedData(1, size), false)
+			limit, all := n.limitFor(t, gatedAt, gatedData(1, size))
 			if limit > gate {
 				t.Errorf("with %d bytes, a plain call gets %d gas", size, limit)
 			}
 			need := all - 30_000 - 30_000 - 16*uint64(size) // It pays a base, any surcharge and for its data.
-			if limit, _ := n.limitFor(t, gatedAt, gatedData(need, size), false); limit != all {
+			if limit, _ := n.limitFor(t, gatedAt, gatedData(need, size)); limit != all {
 				t.Errorf("with %d bytes, a call that works only with nearly all of %d gas gets %d", size, all, limit)
 			}
 		}
@@ -109,10 +102,14 @@ func gethBehind(t *testing.T, pattern, with string) *witnessNode {
 func TestANodeThatRefusesRunsOverTheCapOnGasStillShowsALimit(t *testing.T) {
 	n := gethBehind(t, `"gas":"0x10(0[1-9a-f]|[1-9a-f].)[0-9a-f]{3}"`, `"gas":"0xffffffffff"`)
 	for range 2 {
-		if limit, _ := n.limitFor(t, gatedAt, gatedData(1, 3000), false); limit > gate {
-			t.Errorf("a plain call gets %d gas", limit)
+		if limit, all := n.limitFor(t, gated, []byte{1}); limit < gate || limit == all {
+			t.Errorf("a call that works only with %d gas gets %d", gate, limit)
 		}
-		if limit, all := n.limitFor(t, gatedAt, gatedData(16_000_000, 16_000), false); limit != all {
+		// Bug 34: ballast once took a 32nd of the gas from such a run.
+		if limit, all := n.limitFor(t, gatedAt, gatedData(params.MaxTxGas-100_000, 3000)); limit != all {
+			t.Errorf("a call that works only with the last of %d gas gets %d", all, limit)
+		}
+		if limit, all := n.limitFor(t, gatedAt, gatedData(16_000_000, 16_000)); limit != all {
 			t.Errorf("a large call that works only with nearly all of %d gas gets %d", all, limit)
 		}
 	}
@@ -131,7 +128,7 @@ func TestACapIsLearntThoughTheCheckEndsBeforeTheSecondAnswer(t *testing.T) {
 		return `"error":{"code":-32000,"message":"transaction gas limit too high"}`
 	}})
 	series := &chain.Series{Calls: []chain.Query{{Call: order.Call{Data: []byte{1}}, Gas: params.MaxTxGas}}, BlockGas: 60_000_000, Ample: true}
-	if _, err := c.queryAtAnyCap(ctx, c.remotes[0], genesis, []*chain.Query{{Kind: chain.Simulate, Series: series}}, nil, false); c.remotes[0].cappedUntil.Load() == nil {
+	if _, err := c.queryAtAnyCap(ctx, c.remotes[0], genesis, []*chain.Query{{Kind: chain.Simulate, Series: series}}, nil); c.remotes[0].cappedUntil.Load() == nil {
 		t.Errorf("the next check will be refused too (%v)", err)
 	}
 }
@@ -139,10 +136,8 @@ func TestACapIsLearntThoughTheCheckEndsBeforeTheSecondAnswer(t *testing.T) {
 func TestAGasLimitCoversWorkThatOnlyTheComingBlockHas(t *testing.T) {
 	onEveryClient(t, func(t *testing.T, n *witnessNode) {
 		done := common.BigToHash(new(big.Int).SetUint64(n.head.Number)).Bytes()
-		for _, estimated := range []bool{false, true} {
-			if limit, _ := n.limitFor(t, accruing, done, estimated); limit < 3_000_000 {
-				t.Errorf("estimated %v: it gets %d gas", estimated, limit)
-			}
+		if limit, _ := n.limitFor(t, accruing, done); limit < 3_000_000 {
+			t.Errorf("it gets %d gas", limit)
 		}
 	})
 }
@@ -154,31 +149,5 @@ func TestARunShowsNothingIfItsNodeIgnoresTheBallast(t *testing.T) {
 		if run := runOf(call, series, true, used); run.Floored != want {
 			t.Errorf("with %d gas used, the run is %+v", used, run)
 		}
-	}
-}
-
-func TestTheWorkProbeMatchesItsSource(t *testing.T) {
-	const enough = 13
-	const number, time = 0x0102030405060708, 0x1112131415161718
-	want := program.New().Push(100_000).Op(vm.GAS, vm.GT).Push(enough).Op(vm.JUMPI).Push(0).Op(vm.DUP1, vm.REVERT, vm.JUMPDEST).
-		Push(400_000).Op(vm.GAS, vm.GT, vm.NUMBER).Push(number).Op(vm.EQ, vm.AND, vm.TIMESTAMP).Push(time).Op(vm.EQ, vm.AND).
-		Push(0x1001).Op(vm.MUL, vm.MLOAD, vm.STOP).Bytes()
-	if !bytes.Equal(workProbe(number, time, 0x10), want) {
-		t.Errorf("it should be %x", want)
-	}
-}
-
-// The node's estimates show a call's work, but only in the block that it is asked about.
-func TestEstimatesThatIgnoreTheComingBlockLowerNoLimit(t *testing.T) {
-	if limit, all := gethBehind(t, `,\{\},\{"number":[^}]*\}`, "").limitFor(t, whoCalls, []byte{1}, true); limit != all {
-		t.Errorf("it gets %d gas", limit)
-	}
-}
-
-func TestOpenBug34AnEstimatedRunWithAllTheGasLeavesTheContractAllOfIt(t *testing.T) {
-	knownbug.Expect(t, 34)
-	call := &chain.Query{Call: order.Call{Data: make([]byte, 3000)}, Gas: params.MaxTxGas}
-	if b := ballastFor(call, &chain.Series{BlockGas: 60_000_000, Estimated: true}); b.gas-b.price() < call.Gas {
-		t.Errorf("it has %d gas less, so work that needs that would be skipped in both runs", call.Gas+b.price()-b.gas)
 	}
 }

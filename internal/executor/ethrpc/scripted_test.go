@@ -20,6 +20,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/gorilla/websocket"
 	"github.com/valyala/fastjson"
 
@@ -50,6 +51,8 @@ func (call scriptedCall) canary() string {
 	case json.Unmarshal(call.Params[0], &message) != nil:
 	case bytes.Equal(message.Data, revertingCode):
 		return `"error":{"code":3,"message":"execution reverted"}`
+	case message.To == keyless && len(message.Data) == common.HashLength:
+		return fmt.Sprintf(`"result":"%#x"`, crypto.Keccak256(message.Data))
 	case message.To == sha256Precompile && call.Method == "eth_call":
 		return fmt.Sprintf(`"result":"%#x"`, sha256.Sum256(message.Data))
 	case message.To == sha256Precompile:

@@ -1,6 +1,7 @@
 package ethrpc
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/valyala/fastjson"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
@@ -40,8 +42,8 @@ type Survey struct {
 	GasLimit uint64
 }
 
-// Try asks each endpoint the kinds of thing that an executor does, but sends no transaction.
-func Try(ctx context.Context, profile chain.Profile, urls []string) Survey {
+// Try asks each endpoint the kinds of thing that an executor does, but sends no transaction. contracts must have code.
+func Try(ctx context.Context, profile chain.Profile, urls []string, contracts []common.Address) Survey {
 	ctx, cancel := context.WithTimeout(ctx, 3*chain.SilenceLimit)
 	var running sync.WaitGroup
 	defer running.Wait()
@@ -74,6 +76,9 @@ func Try(ctx context.Context, profile chain.Profile, urls []string) Survey {
 		a := c.Confirm(limited, head.BlockRef, []chain.Query{*nonceCanary.query(head.BlockRef)})[0]
 		s.Together = []Finding{graded("agreement", a.Status == chain.Answered && !a.Alone, Prevents, "two give the same state", "no two give the same state")}
 	}
+	if current {
+		s.Together = append(s.Together, c.tryContracts(limited, head.BlockRef, contracts)...)
+	}
 	if len(remotes) == 2 {
 		s.Together = append(s.Together, Finding{Costs, "spare", noSpare(&profile)})
 	}
@@ -83,6 +88,30 @@ func Try(ctx context.Context, profile chain.Profile, urls []string) Survey {
 		}
 	})
 	return s
+}
+
+// tryContracts names each contract that the chain does not have.
+func (c *Client) tryContracts(ctx context.Context, at order.BlockRef, contracts []common.Address) (found []Finding) {
+	queries := make([]chain.Query, len(contracts))
+	for i, contract := range contracts {
+		queries[i] = chain.Query{Kind: chain.Codeless, Call: order.Call{To: contract}}
+	}
+	for i, a := range c.Confirm(ctx, at, queries) {
+		if a.Status == chain.Answered && !a.Number.IsZero() {
+			found = append(found, Finding{Costs, "contracts", chain.NoCodeAt(contracts[i])})
+		}
+	}
+	return found
+}
+
+// tryRevert returns an error unless the endpoint's words for a revert can be told from a trouble of its own.
+func (c *Client) tryRevert(ctx context.Context, e *remote, at order.BlockRef) error {
+	call := &chain.Query{Kind: chain.Call, Call: order.Call{To: keyless}, Words: 1, Code: revertingCode}
+	answers, err := c.query(ctx, e, at, []*chain.Query{call}, nil)
+	if answers[0].Status == chain.Reverted {
+		return nil
+	}
+	return cmp.Or(err, errors.New("a call that must revert did not"))
 }
 
 // noSpare says what it costs that a chain has only two endpoints.
@@ -114,6 +143,9 @@ func (c *Client) try(ctx context.Context, e *remote) (found []Finding) {
 	at, began := header.BlockRef, time.Now()
 	_, err = c.query(ctx, e, at, nil, everyCanary)
 	note("state", err, Prevents, fmt.Sprint("right answers in ", time.Since(began).Round(time.Millisecond)), "it cannot check orders")
+	_, err = c.query(ctx, e, at, nil, []canary{overridesCanary})
+	note("overrides", err, Prevents, "eth_call obeys state overrides", "it gives no trigger or precondition a value")
+	note("reverts", c.tryRevert(ctx, e, at), Prevents, "a revert is called one", "an order whose call reverts would wait, and not fail")
 
 	blocks, err := c.outlines(ctx, e, at.Number, 1)
 	if err == nil {
@@ -126,18 +158,11 @@ func (c *Client) try(ctx context.Context, e *remote) (found []Finding) {
 	}
 	call := chain.Query{Kind: chain.Call, From: keyless, Call: order.Call{To: sha256Precompile}, Gas: 100_000}
 	series := chain.Query{Kind: chain.Simulate, Series: &chain.Series{Calls: []chain.Query{call}, Start: c.profile().NextTime(header.Time)}}
-	run := func() error {
-		answers, err := c.query(ctx, e, at, []*chain.Query{&series}, nil)
-		if err == nil && answers[0].Status != chain.Answered {
-			return errors.New(answers[0].Detail)
-		}
-		return err
+	runs, err := c.query(ctx, e, at, []*chain.Query{&series}, nil)
+	if err == nil && runs[0].Status != chain.Answered {
+		err = errors.New(runs[0].Detail)
 	}
-	err = run()
-	note("eth_simulateV1", err, Costs, "gas limits are tried before they are signed", "estimates must stand in for it")
-	if series.Series.Estimated = true; err != nil {
-		note("estimates", run(), Costs, "they show how much work a call does in a coming block", "a call without gas_limit is given all of max_gas")
-	}
+	note("eth_simulateV1", err, Costs, "gas limits are tried before they are signed", "unless two endpoints serve it, a call without gas_limit is given all of max_gas")
 
 	most := c.profile().MaxBatch
 	err = c.exchange(ctx, e, batch{size: most, write: func(r *request, _ int) { r.method("eth_chainId") }, read: decoding(func(*decoder, int, *fastjson.Value) {})})

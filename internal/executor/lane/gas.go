@@ -27,14 +27,13 @@ type gasFacts struct {
 	// slotPrice is the gas for filling a storage slot, which is next read at slotPriceAt.
 	slotPrice   uint64
 	slotPriceAt time.Duration
-	// simulations try a limit, and estimates stand in for them.
-	simulations, estimates means
-	// fewSimulate means that too few endpoints made the last call's simulations, so estimates are asked for too.
-	fewSimulate bool
+	simulations simulations
+	// unsized means that too few endpoints made the last call's simulations, so it got all the gas.
+	unsized bool
 }
 
-// means is what is known of one way to try gas limits.
-type means struct {
+// simulations is what is known of the endpoints' eth_simulateV1.
+type simulations struct {
 	// at is when to ask again of endpoints that did not serve it.
 	at time.Duration
 	// served means that they have done so. They have failed to from firstMiss, unless that is zero, to lastMiss.
@@ -42,11 +41,8 @@ type means struct {
 	firstMiss, lastMiss time.Duration
 }
 
-// runs are those that were asked for one call. Either may be nil.
-type runs struct{ simulated, estimated *check.Pair }
-
 func (l *Lane) gas(head *chain.Head) check.Gas {
-	return check.Gas{Head: head, Most: l.cfg.Policy.MaxGas, SlotPrice: l.slotPrice}
+	return check.Gas{Head: head, Most: l.cfg.Policy.MaxGas, SlotPrice: l.slotPrice, CallPrice: l.cfg.Profile.GasPrices().Call}
 }
 
 // noteSlotPrice asks again soon after a failure, but not in every batch: a chain may forbid creating contracts.
@@ -56,33 +52,43 @@ func (g *gasFacts) noteSlotPrice(answer *chain.Answer, now time.Duration) {
 	}
 }
 
-// planRuns adds the reads that try a limit for an order without one.
-func (l *Lane) planRuns(plan *check.Plan, item *wire.Item) (asked runs) {
-	if item.Spec.GasLimit != 0 {
-		return asked
+// withGasLimits returns some work in which each order without a gas limit has that of its allow entry, if that gives one.
+func (l *Lane) withGasLimits(work *wire.Work) *wire.Work {
+	given := work
+	for i, item := range work.Items {
+		limit := l.cfg.Policy.GasLimit(item.Spec.Call)
+		if item.Spec.GasLimit != 0 || limit == 0 {
+			continue
+		}
+		if given == work {
+			given = new(*work)
+			given.Items = slices.Clone(work.Items)
+		}
+		given.Items[i].Spec = new(*item.Spec)
+		given.Items[i].Spec.GasLimit = limit
 	}
-	if l.now >= l.simulations.at {
-		asked.simulated = l.intake.sizing.Add(plan, l.state.ID.Signer, item, false)
+	return given
+}
+
+// planRuns adds the reads that try a limit for an order without one. It returns nil if there are none.
+func (l *Lane) planRuns(plan *check.Plan, item *wire.Item) *check.Pair {
+	if item.Spec.GasLimit != 0 || l.now < l.simulations.at {
+		return nil
 	}
-	if l.fewSimulate && l.now >= l.estimates.at {
-		asked.estimated = l.intake.sizing.Add(plan, l.state.ID.Signer, item, true)
-	}
-	return asked
+	return l.intake.sizing.Add(plan, l.state.ID.Signer, item)
 }
 
 // blameRuns counts a check that took too long against its runs, which may be what the time went on.
 func (l *Lane) blameRuns() {
-	if slices.ContainsFunc(l.intake.runs, func(r runs) bool { return r.simulated != nil }) {
+	if slices.ContainsFunc(l.intake.runs, func(pair *check.Pair) bool { return pair != nil }) {
 		l.simulations.miss(false, l.now)
-	} else if slices.ContainsFunc(l.intake.runs, func(r runs) bool { return r.estimated != nil }) {
-		l.estimates.miss(false, l.now)
 	}
 }
 
 // sizingTrouble says why calls get more gas than they need, if they do.
 func (l *Lane) sizingTrouble() string {
-	if l.fewSimulate && l.now < l.estimates.at {
-		return "too few endpoints serve eth_simulateV1, or estimates that can stand in for it, so a call without gas_limit is given all of max_gas"
+	if l.unsized {
+		return "too few endpoints serve eth_simulateV1, so a call without gas_limit is given all of max_gas"
 	}
 	return ""
 }
@@ -90,35 +96,26 @@ func (l *Lane) sizingTrouble() string {
 // size turns the estimate in the ith item's result into its gas limit, and reports whether that has yet to be tried.
 // If no limit can be chosen, the result no longer passes.
 func (l *Lane) size(i int, result *check.Result, answers []chain.Answer) (again bool) {
-	in := &l.intake
+	in, by := &l.intake, &l.simulations
 	item := &in.items[i]
-	try := func(by *means, pair *check.Pair) check.Trial {
-		bare := check.Trial{Data: item.Spec.Call.Extended(result.Appended).Data, Estimate: in.sizing.Estimate(result), HasMaxFee: !item.Spec.MaxFee.IsZero(), Tried: item.Gas, Own: item.OwnGas}
-		if pair == nil {
-			return bare
-		}
-		trial := bare
-		if in.sizing.Fill(&trial, pair, &in.checks[i], answers); trial.Unanswered == nil {
-			by.served, by.firstMiss, by.at = true, 0, 0
-		} else if by.miss(trial.Unanswered.Limit == chain.NoMethod, l.now); l.now < by.at {
-			return bare
-		}
-		return trial
+	untried := check.Trial{
+		Data: item.Spec.Call.Extended(result.Appended).Data, Estimate: in.sizing.Estimate(result), Tried: item.Gas, Own: item.OwnGas,
+		HasMaxFee: !item.Spec.MaxFee.IsZero(), HasValue: !item.Spec.Call.Value.IsZero(),
 	}
-	trial := try(&l.simulations, in.runs[i].simulated)
-	if trial.Ample != nil && !trial.Lone {
-		l.fewSimulate = false
-	} else if in.sizing.NeedsEstimates(trial) {
-		l.fewSimulate = true
-		if pair := in.runs[i].estimated; pair != nil {
-			trial = try(&l.estimates, pair)
-			trial.Estimated = true
-		} else if l.now >= l.estimates.at {
-			trial = trial.Untried()
+	trial := untried
+	if pair := in.runs[i]; pair != nil {
+		in.sizing.Fill(&trial, pair, &in.checks[i], answers)
+		if trial.Unanswered == nil {
+			*by = simulations{served: true}
+		} else {
+			by.miss(trial.Unanswered.Limit == chain.NoMethod, l.now)
 		}
-		if trial.Estimated && trial.Lone {
-			l.estimates.at = l.now + simulationPatience
-		}
+	}
+	if l.now < by.at {
+		trial = untried
+	}
+	if !in.sizing.RunsNoCode(trial) && trial.Unanswered == nil {
+		l.unsized = trial.Ample == nil || trial.Lone
 	}
 	if obstacle := in.sizing.Obstacle(trial); obstacle != "" {
 		*result = check.Result{Failure: order.Failure{Reason: order.Undecided, Detail: obstacle}}
@@ -137,9 +134,9 @@ func (in *intake) doubtPrice(verdict *wire.Verdict, item *wire.Item, gas uint64)
 	}
 }
 
-// miss notes a try that gave no runs. lacking means that the endpoints say they have no such means, which
+// miss notes a try that gave no runs. lacking means that the endpoints say they have no such method, which
 // is believed at once only if they have never served it.
-func (m *means) miss(lacking bool, now time.Duration) {
+func (m *simulations) miss(lacking bool, now time.Duration) {
 	if m.firstMiss == 0 || now-m.lastMiss > relearnAfter+simulationPatience {
 		m.firstMiss = now
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/policy"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
@@ -17,9 +18,9 @@ type sizingRig struct {
 	// simulation is the answer to each. If slow is set, a read that holds one runs out of time, on all endpoints unless oneIsQuick.
 	simulation       chain.Answer
 	slow, oneIsQuick bool
-	// estimated is the answer to each estimate that stands in for one. tried is the limit that the last verdict asked for.
-	estimated chain.Answer
-	tried     uint64
+	codeless         bool
+	// tried is the limit that the last verdict asked for.
+	tried uint64
 }
 
 const triedGas = 140_000
@@ -27,17 +28,17 @@ const triedGas = 140_000
 func newSizingRig() *sizingRig {
 	r := &sizingRig{rig: newRig(simulatedID), simulation: chain.Answer{Status: chain.Answered, Runs: []chain.Run{{Succeeded: true, GasUsed: 80_000}}}}
 	r.cfg.Policy.MaxGas = 1 << 24
-	r.world, r.mines, r.estimated = r, everything, chain.Answer{Limit: chain.NoMethod}
+	r.world, r.mines = r, everything
 	return r
 }
 
 func (r *sizingRig) Read(id uint64, _ order.BlockRef, queries []chain.Query) {
 	answers, slow := make([]chain.Answer, len(queries)), false
 	for i, q := range queries {
-		if answers[i].Status = chain.Answered; q.Kind == chain.Simulate && q.Series.Estimated {
-			answers[i] = r.estimated
-		} else if q.Kind == chain.Simulate {
+		if answers[i].Status = chain.Answered; q.Kind == chain.Simulate {
 			answers[i], slow = r.simulation, r.slow
+		} else if q.Kind == chain.Codeless && r.codeless {
+			answers[i].Number.SetOne()
 		} else if q.Kind == chain.Estimate {
 			answers[i].Number.SetUint64(80_000)
 		}
@@ -122,30 +123,40 @@ func TestACallThatCannotBeSimulatedGetsAllTheGas(t *testing.T) {
 	}
 }
 
-func TestEstimatesStandInWhereTooFewEndpointsSimulate(t *testing.T) {
-	ran := func(gas uint64, alone bool) chain.Answer {
-		return chain.Answer{Status: chain.Answered, Alone: alone, Runs: []chain.Run{{Succeeded: true, GasUsed: gas}}}
-	}
-	const all = 0
-	for name, c := range map[string]struct {
-		simulation, estimated chain.Answer
-		want                  uint64
-	}{
-		"none simulates":                {chain.Answer{Limit: chain.NoMethod}, ran(80_000, false), triedGas},
-		"simulations keep failing":      {chain.Answer{Limit: chain.BadSeries}, ran(80_000, false), triedGas},
-		"one simulates":                 {ran(80_000, true), ran(80_000, false), triedGas},
-		"and estimates show nothing":    {ran(80_000, true), chain.Answer{Limit: chain.NoMethod}, all},
-		"only one's estimates show it":  {chain.Answer{Limit: chain.NoMethod}, ran(80_000, true), all},
-		"estimates keep going unserved": {chain.Answer{Limit: chain.NoMethod}, chain.Answer{}, all},
+func TestACallThatTooFewEndpointsSimulateGetsAllTheGasAndSaysSo(t *testing.T) {
+	for name, simulation := range map[string]chain.Answer{
+		"none simulates": {Limit: chain.NoMethod},
+		"one simulates":  {Status: chain.Answered, Alone: true, Runs: []chain.Run{{Succeeded: true, GasUsed: 80_000}}},
 	} {
 		r := newSizingRig()
-		r.simulation, r.estimated = c.simulation, c.estimated
-		var gas uint64
-		for try := 0; try < 15 && gas == 0; try++ {
-			gas, _ = r.limit()
-		}
-		if gas != cmp.Or(c.want, r.cfg.Policy.MaxGas) || strings.Contains(r.ready.Detail, "max_gas") != (c.want == all) {
+		r.simulation = simulation
+		if gas, _ := r.limit(); gas != r.cfg.Policy.MaxGas || !strings.Contains(r.ready.Detail, "max_gas") {
 			t.Errorf("%s: it gets %d gas, and the lane says %q", name, gas, r.ready.Detail)
+		}
+	}
+}
+
+// Bug 34: without simulations, small calls could not share a block unless each order gave a limit.
+func TestAnAllowEntryGivesTheGasLimitThatAnOrderDoesNot(t *testing.T) {
+	const given = 333_000
+	r := newSizingRig()
+	r.simulation, r.cfg.Policy.Allow = chain.Answer{Limit: chain.NoMethod}, []policy.Allow{{GasLimit: given}, {GasLimit: 2 * given, Selectors: [][4]byte{{9}}}}
+	if gas, waits := r.limit(); gas != given {
+		t.Errorf("it gets %d gas, or waits for %q", gas, waits)
+	}
+}
+
+// Bug 149: it was confirmed as if it had traded.
+func TestACallWithDataWaitsForItsContractUnlessThatIsMeantToHaveNoCode(t *testing.T) {
+	for _, meant := range []bool{false, true} {
+		r := newSizingRig()
+		r.codeless, r.cfg.Policy.Allow = true, []policy.Allow{{NoCode: meant}}
+		if gas, waits := r.limit(); (gas != 0) != meant || strings.Contains(waits, "there is no code at") == meant {
+			t.Errorf("meant %t: it gets %d gas, or waits for %q", meant, gas, waits)
+		}
+		r.codeless = false
+		if gas, waits := r.limit(); gas == 0 {
+			t.Errorf("meant %t: once the contract is there, it waits for %q", meant, waits)
 		}
 	}
 }

@@ -38,9 +38,11 @@ type intake struct {
 	merge func([]chain.Answer) []chain.Answer
 	// sizing chooses gas limits. runs holds each item's part in it.
 	sizing check.Sizing
-	runs   []runs
+	runs   []*check.Pair
 	// limitTests holds the index of the answer on each item's own gas limit, or -1.
 	limitTests []int
+	// contracts says which addresses have code.
+	contracts contracts
 	// slotPrice is the index of that answer, or -1.
 	slotPrice int
 	// done are finished, and the leader has yet to hear so. told is what it last heard.
@@ -66,6 +68,7 @@ func notAside(b *batch) bool { return !b.Aside }
 
 // Work takes a batch of due orders, or some whose failed checks are to be confirmed.
 func (l *Lane) Work(work *wire.Work, now time.Duration) {
+	work = l.withGasLimits(work)
 	if work.CrossCheck {
 		for _, item := range work.Items {
 			l.crossChecks.ask(crossCheckCase{item: item, failedAt: work.MinBlock})
@@ -259,10 +262,11 @@ func (l *Lane) check(b *batch, items []wire.Item) {
 	}
 	l.world.ReserveChecks(j.id, len(items), !slices.ContainsFunc(items, func(item wire.Item) bool { return item.Spec.Priority != order.Urgent }))
 	in.job, in.checks = j, make([]check.Check, len(items))
-	in.sizing, in.runs = check.Sizing{Gas: l.gas(&j.head), Start: l.cfg.Profile.NextTime(j.head.Time)}, make([]runs, len(items))
+	in.sizing, in.runs = check.Sizing{Gas: l.gas(&j.head), Start: l.cfg.Profile.NextTime(j.head.Time)}, make([]*check.Pair, len(items))
 	if in.slotPrice = -1; l.now >= l.slotPriceAt && slices.ContainsFunc(items, func(i wire.Item) bool { return i.Spec.GasLimit == 0 }) {
 		in.slotPrice = j.plan.Add(chain.Query{Kind: chain.SlotPrice})
 	}
+	l.planContracts(&j.plan, items)
 	in.limitTests = make([]int, len(items))
 	for i, item := range items {
 		if !item.Spec.Call.Value.IsZero() { // Nodes may refuse to simulate it for want of funds, which alone would look like their silence.
@@ -326,6 +330,7 @@ func (l *Lane) checked(j *job, answers []chain.Answer) {
 	if l.now-j.began > l.cfg.MaxCheckAge*9/10 {
 		l.blameRuns()
 	}
+	in.contracts.note(answers, l.now)
 	txs, budget := make([]wire.Unsigned, 0, len(in.checks)), l.spare()
 	for i := range in.checks {
 		item, result := &in.items[i], in.checks[i].Result(answers)
@@ -334,6 +339,9 @@ func (l *Lane) checked(j *job, answers []chain.Answer) {
 		}
 		if result.Passed && !l.followsPrerequisite(item, in.active.Work, j) {
 			result = check.Result{Failure: order.Failure{Reason: order.Undecided, Detail: "the checked block is not known to be on the branch on which its prerequisite succeeded"}}
+		}
+		if why := l.lacksCode(item.Spec, answers); result.Passed && why != "" {
+			result = check.Result{Failure: order.Failure{Reason: order.Undecided, Detail: why}}
 		}
 		if at := in.limitTests[i]; result.Passed && at >= 0 && answers[at].Limit == chain.OutOfGas {
 			l.testLimitsUntil = l.now + limitsTestedFor

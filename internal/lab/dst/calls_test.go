@@ -56,7 +56,7 @@ func (h *heldLane) completeCalls(answers []chain.Answer, at order.BlockRef, quer
 	b := h.chain.blocks[at.Hash]
 	for i := range queries {
 		q := &queries[i]
-		trades := q.Call.To == exchange && q.Call.Data[0] >= trade
+		trades := q.Kind != chain.Codeless && q.Call.To == exchange && q.Call.Data[0] >= trade
 		switch {
 		case answers[i].Status == chain.Unknown:
 		case q.Kind == chain.SlotPrice:

@@ -206,6 +206,8 @@ func (c *modelChain) answer(b *block, q *chain.Query) chain.Answer {
 		number = b.balance(keyOf(q.From))
 	case chain.Fingerprint:
 		return fingerprint(b, q, func(nonce order.Nonce) order.Nonce { return nonce })
+	case chain.Codeless: // Every address that the model's orders call is a contract.
+		number = 0
 	case chain.Tip:
 		number = c.suggestedTip
 	case chain.Call, chain.Estimate:

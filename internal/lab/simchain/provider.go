@@ -42,7 +42,8 @@ const (
 	DialectWords       Dialect = "words"        // it refuses a batch that is too large, or over the rate limit, in other words and under HTTP 200
 	DialectSocketAhead Dialect = "socket-ahead" // subscribers hear of a block at least one block before calls can see it
 	DialectNoPending   Dialect = "no-pending"   // the pending nonce is the mined one, and no waiting transaction is found
-	DialectFewMethods  Dialect = "few-methods"  // it has none of the optional methods, and no state overrides
+	DialectFewMethods  Dialect = "few-methods"  // it has none of the optional methods
+	DialectNoOverrides Dialect = "no-overrides" // it has none of those either, and refuses state overrides
 	DialectNoPrice     Dialect = "no-price"     // receipts have no effectiveGasPrice
 	DialectBaseFee     Dialect = "base-fee"     // a call that names no fees sees the true base fee, not zero
 	DialectLegacy      Dialect = "legacy"       // it knows nothing of EIP-1559
@@ -50,7 +51,7 @@ const (
 
 // Dialects lists them all.
 var Dialects = []Dialect{
-	DialectWords, DialectSocketAhead, DialectNoPending, DialectFewMethods, DialectNoPrice, DialectBaseFee, DialectLegacy,
+	DialectWords, DialectSocketAhead, DialectNoPending, DialectFewMethods, DialectNoOverrides, DialectNoPrice, DialectBaseFee, DialectLegacy,
 }
 
 func (d Dialect) validate() error {
@@ -60,9 +61,9 @@ func (d Dialect) validate() error {
 func (d Dialect) lacks(method string) bool {
 	switch method {
 	case "eth_feeHistory", "eth_maxPriorityFeePerGas":
-		return d == DialectFewMethods || d == DialectLegacy
+		return d == DialectFewMethods || d == DialectNoOverrides || d == DialectLegacy
 	case "eth_simulateV1", "eth_getBlockReceipts", "eth_getHeaderByNumber", "eth_getHeaderByHash", "eth_subscribe":
-		return d == DialectFewMethods
+		return d == DialectFewMethods || d == DialectNoOverrides
 	}
 	return false
 }

@@ -168,7 +168,7 @@ func (x *exchange) ethCall(p *ethjson.Params, out []byte) ([]byte, error) {
 	overrides, block := p.Overrides(2), p.BlockOverrides(3)
 	if block.Number != 0 {
 		return nil, ethjson.InvalidParams("only a block's time and base fee can be overridden")
-	} else if (overrides != nil || block.Time != 0 || block.BaseFee != nil) && x.fault.Dialect == DialectFewMethods {
+	} else if (overrides != nil || block.Time != 0 || block.BaseFee != nil) && x.fault.Dialect == DialectNoOverrides {
 		return nil, p.Expect(1, 2)
 	}
 	machine, msg, err := x.beginCall(p, block)
@@ -197,7 +197,7 @@ func (x *exchange) ethCall(p *ethjson.Params, out []byte) ([]byte, error) {
 
 func (x *exchange) estimateGas(p *ethjson.Params, out []byte) ([]byte, error) {
 	overrides, block := p.Overrides(2), p.BlockOverrides(3)
-	if overrides != nil && x.fault.Dialect == DialectFewMethods {
+	if overrides != nil && x.fault.Dialect == DialectNoOverrides {
 		return nil, p.Expect(1, 2)
 	} else if len(overrides) > 0 {
 		return nil, ethjson.InvalidParams("an estimate takes no state overrides")

@@ -59,7 +59,7 @@ func (c *checker) chain(index int, f *ChainFile) Chain {
 		if allow.Selectors == nil {
 			unlisted = append(unlisted, i)
 		}
-		rules.Allow = append(rules.Allow, c.allow(place+": "+table("chain.allow", i, ""), allow))
+		rules.Allow = append(rules.Allow, c.allow(place+": "+table("chain.allow", i, ""), allow, rules.MaxGas))
 	}
 	return Chain{Profile: profile, Preset: preset, RPC: slices.Clone(f.RPC), Policy: rules, Unlisted: unlisted}
 }
@@ -114,9 +114,13 @@ func (c *checker) wei(place, key string, to *uint64, from *Amount, most uint64) 
 	}
 }
 
-func (c *checker) allow(place string, f AllowFile) policy.Allow {
+func (c *checker) allow(place string, f AllowFile, maxGas uint64) policy.Allow {
 	c.require(f.To != Address{}, place, "to: missing")
-	allow := policy.Allow{To: common.Address(f.To)}
+	allow := policy.Allow{To: common.Address(f.To), NoCode: f.NoCode}
+	if f.GasLimit != nil {
+		allow.GasLimit = *f.GasLimit
+		c.require(allow.GasLimit >= params.TxGas && allow.GasLimit <= maxGas, place, "gas_limit: must be from %d to the chain's max_gas, which is %d", params.TxGas, maxGas)
+	}
 	if f.MaxValue != nil {
 		allow.MaxValue = f.MaxValue.Wei
 	}

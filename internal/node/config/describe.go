@@ -99,6 +99,7 @@ func permissions(list []policy.Allow) (lines []string) {
 		}
 	}
 	for _, allow := range list {
+		lines = append(lines, declarations(&allow)...)
 		if len(allow.Selectors) == 0 {
 			raise(function{to: allow.To}, allow.MaxValue)
 		}
@@ -112,5 +113,21 @@ func permissions(list []policy.Allow) (lines []string) {
 		}
 	}
 	slices.Sort(lines)
+	return slices.Compact(lines)
+}
+
+// declarations lists what an allow entry says of its calls, besides that they are permitted.
+func declarations(allow *policy.Allow) (lines []string) {
+	if allow.NoCode {
+		lines = append(lines, fmt.Sprintf("%x has no code", allow.To))
+	}
+	if allow.GasLimit != 0 && len(allow.Selectors) == 0 {
+		lines = append(lines, fmt.Sprintf("%x gas %d", allow.To, allow.GasLimit))
+	}
+	for _, selector := range allow.Selectors {
+		if allow.GasLimit != 0 {
+			lines = append(lines, fmt.Sprintf("%x %x gas %d", allow.To, selector, allow.GasLimit))
+		}
+	}
 	return lines
 }

@@ -101,6 +101,8 @@ type AllowFile struct {
 	To        Address     `toml:"to"`
 	Selectors *[]Selector `toml:"selectors,omitempty"`
 	MaxValue  *Amount     `toml:"max_value,omitempty"`
+	GasLimit  *uint64     `toml:"gas_limit,omitempty"`
+	NoCode    bool        `toml:"no_code,omitempty"`
 }
 
 // BackupFile is the [backup] table.

@@ -1,0 +1,65 @@
+package lane
+
+import (
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/executor/check"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// contracts keeps a call with data from an address without code. It would succeed there, and be confirmed as if it had traded.
+type contracts struct {
+	// believedUntil has each address that was seen with code. The allow list bounds it.
+	believedUntil map[common.Address]time.Duration
+	// reads has the index of the answer for each address that the check in hand asks about.
+	reads map[common.Address]int
+}
+
+func (l *Lane) needsCode(spec *order.Spec) bool {
+	hasData := len(spec.Call.Data) > 0 || spec.Append != nil
+	return hasData && !l.cfg.Policy.NoCode(spec.Call.To)
+}
+
+// planContracts adds a read for each address that some items call, unless it has lately been seen with code.
+func (l *Lane) planContracts(plan *check.Plan, items []wire.Item) {
+	c := &l.intake.contracts
+	if c.reads == nil {
+		c.believedUntil, c.reads = map[common.Address]time.Duration{}, map[common.Address]int{}
+	}
+	clear(c.reads)
+	for _, item := range items {
+		to := item.Spec.Call.To
+		if _, asked := c.reads[to]; !asked && l.now >= c.believedUntil[to] && l.needsCode(item.Spec) {
+			c.reads[to] = plan.Add(chain.Query{Kind: chain.Codeless, Call: order.Call{To: to}})
+		}
+	}
+}
+
+// note takes the answers to the check in hand.
+func (c *contracts) note(answers []chain.Answer, now time.Duration) {
+	for to, at := range c.reads {
+		if showsCode(&answers[at]) {
+			c.believedUntil[to] = now + relearnAfter
+		}
+	}
+}
+
+func showsCode(a *chain.Answer) bool {
+	return a.Status == chain.Answered && a.Number.IsZero() && !a.Short && (a.Earlier == nil || showsCode(&a.Earlier.Answer))
+}
+
+// lacksCode returns why an order of the check in hand must wait for its contract, or nothing.
+func (l *Lane) lacksCode(spec *order.Spec, answers []chain.Answer) string {
+	at, asked := l.intake.contracts.reads[spec.Call.To]
+	switch {
+	case !asked || !l.needsCode(spec) || showsCode(&answers[at]):
+		return ""
+	case answers[at].Status == chain.Answered && !answers[at].Number.IsZero():
+		return chain.NoCodeAt(spec.Call.To)
+	}
+	return "too few RPC endpoints show that its contract has code: " + answers[at].Detail
+}

@@ -1,0 +1,45 @@
+# A condition is one stated call
+
+This closes bugs 40, 136, 137, 145 and 149, and the wrong answers of bugs 29 and 34.
+
+**The problem.** Version 5 promised that a condition gives what a plain `eth_call` would, and also that it sees the base fee. On go-ethereum no one call does both.
+So each condition was asked twice, and up to five times, by three kinds of proof that depended on what each endpoint served. [Bug 29](bug-29-base-fee-of-conditions.md) took four fixes, and testers broke each.
+Gas limits had the same shape: estimates stood in for simulations, with probes to tell which estimators could. A design review counted 8 of an order's 12.2 calls going to conditions.
+
+## The direct kind
+
+A condition is one call from address zero, priced at its block's base fee and funded by a state override. Nothing stands in for it.
+
+| Option | Verdict |
+|---|---|
+| A plain call with no price | It needs no overrides, but go-ethereum shows it a base fee of zero, which is bug 29. |
+| A priced call from a keyless address | Built in version 5, and undone: some oracles serve only address zero. |
+| A mode for each condition, plain or priced from a funded account | Not built. Every client would have to know its view's insides, and the account's funds bound the gas. |
+| **Priced, from address zero, funded by an override** | Kept |
+
+An endpoint may drop overrides in silence. go-ethereum would then refuse the call for want of funds, but reth runs it with the gas that the real balance pays for, and a gateway that drops the price too shows a base fee of zero.
+So every request with conditions carries a canary whose code and funds both come from overrides. It takes the place of the SHA-256 canary for the endpoint that leads, and is one more call for the one that seconds.
+I thought of leaving it out there, since a second vote only counts if it equals a tested one. But an honest endpoint without overrides would then be called wrong, and not named for what it lacks.
+
+**Cost.** A view that demands a gas price of zero now reverts, where it had no value. A view of address zero's balance sees the override. An endpoint without overrides is of no use for conditions, where a payer stood in.
+
+**"Internal error".** The relay and the wrapper that told such a revert from a node's trouble are gone too. They ran a third and a fourth kind of call, for Hardhat 3.1 and one error of Besu.
+Such an order now waits, which is safe, and `doctor` fails the endpoint.
+
+## Gas limits
+
+A limit is the order's, its allow entry's, one that passed the two runs, or `max_gas`. The wrong answer of bug 34 came from an access list that was paid for out of the run with all the gas.
+That was done for estimates, and for nodes that refuse a run over the cap. The estimates are gone, and a capped run now carries no list. A call that stays at its data's floor there gets `max_gas`.
+Dropping the list everywhere would be simpler still, and I kept it: every call with a signed price of some kilobytes would get `max_gas`.
+
+An estimate of exactly 21,000 used to mean that no code runs. Under Glamsterdam a call starts at 15,000, so that now also needs empty data, and the chain's own price.
+
+## An address without code (bug 149)
+
+A call with data to such an address passes every simulation. A lane now reads `eth_getCode` beside its check, and believes code for a minute. The order waits and does not fail, since the contract may be about to be deployed.
+Reading it in every check would cost up to 24 KB on each endpoint for each batch, and would still not cover a deployment that a reorg undoes after signing.
+Exempting calls with value, for memos, would lose that value at a mistyped contract. So the exemption is declared, as `no_code`.
+
+## reth's errors (bug 145)
+
+reth begins a short balance and its own database faults with "EVM error", as it does a halt. Excluding code -32603 as a whole, as first proposed, would have been wrong: anvil gives every halt that code. Only reth writes a colon.
