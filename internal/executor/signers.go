@@ -21,10 +21,10 @@ import (
 // avoidFor is how long a signer that was slow or throttled, or refused a transaction, is used only if the others have done so since.
 const avoidFor = 10 * time.Second
 
-// When a signature is slow, every signer of version answersFrom or later is asked to speak.
+// When a signature is slow, every signer is asked to speak.
 // One that does not within answerPatience counts as
 // cut off, since its connection would take seconds more to close.
-const answersFrom, answerPatience = 4, 150 * time.Millisecond
+const answerPatience = 150 * time.Millisecond
 
 // signers keeps a connection to every signer, and chooses among them.
 type signers struct {
@@ -106,7 +106,7 @@ func (s *signers) set(peer *signer, conn *link.Conn, shards []int) {
 func (p *signer) cutOff() bool { return !p.askedAt.IsZero() && time.Since(p.askedAt) > answerPatience }
 
 func (p *signer) ask() {
-	if p.conn != nil && p.conn.Version >= answersFrom && p.askedAt.IsZero() {
+	if p.conn != nil && p.askedAt.IsZero() {
 		p.askedAt = time.Now()
 		_ = p.conn.SendMessage(&wire.Message{Ask: true}) // Its reader reports a connection that has closed.
 	}

@@ -11,9 +11,6 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-// listsByState is the first version whose stores choose orders by their state. Earlier ones would list all.
-const listsByState = 4
-
 // shardsWith returns the shards that may hold keys that start with prefix.
 func (s *server) shardsWith(prefix string) []*storeclient.Shard {
 	if order.Tag(prefix) != "" {
@@ -69,11 +66,7 @@ func (s *server) readPages(x *exchange, list wire.List, before cursor) ([]*wire.
 	pages := make([]*wire.Reply, len(s.Store.Shards))
 	return pages, cmp.Or(onEach(s.shardsWith(list.Prefix), func(shard *storeclient.Shard) (refusal *client.Problem) {
 		own := list
-		if own.Before = order.ID(before[shard.Number]); list.State != 0 {
-			if version, refusal := s.versionUpTo(shard, listsByState); refusal != nil || version < listsByState {
-				return cmp.Or(refusal, needsUpgrade("state", listsByState, version))
-			}
-		}
+		own.Before = order.ID(before[shard.Number])
 		pages[shard.Number], refusal = read(x.request.Context(), shard, wire.Request{List: &own, By: x.reader()})
 		return refusal
 	})...)

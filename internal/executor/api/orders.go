@@ -23,9 +23,6 @@ const maxHold = 5 * time.Second
 // holdRetry is the pause after a leader did not hold one.
 const holdRetry = 250 * time.Millisecond
 
-// findsByHash is the first version whose stores do.
-const findsByHash = 4
-
 const unknownState = "must be one of waiting, queued, sent, included, confirmed, failed"
 
 func (s *server) get(x *exchange) *client.Problem {
@@ -178,9 +175,6 @@ func (s *server) findOnChain(x *exchange, hash common.Hash) (*order.Order, *clie
 func (s *server) findInStore(x *exchange, hash common.Hash) (*order.Order, *client.Problem) {
 	found := make([]*order.Order, len(s.Store.Shards))
 	refusals := onEach(s.Store.Shards, func(shard *storeclient.Shard) *client.Problem {
-		if version, refusal := s.versionUpTo(shard, findsByHash); version < findsByHash {
-			return refusal
-		}
 		reply, refusal := read(x.request.Context(), shard, wire.Request{Find: &hash, By: x.reader()})
 		if refusal == nil {
 			found[shard.Number] = cmp.Or(reply.Page()...)

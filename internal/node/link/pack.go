@@ -14,8 +14,6 @@ import (
 
 const (
 	kindPacked = 254
-	// packsFrom is the version from which peers read such a frame.
-	packsFrom = 4
 	// A write is compressed if it has from minPacked to maxPacked bytes.
 	minPacked, maxPacked = 1400, maxSpare
 )
@@ -29,7 +27,7 @@ type packing struct {
 
 // pack returns what to write for some whole frames. That is valid until the next call.
 func (c *Conn) pack(frames []byte) []byte {
-	if len(frames) < minPacked || len(frames) > maxPacked || c.Version < packsFrom {
+	if len(frames) < minPacked || len(frames) > maxPacked {
 		return frames
 	}
 	most := headerSize + s2.MaxEncodedLen(len(frames))

@@ -11,17 +11,13 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 )
 
-func TestOnlyANewPeerIsSentPackedFrames(t *testing.T) {
-	for version, want := range map[uint8]byte{packsFrom - 1: 7, packsFrom: kindPacked} {
-		conn, far := piped(t)
-		conn.Version = version
-		if err := conn.Send(7, make(Bytes, minPacked)); err != nil {
-			t.Fatal(err)
-		}
-		header := make([]byte, headerSize)
-		if must.Get(io.ReadFull(far, header)); header[headerSize-1] != want {
-			t.Errorf("version %d got a frame of kind %d, want %d", version, header[headerSize-1], want)
-		}
+func TestALargeFrameIsPacked(t *testing.T) {
+	conn, far := piped(t)
+	must.Do(t, conn.Send(7, make(Bytes, minPacked)))
+	header := make([]byte, headerSize)
+	must.Get(io.ReadFull(far, header))
+	if kind := header[headerSize-1]; kind != kindPacked {
+		t.Errorf("got a frame of kind %d", kind)
 	}
 }
 
@@ -29,7 +25,6 @@ func TestPackedFramesArriveAsTheyWereSent(t *testing.T) {
 	conn, far := piped(t)
 	peer := newConn(far, far, executor)
 	defer peer.Close()
-	conn.Version = packsFrom
 	var sent, got [][]byte
 	for _, size := range []int{0, 1, minPacked, 3, 5 * readBuffer, maxPacked - headerSize, maxPacked, 2} {
 		payload := make([]byte, size)

@@ -82,7 +82,7 @@ func (s *Shard) Beat(beat wire.Heartbeat) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for conn := range s.conns {
-		if conn != s.leader && conn.Version >= 5 {
+		if conn != s.leader {
 			_ = conn.SendMessage(&wire.Message{Ask: true}) // A lost one is the news.
 		}
 	}

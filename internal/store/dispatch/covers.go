@@ -175,7 +175,7 @@ func (l *Leader) unvouched(c *chainState, coverage *ledger.Coverage) time.Durati
 func (l *Leader) takeCovers(c *chainState, seen *wire.Observation) {
 	c.covers.saw(seen.Blocks)
 	for i := range seen.Covers {
-		if cover := &seen.Covers[i]; cover.ChainID == c.state.ID && cover.From != 0 && cover.Msgsize() <= maxObservationBytes && l.ledger.Version() >= 5 {
+		if cover := &seen.Covers[i]; cover.ChainID == c.state.ID && cover.From != 0 && cover.Msgsize() <= maxObservationBytes {
 			l.propose(ledger.Op{Cover: cover}, func(ledger.Outcome) {})
 		}
 	}

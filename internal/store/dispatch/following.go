@@ -156,7 +156,7 @@ func (l *Leader) observed(c *chainState, follower *session, answer ledger.Follow
 // reviewRestart takes back a new leader's suspicion that every store has restarted, if one that follows
 // this leader had followed one before that. It also records the witnesses' word, which no later leader can hear.
 func (l *Leader) reviewRestart(c *chainState) {
-	if id := c.state.ID; l.ledger.Version() >= 5 && l.ledger.Restarted(id) && !c.vouching && !l.ledger.RestartVouched(id) && l.vouchedFor(c) {
+	if id := c.state.ID; l.ledger.Restarted(id) && !c.vouching && !l.ledger.RestartVouched(id) && l.vouchedFor(c) {
 		c.vouching = true
 		l.propose(ledger.Op{VouchedRestart: id}, func(ledger.Outcome) {})
 	}

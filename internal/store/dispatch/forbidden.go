@@ -150,8 +150,5 @@ func (l *Leader) describeForbidden(c *chainCensus) string {
 	if most := slices.MaxFunc(c.functions, func(a, b forbiddenFunction) int { return cmp.Compare(a.orders, b.orders) }); most.orders > 0 {
 		text += fmt.Sprintf(", of which %d call function 0x%x of %s (%v)", most.orders, most.selector, most.to, most.rule)
 	}
-	if l.ledger.Version() < 4 {
-		text += "; until the cluster is upgraded, each fails when it falls due"
-	}
 	return text
 }

@@ -153,7 +153,7 @@ func New(cfg Config, state *ledger.Ledger, host Host, term uint64, now Clock) *L
 		byPeer: map[Peer]*session{}, lanes: map[order.LaneID]*laneState{},
 		early: early{keys: map[string]struct{}{}}, waits: newWaits(), warnings: warning.NewBoard(cfg.Log),
 	}
-	l.found()
+	l.raiseByItself()
 	l.schedule = schedule.New(cfg.Tuning, cfg.Shards, state, scheduleHost{l}, state.Queued(), now)
 	l.trackLanes()
 	l.beginWitnessing()

@@ -81,7 +81,7 @@ func (l *Leader) askForLook(c *chainState) {
 	if l.othersLag(c) {
 		last = min(last, k.askedAt)
 	}
-	if wanted := now-last >= lookPeriod || k.owed != nil && k.owed.nonces == nil && k.owed.block > c.state.Cursor.Number; !wanted || l.ledger.Version() < 5 || now-k.askedAt < lookRetry {
+	if wanted := now-last >= lookPeriod || k.owed != nil && k.owed.nonces == nil && k.owed.block > c.state.Cursor.Number; !wanted || now-k.askedAt < lookRetry {
 		return
 	}
 	able := slices.DeleteFunc(slices.Clone(l.sessions), func(s *session) bool { return !l.fit(s, &c.lease) || l.lags(s, c.state.ID) })
@@ -173,5 +173,5 @@ func (l *Leader) settleLooks(c *chainState) {
 
 // catchesUp reports whether orders would be checked far past what is accounted for.
 func (l *Leader) catchesUp(c *chainState) bool {
-	return l.ledger.Forked(c.state.ID) || l.ledger.Version() >= 5 && (c.looks.owed != nil || !recent(max(c.looks.atHead, c.looks.sure.at), l.now.Monotonic))
+	return l.ledger.Forked(c.state.ID) || c.looks.owed != nil || !recent(max(c.looks.atHead, c.looks.sure.at), l.now.Monotonic)
 }

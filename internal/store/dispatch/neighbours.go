@@ -44,7 +44,7 @@ func (l *Leader) learnOfNeighbours() {
 }
 
 func (l *Leader) reviewNeighbours() {
-	if l.cfg.Shards == 1 || l.ledger.Version() < 5 || !l.trusted() {
+	if l.cfg.Shards == 1 || !l.trusted() {
 		return
 	}
 	l.learnOfNeighbours()

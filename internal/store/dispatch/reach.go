@@ -26,9 +26,6 @@ func (l *Leader) attestedReach() map[order.LaneID]order.Nonce {
 // reached is what witnesses are shown. It takes the place of what they remembered, and so includes that. It leaves out
 // what is signed in a recovery, or a fence would chase its own no-ops.
 func (l *Leader) reached() (all []order.Slot) {
-	if l.ledger.Version() < 5 {
-		return nil
-	}
 	reach := l.attestedReach()
 	for _, ln := range l.ledger.Lanes() {
 		next := reach[ln.ID]

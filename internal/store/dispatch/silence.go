@@ -25,8 +25,6 @@ const (
 	// An executor is starved once it has come back from starvedAfter silences of more than a lease, none longer than longestNap leases,
 	// each within starvedFor of the last. Its leases then outlast its longest by half.
 	starvedAfter, longestNap, starvedFor = 3, 8, 30 * time.Second
-	// answersFrom is the version from which every executor answers.
-	answersFrom = 4
 )
 
 // silence is what the leader knows of an executor's last question.
@@ -64,10 +62,8 @@ func (l *Leader) leaseOf(s *session) time.Duration {
 }
 
 func (l *Leader) ask(s *session) {
-	if l.ledger.Version() >= answersFrom {
-		s.askedAt = l.now.Monotonic
-		s.Send(&wire.Message{Ask: true})
-	}
+	s.askedAt = l.now.Monotonic
+	s.Send(&wire.Message{Ask: true})
 }
 
 // hear takes any message as an answer. A late one lengthens the patience, unless it would have lost its leases anyway.

@@ -142,7 +142,7 @@ func (l *Leader) sourceFault(c *chainState) string {
 	if saved != "" && !s.unfedFound && l.now.Monotonic-l.began.Monotonic < stallPatience+stallBlocks*c.profile.BlockTime {
 		return "before the last election, " + saved
 	}
-	if (found == "") != (saved == "") && !s.savingFault && l.ledger.Version() >= 5 {
+	if (found == "") != (saved == "") && !s.savingFault {
 		s.savingFault = true
 		l.propose(ledger.Op{SourceFault: &ledger.SourceFault{ChainID: c.state.ID, Detail: found}}, func(ledger.Outcome) { s.savingFault = false })
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/internal/node/pki"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
+	"github.com/kestrel-perps/kestrel/internal/version"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
@@ -19,10 +20,15 @@ func (l *Leader) versions() wire.Versions {
 	return versions
 }
 
-// found starts a blank shard at the newest version. That takes the secret of the marks, and without it the shard waits for an upgrade to bring one.
-func (l *Leader) found() {
-	if l.ledger.Blank() && l.cfg.MarkSecret != nil {
+// raiseByItself comes before all else that a leader proposes, and every answer takes a place in the log. So
+// nothing is served at a version that is older than any node that can connect. A blank shard starts at the newest
+// version. That takes the secret of the marks, and without it the shard waits for an upgrade to bring one.
+func (l *Leader) raiseByItself() {
+	switch {
+	case l.ledger.Blank() && l.cfg.MarkSecret != nil:
 		l.propose(ledger.Op{Raise: ledger.Format, MarkSecret: l.cfg.MarkSecret}, func(ledger.Outcome) {})
+	case l.ledger.Version() < version.Oldest:
+		l.propose(ledger.Op{Raise: version.Oldest}, func(ledger.Outcome) {})
 	}
 }
 

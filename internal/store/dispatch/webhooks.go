@@ -99,8 +99,6 @@ func (l *Leader) reviewWebhooks() {
 	for _, w := range l.webhooks {
 		var detail string
 		switch through, known := l.ledger.Delivered(w.name); {
-		case l.ledger.Version() < 4:
-			detail = "nothing is delivered until `kestrel upgrade` has run"
 		case !known && !w.begun:
 			w.begun = true
 			l.propose(ledger.Op{Delivered: &wire.Delivery{Webhook: w.name, Through: w.mark}}, func(ledger.Outcome) {})

@@ -70,20 +70,6 @@ func TestOneExecutorWithTheUsualFileDeliversAtATime(t *testing.T) {
 	}
 }
 
-func TestAWebhookWaitsForVersion4(t *testing.T) {
-	s := startedShard(t)
-	s.atVersion3()
-	s.restart(t)
-	a := s.joinWithWebhook("a", 1)
-	for range 16 {
-		s.report(a)
-		s.pass(t, time.Second)
-	}
-	if _, known := s.ledger.Delivered("books"); known || s.turn(t, a, 0, "") != -1 || s.warned(wire.WebhookLate) == nil {
-		t.Errorf("at version %d the webhook runs, or nothing says that it does not", s.ledger.Version())
-	}
-}
-
 func TestAWebhookWhoseTableHasLostItsPrefixGetsNoTurn(t *testing.T) {
 	s := startedShard(t)
 	a := s.joinWithWebhook("a", 1)

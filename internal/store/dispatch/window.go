@@ -17,7 +17,7 @@ func (c *chainState) configuredWindow() uint64 {
 
 // reviewRules brings the ledger's windows, and its rules for after, into line with the configuration.
 func (l *Leader) reviewRules() {
-	if l.ledger.Version() < 4 || l.rulesProposed > 0 {
+	if l.rulesProposed > 0 {
 		return
 	}
 	for _, c := range l.chains {
@@ -31,7 +31,7 @@ func (l *Leader) reviewRules() {
 		if window := c.configuredWindow(); window != 0 && window != c.state.Window {
 			change(ledger.Op{Window: &wire.ChainWindow{ChainID: c.state.ID, Window: window}})
 		}
-		if included := c.profile.AfterIncluded; included != c.state.AfterIncluded && l.ledger.Version() >= 5 {
+		if included := c.profile.AfterIncluded; included != c.state.AfterIncluded {
 			change(ledger.Op{AfterRule: &ledger.AfterRule{ChainID: c.state.ID, Included: included}})
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/store/dispatch"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
+	"github.com/kestrel-perps/kestrel/internal/version"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
@@ -60,10 +61,12 @@ func TestAFenceCoversEveryWindowOfTheLostHistory(t *testing.T) {
 		"upgraded, and then narrowed": {0, []int{100, 20}, false},
 	} {
 		s := &shard{now: dispatch.Clock{Monotonic: time.Second, Wall: 1}}
+		var memory wire.Commit
 		if c.saved == 0 {
 			s.atVersion3()
+		} else {
+			memory = s.runWith(t, c.saved, memory)
 		}
-		memory := s.runWith(t, c.saved, wire.Commit{})
 		if got := s.ledger.Chain(lane.ChainID).Window; got != uint64(c.saved) {
 			t.Fatalf("%s: the ledger's window is %d", name, got)
 		}
@@ -88,8 +91,8 @@ func TestAFenceCoversEveryWindowOfTheLostHistory(t *testing.T) {
 	}
 }
 
-func TestOnlyANewShardStartsAtTheNewestVersion(t *testing.T) {
-	for want, prepare := range map[uint8]func(*shard){3: (*shard).atVersion3, ledger.Format: func(*shard) {}} {
+func TestANewShardStartsAtTheNewestVersionAndAnOldOneAtTheOldest(t *testing.T) {
+	for want, prepare := range map[uint8]func(*shard){version.Oldest: (*shard).atVersion3, ledger.Format: func(*shard) {}} {
 		s := &shard{now: dispatch.Clock{Monotonic: time.Second, Wall: 1}}
 		prepare(s)
 		if s.restart(t); s.ledger.Version() != want {
