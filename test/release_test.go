@@ -132,7 +132,7 @@ func finishReleasedData(t *testing.T, format int) {
 	}
 }
 
-func TestAnOrderOfVersion4RunsOnceThroughARollbackToVersion3(t *testing.T) {
+func TestAnOrderRunsOnceThroughARollbackToBeforeTheUpgrade(t *testing.T) {
 	t.Parallel()
 	c := startOnReleasedData(t, 3)
 	c.setMode(client.Active)
@@ -140,9 +140,6 @@ func TestAnOrderOfVersion4RunsOnceThroughARollbackToVersion3(t *testing.T) {
 	upgrade := func() { c.command("upgrade", "--timeout", patience.String(), "--config", c.Paths().Config()) }
 	urgent := c.trade("urgent")
 	urgent.Priority = client.Urgent
-	if got := c.post(urgent); got.code != client.CodeNeedsUpgrade {
-		t.Fatalf("at version 3 the order is answered %+v", got)
-	}
 	rollBack := c.snapshot()
 	upgrade()
 	c.confirm(urgent)

@@ -186,6 +186,9 @@ func TestJournalAndTransactions(t *testing.T) {
 		if request.Overview {
 			return &wire.Reply{Overview: &wire.Overview{Lanes: []wire.LaneView{{Lane: order.Lane{ID: retired}}}[:shard]}}
 		}
+		if request.Find != nil {
+			return &wire.Reply{}
+		}
 		if shard != 1 || request.Slots.From.Lane != lane && request.Slots.From.Lane != retired {
 			t.Errorf("asked shard %d for %+v", shard, request.Slots)
 		}
