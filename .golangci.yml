@@ -42,6 +42,7 @@ linters:
             - "**/internal/wire/**"
             - "**/internal/chain/**"
             - "**/internal/policy/**"
+            - "**/internal/contracts/**"
             - "**/internal/version/**"
             - "**/internal/node/**"
             - "!$test"
@@ -57,6 +58,7 @@ linters:
             - "**/internal/wire/**"
             - "**/internal/chain/**"
             - "**/internal/policy/**"
+            - "**/internal/contracts/**"
             - "**/internal/version/**"
             - "!$test"
           deny:
@@ -144,6 +146,7 @@ linters:
             - github.com/kestrel-perps/kestrel/internal/wire
             - github.com/kestrel-perps/kestrel/internal/chain
             - github.com/kestrel-perps/kestrel/internal/policy
+            - github.com/kestrel-perps/kestrel/internal/contracts
             - github.com/kestrel-perps/kestrel/internal/version
             - github.com/kestrel-perps/kestrel/internal/store/ledger
             - github.com/kestrel-perps/kestrel/internal/store/clock

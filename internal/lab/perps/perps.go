@@ -14,7 +14,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 )
 
-//go:generate node compile.cjs
+//go:generate node ../../contracts/compile.cjs Perps.runtime=perps.hex Perps.abi=perps.abi.json PullPerps.runtime=pull.hex
 
 //go:embed perps.hex
 var codeHex string

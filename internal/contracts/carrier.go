@@ -1,0 +1,230 @@
+package contracts
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/holiman/uint256"
+)
+
+const (
+	// MaxUpdates is the most that a carrier may have.
+	MaxUpdates = 32
+	// MaxConditions is the most conditions that a member may have, and the most postconditions.
+	MaxConditions = 128
+	// ofUpdate is added to the index in an update's record.
+	ofUpdate = 128
+)
+
+// Ticket is one bit in the guard, which a success uses up for good. The zero Ticket is none.
+// 256 consecutive numbers of a series share a storage slot.
+type Ticket struct {
+	Series uint64
+	Number uint32
+}
+
+func (t Ticket) appendTo(data []byte) []byte {
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(data, t.Series), t.Number)
+}
+
+// Mark names a member's order. The guard only repeats it.
+type Mark [52]byte
+
+// Accepts says how a condition's word may compare with its bound.
+type Accepts uint8
+
+// The bits of Accepts. With Signed, both are in two's complement.
+const (
+	Less Accepts = 1 << iota
+	Equal
+	Greater
+	Signed
+)
+
+// Condition compares one word of a view with a bound.
+type Condition struct {
+	Call
+	Word    uint32
+	Accepts Accepts
+	Bound   uint256.Int
+}
+
+// Member is one try of one order.
+type Member struct {
+	Mark Mark
+	// A success uses Ticket and Set. The member is skipped if either is used, or if Prerequisite is not.
+	Ticket, Set, Prerequisite Ticket
+	// Until is the last timestamp of a block in which the member may run.
+	Until uint64
+	// Needs has a bit for each of the carrier's updates that must succeed first.
+	Needs      uint32
+	Conditions []Condition
+	Call       Call
+	Value      uint256.Int
+	// Postconditions undo the call unless they all hold after it.
+	Postconditions []Condition
+}
+
+// Carrier is one transaction to the guard.
+type Carrier struct {
+	// Reserve is the gas that each call must leave. ReserveFor gives it.
+	Reserve uint64
+	Updates []Update
+	Members []Member
+}
+
+// ReserveFor returns a carrier's reserve on a chain where filling a storage slot costs this much gas.
+func ReserveFor(newSlot uint64) uint64 {
+	const recordsAndRefund = 30_000
+	return 2*newSlot + recordsAndRefund
+}
+
+// Value is what the carrier's transaction must send. The guard returns what it does not pay.
+func (c *Carrier) Value() (sum uint256.Int) {
+	for i := range c.Updates {
+		sum.Add(&sum, &c.Updates[i].Value)
+	}
+	for i := range c.Members {
+		sum.Add(&sum, &c.Members[i].Value)
+	}
+	return sum
+}
+
+// Encode returns the carrier's calldata. Equal carriers give equal bytes.
+func (c *Carrier) Encode() ([]byte, error) {
+	p := packer{data: slices.Clone(guardABI().Methods["carry"].ID)}
+	if len(c.Updates) > MaxUpdates {
+		p.refuse("the number of updates", len(c.Updates))
+	}
+	p.number("the reserve", c.Reserve, 3)
+	p.section(func() { c.shareTails(&p) })
+	p.section(func() {
+		for i := range c.Updates {
+			p.value(&c.Updates[i].Value)
+			p.call(&c.Updates[i].Call)
+		}
+	})
+	for i := range c.Members {
+		m := &c.Members[i]
+		if uint64(m.Needs)>>len(c.Updates) != 0 {
+			p.refuse("a member's set of updates", m.Needs)
+		}
+		p.section(func() { p.member(m) })
+	}
+	return p.data, p.err
+}
+
+func (c *Carrier) shareTails(p *packer) {
+	for i := range c.Updates {
+		p.share(&c.Updates[i].Call)
+	}
+	for i := range c.Members {
+		m := &c.Members[i]
+		p.share(&m.Call)
+		for _, conditions := range [][]Condition{m.Conditions, m.Postconditions} {
+			for j := range conditions {
+				p.share(&conditions[j].Call)
+			}
+		}
+	}
+}
+
+func (p *packer) member(m *Member) {
+	p.data = m.Prerequisite.appendTo(m.Set.appendTo(m.Ticket.appendTo(append(p.data, m.Mark[:]...))))
+	p.number("a member's time", m.Until, 5)
+	p.number("a member's set of updates", uint64(m.Needs), 4)
+	p.number("the number of conditions", uint64(len(m.Conditions)), 1)
+	p.conditions(m.Conditions)
+	p.value(&m.Value)
+	p.call(&m.Call)
+	p.conditions(m.Postconditions)
+}
+
+func (p *packer) conditions(conditions []Condition) {
+	if len(conditions) > MaxConditions {
+		p.refuse("the number of conditions", len(conditions))
+	}
+	for i := range conditions {
+		c := &conditions[i]
+		p.call(&c.Call)
+		p.number("a condition's word", uint64(c.Word), 2)
+		bound := c.Bound.Bytes32()
+		p.data = append(append(p.data, byte(c.Accepts)), bound[:]...)
+	}
+}
+
+// Report is the guard's record of one member or update.
+type Report struct {
+	Result
+	// Index is the place of an update in its carrier, or of the condition that stopped a member.
+	Index int
+	// Mark is nil for an update.
+	Mark *Mark
+	// Logs are those that its call emitted. They are known only from a receipt.
+	Logs []*types.Log
+}
+
+func cutReport(records []byte) (report Report, rest []byte, err error) {
+	result, index, rest, err := cutRecord(records)
+	switch {
+	case err != nil:
+		return Report{}, nil, err
+	case index >= ofUpdate:
+		return Report{Result: result, Index: int(index - ofUpdate)}, rest, nil
+	case len(result.Data) < len(Mark{}):
+		return Report{}, nil, ErrMalformed
+	}
+	mark := Mark(result.Data)
+	result.Data = result.Data[len(mark):]
+	return Report{Result: result, Index: int(index), Mark: &mark}, rest, nil
+}
+
+// ReportsOfCall reads what a simulation of a carrier returned.
+func ReportsOfCall(returned []byte) (reports []Report, err error) {
+	for len(returned) > 0 {
+		var report Report
+		if report, returned, err = cutReport(returned); err != nil {
+			return nil, err
+		}
+		reports = append(reports, report)
+	}
+	return reports, nil
+}
+
+// ReportsOfLogs reads a carrier's receipt, and needs nothing else. Only the guard can log under its address.
+func ReportsOfLogs(guard common.Address, logs []*types.Log) (reports []Report, err error) {
+	var own []*types.Log
+	for _, log := range logs {
+		if log.Address != guard || len(log.Topics) > 0 {
+			own = append(own, log)
+			continue
+		}
+		report, rest, err := cutReport(log.Data)
+		if err != nil || len(rest) > 0 {
+			return nil, ErrMalformed
+		}
+		report.Logs, own = own, nil
+		reports = append(reports, report)
+	}
+	return reports, nil
+}
+
+// MemberReports returns one report for each member, with those that were not reached, unless the reports are of another carrier.
+func (c *Carrier) MemberReports(reports []Report) ([]Report, error) {
+	members := slices.DeleteFunc(slices.Clone(reports), func(r Report) bool { return r.Mark == nil })
+	stopped := len(members) > 0 && members[len(members)-1].Outcome == NotReached
+	if len(members) > len(c.Members) || len(members) < len(c.Members) && !stopped {
+		return nil, ErrMalformed
+	}
+	for i := range c.Members {
+		mark := c.Members[i].Mark
+		if i == len(members) {
+			members = append(members, Report{Result: Result{Outcome: NotReached}, Mark: &mark})
+		} else if *members[i].Mark != mark {
+			return nil, ErrMalformed
+		}
+	}
+	return members, nil
+}

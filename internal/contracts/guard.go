@@ -1,0 +1,68 @@
+package contracts
+
+import (
+	_ "embed" // for the bytecode
+	"math/big"
+	"strings"
+	"sync"
+
+	"github.com/ethereum/go-ethereum/accounts/abi"
+	"github.com/ethereum/go-ethereum/common"
+)
+
+var (
+	//go:embed guard.hex
+	guardHex string
+	//go:embed guard.creation.hex
+	guardCreationHex string
+	//go:embed guard.abi.json
+	guardJSON string
+)
+
+var guardABI = sync.OnceValue(func() abi.ABI {
+	parsed, err := abi.JSON(strings.NewReader(guardJSON))
+	if err != nil {
+		panic(err) // The compiler wrote it.
+	}
+	return parsed
+})
+
+// GuardCode returns the code that every guard has, whoever owns it.
+func GuardCode() []byte { return code(guardHex) }
+
+// DeployGuard is the data of a transaction that creates a guard.
+func DeployGuard(owner common.Address, keepers []common.Address) []byte {
+	return append(code(guardCreationHex), guardCall("", owner, keepers)...)
+}
+
+// SetKeeper is the owner's call that lists a keeper, or takes one off the list.
+func SetKeeper(keeper common.Address, listed bool) []byte {
+	return guardCall("setKeeper", keeper, listed)
+}
+
+// CallAsGuard is the owner's call that has the guard make another.
+func CallAsGuard(to common.Address, value *big.Int, data []byte) []byte {
+	return guardCall("callAsGuard", to, value, data)
+}
+
+// OfferOwnership is the owner's call that names the next owner.
+func OfferOwnership(to common.Address) []byte { return guardCall("offerOwnership", to) }
+
+// AcceptOwnership is the next owner's answer.
+func AcceptOwnership() []byte { return guardCall("acceptOwnership") }
+
+// IsKeeper is the view that tells whether an address may send carriers.
+func IsKeeper(address common.Address) []byte { return guardCall("isKeeper", address) }
+
+// Used is the view that tells whether a ticket is used.
+func Used(ticket Ticket) []byte {
+	return guardCall("used", new(big.Int).SetBytes(ticket.appendTo(nil)))
+}
+
+func guardCall(method string, arguments ...any) []byte {
+	data, err := guardABI().Pack(method, arguments...)
+	if err != nil {
+		panic(err) // The callers above fix the types.
+	}
+	return data
+}

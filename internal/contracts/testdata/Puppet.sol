@@ -1,0 +1,73 @@
+// SPDX-License-Identifier: UNLICENSED
+pragma solidity 0.8.39;
+
+/// A venue that behaves well or badly, as each call asks.
+contract Puppet {
+    mapping(uint256 => uint256) public cells;
+
+    event Traded(uint256 indexed cell, uint256 amount);
+
+    /// Adds to a cell. Bytes after the arguments add their first word too.
+    function trade(uint256 cell, uint256 amount) public payable {
+        unchecked {
+            if (msg.data.length >= 100) amount += uint256(bytes32(msg.data[68:100]));
+            cells[cell] += amount;
+        }
+        emit Traded(cell, amount);
+    }
+
+    /// Trades, and then reverts with this many bytes.
+    function fail(uint256 cell, uint256 size) external payable {
+        cells[cell] ^= 1;
+        assembly {
+            mstore(0, not(0))
+            revert(0, size)
+        }
+    }
+
+    function burn() external payable {
+        assembly {
+            invalid()
+        }
+    }
+
+    function spew(uint256 size) external payable {
+        assembly {
+            mstore(0, 7)
+            return(0, size)
+        }
+    }
+
+    /// Succeeds without trading unless it has this much gas, as a venue does that catches a failure.
+    function tradeWithGas(uint256 cell, uint256 least) external payable {
+        if (gasleft() >= least) cells[cell]++;
+    }
+
+    /// Makes a call, and logs whether it succeeded and what it returned.
+    function relay(address to, bytes calldata data) external payable {
+        (bool ok, bytes memory returned) = to.call(data);
+        bytes memory note = abi.encodePacked(ok, returned);
+        assembly {
+            log1(add(note, 32), mload(note), 1)
+        }
+    }
+
+    /// Logs bytes without topics, as the guard does.
+    function imitate(bytes calldata record) external payable {
+        bytes memory copy = record;
+        assembly {
+            log0(add(copy, 32), mload(copy))
+        }
+    }
+
+    function payBack() external payable {
+        (bool ok,) = msg.sender.call{value: msg.value}("");
+        require(ok);
+    }
+
+    function context() external view returns (uint256 gasLeft, address sender, uint256 baseFee, uint256 inputSize) {
+        return (gasleft(), msg.sender, block.basefee, msg.data.length);
+    }
+
+    function idle() external payable {}
+}
