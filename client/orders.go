@@ -228,7 +228,7 @@ type Order struct {
 	Attempts []Attempt `json:"attempts"`
 	// Tries are the earlier tries, oldest first. None of them took effect, and none can.
 	Tries []EarlierTry `json:"tries,omitzero"`
-	// Void marks a row of a lane's journal that holds an earlier try. Its nonce, attempts, outcome and fee are that try's.
+	// Void marks a row of a lane's journal that holds an earlier try. Its nonce, attempts, outcome and fee are that try's, and Stopping says why it was given up.
 	Void bool `json:"void,omitzero"`
 	// Logs are the receipt's. Only a read that asks for them shows them, once the order is mined.
 	Logs []Log `json:"logs,omitzero"`

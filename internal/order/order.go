@@ -94,6 +94,8 @@ func (o *Order) ExpiredAt(now Time) bool { return o.Deadline != 0 && now > o.Dea
 // Expiry is the failure of an order whose time has run out.
 func (o *Order) Expiry() *Failure {
 	switch {
+	case o.HasSlot() && o.Failure != nil:
+		return &Failure{Reason: Expired, Detail: "not mined before its expiry: " + cmp.Or(o.Failure.Detail, string(o.Failure.Reason))}
 	case o.HasSlot():
 		return &Failure{Reason: Expired, Detail: "not mined before its expiry"}
 	case o.Dependency.Waits():

@@ -1,6 +1,7 @@
 package order
 
 import (
+	"math"
 	"slices"
 
 	"github.com/holiman/uint256"
@@ -36,7 +37,26 @@ func (o *Order) Rearms() int {
 }
 
 // MayTryAfterNoop reports whether a no-op in the order's slot would leave it another try.
-func (o *Order) MayTryAfterNoop() bool { return len(o.Tries)-o.Reverts() < o.Rearms() }
+// A recovery's fence is no fault of the call, so its no-ops do not count.
+func (o *Order) MayTryAfterNoop() bool {
+	if o.Failure != nil && o.Failure.Reason == Fenced {
+		return o.Rearms() > 0
+	}
+	noops := 0
+	for i := range o.Tries {
+		if try := &o.Tries[i]; try.Inclusion.Outcome != CallReverted && try.Failure.Reason != Fenced {
+			noops++
+		}
+	}
+	return noops < o.Rearms()
+}
+
+// MayTryAfterRevert reports whether an order whose call has reverted may have another try. What its max_fee leaves must pay for one like it.
+func (o *Order) MayTryAfterRevert() bool {
+	var twice uint256.Int
+	left := o.MaxFee()
+	return o.Reverts() < int(o.Spec.RetryReverts) && (left.IsZero() || !left.Lt(twice.Add(&o.Inclusion.Fee, &o.Inclusion.Fee)))
+}
 
 // Reverts counts the earlier tries whose calls reverted.
 func (o *Order) Reverts() (count int) {
@@ -75,6 +95,17 @@ func (o *Order) MaxFee() uint256.Int {
 	return left
 }
 
+// SpecToSign returns the spec as a lane must obey it: with the MaxFee that is left.
+func (o *Order) SpecToSign() *Spec {
+	left := o.MaxFee()
+	if left == o.Spec.MaxFee {
+		return o.Spec
+	}
+	spec := *o.Spec
+	spec.MaxFee = left
+	return &spec
+}
+
 // MayOutbidNoop reports whether the order's call may replace its own no-op, once the trouble that led to it has passed.
 // A cancellation, a deadline or the store's own reason for a no-op takes the place of that trouble in Failure.
 func (o *Order) MayOutbidNoop() bool {
@@ -104,10 +135,27 @@ func (o *Order) InSlot(slot Slot) *Order {
 		Attempts: try.Attempts, Inclusion: &try.Inclusion, Appended: try.Appended, SignedIn: try.SignedIn, SubmittedBy: o.SubmittedBy, Void: o,
 	}
 	if try.Revision != o.Spec.Revision {
-		void.Spec = &Spec{Key: o.Spec.Key, ChainID: slot.Lane.ChainID, Revision: try.Revision}
+		void.Spec = &Spec{Key: o.Spec.Key, ChainID: slot.Lane.ChainID, Revision: try.Revision, Exclusive: o.Spec.Exclusive, OCO: o.Spec.OCO}
 	}
 	if try.Undone {
 		void.Amends = &Amends{Undone: true, Anew: try.Anew}
 	}
 	return void
+}
+
+// FirstSlotFrom returns the order's first slot on a lane from a nonce on. It must have one.
+func (o *Order) FirstSlotFrom(from Slot) Slot {
+	first := Slot{Lane: from.Lane, Nonce: math.MaxUint64}
+	consider := func(slot Slot) {
+		if slot.Lane == from.Lane && slot.Nonce >= from.Nonce {
+			first.Nonce = min(first.Nonce, slot.Nonce)
+		}
+	}
+	if o.HasSlot() {
+		consider(o.Slot())
+	}
+	for i := range o.Tries {
+		consider(o.Tries[i].Slot)
+	}
+	return first
 }

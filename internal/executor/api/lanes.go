@@ -127,11 +127,16 @@ func (s *server) journal(x *exchange) *client.Problem {
 	if refusal != nil {
 		return refusal
 	}
-	var next *order.Nonce
-	if reply.More && len(reply.Orders) > 0 {
-		next = new(reply.Orders[len(reply.Orders)-1].Order().Nonce + 1)
+	rows, after := reply.Page(), order.Slot{Lane: lane, Nonce: order.Nonce(from)}
+	for i, o := range rows { // An order comes once for each of its tries on the lane.
+		rows[i] = o.InSlot(o.FirstSlotFrom(after))
+		after.Nonce = rows[i].Nonce + 1
 	}
-	sendPage(x, "slots", reply.Page(), next)
+	var next *order.Nonce
+	if reply.More && len(rows) > 0 {
+		next = &after.Nonce
+	}
+	sendPage(x, "slots", rows, next)
 	return nil
 }
 

@@ -165,7 +165,7 @@ func (s *server) findOnChain(x *exchange, hash common.Hash) (*order.Order, *clie
 		return nil, refusal
 	}
 	if refusal != nil || len(reply.Orders) == 0 ||
-		!slices.ContainsFunc(reply.Orders[0].Order().Attempts, func(a order.Attempt) bool { return a.Hash == hash }) {
+		!slices.ContainsFunc(reply.Orders[0].Order().InSlot(slot).Attempts, func(a order.Attempt) bool { return a.Hash == hash }) {
 		return nil, problem(client.CodeNotFound, "the transaction is on chain %d, but it is not in the journal", slot.Lane.ChainID)
 	}
 	return reply.Orders[0].Order(), nil

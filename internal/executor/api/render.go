@@ -67,10 +67,10 @@ func appendOrder(b []byte, saved *order.Order) []byte {
 	o := object(b)
 	o.open()
 	o.text("key", saved.Spec.Key)
-	o.text("state", saved.State.String())
+	o.text("state", cmp.Or(saved.Void, saved).State.String())
 	switch {
 	case saved.Failure == nil || saved.State == order.Confirmed:
-	case saved.State == order.Failed:
+	case saved.State == order.Failed && saved.Void == nil:
 		o.failure("failure", saved.Failure)
 		o.close()
 	default:
@@ -117,8 +117,11 @@ func appendOrder(b []byte, saved *order.Order) []byte {
 	}
 	o.time("accepted_at", saved.AcceptedAt)
 	o.time("deadline", saved.Deadline)
-	o.time("ended_at", saved.EndedAt)
-	if saved.Adoption != nil && saved.Adoption.Bare {
+	o.time("ended_at", cmp.Or(saved.Void, saved).EndedAt)
+	if saved.Void != nil && saved.Spec != saved.Void.Spec { // A revision has replaced its call.
+		o.number("chain_id", saved.Spec.ChainID)
+		o.number("revision", saved.Spec.Revision)
+	} else if saved.Adoption != nil && saved.Adoption.Bare {
 		o.number("chain_id", saved.Spec.ChainID)
 	} else if !saved.CancelledInAdvance() {
 		o.spec(saved.Spec)

@@ -36,6 +36,11 @@ func (l *Leader) Absorb(outcomes []ledger.Outcome, changes []ledger.Change, now 
 		if change.New.HasSlot() && !mined(change) {
 			a.slots = append(a.slots, change.New)
 		}
+		for j := range change.New.Tries {
+			if try := &change.New.Tries[j]; try.Undone {
+				a.slots = append(a.slots, change.New.InSlot(try.Slot))
+			}
+		}
 	}
 	a.changes = len(changes)
 }

@@ -171,6 +171,12 @@ func (ln *laneState) flush(progress *wire.Progress) {
 		m := ln.header()
 		m.Progress, progress = progress, nil
 		m.Orders = takeBytes(ln.orders, maxMessageBytes, (*order.Order).Msgsize)
+		for i, o := range m.Orders {
+			if spec := o.SpecToSign(); spec != o.Spec {
+				m.Orders[i] = new(*o)
+				m.Orders[i].Spec = spec
+			}
+		}
 		ln.orders = ln.orders[len(m.Orders):]
 		if len(ln.orders) == 0 && len(ln.done) > 0 {
 			m.Write, ln.done = ln.done[0], ln.done[1:]

@@ -151,10 +151,14 @@ func (l *Ledger) settleLane(ln *lane, budget int) (used int) {
 			ln.Next++
 			ln.ids = append(ln.ids, 0)
 		}
-		if o := l.order(ln.orderAt(ln.Final)); o != nil && !o.Ended() {
-			l.end(o)
-		} else if o != nil {
+		switch o := l.inSlot(ln, ln.Final); {
+		case o == nil:
+		case o.Ended():
 			l.endAgain(o)
+		case l.version < 6:
+			l.endWithSuccessor(o)
+		default:
+			l.endTry(o)
 		}
 		ln.Final++
 	}
@@ -169,34 +173,6 @@ func (ln *lane) skipFinal() {
 	}
 	ln.ids = append(ln.ids, make([]order.ID, ln.SettleTo-ln.Next)...)
 	ln.Next, ln.Final = ln.SettleTo, ln.SettleTo
-}
-
-func (l *Ledger) end(o *order.Order) {
-	o = l.update(o, func(o *order.Order) {
-		o.State = order.Failed
-		switch in := o.Inclusion; in.Outcome {
-		case order.CallSucceeded:
-			o.State, o.Failure = order.Confirmed, nil
-		case order.CallReverted:
-			o.Failure = in.Failure()
-		case order.TakenByOutsideTx:
-			if lost := l.lostItsNoop(o); lost && l.Recovering() {
-				o.Successor = order.SuccessorKey(o.Spec.Key)
-			} else if lost {
-				amend(o, func(a *order.Amends) { a.MayRearm = true })
-			}
-			o.Failure = nonceTaken(in)
-		case order.NoopMined: // The failure was recorded with the first no-op.
-			l.nameSuccessor(o)
-		}
-	})
-	if o.Successor != "" {
-		l.createSuccessor(o)
-	}
-	l.claimIfSignedInVain(o)
-	if o.State == order.Confirmed && o.Spec.OCO != "" {
-		l.winOCO(o)
-	}
 }
 
 func nonceTaken(in *order.Inclusion) *order.Failure {

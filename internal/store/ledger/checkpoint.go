@@ -190,7 +190,13 @@ func (cp *Checkpoint) index(written, o *order.Order) {
 	if o.HasSlot() && (written == nil || !written.HasSlot()) {
 		cp.set(slotKey(o.Slot()), id)
 	}
-	for _, a := range indexedAttempts(o)[len(indexedAttempts(written)):] {
+	attempts := indexedAttempts(o)
+	if len(o.Tries) == 0 && (written == nil || len(written.Tries) == 0) {
+		attempts = attempts[len(indexedAttempts(written)):]
+	} else {
+		cp.indexTries(o, id)
+	}
+	for _, a := range attempts {
 		cp.set(attemptKey(a.Hash), id)
 	}
 	cp.listAdopted(written, o)
@@ -199,6 +205,19 @@ func (cp *Checkpoint) index(written, o *order.Order) {
 		cp.set(openKey(o.Spec.Key), id)
 	case listed && o.Ended():
 		cp.set(openKey(o.Spec.Key), nil)
+	}
+}
+
+// indexTries lists all of an order's tries. Few orders have more than one, so it does not work out which are new.
+func (cp *Checkpoint) indexTries(o *order.Order, id []byte) {
+	if o.HasSlot() {
+		cp.set(slotKey(o.Slot()), id)
+	}
+	for i := range o.Tries {
+		cp.set(slotKey(o.Tries[i].Slot), id)
+		for _, a := range o.Tries[i].Attempts {
+			cp.set(attemptKey(a.Hash), id)
+		}
 	}
 }
 

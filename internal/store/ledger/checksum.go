@@ -39,6 +39,9 @@ func (l *Ledger) report(old, fresh *order.Order) {
 	if s.changes = s.changes.numbers(0).order(fresh); l.version >= 4 {
 		s.changes = s.changes.orderSince4(fresh)
 	}
+	if l.version >= 6 {
+		s.changes = s.changes.numbers(uint64(len(fresh.Tries)), uint64(fresh.Rearms()), uint64(fresh.Spec.RetryReverts))
+	}
 	l.changes, s.ends = append(l.changes, Change{Old: old, New: fresh}), append(s.ends, len(s.changes))
 }
 

@@ -38,7 +38,9 @@ func (p eventPage) decode() (events []order.Event) {
 	return events
 }
 
-func (l *Ledger) emit(o *order.Order, corrects bool) {
+// emit tells of a change of an order. old is nil for a new one.
+func (l *Ledger) emit(old, o *order.Order) {
+	corrects := old != nil && (amends(old).Undone || old.Ended() && old.HasUndoneTry()) || judgedLate(old, o)
 	event := order.Event{Key: o.Spec.Key, State: o.State, Revision: o.Spec.Revision, At: l.now, OutOfTurn: o.Dependency == order.OutOfTurn, Corrects: corrects}
 	switch {
 	case l.version < 5:
@@ -49,6 +51,12 @@ func (l *Ledger) emit(o *order.Order, corrects bool) {
 	}
 	if o.State == order.Failed {
 		event.Reason, event.Successor = o.Failure.Reason, o.Successor
+	}
+	if event.Tries = len(o.Tries); event.Tries > 0 {
+		event.PaidBefore = new(o.PaidBefore())
+	}
+	if old != nil && old.HasSlot() && !o.HasSlot() {
+		event.Reason = o.Tries[len(o.Tries)-1].Failure.Reason
 	}
 	if o.State >= order.Included && o.Inclusion != nil {
 		if event.Outcome = o.Inclusion.Outcome; l.version >= 4 && o.Inclusion.Ours() {

@@ -41,7 +41,7 @@ func (l *Ledger) stopFenced(ln *lane, from, to order.Nonce) {
 		return
 	}
 	for nonce := from; nonce < to; nonce++ {
-		if o := l.order(ln.orderAt(nonce)); o != nil {
+		if o := l.inSlot(ln, nonce); o != nil {
 			l.stop(o, &order.Failure{Reason: order.Fenced, Detail: "it was signed but not mined when the store went back in time"})
 		}
 	}

@@ -52,7 +52,7 @@ func (l *Ledger) putGroup(name string, g group) {
 
 // Item returns what a lane needs to check a queued order, or else the group that it must wait for.
 func (l *Ledger) Item(o *order.Order) (item wire.Item, blockedBy string) {
-	item = wire.Item{Order: o.ID, Spec: o.Spec}
+	item = wire.Item{Order: o.ID, Spec: o.SpecToSign()}
 	prerequisite := l.slotToFollow(o.Spec)
 	if o.Spec.OCO != "" {
 		// An included member may yet be reorged into its call, so only its end lets the next go.
@@ -195,7 +195,7 @@ func (l *Ledger) supersede(name string) (all bool) {
 	if set := l.ocoSets[name]; set != nil {
 		set.Scan(func(id order.ID) bool {
 			// One that is signed or held stays in the set once it is stopped.
-			if o := l.order(id); o.Failure == nil || l.mayDisarm(o) {
+			if o := l.order(id); o.Failure == nil || l.mayDisarm(o) || l.version >= 6 && outranks(order.Superseded, o) {
 				if all = l.version < 5 || l.superseded < supersededPerApply; all {
 					members, l.superseded = append(members, o), l.superseded+1
 				}

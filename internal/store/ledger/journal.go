@@ -58,6 +58,9 @@ func (l *Ledger) journal(write *wire.Journal, proven []*order.Order) (int, error
 			continue
 		}
 		o := l.order(signed.Tx.Order)
+		if o != nil && signed.Tx.Kind != order.Original {
+			o = o.InSlot(order.Slot{Lane: ln.ID, Nonce: signed.Tx.Nonce})
+		}
 		if err := l.admit(c, ln, o, signed, write.Checked); err != nil {
 			return i, err
 		}
@@ -123,16 +126,16 @@ func admitReplacement(ln *lane, o *order.Order, tx *wire.Unsigned) error {
 
 // admitCall holds the rules for every transaction that moves money.
 func (l *Ledger) admitCall(c *chain, ln *lane, o *order.Order, tx *wire.Unsigned, checked order.BlockRef) error {
-	ceiling, maxFee := ln.Ceilings.Lower(c.Ceilings).Call, tx.Fees.MaxFee()
+	ceiling, maxFee, allowed := ln.Ceilings.Lower(c.Ceilings).Call, tx.Fees.MaxFee(), o.MaxFee()
 	switch {
 	case ln.ModeOn(&c.Chain) == order.Paused:
 		return ErrMode
-	// A no-op always leaves a Failure on an open order, so this also keeps calls from following one.
-	case o.Failure != nil || o.Ended() || !o.InTime(l.time) || len(o.Attempts) >= order.MaxCallAttempts:
+	// A no-op always leaves a Failure on an open order.
+	case o.Failure != nil && !l.mayOutbidNoop(o), o.Ended() || !o.InTime(l.time) || len(o.Attempts) >= order.MaxCallAttempts:
 		return ErrStopped
 	case checked.Number < o.MinBlock:
 		return ErrOldCheck
-	case ceiling != 0 && tx.Fees.Cap > ceiling, !o.Spec.MaxFee.IsZero() && maxFee.Gt(&o.Spec.MaxFee):
+	case ceiling != 0 && tx.Fees.Cap > ceiling, !allowed.IsZero() && maxFee.Gt(&allowed):
 		return ErrFees
 	}
 	return nil
@@ -152,6 +155,9 @@ func (l *Ledger) record(ln *lane, o *order.Order, signed *wire.Signed, checked o
 			if l.version >= 6 {
 				o.SignedIn = l.version
 			}
+		}
+		if tx.Kind == order.FeeBump { // It may have outbid a no-op.
+			o.Failure = nil
 		}
 		if tx.Kind == order.Noop && o.Failure == nil && !o.Ended() {
 			if o.Failure = tx.Why; o.Failure == nil {

@@ -10,19 +10,21 @@ func (l *Ledger) LastSlots(id order.LaneID, count order.Nonce) (orders []*order.
 	}
 	from := ln.Next - min(count, ln.Next)
 	var keys [][]byte
+	var nonces []order.Nonce
 	if from < ln.Base {
-		for saved := range idsOf(l.disk.Scan(slotKey(order.Slot{Lane: id, Nonce: from}), slotKey(order.Slot{Lane: id, Nonce: ln.Base}))) {
-			keys = append(keys, orderKey(saved))
+		for key, saved := range l.disk.Scan(slotKey(order.Slot{Lane: id, Nonce: from}), slotKey(order.Slot{Lane: id, Nonce: ln.Base})) {
+			keys, nonces = append(keys, orderKey(decodeID(saved))), append(nonces, order.Nonce(lastNumber(key)))
 		}
 	}
-	for _, value := range l.disk.GetAll(keys) {
+	for i, value := range l.disk.GetAll(keys) {
 		if len(value) > 0 {
-			orders = append(orders, new(order.Order))
-			mustDecode(value, orders[len(orders)-1])
+			o := new(order.Order)
+			mustDecode(value, o)
+			orders = append(orders, o.InSlot(order.Slot{Lane: id, Nonce: nonces[i]}))
 		}
 	}
 	for nonce := max(from, ln.Base); nonce < ln.Next; nonce++ {
-		if o := l.order(ln.orderAt(nonce)); o != nil {
+		if o := l.inSlot(ln, nonce); o != nil {
 			orders = append(orders, o)
 		}
 	}

@@ -2,11 +2,11 @@
 //
 // It enforces these itself, so that no buggy or stale executor can break them:
 //
-//  1. A key has at most one slot, for ever, and is never forgotten.
-//  2. A slot carries one call, for ever, or no-ops. After a no-op come only no-ops.
+//  1. A key gets a slot only when final blocks have made all its earlier ones void, and is never forgotten.
+//  2. A slot carries one call, for ever, or no-ops. Once its order is stopped for good, only no-ops.
 //  3. A nonce is allocated by the write that journals its transaction, and in no other way.
 //  4. Every write for a lane or chain carries its current epoch.
-//  5. Only a final block ends an order that has a slot, and only an adoption, or the reorg of that block, changes an order's end.
+//  5. Only a final block ends a try, and only an adoption, or the reorg of that block, changes an order's end.
 //
 // For 5 it takes the follower's word on which blocks are agreed and final. It also keeps a lane from signing a call
 // beyond its chain's window of unmined nonces, which a recovery's fence rests on.
@@ -165,10 +165,10 @@ func (l *Ledger) Lanes() []*order.Lane {
 	return lanes
 }
 
-// At returns the order in a slot that is not long final, or nil.
+// At returns what a slot holds that is not long final, or nil. See Order.InSlot.
 func (l *Ledger) At(slot order.Slot) *order.Order {
 	if _, ln := l.lane(slot.Lane); ln != nil {
-		return l.order(ln.orderAt(slot.Nonce))
+		return l.inSlot(ln, slot.Nonce)
 	}
 	return nil
 }

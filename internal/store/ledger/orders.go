@@ -9,10 +9,11 @@ import (
 
 // create saves a new order.
 func (l *Ledger) create(o *order.Order) *order.Order {
+	o.ID, o.AcceptedAt = l.meta.LastOrder+1, l.now
+	l.put(nil, o) // An illegal order must take no ID, since the disk may have no hole.
 	l.meta.LastOrder++
 	l.recovery.setAwaited(o.Spec.Key, false)
-	o.ID, o.AcceptedAt = l.meta.LastOrder, l.now
-	return l.put(nil, o)
+	return o
 }
 
 // update replaces an order with an edited copy. edit must replace what the order points to, never
@@ -25,7 +26,14 @@ func (l *Ledger) update(old *order.Order, edit func(*order.Order)) *order.Order 
 
 // put is the one way in which an order is created or changed.
 func (l *Ledger) put(old, fresh *order.Order) *order.Order {
+	if old != nil && fresh.Tries == nil { // A revision or an adoption keeps them.
+		fresh.Tries = old.Tries
+	}
 	mustBeLegal(old, fresh)
+	if fresh.Void != nil {
+		l.putVoid(fresh)
+		return fresh
+	}
 	if l.version >= 4 && fresh.State <= order.Queued {
 		fresh.DueAt = l.dueAt(old, fresh)
 	}
@@ -41,7 +49,7 @@ func (l *Ledger) put(old, fresh *order.Order) *order.Order {
 	}
 	// An adopted order may learn its spec after it has ended, which is no event.
 	if old == nil || old.State != fresh.State || old.Spec != fresh.Spec && (old.Adoption == nil || l.version < 5) || endChanges(old, fresh) || judgedLate(old, fresh) {
-		l.emit(fresh, old != nil && amends(old).Undone || judgedLate(old, fresh))
+		l.emit(old, fresh)
 	}
 	l.reindex(old, fresh)
 	l.report(old, fresh)
@@ -54,6 +62,8 @@ func (l *Ledger) dueAt(old, fresh *order.Order) order.Time {
 	case fresh.State != order.Queued:
 		return 0
 	case old != nil && old.State == order.Queued:
+		return old.DueAt
+	case old != nil && old.HasSlot(): // A void try does not cost it its place.
 		return old.DueAt
 	}
 	return l.now

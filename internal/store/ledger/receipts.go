@@ -91,7 +91,7 @@ func (b *block) taken(ln *lane) int {
 // findAttempt searches every attempt of every slot from a nonce on, since any of them can win.
 func (l *Ledger) findAttempt(ln *lane, from order.Nonce, hash common.Hash) (order.Nonce, *order.Attempt) {
 	for nonce := from; nonce < ln.Next; nonce++ {
-		o := l.order(ln.orderAt(nonce))
+		o := l.inSlot(ln, nonce)
 		for i := 0; o != nil && i < len(o.Attempts); i++ {
 			if o.Attempts[i].Hash == hash {
 				return nonce, &o.Attempts[i]
@@ -118,7 +118,7 @@ func (l *Ledger) consume(c *chain, u use) (outside bool) {
 	if receipt.Reverted {
 		inclusion.Outcome, inclusion.Revert, inclusion.RevertData = order.CallReverted, receipt.Revert, receipt.RevertData
 	}
-	o := l.order(ln.orderAt(u.nonce))
+	o := l.inSlot(ln, u.nonce)
 	switch tx := receipt.Tx; {
 	case u.attempt != nil && u.attempt.Kind == order.Noop:
 		inclusion.Outcome, inclusion.Revert, inclusion.RevertData = order.NoopMined, "", ""
@@ -162,7 +162,7 @@ func (ln *lane) debit(amount *uint256.Int) {
 
 // include sets what the canonical chain did with a slot, or nil once a reorg undoes it.
 func (l *Ledger) include(ln *lane, nonce order.Nonce, inclusion *order.Inclusion) {
-	o := l.order(ln.orderAt(nonce))
+	o := l.inSlot(ln, nonce)
 	if o == nil {
 		return
 	}
@@ -172,6 +172,9 @@ func (l *Ledger) include(ln *lane, nonce order.Nonce, inclusion *order.Inclusion
 	}
 	if o.Ended() {
 		// Only a reorg of a final block comes here. Its holder must learn that the slot needs filling again.
+		if o.Void != nil {
+			ln.TakenBelow = max(ln.TakenBelow, nonce+1)
+		}
 		l.reopenTurn(o)
 		l.stopSuccessors(o)
 		l.noteUndone(o, inclusion)

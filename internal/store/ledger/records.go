@@ -142,7 +142,7 @@ type laneRecord struct {
 	// Final catches up with it as orders are ended.
 	Base     order.Nonce
 	SettleTo order.Nonce
-	// TakenBelow is above every nonce at which an outside transaction took an order's slot.
+	// TakenBelow is above every mined nonce whose order may not be Included: an outside transaction took it, or it is a void try's that was undone.
 	TakenBelow order.Nonce
 	// Ahead is a nonce that the chain reported before receipts accounted for it. Only format 2 uses AheadAt.
 	Ahead   order.Nonce

@@ -129,7 +129,7 @@ func compareSaved(saved *order.Order, spec *order.Spec) wire.Status {
 	return wire.Saved
 }
 
-// accept returns the order as it starts out, whether it is a submission, a revision or a successor.
+// accept returns the order as it starts out, whether it is a submission or a revision.
 func (l *Ledger) accept(spec *order.Spec) *order.Order {
 	o := &order.Order{Spec: spec, Deadline: spec.ExpiresAt, MinBlock: spec.MinBlock, SubmittedBy: l.by}
 	if lacksDeadline(o) {
@@ -199,7 +199,7 @@ func (l *Ledger) stop(o *order.Order, why *order.Failure) *order.Order {
 	if o.Ended() {
 		return o
 	}
-	if o.Failure != nil {
+	if replaces := o.Failure != nil && l.version >= 6 && outranks(why.Reason, o); o.Failure != nil && !replaces {
 		return l.disarm(o, why.Reason)
 	}
 	return l.update(o, func(o *order.Order) {

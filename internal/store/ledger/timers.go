@@ -19,7 +19,9 @@ func (a timer) before(b timer) bool { return a.at < b.at || a.at == b.at && a.id
 
 func timerOf(o *order.Order) timer {
 	switch {
-	case !resident(o) || o.Failure != nil || heldInDoubt(o):
+	case !resident(o) || heldInDoubt(o):
+		return timer{}
+	case o.Failure != nil && (o.SignedIn == 0 || !outranks(order.Expired, o)):
 		return timer{}
 	case lacksDeadline(o):
 		return timer{1, o.ID} // As soon as the time is agreed.

@@ -45,6 +45,10 @@ func checkTransition(old, fresh *order.Order) error {
 		return errors.New("its key or ID changes")
 	case !fresh.Ended() && fresh.HasSlot() != (fresh.State >= order.Sent):
 		return errors.New("an open order has a slot exactly if it is sent or included")
+	case old.HasUndoneTry() && fresh.HasSlot() && old.TryIn(fresh.Slot()) >= 0:
+		return checkEarlierTryRan(old, fresh)
+	case len(fresh.Tries) != len(old.Tries):
+		return checkVoid(old, fresh)
 	case old.State != fresh.State && !mayMove(old, fresh):
 		return fmt.Errorf("it cannot get there from state %s", old.State)
 	case !old.HasSlot():
@@ -94,8 +98,30 @@ func checkSlot(old, fresh *order.Order) error {
 		return errors.New("its call changes after it was signed")
 	case added < 0 || added > 1 || fresh.Attempts[had-1].Hash != old.Newest().Hash:
 		return errors.New("its attempts are rewritten")
-	case added == 1 && fresh.Newest().Kind != order.Noop && (old.Newest().Kind == order.Noop || old.Ended()):
-		return errors.New("a call follows a no-op, or the order's end")
+	case added == 1 && fresh.Newest().Kind != order.Noop && (old.Newest().Kind == order.Noop && !old.MayOutbidNoop() || old.Ended()):
+		return errors.New("a call follows a no-op that stands, or the order's end")
+	}
+	return nil
+}
+
+// checkVoid holds the rules for an order that gives up its slot.
+func checkVoid(old, fresh *order.Order) error {
+	switch had := len(old.Tries); {
+	case old.Ended() || !old.HasSlot() || old.Inclusion == nil || old.Inclusion.Outcome == order.CallSucceeded:
+		return errors.New("it gives up a try that is not void")
+	case len(fresh.Tries) != had+1 || fresh.Tries[had].Slot != old.Slot() || len(fresh.Tries[had].Attempts) != len(old.Attempts):
+		return errors.New("its tries are rewritten")
+	case fresh.State > order.Queued || old.Spec != fresh.Spec:
+		return errors.New("a void try must leave it unsigned, and as it was")
+	}
+	return nil
+}
+
+// checkEarlierTryRan holds the rule for an order that takes an earlier try back, after the reorg of a final block.
+func checkEarlierTryRan(old, fresh *order.Order) error {
+	try := &old.Tries[old.TryIn(fresh.Slot())]
+	if fresh.State != order.Confirmed || try.Anew == nil || fresh.Inclusion != try.Anew || try.Anew.Outcome != order.CallSucceeded {
+		return errors.New("it goes back to an earlier try that has not run")
 	}
 	return nil
 }

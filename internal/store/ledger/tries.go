@@ -1,6 +1,131 @@
 package ledger
 
-import "github.com/kestrel-perps/kestrel/internal/order"
+import (
+	"cmp"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+// A no-op ends a try, and not its order. The entry that finds a try void in a final block makes its order unsigned again, so
+// at most one try of a key is ever open, and at most one takes effect. See journal/tries.md.
 
 // mayStartTry reports whether an order may get a slot. Every try, the first too, passes here as it is journaled.
 func (l *Ledger) mayStartTry(o *order.Order) bool { return o.State == order.Queued && !l.awaitsHold(o) }
+
+// noopWon is why a try is void whose call had outbid its no-op.
+var noopWon = &order.Failure{Reason: order.Unincludable, Detail: "it blocked its lane, and its no-op was mined before the call that was to replace it"}
+
+// endTry takes an open order whose slot is final.
+func (l *Ledger) endTry(o *order.Order) {
+	why, owed := l.outcomeOfTry(o)
+	if owed {
+		// The lost history may have made another try before the order was barred, so a recovery has to keep it in doubt.
+		bar := l.barToTry(o, why)
+		if bar == nil || l.Recovering() {
+			l.voidTry(o, why, bar)
+			return
+		}
+		if why.Reason != order.Reverted { // A revert was paid for, and says more than what barred the next try.
+			why = bar
+		}
+	}
+	o = l.update(o, func(o *order.Order) {
+		if o.State, o.Failure = order.Failed, why; why == nil {
+			o.State = order.Confirmed
+		}
+	})
+	l.claimIfSignedInVain(o)
+	if o.State == order.Confirmed && o.Spec.OCO != "" {
+		l.winOCO(o)
+	}
+}
+
+// outcomeOfTry returns why a try whose slot is final took no effect, or nil if it did, and whether the order's terms allow another.
+func (l *Ledger) outcomeOfTry(o *order.Order) (why *order.Failure, owed bool) {
+	switch in := o.Inclusion; in.Outcome {
+	case order.CallSucceeded:
+		return nil, false
+	case order.CallReverted:
+		return in.Failure(), o.MayTryAfterRevert()
+	case order.NoopMined:
+		return cmp.Or(o.Failure, noopWon), o.MayTryAfterNoop()
+	default:
+		// Any other transaction may be an operator's own version of the order, or their way to stop it.
+		return nonceTaken(in), l.lostNoop(o) && o.MayTryAfterNoop()
+	}
+}
+
+// lostNoop reports whether the outside transaction that took an order's nonce is a no-op of a lost history.
+// Only no-ops are not recorded as outside transactions.
+func (l *Ledger) lostNoop(o *order.Order) bool {
+	hash := o.Inclusion.Hash
+	return l.Recovering() && hash != (common.Hash{}) && l.OutsideByHash(o.Spec.ChainID, hash) == nil
+}
+
+// barToTry returns why an order whose try is void may have no other, or nil.
+// An order in a block is not in memory for certain, so neither its timer, its set's winner nor its prerequisite has reached it.
+func (l *Ledger) barToTry(o *order.Order, why *order.Failure) *order.Failure {
+	switch spec := o.Spec; {
+	case o.Failure != nil && o.Failure.Reason.EndsOrder():
+		return o.Failure
+	case o.Disarmed != "":
+		return &order.Failure{Reason: o.Disarmed, Detail: "it was " + string(o.Disarmed) + " while its no-op was on its way"}
+	case o.ExpiredAt(l.time.Earliest):
+		return o.Expiry()
+	case spec.OCO != "" && l.group(ocoGroup(spec)).Won:
+		return superseded
+	case spec.Trigger != nil && !l.canWatchAgain(spec.ChainID, &spec.Trigger.Probe):
+		return &order.Failure{Reason: why.Reason, Detail: why.Detail + "; it cannot rest again, since the chain has as many distinct trigger calls as it may"}
+	}
+	prerequisite, _ := l.prerequisite(o.Spec)
+	return l.dependencyFailure(prerequisite)
+}
+
+// voidTry returns an order to where an unsigned one would be. One with a bar only waits for its recovery to end.
+func (l *Ledger) voidTry(o *order.Order, why, bar *order.Failure) {
+	l.update(o, func(o *order.Order) {
+		o.MinBlock = max(o.MinBlock, o.Inclusion.Block.Number)
+		o.LastCheck, o.Disarmed = nil, ""
+		shelveTry(o, why, l.now)
+		l.start(o)
+		switch {
+		case l.Recovering(): // The lost history may have tried again, or cancelled it.
+			hold(o, order.InDoubt)
+			o.Failure = bar
+		case l.suspected(o.Spec):
+			hold(o, l.wanted())
+		}
+	})
+}
+
+// shelveTry edits an order, so that its current try is the last of its earlier ones.
+func shelveTry(o *order.Order, why *order.Failure, now order.Time) {
+	try := order.Try{Slot: o.Slot(), Revision: o.Spec.Revision, Attempts: o.Attempts, Failure: *why, EndedAt: now, Appended: o.Appended, SignedIn: o.SignedIn}
+	if o.Inclusion != nil {
+		try.Inclusion = *o.Inclusion
+	}
+	o.Tries = append(slices.Clip(o.Tries), try)
+	o.Signer, o.Nonce, o.Attempts, o.Appended, o.Inclusion, o.SignedIn, o.Failure = common.Address{}, 0, nil, nil, nil, 0, nil
+}
+
+// outranks reports whether a reason to stop a signed order takes the place of the one that it has. The order's own causes come
+// first, since they bar another try, and then the store's, since they bar the call from outbidding its no-op.
+func outranks(why order.Reason, o *order.Order) bool {
+	had := o.Failure.Reason
+	return o.HasSlot() && !o.FillsFence() && !had.EndsOrder() && (why.EndsOrder() || had.MayPass() && !why.MayPass())
+}
+
+// mayOutbidNoop reports whether a stopped order's call may be signed again.
+func (l *Ledger) mayOutbidNoop(o *order.Order) bool { return o.MayOutbidNoop() && l.followsAgain(o) }
+
+// inSlot returns what a lane's nonce holds, or nil.
+func (l *Ledger) inSlot(ln *lane, nonce order.Nonce) *order.Order {
+	o := l.order(ln.orderAt(nonce))
+	if o == nil {
+		return nil
+	}
+	return o.InSlot(order.Slot{Lane: ln.ID, Nonce: nonce})
+}

@@ -210,7 +210,7 @@ func (l *Ledger) ProbesVersion(chainID uint64) uint64 { return l.chains[chainID]
 // CanWatch reports whether a probe is watched already, or there is room for it.
 func (l *Ledger) CanWatch(chainID uint64, probe *order.Probe) bool { return l.fits(chainID, probe, 1) }
 
-// canWatchAgain is CanWatch for a successor. Its order gave up its place when it was signed, so successors have room of their own.
+// canWatchAgain is CanWatch for an order that tries again. It gave up its place when it was signed, so such orders have room of their own.
 func (l *Ledger) canWatchAgain(chainID uint64, probe *order.Probe) bool {
 	return l.CanWatch(chainID, probe) || l.version >= 5 && l.fits(chainID, probe, 2)
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 
@@ -27,6 +28,7 @@ func (l *Ledger) noteUndone(o *order.Order, anew *order.Inclusion) {
 	if o.Successor != "" || order.IsSuccessor(o.Spec.Key) {
 		l.stopUndoneSuccessors(o.Spec.Key)
 	}
+	l.stopLaterTry(o.ID)
 	l.dependents.revoked = true
 }
 
@@ -65,7 +67,7 @@ func (l *Ledger) stopUndoneDependents() {
 	for _, c := range l.sortedChains() {
 		for _, ln := range c.lanes {
 			for nonce := ln.Mined; nonce < ln.Next; nonce++ {
-				if o := l.order(ln.orderAt(nonce)); o != nil && o.Spec.After != "" && o.Failure == nil && o.Adoption == nil {
+				if o := l.inSlot(ln, nonce); o != nil && o.Spec.After != "" && o.Failure == nil && o.Adoption == nil {
 					dependents = append(dependents, o.ID)
 				}
 			}
@@ -126,7 +128,7 @@ func (l *Ledger) Reopened(chainID uint64) bool {
 	c := l.chains[chainID]
 	return len(c.UndoneAdopted) > 0 || slices.ContainsFunc(c.lanes, func(ln *lane) bool {
 		for nonce := ln.Final; nonce < min(ln.Next, ln.Final+maxUndoneRead); nonce++ {
-			if o := l.order(ln.orderAt(nonce)); o != nil && !o.FillsFence() {
+			if o := l.inSlot(ln, nonce); o != nil && !o.FillsFence() {
 				return o.Ended()
 			}
 		}
@@ -157,6 +159,7 @@ func (l *Ledger) stopUndoneSuccessors(key string) {
 func (l *Ledger) endAgain(o *order.Order) {
 	in, was, early := amends(o).Anew, o.Inclusion, amends(o).Early
 	if in == nil {
+		o = cmp.Or(o.Void, o)
 		l.report(o, o) // Its oco set has waited again.
 		return
 	}
@@ -208,7 +211,7 @@ func (l *Ledger) Undone(id order.LaneID) (keys []string) {
 		}
 	}
 	for nonce := ln.Final; nonce < min(ln.Next, ln.Final+maxUndoneRead) && len(keys) < maxNamed; nonce++ {
-		switch o := l.order(ln.orderAt(nonce)); {
+		switch o := l.inSlot(ln, nonce); {
 		case o == nil:
 		case !o.Ended():
 			return keys

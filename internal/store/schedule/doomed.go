@@ -49,7 +49,7 @@ func (s *Scheduler) weighDoom(t *Ticket, r *rulings) {
 	switch awaited, lifted := s.ledger.Fate(d.Doom); {
 	case lifted:
 		t.failures = evidence.Failures{}
-		s.rule(t, &wire.Verdict{Block: d.block, Failure: order.Failure{Detail: "a reorg has undone an order that its failed check followed, so it is checked again"}}, r)
+		s.rule(t, &wire.Verdict{Block: d.block, Failure: order.Failure{Detail: "an order that its failed check followed was undone or is tried again, so it is checked again"}}, r)
 	case len(awaited) == 0:
 		s.rule(t, &wire.Verdict{Block: d.block, Failure: d.Failure}, r)
 	default:

@@ -288,7 +288,8 @@ func (s *Scheduler) takeFinding(t *Ticket, r *rulings) {
 	if t.finding = nil; t.state != ready && t.state != asleep || t.nap.doom != nil || t.failures.Strength < evidence.Unconfirmed || t.order.Spec.Revision != finding.Revision {
 		return
 	}
-	if item, blockedBy := s.ledger.Item(t.order); blockedBy == "" && item.Turn == finding.Turn {
+	ofEarlierTry := len(t.order.Tries) > 0 && finding.Block < t.order.MinBlock
+	if item, blockedBy := s.ledger.Item(t.order); blockedBy == "" && item.Turn == finding.Turn && !ofEarlierTry {
 		if finding.Unfed {
 			t.blame, t.failures = finding.Failure.Detail, evidence.Failures{}
 		}

@@ -10,7 +10,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-// A key never gets a second slot. So an order that may try again does so as a successor, under a key of its own.
+// Before version 6 a key never got a second slot. An order that might try again did so as a successor, under a key of its own.
 // The entry that ends it by a final no-op makes that successor, so at most one of a line is ever open, and at most one runs.
 
 func mayRearm(o *order.Order) bool { return o != nil && o.Spec.Rearm > 0 && o.HasSlot() && !o.Ended() }
@@ -30,7 +30,7 @@ func wantsSuccessor(o *order.Order) bool {
 
 // mayDisarm reports whether an order that is being stopped may yet get a successor. See lostItsNoop for one that is fenced.
 func (l *Ledger) mayDisarm(o *order.Order) bool {
-	return o.Disarmed == "" && (wantsSuccessor(o) || l.version >= 5 && o.Spec.Rearm > 0 && o.Failure.Reason == order.Fenced)
+	return l.version < 6 && o.Disarmed == "" && (wantsSuccessor(o) || l.version >= 5 && o.Spec.Rearm > 0 && o.Failure.Reason == order.Fenced)
 }
 
 // disarm records that an order which is being stopped for another reason must not come back either.
@@ -84,7 +84,7 @@ func (l *Ledger) lostItsNoop(o *order.Order) bool {
 
 // rearmLate gives a replayed order the successor that it missed, because it lost its no-op before the rollback was noticed.
 func (l *Ledger) rearmLate(spec *order.Spec) {
-	if !l.Recovering() || l.recovery.Rollback.ServedSince == 0 || !l.takes(spec) {
+	if l.version >= 6 || !l.Recovering() || l.recovery.Rollback.ServedSince == 0 || !l.takes(spec) {
 		return
 	}
 	if o := l.newest(spec.Key); amends(o).MayRearm && compareSaved(l.Order(spec.Key), spec) == wire.AlreadySaved {
@@ -140,4 +140,33 @@ func (l *Ledger) stopSuccessors(o *order.Order) {
 
 func noopUndone(o *order.Order) *order.Failure {
 	return &order.Failure{Reason: order.Superseded, Detail: "the final block with the no-op of " + o.Spec.Key + " was reorganised away, so that order's call may still run"}
+}
+
+// endWithSuccessor takes an open order whose slot is final.
+func (l *Ledger) endWithSuccessor(o *order.Order) {
+	o = l.update(o, func(o *order.Order) {
+		o.State = order.Failed
+		switch in := o.Inclusion; in.Outcome {
+		case order.CallSucceeded:
+			o.State, o.Failure = order.Confirmed, nil
+		case order.CallReverted:
+			o.Failure = in.Failure()
+		case order.TakenByOutsideTx:
+			if lost := l.lostItsNoop(o); lost && l.Recovering() {
+				o.Successor = order.SuccessorKey(o.Spec.Key)
+			} else if lost {
+				amend(o, func(a *order.Amends) { a.MayRearm = true })
+			}
+			o.Failure = nonceTaken(in)
+		case order.NoopMined: // The failure was recorded with the first no-op.
+			l.nameSuccessor(o)
+		}
+	})
+	if o.Successor != "" {
+		l.createSuccessor(o)
+	}
+	l.claimIfSignedInVain(o)
+	if o.State == order.Confirmed && o.Spec.OCO != "" {
+		l.winOCO(o)
+	}
 }
