@@ -53,6 +53,8 @@ func (k *checker) lostPrerequisite(o *order.Order) bool {
 	line := k.line(k.record(o.Spec.After))
 	if p := line[len(line)-1].order(); !o.HasSlot() {
 		return p != nil && p.State == order.Failed
+	} else if o.Ended() && p.State == order.Failed {
+		return true
 	}
 	return slices.ContainsFunc(line, func(p *record) bool {
 		first := slices.IndexFunc(p.versions, hadSucceeded)
@@ -64,18 +66,16 @@ func (k *checker) lostPrerequisite(o *order.Order) bool {
 // Each must have had its own no-op sent before or, on a sequencer, have had time to be dropped.
 func (k *checker) auditRelease(c *modelChain, noop *transaction) {
 	id := order.LaneID{ChainID: c.ID, Signer: noop.from}
-	r := k.slots[order.Slot{Lane: id, Nonce: noop.nonce}]
-	if r == nil || noop.outside || slices.ContainsFunc(c.seen[r.order().Slot()], func(tx *transaction) bool { return tx != noop && tx.noop() }) {
+	p := k.at(order.Slot{Lane: id, Nonce: noop.nonce})
+	if p == nil || noop.outside || slices.ContainsFunc(c.seen[p.Slot()], func(tx *transaction) bool { return tx != noop && tx.noop() }) {
 		return
 	}
-	p := r.order()
 	first := slices.IndexFunc(p.Attempts, func(a order.Attempt) bool { return a.Kind == order.Noop })
 	for nonce := noop.nonce + 1; first >= 0 && nonce < k.lane(id).Next; nonce++ {
-		later := k.slots[order.Slot{Lane: id, Nonce: nonce}]
-		if later == nil || later.order().Spec.After != order.FirstKey(r.key) {
+		d := k.at(order.Slot{Lane: id, Nonce: nonce})
+		if d == nil || d.Spec.After != order.FirstKey(p.Spec.Key) {
 			continue
 		}
-		d := later.order()
 		stoppedAt := k.w.signatureAt(p.Attempts[first].Signature[:]).proposed
 		// A no-op that was signed before the later call may have been on its way.
 		if d.Dependency == order.Met || d.Ended() || p.Ended() || stoppedAt <= k.w.signatureAt(d.Attempts[0].Signature[:]).proposed {
@@ -88,7 +88,7 @@ func (k *checker) auditRelease(c *modelChain, noop *transaction) {
 			// An endpoint may sit on a send for longer than its sender waits.
 			displaced = k.w.now-stoppedAt >= 4*sequencerHold || !slices.ContainsFunc(c.seen[d.Slot()], func(tx *transaction) bool { return !tx.noop() && k.w.now-tx.sent < sequencerHold })
 		}
-		require(displaced, "the no-op of %s goes out while the call of %s may wait behind it", r.key, later.key)
+		require(displaced, "the no-op of %s goes out while the call of %s may wait behind it", p.Spec.Key, d.Spec.Key)
 	}
 }
 
@@ -103,8 +103,9 @@ func (k *checker) auditTurn(c *modelChain, o *order.Order) {
 	})
 	if o.Dependency == order.OutOfTurn {
 		k.w.counts["ran out of turn"]++
-		// Only a successor can have succeeded since.
-		inTurn = k.record(o.Spec.After).order().State != order.Confirmed
+		// Only a later try can have succeeded since.
+		p := k.record(o.Spec.After).order()
+		inTurn = p.State != order.Confirmed || len(p.Tries) > 0
 	}
 	require(inTurn, "%s says wrongly whether it ran out of turn: %d", o.Spec.Key, o.Dependency)
 }

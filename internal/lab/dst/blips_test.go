@@ -54,13 +54,14 @@ func TestOpenBug41ASignedStopOutlastsAFeePastItsLimit(t *testing.T) {
 	})
 }
 
-func TestOpenBug41AStopThatRevertsOnChainIsTriedAgain(t *testing.T) {
-	knownbug.Expect(t, 41)
+func TestAStopThatRevertsOnChainRestsAgainIfItAsks(t *testing.T) {
 	scenario(t, publicPool, func(w *world, c *modelChain) {
 		stop := w.newOrder(c, 0)
-		stop.Trigger, stop.Call, stop.Rearm, c.price = priceIs(order.Lt, 0), w.call(trap, 0, anyPrice), 1, -1
+		stop.Trigger, stop.Call, stop.RetryReverts, c.price = priceIs(order.Lt, 0), w.call(trap, 0, anyPrice), 1, -1
 		w.submit(stop)
-		w.fails(order.Reverted, stop)
-		require(w.order(stop).Successor != "", "it has no successor")
+		w.awaitState(order.Included, stop)
+		c.price = 0
+		w.triesAgain(1, order.Reverted, stop)
+		require(w.order(stop).State == order.Waiting, "it is %s", w.order(stop).State)
 	})
 }

@@ -3,6 +3,7 @@ package dst
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"hash/maphash"
 	"slices"
 	"strings"
@@ -38,7 +39,7 @@ type checker struct {
 
 	lanes map[order.LaneID]*laneRecord
 	slots map[order.Slot]*record
-	// calls holds the one call of each slot that a chain has seen, and slotOf the one slot of each call.
+	// calls holds the one call of each slot that a chain has seen, and slotOf the one slot of each try.
 	calls  map[order.Slot]string
 	slotOf map[string]order.Slot
 	// turns holds the orders with slots of each exclusive tag and oco set, oldest first.
@@ -197,7 +198,11 @@ func (k *checker) broadcast(c *modelChain, signed *signature) {
 		return
 	}
 	_, successor, _ := strings.Cut(k.slots[slot].key, "/")
-	call = stem(tx.call.Data) + "/" + successor
+	o := k.slots[slot].order()
+	call = fmt.Sprint(stem(tx.call.Data), "/", successor, " after ", slices.Index(slotsOf(o), slot)) // auditEarlierTries has seen to those.
+	if c.finalReorged() { // An earlier try that has run changes places with the last.
+		return
+	}
 	if former, used := k.slotOf[call]; used {
 		require(former == slot, "one call has slots %v and %v", former, slot)
 	}

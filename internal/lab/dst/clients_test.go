@@ -149,7 +149,7 @@ func (w *world) call(function, position byte, floor int8) order.Call {
 
 // newOrder returns a plain trade under a new key, whose tag names its position.
 func (w *world) newOrder(c *modelChain, position byte) *order.Spec {
-	spec := &order.Spec{Key: fmt.Sprintf("{p%d}%d", position, len(w.clients.specs)), ChainID: c.ID, Call: w.call(trade, position, anyPrice)}
+	spec := &order.Spec{Key: fmt.Sprintf("{p%d}%d", position, len(w.clients.specs)), ChainID: c.ID, Call: w.call(trade, position, anyPrice), Once: w.once}
 	w.clients.specs = append(w.clients.specs, spec)
 	return spec
 }
@@ -176,6 +176,13 @@ func (w *world) randomOrder() *order.Spec {
 	}
 	spec.Priority = pick(w, order.Normal, order.Normal, order.Normal, order.Urgent, order.Low)
 	spec.Rearm = pick[uint8](w, 0, 0, 1, 3)
+	// These draw nothing, so that the seeds which found earlier faults still play the same.
+	switch count := len(w.clients.specs); {
+	case count%5 == 0 && spec.Rearm == 0:
+		spec.Once = true
+	case count%5 == 1:
+		spec.RetryReverts = 1
+	}
 	w.addConditions(spec, position, seen.market)
 	w.sometimesFollow(spec)
 	w.sometimesAppend(spec)

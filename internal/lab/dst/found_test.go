@@ -62,8 +62,10 @@ func TestAnExclusiveOrderDoesNotFailOnOneThatOvertookIt(t *testing.T) {
 }
 
 // undo reorgs an ended order's final block away, waits for the chain to halt, and resumes it.
-func (w *world) undo(c *modelChain, spec *order.Spec, kept bool) {
-	c.fork(w.order(spec).Inclusion.Block.Number-1, kept)
+func (w *world) undo(c *modelChain, spec *order.Spec, kept bool) { w.undoSlot(c, w.order(spec), kept) }
+
+func (w *world) undoSlot(c *modelChain, o *order.Order, kept bool) {
+	c.fork(o.Inclusion.Block.Number-1, kept)
 	w.await("the halt", func() bool { return w.checker.lane(order.LaneID{ChainID: c.ID}).Halt != "" })
 	w.resume(c)
 }

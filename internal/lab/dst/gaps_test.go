@@ -52,23 +52,23 @@ func (k *checker) timeGaps(c *modelChain, before *block) {
 		// Slots that are only cleared by no-ops are one gap, however many they are. But only a block can show that miners ignore a
 		// call, so one that comes after as many as the 60 s can try has 60 s of its own.
 		for _, mined := range c.head.receipts {
-			switch r := k.slots[order.Slot{Lane: id, Nonce: mined.nonce}]; {
+			switch o := k.at(order.Slot{Lane: id, Nonce: mined.nonce}); {
 			case c.head == before || mined.from != id.Signer:
-			case !mined.noop(), r != nil && c.undid(r.order()): // Each nonce that a reorg of a final block has reopened has 60 s of its own.
+			case !mined.noop(), o != nil && c.undid(o): // Each nonce that a reorg of a final block has reopened has 60 s of its own.
 				clock.healthyAt, clock.ignored = clock.total, 0
-			case r != nil && c.shuns(r.order()) && r.order().Failure != nil && r.order().Failure.Reason == order.Unincludable:
+			case o != nil && c.shuns(o) && o.Failure != nil && o.Failure.Reason == order.Unincludable:
 				if clock.ignored++; time.Duration(clock.ignored+2)*2*c.BlockTime > gapLimit-15*time.Second {
 					clock.healthyAt = clock.total
 				}
 			}
 		}
-		r := k.slots[order.Slot{Lane: id, Nonce: c.head.nonces[key]}]
-		if r == nil {
+		o := k.at(order.Slot{Lane: id, Nonce: c.head.nonces[key]})
+		if o == nil {
 			continue
 		}
 		ceiling := k.callCeiling(id)
 		clock.lowestCeiling = min(cmp.Or(clock.lowestCeiling, ceiling), ceiling)
-		if c.head.nonces[key] > before.nonces[key] || c.head.BaseFee > max(ceiling, r.order().Newest().Fees.Cap) {
+		if c.head.nonces[key] > before.nonces[key] || c.head.BaseFee > max(ceiling, o.Newest().Fees.Cap) {
 			continue
 		}
 		// A nonce that an outsider has used without a transaction takes the stores several blocks to believe.
@@ -76,8 +76,8 @@ func (k *checker) timeGaps(c *modelChain, before *block) {
 			clock.healthyAt = clock.total
 		}
 		// The slot may have been journaled at the very end of the first block time that counted.
-		stood := min(k.stoodStill(r.order()), clock.total-clock.healthyAt) - c.BlockTime
-		require(stood < gapLimit, "%s leaves a gap for %s:%s", r.key, stood, lazy(k.w.describe))
+		stood := min(k.stoodStill(o), clock.total-clock.healthyAt) - c.BlockTime
+		require(stood < gapLimit, "%s leaves a gap for %s:%s", o.Spec.Key, stood, lazy(k.w.describe))
 	}
 }
 

@@ -182,8 +182,8 @@ func (k *checker) auditRecovered(r *record, old *order.Order) bool {
 			}
 		}
 	case o.HasSlot() && o.Attempts[0].Kind == order.Noop:
-		before := k.slots[order.Slot{Lane: o.Slot().Lane, Nonce: o.Nonce - 1}]
-		behindCall := old.HasSlot() || before != nil && !before.order().FillsFence() && before.order().Inclusion == nil
+		before := k.at(order.Slot{Lane: o.Slot().Lane, Nonce: o.Nonce - 1})
+		behindCall := old.HasSlot() || before != nil && !before.FillsFence() && before.Inclusion == nil
 		witness := k.w.chain(o.Spec.ChainID).refuses != nil
 		vacated := k.w.chain(o.Spec.ChainID).undidOutside(o.Slot())
 		require((k.rollbacks > 0 || !k.w.chain(o.Spec.ChainID).emptyBlocks || behindCall || vacated || witness || k.triesTip(o)) && len(r.sent) == 0 && o.Newest().Kind == order.Noop && o.State != order.Confirmed, "%s is neither a no-op of a fence nor a probe", r.key)

@@ -118,7 +118,13 @@ func (k *checker) auditChange(o *order.Order, now order.Time) {
 		r.overtakenAt = 0
 		require(o.Spec.Revision > old.Spec.Revision && !old.HasSlot() && !old.Ended(), "%s is revised when it may not be", r.key)
 	}
-	if old.HasSlot() {
+	switch {
+	case o.HasSlot() && old.TryIn(o.Slot()) >= 0:
+		k.auditEarlierTryRan(r, old)
+		return
+	case old.HasSlot() && !o.HasSlot():
+		k.auditVoid(r, old)
+	case old.HasSlot():
 		kept := len(o.Attempts) >= len(old.Attempts) && slices.Equal(o.Attempts[:len(old.Attempts)], old.Attempts)
 		require(o.Slot() == old.Slot() && kept, "%s changes its slot or its attempts", r.key)
 	}
@@ -138,7 +144,9 @@ func (k *checker) auditChange(o *order.Order, now order.Time) {
 	} else if o.Ended() {
 		k.open--
 		k.auditEnd(r, now)
-		k.auditRearm(r)
+		if k.auditEarlierTries(r); o.State == order.Failed && o.HasSlot() {
+			k.auditOwnCause(r, old)
+		}
 	}
 }
 
@@ -172,15 +180,19 @@ func (k *checker) auditAttempt(r *record, old *order.Order, now order.Time) {
 	require(checked.market.permits(&rechecked), "%s is signed, though its check is false at block %d, where the price is %d: %+v", r.key, checked.Number, checked.market.price, *spec)
 	require(head.market.permits(&rechecked) || c.liedAt >= k.w.signatureAt(attempt.Signature[:]).check.began,
 		"%s is signed, though its check is false at the newer block %d, and no endpoint hid that", r.key, head.Number)
-	require(!old.Ended() && old.Failure == nil && (!old.HasSlot() || old.Newest().Kind != order.Noop), "%s gets a call after it was stopped", r.key)
+	afterNoop := old.HasSlot() && old.Newest().Kind == order.Noop
+	outbids := afterNoop && !slices.Contains([]order.Reason{order.Cancelled, order.Expired, order.Superseded, order.Fenced, order.DependencyFailed}, old.Failure.Reason)
+	require(!old.Ended() && (outbids || old.Failure == nil && !afterNoop), "%s gets a call after it was stopped", r.key)
+	require(len(r.cancelAnswers) == 0 || k.rollbacks > 0, "%s gets a call after its cancellation", r.key)
 	proposed := wallOrigin.Add(k.w.signatureAt(attempt.Signature[:]).proposed)
 	require(spec.ExpiresAt == 0 || now <= spec.ExpiresAt && !k.w.surelyPast(proposed, spec.ExpiresAt), "%s is signed after its expiry", r.key)
-	require(spec.MaxFee.IsZero() || !fee.Gt(&spec.MaxFee), "%s is signed above its max_fee", r.key)
+	require(spec.MaxFee.IsZero() || !fee.Gt(feeLeft(o)), "%s is signed above its max_fee", r.key)
 	require(!isForbidden(spec), "%s is signed against policy", r.key)
 	if attempt.Kind == order.Original {
 		require(k.w.maybePast(spec.NotBefore), "%s is signed before its time", r.key)
 		require(k.slots[o.Slot()] == nil, "slot %v has two orders", o.Slot())
 		k.slots[o.Slot()] = r
+		k.auditEarlierTries(r)
 		k.takeTurn(r, checked)
 		k.auditAfter(r, checked)
 		if other := k.overtaken(o); other != nil {
@@ -286,7 +298,7 @@ func (k *checker) justified(r *record, now order.Time) bool {
 		// A slot's no-op may have been decided under another leader, whose time was later.
 		return o.Deadline != 0 && k.w.maybePast(o.Deadline+1) && (now > o.Deadline || o.HasSlot())
 	case order.Superseded:
-		return r.isSuccessor() && k.w.chain(o.Spec.ChainID).finalReorged() ||
+		return (r.isSuccessor() || len(o.Tries) > 0) && k.w.chain(o.Spec.ChainID).finalReorged() ||
 			slices.ContainsFunc(k.turns[setOf(o.Spec)], func(other *record) bool { return other.order().State == order.Confirmed })
 	case order.DependencyFailed:
 		return k.lostPrerequisite(o)

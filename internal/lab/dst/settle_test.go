@@ -77,7 +77,7 @@ func (w *world) drainTime() (most time.Duration) {
 		for _, r := range w.checker.records {
 			if slices.ContainsFunc(r.sent, func(spec *order.Spec) bool { return spec.ChainID == c.ID }) && (r.order() == nil || !r.order().Ended()) {
 				blocks += max(float64(8*tradeGas)/float64(c.capacity), 2/float64(w.inFlight))
-				if spec := r.sent[len(r.sent)-1]; spec.Exclusive || spec.OCO != "" || spec.Rearm > 0 || spec.After != "" {
+				if spec := r.sent[len(r.sent)-1]; spec.Exclusive || spec.OCO != "" || !spec.Once || spec.After != "" {
 					blocks += float64(c.finality + 2)
 				}
 			}
@@ -219,9 +219,14 @@ func (k *checker) auditEffects() {
 			}
 		}
 		line := k.line(r)
-		// Only a reorg of a final no-op lets a call run beside its successor's.
+		// Only a reorg of a final no-op lets a call run beside a later try's.
 		undone := len(slices.DeleteFunc(slices.Clone(line), func(r *record) bool { return !k.endUndone(r) }))
-		require(len(effects) <= min(1+undone, len(line)), "%s has %d effects", r.key, len(effects))
+		tries := len(line)
+		if o := line[len(line)-1].order(); o != nil {
+			tries += len(o.Tries)
+			undone += k.triesUndone(line[len(line)-1])
+		}
+		require(len(effects) <= min(1+undone, tries), "%s has %d effects", r.key, len(effects))
 		if r.auditRevisions(effects); undone > 0 {
 			continue
 		}
@@ -320,9 +325,11 @@ func (k *checker) auditScans(s *store) {
 	require(len(open) == 0, "%s lists an ended order as open", s.Name)
 	slots := 0
 	for _, id := range k.w.lanes {
-		for _, o := range ledger.Scan(s.disk, &wire.Request{Slots: &wire.Slots{From: order.Slot{Lane: id}, Limit: ledger.MaxPage}}).Page() {
-			slots++
-			require(k.slots[o.Slot()] == k.keys[o.Spec.Key], "%s lists %s in another's slot", s.Name, o.Spec.Key)
+		slot := order.Slot{Lane: id}
+		for _, o := range ledger.Scan(s.disk, &wire.Request{Slots: &wire.Slots{From: slot, Limit: ledger.MaxPage}}).Page() {
+			slot = o.FirstSlotFrom(slot)
+			require(k.slots[slot] == k.keys[o.Spec.Key], "%s lists %s in another's slot", s.Name, o.Spec.Key)
+			slots, slot.Nonce = slots+1, slot.Nonce+1
 		}
 	}
 	require(slots == len(k.slots), "%s lists %d of %d slots", s.Name, slots, len(k.slots))

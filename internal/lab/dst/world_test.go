@@ -54,6 +54,8 @@ type world struct {
 	shape
 	// afterIncluded is every chain's setting of that name. Odd seeds have it, unless a scenario chooses.
 	afterIncluded bool
+	// once is that field of every order.
+	once bool
 
 	rand    *rand.Rand
 	rates   rates
