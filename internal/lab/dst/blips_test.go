@@ -6,7 +6,6 @@ import (
 
 	"github.com/holiman/uint256"
 
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
@@ -29,17 +28,12 @@ func TestASignedStopWhosePreconditionTurnsFalse(t *testing.T) {
 	variant(t, "frees its lane if that lasts", func(w *world, c *modelChain) {
 		stop := w.blip(c, 10*time.Second)
 		require(c.head.nonces[0] == 1, "it still holds its nonce")
-		w.fails(order.PreconditionFailed, stop)
+		w.triesAgain(1, order.PreconditionFailed, stop)
+		w.confirms(stop)
 	})
 }
 
-func TestOpenBug41ASignedStopOutlastsAFalsePrecondition(t *testing.T) {
-	knownbug.Expect(t, 41)
-	scenario(t, publicPool, func(w *world, c *modelChain) { w.confirms(w.blip(c, 10*time.Second)) })
-}
-
-func TestOpenBug41ASignedStopOutlastsAFeePastItsLimit(t *testing.T) {
-	knownbug.Expect(t, 41)
+func TestASignedStopOutlastsAFeePastItsLimit(t *testing.T) {
 	scenario(t, publicPool, func(w *world, c *modelChain) {
 		stop := w.newOrder(c, 0)
 		stop.Trigger, stop.GasLimit, stop.MaxFee = priceIs(order.Lt, 0), tradeGas, uint256.Int{3 * usualBaseFee * tradeGas}

@@ -200,7 +200,7 @@ func (k *checker) broadcast(c *modelChain, signed *signature) {
 	_, successor, _ := strings.Cut(k.slots[slot].key, "/")
 	o := k.slots[slot].order()
 	call = fmt.Sprint(stem(tx.call.Data), "/", successor, " after ", slices.Index(slotsOf(o), slot)) // auditEarlierTries has seen to those.
-	if c.finalReorged() { // An earlier try that has run changes places with the last.
+	if c.finalReorged() {                                                                            // An earlier try that has run changes places with the last.
 		return
 	}
 	if former, used := k.slotOf[call]; used {

@@ -52,7 +52,8 @@ func TestCallsThatAReorgUndoesAfterTheFenceStartsAreStopped(t *testing.T) {
 		c.halted = false
 		w.awaitResumed()
 		for _, spec := range specs {
-			w.fails(order.Fenced, spec)
+			w.triesAgain(1, order.Fenced, spec)
+			w.confirms(spec)
 		}
 	}, smallWindow)
 }

@@ -165,6 +165,7 @@ func TestField09AFailedEstimateBurnsNoNonce(t *testing.T) {
 
 func TestField10ACancellationLeavesNoHole(t *testing.T) {
 	scenario(t, publicPool, func(w *world, c *modelChain) {
+		w.once = true
 		c.shunned = everything
 		large := w.newOrder(c, 0)
 		large.GasLimit = 2_000_000

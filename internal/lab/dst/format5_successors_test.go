@@ -4,7 +4,6 @@ import "strings"
 
 // Data from before version 6 may hold successors. An order and its successors are a line. Clients know only its first key, and it has at most one effect.
 
-
 func (r *record) isSuccessor() bool { return strings.Contains(r.key, "/") }
 
 // first returns the record of the key that began a record's line.
@@ -26,5 +25,3 @@ func (k *checker) newest(r *record) *record {
 	line := k.line(r)
 	return line[len(line)-1]
 }
-
-

@@ -26,6 +26,7 @@ func (w *world) sendOnFirstLane(c *modelChain, count int) (specs []*order.Spec) 
 }
 
 func clearsAnIgnoredCall(w *world, c *modelChain) {
+	w.once = true
 	c.shunned = func(tx *transaction) bool { return tx.from == keyAddress(0) && tx.nonce == 0 && calls(tx) }
 	since, specs := w.now, w.sendOnFirstLane(c, 3)
 	w.fills(c, 1, since)

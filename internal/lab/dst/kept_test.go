@@ -23,7 +23,8 @@ func TestACallOutlastsTheClearingOfTheLaneThatItsTagWaitsFor(t *testing.T) {
 				w.awaitState(order.Included, closing)
 				c.shunned = func(tx *transaction) bool { return tx.from == keyAddress(0) && tx.nonce == 0 && calls(tx) }
 				c.reorg(finalityBlocks, false)
-				w.fails(order.Unincludable, other)
+				w.triesAgain(1, order.Unincludable, other)
+				w.confirms(other)
 				w.runsWithoutNoop(opening, closing)
 			}, threeKeys)
 		})

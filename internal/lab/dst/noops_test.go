@@ -192,6 +192,7 @@ func TestAnOrdersOwnMaxFee(t *testing.T) {
 	})
 	t.Run("holds no other past 60 s", func(t *testing.T) {
 		onEachPace(t, func(w *world, c *modelChain) {
+			w.once = true
 			spec, since := w.pricedOut(c), w.now
 			behind := w.send(c)
 			w.fills(c, 1, since)
@@ -217,6 +218,7 @@ func TestAnOrdersOwnMaxFee(t *testing.T) {
 	})
 	t.Run("nor behind a call that blocks until it is cancelled", func(t *testing.T) {
 		onEachPace(t, func(w *world, c *modelChain) {
+			w.once = true
 			c.shunned = func(tx *transaction) bool { return tx.nonce == 0 && calls(tx) }
 			first, since := w.send(c), w.now
 			spec := w.pricedOut(c)
@@ -316,9 +318,12 @@ func TestAPolicyHoldsOrders(t *testing.T) {
 	variant(t, "but not its lane past 60 s", func(w *world, c *modelChain) {
 		c.shunned = calls
 		spec, since := w.send(c), w.now
-		defer w.forbidTrades()()
+		allow := w.forbidTrades()
 		w.fills(c, 1, since)
-		w.fails(order.Policy, spec)
+		w.triesAgain(1, order.Policy, spec)
+		c.shunned = nil
+		allow()
+		w.confirms(spec)
 	})
 }
 

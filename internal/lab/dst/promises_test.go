@@ -43,7 +43,8 @@ func TestASlotThatBumpsCannotClearHasItsNoopWithin30Seconds(t *testing.T) {
 			w.await("the no-op", func() bool { return c.head.nonces[0] > 0 })
 			require(w.now-since < 30*time.Second, "the no-op took %s", w.now-since)
 			w.confirms(behind...)
-			require(w.order(stuck).Inclusion.Outcome == order.NoopMined, "the slot was cleared otherwise")
+			require(w.order(stuck).Tries[0].Inclusion.Outcome == order.NoopMined, "the slot was cleared otherwise")
+			w.confirms(stuck)
 		})
 	}
 }

@@ -27,6 +27,7 @@ func TestARefusedCallIsClearedWhateverOtherLanesMeet(t *testing.T) {
 		for keys := 1; keys <= 2; keys++ {
 			t.Run(fmt.Sprint(f.name, "/", keys, " keys"), func(t *testing.T) {
 				scenario(t, f, func(w *world, c *modelChain) {
+					w.once = true
 					key := keys - 1
 					c.refuses = func(tx *transaction) bool {
 						return tx.from != keyAddress(key) || tx.nonce == order.Nonce(7*key) && calls(tx)
@@ -49,6 +50,7 @@ func TestARefusedCallIsClearedWhateverOtherLanesMeet(t *testing.T) {
 
 // A sequencer's answer to the probe may have come from a node in front of it.
 func clearsACallThatASequencerRefuses(w *world, c *modelChain) {
+	w.once = true
 	c.refuses = func(tx *transaction) bool { return tx.from == keyAddress(0) && tx.nonce == 0 && calls(tx) }
 	since, refused, behind := w.now, sendOnLane(w, c, 0), sendOnLane(w, c, 0)
 	w.fills(c, 1, since)
@@ -66,6 +68,7 @@ func TestALoneLaneClearsACallThatASequencerRefuses(t *testing.T) {
 
 func TestALoneLaneClearsASecondRefusedCallAsSoonAsTheFirst(t *testing.T) {
 	scenario(t, sequencer, func(w *world, c *modelChain) {
+		w.once = true
 		c.refuses = calls
 		for range 2 {
 			since, spec := w.now, w.send(c)

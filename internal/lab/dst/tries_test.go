@@ -162,9 +162,6 @@ func feeLeft(o *order.Order) *uint256.Int {
 	return left
 }
 
-// singleTries gives each order one nonce, for scenarios that are about what becomes of that nonce.
-func singleTries(w *world) { w.once = true }
-
 // triesAgain waits until an order has given up so many tries, the last for a reason.
 func (w *world) triesAgain(count int, reason order.Reason, spec *order.Spec) {
 	w.await("the void try of "+spec.Key, func() bool { return len(w.order(spec).Tries) >= count || w.order(spec).Ended() })

@@ -54,7 +54,7 @@ type world struct {
 	shape
 	// afterIncluded is every chain's setting of that name. Odd seeds have it, unless a scenario chooses.
 	afterIncluded bool
-	// once is that field of every order.
+	// once gives each new order a single try, for scenarios that are about what becomes of one nonce.
 	once bool
 
 	rand    *rand.Rand

@@ -48,7 +48,7 @@ func (l *Ledger) Broken(began uint8) string {
 				"settling goes on":            l.unsettled || ln.Final == ln.SettleTo,
 			})
 			for nonce := ln.Final; nonce < ln.Next && broken == ""; nonce++ {
-				if o := l.order(ln.orderAt(nonce)); o != nil && (o.Nonce != nonce || !o.Ended() && (o.Inclusion != nil) != (nonce < ln.Mined)) {
+				if o := l.inSlot(ln, nonce); o != nil && (o.Nonce != nonce || !o.Ended() && (o.Inclusion != nil) != (nonce < ln.Mined)) {
 					broken = "an open order has an inclusion exactly if its nonce is mined"
 				}
 			}

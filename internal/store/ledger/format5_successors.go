@@ -13,7 +13,9 @@ import (
 // Before version 6 a key never got a second slot. An order that might try again did so as a successor, under a key of its own.
 // The entry that ends it by a final no-op makes that successor, so at most one of a line is ever open, and at most one runs.
 
-func mayRearm(o *order.Order) bool { return o != nil && o.Spec.Rearm > 0 && o.HasSlot() && !o.Ended() }
+func mayRearm(o *order.Order) bool {
+	return o != nil && (o.Rearms() > 0 || o.Spec.RetryReverts > 0) && o.HasSlot() && !o.Ended()
+}
 
 // wantsSuccessor reports whether an open order's no-op is for a reason that may pass.
 func wantsSuccessor(o *order.Order) bool {

@@ -43,7 +43,7 @@ func TestOnlyANoopForAPassingCauseMakesASuccessor(t *testing.T) {
 		order.PreconditionFailed: "a/1", order.SimulationReverted: "a/1", order.FeeLimit: "a/1", order.Unincludable: "a/1",
 		order.Expired: "", order.Policy: "",
 	} {
-		run(t, func(r *rig) {
+		runAt(t, 5, func(r *rig) {
 			r.submit(spec("a", rearms(1)), wire.Saved)
 			r.endByNoop("a", why)
 			r.expectSuccessor("a", want)
@@ -52,7 +52,7 @@ func TestOnlyANoopForAPassingCauseMakesASuccessor(t *testing.T) {
 }
 
 func TestAStopComesBackAsOftenAsItMay(t *testing.T) {
-	run(t, func(r *rig) {
+	runAt(t, 5, func(r *rig) {
 		stop := spec("stop", stopAtFive, rearms(2))
 		r.submit(stop, wire.Saved)
 		r.fall()
@@ -79,7 +79,7 @@ func TestAStopComesBackAsOftenAsItMay(t *testing.T) {
 
 func TestAnOrderWhoseCallWasMinedHasNoSuccessor(t *testing.T) {
 	for _, reverted := range []bool{false, true} {
-		run(t, func(r *rig) {
+		runAt(t, 5, func(r *rig) {
 			r.submit(spec("a", rearms(1)), wire.Saved)
 			call, _ := r.giveUp("a", order.FeeLimit)
 			call.Reverted = reverted
@@ -106,7 +106,7 @@ func TestWhatEndsAnOrderDuringItsNoopEndsItForGood(t *testing.T) {
 			if mined && because == "oco" { // Its finality would be the no-op's too.
 				continue
 			}
-			run(t, func(r *rig) {
+			runAt(t, 5, func(r *rig) {
 				r.submit(spec(key, rearms(1), func(s *order.Spec) { s.OCO = "exit" }), wire.Saved)
 				_, noop := r.giveUp(key, order.PreconditionFailed)
 				if mined {
@@ -126,7 +126,7 @@ func TestWhatEndsAnOrderDuringItsNoopEndsItForGood(t *testing.T) {
 
 func TestCancellingAnyKeyOfALineCancelsItsNewest(t *testing.T) {
 	for _, key := range []string{"a", "a/1", "a/7"} {
-		run(t, func(r *rig) {
+		runAt(t, 5, func(r *rig) {
 			r.submit(spec("a", rearms(9)), wire.Saved)
 			deadline := r.Order("a").Deadline
 			r.pass(time.Minute)
@@ -142,7 +142,7 @@ func TestCancellingAnyKeyOfALineCancelsItsNewest(t *testing.T) {
 }
 
 func TestAReorgOfTheFinalNoopStopsTheSuccessor(t *testing.T) {
-	run(t, func(r *rig) {
+	runAt(t, 5, func(r *rig) {
 		r.submit(spec("a", rearms(1)), wire.Saved)
 		r.endByNoop("a", order.FeeLimit)
 		fork := r.block(firstBlock + 1)
@@ -157,7 +157,7 @@ func TestAReorgOfTheFinalNoopStopsTheSuccessor(t *testing.T) {
 func TestARecoveryTreatsALineAsOneOrder(t *testing.T) {
 	for _, rearmedFirst := range []bool{false, true} {
 		for _, ran := range []bool{false, true} {
-			run(t, func(r *rig) {
+			runAt(t, 5, func(r *rig) {
 				stop := spec("stop", stopAtFive, rearms(1))
 				r.submit(stop, wire.Saved)
 				r.fall()
@@ -189,7 +189,7 @@ func TestARecoveryTreatsALineAsOneOrder(t *testing.T) {
 }
 
 func TestAReplayVouchesForASuccessorThatIsMadeAfterIt(t *testing.T) {
-	run(t, func(r *rig) {
+	runAt(t, 5, func(r *rig) {
 		stop := spec("stop", stopAtFive, rearms(1))
 		r.submit(stop, wire.Saved)
 		r.fall()
@@ -208,7 +208,7 @@ func TestAReplayVouchesForASuccessorThatIsMadeAfterIt(t *testing.T) {
 
 func TestAStoppedLineDoesNotEndWhileItsLostSuccessorMayHaveRun(t *testing.T) {
 	for _, ran := range []bool{false, true} {
-		run(t, func(r *rig) {
+		runAt(t, 5, func(r *rig) {
 			stop := spec("stop", stopAtFive, rearms(1))
 			r.submit(stop, wire.Saved)
 			r.fall()
@@ -258,7 +258,7 @@ func TestAPolicyEndsNoUnsignedOrderFromVersion4(t *testing.T) {
 }
 
 func TestAReplayIsRepeatedUntilItsSuccessorIsHeld(t *testing.T) {
-	run(t, func(r *rig) {
+	runAt(t, 5, func(r *rig) {
 		crowd := make([]ledger.Submission, 20_000)
 		for i := range crowd {
 			crowd[i].Spec = spec(fmt.Sprint(i))

@@ -95,6 +95,9 @@ func (l *Ledger) voidTry(o *order.Order, why, bar *order.Failure) {
 		case l.Recovering(): // The lost history may have tried again, or cancelled it.
 			hold(o, order.InDoubt)
 			o.Failure = bar
+			if slices.ContainsFunc(l.recovery.claims[o.Spec.Key], func(c claim) bool { return c.Equal(o.Spec) }) {
+				o.Hold = order.Wanted
+			}
 		case l.suspected(o.Spec):
 			hold(o, l.wanted())
 		}

@@ -136,9 +136,6 @@ func (s *Scheduler) Changed(change ledger.Change, now Clock) {
 	} else if old != nil && old.HasSlot() && o.DueAt != 0 { // Its next try keeps its place.
 		due -= max(now.Wall.Sub(o.DueAt), 0)
 	}
-	if old != nil && old.HasSlot() && o.State == order.Queued { // Its try was void, and it may have kept its age.
-		due -= max(now.Wall.Sub(o.DueAt), 0)
-	}
 	if o.State == order.Queued && s.tickets[o.ID] == nil { // An early order has its ticket.
 		s.tickets[o.ID] = s.issue(o, due, rank)
 	}
