@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 	"time"
@@ -136,13 +137,13 @@ func TestARevertFailsWhatFollowsOnlyOnceItIsFinal(t *testing.T) {
 	})
 }
 
-func TestAnOrderWaitsForItsEntrysSuccessor(t *testing.T) {
+func TestAnOrderWaitsForItsEntrysNextTry(t *testing.T) {
 	runEarly(t, func(r *rig) {
 		r.submit(spec(entry, rearms(1)), wire.Saved)
 		r.submit(spec(exit, after(entry)), wire.Saved)
-		r.endByNoop(entry, order.FeeLimit)
+		r.voidTry(entry, order.FeeLimit)
 		r.expect(exit, order.Waiting, "")
-		r.mine(r.sign(laneA, entry+"/1", order.Original))
+		r.mine(r.sign(laneA, cmp.Or(r.Order(entry).Successor, entry), order.Original))
 		r.sign(laneA, exit, order.Original)
 	})
 }

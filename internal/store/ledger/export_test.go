@@ -77,3 +77,8 @@ func firstFalse(rules map[string]bool) (broken string) {
 
 // OrderByID returns an order, or nil.
 func (l *Ledger) OrderByID(id order.ID) *order.Order { return l.order(id) }
+
+// CreateIllegally asks for a new order that is sent, and has no slot.
+func (l *Ledger) CreateIllegally() bool {
+	return l.legally(func() { l.create(&order.Order{Spec: &order.Spec{Key: "illegal", ChainID: 1}, State: order.Sent}) })
+}

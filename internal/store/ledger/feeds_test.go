@@ -49,15 +49,15 @@ func TestASlotKeepsTheBytesOfItsFirstAttempt(t *testing.T) {
 	})
 }
 
-func TestASuccessorTakesNewBytes(t *testing.T) {
+func TestEachTryTakesNewBytes(t *testing.T) {
 	run(t, func(r *rig) {
 		r.submit(spec("pulled", appending, func(s *order.Spec) { s.Rearm = 1 }), wire.Saved)
 		r.journal(r.writeWith("pulled", order.Original, "p1", "p1"), nil)
 		r.mine(r.sign(laneA, "pulled", order.Noop))
 		r.finalize()
-		r.journal(r.writeWith("pulled/1", order.Original, "p2", "p2"), nil)
-		if got := string(r.Order("pulled/1").Appended); got != "p2" {
-			r.Fatalf("the successor has %q", got)
+		r.journal(r.writeWith("pulled", order.Original, "p2", "p2"), nil)
+		if got := string(r.Order("pulled").Appended); got != "p2" {
+			r.Fatalf("the second try has %q", got)
 		}
 	})
 }

@@ -24,13 +24,13 @@ func TestHoweverAnOrderComesToBeItIsHeldIfItsCallWasMade(t *testing.T) {
 			r.submit(spec("k", revisedOnce, calling(byHand)), wire.Saved)
 			return "k"
 		},
-		"as a successor": func(r *rig, makeCall func()) string {
+		"after a void try": func(r *rig, makeCall func()) string {
 			r.submit(spec("k", calling(byHand), func(s *order.Spec) { s.Rearm = 1 }), wire.Saved)
 			r.sign(laneB, "k", order.Original)
 			makeCall()
 			r.mine(r.sign(laneB, "k", order.Noop))
 			r.finalize()
-			return order.SuccessorKey("k")
+			return "k"
 		},
 	} {
 		for _, ran := range []bool{false, true} {

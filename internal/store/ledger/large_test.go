@@ -79,7 +79,7 @@ func TestAPageOfALargeTagDoesNotReadItsWholeHistory(t *testing.T) {
 	}
 }
 
-func TestASuccessorHasRoomThoughOthersHaveTakenItsTriggersPlace(t *testing.T) {
+func TestAStopRestsAgainThoughOthersHaveTakenItsTriggersPlace(t *testing.T) {
 	run(t, func(r *rig) {
 		watching := func(i int) func(*order.Spec) {
 			return func(s *order.Spec) {
@@ -93,7 +93,7 @@ func TestASuccessorHasRoomThoughOthersHaveTakenItsTriggersPlace(t *testing.T) {
 		r.submitMany(10_000, func(i int) *order.Spec { return spec(fmt.Sprint(i), watching(i)) })
 		r.mine(noop)
 		r.finalize()
-		r.expectSuccessor("stop", "stop/1")
+		r.expect("stop", order.Waiting, "")
 		r.submit(spec("one more", watching(-2)), wire.Overloaded)
 	})
 }

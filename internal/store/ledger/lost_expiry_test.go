@@ -10,7 +10,7 @@ import (
 
 func TestAStopThatExpiredAfterItsLostNoopHasTheSuccessorThatMayHaveRun(t *testing.T) {
 	for _, ran := range []bool{false, true} {
-		run(t, func(r *rig) {
+		runAt(t, 5, func(r *rig) {
 			stop := spec("stop", rearms(1), func(s *order.Spec) { s.ExpiresAt = r.now.Add(time.Minute) })
 			r.submit(stop, wire.Saved)
 			r.sign(laneB, stop.Key, order.Original)

@@ -52,7 +52,7 @@ func (r *rig) loseNoop(stop *order.Spec, meanwhile func()) {
 
 func TestAKeyWhoseSuccessorMayHaveRunIsNotCalledCancelled(t *testing.T) {
 	for _, rearm := range []uint8{0, 1} {
-		run(t, func(r *rig) {
+		runAt(t, 5, func(r *rig) {
 			stop := spec("stop", rearms(rearm))
 			r.loseNoop(stop, func() {})
 			hash := r.ranOutside(stop)
@@ -70,7 +70,7 @@ func TestAKeyWhoseSuccessorMayHaveRunIsNotCalledCancelled(t *testing.T) {
 
 func TestAStopThatWasRearmedInTheLostHistoryComesBack(t *testing.T) {
 	for _, cancelled := range []bool{false, true} {
-		run(t, func(r *rig) {
+		runAt(t, 5, func(r *rig) {
 			stop := spec("stop", rearms(1))
 			r.loseNoop(stop, func() {
 				if cancelled {
@@ -188,7 +188,7 @@ func TestEqualOrdersWithoutTimesAreNotGivenTransactionsByTheAlphabet(t *testing.
 }
 
 func TestAStopThatEndedBeforeTheRollbackWasNoticedComesBack(t *testing.T) {
-	r := newRig(t, ledger.Format, false)
+	r := newRig(t, 5, false)
 	stop, servedSince := spec("stop", rearms(1)), r.now
 	r.submit(stop, wire.Saved)
 	r.sign(laneB, stop.Key, order.Original)
@@ -212,7 +212,7 @@ func TestAStopComesBackIfTheUpgradeIsRepeatedBeforeItsLostNoopIsSeen(t *testing.
 
 func TestALateSuccessorIsOnlyForAStopThatIsStillWanted(t *testing.T) {
 	for _, when := range []string{"never", "before the recovery", "before the replay", "after the replay"} {
-		run(t, func(r *rig) {
+		runAt(t, 5, func(r *rig) {
 			stop, servedSince := spec("stop", rearms(1)), r.now
 			cancelIf := func(now string, want wire.Status) {
 				if when == now {

@@ -76,6 +76,7 @@ func TestJournalRefusals(t *testing.T) {
 		bump := r.write(laneA, "a", order.FeeBump)
 		r.journal(bump, nil)
 		r.journal(bump, ledger.ErrSlot)
+		r.cancel("a", wire.MayExecute)
 		r.sign(laneA, "a", order.Noop)
 		r.journal(r.write(laneA, "a", order.FeeBump), ledger.ErrStopped)
 

@@ -151,6 +151,9 @@ func (s *shard) drawCall() order.Call {
 
 func (s *shard) drawSpec(c *toyChain) *order.Spec {
 	drawn := &order.Spec{Key: fmt.Sprint("{t}", len(s.specs)), ChainID: c.id, Call: s.drawCall(), Exclusive: s.oneIn(6), Rearm: uint8(s.IntN(5) / 3)}
+	if s.Version() >= 6 {
+		drawn.RetryReverts = uint8(len(s.specs) % 2)
+	}
 	if len(s.specs) > 0 && s.oneIn(4) {
 		old := anyOf(s, s.specs[max(0, len(s.specs)-8):]...)
 		if s.oneIn(2) {

@@ -64,7 +64,7 @@ func TestOpenBug80AnOrderThatConfirmsAgainByAnotherAttemptTellsOfItsHash(t *test
 }
 
 func TestAFailedOrderWhoseCallRunsInTheNewForkConfirms(t *testing.T) {
-	run(t, func(r *rig) {
+	runAt(t, 5, func(r *rig) {
 		r.submit(spec(stopKey, oco, rearms(1)), wire.Saved)
 		r.submit(spec("{t}take", oco), wire.Saved)
 		call, noop := r.giveUp(stopKey, order.FeeLimit)
@@ -105,7 +105,7 @@ func (r *rig) undoLine(key string) (first, second wire.Receipt) {
 }
 
 func TestAConfirmedSuccessorIsStoppedOnceTheNoopBeforeItIsUndone(t *testing.T) {
-	run(t, func(r *rig) {
+	runAt(t, 5, func(r *rig) {
 		first, _ := r.undoLine("a")
 		if r.Order("a/1").Failure == nil {
 			r.Fatal("its holder would send its call again")
@@ -115,16 +115,6 @@ func TestAConfirmedSuccessorIsStoppedOnceTheNoopBeforeItIsUndone(t *testing.T) {
 		r.expect("a", order.Confirmed, "")
 		r.expect("a/1", order.Failed, order.Superseded)
 	})
-}
-
-// Both calls are signed and public, so nodes that kept them can mine them before any no-op.
-func TestOpenBug80AKeyAndItsSuccessorDoNotBothRunInANewFork(t *testing.T) {
-	knownbug.Expect(t, 80)
-	r := newRig(t, ledger.Format, false)
-	r.mine(r.undoLine("a"))
-	if r.finalize(); r.Order("a").State == order.Confirmed && r.Order("a/1").State == order.Confirmed {
-		t.Error("both are confirmed")
-	}
 }
 
 func TestANoopFillsTheNonceOfAnUndoneOutsideTransaction(t *testing.T) {
@@ -151,7 +141,7 @@ func TestANoopFillsTheNonceOfAnUndoneOutsideTransaction(t *testing.T) {
 
 func TestOnlyTheEventOfAChangedEndIsACorrection(t *testing.T) {
 	run(t, func(r *rig) {
-		r.submit(spec("k"), wire.Saved)
+		r.submit(spec("k", once), wire.Saved)
 		call, noop := r.giveUp("k", order.FeeLimit)
 		cursor := r.undo(noop)
 		call.Reverted = true
@@ -166,7 +156,7 @@ func TestOnlyTheEventOfAChangedEndIsACorrection(t *testing.T) {
 }
 
 func TestNothingFollowsAConfirmedSuccessorThatIsStopped(t *testing.T) {
-	run(t, func(r *rig) {
+	runAt(t, 5, func(r *rig) {
 		r.submit(spec(entry, rearms(1)), wire.Saved)
 		_, noop := r.giveUp(entry, order.FeeLimit)
 		r.mine(noop)
