@@ -27,18 +27,52 @@ func (r *rig) cellIs(cell int, accepts contracts.Accepts, bound uint64) []contra
 
 // bothWays gives a call as a plain member, and as one whose postcondition puts it in a frame of its own.
 func (r *rig) bothWays(call contracts.Call) []contracts.Member {
-	framed := r.member(call)
-	framed.Postconditions = r.cellIs(0, anything, 0)
-	return []contracts.Member{r.member(call), framed}
+	undoable := r.member(call)
+	undoable.Postconditions = r.cellIs(0, anything, 0)
+	return []contracts.Member{r.member(call), undoable}
+}
+
+// framed is what the guard sends itself to make a call in a frame of its own.
+func framed(m contracts.Member) []byte {
+	carrier := must.Get(carrierOf(m).Encode())
+	const head, value, call = 10, 16, 32
+	return slices.Concat(crypto.Keccak256([]byte("callOrUndo()"))[:4], carrier[4:head], carrier[len(carrier)-value-call-len(m.Call.Data):])
 }
 
 func TestAMemberRunsOnceHoweverOftenItIsCarried(t *testing.T) {
 	onEachNode(t, func(r *rig) {
 		m := r.member(r.call("trade", 1, 5))
 		reports := r.expect(carrierOf(m, m), ran, contracts.TicketUsed)
-		r.expect(carrierOf(m), contracts.TicketUsed)
+		ticketless := m
+		ticketless.Ticket = contracts.Ticket{}
+		r.expect(carrierOf(m, ticketless), contracts.TicketUsed, contracts.Refused)
 		if r.cell(1) != 5 || !r.used(m.Ticket) || len(reports[0].Logs) != 1 || len(reports[1].Logs) != 0 {
 			r.Errorf("the cell holds %d, and the reports are %+v", r.cell(1), reports)
+		}
+	})
+}
+
+func TestAMemberRunsUpToItsLastSecond(t *testing.T) {
+	r := onGeth(false)(t)
+	last, late := r.member(r.call("idle")), r.member(r.call("idle"))
+	last.Until = must.Get(r.node.HeaderByNumber(t.Context(), nil)).Time
+	late.Until = last.Until - 1
+	if got := must.Get(r.simulate(carrierOf(last, late), ample)); got[0].Outcome != ran || got[1].Outcome != contracts.TimePassed {
+		t.Errorf("got %+v", got)
+	}
+}
+
+func TestACarrierThatRunsOutOfGasAmongSkipsKeepsWhatHasRun(t *testing.T) {
+	onEachNode(t, func(r *rig) {
+		c := carrierOf(r.member(r.call("trade", 1, 1)))
+		for i := range uint64(250) {
+			m := r.member(r.call("idle"))
+			m.Ticket.Series, m.Set, m.Prerequisite = 3*i+1, contracts.Ticket{Series: 3*i + 2}, contracts.Ticket{Series: 3*i + 3}
+			c.Members = append(c.Members, m)
+		}
+		all, _ := r.carry(c, 2_600_000)
+		if reports := must.Get(c.MemberReports(all)); reports[1].Outcome != contracts.PrerequisiteUnmet || reports[250].Outcome != notReached || r.cell(1) != 1 {
+			r.Errorf("%d were reached, and the cell holds %d", len(all)-1, r.cell(1))
 		}
 	})
 }
@@ -56,7 +90,7 @@ func TestAMemberThatMisbehavesHarmsNoOther(t *testing.T) {
 			"reverts with megabytes": {huge(r.call("fail", 2, megabyte)), reverted, contracts.MaxCopy},
 			"returns megabytes":      {huge(r.call("spew", megabyte)), ran, 0},
 			"has no code":            {contracts.Call{To: stranger.address, Gas: allowance, Data: []byte{1, 2, 3, 4}}, contracts.NoCode, 0},
-			"addresses the guard":    {contracts.Call{To: r.guard, Gas: allowance, Data: crypto.Keccak256([]byte("callOrUndo()"))[:4]}, contracts.Refused, 0},
+			"addresses the guard":    {contracts.Call{To: r.guard, Gas: allowance, Data: framed(r.member(r.call("trade", 2, 1)))}, contracts.Refused, 0},
 		} {
 			before, bad := r.cell(1), r.bothWays(c.call)
 			reports := r.expect(carrierOf(r.member(r.call("trade", 1, 1)), bad[0], bad[1], r.member(r.call("trade", 1, 1))), ran, c.want, c.want, ran)
@@ -92,7 +126,7 @@ func TestAMemberCannotEnterTheGuard(t *testing.T) {
 	onEachNode(t, func(r *rig) {
 		inner := r.member(r.call("trade", 1, 1))
 		attempts := [][]byte{
-			must.Get(carrierOf(inner).Encode()), crypto.Keccak256([]byte("callOrUndo()"))[:4], contracts.SetKeeper(stranger.address, true),
+			must.Get(carrierOf(inner).Encode()), framed(inner), contracts.SetKeeper(stranger.address, true),
 			contracts.CallAsGuard(r.puppet, new(big.Int), inner.Call.Data), contracts.OfferOwnership(stranger.address),
 		}
 		tryAll := func(role string) {
@@ -109,6 +143,9 @@ func TestAMemberCannotEnterTheGuard(t *testing.T) {
 		tryAll("a stranger")
 		r.allowed(owner, contracts.SetKeeper(r.puppet, true))
 		tryAll("a keeper")
+		if !r.allowed(owner, contracts.CallAsGuard(r.puppet, new(big.Int), r.call("relay", r.guard, attempts[0]).Data)) || r.cell(1) != 0 {
+			r.Error("the owner's call failed, or let a carrier in")
+		}
 		r.allowed(owner, contracts.SetKeeper(r.puppet, false))
 		r.allowed(owner, contracts.OfferOwnership(r.puppet))
 		r.send(stranger, &r.puppet, 0, ample, r.call("relay", r.guard, contracts.AcceptOwnership()).Data)
@@ -232,7 +269,7 @@ func TestOnlyKeepersCarryAndOnlyTheOwnerRules(t *testing.T) {
 			allowed bool
 		}{
 			{stranger, carrier(), false}, {owner, carrier(), false}, {keeper, carrier(), true},
-			{keeper, crypto.Keccak256([]byte("callOrUndo()"))[:4], false},
+			{keeper, framed(r.member(r.call("trade", 1, 1))), false},
 			{keeper, contracts.SetKeeper(heir, true), false}, {keeper, withdraw, false}, {keeper, contracts.OfferOwnership(heir), false},
 			{owner, contracts.SetKeeper(owner.address, true), false}, {owner, contracts.SetKeeper(r.guard, true), false},
 			{owner, contracts.CallAsGuard(r.guard, new(big.Int), nil), false}, {owner, contracts.CallAsGuard(r.puppet, new(big.Int), r.call("fail", 1, 4).Data), false},

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/big"
 	"slices"
+	"sort"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -84,6 +85,21 @@ func TestAViewGetsItsWholeAllowanceOrIsNotRun(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestALargeViewGetsItsWholeAllowanceAtTheLeastGasThatRunsIt(t *testing.T) {
+	r := onGeth(false)(t)
+	for _, c := range []struct{ gas, size int }{{12_000_000, 0}, {5_000_000, contracts.MaxInput - 4}} {
+		view := contracts.View{Call: r.call("context"), Words: 1}
+		view.Gas, view.Data = uint64(c.gas), append(view.Data, make([]byte, c.size)...)
+		read := func(gas int) contracts.Result {
+			return r.read(&contracts.Reading{Views: []contracts.View{view}}, uint64(c.gas+gas)).Views[0]
+		}
+		least := sort.Search(3_000_000, func(gas int) bool { return read(gas).Outcome != notReached })
+		if got, want := read(least), read(3_000_000); !bytes.Equal(got.Data, want.Data) || got.Outcome != ran {
+			t.Errorf("with %d gas to spare it gave %+v, and with plenty %+v", least, got, want)
+		}
+	}
 }
 
 func TestAThousandViewsSeeWhatAnUpdateStored(t *testing.T) {
