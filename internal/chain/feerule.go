@@ -4,8 +4,7 @@ package chain
 type FeeRule struct {
 	// Elasticity is a block's gas limit over its target, and Denominator the same as in EIP-1559.
 	Elasticity, Denominator uint64
-	// Backlog, if set, stands in for both. The base fee then follows backlogs of gas, which no header
-	// shows, and transactions are taken in order of arrival whatever they tip.
+	// Backlog, if set, stands in for both. The base fee then follows backlogs of gas, which no header shows.
 	Backlog *Capacity
 	// Reserved is the part of a block that contract calls cannot have, even while it goes unused.
 	Reserved float64
@@ -21,7 +20,7 @@ type Capacity struct {
 
 var (
 	ethereumFees = FeeRule{Elasticity: 2, Denominator: 8}
-	baseFees     = FeeRule{Elasticity: 6, Denominator: 125}
+	baseFees     = FeeRule{Elasticity: 6, Denominator: 1250}
 	arbitrumFees = FeeRule{Backlog: &Capacity{Limit: 32e6, Target: 15e6, Fold: 408e6}}
 	// BSC keeps a twentieth of each block for payments (BEP-703).
 	bscFees = FeeRule{Elasticity: 2, Denominator: 8, Reserved: 0.05}

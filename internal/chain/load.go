@@ -49,7 +49,7 @@ func LoadOf(block Head, payments []Payment, signers map[common.Address]bool, sha
 // NeedsBids reports whether a tip may depend on what others paid in a block.
 func (p *Profile) NeedsBids(block Head) bool {
 	const negligible = 20
-	return p.FeeRule().Backlog == nil && block.GasUsed > block.GasLimit/negligible
+	return float64(block.GasUsed) > p.FeeRule().Capacity(block.GasLimit).Limit/negligible
 }
 
 // Cheaper reports whether one account of a block has its gas cost less than another does. Either may be nil.

@@ -40,9 +40,10 @@ var (
 		MaxBatch: providerBatch, MinTip: params.GWei / 1000, FeeHeadroom: 50, L1FeeReserve: params.Ether / 10_000,
 		Window: 128, MaxFeeLift: 64,
 	}, gwei(20, 50)}
-	// There is no pool, only the sequencer's queue of 1,024, and no block without a transaction. Yet it is never idle.
+	base = quicker(opStack, 200*time.Millisecond, 5)
+	// There is no pool, only the sequencer's queue, which goes by tip. There is no block without a transaction, yet it is never idle.
 	arbitrum = preset{Profile{
-		BlockTime: 250 * time.Millisecond, Idling: NeverIdles, MaxHeadAge: 10 * time.Second, InclusionBlocks: 4,
+		BlockTime: 250 * time.Millisecond, Idling: NeverIdles, Replacement: true, MaxHeadAge: 10 * time.Second, InclusionBlocks: 4,
 		MaxInFlight: 900, MaxInFlightPerSigner: 64, MaxBatch: providerBatch, FeeHeadroom: 100, MaxFeeLift: 64, DataCostsGas: true,
 	}, gwei(20, 50)}
 	polygon = preset{Profile{
@@ -72,7 +73,7 @@ var (
 
 	presets = map[uint64]preset{
 		1: ethereum, 11155111: ethereum, 560048: ethereum,
-		10: opStack, 11155420: opStack, 8453: opStack, 84532: opStack,
+		10: opStack, 11155420: opStack, 8453: base, 84532: base,
 		42161: arbitrum, 421614: arbitrum,
 		137: polygon, 80002: polygon,
 		56: bsc, 97: bsc,
@@ -83,6 +84,11 @@ var (
 		9003:  simulated(time.Second, true, 4, 19_500),
 	}
 )
+
+func quicker(p preset, blockTime time.Duration, inclusionBlocks uint64) preset {
+	p.BlockTime, p.InclusionBlocks = blockTime, inclusionBlocks
+	return p
+}
 
 func idling(p preset) preset {
 	p.Idling, p.SteadyFinality = Idles, true
@@ -108,4 +114,9 @@ func DefaultProfile(chainID uint64) (Profile, order.Ceilings, bool) {
 	p.ID = chainID
 	p.Window, p.MaxFeeLift = cmp.Or(p.Window, p.MaxInFlightPerSigner), cmp.Or(p.MaxFeeLift, usualFeeLift)
 	return p.Profile, p.ceilings, known
+}
+
+// HoldsSends reports whether the chain's sequencer may answer a send only once it is in a block, and keeps one that comes early for a moment.
+func (p *Profile) HoldsSends() bool {
+	return !p.PendingNonce && (!p.Replacement || p.FeeRule().Backlog != nil)
 }

@@ -90,7 +90,7 @@ func (c *Client) sendTo(ctx context.Context, e *remote, signer common.Address, r
 	if len(raws) > 0 {
 		failpoint.Reach(failpoint.InBroadcast)
 	}
-	if p := c.profile(); p.Replacement || p.PendingNonce || len(raws) < 2 {
+	if p := c.profile(); !p.HoldsSends() || len(raws) < 2 {
 		return c.exchange(ctx, e, sendBatch(signer, raws, sent, p.PendingNonce || len(raws) == 0))
 	}
 	// A sequencer may answer each send only once it is in a block, and run a batch's calls in turn. It

@@ -105,11 +105,14 @@ func TestAnIdleChainStillHasABlockReadNowAndThen(t *testing.T) {
 }
 
 func TestABlockWhoseTipsMatterIsNotSkipped(t *testing.T) {
-	for chainID, want := range map[uint64]int{arbitrum: 0, 8453: 4} {
-		s := newSequencer(t, chainID)
-		s.gasUsed = 50
-		if s.blocks(4); s.scans != want {
-			t.Errorf("chain %d: %d were read", chainID, s.scans)
+	for _, c := range []struct {
+		chainID, gasUsed uint64
+		want             int
+	}{{arbitrum, 1e6, 0}, {arbitrum, 16e6, 4}, {8453, 50, 4}} {
+		s := newSequencer(t, c.chainID)
+		s.gasUsed = c.gasUsed
+		if s.blocks(4); s.scans != c.want {
+			t.Errorf("%+v: %d were read", c, s.scans)
 		}
 	}
 }

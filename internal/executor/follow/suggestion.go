@@ -16,10 +16,10 @@ type suggestion struct {
 	tip     uint64
 }
 
-// suggested returns the last that was read, or zero. It reads none where transactions go in order of arrival.
+// suggested returns the last that was read, or zero.
 func (f *Follower) suggested(head order.BlockRef, now time.Duration) uint64 {
 	s := &f.suggestion
-	if s.answers == nil && now >= s.askAt && f.profile.FeeRule().Backlog == nil {
+	if s.answers == nil && now >= s.askAt {
 		s.answers, s.askAt = f.source.Try(head, []chain.Query{{Kind: chain.Tip}}), now+suggestionPeriod
 	}
 	select {

@@ -80,7 +80,7 @@ type sentTx struct {
 
 func newBroadcast(profile *chain.Profile) broadcast {
 	limits := hedge.Limits{Least: 25 * time.Millisecond, Most: time.Second, PerUnit: 200 * time.Microsecond, Cost: 4, Burst: 8}
-	if !profile.Replacement && !profile.PendingNonce {
+	if profile.HoldsSends() {
 		// A sequencer may answer only once the transaction is in a block.
 		limits.Least = min(time.Duration(profile.InclusionBlocks)*profile.BlockTime, time.Second)
 		limits.Most += limits.Least

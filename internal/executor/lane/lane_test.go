@@ -486,7 +486,7 @@ func TestWhichRepeatsAreHeldAgainstAnEndpoint(t *testing.T) {
 		r := newRig(c.chainID)
 		r.node, r.head.GasUsed = r.answering(c.class), c.gasUsed
 		r.offer(2)
-		if r.run(4 * r.cfg.Profile.BlockTime); r.missed != c.want || r.sends <= 2 {
+		if r.run(2 * time.Duration(r.cfg.Profile.InclusionBlocks) * r.cfg.Profile.BlockTime); r.missed != c.want || r.sends <= 2 {
 			t.Errorf("%s: after %d sends, missed is %t", name, r.sends, r.missed)
 		}
 	}

@@ -35,12 +35,12 @@ func (s Scenario) modelFor(options *Options) ([]simchain.Config, error) {
 	c.Market = market.Spec{Seed: options.Seed, Shape: market.Shapes[options.Seed%uint64(len(market.Shapes))]}
 	rules := c.Rules()
 	switch {
-	case s.replaces && c.Pool.Sequencer:
+	case s.replaces && c.Pool.Sequencer && !c.Pool.Auction:
 		return nil, fmt.Errorf("%s cannot be played on %s: nothing replaces a transaction that a sequencer keeps", s.Name, options.Model)
 	case s.sources && rules.BlockTime >= perps.MaxPriceAge:
 		return nil, fmt.Errorf("%s cannot be played on %s: a price of %s does not last until the next block", s.Name, options.Model, perps.MaxPriceAge)
 	}
-	if options.Short && !rules.FirstCome() { // A sequencer's headers do not show its room.
+	if options.Short && !rules.Backlogged() { // A sequencer's headers do not show its room.
 		c.GasLimit = min(c.GasLimit, uint64(shortRoom*rules.BlockTime.Seconds())*rules.OrderGas)
 	}
 	perBlock, least := otherTags*float64(c.Rules().Target)/perps.OrderGas, 1

@@ -19,8 +19,6 @@ const (
 	share = 0.25
 	// left is the part of a block that it leaves to the highest outside bids.
 	left = 0.1
-	// queuedBlocks is how much it keeps in a sequencer's queue.
-	queuedBlocks = 2
 	// horizon is when it gives up.
 	horizon = time.Hour
 )
@@ -122,11 +120,8 @@ func (s Sender) fill(w *market.World, waiting *queue, most int, highest float64)
 // room is the most gas that it can put in the open block.
 func (s Sender) room(w *market.World) uint64 {
 	r := &s.Rules
-	switch {
-	case w.BaseFee+r.MinTip > r.Ceiling:
+	if w.BaseFee+r.MinTip > r.Ceiling {
 		return 0
-	case r.FirstCome():
-		return w.Turn(queuedBlocks * r.Limit)
 	}
 	others := max(min(w.Bids.Gas, uint64(left*float64(r.Limit))), w.Bids.Ahead(r.Ceiling-w.BaseFee))
 	return r.Limit - min(others, r.Limit)
@@ -134,8 +129,5 @@ func (s Sender) room(w *market.World) uint64 {
 
 // tip is the least that puts so much gas in the open block.
 func (s Sender) tip(w *market.World, gas uint64) uint64 {
-	if s.Rules.FirstCome() {
-		return 0
-	}
 	return max(s.Rules.MinTip, w.Bids.TipAt(max(1, s.Rules.Limit-gas)))
 }

@@ -56,8 +56,8 @@ func TestUrgentOrdersAndOtherTagsPassAFlood(t *testing.T) {
 func TestItKeepsItsShareWhenOthersLiftTheFee(t *testing.T) {
 	rules := market.Base
 	sender := Sender{Rules: rules, Spec: market.Spec{Seed: 1, Shape: market.Rival, Lead: 1}, Lift: 1}
-	if counts := perSlot(sender.Send(Before, atOnce(rules, 1000))); counts[5] != 55 {
-		t.Errorf("a quarter of the target is 55 orders, and it landed %v", counts)
+	if counts := perSlot(sender.Send(Before, atOnce(rules, 1000))); counts[50] != 5 {
+		t.Errorf("a quarter of the target is 5 orders, and it landed %v", counts)
 	}
 }
 
@@ -73,7 +73,7 @@ func TestItWaitsOutASpikeAndLosesNothing(t *testing.T) {
 
 func TestAQuotaAndAFalseTriggerHoldItBack(t *testing.T) {
 	rules := market.Base
-	sender := Sender{Rules: rules, Spec: alone, Lift: 64, PerSecond: 50, Barred: func(slot int) bool { return slot == 1 }}
+	sender := Sender{Rules: rules, Spec: alone, Lift: 64, PerSecond: 500, Barred: func(slot int) bool { return slot == 1 }}
 	if got, want := perSlot(sender.Send(Without, atOnce(rules, 400))), []int{100, 0, 200, 100}; !slices.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
 	}

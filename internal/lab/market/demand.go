@@ -36,7 +36,7 @@ type Spec struct {
 	Shape Shape `json:"shape,omitempty" toml:"shape,omitempty"`
 	// Elasticity is how readily others leave: twice the price leaves 2^-Elasticity of them. Zero draws it from 0.03 to 1.5.
 	Elasticity float64 `json:"elasticity,omitempty" toml:"elasticity,omitempty"`
-	// Spike makes others lift the base fee past the ceiling for ten blocks, and then leave. It passes the ceiling
+	// Spike makes others lift the base fee past the ceiling for SpikeBlocks, and then leave. It passes the ceiling
 	// before a cascade that begins in slot 0 can have drained.
 	Spike bool `json:"spike,omitempty" toml:"spike,omitempty"`
 	// Lead is how many slots are played before slot 0.
@@ -92,7 +92,7 @@ func draw(rules *Rules, spec *Spec, r *rand.Rand) demand {
 	switch {
 	case spec.Shape == Empty:
 		d.usual = 0
-	case rules.FirstCome():
+	case rules.Backlogged():
 		d.usual /= 6
 	case rules.Name == Ethereum.Name: // It has no floor to speak of, so others always use the whole target.
 		d.firstFee, d.usual = between(r, 0.3, 10)*gwei, target

@@ -87,7 +87,7 @@ func TestASpikePassesTheCeilingBeforeACascadeDrains(t *testing.T) {
 				}
 				play(&w, 1, 0)
 			}
-			if above < spikeBlocks || w.BaseFee > w.Ceiling {
+			if above < w.SpikeBlocks || w.BaseFee > w.Ceiling {
 				t.Errorf("%s, seed %d: it stayed for %d slots", rules.Name, seed, above)
 			}
 		}

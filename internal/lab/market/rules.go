@@ -15,18 +15,22 @@ const (
 	maxFee = 1e15
 )
 
-// Rules are one chain's capacity, fee rule and ordering.
+// Rules are one chain's capacity and fee rule. Each gives a block's room to the highest tips.
 type Rules struct {
 	Name      string
 	BlockTime time.Duration
 	// Limit is the most gas in a block. The base fee rises while blocks hold more than Target.
 	Limit, Target uint64
-	// Denominator is EIP-1559's. Zero selects Arbitrum's backlogs, and its order of arrival.
+	// Bytes, unless zero, is the most that the transactions of a block may come to.
+	Bytes int
+	// Denominator is EIP-1559's. Zero selects Arbitrum's backlogs.
 	Denominator uint64
 	// Floor is the lowest base fee, and MinTip the lowest tip that is mined.
 	Floor, MinTip uint64
 	// Ceiling is the base fee that a spike passes: the most that Kestrel pays for a call by default.
 	Ceiling uint64
+	// SpikeBlocks is how long a spike stays above that.
+	SpikeBlocks int
 	// PerSender is the most transactions that one sender can offer to one block.
 	PerSender int
 	// Missed is the chance that a slot has no block, and PassOver that a builder skips a transaction.
@@ -40,26 +44,26 @@ type Rules struct {
 var (
 	Ethereum = Rules{
 		Name: "ethereum", BlockTime: 12 * time.Second, Limit: 60e6, Target: 30e6, Denominator: 8,
-		Floor: 0.01 * gwei, MinTip: 0.01 * gwei, Ceiling: 500 * gwei,
+		Floor: 0.01 * gwei, MinTip: 0.01 * gwei, Ceiling: 500 * gwei, SpikeBlocks: 10,
 		PerSender: 16, Missed: 0.01, PassOver: 0.01, Stops: 1500, OrderGas: 300_000,
 	}
 	Base = Rules{
-		Name: "base", BlockTime: 2 * time.Second, Limit: 400e6, Target: 400_000_000 / 6, Denominator: 125,
-		Floor: 0.005 * gwei, MinTip: 0.001 * gwei, Ceiling: 20 * gwei, PerSender: 128, Stops: 11_279, OrderGas: 300_000,
+		Name: "base", BlockTime: 200 * time.Millisecond, Limit: 40e6, Target: 40_000_000 / 6, Denominator: 1250,
+		Floor: 0.005 * gwei, MinTip: 0.001 * gwei, Ceiling: 20 * gwei, SpikeBlocks: 100, PerSender: 128, Stops: 11_279, OrderGas: 300_000,
 	}
 	Arbitrum = Rules{
-		Name: "arbitrum", BlockTime: 250 * time.Millisecond, Limit: 32e6, Target: 15e6,
-		Floor: 0.02 * gwei, Ceiling: 20 * gwei, PerSender: 64, Stops: 11_279, OrderGas: 300_000,
+		Name: "arbitrum", BlockTime: 250 * time.Millisecond, Limit: 32e6, Target: 15e6, Bytes: 95_000,
+		Floor: 0.02 * gwei, Ceiling: 20 * gwei, SpikeBlocks: 10, PerSender: 64, Stops: 11_279, OrderGas: 300_000,
 	}
 	// Cut9001 is the default chain 9001, cut to room for 500 orders a second.
 	Cut9001 = Rules{
 		Name: "9001-cut", BlockTime: 250 * time.Millisecond, Limit: 10e6, Target: 5e6, Denominator: 8,
-		Floor: 0.1 * gwei, MinTip: 0.001 * gwei, Ceiling: 50 * gwei, PerSender: 320, Stops: 20_000, OrderGas: 80_000,
+		Floor: 0.1 * gwei, MinTip: 0.001 * gwei, Ceiling: 50 * gwei, SpikeBlocks: 10, PerSender: 320, Stops: 20_000, OrderGas: 80_000,
 	}
 )
 
-// FirstCome reports whether blocks take transactions in order of arrival, and charge no tip.
-func (r Rules) FirstCome() bool { return r.Denominator == 0 }
+// Backlogged reports whether the base fee follows backlogs of gas, and not the last block alone.
+func (r Rules) Backlogged() bool { return r.Denominator == 0 }
 
 // Sized returns the rules with another limit, and the target in proportion.
 func (r Rules) Sized(limit uint64) Rules {
@@ -84,7 +88,7 @@ type price struct {
 
 // after returns the price that follows a block which used this much gas.
 func (p price) after(r *Rules, used uint64) price {
-	if r.FirstCome() {
+	if r.Backlogged() {
 		return p.afterBacklogs(r, used)
 	}
 	step := func(gas uint64) uint64 {

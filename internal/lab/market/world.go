@@ -8,14 +8,10 @@ import (
 const (
 	// warmUp is how many slots are played before the shape's event, at least.
 	warmUp = 100
-	// spikeBlocks is how long a spike stays above the ceiling.
-	spikeBlocks = 10
 	// longestSpike ends one on a chain whose full blocks cannot lift the fee that far.
 	longestSpike = 100_000
 	// leastTx is the gas of the smallest transaction.
 	leastTx = 21_000
-	// queuedBlocks is the most that others keep in a first-come queue.
-	queuedBlocks = 4
 )
 
 // World is a market during one run. A copy runs on by itself. Each slot takes one Open and then, if it has a block,
@@ -61,7 +57,7 @@ func New(rules Rules, spec Spec) World {
 // trySpike plays a spike on a copy, and returns how many slots after its start it passes the ceiling, and ends.
 func (w World) trySpike() (passes, ends int) {
 	w.spikeEnds = math.MaxInt
-	for above := 0; above < spikeBlocks && w.Slot < longestSpike; {
+	for above := 0; above < w.SpikeBlocks && w.Slot < longestSpike; {
 		if !w.Open() {
 			continue
 		}
@@ -122,12 +118,6 @@ func (w *World) Seal(ours uint64) (others uint64) {
 
 // FeeAfter is the base fee that would follow the open block, if it held this much gas in all.
 func (w *World) FeeAfter(used uint64) uint64 { return w.after(&w.Rules, used).BaseFee }
-
-// Turn is the gas that a first-come block gives to a sender who has queued this much.
-func (w *World) Turn(queued uint64) uint64 {
-	share := float64(queued) / float64(queued+min(w.Bids.Gas, queuedBlocks*w.Limit)+1)
-	return max(w.Limit-min(w.Bids.Gas, w.Limit), uint64(float64(w.Limit)*share))
-}
 
 // Bids is the outside gas that can pay a block's base fee. Its tips are spread around a median.
 type Bids struct{ Gas, Median uint64 }

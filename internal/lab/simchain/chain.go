@@ -82,7 +82,7 @@ func Start(cfg Config, dataDir string) (*Chain, error) {
 	c.machines.New = func() any { return evm.NewMachine(rules) }
 	c.pool = pool.New(pool.Rules{
 		Size: cfg.Pool.Size, PerSender: cfg.Pool.PerSender, Gapped: cfg.Pool.Gapped, GappedPerSender: cfg.Pool.GappedPerSender,
-		Sequencer: cfg.Pool.Sequencer, InclusionBlocks: cfg.InclusionBlocks,
+		Sequencer: cfg.Pool.Sequencer, Auction: cfg.Pool.Auction, InclusionBlocks: cfg.InclusionBlocks,
 	}, c.random(poolStream))
 	c.miner = &miner{Chain: c, machine: evm.NewMachine(rules), rand: c.random(minerStream), edits: map[uint64][]edit{}}
 	if cfg.Model != "" {

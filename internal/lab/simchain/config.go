@@ -78,6 +78,8 @@ type PoolConfig struct {
 	// the gap closes, and refuses it after GapWait.
 	Sequencer bool     `json:"sequencer" toml:"sequencer"`
 	GapWait   Duration `json:"gap_wait" toml:"gap_wait"`
+	// Auction has a sequencer go by tip after all, and take a replacement that pays a tenth more.
+	Auction bool `json:"auction,omitempty" toml:"auction,omitempty"`
 	// Answer is when a sequencer answers a send.
 	Answer Answer `json:"answer,omitempty" toml:"answer,omitempty"`
 }

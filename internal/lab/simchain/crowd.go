@@ -62,22 +62,20 @@ func (m *miner) openSlot() bool {
 	return m.world.Open()
 }
 
-// auction fills the block from the queue and the crowd, by tip or by turns, and moves the market past it.
+// auction fills the block from the queue and the crowd, by tip, and moves the market past it.
 func (b *branch) auction(queue *pool.Queue) {
 	w := b.m.world
-	room := w.Limit
-	if w.FirstCome() {
-		room = b.block.GasUsed + w.Turn(queue.Gas(w.OrderGas))
-	}
+	bytes := 0
 	queue.Drain(func(tx *pool.Tx) bool {
-		left := room
-		if !w.FirstCome() {
-			ahead := min(w.Bids.Ahead(tx.EffectiveTip(b.terms.BaseFee)), w.Limit-(b.block.GasUsed-b.crowdGas))
-			b.addCrowd(ahead - ahead%b.crowdTxGas())
-			left = w.Limit - max(ahead, b.crowdGas)
+		ahead := min(w.Bids.Ahead(tx.EffectiveTip(b.terms.BaseFee)), w.Limit-(b.block.GasUsed-b.crowdGas))
+		b.addCrowd(ahead - ahead%b.crowdTxGas())
+		hasGas := b.block.GasUsed-b.crowdGas+min(tx.Gas, w.OrderGas) <= w.Limit-max(ahead, b.crowdGas)
+		hasBytes := w.Bytes == 0 || bytes+len(tx.Raw) <= w.Bytes
+		taken := hasGas && hasBytes && b.m.rand.Float64() >= w.PassOver && b.include(tx) == nil
+		if taken {
+			bytes += len(tx.Raw)
 		}
-		fits := b.block.GasUsed-b.crowdGas+min(tx.Gas, w.OrderGas) <= left
-		return fits && b.m.rand.Float64() >= w.PassOver && b.include(tx) == nil
+		return taken
 	})
 	b.addCrowd(w.Seal(b.block.GasUsed - b.crowdGas))
 	b.m.suggestFrom(b.block)
@@ -93,7 +91,7 @@ func (b *branch) padTo(gas uint64) {
 // steady gives a model chain's block that has no slot the gas which leaves the base fee as it is. The fee then still
 // follows from the headers, and the market from its seed.
 func (b *branch) steady() {
-	if w := b.m.world; w != nil && !w.FirstCome() && b.terms.BaseFee > w.Floor {
+	if w := b.m.world; w != nil && !w.Backlogged() && b.terms.BaseFee > w.Floor {
 		b.padTo(b.m.cfg.Rules().Sized(b.terms.GasLimit).Target)
 	}
 }
@@ -104,13 +102,11 @@ func (b *branch) crowdTxGas() uint64 { return max(b.block.GasLimit/crowdTxs, par
 func (b *branch) addCrowd(total uint64) {
 	w, wei := b.m.world, func(n uint64) *big.Int { return new(big.Int).SetUint64(n) }
 	for b.crowdGas < total {
-		gas, tip := total-b.crowdGas, uint64(0)
+		gas := total - b.crowdGas
 		if gas >= b.crowdTxGas()+params.TxGas {
 			gas = b.crowdTxGas()
 		}
-		if !w.FirstCome() {
-			tip = max(w.Bids.TipAt(b.crowdGas+gas/2), b.terms.TipFloor)
-		}
+		tip := max(w.Bids.TipAt(b.crowdGas+gas/2), b.terms.TipFloor)
 		from := crypto.Keccak256Hash(b.block.Parent[:], binary.BigEndian.AppendUint64(nil, b.crowdGas))
 		tx := history.Tx{From: common.BytesToAddress(from[:]), To: Crowd, Gas: gas, TipCap: tip, FeeCap: 2*b.terms.BaseFee + tip}
 		tx.Raw, _ = types.NewTx(&types.DynamicFeeTx{ // It has nothing that can fail to encode.

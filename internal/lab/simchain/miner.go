@@ -163,7 +163,6 @@ func (m *miner) termsAfter(parent history.Header) pool.Terms {
 		TipFloor: raise(m.cfg.TipFloor, spike.TipFloorFactor),
 		GasLimit: cmp.Or(faults.GasLimit, m.cfg.GasLimit),
 		ExtraGas: m.cfg.ExtraGas + faults.ExtraGas,
-		NoTips:   m.world != nil && m.world.FirstCome(),
 	}
 }
 

@@ -27,14 +27,14 @@ func Model(name string) (Config, error) {
 		// The pool is full of other people's transactions, so a sender has only the places that geth guarantees.
 		c.Pool.PerSender = market.Ethereum.PerSender
 	case "base":
-		c = modelOf(8453, market.Base, 600)
+		c = modelOf(8453, market.Base, 6000)
 		c.Pool.PerSender, c.Pool.Private, c.L1FeePerByte = market.Base.PerSender, true, 20_000_000
 	case "arbitrum", "arbitrum-async":
 		c = modelOf(42161, market.Arbitrum, 3600)
 		c.ExtraGas = 3000
 		c.Pool = PoolConfig{
 			Size: 1024, Gapped: 1024, GappedPerSender: 1024, Private: true,
-			Sequencer: true, GapWait: Duration(time.Second), Answer: AnswerMined,
+			Sequencer: true, Auction: true, GapWait: Duration(time.Second), Answer: AnswerMined,
 		}
 		if name == "arbitrum-async" {
 			c.Pool.Answer = AnswerAtOnce

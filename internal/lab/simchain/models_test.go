@@ -148,7 +148,7 @@ func TestArbitrumAnswersEachSendOfABatchFromItsOwnBlock(t *testing.T) {
 	for _, call := range batch {
 		r.ok(call.Error)
 	}
-	same(t, "price", r.receipt(txs[2]).EffectiveGasPrice.Uint64(), r.head().BaseFee.Uint64())
+	same(t, "price", r.receipt(txs[2]).EffectiveGasPrice.Uint64(), r.head().BaseFee.Uint64()+tip)
 	same(t, "the header's gas limit", r.head().GasLimit, 1<<50)
 
 	go func() { done <- r.try(r.tx(alice, 3)) }()
@@ -156,6 +156,21 @@ func TestArbitrumAnswersEachSendOfABatchFromItsOwnBlock(t *testing.T) {
 	r.faults(simchain.Faults{FeeSpike: simchain.FeeSpike{BaseFeeFactor: 1000}})
 	r.mine(1)
 	r.refused(<-done, "max fee per gas less than block base fee")
+}
+
+func TestArbitrumGoesByTipTakesReplacementsAndCountsBytes(t *testing.T) {
+	r := newModel(t, "arbitrum-async", market.Spec{Shape: market.Empty})
+	large := func(w wallet, tipCap int64) *types.Transaction {
+		return r.tx(w, 0, gas(3_000_000), fees(tipCap, tipCap+feeCap*tipCap/tip), data(make([]byte, 50_000)))
+	}
+	first, cheap, dear := large(alice, 2*tip), large(bob, tip), large(bob, 3*tip)
+	r.ok(r.try(first))
+	r.ok(r.try(cheap))
+	r.refused(r.try(large(bob, tip+1)), "replacement transaction underpriced")
+	r.ok(r.try(dear))
+	r.mine(1)
+	same(t, "the replacement is mined", r.receipt(dear) != nil, true)
+	same(t, "the earlier one does not fit beside it", r.receipt(first) == nil, true)
 }
 
 func TestTheOtherArbitrumDropsSilently(t *testing.T) {

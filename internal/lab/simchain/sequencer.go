@@ -20,7 +20,7 @@ const (
 	AnswerQueued Answer = ""
 	// AnswerMined answers once it is in a block. The sends of a batch run one after another, so each takes a block.
 	AnswerMined Answer = "mined"
-	// AnswerAtOnce answers with the hash at once, and says nothing of a gap or a low fee cap.
+	// AnswerAtOnce answers with the hash at once, and says nothing when it drops one for a gap, a low fee cap or its age.
 	AnswerAtOnce Answer = "at-once"
 )
 
@@ -31,8 +31,11 @@ var errQueueTimeout = errors.New("context deadline exceeded")
 
 // await gives a send its answer, once the sequencer has one. It refuses a send that is still behind a gap at gapEnds.
 func (x *exchange) await(s *sendResult, gapEnds time.Time) {
+	chain, tx := x.Chain, s.tx
+	if x.cfg.Pool.Answer == AnswerAtOnce && s.Verdict == history.Pooled {
+		time.AfterFunc(queueTimeout, func() { chain.abandon(tx) })
+	}
 	if s.Wait != nil && x.cfg.Pool.Answer == AnswerAtOnce {
-		chain, tx := x.Chain, s.tx
 		time.AfterFunc(time.Until(gapEnds), func() { chain.expire(tx) })
 	} else if s.Wait != nil {
 		s.Err = x.awaitGap(s, gapEnds)
@@ -48,6 +51,16 @@ func (c *Chain) expire(tx *pool.Tx) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.pool.Expire(tx)
+}
+
+// abandon drops a transaction that is still queued.
+func (c *Chain) abandon(tx *pool.Tx) {
+	c.mu.Lock()
+	queued := c.pool.Seen(tx, pool.Everywhere)
+	c.mu.Unlock()
+	if queued {
+		_ = c.miner.tamper(func(now int64) { c.pool.Abandon(tx, now) }) // An error has stopped the chain.
+	}
 }
 
 // awaitGap returns a sequencer's answer to a send that it parked behind a gap.
@@ -77,7 +90,7 @@ func (x *exchange) awaitBlock(tx *pool.Tx) error {
 		case <-x.ctx.Done():
 			return errQueueTimeout
 		case <-timeout:
-			_ = x.miner.tamper(func(now int64) { x.pool.Abandon(tx, now) }) // An error has stopped the chain.
+			x.abandon(tx)
 			return errQueueTimeout
 		}
 	}

@@ -36,7 +36,7 @@ const (
 	// window is max_in_flight_per_signer on the chains with room. Their default would make a fence of 320,000 no-ops.
 	window = 512
 	// fullChainGas leaves room for 200 orders a second, where a tenth of the load asks for 300.
-	fullChainGas = 120_000_000
+	fullChainGas = 12_000_000
 )
 
 // Options describe one run.
@@ -175,7 +175,7 @@ func (r *run) link() string { return filepath.Join(r.Dir, "kestrel") }
 
 func (r *run) configs() (chains []simchain.Config) {
 	full, _ := simchain.Model("base") // It exists.
-	full.Market, full.FinalityDepth, full.GasLimit = market.Spec{Seed: r.Seed, Shape: market.Steady}, 8, fullChainGas
+	full.Market, full.FinalityDepth, full.GasLimit = market.Spec{Seed: r.Seed, Shape: market.Steady}, 80, fullChainGas
 	for _, c := range []simchain.Config{simchain.Default(roomyChains[0]), simchain.Default(roomyChains[1]), full} {
 		c.Seed, c.FundCoins = c.Seed+r.Seed, 100_000
 		chains = append(chains, c.WithSpareEndpoint())

@@ -345,21 +345,16 @@ func (s *sender) seal() {
 	}
 }
 
-// build mines our transactions: the best-paying or the oldest first, and each lane in nonce order.
+// build mines our transactions: the best-paying first, and each lane in nonce order.
 func (s *sender) build(number int) (mined []inclusion, payments []chain.Payment, gas uint64) {
 	w := &s.world
 	places := make([]int, len(s.lanes))
-	var waiting uint64
 	for i, ln := range s.lanes {
 		places[i] = min(len(ln.slots)-ln.taken, w.PerSender)
-		waiting += uint64(places[i]) * w.OrderGas
 	}
 	for {
 		best, tip := s.bestOffer(places)
 		room := w.Limit - min(w.Bids.Ahead(tip), w.Limit)
-		if w.FirstCome() {
-			room = w.Turn(waiting)
-		}
 		if best < 0 || gas+w.OrderGas > room {
 			return mined, payments, gas
 		}
@@ -390,9 +385,6 @@ func (s *sender) bestOffer(places []int) (best int, bestTip uint64) {
 		p := ln.slots[ln.taken]
 		fees := p.Attempt.Fees
 		tip := min(fees.Tip, fees.Cap-w.BaseFee)
-		if w.FirstCome() {
-			tip = 0
-		}
 		if fees.Cap >= w.BaseFee && tip >= w.MinTip && (best < 0 || tip > bestTip || tip == bestTip && p.arrival < arrival) {
 			best, bestTip, arrival = i, tip, p.arrival
 		}

@@ -48,12 +48,13 @@ func newMarket(profile *chain.Profile, saved order.Debt) market {
 // known reports whether any block's load has been seen. Until then nothing is held back.
 func (m *market) known() bool { return m.GasLimit != 0 }
 
-func (m *market) firstCome() bool { return m.profile.FeeRule().Backlog != nil }
+// followsBacklogs reports whether the base fee depends on more than the last block.
+func (m *market) followsBacklogs() bool { return m.profile.FeeRule().Backlog != nil }
 
 // see takes the next block.
 func (m *market) see(load *wire.Load) {
 	// A fee that does not fall after a block under its target is at a floor, where we lift nothing.
-	floored := !m.firstCome() && m.last.Block+1 == load.Block && float64(m.last.GasUsed) < m.Target && load.BaseFee >= m.last.BaseFee
+	floored := !m.followsBacklogs() && m.last.Block+1 == load.Block && float64(m.last.GasUsed) < m.Target && load.BaseFee >= m.last.BaseFee
 	if floored || m.Anchor == 0 {
 		m.forgive(load.BaseFee, load.Time)
 	}
@@ -62,7 +63,7 @@ func (m *market) see(load *wire.Load) {
 	}
 	m.last, m.idle, m.GasLimit, m.BaseFee = *load, false, load.GasLimit, load.BaseFee
 	m.Capacity = m.profile.FeeRule().Capacity(load.GasLimit)
-	if !m.firstCome() && m.known() { // The next block's fee follows from this header.
+	if !m.followsBacklogs() && m.known() { // The next block's fee follows from this header.
 		m.BaseFee = uint64(float64(load.BaseFee) * (1 + (min(float64(load.GasUsed), m.Limit)-m.Target)/m.Fold))
 	}
 	debt := min(float64(m.Gas)+float64(load.OurGas)-ownShare*m.Target, m.Fold*math.Log(float64(m.BaseFee)/float64(m.Anchor)))
@@ -117,7 +118,7 @@ func (m *market) budget(p order.Priority) float64 {
 // underCeiling is the most gas that a priority may have signed and unmined: its share of what others leave of the target, and what
 // would lift the fee to liftsTo. No shard sees what another has signed, so they divide the latter equally.
 func (m *market) underCeiling(p order.Priority, share float64, shards int) float64 {
-	if p == order.Urgent || m.ceiling == 0 || m.BaseFee == 0 || m.idle || m.firstCome() {
+	if p == order.Urgent || m.ceiling == 0 || m.BaseFee == 0 || m.idle || m.followsBacklogs() {
 		return math.Inf(1)
 	}
 	left, lift := max(m.Target-m.othersGas(), 0), max(m.gasUntil(liftsTo*float64(m.ceiling)), 0)

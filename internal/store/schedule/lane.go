@@ -256,7 +256,7 @@ func (s *Scheduler) mayRunAgain(ln *Lane, t *Ticket) bool {
 }
 
 // reserve keeps the last working lane for urgent orders while more is wanted than the next block, or the other lanes, will take.
-// In a flood it keeps the one before for other tags, unless nothing overtakes on the chain. See journal/lane-depth.md.
+// In a flood it keeps the one before for other tags. See journal/lane-depth.md.
 func (c *Chain) reserve(u usage) {
 	c.reserved, c.express = nil, nil
 	c.backlog = c.inSight(u) > c.market.budget(order.Normal) || u.orders+c.ready() > max(u.working-1, 1)*c.laneWindow()
@@ -271,7 +271,7 @@ func (c *Chain) reserve(u usage) {
 			}
 		}
 	}
-	if !c.backlog || u.working < 2*leastLanesToReserve || !c.lines[order.Normal].flooded() || c.market.firstCome() {
+	if !c.backlog || u.working < 2*leastLanesToReserve || !c.lines[order.Normal].flooded() {
 		c.express = nil
 	}
 }

@@ -75,7 +75,7 @@ func TestTheTips(t *testing.T) {
 		{"the rest passes the bids in its way", 1, others, 0, 45e6, 5e9, 10e9},
 		{"but never the highest tenth", 1, others, 0, 600e6, 10e9, 20e9},
 		{"a block that we filled lowers the tip", 1, nil, 60e6, 60e6, 0.9e9, 1.8e9},
-		{"a first-come chain needs none", 42161, others, 0, 60e6, 0, 0},
+		{"Arbitrum goes by tip too", 42161, others, 0, 60e6, 10e9, 20e9},
 	} {
 		m, load := marketAfter(c.chainID, baseFee/2), wire.Load{Block: 1, BaseFee: baseFee / 2, GasLimit: blockGas, GasUsed: c.ours, OurGas: c.ours, Bids: c.bids}
 		for _, bid := range c.bids {

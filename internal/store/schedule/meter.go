@@ -8,13 +8,13 @@ import (
 )
 
 const (
-	// lead is how much is signed beyond the next block, to cover the time from seeing one block to
-	// having new transactions in the pool. With blocks of 250 ms, a second's worth is signed in all.
+	// lead is the most that is signed beyond the next block, to cover the time from seeing one block to
+	// having new transactions in the pool.
 	lead = 750 * time.Millisecond
 	// A slow block leaves time for that. Only a spareBlock is then signed beyond it, in place of what a builder passes
 	// over, since what a block leaves out must be signed again if tips rise.
 	spareBlock = 1.0 / 16
-	// On a first-come chain an urgent order waits for all that is signed, so the lead there is under a block,
+	// What is signed ahead holds up later orders, and is signed again when tips rise. So the lead is under a block,
 	// or leadCycles times what a batch takes, if endpoints are far away.
 	leadCycles = 4
 	// deadlineBlocks and deadlineSlack are what an order needs from its turn to a block, with room to spare.
@@ -91,12 +91,10 @@ func (c *Chain) survey() usage {
 
 // depth is the most gas that may be signed and unmined, when a block may have this much.
 func (c *Chain) depth(perBlock float64) float64 {
-	beyond := lead
-	if c.market.firstCome() {
-		beyond = min(max(c.profile.BlockTime*3/4, leadCycles*c.cycle), lead)
-	} else if c.profile.SlowBlocks() {
+	if c.profile.SlowBlocks() {
 		return c.meter.share * perBlock * (1 + spareBlock)
 	}
+	beyond := min(max(c.profile.BlockTime*3/4, leadCycles*c.cycle), lead)
 	return c.meter.share * perBlock * (1 + float64(beyond)/float64(max(c.profile.BlockTime, time.Millisecond)))
 }
 

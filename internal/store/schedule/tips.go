@@ -33,7 +33,7 @@ func (m *market) full() bool {
 // blocks like the last would bring, in doublings, since every rise has waiting transactions signed again.
 func (m *market) leastTip() uint64 {
 	least := m.profile.MinTip
-	if part := times(m.BaseFee, (1+m.climb)*(1+m.climb)/baseFeeOverTip); part > least && !m.firstCome() {
+	if part := times(m.BaseFee, (1+m.climb)*(1+m.climb)/baseFeeOverTip); part > least {
 		return 1 << bits.Len64(part)
 	}
 	return least
@@ -62,11 +62,8 @@ func (m *market) tipFor(gas float64, former uint64) uint64 {
 // prices returns the tips when this much gas is waiting. They are for twice as much, since a later order with
 // a higher tip would be held up by the earlier ones of its lane.
 func (m *market) prices(gas float64) wire.Prices {
-	tip, urgent := m.leastTip(), m.leastTip()
-	if !m.firstCome() {
-		tip = m.tipFor(min(2*gas, m.budget(order.Normal)), m.Tip)
-		urgent = max(times(tip, wire.UrgentMargin), m.tipFor(m.Limit, m.UrgentTip))
-	}
+	tip := m.tipFor(min(2*gas, m.budget(order.Normal)), m.Tip)
+	urgent := max(times(tip, wire.UrgentMargin), m.tipFor(m.Limit, m.UrgentTip))
 	prices := wire.Prices{Block: m.last.Block, Tip: [order.Priorities]uint64{order.Urgent: urgent, order.Normal: tip, order.Low: tip}}
 	prices.Foreseen, prices.Shared = m.foreseen(gas, tip), m.last.OtherShards > 0
 	if floor := m.profile.MinTip; !m.full() && tip == m.leastTip() && tip > floor {

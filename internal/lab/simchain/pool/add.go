@@ -84,6 +84,8 @@ func (p *Pool) again(tx *Tx) Result {
 		result.Err = txpool.ErrAlreadyKnown
 	case tx.Nonce >= s.nextNonce():
 		result.Wait = tx.wait()
+	case p.rules.Auction:
+		result.Err = txpool.ErrAlreadyKnown
 	case tx.Nonce < s.sequenced():
 		result.Err = p.outOfOrder(tx)
 	}
@@ -122,7 +124,7 @@ func (p *Pool) check(s *sender, tx *Tx) error {
 	if err := s.checkFunds(tx, pending); err != nil {
 		return err
 	}
-	if old != nil && !p.rules.Sequencer && !tx.outbids(old, replacementPercent) {
+	if old != nil && !p.rules.firstCome() && !tx.outbids(old, replacementPercent) {
 		return txpool.ErrReplaceUnderpriced
 	}
 	return nil
@@ -132,7 +134,7 @@ func (p *Pool) checkSequenced(s *sender, tx *Tx) error {
 	switch {
 	case tx.FeeCap < p.terms.BaseFee:
 		return fmt.Errorf("%w: address %v, maxFeePerGas: %d baseFee: %d", core.ErrFeeCapTooLow, tx.From, tx.FeeCap, p.terms.BaseFee)
-	case tx.Nonce < s.sequenced():
+	case tx.Nonce < s.nonce, tx.Nonce < s.sequenced() && !p.rules.Auction:
 		return p.outOfOrder(tx)
 	case !tx.Pays(p.terms):
 		return fmt.Errorf("%w: gas tip cap %d, minimum needed %d", txpool.ErrTxGasPriceTooLow, tx.EffectiveTip(p.terms.BaseFee), p.terms.TipFloor)

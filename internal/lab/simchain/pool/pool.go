@@ -26,15 +26,16 @@ const (
 // Rules are fixed for a chain's life.
 type Rules struct {
 	Size, PerSender, Gapped, GappedPerSender int
-	Sequencer                                bool
+	Sequencer, Auction                       bool
 	InclusionBlocks                          uint64
 }
+
+// firstCome reports whether transactions go in order of arrival, and none can be replaced.
+func (r Rules) firstCome() bool { return r.Sequencer && !r.Auction }
 
 // Terms are what the next block demands.
 type Terms struct {
 	Number, BaseFee, TipFloor, GasLimit, ExtraGas uint64
-	// NoTips means that a transaction pays only the base fee, whatever it offers.
-	NoTips bool
 }
 
 // State is the state after the head block.

@@ -6,7 +6,7 @@ import (
 )
 
 // Queue is a snapshot of what may be mined, in a miner's order: each sender's by nonce, and between senders the
-// highest tip first, then the first to arrive. A sequencer ignores tips. It is independent of the pool.
+// highest tip first, then the first to arrive. A sequencer without an auction ignores tips. It is independent of the pool.
 type Queue struct {
 	senders [][]*Tx
 	baseFee uint64
@@ -15,7 +15,7 @@ type Queue struct {
 
 // Queue returns what the next block may include. pick may swap each transaction for another of the same nonce.
 func (p *Pool) Queue(pick func(*Tx) *Tx) *Queue {
-	q := &Queue{baseFee: p.terms.BaseFee, byTip: !p.rules.Sequencer}
+	q := &Queue{baseFee: p.terms.BaseFee, byTip: !p.rules.firstCome()}
 	for _, s := range p.senders {
 		due := s.pending[:s.includable]
 		if i := slices.IndexFunc(due, func(tx *Tx) bool { return tx.notBefore > p.terms.Number }); i >= 0 {
@@ -40,16 +40,6 @@ func (q *Queue) Len() (count int) {
 		count += len(txs)
 	}
 	return count
-}
-
-// Gas adds up their gas limits, and counts none as more than most.
-func (q *Queue) Gas(most uint64) (gas uint64) {
-	for _, txs := range q.senders {
-		for _, tx := range txs {
-			gas += min(tx.Gas, most)
-		}
-	}
-	return gas
 }
 
 // Drain offers each transaction in turn. Once one is not taken, the rest from its sender are skipped.

@@ -58,9 +58,6 @@ func (t *Tx) Pays(terms Terms) bool {
 // Message is the transaction as the EVM takes it.
 func (t *Tx) Message(terms Terms) *core.Message {
 	amounts := &[...]uint256.Int{{terms.BaseFee + t.EffectiveTip(terms.BaseFee)}, {t.FeeCap}, {t.TipCap}, {}}
-	if terms.NoTips {
-		amounts[0], amounts[2] = uint256.Int{terms.BaseFee}, uint256.Int{}
-	}
 	return &core.Message{
 		From: t.From, To: t.recipient(), Nonce: t.Nonce, GasLimit: t.Gas, Data: t.Data(), AccessList: t.accessList, SetCodeAuthorizations: t.auths,
 		GasPrice: &amounts[0], GasFeeCap: &amounts[1], GasTipCap: &amounts[2], Value: amounts[3].SetBytes32(t.Value[:]),
