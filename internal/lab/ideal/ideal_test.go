@@ -73,8 +73,8 @@ func TestItWaitsOutASpikeAndLosesNothing(t *testing.T) {
 
 func TestAQuotaAndAFalseTriggerHoldItBack(t *testing.T) {
 	rules := market.Base
-	sender := Sender{Rules: rules, Spec: alone, Lift: 64, PerSecond: 500, Barred: func(slot int) bool { return slot == 1 }}
-	if got, want := perSlot(sender.Send(Without, atOnce(rules, 400))), []int{100, 0, 200, 100}; !slices.Equal(got, want) {
+	sender := Sender{Rules: rules, Spec: alone, Lift: 64, PerSecond: 250, Barred: func(slot int) bool { return slot == 1 }}
+	if got, want := perSlot(sender.Send(Without, atOnce(rules, 200))), []int{50, 0, 100, 50}; !slices.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
 	}
 }

@@ -37,7 +37,7 @@ func TestFullBlocksDoubleTheFee(t *testing.T) {
 	for _, c := range []struct {
 		rules  Rules
 		blocks int
-	}{{Ethereum, 6}, {Base, 18}, {Arbitrum, 14}} {
+	}{{Ethereum, 6}, {Base, 174}, {Arbitrum, 14}} {
 		w, blocks := New(c.rules, Spec{Shape: Empty}), 0
 		for w.BaseFee < 2*w.Floor {
 			if w.Open() {

@@ -14,8 +14,8 @@ const (
 	// A slow block leaves time for that. Only a spareBlock is then signed beyond it, in place of what a builder passes
 	// over, since what a block leaves out must be signed again if tips rise.
 	spareBlock = 1.0 / 16
-	// What is signed ahead holds up later orders, and is signed again when tips rise. So the lead is under a block,
-	// or leadCycles times what a batch takes, if endpoints are far away.
+	// Where others bid, tips move, and what is signed ahead passes later orders or is signed again. So the lead is then
+	// under a block, or leadCycles times what a batch takes, if endpoints are far away.
 	leadCycles = 4
 	// deadlineBlocks and deadlineSlack are what an order needs from its turn to a block, with room to spare.
 	deadlineBlocks = 3
@@ -94,7 +94,10 @@ func (c *Chain) depth(perBlock float64) float64 {
 	if c.profile.SlowBlocks() {
 		return c.meter.share * perBlock * (1 + spareBlock)
 	}
-	beyond := min(max(c.profile.BlockTime*3/4, leadCycles*c.cycle), lead)
+	beyond := lead
+	if len(c.market.last.Bids) > 0 {
+		beyond = min(max(c.profile.BlockTime*3/4, leadCycles*c.cycle), lead)
+	}
 	return c.meter.share * perBlock * (1 + float64(beyond)/float64(max(c.profile.BlockTime, time.Millisecond)))
 }
 
