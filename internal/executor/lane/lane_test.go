@@ -365,7 +365,7 @@ func TestACallThatWaitsForItsRecheck(t *testing.T) {
 		"is given up if its own is too slow": {slow: true, own: true, noops: true},
 		"waits if all are too slow":          {slow: true},
 	} {
-		r := newRig(baseID)
+		r := newRig(10)
 		r.mines = everything
 		r.offer(1)
 		r.run(3 * time.Second)

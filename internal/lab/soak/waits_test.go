@@ -28,7 +28,7 @@ func TestTheJudgeNoticesAnIdleDrain(t *testing.T) {
 	}
 }
 
-// A quarter of the target is 17 orders, the target 67, and a whole block 400.
+// In ten blocks, a quarter of the target is 17 orders, the target 67, and all the room 400.
 func TestTheJudgeNoticesATrickleOnTheFullChain(t *testing.T) {
 	const floor, ceiling = 1000, 1 << 40
 	flat := func(int) uint64 { return floor }
@@ -36,12 +36,12 @@ func TestTheJudgeNoticesATrickleOnTheFullChain(t *testing.T) {
 		return func(block int) uint64 { return max(floor, fee*uint64(min(block/2, 1))) }
 	}
 	for name, c := range map[string]struct {
-		first, perBlock int
-		baseFee         func(int) uint64
-		excused         bool
+		first, inTenBlocks int
+		baseFee            func(int) uint64
+		excused            bool
 	}{
-		"one order a block": {0, 1, risen(ceiling - 1), false},
-		"four":              {0, 4, risen(ceiling - 1), false},
+		"one order in ten blocks": {0, 1, risen(ceiling - 1), false},
+		"four":                    {0, 4, risen(ceiling - 1), false},
 		"a quarter of the target near the ceiling":     {0, 17, risen(ceiling - 1), true},
 		"a quarter, though the fee has not risen":      {0, 17, flat, false},
 		"the target, though the fee has not risen":     {0, 67, flat, false},
@@ -50,8 +50,8 @@ func TestTheJudgeNoticesATrickleOnTheFullChain(t *testing.T) {
 	} {
 		w := newWorld()
 		w.chain.ID, w.chain.Ceiling, w.baseFee = fullChain, ceiling, c.baseFee
-		for n := range c.first + 100*c.perBlock {
-			block := max(n-c.first, 0) / c.perBlock
+		for n := range c.first + 10*c.inTenBlocks {
+			block := max(n-c.first, 0) * 10 / c.inTenBlocks
 			w.sign(w.order(plain, ended("", 115)), uint64(n), 2+block, 3+block)
 		}
 		if got := w.judge(); c.excused && len(got) > 0 || !c.excused && !slices.Equal(got, []string{"left_waiting"}) {
