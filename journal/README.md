@@ -168,3 +168,4 @@ Each has who found it, its cause, its fix and what that cost. The README lists [
 | [141](bug-141-late-by-chance.md) | Endpoints with a tail of latency fill the quarantine of slow orders |
 | [142](bug-142-just-under-the-ceiling.md) | Just under the fee ceiling, orders wait although blocks are nearly empty |
 | [148](bug-148-outage-reorders-a-tag.md) | An outage swapped a tag's exclusive orders |
+| [153](bug-153-what-a-token-may-send.md) | A bot's token used an owner key, and malformed signatures loaded as other selectors |

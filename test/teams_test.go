@@ -23,9 +23,12 @@ func (c *cluster) command(args ...string) string {
 }
 
 // team returns the user of a new token that is confined to a prefix.
-func (c *cluster) team(name, prefix string) *user {
+func (c *cluster) team(name, prefix string) *user { return c.holder(name, "--prefix", prefix) }
+
+// holder returns the user of a new submit token.
+func (c *cluster) holder(name string, flags ...string) *user {
 	info := c.info
-	info.Token = c.command("token", "add", name, "--scope", "submit", "--prefix", prefix, "--config", c.Paths().Config())
+	info.Token = c.command(append([]string{"token", "add", name, "--scope", "submit", "--config", c.Paths().Config()}, flags...)...)
 	u := newUser(c.t, info)
 	eventually(c.t, "the token is known", func() bool { _, err := u.api.Cursor(c.ctx()); return err == nil })
 	return u

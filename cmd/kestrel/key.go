@@ -5,6 +5,7 @@ import (
 	"crypto/ecdsa"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/ethereum/go-ethereum/crypto"
@@ -26,7 +27,12 @@ type keyCmd struct {
 
 type keyFlags struct {
 	Shard                  *int   `placeholder:"N" help:"The shard that owns the key's lanes (default: the one with the fewest keys)."`
+	NamedOnly              bool   `help:"Keep the key for the orders that name it as their signer, from the tokens that list it."`
 	KeystorePassphraseFile string `type:"path" placeholder:"FILE" help:"The passphrase of the cluster's keystore (default: secrets/passphrase or signer/passphrase, beside the configuration)."`
+}
+
+func (c *keyFlags) options() setup.KeyOptions {
+	return setup.KeyOptions{Shard: c.Shard, NamedOnly: c.NamedOnly}
 }
 
 type keyAddCmd struct {
@@ -36,7 +42,7 @@ type keyAddCmd struct {
 
 func (c *keyAddCmd) Run(ctx context.Context, parent *keyCmd) error {
 	if c.URI != "" {
-		key, err := setup.AddRemoteKey(ctx, parent.Config, c.URI, c.Shard)
+		key, err := setup.AddRemoteKey(ctx, parent.Config, c.URI, c.options())
 		if err != nil {
 			return err
 		}
@@ -51,7 +57,7 @@ func (c *keyAddCmd) Run(ctx context.Context, parent *keyCmd) error {
 }
 
 func (c *keyFlags) add(configFile string, private *ecdsa.PrivateKey) error {
-	key, err := setup.AddKey(configFile, c.KeystorePassphraseFile, private, c.Shard, keys.Standard)
+	key, err := setup.AddKey(configFile, c.KeystorePassphraseFile, private, c.options(), keys.Standard)
 	if err != nil {
 		return err
 	}
@@ -96,7 +102,11 @@ func (*keyListCmd) Run(parent *keyCmd) error {
 		return err
 	}
 	for _, key := range cluster.Keys {
-		fmt.Println(strings.TrimSpace(fmt.Sprintf("%s  shard %d  %s", key.Address, key.Shard, tables.Escape(cluster.KeyURIs[key.Address]))))
+		var use string
+		if slices.Contains(cluster.NamedOnly, key.Address) {
+			use = "named_only  "
+		}
+		fmt.Println(strings.TrimSpace(fmt.Sprintf("%s  shard %d  %s%s", key.Address, key.Shard, use, tables.Escape(cluster.KeyURIs[key.Address]))))
 	}
 	return nil
 }

@@ -27,6 +27,10 @@ type tokenAddCmd struct {
 	Name   string       `arg:"" help:"Who holds it. Changes to lanes are recorded under this name."`
 	Scope  tokens.Scope `required:"" placeholder:"read|submit|admin" help:"What it may do. Each scope includes those before it."`
 	Prefix *string      `help:"Confine it to the orders whose keys start with this, such as '{desk-a:'."`
+
+	Contract []string `sep:"none" placeholder:"ADDRESS" help:"Let it call only these contracts, of those on the allow list. Repeat the flag for each."`
+	Function []string `sep:"none" placeholder:"SIGNATURE" help:"Let it call only these functions, each a selector or a signature. Repeat the flag for each."`
+	Signer   []string `sep:"none" placeholder:"ADDRESS" help:"Let only these addresses send its orders, which must name one. 'shared', the default, is every key that is not named_only."`
 }
 
 func (c *tokenAddCmd) Run(parent *tokenCmd) error {
@@ -35,6 +39,9 @@ func (c *tokenAddCmd) Run(parent *tokenCmd) error {
 		return err
 	}
 	token := tokens.Token{Name: c.Name, Scope: c.Scope}
+	if token.Limits, err = tokens.NewLimits(c.Contract, c.Function, c.Signer); err != nil {
+		return err
+	}
 	if c.Prefix != nil {
 		if token.Prefix = *c.Prefix; token.Prefix == "" {
 			return errors.New("--prefix is empty; leave it out for a token that acts on every key")
@@ -77,7 +84,7 @@ func (*tokenListCmd) Run(parent *tokenCmd) error {
 		if fmt.Printf("%-7s %s", token.Scope, token.Name); token.Prefix != "" {
 			fmt.Printf(" (keys that start with %q)", token.Prefix)
 		}
-		fmt.Println()
+		fmt.Println(token.Limits.String())
 	}
 	return err
 }

@@ -118,7 +118,7 @@ func (h *heldLane) Sign(request *wire.Sign, again bool, except []string) bool {
 
 func (h *heldLane) Signers() int { return len(h.executor.node.Current().Signers) }
 
-func (h *heldLane) Addresses() []common.Address { return h.executor.node.Current().Addresses() }
+func (h *heldLane) Addresses() []common.Address { return h.executor.node.Current().SharedAddresses() }
 
 func (h *heldLane) Confirm(id uint64, at order.BlockRef, queries []chain.Query) {
 	h.call(h.chain.config.AgreementTimeout(), func(ctx context.Context) {

@@ -31,7 +31,7 @@ func TestAStopDoesNotWaitForNewKeysToLoad(t *testing.T) {
 	own := node.Cluster.Signer(self.Name)
 	own.Listen, own.Ops = "127.0.0.1:0", "127.0.0.1:0"
 	added := must.Get(crypto.GenerateKey())
-	must.Get(setup.AddKey(paths.Config(), "", added, nil, keys.Light))
+	must.Get(setup.AddKey(paths.Config(), "", added, setup.KeyOptions{}, keys.Light))
 
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()

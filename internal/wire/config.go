@@ -121,6 +121,8 @@ const (
 	PartRevoked = "revoked certificates"
 	// PartSource is followed by a source's name.
 	PartSource = "source "
+	// PartNamedOnly is followed by the address of a key that is kept for the orders which name it.
+	PartNamedOnly = "named_only of "
 	// Each chain has the rest.
 	PartAllow    = "allow list"
 	PartCeilings = "ceilings"

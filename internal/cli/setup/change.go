@@ -26,16 +26,22 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/signer/keys/remote"
 )
 
+// KeyOptions are a new key's place and use.
+type KeyOptions struct {
+	Shard     *int
+	NamedOnly bool
+}
+
 // AddKey saves a key in the keystore, and appends it to the configuration, whose comments and
 // layout it keeps. With no shard, the key goes to the one that has the fewest. With no
 // passphraseFile, the usual one is read.
-func AddKey(configFile, passphraseFile string, private *ecdsa.PrivateKey, shard *int, strength keys.Strength) (config.Key, error) {
+func AddKey(configFile, passphraseFile string, private *ecdsa.PrivateKey, options KeyOptions, strength keys.Strength) (config.Key, error) {
 	paths := config.PathsOf(configFile)
 	keystore, err := keys.Open(paths.Keystore(), cmp.Or(passphraseFile, paths.Passphrase()))
 	if err != nil {
 		return config.Key{}, err
 	}
-	return appendKey(configFile, config.KeyFile{Address: config.Address(crypto.PubkeyToAddress(private.PublicKey))}, shard, func(cluster *config.Cluster) error {
+	return appendKey(configFile, config.KeyFile{Address: config.Address(crypto.PubkeyToAddress(private.PublicKey))}, options, func(cluster *config.Cluster) error {
 		// A key saved under a mistaken passphrase would keep every signer from starting.
 		saved := slices.DeleteFunc(cluster.Addresses(), func(a common.Address) bool { return cluster.KeyURIs[a] != "" })
 		if _, err := keystore.Load(saved[:min(len(saved), 1)]); err != nil {
@@ -47,12 +53,12 @@ func AddKey(configFile, passphraseFile string, private *ecdsa.PrivateKey, shard 
 }
 
 // AddRemoteKey is AddKey for a key that stays in its KMS or HSM.
-func AddRemoteKey(ctx context.Context, configFile, uri string, shard *int) (config.Key, error) {
+func AddRemoteKey(ctx context.Context, configFile, uri string, options KeyOptions) (config.Key, error) {
 	table, err := RemoteKey(ctx, config.PathsOf(configFile), uri)
 	if err != nil {
 		return config.Key{}, err
 	}
-	return appendKey(configFile, table, shard, func(*config.Cluster) error { return nil })
+	return appendKey(configFile, table, options, func(*config.Cluster) error { return nil })
 }
 
 // RemoteKeys is RemoteKey for each --key-uri.
@@ -78,16 +84,16 @@ func RemoteKey(ctx context.Context, paths config.Paths, uri string) (config.KeyF
 }
 
 // appendKey calls save once the new configuration is known to be sound.
-func appendKey(configFile string, table config.KeyFile, shard *int, save func(*config.Cluster) error) (config.Key, error) {
+func appendKey(configFile string, table config.KeyFile, options KeyOptions, save func(*config.Cluster) error) (config.Key, error) {
 	key := config.Key{Address: common.Address(table.Address)}
 	err := appendTable(configFile, "key", func(cluster *config.Cluster) (any, error) {
 		if slices.Contains(cluster.Addresses(), key.Address) {
 			return nil, fmt.Errorf("%s is already one of the cluster's keys", key.Address)
 		}
-		if key.Shard = emptiestShard(cluster); shard != nil {
-			key.Shard = *shard
+		if key.Shard = emptiestShard(cluster); options.Shard != nil {
+			key.Shard = *options.Shard
 		}
-		table.Shard = key.Shard
+		table.Shard, table.NamedOnly = key.Shard, options.NamedOnly
 		return table, nil
 	}, save)
 	return key, err

@@ -124,11 +124,11 @@ func TestAddKey(t *testing.T) {
 	edited := string(must.Get(os.ReadFile(paths.Config()))) + "# a note, with no end of line"
 	must.Do(t, os.WriteFile(paths.Config(), []byte(edited), 0o600))
 	private := must.Get(crypto.GenerateKey())
-	if _, err := setup.AddKey(paths.Config(), "", private, new(2), keys.Light); err == nil {
+	if _, err := setup.AddKey(paths.Config(), "", private, setup.KeyOptions{Shard: new(2)}, keys.Light); err == nil {
 		t.Error("a key was added to a shard that does not exist")
 	}
-	key := must.Get(setup.AddKey(paths.Config(), "", private, nil, keys.Light))
-	if _, err := setup.AddKey(paths.Config(), "", private, new(0), keys.Light); err == nil {
+	key := must.Get(setup.AddKey(paths.Config(), "", private, setup.KeyOptions{}, keys.Light))
+	if _, err := setup.AddKey(paths.Config(), "", private, setup.KeyOptions{Shard: new(0)}, keys.Light); err == nil {
 		t.Error("one key was given to two shards")
 	}
 	cluster := must.Get(config.Load(paths.Config()))
@@ -137,7 +137,7 @@ func TestAddKey(t *testing.T) {
 	}
 	must.Get(must.Get(keys.Open(paths.Keystore(), paths.Passphrase())).Load(cluster.Addresses()))
 	must.Do(t, os.WriteFile(paths.Passphrase(), []byte("mistaken"), 0o600))
-	if _, err := setup.AddKey(paths.Config(), "", must.Get(crypto.GenerateKey()), nil, keys.Light); err == nil {
+	if _, err := setup.AddKey(paths.Config(), "", must.Get(crypto.GenerateKey()), setup.KeyOptions{}, keys.Light); err == nil {
 		t.Error("a key was saved under a passphrase that opens no other")
 	}
 }

@@ -23,7 +23,7 @@ const (
 	// secretPrefix lets secret scanners recognise a token.
 	secretPrefix = "kst_"
 	hashPrefix   = "sha256:"
-	// A line's fourth field is confinement and a key prefix, percent-encoded where it has a space, # or %.
+	// A field after the hash may be confinement and a key prefix, percent-encoded where it has a space, # or %.
 	confinement = "prefix="
 	header      = "# API tokens: name, scope, hash. Change them with `kestrel token`.\n"
 )
@@ -33,13 +33,13 @@ const (
 	nameField = iota
 	scopeField
 	hashField
-	prefixField
+	firstOption
 )
 
 var (
 	validName   = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@-]{0,63}$`)
 	validPrefix = regexp.MustCompile(`^[ -.0-~]{1,256}$`)
-	strayPrefix = regexp.MustCompile(`(?i)^-*prefix( ?[=:]|$)`)
+	strayOption = regexp.MustCompile(`(?i)^-+(prefix|contract|function|signer)|^(prefix|contracts?|functions?|signers?)( ?[=:]|$)`)
 	escapes     = strings.NewReplacer("%", "%25", " ", "%20", "#", "%23")
 	lineEnd     = strings.NewReplacer("\r\n", "\n", "\r", "\n")
 
@@ -47,8 +47,9 @@ var (
 	errScope   = errors.New("the scope must be read, submit or admin")
 	errName    = errors.New("a token's name is up to 64 letters, digits and . _ @ -")
 	errPrefix  = errors.New("a key prefix is up to 256 printable ASCII characters other than /, with %23 for # in the file, and is only for the scopes read and submit")
-	errCut     = errors.New("the line may have been cut short, and lost its prefix; if it is whole, end it with a line break")
-	errWrapped = errors.New("a prefix follows on a line of its own: move it to the end of its token's line, or delete it")
+	errCut     = errors.New("the line may have been cut short, and lost its prefix or its limits; if it is whole, end it with a line break")
+	errWrapped = errors.New("a prefix or a limit follows on a line of its own: move it to the end of its token's line, or delete it")
+	errFields  = errors.New("expected a name, a scope and a hash, and perhaps one each of prefix=TEXT, contracts=LIST, functions=LIST and signers=LIST, with commas and no spaces")
 	errHash    = errors.New(`the hash must be "sha256:" and 64 hex digits`)
 )
 
@@ -70,6 +71,10 @@ func Add(path string, token Token) (secret string, err error) {
 		}
 		added += " " + confinement + escapes.Replace(token.Prefix)
 	}
+	if !token.mayBeLimited() {
+		return "", errLimits
+	}
+	added += token.Limits.String()
 	return secret, edit(path, func(lines []string) ([]string, error) {
 		if slices.ContainsFunc(lines, func(line string) bool { return field(line, nameField) == token.Name }) {
 			return nil, fmt.Errorf("there is already a token named %s: choose another name, or remove it first", token.Name)
@@ -160,10 +165,10 @@ func split(text []byte) []string {
 	return lines
 }
 
-// wrapped reports whether the first of some lines that is not blank or a comment is a prefix, which then belongs to a line before.
+// wrapped reports whether the first of some lines that is not blank or a comment is a prefix or a limit, which then belongs to a line before.
 func wrapped(lines []string) bool {
 	i := slices.IndexFunc(lines, func(line string) bool { return len(fields(line)) > 0 })
-	return i >= 0 && strayPrefix.MatchString(strings.Join(fields(lines[i]), " "))
+	return i >= 0 && strayOption.MatchString(strings.Join(fields(lines[i]), " "))
 }
 
 // fields leaves out a comment. A # within a prefix begins none, since that would shorten the prefix.
@@ -216,9 +221,8 @@ func parse(path string, text []byte) (entries []entry, damage error) {
 }
 
 func parseEntry(fields []string) (e entry, err error) {
-	confined := len(fields) == prefixField+1 && strings.HasPrefix(fields[prefixField], confinement)
-	if len(fields) != prefixField && !confined {
-		return e, errors.New("expected a name, a scope and a hash, and perhaps " + confinement + "TEXT")
+	if len(fields) < firstOption {
+		return e, errFields
 	}
 	if e.Name = fields[nameField]; !validName.MatchString(e.Name) {
 		return e, errName
@@ -229,13 +233,30 @@ func parseEntry(fields []string) (e entry, err error) {
 		return e, errHash
 	}
 	e.hash = hash(sum)
-	if err = e.Scope.UnmarshalText([]byte(fields[scopeField])); err != nil || !confined {
+	if err = e.Scope.UnmarshalText([]byte(fields[scopeField])); err != nil {
 		return e, err
 	}
-	if e.Prefix, err = url.PathUnescape(fields[prefixField][len(confinement):]); err != nil || !e.mayBeConfined() || strings.Contains(fields[prefixField], "#") {
-		return e, errPrefix
+	for _, option := range fields[firstOption:] {
+		if err := e.parseOption(option); err != nil {
+			return e, err
+		}
+	}
+	if !e.mayBeLimited() {
+		return e, errLimits
 	}
 	return e, nil
 }
 
-func (t Token) mayBeConfined() bool { return t.Scope != Admin && validPrefix.MatchString(t.Prefix) }
+func (t *Token) parseOption(option string) (err error) {
+	text, confines := strings.CutPrefix(option, confinement)
+	if !confines || t.Prefix != "" {
+		return t.Limits.parseField(option)
+	}
+	if t.Prefix, err = url.PathUnescape(text); err != nil || !t.mayBeConfined() || strings.Contains(text, "#") {
+		return errPrefix
+	}
+	return nil
+}
+
+func (t *Token) mayBeConfined() bool { return t.Scope != Admin && validPrefix.MatchString(t.Prefix) }
+func (t *Token) mayBeLimited() bool  { return t.Scope == Submit || t.Limits == Limits{} }

@@ -56,6 +56,7 @@ type Token struct {
 	Scope Scope
 	// Prefix, unless empty, confines the token to the keys that start with it.
 	Prefix string
+	Limits Limits
 }
 
 type hash = [sha256.Size]byte
@@ -133,7 +134,7 @@ func (s *Set) read() error {
 // digest stands for who is admitted with which rights, in any order. It is not zero.
 func (s *Set) digest() (digest uint64) {
 	for hash, token := range s.last {
-		sum := sha256.Sum256(append(append(hash[:], byte(token.Scope)), token.Prefix...))
+		sum := sha256.Sum256(append(append(hash[:], byte(token.Scope)), token.Prefix+token.Limits.String()...))
 		digest ^= binary.BigEndian.Uint64(sum[:])
 	}
 	return digest | 1

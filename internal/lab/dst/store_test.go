@@ -328,6 +328,7 @@ func (s *store) Lead(term uint64) {
 		cfg.Chains[c.ID] = c.Profile
 	}
 	cfg.MarkSecret = &clusterSecret
+	cfg.NamedOnly = w.namedOnly
 	s.configure(&cfg)
 	s.leader, s.term = dispatch.New(cfg, s.ledger, s, term, s.clock()), term
 	s.lead(func(now dispatch.Clock) {

@@ -7,6 +7,8 @@ import (
 	"runtime/debug"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/holiman/uint256"
 
@@ -51,6 +53,9 @@ type shape struct {
 
 // world is one run. All its randomness comes from rand.
 type world struct {
+	// namedOnly are the keys that are kept for the orders which name them.
+	namedOnly []common.Address
+
 	shape
 	// afterIncluded is every chain's setting of that name. Odd seeds have it, unless a scenario chooses.
 	afterIncluded bool

@@ -65,6 +65,9 @@ func (f *File) Check(path string) (*Cluster, error) {
 		c.require(key.Address != Address{}, place, "address: missing")
 		c.unique(place, "address "+common.Address(key.Address).Hex())
 		cluster.Keys = append(cluster.Keys, Key{Address: common.Address(key.Address), Shard: c.shard(place, key.Shard, cluster)})
+		if key.NamedOnly {
+			cluster.NamedOnly = append(cluster.NamedOnly, common.Address(key.Address))
+		}
 		c.keyURI(place, key, cluster)
 	}
 	c.require(len(f.Chains) > 0, "[[chain]]", "there must be at least one")

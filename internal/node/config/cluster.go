@@ -22,9 +22,11 @@ type Cluster struct {
 	Executors []Executor
 	Keys      []Key
 	// KeyURIs names the keys that are in a KMS or an HSM, and not in the keystore.
-	KeyURIs  map[common.Address]string
-	Chains   []Chain
-	Webhooks []Webhook
+	KeyURIs map[common.Address]string
+	// NamedOnly are the keys that send only the orders which name them.
+	NamedOnly []common.Address
+	Chains    []Chain
+	Webhooks  []Webhook
 	// Revoked has the serial numbers of the certificates that no longer count.
 	Revoked []string
 	Tuning  Tuning

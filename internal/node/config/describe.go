@@ -25,6 +25,9 @@ func (c *Cluster) Describe() wire.Configuration {
 	told.Parts = []wire.Part{
 		part(wire.PartKeys, 0, told.Placement.ShardOf()), part(wire.PartNodes, 0, c.places()), part(wire.PartTuning, 0, tuning),
 	}
+	for _, address := range c.NamedOnly {
+		told.Parts = append(told.Parts, part(wire.PartNamedOnly+address.Hex(), 0, true))
+	}
 	for _, source := range c.Sources {
 		told.Parts = append(told.Parts, part(wire.PartSource+source.Name, 0, true))
 	}

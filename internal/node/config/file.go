@@ -64,6 +64,8 @@ type KeyFile struct {
 	Address Address `toml:"address"`
 	Shard   int     `toml:"shard,omitempty"`
 	URI     string  `toml:"uri,omitempty"`
+	// NamedOnly keeps the key for the orders that name it.
+	NamedOnly bool `toml:"named_only,omitempty"`
 }
 
 // ChainFile is a [[chain]] table. Its defaults are the preset for its ID.

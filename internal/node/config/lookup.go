@@ -59,3 +59,8 @@ func (c *Cluster) Addresses() []common.Address {
 	}
 	return addresses
 }
+
+// SharedAddresses returns those that may send an order which names none.
+func (c *Cluster) SharedAddresses() []common.Address {
+	return slices.DeleteFunc(c.Addresses(), func(a common.Address) bool { return slices.Contains(c.NamedOnly, a) })
+}

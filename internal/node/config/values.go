@@ -158,8 +158,6 @@ const anyData = "*"
 
 var (
 	hexSelector = regexp.MustCompile(`^(?:0[xX])?([0-9a-fA-F]{8})$`)
-	// Parameter names and aliases such as "uint" would hash to another function, so they do not match.
-	signature   = regexp.MustCompile(`^[A-Za-z_$][\w$]*\((?:\b(?:address|bool|string|function|bytes\d*|u?int\d+)\b|\[\d*\]|[(),])*\)$`)
 	punctuation = regexp.MustCompile(`\s*([(),])\s*`)
 )
 
@@ -171,10 +169,10 @@ func (s *Selector) UnmarshalText(text []byte) error {
 		*s = Selector{Bytes: [4]byte(common.Hex2Bytes(digits[1]))}
 	case written == anyData:
 		*s = Selector{Any: true}
-	case signature.MatchString(written):
+	case isSignature(written):
 		*s = Selector{Bytes: [4]byte(crypto.Keccak256([]byte(written)))}
 	default:
-		return mistake(text, `expected a selector such as "0xa9059cbb", or a signature with full types and no parameter names, such as "transfer(address,uint256)"`)
+		return mistake(text, `expected a selector such as "0xa9059cbb", or a signature with full types, matching brackets and no parameter names, such as "transfer(address,uint256)"`)
 	}
 	return nil
 }

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/kestrel-perps/kestrel/internal/node/pki"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -50,6 +52,17 @@ func (l *Leader) finality(chainID uint64) (rule wire.Finality, known bool) {
 	return rule, known && l.files.settled
 }
 
+// namedOnly reports whether a key is kept for the orders that name it. One node's file is enough for that.
+func (l *Leader) namedOnly(address common.Address) bool {
+	name := wire.PartNamedOnly + address.Hex()
+	for _, node := range l.files.byName {
+		if wire.Digest(node.Parts, name, 0) != 0 {
+			return true
+		}
+	}
+	return l.files.byName[l.cfg.Name] == nil && slices.Contains(l.cfg.NamedOnly, address)
+}
+
 // compareFiles does little unless a report has changed, come or gone.
 func (l *Leader) compareFiles() {
 	f := &l.files
@@ -63,6 +76,9 @@ func (l *Leader) compareFiles() {
 	maps.DeleteFunc(f.byName, func(name string, node *file) bool { return !slices.Contains(f.live, node) && !l.connected(name) })
 	for _, node := range f.byName {
 		node.misplaced = node.Contradiction(node.Placement.Shard, &placement)
+	}
+	for id, ln := range l.lanes {
+		ln.queue.NamedOnly = l.namedOnly(id.Signer)
 	}
 	f.finality = map[uint64]wire.Finality{}
 	for _, node := range f.live {

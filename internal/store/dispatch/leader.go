@@ -15,6 +15,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/node/config"
 	"github.com/kestrel-perps/kestrel/internal/node/pki"
@@ -35,9 +37,11 @@ type Config struct {
 	Name          string
 	Shard, Shards int
 	// Lanes are the lanes that may take new orders.
-	Lanes  []order.LaneID
-	Chains map[uint64]chain.Profile
-	Tuning config.Tuning
+	Lanes []order.LaneID
+	// NamedOnly are the keys that its file kept for the orders which name them, as its term began.
+	NamedOnly []common.Address
+	Chains    map[uint64]chain.Profile
+	Tuning    config.Tuning
 	// MaxBytes, unless zero, replaces the bound on the memory that orders take.
 	MaxBytes int
 	// Cold means that this process has applied no live leader's command, so every store may have restarted.

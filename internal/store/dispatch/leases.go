@@ -89,6 +89,7 @@ func (l *Leader) trackLanes() {
 		ln := &laneState{state: state, chain: c, secret: l.ledger.MarkSecret(), configured: slices.Contains(l.cfg.Lanes, state.ID)}
 		ln.lease = lease{id: state.ID, recorded: &state.Holder, inherited: true, user: ln}
 		ln.queue = c.queue.AddLane(state, slices.Collect(l.unmined(ln)), ln.open)
+		ln.queue.NamedOnly = l.namedOnly(state.ID.Signer)
 		l.inheritGap(ln)
 		c.lanes, l.lanes[state.ID] = append(c.lanes, ln), ln
 	}

@@ -25,16 +25,8 @@ func (l *Ledger) Fate(d *order.Doom) (awaited []order.ID, lifted bool) {
 	return awaited, false
 }
 
-// inclusionOf returns what the followed chain has done with an order's slot, which differs from its end once a final block is undone.
-func inclusionOf(o *order.Order) *order.Inclusion {
-	if amends(o).Undone {
-		return amends(o).Anew
-	}
-	return o.Inclusion
-}
-
 func blockOf(o *order.Order) (block order.BlockRef) {
-	if in := inclusionOf(o); in != nil {
+	if in := standing(o); in != nil {
 		block = in.Block
 	}
 	return block

@@ -102,7 +102,7 @@ func (l *Ledger) followsOnlySuccess() bool { return max(l.version, l.Version()) 
 // A reorg could still make it a trade that the next order's check has not seen.
 func (l *Ledger) missed(g group) *order.Order {
 	for _, slot := range l.notFinal(g.Slots) {
-		if o := l.At(slot); l.followsOnlySuccess() && o != nil && isMiss(inclusionOf(o)) {
+		if o := l.At(slot); l.followsOnlySuccess() && o != nil && isMiss(standing(o)) {
 			return o
 		}
 	}

@@ -259,6 +259,8 @@ func (s *Scheduler) offer(f *filling, t *Ticket, charged bool) bool {
 		s.park(t, waitsAt, waits)
 	case only == nil && spec.Signer != nil: // Its key has no lane yet.
 		s.nap(t, false)
+	case only != nil && only.bars(t): // It may not follow there, so it waits until the order before it is final.
+		s.sleep(t, nap{reason: wire.ForSibling, until: s.now.Monotonic + namedPeriod, keepsTurn: spec.Exclusive})
 	case s.standsBy(t, f.lane, only):
 		s.standBy(t)
 	case only != nil && (only != f.lane || only.swamped(t)):

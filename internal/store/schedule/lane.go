@@ -27,6 +27,8 @@ type Lane struct {
 	// Health and Detail are what its holder last said.
 	Health wire.Health
 	Detail string
+	// NamedOnly means that it sends only the orders that name it.
+	NamedOnly bool
 
 	state *order.Lane
 	chain *Chain
@@ -204,11 +206,15 @@ const (
 	reverted
 	// unwanted is not the lane that the order is to go back to.
 	unwanted
+	// barred is kept for the orders that name it.
+	barred
 )
 
 func (s *Scheduler) prospect(ln *Lane, t *Ticket) prospect {
 	c, signer, urgent := ln.chain, ln.state.ID.Signer, t.priority() == order.Urgent
 	switch {
+	case ln.bars(t):
+		return barred
 	case t.backTo == ln:
 		return suited
 	case t.backTo != nil && t.backTo.working():
@@ -227,9 +233,10 @@ func (s *Scheduler) prospect(ln *Lane, t *Ticket) prospect {
 	return suited
 }
 
-// betterLane returns a working lane that suits an order better, a free one if it can, or nil. A lane that is swamped is itself better later.
+// betterLane returns a working lane that suits an order better, a free one if it can, or nil. A lane that is swamped is itself better later,
+// and one that bars the order never takes it.
 func (s *Scheduler) betterLane(ln *Lane, t *Ticket) (better *Lane) {
-	if t.order.Spec.Signer == nil && ln.swamped(t) {
+	if ln.bars(t) || t.order.Spec.Signer == nil && ln.swamped(t) {
 		return ln
 	}
 	own := s.prospect(ln, t)
@@ -266,7 +273,7 @@ func (c *Chain) reserve(u usage) {
 	overflowsPools := u.orders+c.ready() > max(u.working-1, 1)*c.surePlaces()
 	if (c.backlog || overflowsPools) && u.working+u.faltering >= leastLanesToReserve {
 		for _, ln := range c.lanes {
-			if ln.working() && ln.Health != wire.SlowChecks {
+			if ln.working() && ln.Health != wire.SlowChecks && !ln.NamedOnly {
 				c.reserved, c.express = ln, c.reserved
 			}
 		}

@@ -17,6 +17,8 @@ const (
 
 func (t *Ticket) named() bool { return t.order.Spec.Exclusive && t.order.Spec.Signer != nil }
 
+func (ln *Lane) bars(t *Ticket) bool { return ln.NamedOnly && t.order.Spec.Signer == nil }
+
 // returning reports whether a lane that takes no orders may only be changing hands. An order that names it keeps its turn meanwhile.
 func (ln *Lane) returning(now time.Duration) bool {
 	c := ln.chain

@@ -39,6 +39,6 @@ func (t *Ticket) triesAnother(failure *order.Failure, now time.Duration) bool {
 
 func (t *Ticket) revertsFromAll(detail string) bool {
 	return !slices.ContainsFunc(t.chain.lanes, func(ln *Lane) bool {
-		return ln.working() && !slices.ContainsFunc(t.reverts, func(r revert) bool { return r.from == ln.state.ID.Signer && r.detail == detail })
+		return ln.working() && !ln.bars(t) && !slices.ContainsFunc(t.reverts, func(r revert) bool { return r.from == ln.state.ID.Signer && r.detail == detail })
 	})
 }

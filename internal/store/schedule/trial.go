@@ -185,7 +185,7 @@ func (s *Scheduler) TryLowerTip(c *Chain, now Clock) (from common.Address, due b
 // leastUsed takes the working lane that has gone longest without a call or a trial, or nil. Orders are least likely to name that one.
 func (c *Chain) leastUsed(now time.Duration) (least *Lane) {
 	for _, ln := range c.lanes {
-		if ln.working() && (least == nil || ln.usedAt < least.usedAt) {
+		if ln.working() && !ln.NamedOnly && (least == nil || ln.usedAt < least.usedAt) {
 			least = ln
 		}
 	}
