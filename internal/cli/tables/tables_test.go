@@ -62,3 +62,12 @@ func TestAChainShowsItsQueueAndFeesInGweiAndCoins(t *testing.T) {
 		t.Errorf("%v:\n%s", err, got)
 	}
 }
+
+func TestAnUndoneOrderIsNeverShownAsPlainlyConfirmed(t *testing.T) {
+	o := &client.Order{State: client.Confirmed, Outcome: "succeeded", Undone: true}
+	var out strings.Builder
+	err := errors.Join(Order(&out, o), Orders(&out, []*client.Order{o}), Submitted(&out, []client.Result{{Order: o}}))
+	if err != nil || strings.Count(out.String(), "undone") != 3 {
+		t.Errorf("%v:\n%s", err, &out)
+	}
+}

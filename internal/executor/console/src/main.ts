@@ -117,7 +117,7 @@ function openOrder(query: string): void {
     show("order-problem", error !== undefined && (order ? "Stale. " : "") + messageOf(error));
     show("history", ...(order ? drawOrder(order) : []));
     // A search by hash asks every chain, so only an order that was found is followed.
-    return order !== undefined && order.state !== "confirmed" && order.state !== "failed";
+    return order !== undefined && (order.undone === true || (order.state !== "confirmed" && order.state !== "failed"));
   });
 }
 

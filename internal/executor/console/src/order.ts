@@ -69,7 +69,11 @@ export function drawOrder(order: Order): Child[] {
   const { lastCheck, preconditions = [], feePaid, queue, successor } = order;
   const summary = facts([
     ["Key", code(order.key)],
-    ["State", chip(tones[order.state], order.state)],
+    ["State", order.undone ? chip("warn", `${order.state}, but undone`) : chip(tones[order.state], order.state)],
+    [
+      "Undone",
+      order.undone && "Its final block was reorganised away. Its end may change once its nonce is final again.",
+    ],
     ["Priority", order.priority],
     ["Queue", queue && place(queue)],
     ["Held", order.held && "until it is submitted again or released"],

@@ -242,6 +242,17 @@ test("an order's amounts, revision and spaces are shown exactly", async (t) => {
     assert(shown.includes(exact), shown);
 });
 
+test("an order whose final block was undone says so, and is followed until it ends again", async (t) => {
+  const page = await open(t);
+  let order: object = { key: "k", state: "confirmed", attempts: [], undone: true };
+  await page.route("**/v1/orders/k", (route) => route.fulfill({ json: order }));
+  await sees(page, "#nodes", /leader/);
+  await lookUp(page, "k");
+  await sees(page, "#history", /confirmed, but undone.*reorganised away/);
+  order = { key: "k", state: "failed", attempts: [] };
+  await sees(page, "#history", /failed/);
+});
+
 test("the banner counts only the lanes that take orders", async (t) => {
   const page = await open(t, "");
   await page.route("**/v1/status", async (route) => {
