@@ -56,7 +56,7 @@ var (
 )
 
 func (w *world) writeFile(mistake func(*config.Cluster)) *file {
-	cluster := &config.Cluster{Shards: 1, Tuning: w.tuning, Signers: make([]config.Signer, w.signerCount)}
+	cluster := &config.Cluster{Shards: 1, Tuning: w.tuning, Signers: make([]config.Signer, w.signerCount), NamedOnly: w.namedOnly}
 	for _, c := range w.chains {
 		cluster.Chains = append(cluster.Chains, config.Chain{Profile: c.Profile, Policy: w.policy})
 	}
