@@ -17,6 +17,8 @@
 
 **What else had to know.** An `exclusive` or `after` order used to follow its predecessor onto its lane, and now waits for finality behind a kept key.
 A kept key is no longer an "other sender" that refutes a revert, nor the lane that is reserved for urgent orders or tries a lower tip.
+My first version let a kept lane pick its orders from the common queue. With the shared lanes paused, a named order then starved behind 200 others, so it now waits at its lane.
+One with `exclusive` or `oco` still goes through the queue, and can wait there while no shared lane works.
 The tokens file had been hardened against a prefix that is cut off or wrapped. The limits share those rules, and a field that is not known voids its line.
 
 **Tests.** `TestATokenKeepsToItsContractsFunctionsAndSigners` on processes, `TestAKeptKeySendsOnlyWhatNamesItThoughNoOtherLaneWorks` and `TestNoOrderFollowsAnotherOntoAKeptKey` in the simulation, and `TestNoSlipInALineLiftsALimit`.

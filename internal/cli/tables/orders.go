@@ -12,16 +12,19 @@ import (
 	"github.com/kestrel-perps/kestrel/client"
 )
 
-const undoneNote = "its final block was reorganised away, and its end may change once its nonce is final again"
+func undoneNote(o *client.Order) string {
+	if !o.Undone {
+		return ""
+	}
+	return "its final block was reorganised away, and its end may change once its nonce is final again"
+}
 
 // Order prints all that is known of one order.
 func Order(w io.Writer, o *client.Order) error {
 	return write(w, func(t table) {
 		t.field("key", o.Key)
 		t.field("state", o.State)
-		if o.Undone {
-			t.field("undone", undoneNote)
-		}
+		t.field("undone", undoneNote(o))
 		if o.State == client.Included {
 			t.field("waits for", fmt.Sprintf("block %d to become final; `kestrel status` shows the chain's head and final block", o.BlockNumber))
 		}
@@ -137,7 +140,7 @@ func abridge(data []byte) string {
 func note(o *client.Order) string {
 	switch {
 	case o.Undone:
-		return "undone: " + undoneNote
+		return "undone: " + undoneNote(o)
 	case o.Successor != "":
 		return fmt.Sprintf("rearmed as %s after %s", o.Successor, text(o.Failure))
 	case o.Failure != nil:

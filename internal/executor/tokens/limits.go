@@ -11,7 +11,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/node/config"
 )
 
-// Shared, among a token's signers, stands for every key that is not named_only.
+// Shared stands, among a token's signers, for every key that is not named_only.
 const Shared = "shared"
 
 // Limits narrow the orders that a submit token may place. Each is a list with commas, so that tokens can be compared.

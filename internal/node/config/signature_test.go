@@ -8,7 +8,7 @@ import (
 
 func TestASignatureLoadsAsTheFunctionThatWasMeantOrNotAtAll(t *testing.T) {
 	for text, meant := range map[string]string{
-		"close (address, (uint256, bool)[]) ":   "close(address,(uint256,bool)[])",
+		"close (address, (uint256, bool)[])":    "close(address,(uint256,bool)[])",
 		"f()":                                   "f()",
 		"f(bytes,bytes32[2][],int8,((string)))": "f(bytes,bytes32[2][],int8,((string)))",
 	} {

@@ -19,6 +19,17 @@ func (t *Ticket) named() bool { return t.order.Spec.Exclusive && t.order.Spec.Si
 
 func (ln *Lane) bars(t *Ticket) bool { return ln.NamedOnly && t.order.Spec.Signer == nil }
 
+// keptLane returns the named_only lane that an order names, or nil. One that takes turns with others must go through its line.
+func (t *Ticket) keptLane() *Lane {
+	if t.order.Spec.Signer == nil || len(t.seats) > 0 || t.state == gone {
+		return nil
+	}
+	if ln := t.chain.lane(*t.order.Spec.Signer); ln != nil && ln.NamedOnly {
+		return ln
+	}
+	return nil
+}
+
 // returning reports whether a lane that takes no orders may only be changing hands. An order that names it keeps its turn meanwhile.
 func (ln *Lane) returning(now time.Duration) bool {
 	c := ln.chain

@@ -152,6 +152,10 @@ func by[K ~int64 | ~uint64](key func(*Ticket) K) func(t, u *Ticket) bool {
 
 // enter changes a ticket's state, to any but those of sleep and park.
 func (s *Scheduler) enter(t *Ticket, next state) {
+	if ln := t.keptLane(); ln != nil && next == ready { // In its line it would stand behind orders that its lane may not take.
+		s.sleep(t, nap{reason: wire.ForLane, until: never, lane: ln})
+		return
+	}
 	s.move(t, next)
 	s.reseat(t)
 }
