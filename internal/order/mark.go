@@ -1,9 +1,8 @@
 package order
 
 import (
-	"crypto/hmac"
+	"bytes"
 	"crypto/sha256"
-	"crypto/sha512"
 	"crypto/subtle"
 	"encoding/binary"
 	"fmt"
@@ -16,9 +15,11 @@ import (
 // is drawn from the authenticator, so without the secret no two marks can be seen to share a key, a set or a revision.
 // Marks stay on chain, so none of this may ever change. See journal/marks.md.
 const (
-	markPrefix        = "KSM\x01"
-	nameSize          = len(KeyMark{}) + len(SetMark{}) + 8
-	authenticatorSize = len(Mark{}) - len(markPrefix) - nameSize
+	markPrefix = "KSM\x01"
+	nameSize   = len(KeyMark{}) + len(SetMark{}) + 8
+	hashSize   = nameSize / 2
+	// usualText is how many bytes are hashed without an allocation.
+	usualText = 160
 )
 
 // Each use of the secret begins with a byte of its own.
@@ -26,7 +27,8 @@ const (
 	useKey           = 'k'
 	useSet           = 's'
 	useAuthenticator = 'a'
-	useMask          = 'm'
+	useFirstMask     = 'm'
+	useSecondMask    = 'n'
 	useFingerprint   = 'f'
 )
 
@@ -44,18 +46,23 @@ func (s *MarkSecret) Fingerprint() uint64 {
 	if s.IsZero() {
 		return 0
 	}
-	return binary.BigEndian.Uint64(s.hash(useFingerprint, nil)) | 1
+	sum := s.hash(useFingerprint, nil)
+	return binary.BigEndian.Uint64(sum[:]) | 1
 }
 
 // Key returns what stands for a key on every chain, and in every try and revision. A stored successor has its first key's.
-func (s *MarkSecret) Key(key string) KeyMark { return KeyMark(s.hash(useKey, []byte(FirstKey(key)))) }
+func (s *MarkSecret) Key(key string) KeyMark {
+	sum := s.hash(useKey, []byte(FirstKey(key)))
+	return KeyMark(sum[:])
+}
 
 // Set returns what stands for an order's oco set, which is one tag's, or zero for none.
 func (s *MarkSecret) Set(spec *Spec) SetMark {
 	if spec.OCO == "" {
 		return SetMark{}
 	}
-	return SetMark(s.hash(useSet, []byte("{"+Tag(spec.Key)+"}"+spec.OCO)))
+	sum := s.hash(useSet, []byte("{"+Tag(spec.Key)+"}"+spec.OCO))
+	return SetMark(sum[:])
 }
 
 // Name returns what the transactions of one revision of an order say of it.
@@ -80,52 +87,50 @@ func (s *MarkSecret) Mark(name Name, tx Tx) Mark {
 }
 
 // Seal returns the mark of every transaction that has this name and slot, and a call with this digest.
-func (s *MarkSecret) Seal(name Name, slot Slot, call common.Hash) Mark {
-	plain := binary.BigEndian.AppendUint64(append(name.Key[:], name.Set[:]...), name.Revision)
-	authenticator := s.authenticator(plain, slot, call)
-	return Mark(append(append([]byte(markPrefix), s.masked(plain, authenticator)...), authenticator...))
+func (s *MarkSecret) Seal(name Name, slot Slot, call common.Hash) (mark Mark) {
+	sealed := mark[copy(mark[:], markPrefix):]
+	binary.BigEndian.AppendUint64(append(append(sealed[:0], name.Key[:]...), name.Set[:]...), name.Revision)
+	text := binary.BigEndian.AppendUint64(append(make([]byte, 0, usualText), sealed[:nameSize]...), slot.Lane.ChainID)
+	text = binary.BigEndian.AppendUint64(append(text, slot.Lane.Signer[:]...), uint64(slot.Nonce))
+	authenticator := s.hash(useAuthenticator, append(text, call[:]...))
+	copy(sealed[nameSize:], authenticator[:])
+	s.mask(sealed)
+	return mark
 }
 
 // Open returns a mark's name, if it was sealed with this secret for this slot and call.
 func (s *MarkSecret) Open(mark *Mark, slot Slot, call common.Hash) (name Name, ours bool) {
-	if mark == nil || s.IsZero() || !mark.hasPrefix() {
+	if mark == nil || s.IsZero() {
 		return Name{}, false
 	}
-	sealed := mark[len(markPrefix):]
-	authenticator := sealed[nameSize:]
-	plain := s.masked(sealed[:nameSize], authenticator)
-	if !hmac.Equal(authenticator, s.authenticator(plain, slot, call)) {
+	plain := bytes.Clone(mark[len(markPrefix):])
+	s.mask(plain)
+	name = Name{Key: KeyMark(plain), Set: SetMark(plain[len(name.Key):]), Revision: binary.BigEndian.Uint64(plain[nameSize-8:])}
+	if again := s.Seal(name, slot, call); subtle.ConstantTimeCompare(again[:], mark[:]) == 0 {
 		return Name{}, false
 	}
-	return Name{Key: KeyMark(plain), Set: SetMark(plain[len(name.Key):]), Revision: binary.BigEndian.Uint64(plain[nameSize-8:])}, true
+	return name, true
 }
 
-func (s *MarkSecret) authenticator(name []byte, slot Slot, call common.Hash) []byte {
-	text := binary.BigEndian.AppendUint64(append(make([]byte, 0, 3*nameSize), name...), slot.Lane.ChainID)
-	text = binary.BigEndian.AppendUint64(append(text, slot.Lane.Signer[:]...), uint64(slot.Nonce))
-	return s.hash(useAuthenticator, append(text, call[:]...))[:authenticatorSize]
+// mask hides the name that stands before an authenticator, or shows a hidden one.
+func (s *MarkSecret) mask(sealed []byte) {
+	name, authenticator := sealed[:nameSize], sealed[nameSize:]
+	first, second := s.hash(useFirstMask, authenticator), s.hash(useSecondMask, authenticator)
+	subtle.XORBytes(name, name, first[:])
+	subtle.XORBytes(name[hashSize:], name[hashSize:], second[:])
 }
 
-// masked hides a name, or shows a hidden one.
-func (s *MarkSecret) masked(name, authenticator []byte) []byte {
-	mac := hmac.New(sha512.New, s[:]) // A name is longer than SHA-256.
-	mac.Write(append([]byte{useMask}, authenticator...))
-	mask := mac.Sum(nil)[:nameSize]
-	subtle.XORBytes(mask, mask, name)
-	return mask
-}
-
-func (s *MarkSecret) hash(use byte, text []byte) []byte {
-	mac := hmac.New(sha256.New, s[:])
-	mac.Write([]byte{use})
-	mac.Write(text)
-	return mac.Sum(nil)
+// hash is SHA-256 with the secret in front. It is cut short, so nobody can extend it. Every store makes five for each
+// transaction, where HMAC took several times as long.
+func (s *MarkSecret) hash(use byte, text []byte) [hashSize]byte {
+	sum := sha256.Sum256(append(append(append(make([]byte, 0, len(s)+1+usualText), s[:]...), use), text...))
+	return [hashSize]byte(sum[:])
 }
 
 // MarkOf returns the mark that an access-list entry holds, whoever sealed it, or nil if it has another form.
 func MarkOf(address common.Address, storageKey common.Hash) *Mark {
 	mark := Mark(append(address[:], storageKey[:]...))
-	if !mark.hasPrefix() {
+	if string(mark[:len(markPrefix)]) != markPrefix {
 		return nil
 	}
 	return &mark
@@ -133,8 +138,6 @@ func MarkOf(address common.Address, storageKey common.Hash) *Mark {
 
 // IsZero reports whether there is no mark.
 func (m *Mark) IsZero() bool { return *m == Mark{} }
-
-func (m *Mark) hasPrefix() bool { return string(m[:len(markPrefix)]) == markPrefix }
 
 // Entry returns the mark as an access list holds it.
 func (m *Mark) Entry() (address common.Address, storageKey common.Hash) {

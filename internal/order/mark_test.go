@@ -75,3 +75,11 @@ func TestEachTagHasItsOwnSets(t *testing.T) {
 		t.Error("a set's mark does not go by its tag and name")
 	}
 }
+
+func BenchmarkMark(b *testing.B) {
+	secret, spec := &order.MarkSecret{1}, &order.Spec{Key: "{trader-1234}stop-77", OCO: "exit", Call: order.Call{Data: make([]byte, 164)}}
+	b.ReportAllocs()
+	for b.Loop() {
+		secret.Mark(secret.Name(spec), order.Tx{Slot: markedSlot, Call: spec.Call})
+	}
+}

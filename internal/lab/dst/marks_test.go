@@ -3,11 +3,8 @@ package dst
 import (
 	"bytes"
 	"cmp"
-	"crypto/hmac"
 	"crypto/sha256"
-	"crypto/sha512"
 	"encoding/binary"
-	"hash"
 	"slices"
 	"strings"
 
@@ -40,24 +37,23 @@ func (tx *transaction) mark() *order.Mark {
 // auditMark holds a transaction's access list against the order that it was signed for, which is nil for a no-op of no client's.
 // It follows the format in docs/security.md, and shares nothing with package order.
 func auditMark(chainID uint64, tx *transaction, spec *order.Spec) {
-	keyed := func(h func() hash.Hash, parts ...[]byte) []byte {
-		mac := hmac.New(h, clusterSecret[:])
-		mac.Write(slices.Concat(parts...))
-		return mac.Sum(nil)
+	keyed := func(parts ...[]byte) []byte {
+		sum := sha256.Sum256(slices.Concat(clusterSecret[:], slices.Concat(parts...)))
+		return sum[:18]
 	}
 	number := func(n uint64) []byte { return binary.BigEndian.AppendUint64(nil, n) }
 	name := make([]byte, 36)
 	if spec != nil {
 		key, _, _ := strings.Cut(spec.Key, "/")
-		copy(name[:16], keyed(sha256.New, []byte("k"+key)))
+		copy(name[:16], keyed([]byte("k"+key)))
 		if spec.OCO != "" {
-			copy(name[16:28], keyed(sha256.New, []byte("s"+key[strings.Index(key, "{"):strings.Index(key, "}")+1]+spec.OCO)))
+			copy(name[16:28], keyed([]byte("s"+key[strings.Index(key, "{"):strings.Index(key, "}")+1]+spec.OCO)))
 		}
 		copy(name[28:], number(spec.Revision))
 	}
 	call := sha256.Sum256(slices.Concat(tx.call.To[:], tx.call.Value.PaddedBytes(32), tx.call.Data))
-	authenticator := keyed(sha256.New, []byte("a"), name, number(chainID), tx.from[:], number(uint64(tx.nonce)), call[:])[:12]
-	for i, b := range keyed(sha512.New, []byte("m"), authenticator)[:len(name)] {
+	authenticator := keyed([]byte("a"), name, number(chainID), tx.from[:], number(uint64(tx.nonce)), call[:])[:12]
+	for i, b := range slices.Concat(keyed([]byte("m"), authenticator), keyed([]byte("n"), authenticator)) {
 		name[i] ^= b
 	}
 	mark := tx.mark()
