@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"slices"
 	"sync"
 	"time"
 
@@ -40,22 +39,26 @@ func (c *upgradeCmd) Run(ctx context.Context) error {
 
 	// No shard is raised unless all can be, or the others could not go back either.
 	var outdated []*storeclient.Shard
-	var inUse []uint64
+	var all []*wire.Overview
 	for _, shard := range stores.Shards {
 		now, problem := c.ask(ctx, shard, wire.Upgrade{To: version.Newest, DryRun: true})
 		switch err = errors.Join(err, problem); {
 		case problem != nil:
-		case now.Cluster >= version.Newest:
-			fmt.Printf("Shard %d is at version %d already.\n", shard.Number, now.Cluster)
-			inUse = append(inUse, now.MarkSecret)
+			continue
+		case now.Versions.Cluster >= version.Newest:
+			fmt.Printf("Shard %d is at version %d already.\n", shard.Number, now.Versions.Cluster)
 		default:
 			outdated = append(outdated, shard)
 		}
+		all = append(all, now)
 	}
 	if err != nil {
 		return fmt.Errorf("nothing was raised: %w", err)
 	}
-	secret, err := c.markSecret(node.Paths(), inUse)
+	if len(outdated) == 0 {
+		return nil
+	}
+	secret, err := c.markSecret(node.Paths(), all)
 	if err != nil {
 		return fmt.Errorf("nothing was raised: %w", err)
 	}
@@ -71,43 +74,48 @@ func (c *upgradeCmd) Run(ctx context.Context) error {
 	return nil
 }
 
-// markSecret returns the operator's copy of the secret, which must be the one that any shard has in use. If none has, it makes one.
-func (c *upgradeCmd) markSecret(paths config.Paths, inUse []uint64) (*order.MarkSecret, error) {
+// markSecret returns the operator's copy of the secret, which must be the one that any shard has. It makes one only if none can be in use.
+func (c *upgradeCmd) markSecret(paths config.Paths, shards []*wire.Overview) (*order.MarkSecret, error) {
+	const remedy = "copy it from the machine on which the cluster was made or upgraded, or from your backup of operator/"
 	secret, err := paths.ReadMarkSecret()
 	missing := errors.Is(err, fs.ErrNotExist)
-	switch {
-	case missing && len(inUse) > 0:
-		return nil, fmt.Errorf("%s is missing: copy it from the machine on which the cluster was made or upgraded", paths.MarkSecret())
-	case missing && c.DryRun:
-		return nil, nil
-	case missing:
-		secret = config.NewMarkSecret()
-		if err := paths.WriteMarkSecret(secret); err != nil {
-			return nil, err
-		}
-		fmt.Printf("Wrote %s. Back it up with the rest of operator/: a recovery needs it to read the marks of lost transactions.\n", paths.MarkSecret())
-	case err != nil:
+	if err != nil && !missing {
 		return nil, err
 	}
-	if slices.ContainsFunc(inUse, func(fingerprint uint64) bool { return fingerprint != secret.Fingerprint() }) {
-		return nil, fmt.Errorf("%s is not the secret that the cluster uses: copy it from the machine on which the cluster was made or upgraded", paths.MarkSecret())
+	for _, shard := range shards {
+		switch inUse := shard.Versions.MarkSecret; {
+		case missing && inUse != 0:
+			return nil, fmt.Errorf("%s is missing, and shard %d uses it: %s", paths.MarkSecret(), shard.Shard, remedy)
+		case missing && shard.Recovering:
+			return nil, fmt.Errorf("%s is missing, and the history that shard %d has lost may have used it: %s. If the cluster has never run at version 6, finish the recovery first", paths.MarkSecret(), shard.Shard, remedy)
+		case inUse != 0 && inUse != secret.Fingerprint():
+			return nil, fmt.Errorf("%s is not the secret that shard %d uses: %s", paths.MarkSecret(), shard.Shard, remedy)
+		}
 	}
+	if !missing || c.DryRun {
+		return secret, nil
+	}
+	secret = config.NewMarkSecret()
+	if err := paths.WriteMarkSecret(secret); err != nil {
+		return nil, err
+	}
+	fmt.Printf("Wrote %s. Back it up with the rest of operator/: a recovery may need it to read the marks of lost transactions.\n", paths.MarkSecret())
 	return secret, nil
 }
 
-// ask returns the versions that a shard then has.
-func (c *upgradeCmd) ask(ctx context.Context, shard *storeclient.Shard, upgrade wire.Upgrade) (wire.Versions, error) {
+// ask returns how a shard then stands.
+func (c *upgradeCmd) ask(ctx context.Context, shard *storeclient.Shard, upgrade wire.Upgrade) (*wire.Overview, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
 	for {
 		reply, _, err := shard.Do(ctx, wire.Request{Upgrade: &upgrade})
 		switch {
 		case err == nil && reply.Problem == 0:
-			return reply.Overview.Versions, nil
+			return reply.Overview, nil
 		case err == nil:
-			return wire.Versions{}, fmt.Errorf("shard %d cannot go to version %d: %s", shard.Number, version.Newest, reply.Detail)
+			return nil, fmt.Errorf("shard %d cannot go to version %d: %s", shard.Number, version.Newest, reply.Detail)
 		case ctx.Err() != nil:
-			return wire.Versions{}, fmt.Errorf("shard %d: %w", shard.Number, err)
+			return nil, fmt.Errorf("shard %d: %w", shard.Number, err)
 		}
 		time.Sleep(upgradePause)
 	}

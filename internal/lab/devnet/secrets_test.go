@@ -113,6 +113,8 @@ func secretsOf(t *testing.T, info devnet.Info) map[string]string {
 	}
 	private := must.Get(must.Get(keys.Open(paths.Keystore(), paths.Passphrase())).Load(info.Addresses))[0]
 	secrets["the key"], secrets["the key in decimal"] = hex.EncodeToString(crypto.FromECDSA(private)), new(big.Int).SetBytes(crypto.FromECDSA(private)).String()
+	marks := must.Get(paths.ReadMarkSecret())
+	secrets["the secret of the marks"], secrets["that secret in base64"] = hex.EncodeToString(marks[:]), base64.StdEncoding.EncodeToString(marks[:30])
 	for _, id := range must.Get(config.Load(info.Config)).Identities() {
 		_, rest := pem.Decode(must.Get(os.ReadFile(paths.Credential(id))))
 		block, _ := pem.Decode(rest)
