@@ -78,6 +78,7 @@ type sighting struct {
 	kept                bool // a pool took it
 	rejections          int  // how often one did not
 	gas, tipCap, feeCap uint64
+	listed              listed
 	arrived             int64
 	includable          int64
 }
@@ -196,7 +197,7 @@ func (f *chainFacts) addArrival(a *history.Arrival) error {
 		seen = append(seen, sighting{
 			hash: a.Hash, call: identify(a.To, a.Value, a.Data()), arrived: a.At, includable: cmp.Or(a.IncludableAt, never),
 			noop: !a.Creates && a.To == a.From && a.Value == common.Hash{} && a.DataLen == 0,
-			gas:  a.Gas, tipCap: a.TipCap, feeCap: a.FeeCap,
+			gas:  a.Gas, tipCap: a.TipCap, feeCap: a.FeeCap, listed: listedIn(a.Raw),
 		})
 		lane.sent[a.Nonce] = seen
 	}

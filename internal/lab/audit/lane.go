@@ -44,6 +44,7 @@ func (j *judge) checkLane(lane Lane, claims []claim) {
 			j.checkSightings(lane, nonce, journal[nonce], sent[nonce])
 		}
 	}
+	j.checkMarks(lane, claims)
 	j.measureGaps(lane, claims)
 }
 

@@ -32,6 +32,7 @@ var (
 	sentEarly      = rule{OneCallPerNonce, "sent_before_commit"}
 	wrongKind      = rule{OneCallPerNonce, "wrong_kind"}
 	journalChanged = rule{OneCallPerNonce, "journal_changed"}
+	wrongMark      = rule{OneCallPerNonce, "wrong_mark"}
 	staleEpoch     = rule{OneCallPerNonce, "stale_epoch"}
 
 	longGap     = rule{GapsFilled, "long_gap"}
