@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -22,6 +23,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/node/pki"
 	"github.com/kestrel-perps/kestrel/internal/node/storeclient"
 	"github.com/kestrel-perps/kestrel/internal/node/tcp"
+	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/policy"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -156,6 +158,10 @@ func (s *signer) sign(ctx context.Context, conn *link.Conn, request *wire.Sign) 
 		return
 	}
 	held := s.keys.find(request.Lane.Signer)
+	if held.key != nil && movesMoney(request) && !s.awaitRemembered(held.shard, request.Lane) {
+		s.refuse(conn, causeUnable, decline(request, "this signer's witness file does not name the lane yet"))
+		return
+	}
 	if held.uri != "" {
 		working := decline(request, "")
 		working.Working = true
@@ -182,6 +188,22 @@ func (s *signer) sign(ctx context.Context, conn *link.Conn, request *wire.Sign) 
 		s.log.Warn("policy forbids a transaction", "executor", conn.Peer.Name, "lane", request.Lane, "rule", refusal.Detail)
 		s.refuse(conn, causePolicy, refusal)
 	}
+}
+
+// awaitRemembered reports whether this signer's disk knows of a lane while a check is still fresh. A new lane's first request may outrun the disk.
+func (s *signer) awaitRemembered(shard int, lane order.LaneID) bool {
+	const period = 2 * time.Millisecond
+	for waited := time.Duration(0); !s.stores.Shards[shard].Remembers(lane); waited += period {
+		if waited >= s.node.Cluster.Tuning.MaxCheckAge/2 {
+			return false
+		}
+		time.Sleep(period)
+	}
+	return true
+}
+
+func movesMoney(request *wire.Sign) bool {
+	return slices.ContainsFunc(request.Txs, func(tx wire.Unsigned) bool { return tx.Kind != order.Noop })
 }
 
 func (s *signer) refuse(conn *link.Conn, cause string, refusal *wire.Refusal) {

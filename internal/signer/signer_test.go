@@ -19,6 +19,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/node/link"
 	"github.com/kestrel-perps/kestrel/internal/node/pki"
 	"github.com/kestrel-perps/kestrel/internal/node/textfile"
+	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/signer/keys"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -73,11 +74,11 @@ func (p *peer) expectReach(shards ...int) {
 	}
 }
 
-func (p *peer) expectRefusal(write uint64, order uint64) {
+func (p *peer) expectRefusal(write uint64, at uint64) {
 	p.t.Helper()
 	m := p.next()
-	if !reflect.DeepEqual(m, &wire.Message{Refusal: m.Refusal}) || m.Refusal.Write != write || uint64(m.Refusal.Order) != order {
-		p.t.Fatalf("got %+v with %+v, want a refusal of write %d at order %d", m, m.Refusal, write, order)
+	if !reflect.DeepEqual(m, &wire.Message{Refusal: m.Refusal}) || m.Refusal.Write != write || uint64(m.Refusal.Order) != at {
+		p.t.Fatalf("got %+v with %+v, want a refusal of write %d at order %d", m, m.Refusal, write, at)
 	}
 }
 
@@ -95,6 +96,7 @@ type rig struct {
 	running   sync.WaitGroup
 	address   string
 	stores    [2]*peer
+	signer    *signer
 }
 
 func (r *rig) credentials(id pki.Identity) *tls.Config {
@@ -129,9 +131,10 @@ func newRig(t *testing.T, adjust func(*signer)) *rig {
 		cluster.Stores = append(cluster.Stores, config.Store{Endpoint: config.Endpoint{Name: name, Address: address}, Shard: shard})
 	}
 	s := must.Get(newSigner(&config.Node{
-		Name: self.Name, Cluster: cluster, TLS: r.credentials(self), Log: quiet, KeystoreDir: paths.Keystore(), PassphraseFile: paths.Passphrase(),
+		Name: self.Name, Cluster: cluster, TLS: r.credentials(self), Log: quiet, DataDir: t.TempDir(), KeystoreDir: paths.Keystore(), PassphraseFile: paths.Passphrase(),
 	}, InProcess))
 	adjust(s)
+	r.signer = s
 	r.running.Go(func() { s.stores.Run(t.Context()) })
 	r.address = r.serve(self, func(conn *link.Conn) { s.serve(t.Context(), conn) })
 	r.stores = [...]*peer{<-connected[0], <-connected[1]}
@@ -155,7 +158,28 @@ func (r *rig) serving() *peer {
 	executor.expectReach()
 	r.lead(1, 1)
 	executor.expectReach(1)
+	r.show(&wire.Commit{Index: 1, Starts: []order.Slot{{Lane: lane}}})
 	return executor
+}
+
+// show returns once the signer's disk agrees with a commit on whether there is such a lane.
+func (r *rig) show(commit *wire.Commit) {
+	r.stores[1].send(&wire.Message{Commit: commit})
+	for r.signer.stores.Shards[1].Remembers(lane) != (len(commit.Starts) > 0) {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+func TestNoCallIsSignedForALaneThatTheSignersDiskLacks(t *testing.T) {
+	r := newRig(t, func(*signer) {})
+	executor := r.serving()
+	r.show(&wire.Commit{Index: 2})
+	executor.send(&wire.Message{Sign: request(1, 1)})
+	executor.expectRefusal(1, 0)
+	fence := request(2, 1)
+	fence.Txs[0].Kind = order.Noop
+	executor.send(&wire.Message{Sign: fence})
+	r.stores[1].expectJournal(2, 1)
 }
 
 func TestSignaturesGoOnlyToTheLeaderOfTheKeysShard(t *testing.T) {

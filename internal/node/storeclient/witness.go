@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
@@ -53,3 +54,6 @@ func (c *Client) Forgetful() error {
 	}
 	return nil
 }
+
+// Remembers reports whether this signer's disk knows of one of the shard's lanes.
+func (s *Shard) Remembers(lane order.LaneID) bool { return s.witness.KnowsOf(lane) }

@@ -8,9 +8,11 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"time"
 
+	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
@@ -28,7 +30,9 @@ type Memory struct {
 	last    atomic.Pointer[wire.Commit]
 	changed chan struct{}
 	// shown means that last came from a leader, not from the disk.
-	shown   bool
+	shown bool
+	// synced is the newest commit that a power cut would leave.
+	synced  atomic.Pointer[wire.Commit]
 	unsaved atomic.Pointer[error]
 	// waitingSince is nil unless Keep waits for the disk.
 	waitingSince atomic.Pointer[time.Time]
@@ -43,6 +47,7 @@ func Precedes(a, b *wire.Commit) bool {
 func NewMemory() *Memory {
 	m := &Memory{changed: make(chan struct{}, 1)}
 	m.last.Store(new(wire.Commit))
+	m.synced.Store(m.Last())
 	return m
 }
 
@@ -81,7 +86,7 @@ func (m *Memory) Load(path string) error {
 	return err
 }
 
-// Keep writes each new commit to a file, until ctx ends or a write fails. Nothing waits for it.
+// Keep writes each new commit to a file, until ctx ends or a write fails. Only a new lane waits for it.
 //
 // It writes in place, since replacing the file would need a sync each time. A torn write spoils the
 // signature, and leaves a witness that knows nothing.
@@ -95,14 +100,30 @@ func (m *Memory) Keep(ctx context.Context, path string) (err error) {
 	defer func() { err = errors.Join(err, file.Close()) }()
 	syncs := time.NewTicker(syncPeriod)
 	defer syncs.Stop()
-	write := func() (err error) {
-		if last := m.Last(); last.Index != 0 {
-			data, _ := last.MarshalMsg(nil) // Encoding to memory cannot fail.
-			_, err = file.WriteAt(data, 0)
+	written := m.synced.Load()
+	sync := func() error {
+		err := file.Sync()
+		if err == nil {
+			m.synced.Store(written)
 		}
 		return err
 	}
-	if err = errors.Join(write(), file.Sync()); err == nil {
+	write := func() error {
+		last := m.Last()
+		if last.Index == 0 {
+			return nil
+		}
+		data, _ := last.MarshalMsg(nil) // Encoding to memory cannot fail.
+		if _, err := file.WriteAt(data, 0); err != nil {
+			return err
+		}
+		written = last
+		if !slices.Equal(last.Starts, m.synced.Load().Starts) { // A new lane waits for this.
+			return sync()
+		}
+		return nil
+	}
+	if err = errors.Join(write(), sync()); err == nil {
 		m.unsaved.Store(nil)
 	}
 	for err == nil {
@@ -111,14 +132,19 @@ func (m *Memory) Keep(ctx context.Context, path string) (err error) {
 		select {
 		case <-m.changed:
 		case <-syncs.C:
-			step = file.Sync
+			step = sync
 		case <-ctx.Done():
-			return errors.Join(write(), file.Sync())
+			return errors.Join(write(), sync())
 		}
 		m.awaitDisk()
 		err = step()
 	}
 	return err
+}
+
+// KnowsOf reports whether the file names a lane, and so would tell a recovery that the lost history may have used it.
+func (m *Memory) KnowsOf(lane order.LaneID) bool {
+	return slices.ContainsFunc(m.synced.Load().Starts, func(start order.Slot) bool { return start.Lane == lane })
 }
 
 func (m *Memory) awaitDisk() { m.waitingSince.Store(new(time.Now())) }
