@@ -47,6 +47,7 @@ var (
 	collateralCall = perps.Collateral(common.Address{})
 	positionCall   = perps.Position(common.Address{}, 0)
 	fillsCall      = perps.Fills(common.Address{}, 0)
+	healthCall     = perps.Health(common.Address{}, 0)
 	executeCall    = perps.Execute(common.Hash{}, common.Address{}, 0, 0, 0)
 	heavyCall      = perps.Heavy(executeCall, 0)
 )
@@ -54,6 +55,7 @@ var (
 // trades reports whether an order executes a trade. Both calls that do begin with the same arguments.
 func (s *spec) trades() bool {
 	return s.To == perps.PullAddress && s.Append != feed{} && shapedLike(s.Data, executeCall) ||
+		s.To == perps.VenueAddress && shapedLike(s.Data, executeCall) ||
 		s.To == perps.Address && (shapedLike(s.Data, executeCall) || shapedLike(s.Data, heavyCall))
 }
 
@@ -95,6 +97,12 @@ func (f *chainFacts) view(data []byte, at place) (result common.Hash, known bool
 	return result, false
 }
 
+// health is the venue's view of a position: its market's price plus its trader's collateral, in two's complement.
+func (f *chainFacts) health(data []byte, at place) common.Hash {
+	price, collateral := f.lookUp(at, priceMapping, argument(data, 1)), f.lookUp(at, collateralMapping, argument(data, 0))
+	return common.BigToHash(new(big.Int).Add(price.Big(), collateral.Big())) // It drops the carry.
+}
+
 // holds says whether every one of some of an order's conditions is true at a block.
 func (s *story) holds(conditions []condition, at place) truth {
 	all := isTrue
@@ -105,7 +113,9 @@ func (s *story) holds(conditions []condition, at place) truth {
 		case c.Word != 0:
 		case c.To == perps.PullAddress && shapedLike(c.Data, priceCall):
 			got, runs = s.pulledPrice(c.Append, argument(c.Data, 0), at)
-		case c.To == perps.Address:
+		case c.To == perps.VenueAddress && shapedLike(c.Data, healthCall):
+			got, runs = s.chain.health(c.Data, at), isTrue
+		case c.To == perps.Address, c.To == perps.VenueAddress && shapedLike(c.Data, priceCall):
 			if word, known := s.chain.view(c.Data, at); known {
 				got, runs = word, isTrue
 			}

@@ -204,7 +204,8 @@ func (c *race) ideal() ideal.Sender {
 	sender := ideal.Sender{Rules: c.rules, Spec: c.spec, Lift: c.lift, Barred: func(slot int) bool { return c.wick(slot - 1) }}
 	if quota, endpoints := c.run.contest.quota, float64(len(c.config.Endpoints)); quota > 0 {
 		// An order takes one send, and one check on every endpoint.
-		sender.PerSecond = endpoints * quota / (float64(simchain.Weight("eth_sendRawTransaction")) + endpoints*float64(simchain.Weight("eth_call")))
+		weight := simchain.Provider(quota).Weight
+		sender.PerSecond = endpoints * quota / (float64(weight("eth_sendRawTransaction")) + endpoints*float64(weight("eth_call")))
 	}
 	return sender
 }

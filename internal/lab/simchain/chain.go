@@ -169,6 +169,9 @@ func (c *Chain) createGenesis() error {
 	genesis.begin(terms)
 	c.miner.machine.Install(perps.Address, perps.Code(), perps.Storage())
 	c.miner.machine.Install(perps.PullAddress, perps.PullCode(), nil)
+	for address, contract := range perps.Venue() {
+		c.miner.machine.Install(address, contract.Code, contract.Storage)
+	}
 	c.miner.machine.SetBalance(Faucet, coins(faucetCoins))
 	for _, address := range c.cfg.Fund {
 		c.miner.machine.SetBalance(address, coins(c.cfg.FundCoins))

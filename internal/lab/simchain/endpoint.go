@@ -49,6 +49,8 @@ type condition struct {
 	limiter, units *rate.Limiter
 	ended          chan struct{}
 	onset          onset
+	// busyUntil is when the gas of all calls so far will have run. The endpoint's lock guards it.
+	busyUntil time.Time
 }
 
 // newEndpoint listens as endpoint i of the configuration, or as the control endpoint if i is past the last.

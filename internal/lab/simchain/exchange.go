@@ -30,6 +30,7 @@ type exchange struct {
 	lag     uint64        // how many blocks this request cannot see
 	arrived int64         // when it reached the endpoint
 	hang    time.Duration // how long a send fault withholds the reply
+	gas     uint64        // what its calls have run
 	status  int
 	sent    []sendResult // the results of the sends that have run ahead of their turn in the batch
 	after   []func()     // subscriptions, which start once the reply has been written
@@ -94,7 +95,7 @@ func (x *exchange) serve(client context.Context) bool {
 		sleep(client, x.hang)
 		return false
 	}
-	return x.travel()
+	return sleep(x.ctx, x.slowness()) && x.travel()
 }
 
 func (x *exchange) batch(client context.Context, calls []ethjson.Call) {
@@ -151,7 +152,7 @@ func (x *exchange) call(calls []ethjson.Call) {
 		x.out = ethjson.AppendError(x.out, call.ID, errInvalidRequest)
 		return
 	}
-	if units := x.fault.units; units != nil && !units.AllowN(time.Now(), Weight(string(call.Method))) {
+	if units := x.fault.units; units != nil && !units.AllowN(time.Now(), x.fault.Weight(string(call.Method))) {
 		x.refused.Add(1)
 		x.out = ethjson.AppendError(x.out, call.ID, errOverUnits)
 		return

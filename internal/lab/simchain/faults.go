@@ -99,10 +99,17 @@ type EndpointFaults struct {
 	Paused bool `json:"paused,omitempty" toml:"paused,omitempty"`
 	// Delay is added to each round trip, half each way.
 	Delay Duration `json:"delay,omitempty" toml:"delay,omitempty"`
+	// Tail is added to a request with the chance TailChance.
+	Tail       Duration `json:"tail,omitempty" toml:"tail,omitempty"`
+	TailChance float64  `json:"tail_chance,omitempty" toml:"tail_chance,omitempty"`
+	// GasPerSecond is the pace at which calls, estimates and simulations run: each of them, and all together.
+	GasPerSecond float64 `json:"gas_per_second,omitempty" toml:"gas_per_second,omitempty"`
 	// RateLimit is the calls a second, counting each in a batch, beyond which requests get HTTP 429.
 	RateLimit float64 `json:"rate_limit,omitempty" toml:"rate_limit,omitempty"`
 	// WeightedLimit is the units a second beyond which calls are refused one by one, under HTTP 200. See Weight.
 	WeightedLimit float64 `json:"weighted_limit,omitempty" toml:"weighted_limit,omitempty"`
+	// SendUnits replaces the weight of a send.
+	SendUnits int `json:"send_units,omitempty" toml:"send_units,omitempty"`
 	// Lag hides this many of the latest blocks.
 	Lag uint64 `json:"lag,omitempty" toml:"lag,omitempty"`
 	// LagVaries gives each request its own lag from 0 to Lag, as a load balancer does.
@@ -209,7 +216,9 @@ func (f EndpointFaults) validate() error {
 		f.Send.validate(), f.Lie.validate(), f.Dialect.validate(),
 		require(f.SuggestedTip <= maxPrice, "suggested_tip must be at most 10^15 wei"),
 		require(f.Lag <= math.MaxUint32, "lag is too great"),
-		within(1, "null_receipts and partial_batches", f.NullReceipts, f.PartialBatches),
+		within(1, "null_receipts, partial_batches and tail_chance", f.NullReceipts, f.PartialBatches, f.TailChance),
+		within(heaviest, "send_units", float64(f.SendUnits)),
+		require(f.Tail >= 0 && (f.GasPerSecond == 0 || f.GasPerSecond >= 1), "tail must not be negative, nor gas_per_second under 1"),
 		require(f.Delay >= 0 && f.RateLimit >= 0 && f.WeightedLimit >= 0 && f.BatchLimit >= 0, "delay, rate_limit, weighted_limit and batch_limit must not be negative"),
 	)
 }

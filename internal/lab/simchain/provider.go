@@ -1,12 +1,14 @@
 package simchain
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"slices"
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/lab/simchain/ethjson"
+	"github.com/kestrel-perps/kestrel/internal/lab/simchain/evm"
 )
 
 // This file has the ways in which honest providers and clients differ from a go-ethereum node of one's own.
@@ -16,16 +18,56 @@ func Provider(units float64) EndpointFaults {
 	return EndpointFaults{Delay: Duration(100 * time.Millisecond), WeightedLimit: units}
 }
 
+// OrdinaryProviders are three that an exchange might rent. Each gives 10,000 units and 500M gas of calls a second,
+// and takes 600 ms over one request in 200.
+func OrdinaryProviders() (providers []EndpointFaults) {
+	for _, away := range []time.Duration{30 * time.Millisecond, 70 * time.Millisecond, 150 * time.Millisecond} {
+		providers = append(providers, EndpointFaults{
+			Delay: Duration(away), Tail: Duration(600*time.Millisecond - away), TailChance: 1.0 / 200,
+			WeightedLimit: 10_000, SendUnits: 50, GasPerSecond: 500e6,
+		})
+	}
+	return providers
+}
+
+// retire puts a machine back, and counts the gas that it ran.
+func (x *exchange) retire(machine *evm.Machine) {
+	x.gas += machine.Spent
+	x.machines.Put(machine)
+}
+
+// slowness is how much longer the reply takes, now that the request has run. Its gas takes time, and waits for
+// that of earlier requests once they are over one call's cap ahead of the endpoint's pace.
+func (x *exchange) slowness() (wait time.Duration) {
+	if f := x.fault; f.GasPerSecond > 0 && x.gas > 0 {
+		timeFor := func(gas uint64) time.Duration {
+			return time.Duration(float64(gas) / f.GasPerSecond * float64(time.Second))
+		}
+		arrived := time.Unix(0, x.arrived)
+		x.local.Lock()
+		if f.busyUntil.Before(arrived) {
+			f.busyUntil = arrived
+		}
+		f.busyUntil = f.busyUntil.Add(timeFor(x.gas))
+		wait = max(time.Until(arrived.Add(timeFor(x.gas))), time.Until(f.busyUntil)-timeFor(callGasCap), 0)
+		x.local.Unlock()
+	}
+	if x.happens(x.fault.TailChance) {
+		wait += time.Duration(x.fault.Tail)
+	}
+	return wait
+}
+
 const heaviest = 500
 
-// Weight is the units that a call counts against EndpointFaults.WeightedLimit. They follow Alchemy's, whose
+// Weight is the units that a call counts against WeightedLimit. They follow Alchemy's, whose
 // pay-as-you-go plan allows 10,000 a second.
-func Weight(method string) int {
+func (f EndpointFaults) Weight(method string) int {
 	switch method {
 	case "eth_getBlockReceipts":
 		return heaviest
 	case sendMethod:
-		return 250
+		return cmp.Or(f.SendUnits, 250)
 	case "eth_simulateV1":
 		return 40
 	case "eth_call":

@@ -3,8 +3,11 @@ package simchain_test
 import (
 	"math/big"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
+	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -25,6 +28,33 @@ func TestAWeightedLimitRefusesCallsOneByOne(t *testing.T) {
 	same(t, "pooled", status.Pending, 2)
 	same(t, "counted", status.Calls["eth_sendRawTransaction"], 2)
 	same(t, "refused", status.Endpoints[0].Refused, 1)
+}
+
+// Only lower bounds are asserted, which no slow machine can break.
+func TestCallsTakeTimeForTheirGasAndSomeRequestsLonger(t *testing.T) {
+	r := newRig(t, gethLike)
+	const gas, pace, tail = 10_000_000, 1e9, 50 * time.Millisecond
+	burn := func() {
+		_, err := r.eth.CallContract(r.Context(), ethereum.CallMsg{To: new(common.BytesToAddress([]byte{9})), Gas: gas}, nil)
+		if err == nil {
+			t.Error("the call burnt nothing")
+		}
+	}
+	atLeast := func(what string, least time.Duration, calls int) {
+		var callers sync.WaitGroup
+		began := time.Now()
+		for range calls {
+			callers.Go(burn)
+		}
+		if callers.Wait(); time.Since(began) < least {
+			t.Errorf("%s took %v", what, time.Since(began))
+		}
+	}
+	r.endpointFaults(simchain.EndpointFaults{GasPerSecond: pace})
+	atLeast("one call", 10*time.Millisecond, 1)
+	atLeast("20 at once", 150*time.Millisecond, 20)
+	r.endpointFaults(simchain.EndpointFaults{Tail: simchain.Duration(tail), TailChance: 1})
+	atLeast("a request in the tail", tail, 1)
 }
 
 func TestStuckFinalityAndAWildTip(t *testing.T) {

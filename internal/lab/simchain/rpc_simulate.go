@@ -34,7 +34,7 @@ func (x *exchange) simulate(p *ethjson.Params, out []byte) ([]byte, error) {
 		return nil, errors.New("too many blocks")
 	}
 	machine := x.machines.Get().(*evm.Machine)
-	defer x.machines.Put(machine)
+	defer x.retire(machine)
 	machine.Begin(state, evm.Env{
 		Number: ref.Number, Seconds: ref.Seconds, GasLimit: ref.GasLimit, ExtraGas: x.terms.Load().ExtraGas, Random: ref.Parent, ShowsBaseFee: true,
 		HashOf: func(number uint64) common.Hash { return x.blocks.Ancestor(ref, min(number, ref.Number)) },

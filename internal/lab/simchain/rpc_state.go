@@ -148,7 +148,7 @@ func (x *exchange) poolView() uint64 {
 }
 
 // beginCall reads the arguments of eth_call or eth_estimateGas. block may replace the number, the time and the base fee.
-// The caller puts the machine back in x.machines.
+// The caller retires the machine.
 func (x *exchange) beginCall(p *ethjson.Params, block ethjson.SimulatedBlock) (*evm.Machine, *core.Message, error) {
 	message := p.Message(0, x.cfg.ChainID)
 	ref, state, err := x.state(p, 1)
@@ -175,7 +175,7 @@ func (x *exchange) ethCall(p *ethjson.Params, out []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	defer x.machines.Put(machine)
+	defer x.retire(machine)
 	if msg.GasLimit == 0 || msg.GasLimit > callGasCap {
 		msg.GasLimit = callGasCap
 	}
@@ -206,7 +206,7 @@ func (x *exchange) estimateGas(p *ethjson.Params, out []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	defer x.machines.Put(machine)
+	defer x.retire(machine)
 	gas, failed, err := machine.Estimate(msg)
 	if failed != nil {
 		return nil, executionError(failed)

@@ -46,6 +46,8 @@ type Machine struct {
 	env Env
 	db  *overlay
 	evm *vm.EVM
+	// Spent is the gas of all messages since Begin.
+	Spent uint64
 }
 
 // NewMachine returns a machine, ready for Begin.
@@ -60,7 +62,7 @@ func NewMachine(config *params.ChainConfig) *Machine {
 
 // Begin forgets all changes and points the machine at a state.
 func (m *Machine) Begin(state *State, env Env) {
-	m.env = env
+	m.env, m.Spent = env, 0
 	m.db.rebase(state)
 	block := &m.evm.Context
 	block.BlockNumber.SetUint64(env.Number)
@@ -91,6 +93,7 @@ func (m *Machine) run(msg *core.Message) (*core.ExecutionResult, error) {
 	}
 	result.UsedGas += extra
 	result.MaxUsedGas += extra
+	m.Spent += result.MaxUsedGas
 	return result, nil
 }
 
