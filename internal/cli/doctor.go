@@ -48,9 +48,9 @@ func (c *doctorCmd) Run(ctx context.Context) error {
 		if survey.GasLimit > 0 {
 			perBlock := min(survey.GasLimit/orderGas, uint64(min(len(cluster.Keys)*chain.Window, chain.MaxInFlight)))
 			_, _ = fmt.Fprintf(out, "  At most %.0f orders of %d gas a second, by the blocks' gas limit and the keys. A provider's quota may allow fewer.\n",
-				float64(perBlock)/chain.BlockTime.Seconds(), orderGas)
+				float64(perBlock)/survey.BlockTime.Seconds(), orderGas)
 			_, _ = fmt.Fprintf(out, "  Each endpoint gets up to two calls for each block and shard, or %d a day, apart from triggers, accounts, polls and orders.\n",
-				2*int(24*time.Hour/chain.BlockTime)*cluster.Shards)
+				2*int(24*time.Hour/survey.BlockTime)*cluster.Shards)
 		}
 		if err := out.Flush(); err != nil {
 			return err

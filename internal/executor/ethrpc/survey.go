@@ -38,8 +38,9 @@ type Survey struct {
 	// Endpoints has the findings of each that is used, by its place in the list, and Together those of all.
 	Endpoints map[int][]Finding
 	Together  []Finding
-	// GasLimit is that of the newest block, or zero if there is none.
-	GasLimit uint64
+	// GasLimit is what the newest block holds, or zero if there is none. BlockTime is as the chain shows it, or else as configured.
+	GasLimit  uint64
+	BlockTime time.Duration
 }
 
 // Try asks each endpoint the kinds of thing that an executor does, but sends no transaction. contracts must have code.
@@ -64,7 +65,6 @@ func Try(ctx context.Context, profile chain.Profile, urls []string, contracts []
 	for waited := time.Now(); !current && time.Since(waited) < 3*time.Second && sleep(ctx, 50*time.Millisecond, nil); {
 		head, current = c.Current()
 	}
-	s.GasLimit = head.GasLimit
 	limited, stop := context.WithTimeout(ctx, chain.SilenceLimit/2)
 	defer stop()
 	switch {
@@ -77,6 +77,9 @@ func Try(ctx context.Context, profile chain.Profile, urls []string, contracts []
 		s.Together = []Finding{graded("agreement", a.Status == chain.Answered && !a.Alone, Prevents, "two give the same state", "no two give the same state")}
 	}
 	if current {
+		blockTime, findings := c.tryPace(limited, remotes, head)
+		s.GasLimit, s.BlockTime = uint64(profile.FeeRule().Capacity(head.GasLimit).Limit), blockTime
+		s.Together = append(s.Together, findings...)
 		s.Together = append(s.Together, c.tryContracts(limited, head.BlockRef, contracts)...)
 	}
 	if len(remotes) == 2 {

@@ -53,6 +53,7 @@ type Chain struct {
 	// Ceiling is the configured one for calls, or zero if that is not known.
 	Ceiling uint64
 	market  market
+	timer   blockTimer
 	offer   offer
 	meter   meter
 	// offered are the prices for the next block. They have only risen since pricedAt.
@@ -85,6 +86,7 @@ func (s *Scheduler) Chain(id uint64) *Chain {
 func (s *Scheduler) Track(state *order.Chain, profile *chain.Profile) *Chain {
 	c := s.Chain(state.ID)
 	c.state, c.profile, c.market = state, profile, newMarket(profile, state.Debt)
+	c.timer = blockTimer{configured: profile}
 	c.offer, c.pricedAt = savedOffer(&state.Debt, profile, s.now.Monotonic), s.now.Monotonic
 	c.meter.refill(&c.market)
 	return c
@@ -146,6 +148,8 @@ func (s *Scheduler) Followed(c *Chain, loads []wire.Load, from uint64, now Clock
 	seen := 0
 	c.market = c.after(loads, from, c.state.Cursor.Number, func(m *market) {
 		seen++
+		c.profile = c.timer.see(&m.last)
+		m.profile = c.profile
 		c.meter.refill(m)
 		c.offer.saw(m)
 	})
