@@ -8,6 +8,8 @@ type FeeRule struct {
 	Backlog *Capacity
 	// Reserved is the part of a block that contract calls cannot have, even while it goes unused.
 	Reserved float64
+	// LeastBaseFee, in wei, is the lowest that the chain has ever allowed.
+	LeastBaseFee uint64
 }
 
 // Capacity is a block's room, in gas.
@@ -21,7 +23,7 @@ type Capacity struct {
 var (
 	ethereumFees = FeeRule{Elasticity: 2, Denominator: 8}
 	baseFees     = FeeRule{Elasticity: 6, Denominator: 1250}
-	arbitrumFees = FeeRule{Backlog: &Capacity{Limit: 32e6, Target: 15e6, Fold: 408e6}}
+	arbitrumFees = FeeRule{Backlog: &Capacity{Limit: 32e6, Target: 15e6, Fold: 408e6}, LeastBaseFee: 10_000_000}
 	// BSC keeps a twentieth of each block for payments (BEP-703).
 	bscFees = FeeRule{Elasticity: 2, Denominator: 8, Reserved: 0.05}
 
@@ -36,6 +38,9 @@ func (p *Profile) FeeRule() FeeRule {
 	}
 	return ethereumFees
 }
+
+// LeastPrice returns the wei that Kestrel pays for a gas in the cheapest market there can be.
+func (p *Profile) LeastPrice() uint64 { return p.FeeRule().LeastBaseFee + p.MinTip }
 
 // Capacity returns the room of a block whose header has this gas limit.
 func (r FeeRule) Capacity(gasLimit uint64) Capacity {

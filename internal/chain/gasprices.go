@@ -1,5 +1,7 @@
 package chain
 
+import "bytes"
+
 // GasPrices are what a chain charges for the parts of a transaction that do not depend on a contract's code. Each is in gas.
 type GasPrices struct {
 	// Call is the least that a transaction to another account costs, and SelfSend one to its own sender. Neither carries value.
@@ -33,3 +35,9 @@ func (g GasPrices) AccessList(addresses, keys uint64) uint64 {
 
 // Mark returns the gas of a transaction's mark.
 func (g GasPrices) Mark() uint64 { return g.AccessList(1, 1) }
+
+// Floor returns the least gas limit that nodes take for a call with this data.
+func (g GasPrices) Floor(data []byte) uint64 {
+	zeros := uint64(bytes.Count(data, []byte{0}))
+	return g.Call + zeros*g.ZeroByteFloor + (uint64(len(data))-zeros)*g.ByteFloor
+}

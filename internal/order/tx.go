@@ -1,13 +1,11 @@
 package order
 
 import (
-	"bytes"
 	"math"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
-	"github.com/ethereum/go-ethereum/params"
 	"github.com/ethereum/go-ethereum/rlp"
 	"github.com/holiman/uint256"
 )
@@ -40,12 +38,6 @@ func (t Tx) With(mark Mark) Tx {
 // Raw returns the signed bytes of one of the order's attempts.
 func (o *Order) Raw(a *Attempt) []byte {
 	return NewTx(o.Slot(), a.Kind, o.Call(), a.Fees).With(a.Mark).encode(&a.Signature)
-}
-
-// FloorGas is the least gas limit under EIP-7623.
-func FloorGas(data []byte) uint64 {
-	zeros := uint64(bytes.Count(data, []byte{0}))
-	return params.TxGas + (zeros+(uint64(len(data))-zeros)*params.TxTokenPerNonZeroByte)*params.TxCostFloorPerToken
 }
 
 // Digest is the hash that the signer's key signs.

@@ -114,7 +114,7 @@ func (s *server) save(x *exchange, shard *storeclient.Shard, entries []*entry) {
 		if e.refusal = tooNew(spec, version); e.refusal != nil {
 			spec = spec.Plain() // Its key is still looked up: it may have run in a later history, which was lost.
 		} else {
-			e.refusal = cmp.Or(x.mayQueue(spec), x.maySend(cluster, spec), underFloor(spec), forbids(cluster, spec))
+			e.refusal = cmp.Or(x.mayQueue(spec), x.maySend(cluster, spec), underFloor(cluster, spec), forbids(cluster, spec))
 		}
 		submissions[i] = wire.Submission{Spec: spec, Refused: e.refusal != nil, Confined: spec.OCO != "" && !x.mayUse(braced(spec.Key))}
 		submissions[i].ByTeam, submissions[i].TeamsTag = spec.OCO != "" && x.token.Prefix != "", s.hasTeamsTag(spec)
@@ -140,15 +140,6 @@ func (s *server) save(x *exchange, shard *storeclient.Shard, entries []*entry) {
 		}
 		s.metrics.submissions.WithLabelValues(strconv.Itoa(e.code())).Inc()
 	}
-}
-
-// underFloor refuses a gas limit that nodes would refuse, at the cost of a nonce that others wait behind.
-// It is not a rule of parsing, since orders that break it were once accepted.
-func underFloor(spec *order.Spec) *client.Problem {
-	if least := order.FloorGas(spec.Call.Data); spec.GasLimit != 0 && spec.GasLimit < least {
-		return fieldProblem(client.CodeInvalidField, "gas_limit", "is below the %d gas that nodes ask of any transaction with this data", least)
-	}
-	return nil
 }
 
 // forbids returns the rule of a configuration that stands against an order.

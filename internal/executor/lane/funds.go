@@ -11,7 +11,8 @@ import (
 // cost is the balance that a node requires for a transaction, and so what its slot reserves.
 func (l *Lane) cost(tx order.Tx) uint256.Int {
 	cost := tx.MaxCost()
-	if _, overflow := cost.AddOverflow(&cost, uint256.NewInt(l.cfg.Profile.L1FeeReserve)); overflow {
+	besideGas := max(l.cfg.Profile.L1FeeReserve, l.view.Surcharge.Most(len(tx.Call.Data), tx.Fees.Limit()))
+	if _, overflow := cost.AddOverflow(&cost, uint256.NewInt(besideGas)); overflow {
 		cost.SetAllOne()
 	}
 	return cost

@@ -366,7 +366,7 @@ func (l *Lane) checked(j *job, answers []chain.Answer) {
 			funds = less(budget, l.forBumps())
 		}
 		// Whether policy allows its gas is for the signers to say, since this executor's file may be the odd one.
-		fees, delay := l.view.First(item, result.Gas, l.forGas(funds, item.Spec.Call))
+		fees, delay := l.view.First(item, result.Gas, l.forGas(funds, item.Spec.Call.Extended(result.Appended)))
 		if delay != nil {
 			result.Failure = order.Failure{Reason: order.Undecided, Detail: delay.Detail}
 			verdict := l.verdictOn(item, &result, &j.head)
@@ -375,7 +375,7 @@ func (l *Lane) checked(j *job, answers []chain.Answer) {
 			in.active.verdicts = append(in.active.verdicts, verdict)
 			continue
 		}
-		budget = less(budget, l.cost(order.Tx{Call: item.Spec.Call, Fees: fees}))
+		budget = less(budget, l.cost(order.Tx{Call: item.Spec.Call.Extended(result.Appended), Fees: fees}))
 		in.usualCost, in.usualGas = fees.Gas*fees.Cap+l.cfg.Profile.L1FeeReserve, fees.Gas
 		txs = append(txs, wire.Unsigned{
 			Order: item.Order, Revision: item.Spec.Revision, Turn: item.Turn, Kind: order.Original, Agreed: result.Agreed,

@@ -307,7 +307,7 @@ func (l *Lane) learn(o *order.Order) {
 	}
 	l.reserved.Sub(&l.reserved, &s.cost)
 	*s = openSlot{Slot: s.Slot, learntAt: l.now, checkedAt: l.signing.checkedAt(s.Attempt), checkedOn: s.Attempt.Checked, displacement: s.displacement}
-	s.cost = l.cost(order.NewTx(o.Slot(), s.Attempt.Kind, o.Spec.Call, s.Attempt.Fees))
+	s.cost = l.cost(order.NewTx(o.Slot(), s.Attempt.Kind, o.Call(), s.Attempt.Fees))
 	l.reserved.Add(&l.reserved, &s.cost)
 	l.broadcast.offer(o.Nonce)
 }

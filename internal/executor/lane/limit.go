@@ -18,7 +18,7 @@ func (l *Lane) noteBadGas(s *openSlot) {
 	}
 	// No bump changes a limit that the order gave. One that is too low only for a rollup's charge may yet be enough.
 	l.testLimitsUntil = l.now + limitsTestedFor
-	if least := order.FloorGas(s.Order.Call().Data); s.Attempt.Fees.Gas < least {
+	if least := l.cfg.Profile.GasPrices().Floor(s.Order.Call().Data); s.Attempt.Fees.Gas < least {
 		s.Lapsed = &order.Failure{Reason: order.Unincludable, Detail: fmt.Sprintf("its gas_limit is below the %d gas that nodes ask of any transaction with its data", least)}
 	}
 }

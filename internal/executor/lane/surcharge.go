@@ -9,10 +9,14 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
-// surchargeLasts is how long a reading of a rollup's fees beside gas is used.
-const surchargeLasts = 4 * time.Second
+const (
+	// surchargeLasts is how long a reading of a rollup's fees beside gas is used for a max_fee. For the lane's balance it lasts lastsForBalance longer.
+	surchargeLasts, lastsForBalance = 4 * time.Second, 30 * time.Second
+	// A lane that can spare ampleReserves times l1_fee_reserve need not know those fees.
+	ampleReserves = 1000
+)
 
-// withSurcharge adds the reads of those fees to a job's, if they are due and some order in hand has a max_fee.
+// withSurcharge adds the reads of those fees to a job's, if they are due and could pass an order's max_fee or the lane's balance.
 func (l *Lane) withSurcharge(j *job, queries []chain.Query) []chain.Query {
 	if l.cfg.Profile.L1FeeReserve == 0 {
 		return queries
@@ -32,7 +36,9 @@ func (l *Lane) withSurcharge(j *job, queries []chain.Query) []chain.Query {
 			note(item.Spec, b.fetched[*cmp.Or(item.Spec.Append, &order.Feed{})].Data)
 		}
 	}
-	if !limited || l.now < s.Until {
+	poor := l.view.Spare/ampleReserves < l.cfg.Profile.L1FeeReserve
+	dueForLimit, dueForBalance := limited && l.now >= s.Until, poor && (s.Until == 0 || l.now >= s.Until+lastsForBalance)
+	if !dueForLimit && !dueForBalance {
 		return queries
 	}
 	j.surcharge = len(queries) + 1
