@@ -23,12 +23,14 @@ func (s *story) awaitsPrerequisite(t int64) bool {
 	return s.spec.After != "" && (s.prerequisite == nil || s.prerequisite.endedBy > t)
 }
 
-// followed returns the order of the prerequisite's line whose nonce a signed order's first check saw used, or nil.
+// followed returns the last try of the prerequisite whose nonce a signed order's first check saw used, or nil.
 func (s *story) followed() *story {
 	at, exists := s.chain.byHash[s.last.Attempts[0].CheckedHash]
 	for p := s.prerequisite; p != nil && exists; p = p.predecessor {
-		if p.inLane() && p.chain == s.chain && s.chain.nonceAt(p.last.Signer, at) > p.last.Nonce {
-			return p
+		for _, try := range slices.Backward(p.allTries()) {
+			if try.inLane() && try.chain == s.chain && s.chain.nonceAt(try.last.Signer, at) > try.last.Nonce {
+				return try
+			}
 		}
 	}
 	return nil

@@ -210,7 +210,7 @@ func (s *shard) unsettled(collectedAt int64) (keys []string, err error) {
 	settled := map[string]bool{}
 	err = s.visit(func(e *entry) {
 		if e.Kind != streamed {
-			settled[e.Key] = settled[e.Key] || e.View != nil && e.Start >= collectedAt
+			settled[e.Key] = settled[e.Key] || e.View != nil && !e.View.Void && e.Start >= collectedAt
 		}
 		if e.View != nil && e.View.Successor != "" && !settled[e.View.Successor] {
 			settled[e.View.Successor] = false

@@ -435,8 +435,8 @@ func (z *hashBytes) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *spec) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 20
-	o = append(o, 0xdc, 0x0, 0x14)
+	// array header, size 22
+	o = append(o, 0xdc, 0x0, 0x16)
 	o = msgp.AppendUint64(o, z.ChainID)
 	o, err = (*addressBytes)(&z.To).MarshalMsg(o)
 	if err != nil {
@@ -490,6 +490,8 @@ func (z *spec) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x92)
 	o = msgp.AppendString(o, z.Append.Source)
 	o = msgp.AppendString(o, z.Append.ID)
+	o = msgp.AppendBool(o, z.Once)
+	o = msgp.AppendUint8(o, z.RetryReverts)
 	return
 }
 
@@ -501,8 +503,8 @@ func (z *spec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 20 {
-		err = msgp.ArrayError{Wanted: 20, Got: zb0001}
+	if zb0001 != 22 {
+		err = msgp.ArrayError{Wanted: 22, Got: zb0001}
 		return
 	}
 	z.ChainID, bts, err = msgp.ReadUint64Bytes(bts)
@@ -646,6 +648,16 @@ func (z *spec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Append", "ID")
 		return
 	}
+	z.Once, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Once")
+		return
+	}
+	z.RetryReverts, bts, err = msgp.ReadUint8Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "RetryReverts")
+		return
+	}
 	o = bts
 	return
 }
@@ -660,7 +672,7 @@ func (z *spec) Msgsize() (s int) {
 	for za0002 := range z.Trigger {
 		s += z.Trigger[za0002].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.OCO) + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.Priority) + msgp.Uint8Size + (*addressBytes)(&z.Signer).Msgsize() + msgp.StringPrefixSize + len(z.After) + 1 + msgp.StringPrefixSize + len(z.Append.Source) + msgp.StringPrefixSize + len(z.Append.ID)
+	s += msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.OCO) + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.Priority) + msgp.Uint8Size + (*addressBytes)(&z.Signer).Msgsize() + msgp.StringPrefixSize + len(z.After) + 1 + msgp.StringPrefixSize + len(z.Append.Source) + msgp.StringPrefixSize + len(z.Append.ID) + msgp.BoolSize + msgp.Uint8Size
 	return
 }
 
@@ -695,8 +707,8 @@ func (z state) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *view) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o = msgp.AppendUint8(o, uint8(z.State))
 	o = msgp.AppendUint64(o, z.Revision)
 	o = msgp.AppendString(o, z.Reason)
@@ -726,6 +738,15 @@ func (z *view) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendString(o, z.Successor)
 	o = msgp.AppendBytes(o, z.Appended)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Tries)))
+	for za0002 := range z.Tries {
+		o, err = z.Tries[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Tries", za0002)
+			return
+		}
+	}
+	o = msgp.AppendBool(o, z.Void)
 	return
 }
 
@@ -737,8 +758,8 @@ func (z *view) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 14 {
-		err = msgp.ArrayError{Wanted: 14, Got: zb0001}
+	if zb0001 != 16 {
+		err = msgp.ArrayError{Wanted: 16, Got: zb0001}
 		return
 	}
 	{
@@ -828,16 +849,43 @@ func (z *view) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Appended")
 		return
 	}
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Tries")
+		return
+	}
+	if cap(z.Tries) >= int(zb0004) {
+		z.Tries = (z.Tries)[:zb0004]
+	} else {
+		z.Tries = make([]view, zb0004)
+	}
+	for za0002 := range z.Tries {
+		bts, err = z.Tries[za0002].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Tries", za0002)
+			return
+		}
+	}
+	z.Void, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Void")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *view) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Reason) + msgp.Int64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + (*addressBytes)(&z.Signer).Msgsize() + msgp.Uint64Size + (*hashBytes)(&z.TxHash).Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize
+	s = 3 + msgp.Uint8Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Reason) + msgp.Int64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + (*addressBytes)(&z.Signer).Msgsize() + msgp.Uint64Size + (*hashBytes)(&z.TxHash).Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Attempts {
 		s += z.Attempts[za0001].Msgsize()
 	}
-	s += msgp.StringPrefixSize + len(z.Successor) + msgp.BytesPrefixSize + len(z.Appended)
+	s += msgp.StringPrefixSize + len(z.Successor) + msgp.BytesPrefixSize + len(z.Appended) + msgp.ArrayHeaderSize
+	for za0002 := range z.Tries {
+		s += z.Tries[za0002].Msgsize()
+	}
+	s += msgp.BoolSize
 	return
 }

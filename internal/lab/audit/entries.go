@@ -60,6 +60,8 @@ type spec struct {
 	Signer        common.Address
 	After         string
 	Append        feed
+	Once          bool
+	RetryReverts  uint8
 }
 
 type condition struct {
@@ -107,6 +109,9 @@ type view struct {
 	Attempts  []attempt
 	Successor string
 	Appended  []byte
+	// Tries are the earlier ones, each as if it had failed. Void marks a row of a journal that holds such a try.
+	Tries []view
+	Void  bool
 }
 
 type attempt struct {

@@ -8,8 +8,8 @@ var successors = [...][]state{
 	absent:    {waiting, queued, failed},
 	waiting:   {waiting, queued, failed},
 	queued:    {waiting, queued, sent, failed},
-	sent:      {included, failed},
-	included:  {sent, included, confirmed, failed},
+	sent:      {included, failed, waiting, queued},
+	included:  {sent, included, confirmed, failed, waiting, queued},
 	confirmed: nil,
 	failed:    nil,
 }
@@ -24,6 +24,9 @@ func (j *judge) checkEvents(s *story) {
 			previous = steps[len(steps)-1]
 		}
 		follows := slices.Contains(successors[previous.State], v.State) && v.Revision >= previous.Revision
+		if previous.State >= sent && v.State <= queued { // Only a void try takes it back, and says why.
+			follows = follows && v.Reason != ""
+		}
 		// One write may change an order several times at one instant, so a repeat is told by its time.
 		repeat := slices.ContainsFunc(steps, func(step *view) bool { return sameEvent(step, v) })
 		switch {
@@ -45,6 +48,15 @@ func (j *judge) checkEvents(s *story) {
 	}
 	if len(steps) == 0 {
 		return
+	}
+	voids := 0
+	for _, step := range steps {
+		if step.State <= queued && step.Reason != "" {
+			voids++
+		}
+	}
+	if s.last != nil && s.last.State.ended() && s.last.ChangedAt < j.CollectedAt && voids != len(s.last.Tries) {
+		j.violate(missedEvent, s.key, "it had %d void tries, and the stream shows %d", len(s.last.Tries), voids)
 	}
 	if end := steps[len(steps)-1]; s.last == nil {
 		j.violate(refusedRan, s.key, "the stream shows it %s, and the cluster does not have it", end.State)

@@ -63,8 +63,10 @@ func Explain(r *Record, key string) (string, error) {
 		t.note(s.spec.NotBefore, "not_before")
 		t.note(s.spec.ExpiresAt, "expires_at")
 	}
-	if s.inLane() {
-		t.noteSlot(s)
+	for _, try := range s.allTries() {
+		if try.inLane() {
+			t.noteSlot(try)
+		}
 	}
 	for _, f := range e.Faults {
 		if f.End.UnixNano() >= s.replies[0].Start && f.Start.UnixNano() <= s.endedBy {

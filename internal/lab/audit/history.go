@@ -15,7 +15,7 @@ import (
 // searchLimit bounds the search for an order of one key's requests.
 const searchLimit = 20 * time.Second
 
-// phase is the part of an order's state that never goes back.
+// phase is the part of an order's state that never goes back within one try.
 type phase uint8
 
 const (
@@ -35,6 +35,8 @@ type register struct {
 	phase    phase
 	content  uint64
 	revision uint64
+	// tries counts the void ones.
+	tries int
 }
 
 // operation is a request that may bear on the register.
@@ -62,9 +64,10 @@ func (r *register) step(op operation) bool {
 	case op.View == nil:
 		return r.phase == unsaved
 	}
-	seen := phases[op.View.State]
-	legal := r.phase != unsaved && r.content == op.View.Content && (seen == r.phase || seen > r.phase && r.phase <= signed)
-	r.phase = seen
+	seen, tries := phases[op.View.State], len(op.View.Tries)
+	stays, advances := tries == r.tries && seen == r.phase, tries > r.tries || tries == r.tries && seen > r.phase
+	legal := r.phase != unsaved && r.content == op.View.Content && (stays || advances && r.phase <= signed)
+	r.phase, r.tries = seen, tries
 	return legal
 }
 
@@ -72,9 +75,12 @@ func (r *register) submit(op operation) bool {
 	tombstone := r.phase != unsaved && r.content == 0
 	higher := op.Spec.Revision > r.revision
 	if op.unknown() || op.Status == http.StatusAccepted {
-		saves := r.phase == unsaved || r.phase == unsigned && higher
+		saves := r.phase == unsaved || r.phase <= signed && higher
+		if saves && r.phase == signed { // That try must have been void by then.
+			r.tries++
+		}
 		if saves {
-			*r = register{unsigned, op.content, op.Spec.Revision}
+			*r = register{unsigned, op.content, op.Spec.Revision, r.tries}
 		}
 		return saves || op.unknown()
 	}
@@ -123,7 +129,7 @@ func (j *judge) checkHistory(s *story) {
 	// Nearly every history is legal in the order in which its requests began.
 	var start register
 	if s.predecessor != nil && s.spec != nil {
-		start = register{unsigned, s.spec.fingerprint(), s.spec.Revision}
+		start = register{unsigned, s.spec.fingerprint(), s.spec.Revision, 0}
 	}
 	r, model := start, keyModel
 	model.Init = func() any { return start }

@@ -62,13 +62,13 @@ func (j *judge) checkNeighbours(lane Lane, before, after claim) {
 	}
 }
 
-// checkKinds checks that a slot is an original, then bumps, then no-ops, under epochs that never fall. A probe has only no-ops.
+// checkKinds checks that a slot is an original, and then bumps and no-ops, under epochs that never fall. A probe has only no-ops.
 func (j *judge) checkKinds(lane Lane, c claim, probe bool) {
 	for i, a := range c.attempts {
 		legal := a.Kind == original || probe
 		if i > 0 {
 			previous := c.attempts[i-1]
-			legal = a.Kind == noop || a.Kind == feeBump && previous.Kind != noop
+			legal = a.Kind == noop || a.Kind == feeBump && !probe
 			if a.Epoch < previous.Epoch {
 				j.violate(staleEpoch, slotName(lane, c.nonce), "epoch %d wrote to it after epoch %d", a.Epoch, previous.Epoch)
 			}

@@ -174,6 +174,7 @@ func specOf(q *client.Request) *spec {
 		MinBlock: q.MinBlock, Simulate: q.Simulate == nil || *q.Simulate, Exclusive: q.Exclusive, OCO: q.OCO, Revision: q.Revision,
 		NotBefore: nanos(q.NotBefore.Truncate(time.Microsecond)), ExpiresAt: nanos(q.ExpiresAt.Truncate(time.Microsecond)),
 		Priority: string(cmp.Or(q.Priority, client.Normal)), Rearm: uint8(q.Rearm), Signer: q.Signer, After: q.After,
+		Once: q.Once, RetryReverts: q.RetryReverts,
 	}
 	for i := range q.Preconditions {
 		s.Preconditions = append(s.Preconditions, conditionOf(&q.Preconditions[i]))
@@ -231,8 +232,16 @@ func viewOf(o *client.Order) *view {
 	if o.Nonce != nil {
 		v.Nonce = *o.Nonce
 	}
-	for _, a := range o.Attempts {
-		v.Attempts = append(v.Attempts, attempt{a.Kind, a.TxHash, a.Epoch, a.GasLimit, a.CheckedBlock, a.CheckedBlockHash, nanos(a.At)})
+	v.Attempts, v.Void = attemptsOf(o.Attempts), o.Void
+	for i := range o.Tries {
+		v.Tries = append(v.Tries, viewOfTry(&o.Tries[i]))
 	}
 	return v
+}
+
+func attemptsOf(shown []client.Attempt) (attempts []attempt) {
+	for _, a := range shown {
+		attempts = append(attempts, attempt{a.Kind, a.TxHash, a.Epoch, a.GasLimit, a.CheckedBlock, a.CheckedBlockHash, nanos(a.At)})
+	}
+	return attempts
 }

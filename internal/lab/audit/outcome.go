@@ -30,10 +30,12 @@ func (j *judge) checkOutcome(s *story, facts *Order, tag []*story) Verdict {
 		j.checkUnrequested(s)
 		return Lost
 	}
+	j.checkTries(s, facts, tag)
 	if s.signed() && !j.checkSlot(s, facts) {
 		return Lost
 	}
 	j.checkCancels(s)
+	j.checkSweeps(s)
 	j.checkAfter(s)
 	switch s.last.State {
 	case confirmed:
@@ -67,15 +69,21 @@ func (j *judge) checkUnrequested(s *story) {
 	j.violate(unrequested, s.key, "it is %s with content that no client sent", s.last.State)
 }
 
-// checkCancels checks that a cancel's 200 was true, and that a cancel by prefix left nothing to be signed.
+// checkCancels checks that a cancel's 200 was true.
 func (j *judge) checkCancels(s *story) {
+	for _, e := range s.replies {
+		if e.Kind == cancelled && e.Status == http.StatusOK && s.effects > 0 {
+			j.violate(ranAfterCancel, s.key, "a cancel answered 200 at %s, and it took effect", clock(e.End))
+		}
+	}
+}
+
+// checkSweeps checks that a cancel by prefix left nothing to be signed.
+func (j *judge) checkSweeps(s *story) {
 	var accepted int64 = never
 	for _, e := range s.replies {
 		if e.View != nil {
 			accepted = min(accepted, e.End)
-		}
-		if e.Kind == cancelled && e.Status == http.StatusOK && s.effects > 0 {
-			j.violate(ranAfterCancel, s.key, "a cancel answered 200 at %s, and it took effect", clock(e.End))
 		}
 	}
 	if !s.signed() {
@@ -137,7 +145,11 @@ func (j *judge) checkFailed(s *story, tag []*story) Verdict {
 	if s.signed() {
 		j.checkFinal(s)
 	}
-	j.checkSuccessor(s)
+	if j.Setup.Upgraded || s.last.Successor != "" {
+		j.checkSuccessor(s)
+	} else if s.signed() {
+		j.checkOwnCause(s, tag)
+	}
 	if objection := j.objectToReason(s, tag); objection != "" {
 		j.violate(falseReason, s.key, "it failed with %s by %s, but %s", s.last.Reason, clock(s.endedBy), objection)
 		return WronglyFailed
@@ -234,7 +246,8 @@ func (j *judge) objectToReason(s *story, tag []*story) string {
 		return unless(j.cancelAsked(s), "nobody had cancelled it")
 	case "expired":
 		deadline := s.deadline()
-		return unless(deadline <= decided+j.slack(deadline), "it was to last until "+clock(deadline))
+		afterItsNoop := s.signed() && deadline <= s.endedBy+j.slack(deadline) && j.noopHadOtherCause(s, tag)
+		return unless(deadline <= decided+j.slack(deadline) || afterItsNoop, "it was to last until "+clock(deadline))
 	case "superseded":
 		return unless(slices.ContainsFunc(tag, func(other *story) bool { return supersedes(other, s) }), "no alternative had confirmed")
 	case "dependency_failed":

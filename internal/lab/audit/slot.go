@@ -22,10 +22,10 @@ func (v *view) slot() string { return slotName(v.lane(), v.Nonce) }
 
 // claimSlots hands a key's journal entries to the checks of their lanes.
 func (j *judge) claimSlots(s *story) {
-	for i, e := range s.slots {
+	for _, e := range s.slots {
 		v := e.View
-		if i > 0 {
-			j.violate(secondSlot, s.key, "it holds %s and %s", s.slots[0].View.slot(), v.slot())
+		if s.last == nil || !slices.ContainsFunc(s.allTries(), func(try *story) bool { return try.signed() && try.last.slot() == v.slot() }) {
+			j.violate(secondSlot, s.key, "it holds %s, which is none of its tries", v.slot())
 		}
 		j.claims[v.lane()] = append(j.claims[v.lane()], claim{s.key, v.Nonce, v.Attempts, s.isProbe()})
 	}
@@ -35,7 +35,10 @@ func (j *judge) claimSlots(s *story) {
 // chain did with them. It reports false if the slot is in no lane's journal.
 func (j *judge) checkSlot(s *story, facts *Order) bool {
 	facts.Lane, facts.Nonce = s.last.lane(), s.last.Nonce
-	if len(s.slots) == 0 || !s.inLane() {
+	inJournal := slices.ContainsFunc(s.slots, func(e *entry) bool {
+		return e.View.slot() == s.last.slot() && samePrefix(e.View.Attempts, s.last.Attempts)
+	})
+	if !inJournal || !s.inLane() {
 		j.violate(journalChanged, s.key, "it shows %s, which is not in that lane's journal", s.last.slot())
 		return false
 	}
@@ -49,6 +52,7 @@ func (j *judge) checkSlot(s *story, facts *Order) bool {
 		}
 		j.checkSignature(s, a)
 	}
+	j.checkOutbids(s)
 	if named := s.spec.Signer; named != (common.Address{}) && named != s.last.Signer {
 		j.violate(wrongSigner, s.key, "it named %s, and was signed by %s", named, s.last.Signer)
 	}
@@ -70,10 +74,10 @@ func (j *judge) checkSlot(s *story, facts *Order) bool {
 	j.noteWait(s, facts)
 	if r, isNoop, ok := s.mined(); ok {
 		b := s.chain.blocks[r.at]
-		facts.Fee, facts.LeastFee = r.gasUsed*r.price, r.gasUsed*b.least
+		facts.Fee, facts.LeastFee = facts.Fee+r.gasUsed*r.price, facts.LeastFee+r.gasUsed*b.least
 		if !isNoop {
 			facts.Included, facts.Gas = b.made, r.gasUsed
-			j.checkFee(s, facts.Fee)
+			j.checkFee(s, s.paidForCalls())
 		}
 	}
 	return true

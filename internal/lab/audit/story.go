@@ -32,6 +32,9 @@ type story struct {
 	// effects counts those of its call, unless a successor carries that on.
 	effects int
 
+	// earlier holds its earlier tries.
+	earlier []*story
+
 	predecessor, successor *story
 	// prerequisite is the last of the line that spec.After names, or nil if the cluster never showed that key.
 	prerequisite *story
@@ -65,8 +68,10 @@ func (j *judge) checkShard(from *shard) error {
 				s.successor.predecessor, s.effects = s, 0
 			}
 		}
-		if s.spec != nil && (s.spec.Exclusive || s.spec.OCO != "") {
-			tags[tagOf(key)] = append(tags[tagOf(key)], s)
+		for _, try := range s.allTries() {
+			if try.spec != nil && (try.spec.Exclusive || try.spec.OCO != "") {
+				tags[tagOf(key)] = append(tags[tagOf(key)], try)
+			}
 		}
 	}
 	for _, s := range stories {
@@ -86,8 +91,9 @@ func (s *story) add(e *entry) {
 	case streamed:
 		s.events = append(s.events, e)
 	case journaled:
-		s.slots = append(s.slots, e)
-		fallthrough
+		if s.slots = append(s.slots, e); !e.View.Void {
+			s.replies = append(s.replies, e)
+		}
 	default:
 		s.replies = append(s.replies, e)
 	}
@@ -101,7 +107,7 @@ func (j *judge) piece(s *story) {
 		if e.View == nil {
 			continue
 		}
-		if e.Kind != streamed && (s.last == nil || !s.last.State.ended() || e.View.State.ended()) {
+		if e.Kind != streamed && (s.last == nil || !s.last.State.ended() && len(e.View.Tries) >= len(s.last.Tries) || e.View.State.ended()) {
 			s.last = e.View
 		}
 		if at := e.View.ChangedAt; e.View.State.ended() {
@@ -123,11 +129,16 @@ func (j *judge) piece(s *story) {
 		}
 	}
 	s.inherit()
+	j.pieceTries(s)
 	if s.inLane() {
-		for _, seen := range s.chain.lanes[s.last.Signer].sent[s.last.Nonce] {
-			if slices.ContainsFunc(s.last.Attempts, func(a attempt) bool { return a.Hash == seen.hash }) {
-				s.sightings = append(s.sightings, seen)
-			}
+		s.findSightings()
+	}
+}
+
+func (s *story) findSightings() {
+	for _, seen := range s.chain.lanes[s.last.Signer].sent[s.last.Nonce] {
+		if slices.ContainsFunc(s.last.Attempts, func(a attempt) bool { return a.Hash == seen.hash }) {
+			s.sightings = append(s.sightings, seen)
 		}
 	}
 }
@@ -218,14 +229,25 @@ func (j *judge) checkViews(s *story) {
 			j.violate(endChanged, s.key, "it was %s %s with %s, and then %s %s with %s",
 				v.State, v.Reason, v.TxHash, s.last.State, s.last.Reason, s.last.TxHash)
 		}
-		if len(v.Attempts) == 0 {
-			continue
+		for i := range v.Tries {
+			j.checkTryView(s, e, i, &v.Tries[i])
 		}
-		if v.Signer != s.last.Signer || v.Nonce != s.last.Nonce {
-			j.violate(secondSlot, s.key, "it had nonce %d of %s, and then %d of %s", v.Nonce, v.Signer, s.last.Nonce, s.last.Signer)
-		} else if len(v.Attempts) > len(s.last.Attempts) && s.last.State.ended() || !samePrefix(v.Attempts, s.last.Attempts) || !slices.Equal(v.Appended, s.last.Appended) {
-			j.violate(journalChanged, s.key, "the attempts shown at %s are not among its last ones", clock(e.End))
+		if len(v.Attempts) > 0 {
+			j.checkTryView(s, e, len(v.Tries), v)
 		}
+	}
+}
+
+// checkTryView holds what a reply showed of one try, by its number from 0, against what was last shown of it.
+func (j *judge) checkTryView(s *story, e *entry, number int, v *view) {
+	last := s.last
+	if number < len(s.last.Tries) {
+		last = &s.last.Tries[number]
+	}
+	if number > len(s.last.Tries) || v.Signer != last.Signer || v.Nonce != last.Nonce {
+		j.violate(secondSlot, s.key, "its try %d had nonce %d of %s, and then %d of %s", number+1, v.Nonce, v.Signer, last.Nonce, last.Signer)
+	} else if len(v.Attempts) > len(last.Attempts) && last.State.ended() || !samePrefix(v.Attempts, last.Attempts) || !slices.Equal(v.Appended, last.Appended) {
+		j.violate(journalChanged, s.key, "the attempts shown at %s are not among its last ones", clock(e.End))
 	}
 }
 

@@ -54,6 +54,8 @@ type world struct {
 	nonce  uint64
 	// wickIn is the height of a block that halves the price and is replaced at once, or 0.
 	wickIn uint64
+	// upgraded is that field of the setup.
+	upgraded bool
 	// change alters every block.
 	change func(*history.Block)
 }
@@ -82,7 +84,7 @@ func priceIs(op client.Op, value int64) client.Condition {
 func request(key string) client.Request {
 	return client.Request{
 		Key: key, ChainID: testChain, To: perps.Address, Data: perps.Execute(perps.KeyHash(key), common.Address{1}, 0, 1, 0),
-		Preconditions: []client.Condition{priceIs(client.Gte, 2000)},
+		Preconditions: []client.Condition{priceIs(client.Gte, 2000)}, Once: true,
 	}
 }
 
@@ -224,7 +226,7 @@ func (w *world) writeChain(dir string) {
 func (w *world) record(tb testing.TB) *Record {
 	dir := tb.TempDir()
 	w.writeChain(dir)
-	r := NewRecord(Setup{Chains: []Chain{ChainOf(simchain.Default(testChain), dir)}})
+	r := NewRecord(Setup{Chains: []Chain{ChainOf(simchain.Default(testChain), dir)}, Upgraded: w.upgraded})
 	end := moment(lastBlock, 0)
 	r.run.Lanes, r.run.CollectedAt, r.run.Followed, r.run.Faults = []Lane{{testChain, testSigner}}, end.UnixNano(), true, w.faults
 	for _, o := range w.orders {
@@ -235,6 +237,9 @@ func (w *world) record(tb testing.TB) *Record {
 			o.read(end, http.StatusOK, o.final)
 		default:
 			r.addSlot(r.run.Lanes[0], &o.final, end, end)
+		}
+		for _, try := range o.final.Tries {
+			r.addSlot(r.run.Lanes[0], &client.Order{Request: o.final.Request, State: o.final.State, Nonce: &try.Nonce, Attempts: try.Attempts, Void: true}, end, end)
 		}
 		for _, t := range o.tries {
 			r.Observe(t)

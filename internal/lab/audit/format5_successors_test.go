@@ -65,7 +65,7 @@ func TestSuccessors(t *testing.T) {
 		}},
 	} {
 		t.Run(c.name, func(t *testing.T) {
-			w := new(world)
+			w := &world{upgraded: true}
 			c.plant(w)
 			if report := must.Get(Check(w.record(t))); report.OK() != (c.rule == rule{}) || !report.OK() && report.ByRule[c.rule.name] == 0 {
 				t.Errorf("want %q:\n%s", c.rule.name, report)

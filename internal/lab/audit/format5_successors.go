@@ -4,9 +4,11 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+
+	"github.com/kestrel-perps/kestrel/client"
 )
 
-// rearmReasons are those for which a final no-op gives an order with rearm a successor.
+// rearmReasons are those for which a final no-op gave an order with rearm a successor, before version 6.
 var rearmReasons = []string{"precondition_failed", "simulation_reverted", "fee_limit", "unincludable"}
 
 // firstKey returns the key that a client submitted. Its successors add a slash and a number, and carry the same call.
@@ -39,7 +41,7 @@ func (s *story) first() *story {
 // checkSuccessor checks that a failed order has a successor if, and only if, it is owed one.
 func (j *judge) checkSuccessor(s *story) {
 	_, isNoop, _ := s.mined()
-	allowed := s.spec.Rearm > 0 && isNoop && slices.Contains(rearmReasons, s.last.Reason)
+	allowed := j.Setup.Upgraded && s.spec.Rearm > uint8(len(s.earlier)) && s.spec.Rearm != uint8(client.NoRearm) && isNoop && slices.Contains(rearmReasons, s.last.Reason)
 	stopped := slices.ContainsFunc(s.replies, func(e *entry) bool {
 		return e.Kind == cancelled && (e.Status == http.StatusOK || e.Status == http.StatusAccepted)
 	})

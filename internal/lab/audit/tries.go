@@ -1,0 +1,174 @@
+package audit
+
+import (
+	"cmp"
+	"net/http"
+	"slices"
+
+	"github.com/kestrel-perps/kestrel/client"
+)
+
+// Each earlier try of an order gets a story of its own, in which it has failed, so that every rule for a slot holds it too.
+
+// defaultRearm is what the manual promises.
+const defaultRearm = 3
+
+// ownCauses end an order, whatever tries it has left.
+var ownCauses = []string{"cancelled", "expired", "superseded"}
+
+func viewOfTry(t *client.EarlierTry) view {
+	return view{
+		State: failed, Revision: t.Revision, Reason: t.Failure.Reason, ChangedAt: nanos(t.EndedAt), ChainID: t.ChainID, Signer: t.Signer, Nonce: t.Nonce,
+		TxHash: t.TxHash, Block: t.BlockNumber, Appended: t.Appended, Attempts: attemptsOf(t.Attempts),
+	}
+}
+
+// allTries returns the stories of an order's earlier tries, and then its own.
+func (s *story) allTries() []*story { return append(slices.Clip(s.earlier), s) }
+
+// pieceTries makes the stories of an order's earlier tries. Each is the predecessor of the next, which cannot have begun before it was final.
+func (j *judge) pieceTries(s *story) {
+	var notBefore int64
+	for i := range s.last.Tries {
+		v := &s.last.Tries[i]
+		try := &story{
+			key: s.key, replies: s.replies, slots: s.slots, last: v, chain: j.chains[v.ChainID], endedBy: v.ChangedAt + j.slack(v.ChangedAt),
+			earlier: s.earlier, predecessor: s.predecessor,
+		}
+		if try.spec, try.sentAt = s.specOfRevision(v.Revision); try.spec == nil || !try.inLane() {
+			j.violate(unrequested, s.key, "it had a try at %s, of revision %d, which no client sent or no lane holds", v.slot(), v.Revision)
+			continue
+		}
+		try.sentAt = max(try.sentAt, notBefore)
+		try.findSightings()
+		notBefore = min(try.finalAt(), try.endedBy)
+		s.earlier = append(slices.Clip(s.earlier), try)
+	}
+	s.sentAt = max(s.sentAt, notBefore)
+}
+
+// specOfRevision returns the spec that was saved as a revision, and when it was first sent.
+func (s *story) specOfRevision(revision uint64) (*spec, int64) {
+	if s.spec != nil && s.spec.Revision == revision {
+		return s.spec, s.sentAt
+	}
+	for _, e := range s.replies {
+		if e.Spec != nil && e.Spec.Revision == revision && (succeeded(e.Status) || e.unknown()) {
+			return e.Spec, e.Start
+		}
+	}
+	return nil, 0
+}
+
+// checkTries checks that every earlier try was void, for a true reason, before the order went on, and that the order's terms allowed that.
+func (j *judge) checkTries(s *story, facts *Order, tag []*story) {
+	all := s.allTries()
+	for i, try := range s.earlier {
+		try.prerequisite = s.prerequisite
+		if !j.checkSlot(try, facts) {
+			continue
+		}
+		j.checkAfter(try)
+		j.checkSweeps(try)
+		j.checkFinal(try)
+		if r, isNoop, own := try.mined(); own && !isNoop && r.succeeded {
+			j.violate(falseFailure, s.key, "its try at %s is shown as void, and its call succeeded", try.last.slot())
+		} else if objection := j.objectToVoid(try, tag); objection != "" {
+			j.violate(falseReason, s.key, "it gave up its try at %s with %s, but %s", try.last.slot(), try.last.Reason, objection)
+		}
+		if next := all[i+1]; next.inLane() && next.arrived() < try.finalAt()-int64(j.Setup.ClockError) {
+			j.violate(secondSlot, s.key, "it was sent at %s at %s, and %s was final at %s", next.last.slot(), clock(next.arrived()), try.last.slot(), clock(try.finalAt()))
+		}
+		if !try.owedAnother() {
+			j.violate(secondSlot, s.key, "it went on after try %d ended with %s, which its terms forbid", i+1, try.last.Reason)
+		}
+		if slices.ContainsFunc(s.replies, func(e *entry) bool {
+			return e.Kind == cancelled && e.Status == http.StatusAccepted && e.View != nil && len(e.View.Tries) <= i
+		}) && j.Setup.RecoveredAt == 0 {
+			j.violate(ranAfterCancel, s.key, "it was cancelled during try %d, and went on", i+1)
+		}
+	}
+}
+
+func (j *judge) objectToVoid(try *story, tag []*story) string {
+	switch reason := try.last.Reason; {
+	case reason == "fenced" || reason == "nonce_taken":
+		return unless(j.Setup.RecoveredAt != 0, "no history was lost")
+	case slices.Contains(ownCauses, reason):
+		return unless(j.Setup.RecoveredAt != 0, "that should have ended the order")
+	}
+	return j.objectToReason(try, tag)
+}
+
+// owedAnother reports whether an order's terms allow a try after this one, which has ended without effect.
+func (s *story) owedAnother() bool {
+	reverts, noops := 0, 0
+	for _, try := range s.allTries() {
+		if try.last.Reason == "reverted" {
+			reverts++
+		} else if try.last.Reason != "fenced" {
+			noops++
+		}
+	}
+	q := s.spec
+	switch {
+	case s.last.Reason == "reverted":
+		return reverts <= int(q.RetryReverts)
+	case q.Once || q.Rearm == uint8(client.NoRearm) || q.Rearm == 0 && s.key != firstKey(s.key):
+		return false
+	}
+	return noops <= cmp.Or(int(q.Rearm), defaultRearm)
+}
+
+// checkOutbids checks that no call outbid a no-op after a cancellation had been answered. checkSignature holds it to its deadline and its check.
+func (j *judge) checkOutbids(s *story) {
+	for _, e := range s.replies {
+		if e.Kind != cancelled || e.Status != http.StatusAccepted || e.View == nil || len(e.View.Tries) != len(s.earlier) || j.Setup.RecoveredAt != 0 {
+			continue
+		}
+		since := s.last.Attempts[min(len(e.View.Attempts), len(s.last.Attempts)):]
+		if slices.ContainsFunc(since, func(a attempt) bool { return a.Kind != noop }) {
+			j.violate(ranAfterCancel, s.key, "its call was signed again after a cancel was answered at %s", clock(e.End))
+		}
+	}
+}
+
+// checkOwnCause checks that an order which has failed in its slot was owed no other try.
+func (j *judge) checkOwnCause(s *story, tag []*story) {
+	reason, deadline := s.last.Reason, s.deadline()
+	switch {
+	case !s.owedAnother(), slices.Contains(ownCauses, reason), reason == "nonce_taken":
+	case reason == "dependency_failed" && s.prerequisite.failedBy(s.endedBy+j.slack(s.endedBy)):
+	case reason == "reverted" && (j.cancelAsked(s) || deadline <= s.endedBy+j.slack(deadline) || s.prerequisite.failedBy(never) || s.spentItsMaxFee() ||
+		slices.ContainsFunc(tag, func(other *story) bool { return supersedes(other, s) })):
+	default:
+		j.violate(lostOrder, s.key, "it failed with %s after %d tries, and was owed another", reason, len(s.earlier)+1)
+	}
+}
+
+// paidForCalls returns what an order's calls have paid, up to this try's.
+func (s *story) paidForCalls() (paid uint64) {
+	for _, try := range s.allTries() {
+		if r, isNoop, own := try.mined(); own && !isNoop {
+			paid += r.gasUsed * r.price
+		}
+	}
+	return paid
+}
+
+// spentItsMaxFee reports whether what is left of an order's max_fee would not pay for its last call again.
+func (s *story) spentItsMaxFee() bool {
+	r, _, _ := s.mined()
+	limit := s.spec.MaxFee.Big()
+	return limit.Sign() > 0 && limit.IsUint64() && s.paidForCalls()+r.gasUsed*r.price > limit.Uint64()
+}
+
+// noopHadOtherCause reports whether a signed order's no-op is borne out by some trouble, though the order has ended for a cause of its own that came later.
+func (j *judge) noopHadOtherCause(s *story, tag []*story) bool {
+	return slices.ContainsFunc(append([]string{"policy", "dependency_failed"}, rearmReasons...), func(reason string) bool {
+		troubled := *s
+		troubled.last = new(*s.last)
+		troubled.last.Reason = reason
+		return j.objectToReason(&troubled, tag) == ""
+	})
+}
