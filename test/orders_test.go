@@ -74,11 +74,11 @@ func TestASlipInTheAllowListHoldsStopsAndIsWarnedOfBeforeTheyFire(t *testing.T) 
 func TestAStopWhoseCheckLapsesAfterSigningComesBack(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, devnet.Options{Layout: devnet.Layout{Shards: 2, Keys: 2}})
-	names := []string{"runs", "cancelled during its no-op", "cancelled afterwards"}
+	names := []string{"runs", "cancelled during its no-op", "cancelled afterwards", "once"}
 	must.Do(t, c.control().SetFaults(c.ctx(), simchain.Faults{Send: simchain.SendFaults{Drop: 1}}))
 	for _, key := range names {
 		stop := c.stopAtZero(key)
-		stop.Rearm, stop.Priority = 1, client.Urgent
+		stop.Priority, stop.Once = client.Urgent, key == "once"
 		stop.Preconditions = []client.Condition{{To: perps.Address, Data: perps.Price(2), Op: client.Gt, Value: "1"}}
 		c.submit(stop)
 	}
@@ -92,26 +92,34 @@ func TestAStopWhoseCheckLapsesAfterSigningComesBack(t *testing.T) {
 		t.Fatalf("the cancellation is answered %+v", result)
 	}
 	must.Do(t, c.control().SetFaults(c.ctx(), simchain.Faults{}))
-	for i, want := range []string{names[0] + "/1", "", names[2] + "/1"} {
-		if o := c.fails(names[i], "precondition_failed"); o.Successor != want {
-			t.Fatalf("%s has the successor %q", o.Key, o.Successor)
-		}
-	}
-	if result := must.Get(c.api.Cancel(c.ctx(), names[2])); result.Status != http.StatusOK || result.Order.Key != names[2]+"/1" {
+	c.fails(names[1], "cancelled")
+	c.fails(names[3], "precondition_failed")
+	eventually(t, "the others rest again", func() bool { return len(c.order(names[0]).Tries) == 1 && len(c.order(names[2]).Tries) == 1 })
+	if result := must.Get(c.api.Cancel(c.ctx(), names[2])); result.Status != http.StatusOK {
 		t.Fatalf("the cancellation is answered %+v", result)
 	}
-	if _, err := c.api.Submit(c.ctx(), new(c.trade("runs/2"))); !errors.Is(err, client.ErrNotSaved) {
-		t.Fatalf("submitting a successor's key gives %v", err)
-	}
 	c.setPrice(2, 5)
-	if o := c.reach(client.Confirmed, "runs/1"); o.Priority != client.Urgent || o.Rearm != 0 || c.fills() != 1 {
-		t.Fatalf("%d trades were made, and the successor is %+v", c.fills(), o)
+	o := c.reach(client.Confirmed, "runs")
+	void := o.Tries[0]
+	if void.Failure.Reason != "precondition_failed" || void.Outcome != "noop" || o.FeePaid.Big().Cmp(void.FeePaid.Big()) <= 0 || c.fills() != 1 {
+		t.Fatalf("%d trades were made, and the order is %+v", c.fills(), o)
 	}
-	if shown := c.command("order", "runs", "--wait", "confirmed", "--dir", c.Dir()); !strings.Contains(shown, "runs/1") {
-		t.Errorf("waiting for the first key shows %s", shown)
+	for _, a := range slices.Concat(void.Attempts, o.Attempts) {
+		if found := must.Get(c.api.Transaction(c.ctx(), a.TxHash)); found.Key != "runs" || found.State != client.Confirmed {
+			t.Errorf("its %s finds %+v", a.Kind, found)
+		}
 	}
-	if result, _ := c.api.Cancel(c.ctx(), "runs"); result.Status != http.StatusConflict || result.Order.Key != "runs/1" {
-		t.Fatalf("cancelling the first key is answered %+v", result)
+	for row, err := range c.api.Journal(c.ctx(), void.ChainID, void.Signer, void.Nonce) {
+		if err != nil || !row.Void || *row.Nonce != void.Nonce || row.TxHash != void.TxHash || row.State != client.Confirmed {
+			t.Errorf("the journal shows %+v, %v", row, err)
+		}
+		break
+	}
+	if shown := c.command("order", "runs", "--dir", c.Dir()); !strings.Contains(shown, "precondition_failed") {
+		t.Errorf("the command shows no earlier try in %s", shown)
+	}
+	if result, _ := c.api.Cancel(c.ctx(), "runs"); result.Status != http.StatusConflict {
+		t.Fatalf("cancelling it is answered %+v", result)
 	}
 }
 

@@ -77,6 +77,10 @@ func appendOrder(b []byte, saved *order.Order) []byte {
 		o.failure("stopping", saved.Failure)
 		o.close()
 	}
+	if whole := saved.Void; whole != nil && whole.State == order.Failed {
+		o.failure("failure", whole.Failure)
+		o.close()
+	}
 	if saved.CancelledInAdvance() {
 		o.raw("unknown_key", "true")
 	}

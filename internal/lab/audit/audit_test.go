@@ -293,9 +293,10 @@ var planted = []struct {
 		w.sign(o, original, 2)
 		w.sign(o, noop, 3).Value[31] = 1
 	}},
-	{"a bump follows a no-op", wrongKind, func(w *world) {
+	{"a bump follows the no-op of a cancelled order", ranAfterCancel, func(w *world) {
 		o := w.accept("k", 2)
 		w.sign(o, original, 2)
+		o.cancel(moment(2, 100), http.StatusAccepted, o.final)
 		w.sign(o, noop, 3)
 		w.sign(o, feeBump, 4)
 		o.mine(5, client.Confirmed, "")

@@ -192,13 +192,13 @@ func (t *trial) thaw(names ...string) {
 	t.check(t.cluster.Resume(names...))
 }
 
-func clearByBump(t *trial) { t.stickNonce("fee_bump", client.Confirmed) }
+func clearByBump(t *trial) { t.stickNonce("fee_bump") }
 
-func clearByNoop(t *trial) { t.stickNonce("noop", client.Failed) }
+func clearByNoop(t *trial) { t.stickNonce("noop") }
 
 // stickNonce holds the only lane's next nonce until a backlog waits behind it and its newest attempt
-// is of a kind, and expects that attempt to clear it.
-func (t *trial) stickNonce(kind string, end client.State) {
+// is of a kind, and expects that attempt to clear it. The order must confirm all the same.
+func (t *trial) stickNonce(kind string) {
 	chainID, signer := t.chainIDs[0], t.info.Addresses[0]
 	backlog := uint64(size(t, 12, 3) * t.Rate)
 	var key string
@@ -224,11 +224,15 @@ func (t *trial) stickNonce(kind string, end client.State) {
 		}
 		t.check(t.chains[chainID].Release(t.ctx, signer))
 	})
-	t.doomed = append(t.doomed, key)
 	if order, ok := t.awaitEnd(key); ok {
-		i := slices.IndexFunc(order.Attempts, func(a client.Attempt) bool { return a.TxHash == order.TxHash })
-		t.expect(order.State == end && i >= 0 && order.Attempts[i].Kind == kind,
-			"a %s should clear %s, which is %s by attempt %d of %+v", kind, key, order.State, i+1, order.Attempts)
+		attempts, mined := order.Attempts, order.TxHash
+		if len(order.Tries) > 0 {
+			attempts, mined = order.Tries[0].Attempts, order.Tries[0].TxHash
+		}
+		i := slices.IndexFunc(attempts, func(a client.Attempt) bool { return a.TxHash == mined })
+		outbid := kind == "noop" && i > 0 && attempts[i-1].Kind == "noop" // Released, the call may beat its own no-op.
+		t.expect(order.State == client.Confirmed && i >= 0 && (attempts[i].Kind == kind || outbid),
+			"a %s should clear %s, which is %s after attempt %d of %+v", kind, key, order.State, i+1, attempts)
 	}
 	if t.Model != "" { // One lane there may need minutes for the backlog.
 		t.awaitDrained(func(s *client.Status) uint64 { return s.Counts.Queued / uint64(t.configs[0].Rules().PerSender) })

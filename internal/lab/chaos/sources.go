@@ -160,7 +160,7 @@ func (t *trial) outlastPrice() {
 	var key string
 	t.fault(onChain(chainID, true, "mine nothing until a signed price is too old"), func() {
 		t.check(t.chains[chainID].SetFaults(t.ctx, simchain.Faults{HaltInclusion: true}))
-		key = t.pull(soundSource, func(o *client.Request) { o.Signer, o.Rearm, o.Priority = signer, 1, client.Urgent })
+		key = t.pull(soundSource, func(o *client.Request) { o.Signer, o.Priority = signer, client.Urgent })
 		t.awaitOrder(key, "is signed", func(o *client.Order) bool { return len(o.Appended) > 0 })
 		t.sleep(perps.MaxPriceAge + 2*time.Second)
 		lanes, _ := t.awaitLanes("the lanes are listed", anyLane)
@@ -172,8 +172,7 @@ func (t *trial) outlastPrice() {
 		t.awaitOrder(key, "has a no-op", func(o *client.Order) bool { return o.Stopping != nil })
 		t.check(t.chains[chainID].SetFaults(t.ctx, simchain.Faults{}))
 	})
-	t.doomed = append(t.doomed, key)
-	t.awaitOrder(key, "is rearmed", func(o *client.Order) bool { return o.Successor != "" && o.Failure.Reason == "simulation_reverted" })
-	t.awaitOrder(key+"/1", "is mined with a new price", succeeded)
+	t.awaitOrder(key, "tries again", func(o *client.Order) bool { return len(o.Tries) == 1 && o.Tries[0].Failure.Reason == "simulation_reverted" })
+	t.awaitOrder(key, "is mined with a new price", succeeded)
 	t.awaitRecovery()
 }

@@ -122,10 +122,13 @@ func (r *run) noteCancel(o *Order, result client.Result) {
 }
 
 func (r *run) noteOrder(shown *client.Order) {
-	if shown == nil {
+	if shown == nil || shown.Void {
 		return
 	}
-	event := client.Event{Key: shown.Key, State: shown.State, Successor: shown.Successor, OutOfTurn: shown.OutOfTurn}
+	for i, try := range shown.Tries {
+		r.noteEvent(&client.Event{Key: shown.Key, State: client.Queued, Reason: try.Failure.Reason, Tries: uint64(i + 1)})
+	}
+	event := client.Event{Key: shown.Key, State: shown.State, Successor: shown.Successor, OutOfTurn: shown.OutOfTurn, Tries: uint64(len(shown.Tries))}
 	if shown.Failure != nil {
 		event.Reason = shown.Failure.Reason
 	}
@@ -133,8 +136,8 @@ func (r *run) noteOrder(shown *client.Order) {
 }
 
 func (r *run) noteEvent(e *client.Event) {
-	if n, try, ours := parseKey(e.Key); ours && e.State.Ended() {
-		r.locked(func() { r.record.Orders[n].noteEnd(End{try, e.Reason, e.Successor != "", now(), e.OutOfTurn}) })
+	if n, try, ours := parseKey(e.Key); ours && (e.State.Ended() || e.Reason != "") {
+		r.locked(func() { r.record.Orders[n].noteEnd(endOf(try, e)) })
 	}
 }
 

@@ -273,7 +273,7 @@ func (c *court) judgeOrder(o *Order) {
 		c.fails(o, "lost", "the cluster does not know it")
 	case o.Overdue || !o.Missing && end == nil:
 		c.fails(o, "never_ended", "it has %d transactions and the ends %v", len(s.calls), o.Ends)
-	case end != nil && len(slots) > end.Try+1 && !o.Replayed:
+	case !o.Replayed && (end != nil && len(slots) > end.Try+1 || c.overlappingTries(s)):
 		c.fails(o, "second_nonce", "it has %d nonces and the ends %v", len(slots), o.Ends)
 	case c.owesWebhook(o):
 		c.fails(o, "no_webhook", "its end was heard at %s", clock(end.Seen))
@@ -345,17 +345,49 @@ func (c *court) judgeEnd(o *Order, e End) {
 		c.fails(o, "failed_with_effect", "it failed as %s at %s, and ran in block %d", e.Reason, clock(e.Seen), s.mined[0].block.Number)
 	case !c.isTrue(o, e):
 		c.fails(o, "untrue_reason", "it failed as %s at %s, with %d transactions%s", e.Reason, clock(e.Seen), len(s.calls), c.where(s))
-	case e.Rearmed && (!o.isStop() || e.Try >= 2 || !c.allowsRearm(s, e)):
+	case e.Rearmed && (!c.allowsRearm(s, e) || o.noopsBefore(e) >= o.rearms() && e.Reason != "fenced"):
 		c.fails(o, "wrong_rearm", "%v", e)
+	case !e.Rearmed && o.Modern && o.failedInPassing(e) && o.noopsBefore(e) < o.rearms():
+		c.fails(o, "not_tried_again", "%v", e)
 	}
 }
 
-// allowsRearm reports whether a stop may get a successor after an end. A taken nonce allows one only if a no-op took it.
+// noopsBefore counts the tries before one that count against the order's rearm.
+func (o *Order) noopsBefore(e End) int {
+	noops := e.Try
+	for _, earlier := range o.Ends {
+		if earlier.Try < e.Try && earlier.Reason == "fenced" {
+			noops--
+		}
+	}
+	return noops
+}
+
+// failedInPassing reports whether an end's reason can only be that of a no-op, and is no cause of the order's own. A stop fails no check unsigned.
+func (o *Order) failedInPassing(e End) bool {
+	return e.Reason == "unincludable" || e.Reason == "policy" || e.Reason == "fenced" || o.isStop() && e.Reason == "precondition_failed"
+}
+
+// overlappingTries reports whether one of an order's nonces was signed before a final block had given an earlier one to a no-op.
+func (c *court) overlappingTries(s story) bool {
+	return slices.ContainsFunc(s.calls, func(later *tx) bool {
+		return slices.ContainsFunc(s.calls, func(earlier *tx) bool {
+			if c.signed[earlier.slot] >= c.signed[later.slot] {
+				return false
+			}
+			usedIn, _ := slices.BinarySearchFunc(c.canonical, c.used[earlier.slot], func(b *block, at int64) int { return cmp.Compare(b.Time, at) })
+			final := uint64(usedIn) + c.FinalityDepth
+			return !c.voided[earlier.slot] || final >= uint64(len(c.canonical)) || c.reached[final] > c.signed[later.slot]+int64(clockSlack)
+		})
+	})
+}
+
+// allowsRearm reports whether an order may go on after a try's end. A taken nonce allows one only if a no-op took it.
 func (c *court) allowsRearm(s story, e End) bool {
 	if e.Reason == "nonce_taken" {
 		return slices.ContainsFunc(s.calls, func(t *tx) bool { return c.voided[t.slot] })
 	}
-	return e.Reason == "precondition_failed" || e.Reason == "unincludable"
+	return slices.Contains([]string{"precondition_failed", "simulation_reverted", "unincludable", "policy", "fenced"}, e.Reason)
 }
 
 func (c *court) where(s story) string {

@@ -121,6 +121,7 @@ func (w *world) judge() []string {
 // replaced is an order whose call gave way to a no-op in some second, while miners shunned it.
 func (w *world) replaced(k kind, reason string, second int) *Order {
 	o := w.order(k, ended(reason, second+5))
+	o.Modern = false // At version 5 a no-op ends its order.
 	w.Faults = append(w.Faults, Fault{Span: Span{at(4), at(60)}, Shunned: sender})
 	w.sign(o, 0, 5, 0)
 	w.sign(nil, 0, second, second+1)
@@ -142,12 +143,14 @@ func (w *world) behindShunned(second int) {
 	w.sign(nil, shunnedCalls, second, second+1)
 }
 
-func (w *world) rearmed() *Order {
+func (w *world) rearmed() *Order { return w.triedAgainAt(40) }
+
+func (w *world) triedAgainAt(second int) *Order {
 	w.move(2, low, high)
 	o := w.replaced(stop, "unincludable", 30)
-	o.Ends[0].Rearmed = true
+	o.Modern, o.Ends[0].Rearmed = true, true
 	o.Ends = append(o.Ends, End{Try: 1, Seen: at(50)})
-	w.sign(o, 1, 40, 41)
+	w.sign(o, 1, second, 41)
 	return o
 }
 
@@ -198,11 +201,11 @@ func TestTheJudgeFindsEachPlantedViolationAndNothingElse(t *testing.T) {
 	}{
 		{"a sound order", "", func(w *world) { w.run(plain) }},
 		{"a sound stop", "", func(w *world) { w.move(2, low, high); w.run(stop) }},
-		{"a sound successor", "", func(w *world) { w.rearmed() }},
+		{"a sound second try", "", func(w *world) { w.rearmed() }},
 		{"a long wait on a full chain", "", func(w *world) { w.full = true; late(w, plain, 5, 90) }},
 		{"a long wait under a halt", "", func(w *world) { w.Faults = []Fault{{Span: Span{at(5), at(50)}, Blocking: true}}; late(w, plain, 5, 90) }},
 		{"two effects", "double_effect", func(w *world) { w.sign(w.run(plain), 1, 5, 7) }},
-		{"a key and its successor both run", "double_effect", func(w *world) { w.sign(w.rearmed(), 2, 42, 43) }},
+		{"two tries both run", "double_effect", func(w *world) { w.sign(w.rearmed(), 2, 42, 43) }},
 		{"a second nonce", "second_nonce", func(w *world) { w.sign(w.run(plain), 1, 5, 0) }},
 		{"two calls", "two_calls", func(w *world) { w.run(plain); w.sign(w.order(timed, ended("expired", 12)), 0, 5, 0) }},
 		{"an altered call", "wrong_call", func(w *world) { w.run(plain); w.arrivals[0].Raw[10]++ }},
@@ -237,9 +240,11 @@ func TestTheJudgeFindsEachPlantedViolationAndNothingElse(t *testing.T) {
 			w.order(plain, ended("policy", 5))
 		}},
 		{"signed against the policy", "against_policy", func(w *world) { w.Faults = []Fault{{Span: Span{at(-9), at(9)}, Forbids: true}}; w.run(plain) }},
-		{"a successor after a lost no-op", "", func(w *world) { w.nonceTaken() }},
-		{"a successor though no no-op took the nonce", "wrong_rearm", func(w *world) { w.nonceTaken(); w.mined[31] = nil }},
-		{"a successor that was not asked for", "wrong_rearm", func(w *world) { w.rearmed().Kind = plain }},
+		{"a try after a lost no-op", "", func(w *world) { w.nonceTaken() }},
+		{"a try though no no-op took the nonce", "wrong_rearm", func(w *world) { w.nonceTaken(); w.mined[31] = nil }},
+		{"a try past its rearm", "wrong_rearm", func(w *world) { ends := w.rearmed().Ends; ends[0].Try, ends[1].Try = 2, 3 }},
+		{"a try before the last is final", "second_nonce", func(w *world) { w.triedAgainAt(31) }},
+		{"no second try", "not_tried_again", func(w *world) { w.replaced(plain, "unincludable", 30).Modern = true }},
 		{"a false precondition", "false_check", func(w *world) { w.move(2, high, low); w.run(guarded) }},
 		{"a false trigger", "false_check", func(w *world) { w.run(stop) }},
 		{"a call that reverts", "false_check", func(w *world) { w.run(unsound) }},

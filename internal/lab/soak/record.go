@@ -1,6 +1,7 @@
 package soak
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -126,7 +127,7 @@ type Order struct {
 	Ends, LostEnds []End
 }
 
-// End is how a key, or its successor number Try, was said to have ended. Reason is empty if it confirmed.
+// End is how a key's try number Try, from 0, was said to have ended. Rearmed means that the key went on. Reason is empty if it confirmed.
 type End struct {
 	Try     int
 	Reason  string
@@ -265,6 +266,18 @@ func (o *Order) request() client.Request {
 	}
 	return r
 }
+
+// endOf takes an event that ends an order or one of its tries. Before version 6 each try was a successor.
+func endOf(successors int, e *client.Event) End {
+	end := End{Try: successors + int(e.Tries), Reason: e.Reason, Rearmed: e.Successor != "", Seen: now(), OutOfTurn: e.OutOfTurn}
+	if !e.State.Ended() {
+		end.Try, end.Rearmed = end.Try-1, true
+	}
+	return end
+}
+
+// rearms returns how many further tries the order's no-ops may cost.
+func (o *Order) rearms() int { return cmp.Or(int(o.request().Rearm), 3) }
 
 func (o *Order) noteEnd(end End) {
 	if !slices.ContainsFunc(o.Ends, func(e End) bool { e.Seen = end.Seen; return e == end }) {

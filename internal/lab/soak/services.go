@@ -100,7 +100,7 @@ func (r *run) receive(_ http.ResponseWriter, request *http.Request) {
 			r.record.HooksLost = append(r.record.HooksLost, now())
 		case ours:
 			o := r.record.Orders[n]
-			o.noteEnd(End{try, e.Reason, e.Successor != "", now(), e.OutOfTurn})
+			o.noteEnd(endOf(try, e))
 			o.Hooked = o.Hooked || e.Successor == ""
 		}
 		r.hookIDs[id] = true
