@@ -127,7 +127,9 @@ func TestANoopReplacesACallThatWasSignedUnderHigherCeilings(t *testing.T) {
 		})
 	}
 	c.confirm(c.trade("behind"))
-	c.fails(key, "unincludable")
+	if o := c.reach(client.Confirmed, key); len(o.Tries) != 1 || o.Tries[0].Failure.Reason != "unincludable" {
+		t.Errorf("the shunned order is %+v", o)
+	}
 }
 
 func TestLapsedCallsThatAReorgDropsGetNoopsAndTheRestRun(t *testing.T) {

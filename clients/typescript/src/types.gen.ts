@@ -460,7 +460,7 @@ export interface Order {
    */
   tries?: EarlierTry[];
   /**
-   * `void` marks a row of a lane's journal that holds an earlier try. Its nonce, attempts, outcome and fee are that try's.
+   * `void` marks a row of a lane's journal that holds an earlier try. Its nonce, attempts, outcome and fee are that try's, and `stopping` says why it was given up.
    */
   void?: boolean;
   /**

@@ -39,6 +39,9 @@ func Order(w io.Writer, o *client.Order) error {
 		}
 		t.field("successor", o.Successor)
 		t.field("stopping", o.Stopping)
+		for i, try := range o.Tries {
+			t.field(fmt.Sprint("try ", i+1), fmt.Sprintf("void at nonce %d of %s, by %s: %s", try.Nonce, try.Signer, try.TxHash, text(&try.Failure)))
+		}
 		if o.Held {
 			t.field("held", heldNote)
 		}
@@ -61,6 +64,9 @@ func Order(w io.Writer, o *client.Order) error {
 		if o.Signer != (common.Address{}) {
 			t.field("signer", o.Signer)
 		}
+		if len(o.Tries) > 0 {
+			t.field("paid in all", o.FeePaid+" wei")
+		}
 		if o.Nonce == nil {
 			return
 		}
@@ -71,7 +77,11 @@ func Order(w io.Writer, o *client.Order) error {
 		t.field("transaction", o.TxHash)
 		if o.Outcome != "" {
 			t.field("block", o.BlockNumber)
-			t.field("gas paid", fmt.Sprintf("%s wei for %d gas", o.FeePaid, o.GasUsed))
+			paid := o.FeePaid.Big()
+			for _, try := range o.Tries {
+				paid.Sub(paid, try.FeePaid.Big())
+			}
+			t.field("gas paid", fmt.Sprintf("%s wei for %d gas", paid, o.GasUsed))
 		}
 		for _, log := range o.Logs {
 			t.field(fmt.Sprint("log ", log.LogIndex), log.Address)
@@ -98,8 +108,16 @@ func (t table) request(r *client.Request) {
 	t.field("value", r.Value+" wei")
 	t.field("max fee", r.MaxFee)
 	t.field("priority", r.Priority)
-	if r.Rearm != 0 {
-		t.field("rearm", r.Rearm)
+	switch {
+	case r.Once:
+		t.field("once", "yes")
+	case r.Rearm == client.NoRearm:
+		t.field("rearm", "0")
+	case r.Rearm != 0:
+		t.field("rearm", uint8(r.Rearm))
+	}
+	if r.RetryReverts != 0 {
+		t.field("retry reverts", r.RetryReverts)
 	}
 	t.field("after", r.After)
 	t.field("oco", r.OCO)
@@ -141,6 +159,8 @@ func note(o *client.Order) string {
 	switch {
 	case o.Undone:
 		return "undone: " + undoneNote(o)
+	case o.Void:
+		return "a void try, " + text(o.Stopping)
 	case o.Successor != "":
 		return fmt.Sprintf("rearmed as %s after %s", o.Successor, text(o.Failure))
 	case o.Failure != nil:
@@ -233,6 +253,9 @@ func Event(w io.Writer, e *client.Event) error {
 	note := cmp.Or(e.Reason, e.Outcome)
 	if e.OutOfTurn {
 		note += ", out of turn"
+	}
+	if e.Reason != "" && !e.State.Ended() {
+		note += fmt.Sprintf(", so try %d is void", e.Tries)
 	}
 	if e.Successor != "" {
 		note += ", rearmed as " + e.Successor

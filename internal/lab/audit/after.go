@@ -10,7 +10,7 @@ func (s *story) findPrerequisite(stories map[string]*story) {
 	if s.spec == nil || s.spec.After == "" {
 		return
 	}
-	for p := stories[s.spec.After]; p != nil && p.last != nil; p = p.successor {
+	if p := stories[s.spec.After]; p != nil && p.last != nil {
 		s.prerequisite = p
 	}
 }
@@ -26,11 +26,12 @@ func (s *story) awaitsPrerequisite(t int64) bool {
 // followed returns the last try of the prerequisite whose nonce a signed order's first check saw used, or nil.
 func (s *story) followed() *story {
 	at, exists := s.chain.byHash[s.last.Attempts[0].CheckedHash]
-	for p := s.prerequisite; p != nil && exists; p = p.predecessor {
-		for _, try := range slices.Backward(p.allTries()) {
-			if try.inLane() && try.chain == s.chain && s.chain.nonceAt(try.last.Signer, at) > try.last.Nonce {
-				return try
-			}
+	if s.prerequisite == nil || !exists {
+		return nil
+	}
+	for _, p := range slices.Backward(s.prerequisite.allTries()) {
+		if p.inLane() && p.chain == s.chain && s.chain.nonceAt(p.last.Signer, at) > p.last.Nonce {
+			return p
 		}
 	}
 	return nil
@@ -68,7 +69,7 @@ func (j *judge) checkAfter(s *story) {
 
 // succeededBy reports whether the order's call had succeeded by a time, in any branch. Of a call that emits nothing, only the last is known.
 func (s *story) succeededBy(t int64) bool {
-	if s.spec != nil && s.spec.trades() && argument(s.spec.Data, 0) == perps.KeyHash(firstKey(s.key)) {
+	if s.spec != nil && s.spec.trades() && argument(s.spec.Data, 0) == perps.KeyHash(s.key) {
 		return slices.ContainsFunc(s.chain.effects[argument(s.spec.Data, 0)], func(at place) bool { return s.chain.blocks[at].made <= t })
 	}
 	r, isNoop, ok := s.mined()

@@ -186,13 +186,9 @@ func (r *Record) collectOrders(ctx context.Context, c *client.Client) error {
 	for i := range r.shards {
 		readers.Go(func() error {
 			keys, err := r.shards[i].unsettled(collectedAt)
-			for ; len(keys) > 0; keys = keys[1:] {
-				o, err := c.Order(ctx, keys[0])
-				if err != nil && !client.IsNotFound(err) && !isBadKey(err) {
+			for _, key := range keys {
+				if _, err := c.Order(ctx, key); err != nil && !client.IsNotFound(err) && !isBadKey(err) {
 					return err
-				}
-				if err == nil && o.Successor != "" {
-					keys = append(keys, o.Successor)
 				}
 			}
 			return err
@@ -211,9 +207,6 @@ func (s *shard) unsettled(collectedAt int64) (keys []string, err error) {
 	err = s.visit(func(e *entry) {
 		if e.Kind != streamed {
 			settled[e.Key] = settled[e.Key] || e.View != nil && !e.View.Void && e.Start >= collectedAt
-		}
-		if e.View != nil && e.View.Successor != "" && !settled[e.View.Successor] {
-			settled[e.View.Successor] = false
 		}
 	})
 	samples := 0

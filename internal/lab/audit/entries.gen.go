@@ -707,8 +707,8 @@ func (z state) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *view) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o = msgp.AppendUint8(o, uint8(z.State))
 	o = msgp.AppendUint64(o, z.Revision)
 	o = msgp.AppendString(o, z.Reason)
@@ -736,7 +736,6 @@ func (z *view) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendString(o, z.Successor)
 	o = msgp.AppendBytes(o, z.Appended)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Tries)))
 	for za0002 := range z.Tries {
@@ -758,8 +757,8 @@ func (z *view) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 16 {
-		err = msgp.ArrayError{Wanted: 16, Got: zb0001}
+	if zb0001 != 15 {
+		err = msgp.ArrayError{Wanted: 15, Got: zb0001}
 		return
 	}
 	{
@@ -839,11 +838,6 @@ func (z *view) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
-	z.Successor, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Successor")
-		return
-	}
 	z.Appended, bts, err = msgp.ReadBytesBytes(bts, z.Appended)
 	if err != nil {
 		err = msgp.WrapError(err, "Appended")
@@ -878,11 +872,11 @@ func (z *view) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *view) Msgsize() (s int) {
-	s = 3 + msgp.Uint8Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Reason) + msgp.Int64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + (*addressBytes)(&z.Signer).Msgsize() + msgp.Uint64Size + (*hashBytes)(&z.TxHash).Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize
+	s = 1 + msgp.Uint8Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Reason) + msgp.Int64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + (*addressBytes)(&z.Signer).Msgsize() + msgp.Uint64Size + (*hashBytes)(&z.TxHash).Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Attempts {
 		s += z.Attempts[za0001].Msgsize()
 	}
-	s += msgp.StringPrefixSize + len(z.Successor) + msgp.BytesPrefixSize + len(z.Appended) + msgp.ArrayHeaderSize
+	s += msgp.BytesPrefixSize + len(z.Appended) + msgp.ArrayHeaderSize
 	for za0002 := range z.Tries {
 		s += z.Tries[za0002].Msgsize()
 	}

@@ -99,16 +99,15 @@ type view struct {
 	ChangedAt int64
 
 	// Content is the fingerprint of the order shown, or 0 for a key that was cancelled in advance.
-	Content   uint64
-	Deadline  int64
-	ChainID   uint64
-	Signer    common.Address
-	Nonce     uint64
-	TxHash    common.Hash
-	Block     uint64
-	Attempts  []attempt
-	Successor string
-	Appended  []byte
+	Content  uint64
+	Deadline int64
+	ChainID  uint64
+	Signer   common.Address
+	Nonce    uint64
+	TxHash   common.Hash
+	Block    uint64
+	Attempts []attempt
+	Appended []byte
 	// Tries are the earlier ones, each as if it had failed. Void marks a row of a journal that holds such a try.
 	Tries []view
 	Void  bool

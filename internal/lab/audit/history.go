@@ -46,6 +46,7 @@ type operation struct {
 }
 
 var keyModel = porcupine.Model{
+	Init: func() any { return register{} },
 	Step: func(state, input, _ any) (bool, any) {
 		r := state.(register)
 		legal := r.step(input.(operation))
@@ -127,12 +128,7 @@ func (j *judge) checkHistory(s *story) {
 		}
 	}
 	// Nearly every history is legal in the order in which its requests began.
-	var start register
-	if s.predecessor != nil && s.spec != nil {
-		start = register{unsigned, s.spec.fingerprint(), s.spec.Revision, 0}
-	}
-	r, model := start, keyModel
-	model.Init = func() any { return start }
+	var r register
 	if !slices.ContainsFunc(ops, func(op operation) bool { return !r.step(op) }) {
 		return
 	}
@@ -143,7 +139,7 @@ func (j *judge) checkHistory(s *story) {
 			history[i].Return = never
 		}
 	}
-	if result := porcupine.CheckOperationsTimeout(model, history, searchLimit); result != porcupine.Ok {
+	if result := porcupine.CheckOperationsTimeout(keyModel, history, searchLimit); result != porcupine.Ok {
 		var listing strings.Builder
 		for _, op := range ops {
 			fmt.Fprintf(&listing, "\n      %s %s", clock(op.Start), op.entry)

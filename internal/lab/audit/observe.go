@@ -104,10 +104,6 @@ func (r *Record) addResult(e entry, result *client.Result) {
 	if result.Problem != nil {
 		e.Code = result.Problem.Code
 	}
-	// Cancelling a key answers for its newest successor.
-	if result.Order != nil && e.Kind == cancelled && firstKey(result.Order.Key) == firstKey(e.Key) {
-		e.Key = result.Order.Key
-	}
 	if result.Order != nil && result.Order.Key == e.Key {
 		e.View = viewOf(result.Order)
 	} else if succeeded(e.Status) || e.Status == http.StatusConflict {
@@ -221,7 +217,7 @@ func (s *spec) fingerprint() uint64 {
 func viewOf(o *client.Order) *view {
 	v := &view{
 		State: stateOf(o.State), Revision: o.Revision, ChangedAt: nanos(o.EndedAt), Deadline: nanos(o.Deadline),
-		ChainID: o.ChainID, Signer: o.Signer, TxHash: o.TxHash, Block: o.BlockNumber, Successor: o.Successor, Appended: o.Appended,
+		ChainID: o.ChainID, Signer: o.Signer, TxHash: o.TxHash, Block: o.BlockNumber, Appended: o.Appended,
 	}
 	if o.ChainID != 0 {
 		v.Content = specOf(&o.Request).fingerprint()

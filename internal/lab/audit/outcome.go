@@ -112,7 +112,7 @@ func (s *story) mined() (r receipt, isNoop, ok bool) {
 
 func (j *judge) checkConfirmed(s *story) {
 	r, isNoop, ok := s.mined()
-	emits := s.spec.trades() && argument(s.spec.Data, 0) == perps.KeyHash(firstKey(s.key))
+	emits := s.spec.trades() && argument(s.spec.Data, 0) == perps.KeyHash(s.key)
 	switch {
 	case !ok || isNoop || !r.succeeded:
 		j.violate(falseConfirm, s.key, "no canonical block holds a successful call of its own")
@@ -144,10 +144,6 @@ func (j *judge) checkFailed(s *story, tag []*story) Verdict {
 	}
 	if s.signed() {
 		j.checkFinal(s)
-	}
-	if j.Setup.Upgraded || s.last.Successor != "" {
-		j.checkSuccessor(s)
-	} else if s.signed() {
 		j.checkOwnCause(s, tag)
 	}
 	if objection := j.objectToReason(s, tag); objection != "" {
@@ -222,7 +218,7 @@ func (s *story) passesUntriggered(at place) truth {
 
 func (j *judge) cancelAsked(s *story) bool {
 	asks := func(e *entry) bool { return e.Kind == cancelled && !e.refused() && e.Start <= s.endedBy }
-	return slices.ContainsFunc(s.replies, asks) || slices.ContainsFunc(s.first().replies, asks) ||
+	return slices.ContainsFunc(s.replies, asks) ||
 		slices.ContainsFunc(j.sweepsOver(s.key), func(w sweep) bool { return w.Start <= s.endedBy })
 }
 
@@ -289,7 +285,7 @@ func (s *story) deadline() int64 {
 	case s.spec.Trigger != nil:
 		return never
 	}
-	return s.first().replies[0].Start + int64(defaultLife)
+	return s.replies[0].Start + int64(defaultLife)
 }
 
 // objectToCheck looks for a block at which the failed check was really false, and which was the head at

@@ -79,8 +79,6 @@ type Setup struct {
 	// RecoveredAt is when a recovery ended. The journals lack its lost transactions and begin
 	// its fence with no-ops, so nonces that were first used earlier are not held against them.
 	RecoveredAt int64 `json:"recovered_at,omitempty"`
-	// Upgraded means that the run began at version 5, where a no-op ended its order unless that had rearm.
-	Upgraded bool `json:"upgraded,omitzero"`
 }
 
 // Fault is something that the harness did, and undid at End.
@@ -196,7 +194,7 @@ func tagOf(key string) string {
 }
 
 func (r *Record) shardOf(key string) *shard {
-	return &r.shards[crc32.ChecksumIEEE([]byte(cmp.Or(tagOf(key), firstKey(key))))%shardCount]
+	return &r.shards[crc32.ChecksumIEEE([]byte(cmp.Or(tagOf(key), key)))%shardCount]
 }
 
 func (r *Record) add(e *entry) {

@@ -29,14 +29,12 @@ type story struct {
 	chain   *chainFacts
 	// sightings is what the chain saw of the slot's journaled attempts.
 	sightings []sighting
-	// effects counts those of its call, unless a successor carries that on.
+	// effects counts those of its call, in any try.
 	effects int
 
 	// earlier holds its earlier tries.
 	earlier []*story
-
-	predecessor, successor *story
-	// prerequisite is the last of the line that spec.After names, or nil if the cluster never showed that key.
+	// prerequisite is the order that spec.After names, or nil if the cluster never showed that key.
 	prerequisite *story
 }
 
@@ -58,16 +56,9 @@ func (j *judge) checkShard(from *shard) error {
 		s.add(e)
 	})
 	tags := map[string][]*story{}
-	// A successor's key sorts after its predecessor's.
-	shorterFirst := func(a, b string) int { return cmp.Or(len(a)-len(b), cmp.Compare(a, b)) }
-	for _, key := range slices.SortedFunc(maps.Keys(stories), shorterFirst) {
+	for _, key := range slices.Sorted(maps.Keys(stories)) {
 		s := stories[key]
 		j.piece(s)
-		if s.last != nil && s.last.Successor != "" {
-			if s.successor = stories[s.last.Successor]; s.successor != nil {
-				s.successor.predecessor, s.effects = s, 0
-			}
-		}
 		for _, try := range s.allTries() {
 			if try.spec != nil && (try.spec.Exclusive || try.spec.OCO != "") {
 				tags[tagOf(key)] = append(tags[tagOf(key)], try)
@@ -114,7 +105,7 @@ func (j *judge) piece(s *story) {
 			s.endedBy = min(s.endedBy, e.End+int64(j.Setup.ClockError), cmp.Or(at, e.End)+j.slack(at))
 		}
 	}
-	keyHash := perps.KeyHash(firstKey(s.key))
+	keyHash := perps.KeyHash(s.key)
 	for _, chain := range j.chains {
 		s.effects += chain.countEffects(keyHash)
 	}
@@ -128,7 +119,6 @@ func (j *judge) piece(s *story) {
 			break
 		}
 	}
-	s.inherit()
 	j.pieceTries(s)
 	if s.inLane() {
 		s.findSightings()
@@ -153,9 +143,7 @@ func (j *judge) checkKey(s *story, tag []*story) {
 	}
 	j.noteDeadlines(s)
 	facts, asked := j.tally(s)
-	if s.predecessor != nil && s.spec != nil {
-		facts.Meant, facts.ChainID, facts.Exclusive, facts.Triggered = s.sentAt, s.spec.ChainID, s.spec.Exclusive, s.spec.Trigger != nil
-	} else if !asked && s.meant == 0 && j.Setup.Used {
+	if !asked && s.meant == 0 && j.Setup.Used {
 		return
 	}
 	j.checkViews(s)

@@ -13,8 +13,12 @@ import (
 // defaultRearm is what the manual promises.
 const defaultRearm = 3
 
-// ownCauses end an order, whatever tries it has left.
-var ownCauses = []string{"cancelled", "expired", "superseded"}
+var (
+	// ownCauses end an order, whatever tries it has left.
+	ownCauses = []string{"cancelled", "expired", "superseded"}
+	// troubles are the other reasons for a no-op, outside a recovery.
+	troubles = []string{"precondition_failed", "simulation_reverted", "fee_limit", "unincludable", "policy", "dependency_failed"}
+)
 
 func viewOfTry(t *client.EarlierTry) view {
 	return view{
@@ -26,14 +30,14 @@ func viewOfTry(t *client.EarlierTry) view {
 // allTries returns the stories of an order's earlier tries, and then its own.
 func (s *story) allTries() []*story { return append(slices.Clip(s.earlier), s) }
 
-// pieceTries makes the stories of an order's earlier tries. Each is the predecessor of the next, which cannot have begun before it was final.
+// pieceTries makes the stories of an order's earlier tries. None can have begun before the one before it was final.
 func (j *judge) pieceTries(s *story) {
 	var notBefore int64
 	for i := range s.last.Tries {
 		v := &s.last.Tries[i]
 		try := &story{
 			key: s.key, replies: s.replies, slots: s.slots, last: v, chain: j.chains[v.ChainID], endedBy: v.ChangedAt + j.slack(v.ChangedAt),
-			earlier: s.earlier, predecessor: s.predecessor,
+			earlier: s.earlier,
 		}
 		if try.spec, try.sentAt = s.specOfRevision(v.Revision); try.spec == nil || !try.inLane() {
 			j.violate(unrequested, s.key, "it had a try at %s, of revision %d, which no client sent or no lane holds", v.slot(), v.Revision)
@@ -114,7 +118,7 @@ func (s *story) owedAnother() bool {
 	switch {
 	case s.last.Reason == "reverted":
 		return reverts <= int(q.RetryReverts)
-	case q.Once || q.Rearm == uint8(client.NoRearm) || q.Rearm == 0 && s.key != firstKey(s.key):
+	case q.Once || q.Rearm == uint8(client.NoRearm):
 		return false
 	}
 	return noops <= cmp.Or(int(q.Rearm), defaultRearm)
@@ -165,7 +169,7 @@ func (s *story) spentItsMaxFee() bool {
 
 // noopHadOtherCause reports whether a signed order's no-op is borne out by some trouble, though the order has ended for a cause of its own that came later.
 func (j *judge) noopHadOtherCause(s *story, tag []*story) bool {
-	return slices.ContainsFunc(append([]string{"policy", "dependency_failed"}, rearmReasons...), func(reason string) bool {
+	return slices.ContainsFunc(troubles, func(reason string) bool {
 		troubled := *s
 		troubled.last = new(*s.last)
 		troubled.last.Reason = reason

@@ -32,6 +32,11 @@ func (w *world) givenUp(changes ...func(*client.Request)) *fakeOrder {
 	return o
 }
 
+func (w *world) run(o *fakeOrder, block uint64) {
+	w.sign(o, original, block)
+	o.mine(block+1, client.Confirmed, "")
+}
+
 func TestTries(t *testing.T) {
 	reverts := func(w *world, retries uint8) *fakeOrder {
 		o := w.accept("k", 2, mayTryAgain, func(q *client.Request) { q.RetryReverts = retries })

@@ -54,8 +54,6 @@ type world struct {
 	nonce  uint64
 	// wickIn is the height of a block that halves the price and is replaced at once, or 0.
 	wickIn uint64
-	// upgraded is that field of the setup.
-	upgraded bool
 	// change alters every block.
 	change func(*history.Block)
 }
@@ -226,7 +224,7 @@ func (w *world) writeChain(dir string) {
 func (w *world) record(tb testing.TB) *Record {
 	dir := tb.TempDir()
 	w.writeChain(dir)
-	r := NewRecord(Setup{Chains: []Chain{ChainOf(simchain.Default(testChain), dir)}, Upgraded: w.upgraded})
+	r := NewRecord(Setup{Chains: []Chain{ChainOf(simchain.Default(testChain), dir)}})
 	end := moment(lastBlock, 0)
 	r.run.Lanes, r.run.CollectedAt, r.run.Followed, r.run.Faults = []Lane{{testChain, testSigner}}, end.UnixNano(), true, w.faults
 	for _, o := range w.orders {

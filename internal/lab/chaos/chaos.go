@@ -232,7 +232,7 @@ func (t *trial) expectNoFailures(report *audit.Report) {
 	t.expect(!t.wantsNoNoops || report.Noops == 0, "%d no-ops were signed", report.Noops)
 	var failed []audit.Order
 	for _, o := range report.Orders {
-		if o.Verdict != audit.Confirmed && !slices.Contains(t.doomed, o.Key) && !slices.Contains(t.tolerated, o.Reason) && !t.shunned(o) {
+		if o.Verdict != audit.Confirmed && !slices.Contains(t.doomed, o.Key) && !slices.Contains(t.tolerated, o.Reason) {
 			failed = append(failed, o)
 		}
 	}

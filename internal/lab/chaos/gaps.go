@@ -32,13 +32,6 @@ type heldSlots struct {
 	first, count uint64
 }
 
-// shunned reports whether a hold may cost an order.
-func (t *trial) shunned(o audit.Order) bool {
-	return slices.ContainsFunc(t.holds, func(h heldSlots) bool {
-		return h.Lane == o.Lane && o.Nonce >= h.first && o.Nonce-h.first < h.count
-	})
-}
-
 // keepGapPromise blocks a lane of each chain in a way that only no-ops clear, and meanwhile takes its holder and the
 // leader away again and again. No fault here excuses a gap. On 9003 the call's cap is at its ceiling, and the chain
 // wants half as much again.

@@ -1,5 +1,13 @@
 // Finds one order and draws its history.
-import type { Attempt, Condition, Failure, Feed, Order, Place } from "../../../../clients/typescript/src/types.ts";
+import type {
+  Attempt,
+  Condition,
+  EarlierTry,
+  Failure,
+  Feed,
+  Order,
+  Place,
+} from "../../../../clients/typescript/src/types.ts";
 import { ApiError } from "./api.ts";
 import { type Child, type Column, chip, code, facts, h, table } from "./dom.ts";
 import { count, exact, instant } from "./format.ts";
@@ -52,6 +60,9 @@ const condition = (c: Condition) =>
     c.append && h("div", { class: "muted" }, `followed by ${feed(c.append)}`),
   );
 
+const voidTry = (t: EarlierTry) =>
+  h("div", {}, failure(t.failure), h("div", { class: "muted" }, `nonce ${t.nonce} of `, code(t.signer)));
+
 function attemptColumns(order: Order): Column<Attempt>[] {
   const mined = (attempt: Attempt) => order.blockHash !== undefined && attempt.txHash === order.txHash;
   return [
@@ -67,6 +78,7 @@ function attemptColumns(order: Order): Column<Attempt>[] {
 
 export function drawOrder(order: Order): Child[] {
   const { lastCheck, preconditions = [], feePaid, queue, successor } = order;
+  const paidFor = order.tries ? "over all tries" : `for ${count(order.gasUsed ?? 0)} gas`;
   const summary = facts([
     ["Key", code(order.key)],
     ["State", order.undone ? chip("warn", `${order.state}, but undone`) : chip(tones[order.state], order.state)],
@@ -85,6 +97,7 @@ export function drawOrder(order: Order): Child[] {
     ["Cancelled by", order.cancelledBy],
     ["Adopted", order.adoptedBy && h("span", {}, code(order.txHash), ` by ${order.adoptedBy}`)],
     ["Stopping", failure(order.stopping)],
+    ["Void tries", order.tries && h("div", {}, ...order.tries.map(voidTry))],
     ["Outcome", [order.outcome, order.revertReason].filter(Boolean).join(": ")],
     [
       "Last check",
@@ -97,7 +110,7 @@ export function drawOrder(order: Order): Child[] {
     ["Chain", order.chainId?.toString()],
     ["Slot", order.nonce !== undefined && h("span", {}, `nonce ${order.nonce} of `, code(order.signer))],
     ["Block", order.blockNumber !== undefined && h("span", {}, `${count(order.blockNumber)} `, code(order.blockHash))],
-    ["Gas paid", feePaid !== undefined && `${exact(feePaid, 18)} coins for ${count(order.gasUsed ?? 0)} gas`],
+    ["Gas paid", feePaid !== undefined && `${exact(feePaid, 18)} coins ${paidFor}`],
   ]);
   const request = facts([
     ["To", code(order.to)],
@@ -107,7 +120,9 @@ export function drawOrder(order: Order): Child[] {
     ["Appended", code(order.appended)],
     ["Trigger", order.trigger && condition(order.trigger)],
     ["Preconditions", preconditions.length > 0 && h("div", {}, ...preconditions.map(condition))],
-    ["Rearm", order.rearm ? String(order.rearm) : undefined],
+    ["Rearm", order.rearm?.toString()],
+    ["Once", order.once && "yes"],
+    ["Retry reverts", order.retryReverts?.toString()],
     ["Must be sent by", order.signerNamed && code(order.signer)],
     ["After", order.after && link(order.after)],
     ["OCO set", order.oco],
@@ -119,7 +134,9 @@ export function drawOrder(order: Order): Child[] {
     h("h3", {}, "Attempts"),
     order.attempts.length > 0
       ? h("div", { class: "scroll" }, table(attemptColumns(order), order.attempts))
-      : "Nothing has been signed.",
+      : order.tries
+        ? "Nothing has been signed since the last void try."
+        : "Nothing has been signed.",
     request.length > 0 && h("h3", {}, "Request"),
     h("dl", { class: "facts" }, ...request),
   ];
