@@ -2,7 +2,6 @@ package test_test
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"net/http"
 	"slices"
