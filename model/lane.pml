@@ -5,6 +5,8 @@
  * Any process may stop for any time between two steps, so every pause is covered. Takeovers,
  * reorgs and mishaps (lost, repeated and stuck things) each have a budget, and stop at any moment.
  *
+ * An order may have a second try once its first is void. With two nonces in all, the other order then gets none.
+ *
  * The store is one linearizable state machine; Raft is not modelled. Fees are left out, because
  * the chain may mine any attempt that was ever sent. A write holds one transaction.
  *
@@ -17,6 +19,9 @@
  *   LATE_STAMP        the stamp is obtained after the check
  *   NO_FINALITY       an order ends when its slot is first mined
  *   NOOP_ENDS_ORDER   an order fails when its no-op is journaled
+ *   EARLY_TRY         the next try may start once the no-op is mined, before that is final
+ *   NO_SECOND_TRY     a final no-op ends its order
+ *   FIRST_REASON      a cancellation leaves an order as it is if that already has its no-op
  *   NO_RESEND         an executor sends each attempt once
  */
 
@@ -31,14 +36,16 @@
 #define MAX_ATTEMPTS 3
 
 /* The promises. PROMISES selects those that a run checks. */
-#define ONE_EFFECT 1   /* no order's call is released at two nonces */
+#define ONE_EFFECT 1   /* at most one try of an order can take effect */
 #define ONE_CALL 2     /* no nonce carries two different calls */
 #define JOURNALED 4    /* whatever is sent is in the journal, as the kind that it is */
 #define FRESH_CHECK 8  /* no call is journaled once its precondition has long been false */
-#define TRUE_ENDING 16 /* a confirmed order took effect, and a failed one never does */
-#define NO_GAP 32      /* once faults stop, every slot is filled and every order ends */
+#define TRUE_ENDING 16 /* a confirmed order took effect, and no try of a failed one can */
+#define NO_GAP 32      /* once faults stop, every slot is filled, and every order ends or has no nonce left */
+#define OWN_CAUSE 64   /* an order fails only by a cancellation, its own check or its last try */
+#define CANCEL_HOLDS 128 /* no call is journaled after its cancellation */
 #ifndef PROMISES
-#define PROMISES 63
+#define PROMISES 255
 #endif
 #define promise(which, holds) assert(!(PROMISES & which) || (holds))
 
@@ -61,13 +68,19 @@ byte price = GOOD;
 #define CONFIRMED 2
 #define FAILED 3
 
+/* Why a signed order is stopped. */
+#define TROUBLE 1
+#define CANCELLED 2
+
 mtype = { original, fee_bump, noop, verdict };
 
 /* The ledger. The holder is executor epoch % 2. */
 typedef Lane {
 	byte epoch, next, mined;
 	byte state[N];    /* by order */
-	bit stopped[N];   /* by order: only a no-op may be signed for it */
+	byte stopped[N];  /* by order */
+	byte nonce_of[N]; /* by order: its current try's */
+	bit retried[N];   /* by order */
 	byte owner[N];    /* by nonce */
 	byte attempts[N]; /* by nonce: how many */
 	byte newest[N];   /* by nonce */
@@ -93,10 +106,12 @@ byte height, final;     /* the first nonces that are not mined, and not final */
 byte released[N]; /* by nonce: all that was ever sent. Only the promises and NO_RESEND read it. */
 byte takeovers = TAKEOVERS, mishaps = MISHAPS, reorgs = REORGS;
 bit may_cancel = 1, may_fall = 1;
-hidden byte i;
+bit cancelled, ruled_out; /* of orders 1 and 0. Only the promises read them. */
+hidden byte i, ending;
 
 #define tx_of(w) (w.kind == noop -> NOOP : CALL(w.order))
 #define took_effect(o) (block[0] == CALL(o) || block[1] == CALL(o))
+#define can_run_at(o, n) ((released[n] & CALL(o)) && (n >= final || block[n] == CALL(o)))
 
 inline copy(to, w) {
 	to.kind = w.kind; to.from = w.from; to.epoch = w.epoch; to.stamp = w.stamp;
@@ -111,7 +126,7 @@ inline broadcast(at, tx) {
 	released[at] = released[at] | tx;
 	pool[at] = pool[at] | (at >= final -> tx : 0);
 	promise(ONE_CALL, (released[at] & CALLS) != CALLS);
-	promise(ONE_EFFECT, (released[0] & released[1] & CALLS) == 0);
+	promise(ONE_EFFECT, !(can_run_at(0, 0) && can_run_at(0, 1)) && !(can_run_at(1, 0) && can_run_at(1, 1)));
 	promise(JOURNALED, journal[at] & tx)
 }
 
@@ -139,16 +154,19 @@ inline broadcast(at, tx) {
 #endif
 
 #define same_slot(w) (w.nonce >= store.mined && store.owner[w.nonce] == w.order && w.position == store.attempts[w.nonce])
-#define may_call(w) (fresh(w) && !store.stopped[w.order])
+/* A call may outbid a no-op that only trouble has caused. */
+#define may_call(w) (fresh(w) && store.stopped[w.order] != CANCELLED)
 #define admitted(w) (current(w) && (w.kind == original -> at_next(w) && queued(w) : same_slot(w)) && (w.kind == noop || may_call(w)))
 
 inline commit(w) {
 	promise(FRESH_CHECK, w.kind == noop || w.order != 0 || price != LONG_FALLEN);
+	promise(CANCEL_HOLDS, w.kind == noop || w.order != 1 || !cancelled);
 	if
 	:: w.kind == original ->
-		store.state[w.order] = SENT; store.owner[w.nonce] = w.order; store.next = w.nonce + 1
+		store.state[w.order] = SENT; store.owner[w.nonce] = w.order; store.nonce_of[w.order] = w.nonce; store.next = w.nonce + 1
+	:: w.kind == fee_bump -> store.stopped[w.order] = 0
 	:: w.kind == noop ->
-		store.stopped[w.order] = 1;
+		store.stopped[w.order] = (store.stopped[w.order] == CANCELLED -> CANCELLED : TROUBLE);
 #ifdef NOOP_ENDS_ORDER
 		store.state[w.order] = FAILED
 #endif
@@ -164,25 +182,45 @@ inline commit(w) {
 #else
 #define settled final
 #endif
-#define can_end(n) (n < settled && n < store.next && store.state[store.owner[n]] == SENT)
+#ifdef EARLY_TRY
+#define voided height
+#else
+#define voided settled
+#endif
+#ifdef NO_SECOND_TRY
+#define owed(o) false
+#else
+#define owed(o) (!store.retried[o] && store.stopped[o] != CANCELLED)
+#endif
+#define current_try(n) (n < store.next && store.state[store.owner[n]] == SENT && store.nonce_of[store.owner[n]] == n)
 
 inline observe() {
 	store.mined = height;
 	for (i : 0 .. N - 1) {
+		ending = store.owner[i];
 		if
-		:: can_end(i) -> store.state[store.owner[i]] = (block[i] == NOOP -> FAILED : CONFIRMED)
+		:: current_try(i) && i < voided && block[i] == NOOP && owed(ending) ->
+			store.state[ending] = QUEUED; store.stopped[ending] = 0; store.nonce_of[ending] = 0; store.retried[ending] = 1
+		:: current_try(i) && i < settled && !(block[i] == NOOP && owed(ending)) ->
+			store.state[ending] = (block[i] == NOOP -> FAILED : CONFIRMED)
 		:: else
 		fi
 	};
 	skip
 }
 
+#ifdef FIRST_REASON
+#define overruled (store.stopped[1] == 0 -> CANCELLED : store.stopped[1])
+#else
+#define overruled CANCELLED
+#endif
+
 active proctype leader() {
 end:	do
 	/* A lease is lost whether or not its holder is alive, and the holder is not told. */
 	:: d_step { takeovers > 0 -> takeovers--; store.epoch++ }
-	:: d_step { may_cancel && store.state[1] == QUEUED -> may_cancel = 0; store.state[1] = FAILED }
-	:: d_step { may_cancel && store.state[1] == SENT -> may_cancel = 0; store.stopped[1] = 1 }
+	:: d_step { may_cancel && store.state[1] == QUEUED -> may_cancel = 0; cancelled = 1; store.state[1] = FAILED }
+	:: d_step { may_cancel && store.state[1] == SENT -> may_cancel = 0; cancelled = 1; store.stopped[1] = overruled }
 	/* The follower's observation, which comes as late as it likes. */
 	:: d_step { store.mined != height -> observe() }
 	/* A block is final, for the model, when the store learns so: until then it may as well reorg. */
@@ -244,6 +282,7 @@ end:	do
 #define ready (step == IDLE && leased)
 #define unmined(n) (store.mined <= n && n < store.next)
 #define replaceable(n) (ready && unmined(n) && store.attempts[n] < MAX_ATTEMPTS && store.newest[n] != NOOP)
+#define outbiddable(n) (ready && unmined(n) && store.attempts[n] < MAX_ATTEMPTS && store.stopped[store.owner[n]] == TROUBLE && precondition(store.owner[n]))
 #define unwanted(n) (store.stopped[store.owner[n]] || !precondition(store.owner[n]))
 #ifdef NO_RESEND
 #define unsent(n) (leased && unmined(n) && !(released[n] & store.newest[n]))
@@ -290,6 +329,8 @@ inline tend(slot) {
 	/* The slot is stuck, or seems so. */
 	:: d_step { replaceable(slot) && !unwanted(slot) && mishaps > 0 -> mishaps--; replace(fee_bump, slot) }
 	:: d_step { replaceable(slot) && !unwanted(slot) && mishaps > 0 -> mishaps--; replace(noop, slot) }
+	/* The trouble has passed. */
+	:: d_step { outbiddable(slot) -> replace(fee_bump, slot) }
 	/* The pool keeps old attempts, which covers an executor that wakes and sends one. No reply is believed. */
 	:: d_step { unsent(slot) -> broadcast(slot, store.newest[slot]) }
 	fi
@@ -317,6 +358,7 @@ end:	do
 	:: tend(1)
 	/* A verdict is not fenced: it counts only against an order that is still queued. */
 	:: d_step { step == CHECKED && mine.kind == verdict ->
+		ruled_out = (ruled_out || store.state[mine.order] == QUEUED);
 		store.state[mine.order] = (store.state[mine.order] == QUEUED -> FAILED : store.state[mine.order]);
 		clear(mine); step = IDLE; last_epoch[me] = 0
 	}
@@ -364,17 +406,20 @@ end:	do
 
 /* ---- Judge ---- */
 
-#define misreported(o) (store.state[o] == CONFIRMED && !took_effect(o) || store.state[o] == FAILED && took_effect(o))
+#define misreported(o) (store.state[o] == CONFIRMED && !took_effect(o) || store.state[o] == FAILED && (can_run_at(o, 0) || can_run_at(o, 1)))
+#define fails_by_chance(o) (store.state[o] == FAILED && !store.retried[o] && !(o == 0 -> ruled_out : cancelled))
+#define over(o) (store.state[o] >= CONFIRMED || store.state[o] == QUEUED && store.next == N)
 
 active proctype judge() {
 end:	do
 	:: d_step { (PROMISES & TRUE_ENDING) && (misreported(0) || misreported(1)) -> promise(TRUE_ENDING, false) }
+	:: d_step { (PROMISES & OWN_CAUSE) && (fails_by_chance(0) || fails_by_chance(1)) -> promise(OWN_CAUSE, false) }
 	:: d_step { takeovers + mishaps + reorgs + may_cancel + may_fall > 0 ->
 		takeovers = 0; mishaps = 0; reorgs = 0; may_cancel = 0; may_fall = 0
 	}
 	/* Nothing can happen any more. The search for cycles shows that every run gets here. */
 	:: timeout ->
-		promise(NO_GAP, final == store.next && store.state[0] >= CONFIRMED && store.state[1] >= CONFIRMED);
+		promise(NO_GAP, final == store.next && over(0) && over(1));
 		break
 	od
 }
