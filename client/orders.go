@@ -170,6 +170,10 @@ const (
 	Failed    State = "failed"
 )
 
+// Moved is the State of an Event, and never of an order. After the reorg of a final block the order has ended as before,
+// in the event's block and with its hash and fee. It is no new fill.
+const Moved = "moved"
+
 // Ended reports whether the state is Confirmed or Failed.
 func (s State) Ended() bool { return s == Confirmed || s == Failed }
 

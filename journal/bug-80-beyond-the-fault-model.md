@@ -146,7 +146,13 @@ The commit "Send a new event when an order ends again by another attempt" gives 
 | With it | 0 | 4 |
 | The control, in which the bumps are mined again | 0 | 0 |
 
-The last release's manual asks for just such a receiver. A fill that is booked twice is worse than a stale hash, so I took it out again. A message of a new type, which receivers may ignore, was not tried.
+The last release's manual asks for just such a receiver. A fill that is booked twice is worse than a stale hash, so I took it out again.
+
+**From version 6 it is a message of a new type** (bug 150, found by an independent tester, a model). The event's state is `moved`, and the webhook's type `order.moved`. The word `confirmed` is nowhere in it, so a receiver that books those books nothing.
+A flag on a second `confirmed` would be missed by exactly the receivers that it must protect, and an event that must be asked for would not reach those that keep hashes. The cost is a state that an older consumer does not know.
+`TestAnOrderThatConfirmsAgainByAnotherAttemptTellsOfItsHash` was the open test. `TestAnEndThatHasOnlyMovedIsNotToldAsAnotherFill` checks the message, and the simulation demands one such event for each move.
+
+The same tester saw that the page and `kestrel order` left `undone` out. Both now show it, and the page follows such an order until it ends again. The TypeScript `Order` already had the field.
 
 ## A majority of wrong clocks
 
@@ -167,7 +173,6 @@ They now go by the last entry whose time was not disputed, if that is earlier. `
 |---|---|---|---|
 | An order's end is untrue from the reorg of its final block until its nonce is final again. | No fix is possible | Until the reorg, the chain is the same as one that keeps the block. After it, no end is sure before the new finality, and the order shows `undone`. | `TestAnOrderWhoseFinalBlockWasUndoneIsNotConfirmed` shows that state. |
 | After a fork below every remembered block, an end in a forgotten block is kept unchecked if the new fork has used its nonce below the base. It may be untrue. | Not tried | The ledger cannot tell where the chains part. It would take asking endpoints for each such receipt. | `TestOpenBug80AnEndInAForgottenBlockIsCheckedAgainstADeepFork` |
-| An order that ends again as before, but by another attempt or in another block, gets no event. Its last event names a block, and perhaps a `tx_hash`, that is gone. | Tried and undone | The event had receivers book the fill twice, as above. | `TestOpenBug80AnOrderThatConfirmsAgainByAnotherAttemptTellsOfItsHash` |
 | After a fork below every remembered block, an order that adopted another shard's transaction below the base stays plainly `confirmed`, even if that nonce is free. Its exit is sent again and trades alone, without `out_of_turn`. An independent tester, a model, showed this on processes. | Not tried | The base has only this shard's nonces. Undoing every such adoption would leave the sound ones `undone` for good, and the other shard's word comes after the exit is sent. It would take reading other shards' nonces at the base. | `TestOpenBug80AnAdoptionOfAnotherShardsTransactionIsUndoneBelowTheBaseOfADeepFork` |
 | An adopted order stays `undone` if its block was forgotten but lies above the base, and its nonce was used below it. So does one that adopted another shard's transaction, once 1,024 more such adoptions have followed. | Fixed for remembered blocks, as above. The rest was not tried. | It too would take asking for that receipt. | `TestOpenBug80AnAdoptedOrderEndsAgainBelowTheBaseOfADeepFork` |
 | An exit that ends while its entry, adopted from another shard's address, is undone lacks `out_of_turn` until that nonce is final again. By reading, that has no end if the address sends nothing more. | Fixed from then on, as above. The rest was not tried. | The other shard tells only of a final nonce, and until it does the entry may have run first. The last release flags none. | `TestOpenBug80AnExitSaysIfItRanWithoutAnEntryOfAnotherShardsAddress` |

@@ -555,6 +555,8 @@ type Event struct {
 	// Reason says why the last was given up.
 	Tries      int
 	PaidBefore *uint256.Int
+	// Moved means that the end stands as it was told, but in another block or by another attempt.
+	Moved bool
 }
 
 // Owner says whose order an event is about. It is zero in events from before version 5.

@@ -30,3 +30,18 @@ func TestAnOrderWhoseAdoptedTransactionWasUndoneShowsItsHashAndNoBlock(t *testin
 		t.Errorf("it shows %s", body)
 	}
 }
+
+func TestAnEndThatHasOnlyMovedIsNotToldAsAnotherFill(t *testing.T) {
+	first := order.Event{Key: "k", Owner: order.OfClient, State: order.Confirmed, Mined: &order.Inclusion{Hash: common.Hash{1}, Outcome: order.CallSucceeded}}
+	second := first
+	second.Mined, second.Corrects, second.Moved = &order.Inclusion{Hash: common.Hash{2}, Outcome: order.CallSucceeded}, true, true
+	c := &courier{shard: &storeclient.Shard{}}
+	c.States = []order.State{order.Confirmed}
+	owed := c.letters(0, []order.Event{first, second})
+	if len(owed) != 2 || owed[0].id == owed[1].id {
+		t.Fatalf("got %v", owed)
+	}
+	if body := owed[1].body; bytes.Contains(body, []byte("confirmed")) || !bytes.Contains(body, []byte(`"order.moved"`)) || !bytes.Contains(body, []byte(common.Hash{2}.Hex())) {
+		t.Errorf("it says %s", body)
+	}
+}

@@ -279,11 +279,19 @@ func appendEntry(b []byte, e *entry) []byte {
 	return o
 }
 
+// stateOfEvent never repeats an end, which a receiver would book again.
+func stateOfEvent(e *order.Event) string {
+	if e.Moved {
+		return client.Moved
+	}
+	return e.State.String()
+}
+
 func appendEvent(b []byte, e *order.Event, cursor string) []byte {
 	o := object(b)
 	o.open()
 	o.text("key", e.Key)
-	o.text("state", e.State.String())
+	o.text("state", stateOfEvent(e))
 	o.number("revision", e.Revision)
 	o.time("at", e.At)
 	if e.State == order.Failed || e.Reason != "" {

@@ -193,7 +193,7 @@ func (c *courier) keepReporting(ctx context.Context, reports <-chan wire.Deliver
 func (c *courier) letters(after uint64, events []order.Event) (owed []letter) {
 	for i := range events {
 		if e, number := &events[i], after+1+uint64(i); strings.HasPrefix(e.Key, c.Prefix) && slices.Contains(c.States, e.State) && !ofFence(e) {
-			owed = append(owed, letter{number, e.Key, c.eventID(e, number), message("order."+e.State.String(), e.At, appendEvent(nil, e, ""))})
+			owed = append(owed, letter{number, e.Key, c.eventID(e, number), message("order."+stateOfEvent(e), e.At, appendEvent(nil, e, ""))})
 		}
 	}
 	return owed

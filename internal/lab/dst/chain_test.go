@@ -414,6 +414,7 @@ func (c *modelChain) meddle(key int, call order.Call) *transaction {
 		fees: order.Fees{Gas: tradeGas, Tip: 2 * gwei, Cap: 5 * gwei},
 	}
 	binary.BigEndian.PutUint32(tx.hash[:], uint32(len(c.transactions)))
+	tx.hash[len(tx.hash)-1] = 1 // No real hash is zero.
 	c.meddled = true
 	c.see(tx)
 	for _, n := range c.nodes {

@@ -129,9 +129,7 @@ func TestExclusiveOrdersRunOldestFirstBesideAnEndpointThatLags(t *testing.T) {
 		}
 		w.submit(specs...)
 		w.confirms(specs...)
-		for i, spec := range specs[1:] {
-			require(w.order(spec).Inclusion.Block.Number > w.order(specs[i]).Inclusion.Block.Number, "%s ran before %s", spec.Key, specs[i].Key)
-		}
+		w.ranInTurn(specs)
 	}, threeKeys, func(w *world) { w.addChain(publicPool, blockTime, 2, false) })
 }
 
@@ -303,6 +301,24 @@ func TestAnExclusiveOrderWaitsUntilANoopBeforeItIsFinal(t *testing.T) {
 	}, threeKeys, finalByTag)
 }
 
+func TestAnExclusiveOrderThatTriesAgainKeepsItsPlace(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		c.shunned = func(tx *transaction) bool { return !tx.noop() }
+		specs := w.twap(c, 3)
+		w.await("its no-op", func() bool { return w.order(specs[0]).Inclusion != nil })
+		c.shunned = nil
+		w.confirms(specs...)
+		require(len(w.order(specs[0]).Tries) == 1, "it has had %d earlier tries", len(w.order(specs[0]).Tries))
+		w.ranInTurn(specs)
+	}, threeKeys)
+}
+
+func (w *world) ranInTurn(specs []*order.Spec) {
+	for i, spec := range specs[1:] {
+		require(w.order(spec).Inclusion.Block.Number > w.order(specs[i]).Inclusion.Block.Number, "%s ran before %s", spec.Key, specs[i].Key)
+	}
+}
+
 func TestAnOutageReordersNoTag(t *testing.T) {
 	outages := map[string]func(w *world, c *modelChain, out bool){
 		"one endpoint of two": func(_ *world, c *modelChain, out bool) { c.nodes[1].hangs = out },
@@ -327,9 +343,7 @@ func TestAnOutageReordersNoTag(t *testing.T) {
 					w.run(span - 10*blockTime)
 					outage(w, c, false)
 					w.confirms(specs...)
-					for i, spec := range specs[1:] {
-						require(w.order(spec).Inclusion.Block.Number > w.order(specs[i]).Inclusion.Block.Number, "%s ran before %s", spec.Key, specs[i].Key)
-					}
+					w.ranInTurn(specs)
 				}, threeKeys, func(w *world) { w.addChain(publicPool, blockTime, 2, false) })
 			})
 		}

@@ -152,7 +152,16 @@ func (k *checker) auditChange(o *order.Order, now order.Time) {
 
 func isEvent(old, o *order.Order) bool {
 	return old == nil || old.State != o.State || old.Spec.Revision != o.Spec.Revision || old.Adoption != nil && old.Adoption.Bare && !o.Adoption.Bare ||
-		old.Ended() && old.HasSlot() && o.Adoption == nil && (old.Inclusion.Outcome != o.Inclusion.Outcome || old.Successor != o.Successor)
+		old.Ended() && old.HasSlot() && o.Adoption == nil && (old.Inclusion.Outcome != o.Inclusion.Outcome || old.Successor != o.Successor) || hasMoved(old, o)
+}
+
+// hasMoved reports whether an order ends as it had before, by another transaction of its own or in another block.
+func hasMoved(old, o *order.Order) bool {
+	if old == nil || !old.Ended() || old.State != o.State || old.Inclusion == nil || o.Inclusion == nil {
+		return false
+	}
+	was, is := old.Inclusion, o.Inclusion
+	return was.Outcome == is.Outcome && is.Outcome != order.TakenByOutsideTx && (was.Hash != is.Hash || was.Block != is.Block)
 }
 
 func (k *checker) auditAttempt(r *record, old *order.Order, now order.Time) {

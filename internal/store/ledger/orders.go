@@ -48,7 +48,7 @@ func (l *Ledger) put(old, fresh *order.Order) *order.Order {
 		fresh.EndedAt = l.now
 	}
 	// An adopted order may learn its spec after it has ended, which is no event.
-	if old == nil || old.State != fresh.State || old.Spec != fresh.Spec && (old.Adoption == nil || l.version < 5) || endChanges(old, fresh) || judgedLate(old, fresh) {
+	if old == nil || old.State != fresh.State || old.Spec != fresh.Spec && (old.Adoption == nil || l.version < 5) || endChanges(old, fresh) || judgedLate(old, fresh) || l.onlyMoves(old, fresh) {
 		l.emit(old, fresh)
 	}
 	l.reindex(old, fresh)

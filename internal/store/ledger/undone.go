@@ -197,6 +197,15 @@ func endChanges(old, fresh *order.Order) bool {
 	return old.Amends != nil && old.Ended() && (old.HasSlot() || old.Amends.Undone) && (old.Successor != fresh.Successor || old.Inclusion.Outcome != fresh.Inclusion.Outcome || old.Dependency != fresh.Dependency)
 }
 
+// onlyMoves reports whether an undone order ends again as before, but in another block or by another attempt. old may be nil.
+func (l *Ledger) onlyMoves(old, fresh *order.Order) bool {
+	if l.version < 6 || old == nil || !amends(old).Undone || amends(fresh).Undone || fresh.Void != nil {
+		return false
+	}
+	sameEnd := old.State == fresh.State && !endChanges(old, fresh)
+	return sameEnd && fresh.Inclusion.Ours() && (old.Inclusion.Hash != fresh.Inclusion.Hash || old.Inclusion.Block != fresh.Inclusion.Block)
+}
+
 // judgedLate reports whether a change only finds that a confirmed order ran out of turn.
 func judgedLate(old, fresh *order.Order) bool {
 	return old != nil && old.State == order.Confirmed && old.Dependency != order.OutOfTurn && fresh.Dependency == order.OutOfTurn

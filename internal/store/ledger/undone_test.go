@@ -12,6 +12,13 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
+// toldSince counts the events after a cursor, but for those that only tell of a new block or hash.
+func (r *rig) toldSince(cursor uint64) int {
+	r.save()
+	events := ledger.Scan(r.disk, &wire.Request{Events: &wire.Events{After: cursor, Limit: 99}}).Events
+	return len(slices.DeleteFunc(events, func(e order.Event) bool { return e.Moved }))
+}
+
 // undo makes a receipt final, and has a fork undo it. It returns the last event before that.
 func (r *rig) undo(receipt wire.Receipt) (cursor uint64) {
 	r.mine(receipt)
@@ -44,21 +51,20 @@ func TestAnUndoneOrderThatEndsAsBeforeOnlyShowsItsNewBlock(t *testing.T) {
 		r.mineAt(firstBlock + 2) // The no-op is undone in its turn.
 		r.mine(call)
 		r.finalize()
-		if r.expect("k", order.Confirmed, ""); r.LastEvent() != cursor || r.Order("k").Inclusion.Block != r.Chain(1).Cursor {
+		if r.expect("k", order.Confirmed, ""); r.LastEvent() != cursor+1 || r.toldSince(cursor) != 0 || r.Order("k").Inclusion.Block != r.Chain(1).Cursor {
 			r.Errorf("after %d events it is %+v", r.LastEvent()-cursor, r.Order("k"))
 		}
 	})
 }
 
 // A miner has kept the attempt that a bump replaced.
-func TestOpenBug80AnOrderThatConfirmsAgainByAnotherAttemptTellsOfItsHash(t *testing.T) {
-	knownbug.Expect(t, 80)
+func TestAnOrderThatConfirmsAgainByAnotherAttemptTellsOfItsHash(t *testing.T) {
 	r := newRig(t, ledger.Format, false)
 	original := r.sent(laneA, "k")
 	cursor := r.undo(r.sign(laneA, "k", order.FeeBump))
 	r.mine(original)
 	r.finalize()
-	if events, _ := r.RecentEvents(cursor, 9); len(events) != 1 || events[0].Mined.Hash != original.Hash {
+	if events, _ := r.RecentEvents(cursor, 9); len(events) != 1 || !events[0].Moved || events[0].Mined.Hash != original.Hash {
 		t.Errorf("the new events are %+v", events)
 	}
 }
@@ -274,7 +280,7 @@ func TestAnAdoptedOrderEndsAgainAsTheNewForkSays(t *testing.T) {
 			}
 			r.finalize()
 			r.expect(stop.Key, c.state, c.reason)
-			if o := r.Order(stop.Key); o.Amends != nil || (r.LastEvent() != cursor) != (c.state == order.Failed) || len(r.Outside(1)) > 0 {
+			if o := r.Order(stop.Key); o.Amends != nil || (r.toldSince(cursor) != 0) != (c.state == order.Failed) || len(r.Outside(1)) > 0 {
 				r.Errorf("%s: after %d events it is %+v", name, r.LastEvent()-cursor, o)
 			}
 		})
@@ -664,8 +670,8 @@ func TestAnExitIsJudgedOnceAnotherShardTellsOfItsAdoptedEntry(t *testing.T) {
 				r.hear(other.news())
 				r.observe(wire.Observation{})
 				r.finalize()
-				events := map[string]uint64{"first": 0, "second": 1, "lost": 2}[entryIs]
-				if o := r.Order(exit); o.Amends != nil || r.Order(first.Key).Amends != nil || (o.Dependency == order.OutOfTurn) == (entryIs == "first") || r.LastEvent() != cursor+events {
+				events := map[string]int{"first": 0, "second": 1, "lost": 2}[entryIs]
+				if o := r.Order(exit); o.Amends != nil || r.Order(first.Key).Amends != nil || (o.Dependency == order.OutOfTurn) == (entryIs == "first") || r.toldSince(cursor) != events {
 					r.Errorf("the entry is %s, and after %d events the exit is %+v", entryIs, r.LastEvent()-cursor, o)
 				}
 			})

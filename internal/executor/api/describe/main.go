@@ -87,6 +87,7 @@ func derive() (jsonschema.Definitions, error) {
 		schemas[name].Required = append(schemas[name].Required, "mode", "settings_version")
 	}
 	schemas["Condition"].Required = append(schemas["Condition"].Required, "word")
+	schemas["Event"].Properties.Set("state", &jsonschema.Schema{Type: "string", Enum: append(slices.Clone(schemas["State"].Enum), client.Moved)})
 	schemas["SettingsInput"].MinProperties = new(uint64(1))
 	return schemas, nil
 }
