@@ -496,7 +496,7 @@ export interface Problem {
  */
 export interface OrderEvent {
   key: string;
-  state: State;
+  state: "waiting" | "queued" | "sent" | "included" | "confirmed" | "failed" | "moved";
   revision: number;
   at: Date;
   /**
