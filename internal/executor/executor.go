@@ -48,6 +48,7 @@ type executor struct {
 	// stamps holds each shard's latest.
 	stamps  []atomic.Pointer[heardStamp]
 	leaving atomic.Bool
+	sharer  sharer
 	// changed asks for heartbeats ahead of time.
 	changed    chan struct{}
 	unreadable *prometheus.GaugeVec
@@ -144,13 +145,15 @@ func (e *executor) beat() {
 			return
 		}
 		var chains, heads []uint64
+		var uses []wire.Use
 		for _, id := range ids {
+			uses = append(uses, e.chains[id].Uses()...)
 			if _, current := e.chains[id].Current(); current && !e.chains[id].CutOff() {
 				chains, heads = append(chains, id), append(heads, e.chains[id].Attested())
 			}
 		}
 		for _, shard := range e.store.Shards {
-			shard.Beat(wire.Heartbeat{Chains: chains, Heads: heads, CanSign: e.signers.reach(shard.Number), Leaving: e.leaving.Load() || e.node.Misplaced() != nil})
+			shard.Beat(wire.Heartbeat{Chains: chains, Heads: heads, Uses: uses, CanSign: e.signers.reach(shard.Number), Leaving: e.leaving.Load() || e.node.Misplaced() != nil})
 		}
 	}
 }
@@ -168,6 +171,8 @@ func (e *executor) fromLeader(shard int, m *wire.Message) {
 		e.node.Heard(shard, m.Standing)
 	case m.Stamp != nil:
 		e.stamps[shard].Store(&heardStamp{*m.Stamp, e.now()})
+	case m.Shares != nil:
+		e.shared(shard, m.Shares)
 	case m.LaneState != nil:
 		e.laneState(shard, m.LaneState)
 	case m.Work != nil:

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/chain/quota"
 	"github.com/kestrel-perps/kestrel/internal/executor/ethrpc"
 	"github.com/kestrel-perps/kestrel/internal/executor/follow"
 	"github.com/kestrel-perps/kestrel/internal/executor/sources"
@@ -132,7 +133,7 @@ func (s source) attempts(ctx context.Context, below []order.Slot) ([]common.Hash
 func (s source) Try(at order.BlockRef, queries []chain.Query) <-chan []chain.Answer {
 	answers := make(chan []chain.Answer, 1)
 	s.executor.tasks.Go(func() {
-		ctx, cancel := context.WithTimeout(s.lease, follow.ProbesTimeout)
+		ctx, cancel := context.WithTimeout(quota.With(s.lease, quota.Sweep), follow.ProbesTimeout)
 		defer cancel()
 		answers <- s.Read(ctx, at, queries)
 	})
@@ -178,7 +179,7 @@ func (e *executor) chainState(shard int, m *wire.ChainState) {
 			return
 		}
 		e.node.Log.Info("following chain", "chain", id.chainID, "shard", shard, "epoch", m.Chain.Epoch)
-		ctx, stop := context.WithCancel(e.life)
+		ctx, stop := context.WithCancel(quota.With(e.life, quota.Follow))
 		f = &follower{epoch: m.Chain.Epoch, chain: link, stop: stop, told: make(chan *wire.ChainState, 1), headChanged: make(chan struct{}, 1)}
 		e.followers[id] = f
 		e.tasks.Go(func() { e.follow(ctx, id, f) })
@@ -242,7 +243,7 @@ func (e *executor) look(shard int, ask *wire.Look) {
 		return
 	}
 	e.tasks.Go(func() {
-		ctx, cancel := context.WithTimeout(e.life, lookTimeout)
+		ctx, cancel := context.WithTimeout(quota.With(e.life, quota.Follow), lookTimeout)
 		defer cancel()
 		if head, current := link.Current(); current {
 			if answer := follow.Looked(ask, head, link.Read(ctx, head.BlockRef, follow.LookQueries(ask))); answer != nil {

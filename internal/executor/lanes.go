@@ -8,6 +8,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/chain/quota"
 	"github.com/kestrel-perps/kestrel/internal/executor/lane"
 	"github.com/kestrel-perps/kestrel/internal/node/failpoint"
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -29,6 +30,7 @@ type heldLane struct {
 	core    *lane.Lane
 	timer   *time.Timer
 	stopped bool
+	budgeting
 }
 
 func (e *executor) lane(id order.LaneID, epoch order.Epoch) *heldLane {
@@ -80,7 +82,7 @@ func (h *heldLane) do(event func(now time.Duration)) {
 	if !h.stopped {
 		now := h.executor.now()
 		event(now)
-		h.timer.Reset(h.core.Step(now))
+		h.timer.Reset(h.sooner(h.core.Step(now)))
 	}
 }
 
@@ -121,14 +123,14 @@ func (h *heldLane) Signers() int { return len(h.executor.node.Current().Signers)
 func (h *heldLane) Addresses() []common.Address { return h.executor.node.Current().SharedAddresses() }
 
 func (h *heldLane) Confirm(id uint64, at order.BlockRef, queries []chain.Query) {
-	h.call(h.chain.config.AgreementTimeout(), func(ctx context.Context) {
+	h.call(quota.Sweep, h.chain.config.AgreementTimeout(), func(ctx context.Context) {
 		answers := h.executor.sources.Read(queries, func(whole []chain.Query) []chain.Answer { return h.chain.Confirm(ctx, at, whole) })
 		h.do(func(now time.Duration) { h.core.Answered(id, answers, now) })
 	})
 }
 
 func (h *heldLane) Read(id uint64, at order.BlockRef, queries []chain.Query) {
-	h.call(h.executor.node.Cluster.Tuning.MaxCheckAge, func(ctx context.Context) {
+	h.call(h.kindOf(id), h.executor.node.Cluster.Tuning.MaxCheckAge, func(ctx context.Context) {
 		answers := h.executor.sources.Read(queries, func(whole []chain.Query) []chain.Answer {
 			return h.chain.Check(ctx, at, whole, h.executor.node.Cluster.Tuning.MaxCheckAge)
 		})
@@ -138,33 +140,25 @@ func (h *heldLane) Read(id uint64, at order.BlockRef, queries []chain.Query) {
 
 func (h *heldLane) AskServed(id uint64) {
 	maxAge := h.executor.node.Cluster.Tuning.MaxCheckAge
-	h.call(maxAge, func(ctx context.Context) {
+	h.call(h.kindOf(id), maxAge, func(ctx context.Context) {
 		served, err := h.chain.Served(ctx, maxAge)
 		h.do(func(now time.Duration) { h.core.Served(id, served, err == nil, now) })
 	})
 }
 
-func (h *heldLane) SendRoom() int { return h.chain.Room(h.id.Signer) }
-
-func (h *heldLane) ReserveSends(count int) { h.chain.Reserve(h.id.Signer, count) }
-
-func (h *heldLane) CheckRoom() int { return h.SendRoom() }
-
-func (h *heldLane) ReserveChecks(_ uint64, count int, _ bool) { h.ReserveSends(count) }
-
 func (h *heldLane) Missed() { h.chain.Missed(h.id.Signer) }
 
 func (h *heldLane) Send(id uint64, raws [][]byte, again bool) {
-	h.call(sendTimeout, func(ctx context.Context) {
+	h.call(quota.Send, sendTimeout, func(ctx context.Context) {
 		sent := h.chain.Send(ctx, h.id.Signer, raws, again)
 		h.do(func(now time.Duration) { h.core.Sent(id, sent, now) })
 	})
 }
 
 // call lets a request finish even if the lease ends meanwhile: what it sends is journaled.
-func (h *heldLane) call(timeout time.Duration, request func(context.Context)) {
+func (h *heldLane) call(kind quota.Kind, timeout time.Duration, request func(context.Context)) {
 	h.executor.tasks.Go(func() {
-		ctx, cancel := context.WithTimeout(h.executor.life, timeout)
+		ctx, cancel := context.WithTimeout(quota.With(h.executor.life, kind), timeout)
 		defer cancel()
 		request(ctx)
 	})

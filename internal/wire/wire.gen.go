@@ -2623,8 +2623,8 @@ func (z Health) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Chains)))
 	for za0001 := range z.Chains {
 		o = msgp.AppendUint64(o, z.Chains[za0001])
@@ -2636,6 +2636,14 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, z.Heads[za0002])
 	}
 	o = msgp.AppendBool(o, z.Deaf)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Uses)))
+	for za0003 := range z.Uses {
+		o, err = z.Uses[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Uses", za0003)
+			return
+		}
+	}
 	return
 }
 
@@ -2722,6 +2730,31 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Uses")
+			return
+		}
+		if zb0004 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Uses) >= int(zb0004) {
+			z.Uses = (z.Uses)[:zb0004]
+		} else {
+			z.Uses = make([]Use, zb0004)
+		}
+		for za0003 := range z.Uses {
+			bts, err = z.Uses[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Uses", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2736,7 +2769,10 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Heartbeat) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.Chains) * (msgp.Uint64Size)) + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Heads) * (msgp.Uint64Size)) + msgp.BoolSize
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Chains) * (msgp.Uint64Size)) + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Heads) * (msgp.Uint64Size)) + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0003 := range z.Uses {
+		s += z.Uses[za0003].Msgsize()
+	}
 	return
 }
 
@@ -4419,8 +4455,8 @@ func (z Member) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Message) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 21
-	o = append(o, 0xdc, 0x0, 0x15)
+	// array header, size 22
+	o = append(o, 0xdc, 0x0, 0x16)
 	if z.Request == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -4616,6 +4652,20 @@ func (z *Message) MarshalMsg(b []byte) (o []byte, err error) {
 		if err != nil {
 			err = msgp.WrapError(err, "Look")
 			return
+		}
+	}
+	if z.Shares == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 1
+		o = append(o, 0x91)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Shares.Each)))
+		for za0004 := range z.Shares.Each {
+			o, err = z.Shares.Each[za0004].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Shares", "Each", za0004)
+				return
+			}
 		}
 	}
 	return
@@ -5199,6 +5249,60 @@ func (z *Message) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Shares = nil
+		} else {
+			if z.Shares == nil {
+				z.Shares = new(Shares)
+			}
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Shares")
+				return
+			}
+			for zb0010 > 0 {
+				var zb0011 uint32
+				zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Shares", "Each")
+					return
+				}
+				if zb0011 > z120873c7limitArrays {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				if cap(z.Shares.Each) >= int(zb0011) {
+					z.Shares.Each = (z.Shares.Each)[:zb0011]
+				} else {
+					z.Shares.Each = make([]Share, zb0011)
+				}
+				for za0004 := range z.Shares.Each {
+					bts, err = z.Shares.Each[za0004].UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Shares", "Each", za0004)
+						return
+					}
+				}
+				if zb0010--; zb0010 == 0 {
+					break
+				}
+				for ; zb0010 > 0; zb0010-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5320,6 +5424,14 @@ func (z *Message) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Look.Msgsize()
+	}
+	if z.Shares == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.ArrayHeaderSize
+		for za0004 := range z.Shares.Each {
+			s += z.Shares.Each[za0004].Msgsize()
+		}
 	}
 	return
 }
@@ -8013,6 +8125,116 @@ func (z *QueueView) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *QueueView) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize + (3 * (msgp.IntSize)) + msgp.IntSize + msgp.IntSize + msgp.DurationSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *QuotaView) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o = msgp.AppendInt(o, z.Place)
+	o = msgp.AppendFloat64(o, z.Limit)
+	o = msgp.AppendBool(o, z.Learnt)
+	o = msgp.AppendArrayHeader(o, uint32(WorkKinds))
+	for za0001 := range z.Use {
+		o = msgp.AppendFloat64(o, z.Use[za0001])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(WorkKinds))
+	for za0002 := range z.Held {
+		o = msgp.AppendBool(o, z.Held[za0002])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *QuotaView) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Place, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Place")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Limit, bts, err = msgp.ReadFloat64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Limit")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Learnt, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Learnt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Use")
+			return
+		}
+		if zb0002 != uint32(WorkKinds) {
+			err = msgp.ArrayError{Wanted: uint32(WorkKinds), Got: zb0002}
+			return
+		}
+		for za0001 := range z.Use {
+			z.Use[za0001], bts, err = msgp.ReadFloat64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Use", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Held")
+			return
+		}
+		if zb0003 != uint32(WorkKinds) {
+			err = msgp.ArrayError{Wanted: uint32(WorkKinds), Got: zb0003}
+			return
+		}
+		for za0002 := range z.Held {
+			z.Held[za0002], bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Held", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *QuotaView) Msgsize() (s int) {
+	s = 1 + msgp.IntSize + msgp.Float64Size + msgp.BoolSize + msgp.ArrayHeaderSize + (WorkKinds * (msgp.Float64Size)) + msgp.ArrayHeaderSize + (WorkKinds * (msgp.BoolSize))
 	return
 }
 
@@ -11676,6 +11898,101 @@ func (z *Second) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Share) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o = msgp.AppendUint64(o, z.ChainID)
+	o = msgp.AppendInt(o, z.Place)
+	o = msgp.AppendFloat64(o, z.Limit)
+	o = msgp.AppendBool(o, z.Learnt)
+	o = msgp.AppendArrayHeader(o, uint32(WorkKinds))
+	for za0001 := range z.Rates {
+		o = msgp.AppendFloat64(o, z.Rates[za0001])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Share) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.ChainID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ChainID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Place, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Place")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Limit, bts, err = msgp.ReadFloat64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Limit")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Learnt, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Learnt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Rates")
+			return
+		}
+		if zb0002 != uint32(WorkKinds) {
+			err = msgp.ArrayError{Wanted: uint32(WorkKinds), Got: zb0002}
+			return
+		}
+		for za0001 := range z.Rates {
+			z.Rates[za0001], bts, err = msgp.ReadFloat64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Rates", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Share) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.IntSize + msgp.Float64Size + msgp.BoolSize + msgp.ArrayHeaderSize + (WorkKinds * (msgp.Float64Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *SharedTx) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 8
@@ -11816,6 +12133,77 @@ func (z *SharedTx) Msgsize() (s int) {
 		s += z.Start.Msgsize()
 	}
 	s += msgp.StringPrefixSize + len(z.For)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Shares) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Each)))
+	for za0001 := range z.Each {
+		o, err = z.Each[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Each", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Shares) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Each")
+			return
+		}
+		if zb0002 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Each) >= int(zb0002) {
+			z.Each = (z.Each)[:zb0002]
+		} else {
+			z.Each = make([]Share, zb0002)
+		}
+		for za0001 := range z.Each {
+			bts, err = z.Each[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Each", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Shares) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Each {
+		s += z.Each[za0001].Msgsize()
+	}
 	return
 }
 
@@ -13540,6 +13928,143 @@ func (z *Upgrade) Msgsize() (s int) {
 	} else {
 		s += z.MarkSecret.Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Use) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 8
+	o = append(o, 0x98)
+	o = msgp.AppendUint64(o, z.ChainID)
+	o = msgp.AppendInt(o, z.Place)
+	o = msgp.AppendFloat64(o, z.Configured)
+	o = msgp.AppendFloat64(o, z.Learnt)
+	o = msgp.AppendFloat64(o, z.CallWeight)
+	o = msgp.AppendArrayHeader(o, uint32(WorkKinds))
+	for za0001 := range z.Through {
+		o = msgp.AppendFloat64(o, z.Through[za0001])
+	}
+	o = msgp.AppendFloat64(o, z.Refused)
+	o = msgp.AppendArrayHeader(o, uint32(WorkKinds))
+	for za0002 := range z.Held {
+		o = msgp.AppendBool(o, z.Held[za0002])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Use) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.ChainID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ChainID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Place, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Place")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Configured, bts, err = msgp.ReadFloat64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Configured")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Learnt, bts, err = msgp.ReadFloat64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Learnt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.CallWeight, bts, err = msgp.ReadFloat64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CallWeight")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Through")
+			return
+		}
+		if zb0002 != uint32(WorkKinds) {
+			err = msgp.ArrayError{Wanted: uint32(WorkKinds), Got: zb0002}
+			return
+		}
+		for za0001 := range z.Through {
+			z.Through[za0001], bts, err = msgp.ReadFloat64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Through", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Refused, bts, err = msgp.ReadFloat64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Refused")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Held")
+			return
+		}
+		if zb0003 != uint32(WorkKinds) {
+			err = msgp.ArrayError{Wanted: uint32(WorkKinds), Got: zb0003}
+			return
+		}
+		for za0002 := range z.Held {
+			z.Held[za0002], bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Held", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Use) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.IntSize + msgp.Float64Size + msgp.Float64Size + msgp.Float64Size + msgp.ArrayHeaderSize + (WorkKinds * (msgp.Float64Size)) + msgp.Float64Size + msgp.ArrayHeaderSize + (WorkKinds * (msgp.BoolSize))
 	return
 }
 

@@ -72,6 +72,9 @@ type Message struct {
 
 	// From the leader to an executor, and back.
 	Look *Look
+
+	// From the leader to an executor, in answer to a Heartbeat that has Uses.
+	Shares *Shares
 }
 
 // Member is a voter of a shard.
@@ -110,6 +113,8 @@ type Heartbeat struct {
 	Heads []uint64
 	// Deaf means that its sender has heard nothing from the leader for as long as a lease.
 	Deaf bool
+	// Uses has one for each RPC endpoint of each chain. A leader of version 5 ignores them.
+	Uses []Use
 }
 
 // HeartbeatsPerLease is how many a node sends in the time of a lease.

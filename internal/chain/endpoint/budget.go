@@ -1,36 +1,24 @@
 package endpoint
 
-import "time"
+import (
+	"time"
 
-const (
-	// A refusal cuts a rate to a share of what got through, once in cutGap at most. Sends lose the less.
-	sendsKeep, readsKeep, bulkKeep, cutGap = 0.92, 0.85, 0.5, time.Second
-	// While a rate is in full use it grows each second by this share for each second since it was cut. So it stays
-	// near a quota that it has just met, and soon takes up what another process has stopped using.
-	growth = 0.015
-	// The least rates, in calls a second.
-	minSends, minReads, minBulk = 1, 30, 15
-	// saved is how much unused time a rate saves up, and the most that it may owe.
-	saved = time.Second
-	// An endpoint that refuses everything is left alone for minRest, and twice as long at each repeat.
-	minRest, maxRest, maxRetryAfter = 20 * time.Millisecond, 2 * time.Second, 30 * time.Second
-	// limitLasts is how long a learnt limit holds without a refusal. One bad moment must not slow all for ever.
-	limitLasts = time.Minute
+	"github.com/kestrel-perps/kestrel/internal/chain/quota"
+	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-// Budget is how many calls an endpoint takes, in a second and in a request, as learnt from its refusals. Processes
-// that share a provider's quota each cut their rates when refused and raise them when not, and so divide it.
-//
-// Providers weigh methods differently, so sends and reads each have a rate. Of reads only checks wait their turn:
-// the rest are few, and nothing moves without them. Simulations that confirm failures are many and can wait, so they
-// also keep to the rate bulk, which gives way faster.
+const (
+	// An endpoint that refuses everything is left alone for minRest, and twice as long at each repeat.
+	minRest, maxRest, maxRetryAfter = 20 * time.Millisecond, 2 * time.Second, 30 * time.Second
+	// A refusal shows strain for strainLasts, and a rate limit for limitLasts. So long is a limit on batches believed at most.
+	strainLasts, limitLasts = time.Second, time.Minute
+)
+
+// Budget is how many calls an endpoint takes from this process, in a second and in a request.
 type Budget struct {
-	sends, reads, bulk rate
-	trial              trial
-	// refused is when a read was last refused.
+	quota.Account
+	// refused is when a call last met its rate limit.
 	refused time.Time
-	// The rates were last cut at cut, and that of sends began at firstCut.
-	cut, firstCut time.Time
 	// It is sent nothing until restUntil, which was rest after the last refusal.
 	restUntil time.Time
 	rest      time.Duration
@@ -43,124 +31,48 @@ type Budget struct {
 	batchLasts time.Duration
 }
 
-type rate struct {
-	// perSecond holds until end.
-	perSecond float64
-	end       time.Time
-	// paid is when the calls so far will have been paid for.
-	paid time.Time
-	// taken counts the calls that got through in the second from second, and in the one before.
-	taken  [2]int
-	second time.Time
-}
-
-func (r *rate) spend(calls int, now time.Time) {
-	if !now.Before(r.end) {
-		return
-	}
-	cost := float64(calls) / r.perSecond
-	r.paid = earlier(later(r.paid, now.Add(-saved)).Add(time.Duration(cost*float64(time.Second))), now.Add(saved))
-	if r.paid.After(now.Add(-saved / 2)) {
-		sinceCut := now.Sub(r.end.Add(-limitLasts)).Seconds()
-		r.perSecond += max(r.perSecond, 2*minSends) * min(growth*sinceCut, 1) * min(cost, 1)
-	}
-}
-
-// credit returns how many calls have been saved up.
-func (r *rate) credit(now time.Time) int {
-	return max(int(min(now.Sub(r.paid), saved).Seconds()*r.perSecond), 0)
-}
-
-func (r *rate) took(calls int, now time.Time) {
-	switch since := now.Sub(r.second); {
-	case since >= 2*time.Second:
-		r.taken, r.second = [2]int{}, now
-	case since >= time.Second:
-		r.taken, r.second = [2]int{0, r.taken[0]}, r.second.Add(time.Second)
-	}
-	r.taken[0] += calls
-}
-
-// cut leaves alone a rate that has not been used.
-func (r *rate) cut(keep, least float64, now time.Time) {
-	r.took(0, now)
-	through := float64(r.taken[0]) + float64(r.taken[1])*(1-now.Sub(r.second).Seconds())
-	if now.Before(r.end) {
-		through = r.perSecond
-		if r.paid.Before(now.Add(-saved)) {
-			return
-		}
-	}
-	r.perSecond, r.end, r.paid = max(keep*through, least), now.Add(limitLasts), later(r.paid, now.Add(-saved/4))
-}
-
 // Rest returns for how long the endpoint must be sent nothing.
 func (b *Budget) Rest(now time.Time) time.Duration { return max(b.restUntil.Sub(now), 0) }
 
-// Rationed reports whether the endpoint has lately refused a call for its rate.
-func (b *Budget) Rationed(now time.Time) bool { return now.Sub(b.cut) < limitLasts }
+// Rationed reports whether the endpoint is known to have a rate limit.
+func (b *Budget) Rationed(now time.Time) bool { return b.Limited() || now.Sub(b.refused) < limitLasts }
 
-// strained reports whether the endpoint is refusing reads about now, so that one more would only take another's place.
-func (b *Budget) strained(now time.Time) bool { return now.Sub(b.refused) < cutGap }
-
-// checkWait returns how long a check must wait for its turn.
-func (b *Budget) checkWait(now time.Time) time.Duration {
-	return max(b.reads.paid.Sub(now), b.Rest(now))
+// strained reports whether one more read would only take another's place.
+func (b *Budget) strained(now time.Time) bool {
+	return now.Sub(b.refused) < strainLasts || b.Short(quota.Follow, now) || b.Short(quota.Check, now)
 }
 
-// grant returns how many of some transactions may be sent now, and counts them as sent. One who is starved may go into debt.
-func (b *Budget) grant(count int, starved bool, now time.Time) int {
-	if r := &b.sends; b.Rest(now) > minRest {
-		return 0
-	} else if now.Before(r.end) {
-		credit := r.credit(now)
-		if starved {
-			credit = max(credit, int(r.perSecond/2), 1)
-		}
-		count = min(count, credit)
-		r.spend(count, now)
-	}
-	return b.trial.most(count, now)
+// Reply is what the rate limit did to a request.
+type Reply struct {
+	Kind quota.Kind
+	// Through is the units of the calls that got through, and Refused of those that did not.
+	Through, Refused float64
+	// Sends means that it held transactions, which go to another endpoint if this one refuses them.
+	Sends bool
+	// Repeat means that its calls have been refused before, and so have been charged and counted.
+	Repeat bool
+	// RetryAfter is how long the endpoint asked to be left alone, if it did.
+	RetryAfter time.Duration
 }
 
-// Took notes how many calls of a request got through, and whether the rate limit refused any.
-// retryAfter is how long the endpoint asked to be left alone, if it did.
-func (b *Budget) Took(calls int, sends, refused bool, retryAfter time.Duration, now time.Time) {
-	if sends {
-		// Requests that ran beside the first refusal end after it, and show what the quota had room for.
-		if b.sends.took(calls, now); now.Sub(b.firstCut) < cutGap {
-			b.sends.perSecond = max(b.sends.perSecond, sendsKeep*float64(b.sends.taken[0]))
-		}
+// Took takes the reply to a request that Spend has charged.
+func (b *Budget) Took(reply Reply, now time.Time) {
+	if reply.Repeat {
+		b.Answered(reply.Kind, reply.Through, 0)
 	} else {
-		b.reads.took(calls, now)
-		b.reads.spend(calls, now)
-		if b.bulk.took(calls, now); refused {
-			b.refused = now
-		}
+		b.Answered(reply.Kind, reply.Through, reply.Refused)
 	}
-	if b.refusing = calls == 0 && (refused || b.refusing); !b.refusing {
+	b.refusing = reply.Through == 0 && (reply.Refused > 0 || b.refusing)
+	if !b.refusing {
 		b.rest = 0
 	}
-	if !refused {
+	if reply.Refused == 0 {
 		return
 	}
-	if b.Rest(now) == 0 && (!sends || retryAfter > 0) { // Requests that are refused together count once.
+	b.refused = now
+	if b.Rest(now) == 0 && (!reply.Sends || reply.RetryAfter > 0) { // Requests that are refused together count once.
 		b.rest = min(max(2*b.rest, minRest), maxRest)
-		b.restUntil = now.Add(max(b.rest, min(retryAfter, maxRetryAfter)))
-	}
-	if now.Sub(b.cut) >= cutGap {
-		b.cut = now
-		if !sends { // Checks follow the Room for sends, and one that waits its turn may come too late.
-			b.reads.cut(readsKeep, minReads, now)
-			b.bulk.cut(bulkKeep, minBulk, now)
-		}
-		if (sends || now.Sub(b.sends.second) < 2*time.Second) && !b.trial.running(now) {
-			if !now.Before(b.sends.end) {
-				b.firstCut = now
-			}
-			b.sends.cut(sendsKeep, minSends, now)
-			b.considerTrial(now)
-		}
+		b.restUntil = now.Add(max(b.rest, min(reply.RetryAfter, maxRetryAfter)))
 	}
 }
 
@@ -182,4 +94,25 @@ func (b *Budget) LearnBatch(calls int, now time.Time) {
 		b.batchLasts = min(8*b.batchLasts, limitLasts)
 	}
 	b.batch, b.batchEnd = calls, now.Add(b.batchLasts)
+}
+
+// Uses returns this process's reports for a leader's pools.
+func (s *Set) Uses(now time.Time) (uses []wire.Use) {
+	for _, e := range s.all {
+		use := e.Budget.Use(now)
+		use.ChainID, use.Place = s.profile.ID, e.Place
+		uses = append(uses, use)
+	}
+	return uses
+}
+
+// Shared takes a leader's answer to Uses, of this chain and any others.
+func (s *Set) Shared(shares []wire.Share, now time.Time) {
+	for _, e := range s.all {
+		for _, share := range shares {
+			if share.ChainID == s.profile.ID && share.Place == e.Place {
+				e.Budget.Shared(share, now)
+			}
+		}
+	}
 }

@@ -38,7 +38,7 @@ func (r *Reading) catchUp(now time.Time) *Reading {
 	}
 	slices.SortFunc(awaited, func(a, b *Endpoint) int { return cmp.Compare(a.roundTrip(), b.roundTrip()) })
 	quick, slow, until := awaited[0], awaited[1], first.began.Add(first.limit)
-	if quick.highest.Number <= first.block.Number || slow.roundTrip() <= quick.roundTrip()+near || now.Add(quick.usual(Queries)).After(until) || quick.Budget.Rationed(now) {
+	if quick.highest.Number <= first.block.Number || slow.roundTrip() <= quick.roundTrip()+near || now.Add(quick.usual(Queries)).After(until) || quick.Budget.strained(now) {
 		return nil
 	}
 	later, all := &Reading{purpose: Check, follows: r.passed}, make([]int, len(r.passed))

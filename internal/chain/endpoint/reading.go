@@ -66,8 +66,6 @@ type Part struct {
 	// wanted and compared index the queries that are asked of one who leads, and of one who seconds.
 	wanted, compared []int
 	responses        []response
-	// queued are the endpoints whose budgets made a check wait.
-	queued panel
 }
 
 // response is an endpoint's answers, by query. Tested ones came with a canary.
@@ -93,8 +91,7 @@ func (s *Set) Read(purpose Purpose, at order.BlockRef, queries []chain.Query, ma
 	s.checkLimit = cmp.Or(maxAge*3/4, s.checkLimit)
 	first := r.addPart(s, at, need, all, r.compared, maxAge*3/4, now)
 	if purpose == Check {
-		s.checks.begin(len(queries))
-		first.queued = s.all.those(func(e *Endpoint) bool { return first.turn(e, now) > near })
+		first.spared = first.spares(now)
 	}
 	if need == needOne || need == needAgreed || disputed {
 		return r
@@ -296,7 +293,6 @@ func (r *Reading) Answers(answers []chain.Answer, now time.Time) {
 		first.set.noteRuns(r.queries, calls, now)
 		first.set.noteOracle(r.queries, calls, now)
 		first.set.noteCode(r.queries, calls, now)
-		first.set.checks.end(len(calls), first.began, first.crowdedOut(calls, now), now)
 		if r.settles == nil {
 			r.noteCatchUp(calls)
 		}

@@ -76,6 +76,8 @@ type Request struct {
 	whole bool
 	// limit is zero except for a check. It is the longest usual time for which an endpoint is waited for.
 	limit time.Duration
+	// spared are asked only once the others have failed, disagreed or taken long.
+	spared panel
 	// until, unless zero, is when it is done, whatever is missing.
 	until time.Time
 	tally func(now time.Time) progress
@@ -126,7 +128,7 @@ func (r *Request) Step(now time.Time) (start []*Try, wake time.Time, done bool) 
 	r.wakeAt(r.until, now)
 	need := r.need
 	if r.contested = p.contested; p.contested {
-		need = needAgreed
+		need, r.spared = needAgreed, nil
 	}
 	if r.noteOverdue(need, now) {
 		p = r.tally(now)
@@ -279,8 +281,8 @@ func (r *Request) asked(e *Endpoint, leads bool) (last *Try, count int) {
 
 // turn returns how long the request must wait for e's budget.
 func (r *Request) turn(e *Endpoint, now time.Time) time.Duration {
-	if r.limit != 0 {
-		return e.Budget.checkWait(now)
+	if slices.Contains(r.spared, e) {
+		return max(r.began.Add(r.limit*2/3).Sub(now), e.Budget.Rest(now))
 	}
 	return e.Budget.Rest(now)
 }
@@ -386,6 +388,9 @@ func (r *Request) End(t *Try, result Result, now time.Time) {
 	t.running, t.result, t.ended = false, result, now
 	if record.sampling = record.sampling && !t.sample; result <= Lacks {
 		e.answered, e.overtaken = now, false
+	}
+	if result != Answered {
+		r.spared = nil
 	}
 	if r.onEnd != nil {
 		r.onEnd(t)

@@ -109,7 +109,11 @@ func (r *rig) call(e *Endpoint, done func(result Result, head uint64)) {
 		result, back = Failed, chain.SilenceLimit/2
 	}
 	r.pending = append(r.pending, reply{r.now.Add(back), func() {
-		e.Budget.Took(0, false, result == Limited, 0, r.now)
+		if result == Limited {
+			e.Budget.Took(Reply{Refused: 1}, r.now)
+		} else {
+			e.Budget.Took(Reply{}, r.now)
+		}
 		e.Budget.refusing = result == Limited
 		done(result, head)
 	}})

@@ -1,71 +1,91 @@
 package endpoint
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/internal/chain/quota"
 )
 
-// A signed call that waits for an endpoint's budget must be checked again, which spends the same quota. So
-// behind a rate limit a call is checked only once there is room to send it.
+// longestTurn is the wait after which a signer checks whatever there is credit for. So the one that has waited longest goes first.
+const longestTurn = 8 * time.Second
 
-const (
-	// A check costs the same for one call as for many, so a signer waits until there is room for a gathering's worth of sends.
-	gathering = saved * 3 / 4
-	// That falls to nothing as it waits for longestTurn, so the one that has waited longest goes first.
-	longestTurn = 8 * time.Second
-	// reservationLasts covers a check, a signature and the journal.
-	reservationLasts = time.Second
-)
-
-// reservation is room for the sends that a signer began to check at a time.
-type reservation struct {
-	count int
-	at    time.Time
+// intake is a signer's last check of new orders.
+type intake struct {
+	at time.Time
+	// full means that it took most of the room that there was, so more orders are likely to wait.
+	full bool
 }
 
-func (r reservation) held(now time.Time) int {
-	if now.Sub(r.at) >= reservationLasts {
+// gatherings returns how much credit a signer saves up before its next check. Signers differ, or all would check at the same moment.
+func (in intake) gatherings(signer common.Address, now time.Time) float64 {
+	if !in.full {
 		return 0
 	}
-	return r.count
+	patience := max(1-now.Sub(in.at).Seconds()/longestTurn.Seconds(), 0)
+	return patience * (0.5 + float64(signer[len(signer)-1])/512)
 }
 
-// Room returns how many of a signer's calls are worth checking now. It is math.MaxInt unless rate limits stand in the way.
-func (s *Set) Room(signer common.Address, now time.Time) int {
-	return min(s.sendRoom(signer, now), s.checkRoom(signer, now))
-}
-
-func (s *Set) sendRoom(signer common.Address, now time.Time) int {
-	var room int
-	var perSecond float64
-	for _, e := range s.all {
-		switch sends := &e.Budget.sends; {
-		case !e.counts():
-		case !now.Before(sends.end):
-			return math.MaxInt
-		case e.Budget.Rest(now) <= minRest:
-			room, perSecond = room+sends.credit(now), perSecond+sends.perSecond
-		}
+// room returns how many orders a quorum has the credit to check. It is math.MaxInt unless rate limits stand in the way.
+func (s *Set) room(kind quota.Kind, gatherings float64, now time.Time) int {
+	if !slices.ContainsFunc(s.all, func(e *Endpoint) bool { return e.Budget.Limited() }) {
+		return math.MaxInt
 	}
-	if !slices.ContainsFunc(s.all, (*Endpoint).counts) {
+	counting := s.all.those((*Endpoint).counts)
+	if len(counting) == 0 {
 		return math.MaxInt // The lane has a better word for that.
 	}
-	for _, r := range s.reserved {
-		room -= r.held(now)
+	var orderCalls float64
+	for _, e := range counting {
+		orderCalls = max(orderCalls, e.Budget.OrderCalls())
 	}
-	switch patience := 1 - now.Sub(s.reserved[signer].at).Seconds()/longestTurn.Seconds(); {
-	case patience <= 0:
-		return max(room, 1)
-	case room <= 0 || float64(room) < patience*perSecond*gathering.Seconds():
-		return 0
+	roomOf := func(e *Endpoint) int { return e.Budget.Room(kind, orderCalls, gatherings, now) }
+	slices.SortStableFunc(counting, func(a, b *Endpoint) int { return cmp.Compare(roomOf(b), roomOf(a)) })
+	room := roomOf(counting[min(s.quorum(), len(counting))-1])
+	for _, e := range counting {
+		if room == 0 {
+			e.Budget.Hold(kind, now)
+		}
 	}
 	return room
 }
 
-// Reserve keeps some of the Room for a signer.
-func (s *Set) Reserve(signer common.Address, count int, now time.Time) {
-	s.reserved[signer] = reservation{s.reserved[signer].held(now) + count, now}
+// CheckRoom returns how many new orders a signer may check now.
+func (s *Set) CheckRoom(signer common.Address, now time.Time) int {
+	return s.room(quota.Check, s.intakes[signer].gatherings(signer, now), now)
+}
+
+// RepairRoom returns how many signed calls may be checked and sent again now.
+func (s *Set) RepairRoom(now time.Time) int { return s.room(quota.Send, 0, now) }
+
+// MaySweep reports whether a quorum has credit for what can wait.
+func (s *Set) MaySweep(now time.Time) bool { return s.room(quota.Sweep, 0, now) > 0 }
+
+// Reserve keeps some of the CheckRoom for a check that begins.
+func (s *Set) Reserve(signer common.Address, count int, urgent bool, now time.Time) {
+	s.intakes[signer] = intake{at: now, full: count > s.room(quota.Check, 0, now)/4*3 && !urgent}
+	for _, e := range s.all {
+		e.Budget.Promise(count, urgent, now)
+	}
+}
+
+// spares returns the endpoints that a check asks only if two others fail it, because their credit is short.
+func (r *Request) spares(now time.Time) panel {
+	if !slices.ContainsFunc(r.set.all, func(e *Endpoint) bool { return e.Budget.Short(quota.Check, now) }) {
+		return nil
+	}
+	ready := r.set.all.those(func(e *Endpoint) bool {
+		return e.counts() && e.State(Queries, now) == Sound && r.has(e) && !e.tooSlow(r.limit) && e.Budget.Rest(now) == 0
+	})
+	slices.SortStableFunc(ready, func(a, b *Endpoint) int {
+		return cmp.Compare(b.Budget.Credit(quota.Check, now), a.Budget.Credit(quota.Check, now))
+	})
+	if len(ready) < 2 {
+		return nil
+	}
+	return r.set.all.those(func(e *Endpoint) bool { return e != ready[0] && e != ready[1] && e.Budget.Short(quota.Check, now) })
 }

@@ -122,9 +122,12 @@ func (s *Set) Route(signer common.Address, nonces Span, retry bool, tried []*End
 // Allow returns how many of a signer's transactions the budget of the endpoint that Route gave has room for.
 func (s *Set) Allow(signer common.Address, e *Endpoint, count int, now time.Time) int {
 	r := s.routes[signer]
-	granted := e.Budget.grant(count, !r.refusedSince.IsZero() && now.Sub(r.refusedSince) >= maxStarved, now)
-	if kept := s.reserved[signer]; kept.count > 0 {
-		s.reserved[signer] = reservation{max(kept.count-granted, 0), kept.at}
+	granted := e.Budget.Sends(count, now)
+	switch starved := !r.refusedSince.IsZero() && now.Sub(r.refusedSince) >= maxStarved; {
+	case e.Budget.Rest(now) > minRest:
+		granted = 0
+	case starved:
+		granted = min(max(granted, 1), count)
 	}
 	if granted > 0 {
 		r.refusedSince = time.Time{}

@@ -21,18 +21,15 @@ type Set struct {
 	wake func(*Endpoint)
 
 	heads
-	hedges   [subjects]hedge.Policy
-	routes   map[common.Address]*route
-	reserved map[common.Address]reservation
-	checks   checkWindow
+	hedges  [subjects]hedge.Policy
+	routes  map[common.Address]*route
+	intakes map[common.Address]intake
 	// unsizedUntil is how long it is known that no runs can show a gas limit to be enough, and flooredUntil that some call's cannot.
 	unsizedUntil, flooredUntil time.Time
 	// oracle is for how long the fee oracle has gone unread.
 	oracle gap
 	// codeless has when each contract was last found to have no code.
 	codeless map[common.Address]time.Time
-	// bulkAt is when BulkTurn last gave one.
-	bulkAt time.Time
 	// accountsSampled is when a spot check of accounts last began.
 	accountsSampled time.Time
 	// attested is the head's number when a quorum last served.
@@ -45,7 +42,7 @@ type Set struct {
 
 // NewSet returns a set with no endpoints.
 func NewSet(wake func(*Endpoint)) *Set {
-	s := &Set{wake: wake, routes: map[common.Address]*route{}, reserved: map[common.Address]reservation{}}
+	s := &Set{wake: wake, routes: map[common.Address]*route{}, intakes: map[common.Address]intake{}}
 	for i := range s.hedges {
 		s.hedges[i].Limits = hedgeLimits
 	}
@@ -64,6 +61,7 @@ func (s *Set) Review(now time.Time) {
 	s.chooseHead(now)
 	allSilent := !slices.ContainsFunc(s.all, func(e *Endpoint) bool { return !e.records[Heads].owing })
 	for _, e := range s.all {
+		e.Budget.Review(now)
 		s.noteLag(e, now)
 		old, heads := s.leftBehind(e, now), &e.records[Heads]
 		switch heads.late = e.polled && (!e.reachable || e.pollEnd != Answered && e.pollEnd != Limited) || old; {

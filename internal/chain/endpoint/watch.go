@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/chain/quota"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
@@ -17,6 +18,8 @@ const (
 	maxMissedHeads = 3
 	// examGap is the least time between tests of an endpoint. A rate limit makes it late, and tests would add to the cause.
 	examGap, strainedExamGap = 250 * time.Millisecond, 2 * time.Second
+	// Polls and tests wait for their budget, but no longer than these.
+	rationedPollGap, rationedExamGap = time.Second, 4 * time.Second
 	// minDenial outlasts a load balancer whose nodes are a little behind the one that announces heads.
 	minDenial = 2 * time.Second
 )
@@ -128,7 +131,8 @@ func (s *Set) NextPoll(e *Endpoint) time.Time {
 	case e.lastPoll.Before(e.behindSince):
 		next = e.lastPoll
 	}
-	return later(later(next, e.lastPoll.Add(minPollGap)), e.Budget.restUntil)
+	affordable := earlier(e.Budget.ClearAt(quota.Heads), e.lastPoll.Add(rationedPollGap))
+	return later(later(next, e.lastPoll.Add(minPollGap)), later(affordable, e.Budget.restUntil))
 }
 
 // Poll is one request for an endpoint's head.
@@ -276,10 +280,11 @@ func (s *Set) suspect(e *Endpoint, now time.Time) bool {
 // NextExam returns when e should next be tested, and false while there is no reason to.
 func (s *Set) NextExam(e *Endpoint) (time.Time, bool) {
 	gap := examGap
-	if e.Budget.strained(e.examined) {
+	if e.examined.Sub(e.Budget.refused) < strainLasts {
 		gap = strainedExamGap
 	}
-	return later(e.examined.Add(gap), e.Budget.restUntil), e.exam == examWanted && e.reachable
+	affordable := earlier(e.Budget.ClearAt(quota.Heads), e.examined.Add(rationedExamGap))
+	return later(e.examined.Add(gap), later(affordable, e.Budget.restUntil)), e.exam == examWanted && e.reachable
 }
 
 // BeginExam must be followed by Examined.

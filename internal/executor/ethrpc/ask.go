@@ -38,10 +38,16 @@ type askingKey struct{}
 // mayRepeat reports whether calls that met a rate limit go again, after so many requests in a row of which nothing got through.
 // What has got through is wasted if a read is given up halfway, and so is whatever is read for nobody.
 func mayRepeat(ctx context.Context, fruitless int) bool {
-	if a, is := ctx.Value(askingKey{}).(*asking); is {
-		return !a.over.Load() && fruitless < maxRationedAwaited
+	if ctx.Value(askingKey{}) != nil {
+		return !unwanted(ctx) && fruitless < maxRationedAwaited
 	}
 	return fruitless < maxRationed
+}
+
+// unwanted reports whether a context is that of a try for which nobody waits any more.
+func unwanted(ctx context.Context) bool {
+	a, is := ctx.Value(askingKey{}).(*asking)
+	return is && a.over.Load()
 }
 
 // run steps the request until it is done or ctx ends. Its error says why the replies may not be enough.

@@ -15,6 +15,8 @@ import (
 	"github.com/valyala/fastjson"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/chain/endpoint"
+	"github.com/kestrel-perps/kestrel/internal/chain/quota"
 )
 
 const (
@@ -38,8 +40,8 @@ type batch struct {
 	most int64
 	// sends means that it holds transactions, which the caller has budgeted and will repeat.
 	sends bool
-	// txs is how many of its first calls those are.
-	txs int
+	// repeat means that the next request holds calls that have met a rate limit.
+	repeat bool
 	// sure means that its calls cannot fail on their own account, so a bad request can only be too large a batch.
 	sure bool
 	// header means that it asks for a block, and reads none of its transactions.
@@ -118,7 +120,7 @@ func (c *Client) exchange(ctx context.Context, e *remote, b batch) (failure erro
 			if !mayRepeat(ctx, rationed) {
 				return err
 			}
-			calls = append(again, calls[count:]...)
+			calls, b.repeat = append(again, calls[count:]...), true
 			continue
 		case errors.Is(err, errBatchLimit): // It is this call that is not wanted.
 			most, halving, halved = c.profile().MaxBatch, false, 0
@@ -128,6 +130,7 @@ func (c *Client) exchange(ctx context.Context, e *remote, b batch) (failure erro
 			halved = most
 		}
 		failure, calls, refusedBefore = cmp.Or(failure, err), calls[count:], false
+		b.repeat = false
 	}
 	if halved > 0 {
 		e.log.Info("RPC endpoint refused a batch as too large, and gets smaller ones", "calls", halved)
@@ -139,7 +142,9 @@ func (c *Client) exchange(ctx context.Context, e *remote, b batch) (failure erro
 // awaitTurn waits out a short hold, and returns the most calls for a request.
 func (c *Client) awaitTurn(ctx context.Context, e *remote, b batch, most int) (int, error) {
 	var wait time.Duration
-	c.locked(func(now time.Time) { most, wait = e.Budget.Batch(most, now), e.Budget.Rest(now) })
+	c.locked(func(now time.Time) {
+		most, wait = e.Budget.Batch(min(most, e.Budget.MostCalls(quota.KindOf(ctx))), now), e.Budget.Rest(now)
+	})
 	if wait > 0 && !b.sends && (wait > maxWait || !sleep(ctx, wait, nil)) {
 		return 0, errRateLimited
 	}
@@ -154,8 +159,13 @@ func (c *Client) post(ctx context.Context, e *remote, b batch, calls []int, bare
 	}
 	s := scratches.Get().(*scratch)
 	defer scratches.Put(s)
-	began := time.Now()
 	calls = calls[:s.request.encode(b, calls, bare)]
+	if !b.repeat {
+		if err = c.spend(ctx, e, s.request.methods); err != nil {
+			return len(calls), calls, err
+		}
+	}
+	began := time.Now()
 	s.open = append(s.open[:0], slices.Repeat([]bool{true}, len(calls))...)
 	s.reply.Reset()
 	if err = e.carry(ctx, s.request.buf, &s.reply, cmp.Or(b.most, maxReply)); err == nil {
@@ -173,21 +183,20 @@ func (c *Client) post(ctx context.Context, e *remote, b batch, calls []int, bare
 		}
 	}
 	e.metrics.observe(ctx, len(calls), time.Since(began), err)
+	var through, refused []string
 	for k, i := range calls {
 		if s.open[k] && errors.Is(err, errRateLimited) {
-			rationed = append(rationed, i)
-			c.limited.Store(true)
+			rationed, refused = append(rationed, i), append(refused, s.request.methods[k])
+		} else {
+			through = append(through, s.request.methods[k])
 		}
 	}
 	if responded(err) || len(rationed) > 0 {
 		asked, _ := errors.AsType[retryAfter](err)
 		c.locked(func(now time.Time) {
-			e.Budget.Took(len(calls)-len(rationed), b.sends, len(rationed) > 0, time.Duration(asked), now)
-			if b.sends {
-				offered, _ := slices.BinarySearch(calls, b.txs)
-				refused, _ := slices.BinarySearch(rationed, b.txs)
-				e.Budget.Offered(offered-refused, refused, now)
-			}
+			e.Budget.Took(endpoint.Reply{
+				Kind: quota.KindOf(ctx), Through: e.weigh(through), Refused: e.weigh(refused), Sends: b.sends, Repeat: b.repeat, RetryAfter: time.Duration(asked),
+			}, now)
 		})
 	}
 	return len(calls), rationed, err
@@ -195,7 +204,8 @@ func (c *Client) post(ctx context.Context, e *remote, b batch, calls []int, bare
 
 // encode replaces the request's text. Each call's id is its place in the request, from 1.
 func (r *request) encode(b batch, calls []int, bare bool) (count int) {
-	if r.buf = r.buf[:0]; !bare {
+	r.buf, r.methods = r.buf[:0], r.methods[:0]
+	if !bare {
 		r.text("[")
 	}
 	for ; count < len(calls) && len(r.buf) < maxRequest; count++ {

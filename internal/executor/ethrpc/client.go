@@ -29,8 +29,6 @@ type Client struct {
 	onHead   func()
 	current  atomic.Pointer[currentHead]
 	board    atomic.Pointer[warning.Board]
-	// limited means that an endpoint has met a rate limit at some time. Until then Room takes no lock.
-	limited atomic.Bool
 	// bulk is held by the one Confirm whose turn it is.
 	bulk chan struct{}
 	// headChanged wakes Run, which alone calls onHead.

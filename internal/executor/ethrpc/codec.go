@@ -15,7 +15,11 @@ import (
 )
 
 // request is JSON-RPC text under construction. Nothing written to it needs escaping.
-type request struct{ buf []byte }
+type request struct {
+	buf []byte
+	// methods has each call's.
+	methods []string
+}
 
 func (r *request) text(s string) *request {
 	r.buf = append(r.buf, s...)
@@ -23,7 +27,10 @@ func (r *request) text(s string) *request {
 }
 
 // method names the call and opens its parameters.
-func (r *request) method(name string) *request { return r.text(name).text(`","params":[`) }
+func (r *request) method(name string) *request {
+	r.methods = append(r.methods, name)
+	return r.text(name).text(`","params":[`)
+}
 
 func (r *request) hex(data []byte) *request {
 	r.buf = hex.AppendEncode(r.text(`"0x`).buf, data)

@@ -38,9 +38,7 @@ func (s scanner) scanOnce(ctx context.Context, o outline) (scan, error) {
 		return before.scan, nil
 	}
 	found, err := s.scan(ctx, o, s.readsByHash(o))
-	var rationed bool
-	s.locked(func(now time.Time) { rationed = s.e.Budget.Rationed(now) })
-	if err == nil && rationed {
+	if err == nil && s.isRationed(s.e) {
 		kept.mu.Lock()
 		defer kept.mu.Unlock()
 		if kept.scans == nil {

@@ -32,7 +32,7 @@ func (c *Client) queryAtAnyPrice(ctx context.Context, e *remote, at order.BlockR
 	answers, err := c.queryAtAnyCap(ctx, e, at, asked, canaries)
 	for i := len(queries); i < len(asked); i++ {
 		balances[asked[i].From] = &answers[i]
-		if c.limited.Load() {
+		if c.isRationed(e) {
 			e.balances.put(at, asked[i].From, answers[i])
 		}
 	}

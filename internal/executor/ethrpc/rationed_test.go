@@ -5,9 +5,9 @@ import (
 	"net/http"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/chain/quota"
 )
 
 func TestAReadThatIsAwaitedOutlastsABurstOfRefusals(t *testing.T) {
@@ -34,8 +34,8 @@ func TestSimulationsThatConfirmGoInPartsBehindALimit(t *testing.T) {
 		return `"result":` + string(message.Gas)
 	}}
 	c := startScripted(t, s)
-	c.limited.Store(true)
-	c.locked(func(now time.Time) { c.remotes[0].Budget.Took(400, false, true, 0, now) })
+	c.SetPlans(map[int]quota.Plan{0: {PerSecond: 400}})
+	eventually(t, "the limit holds", c.holds(0, func(e *remote) bool { return e.Budget.Limited() }))
 	queries := make([]chain.Query, 100)
 	for i := range queries {
 		queries[i] = chain.Query{Kind: chain.Estimate, From: testSigner, Gas: uint64(i + 1)}

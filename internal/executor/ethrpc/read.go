@@ -33,7 +33,7 @@ func (c *Client) Check(ctx context.Context, at order.BlockRef, queries []chain.Q
 // Confirm is Read for what cannot be undone: an answer is Unknown unless it is agreed. It waits for a
 // slow endpoint until ctx ends. Behind rate limits, simulations go a few at a time, and the last may not be reached.
 func (c *Client) Confirm(ctx context.Context, at order.BlockRef, queries []chain.Query) []chain.Answer {
-	if !c.limited.Load() || !slices.ContainsFunc(queries, func(q chain.Query) bool { return q.Simulates() }) {
+	if !slices.ContainsFunc(queries, func(q chain.Query) bool { return q.Simulates() }) {
 		return c.inParts(ctx, endpoint.Confirm, at, queries, 0)
 	}
 	return c.confirmInTurn(ctx, at, queries)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/kestrel-perps/kestrel/internal/chain/endpoint"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 )
 
@@ -77,7 +78,11 @@ func TestOnlyARationedEndpointIsNotAskedForReceiptsAgain(t *testing.T) {
 	for rationed, want := range map[bool]int64{false: 4, true: 2} {
 		var asked atomic.Int64
 		c := largeBlocks(t, 2, func(_ uint64, reply string) string { asked.Add(1); return reply })
-		c.locked(func(now time.Time) { c.remotes[0].Budget.Took(1, true, rationed, 0, now) })
+		if rationed {
+			c.locked(func(now time.Time) {
+				c.remotes[0].Budget.Took(endpoint.Reply{Through: 1, Refused: 1, Sends: true}, now)
+			})
+		}
 		for range 2 {
 			if blocks := must.Get(c.Blocks(t.Context(), 0, 1, ours, nil)); len(blocks[0].Receipts) != 1 {
 				t.Fatalf("got %+v", blocks)

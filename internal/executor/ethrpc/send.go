@@ -3,7 +3,6 @@ package ethrpc
 import (
 	"context"
 	"errors"
-	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -60,22 +59,6 @@ func (c *Client) Send(ctx context.Context, signer common.Address, raws [][]byte,
 	return sent
 }
 
-// Room returns how many of a signer's calls are worth checking now, since the endpoints' rate limits would let them be sent.
-func (c *Client) Room(signer common.Address) (room int) {
-	if !c.limited.Load() {
-		return math.MaxInt
-	}
-	c.locked(func(now time.Time) { room = c.set.Room(signer, now) })
-	return room
-}
-
-// Reserve keeps some of the Room for calls that are being checked.
-func (c *Client) Reserve(signer common.Address, count int) {
-	if c.limited.Load() {
-		c.locked(func(now time.Time) { c.set.Reserve(signer, count, now) })
-	}
-}
-
 // Mined notes that a signer's nonces below next are in blocks, which shows whose sends get there.
 func (c *Client) Mined(signer common.Address, next order.Nonce) {
 	c.locked(func(now time.Time) { c.set.Mined(signer, next, now) })
@@ -118,6 +101,7 @@ func (c *Client) sendHeld(ctx context.Context, e *remote, send batch, out []atom
 		out[0].Store(true)
 		err := c.exchange(ctx, e, send)
 		out[0].Store(false)
+		send.repeat = true
 		if asked, _ := errors.AsType[retryAfter](err); try == repeats || asked > 0 || !errors.Is(err, errRateLimited) || !sleep(ctx, gap, nil) {
 			return err
 		}
@@ -139,7 +123,6 @@ func sendBatch(signer common.Address, raws [][]byte, sent *chain.Sent, readPendi
 	return batch{
 		size:  size,
 		sends: len(raws) > 0,
-		txs:   len(raws),
 		write: func(r *request, i int) {
 			if i < len(raws) {
 				r.method("eth_sendRawTransaction").hex(raws[i])

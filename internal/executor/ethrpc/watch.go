@@ -14,6 +14,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/chain/endpoint"
+	"github.com/kestrel-perps/kestrel/internal/chain/quota"
 	"github.com/kestrel-perps/kestrel/internal/node/failpoint"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
@@ -36,7 +37,7 @@ func (c *Client) keepPolling(ctx context.Context, e *remote) {
 
 // poll also logs what it shows of the endpoint.
 func (c *Client) poll(ctx context.Context, e *remote, poll endpoint.Poll) {
-	limited, cancel := context.WithTimeout(ctx, chain.SilenceLimit)
+	limited, cancel := context.WithTimeout(quota.With(ctx, quota.Heads), chain.SilenceLimit)
 	defer cancel()
 	header, err := c.askHead(limited, e, poll.Identify)
 	var before, after error
@@ -112,7 +113,7 @@ func (c *Client) keepExamining(ctx context.Context, e *remote) {
 }
 
 func (c *Client) examine(ctx context.Context, e *remote, exam *endpoint.Exam) (found endpoint.Findings) {
-	limited, cancel := context.WithTimeout(ctx, chain.SilenceLimit/2)
+	limited, cancel := context.WithTimeout(quota.With(ctx, quota.Heads), chain.SilenceLimit/2)
 	defer cancel()
 	var asks sync.WaitGroup
 	asks.Go(func() {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/chain/endpoint"
+	"github.com/kestrel-perps/kestrel/internal/chain/quota"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -33,6 +34,9 @@ type rpcClient struct {
 	current bool
 	// warnings are those of the last review.
 	warnings []wire.Warning
+	// kind is that of the request that is about to be made, and calls is how many its next try holds.
+	kind  quota.Kind
+	calls int
 }
 
 type rpcLink struct {
@@ -133,9 +137,12 @@ func (r *rpcClient) poll(l *rpcLink) {
 	if l.node == r.hidden {
 		hangs = 1
 	}
-	r.call(l.node, chain.SilenceLimit, hangs, func() { header = l.node.header() }, func(answered bool) {
-		r.set.Polled(l.Endpoint, poll, header, resultOf(answered), r.clock(), r.clock())
+	polled := func(result endpoint.Result) {
+		r.set.Polled(l.Endpoint, poll, header, result, r.clock(), r.clock())
 		r.announce()
+	}
+	r.metered(l, quota.Heads, 1, nil, func() { polled(endpoint.Limited) }, func() {
+		r.call(l.node, chain.SilenceLimit, hangs, func() { header = l.node.header() }, func(answered bool) { polled(resultOf(answered)) })
 	})
 	r.announce()
 }
@@ -178,7 +185,7 @@ type attempt func(*node) (enter func() endpoint.Result)
 
 // ask steps a request until it is done or its time is up, and then calls done.
 func (r *rpcClient) ask(request *endpoint.Request, timeout time.Duration, patient bool, prepare func(*endpoint.Try) attempt, done func()) {
-	deadline, ended := r.w.now+timeout, false
+	deadline, ended, kind := r.w.now+timeout, false, r.kind
 	var step func()
 	timer := &alarm{owner: r.process, ring: func() { step() }}
 	step = func() {
@@ -188,7 +195,7 @@ func (r *rpcClient) ask(request *endpoint.Request, timeout time.Duration, patien
 		if ended = r.w.now >= deadline && (!patient || !request.Seconding(r.clock())); !ended {
 			tries, wake, over := request.Step(r.clock())
 			for _, try := range tries {
-				r.try(request, try, prepare(try), func() bool { return ended && !request.Answered() }, step)
+				r.try(request, try, kind, prepare(try), &ended, step)
 			}
 			if wait := wake.Sub(r.clock()); r.w.now < deadline {
 				timer.set(min(wait, deadline-r.w.now))
@@ -206,26 +213,32 @@ func (r *rpcClient) ask(request *endpoint.Request, timeout time.Duration, patien
 	step()
 }
 
-func (r *rpcClient) try(request *endpoint.Request, try *endpoint.Try, serve attempt, abandoned func() bool, step func()) {
-	n := r.links[try.Place].node
-	var enter func() endpoint.Result
-	r.call(n, requestTimeout, r.w.rates.hungRead, func() { enter = serve(n) }, func(answered bool) {
-		result := endpoint.Failed
-		if abandoned() {
-			result = endpoint.Abandoned
-		} else if answered {
-			result = enter()
+func (r *rpcClient) try(request *endpoint.Request, try *endpoint.Try, kind quota.Kind, serve attempt, over *bool, step func()) {
+	l := r.links[try.Place]
+	end := func(result func() endpoint.Result) {
+		if *over && !request.Answered() {
+			result = func() endpoint.Result { return endpoint.Abandoned }
 		}
-		if request.End(try, result, r.clock()); r.set.Unsettled(r.clock()) {
+		if request.End(try, result(), r.clock()); r.set.Unsettled(r.clock()) {
 			r.review()
 		}
 		step()
+	}
+	r.metered(l, kind, r.calls, over, func() { end(func() endpoint.Result { return endpoint.Limited }) }, func() {
+		var enter func() endpoint.Result
+		r.call(l.node, requestTimeout, r.w.rates.hungRead, func() { enter = serve(l.node) }, func(answered bool) {
+			if !answered {
+				enter = func() endpoint.Result { return endpoint.Failed }
+			}
+			end(enter)
+		})
 	})
 }
 
 // hold holds a ballot. A node that has nothing to give declines.
-func hold[T, R any](r *rpcClient, ballot *endpoint.Ballot[T, R], timeout time.Duration, serve func(*node, *endpoint.Try) func() (T, bool), done func(R, bool)) {
+func hold[T, R any](r *rpcClient, ballot *endpoint.Ballot[T, R], calls int, timeout time.Duration, serve func(*node, *endpoint.Try) func() (T, bool), done func(R, bool)) {
 	r.ask(&ballot.Request, timeout, false, func(try *endpoint.Try) attempt {
+		r.calls = calls
 		return func(n *node) func() endpoint.Result {
 			reply := serve(n, try)
 			return func() endpoint.Result {
@@ -242,7 +255,7 @@ func hold[T, R any](r *rpcClient, ballot *endpoint.Ballot[T, R], timeout time.Du
 
 // read answers queries about one block.
 func (r *rpcClient) read(purpose endpoint.Purpose, at order.BlockRef, queries []chain.Query, timeout time.Duration, done func([]chain.Answer)) {
-	maxAge, began := time.Duration(0), r.w.now
+	maxAge, began, kind := time.Duration(0), r.w.now, r.kind
 	if purpose == endpoint.Check {
 		maxAge = timeout
 	}
@@ -252,6 +265,7 @@ func (r *rpcClient) read(purpose endpoint.Purpose, at order.BlockRef, queries []
 		running := len(reading.Parts)
 		for _, part := range reading.Parts {
 			prepare := func(try *endpoint.Try) attempt { return r.tryPart(purpose, part, try) }
+			r.kind = kind
 			r.ask(&part.Request, began+timeout-r.w.now, purpose == endpoint.Watch, prepare, func() {
 				if running--; running > 0 {
 					return
@@ -274,6 +288,7 @@ func alike(a, b *chain.Answer) bool {
 
 func (r *rpcClient) tryPart(purpose endpoint.Purpose, part *endpoint.Part, try *endpoint.Try) attempt {
 	queries, indexes := part.Asks(try)
+	r.calls = len(queries) + 1 // One is a canary.
 	accounts := slices.ContainsFunc(queries, func(q *chain.Query) bool { return q.Kind == chain.Balance || q.Kind == chain.Fingerprint })
 	return func(n *node) func() endpoint.Result {
 		c, b := r.chain, r.chain.blocks[part.Block().Hash]
@@ -335,6 +350,10 @@ func (r *rpcClient) send(id order.LaneID, raws [][]byte, retry bool, done func(c
 		e := r.set.Route(id.Signer, nonces, retry, tried, r.clock())
 		if e == nil || r.w.now >= deadline {
 			r.after(0, func() { done(chain.Sent{Classes: make([]chain.Class, len(raws))}) })
+			return
+		}
+		if !r.maySend(r.links[e.Place], id.Signer, len(raws)) {
+			next(append(tried, e))
 			return
 		}
 		// A load balancer may pass it to another node.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/chain/endpoint"
+	"github.com/kestrel-perps/kestrel/internal/chain/quota"
 	"github.com/kestrel-perps/kestrel/internal/executor/lane"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -96,6 +97,7 @@ func (e *executor) bestSigner(except ...string) (best *signerLink) {
 func (e *executor) beat() {
 	beat := &wire.Heartbeat{CanSign: e.bestSigner() != nil, Leaving: e.leaving, Deaf: e.w.now-e.heardAt > e.w.tuning.Lease}
 	for _, client := range e.chains {
+		beat.Uses = append(beat.Uses, client.uses()...)
 		if _, current := client.Head(); current {
 			beat.Chains, beat.Heads = append(beat.Chains, client.chain.ID), append(beat.Heads, client.set.Attested())
 		}
@@ -114,6 +116,10 @@ func (e *executor) fromLeader(m *wire.Message) {
 		e.beat()
 	case m.Stamp != nil:
 		e.stamp, e.stampAt = m.Stamp, e.w.now
+	case m.Shares != nil:
+		for _, client := range e.chains {
+			client.set.Shared(m.Shares.Each, client.clock())
+		}
 	case m.LaneState != nil:
 		e.laneState(m.LaneState)
 	case m.Work != nil:
@@ -182,6 +188,7 @@ type heldLane struct {
 	core     *lane.Lane
 	alarm    alarm
 	asked    *signerLink
+	budgeting
 	// reads holds, for the checker, when each call that has been answered was last sent.
 	reads map[read]time.Duration
 	// given holds, for the checker too, every order that the lane has been given.
@@ -197,7 +204,7 @@ func (h *heldLane) step(event func(now time.Duration)) {
 	if h.executor.lanes[h.index] == h {
 		now := h.monotonic()
 		event(now)
-		h.alarm.set(h.core.Step(now))
+		h.alarm.set(h.sooner(h.core.Step(now)))
 	}
 }
 
@@ -241,6 +248,7 @@ func (h *heldLane) Addresses() (addresses []common.Address) {
 
 func (h *heldLane) Confirm(id uint64, at order.BlockRef, queries []chain.Query) {
 	h.afterFetch(id, queries, func(queries []chain.Query, answer func([]chain.Answer)) {
+		h.kind = quota.Sweep
 		h.read(endpoint.Confirm, at, queries, confirmTimeout, func(answers []chain.Answer) { answer(h.completeCalls(answers, at, queries)) })
 	})
 }
@@ -248,6 +256,7 @@ func (h *heldLane) Confirm(id uint64, at order.BlockRef, queries []chain.Query) 
 func (h *heldLane) Read(id uint64, at order.BlockRef, queries []chain.Query) {
 	began := h.w.now
 	h.afterFetch(id, queries, func(queries []chain.Query, answer func([]chain.Answer)) {
+		h.kind = h.kindOf(id)
 		h.read(endpoint.Check, at, queries, h.w.tuning.MaxCheckAge, func(answers []chain.Answer) {
 			answers = h.completeCalls(answers, at, queries)
 			for i := range answers {
@@ -265,7 +274,8 @@ func (h *heldLane) Read(id uint64, at order.BlockRef, queries []chain.Query) {
 
 func (h *heldLane) AskServed(id uint64) {
 	r, maxAge := h.rpcClient, h.w.tuning.MaxCheckAge
-	hold(r, r.set.Served(maxAge, r.clock()), maxAge, func(n *node, try *endpoint.Try) func() (uint64, bool) {
+	r.kind = h.kindOf(id)
+	hold(r, r.set.Served(maxAge, r.clock()), 1, maxAge, func(n *node, try *endpoint.Try) func() (uint64, bool) {
 		header := n.header()
 		return func() (uint64, bool) {
 			if n != r.hidden && r.set.Showed(try.Endpoint, header, r.clock(), r.clock()) {
@@ -277,16 +287,6 @@ func (h *heldLane) AskServed(id uint64) {
 		h.step(func(now time.Duration) { h.core.Served(id, served, known, now) })
 	})
 }
-
-func (h *heldLane) SendRoom() int { return h.set.Room(h.w.lanes[h.index].Signer, h.clock()) }
-
-func (h *heldLane) ReserveSends(count int) {
-	h.set.Reserve(h.w.lanes[h.index].Signer, count, h.clock())
-}
-
-func (h *heldLane) CheckRoom() int { return h.SendRoom() }
-
-func (h *heldLane) ReserveChecks(_ uint64, count int, _ bool) { h.ReserveSends(count) }
 
 func (h *heldLane) Missed() { h.set.Missed(h.w.lanes[h.index].Signer) }
 

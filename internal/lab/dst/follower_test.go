@@ -13,6 +13,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/chain/endpoint"
+	"github.com/kestrel-perps/kestrel/internal/chain/quota"
 	"github.com/kestrel-perps/kestrel/internal/executor/follow"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -64,6 +65,7 @@ func (e *executor) chainState(m *wire.ChainState) {
 func (e *executor) look(ask *wire.Look) {
 	client := e.chains[e.w.chain(ask.ChainID).index]
 	if head, current := client.Head(); current {
+		client.kind = quota.Follow
 		client.read(endpoint.Watch, head.BlockRef, follow.LookQueries(ask), 2*followTimeout, func(answers []chain.Answer) {
 			if answer := follow.Looked(ask, head, answers); answer != nil {
 				e.store.send(&wire.Message{Look: answer})
@@ -132,10 +134,15 @@ func (f *follower) report(core *follow.Follower) bool {
 }
 
 // fetch holds a ballot, and waits for its result.
-func fetch[T, R any](f *follower, ballot *endpoint.Ballot[T, R], serve func(*node, *endpoint.Try) func() (T, bool)) (result R, err error) {
+func fetch[T, R any](f *follower, ballot *endpoint.Ballot[T, R], serve func(*node, *endpoint.Try) func() (T, bool)) (R, error) {
+	return fetchDear(f, ballot, 1, serve)
+}
+
+// fetchDear is fetch for a question that weighs as much as several calls.
+func fetchDear[T, R any](f *follower, ballot *endpoint.Ballot[T, R], calls int, serve func(*node, *endpoint.Try) func() (T, bool)) (result R, err error) {
 	var done bool
-	err = errNoAnswer
-	hold(f.rpcClient, ballot, f.chain.AgreementTimeout(), serve, func(decided R, ok bool) {
+	err, f.kind = errNoAnswer, quota.Follow
+	hold(f.rpcClient, ballot, calls, f.chain.AgreementTimeout(), serve, func(decided R, ok bool) {
 		if done = true; ok {
 			result, err = decided, nil
 		}
@@ -195,7 +202,8 @@ func (f *follower) blocks(from uint64, count int, signers map[common.Address]boo
 		return endpoint.Counted{}, errNoAnswer
 	}
 	last := min(from+uint64(count)-1, head.Number)
-	return fetch(f, f.set.Blocks(from, last, strict, f.clock()), func(n *node, _ *endpoint.Try) func() ([]endpoint.Block, bool) {
+	ballot := f.set.Blocks(from, last, strict, f.clock())
+	return fetchDear(f, ballot, receiptsCalls*int(last+1-from), func(n *node, _ *endpoint.Try) func() ([]endpoint.Block, bool) {
 		var list []endpoint.Block
 		for _, b := range n.blocks(from, last, signers) {
 			list = append(list, endpoint.Block{Block: b})
@@ -220,6 +228,7 @@ func (f *follower) Confirm(_ context.Context, at order.BlockRef, queries []chain
 
 func (f *follower) awaitRead(purpose endpoint.Purpose, at order.BlockRef, queries []chain.Query, timeout time.Duration) []chain.Answer {
 	result, done := make([]chain.Answer, len(queries)), false
+	f.kind = quota.Follow
 	f.read(purpose, at, queries, timeout, func(answers []chain.Answer) {
 		result, done = answers, true
 		f.wake()
@@ -233,6 +242,7 @@ func (f *follower) Try(at order.BlockRef, queries []chain.Query) <-chan []chain.
 	if whole, merge := f.chain.source.fetch(f.w, f.executor.host, queries); whole == nil {
 		result <- merge(nil)
 	} else {
+		f.kind = quota.Sweep
 		f.read(endpoint.Watch, at, whole, follow.ProbesTimeout, func(answers []chain.Answer) { result <- merge(answers) })
 	}
 	return result

@@ -40,6 +40,8 @@ type node struct {
 	lie    lie
 	// swallows acknowledges every transaction and keeps none. stuckFinal never moves its final block, and frozen imports no block.
 	swallows, stuckFinal, frozen bool
+	// quota is nil unless it is a provider that limits calls.
+	quota *providerQuota
 }
 
 func (c *modelChain) addNode() {

@@ -109,6 +109,7 @@ type Leader struct {
 	early      early
 	waits      waits
 	history    history
+	quotas     quotas
 	witnessing witnessing
 	census     census
 	orphans    orphanSearch
@@ -215,6 +216,7 @@ func (l *Leader) Receive(peer Peer, m *wire.Message, now Clock) {
 		s.pulse = m.Heartbeat
 		if s.Send(&wire.Message{Stamp: new(l.stamp())}); executor {
 			l.heartbeat(s, m.Heartbeat)
+			l.shareQuotas(s, m.Heartbeat.Uses)
 		}
 	case m.Ready != nil && executor:
 		l.ready(s, m.Ready)

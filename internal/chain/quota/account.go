@@ -1,0 +1,244 @@
+package quota
+
+import (
+	"math"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+const (
+	// aloneAfter is how long an account keeps to a leader's last answer.
+	aloneAfter = 2 * time.Second
+	// heldLasts is how long work that was held back counts as wanting more.
+	heldLasts = 400 * time.Millisecond
+	// longestWait ends a wait early, since the next share may be larger.
+	longestWait = 100 * time.Millisecond
+	// promiseLasts covers the time from taking orders to making their calls.
+	promiseLasts = 100 * time.Millisecond
+	// firstOrderCalls is what an order's check is taken to cost, until checks have shown it.
+	firstOrderCalls = 5
+	// costMemory is how much of the earlier checks' weight is left after one more.
+	costMemory = 0.9
+)
+
+// Account is one executor's part of an endpoint's budget. The zero Account has no limit until the endpoint refuses calls.
+//
+// A request is charged as it leaves, and may put its kind in debt. A check that waited halfway would come too late and be
+// wasted. So checks and repairs begin only when there is Room for them, and then wait for nothing.
+type Account struct {
+	Plan Plan
+
+	share wire.Share
+	// sharedAt is when a leader last gave the share. alone stands in for one that does not.
+	sharedAt time.Time
+	alone    *Pool
+
+	// credit is each kind's saved units, as of creditAt. Urgent checks use those of Check.
+	credit   [Kinds]float64
+	creditAt time.Time
+	heldAt   [Kinds]time.Time
+	// urgent means that the last check was.
+	urgent bool
+	// promised is the units of checks that began at promisedAt, and are yet to be charged.
+	promised   float64
+	promisedAt time.Time
+	// The latest checks took checkUnits for so many orders.
+	checkUnits, orders float64
+
+	// These are since the start.
+	through [Kinds]float64
+	refused float64
+}
+
+// Limited reports whether the endpoint has a limit now.
+func (a *Account) Limited() bool { return a.share.Limit > 0 }
+
+// Use returns the report for a pool, but for whose it is.
+func (a *Account) Use(now time.Time) wire.Use {
+	a.save(now)
+	use := wire.Use{Configured: a.Plan.PerSecond, CallWeight: a.Plan.callWeight(), Through: a.through, Refused: a.refused}
+	if a.share.Learnt {
+		use.Learnt = a.share.Limit
+	}
+	for kind := range Kinds {
+		use.Held[kind] = a.Short(kind, now) && (kind != Urgent || a.urgent)
+	}
+	return use
+}
+
+// Shared takes a leader's answer.
+func (a *Account) Shared(share wire.Share, now time.Time) {
+	a.sharedAt, a.alone = now, nil
+	a.take(share, now)
+}
+
+// Review must be called at least once a second.
+func (a *Account) Review(now time.Time) {
+	if now.Sub(a.sharedAt) < aloneAfter {
+		return
+	}
+	if a.alone == nil {
+		a.alone = new(Pool)
+	}
+	share := a.alone.Hear("", new(a.Use(now)), now)
+	if share.Learnt { // Other executors may have caused the refusals, and would only take what following gave up.
+		share.Rates[Follow] = math.MaxInt32
+	}
+	a.take(share, now)
+}
+
+func (a *Account) take(share wire.Share, now time.Time) {
+	a.save(now)
+	if !a.Limited() {
+		a.credit = [Kinds]float64{}
+	}
+	a.share = share
+}
+
+// purse returns the kind whose credit another uses.
+func purse(kind Kind) Kind {
+	if kind == Urgent {
+		return Check
+	}
+	return kind
+}
+
+func (a *Account) rate(kind Kind) float64 {
+	if purse(kind) == Check {
+		return a.share.Rates[Check] + a.share.Rates[Urgent]
+	}
+	return a.share.Rates[kind]
+}
+
+// gathering returns the credit that is worth waiting for in a backlog, since a check of one order costs almost as much as one of three.
+// All executors may spend theirs at the same moment, so together they hold no more than the provider saves up.
+func (a *Account) gathering() float64 {
+	return min(a.rate(Check), max(a.rate(Check)/4, a.share.Limit/20))
+}
+
+// overdraft lets what one check has passed be sent at once. If it waited, it would need another check.
+func (a *Account) overdraft() float64 { return a.rate(Send)/2 + a.share.Limit/10 }
+
+// save adds the credit that has come due. A kind saves a second's worth at most, as providers do.
+func (a *Account) save(now time.Time) {
+	elapsed := max(now.Sub(a.creditAt).Seconds(), 0)
+	for kind := range Kinds {
+		a.credit[kind] = min(a.credit[kind]+elapsed*a.rate(kind), a.rate(kind))
+	}
+	a.creditAt = now
+}
+
+// Credit returns the units that a kind has to spend, which is negative in debt, and infinite without a limit.
+func (a *Account) Credit(kind Kind, now time.Time) float64 {
+	if !a.Limited() {
+		return math.Inf(1)
+	}
+	a.save(now)
+	switch {
+	case kind == Send:
+		return a.credit[Send] + a.overdraft()
+	case purse(kind) == Check && now.Sub(a.promisedAt) < promiseLasts:
+		return a.credit[Check] - a.promised
+	}
+	return a.credit[purse(kind)]
+}
+
+// Short reports whether a kind is in debt, or has just been held back.
+func (a *Account) Short(kind Kind, now time.Time) bool {
+	return a.Limited() && (a.Credit(kind, now) < 0 || now.Sub(a.heldAt[purse(kind)]) < heldLasts)
+}
+
+// Hold notes that work of a kind is held back.
+func (a *Account) Hold(kind Kind, now time.Time) { a.heldAt[purse(kind)] = now }
+
+// ClearAt returns when a kind will be out of debt, or the zero time if it has none.
+func (a *Account) ClearAt(kind Kind) time.Time {
+	debt := -a.credit[purse(kind)]
+	if !a.Limited() || debt <= 0 {
+		return time.Time{}
+	}
+	return a.creditAt.Add(time.Duration(min(debt/a.rate(kind), memory.Seconds())*float64(time.Second)) + time.Millisecond)
+}
+
+// Spend charges a request, unless it returns how long the request must wait before it asks again.
+func (a *Account) Spend(kind Kind, units float64, now time.Time) (wait time.Duration) {
+	if inDebt := a.Credit(kind, now) < 0; inDebt && (kind == Follow || kind == Sweep) {
+		a.Hold(kind, now)
+		return min(a.ClearAt(kind).Sub(now), longestWait)
+	}
+	if purse(kind) == Check {
+		a.promised = max(a.promised-units, 0)
+	}
+	if a.Limited() { // A check that began before a cut must not silence an executor for long.
+		mostDebt := 2*a.rate(kind) + a.share.Limit/4
+		a.credit[purse(kind)] = max(a.credit[purse(kind)]-units, -mostDebt)
+	}
+	return 0
+}
+
+// Answered notes how many of a request's units got through, and how many the endpoint refused for their rate.
+func (a *Account) Answered(kind Kind, through, refused float64) {
+	a.through[kind], a.refused = a.through[kind]+through, a.refused+refused
+	if purse(kind) == Check {
+		a.checkUnits += through
+	}
+}
+
+// MostCalls returns how many calls fit one request of a kind. A larger one would take the provider's credit from the other kinds.
+func (a *Account) MostCalls(kind Kind) int {
+	const fewest = 8
+	if !a.Limited() || kind != Follow && kind != Sweep {
+		return math.MaxInt
+	}
+	return max(count(min(a.rate(kind), a.share.Limit)/2/a.Plan.callWeight()), fewest)
+}
+
+// OrderCalls returns what an order has lately added to a check, in calls of eth_call. It is too low where checks were refused or spared.
+func (a *Account) OrderCalls() float64 {
+	return max((a.checkUnits/a.Plan.callWeight()+firstOrderCalls)/(a.orders+1), 1)
+}
+
+// Room returns how many orders a kind has the credit to check. It is none until so many gatherings have been saved.
+func (a *Account) Room(kind Kind, orderCalls, gatherings float64, now time.Time) int {
+	if !a.Limited() {
+		return math.MaxInt
+	}
+	credit, cost := a.Credit(kind, now), orderCalls*a.Plan.callWeight()
+	if kind == Send {
+		cost += a.sendWeight()
+	}
+	if credit < gatherings*a.gathering() {
+		return 0
+	}
+	return max(count(credit/cost), 1)
+}
+
+// Promise keeps the credit for a check that begins.
+func (a *Account) Promise(orders int, urgent bool, now time.Time) {
+	if now.Sub(a.promisedAt) >= promiseLasts {
+		a.promised = 0
+	}
+	a.promised, a.promisedAt, a.urgent = a.promised+float64(orders)*a.OrderCalls()*a.Plan.callWeight(), now, urgent
+	a.checkUnits, a.orders = costMemory*a.checkUnits, costMemory*a.orders+float64(orders)
+}
+
+func (a *Account) sendWeight() float64 { return a.Plan.Weight("eth_sendRawTransaction") }
+
+// Sends returns how many of some transactions may be sent now. They may go into debt, since the checks of repairs
+// use the same credit, and would be wasted if these waited.
+func (a *Account) Sends(wanted int, now time.Time) int {
+	granted := min(wanted, count(math.Ceil((a.Credit(Send, now)+a.overdraft())/a.sendWeight())))
+	if granted < wanted {
+		a.Hold(Send, now)
+	}
+	return granted
+}
+
+// count rounds down to what an int holds, and gives none for a negative number.
+func count(x float64) int {
+	if x >= math.MaxInt32 {
+		return math.MaxInt
+	}
+	return int(max(x, 0))
+}

@@ -1,0 +1,172 @@
+package quota
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+const (
+	// roundPeriod is how often the limit is divided anew.
+	roundPeriod = 200 * time.Millisecond
+	// smoothing is the time over which use is averaged.
+	smoothing = time.Second
+	// absence is how long an executor keeps its share without a report.
+	absence = 2 * time.Second
+	// leastCalls is the lowest limit that is ever learnt, in calls of eth_call a second.
+	leastCalls = 15
+)
+
+// Pool is one endpoint's budget for a whole cluster.
+type Pool struct {
+	members  []*member
+	estimate estimate
+	// The round began at roundAt, and has seen round.
+	roundAt time.Time
+	round   tally
+	// limit is zero if there is none. learnt means that it is not the configured one.
+	limit  float64
+	learnt bool
+}
+
+// member is an executor, as the pool knows it.
+type member struct {
+	name    string
+	last    wire.Use
+	heardAt time.Time
+	// spent is this round's units, and use the units a second.
+	spent, use [Kinds]float64
+	rates      [Kinds]float64
+}
+
+// Hear takes an executor's report, and returns its share.
+func (p *Pool) Hear(name string, use *wire.Use, now time.Time) wire.Share {
+	i := slices.IndexFunc(p.members, func(m *member) bool { return m.name == name })
+	joins := i < 0
+	if joins {
+		if p.roundAt.IsZero() { // A new leader goes on from the last one's limit.
+			p.estimate.found, p.estimate.foundAt, p.roundAt = use.Learnt, now, now
+		}
+		i, p.members = len(p.members), append(p.members, &member{name: name, last: *use})
+	}
+	m := p.members[i]
+	// The counts of an executor that has restarted fall.
+	p.round.refused += max(use.Refused-m.last.Refused, 0)
+	for kind := range Kinds {
+		through := max(use.Through[kind]-m.last.Through[kind], 0)
+		m.spent[kind], p.round.through = m.spent[kind]+through, p.round.through+through
+	}
+	m.last, m.heardAt = *use, now
+	roundEnds := now.Sub(p.roundAt) >= roundPeriod
+	if roundEnds {
+		p.endRound(leastCalls*use.CallWeight, now)
+	}
+	if roundEnds || joins {
+		p.chooseLimit(now)
+		p.divide()
+	}
+	return wire.Share{ChainID: use.ChainID, Place: use.Place, Limit: p.limit, Learnt: p.learnt, Rates: m.rates}
+}
+
+func (p *Pool) endRound(least float64, now time.Time) {
+	lasted := now.Sub(p.roundAt).Seconds()
+	p.members = slices.DeleteFunc(p.members, func(m *member) bool { return now.Sub(m.heardAt) > absence })
+	for _, m := range p.members {
+		for kind := range Kinds {
+			m.use[kind] += (m.spent[kind]/lasted - m.use[kind]) * min(lasted/smoothing.Seconds(), 1)
+		}
+		m.spent = [Kinds]float64{}
+	}
+	p.estimate.add(p.round, least, now)
+	p.roundAt, p.round = now, tally{}
+}
+
+// chooseLimit takes the lowest of the learnt one and those that executors' files give.
+func (p *Pool) chooseLimit(now time.Time) {
+	p.limit = p.estimate.limit(now)
+	p.learnt = p.limit > 0
+	for _, m := range p.members {
+		if given := m.last.Configured; given > 0 && (p.limit == 0 || given <= p.limit) {
+			p.limit, p.learnt = given, false
+		}
+	}
+}
+
+// want is the units a second that a member would use. One that has been held back would take any number.
+func (m *member) want(kind Kind) float64 {
+	if m.last.Held[kind] {
+		return math.Inf(1)
+	}
+	return m.use[kind]
+}
+
+// divide gives each kind its floor, and then the rest in order.
+func (p *Pool) divide() {
+	var wanted, assured [Kinds]float64
+	left := p.limit
+	for kind := range Kinds {
+		for _, m := range p.members {
+			wanted[kind] += m.want(kind)
+		}
+		assured[kind] = min(wanted[kind], floors[kind]*p.limit)
+		left -= assured[kind]
+	}
+	for kind := range Kinds {
+		available := assured[kind] + left
+		given := min(wanted[kind], available)
+		left = available - given
+		p.divideKind(kind, given, max(available, floors[kind]*p.limit))
+	}
+}
+
+// divideKind shares what a kind is given equally among the members, but gives none more than it wants.
+//
+// It lends them the rest of what is available to the kind, so that new work need not wait for a round. Lower kinds count on that
+// too, and give way in the next round. Urgent checks borrow from the other checks instead.
+func (p *Pool) divideKind(kind Kind, given, available float64) {
+	level, all := p.level(kind, given), float64(len(p.members))
+	borrowers := all
+	if kind == Follow || kind == Send || kind == Sweep { // These come in lumps, and seldom to all at once.
+		borrowers = math.Sqrt(all)
+	}
+	for _, m := range p.members {
+		m.rates[kind] = min(m.want(kind), level)
+		if kind != Urgent {
+			m.rates[kind] = max(m.rates[kind]+(available-given)/borrowers, available/all)
+		}
+	}
+}
+
+// level returns the most that a member gets, if a total is to be shared so.
+func (p *Pool) level(kind Kind, total float64) float64 {
+	wants := make([]float64, len(p.members))
+	for i, m := range p.members {
+		wants[i] = m.want(kind)
+	}
+	slices.Sort(wants)
+	for i, want := range wants {
+		if even := total / float64(len(wants)-i); want >= even {
+			return even
+		}
+		total -= want
+	}
+	return math.Inf(1)
+}
+
+// View describes the pool. It returns false once no executor reports to it.
+func (p *Pool) View(now time.Time) (view wire.QuotaView, live bool) {
+	view.Limit, view.Learnt = p.limit, p.learnt
+	for _, m := range p.members {
+		if now.Sub(m.heardAt) > absence {
+			continue
+		}
+		view.Place, live = m.last.Place, true
+		for kind := range Kinds {
+			view.Use[kind] += m.use[kind]
+			view.Held[kind] = view.Held[kind] || m.last.Held[kind]
+		}
+	}
+	return view, live
+}

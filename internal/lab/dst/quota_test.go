@@ -1,0 +1,203 @@
+package dst
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/internal/chain/endpoint"
+	"github.com/kestrel-perps/kestrel/internal/chain/quota"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// A block's receipts weigh as much as receiptsCalls calls, and a send as sendCalls.
+const receiptsCalls, sendCalls = 20, 2
+
+// providerQuota takes so many calls a second, and saves up a second's worth.
+type providerQuota struct {
+	perSecond, credit float64
+	at                time.Duration
+	taken, refused    int
+}
+
+// take returns how many of some calls get through.
+func (q *providerQuota) take(calls int, now time.Duration) int {
+	q.credit, q.at = min(q.credit+q.perSecond*(now-q.at).Seconds(), q.perSecond), now
+	through := min(calls, int(q.credit))
+	q.credit, q.taken, q.refused = q.credit-float64(through), q.taken+through, q.refused+calls-through
+	return through
+}
+
+// uses is empty where no node has a quota, which spares most runs the answers.
+func (r *rpcClient) uses() []wire.Use {
+	if !slices.ContainsFunc(r.chain.nodes, func(n *node) bool { return n.quota != nil }) {
+		return nil
+	}
+	return r.set.Uses(r.clock())
+}
+
+// metered charges some calls, and repeats those that the quota refuses, as ethrpc does. It ends in limited or in through.
+func (r *rpcClient) metered(l *rpcLink, kind quota.Kind, calls int, unwanted *bool, limited, through func()) {
+	const mostFruitless = 8
+	if l.node.quota == nil {
+		through()
+		return
+	}
+	var fruitless int
+	var repeat bool
+	var next func()
+	next = func() {
+		weight, wait := l.Budget.Plan.Weight("eth_call"), l.Budget.Rest(r.clock())
+		if fruitless == mostFruitless || unwanted != nil && *unwanted || wait > time.Second {
+			r.after(0, limited)
+			return
+		}
+		count := min(calls, max(l.Budget.MostCalls(kind), receiptsCalls))
+		if wait == 0 && !repeat {
+			wait = l.Budget.Spend(kind, weight*float64(count), r.clock())
+		}
+		if wait > 0 {
+			r.after(wait, next)
+			return
+		}
+		taken := l.node.quota.take(count, r.w.now)
+		l.Budget.Took(endpoint.Reply{Kind: kind, Through: weight * float64(taken), Refused: weight * float64(count-taken), Repeat: repeat}, r.clock())
+		calls, fruitless, repeat = calls-taken, fruitless+1, taken < count
+		if taken > 0 {
+			fruitless = 0
+		}
+		if calls == 0 {
+			through()
+		} else {
+			r.after(l.node.delay+r.w.latency(), next)
+		}
+	}
+	next()
+}
+
+// maySend reports whether a send gets past its endpoint's budget and quota. It goes whole or not at all.
+func (r *rpcClient) maySend(l *rpcLink, signer common.Address, count int) bool {
+	if l.node.quota == nil || count == 0 {
+		return true
+	}
+	if r.set.Allow(signer, l.Endpoint, count, r.clock()) == 0 {
+		return false
+	}
+	weight, calls := l.Budget.Plan.Weight("eth_call"), sendCalls*count
+	l.Budget.Spend(quota.Send, weight*float64(calls), r.clock())
+	taken := l.node.quota.take(calls, r.w.now)
+	l.Budget.Took(endpoint.Reply{Kind: quota.Send, Through: weight * float64(taken), Refused: weight * float64(calls-taken), Sends: true}, r.clock())
+	return taken == calls
+}
+
+// budgeting is what a lane has said of its reads.
+type budgeting struct {
+	check     uint64
+	checkKind quota.Kind
+	waits     bool
+}
+
+func (b *budgeting) kindOf(id uint64) quota.Kind {
+	if id == b.check {
+		return b.checkKind
+	}
+	return quota.Send
+}
+
+func (b *budgeting) sooner(next time.Duration) time.Duration {
+	if b.waits {
+		next = min(next, 50*time.Millisecond)
+	}
+	b.waits = false
+	return next
+}
+
+func (h *heldLane) CheckRoom() int {
+	room := h.set.CheckRoom(h.w.lanes[h.index].Signer, h.clock())
+	h.waits = room == 0
+	return room
+}
+
+func (h *heldLane) ReserveChecks(id uint64, count int, urgent bool) {
+	h.check, h.checkKind = id, quota.Check
+	if urgent {
+		h.checkKind = quota.Urgent
+	}
+	h.set.Reserve(h.w.lanes[h.index].Signer, count, urgent, h.clock())
+}
+
+func (h *heldLane) SendRoom() int { return h.set.RepairRoom(h.clock()) }
+
+func (*heldLane) ReserveSends(int) {}
+
+// behindProviders has eight executors and four keys share three providers, each with a quota that nobody has configured.
+func behindProviders(t *testing.T, perSecond float64, script func(w *world, c *modelChain)) {
+	t.Helper()
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		for _, n := range c.nodes {
+			n.delay, n.quota = 40*time.Millisecond, &providerQuota{perSecond: perSecond}
+		}
+		w.run(2 * time.Second)
+		script(w, c)
+		for _, n := range c.nodes {
+			n.quota.perSecond = 1e6
+		}
+	}, func(w *world) {
+		w.executorCount, w.keys = 8, maxKeys
+		w.addChain(publicPool, blockTime, 3, true)
+	})
+}
+
+// firesWithin has an urgent stop rest, crosses its price, and requires that the chain sees it in time.
+func (w *world) firesWithin(c *modelChain, limit time.Duration) {
+	stop := w.newOrder(c, 0)
+	stop.Trigger, stop.Priority = priceIs(order.Gt, c.price), order.Urgent
+	w.submit(stop)
+	w.awaitState(order.Waiting, stop)
+	w.run(time.Second)
+	c.price++
+	crossed := w.now
+	w.awaitAttempts(stop, 1)
+	require(w.now-crossed <= limit, "an urgent stop was sent after %s", w.now-crossed)
+}
+
+func (w *world) signed(specs []*order.Spec) (count int) {
+	for _, spec := range specs {
+		if w.order(spec).HasSlot() {
+			count++
+		}
+	}
+	return count
+}
+
+// The invariant of the budget: however many orders are due, the chain is followed, urgent stops fire, the rest go on,
+// and few calls are wasted on refusals.
+func TestACascadeBehindQuotasStarvesNoKindOfWork(t *testing.T) {
+	behindProviders(t, 300, func(w *world, c *modelChain) {
+		var specs []*order.Spec
+		for range 5 {
+			specs = append(specs, w.submitPlain(c, 1000)...)
+		}
+		w.run(5 * time.Second)
+		before, began := w.signed(specs), w.now
+		for _, n := range c.nodes {
+			n.quota.taken, n.quota.refused = 0, 0
+		}
+		for range 12 {
+			w.firesWithin(c, 2*time.Second)
+			behind := c.head.Number - w.leader().running.leader.Overview().Chains[0].Chain.Cursor.Number
+			require(behind <= 6, "the follower is %d blocks behind", behind)
+		}
+		seconds := (w.now - began).Seconds()
+		rate := float64(w.signed(specs)-before) / seconds
+		t.Logf("%.0f orders a second", rate)
+		for place, n := range c.nodes {
+			t.Logf("node %d took %.0f calls a second, and refused %.0f", place, float64(n.quota.taken)/seconds, float64(n.quota.refused)/seconds)
+			require(float64(n.quota.taken) > 0.7*n.quota.perSecond*seconds && n.quota.refused < n.quota.taken/2, "node %d refused %d calls, and took %d", place, n.quota.refused, n.quota.taken)
+		}
+		require(w.signed(specs) < len(specs) && rate >= 40, "%.0f orders were signed in a second", rate)
+	})
+}
