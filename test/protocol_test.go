@@ -288,8 +288,11 @@ func TestAnExecutorObtainsOnlyAcceptedCallsAndNoops(t *testing.T) {
 	x.sign(x.marked(second))
 	x.expectObtained("a second call for a slot, and a second slot for a call", 1)
 	x.sign(slotOfA(a, order.Noop, 1, theft))
+	x.sign(slotOfA(a, order.FeeBump, 2, b.Spec.Call))
+	x.expectObtained("a no-op that names a call, and another call after it", 2)
+	x.store.ask(wire.Request{Cancel: []string{"a"}})
 	x.sign(slotOfA(a, order.FeeBump, 2, a.Spec.Call))
-	x.expectObtained("a no-op that names a call, and a call after it", 2)
+	x.expectObtained("its own call after a no-op and a cancellation", 2)
 
 	txs, _ := x.obtained()
 	for i, want := range []order.Call{a.Spec.Call, {To: x.lane.ID.Signer}} {
