@@ -252,6 +252,8 @@ type Sent struct {
 	HasPending bool
 	// Known means that the node had the first transaction already, or has seen its nonce used.
 	Known bool
+	// Refused means that a node replied to the first transaction with an error that we do not recognise.
+	Refused bool
 }
 
 // Log is one event in a receipt. Index is its place in the block.

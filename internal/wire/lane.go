@@ -23,9 +23,9 @@ type LaneState struct {
 	Prices Prices
 	// Progress is nil unless there is news. A leader of version 3 sends none.
 	Progress *Progress
-	// Probe asks a lane with no open slot to send a no-op, for another's Ready.WantsBlock.
+	// Probe asks a lane with no open slot to send a no-op, which tries a lower tip.
 	Probe bool
-	// OwnTest answers Ready.WantsOwnTest. A leader of version 4 never does, and does not set Arbitrates.
+	// A holder of version 5 tests for an outage with its call's no-op once it has OwnTest, or at once without Arbitrates.
 	OwnTest, Arbitrates bool
 	// MarkSecret is nil before version 6.
 	MarkSecret *order.MarkSecret
@@ -46,12 +46,9 @@ type Ready struct {
 	Findings []Verdict
 	// Stall is set when that count has changed.
 	Stall *Stall
-	// WantsBlock means that its first call waits on a chain that makes no block. Another lane's transaction would show whether that is a halt.
-	WantsBlock bool
-	// WantsOwnTest, beside it, means that nodes refuse that call, and that its no-op is to be the test if no other lane can be.
-	WantsOwnTest bool
-	// NoBlocks, beside that, means that none come. TestTaken says instead that a node took such a no-op at once.
-	NoBlocks, TestTaken bool
+	// These four are set only by version 5.
+	WantsBlock, WantsOwnTest bool
+	NoBlocks, TestTaken      bool
 }
 
 // Support is what stands behind a failed check.

@@ -6,7 +6,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
-//msgp:vartuple Progress Stall Replaced
+//msgp:vartuple Progress Size Stall Replaced
 
 // Progress is what a lane's holder needs to know of the blocks and of the other lanes. It comes with each
 // block while the lane has unmined slots.
@@ -27,13 +27,50 @@ type Progress struct {
 	Stall    *Stall
 	// Stranded are the slots of orders whose prerequisite a reorg has undone.
 	Stranded []order.Nonce
-	// Sample is the call that the chain's lanes last signed. Only a stuck lane is told, to compare its own checks with.
-	Sample *order.Order
-	// Due is an unsigned order for another contract than the lane's first slot calls, with the same use. Where every lane is stuck, none is signed.
-	Due *order.Order
+	// Sample and Due are set only by version 5.
+	Sample, Due *order.Order
 	// Vacant are the first open nonces that have no order, since a reorg has undone a final outside transaction.
 	Vacant []order.Nonce
+	// Earliest, unless zero, is the oldest block on which a call that Mined took was first checked.
+	Earliest uint64
+	// Largest is, by order.Priority, the most gas and the most data of the orders that Served counts.
+	Largest [3]Size
 }
+
+// NoteMined takes account of an order that is in a block.
+func (p *Progress) NoteMined(o *order.Order) {
+	block, checked, by := o.Inclusion.Block.Number, o.Attempts[0].Checked.Number, o.Spec.Priority
+	if block > p.Mined {
+		p.Mined, p.Earliest = block, 0
+	}
+	if block == p.Mined && o.Newest().Kind != order.Noop && (p.Earliest == 0 || checked < p.Earliest) {
+		p.Earliest = checked
+	}
+	if checked > p.Served[by] {
+		p.Served[by], p.Largest[by] = checked, Size{}
+	}
+	if size, largest := SizeOf(o), &p.Largest[by]; checked == p.Served[by] {
+		largest.Gas, largest.Data = max(largest.Gas, size.Gas), max(largest.Data, size.Data)
+	}
+}
+
+// Size is what a transaction takes of a block: its gas limit, and its bytes of data.
+type Size struct {
+	Gas  uint64
+	Data int
+}
+
+// SizeOf returns that of a signed order's newest attempt.
+func SizeOf(o *order.Order) Size {
+	size := Size{Gas: o.Newest().Fees.Gas}
+	if o.Newest().Kind != order.Noop {
+		size.Data = len(o.Spec.Call.Data) + len(o.Appended)
+	}
+	return size
+}
+
+// Covers reports whether a block with room for s has room for other.
+func (s Size) Covers(other Size) bool { return s.Gas >= other.Gas && s.Data >= other.Data }
 
 // Stall is how long blocks have skipped a lane. The stores keep it, so that a takeover neither restarts
 // the count nor adds time that had an excuse.
@@ -43,11 +80,11 @@ type Stall struct {
 	// Block is the newest that was counted, and Skips how many have skipped that slot as the first.
 	Block uint64
 	Skips int
-	// Lost is the time for which the lane was skipped with that slot open, and Clearing that for which only no-ops have moved it.
-	// Below zero, Clearing is the time for which nodes refused it in what may have been an outage.
-	Lost, Clearing time.Duration
-	// Ignored means that nodes gave no answer for that slot, and took a probe.
-	Ignored bool
+	// Lost is the time for which the lane was skipped with that slot open.
+	Lost time.Duration
+	// Clearing and Ignored are set only by version 5.
+	Clearing time.Duration
+	Ignored  bool
 }
 
 // Replaced is the signed call that a no-op is to replace.

@@ -188,9 +188,6 @@ func (l *Lane) dueSlots() (txs []sentTx, raws [][]byte) {
 			l.repair.hurry(l.now)
 			break
 		}
-		if s == l.lastProbe() && l.refusedCall() != nil { // The comparison says how often that goes.
-			break
-		}
 		if len(txs) == l.sendLimit() || size > maxSendBytes {
 			break
 		}
@@ -201,18 +198,24 @@ func (l *Lane) dueSlots() (txs []sentTx, raws [][]byte) {
 	return txs, raws
 }
 
-func (l *Lane) sendLimit() int { return min(l.broadcast.window, max(l.cfg.Profile.MaxBatch-1, 1)) }
+// sendLimit has a first slot that gets no answer go alone, since one transaction can spoil a whole request.
+func (l *Lane) sendLimit() int {
+	if first := l.slots[l.state.Mined]; first != nil && first.Unanswered() {
+		return 1
+	}
+	return min(l.broadcast.window, max(l.cfg.Profile.MaxBatch-1, 1))
+}
 
 // Sent takes the reply to a Send.
 func (l *Lane) Sent(id uint64, result chain.Sent, now time.Duration) {
 	l.now = now
-	if c := l.comparison.send; c != nil && c.id == id {
-		l.compared(result.Classes)
+	if id == l.sendPing.id {
+		l.sendPinged(result)
 		return
 	}
 	b, first := &l.broadcast, l.slots[l.state.Mined]
 	heard := slices.ContainsFunc(result.Classes, func(c chain.Class) bool { return c != chain.Unanswered })
-	ignored := first != nil && (first.Suspect || first.Ignored)
+	ignored := first != nil && first.Ignored
 	if len(result.Classes) > 0 {
 		// Any node can say that a nonce is ahead of one that it has not passed on.
 		passed := slices.ContainsFunc(result.Classes, func(c chain.Class) bool { return c != chain.Unanswered && c != chain.NonceGap })
@@ -278,10 +281,26 @@ func (l *Lane) noteClasses(sent *send, result *chain.Sent) (refused bool) {
 			l.world.Missed()
 		}
 	}
-	if len(sent.txs) > 0 && !sent.txs[0].Sent && !sent.txs[0].Ignored && b.setbacks > 1 {
+	if len(sent.txs) > 0 && !sent.txs[0].Sent && b.setbacks > 1 {
 		b.window = gapWindow
 	}
 	return refused
+}
+
+// noteClass takes what a node has just said of a slot's attempt.
+func (l *Lane) noteClass(s *openSlot, class chain.Class) {
+	s.Heard(class, l.now)
+	switch class {
+	case chain.Acknowledged, chain.NonceLow, chain.SlotHeld:
+		s.Sent, s.takenAt = true, l.now
+	case chain.BadGas:
+		l.noteBadGas(s)
+	case chain.Unanswered:
+		if s.Unanswered() { // Its no-op, or the call that outbids that, may have waited for this.
+			l.repair.hurry(l.now)
+		}
+	default:
+	}
 }
 
 // notePending finds out, from the pending nonce, what a node really holds: it may have dropped
@@ -372,11 +391,8 @@ func (l *Lane) trackPooled() {
 	b.pooled = pooled
 }
 
-// unsent reports whether a slot has stayed out of the pool for too long. A probe shows a new holder that the first has.
+// unsent reports whether a slot has stayed out of the pool for too long.
 func (l *Lane) unsent() bool {
 	b := &l.broadcast
-	if first, probe := l.slots[l.state.Mined], l.lastProbe(); first != nil && probe != nil && first.Attempt.Kind != order.Noop && !first.Sent {
-		return true
-	}
 	return b.pooledAt != 0 && l.now-b.pooledAt > max(unsentPatience, 2*b.hedge.Delay(0))
 }

@@ -167,6 +167,7 @@ func (l *Lane) weigh(s *openSlot, result *check.Result, head *chain.Head, began 
 	verdict := l.verdictOn(&item, result, head)
 	verdict.Fetched, verdict.Support = 0, result.Support // Its lane cannot wait for a source to thaw.
 	standing := s.failures.Weigh(&verdict, due, began, l.now)
+	s.Barred = &order.Failure{Reason: order.Unincludable, Detail: "it cannot be sent again while " + result.Failure.Detail}
 	if standing == evidence.Senders {
 		s.Barred = &order.Failure{Reason: order.Unincludable, Detail: fmt.Sprintf("the call reverts from %s, which signed it, and not from another address", l.state.ID.Signer)}
 	}

@@ -4,12 +4,14 @@ import (
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
-	"github.com/kestrel-perps/kestrel/internal/executor/slot"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-// fence signs the no-ops that use up a lane's nonces after a rollback or fill its vacant ones, and those that probe a chain or its nodes. Once journaled, each is a slot like any other.
+// probePatience is how long the leader's request for a no-op that tries a tip stands.
+const probePatience = 1500 * time.Millisecond
+
+// fence signs the no-ops that use up a lane's nonces after a rollback or fill its vacant ones, and those that try a lower tip. Once journaled, each is a slot like any other.
 type fence struct {
 	job *job
 	// gas is the index of the estimate's answer.
@@ -17,8 +19,8 @@ type fence struct {
 	nextAt time.Duration
 	// refusal is why the signers forbade the last no-ops, if they did.
 	refusal string
-	// probeUntil is how long the leader's request for a probe stands, and askAt when this lane may next want one.
-	probeUntil, askAt time.Duration
+	// probeUntil is when the leader's request for a probe lapses.
+	probeUntil time.Duration
 }
 
 // fenceRoom returns how many no-ops to sign now. The nonces of outside transactions must be final first.
@@ -26,7 +28,7 @@ func (l *Lane) fenceRoom() int {
 	if vacant := l.vacant(); vacant != nil {
 		return len(vacant)
 	}
-	if l.now < l.fence.probeUntil && l.state.Mined == l.state.Next || l.wantsProbe() {
+	if l.now < l.fence.probeUntil && l.state.Mined == l.state.Next {
 		return 1
 	}
 	if l.state.Fence <= l.state.Next || l.state.Mined > l.state.Next || len(l.slots) < l.state.Unmined() {
@@ -45,19 +47,7 @@ func (l *Lane) vacant() (nonces []order.Nonce) {
 	return nonces
 }
 
-// repeatReady returns what the leader last heard of the lane, to carry a request.
-func (l *Lane) repeatReady() *wire.Ready {
-	told := l.intake.told
-	told.Verdicts, told.Stall = nil, nil
-	return &told
-}
-
 func (f *fence) step(l *Lane) {
-	if l.now >= f.askAt && len(l.intake.batches) == 0 && len(l.intake.done) == 0 && l.line.WantsBlock(&l.view) {
-		ask := l.repeatReady()
-		f.askAt, ask.WantsBlock = l.now+slot.ProbePeriod, true
-		l.world.Ready(ask)
-	}
 	if f.job != nil || l.fenceRoom() <= 0 || l.now < f.nextAt || !l.current || !l.stamped {
 		return
 	}
@@ -65,7 +55,6 @@ func (f *fence) step(l *Lane) {
 	f.job = l.newJob(l.stamp, func() {
 		if f.job = nil; l.state.Next == from {
 			f.nextAt = l.now + reviewPeriod
-			l.putOffProbe()
 		} else {
 			f.refusal = ""
 		}
@@ -77,9 +66,7 @@ func (f *fence) step(l *Lane) {
 }
 
 func (f *fence) priced(l *Lane, answers []chain.Answer) {
-	if l.noteNoopGas(&answers[f.gas]); l.reads.first != 0 {
-		l.putOffProbe()
-	}
+	l.noteNoopGas(&answers[f.gas])
 	var txs []wire.Unsigned
 	vacant := l.vacant()
 	for budget, room := less(l.state.Balance, l.reserved), l.fenceRoom(); len(txs) < room; {

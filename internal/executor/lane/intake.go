@@ -190,7 +190,7 @@ func (l *Lane) room(promised int) (int, wire.Health, string) {
 		return 0, wire.ChainUnreachable, "no endpoint has a current head"
 	case len(l.slots) > 0 && b.silence.lasts(l.now):
 		return 0, wire.ChainUnreachable, "no endpoint answers its sends"
-	case l.refusalStep() == slot.ChangeHolder:
+	case l.line.SuspectsNodes(v):
 		return 0, wire.ChainUnreachable, "its endpoints answer, and take nothing new"
 	case l.reads.lasts(l.now):
 		return 0, wire.ChainUnreachable, "no endpoint answers its checks"

@@ -115,10 +115,10 @@ type Lane struct {
 	intake      intake
 	repair      repair
 	broadcast   broadcast
-	comparison  comparison
 	crossChecks crossChecks
 	fence       fence
-	control     control
+	// sendPing and checkPing tell an outage from a call's own trouble.
+	sendPing, checkPing ping
 	// testLimitsUntil is how long given gas limits are tested before they are signed.
 	testLimitsUntil time.Duration
 }
@@ -129,12 +129,6 @@ type openSlot struct {
 	cost uint256.Int
 	// offeredAt is when its attempt last went out, and takenAt when a node last took it.
 	offeredAt, takenAt time.Duration
-	// replied means that a send of its attempt has come back.
-	replied bool
-	// unreadAt, unless zero, is when its last check, made by itself, came to nothing.
-	unreadAt time.Duration
-	// unreads counts those since its last verdict beside which another call's worked.
-	unreads int
 	// checkedAt is when this holder began the last check, if the order passed it, or zero. checkedOn is the block of such a check by any holder.
 	checkedAt time.Duration
 	checkedOn order.BlockRef
@@ -180,9 +174,9 @@ func (l *Lane) Step(now time.Duration) time.Duration {
 	l.abreast = known && head.Number+1 >= l.floor
 	l.stamp, l.stamped = l.world.Stamp()
 	l.look()
+	l.stepSendPing()
 	l.followLine()
 	l.stepBroadcast()
-	l.stepComparison()
 	l.stepSigning()
 	l.stepRepair()
 	l.fence.step(l)
@@ -267,10 +261,7 @@ func (l *Lane) State(m *wire.LaneState, now time.Duration) {
 		l.learn(o)
 	}
 	if m.Probe {
-		l.fence.probeUntil = now + slot.ProbePeriod/2
-	}
-	if l.comparison.arbitrated = m.Arbitrates; m.OwnTest {
-		l.ownTest()
+		l.fence.probeUntil = now + probePatience
 	}
 	if m.Write != 0 {
 		l.written(m.Write, m.Stale)
@@ -294,7 +285,7 @@ func (l *Lane) learn(o *order.Order) {
 		l.slots[o.Nonce] = s
 		l.view.Ends[o.Spec.Priority] = max(l.view.Ends[o.Spec.Priority], o.Nonce+1)
 	}
-	refused := s.Complaint == chain.Cheap
+	refused := s.Complaint == chain.Cheap || s.Unanswered()
 	if l.cfg.Profile.Replacement && s.Order != nil && s.Attempt.Kind != order.Noop {
 		s.displacement = displacement{} // Nodes cannot have ignored a no-op that it did not have.
 	}
@@ -347,8 +338,8 @@ func (l *Lane) Answered(id uint64, answers []chain.Answer, now time.Duration) {
 	switch id {
 	case l.crossChecks.id:
 		l.heard(answers)
-	case l.control.id:
-		l.control.answered(l, answers)
+	case l.checkPing.id:
+		l.checkPinged(answers)
 	}
 }
 

@@ -20,6 +20,8 @@ import (
 const (
 	tick    = 10 * time.Millisecond
 	callGas = 400_000
+	// began is a new rig's time.
+	began = time.Hour
 	// ethereumID has 12 s blocks, baseID a private pool, arbitrumID a sequencer, and simulatedID 250 ms blocks.
 	ethereumID, baseID, arbitrumID, simulatedID = 1, 8453, 42161, 9001
 )
@@ -47,8 +49,6 @@ type rig struct {
 	forbidsBumps bool
 	// slowQuery, unless nil, picks queries that keep their read from being answered in time.
 	slowQuery func(chain.Query) bool
-	// grantsTests has a leader that finds no other lane to test the chain with.
-	grantsTests bool
 	// confirms has cross-checks answered.
 	confirms bool
 	// refuses, unless nil, picks the transactions that get no known answer, whatever node says. wholeSends then leaves none of their send answered.
@@ -70,10 +70,10 @@ type rig struct {
 
 func newRig(chainID uint64) *rig {
 	profile, ceilings, _ := chain.DefaultProfile(chainID)
-	r := &rig{clock: time.Hour, blockAt: time.Hour, head: chain.Head{BlockRef: order.BlockRef{Number: 1, Hash: common.Hash{1}}, BaseFee: params.GWei / 200, GasLimit: 30_000_000}}
+	r := &rig{clock: began, blockAt: began, head: chain.Head{BlockRef: order.BlockRef{Number: 1, Hash: common.Hash{1}}, BaseFee: params.GWei / 200, GasLimit: 30_000_000}}
 	r.node, r.mines = r.answering(chain.Acknowledged), func(*order.Order) bool { return false }
 	r.state.Lane = order.Lane{ID: order.LaneID{ChainID: chainID}, Started: true, Balance: uint256.Int{params.Ether}}
-	r.state.Chain.Cursor, r.state.Arbitrates, r.whys = r.head.BlockRef, true, map[order.Nonce]order.Reason{}
+	r.state.Chain.Cursor, r.whys = r.head.BlockRef, map[order.Nonce]order.Reason{}
 	r.Lane = New(Config{Profile: profile, Policy: &policy.Rules{Ceilings: ceilings, MaxGas: 1 << 20}, MaxCheckAge: time.Second / 2}, r)
 	r.tell()
 	r.run(2 * tick)
@@ -165,13 +165,6 @@ func (r *rig) Ready(ready *wire.Ready) {
 	if r.ready = *ready; ready.Stall != nil && r.stores != nil {
 		*r.stores = *ready.Stall
 	}
-	if ready.WantsOwnTest && r.grantsTests {
-		r.replies = append(r.replies, func() {
-			m := r.state
-			m.OwnTest = true
-			r.State(&m, r.clock)
-		})
-	}
 }
 
 // Signers counts one that is down, if the other forbids bumps.
@@ -236,13 +229,16 @@ func (r *rig) Sign(request *wire.Sign, again bool, except []string) bool {
 		m := r.state
 		for _, tx := range request.Txs {
 			if tx.Nonce == r.state.Lane.Next {
-				r.orders = append(r.orders, &order.Order{ID: tx.Order, Nonce: tx.Nonce, State: order.Sent, Spec: &order.Spec{ChainID: r.cfg.Profile.ID, GasLimit: callGas}})
+				r.orders = append(r.orders, &order.Order{ID: tx.Order, Nonce: tx.Nonce, State: order.Sent, SignedIn: 6, Spec: &order.Spec{ChainID: r.cfg.Profile.ID, GasLimit: callGas}})
 				r.state.Lane.Next++
 			}
 			if tx.Why != nil {
 				r.whys[tx.Nonce] = tx.Why.Reason
 			}
 			o := *r.orders[tx.Nonce]
+			if tx.Why != nil && o.Failure == nil || tx.Kind == order.FeeBump {
+				o.Failure = tx.Why
+			}
 			o.Attempts = append(slices.Clone(o.Attempts), order.Attempt{Kind: tx.Kind, Fees: tx.Fees, Hash: common.Hash{byte(tx.Position)}, Checked: request.Checked})
 			r.orders[tx.Nonce], m.Orders = &o, append(m.Orders, &o)
 		}
@@ -270,6 +266,7 @@ func (r *rig) Send(id uint64, raws [][]byte, _ bool) {
 		r.replies = append(r.replies, func() { r.Sent(id, chain.Sent{Classes: make([]chain.Class, len(raws))}, r.clock) })
 	} else if sent, hangs := r.node(nonces); !hangs {
 		for _, i := range refused {
+			sent.Refused = sent.Refused || i == 0
 			sent.Classes = slices.Insert(sent.Classes, i, chain.Unanswered)
 		}
 		r.replies = append(r.replies, func() { r.Sent(id, sent, r.clock) })
@@ -328,17 +325,6 @@ func TestCallsThatANodeKeepsRefusingAreNotAllCheckedOverAndOver(t *testing.T) {
 	r.offer(200)
 	if r.run(20 * time.Second); r.simulations > 3*200 {
 		t.Fatalf("200 calls were simulated %d times", r.simulations)
-	}
-}
-
-func TestACallThatNoNodeHasHadIsNotGivenUp(t *testing.T) {
-	for _, chainID := range []uint64{simulatedID, baseID} {
-		r := newRig(chainID)
-		r.node = r.answering(chain.Unanswered)
-		r.offer(5)
-		if r.run(2 * time.Minute); r.hasNoop(0) || r.ready.Room != 0 {
-			t.Errorf("chain %d: its attempts are %+v, and the lane says %+v", chainID, r.orders[0].Attempts, r.ready)
-		}
 	}
 }
 

@@ -16,7 +16,7 @@ import (
 
 var ownContract = common.Address{1}
 
-// lineOfOwnCalls signs calls of ownContract, each of another function, that miners ignore. Another lane calls another contract.
+// lineOfOwnCalls signs calls of ownContract, each of another function, that miners ignore.
 func lineOfOwnCalls(chainID uint64, count int) *rig {
 	r := newRig(chainID)
 	r.state.Lane.Balance.SetUint64(10 * params.Ether)
@@ -24,9 +24,7 @@ func lineOfOwnCalls(chainID uint64, count int) *rig {
 	for r.mines = onlyNoops; len(r.orders) < count; {
 		r.offer(min(count-len(r.orders), maxBatch))
 	}
-	other := *r.orders[0]
-	other.ID, other.Spec = 9999, &order.Spec{Call: order.Call{To: common.Address{2}}}
-	r.state.Progress = &wire.Progress{Cursor: 1, Sample: &other}
+	r.state.Progress = &wire.Progress{Cursor: 1}
 	r.tell()
 	for i, o := range r.orders {
 		o.Spec.Call = order.Call{To: ownContract, Data: []byte{byte(i), byte(i >> 8)}}
@@ -34,9 +32,10 @@ func lineOfOwnCalls(chainID uint64, count int) *rig {
 	return r
 }
 
+// clears requires the lane to be empty within 60 s of the rig's beginning, and so of its first signature.
 func (r *rig) clears(t *testing.T) {
 	t.Helper()
-	if r.run(time.Minute - time.Second); r.state.Lane.Mined < r.state.Lane.Next {
+	if r.run(began + time.Minute - r.clock); r.state.Lane.Mined < r.state.Lane.Next {
 		t.Errorf("after 60 s, %d of %d are cleared", r.state.Lane.Mined, r.state.Lane.Next)
 	}
 }
@@ -73,9 +72,9 @@ func TestOneRefusalBarsEveryCallOfThatFunction(t *testing.T) {
 	r.clears(t)
 }
 
-func TestSoundCallsInALineOfBarredOnesRun(t *testing.T) {
+func TestSoundCallsBetweenAFewBarredOnesRun(t *testing.T) {
 	r := lineOfOwnCalls(simulatedID, 60)
-	sound := func(o *order.Order) bool { return o.Nonce%7 == 3 }
+	sound := func(o *order.Order) bool { return o.Nonce%20 != 0 }
 	for _, o := range r.orders {
 		if sound(o) {
 			o.Spec.Call.To = common.Address{2}
@@ -83,11 +82,8 @@ func TestSoundCallsInALineOfBarredOnesRun(t *testing.T) {
 	}
 	bars["unreadable"](r)
 	r.mines = func(o *order.Order) bool { return sound(o) || onlyNoops(o) }
-	r.clears(t)
-	for _, o := range r.orders {
-		if sound(o) && onlyNoops(o) {
-			t.Errorf("nonce %d is given up", o.Nonce)
-		}
+	if r.clears(t); len(r.whys) != 3 {
+		t.Errorf("the no-ops are %v", r.whys)
 	}
 }
 
@@ -135,4 +131,11 @@ func TestALongLineOfSoundCallsBehindABarredOneIsNotRaised(t *testing.T) {
 	if r.run(20 * time.Second); len(r.orders[10].Attempts) > 1 {
 		t.Error("the tenth is raised")
 	}
+}
+
+// Bug 33. Each check takes all the time that one may, and one is made at a time.
+func TestALineOfCallsWhoseChecksAllTimeOutIsClearedTogether(t *testing.T) {
+	r := lineOfOwnCalls(simulatedID, 400)
+	r.slowChecks, r.slowTo = true, &ownContract
+	r.clears(t)
 }

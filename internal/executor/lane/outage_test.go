@@ -46,7 +46,7 @@ func TestTimeInWhichALaneCannotActCostsNoCall(t *testing.T) {
 		"no read is served":  func(r *rig) { r.mostQueries = -1 },
 		"checks are slow":    func(r *rig) { r.slowChecks = true },
 		"no check is agreed": func(r *rig) { r.alter = spoil(endpoint.NotAgreed, ofOrders) },
-		"no call can be run": func(r *rig) { r.alter = spoil("busy", ofOrders) },
+		"no call can be run": func(r *rig) { r.alter = spoil("busy", func(*chain.Query) bool { return true }) },
 		"no head":            func(r *rig) { r.noHead = true },
 	}
 	needs := map[string]func(r *rig){
@@ -112,24 +112,20 @@ func TestACallWhoseCheckAloneCannotBeReadIsGivenUp(t *testing.T) {
 	}
 }
 
-// Every control has the same condition.
-func TestCallsWhoseConditionHasNoValueAreGivenUpOnlyIfTheEndpointsWork(t *testing.T) {
+func TestEndpointsThatLackWhatAConditionNeedsCostNoCall(t *testing.T) {
 	view := common.Address{1}
-	for _, valueless := range []bool{true, false} {
-		r := newRig(simulatedID)
-		r.offer(3)
-		for _, o := range r.orders {
-			o.Spec.Preconditions = []order.Condition{{Probe: order.Probe{To: view}}}
+	r := newRig(simulatedID)
+	r.offer(3)
+	for _, o := range r.orders {
+		o.Spec.Preconditions = []order.Condition{{Probe: order.Probe{To: view}}}
+	}
+	r.alter = func(q *chain.Query, a *chain.Answer) {
+		if q.Call.To == view {
+			*a = chain.Answer{Limit: chain.NoMethod, Agreed: true}
 		}
-		r.mines = func(o *order.Order) bool { return o.Newest().Kind == order.Noop }
-		r.alter = func(q *chain.Query, a *chain.Answer) {
-			if q.Call.To == view {
-				*a = chain.Answer{Detail: endpoint.BaseFeeUnread, Limit: chain.NoMethod, Agreed: true, Valueless: valueless}
-			}
-		}
-		if r.run(55 * time.Second); r.hasNoop(0) != valueless || r.hasNoop(2) != valueless {
-			t.Errorf("with overrides served %t, the first has %d attempts and the last %d", valueless, len(r.orders[0].Attempts), len(r.orders[2].Attempts))
-		}
+	}
+	if r.run(2 * time.Minute); len(r.whys) > 0 {
+		t.Errorf("the no-ops are %v", r.whys)
 	}
 }
 
@@ -187,7 +183,7 @@ func TestACallThatTheOnlySignerLeftForbidsIsGivenUp(t *testing.T) {
 	}
 }
 
-// The lane's own calls all share the trouble, so only another lane's can show whether it is an outage.
+// Bug 32.
 func TestCallsWhoseContractAloneCannotBeCheckedAreGivenUp(t *testing.T) {
 	own := common.Address{1}
 	for name, answer := range map[string]chain.Answer{
@@ -195,21 +191,17 @@ func TestCallsWhoseContractAloneCannotBeCheckedAreGivenUp(t *testing.T) {
 		"it passes on only one":      {Status: chain.Answered, Short: true},
 		"it reverts on the only one": {Status: chain.Reverted, Short: true},
 	} {
-		for sample, givenUp := range map[common.Address]bool{own: false, {2}: true} {
-			r := newRig(simulatedID)
-			r.offer(2)
-			other := *r.orders[0]
-			other.ID, other.Spec = 9, &order.Spec{Call: order.Call{To: sample}}
-			r.orders[0].Spec.Call.To, r.orders[1].Spec.Call.To, r.state.Progress = own, own, &wire.Progress{Cursor: 1, Sample: &other}
-			r.mines = func(o *order.Order) bool { return o.Newest().Kind == order.Noop }
-			r.alter = func(q *chain.Query, a *chain.Answer) {
-				if q.Call.To == own {
-					*a = answer
-				}
+		r := newRig(simulatedID)
+		r.offer(2)
+		r.orders[0].Spec.Call.To, r.orders[1].Spec.Call.To, r.state.Progress = own, own, &wire.Progress{Cursor: 1}
+		r.mines = onlyNoops
+		r.alter = func(q *chain.Query, a *chain.Answer) {
+			if q.Call.To == own {
+				*a = answer
 			}
-			if r.run(55 * time.Second); r.hasNoop(0) != givenUp || r.hasNoop(1) != givenUp {
-				t.Errorf("%s, beside a call of %x: they have %d and %d attempts", name, sample[0], len(r.orders[0].Attempts), len(r.orders[1].Attempts))
-			}
+		}
+		if r.run(55 * time.Second); r.state.Lane.Mined != 2 {
+			t.Errorf("%s: they have %d and %d attempts", name, len(r.orders[0].Attempts), len(r.orders[1].Attempts))
 		}
 	}
 }

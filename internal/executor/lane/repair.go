@@ -20,8 +20,6 @@ const (
 	minReviewGap = 20 * time.Millisecond
 	// restPeriod is how long a slot goes unread after a recheck or a refusal that nothing could be done about.
 	restPeriod = time.Second
-	// longerRest is added for a line of calls that cannot be signed again, for as long as its first cannot.
-	longerRest = 4 * time.Second
 )
 
 // repair carries out what package slot decides: it reads what a decision needs, decides again, and has the result signed.
@@ -114,12 +112,6 @@ func (l *Lane) review() (noops, calls []repairCase, raise bool) {
 	if r.consumedAt > l.view.Cursor {
 		from = max(from, r.consumed)
 	}
-	l.view.Suspect = 0
-	for s := range l.unmined(from) {
-		if s.unreadAt != 0 || s.Barred != nil && s.Shut {
-			l.view.Suspect = s.Order.Nonce
-		}
-	}
 	for s := range l.unmined(from) {
 		if len(noops) == maxBatch {
 			break
@@ -127,7 +119,7 @@ func (l *Lane) review() (noops, calls []repairCase, raise bool) {
 		l.settleLapse(s)
 		action := slot.Decide(&s.Slot, &l.line, &l.view)
 		switch c := (repairCase{openSlot: s, judged: s.Attempt}); {
-		case action.Verb == slot.Cancel && l.now < s.noopAt, action.Verb != slot.Cancel && l.rests(s):
+		case action.Verb == slot.Cancel && l.now < s.noopAt, action.Verb != slot.Cancel && l.now < s.restUntil:
 			continue
 		case action.Verb == slot.Cancel:
 			noops = append(noops, c)
@@ -148,17 +140,10 @@ func (l *Lane) review() (noops, calls []repairCase, raise bool) {
 	return noops, calls[:min(len(calls), r.most, max(l.world.SendRoom(), 1))], raise
 }
 
-func (l *Lane) rests(s *openSlot) bool {
-	if s.Barred != nil && s.Shut && l.slots[l.state.Mined] != s && l.line.Shut() {
-		return l.now < s.restUntil+longerRest
-	}
-	return l.now < s.restUntil
-}
-
 // needsCheck is given the first nonce that the next send cannot carry.
 func (l *Lane) needsCheck(s *openSlot, verb slot.Verb, sendsEnd order.Nonce) bool {
 	switch {
-	case s.Attempt.Kind == order.Noop || s.Stopping() || l.stranded(s) || s.lapse != nil || s.State(&l.view) == slot.Withheld:
+	case s.Attempt.Kind == order.Noop && verb != slot.Replace || s.Stopping() || l.stranded(s) || s.lapse != nil || s.State(&l.view) == slot.Withheld:
 	case !s.Order.Ended() && !s.Order.InTime(l.stamp.Interval()):
 		// It may have expired, and waits until the stores know.
 	case l.head.Number < s.Attempt.Checked.Number:
@@ -175,11 +160,11 @@ func (l *Lane) needsCheck(s *openSlot, verb slot.Verb, sendsEnd order.Nonce) boo
 
 // missized reports whether the gas limit that we chose for a call may no longer suit it.
 func (l *Lane) missized(s *openSlot) bool {
-	return s.Order.Spec.GasLimit == 0 && (s.reverted || s.Complaint == chain.BadGas || s.Attempt.Fees.Gas > l.head.GasLimit)
+	return s.Order.Spec.GasLimit == 0 && (s.reverted || s.Complaint == chain.BadGas || s.Call().Fees.Gas > l.head.GasLimit)
 }
 
 func (l *Lane) planRecheck(j *job, c *repairCase) {
-	plan, spec, gas := &j.plan, asSigned(c.Order), c.Attempt.Fees.Gas
+	plan, spec, gas := &j.plan, asSigned(c.Order), c.Call().Fees.Gas
 	fired := spec.Trigger != nil && c.HasFired(&l.view, l.stamp.Interval())
 	followed := (fired || c.Order.Dependency != order.Met) && (l.followed(c.openSlot, j) || l.askLink(j, l.chain.Cursor))
 	if c.fired = fired && followed; c.fired {
@@ -268,11 +253,9 @@ func (l *Lane) fitRechecks(answers []chain.Answer, served, late bool) {
 	switch result := first.check.Result(answers); {
 	case late || !served || !result.Passed && result.Failure.Reason == order.Undecided:
 		if r.most == 1 && (late || served) { // The trouble is its own, so those behind it get their turn.
-			if first.restUntil = l.now + restPeriod; l.control.workedAt != 0 {
-				r.hurry(l.now)
-			}
+			first.restUntil = l.now + restPeriod
 		}
-		l.noteUnread(first.openSlot, answers, len(r.cases) == 1)
+		l.noteUnread(first.openSlot, answers)
 		r.most = max(len(r.cases)/2, 1)
 	case len(r.cases) >= r.most:
 		r.most = min(2*r.most, maxBatch)
@@ -296,7 +279,9 @@ func (l *Lane) remedy(j *job, c repairCase, answers []chain.Answer, view *slot.V
 	if c.check != nil {
 		result = c.result(answers)
 		passed = l.judgeRecheck(j, c, result) && l.mayRestOn(&result)
-		l.noteVerdict(s, &result)
+		if l.lacksSecondOpinion(s, &result) {
+			l.noteUnread(s, nil)
+		}
 		s.OneOpinion = result.Passed && result.Alone
 	}
 	if l.line.Refused(&s.Slot, l.before(s), view) {
@@ -316,6 +301,11 @@ func (l *Lane) remedy(j *job, c repairCase, answers []chain.Answer, view *slot.V
 	return tx, tx.Kind != 0
 }
 
+// lacksSecondOpinion reports whether no second endpoint bears out a recheck's result, which then settles no more than none.
+func (l *Lane) lacksSecondOpinion(s *openSlot, result *check.Result) bool {
+	return result.Passed && !l.mayRestOn(result) || result.Failure.Reason != order.Undecided && s.failures.Strength == evidence.Unconfirmed
+}
+
 // before returns the open slot just before s, or nil.
 func (l *Lane) before(s *openSlot) *slot.Slot {
 	if before := l.slots[s.Order.Nonce-1]; before != nil {
@@ -328,7 +318,7 @@ func (l *Lane) before(s *openSlot) *slot.Slot {
 // the call is replaced in a fee bump, by all the gas there is.
 func (l *Lane) judgeRecheck(j *job, c repairCase, result check.Result) (passed bool) {
 	s, spec := c.openSlot, c.Order.Spec
-	gas, need := s.Attempt.Fees.Gas, l.gas(&j.head).Estimate(&result)
+	gas, need := s.Call().Fees.Gas, l.gas(&j.head).Estimate(&result)
 	switch onWord := c.fired || c.Order.Dependency != order.Met; {
 	case onWord && !l.followed(s, j), result.Passed && l.stranded(s),
 		(c.fired || result.TriggerFalse) && c.fired != s.HasFired(&l.view, l.stamp.Interval()):
@@ -369,7 +359,7 @@ func (l *Lane) judgeRecheck(j *job, c repairCase, result check.Result) (passed b
 // putOff keeps a call back until another block, for a failed check that is no reason to stop it.
 func (l *Lane) putOff(s *openSlot, head *chain.Head, why string) {
 	s.checkedAt, s.checkedOn, s.waitsPast, s.wasBehind = 0, order.BlockRef{}, head.BlockRef, l.behind(s)
-	s.Shut, s.Barred = false, &order.Failure{Reason: order.Unincludable, Detail: why}
+	s.Barred = &order.Failure{Reason: order.Unincludable, Detail: why}
 }
 
 // settleLapse stops a call whose failed check counts, once the store has followed that block too. Only then
@@ -411,7 +401,7 @@ func (l *Lane) repairRefused(j *job, refusal *wire.Refusal) {
 		if s.restUntil = l.now + restPeriod; tx.Kind == order.Noop {
 			s.noopAt = s.restUntil
 		} else if why != nil {
-			s.Shut, s.Barred = true, why
+			s.Barred = why
 			l.repair.hurry(l.now)
 		}
 	}

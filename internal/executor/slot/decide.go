@@ -50,6 +50,9 @@ type Action struct {
 func Decide(s *Slot, l *Line, v *View) Action {
 	state := s.State(v)
 	if !s.isCall() {
+		if action := l.recall(s, v); action.Verb != Wait {
+			return action
+		}
 		if action := l.bump(s, v); action.Verb != Wait {
 			return action
 		}
@@ -99,6 +102,24 @@ func (l *Line) cancel(s *Slot, why *order.Failure, v *View) Action {
 	return Action{Verb: Cancel, Fees: fees, Why: why}
 }
 
+// recall prices a call that outbids its own no-op. Nodes have refused that too, so it was an outage, which would end with the no-op mined.
+func (l *Line) recall(s *Slot, v *View) Action {
+	o := s.Order
+	if !s.spurned || !o.MayOutbidNoop() || o.Failure.Reason != order.Unincludable || s.Lapsed != nil || !s.mayBump(v) ||
+		len(o.Attempts) >= order.MaxCallAttempts-spareAttempts || s.Sent && !v.Profile.Replacement {
+		return Action{}
+	}
+	fees, ok := v.replacement(s.highest(), order.Fees{Gas: s.Gas, Tip: v.tipAt(o)}, s.callLimit(v))
+	if !ok {
+		fees, ok = v.reissue(o, order.Fees{Gas: s.Gas}, s.callLimit(v))
+	}
+	fees, funded := s.afford(order.FeeBump, fees, v)
+	if !ok || !funded {
+		return Action{}
+	}
+	return Action{Verb: Replace, Fees: fees}
+}
+
 // bump prices the next attempt of the kind that a slot has, if it needs one: to follow the market, to get past
 // a chain that will not have it at the market's price, or to change its gas limit.
 func (l *Line) bump(s *Slot, v *View) Action {
@@ -106,12 +127,13 @@ func (l *Line) bump(s *Slot, v *View) Action {
 	last, want := s.highest(), order.Fees{Gas: s.Gas, Tip: l.tipFor(s, v)}
 	limit := s.callLimit(v)
 	if !s.isCall() {
+		want.Gas = s.Attempt.Fees.Gas
 		if s.Complaint == chain.BadGas {
 			want.Gas = min(max(v.NoopGas, 2*last.Gas), v.MaxGas, v.Head.GasLimit)
 		}
 		action.Verb, kind, most, limit = Cancel, order.Noop, order.MaxAttempts, s.noopLimit(want.Gas, v)
 	}
-	if !action.Raise && (!s.Renew || !s.MayRenew(v)) && !s.behind(want.Tip, v) && want.Gas == last.Gas || !l.replaceable(s, v) || len(s.Order.Attempts) >= most {
+	if !action.Raise && !s.behind(want.Tip, v) && want.Gas == last.Gas || !l.replaceable(s, v) || len(s.Order.Attempts) >= most {
 		return Action{}
 	}
 	if action.Raise {
@@ -121,7 +143,7 @@ func (l *Line) bump(s *Slot, v *View) Action {
 	if l.doubts(s, v) {
 		want.Tip = max(want.Tip, times(v.tipAt(s.Order), farAbove+1))
 	}
-	if action.Raise && kind == order.Noop && !s.isTrial(v) { // Other lanes are mined at the suggested tip, so that comes first.
+	if action.Raise && kind == order.Noop && (s.Order.Attempts[0].Kind != order.Noop || l.blocked(s, v) >= turn) { // One that opened its slot may only be trying a tip.
 		rounds := int((v.inTime(lastResort)-l.blocked(s, v))/v.blockTimes(uint64(l.spacing(s, v)))) + 1
 		want.Tip = max(want.Tip, towards(want.Tip/2, limit, replacementsLeft(last.Cap, limit, rounds)))
 	}
@@ -148,11 +170,6 @@ func (s *Slot) behind(tip uint64, v *View) bool {
 		tip = min(tip, last.Tip) // Unless it holds up a more urgent order.
 	}
 	holdsUp := v.Prices.Foreseen != 0 && s.Order.Spec.Priority != order.Urgent && s.Order.Nonce < v.Ends[order.Urgent]
-	if s.isTrial(v) { // It gets a whole round, unless it holds up another slot.
-		if holdsUp = s.Order.Nonce+1 < v.Next; !holdsUp {
-			tip = min(tip, last.Tip)
-		}
-	}
 	leftOut := holdsUp || s.Attempt.Checked.Number < v.Cursor || !s.Sent && s.Complaint > chain.Acknowledged
 	return last.Cap < add(base, min(last.Tip, tip)) || leftOut && (tip >= enough || last.Cap < add(v.nextBaseFee(), min(last.Tip, tip)))
 }
@@ -164,19 +181,19 @@ func (l *Line) slow(s *Slot, v *View) bool {
 	}
 	// A higher tip helps only a transaction that nodes have seen and could pay for.
 	seen := s.Sent || s.Complaint != chain.Unanswered && s.Complaint != chain.NoFunds
-	return seen && (s == l.first && l.passedOver(v) && l.passes-s.passes >= l.spacing(s, v) || l.risesAhead(s, v) || l.triedAhead(s, v) || l.doubts(s, v))
+	return seen && (s == l.first && l.passedOver(v) && l.passes-s.passes >= l.spacing(s, v) || l.doubts(s, v))
 }
 
 // doubts reports whether full blocks have been the first slot's excuse for so long that it is to be tested, with a tip far above the market's.
 func (l *Line) doubts(s *Slot, v *View) bool {
-	excused := (l.Standing == Queued || l.Standing == Outbid) && v.Profile.Replacement && v.Prices.Block != 0
+	excused := (l.Standing == Queued && !s.behindOurs(v) || l.Standing == Outbid) && v.Profile.Replacement && v.Prices.Block != 0
 	return s == l.first && excused && v.blockTimes(above(v.Cursor, l.since)) >= v.doubtAfter() && s.Attempt.Checked.Number < v.Cursor &&
 		s.Attempt.Fees.Tip <= times(v.tipAt(s.Order), farAbove)
 }
 
 // spacing returns how many blocks the first slot's attempt gets. It grows, so that the attempts last.
 func (l *Line) spacing(s *Slot, v *View) int {
-	return max(min(v.round()*(l.raises(s)-1), v.trialBlocks()), v.round())
+	return max(min(v.round()*(l.raises(s)-1), v.turnBlocks()), v.round())
 }
 
 // mayBeDropped reports whether other bytes might get a slot in, at no higher price.
@@ -216,11 +233,6 @@ func (s *Slot) canRaise(v *View) bool {
 // hasRoom reports whether the limits on fees and attempts allow a call another bump that a block could take.
 func (s *Slot) hasRoom(v *View) bool {
 	return s.callLimit(v) >= max(outbid(s.highest().Cap), v.Head.BaseFee) && len(s.Order.Attempts) < order.MaxCallAttempts
-}
-
-// capped reports whether the order's max_fee keeps its call from another bump.
-func (s *Slot) capped(v *View) bool {
-	return v.ownLimit(s.Order.Spec, s.Gas) < min(outbid(s.Attempt.Fees.Cap), v.Ceilings.Call)
 }
 
 func (s *Slot) affordsBump(v *View) bool {
@@ -269,7 +281,7 @@ func (s *Slot) tip(v *View) uint64 {
 	return min(s.Attempt.Fees.Tip, above(s.Attempt.Fees.Cap, v.Head.BaseFee))
 }
 
-// doubtAfter is early enough to leave time within the promise for a trial and a no-op's block.
+// doubtAfter is early enough to leave time within the promise for three rounds and a no-op's block.
 func (v *View) doubtAfter() time.Duration {
-	return min(doubtAfter, promise-v.blockTimes(uint64(trialRounds*v.round()+1)))
+	return min(doubtAfter, promise-v.blockTimes(uint64(patientRounds*v.round()+1)))
 }

@@ -21,6 +21,11 @@ func (l *Line) tipFor(s *Slot, v *View) uint64 {
 	return v.tipAt(s.Order)
 }
 
+// belowFloor reports whether a call offers less than the chain has shown that it wants.
+func (l *Line) belowFloor(s *Slot) bool {
+	return s.Order.Nonce < l.floor.below && !l.floor.noopsOnly && outbid(s.Attempt.Fees.Tip) <= l.floor.tip
+}
+
 // Refused looks at a slot that a node may have refused as too cheap, behind an open slot or nil. If the chain shows
 // what it wants, every open slot is to offer that, and Refused reports it.
 func (l *Line) Refused(s, before *Slot, v *View) bool {

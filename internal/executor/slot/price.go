@@ -55,11 +55,6 @@ func (v *View) tipAt(o *order.Order) uint64 {
 	return tip
 }
 
-// isTrial reports whether a slot is a no-op that may be finding out whether miners need the suggested tip.
-func (s *Slot) isTrial(v *View) bool {
-	return v.Prices.TrialTip != 0 && s.Order.FillsFence() && len(s.Order.Attempts) == 1
-}
-
 // Price returns the least that a normal order must be able to pay now.
 func (v *View) Price() uint64 { return add(v.Head.BaseFee, v.Tip(order.Normal)) }
 
@@ -68,9 +63,6 @@ func (v *View) TooHigh() bool { return v.Price() > v.Ceilings.Call }
 
 // nextBaseFee returns the most that the next block's base fee can be.
 func (v *View) nextBaseFee() uint64 { return add(v.Head.BaseFee, v.Head.BaseFee/8) }
-
-// full reports whether the newest block may have had no room.
-func (v *View) full() bool { return v.Head.GasUsed >= v.Head.GasLimit-v.Head.GasLimit/10 }
 
 // nodeFeeCap returns the most wei that nodes let one transaction offer for gas.
 func (v *View) nodeFeeCap() uint64 { return max(v.Profile.NodeFeeCap, params.Ether) }

@@ -25,7 +25,7 @@ func TestANoopIsNotSignedAgainAtFeesThatItHasHad(t *testing.T) {
 	s.Order.Failure = &order.Failure{Reason: order.Cancelled}
 	r.run(promise)
 	r.Ceilings.Noop, r.Configured.Noop = 2*low.Noop, 2*low.Noop
-	r.run(trial)
+	r.run(turn)
 	r.Ceilings, r.Configured = low, low
 	before := len(s.Order.Attempts)
 	if r.run(promise); len(s.Order.Attempts) == before {
@@ -40,6 +40,6 @@ func TestACallThatOffersNothingIsNotSignedAgain(t *testing.T) {
 	spec := order.Spec{}
 	spec.MaxFee.SetUint64(1)
 	s := r.open(spec)
-	r.run(patience - trial)
+	r.run(patience - turn)
 	r.repeatsNoAttempt(t, s)
 }

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
@@ -19,9 +18,13 @@ func (r *rig) crowded(d time.Duration) *Slot {
 	return s
 }
 
-func TestACallThatOurOthersLeaveNoRoomForIsNotGivenUp(t *testing.T) {
+func TestACallThatOurEarlierOnesLeaveNoRoomForIsNotGivenUp(t *testing.T) {
 	onEachPace(t, "with a whole block's gas", func(t *testing.T, r *rig) {
-		s := r.crowded(3 * promise)
+		s := r.crowded(0)
+		for len(r.slots) > 0 && r.Now < 3*promise {
+			r.takesEarlier()
+			r.block()
+		}
 		if isNoop(s.Order) {
 			t.Fatal(s.Order.Failure.Detail)
 		}
@@ -54,8 +57,8 @@ func TestOtherPeoplesTrafficHidesALargeIgnoredCallOnlyForAWhile(t *testing.T) {
 	})
 }
 
-func TestOpenBug34AnIgnoredCallWithAWholeBlocksGasIsClearedBesideOurOthers(t *testing.T) {
-	knownbug.Expect(t, 34)
+// Bug 34.
+func TestAnIgnoredCallWithAWholeBlocksGasIsClearedBesideOurLaterOnes(t *testing.T) {
 	r := newRig(fast)
 	if r.crowded(promise); len(r.slots) > 0 {
 		t.Error("it still holds its nonce")

@@ -1,7 +1,7 @@
 // Package slot decides what becomes of a signed nonce that is not mined yet: it waits, is sent again, is
 // replaced at a higher price, or is cancelled by a no-op.
 //
-// Line follows a lane's blocks and says why its first nonce is not moving. Decide is a pure function of a slot,
+// Line follows a lane's blocks, and keeps the clock of a first nonce that is not moving. Decide is a pure function of a slot,
 // that line and the lane's view. The stores keep what a Line counts, so a new holder goes on
 // where the last one stopped. Prices are in wei per gas.
 package slot
@@ -38,8 +38,6 @@ type View struct {
 	// Mined is the lane's first open nonce, Next its next new one, and Ends one past its last slot of each priority.
 	Mined, Next order.Nonce
 	Ends        [order.Priorities]order.Nonce
-	// Suspect is the last open slot whose check or signature has come to nothing, or zero.
-	Suspect order.Nonce
 	// Answering means that nodes are answering sends.
 	Answering bool
 	// Pending is a node's pending nonce, if that is known to count the lane's sends, as ShowsPool says.
@@ -66,30 +64,25 @@ type Slot struct {
 	Complaint chain.Class
 	// AnsweredAt is when a node last said anything of one of its attempts.
 	AnsweredAt time.Duration
-	// Suspect means that nodes give no answer for Attempt, and do for another transaction of the lane. Ignored means that they are also
-	// known to pass new ones on. Hangs means that they do not even reply with an error.
-	Suspect, Ignored, Hangs bool
+	// Ignored means that nodes keep giving no known answer for Attempt, and do answer other sends.
+	Ignored bool
 	// OneOpinion means that only one endpoint answered its last check, where two are needed.
 	OneOpinion bool
 	// Gas is the limit that the call needs now.
 	Gas uint64
 	// Lapsed is a failed check that counts. Barred is why the call cannot be signed again for the present.
 	Lapsed, Barred *order.Failure
-	// Shut means that it is Barred by signers or endpoints, and not by the chain's state, which the calls ahead of it may change.
-	Shut bool
 	// AwaitedTag means that its check has failed while an earlier call of its tag was not mined.
 	AwaitedTag bool
-	// Renew asks for another attempt of a no-op, for the sake of new bytes.
-	Renew bool
 
-	refusals refusals
+	unanswered unanswered
+	// spurned means that Attempt is a no-op for which nodes have given no known answer either. outlasted means that a node has just
+	// taken it after a long run of those.
+	spurned, outlasted bool
 	// signedAt is when the slot was opened, and lost the line's count then.
 	signedAt, lost time.Duration
 	// passes is the line's count at the block on which Attempt was priced.
 	passes int
-	// raised means that it has had a bump to twice the market's tip since it could be overdue, the first at raisedAt.
-	raised   bool
-	raisedAt time.Duration
 }
 
 // State is how far a slot's attempt has come.
@@ -123,12 +116,20 @@ func (s *Slot) State(v *View) State {
 // Stopping reports whether the slot holds a call that must not go out again.
 func (s *Slot) Stopping() bool { return s.isCall() && (s.Lapsed != nil || s.Order.Failure != nil) }
 
-func (s *Slot) isShut() bool { return s.Barred != nil && s.Shut }
-
 // isLive reports whether the slot holds a call that is still meant to run.
 func (s *Slot) isLive() bool { return s.isCall() && !s.Stopping() }
 
 func (s *Slot) isCall() bool { return s.Attempt.Kind != order.Noop }
+
+// Call returns the slot's newest attempt that is a call, or else the one to broadcast.
+func (s *Slot) Call() *order.Attempt {
+	for i := len(s.Order.Attempts) - 1; i >= 0 && !s.isCall(); i-- {
+		if call := &s.Order.Attempts[i]; call.Kind != order.Noop {
+			return call
+		}
+	}
+	return s.Attempt
+}
 
 // attemptToSend returns the newest attempt. If a reorg of a final block
 // has reopened a confirmed order's slot, it returns the one that the order ended with, so that the

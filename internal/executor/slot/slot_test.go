@@ -41,15 +41,18 @@ type rig struct {
 	stall wire.Stall
 	// together has a block's decisions all taken before any is signed.
 	together bool
+	// version is what Order.SignedIn is given.
+	version uint8
 }
 
 func newRig(blockTime time.Duration) *rig {
 	ceilings := order.Ceilings{Call: 50 * gwei, Noop: 100 * gwei}
-	r := &rig{takes: func(*order.Order) bool { return false }, View: View{
+	r := &rig{version: 6, takes: func(*order.Order) bool { return false }, View: View{
 		Profile: &chain.Profile{BlockTime: blockTime, EmptyBlocks: true, Replacement: true, PendingNonce: true, InclusionBlocks: 2, MinTip: gwei / 1000, FeeHeadroom: 8},
 		Head:    chain.Head{BaseFee: gwei / 10, GasLimit: blockGas}, Wall: origin, Prices: wire.Prices{Block: 1},
 		Ceilings: ceilings, Configured: ceilings, NoopGas: params.TxGas, MaxGas: blockGas, Answering: true, ShowsPool: true, Pending: math.MaxUint32,
-		Balance: params.Ether, Spare: params.Ether, Share: params.Ether,
+		Progress: wire.Progress{Largest: [3]wire.Size{{Gas: callGas}, {Gas: callGas}, {Gas: callGas}}},
+		Balance:  params.Ether, Spare: params.Ether, Share: params.Ether,
 	}}
 	return r
 }
@@ -60,7 +63,7 @@ func (r *rig) open(spec order.Spec) *Slot {
 		panic(delay.Detail)
 	}
 	s := &Slot{}
-	r.sign(s, order.Order{Spec: &spec, Nonce: r.Next, State: order.Sent}, order.Original, fees)
+	r.sign(s, order.Order{Spec: &spec, Nonce: r.Next, State: order.Sent, SignedIn: r.version}, order.Original, fees)
 	r.Next++
 	r.slots, r.Ends[spec.Priority] = append(r.slots, s), r.Next
 	r.line.Follow(r.slots[0], &r.View)
@@ -86,6 +89,10 @@ func (r *rig) block() {
 		r.line.Mined(o)
 		r.mined, r.minedAt, r.slots, r.Mined = append(r.mined, o), r.Now, r.slots[1:], o.Nonce+1
 	}
+	r.act()
+}
+
+func (r *rig) act() {
 	if len(r.slots) == 0 {
 		return
 	}
@@ -133,6 +140,14 @@ func (r *rig) takeOver() {
 		r.slots[i].Sent = true
 	}
 	r.line.Resume(r.slots, r.stall, &r.View)
+}
+
+// takesEarlier has the next block mine another lane's call that is as old as the first slot's.
+func (r *rig) takesEarlier() {
+	first := &r.slots[0].Order.Attempts[0]
+	first.Checked.Number = max(first.Checked.Number, 1) // Zero would mean that the leader does not say.
+	r.Head.Number, r.Cursor = max(r.Head.Number, 1), max(r.Cursor, 1)
+	r.Progress.Mined, r.Progress.Earliest = r.Cursor+1, first.Checked.Number
 }
 
 func isNoop(o *order.Order) bool { return o.Newest().Kind == order.Noop }
@@ -207,33 +222,39 @@ func TestWhatOneBlockLeadsTo(t *testing.T) {
 		standing      Standing
 		first, second Verb
 	}{
-		"nothing":             {func(*rig, *Slot) {}, Skipped, Wait, Wait},
-		"a node dropped it":   {func(_ *rig, s *Slot) { s.Sent = false }, Skipped, Resend, Wait},
-		"a node wants more":   {func(_ *rig, s *Slot) { s.Sent, s.Complaint = false, chain.Cheap }, Skipped, Replace, Wait},
-		"the tip rose":        {func(r *rig, _ *Slot) { r.Prices.Tip[order.Normal] = gwei * 105 / 100_000 }, Skipped, Wait, Wait},
-		"by a tenth":          {func(r *rig, _ *Slot) { r.Prices.Tip[order.Normal] = gwei / 800 }, Skipped, Replace, Replace},
-		"as a precaution":     {func(r *rig, _ *Slot) { r.Prices.Tip[order.Normal], r.Prices.Enough = gwei/500, gwei/1000 }, Skipped, Wait, Wait},
-		"and not only as one": {func(r *rig, _ *Slot) { r.Prices.Tip[order.Normal], r.Prices.Enough = gwei/500, gwei/800 }, Skipped, Replace, Replace},
-		"an urgent one waits": {func(r *rig, _ *Slot) { r.Prices.Tip[order.Urgent], r.Ends[order.Urgent] = gwei, 2 }, Skipped, Replace, Replace},
-		"the base fee nears":  {func(r *rig, _ *Slot) { r.Head.BaseFee = gwei * 3 / 4 }, Skipped, Replace, Replace},
-		"past the ceiling":    {func(r *rig, _ *Slot) { r.Head.BaseFee = 60 * gwei }, PricedOut, Wait, Wait},
-		"past the balance":    {func(r *rig, _ *Slot) { r.Head.BaseFee, r.Spare, r.Balance = gwei, 0, callGas*gwei-1 }, Unfunded, Wait, Wait},
-		"past what is spare":  {func(r *rig, _ *Slot) { r.Head.BaseFee, r.Spare = gwei, 0 }, Skipped, Replace, Wait},
-		"a node lacked funds": {func(_ *rig, s *Slot) { s.Sent, s.Complaint = false, chain.NoFunds }, Unfunded, Resend, Wait},
-		"and it is barred":    {func(_ *rig, s *Slot) { s.Sent, s.Complaint, s.Barred = false, chain.NoFunds, &order.Failure{} }, Skipped, Resend, Wait},
-		"others filled it":    {func(r *rig, _ *Slot) { full(r) }, Outbid, Wait, Wait},
-		"we filled it":        {func(r *rig, _ *Slot) { full(r); r.Progress.Mined = 1 }, Queued, Wait, Wait},
-		"with later orders":   {func(r *rig, _ *Slot) { full(r); r.Progress.Mined, r.Progress.Served[order.Normal] = 1, 2 }, Skipped, Wait, Wait},
-		"with later low ones": {func(r *rig, _ *Slot) { full(r); r.Progress.Mined, r.Progress.Served[order.Low] = 1, 2 }, Skipped, Wait, Wait},
-		"or urgent ones":      {func(r *rig, _ *Slot) { full(r); r.Progress.Mined, r.Progress.Served[order.Urgent] = 1, 2 }, Queued, Wait, Wait},
-		"but not this block":  {func(r *rig, _ *Slot) { full(r); r.Progress.Served[order.Normal] = 2 }, Outbid, Wait, Wait},
-		"first come":          {func(r *rig, _ *Slot) { r.Profile.Replacement, r.Progress.Mined = false, 1 }, Queued, Wait, Wait},
-		"no node answers":     {func(r *rig, _ *Slot) { r.Answering = false }, Unreachable, Wait, Wait},
-		"paused before sent":  {func(r *rig, s *Slot) { r.Paused, s.Sent = true, false }, Paused, Wait, Wait},
-		"it is cancelled":     {func(_ *rig, s *Slot) { s.Order.Failure = &order.Failure{Reason: order.Cancelled} }, Skipped, Cancel, Wait},
-		"it has expired":      {func(_ *rig, s *Slot) { s.Order.Deadline = origin }, Skipped, Cancel, Wait},
-		"its check lapsed":    {func(_ *rig, s *Slot) { s.Lapsed = &order.Failure{Reason: order.PreconditionFailed} }, Skipped, Cancel, Wait},
-		"a sequencer has it":  {func(r *rig, s *Slot) { r.Profile.Replacement, s.Order.Deadline = false, origin }, Skipped, Wait, Wait},
+		"nothing":               {func(*rig, *Slot) {}, Skipped, Wait, Wait},
+		"a node dropped it":     {func(_ *rig, s *Slot) { s.Sent = false }, Skipped, Resend, Wait},
+		"a node wants more":     {func(_ *rig, s *Slot) { s.Sent, s.Complaint = false, chain.Cheap }, Skipped, Replace, Wait},
+		"the tip rose":          {func(r *rig, _ *Slot) { r.Prices.Tip[order.Normal] = gwei * 105 / 100_000 }, Skipped, Wait, Wait},
+		"by a tenth":            {func(r *rig, _ *Slot) { r.Prices.Tip[order.Normal] = gwei / 800 }, Skipped, Replace, Replace},
+		"as a precaution":       {func(r *rig, _ *Slot) { r.Prices.Tip[order.Normal], r.Prices.Enough = gwei/500, gwei/1000 }, Skipped, Wait, Wait},
+		"and not only as one":   {func(r *rig, _ *Slot) { r.Prices.Tip[order.Normal], r.Prices.Enough = gwei/500, gwei/800 }, Skipped, Replace, Replace},
+		"an urgent one waits":   {func(r *rig, _ *Slot) { r.Prices.Tip[order.Urgent], r.Ends[order.Urgent] = gwei, 2 }, Skipped, Replace, Replace},
+		"the base fee nears":    {func(r *rig, _ *Slot) { r.Head.BaseFee = gwei * 3 / 4 }, Skipped, Replace, Replace},
+		"past the ceiling":      {func(r *rig, _ *Slot) { r.Head.BaseFee = 60 * gwei }, PricedOut, Wait, Wait},
+		"past the balance":      {func(r *rig, _ *Slot) { r.Head.BaseFee, r.Spare, r.Balance = gwei, 0, callGas*gwei-1 }, Unfunded, Wait, Wait},
+		"past what is spare":    {func(r *rig, _ *Slot) { r.Head.BaseFee, r.Spare = gwei, 0 }, Skipped, Replace, Wait},
+		"a node lacked funds":   {func(_ *rig, s *Slot) { s.Sent, s.Complaint = false, chain.NoFunds }, Unfunded, Resend, Wait},
+		"and it is barred":      {func(_ *rig, s *Slot) { s.Sent, s.Complaint, s.Barred = false, chain.NoFunds, &order.Failure{} }, Skipped, Resend, Wait},
+		"others filled it":      {func(r *rig, _ *Slot) { full(r) }, Outbid, Wait, Wait},
+		"we filled it":          {func(r *rig, _ *Slot) { full(r); r.Progress.Mined = 1 }, Queued, Wait, Wait},
+		"with later orders":     {func(r *rig, _ *Slot) { full(r); r.Progress.Mined, r.Progress.Served[order.Normal] = 1, 2 }, Skipped, Wait, Wait},
+		"with later low ones":   {func(r *rig, _ *Slot) { full(r); r.Progress.Mined, r.Progress.Served[order.Low] = 1, 2 }, Skipped, Wait, Wait},
+		"or urgent ones":        {func(r *rig, _ *Slot) { full(r); r.Progress.Mined, r.Progress.Served[order.Urgent] = 1, 2 }, Queued, Wait, Wait},
+		"but not this block":    {func(r *rig, _ *Slot) { full(r); r.Progress.Served[order.Normal] = 2 }, Outbid, Wait, Wait},
+		"first come":            {func(r *rig, _ *Slot) { r.Profile.Replacement = false; r.takesEarlier() }, Queued, Wait, Wait},
+		"ours filled its bytes": {func(r *rig, _ *Slot) { r.takesEarlier() }, Queued, Wait, Wait},
+		"or let a small one by": {func(r *rig, _ *Slot) {
+			r.takesEarlier()
+			r.Progress.Served[order.Normal], r.Progress.Largest[order.Normal].Gas = 3, callGas-1
+		}, Queued, Wait, Wait},
+		"but not an equal one": {func(r *rig, _ *Slot) { r.takesEarlier(); r.Progress.Served[order.Normal] = 3 }, Skipped, Wait, Wait},
+		"no node answers":      {func(r *rig, _ *Slot) { r.Answering = false }, Unreachable, Wait, Wait},
+		"paused before sent":   {func(r *rig, s *Slot) { r.Paused, s.Sent = true, false }, Paused, Wait, Wait},
+		"it is cancelled":      {func(_ *rig, s *Slot) { s.Order.Failure = &order.Failure{Reason: order.Cancelled} }, Skipped, Cancel, Wait},
+		"it has expired":       {func(_ *rig, s *Slot) { s.Order.Deadline = origin }, Skipped, Cancel, Wait},
+		"its check lapsed":     {func(_ *rig, s *Slot) { s.Lapsed = &order.Failure{Reason: order.PreconditionFailed} }, Skipped, Cancel, Wait},
+		"a sequencer has it":   {func(r *rig, s *Slot) { r.Profile.Replacement, s.Order.Deadline = false, origin }, Skipped, Wait, Wait},
 	} {
 		r := newRig(fast)
 		first, second := r.open(order.Spec{}), r.open(order.Spec{})
@@ -264,12 +285,14 @@ func TestWaitingIsNoReasonForANoop(t *testing.T) {
 			r.Head.GasUsed, r.Progress.Mined = blockGas, r.Cursor+1
 			r.block()
 		}},
-		"its turn at a sequencer": {pass: func(r *rig) { r.Profile.Replacement, r.Progress.Mined = false, r.Cursor+1; r.block() }},
-		"an outage":               {pass: func(r *rig) { r.wait(r.Profile.BlockTime); r.line.Follow(r.slots[0], &r.View) }},
-		"no endpoint":             {pass: func(r *rig) { r.Answering = false; r.block() }},
-		"past the ceiling":        {pass: func(r *rig) { r.Head.BaseFee = 200 * gwei; r.block() }},
-		"no funds":                {pass: func(r *rig) { r.Balance, r.Spare = 0, 0; r.block() }},
-		"others' great tips":      {pass: func(r *rig) { r.Head.GasUsed, r.Prices.Tip = blockGas, [3]uint64{60 * gwei}; r.block() }, bumped: true},
+		"its turn at a sequencer":       {pass: func(r *rig) { r.Profile.Replacement = false; r.takesEarlier(); r.block() }},
+		"ours, in blocks full of bytes": {pass: func(r *rig) { r.takesEarlier(); r.block() }},
+		"ours, in full blocks":          {pass: func(r *rig) { r.Head.GasUsed = blockGas; r.takesEarlier(); r.block() }},
+		"an outage":                     {pass: func(r *rig) { r.wait(r.Profile.BlockTime); r.line.Follow(r.slots[0], &r.View) }},
+		"no endpoint":                   {pass: func(r *rig) { r.Answering = false; r.block() }},
+		"past the ceiling":              {pass: func(r *rig) { r.Head.BaseFee = 200 * gwei; r.block() }},
+		"no funds":                      {pass: func(r *rig) { r.Balance, r.Spare = 0, 0; r.block() }},
+		"others' great tips":            {pass: func(r *rig) { r.Head.GasUsed, r.Prices.Tip = blockGas, [3]uint64{60 * gwei}; r.block() }, bumped: true},
 	} {
 		onEachPace(t, name, func(t *testing.T, r *rig) {
 			s, calm := r.open(order.Spec{}), r.View
@@ -354,9 +377,9 @@ func TestACallThatLaterOnesPassInFullBlocksIsClearedInTime(t *testing.T) {
 	})
 }
 
-// Each block shows one more shunned call, and the promise has only so many blocks.
+// Each shunned call takes a turn, and the promise has time for only a few.
 func TestSoundCallsBehindAFewShunnedOnesRun(t *testing.T) {
-	for blockTime, shunned := range map[time.Duration]int{fast: 90, time.Second: 20, 2 * time.Second: 7, 4 * time.Second: 2, slow: 1} {
+	for blockTime, shunned := range map[time.Duration]int{fast: 3, time.Second: 3, 2 * time.Second: 3, 4 * time.Second: 2, slow: 1} {
 		r := newRig(blockTime)
 		r.takes = func(o *order.Order) bool { return int(o.Nonce) >= shunned || isNoop(o) }
 		for range 128 {
@@ -388,13 +411,14 @@ func TestALastBumpGetsABlockBeforeItIsJudged(t *testing.T) {
 func TestACallThatNodesIgnoreIsGivenUpOnTimeThroughTakeovers(t *testing.T) {
 	r := newRig(fast)
 	r.Profile.Replacement, r.ShowsPool = false, false
-	r.open(order.Spec{}).Ignored = true
+	r.open(order.Spec{})
 	for r.slots[0].isCall() {
-		r.slots[0].Sent, r.slots[0].Complaint = false, chain.Unanswered
+		r.slots[0].Sent, r.slots[0].Ignored = false, true
+		r.slots[0].Heard(chain.Unanswered, r.Now)
 		if r.block(); r.Now%(5*time.Second) == 0 {
 			r.takeOver()
 		}
-		if r.Now > patience+trial {
+		if r.Now > patience+turn {
 			t.Fatal("it still blocks its lane")
 		}
 	}

@@ -14,12 +14,10 @@ type Standing uint8
 const (
 	// Moving means that no block has left the slot out yet.
 	Moving Standing = iota
-	// Queued waits behind our own earlier transactions. A higher tip would only outbid those.
+	// Queued waits behind our own transactions. A higher tip would only outbid those.
 	Queued
 	// Outbid was left out of a full block.
 	Outbid
-	// Idle is on a chain that makes no block without a transaction that suits it. A halt looks the same.
-	Idle
 	// Skipped blocks a nonce that the chain would take.
 	Skipped
 	// Unreachable means that no node is answering sends, or that none has had this one yet.
@@ -31,7 +29,7 @@ const (
 )
 
 // passedOver reports whether a higher tip might help.
-func (s Standing) passedOver() bool { return s == Outbid || s == Idle || s == Skipped }
+func (s Standing) passedOver() bool { return s == Outbid || s == Skipped }
 
 // judge says why a block, or the lack of one, has left the first slot out.
 func (l *Line) judge(s *Slot, idle bool, v *View) Standing {
@@ -44,21 +42,26 @@ func (l *Line) judge(s *Slot, idle bool, v *View) Standing {
 		return PricedOut
 	case s.unfunded(v):
 		return Unfunded
-	case idle && state == Unsent && s.Ignored && s.Hangs: // So does every call at a sequencer that has halted.
-		return Idle
-	case s.obstacle(v) != nil:
+	case s.obstacle(v) != nil, s.Ignored && s.isCall():
 		return Skipped
-	case state == Unsent && s.Complaint == chain.Unanswered && !s.Ignored && !s.Stopping() && (idle || !s.answersBlock(v)):
+	case state == Unsent && s.Complaint == chain.Unanswered && !s.Stopping() && (idle || !s.answersBlock(v)):
 		return Unreachable
-	case idle && s.mayAwaitAHalt(v):
-		return Idle
-	case !idle && s.crowdedOut(v) && (v.minedOurs() || v.minedAnotherShards()): // Our own calls take turns at the front, and may pass it without its being shunned.
-		return Queued
-	case idle || s.overtaken(v) || l.outbidsMarket(s, v):
+	case idle:
 		return Skipped
-	case (v.full() || !v.Profile.Replacement) && v.minedOurs():
+	}
+	return l.judgeRoom(s, v)
+}
+
+// judgeRoom says whether the newest block had room for a slot that nodes hold.
+func (l *Line) judgeRoom(s *Slot, v *View) Standing {
+	switch fits := s.fits(v); {
+	case !fits && !v.full() && (s.behindOurs(v) || v.minedAnotherShards()): // Large calls of ours take turns at the front, whatever they tip.
 		return Queued
-	case v.full() || s.crowdedOut(v):
+	case s.overtaken(v) || l.outbidsMarket(s, v):
+		return Skipped
+	case s.behindOurs(v), !fits && v.minedOurs():
+		return Queued
+	case !fits:
 		return Outbid
 	}
 	return Skipped
@@ -76,41 +79,8 @@ func (s *Slot) answersBlock(v *View) bool {
 
 // Unexplained reports whether neither its price nor a full block says why the first slot was left out.
 func (l *Line) Unexplained(v *View) bool {
-	return (l.Standing == Skipped || l.Standing == Idle) && !l.first.underpriced(v)
+	return l.Standing == Skipped && !l.first.underpriced(v)
 }
-
-// mayAwaitAHalt reports whether a call is given the benefit of the doubt when no block comes. One that nodes refuse is not. Nor is one
-// that cannot be bumped past a silent drop: that of an ended order, a barred one, or one at its own max_fee while others wait behind it.
-func (s *Slot) mayAwaitAHalt(v *View) bool {
-	state := s.State(v)
-	refused := state == Unsent && s.Complaint > chain.Acknowledged || v.ShowsPool && state != Pooled
-	return !refused && s.isCall() && !s.Order.Ended() && s.Barred == nil && (s.Order.Nonce+1 == v.Next || !s.capped(v))
-}
-
-// overtaken reports whether the newest block mined others of ours, although the slot's turn had come: an order that was signed later
-// has been mined. Blocks take equal tips in their order of arrival, give or take what lanes see of the head.
-// Only urgent orders may pass others. Their tip is the higher whenever it arrives, so a bump gives them no new turn.
-func (s *Slot) overtaken(v *View) bool {
-	after := func(served uint64, attempt *order.Attempt) bool {
-		return served > attempt.Checked.Number+1 || served > attempt.Checked.Number && v.slowBlocks()
-	}
-	by, priority, turn := v.Progress.Served, s.Order.Spec.Priority, s.Attempt
-	if priority == order.Urgent && v.Profile.Replacement && s.tip(v) >= outbid(v.Tip(order.Normal)) {
-		turn = &s.Order.Attempts[0]
-	}
-	return v.minedOurs() && (after(by[priority], s.Attempt) || after(max(by[order.Normal], by[order.Low]), turn))
-}
-
-// outbidsMarket reports whether the slot has been raised so far that a full block is no excuse: to four times the market's tip, or, once
-// it has been skipped, past others of ours that were mined. Near the ceiling the market's tip is cut to fit, and shows nothing.
-func (l *Line) outbidsMarket(s *Slot, v *View) bool {
-	fees, market := s.Attempt.Fees, v.tipAt(s.Order)
-	tip := min(fees.Tip, above(fees.Cap, v.nextBaseFee()))
-	return v.Prices.Block != 0 && l.raises(s) > 0 && tip > times(market, farAbove) || l.skips > 0 && v.minedOurs() && tip >= outbid(market)
-}
-
-// minedOurs reports whether the newest block that the store has followed mined a slot of any lane.
-func (v *View) minedOurs() bool { return v.Progress.Mined >= v.Cursor }
 
 // underpriced reports whether the slot's price explains why it is not mined.
 func (s *Slot) underpriced(v *View) bool {
@@ -142,7 +112,7 @@ func (s *Slot) obstacle(v *View) *order.Failure {
 	case !s.isCall() || v.Paused && !s.Order.Ended():
 	case fees.Limit() > v.Head.GasLimit:
 		return unincludable(fmt.Sprintf("its gas limit is %d, and a block holds %d", fees.Limit(), v.Head.GasLimit))
-	case state == Unsent && (s.Complaint == chain.BadGas || s.Complaint == chain.NodeLimit || s.Complaint == chain.Reverts || s.Complaint == chain.NoFunds || s.Ignored):
+	case state == Unsent && (s.Complaint == chain.BadGas || s.Complaint == chain.NodeLimit || s.Complaint == chain.Reverts || s.Complaint == chain.NoFunds):
 		return unincludable(s.Trouble())
 	case s.pricedOut(v):
 	case s.Barred != nil && (state == Unsent || s.underpriced(v)):
@@ -171,7 +141,7 @@ func (s *Slot) Trouble() string {
 		return complaints[s.Complaint]
 	case s.Barred != nil:
 		return s.Barred.Detail
-	case !s.Sent:
+	case !s.Sent && s.Complaint != chain.Acknowledged:
 		return "no node has taken it"
 	}
 	return "it is not being mined"

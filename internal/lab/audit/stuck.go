@@ -20,7 +20,8 @@ const (
 )
 
 // objectToGivingUp returns why the chain gave no cause to replace a signed call by a no-op, or "". There was cause if
-// its nonce and those ahead of it held up the lane for long in all, paying more was no remedy, and it had a fault of its own.
+// its nonce and those ahead of it held up the lane for long in all, paying more was no remedy, and it had a fault of its own or
+// stood in a line.
 func (j *judge) objectToGivingUp(s *story) string {
 	if !s.signed() {
 		return "it was never signed"
@@ -56,7 +57,7 @@ func (j *judge) objectToGivingUp(s *story) string {
 		}
 		if waited := time.Duration(until - from); s.chain.hopeless(lane.sent[nonce], limit, from, until) {
 			if stood += waited; stood >= leastStuck {
-				return unless(s.hadItsTurn(signed, gaveUp+j.slack(gaveUp)) || s.hadAnObstacle(signed-slack, gaveUp+slack),
+				return unless(s.hadItsTurn(signed, gaveUp+j.slack(gaveUp)) || s.hadAnObstacle(signed-slack, gaveUp+slack) || s.stoodInALine(signed, gaveUp+slack),
 					"no block could have taken it, and it had no obstacle of its own")
 			}
 		} else if waited >= leastStuck {
@@ -78,6 +79,22 @@ func (s *story) priceLimit() uint64 {
 func (s *story) hadItsTurn(from, until int64) bool {
 	for at := s.chain.headAt(from) + 1; at <= s.chain.headAt(until); at++ {
 		if s.chain.nonceAt(s.last.Signer, at) == s.last.Nonce {
+			return true
+		}
+	}
+	return false
+}
+
+// stoodInALine reports whether, within a span, a block mined a no-op ahead of a signed order and then left out another nonce ahead of it.
+func (s *story) stoodInALine(from, until int64) bool {
+	signer := s.last.Signer
+	for at := s.chain.headAt(from) + 1; at <= s.chain.headAt(until); at++ {
+		next := s.chain.nonceAt(signer, at)
+		if next == s.chain.nonceAt(signer, at-1) || next == 0 || next >= s.last.Nonce {
+			continue
+		}
+		mined, _ := s.chain.receipt(signer, next-1)
+		if slices.ContainsFunc(s.chain.lanes[signer].sent[next-1], func(seen sighting) bool { return seen.noop && seen.hash == mined.hash }) {
 			return true
 		}
 	}

@@ -82,6 +82,25 @@ func TestACallBehindAStuckNonceGoesOnlyForAFaultOfItsOwn(t *testing.T) {
 	}
 }
 
+func TestALineIsClearedOnlyOnceANoopIsMined(t *testing.T) {
+	for noopIn, excused := range map[uint64]bool{102: false, 105: true} {
+		w := new(world)
+		line := []*fakeOrder{w.accept("first", 2), w.accept("second", 2, unguarded), w.accept("third", 2, unguarded)}
+		for _, o := range line {
+			w.sign(o, original, 2)
+		}
+		w.sign(line[0], noop, 102)
+		line[0].mine(103, client.Failed, "unincludable")
+		w.sign(line[1], noop, 105)
+		w.sign(line[2], noop, noopIn)
+		line[1].mine(106, client.Failed, "unincludable")
+		line[2].mine(106, client.Failed, "unincludable")
+		if report := must.Get(Check(w.record(t))); report.OK() != excused {
+			t.Errorf("with the third's no-op in block %d, excused should be %t:\n%s", noopIn, excused, report)
+		}
+	}
+}
+
 func TestAReopenedNonceHasStoodStillSinceItsReorg(t *testing.T) {
 	for name, c := range map[string]struct {
 		reorg   uint64

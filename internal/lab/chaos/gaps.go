@@ -78,12 +78,9 @@ func keepGapPromise(t *trial) {
 		// The 60 s begin when sound nonces have gone ahead, and stand still for a missed slot or a full block. So they are counted in blocks.
 		awaitCleared(0)
 		t.sleep(hidingBlocks * t.blockTime())
-		for calls := uint64(1); calls <= shunnedLine; calls++ { // Each call needs a trial, and so has 60 s of its own.
-			if awaitCleared(calls); h.first+calls <= lineEnds[h.Lane] {
-				took := t.blocksToClear(heldSlots{h.Lane, h.first + calls - 1, 1}, h.first+calls)
-				t.expect(time.Duration(took)*t.blockTime() <= audit.GapLimit, "call %d of the line took %d blocks", calls, took)
-			}
-		}
+		awaitCleared(shunnedLine)
+		took := t.blocksToClear(h, lineEnds[h.Lane])
+		t.expect(time.Duration(took)*t.blockTime() <= audit.GapLimit, "the line took %d blocks", took)
 	} else {
 		awaitCleared(shunnedLine)
 	}

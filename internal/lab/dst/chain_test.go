@@ -279,6 +279,7 @@ func (c *modelChain) seal(b *block) *block {
 
 func (c *modelChain) tick() {
 	if c.halted {
+		c.timeHalt()
 		return
 	}
 	before := c.head

@@ -21,8 +21,8 @@ type standstill struct {
 	total time.Duration
 	// healthyAt is total when the lane's signer last became healthy, or had a call mined.
 	healthyAt time.Duration
-	// ignored counts the no-ops since its last call that replaced calls which miners shunned.
-	ignored int
+	// halted is for how long a chain without empty blocks has been halted, since a block last moved the lane. That looks like a shunned call.
+	halted time.Duration
 	// lowestCeiling is the lowest ceiling for calls that the lane has had.
 	lowestCeiling uint64
 }
@@ -39,28 +39,23 @@ func (k *checker) callCeiling(id order.LaneID) uint64 {
 	return k.w.policy.Ceilings.Lower(k.lane(order.LaneID{ChainID: id.ChainID}).Ceilings).Lower(k.lane(id).Ceilings).Call
 }
 
-// shuns reports whether miners leave a signed order's call out of their blocks.
-func (c *modelChain) shuns(o *order.Order) bool {
-	slot := o.Slot()
-	return c.shunned != nil && c.shunned(&transaction{from: slot.Lane.Signer, nonce: slot.Nonce, call: o.Spec.Call, fees: o.Attempts[0].Fees})
-}
-
 // timeGaps runs the lanes' clocks for one block time, which began at the block before.
 func (k *checker) timeGaps(c *modelChain, before *block) {
 	for key := range k.w.keys {
 		id, clock := c.laneOf(key), &c.standstills[key]
-		// Slots that are only cleared by no-ops are one gap, however many they are. But only a block can show that miners ignore a
-		// call, so one that comes after as many as the 60 s can try has 60 s of its own.
+		// Slots that are only cleared by no-ops are one gap, however many they are.
+		moved, cleared := c.head.nonces[key] > before.nonces[key], false
 		for _, mined := range c.head.receipts {
 			switch o := k.at(order.Slot{Lane: id, Nonce: mined.nonce}); {
 			case c.head == before || mined.from != id.Signer:
 			case !mined.noop(), o != nil && c.undid(o): // Each nonce that a reorg of a final block has reopened has 60 s of its own.
-				clock.healthyAt, clock.ignored = clock.total, 0
-			case o != nil && c.shuns(o) && o.Failure != nil && o.Failure.Reason == order.Unincludable:
-				if clock.ignored++; time.Duration(clock.ignored+2)*2*c.BlockTime > gapLimit-15*time.Second {
-					clock.healthyAt = clock.total
-				}
+				clock.healthyAt = clock.total
+			default:
+				cleared = true
 			}
+		}
+		if moved {
+			clock.halted = 0
 		}
 		o := k.at(order.Slot{Lane: id, Nonce: c.head.nonces[key]})
 		if o == nil {
@@ -68,7 +63,7 @@ func (k *checker) timeGaps(c *modelChain, before *block) {
 		}
 		ceiling := k.callCeiling(id)
 		clock.lowestCeiling = min(cmp.Or(clock.lowestCeiling, ceiling), ceiling)
-		if c.head.nonces[key] > before.nonces[key] || c.head.BaseFee > max(ceiling, o.Newest().Fees.Cap) {
+		if moved && !cleared || c.head.BaseFee > max(ceiling, o.Newest().Fees.Cap) {
 			continue
 		}
 		// A nonce that an outsider has used without a transaction takes the stores several blocks to believe.
@@ -78,6 +73,15 @@ func (k *checker) timeGaps(c *modelChain, before *block) {
 		// The slot may have been journaled at the very end of the first block time that counted.
 		stood := min(k.stoodStill(o), clock.total-clock.healthyAt) - c.BlockTime
 		require(stood < gapLimit, "%s leaves a gap for %s:%s", o.Spec.Key, stood, lazy(k.w.describe))
+	}
+}
+
+// timeHalt is timeGaps for a halted chain.
+func (c *modelChain) timeHalt() {
+	for key := range c.standstills {
+		if !c.EmptyBlocks {
+			c.standstills[key].halted += c.BlockTime
+		}
 	}
 }
 
@@ -96,6 +100,9 @@ func (k *checker) auditNoop(r *record, now order.Time) {
 	require(k.justified(r, now), "%s gets a no-op without cause: %v", r.key, *o.Failure)
 	if slices.Contains([]order.Reason{order.FeeLimit, order.Unincludable, order.Policy}, o.Failure.Reason) {
 		stood := k.stoodStill(o)
+		if k.w.chain(o.Spec.ChainID).head.nonces[keyOf(o.Signer)] == o.Nonce { // What may be an outage costs only the first nonce.
+			stood += k.w.standstill(o.Slot().Lane).halted
+		}
 		require(stood >= leastPatience, "%s gets a no-op after its lane has stood still for only %s: %v", r.key, stood, *o.Failure)
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
@@ -34,16 +33,12 @@ func clearsAnIgnoredCall(w *world, c *modelChain) {
 	w.runsWithoutNoop(specs[1:]...)
 }
 
-func TestAnotherLaneShowsThatAnIdleChainIgnoresACall(t *testing.T) {
-	scenario(t, idlePool, clearsAnIgnoredCall, withKeys(2))
-}
-
-func TestOpenBug47ALoneLaneClearsACallThatAnIdleChainIgnores(t *testing.T) {
-	knownbug.Expect(t, 47)
+// Bug 47.
+func TestALoneLaneClearsACallThatAnIdleChainIgnores(t *testing.T) {
 	scenario(t, idlePool, clearsAnIgnoredCall, withKeys(1))
 }
 
-func TestAHaltOfAnIdleChainCostsNoOrder(t *testing.T) {
+func TestAHaltOfAnIdleChainDelaysOnlyTheFirstCall(t *testing.T) {
 	for _, f := range []flavour{idlePool, idleRollup} {
 		for keys := 1; keys <= 3; keys++ {
 			t.Run(fmt.Sprint(f.name, "/", keys, " keys"), func(t *testing.T) {
@@ -52,9 +47,8 @@ func TestAHaltOfAnIdleChainCostsNoOrder(t *testing.T) {
 					specs := w.sendOnFirstLane(c, 3)
 					w.run(150 * time.Second)
 					c.halted = false
-					w.runsWithoutNoop(specs...)
-					w.settle()
-					require(w.counts["ended: no-op of a fence"] <= 1, "%d no-ops tested the chain", w.counts["ended: no-op of a fence"])
+					w.confirms(specs[0])
+					w.runsWithoutNoop(specs[1:]...)
 				}, withKeys(keys))
 			})
 		}

@@ -72,13 +72,13 @@ func TestALineOfOneTagWhosePreconditionAReorgHasUndoneIsClearedWithinAMinute(t *
 	undoneLineIsCleared(t, 1, false)
 }
 
-func TestOpenBug132AnUndoneLineBetweenSoundCallsIsClearedWithinAMinute(t *testing.T) {
-	knownbug.Expect(t, 132)
+// Bug 132.
+func TestAnUndoneLineBetweenSoundCallsIsClearedWithinAMinute(t *testing.T) {
 	undoneLineIsCleared(t, 1, true)
 }
 
-func TestOpenBug132AnUndoneLineInTwoLanesIsClearedWithinAMinute(t *testing.T) {
-	knownbug.Expect(t, 132)
+// Bug 132.
+func TestAnUndoneLineInTwoLanesIsClearedWithinAMinute(t *testing.T) {
 	undoneLineIsCleared(t, 2, false)
 }
 

@@ -79,4 +79,9 @@ func (k *checker) noteSigned(o *order.Order) {
 		signed := k.w.signatureAt(o.Newest().Signature[:])
 		signed.order = cmp.Or(signed.order, o)
 	}
+	for _, try := range o.Tries { // The reorg of a final block may have reopened its slot.
+		void := o.InSlot(try.Slot)
+		signed := k.w.signatureAt(void.Newest().Signature[:])
+		signed.order = cmp.Or(signed.order, void)
+	}
 }

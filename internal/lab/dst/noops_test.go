@@ -2,6 +2,7 @@ package dst
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -30,7 +31,9 @@ func (w *world) fills(c *modelChain, next order.Nonce, since time.Duration) {
 func (w *world) runsWithoutNoop(specs ...*order.Spec) {
 	w.confirms(specs...)
 	for _, spec := range specs {
-		require(w.order(spec).Newest().Kind != order.Noop, "%s got a no-op", spec.Key)
+		o := w.order(spec)
+		noop := slices.ContainsFunc(o.Attempts, func(a order.Attempt) bool { return a.Kind == order.Noop })
+		require(!noop && len(o.Tries) == 0, "%s got a no-op", spec.Key)
 	}
 }
 
@@ -56,31 +59,20 @@ func TestAGapIsFilledWithin60SecondsThroughRepeatedTakeovers(t *testing.T) {
 	}
 }
 
-// fillsEach requires each of the first lane's nonces below next to be mined within 60 s of the one before, and the first of since.
-func (w *world) fillsEach(c *modelChain, next order.Nonce, since time.Duration) {
-	for ; c.head.nonces[0] < next; since = w.now {
-		w.fills(c, c.head.nonces[0]+1, since)
-	}
-}
-
-// Each call needs a trial of its own, so the 60 s hold a whole line only if they have blocks enough.
+// Bug 33.
 func TestALineOfShunnedSlotsIsClearedInTime(t *testing.T) {
-	whole := map[time.Duration]int{blockTime: 40, 2 * time.Second: 10}
 	for _, length := range []int{2, 4, 10, 40} {
 		t.Run(fmt.Sprint(length), func(t *testing.T) {
 			onEachPace(t, func(w *world, c *modelChain) {
 				c.shunned = calls
 				w.awaitState(order.Sent, w.submitPlain(c, length)...)
-				if length <= whole[c.BlockTime] {
-					w.fills(c, order.Nonce(length), w.now)
-				}
-				w.fillsEach(c, order.Nonce(length), w.now)
+				w.fills(c, order.Nonce(length), w.now)
 			})
 		})
 	}
 }
 
-func TestShunnedCallsOnSlowBlocksCostNoOtherThroughTakeovers(t *testing.T) {
+func TestShunnedCallsOnSlowBlocksFailNoOrderThroughTakeovers(t *testing.T) {
 	const window = 16
 	for shunned := order.Nonce(1); shunned <= window; shunned++ {
 		for _, takeovers := range []time.Duration{time.Hour, 9 * time.Second} {
@@ -99,20 +91,42 @@ func TestShunnedCallsOnSlowBlocksCostNoOtherThroughTakeovers(t *testing.T) {
 					})
 					w.run(3 * slowBlockTime)
 					late := w.submitPlain(c, 1)[0]
-					if w.fillsEach(c, shunned-1, since); shunned > 1 {
-						since = w.now
-					}
-					require(!w.order(late).HasSlot(), "a new order joined the line")
 					w.fills(c, window, since)
 					w.runsWithoutNoop(late)
-					for _, spec := range specs {
-						if w.order(spec).Nonce >= shunned {
-							w.runsWithoutNoop(spec)
-						}
+					if w.confirms(specs...); shunned == 1 {
+						w.runsWithoutNoop(specs[1:]...)
 					}
 				})
 			})
 		}
+	}
+}
+
+func TestAnOutageThatShowsCostsNoNoop(t *testing.T) {
+	for name, lasts := range map[string]func(w *world, c *modelChain, on bool){
+		"sends hang":       func(w *world, _ *modelChain, on bool) { w.rates.hungSend = map[bool]float64{true: 1}[on] },
+		"nothing can sign": func(w *world, _ *modelChain, on bool) { w.rates.keyFailure = map[bool]float64{true: 1}[on] },
+		"no node answers":  func(_ *world, c *modelChain, on bool) { c.nodes[0].hangs = on },
+		"no block comes":   func(_ *world, c *modelChain, on bool) { c.halted = on },
+		"no funds": func(_ *world, c *modelChain, on bool) {
+			c.funds[0] = map[bool]uint64{false: usualFunds}[on]
+		},
+		"a pause": func(w *world, _ *modelChain, on bool) {
+			w.configure(wire.Configure{Lane: w.lanes[0], Mode: map[bool]order.Mode{true: order.Paused, false: order.Active}[on]})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onEachPace(t, func(w *world, c *modelChain) {
+				w.confirms(w.send(c))
+				c.tipFloor = 3 * usualTip // So they need a bump.
+				specs := w.submitPlain(c, 10)
+				w.awaitState(order.Sent, specs...)
+				lasts(w, c, true)
+				w.run(3 * gapLimit)
+				lasts(w, c, false)
+				w.runsWithoutNoop(specs...)
+			})
+		})
 	}
 }
 

@@ -1,6 +1,7 @@
 package dst
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -69,7 +70,7 @@ func TestATakeoverChecksAgainBeforeItResends(t *testing.T) {
 			w.run(2 * time.Second)
 			w.heal()
 			w.fails(reason, spec)
-			require(len(c.transactions) == 1, "the call was sent as well as its no-op")
+			require(!slices.ContainsFunc(slices.Collect(maps.Values(c.transactions)), calls), "the call was sent as well as its no-op")
 		})
 	}
 }

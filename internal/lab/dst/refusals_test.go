@@ -9,7 +9,6 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/policy"
 )
@@ -41,14 +40,13 @@ func TestARefusedCallIsClearedWhateverOtherLanesMeet(t *testing.T) {
 					w.runsWithoutNoop(behind)
 					require(w.now-since < time.Minute, "it took %s", w.now-since)
 					c.refuses = nil
-					w.runsWithoutNoop(banned...)
+					w.runsOnItsFirstTry(banned...)
 				}, withKeys(keys))
 			})
 		}
 	}
 }
 
-// A sequencer's answer to the probe may have come from a node in front of it.
 func clearsACallThatASequencerRefuses(w *world, c *modelChain) {
 	w.once = true
 	c.refuses = func(tx *transaction) bool { return tx.from == keyAddress(0) && tx.nonce == 0 && calls(tx) }
@@ -58,7 +56,7 @@ func clearsACallThatASequencerRefuses(w *world, c *modelChain) {
 	w.runsWithoutNoop(behind)
 }
 
-func TestAnotherLaneShowsThatASequencerRefusesACall(t *testing.T) {
+func TestOneOfTwoLanesClearsACallThatAnIdleSequencerRefuses(t *testing.T) {
 	scenario(t, idleRollup, clearsACallThatASequencerRefuses, withKeys(2))
 }
 
@@ -72,7 +70,7 @@ func TestALoneLaneClearsASecondRefusedCallAsSoonAsTheFirst(t *testing.T) {
 		c.refuses = calls
 		for range 2 {
 			since, spec := w.now, w.send(c)
-			w.fills(c, w.order(spec).Nonce+2, since) // Its probe's nonce too.
+			w.fills(c, w.order(spec).Nonce+1, since)
 			w.fails(order.Unincludable, spec)
 		}
 	})
@@ -129,95 +127,87 @@ func TestCallsRefusedOnEveryLaneAreClearedThoughASlowBlockLeavesANoopOut(t *test
 	}
 }
 
-// lostBehindNonceChecks returns how many sound calls, one on each lane, are lost while nodes check nonces and pass nothing on.
-func lostBehindNonceChecks(w *world, c *modelChain, lasting time.Duration) (lost int) {
+// outlastsNonceChecks requires two sound calls on each lane to run on their first try, though nodes check nonces and pass nothing on for a time.
+func outlastsNonceChecks(w *world, c *modelChain, lasting time.Duration) {
 	c.refuses = func(tx *transaction) bool { return tx.nonce == c.head.nonces[keyOf(tx.from)] }
-	var specs []*order.Spec
+	var first, second []*order.Spec
 	for key := range w.keys {
-		specs = append(specs, sendOnLane(w, c, key))
-	}
-	w.run(lasting)
-	c.refuses = func(*transaction) bool { return false } // A probe that was asked for may yet come.
-	w.awaitState(order.Confirmed, specs...)
-	for _, spec := range specs {
-		if w.order(spec).State != order.Confirmed {
-			lost++
+		for _, specs := range []*[]*order.Spec{&first, &second} {
+			spec := w.newOrder(c, 0)
+			spec.Signer = new(keyAddress(key))
+			*specs = append(*specs, spec)
 		}
 	}
-	return lost
+	w.submit(slices.Concat(first, second)...)
+	w.awaitState(order.Sent, first...)
+	w.run(lasting)
+	c.refuses, c.halted = nil, false
+	w.runsOnItsFirstTry(first...)
+	w.runsWithoutNoop(second...)
 }
 
-func TestNodesThatCheckNoncesAndPassNothingOn(t *testing.T) {
-	for name, test := range map[string]struct {
-		lasting time.Duration
-		halted  bool
-		most    int
-	}{
-		"cost no call for a while":      {lasting: 40 * time.Second},
-		"cost no call in a halt":        {lasting: 150 * time.Second, halted: true},
-		"cost one call of all at worst": {lasting: 58 * time.Second, most: 1},
-	} {
-		t.Run(name, func(t *testing.T) {
-			scenario(t, sequencer, func(w *world, c *modelChain) {
-				c.halted = test.halted
-				w.after(test.lasting, func() { c.halted = false })
-				lost := lostBehindNonceChecks(w, c, test.lasting)
-				require(lost <= test.most, "%d are lost", lost)
-			}, withKeys(maxKeys))
-		})
+// runsOnItsFirstTry requires orders to confirm with no no-op mined. Their calls may have outbid one.
+func (w *world) runsOnItsFirstTry(specs ...*order.Spec) {
+	w.confirms(specs...)
+	for _, spec := range specs {
+		require(len(w.order(spec).Tries) == 0, "a no-op of %s was mined", spec.Key)
 	}
 }
 
-func TestOpenBug32NodesThatCheckNoncesAndPassNothingOnCostNoCall(t *testing.T) {
-	knownbug.Expect(t, 32)
-	scenario(t, sequencer, func(w *world, c *modelChain) {
-		require(lostBehindNonceChecks(w, c, 50*time.Second) == 0, "it is lost")
-	})
+// Bug 32.
+func TestNodesThatCheckNoncesAndPassNothingOnCostNoTry(t *testing.T) {
+	for _, lasting := range []time.Duration{40 * time.Second, 50 * time.Second, 58 * time.Second, 150 * time.Second} {
+		for _, halted := range []bool{false, true} {
+			t.Run(fmt.Sprint(lasting, "/halted ", halted), func(t *testing.T) {
+				scenario(t, sequencer, func(w *world, c *modelChain) {
+					c.halted, w.beyondRemedy = halted, true
+					outlastsNonceChecks(w, c, lasting)
+				}, withKeys(maxKeys))
+			})
+		}
+	}
 }
 
-// A halt looks the same, and would stop every lane too.
-func TestOpenBug46CallsThatAnIdleSequencerRefusesOnEveryLaneAreCleared(t *testing.T) {
-	knownbug.Expect(t, 46)
+// Bug 46.
+func TestCallsThatAnIdleSequencerRefusesOnEveryLaneAreCleared(t *testing.T) {
 	scenario(t, idleRollup, clearsEveryLane, withKeys(2))
 }
 
 func TestAHaltedSequencerThatRefusesEveryLaneCostsNoCall(t *testing.T) {
 	scenario(t, idleRollup, func(w *world, c *modelChain) {
 		c.halted = true
-		w.after(150*time.Second, func() { c.halted = false })
-		require(lostBehindNonceChecks(w, c, 150*time.Second) == 0, "one is lost")
+		outlastsNonceChecks(w, c, 150*time.Second)
 	}, withKeys(2))
 }
 
-func TestCallsAreClearedOnEveryLaneWhereNodesRefuseTheirProbesToo(t *testing.T) {
+func TestCallsAreClearedOnEveryLaneWhereNodesRefuseWhatIsAheadToo(t *testing.T) {
 	for _, pace := range []time.Duration{blockTime, 2 * time.Second, slowBlockTime} {
 		t.Run(pace.String(), func(t *testing.T) {
 			pacedScenario(t, publicPool, pace, func(w *world, c *modelChain) {
-				refusesCallsAndProbes(w, c)
+				refusesCallsAndWhatIsAhead(w, c)
 				clearsACallOnEachLane(w, c)
 			}, withKeys(maxKeys))
 		})
 	}
 }
 
-func refusesCallsAndProbes(w *world, c *modelChain) {
+func refusesCallsAndWhatIsAhead(w *world, c *modelChain) {
 	mineOnEveryLane(w, c)
 	c.refuses = func(tx *transaction) bool { return calls(tx) || tx.nonce > c.head.nonces[keyOf(tx.from)] }
 }
 
-func TestALateRestartDoesNotPutOffTheTest(t *testing.T) {
+func TestALateRestartDoesNotPutOffTheNoop(t *testing.T) {
 	scenario(t, publicPool, func(w *world, c *modelChain) {
-		refusesCallsAndProbes(w, c)
+		refusesCallsAndWhatIsAhead(w, c)
 		w.after(50*time.Second, w.restartExecutors)
 		clearsACallOnEachLane(w, c)
 	})
 }
 
-// Such nodes refuse a sound call behind a refused one too, so each is found only in its turn.
-func TestOpenBug46ALineOfRefusedCallsIsClearedWhereNodesRefuseWhateverIsAhead(t *testing.T) {
-	knownbug.Expect(t, 46)
+// Bug 46.
+func TestALineOfRefusedCallsIsClearedWhereNodesRefuseWhateverIsAhead(t *testing.T) {
 	pacedScenario(t, publicPool, 2*time.Second, func(w *world, c *modelChain) {
-		refusesCallsAndProbes(w, c)
+		refusesCallsAndWhatIsAhead(w, c)
 		since := w.now
 		w.awaitState(order.Sent, w.submitPlain(c, 8)...)
 		w.fills(c, 9, since)
@@ -232,8 +222,8 @@ func mineOnEveryLane(w *world, c *modelChain) {
 	w.awaitState(order.Included, specs...)
 }
 
-func TestALongOutageBehindNodesThatValidateCostsOneCallAtWorst(t *testing.T) {
-	for busy, most := range map[int]int{1: 0, maxKeys: 1} {
+func TestALongOutageBehindNodesThatValidateCostsNoTry(t *testing.T) {
+	for _, busy := range []int{1, maxKeys} {
 		t.Run(fmt.Sprint(busy, " busy"), func(t *testing.T) {
 			scenario(t, publicPool, func(w *world, c *modelChain) {
 				mineOnEveryLane(w, c)
@@ -243,10 +233,8 @@ func TestALongOutageBehindNodesThatValidateCostsOneCallAtWorst(t *testing.T) {
 					specs = append(specs, sendOnLane(w, c, key))
 				}
 				w.run(150 * time.Second)
-				kept := slices.DeleteFunc(specs, func(s *order.Spec) bool { return w.order(s).Failure != nil })
-				require(busy-len(kept) <= most, "%d are kept", len(kept))
-				c.refuses = func(*transaction) bool { return false }
-				w.runsWithoutNoop(kept...)
+				c.refuses = nil
+				w.runsOnItsFirstTry(specs...)
 			}, withKeys(maxKeys))
 		})
 	}
@@ -256,7 +244,7 @@ func TestALoneLaneClearsACallThatAnIdleSequencerRefuses(t *testing.T) {
 	scenario(t, idleRollup, clearsACallThatASequencerRefuses, withKeys(1))
 }
 
-func TestOtherLanesShowInTimeOnSlowBlocksThatACallIsRefused(t *testing.T) {
+func TestARefusedCallIsClearedInTimeOnSlowBlocks(t *testing.T) {
 	for _, f := range []flavour{publicPool, idlePool} {
 		for _, pace := range []time.Duration{6 * time.Second, 12 * time.Second} {
 			for tenths := 0; tenths < 10; tenths += 4 {
@@ -313,13 +301,12 @@ func TestARefusedCallIsClearedBesideOnlyABannedAddress(t *testing.T) {
 	scenario(t, sequencer, clearsACallBesideBannedAddresses, withKeys(2))
 }
 
-// Two other lanes' probes are refused too, as they would be in an outage.
-func TestOpenBug46ARefusedCallIsClearedBesideOnlyTwoBannedAddresses(t *testing.T) {
-	knownbug.Expect(t, 46)
+// Bug 46.
+func TestARefusedCallIsClearedBesideOnlyTwoBannedAddresses(t *testing.T) {
 	scenario(t, sequencer, clearsACallBesideBannedAddresses, withKeys(3))
 }
 
-func TestAFreeLaneThatNodesRefuseDoesNotKeepOthersFromProbing(t *testing.T) {
+func TestABannedAddressDoesNotKeepAnotherLaneFromItsNoop(t *testing.T) {
 	for _, f := range []flavour{sequencer, idleRollup, idlePool} {
 		t.Run(f.name, func(t *testing.T) {
 			scenario(t, f, func(w *world, c *modelChain) {
@@ -364,15 +351,15 @@ func TestAHolderWhoseNodesPassNothingOnLosesItsLaneAndNoCall(t *testing.T) {
 	}
 }
 
-func TestOpenBug32NodesThatFailEveryHolderOfOneLaneCostNoCall(t *testing.T) {
-	knownbug.Expect(t, 32)
+// Bug 32.
+func TestNodesThatFailEveryHolderOfOneLaneCostNoCall(t *testing.T) {
 	scenario(t, publicPool, func(w *world, c *modelChain) {
 		w.confirms(sendOnLane(w, c, 0))
 		c.refuses = func(tx *transaction) bool { return tx.from == keyAddress(0) }
 		spec := sendOnLane(w, c, 0)
 		w.run(40 * time.Second)
-		c.refuses = func(*transaction) bool { return false }
-		w.runsWithoutNoop(spec)
+		c.refuses = nil
+		w.runsOnItsFirstTry(spec)
 	}, withKeys(2))
 }
 
@@ -383,25 +370,25 @@ func TestNodesThatValidateAndPassNothingOnCostNoCall(t *testing.T) {
 		specs := []*order.Spec{sendOnLane(w, c, 0), sendOnLane(w, c, 1)}
 		w.run(50 * time.Second)
 		c.refuses = nil
-		w.runsWithoutNoop(specs...)
+		w.runsOnItsFirstTry(specs...)
 	}, withKeys(2))
 }
 
-// The only lane is stuck, so no other call is signed with which it could compare its own.
+// Bug 32.
 func TestAnUnreadableContractHoldsNoOrderOfAnother(t *testing.T) {
 	other := common.Address{0xdd}
 	for _, pace := range []time.Duration{blockTime, 12 * time.Second} {
 		t.Run(pace.String(), func(t *testing.T) {
 			pacedScenario(t, publicPool, pace, func(w *world, c *modelChain) {
 				c.shunned = func(tx *transaction) bool { return tx.call.To == exchange }
-				specs := []*order.Spec{w.send(c), w.send(c)}
+				since := w.now
+				w.send(c)
+				w.send(c)
 				c.unreadable = true
-				w.run(time.Minute)
-				require(w.attempts(specs[0]) == 1, "it is given up in what may be an outage")
+				w.fills(c, 2, since)
 				sound := w.newOrder(c, 0)
 				sound.Call.To = other
 				w.submit(sound)
-				w.fills(c, 2, w.now)
 				w.confirms(sound)
 			}, func(w *world) {
 				w.policy.Allow = append(w.policy.Allow, policy.Allow{To: other})
@@ -411,7 +398,7 @@ func TestAnUnreadableContractHoldsNoOrderOfAnother(t *testing.T) {
 	}
 }
 
-func TestAnotherLaneShowsInTimeThatAnIdleChainOfSlowBlocksIgnoresACall(t *testing.T) {
+func TestACallThatAnIdleChainOfSlowBlocksIgnoresIsClearedInTime(t *testing.T) {
 	for _, pace := range []time.Duration{4 * time.Second, 8 * time.Second, 12 * time.Second} {
 		for tenths := 0; tenths < 10; tenths += 3 {
 			t.Run(fmt.Sprint(pace, "/", tenths), func(t *testing.T) {
@@ -422,4 +409,20 @@ func TestAnotherLaneShowsInTimeThatAnIdleChainOfSlowBlocksIgnoresACall(t *testin
 			})
 		}
 	}
+}
+
+func TestNewHoldersSignNothingBehindACallThatNoNodeTakes(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		w.confirms(w.send(c))
+		c.refuses = everything
+		w.send(c)
+		w.run(3 * time.Second)
+		late := w.submitPlain(c, 1)[0]
+		for range 4 {
+			w.restartExecutors()
+			w.run(4 * time.Second)
+		}
+		require(!w.order(late).HasSlot(), "it joined the line")
+		c.refuses = nil
+	})
 }

@@ -96,7 +96,7 @@ func (k *checker) auditVoid(r *record, old *order.Order) {
 	require(len(r.cancelAnswers) == 0 || o.Failure != nil || k.rollbacks > 0, "%s tries again after its cancellation", r.key)
 	require(o.Spec.Trigger == nil || o.State == order.Waiting, "%s does not rest again", r.key)
 	for _, group := range []string{tagOf(o.Spec), setOf(o.Spec)} { // Its turn is over for good.
-		k.turns[group] = slices.DeleteFunc(k.turns[group], func(other *record) bool { return other == r })
+		k.turns[group] = slices.DeleteFunc(slices.Clone(k.turns[group]), func(other *record) bool { return other == r })
 	}
 }
 

@@ -276,8 +276,7 @@ func (h *shard) follow(load *wire.Load, mined []inclusion) {
 			o.State, o.Inclusion = order.Included, &in.Inclusion
 			ln.slots, ln.taken, ln.state.Mined = ln.slots[1:], ln.taken-1, ln.state.Mined+1
 			ln.line.Mined(&o)
-			served := &h.progress.Served[o.Spec.Priority]
-			h.progress.Mined, *served = load.Block, max(*served, o.Attempts[0].Checked.Number)
+			h.progress.NoteMined(&o)
 			h.Changed(ledger.Change{Old: old, New: &o}, h.clock())
 		}
 	}

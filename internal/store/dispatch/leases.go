@@ -55,7 +55,6 @@ type chainState struct {
 	profile  chain.Profile
 	lanes    []*laneState
 	progress progress
-	test     ownTest
 	following
 	queue *schedule.Chain
 }

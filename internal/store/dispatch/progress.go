@@ -12,11 +12,7 @@ const maxVacant = 1024
 
 // progress is what a chain has lately mined, by which a holder tells a queue from a stuck nonce.
 type progress struct {
-	mined  uint64
-	served [order.Priorities]uint64
-	sample *order.Order
-	// due holds the last order that fell due, and the last before it for another contract.
-	due [2]*order.Order
+	blocks wire.Progress
 	// earliest holds, for each tag with a call that blocks have left out, the block of the first such call's
 	// first check. It is as of the block earliestAt.
 	earliest   map[order.TagHash]uint64
@@ -24,45 +20,9 @@ type progress struct {
 }
 
 func (p *progress) note(o *order.Order) {
-	switch {
-	case !o.HasSlot():
-		p.noteDue(o)
-	case o.Inclusion != nil:
-		p.mined = max(p.mined, o.Inclusion.Block.Number)
-		p.served[o.Spec.Priority] = max(p.served[o.Spec.Priority], o.Attempts[0].Checked.Number)
-	case len(o.Attempts) == 1 && o.Failure == nil:
-		p.sample = o
+	if o.HasSlot() && o.Inclusion != nil {
+		p.blocks.NoteMined(o)
 	}
-}
-
-func (p *progress) noteDue(o *order.Order) {
-	if o.State != order.Queued {
-		return
-	}
-	for range o.Spec.Feeds() { // Its check needs a source too.
-		return
-	}
-	if last := p.due[0]; last != nil && last.Spec.Call.To != o.Spec.Call.To {
-		p.due[1] = last
-	}
-	p.due[0] = o
-}
-
-// dueBeside returns an order that fell due for another contract than an open slot's, or nil.
-func (p *progress) dueBeside(slot *order.Order) *order.Order {
-	for _, o := range p.due {
-		if o != nil && slot != nil && o.Spec.Call.To != slot.Spec.Call.To {
-			return o
-		}
-	}
-	return nil
-}
-
-// retell has a lane's holder told of the progress without waiting for a block.
-func (l *Leader) retell(ln *laneState) {
-	ln.toldChain.Cursor = order.BlockRef{}
-	l.touch(ln)
-	l.flushStreams()
 }
 
 // unmined visits a lane's unmined slots in order.
@@ -146,10 +106,8 @@ func (l *Leader) progressOf(ln *laneState) *wire.Progress {
 	if ln.state.Unmined() == 0 || !ln.attached && ln.toldChain.Cursor == c.state.Cursor && ln.toldLane.Mined == ln.state.Mined {
 		return nil
 	}
-	p := &wire.Progress{Cursor: c.state.Cursor.Number, Mined: c.progress.mined, Served: c.progress.served}
-	if ln.queue.Health == wire.Stuck {
-		p.Sample, p.Due = c.progress.sample, c.progress.dueBeside(l.ledger.At(order.Slot{Lane: ln.id, Nonce: ln.state.Mined}))
-	}
+	p := new(c.progress.blocks)
+	p.Cursor = c.state.Cursor.Number
 	if ln.attached && ln.state.Mined > ln.state.First {
 		p.Previous = l.ledger.At(order.Slot{Lane: ln.id, Nonce: ln.state.Mined - 1})
 	}

@@ -34,17 +34,11 @@ func (ln *laneState) open() bool {
 
 func (l *Leader) ready(s *session, r *wire.Ready) {
 	if ln := l.lanes[r.Lane]; ln != nil && ln.holder == s && ln.state.Epoch == r.Epoch {
-		was := ln.queue.Health
-		if l.schedule.Ready(ln.queue, r, l.now); was != wire.Stuck && ln.queue.Health == wire.Stuck {
-			l.retell(ln)
-		}
+		l.schedule.Ready(ln.queue, r, l.now)
 		if swamped := l.swamped(s, &ln.lease); ln.unread > 0 && !ln.granting {
 			if ln.settleUnread(); swamped {
 				l.reviewLeases()
 			}
-		}
-		if r.WantsBlock || r.TestTaken {
-			l.probe(ln, r)
 		}
 		if r.Stall != nil && l.ledger.Version() >= 4 {
 			l.propose(ledger.Op{Stall: &ledger.Stall{Lane: r.Lane, Count: *r.Stall}}, func(ledger.Outcome) {})

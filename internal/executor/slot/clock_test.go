@@ -2,12 +2,10 @@ package slot
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
@@ -19,8 +17,10 @@ func (r *rig) shun(ignored, calls int) {
 	}
 }
 
-func TestALineOfIgnoredCallsIsClearedInTimeWhereBlocksAreQuickEnough(t *testing.T) {
-	for blockTime, calls := range map[time.Duration]int{fast: 128, time.Second: 28, 2 * time.Second: 12} {
+// Bug 33.
+func TestALineOfIgnoredCallsIsClearedInTime(t *testing.T) {
+	const calls = 128
+	for _, blockTime := range []time.Duration{fast, time.Second, 2 * time.Second, 4 * time.Second, 7 * time.Second, 9 * time.Second, slow} {
 		for _, takeovers := range []time.Duration{time.Hour, 20 * time.Second, 5 * time.Second} {
 			t.Run(fmt.Sprint(blockTime, "/takeovers every ", takeovers), func(t *testing.T) {
 				r := newRig(blockTime)
@@ -31,15 +31,8 @@ func TestALineOfIgnoredCallsIsClearedInTimeWhereBlocksAreQuickEnough(t *testing.
 	}
 }
 
-func TestOpenBug33ALineOfIgnoredCallsOnSlowBlocksIsClearedInTime(t *testing.T) {
-	knownbug.Expect(t, 33)
-	r := newRig(slow)
-	r.shun(4, 4)
-	r.fills(t, time.Hour, order.Unincludable)
-}
-
-func TestOpenBug33ASoundCallInALongLineOutlastsOneBlockThatPassesItOver(t *testing.T) {
-	knownbug.Expect(t, 33)
+// Bug 33.
+func TestASoundCallInALongLineOutlastsOneBlockThatPassesItOver(t *testing.T) {
 	const ignored = 3
 	r := newRig(fast)
 	r.shun(ignored, 128)
@@ -56,10 +49,12 @@ func TestOpenBug33ASoundCallInALongLineOutlastsOneBlockThatPassesItOver(t *testi
 	}
 }
 
-func TestEachIgnoredCallHasItsOwnTimeAndCostsNoOther(t *testing.T) {
+// There a no-op ends its order.
+func TestNoLineIsClearedBeforeVersion6(t *testing.T) {
 	for _, ignored := range []int{1, 2, 3, 15, 100} {
 		for _, takeovers := range []time.Duration{time.Hour, 9 * time.Second} {
 			onEachPace(t, fmt.Sprint(ignored, "/takeovers every ", takeovers), func(t *testing.T, r *rig) {
+				r.version = 0
 				for r.shun(ignored, 128); len(r.slots) > 0; r.block() {
 					if r.Now-r.minedAt >= promise {
 						t.Fatalf("nonce %d has blocked for %s", r.Mined, promise)
@@ -69,9 +64,8 @@ func TestEachIgnoredCallHasItsOwnTimeAndCostsNoOther(t *testing.T) {
 					}
 				}
 				for _, o := range r.mined {
-					raised := slices.ContainsFunc(o.Attempts, func(a order.Attempt) bool { return a.Kind == order.FeeBump })
-					if isNoop(o) != (int(o.Nonce) < ignored) || isNoop(o) && !raised {
-						t.Fatalf("nonce %d ends with a %s, and raised is %v", o.Nonce, o.Newest().Kind, raised)
+					if isNoop(o) != (int(o.Nonce) < ignored) {
+						t.Fatalf("nonce %d ends with a %s", o.Nonce, o.Newest().Kind)
 					}
 				}
 			})
@@ -116,17 +110,6 @@ func TestABlockCountsAlthoughTheBumpThatItCausedIsStillOnItsWay(t *testing.T) {
 	}
 }
 
-func TestACallThatWaitsForItsTagIsNotClearedEarlyOnSlowBlocks(t *testing.T) {
-	r := newRig(slow)
-	first, later := r.open(order.Spec{}), r.open(order.Spec{})
-	for block := 1; block <= 4; block++ {
-		later.Sent, later.AwaitedTag, later.Barred = false, true, &order.Failure{Reason: order.Unincludable}
-		if r.block(); isNoop(first.Order) != (block >= 3) || isNoop(later.Order) != (block >= 4) {
-			t.Fatalf("after block %d they have %d and %d attempts", block, len(first.Order.Attempts), len(later.Order.Attempts))
-		}
-	}
-}
-
 // News of a block may come after a call that was checked on it has been signed.
 func TestABlockThatWasMadeBeforeACallDoesNotCountAgainstIt(t *testing.T) {
 	r := newRig(2 * time.Second)
@@ -157,10 +140,10 @@ func TestCallsThatWaitForOneAnotherAreClearedWithinThePromise(t *testing.T) {
 		for range calls {
 			r.open(order.Spec{})
 		}
-		for first := r.slots[0]; len(r.slots) > 0 && r.Now < 2*promise; {
+		for len(r.slots) > 0 && r.Now < 2*promise {
 			for _, s := range r.slots {
 				if !isNoop(s.Order) {
-					s.Sent, s.AwaitedTag, s.Barred = false, s != first, &order.Failure{Reason: order.Unincludable}
+					s.Sent, s.Barred = false, &order.Failure{Reason: order.Unincludable}
 				}
 			}
 			r.slots[0].Lapsed = &order.Failure{Reason: order.PreconditionFailed}
@@ -169,5 +152,28 @@ func TestCallsThatWaitForOneAnotherAreClearedWithinThePromise(t *testing.T) {
 		if r.minedAt > promise || len(r.slots) > 0 {
 			t.Errorf("with blocks of %s, %d are left after %s", pace, len(r.slots), r.minedAt)
 		}
+	}
+}
+
+func TestALineIsClearedOnlyOnceANoopIsMined(t *testing.T) {
+	for _, idles := range []bool{false, true} {
+		onEachPace(t, fmt.Sprint("idles ", idles), func(t *testing.T, r *rig) {
+			r.shun(0, 10)
+			r.takes, r.Profile.EmptyBlocks = func(*order.Order) bool { return false }, !idles
+			for r.Now < 5*promise {
+				if r.wait(r.Profile.BlockTime); !idles {
+					r.Head.Number, r.Cursor = r.Head.Number+1, r.Cursor+1
+				}
+				r.act()
+			}
+			// The chain comes back with a backlog, so each takes a while.
+			r.takes = func(*order.Order) bool { return r.Now-r.minedAt > 8*time.Second }
+			r.run(3 * promise)
+			for _, o := range r.mined {
+				if isNoop(o) != (o.Nonce == 0) || len(r.slots) > 0 {
+					t.Fatalf("nonce %d ends with a %s, and %d are open", o.Nonce, o.Newest().Kind, len(r.slots))
+				}
+			}
+		})
 	}
 }
