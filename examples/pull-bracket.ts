@@ -13,10 +13,12 @@ const abi = parseAbi([
 // The books are keyed by order, so an event that comes twice is booked once.
 const fills = new Map<string, { size: bigint; price: bigint }>();
 const failures = new Map<string, string | undefined>();
+const venue = "0x0000000000000000000000000000000000009900";
 let price = 2500n;
 
 const services = await startServices({
   price: () => price,
+  update: { to: venue, data: priceIs("gte", 0n).data },
   async onEvent({ key, state, reason, successor }) {
     const name = firstKey(key).slice(tag.length);
     if (state === "failed" && !successor) failures.set(name, reason);
@@ -32,7 +34,7 @@ const services = await startServices({
 
 // A signed call keeps its price. If that grows too old before it is sent, `rearm` starts over with a new one.
 const pulled = {
-  to: "0x0000000000000000000000000000000000009900",
+  to: venue,
   append: { source: services.source, id: `${market}` },
 } as const;
 const entry = { ...trade("entry", 10n), ...pulled, rearm: 3 };

@@ -29,8 +29,15 @@ async function signedPrice(market: bigint, price: bigint): Promise<Hex> {
   return concat([update, numberToHex(v, { size: 32 }), r, s]);
 }
 
+interface Options {
+  price(): bigint;
+  /** A call that reverts unless the bytes that follow its data are a fresh signed price. */
+  update: { to: Hex; data: Hex };
+  onEvent(event: Ending): Promise<void>;
+}
+
 /** Returns once Kestrel uses both. If `onEvent` throws, Kestrel sends that event again. */
-export async function startServices({ price, onEvent }: { price(): bigint; onEvent(event: Ending): Promise<void> }) {
+export async function startServices({ price, update, onEvent }: Options) {
   const name = `example-${randomBytes(4).toString("hex")}`;
   const secret = `whsec_${randomBytes(32).toString("base64")}`;
   const handled = new EventEmitter();
@@ -66,6 +73,10 @@ export async function startServices({ price, onEvent }: { price(): bigint; onEve
 [[source]]
 name = "${name}"
 url = "${origin}/price"
+
+[[source.update]]
+to = "${update.to}"
+data = "${update.data}"
 
 [[webhook]]
 name = "${name}"

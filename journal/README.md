@@ -13,7 +13,7 @@ Figures here are as they were measured then. [docs/performance.md](../docs/perfo
 | Lanes | [Batching](batching.md), [checking an order while it is being saved](early-handout.md), [the first fee cap](fee-cap.md), [following a chain](following.md), [leases](leases.md), [pools of executors, and revocation](pools.md), [a holder that falls silent](silent-holders.md), [a node that loses some of its links](lost-links.md), [counting raises](counting-raises.md), [slow reads](slow-reads.md), [checking a batch in a few calls](bundled-checks.md), [spending RPC calls](spending-calls.md), [one judgement of health](judging-health.md), [overload](overload.md) |
 | Chains | [Writing and reading JSON-RPC](rpc-codec.md), [choosing endpoints](rpc-endpoints.md), [real chains and providers](real-chains.md), [anvil](anvil.md), [the simulator](simulator.md), [model chains](model-chains.md) |
 | Signers | [Batches](signer-batches.md), [keys on disk](signer-keystore.md), [keys in a KMS or an HSM](remote-keys.md) |
-| API | [Parsing and the HTTP server](api-codec.md), [one description of the types](api-schema.md), [retries](api-retries.md), [webhooks](webhooks.md), [successors, forbidden orders and listings](rearm.md), [bytes that are fetched for a call](append.md), [one order after another, and finding any attempt](after.md) |
+| API | [Parsing and the HTTP server](api-codec.md), [one description of the types](api-schema.md), [retries](api-retries.md), [webhooks](webhooks.md), [successors, forbidden orders and listings](rearm.md), [bytes that are fetched for a call](append.md), [a source verifies its own bytes](source-update.md), [one order after another, and finding any attempt](after.md) |
 | On chain | [The guard's contract, and the lens](guard-contract.md) |
 | Evidence | [The audit](audit.md), [fault runs](fault-runs.md), [simulation](simulation.md), [simulating full chains and lasting faults](simulating-full-chains.md), [the model check](model-check.md), [the gate's model check](gate-model-check.md), [the independent check](independent-check.md), [the soak](soak.md), [separate machines](separate-machines.md) |
 | The code | [The tree, its layers, and invariants in types](tree.md), [the product's size at version 4](size.md) |

@@ -1,4 +1,6 @@
-# Bug 38: a source's fault failed sound orders (partly open)
+# Bug 38: a source's fault failed sound orders
+
+Version 6 replaced the inquiry that this page describes by [an update call](source-update.md).
 
 **Found** by two independent testers, which were models. The case of ever new bad bytes was known, and documented.
 

@@ -36,6 +36,8 @@ var (
 // Rules are one chain's policy.
 type Rules struct {
 	Allow []Allow
+	// Updates are the sources' update calls on this chain.
+	Updates []Update
 	// Ceilings bound the fee cap of calls and of no-ops. Both are set.
 	Ceilings order.Ceilings
 	// MaxGas bounds the gas limit of calls and of no-ops, before their marks.

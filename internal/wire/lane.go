@@ -91,6 +91,8 @@ type Verdict struct {
 	// Served, unless zero, means that the order passed, and is to be checked again at once, on this block or a later one.
 	// It is the newest that the endpoints served when this check began. Shown, unless zero, is a later one that one of them had.
 	Served, Shown uint64
+	// Verified means that the bytes of Fetched have passed their source's update call on the same block.
+	Verified bool
 }
 
 // Unaffordable is the detail of a verdict that only its lane's balance has caused.
@@ -135,7 +137,7 @@ type Item struct {
 	Ahead bool
 	// Served, unless zero, and Shown are those of a verdict on this order a moment ago.
 	Served, Shown uint64
-	// Accepted, in a cross-check, is the bytes of Spec.Append with which a call was last signed, if any are known.
+	// Accepted is not read. It keeps the place of a field of version 5.
 	Accepted []byte
 }
 

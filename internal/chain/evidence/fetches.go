@@ -3,20 +3,10 @@ package evidence
 import (
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
-
-// A cross-check of a revert with a source's bytes goes on for InquiryTime, and for InquiryBlocks. See check.Inquiry.
-const (
-	InquiryTime   = 3 * time.Second
-	InquiryBlocks = 2
-)
-
-// InquirySpan is the time by which that is usually over.
-func InquirySpan(blockTime time.Duration) time.Duration { return InquiryTime + InquiryBlocks*blockTime }
 
 // fetches tells whether a source has moved while the checks with its bytes failed. Each executor may have an adapter of its
 // own, and each part of an order a feed of its own, so only two answers to one executor for one part can show that.
@@ -34,10 +24,12 @@ type fetch struct {
 	hash     uint64
 }
 
-// RevertsWithBytes reports whether a failure may be a source's doing. A condition that is only false has taken its bytes.
-func RevertsWithBytes(failure *order.Failure, fetched uint64) bool {
-	return fetched != 0 && (failure.Reason == order.SimulationReverted ||
-		failure.Reason == order.PreconditionFailed && strings.Contains(failure.Detail, ": its call reverted"))
+// MayBeTheSources reports whether a failure is a revert with bytes that no update call has verified. Nothing else tells a source's
+// fault from the order's own, so it never counts. A condition that is only false has taken its bytes.
+func MayBeTheSources(v *wire.Verdict) bool {
+	reverted := v.Failure.Reason == order.SimulationReverted ||
+		v.Failure.Reason == order.PreconditionFailed && strings.Contains(v.Failure.Detail, ": its call reverted")
+	return reverted && v.Fetched != 0 && !v.Verified
 }
 
 // Fetched notes the bytes with which an executor's check failed. It comes before Weigh, unless the owner cannot wait for a source.

@@ -20,6 +20,8 @@ type Plan struct {
 	Queries []chain.Query
 	// Price, if set, gives the price at which to simulate a call. A contract may look at it.
 	Price func(spec *order.Spec, gas uint64) uint64
+	// Update, if set, gives the call that verifies a feed's bytes, or nil.
+	Update func(order.Feed) *order.Call
 	// Final is the oldest block on which a pass may rest. An older one may lack an order that has ended, and that this one must follow.
 	Final uint64
 	// ReadsState means that some order's verdict depends on which block is read.
@@ -33,6 +35,7 @@ type sharedRead struct {
 	data      string
 	feed      order.Feed
 	firstWord uint32
+	update    bool
 }
 
 // Add adds a read and returns the index of its answer.
@@ -96,6 +99,7 @@ type Check struct {
 	reads []int
 	// run is the index of the simulation or estimate, and fetch that of the call's appended bytes. Either may be -1.
 	run, fetch int
+	updates    []update
 	gas        uint64
 	minBlock   uint64
 	// idle means that nothing of the order is read. Its one read is the signer's nonce, which shows that the endpoints have the block.
@@ -118,13 +122,14 @@ func (p *Plan) Order(spec *order.Spec, signer common.Address, gas uint64, after 
 	if spec.Append != nil {
 		c.fetch = p.share(sharedRead{kind: chain.Fetch, feed: *spec.Append}, chain.Query{Kind: chain.Fetch, Append: spec.Append})
 	}
+	c.updates = p.updates(spec, signer)
 	switch {
 	case gas == 0: // An estimate simulates the call too.
 		c.run = p.Add(chain.Query{Kind: chain.Estimate, From: signer, Call: spec.Call, Append: spec.Append})
 	case !spec.SkipSimulate:
 		c.run = p.Add(chain.Query{Kind: chain.Call, From: signer, Call: spec.Call, Append: spec.Append, Gas: gas})
 	}
-	if c.idle = c.run < 0 && len(c.reads) == 0; c.idle {
+	if c.idle = c.run < 0 && len(c.reads) == 0 && len(c.updates) == 0; c.idle {
 		c.reads = append(c.reads, p.Nonce(signer))
 	}
 	p.ReadsState = p.ReadsState || !c.idle
@@ -164,9 +169,9 @@ type Result struct {
 	Later uint64
 	// Appended is the bytes with which the call passed.
 	Appended []byte
-	// Unfed and Fetched are as in a wire.Verdict.
-	Unfed   bool
-	Fetched uint64
+	// Unfed, Verified and Fetched are as in a wire.Verdict.
+	Unfed, Verified bool
+	Fetched         uint64
 }
 
 func unknown(format string, args ...any) Result {
@@ -187,7 +192,8 @@ func (r Result) with(answer *chain.Answer) Result {
 // both at its block and at the newest.
 func (c *Check) Result(answers []chain.Answer) Result {
 	result, mixed := c.result(func(at int) *chain.Answer { return &answers[at] }), false
-	for i, at := range append(c.reads, c.run) {
+	seen := false
+	for _, at := range c.answers() {
 		if at < 0 {
 			continue
 		}
@@ -195,7 +201,8 @@ func (c *Check) Result(answers []chain.Answer) Result {
 		if earlier := answers[at].Earlier; earlier != nil {
 			block = earlier.Block
 		}
-		mixed = mixed || i > 0 && block != result.Agreed
+		mixed = mixed || seen && block != result.Agreed
+		seen = true
 		result.Alone, result.Agreed = result.Alone || answers[at].Short, block
 	}
 	earlier := func(at int) *chain.Answer { return other(&answers[at], answers[at].Earlier) }
@@ -216,10 +223,19 @@ func (c *Check) Result(answers []chain.Answer) Result {
 	return result
 }
 
+// answers returns the index of each answer from a block on which the check rests. One may be -1.
+func (c *Check) answers() []int {
+	all := append(c.reads, c.run) //nolint:gocritic // reads has room for it, and keeps its length.
+	for _, u := range c.updates {
+		all = append(all, u.at)
+	}
+	return all
+}
+
 // laterBlock returns the number of the one newer block at which all of the check was read again, or zero.
 func (c *Check) laterBlock(answers []chain.Answer) uint64 {
 	var block order.BlockRef
-	for _, at := range append(c.reads, c.run) {
+	for _, at := range c.answers() {
 		if at < 0 {
 			continue
 		}
@@ -259,9 +275,14 @@ func (c *Check) result(answer func(at int) *chain.Answer) Result {
 			if verdict.TriggerFalse = i == len(c.spec.Preconditions); answer(at).Agreed {
 				verdict.Support = wire.Confirmed
 			}
-			return verdict
+			return c.verified(verdict, c.conditionAt(i).Probe.Append, answer)
 		} else if !verdict.Passed {
 			result = verdict
+		}
+	}
+	for _, u := range c.updates {
+		if verdict := u.verdict(answer(u.at)); !verdict.Passed {
+			return verdict
 		}
 	}
 	if result.Passed && c.fetch >= 0 {
@@ -276,11 +297,10 @@ func (c *Check) result(answer func(at int) *chain.Answer) Result {
 	}
 	switch run := answer(c.run); {
 	case run.Status == chain.Reverted && c.spec.SkipSimulate:
-		return failed(order.SimulationReverted, "%s (gas cannot be estimated for a call that reverts; give gas_limit)", run.Detail).with(run)
-	case run.Status == chain.Reverted:
-		return failed(order.SimulationReverted, "%s", run.Detail).with(run)
-	case run.Limit == chain.OutOfGas && c.gas != 0:
-		return failed(order.SimulationReverted, "%s", run.Detail).with(run)
+		failure := failed(order.SimulationReverted, "%s (gas cannot be estimated for a call that reverts; give gas_limit)", run.Detail)
+		return c.verified(failure.with(run), c.spec.Append, answer)
+	case run.Status == chain.Reverted, run.Limit == chain.OutOfGas && c.gas != 0:
+		return c.verified(failed(order.SimulationReverted, "%s", run.Detail).with(run), c.spec.Append, answer)
 	case run.Status != chain.Answered:
 		return unknown("the call could not be simulated: %s", run.Detail)
 	case c.gas == 0:
@@ -289,11 +309,19 @@ func (c *Check) result(answer func(at int) *chain.Answer) Result {
 	return result
 }
 
-// condition judges the ith precondition, or the trigger after the last.
-func (c *Check) condition(i int, answer *chain.Answer) Result {
-	condition, name := c.spec.Trigger, func() string { return "trigger" }
+// conditionAt returns the ith precondition, or the trigger after the last.
+func (c *Check) conditionAt(i int) *order.Condition {
 	if i < len(c.spec.Preconditions) {
-		condition, name = &c.spec.Preconditions[i], func() string { return fmt.Sprintf("preconditions[%d]", i) }
+		return &c.spec.Preconditions[i]
+	}
+	return c.spec.Trigger
+}
+
+// condition judges conditionAt(i).
+func (c *Check) condition(i int, answer *chain.Answer) Result {
+	condition, name := c.conditionAt(i), func() string { return "trigger" }
+	if i < len(c.spec.Preconditions) {
+		name = func() string { return fmt.Sprintf("preconditions[%d]", i) }
 	}
 	word, lack := Word(&condition.Probe, answer)
 	switch {

@@ -31,10 +31,19 @@ func (l *Lane) planContracts(plan *check.Plan, items []wire.Item) {
 		c.believedUntil, c.reads = map[common.Address]time.Duration{}, map[common.Address]int{}
 	}
 	clear(c.reads)
-	for _, item := range items {
-		to := item.Spec.Call.To
-		if _, asked := c.reads[to]; !asked && l.now >= c.believedUntil[to] && l.needsCode(item.Spec) {
+	ask := func(to common.Address) {
+		if _, asked := c.reads[to]; !asked && l.now >= c.believedUntil[to] {
 			c.reads[to] = plan.Add(chain.Query{Kind: chain.Codeless, Call: order.Call{To: to}})
+		}
+	}
+	for _, item := range items {
+		if l.needsCode(item.Spec) {
+			ask(item.Spec.Call.To)
+		}
+		for feed := range item.Spec.Feeds() {
+			if update := l.cfg.Policy.Update(feed); update != nil {
+				ask(update.To)
+			}
 		}
 	}
 }
@@ -52,14 +61,29 @@ func showsCode(a *chain.Answer) bool {
 	return a.Status == chain.Answered && a.Number.IsZero() && !a.Short && (a.Earlier == nil || showsCode(&a.Earlier.Answer))
 }
 
-// lacksCode returns why an order of the check in hand must wait for its contract, or nothing.
-func (l *Lane) lacksCode(spec *order.Spec, answers []chain.Answer) string {
-	at, asked := l.intake.contracts.reads[spec.Call.To]
-	switch {
-	case !asked || !l.needsCode(spec) || showsCode(&answers[at]):
+// awaitsCode returns why an order of the check in hand must wait for a contract, or nothing.
+// An update call without one would verify any bytes, so then a failure does not count either.
+func (l *Lane) awaitsCode(spec *order.Spec, result *check.Result, answers []chain.Answer) string {
+	for feed := range spec.Feeds() {
+		if update := l.cfg.Policy.Update(feed); update != nil && (result.Passed || result.Verified) {
+			if why := l.intake.contracts.lack(update.To, answers); why != "" {
+				return why
+			}
+		}
+	}
+	if result.Passed && l.needsCode(spec) {
+		return l.intake.contracts.lack(spec.Call.To, answers)
+	}
+	return ""
+}
+
+func (c *contracts) lack(to common.Address, answers []chain.Answer) string {
+	switch at, asked := c.reads[to]; {
+	case !asked || showsCode(&answers[at]):
 		return ""
 	case answers[at].Status == chain.Answered && !answers[at].Number.IsZero():
-		return chain.NoCodeAt(spec.Call.To)
+		return chain.NoCodeAt(to)
+	default:
+		return "too few RPC endpoints show that " + to.Hex() + " has code: " + answers[at].Detail
 	}
-	return "too few RPC endpoints show that its contract has code: " + answers[at].Detail
 }

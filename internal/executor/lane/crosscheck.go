@@ -17,8 +17,6 @@ import (
 const (
 	// maxCrossChecked is the most orders in one cross-check. Past maxAwaitingCrossCheck more are dropped, to be asked for again.
 	maxCrossChecked, maxAwaitingCrossCheck = 64, 1024
-	// maxInquiryQueries is how many reads the inquiries into sources may add to it.
-	maxInquiryQueries = 256
 	// slotOtherSenders is how many other addresses try a signed call. Its own could send it a moment ago.
 	slotOtherSenders = 2
 	// stopGrace is how long a signed stop's check may fail before it gets a no-op. It cannot go back to rest, as an
@@ -30,8 +28,6 @@ const (
 type crossChecks struct {
 	waiting []crossCheckCase
 	listed  map[order.ID]bool
-	// inquiring have been confirmed, unless a source turns out to be to blame.
-	inquiring []crossCheckCase
 	// open are being read as id, at head.
 	open []crossCheckCase
 	id   uint64
@@ -47,10 +43,6 @@ type crossCheckCase struct {
 	crossCheck check.CrossCheck
 	// nonce is the index of the signer's nonce, for a slot.
 	nonce int
-	// fetches are the indexes of an unsigned order's bytes. inquiry is set once it has reverted with them, and finding is then held back.
-	fetches map[order.Feed]int
-	inquiry *check.Inquiry
-	finding wire.Verdict
 }
 
 func (h *crossChecks) ask(c crossCheckCase) {
@@ -59,18 +51,14 @@ func (h *crossChecks) ask(c crossCheckCase) {
 	}
 }
 
-func (h *crossChecks) inquire(c crossCheckCase) {
-	h.listed[c.item.Order], h.inquiring = true, append(h.inquiring, c)
-}
-
 func (l *Lane) stepCrossChecks() {
 	h := &l.crossChecks
-	if len(h.waiting)+len(h.inquiring) == 0 || len(h.open) > 0 || !l.current {
+	if len(h.waiting) == 0 || len(h.open) > 0 || !l.current {
 		return
 	}
 	signer, count := l.state.ID.Signer, min(len(h.waiting), maxCrossChecked)
 	others := slices.DeleteFunc(l.world.Addresses(), func(a common.Address) bool { return a == signer })
-	plan := check.Plan{Price: l.view.TrialPrice}
+	plan := check.Plan{Price: l.view.TrialPrice, Update: l.cfg.Policy.Update}
 	for _, c := range h.waiting[:count] {
 		otherSenders := others
 		switch {
@@ -83,19 +71,8 @@ func (l *Lane) stepCrossChecks() {
 			otherSenders = []common.Address{c.item.OtherSender}
 		}
 		c.crossCheck = plan.CrossCheck(c.item.Spec, signer, otherSenders)
-		if c.slot == nil {
-			c.fetches = plan.Fetches(c.item.Spec)
-		}
 		h.open = append(h.open, c)
 	}
-	most := len(plan.Queries) + maxInquiryQueries
-	h.inquiring = slices.DeleteFunc(h.inquiring, func(c crossCheckCase) bool {
-		asks := len(plan.Queries) < most && c.inquiry.Ask(&plan, &l.cfg.Profile, l.head.Number, l.now)
-		if asks {
-			h.open = append(h.open, c)
-		}
-		return asks
-	})
 	if h.waiting = slices.Delete(h.waiting, 0, count); len(h.open) > 0 {
 		h.id, h.head = l.nextID(), l.head
 		l.world.Confirm(h.id, h.head.BlockRef, plan.Queries)
@@ -107,24 +84,8 @@ func (l *Lane) heard(answers []chain.Answer) {
 	var findings []wire.Verdict
 	for _, c := range h.open {
 		delete(h.listed, c.item.Order)
-		if c.inquiry != nil {
-			switch result, over := c.inquiry.Heard(answers); {
-			case !over:
-				h.inquire(c)
-			case result.Unfed:
-				findings = append(findings, l.verdictOn(&c.item, &result, &h.head))
-			case result.Failure.Reason != order.Undecided:
-				findings = append(findings, c.finding)
-			}
-			continue
-		}
 		switch result := c.crossCheck.Result(answers); {
 		case result.Failure.Reason == order.Undecided:
-		case c.slot == nil && result.RevertsWithBytes() && result.Support == wire.Confirmed:
-			c.finding, c.inquiry = l.verdictOn(&c.item, &result, &h.head), check.Inquire(&c.item, l.state.ID.Signer, result, c.fetches, answers, h.head.Number, l.now)
-			if c.finding.Support = wire.Confirmed; len(h.inquiring) < maxAwaitingCrossCheck {
-				h.inquire(c)
-			}
 		case c.slot == nil:
 			findings = append(findings, l.verdictOn(&c.item, &result, &h.head))
 		case c.slot.failures.Strength < evidence.Unconfirmed: // It has passed a check since.
@@ -138,15 +99,15 @@ func (l *Lane) heard(answers []chain.Answer) {
 }
 
 func (l *Lane) verdictOn(item *wire.Item, result *check.Result, head *chain.Head) wire.Verdict {
-	support := result.Support
-	if support == wire.Confirmed && result.RevertsWithBytes() { // Only an inquiry can confirm it.
-		support = wire.OneView
-	}
-	return wire.Verdict{
+	verdict := wire.Verdict{
 		Order: item.Order, Revision: item.Spec.Revision, Turn: item.Turn, Block: head.Number, Made: head.Time,
-		Failure: result.Failure, TriggerFalse: result.TriggerFalse, Support: support, Unfed: result.Unfed, Fetched: result.Fetched,
+		Failure: result.Failure, TriggerFalse: result.TriggerFalse, Support: result.Support, Unfed: result.Unfed, Fetched: result.Fetched, Verified: result.Verified,
 		BlockTime: l.cfg.Profile.BlockTime, MaxHeadAge: l.cfg.Profile.MaxHeadAge,
 	}
+	if verdict.Support == wire.Confirmed && evidence.MayBeTheSources(&verdict) { // It is not shown to be the order's own.
+		verdict.Support = wire.OneView
+	}
+	return verdict
 }
 
 // weigh takes a signed order's failed check, which began at a time. Until it counts, the call is neither sent nor stopped.
@@ -165,7 +126,10 @@ func (l *Lane) weigh(s *openSlot, result *check.Result, head *chain.Head, began 
 	}
 	s.checkedAt, s.checkedOn = 0, order.BlockRef{}
 	verdict := l.verdictOn(&item, result, head)
-	verdict.Fetched, verdict.Support = 0, result.Support // Its lane cannot wait for a source to thaw.
+	if evidence.MayBeTheSources(&verdict) { // That is another feed's bytes, since the call's own are part of it now.
+		l.putOff(s, head, "a source may be at fault, and "+result.Failure.Detail)
+		return
+	}
 	standing := s.failures.Weigh(&verdict, due, began, l.now)
 	s.Barred = &order.Failure{Reason: order.Unincludable, Detail: "it cannot be sent again while " + result.Failure.Detail}
 	if standing == evidence.Senders {

@@ -340,7 +340,7 @@ func (l *Lane) checked(j *job, answers []chain.Answer) {
 		if result.Passed && !l.followsPrerequisite(item, in.active.Work, j) {
 			result = check.Result{Failure: order.Failure{Reason: order.Undecided, Detail: "the checked block is not known to be on the branch on which its prerequisite succeeded"}}
 		}
-		if why := l.lacksCode(item.Spec, answers); result.Passed && why != "" {
+		if why := l.awaitsCode(item.Spec, &result, answers); why != "" {
 			result = check.Result{Failure: order.Failure{Reason: order.Undecided, Detail: why}}
 		}
 		if at := in.limitTests[i]; result.Passed && at >= 0 && answers[at].Limit == chain.OutOfGas {

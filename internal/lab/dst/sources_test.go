@@ -4,14 +4,24 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"testing"
 	"time"
+
+	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/policy"
 )
 
 // fetchMark begins the bytes of every fetch. The contract ignores them, and no two are equal.
 const fetchMark = "+fetch"
+
+// spoiltMark follows it in bytes that every contract refuses.
+const spoiltMark = "-spoilt"
+
+// updates verify the source's bytes.
+var updates = []policy.Update{{Feed: order.Feed{Source: "prices"}, Call: order.Call{To: common.Address{0x0a}, Data: []byte("verify")}}}
 
 // unknownID is one that no source has.
 const unknownID = "mistyped"
@@ -20,6 +30,8 @@ const unknownID = "mistyped"
 type source struct {
 	down    bool
 	fetches int
+	// spoils means that while it is down it gives spoilt bytes, and not an error.
+	spoils bool
 	// downFor, if set, is an executor whose own adapter is dead.
 	downFor *host
 	// gone, if set, names a source that is down for all.
@@ -30,6 +42,7 @@ type source struct {
 
 var sourceFault = fault{"source is down or slow", 3, onChain(func(w *world, c *modelChain) {
 	if w.chance(0.6) {
+		c.source.spoils = c.source.fetches%2 == 1
 		change(w, &c.source.down, true, false)
 	} else {
 		change(w, &c.source.delay, w.upTo(w.tuning.MaxCheckAge/2), 0)
@@ -61,9 +74,20 @@ func (s *source) fetch(w *world, asker *host, queries []chain.Query) (whole []ch
 		if fetched[feed] = (chain.Fetched{Data: fmt.Append(nil, fetchMark, s.fetches)}); (s.down || asker == s.downFor || feed.Source == s.gone || feed.ID == unknownID) && !w.healed {
 			fetched[feed] = chain.Fetched{Err: errors.New("it is down")}
 			w.counts["failed fetches"]++
+			if s.down && s.spoils {
+				fetched[feed] = chain.Fetched{Data: fmt.Append(nil, fetchMark, s.fetches, spoiltMark)}
+			}
 		}
 	}
-	return chain.Complete(queries, fetched)
+	whole, complete := chain.Complete(queries, fetched)
+	return whole, func(answers []chain.Answer) []chain.Answer {
+		for i, q := range whole {
+			if a := &answers[i]; a.Status == chain.Answered && bytes.HasSuffix(q.Call.Data, []byte(spoiltMark)) {
+				*a = chain.Answer{Status: chain.Reverted, Detail: "price not signed", Agreed: a.Agreed}
+			}
+		}
+		return complete(answers)
+	}
 }
 
 // afterFetch calls read once a lane has fetched what its queries append. If nothing is left to ask a node, it answers the lane itself.
@@ -96,4 +120,20 @@ func makes(spec *order.Spec, call order.Call) bool {
 
 func sameCall(a, b *order.Spec) bool {
 	return a.Call.Equal(b.Call) && (a.Append == nil) == (b.Append == nil)
+}
+
+// Bug 38. Only one of the two sources has an update call.
+func TestEverNewBytesThatTheContractRefusesEndNoOrder(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		c.source.down, c.source.spoils = true, true
+		verified, bare := w.newOrder(c, 0), w.newOrder(c, 0)
+		verified.Append, bare.Append = &order.Feed{Source: "prices", ID: "a"}, &order.Feed{Source: "others", ID: "a"}
+		w.submit(verified, bare)
+		w.run(time.Minute)
+		for _, spec := range []*order.Spec{verified, bare} {
+			require(w.order(spec).State == order.Queued, "%s is %s", spec.Key, w.order(spec).State)
+		}
+		c.source.down = false
+		require(w.until(30*time.Second, func() bool { return w.order(verified).HasSlot() && w.order(bare).HasSlot() }), "they are not signed")
+	})
 }

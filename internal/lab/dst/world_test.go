@@ -116,7 +116,7 @@ func newWorld(seed uint64) *world {
 		ambushes: map[step]func(*host){}, snapshots: map[string]disk{}, counts: map[string]int{},
 	}
 	allow := policy.Allow{To: exchange, MaxValue: uint256.Int{params.Ether}}
-	w.policy = policy.Rules{Allow: []policy.Allow{allow}, Ceilings: order.Ceilings{Call: 50 * gwei, Noop: 100 * gwei}, MaxGas: params.MaxTxGas}
+	w.policy = policy.Rules{Allow: []policy.Allow{allow}, Ceilings: order.Ceilings{Call: 50 * gwei, Noop: 100 * gwei}, MaxGas: params.MaxTxGas, Updates: updates}
 	w.signerPolicy = w.policy
 	w.signerPolicy.Allow = []policy.Allow{allow}
 	w.allowTrades()

@@ -74,6 +74,9 @@ func (f *File) Check(path string) (*Cluster, error) {
 	for i := range f.Chains {
 		cluster.Chains = append(cluster.Chains, c.chain(i, &f.Chains[i]))
 	}
+	for i, source := range f.Sources {
+		c.updates(i, source, cluster)
+	}
 	for i, webhook := range f.Webhooks {
 		cluster.Webhooks = append(cluster.Webhooks, c.webhook(i, webhook))
 	}

@@ -29,7 +29,7 @@ func (c *Cluster) Describe() wire.Configuration {
 		told.Parts = append(told.Parts, part(wire.PartNamedOnly+address.Hex(), 0, true))
 	}
 	for _, source := range c.Sources {
-		told.Parts = append(told.Parts, part(wire.PartSource+source.Name, 0, true))
+		told.Parts = append(told.Parts, part(wire.PartSource+source.Name, 0, c.updatesOf(source.Name)))
 	}
 	for i := range c.Chains {
 		chain := &c.Chains[i]

@@ -2,15 +2,32 @@ package config
 
 import (
 	"cmp"
+	"encoding/hex"
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/policy"
 )
 
 // SourceFile is a [[source]] table.
 type SourceFile struct {
 	Name string `toml:"name"`
 	URL  string `toml:"url"`
+
+	Updates []UpdateFile `toml:"update,omitempty"`
+}
+
+// UpdateFile is a [[source.update]] table.
+type UpdateFile struct {
+	Chain uint64  `toml:"chain,omitempty"`
+	ID    string  `toml:"id,omitempty"`
+	To    Address `toml:"to"`
+	Data  string  `toml:"data"`
+	Value *Amount `toml:"value,omitempty"`
 }
 
 // Source serves the bytes that orders append to their calls.
@@ -40,6 +57,53 @@ func (c *checker) source(index int, f SourceFile) Source {
 	c.unique(place, "source name "+s.Name)
 	c.require(isIndirect(s.URL) || isWebURL(s.URL), place, `url: expected an http or https URL, "env:NAME" or "file:PATH"`)
 	return s
+}
+
+// updates gives each chain its part of a source's update calls.
+func (c *checker) updates(index int, f SourceFile, cluster *Cluster) {
+	for i, written := range f.Updates {
+		place := table("source", index, f.Name) + ": " + table("source.update", i, "")
+		update := policy.Update{Feed: order.Feed{Source: f.Name, ID: written.ID}, Call: order.Call{To: common.Address(written.To), Data: c.updateData(place, written.Data)}}
+		if written.Value != nil {
+			update.Call.Value = written.Value.Wei
+		}
+		c.require(written.To != Address{}, place, "to: missing")
+		c.require(written.Chain == 0 || cluster.Chain(written.Chain) != nil, place, "chain: no [[chain]] has the id %d", written.Chain)
+		for k := range cluster.Chains {
+			if chain := &cluster.Chains[k]; written.Chain == 0 || written.Chain == chain.ID {
+				c.unique(place, fmt.Sprintf("the update call of source %s for id %q on chain %d", f.Name, written.ID, chain.ID))
+				chain.Policy.Updates = append(chain.Policy.Updates, update)
+			}
+		}
+	}
+}
+
+// updateData reads a function, or hex that begins with its selector.
+func (c *checker) updateData(place, text string) []byte {
+	var function Selector
+	if function.UnmarshalText([]byte(text)) == nil && !function.Any {
+		return function.Bytes[:]
+	}
+	data, err := hex.DecodeString(strings.TrimPrefix(strings.ToLower(strings.TrimSpace(text)), "0x"))
+	c.require(err == nil && len(data) >= len(function.Bytes), place, `data: expected a signature such as "verify(bytes)", or hex that begins with a selector`)
+	return data
+}
+
+// updatesOf returns what of a source must be the same on every node. That is true if it has no update call, as in version 5.
+func (c *Cluster) updatesOf(source string) any {
+	var lines []string
+	for _, chain := range c.Chains {
+		for _, u := range chain.Policy.Updates {
+			if u.Feed.Source == source {
+				lines = append(lines, fmt.Sprintf("%d %q %x %x %s", chain.ID, u.Feed.ID, u.Call.To, u.Call.Data, u.Call.Value.Dec()))
+			}
+		}
+	}
+	if lines == nil {
+		return true
+	}
+	slices.Sort(lines)
+	return lines
 }
 
 func (p Paths) resolveSources(written []Source) ([]Source, error) {

@@ -20,6 +20,14 @@ func failure(reason order.Reason, detail string, fetched uint64) *wire.Verdict {
 	return &wire.Verdict{Failure: order.Failure{Reason: reason, Detail: detail}, Support: wire.Confirmed, Block: 1, Fetched: fetched, BlockTime: time.Second}
 }
 
+// verified is a revert with bytes that an update call has taken.
+func verified(detail string, fetched uint64) *wire.Verdict {
+	verdict := failure(order.SimulationReverted, detail, fetched)
+	verdict.Verified = true
+	return verdict
+}
+
+// The update call looks only at the signature.
 func TestAdaptersThatFrozeOnDifferentPricesFailNoOrder(t *testing.T) {
 	r := newRig(16)
 	for i, ln := range r.lanes {
@@ -27,7 +35,7 @@ func TestAdaptersThatFrozeOnDifferentPricesFailNoOrder(t *testing.T) {
 	}
 	price := uint64(1)
 	r.verdict = func(*order.Spec) *wire.Verdict {
-		return failure(order.SimulationReverted, "too old", price+uint64(r.playing.ID.Signer[0]))
+		return verified("too old", price+uint64(r.playing.ID.Signer[0]))
 	}
 	id := r.submit(pulled)
 	if r.signFor(8); r.ended() || r.Place(id).WaitingFor != wire.ForSource {
@@ -163,9 +171,9 @@ func TestAFiredStopWaitsForAStaleSourceUnderAWarning(t *testing.T) {
 	if r.signFor(10); r.ended() || r.queue.Unfed(r.clock.Monotonic) == "" {
 		t.Fatalf("nothing warns, after %+v", r.ruled)
 	}
-	price++
+	r.verdict = func(*order.Spec) *wire.Verdict { return verified("past its limit", price+1) }
 	if r.signFor(3); !r.ended() {
-		t.Fatal("it does not rest, though it has failed with new bytes")
+		t.Fatal("it does not rest, though it has failed with good bytes")
 	}
 }
 

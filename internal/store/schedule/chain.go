@@ -44,8 +44,6 @@ type Chain struct {
 	unfed    unfed
 	// unfedOf counts the sleepers for each set of sources.
 	unfedOf   unfedCounts
-	accepted  accepted
-	scouts    map[post]scout
 	functions functions
 	// common says until when each such revert counts as that.
 	common map[commonRevert]time.Duration
@@ -67,7 +65,7 @@ func (s *Scheduler) Chain(id uint64) *Chain {
 	c := s.chains[id]
 	if c == nil {
 		c = &Chain{
-			id: id, ledger: s.ledger, shards: s.shards, byKey: map[common.Address]*Lane{}, sleeping: map[wire.Obstacle]int{}, unfedOf: unfedCounts{}, scouts: map[post]scout{}, pacing: pacing{window: firstWindow},
+			id: id, ledger: s.ledger, shards: s.shards, byKey: map[common.Address]*Lane{}, sleeping: map[wire.Obstacle]int{}, unfedOf: unfedCounts{}, pacing: pacing{window: firstWindow},
 			named:     ledger.NewTree((*Ticket).older),
 			deadlines: ledger.NewTree(deadline.before),
 			forBlock:  ledger.NewTree(by(func(t *Ticket) uint64 { return t.nap.block })),

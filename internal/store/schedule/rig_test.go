@@ -57,15 +57,6 @@ func (r *rig) Version() uint8                              { return r.version }
 func (r *rig) Hand(work *wire.Work)                        { r.handed = append(r.handed, work) }
 func (r *rig) Rule(rulings []ledger.Ruling, _ func())      { r.ruled = append(r.ruled, rulings...) }
 
-func (r *rig) LastSlots(lane order.LaneID, _ order.Nonce) (orders []*order.Order) {
-	for id := range order.ID(len(r.orders)) {
-		if o := r.orders[id+1]; o.HasSlot() && o.Signer == lane.Signer {
-			orders = append(orders, o)
-		}
-	}
-	return orders
-}
-
 func newRig(lanes int) *rig {
 	r := &rig{state: order.Chain{ID: 1, Window: laneRoom}, limits: config.DefaultTuning(), orders: map[order.ID]*order.Order{}, version: 4}
 	r.profile, _, _ = chain.DefaultProfile(1)

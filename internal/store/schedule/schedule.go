@@ -46,7 +46,6 @@ type Ledger interface {
 	InFlight(*order.Spec) bool
 	Unagreed(*order.Spec) bool
 	NextNonceFree(order.LaneID) bool
-	LastSlots(order.LaneID, order.Nonce) []*order.Order
 	Version() uint8
 }
 
@@ -161,7 +160,6 @@ func (s *Scheduler) signed(t *Ticket, o *order.Order) {
 	for _, at := range t.seats {
 		at.last, at.lastFrom = t, o.Signer
 	}
-	c.accepted.note(o, s.now.Monotonic)
 	c.offer.signed(o, &c.market, s.now)
 	c.signedBesideTrial(t, o, s.now)
 	t.tag.gas = c.functions.signed(o, t.reverts, s.now.Monotonic)

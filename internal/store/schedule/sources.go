@@ -7,9 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
-
-	"github.com/kestrel-perps/kestrel/internal/chain/evidence"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -24,10 +21,12 @@ const (
 	adapterPatience = 2 * time.Second
 	// The wait is the order's last check after sourceShownAfter, and a warning after sourcePatience.
 	sourceShownAfter, sourcePatience = 200 * time.Millisecond, 5 * time.Second
-	// acceptedFeeds is for how many feeds, at least, a chain remembers bytes that were good.
-	acceptedFeeds = 1024
-	// recalledSlots is in how many of a chain's last slots a new leader looks for those.
-	recalledSlots = 4096
+)
+
+// What a failure that may be a source's doing says before its own detail.
+const (
+	noNewBytes = "its check fails, but its source has given no new bytes since: "
+	unverified = "it reverts with its source's bytes, and that source names no update call to show whether they are the cause: "
 )
 
 // unfed is the latest sign that an order has waited long for its source.
@@ -58,10 +57,10 @@ func (u unfedCounts) add(n *nap, count int) {
 	}
 }
 
-// awaitSource sets an order aside whose source gives no bytes, or no new ones.
+// awaitSource sets an order aside whose source gives no bytes, or none that are known to be good.
 func (s *Scheduler) awaitSource(ln *Lane, t *Ticket, item *wire.Item, verdict *wire.Verdict, why string, r *rulings) {
 	now := s.now.Monotonic
-	t.unfedAt = cmp.Or(t.unfedAt, now)
+	t.unfedAt, t.blame = cmp.Or(t.unfedAt, now), why
 	waited := now - t.unfedAt
 	s.sleepForSource(t, nap{until: now + max(min(waited/sourceNapShare, maxSourceNap), firstNap, t.tagNap())}, why)
 	if waited >= sourceShownAfter {
@@ -107,74 +106,6 @@ func (t *Ticket) noteUnfed(why string, now time.Duration) {
 	if c := t.chain; now-t.unfedAt >= sourcePatience {
 		c.unfed = unfed{max(min(t.nap.until, now+c.profile.BlockTime), c.unfed.at), why}
 	}
-}
-
-// mayBeItsSource reports whether a stop's failure is worth looking into. It is not if its feed has just served another order, on any lane that would do.
-func (s *Scheduler) mayBeItsSource(t *Ticket, item *wire.Item, verdict *wire.Verdict) bool {
-	spec := t.order.Spec
-	good := t.chain.accepted.of(spec)
-	for feed := range spec.Feeds() {
-		if good.at != 0 && feed != *spec.Append && verdict.Failure.Reason != order.SimulationReverted { // A condition may have had other bytes.
-			good.at = 0
-		}
-	}
-	return evidence.RevertsWithBytes(&verdict.Failure, verdict.Fetched) &&
-		(good.at == 0 || s.now.Monotonic-good.at > adapterPatience || t.chain.tiedTo(spec, item) != nil)
-}
-
-// accepted holds the bytes with which a call was last signed, for the feeds of the latest calls. An inquiry compares others with them.
-type accepted struct {
-	newer, older map[feedTo]goodBytes
-	// recalled holds those from before this term, once they have been wanted.
-	recalled *accepted
-}
-
-type goodBytes struct {
-	data []byte
-	at   time.Duration
-}
-
-type feedTo struct {
-	order.Feed
-	to common.Address
-}
-
-func (a *accepted) note(o *order.Order, now time.Duration) {
-	if o.Spec.Append == nil || o.Spec.SkipSimulate {
-		return
-	}
-	if a.newer == nil || len(a.newer) >= acceptedFeeds {
-		a.newer, a.older = map[feedTo]goodBytes{}, a.newer
-	}
-	a.newer[feedTo{*o.Spec.Append, o.Spec.Call.To}] = goodBytes{o.Appended, now}
-}
-
-func (a *accepted) of(spec *order.Spec) goodBytes {
-	if spec.Append == nil {
-		return goodBytes{}
-	}
-	key := feedTo{*spec.Append, spec.Call.To}
-	if good, known := a.newer[key]; known {
-		return good
-	}
-	return a.older[key]
-}
-
-// onceGood returns bytes with which a call like an order's has been signed, or nil.
-func (c *Chain) onceGood(spec *order.Spec) []byte {
-	a := &c.accepted
-	if good := a.of(spec); good.data != nil || spec.Append == nil {
-		return good.data
-	}
-	if a.recalled == nil {
-		a.recalled = new(accepted)
-		for _, ln := range c.lanes {
-			for _, o := range c.ledger.LastSlots(ln.state.ID, order.Nonce(recalledSlots/len(c.lanes))) {
-				a.recalled.note(o, 0)
-			}
-		}
-	}
-	return a.recalled.of(spec).data
 }
 
 // sourceMended wakes the orders that share a source with one that has waited for it, and has now gone through.

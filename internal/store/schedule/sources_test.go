@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -49,11 +50,11 @@ func TestOrdersThatWaitForASourceTakeNoRoomFromOthers(t *testing.T) {
 	}
 }
 
-func TestARevertCountsOnlyOnceItsSourceHasGivenOtherBytes(t *testing.T) {
+func TestAVerifiedRevertCountsOnlyOnceItsSourceHasGivenOtherBytes(t *testing.T) {
 	r := newRig(1)
 	fetched := uint64(1)
 	r.verdict = func(*order.Spec) *wire.Verdict {
-		return &wire.Verdict{Failure: order.Failure{Reason: order.SimulationReverted}, Support: wire.Confirmed, Block: 1, Fetched: fetched, BlockTime: time.Second}
+		return &wire.Verdict{Failure: order.Failure{Reason: order.SimulationReverted}, Support: wire.Confirmed, Block: 1, Fetched: fetched, Verified: true, BlockTime: time.Second}
 	}
 	ended := func() bool { return len(r.ruled) > 0 && r.ruled[len(r.ruled)-1].Failure.Reason != order.Undecided }
 	id := r.submit(pulled)
@@ -130,32 +131,24 @@ func TestALaneTakesOtherOrdersWhileSomeWaitInItForASource(t *testing.T) {
 	}
 }
 
-func TestAnOrderWhoseSourceIsToBlameWaitsUnderASteadyWarning(t *testing.T) {
-	r, fetched, inquiries := newRig(4), uint64(0), 0
-	r.submit(pulled)
-	good := *r.orders[1]
-	good.Appended = []byte("good")
-	r.queue.accepted.note(&good, r.clock.Monotonic)
-	r.verdict = func(*order.Spec) *wire.Verdict {
-		fetched++
-		return &wire.Verdict{Failure: order.Failure{Reason: order.SimulationReverted}, Block: 1, Fetched: fetched, BlockTime: r.profile.BlockTime}
-	}
-	for second := range 120 {
-		r.pass(time.Second)
-		r.Wake(r.clock)
-		for r.HandOut(r.queue, r.clock); len(r.handed) > 0; r.handed = r.handed[1:] {
-			if work := r.handed[0]; !work.CrossCheck {
-				r.play(work)
-			} else if inquiries++; string(work.Items[0].Accepted) == "good" {
-				r.Ready(r.queue.lane(work.Lane.Signer), &wire.Ready{Findings: []wire.Verdict{{Order: 1, Unfed: true, Failure: order.Failure{Detail: "bad bytes"}}}}, r.clock)
+// Bug 38: prices that moved, and were all too old, too new or wrongly signed, failed sound orders.
+func TestARevertWithBytesThatNothingVerifiesWaitsUnderASteadyWarning(t *testing.T) {
+	for reason, detail := range map[order.Reason]string{order.SimulationReverted: "too old", order.PreconditionFailed: "preconditions[0]: its call reverted: too old"} {
+		r, fetched := newRig(4), uint64(0)
+		r.submit(pulled)
+		r.verdict = func(*order.Spec) *wire.Verdict {
+			fetched++
+			return failure(reason, detail, fetched)
+		}
+		for second := range 120 {
+			r.signFor(1)
+			if why := r.queue.Unfed(r.clock.Monotonic); second > 10 && !strings.Contains(why, "names no update call") || r.ended() {
+				t.Fatalf("after %d s the warning is %q, and the rulings are %+v", second, why, r.ruled)
 			}
 		}
-		if why := r.queue.Unfed(r.clock.Monotonic); second > 40 && why != "bad bytes" || r.ended() {
-			t.Fatalf("after %d s the warning is %q, and the rulings are %+v", second, why, r.ruled)
+		if r.verdict = nil; r.signFor(2) != 1 {
+			t.Error("it is not signed once the source has mended")
 		}
-	}
-	if inquiries > 5 {
-		t.Errorf("it was inquired into %d times", inquiries)
 	}
 }
 
@@ -178,9 +171,8 @@ func TestACheckThatDecidesNothingDoesNotEndTheWarningOfASource(t *testing.T) {
 	}
 }
 
-// Only the first inquiry into each order is answered, so their further checks thin out.
 func TestTheWarningOfASourceStandsWhileItsOrdersGiveWay(t *testing.T) {
-	r, fetched, blamed := newRig(4), uint64(0), map[order.ID]bool{}
+	r, fetched := newRig(4), uint64(0)
 	r.profile.BlockTime = time.Second
 	r.flood("blamed", 40, pulled)
 	r.verdict = func(*order.Spec) *wire.Verdict {
@@ -191,63 +183,10 @@ func TestTheWarningOfASourceStandsWhileItsOrdersGiveWay(t *testing.T) {
 		r.pass(100 * time.Millisecond)
 		r.Wake(r.clock)
 		for r.HandOut(r.queue, r.clock); len(r.handed) > 0; r.handed = r.handed[1:] {
-			work := r.handed[0]
-			if !work.CrossCheck {
-				r.play(work)
-				continue
-			}
-			for _, item := range work.Items {
-				if !blamed[item.Order] {
-					blamed[item.Order] = true
-					r.heard(r.queue.lane(work.Lane.Signer), []wire.Verdict{{Order: item.Order, Unfed: true, Failure: order.Failure{Detail: "bad bytes"}}})
-				}
-			}
+			r.play(r.handed[0])
 		}
 		if step > 200 && r.queue.Unfed(r.clock.Monotonic) == "" {
 			t.Fatalf("nothing warns after %d s", step/10)
 		}
 	}
-}
-
-func TestAFailedFetchDoesNotVoidAnInquiry(t *testing.T) {
-	r, fetched := newRig(1), uint64(0)
-	r.verdict = func(*order.Spec) *wire.Verdict {
-		fetched++
-		return &wire.Verdict{Failure: order.Failure{Reason: order.SimulationReverted}, Block: 1, Fetched: fetched, BlockTime: time.Second}
-	}
-	finding := *failure(order.SimulationReverted, "own", 1000)
-	finding.Order = r.submit(pulled)
-	r.signFor(3)
-	r.verdict = func(*order.Spec) *wire.Verdict { return &wire.Verdict{Unfed: true} }
-	r.signFor(2)
-	if r.Ready(r.queue.lanes[0], &wire.Ready{Findings: []wire.Verdict{finding}}, r.clock); !r.ended() {
-		t.Fatal("the finding was dropped")
-	}
-}
-
-func TestANewLeaderKnowsTheBytesThatWereLastGood(t *testing.T) {
-	r, fetched := newRig(2), uint64(0)
-	good := r.submit(pulled)
-	r.sign()
-	r.change(good, func(o *order.Order) { o.Appended = []byte("good") })
-	r.elect()
-	r.verdict = func(*order.Spec) *wire.Verdict {
-		fetched++
-		return &wire.Verdict{Failure: order.Failure{Reason: order.SimulationReverted}, Block: 1, Fetched: fetched, BlockTime: r.profile.BlockTime}
-	}
-	r.submit(pulled)
-	for range 120 {
-		r.pass(time.Second)
-		r.Wake(r.clock)
-		for r.HandOut(r.queue, r.clock); len(r.handed) > 0; r.handed = r.handed[1:] {
-			if work := r.handed[0]; !work.CrossCheck {
-				r.play(work)
-			} else if got := string(work.Items[0].Accepted); got != "good" {
-				t.Fatalf("the inquiry compares with %q", got)
-			} else {
-				return
-			}
-		}
-	}
-	t.Fatal("there was no inquiry")
 }

@@ -79,11 +79,8 @@ type Ticket struct {
 	unfedAt time.Duration
 	// number, unless zero, is the place on standby that its retry got when it first found no lane.
 	number float64
-	// blame is what the last inquiry found wrong with its source. Until inquiredUntil one may be going on.
-	blame         string
-	inquiredUntil time.Duration
-	// post, if set, is where it has been the scout.
-	post *post
+	// blame is why it has last waited for its source.
+	blame string
 }
 
 // state says where a ticket is.
@@ -201,7 +198,6 @@ func (s *Scheduler) move(t *Ticket, next state) {
 		if t.named() {
 			c.named.Delete(t)
 		}
-		t.leavePost()
 		delete(s.tickets, t.order.ID)
 		for _, at := range t.seats {
 			at.tickets--

@@ -116,9 +116,7 @@ func (s *Scheduler) judge(ln *Lane, t *Ticket, item *wire.Item, verdict *wire.Ve
 	}
 	switch reason := verdict.Failure.Reason; {
 	case verdict.Unfed:
-		if s.now.Monotonic >= t.inquiredUntil+maxSourceNap { // One fetch that fails must not void an inquiry.
-			t.failures = evidence.Failures{}
-		}
+		t.failures = evidence.Failures{}
 		s.awaitSource(ln, t, item, verdict, verdict.Failure.Detail, r)
 		return
 	case reason == order.Undecided:
@@ -192,20 +190,17 @@ func (s *Scheduler) counts(ln *Lane, t *Ticket, item *wire.Item, verdict *wire.V
 	case retry && standing != evidence.Own && len(item.After) == 0 && s.betterLane(ln, t) != nil:
 		s.enter(t, ready)
 		return false
-	case spec.Trigger != nil && !s.mayBeItsSource(t, item, verdict): // It only goes back to rest.
+	case evidence.MayBeTheSources(verdict):
+		s.awaitSource(ln, t, item, verdict, unverified+verdict.Failure.Detail, r)
+		return false
+	case spec.Trigger != nil: // It only goes back to rest.
 		return true
-	case spec.Trigger != nil && s.scoutFor(t, item, verdict) != t:
-		why := s.scoutFor(t, item, verdict).sourceFault(now)
-		if why != "" {
-			s.awaitSource(ln, t, item, verdict, why, r)
-		}
-		return why == ""
 	case standing == evidence.Frozen:
 		// Only one executor's answers can show that the source moves, and only another's adapter may be sound. So they take turns.
 		if t.frozenOn = cmp.Or(t.frozenOn, ln); ln != t.frozenOn {
 			t.backTo = t.frozenOn
 		}
-		s.awaitSource(ln, t, item, verdict, cmp.Or(t.blame, noNewBytes+": "+verdict.Failure.Detail), r)
+		s.awaitSource(ln, t, item, verdict, noNewBytes+verdict.Failure.Detail, r)
 		return false
 	case standing == evidence.Own:
 		return true
@@ -214,10 +209,6 @@ func (s *Scheduler) counts(ln *Lane, t *Ticket, item *wire.Item, verdict *wire.V
 		keepsTurn = spec.Trigger == nil && t.mayKeepTurn(t.failures.RetryAt-now) // The finding is void if another of its tag is signed first.
 	}
 	n := nap{reason: wire.ForCheck, until: t.failures.RetryAt, block: t.failures.RetryBlock, keepsTurn: keepsTurn}
-	if t.blame != "" {
-		s.sleepForSource(t, n, t.blame)
-		return false
-	}
 	if now-t.failures.Since > shownFor {
 		s.show(t, verdict.Block, order.Failure{Detail: unproven[standing] + verdict.Failure.Detail}, r)
 	}
@@ -225,15 +216,9 @@ func (s *Scheduler) counts(ln *Lane, t *Ticket, item *wire.Item, verdict *wire.V
 	return false
 }
 
-// askCrossCheck has a failure confirmed, unless a lane may still be inquiring into its source.
+// askCrossCheck has a failure confirmed.
 func (s *Scheduler) askCrossCheck(t *Ticket, checked *wire.Item, verdict *wire.Verdict, r *rulings) {
 	item := wire.Item{Order: t.order.ID, Spec: t.order.Spec, Turn: checked.Turn}
-	if verdict.Fetched != 0 {
-		if s.now.Monotonic < t.inquiredUntil {
-			return
-		}
-		t.inquiredUntil, item.Accepted = s.now.Monotonic+evidence.InquirySpan(verdict.BlockTime), t.chain.onceGood(item.Spec)
-	}
 	r.crossCheck.MinBlock, r.crossCheck.Items = verdict.Block, append(r.crossCheck.Items, item)
 }
 
@@ -290,9 +275,6 @@ func (s *Scheduler) takeFinding(t *Ticket, r *rulings) {
 	}
 	ofEarlierTry := len(t.order.Tries) > 0 && finding.Block < t.order.MinBlock
 	if item, blockedBy := s.ledger.Item(t.order); blockedBy == "" && item.Turn == finding.Turn && !ofEarlierTry {
-		if finding.Unfed {
-			t.blame, t.failures = finding.Failure.Detail, evidence.Failures{}
-		}
 		s.judge(t.findingFrom, t, &item, finding, s.now.Monotonic, r)
 	}
 }

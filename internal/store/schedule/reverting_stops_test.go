@@ -3,46 +3,12 @@ package schedule
 import (
 	"fmt"
 	"testing"
-	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-func TestStopsThatRevertAlikeBesideASoundSourceShareAnInquiry(t *testing.T) {
-	const stops = 50
-	r, stop, fetched, inquired := newRig(4), pulled, uint64(0), map[order.ID]bool{}
-	stop.Trigger = &order.Condition{}
-	for i := range stops {
-		r.flood(fmt.Sprint("trader-", i), 1, stop)
-	}
-	r.verdict = func(*order.Spec) *wire.Verdict {
-		fetched++
-		verdict := failure(order.SimulationReverted, "price beyond limit", fetched)
-		verdict.Support = wire.OneView
-		return verdict
-	}
-	for range 300 {
-		r.pass(time.Second / 10)
-		r.Wake(r.clock)
-		r.Tick(r.queue, r.clock)
-		for r.HandOut(r.queue, r.clock); len(r.handed) > 0; r.handed = r.handed[1:] {
-			work := r.handed[0]
-			if !work.CrossCheck {
-				r.play(work)
-				continue
-			}
-			for _, item := range work.Items {
-				inquired[item.Order] = true
-			}
-		}
-	}
-	if len(inquired) == 0 || len(inquired) > stops/5 {
-		t.Errorf("%d of %d stops have an inquiry of their own", len(inquired), stops)
-	}
-}
-
-func TestStopsWaitTogetherOnceOneHasFoundTheirSourceStale(t *testing.T) {
+func TestStopsWaitTogetherForAStaleSource(t *testing.T) {
 	r, stop := newRig(4), pulled
 	stop.Trigger = &order.Condition{}
 	r.verdict = func(*order.Spec) *wire.Verdict { return failure(order.SimulationReverted, "too old", 1) }
@@ -52,27 +18,8 @@ func TestStopsWaitTogetherOnceOneHasFoundTheirSourceStale(t *testing.T) {
 	if r.signFor(10); r.ended() || r.queue.Unfed(r.clock.Monotonic) == "" {
 		t.Fatalf("a stop rests, or nothing warns, after %+v", r.ruled)
 	}
-	if r.verdict = nil; r.signFor(2) != 51 || len(r.queue.scouts) != 0 {
-		t.Errorf("%d stops still wait, and %d are remembered", r.queue.Queued(), len(r.queue.scouts))
-	}
-}
-
-func TestAStopIsLookedIntoOnceTheOneBeforeItHasLeftOrIsSetAside(t *testing.T) {
-	for name, leave := range map[string]func(*rig, order.ID){
-		"cancelled": func(r *rig, id order.ID) { r.change(id, func(o *order.Order) { o.State = order.Failed }) },
-		"set aside": func(r *rig, id order.ID) { r.sleep(r.tickets[id], nap{reason: wire.ForFees, until: never}) },
-	} {
-		r, stop := newRig(4), pulled
-		stop.Trigger = &order.Condition{}
-		r.verdict = func(*order.Spec) *wire.Verdict { return failure(order.SimulationReverted, "too old", 1) }
-		first := r.submit(stop)
-		r.sign()
-		leave(r, first)
-		r.signFor(10)
-		r.submit(stop)
-		if r.signFor(10); r.ended() || r.queue.Unfed(r.clock.Monotonic) == "" {
-			t.Errorf("%s: nothing warns, after %+v", name, r.ruled)
-		}
+	if r.verdict = nil; r.signFor(2) != 51 {
+		t.Errorf("%d stops still wait", r.queue.Queued())
 	}
 }
 
