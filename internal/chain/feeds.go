@@ -68,6 +68,7 @@ func (q *Query) completed(fetched map[order.Feed]Fetched) Query {
 	whole := *q
 	if q.Append != nil {
 		whole.Call, whole.Append = q.Call.Extended(fetched[*q.Append].Data), nil
+		whole.Appended = len(whole.Call.Data) - len(q.Call.Data)
 	}
 	if q.Series != nil {
 		whole.Series = new(*q.Series)

@@ -73,6 +73,8 @@ type Profile struct {
 	NodeFeeCap uint64 `json:",omitempty"`
 	// AfterIncluded lets an order go on once its prerequisite is included, and not only once that is final.
 	AfterIncluded bool `json:",omitempty"`
+	// ViewGas, unless zero, makes every condition a view. It is the allowance of those that state none.
+	ViewGas uint32 `json:",omitempty"`
 }
 
 // SlowBlocks reports whether a block leaves time to see the last, and to check, sign and send for it.
@@ -119,12 +121,16 @@ type Query struct {
 	// Words, unless zero, has a bit for each 32-byte word of that part on which a verdict rests.
 	// Honest endpoints may differ on the others.
 	Words uint64
+	// ViewGas, unless zero, makes a condition a view with this allowance, which is read through the lens.
+	ViewGas uint32
 	// Series is what Simulate runs.
 	Series *Series
 	// Accounts are those of a Fingerprint.
 	Accounts []common.Address
 	// Append names bytes that are to follow Call.Data, or what a Fetch asks for. Only Complete acts on it.
 	Append *order.Feed
+	// Appended is how many bytes of Call.Data came so.
+	Appended int
 }
 
 // WindowWords is how many 32-byte words of a call's result are kept.
@@ -173,6 +179,10 @@ type Answer struct {
 	Number uint256.Int
 	// Lowest is the least of the endpoints' estimates, of which Number is the most.
 	Lowest uint256.Int
+	// GasUsed is that of a view that has a value.
+	GasUsed uint64
+	// Behind means that a trigger was read at an earlier block than the one that was asked about.
+	Behind bool
 	// Detail is the decoded revert reason, or what went wrong.
 	Detail string
 	// RevertData is all that a call reverted with, unless that is very long.

@@ -357,6 +357,7 @@ func (r *Reading) conclude(answers []chain.Answer, now time.Time) {
 		case !r.decides(i):
 		case r.purpose == Watch:
 			answers[i] = before
+			answers[i].Behind = true
 		case r.queries[i].Kind == chain.Simulate && (before.Status == chain.Unknown || answers[i].Limit != 0):
 			answers[i] = before
 		default:

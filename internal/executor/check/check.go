@@ -11,6 +11,7 @@ import (
 	"github.com/holiman/uint256"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/contracts"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -22,6 +23,8 @@ type Plan struct {
 	Price func(spec *order.Spec, gas uint64) uint64
 	// Update, if set, gives the call that verifies a feed's bytes, or nil.
 	Update func(order.Feed) *order.Call
+	// ViewGas is the chain's. See chain.Profile.
+	ViewGas uint32
 	// Final is the oldest block on which a pass may rest. An older one may lack an order that has ended, and that this one must follow.
 	Final uint64
 	// ReadsState means that some order's verdict depends on which block is read.
@@ -30,12 +33,12 @@ type Plan struct {
 }
 
 type sharedRead struct {
-	kind      chain.QueryKind
-	address   common.Address
-	data      string
-	feed      order.Feed
-	firstWord uint32
-	update    bool
+	kind               chain.QueryKind
+	address            common.Address
+	data               string
+	feed               order.Feed
+	firstWord, viewGas uint32
+	update             bool
 }
 
 // Add adds a read and returns the index of its answer.
@@ -46,8 +49,8 @@ func (p *Plan) Add(query chain.Query) int {
 
 // Probe adds a read of a probe's call.
 func (p *Plan) Probe(probe *order.Probe) int {
-	query := ProbeQuery(probe)
-	read := sharedRead{kind: chain.Call, address: probe.To, data: string(probe.Data), firstWord: query.FirstWord}
+	query := ProbeQuery(probe, p.ViewGas)
+	read := sharedRead{kind: chain.Call, address: probe.To, data: string(probe.Data), firstWord: query.FirstWord, viewGas: query.ViewGas}
 	if probe.Append != nil {
 		read.feed = *probe.Append
 	}
@@ -56,10 +59,14 @@ func (p *Plan) Probe(probe *order.Probe) int {
 	return at
 }
 
-// ProbeQuery returns the read of a probe's call.
-func ProbeQuery(probe *order.Probe) chain.Query {
+// ProbeQuery returns the read of a probe's call. viewGas, unless zero, makes a view of one that states no allowance.
+func ProbeQuery(probe *order.Probe, viewGas uint32) chain.Query {
 	place := probe.Word % chain.WindowWords
-	return chain.Query{Kind: chain.Call, Call: order.Call{To: probe.To, Data: probe.Data}, FirstWord: probe.Word - place, Words: 1 << place, Append: probe.Append}
+	query := chain.Query{Kind: chain.Call, Call: order.Call{To: probe.To, Data: probe.Data}, FirstWord: probe.Word - place, Words: 1 << place, Append: probe.Append}
+	if probe.To != chain.Creation {
+		query.ViewGas = viewGas
+	}
+	return query
 }
 
 // Word returns a probe's value from the answer to its ProbeQuery, or why there is none.
@@ -68,7 +75,7 @@ func Word(probe *order.Probe, answer *chain.Answer) (word uint256.Int, lack stri
 	switch {
 	case long:
 		return word, ""
-	case probe.Word >= chain.WindowWords:
+	case probe.Word >= contracts.MaxWords: // The answer may not begin where the result does.
 		return word, fmt.Sprint("its call returned too few bytes for word ", probe.Word)
 	}
 	return word, fmt.Sprintf("its call returned %d bytes, too few for word %d", len(answer.Data), probe.Word)

@@ -12,6 +12,7 @@ import (
 	"github.com/valyala/fastjson"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/contracts"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
@@ -35,7 +36,7 @@ const (
 	passingCanary
 	// nonceCanary reads the nonce of an address that has no key.
 	nonceCanary
-	// overridesCanary is a condition whose code and funds come from state overrides.
+	// overridesCanary is a condition whose code and funds come from state overrides. It stands where the lens does, so a provider must allow only one address.
 	overridesCanary
 	canaryKinds
 )
@@ -71,7 +72,7 @@ func (k canary) query(at order.BlockRef) *chain.Query {
 		failingCanary:   {Kind: chain.Estimate, From: keyless, Call: order.Call{Data: revertingCode}},
 		passingCanary:   {Kind: chain.Estimate, From: keyless, Call: hash},
 		nonceCanary:     {Kind: chain.Nonce, From: keyless},
-		overridesCanary: {Kind: chain.Call, Call: order.Call{To: keyless, Data: at.Hash[:]}, Words: 1, Code: fundedHasher},
+		overridesCanary: {Kind: chain.Call, Call: order.Call{To: contracts.LensAddress, Data: at.Hash[:]}, Words: 1, Code: fundedHasher},
 	}[k]
 }
 

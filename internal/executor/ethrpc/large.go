@@ -41,6 +41,9 @@ func (c *Client) postInTurn(ctx context.Context, e *remote, b batch, calls []int
 func (d *decoder) window(result *fastjson.Value, q *chain.Query) []byte {
 	const wordDigits = 2 * common.HashLength
 	digits := d.digits(result)
+	if q.Code != nil { // That is Kestrel's own, and bounds what it returns.
+		return d.decode(digits)
+	}
 	digits = digits[min(int(q.FirstWord)*wordDigits, len(digits)):]
 	return d.decode(digits[:min(chain.WindowWords*wordDigits, len(digits))])
 }

@@ -29,7 +29,7 @@ func TestLittleOfALargeResultIsKept(t *testing.T) {
 	c := startScripted(t, &script{reply: func(scriptedCall) string { return result }})
 	for _, word := range []uint32{0, 63, 64, 1<<16 - 1} {
 		probe := order.Probe{Word: word}
-		a := c.Read(t.Context(), genesis, []chain.Query{check.ProbeQuery(&probe)})[0]
+		a := c.Read(t.Context(), genesis, []chain.Query{check.ProbeQuery(&probe, 0)})[0]
 		if value, lack := check.Word(&probe, &a); lack != "" || value.Uint64() != uint64(word) || cap(a.Data) > 2*chain.WindowWords*common.HashLength {
 			t.Errorf("word %d is %s (%s), and %d bytes are kept", word, &value, lack, cap(a.Data))
 		}
@@ -62,7 +62,7 @@ func TestFewLargeRepliesAreReadAtOnce(t *testing.T) {
 	var reads sync.WaitGroup
 	for i := range byte(readers) {
 		reads.Go(func() {
-			if a := c.Read(t.Context(), genesis, []chain.Query{check.ProbeQuery(&order.Probe{Data: []byte{i}})})[0]; a.Status != chain.Answered {
+			if a := c.Read(t.Context(), genesis, []chain.Query{check.ProbeQuery(&order.Probe{Data: []byte{i}}, 0)})[0]; a.Status != chain.Answered {
 				t.Errorf("%+v", a)
 			}
 		})

@@ -30,7 +30,7 @@ import (
 var (
 	echo, reverter, invalid, spinner = common.Address{1, 1}, common.Address{1, 2}, common.Address{1, 3}, common.Address{1, 4}
 
-	contracts = types.GenesisAlloc{
+	tinyContracts = types.GenesisAlloc{
 		echo:     {Code: common.FromHex("365f5f37365ff3")}, // Returns its calldata.
 		reverter: {Code: common.FromHex("365f5f37365ffd")}, // Reverts with its calldata.
 		invalid:  {Code: common.FromHex("fe")},
@@ -65,7 +65,7 @@ type realNode struct {
 }
 
 func startGeth(t testing.TB) realNode {
-	node := gethtest.Start(t, gethtest.Options{Funded: []common.Address{testSigner}, Contracts: contracts})
+	node := gethtest.Start(t, gethtest.Options{Funded: []common.Address{testSigner}, Contracts: tinyContracts})
 	return realNode{node.URL, gethtest.ChainID, func() { node.Mine() }, func(parent common.Hash) {
 		node.Fork(parent)
 		node.Mine()
@@ -97,7 +97,7 @@ func startAnvilWith(t testing.TB, flags ...string) realNode {
 		}
 	}
 	call("anvil_setBalance", testSigner, "0x3635c9adc5dea00000")
-	for address, account := range contracts {
+	for address, account := range tinyContracts {
 		call("anvil_setCode", address, hexutil.Bytes(account.Code))
 	}
 	return realNode{"http://" + address, 31337, func() { call("evm_mine") }, func(common.Hash) { call("anvil_reorg", 1, []any{}) }}

@@ -52,14 +52,16 @@ func (c *Client) inParts(ctx context.Context, purpose endpoint.Purpose, at order
 	size := max(c.profile().MaxBatch-len(everyCanary), 1)
 	var parts errgroup.Group
 	parts.SetLimit(maxParallel)
-	for from := size; from < len(queries); from += size {
-		to := min(from+size, len(queries))
+	first := batchEnd(queries, 0, size)
+	for end := first; end < len(queries); {
+		from, to := end, batchEnd(queries, end, size)
 		parts.Go(func() error {
 			read(queries[from:to], answers[from:to])
 			return nil
 		})
+		end = to
 	}
-	if first := min(size, len(queries)); first > 0 {
+	if first > 0 {
 		read(queries[:first], answers[:first])
 	}
 	_ = parts.Wait() // Failures are in the answers.

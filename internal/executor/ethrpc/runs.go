@@ -58,7 +58,7 @@ func refusedOverCap(q *chain.Query, a *chain.Answer) bool {
 	return a.Limit == chain.BadSeries || len(a.Runs) > 0 && (a.Runs[0] == chain.Run{Floored: true} || a.Runs[0] == chain.Run{GasUsed: q.Series.Calls[0].Gas})
 }
 
-// queryAtAnyCap is queryWithOverrides, but makes the runs again within the cap if the node may have refused one for being over it.
+// queryAtAnyCap is queryWithLens, but makes the runs again within the cap if the node may have refused one for being over it.
 func (c *Client) queryAtAnyCap(ctx context.Context, e *remote, at order.BlockRef, queries []*chain.Query, canaries []canary) ([]chain.Answer, error) {
 	capped := func(q *chain.Query) *chain.Query {
 		if isSimulation(q) {
@@ -74,7 +74,7 @@ func (c *Client) queryAtAnyCap(ctx context.Context, e *remote, at order.BlockRef
 			queries[i] = capped(q)
 		}
 	}
-	answers, err := c.queryWithOverrides(ctx, e, at, queries, canaries)
+	answers, err := c.queryWithLens(ctx, e, at, queries, canaries)
 	var runs []*chain.Query
 	var places []int
 	for i, q := range queries {

@@ -86,11 +86,16 @@ func TestBallastTakesNoGasFromACallHoweverLarge(t *testing.T) {
 
 // gethBehind returns geth behind a gateway that changes requests.
 func gethBehind(t *testing.T, pattern, with string) *witnessNode {
+	found := regexp.MustCompile(pattern)
+	return gethSeenBy(t, func(body []byte) []byte { return found.ReplaceAll(body, []byte(with)) })
+}
+
+func gethSeenBy(t *testing.T, change func(body []byte) []byte) *witnessNode {
 	node := startGeth(t)
-	upstream, found := node.url, regexp.MustCompile(pattern)
+	upstream := node.url
 	gateway := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
 		body, _ := io.ReadAll(r.In.Body) // A broken request is the node's to refuse.
-		body = found.ReplaceAll(body, []byte(with))
+		body = change(body)
 		r.SetURL(must.Get(url.Parse(upstream)))
 		r.Out.Body, r.Out.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
 	}})

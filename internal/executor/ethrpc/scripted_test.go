@@ -25,6 +25,7 @@ import (
 	"github.com/valyala/fastjson"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/contracts"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
@@ -51,7 +52,7 @@ func (call scriptedCall) canary() string {
 	case json.Unmarshal(call.Params[0], &message) != nil:
 	case bytes.Equal(message.Data, revertingCode):
 		return `"error":{"code":3,"message":"execution reverted"}`
-	case message.To == keyless && len(message.Data) == common.HashLength:
+	case message.To == contracts.LensAddress && len(message.Data) == common.HashLength:
 		return fmt.Sprintf(`"result":"%#x"`, crypto.Keccak256(message.Data))
 	case message.To == sha256Precompile && call.Method == "eth_call":
 		return fmt.Sprintf(`"result":"%#x"`, sha256.Sum256(message.Data))

@@ -14,6 +14,7 @@ import (
 	"github.com/valyala/fastjson"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/contracts"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
@@ -43,8 +44,8 @@ type Survey struct {
 	BlockTime time.Duration
 }
 
-// Try asks each endpoint the kinds of thing that an executor does, but sends no transaction. contracts must have code.
-func Try(ctx context.Context, profile chain.Profile, urls []string, contracts []common.Address) Survey {
+// Try asks each endpoint the kinds of thing that an executor does, but sends no transaction. addresses must have code.
+func Try(ctx context.Context, profile chain.Profile, urls []string, addresses []common.Address) Survey {
 	ctx, cancel := context.WithTimeout(ctx, 3*chain.SilenceLimit)
 	var running sync.WaitGroup
 	defer running.Wait()
@@ -80,7 +81,7 @@ func Try(ctx context.Context, profile chain.Profile, urls []string, contracts []
 		blockTime, findings := c.tryPace(limited, remotes, head)
 		s.GasLimit, s.BlockTime = uint64(profile.FeeRule().Capacity(head.GasLimit).Limit), blockTime
 		s.Together = append(s.Together, findings...)
-		s.Together = append(s.Together, c.tryContracts(limited, head.BlockRef, contracts)...)
+		s.Together = append(s.Together, c.tryContracts(limited, head.BlockRef, addresses)...)
 	}
 	if len(remotes) == 2 {
 		s.Together = append(s.Together, Finding{Costs, "spare", noSpare(&profile)})
@@ -94,22 +95,31 @@ func Try(ctx context.Context, profile chain.Profile, urls []string, contracts []
 }
 
 // tryContracts names each contract that the chain does not have.
-func (c *Client) tryContracts(ctx context.Context, at order.BlockRef, contracts []common.Address) (found []Finding) {
-	queries := make([]chain.Query, len(contracts))
-	for i, contract := range contracts {
+func (c *Client) tryContracts(ctx context.Context, at order.BlockRef, addresses []common.Address) (found []Finding) {
+	queries := make([]chain.Query, len(addresses))
+	for i, contract := range addresses {
 		queries[i] = chain.Query{Kind: chain.Codeless, Call: order.Call{To: contract}}
 	}
 	for i, a := range c.Confirm(ctx, at, queries) {
 		if a.Status == chain.Answered && !a.Number.IsZero() {
-			found = append(found, Finding{Costs, "contracts", chain.NoCodeAt(contracts[i])})
+			found = append(found, Finding{Costs, "contracts", chain.NoCodeAt(addresses[i])})
 		}
 	}
 	return found
 }
 
+func (c *Client) tryLens(ctx context.Context, e *remote, at order.BlockRef) error {
+	view := &chain.Query{Kind: chain.Call, Call: order.Call{To: sha256Precompile}, Words: 1, ViewGas: order.MinViewGas}
+	answers, _ := c.queryWithLens(ctx, e, at, []*chain.Query{view}, nil) // The answer says what failed.
+	if answers[0].Status != chain.Answered {
+		return errors.New(cmp.Or(answers[0].Detail, "no answer"))
+	}
+	return nil
+}
+
 // tryRevert returns an error unless the endpoint's words for a revert can be told from a trouble of its own.
 func (c *Client) tryRevert(ctx context.Context, e *remote, at order.BlockRef) error {
-	call := &chain.Query{Kind: chain.Call, Call: order.Call{To: keyless}, Words: 1, Code: revertingCode}
+	call := &chain.Query{Kind: chain.Call, Call: order.Call{To: contracts.LensAddress}, Words: 1, Code: revertingCode}
 	answers, err := c.query(ctx, e, at, []*chain.Query{call}, nil)
 	if answers[0].Status == chain.Reverted {
 		return nil
@@ -148,6 +158,7 @@ func (c *Client) try(ctx context.Context, e *remote) (found []Finding) {
 	note("state", err, Prevents, fmt.Sprint("right answers in ", time.Since(began).Round(time.Millisecond)), "it cannot check orders")
 	_, err = c.query(ctx, e, at, nil, []canary{overridesCanary})
 	note("overrides", err, Prevents, "eth_call obeys state overrides", "it gives no trigger or precondition a value")
+	note("lens", c.tryLens(ctx, e, at), Costs, "one call reads many views", "views have no value, and each resting trigger costs a call a block")
 	note("reverts", c.tryRevert(ctx, e, at), Prevents, "a revert is called one", "an order whose call reverts would wait, and not fail")
 
 	blocks, err := c.outlines(ctx, e, at.Number, 1)

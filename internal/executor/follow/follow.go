@@ -90,7 +90,7 @@ type Follower struct {
 
 // New returns a follower, which must be told the chain's state before anything else.
 func New(profile chain.Profile, source Source, partSize int) *Follower {
-	return &Follower{profile: profile, source: source, partSize: partSize, observedAt: -idlePeriod, accounts: accounts{lookedAt: -accountsPeriod}}
+	return &Follower{profile: profile, source: source, partSize: partSize, probes: probes{viewGas: profile.ViewGas}, observedAt: -idlePeriod, accounts: accounts{lookedAt: -accountsPeriod}}
 }
 
 // Tell takes the leader's answer to the last observation. It reports whether that got nowhere, so that the next should wait a moment.
@@ -177,7 +177,7 @@ func (f *Follower) Observe(ctx context.Context, head chain.Head, now time.Durati
 	}
 	ahead := f.planState(head, now)
 	if ahead || !f.stateless {
-		reads = append(reads, func(source Source) { f.probes.read(ctx, source, state) })
+		reads = append(reads, func(source Source) { f.probes.read(ctx, source, state, now) })
 	}
 	if !f.stateless && look.needsRead(len(headers) > 0) {
 		reads = append(reads, func(source Source) { f.readAccounts(ctx, source, look, state) })

@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -40,12 +41,24 @@ type probes struct {
 	suspect, slow quarantine
 	// unread means that some have come since the last read.
 	unread bool
+	// viewGas is the chain's. See chain.Profile.
+	viewGas  uint32
+	rotation rotation
 }
 
 type probe struct {
 	order.Probe
 	digest common.Hash
-	// trouble is why it was last not answered.
+	// viewGas is its allowance, or zero if it is of the direct kind. direct means that it is then read so, and not through the lens.
+	viewGas uint32
+	direct  bool
+	// comparedAt is when it last had its turn in the rotation, and missedTurn means that it has been given another.
+	comparedAt time.Duration
+	missedTurn bool
+	// last is its answer at the block lastAt, where it is not read again.
+	last   chain.Answer
+	lastAt order.BlockRef
+	// trouble, unless empty, is why its last read was not answered.
 	trouble string
 	// company, unless zero, is the most probes that its read may hold. It grows when answers, which counts those in a row, reaches calm.
 	company, calm, answers int
@@ -53,6 +66,7 @@ type probe struct {
 
 // answered lets a probe back towards one read for all, of which there are so many.
 func (one *probe) answered(all int) {
+	one.trouble = ""
 	if one.answers++; one.answers < one.calm {
 		return
 	}
@@ -81,13 +95,23 @@ type part struct {
 func (p *probes) replace(list []order.Probe) {
 	former := p.byDigest
 	p.byDigest = make(map[common.Hash]*probe, len(list))
+	var direct, added []*probe
 	for _, call := range list {
 		digest := call.Digest()
-		if p.byDigest[digest] = former[digest]; former[digest] == nil {
-			p.byDigest[digest] = &probe{Probe: call, digest: digest}
-			p.prompt, p.unread = append(p.prompt, p.byDigest[digest]), true
+		one := former[digest]
+		if one == nil {
+			one = &probe{Probe: call, digest: digest, viewGas: check.ProbeQuery(&call, p.viewGas).ViewGas}
+			p.prompt, p.unread = append(p.prompt, one), true
+			if one.viewGas == 0 {
+				added = append(added, one)
+			}
+		}
+		p.byDigest[digest] = one
+		if one.viewGas == 0 {
+			direct = append(direct, one)
 		}
 	}
+	p.rotation.replace(direct, added, p.gone)
 	for _, list := range []*[]*probe{&p.prompt, &p.suspect.waiting, &p.slow.waiting} {
 		*list = slices.DeleteFunc(*list, p.gone)
 	}
@@ -95,8 +119,16 @@ func (p *probes) replace(list []order.Probe) {
 
 func (p *probes) gone(one *probe) bool { return p.byDigest[one.digest] != one }
 
+// readDirectly takes a trigger of the direct kind out of the lens. What that last gave no longer counts.
+func (p *probes) readDirectly(one *probe) {
+	if !one.direct {
+		one.direct, one.lastAt, p.unread = true, order.BlockRef{}, true
+	}
+}
+
 // read reports every probe as either a reading or unreadable.
-func (p *probes) read(ctx context.Context, source Source, seen *wire.Observation) {
+func (p *probes) read(ctx context.Context, source Source, seen *wire.Observation, now time.Duration) {
+	p.rotation.end(p, now)
 	p.prompt, p.unread = slices.Concat(p.collect(&p.slow), p.collect(&p.suspect), p.prompt), false
 	if len(p.prompt) > 0 {
 		p.readPrompt(ctx, source, seen)
@@ -105,12 +137,16 @@ func (p *probes) read(ctx context.Context, source Source, seen *wire.Observation
 		w.report(seen)
 		w.try(source, seen.At)
 	}
+	p.rotation.begin(source, seen.At, now)
 }
 
 func (p *probes) readPrompt(ctx context.Context, source Source, seen *wire.Observation) {
 	ctx, cancel := context.WithTimeout(ctx, ProbesTimeout) //nolint:forbidigo // It only bounds a call of the Source.
 	defer cancel()
-	groups := p.takeGroups()
+	groups := p.takeGroups(seen)
+	if len(groups) == 0 {
+		return
+	}
 	answers, reads := make([][]chain.Answer, len(groups)), make([]func(Source), len(groups))
 	for g, group := range groups {
 		answers[g] = make([]chain.Answer, len(group))
@@ -126,27 +162,48 @@ func (p *probes) readPrompt(ctx context.Context, source Source, seen *wire.Obser
 				one.answered(len(p.byDigest))
 				one.report(answer, seen)
 				p.prompt = append(p.prompt, one)
+				p.keep(one, answer, seen.At)
 			}
 		}
 	}
 }
 
-// takeGroups divides the prompt probes into reads. Those for which there are too few share a last one, whatever their company.
-func (p *probes) takeGroups() (groups [][]*probe) {
-	var rest []*probe
-	filling := map[int]int{}
+// keep remembers an answer that another read of the same block could not change.
+func (p *probes) keep(one *probe, answer *chain.Answer, at order.BlockRef) {
+	if answer.Agreed && !answer.Behind && answer.Status != chain.Unknown && one.Append == nil {
+		one.last, one.lastAt = *answer, at
+	}
+	if one.viewGas == 0 && !one.direct && doubtful(answer) {
+		p.readDirectly(one)
+	}
+}
+
+// takeGroups divides the prompt probes into reads, and reports those that have been read at this block already.
+// Those for which there are too few reads share a last one, whatever their company. Direct calls hold up no call of the lens.
+func (p *probes) takeGroups(seen *wire.Observation) (groups [][]*probe) {
+	type sort struct {
+		company int
+		direct  bool
+	}
+	var rest, known []*probe
+	filling := map[sort]int{}
 	for _, one := range p.prompt {
-		g, found := filling[one.company]
+		of := sort{one.company, one.direct}
+		g, found := filling[of]
 		switch {
+		case one.lastAt == seen.At:
+			one.report(&one.last, seen)
+			known = append(known, one)
 		case found && len(groups[g]) != one.company:
 			groups[g] = append(groups[g], one)
 		case len(groups) < maxGroups || one.company == 0:
-			filling[one.company], groups = len(groups), append(groups, []*probe{one})
+			filling[of], groups = len(groups), append(groups, []*probe{one})
 		default:
 			rest = append(rest, one)
 		}
 	}
-	if p.prompt = nil; len(rest) > 0 {
+	p.prompt = known
+	if len(rest) > 0 {
 		groups = append(groups, rest)
 	}
 	return groups
@@ -155,13 +212,16 @@ func (p *probes) takeGroups() (groups [][]*probe) {
 // unanswered reports whether a probe may be slow. One whose source has failed was not even sent, and one
 // that no endpoint can give a value was answered in time. In a quarantine those would never leave, and would hold up the rest.
 func unanswered(answer *chain.Answer) bool {
-	return answer.Status == chain.Unknown && !answer.FromSource && answer.Limit != chain.NoMethod
+	return answer.Status == chain.Unknown && !answer.FromSource && answer.Limit == 0
 }
 
 func queries(probes []*probe) []chain.Query {
 	list := make([]chain.Query, len(probes))
 	for i, one := range probes {
-		list[i] = check.ProbeQuery(&one.Probe)
+		list[i] = check.ProbeQuery(&one.Probe, cmp.Or(one.viewGas, restingGas))
+		if one.direct {
+			list[i].ViewGas = 0
+		}
 	}
 	return list
 }

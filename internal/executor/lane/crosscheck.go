@@ -58,7 +58,7 @@ func (l *Lane) stepCrossChecks() {
 	}
 	signer, count := l.state.ID.Signer, min(len(h.waiting), maxCrossChecked)
 	others := slices.DeleteFunc(l.world.Addresses(), func(a common.Address) bool { return a == signer })
-	plan := check.Plan{Price: l.view.TrialPrice, Update: l.cfg.Policy.Update}
+	plan := check.Plan{Price: l.view.TrialPrice, Update: l.cfg.Policy.Update, ViewGas: l.cfg.Profile.ViewGas}
 	for _, c := range h.waiting[:count] {
 		otherSenders := others
 		switch {

@@ -85,6 +85,8 @@ func (c *checker) profile(place string, p *chain.Profile, f *ChainFile) {
 	set(&p.MinEndpoints, f.MinEndpoints)
 	c.require(f.MinEndpoints == nil || p.MinEndpoints == 1 || p.MinEndpoints == 2, place, "min_endpoints: expected 1 or 2")
 	c.require(p.MinEndpoints <= max(len(f.RPC), 1), place, "min_endpoints: is %d, but rpc lists only %d", p.MinEndpoints, len(f.RPC))
+	set(&p.ViewGas, f.ViewGas)
+	c.require(f.ViewGas == nil || p.ViewGas >= order.MinViewGas && p.ViewGas <= order.MaxViewGas, place, "view_gas: must be from %d to %d", order.MinViewGas, order.MaxViewGas)
 	positive(c, place, "max_batch", &p.MaxBatch, f.MaxBatch)
 	positive(c, place, "fee_headroom", &p.FeeHeadroom, f.FeeHeadroom)
 	c.wei(place, "min_tip", &p.MinTip, f.MinTip, maxPrice)

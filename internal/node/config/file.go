@@ -94,6 +94,7 @@ type ChainFile struct {
 	MaxInFlight          *int      `toml:"max_in_flight,omitempty"`
 	MaxInFlightPerSigner *int      `toml:"max_in_flight_per_signer,omitempty"`
 	MaxBatch             *int      `toml:"max_batch,omitempty"`
+	ViewGas              *uint32   `toml:"view_gas,omitempty"`
 
 	Allow []AllowFile `toml:"allow,omitempty"`
 }

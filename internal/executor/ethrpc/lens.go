@@ -1,0 +1,192 @@
+package ethrpc
+
+import (
+	"context"
+	"math/bits"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/contracts"
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+// Views share calls of the lens, which are direct calls whose code comes from a state override. Each view gets its whole allowance
+// or is not reached, and those that a node's cap on gas leaves unreached go in further calls.
+
+const (
+	// maxLensData keeps the charge for a call's data well under any node's cap on gas.
+	maxLensData = 96 << 10
+	// viewOverhead is more than a view's encoding adds to its data.
+	viewOverhead = 40
+)
+
+var lensCode = contracts.LensCode()
+
+func isView(q *chain.Query) bool { return q.ViewGas != 0 }
+
+// glance is one view of a lens call: a query's, or a part of one whose words lie far apart.
+type glance struct {
+	contracts.View
+	// query is its index. skipped is how many words of that query's window come before the view's.
+	query, skipped int
+}
+
+func glancesOf(q *chain.Query, index int) (glances []glance) {
+	own := len(q.Call.Data) - q.Appended
+	call := contracts.Call{To: q.Call.To, Gas: uint64(q.ViewGas), Data: q.Call.Data[:own], Tail: q.Call.Data[own:]}
+	for skipped := 0; skipped < chain.WindowWords; skipped += contracts.MaxWords {
+		if words := bits.Len64(q.Words >> skipped & (1<<contracts.MaxWords - 1)); words > 0 {
+			glances = append(glances, glance{contracts.View{Call: call, FirstWord: q.FirstWord + uint32(skipped), Words: words}, index, skipped})
+		}
+	}
+	return glances
+}
+
+// lensCall is some glances that are read together.
+type lensCall []glance
+
+// inLensCalls divides glances into calls of at most so many.
+func inLensCalls(glances []glance, most int) (calls []lensCall) {
+	for len(glances) > 0 {
+		count, size, tails := 0, 0, map[string]bool{}
+		for ; count < min(len(glances), most) && size < maxLensData; count++ {
+			g := &glances[count]
+			size += viewOverhead + len(g.Data)
+			if !tails[string(g.Tail)] {
+				tails[string(g.Tail)], size = true, size+len(g.Tail)
+			}
+		}
+		calls, glances = append(calls, glances[:count]), glances[count:]
+	}
+	return calls
+}
+
+func (l lensCall) reading() *contracts.Reading {
+	reading := &contracts.Reading{Views: make([]contracts.View, len(l))}
+	for i := range l {
+		reading.Views[i] = l[i].View
+	}
+	return reading
+}
+
+func (l lensCall) query() *chain.Query {
+	data, _ := l.reading().Encode() // An order's limits are within the lens's. Bad data would only leave its views unread.
+	return &chain.Query{Kind: chain.Call, Call: order.Call{To: contracts.LensAddress, Data: data}, Words: 1, Code: lensCode}
+}
+
+// enter turns the answer to the call into those of its views, and returns the glances that were not reached.
+func (l lensCall) enter(whole *chain.Answer, answers []chain.Answer) (unreached []glance) {
+	fail := func(a chain.Answer) []glance {
+		for i := range l {
+			answers[l[i].query] = a
+		}
+		return nil
+	}
+	switch whole.Status {
+	case chain.Unknown:
+		return fail(*whole)
+	case chain.Reverted: // That says nothing of any view.
+		return fail(chain.Answer{Limit: chain.OutOfGas, Detail: "the RPC endpoint cannot run the lens: " + whole.Detail})
+	case chain.Answered:
+	}
+	sight, err := l.reading().Decode(whole.Data)
+	switch {
+	case err != nil:
+		return fail(chain.Answer{Detail: err.Error()})
+	case sight.Views[0].Outcome == contracts.NotReached:
+		answers[l[0].query] = chain.Answer{Limit: chain.OutOfGas, Detail: "the RPC endpoint's cap on gas is too low for its view_gas"}
+		return l[1:]
+	}
+	for i := range l {
+		if sight.Views[i].Outcome == contracts.NotReached {
+			return l[i:]
+		}
+		l[i].enter(&sight.Views[i], &answers[l[i].query])
+	}
+	return nil
+}
+
+// enter adds the glance's result to its query's answer, which begins as Answered.
+func (g *glance) enter(result *contracts.Result, a *chain.Answer) {
+	switch {
+	case a.Status != chain.Answered:
+	case result.Outcome == contracts.Succeeded:
+		a.GasUsed = max(a.GasUsed, result.GasUsed)
+		if from := g.skipped * common.HashLength; len(result.Data) > 0 {
+			a.Data = append(a.Data, make([]byte, max(from+len(result.Data)-len(a.Data), 0))...)
+			copy(a.Data[from:], result.Data)
+		}
+	case result.GasUsed >= g.Gas: // More gas might give it a value, and warm storage would in other company.
+		*a = chain.Answer{Status: chain.Reverted, Limit: chain.OutOfGas, Detail: "it used all of its view_gas, or tried to change state"}
+	default:
+		revert := refusal{message: "execution reverted", data: hexutil.Encode(result.Data)}
+		*a = chain.Answer{Status: chain.Reverted, Detail: revert.reason()}
+		if len(result.Data) < contracts.MaxCopy { // Otherwise it may have been cut.
+			a.RevertData = revert.wholeData()
+		}
+	}
+}
+
+// queryWithLens is queryWithOverrides, but reads the views through the lens.
+func (c *Client) queryWithLens(ctx context.Context, e *remote, at order.BlockRef, queries []*chain.Query, canaries []canary) ([]chain.Answer, error) {
+	if !slices.ContainsFunc(queries, isView) {
+		return c.queryWithOverrides(ctx, e, at, queries, canaries)
+	}
+	answers := make([]chain.Answer, len(queries))
+	var glances []glance
+	var others []int
+	for i, q := range queries {
+		if isView(q) {
+			answers[i].Status, glances = chain.Answered, append(glances, glancesOf(q, i)...)
+		} else {
+			others = append(others, i)
+		}
+	}
+	var failure error
+	for calls := inLensCalls(glances, contracts.MaxViews); len(calls) > 0; others, canaries = nil, nil {
+		asked := make([]*chain.Query, 0, len(others)+len(calls))
+		for _, i := range others {
+			asked = append(asked, queries[i])
+		}
+		for _, call := range calls {
+			asked = append(asked, call.query())
+		}
+		told, err := c.queryWithOverrides(ctx, e, at, asked, canaries)
+		if err != nil {
+			failure = err
+		}
+		for k, i := range others {
+			answers[i] = told[k]
+		}
+		var further []lensCall
+		for k, call := range calls {
+			unreached := call.enter(&told[len(others)+k], answers)
+			further = append(further, inLensCalls(unreached, len(call)-len(unreached))...) // As many are likely to fit again.
+		}
+		calls = further
+	}
+	if failure == nil && slices.ContainsFunc(answers, func(a chain.Answer) bool { return a.Status == chain.Unknown && a.Limit == 0 }) {
+		failure = errMalformed
+	}
+	return answers, failure
+}
+
+// batchEnd returns where the batch of queries that begins at a place ends. It holds at most so many calls, of which its views share one.
+func batchEnd(queries []chain.Query, from, most int) (end int) {
+	calls, views := 0, 0
+	for end = from; end < len(queries); end++ {
+		if !isView(&queries[end]) || views == 0 {
+			calls++
+		}
+		if isView(&queries[end]) {
+			views++
+		}
+		if calls > most || views > contracts.MaxViews {
+			break
+		}
+	}
+	return end
+}

@@ -1,0 +1,142 @@
+package follow_test
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/executor/follow"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// lensRig is a rig whose triggers are all worth 1, unless inLens says otherwise of a read through the lens.
+type lensRig struct {
+	*rig
+	inLens func(q *chain.Query, a *chain.Answer)
+	behind bool
+	// views and direct count the queries of each kind.
+	views, direct int
+}
+
+func newLensRig(t *testing.T, profile chain.Profile, triggers int) *lensRig {
+	r := &lensRig{rig: newRig(t), inLens: func(*chain.Query, *chain.Answer) {}}
+	r.Follower = follow.New(profile, r, follow.PartSize)
+	for i := range triggers {
+		r.state.Probes = append(r.state.Probes, order.Probe{To: prompt, Data: []byte{1, 2, 3, 4, byte(i), byte(i >> 8)}})
+	}
+	return r
+}
+
+func (r *lensRig) Together(reads ...func(follow.Source)) {
+	for _, read := range reads {
+		read(r)
+	}
+}
+
+func (r *lensRig) Read(_ context.Context, _ order.BlockRef, queries []chain.Query) (answers []chain.Answer) {
+	for i := range queries {
+		a := chain.Answer{Status: chain.Answered, Agreed: true, Behind: r.behind, Data: common.Hash{31: 1}.Bytes()}
+		if q := &queries[i]; q.ViewGas != 0 {
+			r.views++
+			r.inLens(q, &a)
+		} else if q.Kind == chain.Call {
+			r.direct++
+		}
+		answers = append(answers, a)
+	}
+	return answers
+}
+
+func (r *lensRig) Try(at order.BlockRef, queries []chain.Query) <-chan []chain.Answer {
+	answers := make(chan []chain.Answer, 1)
+	answers <- r.Read(r.t.Context(), at, queries)
+	return answers
+}
+
+// seconds makes one pass a second, and reports whether the last gave every trigger its true value.
+func (r *lensRig) seconds(count int) (right bool) {
+	for range count {
+		r.now += time.Second
+		seen := r.passes(1)
+		right = len(seen.Readings) == len(r.state.Probes) && !slices.ContainsFunc(seen.Readings, func(read wire.Reading) bool { return !read.Value.Eq(uint256.NewInt(1)) })
+	}
+	return right
+}
+
+// Bug 140: each took a call a block.
+func TestRestingTriggersTakeFewDirectReads(t *testing.T) {
+	const seconds = 100
+	r := newLensRig(t, chain.Profile{}, 2000)
+	if right := r.seconds(seconds); !right || r.direct == 0 || r.direct > 9*seconds {
+		t.Errorf("right is %t, after %d direct reads", right, r.direct)
+	}
+}
+
+func TestATriggerThatTheLensMisreadsIsReadDirectly(t *testing.T) {
+	const triggers = 200
+	for name, misread := range map[string]func(*chain.Answer){
+		"it reverts":          func(a *chain.Answer) { a.Status = chain.Reverted },
+		"it catches a write":  func(a *chain.Answer) { a.Data, a.GasUsed = make([]byte, 32), 990_000 },
+		"the lens cannot run": func(a *chain.Answer) { *a = chain.Answer{Limit: chain.OutOfGas} },
+		"it gives no sign":    func(a *chain.Answer) { a.Data = make([]byte, 32) },
+	} {
+		r := newLensRig(t, chain.Profile{}, triggers)
+		r.inLens = func(_ *chain.Query, a *chain.Answer) { misread(a) }
+		if !r.seconds(2) {
+			t.Errorf("%s: a whole function is still misread at the second block", name)
+		}
+		r.inLens = func(*chain.Query, *chain.Answer) {}
+		r.seconds(100)
+		if r.direct = 0; !r.seconds(1) || r.direct > triggers/4 {
+			t.Errorf("%s: once that has ended, a block takes %d direct reads", name, r.direct)
+		}
+		r.inLens = func(q *chain.Query, a *chain.Answer) {
+			if q.Call.Data[4] == triggers-1 {
+				misread(a)
+			}
+		}
+		if !r.seconds(65) {
+			t.Errorf("%s: one trigger that begins to be misread is not found", name)
+		}
+	}
+}
+
+func TestAViewIsNeverReadDirectly(t *testing.T) {
+	byChain, byTrigger := newLensRig(t, chain.Profile{ViewGas: 50_000}, 1), newLensRig(t, chain.Profile{}, 1)
+	_ = byTrigger
+	for _, r := range []*lensRig{byChain} {
+		r.inLens = func(q *chain.Query, a *chain.Answer) {
+			if a.Status = chain.Reverted; q.ViewGas != 50_000 {
+				t.Errorf("it has %d gas", q.ViewGas)
+			}
+		}
+		if r.seconds(100) || r.direct > 0 {
+			t.Errorf("it has had %d direct reads", r.direct)
+		}
+	}
+}
+
+// Bug 159.
+func TestATriggerIsReportedAgainAtOneBlockAndReadAgainOnlyIfThatCouldDiffer(t *testing.T) {
+	for name, c := range map[string]struct {
+		feed   *order.Feed
+		behind bool
+	}{"plain": {}, "with a source's bytes": {feed: &order.Feed{}}, "read at an earlier block": {behind: true}} {
+		r := newLensRig(t, chain.Profile{ViewGas: 50_000}, 3)
+		r.behind, r.state.Probes[0].Append = c.behind, c.feed
+		r.seconds(1)
+		r.views = 0
+		r.Tell(&r.state)
+		r.expect(must.Get(r.Observe(t.Context(), chain.Head{BlockRef: ref(r.head)}, r.now+time.Second)), 3, 0)
+		if (r.views == 0) != (name == "plain") {
+			t.Errorf("%s: %d were read again", name, r.views)
+		}
+	}
+}
