@@ -62,8 +62,6 @@ type Client struct {
 	adaptive bool
 	gatherer gatherer
 	bunch    bunch
-	// name tells a recovery this client from others with its token.
-	name string
 }
 
 // New returns a client. It makes no connection yet.
@@ -90,7 +88,6 @@ func New(config Config) (*Client, error) {
 	c := &Client{
 		config:    config,
 		adaptive:  adaptive,
-		name:      fmt.Sprintf("%016x", rand.Uint64()),
 		header:    http.Header{"Authorization": {"Bearer " + token}, "Content-Type": {"application/json"}},
 		executors: make([]executor, len(config.URLs)),
 	}

@@ -17,16 +17,6 @@ type CancelInput struct {
 	Stepwise bool `json:"stepwise,omitzero"`
 }
 
-// HeardInput is the body of POST /v1/recovery/heard.
-type HeardInput struct {
-	// Generations are those of the shards that GET /v1/recovery listed before the replay began.
-	Generations []uint64 `json:"generations" jsonschema:"required,maxItems=1000"`
-	// Client tells apart the clients that share a token. Any name will do that no other of them has.
-	Client string `json:"client,omitzero" jsonschema:"format=name"`
-	// Roll is the newest that the client has seen since it was first heard. It shows that the client still runs.
-	Roll string `json:"roll,omitzero"`
-}
-
 // FenceInput is the body of POST /v1/recovery/fence.
 type FenceInput struct {
 	// Window is the highest max_in_flight_per_signer of the lost history, if that was higher than now.
@@ -50,15 +40,7 @@ type DismissInput struct {
 type ResumeInput struct {
 	// AcceptUnwatched resumes although some lanes are unwatched.
 	AcceptUnwatched bool `json:"accept_unwatched"`
-	// Revised says what becomes of the orders that a replayed revision takes out of an oco set which is won. It is needed if there are any.
-	Revised string `json:"revised,omitzero" jsonschema:"enum=keep,enum=fail"`
 }
-
-// The values of ResumeInput.Revised.
-const (
-	KeepRevised = "keep"
-	FailRevised = "fail"
-)
 
 // ReleaseInput is the body of POST /v1/recovery/release. Give either Prefix or All.
 type ReleaseInput struct {

@@ -19,6 +19,7 @@ type Step string
 
 // The steps, in order.
 const (
+	StepUpgrade Step = "upgrade"
 	StepFence   Step = "fence"
 	StepSettle  Step = "settle"
 	StepAdopt   Step = "adopt"
@@ -34,18 +35,12 @@ type Recovery struct {
 	Advice string `json:"advice"`
 	// Shards are those that have gone back in time and have not resumed.
 	Shards []ShardRecovery `json:"shards"`
-	// Outside counts the outside transactions that are neither adopted nor dismissed.
+	// Outside counts the outside transactions without a mark that are neither adopted nor dismissed.
 	Outside int `json:"outside"`
 	// Held counts the orders that wait to be submitted again or released.
 	Held int `json:"held"`
-	// Replayed counts the refused submissions, from which keys are suggested.
-	Replayed int `json:"replayed"`
-	// Unheard names the other tokens whose clients have not finished their replay. Until they have, no match is unique or in turn.
-	Unheard []string `json:"unheard,omitzero"`
-	// Clients counts those that have finished their replay. Several of one token count only if they have waited at the same time.
-	Clients int `json:"clients,omitzero"`
-	// Roll changes when another client is heard. A client that waits then says again that it has replayed, with this.
-	Roll string `json:"roll,omitzero"`
+	// Marked counts the lost calls that the recovery has found by their marks. They need no step.
+	Marked uint64 `json:"marked"`
 	// History changes whenever a shard goes back in time, and Position also with each begin, resume and release. Both are set from version 5.
 	History  string `json:"history,omitzero"`
 	Position string `json:"position,omitzero"`
@@ -81,7 +76,7 @@ type LaneRecovery struct {
 	StaysHalted string `json:"stays_halted,omitzero"`
 }
 
-// Outside is a mined transaction from one of the cluster's keys that the journal does not hold.
+// Outside is a mined transaction from one of the cluster's keys that the journal does not hold, and that has no mark.
 type Outside struct {
 	TxHash      common.Hash    `json:"tx_hash"`
 	ChainID     uint64         `json:"chain_id"`
@@ -91,17 +86,9 @@ type Outside struct {
 	BlockNumber uint64         `json:"block_number"`
 	Final       bool           `json:"final"`
 	Reverted    bool           `json:"reverted"`
-	// Keys are the likeliest few whose call it made, those that were due first. MoreKeys counts the rest.
+	// Keys are a few of the open orders that make its call, which it holds. MoreKeys counts the rest.
 	Keys     []string `json:"keys" jsonschema:"format=key"`
 	MoreKeys int      `json:"more_keys"`
-	// Unique means that one key has this call, and no other outside transaction could be that key's.
-	Unique bool `json:"unique"`
-	// InTurn means that the keys differ only in their times, as a TWAP's slices do, and that it was the first one's turn.
-	InTurn bool `json:"in_turn"`
-	// Unreplayed means that some client has not replayed, so the right key may be missing.
-	Unreplayed bool `json:"unreplayed"`
-	// SetsDiffer means that one key has this call, in revisions that name different oco sets.
-	SetsDiffer bool `json:"sets_differ,omitzero"`
 	// Risky means that it succeeded and could be an order's, which would trade twice if it were dismissed.
 	Risky bool `json:"risky"`
 }
@@ -115,15 +102,10 @@ type OutsidePage struct {
 
 // Adoption says that an outside transaction was a key's.
 type Adoption struct {
-	Key string `json:"key" jsonschema:"required,format=key"`
-	// TxHash may be left out. The key then gets a transaction that made its call while it was due.
-	TxHash common.Hash `json:"tx_hash,omitzero"`
+	Key    string      `json:"key" jsonschema:"required,format=key"`
+	TxHash common.Hash `json:"tx_hash" jsonschema:"required"`
 	// OtherCall allows it although the key is only known with other calls, or with another signer, or is not known and looks mistyped.
 	OtherCall bool `json:"other_call,omitzero"`
-	// Revision is the one that ran. It is needed if the key's revisions with that call name different oco sets.
-	Revision *uint64 `json:"revision,omitzero"`
-	// AnyRevision does without that, and fails the other members of each of those sets.
-	AnyRevision bool `json:"any_revision,omitzero"`
 }
 
 // Resolutions answers a request to adopt or dismiss.
@@ -145,22 +127,8 @@ func (c *Client) Recovery(ctx context.Context) (*Recovery, error) {
 }
 
 // Outside returns a page of the outside transactions that are neither adopted nor dismissed. from is empty for the first.
-// In a recovery it calls no match unique or in turn: see OutsideOnceHeard.
 func (c *Client) Outside(ctx context.Context, from string) (*OutsidePage, error) {
 	return read[OutsidePage](ctx, c, request{path: "/v1/recovery/transactions?from=" + url.QueryEscape(from), patience: bulkPatience})
-}
-
-// OutsideOnceHeard is Outside for an operator who has so many clients. Matches are sure once all have replayed.
-func (c *Client) OutsideOnceHeard(ctx context.Context, from string, clients int) (*OutsidePage, error) {
-	if clients == 0 {
-		return c.Outside(ctx, from)
-	}
-	return read[OutsidePage](ctx, c, request{path: fmt.Sprintf("/v1/recovery/transactions?clients=%d&from=%s", clients, url.QueryEscape(from)), patience: bulkPatience})
-}
-
-// OutsideAsIfHeard is Outside without the wait for every client's replay. If one has not replayed, a match may name the wrong key.
-func (c *Client) OutsideAsIfHeard(ctx context.Context, from string) (*OutsidePage, error) {
-	return read[OutsidePage](ctx, c, request{path: "/v1/recovery/transactions?accept_unheard=true&from=" + url.QueryEscape(from), patience: bulkPatience})
 }
 
 // BeginRecovery declares that the stores have lost data, which a restore does by itself. It needs an
@@ -214,14 +182,9 @@ func (c *Client) Dismiss(ctx context.Context, hashes []common.Hash, acceptRisk i
 	return change[Resolutions](ctx, c, http.MethodPost, "/v1/recovery/dismiss", DismissInput{TxHashes: hashes, AcceptRisk: uint64(acceptRisk)})
 }
 
-// Resume ends the recovery. The error is ErrConflict, with the reason, while that is not safe.
+// Resume ends the recovery, and leaves its chains paused. The error is ErrConflict, with the reason, while that is not safe.
 func (c *Client) Resume(ctx context.Context, acceptUnwatched bool) (*Recovery, error) {
-	return c.ResumeWith(ctx, ResumeInput{AcceptUnwatched: acceptUnwatched})
-}
-
-// ResumeWith is Resume with every choice that an operator may have to make.
-func (c *Client) ResumeWith(ctx context.Context, input ResumeInput) (*Recovery, error) {
-	return c.stepOnce(ctx, "/v1/recovery/resume", input)
+	return c.stepOnce(ctx, "/v1/recovery/resume", ResumeInput{AcceptUnwatched: acceptUnwatched})
 }
 
 // Release frees the held orders whose keys start with prefix, which must not be empty. Any of them may have

@@ -37,7 +37,7 @@ type History struct {
 }
 
 // Replay does a client's whole part in a recovery. It gives the stores the history, waits until the operator
-// has resumed, and saves the orders that turned out not to have run. So ctx must outlast the recovery.
+// has resumed, and asks what has become of each order. So ctx must outlast the recovery. It may also be called at any time after that.
 //
 // It returns one result for each order, which for a cancelled or failed key is that of its cancellation.
 // With an error it has not finished, and must be called again, with a History that is taken anew.
@@ -62,19 +62,20 @@ func (c *Client) Replay(ctx context.Context, h History) ([]Result, error) {
 		}
 		submits = r.submit(ctx, wanted)
 		if err = unanswered(submits, len(before) > 0); err == nil && len(before) > 0 {
-			err = r.beHeard(ctx, unwanted, before, h.OnHeard)
+			// One of these may have been mined before its cancellation, and then shows its call.
+			err = unanswered(r.submit(ctx, unwanted), true)
 		}
 		if err != nil {
 			break
+		}
+		if len(before) > 0 && h.OnHeard != nil {
+			h.OnHeard()
 		}
 		// The stores may go back in time again at any moment, and then need everything once more.
 		if now, err = r.recoveries(ctx); err == nil && len(before)+len(now) == 0 && !slices.ContainsFunc(submits, Result.recovering) {
 			return inOrder(h.Orders, stopped, cancels, submits), nil
 		}
 		for err == nil && slices.Equal(now, before) {
-			if err = r.answerRoll(ctx, before); err != nil {
-				break
-			}
 			select {
 			case <-time.After(replayPoll):
 			case <-ctx.Done():
@@ -95,8 +96,6 @@ type replay struct {
 	*Client
 	// history is the one in which it began, if the cluster names that. Its submissions count in no other.
 	history string
-	// roll is the newest that it has seen, and answered the last that it has sent back.
-	roll, answered string
 }
 
 // submit gives all of a key's revisions at the place of its first, so that it keeps its age. The newest leads, since an older one could expire and end the key.
@@ -123,42 +122,6 @@ func (c *replay) submit(ctx context.Context, orders []Request) []Result {
 	return results
 }
 
-// beHeard ends what the recoveries of some generations need from this client, and tells them so.
-func (c *replay) beHeard(ctx context.Context, unwanted []Request, generations []uint64, onHeard func()) error {
-	// One of these may have been mined before its cancellation. They go last, so that none is taken for
-	// the only key with its call while a wanted one is unheard.
-	if err := unanswered(c.submit(ctx, unwanted), true); err != nil {
-		return err
-	}
-	err := c.sayHeard(ctx, generations, "")
-	if err == nil {
-		err = c.answerRoll(ctx, generations)
-	}
-	if err != nil && !IsNotFound(err) { // An older cluster does not ask.
-		return err
-	}
-	if onHeard != nil {
-		onHeard()
-	}
-	return nil
-}
-
-// answerRoll shows that this client still runs, so that one which was heard later is not taken for its restart.
-func (c *replay) answerRoll(ctx context.Context, generations []uint64) error {
-	if c.roll == c.answered || len(generations) == 0 {
-		return nil
-	}
-	return c.sayHeard(ctx, generations, c.roll)
-}
-
-func (c *replay) sayHeard(ctx context.Context, generations []uint64, roll string) error {
-	r, err := change[Recovery](ctx, c.Client, http.MethodPost, "/v1/recovery/heard", HeardInput{Generations: generations, Client: c.name, Roll: roll})
-	if err == nil {
-		c.roll, c.answered = r.Roll, roll
-	}
-	return err
-}
-
 // anyNew allows for two shards that have the same generation.
 func anyNew(now, before []uint64) bool {
 	now = slices.Clone(now)
@@ -179,7 +142,6 @@ func (c *replay) recoveries(ctx context.Context) (generations []uint64, err erro
 	if c.history = cmp.Or(c.history, r.History); c.history != r.History {
 		return nil, ErrStaleHistory
 	}
-	c.roll = r.Roll
 	for _, shard := range r.Shards {
 		generations = append(generations, shard.Generation)
 	}

@@ -165,13 +165,7 @@ func TestEveryStoreIsDestroyedAndRestored(t *testing.T) {
 	if _, err := b.api.SubmitBatch(b.ctx(), replayed); !errors.Is(err, client.ErrUnknown) {
 		t.Fatalf("unknown keys were answered with %v", err)
 	}
-	must.Get(b.api.Fence(b.ctx(), 0))
-	eventually(t, "the lost transactions are final", func() bool { return must.Get(b.api.Recovery(b.ctx())).Next == client.StepAdopt })
-	for _, step := range [][]string{{"adopt", "--unique", "--accept-unheard"}, {"resume"}} {
-		if output, err := exec.Command(b.info.Nodes[0].Argv[0], slices.Concat([]string{"recover"}, step, []string{"--dir", b.Dir()})...).CombinedOutput(); err != nil {
-			t.Fatalf("%q: %v\n%s", step, err, output)
-		}
-	}
+	b.recover()
 	if b.confirm(replayed...); b.fills() != 20+len(replayed) {
 		t.Errorf("%d orders made %d trades", 20+len(replayed), b.fills())
 	}

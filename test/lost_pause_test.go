@@ -30,8 +30,10 @@ func TestAPauseOutlastsARestoreOfABackupThatEndsInARecovery(t *testing.T) {
 	b.killBackup()
 	must.Get(b.api.SetChain(b.ctx(), simulatedID, client.Settings{Mode: client.Paused}))
 	restore("ends in a recovery")
-	eventually(t, "the pause is back", func() bool {
-		chain, err := b.api.Chain(b.ctx(), simulatedID)
-		return err == nil && chain.Mode == client.Paused
-	})
+	b.awaitAdvice("is halted")
+	b.step(true, "", "fence", "--wait")
+	b.step(true, "is paused", "resume")
+	if chain := must.Get(b.api.Chain(b.ctx(), simulatedID)); chain.Mode != client.Paused {
+		t.Errorf("the chain is %+v", chain)
+	}
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // acrossARecovery lets a recovery hear of a stop, cancels its prefix before or after the resume, and submits it again as a replay would.
-func acrossARecovery(t *testing.T, resumeFirst bool) (cancelled, saved error) {
+func acrossARecovery(t *testing.T, resumeFirst bool) (cancelled error, again client.Result) {
 	c := startCluster(t, devnet.Options{Configure: func(f *config.File) { f.Chains[0].MaxInFlightPerSigner = new(16) }})
 	stop := c.stopAtZero("{t}stop")
 	c.step(true, "", "begin", "--yes")
@@ -19,11 +19,11 @@ func acrossARecovery(t *testing.T, resumeFirst bool) (cancelled, saved error) {
 	}
 	if resumeFirst {
 		c.step(true, "", "fence", "--wait")
-		c.step(true, "", "resume")
+		c.resume("")
 	}
 	_, cancelled = c.api.CancelPrefix(c.ctx(), "{t}")
-	_, saved = c.api.Submit(c.ctx(), &stop)
-	return cancelled, saved
+	again, _ = c.api.Submit(c.ctx(), &stop)
+	return cancelled, again
 }
 
 func TestACancellationByPrefixIsUnknownWhileARecoveryLasts(t *testing.T) {
@@ -33,9 +33,9 @@ func TestACancellationByPrefixIsUnknownWhileARecoveryLasts(t *testing.T) {
 	}
 }
 
-func TestACancellationByPrefixDoesNotSucceedWhileAnOrderIsYetToBeReplayed(t *testing.T) {
+func TestACancellationByPrefixFindsAnOrderThatOnlyTheRecoveryHasHeardOf(t *testing.T) {
 	t.Parallel()
-	if cancelled, saved := acrossARecovery(t, true); cancelled == nil && saved == nil {
-		t.Error("the cancellation succeeded, and the replay then brought the stop back")
+	if cancelled, again := acrossARecovery(t, true); cancelled != nil || again.Order == nil || again.Order.State != client.Failed {
+		t.Errorf("the cancellation gives %v, and the replay then %+v", cancelled, again)
 	}
 }

@@ -1,7 +1,6 @@
 package test_test
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -13,6 +12,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/lab/devnet"
@@ -59,11 +60,30 @@ func (c *cluster) step(ok bool, want string, args ...string) {
 	}
 }
 
-// sayReplayed ends a replay that was made of plain requests.
-func (c *cluster) sayReplayed() {
-	ctx, stop := context.WithCancel(c.ctx())
-	defer stop()
-	_, _ = c.api.Replay(ctx, client.History{OnHeard: stop}) // It would wait for the operator.
+// resume ends a recovery, which must print want and leave the chain paused, and then lets the chain trade.
+func (c *cluster) resume(want string) {
+	c.t.Helper()
+	c.step(true, want, "resume")
+	if chain := must.Get(c.api.Chain(c.ctx(), simulatedID)); chain.Mode != client.Paused || chain.Halt != "" {
+		c.t.Fatalf("the recovery leaves the chain %+v", chain)
+	}
+	c.setMode(client.Active)
+}
+
+// replayMeanwhile returns once the recovery has heard a history. What it returns waits for the results.
+func (c *cluster) replayMeanwhile(history client.History) (results func() []client.Result) {
+	heard, done := make(chan struct{}), make(chan []client.Result, 1)
+	history.OnHeard = sync.OnceFunc(func() { close(heard) })
+	go func() {
+		results, err := c.api.Replay(c.t.Context(), history)
+		if err != nil {
+			c.t.Error(err)
+		}
+		history.OnHeard()
+		done <- results
+	}()
+	<-heard
+	return func() []client.Result { return <-done }
 }
 
 func (c *cluster) awaitAdvice(words string) {
@@ -89,7 +109,6 @@ func TestAKeyThatRanAfterASnapshotDoesNotRunAgain(t *testing.T) {
 	c := startToRollBack(t, 2)
 	rollBack := c.snapshot()
 	lost, twins := c.trades("lost", 20), c.trades("twin", 4)
-	records := "\ufeffkey,hash\r\n"
 	for i := range twins {
 		twins[i].Data = twins[0].Data
 	}
@@ -97,9 +116,6 @@ func TestAKeyThatRanAfterASnapshotDoesNotRunAgain(t *testing.T) {
 	hashes := map[string]string{}
 	for _, key := range c.keys {
 		hashes[key] = c.order(key).TxHash.Hex()
-	}
-	for _, twin := range twins {
-		records += fmt.Sprintf("%s,%s\r\n", twin.Key, hashes[twin.Key])
 	}
 	cursor := must.Get(c.api.Cursor(c.ctx()))
 	rollBack()
@@ -119,16 +135,12 @@ func TestAKeyThatRanAfterASnapshotDoesNotRunAgain(t *testing.T) {
 	c.step(true, "are lost")
 	c.step(false, "fence has not been started", "resume")
 	c.step(true, "Wait until", "fence")
-	c.awaitAdvice("adopt --unique")
-	c.sayReplayed()
-	c.step(true, "ambiguous", "list")
-	c.step(true, "20 done", "adopt", "--unique", "--clients", "1")
-	c.step(true, "0 done", "dismiss", "--unmatched")
-	c.step(false, "no such outside transaction", "adopt", "typo", hashes[c.keys[0]])
-	file := filepath.Join(t.TempDir(), "records.csv")
-	must.Do(t, os.WriteFile(file, []byte(records), 0o600))
-	c.step(true, "4 done", "adopt", "--file", file)
-	c.step(true, "nothing to recover", "resume")
+	c.awaitAdvice("recover resume")
+	if found := must.Get(c.api.Recovery(c.ctx())); found.Marked != 24 || found.Outside != 0 {
+		t.Errorf("the recovery stands at %+v", found)
+	}
+	c.step(false, "no such outside transaction", "adopt", "typo", hashes[lost[0].Key])
+	c.resume("nothing to recover")
 
 	results, err := c.api.SubmitBatch(c.ctx(), append(twins, lost...))
 	must.Do(t, err)
@@ -168,7 +180,7 @@ func TestAStopThatWasCancelledAfterASnapshotDoesNotTrade(t *testing.T) {
 	must.Get(c.api.Submit(c.ctx(), new(c.stopAtZero("wanted"))))
 	c.step(true, "Wait until", "fence")
 	c.awaitAdvice("recover resume")
-	c.step(true, "recover release", "resume")
+	c.resume("recover release")
 	c.step(false, "--accept-risk 2", "release", "--all")
 	c.step(true, "Released", "release", "--prefix", "rel", "--accept-risk", "1")
 	c.finish()
@@ -190,8 +202,12 @@ func TestAnOperatorAdoptsAnOutsideTransactionAndBeginsARecovery(t *testing.T) {
 	c.submit(stop)
 	hash := must.Get(c.control().MineOutside(c.ctx(), simchain.Outside{From: c.info.Addresses[0], To: stop.To, Data: stop.Data}))
 	c.awaitAdvice("who used the keys")
+	c.step(true, stop.Key, "list")
+	c.step(false, "hash", "adopt", stop.Key)
+	file := filepath.Join(t.TempDir(), "records.csv")
+	must.Do(t, os.WriteFile(file, fmt.Appendf(nil, "\ufeffkey,hash\r\n%s,%s\r\n", stop.Key, hash), 0o600))
 	eventually(t, "the transaction is final, and adopted", func() bool {
-		_, err := c.tryRecover("adopt", stop.Key, hash.Hex())
+		_, err := c.tryRecover("adopt", "--file", file)
 		return err == nil
 	})
 	if o := c.order(stop.Key); o.State != client.Confirmed || o.TxHash != hash || o.AdoptedBy == "" {
@@ -201,13 +217,13 @@ func TestAnOperatorAdoptsAnOutsideTransactionAndBeginsARecovery(t *testing.T) {
 	c.step(true, "is halted", "begin", "--yes")
 	c.step(true, "Wait until", "fence")
 	c.awaitAdvice("recover resume")
-	c.step(true, "nothing to recover", "resume")
+	c.resume("nothing to recover")
 	c.crashPrice()
 	c.confirm(c.trade("after"))
 	c.finish()
 }
 
-// The operator takes every step that asks no question, first with nothing replayed and then by the book.
+// The operator takes every step that asks no question, and the client replays only once trading has started again.
 func TestNoDefaultStepDoublesATradeOrRunsACancelledOrder(t *testing.T) {
 	t.Parallel()
 	c := startToRollBack(t, 2)
@@ -225,40 +241,31 @@ func TestNoDefaultStepDoublesATradeOrRunsACancelledOrder(t *testing.T) {
 	must.Get(c.api.SubmitBatch(c.ctx(), twap[:57]))
 	lost := append(c.trades("lost", 5), twap[57:]...)
 	c.confirm(lost...)
-	fills := c.fills()
+	fills, hashes := c.fills(), map[string]common.Hash{}
+	for _, ran := range lost {
+		hashes[ran.Key] = c.order(ran.Key).TxHash
+	}
 	rollBack()
 	c.crashPrice()
 
 	c.awaitAdvice("Shard 1 is halted")
-	c.step(true, "adopt --unique", "fence", "--wait")
-	c.step(false, "--clients N", "adopt", "--unique", "--in-turn")
-	c.step(true, "0 done", "adopt", "--unique", "--in-turn", "--accept-unheard")
-	c.step(false, "--accept-risk 8", "dismiss", "--unmatched")
-	c.step(false, "outside transactions", "resume")
+	c.step(true, "recover resume", "fence", "--wait")
+	c.step(true, "0 done", "dismiss", "--unmatched")
 	c.step(false, "would run", "release", "--all")
+	c.resume("recover release")
+	c.confirm(c.trade("meanwhile"))
+	if read := c.order(twap[58].Key); read.State != client.Confirmed || read.TxHash != hashes[read.Key] {
+		t.Errorf("a key that nobody has replayed reads as %+v", read)
+	}
 
-	heard, done := make(chan struct{}), make(chan []client.Result)
 	history := client.History{Orders: slices.Concat(lost, twap[:57], []client.Request{stop, kept}), Cancelled: []string{stop.Key}}
-	history.OnHeard = sync.OnceFunc(func() { close(heard) })
-	go func() {
-		results, err := c.api.Replay(t.Context(), history)
-		if history.OnHeard(); err != nil {
-			t.Error(err)
-		}
-		done <- results
-	}()
-	<-heard
-	c.step(true, "(and 52 more)", "list")
-	c.step(false, "1 of your 2 clients", "adopt", "--unique", "--in-turn", "--clients", "2")
-	c.step(true, "8 done", "adopt", "--unique", "--in-turn", "--clients", "1")
-	c.step(true, "", "resume")
-	for i, result := range <-done {
-		if result.Err != nil || (result.Order.AdoptedBy != "") != (i < len(lost)) {
+	for i, result := range must.Get(c.api.Replay(c.ctx(), history)) {
+		if result.Err != nil || (result.Order.AdoptedBy != "") != (i < len(lost)) || i < len(lost) && result.Order.TxHash != hashes[result.Key] {
 			t.Errorf("%s: got %+v, %v", result.Key, result.Order, result.Err)
 		}
 	}
 	c.fails(stop.Key, "cancelled")
-	if c.confirm(kept); c.fills() != fills+1 {
+	if c.confirm(kept); c.fills() != fills+2 {
 		t.Errorf("there were %d trades, and now are %d", fills, c.fills())
 	}
 }

@@ -1,7 +1,6 @@
 package test_test
 
 import (
-	"sync"
 	"testing"
 
 	"github.com/kestrel-perps/kestrel/client"
@@ -22,19 +21,10 @@ func TestAReplayOfARevisionWithoutAVerdictHidesNoTrade(t *testing.T) {
 	rollBack()
 	c.awaitAdvice("Shard 0 is halted")
 
-	heard, done := make(chan struct{}), make(chan []client.Result)
-	history := client.History{Orders: []client.Request{ran, revised, other}, OnHeard: sync.OnceFunc(func() { close(heard) })}
-	go func() {
-		results, _ := c.api.Replay(t.Context(), history) // With an error there are none.
-		history.OnHeard()
-		done <- results
-	}()
-	<-heard
+	replayed := c.replayMeanwhile(client.History{Orders: []client.Request{ran, revised, other}})
 	c.step(true, "", "fence", "--wait")
-	c.step(true, "0 done", "adopt", "--unique", "--clients", "1")
-	c.step(true, "1 done", "adopt", ran.Key)
-	c.step(true, "", "resume")
-	results := <-done
+	c.resume("")
+	results := replayed()
 	if len(results) != 3 || results[0].Order.State != client.Confirmed || results[1].Err == nil || results[2].Order.State != client.Waiting || c.fills() != fills {
 		t.Errorf("got %+v, and %d more trades", results, c.fills()-fills)
 	}

@@ -88,10 +88,8 @@ func TestAKeyWhosePriceWasLostWithItsJournalDoesNotRunAgain(t *testing.T) {
 	for _, order := range lost {
 		c.refused(order, http.StatusGatewayTimeout, client.CodeRecovering)
 	}
-	c.step(true, "", "fence")
-	c.awaitAdvice("adopt --unique")
-	c.step(true, "5 done", "adopt", "--unique", "--accept-unheard")
-	c.step(true, "nothing to recover", "resume")
+	c.step(true, "", "fence", "--wait")
+	c.resume("nothing to recover")
 	if repeat := must.Get(c.api.Submit(c.ctx(), &lost[0])).Order; repeat.State != client.Confirmed || repeat.TxHash != ranAs {
 		t.Errorf("a repeat gets %+v", repeat)
 	}

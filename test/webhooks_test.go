@@ -232,7 +232,7 @@ func TestAFencesNoopsAreNotPosted(t *testing.T) {
 	}})
 	c.step(true, "", "begin", "--yes")
 	c.step(true, "", "fence", "--wait")
-	c.step(true, "", "resume")
+	c.resume("")
 	c.confirm(c.trade("after"))
 	books.await(t, "after")
 	books.locked(func() {

@@ -46,19 +46,11 @@ func (c *cluster) awaitAlarm(fills int) {
 	})
 }
 
-// recover takes every step of a recovery but the release, and adopts what is suggested.
+// recover takes every step of a recovery but the release.
 func (c *cluster) recover() {
 	c.t.Helper()
-	must.Get(c.api.Fence(c.ctx(), 0))
-	eventually(c.t, "the shard resumes", func() bool {
-		for _, outside := range must.Get(c.api.Outside(c.ctx(), "")).Transactions {
-			for _, key := range outside.Keys {
-				_, _ = c.api.Adopt(c.ctx(), []client.Adoption{{Key: key, TxHash: outside.TxHash}}) // It may not be final yet.
-			}
-		}
-		_, _ = c.api.Resume(c.ctx(), false) // It is refused until the fence stands.
-		return must.Get(c.api.Chain(c.ctx(), simulatedID)).Halt == ""
-	})
+	c.step(true, "", "fence", "--wait")
+	c.resume("")
 }
 
 func TestCancelledStopsDoNotTradeAfterARollback(t *testing.T) {

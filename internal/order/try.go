@@ -58,8 +58,11 @@ func (o *Order) MayTryAfterRevert() bool {
 	return o.Reverts() < int(o.Spec.RetryReverts) && (left.IsZero() || !left.Lt(twice.Add(&o.Inclusion.Fee, &o.Inclusion.Fee)))
 }
 
-// Reverts counts the earlier tries whose calls reverted.
+// Reverts counts the earlier tries whose calls reverted, those of a lost history too.
 func (o *Order) Reverts() (count int) {
+	if o.Amends != nil {
+		count = o.Amends.LostReverts
+	}
 	for i := range o.Tries {
 		if o.Tries[i].Inclusion.Outcome == CallReverted {
 			count++
@@ -83,16 +86,19 @@ func (o *Order) MaxFee() uint256.Int {
 	if left.IsZero() {
 		return left
 	}
+	var paid uint256.Int
+	if o.Amends != nil {
+		paid = o.Amends.LostFees
+	}
 	for i := range o.Tries {
-		switch in := &o.Tries[i].Inclusion; {
-		case in.Outcome != CallReverted:
-		case in.Fee.Lt(&left):
-			left.Sub(&left, &in.Fee)
-		default:
-			left.SetOne() // A revision has lowered the limit. Zero would lift it.
+		if in := &o.Tries[i].Inclusion; in.Outcome == CallReverted {
+			paid.Add(&paid, &in.Fee)
 		}
 	}
-	return left
+	if !paid.Lt(&left) {
+		return *uint256.NewInt(1) // A revision has lowered the limit. Zero would lift it.
+	}
+	return *left.Sub(&left, &paid)
 }
 
 // SpecToSign returns the spec as a lane must obey it: with the MaxFee that is left.

@@ -588,4 +588,7 @@ type Amends struct {
 	ReplayedIn uint64
 	// FormerSets names the oco sets of its other revisions, each after a line break.
 	FormerSets string
+	// LostReverts counts the order's calls that reverted in a lost history, and LostFees is the wei that they paid. Both outlast the recovery.
+	LostReverts int
+	LostFees    uint256.Int
 }

@@ -6,7 +6,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
-//msgp:vartuple Recover Rollback LaneWindow Adopt ListOutside Recovery LaneRecovery Suggestion Resolution RecoveryPosition
+//msgp:vartuple Recover Rollback LaneWindow Adopt ListOutside Recovery LaneRecovery Listed Resolution RecoveryPosition
 
 // RecoveryHint ends the halt that only a recovery can clear.
 const RecoveryHint = ": run kestrel recover"
@@ -25,7 +25,7 @@ type Recover struct {
 	// Resume ends the recovery, if that is safe. AcceptUnwatched lets it end despite unwatched lanes.
 	Resume          bool
 	AcceptUnwatched bool
-	// List is answered with Suggestions.
+	// List is answered with Listed.
 	List *ListOutside
 	// Window, unless zero, is the highest max_in_flight_per_signer that the lost journal can have had.
 	Window uint64
@@ -34,7 +34,8 @@ type Recover struct {
 	By    string
 	// HeldPrefix limits the answer's count of held orders to the keys that have it.
 	HeldPrefix string
-	// Heard says that the client with the token By has replayed everything, for the recoveries of these generations. It counts from version 5.
+	// Heard says that the client with the token By has replayed everything, for the recoveries of these generations. It, Client, Roll and Revised
+	// are only read from entries of version 5.
 	Heard []uint64
 	// AdoptedElsewhere are outside transactions that keys of other shards have adopted. It counts from version 5.
 	AdoptedElsewhere []Adopt
@@ -60,10 +61,10 @@ type RecoveryPosition struct {
 	Generation, Steps uint64
 }
 
-// Revised is what becomes of the orders that a replayed revision takes out of an oco set which is won.
+// Revised is what became, at version 5, of the orders that a replayed revision takes out of an oco set which is won.
 type Revised uint8
 
-// With neither of these, such orders keep a recovery from ending.
+// With neither of these, such orders kept a recovery from ending.
 const (
 	KeepRevised Revised = iota + 1
 	FailRevised
@@ -88,14 +89,13 @@ type LaneWindow struct {
 
 // Adopt says that an outside transaction was a key's.
 type Adopt struct {
-	Key string
-	// Hash, if a request leaves it zero, is chosen by the leader among those that made the key's call.
+	Key  string
 	Hash common.Hash
 	// OtherCall allows it although the key is only known with other calls, or with another signer.
 	OtherCall bool
 	// Indexed has the order found by Hash, from version 4. Earlier entries lack it, and leave the disk as they did.
 	Indexed bool
-	// From version 5, a key whose revisions with that call name different oco sets needs one of these.
+	// At version 5, a key whose revisions with that call name different oco sets needed one of these.
 	// Revision is the one that ran, and AnyRevision wins every set.
 	Revision    *uint64
 	AnyRevision bool
@@ -106,7 +106,7 @@ type Adopt struct {
 	Rival string
 }
 
-// ListOutside reads the outside transactions that are neither adopted nor dismissed, by lane and nonce.
+// ListOutside reads the outside transactions without a mark that are neither adopted nor dismissed, by lane and nonce.
 type ListOutside struct {
 	From  order.Slot
 	Limit int
@@ -122,30 +122,32 @@ type Recovery struct {
 	BeganAt    order.Time
 	KnownUntil order.Time
 	Lanes      []LaneRecovery
-	// Outside counts the outside transactions that are neither adopted nor dismissed.
+	// Outside counts the outside transactions without a mark that are neither adopted nor dismissed.
 	Outside int
-	// Held counts the orders that wait to be submitted again or released, and Replayed the refused submissions.
-	Held, Replayed int
+	// Held counts the orders that wait to be submitted again or released.
+	Held int
+	// Unused1 and its like keep the places of fields that only version 5 sets.
+	Unused1 int
 	// Next is what has to happen next.
 	Next RecoveryStep
 	// Refused is why the step was not taken.
 	Refused     string
 	Resolutions []Resolution
 	Released    int
-	Suggestions []Suggestion
+	Listed      []Listed
 	More        bool
 	// Generation tells one recovery of a shard from the next.
 	Generation uint64
-	// Heard names the tokens whose replay is complete. It counts only if CountsHeard.
-	Heard       []string
-	CountsHeard bool
-	// Elsewhere goes with Suggestions. It has this shard's keys for other shards' transactions.
-	Elsewhere []Suggestion
-	// At is set from version 5. Replays counts the clients whose replay is complete.
+	Unused2    []string
+	Unused3    bool
+	// Elsewhere goes with Listed. It has this shard's keys for other shards' transactions.
+	Elsewhere []Listed
+	// At is set from version 5.
 	At      *RecoveryPosition
-	Replays int
-	// Roll counts their names, of which a client that restarts has several.
-	Roll uint64
+	Unused4 int
+	Unused5 uint64
+	// Marked counts the lost calls that have been found by their marks.
+	Marked uint64
 }
 
 // RecoveryStep is what a recovery waits for. Later steps are greater.
@@ -164,6 +166,9 @@ const (
 	StepNone
 )
 
+// StepUpgrade comes before them all. It waits for version 6, which brings the secret with which marks are read.
+const StepUpgrade RecoveryStep = 0
+
 // LaneRecovery is one lane's part in a recovery.
 type LaneRecovery struct {
 	Lane order.LaneID
@@ -177,25 +182,19 @@ type LaneRecovery struct {
 	StaysHalted string
 }
 
-// Suggestion is an outside transaction with the keys whose call it made.
-type Suggestion struct {
+// Listed is an outside transaction without a mark.
+type Listed struct {
 	Slot     order.Slot
 	Hash     common.Hash
 	Block    uint64
 	Final    bool
 	Reverted bool
 	To       common.Address
-	// Keys holds the likeliest few, and MoreKeys counts the rest.
-	Keys []string
-	// Unique means that one key has this call, and no other outside transaction could be that key's.
-	Unique   bool
-	MoreKeys int
-	// InTurn means that the keys differ only in their times, and that it was the first one's turn.
-	InTurn bool
-	// Unheard means that some of the keys have not been replayed, so it is neither Unique nor InTurn.
-	Unheard bool
-	// SetsDiffer means that it would be Unique, but that the key's revisions with this call name different oco sets.
-	SetsDiffer bool
+	// Keys holds a few of the open orders that make its call, and MoreKeys counts the rest.
+	Keys                      []string
+	Unused1                   bool
+	MoreKeys                  int
+	Unused2, Unused3, Unused4 bool
 	// For is the key of another shard for which it is reserved, if it is.
 	For string
 }

@@ -58,8 +58,6 @@ export interface Choice {
  * `NotSavedError`, `UnknownOutcomeError` or `ConflictError`.
  */
 export class Kestrel {
-  /** Tells a recovery this client from others with its token. */
-  readonly #name = Math.random().toString(36).slice(2);
   readonly #executors: Executors;
   readonly #timeoutMs: number;
 
@@ -80,7 +78,7 @@ export class Kestrel {
 
   /**
    * Does a client's whole part in a recovery. It gives the stores the history, waits until the operator has resumed,
-   * and saves the orders that turned out not to have run. There is one result for each order, which for a cancelled or
+   * and asks what has become of each order. It may also be called later. There is one result for each order, which for a cancelled or
    * failed key is that of its cancellation. If it throws, it has not finished: call it again, with a history that is taken anew.
    */
   replay(history: History, { signal }: CallOptions = {}): Promise<BatchResult[]> {
@@ -89,15 +87,6 @@ export class Kestrel {
       {
         recovery: async () =>
           replyOf(await send<Recovery>({ method: "GET", path: "/v1/recovery", patienceMs: bulkPatienceMs })),
-        heard: async (generations, roll) => {
-          const ending = await send<Recovery>({
-            method: "POST",
-            path: "/v1/recovery/heard",
-            body: encode({ generations, client: this.#name, roll }),
-          });
-          // An older cluster does not ask.
-          return ending.problem?.code === "not_found" ? undefined : replyOf(ending).roll;
-        },
         cancel: async (key) => orderOf(key, await send<Order>({ method: "POST", path: `${orderPath(key)}/cancel` })),
         submitBatch: (orders, began) => this.#submitBatch(orders, Infinity, signal, began),
       },

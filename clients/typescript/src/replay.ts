@@ -27,8 +27,6 @@ export interface History {
 /** The calls that a replay makes. Each retries until the replay's signal aborts. */
 export interface Calls {
   recovery(): Promise<Recovery>;
-  /** Resolves to the roll as it then stands. */
-  heard(generations: readonly number[], roll?: string): Promise<string | undefined>;
   cancel(key: string): Promise<Order>;
   /** The orders count only in the stores' history that `began` names. */
   submitBatch(orders: readonly NewOrder[], began?: string): Promise<BatchResult[]>;
@@ -43,36 +41,22 @@ export async function replay(calls: Calls, history: History, signal?: AbortSigna
   const stopped = new Set([...cancelled, ...failed]);
   const wanted = orders.filter(({ key }) => !stopped.has(key));
   const unwanted = orders.filter(({ key }) => stopped.has(key));
-  let shards: Recovery["shards"] = [];
   let began: string | undefined;
-  let roll: string | undefined;
-  let answeredRoll: string | undefined;
-  // It shows that this client still runs, so that one which was heard later is not taken for its restart.
-  const answerRoll = async (generations: readonly number[]) => {
-    if (roll === answeredRoll || generations.length === 0) return;
-    answeredRoll = roll;
-    roll = await calls.heard(generations, roll);
-  };
   const recoveries = async () => {
     const recovery = await calls.recovery();
     began ??= recovery.history;
     if (began !== recovery.history) throw stale();
-    ({ shards, roll } = recovery);
-    return shards.map((s) => `${s.shard}:${s.generation}`).join();
+    return recovery.shards.map((s) => `${s.shard}:${s.generation}`).join();
   };
 
   for (let now = await recoveries(); ; ) {
     const before = now;
-    const generations = shards.map((s) => s.generation);
     // Cancellations go first, since a held order is freed by its submission.
     const cancels = await cancelAll(calls, stopped);
     const submits = answered(await newestFirst(calls, wanted, began), before !== "");
     if (before) {
-      // One of these may have been mined before its cancellation. They go last, so that none is taken for
-      // the only key with its call while a wanted one is unheard.
+      // One of these may have been mined before its cancellation, and then shows its call.
       answered(await calls.submitBatch(unwanted, began), true);
-      roll = await calls.heard(generations);
-      await answerRoll(generations);
       onHeard?.();
     }
     // The stores may go back in time again at any moment, and then need everything once more.
@@ -82,7 +66,6 @@ export async function replay(calls: Calls, history: History, signal?: AbortSigna
       return orders.flatMap(({ key }) => cancels.get(key) ?? rest.next().value ?? []);
     }
     while (now === before) {
-      await answerRoll(generations);
       await pause(pollMs, signal);
       now = await recoveries();
       if (!before) break;

@@ -280,7 +280,6 @@ test("a replay cancels first, ends at a second recovery, and submits only what i
       generation = generations.shift();
       return reply(200, { shards: generation ? [{ shard: 0, generation }] : [] })(response, request);
     }
-    if (request.url.endsWith("/heard")) return reply(200, {})(response, request);
     if (request.url.endsWith("/cancel")) return reply(200, { key: request.url.split("/")[3] })(response, request);
     answerEach((key) => (generation ? recovering : { order: { key, state: "queued" } }))(response, request);
   };
@@ -295,9 +294,8 @@ test("a replay cancels first, ends at a second recovery, and submits only what i
     results.map((result) => result.order),
     [{ key: "stop" }, { key: "wanted", state: "queued" }],
   );
-  const said = (s: Seen) => (s.url.endsWith("/heard") ? `heard:${JSON.parse(s.body).generations}` : keysOf(s).join());
-  const writes = seen.filter(({ url }) => url !== "/v1/recovery").map((s) => (s.body ? said(s) : "cancel"));
-  assert.equal(writes.join(" "), "cancel wanted stop heard:1 cancel wanted stop heard:2 cancel wanted");
+  const writes = seen.filter(({ url }) => url !== "/v1/recovery").map((s) => (s.body ? keysOf(s).join() : "cancel"));
+  assert.equal(writes.join(" "), "cancel wanted stop cancel wanted stop cancel wanted");
   assert.equal(heard, 2);
 });
 

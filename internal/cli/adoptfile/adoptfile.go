@@ -18,8 +18,6 @@ import (
 const hashColumn = ` *"?0[xX][0-9a-fA-F]{64}"?(?m:\s*$)`
 
 var (
-	// endsInHash matches a line whose columns are parted by something else than the file's separator. A key that looks so is followed by that.
-	endsInHash = regexp.MustCompile(`[,;|\s]` + hashColumn)
 	// A key may have commas and semicolons, so only a hash or a heading shows which of them parts the columns.
 	byComma     = regexp.MustCompile(`,\t*` + hashColumn + `|\A"?(?i:key)"?,`)
 	bySemicolon = regexp.MustCompile(`;` + hashColumn + `|\A"?(?i:key)"?;[\pL _"]*\r?\n`)
@@ -37,7 +35,7 @@ func separator(text []byte) rune {
 	return ','
 }
 
-// Parse reads CSV with a key on each line, and its transaction's hash if that is known. The first line may be a heading.
+// Parse reads CSV with a key on each line, and its transaction's hash. The first line may be a heading.
 func Parse(text []byte) (adoptions []client.Adoption, err error) {
 	reader := csv.NewReader(bytes.NewReader(text))
 	reader.Comma, reader.FieldsPerRecord = separator(text), -1
@@ -54,13 +52,13 @@ func Parse(text []byte) (adoptions []client.Adoption, err error) {
 			continue
 		}
 		line, _ := reader.FieldPos(0)
-		if len(fields) > 2 || len(fields) == 1 && endsInHash.MatchString(fields[0]) {
-			return nil, fmt.Errorf("line %d: expected a key, or a key and a transaction hash with one comma, semicolon or tab between them, the same on each line", line)
+		if len(fields) != 2 {
+			return nil, fmt.Errorf("line %d: expected a key and a transaction hash with one comma, semicolon or tab between them, the same on each line", line)
 		}
 		// Spaces are a key's own.
-		adoption, hash := client.Adoption{Key: fields[0]}, strings.TrimSpace(strings.Join(fields[1:], ""))
-		bad := hash != "" && (adoption.TxHash.UnmarshalText([]byte(hash)) != nil || adoption.TxHash == common.Hash{})
-		switch heading := first && strings.EqualFold(strings.TrimSpace(fields[0]), "key") && (bad || hash == ""); {
+		adoption, hash := client.Adoption{Key: fields[0]}, strings.TrimSpace(fields[1])
+		bad := adoption.TxHash.UnmarshalText([]byte(hash)) != nil || adoption.TxHash == common.Hash{}
+		switch heading := first && strings.EqualFold(strings.TrimSpace(fields[0]), "key") && bad; {
 		case heading:
 		case bad:
 			return nil, fmt.Errorf("line %d: %q is not a transaction hash, which is 0x and 64 hex digits", line, hash)

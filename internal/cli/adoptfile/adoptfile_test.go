@@ -31,6 +31,8 @@ func TestParseNamesTheLineAtFault(t *testing.T) {
 	good := "k," + common.Hash{1}.Hex() + "\n"
 	for text, want := range map[string]string{
 		"":                                 "no transaction",
+		"key\na\n":                         "line 1: expected",
+		good + "j,\n":                      "line 2",
 		"k,0x12\n":                         "line 1",
 		good + "j,0x12,3\n":                "line 2: expected",
 		good + "j," + common.Hash{}.Hex():  "line 2",
@@ -40,19 +42,6 @@ func TestParseNamesTheLineAtFault(t *testing.T) {
 	} {
 		if _, err := Parse([]byte(text)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: got %v, want %q", text, err, want)
-		}
-	}
-}
-
-func TestParseTakesKeysWithoutHashes(t *testing.T) {
-	for text, want := range map[string][]client.Adoption{
-		"key\na\nb,\n":       {{Key: "a"}, {Key: "b"}},
-		"key;hash\na;\nb;\n": {{Key: "a"}, {Key: "b"}},
-		"a\t\nb\t\n":         {{Key: "a"}, {Key: "b"}},
-		"key;1\na;\n":        {{Key: "key;1"}, {Key: "a;"}},
-	} {
-		if got, err := Parse([]byte(text)); err != nil || !slices.Equal(got, want) {
-			t.Errorf("%q: got %v, %v", text, got, err)
 		}
 	}
 }

@@ -38,51 +38,33 @@ func Recovery(w io.Writer, r *client.Recovery) error {
 		if r.Released > 0 {
 			t.row("Released", fmt.Sprint(r.Released, ", of which any that was cancelled in the lost history will run"))
 		}
+		if len(r.Shards) > 0 {
+			t.row("Lost calls found by their marks", r.Marked)
+		}
 		t.row("Outside transactions", r.Outside)
 		t.row("Held orders", r.Held)
-		if len(r.Shards) > 0 {
-			t.row("Keys sent again and refused", r.Replayed)
-		}
-		if r.Clients > 0 {
-			t.row("Clients that have replayed", r.Clients)
-		}
-		if len(r.Unheard) > 0 {
-			t.row("Tokens that have not replayed", strings.Join(r.Unheard, ", "))
-		}
 		t.row()
 		t.row("Next: " + r.Advice)
 	})
 }
 
-// Outside prints outside transactions with their suggested keys.
+// Outside prints outside transactions with the orders that they hold.
 func Outside(w io.Writer, transactions []client.Outside) error {
 	return write(w, func(t table) {
-		t.header("TRANSACTION CHAIN SIGNER NONCE TO OUTCOME MATCH KEYS")
+		t.header("TRANSACTION CHAIN SIGNER NONCE TO OUTCOME HOLDS")
 		for _, tx := range transactions {
-			outcome, match := "succeeded", "ambiguous"
+			outcome := "succeeded"
 			switch {
 			case !tx.Final:
 				outcome = "not final"
 			case tx.Reverted:
 				outcome = "reverted"
 			}
-			switch {
-			case tx.Unique:
-				match = "unique"
-			case tx.InTurn:
-				match = "in turn"
-			case tx.SetsDiffer:
-				match = "sets differ"
-			case tx.Unreplayed:
-				match = "not replayed"
-			case len(tx.Keys) == 0:
-				match = "none"
-			}
 			keys := strings.Join(tx.Keys, " / ")
 			if tx.MoreKeys > 0 {
 				keys += fmt.Sprintf(" (and %d more)", tx.MoreKeys)
 			}
-			t.row(tx.TxHash, tx.ChainID, tx.Signer, tx.Nonce, tx.To, outcome, match, keys)
+			t.row(tx.TxHash, tx.ChainID, tx.Signer, tx.Nonce, tx.To, outcome, keys)
 		}
 	})
 }

@@ -13,7 +13,7 @@ import (
 var confinable = map[string]bool{
 	"POST /v1/orders": true, "POST /v1/orders/batch": true, "POST /v1/orders/{key}/cancel": true, "POST /v1/orders/cancel": true,
 	"GET /v1/orders/{key}": true, "GET /v1/orders": true, "GET /v1/transactions/{hash}": true, "GET /v1/events": true,
-	"GET /v1/chains/{chain_id}": true, "GET /v1/recovery": true, "POST /v1/recovery/heard": true, "GET /v1/position": true,
+	"GET /v1/chains/{chain_id}": true, "GET /v1/recovery": true, "GET /v1/position": true,
 }
 
 func (x *exchange) confined(field string) *client.Problem {

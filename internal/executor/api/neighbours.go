@@ -11,21 +11,18 @@ import (
 
 // A person may have sent a key's call from an address of another shard. The key's shard then adopts the transaction, and the other is told.
 
-// suggestions returns every shard's outside transactions, each with the keys of all shards.
-func suggestions(views []*wire.Recovery) (all []wire.Suggestion) {
-	elsewhere := map[common.Hash][]wire.Suggestion{}
+// allListed returns every shard's outside transactions, each with the keys of all shards.
+func allListed(views []*wire.Recovery) (all []wire.Listed) {
+	elsewhere := map[common.Hash][]wire.Listed{}
 	for _, view := range views {
 		for _, tx := range view.Elsewhere {
 			elsewhere[tx.Hash] = append(elsewhere[tx.Hash], tx)
 		}
 	}
 	for _, view := range views {
-		for _, tx := range view.Suggestions {
+		for _, tx := range view.Listed {
 			for _, other := range elsewhere[tx.Hash] {
 				tx.Keys, tx.MoreKeys = append(tx.Keys, other.Keys...), tx.MoreKeys+other.MoreKeys
-				if !view.Active { // In a recovery, a key of its own shard explains it without any person.
-					tx.Unique, tx.InTurn, tx.SetsDiffer = false, false, false
-				}
 			}
 			all = append(all, tx)
 		}
@@ -37,7 +34,7 @@ func suggestions(views []*wire.Recovery) (all []wire.Suggestion) {
 func (s *server) sharedHash(adoptions []wire.Adopt) *client.Problem {
 	keys := map[common.Hash]string{}
 	for _, a := range adoptions {
-		if other, named := keys[a.Hash]; named && a.Hash != (common.Hash{}) && s.Store.Owner(other) != s.Store.Owner(a.Key) {
+		if other, named := keys[a.Hash]; named && s.Store.Owner(other) != s.Store.Owner(a.Key) {
 			return fieldProblem(client.CodeInvalidField, "adoptions", "transaction %s is named for both %s and %s", a.Hash, other, a.Key)
 		}
 		keys[a.Hash] = a.Key
@@ -63,7 +60,7 @@ func (s *server) adoptElsewhere(x *exchange, adoptions []wire.Adopt, views []*wi
 		return refusal
 	}
 	listed := map[common.Hash][]string{}
-	for _, tx := range suggestions(lists) {
+	for _, tx := range allListed(lists) {
 		listed[tx.Hash] = tx.Keys
 	}
 	places = slices.DeleteFunc(places, func(i int) bool {
@@ -105,13 +102,13 @@ func (s *server) adoptElsewhere(x *exchange, adoptions []wire.Adopt, views []*wi
 // freeFor reports whether a transaction is of the key's own shard, or has been reserved for the key. It gives no reason if no shard lists it.
 func freeFor(a wire.Adopt, owner int, lists []*wire.Recovery) (free bool, refused string) {
 	for shard, list := range lists {
-		switch i := slices.IndexFunc(list.Suggestions, func(tx wire.Suggestion) bool { return tx.Hash == a.Hash }); {
+		switch i := slices.IndexFunc(list.Listed, func(tx wire.Listed) bool { return tx.Hash == a.Hash }); {
 		case i < 0:
-		case shard == owner || list.Suggestions[i].For == a.Key:
+		case shard == owner || list.Listed[i].For == a.Key:
 			return true, ""
-		case list.Suggestions[i].For != "":
-			return false, wire.Reserved(list.Suggestions[i].For)
-		case !list.Suggestions[i].Final:
+		case list.Listed[i].For != "":
+			return false, wire.Reserved(list.Listed[i].For)
+		case !list.Listed[i].Final:
 			return false, "its block is not final yet"
 		default:
 			return false, "the shard that has its address is below version 5: run `kestrel upgrade`"

@@ -20,7 +20,7 @@ func TestAnotherShardsTransactionIsAdoptedOnlyWhileThatShardListsIt(t *testing.T
 		r.play(func(shard int, request *wire.Request) *wire.Reply {
 			view, owner := new(wire.Recovery), shard == order.ShardOf("k", 2)
 			if listed && !owner && request.Recover.List != nil {
-				view.Suggestions = []wire.Suggestion{{Hash: hash, For: request.Recover.Reserve[0].Key}}
+				view.Listed = []wire.Listed{{Hash: hash, For: request.Recover.Reserve[0].Key}}
 			}
 			for _, a := range request.Recover.Adopt {
 				done := wire.Resolution{Unknown: true, Hearsay: owner}
@@ -47,9 +47,9 @@ func TestAnAdoptionNamesAKeyOfAnotherShardThatMakesTheCall(t *testing.T) {
 	r.play(func(shard int, request *wire.Request) *wire.Reply {
 		view, owner := new(wire.Recovery), shard == order.ShardOf("k", 2)
 		if request.Recover.List != nil && owner {
-			view.Suggestions = []wire.Suggestion{{Hash: hash, Keys: []string{"k"}}}
+			view.Listed = []wire.Listed{{Hash: hash, Keys: []string{"k"}}}
 		} else if request.Recover.List != nil {
-			view.Elsewhere = []wire.Suggestion{{Hash: hash, Keys: []string{rival}}}
+			view.Elsewhere = []wire.Listed{{Hash: hash, Keys: []string{rival}}}
 		}
 		for _, a := range request.Recover.Adopt {
 			view.Resolutions = append(view.Resolutions, wire.Resolution{Unknown: !owner || a.OwnOnly, Hearsay: owner && a.OwnOnly, Refused: a.Rival})
@@ -68,7 +68,7 @@ func TestAnotherShardsTransactionIsAdoptedOnlyByTheKeyForWhichItIsReserved(t *te
 		r.play(func(shard int, request *wire.Request) *wire.Reply {
 			view, owner := new(wire.Recovery), shard == order.ShardOf("k", 2)
 			if !owner && request.Recover.List != nil {
-				view.Suggestions = []wire.Suggestion{{Hash: hash, For: reserved}}
+				view.Listed = []wire.Listed{{Hash: hash, For: reserved}}
 			}
 			if !owner && len(request.Recover.Unreserve) > 0 {
 				freed.Store(true)

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strconv"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -16,7 +15,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-// outsidePage is large because the leader matches every outside transaction for each page.
+// outsidePage is large because the leader goes through every open order for each page.
 const outsidePage = 5000
 
 var (
@@ -27,24 +26,27 @@ var (
 	releaseRule = ruleFor[client.ReleaseInput]("ReleaseInput")
 )
 
+const pausedAdvice = "That leaves every chain paused, since pauses and ceilings of the lost history are lost too. " +
+	"Set those again, and then run `kestrel set chain ID --mode active` for each chain."
+
+const resumedAdvice = "Each chain of a shard that has recovered is paused. Set pauses and ceilings as they should be, and run `kestrel set chain ID --mode active`. "
+
 var steps = map[wire.RecoveryStep]struct {
 	name   client.Step
 	advice string
 }{
+	wire.StepUpgrade: {client.StepUpgrade, "The state that was kept is from before version 6. Run `kestrel upgrade`, which brings the secret with which lost transactions are recognised."},
 	wire.StepFence: {client.StepFence, "Make sure that no store of the lost history still runs, and have every client call `replay`. " +
 		"Run `kestrel recover fence --wait`: it sends no-ops until no lost signature can be mined."},
 	wire.StepSettle: {client.StepSettle, "Wait until every lane is final up to its fence. If one does not advance, check its balance and fee ceilings in `kestrel lanes`. " +
 		"Meanwhile, have every client call `replay`."},
-	wire.StepAdopt: {client.StepAdopt, "Once every client's `replay` has been heard, run `kestrel recover adopt --unique --in-turn --clients N`, where N is how many clients you have. `kestrel recover list` shows what is left. " +
-		"Name its keys with `kestrel recover adopt --file`, and use `kestrel recover dismiss` only for a transaction that was no order's."},
-	wire.StepResume: {client.StepResume, "No lost signature can be mined any more, and no outside transaction is left. " +
-		"Check the modes and ceilings in `kestrel lanes`, and run `kestrel recover resume`. An open order that nobody has replayed stays held."},
+	wire.StepAdopt: {client.StepAdopt, "Some mined transactions have no mark of this cluster: they are from before version 6, or somebody else has a key. `kestrel recover list` shows them. " +
+		"Use `kestrel recover adopt KEY HASH` for each that ran an order, and `kestrel recover dismiss` only for one that was no order's."},
+	wire.StepResume: {client.StepResume, "No lost signature can be mined any more, and every one that was is accounted for. Run `kestrel recover resume`. " + pausedAdvice},
 	wire.StepRelease: {client.StepRelease, "Orders that nobody has replayed are held, since their cancellation may have been lost. " +
 		"Have their clients call `replay`. `kestrel recover release` frees them without that, and then a cancelled one runs."},
 	wire.StepNone: {client.StepNone, "There is nothing to recover."},
 }
-
-var revised = map[string]wire.Revised{client.KeepRevised: wire.KeepRevised, client.FailRevised: wire.FailRevised}
 
 const outsideAdvice = "If the stores' disks may have been rolled back, run `kestrel recover begin`. Otherwise find out who used the keys; `kestrel recover list` shows the transactions. " +
 	"Before you resume a halted lane or chain, use `kestrel recover adopt KEY HASH` for each that ran an order, and `kestrel recover dismiss` for the others."
@@ -52,7 +54,7 @@ const outsideAdvice = "If the stores' disks may have been rolled back, run `kest
 const unwatchedAdvice = "Some lanes are unwatched, so `kestrel recover resume` is refused: their lost transactions may not be listed, or may still be mined. " +
 	"If a key or chain that the lost history may have used is missing from the configuration, put it back, with funds for its fence, and ask again. " +
 	"Leave out a key that was retired before the kept state and not used since. For any other lane that stays unwatched, find on the chain which keys ran from its address, " +
-	"and cancel each of them, or they run again. They then read as cancelled, though they ran: cancel the rest of their `oco` sets too, and place their exits anew. Then check the modes and ceilings in `kestrel lanes`, and run `kestrel recover resume --accept-unwatched`."
+	"and cancel each of them, or they run again. They then read as cancelled, though they ran: cancel the rest of their `oco` sets too, and place their exits anew. Then run `kestrel recover resume --accept-unwatched`. " + pausedAdvice
 
 func hasUnwatched(view *wire.Recovery) bool {
 	return slices.ContainsFunc(view.Lanes, func(ln wire.LaneRecovery) bool { return ln.Unwatched != "" })
@@ -101,19 +103,17 @@ func (s *server) changeShards(x *exchange, step wire.Recover) ([]*wire.Recovery,
 // answerStep takes a step in one of those two ways, and answers with where the recovery then stands.
 func (s *server) answerStep(x *exchange, take func(*exchange, wire.Recover) ([]*wire.Recovery, *client.Problem), step wire.Recover) *client.Problem {
 	views, refusal := take(x, step)
+	if refusal == nil {
+		refusal = refusedStep(views, step)
+	}
 	if refusal != nil {
 		return refusal
 	}
 	var all client.Recovery
 	next := wire.StepNone
 	for shard, view := range views {
-		if view.Refused != "" && step.Resume {
-			return problem(client.CodeConflict, "shard %d cannot resume: %s", shard, view.Refused)
-		} else if view.Refused != "" {
-			return problem(client.CodeConflict, "shard %d: %s", shard, view.Refused)
-		}
 		next = min(next, view.Next)
-		all.Outside, all.Held, all.Replayed, all.Released = all.Outside+view.Outside, all.Held+view.Held, all.Replayed+view.Replayed, all.Released+view.Released
+		all.Outside, all.Held, all.Marked, all.Released = all.Outside+view.Outside, all.Held+view.Held, all.Marked+view.Marked, all.Released+view.Released
 		if view.Active {
 			all.Shards = append(all.Shards, shardRecoveryOf(shard, view))
 		}
@@ -127,16 +127,25 @@ func (s *server) answerStep(x *exchange, take func(*exchange, wire.Recover) ([]*
 	case next == wire.StepResume && slices.ContainsFunc(views, hasUnwatched):
 		all.Advice = unwatchedAdvice
 	}
-	if x.token.Prefix == "" {
-		all.Unheard = s.unheard(x, views)
+	if step.Resume {
+		all.Advice = resumedAdvice + all.Advice
 	}
-	all.Clients, _ = replays(views)
-	all.Roll = s.roll(views)
 	all.History, all.Position = s.nameStanding(views)
 	if all.Partial = slices.Contains(views, absent); all.Partial {
 		all.History = ""
 	}
 	x.sendValue(all)
+	return nil
+}
+
+func refusedStep(views []*wire.Recovery, step wire.Recover) *client.Problem {
+	for shard, view := range views {
+		if view.Refused != "" && step.Resume {
+			return problem(client.CodeConflict, "shard %d cannot resume: %s", shard, view.Refused)
+		} else if view.Refused != "" {
+			return problem(client.CodeConflict, "shard %d: %s", shard, view.Refused)
+		}
+	}
 	return nil
 }
 
@@ -175,7 +184,7 @@ func (s *server) resume(x *exchange) *client.Problem {
 	if refusal != nil {
 		return refusal
 	}
-	return s.answerStep(x, s.changeShards, wire.Recover{Resume: true, AcceptUnwatched: input.AcceptUnwatched, Revised: revised[input.Revised]})
+	return s.answerStep(x, s.changeShards, wire.Recover{Resume: true, AcceptUnwatched: input.AcceptUnwatched})
 }
 
 func (s *server) release(x *exchange) *client.Problem {
@@ -211,12 +220,12 @@ func (s *server) adopt(x *exchange) *client.Problem {
 		return refusal
 	}
 	step := wire.Recover{Adopt: convertEach(input.Adoptions, func(a *client.Adoption) wire.Adopt {
-		return wire.Adopt{Key: order.FirstKey(a.Key), Hash: a.TxHash, OtherCall: a.OtherCall, Indexed: true, Revision: a.Revision, AnyRevision: a.AnyRevision, OwnOnly: true}
+		return wire.Adopt{Key: order.FirstKey(a.Key), Hash: a.TxHash, OtherCall: a.OtherCall, Indexed: true, OwnOnly: true}
 	})}
 	if refusal := s.sharedHash(step.Adopt); refusal != nil {
 		return refusal
 	}
-	return s.resolve(x, step, "the key's shard has no such outside transaction, or none that is sure to be this key's: give the hash", func(i int) client.Unresolved {
+	return s.resolve(x, step, "there is no such outside transaction without a mark; one with a mark needs no adoption", func(i int) client.Unresolved {
 		return client.Unresolved{Key: step.Adopt[i].Key, TxHash: step.Adopt[i].Hash}
 	})
 }
@@ -231,14 +240,14 @@ func (s *server) dismiss(x *exchange) *client.Problem {
 		return refusal
 	}
 	risky := map[common.Hash]bool{}
-	for _, tx := range suggestions(views) {
+	for _, tx := range allListed(views) {
 		if s.risky(&tx) && slices.Contains(input.TxHashes, tx.Hash) {
 			risky[tx.Hash] = true
 		}
 	}
 	if len(risky) > 0 && uint64(len(risky)) != input.AcceptRisk {
 		return problem(client.CodeConflict, "%d of these transactions succeeded, and could be orders'. Any such order would trade twice. "+
-			"Have every client call replay and adopt them, or take the risk with accept_risk = %[1]d", len(risky))
+			"Adopt those that ran an order, or take the risk with accept_risk = %[1]d", len(risky))
 	}
 	step := wire.Recover{Dismiss: input.TxHashes}
 	return s.resolve(x, step, "there is no such outside transaction; it may have been dealt with already", func(i int) client.Unresolved {
@@ -247,7 +256,7 @@ func (s *server) dismiss(x *exchange) *client.Problem {
 }
 
 // risky reports whether a transaction could be an order's trade. The store keeps only its address, so the policy is not asked about its data.
-func (s *server) risky(tx *wire.Suggestion) bool {
+func (s *server) risky(tx *wire.Listed) bool {
 	chain := s.Node.Current().Chain(tx.Slot.Lane.ChainID)
 	allowed := chain == nil || slices.ContainsFunc(chain.Policy.Allow, func(a policy.Allow) bool { return a.To == tx.To })
 	return !tx.Reverted && (allowed || len(tx.Keys) > 0)
@@ -256,6 +265,9 @@ func (s *server) risky(tx *wire.Suggestion) bool {
 // resolve reports for each transaction what the shard that knows it did.
 func (s *server) resolve(x *exchange, step wire.Recover, unknown string, item func(int) client.Unresolved) *client.Problem {
 	views, refusal := s.changeShards(x, step)
+	if refusal == nil {
+		refusal = refusedStep(views, step)
+	}
 	if refusal == nil {
 		refusal = s.adoptElsewhere(x, step.Adopt, views)
 	}
@@ -294,21 +306,12 @@ func (s *server) outside(x *exchange) *client.Problem {
 		}
 		list.From.Lane.Signer = common.BytesToAddress(signer)
 	}
-	acceptUnheard, refusal := x.flag("accept_unheard")
-	if refusal != nil {
-		return refusal
-	}
-	clients, err := strconv.ParseUint(cmp.Or(x.query.Get("clients"), "0"), 10, 31)
-	if err != nil {
-		return fieldProblem(client.CodeInvalidField, "clients", "must be how many clients you have")
-	}
 	views, refusal := s.stepShards(x, wire.Recover{List: &list})
 	if refusal != nil {
 		return refusal
 	}
-	early := !acceptUnheard && !s.allHeard(x, views, int(clients))
-	all, more := suggestions(views), slices.ContainsFunc(views, func(view *wire.Recovery) bool { return view.More })
-	slices.SortFunc(all, func(a, b wire.Suggestion) int {
+	all, more := allListed(views), slices.ContainsFunc(views, func(view *wire.Recovery) bool { return view.More })
+	slices.SortFunc(all, func(a, b wire.Listed) int {
 		return cmp.Or(a.Slot.Lane.Compare(b.Slot.Lane), cmp.Compare(a.Slot.Nonce, b.Slot.Nonce))
 	})
 	var page client.OutsidePage
@@ -318,7 +321,7 @@ func (s *server) outside(x *exchange) *client.Problem {
 		page.Transactions = append(page.Transactions, client.Outside{
 			TxHash: tx.Hash, ChainID: last.Lane.ChainID, Signer: last.Lane.Signer, Nonce: uint64(last.Nonce), To: tx.To,
 			BlockNumber: tx.Block, Final: tx.Final, Reverted: tx.Reverted, Keys: tx.Keys, MoreKeys: tx.MoreKeys,
-			Unique: tx.Unique && !early, InTurn: tx.InTurn && !early, Unreplayed: tx.Unheard || early, SetsDiffer: tx.SetsDiffer && !early, Risky: s.risky(&tx),
+			Risky: s.risky(&tx),
 		})
 	}
 	if more || len(all) > outsidePage {

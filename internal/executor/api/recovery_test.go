@@ -55,10 +55,10 @@ func TestPagesOfOutsideTransactionsMissNoneOfAnyShard(t *testing.T) {
 			if past := lane.Compare(list.From.Lane); past < 0 || past == 0 && nonce < list.From.Nonce {
 				continue
 			}
-			if view.More = len(view.Suggestions) == list.Limit; view.More {
+			if view.More = len(view.Listed) == list.Limit; view.More {
 				break
 			}
-			view.Suggestions = append(view.Suggestions, wire.Suggestion{Slot: order.Slot{Lane: lane, Nonce: nonce}})
+			view.Listed = append(view.Listed, wire.Listed{Slot: order.Slot{Lane: lane, Nonce: nonce}})
 		}
 		return &wire.Reply{Recovery: view}
 	})
@@ -112,7 +112,7 @@ func TestARiskyStepMustNameHowManyItConcerns(t *testing.T) {
 			taken.Add(1)
 		}
 		if step.List != nil && shard == 1 {
-			view.Suggestions = []wire.Suggestion{
+			view.Listed = []wire.Listed{
 				{Slot: slot, Hash: trade, To: allowed}, {Slot: slot, Hash: reverted, To: allowed, Reverted: true},
 				{Slot: slot, Hash: foreign}, {Slot: slot, Hash: matched, Keys: []string{"k"}},
 			}

@@ -11,7 +11,6 @@ import (
 	"testing"
 
 	"github.com/kestrel-perps/kestrel/client"
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/memdisk"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -147,7 +146,7 @@ func TestARestoreDuringAReplaysLastSubmissionGetsNoOldHistory(t *testing.T) {
 			t.Errorf("got %v", err)
 		}
 		p.with(func() {
-			if hold := p.ledger.Order("k").Hold; hold != order.InDoubt && hold != order.Unclaimed {
+			if hold := p.ledger.Order("k").Hold; hold != order.InDoubt && hold != order.Unreplayed {
 				t.Error("the retry vouched for an order of the old history")
 			}
 		})
@@ -220,8 +219,7 @@ func TestAReplayGivesEachKeysNewestRevisionFirst(t *testing.T) {
 	})
 }
 
-func TestOpenBug134AResumeInTheMiddleOfAReplayKeepsItsOrder(t *testing.T) {
-	knownbug.Expect(t, 134)
+func TestAResumeInTheMiddleOfAReplayKeepsItsOrder(t *testing.T) {
 	r := newRig(t, 1)
 	p := r.playLedger()
 	must.Get(r.client().BeginRecovery(t.Context()))
@@ -232,7 +230,7 @@ func TestOpenBug134AResumeInTheMiddleOfAReplayKeepsItsOrder(t *testing.T) {
 	}
 	p.with(func() {
 		p.beforeSubmit = func() bool {
-			if p.ledger.Recovery(nil).Replayed >= maxBatch {
+			if p.ledger.Keys() >= maxBatch {
 				p.apply(ledger.Op{Recover: &wire.Recover{Resume: true}})
 			}
 			return true

@@ -45,7 +45,7 @@ func (d *drill) judge(ctx context.Context) error {
 			d.expect(len(ran) > 0 && ran[0] == o.last.TxHash, "%s is confirmed as %s, and ran as %v", o.Key, o.last.TxHash, ran)
 		} else {
 			d.expect(len(ran) == 0, "%s failed with %+v, and ran as %v", o.Key, o.last.Failure, ran)
-			d.expect(o.cancelled || o.last.Failure.Reason == "fenced" || o.last.Failure.Reason == "nonce_taken", "%s is sound, and failed with %+v", o.Key, o.last.Failure)
+			d.expect(o.cancelled, "%s is sound, and failed with %+v", o.Key, o.last.Failure)
 		}
 	}
 	return nil

@@ -92,8 +92,8 @@ type record struct {
 	// abandoned were refused in a history that is lost. eventsFrom is the first version of this generation.
 	abandoned  []*order.Spec
 	eventsFrom int
-	// claimed were submitted during a recovery of this history, so the store must reckon that they ran.
-	claimed []*order.Spec
+	// unreplayed means that it was open when a recovery began, and that no client has submitted it since.
+	unreplayed bool
 }
 
 func (r *record) order() *order.Order {
@@ -202,6 +202,9 @@ func (k *checker) broadcast(c *modelChain, signed *signature) {
 	call = fmt.Sprint(stem(tx.call.Data), "/", successor, " after ", slices.Index(slotsOf(o), slot)) // auditEarlierTries has seen to those.
 	if c.finalReorged() {                                                                            // An earlier try that has run changes places with the last.
 		return
+	}
+	if k.equalCalls[stem(tx.call.Data)] {
+		call += " of " + o.Spec.Key
 	}
 	if former, used := k.slotOf[call]; used {
 		require(former == slot, "one call has slots %v and %v", former, slot)

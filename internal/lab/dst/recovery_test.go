@@ -1,11 +1,14 @@
 package dst
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/kestrel-perps/kestrel/internal/node/pki"
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -42,6 +45,29 @@ func (w *world) loseHistory(announced bool) {
 	})
 }
 
+// replayTime says when clients replay.
+type replayTime uint8
+
+const (
+	duringTheRecovery replayTime = iota + 1
+	afterItsEnd
+	// whileTrading is lateReplay after the chains are active again.
+	whileTrading
+)
+
+const lateReplay = 20 * time.Second
+
+// unpause lets every chain trade once a recovery has ended.
+func (w *world) unpause() {
+	if w.checker.staysPaused {
+		return
+	}
+	for _, c := range w.chains {
+		id := order.WholeChain(c.ID)
+		w.configure(wire.Configure{Lane: id, Mode: order.Active, Version: new(w.checker.lane(id).SettingsVersion)})
+	}
+}
+
 // replayAndRecover does what clients and the operator do after a rollback. A later rollback starts them again.
 func (w *world) replayAndRecover() {
 	k, rollback := w.checker, w.checker.rollbacks
@@ -69,24 +95,7 @@ func (w *world) replayAndRecover() {
 			return true
 		})
 	}
-	var operate func(*wire.Reply)
-	operate = func(reply *wire.Reply) {
-		if next := w.nextStep(reply.Recovery); next != nil {
-			next.List = &wire.ListOutside{Limit: ledger.MaxPage}
-			ask(wire.Request{Recover: next}, operate)
-			return
-		}
-		w.clients.unanswered--
-		for _, spec := range k.replayed() {
-			w.submit(spec)
-		}
-	}
-	var await func(*wire.Reply)
-	await = func(*wire.Reply) {
-		if k.unaware || !k.recovering {
-			ask(wire.Request{Recover: &wire.Recover{}}, await)
-			return
-		}
+	replay := func(then func(*wire.Reply)) {
 		var cancels, submits wire.Request
 		for _, r := range k.records {
 			if r.cancelling {
@@ -97,23 +106,59 @@ func (w *world) replayAndRecover() {
 			submits.Submit = append(submits.Submit, wire.Submission{Spec: spec})
 		}
 		cancels.Overview, submits.Overview = len(cancels.Cancel) == 0, len(submits.Submit) == 0
-		ask(cancels, func(*wire.Reply) {
-			ask(submits, func(*wire.Reply) { ask(wire.Request{Recover: &wire.Recover{}}, operate) })
-		})
+		ask(cancels, func(*wire.Reply) { ask(submits, then) })
+	}
+	finish := func(*wire.Reply) {
+		w.clients.unanswered--
+		w.unpause()
+		for _, spec := range k.replayed() {
+			w.submit(spec)
+		}
+	}
+	when := cmp.Or(k.replays, pick(w, duringTheRecovery, duringTheRecovery, afterItsEnd))
+	var operate func(*wire.Reply)
+	operate = func(reply *wire.Reply) {
+		switch next := w.nextStep(reply.Recovery); {
+		case next != nil:
+			next.List = &wire.ListOutside{Limit: ledger.MaxPage}
+			ask(wire.Request{Recover: next}, operate)
+		case when == duringTheRecovery:
+			finish(nil)
+		case when == afterItsEnd:
+			replay(finish)
+		default:
+			w.unpause()
+			w.after(lateReplay, func() { replay(finish) })
+		}
+	}
+	var await func(*wire.Reply)
+	await = func(*wire.Reply) {
+		lead := func(*wire.Reply) { ask(wire.Request{Recover: &wire.Recover{}}, operate) }
+		switch {
+		case k.unaware || !k.recovering:
+			ask(wire.Request{Recover: &wire.Recover{}}, await)
+		case when == duringTheRecovery:
+			replay(lead)
+		default:
+			lead(nil)
+		}
 	}
 	k.recovering = false
 	await(nil)
 }
 
-// replayed returns all that clients have sent, but for what was refused for good. What one history refused, a later one may have saved.
+// replayed returns all that clients have sent, but for what was refused for good, with each key's newest revision first.
+// What one history refused, a later one may have saved.
 func (k *checker) replayed() (specs []*order.Spec) {
 	for _, r := range k.records {
+		first := len(specs)
 		for i, spec := range r.sent {
 			refused := slices.ContainsFunc(r.abandoned, spec.Equal) && !slices.ContainsFunc(r.saved, spec.Equal)
 			if !r.isSuccessor() && !slices.Contains(r.sent[:i], spec) && !refused {
 				specs = append(specs, spec)
 			}
 		}
+		slices.SortStableFunc(specs[first:], func(a, b *order.Spec) int { return cmp.Compare(b.Revision, a.Revision) })
 	}
 	return specs
 }
@@ -131,25 +176,22 @@ func (w *world) nextStep(view *wire.Recovery) *wire.Recover {
 	case view.Next == wire.StepFence && w.chance(0.7):
 		return &wire.Recover{Fence: true}
 	case view.Next != wire.StepAdopt:
-		return &wire.Recover{Resume: true, AcceptUnwatched: explained, Revised: wire.FailRevised} // It must be refused until it is safe.
+		return &wire.Recover{Resume: true, AcceptUnwatched: explained} // It must be refused until it is safe.
 	}
 	var step wire.Recover
-	for _, tx := range view.Suggestions {
-		if tx.Unique || tx.SetsDiffer {
-			step.Adopt = append(step.Adopt, wire.Adopt{Key: tx.Keys[0], Hash: tx.Hash, Indexed: true, AnyRevision: tx.SetsDiffer})
+	for _, listed := range view.Listed {
+		tx := w.chain(listed.Slot.Lane.ChainID).transactions[listed.Hash]
+		require(tx.mark() == nil, "the operator is asked about a transaction that has its mark: %+v", listed)
+		ran := func(r *record) bool {
+			return slices.ContainsFunc(r.sent, func(spec *order.Spec) bool { return makes(spec, tx.call) })
+		}
+		if i := slices.IndexFunc(w.checker.records, ran); i >= 0 {
+			step.Adopt = append(step.Adopt, wire.Adopt{Key: w.checker.records[i].key, Hash: listed.Hash, Indexed: true, OtherCall: true})
 		} else {
-			require(!w.checker.madeAnOrdersCall(tx), "no single key is suggested for a lost transaction: %+v", tx)
-			step.Dismiss = append(step.Dismiss, tx.Hash)
+			step.Dismiss = append(step.Dismiss, listed.Hash)
 		}
 	}
 	return &step
-}
-
-func (k *checker) madeAnOrdersCall(tx wire.Suggestion) bool {
-	call := k.w.chain(tx.Slot.Lane.ChainID).transactions[tx.Hash].call
-	return slices.ContainsFunc(k.records, func(r *record) bool {
-		return slices.ContainsFunc(r.sent, func(spec *order.Spec) bool { return makes(spec, call) })
-	})
 }
 
 func smallWindow(w *world) { w.inFlight = maxFence }
@@ -190,32 +232,96 @@ func TestAStopThatWasCancelledAfterTheBackupDoesNotFire(t *testing.T) {
 	}, smallWindow)
 }
 
-// The revision came too late, which only the lost history knew. The store cannot tell it from one that ran.
-func TestARefusedRevisionWinsItsSetOnlyIfItIsReplayed(t *testing.T) {
-	for _, replayed := range []bool{false, true} {
-		t.Run(fmt.Sprint(replayed), func(t *testing.T) {
-			scenario(t, publicPool, func(w *world, c *modelChain) {
-				m := w.mark()
-				ran := w.send(c)
-				late := *ran
-				late.Revision, late.OCO = 1, "set"
-				w.submit(&late)
-				w.confirms(ran)
-				if w.goBack(m, true); replayed {
-					w.await("the recovery", func() bool { return w.checker.recovering })
-					w.submit(&late)
-				}
-				w.awaitResumed()
-				rival := w.newOrder(c, 0)
-				rival.OCO = late.OCO
-				if w.submit(rival); replayed {
-					w.fails(order.Superseded, rival)
-				} else {
-					w.confirms(rival)
-				}
-			}, smallWindow)
-		})
+// The revision came too late, which only the lost history knew. The mark shows that it did not run.
+func TestARefusedRevisionWinsNoSet(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		m := w.mark()
+		ran := w.send(c)
+		late := *ran
+		late.Revision, late.OCO = 1, "set"
+		w.submit(&late)
+		w.confirms(ran)
+		w.goBack(m, true)
+		w.await("the recovery", func() bool { return w.checker.recovering })
+		w.submit(&late)
+		w.awaitResumed()
+		rival := w.newOrder(c, 0)
+		rival.OCO = late.OCO
+		w.submit(rival)
+		w.confirms(rival)
+	}, smallWindow)
+}
+
+// Every slice makes the same call. Some are kept and some lost. Of each kind one runs as it was, one after a revision,
+// one is cancelled, and one is put off until after the recovery.
+func TestEqualSlicesTradeOnceEachUnderTheirOwnHashes(t *testing.T) {
+	for _, announced := range []bool{false, true} {
+		for _, replays := range []replayTime{duringTheRecovery, afterItsEnd, whileTrading} {
+			t.Run(fmt.Sprint(announced, replays), func(t *testing.T) {
+				scenario(t, publicPool, func(w *world, c *modelChain) {
+					w.checker.replays = replays
+					trade := w.newOrder(c, 0)
+					w.checker.equalCalls = map[string]bool{string(trade.Call.Data): true}
+					place := func() (specs []*order.Spec) {
+						for range 4 {
+							slice := w.newOrder(c, 0)
+							slice.Call, slice.NotBefore = trade.Call, w.wall().Add(3*time.Second)
+							slice.ExpiresAt = slice.NotBefore.Add(5 * time.Second)
+							specs = append(specs, slice)
+						}
+						w.submit(specs...)
+						w.awaitState(order.Waiting, specs...)
+						return specs
+					}
+					kept := place()
+					m := w.mark()
+					var ran, cancelled, putOff []*order.Spec
+					for _, specs := range [][]*order.Spec{kept, place()} {
+						revised, later := *specs[1], *specs[3]
+						revised.Revision, later.Revision = 1, 1
+						later.Trigger, later.ExpiresAt = priceIs(order.Lt, -5), 0
+						w.submit(&revised, &later)
+						w.cancel(specs[2].Key)
+						ran, cancelled, putOff = append(ran, specs[0], &revised), append(cancelled, specs[2]), append(putOff, &later)
+					}
+					w.confirms(ran...)
+					hashes := map[string]common.Hash{}
+					for _, spec := range ran {
+						hashes[spec.Key] = w.order(spec).Inclusion.Hash
+					}
+					w.run(100 * time.Millisecond)
+					w.goBack(m, announced)
+					c.price = -10
+					w.awaitResumed()
+					w.confirms(slices.Concat(ran, putOff)...)
+					for _, spec := range ran {
+						o := w.order(spec)
+						require(o.Inclusion.Hash == hashes[spec.Key] && o.Spec.Revision == spec.Revision, "%s shows another's trade", spec.Key)
+					}
+					for _, spec := range cancelled {
+						w.fails(order.Cancelled, spec)
+					}
+				}, smallWindow)
+			})
+		}
 	}
+}
+
+// No witness is left to notice, so only the mark shows that the stores have gone back.
+func TestAMarkedTransactionThatTheJournalLacksStartsARecovery(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		m := w.mark()
+		lost := w.submitPlain(c, 1)
+		w.confirms(lost...)
+		w.goBack(m, false)
+		for _, h := range w.hosts {
+			h.kill()
+			h.witnessed = wire.Commit{}
+		}
+		w.startAll()
+		w.awaitResumed()
+		w.confirms(lost...)
+	}, smallWindow)
 }
 
 // No node holds the lost signatures, and the pending nonce shows none. A miner has kept all but the
@@ -383,4 +489,24 @@ func TestAKeyIsAdoptedThoughTheRollbackRevivesAnotherSignature(t *testing.T) {
 		w.confirms(spec)
 		require(w.order(spec).Adoption != nil, "%s is not adopted", spec.Key)
 	}, smallWindow, func(w *world) { w.keys = 2 })
+}
+
+func TestARecoveryEndsPaused(t *testing.T) {
+	for _, announced := range []bool{false, true} {
+		t.Run(fmt.Sprint(announced), func(t *testing.T) {
+			scenario(t, publicPool, func(w *world, c *modelChain) {
+				m := w.mark()
+				w.confirms(w.submitPlain(c, 1)...)
+				w.run(100 * time.Millisecond)
+				w.checker.staysPaused = true
+				w.goBack(m, announced)
+				w.awaitResumed()
+				spec := w.submitPlain(c, 1)[0]
+				w.run(10 * time.Second)
+				require(w.order(spec).State == order.Queued, "the order is %s", w.order(spec).State)
+				w.configure(wire.Configure{Lane: order.WholeChain(c.ID), Mode: order.Active})
+				w.confirms(spec)
+			}, smallWindow)
+		})
+	}
 }

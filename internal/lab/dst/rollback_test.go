@@ -1,9 +1,12 @@
 package dst
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/memdisk"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
@@ -25,6 +28,12 @@ type pasts struct {
 	eventFloor uint64
 	// generation is the ledger's, or the greatest number from a rollback until its recovery begins.
 	generation uint64
+	// replays, unless zero, says when clients replay.
+	replays replayTime
+	// staysPaused keeps the operator from making the chains active after a recovery.
+	staysPaused bool
+	// equalCalls are those that several keys make, whose effects only their signatures tell apart.
+	equalCalls map[string]bool
 }
 
 // moment is a point in the stores' history to which they can go back.
@@ -117,7 +126,7 @@ func (k *checker) rewind(m *moment) {
 		was := m.records[r]
 		r.versions, r.saved, r.ruledAt, r.eventsFrom = slices.Clip(was.versions), slices.Clip(was.saved), was.ruledAt, was.eventsFrom
 		r.abandoned, r.refused = append(r.abandoned, r.refused...), slices.Clip(was.refused)
-		r.claimed = slices.Clip(was.claimed)
+		r.unreplayed = was.unreplayed
 	}
 }
 
@@ -131,9 +140,14 @@ func (k *checker) setLost(signed *signature, lost bool) {
 // auditRecovery follows the recovery through one command, before its changes are audited.
 func (k *checker) auditRecovery(state *ledger.Ledger, command *ledger.Command, outcomes []ledger.Outcome) {
 	for i, op := range command.Ops {
-		for j, submission := range op.Submit {
-			if r := k.record(submission.Spec.Key); outcomes[i].Results[j].Status == wire.Recovering && !slices.ContainsFunc(r.claimed, submission.Spec.Equal) {
-				r.claimed = append(r.claimed, submission.Spec)
+		for _, submission := range op.Submit {
+			k.first(k.record(submission.Spec.Key)).unreplayed = false
+		}
+		if op.Recover != nil && op.Recover.Begin != nil {
+			for _, r := range k.records {
+				if o := r.order(); o != nil && !o.Ended() {
+					k.first(r).unreplayed = true
+				}
 			}
 		}
 		for j := 0; op.Journal != nil && j < outcomes[i].Committed; j++ {
@@ -143,6 +157,9 @@ func (k *checker) auditRecovery(state *ledger.Ledger, command *ledger.Command, o
 				k.setLost(signed, false)
 			}
 			require(tx.Tx.Kind == order.Noop || !k.recovering || !state.Recovering(), "a call is signed during a recovery")
+			if r := k.byID[tx.Tx.Order]; r != nil && tx.Tx.Kind == order.Original {
+				require(!k.first(r).unreplayed, "%s is signed, though nobody has replayed it", r.key)
+			}
 		}
 	}
 	if slices.ContainsFunc(command.Ops, func(op ledger.Op) bool { return op.Recover != nil && op.Recover.Begin != nil }) {
@@ -151,6 +168,11 @@ func (k *checker) auditRecovery(state *ledger.Ledger, command *ledger.Command, o
 		k.eventFloor, k.generation, k.unaware, k.events = state.EventFloor(), state.Generation(), false, 0
 		for _, r := range k.records {
 			r.eventsFrom = len(r.versions)
+		}
+	}
+	if k.recovering && !state.Recovering() {
+		for _, c := range k.w.chains {
+			k.lane(order.WholeChain(c.ID)).mode = order.Paused
 		}
 	}
 	k.recovering = state.Recovering()
@@ -167,19 +189,17 @@ func (k *checker) auditRecovered(r *record, old *order.Order) bool {
 		k.w.counts["ended: adopted"]++
 		c := k.w.chain(o.Spec.ChainID)
 		mined := c.final.receipt(o.Adoption.Slot.Lane.Signer, o.Adoption.Slot.Nonce)
-		// An operator's request from before a second rollback can find the key unknown. The order then shows no call until it is replayed.
 		own := func(spec *order.Spec) bool { return makes(spec, mined.call) && (o.Adoption.Bare || spec.Equal(o.Spec)) }
 		require(mined != nil && mined.hash == o.Inclusion.Hash && slices.ContainsFunc(r.sent, own), "%s adopts what is not its call in a final block", r.key)
 		require(o.Ended() && (o.State == order.Failed) == mined.reverted, "%s is adopted against the chain", r.key)
 		if !old.Ended() {
 			k.open--
 		}
-		// The chain does not show which of these ran. One that was refused did not, but if it is saved or replayed the store cannot know that.
-		for _, spec := range r.sent {
-			refused := slices.ContainsFunc(r.abandoned, spec.Equal) && !spec.Equal(k.ranAs(o)) && !spec.Equal(old.Spec) && !slices.ContainsFunc(r.claimed, spec.Equal)
-			if spec.OCO != "" && sameCall(spec, o.Spec) && !refused {
-				k.turns[setOf(spec)] = append(k.turns[setOf(spec)], r)
-			}
+		if signed := k.signedFor(mined.hash); signed != nil {
+			require(signed.Key == r.key && signed.Revision == o.Spec.Revision, "%s, revision %d, has the transaction of %s, revision %d", r.key, o.Spec.Revision, signed.Key, signed.Revision)
+		}
+		if ran := k.ranAs(o); ran.OCO != "" && !slices.Contains(k.turns[setOf(ran)], r) {
+			k.turns[setOf(ran)] = append(k.turns[setOf(ran)], r)
 		}
 	case o.HasSlot() && o.Attempts[0].Kind == order.Noop:
 		before := k.at(order.Slot{Lane: o.Slot().Lane, Nonce: o.Nonce - 1})
@@ -203,7 +223,10 @@ func (k *checker) auditRecovered(r *record, old *order.Order) bool {
 
 // answeredByRecovery audits the answers to a submission that only a recovery gives, and reports whether this was one.
 func (k *checker) answeredByRecovery(spec *order.Spec, result wire.Result) bool {
-	if o := result.Order.Order(); o != nil && o.Adoption != nil {
+	if o := result.Order.Order(); o != nil && o.Adoption != nil && k.signedFor(o.Inclusion.Hash) != nil {
+		require((result.Status == wire.AlreadySaved) == spec.Equal(k.ranAs(o)), "%s ran in revision %d, and %d is answered with status %d", spec.Key, o.Spec.Revision, spec.Revision, result.Status)
+		return true
+	} else if o != nil && o.Adoption != nil {
 		require((result.Status == wire.AlreadySaved) == (sameCall(spec, o.Spec) && spec.ChainID == o.Spec.ChainID), "adopted %s is answered with status %d", spec.Key, result.Status)
 		return true
 	}
@@ -211,14 +234,22 @@ func (k *checker) answeredByRecovery(spec *order.Spec, result wire.Result) bool 
 	return result.Status == wire.Recovering
 }
 
-// ranAs returns the spec that an order's call was signed for. An adopted order may show another revision with the same call.
-func (k *checker) ranAs(o *order.Order) *order.Spec {
-	for i := 0; o.Adoption != nil && i < len(k.w.signatures); i++ {
-		if s := k.w.signatures[i]; s.tx != nil && makes(o.Spec, s.tx.call) && s.tx.nonce == o.Adoption.Slot.Nonce && s.check.spec != nil {
-			return s.check.spec
+// signedFor returns the spec for which Kestrel signed a transaction that a chain has seen, or nil.
+func (k *checker) signedFor(hash common.Hash) *order.Spec {
+	for _, s := range k.w.signatures {
+		if s.tx != nil && s.tx.hash == hash {
+			return s.order.Spec
 		}
 	}
-	return o.Spec
+	return nil
+}
+
+// ranAs returns the spec that an order's call was signed for. An adopted order shows none until that is submitted.
+func (k *checker) ranAs(o *order.Order) *order.Spec {
+	if o.Adoption == nil {
+		return o.Spec
+	}
+	return cmp.Or(k.signedFor(o.Inclusion.Hash), o.Spec)
 }
 
 // void reports whether a cursor may be of another generation. After a wrong clock, that may have had higher numbers.

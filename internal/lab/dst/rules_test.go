@@ -116,7 +116,8 @@ func (k *checker) auditChange(o *order.Order, now order.Time) {
 	if !o.Spec.Equal(old.Spec) {
 		k.w.counts["revisions"]++
 		r.overtakenAt = 0
-		require(o.Spec.Revision > old.Spec.Revision && !old.HasSlot() && !old.Ended(), "%s is revised when it may not be", r.key)
+		learnsItsCall := k.rollbacks > 0 && old.CancelledInAdvance() && o.Failure == old.Failure
+		require((o.Spec.Revision > old.Spec.Revision || learnsItsCall) && !old.HasSlot() && !old.Ended(), "%s is revised when it may not be", r.key)
 	}
 	switch {
 	case o.HasSlot() && old.TryIn(o.Slot()) >= 0:
@@ -151,7 +152,7 @@ func (k *checker) auditChange(o *order.Order, now order.Time) {
 }
 
 func isEvent(old, o *order.Order) bool {
-	return old == nil || old.State != o.State || old.Spec.Revision != o.Spec.Revision || old.Adoption != nil && old.Adoption.Bare && !o.Adoption.Bare ||
+	return old == nil || old.State != o.State || old.Spec.Revision != o.Spec.Revision || old.CancelledInAdvance() != o.CancelledInAdvance() ||
 		old.Ended() && old.HasSlot() && o.Adoption == nil && (old.Inclusion.Outcome != o.Inclusion.Outcome || old.Successor != o.Successor) || hasMoved(old, o)
 }
 

@@ -192,11 +192,16 @@ func (w *world) describe() string {
 
 // auditEffects holds what clients were told against the canonical chains, without the journal.
 func (k *checker) auditEffects() {
-	executed := map[string]int{}
+	executed, ofEqualCalls := map[string]int{}, map[string][]*order.Spec{}
 	for _, c := range k.w.chains {
 		for b := c.head; b != nil; b = b.parent {
 			for _, r := range b.receipts {
-				if !r.reverted && !r.noop() && len(r.call.Data) > 0 {
+				switch {
+				case r.reverted || r.noop() || len(r.call.Data) == 0:
+				case k.equalCalls[stem(r.call.Data)]:
+					signed := k.signedFor(r.hash)
+					ofEqualCalls[signed.Key] = append(ofEqualCalls[signed.Key], signed)
+				default:
 					executed[stem(r.call.Data)]++
 				}
 			}
@@ -207,7 +212,7 @@ func (k *checker) auditEffects() {
 		if r.isSuccessor() {
 			continue
 		}
-		var effects []*order.Spec
+		effects := ofEqualCalls[r.key]
 		// Revisions may share a call, which then counts as that of the one last saved.
 		specs := r.sent
 		if o := r.order(); o != nil {

@@ -93,21 +93,6 @@ func (l *Leader) storedLanes() (ids []order.LaneID) {
 	return slices.Compact(ids)
 }
 
-// doubtTurns takes back each match by turns on a chain where an earlier key may have run unlisted: from a lane that is unwatched,
-// from one that has not started and so may prove to be, or from a key that only a keystore could tell of.
-func (l *Leader) doubtTurns(view *wire.Recovery) {
-	blind, unlisted := l.ledger.Recovering() && !l.knowsAKeystore(), map[uint64]bool{}
-	for _, ln := range view.Lanes {
-		if known := l.lanes[ln.Lane]; ln.Unwatched != "" || known == nil || !known.state.Started {
-			unlisted[ln.Lane.ChainID] = true
-		}
-	}
-	for i := range view.Suggestions {
-		s := &view.Suggestions[i]
-		s.InTurn = s.InTurn && !blind && !unlisted[s.Slot.Lane.ChainID]
-	}
-}
-
 // barLaneless keeps a step from ending the recovery past such a lane, or while one could not be seen, and returns why.
 func (l *Leader) barLaneless(step *wire.Recover) (refused string) {
 	if !step.Resume || step.AcceptUnwatched || !l.ledger.Recovering() {

@@ -3,6 +3,7 @@ package dispatch
 import (
 	"cmp"
 
+	"github.com/kestrel-perps/kestrel/internal/node/witness"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -22,6 +23,38 @@ func (l *Leader) beginRecovery(lost *wire.Commit, cause string, then func()) {
 	})
 }
 
+// reviewLostHistory starts a recovery if a chain has shown a transaction with our mark that the journal lacks.
+func (l *Leader) reviewLostHistory() {
+	w, shown := &l.witnessing, l.ledger.LostHistory()
+	if shown == "" || w.accused {
+		return
+	}
+	w.accused = true
+	l.propose(ledger.BeginRecovery("the stores have gone back in time: "+shown, l.now.Wall, l.began.Wall), func(ledger.Outcome) {
+		l.streamChains()
+		w.accused = false
+	})
+}
+
+// newerLost returns the newest commit of the lost history that a witness tells of, if a recovery has not noted it yet.
+func (l *Leader) newerLost(attestations []witness.Attestation) (newer *wire.Commit) {
+	if !l.ledger.Recovering() {
+		return nil
+	}
+	for i := range attestations {
+		if c := &attestations[i].Commit; l.ledger.Lost(c) && witness.Precedes(cmp.Or(newer, l.ledger.NewestLost()), c) {
+			newer = c
+		}
+	}
+	return newer
+}
+
+// awaitsUpgrade reports whether a recovery lacks the secret of the marks, which the lost history may have had.
+// Until it comes no block is read, no replay is heard and no step is taken.
+func (l *Leader) awaitsUpgrade() bool { return l.ledger.Recovering() && l.ledger.Version() < 6 }
+
+const upgradeFirst = "the state that was kept is from before version 6: run `kestrel upgrade` first"
+
 func (l *Leader) streamChains() {
 	for _, c := range l.chains {
 		l.streamChain(c)
@@ -31,9 +64,9 @@ func (l *Leader) streamChains() {
 // stepRecovery takes an operator's step, and answers with where the recovery then stands.
 func (l *Leader) stepRecovery(s *session, r *wire.Request) {
 	step := *r.Recover
-	step.Begin, step.List, step.Lanes, step.Neighbour, step.Lost, step.Adopt = nil, nil, nil, nil, nil, l.ledger.Pair(step.Adopt)
-	if step.At != nil && l.ledger.Version() < 5 { // The position is of a history that is lost, and this ledger cannot tell.
-		s.reply(r, &wire.Reply{Recovery: &wire.Recovery{Refused: ledger.MovedOn}})
+	step.Begin, step.List, step.Lanes, step.Neighbour, step.Lost = nil, nil, nil, nil, nil
+	if l.awaitsUpgrade() && (step.Fence || step.Resume || step.Release != nil || len(step.Adopt)+len(step.Dismiss) > 0) {
+		s.reply(r, &wire.Reply{Recovery: &wire.Recovery{Refused: upgradeFirst}})
 		return
 	}
 	if r.Recover.Begin != nil && !l.ledger.Recovering() {
@@ -57,9 +90,11 @@ func (l *Leader) stepRecovery(s *session, r *wire.Request) {
 		view.Refused, view.Resolutions, view.Released = cmp.Or(out.Recovery.Refused, barred), out.Recovery.Resolutions, out.Recovery.Released
 		view.Lanes = append(view.Lanes, l.laneless()...)
 		if list := r.Recover.List; list != nil {
-			view.Suggestions, view.More = l.ledger.Suggest(list)
-			l.doubtTurns(view)
-			view.Elsewhere = l.ledger.SuggestElsewhere()
+			view.Listed, view.More = l.ledger.ListOutside(list)
+			view.Elsewhere = l.ledger.ListElsewhere()
+		}
+		if l.awaitsUpgrade() {
+			view.Next = wire.StepUpgrade
 		}
 		s.reply(r, &wire.Reply{Recovery: view})
 	})

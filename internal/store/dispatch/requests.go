@@ -26,7 +26,7 @@ func (l *Leader) request(s *session, r *wire.Request) {
 		s.reply(r, &wire.Reply{Hashes: l.attempts(r.Attempts)})
 	case l.tooBusyFor(r):
 		s.reply(r, &wire.Reply{Problem: wire.Busy})
-	case len(r.Submit) > 0 && r.Generation != nil && *r.Generation != l.ledger.Generation(): // A restored ledger may be of a version that cannot tell.
+	case len(r.Submit) > 0 && l.awaitsUpgrade():
 		s.reply(r, &wire.Reply{Results: slices.Repeat([]wire.Result{{Status: wire.Recovering}}, len(r.Submit))})
 	case len(r.Submit) > 0:
 		if submissions, refused := l.admit(r.Submit, r.By); refused != nil {
@@ -48,6 +48,8 @@ func (l *Leader) request(s *session, r *wire.Request) {
 		l.propose(ledger.Op{Configure: r.Configure}, func(out ledger.Outcome) { l.configured(s, r, out) })
 	case r.Overview: // A pause reads one first, and must not wait behind a flood of orders.
 		l.propose(ledger.Op{}, func(ledger.Outcome) { l.read(s, r) })
+	case r.Get != nil && l.ledger.MayLookUp():
+		l.proposeRequest(ledger.Op{LookUp: r.Get.Key}, func(ledger.Outcome) { l.read(s, r) })
 	default:
 		l.proposeRequest(ledger.Op{}, func(ledger.Outcome) { l.read(s, r) })
 	}
@@ -84,10 +86,14 @@ func (l *Leader) admit(in []wire.Submission, token string) (out []ledger.Submiss
 			refused = append(refused, wire.Result{Status: out[i].Refusal})
 		}
 	}
-	if len(refused) < len(in) || l.ledger.Recovering() { // A recovery has to hear every key that is replayed.
+	if len(refused) < len(in) || l.ledger.Recovering() || l.ranInLostHistory(in) { // Any key may have run, which only the ledger can tell.
 		return out, nil
 	}
 	return nil, refused
+}
+
+func (l *Leader) ranInLostHistory(in []wire.Submission) bool {
+	return slices.ContainsFunc(in, func(s wire.Submission) bool { return l.ledger.HasLostCalls(s.Spec.Key) })
 }
 
 func resultsReply(results []wire.Result) *wire.Reply {
@@ -138,7 +144,7 @@ func (l *Leader) read(s *session, r *wire.Request) {
 	case r.Events != nil:
 		l.events(s, r)
 	case r.List != nil:
-		l.host.Scan(lister{s.Peer, l.shower(), l.ledger.MayLack(r.List.Prefix), l.ledger.Generation()}, r)
+		l.host.Scan(lister{s.Peer, l.shower(), l.ledger.Recovering(), l.ledger.Generation()}, r)
 	case r.Find != nil:
 		if o := l.ledger.Unmined(*r.Find); o != nil {
 			l.replyOrder(s, r, o)

@@ -63,17 +63,13 @@ func (l *Leader) hearWitnesses() {
 			return
 		}
 	}
-	restored := l.lostRestraints(attestations)
-	for i, op := range restored {
-		w.accused = true // The witnesses must not be shown another commit yet.
-		l.propose(op, func(ledger.Outcome) {
-			l.streamChains()
-			w.accused = i < len(restored)-1
-		})
-	}
-	if restored == nil {
+	newest := l.newerLost(attestations)
+	if newest == nil {
 		w.judged = changes
+		return
 	}
+	w.accused = true // The witnesses must not be shown another commit yet.
+	l.propose(ledger.Op{Recover: &wire.Recover{Lost: new(*newest)}}, func(ledger.Outcome) { w.accused = false })
 }
 
 // lacks is false for a commit of an earlier generation, whose loss a recovery has dealt with.
@@ -101,6 +97,7 @@ func (l *Leader) requestOnceHeard(s *session, r *wire.Request) {
 // stepWitnessing must come before a step proposes anything.
 func (l *Leader) stepWitnessing() {
 	l.hearWitnesses()
+	l.reviewLostHistory()
 	for w := &l.witnessing; len(w.waiting) > 0; w.waiting = w.waiting[1:] {
 		switch first := w.waiting[0]; {
 		case l.trusted():

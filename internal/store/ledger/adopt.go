@@ -11,7 +11,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-// The chain does not say which key a transaction was for, and equal calls do not prove equal keys.
+// A transaction without a mark does not say which key it was for, and equal calls do not prove equal keys.
 // So an operator says it, by adopting the transaction for the key.
 
 func (l *Ledger) findOutside(hash common.Hash) *Outside {
@@ -78,6 +78,8 @@ func (l *Ledger) adopt(a wire.Adopt, by string, others *rivals) wire.Resolution 
 		return wire.Resolution{Refused: wire.Reserved(tx.For)}
 	case saved != nil && callRan(saved):
 		return wire.Resolution{Refused: "the key has already run, as transaction " + saved.Inclusion.Hash.Hex()}
+	case l.successOf(a.Key) != nil:
+		return wire.Resolution{Refused: "the key has already run, as transaction " + l.successOf(a.Key).Tx.Inclusion.Hash.Hex()}
 	case saved != nil && saved.HasSlot() && !saved.Ended():
 		return wire.Resolution{Refused: "the key has a signed transaction of its own, which may still run: cancel it, and adopt once it has ended"}
 	}
@@ -94,36 +96,42 @@ func (l *Ledger) adopt(a wire.Adopt, by string, others *rivals) wire.Resolution 
 	}
 	adoption := &order.Adoption{By: by, Slot: tx.Slot, Call: tx.Call, Bare: specs == nil, Start: tx.Start, Indexed: a.Indexed && l.version >= 4}
 	adoption.Named, adoption.Listed = a.Revision != nil && l.version >= 5, l.version >= 5
-	adopted := order.Order{
-		Spec: cmp.Or(cmp.Or(specs...), &order.Spec{Key: a.Key, ChainID: tx.Slot.Lane.ChainID}), State: order.Confirmed,
-		Inclusion: new(tx.Inclusion), Adoption: adoption,
+	if saved != nil && saved.HasSlot() && adoption.Bare { // The journal rebuilds the slot's bytes from the spec.
+		return wire.Resolution{Refused: fmt.Sprintf("the key was signed with another call, at nonce %d", saved.Nonce)}
 	}
-	if tx.Inclusion.Outcome == order.CallReverted {
+	spec := cmp.Or(cmp.Or(specs...), &order.Spec{Key: a.Key, ChainID: tx.Slot.Lane.ChainID})
+	adopted := l.endAs(saved, spec, adoption, tx, tx.succeeded() && l.ranFirst(spec, tx))
+	if adoption.Bare && l.version >= 5 {
+		specs = known // The revision that ran is lost, and only these tell its set.
+	}
+	for _, set := range formerSets(saved) {
+		specs = append(specs, &order.Spec{Key: a.Key, OCO: set})
+	}
+	l.settleOCO(adopted.State, specs...)
+	return l.adopted(tx.Slot, a)
+}
+
+// endAs ends a key as an outside transaction did. saved may be nil.
+func (l *Ledger) endAs(saved *order.Order, spec *order.Spec, adoption *order.Adoption, tx *Outside, outOfTurn bool) *order.Order {
+	adopted := &order.Order{Spec: spec, State: order.Confirmed, Inclusion: new(tx.Inclusion), Adoption: adoption}
+	if !tx.succeeded() {
 		adopted.State, adopted.Failure = order.Failed, tx.Inclusion.Failure()
-	} else if l.ranFirst(adopted.Spec, tx) {
+	} else if outOfTurn {
 		adopted.Dependency = order.OutOfTurn
 	}
-	switch {
-	case saved == nil:
-		l.create(&adopted)
-	case saved.HasSlot() && adoption.Bare:
-		// The journal rebuilds the slot's bytes from the spec.
-		return wire.Resolution{Refused: fmt.Sprintf("the key was signed with another call, at nonce %d", saved.Nonce)}
-	default:
+	if saved == nil {
+		l.create(adopted)
+	} else {
 		adopted.ID, adopted.AcceptedAt = saved.ID, saved.AcceptedAt
 		adopted.SubmittedBy, adopted.CancelledBy, adopted.DueAt = saved.SubmittedBy, saved.CancelledBy, saved.DueAt
 		adopted.Signer, adopted.Nonce, adopted.Attempts, adopted.Appended = saved.Signer, saved.Nonce, saved.Attempts, saved.Appended
-		adopted.Indexed = saved.Indexed
-		l.put(saved, &adopted)
-	}
-	if adoption.Bare && l.version >= 5 {
-		specs = known // The revision that ran is lost, and only these tell its set.
+		adopted.Indexed, adopted.Tries, adopted.SignedIn = saved.Indexed, saved.Tries, saved.SignedIn
+		l.put(saved, adopted)
 	}
 	if c := l.chains[tx.Slot.Lane.ChainID]; c != nil && adoption.Listed {
 		c.AdoptedIn = max(c.AdoptedIn, tx.Inclusion.Block.Number)
 	}
-	l.settleOCO(adopted.State, specs...)
-	return l.adopted(tx.Slot, a)
+	return adopted
 }
 
 func (l *Ledger) adopted(slot order.Slot, a wire.Adopt) (done wire.Resolution) {
@@ -168,17 +176,8 @@ func (l *Ledger) specsThatRan(a wire.Adopt, known []*order.Spec, tx *Outside) (s
 	default:
 		return nil, "the transaction is from another address than the key's signer"
 	}
-	switch {
-	case l.version < 5:
-	case a.Revision != nil:
-		if specs = those(specs, func(s *order.Spec) bool { return s.Revision == *a.Revision }); specs == nil {
-			return nil, fmt.Sprintf("no revision %d of the key is known with the transaction's call", *a.Revision)
-		}
-	case tx.succeeded() && !a.AnyRevision:
-		if others := those(specs, func(s *order.Spec) bool { return s.OCO != specs[0].OCO }); others != nil {
-			return nil, fmt.Sprintf("revisions %d and %d both make this call, and name the oco sets %q and %q: say which ran with --revision, "+
-				"or fail the other members of both sets with --any-revision", others[0].Revision, specs[0].Revision, others[0].OCO, specs[0].OCO)
-		}
+	if l.version == 5 {
+		return revisionsThatRan(a, specs, tx)
 	}
 	return specs, ""
 }
@@ -204,6 +203,9 @@ func (l *Ledger) settleOCO(state order.State, specs ...*order.Spec) {
 // repeatAdopted answers the submission of an adopted key. Only the call is known for certain, so
 // any order that makes it is a repeat.
 func (l *Ledger) repeatAdopted(saved *order.Order, spec *order.Spec) wire.Result {
+	if saved.Adoption.Marked {
+		return l.repeatLost(saved, spec)
+	}
 	adoption := *saved.Adoption
 	makes := spec.ChainID == adoption.Slot.Lane.ChainID && spec.Makes(adoption.Call, adoption.Start)
 	// This revision may be the one that ran. If that one is lost, any other tells the key's set.

@@ -17,7 +17,7 @@ func from(lane order.LaneID) func(*order.Spec) {
 
 func (r *rig) adoptAs(a wire.Adopt, refusal string) {
 	r.Helper()
-	result := r.step(wire.Recover{Adopt: r.Pair([]wire.Adopt{a})}).Resolutions[0]
+	result := r.step(wire.Recover{Adopt: []wire.Adopt{a}}).Resolutions[0]
 	if result.Unknown {
 		result.Refused = "unknown"
 	}
@@ -44,6 +44,7 @@ func TestAKeyThatRanWithAnotherCallWinsItsSet(t *testing.T) {
 				r.adoptAs(wire.Adopt{Key: stop.Key, Hash: hash, OtherCall: true}, "")
 				submitIf("late", wire.Conflict)
 				r.endRecovery("")
+				r.submit(spec("{a}profit", inSet("exit")), wire.AlreadySaved)
 				r.expect("{a}profit", order.Failed, order.Superseded)
 			})
 		})
@@ -68,34 +69,11 @@ func (r *rig) deskCalls(specs ...*order.Spec) (reverted, succeeded common.Hash) 
 func TestAKeyGetsOnlyATransactionFromItsSigner(t *testing.T) {
 	run(t, func(r *rig) {
 		reverted, succeeded := r.deskCalls(spec("desk-a", from(laneA)), spec("desk-b", from(laneB)))
-		r.suggests(reverted, true, "desk-a")
-		r.suggests(succeeded, true, "desk-b")
 		r.adopt("desk-a", succeeded, "another address")
-		r.adoptAs(wire.Adopt{Key: "desk-a"}, "")
-		r.adoptAs(wire.Adopt{Key: "desk-b"}, "")
+		r.adopt("desk-a", reverted, "")
+		r.adopt("desk-b", succeeded, "")
 		r.expect("desk-a", order.Failed, order.Reverted)
 		r.expect("desk-b", order.Confirmed, "")
-	})
-}
-
-func TestAKeyWithoutASignerLeavesAPinnedKeyItsTransaction(t *testing.T) {
-	run(t, func(r *rig) {
-		reverted, succeeded := r.deskCalls(spec("desk-a", from(laneA)), spec("anyone"))
-		r.suggests(reverted, false, "desk-a", "anyone")
-		r.suggests(succeeded, false, "anyone")
-		r.adoptAs(wire.Adopt{Key: "anyone"}, "unknown")
-		r.adoptAs(wire.Adopt{Key: "desk-a"}, "")
-		r.adoptAs(wire.Adopt{Key: "anyone"}, "")
-		r.expect("desk-a", order.Failed, order.Reverted)
-		r.expect("anyone", order.Confirmed, "")
-	})
-}
-
-func TestAKeyNeedsItsHashIfOneTransactionSucceededAndAnotherReverted(t *testing.T) {
-	run(t, func(r *rig) {
-		_, succeeded := r.deskCalls(spec("one"), spec("two"))
-		r.adoptAs(wire.Adopt{Key: "two"}, "unknown")
-		r.adopt("two", succeeded, "")
 	})
 }
 
@@ -106,47 +84,11 @@ func TestACallSentByHandFromAnotherAddressCanBeAdopted(t *testing.T) {
 		hash := r.ranOutside(pinned)
 		r.finalize()
 		r.expect("pinned", order.Waiting, "")
-		r.suggests(hash, false, "pinned")
-		r.adoptAs(wire.Adopt{Key: "pinned"}, "unknown")
+		r.holds(hash, "pinned")
+		r.adopt("pinned", hash, "another address")
 		r.adoptAs(wire.Adopt{Key: "pinned", Hash: hash, OtherCall: true}, "")
 		r.submit(pinned, wire.AlreadySaved)
 	})
-}
-
-func TestTheOperatorSaysWhichRevisionsSetIsWon(t *testing.T) {
-	for name, c := range map[string]struct {
-		adoption wire.Adopt
-		won      [2]bool
-	}{
-		"the first":  {wire.Adopt{Revision: new(uint64(0))}, [2]bool{true, false}},
-		"the second": {wire.Adopt{Revision: new(uint64(1))}, [2]bool{false, true}},
-		"either":     {wire.Adopt{AnyRevision: true}, [2]bool{true, true}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			run(t, func(r *rig) {
-				sets := []string{"old", "new"}
-				for _, set := range sets {
-					r.submit(spec("{a}"+set, inSet(set)), wire.Saved)
-				}
-				r.restore()
-				hash := r.ranOutside(spec("{a}stop"))
-				r.submit(spec("{a}stop", inSet("old")), wire.Recovering)
-				r.submit(spec("{a}stop", inSet("new"), revisedOnce), wire.Recovering)
-				r.fence()
-				r.suggests(hash, false, "{a}stop")
-				r.adopt("{a}stop", hash, "--revision")
-				r.adoptAs(wire.Adopt{Key: "{a}stop", Revision: new(uint64(2))}, "no revision 2")
-				c.adoption.Key = "{a}stop"
-				r.adoptAs(c.adoption, "")
-				r.endRecovery("")
-				for i, set := range sets {
-					if o := r.Order("{a}" + set); (o.State == order.Failed) != c.won[i] {
-						r.Errorf("the member of %s is %s", set, o.State)
-					}
-				}
-			})
-		})
-	}
 }
 
 // The kept revision has no set. The one that comes after the adoption has, and makes the same call.
@@ -167,7 +109,7 @@ func TestARevisionThatIsReplayedAfterTheAdoptionWinsItsSetUnlessAnotherWasNamed(
 	}
 }
 
-func TestARevisionWithoutASetDiffersFromOneWithASet(t *testing.T) {
+func TestATransactionWithoutAMarkWinsTheSetOfEachRevision(t *testing.T) {
 	run(t, func(r *rig) {
 		r.submit(spec("{a}profit", inSet("exit")), wire.Saved)
 		r.restore()
@@ -175,9 +117,9 @@ func TestARevisionWithoutASetDiffersFromOneWithASet(t *testing.T) {
 		r.submit(spec("{a}stop", inSet("exit")), wire.Recovering)
 		r.submit(spec("{a}stop", revisedOnce), wire.Recovering)
 		r.fence()
-		r.adopt("{a}stop", hash, "--revision")
-		r.adoptAs(wire.Adopt{Key: "{a}stop", AnyRevision: true}, "")
+		r.adopt("{a}stop", hash, "")
 		r.endRecovery("")
+		r.submit(spec("{a}profit", inSet("exit")), wire.AlreadySaved)
 		r.expect("{a}profit", order.Failed, order.Superseded)
 	})
 }

@@ -63,6 +63,9 @@ func (l *Ledger) ApplyInSteps(index uint64, command *Command, soFar func([]Outco
 		l.meta.LastBefore5 = l.meta.LastOrder
 		l.legally(l.holdLateSuspects)
 	}
+	if l.version >= 6 && l.lineage.Raised < 6 {
+		l.legally(l.leaveClaims)
+	}
 	outcomes, before := make([]Outcome, len(command.Ops)), l.meta.LastOrder
 	for i := range command.Ops {
 		outcomes[i] = l.apply(&command.Ops[i])
@@ -149,6 +152,8 @@ func (l *Ledger) apply(op *Op) (out Outcome) {
 		l.keepSecret(op.MarkSecret)
 	case op.Recover != nil:
 		out.Recovery = l.takeStep(op.Recover)
+	case op.LookUp != "":
+		l.legally(func() { l.lookUp(op.LookUp) })
 	case op.Cover != nil:
 		l.legally(func() { l.cover(op.Cover) })
 	case op.Overtaking != nil:

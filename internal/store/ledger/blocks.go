@@ -95,6 +95,7 @@ func (l *Ledger) rewind(c *chain, from uint64) {
 	}
 	for len(c.blocks) > 0 && c.newest().Ref.Number >= from {
 		last := len(c.blocks) - 1
+		l.undoLostCalls(c, &c.blocks[last])
 		for _, m := range c.blocks[last].Moves {
 			ln := c.lane(m.Signer)
 			for nonce := m.From; nonce < min(m.To, ln.Next); nonce++ {
@@ -112,6 +113,7 @@ func (l *Ledger) rewind(c *chain, from uint64) {
 // finalize makes the blocks up to a number final. settle ends their orders.
 func (l *Ledger) finalize(c *chain, final uint64) {
 	for number := max(c.Final+1, c.blocks[0].Ref.Number); number <= final; number++ {
+		l.keepLostCalls(c.block(number).Lost)
 		for _, m := range c.block(number).Moves {
 			c.lane(m.Signer).SettleTo, l.unsettled = m.To, true
 			l.settleGiven(c, m, c.block(number).Ref)

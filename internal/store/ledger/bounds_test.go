@@ -43,7 +43,7 @@ func liveHeap() int {
 func TestClaimsAreCountedByTheirMemory(t *testing.T) {
 	const batches, perBatch = 30, 1000
 	for _, dataBytes := range []int{0, 164} {
-		run(t, func(r *rig) {
+		runAt(t, 5, func(r *rig) {
 			if r.restarts { // Its disk is on the heap too.
 				return
 			}

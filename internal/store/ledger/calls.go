@@ -117,3 +117,7 @@ func firstOf(transactions iter.Seq[*Outside]) *Outside {
 	}
 	return nil
 }
+
+func callOf(spec *order.Spec) chainCall {
+	return chainCall{spec.ChainID, spec.Call.Digest(), spec.Append != nil}
+}

@@ -36,6 +36,8 @@ const (
 	forkedDeep
 	// wentBack: generation Number is recovering, for the reason in Words.
 	wentBack
+	// usedByLost: transaction Hash, which has our mark, used Nonce on Chain.
+	usedByLost
 )
 
 var none cause
@@ -65,6 +67,8 @@ func (c cause) String() string {
 		return fmt.Sprintf("final block %d was reorganised away, so ended orders may be wrong", c.Number)
 	case forkedDeep:
 		return fmt.Sprintf("final block %d was reorganised away, and perhaps earlier ones, so ended orders may be wrong", c.Number)
+	case usedByLost:
+		return fmt.Sprintf("this cluster signed transaction %s, which used nonce %d on chain %d, and the journal does not hold it", c.Hash, c.Nonce, c.Chain)
 	case wentBack:
 		return c.Words + wire.RecoveryHint
 	}

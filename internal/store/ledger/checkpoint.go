@@ -59,6 +59,7 @@ func (l *Ledger) Checkpoint() *Checkpoint {
 	cp.set([]byte{tableMeta}, encode([]byte{l.Version()}, &l.meta))
 	cp.set(lineageKey, encode(nil, &l.lineage))
 	cp.takeRecovery(&l.recovery)
+	cp.takeLostCalls(l.ran)
 	cp.takeNeighbours(&l.neighbours)
 	for name, g := range l.groups {
 		cp.set(groupKey(name), encode(nil, &g.group))
@@ -225,6 +226,7 @@ func (cp *Checkpoint) indexTries(o *order.Order, id []byte) {
 func (l *Ledger) Saved(cp *Checkpoint) {
 	l.saved = cp.number
 	l.orders.saved = append(l.orders.saved, cp.ids...)
+	maps.DeleteFunc(l.ran, func(_ string, row *cachedCalls) bool { return row.checkpoint <= cp.number })
 	maps.DeleteFunc(l.groups, func(_ string, g *cachedGroup) bool { return g.checkpoint <= cp.number })
 
 	l.events.pages = slices.Delete(l.events.pages, 0, max(l.events.after(cp.lastEvent)-savedPagesKept, 0))

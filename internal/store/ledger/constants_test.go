@@ -29,6 +29,9 @@ var local = []string{
 	"wire.ReportPeriod", "ledger.readsPerPage", "ledger.keysPerPage",
 }
 
+// gone are constants that no entry ever depended on, and that have been removed. This one only shaped a reply's suggestions.
+var gone = []string{"ledger.blockTimeSlack"}
+
 // constants returns a package's, each as it is written. One that repeats an expression has its place too.
 func constants(pkg, dir string) (lines []string) {
 	for _, path := range must.Get(filepath.Glob(dir + "/*.go")) {
@@ -94,7 +97,9 @@ func TestWhatReplicasAgreeOnChangesOnlyWithTheVersion(t *testing.T) {
 	}
 	for _, file := range must.Get(filepath.Glob("testdata/constants-*.txt")) {
 		for line := range strings.Lines(string(must.Get(os.ReadFile(file)))) {
-			if line = strings.TrimSpace(line); !slices.Contains(now, line) {
+			line = strings.TrimSpace(line)
+			name, _, _ := strings.Cut(line, " = ")
+			if !slices.Contains(now, line) && !slices.Contains(gone, name) {
 				t.Errorf("%s has %q, which no longer holds. Keep it for that version's entries, and give a new version the new value (docs/upgrade.md). If the version is unreleased, use -record-constants.", file, line)
 			}
 		}

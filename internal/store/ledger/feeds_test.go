@@ -107,10 +107,11 @@ func TestARecoveryMatchesCallsWhoseBytesWereLost(t *testing.T) {
 			}
 		}
 		r.fence()
-		r.suggests(hashes["lost"], true, "lost")
-		r.suggests(hashes["longest"], true, "longest")
-		r.suggests(hashes["unheard"], false)
-		r.suggests(hashes["stem"], false, "stem", "stem-and-more")
+		r.holds(hashes["lost"], "lost")
+		r.holds(hashes["longest"], "longest")
+		r.holds(hashes["unheard"])
+		r.holds(hashes["stem"], "stem")
+		r.holds(hashes["stem-and-more"], "stem", "stem-and-more")
 		r.adopt("stem-and-more", hashes["stem"], "does not make the key's call")
 		for key, hash := range hashes {
 			r.adopt(key, hash, "")

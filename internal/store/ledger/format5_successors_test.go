@@ -175,7 +175,7 @@ func TestARecoveryTreatsALineAsOneOrder(t *testing.T) {
 				if r.submit(stop, wire.AlreadySaved); ran {
 					hash := r.ranOutside(stop)
 					r.finalize()
-					r.suggests(hash, true, "stop/1")
+					r.holds(hash, "stop/1")
 					r.adopt("stop", hash, "")
 				}
 				r.fence()
@@ -222,7 +222,7 @@ func TestAStoppedLineDoesNotEndWhileItsLostSuccessorMayHaveRun(t *testing.T) {
 			if ran {
 				hash := r.ranOutside(stop)
 				r.finalize()
-				r.suggests(hash, true, "stop/1")
+				r.holds(hash, "stop/1")
 				r.adopt("stop", hash, "")
 			}
 			r.fence()

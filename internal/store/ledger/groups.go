@@ -195,7 +195,7 @@ func (l *Ledger) supersede(name string) (all bool) {
 	if set := l.ocoSets[name]; set != nil {
 		set.Scan(func(id order.ID) bool {
 			// One that is signed or held stays in the set once it is stopped.
-			if o := l.order(id); o.Failure == nil || l.mayDisarm(o) || l.version >= 6 && outranks(order.Superseded, o) {
+			if o := l.order(id); (o.Failure == nil || l.mayDisarm(o) || l.version >= 6 && outranks(order.Superseded, o)) && !l.keepsItsTerms(o) {
 				if all = l.version < 5 || l.superseded < supersededPerApply; all {
 					members, l.superseded = append(members, o), l.superseded+1
 				}
@@ -218,7 +218,7 @@ func (l *Ledger) keepSuperseding() {
 
 // catchUp supersedes an order whose turn for that has not come, so that no revision takes it out of a set that is won. o may be nil.
 func (l *Ledger) catchUp(o *order.Order) *order.Order {
-	if len(l.meta.Superseding) > 0 && resident(o) && o.Spec.OCO != "" && l.group(ocoGroup(o.Spec)).Won {
+	if len(l.meta.Superseding) > 0 && resident(o) && o.Spec.OCO != "" && l.group(ocoGroup(o.Spec)).Won && !l.keepsItsTerms(o) {
 		return l.stop(o, superseded)
 	}
 	return o

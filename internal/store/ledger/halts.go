@@ -115,6 +115,7 @@ func (l *Ledger) alarm(c *chain, raised alarm) {
 	}
 	a := &b.Alarms[i]
 	a.Proved = a.Proved && (a.Shard != none || raised.Shard == none)
+	a.Lost, a.SelfSend = cmp.Or(a.Lost, raised.Lost), cmp.Or(a.SelfSend, raised.SelfSend)
 	a.End, a.Shard, a.Unseen = max(a.End, raised.End), cmp.Or(a.Shard, raised.Shard), a.Unseen || raised.Unseen
 }
 
@@ -130,7 +131,8 @@ func (l *Ledger) prove(c *chain, b *block, inferred bool) {
 			l.recovery.noteUnseen(ln.ID)
 			l.keepHalted(ln, a.Why)
 		}
-		if ln.Outside = max(ln.Outside, a.End); a.Proved {
+		ln.Outside = max(ln.Outside, a.End)
+		if a.Proved {
 			continue
 		}
 		a.Proved = true
@@ -143,6 +145,25 @@ func (l *Ledger) prove(c *chain, b *block, inferred bool) {
 		if why := l.journalLost(c, ln, a); why != none {
 			l.haltAll(why)
 		}
+	}
+	l.proveSigners(c, b)
+}
+
+// proveSigners acts, once, on what marks have shown of who signed the transactions of a block's proved alarms.
+func (l *Ledger) proveSigners(c *chain, b *block) {
+	for i := range b.Alarms {
+		a := &b.Alarms[i]
+		if !a.Proved || a.Lost == none && a.SelfSend == none {
+			continue
+		}
+		if !l.Recovering() {
+			c.LostHistory = cmp.Or(c.LostHistory, a.Lost)
+		}
+		if ln := c.lane(a.Signer); ln.Halts.Proved != none {
+			ln.SelfSend = cmp.Or(ln.SelfSend, a.SelfSend)
+		}
+		a.Lost, a.SelfSend = none, none
+		c.changed(b)
 	}
 }
 

@@ -5,11 +5,10 @@ import (
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
-	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-// An order that was open when its store went back in time may since have run, or been cancelled.
-// The chain shows the first, and only its client knows the second. An order whose call an outside
+// An order that was open when its store went back in time may since have run, or been cancelled or revised.
+// The chain shows the first, and only its client knows the rest. An order whose call an outside
 // transaction has made may have run too, until that is adopted or dismissed, or can no longer be mined.
 
 // replayGrace is how long after a recovery its clients may take to submit their orders again.
@@ -17,7 +16,16 @@ const replayGrace = 10 * time.Minute
 
 func hold(o *order.Order, why order.Hold) { o.State, o.Scheduled, o.Hold = order.Waiting, true, why }
 
-func heldInDoubt(o *order.Order) bool { return o.Hold != 0 && o.Hold != order.Unclaimed }
+func heldInDoubt(o *order.Order) bool { return o.Hold != 0 && !knownNotToHaveRun(o) }
+
+func knownNotToHaveRun(o *order.Order) bool {
+	return o.Hold == order.Unclaimed || o.Hold == order.Unreplayed
+}
+
+// keepsItsTerms reports whether an order is spared the winner of its oco set until it is freed. A lost revision may have left that set.
+func (l *Ledger) keepsItsTerms(o *order.Order) bool {
+	return l.version >= 6 && (o.Hold != 0 && o.Hold != order.Suspect || l.awaitsHold(o))
+}
 
 // wanted returns the hold of an order that its client wants, and that may have run.
 func (l *Ledger) wanted() order.Hold {
@@ -35,6 +43,8 @@ func (l *Ledger) mayHaveRun(o *order.Order) bool {
 		return true
 	case o == nil || !l.Recovering():
 		return l.Recovering()
+	case l.version >= 6:
+		return !o.Ended() || l.recovery.Rollback.ServedSince != 0 && !callRan(o)
 	}
 	return l.recovery.Rollback.ServedSince != 0 && o.State == order.Failed && !o.HasSlot() && o.Adoption == nil
 }
@@ -45,34 +55,11 @@ func signedInVain(o *order.Order) bool {
 	return o != nil && o.Ended() && o.HasSlot() && !o.FillsFence() && !callRan(o) && o.Successor == ""
 }
 
-// claimIfSignedInVain has a recovery suggest such an order's key for an outside transaction that made its call.
-func (l *Ledger) claimIfSignedInVain(o *order.Order) {
-	if l.version >= 3 && l.Recovering() && signedInVain(o) {
-		l.addClaim(o.Spec)
-	}
-}
-
-// replay answers the submission of a key that may have run. Every call that the key is known with
-// is kept, to suggest the key for an outside transaction that made it.
-func (l *Ledger) replay(saved *order.Order, spec, credited *order.Spec) wire.Result {
-	if saved != nil && saved.Failure == nil && compareSaved(saved, spec) == wire.AlreadySaved {
-		return wire.Result{Status: wire.AlreadySaved, Order: order.Redact(l.release(saved))}
-	}
-	// A revision waits too, since it is too late if the order has run.
-	if l.Recovering() {
-		l.addClaim(credited)
-	}
-	if l.version >= 5 && saved == nil && l.recovery.claims[spec.Key] != nil {
-		l.recovery.setAwaited(spec.Key, true)
-	}
-	return wire.Result{Status: wire.Recovering}
-}
-
 // mayBeReplayed reports whether an order or a revision that has expired may have been accepted in the history that was last lost. It is then
 // saved all the same, since it is owed an end, and others may wait for it.
 func (l *Ledger) mayBeReplayed(saved *order.Order, spec *order.Spec) bool {
 	if saved != nil {
-		return l.version >= 5 && saved.Hold == order.Unclaimed
+		return l.version >= 5 && knownNotToHaveRun(saved)
 	}
 	r := &l.recovery
 	return r.EndedAt != 0 && r.KnownUntil <= spec.ExpiresAt && spec.ExpiresAt <= r.EndedAt.Add(replayGrace)
@@ -80,24 +67,33 @@ func (l *Ledger) mayBeReplayed(saved *order.Order, spec *order.Spec) bool {
 
 // release lets a held order go on, once it is known not to have run.
 func (l *Ledger) release(o *order.Order) *order.Order {
-	switch o.Hold {
-	case order.InDoubt:
+	switch {
+	case o.Hold == order.InDoubt:
 		return l.update(o, func(o *order.Order) { o.Hold = l.wanted() })
-	case order.Unclaimed:
-		return l.update(o, l.startUnrevised)
-	default:
+	case !knownNotToHaveRun(o):
 		return o
 	}
+	if ended := l.lookUpFor(o.Spec); ended != nil {
+		return ended
+	}
+	return l.update(o, l.startUnrevised)
 }
 
-// endDoubt moves on an order that is now known not to have run.
+// endDoubt moves on an order that no unmarked transaction can have run.
 func (l *Ledger) endDoubt(o *order.Order) {
+	wanted := o.Hold != order.InDoubt && !l.recovery.revised(o.Spec) && amends(o).Revision <= o.Spec.Revision
+	if l.lookUp(o.Spec.Key) != nil || (wanted || o.Failure != nil) && l.lookUpFor(o.Spec) != nil {
+		return
+	}
 	l.update(o, func(o *order.Order) {
+		amend(o, func(a *order.Amends) { a.Unconfirmed, a.ReplayedIn, a.Revision, a.FormerSets = false, 0, 0, "" })
 		switch {
 		case o.Failure != nil:
 			o.State, o.Scheduled, o.Hold = order.Failed, false, 0
-		case o.Hold != order.InDoubt && !l.recovery.revised(o.Spec):
+		case wanted:
 			l.startUnrevised(o)
+		case l.version >= 6:
+			o.Hold = order.Unreplayed
 		default:
 			o.Hold = order.Unclaimed
 			l.putOffDeadline(o)
@@ -110,7 +106,7 @@ func (l *Ledger) holdSuspects(suspects []*order.Order) {
 	for _, o := range suspects {
 		switch {
 		case o.HasSlot() || heldInDoubt(o):
-		case o.Hold == order.Unclaimed:
+		case knownNotToHaveRun(o):
 			l.update(o, func(o *order.Order) { hold(o, order.InDoubt) })
 		default:
 			l.update(o, func(o *order.Order) { hold(o, l.wanted()) })
@@ -124,8 +120,8 @@ func (l *Ledger) clearSuspects() {
 	if l.outsideResolved = false; l.Recovering() {
 		return
 	}
-	for _, o := range l.residents(heldInDoubt) {
-		if !l.suspected(o.Spec) {
+	for _, held := range l.residents(heldInDoubt) {
+		if o := l.order(held.ID); heldInDoubt(o) && !l.suspected(o.Spec) { // An earlier one may have looked it up as its prerequisite.
 			l.endDoubt(o)
 		}
 	}
@@ -143,7 +139,7 @@ func (l *Ledger) holdLateSuspects() {
 
 // awaitsClient reports whether an order is held until it is submitted again or released.
 func awaitsClient(o *order.Order) bool {
-	return o != nil && o.Failure == nil && (o.Hold == order.InDoubt || o.Hold == order.Unclaimed)
+	return o != nil && o.Failure == nil && (o.Hold == order.InDoubt || knownNotToHaveRun(o))
 }
 
 func (r *recovery) countHeld(old, fresh *order.Order) {
@@ -166,4 +162,15 @@ func (l *Ledger) Held(prefix string) (count int) {
 		}
 	}
 	return count
+}
+
+// startUnrevised edits a held order so that it goes on under the terms that were kept.
+func (l *Ledger) startUnrevised(o *order.Order) {
+	if was := amends(o).Deadline; was != 0 {
+		o.Deadline = was
+		amend(o, func(a *order.Amends) { a.Deadline = 0 })
+	}
+	if l.start(o); l.version >= 5 && o.Spec.OCO != "" && l.group(ocoGroup(o.Spec)).Won {
+		o.State, o.Scheduled, o.Failure = order.Failed, false, superseded
+	}
 }

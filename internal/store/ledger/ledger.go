@@ -41,6 +41,8 @@ type Ledger struct {
 
 	orders orderCache
 	groups map[string]*cachedGroup
+	// ran holds the rows of tableRan that have changed since the last saved checkpoint.
+	ran    map[string]*cachedCalls
 	events eventLog
 	// recovery is zero unless the store has ever gone back in time.
 	recovery   recovery

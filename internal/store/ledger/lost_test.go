@@ -11,34 +11,6 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-func TestEqualKeysAreInTurnOnlyIfTheirTimesDecide(t *testing.T) {
-	untimed := func(_ int, s *order.Spec) { s.NotBefore, s.ExpiresAt = 0, 0 }
-	all := make([]int, slices60)
-	for name, c := range map[string]struct {
-		edit   func(int, *order.Spec)
-		mined  []int
-		inTurn bool
-	}{
-		"no times":              {untimed, []int{0}, false},
-		"no times, but all ran": {untimed, all, false},
-		"one time":              {func(i int, s *order.Spec) { s.NotBefore = s.NotBefore.Add(-time.Duration(i) * slicePeriod) }, []int{0}, false},
-		"stops":                 {func(_ int, s *order.Spec) { s.Trigger = &order.Condition{Op: order.Gt} }, []int{1}, false},
-		"one may be newer than the transaction": {func(i int, s *order.Spec) {
-			if i == 0 {
-				untimed(i, s)
-			}
-		}, []int{1}, false},
-	} {
-		t.Run(name, func(t *testing.T) {
-			run(t, func(r *rig) {
-				if got := r.twap(c.edit, nil, c.mined...)[0]; got.InTurn != c.inTurn || got.Unique {
-					r.Errorf("it suggests %+v", got)
-				}
-			})
-		})
-	}
-}
-
 // loseNoop keeps a stop that is signed, and loses its no-op. meanwhile comes after the fence has started, and before that no-op is seen.
 func (r *rig) loseNoop(stop *order.Spec, meanwhile func()) {
 	r.submit(stop, wire.Saved)
@@ -59,7 +31,7 @@ func TestAKeyWhoseSuccessorMayHaveRunIsNotCalledCancelled(t *testing.T) {
 			r.cancel("stop", wire.MayExecute)
 			r.submit(stop, wire.AlreadySaved)
 			r.fence()
-			r.adoptAs(wire.Adopt{Key: "stop"}, "")
+			r.adopt("stop", hash, "")
 			r.endRecovery("")
 			if r.adopt("stop", hash, ""); r.Counts()[order.Confirmed] != 1 {
 				r.Fatal("it is not adopted")
@@ -110,31 +82,13 @@ func TestAReplayedOrderThatHasExpiredEndsItsDependents(t *testing.T) {
 		r.pass(time.Hour)
 		r.fence()
 		r.endRecovery("")
-		r.submit(entry, wire.Saved)
+		r.submit(entry, wire.AlreadySaved)
 		r.submit(spec("{t}stop", after(entry.Key)), wire.Saved)
 		r.expect(entry.Key, order.Failed, order.Expired)
 		r.expect("{t}stop", order.Failed, order.DependencyFailed)
 		r.pass(24 * time.Hour)
 		r.submit(spec("new", func(s *order.Spec) { s.ExpiresAt = r.now.Add(-time.Second) }), wire.AlreadyExpired)
 	})
-}
-
-func TestEqualKeysThatEndedDifferentlyAreInTurnOnlyIfEachRanBeforeTheNextWasDue(t *testing.T) {
-	for gap, inTurn := range map[time.Duration]bool{0: false, time.Second: false, time.Minute: true} {
-		run(t, func(r *rig) {
-			r.restore()
-			for i, key := range []string{"buy-9", "buy-10"} {
-				due := r.now.Add(time.Duration(i) * gap)
-				r.submit(spec(key, calling(spec("buy")), func(s *order.Spec) { s.NotBefore = due }), wire.Recovering)
-				b := r.block(r.Chain(1).Cursor.Number+1, outsideTx(laneA, order.Nonce(i), spec("buy").Call))
-				b.Time, b.Receipts[0].Reverted = uint64(due.Std().Unix()), i == 0
-				r.observe(wire.Observation{Blocks: []wire.Block{b}})
-			}
-			if page, _ := r.Suggest(&wire.ListOutside{Limit: 10}); page[0].InTurn != inTurn {
-				r.Errorf("%s apart, it suggests %+v", gap, page[0])
-			}
-		})
-	}
 }
 
 func TestAReplayedRevisionThatHasExpiredEndsItsOrder(t *testing.T) {
@@ -146,45 +100,9 @@ func TestAReplayedRevisionThatHasExpiredEndsItsOrder(t *testing.T) {
 		r.pass(time.Minute)
 		r.fence()
 		r.endRecovery("")
-		r.submit(entry, wire.Saved)
+		r.submit(entry, wire.AlreadySaved)
 		r.expect(entry.Key, order.Failed, order.Expired)
 	})
-}
-
-func TestAListingMayLackAReplayedKeyUntilItIsBackOrLongOverdue(t *testing.T) {
-	run(t, func(r *rig) {
-		r.restore()
-		for _, key := range []string{"{back}1", "{cancelled}1", "{abandoned}1"} {
-			r.submit(spec(key), wire.Recovering)
-		}
-		r.fence()
-		r.endRecovery("")
-		if !r.MayLack("{back}") || !r.MayLack("{cancelled}") || r.MayLack("{b}") {
-			r.Fatal("it does not await exactly the replayed keys")
-		}
-		r.submit(spec("{back}1"), wire.Saved)
-		r.cancel("{cancelled}1", wire.NeverExecutes)
-		if r.MayLack("{back}") || r.MayLack("{cancelled}") || !r.MayLack("{abandoned}") {
-			r.Fatal("it does not await exactly the key that is left")
-		}
-		if r.pass(11 * time.Minute); r.MayLack("") {
-			r.Fatal("it waits for ever")
-		}
-	})
-}
-
-func TestEqualOrdersWithoutTimesAreNotGivenTransactionsByTheAlphabet(t *testing.T) {
-	r := newRig(t, ledger.Format, false)
-	r.restore()
-	for i, key := range []string{"buy-9", "buy-10"} {
-		r.submit(spec(key, calling(spec("buy"))), wire.Recovering)
-		b := r.block(r.Chain(1).Cursor.Number+1, outsideTx(laneA, order.Nonce(i), spec("buy").Call))
-		b.Time = uint64(r.now.Std().Unix()) + 6*uint64(i)
-		r.observe(wire.Observation{Blocks: []wire.Block{b}})
-	}
-	if page, _ := r.Suggest(&wire.ListOutside{Limit: 10}); page[0].InTurn && page[0].Keys[0] != "buy-9" {
-		t.Errorf("the first transaction is in turn for %s", page[0].Keys[0])
-	}
 }
 
 func TestAStopThatEndedBeforeTheRollbackWasNoticedComesBack(t *testing.T) {

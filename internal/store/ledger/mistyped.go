@@ -20,11 +20,11 @@ type rivals struct {
 
 func (l *Ledger) findRivals() rivals {
 	found := rivals{byCall: map[chainCall][]string{}}
-	for _, c := range l.candidates(l.suspected) {
-		if c.Append != nil {
-			found.stems = append(found.stems, c.Spec)
+	for _, spec := range l.candidates(l.suspected) {
+		if spec.Append != nil {
+			found.stems = append(found.stems, spec)
 		} else {
-			found.byCall[callOf(c.Spec)] = append(found.byCall[callOf(c.Spec)], c.Key)
+			found.byCall[callOf(spec)] = append(found.byCall[callOf(spec)], spec.Key)
 		}
 	}
 	return found

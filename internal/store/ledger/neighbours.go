@@ -119,7 +119,7 @@ func (l *Ledger) hearNeighbour(news *wire.OutsideNews) {
 	l.reviewNeighbours()
 	for _, tx := range fresh.News.Txs { // An operator has said so, in a history that this shard has lost.
 		if tx.For != "" && n.open[tx.Inclusion.Hash] != nil {
-			l.adopt(wire.Adopt{Key: tx.For, Hash: tx.Inclusion.Hash, OtherCall: true, AnyRevision: true, Indexed: true}, RestraintsBy, nil)
+			l.adopt(wire.Adopt{Key: tx.For, Hash: tx.Inclusion.Hash, OtherCall: true, AnyRevision: true, Indexed: true}, byRecovery, nil)
 		}
 	}
 	l.dropAdoptedElsewhere(news.Taken)
@@ -283,27 +283,6 @@ func (n *neighbours) noteTaken(a wire.Adopt) {
 		n.given.Taken, n.unsaved = append(n.given.Taken[max(len(n.given.Taken)+1-maxGiven, 0):], a), true
 		n.adoptions++
 	}
-}
-
-// SuggestElsewhere returns, for other shards' outside transactions, the keys of this shard whose call they made.
-func (l *Ledger) SuggestElsewhere() (suggestions []wire.Suggestion) {
-	n := &l.neighbours
-	if len(n.open) == 0 {
-		return nil
-	}
-	byCall := map[chainCall][]candidate{}
-	for _, c := range l.candidates(func(spec *order.Spec) bool { return firstOf(n.making(spec)) != nil }) {
-		byCall[callOf(c.Spec)] = append(byCall[callOf(c.Spec)], c)
-	}
-	for _, revisions := range byCall {
-		keys := arranged(revisions)
-		var likely turn
-		likely.name(keys)
-		for tx := range n.making(keys[0].Spec) {
-			suggestions = append(suggestions, wire.Suggestion{Slot: tx.Slot, Hash: tx.Inclusion.Hash, Keys: likely.keys, MoreKeys: len(keys) - len(likely.keys)})
-		}
-	}
-	return suggestions
 }
 
 func (cp *Checkpoint) takeNeighbours(n *neighbours) {

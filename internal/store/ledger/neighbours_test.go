@@ -66,7 +66,7 @@ func TestAKeyAdoptsAnotherShardsTransaction(t *testing.T) {
 		r.submit(spec(twin, calling(stop)), wire.Saved)
 		hash := other.ranOutside(stop)
 		r.hear(other.news())
-		if got := r.SuggestElsewhere(); len(got) != 1 || got[0].Hash != hash || !slices.Equal(got[0].Keys, []string{stop.Key, twin}) {
+		if got := r.ListElsewhere(); len(got) != 1 || got[0].Hash != hash || !slices.Equal(got[0].Keys, []string{stop.Key, twin}) {
 			r.Fatalf("it suggests %+v", got)
 		}
 		r.adopt(stop.Key, hash, "not final")
@@ -170,9 +170,8 @@ func TestARevisionOutlastsAHoldThatOutlastsTheRecovery(t *testing.T) {
 		other.finalize()
 		other.step(wire.Recover{Dismiss: []common.Hash{hash}})
 		r.hear(other.news())
-		if r.submit(revised, wire.Saved); r.Recovery(nil).Replayed != 0 {
-			r.Error("its claim is kept")
-		}
+		r.submit(revised, wire.AlreadySaved)
+		r.expect(stop.Key, order.Queued, "")
 	})
 }
 
@@ -247,7 +246,7 @@ func TestATransactionIsReservedForOneKeyOfAnotherShard(t *testing.T) {
 		first, second := []wire.Adopt{{Key: theirs + "a", Hash: hash}}, []wire.Adopt{{Key: theirs + "b", Hash: hash}}
 		r.step(wire.Recover{Reserve: first})
 		r.step(wire.Recover{Reserve: second, Unreserve: second})
-		if listed, _ := r.Suggest(&wire.ListOutside{Limit: 1}); listed[0].For != first[0].Key {
+		if listed, _ := r.ListOutside(&wire.ListOutside{Limit: 1}); listed[0].For != first[0].Key {
 			r.Errorf("it is kept for %q", listed[0].For)
 		}
 		r.adopt(ours.Key, hash, first[0].Key)

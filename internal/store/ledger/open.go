@@ -18,6 +18,7 @@ func Open(disk Disk, shard, shards int) (*Ledger, error) {
 		chains:     map[uint64]*chain{},
 		orders:     orderCache{byID: entries{}},
 		groups:     map[string]*cachedGroup{},
+		ran:        map[string]*cachedCalls{},
 		timers:     NewTree(timer.before),
 		ocoSets:    setIndex{},
 		ocoDoubts:  setIndex{},

@@ -9,19 +9,6 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-// No witness says how far the lost journal went. To the ledger, this is the same as a no-op that the lost history signed.
-func TestOpenBug14AStrangersSelfSendInTheLostHistoryKeepsItsLaneHalted(t *testing.T) {
-	knownbug.Expect(t, 14)
-	r := newRig(t, ledger.Format, false)
-	r.restore()
-	r.mine(outsideTx(laneA, 0, order.Call{To: laneA.Signer}))
-	r.says(r.lane(laneA).Halt, "journal does not hold")
-	r.fence()
-	if r.step(wire.Recover{Resume: true}); !r.Recovering() && r.lane(laneA).Halt == "" {
-		t.Error("the lane is resumed, and nobody was asked about the transaction")
-	}
-}
-
 func TestOpenBug130AKeyThatWasRetiredBeforeTheKeptStateNeedsNoFlag(t *testing.T) {
 	knownbug.Expect(t, 130)
 	run(t, func(r *rig) {

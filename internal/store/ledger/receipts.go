@@ -101,7 +101,7 @@ func (l *Ledger) findAttempt(ln *lane, from order.Nonce, hash common.Hash) (orde
 	return 0, nil
 }
 
-// consume records that the newest block used a nonce. It reports whether that was by a call that no order's slot explains.
+// consume records that the newest block used a nonce. It reports whether that was by a call that neither an order's slot nor a mark explains.
 func (l *Ledger) consume(c *chain, u use) (outside bool) {
 	ln, receipt := u.lane, u.receipt
 	switch {
@@ -119,19 +119,15 @@ func (l *Ledger) consume(c *chain, u use) (outside bool) {
 		inclusion.Outcome, inclusion.Revert, inclusion.RevertData = order.CallReverted, receipt.Revert, receipt.RevertData
 	}
 	o := l.inSlot(ln, u.nonce)
+	var name *order.Name
+	if u.attempt == nil && !u.adopted {
+		name = l.openMark(ln, receipt.Tx)
+	}
 	switch tx := receipt.Tx; {
 	case u.attempt != nil && u.attempt.Kind == order.Noop:
 		inclusion.Outcome, inclusion.Revert, inclusion.RevertData = order.NoopMined, "", ""
-	case u.attempt == nil && (o == nil || o.Call().Digest() != tx.Call || l.version >= 5 && o.FillsFence()):
-		if outside = !tx.Noop; outside {
-			record := &Outside{Slot: order.Slot{Lane: ln.ID, Nonce: u.nonce}, Inclusion: inclusion, To: tx.To, Call: tx.Call}
-			if l.version >= 4 {
-				record.MinedAt, record.Checksum, record.Summed, record.Start = u.minedAt, tx.Checksum, true, tx.Start
-			}
-			c.recordOutside(record)
-		} else if l.version >= 5 && l.Recovering() {
-			ln.SelfSend = outsideUse(u)
-		}
+	case u.attempt == nil && !l.isOwnCall(o, tx, name):
+		outside = l.recordUse(c, u, inclusion, name)
 		inclusion = order.Inclusion{Block: inclusion.Block, Hash: receipt.Hash, Outcome: order.TakenByOutsideTx}
 	case !receipt.Reverted: // The order's own call has run, even if a wallet signed it again.
 		ln.debit(&o.Spec.Call.Value)
@@ -141,6 +137,12 @@ func (l *Ledger) consume(c *chain, u use) (outside bool) {
 		if receipt.Tx.Size > 0 && inclusion.Block.Number <= c.RestartWindowEnd {
 			raised.Shard = c.lostInRestart()
 		}
+		if name != nil {
+			lost := cause{Kind: usedByLost, Chain: c.ID, Nonce: u.nonce, Hash: receipt.Hash}
+			raised.Why, raised.Shard, raised.Lost = lost, lost, lost
+		} else if l.version >= 6 && receipt.Tx.Noop {
+			raised.SelfSend = raised.Why
+		}
 		l.alarm(c, raised)
 	}
 	ln.debit(&receipt.Fee)
@@ -148,6 +150,35 @@ func (l *Ledger) consume(c *chain, u use) (outside bool) {
 	l.advance(c, ln, u.nonce+1)
 	ln.Receipts = u.position + 1
 	return outside
+}
+
+// isOwnCall reports whether a transaction that the journal lacks makes the call of the order in its slot, and names no other. o and name may be nil.
+func (l *Ledger) isOwnCall(o *order.Order, tx *wire.Transaction, name *order.Name) bool {
+	if o == nil || o.Call().Digest() != tx.Call || l.version >= 5 && o.FillsFence() {
+		return false
+	}
+	return name == nil || *name == l.MarkSecret().Name(o.Spec)
+}
+
+// recordUse keeps a transaction that is no slot's own. It reports whether that is a call without our mark.
+func (l *Ledger) recordUse(c *chain, u use, inclusion order.Inclusion, name *order.Name) (unmarked bool) {
+	tx := u.receipt.Tx
+	if tx.Noop {
+		if l.version == 5 && l.Recovering() {
+			u.lane.SelfSend = outsideUse(u)
+		}
+		return false
+	}
+	record := &Outside{Slot: order.Slot{Lane: u.lane.ID, Nonce: u.nonce}, Inclusion: inclusion, To: tx.To, Call: tx.Call}
+	if l.version >= 4 {
+		record.MinedAt, record.Checksum, record.Summed, record.Start = u.minedAt, tx.Checksum, true, tx.Start
+	}
+	if name != nil {
+		l.noteLostCall(c, lostCall{Tx: *record, Name: *name})
+		return false
+	}
+	c.recordOutside(record)
+	return true
 }
 
 func outsideUse(u use) cause { return cause{Kind: usedOutside, Nonce: u.nonce, Hash: u.receipt.Hash} }

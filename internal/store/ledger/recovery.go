@@ -12,7 +12,11 @@ import (
 // A store that has gone back in time has lost a stretch of history: orders, cancellations and
 // signatures. Until its recovery ends, it signs no call and says of no unsigned order that it has not
 // run. The recovery ends once no lost signature can be mined any more (fence.go), and every one that
-// was mined has been given to its key or dismissed (adopt.go).
+// was mined is accounted for: by its mark (ran.go), or else by an operator (adopt.go). It leaves every chain paused, since
+// no client can replay what an operator set in the lost history.
+
+// byRecovery stands for the token in the record of what a recovery did by itself.
+const byRecovery = "the recovery"
 
 // firstEventAfter numbers a generation's events from its time, with room for 1,024 in each millisecond,
 // so that no cursor of a lost history points into them.
@@ -34,9 +38,6 @@ func BeginRecovery(cause string, now, servedSince order.Time) Op {
 
 // Recovering reports whether the shard has gone back in time and has not resumed.
 func (l *Ledger) Recovering() bool { return l.recovery.Active }
-
-// SinceRecoveryBegan reports whether a record's time is later than the start of the last recovery.
-func (l *Ledger) SinceRecoveryBegan(at order.Time) bool { return at > l.recovery.BeganAt }
 
 // Lost reports whether a commit is of the history that the last rollback lost, and so newer than the state that was kept.
 // After a restore, the entry that begins the recovery counts towards the last term that was kept, so Lacks alone would miss that index.
@@ -149,11 +150,15 @@ func (l *Ledger) beginRecovery(rollback wire.Rollback) {
 	}
 	started := r.Started // A lane that started during a recovery has still missed what came before.
 	for _, c := range l.sortedChains() {
+		c.LostHistory = none
 		for _, ln := range c.lanes {
 			if ln.Fence = 0; r.Active {
 				continue
 			}
-			if l.keepHalted(ln, cmp.Or(ln.Foreign, ln.Halts.Proved)); l.startedBefore(ln, &rollback) {
+			if ln.Halts.Proved.Kind != usedByLost {
+				l.keepHalted(ln, cmp.Or(ln.Foreign, ln.Halts.Proved))
+			}
+			if l.startedBefore(ln, &rollback) {
 				started = append(started, ln.ID)
 			}
 		}
@@ -179,6 +184,9 @@ func (l *Ledger) beginRecovery(rollback wire.Rollback) {
 		r.NewestLost, r.Forgot = unfinished.NewestLost, unfinished.Forgot
 	}
 	l.meta.LastEvent, l.events = r.EventFloor, eventLog{taken: r.EventFloor}
+	if l.version >= 6 {
+		l.noteKeptSlots()
+	}
 	l.startSweep(holding, "")
 	l.haltForRecovery(true)
 }
@@ -280,6 +288,9 @@ func (l *Ledger) liftRecovery(c *chain, by string) {
 	}
 	c.Halts.resume()
 	c.Unrecorded, c.Changed = 0, order.Change{By: by, At: l.now}
+	if l.version >= 6 {
+		c.Mode = order.Paused
+	}
 	c.SettingsVersion++
 	for _, ln := range c.lanes {
 		ln.Halts.resume()
@@ -305,29 +316,22 @@ func (l *Ledger) explainHalt(tx *Outside) {
 }
 
 // staysHalted returns the halt that the recovery will leave. A store that served its old state may have halted a lane
-// for a lost order's transaction before the recovery began.
+// for a lost order's transaction before the recovery began. Nobody is asked about a no-op, so one without a mark counts as a stranger's.
 func (l *Ledger) staysHalted(ln *lane) cause {
+	selfSend := ln.SelfSend
+	if max(l.version, l.Version()) < 6 {
+		selfSend = l.strangersSelfSend(ln)
+	}
 	if l.recovery.Rollback.ServedSince != 0 && ln.Foreign == ln.Adopted {
-		return l.strangersSelfSend(ln)
+		return selfSend
 	}
-	return cmp.Or(ln.Foreign, l.strangersSelfSend(ln))
-}
-
-// strangersSelfSend returns the halt for a no-op at a nonce that the witnesses never saw the lost journal reach. Nobody is
-// asked about a no-op, so nothing else would keep that halt. They are not told of a fence's, so a lost recovery explains any.
-func (l *Ledger) strangersSelfSend(ln *lane) cause {
-	lost := &l.recovery.NewestLost
-	if len(lost.Starts) == 0 || lost.Generation != l.recovery.KeptGeneration ||
-		slices.ContainsFunc(lost.Reached, func(next order.Slot) bool { return next.Lane == ln.ID && next.Nonce > ln.SelfSend.Nonce }) {
-		return none
-	}
-	return ln.SelfSend
+	return cmp.Or(ln.Foreign, selfSend)
 }
 
 // progress says where the recovery stands, but for its held orders.
 func (l *Ledger) progress(configured []wire.LaneWindow) wire.Recovery {
 	r := &l.recovery
-	view := wire.Recovery{Active: r.Active, Outside: l.outsideCount(), Replayed: len(r.claims), Next: wire.StepNone}
+	view := wire.Recovery{Active: r.Active, Outside: l.outsideCount(), Next: wire.StepNone}
 	if view.Outside > 0 {
 		view.Next = wire.StepAdopt
 	}
@@ -337,10 +341,9 @@ func (l *Ledger) progress(configured []wire.LaneWindow) wire.Recovery {
 	if !r.Active {
 		return view
 	}
-	view.Replays, view.Roll = r.clients(), uint64(len(r.Replays))
-	view.Generation, view.Heard, view.CountsHeard = l.Generation(), slices.Clone(r.Heard), l.Version() >= 5
+	view.Generation, view.Marked = l.Generation(), r.Marked
 	view.Cause, view.BeganAt, view.KnownUntil, view.Next = r.Rollback.Cause, r.BeganAt, r.KnownUntil, min(view.Next, wire.StepResume)
-	if l.sweeping(holding) {
+	if l.sweeping(holding) || l.awaitsMarked() {
 		view.Next = min(view.Next, wire.StepSettle)
 	}
 	for _, ln := range l.Lanes() {
@@ -360,4 +363,26 @@ func (l *Ledger) Recovery(configured []wire.LaneWindow) *wire.Recovery {
 		view.Next = min(view.Next, wire.StepRelease)
 	}
 	return &view
+}
+
+// NewestLost returns the newest lost commit that a witness has told of, which may be empty. The caller must not change it.
+func (l *Ledger) NewestLost() *wire.Commit { return &l.recovery.NewestLost }
+
+// LostLanes returns the lanes that the newest lost commit is known to have had.
+func (l *Ledger) LostLanes() (ids []order.LaneID) {
+	for _, start := range l.recovery.NewestLost.Starts {
+		ids = append(ids, start.Lane)
+	}
+	return ids
+}
+
+// noteLost keeps a newer commit of the lost history, since witnesses forget it with the next that they are shown.
+func (l *Ledger) noteLost(commit *wire.Commit) {
+	switch {
+	case l.version < 5 || !l.Recovering():
+	case l.version == 5:
+		l.restrainAsLost(commit)
+	default:
+		l.recovery.NewestLost = *commit
+	}
 }

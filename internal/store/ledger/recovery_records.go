@@ -47,6 +47,8 @@ type recoveryRecord struct {
 	Saw []uint64
 	// Forgot means that another shard no longer knows of all that this one's keys may have adopted in the lost history.
 	Forgot bool
+	// Marked counts the lost calls that have been found by their marks, from version 6. Heard, Replays, Saw and Overflowed are not set from then on.
+	Marked uint64
 }
 
 // neighbour is what is known of another shard's outside transactions.
@@ -69,7 +71,7 @@ type sweep struct {
 // recovery is what a ledger knows of its last rollback.
 type recovery struct {
 	recoveryRecord
-	// claims holds, by key, the submissions that were refused during the recovery.
+	// claims holds, by key, the submissions that were refused during a recovery before version 6.
 	claims map[string][]claim
 	// claimBytes sums their specSize, and overheadBytes the rest of their memory.
 	claimBytes, overheadBytes int

@@ -46,8 +46,9 @@ func (r *rig) fence() {
 	for _, id := range []order.LaneID{laneA, laneB} {
 		for r.lane(id).Next < r.lane(id).Fence {
 			write := r.fenceWrite(id)
+			receipt := r.withMark(write, order.Name{}, order.Call{})
 			r.journal(write, nil)
-			r.mine(wire.Receipt{Signer: id.Signer, Hash: write.Txs[0].Hash})
+			r.mine(receipt)
 		}
 	}
 	r.finalize()
@@ -61,9 +62,17 @@ func (r *rig) says(got, want string) {
 	}
 }
 
+// endRecovery also lets the chain trade again, unless it is refused.
 func (r *rig) endRecovery(refusal string) {
 	r.Helper()
 	r.says(r.step(wire.Recover{Resume: true}).Refused, refusal)
+	if c := r.Chain(1); refusal == "" && r.Version() >= 6 {
+		if c.Mode != order.Paused {
+			r.Fatalf("the recovery leaves the chain %s", c.Mode)
+		}
+		r.says(c.Halt, "")
+		r.do(ledger.Op{Configure: &wire.Configure{Lane: order.WholeChain(1), Mode: order.Active}})
+	}
 }
 
 func (r *rig) adopt(key string, hash common.Hash, refusal string) {
@@ -75,12 +84,12 @@ func (r *rig) adopt(key string, hash common.Hash, refusal string) {
 	r.says(result.Refused, refusal)
 }
 
-func (r *rig) suggests(hash common.Hash, unique bool, keys ...string) {
+// holds fails unless the listing of an outside transaction names these keys.
+func (r *rig) holds(hash common.Hash, keys ...string) {
 	r.Helper()
-	page, _ := r.Suggest(&wire.ListOutside{Limit: 100})
-	got := page[slices.IndexFunc(page, func(s wire.Suggestion) bool { return s.Hash == hash })]
-	if got.Unique != unique || !slices.Equal(got.Keys, keys) {
-		r.Fatalf("suggests %+v, want %v, unique %t", got, keys, unique)
+	page, _ := r.ListOutside(&wire.ListOutside{Hashes: []common.Hash{hash}, Limit: 1})
+	if len(page) != 1 || !slices.Equal(page[0].Keys, keys) {
+		r.Fatalf("lists %+v, want %v", page, keys)
 	}
 }
 
@@ -102,7 +111,7 @@ func TestARecoveryEndsOnlyWhenNoKeyCanRunTwice(t *testing.T) {
 		r.endRecovery("until every lane is final")
 		r.fence()
 		r.endRecovery("1 outside transactions")
-		r.suggests(hash, true, "lost")
+		r.holds(hash, "lost")
 		for range 2 {
 			r.adopt("lost", hash, "")
 		}
@@ -155,18 +164,18 @@ func TestOpenOrdersAreHeldUntilSubmittedAgainOrReleased(t *testing.T) {
 		r.endRecovery("")
 		r.expect("again", order.Queued, "")
 		r.expect("cancelled", order.Failed, order.Cancelled)
-		r.expect("revised", order.Waiting, "")
-		if view := r.Recovery(fencedLanes); view.Held != 4 || view.Next != wire.StepRelease {
+		if view := r.Recovery(fencedLanes); view.Held != 3 || view.Next != wire.StepRelease {
 			r.Fatalf("stands at %+v", view)
 		}
 		r.submit(spec("late"), wire.AlreadySaved)
-		r.submit(spec("revised", revisedOnce), wire.Saved)
+		r.submit(spec("revised", revisedOnce), wire.AlreadySaved)
 		r.step(wire.Recover{Release: new("rel")})
 		for _, key := range []string{"late", "revised", "released"} {
 			r.expect(key, order.Queued, "")
 		}
-		r.expect("forgotten", order.Waiting, "")
 		r.pass(2 * time.Hour)
+		r.expect("forgotten", order.Waiting, "")
+		r.submit(spec("forgotten"), wire.AlreadySaved)
 		r.expect("forgotten", order.Failed, order.Expired)
 	})
 }
@@ -187,7 +196,7 @@ func TestAnOrderThatRanIsNeverCalledCancelledOrExpired(t *testing.T) {
 		r.pass(2 * time.Hour)
 		r.fence()
 		for i, key := range []string{"open", "expiring", "unknown"} {
-			r.suggests(hashes[i], true, key)
+			r.holds(hashes[i], key)
 			r.adopt(key, hashes[i], "")
 			r.expect(key, order.Confirmed, "")
 			r.cancel(key, wire.Executed)
@@ -208,7 +217,6 @@ func TestAnOrderThatExpiredBeforeTheRollbackWasNoticedCanBeAdopted(t *testing.T)
 		r.cancel("slice", wire.MayExecute)
 		r.submit(s, wire.Recovering)
 		r.finalize()
-		r.suggests(hash, true, "slice")
 		r.adopt("slice", hash, "")
 		r.expect("slice", order.Confirmed, "")
 	})
@@ -226,14 +234,15 @@ func TestEqualCallsDoNotProveEqualKeys(t *testing.T) {
 		for _, s := range []*order.Spec{spec("slice-2", calling(slice)), twice, revised} {
 			r.submit(s, wire.Recovering)
 		}
-		r.suggests(one, false, "slice-1", "slice-2")
-		r.suggests(two, false, "twice")
-		r.suggests(old, false, "revised")
+		r.holds(one, "slice-1", "slice-2")
+		r.holds(two, "twice")
+		r.holds(old, "revised")
 		r.adopt("slice-1", two, "does not make the key's call")
 		r.adopt("slice-2", one, "")
 		r.adopt("slice-1", one, "unknown")
 		r.expect("slice-1", order.Waiting, "")
-		r.adopt("revised", fresh, "")
+		r.adopt("revised", fresh, "does not make the key's call")
+		r.adoptAs(wire.Adopt{Key: "revised", Hash: fresh, OtherCall: true}, "")
 		r.adopt("revised", old, "already run")
 		r.submit(revised, wire.AlreadySaved)
 		r.submit(spec("revised"), wire.TooLate)
@@ -248,11 +257,12 @@ func TestAKeyFromTheExchangesRecordsTakesItsOrderFromARepeat(t *testing.T) {
 		r.restore()
 		hash := r.ranOutside(stop)
 		r.fence()
-		r.suggests(hash, false)
+		r.holds(hash)
 		r.adopt(stop.Key, hash, "")
 		r.submit(spec(stop.Key, calling(spec("other"))), wire.Conflict)
 		r.submit(stop, wire.AlreadySaved)
 		r.endRecovery("")
+		r.submit(spec("{a}profit", oco), wire.AlreadySaved)
 		r.expect("{a}profit", order.Failed, order.Superseded)
 	})
 }
@@ -278,7 +288,7 @@ func TestAdoptionWithoutARestoreRecordsWhatHappened(t *testing.T) {
 		r.mine(receipt)
 		second := r.ranOutside(signed)
 		r.finalize()
-		r.suggests(receipt.Hash, true, "by-hand")
+		r.holds(receipt.Hash, "by-hand")
 		r.adopt("by-hand", receipt.Hash, "")
 		r.expect("by-hand", order.Failed, order.Reverted)
 		r.adopt("signed", second, "may still run")
@@ -406,37 +416,6 @@ func TestALostTransactionLeavesNoHaltAfterItsRecovery(t *testing.T) {
 				r.endRecovery("")
 				r.says(r.Chain(1).Halt+r.lane(laneA).Halt, "")
 			})
-		})
-	}
-}
-
-// The disks held a signature that the lost history never committed. That history ran the key on another lane.
-func TestAKeyThatRanInAnotherSlotIsSuggested(t *testing.T) {
-	for _, failedFirst := range []bool{false, true} {
-		run(t, func(r *rig) {
-			s := spec("moved")
-			r.submit(s, wire.Saved)
-			r.sign(laneB, "moved", order.Original)
-			loseSlot := func() {
-				r.mine(outsideTx(laneB, 0, spec("other").Call))
-				r.finalize()
-				r.expect("moved", order.Failed, order.NonceTaken)
-			}
-			if failedFirst {
-				loseSlot()
-			}
-			r.restore()
-			hash := r.ranOutside(s)
-			if failedFirst {
-				r.submit(s, wire.AlreadySaved)
-			} else {
-				r.suggests(hash, true, "moved")
-				loseSlot()
-			}
-			r.fence()
-			r.suggests(hash, true, "moved")
-			r.adopt("moved", hash, "")
-			r.expect("moved", order.Confirmed, "")
 		})
 	}
 }

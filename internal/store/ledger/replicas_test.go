@@ -277,8 +277,7 @@ func (s *shard) operate(c *toyChain) {
 				step.Dismiss = append(step.Dismiss, tx.Inclusion.Hash)
 			}
 		}
-		s.Suggest(&wire.ListOutside{Limit: 10})
-		step.Adopt = s.Pair(step.Adopt)
+		s.ListOutside(&wire.ListOutside{Limit: 10})
 	case n < 27:
 		step.Fence, step.Resume = s.oneIn(2), true
 	case n < 29:

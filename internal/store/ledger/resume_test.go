@@ -78,30 +78,3 @@ func TestARecoveryLiftsOnlyTheHaltsThatTheLostHistoryExplains(t *testing.T) {
 		})
 	}
 }
-
-func TestAReplayIsHeardOnlyForTheRollbackThatItAnswers(t *testing.T) {
-	run(t, func(r *rig) {
-		for _, want := range [][]string{{"desk"}, nil} {
-			r.restore()
-			r.do(ledger.Op{Recover: &wire.Recover{Heard: []uint64{uint64(r.now.Std().UnixMilli())}, By: "desk"}})
-			if view := r.Recovery(fencedLanes); !slices.Equal(view.Heard, want) {
-				r.Fatalf("it has heard %q", view.Heard)
-			}
-		}
-	})
-}
-
-// Kestrel signs a no-op only for a slot that it has opened, and the witnesses know how far it had come.
-func TestASelfSendPastTheLostJournalKeepsItsLaneHalted(t *testing.T) {
-	for reached, halted := range map[order.Nonce]bool{0: true, 1: false} {
-		run(t, func(r *rig) {
-			r.restore()
-			r.step(wire.Recover{Lost: &wire.Commit{Index: 900, Starts: []order.Slot{{Lane: laneA}}, Reached: []order.Slot{{Lane: laneA, Nonce: reached}}}})
-			r.mine(outsideTx(laneA, 0, order.Call{To: laneA.Signer}))
-			r.fence()
-			if r.endRecovery(""); (r.lane(laneA).Halt != "") != halted {
-				r.Errorf("the lost journal reached nonce %d, and the lane's halt is %q", reached, r.lane(laneA).Halt)
-			}
-		})
-	}
-}

@@ -2,7 +2,6 @@ package ledger_test
 
 import (
 	"testing"
-	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -31,9 +30,8 @@ func TestAnAdoptedKeyWinsNoSetThatItsTokenMayNotUse(t *testing.T) {
 				}
 				r.fence()
 				r.adopt(plain.Key, hash, "")
-				if r.endRecovery(""); when != "replayed" {
-					refuse()
-				}
+				r.endRecovery("")
+				refuse()
 				if o := r.Order(stop.Key); o.Ended() == confined {
 					r.Errorf("%s, confined %t: the stop is %s", when, confined, o.State)
 				}
@@ -62,33 +60,6 @@ func TestAnOrderThatIsHeldOnArrivalHoldsItsOCOSet(t *testing.T) {
 			}
 			r.step(wire.Recover{Dismiss: []common.Hash{hash}})
 			r.sign(laneB, take.Key, order.Original)
-		})
-	}
-}
-
-func TestAnExpiryThatALostRevisionPutOffEndsNothing(t *testing.T) {
-	for _, then := range []string{"the revision", "the old terms", "nothing"} {
-		run(t, func(r *rig) {
-			kept := spec("stop", func(s *order.Spec) { s.ExpiresAt = r.now.Add(9 * time.Second) })
-			revised := spec("stop", revisedOnce, func(s *order.Spec) { s.ExpiresAt = r.now.Add(24 * time.Hour) })
-			r.submit(kept, wire.Saved)
-			r.restore()
-			r.submit(revised, wire.Recovering)
-			r.pass(time.Minute)
-			r.fence()
-			r.endRecovery("")
-			switch r.pass(time.Second); then {
-			case "the revision":
-				r.submit(revised, wire.Saved)
-				r.pass(time.Hour)
-				r.expect("stop", order.Queued, "")
-				return
-			case "the old terms":
-				r.submit(kept, wire.AlreadySaved)
-			default:
-				r.pass(11 * time.Minute)
-			}
-			r.expect("stop", order.Failed, order.Expired)
 		})
 	}
 }

@@ -27,6 +27,7 @@ func (l *Ledger) submit(s Submission) wire.Result {
 		s.Spec = new(*spec)
 		s.Spec.NoRearm = false
 	}
+	l.lookUpFor(spec)
 	result := l.saveApart(l.catchUp(l.Order(spec.Key)), s)
 	if result.Status == wire.Forbidden || result.Status == wire.SetTaken || result.Status == wire.AlreadyExpired { // Its client will not try again.
 		l.recovery.setAwaited(spec.Key, false)
@@ -61,7 +62,7 @@ func (l *Ledger) save(saved *order.Order, s Submission) wire.Result {
 	case l.awaitsHold(saved):
 		return wire.Result{Status: wire.Overloaded}
 	case l.mayHaveRun(saved):
-		return l.replay(saved, spec, l.credited(saved, s))
+		return l.replay(saved, s)
 	case saved != nil && saved.Adoption != nil:
 		return l.repeatAdopted(saved, l.credited(saved, s))
 	case saved != nil:
@@ -151,6 +152,7 @@ func (l *Ledger) accept(spec *order.Spec) *order.Order {
 // start edits an unsigned order that nothing holds, so that it waits for no more than it must.
 func (l *Ledger) start(o *order.Order) {
 	o.State, o.Scheduled, o.Hold = startState(o.Spec), false, 0
+	l.countLostReverts(o)
 	if _, o.Dependency = l.prerequisite(o.Spec); o.Dependency.Waits() || o.Spec.NotBefore > l.time.Earliest {
 		o.State, o.Scheduled = order.Waiting, true
 	}
@@ -171,6 +173,7 @@ func (l *Ledger) cancel(key string) wire.Result {
 	if !l.owns(key) {
 		return wire.Result{Status: wire.WrongShard}
 	}
+	l.lookUpFor(order.Tombstone(order.FirstKey(key)))
 	o := l.newest(key)
 	if o == nil {
 		barred := &order.Order{Spec: order.Tombstone(order.FirstKey(key)), State: order.Failed, CancelledBy: l.by}
@@ -199,7 +202,9 @@ func (l *Ledger) stop(o *order.Order, why *order.Failure) *order.Order {
 	if o.Ended() {
 		return o
 	}
-	if replaces := o.Failure != nil && l.version >= 6 && outranks(why.Reason, o); o.Failure != nil && !replaces {
+	// A recovery may yet drop any other reason.
+	cancelsInRecovery := why.Reason == order.Cancelled && l.Recovering() && o.HasSlot() && !o.FillsFence()
+	if replaces := o.Failure != nil && l.version >= 6 && (outranks(why.Reason, o) || cancelsInRecovery); o.Failure != nil && !replaces {
 		return l.disarm(o, why.Reason)
 	}
 	return l.update(o, func(o *order.Order) {

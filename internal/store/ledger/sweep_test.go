@@ -105,7 +105,7 @@ func BenchmarkRecoveryOfAMillion(b *testing.B) {
 		hash := r.ranOutside(spec("lost"))
 		r.fence()
 		began := time.Now()
-		r.Suggest(&wire.ListOutside{})
+		r.ListOutside(&wire.ListOutside{})
 		b.ReportMetric(time.Since(began).Seconds()*1000, "page-ms")
 		r.adopt("lost", hash, "")
 		report("resume", recoverOp(wire.Recover{Resume: true}))

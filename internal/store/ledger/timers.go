@@ -19,7 +19,7 @@ func (a timer) before(b timer) bool { return a.at < b.at || a.at == b.at && a.id
 
 func timerOf(o *order.Order) timer {
 	switch {
-	case !resident(o) || heldInDoubt(o):
+	case !resident(o) || heldInDoubt(o) || o.Hold == order.Unreplayed:
 		return timer{}
 	case o.Failure != nil && (o.SignedIn == 0 || !outranks(order.Expired, o)):
 		return timer{}

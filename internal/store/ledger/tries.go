@@ -13,7 +13,9 @@ import (
 // at most one try of a key is ever open, and at most one takes effect. See journal/tries.md.
 
 // mayStartTry reports whether an order may get a slot. Every try, the first too, passes here as it is journaled.
-func (l *Ledger) mayStartTry(o *order.Order) bool { return o.State == order.Queued && !l.awaitsHold(o) }
+func (l *Ledger) mayStartTry(o *order.Order) bool {
+	return o.State == order.Queued && !l.awaitsHold(o) && l.successOf(o.Spec.Key) == nil
+}
 
 // noopWon is why a try is void whose call had outbid its no-op.
 var noopWon = &order.Failure{Reason: order.Unincludable, Detail: "it blocked its lane, and its no-op was mined before the call that was to replace it"}
@@ -58,11 +60,10 @@ func (l *Ledger) outcomeOfTry(o *order.Order) (why *order.Failure, owed bool) {
 	}
 }
 
-// lostNoop reports whether the outside transaction that took an order's nonce is a no-op of a lost history.
-// Only no-ops are not recorded as outside transactions.
+// lostNoop reports whether a lost history's no-op took an order's nonce, or its call of another order. Neither is recorded as an outside transaction.
 func (l *Ledger) lostNoop(o *order.Order) bool {
 	hash := o.Inclusion.Hash
-	return l.Recovering() && hash != (common.Hash{}) && l.OutsideByHash(o.Spec.ChainID, hash) == nil
+	return (l.Recovering() || l.LostHistory() != "") && hash != (common.Hash{}) && l.OutsideByHash(o.Spec.ChainID, hash) == nil
 }
 
 // barToTry returns why an order whose try is void may have no other, or nil.
@@ -86,17 +87,17 @@ func (l *Ledger) barToTry(o *order.Order, why *order.Failure) *order.Failure {
 
 // voidTry returns an order to where an unsigned one would be. One with a bar only waits for its recovery to end.
 func (l *Ledger) voidTry(o *order.Order, why, bar *order.Failure) {
+	held := l.holdAfterTry(o)
 	l.update(o, func(o *order.Order) {
 		o.MinBlock = max(o.MinBlock, o.Inclusion.Block.Number)
 		o.LastCheck, o.Disarmed = nil, ""
 		shelveTry(o, why, l.now)
 		l.start(o)
 		switch {
-		case l.Recovering(): // The lost history may have tried again, or cancelled it.
-			hold(o, order.InDoubt)
-			o.Failure = bar
-			if slices.ContainsFunc(l.recovery.claims[o.Spec.Key], func(c claim) bool { return c.Equal(o.Spec) }) {
-				o.Hold = order.Wanted
+		case held != 0: // The lost history may have tried again, revised it or cancelled it.
+			hold(o, held)
+			if outlastsRevisions(o, bar) {
+				o.Failure = bar
 			}
 		case l.suspected(o.Spec):
 			hold(o, l.wanted())

@@ -5,7 +5,11 @@ import (
 	"slices"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
 )
+
+// Up to version 5 a recovery saved no order. It kept each replayed call as a claim, to match it with an outside transaction,
+// and counted the clients that had replayed. This is what such entries still do.
 
 const (
 	// maxClaimBytes bounds the memory of claims.
@@ -14,18 +18,12 @@ const (
 	claimOverhead = 512
 )
 
-// tableRecovery holds the recovery's record under recoveryKey, and then: key → its claims' specs, one after another. See also awaitedKey.
-const tableRecovery = 'r'
-
-var recoveryKey = []byte{tableRecovery}
-
-func callOf(spec *order.Spec) chainCall {
-	return chainCall{spec.ChainID, spec.Call.Digest(), spec.Append != nil}
-}
-
 // addClaim keeps a key's highest revision for each call, oco set and signer. From version 5 it keeps the lowest too,
 // which is the one that was accepted if the others got no verdict.
 func (l *Ledger) addClaim(spec *order.Spec) {
+	if l.version >= 6 {
+		return
+	}
 	r := &l.recovery
 	fresh, claims := claim{spec, callOf(spec)}, r.claims[spec.Key]
 	var kept []uint64
@@ -100,11 +98,87 @@ func (r *recovery) dropClaims() {
 	r.claimBytes, r.overheadBytes, r.Overflowed = 0, 0, false
 }
 
-func (cp *Checkpoint) takeRecovery(r *recovery) {
-	if r.Rollback.Generation == 0 {
+// claimIfSignedInVain has a recovery suggest such an order's key for an outside transaction that made its call.
+func (l *Ledger) claimIfSignedInVain(o *order.Order) {
+	if l.version >= 3 && l.Recovering() && signedInVain(o) {
+		l.addClaim(o.Spec)
+	}
+}
+
+// replay5 answers the submission of a key that may have run. A recovery keeps every call that the key is known with.
+func (l *Ledger) replay5(saved *order.Order, spec, credited *order.Spec) wire.Result {
+	if saved != nil && saved.Failure == nil && compareSaved(saved, spec) == wire.AlreadySaved {
+		return wire.Result{Status: wire.AlreadySaved, Order: order.Redact(l.release(saved))}
+	}
+	// A revision waits too, since it is too late if the order has run.
+	if l.Recovering() {
+		l.addClaim(credited)
+	}
+	if l.version >= 5 && saved == nil && l.recovery.claims[spec.Key] != nil {
+		l.recovery.setAwaited(spec.Key, true)
+	}
+	return wire.Result{Status: wire.Recovering}
+}
+
+func awaitedKey(key string) []byte { return append([]byte{tableRecovery, 1}, key...) }
+
+// setAwaited notes a claimed key that has no order yet.
+func (r *recovery) setAwaited(key string, awaited bool) {
+	if r.awaited.Contains(key) == awaited {
 		return
 	}
-	cp.set(recoveryKey, encode(nil, &r.recoveryRecord))
+	if r.unsavedAwaited[key] = struct{}{}; awaited {
+		r.awaited.Insert(key)
+	} else {
+		r.awaited.Delete(key)
+	}
+}
+
+// forgetAwaited gives up on some of the keys whose clients have had their time.
+func (l *Ledger) forgetAwaited() {
+	r := &l.recovery
+	for left := sweptPerApply; left > 0 && r.awaited.Len() > 0 && !r.Active && l.now > r.EndedAt.Add(replayGrace); left-- {
+		key, _ := r.awaited.Min()
+		r.setAwaited(key, false)
+	}
+}
+
+// maxReplays bounds the clients that are counted.
+const maxReplays = 10_000
+
+// noteHeard takes a client's word that it has replayed everything, unless that was for an earlier rollback.
+func (l *Ledger) noteHeard(step *wire.Recover) {
+	r := &l.recovery
+	if l.version != 5 || !r.Active || !slices.Contains(step.Heard, l.Generation()) {
+		return
+	}
+	if !slices.Contains(r.Heard, step.By) {
+		r.Heard = append(r.Heard, step.By)
+	}
+	client := step.By + " " + step.Client
+	i := slices.Index(r.Replays, client)
+	if i < 0 && len(r.Replays) < maxReplays {
+		r.Replays = append(r.Replays, client)
+	}
+	r.Saw = append(r.Saw, make([]uint64, len(r.Replays)-len(r.Saw))...)
+	if i >= 0 && l.shard < len(step.Roll) {
+		r.Saw[i] = max(r.Saw[i], min(step.Roll[l.shard], uint64(len(r.Replays))))
+	}
+}
+
+// leaveClaims follows the raise to version 6. All that a held order needs of its claims is that a later revision exists.
+func (l *Ledger) leaveClaims() {
+	r := &l.recovery
+	for _, o := range l.residents(func(o *order.Order) bool { return r.revised(o.Spec) }) {
+		l.awaitRevision(o, l.specsOf(o.Spec.Key, o)[0].Revision)
+	}
+	r.dropClaims()
+	if r.Active {
+		l.noteKeptSlots()
+	}
+}
+
+func (cp *Checkpoint) takeClaims(r *recovery) {
 	for key := range r.unsaved {
 		var value []byte
 		for _, c := range r.claims[key] {
@@ -123,13 +197,9 @@ func (cp *Checkpoint) takeRecovery(r *recovery) {
 	clear(r.unsavedAwaited)
 }
 
-func (r *recovery) load(disk Disk) {
+func (r *recovery) loadClaims(disk Disk) {
 	r.claims, r.unsaved, r.unsavedAwaited = map[string][]claim{}, map[string]struct{}{}, map[string]struct{}{}
-	for key, value := range scanTable(disk, tableRecovery) {
-		if len(key) == len(recoveryKey) {
-			mustDecode(value, &r.recoveryRecord)
-			continue
-		}
+	for key, value := range disk.Scan([]byte{tableRecovery, 0}, []byte{tableRecovery + 1}) {
 		if name, awaited := bytes.CutPrefix(key, awaitedKey("")); awaited {
 			r.awaited.Insert(string(name))
 		}
@@ -142,11 +212,17 @@ func (r *recovery) load(disk Disk) {
 	}
 }
 
-// eventFloor reads Ledger.EventFloor from a view of the disk.
-func eventFloor(view Disk) uint64 {
-	var record recoveryRecord
-	if value := view.Get(recoveryKey); value != nil {
-		mustDecode(value, &record)
+// claimed returns the chosen claims whose keys may have run.
+func (l *Ledger) claimed(chosen func(*order.Spec) bool) (found []*order.Spec) {
+	for key, claims := range l.recovery.claims {
+		for _, c := range claims {
+			if !chosen(c.Spec) {
+				continue
+			}
+			if o := l.Order(key); l.mayHaveRun(o) || signedInVain(o) {
+				found = append(found, c.Spec)
+			}
+		}
 	}
-	return record.EventFloor
+	return found
 }

@@ -9,28 +9,11 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-// A recovery only notes a replayed revision, which is saved when its client submits it again after the end.
-// From version 5, the terms that it replaces do not end the order meanwhile.
+// At version 5 a recovery only noted a replayed revision, which was saved when its client submitted it again after the end.
+// The terms that it replaced did not end the order meanwhile.
 
 // maxNamed is how many keys a refusal names.
 const maxNamed = 20
-
-// amend edits what an order has to remember. Most have nothing.
-func amend(o *order.Order, edit func(*order.Amends)) {
-	fresh := amends(o)
-	if edit(&fresh); fresh == (order.Amends{}) {
-		o.Amends = nil
-	} else {
-		o.Amends = &fresh
-	}
-}
-
-func amends(o *order.Order) order.Amends {
-	if o == nil || o.Amends == nil {
-		return order.Amends{}
-	}
-	return *o.Amends
-}
 
 // putOffDeadline edits an order that waits for a later revision, which may have a later deadline.
 func (l *Ledger) putOffDeadline(o *order.Order) {
@@ -45,20 +28,9 @@ func (l *Ledger) putOffDeadline(o *order.Order) {
 	}
 }
 
-// startUnrevised edits a held order so that it goes on under the terms that were kept.
-func (l *Ledger) startUnrevised(o *order.Order) {
-	if was := amends(o).Deadline; was != 0 {
-		o.Deadline = was
-		amend(o, func(a *order.Amends) { a.Deadline = 0 })
-	}
-	if l.start(o); l.version >= 5 && o.Spec.OCO != "" && l.group(ocoGroup(o.Spec)).Won {
-		o.State, o.Scheduled, o.Failure = order.Failed, false, superseded
-	}
-}
-
 // onlySuperseded reports whether an order will fail at the end of the recovery, for no other reason than that its set is won.
 func (l *Ledger) onlySuperseded(o *order.Order) bool {
-	return l.version >= 5 && l.Recovering() && heldInDoubt(o) && o.Failure != nil && o.Failure.Reason == order.Superseded && o.Disarmed == ""
+	return l.version == 5 && l.Recovering() && heldInDoubt(o) && o.Failure != nil && o.Failure.Reason == order.Superseded && o.Disarmed == ""
 }
 
 // leftItsSet reports whether an order's last replayed revision is not in the set of the one that was kept.
@@ -91,4 +63,20 @@ func (l *Ledger) keepRevised() {
 	for _, o := range l.revisedOut() {
 		l.update(o, func(o *order.Order) { o.Failure = nil })
 	}
+}
+
+// revisionsThatRan applies the operator's word on which of the revisions with a transaction's call ran.
+func revisionsThatRan(a wire.Adopt, specs []*order.Spec, tx *Outside) (ran []*order.Spec, refused string) {
+	switch {
+	case a.Revision != nil:
+		if specs = those(specs, func(s *order.Spec) bool { return s.Revision == *a.Revision }); specs == nil {
+			return nil, fmt.Sprintf("no revision %d of the key is known with the transaction's call", *a.Revision)
+		}
+	case tx.succeeded() && !a.AnyRevision:
+		if others := those(specs, func(s *order.Spec) bool { return s.OCO != specs[0].OCO }); others != nil {
+			return nil, fmt.Sprintf("revisions %d and %d both make this call, and name the oco sets %q and %q: say which ran with --revision, "+
+				"or fail the other members of both sets with --any-revision", others[0].Revision, specs[0].Revision, others[0].OCO, specs[0].OCO)
+		}
+	}
+	return specs, ""
 }

@@ -1,18 +1,16 @@
 package ledger
 
 import (
+	"slices"
+
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-// Witnesses tell a recovery what was paused, limited or halted in the history that is lost. They forget it with
-// the next commit that they are shown, and a lane may come back later than that. So the ledger keeps it, from version 5.
+// At version 5, witnesses told a recovery what had been paused, limited or halted in the lost history, and it set that again.
 
-// RestraintsBy stands for the token in the record of a change that the lost history had made.
+// RestraintsBy stands for the token in the record of such a change.
 const RestraintsBy = "the recovery"
-
-// NewestLost returns the newest lost commit that a witness has told of, which may be empty. The caller must not change it.
-func (l *Ledger) NewestLost() *wire.Commit { return &l.recovery.NewestLost }
 
 // LastingHalt returns why a lane is halted until an operator resumes it, or "".
 func (l *Ledger) LastingHalt(id order.LaneID) string {
@@ -26,10 +24,8 @@ func (l *Ledger) LastingHalt(id order.LaneID) string {
 	}
 }
 
-func (l *Ledger) noteLost(commit *wire.Commit) {
-	if l.version < 5 || !l.Recovering() {
-		return
-	}
+// restrainAsLost halts the lanes that a newer lost commit has as halted, in place of those of the last one.
+func (l *Ledger) restrainAsLost(commit *wire.Commit) {
 	for _, older := range l.recovery.NewestLost.Restraints {
 		if _, ln := l.lane(older.Lane); ln != nil && ln.Foreign == (cause{Words: older.Halt}) && ln.Halts.Proved != ln.Foreign {
 			ln.Foreign = none // An operator may have resumed it later in that history.
@@ -45,6 +41,9 @@ func (l *Ledger) noteLost(commit *wire.Commit) {
 
 // restrainNew gives a lane that is newer than the kept state what the lost history had set for it, and for its chain if that is new too.
 func (l *Ledger) restrainNew(c *chain, ln *lane) {
+	if l.version >= 6 {
+		return
+	}
 	for _, lost := range l.recovery.NewestLost.Restraints {
 		if lost.Lane != ln.ID && (lost.Lane != order.WholeChain(c.ID) || len(c.lanes) > 1) {
 			continue
@@ -61,10 +60,13 @@ func (l *Ledger) restrainNew(c *chain, ln *lane) {
 	}
 }
 
-// LostLanes returns the lanes that the newest lost commit is known to have had.
-func (l *Ledger) LostLanes() (ids []order.LaneID) {
-	for _, start := range l.recovery.NewestLost.Starts {
-		ids = append(ids, start.Lane)
+// strangersSelfSend returns the halt for a no-op at a nonce that the witnesses never saw the lost journal reach. Nobody is
+// asked about a no-op, so nothing else would keep that halt. They are not told of a fence's, so a lost recovery explains any.
+func (l *Ledger) strangersSelfSend(ln *lane) cause {
+	lost := &l.recovery.NewestLost
+	if len(lost.Starts) == 0 || lost.Generation != l.recovery.KeptGeneration ||
+		slices.ContainsFunc(lost.Reached, func(next order.Slot) bool { return next.Lane == ln.ID && next.Nonce > ln.SelfSend.Nonce }) {
+		return none
 	}
-	return ids
+	return ln.SelfSend
 }
