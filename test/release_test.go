@@ -148,11 +148,10 @@ func TestAnOrderRunsOnceThroughARollbackToBeforeTheUpgrade(t *testing.T) {
 
 	c.awaitAdvice("is halted")
 	c.refused(urgent, http.StatusGatewayTimeout, client.CodeRecovering)
-	c.step(true, "Wait until", "fence")
+	c.step(false, "kestrel upgrade", "fence")
 	upgrade()
-	c.awaitAdvice("adopt --unique")
-	c.step(true, "1 done", "adopt", "--unique", "--accept-unheard")
-	c.step(true, "recover release", "resume")
+	c.step(true, "recover resume", "fence", "--wait")
+	c.resume("recover release")
 	if again := c.post(urgent); again.status != http.StatusOK {
 		t.Errorf("its repeat is answered %+v", again)
 	}

@@ -202,8 +202,8 @@ func (z *Adoption) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Amends) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendInt64(o, int64(z.Deadline))
 	o = msgp.AppendBool(o, z.MayRearm)
 	o = msgp.AppendBool(o, z.Undone)
@@ -221,6 +221,12 @@ func (z *Amends) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Revision)
 	o = msgp.AppendUint64(o, z.ReplayedIn)
 	o = msgp.AppendString(o, z.FormerSets)
+	o = msgp.AppendInt(o, z.LostReverts)
+	o, err = (*packedAmount)(&z.LostFees).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "LostFees")
+		return
+	}
 	return
 }
 
@@ -320,6 +326,22 @@ func (z *Amends) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.LostReverts, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LostReverts")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = (*packedAmount)(&z.LostFees).UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LostFees")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -340,7 +362,7 @@ func (z *Amends) Msgsize() (s int) {
 	} else {
 		s += z.Anew.Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.FormerSets)
+	s += msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.FormerSets) + msgp.IntSize + (*packedAmount)(&z.LostFees).Msgsize()
 	return
 }
 

@@ -912,7 +912,7 @@ export interface Status {
 /**
  * What a recovery waits for.
  */
-export type Step = "fence" | "settle" | "adopt" | "resume" | "release" | "none";
+export type Step = "upgrade" | "fence" | "settle" | "adopt" | "resume" | "release" | "none";
 
 /**
  * One lane's part in a recovery.
@@ -970,7 +970,7 @@ export interface Recovery {
    */
   shards: ShardRecovery[];
   /**
-   * `outside` counts the outside transactions that are neither adopted nor dismissed.
+   * `outside` counts the outside transactions without a mark that are neither adopted nor dismissed.
    */
   outside: number;
   /**
@@ -978,21 +978,9 @@ export interface Recovery {
    */
   held: number;
   /**
-   * `replayed` counts the refused submissions, from which keys are suggested.
+   * `marked` counts the lost calls that the recovery has found by their marks. They need no step.
    */
-  replayed: number;
-  /**
-   * `unheard` names the other tokens whose clients have not finished their replay. Until they have, no match is unique or in turn.
-   */
-  unheard?: string[];
-  /**
-   * `clients` counts those that have finished their replay. Several of one token count only if they have waited at the same time.
-   */
-  clients?: number;
-  /**
-   * `roll` changes when another client is heard. A client that waits then says again that it has replayed, with this.
-   */
-  roll?: string;
+  marked: number;
   /**
    * `history` changes whenever a shard goes back in time, and `position` also with each begin, resume and release. Both are set from version 5.
    */

@@ -208,6 +208,7 @@ func TestAKeyThatRanAfterTheBackupIsAdopted(t *testing.T) {
 		w.confirms(lost...)
 		w.goBack(m, true)
 		w.awaitResumed()
+		w.confirms(lost...)
 		for _, spec := range lost {
 			require(w.order(spec).Adoption != nil, "%s is not adopted", spec.Key)
 		}
@@ -390,6 +391,7 @@ func TestALeaderWithoutTheKeyMissesNoLostTransaction(t *testing.T) {
 		}
 		w.startAll()
 		w.awaitResumed()
+		w.confirms(lost...)
 		require(w.counts["ended: adopted"] == len(lost), "%d were adopted", w.counts["ended: adopted"])
 	}, smallWindow)
 }
@@ -418,6 +420,7 @@ func TestOneVoterWithoutTheKeyMissesNoLostTransaction(t *testing.T) {
 				w.run(10 * time.Second)
 				w.startAll()
 				w.awaitResumed()
+				w.confirms(lost...)
 				require(w.counts["ended: adopted"] == len(lost), "%d were adopted", w.counts["ended: adopted"])
 			}, smallWindow)
 		})
@@ -433,7 +436,7 @@ func TestResumingAChainDuringARecoveryLeavesNoHalt(t *testing.T) {
 		w.await("the recovery", func() bool { return w.checker.recovering })
 		found := func() bool {
 			leader := w.leader()
-			return leader != nil && len(leader.running.ledger.Outside(c.ID)) > 0
+			return leader != nil && leader.running.ledger.Lanes()[0].Mined > 0
 		}
 		whole := order.LaneID{ChainID: c.ID}
 		for end := w.now + recoveryLimit; !w.until(200*time.Microsecond, found); {

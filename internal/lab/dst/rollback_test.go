@@ -186,7 +186,9 @@ func (k *checker) auditRecovered(r *record, old *order.Order) bool {
 	o := r.order()
 	switch {
 	case o.Adoption != nil && (old.Adoption == nil || old.Adoption.Bare):
-		k.w.counts["ended: adopted"]++
+		if old.Adoption == nil {
+			k.w.counts["ended: adopted"]++
+		}
 		c := k.w.chain(o.Spec.ChainID)
 		mined := c.final.receipt(o.Adoption.Slot.Lane.Signer, o.Adoption.Slot.Nonce)
 		own := func(spec *order.Spec) bool { return makes(spec, mined.call) && (o.Adoption.Bare || spec.Equal(o.Spec)) }
@@ -224,7 +226,11 @@ func (k *checker) auditRecovered(r *record, old *order.Order) bool {
 // answeredByRecovery audits the answers to a submission that only a recovery gives, and reports whether this was one.
 func (k *checker) answeredByRecovery(spec *order.Spec, result wire.Result) bool {
 	if o := result.Order.Order(); o != nil && o.Adoption != nil && k.signedFor(o.Inclusion.Hash) != nil {
-		require((result.Status == wire.AlreadySaved) == spec.Equal(k.ranAs(o)), "%s ran in revision %d, and %d is answered with status %d", spec.Key, o.Spec.Revision, spec.Revision, result.Status)
+		// Of two submissions that conflict in one revision, only the call and the set show which ran.
+		ran := k.ranAs(o)
+		alike := func(s *order.Spec) bool { return s.Revision == ran.Revision && s.OCO == ran.OCO && s.ChainID == ran.ChainID && sameCall(s, ran) }
+		repeats := result.Status == wire.AlreadySaved
+		require(repeats == spec.Equal(o.Spec) && (repeats == alike(spec) || alike(o.Spec)), "%s ran in revision %d, and %d is answered with status %d", spec.Key, ran.Revision, spec.Revision, result.Status)
 		return true
 	} else if o != nil && o.Adoption != nil {
 		require((result.Status == wire.AlreadySaved) == (sameCall(spec, o.Spec) && spec.ChainID == o.Spec.ChainID), "adopted %s is answered with status %d", spec.Key, result.Status)
@@ -232,6 +238,24 @@ func (k *checker) answeredByRecovery(spec *order.Spec, result wire.Result) bool 
 	}
 	require(result.Status != wire.Recovering || k.rollbacks > 0, "%s is refused for a recovery, though the stores have lost nothing", spec.Key)
 	return result.Status == wire.Recovering
+}
+
+// lostReverts returns the final reverts of an order's calls that a lost history signed, in other slots than it has had in this one.
+// A try that ends during a recovery is from the kept state, and so came before them all.
+func (k *checker) lostReverts(o *order.Order) (reverts []*receipt) {
+	if k.recovering {
+		return nil
+	}
+	for _, s := range k.w.signatures {
+		if !k.lost[s] || s.tx == nil || s.order.Spec.Key != o.Spec.Key {
+			continue
+		}
+		mined := k.w.chain(s.order.Spec.ChainID).final.receipt(s.tx.from, s.tx.nonce)
+		if mined != nil && mined.hash == s.tx.hash && mined.reverted && !slices.Contains(slotsOf(o), s.order.Slot()) {
+			reverts = append(reverts, mined)
+		}
+	}
+	return reverts
 }
 
 // signedFor returns the spec for which Kestrel signed a transaction that a chain has seen, or nil.

@@ -116,7 +116,7 @@ func (k *checker) auditChange(o *order.Order, now order.Time) {
 	if !o.Spec.Equal(old.Spec) {
 		k.w.counts["revisions"]++
 		r.overtakenAt = 0
-		learnsItsCall := k.rollbacks > 0 && old.CancelledInAdvance() && o.Failure == old.Failure
+		learnsItsCall := k.rollbacks > 0 && old.CancelledInAdvance() && o.Failure != nil && *o.Failure == *old.Failure
 		require((o.Spec.Revision > old.Spec.Revision || learnsItsCall) && !old.HasSlot() && !old.Ended(), "%s is revised when it may not be", r.key)
 	}
 	switch {

@@ -55,7 +55,7 @@ func (k *checker) auditEarlierTries(r *record) {
 }
 
 // termsAllowAnother reports whether an order is owed a try after the one that is in its slot, by the fields of its spec alone.
-func termsAllowAnother(o *order.Order) bool {
+func (k *checker) termsAllowAnother(o *order.Order) bool {
 	var noops, reverts int
 	paid := o.Inclusion.Fee
 	for _, try := range o.Tries {
@@ -66,6 +66,10 @@ func termsAllowAnother(o *order.Order) bool {
 		case try.Failure.Reason != order.Fenced:
 			noops++
 		}
+	}
+	for _, lost := range k.lostReverts(o) {
+		reverts++
+		paid.AddUint64(&paid, lost.fee)
 	}
 	spec := o.Spec
 	if o.Inclusion.Outcome == order.CallReverted {
@@ -90,7 +94,7 @@ func (k *checker) auditVoid(r *record, old *order.Order) {
 	agrees := slices.ContainsFunc(c.finals(), func(final *block) bool { return faultOfEnd(r.in(try.Slot), final) == "" })
 	require(agrees, "the try of %s ends %s", r.key, faultOfEnd(r.in(try.Slot), c.final))
 	k.auditEarlierTries(r)
-	require(termsAllowAnother(old), "%s gets a try that its terms forbid, after %v", r.key, try.Failure)
+	require(k.termsAllowAnother(old), "%s gets a try that its terms forbid, after %v", r.key, try.Failure)
 	lostNoop := k.rollbacks > 0 && c.transactions[try.Inclusion.Hash] != nil && c.transactions[try.Inclusion.Hash].noop()
 	require(try.Failure.Reason != order.NonceTaken || lostNoop, "%s tries again after a stranger's transaction", r.key)
 	require(len(r.cancelAnswers) == 0 || o.Failure != nil || k.rollbacks > 0, "%s tries again after its cancellation", r.key)
@@ -108,10 +112,10 @@ func (k *checker) auditOwnCause(r *record, old *order.Order) {
 	case order.Cancelled, order.Expired, order.Superseded, order.NonceTaken: // justified and faultOfEnd have judged these.
 	case order.Reverted:
 		barred := r.cancelling || won || o.Deadline != 0 && k.w.maybePast(o.Deadline) || k.prerequisiteFailed(o) || k.w.chain(o.Spec.ChainID).finalReorged()
-		require(!termsAllowAnother(old) || barred, "%s ends by a revert, though it may try again", r.key)
+		require(!k.termsAllowAnother(old) || barred, "%s ends by a revert, though it may try again", r.key)
 	default:
 		byPrerequisite := o.Failure.Reason == order.DependencyFailed && k.prerequisiteFailed(o)
-		require(!termsAllowAnother(old) || byPrerequisite || o.Successor != "" || old.Disarmed != "", "%s fails for no cause of its own: %v", r.key, o.Failure)
+		require(!k.termsAllowAnother(old) || byPrerequisite || o.Successor != "" || old.Disarmed != "", "%s fails for no cause of its own: %v", r.key, o.Failure)
 	}
 }
 

@@ -207,19 +207,22 @@ func (l *Ledger) countLostReverts(o *order.Order) {
 	})
 }
 
+// ranAs reports whether a lost call was signed for a spec, as far as its mark and its bytes show.
+func (l *Ledger) ranAs(call *lostCall, spec *order.Spec) bool {
+	tx := &call.Tx
+	return spec.ChainID == tx.Slot.Lane.ChainID && spec.Makes(tx.Call, tx.Start) && l.MarkSecret().Name(spec) == call.Name
+}
+
 // endAsLost ends a key as a lost call did. Unless the saved spec or the offered one is the revision that ran, the order shows no call until that is submitted.
 func (l *Ledger) endAsLost(key string, call *lostCall, offered *order.Spec) *order.Order {
 	tx, saved := &call.Tx, l.newest(key)
-	ran := func(spec *order.Spec) bool {
-		return spec != nil && spec.Revision == call.Name.Revision && spec.ChainID == tx.Slot.Lane.ChainID && spec.Makes(tx.Call, tx.Start)
-	}
 	adoption := &order.Adoption{By: byRecovery, Slot: tx.Slot, Call: tx.Call, Start: tx.Start, Indexed: true, Listed: true, Marked: true}
 	var spec *order.Spec
 	key = order.FirstKey(key)
 	switch {
-	case saved != nil && (ran(saved.Spec) || saved.HasSlot()): // The journal rebuilds a slot's bytes from the spec.
+	case saved != nil && (l.ranAs(call, saved.Spec) || saved.HasSlot()): // The journal rebuilds a slot's bytes from the spec.
 		spec = saved.Spec
-	case ran(offered) && (saved == nil || saved.Spec.Key == offered.Key):
+	case offered != nil && l.ranAs(call, offered) && (saved == nil || saved.Spec.Key == offered.Key):
 		spec = offered
 	case saved != nil:
 		key = saved.Spec.Key
@@ -243,8 +246,8 @@ func (l *Ledger) ranBeforePrerequisite(spec *order.Spec, tx *Outside) bool {
 // repeatLost answers the submission of a key that ended as a lost call, whose mark says which revision ran.
 func (l *Ledger) repeatLost(saved *order.Order, spec *order.Spec) wire.Result {
 	adoption := *saved.Adoption
-	ran := spec.Revision == saved.Spec.Revision && spec.ChainID == saved.Spec.ChainID && spec.Makes(adoption.Call, adoption.Start)
-	if adoption.Bare && ran {
+	ran := func(call lostCall) bool { return call.Tx.Inclusion.Hash == saved.Inclusion.Hash && l.ranAs(&call, spec) }
+	if adoption.Bare && slices.ContainsFunc(l.callsOf(spec.Key), ran) {
 		adoption.Bare = false
 		saved = l.update(saved, func(o *order.Order) { o.Spec, o.Adoption = spec, &adoption })
 	}
