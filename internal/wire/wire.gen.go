@@ -4043,6 +4043,194 @@ func (z *ListOutside) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Listed) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 13
+	o = append(o, 0x9d)
+	o, err = z.Slot.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Slot")
+		return
+	}
+	o, err = (*packedHash)(&z.Hash).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Hash")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Block)
+	o = msgp.AppendBool(o, z.Final)
+	o = msgp.AppendBool(o, z.Reverted)
+	o, err = (*packedAddress)(&z.To).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "To")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
+	for za0001 := range z.Keys {
+		o = msgp.AppendString(o, z.Keys[za0001])
+	}
+	o = msgp.AppendBool(o, z.Unused1)
+	o = msgp.AppendInt(o, z.MoreKeys)
+	o = msgp.AppendBool(o, z.Unused2)
+	o = msgp.AppendBool(o, z.Unused3)
+	o = msgp.AppendBool(o, z.Unused4)
+	o = msgp.AppendString(o, z.For)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Listed) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Slot.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Slot")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = (*packedHash)(&z.Hash).UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Hash")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Block, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Block")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Final, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Final")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Reverted, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Reverted")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = (*packedAddress)(&z.To).UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "To")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Keys")
+			return
+		}
+		if zb0002 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Keys) >= int(zb0002) {
+			z.Keys = (z.Keys)[:zb0002]
+		} else {
+			z.Keys = make([]string, zb0002)
+		}
+		for za0001 := range z.Keys {
+			z.Keys[za0001], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Keys", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Unused1, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unused1")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.MoreKeys, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MoreKeys")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Unused2, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unused2")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Unused3, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unused3")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Unused4, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unused4")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.For, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "For")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Listed) Msgsize() (s int) {
+	s = 1 + z.Slot.Msgsize() + (*packedHash)(&z.Hash).Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + (*packedAddress)(&z.To).Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Keys {
+		s += msgp.StringPrefixSize + len(z.Keys[za0001])
+	}
+	s += msgp.BoolSize + msgp.IntSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.For)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Load) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 9
@@ -9458,8 +9646,8 @@ func (z *Recover) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Recovery) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 21
-	o = append(o, 0xdc, 0x0, 0x15)
+	// array header, size 22
+	o = append(o, 0xdc, 0x0, 0x16)
 	o = msgp.AppendBool(o, z.Active)
 	o = msgp.AppendString(o, z.Cause)
 	o, err = z.BeganAt.MarshalMsg(o)
@@ -9482,7 +9670,7 @@ func (z *Recovery) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendInt(o, z.Outside)
 	o = msgp.AppendInt(o, z.Held)
-	o = msgp.AppendInt(o, z.Replayed)
+	o = msgp.AppendInt(o, z.Unused1)
 	o = msgp.AppendUint8(o, uint8(z.Next))
 	o = msgp.AppendString(o, z.Refused)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Resolutions)))
@@ -9494,21 +9682,21 @@ func (z *Recovery) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendInt(o, z.Released)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Suggestions)))
-	for za0003 := range z.Suggestions {
-		o, err = z.Suggestions[za0003].MarshalMsg(o)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Listed)))
+	for za0003 := range z.Listed {
+		o, err = z.Listed[za0003].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Suggestions", za0003)
+			err = msgp.WrapError(err, "Listed", za0003)
 			return
 		}
 	}
 	o = msgp.AppendBool(o, z.More)
 	o = msgp.AppendUint64(o, z.Generation)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Heard)))
-	for za0004 := range z.Heard {
-		o = msgp.AppendString(o, z.Heard[za0004])
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Unused2)))
+	for za0004 := range z.Unused2 {
+		o = msgp.AppendString(o, z.Unused2[za0004])
 	}
-	o = msgp.AppendBool(o, z.CountsHeard)
+	o = msgp.AppendBool(o, z.Unused3)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Elsewhere)))
 	for za0005 := range z.Elsewhere {
 		o, err = z.Elsewhere[za0005].MarshalMsg(o)
@@ -9525,8 +9713,9 @@ func (z *Recovery) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, z.At.Generation)
 		o = msgp.AppendUint64(o, z.At.Steps)
 	}
-	o = msgp.AppendInt(o, z.Replays)
-	o = msgp.AppendUint64(o, z.Roll)
+	o = msgp.AppendInt(o, z.Unused4)
+	o = msgp.AppendUint64(o, z.Unused5)
+	o = msgp.AppendUint64(o, z.Marked)
 	return
 }
 
@@ -9612,9 +9801,9 @@ func (z *Recovery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Replayed, bts, err = msgp.ReadIntBytes(bts)
+		z.Unused1, bts, err = msgp.ReadIntBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Replayed")
+			err = msgp.WrapError(err, "Unused1")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -9676,22 +9865,22 @@ func (z *Recovery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0005 uint32
 		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Suggestions")
+			err = msgp.WrapError(err, "Listed")
 			return
 		}
 		if zb0005 > z120873c7limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Suggestions) >= int(zb0005) {
-			z.Suggestions = (z.Suggestions)[:zb0005]
+		if cap(z.Listed) >= int(zb0005) {
+			z.Listed = (z.Listed)[:zb0005]
 		} else {
-			z.Suggestions = make([]Suggestion, zb0005)
+			z.Listed = make([]Listed, zb0005)
 		}
-		for za0003 := range z.Suggestions {
-			bts, err = z.Suggestions[za0003].UnmarshalMsg(bts)
+		for za0003 := range z.Listed {
+			bts, err = z.Listed[za0003].UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Suggestions", za0003)
+				err = msgp.WrapError(err, "Listed", za0003)
 				return
 			}
 		}
@@ -9717,31 +9906,31 @@ func (z *Recovery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0006 uint32
 		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Heard")
+			err = msgp.WrapError(err, "Unused2")
 			return
 		}
 		if zb0006 > z120873c7limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Heard) >= int(zb0006) {
-			z.Heard = (z.Heard)[:zb0006]
+		if cap(z.Unused2) >= int(zb0006) {
+			z.Unused2 = (z.Unused2)[:zb0006]
 		} else {
-			z.Heard = make([]string, zb0006)
+			z.Unused2 = make([]string, zb0006)
 		}
-		for za0004 := range z.Heard {
-			z.Heard[za0004], bts, err = msgp.ReadStringBytes(bts)
+		for za0004 := range z.Unused2 {
+			z.Unused2[za0004], bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Heard", za0004)
+				err = msgp.WrapError(err, "Unused2", za0004)
 				return
 			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.CountsHeard, bts, err = msgp.ReadBoolBytes(bts)
+		z.Unused3, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "CountsHeard")
+			err = msgp.WrapError(err, "Unused3")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -9760,7 +9949,7 @@ func (z *Recovery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if cap(z.Elsewhere) >= int(zb0007) {
 			z.Elsewhere = (z.Elsewhere)[:zb0007]
 		} else {
-			z.Elsewhere = make([]Suggestion, zb0007)
+			z.Elsewhere = make([]Listed, zb0007)
 		}
 		for za0005 := range z.Elsewhere {
 			bts, err = z.Elsewhere[za0005].UnmarshalMsg(bts)
@@ -9817,17 +10006,25 @@ func (z *Recovery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Replays, bts, err = msgp.ReadIntBytes(bts)
+		z.Unused4, bts, err = msgp.ReadIntBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Replays")
+			err = msgp.WrapError(err, "Unused4")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Roll, bts, err = msgp.ReadUint64Bytes(bts)
+		z.Unused5, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Roll")
+			err = msgp.WrapError(err, "Unused5")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Marked, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Marked")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -9856,12 +10053,12 @@ func (z *Recovery) Msgsize() (s int) {
 		s += z.Resolutions[za0002].Msgsize()
 	}
 	s += msgp.IntSize + msgp.ArrayHeaderSize
-	for za0003 := range z.Suggestions {
-		s += z.Suggestions[za0003].Msgsize()
+	for za0003 := range z.Listed {
+		s += z.Listed[za0003].Msgsize()
 	}
 	s += msgp.BoolSize + msgp.Uint64Size + msgp.ArrayHeaderSize
-	for za0004 := range z.Heard {
-		s += msgp.StringPrefixSize + len(z.Heard[za0004])
+	for za0004 := range z.Unused2 {
+		s += msgp.StringPrefixSize + len(z.Unused2[za0004])
 	}
 	s += msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0005 := range z.Elsewhere {
@@ -9872,7 +10069,7 @@ func (z *Recovery) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.Uint64Size + msgp.Uint64Size
 	}
-	s += msgp.IntSize + msgp.Uint64Size
+	s += msgp.IntSize + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -13129,194 +13326,6 @@ func (z *Submission) Msgsize() (s int) {
 		s += z.Spec.Msgsize()
 	}
 	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Suggestion) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
-	o, err = z.Slot.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Slot")
-		return
-	}
-	o, err = (*packedHash)(&z.Hash).MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Hash")
-		return
-	}
-	o = msgp.AppendUint64(o, z.Block)
-	o = msgp.AppendBool(o, z.Final)
-	o = msgp.AppendBool(o, z.Reverted)
-	o, err = (*packedAddress)(&z.To).MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "To")
-		return
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
-	for za0001 := range z.Keys {
-		o = msgp.AppendString(o, z.Keys[za0001])
-	}
-	o = msgp.AppendBool(o, z.Unique)
-	o = msgp.AppendInt(o, z.MoreKeys)
-	o = msgp.AppendBool(o, z.InTurn)
-	o = msgp.AppendBool(o, z.Unheard)
-	o = msgp.AppendBool(o, z.SetsDiffer)
-	o = msgp.AppendString(o, z.For)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Suggestion) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		bts, err = z.Slot.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Slot")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = (*packedHash)(&z.Hash).UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Hash")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Block, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Block")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Final, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Final")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Reverted, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Reverted")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = (*packedAddress)(&z.To).UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "To")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Keys")
-			return
-		}
-		if zb0002 > z120873c7limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Keys) >= int(zb0002) {
-			z.Keys = (z.Keys)[:zb0002]
-		} else {
-			z.Keys = make([]string, zb0002)
-		}
-		for za0001 := range z.Keys {
-			z.Keys[za0001], bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Keys", za0001)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Unique, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Unique")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.MoreKeys, bts, err = msgp.ReadIntBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "MoreKeys")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.InTurn, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "InTurn")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Unheard, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Unheard")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.SetsDiffer, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "SetsDiffer")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.For, bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "For")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Suggestion) Msgsize() (s int) {
-	s = 1 + z.Slot.Msgsize() + (*packedHash)(&z.Hash).Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + (*packedAddress)(&z.To).Msgsize() + msgp.ArrayHeaderSize
-	for za0001 := range z.Keys {
-		s += msgp.StringPrefixSize + len(z.Keys[za0001])
-	}
-	s += msgp.BoolSize + msgp.IntSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.For)
 	return
 }
 
