@@ -82,5 +82,3 @@ func (h *heldLane) ReserveChecks(id uint64, count int, urgent bool) {
 }
 
 func (h *heldLane) SendRoom() int { return h.chain.RepairRoom() }
-
-func (*heldLane) ReserveSends(int) {}

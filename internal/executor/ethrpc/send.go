@@ -40,6 +40,7 @@ func (c *Client) Send(ctx context.Context, signer common.Address, raws [][]byte,
 		}
 		part := chain.Sent{Classes: rest}
 		err := c.sendTo(ctx, e, signer, raws[:count], &part)
+		sent.Refused = sent.Refused || part.Refused && len(rest) == len(sent.Classes)
 		if sent.Pending, sent.HasPending = part.Pending, part.HasPending; !responded(err) {
 			count = max(slices.Index(rest[:count], chain.Unanswered), 0)
 		}
@@ -135,6 +136,7 @@ func sendBatch(signer common.Address, raws [][]byte, sent *chain.Sent, readPendi
 			switch {
 			case i < len(raws) && refused != nil:
 				sent.Classes[i] = refused.class()
+				sent.Refused = sent.Refused || i == 0 && sent.Classes[0] == chain.Unanswered
 				sent.Known = sent.Known || i == 0 && (sent.Classes[0] == chain.Acknowledged || sent.Classes[0] == chain.NonceLow)
 			case i < len(raws):
 				if d.hash(result); d.err == nil {

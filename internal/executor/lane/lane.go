@@ -63,9 +63,8 @@ type World interface {
 	// Sign sends a request to a signer that except does not name, and reports whether it reaches one.
 	// If again is set, the last was slow.
 	Sign(request *wire.Sign, again bool, except []string) bool
-	// SendRoom returns how many calls the endpoints' rate limits would let the lane send, and ReserveSends keeps some of that.
+	// SendRoom returns how many calls the endpoints' rate limits would let the lane send.
 	SendRoom() int
-	ReserveSends(count int)
 	// CheckRoom returns how many new orders those limits would let the lane check. ReserveChecks keeps some of that for a Read that follows.
 	CheckRoom() int
 	ReserveChecks(id uint64, count int, urgent bool)

@@ -152,7 +152,6 @@ func (*rig) Addresses() []common.Address     { return nil }
 func (*rig) CheckRoom() int                  { return maxWindow }
 func (*rig) ReserveChecks(uint64, int, bool) {}
 func (*rig) SendRoom() int                   { return maxWindow }
-func (*rig) ReserveSends(int)                {}
 func (r *rig) Missed()                       { r.missed = true }
 
 func (r *rig) Confirm(id uint64, at order.BlockRef, queries []chain.Query) {

@@ -97,7 +97,6 @@ func (l *Lane) stepRepair() {
 		l.world.Read(j.id, j.head.BlockRef, j.plan.Queries)
 		return
 	}
-	l.world.ReserveSends(len(calls))
 	for i := range calls {
 		l.planRecheck(j, &calls[i])
 	}
