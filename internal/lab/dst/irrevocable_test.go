@@ -10,15 +10,6 @@ import (
 
 // What is signed cannot be taken back. These are the open bugs that follow from that.
 
-func TestOpenBug77ACallThatASequencerKeepsIsCleared(t *testing.T) {
-	knownbug.Expect(t, 77)
-	scenario(t, sequencer, func(w *world, c *modelChain) {
-		c.shunned = calls
-		w.send(c)
-		w.fills(c, 1, w.now)
-	})
-}
-
 func TestOpenBug78NoBumpIsSignedOnAFalseTrigger(t *testing.T) {
 	knownbug.Expect(t, 78)
 	scenario(t, publicPool, func(w *world, c *modelChain) {

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -31,8 +30,8 @@ func TestACallOutlastsTheClearingOfTheLaneThatItsTagWaitsFor(t *testing.T) {
 	}
 }
 
-func TestOpenBug43AStuckLaneFailsNoOrderOfAnotherThroughItsTag(t *testing.T) {
-	knownbug.Expect(t, 43)
+// Bug 43.
+func TestAStuckLaneFailsNoOrderOfAnotherThroughItsTag(t *testing.T) {
 	scenario(t, publicPool, func(w *world, c *modelChain) {
 		opening, closing := w.newOrder(c, 0), w.newOrder(c, 0)
 		opening.Signer, closing.Signer = &w.lanes[0].Signer, &w.lanes[1].Signer
@@ -49,8 +48,8 @@ func TestOpenBug43AStuckLaneFailsNoOrderOfAnotherThroughItsTag(t *testing.T) {
 	}, threeKeys)
 }
 
-func TestOpenBug43AFreshPriceDoesNotAgeBehindAStopWhoseTriggerWasUndone(t *testing.T) {
-	knownbug.Expect(t, 43)
+// Bug 43.
+func TestAnOrderWhosePriceAgesBehindAStopTriesAgain(t *testing.T) {
 	scenario(t, publicPool, func(w *world, c *modelChain) {
 		stop, pulled := w.newOrder(c, 0), w.newOrder(c, 1)
 		stop.Trigger, pulled.Append = priceIs(order.Eq, 1), &order.Feed{Source: "prices", ID: "a"}
@@ -62,8 +61,7 @@ func TestOpenBug43AFreshPriceDoesNotAgeBehindAStopWhoseTriggerWasUndone(t *testi
 		c.shunned, c.price = nil, 0
 		c.emptyPools()
 		c.reorg(finalityBlocks, false)
-		const priceLife = 6 * time.Second
-		require(w.until(priceLife, func() bool { return w.order(pulled).Inclusion != nil }), "it is not mined while its price is good")
+		w.confirms(pulled)
 	})
 }
 

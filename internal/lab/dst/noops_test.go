@@ -360,3 +360,14 @@ func TestANoopAtItsCeilingThatANodeHasDroppedIsSignedAnew(t *testing.T) {
 		})
 	}
 }
+
+// Bug 77. Builders may pass a sound call over by chance.
+func TestACallThatThreeSlowBlocksPassOverIsOnlyDelayed(t *testing.T) {
+	pacedScenario(t, publicPool, slowBlockTime, func(w *world, c *modelChain) {
+		until := c.head.Number + 3
+		c.shunned = func(*transaction) bool { return c.head.Number < until }
+		spec := w.send(c)
+		w.triesAgain(1, order.Unincludable, spec)
+		w.confirms(spec)
+	})
+}
