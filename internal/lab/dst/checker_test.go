@@ -283,6 +283,9 @@ func (k *checker) submitted(spec *order.Spec, result wire.Result) {
 	switch result.Status {
 	case wire.Saved, wire.AlreadySaved:
 		r.saved = append(r.saved, spec)
+		if len(result.Order.Order().Tries) > 0 { // A revision that was too late for one try may be sent again once that is void.
+			r.refused = slices.DeleteFunc(slices.Clone(r.refused), spec.Equal)
+		}
 		require(slices.ContainsFunc(r.versions, func(o *order.Order) bool { return o.Spec.Equal(spec) }), "%s is acknowledged but not saved", r.key)
 	case wire.Conflict, wire.StaleRevision, wire.TooLate:
 		r.refused = append(r.refused, spec)
