@@ -1,7 +1,6 @@
 // An entry with a bracket after it, on a venue that wants a signed price in every call. Fills are booked from webhooks.
 // The cluster must allow that venue: kestrel dev --allow 0x0000000000000000000000000000000000009900
 import assert from "node:assert/strict";
-import { firstKey } from "@kestrel-perps/client";
 import { decodeEventLog, parseAbi } from "viem";
 import { startServices } from "./services.ts";
 import { expectOnChain, kestrel, market, priceIs, tag, trade } from "./venue.ts";
@@ -19,9 +18,9 @@ let price = 2500n;
 const services = await startServices({
   price: () => price,
   update: { to: venue, data: priceIs("gte", 0n).data },
-  async onEvent({ key, state, reason, successor }) {
-    const name = firstKey(key).slice(tag.length);
-    if (state === "failed" && !successor) failures.set(name, reason);
+  async onEvent({ key, state, reason }) {
+    const name = key.slice(tag.length);
+    if (state === "failed") failures.set(name, reason);
     if (state !== "confirmed") return;
     const log = (await kestrel.get(key, { include: "logs" })).logs?.[0];
     const [signature, ...indexed] = log?.topics ?? [];
@@ -32,13 +31,13 @@ const services = await startServices({
   },
 });
 
-// A signed call keeps its price. If that grows too old before it is sent, `rearm` starts over with a new one.
+// A signed call keeps its price. If that grows too old before it is sent, its next try fetches a new one.
 const pulled = {
   to: venue,
   append: { source: services.source, id: `${market}` },
 } as const;
-const entry = { ...trade("entry", 10n), ...pulled, rearm: 3 };
-const exit = { ...pulled, after: entry.key, oco: "exit", rearm: 3 };
+const entry = { ...trade("entry", 10n), ...pulled };
+const exit = { ...pulled, after: entry.key, oco: "exit" };
 const results = await kestrel.submitBatch([
   entry,
   { ...trade("stop", -10n), ...exit, trigger: { ...priceIs("lte", 2400n), ...pulled } },

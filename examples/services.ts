@@ -15,7 +15,7 @@ import { sign } from "viem/accounts";
 import { configFile, kestrel, tag } from "./venue.ts";
 
 /** The fields of a webhook's event that are spelt as in the client. */
-type Ending = Pick<OrderEvent, "key" | "state" | "reason" | "successor">;
+type Ending = Pick<OrderEvent, "key" | "state" | "reason">;
 
 /** What the simulator's pull-oracle contract wants at the end of a call. A real source would get it from an oracle. */
 async function signedPrice(market: bigint, price: bigint): Promise<Hex> {

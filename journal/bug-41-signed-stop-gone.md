@@ -1,6 +1,6 @@
 # Bug 41: a signed stop was gone for good after a passing trouble
 
-**Found** earlier, as [independent-check.md](independent-check.md) and [limits-in-a-cascade.md](limits-in-a-cascade.md) tell. An independent tester, a model, showed the first part on real processes. **Partly fixed.**
+**Found** earlier, as [independent-check.md](independent-check.md) and [limits-in-a-cascade.md](limits-in-a-cascade.md) tell. An independent tester, a model, showed the first part on real processes. **Fixed** in version 6, by [tries](tries.md). The rest of this page is from before that.
 
 **How it showed.** Fifty stops were signed, nodes dropped them, and a precondition was false for 1.5 s. All 50 ended as `precondition_failed`.
 

@@ -1,0 +1,74 @@
+# A no-op ends a try, and not its order
+
+## The problem
+
+A nonce must be used within 60 s, and a trouble may last longer. While a key had [one slot for ever](one-slot-per-key.md), every no-op ended an order. So a sound order could end through
+a precondition that was false for a few seconds, a fee spike, another lane, or builders that passed it over by chance: bugs [32](bug-32-time-without-a-chance.md), [33](bug-33-no-trial-of-its-own.md),
+[41](bug-41-signed-stop-gone.md), [43](bug-43-held-by-another-order.md), [77](bug-77-chance-and-sequencers.md) and [87](bug-87-model-chain-runs.md).
+Each fix gathered more evidence before a no-op, and none could gather enough.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Wait longer | No length is enough, and a longer one breaks the 60 s. |
+| [Successors](rearm.md) by default | A client that places a failed order again, as the manual allows, would trade twice. |
+| **The same key again, once the no-op is final** | Chosen. It was built and rejected in bug 41 for its price, which is below. |
+| The same key again, once the no-op is mined | The model check runs two tries after one ordinary reorg (`EARLY_TRY`). |
+
+On real processes, 50 stops were signed and dropped by the nodes, and their precondition was false for 13 s:
+
+| | Confirmed | No-ops | Calls mined |
+|---|---|---|---|
+| Version 5 | 0 | 50 | 0 |
+| With tries, before any other change to the lanes | 50, all 3.3 s after the precondition came back | 50 | 50 |
+
+## The price
+
+- **A reorg of a final block can run two tries,** and so can two endpoints that are wrong alike, or an executor that lies. All are outside the fault model, and each could already run an order and its successor. `once` keeps the old promise.
+- A call that no miner takes buys four no-ops where it bought one. I took three further tries as the default: a stop may live for months and meet several troubles, and each no-op holds a lane for 25 s.
+- The next try waits for finality. Nothing else costs gas, calls or time, and an order with one try is stored with three more bytes.
+
+## What the ledger keeps
+
+The current try stays in the order's own fields, which 47 files read, and void ones move to a list. A try names its slot and its revision, and not its call, which may be 128 KB.
+
+A lane still needs something in a void slot, since a final block's reorg reopens it. I weighed a separate record under a derived key. But the first try's success would then be told under a key that the client never sent.
+So `Order.InSlot` makes a failed stand-in, on which the rules for undone ends work unchanged, and `putVoid` folds its changes back. If that try runs, it changes places with the current one.
+
+| Detail | Why |
+|---|---|
+| A cancellation, a deadline or a lost `oco` set replaces the reason for a no-op. | Version 4 kept the first reason and added `Disarmed`. Now one field says both whether the order may try again and whether its call may outbid its no-op. The model signs a cancelled order without this (`FIRST_REASON`). |
+| A try that was signed before version 6 gets no default `rearm`. | My first plan gave it to every open order. But version 5 records no cancellation that follows the no-op of an order without `rearm`, so that order would have come back. |
+| `rearm: 0` is kept apart from leaving it out, and the two still compare equal. | Version 5 saved them alike, and a replay of such an order must not conflict. |
+| An outside transaction in the slot still ends the order, unless a lost history signed it. | It may be an operator's own version of the trade. |
+| A fence's no-op does not count against `rearm`. | It says nothing about the call. |
+| Reverts share one `max_fee`, and no-ops do not count against it. | A nonce must be filled whatever that costs, as before. |
+| A void try raises the order's `min_block` to its block. | The ledger then refuses a signature or a failed check from before it, with no new field in any message. |
+
+## A new try alone did not mend bug 43
+
+I expected it to. An order whose precondition needs an earlier call of its tag came back, was checked while that call was still stuck, and failed unsigned.
+So its first no-op records the tag's unmined calls that were checked before it, up to 16, and a false check ends it only once those are over. That reuses the wait of an `exclusive` order.
+Looking for them at the check instead would miss a call whose own no-op is mined and not final, since such orders are not in memory.
+
+The second part of that bug, a price that ages behind a stop, now costs both orders a try. If the aged call is mined and reverts, only `retry_reverts` helps.
+
+## Bug 154
+
+`create` raised the last order's number before the change was checked, and an illegal one is only abandoned. The hole would have read as a corrupt disk on every store. It needed another bug first, and was found by a model that read the code.
+The number now rises after the check: `TestAnIllegalNewOrderLeavesNoHoleOnDisk`.
+
+## Evidence
+
+The simulation, the audit and the model check hold three new rules: at most one try can take effect, no try of a failed order can, and an order that is owed a try does not fail. The soak's judge has the same rules in its own terms.
+I wrote the ledger's rule before the simulation's, so the latter was seen to fail only by taking the rule out again, in `sabotage.sh` and the model.
+
+| Judge | What changed |
+|---|---|
+| Simulation and audit | A key may have several slots, if each earlier one was final and void first. A bump may follow a no-op, unless the order was cancelled. The audit holds each void try to every rule for a failed slot. |
+| Simulation | A revision that was refused as too late may run, if it was sent again and accepted after a void try. Seed 2572 showed that. |
+| Audit | An order may fail as `expired` though its no-op came before its deadline, if some trouble bears that no-op out. |
+| Fault scenarios | An order whose nonce was held must now confirm. It used to be excused. |
+
+No line of the ledger could go, since old logs must replay: successors moved to `format5_successors.go`. The audit lost them altogether.
