@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"runtime"
+	"slices"
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/lab/devnet"
@@ -22,7 +23,7 @@ func p99(limit float64) goal { return atMost("ready_p99_ms", limit) }
 
 func one(s scenario) []scenario { return []scenario{s} }
 
-var cases = append(roomyCases, fullCases()...)
+var cases = slices.Concat(roomyCases, fullCases(), realCases())
 
 var roomyCases = []benchCase{
 	{name: "T1", title: "Steady load", scenarios: one(scenario{goals: steady})},

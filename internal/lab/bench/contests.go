@@ -30,6 +30,8 @@ type contest struct {
 	fills bool
 	// quota is each endpoint's weighted rate limit.
 	quota float64
+	// real, if it is set, gives it an exchange's providers, keys and venue.
+	real *setting
 	// trickle is the orders a second that each chain gets after an idle spell.
 	trickle int
 
@@ -159,6 +161,9 @@ func (c *contest) plan(p *plan) {
 	p.Rate, p.Seconds, p.mix, p.Requests = 0, 0, unfailing, Gathered
 	if c.flood {
 		p.Seconds = floodSeconds
+	}
+	if c.real != nil {
+		c.real.plan(p)
 	}
 	if c.lift != 0 {
 		p.Set["chain.max_fee_lift"] = strconv.Itoa(c.lift)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/internal/lab/devnet"
 	"github.com/kestrel-perps/kestrel/internal/lab/load"
+	"github.com/kestrel-perps/kestrel/internal/lab/perps"
 	"github.com/kestrel-perps/kestrel/internal/lab/simchain"
 	"github.com/kestrel-perps/kestrel/internal/node/config"
 )
@@ -103,7 +104,7 @@ func (p *plan) accepts(o Options) error {
 	case o.Orders > 0 && p.Orders == 0 && (p.contest == nil || p.contest.cascades == 0), o.Resting > 0 && p.Resting == 0:
 		return fmt.Errorf("%s has no burst for --orders, or no book for --resting", p.caseName)
 	case p.contest == nil && (len(o.Models) > 0 || o.Elasticity != 0 || o.Market != ""):
-		return errors.New("--chain-model, --elasticity and --market go with the cases on full chains, C1 to C7")
+		return errors.New("--chain-model, --elasticity and --market go with the cases on full chains, C1 to C7 and the R cases")
 	case p.outside != (len(l.RPC) > 0):
 		return errors.New("--rpc goes with --case anvil, which needs it")
 	case o.Cluster == "" && len(o.Witnesses)+len(o.Loaders) > 0:
@@ -227,6 +228,9 @@ func (p *plan) load(chains []uint64) load.Config {
 
 // configure applies Set, as if each were a line of cluster.toml.
 func (p *plan) configure(file *config.File) error {
+	for i := 0; p.contest != nil && p.contest.real != nil && i < len(file.Chains); i++ {
+		file.Chains[i].Allow = append(file.Chains[i].Allow, config.AllowFile{To: config.Address(perps.VenueAddress)})
+	}
 	for name, value := range p.Set {
 		table, key, _ := strings.Cut(name, ".")
 		var targets []any

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -44,12 +45,16 @@ type race struct {
 	withdrawn time.Time
 	// landings are the ideal sender's, by its reference.
 	landings [2][]ideal.Landing
+	// book is set if positions rest on the chain.
+	book *book
 }
 
 // callCount is what each of a chain's endpoints had served at a time.
 type callCount struct {
 	at     time.Time
 	served []uint64
+	// rechecked counts the orders that had been simulated on two blocks.
+	rechecked int
 }
 
 // sealed returns when a slot's block is made.
@@ -109,6 +114,9 @@ func (c *race) restart(ctx context.Context, after time.Time) error {
 func (c *race) load() load.Config {
 	config := c.run.load([]uint64{c.config.ChainID})
 	config.Stages, config.Mix, config.Unranked = nil, nil, c.run.Nodes != ""
+	if s := c.run.contest.real; s != nil {
+		config.Venue, config.Troubled, config.Unranked = true, s.troubled, false
+	}
 	return config
 }
 
@@ -130,8 +138,11 @@ func (c *race) rest(ctx context.Context) error {
 	}
 	generator, err := c.run.generator(config)
 	if count := c.stops(); err == nil && count > 0 {
-		c.run.say("resting %d stops on %s", count, c.name)
-		err = generator.Rest(ctx, count, count)
+		c.run.say("resting %d stops on %s", max(count, c.run.Resting), c.name)
+		err = generator.Rest(ctx, max(count, c.run.Resting), count)
+	}
+	if err == nil && contest.real != nil {
+		return c.makeReal(ctx)
 	}
 	if err == nil && contest.quota > 0 {
 		err = c.control.SetEndpointFaults(ctx, simchain.AllEndpoints, simchain.Provider(contest.quota))
@@ -222,6 +233,9 @@ func (c *race) trade(ctx context.Context, played <-chan struct{}) error {
 	switch contest := c.run.contest; {
 	case contest.trickle > 0:
 		config.Stages = []load.Stage{{Duration: c.idleSpell()}, {Rate: contest.trickle, Duration: c.run.duration() - c.idleSpell()}}
+	case contest.real != nil && contest.real.troubled:
+		rate := max(1, int(math.Round(urgentShare*float64(c.stops())/c.run.duration().Seconds())))
+		config.Mix, config.Stages = load.Mix{load.Urgent: 1}, []load.Stage{{Rate: rate, Duration: c.run.duration()}}
 	case contest.flood:
 		// They use 5 to 20% of the target.
 		part := 0.05 + 0.15*rand.New(rand.NewPCG(c.spec.Seed, 0)).Float64()
@@ -254,7 +268,7 @@ func (c *race) liquidate(ctx context.Context) error {
 func (c *race) countCalls(ctx context.Context) {
 	for {
 		if status, err := c.control.Status(ctx); err == nil {
-			count := callCount{at: time.Now(), served: make([]uint64, len(status.Endpoints))}
+			count := callCount{at: time.Now(), rechecked: status.Rechecked, served: make([]uint64, len(status.Endpoints))}
 			for i, endpoint := range status.Endpoints {
 				for _, calls := range endpoint.Calls {
 					count.served[i] += calls
@@ -272,14 +286,14 @@ func (c *race) countCalls(ctx context.Context) {
 func (r *run) awaitLanding(ctx context.Context) error {
 	landed := func(ctx context.Context) bool {
 		status, err := r.probe.Status(ctx)
-		return load.Sleep(ctx, samplePeriod/4) == nil && err == nil && status.Counts.Waiting+status.Counts.Queued+status.Counts.Sent == 0
+		return load.Sleep(ctx, samplePeriod/4) == nil && err == nil && status.Counts.Waiting+status.Counts.Queued+status.Counts.Sent <= r.lingering()
 	}
 	if r.contest.flood {
 		await(ctx, floodLimit, r.othersLanded)
 		for _, c := range r.races {
 			c.withdrawn = time.Now()
 		}
-	} else if await(ctx, r.idealDrain()+drainLimit, landed) {
+	} else if await(ctx, r.idealDrain()+drainLimit, landed) && (r.contest.real == nil || !r.contest.real.troubled) {
 		return nil
 	}
 	limited, cancel := context.WithTimeout(ctx, settleLimit)

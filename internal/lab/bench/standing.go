@@ -63,6 +63,8 @@ type Standing struct {
 	RPCCallsPerOrder float64  `json:"rpc_calls_per_order"`
 	IdleRPCCallsPerS *float64 `json:"idle_rpc_calls_per_s,omitzero"`
 
+	*RealFigures `json:",embed"`
+
 	goals []Goal
 }
 
@@ -87,16 +89,17 @@ func (result *Result) addStandings(r *run) {
 	}
 }
 
-// entrants returns the chain's orders, but for the part of a flood that was withdrawn.
+// entrants returns the chain's orders, but for those that no price move is meant to land, and the part of a flood that was withdrawn.
 func (c *race) entrants(all orders) (entrants []entrant) {
 	for i := range all {
 		o, kind := &all[i], load.KindOf(all[i].Key)
 		due := time.Unix(0, max(o.Meant, o.NotBefore))
-		if kind == load.Near {
+		if kind == load.Near || kind == load.Exposed {
 			due = c.sealed(c.firedIn)
 		}
 		withdrawn := c.run.contest.flood && kind == load.Near && (o.Reason == "cancelled" || o.Included > c.withdrawn.UnixNano())
-		if o.ChainID == c.config.ChainID && !withdrawn {
+		meantToLand := !slices.Contains([]load.Kind{load.Far, load.Sound, load.Drifting, load.Taken, load.Hostile}, kind)
+		if o.ChainID == c.config.ChainID && meantToLand && !withdrawn {
 			entrants = append(entrants, entrant{o, due, kind == load.Urgent})
 		}
 	}
@@ -147,6 +150,9 @@ func (c *race) standing(entrants []entrant) *Standing {
 	}
 	if s.addCalls(c, ours); contest.fills {
 		s.Fill = c.fill(entrants)
+	}
+	if contest.real != nil {
+		s.addReal(c, entrants, ours)
 	}
 	return s
 }
@@ -210,8 +216,13 @@ func (c *race) ideal() ideal.Sender {
 	return sender
 }
 
-// play gives the entrants to the ideal sender. One that Kestrel never landed uses the mean gas of the others.
-func (c *race) play(from ideal.Reference, entrants []entrant) outcome {
+func (c *race) play(from ideal.Reference, entrants []entrant) (result outcome) {
+	result, c.landings[from] = c.playAs(c.ideal(), from, entrants)
+	return result
+}
+
+// playAs gives the entrants to an ideal sender. One that Kestrel never landed uses the mean gas of the others.
+func (c *race) playAs(sender ideal.Sender, from ideal.Reference, entrants []entrant) (outcome, []ideal.Landing) {
 	var allGas, mined uint64
 	for _, e := range entrants {
 		allGas, mined = allGas+e.Gas, mined+min(e.Gas, 1)
@@ -224,15 +235,15 @@ func (c *race) play(from ideal.Reference, entrants []entrant) outcome {
 	}
 	result := outcome{landed: make([]time.Time, len(entrants))}
 	var fees, gas float64
-	c.landings[from] = c.ideal().Send(from, orders)
-	for i, landing := range c.landings[from] {
+	landings := sender.Send(from, orders)
+	for i, landing := range landings {
 		if landing.Price != 0 {
 			result.landed[i] = c.sealed(landing.Slot)
 			fees, gas = fees+float64(landing.Price)*float64(orders[i].Gas), gas+float64(orders[i].Gas)
 		}
 	}
 	result.price = fees / max(1, gas)
-	return result
+	return result, landings
 }
 
 // waits returns the sorted waits of some entrants. An urgent one's leaves out the slots that had no block.
@@ -272,21 +283,26 @@ func (o outcome) drained(entrants []entrant) float64 {
 	return millis(slices.MaxFunc(o.landed, time.Time.Compare).Sub(first.due))
 }
 
+// callsAt returns the first count from a time on, or else the last.
+func (c *race) callsAt(t time.Time) callCount {
+	if len(c.calls) == 0 {
+		return callCount{}
+	}
+	i, _ := slices.BinarySearchFunc(c.calls, t, func(count callCount, t time.Time) int { return count.at.Compare(t) })
+	return c.calls[min(i, len(c.calls)-1)]
+}
+
 // addCalls counts from the start until a second after the last order landed.
 func (s *Standing) addCalls(c *race, ours outcome) {
 	if len(c.calls) == 0 || len(ours.landed) == 0 {
 		return
 	}
-	at := func(t time.Time) callCount {
-		i, _ := slices.BinarySearchFunc(c.calls, t, func(count callCount, t time.Time) int { return count.at.Compare(t) })
-		return c.calls[min(i, len(c.calls)-1)]
-	}
-	first, last := c.calls[0], at(slices.MaxFunc(ours.landed, time.Time.Compare).Add(time.Second))
+	first, last := c.calls[0], c.callsAt(slices.MaxFunc(ours.landed, time.Time.Compare).Add(time.Second))
 	var calls, busiestIdle float64
 	for i := range first.served {
 		calls += float64(last.served[i] - first.served[i])
 		if c.run.contest.trickle > 0 {
-			woke := at(first.at.Add(c.idleSpell() - samplePeriod))
+			woke := c.callsAt(first.at.Add(c.idleSpell() - samplePeriod))
 			idle := ratio(woke.served[i]-first.served[i], woke.at.Sub(first.at).Seconds())
 			calls, busiestIdle = calls-idle*last.at.Sub(first.at).Seconds(), max(busiestIdle, idle)
 			s.IdleRPCCallsPerS = &busiestIdle
@@ -308,6 +324,9 @@ func (result *Result) sumUpStandings() {
 func (s *Standing) String() string {
 	text := fmt.Sprintf("%s market, elasticity %.2g, lift %g: %d orders, %d bumps, %d no-ops; %s at %.4g gwei, and the ideal %s at %.4g; %.2f calls an order",
 		s.Market, s.Elasticity, s.Lift, s.Orders, s.Bumps, s.Noops, ms(s.Wait), s.Price, ms(s.IdealWait), s.IdealPrice, s.RPCCallsPerOrder)
+	if s.RealFigures != nil {
+		text += "; " + s.RealFigures.String()
+	}
 	if s.UrgentOrders > 0 {
 		text += fmt.Sprintf("; %d urgent in %s, and the ideal %s", s.UrgentOrders, ms(s.UrgentWait), ms(s.IdealUrgentWait))
 	}

@@ -46,6 +46,9 @@ func (g *Generator) stop(n, near int) *client.Request {
 	if t.kind = Far; n < near {
 		t.kind, level = Near, t.between(crashTo+0.05, 0.99)
 	}
+	if t.kind == Near && g.config.Troubled {
+		t.kind = troubledKind(n)
+	}
 	order := t.order()
 	if order.Trigger = new(t.price(client.Lte, level)); g.config.UrgentStops {
 		order.Priority = client.Urgent

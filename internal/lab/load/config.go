@@ -45,6 +45,8 @@ type Config struct {
 	Tag string
 	// Gas, if it is set, is what each call uses, in place of what the trade alone needs.
 	Gas uint64
+	// Venue sends each trade to the venue whose gas is real work, for a trader of its own. Troubled makes some of its Near stops Taken or Hostile.
+	Venue, Troubled bool
 	// Unranked leaves out the priority of Urgent orders, for builds that have none.
 	Unranked bool
 	// UrgentStops makes the resting stops urgent.

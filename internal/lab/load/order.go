@@ -75,6 +75,9 @@ func (e *Exchange) draw(n uint64) *ticket {
 	t := &ticket{Rand: rand.New(rand.NewPCG(e.config.Seed, n*spread)), kind: Plain, seed: e.config.Seed, number: n, config: &e.config}
 	t.chainID = e.config.Chains[n%uint64(len(e.config.Chains))]
 	t.trader, t.market = e.traders.draw(t.Rand), e.markets.draw(t.Rand)
+	if e.config.Venue {
+		t.trader = t.Uint64()
+	}
 	roll := t.Float64()
 	for _, kind := range e.kinds {
 		if roll -= e.config.Mix[kind]; roll < 0 {
@@ -122,7 +125,9 @@ func (t *ticket) orderNamed(key string) *client.Request {
 			{To: perps.Address, Data: perps.Position(t.address(), t.market), Op: client.Gte, Signed: true, Value: client.Int(-positionLimit)},
 		},
 	}
-	if gas := t.config.Gas; gas != 0 {
+	if t.config.Venue {
+		t.onVenue(order)
+	} else if gas := t.config.Gas; gas != 0 {
 		order.Data, order.GasLimit = perps.Heavy(order.Data, gas), gas+gas/25
 	}
 	if t.estimated {
@@ -149,7 +154,11 @@ func (t *ticket) between(low, high float64) uint64 {
 }
 
 func (t *ticket) price(op client.Op, value uint64) client.Condition {
-	return client.Condition{To: perps.Address, Data: perps.Price(t.market), Op: op, Value: client.Int(int64(value))}
+	price := client.Condition{To: perps.Address, Data: perps.Price(t.market), Op: op, Value: client.Int(int64(value))}
+	if t.config.Venue {
+		price.To = perps.VenueAddress
+	}
+	return price
 }
 
 func scaledPrice(market uint64, factor float64) uint64 {

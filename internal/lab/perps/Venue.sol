@@ -115,6 +115,14 @@ contract Pool {
         accrue(CASH, amount);
     }
 
+    /// Fails in the dearest ways: it burns its gas, or reverts with 100 KB.
+    function trap(bytes32, /* keyHash */ bool burnGas) external pure {
+        assembly {
+            if burnGas { invalid() }
+            revert(0, 100000)
+        }
+    }
+
     function token(uint256 part) private view returns (Token) {
         return Token(REGISTRY.partAt(part));
     }

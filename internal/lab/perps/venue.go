@@ -28,7 +28,7 @@ var (
 const VenueGas = 345_000
 
 var (
-	// VenueAddress is where the venue of Venue.sol lives. It takes the calldata of Execute, Price and Health.
+	// VenueAddress is where the venue of Venue.sol lives. It takes the calldata of Execute, Price, Health and Trap.
 	VenueAddress = common.HexToAddress("0x9a00")
 
 	healthSelector = selector("health(address,uint256)")

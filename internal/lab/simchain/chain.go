@@ -49,6 +49,7 @@ type Chain struct {
 	machines sync.Pool // of *evm.Machine, for calls
 	rendered *lru.Cache[common.Hash, *rendering]
 	miner    *miner
+	checks   checks
 
 	faults atomic.Pointer[Faults]
 	terms  atomic.Pointer[pool.Terms]

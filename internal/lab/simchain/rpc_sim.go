@@ -24,7 +24,7 @@ func (m *miner) status() (Status, error) {
 	status := Status{
 		ChainID: m.cfg.ChainID, Head: m.blocks.Head(0).Number, Finalized: m.blocks.Head(m.cfg.FinalityDepth).Number,
 		BaseFee: terms.BaseFee, TipFloor: terms.TipFloor, Reorgs: m.reorgs, Faults: *m.faults.Load(), Calls: map[string]uint64{},
-		Market: m.marketStatus(),
+		Market: m.marketStatus(), Rechecked: m.checks.repeats(),
 	}
 	for _, e := range m.public() {
 		calls := map[string]uint64{}

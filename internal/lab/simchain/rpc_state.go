@@ -161,7 +161,11 @@ func (x *exchange) beginCall(p *ethjson.Params, block ethjson.SimulatedBlock) (*
 		ExtraGas: x.terms.Load().ExtraGas, Random: ref.Parent, ShowsBaseFee: x.fault.Dialect == DialectBaseFee,
 		HashOf: func(number uint64) common.Hash { return x.blocks.Ancestor(ref, min(number, ref.Number)) },
 	})
-	return machine, message.Priced(baseFee), nil
+	msg := message.Priced(baseFee)
+	if x.cfg.Model != "" {
+		x.checks.note(msg.Data, ref.Hash)
+	}
+	return machine, msg, nil
 }
 
 func (x *exchange) ethCall(p *ethjson.Params, out []byte) ([]byte, error) {

@@ -1,0 +1,130 @@
+package bench
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/lab/load"
+	"github.com/kestrel-perps/kestrel/internal/lab/perps"
+	"github.com/kestrel-perps/kestrel/internal/lab/simchain"
+)
+
+const (
+	// A book settles for bookLead, and then what it costs at rest is counted for bookSpan.
+	bookLead, bookSpan = 5 * time.Second, 15 * time.Second
+	// driftLimit is how long a position that has drifted is waited for, and bookPatience how long a refused one is tried.
+	driftLimit, bookPatience = 30 * time.Second, 10 * time.Second
+)
+
+// BookFigures say what it takes to watch positions that each have a trigger.
+type BookFigures struct {
+	Accepted int `json:"positions_accepted"`
+	// QuotaShare is the part of all providers' units that was used while nothing moved.
+	QuotaShare float64 `json:"resting_quota_share"`
+	// Due runs from the price move's block until the last position that it crossed is due. DriftDue is for one that crossed alone.
+	Due      float64 `json:"positions_due_ms"`
+	DriftDue float64 `json:"drift_due_ms"`
+}
+
+// book is one chain's resting positions.
+type book struct {
+	BookFigures
+	generator *load.Generator
+	// dueAt has when each order first left its rest, by the cluster's events.
+	dueAt sync.Map
+	// drifted gets that time for the Drifting one.
+	drifted chan time.Time
+}
+
+func (c *race) restPositions(ctx context.Context) (err error) {
+	config, b := c.load(), &book{drifted: make(chan time.Time, 1)}
+	config.Patience, c.book = bookPatience, b
+	if b.generator, err = c.run.generator(config); err != nil {
+		return err
+	}
+	c.run.say("resting %d positions on %s", c.run.contest.real.positions, c.name)
+	err = b.generator.RestPositions(ctx, c.run.contest.real.positions)
+	b.Accepted = b.generator.Counts().Saved
+	return err
+}
+
+// watchBook counts what the book costs at rest, and then lets one position drift across its bound.
+func (c *race) watchBook(ctx context.Context) error {
+	cursor, err := ask(ctx, c.run.probe.Cursor)
+	if err != nil {
+		return err
+	}
+	following, stop := context.WithCancel(context.WithoutCancel(ctx))
+	c.run.mu.Lock()
+	c.run.onClose(stop)
+	c.run.mu.Unlock()
+	go c.book.follow(following, c.run.probe, cursor)
+
+	var shares [2]float64
+	for i, wait := range []time.Duration{bookLead, bookSpan} {
+		if err := load.Sleep(ctx, wait); err != nil {
+			return err
+		}
+		if shares[i], err = c.quotaSeconds(ctx); err != nil {
+			return err
+		}
+	}
+	c.book.QuotaShare, c.book.DriftDue = ratio(shares[1]-shares[0], bookSpan.Seconds()), Forever
+
+	if _, err := c.control.MineOutside(ctx, simchain.Outside{To: perps.Address, Data: c.book.generator.Drift(), InSlot: true}); err != nil {
+		return err
+	}
+	crossed := time.Now()
+	select {
+	case due := <-c.book.drifted:
+		c.book.DriftDue = millis(due.Sub(crossed))
+	case <-time.After(driftLimit):
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}
+
+// quotaSeconds is all the units that the providers have served, in seconds of their joint quota.
+func (c *race) quotaSeconds(ctx context.Context) (float64, error) {
+	status, err := c.control.Status(ctx)
+	var used, quota float64
+	for _, e := range status.Endpoints {
+		quota += e.Faults.WeightedLimit
+		for method, calls := range e.Calls {
+			used += float64(calls) * float64(e.Faults.Weight(method))
+		}
+	}
+	return used / quota, err
+}
+
+// follow ends with ctx. An order whose event it misses counts as never due.
+func (b *book) follow(ctx context.Context, cluster *client.Client, cursor string) {
+	for event, err := range cluster.Events(ctx, cursor) {
+		if err != nil || event.State != client.Queued {
+			continue
+		}
+		if _, again := b.dueAt.LoadOrStore(event.Key, event.At); !again && load.KindOf(event.Key) == load.Drifting {
+			b.drifted <- event.At
+		}
+	}
+}
+
+// figures is nil without a book.
+func (b *book) figures(c *race, entrants []entrant) *BookFigures {
+	if b == nil {
+		return nil
+	}
+	for _, e := range entrants {
+		at, due := b.dueAt.Load(e.Key)
+		switch {
+		case load.KindOf(e.Key) != load.Exposed:
+		case due:
+			b.Due = max(b.Due, millis(at.(time.Time).Sub(c.sealed(c.firedIn))))
+		default:
+			b.Due = Forever
+		}
+	}
+	return &b.BookFigures
+}

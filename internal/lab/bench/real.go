@@ -1,0 +1,240 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/lab/audit"
+	"github.com/kestrel-perps/kestrel/internal/lab/devnet"
+	"github.com/kestrel-perps/kestrel/internal/lab/ideal"
+	"github.com/kestrel-perps/kestrel/internal/lab/load"
+	"github.com/kestrel-perps/kestrel/internal/lab/perps"
+	"github.com/kestrel-perps/kestrel/internal/lab/simchain"
+)
+
+// setting is what an exchange meets and a benchmark on loopback hides. Its orders trade on the venue.
+type setting struct {
+	// providers are each chain's endpoints.
+	providers []simchain.EndpointFaults
+	signDelay time.Duration
+	// views reads conditions through the lens. callsPerOrder is the target, from which the quotas' rate follows.
+	views         bool
+	callsPerOrder float64
+	// troubled adds a rival, hostile orders and urgent ones.
+	troubled bool
+	// positions rest on triggers of their own.
+	positions int
+}
+
+const (
+	kmsDelay = 100 * time.Millisecond
+	// regionOutage is how long a region stays lost, and a provider browned out.
+	regionOutage = 20 * time.Second
+	regions      = 3
+	reorgDepth   = 4
+)
+
+var todaysChains = []string{"ethereum", "base", asyncArbitrum}
+
+func ordinary(change func(*setting)) *setting {
+	s := &setting{providers: simchain.OrdinaryProviders(), signDelay: kmsDelay, callsPerOrder: 7}
+	change(s)
+	return s
+}
+
+func asIs(*setting) {}
+
+func realCascade(s *setting, goals ...goal) *contest {
+	return &contest{models: todaysChains, real: s, cascades: 1, slack: stops.slack, spareBlocks: stops.spareBlocks, goals: append([]goal{noneLost}, goals...)}
+}
+
+func onBase(c *contest) { c.models = []string{"base"} }
+
+// realCases returns the R cases of plain orders.
+func realCases() []benchCase {
+	keptUp := atLeast("rate_share", 0.85)
+	near := slices.Repeat([]simchain.EndpointFaults{{Delay: simchain.Duration(50 * time.Millisecond)}}, 3)
+	book := func(positions int, goals ...goal) *contest {
+		return realCascade(ordinary(func(s *setting) { s.positions = positions }), append(goals, atLeast("positions_accepted", float64(positions)))...).with(onBase)
+	}
+	return []benchCase{
+		{name: "R1", title: "A cascade through ordinary providers", scenarios: []scenario{
+			{name: "r1-direct", contest: realCascade(ordinary(asIs), atMost("rpc_calls_per_order", 7), keptUp)},
+			{name: "r1-views", contest: realCascade(ordinary(func(s *setting) { s.views, s.callsPerOrder = true, 3.3 }), atMost("rpc_calls_per_order", 3.3), keptUp)},
+		}},
+		{name: "R3", title: "Positions that each have a trigger, beside a million stops", scenarios: []scenario{
+			{
+				name: "r3-book", plan: func(p *plan) { p.Orders, p.Resting = 200, 1_000_000 },
+				contest: book(40_000, atMost("resting_quota_share", 0.25), atMost("first_sent_ms", 200+300), atMost("positions_due_ms", 2000), atMost("drift_due_ms", 10_000)),
+			},
+			{name: "r3-room", plan: func(p *plan) { p.Orders = 1 }, contest: book(100_000)},
+		}},
+		{name: "R4", title: "A cascade with a rival, while a region, a provider and four blocks are lost", scenarios: one(scenario{
+			name: "r4", plan: func(p *plan) { p.Seconds = 60 }, episodes: []episode{{name: "peak", play: failAtThePeak}},
+			contest: realCascade(ordinary(func(s *setting) { s.troubled = true }), atMost("urgent_late_ms", 0), atMost("slowest_urgent_late_ms", 0), atMost("gap_over_ms", 0)),
+		})},
+		{name: "R5", title: "A calm day", scenarios: []scenario{
+			{name: "r5-calm", plan: func(p *plan) { p.Seconds = 90 }, contest: realCascade(ordinary(asIs), atMost("wait_ms", 1000)).with(func(c *contest) {
+				onBase(c)
+				c.cascades, c.trickle = 0, 23
+			})},
+			{name: "r5-stop", plan: func(p *plan) { p.Orders = 1 }, contest: realCascade(&setting{providers: near}, atMost("first_sent_ms", 125)).with(onBase)},
+		}},
+	}
+}
+
+func (s *setting) plan(p *plan) {
+	p.spare = true
+	if s.views {
+		p.Set["chain.view_gas"] = "300000"
+	}
+	if s.signDelay > 0 {
+		p.Set["tuning.sign_delay"] = s.signDelay.String()
+	}
+}
+
+// perSecond is how many orders the quotas allow at the target's calls, once two endpoints are read for each block. Zero is any number.
+func (s *setting) perSecond(blockTime time.Duration) float64 {
+	weight, units := s.providers[0].Weight, 0.0
+	for _, provider := range s.providers {
+		units += provider.WeightedLimit
+	}
+	following := 2 * float64(weight("eth_getBlockReceipts")+weight("eth_getBlockByHash")) / blockTime.Seconds()
+	order := float64(weight("eth_sendRawTransaction")) + (s.callsPerOrder-1)*float64(weight("eth_call"))
+	return max(0, units-following) / order
+}
+
+// makeReal follows the resting of a chain's stops.
+func (c *race) makeReal(ctx context.Context) error {
+	if c.run.contest.real.positions == 0 {
+		return c.rentProviders(ctx)
+	}
+	if err := errors.Join(c.restPositions(ctx), c.rentProviders(ctx)); err != nil {
+		return err
+	}
+	return c.watchBook(ctx)
+}
+
+// lingering is how many orders are not meant to land.
+func (r *run) lingering() uint64 {
+	orders := 0
+	for _, c := range r.races {
+		orders += max(0, r.Resting-c.stops())
+		if c.book != nil {
+			orders += load.SoundOf(c.book.Accepted)
+		}
+		if r.contest.real != nil && r.contest.real.troubled {
+			orders += load.TakenOf(c.stops())
+		}
+	}
+	return uint64(orders)
+}
+
+func (c *race) rentProviders(ctx context.Context) (err error) {
+	for i, provider := range c.run.contest.real.providers {
+		err = errors.Join(err, c.control.SetEndpointFaults(ctx, i, provider))
+	}
+	return err
+}
+
+// failAtThePeak kills the leader's region, cuts the nearest provider to a tenth, and replaces four blocks, all at once.
+func failAtThePeak(ctx context.Context, r *run, part *Part) error {
+	first, err := r.pickNode(ctx, leader)
+	if err != nil {
+		return err
+	}
+	lost, region := []string{}, slices.Index(r.local.Names(devnet.RoleStore), first)%regions
+	for _, role := range []string{devnet.RoleStore, devnet.RoleSigner, devnet.RoleExecutor} {
+		for i, name := range r.local.Names(role) {
+			if i%regions == region {
+				lost = append(lost, name)
+			}
+		}
+	}
+	part.elects, part.moves = true, true
+	undone := r.begin(part, fmt.Sprintf("%d nodes with %s, a provider and %d blocks", len(lost), first, reorgDepth), false)
+	defer undone()
+	if err := errors.Join(r.local.Kill(lost...), r.everyRace(ctx, (*race).brownOutAndReorg), load.Sleep(ctx, regionOutage)); err != nil {
+		return err
+	}
+	return errors.Join(r.local.Restart(lost...), r.everyRace(ctx, (*race).rentProviders))
+}
+
+func (c *race) brownOutAndReorg(ctx context.Context) error {
+	weak := c.run.contest.real.providers[0]
+	weak.WeightedLimit, weak.GasPerSecond, weak.TailChance = weak.WeightedLimit/10, weak.GasPerSecond/10, 0.5
+	// On a slow chain, the price move is among the blocks that go.
+	crash := []simchain.Outside{{To: perps.Address, Data: load.Crash()}}
+	_, err := c.control.Reorg(ctx, simchain.Reorg{Depth: reorgDepth, Orphans: simchain.OrphansMixed, First: crash})
+	return errors.Join(err, c.control.SetEndpointFaults(ctx, 0, weak))
+}
+
+// RealFigures are those of a Standing that only the R cases have.
+type RealFigures struct {
+	// PerS is the orders that landed for each second from the first's time to the last's block.
+	PerS float64 `json:"landed_per_s"`
+	// CheckedTwice is the share of orders whose call was simulated on more than one block.
+	CheckedTwice float64 `json:"checked_twice"`
+	// FirstSent runs from the price move's block until the chain holds the first stop on a shared price.
+	FirstSent *float64 `json:"first_sent_ms,omitzero"`
+	// GapOver is by how much the longest gap passes 10 s and three blocks.
+	GapOver      float64 `json:"gap_over_ms"`
+	*BookFigures `json:",embed"`
+}
+
+// addReal holds the rate against an ideal sender that has the quotas too, and urgent orders against fixed limits.
+func (s *Standing) addReal(c *race, entrants []entrant, ours outcome) {
+	blockTime, more := c.rules.BlockTime, &RealFigures{BookFigures: c.book.figures(c, entrants)}
+	s.RealFigures = more
+	limit := func(d time.Duration, blocks int) float64 { return millis(max(d, time.Duration(blocks)*blockTime)) }
+
+	rationed := c.ideal()
+	rationed.PerSecond = c.run.contest.real.perSecond(blockTime)
+	allowed, _ := c.playAs(rationed, ideal.Without, entrants)
+	s.RateShare = timesOver(allowed.drained(entrants), ours.drained(entrants))
+
+	var first, last time.Time
+	landed, firstSent := 0, Forever
+	for i, e := range entrants {
+		if first.IsZero() || e.due.Before(first) {
+			first = e.due
+		}
+		if at := ours.landed[i]; !at.IsZero() {
+			landed, last = landed+1, slices.MaxFunc([]time.Time{last, at}, time.Time.Compare)
+		}
+		if load.KindOf(e.Key) == load.Near {
+			firstSent = min(firstSent, waited(e.Order, e.due.UnixNano(), e.Includable))
+			more.FirstSent = &firstSent
+		}
+	}
+	more.PerS = ratio(landed, max(0, last.Sub(first).Seconds()))
+	more.CheckedTwice = ratio(c.callsAt(c.run.end).rechecked, len(entrants))
+
+	if waits := c.waits(entrants, ours, func(e *entrant) bool { return e.urgent }); len(waits) > 0 {
+		s.UrgentLate, s.SlowestUrgentLate = new(lateBy(s.UrgentWait, limit(1500*time.Millisecond, 2))), new(lateBy(percentile(waits, 100), limit(3*time.Second, 3)))
+	}
+	more.GapOver = lateBy(millis(longestGap(c.run.report.Gaps, c.config.ChainID)), limit(10*time.Second, 3))
+}
+
+func longestGap(gaps []audit.Gap, chainID uint64) (longest time.Duration) {
+	for _, gap := range gaps {
+		if gap.Lane.ChainID == chainID {
+			longest = max(longest, gap.Longest)
+		}
+	}
+	return longest
+}
+
+func (f *RealFigures) String() string {
+	text := fmt.Sprintf("%.0f/s, %.0f%% checked twice", f.PerS, 100*f.CheckedTwice)
+	if f.FirstSent != nil {
+		text += ", the first sent in " + ms(*f.FirstSent)
+	}
+	if b := f.BookFigures; b != nil {
+		text += fmt.Sprintf("; %d positions rest on %.0f%% of the quotas, due in %s, or %s by drift", b.Accepted, 100*b.QuotaShare, ms(b.Due), ms(b.DriftDue))
+	}
+	return text
+}

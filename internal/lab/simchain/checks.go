@@ -1,0 +1,41 @@
+package simchain
+
+import (
+	"sync"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/internal/lab/perps"
+)
+
+// checks counts the orders whose call was simulated on more than one block.
+type checks struct {
+	mu sync.Mutex
+	// firstOn has the block of each key's first simulation, or zero once it has had a second.
+	firstOn  map[common.Hash]common.Hash
+	repeated int
+}
+
+func (c *checks) note(data []byte, block common.Hash) {
+	key, isOrder := perps.KeyHashOf(data)
+	if !isOrder {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch first, seen := c.firstOn[key]; {
+	case c.firstOn == nil:
+		c.firstOn = map[common.Hash]common.Hash{key: block}
+	case !seen:
+		c.firstOn[key] = block
+	case first != block && first != (common.Hash{}):
+		c.firstOn[key] = common.Hash{}
+		c.repeated++
+	}
+}
+
+func (c *checks) repeats() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.repeated
+}
