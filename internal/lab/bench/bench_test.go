@@ -27,6 +27,9 @@ func runSmall(t *testing.T, o Options) *Result {
 	if strings.HasPrefix(o.Case, "C") {
 		o.Rate, o.Seconds = 0, 10
 	}
+	if strings.HasPrefix(o.Case, "R") {
+		o.Rate, o.Seconds = 0, 0
+	}
 	if o.Cluster == "" {
 		o.Binary, o.Layout.Shape = devnettest.Binary(t), "small"
 	}
@@ -34,7 +37,8 @@ func runSmall(t *testing.T, o Options) *Result {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if result.Err() != nil || result.Never > 0 || result.Orders == 0 || result.ReadyP50 <= 0 || result.RPCCallsPerOrder <= 0 {
+	timedOrders := !strings.HasPrefix(o.Case, "R") // A cascade has only stops.
+	if result.Err() != nil || result.Never > 0 || result.Transactions == 0 || timedOrders && (result.Orders == 0 || result.ReadyP50 <= 0 || result.RPCCallsPerOrder <= 0) {
 		t.Fatalf("%s", result)
 	}
 	for _, g := range result.Goals {
@@ -78,6 +82,14 @@ func TestAFloodIsHeldAgainstTheIdealSender(t *testing.T) {
 	r := runSmall(t, Options{Case: "C2", Only: []string{"async"}, Orders: 25, Market: "steady"})
 	s := r.Standings[0]
 	if len(r.Standings) != 1 || s.Lost > 0 || s.UrgentOrders == 0 || s.IdealWait <= 0 || s.CostRatio <= 0 || r.Figures["time_ratio"] != s.TimeRatio {
+		t.Errorf("%s", r)
+	}
+}
+
+func TestACascadeOnTheVenueLandsThroughOrdinaryProviders(t *testing.T) {
+	t.Parallel()
+	r := runSmall(t, Options{Case: "R1", Only: []string{"direct"}, Models: []string{"base"}, Orders: 40, Market: "steady"})
+	if s := r.Standings[0]; s.Orders != 40 || s.Lost > 0 || s.PerS <= 0 || s.RateShare <= 0 || *s.FirstSent <= 0 || s.RPCCallsPerOrder <= 1 {
 		t.Errorf("%s", r)
 	}
 }

@@ -293,13 +293,21 @@ func (r *run) awaitLanding(ctx context.Context) error {
 		for _, c := range r.races {
 			c.withdrawn = time.Now()
 		}
-	} else if await(ctx, r.idealDrain()+drainLimit, landed) && (r.contest.real == nil || !r.contest.real.troubled) {
+	} else if await(ctx, r.landingLimit(), landed) && (r.contest.real == nil || !r.contest.real.troubled) {
 		return nil
 	}
 	limited, cancel := context.WithTimeout(ctx, settleLimit)
 	defer cancel()
 	_, err := r.sender.CancelPrefix(limited, "{")
 	return err
+}
+
+// landingLimit is short beside a book, whose orders are few and should be due within seconds.
+func (r *run) landingLimit() time.Duration {
+	if r.races[0].book != nil {
+		return time.Minute
+	}
+	return r.idealDrain() + drainLimit
 }
 
 // idealDrain is how long the ideal sender needs for the slowest chain's cascade.

@@ -109,6 +109,9 @@ func (s *setting) perSecond(blockTime time.Duration) float64 {
 
 // makeReal follows the resting of a chain's stops.
 func (c *race) makeReal(ctx context.Context) error {
+	if _, err := c.control.Mine(ctx, reorgDepth); err != nil { // A slow chain is too young for the reorg otherwise.
+		return err
+	}
 	if c.run.contest.real.positions == 0 {
 		return c.rentProviders(ctx)
 	}
