@@ -149,7 +149,7 @@ func (r *Result) writeRun(p page) {
 
 // shortNames are the figures that the table of standings shows only where a goal names them.
 var shortNames = map[string]string{
-	"noops": "no-ops", "noop_fee_share": "no-op share", "urgent_late_ms": "late", "slowest_urgent_late_ms": "late",
+	"noops": "no-ops", "noop_fee_share": "no-op share", "urgent_late_ms": "late", "slowest_urgent_late_ms": "slowest",
 	"rate_share": "rate", "rpc_calls_per_order": "calls", "idle_rpc_calls_per_s": "idle",
 	"wait_ms": "wait", "first_sent_ms": "first", "gap_over_ms": "gap", "positions_accepted": "accepted", "resting_quota_share": "rest",
 	"positions_due_ms": "due", "drift_due_ms": "drift",
