@@ -43,3 +43,35 @@ Exempting calls with value, for memos, would lose that value at a mistyped contr
 ## reth's errors (bug 145)
 
 reth begins a short balance and its own database faults with "EVM error", as it does a halt. Excluding code -32603 as a whole, as first proposed, would have been wrong: anvil gives every halt that code. Only reth writes a colon.
+
+## The view kind, and resting triggers
+
+A condition with `view_gas`, or any on a chain with it, is a `STATICCALL` from [the lens](guard-contract.md). Views are packed into lens calls at the last moment, for each endpoint, and unpacked into one answer each.
+So agreement, the second endpoint's earlier block and the canaries work on views as on any call, with no change.
+
+| Option | Verdict |
+|---|---|
+| Treat a lens call as one query, and compare its bytes | Not built. Nodes with different caps on gas stop at different views, so honest answers would differ. |
+| State the call's gas, to make them stop alike | Not built. Nodes cut it to their cap in silence. |
+| **Compare view by view, and ask again for those that were not reached** | Kept. The further calls go in one request, each with as many views as fitted. |
+
+A view that uses all of its gas has no value, and does not count as a revert: storage stays warm in the lens, so the same view can fit in other company.
+
+Resting triggers of the direct kind go through the lens with 1,000,000 gas. The lens is another sender and forbids writes, so it can be wrong about them, and a stop would then not fire.
+One that reverts there, or uses half of the gas, is read directly from the next pass on. A rotation reads triggers both ways in the background, the first of each function at once.
+A difference that shows no such sign puts the whole function on direct reads, until each trigger has had a turn that agrees.
+I first meant to make the direct read in the same pass. That would add a round trip to the block for all triggers, where the next pass follows at once anyway.
+
+A trigger's agreed answer is kept for its block, and reported again without a call (bug 159). One with `append` is still read every second, since its bytes change, and so is one that was read at an earlier block for a lagging endpoint.
+
+## What it saves
+
+Counted at a proxy before one anvil endpoint, with 0.5 s blocks. Each further endpoint gets about as many calls again. The orders were 500 at once, each with `gas_limit` and two preconditions of its own. These are counts from single runs.
+
+| `eth_call`s | Version 5 | Direct | View |
+|---|---|---|---|
+| For each order, of which one is its simulation | 5.05 | 3.03 | 1.02 |
+| Each second, for 1,000 resting triggers | 2,024 | 14.4, of which 8 are the rotation's | Not run |
+
+With two endpoints and the send, such an order thus takes about 11 calls, 7 or 3. Reading the contract's code took two calls in all.
+The proofs, payers, wrappers and estimated runs were about 750 lines of the product. The direct call is about 70, and the lens's packing and the rotation about 370.

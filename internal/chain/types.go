@@ -200,8 +200,6 @@ type Answer struct {
 	Voices []Voice
 	// Limit, if set, is the node's limit that the query may have met.
 	Limit Limit
-	// Valueless means that enough endpoints ran every call of a condition, overrides and all, and that those show no value.
-	Valueless bool
 	// FromSource means that a source gave this answer, or failed to, and no node was asked.
 	FromSource bool
 	// Fetched, unless zero, is a hash of the bytes that were appended to the call.

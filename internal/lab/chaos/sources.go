@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/lab/perps"
@@ -35,6 +36,7 @@ const (
 	hangs    sourceFault = "hangs"
 	refuses  sourceFault = "answers 503"
 	freezes  sourceFault = "repeats an old price"
+	lags     sourceFault = "gives ever new prices that are too old"
 	misleads sourceFault = "answers with a web page"
 )
 
@@ -60,6 +62,8 @@ func (s *priceSource) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	case freezes:
 		update.Time = 1
+	case lags:
+		update.Time -= 60
 	}
 	_, _ = fmt.Fprintf(w, "0x%x\n", update.Signed())
 }
@@ -81,9 +85,11 @@ func (t *trial) startSources() (stop func()) {
 }
 
 func (t *trial) configureSources(f *config.File) {
-	for _, name := range []string{shakySource, soundSource} {
-		f.Sources = append(f.Sources, config.SourceFile{Name: name, URL: t.sources[name].url})
-	}
+	// The source that fails names no update call, as by default.
+	update := config.UpdateFile{To: config.Address(perps.PullAddress), Data: hexutil.Encode(perps.Price(pulledMarket))}
+	f.Sources = append(f.Sources,
+		config.SourceFile{Name: shakySource, URL: t.sources[shakySource].url},
+		config.SourceFile{Name: soundSource, URL: t.sources[soundSource].url, Updates: []config.UpdateFile{update}})
 	onEveryChain(func(c *config.ChainFile) {
 		c.Allow = append(c.Allow, config.AllowFile{To: config.Address(perps.PullAddress)})
 	})(f)
@@ -110,11 +116,11 @@ func asStop(o *client.Request) {
 func succeeded(o *client.Order) bool { return o.Outcome == "succeeded" }
 
 func failEachSource(t *trial) {
-	for _, fault := range []sourceFault{hangs, freezes, refuses, misleads}[:size(t, 4, 2)] {
+	for _, fault := range []sourceFault{hangs, freezes, lags, refuses, misleads}[:size(t, 5, 3)] {
 		t.failSource(fault)
 	}
 	t.outlastPrice()
-	// Once its source has shown that it is alive, a call that reverts fails as any other does.
+	// Where an update call takes its bytes, a call that reverts fails as any other does.
 	beyondLimit := t.pull(soundSource, func(o *client.Request) {
 		o.Data = perps.Execute(perps.KeyHash(o.Key), common.Address{1}, pulledMarket, 1, 1)
 	})
@@ -172,7 +178,9 @@ func (t *trial) outlastPrice() {
 		t.awaitOrder(key, "has a no-op", func(o *client.Order) bool { return o.Stopping != nil })
 		t.check(t.chains[chainID].SetFaults(t.ctx, simchain.Faults{}))
 	})
-	t.awaitOrder(key, "tries again", func(o *client.Order) bool { return len(o.Tries) == 1 && o.Tries[0].Failure.Reason == "simulation_reverted" })
+	t.awaitOrder(key, "tries again", func(o *client.Order) bool {
+		return len(o.Tries) == 1 && o.Tries[0].Failure.Reason == "simulation_reverted"
+	})
 	t.awaitOrder(key, "is mined with a new price", succeeded)
 	t.awaitRecovery()
 }

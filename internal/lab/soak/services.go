@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common/hexutil"
 	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
 
 	"github.com/kestrel-perps/kestrel/client"
@@ -60,7 +61,8 @@ func (r *run) addServices() {
 	var file config.File
 	path, secret := r.cluster.Paths().Config(), filepath.Join(r.Dir, "books.secret")
 	r.check(cmp.Or(config.ReadTOML(path, &file), os.WriteFile(secret, []byte("whsec_"+base64.StdEncoding.EncodeToString(hookKey)), 0o600)))
-	file.Sources = []config.SourceFile{{Name: sourceName, URL: r.source.URL}}
+	update := config.UpdateFile{To: config.Address(perps.PullAddress), Data: hexutil.Encode(perps.Price(traded))}
+	file.Sources = []config.SourceFile{{Name: sourceName, URL: r.source.URL, Updates: []config.UpdateFile{update}}}
 	file.Webhooks = []config.WebhookFile{{Name: "books", URL: r.receiver.URL, Secret: "file:" + secret, Prefix: new("")}}
 	r.check(config.WriteTOML(path, &file))
 	for _, name := range r.nodes() {
