@@ -139,6 +139,9 @@ func (r *Request) Step(now time.Time) (start []*Try, wake time.Time, done bool) 
 	if r.need > needOne {
 		r.second(need, now)
 	}
+	if r.limit != 0 {
+		r.repeatSlow(now)
+	}
 	done = true
 	for _, e := range r.set.all {
 		if p.open && r.awaitsLead(e, now) || p.wanting && r.waitsFor(e, need, now) && r.mayYetAnswer(e, false) {

@@ -42,6 +42,8 @@ type node struct {
 	// fails is the result of every request, unless it is Answered.
 	fails Result
 	hangs bool
+	// stalls is how many of its next reads take 650 ms.
+	stalls int
 	// mispushes means that the heads that it pushes have wrong hashes.
 	mispushes bool
 	// declines means that it refuses every read, though it passes its exams.
@@ -196,6 +198,10 @@ func (r *rig) step(p *Part) (done bool) {
 		if try.Leads {
 			n.canaries++
 		}
+		trip := n.trip
+		if n.stalls > 0 {
+			n.stalls, n.trip = n.stalls-1, 650*ms
+		}
 		r.call(try.Endpoint, func(result Result, head uint64) {
 			if result == Answered && (head < p.block.Number || p.block.Hash[9] != 0) {
 				result = Lacks
@@ -212,6 +218,7 @@ func (r *rig) step(p *Part) (done bool) {
 			}
 			p.End(try, result, r.now)
 		})
+		n.trip = trip
 	}
 	return done
 }
