@@ -184,6 +184,28 @@ type Chain struct {
 	Queued int   `json:"queued"`
 	Queue  Queue `json:"queue"`
 	Fees   Fees  `json:"fees"`
+	// Endpoints is what the whole cluster asks of each RPC endpoint. It is left out until the leader is of version 6.
+	Endpoints []Endpoint `json:"endpoints,omitzero"`
+}
+
+// Endpoint is an RPC endpoint's budget, in its units a second.
+type Endpoint struct {
+	// Endpoint is its place in the chain's rpc, from 0.
+	Endpoint int `json:"endpoint"`
+	// Limit is left out while none is configured or known. Learnt means that it comes from the endpoint's refusals.
+	Limit  float64 `json:"limit,omitzero"`
+	Learnt bool    `json:"learnt,omitzero"`
+	// Use has each kind of work, in the order in which they are served.
+	Use []Work `json:"use"`
+}
+
+// Work is what one kind of work takes of an endpoint's budget.
+type Work struct {
+	// Kind is following, sends, urgent_checks, checks, polls or sweeps.
+	Kind  string  `json:"kind"`
+	Units float64 `json:"units"`
+	// Waits means that it would use more.
+	Waits bool `json:"waits,omitzero"`
 }
 
 // Queue is a chain's due orders that are not signed yet, in all shards.
@@ -194,7 +216,7 @@ type Queue struct {
 	// Forbidden of them wait for the policy, and PricedOut for lower fees.
 	Forbidden int `json:"forbidden"`
 	PricedOut int `json:"priced_out"`
-	// DrainMS is how long the rest should take to be signed.
+	// DrainMS is how long the rest should take to be signed. It is 0 while nothing shows that.
 	DrainMS int64 `json:"drain_ms"`
 }
 

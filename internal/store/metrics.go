@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/kestrel-perps/kestrel/internal/chain/quota"
 	"github.com/kestrel-perps/kestrel/internal/node/warning"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
@@ -29,6 +30,8 @@ var (
 	chainOwnFee  = describe("chain_own_fee_wei", "The part of the base fee that Kestrel's gas has caused.", "chain")
 	chainTip     = describe("chain_tip_wei", "The tip that normal orders offer.", "chain")
 	chainSpent   = describe("chain_spent_wei", "The fees that the shard's mined transactions have paid. A reorg can lower it.", "chain")
+	rpcBudget    = describe("rpc_budget_units", "The units a second that the cluster lets itself ask of an endpoint, or 0 if no limit is known.", "chain", "endpoint")
+	rpcUse       = describe("rpc_use_units", "The units a second that the cluster uses of an endpoint.", "chain", "endpoint", "kind")
 	laneGap      = describe("lane_gap_seconds", "How long the first unmined nonce has been the first.", "chain", "signer")
 	laneBalance  = describe("lane_balance_wei", "The signer's balance.", "chain", "signer")
 	laneHalted   = describe("lane_halted", "1 if the lane is paused because chain and journal disagree.", "chain", "signer")
@@ -125,6 +128,12 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 		gauge(chainOwnFee, float64(c.Queue.OwnFee), id)
 		gauge(chainTip, float64(c.Queue.Tip), id)
 		gauge(chainSpent, c.Chain.Spent.Float64(), id)
+		for _, q := range c.Quotas {
+			gauge(rpcBudget, q.Limit, id, strconv.Itoa(q.Place))
+			for kind := range quota.Kinds {
+				gauge(rpcUse, q.Use[kind], id, strconv.Itoa(q.Place), kind.String())
+			}
+		}
 	}
 	for _, l := range slices.DeleteFunc(view.Lanes, func(l wire.LaneView) bool { return l.Retired }) {
 		labels := []string{strconv.FormatUint(l.Lane.ID.ChainID, 10), l.Lane.ID.Signer.Hex()}

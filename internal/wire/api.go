@@ -253,6 +253,8 @@ type ChainView struct {
 	Queue  QueueView
 	// Retired means that all its lanes are.
 	Retired bool
+	// Quotas has each RPC endpoint that executors report on.
+	Quotas []QuotaView
 }
 
 // LaneView is one lane.

@@ -58,6 +58,8 @@ type Place struct {
 	Ahead      int
 	ETA        time.Duration
 	WaitingFor Obstacle
+	// Untimed means that nothing shows when it will be signed.
+	Untimed bool
 }
 
 // Obstacle is what a queued order waits for.

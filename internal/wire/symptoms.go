@@ -7,6 +7,8 @@ const (
 	EndsUndone         WarningKind = "ends_undone"
 	OrdersHeld         WarningKind = "orders_held"
 	OrdersStalled      WarningKind = "orders_stalled"
+	OrdersBackedUp     WarningKind = "orders_backed_up"
+	QuotaShort         WarningKind = "quota_short"
 	OrdersLost         WarningKind = "orders_lost"
 	OrdersReverting    WarningKind = "orders_reverting"
 	TriggersUnreadable WarningKind = "triggers_unreadable"

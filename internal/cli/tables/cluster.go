@@ -127,6 +127,36 @@ func (t table) chains(chains []client.Chain, faults []client.Warning) {
 		q, f := c.Queue, c.Fees
 		t.row(c.ChainID, q.Urgent, q.Normal, q.Low, drain(q), gwei(f.BaseFee), gwei(f.OwnFee), gwei(f.Tip), gwei(f.Ceiling), coins(f.Spent)+" coins")
 	}
+	t.endpoints(chains)
+}
+
+// endpoints shows only those that have a limit.
+func (t table) endpoints(chains []client.Chain) {
+	var begun bool
+	for _, c := range chains {
+		for _, e := range c.Endpoints {
+			if e.Limit == 0 {
+				continue
+			}
+			head, cells := []any{"CHAIN", "ENDPOINT", "UNITS/S"}, []any{c.ChainID, e.Endpoint, noted(e.Limit, e.Learnt, "learnt")}
+			for _, work := range e.Use {
+				head, cells = append(head, strings.ToUpper(strings.ReplaceAll(work.Kind, "_", " "))), append(cells, noted(work.Units, work.Waits, "waits"))
+			}
+			if !begun {
+				t.row()
+				t.row(head...)
+			}
+			t.row(cells...)
+			begun = true
+		}
+	}
+}
+
+func noted(units float64, holds bool, note string) string {
+	if holds {
+		return fmt.Sprintf("%.0f (%s)", units, note)
+	}
+	return fmt.Sprintf("%.0f", units)
 }
 
 func drain(q client.Queue) string {

@@ -187,7 +187,7 @@ func appendPlace(b []byte, place *wire.Place, now time.Time) []byte {
 		return b
 	}
 	shown := client.Place{Ahead: uint64(place.Ahead), WaitingFor: string(place.WaitingFor)}
-	if place.WaitingFor == wire.ForRoom || place.WaitingFor == wire.ForCheck {
+	if !place.Untimed && (place.WaitingFor == wire.ForRoom || place.WaitingFor == wire.ForCheck) {
 		shown.ETA = now.Add(place.ETA).UTC().Truncate(time.Millisecond)
 	}
 	return appendField(b, "queue", shown)

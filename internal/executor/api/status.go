@@ -193,6 +193,9 @@ func (s *server) chainOf(id uint64, overviews []*wire.Overview) client.Chain {
 		}
 		worst.Mode, worst.Ceilings, versions[shard] = max(worst.Mode, chain.Mode), worst.Ceilings.Lower(chain.Ceilings), &chain.SettingsVersion
 		merged.HeadBlock, merged.FinalBlock = min(merged.HeadBlock, chain.Cursor.Number), min(merged.FinalBlock, chain.Final)
+		if merged.Endpoints == nil { // The first shard that answers divides the budgets.
+			merged.Endpoints = endpointsOf(view.Quotas)
+		}
 		merged.Queued += view.Queued
 		addQueue(&merged.Queue, &view.Queue)
 		if spent.Add(&spent, &chain.Spent); chain.Cursor.Number >= newest {

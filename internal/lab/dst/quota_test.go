@@ -2,6 +2,7 @@ package dst
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -199,5 +200,38 @@ func TestACascadeBehindQuotasStarvesNoKindOfWork(t *testing.T) {
 			require(float64(n.quota.taken) > 0.7*n.quota.perSecond*seconds && n.quota.refused < n.quota.taken/2, "node %d refused %d calls, and took %d", place, n.quota.refused, n.quota.taken)
 		}
 		require(w.signed(specs) < len(specs) && rate >= 40, "%.0f orders were signed in a second", rate)
+	})
+}
+
+func TestTheTimeToDrainCountsAQuotaAndAWarningNamesIt(t *testing.T) {
+	behindProviders(t, 300, func(w *world, c *modelChain) {
+		specs := slices.Concat(w.submitPlain(c, 1000), w.submitPlain(c, 1000), w.submitPlain(c, 1000))
+		w.run(8 * time.Second)
+		promised, at := w.leader().running.leader.Overview().Chains[0].Queue.Drain, w.now
+		require(slices.ContainsFunc(w.leader().running.leader.Warnings(), func(warning wire.Warning) bool {
+			return warning.Kind == wire.OrdersBackedUp && strings.Contains(warning.Detail, "RPC endpoint")
+		}), "the warnings are %v", w.leader().running.leader.Warnings())
+		for w.signed(specs) < len(specs) && w.now-at < 3*time.Minute {
+			w.run(time.Second)
+		}
+		took := w.now - at
+		require(promised > took*2/3 && promised < took*3/2, "the queue was to drain in %s, and took %s", promised, took)
+		w.run(2 * time.Second)
+		require(!w.warns(wire.OrdersBackedUp), "the warning has not ended")
+	})
+}
+
+func TestNoTimeToDrainIsPromisedWhileNothingCanBeSigned(t *testing.T) {
+	behindProviders(t, 300, func(w *world, c *modelChain) {
+		w.submitPlain(c, 1000)
+		w.run(4 * time.Second)
+		c.nodes[1].hangs, c.nodes[2].hangs = true, true
+		w.run(5 * time.Second)
+		for range 40 {
+			queue := w.leader().running.leader.Overview().Chains[0].Queue
+			require(queue.Orders[order.Normal] > 0 && queue.Drain == 0, "%d orders are to drain in %s", queue.Orders[order.Normal], queue.Drain)
+			w.run(250 * time.Millisecond)
+		}
+		c.nodes[1].hangs, c.nodes[2].hangs = false, false
 	})
 }

@@ -130,6 +130,16 @@ var Meanings = map[wire.WarningKind]Meaning{
 		Why:    "Orders were open when the stores went back in time, or an outside transaction made their call. A stop among them cannot fire.",
 		Advice: "Run `kestrel recover`, which says what they wait for.",
 	},
+	wire.OrdersBackedUp: {
+		Urgent: true,
+		Why:    "Orders are due faster than they can be checked and signed, although the chain has room for them.",
+		Advice: "If the detail names an endpoint, raise its quota or add another. Otherwise give the executors and signers more processors, or add keys.",
+	},
+	wire.QuotaShort: {
+		Urgent: true,
+		Why:    "An endpoint's quota does not cover following the chain, reading triggers and sending. Stops fire late.",
+		Advice: "Raise that endpoint's quota, or replace it. `kestrel status` shows what uses it.",
+	},
 	wire.OrdersStalled: {
 		Urgent: true,
 		Why:    "Orders are due and lanes would take them, but none is being signed.",

@@ -1,8 +1,11 @@
 package dispatch
 
 import (
+	"cmp"
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/chain/quota"
@@ -49,4 +52,37 @@ func (l *Leader) quotaViews(chainID uint64) (views []wire.QuotaView) {
 		}
 	}
 	return views
+}
+
+// holding names the endpoints whose quotas hold back any of some kinds of work, or is empty.
+func (l *Leader) holding(c *chainState, kinds ...quota.Kind) string {
+	var names []string
+	for _, view := range l.quotaViews(c.state.ID) {
+		if slices.ContainsFunc(kinds, func(kind quota.Kind) bool { return view.Held[kind] }) {
+			names = append(names, fmt.Sprintf("RPC endpoint %d takes about %.0f units a second", view.Place, view.Limit))
+		}
+	}
+	return strings.Join(names, ", ")
+}
+
+func (l *Leader) backedUpOrders(c *chainState) string {
+	backedUp, orders, perSecond := c.queue.BackedUp()
+	if !backedUp {
+		return ""
+	}
+	cause := cmp.Or(l.holding(c, quota.Check, quota.Send), "no quota is known to hold them, so look at the executors, signers and endpoints")
+	return fmt.Sprintf("%d orders are due, and %.0f are signed in a second, on a chain with room: %s", orders, perSecond, cause)
+}
+
+// shortQuota is about the work that comes first, which a cascade cannot hold back.
+func (l *Leader) shortQuota(c *chainState) string {
+	const patience = 10 * time.Second
+	s, now, holding := &c.symptoms, l.now.Monotonic, l.holding(c, quota.Follow, quota.Send)
+	if s.quotaAt == 0 || holding == "" {
+		s.quotaAt = now
+	}
+	if now-s.quotaAt < patience {
+		return ""
+	}
+	return "blocks, triggers or sends wait for their turn: " + holding
 }

@@ -32,6 +32,8 @@ type symptoms struct {
 	// readableAt is when every trigger last had a value, and flowingAt when an order was last signed or none could be.
 	readableAt, flowingAt time.Duration
 	stalled               bool
+	// quotaAt is when no quota last held back following or sends.
+	quotaAt time.Duration
 	// fedAt is when every trigger's source last answered.
 	fedAt time.Duration
 	// unfedFound means that this leader has found a source at fault, and savingFault that a change of that is on its way to the log.
@@ -58,6 +60,8 @@ func (l *Leader) reviewSymptoms() {
 		for _, w := range []wire.Warning{
 			{Kind: wire.OrdersHeld, Detail: l.heldOrders(c)},
 			{Kind: wire.OrdersStalled, Detail: l.stalledOrders(c)},
+			{Kind: wire.OrdersBackedUp, Detail: l.backedUpOrders(c)},
+			{Kind: wire.QuotaShort, Detail: l.shortQuota(c)},
 			{Kind: wire.OrdersLost, Detail: losses(&tallies)},
 			{Kind: wire.OrdersReverting, Detail: reverts(&tallies)},
 			{Kind: wire.TriggersUnreadable, Detail: c.unreadableCalls(now)},

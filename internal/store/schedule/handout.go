@@ -376,5 +376,6 @@ func (s *Scheduler) Tick(c *Chain, now Clock) (repriced bool) {
 		s.releaseAside(ln, nil, func(b *batch) bool { return now.Monotonic > b.reclaimAt })
 	}
 	c.reviewDeadlines(now.Wall)
+	c.sampleThroughput(now.Monotonic)
 	return s.noteIdling(c)
 }

@@ -43,6 +43,7 @@ type pacing struct {
 	// and express for the tags that have no part in a flood.
 	backlog           bool
 	reserved, express *Lane
+	throughput        throughput
 }
 
 // Cycle returns how long a lane usually takes over a batch.
@@ -71,6 +72,11 @@ func (p *pacing) finished(b *batch, lanes int, took, limit time.Duration) {
 		p.window = min(p.window+size/8+1, maxWindow)
 	}
 	p.out -= size
+	for _, t := range b.tickets {
+		if t.state == gone {
+			p.throughput.note()
+		}
+	}
 }
 
 // quarantine holds the orders that have run out of time even alone. Each try costs a lane that long, so

@@ -40,12 +40,13 @@ func (s *Scheduler) Place(id order.ID) *wire.Place {
 	c := t.chain
 	switch t.state {
 	case asleep:
-		return &wire.Place{WaitingFor: t.nap.reason}
+		return &wire.Place{WaitingFor: t.nap.reason, Untimed: true}
 	case parked, stayed:
 		return &wire.Place{WaitingFor: wire.ForSibling, Ahead: rankIn(t.parkedAt.waiting, t) + rankIn(t.parkedAt.stayed, t)}
 	case ready:
 	default:
-		return &wire.Place{WaitingFor: wire.ForCheck}
+		_, flows := c.throughput.timeFor(0)
+		return &wire.Place{WaitingFor: wire.ForCheck, Untimed: !flows || t.naps > 0 || t.company != 0}
 	}
 	place := &wire.Place{Ahead: t.line().ahead(t), WaitingFor: wire.ForLane}
 	ofItsPriority := place.Ahead
@@ -54,7 +55,9 @@ func (s *Scheduler) Place(id order.ID) *wire.Place {
 	}
 	switch {
 	case slices.ContainsFunc(c.lanes, (*Lane).working):
-		place.WaitingFor, place.ETA = wire.ForRoom, c.timeBehind(t.priority(), ofItsPriority)
+		signing, known := c.throughput.timeFor(place.Ahead)
+		place.WaitingFor, place.Untimed = wire.ForRoom, !known || t.naps > 0
+		place.ETA = max(c.timeBehind(t.priority(), ofItsPriority), signing)
 	case slices.ContainsFunc(c.lanes, func(ln *Lane) bool { return ln.Health == wire.FeesTooHigh }):
 		place.WaitingFor = wire.ForFees
 	}
@@ -82,11 +85,12 @@ func (c *Chain) timeBehind(priority order.Priority, orders int) (total time.Dura
 func (c *Chain) View() wire.QueueView {
 	m := &c.market
 	view := wire.QueueView{Forbidden: c.sleeping[wire.ForPolicy], PricedOut: c.sleeping[wire.ForFees]}
-	served := slices.ContainsFunc(c.lanes, (*Lane).working)
+	signing, known := c.throughput.timeFor(c.ready() + c.quarantine.count)
+	served := known && slices.ContainsFunc(c.lanes, (*Lane).working)
 	for _, p := range serviceOrder {
 		view.Orders[p] = c.lines[p].tickets
 		if served && c.lines[p].ready > 0 {
-			view.Drain = c.timeBehind(p, c.lines[p].ready)
+			view.Drain = max(c.timeBehind(p, c.lines[p].ready), signing)
 		}
 	}
 	if m.known() {
