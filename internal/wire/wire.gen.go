@@ -1110,8 +1110,8 @@ func (z *ChainState) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ChainView) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Chain.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Chain")
@@ -1125,6 +1125,14 @@ func (z *ChainView) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.Retired)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Quotas)))
+	for za0001 := range z.Quotas {
+		o, err = z.Quotas[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Quotas", za0001)
+			return
+		}
+	}
 	return
 }
 
@@ -1181,6 +1189,31 @@ func (z *ChainView) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Quotas")
+			return
+		}
+		if zb0003 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Quotas) >= int(zb0003) {
+			z.Quotas = (z.Quotas)[:zb0003]
+		} else {
+			z.Quotas = make([]QuotaView, zb0003)
+		}
+		for za0001 := range z.Quotas {
+			bts, err = z.Quotas[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Quotas", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1195,7 +1228,10 @@ func (z *ChainView) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ChainView) Msgsize() (s int) {
-	s = 1 + z.Chain.Msgsize() + msgp.StringPrefixSize + len(string(z.Health)) + msgp.IntSize + z.Queue.Msgsize() + msgp.BoolSize
+	s = 1 + z.Chain.Msgsize() + msgp.StringPrefixSize + len(string(z.Health)) + msgp.IntSize + z.Queue.Msgsize() + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0001 := range z.Quotas {
+		s += z.Quotas[za0001].Msgsize()
+	}
 	return
 }
 
@@ -7492,13 +7528,14 @@ func (z Part) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Place) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Place) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendInt(o, z.Ahead)
 	o = msgp.AppendDuration(o, z.ETA)
 	o = msgp.AppendString(o, string(z.WaitingFor))
+	o = msgp.AppendBool(o, z.Untimed)
 	return
 }
 
@@ -7539,6 +7576,14 @@ func (z *Place) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Untimed, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Untimed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -7552,8 +7597,8 @@ func (z *Place) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Place) Msgsize() (s int) {
-	s = 1 + msgp.IntSize + msgp.DurationSize + msgp.StringPrefixSize + len(string(z.WaitingFor))
+func (z *Place) Msgsize() (s int) {
+	s = 1 + msgp.IntSize + msgp.DurationSize + msgp.StringPrefixSize + len(string(z.WaitingFor)) + msgp.BoolSize
 	return
 }
 

@@ -782,7 +782,7 @@ export interface Queue {
   forbidden: number;
   pricedOut: number;
   /**
-   * `drainMs` is how long the rest should take to be signed.
+   * `drainMs` is how long the rest should take to be signed. It is 0 while nothing shows that.
    */
   drainMs: number;
 }
@@ -808,6 +808,40 @@ export interface Fees {
    * `spent` is the wei that mined transactions have paid in fees, since version 4.
    */
   spent: bigint;
+}
+
+/**
+ * What one kind of work takes of an endpoint's budget.
+ */
+export interface Work {
+  /**
+   * `kind` is following, sends, urgent_checks, checks, polls or sweeps.
+   */
+  kind: string;
+  units: number;
+  /**
+   * `waits` means that it would use more.
+   */
+  waits?: boolean;
+}
+
+/**
+ * An RPC endpoint's budget, in its units a second.
+ */
+export interface Endpoint {
+  /**
+   * `endpoint` is its place in the chain's rpc, from 0.
+   */
+  endpoint: number;
+  /**
+   * `limit` is left out while none is configured or known. `learnt` means that it comes from the endpoint's refusals.
+   */
+  limit?: number;
+  learnt?: boolean;
+  /**
+   * `use` has each kind of work, in the order in which they are served.
+   */
+  use: Work[];
 }
 
 /**
@@ -861,6 +895,10 @@ export interface Chain {
   queued: number;
   queue: Queue;
   fees: Fees;
+  /**
+   * `endpoints` is what the whole cluster asks of each RPC endpoint. It is left out until the leader is of version 6.
+   */
+  endpoints?: Endpoint[];
 }
 
 /**
