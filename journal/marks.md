@@ -61,6 +61,7 @@ Holders get the secret with their lease, and signers never do: they sign the mar
 
 - Always adding 8,228 would need no knowledge of the chain, and unused gas is free. But a call would then run with 3,928 more than it was simulated with, and `max_fee` would buy a lower price. Not built.
 - The default `max_gas` is the most that Ethereum takes, so the mark cannot always go on top. Refusing such orders would break programs that work today. There, and at a block's limit, it comes out of the call's gas, which is 0.03% of the default.
+- At first that cut also applied while the call itself did not fit. The simulation's seed 1726 bumped a call while blocks were small, and left it 4,300 short for when they grew. A limit now cuts only what it alone keeps out.
 - Arbitrum charges gas for bytes, and an unknown chain may have had Glamsterdam. On such chains a lane estimates a bare transfer, at most every 10 s and only with a check. Less than 21,000 shows the fork. More is the charge for about twice a mark's bytes, and is added.
   That was tried on the simulator and on go-ethereum, and on no Arbitrum node. Ethereum's own fork will need its chain ID in `gasprices.go`.
 

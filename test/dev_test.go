@@ -149,6 +149,7 @@ func (d *dev) minedByHash() map[common.Hash]mined {
 func (d *dev) audit() {
 	d.t.Helper()
 	unexplained := d.minedByHash()
+	d.auditMarks(unexplained)
 	trades, paid := 0, new(big.Int)
 	for _, key := range d.keys {
 		o := d.order(key)

@@ -41,3 +41,16 @@ func (g GasPrices) Floor(data []byte) uint64 {
 	zeros := uint64(bytes.Count(data, []byte{0}))
 	return g.Call + zeros*g.ZeroByteFloor + (uint64(len(data))-zeros)*g.ByteFloor
 }
+
+// MarkGas returns what a mark adds to a transaction's limit, given what a node asks of a bare transfer to oneself, or zero if that is unknown.
+// Less than the chain is known to charge shows the Glamsterdam fork. More is a rollup's charge for the transfer's bytes, which are twice a mark's.
+func (p *Profile) MarkGas(selfSend uint64) uint64 {
+	prices := p.GasPrices()
+	switch {
+	case selfSend == 0:
+		return prices.Mark()
+	case selfSend < prices.SelfSend:
+		return glamsterdamGas.Mark()
+	}
+	return prices.Mark() + selfSend - prices.SelfSend
+}

@@ -32,7 +32,7 @@ func (l *Lane) readFresh(j *job, queries []chain.Query) {
 	if j.asking = j.plan.ReadsState; j.asking {
 		l.world.AskServed(j.id)
 	}
-	l.world.Read(j.id, j.head.BlockRef, l.withSurcharge(j, queries))
+	l.world.Read(j.id, j.head.BlockRef, l.withSurcharge(j, l.withMarkPrice(j, queries)))
 }
 
 // onceServed runs what follows from a job's answers, as soon as it has both.

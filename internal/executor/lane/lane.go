@@ -111,6 +111,7 @@ type Lane struct {
 	gasFacts
 	reads       silence
 	signing     signing
+	marking     marking
 	intake      intake
 	repair      repair
 	broadcast   broadcast
@@ -323,6 +324,7 @@ func (l *Lane) Answered(id uint64, answers []chain.Answer, now time.Duration) {
 	if l.now = now; l.intake.fetched(id, answers, now) {
 		return
 	}
+	l.noteMarkPrice(id, answers)
 	if l.noteSurcharge(id, answers); id != l.crossChecks.id {
 		l.reads.heard(answers, now)
 	}

@@ -51,7 +51,6 @@ type signing struct {
 	staleWrites int
 	// trouble is why a signer last could not sign, since the last write that was in time.
 	trouble string
-	secret  order.MarkSecret
 }
 
 func newSigning(maxCheckAge time.Duration) signing {

@@ -3,11 +3,17 @@ package slot
 import "github.com/ethereum/go-ethereum/params"
 
 // markGas returns what a transaction's limit has for its mark, on top of the gas for its call. No node takes more than a
-// block holds, or than the chain's cap, so a call that asks for all of either pays for its mark out of that.
+// block holds, or than the chain's cap, so a call that fits only without its mark pays for that out of its own gas.
 // A chain's cap is EIP-7825's, unless max_gas is higher.
 func (v *View) markGas(gas uint64) uint64 {
-	most := min(v.Head.GasLimit, max(v.MaxGas, params.MaxTxGas), add(v.MaxGas, v.Profile.GasPrices().Mark()))
-	return min(v.MarkGas, above(most, gas))
+	extra := v.MarkGas
+	for _, most := range [...]uint64{v.Head.GasLimit, max(v.MaxGas, params.MaxTxGas)} {
+		if gas <= most { // Otherwise it waits for that to rise, and then needs all its gas.
+			extra = min(extra, most-gas)
+		}
+	}
+	// A rollup's charge for bytes stays within max_gas, or signers would refuse it.
+	return min(extra, add(above(v.MaxGas, gas), v.Profile.GasPrices().Mark()))
 }
 
 // withMark returns the limit of a transaction whose call has so much gas. It is never zero.

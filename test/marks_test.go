@@ -1,0 +1,66 @@
+package test_test
+
+import (
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/params"
+	"github.com/holiman/uint256"
+
+	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
+	"github.com/kestrel-perps/kestrel/internal/node/config"
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+// auditMarks requires each mined transaction to name its order, under the operator's copy of the secret.
+func (d *dev) auditMarks(all map[common.Hash]mined) {
+	d.t.Helper()
+	secret := must.Get(config.PathsOf(d.info.Config).ReadMarkSecret())
+	for hash, tx := range all {
+		o, err := d.api.Transaction(d.ctx(), hash)
+		if err != nil {
+			continue // It stays unexplained.
+		}
+		var want order.Name
+		if !order.IsFenceKey(o.Key) {
+			want = secret.Name(&order.Spec{Key: o.Key, OCO: o.OCO, Revision: o.Revision})
+		}
+		list := tx.AccessList()
+		if len(list) != 1 || len(list[0].StorageKeys) != 1 {
+			d.t.Fatalf("%s has the access list %v", o.Key, list)
+		}
+		slot := order.Slot{Lane: order.LaneID{ChainID: o.ChainID, Signer: tx.from}, Nonce: order.Nonce(tx.Nonce())}
+		call := order.Call{To: *tx.To(), Value: *uint256.MustFromBig(tx.Value()), Data: tx.Data()}
+		if name, ours := secret.Open(order.MarkOf(list[0].Address, list[0].StorageKeys[0]), slot, call.Digest()); !ours || name != want {
+			d.t.Fatalf("the mark of %s does not name it", o.Key)
+		}
+	}
+}
+
+// A limit that is exactly what the call needs leaves nothing for a mark that is priced too low.
+func TestAMarksGasGoesOnTopOfTheOrdersLimit(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		start   func(*testing.T) *node
+		markGas uint64
+	}{"geth": {nodes["geth"], 4300}, "anvil": {nodes["anvil"], 4300}, "Glamsterdam": {startAmsterdam, 8228}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := c.start(t)
+			d := startFunded(n, n.url, "--confirmations", "1")
+			n.keepMining()
+			payments := d.payments("pay", 3)
+			d.reach(client.Confirmed, d.submit(payments[0])...) // The payee now exists.
+			payments[1].GasLimit, payments[2].GasLimit = params.TxGas, params.MaxTxGas
+			exact := d.reach(client.Confirmed, d.submit(payments[1])...)
+			if limit := exact.Attempts[0].GasLimit; limit != params.TxGas+c.markGas || exact.GasUsed != limit {
+				t.Errorf("it was signed with %d gas, and used %d", limit, exact.GasUsed)
+			}
+			if most := d.reach(client.Confirmed, d.submit(payments[2])...); most.Attempts[0].GasLimit != params.MaxTxGas {
+				t.Errorf("at the chain's cap it was signed with %d gas", most.Attempts[0].GasLimit)
+			}
+			d.audit()
+		})
+	}
+}
