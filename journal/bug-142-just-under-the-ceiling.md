@@ -1,6 +1,8 @@
 # Bug 142: just under the fee ceiling, orders wait although blocks are nearly empty
 
-**Found by** the [last soak](soak.md#version-5-at-c6257408), which it failed. **Open.** It came with the fix of [bug 56](bug-56-urgent-orders-wait.md), so the last release does not have this rule.
+Fixed by [one rule under the ceiling](first-offer.md#under-the-ceiling), which also names a second cause. The rest of this page is from before that.
+
+**Found by** the [last soak](soak.md#version-5-at-c6257408), which it failed. It came with the fix of [bug 56](bug-56-urgent-orders-wait.md), so the last release does not have this rule.
 
 **How it showed.** Other users had lifted Base's fee past the ceiling of 20 gwei, and it sank slowly. For 30 s it lay between 19.5 and 20 gwei, blocks were at most a fifth full, and no order was mined.
 After a second spike, blocks were 1% full, and orders came in bursts, mostly when the fee had sunk to about 19.3. The judge counted 956 orders that waited unsigned for over 60 s while the chain had room, the longest for 104 s.

@@ -1,5 +1,7 @@
 # Bug 35: the miners' floor was learnt too late, or climbed to the ceiling
 
+Closed by [the first offer](first-offer.md), which replaces the rules below.
+
 **Found by** independent testers, which were models.
 
 **How it showed.** Miners wanted 30 times the preset's tip, and both endpoints suggested just that. On an empty chain, 200 of 200 orders with 4 s to live expired. Version 3 confirmed them all.

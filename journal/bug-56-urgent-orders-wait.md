@@ -76,5 +76,8 @@ Shards divide the room under the ceiling equally, which might have slowed one th
 - **An urgent order that is already signed behind one that miners shun** waits until that nonce is cleared. **No fix is possible** in general: nothing tells which call will be shunned, more orders than lanes must share one,
   and moving an order needs a second nonce for its key. A lane for each urgent order, while there are few, was **not tried**. It would cost five RPC calls for each order where a batch now shares them.
   `TestOpenBug56UrgentOrdersDoNotWaitBehindOneThatMinersShun` shows it.
-- **A burst that one block could take** is no backlog, so it uses every lane. A short pool then needs several blocks for it, and an urgent order waits behind it. Keeping a lane in every such burst was **not tried**,
-  since it would slow all chains for the sake of a window that is set too high. `TestOpenBug56ABurstThatFitsInABlockLeavesUrgentOrdersAShortLane` shows it.
+
+## Fixed: a burst that one block could take
+
+That is no backlog, so it used every lane, and a pool that keeps fewer than the window needed several blocks for it. A lane is now also kept once the orders pass what the preset says that the pool keeps.
+A chain with the preset's window is not slowed. `TestABurstThatFitsInABlockLeavesUrgentOrdersAShortLane` failed first. A pool that keeps fewer than the preset's still needs `max_in_flight_per_signer`.

@@ -1,0 +1,72 @@
+# The first offer is one that gets mined
+
+This closes bugs [35](bug-35-tip-floor.md), [142](bug-142-just-under-the-ceiling.md) and 157, and the short pool of [56](bug-56-urgent-orders-wait.md). [One clock](one-clock.md) has the other half of 146: a call that only waits behind ours is not raised.
+
+**Problem.** Version 5 had three tips beside the market's: a floor that was learnt from raises and lapsed after 15 s, an offer that only short-lived orders switched on, and trials of that offer.
+An independent tester, a model, let miners want ten times `min_tip`, which every endpoint suggested. Ordinary orders ignored the suggestion. Each time that the floor lapsed, all traffic tested it at once, and the chain stalled.
+
+**Invariant.** `TestFirstOffers` in the simulation draws a floor, a block time, one key or four, an election, and nodes whose advice is true, absent, wild or an echo plus a tenth.
+Once the floor is learnt, no two calls offer less at the same time, at most four do in two minutes, and none offers over 16 times what is needed. Version 5 failed 4 of the first 10 seeds.
+
+**Choice.** There is one offer (`schedule/offer.go`). It rises to a suggestion that is news, and when blocks show that it is too low. It has no lifetime: it falls only with the suggestion, or to a tip of ours that was mined.
+One transaction at a time tries a quarter of it (`schedule/trial.go`).
+
+## Options
+
+Those without numbers were weighed by argument, and not built.
+
+| Question | Option | Verdict |
+|---|---|---|
+| Who tries a lower tip | Always a no-op | On a public chain the suggestion is nearly always over the least tip, so a calm day would buy no-ops without end. |
+| | Always an order | A stream of orders with three blocks to live would either lose one at each trial, or pay a passing rise for ever. I had planned this until I read the tests of bug 35. |
+| | An order with time, and else a no-op | Chosen. The phase in which all orders offered less is gone. |
+| May an order wait for the offer | Always | A suggestion that is too high would keep thrifty orders out, as it once did. |
+| | Never | Under a true floor each thrifty order would hold a lane for 25 s. |
+| | Only in the pause after a failed trial | Chosen. That is when the offer is known to be needed. |
+| What raises it | Only a raise that is mined | Orders that expire first would teach nothing. |
+| | Only steps while blocks take nothing | One shunned call would multiply every order's tip by 64. |
+| | Raises, and steps for orders in a hurry | Chosen. Both move the same number, and a trial follows each leap at once, so chance cannot ratchet it. |
+| Which tips may be echoed | Those over the suggestion, with a margin of two, as before | Every order now offers the suggestion, so a node that adds a tenth would compound it. |
+| | All, other shards' too, with a margin of a quarter | Chosen. A true rise within that margin costs one raise. |
+
+An urgent order now doubles the offer too. Without that it would tie with a flood wherever the offer, and not the bids, sets the tip.
+
+## Under the ceiling
+
+Four rules kept room for urgent orders: seven eighths once one had been seen, a third of the way to 96% for each block, no loans near there, and a bound on what is unmined.
+The last implies the middle two, since a block that the leader has not seen still counts as unmined. It is now the only one. Its part for the lift never goes negative, which was one cause of bug 142.
+The other was a least tip that was not cut to the ceiling, and closed every lane over 97.3% of it. `TestOrdersAreMinedAtAnyBaseFeeUnderTheCeiling` covers 95% to 99.9%.
+
+With a ceiling of twice the first price, over 8 markets of the Ethereum model:
+
+| | Orders that landed, of 13,591 | Within five minutes | Urgent ones within three blocks, of 30 |
+|---|---|---|---|
+| Four rules | 13,002 | 9,255 | 30 |
+| One | 13,184 | 10,313 | 28 |
+
+So urgent orders lose a little, since other users now have 4% to push the fee through, where they had 12.5%. The other cases on Ethereum did not change, but for the spike's worst time, from 1.12 to 1.05 of the ideal's.
+
+## On real processes
+
+| Case | Result |
+|---|---|
+| 1,200 orders in a minute, and miners want ten times `min_tip` | 2 waited over 5 s. The p99 was 3.0 s, on a chain that may keep a transaction for 3 s. |
+| 200 orders with 4 s to live, and 30 times | All confirmed. |
+| Blocks often take nothing from the pool | The tip went from 0.0021 to 0.0031 gwei at most. |
+
+## Wrong guesses
+
+- I let the pause grow with every failed trial. A floor that was learnt in steps then began with a pause of minutes, in which thrifty orders waited. It now starts afresh for an offer four times as high.
+- I kept a trial's lane clear until its blocks had come. On a halted chain they never do, so time ends it too.
+- For the short pool I first called such a burst a backlog. That also switched off the rule by which reverting orders give way. Now it only keeps a lane.
+
+## Cost
+
+- Orders on a chain with room pay the suggested tip until two or three trials have brought it down. No call is added: the suggestion was read already.
+- Under a true floor, one order waits `inclusion_blocks` longer after 15 s, after a minute, and then every four minutes (16 on Ethereum).
+- The code did not shrink: 404 lines in three files became 420 in two. What went is rules: the floor's lifetime and its growth, the second tip, two phases of the trial, and three rules under the ceiling.
+
+## What no sender can fix
+
+A floor shows only once a block has left a transaction out, and a true rise to just over a tip of ours looks like its echo. The [guarantees](../docs/guarantees.md#where-orders-wait) say so.
+The first order under a hidden floor of 500 times the least tip can even use up its 25 s, and then needs a second try.
