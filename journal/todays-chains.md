@@ -24,6 +24,17 @@ The short lead had been Arbitrum's own rule. On every quick chain it would also 
 **Still open to gain.** On the old Base a cascade cost 0.99 of the ideal's, with 0.09 bumps an order. It now costs 1.16, with 0.36, and each bump is a check and a send.
 The tip follows the last block alone, which suited 2 s. Smoothing it over a second was not tried.
 
+## BSC
+
+The lab now has a model of it, with no base fee and a reserved share that goes unused. Kestrel takes that share off the limit, for tips and for whether a block had room.
+
+| Markets of 8 that meet the targets; median time over the ideal's; bumps an order | A cascade | A flood beside other tags |
+|---|---|---|
+| The header's limit | 1; 1.24; 0.80 | 0; 3.22; 0.83 |
+| Less the reserved share | 8; 0.96; 0.33 | 8; 0.26; 0.27 |
+
+Governance may raise the share to a tenth, which no header would show. Its cost is 1.20 of the ideal's, since the tip is the whole price and Kestrel adds a quarter to the bid that it must pass.
+
 ## A preset will be wrong again
 
 The scheduler goes by the block time that it sees, once three spans of 10 s or more in a row agree on one that is half again as long or as short as the configured one. One span would take a halt, or a burst of blocks, for a new pace.

@@ -22,7 +22,7 @@ type chaosCommand struct {
 	Minutes  float64 `default:"2" help:"How long mixed faults, or an attached load, go on."`
 	Rate     uint16  `help:"Orders a second, instead of the scenario's."`
 	Shape    string  `default:"small" enum:"small,brief" help:"The cluster's shape: small or brief."`
-	Model    string  `name:"chain-model" placeholder:"NAME" help:"Play it on this model chain: ethereum, base, arbitrum, arbitrum-async or 9001-cut."`
+	Model    string  `name:"chain-model" placeholder:"NAME" help:"Play it on this model chain: ethereum, base, arbitrum, arbitrum-async, bsc or 9001-cut."`
 	Shards   uint8   `default:"1" help:"How many shards."`
 	Short    bool    `help:"Shrink pauses, backlogs and the rate, for a small machine."`
 	Dir      string  `type:"path" help:"A new directory for the cluster and the record, which is kept. By default a temporary one is kept only on failure."`

@@ -37,7 +37,7 @@ type Spec struct {
 	// Elasticity is how readily others leave: twice the price leaves 2^-Elasticity of them. Zero draws it from 0.03 to 1.5.
 	Elasticity float64 `json:"elasticity,omitempty" toml:"elasticity,omitempty"`
 	// Spike makes others lift the base fee past the ceiling for SpikeBlocks, and then leave. It passes the ceiling
-	// before a cascade that begins in slot 0 can have drained.
+	// before a cascade that begins in slot 0 can have drained. It does nothing on a chain without a base fee.
 	Spike bool `json:"spike,omitempty" toml:"spike,omitempty"`
 	// Lead is how many slots are played before slot 0.
 	Lead int `json:"lead,omitempty" toml:"lead,omitempty"`
@@ -83,7 +83,7 @@ func between(r *rand.Rand, low, high float64) float64 { return low * math.Pow(hi
 
 // draw fills in what the spec leaves to its seed.
 func draw(rules *Rules, spec *Spec, r *rand.Rand) demand {
-	floor, target, blockTime := float64(rules.Floor), float64(rules.Target), rules.BlockTime.Seconds()
+	floor, target, blockTime := rules.felt(rules.Floor), float64(rules.Target), rules.BlockTime.Seconds()
 	spec.Shape, spec.Elasticity = cmp.Or(spec.Shape, Steady), cmp.Or(spec.Elasticity, between(r, 0.03, 1.5))
 	d := demand{
 		firstFee: floor, usual: target * between(r, 0.3, 1), tipShare: between(r, 0.02, 0.2), keep: math.Exp(-blockTime / between(r, 2, 30)),
@@ -94,6 +94,7 @@ func draw(rules *Rules, spec *Spec, r *rand.Rand) demand {
 		d.usual = 0
 	case rules.Backlogged():
 		d.usual /= 6
+	case rules.Floor == 0: // No fee follows their demand.
 	case rules.Name == Ethereum.Name: // It has no floor to speak of, so others always use the whole target.
 		d.firstFee, d.usual = between(r, 0.3, 10)*gwei, target
 	case r.IntN(2) == 0:

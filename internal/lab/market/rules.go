@@ -25,7 +25,7 @@ type Rules struct {
 	Bytes int
 	// Denominator is EIP-1559's. Zero selects Arbitrum's backlogs.
 	Denominator uint64
-	// Floor is the lowest base fee, and MinTip the lowest tip that is mined.
+	// Floor is the lowest base fee, or zero if the chain has none, and MinTip the lowest tip that is mined.
 	Floor, MinTip uint64
 	// Ceiling is the base fee that a spike passes: the most that Kestrel pays for a call by default.
 	Ceiling uint64
@@ -54,6 +54,11 @@ var (
 	Arbitrum = Rules{
 		Name: "arbitrum", BlockTime: 250 * time.Millisecond, Limit: 32e6, Target: 15e6, Bytes: 95_000,
 		Floor: 0.02 * gwei, Ceiling: 20 * gwei, SpikeBlocks: 10, PerSender: 64, Stops: 11_279, OrderGas: 300_000,
+	}
+	// BSC's limit is what is left of 55M once a twentieth is reserved for payments.
+	BSC = Rules{
+		Name: "bsc", BlockTime: 450 * time.Millisecond, Limit: 52.25e6, Target: 27.5e6, Denominator: 8,
+		MinTip: 0.05 * gwei, Ceiling: 20 * gwei, PerSender: 200, Stops: 11_279, OrderGas: 300_000,
 	}
 	// Cut9001 is the default chain 9001, cut to room for 500 orders a second.
 	Cut9001 = Rules{
@@ -88,6 +93,9 @@ type price struct {
 
 // after returns the price that follows a block which used this much gas.
 func (p price) after(r *Rules, used uint64) price {
+	if r.Floor == 0 {
+		return p
+	}
 	if r.Backlogged() {
 		return p.afterBacklogs(r, used)
 	}

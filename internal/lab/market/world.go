@@ -40,8 +40,11 @@ func New(rules Rules, spec Spec) World {
 	r := rand.New(rand.NewPCG(spec.Seed, 1))
 	w := World{Rules: rules, heat: 1, Slot: -warmUp}
 	w.demand = draw(&rules, &spec, r)
-	w.Spec, w.BaseFee = spec, uint64(w.firstFee)
-	if spec.Spike {
+	w.Spec = spec
+	if rules.Floor != 0 {
+		w.BaseFee = uint64(w.firstFee)
+	}
+	if spec.Spike && rules.Floor != 0 {
 		drain := float64(rules.Stops) * float64(rules.OrderGas) / float64(rules.Limit)
 		passes, ends := w.trySpike()
 		w.event, w.spikeEnds = int(r.Float64()*drain)-passes, ends
@@ -86,13 +89,21 @@ func (w *World) Open() bool {
 		gas = 1.5 * float64(w.Limit)
 	}
 
-	w.edge = min(bands-1, math.Log(float64(w.BaseFee)/float64(w.Floor))/math.Log(bandRatio))
+	w.edge = min(bands-1, math.Log(w.felt(w.BaseFee)/w.felt(w.Floor))/math.Log(bandRatio))
 	for i := range w.waiting {
 		w.waiting[i] = w.waiting[i]*w.keep + careful*w.mix[i]
 		gas += w.waiting[i] * w.able(i)
 	}
-	w.Bids = Bids{Gas: uint64(min(gas, maxFee)), Median: w.MinTip + uint64(w.tipShare*w.heat*float64(w.BaseFee))}
+	w.Bids = Bids{Gas: uint64(min(gas, maxFee)), Median: w.MinTip + uint64(w.tipShare*w.heat*w.felt(w.BaseFee))}
 	return r.Float64() >= w.Missed
+}
+
+// felt is the price by which others judge a base fee. On a chain without one it is ten times the least tip.
+func (r *Rules) felt(baseFee uint64) float64 {
+	if r.Floor == 0 {
+		return 10 * float64(r.MinTip)
+	}
+	return float64(baseFee)
 }
 
 // able is the part of a band that can pay the base fee.

@@ -153,7 +153,7 @@ func (c Config) Validate() error {
 		require(c.StateBlocks > c.FinalityDepth, "state_blocks must exceed finality_depth"),
 		require(c.InclusionBlocks > 0, "inclusion_blocks must be at least 1"),
 		require(c.GasLimit >= params.TxGas+c.ExtraGas, "gas_limit must fit one transfer"),
-		require(c.BaseFee > 0 && c.BaseFee <= maxPrice, "base_fee must be from 1 to 10^15 wei"),
+		require((c.BaseFee > 0 || c.Model == market.BSC.Name) && c.BaseFee <= maxPrice, "base_fee must be from 1 to 10^15 wei"),
 		require(c.TipFloor <= maxPrice, "tip_floor must be at most 10^15 wei"),
 		require(c.Pool.Size > 0, "pool.size must be at least 1"),
 		require(c.Pool.Gapped >= 0 && c.Pool.PerSender >= 0 && c.Pool.GappedPerSender >= 0 && c.Pool.GapWait >= 0, "pool limits must not be negative"),

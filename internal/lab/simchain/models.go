@@ -10,9 +10,9 @@ import (
 )
 
 // Models lists the names that Model takes.
-var Models = []string{"ethereum", "base", "arbitrum", "arbitrum-async", "9001-cut"}
+var Models = []string{"ethereum", "base", "arbitrum", "arbitrum-async", "bsc", "9001-cut"}
 
-var modelRules = []market.Rules{market.Ethereum, market.Base, market.Arbitrum, market.Cut9001}
+var modelRules = []market.Rules{market.Ethereum, market.Base, market.Arbitrum, market.BSC, market.Cut9001}
 
 // arbitrumHeaderGas is the gas limit in Arbitrum's headers. It says nothing of what a block holds.
 const arbitrumHeaderGas = 1 << 50
@@ -39,6 +39,9 @@ func Model(name string) (Config, error) {
 		if name == "arbitrum-async" {
 			c.Pool.Answer = AnswerAtOnce
 		}
+	case "bsc":
+		c = modelOf(56, market.BSC, 2)
+		c.Pool.PerSender = market.BSC.PerSender
 	case "9001-cut":
 		c = modelOf(9001, market.Cut9001, Default(9001).FinalityDepth)
 		c.Market.Shape = market.Empty
@@ -70,8 +73,11 @@ func (c Config) Rules() market.Rules {
 
 // headerGas is the gas limit that a block's header shows.
 func (c Config) headerGas(limit uint64) uint64 {
-	if c.Model == market.Arbitrum.Name {
+	switch c.Model {
+	case market.Arbitrum.Name:
 		return arbitrumHeaderGas
+	case market.BSC.Name: // The twentieth that is reserved for payments goes unused.
+		return limit * 20 / 19
 	}
 	return limit
 }

@@ -31,7 +31,7 @@ const (
 	horizon = time.Hour
 )
 
-var chainIDs = map[string]uint64{"ethereum": 1, "base": 8453, "arbitrum": 42161, "9001-cut": 9001}
+var chainIDs = map[string]uint64{"ethereum": 1, "base": 8453, "arbitrum": 42161, "bsc": 56, "9001-cut": 9001}
 
 // sender is Kestrel in one market.
 type sender struct {
@@ -332,7 +332,7 @@ func (s *sender) seal() {
 	for i := uint64(1); i <= outsiders && others > 0; i++ {
 		payments = append(payments, chain.Payment{From: common.Address{1, 1}, Gas: others / outsiders, Price: fee + w.Bids.TipAt(others*i/outsiders)})
 	}
-	head := chain.Head{BlockRef: order.BlockRef{Number: s.head.Number + 1}, BaseFee: fee, GasLimit: w.Limit, GasUsed: ours + others, Time: uint64(s.now / time.Second)}
+	head := chain.Head{BlockRef: order.BlockRef{Number: s.head.Number + 1}, BaseFee: fee, GasLimit: headerGas(w), GasUsed: ours + others, Time: uint64(s.now / time.Second)}
 	s.head = head
 	for _, h := range s.shards {
 		own, shardOf := map[common.Address]bool{}, map[common.Address]int{}
@@ -342,6 +342,14 @@ func (s *sender) seal() {
 		load := chain.LoadOf(head, payments, own, shardOf)
 		s.after(followDelay, func() { h.follow(load, mined) })
 	}
+}
+
+// headerGas is a header's gas limit. BSC's counts the share that it reserves for payments.
+func headerGas(w *market.World) uint64 {
+	if w.Name == market.BSC.Name {
+		return w.Limit * 20 / 19
+	}
+	return w.Limit
 }
 
 // build mines our transactions: the best-paying first, and each lane in nonce order.

@@ -54,7 +54,7 @@ var contests = []contest{
 
 const costSlack = 1.25
 
-var presetLifts = map[string]float64{"ethereum": 16, "base": 64, "arbitrum": 64}
+var presetLifts = map[string]float64{"ethereum": 16, "base": 64, "arbitrum": 64, "bsc": 4}
 
 type run struct {
 	contest
@@ -208,7 +208,7 @@ func (r run) report(trials []trial) string {
 // see the fee without itself, so it demands the targets of the median one, and no lost order of any.
 func TestMarkets(t *testing.T) {
 	for _, c := range contests {
-		for _, rules := range []market.Rules{market.Ethereum, market.Base, market.Arbitrum} {
+		for _, rules := range []market.Rules{market.Ethereum, market.Base, market.Arbitrum, market.BSC} {
 			t.Run(c.name+"/"+rules.Name, func(t *testing.T) {
 				r := run{contest: c, rules: rules, lift: cmp.Or(*lift, presetLifts[rules.Name]), shards: *shards}
 				trials := r.trials()
