@@ -350,7 +350,7 @@ func TestACallThatWaitsForItsRecheck(t *testing.T) {
 		"is given up if its own is too slow": {slow: true, own: true, noops: true},
 		"waits if all are too slow":          {slow: true},
 	} {
-		r := newRig(10)
+		r := newRig(baseID)
 		r.mines = everything
 		r.offer(1)
 		r.run(3 * time.Second)
