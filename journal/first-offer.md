@@ -1,6 +1,6 @@
 # The first offer is one that gets mined
 
-This closes bugs [35](bug-35-tip-floor.md), [142](bug-142-just-under-the-ceiling.md) and 157, and the short pool of [56](bug-56-urgent-orders-wait.md). [One clock](one-clock.md) has the other half of 146: a call that only waits behind ours is not raised.
+This closes bugs [35](bug-35-tip-floor.md), [142](bug-142-just-under-the-ceiling.md) and 157, and the short pool of [56](bug-56-urgent-orders-wait.md). The lane has the other half of 146: a call that only waits behind ours is not raised.
 
 **Problem.** Version 5 had three tips beside the market's: a floor that was learnt from raises and lapsed after 15 s, an offer that only short-lived orders switched on, and trials of that offer.
 An independent tester, a model, let miners want ten times `min_tip`, which every endpoint suggested. Ordinary orders ignored the suggestion. Each time that the floor lapsed, all traffic tested it at once, and the chain stalled.
