@@ -369,8 +369,8 @@ func (z *Amends) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Attempt) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	o, err = z.Fees.MarshalMsg(o)
 	if err != nil {
@@ -402,6 +402,7 @@ func (z *Attempt) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBytes(o, (z.Mark)[:])
+	o = msgp.AppendUint64(o, z.Made)
 	return
 }
 
@@ -550,6 +551,14 @@ func (z *Attempt) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Made, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Made")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -564,7 +573,7 @@ func (z *Attempt) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Attempt) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + z.Fees.Msgsize() + (*packedHash)(&z.Hash).Msgsize() + msgp.ArrayHeaderSize + (65 * (msgp.ByteSize)) + msgp.Uint64Size + 1 + msgp.Uint64Size + (*packedHash)(&z.Checked.Hash).Msgsize() + msgp.Int64Size + 1 + msgp.Uint64Size + (*packedHash)(&z.Agreed.Hash).Msgsize() + msgp.ArrayHeaderSize + (52 * (msgp.ByteSize))
+	s = 1 + msgp.Uint8Size + z.Fees.Msgsize() + (*packedHash)(&z.Hash).Msgsize() + msgp.ArrayHeaderSize + (65 * (msgp.ByteSize)) + msgp.Uint64Size + 1 + msgp.Uint64Size + (*packedHash)(&z.Checked.Hash).Msgsize() + msgp.Int64Size + 1 + msgp.Uint64Size + (*packedHash)(&z.Agreed.Hash).Msgsize() + msgp.ArrayHeaderSize + (52 * (msgp.ByteSize)) + msgp.Uint64Size
 	return
 }
 

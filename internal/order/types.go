@@ -400,6 +400,8 @@ type Attempt struct {
 	Agreed BlockRef
 	// Mark is zero before version 6.
 	Mark Mark
+	// Made is the timestamp of Checked, in Unix seconds. Only an original has it, from version 6.
+	Made uint64
 }
 
 // RestsOn returns the block on which the attempt's check passed, whichever one endpoint may have been wrong.

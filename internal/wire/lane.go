@@ -177,6 +177,8 @@ type Unsigned struct {
 	Agreed order.BlockRef
 	// Mark is zero before version 6.
 	Mark order.Mark
+	// Made is as in an order.Attempt.
+	Made uint64
 }
 
 // Refusal tells an executor that a signer left out part of a Sign. It says nothing about the journal.

@@ -378,7 +378,7 @@ func (l *Lane) checked(j *job, answers []chain.Answer) {
 		budget = less(budget, l.cost(order.Tx{Call: item.Spec.Call.Extended(result.Appended), Fees: fees}))
 		in.usualCost, in.usualGas = fees.Gas*fees.Cap+l.cfg.Profile.L1FeeReserve, fees.Gas
 		txs = append(txs, wire.Unsigned{
-			Order: item.Order, Revision: item.Spec.Revision, Turn: item.Turn, Kind: order.Original, Agreed: result.Agreed,
+			Order: item.Order, Revision: item.Spec.Revision, Turn: item.Turn, Kind: order.Original, Agreed: result.Agreed, Made: j.head.Time,
 			Nonce: l.state.Next + order.Nonce(len(txs)), Fees: fees, Call: item.Spec.Call.Extended(result.Appended), Appended: result.Appended,
 		})
 	}

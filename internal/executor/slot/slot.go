@@ -154,7 +154,10 @@ func (s *Slot) HasFired(v *View, now order.Interval) bool {
 	_, unfired := slices.BinarySearch(v.Progress.Unfired, s.Order.Nonce)
 	// The margin is for the check and the write, so that the signature too is within the minute.
 	const margin = 2 * time.Second
-	// While the time is disputed, a signature is dated by the leader's own clock, which may be hours ahead.
-	recent := v.Now-s.signedAt < firedFor-margin && first.At.Add(-margin) <= now.Latest && now.Latest < first.At.Add(firedFor-margin)
-	return !unfired && first.Checked.Number <= v.Progress.Cursor && recent
+	const lasts = firedFor - margin
+	// While the time is disputed, a signature is dated by the leader's own clock, which may be hours ahead. The chain's time is not,
+	// but it stands still between blocks.
+	byChain := first.Made == 0 || above(v.Head.Time, first.Made) < uint64(lasts/time.Second)
+	byStores := first.At.Add(-margin) <= now.Latest && now.Latest < first.At.Add(lasts)
+	return !unfired && first.Checked.Number <= v.Progress.Cursor && byChain && byStores && v.Now-s.signedAt < lasts
 }

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
@@ -58,8 +57,8 @@ func TestAMisdatedStopNeedsItsTriggerAfterAMinute(t *testing.T) {
 	})
 }
 
-func TestOpenBug131AMisdatedStopNeedsItsTriggerUnderAHolderThatCannotTell(t *testing.T) {
-	knownbug.Expect(t, 131)
+// Bug 131.
+func TestAMisdatedStopNeedsItsTriggerUnderAHolderThatCannotTell(t *testing.T) {
 	scenario(t, publicPool, func(w *world, c *modelChain) {
 		stop := w.misdatedStop(c, 20*time.Second)
 		w.run(firedFor)

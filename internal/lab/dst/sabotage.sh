@@ -75,7 +75,7 @@ without "clearing a line" executor/slot/clock.go 'return wasInTheWay &&' 'return
 without "stopping the clock in an outage" executor/slot/clock.go 'overdue := v.Now-d.paidAt > actsWithin' 'overdue := false'
 without "a call that outbids its no-op" executor/slot/decide.go 'if !s.spurned ||' 'if true ||'
 without "the trigger after a reorg" executor/slot/slot.go 'return !unfired &&' 'return (unfired || true) &&'
-without "the trigger after a minute" executor/slot/slot.go 'first.At.Add(firedFor-margin)' 'first.At.Add(60*firedFor-margin)'
+without "the trigger after a minute" executor/slot/slot.go 'lasts = firedFor - margin' 'lasts = 60*firedFor - margin'
 without "the order of priorities" store/schedule/schedule.go '{order.Urgent, order.Normal, order.Low}' '{order.Normal, order.Urgent, order.Low}'
 without "a cancellation during a no-op" store/ledger/tries.go '(why.EndsOrder() || ' '(false || '
 without "another try after a no-op" store/ledger/tries.go 'if owed {' 'if owed && false {'

@@ -147,6 +147,9 @@ func (l *Ledger) record(ln *lane, o *order.Order, signed *wire.Signed, checked o
 	if l.version >= 4 {
 		attempt.Agreed = tx.Agreed
 	}
+	if l.version >= 6 {
+		attempt.Made = tx.Made
+	}
 	o = l.update(o, func(o *order.Order) {
 		o.Attempts = append(slices.Clip(o.Attempts), attempt)
 		if tx.Kind == order.Original {
