@@ -13773,8 +13773,8 @@ func (z *Unreadable) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Unsigned) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o, err = z.Order.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Order")
@@ -13832,6 +13832,7 @@ func (z *Unsigned) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Mark")
 		return
 	}
+	o = msgp.AppendUint64(o, z.Made)
 	return
 }
 
@@ -13986,6 +13987,14 @@ func (z *Unsigned) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Made, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Made")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -14011,7 +14020,7 @@ func (z *Unsigned) Msgsize() (s int) {
 	} else {
 		s += z.Replaces.Msgsize()
 	}
-	s += msgp.BytesPrefixSize + len(z.Appended) + z.Agreed.Msgsize() + z.Mark.Msgsize()
+	s += msgp.BytesPrefixSize + len(z.Appended) + z.Agreed.Msgsize() + z.Mark.Msgsize() + msgp.Uint64Size
 	return
 }
 
