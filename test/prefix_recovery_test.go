@@ -10,7 +10,7 @@ import (
 )
 
 // acrossARecovery lets a recovery hear of a stop, cancels its prefix before or after the resume, and submits it again as a replay would.
-func acrossARecovery(t *testing.T, resumeFirst bool) (cancelled error, again client.Result) {
+func acrossARecovery(t *testing.T, resumeFirst bool) (again client.Result, cancelled error) {
 	c := startCluster(t, devnet.Options{Configure: func(f *config.File) { f.Chains[0].MaxInFlightPerSigner = new(16) }})
 	stop := c.stopAtZero("{t}stop")
 	c.step(true, "", "begin", "--yes")
@@ -23,19 +23,19 @@ func acrossARecovery(t *testing.T, resumeFirst bool) (cancelled error, again cli
 	}
 	_, cancelled = c.api.CancelPrefix(c.ctx(), "{t}")
 	again, _ = c.api.Submit(c.ctx(), &stop)
-	return cancelled, again
+	return again, cancelled
 }
 
 func TestACancellationByPrefixIsUnknownWhileARecoveryLasts(t *testing.T) {
 	t.Parallel()
-	if cancelled, _ := acrossARecovery(t, false); !errors.Is(cancelled, client.ErrUnknown) {
+	if _, cancelled := acrossARecovery(t, false); !errors.Is(cancelled, client.ErrUnknown) {
 		t.Errorf("got %v", cancelled)
 	}
 }
 
 func TestACancellationByPrefixFindsAnOrderThatOnlyTheRecoveryHasHeardOf(t *testing.T) {
 	t.Parallel()
-	if cancelled, again := acrossARecovery(t, true); cancelled != nil || again.Order == nil || again.Order.State != client.Failed {
+	if again, cancelled := acrossARecovery(t, true); cancelled != nil || again.Order == nil || again.Order.State != client.Failed {
 		t.Errorf("the cancellation gives %v, and the replay then %+v", cancelled, again)
 	}
 }

@@ -140,16 +140,7 @@ func (k *checker) setLost(signed *signature, lost bool) {
 // auditRecovery follows the recovery through one command, before its changes are audited.
 func (k *checker) auditRecovery(state *ledger.Ledger, command *ledger.Command, outcomes []ledger.Outcome) {
 	for i, op := range command.Ops {
-		for _, submission := range op.Submit {
-			k.first(k.record(submission.Spec.Key)).unreplayed = false
-		}
-		if op.Recover != nil && op.Recover.Begin != nil {
-			for _, r := range k.records {
-				if o := r.order(); o != nil && !o.Ended() {
-					k.first(r).unreplayed = true
-				}
-			}
-		}
+		k.noteReplays(&op)
 		for j := 0; op.Journal != nil && j < outcomes[i].Committed; j++ {
 			tx := &op.Journal.Txs[j]
 			signed := k.w.signatureAt(tx.Signature[:])
@@ -176,6 +167,21 @@ func (k *checker) auditRecovery(state *ledger.Ledger, command *ledger.Command, o
 		}
 	}
 	k.recovering = state.Recovering()
+}
+
+// noteReplays follows which orders a recovery must hold until their clients submit them again.
+func (k *checker) noteReplays(op *ledger.Op) {
+	for _, submission := range op.Submit {
+		k.first(k.record(submission.Spec.Key)).unreplayed = false
+	}
+	if op.Recover == nil || op.Recover.Begin == nil {
+		return
+	}
+	for _, r := range k.records {
+		if o := r.order(); o != nil && !o.Ended() {
+			k.first(r).unreplayed = true
+		}
+	}
 }
 
 // doubting reports whether a lost history explains any halt.
@@ -228,7 +234,9 @@ func (k *checker) answeredByRecovery(spec *order.Spec, result wire.Result) bool 
 	if o := result.Order.Order(); o != nil && o.Adoption != nil && k.signedFor(o.Inclusion.Hash) != nil {
 		// Of two submissions that conflict in one revision, only the call and the set show which ran.
 		ran := k.ranAs(o)
-		alike := func(s *order.Spec) bool { return s.Revision == ran.Revision && s.OCO == ran.OCO && s.ChainID == ran.ChainID && sameCall(s, ran) }
+		alike := func(s *order.Spec) bool {
+			return s.Revision == ran.Revision && s.OCO == ran.OCO && s.ChainID == ran.ChainID && sameCall(s, ran)
+		}
 		repeats := result.Status == wire.AlreadySaved
 		require(repeats == spec.Equal(o.Spec) && (repeats == alike(spec) || alike(o.Spec)), "%s ran in revision %d, and %d is answered with status %d", spec.Key, ran.Revision, spec.Revision, result.Status)
 		return true

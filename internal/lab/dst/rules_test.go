@@ -116,8 +116,7 @@ func (k *checker) auditChange(o *order.Order, now order.Time) {
 	if !o.Spec.Equal(old.Spec) {
 		k.w.counts["revisions"]++
 		r.overtakenAt = 0
-		learnsItsCall := k.rollbacks > 0 && old.CancelledInAdvance() && o.Failure != nil && *o.Failure == *old.Failure
-		require((o.Spec.Revision > old.Spec.Revision || learnsItsCall) && !old.HasSlot() && !old.Ended(), "%s is revised when it may not be", r.key)
+		require(k.mayRevise(old, o) && !old.HasSlot() && !old.Ended(), "%s is revised when it may not be", r.key)
 	}
 	switch {
 	case o.HasSlot() && old.TryIn(o.Slot()) >= 0:
@@ -149,6 +148,12 @@ func (k *checker) auditChange(o *order.Order, now order.Time) {
 			k.auditOwnCause(r, old)
 		}
 	}
+}
+
+// mayRevise also lets a key that a recovery knew only as cancelled learn its order, and stay cancelled.
+func (k *checker) mayRevise(old, o *order.Order) bool {
+	learnsItsOrder := k.rollbacks > 0 && old.CancelledInAdvance() && o.Failure != nil && *o.Failure == *old.Failure
+	return o.Spec.Revision > old.Spec.Revision || learnsItsOrder
 }
 
 func isEvent(old, o *order.Order) bool {

@@ -246,7 +246,9 @@ func (l *Ledger) ranBeforePrerequisite(spec *order.Spec, tx *Outside) bool {
 // repeatLost answers the submission of a key that ended as a lost call, whose mark says which revision ran.
 func (l *Ledger) repeatLost(saved *order.Order, spec *order.Spec) wire.Result {
 	adoption := *saved.Adoption
-	ran := func(call lostCall) bool { return call.Tx.Inclusion.Hash == saved.Inclusion.Hash && l.ranAs(&call, spec) }
+	ran := func(call lostCall) bool {
+		return call.Tx.Inclusion.Hash == saved.Inclusion.Hash && l.ranAs(&call, spec)
+	}
 	if adoption.Bare && slices.ContainsFunc(l.callsOf(spec.Key), ran) {
 		adoption.Bare = false
 		saved = l.update(saved, func(o *order.Order) { o.Spec, o.Adoption = spec, &adoption })

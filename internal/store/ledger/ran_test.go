@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -125,7 +126,7 @@ func TestEqualOrdersAfterDifferentPrerequisitesGetTheirOwnTransactions(t *testin
 			hashes = append(hashes, r.ranLost(s))
 		}
 		r.fenceAndResume()
-		for i := len(line) - 1; i >= 0; i-- {
+		for i := range slices.Backward(line) {
 			r.submit(line[i], wire.AlreadySaved)
 			r.expectRan(line[i].Key, 0, hashes[i])
 		}
