@@ -1,4 +1,6 @@
-# Bug 133 (open in part): a replayed revision hid the time of the one that ran
+# Bug 133: a replayed revision hid the time of the one that ran
+
+**Closed in version 6,** where [a recovery looks up](looking-up.md) and ends paused. The rest of this page is about version 5.
 
 **Found by** an independent tester, a model, who was trying the fix of [bug 127](bug-127-replay-hid-a-revision.md).
 

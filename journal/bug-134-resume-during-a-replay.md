@@ -1,6 +1,8 @@
 # Bug 134: a resume in the middle of a replay saves its later orders first
 
-**Found by** an independent tester, a model. **Open.**
+**Closed in version 6,** where [a recovery looks up](looking-up.md) and ends paused. The rest of this page is about version 5.
+
+**Found by** an independent tester, a model.
 
 **How it showed.** 1,005 orders were lost, and none had run. With nothing to adopt, `resume` was accepted between the replay's two batches. The first had got `recovering`, and the second was saved at once.
 So three of three pairs of exclusive orders traded in the wrong order, with each client. A stop whose two revisions lay on either side of the batches' border ended `expired`. Nothing ran twice, and no cancelled key ran.

@@ -1,6 +1,8 @@
 # Bug 138: `adopt` by key can give equal orders each other's transactions
 
-**Found by** two independent testers, both models. **Open.** The last release pairs them wrongly too, but shows no `out_of_turn`.
+**Closed in version 6,** where [a recovery looks up](looking-up.md) and ends paused. The rest of this page is about version 5.
+
+**Found by** two independent testers, both models. The last release pairs them wrongly too, but shows no `out_of_turn`.
 
 **How it showed.** After a restore, keys that had made the same call were adopted without hashes. Each ran once and ended rightly, but showed another's `tx_hash`.
 

@@ -1,5 +1,7 @@
 # Bug 14: `recover resume` lifted the halt of a stolen key, and traded through a lost pause
 
+**Closed in version 6,** where [a recovery looks up](looking-up.md) and ends paused. The rest of this page is about version 5.
+
 **Found by** an independent tester, a model: the halt on processes, and the pause by reading.
 
 **How it showed.** A lane was left halted after a stranger had used its key. After a restore and its recovery it was healthy, and sent a quarter of the next orders.

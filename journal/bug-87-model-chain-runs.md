@@ -69,7 +69,7 @@ The three early no-ops pass with both, and their stories first differ at that no
 | 8636, with `-full 1 -slow 0.4` | A gap lasted 72 s by the checker's count. The call's tip was under the miners', and its precondition had turned false, so it could not be raised. The lane heard of only every second block, and was restarted by elections and a pause, so the failure was not confirmed before the sixth block. Its no-op then began under the miners' tip too, and lost a block. Meanwhile the lane said that it waited for a check or a signature. | Not tried. Why the news of blocks came late was not traced. |
 | 50003778, with `-full 1 -slow 0.4` | A gap reached 60 s. Miners wanted a higher tip than the lane offered. Four calls in a row could not be raised: one reverted, one had expired, one's trigger was false, and one's precondition failed while it waited for its tag. Their no-ops came in turn, and three of them began under the miners' tip. | Not tried. |
 | 50003908, with `-full 1 -slow 0.4` | A gap lasted 84 s by the checker's count. After a reorg, a call that waited for its tag held the lane for three blocks. Behind it stood one whose limit on fees was under the miners' tip. That one was not given up with the line: it had a trial of its own, and then its no-op began too low as well. | Not tried. |
-| 22000281, with `-endpoints` | A rollback lost a probe, whose lane then stayed halted. | Kept, as a cost of [bug 14](bug-14-resume-lifts-too-much.md). |
+| 22000281, with `-endpoints` | A rollback lost a probe, whose lane then stayed halted. | Fixed: a lost no-op [has its mark](looking-up.md). `TestASelfSendKeepsItsLaneHaltedUnlessItHasOurMark` |
 
 The last three gaps are of the kind that [bug 47](bug-47-gaps-without-a-bound.md#seven-slow-recoveries) describes: waits that are each allowed follow one another. They break the promise of 60 s all the same.
 

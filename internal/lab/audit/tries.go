@@ -33,13 +33,15 @@ func (s *story) allTries() []*story { return append(slices.Clip(s.earlier), s) }
 // pieceTries makes the stories of an order's earlier tries. None can have begun before the one before it was final.
 func (j *judge) pieceTries(s *story) {
 	var notBefore int64
+	fromEarlierRun := j.Setup.Used && !slices.ContainsFunc(s.replies, func(e *entry) bool { return e.Spec != nil })
 	for i := range s.last.Tries {
 		v := &s.last.Tries[i]
 		try := &story{
 			key: s.key, replies: s.replies, slots: s.slots, last: v, chain: j.chains[v.ChainID], endedBy: v.ChangedAt + j.slack(v.ChangedAt),
 			earlier: s.earlier,
 		}
-		if try.spec, try.sentAt = s.specOfRevision(v.Revision); try.spec == nil || !try.inLane() {
+		try.spec, try.sentAt = s.specOfRevision(v.Revision)
+		if try.spec == nil && !fromEarlierRun || !try.inLane() {
 			j.violate(unrequested, s.key, "it had a try at %s, of revision %d, which no client sent or no lane holds", v.slot(), v.Revision)
 			continue
 		}

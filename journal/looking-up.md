@@ -1,0 +1,74 @@
+# A recovery looks up, and never matches
+
+Closes bugs [133](bug-133-revision-hides-a-time.md), [134](bug-134-resume-during-a-replay.md), [138](bug-138-paired-by-a-guess.md) and [14](bug-14-resume-lifts-too-much.md), and the halted lane of [87](bug-87-model-chain-runs.md).
+[docs/recovery.md](../docs/recovery.md) describes the result, and [marks.md](marks.md) the mark itself.
+
+## The problem
+
+Nothing on chain said which key a lost transaction had run. Version 5 matched transactions with replayed keys by their calls, and equal calls by their times.
+A match was sure only once every client had replayed, so it also called a roll of clients, and the operator had to say how many there were.
+Four independent testers, all models, broke four successive rules for revised slices (bug 133). Two found equal orders with each other's hashes (138).
+Pauses and halts were rebuilt from what witnesses remembered, and six tests of bug 14 showed cases in which no rule over those memories could be right.
+
+## The rule
+
+- A mined call with our mark that the journal lacks is a *lost call*. It stays in its block's record until that is final, and then in a table of its own, for ever.
+- A mark cannot be turned back into a key. So the ledger looks a key up when it meets one: as it is submitted, cancelled, read, freed, or named by `after`. It does the same for an `oco` set.
+- Lookups begin when the recovery ends, since only then can no lost call follow.
+- An order that was open in the kept state starts no try until it is replayed. That now includes a signed one, whose try the fence makes void.
+- A transaction with our mark that the journal lacks starts a recovery by itself, even with every witness gone.
+- Every recovery leaves its chains paused.
+
+## The choices
+
+| Question | Chosen | The other way, and why not |
+|---|---|---|
+| When does a lost call end its order? | When the ledger meets the key. The sweep that ends a recovery meets every open one. | As soon as it is final. That needs an index from marks to a million open keys. It also judges `out_of_turn` while the prerequisite's chain may still be unread. |
+| Where does it wait for finality? | In its block's record, so a reorg takes it away with no code of its own. | Among the outside transactions. Every listing, count and hold by call would have had to skip it. |
+| What does a recovery do with a replayed order? | It saves it, held, and answers `recovering`. | Saving nothing, as before. A `resume` between two batches then lets the second go first (134), and the ledger must remember unsaved keys for listings and prefixes. Clients that save each batch before the next would have mended only new clients. |
+| Does an unreplayed order expire, or lose its set? | No. Both are judged when it is freed. | As before. A client that replays after `resume` would then find that a postponed slice had expired under its old terms. Version 5 had a grace of ten minutes and `--revised` for this, which worked only for revisions that it had heard. |
+| What of a revision without a verdict that leaves a set which is won? | It stands, unless its client lists the key as failed. | Asking the operator, who knows less than the client. |
+| A restored shard of version 5 | It reads no block, hears no replay and takes no step until `kestrel upgrade`. | Raising itself, which I had planned. It lacks the secret, and a guess would turn every lost call into a stranger's. |
+| Lost pauses | The chains stay paused. | Setting them again from witnesses, which is bug 14. Pausing every lane too would cost 48 more commands, and show the operator nothing more. |
+
+## What failed on the way
+
+- **Saving every replayed revision hid a call.** A person had sent the kept revision's call from another shard's address. The saved revision had another call, so nothing held the order any longer.
+  I found that by reading the test of such holds. A revision that changes the call is now only noted, and its order stays held until it comes again.
+- **The first mark had no tag in its set, and did not cover the call.** Every trader's `bracket` would have been won together, and a thief could have copied a mark onto another call. Both were mended before any mark was signed.
+- **Looking a key up twice ended it twice.** The second lookup found nothing left to do, and the order was then freed from a stale copy. Seed 16 of the simulation panicked.
+- **A cancellation could be dropped.** A signed order that expired during a recovery kept that reason, and its hold drops an expiry. So in a recovery a cancellation replaces any other reason.
+- **The simulation's client replayed the oldest revision first,** unlike both real ones. It had never mattered. Replayed after the end, an expired revision then ended its key.
+
+## What a mark cannot show
+
+Two submissions that conflict in one revision, with one call and one set, have one mark. The order shows the one that is replayed first. Its hash and its single trade are right either way.
+
+History from before version 6 has no marks, and needs `adopt KEY HASH` for each transaction. A success there wins the set of every revision that is known, as `--any-revision` did.
+
+## Tests
+
+The simulation's checker now requires these in every run. Its clients replay after the end in a third of its recoveries.
+
+- An adopted order has the key and the revision for which that transaction was signed, and the operator is never asked about a marked one.
+- No order that was open when a recovery began is signed before a client has submitted it again.
+- No call is signed between the end of a recovery and an operator's word.
+
+`TestEqualSlicesTradeOnceEachUnderTheirOwnHashes` has equal slices, kept and lost, of which some are revised, cancelled or put off. It runs after a restore and after a silent rollback, with a replay during the recovery,
+at its end, and once trading has started again. `TestEqualSlicesGetTheirOwnTransactionsWheneverTheyAreReplayed` does so in the ledger, a week later.
+These were written with the rule, and not before it. `sabotage.sh` removes the lookup, the hold of a kept try and the pause in turn, to show that they notice.
+
+## Cost
+
+| What | Before | Now |
+|---|---|---|
+| The operator's steps | `fence`, `adopt --unique --in-turn --clients N`, by hand for each ambiguous match, `resume` | `fence`, `resume`, and one command for each chain |
+| Waits | Every client's replay | None but the fence |
+| Gas | | The mark's, on every transaction and every no-op of a fence |
+| RPC calls | | No more. The follower already read each outside transaction. |
+| A submission, once any lost call is kept | | Two to four keyed hashes, and as many reads of the disk's filter |
+| Disk | Claims, until the end | A record for each lost call, for ever |
+| Words in docs/recovery.md | 4,052 | about 2,800 |
+
+The change added 1,164 lines outside tests, docs and generated code, and removed 1,381. That is far less than the 1,300 net that I had expected.
+About 380 lines stay in `format5_claims.go`, `format5_revised.go` and `format5_restraints.go`, since a replica must still give entries of version 5 their exact effect.
