@@ -78,6 +78,9 @@ type sentTx struct {
 	ahead bool
 }
 
+// replaced reports whether its first transaction has a newer attempt. A sequencer may hold the answer until that one has come.
+func (s *send) replaced() bool { return len(s.txs) > 0 && s.txs[0].Attempt != s.txs[0].offered }
+
 func newBroadcast(profile *chain.Profile) broadcast {
 	limits := hedge.Limits{Least: 25 * time.Millisecond, Most: time.Second, PerUnit: 200 * time.Microsecond, Cost: 4, Burst: 8}
 	if profile.HoldsSends() {
@@ -120,6 +123,9 @@ func (l *Lane) sendable(s *openSlot) bool {
 func (l *Lane) stepBroadcast() {
 	b := &l.broadcast
 	l.trackPooled()
+	if l.cfg.Profile.HoldsSends() && len(b.sends) > 0 && b.sends[len(b.sends)-1].replaced() {
+		b.sends, b.overdue, b.nextAt = nil, false, 0
+	}
 	if len(b.sends) > 0 && !b.overdue {
 		last := b.sends[len(b.sends)-1]
 		if l.now-last.at < last.patience {
