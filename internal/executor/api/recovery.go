@@ -54,7 +54,7 @@ const outsideAdvice = "If the stores' disks may have been rolled back, run `kest
 const unwatchedAdvice = "Some lanes are unwatched, so `kestrel recover resume` is refused: their lost transactions may not be listed, or may still be mined. " +
 	"If a key or chain that the lost history may have used is missing from the configuration, put it back, with funds for its fence, and ask again. " +
 	"Leave out a key that was retired before the kept state and not used since. For any other lane that stays unwatched, find on the chain which keys ran from its address, " +
-	"and cancel each of them, or they run again. They then read as cancelled, though they ran: cancel the rest of their `oco` sets too, and place their exits anew. Then run `kestrel recover resume --accept-unwatched`. " + pausedAdvice
+	"and cancel each of them, or they run again. One that was found by its mark confirms all the same. Any other reads as cancelled, though it ran: cancel the rest of its `oco` set too, and place its exits anew. Then run `kestrel recover resume --accept-unwatched`. " + pausedAdvice
 
 func hasUnwatched(view *wire.Recovery) bool {
 	return slices.ContainsFunc(view.Lanes, func(ln wire.LaneRecovery) bool { return ln.Unwatched != "" })

@@ -194,6 +194,17 @@ func (w *world) nextStep(view *wire.Recovery) *wire.Recover {
 	return &step
 }
 
+// wonInLostHistory reports whether a final block has a lost call of another member of a spec's oco set, which succeeded. Its key need not be known.
+func (k *checker) wonInLostHistory(spec *order.Spec) bool {
+	return slices.ContainsFunc(k.w.signatures, func(s *signature) bool {
+		if !k.lost[s] || s.tx == nil || s.tx.noop() || s.order.Spec.Key == spec.Key || setOf(s.order.Spec) != setOf(spec) {
+			return false
+		}
+		mined := k.w.chain(s.order.Spec.ChainID).final.receipt(s.tx.from, s.tx.nonce)
+		return mined != nil && mined.hash == s.tx.hash && !mined.reverted
+	})
+}
+
 func smallWindow(w *world) { w.inFlight = maxFence }
 
 func (w *world) awaitResumed() {

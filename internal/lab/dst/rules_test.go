@@ -313,7 +313,7 @@ func (k *checker) justified(r *record, now order.Time) bool {
 		// A slot's no-op may have been decided under another leader, whose time was later.
 		return o.Deadline != 0 && k.w.maybePast(o.Deadline+1) && (now > o.Deadline || o.HasSlot())
 	case order.Superseded:
-		return (r.isSuccessor() || len(o.Tries) > 0) && k.w.chain(o.Spec.ChainID).finalReorged() ||
+		return (r.isSuccessor() || len(o.Tries) > 0) && k.w.chain(o.Spec.ChainID).finalReorged() || k.wonInLostHistory(o.Spec) ||
 			slices.ContainsFunc(k.turns[setOf(o.Spec)], func(other *record) bool { return other.order().State == order.Confirmed })
 	case order.DependencyFailed:
 		return k.lostPrerequisite(o)

@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/node/witness"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
@@ -52,6 +53,15 @@ func (l *Leader) newerLost(attestations []witness.Attestation) (newer *wire.Comm
 // awaitsUpgrade reports whether a recovery lacks the secret of the marks, which the lost history may have had.
 // Until it comes no block is read, no replay is heard and no step is taken.
 func (l *Leader) awaitsUpgrade() bool { return l.ledger.Recovering() && l.ledger.Version() < 6 }
+
+// lanePatience bounds awaitsLanes, since a key in the leader's file alone never gets a lane.
+const lanePatience = 10 * time.Second
+
+// awaitsLanes reports whether a recovery is about to get lanes that are newer than the kept state. A block is read only once,
+// so none is read before them.
+func (l *Leader) awaitsLanes() bool {
+	return l.ledger.Recovering() && l.now.Monotonic-l.began.Monotonic < lanePatience && len(l.missingLanes()) > 0
+}
 
 const upgradeFirst = "the state that was kept is from before version 6: run `kestrel upgrade` first"
 

@@ -329,3 +329,24 @@ func TestARevisionThatVersion5HasHeardIsAwaitedAfterTheUpgrade(t *testing.T) {
 		r.submit(spec("stop", revisedOnce), wire.Saved)
 	})
 }
+
+// One lane's key has left the configuration since, and the other's was added after the kept state.
+func TestAKeyThatRanFromAnUnwatchedLaneWinsItsSetAndFreesItsExit(t *testing.T) {
+	newer := order.LaneID{ChainID: 1, Signer: common.Address{0xc}}
+	for _, id := range []order.LaneID{laneB, newer} {
+		runMarked(t, func(r *rig) {
+			entry, rival, exit := spec("{t}entry", oco), spec("{t}rival", oco), spec("{t}exit", after("{t}entry"))
+			r.restore()
+			r.do(ledger.Op{AddLanes: []order.LaneID{newer}})
+			receipt := r.lostTx(id, entry, entry.Call)
+			r.mine(receipt)
+			r.fence()
+			r.says(r.step(wire.Recover{Resume: true, Lanes: fencedLanes[:1], AcceptUnwatched: true}).Refused, "")
+			r.submit(rival, wire.Saved)
+			r.submit(exit, wire.Saved)
+			r.expectRan(entry.Key, 0, receipt.Hash)
+			r.expect(rival.Key, order.Failed, order.Superseded)
+			r.expect(exit.Key, order.Queued, "")
+		})
+	}
+}

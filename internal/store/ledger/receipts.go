@@ -50,7 +50,7 @@ func (l *Ledger) explain(c *chain, b *wire.Block, begun *block) (uses []use, une
 				l.fetchSlots(ln, p.expected, signersRun(b.Receipts[i:]))
 			}
 		}
-		if ln == nil || !ln.Started {
+		if ln == nil || !ln.Started && !l.readsMarksBeforeStart() {
 			continue
 		}
 		u := use{lane: ln, receipt: receipt, position: p.position, minedAt: order.TimeOf(time.Unix(int64(b.Time), 0))}
@@ -105,6 +105,11 @@ func (l *Ledger) findAttempt(ln *lane, from order.Nonce, hash common.Hash) (orde
 func (l *Ledger) consume(c *chain, u use) (outside bool) {
 	ln, receipt := u.lane, u.receipt
 	switch {
+	case !ln.Started:
+		if name := l.openMark(ln, receipt.Tx); name != nil {
+			l.recordUse(c, u, inclusionOf(c, receipt), name)
+		}
+		return false
 	case u.nonce < ln.Mined:
 		return false // It is from before the lane's first nonce, and a reorg has brought it again.
 	case !ln.canSkipTo(u.nonce):
@@ -114,10 +119,7 @@ func (l *Ledger) consume(c *chain, u use) (outside bool) {
 		l.alarm(c, alarm{Signer: ln.ID.Signer, Why: unseenUse(ln.Mined), End: u.nonce, Unseen: true})
 		l.consumeUnseen(c, ln, u.nonce)
 	}
-	inclusion := order.Inclusion{Block: c.newest().Ref, Hash: receipt.Hash, GasUsed: receipt.GasUsed, Fee: receipt.Fee, Outcome: order.CallSucceeded}
-	if receipt.Reverted {
-		inclusion.Outcome, inclusion.Revert, inclusion.RevertData = order.CallReverted, receipt.Revert, receipt.RevertData
-	}
+	inclusion := inclusionOf(c, receipt)
 	o := l.inSlot(ln, u.nonce)
 	var name *order.Name
 	if u.attempt == nil && !u.adopted {
@@ -150,6 +152,15 @@ func (l *Ledger) consume(c *chain, u use) (outside bool) {
 	l.advance(c, ln, u.nonce+1)
 	ln.Receipts = u.position + 1
 	return outside
+}
+
+// inclusionOf returns what the newest block did with a call.
+func inclusionOf(c *chain, receipt *wire.Receipt) order.Inclusion {
+	inclusion := order.Inclusion{Block: c.newest().Ref, Hash: receipt.Hash, GasUsed: receipt.GasUsed, Fee: receipt.Fee, Outcome: order.CallSucceeded}
+	if receipt.Reverted {
+		inclusion.Outcome, inclusion.Revert, inclusion.RevertData = order.CallReverted, receipt.Revert, receipt.RevertData
+	}
+	return inclusion
 }
 
 // isOwnCall reports whether a transaction that the journal lacks makes the call of the order in its slot, and names no other. o and name may be nil.
