@@ -13,8 +13,7 @@ func TestOpenBug87Seed33606Passes(t *testing.T) {
 	playSeed(t, 33606)
 }
 
-func TestOpenBug87Seed22000281OfEndpointsPasses(t *testing.T) {
-	knownbug.Expect(t, 87)
+func TestSeed22000281OfEndpointsLeavesNoLaneHalted(t *testing.T) {
 	defer func(was bool) { *ofEndpoints = was }(*ofEndpoints)
 	*ofEndpoints = true
 	playSeed(t, 22000281)

@@ -95,8 +95,9 @@ func (k *checker) auditVoid(r *record, old *order.Order) {
 	require(agrees, "the try of %s ends %s", r.key, faultOfEnd(r.in(try.Slot), c.final))
 	k.auditEarlierTries(r)
 	require(k.termsAllowAnother(old), "%s gets a try that its terms forbid, after %v", r.key, try.Failure)
-	lostNoop := k.rollbacks > 0 && c.transactions[try.Inclusion.Hash] != nil && c.transactions[try.Inclusion.Hash].noop()
-	require(try.Failure.Reason != order.NonceTaken || lostNoop, "%s tries again after a stranger's transaction", r.key)
+	taker := c.transactions[try.Inclusion.Hash]
+	byLostHistory := k.rollbacks > 0 && taker != nil && (taker.noop() || k.signedFor(taker.hash) != nil)
+	require(try.Failure.Reason != order.NonceTaken || byLostHistory, "%s tries again after a stranger's transaction", r.key)
 	require(len(r.cancelAnswers) == 0 || o.Failure != nil || k.rollbacks > 0, "%s tries again after its cancellation", r.key)
 	require(o.Spec.Trigger == nil || o.State == order.Waiting, "%s does not rest again", r.key)
 	for _, group := range []string{tagOf(o.Spec), setOf(o.Spec)} { // Its turn is over for good.
@@ -107,7 +108,8 @@ func (k *checker) auditVoid(r *record, old *order.Order) {
 // auditOwnCause takes an order that has just failed in its slot.
 func (k *checker) auditOwnCause(r *record, old *order.Order) {
 	o := r.order()
-	won := o.Spec.OCO != "" && slices.ContainsFunc(k.turns[setOf(o.Spec)], func(other *record) bool { return other.order().State == order.Confirmed })
+	won := o.Spec.OCO != "" && (k.wonInLostHistory(o.Spec) ||
+		slices.ContainsFunc(k.turns[setOf(o.Spec)], func(other *record) bool { return other.order().State == order.Confirmed }))
 	switch o.Failure.Reason {
 	case order.Cancelled, order.Expired, order.Superseded, order.NonceTaken: // justified and faultOfEnd have judged these.
 	case order.Reverted:
