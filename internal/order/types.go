@@ -491,7 +491,21 @@ type Lane struct {
 	SettingsVersion uint64
 	// Fence, during a recovery, is the nonce up to which the lane's holder signs no-ops.
 	Fence Nonce
+	// Key is Usable before version 6.
+	Key KeyStanding
 }
+
+// KeyStanding is whether a lane's signing key may take orders, as far as a recovery would need to know of it.
+type KeyStanding uint8
+
+// The standings.
+const (
+	Usable KeyStanding = iota
+	// Unrecorded takes no orders until the backup holds the lane's start.
+	Unrecorded
+	// Retired is the tombstone of a key or a chain that has left the configuration with every slot final.
+	Retired
+)
 
 // Chain is what a shard knows about one chain.
 type Chain struct {

@@ -73,6 +73,12 @@ func withoutBackup(cluster *config.Cluster, shard int) []wire.Warning {
 	return []wire.Warning{{Kind: wire.NoBackup, Node: "backup", Detail: fmt.Sprintf("shard %d has no backup", shard)}}
 }
 
+// backupReach returns the log index that the backup has reached, and whether the shard has one.
+func (s *store) backupReach() (saved uint64, expected bool) {
+	_, heard := s.saver.backup.Behind()
+	return s.saver.backup.Saved().Index, heard || s.node.Current().Backup.Target != ""
+}
+
 // watchBackup measures the lag on every store, so that a new leader knows it. Only the leader warns.
 func (s *store) watchBackup() {
 	standing := s.Standing()

@@ -22,7 +22,7 @@ type Configuration struct {
 	Tokens uint64
 	// Signers counts those that it lists.
 	Signers int
-	// Unlisted are the keys in a signer's keystore that its configuration lacks.
+	// Unlisted is sent only by signers of version 5, and is not read.
 	Unlisted []common.Address
 }
 

@@ -2,9 +2,7 @@ package config
 
 import (
 	"maps"
-	"os"
 	"slices"
-	"strings"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -20,23 +18,7 @@ func (n *Node) Configuration(shard int) *wire.Configuration {
 	if n.role == pki.Signer && told.Placement.Shards > 1 {
 		told.Ceded = n.ceded(told.Placement)
 	}
-	if n.role == pki.Signer {
-		told.Unlisted = n.unlisted(told.Placement)
-	}
 	return &told
-}
-
-// unlisted returns the keys in the keystore that a placement lacks, as retired ones are. It goes by the names of their files.
-func (n *Node) unlisted(placement wire.Placement) (keys []common.Address) {
-	files, _ := os.ReadDir(n.KeystoreDir) // A signer whose keys are all elsewhere has none.
-	listed := placement.ShardOf()
-	for _, file := range files {
-		name, isKey := strings.CutSuffix(file.Name(), ".json")
-		if _, known := listed[common.HexToAddress(name)]; isKey && common.IsHexAddress(name) && !known {
-			keys = append(keys, common.HexToAddress(name))
-		}
-	}
-	return keys
 }
 
 // ceded returns the keys of a shard that every other shard has recorded as that one's.

@@ -34,6 +34,7 @@ type shard struct {
 	witnesses          *witness.Panel
 	stores             []wire.StoreView
 	diskFull           bool
+	backup             func() (uint64, bool)
 	// window, unless zero, is the configured one.
 	window int
 	rules  *policy.Rules
@@ -90,7 +91,7 @@ func (s *shard) restart(t testing.TB) {
 	cfg.Witnesses, cfg.Policy = s.witnesses, func(uint64) *policy.Rules { return s.rules }
 	cfg.Tuning.Lease, cfg.Tuning.MaxCheckAge = cmp.Or(s.lease, time.Hour), cmp.Or(s.maxCheckAge, time.Hour)
 	cfg.Tuning.MaxQueued, cfg.Tuning.MaxWaiting = cmp.Or(s.maxQueued, cfg.Tuning.MaxQueued), cmp.Or(s.maxWaiting, cfg.Tuning.MaxWaiting)
-	cfg.MaxBytes, cfg.MarkSecret = s.maxBytes, secret
+	cfg.MaxBytes, cfg.MarkSecret, cfg.Backup = s.maxBytes, secret, s.backup
 	s.Leader, s.proposed, s.executor, s.signer = dispatch.New(cfg, s.ledger, s, 1, s.now), nil, &peer{}, &peer{}
 	s.Connect(s.executor, pki.Identity{Name: "executor", Role: pki.Executor})
 	s.Connect(s.signer, pki.Identity{Name: "signer", Role: pki.Signer})

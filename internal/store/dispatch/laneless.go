@@ -11,11 +11,9 @@ import (
 )
 
 // The lost history may have used a key or a chain that is newer than the kept state. Until the ledger has that lane
-// again, nothing reads its transactions or fences its nonces. One witness or one node's file is enough to tell of it.
+// again, nothing reads its transactions or fences its nonces. Each signer that used it is a witness of it, and one node's file is enough too.
 
 const whyLaneless = "the lost history may have used it, and the stores have no such lane: put its key and chain in every node's configuration, and start every shard"
-
-const whyStored = "a signer's keystore has its key, which the lost history may have added and retired: put it back in every node's configuration, or, if it never signed, remove its file from each signer"
 
 // attestedLanes returns those that witnesses know of, and that a recovery's ledger has never had. Before version 5 only they can remember such a lane.
 func (l *Leader) attestedLanes() (ids []order.LaneID) {
@@ -37,7 +35,7 @@ func (l *Leader) attestedLanes() (ids []order.LaneID) {
 
 // starts is what witnesses are shown. It takes the place of what they remembered, and so includes those lanes, even before version 5.
 func (l *Leader) starts() []order.Slot {
-	starts := l.ledger.Starts()
+	starts := slices.DeleteFunc(l.ledger.Starts(), func(start order.Slot) bool { return l.ledger.RetiredForGood(start.Lane) })
 	for _, id := range l.attestedLanes() {
 		if !slices.ContainsFunc(starts, func(start order.Slot) bool { return start.Lane == id }) {
 			starts = append(starts, order.Slot{Lane: id})
@@ -68,29 +66,7 @@ func (l *Leader) laneless() (lanes []wire.LaneRecovery) {
 			lanes = append(lanes, wire.LaneRecovery{Lane: id, Unwatched: whyLaneless})
 		}
 	}
-	for _, id := range l.storedLanes() {
-		if !slices.Contains(ids, id) {
-			lanes = append(lanes, wire.LaneRecovery{Lane: id, Unwatched: whyStored})
-		}
-	}
 	return lanes
-}
-
-// storedLanes returns those of the keys that only a signer's keystore knows of. A witness that does not name one may have left before it was added.
-func (l *Leader) storedLanes() (ids []order.LaneID) {
-	placement := l.ledger.Placement()
-	placed := placement.ShardOf()
-	for _, node := range l.files.byName {
-		for _, key := range node.Unlisted {
-			for _, c := range l.chains {
-				if _, known := placed[key]; !known {
-					ids = append(ids, order.LaneID{ChainID: c.state.ID, Signer: key})
-				}
-			}
-		}
-	}
-	slices.SortFunc(ids, order.LaneID.Compare)
-	return slices.Compact(ids)
 }
 
 // barLaneless keeps a step from ending the recovery past such a lane, or while one could not be seen, and returns why.
@@ -100,13 +76,13 @@ func (l *Leader) barLaneless(step *wire.Recover) (refused string) {
 	}
 	if lanes := l.laneless(); lanes != nil {
 		refused = fmt.Sprintf("lane %s is unwatched: %s", lanes[0].Lane, lanes[0].Unwatched)
-	} else if !l.knowsAKeystore() {
-		refused = "no signer is connected, and only a keystore may tell of a key that the lost history used: start a signer, and resume again"
+	} else if !l.hearsASigner() {
+		refused = "no signer is connected, and only a signer's disk is sure to tell of a key that the lost history used: start a signer, and resume again"
 	}
 	step.Resume = refused == ""
 	return refused
 }
 
-func (l *Leader) knowsAKeystore() bool {
+func (l *Leader) hearsASigner() bool {
 	return slices.ContainsFunc(slices.Collect(maps.Values(l.files.byName)), func(node *file) bool { return node.Role == pki.Signer })
 }

@@ -54,6 +54,8 @@ type Config struct {
 	Policy func(chainID uint64) *policy.Rules
 	// MarkSecret, if set, is from this store's credentials.
 	MarkSecret *order.MarkSecret
+	// Backup, if set, returns the log index that the backup has reached, and whether the shard has one.
+	Backup func() (saved uint64, expected bool)
 }
 
 // Peer is a connection. Send must not block, and may lose messages only by ending the connection.
@@ -276,6 +278,7 @@ func (l *Leader) tick() {
 	l.forgetSilentNodes()
 	l.reviewUpgrades()
 	l.compareFiles()
+	l.reviewKeys()
 	l.reviewRules()
 	l.reviewPolicy()
 	l.reviewOrphans()

@@ -67,6 +67,7 @@ type laneState struct {
 	secret *order.MarkSecret
 	// configured means that this leader's configuration has the lane's key and chain.
 	configured bool
+	key        keyWatch
 	overtaking overtaking
 	stream
 	queue *schedule.Lane

@@ -108,6 +108,8 @@ func (l *Leader) laneView(ln *laneState) wire.LaneView {
 		view.Health, view.Detail = wire.Draining, "the key or the chain is not in the leader's configuration"
 	case !state.Started:
 		view.Health = wire.Starting
+	case state.Key != order.Usable:
+		view.Health, view.Detail = wire.Starting, whyUnrecorded
 	case !l.ledger.NextNonceFree(ln.id):
 		view.Health, view.Detail = wire.Reconciling, "waiting for an outside transaction to become final"
 	case !ln.chain.compared:

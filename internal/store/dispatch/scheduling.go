@@ -29,7 +29,7 @@ func (ln *laneState) busy() bool { return ln.queue.Busy() }
 
 // open reports whether a lane may be given new orders, once its next nonce is free.
 func (ln *laneState) open() bool {
-	return ln.holder != nil && !ln.granting && ln.configured && ln.state.Started && ln.state.ModeOn(ln.chain.state) == order.Active
+	return ln.holder != nil && !ln.granting && ln.configured && ln.state.Started && ln.state.Key == order.Usable && ln.state.ModeOn(ln.chain.state) == order.Active
 }
 
 func (l *Leader) ready(s *session, r *wire.Ready) {

@@ -86,7 +86,7 @@ func (l *Leader) serve(nodes []*file, recorded wire.Placement) {
 		l.openLanes(c)
 	}
 	if missing := l.missingLanes(); len(missing) > 0 {
-		l.place(ledger.Op{AddLanes: missing})
+		l.place(l.addition(missing))
 	} else if len(ceded) > 0 {
 		l.place(ledger.Op{Cede: ceded})
 	}
@@ -185,6 +185,6 @@ func (l *Leader) place(op ledger.Op) {
 // addOwnLanes starts a new cluster on the leader's own file, where there is no other shard to ask.
 func (l *Leader) addOwnLanes() {
 	if l.cfg.Shards == 1 && len(l.lanes) == 0 && len(l.cfg.Lanes) > 0 {
-		l.place(ledger.Op{AddLanes: l.missingLanes()})
+		l.place(l.addition(l.missingLanes()))
 	}
 }

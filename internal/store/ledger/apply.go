@@ -120,7 +120,9 @@ func (l *Ledger) apply(op *Op) (out Outcome) {
 		}
 		l.dependents.observed()
 	case op.AddLanes != nil:
-		l.addLanes(op.AddLanes)
+		l.addLanes(op.AddLanes, op.HasBackup)
+	case op.KeyMove != nil:
+		l.moveKey(op.KeyMove)
 	case op.Cede != nil:
 		l.cede(op.Cede)
 	case op.Grant != nil:

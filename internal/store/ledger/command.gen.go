@@ -221,10 +221,71 @@ func (z *Grant) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *KeyMove) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Lane.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Lane")
+		return
+	}
+	o, err = z.To.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "To")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *KeyMove) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Lane.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lane")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.To.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "To")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *KeyMove) Msgsize() (s int) {
+	s = 1 + z.Lane.Msgsize() + z.To.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Op) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 29
-	o = append(o, 0xdc, 0x0, 0x1d)
+	// array header, size 31
+	o = append(o, 0xdc, 0x0, 0x1f)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Submit)))
 	for za0001 := range z.Submit {
 		o, err = z.Submit[za0001].MarshalMsg(o)
@@ -407,6 +468,23 @@ func (z *Op) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendString(o, z.LookUp)
+	if z.KeyMove == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.KeyMove.Lane.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "KeyMove", "Lane")
+			return
+		}
+		o, err = z.KeyMove.To.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "KeyMove", "To")
+			return
+		}
+	}
+	o = msgp.AppendBool(o, z.HasBackup)
 	return
 }
 
@@ -981,6 +1059,59 @@ func (z *Op) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.KeyMove = nil
+		} else {
+			if z.KeyMove == nil {
+				z.KeyMove = new(KeyMove)
+			}
+			var zb0012 uint32
+			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "KeyMove")
+				return
+			}
+			for zb0012 > 0 {
+				bts, err = z.KeyMove.Lane.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "KeyMove", "Lane")
+					return
+				}
+				if zb0012--; zb0012 == 0 {
+					break
+				}
+				bts, err = z.KeyMove.To.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "KeyMove", "To")
+					return
+				}
+				if zb0012--; zb0012 == 0 {
+					break
+				}
+				for ; zb0012 > 0; zb0012-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasBackup, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasBackup")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1089,6 +1220,12 @@ func (z *Op) Msgsize() (s int) {
 		s += z.MarkSecret.Msgsize()
 	}
 	s += msgp.StringPrefixSize + len(z.LookUp)
+	if z.KeyMove == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + z.KeyMove.Lane.Msgsize() + z.KeyMove.To.Msgsize()
+	}
+	s += msgp.BoolSize
 	return
 }
 

@@ -8,7 +8,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false -o command.gen.go
-//msgp:vartuple Command Op Submission Grant Stall Ruling SourceFault
+//msgp:vartuple Command Op KeyMove Submission Grant Stall Ruling SourceFault
 //msgp:ignore Outcome Change Followed
 
 // Command is one log entry. Even one without operations moves time on.
@@ -73,6 +73,10 @@ type Op struct {
 	MarkSecret *order.MarkSecret
 	// LookUp is a key that is about to be read, and that a lost history may have run. It counts from version 6.
 	LookUp string
+	// KeyMove counts from version 6.
+	KeyMove *KeyMove
+	// HasBackup means that the lanes of AddLanes are to wait for it. It counts from version 6.
+	HasBackup bool
 
 	// proven may hold, for each transaction of Journal, the version of its order that it is known to sign. It is not in the log.
 	proven []*order.Order
@@ -108,6 +112,12 @@ type Grant struct {
 	Lane order.LaneID
 	// Holder is empty to leave it with nobody.
 	Holder string
+}
+
+// KeyMove changes the standing of a lane's key.
+type KeyMove struct {
+	Lane order.LaneID
+	To   order.KeyStanding
 }
 
 // Stall is a holder's count of how long its lane has been skipped.

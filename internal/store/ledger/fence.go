@@ -75,6 +75,9 @@ func (l *Ledger) fenceProgress(ln *order.Lane, configured []wire.LaneWindow) (wi
 	_, record := l.lane(ln.ID)
 	view := wire.LaneRecovery{Lane: ln.ID, Final: ln.Final, Fence: ln.Fence, StaysHalted: l.staysHalted(record).String()}
 	known := findWindow(configured, ln.ID)
+	if known < 0 && l.RetiredForGood(ln.ID) {
+		return view, wire.StepResume
+	}
 	if known < 0 {
 		view.Unwatched = "its key or chain is not in the configuration, so it cannot be fenced"
 		return view, wire.StepResume

@@ -7,11 +7,11 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-func (l *Ledger) addLanes(ids []order.LaneID) {
+func (l *Ledger) addLanes(ids []order.LaneID, hasBackup bool) {
 	for _, id := range ids {
 		c := l.chain(id.ChainID)
 		if i, exists := c.findLane(id.Signer); !exists {
-			c.lanes = slices.Insert(c.lanes, i, &lane{laneRecord: laneRecord{Lane: order.Lane{ID: id, Mode: order.Active}}})
+			c.lanes = slices.Insert(c.lanes, i, &lane{laneRecord: laneRecord{Lane: order.Lane{ID: id, Mode: order.Active, Key: l.newLanesStanding(hasBackup)}}})
 			l.restrainNew(c, c.lanes[i])
 		}
 	}

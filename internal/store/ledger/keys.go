@@ -1,0 +1,51 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+// A recovery must know of every lane that the lost history can have used. So a lane takes orders only once the backup has it,
+// and one whose key has left the configuration keeps a tombstone until the key is back. See journal/signing-keys.md.
+
+// newLanesStanding is that of a lane which has just been added.
+func (l *Ledger) newLanesStanding(hasBackup bool) order.KeyStanding {
+	if l.version < 6 || !hasBackup {
+		return order.Usable
+	}
+	return order.Unrecorded
+}
+
+func (l *Ledger) moveKey(move *KeyMove) {
+	if _, ln := l.lane(move.Lane); ln != nil && l.version >= 6 && l.MayMoveKey(&ln.Lane, move.To) {
+		ln.Key = move.To
+	}
+}
+
+// MayMoveKey reports whether a lane's key can take a step from Unrecorded to Usable, from either to Retired, or from there back to Unrecorded.
+func (l *Ledger) MayMoveKey(ln *order.Lane, to order.KeyStanding) bool {
+	switch to {
+	case order.Usable:
+		return ln.Key == order.Unrecorded && ln.Started
+	case order.Retired: // In a recovery, the lost history may have signed more.
+		return ln.Key != order.Retired && ln.Final >= ln.Next && !l.Recovering()
+	case order.Unrecorded:
+		return ln.Key == order.Retired
+	}
+	return false
+}
+
+// RetiredForGood reports whether a lane has a tombstone, and in a recovery that the lost history left it so. Witnesses are shown no
+// such lane. A store that has served its old state may have laid the tombstone since, and then it takes a witness's word.
+func (l *Ledger) RetiredForGood(id order.LaneID) bool {
+	_, ln := l.lane(id)
+	if ln == nil || ln.Key != order.Retired || ln.Final < ln.Next {
+		return false
+	}
+	lost := &l.recovery.NewestLost
+	putBack := slices.Contains(l.LostLanes(), id)
+	usedAgain := slices.ContainsFunc(lost.Reached, func(next order.Slot) bool { return next.Lane == id && next.Nonce > ln.Next })
+	unwitnessed := l.recovery.Rollback.ServedSince != 0 && lost.Index == 0
+	return !l.Recovering() || !putBack && !usedAgain && !unwitnessed
+}
