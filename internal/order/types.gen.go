@@ -2131,6 +2131,34 @@ func (z *KeyMark) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z KeyStanding) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *KeyStanding) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = KeyStanding(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z KeyStanding) Msgsize() (s int) {
+	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Kind) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint8(o, uint8(z))
@@ -2161,8 +2189,8 @@ func (z Kind) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Lane) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.ID.ChainID)
@@ -2195,6 +2223,7 @@ func (z *Lane) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.SettingsVersion)
 	o = msgp.AppendUint64(o, uint64(z.Fence))
+	o = msgp.AppendUint8(o, uint8(z.Key))
 	return
 }
 
@@ -2437,6 +2466,18 @@ func (z *Lane) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0013 uint8
+			zb0013, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Key")
+				return
+			}
+			z.Key = KeyStanding(zb0013)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2451,7 +2492,7 @@ func (z *Lane) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Lane) Msgsize() (s int) {
-	s = 1 + 1 + msgp.Uint64Size + (*packedAddress)(&z.ID.Signer).Msgsize() + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Holder) + msgp.Uint8Size + 1 + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.StringPrefixSize + len(z.Changed.By) + msgp.Int64Size + msgp.StringPrefixSize + len(z.Halt) + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + (*packedAmount)(&z.Balance).Msgsize() + msgp.Uint64Size + msgp.Uint64Size
+	s = 3 + 1 + msgp.Uint64Size + (*packedAddress)(&z.ID.Signer).Msgsize() + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Holder) + msgp.Uint8Size + 1 + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.StringPrefixSize + len(z.Changed.By) + msgp.Int64Size + msgp.StringPrefixSize + len(z.Halt) + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + (*packedAmount)(&z.Balance).Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint8Size
 	return
 }
 
