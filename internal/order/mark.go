@@ -3,7 +3,6 @@ package order
 import (
 	"bytes"
 	"crypto/sha256"
-	"crypto/subtle"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -106,7 +105,7 @@ func (s *MarkSecret) Open(mark *Mark, slot Slot, call common.Hash) (name Name, o
 	plain := bytes.Clone(mark[len(markPrefix):])
 	s.mask(plain)
 	name = Name{Key: KeyMark(plain), Set: SetMark(plain[len(name.Key):]), Revision: binary.BigEndian.Uint64(plain[nameSize-8:])}
-	if again := s.Seal(name, slot, call); subtle.ConstantTimeCompare(again[:], mark[:]) == 0 {
+	if s.Seal(name, slot, call) != *mark {
 		return Name{}, false
 	}
 	return name, true
@@ -116,8 +115,10 @@ func (s *MarkSecret) Open(mark *Mark, slot Slot, call common.Hash) (name Name, o
 func (s *MarkSecret) mask(sealed []byte) {
 	name, authenticator := sealed[:nameSize], sealed[nameSize:]
 	first, second := s.hash(useFirstMask, authenticator), s.hash(useSecondMask, authenticator)
-	subtle.XORBytes(name, name, first[:])
-	subtle.XORBytes(name[hashSize:], name[hashSize:], second[:])
+	for i := range hashSize {
+		name[i] ^= first[i]
+		name[hashSize+i] ^= second[i]
+	}
 }
 
 // hash is SHA-256 with the secret in front. It is cut short, so nobody can extend it. Every store makes five for each

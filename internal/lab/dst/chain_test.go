@@ -2,9 +2,10 @@ package dst
 
 import (
 	"encoding/binary"
-	"github.com/ethereum/go-ethereum/core/types"
 	"slices"
 	"time"
+
+	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/params"

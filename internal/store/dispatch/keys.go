@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"cmp"
+
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 )
