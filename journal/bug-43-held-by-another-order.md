@@ -1,6 +1,6 @@
 # Bug 43: a signed order is lost through another order
 
-**Found** in earlier soak runs, as [soak.md](soak.md) tells. **Partly fixed.**
+**Found** in earlier soak runs, as [soak.md](soak.md) tells. **Fixed** in version 6, by [tries](tries.md#a-new-try-alone-did-not-mend-bug-43). The rest of this page is from before that.
 
 **Through its tag.** A reorg undoes two calls of one tag, in two lanes. The second's precondition needs the first, whose lane is stuck. The second may not be sent, blocks its own lane for 25 s, and fails as `unincludable`.
 

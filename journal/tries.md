@@ -27,7 +27,7 @@ On real processes, 50 stops were signed and dropped by the nodes, and their prec
 
 - **A reorg of a final block can run two tries,** and so can two endpoints that are wrong alike, or an executor that lies. All are outside the fault model, and each could already run an order and its successor. `once` keeps the old promise.
 - A call that no miner takes buys four no-ops where it bought one. I took three further tries as the default: a stop may live for months and meet several troubles, and each no-op holds a lane for 25 s.
-- The next try waits for finality. Nothing else costs gas, calls or time, and an order with one try is stored with three more bytes.
+- The next try waits for finality. Nothing else costs gas, calls or time, and an order with one try is stored with six more bytes.
 
 ## What the ledger keeps
 
@@ -50,7 +50,8 @@ So `Order.InSlot` makes a failed stand-in, on which the rules for undone ends wo
 
 I expected it to. An order whose precondition needs an earlier call of its tag came back, was checked while that call was still stuck, and failed unsigned.
 So its first no-op records the tag's unmined calls that were checked before it, up to 16, and a false check ends it only once those are over. That reuses the wait of an `exclusive` order.
-Looking for them at the check instead would miss a call whose own no-op is mined and not final, since such orders are not in memory.
+Commit aebc900d is the simpler design, in 36 lines: the leader lets no such check count while any call of the tag is unmined. It misses the time in which that call's own no-op is mined and not final,
+which is a whole finality. `TestAnOrderOutlastsTheVoidTryOfACallThatItsCheckNeeds` fails with it.
 
 The second part of that bug, a price that ages behind a stop, now costs both orders a try. If the aged call is mined and reverts, only `retry_reverts` helps.
 

@@ -234,6 +234,8 @@ type Order struct {
 	SignedIn uint8
 	// Void is set only in what InSlot returns for an earlier try, and is the order itself. It is never stored or sent.
 	Void *Order `msg:"-"`
+	// Forerunners are calls of its tag that were checked before it, and were unmined when its first try got a no-op.
+	Forerunners []ID
 }
 
 // Try is an earlier try of an order. A final block has made it void: its nonce is used, and its call took no effect.

@@ -299,3 +299,24 @@ func TestACallThatRevertsOnChain(t *testing.T) {
 		w.confirms(spec)
 	})
 }
+
+// Bug 43. While the first call's own no-op waits to be final, no call of the tag is unmined.
+func TestAnOrderOutlastsTheVoidTryOfACallThatItsCheckNeeds(t *testing.T) {
+	pacedScenario(t, publicPool, 2*time.Second, func(w *world, c *modelChain) {
+		opening, closing := w.newOrder(c, 0), w.newOrder(c, 0)
+		opening.Signer, closing.Signer = &w.lanes[0].Signer, &w.lanes[1].Signer
+		closing.Preconditions = []order.Condition{*condition(readPosition, 0, order.Ne, 0)}
+		for _, spec := range []*order.Spec{opening, closing} {
+			w.submit(spec)
+			w.awaitState(order.Included, spec)
+		}
+		w.configure(wire.Configure{Lane: w.lanes[0], Mode: order.Paused})
+		c.shunned = func(tx *transaction) bool { return tx.from == w.lanes[0].Signer && tx.nonce == 0 && calls(tx) }
+		c.reorg(finalityBlocks, false)
+		w.run(20 * time.Second)
+		w.triesAgain(1, order.Unincludable, closing)
+		w.resume(c)
+		w.triesAgain(1, order.Unincludable, opening)
+		w.confirms(opening, closing)
+	}, threeKeys)
+}

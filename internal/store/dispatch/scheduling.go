@@ -34,7 +34,6 @@ func (ln *laneState) open() bool {
 
 func (l *Leader) ready(s *session, r *wire.Ready) {
 	if ln := l.lanes[r.Lane]; ln != nil && ln.holder == s && ln.state.Epoch == r.Epoch {
-		l.excuseRetried(ln.chain, r.Verdicts)
 		l.schedule.Ready(ln.queue, r, l.now)
 		if swamped := l.swamped(s, &ln.lease); ln.unread > 0 && !ln.granting {
 			if ln.settleUnread(); swamped {

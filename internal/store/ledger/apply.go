@@ -49,6 +49,7 @@ func (l *Ledger) ApplyInSteps(index uint64, command *Command, soFar func([]Outco
 		return nil, nil
 	}
 	clear(l.changes)
+	clear(l.unminedByTag)
 	l.sums.changes, l.sums.ends = l.sums.changes[:0], l.sums.ends[:0]
 	l.version, l.now, l.changes = max(cmp.Or(command.format, command.oldestReader()), l.lineage.Raised), command.Time, l.changes[:0]
 	l.time, l.superseded = command.Margin.Around(command.Time), 0

@@ -16,9 +16,9 @@ func (l *Ledger) Predecessors(slots []order.Slot) (before []order.Predecessor) {
 func (l *Ledger) Fate(d *order.Doom) (awaited []order.ID, lifted bool) {
 	for _, p := range d.After {
 		switch o := l.order(p.Order); {
-		case o == nil || blockOf(o) != p.Block:
+		case o == nil || blockOf(o) != p.Block || o.State == order.Waiting: // A forerunner may rest for ever.
 			return nil, true
-		case !o.Ended() || len(l.notFinal([]order.Slot{o.Slot()})) > 0: // A reorg may have undone its final block.
+		case !o.Ended() || o.HasSlot() && len(l.notFinal([]order.Slot{o.Slot()})) > 0: // A reorg may have undone its final block.
 			awaited = append(awaited, o.ID)
 		}
 	}

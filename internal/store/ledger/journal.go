@@ -166,6 +166,7 @@ func (l *Ledger) record(ln *lane, o *order.Order, signed *wire.Signed, checked o
 			if o.Failure = tx.Why; o.Failure == nil {
 				o.Failure = &order.Failure{Reason: order.Unincludable}
 			}
+			l.noteForerunners(o)
 		}
 	})
 	if amends(o).Undone {

@@ -69,6 +69,8 @@ type Ledger struct {
 	changes []Change
 	// superseded counts the members of oco sets that it has stopped.
 	superseded int
+	// unminedByTag is what unminedCalls has listed, by chain.
+	unminedByTag map[uint64]map[string][]*order.Order
 	// by is the token behind the operation being applied.
 	by string
 	// outsideResolved means that an outside transaction has been adopted, dismissed or undone.

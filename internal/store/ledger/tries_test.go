@@ -333,3 +333,27 @@ func TestAnIllegalNewOrderLeavesNoHoleOnDisk(t *testing.T) {
 		}
 	})
 }
+
+func TestAnOrderRemembersTheUnminedCallsOfItsTagThatWereCheckedBeforeIt(t *testing.T) {
+	run(t, func(r *rig) {
+		opening := r.sent(laneA, "{t}opening")
+		r.sent(laneA, "{other}opening")
+		r.mine()
+		r.sent(laneA, "{t}beside")
+		r.submit(spec("{t}closing"), wire.Saved)
+		r.voidTry("{t}closing", order.Unincludable)
+		checked := r.Chain(1).Cursor.Number
+		doom := &order.Doom{After: r.Forerunners(r.Order("{t}closing"), checked)}
+		if awaited, lifted := r.Fate(doom); lifted || len(awaited) != 1 || awaited[0] != r.Order("{t}opening").ID {
+			r.Fatalf("a failed check waits for %v", awaited)
+		}
+		r.mine(opening)
+		r.finalize()
+		if _, lifted := r.Fate(doom); !lifted || r.Forerunners(r.Order("{t}closing"), checked) == nil {
+			r.Error("a check from before that call counts")
+		}
+		if awaited := r.Forerunners(r.Order("{t}closing"), checked+1); awaited != nil {
+			r.Errorf("a later check waits for %v", awaited)
+		}
+	})
+}

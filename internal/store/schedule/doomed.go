@@ -8,6 +8,7 @@ import (
 
 // An exclusive order's check may fail because of an earlier order that a reorg can still undo. Once that failure counts, the
 // order is not checked again and holds up nobody. It ends when those orders are final, or starts afresh if one is undone.
+// An order that has had a void try waits likewise for the calls of its tag that were ahead of that try.
 
 // doom is such a failure, and the block of its check.
 type doom struct {
@@ -20,8 +21,17 @@ func undone(old, o *order.Order) bool {
 	return old.Inclusion != nil && (o.Inclusion == nil || o.Inclusion.Block != old.Inclusion.Block)
 }
 
-func (s *Scheduler) condemn(t *Ticket, verdict *wire.Verdict, after []order.Slot, r *rulings) {
-	d := &order.Doom{Failure: verdict.Failure, After: s.ledger.Predecessors(after)}
+// mayUndoFailure returns the orders whose fate can still take back a failed check.
+func (s *Scheduler) mayUndoFailure(t *Ticket, item *wire.Item, verdict *wire.Verdict) []order.Predecessor {
+	before := s.ledger.Forerunners(t.order, verdict.Block)
+	if spec := t.order.Spec; spec.Exclusive && spec.Trigger == nil {
+		before = append(before, s.ledger.Predecessors(item.After)...)
+	}
+	return before
+}
+
+func (s *Scheduler) condemn(t *Ticket, verdict *wire.Verdict, before []order.Predecessor, r *rulings) {
+	d := &order.Doom{Failure: verdict.Failure, After: before}
 	s.sentence(t, &doom{d, verdict.Block})
 	r.add(t, verdict.Block, order.Failure{Detail: "its check has failed, and it ends once the earlier orders of its tag are final: " + verdict.Failure.Detail}).Doom = d
 }
@@ -33,7 +43,7 @@ func (s *Scheduler) sentence(t *Ticket, d *doom) {
 
 // reviewDoomed takes a change of an order, and has the dooms that rest on it weighed.
 func (s *Scheduler) reviewDoomed(old, o *order.Order) {
-	if len(s.doomed) == 0 || !undone(old, o) && !o.Ended() {
+	if len(s.doomed) == 0 || old.Inclusion == o.Inclusion && !o.Ended() && o.State != order.Waiting {
 		return
 	}
 	for _, t := range s.doomed[o.ID] {
@@ -49,7 +59,7 @@ func (s *Scheduler) weighDoom(t *Ticket, r *rulings) {
 	switch awaited, lifted := s.ledger.Fate(d.Doom); {
 	case lifted:
 		t.failures = evidence.Failures{}
-		s.rule(t, &wire.Verdict{Block: d.block, Failure: order.Failure{Detail: "an order that its failed check followed was undone or is tried again, so it is checked again"}}, r)
+		s.rule(t, &wire.Verdict{Block: d.block, Failure: order.Failure{Detail: "an earlier order of its tag has been mined, undone or given up since its check failed, so it is checked again"}}, r)
 	case len(awaited) == 0:
 		s.rule(t, &wire.Verdict{Block: d.block, Failure: d.Failure}, r)
 	default:

@@ -203,3 +203,5 @@ func keysOf(orders []*order.Order) (keys []string) {
 	}
 	return keys
 }
+
+func (*rig) Forerunners(*order.Order, uint64) []order.Predecessor { return nil }

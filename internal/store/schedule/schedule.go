@@ -42,6 +42,7 @@ func (c Clock) Interval() order.Interval { return c.Margin.Around(c.Wall) }
 type Ledger interface {
 	Item(*order.Order) (item wire.Item, blockedBy string)
 	Predecessors([]order.Slot) []order.Predecessor
+	Forerunners(o *order.Order, checked uint64) []order.Predecessor
 	Fate(*order.Doom) (awaited []order.ID, lifted bool)
 	InFlight(*order.Spec) bool
 	Unagreed(*order.Spec) bool

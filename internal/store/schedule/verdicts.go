@@ -142,8 +142,8 @@ func (s *Scheduler) judge(ln *Lane, t *Ticket, item *wire.Item, verdict *wire.Ve
 		if !s.counts(ln, t, item, verdict, began, r) {
 			return
 		}
-		if spec := t.order.Spec; spec.Exclusive && spec.Trigger == nil && len(item.After) > 0 {
-			s.condemn(t, verdict, item.After, r)
+		if before := s.mayUndoFailure(t, item, verdict); len(before) > 0 {
+			s.condemn(t, verdict, before, r)
 			return
 		}
 	}
