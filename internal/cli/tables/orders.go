@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/big"
 	"net/http"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -17,6 +18,23 @@ func undoneNote(o *client.Order) string {
 		return ""
 	}
 	return "its final block was reorganised away, and its end may change once its nonce is final again"
+}
+
+func (t table) tries(o *client.Order) {
+	for i, try := range o.Tries {
+		t.field(fmt.Sprint("try ", i+1), fmt.Sprintf("void at nonce %d of %s, by %s: %s", try.Nonce, try.Signer, try.TxHash, text(&try.Failure)))
+	}
+	if len(o.Tries) > 0 {
+		t.field("paid in all", o.FeePaid+" wei")
+	}
+}
+
+func paidByCurrentTry(o *client.Order) *big.Int {
+	paid := o.FeePaid.Big()
+	for _, try := range o.Tries {
+		paid.Sub(paid, try.FeePaid.Big())
+	}
+	return paid
 }
 
 // Order prints all that is known of one order.
@@ -39,9 +57,7 @@ func Order(w io.Writer, o *client.Order) error {
 		}
 		t.field("successor", o.Successor)
 		t.field("stopping", o.Stopping)
-		for i, try := range o.Tries {
-			t.field(fmt.Sprint("try ", i+1), fmt.Sprintf("void at nonce %d of %s, by %s: %s", try.Nonce, try.Signer, try.TxHash, text(&try.Failure)))
-		}
+		t.tries(o)
 		if o.Held {
 			t.field("held", heldNote)
 		}
@@ -64,9 +80,6 @@ func Order(w io.Writer, o *client.Order) error {
 		if o.Signer != (common.Address{}) {
 			t.field("signer", o.Signer)
 		}
-		if len(o.Tries) > 0 {
-			t.field("paid in all", o.FeePaid+" wei")
-		}
 		if o.Nonce == nil {
 			return
 		}
@@ -77,11 +90,7 @@ func Order(w io.Writer, o *client.Order) error {
 		t.field("transaction", o.TxHash)
 		if o.Outcome != "" {
 			t.field("block", o.BlockNumber)
-			paid := o.FeePaid.Big()
-			for _, try := range o.Tries {
-				paid.Sub(paid, try.FeePaid.Big())
-			}
-			t.field("gas paid", fmt.Sprintf("%s wei for %d gas", paid, o.GasUsed))
+			t.field("gas paid", fmt.Sprintf("%s wei for %d gas", paidByCurrentTry(o), o.GasUsed))
 		}
 		for _, log := range o.Logs {
 			t.field(fmt.Sprint("log ", log.LogIndex), log.Address)

@@ -122,12 +122,13 @@ func appendOrder(b []byte, saved *order.Order) []byte {
 	o.time("accepted_at", saved.AcceptedAt)
 	o.time("deadline", saved.Deadline)
 	o.time("ended_at", cmp.Or(saved.Void, saved).EndedAt)
-	if saved.Void != nil && saved.Spec != saved.Void.Spec { // A revision has replaced its call.
+	switch {
+	case saved.Void != nil && saved.Spec != saved.Void.Spec: // A revision has replaced its call.
 		o.number("chain_id", saved.Spec.ChainID)
 		o.number("revision", saved.Spec.Revision)
-	} else if saved.Adoption != nil && saved.Adoption.Bare {
+	case saved.Adoption != nil && saved.Adoption.Bare:
 		o.number("chain_id", saved.Spec.ChainID)
-	} else if !saved.CancelledInAdvance() {
+	case !saved.CancelledInAdvance():
 		o.spec(saved.Spec)
 	}
 	if len(saved.Tries) > 0 {

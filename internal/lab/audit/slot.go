@@ -24,7 +24,8 @@ func (v *view) slot() string { return slotName(v.lane(), v.Nonce) }
 func (j *judge) claimSlots(s *story) {
 	for _, e := range s.slots {
 		v := e.View
-		if s.last == nil || !slices.ContainsFunc(s.allTries(), func(try *story) bool { return try.signed() && try.last.slot() == v.slot() }) {
+		holds := func(try view) bool { return len(try.Attempts) > 0 && try.slot() == v.slot() }
+		if s.last == nil && !v.Void || s.last != nil && !holds(*s.last) && !slices.ContainsFunc(s.last.Tries, holds) {
 			j.violate(secondSlot, s.key, "it holds %s, which is none of its tries", v.slot())
 		}
 		j.claims[v.lane()] = append(j.claims[v.lane()], claim{s.key, v.Nonce, v.Attempts, s.isProbe()})

@@ -42,8 +42,7 @@ func (j *judge) pieceTries(s *story) {
 		}
 		try.spec, try.sentAt = s.specOfRevision(v.Revision)
 		if try.spec == nil && !fromEarlierRun || !try.inLane() {
-			j.violate(unrequested, s.key, "it had a try at %s, of revision %d, which no client sent or no lane holds", v.slot(), v.Revision)
-			continue
+			continue // checkTries reports that, unless the key is another client's.
 		}
 		try.sentAt = max(try.sentAt, notBefore)
 		try.findSightings()
@@ -68,6 +67,9 @@ func (s *story) specOfRevision(revision uint64) (*spec, int64) {
 
 // checkTries checks that every earlier try was void, for a true reason, before the order went on, and that the order's terms allowed that.
 func (j *judge) checkTries(s *story, facts *Order, tag []*story) {
+	if len(s.earlier) < len(s.last.Tries) {
+		j.violate(unrequested, s.key, "it had a try of a revision that no client sent, or in no known lane")
+	}
 	all := s.allTries()
 	for i, try := range s.earlier {
 		try.prerequisite = s.prerequisite

@@ -77,7 +77,7 @@ func (w *world) drainTime() (most time.Duration) {
 		for _, r := range w.checker.records {
 			if slices.ContainsFunc(r.sent, func(spec *order.Spec) bool { return spec.ChainID == c.ID }) && (r.order() == nil || !r.order().Ended()) {
 				blocks += max(float64(8*tradeGas)/float64(c.capacity), 2/float64(w.inFlight))
-				if spec := r.sent[len(r.sent)-1]; spec.Exclusive || spec.OCO != "" || !spec.Once || spec.After != "" {
+				if spec := r.sent[len(r.sent)-1]; spec.Exclusive || spec.OCO != "" || spec.Rearm > 0 || spec.After != "" {
 					blocks += float64(c.finality + 2)
 				}
 			}

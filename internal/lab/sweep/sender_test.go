@@ -398,3 +398,5 @@ func (s *sender) bestOffer(places []int) (best int, bestTip uint64) {
 	}
 	return best, bestTip
 }
+
+func (*shard) Forerunners(*order.Order, uint64) []order.Predecessor { return nil }

@@ -268,42 +268,46 @@ func TestAVoidTryWhoseFinalBlockIsUndone(t *testing.T) {
 	} {
 		for _, runs := range []bool{false, true} {
 			t.Run(name, func(t *testing.T) {
-				run(t, func(r *rig) {
-					r.submit(spec(stopKey, oco), wire.Saved)
-					r.submit(spec("{t}take", oco), wire.Saved)
-					first, _ := r.voidTry(stopKey, order.FeeLimit)
-					later(r)
-					r.forkFinal(r.block(firstBlock + 1))
-					if o := r.Order(stopKey); o.Failure == nil || !o.HasUndoneTry() || len(r.Undone(laneB)) != 1 {
-						r.Fatalf("a later try could go on: %+v", o)
-					}
-					want, reason := order.Confirmed, order.Reason("")
-					if !runs {
-						first, want, reason = r.replacement(order.Slot{Lane: laneB}), order.Failed, order.Superseded
-					}
-					r.mine(first)
-					r.finalize()
-					if r.lane(laneA).Next > 0 {
-						r.mine(r.replacement(order.Slot{Lane: laneA}))
-						r.finalize()
-					}
-					o := r.Order(stopKey)
-					if name == "revised" && runs {
-						reason = order.Superseded // Only a no-op could fill its slot again.
-					}
-					if r.expect(stopKey, want, reason); o.HasUndoneTry() || runs && (o.Inclusion.Hash != first.Hash || o.Spec.Revision != 0) {
-						r.Errorf("it is %+v", o)
-					}
-					if runs {
-						r.expect("{t}take", order.Failed, order.Superseded)
-						r.cancel(stopKey, wire.Executed)
-					}
-					if broken := r.Broken(6); broken != "" {
-						r.Error(broken)
-					}
-				})
+				run(t, func(r *rig) { r.undoVoidTry(later, runs) })
 			})
 		}
+	}
+}
+
+// undoVoidTry lets a stop go on after a void try, and then has a fork reopen that try's slot. Its call then runs, or a no-op does.
+func (r *rig) undoVoidTry(later func(*rig), runs bool) {
+	r.submit(spec(stopKey, oco), wire.Saved)
+	r.submit(spec("{t}take", oco), wire.Saved)
+	first, _ := r.voidTry(stopKey, order.FeeLimit)
+	later(r)
+	revised := r.Order(stopKey).Spec.Revision > 0
+	r.forkFinal(r.block(firstBlock + 1))
+	if o := r.Order(stopKey); o.Failure == nil || !o.HasUndoneTry() || len(r.Undone(laneB)) != 1 {
+		r.Fatalf("a later try could go on: %+v", o)
+	}
+	want, reason := order.Confirmed, order.Reason("")
+	if !runs {
+		first, want, reason = r.replacement(order.Slot{Lane: laneB}), order.Failed, order.Superseded
+	}
+	r.mine(first)
+	r.finalize()
+	if r.lane(laneA).Next > 0 {
+		r.mine(r.replacement(order.Slot{Lane: laneA}))
+		r.finalize()
+	}
+	o := r.Order(stopKey)
+	if revised && runs {
+		reason = order.Superseded // Only a no-op could fill its slot again.
+	}
+	if r.expect(stopKey, want, reason); o.HasUndoneTry() || runs && (o.Inclusion.Hash != first.Hash || o.Spec.Revision != 0) {
+		r.Errorf("it is %+v", o)
+	}
+	if runs {
+		r.expect("{t}take", order.Failed, order.Superseded)
+		r.cancel(stopKey, wire.Executed)
+	}
+	if broken := r.Broken(6); broken != "" {
+		r.Error(broken)
 	}
 }
 
