@@ -2928,8 +2928,8 @@ func (z Op) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 27
-	o = append(o, 0xdc, 0x0, 0x1b)
+	// array header, size 28
+	o = append(o, 0xdc, 0x0, 0x1c)
 	o = msgp.AppendUint64(o, uint64(z.ID))
 	if z.Spec == nil {
 		o = msgp.AppendNil(o)
@@ -3023,6 +3023,10 @@ func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint8(o, z.SignedIn)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Forerunners)))
+	for za0003 := range z.Forerunners {
+		o = msgp.AppendUint64(o, uint64(z.Forerunners[za0003]))
+	}
 	return
 }
 
@@ -3383,6 +3387,31 @@ func (z *Order) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0014 uint32
+		zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Forerunners")
+			return
+		}
+		if cap(z.Forerunners) >= int(zb0014) {
+			z.Forerunners = (z.Forerunners)[:zb0014]
+		} else {
+			z.Forerunners = make([]ID, zb0014)
+		}
+		for za0003 := range z.Forerunners {
+			{
+				var zb0015 uint64
+				zb0015, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Forerunners", za0003)
+					return
+				}
+				z.Forerunners[za0003] = ID(zb0015)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3439,7 +3468,7 @@ func (z *Order) Msgsize() (s int) {
 	for za0002 := range z.Tries {
 		s += z.Tries[za0002].Msgsize()
 	}
-	s += msgp.Uint8Size
+	s += msgp.Uint8Size + msgp.ArrayHeaderSize + (len(z.Forerunners) * (msgp.Uint64Size))
 	return
 }
 
