@@ -8,6 +8,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/chain/quota"
 	"github.com/kestrel-perps/kestrel/internal/policy"
 )
 
@@ -103,6 +104,8 @@ type Chain struct {
 	// RPC holds the endpoints' URLs, which may contain secrets.
 	RPC    []string
 	Policy policy.Rules
+	// Quotas are by place in RPC.
+	Quotas map[int]quota.Plan
 	// Unlisted are the indexes of the allow tables that permit any data only by leaving their selectors out.
 	Unlisted []int
 }

@@ -96,6 +96,7 @@ type ChainFile struct {
 	MaxBatch             *int      `toml:"max_batch,omitempty"`
 	ViewGas              *uint32   `toml:"view_gas,omitempty"`
 
+	Quota []QuotaFile `toml:"quota,omitempty"`
 	Allow []AllowFile `toml:"allow,omitempty"`
 }
 

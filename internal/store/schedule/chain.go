@@ -34,11 +34,7 @@ type Chain struct {
 	namedAt    time.Duration
 	sleeping   map[wire.Obstacle]int
 	quarantine quarantine
-	// rationed counts the sleepers whose naps are. They are not woken together again before wakeRationedAt.
-	rationed       int
-	wakeRationedAt time.Duration
-	// noValueWatchAt is when an order whose condition has no value is next tried for them all.
-	noValueWatchAt time.Duration
+	failing    failingLine
 	// mendedAt is when the orders of a source that had mended were last woken.
 	mendedAt time.Duration
 	unfed    unfed
@@ -69,6 +65,7 @@ func (s *Scheduler) Chain(id uint64) *Chain {
 			named:     ledger.NewTree((*Ticket).older),
 			deadlines: ledger.NewTree(deadline.before),
 			forBlock:  ledger.NewTree(by(func(t *Ticket) uint64 { return t.nap.block })),
+			failing:   newFailingLine(),
 			standby:   newStandby(),
 			forPrice:  ledger.NewTree(by(func(t *Ticket) uint64 { return ^t.nap.price })),
 		}

@@ -50,6 +50,15 @@ type batch struct {
 func (s *Scheduler) HandOut(c *Chain, now Clock) time.Duration {
 	s.now = now
 	s.releaseQuarantine(c)
+	s.letEarned(c)
+	next := s.handOut(c, now)
+	if s.letIdle(c) {
+		return s.handOut(c, now)
+	}
+	return next
+}
+
+func (s *Scheduler) handOut(c *Chain, now Clock) time.Duration {
 	if c.ready()+c.sleeping[wire.ForLane] == 0 {
 		return never
 	}
@@ -267,6 +276,8 @@ func (s *Scheduler) offer(f *filling, t *Ticket, charged bool) bool {
 		s.tie(t, only)
 	case only == nil && s.betterLane(f.lane, t) != nil:
 		return s.passOver(f, t)
+	case t.makesWay(f.limit - len(f.items)):
+		s.awaitTurn(t)
 	default:
 		s.take(f, t, item, charged)
 	}
@@ -312,6 +323,7 @@ func (s *Scheduler) take(f *filling, t *Ticket, item wire.Item, charged bool) {
 		}
 	}
 	s.enter(t, inHand)
+	c.failing.taken(t)
 	if s.markOut(t, true); t.isRetry() {
 		t.number, f.lane.retrying = 0, f.lane.retrying+1
 	}

@@ -35,8 +35,7 @@ func TestOpenBug29ABurstOfOrdersWithNoValueHoldsNoLaterOneBehindARateLimit(t *te
 }
 
 // Four sound orders come each second. By chance, three tries in five outlast max_check_age.
-func TestOpenBug141ChecksThatAreLateByChanceDoNotPileUp(t *testing.T) {
-	knownbug.Expect(t, 141)
+func TestChecksThatAreLateByChanceDoNotPileUp(t *testing.T) {
 	for _, lateShare := range []float64{0, 0.6} {
 		const step, orders = 50 * time.Millisecond, 120
 		r, dice := newRig(4), rand.New(rand.NewPCG(1, 2))

@@ -24,6 +24,8 @@ const (
 	lateSplit = 4
 	// slowSpacing is how many times max_check_age lies between the tries of quarantined orders.
 	slowSpacing = 2
+	// chanceLasts is how long one such order shows that, and mostChances is how often another is then excused.
+	chanceLasts, mostChances = 10 * time.Second, 10
 )
 
 // pacing spaces and sizes a chain's batches.
@@ -86,11 +88,17 @@ type quarantine struct {
 	nextAt time.Duration
 	// count leaves out those of the line that have gone.
 	count int
+	// Until chanceUntil, checks are known to be late by chance, since an order that was late alone has gone through.
+	chanceUntil time.Duration
 }
 
 // ranOutOfTime deals with an order whose batch came too late.
 func (s *Scheduler) ranOutOfTime(t *Ticket, batchSize int, r *rulings) {
-	if t.company != 1 {
+	if batchSize == 1 {
+		t.lateAlone++
+	}
+	byChance := s.now.Monotonic < t.chain.quarantine.chanceUntil && t.lateAlone <= mostChances
+	if t.company != 1 || byChance {
 		t.company = max(batchSize/lateSplit, 1)
 		s.enter(t, ready)
 		return
@@ -128,7 +136,7 @@ func (s *Scheduler) retrySlow(c *Chain) bool {
 // provedPrompt lets two slow orders follow one that was not slow after all, so that the line that an
 // outage leaves behind empties quickly.
 func (s *Scheduler) provedPrompt(t *Ticket) {
-	t.slow = 0
+	t.lateAlone, t.slow, t.chain.quarantine.chanceUntil = 0, 0, s.now.Monotonic+chanceLasts
 	s.retrySlow(t.chain)
 	s.retrySlow(t.chain)
 }

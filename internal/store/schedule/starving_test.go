@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-perps/kestrel/internal/chain/endpoint"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -50,13 +49,24 @@ func TestOrdersThatCannotBeCheckedDoNotStarveLaterOnes(t *testing.T) {
 		t.Fatal("a sound order is unsigned after a second")
 	}
 	r.verdict = nil
-	if r.rounds(20); r.queue.sleeping[wire.ForCheck] > 0 {
-		t.Fatalf("%d still sleep 2 s after their cause has ended", r.queue.sleeping[wire.ForCheck])
+	r.rounds(20)
+	r.requireOnlyRoomHolds(t)
+}
+
+// requireOnlyRoomHolds requires that every order is signed, or else that the lanes have taken all that they may.
+func (r *rig) requireOnlyRoomHolds(t *testing.T) {
+	t.Helper()
+	c := r.queue
+	if napping := c.sleeping[wire.ForCheck] - c.failing.waiting.Len(); napping > 0 {
+		t.Fatalf("%d still sleep after their cause has ended", napping)
+	}
+	if c.Queued() > 0 && (c.ready() == 0 || len(r.round()) > 0) {
+		t.Fatalf("%d are unsigned after their cause has ended, though there is room", c.Queued())
 	}
 }
 
 func noValue() *wire.Verdict {
-	return &wire.Verdict{Failure: order.Failure{Detail: "preconditions[0] could not be read: " + endpoint.BaseFeeUnread}}
+	return &wire.Verdict{Failure: order.Failure{Detail: "preconditions[0] could not be read"}}
 }
 
 // A rate limit leaves room for four orders in each check of 100 ms.
@@ -85,9 +95,8 @@ func TestOrdersWhoseConditionsHaveNoValueDoNotStarveLaterOnesBehindARateLimit(t 
 		}
 	}
 	r.verdict = nil
-	if r.rounds(30); r.queue.sleeping[wire.ForCheck] > 0 {
-		t.Fatalf("%d still sleep 3 s after their cause has ended", r.queue.sleeping[wire.ForCheck])
-	}
+	r.rounds(30)
+	r.requireOnlyRoomHolds(t)
 }
 
 func TestAnOrderWhoseConditionHasNoValueForAMomentIsSoonTriedAgain(t *testing.T) {

@@ -69,10 +69,10 @@ type Ticket struct {
 	shown uint64
 	// company, unless zero, is the largest batch that the order may be in, since a larger ran out of time.
 	company int
-	// slow counts its checks in a row that ran out of time although it was alone.
-	slow int
-	// valueless means that a condition had no value in the last check that gave no verdict.
-	valueless bool
+	// slow counts its checks in a row that ran out of time although it was alone, and lateAlone those that were excused too.
+	slow, lateAlone int
+	// let means that it is failing, and its turn has come.
+	let bool
 	// forbiddenAt, unless zero, is when the policy first forbade it.
 	forbiddenAt time.Duration
 	// unfedAt, unless zero, is when it began to wait for a source.
@@ -117,8 +117,8 @@ type nap struct {
 	lane *Lane
 	// keepsTurn means that the orders behind it in its groups wait too.
 	keepsTurn bool
-	// rationed means that many checks have given it no verdict.
-	rationed bool
+	// failing, unless zero, is its place among the failing orders that wait for their turn.
+	failing uint64
 	// sources names those that it waits for, and ids its feeds there.
 	sources, ids string
 	// doom, if set, is weighed when the nap ends.
@@ -171,9 +171,10 @@ func (s *Scheduler) move(t *Ticket, next state) {
 		c.forBlock.Delete(t)
 		c.forPrice.Delete(t)
 		c.standby.tickets.Delete(t)
-		if c.sleeping[t.nap.reason]--; t.nap.rationed {
-			c.rationed--
+		if t.nap.failing != 0 {
+			c.failing.waiting.Delete(t)
 		}
+		c.sleeping[t.nap.reason]--
 		c.unfedOf.add(&t.nap, -1)
 		if t.nap.lane != nil {
 			t.nap.lane.tied.Delete(t)
@@ -210,9 +211,7 @@ func (s *Scheduler) sleep(t *Ticket, n nap) {
 	s.move(t, asleep)
 	t.nap = n
 	s.asleep.Set(t)
-	if t.chain.sleeping[n.reason]++; n.rationed {
-		t.chain.rationed++
-	}
+	t.chain.sleeping[n.reason]++
 	t.chain.unfedOf.add(&n, 1)
 	if n.block != 0 {
 		t.chain.forBlock.Set(t)

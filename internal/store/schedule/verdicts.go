@@ -65,7 +65,7 @@ func (s *Scheduler) end(ln *Lane, b *batch, verdicts []wire.Verdict) {
 		if b.spoilt && verdict == nil && t.survived >= 0 {
 			t.survived++
 		}
-		if t.batch = nil; t.slow > 0 && !late && (t.state == gone || verdict != nil) {
+		if t.batch = nil; t.slow+t.lateAlone > 0 && !late && (t.state == gone || verdict != nil) {
 			s.provedPrompt(t)
 		}
 		switch {
@@ -73,8 +73,8 @@ func (s *Scheduler) end(ln *Lane, b *batch, verdicts []wire.Verdict) {
 			if t.unfedAt != 0 && verdict == nil {
 				s.sourceMended(t)
 			}
-			if (t.naps > napsUntilShown || t.valueless) && verdict == nil {
-				s.checksMended(c)
+			if verdict == nil && t.failing() {
+				c.failing.earn(mendedEarns)
 			}
 		case verdict != nil && passes(*verdict):
 			t.gasLimit, t.failures = cmp.Or(verdict.Gas, t.gasLimit), evidence.Failures{}
@@ -126,7 +126,7 @@ func (s *Scheduler) judge(ln *Lane, t *Ticket, item *wire.Item, verdict *wire.Ve
 		}
 		if verdict.Needs != 0 && verdict.Needs < t.chain.price() {
 			s.sleep(t, nap{reason: wire.ForFees, until: s.now.Monotonic + setAsideFor, price: verdict.Needs})
-		} else if !s.napUndecided(t, verdict.Failure.Detail) {
+		} else if !s.napUndecided(t) {
 			return
 		}
 		s.show(t, verdict.Block, verdict.Failure, r)
