@@ -1,6 +1,6 @@
 # Bug 140: resting triggers that want more than the quota stop all signing
 
-**Found by** an independent tester, a model. **Open,** and worse than the last release. It takes no fault.
+**Found by** an independent tester, a model. **Fixed in version 6,** by [one budget for each endpoint](one-budget.md). The rest of this page is as of version 5.
 
 **How it shows.** Blocks take 250 ms, and each endpoint allows 200 calls a second. Triggers with distinct calls rest, and 20 plain orders and 20 stops come in 20 s.
 

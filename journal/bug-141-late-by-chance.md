@@ -1,6 +1,6 @@
 # Bug 141: endpoints with a tail of latency fill the quarantine of slow orders
 
-**Found by** an independent tester, a model. **Open,** and worse than the last release.
+**Found by** an independent tester, a model. **Fixed in version 6,** with [the budget](one-budget.md#failing-orders). The rest of this page is as of version 5.
 
 **How it shows.** Two honest endpoints answer in 50 ms, but take 650 ms over a random share of requests. 120 sound orders with a precondition come in 30 s.
 

@@ -1,6 +1,6 @@
 # Bug 52: stray errors were learnt as limits
 
-**Found** by independent testers, which were models. Two parts are fixed, and the third for sends.
+**Found** by independent testers, which were models. Version 5 fixed two parts, and the third for sends. [One budget for each endpoint](one-budget.md) fixed the rest.
 
 **How it showed.** With a gateway's error on 1 request in 100, requests shrank to one call, and up to 513 of 1,200 orders were left unsigned. With "internal error" on 2 in 100, the rate collapsed.
 With half of all sends refused at random as "over rate limit", under 2 orders a second went out.

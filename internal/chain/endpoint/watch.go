@@ -139,7 +139,9 @@ func (s *Set) NextPoll(e *Endpoint) time.Time {
 type Poll struct {
 	// Identify means that it must ask for the chain ID too.
 	Identify bool
-	began    time.Time
+	// Repeats means that the last poll hangs.
+	Repeats bool
+	began   time.Time
 	// pushed is the head that had been pushed when it began.
 	pushed order.BlockRef
 }
@@ -159,6 +161,7 @@ func (p Poll) refutes(found *Header) bool {
 
 // BeginPoll must be followed by Polled, within chain.SilenceLimit.
 func (s *Set) BeginPoll(e *Endpoint, now time.Time) Poll {
+	repeats := e.polling
 	if e.polling && e.polled {
 		e.failPoll(Failed, now)
 	}
@@ -166,7 +169,7 @@ func (s *Set) BeginPoll(e *Endpoint, now time.Time) Poll {
 	s.Review(now)
 	// A subscription checks the chain ID too, and one to another chain would soon contradict the polls.
 	identify := e.pollEnd != Answered || !e.polled || now.Sub(e.identified) > chain.SilenceLimit && (!e.subscribed || e.missed > 0)
-	return Poll{identify, now, e.pushedBlock}
+	return Poll{identify, repeats, now, e.pushedBlock}
 }
 
 func (e *Endpoint) failPoll(result Result, now time.Time) {

@@ -25,7 +25,8 @@ const (
 	// maxIdleConns bounds the connections to one endpoint that are kept between requests.
 	maxIdleConns = 1024
 	dialTimeout  = 5 * time.Second
-	idleTimeout  = 90 * time.Second
+	// idleTimeout closes what a burst has opened, since a node takes only so many connections.
+	idleTimeout = 30 * time.Second
 )
 
 // transport carries requests to one URL. Each has a connection to itself, never an HTTP/2 stream,
@@ -35,7 +36,7 @@ type transport struct {
 	httpURL, socketURL string
 	header             http.Header
 	http               *http.Transport
-	sockets            chan *websocket.Conn
+	sockets            *idleSockets
 	// large holds a token for each large reply to queries that is being read.
 	large chan struct{}
 	// redact removes the URL's parts from text, since dial errors and providers both quote them.
@@ -55,7 +56,7 @@ func newTransport(rawURL string) (*transport, error) {
 	}
 	t := &transport{
 		header:  http.Header{"Content-Type": {"application/json"}, "User-Agent": {"kestrel"}},
-		sockets: make(chan *websocket.Conn, maxIdleConns),
+		sockets: &idleSockets{timeout: idleTimeout},
 		large:   make(chan struct{}, maxLarge),
 		redact:  newRedactor(u),
 		http: &http.Transport{
@@ -166,10 +167,8 @@ func (t *transport) dial(ctx context.Context) (*websocket.Conn, error) {
 }
 
 func (t *transport) overSocket(ctx context.Context, body []byte, reply *bytes.Buffer, most int64) (err error) {
-	var conn *websocket.Conn
-	select {
-	case conn = <-t.sockets:
-	default:
+	conn := t.sockets.take()
+	if conn == nil {
 		if conn, err = t.dial(ctx); err != nil {
 			return err
 		}
@@ -179,14 +178,11 @@ func (t *transport) overSocket(ctx context.Context, body []byte, reply *bytes.Bu
 		err = t.readMessage(conn, reply, most)
 	}
 	if release() && err == nil {
-		select {
-		case t.sockets <- conn:
-			return nil
-		default:
-		}
+		t.sockets.put(conn)
+		return nil
 	}
 	_ = conn.Close()
-	if err != nil && ctx.Err() == nil {
+	if err != nil && ctx.Err() == nil && !errors.Is(err, errTooLarge) {
 		t.closeIdle() // Nothing watches idle sockets, and what closed this one has probably closed them.
 	}
 	return err
@@ -194,6 +190,9 @@ func (t *transport) overSocket(ctx context.Context, body []byte, reply *bytes.Bu
 
 func (t *transport) readMessage(conn *websocket.Conn, into *bytes.Buffer, most int64) error {
 	_, message, err := conn.NextReader()
+	if websocket.IsCloseError(err, websocket.CloseMessageTooBig) {
+		return errBatchLimit
+	}
 	if err != nil {
 		return t.hide(err)
 	}
@@ -202,12 +201,7 @@ func (t *transport) readMessage(conn *websocket.Conn, into *bytes.Buffer, most i
 
 func (t *transport) closeIdle() {
 	t.http.CloseIdleConnections()
-	for {
-		select {
-		case conn := <-t.sockets:
-			_ = conn.Close()
-		default:
-			return
-		}
+	for conn := t.sockets.take(); conn != nil; conn = t.sockets.take() {
+		_ = conn.Close()
 	}
 }

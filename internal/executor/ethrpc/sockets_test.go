@@ -1,0 +1,93 @@
+package ethrpc
+
+import (
+	"bytes"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/gorilla/websocket"
+
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
+)
+
+// echoing returns a transport to a server that sends back messages of up to 1 KiB, and counts its open sockets.
+func echoing(t *testing.T) (*transport, *atomic.Int64) {
+	open := new(atomic.Int64)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		open.Add(1)
+		defer open.Add(-1)
+		conn, err := new(websocket.Upgrader).Upgrade(w, r, nil)
+		if err != nil {
+			return
+		}
+		defer func() { _ = conn.Close() }()
+		conn.SetReadLimit(1 << 10)
+		for {
+			kind, message, err := conn.ReadMessage()
+			if err != nil || conn.WriteMessage(kind, message) != nil {
+				return
+			}
+		}
+	}))
+	t.Cleanup(server.Close)
+	return must.Get(newTransport(strings.Replace(server.URL, "http", "ws", 1))), open
+}
+
+func TestASocketThatClosesOnALargeMessageShowsALimitOnBatches(t *testing.T) {
+	sockets, _ := echoing(t)
+	if err := sockets.carry(t.Context(), make([]byte, 2<<10), new(bytes.Buffer), maxReply); !errors.Is(err, errBatchLimit) {
+		t.Error(err)
+	}
+}
+
+func TestIdleSocketsAreClosed(t *testing.T) {
+	sockets, open := echoing(t)
+	sockets.sockets.timeout = 50 * time.Millisecond
+	var burst sync.WaitGroup
+	for range 8 {
+		burst.Go(func() {
+			if err := sockets.carry(t.Context(), []byte("{}"), new(bytes.Buffer), maxReply); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	burst.Wait()
+	eventually(t, "every socket is closed", func() bool { return open.Load() == 0 })
+}
+
+func TestConnectionsAreMadeAnewOnceAPollHangs(t *testing.T) {
+	var mu sync.Mutex
+	var gone bool
+	forgotten, release := map[string]bool{}, make(chan struct{})
+	defer close(release)
+	s := &script{}
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		mu.Lock()
+		forgotten[r.RemoteAddr] = forgotten[r.RemoteAddr] || !gone
+		deaf := gone && forgotten[r.RemoteAddr]
+		mu.Unlock()
+		if deaf {
+			<-release
+			return
+		}
+		time.Sleep(20 * time.Millisecond) // Requests overlap, and so open many connections.
+		s.ServeHTTP(w, r)
+	}))
+	t.Cleanup(server.Close)
+	c := start(t, profileOf(scriptedID), server.URL)
+	var burst sync.WaitGroup
+	for range 300 {
+		burst.Go(func() { _, _ = c.askHead(t.Context(), c.remotes[0], false) })
+	}
+	burst.Wait()
+	mu.Lock()
+	gone = true
+	mu.Unlock()
+	c.headAt(t, s.head.Add(1))
+}
