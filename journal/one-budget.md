@@ -34,7 +34,7 @@ I tried these in a model of 24 executors before a token bucket of 10,000 units, 
 
 | Design | Through | Refused | What went wrong |
 |---|---|---|---|
-| Halve the rate for a second to prove the limit. Double it each second until a second measurement agrees. | 8,400 | 600 | Sends trail their checks by a second, so on processes the proof often failed. Each failure halved it again, down to 616. Doubling then overshot twentyfold. Random refusals of a fifth left 2% of the rate. |
+| Halve the rate for a second to prove the limit. Double it each second until a second measurement agrees. | 8,400 | 600 | Sends trail their checks by a second, so on processes the proof often failed. Each failure halved it again, down to 616. Doubling then overshot twentyfold. |
 | The same, failing a proof on any refusal | 6,300 | 2,200 | Worse |
 | Take the flow between the first and last refusal, then cut by the refused share | 7,800 | 2,900 | Lanes moved in step, as below. |
 | The same, with smaller gatherings, and repeats not counted | 9,800 | 700 | Kept |
@@ -43,7 +43,7 @@ I tried these in a model of 24 executors before a token bucket of 10,000 units, 
 **My wrong guess was that the estimator was at fault.** A lane in a backlog saves credit before it checks, since a batch has a fixed cost. I let each save a tenth of the limit. Sixteen lanes then held nearly two seconds of the quota, and spent it
 together, whatever the estimate was. The cure was that all lanes together hold no more than a second's worth. Counting each repeat of a refused call had also made the refused share look several times too high.
 
-Refusals that five cuts do not end are borne for a minute. With a tenth, a fifth and half of all requests refused at random, the model gets 95%, 95% and 91% of what it would with no budget at all. On processes, 200 orders a second went through such an endpoint undisturbed.
+Refusals that five cuts do not end are borne for a minute. With a tenth, a fifth and half of all requests refused at random, the model gets 95%, 95% and 91% of what it would with no budget at all. That was not run on processes. There, stray errors in other words, on one request in 50, left 200 orders a second undisturbed.
 
 **What it costs.** With no quota configured, the budget grows until it is refused again, about every 15 s in a backlog. For those two seconds the follower competes with checks: it fell 8 blocks of 200 ms behind. Under a leader of version 5, each executor
 learns alone, and in the model twice as much is refused as gets through. Each heartbeat gets one more small answer.
@@ -67,6 +67,6 @@ simulation, the time promised 8 s into a cascade behind quotas is within a half 
 ## What went
 
 The three rates, the trial of stray refusals, the window of checks, the pace of confirmations, the reservations of sends and the learnt wordings. The cache of receipts stayed, since it saves the dearest call.
-The budget is about as long as what it replaced. It has fewer rules, and not fewer lines.
+About 550 lines went, and about 1,150 came, since nothing divided a quota among executors before. The review had hoped to save 400.
 
 In the simulation, `TestACascadeBehindQuotasStarvesNoKindOfWork` holds the invariant. With the limit switched off, its urgent stop waits 10.6 s in place of under 2.
