@@ -167,6 +167,8 @@ type modelChain struct {
 	crowd    *crowd
 	// perSender, unless zero, is how many of a key's transactions a pool keeps. It drops the rest in silence.
 	perSender order.Nonce
+	// mostMined, unless zero, is how many transactions fill a block with bytes, whatever gas is left.
+	mostMined int
 	// finality is how many blocks make one final.
 	finality uint64
 	// standstills are the checker's.

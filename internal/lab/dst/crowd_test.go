@@ -84,7 +84,7 @@ func (c *modelChain) fill(b *block) {
 		}
 	}
 	bidOf := func(tx *transaction) bid { return bid{b.tip(tx), tx.fees.Gas, tx.arrived} }
-	for len(next)+len(outside) > 0 {
+	for len(next)+len(outside) > 0 && (c.mostMined == 0 || len(b.receipts) < c.mostMined) {
 		slices.SortStableFunc(next, func(x, y *transaction) int { return c.compareBids(bidOf(x), bidOf(y)) })
 		if len(next) == 0 || len(outside) > 0 && c.compareBids(outside[0], bidOf(next[0])) <= 0 {
 			if b.GasUsed+outside[0].gas <= b.GasLimit {
