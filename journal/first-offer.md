@@ -46,12 +46,22 @@ With a ceiling of twice the first price, over 8 markets of the Ethereum model:
 
 So urgent orders lose a little, since other users now have 4% to push the fee through, where they had 12.5%. The other cases on Ethereum did not change, but for the spike's worst time, from 1.12 to 1.05 of the ideal's.
 
+## Blocks that are full of bytes
+
+No header shows them, and the scheduler signs by gas. In the simulation a block takes six transactions, and 150 orders come over five blocks. An urgent order then waited 19 blocks:
+every lane had about 38 ahead of it, and it did not pick the shortest. A lane is now also kept once a healthy lane's first slot has waited for over a block while blocks take our calls,
+and an urgent order goes there even before it is clear. It waits 2 blocks. Bounding what is signed by what the last block took was not tried, since one small block would then throttle the next.
+
+What is left: a block that holds only the slots ahead of an urgent order looks to the other lanes like one with room. Some then doubled their tips, twice at most.
+Calling that a queue would starve them under a hidden floor that only urgent orders meet.
+
 ## On real processes
 
 | Case | Result |
 |---|---|
 | 1,200 orders in a minute, and miners want ten times `min_tip` | 2 waited over 5 s. The p99 was 3.0 s, on a chain that may keep a transaction for 3 s. |
 | 200 orders with 4 s to live, and 30 times | All confirmed. |
+| 1,500 orders of 3 KB, and blocks of 130 KB | All confirmed on their first attempt, and an urgent one took 2 s. |
 | Blocks often take nothing from the pool | The tip went from 0.0021 to 0.0031 gwei at most. |
 
 ## Wrong guesses

@@ -21,6 +21,8 @@ Cells are the markets of 8 that met the targets, the median cost over the ideal'
 Tips now move five times a second. What was signed ahead at a higher tip passed the other tags' orders, and what was signed at a lower one had to be signed again.
 The short lead had been Arbitrum's own rule. On every quick chain it would also halve what is signed ahead where nobody competes, and a deep pipeline costs nothing there. So I took the third.
 
+On real processes a bump on Arbitrum then waited up to 2 s behind the send that the sequencer still held. It now goes at once. A call that this sequencer holds and never mines got its no-op after 37 s, since held sends look like an outage at first.
+
 **Still open to gain.** On the old Base a cascade cost 0.99 of the ideal's, with 0.09 bumps an order. It now costs 1.16, with 0.36, and each bump is a check and a send.
 The tip follows the last block alone, which suited 2 s. Smoothing it over a second was not tried.
 

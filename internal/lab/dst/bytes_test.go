@@ -18,17 +18,22 @@ func TestLanesDoNotOutbidEachOtherForBlocksThatAreFullOfBytes(t *testing.T) {
 				w.run(c.BlockTime) // No real order is checked on a genesis block.
 				flood := submit(w, c)
 				w.run(2 * c.BlockTime)
+				requireTipsUpTo := func(most uint64) {
+					for _, spec := range flood {
+						tip := w.order(spec).Newest().Fees.Tip
+						require(tip <= most, "%s has come to offer %d, with nobody else on the chain", spec.Key, tip)
+					}
+				}
+				requireTipsUpTo(usualTip)
 				urgent, since := w.newOrder(c, 1), c.head.Number
 				urgent.Priority = order.Urgent
 				w.submit(urgent)
 				w.confirms(urgent)
 				w.confirms(flood...)
 				waited := w.order(urgent).Inclusion.Block.Number - since
-				require(waited <= 8, "an urgent order waited for %d blocks", waited)
-				for _, spec := range flood {
-					tip := w.order(spec).Newest().Fees.Tip
-					require(tip <= 2*usualTip, "%s has come to offer %d, with nobody else on the chain", spec.Key, tip)
-				}
+				require(waited <= 4, "an urgent order waited for %d blocks", waited)
+				// A block that holds only what was ahead of it looks to the others like one with room, so they may double their tips twice.
+				requireTipsUpTo(5 * usualTip)
 			}, withKeys(maxKeys))
 		})
 	}

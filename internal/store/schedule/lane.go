@@ -145,6 +145,13 @@ func (ln *Lane) urgentCanAvoid(has func(*Lane) bool) bool {
 	return !has(ln) && ln.chain.lines[order.Urgent].ready <= ln.chain.roomWhere(has)
 }
 
+// longerThanReserved reports whether an urgent order would wait behind far more here than in the lane that is kept for it,
+// which may not be clear yet.
+func (ln *Lane) longerThanReserved() bool {
+	kept := ln.chain.reserved
+	return kept != nil && !ln.chain.backlog && kept.hasPlace() && ln.state.Unmined() > 2*kept.state.Unmined()+1
+}
+
 // hasPlace reports whether the lane would take one more order, now or after the batch that it has.
 func (ln *Lane) hasPlace() bool {
 	if ln.batch != nil {
@@ -227,6 +234,8 @@ func (s *Scheduler) prospect(ln *Lane, t *Ticket) prospect {
 		return unable
 	case urgent && ((c.backlog || c.reserved != nil) && ln.urgentCanAvoid((*Lane).clear) || ln.urgentCanAvoid((*Lane).prompt)), !urgent && ln == c.reserved, c.offer.trial.keeps(ln):
 		return misplaced
+	case urgent && ln.longerThanReserved():
+		return misplaced
 	case !urgent && c.express != nil && (ln == c.express) != (t.sparse() && c.express.hasPlace()):
 		return misplaced
 	}
@@ -271,7 +280,7 @@ func (c *Chain) reserve(u usage) {
 		c.backlog = u.orders+c.ready() > c.laneWindow()
 	}
 	overflowsPools := u.orders+c.ready() > max(u.working-1, 1)*c.surePlaces()
-	if (c.backlog || overflowsPools) && u.working+u.faltering >= leastLanesToReserve {
+	if (c.backlog || overflowsPools || c.queuesOnChain()) && u.working+u.faltering >= leastLanesToReserve {
 		for _, ln := range c.lanes {
 			if ln.working() && ln.Health != wire.SlowChecks && !ln.NamedOnly {
 				c.reserved, c.express = ln, c.reserved
@@ -281,6 +290,15 @@ func (c *Chain) reserve(u usage) {
 	if !c.backlog || u.working < 2*leastLanesToReserve || !c.lines[order.Normal].flooded() {
 		c.express = nil
 	}
+}
+
+// queuesOnChain reports whether blocks take our calls, and yet a healthy lane's first has waited for over a block. Blocks
+// that are full of bytes show in no other way.
+func (c *Chain) queuesOnChain() bool {
+	patience := time.Duration(max(c.profile.InclusionBlocks, 2)-1)*c.profile.BlockTime + lead
+	return c.market.last.OurGas > 0 && slices.ContainsFunc(c.lanes, func(ln *Lane) bool {
+		return ln.Health == wire.Healthy && len(ln.expected) > 0 && c.pricedAt-ln.expected[0].signedAt > patience
+	})
 }
 
 // surePlaces is how many transactions of a lane the chain's pool is sure to keep. A window may be set higher.

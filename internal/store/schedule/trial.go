@@ -117,7 +117,7 @@ func (c *Chain) hasTimeForTrial(deadline order.Time, now Clock) bool {
 
 // overpays reports whether orders offer so many times the market's tip, where that is all that they would need.
 func (c *Chain) overpays(factor float64) bool {
-	return !c.backlog && !c.market.full() && c.offer.tip(&c.market) > times(c.market.leastTip(), factor)
+	return !c.backlog && c.reserved == nil && !c.market.full() && c.offer.tip(&c.market) > times(c.market.leastTip(), factor)
 }
 
 // carriesTrial makes an order that a lane is about to take the trial, if it may be. While some are in a hurry, that is only one
