@@ -47,7 +47,9 @@ An independent tester, a model, stopped both signers after `resume` had been ref
 A plain `resume` is now refused while no signer is connected. Nothing could be signed then anyway. `TestNoRecoveryEndsWithoutAFlagWhileNoKeystoreIsKnown` failed first, and the tester's case is refused on real processes.
 One signer is enough, so a key that only a stopped signer's keystore has is still overlooked. So is one whose signers all run version 4, since they report no keystore. A second tester, a model, showed that with 9 of 40 keys. No fix was tried: only a signer's upgrade could end such a refusal.
 
-## What is left
+## What was left
+
+Version 6 [closed this by a rule](signing-keys.md), and removed the search of keystores with its tests.
 
 | Part | State | Why | Test |
 |---|---|---|---|

@@ -1,4 +1,4 @@
-# Bug 130 (open in part): `kestrel recover` called `resume` safe beside an unwatched lane
+# Bug 130: `kestrel recover` called `resume` safe beside an unwatched lane
 
 **Found by** an independent tester, a model.
 
@@ -37,7 +37,9 @@ A fourth tester, a model, got `in turn` back by stopping the signers, or by adop
 The test's two new cases failed first, and the tester's three runs doubled none of 24 each. In one of them no slice happened to be exposed.
 A fifth tester, a model, could not break that, and seven ordinary recoveries still matched in turn. But `kestrel recover list` does not say when a missing signer is why a match is `ambiguous`. Only the manual does.
 
-## What is left
+## What was left
+
+Version 6 closed both, with [tombstones](signing-keys.md) and [marks](marks.md).
 
 | Part | State | Why | Test |
 |---|---|---|---|

@@ -67,5 +67,5 @@ Holders get the secret with their lease, and signers never do: they sign the mar
 
 ## Evidence
 
-The simulation's chain charges for access lists, and rebuilds every mark from the manual's format with none of the product's code. `sabotage.sh` takes out the set and the gas, and it notices both.
+The simulation's chain charges for access lists, and rebuilds every mark from the manual's format with none of the product's code. With the set left out of the mark, or its gas left off the limit, 39 of 40 seeds fail.
 The audit has no secret, and checks what is left: the shape, that no two slots share a mark, and that a lane which has begun to mark never stops. Every run on go-ethereum and anvil opens the mark of each mined transaction.

@@ -92,4 +92,6 @@ without "the nonces that let blocks be skipped" executor/follow/skip.go 'found.N
 without "the nonces that allow a leap" executor/follow/leap.go 'known.nonces == s.Accounts.Nonces && ' ''
 without "holding a prerequisite's no-op" executor/lane/broadcast.go 'if held.has(s) {' 'if false {'
 without "holding a stranded call" executor/lane/after.go '	return found' '	return found && false'
+without "a mark's set" order/mark.go 'Set: s.Set(spec), ' ''
+without "a mark's gas" executor/slot/mark.go 'extra := v.MarkGas' 'extra := uint64(0)'
 exit "$unnoticed"
