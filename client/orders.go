@@ -142,6 +142,8 @@ type Condition struct {
 	Value  Amount `json:"value" jsonschema:"required,format=signed"`
 	// Append names bytes that are fetched for each read, and appended to Data.
 	Append *Feed `json:"append,omitzero"`
+	// ViewGas makes the call a view: a STATICCALL from the lens with this much gas, which shares one eth_call with many others.
+	ViewGas uint32 `json:"view_gas,omitzero" jsonschema:"minimum=10000,maximum=10000000"`
 }
 
 // Op is a comparison.

@@ -82,3 +82,31 @@ func TestAnAllowEntrysGasLimitIsSignedUnlessTheOrderGivesOne(t *testing.T) {
 		}
 	}
 }
+
+func TestViewsFireStopsAndFailOrdersAsDirectConditionsDo(t *testing.T) {
+	t.Parallel()
+	for name, gas := range map[string]struct{ chain, condition uint32 }{"by condition": {0, 60_000}, "by chain": {60_000, 0}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startWithEndpoints(t, func(f *config.ChainFile) {
+				if gas.chain != 0 {
+					f.ViewGas = &gas.chain
+				}
+			})
+			holds, fails, stop := c.trade("holds"), c.trade("fails"), c.trade("stop")
+			for _, o := range []*client.Request{&holds, &fails, &stop} {
+				o.Preconditions[0].ViewGas = gas.condition
+			}
+			fails.Preconditions[0].Op = client.Lt
+			stop.Trigger = &client.Condition{To: perps.Address, Data: perps.Price(0), Op: client.Eq, Value: "1", ViewGas: gas.condition}
+			c.submit(fails, stop)
+			c.confirm(holds)
+			if o := c.reach(client.Failed, "fails"); o.Failure.Reason != "precondition_failed" || o.Preconditions[0].ViewGas != gas.condition {
+				t.Errorf("it is %+v", o)
+			}
+			c.stillRest([]string{"stop"})
+			must.Get(c.control().MineOutside(c.ctx(), simchain.Outside{To: perps.Address, Data: perps.SetPrice(0, 1)}))
+			c.reach(client.Confirmed, "stop")
+		})
+	}
+}

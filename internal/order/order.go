@@ -51,6 +51,8 @@ func (s *Spec) IsTombstone() bool { return s.ChainID == 0 }
 // NeedsVersion returns the oldest version that can hold the spec, and a field that earlier ones lack.
 func (s *Spec) NeedsVersion() (version uint8, field string) {
 	switch {
+	case s.HasView():
+		return 6, "view_gas"
 	case s.Once:
 		return 6, "once"
 	case s.RetryReverts != 0:
@@ -76,11 +78,11 @@ func (s *Spec) Plain() *Spec {
 	plain.Once, plain.NoRearm, plain.RetryReverts = false, false, 0
 	plain.Preconditions = slices.Clone(s.Preconditions)
 	for i := range plain.Preconditions {
-		plain.Preconditions[i].Probe.Append = nil
+		plain.Preconditions[i].Probe.Append, plain.Preconditions[i].Probe.ViewGas = nil, 0
 	}
 	if s.Trigger != nil {
 		plain.Trigger = new(*s.Trigger)
-		plain.Trigger.Probe.Append = nil
+		plain.Trigger.Probe.Append, plain.Trigger.Probe.ViewGas = nil, 0
 	}
 	return &plain
 }
@@ -144,6 +146,9 @@ func (p Probe) Digest() common.Hash {
 	encoded = msgp.AppendUint32(msgp.AppendBytes(encoded, p.Data), p.Word)
 	if p.Append != nil {
 		encoded = msgp.AppendString(msgp.AppendString(encoded, p.Append.Source), p.Append.ID)
+	}
+	if p.ViewGas != 0 {
+		encoded = msgp.AppendUint32(encoded, p.ViewGas)
 	}
 	return sha256.Sum256(encoded)
 }

@@ -112,6 +112,8 @@ type Probe struct {
 	Word uint32
 	// Append, if set, names bytes that are fetched for each read, and follow Data.
 	Append *Feed
+	// ViewGas, unless zero, makes it a view: a STATICCALL from the lens, with this allowance of gas.
+	ViewGas uint32
 }
 
 // Condition compares a probe's word with Value, which is in two's complement when Signed.

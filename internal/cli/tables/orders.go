@@ -150,6 +150,9 @@ func condition(c *client.Condition) string {
 	if c.Append != nil {
 		data += " and " + feed(c.Append)
 	}
+	if c.ViewGas != 0 {
+		data += fmt.Sprintf(" as a view with %d gas", c.ViewGas)
+	}
 	return fmt.Sprintf("word %d of %s(%s) %s %s", c.Word, c.To, data, c.Op, c.Value)
 }
 

@@ -52,7 +52,7 @@ func specOf(r *client.Request) *order.Spec {
 
 func storedCondition(c *client.Condition) order.Condition {
 	op, _ := order.ParseOp(string(c.Op))
-	return order.Condition{Probe: order.Probe{To: c.To, Data: c.Data, Word: c.Word, Append: (*order.Feed)(c.Append)}, Op: op, Signed: c.Signed && isOrdering(c.Op), Value: wordOf(c.Value)}
+	return order.Condition{Probe: order.Probe{To: c.To, Data: c.Data, Word: c.Word, Append: (*order.Feed)(c.Append), ViewGas: c.ViewGas}, Op: op, Signed: c.Signed && isOrdering(c.Op), Value: wordOf(c.Value)}
 }
 
 // spec writes the fields that client.Request describes.
@@ -124,6 +124,9 @@ func (o *object) condition(c *order.Condition) {
 	o.raw("signed", strconv.FormatBool(c.Signed))
 	o.amount("value", &c.Value, c.Signed)
 	o.feed(c.Probe.Append)
+	if c.Probe.ViewGas != 0 {
+		o.number("view_gas", uint64(c.Probe.ViewGas))
+	}
 	o.close()
 }
 

@@ -107,3 +107,21 @@ func TestAnAdoptedOrderShowsNoAppendedBytes(t *testing.T) {
 		}
 	}
 }
+
+func TestAViewIsSavedShownAndWaitsForItsVersion(t *testing.T) {
+	condition := func(gas string) string {
+		return `{"to":"` + contract + `","data":"0x01","op":"eq","value":1,"view_gas":` + gas + `}`
+	}
+	for _, members := range []string{`"trigger":` + condition("50000"), `"preconditions":[` + condition("50000") + `]`} {
+		spec := parsed(parseOrder([]byte(orderJSON("k", members))))
+		shown := string(appendOrder(nil, &order.Order{Spec: spec, State: order.Queued}))
+		if version, _ := spec.NeedsVersion(); version != 6 || spec.Plain().HasView() || !strings.Contains(shown, `"view_gas":50000`) {
+			t.Errorf("it needs version %d, and shows as %s", version, shown)
+		}
+	}
+	for _, gas := range []string{"9999", "10000001"} {
+		if _, err := parseOrder([]byte(orderJSON("k", `"trigger":`+condition(gas)))); err == nil {
+			t.Errorf("a view_gas of %s is taken", gas)
+		}
+	}
+}

@@ -5,6 +5,7 @@
 package check
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -64,7 +65,7 @@ func ProbeQuery(probe *order.Probe, viewGas uint32) chain.Query {
 	place := probe.Word % chain.WindowWords
 	query := chain.Query{Kind: chain.Call, Call: order.Call{To: probe.To, Data: probe.Data}, FirstWord: probe.Word - place, Words: 1 << place, Append: probe.Append}
 	if probe.To != chain.Creation {
-		query.ViewGas = viewGas
+		query.ViewGas = cmp.Or(probe.ViewGas, viewGas)
 	}
 	return query
 }

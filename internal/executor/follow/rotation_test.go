@@ -110,8 +110,8 @@ func TestATriggerThatTheLensMisreadsIsReadDirectly(t *testing.T) {
 
 func TestAViewIsNeverReadDirectly(t *testing.T) {
 	byChain, byTrigger := newLensRig(t, chain.Profile{ViewGas: 50_000}, 1), newLensRig(t, chain.Profile{}, 1)
-	_ = byTrigger
-	for _, r := range []*lensRig{byChain} {
+	byTrigger.state.Probes[0].ViewGas = 50_000
+	for _, r := range []*lensRig{byChain, byTrigger} {
 		r.inLens = func(q *chain.Query, a *chain.Answer) {
 			if a.Status = chain.Reverted; q.ViewGas != 50_000 {
 				t.Errorf("it has %d gas", q.ViewGas)

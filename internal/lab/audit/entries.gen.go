@@ -113,8 +113,8 @@ func (z *attempt) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *condition) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = (*addressBytes)(&z.To).MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "To")
@@ -133,6 +133,7 @@ func (z *condition) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x92)
 	o = msgp.AppendString(o, z.Append.Source)
 	o = msgp.AppendString(o, z.Append.ID)
+	o = msgp.AppendUint32(o, z.ViewGas)
 	return
 }
 
@@ -144,8 +145,8 @@ func (z *condition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+	if zb0001 != 8 {
+		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
 		return
 	}
 	bts, err = (*addressBytes)(&z.To).UnmarshalMsg(bts)
@@ -198,13 +199,18 @@ func (z *condition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Append", "ID")
 		return
 	}
+	z.ViewGas, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "ViewGas")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *condition) Msgsize() (s int) {
-	s = 1 + (*addressBytes)(&z.To).Msgsize() + msgp.BytesPrefixSize + len(z.Data) + msgp.Uint32Size + msgp.StringPrefixSize + len(z.Op) + msgp.BoolSize + (*hashBytes)(&z.Value).Msgsize() + 1 + msgp.StringPrefixSize + len(z.Append.Source) + msgp.StringPrefixSize + len(z.Append.ID)
+	s = 1 + (*addressBytes)(&z.To).Msgsize() + msgp.BytesPrefixSize + len(z.Data) + msgp.Uint32Size + msgp.StringPrefixSize + len(z.Op) + msgp.BoolSize + (*hashBytes)(&z.Value).Msgsize() + 1 + msgp.StringPrefixSize + len(z.Append.Source) + msgp.StringPrefixSize + len(z.Append.ID) + msgp.Uint32Size
 	return
 }
 

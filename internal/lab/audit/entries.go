@@ -65,13 +65,14 @@ type spec struct {
 }
 
 type condition struct {
-	To     common.Address
-	Data   []byte `msg:",zerocopy"`
-	Word   uint32
-	Op     string
-	Signed bool
-	Value  common.Hash
-	Append feed
+	To      common.Address
+	Data    []byte `msg:",zerocopy"`
+	Word    uint32
+	Op      string
+	Signed  bool
+	Value   common.Hash
+	Append  feed
+	ViewGas uint32
 }
 
 // feed is zero if nothing is appended.

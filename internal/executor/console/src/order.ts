@@ -58,6 +58,7 @@ const condition = (c: Condition) =>
     code(c.to),
     h("div", { class: "muted" }, code(c.data)),
     c.append && h("div", { class: "muted" }, `followed by ${feed(c.append)}`),
+    c.viewGas !== undefined && h("div", { class: "muted" }, `as a view with ${c.viewGas} gas`),
   );
 
 const voidTry = (t: EarlierTry) =>
