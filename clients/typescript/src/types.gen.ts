@@ -126,6 +126,10 @@ export interface ConditionInput {
    * `append` names bytes that are fetched for each read, and appended to `data`.
    */
   append?: Feed;
+  /**
+   * `viewGas` makes the call a view: a STATICCALL from the lens with this much gas, which shares one eth_call with many others.
+   */
+  viewGas?: number;
 }
 
 /**
