@@ -3649,8 +3649,8 @@ func (z Priority) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Probe) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = (*packedAddress)(&z.To).MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "To")
@@ -3666,6 +3666,7 @@ func (z *Probe) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendString(o, z.Append.Source)
 		o = msgp.AppendString(o, z.Append.ID)
 	}
+	o = msgp.AppendUint32(o, z.ViewGas)
 	return
 }
 
@@ -3747,6 +3748,14 @@ func (z *Probe) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ViewGas, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ViewGas")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3767,6 +3776,7 @@ func (z *Probe) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.StringPrefixSize + len(z.Append.Source) + msgp.StringPrefixSize + len(z.Append.ID)
 	}
+	s += msgp.Uint32Size
 	return
 }
 
