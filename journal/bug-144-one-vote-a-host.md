@@ -10,4 +10,5 @@ So only the first URL of a public host is used. That loses a spare URL, which se
 **156: pushed heads with wrong hashes** on the quickest endpoint became the head, and no endpoint could answer about them. A poll that finds another block at the pushed height now makes that endpoint's pushes mere hints for a minute, as one that finds a lower
 block already did. I also tried distrusting each push whose fields do not give its hash. That does nothing on chains whose headers never do, and the first rule was enough: the stop went in 91 ms.
 
-**160: connections.** A poll that hangs now closes the endpoint's idle connections, since a gateway may have forgotten them all. A socket that closes with 1009 teaches a limit on batches. Idle connections close after 30 s, and the newest is used first, so a burst's spare ones do go idle.
+**160: connections.** A poll that hangs now closes the endpoint's idle connections, since a gateway may have forgotten them all. That alone left the stop waiting 14 s, because the follower's read was already out on dead ones.
+So if the next poll is answered while that one still hangs, the reads that began before it are ended too. A socket that closes with 1009 teaches a limit on batches. Idle connections close after 30 s, and the newest is used first, so a burst's spare ones do go idle.

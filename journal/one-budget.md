@@ -43,6 +43,8 @@ I tried these in a model of 24 executors before a token bucket of 10,000 units, 
 **My wrong guess was that the estimator was at fault.** A lane in a backlog saves credit before it checks, since a batch has a fixed cost. I let each save a tenth of the limit. Sixteen lanes then held nearly two seconds of the quota, and spent it
 together, whatever the estimate was. The cure was that all lanes together hold no more than a second's worth. Counting each repeat of a refused call had also made the refused share look several times too high.
 
+A later cut takes a fifth at most. One large request once made it take 47%, which left checks almost nothing for 4 s. Over 24 seeds of the simulation, that bound raised the worst rate from 39 orders a second to 46.
+
 Refusals that five cuts do not end are borne for a minute. With a tenth, a fifth and half of all requests refused at random, the model gets 95%, 95% and 91% of what it would with no budget at all. That was not run on processes. There, stray errors in other words, on one request in 50, left 200 orders a second undisturbed.
 
 **What it costs.** With no quota configured, the budget grows until it is refused again, about every 15 s in a backlog. For those two seconds the follower competes with checks: it fell 8 blocks of 200 ms behind. Under a leader of version 5, each executor
@@ -62,7 +64,7 @@ For [bug 141](bug-141-late-by-chance.md), a check asks a slow endpoint once more
 ## The time to drain
 
 It counted only gas. I did not derive it from the budget, since a shortage of processors (bug 161) or of signatures would need a formula each. The scheduler instead measures how many orders are signed during the time in which gas would have let more go. In the
-simulation, the time promised 8 s into a cascade behind quotas is within a half of the time taken. For the first half second of a backlog, only gas is counted. After 3 s with nothing signed, no time is given.
+simulation, the time promised 20 s into a cascade behind quotas is within a half of the time taken. At 8 s it was up to 2.2 times too long over 24 seeds, since finding the limits is slow. The test first required a half there too, which only some seeds met. For the first half second of a backlog, only gas is counted. After 3 s with nothing signed, no time is given.
 
 ## What went
 

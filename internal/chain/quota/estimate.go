@@ -19,6 +19,8 @@ const (
 	quietWindows = 3
 	// Refusals that outlast mostCuts are borne, with a margin, unless they are over mostBorne.
 	mostCuts, borneMargin, mostBorne = 5, 0.15, 0.7
+	// deepestCut is the most that a later cut takes, short of that.
+	deepestCut = 0.2
 	// headroom is the part of a found limit that is used at first.
 	headroom = 0.9
 	// growthTime is how long a found limit takes to grow by half. After twice as long it is 13 times as high.
@@ -131,6 +133,9 @@ func (e *estimate) cut(least float64, now time.Time) (next phase) {
 	p, share := &e.episode, e.tally.refusedShare()
 	p.tally = p.tally.plus(e.tally)
 	if share > e.borne {
+		if share <= mostBorne { // One large request can make up such a share.
+			share = min(share, deepestCut)
+		}
 		p.lost, p.cuts, p.quiet = min(1-(1-p.lost)*(1-share), 1-least/e.found), p.cuts+1, 0
 	} else {
 		p.quiet++

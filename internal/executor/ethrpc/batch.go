@@ -87,6 +87,9 @@ func (s *scratch) parse(text []byte) (*fastjson.Value, error) {
 func (c *Client) exchange(ctx context.Context, e *remote, b batch) (failure error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
+	if !b.sends { // Their lane repeats those.
+		defer context.AfterFunc(e.era.Load().ended, cancel)()
+	}
 	calls := make([]int, b.size)
 	for i := range calls {
 		calls[i] = i

@@ -2,6 +2,7 @@ package ethrpc
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"net/http"
 	"net/http/httptest"
@@ -89,5 +90,10 @@ func TestConnectionsAreMadeAnewOnceAPollHangs(t *testing.T) {
 	mu.Lock()
 	gone = true
 	mu.Unlock()
+	ctx, cancel := context.WithTimeout(t.Context(), requestTimeout*9/10)
+	defer cancel()
+	if _, _ = c.askHead(ctx, c.remotes[0], false); ctx.Err() != nil {
+		t.Error("a read on a dead connection was left to time out")
+	}
 	c.headAt(t, s.head.Add(1))
 }

@@ -41,6 +41,7 @@ type transport struct {
 	large chan struct{}
 	// redact removes the URL's parts from text, since dial errors and providers both quote them.
 	redact *redactor
+	hearing
 }
 
 // retryAfter is a rate limit that says how long to stay away.
@@ -79,6 +80,7 @@ func newTransport(rawURL string) (*transport, error) {
 		u.Scheme = "ws" + secure
 	}
 	t.socketURL = u.String()
+	t.beginEra()
 	return t, nil
 }
 

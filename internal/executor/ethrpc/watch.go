@@ -39,10 +39,9 @@ func (c *Client) keepPolling(ctx context.Context, e *remote) {
 func (c *Client) poll(ctx context.Context, e *remote, poll endpoint.Poll) {
 	limited, cancel := context.WithTimeout(quota.With(ctx, quota.Heads), chain.SilenceLimit)
 	defer cancel()
-	if poll.Repeats { // A gateway may have forgotten every connection, and each would hold a request until it timed out.
-		e.closeIdle()
-	}
+	settle := e.beginPoll(poll.Repeats)
 	header, err := c.askHead(limited, e, poll.Identify)
+	settle(err == nil)
 	var before, after error
 	c.update(func(now time.Time) {
 		if c.set.Polled(e.Endpoint, poll, header, resultOf(ctx, err), now, failpoint.Wall()) && e.unsubscribe != nil {

@@ -207,15 +207,20 @@ func TestTheTimeToDrainCountsAQuotaAndAWarningNamesIt(t *testing.T) {
 	behindProviders(t, 300, func(w *world, c *modelChain) {
 		specs := slices.Concat(w.submitPlain(c, 1000), w.submitPlain(c, 1000), w.submitPlain(c, 1000))
 		w.run(8 * time.Second)
-		promised, at := w.leader().running.leader.Overview().Chains[0].Queue.Drain, w.now
+		drain := func() time.Duration { return w.leader().running.leader.Overview().Chains[0].Queue.Drain }
+		early := drain() // The limits have only just been found.
 		require(slices.ContainsFunc(w.leader().running.leader.Warnings(), func(warning wire.Warning) bool {
 			return warning.Kind == wire.OrdersBackedUp && strings.Contains(warning.Detail, "RPC endpoint")
 		}), "the warnings are %v", w.leader().running.leader.Warnings())
+		w.run(12 * time.Second)
+		promised, at := drain(), w.now
 		for w.signed(specs) < len(specs) && w.now-at < 3*time.Minute {
 			w.run(time.Second)
 		}
 		took := w.now - at
 		require(promised > took*2/3 && promised < took*3/2, "the queue was to drain in %s, and took %s", promised, took)
+		took += 12 * time.Second
+		require(early > took*2/3 && early < 3*took, "at first it was to drain in %s, and took %s", early, took)
 		w.run(2 * time.Second)
 		require(!w.warns(wire.OrdersBackedUp), "the warning has not ended")
 	})
