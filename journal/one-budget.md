@@ -64,7 +64,7 @@ For [bug 141](bug-141-late-by-chance.md), a check asks a slow endpoint once more
 ## The time to drain
 
 It counted only gas. I did not derive it from the budget, since a shortage of processors (bug 161) or of signatures would need a formula each. The scheduler instead measures how many orders are signed during the time in which gas would have let more go. In the
-simulation, the time promised 20 s into a cascade behind quotas is within a half of the time taken. At 8 s it was up to 2.2 times too long over 24 seeds, since finding the limits is slow. The test first required a half there too, which only some seeds met. For the first half second of a backlog, only gas is counted. After 3 s with nothing signed, no time is given.
+simulation, the time promised 20 s into a cascade behind quotas is within a half of the time taken. At 8 s it was up to 2.5 times too long over 24 seeds, since finding the limits is slow. The test first required a half there too, which only some seeds met. For the first half second of a backlog, only gas is counted. After 3 s with nothing signed, no time is given.
 
 ## What went
 

@@ -95,9 +95,6 @@ func (s *Set) noteRuns(queries []chain.Query, answers []chain.Answer, now time.T
 	}
 }
 
-// BaseFeeUnread is the Detail of a condition's answer from an endpoint that does not obey state overrides.
-const BaseFeeUnread = "the RPC endpoint refuses or ignores state overrides in eth_call"
-
 // unreadPatience is how long something that orders wait for may go unread before that is shown.
 const unreadPatience = 3 * time.Second
 

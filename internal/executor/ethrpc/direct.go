@@ -10,7 +10,6 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
-	"github.com/kestrel-perps/kestrel/internal/chain/endpoint"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
@@ -21,7 +20,7 @@ import (
 // highPrice is above any base fee, and zerosFunds pays for any gas at that price.
 const highPrice, zerosFunds = 1e15, `"0x100000000000000000000000000000000"`
 
-var errNoOverrides = errors.New(endpoint.BaseFeeUnread)
+var errNoOverrides = errors.New("the RPC endpoint refuses or ignores state overrides in eth_call")
 
 // fundedHasher returns the hash of its first word of data if its caller has half of zerosFunds, and otherwise nothing. A test assembles it.
 var fundedHasher = common.FromHex("3331607f1c600957005b600035600052602060002060005260206000f3")

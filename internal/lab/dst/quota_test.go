@@ -132,8 +132,6 @@ func (h *heldLane) ReserveChecks(id uint64, count int, urgent bool) {
 
 func (h *heldLane) SendRoom() int { return h.set.RepairRoom(h.clock()) }
 
-func (*heldLane) ReserveSends(int) {}
-
 // behindProviders has eight executors and four keys share three providers, each with a quota that nobody has configured.
 func behindProviders(t *testing.T, perSecond float64, script func(w *world, c *modelChain)) {
 	t.Helper()

@@ -13,7 +13,7 @@ import (
 
 const (
 	// throughputMemory is the time over which it is averaged, and shortestSample the least that shows it.
-	throughputMemory, shortestSample = 4 * time.Second, 500 * time.Millisecond
+	throughputMemory, shortestSample = 8 * time.Second, 500 * time.Millisecond
 	// longestDry is how long orders may wait with none signed before no time is promised.
 	longestDry = 3 * time.Second
 	// A queue is backed up once it has waited backedUpAfter for checks and signatures, and would take backedUpFor to drain.
