@@ -10,6 +10,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/ethereum/go-ethereum/rpc"
 
@@ -155,11 +156,33 @@ func (x *exchange) callsContract(p *ethjson.Params) bool {
 	return to != nil && len(x.blocks.Head(0).State().Code(*to)) > 0
 }
 
+// recodesOthers reports whether a call's overrides give code to an account other than the one that it calls.
+func (x *exchange) recodesOthers(p *ethjson.Params) bool {
+	to := p.Message(0, x.cfg.ChainID).To
+	for address, override := range p.Overrides(2) {
+		if override.Code != nil && (to == nil || address != *to) {
+			return true
+		}
+	}
+	return false
+}
+
+// zeroNamedContracts has each deployed contract that a call's data names return zeros. So the lie also reaches
+// those that are called by code from an override.
+func (x *exchange) zeroNamedContracts(machine *evm.Machine, data []byte) {
+	returnsZeros, state := []byte{byte(vm.PUSH2), 1, 0, byte(vm.PUSH0), byte(vm.RETURN)}, x.blocks.Head(0).State()
+	for ; len(data) >= common.AddressLength; data = data[1:] {
+		if address := common.Address(data); len(state.Code(address)) > 0 {
+			machine.Override(address, &returnsZeros, nil)
+		}
+	}
+}
+
 func (x *exchange) falseReturn(p *ethjson.Params, data []byte) hexutil.Bytes {
 	switch {
 	case x.fault.Lie == LieZero:
 		return make([]byte, max(len(data), common.HashLength))
-	case x.fault.Lie == LieContracts && (x.callsContract(p) || p.Overrides(2) != nil):
+	case x.fault.Lie == LieContracts && (x.callsContract(p) || x.recodesOthers(p)):
 		clear(data)
 	case x.fault.Lie == LieDouble && len(data) >= common.HashLength:
 		word := new(big.Int).SetBytes(data[:common.HashLength])

@@ -186,6 +186,9 @@ func (x *exchange) ethCall(p *ethjson.Params, out []byte) ([]byte, error) {
 	if x.cfg.L1FeePerByte > 0 && msg.To != nil && *msg.To == feeOracle {
 		machine.Override(feeOracle, new(feeOracleCode(x.cfg.L1FeePerByte)), nil)
 	}
+	if x.fault.Lie == LieContracts && !x.callsContract(p) {
+		x.zeroNamedContracts(machine, msg.Data)
+	}
 	for address, override := range overrides {
 		machine.Override(address, (*[]byte)(override.Code), (*uint256.Int)(override.Balance))
 	}
