@@ -51,7 +51,7 @@ It must outlive every store, be the same in all shards, and reach a cluster of v
 | **The operator's file, sent with the raise** | It is one more file in a folder that is backed up already. |
 
 The secret is part of the entry that raises the version, so no shard is ever at version 6 without one, and replicas cannot differ. A new cluster has no `upgrade`, so `init` also puts it in each store's credentials, which hosts get anyway.
-Stores whose credentials lack it start at version 5 and wait for `upgrade`. That command makes a secret only if no shard has one and none is recovering, since the lost history may have had one. The file carries a check, so damage is not taken for another secret.
+Stores whose credentials lack it start at version 5 and wait for `upgrade`. That command makes a secret only if no shard has one and none is recovering, since the lost history may have had one. A recovery waits for the upgrade, so at first a cluster that had never been raised could do neither. `--new-secret` is for that case. Used wrongly, it leaves each lost transaction listed for the operator. The file carries a check, so damage is not taken for another secret.
 
 Holders get the secret with their lease, and signers never do: they sign the mark that they are given, and the ledger refuses a wrong one.
 

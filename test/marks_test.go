@@ -1,6 +1,9 @@
 package test_test
 
 import (
+	"os"
+	"os/exec"
+	"strings"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -62,5 +65,33 @@ func TestAMarksGasGoesOnTopOfTheOrdersLimit(t *testing.T) {
 			}
 			d.audit()
 		})
+	}
+}
+
+func TestALostSecretLetsNoKeyRunAgain(t *testing.T) {
+	t.Parallel()
+	c := startOnReleasedData(t, 3)
+	c.setMode(client.Active)
+	c.reach(client.Confirmed, "included", "sent", "{tag}first")
+	upgrade := []string{"upgrade", "--timeout", patience.String(), "--config", c.Paths().Config()}
+	rollBack := c.snapshot()
+	c.command(upgrade...)
+	lost := c.trade("lost")
+	c.confirm(lost)
+	hash, fills := c.order(lost.Key).TxHash, c.fills()
+	must.Do(t, os.Remove(c.Paths().MarkSecret()))
+	rollBack()
+
+	c.awaitAdvice("kestrel upgrade")
+	if output, err := exec.CommandContext(c.ctx(), c.info.Nodes[0].Argv[0], upgrade...).CombinedOutput(); err == nil || !strings.Contains(string(output), "marks.secret is missing") {
+		t.Fatalf("%v: %s", err, output)
+	}
+	c.command(append(upgrade, "--new-secret")...)
+	c.step(true, "adopt", "fence", "--wait")
+	c.step(false, "outside transactions", "resume")
+	c.step(true, "1 done", "adopt", lost.Key, hash.Hex())
+	c.resume("")
+	if c.confirm(lost, c.trade("after")); c.order(lost.Key).TxHash != hash || c.fills() != fills+1 {
+		t.Errorf("%d trades followed the rollback", c.fills()-fills)
 	}
 }

@@ -21,8 +21,9 @@ const upgradePause = 100 * time.Millisecond
 
 type upgradeCmd struct {
 	cli.ConfigFlag
-	DryRun  bool          `help:"Only say whether it could be raised."`
-	Timeout time.Duration `default:"15s" help:"How long to wait for a shard's leader."`
+	DryRun    bool          `help:"Only say whether it could be raised."`
+	NewSecret bool          `help:"In a recovery, make operator/marks.secret if it is missing. Use it only if the cluster has never run at version 6, or that file is lost: transactions that another secret marked must then be adopted by hand."`
+	Timeout   time.Duration `default:"15s" help:"How long to wait for a shard's leader."`
 }
 
 func (c *upgradeCmd) Run(ctx context.Context) error {
@@ -86,8 +87,8 @@ func (c *upgradeCmd) markSecret(paths config.Paths, shards []*wire.Overview) (*o
 		switch inUse := shard.Versions.MarkSecret; {
 		case missing && inUse != 0:
 			return nil, fmt.Errorf("%s is missing, and shard %d uses it: %s", paths.MarkSecret(), shard.Shard, remedy)
-		case missing && shard.Recovering:
-			return nil, fmt.Errorf("%s is missing, and the history that shard %d has lost may have used it: %s. If the cluster has never run at version 6, finish the recovery first", paths.MarkSecret(), shard.Shard, remedy)
+		case missing && shard.Recovering && !c.NewSecret:
+			return nil, fmt.Errorf("%s is missing, and the history that shard %d has lost may have used it: %s. If the cluster has never run at version 6, add --new-secret", paths.MarkSecret(), shard.Shard, remedy)
 		case inUse != 0 && inUse != secret.Fingerprint():
 			return nil, fmt.Errorf("%s is not the secret that shard %d uses: %s", paths.MarkSecret(), shard.Shard, remedy)
 		}

@@ -37,3 +37,18 @@ func TestAnUpgradeMakesASecretOnlyIfNoneCanBeInUse(t *testing.T) {
 	must.Do(t, os.WriteFile(paths.MarkSecret(), []byte(strings.Replace(text, "-\n", "-\nAAAA", 1)), 0o600))
 	refused("is damaged", wire.Overview{})
 }
+
+// A recovery waits for the upgrade, so a cluster that has never had a secret must be able to get one then.
+func TestARecoveryGetsANewSecretOnlyWhenAsked(t *testing.T) {
+	paths, recovering := config.Paths(t.TempDir()), []*wire.Overview{{Recovering: true}}
+	if _, err := new(upgradeCmd).markSecret(paths, recovering); err == nil || !strings.Contains(err.Error(), "--new-secret") {
+		t.Errorf("got %v", err)
+	}
+	asked := &upgradeCmd{NewSecret: true}
+	if _, err := asked.markSecret(paths, append(recovering, &wire.Overview{Versions: wire.Versions{MarkSecret: 1}})); err == nil {
+		t.Error("a second secret is made beside another shard's")
+	}
+	if secret, err := asked.markSecret(paths, recovering); err != nil || secret.IsZero() {
+		t.Errorf("got %v", err)
+	}
+}
