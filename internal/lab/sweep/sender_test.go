@@ -96,15 +96,14 @@ type pooled struct {
 func (*shard) Item(o *order.Order) (wire.Item, string) {
 	return wire.Item{Order: o.ID, Spec: o.Spec}, ""
 }
-func (*shard) Predecessors([]order.Slot) []order.Predecessor      { return nil }
-func (*shard) Fate(*order.Doom) ([]order.ID, bool)                { return nil, false }
-func (*shard) InFlight(*order.Spec) bool                          { return false }
-func (*shard) Unagreed(*order.Spec) bool                          { return false }
-func (*shard) LastSlots(order.LaneID, order.Nonce) []*order.Order { return nil }
-func (*shard) NextNonceFree(order.LaneID) bool                    { return true }
-func (*shard) Version() uint8                                     { return 4 }
-func (*shard) Waited(time.Duration)                               {}
-func (*shard) Rule(_ []ledger.Ruling, then func())                { then() }
+func (*shard) Predecessors([]order.Slot) []order.Predecessor { return nil }
+func (*shard) Fate(*order.Doom) ([]order.ID, bool)           { return nil, false }
+func (*shard) InFlight(*order.Spec) bool                     { return false }
+func (*shard) Unagreed(*order.Spec) bool                     { return false }
+func (*shard) NextNonceFree(order.LaneID) bool               { return true }
+func (*shard) Version() uint8                                { return 4 }
+func (*shard) Waited(time.Duration)                          {}
+func (*shard) Rule(_ []ledger.Ruling, then func())           { then() }
 
 // send returns each order's landing, and how many no-ops were mined.
 func send(r run, spec market.Spec, orders []ideal.Order) *sender {
