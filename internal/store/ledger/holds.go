@@ -81,12 +81,12 @@ func (l *Ledger) release(o *order.Order) *order.Order {
 
 // endDoubt moves on an order that no unmarked transaction can have run.
 func (l *Ledger) endDoubt(o *order.Order) {
-	wanted := o.Hold != order.InDoubt && !l.recovery.revised(o.Spec) && amends(o).Revision <= o.Spec.Revision
+	wanted := o.Hold != order.InDoubt && !l.recovery.revised(o.Spec) && !awaitsRevision(o)
 	if l.lookUp(o.Spec.Key) != nil || (wanted || o.Failure != nil) && l.lookUpFor(o.Spec) != nil {
 		return
 	}
 	l.update(o, func(o *order.Order) {
-		amend(o, func(a *order.Amends) { a.Unconfirmed, a.ReplayedIn, a.Revision, a.FormerSets = false, 0, 0, "" })
+		amend(o, func(a *order.Amends) { a.Unconfirmed, a.ReplayedIn, a.FormerSets = false, 0, "" })
 		switch {
 		case o.Failure != nil:
 			o.State, o.Scheduled, o.Hold = order.Failed, false, 0
@@ -166,6 +166,7 @@ func (l *Ledger) Held(prefix string) (count int) {
 
 // startUnrevised edits a held order so that it goes on under the terms that were kept.
 func (l *Ledger) startUnrevised(o *order.Order) {
+	amend(o, func(a *order.Amends) { a.Revision = 0 })
 	if was := amends(o).Deadline; was != 0 {
 		o.Deadline = was
 		amend(o, func(a *order.Amends) { a.Deadline = 0 })

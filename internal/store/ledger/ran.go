@@ -122,12 +122,13 @@ func (l *Ledger) awaitsMarked() bool {
 
 // LostHistory returns what has shown that the shard has gone back in time, if no recovery has begun since, or else "".
 func (l *Ledger) LostHistory() string {
-	for _, c := range l.sortedChains() {
-		if c.LostHistory != none {
-			return c.LostHistory.String()
+	var first cause
+	for _, c := range l.chains {
+		if c.LostHistory != none && (first == none || c.ID < first.Chain) {
+			first = c.LostHistory
 		}
 	}
-	return ""
+	return first.String()
 }
 
 // callsOf returns the lost calls that ran a key, in the order in which they became final.

@@ -350,3 +350,25 @@ func TestAKeyThatRanFromAnUnwatchedLaneWinsItsSetAndFreesItsExit(t *testing.T) {
 		})
 	}
 }
+
+// The recovery ends between two batches of a replay, and between the two revisions of one key.
+func TestAnOlderRevisionFreesNoOrderWhoseNewerOneIsAwaited(t *testing.T) {
+	for _, refused := range []bool{false, true} {
+		runMarked(t, func(r *rig) {
+			kept, revised := spec("stop"), spec("stop", revisedOnce, calling(spec("another call")))
+			r.submit(kept, wire.Saved)
+			r.restore()
+			r.submit(revised, wire.Recovering)
+			r.fenceAndResume()
+			r.submit(kept, wire.AlreadySaved)
+			r.expect(kept.Key, order.Waiting, "")
+			if refused {
+				r.do(ledger.Op{Submit: []ledger.Submission{{Spec: revised, Refusal: wire.Forbidden}}})
+				r.submit(kept, wire.AlreadySaved)
+			} else {
+				r.submit(revised, wire.Saved)
+			}
+			r.expect(kept.Key, order.Queued, "")
+		})
+	}
+}

@@ -76,6 +76,25 @@ func (l *Ledger) awaitRevision(o *order.Order, revision uint64) {
 	}
 }
 
+func awaitsRevision(o *order.Order) bool { return amends(o).Revision > o.Spec.Revision }
+
+// stopAwaiting takes a submission that has been refused for good, so that its client will not try it again.
+func (l *Ledger) stopAwaiting(spec *order.Spec) {
+	if l.version < 6 {
+		l.recovery.setAwaited(spec.Key, false)
+	} else if o := l.Order(spec.Key); o != nil && awaitsRevision(o) && spec.Revision >= amends(o).Revision {
+		l.update(o, func(o *order.Order) { amend(o, func(a *order.Amends) { a.Revision = 0 }) })
+	}
+}
+
+// repeat answers a client that submits an order as it is saved, which frees one that was held for that.
+func (l *Ledger) repeat(o *order.Order) wire.Result {
+	if !awaitsRevision(o) {
+		o = l.release(o)
+	}
+	return wire.Result{Status: wire.AlreadySaved, Order: order.Redact(o)}
+}
+
 // setSeparator is in no name of an oco set.
 const setSeparator = "\n"
 
@@ -108,7 +127,7 @@ func (l *Ledger) noteKeptSlots() {
 // holdAfterTry returns the hold of an order whose current try has become void, which is none unless the kept state had that try.
 func (l *Ledger) holdAfterTry(o *order.Order) order.Hold {
 	_, ln := l.lane(o.Slot().Lane)
-	replayed := amends(o).ReplayedIn == l.Generation() && amends(o).Revision <= o.Spec.Revision
+	replayed := amends(o).ReplayedIn == l.Generation() && !awaitsRevision(o)
 	switch {
 	case l.Recovering() && replayed:
 		return order.Wanted

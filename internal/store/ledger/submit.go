@@ -29,8 +29,8 @@ func (l *Ledger) submit(s Submission) wire.Result {
 	}
 	l.lookUpFor(spec)
 	result := l.saveApart(l.catchUp(l.Order(spec.Key)), s)
-	if result.Status == wire.Forbidden || result.Status == wire.SetTaken || result.Status == wire.AlreadyExpired { // Its client will not try again.
-		l.recovery.setAwaited(spec.Key, false)
+	if result.Status == wire.Forbidden || result.Status == wire.SetTaken || result.Status == wire.AlreadyExpired {
+		l.stopAwaiting(spec)
 	}
 	return result
 }
@@ -67,7 +67,7 @@ func (l *Ledger) save(saved *order.Order, s Submission) wire.Result {
 		return l.repeatAdopted(saved, l.credited(saved, s))
 	case saved != nil:
 		if status := compareSaved(saved, spec); status == wire.AlreadySaved {
-			return wire.Result{Status: status, Order: order.Redact(l.release(saved))}
+			return l.repeat(saved)
 		} else if status != wire.Saved {
 			return wire.Result{Status: status, Order: order.Redact(saved)}
 		}
