@@ -108,6 +108,9 @@ func (w *world) get(key string, wait order.State) {
 }
 
 func (w *world) configure(change wire.Configure) {
+	if w.checker.awaitsReplay && change.Lane.IsWholeChain() && change.Mode == order.Active && !w.checker.doubting() {
+		return
+	}
 	w.logf("the operator configures %s: %s", change.Lane, change.Mode)
 	w.ask(wire.Request{Configure: &change}, func(*wire.Reply) bool { return true })
 }

@@ -50,12 +50,15 @@ type replayTime uint8
 
 const (
 	duringTheRecovery replayTime = iota + 1
+	// afterItsEnd is before the chains are active again. A client's retry would otherwise bring back a key whose cancellation is lost.
 	afterItsEnd
-	// whileTrading is lateReplay after the chains are active again.
+	// whileTrading is lateReplay after that, and is only for clients that submit nothing else meanwhile.
 	whileTrading
+	// ordersWhileTrading is as late, but the cancellations come during the recovery.
+	ordersWhileTrading
 )
 
-const lateReplay = 20 * time.Second
+const lateReplay = 2 * time.Second
 
 // unpause lets every chain trade once a recovery has ended.
 func (w *world) unpause() {
@@ -95,18 +98,26 @@ func (w *world) replayAndRecover() {
 			return true
 		})
 	}
-	replay := func(then func(*wire.Reply)) {
-		var cancels, submits wire.Request
+	cancel := func(then func(*wire.Reply)) {
+		var cancels wire.Request
 		for _, r := range k.records {
 			if r.cancelling {
 				cancels.Cancel = append(cancels.Cancel, r.key)
 			}
 		}
+		cancels.Overview = len(cancels.Cancel) == 0
+		ask(cancels, func(reply *wire.Reply) {
+			k.awaitsReplay = false
+			then(reply)
+		})
+	}
+	replay := func(then func(*wire.Reply)) {
+		var submits wire.Request
 		for _, spec := range k.replayed() {
 			submits.Submit = append(submits.Submit, wire.Submission{Spec: spec})
 		}
-		cancels.Overview, submits.Overview = len(cancels.Cancel) == 0, len(submits.Submit) == 0
-		ask(cancels, func(*wire.Reply) { ask(submits, then) })
+		submits.Overview = len(submits.Submit) == 0
+		cancel(func(*wire.Reply) { ask(submits, then) })
 	}
 	finish := func(*wire.Reply) {
 		w.clients.unanswered--
@@ -115,7 +126,8 @@ func (w *world) replayAndRecover() {
 			w.submit(spec)
 		}
 	}
-	when := cmp.Or(k.replays, pick(w, duringTheRecovery, duringTheRecovery, afterItsEnd))
+	when := cmp.Or(k.replays, pick(w, duringTheRecovery, afterItsEnd, ordersWhileTrading))
+	k.awaitsReplay = when == afterItsEnd
 	var operate func(*wire.Reply)
 	operate = func(reply *wire.Reply) {
 		switch next := w.nextStep(reply.Recovery); {
@@ -128,7 +140,7 @@ func (w *world) replayAndRecover() {
 			replay(finish)
 		default:
 			w.unpause()
-			w.after(lateReplay, func() { replay(finish) })
+			w.after(lateReplay, func() { step(func() { replay(finish) }) })
 		}
 	}
 	var await func(*wire.Reply)
@@ -139,6 +151,8 @@ func (w *world) replayAndRecover() {
 			ask(wire.Request{Recover: &wire.Recover{}}, await)
 		case when == duringTheRecovery:
 			replay(lead)
+		case when == ordersWhileTrading:
+			cancel(lead)
 		default:
 			lead(nil)
 		}

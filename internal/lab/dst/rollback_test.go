@@ -30,6 +30,8 @@ type pasts struct {
 	generation uint64
 	// replays, unless zero, says when clients replay.
 	replays replayTime
+	// awaitsReplay keeps every operator from making a chain active until the clients have replayed their cancellations.
+	awaitsReplay bool
 	// staysPaused keeps the operator from making the chains active after a recovery.
 	staysPaused bool
 	// equalCalls are those that several keys make, whose effects only their signatures tell apart.

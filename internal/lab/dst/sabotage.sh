@@ -80,7 +80,7 @@ without "the order of priorities" store/schedule/schedule.go '{order.Urgent, ord
 without "a cancellation during a no-op" store/ledger/tries.go 'return o.HasSlot() && !o.FillsFence() &&' 'return false &&'
 without "another try after a no-op" store/ledger/tries.go 'if owed {' 'if owed && false {'
 without "the lookup of marks" store/ledger/ran.go 'l.meta.LostCalls++' ''
-without "the hold of a kept try" store/ledger/replay.go 'case l.Recovering() && replayed:' 'case l.Recovering() || replayed:'
+without "the hold of a kept try" store/ledger/replay.go 'return order.InDoubt' 'return order.Wanted'
 without "the pause that ends a recovery" store/ledger/recovery.go 'c.Mode = order.Paused' ''
 without "the bound on tries" order/try.go 'return noops < o.Rearms()' 'return noops >= 0'
 without "stopping a later try after a reorg" store/ledger/undone.go 'l.stopLaterTry(o.ID)' ''
