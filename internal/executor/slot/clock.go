@@ -210,13 +210,16 @@ func (l *Line) SuspectsNodes(v *View) bool {
 	return s != nil && s.Unanswered() && v.Now-s.unanswered.since >= actsWithin && (!s.isCall() || l.blocked(s, v) < patience/2)
 }
 
-// Stall returns the clock for the stores to keep, if it has changed by a second since the last time.
+// Stall returns the clock for the stores to keep, if it has changed by a second since the last time, or has stood still for one.
+// A new holder would count the blocks that it knows nothing of.
 func (l *Line) Stall(v *View) *wire.Stall {
 	var stall wire.Stall
-	if l.first != nil && l.blocked(l.first, v) >= time.Second {
+	stands := l.first != nil && l.Standing >= PricedOut
+	if stands || l.first != nil && l.blocked(l.first, v) >= time.Second {
 		stall = wire.Stall{Nonce: l.first.Order.Nonce, Next: v.Next, Block: l.cursor, Skips: l.skips, Lost: l.lost - max(l.first.lost, l.forgiven)}
 	}
-	if (stall.Lost-l.saved.Lost).Abs() < time.Second && stall.Nonce == l.saved.Nonce {
+	changed := (stall.Lost-l.saved.Lost).Abs() >= time.Second || stall.Nonce != l.saved.Nonce
+	if !changed && (!stands || v.blockTimes(above(stall.Block, l.saved.Block)) < time.Second) {
 		return nil
 	}
 	l.saved = stall

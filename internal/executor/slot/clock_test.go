@@ -177,3 +177,16 @@ func TestALineIsClearedOnlyOnceANoopIsMined(t *testing.T) {
 		})
 	}
 }
+
+// Bug 87.
+func TestANewHolderDoesNotCountABlockThatTheLastOneExcused(t *testing.T) {
+	r := newRig(slow)
+	s, usual := r.open(order.Spec{}), r.Head.BaseFee
+	r.Head.BaseFee = 200 * gwei
+	r.block()
+	r.Head.BaseFee = usual
+	r.takeOver()
+	if r.block(); r.line.blocked(r.slots[0], &r.View) != slow {
+		t.Errorf("with %d attempts it has blocked its lane for %s", len(s.Order.Attempts), r.line.blocked(r.slots[0], &r.View))
+	}
+}

@@ -1,6 +1,7 @@
 package dst
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -64,10 +65,21 @@ func (w *world) market() {
 	}
 	w.recover(time.Duration(200) * c.BlockTime)
 
+	noops := map[order.LaneID]int{}
 	for _, spec := range append(flood, others...) {
 		o := w.order(spec)
 		require(o.State == order.Confirmed, "%s is lost: %v", spec.Key, o.Failure)
-		require(o.Newest().Kind != order.Noop, "%s got a no-op", spec.Key)
+		if len(o.Tries) > 0 {
+			noops[o.Tries[0].Slot.Lane] += len(o.Tries)
+		}
+		if slices.ContainsFunc(o.Attempts, func(a order.Attempt) bool { return a.Kind == order.Noop }) {
+			noops[o.Slot().Lane]++
+		}
+	}
+	// Without empty blocks a halt looks like a shunned call, and may cost each lane's first nonce.
+	mayLookShunned := !c.EmptyBlocks && w.counts["fault: a halt"] > 0
+	for _, lane := range w.lanes {
+		require(noops[lane] == 0 || mayLookShunned && noops[lane] == 1, "%d calls of lane %s got no-ops", noops[lane], lane)
 	}
 	for _, spec := range others {
 		waited := w.order(spec).Inclusion.Block.Number - submitted[spec]
