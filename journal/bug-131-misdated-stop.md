@@ -1,5 +1,8 @@
 # Bug 131: a stop that a wrong clock had dated skipped its trigger for hours
 
+**Fixed** in version 6. A first attempt keeps its checked block's timestamp, and the minute ends when the head's is 58 s later. The stores' date still ends it too, since the chain's time stands still between blocks.
+Counting blocks would need no new field, but is wrong wherever blocks come slower than the preset says.
+
 **Found by** a model that traced seed 42002193 of the simulation ([bug 87](bug-87-model-chain-runs.md)), where a signature was dated ten days ahead. **Partly fixed.**
 
 **How it showed.** A store started with its clock 2 h ahead, led before any majority had agreed on the time, and journaled a stop's first signature. The stop was not mined, and its trigger turned false.

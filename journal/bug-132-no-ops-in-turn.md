@@ -1,5 +1,7 @@
 # Bug 132: calls of one tag that waited for one another got their no-ops in turn
 
+**Fixed** in version 6, by [one clock](one-clock.md). The rest of this page tells of earlier versions.
+
 **Found by** an independent tester, a model. **Partly fixed:** see [what is left](#what-is-left).
 
 **How it showed.** A TWAP's slices were mined a block apart. A reorg of blocks that were not final dropped them and made their precondition false. The lane was blocked for 80 s on Base's model and 114 s on Ethereum's, where the last release took 55 s and 89 s.

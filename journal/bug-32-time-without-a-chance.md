@@ -1,5 +1,7 @@
 # Bug 32: time in which Kestrel could not act counted towards a no-op
 
+**Fixed** in version 6, by [one clock](one-clock.md). The rest of this page tells of earlier versions.
+
 **Found by** two independent testers, which were models. The case of a paused lane on a halted chain was [known](simulating-full-chains.md).
 
 **How it showed.** A hundred signed calls each needed one bump. For 50 s the chain was paused, or one endpoint was wrong, down or slow, or no signer ran. Up to all 100 ended as `unincludable`, with no bump tried.

@@ -1,5 +1,7 @@
 # Bug 33: sound calls were given up with no trial of their own
 
+**Fixed** in version 6, by [one clock](one-clock.md). The rest of this page tells of earlier versions.
+
 **Found** earlier for a line behind two shunned calls, which [was a choice](giving-up.md#a-line-on-12-s-blocks). An independent tester, a model, showed that on real processes, and another found the case of a fast chain.
 
 **How it showed.** On Ethereum's model, 12 of 12 sound calls behind two shunned ones failed. On a chain with 200 ms blocks and Base's preset, sound calls behind a no-op were given up a second after their turn.

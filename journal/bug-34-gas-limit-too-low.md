@@ -1,5 +1,7 @@
 # Bug 34: orders confirmed with no trade, on a gas limit that was too low (partly open)
 
+**Closed** in version 6. A call with a whole block's gas now gets its no-op in time, and another try: see [one clock](one-clock.md).
+
 Version 6 replaced what this page describes by [one stated call](stated-calls.md).
 
 **Found by** two independent testers, both models. The case of endpoints without `eth_simulateV1` was already in [the journal](gas-limits.md).

@@ -1,5 +1,7 @@
 # Bug 46: a call that nodes refused in unknown words kept its nonce
 
+**Fixed** in version 6, by [one clock](one-clock.md). The rest of this page tells of earlier versions.
+
 **Found by** two independent testers, which were models. The case of an address that has never sent [was known](slot-decision.md).
 
 **How it showed.** Both endpoints refused one call with an error that Kestrel does not know. At a first nonce, after a revert, or after an idle executor's restart, the gap was still open after 92 to 130 s.

@@ -1,5 +1,7 @@
 # Bug 47: gaps with no bound
 
+**Fixed** in version 6, by [one clock](one-clock.md). The rest of this page tells of earlier versions.
+
 **Found** earlier, as [counting-raises.md](counting-raises.md), [fault-runs.md](fault-runs.md) and [simulating-full-chains.md](simulating-full-chains.md) tell. An independent tester, a model, showed the first part on real processes. **Partly fixed.**
 
 ## A chain without empty blocks

@@ -1,5 +1,7 @@
 # Bug 56: urgent orders waited for a lane that could not serve them (partly open)
 
+**Closed** in version 6. What was left, an urgent order behind a shunned call, is a limit that no sender can lift, and stands in [the guarantees](../docs/guarantees.md#where-orders-wait).
+
 **Found** by two independent testers, which were models. The open parts were known from earlier sweeps.
 
 ## Fixed: a reserved lane that cannot pay or sign

@@ -1,5 +1,7 @@
 # Bug 77: what chance, or a sequencer, can still cost
 
+**Closed** in version 6. A call that builders pass over [tries again](tries.md). What a passed-over no-op pays, and a call that a sequencer keeps, are limits, and stand in [the guarantees](../docs/guarantees.md#where-orders-wait).
+
 **Found** earlier, as [giving-up.md](giving-up.md) tells. **Open.**
 
 ## What is left

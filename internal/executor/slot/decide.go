@@ -201,14 +201,7 @@ func (l *Line) mayBeDropped(s *Slot, v *View) bool {
 	refused := s.Complaint == chain.Cheap && !v.Profile.Replacement && s.tip(v) < above(s.Attempt.Fees.Cap, v.Head.BaseFee)
 	// A pending nonce may be counting an earlier attempt. A call still has its no-op to come, and a no-op has nothing.
 	held := s.Complaint == chain.SlotHeld || v.Profile.Replacement && s.State(v) == Pooled && s.isCall()
-	return refused || !held && v.blockTimes(uint64(max(l.passes-s.passes, 0))) >= v.reissueAfter()
-}
-
-func (v *View) reissueAfter() time.Duration {
-	if v.mayIdle() { // A block that does not come is counted at half the pace.
-		return reissueAfter / 2
-	}
-	return reissueAfter
+	return refused || !held && v.blockTimes(uint64(max(l.passes-s.passes, 0))) >= reissueAfter
 }
 
 // replaceable reports whether a new attempt could get past the one that nodes hold. A sequencer keeps what it has.

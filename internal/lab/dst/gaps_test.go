@@ -130,7 +130,10 @@ func (k *checker) overtaken(o *order.Order) *record {
 			continue
 		}
 		if rank := [...]int{order.Urgent: 0, order.Normal: 1, order.Low: 2}; rank[other.Spec.Priority] < rank[o.Spec.Priority] && isPlain(other.Spec) && r.queuedAt < began {
-			if r.overtakenAt = cmp.Or(r.overtakenAt, w.now); w.now-r.overtakenAt > patience {
+			if r.overtakenAt <= r.queuedAt { // What passed an earlier try does not count.
+				r.overtakenAt = w.now
+			}
+			if w.now-r.overtakenAt > patience {
 				return r
 			}
 		}

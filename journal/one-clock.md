@@ -1,0 +1,78 @@
+# One clock for a stuck nonce
+
+## The problem
+
+While a no-op ended its order, every guess between an outage and a bad call either lost an order or broke the 60 s. So the lane gathered evidence: it compared a refused call with probes, had other lanes send
+witnesses, asked the leader's leave for a test, checked other orders' calls as controls, and gave each shunned call a trial. That was nine files, and bugs [32](bug-32-time-without-a-chance.md),
+[33](bug-33-no-trial-of-its-own.md), [46](bug-46-refused-in-unknown-words.md), [47](bug-47-gaps-without-a-bound.md) and [132](bug-132-no-ops-in-turn.md) stayed open. The simulation's judge excused long lines too.
+
+With [tries](tries.md) a mistaken no-op costs a finality, and no order. So the evidence can go.
+
+## The rule
+
+A first nonce gets its no-op after 25 s of blocks with room. A line is cleared only once a no-op has been mined. That covers every case in which an outage looks like a bad call: the no-op is then not mined either, so only the first nonce has one.
+[Mechanisms](../docs/mechanisms.md#the-clock) has the details.
+
+The judge now holds a whole line to 60 s, and counts the blocks that mine its no-ops. With it and the new scenarios, 13 tests failed on the old code.
+
+## When to clear a line
+
+The plan was to clear it at the second stuck nonce. These are 128 signed calls, of which miners shun the first few, in `slot`'s test rig. Each cell is when the lane was empty, and how many sound calls got no-ops.
+
+| Blocks | Shunned | Version 5 | At the second stuck nonce | **Turns until 40 s** |
+|---|---|---|---|---|
+| 250 ms | 2 | 26 s, 0 | 30 s, 126 | 30 s, 0 |
+| | 3 | 27 s, 0 | 30 s, 125 | 35 s, 0 |
+| | 4 | 27 s, 0 | 30 s, 124 | 40 s, 124 |
+| | 128 | 58 s | 30 s | 40 s |
+| 2 s | 3 | 40 s, 0 | 34 s, 125 | 40 s, 0 |
+| | 4 | 42 s, 0 | 34 s, 124 | 46 s, 124 |
+| | 128 | 750 s | 34 s | 46 s |
+| 12 s | 1 | 48 s, 0 | 48 s, 0 | 48 s, 0 |
+| | 2 | 84 s, 0 | 60 s, 126 | 60 s, 126 |
+| | 128 | 4,620 s | 60 s | 60 s |
+
+Ten more seconds of the promise save a lane of sound orders from waiting a finality, so I kept the turns. The other is LOSER.
+The table also shows the price against version 5: on quick chains, four shunned calls in a row now delay every sound one behind them.
+
+With 12 s blocks the promise has five blocks. The first call gets three, so the next gets only the block that mines the no-op. Two and two would also fit, but if builders skip one call in ten, ten times as many sound first calls would get no-ops.
+I did not build that. A line that is signed just after a block is cleared with no time to spare.
+
+## Blocks that are full of bytes (bug 146)
+
+No header shows them, so lanes took each such block for a skip, and outbid each other. A block that took an earlier call of ours now had no room, unless it also took a later one that is *no smaller*.
+The plan said "no larger", but a small call fits in what a large one cannot use, so that shows nothing.
+
+On real processes, with 1,500 orders of 3 KB, 16 lanes and blocks of 130,000 bytes, all confirmed in 1,530 attempts, and no tip passed twice the least. That run also had the new first offer.
+Version 5 raised 10 to 18 times, and lost 4 to 30 orders.
+
+## What I could not delete
+
+| Kept | The case that needs it |
+|---|---|
+| Sending the last mined transaction again | A firewall can reject any request that holds one call. That looks like lost sends, which must cost no no-op. |
+| Simulating a no-op | One call's slow check spoils its whole read, which looks like slow endpoints. |
+| The lane's debt to its first call | Without signers the clock would run out, and the first thing signed afterwards would be a no-op. |
+| 40 s for a call that waits for its tag | It got its no-op a moment before the other lane was cleared. |
+
+## Outbidding a no-op
+
+Nodes that check nonces and pass nothing on look like a refusal of the first call. Once they have refused its no-op six times, the call is signed again. So the no-op is on offer for under a second in each 25 s.
+Of 41 such outages of 40 to 190 s on each of four presets, one of the 164 ended with the no-op mined, before the last fix below. A slot's attempts last for about eight rounds. After that the no-op stays.
+
+Sending the old call and the no-op in turn would last for ever. I did not build it, since the journal would then not say which of the two is meant to run.
+
+## Wrong guesses
+
+- **That a refusal of the mined transaction shows an outage.** Nodes may refuse every call of a contract, mined or not. Only no reply at all shows one.
+- **That any wait counts.** On a lane that mined a call every 8 s, the fifth got its no-op after 5 s as the first. A mined call now starts the clock again, unless a no-op came before it.
+- **That a block which mines a no-op is no wait.** After a reorg, one tag's calls then got their no-ops in turn, past 60 s. Counting it, and the blocks in which a call's check is failing, closed bug 132.
+- **That a no-op may follow the clock at once.** An outage that ended in the last second before it cost a try. The call is now sent once more first.
+- **That a missing block can be counted as it is missed.** The judge saw no-ops after 24 s. Each now counts for one block time, and only once it is late.
+
+## What it costs
+
+- A halt of a chain without empty blocks now costs each busy lane's first nonce, where a probe used to tell. Before version 6 is in force, that ends the order.
+- A call that gets no answer costs one more send a second, and one whose check gets none a simulation a second. No probe is paid for, and a line that is cleared pays a no-op for each call.
+- While fees, funds or a pause excuse a lane, its holder writes the clock once a second, or once a block if that is longer. Otherwise a new holder would count the last block.
+- The change took 1,505 lines out of the product and put 742 in, many of them moved.
