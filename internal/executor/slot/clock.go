@@ -87,7 +87,7 @@ func (l *Line) hadTurn(v *View) bool {
 func (l *Line) clearsLine(v *View) bool {
 	why := l.first.Order.Failure
 	wasInTheWay := why != nil && why.Reason.MayPass() && l.skips > 0
-	return wasInTheWay && l.behindNoop()
+	return wasInTheWay && l.behindNoop() && l.blocked(l.first, v) >= v.inTime(lastResort)
 }
 
 // inTime brings a moment forward if a transaction signed at the first block after it would not see two more within the promise.
