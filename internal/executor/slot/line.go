@@ -127,7 +127,7 @@ func (l *Line) Follow(first *Slot, v *View) (leftOut, slow bool) {
 }
 
 // move takes a new first slot, and reports whether the block that moved the lane is to be judged for it too. It is if that block mined a
-// no-op for which this one has waited.
+// no-op.
 func (l *Line) move(first *Slot, v *View) bool {
 	const smallRaises = 2
 	before := l.front
@@ -139,7 +139,7 @@ func (l *Line) move(first *Slot, v *View) bool {
 		l.noteMined(before.first, v)
 	}
 	l.begin(first, v)
-	if first == nil || before.first == nil || before.first.isCall() || l.blocked(first, v) < turn {
+	if first == nil || before.first == nil || before.first.isCall() {
 		l.forgetEarly(v.Cursor)
 		return false
 	}
