@@ -58,7 +58,7 @@ Version 5 raised 10 to 18 times, and lost 4 to 30 orders.
 ## Outbidding a no-op
 
 Nodes that check nonces and pass nothing on look like a refusal of the first call. Once they have refused its no-op six times, the call is signed again. So the no-op is on offer for under a second in each 25 s.
-Of 41 such outages of 40 to 190 s on each of four presets, one of the 164 ended with the no-op mined, before the last fix below. A slot's attempts last for about eight rounds. After that the no-op stays.
+Of 41 such outages of 40 to 190 s on each of four presets, one of the 164 ended with the no-op mined, before the call got a last send (see below). A slot's attempts last for about eight rounds. After that the no-op stays.
 
 Sending the old call and the no-op in turn would last for ever. I did not build it, since the journal would then not say which of the two is meant to run.
 
@@ -67,8 +67,11 @@ Sending the old call and the no-op in turn would last for ever. I did not build 
 - **That a refusal of the mined transaction shows an outage.** Nodes may refuse every call of a contract, mined or not. Only no reply at all shows one.
 - **That any wait counts.** On a lane that mined a call every 8 s, the fifth got its no-op after 5 s as the first. A mined call now starts the clock again, unless a no-op came before it.
 - **That a block which mines a no-op is no wait.** After a reorg, one tag's calls then got their no-ops in turn, past 60 s. Counting it, and the blocks in which a call's check is failing, closed bug 132.
+- **That every stuck call speaks for its line.** One that waited for its tag took the sound calls behind it along. Those have checks of their own, so a failing check now clears no line.
 - **That a no-op may follow the clock at once.** An outage that ended in the last second before it cost a try. The call is now sent once more first.
 - **That a missing block can be counted as it is missed.** The judge saw no-ops after 24 s. Each now counts for one block time, and only once it is late.
+
+The new scenarios also found an older fault. A call that was bumped while the follower was catching up after an outage got no further raise, since its next was due after blocks that were never counted.
 
 ## What it costs
 

@@ -59,7 +59,7 @@ func (l *Line) overdue(s *Slot, v *View) bool {
 // patience returns how long a call may block its lane.
 func (s *Slot) patience() time.Duration {
 	switch {
-	case s.Ignored && !s.MayBeRecalled(): // It may be an outage, and the no-op would stand.
+	case s.Ignored && (!s.MayBeRecalled() || !s.Order.MayTryAfterNoop()): // It may be an outage, and a no-op would end its order.
 		return promise - 2*turn
 	case s.AwaitedTag: // The lane that it waits for is cleared first.
 		return lastResort
@@ -79,14 +79,17 @@ func (l *Line) hadTurn(v *View) bool {
 	hadChance := l.Standing == Skipped && !l.debt.overdue && l.passes > s.passes && (!v.Paused || s.Order.Ended())
 	mayOfferMore := s.canRaise(v) && !s.Ignored && (s.underpriced(v) || l.belowFloor(s))
 	hadLastSend := !s.Ignored || s.unanswered.last >= l.dueAt // An outage may have just ended.
-	return hadChance && hadLastSend && !mayOfferMore && l.skips >= blocks && v.Now-l.sinceAt >= turn-v.Profile.BlockTime
+	turnIsOver := l.skips >= blocks && v.Now-l.sinceAt >= turn-v.Profile.BlockTime || s.AwaitedTag && s.obstacle(v) != nil
+	return hadChance && hadLastSend && !mayOfferMore && turnIsOver
 }
 
 // clearsLine reports whether the calls behind the first slot, which has a no-op, are to have theirs too. The no-op before it was
 // mined, so this is no outage, and the promise has no time left in which to give each call its turn.
 func (l *Line) clearsLine(v *View) bool {
 	why := l.first.Order.Failure
-	wasInTheWay := why != nil && why.Reason.MayPass() && l.skips > 0
+	// A call that fails its check says nothing of those behind it, which have checks of their own.
+	failedCheck := why != nil && (why.Reason == order.PreconditionFailed || why.Reason == order.SimulationReverted) || l.first.AwaitedTag
+	wasInTheWay := why != nil && why.Reason.MayPass() && !failedCheck && l.skips > 0
 	return wasInTheWay && l.behindNoop() && l.blocked(l.first, v) >= v.inTime(lastResort)
 }
 

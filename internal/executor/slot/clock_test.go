@@ -190,3 +190,15 @@ func TestANewHolderDoesNotCountABlockThatTheLastOneExcused(t *testing.T) {
 		t.Errorf("with %d attempts it has blocked its lane for %s", len(s.Order.Attempts), r.line.blocked(r.slots[0], &r.View))
 	}
 }
+
+func TestACallThatWasPricedAheadOfAFollowerThatCatchesUpIsStillRaised(t *testing.T) {
+	r := newRig(2 * time.Second)
+	s := r.open(order.Spec{})
+	r.Head.Number = 10 * chain.LeastLeap
+	r.sign(s, *s.Order, order.FeeBump, s.Attempt.Fees)
+	r.Cursor = r.Head.Number
+	r.act()
+	if r.run(patience / 2); len(s.Order.Attempts) == 2 {
+		t.Error("it has had no raise")
+	}
+}

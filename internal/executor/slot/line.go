@@ -115,6 +115,8 @@ func (l *Line) Follow(first *Slot, v *View) (leftOut, slow bool) {
 	if l.Standing.passedOver() {
 		l.passes, l.seenPasses = l.passes+int(blocks), l.seenPasses+int(blocks)
 	}
+	// Its attempt may have been priced ahead of the store, by more blocks than have since been counted.
+	first.passes = min(first.passes, l.passes+int(above(first.Attempt.Checked.Number, v.Cursor)))
 	if !idle {
 		blocks = min(blocks, above(v.Cursor, l.debt.until))
 	}
