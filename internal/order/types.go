@@ -546,8 +546,8 @@ type Debt struct {
 	// The rest is the market as the leader last saw it, so that the next need not wait for a block.
 	BaseFee, GasLimit        uint64
 	Tip, UrgentTip, TipFloor uint64
-	// From version 5, while endpoints may echo our own tips: the suggestion from before that, the highest of those tips,
-	// and how often the offer to short-lived orders has been multiplied.
+	// From version 5: as much of the endpoints' suggestion as is believed, and the highest tip of ours that they may echo.
+	// Only leaders of version 5 set Steps.
 	Suggested, Highest uint64
 	Steps              uint8
 }
