@@ -32,7 +32,7 @@ The plan was to clear it at the second stuck nonce. These are 128 signed calls, 
 | | 2 | 84 s, 0 | 60 s, 126 | 60 s, 126 |
 | | 128 | 4,620 s | 60 s | 60 s |
 
-Ten more seconds of the promise save a lane of sound orders from waiting a finality, so I kept the turns. The other is LOSER.
+Ten more seconds of the promise save a lane of sound orders from waiting a finality, so I kept the turns. The other is commit 5231b790.
 The table also shows the price against version 5: on quick chains, four shunned calls in a row now delay every sound one behind them.
 
 With 12 s blocks the promise has five blocks. The first call gets three, so the next gets only the block that mines the no-op. Two and two would also fit, but if builders skip one call in ten, ten times as many sound first calls would get no-ops.
