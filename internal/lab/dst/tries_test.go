@@ -251,12 +251,13 @@ func TestAStopWhoseCallLapses(t *testing.T) {
 		spec := w.lapsed(c, asItIs)
 		c.shunned = calls
 		w.triesAgain(1, order.PreconditionFailed, spec)
-		c.favoured, c.shunned = firstAttempt, everything
+		c.shunned = everything
 		w.undoSlot(c, w.order(spec).InSlot(w.order(spec).Tries[0].Slot), false)
 		w.run(time.Second)
 		c.price = 0 // Its trigger and its precondition hold again while the first slot is open.
 		w.run(3 * time.Second)
 		require(w.order(spec).Failure != nil && !w.order(spec).HasSlot(), "it goes on while its first call can run")
+		c.favoured = firstAttempt
 		trades(w, c, 1)
 		w.await("its confirmation", func() bool { return w.order(spec).State == order.Confirmed })
 	})
