@@ -38,7 +38,16 @@ Pauses and halts were rebuilt from what witnesses remembered, and six tests of b
 - **The first mark had no tag in its set, and did not cover the call.** Every trader's `bracket` would have been won together, and a thief could have copied a mark onto another call. Both were mended before any mark was signed.
 - **Looking a key up twice ended it twice.** The second lookup found nothing left to do, and the order was then freed from a stale copy. Seed 16 of the simulation panicked.
 - **A cancellation could be dropped.** A signed order that expired during a recovery kept that reason, and its hold drops an expiry. So in a recovery a cancellation replaces any other reason.
+- **An older revision freed an order whose newer one was only noted,** if the recovery ended between the two. That was bug 134 again. The order now waits for the newer one, until that is saved or refused.
+- **A cancelled key traded in seeds 10059 and 10678.** Its client went on submitting it, and an operator started the chain before that client had replayed. No store can know such a cancellation, and version 5 would have run it too.
+  The manual now says to send the cancellation first, and the simulation's client does.
 - **The simulation's client replayed the oldest revision first,** unlike both real ones. It had never mattered. Replayed after the end, an expired revision then ended its key.
+
+## Lanes that the kept state lacks
+
+A key that ran from an unwatched lane could only be cancelled ([bug 130](bug-130-resume-advised-too-soon.md)). A mark needs no first nonce, so a recovery now reads lanes that have not started,
+and reads no block for up to 10 s while a configured key still lacks its lane. With a key that was added after a snapshot, 0 of 100 keys ran twice after `resume --accept-unwatched`, with nothing cancelled by hand.
+Such a lane still counts as unwatched: its key may have been put back after its blocks were read. Fetching a transaction by its hash would cover that too, and I did not build it.
 
 ## What a mark cannot show
 
@@ -48,7 +57,7 @@ History from before version 6 has no marks, and needs `adopt KEY HASH` for each 
 
 ## Tests
 
-The simulation's checker now requires these in every run. Its clients replay after the end in a third of its recoveries.
+The simulation's checker now requires these in every run. Its clients replay during a recovery, at its end, or once trading has started again, each a third of the time.
 
 - An adopted order has the key and the revision for which that transaction was signed, and the operator is never asked about a marked one.
 - No order that was open when a recovery began is signed before a client has submitted it again.
@@ -56,7 +65,13 @@ The simulation's checker now requires these in every run. Its clients replay aft
 
 `TestEqualSlicesTradeOnceEachUnderTheirOwnHashes` has equal slices, kept and lost, of which some are revised, cancelled or put off. It runs after a restore and after a silent rollback, with a replay during the recovery,
 at its end, and once trading has started again. `TestEqualSlicesGetTheirOwnTransactionsWheneverTheyAreReplayed` does so in the ledger, a week later.
-These were written with the rule, and not before it. `sabotage.sh` removes the lookup, the hold of a kept try and the pause in turn, to show that they notice.
+These were written with the rule, and not before it. `sabotage.sh` removes the lookup, the hold of a kept try and the pause in turn, to show that they notice: without the first 20 of 200 seeds failed, without the second 1, and without the third 41.
+
+I made rollbacks and restores twelve times as frequent for sweeps. The first, of 2,500 seeds, had 21 failures, all the judge's: it did not know of a set that a key had won unreplayed,
+or of a try whose nonce another order's lost call had taken. It now reads both from the chain. The last sweeps had 3,000 seeds, with 6,212 rollbacks and 2,027 adopted orders, and 1,000 more with `-endpoints`. None failed.
+
+On real processes the scenarios `restore`, `lost-journal` and `force-recover` pass with no adoption by hand. The drill no longer accepts `fenced` or `nonce_taken` as the end of a sound order.
+Version 5's Go client replayed through a rollback of two shards. Five of the testers' earlier scripts pass with their `adopt` left out and the chains made active after `resume`.
 
 ## Cost
 
@@ -70,5 +85,5 @@ These were written with the rule, and not before it. `sabotage.sh` removes the l
 | Disk | Claims, until the end | A record for each lost call, for ever |
 | Words in docs/recovery.md | 4,052 | about 2,800 |
 
-The change added 1,164 lines outside tests, docs and generated code, and removed 1,381. That is far less than the 1,300 net that I had expected.
+The main commit added 1,164 lines outside tests, docs and generated code, and removed 1,381. That is far less than the 1,300 net that I had expected.
 About 380 lines stay in `format5_claims.go`, `format5_revised.go` and `format5_restraints.go`, since a replica must still give entries of version 5 their exact effect.

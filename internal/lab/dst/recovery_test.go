@@ -333,6 +333,21 @@ func TestEqualSlicesTradeOnceEachUnderTheirOwnHashes(t *testing.T) {
 	}
 }
 
+// The fence makes the kept try void, and the chain trades again before the cancellation is back.
+func TestASignedOrderWhoseCancellationWasLostGetsNoOtherTry(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		w.checker.replays, c.shunned = whileTrading, calls
+		spec := w.send(c)
+		m := w.mark()
+		w.cancel(spec.Key)
+		w.fails(order.Cancelled, spec)
+		w.goBack(m, true)
+		w.awaitResumed()
+		c.shunned = nil
+		w.fails(order.Cancelled, spec)
+	}, smallWindow)
+}
+
 // No witness is left to notice, so only the mark shows that the stores have gone back.
 func TestAMarkedTransactionThatTheJournalLacksStartsARecovery(t *testing.T) {
 	scenario(t, publicPool, func(w *world, c *modelChain) {
