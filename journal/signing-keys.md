@@ -33,7 +33,7 @@ A tombstone needs no fence, unless the newest lost commit names the lane again o
 ## Cost
 
 A new lane waits about a second for the backup, and for as long as that is down. Without a backup it does not wait. No order of a usable lane waits, and there is no gas and no RPC call.
-The listing of keystores went, which each signer made for every report, and so did the refusal for a stray file. That is 45 lines, and the rule adds about 140.
+The listing of keystores went, which each signer made for every report, and so did the refusal for a stray file. That is 64 lines, and the rule adds 233.
 
 ## Evidence
 
