@@ -76,3 +76,16 @@ The last three gaps are of the kind that [bug 47](bug-47-gaps-without-a-bound.md
 More scenarios on model chains in CI, and their real finality, were **not tried**.
 
 **Tests.** Each of these seeds has a test of its own, such as `TestOpenBug87Seed33606Passes`, but for 12001593 and 42002033, which take longer. `TestOpenBug87AScenarioKeepsTheFinalityOfItsModelChain` shows the easing: 8 blocks, where Ethereum's model has 64.
+
+## With one clock
+
+The eight pinned seeds draw other runs since [the clock](one-clock.md), and pass, which shows nothing. So their tests are gone. These are new sweeps, while the code was changing. Only failures over gaps and no-ops are listed.
+
+| Flags | Seeds | Failed |
+|---|---|---|
+| None | 9,000 | None |
+| `-full 1 -slow 0.4` | 800, from 50000 | A new holder counted a block that the last had excused, which is fixed. One gap lasted 60 s: with 12 s blocks, a no-op was still unmined after one raise. I did not find why it got no second. |
+| The same | 2,000, from 60000 | Two calls that waited for their tags got no-ops after two blocks of 12 s by the judge's count, where three are due. |
+| The same, after the last changes | The same 2,000 | None. No change was aimed at those two, so their seeds may only draw other runs. |
+
+`stuck-noop` on Arbitrum's model, which CI does not play, fails its own limit of 30 s: the no-op came after 36 s. The sequencer holds each send, and I take it that a holder needs three such waits before its clock runs. That was not traced.

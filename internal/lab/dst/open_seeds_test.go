@@ -1,17 +1,8 @@
 package dst
 
-import (
-	"testing"
-
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
-)
+import "testing"
 
 // The journal lists each of these seeds. A change to the code may make one draw another run.
-
-func TestOpenBug87Seed33606Passes(t *testing.T) {
-	knownbug.Expect(t, 87)
-	playSeed(t, 33606)
-}
 
 func TestSeed22000281OfEndpointsLeavesNoLaneHalted(t *testing.T) {
 	defer func(was bool) { *ofEndpoints = was }(*ofEndpoints)
@@ -19,38 +10,8 @@ func TestSeed22000281OfEndpointsLeavesNoLaneHalted(t *testing.T) {
 	playSeed(t, 22000281)
 }
 
-func TestOpenBug87Seed8636OfFullChainsPasses(t *testing.T) {
-	knownbug.Expect(t, 87)
-	playFullSeed(t, 8636)
-}
-
-func TestOpenBug87Seed9230OfFullChainsPasses(t *testing.T) {
-	knownbug.Expect(t, 87)
-	playFullSeed(t, 9230)
-}
-
-func TestOpenBug87Seed40000429OfFullChainsPasses(t *testing.T) {
-	knownbug.Expect(t, 87)
-	playFullSeed(t, 40000429)
-}
-
-func TestOpenBug87Seed40002211OfFullChainsPasses(t *testing.T) {
-	knownbug.Expect(t, 87)
-	playFullSeed(t, 40002211)
-}
-
-func TestOpenBug87Seed50003778OfFullChainsPasses(t *testing.T) {
-	knownbug.Expect(t, 87)
-	playFullSeed(t, 50003778)
-}
-
 func TestSeed50003869OfFullChainsGivesNoWaitingCallItsNoopEarly(t *testing.T) {
 	playFullSeed(t, 50003869)
-}
-
-func TestOpenBug87Seed50003908OfFullChainsPasses(t *testing.T) {
-	knownbug.Expect(t, 87)
-	playFullSeed(t, 50003908)
 }
 
 func TestSeed50004199OfFullChainsGivesNoWaitingCallItsNoopEarly(t *testing.T) {
