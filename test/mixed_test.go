@@ -76,15 +76,18 @@ func TestTheLastReleaseRunsBesideThisBuildUntilItIsUpgraded(t *testing.T) {
 	urgent.Priority = client.Urgent
 	u.submit(urgent)
 
-	// Until the raise, every mix of builds lets an order go before its prerequisite is final.
-	goesEarly := func(tag string) bool {
+	// Under every mix of builds an order waits for its prerequisite's finality. Transactions carry a mark only after the raise.
+	expectRules := func(tag string, marked bool) {
+		t.Helper()
 		u.submit(u.trade(tag+"entry"), following(tag+"entry", u.trade(tag+"exit")))
 		exit := u.reach(client.Sent, tag+"exit")
-		return exit.Attempts[0].CheckedBlock < u.order(tag+"entry").BlockNumber+simchain.Default(simulatedID).FinalityDepth
-	}
-	expectEarly := func(tag string) {
-		t.Helper()
-		eventually(t, "an order goes early", func() bool { return goesEarly(fmt.Sprint("{", tag, len(u.keys), "}")) })
+		signed := exit.Attempts[0]
+		if signed.CheckedBlock < u.order(tag+"entry").BlockNumber+simchain.Default(simulatedID).FinalityDepth {
+			t.Errorf("%s was signed before its prerequisite was final", exit.Key)
+		}
+		if hasMarksGas := signed.GasLimit > exit.GasLimit; hasMarksGas != marked {
+			t.Errorf("%s asked for %d gas and was signed with %d", exit.Key, exit.GasLimit, signed.GasLimit)
+		}
 	}
 
 	u.roll(thisVersion, executors...)
@@ -93,10 +96,10 @@ func TestTheLastReleaseRunsBesideThisBuildUntilItIsUpgraded(t *testing.T) {
 	u.roll(released, executors[1])
 	u.leadFrom(released)
 	u.exercise("an old leader of mixed nodes")
-	expectEarly("old")
+	expectRules("{old}", false)
 	u.leadFrom(thisVersion)
 	u.exercise("a new leader of mixed nodes")
-	expectEarly("new")
+	expectRules("{new}", false)
 	u.roll(released, executors[0], signers[0])
 	u.roll(thisVersion, stores[2])
 	u.exercise("new stores")
@@ -108,9 +111,7 @@ func TestTheLastReleaseRunsBesideThisBuildUntilItIsUpgraded(t *testing.T) {
 		t.Fatalf("%v: %s", err, output)
 	}
 	u.exercise("upgraded")
-	if goesEarly("{raised}") {
-		t.Error("after the raise, an order was signed before its prerequisite was final")
-	}
+	expectRules("{raised}", true)
 	if again := u.post(resting); again.status != http.StatusOK {
 		t.Errorf("a repeat of the release's order is answered %+v", again)
 	}
