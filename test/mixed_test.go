@@ -79,7 +79,9 @@ func TestTheLastReleaseRunsBesideThisBuildUntilItIsUpgraded(t *testing.T) {
 	// Under every mix of builds an order waits for its prerequisite's finality. Transactions carry a mark only after the raise.
 	expectRules := func(tag string, marked bool) {
 		t.Helper()
-		u.submit(u.trade(tag+"entry"), following(tag+"entry", u.trade(tag+"exit")))
+		sized := u.trade(tag + "exit")
+		sized.GasLimit = perps.OrderGas
+		u.submit(u.trade(tag+"entry"), following(tag+"entry", sized))
 		exit := u.reach(client.Sent, tag+"exit")
 		signed := exit.Attempts[0]
 		if signed.CheckedBlock < u.order(tag+"entry").BlockNumber+simchain.Default(simulatedID).FinalityDepth {
