@@ -63,6 +63,8 @@ The number now rises after the check: `TestAnIllegalNewOrderLeavesNoHoleOnDisk`.
 ## Evidence
 
 The simulation, the audit and the model check hold three new rules: at most one try can take effect, no try of a failed order can, and an order that is owed a try does not fail. The soak's judge has the same rules in its own terms.
+On real processes, a checker that an independent tester, a model, had written for version 5 ran 5,764 orders of every kind under stalls, reorgs and kills. They had 187 void tries, and it found no fault.
+I first changed it to expect tries in place of successors, the mark's gas, and a position with each cancellation by prefix.
 I wrote the ledger's rule before the simulation's, so the latter was seen to fail only by taking the rule out again, in `sabotage.sh` and the model.
 
 | Judge | What changed |

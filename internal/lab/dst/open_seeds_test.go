@@ -1,6 +1,10 @@
 package dst
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
+)
 
 // The journal lists each of these seeds. A change to the code may make one draw another run.
 
@@ -20,6 +24,16 @@ func TestSeed50004199OfFullChainsGivesNoWaitingCallItsNoopEarly(t *testing.T) {
 
 func TestSeed50005953OfFullChainsGivesNoWaitingCallItsNoopEarly(t *testing.T) {
 	playFullSeed(t, 50005953)
+}
+
+func TestOpenBug87Seed60001705OfFullChainsGivesNoCallItsNoopEarly(t *testing.T) {
+	knownbug.Expect(t, 87)
+	playFullSeed(t, 60001705)
+}
+
+func TestOpenBug87Seed60001873OfFullChainsLeavesNoLongGap(t *testing.T) {
+	knownbug.Expect(t, 87)
+	playFullSeed(t, 60001873)
 }
 
 func playFullSeed(t *testing.T, seed uint64) {
