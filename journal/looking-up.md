@@ -69,6 +69,7 @@ These were written with the rule, and not before it. `sabotage.sh` removes the l
 
 I made rollbacks and restores twelve times as frequent for sweeps. The first, of 2,500 seeds, had 21 failures, all the judge's: it did not know of a set that a key had won unreplayed,
 or of a try whose nonce another order's lost call had taken. It now reads both from the chain. The last sweeps had 3,000 seeds, with 6,212 rollbacks and 2,027 adopted orders, and 1,000 more with `-endpoints`. None failed.
+Two seeds of other sweeps failed on the judge, both after an adoption by hand whose order was replayed only later: it missed the set that this won (60657), and expected an event as the order learnt its revision (20341).
 
 On real processes the scenarios `restore`, `lost-journal` and `force-recover` pass with no adoption by hand. The drill no longer accepts `fenced` or `nonce_taken` as the end of a sound order.
 Version 5's Go client replayed through a rollback of two shards. Five of the testers' earlier scripts pass with their `adopt` left out and the chains made active after `resume`.

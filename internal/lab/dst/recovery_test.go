@@ -219,6 +219,18 @@ func (k *checker) wonInLostHistory(spec *order.Spec) bool {
 	})
 }
 
+// wonByHand reports whether another key has adopted a stranger's success that made the call of a member of a spec's oco set. Its order may not show that yet.
+func (k *checker) wonByHand(spec *order.Spec) bool {
+	return slices.ContainsFunc(k.records, func(r *record) bool {
+		o := r.order()
+		if o == nil || r.key == spec.Key || o.Adoption == nil || o.State != order.Confirmed || k.signedFor(o.Inclusion.Hash) != nil {
+			return false
+		}
+		ran := k.w.chain(o.Spec.ChainID).transactions[o.Inclusion.Hash].call
+		return slices.ContainsFunc(r.sent, func(sent *order.Spec) bool { return setOf(sent) == setOf(spec) && makes(sent, ran) })
+	})
+}
+
 func smallWindow(w *world) { w.inFlight = maxFence }
 
 func (w *world) awaitResumed() {

@@ -157,7 +157,8 @@ func (k *checker) mayRevise(old, o *order.Order) bool {
 }
 
 func isEvent(old, o *order.Order) bool {
-	return old == nil || old.State != o.State || old.Spec.Revision != o.Spec.Revision || old.CancelledInAdvance() != o.CancelledInAdvance() ||
+	// An adopted order that learns its spec has ended already, and is not revised.
+	return old == nil || old.State != o.State || old.Spec.Revision != o.Spec.Revision && old.Adoption == nil || old.CancelledInAdvance() != o.CancelledInAdvance() ||
 		old.Ended() && old.HasSlot() && o.Adoption == nil && (old.Inclusion.Outcome != o.Inclusion.Outcome || old.Successor != o.Successor) || hasMoved(old, o)
 }
 
@@ -313,7 +314,7 @@ func (k *checker) justified(r *record, now order.Time) bool {
 		// A slot's no-op may have been decided under another leader, whose time was later.
 		return o.Deadline != 0 && k.w.maybePast(o.Deadline+1) && (now > o.Deadline || o.HasSlot())
 	case order.Superseded:
-		return (r.isSuccessor() || len(o.Tries) > 0) && k.w.chain(o.Spec.ChainID).finalReorged() || k.wonInLostHistory(o.Spec) ||
+		return (r.isSuccessor() || len(o.Tries) > 0) && k.w.chain(o.Spec.ChainID).finalReorged() || k.wonInLostHistory(o.Spec) || k.wonByHand(o.Spec) ||
 			slices.ContainsFunc(k.turns[setOf(o.Spec)], func(other *record) bool { return other.order().State == order.Confirmed })
 	case order.DependencyFailed:
 		return k.lostPrerequisite(o)
