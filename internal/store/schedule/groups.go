@@ -172,7 +172,7 @@ func (s *Scheduler) groupsChanged(old, o *order.Order) {
 				g.undoneAt = s.now.Monotonic
 			}
 			if o.HasSlot() && !old.HasSlot() {
-				g.kept, g.proven = 0, false
+				g.signed(o.ID)
 			}
 			s.stir(g)
 		}

@@ -18,6 +18,7 @@ const (
 
 // napUndecided delays an order whose check gave no verdict, and reports whether it is time to show why.
 func (s *Scheduler) napUndecided(t *Ticket) (shown bool) {
+	t.gotNoVerdict()
 	s.nap(t, true)
 	return t.naps > napsUntilShown
 }

@@ -94,6 +94,7 @@ type quarantine struct {
 
 // ranOutOfTime deals with an order whose batch came too late.
 func (s *Scheduler) ranOutOfTime(t *Ticket, batchSize int, r *rulings) {
+	t.gotNoVerdict()
 	if batchSize == 1 {
 		t.lateAlone++
 	}

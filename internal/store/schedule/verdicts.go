@@ -89,6 +89,7 @@ func (s *Scheduler) end(ln *Lane, b *batch, verdicts []wire.Verdict) {
 		case verdict != nil:
 			t.company = 0
 			item := b.items[i]
+			discount(verdict, &item)
 			item.Turn &^= rehearsal
 			s.judge(ln, t, &item, verdict, b.handedAt, &r)
 		case t.refusal != nil:
