@@ -56,3 +56,17 @@ func TestATokenKeepsToItsContractsFunctionsAndSigners(t *testing.T) {
 		}
 	}
 }
+
+// An executor's file may be stale, or have been cut short before the line.
+func TestOneNodesFileKeepsAKeyFromATokenThatDoesNotListIt(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devnet.Options{Layout: devnet.Layout{Keys: 2}})
+	c.restartApart("signer-1", func(f *config.File) { f.Keys[1].NamedOnly = true })
+	c.awaitStatus("the files differ", func(s *client.Status) bool { return warnsOf(s, "config_differs", "named_only") })
+	asOwner := c.trade("as-owner")
+	asOwner.Signer = c.info.Addresses[1]
+	_, err := c.holder("plain").api.Submit(c.ctx(), &asOwner)
+	if p, ok := errors.AsType[*client.Problem](err); !ok || p.Code != client.CodeForbidden {
+		t.Errorf("got %v", err)
+	}
+}

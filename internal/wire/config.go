@@ -110,6 +110,8 @@ type Standing struct {
 	Placement Placement
 	// Parts has the digest that most nodes have of each part.
 	Parts []Part
+	// NamedOnly lists the keys that some node's file keeps for the orders which name them.
+	NamedOnly []common.Address
 }
 
 // The parts of a configuration.

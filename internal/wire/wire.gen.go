@@ -4825,20 +4825,10 @@ func (z *Message) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Standing == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 2
-		o = append(o, 0x92)
-		o, err = z.Standing.Placement.MarshalMsg(o)
+		o, err = z.Standing.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Standing", "Placement")
+			err = msgp.WrapError(err, "Standing")
 			return
-		}
-		o = msgp.AppendArrayHeader(o, uint32(len(z.Standing.Parts)))
-		for za0003 := range z.Standing.Parts {
-			// array header, size 3
-			o = append(o, 0x93)
-			o = msgp.AppendString(o, z.Standing.Parts[za0003].Name)
-			o = msgp.AppendUint64(o, z.Standing.Parts[za0003].ChainID)
-			o = msgp.AppendUint64(o, z.Standing.Parts[za0003].Digest)
 		}
 	}
 	if z.Commit == nil {
@@ -4884,10 +4874,10 @@ func (z *Message) MarshalMsg(b []byte) (o []byte, err error) {
 		// array header, size 1
 		o = append(o, 0x91)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Shares.Each)))
-		for za0004 := range z.Shares.Each {
-			o, err = z.Shares.Each[za0004].MarshalMsg(o)
+		for za0003 := range z.Shares.Each {
+			o, err = z.Shares.Each[za0003].MarshalMsg(o)
 			if err != nil {
-				err = msgp.WrapError(err, "Shares", "Each", za0004)
+				err = msgp.WrapError(err, "Shares", "Each", za0003)
 				return
 			}
 		}
@@ -5303,87 +5293,10 @@ func (z *Message) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Standing == nil {
 				z.Standing = new(Standing)
 			}
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Standing.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Standing")
 				return
-			}
-			for zb0007 > 0 {
-				bts, err = z.Standing.Placement.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Standing", "Placement")
-					return
-				}
-				if zb0007--; zb0007 == 0 {
-					break
-				}
-				var zb0008 uint32
-				zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Standing", "Parts")
-					return
-				}
-				if zb0008 > z120873c7limitArrays {
-					err = msgp.ErrLimitExceeded
-					return
-				}
-				if cap(z.Standing.Parts) >= int(zb0008) {
-					z.Standing.Parts = (z.Standing.Parts)[:zb0008]
-				} else {
-					z.Standing.Parts = make([]Part, zb0008)
-				}
-				for za0003 := range z.Standing.Parts {
-					var zb0009 uint32
-					zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Standing", "Parts", za0003)
-						return
-					}
-					for zb0009 > 0 {
-						z.Standing.Parts[za0003].Name, bts, err = msgp.ReadStringBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Standing", "Parts", za0003, "Name")
-							return
-						}
-						if zb0009--; zb0009 == 0 {
-							break
-						}
-						z.Standing.Parts[za0003].ChainID, bts, err = msgp.ReadUint64Bytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Standing", "Parts", za0003, "ChainID")
-							return
-						}
-						if zb0009--; zb0009 == 0 {
-							break
-						}
-						z.Standing.Parts[za0003].Digest, bts, err = msgp.ReadUint64Bytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Standing", "Parts", za0003, "Digest")
-							return
-						}
-						if zb0009--; zb0009 == 0 {
-							break
-						}
-						for ; zb0009 > 0; zb0009-- {
-							bts, err = msgp.Skip(bts)
-							if err != nil {
-								err = msgp.WrapError(err)
-								return
-							}
-						}
-					}
-				}
-				if zb0007--; zb0007 == 0 {
-					break
-				}
-				for ; zb0007 > 0; zb0007-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -5483,39 +5396,39 @@ func (z *Message) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Shares == nil {
 				z.Shares = new(Shares)
 			}
-			var zb0010 uint32
-			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Shares")
 				return
 			}
-			for zb0010 > 0 {
-				var zb0011 uint32
-				zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for zb0007 > 0 {
+				var zb0008 uint32
+				zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Shares", "Each")
 					return
 				}
-				if zb0011 > z120873c7limitArrays {
+				if zb0008 > z120873c7limitArrays {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				if cap(z.Shares.Each) >= int(zb0011) {
-					z.Shares.Each = (z.Shares.Each)[:zb0011]
+				if cap(z.Shares.Each) >= int(zb0008) {
+					z.Shares.Each = (z.Shares.Each)[:zb0008]
 				} else {
-					z.Shares.Each = make([]Share, zb0011)
+					z.Shares.Each = make([]Share, zb0008)
 				}
-				for za0004 := range z.Shares.Each {
-					bts, err = z.Shares.Each[za0004].UnmarshalMsg(bts)
+				for za0003 := range z.Shares.Each {
+					bts, err = z.Shares.Each[za0003].UnmarshalMsg(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Shares", "Each", za0004)
+						err = msgp.WrapError(err, "Shares", "Each", za0003)
 						return
 					}
 				}
-				if zb0010--; zb0010 == 0 {
+				if zb0007--; zb0007 == 0 {
 					break
 				}
-				for ; zb0010 > 0; zb0010-- {
+				for ; zb0007 > 0; zb0007-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -5623,10 +5536,7 @@ func (z *Message) Msgsize() (s int) {
 	if z.Standing == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + z.Standing.Placement.Msgsize() + msgp.ArrayHeaderSize
-		for za0003 := range z.Standing.Parts {
-			s += 1 + msgp.StringPrefixSize + len(z.Standing.Parts[za0003].Name) + msgp.Uint64Size + msgp.Uint64Size
-		}
+		s += z.Standing.Msgsize()
 	}
 	if z.Commit == nil {
 		s += msgp.NilSize
@@ -5653,8 +5563,8 @@ func (z *Message) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += 1 + msgp.ArrayHeaderSize
-		for za0004 := range z.Shares.Each {
-			s += z.Shares.Each[za0004].Msgsize()
+		for za0003 := range z.Shares.Each {
+			s += z.Shares.Each[za0003].Msgsize()
 		}
 	}
 	return
@@ -13026,8 +12936,8 @@ func (z *Stamp) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Standing) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Placement.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Placement")
@@ -13040,6 +12950,14 @@ func (z *Standing) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendString(o, z.Parts[za0001].Name)
 		o = msgp.AppendUint64(o, z.Parts[za0001].ChainID)
 		o = msgp.AppendUint64(o, z.Parts[za0001].Digest)
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.NamedOnly)))
+	for za0002 := range z.NamedOnly {
+		o, err = (*packedAddress)(&z.NamedOnly[za0002]).MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "NamedOnly", za0002)
+			return
+		}
 	}
 	return
 }
@@ -13120,6 +13038,31 @@ func (z *Standing) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NamedOnly")
+			return
+		}
+		if zb0004 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.NamedOnly) >= int(zb0004) {
+			z.NamedOnly = (z.NamedOnly)[:zb0004]
+		} else {
+			z.NamedOnly = make([]common.Address, zb0004)
+		}
+		for za0002 := range z.NamedOnly {
+			bts, err = (*packedAddress)(&z.NamedOnly[za0002]).UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "NamedOnly", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -13137,6 +13080,10 @@ func (z *Standing) Msgsize() (s int) {
 	s = 1 + z.Placement.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Parts {
 		s += 1 + msgp.StringPrefixSize + len(z.Parts[za0001].Name) + msgp.Uint64Size + msgp.Uint64Size
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.NamedOnly {
+		s += (*packedAddress)(&z.NamedOnly[za0002]).Msgsize()
 	}
 	return
 }

@@ -266,7 +266,7 @@ func Event(w io.Writer, e *client.Event) error {
 	if e.OutOfTurn {
 		note += ", out of turn"
 	}
-	if e.Reason != "" && !e.State.Ended() {
+	if e.Reason != "" && (e.State == client.Waiting || e.State == client.Queued) {
 		note += fmt.Sprintf(", so try %d is void", e.Tries)
 	}
 	if e.Successor != "" {

@@ -71,3 +71,12 @@ func TestAnUndoneOrderIsNeverShownAsPlainlyConfirmed(t *testing.T) {
 		t.Errorf("%v:\n%s", err, &out)
 	}
 }
+
+func TestOnlyAnOrderThatTriesAgainHasAVoidTry(t *testing.T) {
+	for state, void := range map[client.State]bool{client.Waiting: true, client.Queued: true, client.Failed: false, client.Moved: false} {
+		var out strings.Builder
+		if err := Event(&out, &client.Event{State: state, Reason: "cancelled"}); err != nil || strings.Contains(out.String(), "void") != void {
+			t.Errorf("got %q, %v", out.String(), err)
+		}
+	}
+}

@@ -9,7 +9,7 @@ import (
 )
 
 // maySend refuses an order whose contract, function or sender is not for the request's token.
-func (x *exchange) maySend(cluster *config.Cluster, spec *order.Spec) *client.Problem {
+func (s *server) maySend(x *exchange, cluster *config.Cluster, spec *order.Spec) *client.Problem {
 	switch token := &x.token; {
 	case !token.MayCall(spec.Call.To):
 		return fieldProblem(client.CodeForbidden, "to", "is not among the contracts of the token %q", token.Name)
@@ -17,7 +17,7 @@ func (x *exchange) maySend(cluster *config.Cluster, spec *order.Spec) *client.Pr
 		return fieldProblem(client.CodeForbidden, "data", "calls none of the functions of the token %q", token.Name)
 	case spec.Signer == nil && !token.MayShare():
 		return fieldProblem(client.CodeForbidden, "signer", "must name one of the signers of the token %q", token.Name)
-	case spec.Signer != nil && !token.MayName(*spec.Signer, slices.Contains(cluster.NamedOnly, *spec.Signer)):
+	case spec.Signer != nil && !token.MayName(*spec.Signer, s.Node.IsNamedOnly(*spec.Signer)):
 		return fieldProblem(client.CodeForbidden, "signer", "is not among the signers of the token %q; `kestrel token add --signer` makes one that may name it", token.Name)
 	case spec.Signer == nil && onlyNamedKeys(cluster, spec.Key):
 		return fieldProblem(client.CodeUnknownSigner, "signer", "must be given, since every address of this order's shard is named_only")

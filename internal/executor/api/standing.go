@@ -70,7 +70,7 @@ func needsPosition(from string) *client.Problem {
 func (s *server) everywhere(handle func(*exchange) *client.Problem) func(*exchange) *client.Problem {
 	return s.atPosition(func(x *exchange) *client.Problem {
 		if x.position == nil {
-			return needsPosition("GET /v1/recovery")
+			return needsPosition("GET /v1/recovery, and send it as ?position=")
 		}
 		if slices.Contains(x.position, absent.At.Generation) {
 			return fieldProblem(client.CodeInvalidField, "position", "leaves a shard out, which only begin allows")

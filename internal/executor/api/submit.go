@@ -114,7 +114,7 @@ func (s *server) save(x *exchange, shard *storeclient.Shard, entries []*entry) {
 		if e.refusal = tooNew(spec, version); e.refusal != nil {
 			spec = spec.Plain() // Its key is still looked up: it may have run in a later history, which was lost.
 		} else {
-			e.refusal = cmp.Or(x.mayQueue(spec), x.maySend(cluster, spec), underFloor(cluster, spec), forbids(cluster, spec))
+			e.refusal = cmp.Or(x.mayQueue(spec), s.maySend(x, cluster, spec), underFloor(cluster, spec), forbids(cluster, spec))
 		}
 		submissions[i] = wire.Submission{Spec: spec, Refused: e.refusal != nil, Confined: spec.OCO != "" && !x.mayUse(braced(spec.Key))}
 		submissions[i].ByTeam, submissions[i].TeamsTag = spec.OCO != "" && x.token.Prefix != "", s.hasTeamsTag(spec)

@@ -78,6 +78,18 @@ func (n *Node) Misplaced() error {
 	return nil
 }
 
+// IsNamedOnly reports whether a key is kept for the orders that name it, by this node's file or any other that a shard has told of.
+func (n *Node) IsNamedOnly(key common.Address) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, standing := range n.standings {
+		if slices.Contains(standing.NamedOnly, key) {
+			return true
+		}
+	}
+	return slices.Contains(n.Current().NamedOnly, key)
+}
+
 // SharesPolicy reports whether most of a shard's nodes have this one's policy for an order's chain and its
 // sources, or lack them as it does. It is true while the shard has said nothing.
 func (n *Node) SharesPolicy(shard int, spec *order.Spec) bool {

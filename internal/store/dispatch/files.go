@@ -88,6 +88,11 @@ func (l *Leader) compareFiles() {
 	}
 	voting := slices.DeleteFunc(slices.Clone(f.live), func(node *file) bool { return node.misplaced != nil })
 	standing := &wire.Standing{Placement: placement, Parts: prevailing(voting)}
+	for _, key := range placement.Keys {
+		if l.namedOnly(key.Address) {
+			standing.NamedOnly = append(standing.NamedOnly, key.Address)
+		}
+	}
 	if !reflect.DeepEqual(standing, f.standing) {
 		f.standing, f.told = standing, map[*session]bool{}
 		l.trackWebhooks()

@@ -19,6 +19,11 @@ func (t *Ticket) named() bool { return t.order.Spec.Exclusive && t.order.Spec.Si
 
 func (ln *Lane) bars(t *Ticket) bool { return ln.NamedOnly && t.order.Spec.Signer == nil }
 
+// sharedLaneWorks reports whether a lane takes the orders that name no signer.
+func (c *Chain) sharedLaneWorks() bool {
+	return slices.ContainsFunc(c.lanes, func(ln *Lane) bool { return ln.working() && !ln.NamedOnly })
+}
+
 // keptLane returns the named_only lane that an order names, or nil. One that takes turns with others must go through its line.
 func (t *Ticket) keptLane() *Lane {
 	if t.order.Spec.Signer == nil || len(t.seats) > 0 || t.state == gone {

@@ -67,7 +67,7 @@ func (f *throughput) timeFor(orders int) (_ time.Duration, known bool) {
 func (c *Chain) BackedUp() (backedUp bool, orders int, perSecond float64) {
 	f, orders := &c.throughput, c.ready()+c.quarantine.count
 	mostly := f.seconds >= throughputMemory.Seconds()/4
-	if f.waited < backedUpAfter || !mostly || !slices.ContainsFunc(c.lanes, (*Lane).working) {
+	if f.waited < backedUpAfter || !mostly || !c.sharedLaneWorks() {
 		return false, 0, 0
 	}
 	drain, known := f.timeFor(orders)

@@ -54,7 +54,7 @@ func (s *Scheduler) Place(id order.ID) *wire.Place {
 		place.Ahead += c.lines[p].ready
 	}
 	switch {
-	case slices.ContainsFunc(c.lanes, (*Lane).working):
+	case slices.ContainsFunc(c.lanes, func(ln *Lane) bool { return ln.working() && !ln.bars(t) }):
 		signing, known := c.throughput.timeFor(place.Ahead)
 		place.WaitingFor, place.Untimed = wire.ForRoom, !known || t.naps > 0
 		place.ETA = max(c.timeBehind(t.priority(), ofItsPriority), signing)
@@ -86,7 +86,7 @@ func (c *Chain) View() wire.QueueView {
 	m := &c.market
 	view := wire.QueueView{Forbidden: c.sleeping[wire.ForPolicy], PricedOut: c.sleeping[wire.ForFees]}
 	signing, known := c.throughput.timeFor(c.ready() + c.quarantine.count)
-	served := known && slices.ContainsFunc(c.lanes, (*Lane).working)
+	served := known && c.sharedLaneWorks()
 	for _, p := range serviceOrder {
 		view.Orders[p] = c.lines[p].tickets
 		if served && c.lines[p].ready > 0 {

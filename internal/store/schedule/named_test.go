@@ -1,0 +1,18 @@
+package schedule
+
+import (
+	"testing"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+func TestAnOrderWaitsForALaneWhileOnlyAKeptKeyWorks(t *testing.T) {
+	r := newRig(2)
+	r.queue.lanes[0].NamedOnly = true
+	r.Ready(r.queue.lanes[1], &wire.Ready{Health: wire.Unfunded}, r.clock)
+	id := r.submit(order.Spec{Key: "unnamed"})
+	if signed, place := r.sign(), r.Place(id); len(signed) > 0 || place.WaitingFor != wire.ForLane {
+		t.Errorf("%d were signed, and its place is %+v", len(signed), place)
+	}
+}
