@@ -18,12 +18,22 @@
 **What else had to know.** An `exclusive` or `after` order used to follow its predecessor onto its lane, and now waits for finality behind a kept key.
 A kept key is no longer an "other sender" that refutes a revert, nor the lane that is reserved for urgent orders or tries a lower tip.
 My first version let a kept lane pick its orders from the common queue. With the shared lanes paused, a named order then starved behind 200 others, so it now waits at its lane.
-One with `exclusive` or `oco` still goes through the queue, and can wait there while no shared lane works.
+One with `exclusive` or `oco` still goes through the queue, so while no shared lane works the leader takes such orders out of it once a second.
 The tokens file had been hardened against a prefix that is cut off or wrapped. The limits share those rules, and a field that is not known voids its line.
 
 **Tests.** `TestATokenKeepsToItsContractsFunctionsAndSigners` on processes, `TestAKeptKeySendsOnlyWhatNamesItThoughNoOtherLaneWorks` and `TestNoOrderFollowsAnotherOntoAKeptKey` in the simulation, and `TestNoSlipInALineLiftsALimit`.
 
 **Cost.** No gas and no calls. A kept lane gives the others' orders no room.
+
+## The test
+
+An independent tester, a model, tried each limit with seven tokens, revisions, and flags as people mistype them. It sent 1,200 orders with `exclusive`, `oco` and `after` beside a kept key, through paused lanes and an election. No unnamed order used that key.
+
+| Found | Mended |
+|---|---|
+| An executor whose file lacked `named_only` let any token name the key, though the manual said that one node's file was enough. A file that is cut short before that last line loads without it. | The leader tells every node which keys any file keeps. `TestOneNodesFileKeepsAKeyFromATokenThatDoesNotListIt` |
+| With only a kept key working, unnamed orders said that they waited for `room`. | They wait for `lane`. `TestAnOrderWaitsForALaneWhileOnlyAKeptKeyWorks` |
+| An `exclusive` or `oco` order that named that key then waited behind them, as this page had warned. | `TestOrdersThatTakeTurnsOnAKeptKeyGoThoughNoOtherLaneWorks` |
 
 ## Signatures that loaded as other selectors (part of bug 163)
 

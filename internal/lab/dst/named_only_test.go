@@ -52,3 +52,30 @@ func TestNoOrderFollowsAnotherOntoAKeptKey(t *testing.T) {
 		c.finality = finalityBlocks
 	}, threeKeys, goingEarly, finalByTag, keepsFirstKey)
 }
+
+func TestOrdersThatTakeTurnsOnAKeptKeyGoThoughNoOtherLaneWorks(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		setShared := func(mode order.Mode) {
+			for _, id := range w.lanes[1:] {
+				w.configure(wire.Configure{Lane: id, Mode: mode})
+			}
+			w.run(time.Second)
+		}
+		setShared(order.Paused)
+		var unnamed []*order.Spec
+		for range 200 {
+			unnamed = append(unnamed, w.newOrder(c, 0))
+		}
+		w.submit(unnamed...)
+		named := []*order.Spec{w.exclusive(c), w.exclusive(c), w.newOrder(c, 0)}
+		named[2].OCO = "set"
+		for _, spec := range named {
+			spec.Signer = new(keyAddress(0))
+		}
+		w.submit(named...)
+		w.confirms(named...)
+		w.ranInTurn(named[:2])
+		setShared(order.Active)
+		w.confirmsOnSharedKeys(unnamed...)
+	}, threeKeys, keepsFirstKey)
+}

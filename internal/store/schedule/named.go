@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -62,6 +63,9 @@ func (s *Scheduler) ReviewNamed(c *Chain, now Clock) {
 			ln.workedAt = now.Monotonic
 		}
 	}
+	if anyWorks && !c.sharedLaneWorks() {
+		s.tieToKeptLanes(c)
+	}
 	for _, t := range c.named.Items() {
 		at, signer := t.tagSeat(), *t.order.Spec.Signer
 		switch ln := c.lane(signer); {
@@ -74,6 +78,22 @@ func (s *Scheduler) ReviewNamed(c *Chain, now Clock) {
 			t.passedAt = c.state.Cursor.Number
 		case c.state.Cursor.Number > t.passedAt+overdueAfter*c.finalityBlocks() && t.leadsItsPriority():
 			s.promote(t)
+		}
+	}
+}
+
+// tieToKeptLanes takes the orders that name a working lane out of lines that stand still.
+func (s *Scheduler) tieToKeptLanes(c *Chain) {
+	var stranded []*Ticket
+	for _, t := range s.tickets {
+		if t.chain == c && t.state == ready && t.order.Spec.Signer != nil {
+			stranded = append(stranded, t)
+		}
+	}
+	slices.SortFunc(stranded, func(t, u *Ticket) int { return cmp.Compare(t.rank, u.rank) })
+	for _, t := range stranded {
+		if ln := c.lane(*t.order.Spec.Signer); ln != nil && ln.working() {
+			s.tie(t, ln)
 		}
 	}
 }
