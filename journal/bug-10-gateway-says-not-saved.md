@@ -57,3 +57,9 @@ This page said that no fix was possible, since a program would send a mistaken o
 **Tests.** `TestAGatewaysOwnRetryHidesNoSavedOrder` now has 400, 401, 403 and 422, alone and in a batch. Its 401 was the open test. `retries.test.ts` has the same.
 
 **Cost.** One header on each refusal. Behind a proxy a program must look at the new mark. The split by status went, and so did both clients' recognition of a refusal by its form.
+
+## The test
+
+An independent tester, a model, put both clients and `kestrel submit` behind eight gateways that pass an order on and then retry, refuse, redirect or cut. All said that the outcome was unknown.
+Without a gateway, while stores hung and died, 343 of 3,402 orders were called not saved, and none of those was. TLS, HTTP/2 and browsers were not tried.
+The clients' changed tests were read. They expect "not saved" only of a refusal that names the client's own socket.

@@ -74,3 +74,9 @@ I did not build a `force` flag for a bare pause or `begin`: a late try would car
 The open test of a late bare `begin` went, since the rule decides the other way. That is a limit in the guarantees, with [bug 44](bug-44-late-resume.md).
 
 **Cost.** A script needs one more request. Both clients lost their fallback of listing and cancelling by key, about 100 lines.
+
+## The test
+
+An independent tester, a model, sent missing, foreign, partial and stale positions to two shards, through two recoveries. None acted on anything later. Pauses went through beside other changes, in a recovery, and with a shard down, where the other shard took them.
+The release's command line, clients and four examples worked against this build, also through a void try and a `moved` event. Data of version 4, killed under load, showed version 5 in its first answer and finished.
+A `resume` with its position in the body was told only that one is required, so the message now says where it goes. `kestrel events` called a `moved` order's try void, which is mended.

@@ -32,3 +32,9 @@ Without it the order would either fail through an effect that vanishes, or be ch
 Where a lane has missed a head, the link adds a read or two to the check.
 
 **What no sender can fix.** Once the next is signed, a reorg can still turn the success before it into a revert. That is [bug 78](bug-78-after-the-signature.md)'s limit.
+
+## The test
+
+An independent tester, a model, ran tags of four orders of which only one may trade, on real processes. Calls were held, cancelled and made to revert, with a reorg of up to 12 blocks about every second, and any attempt as its winner.
+The release traded twice in 4 of 381 tags, of which about 230 were of that kind. This build did so in none of 2,345, on a public pool and a sequencer, with and without outages. Tags that span chains or shards, and anvil, were not tried.
+The simulation's judge was read, and is stricter than before.

@@ -18,4 +18,19 @@ It was rare only because few tags had orders waiting. `TestAnOutageReordersNoTag
 **Rule.** An order is passed only if it has had no verdict *after* a younger one of its tag got through. The younger is handed out for a turn that the ledger refuses, so it goes through endpoints, a signer and the log without effect.
 On that refusal the older orders get their places back, and a second more. Nothing is diagnosed, and only the leader knows of it.
 
-**Cost.** One check and one refused signature after an outage, and a second more behind an order that really is unreadable. A new outage that begins within that second and outlasts it is still taken for the order's own trouble.
+**Cost.** One check and one refused signature after an outage, and a second more behind an order that really is unreadable.
+
+## The test
+
+An independent tester, a model, ran tags of five or six orders on real processes. In some, each order's precondition needed the effect of the one before. Endpoints were down, paused, behind, slow or rate-limited, and signers, executors and leaders were killed or stopped.
+Single outages did no harm: 746 tags kept their order. Outages that come back did.
+
+| Found | Cause | Now |
+|---|---|---|
+| **Sound orders failed.** One endpoint was down ten times for 7.5 s, and up for 30 to 1,000 ms between. Of 500 orders with such preconditions, 299 ended `precondition_failed`. | A rehearsal's false check counted, though it was false only for lack of the older order. | It is no verdict. None of the 500 fails. |
+| Tags swapped, 3 of 30 in one run and none in two others. | The outage came back just after a rehearsal. From then on any order could pass, at any time. | Only the order that rehearsed may pass, and not once it has had no verdict itself. |
+| In the scheduler's rig, a tag swapped while checks were scarce. | An order that waited among the failing left its row unnoticed. | That is a lapse too. |
+
+I did not let a false check count as proof that the outage is over, since it shows nothing of the signers. So a false order behind an unreadable one stays queued until that one goes or ends, or a later one passes it.
+One case is left: an outage that lifts for exactly one order's rehearsal, and ends between the older one's last check and that order's next. It gives the very answers that an unreadable order gives.
+The tests are in `schedule/patience_test.go`.
