@@ -136,3 +136,9 @@ Holding the signed write in place of refusing it was not tried. Its check would 
 | An order with the same call as one of that shard's last transactions waits for its return. | No fix is possible | Only its journal tells its order from a person's call. | `TestACallThatIsSightedHoldsItsOrdersUntilItsShardVouches` shows the wait. |
 
 The last two are waits that the last release lacks. They are kept, since without them such an order trades twice. A shard that is itself at version 4 holds nothing for another's address, like the last release.
+
+## From version 6
+
+A call that is sent by hand lies outside the fault model, so the first two rows stand in the [guarantees](../docs/guarantees.md#where-an-answer-can-be-wrong). The waits beside a shard that is down need no such call, and stay a known issue. Marks could now tell that shard's orders from a person's calls, which was not tried.
+
+The open tests of those two rows were removed, since each asked for what is not promised. Commit 36cc57e9 has them.

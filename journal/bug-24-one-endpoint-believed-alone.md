@@ -48,3 +48,9 @@ The second is asked for the missing block again every 2 s, and raises `degraded`
   The block's age does not tell them apart either: slots are missed, and timestamps are whole seconds. `max_head_age` bounds the harm, and `min_block` ends it for what the client has seen.
   If the endpoint that has the block does show it, the call must pass there: see [bug 27](bug-27-stale-head.md). `TestOpenBug24NoChangeIsHiddenWhileTheOtherEndpointIsBehind` shows it.
 - **While no other answers, it can have a signed call sent again.** *No fix is possible:* it could as well send the copy that it was given.
+
+## From version 6
+
+What is left is a limit of any sender, and stands in the [guarantees](../docs/guarantees.md#what-no-sender-can-do).
+
+- `TestOpenBug24NoChangeIsHiddenWhileTheOtherEndpointIsBehind` became `TestMinBlockKeepsAnEndpointFromHidingAChange`, which asks for what is stated.

@@ -30,3 +30,9 @@ The tester also saw that a wait for an oracle that endpoints refuse was not show
 ## What is left
 
 **No fix is possible.** The L1 fee is set by the block that takes the call, a transaction has no field that caps it, and a signed one cannot be called back. So any margin can be passed: `TestOpenBug42MaxFeeCoversAnL1FeeThatRisesFurther`.
+
+## From version 6
+
+What is left is a limit of any sender, and stands in the [guarantees](../docs/guarantees.md#what-no-sender-can-do).
+
+`TestOpenBug42MaxFeeCoversAnL1FeeThatRisesFurther` was removed, since it asked for what is not promised. Commit 36cc57e9 has it.

@@ -54,3 +54,9 @@ The same record had `low` orders wait for 164 s. That was not looked into, as th
 3. If stops come more often than that, one falls due in every such span. Either it waits for the rest of the span, up to 13 minutes on Ethereum, or the span begins again.
 
 The stop is preferred. A client that wants the other choice gives the named order a higher priority than the stops, and one that names the same address in all of a tag's orders never meets it.
+
+## From version 6
+
+What is left is a limit of any sender, and stands in the [guarantees](../docs/guarantees.md#what-no-sender-can-do).
+
+- `TestOpenBug53ExclusiveStopsDoNotStarveOneThatWaitsForFinality` became `TestAnExclusiveOrderThatNamesAnotherAddressGoesOnceStopsCease`, which asks for what is stated.

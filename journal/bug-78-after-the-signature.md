@@ -32,3 +32,11 @@ The first column shows that no such rule stops the trade, since the first signat
 | For 60 s a fired stop is bumped without its trigger | **Tried and failed,** as above. A stop that needs a bump while its trigger is false can only be bumped, be ended, or hold its nonce past 60 s. A client that wants it ended can give the trigger as a precondition too. | `TestOpenBug78NoBumpIsSignedOnAFalseTrigger` |
 | A signed call can be mined after its condition has turned false | **No fix is possible.** A transaction has no deadline, and any node may keep it. A no-op only competes with it, and the state can change in the very block that mines it. Only the contract can refuse it. | `TestOpenBug78NoCallRunsAfterItsPreconditionHasTurnedFalse` |
 | A reverted member of an `oco` set holds the others until it is final | **No fix is possible.** Until then a reorg can let the same transaction succeed, and both would trade. Nothing revokes a signed transaction but a final use of its nonce, and putting the second behind it in one lane does not help, since both then run. | `TestOpenBug78ARevertedAlternativeHoldsNoOther` |
+
+## From version 6
+
+What is left limits any sender, and stands in the [guarantees](../docs/guarantees.md#what-no-sender-can-do).
+
+- `TestOpenBug78NoBumpIsSignedOnAFalseTrigger` became `TestAFiredStopIsBumpedThroughAWick`, which asks for what is stated.
+- `TestOpenBug78NoCallRunsAfterItsPreconditionHasTurnedFalse` became `TestACallThatIsMinedAfterItsPreconditionTurnedFalseIsConfirmed`, which asks for what is stated.
+- `TestOpenBug78ARevertedAlternativeHoldsNoOther` became `TestARevertedAlternativeHoldsTheOthersUntilItIsFinal`, which asks for what is stated.

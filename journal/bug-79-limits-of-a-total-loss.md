@@ -92,3 +92,11 @@ If that backup then stops, and the log passes the old reach before the stores re
 | A restore with no witness cannot tell that the newest objects are gone | **No fix is possible:** see [above](#the-newest-objects-are-gone). `restore` says that it heard none. |
 | The fence with no witness | **No fix is possible:** see [above](#the-fence-was-finite). |
 | A drill's shard that has served stops production | **No fix is possible.** It has production's certificates and keys, and a later generation that has served. That is all that a real restore has, whose former stores must stop, or both would sign. A flag on `restore` would help only those who remember it. The drill must also dial a production store's address, which a configuration of its own does not have, and `backup verify` rehearses without starting a store. |
+
+## From version 6
+
+What is left lies outside the fault model, and stands in the [guarantees](../docs/guarantees.md#where-an-answer-can-be-wrong).
+
+- `TestOpenBug79ARestoreThatHearsNoWitnessNoticesThatTheNewestObjectsAreGone` became `TestARestoreThatHearsNoWitnessGoesAsFarAsTheObjectsThatAreLeft`, which asks for what is stated.
+
+The other open tests were removed, since each asked for what is not promised. Commit 36cc57e9 has them.

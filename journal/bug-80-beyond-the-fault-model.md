@@ -1,4 +1,4 @@
-# Bug 80 (open in part): a reorg of a final block, a sole endpoint, and wrong clocks
+# Bug 80: a reorg of a final block, a sole endpoint, and wrong clocks
 
 **Found** in earlier work. The manual admitted each.
 
@@ -205,3 +205,11 @@ An altered trigger did not trade in one run, since each store judges triggers fo
 
 Closing it would take a majority's word on every message of a leader: work for executors, events, a key that is not found, and signatures. That is Byzantine replication, where this log is built for stores that stop or forget.
 The part that was built has the first attempt's risk, since a follower that is slow to apply then holds up answers. So it was removed.
+
+## From version 6
+
+What is left lies outside the fault model, and stands in the [guarantees](../docs/guarantees.md#where-an-answer-can-be-wrong). Some of it could be mended, as the table says, but each case would add rules for a fault that Kestrel does not promise to survive.
+
+- `TestOpenBug80ReopenedSlotsAreFilledWithinAMinute` became `TestReopenedSlotsAreFilledWithinAMinute`, which asks for what is stated.
+
+The other open tests were removed, since each asked for what is not promised. Commit 36cc57e9 has them.

@@ -66,3 +66,12 @@ At first a new child forgot that a PIN had been refused, so each crash cost the 
 | It holds refused signatures | **No fix is possible:** a signature is on disk before anyone can know that it has committed. |
 | A compromised executor can report false outcomes | **No fix is possible** for released clients, which believe whichever executor answers them. Having a second executor confirm each end for the stores was **not tried**. |
 | A pool shares one certificate | **No fix is possible** from shared files alone. An identity from the platform was **not tried**. |
+
+## From version 6
+
+What is left takes a compromise, which lies outside the fault model. [Security](../docs/security.md#what-a-compromise-costs) states each part.
+
+- `TestOpenBug81AKeyFileOfVersion4RefusesABaseThatNoBackupWrote` became `TestAKeyFileOfVersion4RestoresABaseWithoutASignature`, which asks for what is stated.
+- `TestOpenBug81OneMemberOfAPoolCanBeRevoked` became `TestRevokingAPoolsCertificateCutsOffEveryMember`, which asks for what is stated.
+
+The other open tests were removed, since each asked for what is not promised. Commit 36cc57e9 has them.

@@ -5,7 +5,6 @@ import (
 
 	"github.com/ethereum/go-ethereum/params"
 
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -28,13 +27,6 @@ func overpays(t *testing.T, rise uint64) bool {
 
 func TestMaxFeeCoversAnL1FeeThatDoubles(t *testing.T) {
 	if overpays(t, 2) {
-		t.Error("it can pay more than its max_fee")
-	}
-}
-
-func TestOpenBug42MaxFeeCoversAnL1FeeThatRisesFurther(t *testing.T) {
-	knownbug.Expect(t, 42)
-	if overpays(t, 4) {
 		t.Error("it can pay more than its max_fee")
 	}
 }

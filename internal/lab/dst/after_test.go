@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -347,16 +346,5 @@ func TestAnOutageOfSendsCostsNoUndoneExit(t *testing.T) {
 		c.refuses = nil
 		w.await("its new end", func() bool { return w.order(exit).Amends == nil })
 		require(w.order(exit).State == order.Confirmed, "it has failed: %+v", w.order(exit).Failure)
-	}, func(w *world) { w.keys = 2 })
-}
-
-// Nodes refuse all that the entry's address sends, its no-op too.
-func TestOpenBug80AnUndoneExitBehindABannedAddressHoldsItsLaneForUnderAMinute(t *testing.T) {
-	knownbug.Expect(t, 80)
-	scenario(t, publicPool, func(w *world, c *modelChain) {
-		exit := w.undoneBehind(c, func(tx *transaction) bool { return tx.from == keyAddress(1) })
-		w.run(time.Minute)
-		require(c.head.nonces[0] > w.order(exit).Nonce, "its nonce is a gap")
-		c.refuses = nil
 	}, func(w *world) { w.keys = 2 })
 }

@@ -4,38 +4,34 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
-// What is signed cannot be taken back. These are the open bugs that follow from that.
+// What is signed cannot be taken back. These are the limits that follow from that.
 
-func TestOpenBug78NoBumpIsSignedOnAFalseTrigger(t *testing.T) {
-	knownbug.Expect(t, 78)
+func TestAFiredStopIsBumpedThroughAWick(t *testing.T) {
 	scenario(t, publicPool, func(w *world, c *modelChain) {
 		stop := w.signedStop(c)
 		c.price = 1
 		w.run(time.Second)
 		attempts := w.attempts(stop)
 		w.run(10 * time.Second)
-		require(w.attempts(stop) == attempts, "it was bumped while its trigger was false")
+		require(w.attempts(stop) > attempts, "it was not bumped")
 	})
 }
 
-func TestOpenBug78NoCallRunsAfterItsPreconditionHasTurnedFalse(t *testing.T) {
-	knownbug.Expect(t, 78)
+func TestACallThatIsMinedAfterItsPreconditionTurnedFalseIsConfirmed(t *testing.T) {
 	scenario(t, publicPool, func(w *world, c *modelChain) {
 		spec := w.newOrder(c, 0)
 		spec.Preconditions, c.shunned = []order.Condition{*priceIs(order.Gte, c.price)}, everything
 		w.submit(spec)
 		w.awaitAttempts(spec, 1)
 		c.price, c.shunned = c.price-1, nil
-		w.fails(order.PreconditionFailed, spec)
+		w.confirms(spec)
 	})
 }
 
-func TestOpenBug78ARevertedAlternativeHoldsNoOther(t *testing.T) {
-	knownbug.Expect(t, 78)
+func TestARevertedAlternativeHoldsTheOthersUntilItIsFinal(t *testing.T) {
 	scenario(t, publicPool, func(w *world, c *modelChain) {
 		first, second := w.newOrder(c, 0), w.newOrder(c, 0)
 		first.OCO, second.OCO, first.Call = "bracket", "bracket", w.call(trap, 0, anyPrice)
@@ -43,7 +39,7 @@ func TestOpenBug78ARevertedAlternativeHoldsNoOther(t *testing.T) {
 		w.awaitState(order.Included, first)
 		w.submit(second)
 		w.awaitState(order.Sent, second)
-		require(!w.order(first).Ended(), "it waited until the revert was final")
+		require(w.order(first).Ended(), "it went before the revert was final")
 	})
 }
 

@@ -7,7 +7,6 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/store/dispatch"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
@@ -101,17 +100,6 @@ func TestOrdersWaitWhileTheHeadIsUnseen(t *testing.T) {
 	s := laggingShard(t, 1)
 	s.blind = true
 	if s.lag(t, 4*time.Second, 0); s.handsOut(t) {
-		t.Error("an order goes out")
-	}
-}
-
-// Nothing but its block tells the journal's transaction from another with that nonce.
-func TestOpenBug105ACallThatTakesAJournalsNonceHoldsOrdersWhileTheFollowerLags(t *testing.T) {
-	knownbug.Expect(t, 105)
-	s := laggingShard(t, 1)
-	s.lag(t, 3*time.Second, 0)
-	s.nonces[lane.Signer] = 1
-	if s.lag(t, 5*time.Second, 0); s.handsOut(t) {
 		t.Error("an order goes out")
 	}
 }

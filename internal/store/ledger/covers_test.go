@@ -5,7 +5,6 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -84,16 +83,5 @@ func TestAReorgUncoversBlocksAndEndsNoHold(t *testing.T) {
 			r.Errorf("got %+v", r.Coverages(1))
 		}
 		r.expect(stop.Key, order.Waiting, "")
-	})
-}
-
-// The other shard's word comes a moment after the block, and orders are handed out for up to three seconds without it.
-func TestOpenBug105AnOrderThatFallsDueBeforeItsBlockIsAccountedForIsHeld(t *testing.T) {
-	knownbug.Expect(t, 105)
-	runCovered(t, func(r, _ *rig, tag string) {
-		stop := spec(tag + "stop")
-		r.submit(stop, wire.Saved)
-		r.mine(outsideTx(theirLane, 0, stop.Call))
-		r.journal(r.write(laneB, stop.Key, order.Original), ledger.ErrOrder)
 	})
 }

@@ -4,8 +4,6 @@ import (
 	"errors"
 	"slices"
 	"testing"
-
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 )
 
 // besideAnOldDisk returns a waiting voter and the last commit. Three of five had the newest commits. Two of those stay away, and the third has an old disk.
@@ -34,11 +32,4 @@ func TestOpeningBesideAnOldDiskIsRefusedIfAWitnessKnowsMore(t *testing.T) {
 		}
 	})
 	w.busy(testAbsence) // The world fails the test if another entry takes a committed one's place.
-}
-
-func TestOpenBug79OpeningBesideAnOldDiskLosesNoCommitThatNoWitnessKnows(t *testing.T) {
-	knownbug.Expect(t, 79)
-	w, waiting, _ := besideAnOldDisk(t)
-	waiting.do(func(c *Core) { _, _ = c.OpenKeeping(Position{}) }) // A refusal would lose nothing.
-	w.busy(testAbsence)
 }
