@@ -51,11 +51,17 @@ func (o *Order) MayTryAfterNoop() bool {
 	return noops < o.Rearms()
 }
 
-// MayTryAfterRevert reports whether an order whose call has reverted may have another try. What its max_fee leaves must pay for one like it.
+// MayTryAfterRevert reports whether an order whose call has reverted may have another try. What its max_fee leaves must allow
+// one like it to be signed, or the order would wait for that for ever.
 func (o *Order) MayTryAfterRevert() bool {
-	var twice uint256.Int
-	left := o.MaxFee()
-	return o.Reverts() < int(o.Spec.RetryReverts) && (left.IsZero() || !left.Lt(twice.Add(&o.Inclusion.Fee, &o.Inclusion.Fee)))
+	left, needed := o.MaxFee(), o.feeToSignAgain()
+	return o.Reverts() < int(o.Spec.RetryReverts) && (left.IsZero() || !left.Lt(needed.Add(needed, &o.Inclusion.Fee)))
+}
+
+// feeToSignAgain returns what a max_fee must cover for a call like the one that was mined: its whole gas limit, at a price an eighth higher.
+func (o *Order) feeToSignAgain() *uint256.Int {
+	fee, _ := new(uint256.Int).MulDivOverflow(&o.Inclusion.Fee, uint256.NewInt(9*o.Attempts[0].Fees.Gas), uint256.NewInt(8*o.Inclusion.GasUsed))
+	return fee
 }
 
 // Reverts counts the earlier tries whose calls reverted, those of a lost history too.

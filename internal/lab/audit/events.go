@@ -25,7 +25,8 @@ func (j *judge) checkEvents(s *story) {
 		}
 		follows := slices.Contains(successors[previous.State], v.State) && v.Revision >= previous.Revision
 		if previous.State >= sent && v.State <= queued { // Only a void try takes it back, and says why.
-			follows = follows && v.Reason != ""
+			lostHistory := j.Setup.RecoveredAt != 0 // Its transaction may use a nonce, and the order is then never included.
+			follows = follows && v.Reason != "" && (previous.State == included || lostHistory)
 		}
 		// One write may change an order several times at one instant, so a repeat is told by its time.
 		repeat := slices.ContainsFunc(steps, func(step *view) bool { return sameEvent(step, v) })

@@ -164,11 +164,11 @@ func (s *story) paidForCalls() (paid uint64) {
 	return paid
 }
 
-// spentItsMaxFee reports whether what is left of an order's max_fee would not pay for its last call again.
+// spentItsMaxFee reports whether what is left of an order's max_fee would not cover its last call's gas limit, at a price an eighth higher.
 func (s *story) spentItsMaxFee() bool {
 	r, _, _ := s.mined()
 	limit := s.spec.MaxFee.Big()
-	return limit.Sign() > 0 && limit.IsUint64() && s.paidForCalls()+r.gasUsed*r.price > limit.Uint64()
+	return limit.Sign() > 0 && limit.IsUint64() && s.paidForCalls()+s.gas()*r.price*9/8 > limit.Uint64()
 }
 
 // noopHadOtherCause reports whether a signed order's no-op is borne out by some trouble, though the order has ended for a cause of its own that came later.

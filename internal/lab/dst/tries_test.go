@@ -73,7 +73,9 @@ func (k *checker) termsAllowAnother(o *order.Order) bool {
 	}
 	spec := o.Spec
 	if o.Inclusion.Outcome == order.CallReverted {
-		return reverts < int(spec.RetryReverts) && (spec.MaxFee.IsZero() || !spec.MaxFee.Lt(paid.Add(&paid, &o.Inclusion.Fee)))
+		price := o.Inclusion.Fee.Uint64() / o.Inclusion.GasUsed
+		paid.AddUint64(&paid, o.Attempts[0].Fees.Gas*price*9/8)
+		return reverts < int(spec.RetryReverts) && (spec.MaxFee.IsZero() || !spec.MaxFee.Lt(&paid))
 	}
 	if o.Failure != nil && o.Failure.Reason == order.Fenced {
 		noops = 0

@@ -169,6 +169,8 @@ func startState(spec *order.Spec) order.State {
 	return order.Queued
 }
 
+var cancelledByClient = &order.Failure{Reason: order.Cancelled, Detail: "cancelled by a client"}
+
 func (l *Ledger) cancel(key string) wire.Result {
 	if !l.owns(key) {
 		return wire.Result{Status: wire.WrongShard}
@@ -186,7 +188,7 @@ func (l *Ledger) cancel(key string) wire.Result {
 	} else if !o.Ended() && o.CancelledBy == "" && l.by != "" {
 		o = l.update(o, func(o *order.Order) { o.CancelledBy = l.by })
 	}
-	o = l.stop(o, &order.Failure{Reason: order.Cancelled, Detail: "cancelled by a client"})
+	o = l.stop(o, cancelledByClient)
 	switch {
 	case o.State == order.Failed && !l.mayHaveRun(o) && (l.version < 5 || !l.Recovering() || !signedInVain(o)):
 		return wire.Result{Status: wire.NeverExecutes, Order: order.Redact(o)}

@@ -174,26 +174,47 @@ func TestACallMayOutbidANoopForPassingTrouble(t *testing.T) {
 	})
 }
 
+// revert signs a queued order, and has its call's revert become final.
+func (r *rig) revert(key string, gasUsed, price uint64) {
+	r.Helper()
+	call := r.sign(laneA, key, order.Original)
+	call.Reverted, call.GasUsed, call.Fee = true, gasUsed, uint256.Int{gasUsed * price}
+	r.mine(call)
+	r.finalize()
+}
+
+func retriesWithin(maxFee uint64) func(*order.Spec) {
+	return func(s *order.Spec) { s.RetryReverts, s.MaxFee = 9, uint256.Int{maxFee} }
+}
+
 func TestRevertsAreTriedAgainWithinOneMaxFee(t *testing.T) {
 	run(t, func(r *rig) {
-		const cost = 21_000 * 10 // The most that a first attempt of the rig can pay.
-		revert := func(fee uint64) {
-			call := r.sign(laneA, "a", order.Original)
-			call.Reverted, call.Fee = true, uint256.Int{fee}
-			r.mine(call)
-			r.finalize()
-		}
-		r.submit(spec("a", func(s *order.Spec) { s.RetryReverts, s.MaxFee = 9, uint256.Int{2 * cost} }), wire.Saved)
-		revert(cost)
+		const gas, cost = 21_000, 21_000 * 10 // The most that a first attempt of the rig can pay.
+		r.submit(spec("a", retriesWithin(cost+8*gas)), wire.Saved)
+		r.revert("a", gas, 8)
 		if item, _ := r.Item(r.Order("a")); item.Spec.MaxFee.Uint64() != cost {
 			r.Fatalf("its lane is told of a max_fee of %s", &item.Spec.MaxFee)
 		}
-		revert(1)
+		r.revert("a", gas/2, 1)
 		r.journal(r.write(laneA, "a", order.Original), ledger.ErrFees)
-		r.submit(spec("a", revisedOnce, func(s *order.Spec) { s.RetryReverts, s.MaxFee = 9, uint256.Int{2*cost + 1} }), wire.Saved)
-		revert(cost)
+		r.submit(spec("a", revisedOnce, retriesWithin(cost+8*gas+gas/2)), wire.Saved)
+		r.revert("a", gas, 8)
 		r.expect("a", order.Failed, order.Reverted)
 	})
+}
+
+// A revert uses little gas, but the next try is signed only if its whole limit is covered, with an eighth to spare.
+func TestARevertEndsAnOrderWhoseNextTryCouldNotBeSigned(t *testing.T) {
+	const paid, needed = 7_000 * 8, 21_000 * 9
+	for maxFee, want := range map[uint64]order.State{paid + needed: order.Queued, paid + needed - 1: order.Failed} {
+		run(t, func(r *rig) {
+			r.submit(spec("a", retriesWithin(maxFee)), wire.Saved)
+			r.revert("a", 7_000, 8)
+			if got := r.Order("a").State; got != want {
+				r.Fatalf("with a max_fee of %d it is %s", maxFee, got)
+			}
+		})
+	}
 }
 
 func TestAVoidTryGivesItsOCOSetToTheNextMember(t *testing.T) {
@@ -245,6 +266,21 @@ func TestOrdersFromBeforeTheUpgradeFinish(t *testing.T) {
 		r.expect("unsigned", order.Queued, "")
 		r.submit(spec("unsigned", func(s *order.Spec) { s.NoRearm = true }), wire.AlreadySaved)
 	})
+}
+
+// Version 5 gave no successor for these reasons, so it kept no record of a cancellation but its token's name.
+func TestAnOrderThatWasCancelledBeforeTheUpgradeGetsNoOtherTry(t *testing.T) {
+	for _, why := range []order.Reason{order.Policy, order.DependencyFailed} {
+		runAt(t, 5, func(r *rig) {
+			r.submit(spec("a", rearms(2)), wire.Saved)
+			_, noop := r.giveUp("a", why)
+			r.do(ledger.Op{Cancel: []string{"a"}, By: "desk"})
+			r.do(ledger.Op{Raise: 6})
+			r.mine(noop)
+			r.finalize()
+			r.expect("a", order.Failed, order.Cancelled)
+		})
+	}
 }
 
 // replacement returns a no-op for whatever a slot holds.
