@@ -142,11 +142,15 @@ func tipSpike(n *node) *dev {
 		n.send(tip, types.DynamicFeeTx{To: &bank, Gas: params.TxGas})
 		n.mine()
 	}
-	d := startFunded(n, n.url, "--confirmations", "0", "--keys", "1")
+	endpoint := n.proxy()
+	d := startFunded(n, endpoint.URL, "--confirmations", "0", "--keys", "1")
 	eventually(n.t, "the node suggests a high tip", func() bool {
 		tipped(250)
 		return must.Get(n.SuggestGasTipCap(d.ctx())).Int64() > 200*params.GWei
 	})
+	// One reading may have begun before the spike. The next is reported before a third begins.
+	before := endpoint.suggestions.Load()
+	eventually(n.t, "Kestrel has heard of it", func() bool { return endpoint.suggestions.Load() >= before+3 })
 	key := d.submit(d.trade("thrifty"))[0]
 	d.delivered("", key)
 	if tip := d.order(key).Attempts[0].MaxPriorityFeePerGas.Big(); tip.Int64() >= params.GWei {

@@ -25,8 +25,8 @@ type proxy struct {
 	loseEvery atomic.Int64
 	// checkTime is added for each call and each gas estimate, as by a node that works through a batch in turn.
 	checkTime atomic.Int64
-	// sends and calls count what it forwarded, and lost the replies that it kept back.
-	sends, calls, lost atomic.Int64
+	// sends, calls and suggestions count what it forwarded, and lost the replies that it kept back.
+	sends, calls, suggestions, lost atomic.Int64
 }
 
 func (n *node) proxy() *proxy {
@@ -71,6 +71,7 @@ func (n *node) proxy() *proxy {
 // count notes a request, and reports whether its reply is to be lost.
 func (p *proxy) count(body []byte) (lose bool) {
 	p.calls.Add(int64(bytes.Count(body, []byte("eth_call"))))
+	p.suggestions.Add(int64(bytes.Count(body, []byte("eth_maxPriorityFeePerGas"))))
 	sends := int64(bytes.Count(body, []byte("eth_sendRawTransaction")))
 	total, every := p.sends.Add(sends), p.loseEvery.Load()
 	return every > 0 && total/every != (total-sends)/every
