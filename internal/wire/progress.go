@@ -82,9 +82,10 @@ type Stall struct {
 	Skips int
 	// Lost is the time for which the lane was skipped with that slot open.
 	Lost time.Duration
-	// Clearing and Ignored are set only by version 5.
+	// Clearing is zero unless these slots have waited for a stuck call's no-op, which was mined.
 	Clearing time.Duration
-	Ignored  bool
+	// Ignored is set only by version 5.
+	Ignored bool
 }
 
 // Replaced is the signed call that a no-op is to replace.

@@ -283,6 +283,9 @@ func (l *Lane) noteClasses(sent *send, result *chain.Sent) (refused bool) {
 		default:
 			refused = refused || !s.Sent
 		}
+		if s.Complaint == chain.Unanswered && slices.Contains(result.Classes[i:], chain.Acknowledged) {
+			s.Passed()
+		}
 		if i == 0 && !s.Sent && s.Complaint != chain.Cheap {
 			l.world.Missed()
 		}

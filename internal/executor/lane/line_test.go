@@ -72,6 +72,23 @@ func TestOneRefusalBarsEveryCallOfThatFunction(t *testing.T) {
 	r.clears(t)
 }
 
+func TestALineOfBarredCallsBetweenSoundOnesIsClearedInTime(t *testing.T) {
+	for _, sound := range []func(order.Nonce) bool{
+		func(nonce order.Nonce) bool { return nonce%7 == 3 },
+		func(nonce order.Nonce) bool { return nonce%2 == 1 },
+	} {
+		r := lineOfOwnCalls(simulatedID, 60)
+		for _, o := range r.orders {
+			if sound(o.Nonce) {
+				o.Spec.Call.To = common.Address{2}
+			}
+		}
+		bars["unreadable"](r)
+		r.mines = func(o *order.Order) bool { return sound(o.Nonce) || onlyNoops(o) }
+		r.clears(t)
+	}
+}
+
 func TestSoundCallsBetweenAFewBarredOnesRun(t *testing.T) {
 	r := lineOfOwnCalls(simulatedID, 60)
 	sound := func(o *order.Order) bool { return o.Nonce%20 != 0 }

@@ -22,6 +22,8 @@ const (
 	turn = 5 * time.Second
 	// actsWithin is how long a lane that works may take to bump or resend a call: a back-off, a check and a signature.
 	actsWithin = 2 * time.Second
+	// findingOut is the longest that a lane takes to find that nodes ignore a call and answer others, where each send hangs.
+	findingOut = 6 * time.Second
 	// takeover is how long a lane is taken to have stood as it did, while no holder watched it.
 	takeover = 3 * time.Second
 )
@@ -29,7 +31,8 @@ const (
 type clock struct {
 	// lost is the time in all for which the lane has been Skipped. Time lost before forgiven counts against no slot.
 	lost, forgiven time.Duration
-	// The slots below clearingTo have waited for a no-op, so a call that is mined between them does not start the clock again.
+	// The slots below clearingTo have waited for a stuck call's no-op, which was mined. So they are held by no outage, and a call that
+	// is mined between them does not start the clock again.
 	clearingTo order.Nonce
 	// early are the slots that were checked on a block which is yet to be judged.
 	early []*Slot
@@ -53,8 +56,15 @@ func (l *Line) overdue(s *Slot, v *View) bool {
 		return false
 	}
 	// It would block as soon as the first's no-op is mined, or there is no time left to find that out.
-	return s.obstacle(v) != nil || l.clearsLine(v) && s.Order.SignedIn != 0
+	return s.obstacle(v) != nil || s.mayBeCleared() && l.clearing() && (s.singledOut() || l.clearsLine(v))
 }
+
+// mayBeCleared reports whether the slot may get a no-op for standing in a line. One from before version 6 would lose its order, so it
+// has a turn of its own, with a raise.
+func (s *Slot) mayBeCleared() bool { return s.Order.SignedIn != 0 }
+
+// clearing reports whether the first slot has waited for a stuck call's no-op.
+func (l *Line) clearing() bool { return l.first.Order.Nonce < l.clearingTo }
 
 // patience returns how long a call may block its lane.
 func (s *Slot) patience() time.Duration {
@@ -73,24 +83,29 @@ func (s *Slot) MayBeRecalled() bool { return s.Order.SignedIn != 0 && !s.Order.E
 // hadTurn reports whether the first call has been skipped as the first, after all that could be done for it.
 func (l *Line) hadTurn(v *View) bool {
 	s, blocks := l.first, max(v.turnBlocks(), 2)
-	if l.behindNoop() && v.blockTimes(6) >= promise { // The first call took three blocks and its no-op a fourth. A fifth must clear the line.
+	if s.mayBeCleared() && l.behindNoop() && v.blockTimes(6) >= promise { // The first call took three blocks and its no-op a fourth. A fifth must clear the line.
 		blocks = 1
 	}
 	hadChance := l.Standing == Skipped && !l.debt.overdue && l.passes > s.passes && (!v.Paused || s.Order.Ended())
-	mayOfferMore := s.canRaise(v) && !s.Ignored && (s.underpriced(v) || l.belowFloor(s))
+	mayOfferMore := s.canRaise(v) && !s.Ignored && (s.underpriced(v) || l.belowFloor(s) || !s.mayBeCleared() && len(s.Order.Attempts) == 1)
 	hadLastSend := !s.Ignored || s.unanswered.last >= l.dueAt // An outage may have just ended.
 	turnIsOver := l.skips >= blocks && v.Now-l.sinceAt >= turn-v.Profile.BlockTime || s.AwaitedTag && s.obstacle(v) != nil
 	return hadChance && hadLastSend && !mayOfferMore && turnIsOver
 }
 
-// clearsLine reports whether the calls behind the first slot, which has a no-op, are to have theirs too. The no-op before it was
-// mined, so this is no outage, and the promise has no time left in which to give each call its turn.
+// clearsLine reports whether the calls behind the first slot, which has a no-op, are to have theirs too,
+// since the promise has no time left in which to give each its turn.
 func (l *Line) clearsLine(v *View) bool {
 	why := l.first.Order.Failure
 	// A call that fails its check says nothing of those behind it, which have checks of their own.
 	failedCheck := why != nil && (why.Reason == order.PreconditionFailed || why.Reason == order.SimulationReverted) || l.first.AwaitedTag
-	wasInTheWay := why != nil && why.Reason.MayPass() && !failedCheck && l.skips > 0
-	return wasInTheWay && l.behindNoop() && l.blocked(l.first, v) >= v.inTime(lastResort)
+	wasInTheWay := l.first.metTrouble() && !failedCheck && l.skips > 0
+	return wasInTheWay && l.blocked(l.first, v) >= v.inTime(lastResort)
+}
+
+// metTrouble reports whether the slot's no-op is for trouble that its lane has met. An order that had been confirmed records no cause.
+func (s *Slot) metTrouble() bool {
+	return s.Order.Failure != nil && s.Order.Failure.Reason.MayPass() || s.Order.State == order.Confirmed
 }
 
 // inTime brings a moment forward if a transaction signed at the first block after it would not see two more within the promise.
@@ -99,14 +114,19 @@ func (v *View) inTime(moment time.Duration) time.Duration {
 	return max(min(moment, promise-3*v.Profile.BlockTime+time.Second), v.Profile.BlockTime)
 }
 
-// count takes so many blocks that have just been judged, and the time for which they were open.
-func (l *Line) count(blocks uint64, open time.Duration, v *View) {
+// count takes so many blocks that have just been judged, and the time for which they were open. The lane could act in some of them.
+func (l *Line) count(judged, blocks uint64, open time.Duration, v *View) {
 	if l.blocked(l.first, v) < v.inTime(l.first.patience()) {
 		l.dueAt = v.Now
 	}
-	switch {
-	case l.Standing == Unreachable || l.Standing == Skipped && (l.debt.overdue || blocks == 0):
+	if l.Standing == Unreachable || l.Standing == Skipped && (l.debt.overdue || blocks == 0) {
+		l.doubted += judged
 		return
+	}
+	if doubted := v.blockTimes(l.doubted); l.Standing == Skipped && l.first.Ignored && doubted <= findingOut { // That was no outage after all.
+		l.skips, l.lost = l.skips+int(l.doubted), l.lost+doubted
+	}
+	switch {
 	case l.Standing == Skipped && l.resumed:
 		// A follower that is catching up brings blocks from before this holder's time, in which the slot may never have been sent.
 		blocks = min(blocks, uint64(open/v.Profile.BlockTime)+1) + l.unseen
@@ -116,7 +136,7 @@ func (l *Line) count(blocks uint64, open time.Duration, v *View) {
 	case l.Standing >= PricedOut:
 		l.restart()
 	}
-	l.resumed, l.excused = false, 0
+	l.resumed, l.excused, l.doubted = false, 0, 0
 	// On a busy chain a call's first block always takes earlier ones of ours. If the next skips it, that was no queue.
 	if l.Standing == Queued && l.skips == 0 && l.first.fits(v) {
 		l.excused = open
@@ -131,11 +151,19 @@ func (l *Line) noteMined(s *Slot, v *View) {
 	case s.isCall() && v.Mined >= l.clearingTo:
 		l.restart()
 	case s.isCall():
-	case s.noopWaited(v) >= patience: // So the trouble was not its call's.
+	case s.noopWaited(v) >= patience, s.noopWasOutpriced(v): // So the trouble was not its call's.
 		l.restart()
-	default:
+	case s.metTrouble(), l.blocked(s, v) >= v.inTime(patience): // A mere cancellation shows nothing.
 		l.clearingTo = v.Next
 	}
+}
+
+// noopWasOutpriced reports whether the slot's no-op needed a raise, though it offered more than any call may.
+func (s *Slot) noopWasOutpriced(v *View) bool {
+	raised := s.Order.Attempts[:len(s.Order.Attempts)-1]
+	return slices.ContainsFunc(raised, func(a order.Attempt) bool {
+		return a.Kind == order.Noop && min(a.Fees.Cap, add(v.Head.BaseFee, a.Fees.Tip)) > v.Ceilings.Call
+	})
 }
 
 // noopWaited returns how long ago the no-op was signed that took the place of the slot's call.
@@ -220,6 +248,9 @@ func (l *Line) Stall(v *View) *wire.Stall {
 	stands := l.first != nil && l.Standing >= PricedOut
 	if stands || l.first != nil && l.blocked(l.first, v) >= time.Second {
 		stall = wire.Stall{Nonce: l.first.Order.Nonce, Next: v.Next, Block: l.cursor, Skips: l.skips, Lost: l.lost - max(l.first.lost, l.forgiven)}
+		if l.clearing() && l.first.mayBeCleared() {
+			stall.Clearing = stall.Lost
+		}
 	}
 	changed := (stall.Lost-l.saved.Lost).Abs() >= time.Second || stall.Nonce != l.saved.Nonce
 	if !changed && (!stands || v.blockTimes(above(stall.Block, l.saved.Block)) < time.Second) {
@@ -250,6 +281,9 @@ func (l *Line) Resume(slots []*Slot, saved wire.Stall, v *View) {
 	l.since = first.Attempts[0].Checked.Number
 	if l.previous != nil && l.previous.Inclusion != nil {
 		l.since = max(l.since, l.previous.Inclusion.Block.Number)
+	}
+	if saved.Clearing > 0 || first.Nonce > saved.Nonce && l.behindNoop() {
+		l.clearingTo = saved.Next
 	}
 	if first.Nonce == saved.Nonce {
 		l.skips, l.sinceAt = saved.Skips, v.Now-v.blockTimes(uint64(saved.Skips))

@@ -2,6 +2,7 @@ package slot
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -64,8 +65,9 @@ func TestNoLineIsClearedBeforeVersion6(t *testing.T) {
 					}
 				}
 				for _, o := range r.mined {
-					if isNoop(o) != (int(o.Nonce) < ignored) {
-						t.Fatalf("nonce %d ends with a %s", o.Nonce, o.Newest().Kind)
+					raised := slices.ContainsFunc(o.Attempts, func(a order.Attempt) bool { return a.Kind == order.FeeBump })
+					if isNoop(o) != (int(o.Nonce) < ignored) || isNoop(o) && !raised {
+						t.Fatalf("nonce %d ends with a %s, and raised is %v", o.Nonce, o.Newest().Kind, raised)
 					}
 				}
 			})
@@ -140,10 +142,10 @@ func TestCallsThatWaitForOneAnotherAreClearedWithinThePromise(t *testing.T) {
 		for range calls {
 			r.open(order.Spec{})
 		}
-		for len(r.slots) > 0 && r.Now < 2*promise {
+		for first := r.slots[0]; len(r.slots) > 0 && r.Now < 2*promise; {
 			for _, s := range r.slots {
 				if !isNoop(s.Order) {
-					s.Sent, s.Barred = false, &order.Failure{Reason: order.Unincludable}
+					s.Sent, s.AwaitedTag, s.Barred = false, s != first, &order.Failure{Reason: order.Unincludable}
 				}
 			}
 			r.slots[0].Lapsed = &order.Failure{Reason: order.PreconditionFailed}

@@ -36,6 +36,8 @@ type front struct {
 	unseen  uint64
 	// excused is the time of the last block, if that had gas to spare and took an earlier call of ours.
 	excused time.Duration
+	// doubted are the latest blocks, if they have not counted since sends got no answer.
+	doubted uint64
 	// dueAt is when the last block came that found some of its patience left.
 	dueAt time.Duration
 	debt  debt
@@ -117,10 +119,11 @@ func (l *Line) Follow(first *Slot, v *View) (leftOut, slow bool) {
 	}
 	// Its attempt may have been priced ahead of the store, by more blocks than have since been counted.
 	first.passes = min(first.passes, l.passes+int(above(first.Attempt.Checked.Number, v.Cursor)))
+	acted := blocks
 	if !idle {
-		blocks = min(blocks, above(v.Cursor, l.debt.until))
+		acted = min(blocks, above(v.Cursor, l.debt.until))
 	}
-	l.count(blocks, open, v)
+	l.count(blocks, acted, open, v)
 	l.spareEarly(v)
 	if hadRoom := idle || !v.full(); hadRoom && l.passedOver(v) && l.previous != nil {
 		l.learnFloor(l.previous, first, v)

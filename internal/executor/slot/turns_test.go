@@ -17,7 +17,6 @@ func (r *rig) undonePairs(pairs int, chained bool, fails func(*rig, order.Nonce)
 	all := r.slots
 	r.takes = func(o *order.Order) bool { return isNoop(o) || all[o.Nonce].Sent }
 	for len(r.slots) > 0 && r.Now < 2*promise {
-
 		for _, s := range r.slots {
 			sound, waits := s.Order.Nonce%2 == 1, s.Order.Nonce >= r.Mined+2
 			switch {
@@ -46,7 +45,6 @@ func (r *rig) undonePairs(pairs int, chained bool, fails func(*rig, order.Nonce)
 
 // Bug 132. The failed checks count when they did on real processes: the first a block late, and the second in the block after it.
 func TestThreePairsAreClearedWithinThePromiseWithSlowBlocks(t *testing.T) {
-
 	r := newRig(slow)
 	r.together = true
 	r.undonePairs(3, false, func(r *rig, nonce order.Nonce) bool {
@@ -78,11 +76,9 @@ func TestCallsThatWaitForOneAnotherBetweenSoundOnesAreClearedWithinThePromise(t 
 		}
 		all := slices.Clone(r.slots)
 		for len(r.slots) > 0 && r.Now < 2*promise {
-
 			for _, s := range r.slots {
 				if !isNoop(s.Order) && !sound(s.Order) {
-					s.AwaitedTag = true
-					s.Sent, s.Barred = false, &order.Failure{Reason: order.Unincludable}
+					s.Sent, s.AwaitedTag, s.Barred = false, s != all[0], &order.Failure{Reason: order.Unincludable}
 				}
 			}
 			r.slots[0].Lapsed = &order.Failure{Reason: order.PreconditionFailed}

@@ -14,6 +14,8 @@ const unansweredAfter, spurnedAfter = 3, 6
 type unanswered struct {
 	count       int
 	since, last time.Duration
+	// passed means that a node took a later nonce from one of them.
+	passed bool
 }
 
 // Heard takes what a node has just said of the slot's attempt.
@@ -29,9 +31,16 @@ func (s *Slot) Heard(class chain.Class, now time.Duration) {
 
 // Unheard notes a send that has got no known answer so far.
 func (s *Slot) Unheard(now time.Duration) {
-	s.unanswered = unanswered{count: s.unanswered.count + 1, since: cmp.Or(s.unanswered.since, now), last: now}
+	run := &s.unanswered
+	run.count, run.since, run.last = run.count+1, cmp.Or(run.since, now), now
 	s.spurned = s.spurned || !s.isCall() && !s.Sent && s.unanswered.count >= spurnedAfter
 }
+
+// Passed notes that a node took a later nonce from the send in which it gave no known answer for this one.
+func (s *Slot) Passed() { s.unanswered.passed = true }
+
+// singledOut reports whether nodes keep refusing the slot in unknown words, though they take what is behind it.
+func (s *Slot) singledOut() bool { return s.Unanswered() && s.unanswered.passed }
 
 // Unanswered reports whether nodes keep giving no known answer for the slot.
 func (s *Slot) Unanswered() bool { return !s.Sent && s.unanswered.count >= unansweredAfter }

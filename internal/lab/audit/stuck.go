@@ -90,12 +90,11 @@ func (s *story) stoodInALine(from, until int64) bool {
 	signer := s.last.Signer
 	for at := s.chain.headAt(from) + 1; at <= s.chain.headAt(until); at++ {
 		next := s.chain.nonceAt(signer, at)
-		if next == s.chain.nonceAt(signer, at-1) || next == 0 || next >= s.last.Nonce {
-			continue
-		}
-		mined, _ := s.chain.receipt(signer, next-1)
-		if slices.ContainsFunc(s.chain.lanes[signer].sent[next-1], func(seen sighting) bool { return seen.noop && seen.hash == mined.hash }) {
-			return true
+		for nonce := s.chain.nonceAt(signer, at-1); nonce < next && next < s.last.Nonce; nonce++ {
+			mined, _ := s.chain.receipt(signer, nonce)
+			if slices.ContainsFunc(s.chain.lanes[signer].sent[nonce], func(seen sighting) bool { return seen.noop && seen.hash == mined.hash }) {
+				return true
+			}
 		}
 	}
 	return false

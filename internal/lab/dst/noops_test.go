@@ -91,6 +91,8 @@ func TestShunnedCallsOnSlowBlocksFailNoOrderThroughTakeovers(t *testing.T) {
 					})
 					w.run(3 * slowBlockTime)
 					late := w.submitPlain(c, 1)[0]
+					w.fills(c, shunned-1, since)
+					require(!w.order(late).HasSlot(), "a new order joined the line")
 					w.fills(c, window, since)
 					w.runsWithoutNoop(late)
 					if w.confirms(specs...); shunned == 1 {
@@ -369,5 +371,17 @@ func TestACallThatThreeSlowBlocksPassOverIsOnlyDelayed(t *testing.T) {
 		spec := w.send(c)
 		w.triesAgain(1, order.Unincludable, spec)
 		w.confirms(spec)
+	})
+}
+
+// Bug 77.
+func TestACallThatThreeSlowBlocksPassOverTradesOnce(t *testing.T) {
+	pacedScenario(t, publicPool, slowBlockTime, func(w *world, c *modelChain) {
+		spec, last := w.send(c), c.head.Number+3
+		c.shunned = func(*transaction) bool { return c.head.Number < last }
+		w.fills(c, 1, w.now)
+		w.run(gapLimit)
+		w.confirms(spec)
+		require(len(w.order(spec).Tries) == 1, "it had %d void tries", len(w.order(spec).Tries))
 	})
 }

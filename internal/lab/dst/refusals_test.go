@@ -40,7 +40,7 @@ func TestARefusedCallIsClearedWhateverOtherLanesMeet(t *testing.T) {
 					w.runsWithoutNoop(behind)
 					require(w.now-since < time.Minute, "it took %s", w.now-since)
 					c.refuses = nil
-					w.confirms(banned...)
+					w.runsOnItsFirstTry(banned...)
 				}, withKeys(keys))
 			})
 		}
@@ -160,7 +160,7 @@ func TestNodesThatCheckNoncesAndPassNothingOnCostNoTry(t *testing.T) {
 		for _, halted := range []bool{false, true} {
 			t.Run(fmt.Sprint(lasting, "/halted ", halted), func(t *testing.T) {
 				scenario(t, sequencer, func(w *world, c *modelChain) {
-					c.halted, w.beyondRemedy = halted, true
+					c.halted, w.beyondRemedy = halted, !halted && lasting > gapLimit // Nodes refuse the no-ops too.
 					outlastsNonceChecks(w, c, lasting)
 				}, withKeys(maxKeys))
 			})
@@ -425,4 +425,21 @@ func TestNewHoldersSignNothingBehindACallThatNoNodeTakes(t *testing.T) {
 		require(!w.order(late).HasSlot(), "it joined the line")
 		c.refuses = nil
 	})
+}
+
+func TestRefusedCallsBetweenSoundOnesAreClearedTogether(t *testing.T) {
+	for _, pace := range []time.Duration{blockTime, 2 * time.Second} {
+		t.Run(pace.String(), func(t *testing.T) {
+			pacedScenario(t, publicPool, pace, func(w *world, c *modelChain) {
+				const length = 30
+				refused := func(nonce order.Nonce) bool { return nonce < length && nonce%3 == 0 }
+				c.refuses = func(tx *transaction) bool { return refused(tx.nonce) && calls(tx) }
+				since, specs := w.now, w.submitPlain(c, length)
+				w.awaitState(order.Sent, specs...)
+				sound := slices.DeleteFunc(specs, func(spec *order.Spec) bool { return refused(w.order(spec).Nonce) })
+				w.fills(c, length, since)
+				w.runsWithoutNoop(sound...)
+			})
+		})
+	}
 }

@@ -1,0 +1,90 @@
+package slot
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+func TestALineWithSoundCallsBetweenIgnoredOnesIsClearedInTime(t *testing.T) {
+	for _, blockTime := range []time.Duration{fast, time.Second, 2 * time.Second, 4 * time.Second} {
+		for _, takeovers := range []time.Duration{time.Hour, 9 * time.Second, 4 * time.Second} {
+			t.Run(fmt.Sprint(blockTime, "/takeovers every ", takeovers), func(t *testing.T) {
+				r := newRig(blockTime)
+				r.shun(0, 128)
+				r.takes = func(o *order.Order) bool { return o.Nonce%3 != 0 || isNoop(o) }
+				for len(r.slots) > 0 && r.Now < promise {
+					if r.block(); r.Now%takeovers < blockTime {
+						r.takeOver()
+					}
+				}
+				if len(r.slots) > 0 {
+					t.Errorf("%d are left", len(r.slots))
+				}
+			})
+		}
+	}
+}
+
+// Each call is mined 8 s after the one before.
+func TestACancellationDoesNotTurnASlowLaneIntoAStuckLine(t *testing.T) {
+	r := newRig(fast)
+	r.shun(0, 12)
+	r.slots[0].Order.Failure = &order.Failure{Reason: order.Cancelled}
+	r.takes = func(*order.Order) bool { return r.Now-r.minedAt > 8*time.Second }
+	r.run(2 * promise)
+	if i := slices.IndexFunc(r.mined[1:], isNoop); i >= 0 {
+		t.Errorf("nonce %d got a no-op", i+1)
+	}
+}
+
+// A sequencer that holds each send takes three waits to show that it ignores a call.
+func TestTheWaitsThatShowACallToBeIgnoredCount(t *testing.T) {
+	const waits = 3 * time.Second
+	r := newRig(fast)
+	r.shun(10, 10)
+	for len(r.slots) > 0 && r.Now < promise {
+		if s := r.slots[0]; s.isCall() {
+			s.Sent, s.Ignored = false, r.Now-r.minedAt >= waits
+			s.Heard(chain.Unanswered, r.Now)
+		}
+		r.block()
+	}
+	if len(r.slots) > 0 || r.minedAt > lastResort+turn {
+		t.Errorf("%d are left after %s", len(r.slots), r.minedAt)
+	}
+}
+
+// noopsBehindATipOverTheCeiling plays a line whose calls may not pay what miners want, though their no-ops may.
+func noopsBehindATipOverTheCeiling(lasting time.Duration) int {
+	r := newRig(fast)
+	r.shun(0, 16)
+	r.hint = 90 * gwei
+	r.takes = func(o *order.Order) bool { return o.Newest().Fees.Tip >= r.hint }
+	r.run(lasting)
+	return len(r.mined)
+}
+
+func TestATipOverTheCeilingClearsNoLine(t *testing.T) {
+	if noops := noopsBehindATipOverTheCeiling(70 * time.Second); noops > 2 {
+		t.Errorf("%d calls got no-ops", noops)
+	}
+}
+
+func TestAnOutageBehindAnOldNoopCostsOnlyTheFirstNonce(t *testing.T) {
+	onEachPace(t, "after a cancellation", func(t *testing.T, r *rig) {
+		r.takes = isNoop
+		r.open(order.Spec{}).Order.Failure = &order.Failure{Reason: order.Cancelled}
+		r.run(promise)
+		r.shun(0, 10)
+		r.takes = func(*order.Order) bool { return false }
+		r.run(2 * promise)
+		if i := slices.IndexFunc(r.slots[1:], func(s *Slot) bool { return isNoop(s.Order) }); i >= 0 {
+			t.Errorf("nonce %d got a no-op", r.slots[i+1].Order.Nonce)
+		}
+	})
+}
