@@ -52,8 +52,8 @@ type probe struct {
 	// viewGas is its allowance, or zero if it is of the direct kind. direct means that it is then read so, and not through the lens.
 	viewGas uint32
 	direct  bool
-	// comparedAt is when it last had its turn in the rotation, and missedTurn means that it has been given another.
-	comparedAt time.Duration
+	// dueAt is when its next turn in the rotation is due, and missedTurn means that it has been given another.
+	dueAt      time.Duration
 	missedTurn bool
 	// last is its answer at the block lastAt, where it is not read again.
 	last   chain.Answer
@@ -138,6 +138,7 @@ func (p *probes) read(ctx context.Context, source Source, seen *wire.Observation
 		w.try(source, seen.At)
 	}
 	p.rotation.begin(source, seen.At, now)
+	p.rotation.retryLens(p, source, seen.At, now)
 }
 
 func (p *probes) readPrompt(ctx context.Context, source Source, seen *wire.Observation) {
@@ -174,7 +175,7 @@ func (p *probes) keep(one *probe, answer *chain.Answer, at order.BlockRef) {
 		one.last, one.lastAt = *answer, at
 	}
 	if one.viewGas == 0 && !one.direct && doubtful(answer) {
-		p.readDirectly(one)
+		p.rotation.doubt(p, one, answer)
 	}
 }
 

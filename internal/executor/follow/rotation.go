@@ -13,7 +13,7 @@ import (
 
 // Triggers of the direct kind are read through the lens too, since a reading only decides which orders get checked. But the lens
 // is another sender, and forbids writes. So such a trigger is read directly while the lens shows a sign of that, and a rotation
-// reads each both ways now and then, to find those that differ with no sign.
+// reads each both ways now and then, to find the functions that differ with no sign. Those are read directly from then on.
 
 const (
 	// restingGas is the allowance with which the lens reads a trigger of the direct kind.
@@ -40,21 +40,30 @@ func doubtful(a *chain.Answer) bool {
 	return a.Status == chain.Reverted || a.Limit == chain.OutOfGas || a.GasUsed >= restingGas/2
 }
 
+// plainRevert reports whether a call reverted with gas to spare.
+func plainRevert(a *chain.Answer) bool { return a.Status == chain.Reverted && a.Limit == 0 }
+
 // rotation holds the triggers of the direct kind. One of each function is compared at once, and the others take turns.
 type rotation struct {
 	// differs has each function, and whether the lens has been seen to give one of its triggers another value.
 	differs map[function]bool
-	// firsts and fresh have not been compared. compared are the rest, oldest first.
+	// firsts and fresh are due at once, and compared are the rest. Each list is in the order of dueAt.
 	firsts, fresh, compared []*probe
 	// turn is being compared, and answers has two for each. The next is due at nextAt.
 	turn    []*probe
 	answers <-chan []chain.Answer
 	nextAt  time.Duration
+	// reverted have reverted in the lens, and retrial has what that now gives them. A stale oracle sends thousands there at once.
+	reverted []*probe
+	retrial  part
+	retryAt  time.Duration
+	// now is when the triggers were last read.
+	now time.Duration
 }
 
 // replace takes all triggers of the direct kind, and those of them that are new.
 func (r *rotation) replace(all, added []*probe, gone func(*probe) bool) {
-	for _, list := range []*[]*probe{&r.firsts, &r.fresh, &r.compared} {
+	for _, list := range []*[]*probe{&r.firsts, &r.fresh, &r.compared, &r.reverted} {
 		*list = slices.DeleteFunc(*list, gone)
 	}
 	former := r.differs
@@ -66,7 +75,7 @@ func (r *rotation) replace(all, added []*probe, gone func(*probe) bool) {
 	}
 	for _, one := range added {
 		differs, known := r.differs[functionOf(&one.Probe)]
-		one.direct, r.differs[functionOf(&one.Probe)] = differs, differs
+		one.direct, one.dueAt, r.differs[functionOf(&one.Probe)] = differs, r.now, differs
 		if known {
 			r.fresh = append(r.fresh, one)
 		} else {
@@ -75,26 +84,81 @@ func (r *rotation) replace(all, added []*probe, gone func(*probe) bool) {
 	}
 }
 
+// next returns the list whose first trigger is to be compared now, or nil. The one that fell due first goes first.
+func (r *rotation) next(now time.Duration) *[]*probe {
+	oldIsDue := len(r.compared) > 0 && r.compared[0].dueAt <= now
+	switch {
+	case len(r.firsts) > 0:
+		return &r.firsts
+	case now < r.nextAt:
+		return nil
+	case len(r.fresh) > 0 && (!oldIsDue || r.fresh[0].dueAt < r.compared[0].dueAt):
+		return &r.fresh
+	case oldIsDue:
+		return &r.compared
+	}
+	return nil
+}
+
+// rest has a trigger wait for its next turn.
+func (r *rotation) rest(one *probe, now time.Duration) {
+	one.dueAt, r.compared = now+comparePeriod, append(r.compared, one)
+}
+
+// doubt has a trigger read directly for a sign that the lens has given.
+func (r *rotation) doubt(p *probes, one *probe, byLens *chain.Answer) {
+	if !one.direct && plainRevert(byLens) {
+		r.reverted = append(r.reverted, one)
+	}
+	p.readDirectly(one)
+}
+
+// trust returns a trigger to the lens, unless its function differs there.
+func (r *rotation) trust(one *probe) { one.direct = r.differs[functionOf(&one.Probe)] }
+
+// retryLens asks the lens again about all that have reverted there, once in each turnPeriod. That takes one call for a thousand.
+func (r *rotation) retryLens(p *probes, source Source, at order.BlockRef, now time.Duration) {
+	select {
+	case answers := <-r.retrial.answers:
+		for i, one := range r.retrial.probes {
+			switch a := &answers[i]; {
+			case p.gone(one) || !one.direct:
+			case a.Status == chain.Unknown || plainRevert(a):
+				r.reverted = append(r.reverted, one)
+			case !doubtful(a):
+				r.trust(one)
+			}
+		}
+		r.retrial = part{}
+	default:
+	}
+	if r.retrial.probes != nil || len(r.reverted) == 0 || now < r.retryAt {
+		return
+	}
+	views := make([]chain.Query, len(r.reverted))
+	for i, one := range r.reverted {
+		views[i] = check.ProbeQuery(&one.Probe, restingGas)
+	}
+	r.retrial, r.reverted, r.retryAt = part{r.reverted, source.Try(at, views)}, nil, now+turnPeriod
+}
+
 // begin starts a turn, if one is due and none is running.
 func (r *rotation) begin(source Source, at order.BlockRef, now time.Duration) {
+	r.now = now
 	if r.turn != nil {
 		return
 	}
-	take := func(list *[]*probe, due func(*probe) bool) {
-		for len(*list) > 0 && len(r.turn) < turnSize && due((*list)[0]) {
-			one := (*list)[0]
-			if *list = (*list)[1:]; one.direct && one.trouble != "" { // It is slow, and would leave the others unanswered.
-				one.comparedAt, r.compared = now, append(r.compared, one)
-			} else {
-				r.turn = append(r.turn, one)
-			}
+	for len(r.turn) < turnSize {
+		list := r.next(now)
+		if list == nil {
+			break
 		}
-	}
-	always := func(*probe) bool { return true }
-	take(&r.firsts, always)
-	if now >= r.nextAt {
-		take(&r.fresh, always)
-		take(&r.compared, func(one *probe) bool { return now-one.comparedAt >= comparePeriod })
+		one := (*list)[0]
+		if *list = (*list)[1:]; one.direct && one.trouble != "" { // It is slow, and would leave the others unanswered.
+			r.rest(one, now)
+		} else {
+			r.turn = append(r.turn, one)
+		}
 	}
 	if r.turn == nil {
 		return
@@ -121,16 +185,16 @@ func (r *rotation) end(p *probes, now time.Duration) {
 		case p.gone(one):
 			continue
 		case doubtful(byLens):
-			p.readDirectly(one)
-		case byLens.Status == chain.Unknown || directly.Status == chain.Unknown:
+			r.doubt(p, one, byLens)
+		case byLens.Status == chain.Unknown || directly.Status == chain.Unknown || byLens.Behind != directly.Behind:
 			missed = append(missed, one)
 			continue
 		case sameValue(&one.Probe, byLens, directly):
-			one.direct = false
+			r.trust(one)
 		default:
 			r.noteDifference(p, one)
 		}
-		one.comparedAt, r.compared = now, append(r.compared, one)
+		r.rest(one, now)
 	}
 	r.turn, r.answers = nil, nil
 	r.retry(missed, now)
@@ -144,7 +208,7 @@ func (r *rotation) retry(missed []*probe, now time.Duration) {
 		if one.missedTurn {
 			again = append(again, one)
 		} else {
-			one.comparedAt, r.compared = now, append(r.compared, one)
+			r.rest(one, now)
 		}
 	}
 	if again != nil {
@@ -152,9 +216,9 @@ func (r *rotation) retry(missed []*probe, now time.Duration) {
 	}
 }
 
-// noteDifference has a trigger read directly. The first of its function takes the others with it, until each has had its own turn.
+// noteDifference has a trigger's function read directly for as long as any trigger names it. Its other triggers may look
+// the same both ways until they should fire, as a flag does.
 func (r *rotation) noteDifference(p *probes, one *probe) {
-	p.readDirectly(one)
 	of := functionOf(&one.Probe)
 	if r.differs[of] {
 		return

@@ -92,6 +92,9 @@ func TestATriggerThatTheLensMisreadsIsReadDirectly(t *testing.T) {
 		if !r.seconds(2) {
 			t.Errorf("%s: a whole function is still misread at the second block", name)
 		}
+		if name == "it gives no sign" { // That function stays out of the lens.
+			r = newLensRig(t, chain.Profile{}, triggers)
+		}
 		r.inLens = func(*chain.Query, *chain.Answer) {}
 		r.seconds(100)
 		if r.direct = 0; !r.seconds(1) || r.direct > triggers/4 {
@@ -105,6 +108,58 @@ func TestATriggerThatTheLensMisreadsIsReadDirectly(t *testing.T) {
 		if !r.seconds(65) {
 			t.Errorf("%s: one trigger that begins to be misread is not found", name)
 		}
+	}
+}
+
+// A flag that is false for everyone looks the same both ways until the moment when it matters.
+func TestAFunctionThatHasDifferedWithNoSignStaysOutOfTheLens(t *testing.T) {
+	r := newLensRig(t, chain.Profile{}, 200)
+	misread := byte(0)
+	r.inLens = func(q *chain.Query, a *chain.Answer) {
+		if q.Call.Data[4] == misread {
+			a.Data = make([]byte, 32)
+		}
+	}
+	r.seconds(100)
+	if misread = 150; !r.seconds(1) {
+		t.Error("a second trigger of that function is misread")
+	}
+}
+
+// Trailing stops and new positions bring new triggers all the time.
+func TestNewTriggersDoNotKeepOldOnesFromTheirTurn(t *testing.T) {
+	r := newLensRig(t, chain.Profile{}, 1)
+	r.seconds(2)
+	r.inLens = func(q *chain.Query, a *chain.Answer) {
+		if q.Call.Data[0] == 1 {
+			a.Data = make([]byte, 32)
+		}
+	}
+	const eachSecond, seconds = 12, 100
+	for second := range seconds {
+		for i := range eachSecond {
+			r.state.Probes = append(r.state.Probes, order.Probe{To: prompt, Data: []byte{5, 6, 7, 8, byte(second), byte(i)}})
+		}
+		r.seconds(1)
+	}
+	if !r.seconds(1) {
+		t.Errorf("after %d s the oldest trigger is still misread", seconds)
+	}
+}
+
+// A stale oracle makes every position's trigger revert.
+func TestTriggersReturnToTheLensSoonAfterARevertHasPassed(t *testing.T) {
+	const triggers = 2000
+	r := newLensRig(t, chain.Profile{}, triggers)
+	r.seconds(2)
+	r.inLens = func(_ *chain.Query, a *chain.Answer) { a.Status = chain.Reverted }
+	if !r.seconds(2) || !r.seconds(10) {
+		t.Fatal("they are not read directly while they revert in the lens")
+	}
+	r.inLens = func(*chain.Query, *chain.Answer) {}
+	r.seconds(6)
+	if r.direct = 0; !r.seconds(1) || r.direct > triggers/20 {
+		t.Errorf("a block still takes %d direct reads", r.direct)
 	}
 }
 
