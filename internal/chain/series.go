@@ -9,6 +9,8 @@ type Series struct {
 	Start uint64
 	// BlockGas is the most that a block holds.
 	BlockGas uint64
+	// BaseFee is that of each block, and at most any call's price. A state override lets each sender pay.
+	BaseFee uint64
 	// Ample means that its calls must have at least their gas, where others must have at most that.
 	Ample bool
 	// Capped means that no run may have more gas than a transaction can, so nothing is added to measure it.

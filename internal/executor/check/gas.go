@@ -8,6 +8,7 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
@@ -144,9 +145,13 @@ type Pair struct{ ample, limited int }
 
 // Add runs an item's call with all the gas there is, and with the limit tried, in a coming block.
 func (s *Sizing) Add(p *Plan, from common.Address, item *wire.Item) *Pair {
+	price := s.Head.BaseFee // A contract may take another path where gas is free.
+	if p.Price != nil {
+		price = max(price, p.Price(&order.Spec{}, 0)) // That is the market's, which the order waits for if it cannot pay it.
+	}
 	run := func(gas uint64, ample bool) int {
-		call := chain.Query{From: from, Call: item.Spec.Call, Append: item.Spec.Append, Gas: gas}
-		series := chain.Series{Calls: []chain.Query{call}, Start: s.Start, BlockGas: s.Head.GasLimit, Ample: ample}
+		call := chain.Query{From: from, Call: item.Spec.Call, Append: item.Spec.Append, Gas: gas, Price: price}
+		series := chain.Series{Calls: []chain.Query{call}, Start: s.Start, BlockGas: s.Head.GasLimit, BaseFee: s.Head.BaseFee, Ample: ample}
 		return p.Add(chain.Query{Kind: chain.Simulate, Series: &series})
 	}
 	at := &Pair{ample: run(s.ample(), true), limited: -1}

@@ -17,12 +17,12 @@ import (
 // a call that names no price, and takes a price only from a sender with funds, so a state override gives it those.
 // There is no other way to read one: an endpoint that does not show that it obeys overrides gives no value.
 
-// highPrice is above any base fee, and zerosFunds pays for any gas at that price.
-const highPrice, zerosFunds = 1e15, `"0x100000000000000000000000000000000"`
+// highPrice is above any base fee, and ampleFunds pays for any gas at that price.
+const highPrice, ampleFunds = 1e15, `"0x100000000000000000000000000000000"`
 
 var errNoOverrides = errors.New("the RPC endpoint refuses or ignores state overrides in eth_call")
 
-// fundedHasher returns the hash of its first word of data if its caller has half of zerosFunds, and otherwise nothing. A test assembles it.
+// fundedHasher returns the hash of its first word of data if its caller has half of ampleFunds, and otherwise nothing. A test assembles it.
 var fundedHasher = common.FromHex("3331607f1c600957005b600035600052602060002060005260206000f3")
 
 func isCondition(q *chain.Query) bool {
@@ -35,7 +35,7 @@ func (r *request) direct(call *order.Call, code []byte, at order.BlockRef) {
 	// Hardhat has another sender for a call that names none.
 	r.method("eth_call").text(`{"data":`).hex(call.Data).text(`,"to":`).hex(call.To[:]).text(`,"from":`).hex(zero[:])
 	r.text(`,"maxPriorityFeePerGas":"0x0","maxFeePerGas":`).quantity(highPrice).text("}").pin(at.Hash)
-	r.text(",{").hex(zero[:]).text(`:{"balance":` + zerosFunds + "}")
+	r.text(",{").hex(zero[:]).text(`:{"balance":` + ampleFunds + "}")
 	if code != nil {
 		r.text(",").hex(call.To[:]).text(`:{"code":`).hex(code).text("}")
 	}

@@ -64,6 +64,15 @@ func TestViewsThatUseUpTheirGasHoldNoOther(t *testing.T) {
 	})
 }
 
+// A proxy keeps a 64th of the gas, and reverts with that when its implementation has run out.
+func TestAViewThatRunsOutOfGasBehindAProxyHasNoValue(t *testing.T) {
+	onEveryClient(t, func(t *testing.T, n *witnessNode) {
+		if a := n.Confirm(t.Context(), n.head, []chain.Query{viewOf(witness(proxiedWriter), nil, 1_000_000)})[0]; a.Limit != chain.OutOfGas {
+			t.Errorf("it gives %+v", a)
+		}
+	})
+}
+
 func TestAViewGivesAnyWordsAndSeesItsAppendedBytes(t *testing.T) {
 	onRealNodes(t, func(t *testing.T, _ realNode, c *running) {
 		const words = 100

@@ -71,6 +71,9 @@ var witnesses = []string{
 	`CALLER ISZERO BASEFEE MUL 0 MSTORE 32 0 RETURN ; gives the base fee to address zero, and 0 to any other sender`,
 	`0 CALLDATALOAD GAS LT @skip JUMPI 1 BALANCE 200 200 MUL MLOAD skip: ; does a little work, if it has the gas that it is given`,
 	`GASPRICE BASEFEE OR ISZERO 0 CALLDATALOAD NUMBER GT OR 0 MSTORE 32 0 RETURN ; gives 1 if gas is free, or after the block that it is given`,
+	`GASPRICE ISZERO @work JUMPI 200 200 MUL 40 MUL GAS LT @skip JUMPI work: 1 BALANCE 200 200 MUL MLOAD skip: ; is gated, unless gas is free`,
+	`BASEFEE ISZERO @work JUMPI 200 200 MUL 40 MUL GAS LT @skip JUMPI work: 1 BALANCE 200 200 MUL MLOAD skip: ; is gated, unless there is no base fee`,
+	`CALLDATASIZE @inner JUMPI 0 0 1 0 ADDRESS GAS DELEGATECALL @yes JUMPI 0 0 REVERT inner: 1 0 SSTORE yes: ; writes, as from behind a proxy`,
 }
 
 const (
@@ -93,6 +96,9 @@ const (
 	shyFee
 	gatedAt
 	freeOrLate
+	gatedIfPaid
+	gatedIfBaseFee
+	proxiedWriter
 )
 
 func witness(i int) common.Address { return crypto.CreateAddress(testSigner, uint64(i)) }

@@ -9,6 +9,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -60,6 +61,33 @@ func TestAGasLimitIsSmallUnlessTheCallSkipsItsWorkWithThat(t *testing.T) {
 			if limit, all := n.limitFor(t, gated, data); limit < gate || limit == all {
 				t.Errorf("%s: a call that works only with %d gas gets %d", name, gate, limit)
 			}
+		}
+	})
+}
+
+// The runs once named no price, so a venue that keeps gas in reserve to refund its keeper was confirmed with no trade.
+func TestTheRunsSeeAPriceAndABaseFee(t *testing.T) {
+	onEveryClient(t, func(t *testing.T, n *witnessNode) {
+		if limit, all := n.limitFor(t, gatedIfPaid, []byte{1}); limit < gate || limit == all {
+			t.Errorf("a call that works only with %d gas once that has a price gets %d", gate, limit)
+		}
+		if strings.HasSuffix(t.Name(), "/anvil") {
+			return // It ignores that override.
+		}
+		if limit, all := n.limitFor(t, gatedIfBaseFee, []byte{1}); limit < gate || limit == all {
+			t.Errorf("a call that works only with %d gas once there is a base fee gets %d", gate, limit)
+		}
+	})
+}
+
+func TestARunNeedsNoFundsOfItsSender(t *testing.T) {
+	onEveryClient(t, func(t *testing.T, n *witnessNode) {
+		head := n.headAt(t, n.head.Number)
+		plan := check.Plan{Price: func(*order.Spec, uint64) uint64 { return 2 * head.BaseFee }}
+		sizing := check.Sizing{Gas: check.Gas{Head: &head, Most: 1 << 24}, Start: head.Time + 1}
+		sizing.Add(&plan, keyless, &wire.Item{Spec: &order.Spec{Call: order.Call{To: witness(gated)}}})
+		if a := n.Read(t.Context(), n.head, plan.Queries)[0]; a.Status != chain.Answered || !a.Runs[0].Succeeded {
+			t.Errorf("it gives %+v", a)
 		}
 	})
 }

@@ -18,15 +18,17 @@ func (r *request) series(s *chain.Series, at order.BlockRef) {
 		}
 		// Unless it is told the number, anvil runs the first in the block that it starts from.
 		r.text(`{"blockOverrides":{"number":`).quantity(at.Number + 1 + i).text(`,"time":`).quantity(s.Start + i)
-		if i > 0 && s.BlockGas != 0 {
-			if gas := ballastFor(&s.Calls[i-1], s).gas; gas > s.BlockGas {
-				r.text(`,"gasLimit":`).quantity(gas)
-			}
+		if i == 0 {
+			r.text(`},"calls":[]}`)
+			continue
 		}
-		if r.text(`},"calls":[`); i > 0 {
-			r.weighted(s.Calls[i-1], s)
+		call := s.Calls[i-1]
+		if gas := ballastFor(&call, s).gas; s.BlockGas != 0 && gas > s.BlockGas {
+			r.text(`,"gasLimit":`).quantity(gas)
 		}
-		r.text("]}")
+		r.text(`,"baseFeePerGas":`).quantity(s.BaseFee)
+		r.text(`},"stateOverrides":{`).hex(call.From[:]).text(`:{"balance":` + ampleFunds + `}},"calls":[`)
+		r.weighted(call, s).text("]}")
 	}
 	r.text("]}").pin(at.Hash)
 }

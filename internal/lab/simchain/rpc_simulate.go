@@ -6,6 +6,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/holiman/uint256"
 
 	"github.com/kestrel-perps/kestrel/internal/lab/simchain/ethjson"
 	"github.com/kestrel-perps/kestrel/internal/lab/simchain/evm"
@@ -46,9 +47,13 @@ func (x *exchange) simulate(p *ethjson.Params, out []byte) ([]byte, error) {
 			return nil, errors.New("blocks must be consecutive, and their timestamps in order")
 		}
 		seconds = next
-		machine.Advance(seconds, uint64(*cmp.Or(block.BaseFee, new(hexutil.Uint64))))
+		baseFee := uint64(*cmp.Or(block.BaseFee, new(hexutil.Uint64)))
+		machine.Advance(seconds, baseFee)
+		for address, override := range block.State {
+			machine.Override(address, (*[]byte)(override.Code), (*uint256.Int)(override.Balance))
+		}
 		for _, call := range block.Calls {
-			msg := call.Priced(0)
+			msg := call.Priced(baseFee)
 			msg.Nonce = machine.Nonce(msg.From)
 			if msg.GasLimit > cmp.Or(uint64(block.GasLimit), ref.GasLimit) {
 				return nil, errors.New("block gas limit reached")

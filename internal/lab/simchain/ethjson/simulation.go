@@ -14,7 +14,9 @@ type SimulatedBlock struct {
 	Number, Time, GasLimit hexutil.Uint64
 	// BaseFee is nil unless it is overridden.
 	BaseFee *hexutil.Uint64
-	Calls   []*Message
+	// State is overridden before its calls.
+	State map[common.Address]Override
+	Calls []*Message
 }
 
 // Override is what an eth_call is to see of an account. Each field is nil unless it was given.
@@ -24,12 +26,14 @@ type Override struct {
 }
 
 // Overrides reads the state overrides of eth_call. It refuses all but those of code and balances.
-func (p *Params) Overrides(i int) (overrides map[common.Address]Override) {
-	if !present(p.at(i)) {
+func (p *Params) Overrides(i int) map[common.Address]Override { return p.stateOverrides(i, p.at(i)) }
+
+func (p *Params) stateOverrides(i int, v *fastjson.Value) (overrides map[common.Address]Override) {
+	if !present(v) {
 		return nil
 	}
 	overrides = map[common.Address]Override{}
-	p.at(i).GetObject().Visit(func(name []byte, account *fastjson.Value) {
+	v.GetObject().Visit(func(name []byte, account *fastjson.Value) {
 		var address common.Address
 		var override Override
 		p.note(i, address.UnmarshalText(name))
@@ -50,13 +54,11 @@ func (p *Params) Overrides(i int) (overrides map[common.Address]Override) {
 	return overrides
 }
 
-// Simulation reads the options of eth_simulateV1. It refuses every override but those of a block's number, time, gas limit and base fee.
+// Simulation reads the options of eth_simulateV1. It refuses every override but those of Overrides, and a block's number, time, gas limit and base fee.
 func (p *Params) Simulation(i int, chainID uint64) (blocks []SimulatedBlock) {
 	for _, v := range p.at(i).GetArray("blockStateCalls") {
 		block := p.blockOverrides(i, v.Get("blockOverrides"))
-		if present(v.Get("stateOverrides")) {
-			p.note(i, errors.New("overrides of state are not supported"))
-		}
+		block.State = p.stateOverrides(i, v.Get("stateOverrides"))
 		calls := Params{values: v.GetArray("calls")}
 		for k := range calls.values {
 			block.Calls = append(block.Calls, calls.Message(k, chainID))
