@@ -235,6 +235,8 @@ func (one *probe) report(answer *chain.Answer, seen *wire.Observation) {
 		one.reportUnreadable("its call has no value: "+answer.Detail, seen)
 	case answer.Status == chain.Reverted:
 		one.reportUnreadable("its call reverted: "+answer.Detail, seen)
+	case one.viewGas == 0 && answer.GasUsed >= doubtfulGas: // It may have caught a failed write, and given a fallback.
+		one.reportUnreadable("its call is about to be read directly", seen)
 	case lack != "":
 		one.reportUnreadable(lack, seen)
 	default:

@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -18,10 +19,14 @@ import (
 const (
 	// restingGas is the allowance with which the lens reads a trigger of the direct kind.
 	restingGas = 1_000_000
+	// doubtfulGas is the use from which the lens's value is not believed.
+	doubtfulGas = restingGas / 2
 	// The rotation compares up to turnSize triggers in each turnPeriod, and none more often than in comparePeriod.
 	turnSize      = 32
 	turnPeriod    = 4 * time.Second
 	comparePeriod = time.Minute
+	// maxRemembered bounds the functions that are known to differ, though no trigger names them.
+	maxRemembered = 1024
 )
 
 // function is a contract and a selector.
@@ -37,7 +42,7 @@ func functionOf(p *order.Probe) function {
 
 // doubtful reports whether the lens's answer for a trigger of the direct kind may be due to the lens.
 func doubtful(a *chain.Answer) bool {
-	return a.Status == chain.Reverted || a.Limit == chain.OutOfGas || a.GasUsed >= restingGas/2
+	return a.Status == chain.Reverted || a.Limit == chain.OutOfGas || a.GasUsed >= doubtfulGas
 }
 
 // plainRevert reports whether a call reverted with gas to spare.
@@ -49,10 +54,9 @@ type rotation struct {
 	differs map[function]bool
 	// firsts and fresh are due at once, and compared are the rest. Each list is in the order of dueAt.
 	firsts, fresh, compared []*probe
-	// turn is being compared, and answers has two for each. The next is due at nextAt.
-	turn    []*probe
-	answers <-chan []chain.Answer
-	nextAt  time.Duration
+	// turn is being compared, with two answers for each trigger. The next is due at nextAt.
+	turn   []part
+	nextAt time.Duration
 	// reverted have reverted in the lens, and retrial has what that now gives them. A stale oracle sends thousands there at once.
 	reverted []*probe
 	retrial  part
@@ -67,7 +71,12 @@ func (r *rotation) replace(all, added []*probe, gone func(*probe) bool) {
 		*list = slices.DeleteFunc(*list, gone)
 	}
 	former := r.differs
-	r.differs = map[function]bool{}
+	// A stop's trigger goes while it is checked. If the lens has fired it wrongly, that must be known when it comes back.
+	r.differs = maps.Clone(former)
+	maps.DeleteFunc(r.differs, func(_ function, differs bool) bool { return !differs })
+	if r.differs == nil || len(r.differs) > maxRemembered {
+		r.differs = map[function]bool{}
+	}
 	for _, one := range all {
 		if differs, known := former[functionOf(&one.Probe)]; known {
 			r.differs[functionOf(&one.Probe)] = differs
@@ -142,81 +151,81 @@ func (r *rotation) retryLens(p *probes, source Source, at order.BlockRef, now ti
 	r.retrial, r.reverted, r.retryAt = part{r.reverted, source.Try(at, views)}, nil, now+turnPeriod
 }
 
-// begin starts a turn, if one is due and none is running.
+// begin starts a turn, if one is due and none is running. Its triggers share a read, but for those that one has left unanswered.
 func (r *rotation) begin(source Source, at order.BlockRef, now time.Duration) {
-	r.now = now
-	if r.turn != nil {
+	if r.now = now; len(r.turn) > 0 {
 		return
 	}
-	for len(r.turn) < turnSize {
+	var together []*probe
+	for len(r.turn)+len(together) < turnSize {
 		list := r.next(now)
 		if list == nil {
 			break
 		}
 		one := (*list)[0]
-		if *list = (*list)[1:]; one.direct && one.trouble != "" { // It is slow, and would leave the others unanswered.
+		switch *list = (*list)[1:]; {
+		case one.direct && one.trouble != "": // It is slow, and would go unanswered.
 			r.rest(one, now)
-		} else {
-			r.turn = append(r.turn, one)
+		case one.missedTurn:
+			r.turn = append(r.turn, compare(source, at, one))
+		default:
+			together = append(together, one)
 		}
 	}
-	if r.turn == nil {
-		return
+	if together != nil {
+		r.turn = append(r.turn, compare(source, at, together...))
 	}
+	if len(r.turn) > 0 {
+		r.nextAt = now + turnPeriod
+	}
+}
+
+// compare starts to read some triggers both ways.
+func compare(source Source, at order.BlockRef, probes ...*probe) part {
 	var both []chain.Query
-	for _, one := range r.turn {
+	for _, one := range probes {
 		both = append(both, check.ProbeQuery(&one.Probe, restingGas), check.ProbeQuery(&one.Probe, 0))
 	}
-	r.answers, r.nextAt = source.Try(at, both), now+turnPeriod
+	return part{probes, source.Try(at, both)}
 }
 
-// end takes the answers of a turn that is over.
+// end takes the answers of a turn, as far as they have come.
 func (r *rotation) end(p *probes, now time.Duration) {
-	var answers []chain.Answer
-	select {
-	case answers = <-r.answers:
-	default:
+	r.turn = slices.DeleteFunc(r.turn, func(read part) bool {
+		select {
+		case answers := <-read.answers:
+			for i, one := range read.probes {
+				r.judge(p, one, &answers[2*i], &answers[2*i+1], now)
+			}
+			return true
+		default:
+			return false
+		}
+	})
+}
+
+// judge ends a trigger's turn. One that went unanswered gets a second at once, and after that waits for its next.
+func (r *rotation) judge(p *probes, one *probe, byLens, directly *chain.Answer, now time.Duration) {
+	answered := byLens.Status != chain.Unknown && directly.Status != chain.Unknown && byLens.Behind == directly.Behind
+	if answered && !doubtful(byLens) && !sameValue(&one.Probe, byLens, directly) {
+		r.noteDifference(p, one)
+	}
+	switch {
+	case p.gone(one):
+		return
+	case doubtful(byLens):
+		r.doubt(p, one, byLens)
+	case answered:
+		r.trust(one)
+	case !one.missedTurn:
+		one.missedTurn, r.fresh = true, slices.Insert(r.fresh, 0, one)
 		return
 	}
-	var missed []*probe
-	for i, one := range r.turn {
-		byLens, directly := &answers[2*i], &answers[2*i+1]
-		switch {
-		case p.gone(one):
-			continue
-		case doubtful(byLens):
-			r.doubt(p, one, byLens)
-		case byLens.Status == chain.Unknown || directly.Status == chain.Unknown || byLens.Behind != directly.Behind:
-			missed = append(missed, one)
-			continue
-		case sameValue(&one.Probe, byLens, directly):
-			r.trust(one)
-		default:
-			r.noteDifference(p, one)
-		}
-		r.rest(one, now)
-	}
-	r.turn, r.answers = nil, nil
-	r.retry(missed, now)
+	one.missedTurn = false
+	r.rest(one, now)
 }
 
-// retry gives triggers that a turn left unanswered one more, and after that lets them wait for their next.
-func (r *rotation) retry(missed []*probe, now time.Duration) {
-	var again []*probe
-	for _, one := range missed {
-		one.missedTurn = !one.missedTurn
-		if one.missedTurn {
-			again = append(again, one)
-		} else {
-			r.rest(one, now)
-		}
-	}
-	if again != nil {
-		r.fresh = append(again, r.fresh...)
-	}
-}
-
-// noteDifference has a trigger's function read directly for as long as any trigger names it. Its other triggers may look
+// noteDifference has a trigger's function read directly. Its other triggers may look
 // the same both ways until they should fire, as a flag does.
 func (r *rotation) noteDifference(p *probes, one *probe) {
 	of := functionOf(&one.Probe)

@@ -21,6 +21,8 @@ type lensRig struct {
 	*rig
 	inLens func(q *chain.Query, a *chain.Answer)
 	behind bool
+	// slowInTurn, if set, tells a query that leaves a whole comparison unanswered.
+	slowInTurn func(chain.Query) bool
 	// views and direct count the queries of each kind.
 	views, direct int
 }
@@ -56,7 +58,11 @@ func (r *lensRig) Read(_ context.Context, _ order.BlockRef, queries []chain.Quer
 
 func (r *lensRig) Try(at order.BlockRef, queries []chain.Query) <-chan []chain.Answer {
 	answers := make(chan []chain.Answer, 1)
-	answers <- r.Read(r.t.Context(), at, queries)
+	if r.slowInTurn != nil && slices.ContainsFunc(queries, r.slowInTurn) {
+		answers <- make([]chain.Answer, len(queries))
+	} else {
+		answers <- r.Read(r.t.Context(), at, queries)
+	}
 	return answers
 }
 
@@ -144,6 +150,35 @@ func TestNewTriggersDoNotKeepOldOnesFromTheirTurn(t *testing.T) {
 	}
 	if !r.seconds(1) {
 		t.Errorf("after %d s the oldest trigger is still misread", seconds)
+	}
+}
+
+func TestASlowTriggerKeepsNoOtherFromBeingCompared(t *testing.T) {
+	r := newLensRig(t, chain.Profile{}, 3)
+	r.inLens = func(_ *chain.Query, a *chain.Answer) { a.Data = make([]byte, 32) }
+	r.slowInTurn = func(q chain.Query) bool { return q.Kind == chain.Call && q.Call.Data[4] == 0 }
+	if !r.seconds(15) {
+		t.Error("the others are still misread")
+	}
+}
+
+// A stop that the lens fires is not resting while it is checked, so its trigger goes and comes back.
+func TestAStopThatTheLensFiresWronglyDoesNotFireAtEveryBlock(t *testing.T) {
+	for name, gasUsed := range map[string]uint64{"it catches a write": 990_000, "it gives no sign": 0} {
+		r := newLensRig(t, chain.Profile{}, 1)
+		r.inLens = func(_ *chain.Query, a *chain.Answer) { a.Data, a.GasUsed = make([]byte, 32), gasUsed }
+		trigger, fired := r.state.Probes, 0
+		for range 20 {
+			r.now += time.Second
+			if seen := r.passes(1); len(seen.Readings) > 0 && seen.Readings[0].Value.IsZero() {
+				fired, r.state.Probes = fired+1, nil
+			} else {
+				r.state.Probes = trigger
+			}
+		}
+		if fired > 1 || !r.seconds(1) {
+			t.Errorf("%s: it has fired %d times", name, fired)
+		}
 	}
 }
 
