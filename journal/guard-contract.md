@@ -48,7 +48,29 @@ nearly fills its allowance may pass in company and fail alone. It never gets ano
   cost of copying a large input. The test of the inner frame had sent it an empty call, which failed for another reason. The test of gas used calls so small that
   the fixed margin covered both terms. With better tests two remain. Without the check of value, the refund underflows and reverts all the same. Without the outer frame's reserve, the inner one's is enough.
 - `model/guard.pml` has two orders, three transactions over two guards and the plain route, and a reorg after which miners take whatever was signed. Its three searches hold, in 2.4 to 3.5 million states.
-  Nine safeguards each break a promise when removed. One is easy to overlook: a carrier is dead only when its time has passed in a *final* block, since a new fork may have earlier timestamps.
+  Ten safeguards each break a promise when removed. One is easy to overlook: a carrier is dead only when its time has passed in a *final* block, since a new fork may have earlier timestamps.
+
+## An independent test
+
+An independent tester, a model, tried both contracts on go-ethereum, under today's rules and Amsterdam's, and on anvil. It found three faults. Each has a test in `extremes_test.go` that failed first.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| Under Amsterdam, one member filled a slot and a later one cleared it, as an entry and its exit do. Both traded, and no outcome of that carrier could be read. | Clearing such a slot pays its gas back at once, so the member ended with more gas than it had. The difference wrapped round, and overwrote the record's outcome. | Gas that is gained counts as none. A share of the fee must allow for a member that used zero, and for a sum above the receipt's. |
+| An update that gave change to its caller ran in the guard, and reverted in the lens. | The lens took no payment. Its source would have been blamed. | It takes one. Its format is the same. |
+| Under Amsterdam, the first member's logs had the transfer of the whole carrier's value, even if it was skipped. | The chain logs that transfer before the guard runs. | The decoder drops it, and so needs the keeper's address. |
+
+These held:
+
+- One carrier of ten members and three updates was simulated at 3,900 to 6,200 gas limits on each node, 397 apart. It had value, new ticket slots, frames, and calls that burn their gas or need all of it. Each member had its usual outcome or was not reached, and the carrier never reverted.
+- The largest that the encoder takes means the same on chain: 128 conditions, 32 updates, a tail of 65,535 bytes in a frame, and the highest ticket.
+- Reading the code gave no way to run a member twice or on a false condition, to forge a record, or to spend the guard's coin. Its tokens are another matter, and the manual now says so.
+
+The model can reach an early try, an early exit, an early rival and a move to plain, and it fails if orders cannot end. It could not reach a guarded exit whose entry had gone by another route, since every exit named a ticket.
+An exit now names none once its entry is final, and doing that sooner breaks a promise. The model still has one time for a whole carrier, and no `exclusive` order.
+
+The same tester checked the changes to the tests of upgrades, of the fence's window and of the benchmarks, and the audit's venue. One had become looser: the rollback to before an upgrade no longer used a field that the older version refuses. It now uses `once`.
+Not tried: a real venue, Nitro, and a keeper or a target that has an EIP-7702 delegation.
 
 ## Not covered
 

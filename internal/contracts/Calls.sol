@@ -127,11 +127,14 @@ abstract contract Calls {
         }
     }
 
-    /// Ends a record. `gasBefore` is what was left when its work began.
+    /// Ends a record. `gasBefore` is what was left when its work began. Work that has gained gas counts as
+    /// none: from Glamsterdam on, clearing a slot that the transaction has filled pays back at once.
     function close(uint256 record, Outcome outcome, uint256 index, uint256 gasBefore) internal view {
         assembly ("memory-safe") {
             let size := sub(sub(mload(0x40), record), RECORD_HEAD)
-            let head := or(or(shl(56, outcome), shl(48, index)), or(shl(16, sub(gasBefore, gas())), size))
+            let left := gas()
+            let gasUsed := mul(gt(gasBefore, left), sub(gasBefore, left))
+            let head := or(or(shl(56, outcome), shl(48, index)), or(shl(16, gasUsed), size))
             mstore(record, or(shl(192, head), shr(64, shl(64, mload(record)))))
         }
     }

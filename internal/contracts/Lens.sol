@@ -16,6 +16,9 @@ contract Lens is Calls {
     /// Covers writing a record and starting on the next.
     uint256 private constant RESERVE = 10_000;
 
+    /// An update may give change, as it may to the guard.
+    receive() external payable {}
+
     fallback() external {
         uint256 reply = top();
         assembly ("memory-safe") {

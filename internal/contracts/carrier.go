@@ -6,6 +6,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/params"
 	"github.com/holiman/uint256"
 )
 
@@ -193,8 +194,17 @@ func ReportsOfCall(returned []byte) (reports []Report, err error) {
 	return reports, nil
 }
 
-// ReportsOfLogs reads a carrier's receipt, and needs nothing else. Only the guard can log under its address.
-func ReportsOfLogs(guard common.Address, logs []*types.Log) (reports []Report, err error) {
+// isPayment reports whether a log is the chain's own note of value that was sent (EIP-7708).
+func isPayment(log *types.Log, from, to common.Address) bool {
+	topics := []common.Hash{params.EthTransferLogEvent, common.BytesToHash(from[:]), common.BytesToHash(to[:])}
+	return log.Address == params.SystemAddress && slices.Equal(log.Topics, topics)
+}
+
+// ReportsOfLogs reads the receipt of a carrier that a keeper has sent. Only the guard can log under its address.
+func ReportsOfLogs(guard, keeper common.Address, logs []*types.Log) (reports []Report, err error) {
+	if len(logs) > 0 && isPayment(logs[0], keeper, guard) { // It is the whole carrier's.
+		logs = logs[1:]
+	}
 	var own []*types.Log
 	for _, log := range logs {
 		if log.Address != guard || len(log.Topics) > 0 {

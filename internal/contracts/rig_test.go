@@ -167,7 +167,7 @@ func (r *rig) carry(c *contracts.Carrier, gas uint64) ([]contracts.Report, *type
 	if receipt.Status != types.ReceiptStatusSuccessful {
 		r.Fatalf("the carrier reverted, with %d gas used of %d", receipt.GasUsed, gas)
 	}
-	return must.Get(contracts.ReportsOfLogs(r.guard, receipt.Logs)), receipt
+	return must.Get(contracts.ReportsOfLogs(r.guard, keeper.address, receipt.Logs)), receipt
 }
 
 func (r *rig) simulate(c *contracts.Carrier, gas uint64) ([]contracts.Report, error) {

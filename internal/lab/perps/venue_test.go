@@ -63,7 +63,7 @@ func TestTheVenueCostsWhatAaveDoesAloneAndInBatches(t *testing.T) {
 			c.Members = append(c.Members, m)
 		}
 		receipt := send(&guard, params.MaxTxGas, must.Get(c.Encode()))
-		for _, report := range must.Get(c.MemberReports(must.Get(contracts.ReportsOfLogs(guard, receipt.Logs)))) {
+		for _, report := range must.Get(c.MemberReports(must.Get(contracts.ReportsOfLogs(guard, keeper, receipt.Logs)))) {
 			if report.Outcome != contracts.Succeeded {
 				t.Fatalf("a member is reported as %+v", report)
 			}
