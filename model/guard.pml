@@ -18,6 +18,7 @@
  *   TICKET_ON_REVERT     it uses the tickets of a member that reverts
  *   EARLY_MOVE           a try goes early although one on another route can still run
  *   EARLY_RIVAL          it goes early although a rival on another route can still run
+ *   EARLY_UNTIE          a member names no prerequisite once that has traded in any block
  *   UNFINAL_TIME         a carrier counts as dead once its time has passed in any block
  *   EARLY_FAILURE        an order fails once its newest try is void, whatever the others can do
  */
@@ -55,6 +56,7 @@
  */
 typedef Tx {
 	byte route, members;
+	bit untied; /* Order 1 names no prerequisite, since that had traded in a final block, by whatever route. */
 	byte mined_at, stale_at;
 	byte traded, ticketed; /* the members that succeeded, and those whose tickets it used */
 };
@@ -89,6 +91,8 @@ hidden byte i;
 #define can_run(t, o, unused) (has(t, o) && !dead(t))
 #define finally_traded(t, o, unused) ((tx[t].traded & BIT(o)) && is_final(tx[t].mined_at))
 #define won(o) any(finally_traded, o, 0)
+#define traded_in(t, o, unused) (tx[t].traded & BIT(o))
+#define has_traded(o) any(traded_in, o, 0)
 
 /* A try that can still run is harmless only beside another with the same ticket on the same guard. */
 #define unguarded_from(t, o, r) (can_run(t, o, 0) && (r == PLAIN || tx[t].route != r))
@@ -110,7 +114,14 @@ hidden byte i;
 
 #define may_try(o, r) (signed_txs < TXS && state[o] == OPEN && !won(o) && own_tries_allow(o, r) && other_allows(o, r))
 
+#ifdef EARLY_UNTIE
+#define entry_is_sure has_traded(0)
+#else
+#define entry_is_sure won(0)
+#endif
+
 inline sign(r, who) {
+	tx[signed_txs].untied = RELATION == AFTER && r != PLAIN && entry_is_sure;
 	tx[signed_txs].route = r; tx[signed_txs].members = who; signed_txs++
 }
 
@@ -151,8 +162,6 @@ end:	do
 
 #define used_by(t, o, r) (tx[t].route == r && (tx[t].ticketed & BIT(o)))
 #define ticket_used(o, r) any(used_by, o, r)
-#define traded_in(t, o, unused) (tx[t].traded & BIT(o))
-#define has_traded(o) any(traded_in, o, 0)
 
 #ifdef NO_TICKET
 #define ticket_free(t, o) true
@@ -162,7 +171,7 @@ end:	do
 #if RELATION == OCO && !defined(NO_SET_TICKET)
 #define tie_holds(t, o) (!ticket_used(1 - (o), tx[t].route))
 #elif RELATION == AFTER && !defined(NO_PREREQUISITE)
-#define tie_holds(t, o) (o == 0 || ticket_used(0, tx[t].route))
+#define tie_holds(t, o) (o == 0 || tx[t].untied || ticket_used(0, tx[t].route))
 #else
 #define tie_holds(t, o) true
 #endif
