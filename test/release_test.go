@@ -138,21 +138,24 @@ func TestAnOrderRunsOnceThroughARollbackToBeforeTheUpgrade(t *testing.T) {
 	c.setMode(client.Active)
 	c.reach(client.Confirmed, "included", "sent", "{tag}first")
 	upgrade := func() { c.command("upgrade", "--timeout", patience.String(), "--config", c.Paths().Config()) }
-	urgent := c.trade("urgent")
-	urgent.Priority = client.Urgent
+	newer := c.trade("newer")
+	newer.Once = true
+	if got := c.post(newer); got.code != client.CodeNeedsUpgrade {
+		t.Fatalf("before the upgrade the order is answered %+v", got)
+	}
 	rollBack := c.snapshot()
 	upgrade()
-	c.confirm(urgent)
+	c.confirm(newer)
 	fills := c.fills()
 	rollBack()
 
 	c.awaitAdvice("is halted")
-	c.refused(urgent, http.StatusGatewayTimeout, client.CodeRecovering)
+	c.refused(newer, http.StatusGatewayTimeout, client.CodeRecovering)
 	c.step(false, "kestrel upgrade", "fence")
 	upgrade()
 	c.step(true, "recover resume", "fence", "--wait")
 	c.resume("recover release")
-	if again := c.post(urgent); again.status != http.StatusOK {
+	if again := c.post(newer); again.status != http.StatusOK {
 		t.Errorf("its repeat is answered %+v", again)
 	}
 	if c.confirm(c.trade("after")); c.fills() != fills+1 {
