@@ -39,7 +39,7 @@ A fifth tester, a model, could not break that, and seven ordinary recoveries sti
 
 ## What was left
 
-Version 6 closed both, with [tombstones](signing-keys.md) and [marks](marks.md).
+Version 6 closed both, with [tombstones](signing-keys.md) and [marks](marks.md). Two rare rollbacks still [need the flag](signing-keys.md#what-is-left).
 
 | Part | State | Why | Test |
 |---|---|---|---|

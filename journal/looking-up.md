@@ -47,7 +47,7 @@ Pauses and halts were rebuilt from what witnesses remembered, and six tests of b
 
 A key that ran from an unwatched lane could only be cancelled ([bug 130](bug-130-resume-advised-too-soon.md)). A mark needs no first nonce, so a recovery now reads lanes that have not started,
 and reads no block for up to 10 s while a configured key still lacks its lane. With a key that was added after a snapshot, 0 of 100 keys ran twice after `resume --accept-unwatched`, with nothing cancelled by hand.
-Such a lane still counts as unwatched: its key may have been put back after its blocks were read. Fetching a transaction by its hash would cover that too, and I did not build it.
+Such a lane still counted as unwatched, until [a tester's mends](signing-keys.md#what-an-independent-tester-a-model-found).
 
 ## What a mark cannot show
 
@@ -73,6 +73,24 @@ Two seeds of other sweeps failed on the judge, both after an adoption by hand wh
 
 On real processes the scenarios `restore`, `lost-journal` and `force-recover` pass with no adoption by hand. The drill no longer accepts `fenced` or `nonce_taken` as the end of a sound order.
 Version 5's Go client replayed through a rollback of two shards. Five of the testers' earlier scripts pass with their `adopt` left out and the chains made active after `resume`.
+
+## What an independent tester, a model, tried
+
+It played equal, revised and cancelled slices, brackets, lines of `after`, trailing stops, reverts and no-ops on real processes, about 500 keys a run. It opened each mark with code of its own, and held every answer against the chains.
+The runs mixed restores, rollbacks with and without witnesses, one shard of two, lost transactions that were mined late or reorganised, a second loss during or after the recovery, killed nodes,
+a kept state of version 5, version 5's TypeScript client, and replays before and after `resume`. Others upgraded a cluster of version 5 that had held orders and successors, and took it back to before and after that.
+No key or set traded twice in those, no cancelled key ran, and every hash was true. It did not try `append`, webhooks, or a real node.
+
+| Found | Now |
+|---|---|
+| Keys ran twice beside a signing key that was newer than a snapshot. | See [signing-keys.md](signing-keys.md#what-an-independent-tester-a-model-found). |
+| `kestrel upgrade` gave a recovery another cluster's secret without a word, and for good. All 11 lost trades then needed adopting by hand. | Witnesses remember the secret's fingerprint, and the command refuses another unless it has `--new-secret`. |
+| An order that showed no call hid its revision too, which the mark gives. A late replay never submits a cancelled key, so that lasted. | It shows the revision. |
+| With every witness gone too, a state of version 5 reads marked transactions before it has the secret. | They are adopted by hand, as the manual now says. Nothing runs twice. |
+
+It checked the changed judges of the simulation, the drill and the tests of processes, and found none looser than the rule.
+The simulation's client now sends its cancellations before a chain is active. That hides one true case: a key that is submitted again after its cancellation was lost runs.
+No store can tell that from a new order, and it takes the loss of every store, so the [guarantees](../docs/guarantees.md#where-an-answer-can-be-wrong) now state it.
 
 ## Cost
 

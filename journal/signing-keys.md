@@ -43,7 +43,26 @@ The simulation has no backup and no signer's disk, so it does not check this rul
 
 The old test of bug 114 asked a store to name a key of which no disk, file or memory held anything. No rule can pass it, and it is gone. The rule keeps that state from arising.
 
+## What an independent tester, a model, found
+
+It added, retired and put back keys by the manual on real processes, before a restore, a rollback of the stores, and a rollback of every node.
+
+| Case | Before | Mended by | After |
+|---|---|---|---|
+| A key is added, used and retired after the stores' snapshot. | `resume` needed no flag, and 30 of 30 keys ran twice. Witnesses are shown no lane with a tombstone, so they had forgotten it. | A recovery also takes lanes from the nonces that witnesses remember, which name every lane that has signed. | The lane is named, and 0 ran twice. |
+| Such a key has left the configuration, and is put back when `resume` asks for it. | Its blocks had been read without it, and 14 of 14 ran twice after the flag. | A recovery adds every lane that a witness names, configured or not, before it reads a block. | No flag, and 0 of 10. |
+| A key is added after the snapshot, and stays. | Its trades were found, but `resume` needed the flag. | A lane starts at its first marked transaction. It is watched if that has nonce 0, or the first nonce that a witness remembers. | No flag |
+| The same, with every witness rolled back too, and only that key in use. | Nothing was noticed. After `recover begin` and the flag, 30 of 30 ran twice. | Marks are read on lanes that have not started outside a recovery too, and stores that have all restarted read no block before a configured key has its lane. | The recovery starts by itself. No flag, and 0 of 30. |
+
+My first mend of the last case waited only once the ledger had recorded the restart. A follower that reconnects is told to begin before that entry is applied, and the test on processes caught it.
+The wait lasts until the stores' files agree, and at most 10 s.
+
+`TestAKeyThatIsAddedAndRetiredAfterASnapshotIsStillRead` and `TestAKeyThatIsAddedAfterASnapshotRevealsTheRollback` failed first. `TestARecoveryDoesNotEndPastAKeyThatHasNoLane` now uses a lane of a new chain, since one of a known chain is no longer laneless.
+A key that was retired before the kept state, one that was put back or retired again since, and one that was added while the backup was down were all right.
+
 ## What is left
 
 A key is still overlooked if the kept state is older than the key, no configuration lists it, and no signer that was told of it is heard. That takes a rollback of every store, or a restore that was told to stop early, together with the loss of those signers.
+A chain that is newer than the kept state is followed from its head, so its lanes are unwatched and their trades are not found. Nor are those of a key that was put back and retired again, if no witness notices the rollback.
+Both need `--accept-unwatched`, and neither can follow a full restore.
 A lost history of version 5 did not wait for its backup.

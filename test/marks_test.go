@@ -86,6 +86,11 @@ func TestALostSecretLetsNoKeyRunAgain(t *testing.T) {
 	if output, err := exec.CommandContext(c.ctx(), c.info.Nodes[0].Argv[0], upgrade...).CombinedOutput(); err == nil || !strings.Contains(string(output), "marks.secret is missing") {
 		t.Fatalf("%v: %s", err, output)
 	}
+	must.Do(t, c.Paths().WriteMarkSecret(config.NewMarkSecret()))
+	if output, err := exec.CommandContext(c.ctx(), c.info.Nodes[0].Argv[0], upgrade...).CombinedOutput(); err == nil || !strings.Contains(string(output), "is not the secret") {
+		t.Fatalf("another cluster's secret: %v: %s", err, output)
+	}
+	must.Do(t, os.Remove(c.Paths().MarkSecret()))
 	c.command(append(upgrade, "--new-secret")...)
 	c.step(true, "adopt", "fence", "--wait")
 	c.step(false, "outside transactions", "resume")

@@ -27,15 +27,14 @@ func TestANewKeyTakesNoOrderUntilTheBackupHasIt(t *testing.T) {
 	b := startBackedUp(t, devnet.Layout{Keys: 1})
 	b.awaitBackup()
 	b.killBackup()
-	key := must.Get(setup.AddKey(b.info.Config, "", must.Get(crypto.GenerateKey()), setup.KeyOptions{}, keys.Light))
-	must.Get(b.control().SetBalance(b.ctx(), key.Address, big.NewInt(params.Ether)))
+	added := b.addKey()
 	eventually(t, "the lane waits for the backup", func() bool {
 		return slices.ContainsFunc(b.lanes(), func(l client.Lane) bool {
-			return l.Signer == key.Address && strings.Contains(l.Detail, "once the backup holds")
+			return l.Signer == added && strings.Contains(l.Detail, "once the backup holds")
 		})
 	})
 	tied := b.trade("tied")
-	tied.Signer = key.Address
+	tied.Signer = added
 	b.submit(tied)
 	b.reach(client.Confirmed, b.submit(b.trades("others", 20)...)...)
 	if o := b.order(tied.Key); len(o.Attempts) > 0 {
@@ -45,17 +44,87 @@ func TestANewKeyTakesNoOrderUntilTheBackupHasIt(t *testing.T) {
 	b.reach(client.Confirmed, tied.Key)
 }
 
-func (b *backedUp) removeKey(address common.Address) {
-	b.t.Helper()
-	text := must.Get(os.ReadFile(b.info.Config))
+func (c *cluster) addKey() common.Address {
+	key := must.Get(setup.AddKey(c.info.Config, "", must.Get(crypto.GenerateKey()), setup.KeyOptions{}, keys.Light))
+	must.Get(c.control().SetBalance(c.ctx(), key.Address, big.NewInt(params.Ether)))
+	return key.Address
+}
+
+// removeKey deletes a key's table and its file. It returns what puts both back.
+func (c *cluster) removeKey(address common.Address) (putBack func()) {
+	c.t.Helper()
+	file := filepath.Join(c.Paths().Keystore(), strings.ToLower(address.Hex())+".json")
+	text, key := must.Get(os.ReadFile(c.info.Config)), must.Get(os.ReadFile(file))
 	table := regexp.MustCompile(`(?i)\[\[key\]\]\naddress = .` + address.Hex() + `.\n(shard = \d+\n)?`)
-	must.Do(b.t, textfile.Replace(b.info.Config, table.ReplaceAll(text, nil)))
-	must.Do(b.t, os.Remove(filepath.Join(b.Paths().Keystore(), strings.ToLower(address.Hex())+".json")))
-	eventually(b.t, "the key has left", func() bool {
-		return slices.ContainsFunc(b.lanes(), func(l client.Lane) bool {
+	must.Do(c.t, textfile.Replace(c.info.Config, table.ReplaceAll(text, nil)))
+	must.Do(c.t, os.Remove(file))
+	eventually(c.t, "the key has left", func() bool {
+		return slices.ContainsFunc(c.lanes(), func(l client.Lane) bool {
 			return l.Signer == address && strings.Contains(l.Detail, "has left the configuration")
 		})
 	})
+	return func() {
+		must.Do(c.t, textfile.Replace(file, key))
+		must.Do(c.t, textfile.Replace(c.info.Config, text))
+	}
+}
+
+// tradeWithANewKey adds a key, and confirms an order from it. Endpoints then forget the state in which that key was unused.
+func (c *cluster) tradeWithANewKey() (client.Request, common.Hash) {
+	lost := c.trade("lost")
+	lost.Signer, lost.Revision = c.addKey(), 3
+	eventually(c.t, "the key has a lane", func() bool {
+		return slices.ContainsFunc(c.lanes(), func(l client.Lane) bool { return l.Signer == lost.Signer })
+	})
+	c.confirm(lost)
+	must.Get(c.control().Mine(c.ctx(), 200))
+	return lost, c.order(lost.Key).TxHash
+}
+
+// recoverAndFind ends a recovery with no flag, after which a lost order must have its hash and make no other trade.
+func (c *cluster) recoverAndFind(lost client.Request, ran common.Hash) {
+	c.t.Helper()
+	fills := c.fills()
+	c.recover()
+	if o := c.order(lost.Key); o.TxHash != ran || o.Revision != lost.Revision {
+		c.t.Errorf("before its replay the lost order is %+v", o)
+	}
+	if c.confirm(lost); c.order(lost.Key).TxHash != ran || c.fills() != fills {
+		c.t.Errorf("%d more trades followed, and the lost order is %+v", c.fills()-fills, c.order(lost.Key))
+	}
+}
+
+func TestAKeyThatIsAddedAndRetiredAfterASnapshotIsStillRead(t *testing.T) {
+	t.Parallel()
+	c := startToRollBack(t, 1)
+	rollBack := c.snapshot()
+	lost, ran := c.tradeWithANewKey()
+	putBack := c.removeKey(lost.Signer)
+	c.confirm(c.trade("later"))
+	rollBack()
+	c.awaitAdvice("fence")
+	c.step(true, lost.Signer.Hex(), "fence", "--wait")
+	c.step(false, "unwatched", "resume")
+	putBack()
+	c.awaitAdvice("Run `kestrel recover fence")
+	c.recoverAndFind(lost, ran)
+}
+
+// Every witness goes back too, so only the new key's mark shows the rollback.
+func TestAKeyThatIsAddedAfterASnapshotRevealsTheRollback(t *testing.T) {
+	t.Parallel()
+	c := startToRollBack(t, 1)
+	putBack := c.snapshotStores()
+	lost, ran := c.tradeWithANewKey()
+	nodes := c.Names(devnet.RoleStore, devnet.RoleSigner, devnet.RoleExecutor)
+	must.Do(t, c.Kill(nodes...))
+	for _, name := range nodes {
+		must.Do(t, os.RemoveAll(c.Paths().Data(name)))
+	}
+	putBack()
+	must.Do(t, c.Restart(nodes...))
+	c.awaitAdvice("gone back in time")
+	c.recoverAndFind(lost, ran)
 }
 
 // One key is retired before the backup ends. Another trades after that and is deleted, and then every witness is lost with the stores.

@@ -22,7 +22,7 @@ const upgradePause = 100 * time.Millisecond
 type upgradeCmd struct {
 	cli.ConfigFlag
 	DryRun    bool          `help:"Only say whether it could be raised."`
-	NewSecret bool          `help:"In a recovery, make operator/marks.secret if it is missing. Use it only if the cluster has never run at version 6, or that file is lost: transactions that another secret marked must then be adopted by hand."`
+	NewSecret bool          `help:"In a recovery, make operator/marks.secret if it is missing, or accept one that the lost history did not use. Use it only if the cluster has never run at version 6, or its secret is lost: transactions that another secret marked must then be adopted by hand."`
 	Timeout   time.Duration `default:"15s" help:"How long to wait for a shard's leader."`
 }
 
@@ -84,13 +84,15 @@ func (c *upgradeCmd) markSecret(paths config.Paths, shards []*wire.Overview) (*o
 		return nil, err
 	}
 	for _, shard := range shards {
-		switch inUse := shard.Versions.MarkSecret; {
+		switch inUse, lost := shard.Versions.MarkSecret, shard.Versions.WitnessedSecret; {
 		case missing && inUse != 0:
 			return nil, fmt.Errorf("%s is missing, and shard %d uses it: %s", paths.MarkSecret(), shard.Shard, remedy)
 		case missing && shard.Recovering && !c.NewSecret:
 			return nil, fmt.Errorf("%s is missing, and the history that shard %d has lost may have used it: %s. If the cluster has never run at version 6, add --new-secret", paths.MarkSecret(), shard.Shard, remedy)
 		case inUse != 0 && inUse != secret.Fingerprint():
 			return nil, fmt.Errorf("%s is not the secret that shard %d uses: %s", paths.MarkSecret(), shard.Shard, remedy)
+		case lost != 0 && !missing && lost != secret.Fingerprint() && !c.NewSecret:
+			return nil, fmt.Errorf("%s is not the secret that shard %d used in the history that it has lost: %s. If that one is gone for good, add --new-secret", paths.MarkSecret(), shard.Shard, remedy)
 		}
 	}
 	if !missing || c.DryRun {

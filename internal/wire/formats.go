@@ -20,6 +20,8 @@ type Versions struct {
 	Nodes   []NodeVersion
 	// MarkSecret is the fingerprint of the shard's, or zero.
 	MarkSecret uint64
+	// WitnessedSecret is that of the one which witnesses remember, or zero. A shard that has gone back to version 5 has lost it.
+	WitnessedSecret uint64
 }
 
 // NodeVersion is the newest version of a node's build.
@@ -53,6 +55,8 @@ type Commit struct {
 	BackedUp LogPlace
 	// Reached has the highest next nonce that each lane is known to have had, in this history or a lost one. It is empty before version 5.
 	Reached []order.Slot
+	// MarkSecret is the fingerprint of the shard's, in this history or a lost one. Builds of version 5 drop it, so it is not signed: a false one only makes an upgrade ask.
+	MarkSecret uint64
 }
 
 // LogPlace is an index in the log of one generation of a shard's stores.

@@ -1401,8 +1401,8 @@ func (z *ClockReading) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Commit) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendUint64(o, z.Generation)
 	o = msgp.AppendUint64(o, z.Term)
 	o = msgp.AppendUint64(o, z.TermID)
@@ -1444,6 +1444,7 @@ func (z *Commit) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint64(o, z.MarkSecret)
 	return
 }
 
@@ -1696,6 +1697,14 @@ func (z *Commit) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.MarkSecret, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MarkSecret")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1722,6 +1731,7 @@ func (z *Commit) Msgsize() (s int) {
 	for za0004 := range z.Reached {
 		s += z.Reached[za0004].Msgsize()
 	}
+	s += msgp.Uint64Size
 	return
 }
 
@@ -14397,8 +14407,8 @@ func (z *Verdict) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Versions) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint8(o, z.Cluster)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Nodes)))
 	for za0001 := range z.Nodes {
@@ -14409,6 +14419,7 @@ func (z *Versions) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint8(o, z.Nodes[za0001].Newest)
 	}
 	o = msgp.AppendUint64(o, z.MarkSecret)
+	o = msgp.AppendUint64(o, z.WitnessedSecret)
 	return
 }
 
@@ -14496,6 +14507,14 @@ func (z *Versions) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.WitnessedSecret, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WitnessedSecret")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -14514,7 +14533,7 @@ func (z *Versions) Msgsize() (s int) {
 	for za0001 := range z.Nodes {
 		s += 1 + msgp.StringPrefixSize + len(z.Nodes[za0001].Name) + msgp.StringPrefixSize + len(z.Nodes[za0001].Role) + msgp.Uint8Size
 	}
-	s += msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

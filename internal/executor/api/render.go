@@ -128,6 +128,9 @@ func appendOrder(b []byte, saved *order.Order) []byte {
 		o.number("revision", saved.Spec.Revision)
 	case saved.Adoption != nil && saved.Adoption.Bare:
 		o.number("chain_id", saved.Spec.ChainID)
+		if saved.Adoption.Marked {
+			o.number("revision", saved.Spec.Revision)
+		}
 	case !saved.CancelledInAdvance():
 		o.spec(saved.Spec)
 	}

@@ -65,7 +65,7 @@ func (l *Leader) reviewFollowing() {
 
 func (c *chainState) attach(l *Leader) {
 	c.triedSince, c.advance.applying = 0, false
-	if c.toldProbes, c.deferred = 0, !l.trusted() || l.awaitsUpgrade() || l.awaitsLanes(); !c.deferred {
+	if c.toldProbes, c.deferred = 0, !l.trusted() || l.awaitsUpgrade() || l.awaitsLanes(c); !c.deferred {
 		l.tellFollower(c, ledger.Followed{Next: c.state.Cursor.Number + 1})
 	}
 }

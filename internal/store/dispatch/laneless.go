@@ -23,14 +23,36 @@ func (l *Leader) attestedLanes() (ids []order.LaneID) {
 	attestations, _ := l.cfg.Witnesses.Attestations()
 	for i := range attestations {
 		if c := &attestations[i].Commit; c.Generation == l.ledger.Generation() || l.ledger.Lost(c) {
-			for _, start := range c.Starts {
-				if l.lanes[start.Lane] == nil && !slices.Contains(ids, start.Lane) {
-					ids = append(ids, start.Lane)
-				}
-			}
+			ids = l.appendLacking(ids, c)
 		}
 	}
 	return ids
+}
+
+// appendLacking adds the lanes that a commit names and the ledger lacks. One that was used and then retired is only in its Reached.
+func (l *Leader) appendLacking(ids []order.LaneID, c *wire.Commit) []order.LaneID {
+	for _, slot := range slices.Concat(c.Starts, c.Reached) {
+		if l.lanes[slot.Lane] == nil && !slices.Contains(ids, slot.Lane) {
+			ids = append(ids, slot.Lane)
+		}
+	}
+	return ids
+}
+
+// lostLanes returns those that a recovery's ledger lacks, and that the lost history had on a chain which it follows.
+func (l *Leader) lostLanes() []order.LaneID {
+	if !l.ledger.Recovering() || l.awaitsUpgrade() {
+		return nil
+	}
+	ids := l.appendLacking(l.attestedLanes(), l.ledger.NewestLost())
+	return slices.DeleteFunc(ids, func(id order.LaneID) bool { return l.chain(id.ChainID) == nil })
+}
+
+// addLostLanes has a recovery read them, even if their keys have left the configuration.
+func (l *Leader) addLostLanes() {
+	if ids := l.lostLanes(); len(ids) > 0 {
+		l.place(l.addition(ids))
+	}
 }
 
 // starts is what witnesses are shown. It takes the place of what they remembered, and so includes those lanes, even before version 5.

@@ -278,6 +278,7 @@ func (l *Leader) tick() {
 	l.forgetSilentNodes()
 	l.reviewUpgrades()
 	l.compareFiles()
+	l.addLostLanes()
 	l.reviewKeys()
 	l.reviewRules()
 	l.reviewPolicy()

@@ -27,10 +27,32 @@ func (s *shard) wentBack(t *testing.T, lost wire.Commit) {
 	}
 }
 
-func TestARecoveryDoesNotEndPastAKeyThatHasNoLane(t *testing.T) {
+func TestARecoveryReadsALaneThatOnlyAWitnessKnowsOf(t *testing.T) {
 	newer := order.LaneID{ChainID: lane.ChainID, Signer: common.Address{0xee}}
+	for name, lost := range map[string]wire.Commit{
+		"it was in use":  {TermID: 9, Index: 900, Starts: []order.Slot{{Lane: newer}}},
+		"it was retired": {TermID: 9, Index: 900, Reached: []order.Slot{{Lane: newer, Nonce: 5}}},
+	} {
+		s := startedShard(t)
+		s.wentBack(t, lost)
+		if !slices.ContainsFunc(s.ledger.Lanes(), func(ln *order.Lane) bool { return ln.ID == newer }) {
+			t.Errorf("%s: the ledger lacks it", name)
+		}
+		view := s.answer(t, wire.Request{Recover: &wire.Recover{Resume: true}}).Recovery
+		if !view.Active || !slices.ContainsFunc(view.Lanes, func(ln wire.LaneRecovery) bool { return ln.Lane == newer && ln.Unwatched != "" }) {
+			t.Errorf("%s: the recovery is %+v", name, view)
+		}
+	}
+}
+
+// Its chain is newer than the kept state too.
+func TestARecoveryDoesNotEndPastAKeyThatHasNoLane(t *testing.T) {
+	newer := order.LaneID{ChainID: lane.ChainID + 1, Signer: common.Address{0xee}}
 	for name, tell := range map[string]func(*shard){
 		"a witness saw it": func(s *shard) { s.wentBack(t, wire.Commit{TermID: 9, Index: 900, Starts: []order.Slot{{Lane: newer}}}) },
+		"it was retired": func(s *shard) {
+			s.wentBack(t, wire.Commit{TermID: 9, Index: 900, Reached: []order.Slot{{Lane: newer, Nonce: 5}}})
+		},
 		"one node lists it": func(s *shard) {
 			s.wentBack(t, wire.Commit{TermID: 9, Index: 900})
 			n := s.join(pki.Identity{Name: "executor-2", Role: pki.Executor})

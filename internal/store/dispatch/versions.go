@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -13,11 +14,23 @@ import (
 )
 
 func (l *Leader) versions() wire.Versions {
-	versions := wire.Versions{Cluster: l.ledger.Version(), MarkSecret: l.ledger.MarkSecret().Fingerprint()}
+	versions := wire.Versions{Cluster: l.ledger.Version(), MarkSecret: l.ledger.MarkSecret().Fingerprint(), WitnessedSecret: l.witnessedSecret()}
 	for _, r := range l.reports {
 		versions.Nodes = append(versions.Nodes, wire.NodeVersion{Name: r.Name, Role: string(r.Role), Newest: r.Version})
 	}
 	return versions
+}
+
+// witnessedSecret is what witnesses are shown. It takes the place of what they remembered, and so includes that.
+func (l *Leader) witnessedSecret() uint64 {
+	fingerprint := l.ledger.MarkSecret().Fingerprint()
+	if l.cfg.Witnesses != nil {
+		attestations, _ := l.cfg.Witnesses.Attestations()
+		for i := range attestations {
+			fingerprint = cmp.Or(fingerprint, attestations[i].Commit.MarkSecret)
+		}
+	}
+	return fingerprint
 }
 
 // raiseByItself comes before all else that a leader proposes, and every answer takes a place in the log. So

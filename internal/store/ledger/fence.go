@@ -82,7 +82,7 @@ func (l *Ledger) fenceProgress(ln *order.Lane, configured []wire.LaneWindow) (wi
 		view.Unwatched = "its key or chain is not in the configuration, so it cannot be fenced"
 		return view, wire.StepResume
 	}
-	if ln.First > 0 && !slices.Contains(l.recovery.Started, ln.ID) {
+	if ln.First > 0 && !l.readFromStart(ln) {
 		view.Unwatched = fmt.Sprintf("the store's state may be from before the lane started, so its transactions below nonce %d are not listed", ln.First)
 	}
 	if slices.Contains(l.recovery.Unseen, ln.ID) {

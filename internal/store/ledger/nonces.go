@@ -26,6 +26,10 @@ func (ln *lane) canSkipTo(nonce order.Nonce) bool {
 	return nonce <= ln.Next+maxUnseen || nonce <= ln.Mined
 }
 
+func (ln *lane) startAt(n order.Nonce) {
+	ln.Started, ln.First, ln.Base, ln.Final, ln.SettleTo, ln.Mined, ln.Next = true, n, n, n, n, n, n
+}
+
 // compare sets a new lane's first nonce, or notes how one endpoint's account at the cursor differs from a lane.
 func (c *chain) compare(account *wire.Account, pools bool) {
 	ln := c.lane(account.Signer)
@@ -34,8 +38,8 @@ func (c *chain) compare(account *wire.Account, pools bool) {
 	}
 	ln.Balance = account.Balance
 	if !ln.Started {
-		if n := account.Nonce; account.Quiet {
-			ln.Started, ln.First, ln.Base, ln.Final, ln.SettleTo, ln.Mined, ln.Next = true, n, n, n, n, n, n
+		if account.Quiet {
+			ln.startAt(account.Nonce)
 		}
 		return
 	}

@@ -76,9 +76,6 @@ func (l *Ledger) openMark(ln *lane, tx *wire.Transaction) *order.Name {
 	return &name
 }
 
-// readsMarksBeforeStart reports whether lanes that have no first nonce yet are searched for lost calls. The lost history may have started them.
-func (l *Ledger) readsMarksBeforeStart() bool { return l.version >= 6 && l.Recovering() }
-
 // noteLostCall adds one to the newest block, with which a reorg takes it away.
 func (l *Ledger) noteLostCall(c *chain, call lostCall) {
 	b := c.changed(c.newest())

@@ -372,3 +372,29 @@ func TestAnOlderRevisionFreesNoOrderWhoseNewerOneIsAwaited(t *testing.T) {
 		})
 	}
 }
+
+// The kept state lacks the lane, and its first transaction that is read has a nonce.
+func TestANewerLaneIsUnwatchedOnlyIfItsStartMayHaveBeenMissed(t *testing.T) {
+	newer := order.LaneID{ChainID: 1, Signer: common.Address{0xc}}
+	for name, c := range map[string]struct {
+		nonce, witnessed order.Nonce
+		unwatched        bool
+	}{"a fresh key": {0, 0, false}, "an imported key": {7, 7, false}, "its first were missed": {7, 5, true}, "nobody vouches": {7, 0, true}} {
+		t.Run(name, func(t *testing.T) {
+			runMarked(t, func(r *rig) {
+				r.restore()
+				r.step(wire.Recover{Lost: &wire.Commit{Index: 900, Starts: []order.Slot{{Lane: newer, Nonce: c.witnessed}}}})
+				r.do(ledger.Op{AddLanes: []order.LaneID{newer}})
+				lost := spec("lost")
+				receipt := outsideTx(newer, c.nonce, lost.Call)
+				receipt.Tx.Mark = new(lostSecret.Seal(lostSecret.Name(lost), order.Slot{Lane: newer, Nonce: c.nonce}, receipt.Tx.Call))
+				r.mine(receipt)
+				r.finalize()
+				view := r.Recovery(append(slices.Clone(fencedLanes), wire.LaneWindow{Lane: newer, Window: fenceWindow}))
+				if ln := r.lane(newer); !ln.Started || ln.First != c.nonce || view.Marked != 1 || (view.Lanes[2].Unwatched != "") != c.unwatched {
+					r.Errorf("the lane is %+v, and the recovery %+v", ln, view)
+				}
+			})
+		})
+	}
+}

@@ -50,7 +50,7 @@ func (l *Ledger) explain(c *chain, b *wire.Block, begun *block) (uses []use, une
 				l.fetchSlots(ln, p.expected, signersRun(b.Receipts[i:]))
 			}
 		}
-		if ln == nil || !ln.Started && !l.readsMarksBeforeStart() {
+		if ln == nil || !ln.Started && l.version < 6 {
 			continue
 		}
 		u := use{lane: ln, receipt: receipt, position: p.position, minedAt: order.TimeOf(time.Unix(int64(b.Time), 0))}
@@ -104,8 +104,11 @@ func (l *Ledger) findAttempt(ln *lane, from order.Nonce, hash common.Hash) (orde
 // consume records that the newest block used a nonce. It reports whether that was by a call that neither an order's slot nor a mark explains.
 func (l *Ledger) consume(c *chain, u use) (outside bool) {
 	ln, receipt := u.lane, u.receipt
+	if !ln.Started && l.openMark(ln, receipt.Tx) != nil { // A lost history had started it.
+		ln.startAt(u.nonce)
+	}
 	switch {
-	case !ln.Started:
+	case !ln.Started || u.nonce < ln.First:
 		if name := l.openMark(ln, receipt.Tx); name != nil {
 			l.recordUse(c, u, inclusionOf(c, receipt), name)
 		}

@@ -197,15 +197,21 @@ func (l *Ledger) startedBefore(ln *lane, rollback *wire.Rollback) bool {
 	return ln.Started && (l.version < 5 || rollback.ServedSince == 0 || slices.Contains(rollback.Starts, order.Slot{Lane: ln.ID, Nonce: ln.First}))
 }
 
+// readFromStart reports whether a recovery reads a lane from where the lost history started it.
+func (l *Ledger) readFromStart(ln *order.Lane) bool {
+	startedAlike := ln.Started && slices.Contains(l.recovery.NewestLost.Starts, order.Slot{Lane: ln.ID, Nonce: ln.First})
+	return slices.Contains(l.recovery.Started, ln.ID) || startedAlike && max(l.version, l.Version()) >= 6
+}
+
 // Starts returns what witnesses must remember for startedBefore and LostLanes. A store of an older version could not check a commit that has any.
 func (l *Ledger) Starts() (starts []order.Slot) {
 	for _, ln := range l.Lanes() {
-		if l.Version() >= 5 && (!l.Recovering() || slices.Contains(l.recovery.Started, ln.ID)) {
+		if l.Version() >= 5 && (!l.Recovering() || l.readFromStart(ln)) {
 			starts = append(starts, order.Slot{Lane: ln.ID, Nonce: ln.First})
 		}
 	}
 	for _, id := range l.LostLanes() { // The next rollback must hear of them too. Nonce zero vouches for no later start.
-		if l.Recovering() && !slices.Contains(l.recovery.Started, id) {
+		if l.Recovering() && !slices.ContainsFunc(starts, func(start order.Slot) bool { return start.Lane == id }) {
 			starts = append(starts, order.Slot{Lane: id})
 		}
 	}
