@@ -143,7 +143,12 @@ func (l *Line) bump(s *Slot, v *View) Action {
 	if l.doubts(s, v) {
 		want.Tip = max(want.Tip, times(v.tipAt(s.Order), farAbove+1))
 	}
-	if action.Raise && kind == order.Noop && (s.Order.Attempts[0].Kind != order.Noop || l.blocked(s, v) >= turn) { // One that opened its slot may only be trying a tip.
+	offer := max(v.Tip(order.Normal), v.Prices.Suggested)
+	switch {
+	case !action.Raise || kind != order.Noop:
+	case s.Order.FillsFence() && len(s.Order.Attempts) == 1 && outbid(last.Tip) <= offer: // It has only tried a lower tip.
+		want.Tip = max(want.Tip, offer)
+	case !s.Order.FillsFence() || l.blocked(s, v) >= turn:
 		rounds := int((v.inTime(lastResort)-l.blocked(s, v))/v.blockTimes(uint64(l.spacing(s, v)))) + 1
 		want.Tip = max(want.Tip, towards(want.Tip/2, limit, replacementsLeft(last.Cap, limit, rounds)))
 	}

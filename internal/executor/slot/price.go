@@ -24,32 +24,28 @@ func (v *View) Tip(priority order.Priority) uint64 {
 	return max(v.Prices.Tip[priority], v.Profile.MinTip)
 }
 
-// offer returns the market's tip, or as much of the suggested one as a call's limits leave room for.
-func (v *View) offer(priority order.Priority, suggested uint64, spec *order.Spec, gas uint64) uint64 {
+// offer returns the market's tip, or as much of the suggested one as a call's limits leave room for. It is for an order, or
+// with no ID for a no-op that opens a slot. The one that makes the trial offers less.
+func (v *View) offer(priority order.Priority, id order.ID, spec *order.Spec, gas uint64) uint64 {
+	least, suggested := v.Tip(priority), v.Prices.Suggested
 	if priority == order.Urgent {
 		suggested = times(suggested, wire.UrgentMargin)
+	} else if v.Prices.TrialTip != 0 && v.Prices.Trial == id {
+		least, suggested = min(least, v.Prices.TrialTip), v.Prices.TrialTip
 	}
-	return max(v.Tip(priority), min(suggested, above(min(v.ownLimit(spec, gas), v.Ceilings.Call)/4*3, v.nextBaseFee())))
-}
-
-// suggestedTo returns the tip that is suggested to an order, or with no ID to a no-op that opens a slot.
-func (v *View) suggestedTo(id order.ID) uint64 {
-	if v.Prices.TrialTip != 0 && v.Prices.Trial == id {
-		return v.Prices.TrialTip
-	}
-	return v.Prices.Suggested
+	return max(least, min(suggested, above(min(v.ownLimit(spec, gas), v.Ceilings.Call)/4*3, v.nextBaseFee())))
 }
 
 // tipAt returns what a slot should offer: no less than any that waits behind it.
 func (v *View) tipAt(o *order.Order) uint64 {
-	suggested, gas := v.suggestedTo(o.ID), o.Newest().Fees.Gas
+	id, gas := o.ID, o.Newest().Fees.Gas
 	if o.FillsFence() {
-		suggested = v.suggestedTo(0)
+		id = 0
 	}
-	tip := v.offer(o.Spec.Priority, suggested, o.Spec, gas)
+	tip := v.offer(o.Spec.Priority, id, o.Spec, gas)
 	for priority, end := range v.Ends {
 		if o.Nonce < end {
-			tip = max(tip, v.offer(order.Priority(priority), suggested, o.Spec, gas))
+			tip = max(tip, v.offer(order.Priority(priority), id, o.Spec, gas))
 		}
 	}
 	return tip
@@ -157,7 +153,7 @@ func (v *View) First(item *wire.Item, gas, funds uint64) (order.Fees, *Delay) {
 	case own < v.Ceilings.Call && mayMeet > own: // It names no price to wake at, since the leader does not see those fees fall.
 		return order.Fees{}, &Delay{Detail: fmt.Sprintf("%s, since %s of its max_fee is kept for the L1 and operator fees", v.describe(least, limit), order.Gwei(v.Surcharge.of(spec, v.withMark(gas))))}
 	}
-	offer := v.offer(spec.Priority, v.suggestedTo(item.Order), spec, gas)
+	offer := v.offer(spec.Priority, item.Order, spec, gas)
 	if item.Ahead { // Blocks take equal tips as they came, so it would be left out before any of the flood.
 		tip, offer = tip+1, offer+1
 	}
@@ -177,7 +173,7 @@ func (v *View) FirstNoop(funds uint64) (order.Fees, bool) {
 	if v.Price() > limit {
 		return order.Fees{}, false
 	}
-	if fees, funded := v.first(v.NoopGas, v.offer(order.Normal, v.suggestedTo(0), &order.Spec{}, v.NoopGas), limit, funds); funded {
+	if fees, funded := v.first(v.NoopGas, v.offer(order.Normal, 0, &order.Spec{}, v.NoopGas), limit, funds); funded {
 		return fees, true
 	}
 	return v.first(v.NoopGas, v.Tip(order.Normal), limit, funds)

@@ -63,7 +63,7 @@ without "undoing an unfinished block" store/ledger/blocks.go '> 0 && c.newest().
 without "saving an unfinished block" store/ledger/checkpoint.go 'c.newest().Ref.Number+1' 'c.Cursor.Number+1'
 without "answering for the first part that fails" store/dispatch/following.go 'answer == nil || !answer.Stopped' 'true'
 without "several blocks in an entry" store/dispatch/proposals.go 'pacedBytes+size' '1+size'
-without "a no-op's last offer" executor/slot/decide.go 'if action.Raise && kind == order.Noop' 'if false'
+without "a no-op's last offer" executor/slot/decide.go 'case !action.Raise || kind != order.Noop:' 'case true:'
 without "the agreed time" store/clock/clock.go 'clocks, majority := a.known(now, own), len(a.voters)/2+1' 'clocks, majority := []order.Interval{{Earliest: own, Latest: own}}, 1'
 without "the witnesses" store/dispatch/witnessing.go 'c := &t.Commit; l.lacks(c)' 'c := &t.Commit; false'
 without "stopping timers until witnesses are heard" store/dispatch/proposals.go 'Margin: l.timerMargin()' 'Margin: l.now.Margin'
