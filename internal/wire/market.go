@@ -44,7 +44,7 @@ type Prices struct {
 	Suggested uint64
 	// Shared means that Block mined a transaction of another shard.
 	Shared bool
-	// TrialTip, unless zero, is offered in place of Suggested by the order Trial, or by a no-op that opens a slot if Trial is zero.
+	// TrialTip, unless zero, is offered in place of Tip and Suggested by the order Trial, or by a no-op that opens a slot if Trial is zero.
 	TrialTip uint64
 	Trial    order.ID
 }

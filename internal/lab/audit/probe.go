@@ -4,6 +4,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/ethereum/go-ethereum/common"
 )
 
 const (
@@ -21,7 +23,7 @@ func (s *story) isProbe() bool {
 }
 
 // mayProbe reports whether a slot is a probe that had cause: it is directly behind a call, in a lane that had been waiting, or the chain stood still,
-// or it tried a tip for short-lived orders in a free lane, when a trial was due.
+// or it tried a tip in a free lane for orders that could not, when a trial was due.
 // journal holds the slots up to it.
 func (j *judge) mayProbe(lane Lane, journal map[uint64]claim, c claim) bool {
 	if !c.probe {
@@ -33,7 +35,7 @@ func (j *judge) mayProbe(lane Lane, journal map[uint64]claim, c claim) bool {
 		return true
 	}
 	for head := chain.headAt(at - slack - j.staleLimit(chain)); head <= chain.headAt(at+slack); head++ {
-		if chain.nonceAt(lane.Signer, head) >= c.nonce && j.shortLivedNear(lane.ChainID, at) && j.trialIsDue(lane, journal, c) {
+		if chain.nonceAt(lane.Signer, head) >= c.nonce && (j.shortLivedNear(lane.ChainID, at) || j.nonCarrierNear(lane.ChainID, at)) && j.trialIsDue(lane, journal, c) {
 			return true
 		}
 	}
@@ -97,6 +99,28 @@ func (j *judge) noteDeadlines(s *story) {
 			last, j.deadlines[v.ChainID] = v.Deadline, append(j.deadlines[v.ChainID], v.Deadline)
 		}
 	}
+}
+
+// life lasts from an order's first submit until it had ended.
+type life struct{ from, until int64 }
+
+// noteNonCarrier takes an order that tries no lower tip itself: one that is urgent, or whose max_fee may keep it unsigned.
+func (j *judge) noteNonCarrier(s *story) {
+	first := slices.IndexFunc(s.replies, func(e *entry) bool {
+		return e.Spec != nil && (e.Spec.Priority == "urgent" || e.Spec.MaxFee != common.Hash{})
+	})
+	if first >= 0 {
+		e := s.replies[first]
+		j.nonCarriers[e.Spec.ChainID] = append(j.nonCarriers[e.Spec.ChainID], life{e.Start, s.endedBy})
+	}
+}
+
+// nonCarrierNear reports whether such an order was open at a time, or within one pause before it.
+func (j *judge) nonCarrierNear(chainID uint64, at int64) bool {
+	chain, slack := j.chains[chainID], j.slack(at)
+	since := at - slack - int64(max(shortLife, shortSlots*chain.Slot)) - j.staleLimit(chain)
+	near := func(l life) bool { return l.from <= at+slack && l.until >= since }
+	return slices.ContainsFunc(j.keyJudges, func(k *judge) bool { return slices.ContainsFunc(k.nonCarriers[chainID], near) })
 }
 
 // shortLivedNear reports whether an order can have been short-lived at a time, or as long before it as such an order's offer lasts.

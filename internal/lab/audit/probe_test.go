@@ -58,6 +58,19 @@ func TestAProbeInAFreeLaneNeedsAShortLivedOrder(t *testing.T) {
 	}
 }
 
+func TestAProbeInAFreeLaneMayFollowAnUrgentOrderOnlySoon(t *testing.T) {
+	for block, legal := range map[uint64]bool{4: true, 300: false} {
+		w := new(world)
+		o := w.accept("k", 2, func(r *client.Request) { r.Priority = client.Urgent })
+		w.sign(o, original, 2)
+		o.mine(3, client.Confirmed, "")
+		w.probe("fence-a-0", block, block+1)
+		if report := must.Get(Check(w.record(t))); report.ByRule[wrongKind.name] == 0 != legal {
+			t.Errorf("in block %d:\n%s", block, report)
+		}
+	}
+}
+
 func TestTrialsOfOneTipNeedAPause(t *testing.T) {
 	for name, c := range map[string]struct {
 		trials, minedIn uint64

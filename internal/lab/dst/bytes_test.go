@@ -33,7 +33,7 @@ func TestLanesDoNotOutbidEachOtherForBlocksThatAreFullOfBytes(t *testing.T) {
 				waited := w.order(urgent).Inclusion.Block.Number - since
 				require(waited <= 4, "an urgent order waited for %d blocks", waited)
 				// A block that holds only what was ahead of it looks to the others like one with room, so they may double their tips twice.
-				requireTipsUpTo(5 * usualTip)
+				requireTipsUpTo(4*usualTip + 3)
 			}, withKeys(maxKeys))
 		})
 	}

@@ -9,7 +9,8 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
-// triesTip reports whether a no-op had cause to try a lower tip: its lane was free, an order on its chain was lately short-lived, and a trial was due.
+// triesTip reports whether a no-op had cause to try a lower tip: its lane was free, a trial was due, and an order on its chain could not carry it.
+// That one was lately short-lived, or is urgent and was lately mined, or is queued with a max_fee.
 func (k *checker) triesTip(noop *order.Order) bool {
 	before := k.slots[order.Slot{Lane: noop.Slot().Lane, Nonce: noop.Nonce - 1}]
 	if before != nil && !slices.ContainsFunc(before.versions, func(o *order.Order) bool { return o.Inclusion != nil }) {
@@ -21,9 +22,20 @@ func (k *checker) triesTip(noop *order.Order) bool {
 		return spec.ChainID == noop.Spec.ChainID && deadline != 0 && deadline.Sub(at) < span+time.Second && at.Sub(deadline) < 2*span
 	}
 	return k.trialIsDue(noop) && slices.ContainsFunc(k.records, func(r *record) bool { // An order is in line before it is saved, and may never be.
-		return slices.ContainsFunc(r.sent, func(spec *order.Spec) bool { return near(spec, spec.ExpiresAt) }) ||
+		return k.cannotCarryTrial(r, c, at, span) || slices.ContainsFunc(r.sent, func(spec *order.Spec) bool { return near(spec, spec.ExpiresAt) }) ||
 			slices.ContainsFunc(r.versions, func(o *order.Order) bool { return o.State == order.Queued && near(o.Spec, o.Deadline) })
 	})
+}
+
+func (k *checker) cannotCarryTrial(r *record, c *modelChain, at order.Time, span time.Duration) bool {
+	o := r.order()
+	switch {
+	case o == nil || o.Spec.ChainID != c.ID:
+		return false
+	case !o.Spec.MaxFee.IsZero() && slices.ContainsFunc(r.versions, func(v *order.Order) bool { return v.State == order.Queued }):
+		return !o.Ended()
+	}
+	return o.Spec.Priority == order.Urgent && o.HasSlot() && (!o.Ended() || at.Sub(o.EndedAt) < 2*span)
 }
 
 // proposedAt is the true time of an order's first signature. The journal's is only a guess while the time is disputed.

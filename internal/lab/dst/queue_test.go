@@ -1,6 +1,7 @@
 package dst
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -39,12 +40,12 @@ func (w *world) learnAWildTip(c *modelChain) (thrifty *order.Spec) {
 		require(orders < 8, "the tip has not been learnt")
 		w.confirms(w.submitPlain(c, 1)...)
 	}
-	c.suggestedTip, c.shunned = usualTip, nil
 	thrifty = w.newOrder(c, 0)
 	thrifty.GasLimit, thrifty.MaxFee = 100_000, uint256.Int{100_000 * gwei}
 	w.submit(thrifty)
 	w.run(time.Second)
 	require(w.order(thrifty).State == order.Queued, "the tip does not keep it out")
+	c.suggestedTip, c.shunned = usualTip, nil
 	return thrifty
 }
 
@@ -58,4 +59,17 @@ func TestALearntTipLapsesSoonWhetherOrNotBlocksCome(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAnOrderThatCannotPayALastingFloorTakesNoNonce(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		thrifty := w.learnAWildTip(c)
+		c.shunned = func(tx *transaction) bool { return tx.fees.Tip < 4*gwei }
+		w.confirms(w.flow(c, 2, time.Minute)...)
+		w.run(time.Minute)
+		require(!slices.ContainsFunc(w.checker.keys[thrifty.Key].versions, (*order.Order).HasSlot), "it was signed under the floor")
+		c.shunned = nil
+		w.run(4 * time.Minute)
+		w.confirms(thrifty)
+	})
 }

@@ -181,7 +181,7 @@ func (c *Chain) reprice(u usage, now time.Duration) {
 	}
 	c.market.ceiling = c.state.Ceilings.Lower(order.Ceilings{Call: c.Ceiling}).Call
 	c.reviewTrial(now)
-	prices := c.withOffer(c.market.prices(c.inSight(u)), now)
+	prices := c.withOffer(c.market.prices(c.inSight(u)))
 	if prices.Tip[order.Normal] < c.offered.Tip[order.Normal] { // It has had to beat a bid.
 		prices.Enough = 0
 	}
@@ -198,7 +198,7 @@ func (c *Chain) inSight(u usage) float64 {
 }
 
 // Suggest takes the tip that the chain's endpoints suggest.
-func (c *Chain) Suggest(tip uint64) { c.offer.suggest(tip, &c.market) }
+func (c *Chain) Suggest(tip uint64) { c.offer.suggest(tip, &c.market, c.pricedAt) }
 
 // Prices returns what the chain's lanes are to offer.
 func (c *Chain) Prices() wire.Prices { return c.offered }

@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
@@ -44,7 +45,7 @@ type offer struct {
 	excusedAt uint64
 	// sufficedAt is when a block last took the offer.
 	sufficedAt time.Duration
-	// lesson is the lowest raise that the block at hand has mined, of a call that no block has excused.
+	// lesson is the lowest raise that the block at hand has mined, in a slot whose call no block has excused.
 	lesson uint64
 	// hurried means that an order in a hurry has been due, which lasts until hurriedUntil.
 	hurried      bool
@@ -80,7 +81,9 @@ func (o *ownTips) review(p *chain.Profile, now time.Duration) {
 }
 
 func savedOffer(d *order.Debt, p *chain.Profile, now time.Duration) offer {
-	return offer{suggested: d.Suggested, needed: d.TipFloor, own: ownTips{highest: d.Highest, turnAt: now + recently(p), echoed: true}}
+	f := offer{suggested: d.Suggested, needed: d.TipFloor, own: ownTips{highest: d.Highest, turnAt: now + recently(p), echoed: true}}
+	f.trial.ordinaryAt = now
+	return f
 }
 
 // save adds the offer to a debt, since a new leader could not tell it from the endpoints' echo. The ledger takes
@@ -99,7 +102,10 @@ func (f *offer) tip(m *market) uint64 {
 }
 
 // suggest follows the endpoints down, and up to what no tip of ours can account for. After a full block they tell of the bids in it.
-func (f *offer) suggest(tip uint64, m *market) {
+func (f *offer) suggest(tip uint64, m *market, now time.Duration) {
+	if next := f.needed / offerStep; tip < next && f.heard >= next { // They now say that the next trial would succeed.
+		f.trial.shortenPause(now + recently(m.profile))
+	}
 	f.heard = min(tip, maxPrice)
 	rose := f.heard > f.suggested
 	f.own.echoed = rose && f.heard <= times(f.own.highest, echoMargin)
@@ -147,24 +153,38 @@ func (f *offer) mined(o *order.Order, usual uint64, m *market, now time.Duration
 	if attempt == nil {
 		return
 	}
-	first, tip, offered := &o.Attempts[0], attempt.Fees.Tip, f.tip(m)
+	tip, offered := attempt.Fees.Tip, f.tip(m)
 	refutes := tip < max(f.needed, f.suggested) && o.Inclusion.Block.Number > f.roseAt
 	if refutes {
 		f.own.add(f.heard) // A suggestion that has been refuted is no news when it is repeated.
 		f.needed, f.suggested = min(f.needed, tip), min(f.suggested, tip)
 	}
-	isCall := attempt.Kind != order.Noop
 	f.trial.mined(o, refutes, offered, m.profile, now)
-	if isCall {
+	if attempt.Kind != order.Noop {
 		f.waiting = nil
 	}
-	offeredEnough := first.Fees.Tip >= offered && first.Fees.Cap/2 >= m.BaseFee
-	switch {
+	switch lesson := lessonOf(o, attempt, offered, m); {
 	case tip <= max(offered, usual)+1: // An order that passes a flood adds a wei.
 		f.excusedAt, f.sufficedAt, f.lesson = o.Inclusion.Block.Number, now, 0
-	case isCall && attempt != first && offeredEnough && first.Checked.Number >= f.excusedAt && (f.lesson == 0 || tip < f.lesson):
-		f.lesson = tip
+	case lesson != 0 && o.Attempts[0].Checked.Number >= f.excusedAt && (f.lesson == 0 || lesson < f.lesson):
+		f.lesson = lesson
 	}
+}
+
+// lessonOf returns the tip that a slot's mined attempt shows to be wanted, or zero unless blocks left out its call at the offer.
+func lessonOf(o *order.Order, mined *order.Attempt, offered uint64, m *market) uint64 {
+	offersEnough := func(a *order.Attempt) bool { return a.Fees.Tip >= offered && a.Fees.Cap/2 >= m.BaseFee }
+	first, call := &o.Attempts[0], o.DearestCall()
+	// A no-op that blocks took at once says nothing of tips, since they may have shunned the call.
+	cheaperNoop := func(a order.Attempt) bool { return a.Kind == order.Noop && a.Fees.Tip <= mined.Fees.Tip/2 }
+	switch {
+	case mined.Kind != order.Noop && mined != first && offersEnough(first):
+		return mined.Fees.Tip
+	case mined.Kind == order.Noop && call != nil && offersEnough(call) && slices.ContainsFunc(o.Attempts, cheaperNoop):
+		// The floor may be past all that a call is raised to in its time. A no-op's tip may be its whole ceiling.
+		return min(mined.Fees.Tip, times(call.Fees.Tip, offerStep))
+	}
+	return 0
 }
 
 func minedAttempt(o *order.Order) *order.Attempt {
@@ -189,8 +209,10 @@ func (f *offer) review(m *market, now time.Duration) {
 	f.own.review(m.profile, now)
 	if f.lesson != 0 {
 		f.need(min(f.lesson, times(max(f.tip(m), 1), maxLesson)), m)
+		f.trial.prove(min(f.lesson, f.tip(m)), max(f.trial.provenUntil, now+recently(m.profile)))
 		f.lesson = 0
 	}
+	f.trial.review(f.tip(m), now)
 	call := f.waiting
 	if call == nil || m.last.Block < call.block+hurryBlocks || now-call.since < call.patience {
 		return

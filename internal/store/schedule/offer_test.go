@@ -21,8 +21,9 @@ type stream struct {
 	// suggests, unless zero, is what they suggest in place of that.
 	suggests uint64
 	// life is in blocks, or zero for no deadline. signer, if set, is named by every order.
-	life   int
-	signer *common.Address
+	life     int
+	signer   *common.Address
+	priority order.Priority
 	// trials counts the no-ops.
 	trials int
 }
@@ -38,7 +39,7 @@ func newStream(lanes, life int) *stream {
 func (s *stream) run(blocks int) (offers []uint64) {
 	for range blocks {
 		noop := s.sendTrial()
-		spec := order.Spec{Key: "brief", Signer: s.signer}
+		spec := order.Spec{Key: "brief", Signer: s.signer, Priority: s.priority}
 		if s.life != 0 {
 			spec.ExpiresAt = s.clock.Wall.Add(time.Duration(s.life) * s.profile.BlockTime)
 		}

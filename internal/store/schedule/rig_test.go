@@ -162,11 +162,11 @@ func (r *rig) play(work *wire.Work) (signed []*order.Order) {
 			if gas == 0 {
 				gas = r.estimates(o.Spec)
 			}
-			suggested := work.Prices.Suggested
+			tip := max(work.Prices.Tip[o.Spec.Priority], work.Prices.Suggested)
 			if work.Prices.Trial == item.Order {
-				suggested = work.Prices.TrialTip
+				tip = work.Prices.TrialTip
 			}
-			o.Attempts = []order.Attempt{{Checked: work.Cursor, Fees: order.Fees{Gas: gas, Tip: max(work.Prices.Tip[o.Spec.Priority], suggested)}}}
+			o.Attempts = []order.Attempt{{Checked: work.Cursor, Fees: order.Fees{Gas: gas, Tip: tip}}}
 		})
 		signed = append(signed, r.orders[item.Order])
 	}

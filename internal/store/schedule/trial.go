@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -11,7 +12,8 @@ import (
 )
 
 // An offer over the least tip stands only while trials keep showing that miners need it. A trial is one transaction at a lower tip,
-// in a lane that other orders avoid. An order with time for a raise carries it. Among orders in a hurry a no-op does.
+// in a lane that other orders avoid. An order with time for a raise carries it. A no-op does where there is no such order:
+// among orders that are in a hurry or urgent, or that wait for a lower price.
 
 // The pause after a failed trial grows by pauseGrowth, up to maxPauses times the first.
 const pauseGrowth, maxPauses = 4, 16
@@ -31,15 +33,23 @@ type trial struct {
 	phase phase
 	// until is when the phase is over at the latest, or the pause.
 	until time.Duration
-	// failed means that the pause follows a lower tip that blocks have left out.
-	failed bool
 	// lane, unless nil, is kept for it. ticket is its order's, which lanes know as carrier. Both are zero for a no-op.
 	lane    *Lane
 	ticket  *Ticket
 	carrier order.ID
 	// lastBlock is the last in which the lower tip may be mined, or zero until it is signed.
 	lastBlock uint64
+	findings
+}
+
+// findings outlast a trial.
+type findings struct {
 	backOff
+	// Until provenUntil, which leaves time for the next trial, an order that cannot pay the proven tip had better wait.
+	proven      uint64
+	provenUntil time.Duration
+	// ordinaryAt is when a call that is not urgent was last mined. Until onlyUrgentUntil, recent calls have all been urgent.
+	ordinaryAt, onlyUrgentUntil time.Duration
 }
 
 // backOff is the pause after the last failure, and the offer that then stood.
@@ -49,11 +59,17 @@ type backOff struct {
 }
 
 func (t *trial) enter(p phase, until time.Duration) {
-	*t = trial{phase: p, until: until, backOff: t.backOff}
+	*t = trial{phase: p, until: until, findings: t.findings}
 }
 
 // hasten ends a pause, or a trial of a tip that is no longer the offer's.
 func (t *trial) hasten() { t.enter(resting, 0) }
+
+func (t *trial) shortenPause(until time.Duration) {
+	if t.phase == resting {
+		t.until = min(t.until, until)
+	}
+}
 
 // fail begins a pause, which grows unless the offer is far higher than last time.
 func (t *trial) fail(offer uint64, p *chain.Profile, now time.Duration) {
@@ -61,11 +77,20 @@ func (t *trial) fail(offer uint64, p *chain.Profile, now time.Duration) {
 	if offer/offerStep < t.offer {
 		pause = min(t.pause*pauseGrowth, maxPauses*pause)
 	}
-	*t = trial{until: now + pause, failed: true, backOff: backOff{pause, offer}}
+	t.backOff = backOff{pause, offer}
+	t.enter(resting, now+pause)
+	t.prove(offer, t.until+recently(p))
 }
 
-// proves reports whether the offer is known to be needed, so that an order which cannot pay it had better wait.
-func (t *trial) proves(now time.Duration) bool { return t.failed && now < t.until }
+// prove takes a tip that blocks have wanted in place of a lower one.
+func (t *trial) prove(tip uint64, until time.Duration) { t.proven, t.provenUntil = tip, until }
+
+// review keeps the proven tip within the offer, and forgets it if no trial has followed.
+func (t *trial) review(offer uint64, now time.Duration) {
+	if t.proven = min(t.proven, offer); now >= t.provenUntil {
+		t.proven = 0
+	}
+}
 
 // keeps reports whether orders are to avoid a lane. A backlog needs them all.
 func (t *trial) keeps(ln *Lane) bool { return t.lane == ln && !ln.chain.backlog }
@@ -76,13 +101,28 @@ func (t *trial) isIn(o *order.Order) bool {
 
 // mined takes one of our transactions, and whether it has lowered the offer.
 func (t *trial) mined(o *order.Order, lowered bool, offer uint64, p *chain.Profile, now time.Duration) {
+	isCall := o.Newest().Kind != order.Noop
+	if isCall {
+		t.noteCall(o.Spec.Priority, p, now)
+	}
 	switch {
 	case lowered && (t.isIn(o) || t.phase == resting):
+		t.provenUntil = now + recently(p)
 		t.enter(wanted, 0)
 	case t.isIn(o):
 		t.fail(offer, p, now)
-	case t.phase == resting && now >= t.until && o.Newest().Kind != order.Noop:
+	case t.phase == resting && now >= t.until && isCall:
 		t.enter(wanted, 0)
+	}
+}
+
+// noteCall takes one that is mined.
+func (f *findings) noteCall(priority order.Priority, p *chain.Profile, now time.Duration) {
+	switch {
+	case priority != order.Urgent:
+		f.ordinaryAt, f.onlyUrgentUntil = now, 0
+	case now >= f.ordinaryAt+recently(p):
+		f.onlyUrgentUntil = now + recently(p)
 	}
 }
 
@@ -163,10 +203,13 @@ func (c *Chain) reviewTrial(now time.Duration) {
 func (s *Scheduler) TryLowerTip(c *Chain, now Clock) (from common.Address, due bool) {
 	s.now = now
 	t := &c.offer.trial
+	if t.phase == resting && now.Monotonic >= t.until && c.waitsForLowerTip() {
+		t.enter(wanted, 0)
+	}
 	if t.phase != wanted {
 		return from, false
 	}
-	if worthItsGas := c.offer.needed > c.market.leastTip() || c.overpays(offerStep); !c.offer.hurried || !c.overpays(1) || !worthItsGas {
+	if !c.wantsNoopTrial(now.Monotonic) {
 		t.enter(wanted, 0)
 		return from, false
 	}
@@ -180,6 +223,25 @@ func (s *Scheduler) TryLowerTip(c *Chain, now Clock) (from common.Address, due b
 	t.phase, t.until = trying, now.Monotonic+recently(c.profile)
 	c.priceTrial()
 	return ln.state.ID.Signer, true
+}
+
+// wantsNoopTrial reports whether no order is likely to carry the trial, and a lower tip would be worth a no-op's gas.
+func (c *Chain) wantsNoopTrial(now time.Duration) bool {
+	switch {
+	case !c.overpays(1):
+		return false
+	case c.offer.hurried && c.offer.needed > c.market.leastTip(), c.waitsForLowerTip():
+		return true
+	}
+	return (c.offer.hurried || now < c.offer.trial.onlyUrgentUntil) && c.overpays(offerStep)
+}
+
+// waitsForLowerTip reports whether only the proven tip keeps an order unsigned, and no call is on its way that could lead to a trial.
+func (c *Chain) waitsForLowerTip() bool {
+	t, fee := &c.offer.trial, c.market.feeToMeet()
+	richest, waits := c.forPrice.Min()
+	couldPayLess := waits && richest.nap.price >= fee+c.market.leastTip() && richest.nap.price < fee+t.proven
+	return couldPayLess && !slices.ContainsFunc(c.lanes, func(ln *Lane) bool { return ln.state.Unmined() > 0 })
 }
 
 // leastUsed takes the working lane that has gone longest without a call or a trial, or nil. Orders are least likely to name that one.
@@ -196,14 +258,14 @@ func (c *Chain) leastUsed(now time.Duration) (least *Lane) {
 }
 
 // withOffer adds the offer to the market's prices.
-func (c *Chain) withOffer(prices wire.Prices, now time.Duration) wire.Prices {
+func (c *Chain) withOffer(prices wire.Prices) wire.Prices {
 	tip := c.offer.tip(&c.market)
 	if tip <= prices.Tip[order.Normal] {
 		return prices
 	}
 	prices.Suggested = tip
-	if c.offer.trial.proves(now) {
-		prices.Tip = [order.Priorities]uint64{order.Urgent: max(prices.Tip[order.Urgent], times(tip, wire.UrgentMargin)), order.Normal: tip, order.Low: tip}
+	if proven := min(tip, c.offer.trial.proven); proven > prices.Tip[order.Normal] {
+		prices.Tip = [order.Priorities]uint64{order.Urgent: max(prices.Tip[order.Urgent], times(proven, wire.UrgentMargin)), order.Normal: proven, order.Low: proven}
 		prices.Enough = 0
 	}
 	return prices
