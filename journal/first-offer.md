@@ -22,7 +22,8 @@ Those without numbers were weighed by argument, and not built.
 | | An order with time, and else a no-op | Chosen. The phase in which all orders offered less is gone. |
 | May an order wait for the offer | Always | A suggestion that is too high would keep thrifty orders out, as it once did. |
 | | Never | Under a true floor each thrifty order would hold a lane for 25 s. |
-| | Only in the pause after a failed trial | Chosen. That is when the offer is known to be needed. |
+| | Only in the pause after a failed trial | Built, and lost: see the test below. |
+| | From a lesson or a failed trial, for as long as trials follow | Chosen. |
 | What raises it | Only a raise that is mined | Orders that expire first would teach nothing. |
 | | Only steps while blocks take nothing | One shunned call would multiply every order's tip by 64. |
 | | Raises, and steps for orders in a hurry | Chosen. Both move the same number, and a trial follows each leap at once, so chance cannot ratchet it. |
@@ -75,6 +76,31 @@ Calling that a queue would starve them under a hidden floor that only urgent ord
 - Orders on a chain with room pay the suggested tip until two or three trials have brought it down. No call is added: the suggestion was read already.
 - Under a true floor, one order waits `inclusion_blocks` longer after 15 s, after a minute, and then every four minutes (16 on Ethereum).
 - The code did not shrink: 404 lines in three files became 420 in two. What went is rules: the floor's lifetime and its growth, the second tip, two phases of the trial, and three rules under the ceiling.
+
+## Tested by another
+
+An independent tester, a model, ran streams of orders on real processes, most of them beside version 5, and judged by the chains' own logs. No order was doubled or wrongly reported. It found five faults, each now with a test that failed before.
+
+| Case | Before | Mend | After |
+|---|---|---|---|
+| Ethereum, a true floor of 1.3 gwei, orders with 80 s to live | Each trial's no-op paid a tip of 1,000 gwei. Version 5 paid 1.95. With 12 s blocks its first raise already counted as a blocked lane. | A no-op that has only tried a lower tip is first raised to the offer. | 1.95 gwei |
+| A hidden floor, and an order every 20 s: 2 gwei on chain 9003, 0.3 on Base | None of 13 calls was mined in over two minutes. A call's 25 s end before its raises reach the floor, and only a mined call taught anything. Version 5 failed all six on 9003. | A no-op that was mined only after a raise of its own is a lesson too. | On 9003 all six confirmed, with three no-ops. |
+| A true floor of 0.5 gwei, and an order a second that can pay 0.3 | When a pause ended, all that had waited were signed at once: 64 no-ops on three chains. On 9003, 118 of 500 other orders waited over 10 s. | The proof outlasts the pause while trials follow, and a lesson is a proof too. A no-op makes the trial if only such orders wait. | 13 no-ops, and 32 orders. Those came before the first lesson. |
+| Only urgent orders, and a floor of 1 gwei that passes | They paid 1.07 gwei for ever, since none carries a trial. Version 5 was back at 0.004 within 15 s on 9001. | A no-op makes the trial. | It falls at the next trial. |
+| A floor of 42 gwei that passes, as endpoints show | The tip stood until the pause was over, up to four minutes. | The pause is cut to the first one's length. Ending it would let a noisy suggestion buy no-ops. | 15 s |
+
+A wrong guess: every no-op that ended an unmined call was at first a lesson. One shunned order would then have multiplied the offer by 16 at each of its tries. A floor within a tenth above a call's last raise still teaches nothing, since that looks the same.
+
+**What held.** An echo of one and a half times our tips, a wild suggestion that stands or moves, two shards with an election and a restart of every executor, a shunned order, and a minute of empty blocks lifted no offer for long.
+C1 on three models, C3 on Base and Arbitrum, and C4 lost no order, on seed 1 and before these mends. Against the ideal sender, their costs were within 3% of version 5's and their times within 1%. In absolute terms C1 paid up to 7% more for a gas, and C4 took 6% longer. Mixed faults passed the audit on Base, Arbitrum and BSC.
+The older cases of bugs 35, 146, 157 and 163 passed unchanged.
+
+**What is left,** as in version 5. A call that needs about eight raises runs its cap into the ceiling, and then tips all of it: 50 gwei under a floor of 1. Under a hidden floor on Ethereum, the first no-ops pay their whole ceiling, to keep the 60 s.
+
+**Not tried:** C3 on Ethereum, an upgrade under load, go-ethereum's own oracle, and the soak.
+
+**Judges.** The changes to the models, the ideal sender, the sweep and the soak's chain follow the chains' rules, and loosen no target. The test of blocks full of bytes had gone from twice the usual tip to five times. It now allows two doublings and no more.
+The audit and the simulation now also allow a trial's no-op beside an urgent order or one with a `max_fee`, at the same bounded rate. `learnAWildTip` keeps its floor until it has seen the thrifty order wait, since a trial now follows at once.
 
 ## What no sender can fix
 
