@@ -46,7 +46,8 @@ func (c *race) restPositions(ctx context.Context) (err error) {
 	}
 	c.run.say("resting %d positions on %s", c.run.contest.real.positions, c.name)
 	err = b.generator.RestPositions(ctx, c.run.contest.real.positions)
-	b.Accepted = b.generator.Counts().Saved
+	counts := b.generator.Counts()
+	b.Accepted = counts.Saved + counts.Repeated // A client's second try may be answered before its first.
 	return err
 }
 

@@ -233,7 +233,12 @@ func (r *run) sent() (total tally) {
 
 // checkRecord is the full audit.
 func (r *run) checkRecord(ctx context.Context) (*audit.Report, error) {
-	if sent := r.sent(); sent.Offered > 0 && sent.Saved == 0 {
+	sent := r.sent()
+	saved := sent.Saved
+	if r.Cluster == "" { // It began empty, so a repeat is a client's second try, which was answered before its first.
+		saved += sent.Repeated
+	}
+	if sent.Offered > 0 && saved == 0 {
 		return nil, fmt.Errorf("no order was saved: %w", cmp.Or(r.loads[0].LastRefusal(), errors.New("no answers, or this seed was used before")))
 	}
 	patience := settleLimit
