@@ -34,6 +34,8 @@ type clock struct {
 	// The slots below clearingTo have waited for a stuck call's no-op, which was mined. So they are held by no outage, and a call that
 	// is mined between them does not start the clock again.
 	clearingTo order.Nonce
+	// movedAt is when this holder last saw a slot mined.
+	movedAt time.Duration
 	// early are the slots that were checked on a block which is yet to be judged.
 	early []*Slot
 	// saved is what the stores last had of it.
@@ -147,15 +149,17 @@ func (l *Line) restart() { l.forgiven, l.clearingTo, l.skips, l.seenPasses = l.l
 
 // noteMined takes the slot that was the first until now.
 func (l *Line) noteMined(s *Slot, v *View) {
+	movedLately := l.movedAt != 0 && v.Now-l.movedAt < patience // Then a no-op may only have waited behind another.
 	switch {
 	case s.isCall() && v.Mined >= l.clearingTo:
 		l.restart()
 	case s.isCall():
-	case s.noopWaited(v) >= patience, s.noopWasOutpriced(v): // So the trouble was not its call's.
+	case s.noopWaited(v) >= patience && !movedLately, s.noopWasOutpriced(v): // So the trouble was not its call's.
 		l.restart()
 	case s.metTrouble(), l.blocked(s, v) >= v.inTime(patience): // A mere cancellation shows nothing.
 		l.clearingTo = v.Next
 	}
+	l.movedAt = v.Now
 }
 
 // noopWasOutpriced reports whether the slot's no-op needed a raise, though it offered more than any call may.

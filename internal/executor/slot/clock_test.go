@@ -204,3 +204,19 @@ func TestACallThatWasPricedAheadOfAFollowerThatCatchesUpIsStillRaised(t *testing
 		t.Error("it has had no raise")
 	}
 }
+
+// Bug 87. Two orders are given up early, so the second's no-op is old when it comes to the front.
+func TestANoopThatWaitedBehindAnotherDoesNotStartTheClockAgain(t *testing.T) {
+	r := newRig(slow)
+	r.wait(time.Second)
+	r.shun(0, 3)
+	r.takes = func(o *order.Order) bool { return isNoop(o) && r.Now > time.Duration(o.Nonce+2)*slow }
+	for _, s := range r.slots[:2] {
+		s.Lapsed = &order.Failure{Reason: order.PreconditionFailed}
+	}
+	for r.act(); len(r.slots) > 0; r.block() {
+		if r.Now > promise {
+			t.Fatalf("nonce %d is open after %s", r.Mined, r.Now)
+		}
+	}
+}
