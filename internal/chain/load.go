@@ -34,6 +34,7 @@ func LoadOf(block Head, payments []Payment, signers map[common.Address]bool, sha
 			if len(shards) == 0 || tip < load.ShardsTip {
 				load.ShardsTip = tip
 			}
+			load.ShardsTop = max(load.ShardsTop, tip)
 			if load.OurGas += p.Gas; !slices.Contains(shards, shard) {
 				shards = append(shards, shard)
 			}

@@ -22,7 +22,7 @@ func TestALoadCountsEveryShardsGasAndOnlyOthersTips(t *testing.T) {
 		{From: stranger, Gas: 100, Price: 13},
 	}, map[common.Address]bool{own: true}, map[common.Address]int{second: 1, third: 2})
 	want := &wire.Load{
-		Time: 5, BaseFee: 10, GasLimit: 1000, GasUsed: 700, OurGas: 300, OtherShards: 1, ShardsTip: 40,
+		Time: 5, BaseFee: 10, GasLimit: 1000, GasUsed: 700, OurGas: 300, OtherShards: 1, ShardsTip: 40, ShardsTop: 89,
 		Bids: []wire.Bid{{Tip: 7, Gas: 100}, {Tip: 3, Gas: 200}, {Gas: 100}},
 	}
 	if !reflect.DeepEqual(got, want) {

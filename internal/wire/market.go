@@ -22,6 +22,8 @@ type Load struct {
 	Bids []Bid
 	// ShardsTip is the lowest tip that the other shards paid, or zero if none is known.
 	ShardsTip uint64
+	// ShardsTop is the highest.
+	ShardsTop uint64
 }
 
 // Bid is gas that paid at least a tip.
@@ -47,6 +49,8 @@ type Prices struct {
 	// TrialTip, unless zero, is offered in place of Tip and Suggested by the order Trial, or by a no-op that opens a slot if Trial is zero.
 	TrialTip uint64
 	Trial    order.ID
+	// SharedTop is the highest tip that another shard paid in Block, or zero if that is not known.
+	SharedTop uint64
 }
 
 // UrgentMargin is the least by which an urgent order's tip exceeds the usual one.

@@ -52,13 +52,15 @@ func (l *Line) overdue(s *Slot, v *View) bool {
 	switch {
 	case l.first == nil || l.blocked(s, v) < v.inTime(s.patience()):
 		return false
+	case s.mayBeCleared() && l.clearing() && s.singledOut() && !v.Paused: // It needs no turn to show that it would block.
+		return true
 	case s == l.first:
 		return l.hadTurn(v)
 	case l.first.isCall() || l.first.spurned || v.Paused && !s.Order.Ended():
 		return false
 	}
 	// It would block as soon as the first's no-op is mined, or there is no time left to find that out.
-	return s.obstacle(v) != nil || s.mayBeCleared() && l.clearing() && (s.singledOut() || l.clearsLine(v))
+	return s.obstacle(v) != nil || s.mayBeCleared() && l.clearing() && l.clearsLine(v)
 }
 
 // mayBeCleared reports whether the slot may get a no-op for standing in a line. One from before version 6 would lose its order, so it

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
@@ -27,6 +28,16 @@ func TestALineWithSoundCallsBetweenIgnoredOnesIsClearedInTime(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestOpenBug33ALineWithSoundCallsBetweenIgnoredOnesIsClearedInTimeOnSlowBlocks(t *testing.T) {
+	knownbug.Expect(t, 33)
+	r := newRig(slow)
+	r.shun(0, 16)
+	r.takes = func(o *order.Order) bool { return o.Nonce%3 != 0 || isNoop(o) }
+	if r.run(promise); len(r.slots) > 0 {
+		t.Errorf("%d are left", len(r.slots))
 	}
 }
 
@@ -71,6 +82,13 @@ func noopsBehindATipOverTheCeiling(lasting time.Duration) int {
 
 func TestATipOverTheCeilingClearsNoLine(t *testing.T) {
 	if noops := noopsBehindATipOverTheCeiling(70 * time.Second); noops > 2 {
+		t.Errorf("%d calls got no-ops", noops)
+	}
+}
+
+func TestOpenBug165ATipOverTheCeilingCostsOnlyTheFirstNonce(t *testing.T) {
+	knownbug.Expect(t, 165)
+	if noops := noopsBehindATipOverTheCeiling(3 * promise); noops > 1 {
 		t.Errorf("%d calls got no-ops", noops)
 	}
 }

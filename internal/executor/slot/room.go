@@ -19,8 +19,12 @@ func (s *Slot) fits(v *View) bool {
 // minedOurs reports whether the newest block that the store has followed mined a slot of any lane.
 func (v *View) minedOurs() bool { return v.Progress.Mined >= v.Cursor }
 
-// minedAnotherShards reports whether the newest block mined a transaction of another shard. The prices may be a block behind the cursor.
-func (v *View) minedAnotherShards() bool { return v.Prices.Shared && v.Prices.Block+1 >= v.Cursor }
+// behindAnotherShards reports whether the newest block mined a transaction of another shard that may have had the right to go first.
+// One that tipped far less had none. The prices may be a block behind the cursor.
+func (s *Slot) behindAnotherShards(v *View) bool {
+	outbid := v.Prices.SharedTop != 0 && s.tip(v) > times(v.Prices.SharedTop, farAbove)
+	return v.Prices.Shared && v.Prices.Block+1 >= v.Cursor && !outbid
+}
 
 // behindOurs reports whether the newest block mined a call of ours that was signed no later than the slot's.
 func (s *Slot) behindOurs(v *View) bool {

@@ -39,11 +39,24 @@ func TestACallThatAnotherShardLeavesNoRoomForDoesNotOutbidIt(t *testing.T) {
 	onEachPace(t, "with a whole block's gas", func(t *testing.T, r *rig) {
 		s := r.crowded(0)
 		for len(r.slots) > 0 && r.Now < 3*promise {
-			r.Prices.Block, r.Prices.Shared = r.Cursor+1, true
+			r.Prices.Block, r.Prices.Shared, r.Prices.SharedTop = r.Cursor+1, true, s.Attempt.Fees.Tip // Its large calls are raised alike.
 			r.block()
 		}
 		if isNoop(s.Order) || len(s.Order.Attempts) > 2 { // One raise tests whether the crowd is the cause.
 			t.Errorf("it has a %s that tips %s", s.Attempt.Kind, order.Gwei(s.Attempt.Fees.Tip))
+		}
+	})
+}
+
+func TestAnotherShardsTrafficHidesALargeIgnoredCallOnlyForAWhile(t *testing.T) {
+	onEachPace(t, "with a whole block's gas", func(t *testing.T, r *rig) {
+		r.crowded(0)
+		for len(r.slots) > 0 && r.Now < promise {
+			r.Prices.Block, r.Prices.Shared, r.Prices.SharedTop = r.Cursor+1, true, r.Profile.MinTip
+			r.block()
+		}
+		if len(r.slots) > 0 {
+			t.Error("it still holds its nonce")
 		}
 	})
 }

@@ -55,7 +55,7 @@ func (l *Line) judge(s *Slot, idle bool, v *View) Standing {
 // judgeRoom says whether the newest block had room for a slot that nodes hold.
 func (l *Line) judgeRoom(s *Slot, v *View) Standing {
 	switch fits := s.fits(v); {
-	case !fits && !v.full() && (s.behindOurs(v) || v.minedAnotherShards()): // Large calls of ours take turns at the front, whatever they tip.
+	case !fits && !v.full() && (s.behindOurs(v) || s.behindAnotherShards(v)): // Large calls of ours take turns at the front, whatever they tip.
 		return Queued
 	case s.overtaken(v) || l.outbidsMarket(s, v):
 		return Skipped

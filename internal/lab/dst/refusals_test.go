@@ -428,13 +428,16 @@ func TestNewHoldersSignNothingBehindACallThatNoNodeTakes(t *testing.T) {
 }
 
 func TestRefusedCallsBetweenSoundOnesAreClearedTogether(t *testing.T) {
-	for _, pace := range []time.Duration{blockTime, 2 * time.Second} {
+	for _, pace := range []time.Duration{blockTime, 2 * time.Second, slowBlockTime} {
 		t.Run(pace.String(), func(t *testing.T) {
 			pacedScenario(t, publicPool, pace, func(w *world, c *modelChain) {
-				const length = 30
+				length := order.Nonce(30)
+				if pace == slowBlockTime { // Its lanes hold fewer.
+					length = 15
+				}
 				refused := func(nonce order.Nonce) bool { return nonce < length && nonce%3 == 0 }
 				c.refuses = func(tx *transaction) bool { return refused(tx.nonce) && calls(tx) }
-				since, specs := w.now, w.submitPlain(c, length)
+				since, specs := w.now, w.submitPlain(c, int(length))
 				w.awaitState(order.Sent, specs...)
 				sound := slices.DeleteFunc(specs, func(spec *order.Spec) bool { return refused(w.order(spec).Nonce) })
 				w.fills(c, length, since)

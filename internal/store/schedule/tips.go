@@ -65,7 +65,7 @@ func (m *market) prices(gas float64) wire.Prices {
 	tip := m.tipFor(min(2*gas, m.budget(order.Normal)), m.Tip)
 	urgent := max(times(tip, wire.UrgentMargin), m.tipFor(m.Limit, m.UrgentTip))
 	prices := wire.Prices{Block: m.last.Block, Tip: [order.Priorities]uint64{order.Urgent: urgent, order.Normal: tip, order.Low: tip}}
-	prices.Foreseen, prices.Shared = m.foreseen(gas, tip), m.last.OtherShards > 0
+	prices.Foreseen, prices.Shared, prices.SharedTop = m.foreseen(gas, tip), m.last.OtherShards > 0, m.last.ShardsTop
 	if floor := m.profile.MinTip; !m.full() && tip == m.leastTip() && tip > floor {
 		prices.Enough = max(floor, m.BaseFee/baseFeeOverTip)
 	}
