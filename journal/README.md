@@ -170,3 +170,4 @@ Each has who found it, its cause, its fix and what that cost. The README lists [
 | [144](bug-144-one-vote-a-host.md) | Two URLs of one provider made a quorum, and other faults of URLs, pushes and connections |
 | [148](bug-148-outage-reorders-a-tag.md) | An outage swapped a tag's exclusive orders |
 | [153](bug-153-what-a-token-may-send.md) | A bot's token used an owner key, and malformed signatures loaded as other selectors |
+| [165](bug-165-tip-over-the-ceiling.md) | A least tip between the two ceilings costs sound calls their tries |

@@ -1,6 +1,12 @@
 # Bug 33: sound calls were given up with no trial of their own
 
-**Fixed** in version 6, by [one clock](one-clock.md). The rest of this page tells of earlier versions.
+**Fixed** in version 6, by [one clock](one-clock.md), but for two parts that are **open**:
+
+- With 12 s blocks, a stuck call that follows a sound one gets two blocks, so its line is cleared after 72 s. One block would keep the 60 s. But then one builder that passes over any call behind a single shunned one would clear the rest: about one line of 16 in seven, at 1% a call.
+  `TestOpenBug33ALineWithSoundCallsBetweenIgnoredOnesIsClearedInTimeOnSlowBlocks` shows it.
+- Calls that were signed before version 6 take turns, since a no-op ends their orders. On real processes ten shunned ones took 70 s, where the last release took 33 s. Three refused ones took 62 s, against 26 s.
+
+The rest of this page tells of earlier versions.
 
 **Found** earlier for a line behind two shunned calls, which [was a choice](giving-up.md#a-line-on-12-s-blocks). An independent tester, a model, showed that on real processes, and another found the case of a fast chain.
 

@@ -1,6 +1,7 @@
 # Bug 56: urgent orders waited for a lane that could not serve them (partly open)
 
-**Closed** in version 6. What was left, an urgent order behind a shunned call, is a limit that no sender can lift, and stands in [the guarantees](../docs/guarantees.md#where-orders-wait).
+**Open in part.** An order that is signed behind a shunned call must wait, which is a [limit](../docs/guarantees.md#what-no-sender-can-do). The bug was closed for that reason, and an independent tester, a model, reopened it:
+its test has two urgent orders and three idle lanes, so a sender could have kept them apart.
 
 **Found** by two independent testers, which were models. The open parts were known from earlier sweeps.
 

@@ -1,10 +1,10 @@
 # Bug 77: what chance, or a sequencer, can still cost
 
-**Closed** in version 6. A call that builders pass over [tries again](tries.md). What a passed-over no-op pays, and a call that a sequencer keeps, are limits, and stand in [the guarantees](../docs/guarantees.md#where-orders-wait).
+**Closed** in version 6. A call that builders pass over [tries again](tries.md). What a passed-over no-op pays, and a call that a sequencer keeps, are limits, and stand in [the guarantees](../docs/guarantees.md#what-no-sender-can-do).
 
-**Found** earlier, as [giving-up.md](giving-up.md) tells. **Open.**
+**Found** earlier, as [giving-up.md](giving-up.md) tells. `TestACallThatThreeSlowBlocksPassOverTradesOnce` holds the first part. The rest of this page tells of version 5, whose tests are gone.
 
-## What is left
+## What was left
 
 | Part | | Test, expected to fail |
 |---|---|---|

@@ -79,7 +79,7 @@ More scenarios on model chains in CI, and their real finality, were **not tried*
 
 ## With one clock
 
-The eight pinned seeds draw other runs since [the clock](one-clock.md), and pass, which shows nothing. So their tests are gone. These are new sweeps, while the code was changing. Only failures over gaps and no-ops are listed.
+The eight pinned seeds draw other runs since [the clock](one-clock.md), and pass, which shows nothing. They are kept as ordinary tests. These are new sweeps, while the code was changing. Only failures over gaps and no-ops are listed.
 
 | Flags | Seeds | Failed |
 |---|---|---|
@@ -89,4 +89,6 @@ The eight pinned seeds draw other runs since [the clock](one-clock.md), and pass
 | The same, after the last changes | The same 2,000 | None. No change was aimed at those two, so their seeds may only draw other runs. |
 | The same | 500 from 60000001, and 1,800 from 60001001 | Four, which were not traced. In 60001480, 60001705 and 60002702 a call got its no-op after 24 s, and in 60001873 a gap lasted 60 s. |
 
-`stuck-noop` on Arbitrum's model, which CI does not play, fails its own limit of 30 s: the no-op came after 36 s. The sequencer holds each send, and I take it that a holder needs three such waits before its clock runs. That was not traced.
+`stuck-noop` on Arbitrum's model, which CI does not play, fails its own limit of 30 s: the no-op came after 36 s. The sequencer holds each send, and each holder needed three such waits before its clock ran. Those now count, and it passes.
+
+Of 3,000 plain seeds from 1000, one gave a no-op after 22 s, behind a dozen reorgs (3718). That was not traced.

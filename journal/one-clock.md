@@ -79,3 +79,29 @@ The new scenarios also found an older fault. A call that was bumped while the fo
 - A call that gets no answer costs one more send a second, and one whose check gets none a simulation a second. No probe is paid for, and a line that is cleared pays a no-op for each call.
 - While fees, funds or a pause excuse a lane, its holder writes the clock once a second, or once a block if that is longer. Otherwise a new holder would count the last block.
 - The change took 1,505 lines out of the product and put 742 in, many of them moved.
+
+## What an independent tester found
+
+An independent tester, a model, ran about 90 cases on real processes, on the default chains and the models of Ethereum, Base and Arbitrum, at version 6, at version 5 and on the last release.
+No order ran twice or was answered wrongly. Halts, pauses, empty purses, base fees over the ceiling, lost signers and sends that hung or failed for 70 s cost no mined no-op. A stop outbid its no-op only within its minute.
+
+| Case | Before | After | The mend |
+|---|---|---|---|
+| Blocks take nothing for 45 s, and the lane's last nonce was a cancelled order's no-op | 14 of 14 sound calls got no-ops | 1 | A line is cleared only once a stuck call's no-op of the same wait is mined. The stores keep that. |
+| Nodes drop every third call of 60 | 161 s | 49 s, and 34 sound calls got no-ops | The same: a sound call in between no longer spares the line |
+| Nodes refuse every third call of 60 | 122 s; the release took 26 s | 26 s, and no sound call got one | A call that nodes keep refusing, while they take later ones, needs no turn. The replies show that at no cost. |
+| Ten shunned calls on Arbitrum's model, with three executors | 63 s | 44 s | The waits that show a call to be ignored count |
+| A shunned call of 8M gas, in blocks of 10M that another shard uses | 122 s, as long as the load lasted | 26 s | That shard is no excuse once the call tips four times as much |
+| A least tip between the two ceilings, for 70 s | 15 no-ops | 2 | [Bug 165](bug-165-tip-over-the-ceiling.md), which is open in part |
+| At version 5, the call behind a no-op, with 12 s blocks | It ended with no block of its own | Two blocks and a raise | Seen only in `slot`'s tests |
+
+The second is a trade: the 60 s are kept, and those 34 wait a finality, which on a real chain is longer than the line would have taken.
+Other testers found three more: a cancellation's no-op kept the clock running on a lane that was only slow, a line of reopened calls was never cleared, and a no-op that waited behind another started the clock again.
+
+**Left as it is.** With nine sends in ten failing, a shunned call took 110 s, since the clock stands for most of that. Endpoints that simulate a no-op and no call still count against the calls. [Bug 33](bug-33-no-trial-of-its-own.md) has two open parts.
+**Not tried:** go-ethereum, blocks that are full of bytes, a contract that skips its work, and wrong clocks beside a stop's minute.
+
+**Changed judges.** These were restored, and pass: that no new order joins a line, that a banned address keeps its first try, the gap judge wherever nodes refuse no-ops for under 60 s, the raise before version 6, a line of mostly barred calls,
+calls that wait for their tag, and seven seeds. [Bug 56](bug-56-urgent-orders-wait.md) was reopened, and bug 77's first part got a test.
+These follow from the rule, and stay: a halt of an idle chain may cost the first nonce, only three shunned calls spare their line, sound calls in a cleared line get no-ops, and a call that waits for its tag has 40 s, or three blocks of 12 s.
+The audit now also excuses a no-op in a line whose first was mined together with sound calls. The case of bug 147 now gives its order `once`, since it would otherwise try again.
