@@ -22,7 +22,7 @@ const (
 	turn = 5 * time.Second
 	// actsWithin is how long a lane that works may take to bump or resend a call: a back-off, a check and a signature.
 	actsWithin = 2 * time.Second
-	// findingOut is the longest that a lane takes to find that nodes ignore a call and answer others, where each send hangs.
+	// findingOut is the longest that a lane takes to find that nodes will not take a call, where each send hangs.
 	findingOut = 6 * time.Second
 	// takeover is how long a lane is taken to have stood as it did, while no holder watched it.
 	takeover = 3 * time.Second
@@ -127,7 +127,7 @@ func (l *Line) count(judged, blocks uint64, open time.Duration, v *View) {
 		l.doubted += judged
 		return
 	}
-	if doubted := v.blockTimes(l.doubted); l.Standing == Skipped && l.first.Ignored && doubted <= findingOut { // That was no outage after all.
+	if doubted := v.blockTimes(l.doubted); l.Standing == Skipped && !l.first.Sent && doubted <= findingOut { // That was no outage after all.
 		l.skips, l.lost = l.skips+int(l.doubted), l.lost+doubted
 	}
 	switch {

@@ -70,6 +70,20 @@ func TestTheWaitsThatShowACallToBeIgnoredCount(t *testing.T) {
 	}
 }
 
+// Each answer takes a second, since the sequencer holds a later nonce of the same send.
+func TestTheWaitsForARefusalCount(t *testing.T) {
+	r := newRig(fast)
+	r.shun(1, 1)
+	for s := r.slots[0]; s.isCall() && r.Now < promise; r.block() {
+		if s.Sent, s.Complaint = false, chain.Unanswered; r.Wall.Sub(s.Attempt.At) >= time.Second {
+			s.Heard(chain.Reverts, r.Now)
+		}
+	}
+	if r.Now > patience+2*time.Second {
+		t.Errorf("its no-op came after %s", r.Now)
+	}
+}
+
 // noopsBehindATipOverTheCeiling plays a line whose calls may not pay what miners want, though their no-ops may.
 func noopsBehindATipOverTheCeiling(lasting time.Duration) int {
 	r := newRig(fast)
