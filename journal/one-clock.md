@@ -91,6 +91,7 @@ No order ran twice or was answered wrongly. Halts, pauses, empty purses, base fe
 | Nodes drop every third call of 60 | 161 s | 49 s, and 34 sound calls got no-ops | The same: a sound call in between no longer spares the line |
 | Nodes refuse every third call of 60 | 122 s; the release took 26 s | 26 s, and no sound call got one | A call that nodes keep refusing, while they take later ones, needs no turn. The replies show that at no cost. |
 | Ten shunned calls on Arbitrum's model, with three executors | 63 s | 44 s | The waits that show a call to be ignored count |
+| A sequencer refuses a call as reverting, and holds the one behind it for a second | 37 s | 27 s | The same |
 | A shunned call of 8M gas, in blocks of 10M that another shard uses | 122 s, as long as the load lasted | 26 s | That shard is no excuse once the call tips four times as much |
 | A least tip between the two ceilings, for 70 s | 15 no-ops | 2 | [Bug 165](bug-165-tip-over-the-ceiling.md), which is open in part |
 | At version 5, the call behind a no-op, with 12 s blocks | It ended with no block of its own | Two blocks and a raise | Seen only in `slot`'s tests |
@@ -98,8 +99,8 @@ No order ran twice or was answered wrongly. Halts, pauses, empty purses, base fe
 The second is a trade: the 60 s are kept, and those 34 wait a finality, which on a real chain is longer than the line would have taken.
 Other testers found three more: a cancellation's no-op kept the clock running on a lane that was only slow, a line of reopened calls was never cleared, and a no-op that waited behind another started the clock again.
 
-**Left as it is.** With nine sends in ten failing, a shunned call took 110 s, since the clock stands for most of that. Endpoints that simulate a no-op and no call still count against the calls. [Bug 33](bug-33-no-trial-of-its-own.md) has two open parts.
-**Not tried:** go-ethereum, blocks that are full of bytes, a contract that skips its work, and wrong clocks beside a stop's minute.
+**Left as it is.** With seven sends in ten failing, a shunned call took 33 s. With eight it took 37 and 100 s, and with nine 110 s: a run of failed sends, of the call or its no-op, counts as an outage and starts the clock again. Endpoints that simulate a no-op and no call still count against the calls. [Bug 33](bug-33-no-trial-of-its-own.md) has two open parts.
+**Not tried:** go-ethereum, a contract that skips its work, and wrong clocks beside a stop's minute.
 
 **Changed judges.** These were restored, and pass: that no new order joins a line, that a banned address keeps its first try, the gap judge wherever nodes refuse no-ops for under 60 s, the raise before version 6, a line of mostly barred calls,
 calls that wait for their tag, and seven seeds. [Bug 56](bug-56-urgent-orders-wait.md) was reopened, and bug 77's first part got a test.
