@@ -4279,8 +4279,8 @@ func (z *Listed) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Load) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint64(o, z.Block)
 	o = msgp.AppendUint64(o, z.Time)
 	o = msgp.AppendUint64(o, z.BaseFee)
@@ -4296,6 +4296,7 @@ func (z *Load) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, z.Bids[za0001].Gas)
 	}
 	o = msgp.AppendUint64(o, z.ShardsTip)
+	o = msgp.AppendUint64(o, z.ShardsTop)
 	return
 }
 
@@ -4423,6 +4424,14 @@ func (z *Load) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ShardsTop, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ShardsTop")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4437,7 +4446,7 @@ func (z *Load) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Load) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize + msgp.ArrayHeaderSize + (len(z.Bids) * (9 + msgp.Uint64Size + msgp.Uint64Size)) + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize + msgp.ArrayHeaderSize + (len(z.Bids) * (9 + msgp.Uint64Size + msgp.Uint64Size)) + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -7643,8 +7652,8 @@ func (z *Placement) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Prices) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint64(o, z.Block)
 	o = msgp.AppendArrayHeader(o, uint32(3))
 	for za0001 := range z.Tip {
@@ -7660,6 +7669,7 @@ func (z *Prices) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Trial")
 		return
 	}
+	o = msgp.AppendUint64(o, z.SharedTop)
 	return
 }
 
@@ -7748,6 +7758,14 @@ func (z *Prices) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.SharedTop, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SharedTop")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -7762,7 +7780,7 @@ func (z *Prices) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Prices) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (3 * (msgp.Uint64Size)) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + z.Trial.Msgsize()
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (3 * (msgp.Uint64Size)) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + z.Trial.Msgsize() + msgp.Uint64Size
 	return
 }
 
