@@ -9,6 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/chain/quota"
 	"github.com/kestrel-perps/kestrel/internal/executor/check"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -23,6 +24,8 @@ const (
 	partGrowth = 4
 	// maxGroups is how many reads the prompt probes may have of their own.
 	maxGroups = 128
+	// maxFollowedCalls is how many direct calls may share the budget for following with the lens. More are a sweep.
+	maxFollowedCalls = 32
 	// A probe's company grows after leastCalm answers in a row. Each time that it goes unanswered doubles that, up to mostCalm.
 	leastCalm, mostCalm = 8, 1024
 )
@@ -36,14 +39,28 @@ type probes struct {
 	// prompt are read for each block. Those that went unanswered last come first, so that an
 	// endpoint too slow for all of them does not always cut off the same.
 	prompt []*probe
-	// suspect went unanswered among others, and slow went unanswered alone. They are kept apart
-	// so that many slow calls do not stand in the way of one that only met a passing fault.
-	suspect, slow quarantine
+	// inLens and outOfLens are those that are set aside. Thousands of direct calls must not stand in the way of one call of the lens.
+	inLens, outOfLens aside
 	// unread means that some have come since the last read.
 	unread bool
 	// viewGas is the chain's. See chain.Profile.
 	viewGas  uint32
 	rotation rotation
+}
+
+// aside holds probes that went unanswered: suspect among others, and slow alone. They are kept apart
+// so that many slow calls do not stand in the way of one that only met a passing fault.
+type aside struct{ suspect, slow quarantine }
+
+func (p *probes) asideFor(one *probe) *aside {
+	if one.direct {
+		return &p.outOfLens
+	}
+	return &p.inLens
+}
+
+func (p *probes) quarantines() []*quarantine {
+	return []*quarantine{&p.inLens.slow, &p.inLens.suspect, &p.outOfLens.slow, &p.outOfLens.suspect}
 }
 
 type probe struct {
@@ -55,6 +72,9 @@ type probe struct {
 	// dueAt is when its next turn in the rotation is due, and missedTurn means that it has been given another.
 	dueAt      time.Duration
 	missedTurn bool
+	// revert, unless empty, is how it last reverted in the lens. suspected means that it waits to be compared for that.
+	revert    string
+	suspected bool
 	// last is its answer at the block lastAt, where it is not read again.
 	last   chain.Answer
 	lastAt order.BlockRef
@@ -112,8 +132,9 @@ func (p *probes) replace(list []order.Probe) {
 		}
 	}
 	p.rotation.replace(direct, added, p.gone)
-	for _, list := range []*[]*probe{&p.prompt, &p.suspect.waiting, &p.slow.waiting} {
-		*list = slices.DeleteFunc(*list, p.gone)
+	p.prompt = slices.DeleteFunc(p.prompt, p.gone)
+	for _, w := range p.quarantines() {
+		w.waiting = slices.DeleteFunc(w.waiting, p.gone)
 	}
 }
 
@@ -129,16 +150,19 @@ func (p *probes) readDirectly(one *probe) {
 // read reports every probe as either a reading or unreadable.
 func (p *probes) read(ctx context.Context, source Source, seen *wire.Observation, now time.Duration) {
 	p.rotation.end(p, now)
-	p.prompt, p.unread = slices.Concat(p.collect(&p.slow), p.collect(&p.suspect), p.prompt), false
+	var answered []*probe
+	for _, w := range p.quarantines() {
+		answered = append(answered, p.collect(w)...)
+	}
+	p.prompt, p.unread = append(answered, p.prompt...), false
 	if len(p.prompt) > 0 {
 		p.readPrompt(ctx, source, seen)
 	}
-	for _, w := range []*quarantine{&p.suspect, &p.slow} {
+	for _, w := range p.quarantines() {
 		w.report(seen)
 		w.try(source, seen.At)
 	}
 	p.rotation.begin(source, seen.At, now)
-	p.rotation.retryLens(p, source, seen.At, now)
 }
 
 func (p *probes) readPrompt(ctx context.Context, source Source, seen *wire.Observation) {
@@ -149,8 +173,15 @@ func (p *probes) readPrompt(ctx context.Context, source Source, seen *wire.Obser
 		return
 	}
 	answers, reads := make([][]chain.Answer, len(groups)), make([]func(Source), len(groups))
+	directCalls := 0
 	for g, group := range groups {
 		answers[g] = make([]chain.Answer, len(group))
+		ctx := ctx
+		if group[0].direct {
+			if directCalls += len(group); directCalls > maxFollowedCalls {
+				ctx = quota.With(ctx, quota.Sweep)
+			}
+		}
 		reads[g] = func(source Source) { copy(answers[g], source.Read(ctx, seen.At, queries(group))) }
 	}
 	source.Together(reads...)
@@ -158,7 +189,7 @@ func (p *probes) readPrompt(ctx context.Context, source Source, seen *wire.Obser
 		for i, one := range group {
 			if answer := &answers[g][i]; unanswered(answer) {
 				one.calm, one.answers = min(max(2*one.calm, leastCalm), mostCalm), 0
-				p.suspect.admit(one, answer)
+				p.asideFor(one).suspect.admit(one, answer)
 			} else {
 				one.answered(len(p.byDigest))
 				one.report(answer, seen)
@@ -174,8 +205,8 @@ func (p *probes) keep(one *probe, answer *chain.Answer, at order.BlockRef) {
 	if answer.Agreed && !answer.Behind && answer.Status != chain.Unknown && one.Append == nil {
 		one.last, one.lastAt = *answer, at
 	}
-	if one.viewGas == 0 && !one.direct && doubtful(answer) {
-		p.rotation.doubt(p, one, answer)
+	if one.viewGas == 0 && !one.direct {
+		p.rotation.note(p, one, answer)
 	}
 }
 
@@ -264,7 +295,7 @@ func (p *probes) collect(w *quarantine) (answered []*probe) {
 			case !unanswered(&answers[i]):
 				one.company, answered = len(tried.probes), append(answered, one)
 			case len(tried.probes) == 1:
-				p.slow.admit(one, &answers[i])
+				p.asideFor(one).slow.admit(one, &answers[i])
 			default:
 				w.admit(one, &answers[i])
 			}

@@ -13,8 +13,9 @@ import (
 )
 
 // Triggers of the direct kind are read through the lens too, since a reading only decides which orders get checked. But the lens
-// is another sender, and forbids writes. So such a trigger is read directly while the lens shows a sign of that, and a rotation
-// reads each both ways now and then, to find the functions that differ with no sign. Those are read directly from then on.
+// is another sender, and forbids writes. So one that uses much gas there is read directly, and a rotation reads each both ways
+// now and then, to find the functions that differ. One that begins to revert in the lens is compared at once. It is not
+// simply read directly, since a stale oracle makes thousands revert, and their calls would use up a quota.
 
 const (
 	// restingGas is the allowance with which the lens reads a trigger of the direct kind.
@@ -40,27 +41,34 @@ func functionOf(p *order.Probe) function {
 	return function{p.To, string(p.Data[:min(len(p.Data), selectorSize)])}
 }
 
-// doubtful reports whether the lens's answer for a trigger of the direct kind may be due to the lens.
-func doubtful(a *chain.Answer) bool {
-	return a.Status == chain.Reverted || a.Limit == chain.OutOfGas || a.GasUsed >= doubtfulGas
-}
+// likeness is what comparisons have shown of a function in the lens. It only ever rises.
+type likeness uint8
+
+const (
+	alike likeness = iota
+	// revertsInLens has its triggers read directly while they revert there.
+	revertsInLens
+	// unlike has them all read directly. They may look the same both ways until they should fire, as a flag does.
+	unlike
+)
+
+// doubtful reports whether a trigger has used so much gas in the lens that it may have tried to write, or been cut short.
+func doubtful(a *chain.Answer) bool { return a.Limit == chain.OutOfGas || a.GasUsed >= doubtfulGas }
 
 // plainRevert reports whether a call reverted with gas to spare.
 func plainRevert(a *chain.Answer) bool { return a.Status == chain.Reverted && a.Limit == 0 }
 
 // rotation holds the triggers of the direct kind. One of each function is compared at once, and the others take turns.
 type rotation struct {
-	// differs has each function, and whether the lens has been seen to give one of its triggers another value.
-	differs map[function]bool
+	functions map[function]likeness
 	// firsts and fresh are due at once, and compared are the rest. Each list is in the order of dueAt.
 	firsts, fresh, compared []*probe
 	// turn is being compared, with two answers for each trigger. The next is due at nextAt.
 	turn   []part
 	nextAt time.Duration
-	// reverted have reverted in the lens, and retrial has what that now gives them. A stale oracle sends thousands there at once.
+	// reverted have begun to revert in the lens. They are compared beside their turns, in one trial at a time.
 	reverted []*probe
-	retrial  part
-	retryAt  time.Duration
+	trial    part
 	// now is when the triggers were last read.
 	now time.Duration
 }
@@ -70,22 +78,22 @@ func (r *rotation) replace(all, added []*probe, gone func(*probe) bool) {
 	for _, list := range []*[]*probe{&r.firsts, &r.fresh, &r.compared, &r.reverted} {
 		*list = slices.DeleteFunc(*list, gone)
 	}
-	former := r.differs
 	// A stop's trigger goes while it is checked. If the lens has fired it wrongly, that must be known when it comes back.
-	r.differs = maps.Clone(former)
-	maps.DeleteFunc(r.differs, func(_ function, differs bool) bool { return !differs })
-	if r.differs == nil || len(r.differs) > maxRemembered {
-		r.differs = map[function]bool{}
+	former := r.functions
+	r.functions = maps.Clone(former)
+	maps.DeleteFunc(r.functions, func(_ function, known likeness) bool { return known == alike })
+	if r.functions == nil || len(r.functions) > maxRemembered {
+		r.functions = map[function]likeness{}
 	}
 	for _, one := range all {
-		if differs, known := former[functionOf(&one.Probe)]; known {
-			r.differs[functionOf(&one.Probe)] = differs
+		if known, found := former[functionOf(&one.Probe)]; found {
+			r.functions[functionOf(&one.Probe)] = known
 		}
 	}
 	for _, one := range added {
-		differs, known := r.differs[functionOf(&one.Probe)]
-		one.direct, one.dueAt, r.differs[functionOf(&one.Probe)] = differs, r.now, differs
-		if known {
+		known, found := r.functions[functionOf(&one.Probe)]
+		one.direct, one.dueAt, r.functions[functionOf(&one.Probe)] = known == unlike, r.now, known
+		if found {
 			r.fresh = append(r.fresh, one)
 		} else {
 			r.firsts = append(r.firsts, one)
@@ -114,45 +122,59 @@ func (r *rotation) rest(one *probe, now time.Duration) {
 	one.dueAt, r.compared = now+comparePeriod, append(r.compared, one)
 }
 
-// doubt has a trigger read directly for a sign that the lens has given.
-func (r *rotation) doubt(p *probes, one *probe, byLens *chain.Answer) {
-	if !one.direct && plainRevert(byLens) {
-		r.reverted = append(r.reverted, one)
-	}
-	p.readDirectly(one)
+// needsDirect reports whether a trigger is to be read directly, given its answer in the lens.
+func (r *rotation) needsDirect(one *probe, byLens *chain.Answer) bool {
+	known := r.functions[functionOf(&one.Probe)]
+	return doubtful(byLens) || known == unlike || known == revertsInLens && plainRevert(byLens)
 }
 
-// trust returns a trigger to the lens, unless its function differs there.
-func (r *rotation) trust(one *probe) { one.direct = r.differs[functionOf(&one.Probe)] }
-
-// retryLens asks the lens again about all that have reverted there, once in each turnPeriod. That takes one call for a thousand.
-func (r *rotation) retryLens(p *probes, source Source, at order.BlockRef, now time.Duration) {
-	select {
-	case answers := <-r.retrial.answers:
-		for i, one := range r.retrial.probes {
-			switch a := &answers[i]; {
-			case p.gone(one) || !one.direct:
-			case a.Status == chain.Unknown || plainRevert(a):
-				r.reverted = append(r.reverted, one)
-			case !doubtful(a):
-				r.trust(one)
-			}
-		}
-		r.retrial = part{}
-	default:
+// note takes what the lens has given a trigger of the direct kind.
+func (r *rotation) note(p *probes, one *probe, byLens *chain.Answer) {
+	before := one.revert
+	if one.revert = ""; plainRevert(byLens) {
+		one.revert = "reverted: " + byLens.Detail
 	}
-	if r.retrial.probes != nil || len(r.reverted) == 0 || now < r.retryAt {
+	if r.needsDirect(one, byLens) {
+		p.readDirectly(one)
+	} else if one.revert != "" && one.revert != before {
+		r.suspect(one)
+	}
+}
+
+func (r *rotation) suspect(one *probe) {
+	if !one.suspected {
+		one.suspected, r.reverted = true, append(r.reverted, one)
+	}
+}
+
+// tryReverted starts a trial of those that have begun to revert, unless one is running. It takes one of each function first.
+func (r *rotation) tryReverted(source Source, at order.BlockRef) {
+	if r.trial.probes != nil {
 		return
 	}
-	views := make([]chain.Query, len(r.reverted))
-	for i, one := range r.reverted {
-		views[i] = check.ProbeQuery(&one.Probe, restingGas)
+	var taken []*probe
+	seen := map[function]bool{}
+	for _, repeats := range []bool{false, true} {
+		r.reverted = slices.DeleteFunc(r.reverted, func(one *probe) bool {
+			switch of := functionOf(&one.Probe); {
+			case one.direct || one.revert == "":
+			case len(taken) < turnSize && (repeats || !seen[of]):
+				seen[of], taken = true, append(taken, one)
+			default:
+				return false
+			}
+			one.suspected = false
+			return true
+		})
 	}
-	r.retrial, r.reverted, r.retryAt = part{r.reverted, source.Try(at, views)}, nil, now+turnPeriod
+	if taken != nil {
+		r.trial = compare(source, at, taken...)
+	}
 }
 
-// begin starts a turn, if one is due and none is running. Its triggers share a read, but for those that one has left unanswered.
+// begin starts a trial and a turn, if they are due and not running. A turn's triggers share a read, but for those that one has left unanswered.
 func (r *rotation) begin(source Source, at order.BlockRef, now time.Duration) {
+	r.tryReverted(source, at)
 	if r.now = now; len(r.turn) > 0 {
 		return
 	}
@@ -189,59 +211,79 @@ func compare(source Source, at order.BlockRef, probes ...*probe) part {
 	return part{probes, source.Try(at, both)}
 }
 
-// end takes the answers of a turn, as far as they have come.
+// end takes the answers of the turn and the trial, as far as they have come.
 func (r *rotation) end(p *probes, now time.Duration) {
-	r.turn = slices.DeleteFunc(r.turn, func(read part) bool {
+	ended := func(read part, then func(one *probe, answered bool)) bool {
 		select {
 		case answers := <-read.answers:
 			for i, one := range read.probes {
-				r.judge(p, one, &answers[2*i], &answers[2*i+1], now)
+				if answered := r.judge(p, one, &answers[2*i], &answers[2*i+1]); !p.gone(one) {
+					then(one, answered)
+				}
 			}
 			return true
 		default:
 			return false
 		}
+	}
+	r.turn = slices.DeleteFunc(r.turn, func(read part) bool {
+		return ended(read, func(one *probe, answered bool) { r.endTurn(one, answered, now) })
 	})
+	if ended(r.trial, func(one *probe, answered bool) {
+		if !answered {
+			r.suspect(one)
+		}
+	}) {
+		r.trial = part{}
+	}
 }
 
-// judge ends a trigger's turn. One that went unanswered gets a second at once, and after that waits for its next.
-func (r *rotation) judge(p *probes, one *probe, byLens, directly *chain.Answer, now time.Duration) {
-	answered := byLens.Status != chain.Unknown && directly.Status != chain.Unknown && byLens.Behind == directly.Behind
-	if answered && !doubtful(byLens) && !sameValue(&one.Probe, byLens, directly) {
-		r.noteDifference(p, one)
+// endTurn gives a trigger that went unanswered a second turn at once, and after that lets it wait for its next.
+func (r *rotation) endTurn(one *probe, answered bool, now time.Duration) {
+	if one.missedTurn = !answered && !one.missedTurn; one.missedTurn {
+		r.fresh = slices.Insert(r.fresh, 0, one)
+	} else {
+		r.rest(one, now)
 	}
+}
+
+// judge decides from a comparison how a trigger is read, and reports whether it could.
+func (r *rotation) judge(p *probes, one *probe, byLens, directly *chain.Answer) bool {
 	switch {
-	case p.gone(one):
-		return
 	case doubtful(byLens):
-		r.doubt(p, one, byLens)
-	case answered:
-		r.trust(one)
-	case !one.missedTurn:
-		one.missedTurn, r.fresh = true, slices.Insert(r.fresh, 0, one)
-		return
+	case byLens.Status == chain.Unknown || directly.Status == chain.Unknown || byLens.Behind != directly.Behind:
+		return false
+	case sameValue(&one.Probe, byLens, directly):
+	case plainRevert(byLens):
+		r.learn(p, functionOf(&one.Probe), revertsInLens)
+	default:
+		r.learn(p, functionOf(&one.Probe), unlike)
 	}
-	one.missedTurn = false
-	r.rest(one, now)
+	if r.needsDirect(one, byLens) {
+		p.readDirectly(one)
+	} else {
+		one.direct = false
+	}
+	return true
 }
 
-// noteDifference has a trigger's function read directly. Its other triggers may look
-// the same both ways until they should fire, as a flag does.
-func (r *rotation) noteDifference(p *probes, one *probe) {
-	of := functionOf(&one.Probe)
-	if r.differs[of] {
+// learn applies what one trigger has shown to all of its function.
+func (r *rotation) learn(p *probes, of function, shown likeness) {
+	if r.functions[of] >= shown {
 		return
 	}
-	r.differs[of] = true
-	for _, other := range p.byDigest {
-		if other.viewGas == 0 && functionOf(&other.Probe) == of {
-			p.readDirectly(other)
+	r.functions[of] = shown
+	for _, one := range p.byDigest {
+		if one.viewGas == 0 && functionOf(&one.Probe) == of && (shown == unlike || one.revert != "") {
+			p.readDirectly(one)
 		}
 	}
 }
 
+// sameValue takes two reverts for the same unless both give data, and that differs.
 func sameValue(probe *order.Probe, a, b *chain.Answer) bool {
 	x, lacksX := check.Word(probe, a)
 	y, lacksY := check.Word(probe, b)
-	return a.Status == b.Status && x == y && (lacksX == "") == (lacksY == "")
+	sameRevert := a.RevertData == b.RevertData || a.RevertData == "" || b.RevertData == ""
+	return a.Status == b.Status && sameRevert && x == y && (lacksX == "") == (lacksY == "")
 }

@@ -1,6 +1,7 @@
 package follow_test
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/holiman/uint256"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/chain/quota"
 	"github.com/kestrel-perps/kestrel/internal/executor/follow"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -23,6 +25,10 @@ type lensRig struct {
 	behind bool
 	// slowInTurn, if set, tells a query that leaves a whole comparison unanswered.
 	slowInTurn func(chain.Query) bool
+	// reverts makes the rig's own function revert both ways.
+	reverts bool
+	// kinds is what each direct call was charged to.
+	kinds []quota.Kind
 	// views and direct count the queries of each kind.
 	views, direct int
 }
@@ -42,14 +48,18 @@ func (r *lensRig) Together(reads ...func(follow.Source)) {
 	}
 }
 
-func (r *lensRig) Read(_ context.Context, _ order.BlockRef, queries []chain.Query) (answers []chain.Answer) {
+func (r *lensRig) Read(ctx context.Context, _ order.BlockRef, queries []chain.Query) (answers []chain.Answer) {
 	for i := range queries {
 		a := chain.Answer{Status: chain.Answered, Agreed: true, Behind: r.behind, Data: common.Hash{31: 1}.Bytes()}
+		if r.reverts && bytes.HasPrefix(queries[i].Call.Data, []byte{1}) {
+			a.Status = chain.Reverted
+		}
 		if q := &queries[i]; q.ViewGas != 0 {
 			r.views++
 			r.inLens(q, &a)
 		} else if q.Kind == chain.Call {
 			r.direct++
+			r.kinds = append(r.kinds, quota.KindOf(ctx))
 		}
 		answers = append(answers, a)
 	}
@@ -182,19 +192,47 @@ func TestAStopThatTheLensFiresWronglyDoesNotFireAtEveryBlock(t *testing.T) {
 	}
 }
 
-// A stale oracle makes every position's trigger revert.
-func TestTriggersReturnToTheLensSoonAfterARevertHasPassed(t *testing.T) {
+// A stale oracle makes every position's trigger revert. Their direct calls once used up a quota, and no other stop fired.
+func TestTriggersThatRevertBothWaysStayInTheLens(t *testing.T) {
 	const triggers = 2000
 	r := newLensRig(t, chain.Profile{}, triggers)
 	r.seconds(2)
-	r.inLens = func(_ *chain.Query, a *chain.Answer) { a.Status = chain.Reverted }
-	if !r.seconds(2) || !r.seconds(10) {
-		t.Fatal("they are not read directly while they revert in the lens")
+	r.reverts = true
+	for second := range 100 {
+		r.direct = 0
+		if r.seconds(1); r.direct > triggers/20 {
+			t.Fatalf("in second %d they take %d direct reads", second, r.direct)
+		}
 	}
-	r.inLens = func(*chain.Query, *chain.Answer) {}
-	r.seconds(6)
-	if r.direct = 0; !r.seconds(1) || r.direct > triggers/20 {
-		t.Errorf("a block still takes %d direct reads", r.direct)
+	if r.reverts = false; !r.seconds(1) {
+		t.Error("they have no value once that has passed")
+	}
+}
+
+func TestATriggerThatRevertsOnlyInTheLensIsFoundBehindAStaleOracle(t *testing.T) {
+	r := newLensRig(t, chain.Profile{}, 2000)
+	r.state.Probes = append(r.state.Probes, order.Probe{To: prompt, Data: []byte{5, 6, 7, 8}})
+	r.seconds(2)
+	r.reverts = true
+	r.inLens = func(_ *chain.Query, a *chain.Answer) { a.Status = chain.Reverted }
+	r.seconds(1)
+	r.now += time.Second
+	if read := r.passes(1).Readings; len(read) != 1 {
+		t.Errorf("%d have a value", len(read))
+	}
+}
+
+func TestManyDirectCallsLeaveTheBudgetForFollowingToTheLens(t *testing.T) {
+	for triggers, want := range map[int]quota.Kind{3: quota.Follow, 2000: quota.Sweep} {
+		r := newLensRig(t, chain.Profile{}, triggers)
+		r.inLens = func(_ *chain.Query, a *chain.Answer) { a.GasUsed = 990_000 }
+		r.seconds(2)
+		r.Tell(&r.state)
+		r.kinds = nil
+		must.Get(r.Observe(quota.With(t.Context(), quota.Follow), chain.Head{BlockRef: ref(r.head + 1)}, r.now))
+		if len(r.kinds) == 0 || r.kinds[0] != want {
+			t.Errorf("%d direct calls are charged to %v", triggers, r.kinds)
+		}
 	}
 }
 
