@@ -55,10 +55,10 @@ So agreement, the second endpoint's earlier block and the canaries work on views
 | State the call's gas, to make them stop alike | Not built. Nodes cut it to their cap in silence. |
 | **Compare view by view, and ask again for those that were not reached** | Kept. The further calls go in one request, each with as many views as fitted. |
 
-A view that uses all of its gas has no value, and does not count as a revert: storage stays warm in the lens, so the same view can fit in other company.
+A view that fails with little gas left has no value, and does not count as a revert: storage stays warm in the lens, so the same view can fit in other company.
 
 Resting triggers of the direct kind go through the lens with 1,000,000 gas. The lens is another sender and forbids writes, so it can be wrong about them, and a stop would then not fire.
-One that reverts there, or uses half of the gas, is read directly from the next pass on. A rotation reads triggers both ways in the background, the first of each function at once.
+As first built, one that reverts there, or uses half of the gas, is read directly from the next pass on. A rotation reads triggers both ways in the background, the first of each function at once.
 A difference that shows no such sign puts the whole function on direct reads, until each trigger has had a turn that agrees.
 I first meant to make the direct read in the same pass. That would add a round trip to the block for all triggers, where the next pass follows at once anyway.
 
@@ -75,3 +75,30 @@ Counted at a proxy before one anvil endpoint, with 0.5 s blocks. Each further en
 
 With two endpoints and the send, such an order thus takes about 11 calls, 7 or 3. Reading the contract's code took two calls in all.
 The proofs, payers, wrappers and estimated runs were about 750 lines of the product. The direct call is about 70, and the lens's packing and the rotation about 370.
+
+## What an independent tester, a model, found
+
+It ran whole clusters on go-ethereum, anvil and the simulator, with contracts of its own. It found no loss and no double. Each find below is mended, with a test that failed before. The figures are from single runs.
+
+| Find | How it showed | Mend |
+|---|---|---|
+| The two runs named no price | A call that skips its work under 900,000 gas, unless gas is free, got 100,000 and was confirmed with no trade. Version 5 did the same. | The runs name the market's price and the base fee, and an override funds the sender. The call gets 1,540,000. |
+| A view ran out of gas behind a proxy | The proxy reverts with the 64th that it kept, so the order failed for good. | A failure with under a quarter of the gas left has no value. |
+| A stale oracle blinded every stop | 5,000 triggers reverted and went to direct calls. At 300 calls a second, a stop on another function had not fired after 60 s. | A revert is compared first, and stays in the lens if it is the trigger's own. That stop fires in 0.3 s, and the others 0.1 s after the oracle's return. |
+| So could many honest direct triggers | Read from the code: their calls shared the lens's budget and its quarantine. | Past 32 they are a sweep, with quarantines of their own. Beside 3,000, a stop in the lens fires within 1.2 s. |
+| New triggers always went first in the rotation | With 12 new ones a second, a stop that the lens misread had not fired after 200 s. | The one that fell due first goes first: 94 s. |
+| One slow trigger left its whole turn unanswered, each time | A misread stop had not fired after 100 s. | A second turn is taken alone: 8 s. |
+| A stop that the lens fired wrongly did so at every block | Its trigger leaves the set while it is checked, and came back as new. | A function that differs is remembered, and a value that took half of the gas is not reported. |
+| A function that had differed went back to the lens | Read from the code: its other flags agree for as long as they are false. | It stays out, until another executor follows the chain. That costs what version 5 did, for that function. |
+
+The first mend for the stale oracle (3e5b09a1) kept the direct reads, and asked the lens again every 4 s. That cut the calls after the oracle's return from 2,018 a second to 33, and did nothing while it was stale.
+`validation` would make anvil show the runs a base fee, which it otherwise hides. It was left off, since it also turns on checks that could not be tried on other nodes. Nor were priced runs tried on Nitro, whose charge for data may make the two differ, and so raise a limit.
+
+**What held.** Both kinds saw the stated fee, price, sender and gas, also with results of 2 MB, and direct triggers fired on a chain from before Cancun. Ten ways of refusing, ignoring or delaying overrides gave no wrong value, and with three endpoints no wait.
+reth's texts, played by a gateway, failed no sound order. Old, early, frozen and badly signed prices failed none, with an update call or without. Version 5's client and examples work unchanged, and its resting stops fired at each step of an upgrade. Eighteen earlier cases passed with no expectation changed.
+
+**What remains.** A price that lapses between the check and the block still reverts on chain. The update call names no gas price. With two endpoints, one that cuts the connection at each override holds plain orders too.
+Real reth, Nethermind and Nitro nodes, and two shards, were not tried.
+
+**Judges.** The changes to the simulation, the audit, chaos, the soak and the simulator's lie are as strict as before. The provider with few methods no longer refuses overrides, as the rule allows, and a test of its own covers that.
+The tester's mends changed one expectation: a function that differs with no sign no longer returns to the lens. The simulator's `eth_simulateV1` now takes the overrides that its `eth_call` does, as go-ethereum's does.
