@@ -97,7 +97,7 @@ The first mend for the stale oracle (3e5b09a1) kept the direct reads, and asked 
 **What held.** Both kinds saw the stated fee, price, sender and gas, also with results of 2 MB, and direct triggers fired on a chain from before Cancun. Ten ways of refusing, ignoring or delaying overrides gave no wrong value, and with three endpoints no wait.
 reth's texts, played by a gateway, failed no sound order. Old, early, frozen and badly signed prices failed none, with an update call or without. Version 5's client and examples work unchanged, and its resting stops fired at each step of an upgrade. Eighteen earlier cases passed with no expectation changed.
 
-**What remains.** A price that lapses between the check and the block still reverts on chain. The update call names no gas price. With two endpoints, one that cuts the connection at each override holds plain orders too.
+**What remains.** A price that lapses between the check and the block still reverts on chain. The update call names no gas price. Of 3,000 triggers that need direct calls, at 300 calls a second, two of three had not fired after 60 s, as in version 5. With two endpoints, one that cuts the connection at each override holds plain orders too.
 Real reth, Nethermind and Nitro nodes, and two shards, were not tried.
 
 **Judges.** The changes to the simulation, the audit, chaos, the soak and the simulator's lie are as strict as before. The provider with few methods no longer refuses overrides, as the rule allows, and a test of its own covers that.
