@@ -75,3 +75,33 @@ I wrote the ledger's rule before the simulation's, so the latter was seen to fai
 | Fault scenarios | An order whose nonce was held must now confirm. It used to be excused. |
 
 No line of the ledger could go, since old logs must replay: successors moved to `format5_successors.go`. The audit lost them altogether.
+
+## What an independent tester found
+
+The tester, a model, ran real processes and judged by what clients were told and what the chains did. It found no loss and no double, and these two faults:
+
+| Fault | Cause | Mended by |
+|---|---|---|
+| An order with `rearm` was stopped as `policy` and cancelled under version 5. After the upgrade it was queued again. | Version 5 set `Disarmed` only where a successor could follow. Tries also follow `policy` and `dependency_failed`. | `barToTry` takes `CancelledBy` as a cancellation: `TestAnOrderThatWasCancelledBeforeTheUpgradeGetsNoOtherTry`. |
+| With `retry_reverts` and `max_fee`, a stop waited for fees for ever. | Another try was owed if what was left could pay the last revert, of 29,000 gas. But a signature needs the whole limit, of 154,300, at a price an eighth higher. | The ledger now asks for that: `TestARevertEndsAnOrderWhoseNextTryCouldNotBeSigned`. The price is that a revert in a fee spike can end an order which a later, lower fee would have let go on. |
+
+It tried cancellations, revisions, deadlines, `oco`, `after` and `once` during and between tries, with restarts of every store; webhooks for every state; a fee spike past `max_fee`;
+reorgs that mined the first attempt in place of its no-op, or turned a revert into a success; and upgrades from the release under load, with successors and open no-ops.
+It did not try real nodes, `append`, model chains or reorgs of final blocks.
+
+Two checkers of version 5 were taught tries from the manual. Each void try is held to every rule for a failed order, and rules for the number and order of tries replace those for successors.
+The first then passed five records of about 12,000 to 31,000 orders under mixed faults, and noticed all of 72 planted violations. The second passed three loads of about 6,000 orders. What they had complained of:
+
+| Complaint | Cause | What changed in the checker |
+|---|---|---|
+| A key was saved that no client sent | It had looked up one of Kestrel's own no-ops by its hash. | Such a key must have no call. |
+| An order expired early | Its no-op came before the deadline, which then replaced the reason. | It must end after the deadline, and the early no-op needs a cause that the record shows. |
+| Urgent orders were passed by later ones | Checks could pass for under 2 s between two outages of an endpoint. An order without a verdict sleeps up to 1.3 s, as in version 5. | Time in which no check can pass does not count. |
+| Two sound calls got no-ops | Nodes dropped every send of their bytes. Both ran on their second tries. | That may cost a try. |
+| Orders never ended | The checker's top-up of a lane was lost in a restart of the chain. | It repeats the top-up. |
+
+One harsher load of the second checker, with an upgrade, `after_included` and blocks that mostly took nothing, missed its 75 s for coming to rest. A repeat with more time took 90 s, and ended every order rightly.
+The release alone, without `after_included`, was done in time but for one order, and gave up 23 as `unincludable` where this gave up 4. The likely cause is the finality that each further try waits for.
+
+The tester also read the changes to the simulation, the audit, the soak's judge and the fault scenarios. One was looser than the rule needs: the audit let a `sent` order become unsigned with no block between. It now allows that only after a recovery.
+The simulation's and the audit's sums for a revert's next try follow the mended rule.

@@ -174,10 +174,10 @@ func TestACallMayOutbidANoopForPassingTrouble(t *testing.T) {
 	})
 }
 
-// revert signs a queued order, and has its call's revert become final.
-func (r *rig) revert(key string, gasUsed, price uint64) {
+// revert signs the queued order "a", and has its call's revert become final.
+func (r *rig) revert(gasUsed, price uint64) {
 	r.Helper()
-	call := r.sign(laneA, key, order.Original)
+	call := r.sign(laneA, "a", order.Original)
 	call.Reverted, call.GasUsed, call.Fee = true, gasUsed, uint256.Int{gasUsed * price}
 	r.mine(call)
 	r.finalize()
@@ -191,14 +191,14 @@ func TestRevertsAreTriedAgainWithinOneMaxFee(t *testing.T) {
 	run(t, func(r *rig) {
 		const gas, cost = 21_000, 21_000 * 10 // The most that a first attempt of the rig can pay.
 		r.submit(spec("a", retriesWithin(cost+8*gas)), wire.Saved)
-		r.revert("a", gas, 8)
+		r.revert(gas, 8)
 		if item, _ := r.Item(r.Order("a")); item.Spec.MaxFee.Uint64() != cost {
 			r.Fatalf("its lane is told of a max_fee of %s", &item.Spec.MaxFee)
 		}
-		r.revert("a", gas/2, 1)
+		r.revert(gas/2, 1)
 		r.journal(r.write(laneA, "a", order.Original), ledger.ErrFees)
 		r.submit(spec("a", revisedOnce, retriesWithin(cost+8*gas+gas/2)), wire.Saved)
-		r.revert("a", gas, 8)
+		r.revert(gas, 8)
 		r.expect("a", order.Failed, order.Reverted)
 	})
 }
@@ -209,7 +209,7 @@ func TestARevertEndsAnOrderWhoseNextTryCouldNotBeSigned(t *testing.T) {
 	for maxFee, want := range map[uint64]order.State{paid + needed: order.Queued, paid + needed - 1: order.Failed} {
 		run(t, func(r *rig) {
 			r.submit(spec("a", retriesWithin(maxFee)), wire.Saved)
-			r.revert("a", 7_000, 8)
+			r.revert(7_000, 8)
 			if got := r.Order("a").State; got != want {
 				r.Fatalf("with a max_fee of %d it is %s", maxFee, got)
 			}
