@@ -86,3 +86,37 @@ func TestASendThatHangsNowAndThenDoesNotMoveItsSigner(t *testing.T) {
 		}
 	}
 }
+
+func TestABatchLimitIsBelievedForLongerEachTime(t *testing.T) {
+	var b Budget
+	now := start
+	for _, lasts := range []time.Duration{time.Second, 8 * time.Second, time.Minute, time.Minute} {
+		b.LearnBatch(10, now)
+		if now = now.Add(lasts); b.Batch(100, now.Add(-ms)) != 10 || b.Batch(100, now) != 100 {
+			t.Fatalf("it did not last %s", lasts)
+		}
+	}
+}
+
+func TestABumpRightAfterAResendBlamesNoSoundEndpoint(t *testing.T) {
+	r := newRig(t, &node{trip: ms}, &node{trip: ms})
+	home := r.send(0, 0, 1, false)
+	r.Missed(common.Address{})
+	if resend, bump := r.send(0, 0, 1, false), r.send(0, 0, 1, false); resend == home || bump != resend {
+		t.Fatalf("the sends went to endpoints %d, %d and %d", home, resend, bump)
+	}
+	if r.Mined(common.Address{}, 1, r.now); r.all[home].lost != 1 || r.all[1-home].lost != 0 {
+		t.Errorf("the endpoints have lost %d and %d", r.all[home].lost, r.all[1-home].lost)
+	}
+}
+
+func TestAStuckNonceReachesEvenAnEndpointWithABadName(t *testing.T) {
+	r := newRig(t, &node{trip: ms}, &node{trip: ms})
+	r.all[1].sends = sends{lost: maxLost, lostAt: r.now}
+	if first, resend := r.send(0, 0, 1, false), r.send(0, 0, 1, false); first != 0 || resend != 0 {
+		t.Fatalf("the sends went to endpoints %d and %d", first, resend)
+	}
+	if r.pass(r.trial()); r.send(0, 0, 1, false) != 1 {
+		t.Error("the other endpoint is never tried")
+	}
+}
