@@ -41,7 +41,7 @@ So a burst of such reverts can again delay others, which was not measured. The s
 **Cost.** Behind a limit, reverting orders end late. While over 16 orders wait for a check, one whose failure is unconfirmed is checked again up to 30 s later, and in a queue up to a minute later.
 While lanes have little room, any other order that has reverted once lets others pass for up to 15 s.
 
-**Still open.** `TestOpenBug107AHundredRevertsAreConfirmedInHalfAMinuteOnASmallQuota` shows the slow ends, against a model of the quota. Two more open tests count the calls behind the sound orders' wait, and behind the lower rate.
+**Still open.** A test showed the slow ends against a model of the quota, until version 6 replaced that model. Two open tests count the calls behind the sound orders' wait, and behind the lower rate.
 
 **Why the rest is a cost of other fixes.** I counted the calls at 40 orders a second behind 100 calls a second on each of two endpoints, on real processes, one run each.
 

@@ -72,3 +72,28 @@ The three rates, the trial of stray refusals, the window of checks, the pace of 
 About 550 lines went, and about 1,150 came, since nothing divided a quota among executors before. The review had hoped to save 400.
 
 In the simulation, `TestACascadeBehindQuotasStarvesNoKindOfWork` holds the invariant. With the limit switched off, its urgent stop waits 10.6 s in place of under 2.
+
+## What a tester found
+
+An independent tester, a model, ran the rule on real processes, on the model of Base with 200 ms blocks. The figures are single runs on four shared cores. The cases of bugs 152, 155, 156, 158 and 160 passed unchanged, and no order was lost or doubled.
+
+| Case | Version 5 | One budget, at first | Mended |
+|---|---|---|---|
+| No quota, but one request in 50 gets a 429. Slowest of a burst of 1,500. | Not run | 20 s | 2.6 s |
+| The same, with one in ten | 3.1 s | 7.6 s | 1.0 s |
+| Half of the requests get a 429 for 2.5 s, and the burst comes just after | 8.8 s | 28 s | 8.3 s |
+| Three quotas fall to a tenth for 45 s of a cascade. Longest wait of an urgent stop. | Not run | 57 s, with two shards | 7.9 s, with one |
+
+- **Stray refusals were learnt as a limit, and renewed it.** A quiet cluster makes few calls, so one refused read of receipts was a sixth of a second's units. The model had only tried strays under an endless backlog.
+  A refusal now counts only from the second in a row, which a provider with no credit gives and a stray seldom does.
+- **A passing trouble was kept as long as a true limit.** A limit is now on trial if it is little more than what usually got through, and no earlier measurement agrees. It then grows four times as fast.
+  Putting every first measurement on trial lost: over 16 seeds of the simulated cascade, refusals rose from 91 a second to 137, and orders fell from 51 to 47. With the condition they are 98 and 50.
+- **A fall during an episode used up its five cuts,** and so was borne as random. A window in which most is refused now measures anew. No cut goes under what has got through since the first, since a provider that saves up little refuses bursts at any rate.
+- **A follower that was behind read nothing at all.** It asked for 16 blocks at once, which took its budget half a minute, and was replaced before they came. It now asks for a second's worth, and reports the triggers that it has read at the head even if its blocks fall short.
+- **A failing order that passed lost its turn.** On a fast chain a pass must often be repeated within `max_check_age`, and the order went to the back of the failing ones in between. It now keeps its turn, and a lane's second check waits for no credit.
+  A check that has waited for credit also polls first, where no subscription brings heads. Nearly every first check had been made on a stale head. These showed as a test on anvil behind 100 calls a second, which left a stop queued for two minutes.
+
+**What remains.** With two shards, a quota of a fifth of what following needs still signs nothing, since each shard waits to learn the other's transactions. `status` says so. A confirmed limit takes about 25 s to grow tenfold once the quota is back.
+3,000 urgent stops that all revert hold normal orders until each has had its first check, which took 45 s behind 500 calls a second.
+
+The tester read the changed tests. Those that count sleepers are as strict as the rule allows. Three tests of routes and batches had been deleted with the old budget although their subjects stayed, and are back.

@@ -49,7 +49,7 @@ type Reply struct {
 	Through, Refused float64
 	// Sends means that it held transactions, which go to another endpoint if this one refuses them.
 	Sends bool
-	// Repeat means that its calls have been refused before, and so have been charged and counted.
+	// Repeat means that its calls have been refused before, and so have been charged.
 	Repeat bool
 	// RetryAfter is how long the endpoint asked to be left alone, if it did.
 	RetryAfter time.Duration
@@ -57,11 +57,7 @@ type Reply struct {
 
 // Took takes the reply to a request that Spend has charged.
 func (b *Budget) Took(reply Reply, now time.Time) {
-	if reply.Repeat {
-		b.Answered(reply.Kind, reply.Through, 0)
-	} else {
-		b.Answered(reply.Kind, reply.Through, reply.Refused)
-	}
+	b.Answered(reply.Kind, reply.Through, reply.Refused, reply.Repeat)
 	b.refusing = reply.Through == 0 && (reply.Refused > 0 || b.refusing)
 	if !b.refusing {
 		b.rest = 0

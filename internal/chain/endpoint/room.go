@@ -19,6 +19,9 @@ type intake struct {
 	at time.Time
 	// full means that it took most of the room that there was, so more orders are likely to wait.
 	full bool
+	// held means that it has had no room since. Its next check waits for polls until freshAt.
+	held    bool
+	freshAt time.Time
 }
 
 // gatherings returns how much credit a signer saves up before its next check. Signers differ, or all would check at the same moment.
@@ -56,7 +59,28 @@ func (s *Set) room(kind quota.Kind, gatherings float64, now time.Time) int {
 
 // CheckRoom returns how many new orders a signer may check now.
 func (s *Set) CheckRoom(signer common.Address, now time.Time) int {
-	return s.room(quota.Check, s.intakes[signer].gatherings(signer, now), now)
+	in := s.intakes[signer]
+	room := s.room(quota.Check, in.gatherings(signer, now), now)
+	if in.held && room > 0 {
+		in.freshAt = s.freshen(now)
+	}
+	in.held = room == 0
+	if s.intakes[signer] = in; now.Before(in.freshAt) {
+		return 0
+	}
+	return room
+}
+
+// freshen polls the endpoints whose heads are old for want of budget, and returns when they should have answered. A check
+// on such a head would have to be repeated, and costs many polls.
+func (s *Set) freshen(now time.Time) (freshAt time.Time) {
+	for _, e := range s.all.those((*Endpoint).counts) {
+		if !e.subscribed && e.Budget.Short(quota.Heads, now) && now.Sub(e.lastPoll) > s.profile.BlockTime/2 {
+			e.forCheck, freshAt = true, later(freshAt, now.Add(e.roundTrip()+near))
+			s.wake(e)
+		}
+	}
+	return freshAt
 }
 
 // RepairRoom returns how many signed calls may be checked and sent again now.
@@ -64,6 +88,19 @@ func (s *Set) RepairRoom(now time.Time) int { return s.room(quota.Send, 0, now) 
 
 // MaySweep reports whether a quorum has credit for what can wait.
 func (s *Set) MaySweep(now time.Time) bool { return s.room(quota.Sweep, 0, now) > 0 }
+
+// MostBlocks returns how many blocks to read at once. A read that a quorum's budgets cannot pay for in good time is given
+// up, or its follower is replaced, and what it has spent is lost.
+func (s *Set) MostBlocks() int {
+	var most []int
+	for _, e := range s.all.those((*Endpoint).counts) {
+		most = append(most, e.Budget.MostBlocks())
+	}
+	if slices.Sort(most); len(most) == 0 {
+		return math.MaxInt
+	}
+	return most[max(len(most)-s.quorum(), 0)]
+}
 
 // Reserve keeps some of the CheckRoom for a check that begins.
 func (s *Set) Reserve(signer common.Address, count int, urgent bool, now time.Time) {

@@ -51,7 +51,7 @@ func TestSignersTakeTurnsAtCheckingWhatAQuorumHasCreditFor(t *testing.T) {
 				r.Reserve(signer, count, false, r.now)
 				r.all[0].Budget.Spend(quota.Check, float64(callsEach*count), r.now)
 				r.all[1].Budget.Spend(quota.Check, float64(callsEach*count), r.now)
-				r.all[1].Budget.Answered(quota.Check, float64(callsEach*count), 0)
+				r.all[1].Budget.Answered(quota.Check, float64(callsEach*count), 0, false)
 				turns[i], orders = turns[i]+1, orders+count
 			}
 			r.pass(60 * ms)
@@ -82,5 +82,22 @@ func TestOneEndpointOfThreeThatRefusesAllHoldsUpNothing(t *testing.T) {
 	r.pass(10 * time.Second)
 	if a, _ := r.read(Check, probe); !a.Agreed || r.CheckRoom(common.Address{}, r.now) != math.MaxInt || !r.MaySweep(r.now) {
 		t.Errorf("a check gives %+v, and may have %d orders", a, r.CheckRoom(common.Address{}, r.now))
+	}
+}
+
+func TestACheckThatHasWaitedForCreditBeginsOnAFreshHead(t *testing.T) {
+	r := newRig(t, &node{trip: 10 * ms})
+	e := r.all[0]
+	r.Subscribed(e, false)
+	r.limit(0, 20)
+	for range 4 {
+		e.Budget.Spend(quota.Check, 100, r.now)
+		e.Budget.Spend(quota.Heads, 100, r.now)
+		for r.CheckRoom(common.Address{}, r.now) == 0 {
+			r.pass(ms)
+		}
+		if age := r.now.Sub(e.lastPoll); age > r.profile.BlockTime/2 || e.polling {
+			t.Errorf("the last poll began %s ago", age)
+		}
 	}
 }

@@ -31,6 +31,8 @@ type watch struct {
 	// The last poll began at lastPoll. Another is wanted soon if nudged.
 	lastPoll        time.Time
 	polling, nudged bool
+	// forCheck means that a check waits for the next, so that waits for no budget.
+	forCheck bool
 	// pollEnd is how the last that ended did.
 	pollEnd Result
 	// answered is when it last answered anything, and identified when it last gave its chain ID.
@@ -132,6 +134,9 @@ func (s *Set) NextPoll(e *Endpoint) time.Time {
 		next = e.lastPoll
 	}
 	affordable := earlier(e.Budget.ClearAt(quota.Heads), e.lastPoll.Add(rationedPollGap))
+	if e.forCheck {
+		affordable = e.lastPoll
+	}
 	return later(later(next, e.lastPoll.Add(minPollGap)), later(affordable, e.Budget.restUntil))
 }
 
@@ -165,7 +170,7 @@ func (s *Set) BeginPoll(e *Endpoint, now time.Time) Poll {
 	if e.polling && e.polled {
 		e.failPoll(Failed, now)
 	}
-	e.lastPoll, e.polling, e.nudged = now, true, false
+	e.lastPoll, e.polling, e.nudged, e.forCheck = now, true, false, false
 	s.Review(now)
 	// A subscription checks the chain ID too, and one to another chain would soon contradict the polls.
 	identify := e.pollEnd != Answered || !e.polled || now.Sub(e.identified) > chain.SilenceLimit && (!e.subscribed || e.missed > 0)

@@ -46,6 +46,9 @@ type Account struct {
 	// The latest checks took checkUnits for so many orders.
 	checkUnits, orders float64
 
+	// streak counts the last requests in a row that met a rate limit.
+	streak int
+
 	// These are since the start.
 	through [Kinds]float64
 	refused float64
@@ -177,9 +180,19 @@ func (a *Account) Spend(kind Kind, units float64, now time.Time) (wait time.Dura
 	return 0
 }
 
-// Answered notes how many of a request's units got through, and how many the endpoint refused for their rate.
-func (a *Account) Answered(kind Kind, through, refused float64) {
-	a.through[kind], a.refused = a.through[kind]+through, a.refused+refused
+// Answered notes how many of a request's units got through, and how many the endpoint refused for their rate. repeat
+// means that it has refused them before.
+//
+// A provider that has no credit left refuses the next request too, and one that errs now and then does not. So refusals
+// count only from the second in a row, and each call's only once.
+func (a *Account) Answered(kind Kind, through, refused float64, repeat bool) {
+	if a.streak++; refused == 0 {
+		a.streak = 0
+	}
+	if a.streak == 2 || a.streak > 2 && !repeat {
+		a.refused += refused
+	}
+	a.through[kind] += through
 	if purse(kind) == Check {
 		a.checkUnits += through
 	}
@@ -192,6 +205,14 @@ func (a *Account) MostCalls(kind Kind) int {
 		return math.MaxInt
 	}
 	return max(count(min(a.rate(kind), a.share.Limit)/2/a.Plan.callWeight()), fewest)
+}
+
+// MostBlocks returns of how many blocks following can pay for the receipts in a second, or one.
+func (a *Account) MostBlocks() int {
+	if !a.Limited() {
+		return math.MaxInt
+	}
+	return max(count(min(a.rate(Follow), a.share.Limit)/a.Plan.Weight("eth_getBlockReceipts")), 1)
 }
 
 // OrderCalls returns what an order has lately added to a check, in calls of eth_call. It is too low where checks were refused or spared.

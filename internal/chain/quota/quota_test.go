@@ -46,7 +46,7 @@ func (c *cluster) request(a *Account, kind Kind, units float64) float64 {
 		through = 0
 	}
 	if !c.unheeded {
-		a.Answered(kind, through, units-through)
+		a.Answered(kind, through, units-through, false)
 	}
 	c.credit, c.through[kind], c.refused = c.credit-through, c.through[kind]+through, c.refused+units-through
 	return through
@@ -204,5 +204,37 @@ func TestANewLeaderGoesOnFromTheLastOnesLimit(t *testing.T) {
 	c.pool = new(Pool)
 	if c.run(500 * time.Millisecond); !c.accounts[3].Limited() {
 		t.Error("the limit is forgotten")
+	}
+}
+
+// quiet has the cluster only follow the chain, with no limit on the provider.
+func quiet() *cluster {
+	c := newCluster(1e9)
+	c.follows, c.mostOrders = 2600, 0
+	return c
+}
+
+func TestStrayRefusalsDoNotLimitAQuietCluster(t *testing.T) {
+	c := quiet()
+	c.strays = 0.02
+	for second := range 600 {
+		if c.run(time.Second); c.accounts[0].Limited() {
+			t.Fatalf("after %d s the limit is %.0f", second, c.pool.limit)
+		}
+	}
+}
+
+func TestALimitThatAPassingTroubleShowedIsSoonOutgrown(t *testing.T) {
+	c := quiet()
+	c.run(20 * time.Second)
+	c.strays = 0.5
+	for began := c.now; !c.accounts[0].Limited(); c.run(100 * time.Millisecond) {
+		if c.now.Sub(began) > time.Minute {
+			t.Fatal("no limit was learnt")
+		}
+	}
+	c.strays = 0
+	if c.run(11 * time.Second); c.accounts[0].Limited() && c.pool.limit < 10*c.follows {
+		t.Errorf("the limit is still %.0f", c.pool.limit)
 	}
 }

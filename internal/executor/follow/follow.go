@@ -200,7 +200,8 @@ func (f *Follower) Observe(ctx context.Context, head chain.Head, now time.Durati
 	seen.Final = f.finality.reached(last, head)
 	f.countQuiet(seen.Blocks)
 	reached := !f.stateless && last == head.BlockRef && whole
-	if reached || ahead {
+	fellShort := !f.stateless && len(f.state.Explain) == 0 && last.Number < head.Number // A quota may keep it a few blocks behind for long.
+	if reached || ahead || fellShort {
 		seen.At, seen.Readings, seen.Unreadable = state.At, state.Readings, state.Unreadable
 	}
 	if reached {

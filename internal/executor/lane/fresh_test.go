@@ -47,6 +47,26 @@ func TestNoCallIsSignedOnABlockThatTheEndpointsHaveLeft(t *testing.T) {
 	}
 }
 
+// rationedRig is a world whose quota has the credit for one check.
+type rationedRig struct {
+	*behindRig
+	checks int
+}
+
+func (r *rationedRig) CheckRoom() int                  { return max(1-r.checks, 0) }
+func (r *rationedRig) ReserveChecks(uint64, int, bool) { r.checks++ }
+
+func TestASecondCheckWaitsForNoQuotaAndAThirdDoes(t *testing.T) {
+	r := &rationedRig{behindRig: fallBehind(newRig(ethereumID))}
+	r.world = r
+	if r.offer(1); r.checks != 1 || r.ready.Verdicts[0].Served == 0 || r.ready.Room != 1 {
+		t.Fatalf("after %d checks it says %+v", r.checks, r.ready)
+	}
+	if r.offer(1); r.checks != 2 || r.ready.Verdicts[0].Served == 0 || r.ready.Room != 0 {
+		t.Fatalf("after %d checks it says %+v", r.checks, r.ready)
+	}
+}
+
 func TestNoCallIsSignedUntilTheEndpointsHaveGivenTheirHeads(t *testing.T) {
 	r := fallBehind(newRig(ethereumID))
 	r.mute = true

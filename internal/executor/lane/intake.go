@@ -48,6 +48,10 @@ type intake struct {
 	// done are finished, and the leader has yet to hear so. told is what it last heard.
 	done []*batch
 	told wire.Ready
+	// halfway counts the orders of the last check that passed, and need another. That one waits for no quota, since what the first
+	// found is soon out of date. second means that the last check was such a one, so the next does wait.
+	halfway int
+	second  bool
 	// usualCost is what the last order reserved for its fees, and usualGas was its limit.
 	usualCost, usualGas uint64
 }
@@ -222,7 +226,7 @@ func (l *Lane) room(promised int) (int, wire.Health, string) {
 	if len(l.slots) == 0 {
 		affordable = max(affordable, 1)
 	}
-	room := max(min(min(int(min(affordable, math.MaxInt32)), l.window()-len(l.slots), l.world.CheckRoom())-promised, maxBatch), 0)
+	room := max(min(min(int(min(affordable, math.MaxInt32)), l.window()-len(l.slots), max(l.world.CheckRoom(), l.intake.halfway))-promised, maxBatch), 0)
 	if usual := l.intake.usualGas*(v.Price()+v.Head.BaseFee/4) + l.cfg.Profile.L1FeeReserve; v.Spare < usual && len(l.slots) == 0 {
 		// It keeps its room, for a smaller order.
 		return room, wire.Unfunded, fmt.Sprintf("an order like its last needs %s coins", order.Coins(new(big.Int).SetUint64(v.Reserve()+usual)))
@@ -246,6 +250,7 @@ func (l *Lane) trouble(nonce order.Nonce) string {
 func (l *Lane) check(b *batch, items []wire.Item) {
 	in := &l.intake
 	in.active, in.items = b, items
+	in.second, in.halfway = in.halfway > 0, 0
 	j := l.newJob(b.Stamp, func() {
 		if in.active == b {
 			in.finish(b)
@@ -288,6 +293,13 @@ func (l *Lane) check(b *batch, items []wire.Item) {
 		}
 	}
 	l.readFresh(j, queries)
+}
+
+// checkAgain takes the verdict on an order that has passed, and needs another check.
+func (in *intake) checkAgain(verdict wire.Verdict) {
+	if in.active.verdicts = append(in.active.verdicts, verdict); !in.second {
+		in.halfway++
+	}
 }
 
 // intakeRefused gives a verdict on the first order of a write, which the signers forbid. If all do, and this executor's
@@ -349,7 +361,7 @@ func (l *Lane) checked(j *job, answers []chain.Answer) {
 		}
 		if result.Passed && item.Spec.GasLimit == 0 {
 			if again := l.size(i, &result, answers); again {
-				in.active.verdicts = append(in.active.verdicts, j.again(item, result.Gas, ""))
+				in.checkAgain(j.again(item, result.Gas, ""))
 				continue
 			}
 		}
@@ -358,7 +370,7 @@ func (l *Lane) checked(j *job, answers []chain.Answer) {
 			continue
 		}
 		if why := l.staleness(j, &in.checks[i], &result, chain.Served{Block: item.Served, Shown: item.Shown}); why != "" {
-			in.active.verdicts = append(in.active.verdicts, j.again(item, 0, why))
+			in.checkAgain(j.again(item, 0, why))
 			continue
 		}
 		funds := budget

@@ -80,6 +80,7 @@ func (s *Scheduler) end(ln *Lane, b *batch, verdicts []wire.Verdict) {
 			t.gasLimit, t.failures = cmp.Or(verdict.Gas, t.gasLimit), evidence.Failures{}
 			t.served, t.shown, t.servedRevision, t.servedAt = verdict.Served, verdict.Shown, verdict.Revision, s.now.Monotonic
 			t.passed(ln)
+			t.let = t.failing() // Its second check belongs to the same turn.
 			s.enter(t, ready)
 		case t.unsaved(): // No ruling can name it yet.
 			s.noteRevert(ln, t, verdict)
