@@ -200,8 +200,7 @@ func (f *Follower) Observe(ctx context.Context, head chain.Head, now time.Durati
 	seen.Final = f.finality.reached(last, head)
 	f.countQuiet(seen.Blocks)
 	reached := !f.stateless && last == head.BlockRef && whole
-	fellShort := !f.stateless && len(f.state.Explain) == 0 && last.Number < head.Number // A quota may keep it a few blocks behind for long.
-	if reached || ahead || fellShort {
+	if reached || ahead || f.fellShort(last, head) {
 		seen.At, seen.Readings, seen.Unreadable = state.At, state.Readings, state.Unreadable
 	}
 	if reached {
@@ -224,6 +223,11 @@ func (f *Follower) planState(head chain.Head, now time.Duration) (ahead bool) {
 		f.aheadAt = now + idlePeriod
 	}
 	return ahead
+}
+
+// fellShort reports whether the triggers have been read at a head that the blocks did not reach. A quota may keep that so for long.
+func (f *Follower) fellShort(last order.BlockRef, head chain.Head) bool {
+	return !f.stateless && len(f.state.Explain) == 0 && last.Number < head.Number
 }
 
 func (f *Follower) begun() bool { return f.state.Chain.Cursor.Hash != (common.Hash{}) }
