@@ -79,7 +79,8 @@ Version 5's Go client replayed through a rollback of two shards. Five of the tes
 It played equal, revised and cancelled slices, brackets, lines of `after`, trailing stops, reverts and no-ops on real processes, about 500 keys a run. It opened each mark with code of its own, and held every answer against the chains.
 The runs mixed restores, rollbacks with and without witnesses, one shard of two, lost transactions that were mined late or reorganised, a second loss during or after the recovery, killed nodes,
 a kept state of version 5, version 5's TypeScript client, and replays before and after `resume`. Others upgraded a cluster of version 5 that had held orders and successors, and took it back to before and after that.
-No key or set traded twice in those, no cancelled key ran, and every hash was true. It did not try `append`, webhooks, or a real node.
+No key or set traded twice in those, no cancelled key ran, and every hash was true. Some had `append`, or went on submitting and revising during the recovery. It did not try a real node, or a chain that is newer than the kept state.
+Eight of the earlier testers' scripts pass, with `adopt` and the roll call left out and the chains made active after `resume`. What they require is unchanged.
 
 | Found | Now |
 |---|---|
