@@ -97,6 +97,9 @@ The older cases of bugs 35, 146, 157 and 163 passed unchanged.
 
 **What is left,** as in version 5. A call that needs about eight raises runs its cap into the ceiling, and then tips all of it: 50 gwei under a floor of 1. Under a hidden floor on Ethereum, the first no-ops pay their whole ceiling, to keep the 60 s.
 
+C2 on Base is slower than version 5, and can miss its target. On a busy machine the other tags' p99 was 665 ms before these mends, and 638 and 694 ms after, against 506 ms. Those are ratios of 1.35, 1.20 and 1.48, where 1.25 is allowed.
+It signed over five times the bumps. The cause was not traced.
+
 **Not tried:** C3 on Ethereum, an upgrade under load, go-ethereum's own oracle, and the soak.
 
 **Judges.** The changes to the models, the ideal sender, the sweep and the soak's chain follow the chains' rules, and loosen no target. The test of blocks full of bytes had gone from twice the usual tip to five times. It now allows two doublings and no more.
