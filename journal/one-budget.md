@@ -84,9 +84,11 @@ An independent tester, a model, ran the rule on real processes, on the model of 
 | Half of the requests get a 429 for 2.5 s, and the burst comes just after | 8.8 s | 28 s | 8.3 s |
 | Three quotas fall to a tenth for 45 s of a cascade. Longest wait of an urgent stop. | Not run | 57 s, with two shards | 7.9 s, with one |
 
+- **Configured weights were ignored,** but for `eth_call` and `other`. The file's keys are read in lower case, and were looked up in mixed case. With the manual's own example a block's receipts counted 20 in place of 500,
+  so checks took the quota, and the follower fell behind without end. Its test had named only `eth_call`.
 - **Stray refusals were learnt as a limit, and renewed it.** A quiet cluster makes few calls, so one refused read of receipts was a sixth of a second's units. The model had only tried strays under an endless backlog.
   A refusal now counts only from the second in a row, which a provider with no credit gives and a stray seldom does.
-- **A passing trouble was kept as long as a true limit.** A limit is now on trial if it is little more than what usually got through, and no earlier measurement agrees. It then grows four times as fast.
+- **A passing trouble was kept as long as a true limit.** A limit is now on trial if it is little more than what usually got through, and no earlier measurement agrees. It then grows thirteenfold in 10 s.
   Putting every first measurement on trial lost: over 16 seeds of the simulated cascade, refusals rose from 91 a second to 137, and orders fell from 51 to 47. With the condition they are 98 and 50.
 - **A fall during an episode used up its five cuts,** and so was borne as random. A window in which most is refused now measures anew. No cut goes under what has got through since the first, since a provider that saves up little refuses bursts at any rate.
 - **A follower that was behind read nothing at all.** It asked for 16 blocks at once, which took its budget half a minute, and was replaced before they came. It now asks for a second's worth, and reports the triggers that it has read at the head even if its blocks fall short.

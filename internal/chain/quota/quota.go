@@ -8,6 +8,7 @@ package quota
 
 import (
 	"context"
+	"strings"
 
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -57,7 +58,7 @@ func KindOf(ctx context.Context) Kind {
 type Plan struct {
 	// PerSecond is the limit, in units.
 	PerSecond float64
-	// Weights are each method's units. Those that it leaves out count as OtherMethods, or else as one.
+	// Weights are each method's units, by its name in lower case. Those that it leaves out count as OtherMethods, or else as one.
 	Weights map[string]float64
 }
 
@@ -71,9 +72,9 @@ var usualWeights = map[string]float64{
 
 // Weight returns the units that one call takes.
 func (p *Plan) Weight(method string) float64 {
-	weights := p.Weights
-	if p.PerSecond == 0 {
-		weights = usualWeights
+	weights := usualWeights
+	if p.PerSecond != 0 {
+		weights, method = p.Weights, strings.ToLower(method)
 	}
 	if weight, named := weights[method]; named {
 		return weight

@@ -119,7 +119,7 @@ func TestExecutorsUseMostOfAQuotaAndFollowingComesFirst(t *testing.T) {
 			c := newCluster(perSecond)
 			for i := range c.accounts {
 				if configured {
-					c.accounts[i].Plan = Plan{PerSecond: perSecond, Weights: usualWeights}
+					c.accounts[i].Plan = Plan{PerSecond: perSecond, Weights: map[string]float64{"eth_call": 26, "eth_sendrawtransaction": 50}}
 				}
 			}
 			c.run(10 * time.Second)

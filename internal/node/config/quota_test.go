@@ -16,8 +16,8 @@ func TestAQuotaIsInCallsOrInWeightedUnits(t *testing.T) {
 	if flat.PerSecond != 300 || flat.Weight("eth_getBlockReceipts") != 1 {
 		t.Errorf("%+v", flat)
 	}
-	weighted := must.Get(Parse(FileName, withQuota("endpoint = 0\nper_second = 10_000\nweights = { eth_call = 26, other = 20 }"))).Chains[0].Quotas[0]
-	if weighted.Weight("eth_call") != 26 || weighted.Weight("eth_chainId") != 20 {
+	weighted := must.Get(Parse(FileName, withQuota("endpoint = 0\nper_second = 10_000\nweights = { eth_call = 26, eth_getBlockReceipts = 500, other = 20 }"))).Chains[0].Quotas[0]
+	if weighted.Weight("eth_call") != 26 || weighted.Weight("eth_getBlockReceipts") != 500 || weighted.Weight("eth_chainId") != 20 {
 		t.Errorf("%+v", weighted)
 	}
 }
