@@ -91,7 +91,8 @@ An independent tester, a model, ran the rule on real processes, on the model of 
 - **A passing trouble was kept as long as a true limit.** A limit is now on trial if it is little more than what usually got through, and no earlier measurement agrees. It then grows thirteenfold in 10 s.
   Putting every first measurement on trial lost: over 16 seeds of the simulated cascade, refusals rose from 91 a second to 137, and orders fell from 51 to 47. With the condition they are 98 and 50.
 - **A fall during an episode used up its five cuts,** and so was borne as random. A window in which most is refused now measures anew. No cut goes under what has got through since the first, since a provider that saves up little refuses bursts at any rate.
-- **A follower that was behind read nothing at all.** It asked for 16 blocks at once, which took its budget half a minute, and was replaced before they came. It now asks for a second's worth, and reports the triggers that it has read at the head even if its blocks fall short.
+- **A follower that was behind read nothing at all.** It asked for 16 blocks at once, which took its budget half a minute, and was replaced before they came. It now asks for a second's worth while it is that far behind.
+  Doing so near the head too was wrong: the follower then stayed a few blocks short for a minute, and nothing became final by depth.
 - **A failing order that passed lost its turn.** On a fast chain a pass must often be repeated within `max_check_age`, and the order went to the back of the failing ones in between. It now keeps its turn, and a lane's second check waits for no credit.
   A check that has waited for credit also polls first, where no subscription brings heads. Nearly every first check had been made on a stale head. These showed as a test on anvil behind 100 calls a second, which left a stop queued for two minutes.
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/chain/quota"
 )
 
@@ -89,9 +90,12 @@ func (s *Set) RepairRoom(now time.Time) int { return s.room(quota.Send, 0, now) 
 // MaySweep reports whether a quorum has credit for what can wait.
 func (s *Set) MaySweep(now time.Time) bool { return s.room(quota.Sweep, 0, now) > 0 }
 
-// MostBlocks returns how many blocks to read at once. A read that a quorum's budgets cannot pay for in good time is given
-// up, or its follower is replaced, and what it has spent is lost.
-func (s *Set) MostBlocks() int {
+// MostBlocks returns how many blocks to read at once, from one that is so far behind the head. A read that a quorum's budgets
+// cannot pay for in good time is given up, or its follower is replaced, and what it has spent is lost.
+func (s *Set) MostBlocks(behind uint64) int {
+	if behind < chain.MaxBlocks { // Accounts, and finality by depth, are known only from a read that reaches the head.
+		return math.MaxInt
+	}
 	var most []int
 	for _, e := range s.all.those((*Endpoint).counts) {
 		most = append(most, e.Budget.MostBlocks())

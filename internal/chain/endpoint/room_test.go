@@ -101,3 +101,13 @@ func TestACheckThatHasWaitedForCreditBeginsOnAFreshHead(t *testing.T) {
 		}
 	}
 }
+
+func TestAFollowerThatIsFarBehindReadsWhatAQuorumCanPayForInASecond(t *testing.T) {
+	r := newRig(t, &node{trip: ms}, &node{trip: ms}, &node{trip: ms})
+	if r.limit(0, 2); r.MostBlocks(100) != math.MaxInt {
+		t.Errorf("with two endpoints free it reads %d", r.MostBlocks(100))
+	}
+	if r.limit(1, 5); r.MostBlocks(100) < 2 || r.MostBlocks(100) > 5 || r.MostBlocks(10) < 11 {
+		t.Errorf("it reads %d far behind, and %d near the head", r.MostBlocks(100), r.MostBlocks(10))
+	}
+}

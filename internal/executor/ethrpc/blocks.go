@@ -78,7 +78,7 @@ func (c *Client) blocks(ctx context.Context, from uint64, count int, signers map
 	if from > head.Number {
 		return nil, 0, fmt.Errorf("block %d: %w", from, chain.ErrNotFound)
 	}
-	c.locked(func(time.Time) { count = min(count, c.set.MostBlocks()) })
+	c.locked(func(time.Time) { count = min(count, c.set.MostBlocks(head.Number-from)) })
 	last := from + min(uint64(max(count, 1)), chain.MaxBlocks, head.Number-from+1) - 1
 
 	open := func(now time.Time) *endpoint.Ballot[[]endpoint.Block, endpoint.Counted] {

@@ -200,7 +200,7 @@ func (f *Follower) Observe(ctx context.Context, head chain.Head, now time.Durati
 	seen.Final = f.finality.reached(last, head)
 	f.countQuiet(seen.Blocks)
 	reached := !f.stateless && last == head.BlockRef && whole
-	if reached || ahead || f.fellShort(last, head) {
+	if reached || ahead {
 		seen.At, seen.Readings, seen.Unreadable = state.At, state.Readings, state.Unreadable
 	}
 	if reached {
@@ -223,11 +223,6 @@ func (f *Follower) planState(head chain.Head, now time.Duration) (ahead bool) {
 		f.aheadAt = now + idlePeriod
 	}
 	return ahead
-}
-
-// fellShort reports whether the triggers have been read at a head that the blocks did not reach. A quota may keep that so for long.
-func (f *Follower) fellShort(last order.BlockRef, head chain.Head) bool {
-	return !f.stateless && len(f.state.Explain) == 0 && last.Number < head.Number
 }
 
 func (f *Follower) begun() bool { return f.state.Chain.Cursor.Hash != (common.Hash{}) }

@@ -201,7 +201,7 @@ func (f *follower) blocks(from uint64, count int, signers map[common.Address]boo
 	if expires.IsZero() || from > head.Number {
 		return endpoint.Counted{}, errNoAnswer
 	}
-	last := min(from+uint64(min(count, f.set.MostBlocks()))-1, head.Number)
+	last := min(from+uint64(min(count, f.set.MostBlocks(head.Number-from)))-1, head.Number)
 	ballot := f.set.Blocks(from, last, strict, f.clock())
 	return fetchDear(f, ballot, receiptsCalls*int(last+1-from), func(n *node, _ *endpoint.Try) func() ([]endpoint.Block, bool) {
 		var list []endpoint.Block
