@@ -1,6 +1,7 @@
 package test_test
 
 import (
+	"fmt"
 	"math/big"
 	"os"
 	"path/filepath"
@@ -47,6 +48,9 @@ func TestANewKeyTakesNoOrderUntilTheBackupHasIt(t *testing.T) {
 func (c *cluster) addKey() common.Address {
 	key := must.Get(setup.AddKey(c.info.Config, "", must.Get(crypto.GenerateKey()), setup.KeyOptions{}, keys.Light))
 	must.Get(c.control().SetBalance(c.ctx(), key.Address, big.NewInt(params.Ether)))
+	for _, name := range c.Names(devnet.RoleExecutor) { // Until then it refuses orders that name the key.
+		eventually(c.t, name+" has read the file", func() bool { return c.logged(name, fmt.Sprint("keys=", len(c.info.Addresses)+1)) })
+	}
 	return key.Address
 }
 
