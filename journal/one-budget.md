@@ -75,14 +75,14 @@ In the simulation, `TestACascadeBehindQuotasStarvesNoKindOfWork` holds the invar
 
 ## What a tester found
 
-An independent tester, a model, ran the rule on real processes, on the model of Base with 200 ms blocks. The figures are single runs on four shared cores. The cases of bugs 152, 155, 156, 158 and 160 passed unchanged, and no order was lost or doubled.
+An independent tester, a model, ran the rule on real processes, on the model of Base with 200 ms blocks. The figures are single runs on four shared cores. Before these fixes, the cases of bugs 152, 155, 156, 158 and 160 passed unchanged, and no order was lost or doubled.
 
 | Case | Version 5 | One budget, at first | Mended |
 |---|---|---|---|
 | No quota, but one request in 50 gets a 429. Slowest of a burst of 1,500. | Not run | 20 s | 2.6 s |
 | The same, with one in ten | 3.1 s | 7.6 s | 1.0 s |
 | Half of the requests get a 429 for 2.5 s, and the burst comes just after | 8.8 s | 28 s | 8.3 s |
-| Three quotas fall to a tenth for 45 s of a cascade. Longest wait of an urgent stop. | Not run | 57 s, with two shards | 7.9 s, with one |
+| Three quotas fall to a tenth for 45 s of a cascade. Longest wait of an urgent stop. | Not run | 57 s, with two shards | 15 s, with one |
 
 - **Configured weights were ignored,** but for `eth_call` and `other`. The file's keys are read in lower case, and were looked up in mixed case. With the manual's own example a block's receipts counted 20 in place of 500,
   so checks took the quota, and the follower fell behind without end. Its test had named only `eth_call`.
@@ -95,8 +95,12 @@ An independent tester, a model, ran the rule on real processes, on the model of 
   Doing so near the head too was wrong: the follower then stayed a few blocks short for a minute, and nothing became final by depth.
 - **A failing order that passed lost its turn.** On a fast chain a pass must often be repeated within `max_check_age`, and the order went to the back of the failing ones in between. It now keeps its turn, and a lane's second check waits for no credit.
   A check that has waited for credit also polls first, where no subscription brings heads. Nearly every first check had been made on a stale head. These showed as a test on anvil behind 100 calls a second, which left a stop queued for two minutes.
+  It now takes 66 to 107 s in all, over eight runs with go-ethereum's, where it took 56 s before the budget. A check there takes most of what the provider saves up.
 
-**What remains.** With two shards, a quota of a fifth of what following needs still signs nothing, since each shard waits to learn the other's transactions. `status` says so. A confirmed limit takes about 25 s to grow tenfold once the quota is back.
+**What remains.** With two shards, as in that table's 57 s, a quota of a fifth of what following needs still signs nothing, since each shard waits to learn the other's transactions. `status` says so. A confirmed limit takes about 25 s to grow tenfold once the quota is back.
 3,000 urgent stops that all revert hold normal orders until each has had its first check, which took 45 s behind 500 calls a second.
+
+With weights that work, a configured quota kept two shards' followers within 5 blocks and urgent stops within 1.2 s, through slow tails and a leader's death. New executors under a leader of version 5, and old ones under a new leader, lost nothing.
+Not tried: the benchmarks R1 and R4, starved processors, and two URLs of one public host on real processes.
 
 The tester read the changed tests. Those that count sleepers are as strict as the rule allows. Three tests of routes and batches had been deleted with the old budget although their subjects stayed, and are back.
