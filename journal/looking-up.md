@@ -107,3 +107,9 @@ No store can tell that from a new order, and it takes the loss of every store, s
 
 The main commit added 1,164 lines outside tests, docs and generated code, and removed 1,381. That is far less than the 1,300 net that I had expected.
 About 380 lines stay in `format5_claims.go`, `format5_revised.go` and `format5_restraints.go`, since a replica must still give entries of version 5 their exact effect.
+
+## A kept revision that a replay had replaced
+
+Seed 1567 lost an acknowledged revision, though nothing ran twice. A replay had put revision 1 in the place of the kept revision 0, and the mark then said that 0 had run.
+The order showed no call until that revision was submitted, and another spec of revision 0 with the same call came first and took its place. Letting the judge allow that was one option.
+But the store had known the answer, so it now remembers the kept revision until the recovery ends. Where the kept state never had the revision, the first spec that fits the mark is still believed.

@@ -105,3 +105,6 @@ The release alone, without `after_included`, was done in time but for one order,
 
 The tester also read the changes to the simulation, the audit, the soak's judge and the fault scenarios. One was looser than the rule needs: the audit let a `sent` order become unsigned with no block between. It now allows that only after a recovery.
 The simulation's and the audit's sums for a revert's next try follow the mended rule.
+
+A tester also read that a saved key, sent again with `rearm: 0`, got 200 and kept its three tries. The comparison overlooked that field for the sake of orders from version 5, which dropped it.
+It now overlooks it only for those.

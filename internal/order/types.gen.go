@@ -202,8 +202,8 @@ func (z *Adoption) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Amends) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendInt64(o, int64(z.Deadline))
 	o = msgp.AppendBool(o, z.MayRearm)
 	o = msgp.AppendBool(o, z.Undone)
@@ -226,6 +226,15 @@ func (z *Amends) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "LostFees")
 		return
+	}
+	if z.Kept == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Kept.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Kept")
+			return
+		}
 	}
 	return
 }
@@ -342,6 +351,25 @@ func (z *Amends) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Kept = nil
+		} else {
+			if z.Kept == nil {
+				z.Kept = new(Spec)
+			}
+			bts, err = z.Kept.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Kept")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -363,6 +391,11 @@ func (z *Amends) Msgsize() (s int) {
 		s += z.Anew.Msgsize()
 	}
 	s += msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.FormerSets) + msgp.IntSize + (*packedAmount)(&z.LostFees).Msgsize()
+	if z.Kept == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Kept.Msgsize()
+	}
 	return
 }
 

@@ -611,4 +611,6 @@ type Amends struct {
 	// LostReverts counts the order's calls that reverted in a lost history, and LostFees is the wei that they paid. Both outlast the recovery.
 	LostReverts int
 	LostFees    uint256.Int
+	// Kept is the revision that the kept state had, while an unconfirmed one stands in its place.
+	Kept *Spec
 }

@@ -65,6 +65,7 @@ func (l *Ledger) ApplyInSteps(index uint64, command *Command, soFar func([]Outco
 		l.legally(l.holdLateSuspects)
 	}
 	if l.version >= 6 && l.lineage.Raised < 6 {
+		l.meta.LastBefore6 = l.meta.LastOrder
 		l.legally(l.leaveClaims)
 	}
 	outcomes, before := make([]Outcome, len(command.Ops)), l.meta.LastOrder

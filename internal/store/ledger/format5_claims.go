@@ -107,7 +107,7 @@ func (l *Ledger) claimIfSignedInVain(o *order.Order) {
 
 // replay5 answers the submission of a key that may have run. A recovery keeps every call that the key is known with.
 func (l *Ledger) replay5(saved *order.Order, spec, credited *order.Spec) wire.Result {
-	if saved != nil && saved.Failure == nil && compareSaved(saved, spec) == wire.AlreadySaved {
+	if saved != nil && saved.Failure == nil && l.compareSaved(saved, spec) == wire.AlreadySaved {
 		return wire.Result{Status: wire.AlreadySaved, Order: order.Redact(l.release(saved))}
 	}
 	// A revision waits too, since it is too late if the order has run.

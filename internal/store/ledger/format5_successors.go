@@ -89,7 +89,7 @@ func (l *Ledger) rearmLate(spec *order.Spec) {
 	if l.version >= 6 || !l.Recovering() || l.recovery.Rollback.ServedSince == 0 || !l.takes(spec) {
 		return
 	}
-	if o := l.newest(spec.Key); amends(o).MayRearm && compareSaved(l.Order(spec.Key), spec) == wire.AlreadySaved {
+	if o := l.newest(spec.Key); amends(o).MayRearm && l.compareSaved(l.Order(spec.Key), spec) == wire.AlreadySaved {
 		l.createSuccessor(l.update(o, func(o *order.Order) {
 			o.Successor = order.SuccessorKey(o.Spec.Key)
 			amend(o, func(a *order.Amends) { a.MayRearm = false })

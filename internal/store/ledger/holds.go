@@ -86,7 +86,7 @@ func (l *Ledger) endDoubt(o *order.Order) {
 		return
 	}
 	l.update(o, func(o *order.Order) {
-		amend(o, func(a *order.Amends) { a.Unconfirmed, a.ReplayedIn, a.FormerSets = false, 0, "" })
+		amend(o, func(a *order.Amends) { a.Unconfirmed, a.Kept, a.ReplayedIn, a.FormerSets = false, nil, 0, "" })
 		switch {
 		case o.Failure != nil:
 			o.State, o.Scheduled, o.Hold = order.Failed, false, 0

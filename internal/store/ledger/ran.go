@@ -214,7 +214,7 @@ func (l *Ledger) ranAs(call *lostCall, spec *order.Spec) bool {
 	return spec.ChainID == tx.Slot.Lane.ChainID && spec.Makes(tx.Call, tx.Start) && l.MarkSecret().Name(spec) == call.Name
 }
 
-// endAsLost ends a key as a lost call did. Unless the saved spec or the offered one is the revision that ran, the order shows no call until that is submitted.
+// endAsLost ends a key as a lost call did. Unless the saved spec, the kept or the offered one is the revision that ran, the order shows no call until that is submitted.
 func (l *Ledger) endAsLost(key string, call *lostCall, offered *order.Spec) *order.Order {
 	tx, saved := &call.Tx, l.newest(key)
 	adoption := &order.Adoption{By: byRecovery, Slot: tx.Slot, Call: tx.Call, Start: tx.Start, Indexed: true, Listed: true, Marked: true}
@@ -223,6 +223,8 @@ func (l *Ledger) endAsLost(key string, call *lostCall, offered *order.Spec) *ord
 	switch {
 	case saved != nil && (l.ranAs(call, saved.Spec) || saved.HasSlot()): // The journal rebuilds a slot's bytes from the spec.
 		spec = saved.Spec
+	case amends(saved).Kept != nil && l.ranAs(call, amends(saved).Kept):
+		spec = amends(saved).Kept
 	case offered != nil && l.ranAs(call, offered) && (saved == nil || saved.Spec.Key == offered.Key):
 		spec = offered
 	case saved != nil:
@@ -254,5 +256,5 @@ func (l *Ledger) repeatLost(saved *order.Order, spec *order.Spec) wire.Result {
 		adoption.Bare = false
 		saved = l.update(saved, func(o *order.Order) { o.Spec, o.Adoption = spec, &adoption })
 	}
-	return wire.Result{Status: compareSaved(saved, spec), Order: order.Redact(saved)}
+	return wire.Result{Status: l.compareSaved(saved, spec), Order: order.Redact(saved)}
 }

@@ -177,6 +177,20 @@ func TestAHeldOrderIsNotEndedByTermsThatALostRevisionChanged(t *testing.T) {
 	}
 }
 
+// The two specs of revision 0 make one call, so its mark fits both.
+func TestTheKeptRevisionIsTheOneThatRanThoughAReplayHasReplacedIt(t *testing.T) {
+	runMarked(t, func(r *rig) {
+		kept, twin := spec("stop"), spec("stop", func(s *order.Spec) { s.MinBlock = 1 })
+		r.submit(kept, wire.Saved)
+		r.restore()
+		r.ranLost(kept)
+		r.submit(spec(kept.Key, revisedOnce), wire.Recovering)
+		r.fenceAndResume()
+		r.submit(twin, wire.Conflict)
+		r.submit(kept, wire.AlreadySaved)
+	})
+}
+
 func TestALostRevertCountsAsItWouldHave(t *testing.T) {
 	runMarked(t, func(r *rig) {
 		retried := func(s *order.Spec) { s.RetryReverts = 1 }

@@ -1713,8 +1713,8 @@ func (z *lostCall) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *meta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendUint64(o, z.Applied)
 	o, err = z.LastOrder.MarshalMsg(o)
 	if err != nil {
@@ -1758,6 +1758,11 @@ func (z *meta) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint64(o, z.LostCalls)
+	o, err = z.LastBefore6.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "LastBefore6")
+		return
+	}
 	return
 }
 
@@ -1909,6 +1914,14 @@ func (z *meta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.LastBefore6.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LastBefore6")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1935,7 +1948,7 @@ func (z *meta) Msgsize() (s int) {
 	for za0004 := range z.Superseding {
 		s += msgp.StringPrefixSize + len(z.Superseding[za0004])
 	}
-	s += z.LastBefore5.Msgsize() + z.MarkSecret.Msgsize() + msgp.Uint64Size
+	s += z.LastBefore5.Msgsize() + z.MarkSecret.Msgsize() + msgp.Uint64Size + z.LastBefore6.Msgsize()
 	return
 }
 

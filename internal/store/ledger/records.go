@@ -38,6 +38,8 @@ type meta struct {
 	MarkSecret order.MarkSecret
 	// LostCalls counts those that have ever been kept, from version 6. While it is zero, no key needs looking up.
 	LostCalls uint64
+	// LastBefore6 is the last order that was accepted before version 6.
+	LastBefore6 order.ID
 }
 
 // chainRecord is what the ledger keeps of a chain besides order.Chain.

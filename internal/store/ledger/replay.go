@@ -19,7 +19,7 @@ func (l *Ledger) replay(saved *order.Order, s Submission) wire.Result {
 	}
 	status := wire.Saved
 	if saved != nil && !saved.CancelledInAdvance() {
-		status = compareSaved(saved, spec)
+		status = l.compareSaved(saved, spec)
 	}
 	hasRoom := s.Refusal == 0 || s.Refusal != wire.Forbidden && !needsRoom(saved, spec)
 	canWatch := spec.Trigger == nil || l.CanWatch(spec.ChainID, &spec.Trigger.Probe)
@@ -53,6 +53,9 @@ func (l *Ledger) replaySaved(o *order.Order) wire.Result {
 func (l *Ledger) saveHeld(saved *order.Order, spec *order.Spec) {
 	replace := func(o *order.Order) {
 		hadDefault := o.Spec != nil && getsDefaultDeadline(o)
+		if o.Spec != nil && !amends(o).Unconfirmed {
+			amend(o, func(a *order.Amends) { a.Kept = o.Spec })
+		}
 		o.Spec, o.MinBlock, o.SubmittedBy, o.LastCheck = spec, max(o.MinBlock, spec.MinBlock), l.by, nil
 		if !hadDefault || !getsDefaultDeadline(o) {
 			o.Deadline = spec.ExpiresAt

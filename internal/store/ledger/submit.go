@@ -49,13 +49,13 @@ func (l *Ledger) takes(spec *order.Spec) bool {
 
 func (l *Ledger) save(saved *order.Order, s Submission) wire.Result {
 	spec := s.Spec
-	if saved != nil && saved.Successor != "" && compareSaved(saved, spec) == wire.AlreadySaved {
+	if saved != nil && saved.Successor != "" && l.compareSaved(saved, spec) == wire.AlreadySaved {
 		newest := l.newest(spec.Key) // A client's replay after a recovery vouches for it.
 		if heard := l.save(newest, Submission{Spec: newest.Spec}); heard.Status == wire.Overloaded {
 			return heard
 		}
 	}
-	if l.claimIfSignedInVain(saved); l.Recovering() && mayRearm(saved) && compareSaved(saved, spec) == wire.AlreadySaved {
+	if l.claimIfSignedInVain(saved); l.Recovering() && mayRearm(saved) && l.compareSaved(saved, spec) == wire.AlreadySaved {
 		l.addClaim(spec) // It vouches for a successor that is yet to come too.
 	}
 	switch {
@@ -66,7 +66,7 @@ func (l *Ledger) save(saved *order.Order, s Submission) wire.Result {
 	case saved != nil && saved.Adoption != nil:
 		return l.repeatAdopted(saved, l.credited(saved, s))
 	case saved != nil:
-		if status := compareSaved(saved, spec); status == wire.AlreadySaved {
+		if status := l.compareSaved(saved, spec); status == wire.AlreadySaved {
 			return l.repeat(saved)
 		} else if status != wire.Saved {
 			return wire.Result{Status: status, Order: order.Redact(saved)}
@@ -114,13 +114,15 @@ func needsRoom(saved *order.Order, spec *order.Spec) bool {
 }
 
 // compareSaved returns Saved if spec may replace the saved order, or else the answer to it.
-func compareSaved(saved *order.Order, spec *order.Spec) wire.Status {
+func (l *Ledger) compareSaved(saved *order.Order, spec *order.Spec) wire.Status {
+	keptNoRearm := l.version >= 6 && saved.ID > l.meta.LastBefore6
+	sameRearm := !keptNoRearm || spec.NoRearm == saved.Spec.NoRearm
 	switch {
 	case saved.CancelledInAdvance():
 		return wire.Conflict
 	case spec.Revision < saved.Spec.Revision:
 		return wire.StaleRevision
-	case spec.Revision == saved.Spec.Revision && spec.Equal(saved.Spec):
+	case spec.Revision == saved.Spec.Revision && spec.Equal(saved.Spec) && sameRearm:
 		return wire.AlreadySaved
 	case spec.Revision == saved.Spec.Revision:
 		return wire.Conflict

@@ -397,3 +397,14 @@ func TestAnOrderRemembersTheUnminedCallsOfItsTagThatWereCheckedBeforeIt(t *testi
 		}
 	})
 }
+
+func TestARearmOfZeroIsAnotherOrderUnlessAnEarlierVersionDroppedIt(t *testing.T) {
+	none := func(s *order.Spec) { s.NoRearm = true }
+	runAt(t, 5, func(r *rig) {
+		r.submit(spec("old", none), wire.Saved)
+		r.do(ledger.Op{Raise: 6, MarkSecret: lostSecret})
+		r.submit(spec("old", none), wire.AlreadySaved)
+		r.submit(spec("new"), wire.Saved)
+		r.submit(spec("new", none), wire.Conflict)
+	})
+}
