@@ -33,4 +33,4 @@ Single outages did no harm: 746 tags kept their order. Outages that come back di
 
 I did not let a false check count as proof that the outage is over, since it shows nothing of the signers. So a false order behind an unreadable one stays queued until that one goes or ends, or a later one passes it.
 One case is left: an outage that lifts for exactly one order's rehearsal, and ends between the older one's last check and that order's next. It gives the very answers that an unreadable order gives.
-The tests are in `schedule/patience_test.go`.
+That case is **open**, and `TestOpenBug148AnOutageThatEndsBetweenTwoChecksReordersNoTag` shows it. The other tests are in `schedule/patience_test.go`.

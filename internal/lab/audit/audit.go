@@ -40,13 +40,12 @@ type judge struct {
 	claims map[Lane][]claim
 	// deadlines are those that its keys have shown on each chain. A judge of lanes has the judges of all keys.
 	deadlines map[uint64][]int64
-	// nonCarriers are the lives of its keys that are urgent or have a max_fee, on each chain.
-	nonCarriers map[uint64][]life
-	keyJudges   []*judge
+	carriages map[uint64]*carriage
+	keyJudges []*judge
 }
 
 func (e *evidence) newJudge() *judge {
-	return &judge{evidence: e, Report: newReport(), claims: map[Lane][]claim{}, deadlines: map[uint64][]int64{}, nonCarriers: map[uint64][]life{}}
+	return &judge{evidence: e, Report: newReport(), claims: map[Lane][]claim{}, deadlines: map[uint64][]int64{}, carriages: map[uint64]*carriage{}}
 }
 
 // Check audits a record that Collect has completed. The error means that there could be no audit;

@@ -35,7 +35,7 @@ func (j *judge) mayProbe(lane Lane, journal map[uint64]claim, c claim) bool {
 		return true
 	}
 	for head := chain.headAt(at - slack - j.staleLimit(chain)); head <= chain.headAt(at+slack); head++ {
-		if chain.nonceAt(lane.Signer, head) >= c.nonce && (j.shortLivedNear(lane.ChainID, at) || j.nonCarrierNear(lane.ChainID, at)) && j.trialIsDue(lane, journal, c) {
+		if chain.nonceAt(lane.Signer, head) >= c.nonce && (j.shortLivedNear(lane.ChainID, at) || j.nonCarrierNear(lane, at)) && j.trialIsDue(lane, journal, c) {
 			return true
 		}
 	}
@@ -64,9 +64,7 @@ func (j *judge) trialIsDue(lane Lane, journal map[uint64]claim, c claim) bool {
 	}
 	slices.SortFunc(trials, func(a, b Trial) int { return a.At.Compare(b.At) })
 	since, tooMany := TooManyTrials(trials, chain.Slot, func(since time.Time) int { return j.electionsBetween(since.UnixNano(), at) })
-	return !tooMany || j.passedOverBetween(chain, since.UnixNano(), at) || slices.ContainsFunc(j.Faults, func(f Fault) bool {
-		return f.strikes(lane.ChainID) && f.Start.UnixNano() <= at && f.End.After(since)
-	})
+	return !tooMany || j.passedOverBetween(chain, since.UnixNano(), at) || j.faultBetween(lane.ChainID, since.UnixNano(), at)
 }
 
 // passedOverBetween reports whether a call of any lane was open within a span, and waited for two blocks after its check, or long enough
@@ -101,26 +99,77 @@ func (j *judge) noteDeadlines(s *story) {
 	}
 }
 
-// life lasts from an order's first submit until it had ended.
+// life begins with an order's submit.
 type life struct{ from, until int64 }
 
-// noteNonCarrier takes an order that tries no lower tip itself: one that is urgent, or whose max_fee may keep it unsigned.
-func (j *judge) noteNonCarrier(s *story) {
-	first := slices.IndexFunc(s.replies, func(e *entry) bool {
-		return e.Spec != nil && (e.Spec.Priority == "urgent" || e.Spec.MaxFee != common.Hash{})
-	})
-	if first >= 0 {
-		e := s.replies[first]
-		j.nonCarriers[e.Spec.ChainID] = append(j.nonCarriers[e.Spec.ChainID], life{e.Start, s.endedBy})
+// carriage holds what keys show of the trials on one chain.
+type carriage struct {
+	// urgent orders carry none. Nor do those that a max_fee may keep unsigned, until they are signed.
+	urgent, thrifty []life
+	// ordinary holds when the other calls of each signer were mined.
+	ordinary map[common.Address][]int64
+}
+
+func (j *judge) noteCarriage(s *story) {
+	for _, e := range s.replies {
+		if e.Spec == nil {
+			continue
+		}
+		c := j.carriageOn(e.Spec.ChainID)
+		if e.Spec.Priority == "urgent" {
+			c.urgent = append(c.urgent, life{e.Start, s.endedBy})
+		}
+		if e.Spec.MaxFee != (common.Hash{}) {
+			c.thrifty = append(c.thrifty, life{e.Start, s.unsignedUntil()})
+		}
+	}
+	if s.spec == nil || s.spec.Priority == "urgent" || !s.inLane() || slices.ContainsFunc(s.last.Attempts, func(a attempt) bool { return a.Kind == noop }) {
+		return
+	}
+	if b, used := s.chain.usedIn(s.last.Signer, s.last.Nonce); used {
+		c := j.carriageOn(s.last.ChainID)
+		c.ordinary[s.last.Signer] = append(c.ordinary[s.last.Signer], b.made)
 	}
 }
 
-// nonCarrierNear reports whether such an order was open at a time, or within one pause before it.
-func (j *judge) nonCarrierNear(chainID uint64, at int64) bool {
-	chain, slack := j.chains[chainID], j.slack(at)
-	since := at - slack - int64(max(shortLife, shortSlots*chain.Slot)) - j.staleLimit(chain)
-	near := func(l life) bool { return l.from <= at+slack && l.until >= since }
-	return slices.ContainsFunc(j.keyJudges, func(k *judge) bool { return slices.ContainsFunc(k.nonCarriers[chainID], near) })
+func (j *judge) carriageOn(chainID uint64) *carriage {
+	if j.carriages[chainID] == nil {
+		j.carriages[chainID] = &carriage{ordinary: map[common.Address][]int64{}}
+	}
+	return j.carriages[chainID]
+}
+
+// unsignedUntil is when an order's last try was signed, or else when it had ended.
+func (s *story) unsignedUntil() int64 {
+	if s.signed() {
+		return s.last.Attempts[0].SignedAt
+	}
+	return s.endedBy
+}
+
+// nonCarrierNear reports whether an order with a max_fee was unsigned at a time, or an urgent one was open within one pause before it
+// in which the lane mined no other call. Other lanes may be another shard's, and a new leader has forgotten those calls.
+func (j *judge) nonCarrierNear(lane Lane, at int64) bool {
+	chain, slack := j.chains[lane.ChainID], j.slack(at)
+	heard, lately := at-slack-j.staleLimit(chain), at+slack-int64(shortLife)
+	openSince := func(lives []life, since int64) bool {
+		return slices.ContainsFunc(lives, func(l life) bool { return l.from <= at+slack && l.until >= since })
+	}
+	var thrifty, urgent, ordinary bool
+	for _, k := range j.keyJudges {
+		if c := k.carriages[lane.ChainID]; c != nil {
+			thrifty = thrifty || openSince(c.thrifty, heard)
+			urgent = urgent || openSince(c.urgent, heard-int64(max(shortLife, shortSlots*chain.Slot)))
+			ordinary = ordinary || slices.ContainsFunc(c.ordinary[lane.Signer], func(mined int64) bool { return lately < mined && mined < heard })
+		}
+	}
+	return thrifty || urgent && (!ordinary || j.electionsBetween(lately, at) > 0 || j.faultBetween(lane.ChainID, lately, at))
+}
+
+func (j *judge) faultBetween(chainID uint64, from, until int64) bool {
+	return slices.ContainsFunc(j.Faults, func(f Fault) bool {
+		return f.strikes(chainID) && f.Start.UnixNano() <= until && f.End.After(time.Unix(0, from))
+	})
 }
 
 // shortLivedNear reports whether an order can have been short-lived at a time, or as long before it as such an order's offer lasts.

@@ -71,6 +71,37 @@ func TestAProbeInAFreeLaneMayFollowAnUrgentOrderOnlySoon(t *testing.T) {
 	}
 }
 
+func TestAProbeInAFreeLaneIsWrongWhereAnOrderCouldCarryTheTrial(t *testing.T) {
+	urgent := func(r *client.Request) { r.Priority = client.Urgent }
+	thrifty := func(r *client.Request) { r.MaxFee = client.Int(1e15) }
+	for name, c := range map[string]struct {
+		first, second func(*client.Request)
+		signedIn      uint64
+		legal         bool
+	}{
+		"only urgent calls":           {urgent, urgent, 2, true},
+		"an ordinary call too":        {unguarded, urgent, 2, false},
+		"a max_fee that is met":       {unguarded, thrifty, 2, false},
+		"a max_fee that keeps it out": {unguarded, thrifty, 40, true},
+	} {
+		w := new(world)
+		first, second := w.accept("first", 2, c.first), w.accept("second", 2, c.second)
+		w.sign(first, original, 2)
+		first.mine(3, client.Confirmed, "")
+		if c.signedIn > 30 {
+			w.probe("fence-a-0", 30, 31)
+		}
+		w.sign(second, original, c.signedIn)
+		second.mine(c.signedIn+1, client.Confirmed, "")
+		if c.signedIn < 30 {
+			w.probe("fence-a-0", 30, 31)
+		}
+		if report := must.Get(Check(w.record(t))); report.ByRule[wrongKind.name] == 0 != c.legal {
+			t.Errorf("%s:\n%s", name, report)
+		}
+	}
+}
+
 func TestTrialsOfOneTipNeedAPause(t *testing.T) {
 	for name, c := range map[string]struct {
 		trials, minedIn uint64

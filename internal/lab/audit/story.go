@@ -142,7 +142,7 @@ func (j *judge) checkKey(s *story, tag []*story) {
 		return
 	}
 	j.noteDeadlines(s)
-	j.noteNonCarrier(s)
+	j.noteCarriage(s)
 	facts, asked := j.tally(s)
 	if !asked && s.meant == 0 && j.Setup.Used {
 		return

@@ -50,6 +50,7 @@ type checker struct {
 type logged struct {
 	consensus.Entry
 	digest uint64
+	at     time.Duration
 }
 
 // laneRecord is a lane, or a chain's settings under a zero signer.
@@ -139,7 +140,7 @@ func (k *checker) apply(name string, state *ledger.Ledger, entry consensus.Entry
 	outcomes, changes := state.ApplyInSteps(entry.Index, command, soFar)
 	digest := k.digest(state, outcomes, changes)
 	if first {
-		k.log = append(k.log, logged{entry, digest})
+		k.log = append(k.log, logged{entry, digest, k.w.now})
 		if command != nil {
 			k.audit(state, command, outcomes, changes)
 		}

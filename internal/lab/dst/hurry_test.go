@@ -10,7 +10,7 @@ import (
 )
 
 // triesTip reports whether a no-op had cause to try a lower tip: its lane was free, a trial was due, and an order on its chain could not carry it.
-// That one was lately short-lived, or is urgent and was lately mined, or is queued with a max_fee.
+// That one was lately short-lived, or its max_fee keeps it unsigned, or it is urgent like all that were lately mined.
 func (k *checker) triesTip(noop *order.Order) bool {
 	before := k.slots[order.Slot{Lane: noop.Slot().Lane, Nonce: noop.Nonce - 1}]
 	if before != nil && !slices.ContainsFunc(before.versions, func(o *order.Order) bool { return o.Inclusion != nil }) {
@@ -21,21 +21,42 @@ func (k *checker) triesTip(noop *order.Order) bool {
 	near := func(spec *order.Spec, deadline order.Time) bool {
 		return spec.ChainID == noop.Spec.ChainID && deadline != 0 && deadline.Sub(at) < span+time.Second && at.Sub(deadline) < 2*span
 	}
+	onlyUrgent := !k.minedOrdinaryCall(c, k.w.now+at.Sub(k.w.wall()))
 	return k.trialIsDue(noop) && slices.ContainsFunc(k.records, func(r *record) bool { // An order is in line before it is saved, and may never be.
-		return k.cannotCarryTrial(r, c, at, span) || slices.ContainsFunc(r.sent, func(spec *order.Spec) bool { return near(spec, spec.ExpiresAt) }) ||
+		o := r.order()
+		if o != nil && o.Spec.ChainID == c.ID && (pricedOut(o, noop) || onlyUrgent && latelyUrgent(o, at, span)) {
+			return true
+		}
+		return slices.ContainsFunc(r.sent, func(spec *order.Spec) bool { return near(spec, spec.ExpiresAt) }) ||
 			slices.ContainsFunc(r.versions, func(o *order.Order) bool { return o.State == order.Queued && near(o.Spec, o.Deadline) })
 	})
 }
 
-func (k *checker) cannotCarryTrial(r *record, c *modelChain, at order.Time, span time.Duration) bool {
-	o := r.order()
-	switch {
-	case o == nil || o.Spec.ChainID != c.ID:
-		return false
-	case !o.Spec.MaxFee.IsZero() && slices.ContainsFunc(r.versions, func(v *order.Order) bool { return v.State == order.Queued }):
-		return !o.Ended()
-	}
+// pricedOut reports whether an order is unsigned, with a max_fee that may not cover the offer of which a no-op tries a quarter.
+func pricedOut(o, noop *order.Order) bool {
+	fees := noop.Attempts[0].Fees
+	affords := o.Spec.GasLimit > 0 && len(o.Tries) == 0 && !o.Spec.MaxFee.LtUint64(o.Spec.GasLimit*(fees.Cap+4*(fees.Tip+1)))
+	return o.State == order.Queued && !o.Spec.MaxFee.IsZero() && !affords
+}
+
+func latelyUrgent(o *order.Order, at order.Time, span time.Duration) bool {
 	return o.Spec.Priority == order.Urgent && o.HasSlot() && (!o.Ended() || at.Sub(o.EndedAt) < 2*span)
+}
+
+// minedOrdinaryCall reports whether the present leader saw a call that is not urgent mined in the 15 s before a time.
+// It may have asked for a no-op before it heard of the last blocks.
+func (k *checker) minedOrdinaryCall(c *modelChain, at time.Duration) bool {
+	const lately, unheard = 15 * time.Second, 3 * time.Second
+	term := k.log[len(k.log)-1].Term
+	elected := k.log[slices.IndexFunc(k.log, func(e logged) bool { return e.Term == term })].at
+	return slices.ContainsFunc(k.records, func(r *record) bool {
+		o := r.order()
+		if o == nil || o.Spec.ChainID != c.ID || o.Spec.Priority == order.Urgent || !o.HasSlot() || o.Inclusion == nil || o.Newest().Kind == order.Noop {
+			return false
+		}
+		b := c.head.ancestor(o.Inclusion.Block.Number)
+		return b.BlockRef == o.Inclusion.Block && b.minedAt > max(elected, at-lately) && b.minedAt < at-unheard
+	})
 }
 
 // proposedAt is the true time of an order's first signature. The journal's is only a guess while the time is disputed.
