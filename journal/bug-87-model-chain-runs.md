@@ -87,7 +87,7 @@ The eight pinned seeds draw other runs since [the clock](one-clock.md), and pass
 | `-full 1 -slow 0.4` | 800, from 50000 | A new holder counted a block that the last had excused, which is fixed. One gap lasted 60 s: with 12 s blocks, a no-op was still unmined after one raise. I did not find why it got no second. |
 | The same | 2,000, from 60000 | Two calls that waited for their tags got no-ops after two blocks of 12 s by the judge's count, where three are due. |
 | The same, after the last changes | The same 2,000 | None. No change was aimed at those two, so their seeds may only draw other runs. |
-| The same | 500 from 60000001, and 1,800 from 60001001 | Four, which were not traced. In 60001480, 60001705 and 60002702 a call got its no-op after 24 s, and in 60001873 a gap lasted 60 s. |
+| The same | 500 from 60000001, and 1,800 from 60001001 | Four. In 60001480, 60001705 and 60002702 a call got its no-op after 24 s, and in 60001873 a gap lasted 60 s. [A later sweep](version-6-sweep.md) traced the second and the last. |
 
 `stuck-noop` on Arbitrum's model, which CI does not play, fails its own limit of 30 s: the no-op came after 36 s. The sequencer holds each send, and each holder needed three such waits before its clock ran. Those now count, and it passes.
 
