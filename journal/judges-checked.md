@@ -1,7 +1,7 @@
 # Checking the judges that testers changed
 
 A judge or a fault test may be replaced only by one as strict, and someone who did not write the change must check it. Testers had mended the product and changed judges in the same commits.
-An independent reviewer, a model, read every such change since b241d33c, and two older ones that their authors had flagged. It ran the audit's tests and the simulation, and no fault scenario on processes.
+An independent reviewer, a model, read every such change since b241d33c, and two older ones that their authors had flagged.
 
 ## Looser
 
@@ -30,6 +30,7 @@ The last is the closest call. The model allows a voter with a corrupt disk, and 
 
 - The audit's events, the refused calls that must run on their first try, and the narrower excuse beside nodes that pass nothing on.
 - The tests of a tip spike, of a rollback past the upgrade, of marks and of signing keys. The first two had come to show nothing.
+- The wait for executors to read a new key (e0ebe4bd), which changes no expectation.
 - `learnAWildTip` keeps its floor a second longer, and requires the same. The patch in `sabotage.sh` removes the same safeguard. The simulation's follower takes the product's new size of a read.
 - The race detector's 40 minutes (841e6416) bound a whole package, and no test's own limit changed. A hang still fails, 20 minutes later.
 
@@ -39,4 +40,12 @@ The outage that swaps a tag's orders was described only in [bug 148](bug-148-out
 
 - Thousands of triggers that need direct calls can be over 60 s late behind a quota, and an endpoint that resets its connection at each override holds plain orders too ([stated calls](stated-calls.md)).
 - A call that needs about eight raises tips its whole cap, and a flood on Base delays other tags more than in version 5 ([the first offer](first-offer.md)).
-- Two shards sign nothing behind a fifth of the quota that following needs ([one budget](one-budget.md)).
+- Two shards sign nothing behind a fifth of the quota that following needs, and a limit takes 25 s to grow tenfold ([one budget](one-budget.md)).
+
+## Runs with the tightened judges
+
+The simulation passed 5,500 seeds. So did the short forms of `mixed`, `stuck-bump`, `stuck-noop`, `liquidation`, `price-source` and `full-chain`.
+
+**`gap-promise` failed one run of two, and the cause is not known.** The machine was overloaded. The scenario's own wait of 60 s ran out with a lane of chain 9002 at nonce 29 of 32.
+The audit found all five promises kept, and no gap over 29 s. That run had 7 no-ops, and the other 71, so few calls stood in its lines at first.
+The reviewer's guess is that the scenario counted calls as part of the line which were signed only as the first no-op was mined. The test is unchanged.
