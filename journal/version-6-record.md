@@ -31,3 +31,8 @@ The judge allows 3 s, and leaves out only outages of endpoints. The order was pr
 The lane's `detail` names the backup, but its `why` and advice speak of nonces that disagree, which is not the cause.
 
 The script for the stops crashed in its first two runs before it judged, by a slip of its own. They are not counted.
+
+## Afterwards
+
+The scheduler did note only once a second that a lane works, so an order that named it could lose its turn up to a second early. A test showed that, and it now notes it at every tick.
+Seed 81359 was not run again. The advice for a lane that has not started now names the backup too.

@@ -15,8 +15,8 @@ var diagnoses = map[wire.Health]struct{ why, advice string }{
 		"Start an executor, and check that it reaches the stores, a signer and the chain's RPC endpoints.",
 	},
 	wire.Starting: {
-		"The first nonce is not set, because the latest and pending nonces do not agree on every RPC endpoint yet.",
-		"Wait for the key's pending transactions to be mined, and make sure that nothing else uses the key.",
+		"The lane has not started. The backup does not know of its key yet, or the latest and pending nonces do not agree on every RPC endpoint.",
+		"Keep the backup running, wait for the key's pending transactions to be mined, and make sure that nothing else uses the key.",
 	},
 	wire.Reconciling: {
 		"The journal is being compared with the chain after a takeover or a restart.",

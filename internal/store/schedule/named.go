@@ -53,16 +53,17 @@ func (c *Chain) finalityTime() time.Duration {
 
 // ReviewNamed keeps such an order from holding its tag for a lane that takes no orders, and from being passed for ever.
 func (s *Scheduler) ReviewNamed(c *Chain, now Clock) {
-	if s.now = now; now.Monotonic < c.namedAt {
-		return
-	}
-	c.namedAt = s.now.Monotonic + namedPeriod
+	s.now = now
 	anyWorks := slices.ContainsFunc(c.lanes, (*Lane).working)
 	for _, ln := range c.lanes {
 		if ln.working() || !anyWorks {
 			ln.workedAt = now.Monotonic
 		}
 	}
+	if now.Monotonic < c.namedAt {
+		return
+	}
+	c.namedAt = s.now.Monotonic + namedPeriod
 	if anyWorks && !c.sharedLaneWorks() {
 		s.tieToKeptLanes(c)
 	}
