@@ -46,6 +46,6 @@ The outage that swaps a tag's orders was described only in [bug 148](bug-148-out
 
 The simulation passed 5,500 seeds. So did the short forms of `mixed`, `stuck-bump`, `stuck-noop`, `liquidation`, `price-source` and `full-chain`.
 
-**`gap-promise` failed one run of two, and the cause is not known.** The machine was overloaded. The scenario's own wait of 60 s ran out with a lane of chain 9002 at nonce 29 of 32.
+**`gap-promise` failed one run of two, and the cause [was found later](version-6-sweep.md#tests-that-failed-now-and-then).** The machine was overloaded. The scenario's own wait of 60 s ran out with a lane of chain 9002 at nonce 29 of 32.
 The audit found all five promises kept, and no gap over 29 s. That run had 7 no-ops, and the other 71, so few calls stood in its lines at first.
 The reviewer's guess is that the scenario counted calls as part of the line which were signed only as the first no-op was mined. The test is unchanged.

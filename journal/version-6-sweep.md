@@ -37,4 +37,9 @@ The first run of all checks, on an overloaded machine, found three races. None w
 | `TestANewKeyTakesNoOrderUntilTheBackupHasIt` | The store had read the new key, and the executor had not, so it refused the order. | It waits for the executor. |
 | A benchmark's cascade, under the race detector | The run was refused for having had no 202, though all 40 stops were saved. They go in one batch, and I take it that the client's second try was answered first, with 200. | On a cluster that began empty, a repeat counts as saved. |
 
+`gap-promise` later failed one run in six. It notes where each lane's line ends while that lane's first nonce blocks, but its wait stopped at the first lane that was not done.
+So the line of chain 9002 was first looked at once 9001's had cleared. In the failed run, nonces 30 to 32 had their no-ops within 40 s, and 33 was signed after that and taken for part of the line. The wait now shows every lane to its condition. The 60 s are unchanged.
+
+A throwaway scenario for that, with four shunned calls and a leader or a holder killed every 10 s, left the first nonce open for 60 s on a sequencer without empty blocks. That was not traced, and has no test yet.
+
 `TestOnlyAHaltThatWasSeenIsCleared` was reported to have got 200 for 504 once. It passed 400 runs under load, and no run failed when six copies shared one core. I found no cause.

@@ -73,17 +73,21 @@ func (t *trial) awaitStatus(what string, condition func(*client.Status) error) {
 	})
 }
 
-// awaitLanes waits until every lane meets a condition, and returns them.
+// awaitLanes waits until every lane meets a condition, and returns them. The condition sees every lane each time, since it may take notes.
 func (t *trial) awaitLanes(what string, condition func(client.Lane) error) (lanes []client.Lane, ok bool) {
 	ok = t.await(what, func(ctx context.Context) (err error) {
 		if lanes, err = t.api.Lanes(ctx); err != nil {
 			return err
 		}
+		var unmet error
 		for _, lane := range lanes {
-			if err := condition(lane); err != nil {
-				return fmt.Errorf("lane %s of %q is %s %q, mined to %d of %d: %w",
+			if err := condition(lane); err != nil && unmet == nil {
+				unmet = fmt.Errorf("lane %s of %q is %s %q, mined to %d of %d: %w",
 					idOf(lane), lane.Holder, lane.Health, lane.Detail, lane.MinedNonce, lane.NextNonce, err)
 			}
+		}
+		if unmet != nil {
+			return unmet
 		}
 		return unless(len(lanes) == len(t.info.Addresses)*len(t.chainIDs), "only %d lanes are known", len(lanes))
 	})
