@@ -32,6 +32,7 @@ func byKey(status func(key string) int) http.HandlerFunc {
 			}
 			return http.StatusAccepted, "order", keyed{key}
 		}
+		w.Header().Set(client.PeerHeader, r.RemoteAddr)
 		if body.Orders == nil {
 			code, _, reply := answer(body.Key)
 			w.Header().Set(client.ProblemHeader, "refused")
@@ -44,7 +45,6 @@ func byKey(status func(key string) int) http.HandlerFunc {
 			code, field, reply := answer(o.Key)
 			results = append(results, map[string]any{"key": o.Key, "status": code, field: reply})
 		}
-		w.Header().Set(client.PeerHeader, r.RemoteAddr)
 		_ = json.MarshalWrite(w, map[string]any{"results": results})
 	}
 }
@@ -105,4 +105,11 @@ func TestGivingUpOnASharedRequestLeavesTheOthers(t *testing.T) {
 	leavers.Wait()
 	close(release)
 	stayers.Wait()
+}
+
+func TestAnOrderThatGoesAloneKeepsItsOwnAnswer(t *testing.T) {
+	c := newCluster(t, time.Minute, byKey(func(string) int { return http.StatusUnprocessableEntity }))
+	if result, err := c.Submit(c.ctx, &order); !errors.Is(err, client.ErrNotSaved) {
+		t.Errorf("%+v, %v", result, err)
+	}
 }
