@@ -31,6 +31,7 @@ func (v *Violation) Error() string { return v.Field + ": " + v.Rule }
 var (
 	errAddress  error = &Violation{"to", "the address is not on the chain's allow list"}
 	errSelector error = &Violation{"data", "the function selector is not allowed for this address"}
+	errGuard    error = &Violation{"to", "the address is the chain's guard, which no order may call: address the venue"}
 )
 
 // Rules are one chain's policy.
@@ -42,6 +43,8 @@ type Rules struct {
 	Ceilings order.Ceilings
 	// MaxGas bounds the gas limit of calls and of no-ops, before their marks.
 	MaxGas uint64
+	// Guard is the contract through which the calls of guarded entries go, or zero.
+	Guard common.Address
 }
 
 // Allow permits calls to one address.
@@ -54,11 +57,16 @@ type Allow struct {
 	GasLimit uint64
 	// NoCode means that the address is meant to have no code, though calls to it have data.
 	NoCode bool
+	// Guarded means that the calls go through the chain's guard.
+	Guarded bool
 }
 
 // Call returns the *Violation that forbids a call, or nil. Of several entries for one address any
 // may permit it, and the refusal is that of the one that came closest.
 func (r *Rules) Call(call order.Call) error {
+	if r.HasGuard() && call.To == r.Guard {
+		return errGuard
+	}
 	refusal := errAddress
 	for i := range r.Allow {
 		switch allow := &r.Allow[i]; {

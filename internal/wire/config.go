@@ -130,6 +130,8 @@ const (
 	PartCeilings = "ceilings"
 	PartFinality = "finality"
 	PartProfile  = "other settings"
+	// PartGuard is left out of a chain that names none.
+	PartGuard = "guard"
 )
 
 // The warnings about a node's files.

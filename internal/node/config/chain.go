@@ -50,7 +50,7 @@ func (c *checker) chain(index int, f *ChainFile) Chain {
 	}
 	profile, ceilings, preset := chain.DefaultProfile(f.ID)
 	c.profile(place, &profile, f)
-	rules := policy.Rules{Ceilings: c.ceilings(place, ceilings, f), MaxGas: params.MaxTxGas}
+	rules := policy.Rules{Ceilings: c.ceilings(place, ceilings, f), MaxGas: params.MaxTxGas, Guard: c.guard(place, f)}
 	set(&rules.MaxGas, f.MaxGas)
 	c.require(rules.MaxGas >= params.TxGas, place, "max_gas: must be at least %d, or not even a no-op fits", params.TxGas)
 	c.require(profile.MinTip <= rules.Ceilings.Call, place, "fee_ceiling: must be at least min_tip, which is %d wei", profile.MinTip)
@@ -118,7 +118,7 @@ func (c *checker) wei(place, key string, to *uint64, from *Amount, most uint64) 
 
 func (c *checker) allow(place string, f AllowFile, maxGas uint64) policy.Allow {
 	c.require(f.To != Address{}, place, "to: missing")
-	allow := policy.Allow{To: common.Address(f.To), NoCode: f.NoCode}
+	allow := policy.Allow{To: common.Address(f.To), NoCode: f.NoCode, Guarded: f.Guarded}
 	if f.GasLimit != nil {
 		allow.GasLimit = *f.GasLimit
 		c.require(allow.GasLimit >= params.TxGas && allow.GasLimit <= maxGas, place, "gas_limit: must be from %d to the chain's max_gas, which is %d", params.TxGas, maxGas)

@@ -81,6 +81,7 @@ func (f *File) Check(path string) (*Cluster, error) {
 		cluster.Webhooks = append(cluster.Webhooks, c.webhook(i, webhook))
 	}
 	cluster.Revoked = c.revoked(f.Revoked)
+	c.guards(cluster)
 	c.coverage(cluster)
 	if len(c.mistakes) > 0 {
 		return nil, errors.Join(c.mistakes...)

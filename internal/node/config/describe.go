@@ -41,6 +41,9 @@ func (c *Cluster) Describe() wire.Configuration {
 			part(wire.PartFinality, chain.ID, chain.Finality()),
 			part(wire.PartProfile, chain.ID, compared(chain.Profile)),
 		)
+		if chain.Policy.HasGuard() {
+			told.Parts = append(told.Parts, part(wire.PartGuard, chain.ID, routes(&chain.Policy)))
+		}
 	}
 	if len(c.Revoked) > 0 {
 		told.Parts = append(told.Parts, part(wire.PartRevoked, 0, c.Revoked))

@@ -96,6 +96,8 @@ type ChainFile struct {
 	MaxBatch             *int      `toml:"max_batch,omitempty"`
 	ViewGas              *uint32   `toml:"view_gas,omitempty"`
 
+	Guard *Address `toml:"guard,omitempty"`
+
 	Quota []QuotaFile `toml:"quota,omitempty"`
 	Allow []AllowFile `toml:"allow,omitempty"`
 }
@@ -107,6 +109,7 @@ type AllowFile struct {
 	MaxValue  *Amount     `toml:"max_value,omitempty"`
 	GasLimit  *uint64     `toml:"gas_limit,omitempty"`
 	NoCode    bool        `toml:"no_code,omitempty"`
+	Guarded   bool        `toml:"guarded,omitempty"`
 }
 
 // BackupFile is the [backup] table.

@@ -1,0 +1,57 @@
+package config
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/internal/policy"
+)
+
+// guard reads a chain's guard, and checks the allow entries against it.
+func (c *checker) guard(place string, f *ChainFile) common.Address {
+	var guard Address
+	set(&guard, f.Guard)
+	c.require(f.Guard == nil || guard != Address{}, place, "guard: is the zero address; give the address of the deployed guard, or leave the line out")
+	for i, allow := range f.Allow {
+		place := place + ": " + table("chain.allow", i, "")
+		c.require(f.Guard == nil || allow.To != guard, place, "to: is the chain's guard, and an order that called it could forge other orders' outcomes; allow the venue, with guarded = true")
+		c.require(!allow.Guarded || f.Guard != nil, place, `guarded: the chain has no guard; write guard = "0x…" in [[chain]], above its first [[chain.allow]]`)
+		c.require(!allow.Guarded || !allow.NoCode, place, "guarded: cannot go with no_code, since the guard calls no address without code")
+	}
+	return common.Address(guard)
+}
+
+// guards checks each guard against the rest of the file.
+func (c *checker) guards(cluster *Cluster) {
+	for i := range cluster.Chains {
+		rules := &cluster.Chains[i].Policy
+		if !rules.HasGuard() {
+			continue
+		}
+		place := table("chain", i, strconv.FormatUint(cluster.Chains[i].ID, 10))
+		updated := slices.ContainsFunc(rules.Updates, func(u policy.Update) bool { return u.Call.To == rules.Guard })
+		c.require(!updated, place, "guard: a source's update is addressed to it, and could forge orders' outcomes; address the update to the oracle")
+		c.require(!slices.Contains(cluster.Addresses(), rules.Guard), place, "guard: is one of the cluster's keys; give the address of the deployed guard")
+	}
+}
+
+// routes lists a chain's guard and the functions that go through it, however their tables are split, ordered or repeated.
+func routes(rules *policy.Rules) []string {
+	lines := []string{fmt.Sprintf("guard %x", rules.Guard)}
+	guarded := slices.DeleteFunc(slices.Clone(rules.Allow), func(allow policy.Allow) bool { return !allow.Guarded })
+	for _, allow := range guarded {
+		anyData := slices.ContainsFunc(guarded, func(a policy.Allow) bool { return a.To == allow.To && len(a.Selectors) == 0 })
+		if anyData {
+			lines = append(lines, fmt.Sprintf("%x", allow.To))
+			continue
+		}
+		for _, selector := range allow.Selectors {
+			lines = append(lines, fmt.Sprintf("%x %x", allow.To, selector))
+		}
+	}
+	slices.Sort(lines)
+	return slices.Compact(lines)
+}

@@ -1,0 +1,84 @@
+package config
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+const (
+	theGuard = "0x0000000000000000000000000000000000001111"
+	theVenue = "0x0000000000000000000000000000000000002222"
+	toVenue  = "to = '" + theVenue + "'\n"
+)
+
+// withGuard returns the example with a guard, unless that is empty, and more allow entries.
+func withGuard(guard string, entries ...string) []byte {
+	var lines string
+	if guard != "" {
+		lines = "guard = '" + guard + "'\n"
+	}
+	for _, entry := range entries {
+		lines += "[[chain.allow]]\n" + entry + "\n"
+	}
+	return []byte(strings.Replace(example, "[[chain.allow]]", lines+"[[chain.allow]]", 1))
+}
+
+func TestOnlyTheFunctionsOfAGuardedEntryGoThroughTheGuard(t *testing.T) {
+	rules := must.Get(Parse(FileName, withGuard(theGuard, toVenue, toVenue+"selectors = ['0x01020304']\nguarded = true"))).Chains[0].Policy
+	venue := common.HexToAddress(theVenue)
+	if rules.Guard != common.HexToAddress(theGuard) || !rules.Guards(order.Call{To: venue, Data: []byte{1, 2, 3, 4, 5}}) {
+		t.Errorf("the guarded function goes plain: %+v", rules)
+	}
+	for _, plain := range []order.Call{{To: venue}, {To: venue, Data: []byte{4, 3, 2, 1}}, {To: common.Address{1}, Data: []byte{1, 2, 3, 4}}} {
+		if rules.Guards(plain) {
+			t.Errorf("%+v is guarded", plain)
+		}
+	}
+	if err := rules.Call(order.Call{To: rules.Guard}); err == nil || !strings.Contains(err.Error(), "the chain's guard") {
+		t.Errorf("a call to the guard: %v", err)
+	}
+}
+
+func TestAMistakeAboutTheGuardIsNamed(t *testing.T) {
+	key := must.Get(Parse(FileName, []byte(example))).Addresses()[0]
+	update := "\n[[source]]\nname = 'prices'\nurl = 'https://prices.example'\n[[source.update]]\ndata = '0x01020304'\nto = '" + theGuard + "'\n"
+	for want, text := range map[string][]byte{
+		"guarded: the chain has no guard":     withGuard("", toVenue+"guarded = true"),
+		"guarded: cannot go with no_code":     withGuard(theGuard, toVenue+"guarded = true\nno_code = true"),
+		"to: is the chain's guard":            withGuard(theGuard, "to = '"+theGuard+"'"),
+		"guard: is the zero address":          withGuard(common.Address{}.Hex()),
+		"guard: is one of the cluster's keys": withGuard(key.Hex()),
+		"guard: a source's update":            append(withGuard(theGuard), update...),
+	} {
+		if _, err := Parse(FileName, text); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}
+
+// A build of version 5 knows no guard, so a file that names none must have the parts that it had.
+func TestNodesCompareTheirGuardsAndRoutesInAPartOfItsOwn(t *testing.T) {
+	const guarded, oneFunction = toVenue + "guarded = true\n", "selectors = ['0x01020304']\n"
+	plain := must.Get(Parse(FileName, withGuard("", toVenue))).Describe().Parts
+	digest := func(guard string, entries ...string) uint64 {
+		parts := must.Get(Parse(FileName, withGuard(guard, entries...))).Describe().Parts
+		if rest := slices.DeleteFunc(slices.Clone(parts), func(p wire.Part) bool { return p.Name == wire.PartGuard }); !slices.Equal(rest, plain) {
+			t.Errorf("%q changes another part", entries)
+		}
+		return wire.Digest(parts, wire.PartGuard, 8453)
+	}
+	if digest("", toVenue) != 0 || digest(theGuard, guarded) != digest(theGuard, guarded+oneFunction, toVenue, guarded) {
+		t.Error("files of one meaning differ")
+	}
+	different := []uint64{0, digest(theGuard, toVenue), digest(theGuard, guarded), digest(theGuard, toVenue, guarded+oneFunction), digest(common.Address{3}.Hex(), guarded)}
+	if slices.Sort(different); len(slices.Compact(different)) != 5 {
+		t.Error("files with different guards or routes agree")
+	}
+}
