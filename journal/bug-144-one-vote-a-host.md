@@ -3,7 +3,9 @@
 **Found** by independent testers, which were models. **Fixed.**
 
 **144: one provider could be a quorum.** `https://A`, `wss://A` and `https://B` were three voters. Counting hosts in each tally would have touched ten places that compare endpoints, and any one that was missed would have kept the bug.
-So only the first URL of a public host is used. That loses a spare URL, which seldom fails apart from its twin. If a chain has no other host, its URLs are all used, as before: there is nobody to outvote, and a gateway may pass them to different nodes.
+So only the first URL of a public host is used. That loses a spare URL, which seldom fails apart from its twin.
+The first fix kept an exception: a chain with no other host used all of its URLs, since there is nobody to outvote, and a gateway may pass them to different nodes. That was wrong. Nothing shows that it does,
+and `doctor` and each order's record then said that two had agreed. Such a chain now has one endpoint. It loses its spare URLs too, and the check between nodes behind one gateway.
 
 **152: a list of URLs in one variable** was read as one, and the first provider got the others' keys in its path. It is refused. Splitting it would have shifted the places by which warnings and quotas name endpoints.
 

@@ -15,6 +15,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/internal/cli"
 	"github.com/kestrel-perps/kestrel/internal/cli/setup"
+	"github.com/kestrel-perps/kestrel/internal/executor/ethrpc"
 	"github.com/kestrel-perps/kestrel/internal/lab/devnet"
 	"github.com/kestrel-perps/kestrel/internal/lab/simchain"
 	"github.com/kestrel-perps/kestrel/internal/node/config"
@@ -167,7 +168,7 @@ func (c *initCmd) explain(cluster *config.Cluster, plan setup.Plan, founded bool
 		fmt.Println("Orders may send no coin to the allowed addresses. To permit it, raise max_value in the configuration.")
 	}
 	for _, chain := range plan.Chains {
-		if len(chain.RPC) < 3 {
+		if ethrpc.Votes(chain.RPC) < 3 {
 			fmt.Printf("Give chain %d three RPC endpoints, of different operators. A sole one is believed, and with two, orders wait while either is down.\n", chain.ID)
 		}
 	}

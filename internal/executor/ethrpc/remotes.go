@@ -71,7 +71,7 @@ func (c *Client) Reconfigure(profile chain.Profile, urls []string) {
 			c.listing = append(c.listing, wire.Warning{Kind: wire.Degraded, ChainID: profile.ID, Detail: fmt.Sprintf(format, args...)})
 		}
 		former := slices.DeleteFunc(slices.Clone(c.remotes), func(e *remote) bool {
-			gone := slices.Index(urls, e.url) != e.Place || voterOf(urls, e.Place, &profile) != e.Place
+			gone := slices.Index(urls, e.url) != e.Place || voterOf(urls, e.Place) != e.Place
 			if gone {
 				c.retire(e)
 			}
@@ -81,7 +81,7 @@ func (c *Client) Reconfigure(profile chain.Profile, urls []string) {
 		var endpoints []*endpoint.Endpoint
 		for place, url := range urls {
 			var e *remote
-			if voter := voterOf(urls, place, &profile); voter != place {
+			if voter := voterOf(urls, place); voter != place {
 				warn("RPC endpoint %d is not used, because it has the same URL or public host as endpoint %d, and the two are one opinion", place, voter)
 			} else if i := slices.IndexFunc(former, func(e *remote) bool { return e.Place == place }); i >= 0 {
 				e = former[i]
@@ -91,9 +91,6 @@ func (c *Client) Reconfigure(profile chain.Profile, urls []string) {
 			if e != nil {
 				c.remotes, endpoints = append(c.remotes, e), append(endpoints, e.Endpoint)
 			}
-		}
-		if len(c.remotes) > 1 && onePublicHost(urls) {
-			warn("RPC endpoints all have the same public host, so they may be one opinion; add one of another operator")
 		}
 		c.set.Configure(profile, endpoints)
 		c.set.Review(now)

@@ -5,25 +5,26 @@ import (
 	"net/url"
 	"slices"
 	"strings"
-
-	"github.com/kestrel-perps/kestrel/internal/chain"
 )
 
+// Votes returns how many endpoints a list of URLs amounts to.
+func Votes(urls []string) (count int) {
+	for place := range urls {
+		if voterOf(urls, place) == place {
+			count++
+		}
+	}
+	return count
+}
+
 // voterOf returns the place of the URL that votes for the one at a place. Only those that vote for themselves are used.
-//
-// A public host has one vote, or one provider could outvote the others. If it is the only host there is nobody to outvote, and
-// its URLs, which a gateway may pass to different nodes, still check each other. That is not enough if min_endpoints asks for two.
-func voterOf(urls []string, place int, profile *chain.Profile) int {
+// A public host has one vote, or one provider could pass for a quorum.
+func voterOf(urls []string, place int) int {
 	host := publicHost(urls[place])
-	if host == "" || onePublicHost(urls) && profile.MinEndpoints < 2 {
+	if host == "" {
 		return slices.Index(urls, urls[place])
 	}
 	return slices.IndexFunc(urls, func(other string) bool { return publicHost(other) == host })
-}
-
-func onePublicHost(urls []string) bool {
-	host := publicHost(urls[0])
-	return host != "" && !slices.ContainsFunc(urls, func(other string) bool { return publicHost(other) != host })
 }
 
 // publicHost returns a URL's host if that may be a provider's. On a private one, each port or path may be a node of its own.

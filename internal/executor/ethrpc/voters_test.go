@@ -15,7 +15,8 @@ func TestAPublicHostHasOneVote(t *testing.T) {
 	}{
 		{[]string{a, "wss://a.example/1", b}, 0, []int{0, 2}},
 		{[]string{b, a, "https://A.example.:8443/2"}, 0, []int{0, 1}},
-		{[]string{a, "https://a.example/2"}, 0, []int{0, 1}},
+		{[]string{a, "https://a.example/2", "wss://a.example/3"}, 0, []int{0}},
+		{[]string{a, "https://a.example/2"}, 1, []int{0}},
 		{[]string{a, "https://a.example/2"}, 2, []int{0}},
 		{[]string{"http://127.0.0.1:1", "http://127.0.0.1:2", b}, 0, []int{0, 1, 2}},
 	} {
@@ -29,6 +30,9 @@ func TestAPublicHostHasOneVote(t *testing.T) {
 		}
 		if !slices.Equal(voters, c.voters) || len(voters) < len(c.urls) && len(client.listing) == 0 {
 			t.Errorf("of %v, %v vote, with the warnings %v", c.urls, voters, client.listing)
+		}
+		if sole := len(c.voters) == 1 && c.minEndpoints < 2; client.Sole() != sole {
+			t.Errorf("%v with min_endpoints %d: a sole endpoint is %t", c.urls, c.minEndpoints, client.Sole())
 		}
 	}
 }
