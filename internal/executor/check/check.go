@@ -186,6 +186,15 @@ func unknown(format string, args ...any) Result {
 	return Result{Failure: order.Failure{Reason: order.Undecided, Detail: fmt.Sprintf(format, args...)}}
 }
 
+// Unfit is the result of a check that an answer keeps from a verdict. If the endpoints agree on it, no outage is the cause.
+func Unfit(answer *chain.Answer, format string, args ...any) Result {
+	result := unknown(format, args...)
+	if answer.Agreed && answer.Status != chain.Unknown || answer.Limit == chain.OutOfGas {
+		result.Support = wire.Confirmed
+	}
+	return result
+}
+
 func failed(reason order.Reason, format string, args ...any) Result {
 	return Result{Failure: order.Failure{Reason: reason, Detail: fmt.Sprintf(format, args...)}}
 }
@@ -336,9 +345,9 @@ func (c *Check) condition(i int, answer *chain.Answer) Result {
 	case answer.Status == chain.Reverted && answer.Limit == 0:
 		return failed(order.PreconditionFailed, "%s: its call reverted: %s", name(), answer.Detail).with(answer)
 	case answer.Status != chain.Answered:
-		return unknown("%s could not be read: %s", name(), answer.Detail).with(answer)
+		return Unfit(answer, "%s could not be read: %s", name(), answer.Detail).with(answer)
 	case lack != "":
-		return unknown("%s: %s", name(), lack)
+		return Unfit(answer, "%s: %s", name(), lack)
 	case !condition.Holds(&word):
 		return failed(order.PreconditionFailed, "%s: read %s, which is not %s %s", name(),
 			order.Decimal(&word, condition.Signed), condition.Op, order.Decimal(&condition.Value, condition.Signed)).with(answer)

@@ -63,10 +63,10 @@ func showsCode(a *chain.Answer) bool {
 
 // awaitsCode returns why an order of the check in hand must wait for a contract, or nothing.
 // An update call without one would verify any bytes, so then a failure does not count either.
-func (l *Lane) awaitsCode(spec *order.Spec, result *check.Result, answers []chain.Answer) string {
+func (l *Lane) awaitsCode(spec *order.Spec, result *check.Result, answers []chain.Answer) *check.Result {
 	for feed := range spec.Feeds() {
 		if update := l.cfg.Policy.Update(feed); update != nil && (result.Passed || result.Verified) {
-			if why := l.intake.contracts.lack(update.To, answers); why != "" {
+			if why := l.intake.contracts.lack(update.To, answers); why != nil {
 				return why
 			}
 		}
@@ -74,16 +74,16 @@ func (l *Lane) awaitsCode(spec *order.Spec, result *check.Result, answers []chai
 	if result.Passed && l.needsCode(spec) {
 		return l.intake.contracts.lack(spec.Call.To, answers)
 	}
-	return ""
+	return nil
 }
 
-func (c *contracts) lack(to common.Address, answers []chain.Answer) string {
+func (c *contracts) lack(to common.Address, answers []chain.Answer) *check.Result {
 	switch at, asked := c.reads[to]; {
 	case !asked || showsCode(&answers[at]):
-		return ""
+		return nil
 	case answers[at].Status == chain.Answered && !answers[at].Number.IsZero():
-		return chain.NoCodeAt(to)
+		return new(check.Unfit(&answers[at], "%s", chain.NoCodeAt(to)))
 	default:
-		return "too few RPC endpoints show that " + to.Hex() + " has code: " + answers[at].Detail
+		return &check.Result{Failure: order.Failure{Detail: "too few RPC endpoints show that " + to.Hex() + " has code: " + answers[at].Detail}}
 	}
 }

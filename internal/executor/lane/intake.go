@@ -352,12 +352,12 @@ func (l *Lane) checked(j *job, answers []chain.Answer) {
 		if result.Passed && !l.followsPrerequisite(item, in.active.Work, j) {
 			result = check.Result{Failure: order.Failure{Reason: order.Undecided, Detail: "the checked block is not known to be on the branch on which its prerequisite succeeded"}}
 		}
-		if why := l.awaitsCode(item.Spec, &result, answers); why != "" {
-			result = check.Result{Failure: order.Failure{Reason: order.Undecided, Detail: why}}
+		if lack := l.awaitsCode(item.Spec, &result, answers); lack != nil {
+			result = *lack
 		}
 		if at := in.limitTests[i]; result.Passed && at >= 0 && answers[at].Limit == chain.OutOfGas {
 			l.testLimitsUntil = l.now + limitsTestedFor
-			result = check.Result{Failure: order.Failure{Reason: order.Undecided, Detail: "its gas_limit is too low for any transaction with its data: " + answers[at].Detail}}
+			result = check.Unfit(&answers[at], "its gas_limit is too low for any transaction with its data: %s", answers[at].Detail)
 		}
 		if result.Passed && item.Spec.GasLimit == 0 {
 			if again := l.size(i, &result, answers); again {

@@ -50,15 +50,12 @@ func (t *Ticket) failing() bool {
 func (t *Ticket) makesWay(room int) bool {
 	c := t.chain
 	scarce := c.ready()+c.sleeping[wire.ForLane] > room || c.failing.waiting.Len() > 0
-	return scarce && !t.let && t.failing() && !t.hasLastChance()
+	return scarce && !t.let && t.failing()
 }
 
 func (s *Scheduler) awaitTurn(t *Ticket) {
 	line := &t.chain.failing
 	line.count++
-	if t.order.Spec.Exclusive && t.naps >= failingNaps {
-		t.lapses()
-	}
 	s.sleep(t, nap{reason: wire.ForCheck, until: never, failing: line.count})
 	line.waiting.Set(t)
 }

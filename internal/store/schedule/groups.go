@@ -27,7 +27,8 @@ type group struct {
 	out     bool
 	// rows are kept by chain, so that a chain that is down holds up only its own orders.
 	rows map[uint64]*row
-	patience
+	// kept is how long unconfirmed failures have kept the turn since one of its orders was signed.
+	kept time.Duration
 	// last is the ticket that was last signed, and lastFrom its address.
 	last     *Ticket
 	lastFrom common.Address
@@ -44,8 +45,7 @@ type row struct{ waiting, stayed *tickets }
 type seat struct {
 	*group
 	*row
-	in    *tickets
-	lapse lapse
+	in *tickets
 }
 
 // aheadInRow orders the tickets of one group. One that is overdue stands among the urgent ones.
@@ -106,6 +106,8 @@ func (t *Ticket) tagSeat() *seat { return &t.seats[len(t.seats)-1] }
 func (t *Ticket) belongs(at *seat) *tickets {
 	switch {
 	case t.state == ready, t.state == passedOver, t.state == inHand, t.state == asleep && t.nap.keepsTurn, t.state == parked && t.parkedAt == at:
+		return at.waiting
+	case t.awaitsCheck() && t.silence.keepsPlace:
 		return at.waiting
 	case t.state == stayed && t.parkedAt == at:
 		return at.stayed
@@ -172,7 +174,7 @@ func (s *Scheduler) groupsChanged(old, o *order.Order) {
 				g.undoneAt = s.now.Monotonic
 			}
 			if o.HasSlot() && !old.HasSlot() {
-				g.signed(o.ID)
+				g.kept = 0
 			}
 			s.stir(g)
 		}
@@ -204,10 +206,6 @@ func (s *Scheduler) turnOf(t *Ticket) (item wire.Item, at *seat, waits state) {
 		case blocked, at.stayed.Len() > 0 && t.staysBehind(first(at.stayed), s.now.Wall):
 			return item, at, stayed
 		}
-	}
-	if t.wouldPassLapsed() {
-		item.Turn |= rehearsal
-		t.survived = -1 // It goes last in its batch, where its refusal sets nobody back.
 	}
 	return item, nil, 0
 }

@@ -267,7 +267,8 @@ func (s *Scheduler) offer(f *filling, t *Ticket, charged bool) bool {
 	case waitsAt != nil && (waits != stayed || spec.Signer == nil || only == f.lane || only != nil && only.working()): // One whose named lane takes no orders must not hold its row until finality.
 		s.park(t, waitsAt, waits)
 	case only == nil && spec.Signer != nil: // Its key has no lane yet.
-		s.nap(t, false)
+		t.silence = silence{}
+		s.nap(t)
 	case only != nil && only.bars(t): // It may not follow there, so it waits until the order before it is final.
 		s.sleep(t, nap{reason: wire.ForSibling, until: s.now.Monotonic + namedPeriod, keepsTurn: spec.Exclusive})
 	case s.standsBy(t, f.lane, only):

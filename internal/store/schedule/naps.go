@@ -18,19 +18,17 @@ const (
 
 // napUndecided delays an order whose check gave no verdict, and reports whether it is time to show why.
 func (s *Scheduler) napUndecided(t *Ticket) (shown bool) {
-	t.gotNoVerdict()
-	s.nap(t, true)
+	s.nap(t)
 	return t.naps > napsUntilShown
 }
 
-// nap delays an order's next try. shared means that the cause may be one that the rest of its tag has too.
-func (s *Scheduler) nap(t *Ticket, shared bool) {
+// nap delays an order's next try.
+func (s *Scheduler) nap(t *Ticket) {
 	span := firstNap << min(t.naps, maxDoubling)
-	keepsTurn := shared && t.mayKeepTurn(span)
-	if t.naps > napsUntilShown && !keepsTurn {
+	if t.naps > napsUntilShown && !t.silence.keepsPlace {
 		span = max(span, t.tagNap())
 	}
-	s.sleep(t, nap{reason: wire.ForCheck, until: s.now.Monotonic + span, keepsTurn: keepsTurn})
+	s.sleep(t, nap{reason: wire.ForCheck, until: s.now.Monotonic + span})
 	t.naps++
 }
 

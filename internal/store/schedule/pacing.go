@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
-	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
 // A check must reach the journal within max_check_age. Two things keep it so. A window on the orders in
@@ -94,7 +93,7 @@ type quarantine struct {
 
 // ranOutOfTime deals with an order whose batch came too late.
 func (s *Scheduler) ranOutOfTime(t *Ticket, batchSize int, r *rulings) {
-	t.gotNoVerdict()
+	t.gotNoVerdict(s.now.Monotonic)
 	if batchSize == 1 {
 		t.lateAlone++
 	}
@@ -102,10 +101,6 @@ func (s *Scheduler) ranOutOfTime(t *Ticket, batchSize int, r *rulings) {
 	if t.company != 1 || byChance {
 		t.company = max(batchSize/lateSplit, 1)
 		s.enter(t, ready)
-		return
-	}
-	if rest := slowSpacing * s.tuning.MaxCheckAge; t.mayKeepTurn(s.tuning.MaxCheckAge + rest) { // The cause may be a signer, and no later order would fare better.
-		s.sleep(t, nap{reason: wire.ForCheck, until: s.now.Monotonic + rest, keepsTurn: true})
 		return
 	}
 	q := &t.chain.quarantine

@@ -87,7 +87,7 @@ func TestUnreadableExclusiveOrdersArePassedAndAFalseOneThenFails(t *testing.T) {
 	r := newTagRig(6, func(r *tagRig, place int) *wire.Verdict {
 		switch place {
 		case 0, 1:
-			return noVerdict()
+			return &wire.Verdict{Support: wire.Confirmed}
 		case 2:
 			return r.isFalse()
 		}
@@ -101,7 +101,7 @@ func TestUnreadableExclusiveOrdersArePassedAndAFalseOneThenFails(t *testing.T) {
 	}
 }
 
-// The outage lifts for one check, and ends for good just before another. Neither is the oldest order's.
+// The outage lifts for one check, and ends for good just before another. Neither is the oldest order's. Without such a check it ends by itself.
 func TestAnOutageThatComesBackReordersNoTag(t *testing.T) {
 	for lifts := 1; lifts < 5; lifts++ {
 		for ends := 1; ends < 5; ends++ {
@@ -118,6 +118,8 @@ func TestAnOutageThatComesBackReordersNoTag(t *testing.T) {
 				mayLift = true
 				r.run(1)
 				mayEnd = true
+				r.run(2)
+				ended = true
 				if r.run(2); r.ran() != "01234" {
 					t.Errorf("%q ran", r.ran())
 				}
@@ -138,8 +140,73 @@ func TestAnOutageReordersNoTagWhileChecksAreScarce(t *testing.T) {
 		r.flood("other", 150, order.Spec{})
 		r.run(1)
 		mayEnd = true
+		r.run(8)
+		ended = true
 		if r.run(8); r.ran() != "01234" {
 			t.Errorf("%q ran after an outage that ended before the check of number %d", r.ran(), ends)
+		}
+	}
+}
+
+// Each bit says whether one check gets through, whichever order it is of. Long outages lie between them (bug 148).
+func TestNoPatternOfOutagesReordersATag(t *testing.T) {
+	for pattern := range 1 << 6 {
+		step := 0
+		r := newTagRig(3, func(_ *tagRig, place int) *wire.Verdict {
+			if step > 2 || step > 0 && pattern>>(3*(step-1)+place)&1 == 1 {
+				return nil
+			}
+			return noVerdict()
+		})
+		for ; step < 4; step++ {
+			r.run(6)
+		}
+		if r.ran() != "012" {
+			t.Errorf("%q ran under pattern %06b", r.ran(), pattern)
+		}
+	}
+}
+
+// The outage lifts for one check of the second order, and ends for good just before its next, or else by itself.
+func TestAnOutageThatEndsBetweenTwoChecksReordersNoTag(t *testing.T) {
+	mayLift, passes := false, 0
+	r := newTagRig(3, func(_ *tagRig, place int) *wire.Verdict {
+		if mayLift && place == 1 || passes >= 2 {
+			passes++
+			return nil
+		}
+		return noVerdict()
+	})
+	r.run(4)
+	mayLift = true
+	r.run(4)
+	passes = 2
+	if r.run(4); r.ran() != "012" {
+		t.Errorf("%q ran", r.ran())
+	}
+}
+
+func firstIsSilent(_ *tagRig, place int) *wire.Verdict {
+	if place == 0 {
+		return noVerdict()
+	}
+	return nil
+}
+
+func TestAnOrderWithNoVerdictHoldsNoMoreUrgentOne(t *testing.T) {
+	r := newTagRig(2, firstIsSilent)
+	r.run(1)
+	r.submit(order.Spec{Key: "{tag}2", Exclusive: true, Priority: order.Urgent})
+	if r.run(1); r.ran() != "2" {
+		t.Errorf("%q ran", r.ran())
+	}
+}
+
+func TestAStopWithNoVerdictKeepsItsPlaceForAMinute(t *testing.T) {
+	stop := Ticket{order: &order.Order{Spec: &order.Spec{Exclusive: true, Trigger: &order.Condition{}}}}
+	for since := time.Duration(0); since < 2*time.Minute; since += time.Second {
+		if stop.gotNoVerdict(time.Hour + since); stop.silence.keepsPlace != (since < time.Minute) {
+			t.Fatalf("after %v it keeps its place: %v", since, stop.silence.keepsPlace)
 		}
 	}
 }

@@ -18,16 +18,15 @@ func (s *Scheduler) Refused(tx *wire.Unsigned, why error) {
 	if t == nil || t.batch == nil || tx.Kind != order.Original || ofLane {
 		return
 	}
-	if tx.Turn&rehearsal != 0 {
-		s.rehearsed(t)
-	} else if t.refusals++; t.refusals > 1 {
+	if t.refusals++; t.refusals > 1 {
 		t.survived, t.refusal = -1, why
 	}
 }
 
 // setBack delays an order that the ledger has refused again.
 func (s *Scheduler) setBack(t *Ticket, r *rulings) {
-	if s.nap(t, true); t.naps > napsUntilShown {
+	t.gotNoVerdict(s.now.Monotonic)
+	if s.nap(t); t.naps > napsUntilShown {
 		s.show(t, t.chain.state.Cursor.Number, order.Failure{Detail: "the journal refuses it: " + t.refusal.Error()}, r)
 	}
 }

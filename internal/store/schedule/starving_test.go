@@ -229,10 +229,10 @@ func TestOrdersThatWaitForASourceAreTriedInFewBatches(t *testing.T) {
 	}
 }
 
-func TestAnExclusiveOrderKeepsItsTurnThroughAFewLateBatches(t *testing.T) {
+func TestAnExclusiveOrderKeepsItsTurnThroughLateBatchesButHoldsNoUrgentOne(t *testing.T) {
 	r := newRig(2)
 	r.flood("tag", 2, order.Spec{Exclusive: true})
-	for range 30 { // No lane answers for 3 s.
+	for range 900 { // No lane answers for 90 s.
 		for _, work := range r.round() {
 			if key := work.Items[0].Spec.Key; key != "{tag}0" {
 				t.Fatalf("%s has passed it", key)
@@ -243,12 +243,13 @@ func TestAnExclusiveOrderKeepsItsTurnThroughAFewLateBatches(t *testing.T) {
 			r.tell(ln, wire.Ready{})
 		}
 	}
+	r.submit(order.Spec{Key: "{tag}liquidation", Exclusive: true, Priority: order.Urgent})
 	for range 600 {
 		r.Tick(r.queue, r.clock)
 		for _, ln := range r.queue.lanes {
 			r.tell(ln, wire.Ready{})
 		}
-		if handed := r.round(); len(handed) > 0 && handed[0].Items[0].Spec.Key == "{tag}1" {
+		if handed := r.round(); len(handed) > 0 && handed[0].Items[0].Spec.Key == "{tag}liquidation" {
 			return
 		}
 	}

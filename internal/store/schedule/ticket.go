@@ -44,6 +44,7 @@ type Ticket struct {
 
 	// naps counts the checks that ended without a verdict.
 	naps     int
+	silence  silence
 	failures evidence.Failures
 	// finding is a cross-check's, which waits for the check that was out when it came.
 	finding     *wire.Verdict

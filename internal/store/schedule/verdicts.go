@@ -89,10 +89,7 @@ func (s *Scheduler) end(ln *Lane, b *batch, verdicts []wire.Verdict) {
 			s.ranOutOfTime(t, len(b.tickets), &r)
 		case verdict != nil:
 			t.company = 0
-			item := b.items[i]
-			discount(verdict, &item)
-			item.Turn &^= rehearsal
-			s.judge(ln, t, &item, verdict, b.handedAt, &r)
+			s.judge(ln, t, &b.items[i], verdict, b.handedAt, &r)
 		case t.refusal != nil:
 			s.setBack(t, &r)
 		default:
@@ -115,6 +112,11 @@ func (s *Scheduler) judge(ln *Lane, t *Ticket, item *wire.Item, verdict *wire.Ve
 	// A check that an endpoint left undecided says nothing of the source. One that only needs a lower price has passed.
 	if !verdict.Unfed && verdict.Fetched == 0 && (verdict.Failure.Reason != order.Undecided || verdict.Needs != 0) {
 		t.unfedAt, t.blame = 0, ""
+	}
+	if isSilence(verdict) {
+		t.gotNoVerdict(s.now.Monotonic)
+	} else {
+		t.silence = silence{}
 	}
 	switch reason := verdict.Failure.Reason; {
 	case verdict.Unfed:
