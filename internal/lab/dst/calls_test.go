@@ -67,7 +67,7 @@ func (h *heldLane) completeCalls(answers []chain.Answer, at order.BlockRef, quer
 			answers[i] = chain.Answer{Detail: "contract not allowed"}
 		case trades && h.chain.gasCapped:
 			answers[i] = chain.Answer{Detail: "out of gas", Limit: chain.OutOfGas}
-		case trades && b.conditions.denied[keyOf(q.From)]:
+		case trades && b.denies(q.From):
 			h.w.counts["calls denied"]++
 			answers[i] = chain.Answer{Status: chain.Reverted, Detail: "not a keeper", Agreed: answers[i].Agreed}
 		}
@@ -77,8 +77,13 @@ func (h *heldLane) completeCalls(answers []chain.Answer, at order.BlockRef, quer
 
 func (b *block) simulate(calls []chain.Query) (runs []chain.Run) {
 	for _, q := range calls {
+		if q.Call.To == guard {
+			run, used := b.carry(q.From, q.Call, q.Gas, false)
+			runs = append(runs, chain.Run{Succeeded: !run.reverted, GasUsed: used})
+			continue
+		}
 		_, ok := b.market.execute(q.Call, q.Gas, false)
-		runs = append(runs, chain.Run{Succeeded: ok && !b.conditions.denied[keyOf(q.From)], GasUsed: min(tradeGas, q.Gas)})
+		runs = append(runs, chain.Run{Succeeded: ok && !b.denies(q.From), GasUsed: min(tradeGas, q.Gas)})
 	}
 	return runs
 }

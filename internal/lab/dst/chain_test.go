@@ -74,11 +74,22 @@ func (tx *transaction) cost() uint64 {
 	return tx.fees.Gas*tx.fees.Cap + tx.call.Value.Uint64()
 }
 
+// leastGas is the lowest limit with which it is valid. Only a carrier has enough data to count.
+func (tx *transaction) leastGas() uint64 {
+	if tx.call.To != guard {
+		return plainGas + listGas(tx.list)
+	}
+	forData, floor := dataGas(tx.call.Data)
+	return max(plainGas+listGas(tx.list)+forData, floor)
+}
+
 type receipt struct {
 	*transaction
 	block    *block
 	reverted bool
 	gas, fee uint64
+	// served has what became of each member of a carrier that did not revert.
+	served []served
 }
 
 type block struct {
@@ -87,6 +98,7 @@ type block struct {
 	minedAt    time.Duration
 	conditions conditions
 	market     market
+	tickets    tickets
 	nonces     [maxKeys]order.Nonce
 	spent      [maxKeys]uint64
 	receipts   []*receipt
@@ -127,7 +139,7 @@ func (b *block) receipt(from common.Address, nonce order.Nonce) *receipt {
 }
 
 func (b *block) affords(tx *transaction) bool {
-	return tx.fees.Cap >= b.BaseFee && tx.fees.Gas <= b.GasLimit && tx.fees.Gas >= plainGas+listGas(tx.list) && tx.cost() <= b.balance(keyOf(tx.from))
+	return tx.fees.Cap >= b.BaseFee && tx.fees.Gas <= b.GasLimit && tx.fees.Gas >= tx.leastGas() && tx.cost() <= b.balance(keyOf(tx.from))
 }
 
 func (b *block) tip(tx *transaction) uint64 { return min(tx.fees.Tip, tx.fees.Cap-b.BaseFee) }
@@ -135,7 +147,11 @@ func (b *block) tip(tx *transaction) uint64 { return min(tx.fees.Tip, tx.fees.Ca
 func (b *block) include(tx *transaction) {
 	r, key := &receipt{transaction: tx, block: b, gas: plainGas}, keyOf(tx.from)
 	listed := listGas(tx.list)
-	if b.conditions.denied[key] && tx.call.To == exchange {
+	if tx.call.To == guard {
+		run, used := b.carry(tx.from, tx.call, tx.fees.Gas-listed, true)
+		r.reverted, r.gas, r.served = run.reverted, used, run.served
+		b.spent[key] += b.keep(run, tx.call.Value.Uint64())
+	} else if b.conditions.denied[key] && tx.call.To == exchange {
 		r.reverted = true
 	} else if _, ok := b.market.execute(tx.call, tx.fees.Gas-listed, true); !ok {
 		r.reverted, r.gas = true, tx.fees.Gas-listed
@@ -268,13 +284,14 @@ func (c *modelChain) open(parent *block) *block {
 	b := &block{parent: parent, conditions: c.conditions, lift: c.liftAfter(parent)}
 	if parent != nil {
 		b.Number, b.Parent, b.market, b.nonces, b.spent = parent.Number+1, parent.Hash, parent.market, parent.nonces, parent.spent
+		b.tickets = parent.tickets
 	}
+	b.minedAt, b.Time = c.w.now, uint64(c.w.wall().Std().Unix())
 	b.BaseFee, b.GasLimit, b.market.price = c.feeAfter(parent), c.gasLimit, c.price
 	return b
 }
 
 func (c *modelChain) seal(b *block) *block {
-	b.minedAt, b.Time = c.w.now, uint64(c.w.wall().Std().Unix())
 	binary.BigEndian.PutUint64(b.Hash[:], c.ID<<32+uint64(len(c.blocks)))
 	c.blocks[b.Hash], c.atHeight[b.Number] = b, append(c.atHeight[b.Number], b)
 	return b

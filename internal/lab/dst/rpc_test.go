@@ -171,7 +171,7 @@ func (n *node) accept(tx *transaction) chain.Class {
 	switch {
 	case tx.nonce < n.head.nonces[key], c.sequencer && tx.nonce < pending:
 		return chain.NonceLow
-	case tx.fees.Gas > n.head.GasLimit, tx.fees.Gas < plainGas+listGas(tx.list):
+	case tx.fees.Gas > n.head.GasLimit, tx.fees.Gas < tx.leastGas():
 		return chain.BadGas
 	case tx.cost() > n.head.balance(key):
 		return chain.NoFunds
@@ -211,6 +211,9 @@ func (c *modelChain) answer(b *block, q *chain.Query) chain.Answer {
 	case chain.Tip:
 		number = c.suggestedTip
 	case chain.Call, chain.Estimate:
+		if q.Call.To == guard {
+			return b.askGuard(q)
+		}
 		result, ok := b.market.execute(q.Call, q.Gas, false)
 		if !ok {
 			return chain.Answer{Status: chain.Reverted, Detail: "reverted"}
