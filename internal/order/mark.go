@@ -71,8 +71,11 @@ func (s *MarkSecret) Name(spec *Spec) Name {
 
 // NameOf is Name for an order that has a slot, which may be no client's.
 func (s *MarkSecret) NameOf(o *Order) Name {
-	if o.FillsFence() {
+	switch {
+	case o.FillsFence():
 		return Name{}
+	case o.IsCarrier():
+		return CarrierName
 	}
 	return s.Name(o.Spec)
 }

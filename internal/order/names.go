@@ -11,7 +11,7 @@ var (
 	opNames       = []string{"", "eq", "ne", "lt", "lte", "gt", "gte"}
 	stateNames    = []string{"", "waiting", "queued", "sent", "included", "confirmed", "failed"}
 	kindNames     = []string{"", "original", "fee_bump", "noop"}
-	outcomeNames  = []string{"", "succeeded", "reverted", "noop", "nonce_taken"}
+	outcomeNames  = []string{"", "succeeded", "reverted", "noop", "nonce_taken", "skipped"}
 	priorityNames = []string{"normal", "urgent", "low"}
 	modeNames     = []string{"", "active", "draining", "paused"}
 )

@@ -5,6 +5,7 @@ package order
 import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
+	"github.com/kestrel-perps/kestrel/internal/contracts"
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -1999,8 +2000,8 @@ func (z ID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Inclusion) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Block.Number)
@@ -2023,6 +2024,15 @@ func (z *Inclusion) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendString(o, z.Revert)
 	o = msgp.AppendString(o, z.RevertData)
+	if z.Record == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Record.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Record")
+			return
+		}
+	}
 	return
 }
 
@@ -2121,6 +2131,25 @@ func (z *Inclusion) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Record = nil
+		} else {
+			if z.Record == nil {
+				z.Record = new(Record)
+			}
+			bts, err = z.Record.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Record")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2136,6 +2165,11 @@ func (z *Inclusion) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Inclusion) Msgsize() (s int) {
 	s = 1 + 1 + msgp.Uint64Size + (*packedHash)(&z.Block.Hash).Msgsize() + msgp.Uint8Size + (*packedHash)(&z.Hash).Msgsize() + msgp.Uint64Size + (*packedAmount)(&z.Fee).Msgsize() + msgp.StringPrefixSize + len(z.Revert) + msgp.StringPrefixSize + len(z.RevertData)
+	if z.Record == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Record.Msgsize()
+	}
 	return
 }
 
@@ -2222,8 +2256,8 @@ func (z Kind) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Lane) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.ID.ChainID)
@@ -2257,6 +2291,10 @@ func (z *Lane) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.SettingsVersion)
 	o = msgp.AppendUint64(o, uint64(z.Fence))
 	o = msgp.AppendUint8(o, uint8(z.Key))
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.NextTicket.Series)
+	o = msgp.AppendUint32(o, z.NextTicket.Number)
 	return
 }
 
@@ -2511,6 +2549,40 @@ func (z *Lane) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0014 uint32
+		zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NextTicket")
+			return
+		}
+		for zb0014 > 0 {
+			z.NextTicket.Series, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "NextTicket", "Series")
+				return
+			}
+			if zb0014--; zb0014 == 0 {
+				break
+			}
+			z.NextTicket.Number, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "NextTicket", "Number")
+				return
+			}
+			if zb0014--; zb0014 == 0 {
+				break
+			}
+			for ; zb0014 > 0; zb0014-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2525,7 +2597,7 @@ func (z *Lane) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Lane) Msgsize() (s int) {
-	s = 3 + 1 + msgp.Uint64Size + (*packedAddress)(&z.ID.Signer).Msgsize() + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Holder) + msgp.Uint8Size + 1 + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.StringPrefixSize + len(z.Changed.By) + msgp.Int64Size + msgp.StringPrefixSize + len(z.Halt) + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + (*packedAmount)(&z.Balance).Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint8Size
+	s = 3 + 1 + msgp.Uint64Size + (*packedAddress)(&z.ID.Signer).Msgsize() + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Holder) + msgp.Uint8Size + 1 + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.StringPrefixSize + len(z.Changed.By) + msgp.Int64Size + msgp.StringPrefixSize + len(z.Halt) + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + (*packedAmount)(&z.Balance).Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint8Size + 1 + msgp.Uint64Size + msgp.Uint32Size
 	return
 }
 
@@ -2703,6 +2775,127 @@ func (z *LastCheck) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Manifest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 6
+	o = append(o, 0x96)
+	o, err = (*packedAddress)(&z.Guard).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Guard")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Reserve)
+	o = msgp.AppendUint64(o, z.Until)
+	o = msgp.AppendUint32(o, z.ViewGas)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Members)))
+	for za0001 := range z.Members {
+		o, err = z.Members[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Members", za0001)
+			return
+		}
+	}
+	o, err = (*packedAmount)(&z.MaxFee).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "MaxFee")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Manifest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = (*packedAddress)(&z.Guard).UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Guard")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Reserve, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Reserve")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Until, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Until")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ViewGas, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ViewGas")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Members")
+			return
+		}
+		if cap(z.Members) >= int(zb0002) {
+			z.Members = (z.Members)[:zb0002]
+		} else {
+			z.Members = make([]Member, zb0002)
+		}
+		for za0001 := range z.Members {
+			bts, err = z.Members[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Members", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = (*packedAmount)(&z.MaxFee).UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MaxFee")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Manifest) Msgsize() (s int) {
+	s = 1 + (*packedAddress)(&z.Guard).Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Members {
+		s += z.Members[za0001].Msgsize()
+	}
+	s += (*packedAmount)(&z.MaxFee).Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Margin) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -2809,6 +3002,103 @@ func (z *MarkSecret) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *MarkSecret) Msgsize() (s int) {
 	s = msgp.ArrayHeaderSize + (32 * (msgp.ByteSize))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Member) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 6
+	o = append(o, 0x96)
+	o = msgp.AppendUint64(o, uint64(z.Order))
+	o = msgp.AppendUint64(o, z.Revision)
+	o = msgp.AppendUint64(o, z.Turn)
+	o, err = z.Tickets.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Tickets")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Gas)
+	o = msgp.AppendUint64(o, z.Uses)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Member) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Order")
+				return
+			}
+			z.Order = ID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Revision, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Revision")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Turn, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Turn")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Tickets.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Tickets")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Gas, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Gas")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Uses, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Uses")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Member) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.Tickets.Msgsize() + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -2961,8 +3251,8 @@ func (z Op) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 28
-	o = append(o, 0xdc, 0x0, 0x1c)
+	// array header, size 31
+	o = append(o, 0xdc, 0x0, 0x1f)
 	o = msgp.AppendUint64(o, uint64(z.ID))
 	if z.Spec == nil {
 		o = msgp.AppendNil(o)
@@ -3060,6 +3350,28 @@ func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0003 := range z.Forerunners {
 		o = msgp.AppendUint64(o, uint64(z.Forerunners[za0003]))
 	}
+	if z.Manifest == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Manifest.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Manifest")
+			return
+		}
+	}
+	if z.Seat == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Seat.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Seat")
+			return
+		}
+	}
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Ticket.Series)
+	o = msgp.AppendUint32(o, z.Ticket.Number)
 	return
 }
 
@@ -3445,6 +3757,78 @@ func (z *Order) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Manifest = nil
+		} else {
+			if z.Manifest == nil {
+				z.Manifest = new(Manifest)
+			}
+			bts, err = z.Manifest.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Manifest")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Seat = nil
+		} else {
+			if z.Seat == nil {
+				z.Seat = new(Seat)
+			}
+			bts, err = z.Seat.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Seat")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0016 uint32
+		zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ticket")
+			return
+		}
+		for zb0016 > 0 {
+			z.Ticket.Series, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ticket", "Series")
+				return
+			}
+			if zb0016--; zb0016 == 0 {
+				break
+			}
+			z.Ticket.Number, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ticket", "Number")
+				return
+			}
+			if zb0016--; zb0016 == 0 {
+				break
+			}
+			for ; zb0016 > 0; zb0016-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3502,6 +3886,17 @@ func (z *Order) Msgsize() (s int) {
 		s += z.Tries[za0002].Msgsize()
 	}
 	s += msgp.Uint8Size + msgp.ArrayHeaderSize + (len(z.Forerunners) * (msgp.Uint64Size))
+	if z.Manifest == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Manifest.Msgsize()
+	}
+	if z.Seat == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Seat.Msgsize()
+	}
+	s += 1 + msgp.Uint64Size + msgp.Uint32Size
 	return
 }
 
@@ -3838,6 +4233,173 @@ func (z *Reason) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Reason) Msgsize() (s int) {
 	s = msgp.StringPrefixSize + len(string(z))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Record) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendUint8(o, uint8(z.Outcome))
+	o = msgp.AppendInt(o, z.Condition)
+	o = msgp.AppendInt(o, z.FirstLog)
+	o = msgp.AppendInt(o, z.Logs)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Outcome")
+				return
+			}
+			z.Outcome = contracts.Outcome(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Condition, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Condition")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.FirstLog, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FirstLog")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Logs, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Logs")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Record) Msgsize() (s int) {
+	s = 1 + msgp.Uint8Size + msgp.IntSize + msgp.IntSize + msgp.IntSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Seat) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o = msgp.AppendUint64(o, uint64(z.Carrier))
+	o = msgp.AppendInt(o, z.Place)
+	o = msgp.AppendInt(o, z.Members)
+	o, err = (*packedAddress)(&z.Guard).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Guard")
+		return
+	}
+	o, err = z.Tickets.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Tickets")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Seat) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Carrier")
+				return
+			}
+			z.Carrier = ID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Place, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Place")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Members, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Members")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = (*packedAddress)(&z.Guard).UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Guard")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Tickets.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Tickets")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Seat) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.IntSize + msgp.IntSize + (*packedAddress)(&z.Guard).Msgsize() + z.Tickets.Msgsize()
 	return
 }
 
@@ -4401,6 +4963,208 @@ func (z State) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Ticket) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Series)
+	o = msgp.AppendUint32(o, z.Number)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Ticket) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Series, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Series")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Number, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Number")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Ticket) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Tickets) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Own.Series)
+	o = msgp.AppendUint32(o, z.Own.Number)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Set.Series)
+	o = msgp.AppendUint32(o, z.Set.Number)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Prerequisite.Series)
+	o = msgp.AppendUint32(o, z.Prerequisite.Number)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Tickets) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Own")
+			return
+		}
+		for zb0002 > 0 {
+			z.Own.Series, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Own", "Series")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Own.Number, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Own", "Number")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Set")
+			return
+		}
+		for zb0003 > 0 {
+			z.Set.Series, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Set", "Series")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			z.Set.Number, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Set", "Number")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			for ; zb0003 > 0; zb0003-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Prerequisite")
+			return
+		}
+		for zb0004 > 0 {
+			z.Prerequisite.Series, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Prerequisite", "Series")
+				return
+			}
+			if zb0004--; zb0004 == 0 {
+				break
+			}
+			z.Prerequisite.Number, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Prerequisite", "Number")
+				return
+			}
+			if zb0004--; zb0004 == 0 {
+				break
+			}
+			for ; zb0004 > 0; zb0004-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Tickets) Msgsize() (s int) {
+	s = 1 + 1 + msgp.Uint64Size + msgp.Uint32Size + 1 + msgp.Uint64Size + msgp.Uint32Size + 1 + msgp.Uint64Size + msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Time) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendInt64(o, int64(z))
@@ -4431,8 +5195,8 @@ func (z Time) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Try) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o, err = z.Slot.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Slot")
@@ -4467,6 +5231,25 @@ func (z *Try) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Anew.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Anew")
+			return
+		}
+	}
+	if z.Seat == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Seat.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Seat")
+			return
+		}
+	}
+	o = msgp.AppendBool(o, z.Open)
+	if z.Spec == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Spec.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Spec")
 			return
 		}
 	}
@@ -4590,6 +5373,52 @@ func (z *Try) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Seat = nil
+		} else {
+			if z.Seat == nil {
+				z.Seat = new(Seat)
+			}
+			bts, err = z.Seat.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Seat")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Open, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Open")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Spec = nil
+		} else {
+			if z.Spec == nil {
+				z.Spec = new(Spec)
+			}
+			bts, err = z.Spec.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Spec")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4613,6 +5442,17 @@ func (z *Try) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Anew.Msgsize()
+	}
+	if z.Seat == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Seat.Msgsize()
+	}
+	s += msgp.BoolSize
+	if z.Spec == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Spec.Msgsize()
 	}
 	return
 }

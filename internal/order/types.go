@@ -14,6 +14,8 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
+
+	"github.com/kestrel-perps/kestrel/internal/contracts"
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported -o types.gen.go
@@ -22,6 +24,8 @@ import (
 //msgp:replace uint256.Int with:packedAmount
 //msgp:vartuple Amends Adoption Spec Condition Order Attempt Inclusion Failure LastCheck Lane Chain Ceilings Change Event Margin
 //msgp:vartuple Debt LaneID Slot BlockRef Fees Call Probe Feed Doom Predecessor Try Name
+//msgp:vartuple Ticket Tickets Manifest Member Seat Record
+//msgp:replace contracts.Outcome with:uint8
 
 type (
 	packedAddress [20]byte
@@ -238,9 +242,67 @@ type Order struct {
 	Void *Order `msg:"-"`
 	// Forerunners are calls of its tag that were checked before it, and were unmined when its first try got a no-op.
 	Forerunners []ID
+	// Manifest is set only in a carrier, which is no client's order. Its Spec.Call is the call to the guard.
+	Manifest *Manifest
+	// Seat is set if the current try is a member of a carrier. Signer, Nonce and Attempts are then the carrier's, without its signatures.
+	Seat *Seat
+	// Ticket is given when the order is first carried, and serves all its tries and revisions.
+	Ticket Ticket
+}
+
+// Ticket is one bit in a guard, which a success uses up. Zero is none.
+type Ticket struct {
+	Series uint64
+	Number uint32
+}
+
+// Tickets are those that a member names. Its success uses Own and Set. It is skipped if either is used, or if Prerequisite is not.
+type Tickets struct{ Own, Set, Prerequisite Ticket }
+
+// Manifest is all that a carrier's calldata holds besides its members' specs.
+type Manifest struct {
+	Guard common.Address
+	// Reserve is the gas that each call must leave to the guard.
+	Reserve uint64
+	// Until is the last timestamp, in Unix seconds, of a block in which any member may run.
+	Until uint64
+	// ViewGas is the allowance of each condition that states none.
+	ViewGas uint32
+	Members []Member
+	// MaxFee is not in the calldata. Unless zero, it limits the carrier as Spec.MaxFee limits an order.
+	MaxFee uint256.Int
+}
+
+// Member is one try of a client's order, in a carrier.
+type Member struct {
+	Order ID
+	// Revision and Turn are as they were when the order was checked.
+	Revision, Turn uint64
+	Tickets        Tickets
+	// Gas is the limit of its call. Uses is not in the calldata: it is all the gas that the member took in its simulation.
+	Gas, Uses uint64
+}
+
+// Seat is a try's place in a carrier.
+type Seat struct {
+	Carrier ID
+	// Place counts from zero, among so many Members.
+	Place, Members int
+	Guard          common.Address
+	Tickets        Tickets
+}
+
+// Record is what a guard logged of one member.
+type Record struct {
+	Outcome contracts.Outcome
+	// Condition is the place of the one that stopped it: among the trigger and then the preconditions, or among the postconditions.
+	Condition int
+	// Its call's logs are so many of the receipt's, from place FirstLog on.
+	FirstLog, Logs int
 }
 
 // Try is an earlier try of an order. A final block has made it void: its nonce is used, and its call took no effect.
+// Only a member of a carrier is given up sooner.
 type Try struct {
 	Slot     Slot
 	Revision uint64
@@ -255,6 +317,11 @@ type Try struct {
 	// Undone means that the final block is gone, and Anew is what has used the slot since, if anything has.
 	Undone bool
 	Anew   *Inclusion
+	// Seat is as it was in the order. Open means that its slot is not final, so it can still run. Inclusion is zero while no block has used that slot.
+	Seat *Seat
+	Open bool
+	// Spec is set while it is open, if the order has been revised since.
+	Spec *Spec
 }
 
 // Dependency is how far an order's prerequisite has come.
@@ -422,6 +489,8 @@ const (
 	// TakenByOutsideTx is a nonce consumed by something that the journal does not hold. The order
 	// stays Sent until that is final.
 	TakenByOutsideTx
+	// Skipped is a member whose carrier was mined, and whose call the guard did not make, or undid.
+	Skipped
 )
 
 // Inclusion is what a canonical block did with a slot.
@@ -435,6 +504,9 @@ type Inclusion struct {
 	Fee uint256.Int
 	// Revert is the decoded reason, and RevertData the bytes.
 	Revert, RevertData string
+	// Record is set for a member whose carrier was mined. Outcome and GasUsed are then the member's own, and Fee is its share.
+	// If it was skipped, Revert says why.
+	Record *Record
 }
 
 // LaneID is one signer address on one chain. Leases and settings also take a WholeChain.
@@ -497,6 +569,8 @@ type Lane struct {
 	Fence Nonce
 	// Key is Usable before version 6.
 	Key KeyStanding
+	// NextTicket is the lowest that the lane's next carrier may give out. Each term gives each lane a new series, from version 6.
+	NextTicket Ticket
 }
 
 // KeyStanding is whether a lane's signing key may take orders, as far as a recovery would need to know of it.

@@ -9,7 +9,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
-//msgp:vartuple Transaction AgreedBlock Nonces Fingerprint Leap
+//msgp:vartuple Transaction AgreedBlock Nonces Fingerprint Leap MemberReceipt
 
 // ChainNotCompared means that every store has restarted, and a chain that cannot be read holds up the others.
 const ChainNotCompared WarningKind = "chain_not_compared"
@@ -154,6 +154,17 @@ type Receipt struct {
 	Tx *Transaction
 	// RevertData is the bytes of Revert.
 	RevertData string
+	// Members are the records that a guard has logged, if the transaction is a carrier. They end with the first that was not reached.
+	Members []MemberReceipt
+}
+
+// MemberReceipt is the result of one member of a mined carrier.
+type MemberReceipt struct {
+	Mark    order.Mark
+	Record  order.Record
+	GasUsed uint64
+	// Data is the word of a false condition, or the start of a revert's bytes. Revert is what those say.
+	Data, Revert string
 }
 
 // Transaction is what the ledger needs to know of a mined transaction. Its size is bounded, whatever the call's.

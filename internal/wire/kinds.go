@@ -27,4 +27,4 @@ func (r *Refusal) Kind() RefusalKind {
 }
 
 // FillsFence reports whether the transaction is a no-op of a recovery's fence, which has no order yet.
-func (tx *Unsigned) FillsFence() bool { return tx.Order == 0 }
+func (tx *Unsigned) FillsFence() bool { return tx.Order == 0 && tx.Manifest == nil }

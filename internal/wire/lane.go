@@ -93,6 +93,8 @@ type Verdict struct {
 	Served, Shown uint64
 	// Verified means that the bytes of Fetched have passed their source's update call on the same block.
 	Verified bool
+	// Shared means that its whole carrier got no answer.
+	Shared bool
 }
 
 // Unaffordable is the detail of a verdict that only its lane's balance has caused.
@@ -116,6 +118,9 @@ type Work struct {
 	Final uint64
 	// Cursor is the block at MinBlock. Only on its branch is an item's prerequisite known to have succeeded.
 	Cursor order.BlockRef
+	// Guard, unless zero, is where all its items go, in carriers of the sizes in Carriers.
+	Guard    common.Address
+	Carriers []int
 }
 
 // Item is one due order.
@@ -139,6 +144,10 @@ type Item struct {
 	Served, Shown uint64
 	// Accepted is not read. It keeps the place of a field of version 5.
 	Accepted []byte
+	// Tickets are those that a guarded order has so far. Manifest.GiveTickets adds the rest.
+	Tickets order.Tickets
+	// Leads means that it must be the first of its carrier, since it has reverted behind others.
+	Leads bool
 }
 
 // Sign asks a signer to sign transactions and hand them to the journal.
@@ -179,6 +188,8 @@ type Unsigned struct {
 	Mark order.Mark
 	// Made is as in an order.Attempt.
 	Made uint64
+	// Manifest is set in a carrier's original, whose Order is zero. A replacement names the order that the ledger has made for it.
+	Manifest *order.Manifest
 }
 
 // Refusal tells an executor that a signer left out part of a Sign. It says nothing about the journal.

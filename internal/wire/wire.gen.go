@@ -2825,8 +2825,8 @@ func (z *Heartbeat) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Item) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o, err = z.Order.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Order")
@@ -2861,6 +2861,12 @@ func (z *Item) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Served)
 	o = msgp.AppendUint64(o, z.Shown)
 	o = msgp.AppendBytes(o, z.Accepted)
+	o, err = z.Tickets.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Tickets")
+		return
+	}
+	o = msgp.AppendBool(o, z.Leads)
 	return
 }
 
@@ -3005,6 +3011,22 @@ func (z *Item) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Tickets.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Tickets")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Leads, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Leads")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3029,7 +3051,7 @@ func (z *Item) Msgsize() (s int) {
 	for za0001 := range z.After {
 		s += z.After[za0001].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + (*packedAddress)(&z.OtherSender).Msgsize() + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Accepted)
+	s += msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + (*packedAddress)(&z.OtherSender).Msgsize() + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Accepted) + z.Tickets.Msgsize() + msgp.BoolSize
 	return
 }
 
@@ -4692,6 +4714,94 @@ func (z *Member) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Member) Msgsize() (s int) {
 	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.StringPrefixSize + len(z.Address)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *MemberReceipt) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o, err = z.Mark.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Mark")
+		return
+	}
+	o, err = z.Record.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Record")
+		return
+	}
+	o = msgp.AppendUint64(o, z.GasUsed)
+	o = msgp.AppendString(o, z.Data)
+	o = msgp.AppendString(o, z.Revert)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *MemberReceipt) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Mark.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Mark")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Record.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Record")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.GasUsed, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "GasUsed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Data, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Data")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Revert, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Revert")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *MemberReceipt) Msgsize() (s int) {
+	s = 1 + z.Mark.Msgsize() + z.Record.Msgsize() + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Data) + msgp.StringPrefixSize + len(z.Revert)
 	return
 }
 
@@ -8844,8 +8954,8 @@ func (z *Ready) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Receipt) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = (*packedAddress)(&z.Signer).MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Signer")
@@ -8874,6 +8984,14 @@ func (z *Receipt) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendString(o, z.RevertData)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Members)))
+	for za0001 := range z.Members {
+		o, err = z.Members[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Members", za0001)
+			return
+		}
+	}
 	return
 }
 
@@ -8961,6 +9079,31 @@ func (z *Receipt) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Members")
+			return
+		}
+		if zb0002 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Members) >= int(zb0002) {
+			z.Members = (z.Members)[:zb0002]
+		} else {
+			z.Members = make([]MemberReceipt, zb0002)
+		}
+		for za0001 := range z.Members {
+			bts, err = z.Members[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Members", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -8981,7 +9124,10 @@ func (z *Receipt) Msgsize() (s int) {
 	} else {
 		s += z.Tx.Msgsize()
 	}
-	s += msgp.StringPrefixSize + len(z.RevertData)
+	s += msgp.StringPrefixSize + len(z.RevertData) + msgp.ArrayHeaderSize
+	for za0001 := range z.Members {
+		s += z.Members[za0001].Msgsize()
+	}
 	return
 }
 
@@ -13748,8 +13894,8 @@ func (z *Unreadable) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Unsigned) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o, err = z.Order.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Order")
@@ -13808,6 +13954,15 @@ func (z *Unsigned) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint64(o, z.Made)
+	if z.Manifest == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Manifest.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Manifest")
+			return
+		}
+	}
 	return
 }
 
@@ -13970,6 +14125,25 @@ func (z *Unsigned) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Manifest = nil
+		} else {
+			if z.Manifest == nil {
+				z.Manifest = new(order.Manifest)
+			}
+			bts, err = z.Manifest.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Manifest")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -13996,6 +14170,11 @@ func (z *Unsigned) Msgsize() (s int) {
 		s += z.Replaces.Msgsize()
 	}
 	s += msgp.BytesPrefixSize + len(z.Appended) + z.Agreed.Msgsize() + z.Mark.Msgsize() + msgp.Uint64Size
+	if z.Manifest == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Manifest.Msgsize()
+	}
 	return
 }
 
@@ -14225,8 +14404,8 @@ func (z *Use) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Verdict) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 17
-	o = append(o, 0xdc, 0x0, 0x11)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	o, err = z.Order.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Order")
@@ -14252,6 +14431,7 @@ func (z *Verdict) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Served)
 	o = msgp.AppendUint64(o, z.Shown)
 	o = msgp.AppendBool(o, z.Verified)
+	o = msgp.AppendBool(o, z.Shared)
 	return
 }
 
@@ -14404,6 +14584,14 @@ func (z *Verdict) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Shared, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Shared")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -14418,7 +14606,7 @@ func (z *Verdict) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Verdict) Msgsize() (s int) {
-	s = 3 + z.Order.Msgsize() + z.Failure.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.DurationSize + msgp.DurationSize + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
+	s = 3 + z.Order.Msgsize() + z.Failure.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.DurationSize + msgp.DurationSize + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -14763,8 +14951,8 @@ func (z WarningKind) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Work) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o, err = z.Lane.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Lane")
@@ -14802,6 +14990,15 @@ func (z *Work) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Cursor")
 		return
+	}
+	o, err = (*packedAddress)(&z.Guard).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Guard")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Carriers)))
+	for za0002 := range z.Carriers {
+		o = msgp.AppendInt(o, z.Carriers[za0002])
 	}
 	return
 }
@@ -14920,6 +15117,39 @@ func (z *Work) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = (*packedAddress)(&z.Guard).UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Guard")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Carriers")
+			return
+		}
+		if zb0003 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Carriers) >= int(zb0003) {
+			z.Carriers = (z.Carriers)[:zb0003]
+		} else {
+			z.Carriers = make([]int, zb0003)
+		}
+		for za0002 := range z.Carriers {
+			z.Carriers[za0002], bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Carriers", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -14938,7 +15168,7 @@ func (z *Work) Msgsize() (s int) {
 	for za0001 := range z.Items {
 		s += z.Items[za0001].Msgsize()
 	}
-	s += msgp.BoolSize + z.Prices.Msgsize() + msgp.BoolSize + msgp.Uint64Size + z.Cursor.Msgsize()
+	s += msgp.BoolSize + z.Prices.Msgsize() + msgp.BoolSize + msgp.Uint64Size + z.Cursor.Msgsize() + (*packedAddress)(&z.Guard).Msgsize() + msgp.ArrayHeaderSize + (len(z.Carriers) * (msgp.IntSize))
 	return
 }
 

@@ -148,6 +148,8 @@ type Outcome struct {
 	// Committed is how many transactions of a Journal were committed, and Refusal why no more were.
 	Committed int
 	Refusal   error
+	// Member is the place of the member for which a carrier was refused, if it was for one.
+	Member *int
 	// Followed answers an Observation that had the current epoch.
 	Followed *Followed
 	// Recovery answers Recover.

@@ -1,0 +1,138 @@
+package order
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"strings"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/internal/contracts"
+)
+
+// A carrier is one transaction to a guard. The ledger keeps it as an order of its own, which has the slot, so lanes treat it
+// like any call. Each member is a try of a client's order, which shows that slot as its own.
+
+// CarrierName is what the mark of a carrier's transaction says. Its members have marks of their own.
+var CarrierName = Name{Revision: 1}
+
+// carrierPrefix has a space, as no client's key does.
+const carrierPrefix = "carrier "
+
+// CarrierKey returns the key of the carrier whose original has a hash.
+func CarrierKey(original common.Hash) string { return carrierPrefix + original.Hex() }
+
+// IsCarrierKey reports whether a key has that form.
+func IsCarrierKey(key string) bool { return strings.HasPrefix(key, carrierPrefix) }
+
+// IsCarrier reports whether the order is a carrier, and so no client's.
+func (o *Order) IsCarrier() bool { return o.Manifest != nil }
+
+// IsMember reports whether the order's current try is in a carrier.
+func (o *Order) IsMember() bool { return o.Seat != nil }
+
+// OwnsSlot reports whether the order has a slot that carries its own call or no-op. Whatever counts transactions asks this.
+func (o *Order) OwnsSlot() bool { return o.HasSlot() && !o.IsMember() }
+
+// IsZero reports whether there is no ticket.
+func (t Ticket) IsZero() bool { return t == Ticket{} }
+
+// Next returns the ticket after this one.
+func (t Ticket) Next() Ticket {
+	if t.Number == math.MaxUint32 {
+		return Ticket{Series: t.Series + 1}
+	}
+	return Ticket{Series: t.Series, Number: t.Number + 1}
+}
+
+// GiveTickets gives one to each member and each oco set that has none, from next on. It returns the first that is left.
+// specs are the members', in their order.
+func (m *Manifest) GiveTickets(specs []*Spec, next Ticket) Ticket {
+	for i := range m.Members {
+		tickets := &m.Members[i].Tickets
+		if tickets.Own.IsZero() {
+			tickets.Own, next = next, next.Next()
+		}
+		if tickets.Set.IsZero() && specs[i].OCO != "" {
+			tickets.Set, next = next, next.Next()
+		}
+	}
+	return next
+}
+
+// Carriable returns why no carrier to a guard can hold the order, or nil.
+func (s *Spec) Carriable(guard common.Address) error {
+	switch {
+	case s.Call.To == guard:
+		return errors.New("its call is addressed to the guard")
+	case s.Signer != nil:
+		return errors.New("it names a signer")
+	case s.Fetches():
+		return errors.New("a guarded order cannot append a source's bytes")
+	}
+	return nil
+}
+
+// Carrier returns what the guard is sent in a slot. specs are the members', in their order.
+func (m *Manifest) Carrier(specs []*Spec, secret *MarkSecret, slot Slot) (*contracts.Carrier, error) {
+	carrier := &contracts.Carrier{Reserve: m.Reserve, Members: make([]contracts.Member, len(m.Members))}
+	for i, spec := range specs {
+		if err := spec.Carriable(m.Guard); err != nil {
+			return nil, fmt.Errorf("%s: %w", spec.Key, err)
+		}
+		tickets, member := m.Members[i].Tickets, &carrier.Members[i]
+		*member = contracts.Member{
+			Mark:   contracts.Mark(secret.MemberMark(spec, slot)),
+			Ticket: contracts.Ticket(tickets.Own), Set: contracts.Ticket(tickets.Set), Prerequisite: contracts.Ticket(tickets.Prerequisite),
+			Until: m.Until,
+			Call:  contracts.Call{To: spec.Call.To, Gas: m.Members[i].Gas, Data: spec.Call.Data},
+			Value: spec.Call.Value,
+		}
+		if spec.ExpiresAt != 0 {
+			member.Until = min(m.Until, uint64(max(spec.ExpiresAt.Std().Unix(), 0)))
+		}
+		if spec.Trigger != nil {
+			member.Conditions = m.conditions(*spec.Trigger)
+		}
+		member.Conditions = append(member.Conditions, m.conditions(spec.Preconditions...)...)
+	}
+	return carrier, nil
+}
+
+// Call is Carrier as a transaction makes it.
+func (m *Manifest) Call(specs []*Spec, secret *MarkSecret, slot Slot) (Call, error) {
+	carrier, err := m.Carrier(specs, secret, slot)
+	if err != nil {
+		return Call{}, err
+	}
+	data, err := carrier.Encode()
+	return Call{To: m.Guard, Value: carrier.Value(), Data: data}, err
+}
+
+var accepted = map[Op]contracts.Accepts{
+	Eq: contracts.Equal, Ne: contracts.Less | contracts.Greater,
+	Lt: contracts.Less, Lte: contracts.Less | contracts.Equal,
+	Gt: contracts.Greater, Gte: contracts.Greater | contracts.Equal,
+}
+
+func (m *Manifest) conditions(conditions ...Condition) (views []contracts.Condition) {
+	for i := range conditions {
+		c := &conditions[i]
+		view := contracts.Condition{
+			Call: contracts.Call{To: c.Probe.To, Gas: uint64(cmp.Or(c.Probe.ViewGas, m.ViewGas)), Data: c.Probe.Data},
+			Word: c.Probe.Word, Accepts: accepted[c.Op], Bound: c.Value,
+		}
+		if c.Signed {
+			view.Accepts |= contracts.Signed
+		}
+		views = append(views, view)
+	}
+	return views
+}
+
+// MemberMark returns the mark of an order's try in the carrier that has a slot. It is the one that a plain call would have there.
+func (s *MarkSecret) MemberMark(spec *Spec, slot Slot) Mark {
+	return s.Seal(s.Name(spec), slot, spec.Call.Digest())
+}
