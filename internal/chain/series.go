@@ -29,6 +29,8 @@ type Run struct {
 type Voice struct {
 	Source int
 	Run
+	// Records stand in place of Run for a carrier.
+	Records string
 }
 
 // NextTime returns the timestamp to expect of the block after one with this timestamp.

@@ -131,6 +131,8 @@ type Query struct {
 	Append *order.Feed
 	// Appended is how many bytes of Call.Data came so.
 	Appended int
+	// Carrier means that a Call goes to a guard. Its answer keeps all the records, and has a Voice for each endpoint.
+	Carrier bool
 }
 
 // WindowWords is how many 32-byte words of a call's result are kept.
@@ -162,7 +164,7 @@ const (
 	Fingerprint
 	// Fetch is the bytes of Append. It answers in Data, and no node is asked.
 	Fetch
-	// Codeless answers in Number: 1 if Call.To has no code, and otherwise 0.
+	// Codeless answers in Number: 1 if Call.To has no code, and otherwise 0. Data is then the hash of the code.
 	Codeless
 )
 
