@@ -1,0 +1,86 @@
+package contracts
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
+)
+
+// ErrNoCarrier means that Encode gives these bytes for no carrier.
+var ErrNoCarrier = errors.New("it is no carrier")
+
+// DecodeCarrier is the inverse of Encode. It takes only the bytes that Encode would write, so the guard cannot read
+// anything else in them. The result shares its calls' data with calldata.
+func DecodeCarrier(calldata []byte) (*Carrier, error) {
+	const selectorSize = 4
+	u := unpacker{whole: calldata, rest: calldata, short: new(bool)}
+	u.take(selectorSize)
+	c := &Carrier{Reserve: u.number(3)}
+	u.section() // Each call names its part of the shared bytes.
+	for updates := u.section(); updates.more(); {
+		c.Updates = append(c.Updates, Update{Value: updates.word(16), Call: updates.call()})
+	}
+	for u.more() {
+		c.Members = append(c.Members, u.section().member())
+	}
+	if again, err := c.Encode(); err != nil || !bytes.Equal(again, calldata) {
+		return nil, ErrNoCarrier
+	}
+	return c, nil
+}
+
+// unpacker reads a part of some calldata. What lies past the end reads as nothing, and sets short for all parts.
+type unpacker struct {
+	whole, rest []byte
+	short       *bool
+}
+
+func (u *unpacker) more() bool { return len(u.rest) > 0 && !*u.short }
+
+func (u *unpacker) take(size uint64) (part []byte) {
+	if size > uint64(len(u.rest)) {
+		*u.short = true
+	} else if size > 0 {
+		part, u.rest = u.rest[:size:size], u.rest[size:]
+	}
+	return part
+}
+
+func (u *unpacker) word(size uint64) (word uint256.Int) { return *word.SetBytes(u.take(size)) }
+
+func (u *unpacker) number(size uint64) uint64 { return u.word(size)[0] }
+
+func (u *unpacker) section() *unpacker {
+	return &unpacker{whole: u.whole, rest: u.take(u.number(3)), short: u.short}
+}
+
+func (u *unpacker) call() Call {
+	c := Call{To: common.BytesToAddress(u.take(common.AddressLength)), Gas: u.number(4)}
+	size, tailAt, tailSize := u.number(3), u.number(3), u.number(2)
+	shared := unpacker{rest: u.whole, short: u.short}
+	shared.take(tailAt)
+	c.Data, c.Tail = u.take(size), shared.take(tailSize)
+	return c
+}
+
+func (u *unpacker) ticket() Ticket { return Ticket{Series: u.number(8), Number: uint32(u.number(4))} }
+
+func (u *unpacker) condition() Condition {
+	return Condition{Call: u.call(), Word: uint32(u.number(2)), Accepts: Accepts(u.number(1)), Bound: u.word(wordSize)}
+}
+
+func (u *unpacker) member() (m Member) {
+	copy(m.Mark[:], u.take(uint64(len(m.Mark))))
+	m.Ticket, m.Set, m.Prerequisite = u.ticket(), u.ticket(), u.ticket()
+	m.Until, m.Needs = u.number(5), uint32(u.number(4))
+	for range u.number(1) {
+		m.Conditions = append(m.Conditions, u.condition())
+	}
+	m.Value, m.Call = u.word(16), u.call()
+	for u.more() {
+		m.Postconditions = append(m.Postconditions, u.condition())
+	}
+	return m
+}
