@@ -22,6 +22,7 @@ type devCmd struct {
 	RPC    []string         `name:"rpc" sep:"none" placeholder:"URL[,URL…]" help:"Use this chain in place of the simulated ones, and fund the keys yourself. Repeat it for each chain. Write env:NAME or file:PATH to keep a URL's secret out of the process list."`
 	KeyURI []string         `name:"key-uri" sep:"none" placeholder:"URI" help:"A key in a KMS or an HSM, as for 'kestrel init'. Give any file in it by its absolute path."`
 	Allow  []config.Address `placeholder:"ADDRESS" help:"Let orders call this address, with any data and any value. Repeatable."`
+	Guard  bool             `help:"Send every allowed contract's orders through a guard. With --rpc it is deployed once guard_owner in cluster.json has funds."`
 	policyFlags
 }
 
@@ -31,8 +32,9 @@ func (c *devCmd) Run(ctx context.Context) error {
 		OnExit: func(name string, err error) {
 			fmt.Fprintf(os.Stderr, "%v\nTo start %s again, run its argv from cluster.json.\n", err, name)
 		},
+		OnGuard: func(news string) { fmt.Println(news) },
 	}
-	options.Models, options.Confirmations, options.KeyURIs = c.Models, c.Confirmations, c.KeyURI
+	options.Models, options.Confirmations, options.KeyURIs, options.Guard = c.Models, c.Confirmations, c.KeyURI, c.Guard
 	for _, address := range c.Allow {
 		options.Allow = append(options.Allow, common.Address(address))
 	}
@@ -70,6 +72,9 @@ func (c *devCmd) welcome(cluster *devnet.Cluster) {
 		fmt.Println("Fund these addresses on each chain:")
 		for _, address := range info.Addresses {
 			fmt.Println(" ", address)
+		}
+		if info.GuardOwner != (common.Address{}) {
+			fmt.Println(" ", info.GuardOwner, "(the guard's owner, which deploys it)")
 		}
 		if !cluster.Resumed && len(c.Allow) == 0 {
 			fmt.Println("No --allow was given, so every order will be refused until the configuration allows an address.")

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/ethereum/go-ethereum/common"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-perps/kestrel/internal/cli/setup"
@@ -61,6 +62,9 @@ func (l Layout) flags() map[string]string {
 	if len(l.Allow) > 0 {
 		flags["allow"] = fmt.Sprint(l.Allow)
 	}
+	if l.Guard {
+		flags["guard"] = "true"
+	}
 	if len(l.KeyURIs) > 0 {
 		flags["key-uri"] = fmt.Sprint(l.KeyURIs)
 	}
@@ -75,28 +79,10 @@ func (c *Cluster) create(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	chains, err := c.options.simulated()
+	plan, files, err := c.plan(ctx, layout)
 	if err != nil {
 		return err
 	}
-	plan := setup.Plan{
-		Stores: layout.Stores, Signers: layout.Signers, Executors: layout.Executors, Keys: layout.Keys, Shards: layout.Shards,
-		Port: c.ports.next, Confirmations: layout.Confirmations,
-		Simulated: Simulators(chains), Development: true, Strength: keys.Light, Configure: c.options.Configure,
-	}
-	for _, address := range layout.Allow {
-		plan.Allow = append(plan.Allow, config.AllowFile{To: config.Address(address)})
-	}
-	if plan.RemoteKeys, err = setup.RemoteKeys(ctx, c.paths, layout.KeyURIs); err != nil {
-		return err
-	}
-	var files map[string]string
-	if plan.Chains, files, err = externalChains(ctx, layout.RPC); err != nil {
-		return err
-	}
-	flags, _ := json.Marshal(layout.flags()) // Strings always encode.
-	files[layoutFile] = string(flags)
-
 	draft := config.Paths(c.path("run", "draft"))
 	if err := os.RemoveAll(string(draft)); err != nil {
 		return err
@@ -117,6 +103,41 @@ func (c *Cluster) create(ctx context.Context) error {
 		return err
 	}
 	return c.refresh()
+}
+
+// plan returns a new cluster's plan, and the further files of its directory by name.
+func (c *Cluster) plan(ctx context.Context, layout Layout) (plan setup.Plan, files map[string]string, err error) {
+	chains, err := c.options.simulated()
+	if err != nil {
+		return plan, nil, err
+	}
+	plan = setup.Plan{
+		Stores: layout.Stores, Signers: layout.Signers, Executors: layout.Executors, Keys: layout.Keys, Shards: layout.Shards,
+		Port: c.ports.next, Confirmations: layout.Confirmations,
+		Simulated: Simulators(chains), Development: true, Strength: keys.Light, Configure: c.options.Configure,
+	}
+	for _, address := range layout.Allow {
+		plan.Allow = append(plan.Allow, config.AllowFile{To: config.Address(address)})
+	}
+	if plan.RemoteKeys, err = setup.RemoteKeys(ctx, c.paths, layout.KeyURIs); err != nil {
+		return plan, nil, err
+	}
+	if plan.Chains, files, err = externalChains(ctx, layout.RPC); err != nil {
+		return plan, nil, err
+	}
+	if layout.Guard {
+		var owner common.Address
+		if files[ownerFile], owner, err = newOwner(); err != nil {
+			return plan, nil, err
+		}
+		plan.Configure = guarding(owner, plan.Configure)
+		for i, chain := range chains {
+			plan.Simulated[i] = guardedSimulator{&simulator{chain}, owner}
+		}
+	}
+	flags, _ := json.Marshal(layout.flags()) // Strings always encode.
+	files[layoutFile] = string(flags)
+	return plan, files, nil
 }
 
 func (c *Cluster) found(ctx context.Context, paths config.Paths, stores []config.Store) error {

@@ -56,6 +56,8 @@ type Options struct {
 	CPUs map[string]int
 	// OnExit is told of a node that ends by itself or at someone else's hand.
 	OnExit func(name string, err error)
+	// OnGuard is told, in a sentence, how the deployment of a guard goes.
+	OnGuard func(news string)
 }
 
 // Layout is what a person chooses. A zero field takes the shape's value in a new cluster, and
@@ -74,6 +76,9 @@ type Layout struct {
 	Allow []common.Address
 	// KeyURIs name keys in a KMS or an HSM. No other is made, unless Keys asks for more.
 	KeyURIs []string
+	// Guard sends every allowed contract's orders through a guard, also of those that Options.Configure
+	// allows. A simulated chain has it from genesis, and another once Info.GuardOwner has funds there.
+	Guard bool
 }
 
 // Endpoint names one of a chain's RPC endpoints, counted from 0, for Options.Route.
@@ -90,6 +95,8 @@ type Cluster struct {
 	ports   *ports
 	keeper  *keeper
 	stop    func() error
+	// stopDeploying, unless nil, ends what deployGuards began.
+	stopDeploying func()
 	// apart holds, by name, the change that SetApart gave a node.
 	apart sync.Map
 
@@ -183,6 +190,9 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	if err := c.awaitService(ctx); err != nil {
 		return err
 	}
+	if err := c.deployGuards(); err != nil {
+		return err
+	}
 	c.mu.Lock()
 	c.serving = true
 	c.mu.Unlock()
@@ -218,6 +228,9 @@ func (c *Cluster) shutDown() error {
 	c.mu.Lock()
 	c.stopped = true
 	c.mu.Unlock()
+	if c.stopDeploying != nil {
+		c.stopDeploying()
+	}
 	var err error
 	// Each role hands over to those that are still up, and the chains witness all of it.
 	for _, role := range []string{RoleExecutor, RoleSigner, RoleStore, RoleChain} {

@@ -4,13 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"sync"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/rpc"
 
+	"github.com/kestrel-perps/kestrel/internal/cli/guardctl"
 	"github.com/kestrel-perps/kestrel/internal/lab/load"
 	"github.com/kestrel-perps/kestrel/internal/node/config"
 )
@@ -65,7 +65,7 @@ func agreedChainID(ctx context.Context, urls []string) (agreed uint64, err error
 	for i, id := range ids {
 		switch {
 		case failures[i] != nil:
-			err = fmt.Errorf("%w; endpoint %d: %s", err, i+1, withoutURL(failures[i]))
+			err = fmt.Errorf("%w; endpoint %d: %s", err, i+1, guardctl.WithoutURL(failures[i]))
 		case agreed != 0 && id != agreed:
 			return 0, fmt.Errorf("its endpoints are on chains %d and %d: give each chain an --rpc of its own", agreed, id)
 		default:
@@ -89,22 +89,4 @@ func askChainID(ctx context.Context, url string) (uint64, error) {
 	var id hexutil.Uint64
 	err = client.CallContext(ctx, &id, "eth_chainId")
 	return uint64(id), err
-}
-
-// withoutURL describes a failure in words that neither the URL nor the server supplied, since a
-// provider may echo its key.
-func withoutURL(err error) string {
-	if status, ok := errors.AsType[rpc.HTTPError](err); ok {
-		return fmt.Sprint("HTTP status ", status.StatusCode)
-	}
-	if _, ok := errors.AsType[*net.DNSError](err); ok {
-		return "its host name does not resolve"
-	}
-	if network, ok := errors.AsType[*net.OpError](err); ok {
-		return network.Err.Error()
-	}
-	if errors.Is(err, context.DeadlineExceeded) {
-		return "no answer in " + askTimeout.String()
-	}
-	return "it does not speak Ethereum JSON-RPC, or its TLS certificate is not trusted"
 }

@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/kestrel-perps/kestrel/internal/cli/setup"
 	"github.com/kestrel-perps/kestrel/internal/lab/perps"
@@ -33,12 +34,15 @@ type Info struct {
 	Nodes     []Node           `json:"nodes"`
 	// Config is the path of cluster.toml.
 	Config string `json:"config"`
+	// GuardOwner owns the guards, and pays for their deployment.
+	GuardOwner common.Address `json:"guard_owner,omitzero"`
 }
 
-// Chain is one chain. Only a simulated one has the fields after RPC.
+// Chain is one chain. Only a simulated one has the fields after Guard.
 type Chain struct {
 	ChainID uint64         `json:"chain_id"`
 	RPC     []string       `json:"rpc"`
+	Guard   common.Address `json:"guard,omitzero"`
 	Perps   common.Address `json:"perps,omitzero"`
 	// Control is the URL for simchain.NewControl, and DataDir holds the blocks and the witness log.
 	Control string `json:"control,omitempty"`
@@ -132,6 +136,11 @@ func (c *Cluster) refresh() error {
 		return err
 	}
 	info := Info{Token: strings.TrimSpace(string(token)), Addresses: cluster.Addresses(), Config: c.paths.Config()}
+	if owner, err := c.GuardOwnerKey(); err == nil {
+		info.GuardOwner = crypto.PubkeyToAddress(owner.PublicKey)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%s: %w", c.paths.Resolve(ownerFile), err)
+	}
 	for _, store := range cluster.Stores {
 		node := c.node(RoleStore, store.Name, len(cluster.Stores), store.Listen, store.Ops)
 		node.Ops, node.Shard = "http://"+store.Ops, store.Shard
@@ -168,7 +177,7 @@ func (c *Cluster) refresh() error {
 }
 
 func (c *Cluster) describeChain(info *Info, configured *config.Chain, chains int) error {
-	chain := Chain{ChainID: configured.ID}
+	chain := Chain{ChainID: configured.ID, Guard: configured.Policy.Guard}
 	for _, source := range configured.RPC {
 		url, err := c.paths.ResolveRPC(source)
 		if err != nil {

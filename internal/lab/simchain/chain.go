@@ -173,6 +173,9 @@ func (c *Chain) createGenesis() error {
 	for address, contract := range perps.Venue() {
 		c.miner.machine.Install(address, contract.Code, contract.Storage)
 	}
+	for _, account := range c.cfg.Accounts {
+		c.miner.machine.Install(account.Address, account.Code, account.Storage)
+	}
 	c.miner.machine.SetBalance(Faucet, coins(faucetCoins))
 	for _, address := range c.cfg.Fund {
 		c.miner.machine.SetBalance(address, coins(c.cfg.FundCoins))

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/params"
 
 	"github.com/kestrel-perps/kestrel/internal/lab/market"
@@ -51,6 +52,8 @@ type Config struct {
 	// Fund lists the addresses that hold FundCoins whole coins at genesis.
 	Fund      []common.Address `json:"fund" toml:"fund"`
 	FundCoins uint64           `json:"fund_coins" toml:"fund_coins"`
+	// Accounts exist from genesis, each with its first nonce used.
+	Accounts []Account `json:"accounts,omitempty" toml:"account,omitempty"`
 
 	// Fsync syncs each block, so that it survives a loss of power as well as a kill.
 	Fsync bool `json:"fsync" toml:"fsync"`
@@ -61,6 +64,13 @@ type Config struct {
 	Endpoints []EndpointConfig `json:"endpoints" toml:"endpoints"`
 	// Faults are on from the start.
 	Faults Faults `json:"faults,omitzero" toml:"faults,omitempty"`
+}
+
+// Account is an address with its runtime code and its storage.
+type Account struct {
+	Address common.Address              `json:"address" toml:"address"`
+	Code    hexutil.Bytes               `json:"code,omitempty" toml:"code,omitempty"`
+	Storage map[common.Hash]common.Hash `json:"storage,omitempty" toml:"storage,omitempty"`
 }
 
 // PoolConfig sets the rules for transactions that wait.

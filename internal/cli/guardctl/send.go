@@ -1,0 +1,83 @@
+// Package guardctl deploys and inspects guards, for operators. No node uses it.
+package guardctl
+
+import (
+	"context"
+	"crypto/ecdsa"
+	"errors"
+	"fmt"
+	"math/big"
+	"time"
+
+	"github.com/ethereum/go-ethereum"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/ethclient"
+)
+
+const pollPeriod = 200 * time.Millisecond
+
+// ErrUnfunded means that a sender cannot pay for its transaction.
+var ErrUnfunded = errors.New("too few funds")
+
+// Sender sends single transactions from a key that is not one of the cluster's.
+type Sender struct {
+	Chain *ethclient.Client
+	Key   *ecdsa.PrivateKey
+}
+
+// Address is the key's.
+func (s Sender) Address() common.Address { return crypto.PubkeyToAddress(s.Key.PublicKey) }
+
+// Send returns a transaction's receipt once it is in a block. Without an address, it creates a contract.
+func (s Sender) Send(ctx context.Context, nonce uint64, to *common.Address, data []byte) (*types.Receipt, error) {
+	tx, err := s.sign(ctx, nonce, to, data)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.Chain.SendTransaction(ctx, tx); err != nil {
+		return nil, err
+	}
+	return s.await(ctx, tx.Hash())
+}
+
+func (s Sender) sign(ctx context.Context, nonce uint64, to *common.Address, data []byte) (*types.Transaction, error) {
+	balance, err := s.Chain.BalanceAt(ctx, s.Address(), nil)
+	if err != nil {
+		return nil, err
+	}
+	if balance.Sign() == 0 {
+		return nil, fmt.Errorf("%w: %s has none", ErrUnfunded, s.Address())
+	}
+	id, idErr := s.Chain.ChainID(ctx)
+	price, priceErr := s.Chain.SuggestGasPrice(ctx)
+	tip, tipErr := s.Chain.SuggestGasTipCap(ctx)
+	gas, gasErr := s.Chain.EstimateGas(ctx, ethereum.CallMsg{From: s.Address(), To: to, Data: data})
+	if err := errors.Join(idErr, priceErr, tipErr, gasErr); err != nil {
+		return nil, err
+	}
+	feeCap := new(big.Int).Add(tip, price.Lsh(price, 1))
+	tx, err := types.SignNewTx(s.Key, types.LatestSignerForChainID(id), &types.DynamicFeeTx{
+		ChainID: id, Nonce: nonce, GasTipCap: tip, GasFeeCap: feeCap, Gas: gas + gas/8, To: to, Data: data,
+	})
+	if err == nil && balance.Cmp(tx.Cost()) < 0 {
+		return nil, fmt.Errorf("%w: %s has %s wei, and needs %s", ErrUnfunded, s.Address(), balance, tx.Cost())
+	}
+	return tx, err
+}
+
+// await asks again after any error, until ctx ends.
+func (s Sender) await(ctx context.Context, hash common.Hash) (*types.Receipt, error) {
+	for {
+		receipt, err := s.Chain.TransactionReceipt(ctx, hash)
+		if err == nil {
+			return receipt, nil
+		}
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-time.After(pollPeriod):
+		}
+	}
+}
