@@ -34,6 +34,19 @@ Dropping the list everywhere would be simpler still, and I kept it: every call w
 
 An estimate of exactly 21,000 used to mean that no code runs. Under Glamsterdam a call starts at 15,000, so that now also needs empty data, and the chain's own price.
 
+### The rest of bug 143
+
+A tester found two more ways to be confirmed with no trade.
+
+**A bump kept a limit that had gone bad.** Its check only asked whether the call reverts. Now every recheck of a limit that Kestrel chose repeats the two runs, which costs two calls on each of two endpoints.
+If they differ, the old attempt is not sent again, and a bump has all the gas. If they are not answered, a bump waits and then gets all the gas, as a new order does. A resend goes on, or a fault of one method would open a gap.
+Behind a quota of 300 calls a second, the dearer rechecks cut the simulation's cascade from 51 orders a second to 48, over 16 seeds. Taking a third as many at once gives 49.
+Climbing to a smaller limit would save reserved funds, and cost a round trip for each step while the old attempt can still be mined. Nothing helps a call that a block takes before any recheck, and the guarantees say so.
+
+**anvil showed the runs a base fee of zero.** It obeys the override only with `validation`, whichever way the price is written. Its reply still shows the fee in the header.
+I first turned `validation` on for every node, and a test caught a new wrong answer: go-ethereum under Amsterdam then pays for the access list out of the capped gas, and a call that needs nearly all of it got 304,842.
+So the block before each run, which was empty, now holds a call that returns the base fee. A run beside a zero has no value, and only that endpoint is asked with `validation` from then on. It costs no further RPC call.
+
 ## An address without code (bug 149)
 
 A call with data to such an address passes every simulation. A lane now reads `eth_getCode` beside its check, and believes code for a minute. The order waits and does not fail, since the contract may be about to be deployed.
@@ -92,7 +105,7 @@ It ran whole clusters on go-ethereum, anvil and the simulator, with contracts of
 | A function that had differed went back to the lens | Read from the code: its other flags agree for as long as they are false. | It stays out, until another executor follows the chain. That costs what version 5 did, for that function. |
 
 The first mend for the stale oracle (3e5b09a1) kept the direct reads, and asked the lens again every 4 s. That cut the calls after the oracle's return from 2,018 a second to 33, and did nothing while it was stale.
-`validation` would make anvil show the runs a base fee, which it otherwise hides. It was left off, since it also turns on checks that could not be tried on other nodes. Nor were priced runs tried on Nitro, whose charge for data may make the two differ, and so raise a limit.
+Priced runs were not tried on Nitro, whose charge for data may make the two differ, and so raise a limit.
 
 **What held.** Both kinds saw the stated fee, price, sender and gas, also with results of 2 MB, and direct triggers fired on a chain from before Cancun. Ten ways of refusing, ignoring or delaying overrides gave no wrong value, and with three endpoints no wait.
 reth's texts, played by a gateway, failed no sound order. Old, early, frozen and badly signed prices failed none, with an update call or without. Version 5's client and examples work unchanged, and its resting stops fired at each step of an upgrade. Eighteen earlier cases passed with no expectation changed.

@@ -172,7 +172,7 @@ func (s *Sizing) Fill(t *Trial, at *Pair, of *Check, answers []chain.Answer) {
 			t.Unanswered = answer
 			return nil
 		}
-		t.Lone = t.Lone || answer.Alone && !answers[of.run].Alone
+		t.Lone = t.Lone || answer.Alone && of.run >= 0 && !answers[of.run].Alone
 		return &answer.Runs[0]
 	}
 	t.Tried, t.Ample, t.Limited = min(t.Tried, s.ample()), run(at.ample), run(at.limited)

@@ -102,7 +102,7 @@ func (s scanner) usedNonces(ctx context.Context, o outline) (next []order.Slot, 
 	err = s.exchange(ctx, s.e, batch{
 		size: len(nonces),
 		write: func(r *request, i int) {
-			r.query(&chain.Query{Kind: chain.Nonce, From: signers[i/2]}, [...]order.BlockRef{o.BlockRef, {Hash: o.Parent}}[i%2], false)
+			r.query(&chain.Query{Kind: chain.Nonce, From: signers[i/2]}, [...]order.BlockRef{o.BlockRef, {Hash: o.Parent}}[i%2], dialect{})
 		},
 		read: decoding(func(d *decoder, i int, result *fastjson.Value) { nonces[i] = order.Nonce(d.uint64(result)) }),
 	})

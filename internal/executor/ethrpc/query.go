@@ -7,7 +7,10 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
-func (r *request) query(q *chain.Query, at order.BlockRef, estimateByNumber bool) {
+// dialect is how one endpoint must be asked. See remote.
+type dialect struct{ estimatesByNumber, validatesRuns bool }
+
+func (r *request) query(q *chain.Query, at order.BlockRef, in dialect) {
 	switch q.Kind {
 	case chain.Call:
 		if isCondition(q) {
@@ -16,7 +19,7 @@ func (r *request) query(q *chain.Query, at order.BlockRef, estimateByNumber bool
 			r.method("eth_call").call(q).pin(at.Hash)
 		}
 	case chain.Estimate:
-		r.method("eth_estimateGas").call(q).block(at, estimateByNumber)
+		r.method("eth_estimateGas").call(q).block(at, in.estimatesByNumber)
 	case chain.Nonce:
 		r.method("eth_getTransactionCount").hex(q.From[:]).pin(at.Hash)
 	case chain.Balance:
@@ -24,7 +27,7 @@ func (r *request) query(q *chain.Query, at order.BlockRef, estimateByNumber bool
 	case chain.Tip:
 		r.method("eth_maxPriorityFeePerGas")
 	case chain.Simulate:
-		r.series(q.Series, at)
+		r.series(q.Series, at, in.validatesRuns)
 	case chain.Codeless:
 		r.method("eth_getCode").hex(q.Call.To[:]).pin(at.Hash)
 	case chain.SlotPrice:

@@ -125,8 +125,8 @@ func (c *Client) query(ctx context.Context, e *remote, at order.BlockRef, querie
 	}
 	asked = append(asked, queries...)
 	answers := make([]chain.Answer, len(queries))
-	byNumber := e.estimatesByNumber.Load()
-	var replied, hashRefused bool
+	spoken := dialect{e.estimatesByNumber.Load(), e.validatesRuns.Load()}
+	var replied, hashRefused, hidBaseFee bool
 	var lack, failedTest error
 	var passed [canaryKinds]bool
 	var evidence string
@@ -134,7 +134,7 @@ func (c *Client) query(ctx context.Context, e *remote, at order.BlockRef, querie
 	err := c.exchange(ctx, e, batch{
 		size:  len(asked),
 		most:  modestReply,
-		write: func(r *request, i int) { r.query(asked[i], at, byNumber) },
+		write: func(r *request, i int) { r.query(asked[i], at, spoken) },
 		read: func(i int, result *fastjson.Value, refused *refusal) error {
 			replied = true
 			hashRefused = hashRefused || asked[i].Kind == chain.Estimate && refused != nil && refused.refusesHash()
@@ -142,7 +142,9 @@ func (c *Client) query(ctx context.Context, e *remote, at order.BlockRef, querie
 				lack = fmt.Errorf("%w: %s", errNoBlock, refused.Error())
 			}
 			if i >= len(canaries) {
-				return decodeAnswer(&answers[i-len(canaries)], asked[i], result, refused)
+				err := decodeAnswer(&answers[i-len(canaries)], asked[i], result, refused)
+				hidBaseFee = hidBaseFee || errors.Is(err, errNoBaseFee)
+				return err
 			}
 			found, err := canaries[i].judge(at, result, refused)
 			evidence, passed[canaries[i]] = cmp.Or(evidence, found), err == nil
@@ -159,8 +161,11 @@ func (c *Client) query(ctx context.Context, e *remote, at order.BlockRef, querie
 	case evidence != "":
 		c.refute(e, evidence)
 		return make([]chain.Answer, len(queries)), errFailedCanary
-	case hashRefused && !byNumber:
+	case hashRefused && !spoken.estimatesByNumber:
 		e.estimatesByNumber.Store(true)
+		return c.query(ctx, e, at, queries, canaries)
+	case hidBaseFee && !spoken.validatesRuns:
+		e.validatesRuns.Store(true)
 		return c.query(ctx, e, at, queries, canaries)
 	case !replied && forbidden(err) && slices.ContainsFunc(queries, isSimulation):
 		return c.queryWithout(ctx, e, at, queries, canaries, isSimulation, "the endpoint refuses to run a call in a coming block")
@@ -168,7 +173,7 @@ func (c *Client) query(ctx context.Context, e *remote, at order.BlockRef, querie
 		return make([]chain.Answer, len(queries)), failedTest
 	case slices.ContainsFunc(canaries, func(k canary) bool { return !passed[k] }):
 		return make([]chain.Answer, len(queries)), err
-	case byNumber && slices.ContainsFunc(queries, isEstimate):
+	case spoken.estimatesByNumber && slices.ContainsFunc(queries, isEstimate):
 		// A number names whichever block is canonical, so prove that this one still is.
 		if _, err := c.query(ctx, e, at, nil, []canary{nonceCanary}); err != nil {
 			return make([]chain.Answer, len(queries)), err

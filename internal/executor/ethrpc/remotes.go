@@ -43,6 +43,8 @@ type remote struct {
 	lacksWhole atomic.Pointer[time.Time]
 	// estimatesByNumber is set once the endpoint has refused a block hash in eth_estimateGas.
 	estimatesByNumber atomic.Bool
+	// validatesRuns is set once it has hidden the base fee from a run without validation, as anvil does. Others may cut a validated run's gas.
+	validatesRuns atomic.Bool
 	// cappedUntil is how long its runs keep within the most gas that a transaction may have, since it has refused more.
 	cappedUntil atomic.Pointer[time.Time]
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/valyala/fastjson"
 
@@ -131,11 +132,13 @@ func runOf(call *chain.Query, s *chain.Series, succeeded bool, used uint64) chai
 
 func (d *decoder) runs(result *fastjson.Value, s *chain.Series) (runs []chain.Run) {
 	blocks := result.GetArray()
-	blocks = blocks[min(1, len(blocks)):]
-	if d.require(len(blocks) == len(s.Calls)); d.err != nil {
+	if d.require(len(blocks) == len(s.Calls)+1); d.err != nil {
 		return nil
 	}
-	for i, block := range blocks {
+	if s.BaseFee != 0 && d.hash(blocks[0].Get("calls", "0", "returnData")) == (common.Hash{}) {
+		d.err = cmp.Or(d.err, errNoBaseFee)
+	}
+	for i, block := range blocks[1:] {
 		call := block.Get("calls", "0")
 		runs = append(runs, runOf(&s.Calls[i], s, d.uint64(call.Get("status")) == 1, d.uint64(call.Get("gasUsed"))))
 	}

@@ -9,7 +9,6 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"regexp"
-	"strings"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -70,9 +69,6 @@ func TestTheRunsSeeAPriceAndABaseFee(t *testing.T) {
 	onEveryClient(t, func(t *testing.T, n *witnessNode) {
 		if limit, all := n.limitFor(t, gatedIfPaid, []byte{1}); limit < gate || limit == all {
 			t.Errorf("a call that works only with %d gas once that has a price gets %d", gate, limit)
-		}
-		if strings.HasSuffix(t.Name(), "/anvil") {
-			return // It ignores that override.
 		}
 		if limit, all := n.limitFor(t, gatedIfBaseFee, []byte{1}); limit < gate || limit == all {
 			t.Errorf("a call that works only with %d gas once there is a base fee gets %d", gate, limit)

@@ -321,7 +321,7 @@ func TestAnEndpointThatForbidsSimulationsAnswersTheRest(t *testing.T) {
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			answers := startScripted(t, s).Read(t.Context(), genesis, []chain.Query{{Kind: chain.Simulate, Series: &chain.Series{}}, {Kind: chain.Estimate}})
+			answers := startScripted(t, s).Read(t.Context(), genesis, []chain.Query{{Kind: chain.Simulate, Series: &chain.Series{Calls: make([]chain.Query, 1)}}, {Kind: chain.Estimate}})
 			if requireAnswered(t, answers[1:]); answers[0].Limit != chain.NoMethod {
 				t.Errorf("the simulation got %+v", answers[0])
 			}

@@ -1,34 +1,47 @@
 package ethrpc
 
 import (
+	"cmp"
+	"errors"
+	"strconv"
+
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/params"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/contracts"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
-// series leaves the next block empty. While anvil adds that block it answers for its parent from its
-// state, in which work that a contract does once a block is already done.
-func (r *request) series(s *chain.Series, at order.BlockRef) {
-	r.method("eth_simulateV1").text(`{"blockStateCalls":[`)
+// baseFeeEcho returns its block's base fee. A test assembles it.
+var baseFeeEcho = common.FromHex("4860005260206000f3")
+
+var errNoBaseFee = errors.New("the RPC endpoint shows a base fee of zero in eth_simulateV1")
+
+// series keeps its calls out of the next block. While anvil adds that block it answers for its parent from its
+// state, in which work that a contract does once a block is already done. That block only shows which base fee a call sees.
+func (r *request) series(s *chain.Series, at order.BlockRef, validated bool) {
+	const echoGas = 1_000_000
+	r.method("eth_simulateV1").text(`{"validation":` + strconv.FormatBool(validated) + `,"blockStateCalls":[`)
 	for i := range uint64(len(s.Calls) + 1) {
 		if i > 0 {
 			r.text(",")
 		}
 		// Unless it is told the number, anvil runs the first in the block that it starts from.
 		r.text(`{"blockOverrides":{"number":`).quantity(at.Number + 1 + i).text(`,"time":`).quantity(s.Start + i)
-		if i == 0 {
-			r.text(`},"calls":[]}`)
-			continue
-		}
-		call := s.Calls[i-1]
+		call := s.Calls[max(i, 1)-1]
 		if gas := ballastFor(&call, s).gas; s.BlockGas != 0 && gas > s.BlockGas {
 			r.text(`,"gasLimit":`).quantity(gas)
 		}
 		r.text(`,"baseFeePerGas":`).quantity(s.BaseFee)
-		r.text(`},"stateOverrides":{`).hex(call.From[:]).text(`:{"balance":` + ampleFunds + `}},"calls":[`)
-		r.weighted(call, s).text("]}")
+		r.text(`},"stateOverrides":{`).hex(call.From[:]).text(`:{"balance":` + ampleFunds + "}")
+		if i == 0 {
+			r.text(",").hex(contracts.LensAddress[:]).text(`:{"code":`).hex(baseFeeEcho).text(`}},"calls":[`)
+			r.call(&chain.Query{From: call.From, Call: order.Call{To: contracts.LensAddress}, Gas: min(cmp.Or(s.BlockGas, echoGas), echoGas), Price: call.Price})
+		} else {
+			r.text(`},"calls":[`).weighted(call, s)
+		}
+		r.text("]}")
 	}
 	r.text("]}").pin(at.Hash)
 }

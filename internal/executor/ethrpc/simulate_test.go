@@ -27,6 +27,12 @@ func TestTheSlotPricerMatchesItsSource(t *testing.T) {
 	}
 }
 
+func TestTheBaseFeeEchoMatchesItsSource(t *testing.T) {
+	if want := program.New().Op(vm.BASEFEE).Push(0).Op(vm.MSTORE).Return(0, common.HashLength).Bytes(); !bytes.Equal(baseFeeEcho, want) {
+		t.Errorf("baseFeeEcho should be %x", want)
+	}
+}
+
 // Asked for the newest block while it adds the next, anvil answers from the state of the next. A node
 // whose contract already holds the next block's number is in that state for good.
 func TestASimulationShowsWorkThatIsDoneOnceABlock(t *testing.T) {

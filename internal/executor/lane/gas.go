@@ -45,6 +45,10 @@ func (l *Lane) gas(head *chain.Head) check.Gas {
 	return check.Gas{Head: head, Most: l.cfg.Policy.MaxGas, SlotPrice: l.slotPrice, CallPrice: l.cfg.Profile.GasPrices().Call}
 }
 
+func (l *Lane) sizing(head *chain.Head) *check.Sizing {
+	return &check.Sizing{Gas: l.gas(head), Start: l.cfg.Profile.NextTime(head.Time)}
+}
+
 // noteSlotPrice asks again soon after a failure, but not in every batch: a chain may forbid creating contracts.
 func (g *gasFacts) noteSlotPrice(answer *chain.Answer, now time.Duration) {
 	if g.slotPriceAt = now + relearnAfter/10; answer.Status == chain.Answered {
@@ -71,11 +75,11 @@ func (l *Lane) withGasLimits(work *wire.Work) *wire.Work {
 }
 
 // planRuns adds the reads that try a limit for an order without one. It returns nil if there are none.
-func (l *Lane) planRuns(plan *check.Plan, item *wire.Item) *check.Pair {
+func (l *Lane) planRuns(j *job, item *wire.Item) *check.Pair {
 	if item.Spec.GasLimit != 0 || l.now < l.simulations.at {
 		return nil
 	}
-	return l.intake.sizing.Add(plan, l.state.ID.Signer, item)
+	return l.sizing(&j.head).Add(&j.plan, l.state.ID.Signer, item)
 }
 
 // blameRuns counts a check that took too long against its runs, which may be what the time went on.
@@ -105,11 +109,7 @@ func (l *Lane) size(i int, result *check.Result, answers []chain.Answer) (again 
 	trial := untried
 	if pair := in.runs[i]; pair != nil {
 		in.sizing.Fill(&trial, pair, &in.checks[i], answers)
-		if trial.Unanswered == nil {
-			*by = simulations{served: true}
-		} else {
-			by.miss(trial.Unanswered.Limit == chain.NoMethod, l.now)
-		}
+		by.note(&trial, l.now)
 	}
 	if l.now < by.at {
 		trial = untried
@@ -131,6 +131,15 @@ func (in *intake) doubtPrice(verdict *wire.Verdict, item *wire.Item, gas uint64)
 	if verdict.Needs != 0 && item.Spec.GasLimit == 0 && in.sizing.IsAll(gas) {
 		verdict.Needs = 0
 		verdict.Failure.Detail = "nothing shows that less gas than max_gas is enough, so give gas_limit or a higher max_fee: " + verdict.Failure.Detail
+	}
+}
+
+// note takes a trial whose runs were asked for.
+func (m *simulations) note(trial *check.Trial, now time.Duration) {
+	if trial.Unanswered == nil {
+		*m = simulations{served: true}
+	} else {
+		m.miss(trial.Unanswered.Limit == chain.NoMethod, now)
 	}
 }
 

@@ -37,7 +37,7 @@ type intake struct {
 	// merge turns the job's answers into those of its plan, if its batch has fetched anything.
 	merge func([]chain.Answer) []chain.Answer
 	// sizing chooses gas limits. runs holds each item's part in it.
-	sizing check.Sizing
+	sizing *check.Sizing
 	runs   []*check.Pair
 	// limitTests holds the index of the answer on each item's own gas limit, or -1.
 	limitTests []int
@@ -267,7 +267,7 @@ func (l *Lane) check(b *batch, items []wire.Item) {
 	}
 	l.world.ReserveChecks(j.id, len(items), !slices.ContainsFunc(items, func(item wire.Item) bool { return item.Spec.Priority != order.Urgent }))
 	in.job, in.checks = j, make([]check.Check, len(items))
-	in.sizing, in.runs = check.Sizing{Gas: l.gas(&j.head), Start: l.cfg.Profile.NextTime(j.head.Time)}, make([]*check.Pair, len(items))
+	in.sizing, in.runs = l.sizing(&j.head), make([]*check.Pair, len(items))
 	if in.slotPrice = -1; l.now >= l.slotPriceAt && slices.ContainsFunc(items, func(i wire.Item) bool { return i.Spec.GasLimit == 0 }) {
 		in.slotPrice = j.plan.Add(chain.Query{Kind: chain.SlotPrice})
 	}
@@ -283,7 +283,7 @@ func (l *Lane) check(b *batch, items []wire.Item) {
 		in.limitTests[i] = l.planLimitTest(&j.plan, item.Spec)
 		in.checks[i] = j.plan.Order(item.Spec, l.state.ID.Signer, item.Spec.GasLimit, item.After)
 		j.plan.Reprice(&in.checks[i], item.Gas)
-		in.runs[i] = l.planRuns(&j.plan, &item)
+		in.runs[i] = l.planRuns(j, &item)
 	}
 	queries := j.plan.Queries
 	if b.fetched != nil {

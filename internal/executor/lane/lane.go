@@ -132,9 +132,9 @@ type openSlot struct {
 	// checkedAt is when this holder began the last check, if the order passed it, or zero. checkedOn is the block of such a check by any holder.
 	checkedAt time.Duration
 	checkedOn order.BlockRef
-	// failures follows its failed rechecks, and reverted means that the last simulation was among them.
+	// failures follows its failed rechecks, and starved means that the last may have failed for want of gas.
 	failures evidence.Failures
-	reverted bool
+	starved  bool
 	// lapse is a failed check that counts, on the block lapsedAt, which the store has yet to follow.
 	lapse    *order.Failure
 	lapsedAt uint64

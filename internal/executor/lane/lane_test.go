@@ -184,6 +184,8 @@ func (r *rig) Read(id uint64, _ order.BlockRef, queries []chain.Query) {
 			answers[i].Number.SetUint64(uint64(r.state.Lane.Mined))
 		case chain.Estimate:
 			answers[i].Number.SetUint64(plainGas)
+		case chain.Simulate:
+			answers[i].Runs = []chain.Run{{Succeeded: true, GasUsed: plainGas}}
 		default:
 		}
 		if r.alter != nil {

@@ -18,6 +18,8 @@ const (
 	reviewPeriod = 250 * time.Millisecond
 	// minReviewGap keeps a slot that cannot be repaired from being read in a tight loop.
 	minReviewGap = 20 * time.Millisecond
+	// recheckRuns is how often a recheck may run its call. It spends the credit of sends, and must leave them enough.
+	recheckRuns = 3
 	// restPeriod is how long a slot goes unread after a recheck or a refusal that nothing could be done about.
 	restPeriod = time.Second
 )
@@ -52,6 +54,9 @@ type repairCase struct {
 	check *check.Check
 	// resizing means that check estimates the call's gas, and does not use the limit that was signed.
 	resizing bool
+	retrial  retrial
+	// bump means that the call is to be signed again, and not only sent again.
+	bump bool
 	// routine means that the call is only to be bumped, and that a node took its last attempt.
 	routine bool
 	// fired means that check leaves out the trigger.
@@ -107,7 +112,8 @@ func (l *Lane) stepRepair() {
 // review returns the slots that need a no-op and those that need a check, and whether any tip is to be raised.
 func (l *Lane) review() (noops, calls []repairCase, raise bool) {
 	r, from := &l.repair, l.state.Mined
-	sendsEnd := l.broadcast.firstDue + order.Nonce(min(l.broadcast.window, l.world.SendRoom()))
+	room := l.world.SendRoom()/recheckRuns + 1
+	sendsEnd := l.broadcast.firstDue + order.Nonce(min(l.broadcast.window, room))
 	if r.consumedAt > l.view.Cursor {
 		from = max(from, r.consumed)
 	}
@@ -123,7 +129,8 @@ func (l *Lane) review() (noops, calls []repairCase, raise bool) {
 		case action.Verb == slot.Cancel:
 			noops = append(noops, c)
 		case l.needsCheck(s, action.Verb, sendsEnd):
-			c.routine = action.Verb == slot.Replace && s.Complaint == chain.Acknowledged
+			c.bump = action.Verb == slot.Replace
+			c.routine = c.bump && s.Complaint == chain.Acknowledged
 			calls = append(calls, c)
 		}
 		raise = raise || action.Raise && action.Verb != slot.Wait
@@ -136,7 +143,7 @@ func (l *Lane) review() (noops, calls []repairCase, raise bool) {
 		return c.restUntil
 	}
 	slices.SortStableFunc(calls, func(a, b repairCase) int { return cmp.Compare(turn(a), turn(b)) })
-	return noops, calls[:min(len(calls), r.most, max(l.world.SendRoom(), 1))], raise
+	return noops, calls[:min(len(calls), r.most, room)], raise
 }
 
 // needsCheck is given the first nonce that the next send cannot carry.
@@ -159,7 +166,7 @@ func (l *Lane) needsCheck(s *openSlot, verb slot.Verb, sendsEnd order.Nonce) boo
 
 // missized reports whether the gas limit that we chose for a call may no longer suit it.
 func (l *Lane) missized(s *openSlot) bool {
-	return s.Order.Spec.GasLimit == 0 && (s.reverted || s.Complaint == chain.BadGas || s.Call().Fees.Gas > l.head.GasLimit)
+	return s.Order.Spec.GasLimit == 0 && (s.starved || s.Complaint == chain.BadGas || s.Call().Fees.Gas > l.head.GasLimit)
 }
 
 func (l *Lane) planRecheck(j *job, c *repairCase) {
@@ -169,6 +176,7 @@ func (l *Lane) planRecheck(j *job, c *repairCase) {
 	if c.fired = fired && followed; c.fired {
 		spec = withoutTrigger(spec)
 	}
+	c.retrial = l.planRetrial(j, spec, gas)
 	if c.resizing = l.missized(c.openSlot); c.resizing {
 		gas = 0
 	}
@@ -249,6 +257,9 @@ func (l *Lane) rechecked(j *job, answers []chain.Answer) {
 func (l *Lane) fitRechecks(answers []chain.Answer, served, late bool) {
 	r := &l.repair
 	first := r.cases[0]
+	if late && slices.ContainsFunc(r.cases, func(c repairCase) bool { return c.retrial.runs != nil }) {
+		l.simulations.miss(false, l.now) // The runs may be what the time went on.
+	}
 	switch result := first.check.Result(answers); {
 	case late || !served || !result.Passed && result.Failure.Reason == order.Undecided:
 		if r.most == 1 && (late || served) { // The trouble is its own, so those behind it get their turn.
@@ -277,7 +288,7 @@ func (l *Lane) remedy(j *job, c repairCase, answers []chain.Answer, view *slot.V
 	var result check.Result
 	if c.check != nil {
 		result = c.result(answers)
-		passed = l.judgeRecheck(j, c, result) && l.mayRestOn(&result)
+		passed = l.judgeRecheck(j, c, result) && l.judgeLimit(j, &c, &result, answers) && l.mayRestOn(&result)
 		if l.lacksSecondOpinion(s, &result) {
 			l.noteUnread(s, nil)
 		}
@@ -313,11 +324,9 @@ func (l *Lane) before(s *openSlot) *slot.Slot {
 	return nil
 }
 
-// judgeRecheck reports whether a slot's call may be signed again. A limit that we chose and that no longer suits
-// the call is replaced in a fee bump, by all the gas there is.
+// judgeRecheck reports whether a slot's call has passed.
 func (l *Lane) judgeRecheck(j *job, c repairCase, result check.Result) (passed bool) {
 	s, spec := c.openSlot, c.Order.Spec
-	gas, need := s.Call().Fees.Gas, l.gas(&j.head).Estimate(&result)
 	switch onWord := c.fired || c.Order.Dependency != order.Met; {
 	case onWord && !l.followed(s, j), result.Passed && l.stranded(s),
 		(c.fired || result.TriggerFalse) && c.fired != s.HasFired(&l.view, l.stamp.Interval()):
@@ -329,7 +338,7 @@ func (l *Lane) judgeRecheck(j *job, c repairCase, result check.Result) (passed b
 		l.putOff(s, &j.head, "it cannot be sent again while its "+result.Failure.Detail)
 		return false
 	case result.Failure.Reason == order.SimulationReverted && spec.GasLimit == 0 && !c.resizing:
-		s.reverted, s.checkedAt, s.checkedOn = true, 0, order.BlockRef{}
+		s.starved, s.checkedAt, s.checkedOn = true, 0, order.BlockRef{}
 		l.repair.hurry(l.now)
 		return false
 	case result.Failure.Reason != order.Undecided:
@@ -341,12 +350,24 @@ func (l *Lane) judgeRecheck(j *job, c repairCase, result check.Result) (passed b
 	if s.failures = (evidence.Failures{}); s.Barred != nil && s.Barred.Reason == order.Unincludable {
 		s.Barred = nil
 	}
-	if !c.resizing || need <= gas && gas <= j.head.GasLimit {
-		s.checkedAt, s.checkedOn, s.reverted, s.Gas, s.restUntil = j.began, j.head.BlockRef, false, gas, 0
-		return true
+	return true
+}
+
+// judgeLimit reports whether a call that has passed its recheck may be signed again. A limit that we chose and that no longer suits
+// the call is replaced in a fee bump, by all the gas there is.
+func (l *Lane) judgeLimit(j *job, c *repairCase, result *check.Result, answers []chain.Answer) bool {
+	s := c.openSlot
+	gas, need, fit := s.Call().Fees.Gas, l.gas(&j.head).Estimate(result), l.fit(j, c, answers)
+	switch {
+	case fit == outgrown, c.resizing && (need > gas || gas > j.head.GasLimit):
+		s.checkedAt, s.checkedOn = 0, order.BlockRef{}
+	case fit == untriable && c.bump:
+	default: // Only a new signature waits for the runs.
+		s.checkedAt, s.checkedOn, s.starved, s.Gas, s.restUntil = j.began, j.head.BlockRef, false, gas, 0
+		return fit == fits
 	}
 	all := min(j.head.GasLimit, l.cfg.Policy.MaxGas)
-	s.restUntil = l.now + restPeriod
+	s.starved, s.restUntil = true, l.now+restPeriod
 	if need > all {
 		s.Barred = &order.Failure{Reason: order.Unincludable, Detail: "it has come to need more gas than a transaction may have"}
 		return false

@@ -27,3 +27,53 @@ func TestACallThatOutgrowsItsLimitIsBumpedWithAllTheGas(t *testing.T) {
 		t.Errorf("its attempts are %+v", r.orders[0].Attempts)
 	}
 }
+
+// gatedRig has signed a call with a limit of its own choice. Its contract has since come to skip its work with less gas than gate.
+func gatedRig(class chain.Class, gate uint64) *rig {
+	r := newRig(simulatedID)
+	r.node = r.answering(class)
+	r.offer(1)
+	r.orders[0].Spec.GasLimit = 0
+	r.alter = func(q *chain.Query, a *chain.Answer) {
+		if q.Kind != chain.Simulate {
+			return
+		}
+		a.Runs = []chain.Run{{Succeeded: true, GasUsed: 300_000}}
+		if q.Series.Calls[0].Gas < gate {
+			a.Runs[0].GasUsed = 30_000
+		}
+	}
+	return r
+}
+
+func TestARecheckTriesTheGasLimitAgain(t *testing.T) {
+	for _, class := range []chain.Class{chain.Acknowledged, chain.Unanswered} { // It is to be bumped, or sent again.
+		r := gatedRig(class, callGas+1)
+		r.run(8 * time.Second)
+		attempts := r.orders[0].Attempts
+		if len(attempts) < 2 || attempts[1].Kind != order.FeeBump || attempts[1].Fees.Gas != r.cfg.Policy.MaxGas {
+			t.Errorf("after the answer %v, a call that now skips its work has the attempts %+v", class, attempts)
+		}
+	}
+	r := gatedRig(chain.Acknowledged, callGas)
+	r.run(8 * time.Second)
+	if bump := r.orders[0].Newest(); bump.Kind != order.FeeBump || bump.Fees.Gas != callGas {
+		t.Errorf("a call that still works has the attempts %+v", r.orders[0].Attempts)
+	}
+}
+
+func TestABumpWhoseLimitCannotBeTriedWaitsAndThenGetsAllTheGas(t *testing.T) {
+	r := gatedRig(chain.Acknowledged, callGas+1)
+	r.alter = func(q *chain.Query, a *chain.Answer) {
+		if q.Kind == chain.Simulate {
+			*a = chain.Answer{Limit: chain.BadSeries}
+		}
+	}
+	if r.run(simulationPatience); len(r.orders[0].Attempts) != 1 {
+		t.Fatalf("it has not waited: %+v", r.orders[0].Attempts)
+	}
+	r.run(8 * time.Second)
+	if attempts := r.orders[0].Attempts; len(attempts) < 2 || attempts[1].Fees.Gas != r.cfg.Policy.MaxGas {
+		t.Errorf("its attempts are %+v", attempts)
+	}
+}
