@@ -301,6 +301,8 @@ const (
 	SlowChecks Health = "slow_checks"
 	// FeesTooHigh means that the base fee and the tip together are above the ceiling.
 	FeesTooHigh Health = "fees_too_high"
+	// GuardUnverified means that the guard's code is wrong, or that the address is not its keeper. The lane still takes plain orders.
+	GuardUnverified Health = "guard_unverified"
 	// NotFollowed means that executors know of blocks that the chain's follower does not report.
 	NotFollowed Health = "not_followed"
 	Halted      Health = "halted"

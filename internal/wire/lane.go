@@ -49,6 +49,9 @@ type Ready struct {
 	// These four are set only by version 5.
 	WantsBlock, WantsOwnTest bool
 	NoBlocks, TestTaken      bool
+	// Guard, unless zero, has the published code and lists the lane's address as a keeper. GuardTrouble says which of those is not so.
+	Guard        common.Address
+	GuardTrouble string
 }
 
 // Support is what stands behind a failed check.

@@ -8710,8 +8710,8 @@ func (z *Reading) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Ready) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o, err = z.Lane.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Lane")
@@ -8755,6 +8755,12 @@ func (z *Ready) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.WantsOwnTest)
 	o = msgp.AppendBool(o, z.NoBlocks)
 	o = msgp.AppendBool(o, z.TestTaken)
+	o, err = (*packedAddress)(&z.Guard).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Guard")
+		return
+	}
+	o = msgp.AppendString(o, z.GuardTrouble)
 	return
 }
 
@@ -8920,6 +8926,22 @@ func (z *Ready) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = (*packedAddress)(&z.Guard).UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Guard")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.GuardTrouble, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "GuardTrouble")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -8947,7 +8969,7 @@ func (z *Ready) Msgsize() (s int) {
 	} else {
 		s += z.Stall.Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + (*packedAddress)(&z.Guard).Msgsize() + msgp.StringPrefixSize + len(z.GuardTrouble)
 	return
 }
 

@@ -46,6 +46,10 @@ var diagnoses = map[wire.Health]struct{ why, advice string }{
 		"The chain's base fee and tip together are above the fee ceiling.",
 		"Raise the ceiling, or let orders wait until fees fall or they expire.",
 	},
+	wire.GuardUnverified: {
+		"The chain's guard does not have the published code, or does not list this address as a keeper. The lane sends only plain orders.",
+		"Correct `guard` in the chain's table, or have the guard's owner list the address. Work resumes by itself.",
+	},
 	wire.NotFollowed: {
 		"Executors see new blocks, but none can read them, so no trigger fires and no order ends.",
 		"Read the log of the chain's follower, and check that the RPC endpoints serve blocks and their receipts.",
