@@ -5,10 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"os"
 	"slices"
 	"text/tabwriter"
-	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/executor/ethrpc"
 	"github.com/kestrel-perps/kestrel/internal/node/config"
@@ -17,9 +17,16 @@ import (
 // orderGas is the size of order for which a rate is given.
 const orderGas = 300_000
 
-type doctorCmd struct{ ConfigFlag }
+type doctorCmd struct {
+	ConfigFlag
+	Rate     float64 `default:"1" placeholder:"N" help:"Estimate a month's RPC calls for so many orders a second on each chain (default: 1)."`
+	Triggers uint32  `placeholder:"N" help:"Add so many distinct trigger calls, resting on each chain, to that estimate."`
+}
 
 func (c *doctorCmd) Run(ctx context.Context) error {
+	if !(c.Rate >= 0) || math.IsInf(c.Rate, 1) {
+		return errors.New("--rate: expected a number of orders a second, from 0")
+	}
 	cluster, err := config.Load(c.Config)
 	if err != nil {
 		return err
@@ -49,8 +56,7 @@ func (c *doctorCmd) Run(ctx context.Context) error {
 			perBlock := min(survey.GasLimit/orderGas, uint64(min(len(cluster.Keys)*chain.Window, chain.MaxInFlight)))
 			_, _ = fmt.Fprintf(out, "  At most %.0f orders of %d gas a second, by the blocks' gas limit and the keys. A provider's quota may allow fewer.\n",
 				float64(perBlock)/survey.BlockTime.Seconds(), orderGas)
-			_, _ = fmt.Fprintf(out, "  Each endpoint gets up to two calls for each block and shard, or %d a day, apart from triggers, accounts, polls and orders.\n",
-				2*int(24*time.Hour/survey.BlockTime)*cluster.Shards)
+			workload{survey.BlockTime, cluster.Shards, min(len(survey.Endpoints), 2), int(c.Triggers), c.Rate}.print(out)
 		}
 		if err := out.Flush(); err != nil {
 			return err

@@ -130,15 +130,18 @@ func (t table) chains(chains []client.Chain, faults []client.Warning) {
 	t.endpoints(chains)
 }
 
-// endpoints shows only those that have a limit.
 func (t table) endpoints(chains []client.Chain) {
 	var begun bool
 	for _, c := range chains {
 		for _, e := range c.Endpoints {
-			if e.Limit == 0 {
-				continue
+			limit, used := "none known", 0.0
+			if e.Limit > 0 {
+				limit = noted(e.Limit, e.Learnt, "learnt")
 			}
-			head, cells := []any{"CHAIN", "ENDPOINT", "UNITS/S"}, []any{c.ChainID, e.Endpoint, noted(e.Limit, e.Learnt, "learnt")}
+			for _, work := range e.Use {
+				used += work.Units
+			}
+			head, cells := []any{"CHAIN", "ENDPOINT", "LIMIT", "UNITS/S"}, []any{c.ChainID, e.Endpoint, limit, int64(used)}
 			for _, work := range e.Use {
 				head, cells = append(head, strings.ToUpper(strings.ReplaceAll(work.Kind, "_", " "))), append(cells, noted(work.Units, work.Waits, "waits"))
 			}

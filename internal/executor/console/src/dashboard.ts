@@ -1,5 +1,5 @@
 // Draws the cluster: problems, counts, charts, nodes, chains and lanes.
-import type { Chain, Diagnosis, Lane, Node, Status } from "./api.ts";
+import type { Chain, Diagnosis, Endpoint, Lane, Node, Status } from "./api.ts";
 import { chart, type Series } from "./chart.ts";
 import { byId, type Child, type Column, chip, code, facts, h, show, table } from "./dom.ts";
 import { coins, count, duration, gwei, plural } from "./format.ts";
@@ -59,6 +59,32 @@ const queueColumns: Column<Chain>[] = [
   ["Ceiling, gwei", ({ fees }) => gwei(fees.ceiling), "number"],
   ["Spent, coins", ({ fees }) => coins(fees.spent), "number"],
 ];
+
+type ChainEndpoint = Endpoint & Pick<Chain, "chainId">;
+
+function quotaUse({ use, limit }: Endpoint): Child[] {
+  const units = use.reduce((sum, work) => sum + work.units, 0);
+  return [count(units), !!limit && h("span", { class: "muted" }, ` ${Math.round((100 * units) / limit)}%`)];
+}
+
+const endpointColumns: Column<ChainEndpoint>[] = [
+  ["Chain", ({ chainId }) => String(chainId)],
+  ["Endpoint", ({ endpoint }) => String(endpoint)],
+  ["Limit", ({ limit, learnt }) => [limit ? count(limit) : "none known", note(!!learnt && "learnt")], "number"],
+  ["Used", quotaUse, "number"],
+];
+
+function drawEndpoints(chains: Chain[]): void {
+  const rows = chains.flatMap(({ chainId, endpoints }) => (endpoints ?? []).map((one) => ({ ...one, chainId })));
+  const kinds = (rows[0]?.use ?? []).map(
+    ({ kind }, i): Column<ChainEndpoint> => [
+      words(kind).replace(/^./, (first) => first.toUpperCase()),
+      ({ use }) => [count(use[i]?.units ?? 0), !!use[i]?.waits && h("div", {}, chip("warn", "waits"))],
+      "number",
+    ],
+  );
+  show("endpoints", table([...endpointColumns, ...kinds], rows));
+}
 
 function blocking({ blocking, health }: Lane): Child[] {
   if (!blocking || (health === "healthy" && blocking.forMs < blockingAfterMs)) return [];
@@ -162,6 +188,7 @@ export function drawDashboard(status: Status, lanes: Lane[], lanesProblem?: stri
   });
   show("chains", table(chainColumns, chains));
   show("queues", table(queueColumns, chains));
+  drawEndpoints(chains);
   drawLanes(lanes);
   byId("lanes").classList.toggle("stale", lanesProblem !== undefined);
   return found.length;

@@ -176,6 +176,22 @@ test("a paused chain is one problem that says who paused it, and its queue shows
   await until("its fee", async () => Number(await cells.last().innerText()) > 0);
 });
 
+test("each endpoint's use is shown against its limit, by kind of work", async (t) => {
+  const page = await open(t);
+  await sees(page, "#endpoints", /FollowingSendsUrgent checksChecksPollsSweeps.*none known/);
+  await page.route("**/v1/status", async (route) => {
+    const json = await (await route.fetch()).json();
+    const use = [
+      { kind: "following", units: 200 },
+      { kind: "checks", units: 400, waits: true },
+    ];
+    for (const one of json.chains) one.endpoints = [{ endpoint: 2, limit: 800, learnt: true, use }];
+    await route.fulfill({ json });
+  });
+  await sees(page, "#endpoints", /90012800learnt600 75%200400waits/);
+  await page.unrouteAll({ behavior: "wait" });
+});
+
 test("a warning is a problem, with its advice, and its text stays text", async (t) => {
   const page = await open(t);
   await page.route("**/v1/status", async (route) => {
