@@ -221,6 +221,7 @@ func drainBehindQuotas(t *testing.T, firstFactor float64) {
 			w.run(time.Second)
 		}
 		took := w.now - at
+		t.Logf("promised %.2f and %.2f times the time taken", early.Seconds()/(took.Seconds()+12), promised.Seconds()/took.Seconds())
 		require(promised > took*2/3 && promised < took*3/2, "the queue was to drain in %s, and took %s", promised, took)
 		took += 12 * time.Second
 		require(early > took*2/3 && early.Seconds() < firstFactor*took.Seconds(), "at first it was to drain in %s, and took %s", early, took)
