@@ -229,11 +229,11 @@ type modelChain struct {
 func (w *world) addChain(f flavour, blockTime time.Duration, nodes int, byDepth bool, reshape ...func(*modelChain)) {
 	c := &modelChain{
 		flavour: f, index: len(w.chains), blocks: map[common.Hash]*block{}, atHeight: map[uint64][]*block{},
-		transactions: map[common.Hash]*transaction{}, seen: map[order.Slot][]*transaction{}, capacity: usualGasLimit, finality: finalityBlocks,
+		transactions: map[common.Hash]*transaction{}, seen: map[order.Slot][]*transaction{}, capacity: usualGasLimit, finality: w.confirmations,
 		Profile: chain.Profile{
 			ID: uint64(len(w.chains) + 1), BlockTime: blockTime, EmptyBlocks: f.emptyBlocks, Replacement: !f.sequencer,
 			PendingNonce: f.pendingNonce, MaxHeadAge: 2*time.Second + 3*blockTime, InclusionBlocks: 2,
-			FinalByDepth: byDepth && f.emptyBlocks, Confirmations: finalityBlocks, AfterIncluded: w.afterIncluded,
+			FinalByDepth: byDepth && f.emptyBlocks, Confirmations: w.confirmations, AfterIncluded: w.afterIncluded,
 			MaxInFlight: w.inFlight * w.keys, MaxInFlightPerSigner: w.inFlight, MaxBatch: 100, MinTip: gwei / 1000, FeeHeadroom: 8,
 			Window: w.inFlight, MaxFeeLift: 4,
 		},
@@ -344,6 +344,7 @@ func (c *modelChain) mine(evenIfEmpty bool) {
 	}
 	if evenIfEmpty || b.GasUsed > 0 || b.nonces != c.head.nonces {
 		c.head = c.seal(b)
+		c.w.checker.mined(c, b)
 	}
 }
 

@@ -45,6 +45,7 @@ type checker struct {
 	// turns holds the orders with slots of each exclusive tag and oco set, oldest first.
 	turns map[string][]*record
 	pasts
+	carriages
 }
 
 type logged struct {
@@ -95,6 +96,10 @@ type record struct {
 	eventsFrom int
 	// unreplayed means that it was open when a recovery began, and that no client has submitted it since.
 	unreplayed bool
+	// seats are its tries in carriers, of every history.
+	seats []*seat
+	// replacing were saved with no word that an earlier revision may still run.
+	replacing []*order.Spec
 }
 
 func (r *record) order() *order.Order {
@@ -108,7 +113,7 @@ func newChecker(w *world) *checker {
 	return &checker{
 		w: w, log: make([]logged, 1), keys: map[string]*record{}, byID: map[order.ID]*record{},
 		lanes: map[order.LaneID]*laneRecord{}, slots: map[order.Slot]*record{},
-		calls: map[order.Slot]string{}, slotOf: map[string]order.Slot{}, turns: map[string][]*record{},
+		calls: map[order.Slot]string{}, slotOf: map[string]order.Slot{}, turns: map[string][]*record{}, carriages: newCarriages(),
 	}
 }
 
@@ -216,6 +221,9 @@ func (k *checker) broadcast(c *modelChain, signed *signature) {
 // checkOf returns the check behind a transaction. An order that is not saved yet is known only from
 // the work that the lane was given.
 func (k *checker) checkOf(tx *wire.Unsigned, at order.BlockRef, h *heldLane) madeCheck {
+	if tx.Manifest != nil && tx.Kind == order.Original {
+		return k.checkOfCarrier(tx, at, h)
+	}
 	spec := h.given[tx.Order]
 	if r := k.byID[tx.Order]; r != nil {
 		i := slices.IndexFunc(r.versions, func(o *order.Order) bool { return o.Spec.Revision == tx.Revision })
@@ -228,12 +236,7 @@ func (k *checker) checkOf(tx *wire.Unsigned, at order.BlockRef, h *heldLane) mad
 		return madeCheck{began: unchecked}
 	}
 	began := k.w.now
-	needs := func(data []byte) {
-		sent, made := h.reads[read{at.Hash, string(data)}]
-		if began = min(began, sent); !made {
-			began = unchecked
-		}
-	}
+	needs := func(data []byte) { began = min(began, h.sent(at, data)) }
 	for i := range spec.Preconditions {
 		needs(spec.Preconditions[i].Probe.Data)
 	}
@@ -246,13 +249,15 @@ func (k *checker) checkOf(tx *wire.Unsigned, at order.BlockRef, h *heldLane) mad
 			needs(tx.Call.Data)
 		}
 	}
-	return madeCheck{spec, began}
+	return madeCheck{spec: spec, began: began}
 }
 
 // madeCheck is what was checked, and when the oldest of its reads was sent.
 type madeCheck struct {
 	spec  *order.Spec
 	began time.Duration
+	// members stand in place of spec for a carrier.
+	members []*order.Spec
 }
 
 func (k *checker) arrived(write *wire.Journal) {
@@ -284,6 +289,7 @@ func (k *checker) submitted(spec *order.Spec, result wire.Result) {
 	switch result.Status {
 	case wire.Saved, wire.AlreadySaved:
 		r.saved = append(r.saved, spec)
+		k.auditReplacement(r, spec, result.Order.Order())
 		if len(result.Order.Order().Tries) > 0 { // A revision that was too late for one try may be sent again once that is void.
 			r.refused = slices.DeleteFunc(slices.Clone(r.refused), spec.Equal)
 		}
@@ -303,8 +309,11 @@ func (k *checker) submitted(spec *order.Spec, result wire.Result) {
 func (k *checker) cancelled(key string, result wire.Result) {
 	r := k.first(k.record(key))
 	r.cancelAnswers = append(r.cancelAnswers, result.Status)
+	if result.Status == wire.NeverExecutes {
+		k.auditNoSeatLeft(r, r.seats, "is said never to execute")
+	}
 	o := k.newest(r).order()
-	require(o != nil && (o.Ended() || (o.HasSlot() || o.Hold != 0) && o.Failure != nil), "the cancellation of %s is answered but not saved", key)
+	require(o != nil && (o.Ended() || (o.HasSlot() || o.Hold != 0 || hasOpenTry(o)) && o.Failure != nil), "the cancellation of %s is answered but not saved", key)
 }
 
 // got holds a read against the versions that the order has had since it was asked for.

@@ -147,7 +147,11 @@ func (w *world) subscribe() {
 // call returns a call whose label no other has, nor begins with.
 func (w *world) call(function, position byte, floor int8) order.Call {
 	w.clients.labels++
-	return order.Call{To: exchange, Data: fmt.Appendf(callData(function, position, floor), "%d.", w.clients.labels)}
+	call := order.Call{To: exchange, Data: fmt.Appendf(callData(function, position, floor), "%d.", w.clients.labels)}
+	if w.chance(w.plainShare) {
+		call.Data[1] = bypass
+	}
+	return call
 }
 
 // newOrder returns a plain trade under a new key, whose tag names its position.
@@ -190,7 +194,7 @@ func (w *world) randomOrder() *order.Spec {
 	w.sometimesFollow(spec)
 	w.sometimesAppend(spec)
 	w.addLimits(spec)
-	return spec
+	return w.route(spec)
 }
 
 func (w *world) addConditions(spec *order.Spec, position byte, seen market) {
@@ -257,7 +261,7 @@ func (w *world) revise(spec *order.Spec) {
 		changed.Trigger, changed.Exclusive, changed.OCO, changed.Preconditions = nil, false, "", nil
 		w.addConditions(&changed, position, w.chain(spec.ChainID).head.market)
 	}
-	w.clients.specs = append(w.clients.specs, &changed)
+	w.clients.specs = append(w.clients.specs, w.route(&changed))
 	w.submit(&changed)
 }
 

@@ -312,7 +312,7 @@ func (r *rpcClient) tryPart(purpose endpoint.Purpose, part *endpoint.Part, try *
 			if q.Kind == chain.Fingerprint {
 				truth = n.fingerprint(b, q)
 			}
-			if answers[k], result = n.falsify(q, truth), endpoint.Answered; !accounts && !alike(&answers[k], &truth) {
+			if answers[k], result = n.falsify(b, q, truth), endpoint.Answered; !accounts && !alike(&answers[k], &truth) {
 				c.liedAt = r.w.now
 			}
 		}

@@ -260,7 +260,10 @@ func (h *heldLane) Read(id uint64, at order.BlockRef, queries []chain.Query) {
 		h.read(endpoint.Check, at, queries, h.w.tuning.MaxCheckAge, func(answers []chain.Answer) {
 			answers = h.completeCalls(answers, at, queries)
 			for i := range answers {
-				if data := queries[i].Call.Data; answers[i].Status == chain.Answered && len(data) > 0 {
+				if answers[i].Status != chain.Answered || len(queries[i].Call.Data) == 0 {
+					continue
+				}
+				for _, data := range readsIn(queries[i].Call) {
 					// A condition is known by its stem, and a call by all that is signed.
 					for _, made := range []read{{at.Hash, string(data)}, {at.Hash, stem(data)}} {
 						h.reads[made] = max(h.reads[made], began)

@@ -273,7 +273,11 @@ func (w *world) drawFaults() (deck []fault) {
 	if *ofEndpoints {
 		share, always = 0.15, map[string]int{"wrong endpoint": 8, "lagging node": 4, "slow endpoints": 2, "hidden node": 1, "reorg": 2, "partition": 1}
 	}
-	for _, f := range faults {
+	kinds := faults
+	if w.policy.Guard == guard {
+		kinds = slices.Concat(faults, guardFaults)
+	}
+	for _, f := range kinds {
 		if always[f.name] > 0 || w.chance(share) {
 			deck = append(deck, slices.Repeat([]fault{f}, cmp.Or(always[f.name], f.weight))...)
 		}
@@ -283,6 +287,7 @@ func (w *world) drawFaults() (deck []fault) {
 
 // storm is one seed's run: trading under faults, and then recovery.
 func (w *world) storm() {
+	w.drawGuard()
 	w.drawWorld()
 	w.found()
 	spans := []time.Duration{4 * time.Second, 8 * time.Second, 8 * time.Second, 16 * time.Second}

@@ -7,9 +7,11 @@ import (
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/holiman/uint256"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/contracts"
 	"github.com/kestrel-perps/kestrel/internal/lab/carried"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
@@ -28,6 +30,8 @@ const (
 	// simulationGas is what a node gives a call that names no limit.
 	simulationGas = 50_000_000
 )
+
+var guardCodeHash = crypto.Keccak256(contracts.GuardCode())
 
 var isKeeperCall, usedCall = carried.Selector("isKeeper(address)"), carried.Selector("used(uint256)")
 
@@ -58,7 +62,8 @@ type carriage struct {
 // served is what became of a member, and the market that it met.
 type served struct {
 	carried.Record
-	met market
+	met  market
+	call order.Call
 }
 
 // isKeeper says of a key that is denied its rights that the guard's owner has taken it off the list.
@@ -185,7 +190,7 @@ func (c *carriage) use(t carried.Ticket) {
 func (c *carriage) serveAll() {
 	stopped := false
 	for i := range c.Members {
-		s := served{carried.Record{Outcome: carried.NotReached, Mark: c.Members[i].Mark}, c.market}
+		s := served{carried.Record{Outcome: carried.NotReached, Mark: c.Members[i].Mark}, c.market, callOf(&c.Members[i].Call)}
 		if !stopped {
 			s.Record = c.serve(&c.Members[i])
 			c.records, stopped = append(c.records, s.Record), s.Outcome == carried.NotReached

@@ -10,6 +10,7 @@ import (
 	"github.com/holiman/uint256"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/contracts"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -124,9 +125,11 @@ func (n *node) fingerprint(b *block, q *chain.Query) chain.Answer {
 }
 
 // falsify returns the node's answer.
-func (n *node) falsify(q *chain.Query, a chain.Answer) chain.Answer {
+func (n *node) falsify(b *block, q *chain.Query, a chain.Answer) chain.Answer {
 	switch runs := q.Kind == chain.Call || q.Kind == chain.Estimate; {
 	case a.Status == chain.Unknown:
+	case q.Carrier && a.Status == chain.Answered && (n.lie == wrongPrice || n.lie == contractReverts || n.lie == successes):
+		a.Data = n.falseRecords(b, q)
 	case runs && (n.lie == reverts || n.lie == contractReverts):
 		a = chain.Answer{Status: chain.Reverted, Detail: "reverted"}
 	case runs && n.lie == successes && a.Status == chain.Reverted && q.From != common.Address{}:
@@ -149,6 +152,9 @@ func (n *node) falseReceipts(receipts []wire.Receipt) []wire.Receipt {
 		return receipts[:len(receipts)-1]
 	case n.lie == wrongFee:
 		receipts[0].Fee[0] *= 1000
+	case n.lie == wrongStatus && len(receipts[0].Members) > 0:
+		outcome := &receipts[0].Members[0].Record.Outcome
+		*outcome = map[bool]contracts.Outcome{true: contracts.Reverted, false: contracts.Succeeded}[*outcome == contracts.Succeeded]
 	case n.lie == wrongStatus:
 		receipts[0].Reverted = !receipts[0].Reverted
 	}

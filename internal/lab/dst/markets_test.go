@@ -24,6 +24,7 @@ var singleFailures = []fault{
 
 // market is one seed's cascade: one tag floods the queue, while other tags send an order now and then.
 func (w *world) market() {
+	w.drawGuard()
 	w.keys, w.inFlight, w.executorCount, w.gossip = pick(w, 1, 2, maxKeys, maxKeys), pick(w, 4, 16, 64, 5000), pick(w, 2, 3), true
 	blockTime := w.drawBlockTime(0.1)
 	w.addChain(w.drawFlavour(blockTime), blockTime, pick(w, 1, 2), w.chance(0.5), w.drawCrowd)
@@ -69,11 +70,11 @@ func (w *world) market() {
 	for _, spec := range append(flood, others...) {
 		o := w.order(spec)
 		require(o.State == order.Confirmed, "%s is lost: %v", spec.Key, o.Failure)
-		if len(o.Tries) > 0 {
-			noops[o.Tries[0].Slot.Lane] += len(o.Tries)
-		}
-		if slices.ContainsFunc(o.Attempts, func(a order.Attempt) bool { return a.Kind == order.Noop }) {
-			noops[o.Slot().Lane]++
+	}
+	for slot := range w.checker.slots {
+		o := w.checker.at(slot)
+		if o.Void != nil || !o.FillsFence() && slices.ContainsFunc(o.Attempts, func(a order.Attempt) bool { return a.Kind == order.Noop }) {
+			noops[slot.Lane]++
 		}
 	}
 	// Without empty blocks a halt looks like a shunned call, and may cost each lane's first nonce.

@@ -34,31 +34,47 @@ func (tx *transaction) mark() *order.Mark {
 	return new(order.Mark(slices.Concat(tx.list[0].Address[:], tx.list[0].StorageKeys[0][:])))
 }
 
-// auditMark holds a transaction's access list against the order that it was signed for, which is nil for a no-op of no client's.
-// It follows the format in docs/security.md, and shares nothing with package order.
-func auditMark(chainID uint64, tx *transaction, spec *order.Spec) {
-	keyed := func(parts ...[]byte) []byte {
-		sum := sha256.Sum256(slices.Concat(clusterSecret[:], slices.Concat(parts...)))
-		return sum[:18]
-	}
-	number := func(n uint64) []byte { return binary.BigEndian.AppendUint64(nil, n) }
+// These follow the format in docs/security.md, and share nothing with package order.
+
+func keyed(parts ...[]byte) []byte {
+	sum := sha256.Sum256(slices.Concat(clusterSecret[:], slices.Concat(parts...)))
+	return sum[:18]
+}
+
+func eightBytes(n uint64) []byte { return binary.BigEndian.AppendUint64(nil, n) }
+
+// nameOf returns what a mark says of an order, which is nil for a no-op of no client's.
+func nameOf(spec *order.Spec) []byte {
 	name := make([]byte, 36)
-	if spec != nil {
+	switch {
+	case spec == nil:
+	case spec.Call.To == guard:
+		copy(name[28:], eightBytes(1))
+	default:
 		key, _, _ := strings.Cut(spec.Key, "/")
 		copy(name[:16], keyed([]byte("k"+key)))
 		if spec.OCO != "" {
 			copy(name[16:28], keyed([]byte("s"+key[strings.Index(key, "{"):strings.Index(key, "}")+1]+spec.OCO)))
 		}
-		copy(name[28:], number(spec.Revision))
+		copy(name[28:], eightBytes(spec.Revision))
 	}
-	call := sha256.Sum256(slices.Concat(tx.call.To[:], tx.call.Value.PaddedBytes(32), tx.call.Data))
-	authenticator := keyed([]byte("a"), name, number(chainID), tx.from[:], number(uint64(tx.nonce)), call[:])[:12]
+	return name
+}
+
+func markOf(slot order.Slot, call order.Call, name []byte) []byte {
+	digest := sha256.Sum256(slices.Concat(call.To[:], call.Value.PaddedBytes(32), call.Data))
+	authenticator := keyed([]byte("a"), name, eightBytes(slot.Lane.ChainID), slot.Lane.Signer[:], eightBytes(uint64(slot.Nonce)), digest[:])[:12]
 	for i, b := range slices.Concat(keyed([]byte("m"), authenticator), keyed([]byte("n"), authenticator)) {
 		name[i] ^= b
 	}
-	mark := tx.mark()
+	return slices.Concat([]byte("KSM\x01"), name, authenticator)
+}
+
+// auditMark holds a transaction's access list against the order that it was signed for.
+func auditMark(chainID uint64, tx *transaction, spec *order.Spec) {
+	mark, slot := tx.mark(), order.Slot{Lane: order.LaneID{ChainID: chainID, Signer: tx.from}, Nonce: tx.nonce}
 	require(mark != nil, "the transaction at nonce %d has no mark", tx.nonce)
-	require(bytes.Equal(mark[:], slices.Concat([]byte("KSM\x01"), name, authenticator)), "the transaction at nonce %d has another's mark", tx.nonce)
+	require(bytes.Equal(mark[:], markOf(slot, tx.call, nameOf(spec))), "the transaction at nonce %d has another's mark", tx.nonce)
 }
 
 // auditMarked is shown each of Kestrel's transactions when a chain first gets it.
@@ -75,11 +91,14 @@ func auditMarked(c *modelChain, signed *signature) {
 }
 
 func (k *checker) noteSigned(o *order.Order) {
-	if len(o.Attempts) > 0 {
+	if o.OwnsSlot() {
 		signed := k.w.signatureAt(o.Newest().Signature[:])
 		signed.order = cmp.Or(signed.order, o)
 	}
 	for _, try := range o.Tries { // The reorg of a final block may have reopened its slot.
+		if try.Seat != nil {
+			continue
+		}
 		void := o.InSlot(try.Slot)
 		signed := k.w.signatureAt(void.Newest().Signature[:])
 		signed.order = cmp.Or(signed.order, void)

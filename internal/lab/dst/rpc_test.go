@@ -207,6 +207,9 @@ func (c *modelChain) answer(b *block, q *chain.Query) chain.Answer {
 	case chain.Fingerprint:
 		return fingerprint(b, q, func(nonce order.Nonce) order.Nonce { return nonce })
 	case chain.Codeless: // Every address that the model's orders call is a contract.
+		if q.Call.To == guard {
+			return chain.Answer{Status: chain.Answered, Data: guardCodeHash}
+		}
 		number = 0
 	case chain.Tip:
 		number = c.suggestedTip
@@ -242,7 +245,7 @@ func (n *node) blocks(from, last uint64, signers map[common.Address]bool) (block
 		out := wire.Block{Ref: b.BlockRef, Parent: b.Parent, Load: b.load(signers)}
 		for _, r := range b.receipts {
 			if signers[r.from] {
-				out.Receipts = append(out.Receipts, wire.Receipt{Signer: r.from, Hash: r.hash, Reverted: r.reverted, GasUsed: r.gas, Fee: uint256.Int{r.fee}})
+				out.Receipts = append(out.Receipts, wire.Receipt{Signer: r.from, Hash: r.hash, Reverted: r.reverted, GasUsed: r.gas, Fee: uint256.Int{r.fee}, Members: r.members()})
 			}
 		}
 		out.Receipts = n.falseReceipts(out.Receipts)

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/kestrel-perps/kestrel/internal/lab/carried"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -34,7 +35,7 @@ func (k *checker) audit(state *ledger.Ledger, command *ledger.Command, outcomes 
 		}
 	}
 	for _, change := range changes {
-		k.auditChange(change.New, command.Time)
+		k.auditChange(k.withSignatures(change.New), command.Time)
 	}
 	for _, lane := range state.Lanes() {
 		chain := state.Chain(lane.ID.ChainID)
@@ -82,6 +83,7 @@ func (k *checker) auditWrite(write *wire.Journal, outcome ledger.Outcome) {
 	mode := max(lane.mode, k.lane(order.LaneID{ChainID: write.Lane.ChainID}).mode)
 	for _, tx := range write.Txs[:outcome.Committed] {
 		signed := k.w.signatureAt(tx.Signature[:])
+		k.byHash[tx.Hash] = tx.Signature
 		signed.committed, signed.revision, signed.standstill = true, tx.Tx.Revision, k.w.standstill(write.Lane).total
 		require(write.Epoch == lane.epoch, "lane %s commits a write of epoch %d in epoch %d", write.Lane, write.Epoch, lane.epoch)
 		if tx.Tx.Kind == order.Noop {
@@ -109,6 +111,10 @@ func (k *checker) auditChange(o *order.Order, now order.Time) {
 		k.events++
 	}
 	require(o.ID == old.ID, "%s is saved twice", r.key)
+	if o.IsCarrier() {
+		k.auditCarrier(r, old, now)
+		return
+	}
 	if k.auditRecovered(r, old) {
 		return
 	}
@@ -116,9 +122,13 @@ func (k *checker) auditChange(o *order.Order, now order.Time) {
 	if !o.Spec.Equal(old.Spec) {
 		k.w.counts["revisions"]++
 		r.overtakenAt = 0
-		require(k.mayRevise(old, o) && !old.HasSlot() && !old.Ended(), "%s is revised when it may not be", r.key)
+		showsOpenTry := o.IsMember() && old.TryIn(o.Slot()) >= 0 && k.seatAt(r, o.Slot()).spec.Equal(o.Spec)
+		returnsToSaved := old.IsMember() && slices.ContainsFunc(r.versions[:len(r.versions)-1], func(was *order.Order) bool { return was.Spec.Equal(o.Spec) })
+		require(k.mayRevise(old, o) && (!old.HasSlot() || returnsToSaved) && !old.Ended() || showsOpenTry, "%s is revised when it may not be", r.key)
 	}
 	switch {
+	case old.IsMember() || o.IsMember():
+		k.auditMember(r, old, now)
 	case o.HasSlot() && old.TryIn(o.Slot()) >= 0:
 		k.auditEarlierTryRan(r, old)
 		return
@@ -128,7 +138,7 @@ func (k *checker) auditChange(o *order.Order, now order.Time) {
 		kept := len(o.Attempts) >= len(old.Attempts) && slices.Equal(o.Attempts[:len(old.Attempts)], old.Attempts)
 		require(o.Slot() == old.Slot() && kept, "%s changes its slot or its attempts", r.key)
 	}
-	if len(o.Attempts) > len(old.Attempts) {
+	if len(o.Attempts) > len(old.Attempts) && !o.IsMember() {
 		k.auditAttempt(r, old, now)
 	}
 	if len(r.versions) == 1 || old.State != order.Queued {
@@ -138,9 +148,7 @@ func (k *checker) auditChange(o *order.Order, now order.Time) {
 		k.w.counts["triggers fired"]++
 	}
 	if old.Ended() {
-		c, same := k.w.chain(o.Spec.ChainID), o.State == old.State && (o.Failure == nil || old.Failure != nil && *o.Failure == *old.Failure)
-		same = same || o.State == order.Confirmed && old.State == order.Confirmed && old.Failure == nil && c.undid(old) // It is only marked for a no-op.
-		require(same || o.HasSlot() && c.undid(old) && faultOfEnd(o, c.head) == "", "%s changes its end", r.key)
+		k.auditEndStands(o, old)
 	} else if o.Ended() {
 		k.open--
 		k.auditEnd(r, now)
@@ -150,6 +158,15 @@ func (k *checker) auditChange(o *order.Order, now order.Time) {
 	}
 }
 
+// auditEndStands lets only the reorg of a final block change an end, and only to what the chain now has.
+func (k *checker) auditEndStands(o, old *order.Order) {
+	c, same := k.w.chain(o.Spec.ChainID), o.State == old.State && (o.Failure == nil || old.Failure != nil && *o.Failure == *old.Failure)
+	same = same || o.State == order.Confirmed && old.State == order.Confirmed && old.Failure == nil && c.undid(old) // It is only marked for a no-op.
+	corrected := o.OwnsSlot() && c.undid(old) && faultOfEnd(o, c.head) == "" ||
+		o.IsMember() && c.finalReorged() && faultOfSeat(k.seatAt(k.record(o.Spec.Key), o.Slot()), o.Inclusion, c.head) == ""
+	require(same || corrected, "%s changes its end", o.Spec.Key)
+}
+
 // mayRevise also lets a key that a recovery knew only as cancelled learn its order, and stay cancelled.
 func (k *checker) mayRevise(old, o *order.Order) bool {
 	learnsItsOrder := k.rollbacks > 0 && old.CancelledInAdvance() && o.Failure != nil && *o.Failure == *old.Failure
@@ -157,6 +174,9 @@ func (k *checker) mayRevise(old, o *order.Order) bool {
 }
 
 func isEvent(old, o *order.Order) bool {
+	if o.IsCarrier() {
+		return false
+	}
 	// An adopted order that learns its spec has ended already, and is not revised.
 	return old == nil || old.State != o.State || old.Spec.Revision != o.Spec.Revision && old.Adoption == nil || old.CancelledInAdvance() != o.CancelledInAdvance() ||
 		old.Ended() && old.HasSlot() && o.Adoption == nil && (old.Inclusion.Outcome != o.Inclusion.Outcome || old.Successor != o.Successor) || hasMoved(old, o)
@@ -243,12 +263,24 @@ func setOf(spec *order.Spec) string { return tagOf(spec) + "/" + spec.OCO }
 func consumed(b *block, o *order.Order) bool { return b.nonces[keyOf(o.Signer)] > o.Nonce }
 
 func (k *checker) takeTurn(r *record, checked *block) {
+	k.auditTurnAmongPlain(r, checked)
+	k.auditTurnAmongSeats(r, checked, nil)
+	spec := r.order().Spec
+	if spec.OCO != "" {
+		k.turns[setOf(spec)] = append(k.turns[setOf(spec)], r)
+	}
+	if spec.Exclusive {
+		k.turns[tagOf(spec)] = append(k.turns[tagOf(spec)], r)
+	}
+}
+
+// auditTurnAmongPlain holds a new try against the plain tries of its oco set and its exclusive tag.
+func (k *checker) auditTurnAmongPlain(r *record, checked *block) {
 	spec := r.order().Spec
 	if spec.OCO != "" {
 		for _, earlier := range k.turns[setOf(spec)] {
 			require(earlier.order().State == order.Failed, "%s is signed while %s of its oco set is %s", r.key, earlier.key, earlier.order().State)
 		}
-		k.turns[setOf(spec)] = append(k.turns[setOf(spec)], r)
 	}
 	if spec.Exclusive {
 		for _, earlier := range k.turns[tagOf(spec)] {
@@ -258,7 +290,6 @@ func (k *checker) takeTurn(r *record, checked *block) {
 				"%s is checked at a block without exclusive %s", r.key, earlier.key)
 			require(k.mayFollow(o, checked, spec.ChainID), "%s follows exclusive %s, whose failure is not final", r.key, earlier.key)
 		}
-		k.turns[tagOf(spec)] = append(k.turns[tagOf(spec)], r)
 	}
 }
 
@@ -272,6 +303,10 @@ func (k *checker) auditEnd(r *record, now order.Time) {
 	}
 	if !o.HasSlot() {
 		require(o.State == order.Failed, "%s confirms without a slot", r.key)
+		return
+	}
+	if o.IsMember() {
+		k.auditMembersEnd(r)
 		return
 	}
 	c := k.w.chain(o.Spec.ChainID)
@@ -314,14 +349,13 @@ func (k *checker) justified(r *record, now order.Time) bool {
 		// A slot's no-op may have been decided under another leader, whose time was later.
 		return o.Deadline != 0 && k.w.maybePast(o.Deadline+1) && (now > o.Deadline || o.HasSlot())
 	case order.Superseded:
-		return (r.isSuccessor() || len(o.Tries) > 0) && k.w.chain(o.Spec.ChainID).finalReorged() || k.wonInLostHistory(o.Spec) || k.wonByHand(o.Spec) ||
-			slices.ContainsFunc(k.turns[setOf(o.Spec)], func(other *record) bool { return other.order().State == order.Confirmed })
+		return (r.isSuccessor() || len(o.Tries) > 0) && k.w.chain(o.Spec.ChainID).finalReorged() || k.wonInLostHistory(o.Spec) || k.wonByHand(o.Spec) || k.setIsWon(o.Spec)
 	case order.DependencyFailed:
 		return k.lostPrerequisite(o)
 	case order.Policy:
 		return k.w.tradesForbidden && o.HasSlot()
 	case order.FeeLimit:
-		return o.HasSlot() && k.atALimit(o)
+		return o.HasSlot() && k.atALimit(k.at(o.Slot()))
 	case order.PreconditionFailed, order.SimulationReverted:
 		return k.checkWasFalse(r)
 	default:
@@ -332,6 +366,10 @@ func (k *checker) justified(r *record, now order.Time) bool {
 func (k *checker) checkWasFalse(r *record) bool {
 	o := r.order()
 	c := k.w.chain(o.Spec.ChainID)
+	if o.IsMember() {
+		s := k.seatAt(r, o.Slot())
+		return slices.ContainsFunc(c.finals(), func(final *block) bool { return s.outcomeIn(final) == carried.ConditionFalse })
+	}
 	if o.HasSlot() {
 		noop := o.Attempts[slices.IndexFunc(o.Attempts, func(a order.Attempt) bool { return a.Kind == order.Noop })]
 		rechecked := *o.Spec

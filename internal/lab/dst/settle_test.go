@@ -103,6 +103,7 @@ func (w *world) recover(grace time.Duration) {
 	}
 	w.recovery = w.now - healed
 	k.auditEffects()
+	k.auditCarriages()
 	k.auditEvents()
 	k.auditReplicas()
 	require(late == "", "slow: the recovery took %s, after %d rollbacks, and its limit is %s. It then stood at:%s", w.recovery, k.rollbacks, limit, late)
@@ -190,23 +191,29 @@ func (w *world) describe() string {
 	return text.String()
 }
 
-// auditEffects holds what clients were told against the canonical chains, without the journal.
-func (k *checker) auditEffects() {
-	executed, ofEqualCalls := map[string]int{}, map[string][]*order.Spec{}
+// countEffects returns how often the canonical chains have run each call, and for whom they ran those that several keys make.
+func (k *checker) countEffects() (executed map[string]int, ofEqualCalls map[string][]*order.Spec) {
+	executed, ofEqualCalls = map[string]int{}, map[string][]*order.Spec{}
 	for _, c := range k.w.chains {
 		for b := c.head; b != nil; b = b.parent {
 			for _, r := range b.receipts {
-				switch {
-				case r.reverted || r.noop() || len(r.call.Data) == 0:
-				case k.equalCalls[stem(r.call.Data)]:
-					signed := k.signedFor(r.hash)
-					ofEqualCalls[signed.Key] = append(ofEqualCalls[signed.Key], signed)
-				default:
-					executed[stem(r.call.Data)]++
+				for _, call := range r.effects() {
+					if k.equalCalls[stem(call.Data)] {
+						signed := k.signedFor(r.hash)
+						ofEqualCalls[signed.Key] = append(ofEqualCalls[signed.Key], signed)
+					} else {
+						executed[stem(call.Data)]++
+					}
 				}
 			}
 		}
 	}
+	return executed, ofEqualCalls
+}
+
+// auditEffects holds what clients were told against the canonical chains, without the journal.
+func (k *checker) auditEffects() {
+	executed, ofEqualCalls := k.countEffects()
 	winners := map[string]string{}
 	for _, r := range k.records {
 		if r.isSuccessor() {
@@ -271,7 +278,7 @@ func (r *record) auditRevisions(effects []*order.Spec) {
 	o := r.order()
 	require(len(effects) == 0 || !slices.ContainsFunc(r.refused, effects[0].Equal), "%s executes a revision that was refused", r.key)
 	for _, spec := range r.saved {
-		require(o.Spec.Revision > spec.Revision || o.Spec.Equal(spec), "%s loses acknowledged revision %d", r.key, spec.Revision)
+		require(o.Spec.Revision > spec.Revision || o.Spec.Equal(spec) || o.State == order.Confirmed && !slices.Contains(r.replacing, spec), "%s loses acknowledged revision %d", r.key, spec.Revision)
 	}
 }
 

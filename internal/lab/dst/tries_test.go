@@ -48,7 +48,17 @@ func voidIn(b *block, slot order.Slot) bool {
 
 // auditEarlierTries requires that no earlier try can take effect, when an order is signed or fails.
 func (k *checker) auditEarlierTries(r *record) {
+	k.auditPlainTries(r)
+	if o := r.order(); !o.IsMember() || o.State == order.Failed {
+		k.auditNoSeatLeft(r, r.seats, "is "+o.State.String())
+	}
+}
+
+func (k *checker) auditPlainTries(r *record) {
 	for _, try := range r.order().Tries {
+		if try.Seat != nil {
+			continue
+		}
 		void := slices.ContainsFunc(k.w.chain(try.Slot.Lane.ChainID).finals(), func(final *block) bool { return voidIn(final, try.Slot) })
 		require(void, "%s goes on while its try at %v can take effect", r.key, try.Slot)
 	}
@@ -110,8 +120,11 @@ func (k *checker) auditVoid(r *record, old *order.Order) {
 // auditOwnCause takes an order that has just failed in its slot.
 func (k *checker) auditOwnCause(r *record, old *order.Order) {
 	o := r.order()
-	won := o.Spec.OCO != "" && (k.wonInLostHistory(o.Spec) ||
-		slices.ContainsFunc(k.turns[setOf(o.Spec)], func(other *record) bool { return other.order().State == order.Confirmed }))
+	if o.IsMember() {
+		k.auditMembersCause(r)
+		return
+	}
+	won := o.Spec.OCO != "" && k.wonInLostHistory(o.Spec) || k.setIsWon(o.Spec)
 	switch o.Failure.Reason {
 	case order.Cancelled, order.Expired, order.Superseded, order.NonceTaken: // justified and faultOfEnd have judged these.
 	case order.Reverted:

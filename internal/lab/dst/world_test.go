@@ -61,7 +61,12 @@ type world struct {
 	afterIncluded bool
 	// once gives each new order a single try, for scenarios that are about what becomes of one nonce.
 	once bool
+	// plainShare is the share of calls that do not go through the guard, in a world that has one.
+	plainShare float64
+	// confirmations make a block final, unless its chain is given another number.
+	confirmations uint64
 
+	seed    uint64
 	rand    *rand.Rand
 	rates   rates
 	now     time.Duration
@@ -113,7 +118,7 @@ func newWorld(seed uint64) *world {
 	w := &world{
 		shape: shape{storeCount: 3, signerCount: 2, executorCount: 2, keys: 1, inFlight: 5000, savePeriod: time.Second},
 		rand:  rand.New(rand.NewPCG(seed, 0)), afterIncluded: seed%2 == 1, rates: calmRates, pace: 1, tuning: config.DefaultTuning(), partSizes: []int{1, 2, 3, follow.PartSize},
-		ambushes: map[step]func(*host){}, snapshots: map[string]disk{}, counts: map[string]int{},
+		ambushes: map[step]func(*host){}, snapshots: map[string]disk{}, counts: map[string]int{}, seed: seed, confirmations: finalityBlocks,
 	}
 	allow := policy.Allow{To: exchange, MaxValue: uint256.Int{params.Ether}}
 	w.policy = policy.Rules{Allow: []policy.Allow{allow}, Ceilings: order.Ceilings{Call: 50 * gwei, Noop: 100 * gwei}, MaxGas: params.MaxTxGas, Updates: updates}

@@ -1,0 +1,157 @@
+package dst
+
+import (
+	"cmp"
+	"flag"
+	"slices"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/contracts"
+	"github.com/kestrel-perps/kestrel/internal/lab/carried"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/policy"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+var guardedShare = flag.Float64("guarded", 0, "the share of seeds whose clusters have a guard")
+
+// bypass, as the second byte of a selector, makes a twin of a function that does not go through the guard.
+const bypass = 1
+
+func isGuarded(call order.Call) bool { return call.Data[1] != bypass }
+
+// guarded routes the exchange's functions through the guard, but not their twins.
+func guarded(w *world) {
+	for rules, functions := range map[*policy.Rules][]byte{&w.policy: {trade, broken, trap, forbidden}, &w.signerPolicy: {trade, broken, trap}} {
+		through, past := rules.Allow[0], rules.Allow[0]
+		through.Guarded, through.Selectors, past.Selectors = true, nil, nil
+		for _, function := range functions {
+			through.Selectors, past.Selectors = append(through.Selectors, [4]byte{function}), append(past.Selectors, [4]byte{function, bypass})
+		}
+		rules.Guard, rules.Allow = guard, []policy.Allow{through, past}
+	}
+}
+
+// drawGuard gives some seeds a guard, and half of those plain orders as well. It draws nothing, so the others play as they would without it.
+func (w *world) drawGuard() {
+	const golden = 0x9e3779b97f4a7c15
+	if place := float64(w.seed*golden) / (1 << 64); place < *guardedShare {
+		w.counts["clusters with a guard"]++
+		guarded(w)
+		if place < *guardedShare/2 {
+			w.plainShare = 0.4
+		}
+	}
+}
+
+// unguarded makes an order call the twin of its function.
+func unguarded(spec *order.Spec) *order.Spec {
+	spec.Call.Data = slices.Clone(spec.Call.Data)
+	spec.Call.Data[1] = bypass
+	return spec
+}
+
+// route keeps an order that the API would refuse as a guarded one away from the guard.
+func (w *world) route(spec *order.Spec) *order.Spec {
+	if w.policy.Guard == guard && spec.Fetches() {
+		return unguarded(spec)
+	}
+	return spec
+}
+
+var guardFaults = []fault{{"revived carriers", 5, onChain(reviveCarriers)}}
+
+// reviveCarriers is a reorg after which miners take every carrier that they have ever seen, whatever has stood in for it since.
+func reviveCarriers(w *world, c *modelChain) {
+	change(w, &c.favoured, anyCarrier, nil)
+	c.reorg(c.finality, false)
+}
+
+func anyCarrier(seen []*transaction) *transaction {
+	for _, tx := range slices.Backward(seen) {
+		if tx.call.To == guard {
+			return tx
+		}
+	}
+	return seen[len(seen)-1]
+}
+
+// members returns what a follower reads in a receipt's logs.
+func (r *receipt) members() (members []wire.MemberReceipt) {
+	for _, s := range r.served {
+		record := order.Record{Outcome: contracts.Outcome(s.Outcome), Condition: int(s.Index), FirstLog: len(members)}
+		members = append(members, wire.MemberReceipt{Mark: order.Mark(s.Mark), Record: record, GasUsed: s.GasUsed, Data: string(s.Data)})
+		if s.Outcome == carried.NotReached {
+			break
+		}
+	}
+	return members
+}
+
+// effects returns the calls that a receipt's transaction has made with success.
+func (r *receipt) effects() (effects []order.Call) {
+	if r.call.To != guard && !r.reverted && len(r.call.Data) > 0 {
+		return []order.Call{r.call}
+	}
+	for _, s := range r.served {
+		if s.Outcome == carried.Succeeded {
+			effects = append(effects, s.call)
+		}
+	}
+	return effects
+}
+
+// readsIn returns the data of the calls that a query makes: its own, or those of a carrier's members.
+func readsIn(call order.Call) (all [][]byte) {
+	carrier, err := carried.Decode(call.Data)
+	if err != nil {
+		return [][]byte{call.Data}
+	}
+	for i := range carrier.Members {
+		all = append(all, carrier.Members[i].Call.Data)
+		for _, condition := range carrier.Members[i].Conditions {
+			all = append(all, condition.Data)
+		}
+	}
+	return all
+}
+
+// checkOfCarrier is checkOf for a carrier's original.
+func (k *checker) checkOfCarrier(tx *wire.Unsigned, at order.BlockRef, h *heldLane) madeCheck {
+	check := madeCheck{began: k.w.now}
+	for _, member := range tx.Manifest.Members {
+		require(h.given[member.Order] != nil, "order %d is carried, though no lane was given it", member.Order)
+		check.members = append(check.members, h.given[member.Order])
+	}
+	for _, data := range readsIn(tx.Call) {
+		check.began = min(check.began, h.sent(at, data))
+	}
+	return check
+}
+
+// sent returns when the lane last sent a call at a block that was then answered.
+func (h *heldLane) sent(at order.BlockRef, data []byte) time.Duration {
+	if sent, made := h.reads[read{at.Hash, string(data)}]; made {
+		return sent
+	}
+	return unchecked
+}
+
+// falseRecords returns a carrier's records as a node gives them that is wrong about the exchange.
+func (n *node) falseRecords(b *block, q *chain.Query) []byte {
+	seen := *b
+	if n.lie == wrongPrice {
+		seen.market.price = pick[int64](n.chain.w, -100, 100)
+	}
+	run, _ := seen.carry(q.From, q.Call, cmp.Or(q.Gas, simulationGas), false)
+	for i := range run.records {
+		switch outcome := &run.records[i].Outcome; {
+		case n.lie == contractReverts && *outcome == carried.Succeeded:
+			*outcome = carried.Reverted
+		case n.lie == successes && *outcome == carried.Reverted:
+			*outcome = carried.Succeeded
+		}
+	}
+	return run.returned()
+}
