@@ -91,7 +91,8 @@ func (l *Line) hadTurn(v *View) bool {
 		blocks = 1
 	}
 	hadChance := l.Standing == Skipped && !l.debt.overdue && l.passes > s.passes && (!v.Paused || s.Order.Ended())
-	mayOfferMore := s.canRaise(v) && !s.Ignored && (s.underpriced(v) || l.belowFloor(s) || !s.mayBeCleared() && len(s.Order.Attempts) == 1)
+	owedRaise := !s.mayBeCleared() && len(s.Order.Attempts) == 1 && outbid(s.Attempt.Fees.Tip) <= l.mostTip(s, v)
+	mayOfferMore := s.canRaise(v) && !s.Ignored && (s.underpriced(v) || l.belowFloor(s, v) || owedRaise)
 	hadLastSend := !s.Ignored || s.unanswered.last >= l.dueAt // An outage may have just ended.
 	turnIsOver := l.skips >= blocks && v.Now-l.sinceAt >= turn-v.Profile.BlockTime || s.AwaitedTag && s.obstacle(v) != nil
 	return hadChance && hadLastSend && !mayOfferMore && turnIsOver
@@ -156,20 +157,14 @@ func (l *Line) noteMined(s *Slot, v *View) {
 	case s.isCall() && v.Mined >= l.clearingTo:
 		l.restart()
 	case s.isCall():
-	case s.noopWaited(v) >= patience && !movedLately, s.noopWasOutpriced(v): // So the trouble was not its call's.
+	case s.noopWaited(v) >= patience && !movedLately, s.onlyClearsTheWay() && v.outpriced(s.Order): // So the trouble was not its call's.
 		l.restart()
+	case v.outpriced(s.Order):
+		l.clearingTo = 0
 	case s.metTrouble(), l.blocked(s, v) >= v.inTime(patience): // A mere cancellation shows nothing.
 		l.clearingTo = v.Next
 	}
 	l.movedAt = v.Now
-}
-
-// noopWasOutpriced reports whether the slot's no-op needed a raise, though it offered more than any call may.
-func (s *Slot) noopWasOutpriced(v *View) bool {
-	raised := s.Order.Attempts[:len(s.Order.Attempts)-1]
-	return slices.ContainsFunc(raised, func(a order.Attempt) bool {
-		return a.Kind == order.Noop && min(a.Fees.Cap, add(v.Head.BaseFee, a.Fees.Tip)) > v.Ceilings.Call
-	})
 }
 
 // noopWaited returns how long ago the no-op was signed that took the place of the slot's call.

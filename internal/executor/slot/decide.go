@@ -133,7 +133,9 @@ func (l *Line) bump(s *Slot, v *View) Action {
 		}
 		action.Verb, kind, most, limit = Cancel, order.Noop, order.MaxAttempts, s.noopLimit(want.Gas, v)
 	}
-	if !action.Raise && !s.behind(want.Tip, v) && want.Gas == last.Gas || !l.replaceable(s, v) || len(s.Order.Attempts) >= most {
+	market := v.tipAt(s.Order)
+	follows := s.behind(market, v) || want.Gas != last.Gas
+	if !action.Raise && !follows && !s.behind(want.Tip, v) || !l.replaceable(s, v) || len(s.Order.Attempts) >= most {
 		return Action{}
 	}
 	if action.Raise {
@@ -152,7 +154,15 @@ func (l *Line) bump(s *Slot, v *View) Action {
 		rounds := int((v.inTime(lastResort)-l.blocked(s, v))/v.blockTimes(uint64(l.spacing(s, v)))) + 1
 		want.Tip = max(want.Tip, towards(want.Tip/2, limit, replacementsLeft(last.Cap, limit, rounds)))
 	}
+	mostTip := l.mostTip(s, v)
+	if action.Raise && outbid(want.Tip) > mostTip {
+		want.Tip = max(mostTip, market)
+	}
 	fees, ok := v.replacement(last, want, limit)
+	if dearMarket := add(v.nextBaseFee(), market) > limit/2; !follows || !dearMarket || kind == order.Noop {
+		fees.Tip = min(fees.Tip, max(mostTip, outbid(last.Tip)))
+		ok = ok && (follows || fees.Tip <= mostTip)
+	}
 	if !ok && action.Raise && len(s.Order.Attempts) < most-spareAttempts && l.mayBeDropped(s, v) {
 		fees, ok = v.reissue(s.Order, want, limit)
 	}

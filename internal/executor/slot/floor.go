@@ -16,14 +16,14 @@ type floor struct {
 // tipFor returns the tip that the market asks of a slot.
 func (l *Line) tipFor(s *Slot, v *View) uint64 {
 	if f := l.floor; s.Order.Nonce < f.below && (!f.noopsOnly || !s.isCall()) {
-		return max(v.tipAt(s.Order), f.tip)
+		return max(v.tipAt(s.Order), min(f.tip, l.mostTip(s, v)))
 	}
 	return v.tipAt(s.Order)
 }
 
 // belowFloor reports whether a call offers less than the chain has shown that it wants.
-func (l *Line) belowFloor(s *Slot) bool {
-	return s.Order.Nonce < l.floor.below && !l.floor.noopsOnly && outbid(s.Attempt.Fees.Tip) <= l.floor.tip
+func (l *Line) belowFloor(s *Slot, v *View) bool {
+	return s.Order.Nonce < l.floor.below && !l.floor.noopsOnly && outbid(s.Attempt.Fees.Tip) <= min(l.floor.tip, l.mostTip(s, v))
 }
 
 // Refused looks at a slot that a node may have refused as too cheap, behind an open slot or nil. If the chain shows

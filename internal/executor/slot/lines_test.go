@@ -84,29 +84,6 @@ func TestTheWaitsForARefusalCount(t *testing.T) {
 	}
 }
 
-// noopsBehindATipOverTheCeiling plays a line whose calls may not pay what miners want, though their no-ops may.
-func noopsBehindATipOverTheCeiling(lasting time.Duration) int {
-	r := newRig(fast)
-	r.shun(0, 16)
-	r.hint = 90 * gwei
-	r.takes = func(o *order.Order) bool { return o.Newest().Fees.Tip >= r.hint }
-	r.run(lasting)
-	return len(r.mined)
-}
-
-func TestATipOverTheCeilingClearsNoLine(t *testing.T) {
-	if noops := noopsBehindATipOverTheCeiling(70 * time.Second); noops > 2 {
-		t.Errorf("%d calls got no-ops", noops)
-	}
-}
-
-func TestOpenBug165ATipOverTheCeilingCostsOnlyTheFirstNonce(t *testing.T) {
-	knownbug.Expect(t, 165)
-	if noops := noopsBehindATipOverTheCeiling(3 * promise); noops > 1 {
-		t.Errorf("%d calls got no-ops", noops)
-	}
-}
-
 func TestAnOutageBehindAnOldNoopCostsOnlyTheFirstNonce(t *testing.T) {
 	onEachPace(t, "after a cancellation", func(t *testing.T, r *rig) {
 		r.takes = isNoop

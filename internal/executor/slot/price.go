@@ -105,7 +105,7 @@ func (v *View) capFor(gas, tip, limit uint64) uint64 {
 // fit brings an attempt's fees under a limit, and keeps them at least or above. It leaves room for one more replacement if the
 // next block allows. Otherwise nothing can outbid it, so it offers the whole limit as its tip: tips that rise later cannot leave it behind.
 func (v *View) fit(fees, least order.Fees, limit uint64) order.Fees {
-	roomy := limit - limit/11 - min(limit, 1)
+	roomy := underbid(limit)
 	switch {
 	case fees.Cap <= roomy:
 	case max(least.Cap, add(v.nextBaseFee(), fees.Tip)) <= roomy:
@@ -120,6 +120,9 @@ func (v *View) fit(fees, least order.Fees, limit uint64) order.Fees {
 
 // outbid returns the least that pools take in place of a tip or a cap.
 func outbid(price uint64) uint64 { return add(price, price/10+1) }
+
+// underbid returns the most that can still be outbid within a limit.
+func underbid(limit uint64) uint64 { return limit - limit/11 - min(limit, 1) }
 
 // Delay is why an order cannot be signed now.
 type Delay struct {

@@ -93,7 +93,7 @@ func (s *Slot) pricedOut(v *View) bool {
 	if !s.isCall() {
 		return s.underpriced(v) && v.Price() > s.noopLimit(s.Attempt.Fees.Gas, v)
 	}
-	return s.underpriced(v) && (v.TooHigh() || outbid(s.Attempt.Fees.Cap) > v.Ceilings.Call && s.Attempt.Fees.Cap >= v.Price())
+	return s.underTheOffer(v) || s.underpriced(v) && (v.TooHigh() || outbid(s.Attempt.Fees.Cap) > v.Ceilings.Call && s.Attempt.Fees.Cap >= v.Price())
 }
 
 // unfunded reports whether the slot waits for a top-up, as any other would.

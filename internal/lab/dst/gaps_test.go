@@ -70,6 +70,12 @@ func (k *checker) timeGaps(c *modelChain, before *block) {
 		if clock.total += c.BlockTime; k.doubting() || k.w.hampers(c, key) || c.meddled && k.lane(id).Mined < c.head.nonces[key] {
 			clock.healthyAt = clock.total
 		}
+		// While miners want more than any call may pay, only the first gap that shows it has to be filled.
+		ahead := k.at(order.Slot{Lane: id, Nonce: o.Nonce - 1})
+		shown := len(o.Tries) > 0 || ahead != nil && ahead.Newest().Kind == order.Noop
+		if shown && c.head.BaseFee+c.tipFloor > ceiling {
+			clock.healthyAt = clock.total
+		}
 		// The slot may have been journaled at the very end of the first block time that counted.
 		stood := min(k.stoodStill(o), clock.total-clock.healthyAt) - c.BlockTime
 		require(stood < gapLimit, "%s leaves a gap for %s:%s", o.Spec.Key, stood, lazy(k.w.describe))

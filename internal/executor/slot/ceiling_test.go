@@ -1,0 +1,91 @@
+package slot
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+// wants has miners take only what pays them a tip, for three minutes. It returns how many of 16 sound calls got no-ops.
+func (r *rig) wants(tip uint64, takeovers time.Duration) (noops int) {
+	r.shun(0, 16)
+	r.takes = func(o *order.Order) bool { return min(o.Newest().Fees.Tip, o.Newest().Fees.Cap-r.Head.BaseFee) >= tip }
+	for r.Now < 3*promise {
+		if r.block(); r.Now%takeovers < r.Profile.BlockTime {
+			r.takeOver()
+		}
+	}
+	for _, o := range r.mined {
+		if isNoop(o) {
+			noops++
+		}
+	}
+	return noops
+}
+
+func TestATipOverTheCeilingCostsOnlyTheFirstNonce(t *testing.T) {
+	for _, tip := range []uint64{50 * gwei, 52 * gwei, 70 * gwei, 99 * gwei} {
+		for _, hint := range []uint64{0, 20 * gwei, tip} {
+			for _, takeovers := range []time.Duration{time.Hour, 31 * time.Second} {
+				onEachPace(t, fmt.Sprint(order.Gwei(tip), "/", order.Gwei(hint), " suggested/takeovers every ", takeovers), func(t *testing.T, r *rig) {
+					r.hint = hint
+					if noops := r.wants(tip, takeovers); noops > 1 {
+						t.Fatalf("%d no-ops were mined", noops)
+					}
+					r.takes = func(*order.Order) bool { return true }
+					if r.block(); len(r.slots) > 0 || slices.ContainsFunc(r.mined[2:], isNoop) {
+						t.Errorf("once it had passed, %d were left, or the line had been cleared", len(r.slots))
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestATipOverTheCeilingDoesNotUseUpAnOrdersTriesLaneByLane(t *testing.T) {
+	onEachPace(t, "a second try", func(t *testing.T, r *rig) {
+		r.takes = func(o *order.Order) bool { return o.Newest().Fees.Tip >= 70*gwei }
+		r.open(order.Spec{}).Order.Tries = make([]order.Try, 1)
+		if r.run(10 * promise); len(r.mined) > 0 {
+			t.Errorf("it ended after %s", r.minedAt)
+		}
+	})
+}
+
+func TestATipJustUnderTheCeilingIsPaid(t *testing.T) {
+	const tip = 48 * gwei
+	for hint, most := range map[uint64]int{tip: 0, 20 * gwei: 1} {
+		r := newRig(fast)
+		r.hint = hint
+		if noops := r.wants(tip, time.Hour); noops > most || r.minedAt > promise {
+			t.Errorf("with %s suggested, %d calls got no-ops, and the last was mined after %s", order.Gwei(hint), noops, r.minedAt)
+		}
+	}
+}
+
+// Near the ceiling a first attempt offers all of it, so its no-op could only pay more.
+func TestAnOfferOverTheCeilingStopsTheClock(t *testing.T) {
+	onEachPace(t, "with a base fee near it", func(t *testing.T, r *rig) {
+		r.Head.BaseFee, r.Prices.Suggested = 46*gwei, 6*gwei
+		if noops := r.wants(6*gwei, time.Hour); noops > 0 {
+			t.Errorf("%d calls got no-ops", noops)
+		}
+	})
+}
+
+func TestACancellationPaysOverTheCeilingAndClearsNoLine(t *testing.T) {
+	onEachPace(t, "miners want 70 gwei", func(t *testing.T, r *rig) {
+		r.shun(0, 16)
+		r.slots[0].Order.Failure = &order.Failure{Reason: order.Cancelled}
+		r.takes = func(o *order.Order) bool { return o.Newest().Fees.Tip >= 70*gwei }
+		if r.run(promise); len(r.mined) != 1 {
+			t.Fatalf("%d were mined", len(r.mined))
+		}
+		if r.run(2 * promise); len(r.mined) != 1 || isNoop(r.slots[1].Order) {
+			t.Errorf("%d were mined, or the line was cleared", len(r.mined))
+		}
+	})
+}

@@ -1,0 +1,34 @@
+package dst
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// Bug 165.
+func TestATipBetweenTheTwoCeilingsEndsNoOrder(t *testing.T) {
+	for _, pace := range []time.Duration{time.Second, 12 * time.Second} {
+		for _, percent := range []uint64{104, 140} {
+			for _, suggested := range []bool{true, false} {
+				t.Run(fmt.Sprint(pace, "/", percent, "/suggested=", suggested), func(t *testing.T) {
+					pacedScenario(t, publicPool, pace, func(w *world, c *modelChain) {
+						c.tipFloor = w.policy.Ceilings.Call / 100 * percent
+						if suggested {
+							c.suggestedTip = c.tipFloor
+						}
+						specs := w.submitPlain(c, 14)
+						w.run(10 * time.Minute)
+						tries := 0
+						for _, spec := range specs {
+							tries += len(w.order(spec).Tries)
+						}
+						require(tries <= maxKeys, "%d lanes have lost %d tries", maxKeys, tries)
+						c.tipFloor, c.suggestedTip = 0, usualTip
+						w.confirms(specs...)
+					}, withKeys(maxKeys))
+				})
+			}
+		}
+	}
+}
