@@ -85,6 +85,8 @@ type Request struct {
 	Once bool `json:"once,omitzero" jsonschema:"default=false"`
 	// RetryReverts is how many further tries the order may have after calls that revert on chain. Each of those is paid for.
 	RetryReverts uint8 `json:"retry_reverts,omitzero" jsonschema:"maximum=100,default=0"`
+	// Postconditions must all hold just after the call, or it is undone. Only an order that goes through the guard may have them.
+	Postconditions []Condition `json:"postconditions,omitzero" jsonschema:"maxItems=64"`
 }
 
 // Rearm is a number of further tries. Zero leaves the field out, and so asks for its default.
@@ -184,8 +186,10 @@ func (s State) Ended() bool { return s == Confirmed || s == Failed }
 type Order struct {
 	Request
 	State State `json:"state"`
-	// Outcome is "succeeded", "reverted" or "noop". It is provisional while the order is Included.
+	// Outcome is "succeeded", "reverted", "noop" or, under the guard, "skipped". It is provisional while the order is Included.
 	Outcome string `json:"outcome,omitzero" jsonschema:"format=outcome"`
+	// SkipReason is why the guard did not make the call, or undid it, such as "condition_false" or "time_passed". Expect others.
+	SkipReason string `json:"skip_reason,omitzero"`
 	// Failure is set only on a Failed order.
 	Failure *Failure `json:"failure,omitzero"`
 	// UnknownKey means that the key was cancelled while it named no order. If it was mistyped, the order that was meant is still live.
@@ -225,22 +229,40 @@ type Order struct {
 	BlockNumber uint64      `json:"block_number,omitzero" jsonschema_extras:"x-bigint=true"`
 	BlockHash   common.Hash `json:"block_hash,omitzero"`
 	GasUsed     uint64      `json:"gas_used,omitzero" jsonschema_extras:"x-bigint=true"`
-	// FeePaid is the wei paid for gas in all, by earlier tries too.
+	// FeePaid is the wei paid for gas in all, by earlier tries too. Of a carrier, the order pays its share.
 	FeePaid      Amount `json:"fee_paid,omitzero"`
 	RevertReason string `json:"revert_reason,omitzero"`
 	// RevertData is the bytes of RevertReason.
 	RevertData hexutil.Bytes `json:"revert_data,omitzero"`
 	// Attempts are those of the current try.
 	Attempts []Attempt `json:"attempts"`
-	// Tries are the earlier tries, oldest first. None of them took effect, and none can.
+	// Tries are the earlier tries, oldest first. None of them has taken effect, and only one that is Open still can.
 	Tries []EarlierTry `json:"tries,omitzero"`
 	// Void marks a row of a lane's journal that holds an earlier try. Its nonce, attempts, outcome and fee are that try's, and Stopping says why it was given up.
 	Void bool `json:"void,omitzero"`
-	// Logs are the receipt's. Only a read that asks for them shows them, once the order is mined.
+	// Logs are those of the order's own call. Only a read that asks for them shows them, once the order is mined.
 	Logs []Log `json:"logs,omitzero"`
+	// Carrier is set if the current try goes through the guard. Its nonce, attempts, hash and block are then shared with other orders.
+	Carrier *Seat `json:"carrier,omitzero"`
+	// Members are the orders in a carrier. Only its row in a lane's journal, and a lookup by its hash, show them.
+	Members []Member `json:"members,omitzero"`
 }
 
-// EarlierTry is a try that an order has given up. A final block used its nonce, and its call took no effect.
+// Seat is a try's place in a carrier, which is one transaction to the guard.
+type Seat struct {
+	Guard common.Address `json:"guard"`
+	// Place counts from 0, among Size members.
+	Place uint64 `json:"place"`
+	Size  uint64 `json:"size"`
+}
+
+// Member is one order in a carrier.
+type Member struct {
+	Key      string `json:"key" jsonschema:"format=key"`
+	Revision uint64 `json:"revision"`
+}
+
+// EarlierTry is a try that an order has given up. Unless it is Open, a final block used its nonce, and its call took no effect.
 type EarlierTry struct {
 	// Failure is why it was given up.
 	Failure  Failure        `json:"failure"`
@@ -251,6 +273,7 @@ type EarlierTry struct {
 	Appended hexutil.Bytes  `json:"appended,omitzero"`
 	// These describe the transaction that used the nonce, as in Order.
 	Outcome      string        `json:"outcome,omitzero" jsonschema:"format=outcome"`
+	SkipReason   string        `json:"skip_reason,omitzero"`
 	TxHash       common.Hash   `json:"tx_hash,omitzero"`
 	BlockNumber  uint64        `json:"block_number,omitzero" jsonschema_extras:"x-bigint=true"`
 	BlockHash    common.Hash   `json:"block_hash,omitzero"`
@@ -258,7 +281,10 @@ type EarlierTry struct {
 	FeePaid      Amount        `json:"fee_paid,omitzero"`
 	RevertReason string        `json:"revert_reason,omitzero"`
 	RevertData   hexutil.Bytes `json:"revert_data,omitzero"`
-	EndedAt      time.Time     `json:"ended_at"`
+	EndedAt      time.Time     `json:"ended_at,omitzero"`
+	Carrier      *Seat         `json:"carrier,omitzero"`
+	// Open means that its carrier's nonce is not final, so it can still run. The guard lets at most one of the order's tries take effect.
+	Open bool `json:"open,omitzero"`
 	// Undone means that the final block which used its nonce was reorganised away.
 	Undone   bool      `json:"undone,omitzero"`
 	Attempts []Attempt `json:"attempts"`
@@ -383,6 +409,8 @@ type Event struct {
 	// Reason is why a Failed order failed, or why an order that is Waiting or Queued again gave up its last try.
 	Reason  string `json:"reason,omitzero" jsonschema:"format=reason"`
 	Outcome string `json:"outcome,omitzero" jsonschema:"format=outcome"`
+	// SkipReason is as in Order.
+	SkipReason string `json:"skip_reason,omitzero"`
 	// Tries counts the order's earlier tries.
 	Tries uint64 `json:"tries,omitzero"`
 	// Successor is the key of the order that takes over from a Failed one, before version 6.

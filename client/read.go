@@ -63,7 +63,7 @@ func (c *Client) Wait(ctx context.Context, key string, state State) (*Order, err
 	}
 }
 
-// Transaction returns the order that has an attempt with this hash.
+// Transaction returns the order that has an attempt with this hash. Of a carrier that is the first member, and its Members lists them all.
 func (c *Client) Transaction(ctx context.Context, hash common.Hash) (*Order, error) {
 	return read[Order](ctx, c, request{path: "/v1/transactions/" + hash.Hex(), patience: bulkPatience})
 }

@@ -17,7 +17,7 @@ type orderCommand struct {
 	Key  string        `arg:"" optional:"" help:"The order's key."`
 	Tx   *common.Hash  `placeholder:"HASH" help:"Find the order by a transaction's hash instead."`
 	Wait *client.State `enum:"waiting,queued,sent,included,confirmed,failed" placeholder:"STATE" help:"Wait until the order reaches this state or ends."`
-	Logs bool          `help:"Show the receipt's logs too."`
+	Logs bool          `help:"Show its call's logs too."`
 	apiFlags
 }
 

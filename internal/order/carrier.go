@@ -97,6 +97,7 @@ func (m *Manifest) Carrier(specs []*Spec, secret *MarkSecret, slot Slot) (*contr
 			member.Conditions = m.conditions(*spec.Trigger)
 		}
 		member.Conditions = append(member.Conditions, m.conditions(spec.Preconditions...)...)
+		member.Postconditions = m.conditions(spec.Postconditions...)
 	}
 	return carrier, nil
 }

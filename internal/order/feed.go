@@ -54,13 +54,28 @@ func (c *Call) Stem(size int) (stem Call, ok bool) {
 // Feeds yields each feed that the order's call or conditions append. One may come more than once.
 func (s *Spec) Feeds() iter.Seq[Feed] {
 	return func(yield func(Feed) bool) {
-		more := func(f *Feed) bool { return f == nil || yield(*f) }
-		if !more(s.Append) || s.Trigger != nil && !more(s.Trigger.Probe.Append) {
+		if s.Append != nil && !yield(*s.Append) {
 			return
 		}
-		for i := range s.Preconditions {
-			if !more(s.Preconditions[i].Probe.Append) {
+		for c := range s.Conditions() {
+			if c.Probe.Append != nil && !yield(*c.Probe.Append) {
 				return
+			}
+		}
+	}
+}
+
+// Conditions yields the order's trigger, preconditions and postconditions.
+func (s *Spec) Conditions() iter.Seq[*Condition] {
+	return func(yield func(*Condition) bool) {
+		if s.Trigger != nil && !yield(s.Trigger) {
+			return
+		}
+		for _, conditions := range [...][]Condition{s.Preconditions, s.Postconditions} {
+			for i := range conditions {
+				if !yield(&conditions[i]) {
+					return
+				}
 			}
 		}
 	}

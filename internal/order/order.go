@@ -51,6 +51,8 @@ func (s *Spec) IsTombstone() bool { return s.ChainID == 0 }
 // NeedsVersion returns the oldest version that can hold the spec, and a field that earlier ones lack.
 func (s *Spec) NeedsVersion() (version uint8, field string) {
 	switch {
+	case len(s.Postconditions) > 0:
+		return 6, "postconditions"
 	case s.HasView():
 		return 6, "view_gas"
 	case s.Once:
@@ -75,7 +77,7 @@ func (s *Spec) NeedsVersion() (version uint8, field string) {
 func (s *Spec) Plain() *Spec {
 	plain := *s
 	plain.Priority, plain.Rearm, plain.Signer, plain.Append, plain.After = Normal, 0, nil, nil, ""
-	plain.Once, plain.NoRearm, plain.RetryReverts = false, false, 0
+	plain.Once, plain.NoRearm, plain.RetryReverts, plain.Postconditions = false, false, 0, nil
 	plain.Preconditions = slices.Clone(s.Preconditions)
 	for i := range plain.Preconditions {
 		plain.Preconditions[i].Probe.Append, plain.Preconditions[i].Probe.ViewGas = nil, 0

@@ -3008,8 +3008,8 @@ func (z *MarkSecret) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Member) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint64(o, uint64(z.Order))
 	o = msgp.AppendUint64(o, z.Revision)
 	o = msgp.AppendUint64(o, z.Turn)
@@ -3020,6 +3020,7 @@ func (z *Member) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.Gas)
 	o = msgp.AppendUint64(o, z.Uses)
+	o = msgp.AppendString(o, z.Key)
 	return
 }
 
@@ -3084,6 +3085,14 @@ func (z *Member) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Key, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3098,7 +3107,7 @@ func (z *Member) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Member) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.Tickets.Msgsize() + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.Tickets.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Key)
 	return
 }
 
@@ -4520,8 +4529,8 @@ func (z *Slot) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Spec) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 22
-	o = append(o, 0xdc, 0x0, 0x16)
+	// array header, size 23
+	o = append(o, 0xdc, 0x0, 0x17)
 	o = msgp.AppendString(o, z.Key)
 	o = msgp.AppendUint64(o, z.ChainID)
 	// array header, size 3
@@ -4590,6 +4599,14 @@ func (z *Spec) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Once)
 	o = msgp.AppendBool(o, z.NoRearm)
 	o = msgp.AppendUint8(o, z.RetryReverts)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Postconditions)))
+	for za0002 := range z.Postconditions {
+		o, err = z.Postconditions[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Postconditions", za0002)
+			return
+		}
+	}
 	return
 }
 
@@ -4896,6 +4913,27 @@ func (z *Spec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Postconditions")
+			return
+		}
+		if cap(z.Postconditions) >= int(zb0008) {
+			z.Postconditions = (z.Postconditions)[:zb0008]
+		} else {
+			z.Postconditions = make([]Condition, zb0008)
+		}
+		for za0002 := range z.Postconditions {
+			bts, err = z.Postconditions[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Postconditions", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4930,7 +4968,10 @@ func (z *Spec) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.StringPrefixSize + len(z.Append.Source) + msgp.StringPrefixSize + len(z.Append.ID)
 	}
-	s += msgp.StringPrefixSize + len(z.After) + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size
+	s += msgp.StringPrefixSize + len(z.After) + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size + msgp.ArrayHeaderSize
+	for za0002 := range z.Postconditions {
+		s += z.Postconditions[za0002].Msgsize()
+	}
 	return
 }
 

@@ -89,6 +89,8 @@ type Spec struct {
 	NoRearm bool
 	// RetryReverts is how many further tries may follow calls that revert on chain.
 	RetryReverts uint8
+	// Postconditions undo the call unless they all hold after it. Only a guard checks them, from version 6.
+	Postconditions []Condition
 }
 
 // Feed names bytes that a source serves afresh each time, such as a signed price.
@@ -281,6 +283,8 @@ type Member struct {
 	Tickets        Tickets
 	// Gas is the limit of its call. Uses is not in the calldata: it is all the gas that the member took in its simulation.
 	Gas, Uses uint64
+	// Key is the order's, for those who read a journal. The ledger fills it in.
+	Key string
 }
 
 // Seat is a try's place in a carrier.

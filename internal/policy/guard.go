@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -12,9 +13,39 @@ import (
 func (r *Rules) HasGuard() bool { return r.Guard != common.Address{} }
 
 // Guards reports whether a call goes through the guard, which it does if any entry for its function says so.
-// An order that names its signer goes plain all the same.
 func (r *Rules) Guards(call order.Call) bool {
 	return r.HasGuard() && slices.ContainsFunc(r.Allow, func(allow Allow) bool {
 		return allow.Guarded && allow.To == call.To && allow.selects(call.Data)
 	})
+}
+
+// Carries reports whether an order's tries go through the guard.
+func (r *Rules) Carries(spec *order.Spec) bool { return spec.Signer == nil && r.Guards(spec.Call) }
+
+// Route returns the *Violation that keeps an order from going the way that the rules give it, or nil.
+func (r *Rules) Route(spec *order.Spec) error {
+	carried, checksAfter := r.Carries(spec), len(spec.Postconditions) > 0
+	switch {
+	case checksAfter && spec.Signer != nil:
+		return &Violation{"postconditions", "only the guard checks them, and an order that names its signer does not go through it"}
+	case checksAfter && !carried:
+		return &Violation{"postconditions", "only the guard checks them, and no allow entry for this function has guarded = true"}
+	case carried && spec.Fetches():
+		return &Violation{"append", "this function goes through the guard, which cannot take a source's bytes yet"}
+	case carried && carriedSize(spec) > maxCarriedSize:
+		return &Violation{"data", fmt.Sprintf("a guarded order's conditions travel with its call, and together they take %d bytes, over the limit of %d", carriedSize(spec), maxCarriedSize)}
+	}
+	return nil
+}
+
+// maxCarriedSize leaves room for the rest of a carrier in the 128 KiB that nodes accept.
+const maxCarriedSize = 120 << 10
+
+func carriedSize(spec *order.Spec) int {
+	const conditionHead = 70
+	size := len(spec.Call.Data)
+	for c := range spec.Conditions() {
+		size += conditionHead + len(c.Probe.Data)
+	}
+	return size
 }

@@ -104,7 +104,7 @@ export class Kestrel {
     return replyOf(await this.#send<Order>({ method: "GET", path: orderPath(key) }, options));
   }
 
-  /** Returns the order that has an attempt with this hash. */
+  /** Returns the order that has an attempt with this hash. Of a carrier that is the first of its `members`. */
   transaction(hash: Hex, options?: CallOptions): Promise<Order> {
     return this.#look(`/v1/transactions/${encodeURIComponent(hash)}`, options);
   }

@@ -96,6 +96,10 @@ export interface NewOrder {
    * `retryReverts` is how many further tries the order may have after calls that revert on chain. Each of those is paid for.
    */
   retryReverts?: number;
+  /**
+   * `postconditions` must all hold just after the call, or it is undone. Only an order that goes through the guard may have them.
+   */
+  postconditions?: readonly Condition[];
 }
 
 /**
@@ -151,7 +155,7 @@ export interface Feed {
  */
 export type State = "waiting" | "queued" | "sent" | "included" | "confirmed" | "failed";
 
-export type Outcome = "succeeded" | "reverted" | "noop";
+export type Outcome = "succeeded" | "reverted" | "noop" | "skipped";
 
 /**
  * An open set: expect others.
@@ -240,7 +244,19 @@ export interface Attempt {
 }
 
 /**
- * A try that an order has given up. A final block used its nonce, and its call took no effect.
+ * A try's place in a carrier, which is one transaction to the guard.
+ */
+export interface Seat {
+  guard: Address;
+  /**
+   * `place` counts from 0, among `size` members.
+   */
+  place: number;
+  size: number;
+}
+
+/**
+ * A try that an order has given up. Unless it is `open`, a final block used its nonce, and its call took no effect.
  */
 export interface EarlierTry {
   /**
@@ -256,6 +272,7 @@ export interface EarlierTry {
    * These describe the transaction that used the nonce, as in Order.
    */
   outcome?: Outcome;
+  skipReason?: string;
   txHash?: Hex;
   blockNumber?: bigint;
   blockHash?: Hex;
@@ -263,7 +280,12 @@ export interface EarlierTry {
   feePaid?: bigint;
   revertReason?: string;
   revertData?: Hex;
-  endedAt: Date;
+  endedAt?: Date;
+  carrier?: Seat;
+  /**
+   * `open` means that its carrier's nonce is not final, so it can still run. The guard lets at most one of the order's tries take effect.
+   */
+  open?: boolean;
   /**
    * `undone` means that the final block which used its nonce was reorganised away.
    */
@@ -282,6 +304,14 @@ export interface Log {
    * `logIndex` is its place in the block.
    */
   logIndex: number;
+}
+
+/**
+ * One order in a carrier.
+ */
+export interface Member {
+  key: string;
+  revision: number;
 }
 
 /**
@@ -374,11 +404,19 @@ export interface Order {
    * `retryReverts` is how many further tries the order may have after calls that revert on chain. Each of those is paid for.
    */
   retryReverts?: number;
+  /**
+   * `postconditions` must all hold just after the call, or it is undone. Only an order that goes through the guard may have them.
+   */
+  postconditions?: readonly Condition[];
   state: State;
   /**
-   * `outcome` is "succeeded", "reverted" or "noop". It is provisional while the order is `included`.
+   * `outcome` is "succeeded", "reverted", "noop" or, under the guard, "skipped". It is provisional while the order is `included`.
    */
   outcome?: Outcome;
+  /**
+   * `skipReason` is why the guard did not make the call, or undid it, such as "condition_false" or "time_passed". Expect others.
+   */
+  skipReason?: string;
   /**
    * `failure` is set only on a `failed` order.
    */
@@ -447,7 +485,7 @@ export interface Order {
   blockHash?: Hex;
   gasUsed?: bigint;
   /**
-   * `feePaid` is the wei paid for gas in all, by earlier tries too.
+   * `feePaid` is the wei paid for gas in all, by earlier tries too. Of a carrier, the order pays its share.
    */
   feePaid?: bigint;
   revertReason?: string;
@@ -460,7 +498,7 @@ export interface Order {
    */
   attempts: Attempt[];
   /**
-   * `tries` are the earlier tries, oldest first. None of them took effect, and none can.
+   * `tries` are the earlier tries, oldest first. None of them has taken effect, and only one that is Open still can.
    */
   tries?: EarlierTry[];
   /**
@@ -468,9 +506,17 @@ export interface Order {
    */
   void?: boolean;
   /**
-   * `logs` are the receipt's. Only a read that asks for them shows them, once the order is mined.
+   * `logs` are those of the order's own call. Only a read that asks for them shows them, once the order is mined.
    */
   logs?: Log[];
+  /**
+   * `carrier` is set if the current try goes through the guard. Its nonce, attempts, hash and block are then shared with other orders.
+   */
+  carrier?: Seat;
+  /**
+   * `members` are the orders in a carrier. Only its row in a lane's journal, and a lookup by its hash, show them.
+   */
+  members?: Member[];
 }
 
 /**
@@ -508,6 +554,10 @@ export interface OrderEvent {
    */
   reason?: Reason;
   outcome?: Outcome;
+  /**
+   * `skipReason` is as in Order.
+   */
+  skipReason?: string;
   /**
    * `tries` counts the order's earlier tries.
    */

@@ -22,10 +22,23 @@ func undoneNote(o *client.Order) string {
 
 func (t table) tries(o *client.Order) {
 	for i, try := range o.Tries {
-		t.field(fmt.Sprint("try ", i+1), fmt.Sprintf("void at nonce %d of %s, by %s: %s", try.Nonce, try.Signer, try.TxHash, text(&try.Failure)))
+		standing, by := "void", ""
+		if try.Open {
+			standing = "given up, but not final,"
+		}
+		if try.Outcome != "" {
+			by = ", by " + try.TxHash.Hex()
+		}
+		t.field(fmt.Sprint("try ", i+1), fmt.Sprintf("%s at nonce %d of %s%s: %s", standing, try.Nonce, try.Signer, by, text(&try.Failure)))
 	}
 	if len(o.Tries) > 0 {
 		t.field("paid in all", o.FeePaid+" wei")
+	}
+}
+
+func (t table) carrier(o *client.Order) {
+	if seat := o.Carrier; seat != nil {
+		t.field("carrier", fmt.Sprintf("member %d of %d, through the guard %s", seat.Place+1, seat.Size, seat.Guard))
 	}
 }
 
@@ -41,6 +54,9 @@ func paidByCurrentTry(o *client.Order) *big.Int {
 func Order(w io.Writer, o *client.Order) error {
 	return write(w, func(t table) {
 		t.field("key", o.Key)
+		for _, member := range o.Members[min(1, len(o.Members)):] {
+			t.field("carried with", member.Key)
+		}
 		t.field("state", o.State)
 		t.field("undone", undoneNote(o))
 		if o.State == client.Included {
@@ -51,6 +67,7 @@ func Order(w io.Writer, o *client.Order) error {
 			t.field("eta", o.Queue.ETA)
 		}
 		t.field("outcome", o.Outcome)
+		t.field("skipped for", o.SkipReason)
 		t.field("failure", o.Failure)
 		if o.Failure != nil && len(o.Failure.RevertData) > 0 {
 			t.field("revert data", o.Failure.RevertData)
@@ -88,6 +105,7 @@ func Order(w io.Writer, o *client.Order) error {
 			t.field("appended", abridge(o.Appended))
 		}
 		t.field("transaction", o.TxHash)
+		t.carrier(o)
 		if o.Outcome != "" {
 			t.field("block", o.BlockNumber)
 			t.field("gas paid", fmt.Sprintf("%s wei for %d gas", paidByCurrentTry(o), o.GasUsed))
@@ -141,6 +159,9 @@ func (t table) request(r *client.Request) {
 	}
 	for i := range r.Preconditions {
 		t.field("precondition", condition(&r.Preconditions[i]))
+	}
+	for i := range r.Postconditions {
+		t.field("postcondition", condition(&r.Postconditions[i]))
 	}
 	t.field("not before", r.NotBefore)
 }
@@ -203,7 +224,7 @@ func Orders(w io.Writer, orders []*client.Order) error {
 	})
 }
 
-// Journal prints a line for each attempt of each slot.
+// Journal prints a line for each attempt of each slot, and for each member of a carrier.
 func Journal(w io.Writer, slots []*client.Order) error {
 	return write(w, func(t table) {
 		t.header("NONCE KEY STATE ATTEMPT EPOCH FEE_CAP TRANSACTION MINED_IN")
@@ -213,10 +234,20 @@ func Journal(w io.Writer, slots []*client.Order) error {
 				if o.Outcome != "" && a.TxHash == o.TxHash {
 					block = o.BlockNumber
 				}
-				t.row(*o.Nonce, o.Key, o.State, a.Kind, a.Epoch, a.MaxFeePerGas, a.TxHash, block)
+				t.row(*o.Nonce, holder(o), o.State, a.Kind, a.Epoch, a.MaxFeePerGas, a.TxHash, block)
+			}
+			for _, member := range o.Members {
+				t.row(*o.Nonce, member.Key, "", "member", "", "", "", "")
 			}
 		}
 	})
+}
+
+func holder(slot *client.Order) string {
+	if len(slot.Members) > 0 {
+		return fmt.Sprintf("(a carrier of %d)", len(slot.Members))
+	}
+	return slot.Key
 }
 
 // Submitted prints what became of submissions. Each that failed must have its Problem.
@@ -267,7 +298,7 @@ func Event(w io.Writer, e *client.Event) error {
 		note += ", out of turn"
 	}
 	if e.Reason != "" && (e.State == client.Waiting || e.State == client.Queued) {
-		note += fmt.Sprintf(", so try %d is void", e.Tries)
+		note += fmt.Sprintf(", so try %d is given up", e.Tries)
 	}
 	if e.Successor != "" {
 		note += ", rearmed as " + e.Successor

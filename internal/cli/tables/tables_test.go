@@ -75,7 +75,7 @@ func TestAnUndoneOrderIsNeverShownAsPlainlyConfirmed(t *testing.T) {
 func TestOnlyAnOrderThatTriesAgainHasAVoidTry(t *testing.T) {
 	for state, void := range map[client.State]bool{client.Waiting: true, client.Queued: true, client.Failed: false, client.Moved: false} {
 		var out strings.Builder
-		if err := Event(&out, &client.Event{State: state, Reason: "cancelled"}); err != nil || strings.Contains(out.String(), "void") != void {
+		if err := Event(&out, &client.Event{State: state, Reason: "cancelled"}); err != nil || strings.Contains(out.String(), "given up") != void {
 			t.Errorf("got %q, %v", out.String(), err)
 		}
 	}

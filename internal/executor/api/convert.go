@@ -18,23 +18,24 @@ import (
 // specOf takes a request that has passed its rules.
 func specOf(r *client.Request) *order.Spec {
 	s := &order.Spec{
-		Key:           r.Key,
-		ChainID:       r.ChainID,
-		Call:          order.Call{To: r.To, Data: r.Data, Value: wordOf(r.Value)},
-		GasLimit:      r.GasLimit,
-		MaxFee:        wordOf(r.MaxFee),
-		Preconditions: convertEach(r.Preconditions, storedCondition),
-		MinBlock:      r.MinBlock,
-		SkipSimulate:  r.Simulate != nil && !*r.Simulate,
-		Exclusive:     r.Exclusive,
-		OCO:           r.OCO,
-		Revision:      r.Revision,
-		NotBefore:     storedTime(r.NotBefore),
-		ExpiresAt:     storedTime(r.ExpiresAt),
-		Once:          r.Once,
-		RetryReverts:  r.RetryReverts,
-		Append:        (*order.Feed)(r.Append),
-		After:         r.After,
+		Key:            r.Key,
+		ChainID:        r.ChainID,
+		Call:           order.Call{To: r.To, Data: r.Data, Value: wordOf(r.Value)},
+		GasLimit:       r.GasLimit,
+		MaxFee:         wordOf(r.MaxFee),
+		Preconditions:  convertEach(r.Preconditions, storedCondition),
+		MinBlock:       r.MinBlock,
+		SkipSimulate:   r.Simulate != nil && !*r.Simulate,
+		Exclusive:      r.Exclusive,
+		OCO:            r.OCO,
+		Revision:       r.Revision,
+		NotBefore:      storedTime(r.NotBefore),
+		ExpiresAt:      storedTime(r.ExpiresAt),
+		Once:           r.Once,
+		RetryReverts:   r.RetryReverts,
+		Append:         (*order.Feed)(r.Append),
+		After:          r.After,
+		Postconditions: convertEach(r.Postconditions, storedCondition),
 	}
 	s.Priority, _ = order.ParsePriority(string(r.Priority))
 	s.NoRearm = r.Rearm == client.NoRearm
@@ -105,14 +106,20 @@ func (o *object) spec(s *order.Spec) {
 		*o = o.name("trigger")
 		o.condition(s.Trigger)
 	}
-	if len(s.Preconditions) > 0 {
-		o.raw("preconditions", "[")
-		for i := range s.Preconditions {
-			*o = separate(*o, i)
-			o.condition(&s.Preconditions[i])
-		}
-		*o = append(*o, ']')
+	o.conditions("preconditions", s.Preconditions)
+	o.conditions("postconditions", s.Postconditions)
+}
+
+func (o *object) conditions(name string, conditions []order.Condition) {
+	if len(conditions) == 0 {
+		return
 	}
+	o.raw(name, "[")
+	for i := range conditions {
+		*o = separate(*o, i)
+		o.condition(&conditions[i])
+	}
+	*o = append(*o, ']')
 }
 
 func (o *object) condition(c *order.Condition) {

@@ -69,8 +69,11 @@ func (s *server) sendWithLogs(x *exchange, o *order.Order) *client.Problem {
 		defer s.limits.pages.give(1)
 		ctx, cancel := context.WithTimeout(x.request.Context(), storeTimeout)
 		defer cancel()
-		var err error
-		if logs, err = s.Logs(ctx, o.Spec.ChainID, o.Inclusion); err != nil {
+		all, err := s.Logs(ctx, o.Spec.ChainID, o.Inclusion)
+		if err == nil {
+			logs, err = ownLogs(all, o.Inclusion.Record)
+		}
+		if err != nil {
 			return problem(client.CodeUnavailable, "the logs cannot be read: %v; without include, the order can", err)
 		}
 	}
@@ -142,6 +145,9 @@ func (s *server) transaction(x *exchange) *client.Problem {
 		if found, unsure = s.findInStore(x, hash); found == nil {
 			return cmp.Or(unsure, unseen)
 		}
+	}
+	if found.IsCarrier() {
+		return s.sendFirstMember(x, found)
 	}
 	if !x.mayUse(found.Spec.Key) {
 		return x.confined("hash")

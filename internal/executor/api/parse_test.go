@@ -23,6 +23,7 @@ const fullOrder = `{"key": "{acct-17:ETH}stop-42", "chain_id": 9001, "to": "` + 
  "gas_limit": 120000, "max_fee": "2000000000000000", "exclusive": true, "oco": "bracket", "revision": 3, "min_block": 77, "priority": "urgent", "rearm": 2, "retry_reverts": 1, "signer": "` + contract + `",
  "append": {"source": "prices", "id": "ETH"}, "after": "{acct-17:ETH}entry-41",
  "simulate": false, "not_before": "2027-01-05T10:00:00.5Z", "expires_at": "2027-01-05T11:05:00+01:00",
+ "postconditions": [{"to": "` + contract + `", "data": "0x03", "op": "eq", "value": 0}],
  "trigger": {"to": "` + contract + `", "data": "0x01", "op": "lt", "signed": true, "value": -5},
  "preconditions": [{"to": "` + contract + `", "data": "0x02", "word": 1, "op": "lte", "signed": false, "value": "2450"}]}`
 
@@ -38,8 +39,9 @@ func TestParseReadsEveryField(t *testing.T) {
 		Append: &order.Feed{Source: "prices", ID: "ETH"}, After: "{acct-17:ETH}entry-41",
 		Priority: order.Urgent, Rearm: 2, RetryReverts: 1, Signer: &to,
 		NotBefore: 1799143200_500000, ExpiresAt: 1799143500_000000,
-		Trigger:       &order.Condition{Probe: order.Probe{To: to, Data: []byte{1}}, Op: order.Lt, Signed: true, Value: *uint256.MustFromBig(big.NewInt(-5))},
-		Preconditions: []order.Condition{{Probe: order.Probe{To: to, Data: []byte{2}, Word: 1}, Op: order.Lte, Value: *uint256.NewInt(2450)}},
+		Trigger:        &order.Condition{Probe: order.Probe{To: to, Data: []byte{1}}, Op: order.Lt, Signed: true, Value: *uint256.MustFromBig(big.NewInt(-5))},
+		Preconditions:  []order.Condition{{Probe: order.Probe{To: to, Data: []byte{2}, Word: 1}, Op: order.Lte, Value: *uint256.NewInt(2450)}},
+		Postconditions: []order.Condition{{Probe: order.Probe{To: to, Data: []byte{3}}, Op: order.Eq}},
 	}
 	if got := parsed(parseOrder([]byte(fullOrder))); !got.Equal(want) {
 		t.Errorf("got %+v\nwant %+v", got, want)

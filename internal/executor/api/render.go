@@ -140,6 +140,10 @@ func appendOrder(b []byte, saved *order.Order) []byte {
 	if saved.Void != nil {
 		o.raw("void", "true")
 	}
+	if saved.IsCarrier() {
+		o = appendValue(o.name("members"), membersOf(saved))
+	}
+	o.seat(saved.Seat)
 	o.attempts(saved.Attempts)
 	o.close()
 	return o
@@ -170,6 +174,10 @@ func (o *object) tries(saved *order.Order) {
 		if try.Undone {
 			o.raw("undone", "true")
 		}
+		if try.Open {
+			o.raw("open", "true")
+		}
+		o.seat(try.Seat)
 		o.attempts(try.Attempts)
 		o.close()
 	}
@@ -241,7 +249,9 @@ func (o *object) mined(mined *order.Inclusion, paidBefore *uint256.Int) {
 	o.hex("block_hash", mined.Block.Hash[:])
 	o.number("gas_used", mined.GasUsed)
 	o.amount("fee_paid", &paid, false)
-	if mined.Revert != "" {
+	if mined.Outcome == order.Skipped && mined.Record != nil {
+		o.text("skip_reason", skipReasons[mined.Record.Outcome])
+	} else if mined.Revert != "" {
 		o.text("revert_reason", mined.Revert)
 	}
 	o.revertData(mined.RevertData)

@@ -158,10 +158,7 @@ func forbids(cluster *config.Cluster, spec *order.Spec) *client.Problem {
 			return fieldProblem(client.CodeUnknownSource, "append", "no source is named %q; the configuration has %s", feed.Source, cluster.SourceNames())
 		}
 	}
-	err := chain.Policy.Call(spec.Call)
-	if err == nil {
-		err = chain.Policy.Gas(spec.GasLimit)
-	}
+	err := cmp.Or(chain.Policy.Call(spec.Call), chain.Policy.Gas(spec.GasLimit), chain.Policy.Route(spec))
 	if err == nil {
 		return nil
 	}

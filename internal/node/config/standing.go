@@ -105,5 +105,5 @@ func (n *Node) SharesPolicy(shard int, spec *order.Spec) bool {
 			return false
 		}
 	}
-	return shares(wire.PartAllow, spec.ChainID) && shares(wire.PartCeilings, spec.ChainID)
+	return shares(wire.PartAllow, spec.ChainID) && shares(wire.PartCeilings, spec.ChainID) && shares(wire.PartGuard, spec.ChainID)
 }

@@ -66,7 +66,7 @@ func (p permit) broken(spec *order.Spec) error {
 	case p.rules == nil:
 		return nil
 	}
-	return cmp.Or(p.rules.Call(spec.Call), p.rules.Gas(spec.GasLimit))
+	return cmp.Or(p.rules.Call(spec.Call), p.rules.Gas(spec.GasLimit), p.rules.Route(spec))
 }
 
 func unsigned(o *order.Order) bool { return o != nil && o.State <= order.Queued }

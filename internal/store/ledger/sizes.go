@@ -27,6 +27,9 @@ func specSize(s *order.Spec) int {
 	for i := range s.Preconditions {
 		size += conditionOverhead + len(s.Preconditions[i].Probe.Data)
 	}
+	for i := range s.Postconditions {
+		size += conditionOverhead + len(s.Postconditions[i].Probe.Data)
+	}
 	if s.Trigger != nil {
 		size += conditionOverhead - 1 + len(s.Trigger.Probe.Data)
 	}

@@ -7,6 +7,7 @@ import type {
   Feed,
   Order,
   Place,
+  Seat,
 } from "../../../../clients/typescript/src/types.ts";
 import { ApiError } from "./api.ts";
 import { type Child, type Column, chip, code, facts, h, table } from "./dom.ts";
@@ -17,7 +18,7 @@ import { words } from "./problems.ts";
 export async function findOrder(query: string, read: (path: string) => Promise<Order>): Promise<Order> {
   const keys = [...new Set([query, query.trim()])].filter((key) => !/^\.{0,2}$/.test(key));
   const paths = keys.map((key) => `orders/${encodeURIComponent(key)}`);
-  const hash = /^(?:0x)?([\da-f]{64})$/i.exec(query.trim())?.[1];
+  const hash = /^(?:carrier )?(?:0x)?([\da-f]{64})$/i.exec(query.trim())?.[1];
   if (hash) paths.push(`transactions/0x${hash}`);
   let why = "";
   let unanswered: unknown;
@@ -61,8 +62,14 @@ const condition = (c: Condition) =>
     c.viewGas !== undefined && h("div", { class: "muted" }, `as a view with ${c.viewGas} gas`),
   );
 
-const voidTry = (t: EarlierTry) =>
-  h("div", {}, failure(t.failure), h("div", { class: "muted" }, `nonce ${t.nonce} of `, code(t.signer)));
+const earlierTry = (t: EarlierTry) =>
+  h(
+    "div",
+    {},
+    failure(t.failure),
+    h("div", { class: "muted" }, `nonce ${t.nonce} of `, code(t.signer), t.open && ", which is not final yet"),
+  );
+const seat = (s: Seat) => h("span", {}, `member ${s.place + 1} of ${s.size}, through the guard `, code(s.guard));
 
 function attemptColumns(order: Order): Column<Attempt>[] {
   const mined = (attempt: Attempt) => order.blockHash !== undefined && attempt.txHash === order.txHash;
@@ -78,7 +85,7 @@ function attemptColumns(order: Order): Column<Attempt>[] {
 }
 
 export function drawOrder(order: Order): Child[] {
-  const { lastCheck, preconditions = [], feePaid, queue, successor } = order;
+  const { lastCheck, preconditions = [], postconditions, feePaid, queue, successor, skipReason, members } = order;
   const paidFor = order.tries ? "over all tries" : `for ${count(order.gasUsed ?? 0)} gas`;
   const summary = facts([
     ["Key", code(order.key)],
@@ -98,8 +105,8 @@ export function drawOrder(order: Order): Child[] {
     ["Cancelled by", order.cancelledBy],
     ["Adopted", order.adoptedBy && h("span", {}, code(order.txHash), ` by ${order.adoptedBy}`)],
     ["Stopping", failure(order.stopping)],
-    ["Void tries", order.tries && h("div", {}, ...order.tries.map(voidTry))],
-    ["Outcome", [order.outcome, order.revertReason].filter(Boolean).join(": ")],
+    ["Earlier tries", order.tries && h("div", {}, ...order.tries.map(earlierTry))],
+    ["Outcome", [order.outcome, skipReason && words(skipReason), order.revertReason].filter(Boolean).join(": ")],
     [
       "Last check",
       lastCheck && `${failure(lastCheck)} (block ${count(lastCheck.blockNumber)}, ${instant(lastCheck.at)})`,
@@ -110,6 +117,8 @@ export function drawOrder(order: Order): Child[] {
     ["Ended", instant(order.endedAt)],
     ["Chain", order.chainId?.toString()],
     ["Slot", order.nonce !== undefined && h("span", {}, `nonce ${order.nonce} of `, code(order.signer))],
+    ["Carrier", order.carrier && seat(order.carrier)],
+    ["Its members", members && h("div", {}, ...members.map(({ key }) => h("div", {}, link(key))))],
     ["Block", order.blockNumber !== undefined && h("span", {}, `${count(order.blockNumber)} `, code(order.blockHash))],
     ["Gas paid", feePaid !== undefined && `${exact(feePaid, 18)} coins ${paidFor}`],
   ]);
@@ -121,6 +130,7 @@ export function drawOrder(order: Order): Child[] {
     ["Appended", code(order.appended)],
     ["Trigger", order.trigger && condition(order.trigger)],
     ["Preconditions", preconditions.length > 0 && h("div", {}, ...preconditions.map(condition))],
+    ["Postconditions", postconditions && h("div", {}, ...postconditions.map(condition))],
     ["Rearm", order.rearm?.toString()],
     ["Once", order.once && "yes"],
     ["Retry reverts", order.retryReverts?.toString()],
@@ -136,7 +146,7 @@ export function drawOrder(order: Order): Child[] {
     order.attempts.length > 0
       ? h("div", { class: "scroll" }, table(attemptColumns(order), order.attempts))
       : order.tries
-        ? "Nothing has been signed since the last void try."
+        ? "Nothing has been signed since the last try was given up."
         : "Nothing has been signed.",
     request.length > 0 && h("h3", {}, "Request"),
     h("dl", { class: "facts" }, ...request),

@@ -1,0 +1,76 @@
+package api
+
+import (
+	"errors"
+	"net/http"
+	"slices"
+
+	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/contracts"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// skipReasons are the API's names for why a guard did not make a member's call, or undid it.
+var skipReasons = map[contracts.Outcome]string{
+	contracts.Reverted:            "reverted",
+	contracts.NotReached:          "not_reached",
+	contracts.NoCode:              "no_code",
+	contracts.Refused:             "refused",
+	contracts.TicketUsed:          "ticket_used",
+	contracts.SetWon:              "set_won",
+	contracts.PrerequisiteUnmet:   "prerequisite_unmet",
+	contracts.TimePassed:          "time_passed",
+	contracts.UpdateFailed:        "update_failed",
+	contracts.ConditionFalse:      "condition_false",
+	contracts.ConditionUnread:     "condition_unread",
+	contracts.PostconditionFalse:  "postcondition_false",
+	contracts.PostconditionUnread: "postcondition_unread",
+}
+
+func (o *object) seat(seat *order.Seat) {
+	if seat == nil {
+		return
+	}
+	o.raw("carrier", "{")
+	o.hex("guard", seat.Guard[:])
+	o.number("place", uint64(seat.Place))
+	o.number("size", uint64(seat.Members))
+	o.close()
+}
+
+func membersOf(carrier *order.Order) []client.Member {
+	return convertEach(carrier.Manifest.Members, func(m *order.Member) client.Member { return client.Member{Key: m.Key, Revision: m.Revision} })
+}
+
+// sendFirstMember answers a lookup that has found a carrier, which is no client's order.
+func (s *server) sendFirstMember(x *exchange, carrier *order.Order) *client.Problem {
+	members := slices.DeleteFunc(membersOf(carrier), func(m client.Member) bool { return !x.mayUse(m.Key) })
+	if len(members) == 0 {
+		return x.confined("hash")
+	}
+	key := members[0].Key
+	reply, refusal := s.await(x, s.Store.Owner(key), wire.Get{Key: key})
+	if refusal != nil {
+		return refusal
+	}
+	if len(reply.Orders) == 0 {
+		return problem(client.CodeUnavailable, "the store has gone back in time during this lookup")
+	}
+	first := x.withoutOthersKeys(reply.Orders[0].Order())
+	x.send(http.StatusOK, jsonType, func(b []byte) []byte { return appendField(appendOrder(b, first), "members", members) })
+	return nil
+}
+
+// ownLogs returns those of a receipt's logs that an order's own call emitted.
+func ownLogs(logs []chain.Log, record *order.Record) ([]chain.Log, error) {
+	if record == nil {
+		return logs, nil
+	}
+	end := record.FirstLog + record.Logs
+	if end > len(logs) {
+		return nil, errors.New("the receipt has fewer than it had")
+	}
+	return logs[record.FirstLog:end], nil
+}

@@ -1,0 +1,112 @@
+package api
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/contracts"
+	"github.com/kestrel-perps/kestrel/internal/executor/tokens"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
+	"github.com/kestrel-perps/kestrel/internal/node/config"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/policy"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+var guardAddress = common.Address{0x6a}
+
+func TestAnOrderThatCannotGoItsWayIsRefusedByName(t *testing.T) {
+	rules := policy.Rules{Guard: guardAddress, MaxGas: 1 << 24, Allow: []policy.Allow{
+		{To: common.HexToAddress(contract)}, {To: common.HexToAddress(contract), Selectors: [][4]byte{{1, 2, 3, 4}}, Guarded: true},
+	}}
+	cluster := &config.Cluster{
+		Shards: 1, Keys: []config.Key{{Address: signerAddress}}, Sources: []config.Source{{Name: "prices"}},
+		Chains: []config.Chain{{Profile: chain.Profile{ID: 9001}, Policy: rules}},
+	}
+	const guarded, appends = `"data":"0x01020304",`, `"append":{"source":"prices","id":"ETH"}`
+	const after = `"postconditions":[{"to":"` + contract + `","op":"eq","value":1}]`
+	named := `"signer":"` + signerAddress.Hex() + `",`
+	large := strings.Repeat(`{"to":"`+contract+`","op":"eq","value":1,"data":"0x`+strings.Repeat("00", 16<<10)+`"},`, 8)
+	for members, want := range map[string]string{
+		guarded + after:                  "",
+		guarded + named + appends:        "",
+		`"data":"0x04030201",` + appends: "",
+		after:                            "postconditions: only the guard checks them, and no allow entry",
+		guarded + named + after:          "postconditions: only the guard checks them, and an order that names its signer",
+		guarded + appends:                "append: this function goes through the guard",
+		guarded + `"preconditions":[` + strings.TrimSuffix(large, ",") + `]`: "data: a guarded order's conditions travel with its call",
+	} {
+		refusal := forbids(cluster, parsed(parseOrder([]byte(orderJSON("k", members)))))
+		if (refusal == nil) != (want == "") || refusal != nil && (refusal.Code != client.CodePolicy || !strings.HasPrefix(refusal.Detail, want)) {
+			t.Errorf("%.100s: got %v, want %q", members, refusal, want)
+		}
+	}
+}
+
+func TestAMemberShowsItsOwnLogsAndWhyEachTryWasSkipped(t *testing.T) {
+	r := newRig(t, 1, func(r *rig) {
+		r.deps.Logs = func(context.Context, uint64, *order.Inclusion) ([]chain.Log, error) {
+			return []chain.Log{{Index: 10}, {Index: 11}, {Index: 12}, {Index: 13}}, nil
+		}
+	})
+	member := signedOrder(7)
+	member.State, member.Seat = order.Included, &order.Seat{Guard: guardAddress, Place: 1, Members: 2}
+	member.Inclusion = &order.Inclusion{Outcome: order.CallSucceeded, Hash: common.Hash{1}, Record: &order.Record{FirstLog: 2, Logs: 1}}
+	for outcome := contracts.Reverted; outcome <= contracts.PostconditionUnread; outcome++ {
+		skipped := order.Inclusion{Outcome: order.Skipped, Hash: common.Hash{2}, Revert: "why", Record: &order.Record{Outcome: outcome}}
+		member.Tries = append(member.Tries, order.Try{Inclusion: skipped, Seat: member.Seat, Open: true, Failure: order.Failure{Reason: order.PreconditionFailed}})
+	}
+	r.always(wire.Reply{Orders: []order.Redacted{order.Redact(member)}})
+	shown := as[client.Order](t, r.expect("GET /v1/orders/k?include=logs", "", http.StatusOK, ""))
+	if len(shown.Logs) != 1 || shown.Logs[0].LogIndex != 12 || *shown.Carrier != (client.Seat{Guard: guardAddress, Place: 1, Size: 2}) {
+		t.Errorf("it has the logs %+v and the seat %+v", shown.Logs, shown.Carrier)
+	}
+	for _, try := range shown.Tries {
+		if try.Outcome != "skipped" || try.SkipReason == "" || try.RevertReason != "" || !try.Open || try.Carrier == nil {
+			t.Errorf("a skipped try shows as %+v", try)
+		}
+	}
+}
+
+func TestACarriersHashFindsTheFirstMemberThatATokenMayRead(t *testing.T) {
+	secrets := map[string]string{}
+	r := newRig(t, 1, func(r *rig) {
+		r.deps.FindTx = func(context.Context, common.Hash) (order.Slot, error) { return order.Slot{}, chain.ErrNotFound }
+		for _, prefix := range []string{"", "b", "c"} {
+			secrets[prefix] = must.Get(tokens.Add(r.deps.Node.TokensFile, tokens.Token{Name: "team" + prefix, Scope: tokens.Read, Prefix: prefix}))
+		}
+	})
+	carrier := signedOrder(7)
+	carrier.Spec.Key, carrier.Manifest = order.CarrierKey(common.Hash{1}), &order.Manifest{Members: []order.Member{{Key: "a1"}, {Key: "b1"}, {Key: "b2"}}}
+	r.play(func(_ int, request *wire.Request) *wire.Reply {
+		if request.Get != nil {
+			return &wire.Reply{Orders: []order.Redacted{order.Redact(openOrder(request.Get.Key))}}
+		}
+		return &wire.Reply{Orders: []order.Redacted{order.Redact(carrier)}}
+	})
+	lookUp := func(prefix string) reply {
+		request := r.request("GET /v1/transactions/"+common.Hash{1}.Hex(), "")
+		request.Header.Set("Authorization", "Bearer "+secrets[prefix])
+		return r.send(request)
+	}
+	all := []client.Member{{Key: "a1"}, {Key: "b1"}, {Key: "b2"}}
+	for prefix, want := range map[string][]client.Member{"": all, "b": all[1:]} {
+		if found := as[client.Order](t, lookUp(prefix)); found.Key != want[0].Key || !slices.Equal(found.Members, want) {
+			t.Errorf("with the prefix %q it finds %s, among %v", prefix, found.Key, found.Members)
+		}
+	}
+	if got := lookUp("c"); got.status != http.StatusForbidden {
+		t.Errorf("a stranger gets %d: %s", got.status, got.body)
+	}
+	journal := as[client.JournalPage](t, r.expect("GET /v1/lanes/9001/"+signerAddress.Hex()+"/journal", "", http.StatusOK, ""))
+	if !slices.Equal(journal.Slots[0].Members, all) {
+		t.Errorf("the journal has %+v", journal.Slots)
+	}
+}
