@@ -34,6 +34,7 @@ type benchCmd struct {
 
 	Shape      string `group:"Cluster" placeholder:"small|brief" help:"brief, unless the case says otherwise."`
 	countFlags `group:"Cluster"`
+	Guard      bool              `group:"Cluster" help:"Send the orders through a guard."`
 	CPUs       map[string]int    `group:"Cluster" name:"cpus" placeholder:"ROLE=N" help:"Threads for each node of a role. Repeatable."`
 	Set        map[string]string `group:"Cluster" placeholder:"NAME=VALUE" help:"Change a setting, such as tuning.lease=300ms or chain.fee_headroom=2. Repeatable."`
 	Nodes      string            `group:"Cluster" type:"existingfile" placeholder:"FILE" help:"Run the stores, signers and executors from another build."`
@@ -62,10 +63,12 @@ func (c *benchCmd) Validate() error {
 }
 
 func (c *benchCmd) options() bench.Options {
+	layout := c.layout(c.Shape, c.RPC)
+	layout.Guard = c.Guard
 	return bench.Options{
 		Case: c.Case, Only: c.Only, Seed: c.Seed, Seconds: countOr(c.Seconds, 0), Rate: countOr(c.Rate, 0), Batch: c.Batch, Requests: c.Requests,
 		Orders: countOr(c.Orders, 0), Resting: countOr(c.Resting, 0), StoredKeys: countOr(c.StoredKeys, 0), Bare: c.Bare,
-		Layout: c.layout(c.Shape, c.RPC), CPUs: c.CPUs, Set: c.Set, Dir: c.Dir, Keep: c.Keep, Profile: c.Profile,
+		Layout: layout, CPUs: c.CPUs, Set: c.Set, Dir: c.Dir, Keep: c.Keep, Profile: c.Profile,
 		Models: c.ChainModel, Elasticity: c.Elasticity, Market: c.Market, Nodes: c.Nodes,
 		Cluster: c.Cluster, Witnesses: c.Witness, Loaders: c.Loader, Progress: os.Stderr,
 	}

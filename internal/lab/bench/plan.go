@@ -99,7 +99,7 @@ func (p *plan) accepts(o Options) error {
 		}
 	}
 	l := o.Layout
-	shaped := l.Shape != "" || l.Stores+l.Signers+l.Executors+l.Keys+l.Shards+len(o.CPUs)+len(o.Set)+o.StoredKeys != 0
+	shaped := l.Shape != "" || l.Guard || l.Stores+l.Signers+l.Executors+l.Keys+l.Shards+len(o.CPUs)+len(o.Set)+o.StoredKeys != 0
 	switch {
 	case o.Orders > 0 && p.Orders == 0 && (p.contest == nil || p.contest.cascades == 0), o.Resting > 0 && p.Resting == 0:
 		return fmt.Errorf("%s has no burst for --orders, or no book for --resting", p.caseName)
@@ -126,7 +126,7 @@ func (p *plan) override(o Options) {
 	p.StoredKeys, p.Requests = cmp.Or(o.StoredKeys, own.StoredKeys), cmp.Or(o.Requests, own.Requests)
 	l := &p.Layout
 	l.Shape, l.Keys, l.Shards = cmp.Or(l.Shape, own.Layout.Shape), cmp.Or(l.Keys, own.Layout.Keys), cmp.Or(l.Shards, own.Layout.Shards)
-	l.Confirmations = cmp.Or(l.Confirmations, own.Layout.Confirmations)
+	l.Confirmations, l.Guard = cmp.Or(l.Confirmations, own.Layout.Confirmations), l.Guard || own.Layout.Guard
 	p.Bare, p.Set = o.Bare || own.Bare, own.Set
 	maps.Copy(p.Set, o.Set)
 }
@@ -157,6 +157,7 @@ func (p *plan) listChanges() {
 	for i, count := range []int{l.Stores, l.Signers, l.Executors, l.Keys, l.Shards} {
 		note(count != 0, "%s: %d", names[i], count)
 	}
+	note(l.Guard, "orders go through a guard")
 	note(p.StoredKeys > 0, "%d keys already stored", p.StoredKeys)
 	note(p.Nodes != "", "the nodes run %s", p.Nodes)
 	note(p.contest != nil, "full chains, hurried to finality once the orders have landed")

@@ -47,6 +47,8 @@ type race struct {
 	landings [2][]ideal.Landing
 	// book is set if positions rest on the chain.
 	book *book
+	// yardstick is set if the orders trade on the venue.
+	yardstick yardstick
 }
 
 // callCount is what each of a chain's endpoints had served at a time.
@@ -142,7 +144,7 @@ func (c *race) rest(ctx context.Context) error {
 		err = generator.Rest(ctx, max(count, c.run.Resting), count)
 	}
 	if err == nil && contest.real != nil {
-		return c.makeReal(ctx)
+		return c.makeReal(ctx, generator)
 	}
 	if err == nil && contest.quota > 0 {
 		err = c.control.SetEndpointFaults(ctx, simchain.AllEndpoints, simchain.Provider(contest.quota))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -23,6 +24,8 @@ type setting struct {
 	// views reads conditions through the lens. callsPerOrder is the target, from which the quotas' rate follows.
 	views         bool
 	callsPerOrder float64
+	// guarded sends the orders through a guard.
+	guarded bool
 	// troubled adds a rival, hostile orders and urgent ones.
 	troubled bool
 	// positions rest on triggers of their own.
@@ -35,6 +38,8 @@ const (
 	regionOutage = 20 * time.Second
 	regions      = 3
 	reorgDepth   = 4
+	// leastWeighed is how many orders give the yardstick where there is no cascade.
+	leastWeighed = 100
 )
 
 var todaysChains = []string{"ethereum", "base", asyncArbitrum}
@@ -47,13 +52,15 @@ func ordinary(change func(*setting)) *setting {
 
 func asIs(*setting) {}
 
+func guarded(s *setting) { s.guarded, s.callsPerOrder = true, 0.25 }
+
 func realCascade(s *setting, goals ...goal) *contest {
 	return &contest{models: todaysChains, real: s, cascades: 1, slack: stops.slack, spareBlocks: stops.spareBlocks, goals: append([]goal{noneLost}, goals...)}
 }
 
 func onBase(c *contest) { c.models = []string{"base"} }
 
-// realCases returns the R cases of plain orders.
+// realCases returns the R cases.
 func realCases() []benchCase {
 	keptUp := atLeast("rate_share", 0.85)
 	near := slices.Repeat([]simchain.EndpointFaults{{Delay: simchain.Duration(50 * time.Millisecond)}}, 3)
@@ -65,6 +72,10 @@ func realCases() []benchCase {
 			{name: "r1-direct", contest: realCascade(ordinary(asIs), atMost("rpc_calls_per_order", 7), keptUp)},
 			{name: "r1-views", contest: realCascade(ordinary(func(s *setting) { s.views, s.callsPerOrder = true, 3.3 }), atMost("rpc_calls_per_order", 3.3), keptUp)},
 		}},
+		{name: "R2", title: "The same cascade, through a guard", scenarios: one(scenario{
+			name: "r2", contest: realCascade(ordinary(guarded),
+				atMost("over_half_ms", 0), atMost("cost_ratio", 0.5), atMost("gas_over_bare", 1.3), atMost("rpc_calls_per_order", 0.25)),
+		})},
 		{name: "R3", title: "Positions that each have a trigger, beside a million stops", scenarios: []scenario{
 			{
 				name: "r3-book", plan: func(p *plan) { p.Orders, p.Resting = 200, 1_000_000 },
@@ -72,22 +83,33 @@ func realCases() []benchCase {
 			},
 			{name: "r3-room", plan: func(p *plan) { p.Orders = 1 }, contest: book(100_000)},
 		}},
-		{name: "R4", title: "A cascade with a rival, while a region, a provider and four blocks are lost", scenarios: one(scenario{
-			name: "r4", plan: func(p *plan) { p.Seconds = 60 }, episodes: []episode{{name: "peak", play: failAtThePeak}},
-			contest: realCascade(ordinary(func(s *setting) { s.troubled = true }), atMost("urgent_late_ms", 0), atMost("slowest_urgent_late_ms", 0), atMost("gap_over_ms", 0)),
-		})},
+		{name: "R4", title: "A cascade with a rival, while a region, a provider and four blocks are lost", scenarios: []scenario{
+			troubledPeak("r4-plain", asIs), troubledPeak("r4-guarded", guarded),
+		}},
 		{name: "R5", title: "A calm day", scenarios: []scenario{
-			{name: "r5-calm", plan: func(p *plan) { p.Seconds = 90 }, contest: realCascade(ordinary(asIs), atMost("wait_ms", 1000)).with(func(c *contest) {
-				onBase(c)
-				c.cascades, c.trickle = 0, 23
-			})},
+			calmDay("r5-calm", asIs), calmDay("r5-guarded", guarded),
 			{name: "r5-stop", plan: func(p *plan) { p.Orders = 1 }, contest: realCascade(&setting{providers: near}, atMost("first_sent_ms", 125)).with(onBase)},
 		}},
 	}
 }
 
+func troubledPeak(name string, route func(*setting)) scenario {
+	s := ordinary(route)
+	s.troubled = true
+	return scenario{
+		name: name, plan: func(p *plan) { p.Seconds = 60 }, episodes: []episode{{name: "peak", play: failAtThePeak}},
+		contest: realCascade(s, atMost("urgent_late_ms", 0), atMost("slowest_urgent_late_ms", 0), atMost("gap_over_ms", 0)),
+	}
+}
+
+func calmDay(name string, route func(*setting)) scenario {
+	c := realCascade(ordinary(route), atMost("wait_ms", 1000)).with(onBase)
+	c.cascades, c.trickle = 0, 23
+	return scenario{name: name, plan: func(p *plan) { p.Seconds = 90 }, contest: c}
+}
+
 func (s *setting) plan(p *plan) {
-	p.spare = true
+	p.spare, p.Layout.Guard = true, s.guarded
 	if s.views {
 		p.Set["chain.view_gas"] = "300000"
 	}
@@ -103,12 +125,18 @@ func (s *setting) perSecond(blockTime time.Duration) float64 {
 		units += provider.WeightedLimit
 	}
 	following := 2 * float64(weight("eth_getBlockReceipts")+weight("eth_getBlockByHash")) / blockTime.Seconds()
-	order := float64(weight("eth_sendRawTransaction")) + (s.callsPerOrder-1)*float64(weight("eth_call"))
+	order := s.callsPerOrder * float64(weight("eth_call"))
+	if !s.guarded { // One of its calls is a send.
+		order += float64(weight("eth_sendRawTransaction") - weight("eth_call"))
+	}
 	return max(0, units-following) / order
 }
 
 // makeReal follows the resting of a chain's stops.
-func (c *race) makeReal(ctx context.Context) error {
+func (c *race) makeReal(ctx context.Context, generator *load.Generator) (err error) {
+	if c.yardstick, err = weigh(generator.Trades(max(c.stops(), leastWeighed)), c.config.ExtraGas); err != nil {
+		return err
+	}
 	if _, err := c.control.Mine(ctx, reorgDepth); err != nil { // A slow chain is too young for the reorg otherwise.
 		return err
 	}
@@ -183,6 +211,12 @@ type RealFigures struct {
 	CheckedTwice float64 `json:"checked_twice"`
 	// FirstSent runs from the price move's block until the chain holds the first stop on a shared price.
 	FirstSent *float64 `json:"first_sent_ms,omitzero"`
+	// Gas is the mean of the orders that landed. GasRatio holds it against the ideal's, and GasOverBare against a bare batch's.
+	Gas         float64 `json:"gas_per_order"`
+	GasRatio    float64 `json:"gas_ratio"`
+	GasOverBare float64 `json:"gas_over_bare"`
+	// OverHalf is by how much the wait passes half the ideal's, and a second or a block.
+	OverHalf float64 `json:"over_half_ms"`
 	// GapOver is by how much the longest gap passes 10 s and three blocks.
 	GapOver      float64 `json:"gap_over_ms"`
 	*BookFigures `json:",embed"`
@@ -200,12 +234,14 @@ func (s *Standing) addReal(c *race, entrants []entrant, ours outcome) {
 	s.RateShare = timesOver(allowed.drained(entrants), ours.drained(entrants))
 
 	var first, last time.Time
+	var gas uint64
 	landed, firstSent := 0, Forever
 	for i, e := range entrants {
 		if first.IsZero() || e.due.Before(first) {
 			first = e.due
 		}
 		if at := ours.landed[i]; !at.IsZero() {
+			gas += e.Gas
 			landed, last = landed+1, slices.MaxFunc([]time.Time{last, at}, time.Time.Compare)
 		}
 		if load.KindOf(e.Key) == load.Near {
@@ -214,6 +250,9 @@ func (s *Standing) addReal(c *race, entrants []entrant, ours outcome) {
 		}
 	}
 	more.PerS = ratio(landed, max(0, last.Sub(first).Seconds()))
+	more.Gas = math.Round(ratio(gas, landed))
+	more.GasRatio, more.GasOverBare = ratio(more.Gas, c.yardstick.alone), ratio(more.Gas, c.yardstick.bare)
+	more.OverHalf = lateBy(s.Wait, s.IdealWait/2+limit(time.Second, 1))
 	more.CheckedTwice = ratio(c.callsAt(c.run.end).rechecked, len(entrants))
 
 	if waits := c.waits(entrants, ours, func(e *entrant) bool { return e.urgent }); len(waits) > 0 {
@@ -232,7 +271,7 @@ func longestGap(gaps []audit.Gap, chainID uint64) (longest time.Duration) {
 }
 
 func (f *RealFigures) String() string {
-	text := fmt.Sprintf("%.0f/s, %.0f%% checked twice", f.PerS, 100*f.CheckedTwice)
+	text := fmt.Sprintf("%.0f/s, %.0f gas each, %.0f%% checked twice", f.PerS, f.Gas, 100*f.CheckedTwice)
 	if f.FirstSent != nil {
 		text += ", the first sent in " + ms(*f.FirstSent)
 	}

@@ -46,7 +46,7 @@ type Standing struct {
 	// Fill is the share of the gas limit that our orders used, in the fillBlocks from the first that has any.
 	Fill float64 `json:"fill,omitzero"`
 
-	// Price is all fees over the gas of the orders that landed.
+	// Price is all fees, over the gas that the ideal needs for the orders that landed.
 	Price      float64 `json:"price_gwei"`
 	IdealPrice float64 `json:"ideal_price_gwei"`
 	CostRatio  float64 `json:"cost_ratio"`
@@ -73,6 +73,8 @@ type entrant struct {
 	*audit.Order
 	due    time.Time
 	urgent bool
+	// gas is what the ideal sender uses for it, or zero if that is not known.
+	gas uint64
 }
 
 // outcome is when a sender landed each entrant, or the zero time, and what it paid for each gas on average.
@@ -100,10 +102,17 @@ func (c *race) entrants(all orders) (entrants []entrant) {
 		withdrawn := c.run.contest.flood && kind == load.Near && (o.Reason == "cancelled" || o.Included > c.withdrawn.UnixNano())
 		meantToLand := !slices.Contains([]load.Kind{load.Far, load.Sound, load.Drifting, load.Taken, load.Hostile}, kind)
 		if o.ChainID == c.config.ChainID && meantToLand && !withdrawn {
-			entrants = append(entrants, entrant{o, due, kind == load.Urgent})
+			entrants = append(entrants, entrant{o, due, kind == load.Urgent, c.idealGas(o)})
 		}
 	}
 	return entrants
+}
+
+func (c *race) idealGas(o *audit.Order) uint64 {
+	if c.run.Layout.Guard {
+		return cmp.Or(c.yardstick.alone, c.rules.OrderGas)
+	}
+	return cmp.Or(c.yardstick.alone, o.Gas)
 }
 
 func (c *race) standing(entrants []entrant) *Standing {
@@ -199,7 +208,7 @@ func (s *Standing) tally(entrants []entrant) outcome {
 			noopFees += float64(e.Fee)
 		}
 		if e.Verdict == audit.Confirmed {
-			ours.landed[i], gas = time.Unix(0, e.Included), gas+float64(e.Gas)
+			ours.landed[i], gas = time.Unix(0, e.Included), gas+float64(e.gas)
 		}
 	}
 	s.NoopFeeShare, ours.price = noopFees/max(1, fees), fees/max(1, gas)
@@ -225,13 +234,13 @@ func (c *race) play(from ideal.Reference, entrants []entrant) (result outcome) {
 func (c *race) playAs(sender ideal.Sender, from ideal.Reference, entrants []entrant) (outcome, []ideal.Landing) {
 	var allGas, mined uint64
 	for _, e := range entrants {
-		allGas, mined = allGas+e.Gas, mined+min(e.Gas, 1)
+		allGas, mined = allGas+e.gas, mined+min(e.gas, 1)
 	}
 	usualGas := cmp.Or(allGas/max(1, mined), c.rules.OrderGas)
 	orders := make([]ideal.Order, len(entrants))
 	for i, e := range entrants {
 		tag, _, _ := strings.Cut(e.Key, "}")
-		orders[i] = ideal.Order{Due: e.due.Sub(c.zero), Gas: cmp.Or(e.Gas, usualGas), Tag: tag, Urgent: e.urgent}
+		orders[i] = ideal.Order{Due: e.due.Sub(c.zero), Gas: cmp.Or(e.gas, usualGas), Tag: tag, Urgent: e.urgent}
 	}
 	result := outcome{landed: make([]time.Time, len(entrants))}
 	var fees, gas float64

@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/kestrel-perps/kestrel/client"
@@ -55,6 +56,16 @@ func (t *ticket) onVenue(order *client.Request) {
 
 func (t *ticket) health(op client.Op, value uint64) client.Condition {
 	return client.Condition{To: perps.VenueAddress, Data: perps.Health(t.address(), t.market), Op: op, Signed: true, Value: client.Int(int64(value))}
+}
+
+// Trades returns a trade for the position of each of the first stops that Rest submits, sorted by market.
+func (g *Generator) Trades(count int) [][]byte {
+	var byMarket [perps.Markets][][]byte
+	for n := range uint64(count) {
+		t := g.exchange.draw(n)
+		byMarket[t.market] = append(byMarket[t.market], t.trade(t.key(), t.size(), 0))
+	}
+	return slices.Concat(byMarket[:]...)
 }
 
 // RestPositions submits orders that each rest on a trigger of their own. The first is Drifting. Those that the

@@ -80,13 +80,28 @@ func TestTheVenueCostsWhatAaveDoesAloneAndInBatches(t *testing.T) {
 	}
 	batch(1, false) // This fills the tickets' slot.
 	trade, health := next()
+	weighed := func(size int) uint64 {
+		var calls [][]byte
+		for range size {
+			trade, _ := next()
+			calls = append(calls, trade.Data)
+		}
+		return must.Get(perps.Weigh(calls, params.MaxTxGas, 0)) / uint64(size)
+	}
+	plain := send(&trade.To, trade.Gas, trade.Data).GasUsed
+	if alone := must.Get(perps.Weigh([][]byte{trade.Data}, 0, 0)); alone != plain {
+		t.Errorf("an order weighs %d gas, and used %d on a node", alone, plain)
+	}
+	if bare, guarded := weighed(40), batch(40, false); bare > guarded || guarded-bare > 6000 {
+		t.Errorf("an order weighs %d gas in a bare batch, and used %d in a carrier", bare, guarded)
+	}
 	for _, c := range []struct {
 		what      string
 		gas, aave uint64
 	}{
 		{"a health view", must.Get(node.Client.EstimateGas(t.Context(), ethereum.CallMsg{To: &health.To, Data: health.Data})), 124_785},
 		{"120 health views", views(120), 33_875},
-		{"a plain order", send(&trade.To, trade.Gas, trade.Data).GasUsed, 305_432},
+		{"a plain order", plain, 305_432},
 		{"2 in a carrier", batch(2, false), 228_028},
 		{"10", batch(10, false), 141_121},
 		{"40", batch(40, false), 124_827},
