@@ -204,7 +204,7 @@ Another independent tester, a model, met this: beside 60 orders that never have 
 
 - **Behind a rate limit, a burst of orders with no value still holds later ones** until each has had its first try, which takes four calls or more. That is usually 5 to 13 s for 100 or 200, and was over 42 s in two runs of ten.
   Those made about 30 to 45 calls a second, so the burst had probably cut the learnt rate to its floor, as in [bug 52](bug-52-stray-errors.md). I did not prove that, nor see those runs end. *Not tried.*
-  `TestOpenBug29ABurstOfOrdersWithNoValueHoldsNoLaterOneBehindARateLimit` shows the wait.
+  That has since been [mended](failing-kinds.md).
 - **A view that reads the base fee only for address zero,** and gives any other sender what it gives zero at no fee, reads zero while address zero has no funds and overrides are refused, and for 30 s after two such refusals. The payer's call then agrees with the plain one.
   *No fix is possible* without holding every condition there: each call that such a node runs in that block gives what a constant view would, and a simulation proves nothing, as above.
   Holding them all was *tried and failed*, in commit 6bd63f34: 59 of 80 ordinary orders expired. The value is also what any real transaction gets.

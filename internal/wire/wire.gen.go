@@ -549,6 +549,278 @@ func (z *Block) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *BookChanges) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o, err = z.Since.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Since")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Number)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Watches)))
+	for za0001 := range z.Watches {
+		o, err = z.Watches[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Watches", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Gone)))
+	for za0002 := range z.Gone {
+		o, err = (*packedHash)(&z.Gone[za0002]).MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Gone", za0002)
+			return
+		}
+	}
+	o = msgp.AppendBool(o, z.More)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *BookChanges) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Since.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Since")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Number, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Number")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Watches")
+			return
+		}
+		if zb0002 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Watches) >= int(zb0002) {
+			z.Watches = (z.Watches)[:zb0002]
+		} else {
+			z.Watches = make([]Watch, zb0002)
+		}
+		for za0001 := range z.Watches {
+			bts, err = z.Watches[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Watches", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Gone")
+			return
+		}
+		if zb0003 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Gone) >= int(zb0003) {
+			z.Gone = (z.Gone)[:zb0003]
+		} else {
+			z.Gone = make([]common.Hash, zb0003)
+		}
+		for za0002 := range z.Gone {
+			bts, err = (*packedHash)(&z.Gone[za0002]).UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Gone", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.More, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "More")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *BookChanges) Msgsize() (s int) {
+	s = 1 + z.Since.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Watches {
+		s += z.Watches[za0001].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Gone {
+		s += (*packedHash)(&z.Gone[za0002]).Msgsize()
+	}
+	s += msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z BookReport) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendBool(o, z.Lost)
+	o = msgp.AppendDuration(o, z.Oldest)
+	o = msgp.AppendInt(o, z.Unlisted)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *BookReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Lost, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lost")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Oldest, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Oldest")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Unlisted, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unlisted")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z BookReport) Msgsize() (s int) {
+	s = 1 + msgp.BoolSize + msgp.DurationSize + msgp.IntSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Bound) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Op.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Op")
+		return
+	}
+	o = msgp.AppendBool(o, z.Signed)
+	o, err = (*packedAmount)(&z.Value).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Value")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Bound) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Op.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Op")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Signed, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Signed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = (*packedAmount)(&z.Value).UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Value")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Bound) Msgsize() (s int) {
+	s = 1 + z.Op.Msgsize() + msgp.BoolSize + (*packedAmount)(&z.Value).Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *ChainRules) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -14967,6 +15239,141 @@ func (z *WarningKind) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z WarningKind) Msgsize() (s int) {
 	s = msgp.StringPrefixSize + len(string(z))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Watch) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Probe.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Probe")
+		return
+	}
+	o = msgp.AppendInt(o, z.Orders)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Bounds)))
+	for za0001 := range z.Bounds {
+		// array header, size 3
+		o = append(o, 0x93)
+		o, err = z.Bounds[za0001].Op.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Bounds", za0001, "Op")
+			return
+		}
+		o = msgp.AppendBool(o, z.Bounds[za0001].Signed)
+		o, err = (*packedAmount)(&z.Bounds[za0001].Value).MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Bounds", za0001, "Value")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Watch) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Probe.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Probe")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Orders, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Orders")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Bounds")
+			return
+		}
+		if zb0002 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Bounds) >= int(zb0002) {
+			z.Bounds = (z.Bounds)[:zb0002]
+		} else {
+			z.Bounds = make([]Bound, zb0002)
+		}
+		for za0001 := range z.Bounds {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Bounds", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				bts, err = z.Bounds[za0001].Op.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Bounds", za0001, "Op")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Bounds[za0001].Signed, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Bounds", za0001, "Signed")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				bts, err = (*packedAmount)(&z.Bounds[za0001].Value).UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Bounds", za0001, "Value")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Watch) Msgsize() (s int) {
+	s = 1 + z.Probe.Msgsize() + msgp.IntSize + msgp.ArrayHeaderSize
+	for za0001 := range z.Bounds {
+		s += 1 + z.Bounds[za0001].Op.Msgsize() + msgp.BoolSize + (*packedAmount)(&z.Bounds[za0001].Value).Msgsize()
+	}
 	return
 }
 

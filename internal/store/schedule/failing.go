@@ -27,13 +27,14 @@ type failingLine struct {
 	// waiting is by priority, and then by when they left their lines.
 	waiting *tickets
 	// earned is how many may come back now. let holds the last of each priority that did.
-	earned float64
-	let    [order.Priorities]*Ticket
-	count  uint64
+	earned  float64
+	let     [order.Priorities]*Ticket
+	count   uint64
+	streaks map[orderKind]streak
 }
 
 func newFailingLine() failingLine {
-	return failingLine{waiting: ledger.NewTree(func(t, u *Ticket) bool {
+	return failingLine{streaks: map[orderKind]streak{}, waiting: ledger.NewTree(func(t, u *Ticket) bool {
 		own, other := slices.Index(serviceOrder[:], t.priority()), slices.Index(serviceOrder[:], u.priority())
 		return own < other || own == other && t.nap.failing < u.nap.failing
 	})}
@@ -41,9 +42,13 @@ func newFailingLine() failingLine {
 
 // failing leaves out an order that waits for its source, which stands by instead.
 func (t *Ticket) failing() bool {
+	return (t.failsItself() || t.chain.failing.ofFailingKind(t)) && !t.isRetry()
+}
+
+func (t *Ticket) failsItself() bool {
 	check := t.order.LastCheck
 	refired := check != nil && check.RestUntil != 0 && t.order.DueAt.Sub(check.At) < refiring
-	return (t.naps >= failingNaps || t.failures.Strength != 0 || refired) && !t.isRetry()
+	return t.naps >= failingNaps || t.failures.Strength != 0 || refired
 }
 
 // makesWay reports whether a ticket must wait for its turn among the failing, where a batch has room for so many more.
@@ -56,7 +61,7 @@ func (t *Ticket) makesWay(room int) bool {
 func (s *Scheduler) awaitTurn(t *Ticket) {
 	line := &t.chain.failing
 	line.count++
-	s.sleep(t, nap{reason: wire.ForCheck, until: never, failing: line.count})
+	s.sleep(t, nap{reason: wire.ForCheck, until: never, failing: line.count, keepsTurn: !t.failsItself()})
 	line.waiting.Set(t)
 }
 
@@ -72,6 +77,7 @@ func (l *failingLine) earn(turns float64) { l.earned = min(l.earned+turns, float
 
 // letEarned readies the failing orders whose turns the others have earned.
 func (s *Scheduler) letEarned(c *Chain) {
+	c.failing.forgetStreaks(s.now.Monotonic)
 	for ; c.failing.earned >= 1 && c.failing.waiting.Len() > 0; c.failing.earned-- {
 		s.let(first(c.failing.waiting))
 	}

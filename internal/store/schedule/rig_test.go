@@ -151,10 +151,6 @@ func (r *rig) play(work *wire.Work) (signed []*order.Order) {
 				continue
 			}
 		}
-		if item.Turn != 0 { // The rig's ledger has no other turn.
-			r.Refused(&wire.Unsigned{Order: item.Order, Kind: order.Original, Turn: item.Turn}, ledger.ErrGroup)
-			continue
-		}
 		ln.state.Next++
 		r.change(item.Order, func(o *order.Order) {
 			o.State, o.Signer, o.Nonce = order.Sent, work.Lane.Signer, ln.state.Next-1

@@ -74,6 +74,8 @@ type Ticket struct {
 	slow, lateAlone int
 	// let means that it is failing, and its turn has come.
 	let bool
+	// inStreak means that a failure of its has been counted for its kind.
+	inStreak bool
 	// forbiddenAt, unless zero, is when the policy first forbade it.
 	forbiddenAt time.Duration
 	// unfedAt, unless zero, is when it began to wait for a source.

@@ -69,13 +69,9 @@ func (s *Scheduler) end(ln *Lane, b *batch, verdicts []wire.Verdict) {
 			s.provedPrompt(t)
 		}
 		switch {
+		case t.state == gone && verdict == nil:
+			s.leftUnfaulted(t)
 		case t.state == gone:
-			if t.unfedAt != 0 && verdict == nil {
-				s.sourceMended(t)
-			}
-			if verdict == nil && t.failing() {
-				c.failing.earn(mendedEarns)
-			}
 		case verdict != nil && passes(*verdict):
 			t.gasLimit, t.failures = cmp.Or(verdict.Gas, t.gasLimit), evidence.Failures{}
 			t.served, t.shown, t.servedRevision, t.servedAt = verdict.Served, verdict.Shown, verdict.Revision, s.now.Monotonic
@@ -104,6 +100,17 @@ func (s *Scheduler) end(ln *Lane, b *batch, verdicts []wire.Verdict) {
 	s.propose(ln, r)
 }
 
+// leftUnfaulted takes a ticket that has left the queue with no verdict against it. Others may have shared its former trouble.
+func (s *Scheduler) leftUnfaulted(t *Ticket) {
+	if t.unfedAt != 0 {
+		s.sourceMended(t)
+	}
+	if t.failing() {
+		t.chain.failing.earn(mendedEarns)
+	}
+	s.gotThrough(t)
+}
+
 // passes reports whether a verdict only asks for another check.
 func passes(v wire.Verdict) bool { return v.Gas != 0 || v.Served != 0 }
 
@@ -117,6 +124,9 @@ func (s *Scheduler) judge(ln *Lane, t *Ticket, item *wire.Item, verdict *wire.Ve
 		t.gotNoVerdict(s.now.Monotonic)
 	} else {
 		t.silence = silence{}
+	}
+	if verdict.Support == wire.Confirmed || verdict.Failure.Reason == order.SimulationReverted {
+		t.chain.failing.failed(t, s.now.Monotonic)
 	}
 	switch reason := verdict.Failure.Reason; {
 	case verdict.Unfed:

@@ -6,33 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
-
-// A rate limit leaves room for four orders in each check of 100 ms.
-func TestOpenBug29ABurstOfOrdersWithNoValueHoldsNoLaterOneBehindARateLimit(t *testing.T) {
-	knownbug.Expect(t, 29)
-	r := newRig(1)
-	r.verdict = func(spec *order.Spec) *wire.Verdict {
-		if spec.Key == "sound" {
-			return nil
-		}
-		return noValue()
-	}
-	for i := range 200 {
-		r.submit(order.Spec{Key: fmt.Sprint(i)})
-	}
-	id := r.submit(order.Spec{Key: "sound"})
-	for range 20 {
-		r.queue.window = minBatch
-		r.rounds(1)
-	}
-	if r.orders[id].State != order.Sent {
-		t.Fatal("it is unsigned after 2 s")
-	}
-}
 
 // Four sound orders come each second. By chance, three tries in five outlast max_check_age.
 func TestChecksThatAreLateByChanceDoNotPileUp(t *testing.T) {

@@ -1,0 +1,49 @@
+package wire
+
+import (
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+//msgp:vartuple BookChanges Watch Bound BookReport
+
+// BookChanges is how a chain's distinct trigger calls have changed since the last ChainState.
+type BookChanges struct {
+	// Since names a series, and Number counts its messages from zero. A series begins by listing the whole book.
+	Since  order.Time
+	Number uint64
+	// Watches are new or have other orders now. Gone are the digests of calls on which no order rests any more.
+	Watches []Watch
+	Gone    []common.Hash
+	// More means that further changes did not fit.
+	More bool
+}
+
+// Watch is a trigger call on which orders rest.
+type Watch struct {
+	Probe  order.Probe
+	Orders int
+	// Bounds are the comparisons of which one holds if any order's does. It is empty if there would be too many.
+	Bounds []Bound
+}
+
+// Bound is a trigger without its call.
+type Bound struct {
+	Op     order.Op
+	Signed bool
+	Value  uint256.Int
+}
+
+// BookReport is how a follower keeps up with the trigger calls.
+type BookReport struct {
+	// Lost means that it has missed some changes, and needs a new series.
+	Lost bool
+	// Oldest is for how long some call has had no answer.
+	Oldest time.Duration
+	// Unlisted counts the unreadable calls that the observation has no room for.
+	Unlisted int
+}

@@ -1,0 +1,16 @@
+# A burst that fails alike
+
+**Problem.** Orders whose checks keep failing get a quarter of the checks, but each had to fail once first. Behind a quota that first round is long. An independent tester, a model, saw 3,000 urgent stops that revert hold
+normal orders for 45 s, and 20 slices expired. The rest of [bug 29](bug-29-base-fee-of-conditions.md) was the same, with conditions that have no value.
+
+| Option | Verdict |
+|---|---|
+| Give the newest orders a share of the checks | It would break the order of every sound backlog. Not built. |
+| Give each priority a floor | Sound urgent stops would wait for normal orders, and a burst would still hold its own priority. Not built. |
+| After 32 failures in a row, the rest of that kind count as failing | Chosen. It adds no line and no share. |
+
+A kind is a priority with the functions of the call and the conditions. Only failures that are the order's own count, so an outage moves nothing, and each order counts once, however many addresses it is tried from.
+The first that gets through gives all the others their places back. Otherwise a rival who takes the first tenth of a cascade would slow the other nine.
+
+**Cost.** No gas and no calls. A sound order in the midst of such a burst, and of its kind, waits up to four times as long while other orders want the checks. Nothing tells it from its neighbours before its own check.
+The old open test had such an order, the same in all but its key. Its successor gives the burst a condition of its own.
