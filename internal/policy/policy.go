@@ -3,6 +3,7 @@
 package policy
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -91,19 +92,26 @@ func (a *Allow) selects(data []byte) bool {
 
 // Tx returns the rule that forbids signing a transaction, or nil.
 func (r *Rules) Tx(kind order.Kind, call order.Call, fees order.Fees) error {
-	ceiling := r.Ceilings.Noop
-	if kind != order.Noop {
-		ceiling = r.Ceilings.Call
-		if err := r.Call(call); err != nil {
-			return err
-		}
+	switch {
+	case kind == order.Noop:
+		return cmp.Or(r.limit(fees), underCeiling(fees, r.Ceilings.Noop))
+	case r.HasGuard() && call.To == r.Guard:
+		return cmp.Or(r.carrier(call, fees), underCeiling(fees, r.Ceilings.Call))
 	}
+	return cmp.Or(r.Call(call), r.limit(fees), underCeiling(fees, r.Ceilings.Call))
+}
+
+func (r *Rules) limit(fees order.Fees) error {
 	if err := r.Gas(fees.Gas); err != nil {
 		return err
 	}
 	if most := r.MaxGas + mostMarkGas; fees.Limit() > most {
 		return &Violation{"gas_limit", fmt.Sprintf("%d, with its mark, is above the chain's limit of %d", fees.Limit(), most)}
 	}
+	return nil
+}
+
+func underCeiling(fees order.Fees, ceiling uint64) error {
 	if fees.Cap > ceiling || fees.Tip > fees.Cap {
 		return fmt.Errorf("%w: cap %d, tip %d, ceiling %d", ErrFees, fees.Cap, fees.Tip, ceiling)
 	}

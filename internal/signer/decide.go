@@ -65,7 +65,10 @@ func permit(request *wire.Sign, rules *policy.Rules) ([]wire.Unsigned, *wire.Ref
 		}
 		if err != nil {
 			refusal := decline(request, err.Error())
-			refusal.Forbidden, refusal.Order, refusal.Fees = true, tx.Order, errors.Is(err, policy.ErrFees)
+			refusal.Forbidden, refusal.Order, refusal.Fees = true, tx.OrderAt(0), errors.Is(err, policy.ErrFees)
+			if member, named := errors.AsType[*policy.MemberError](err); named {
+				refusal.Order = tx.OrderAt(member.Place)
+			}
 			return request.Txs[:i], refusal
 		}
 	}
@@ -97,6 +100,6 @@ func decline(request *wire.Sign, detail string) *wire.Refusal {
 // abstain leaves the first transaction to the other signers, since asking this one again would not help.
 func abstain(request *wire.Sign, detail string) *wire.Refusal {
 	refusal := decline(request, detail)
-	refusal.Order, refusal.Abstains = request.Txs[0].Order, true
+	refusal.Order, refusal.Abstains = request.Txs[0].OrderAt(0), true
 	return refusal
 }

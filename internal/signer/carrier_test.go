@@ -1,0 +1,65 @@
+package signer
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
+
+	"github.com/kestrel-perps/kestrel/internal/contracts"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/policy"
+	"github.com/kestrel-perps/kestrel/internal/signer/keys"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+func TestACarrierIsSignedOnlyIfThePolicyPermitsAllThatItsBytesDo(t *testing.T) {
+	guard, unguarded, trade := common.Address{7}, common.Address{8}, [4]byte{1, 2, 3, 4}
+	rules := &policy.Rules{
+		Guard: guard, Ceilings: rules.Ceilings, MaxGas: 100_000,
+		Allow: []policy.Allow{{To: contract, Selectors: [][4]byte{trade}, MaxValue: uint256.Int{5}, Guarded: true}, {To: unguarded}, {To: guard, Guarded: true}},
+	}
+	for name, c := range map[string]struct {
+		carrier func(*contracts.Carrier)
+		tx      func(*wire.Unsigned)
+		refusal string
+	}{
+		"sound":                 {},
+		"a bump":                {tx: func(tx *wire.Unsigned) { tx.Kind = order.FeeBump }},
+		"an unlisted address":   {carrier: func(c *contracts.Carrier) { c.Members[1].Call.To = common.Address{1} }, refusal: "allow list"},
+		"an unguarded address":  {carrier: func(c *contracts.Carrier) { c.Members[1].Call.To, c.Members[1].Value = unguarded, uint256.Int{} }, refusal: "not guarded"},
+		"the guard as a member": {carrier: func(c *contracts.Carrier) { c.Members[1].Call.To = guard }, refusal: "guard"},
+		"another function":      {carrier: func(c *contracts.Carrier) { c.Members[1].Call.Data = []byte{4, 3, 2, 1} }, refusal: "selector"},
+		"a function in a tail":  {carrier: func(c *contracts.Carrier) { c.Members[1].Call.Data, c.Members[1].Call.Tail = trade[:3], []byte{9} }, refusal: "selector"},
+		"a member's value":      {carrier: func(c *contracts.Carrier) { c.Members[1].Value = uint256.Int{6} }, refusal: "value"},
+		"a member's gas":        {carrier: func(c *contracts.Carrier) { c.Members[1].Call.Gas++ }, refusal: "gas_limit"},
+		"an unlisted update":    {carrier: func(c *contracts.Carrier) { c.Updates = []contracts.Update{{Call: c.Members[0].Call}} }, refusal: "update"},
+		"more value":            {tx: func(tx *wire.Unsigned) { tx.Call.Value[0]++ }, refusal: "value"},
+		"more gas":              {tx: func(tx *wire.Unsigned) { tx.Fees.Gas = 1<<24 + 1 }, refusal: "gas_limit"},
+		"more gas for the mark": {tx: func(tx *wire.Unsigned) { tx.Fees.MarkGas = 1 << 24 }, refusal: "gas_limit"},
+		"a higher price":        {tx: func(tx *wire.Unsigned) { tx.Fees.Cap++ }, refusal: "ceiling"},
+		"a byte more":           {tx: func(tx *wire.Unsigned) { tx.Call.Data = append(tx.Call.Data, 0) }, refusal: "no carrier"},
+		"an owner's call":       {tx: func(tx *wire.Unsigned) { tx.Call.Data = contracts.AcceptOwnership() }, refusal: "no carrier"},
+		"a payment":             {tx: func(tx *wire.Unsigned) { tx.Call.Data = nil }, refusal: "no carrier"},
+		"another guard":         {tx: func(tx *wire.Unsigned) { tx.Call.To = common.Address{6} }, refusal: "allow list"},
+	} {
+		member := contracts.Member{Call: contracts.Call{To: contract, Gas: rules.MaxGas, Data: trade[:]}, Value: uint256.Int{5}}
+		carrier := contracts.Carrier{Members: slices.Repeat([]contracts.Member{member}, 3)}
+		if c.carrier != nil {
+			c.carrier(&carrier)
+		}
+		sign := request(1, 1)
+		tx := &sign.Txs[0]
+		tx.Call, tx.Fees.Gas = order.Call{To: guard, Value: carrier.Value(), Data: must.Get(carrier.Encode())}, 400_000
+		if c.tx != nil {
+			c.tx(tx)
+		}
+		journal, refusal := Decide(t.Context(), sign, keys.Local(private), rules)
+		if signed := journal != nil; signed != (c.refusal == "") || !signed && !strings.Contains(refusal.Detail, c.refusal) {
+			t.Errorf("%s: signed is %t, and the refusal is %+v", name, signed, refusal)
+		}
+	}
+}
