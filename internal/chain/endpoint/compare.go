@@ -56,6 +56,8 @@ func countAnswers(p panel, quorum int, q *chain.Query, votes []vote[*chain.Answe
 		}
 		if takeWorse(q, &answer, v.value); len(v.value.Runs) > 0 {
 			answer.Voices = append(answer.Voices, chain.Voice{Source: v.by.Place, Run: v.value.Runs[0]})
+		} else if q.Carrier {
+			answer.Voices = append(answer.Voices, chain.Voice{Source: v.by.Place, Records: string(v.value.Data)})
 		}
 	}
 	return answer, outcome
@@ -88,6 +90,8 @@ func compareAnswers(q *chain.Query, a, b *chain.Answer) relation {
 	case !alike || a.Status == chain.Reverted || q.Kind == chain.Tip:
 	case q.Kind == chain.Estimate:
 		alike = max(x, y) <= estimateSpread*min(x, y)
+	case q.Carrier:
+		alike = sameOutcomes(a.Data, b.Data)
 	case !q.Simulates():
 		alike = a.Number == b.Number && sameWords(a.Data, b.Data, q.Words)
 	}

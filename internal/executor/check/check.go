@@ -112,6 +112,8 @@ type Check struct {
 	minBlock   uint64
 	// idle means that nothing of the order is read. Its one read is the signer's nonce, which shows that the endpoints have the block.
 	idle bool
+	// seat is set for a member of a carrier. run is then the carrier's, and stands for its conditions too.
+	seat *seat
 }
 
 // Order adds the reads that check an order as sent by signer. If gas is zero, it is estimated. The
@@ -279,6 +281,9 @@ func (c *Check) result(answer func(at int) *chain.Answer) Result {
 			return unknown("the checked block does not show the order that it must follow")
 		}
 	}
+	if c.seat != nil {
+		return c.seat.result(c.spec, answer(c.run))
+	}
 	result := Result{Passed: true, Gas: c.gas}
 	conditions := c.reads[len(c.after):]
 	if c.idle {
@@ -349,8 +354,11 @@ func (c *Check) condition(i int, answer *chain.Answer) Result {
 	case lack != "":
 		return Unfit(answer, "%s: %s", name(), lack)
 	case !condition.Holds(&word):
-		return failed(order.PreconditionFailed, "%s: read %s, which is not %s %s", name(),
-			order.Decimal(&word, condition.Signed), condition.Op, order.Decimal(&condition.Value, condition.Signed)).with(answer)
+		return untrue(order.PreconditionFailed, name(), condition, &word).with(answer)
 	}
 	return Result{Passed: true}
+}
+
+func untrue(reason order.Reason, name string, c *order.Condition, word *uint256.Int) Result {
+	return failed(reason, "%s: read %s, which is not %s %s", name, order.Decimal(word, c.Signed), c.Op, order.Decimal(&c.Value, c.Signed))
 }

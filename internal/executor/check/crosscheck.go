@@ -53,7 +53,7 @@ func (h *CrossCheck) Result(answers []chain.Answer) Result {
 		return result
 	}
 	// A node may have given the call less gas than its limit. An estimate says how much it tried.
-	if run := &answers[h.check.run]; run.Status != chain.Reverted {
+	if h.estimate >= 0 && answers[h.check.run].Status != chain.Reverted {
 		estimate := &answers[h.estimate]
 		if estimate.Status == chain.Unknown || estimate.Status == chain.Answered && estimate.Number.CmpUint64(h.check.gas) <= 0 {
 			return unknown("the call ran out of gas, perhaps at a node's own limit")

@@ -41,7 +41,7 @@ func (c *Client) postInTurn(ctx context.Context, e *remote, b batch, calls []int
 func (d *decoder) window(result *fastjson.Value, q *chain.Query) []byte {
 	const wordDigits = 2 * common.HashLength
 	digits := d.digits(result)
-	if q.Code != nil { // That is Kestrel's own, and bounds what it returns.
+	if q.Code != nil || q.Carrier { // That is Kestrel's own, and bounds what it returns.
 		return d.decode(digits)
 	}
 	digits = digits[min(int(q.FirstWord)*wordDigits, len(digits)):]

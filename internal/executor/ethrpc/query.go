@@ -1,6 +1,7 @@
 package ethrpc
 
 import (
+	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/valyala/fastjson"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
@@ -69,8 +70,8 @@ func decodeAnswer(a *chain.Answer, q *chain.Query, result *fastjson.Value, refus
 			*a = chain.Answer{Limit: chain.NoMethod} // It has ignored the overrides.
 		}
 	case q.Kind == chain.Codeless:
-		*a = chain.Answer{Status: chain.Answered}
-		if len(d.digits(result)) == 0 {
+		code := d.bytes(result)
+		if *a = (chain.Answer{Status: chain.Answered, Data: crypto.Keccak256(code)}); len(code) == 0 {
 			a.Number.SetOne()
 		}
 	case q.Kind == chain.Simulate:

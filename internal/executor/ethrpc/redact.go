@@ -5,6 +5,8 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
 )
 
 const (
@@ -65,7 +67,7 @@ func (r *redactor) Replace(text string) string {
 
 // withoutPieces returns the start of a text, with each stretch that the pieces cover blanked.
 func (r *redactor) withoutPieces(text string) string {
-	const most = 8 * maxDetail
+	const most = 8 * chain.MaxDetail
 	lower, hidden := lowerASCII(text[:min(len(text), 2*most)]), []bool(nil)
 	for _, piece := range r.pieces {
 		for from := 0; ; from++ {

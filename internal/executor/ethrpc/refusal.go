@@ -1,7 +1,6 @@
 package ethrpc
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -10,9 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"unicode"
 
-	"github.com/ethereum/go-ethereum/accounts/abi"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/params"
@@ -40,8 +37,6 @@ const (
 	codeInternal      = -32603
 	// internalError is all that some nodes say of a call that fails.
 	internalError = "internal error"
-	// maxDetail bounds the bytes of text that are passed on from an endpoint or a contract.
-	maxDetail = 256
 )
 
 // refusal is a JSON-RPC error object. It may be the call's own fault, so it is not held against
@@ -71,7 +66,7 @@ func newRefusal(v *fastjson.Value, redact interface{ Replace(string) string }) *
 	return r
 }
 
-func (r *refusal) Error() string { return printable(r.message) }
+func (r *refusal) Error() string { return chain.Printable(r.message) }
 
 func (r *refusal) says(phrases ...string) bool {
 	return slices.ContainsFunc(phrases, func(p string) bool { return strings.Contains(r.text, p) })
@@ -181,22 +176,8 @@ func (r *refusal) wholeData() string {
 	return ""
 }
 
-// reason decodes why a call reverted: Error(string), Panic(uint256), or else the error's selector.
-func (r *refusal) reason() string {
-	data := r.revertData()
-	const selector = 4
-	if len(data) < selector {
-		return r.Error()
-	}
-	reason, err := abi.UnpackRevert(data)
-	switch {
-	case err != nil:
-		return hexutil.Encode(data[:selector])
-	case bytes.HasPrefix(data, []byte("\x4e\x48\x7b\x71")):
-		return "panic: " + printable(reason)
-	}
-	return printable(reason)
-}
+// reason says why a call reverted.
+func (r *refusal) reason() string { return cmp.Or(chain.RevertReason(r.revertData()), r.Error()) }
 
 // sendErrors lists what geth, reth, Nethermind, Erigon, Besu, Nitro, Monad and anvil say of a
 // send. Their codes are unreliable. The first match wins, because "replacement transaction
@@ -240,18 +221,4 @@ func (r *refusal) class() chain.Class {
 		}
 	}
 	return chain.Unanswered
-}
-
-// printable makes untrusted text safe for logs and replies.
-func printable(s string) string {
-	s = strings.Map(func(r rune) rune {
-		if r == unicode.ReplacementChar || !unicode.IsPrint(r) {
-			return '?'
-		}
-		return r
-	}, s)
-	if len(s) > maxDetail {
-		return strings.ToValidUTF8(s[:maxDetail], "") + "..."
-	}
-	return s
 }

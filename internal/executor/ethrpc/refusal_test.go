@@ -123,7 +123,7 @@ func TestANodesOwnCapOnGasIsNoRevert(t *testing.T) {
 
 func TestReasonsAreBoundedAndPrintable(t *testing.T) {
 	reason := refusalOf(3, "execution reverted", hexutil.Encode(errorData("a\n\x1b\xff\u202e"+strings.Repeat("é", 5000)))).reason()
-	if !strings.HasPrefix(reason, "a????é") || len(reason) > maxDetail+3 || !utf8.ValidString(reason) {
+	if !strings.HasPrefix(reason, "a????é") || len(reason) > chain.MaxDetail+3 || !utf8.ValidString(reason) {
 		t.Errorf("%q", reason)
 	}
 }

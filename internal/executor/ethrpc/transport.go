@@ -16,6 +16,7 @@ import (
 
 	"github.com/gorilla/websocket"
 
+	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/node/tcp"
 )
 
@@ -95,7 +96,7 @@ func (t *transport) hide(err error) error {
 	if err == nil {
 		return nil
 	}
-	return errors.New(printable(t.redact.Replace(err.Error())))
+	return errors.New(chain.Printable(t.redact.Replace(err.Error())))
 }
 
 // carry sends body and appends the answer to reply, unless it has over most bytes. After an error, body may still be in use.

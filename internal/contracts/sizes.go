@@ -1,0 +1,34 @@
+package contracts
+
+// The bytes of a member, and of a condition, beside their calls' data. A carrier without updates adds CarrierBytes.
+const (
+	MemberBytes    = 149
+	ConditionBytes = 67
+	CarrierBytes   = 13
+)
+
+// Size returns the member's bytes, without its shared tails.
+func (m *Member) Size() int {
+	size := MemberBytes + len(m.Call.Data)
+	for _, conditions := range [...][]Condition{m.Conditions, m.Postconditions} {
+		for i := range conditions {
+			size += ConditionBytes + len(conditions[i].Data)
+		}
+	}
+	return size
+}
+
+// Headroom is the most gas that any of the member's calls needs to find left, beside the carrier's reserve.
+func (m *Member) Headroom() uint64 {
+	most := m.Call.Headroom()
+	for i := range m.Postconditions {
+		most = max(most, m.Postconditions[i].Headroom())
+	}
+	if len(m.Postconditions) > 0 { // They and the call lie in a frame of their own.
+		most += most/63 + 2*callMargin + gasPerByte*uint64(m.Size())
+	}
+	for i := range m.Conditions {
+		most = max(most, m.Conditions[i].Headroom())
+	}
+	return most
+}

@@ -1,0 +1,147 @@
+package check
+
+import (
+	"math"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/contracts"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// One simulation of a carrier checks all its members, since the guard returns a record of each. If some give no gas limit, a second
+// gives those all the gas there is. The two records of a member are then the two runs of its trial.
+
+// unusedSeries has the tickets that simulations give to members that have none yet.
+const unusedSeries = math.MaxUint64
+
+// CarrierCheck is one carrier's part of a plan.
+type CarrierCheck struct {
+	terms  *Carriage
+	riders []*Rider
+	checks []Check
+	// ample is limited if every member gives its limit.
+	limited, ample *simulation
+}
+
+// Passage is what a carrier's check has shown of one member.
+type Passage struct {
+	*Rider
+	Result Result
+	// Uses is the gas that it took, and warmed how much more it may take without the members before it that failed.
+	Uses, warmed uint64
+	// Untried means that it has passed, and that Result.Gas is a limit to try next.
+	Untried bool
+	// Unreached means that those before it left it no gas, and Shared that the whole carrier got no answer. Neither is its fault.
+	Unreached, Shared bool
+}
+
+// Carrier adds the reads that check some riders as one carrier from signer.
+func (p *Plan) Carrier(terms *Carriage, signer common.Address, riders []*Rider) CarrierCheck {
+	c := CarrierCheck{terms: terms, riders: riders, checks: make([]Check, len(riders))}
+	c.limited = p.simulate(terms, signer, riders, false)
+	if c.ample = c.limited; slices.ContainsFunc(riders, func(r *Rider) bool { return r.Spec.GasLimit == 0 && r.member.Call.Gas < r.most }) {
+		c.ample = p.simulate(terms, signer, riders, true)
+	}
+	for i, r := range riders {
+		run := c.limited
+		if r.Spec.GasLimit == 0 {
+			run = c.ample
+		}
+		c.checks[i] = p.member(r.Spec, r.After, seat{run, i})
+	}
+	return c
+}
+
+func (p *Plan) member(spec *order.Spec, after []order.Slot, at seat) Check {
+	c := Check{spec: spec, after: after, gas: spec.GasLimit, minBlock: max(spec.MinBlock, p.Final), run: at.query, fetch: -1, seat: &at}
+	c.reads = make([]int, 0, len(after)+1)
+	for _, slot := range after {
+		c.reads = append(c.reads, p.Nonce(slot.Lane.Signer))
+	}
+	return c
+}
+
+// simulate adds a run of a carrier. If it is ample, each member that gives no limit has all the gas there is.
+func (p *Plan) simulate(terms *Carriage, signer common.Address, riders []*Rider, ample bool) *simulation {
+	s := &simulation{carrier: contracts.Carrier{Reserve: terms.Manifest.Reserve, Members: make([]contracts.Member, len(riders))}}
+	query := chain.Query{Kind: chain.Call, Carrier: true, From: signer, Gas: terms.Cap}
+	for i, r := range riders {
+		m := &s.carrier.Members[i]
+		if *m = r.member; r.Tickets.Own.IsZero() {
+			m.Ticket = contracts.Ticket{Series: unusedSeries, Number: uint32(i)}
+		}
+		switch {
+		case !ample || r.Spec.GasLimit != 0:
+		case len(riders) == 1:
+			m.Call.Gas = r.most
+		case terms.hasReservoir():
+			m.Call.Gas = max(min(r.most, terms.Cap/2), m.Call.Gas)
+		default:
+			m.Call.Gas, query.Gas = r.most, max(query.Gas, terms.Cap+r.most)
+		}
+	}
+	data, _ := s.carrier.Encode() // The guard refuses what is not whole, and the carrier is then split.
+	if query.Call = (order.Call{To: terms.Manifest.Guard, Value: s.carrier.Value(), Data: data}); p.Price != nil {
+		query.Price = p.Price(&order.Spec{}, 0)
+	}
+	s.query = p.Add(query)
+	return s
+}
+
+// Passages reads the carrier's part of the plan's answers.
+func (c *CarrierCheck) Passages(answers []chain.Answer) []Passage {
+	passages := make([]Passage, len(c.riders))
+	var before, dropped uint64
+	for i, r := range c.riders {
+		at, p := c.checks[i].seat, &passages[i]
+		run := at.asRun(&answers[at.query])
+		*p = Passage{Rider: r, Result: c.checks[i].Result(answers), Uses: run.Runs[0].GasUsed, Shared: run.Status != chain.Answered}
+		// The first member has nobody to blame, and so always gets a verdict.
+		p.Unreached = i > 0 && (at.unreached(&answers[at.query]) || p.Result.Passed && seat{c.limited, i}.unreached(&answers[c.limited.query]))
+		if p.Result.Passed && !p.Unreached && r.Spec.GasLimit == 0 {
+			c.size(p, i, before, answers)
+		}
+		if before += p.Uses; p.MayBeSigned() {
+			p.warmed = min(dropped, (coldFactor-1)*p.Uses)
+			dropped -= p.warmed
+		} else {
+			dropped += min(p.Uses, c.terms.Generous())
+		}
+	}
+	return passages
+}
+
+// MayBeSigned reports whether the member needs no other check.
+func (p *Passage) MayBeSigned() bool { return p.Result.Passed && !p.Untried && !p.Unreached }
+
+// size chooses a member's gas limit, by the same trial as a plain call's.
+func (c *CarrierCheck) size(p *Passage, place int, before uint64, answers []chain.Answer) {
+	sizing := Sizing{Gas: c.terms.Gas}
+	sizing.Most = p.most
+	trial := Trial{
+		Data: p.Spec.Call.Data, Estimate: min(c.terms.estimate(p.Spec, p.Uses, before), p.most),
+		Tried: p.member.Call.Gas, Own: p.OwnGas, HasMaxFee: !p.Spec.MaxFee.IsZero(),
+	}
+	runs := []chain.Answer{seat{c.ample, place}.asRun(&answers[c.ample.query]), seat{c.limited, place}.asRun(&answers[c.limited.query])}
+	if sizing.Fill(&trial, &Pair{ample: 0, limited: 1}, &Check{run: -1}, runs); trial.Unanswered != nil {
+		p.Result, p.Shared = unknown("too few RPC endpoints have tried its gas limit: %s", trial.Unanswered.Detail), true
+		return
+	}
+	limit, sign := sizing.Limit(trial)
+	p.Result.Gas, p.Untried = limit, !sign
+}
+
+// CrossCheckAlone is CrossCheck for a guarded order. It rides alone, so that no other member can be the cause. Its call comes
+// from the guard whichever keeper signs, so no other address is tried.
+func (p *Plan) CrossCheckAlone(terms *Carriage, signer common.Address, r *Rider) CrossCheck {
+	return CrossCheck{check: p.member(r.Spec, nil, seat{p.simulate(terms, signer, []*Rider{r}, true), 0}), estimate: -1}
+}
+
+// Unboarded is the result for an order that Board has refused. No outage is the cause.
+func Unboarded(why error) Result {
+	return Result{Failure: order.Failure{Detail: "it cannot go through the guard: " + why.Error()}, Support: wire.Confirmed}
+}

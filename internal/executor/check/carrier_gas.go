@@ -1,0 +1,115 @@
+package check
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/ethereum/go-ethereum/params"
+
+	"github.com/kestrel-perps/kestrel/internal/contracts"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// The guard gives a call its whole limit, but only for as long as it runs. So a carrier needs what its members use, and the
+// largest of their limits once. A generous limit therefore costs little, and usually passes its trial at once. See journal/carriers.md.
+
+const (
+	// The guard's records leave out less than this of its gas for a carrier, and for each member.
+	ownGas, ownGasEach = 10_000, 2_000
+	// generousGas is the first limit to try, and the allowance of a condition that states none. Neither is over a generousPart of a carrier.
+	generousGas, generousPart = 1_000_000, 8
+	// A member may use coldFactor times its gas if those before it, which have warmed its storage, are skipped.
+	coldFactor = 3
+	// A carrier's limit allows its members one part in growthPart more than they used.
+	growthPart = 8
+)
+
+// Carriage is the terms on which a lane builds carriers for the block after Head.
+type Carriage struct {
+	Gas
+	// Manifest has no members.
+	Manifest order.Manifest
+	// Cap is the most gas that a carrier may have, and ByteGas what a rollup takes of that for each byte.
+	Cap, ByteGas uint64
+	// Bytes is the most that a carrier's members may have.
+	Bytes int
+}
+
+// Generous returns the gas for a call or a view of which nothing is known.
+func (c *Carriage) Generous() uint64 { return min(generousGas, c.Cap/generousPart) }
+
+// Rider is an order that fits a carrier.
+type Rider struct {
+	*wire.Item
+	// member has the gas limit that is given or to be tried.
+	member contracts.Member
+	// most is all the gas that its call could have.
+	most uint64
+}
+
+// Member returns the rider's entry in a manifest.
+func (r *Rider) Member(limit, uses uint64) order.Member {
+	return order.Member{Order: r.Order, Revision: r.Spec.Revision, Turn: r.Turn, Tickets: r.Tickets, Gas: limit, Uses: uses}
+}
+
+// Board returns an order as a rider, or why no carrier could hold it even alone.
+func (c *Carriage) Board(item *wire.Item) (*Rider, error) {
+	r, manifest := &Rider{Item: item}, c.Manifest
+	manifest.Members = []order.Member{r.Member(0, 0)}
+	alone, err := manifest.Carrier([]*order.Spec{item.Spec}, &order.MarkSecret{}, order.Slot{}) // A simulation needs no true mark.
+	if err != nil {
+		return nil, err
+	}
+	r.member = alone.Members[0]
+	spare := c.Cap - min(c.need([]Passage{{Rider: r}}), c.Cap)
+	r.most = spare - spare/64
+	if len(r.member.Postconditions) > 0 {
+		r.most -= spare / 64
+	}
+	switch size := r.member.Size(); {
+	case size > c.Bytes:
+		return nil, fmt.Errorf("it takes %d bytes with its conditions, and a carrier holds %d", size, c.Bytes)
+	case r.most < max(item.Spec.GasLimit, params.TxGas):
+		return nil, fmt.Errorf("a carrier has %d gas, which leaves only %d for its call", c.Cap, r.most)
+	}
+	r.most = min(r.most, c.Most)
+	r.member.Call.Gas = cmp.Or(item.Spec.GasLimit, min(c.firstLimit(item), r.most))
+	return r, nil
+}
+
+// firstLimit returns the limit to try for an order that gives none.
+func (c *Carriage) firstLimit(item *wire.Item) uint64 {
+	if item.OwnGas || item.Gas != 0 && !item.Spec.MaxFee.IsZero() {
+		return item.Gas
+	}
+	return max(item.Gas, c.Generous())
+}
+
+// estimate returns the gas to allow for, given what a member used and what those before it did.
+func (c *Carriage) estimate(spec *order.Spec, used, before uint64) uint64 {
+	cold := min(coldFactor*used, used+before)
+	if !spec.MaxFee.IsZero() { // That must cover its whole limit.
+		return cold
+	}
+	return max(cold, c.Generous()/maxSlack)
+}
+
+// need returns the gas that reaches each of some members.
+func (c *Carriage) need(members []Passage) uint64 {
+	size, spent, peak := uint64(contracts.CarrierBytes), uint64(ownGas), uint64(0)
+	for i := range members {
+		m := &members[i]
+		size += uint64(m.member.Size())
+		spent += m.Uses + m.Uses/growthPart + m.warmed + ownGasEach
+		peak = max(peak, spent+m.member.Headroom())
+	}
+	const dearestByte = params.TxCostFloorPerToken7976 * params.TxTokenPerNonZeroByte
+	return params.TxGas + size*c.ByteGas + max(size*params.TxDataNonZeroGasEIP2028+peak+c.Manifest.Reserve, size*dearestByte)
+}
+
+// Limit returns the gas limit of a carrier whose members have passed together.
+func (c *Carriage) Limit(members []Passage) uint64 { return min(c.need(members), c.Cap) }
+
+// hasReservoir reports whether gas over the cap on a transaction would pay for storage unseen, as it does from Glamsterdam on.
+func (c *Carriage) hasReservoir() bool { return c.SlotPrice > 2*params.SstoreSetGas }

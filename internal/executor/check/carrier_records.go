@@ -1,0 +1,151 @@
+package check
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/holiman/uint256"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/contracts"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// simulation is one run of a carrier.
+type simulation struct {
+	carrier contracts.Carrier
+	// query is the index of its answer.
+	query   int
+	decoded map[*chain.Answer][][]contracts.Report
+}
+
+// reports returns the members' records in an answer, and then those in each of its voices. It returns nil if any is missing.
+func (s *simulation) reports(answer *chain.Answer) [][]contracts.Report {
+	all, known := s.decoded[answer]
+	if known || answer.Status != chain.Answered {
+		return all
+	}
+	decode := func(records []byte) []contracts.Report {
+		reports, _ := contracts.ReportsOfCall(records) // Each gives nil for what is malformed.
+		reports, _ = s.carrier.MemberReports(reports)
+		return reports
+	}
+	all = append(all, decode(answer.Data))
+	for _, voice := range answer.Voices {
+		if voice.Records == string(answer.Data) {
+			all = append(all, all[0])
+		} else {
+			all = append(all, decode([]byte(voice.Records)))
+		}
+	}
+	if slices.ContainsFunc(all, func(reports []contracts.Report) bool { return reports == nil }) {
+		all = nil
+	}
+	if s.decoded == nil {
+		s.decoded = map[*chain.Answer][][]contracts.Report{}
+	}
+	s.decoded[answer] = all
+	return all
+}
+
+// seat is a member's place in a simulation.
+type seat struct {
+	*simulation
+	place int
+}
+
+// unreached reports whether any endpoint ran out of gas before the member.
+func (s seat) unreached(answer *chain.Answer) bool {
+	return slices.ContainsFunc(s.reports(answer), func(reports []contracts.Report) bool { return reports[s.place].Outcome == contracts.NotReached })
+}
+
+// asRun returns the member's part of an answer, in the form of a plain call's run.
+func (s seat) asRun(answer *chain.Answer) chain.Answer {
+	all := s.reports(answer)
+	own := chain.Answer{Detail: answer.Detail, Short: answer.Short, Runs: []chain.Run{{Succeeded: all != nil}}}
+	for i, reports := range all {
+		run, worst := chain.Run{Succeeded: reports[s.place].Outcome == contracts.Succeeded, GasUsed: reports[s.place].GasUsed}, &own.Runs[0]
+		own.Status, worst.Succeeded, worst.GasUsed = chain.Answered, worst.Succeeded && run.Succeeded, max(worst.GasUsed, run.GasUsed)
+		if i > 0 {
+			own.Voices = append(own.Voices, chain.Voice{Source: answer.Voices[i-1].Source, Run: run})
+		}
+	}
+	return own
+}
+
+// result judges the member by its record.
+func (s seat) result(spec *order.Spec, answer *chain.Answer) Result {
+	all := s.reports(answer)
+	switch {
+	case all == nil:
+		return unknown("its carrier could not be simulated: %s", cmp.Or(answer.Detail, contracts.ErrMalformed.Error()))
+	case s.unreached(answer):
+		return Unfit(answer, "a carrier has too little gas to read its conditions and give its call the whole limit")
+	}
+	report := &all[0][s.place]
+	// A member that ran before it may be the cause of its failure, and may never run on chain.
+	isOwn := answer.Agreed && !slices.ContainsFunc(all[0][:s.place], func(r contracts.Report) bool { return r.Outcome == contracts.Succeeded })
+	result := s.judge(spec, report)
+	switch reverted := result.Failure.Reason == order.SimulationReverted; {
+	case reverted && spec.SkipSimulate && spec.GasLimit != 0:
+		return Result{Passed: true, Gas: spec.GasLimit}
+	case isOwn && (report.Outcome == contracts.ConditionFalse || report.Outcome == contracts.ConditionUnread || report.Outcome == contracts.NoCode):
+		result.Support = wire.Confirmed
+	}
+	return result
+}
+
+func (s seat) judge(spec *order.Spec, report *contracts.Report) (result Result) {
+	switch report.Outcome {
+	case contracts.Succeeded:
+		return Result{Passed: true, Gas: spec.GasLimit}
+	case contracts.Reverted:
+		bare := "execution reverted"
+		if report.GasUsed >= s.carrier.Members[s.place].Call.Gas {
+			bare = "out of gas"
+		}
+		result = failed(order.SimulationReverted, "%s", cmp.Or(chain.RevertReason(report.Data), bare))
+		if len(report.Data) < contracts.MaxCopy { // A part would not decode.
+			result.Failure.RevertData = string(report.Data)
+		}
+		return result
+	case contracts.ConditionFalse, contracts.ConditionUnread, contracts.PostconditionFalse, contracts.PostconditionUnread:
+		return judgeCondition(spec, report)
+	case contracts.NoCode:
+		return unknown("there is no code at %s, and the guard calls only contracts", spec.Call.To)
+	case contracts.TicketUsed:
+		return unknown("the guard shows that an earlier try of it has run")
+	case contracts.SetWon:
+		return unknown("the guard shows that an order of its oco set has run")
+	case contracts.PrerequisiteUnmet:
+		return unknown("the checked block does not show the order that it must follow")
+	case contracts.TimePassed:
+		return unknown("its time has passed by the chain's clock")
+	default:
+		return unknown("the guard refuses it, with outcome %d", report.Outcome)
+	}
+}
+
+func judgeCondition(spec *order.Spec, report *contracts.Report) Result {
+	conditions, list, index, reason := spec.Preconditions, "preconditions", report.Index, order.PreconditionFailed
+	if report.Outcome == contracts.PostconditionFalse || report.Outcome == contracts.PostconditionUnread {
+		conditions, list, reason = spec.Postconditions, "postconditions", order.SimulationReverted
+	} else if spec.Trigger != nil {
+		index--
+	}
+	condition, name := spec.Trigger, "trigger"
+	if index >= len(conditions) {
+		return unknown("%s", contracts.ErrMalformed)
+	} else if index >= 0 {
+		condition, name = &conditions[index], fmt.Sprintf("%s[%d]", list, index)
+	}
+	if report.Outcome == contracts.ConditionUnread || report.Outcome == contracts.PostconditionUnread {
+		const causes = "its call reverts, writes, runs out of its view_gas or returns too few bytes"
+		return unknown("%s cannot be read by the guard: %s", name, cmp.Or(chain.RevertReason(report.Data), causes))
+	}
+	result := untrue(reason, name, condition, new(uint256.Int).SetBytes(report.Data))
+	result.TriggerFalse = index < 0
+	return result
+}
