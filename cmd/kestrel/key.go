@@ -77,21 +77,29 @@ type keyImportCmd struct {
 }
 
 func (c *keyImportCmd) Run(parent *keyCmd) error {
-	var passphrase []byte
-	if c.PassphraseFile != "" {
-		var err error
-		if passphrase, err = textfile.Read(c.PassphraseFile); err != nil {
-			return fmt.Errorf("--passphrase-file: %w", withoutPath(err))
-		}
-	}
-	private, err := keys.Read(c.File, keys.Passphrase(passphrase))
-	switch {
-	case err != nil && c.PassphraseFile == "":
-		return fmt.Errorf("the key's file: %w; a keystore file needs --passphrase-file", withoutPath(err))
-	case err != nil:
-		return fmt.Errorf("the key's file: %w", withoutPath(err))
+	private, err := readKey(c.File, c.PassphraseFile)
+	if err != nil {
+		return err
 	}
 	return c.add(parent.Config, private)
+}
+
+func readKey(file, passphraseFile string) (*ecdsa.PrivateKey, error) {
+	var passphrase []byte
+	if passphraseFile != "" {
+		var err error
+		if passphrase, err = textfile.Read(passphraseFile); err != nil {
+			return nil, fmt.Errorf("--passphrase-file: %w", withoutPath(err))
+		}
+	}
+	private, err := keys.Read(file, keys.Passphrase(passphrase))
+	switch {
+	case err != nil && passphraseFile == "":
+		return nil, fmt.Errorf("the key's file: %w; a keystore file needs --passphrase-file", withoutPath(err))
+	case err != nil:
+		return nil, fmt.Errorf("the key's file: %w", withoutPath(err))
+	}
+	return private, nil
 }
 
 type keyListCmd struct{}

@@ -19,6 +19,7 @@ func main() {
 		{Name: "drill", Group: cli.GroupTry, Help: "Trade on a running test cluster while you restore its stores, recover it, and judge it from the chains.", Flags: &drillCommand{}},
 		{Name: "events", Group: cli.GroupOrders, Help: "Follow every change of an order's state.", Flags: &eventsCommand{}},
 		{Name: "fault", Group: cli.GroupTry, Help: "Make the simulated chains of 'kestrel dev' misbehave.", Flags: &faultCmd{}},
+		{Name: "guard", Group: cli.GroupSetup, Help: "Deploy a guard, verify it, or print its owner's calls.", Flags: &guardCmd{}},
 		{Name: "init", Group: cli.GroupSetup, Help: "Make a cluster's configuration, keys and certificates.", Flags: &initCmd{}},
 		{Name: "journal", Group: cli.GroupOrders, Help: "Show a lane's slots and their attempts.", Flags: &journalCommand{}},
 		{Name: "key", Group: cli.GroupSetup, Help: "Add, import or list signing keys.", Flags: &keyCmd{}},

@@ -10,8 +10,12 @@ import (
 	"slices"
 	"text/tabwriter"
 
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/internal/cli/guardctl"
 	"github.com/kestrel-perps/kestrel/internal/executor/ethrpc"
 	"github.com/kestrel-perps/kestrel/internal/node/config"
+	"github.com/kestrel-perps/kestrel/internal/policy"
 )
 
 // orderGas is the size of order for which a rate is given.
@@ -40,16 +44,14 @@ func (c *doctorCmd) Run(ctx context.Context) error {
 		}
 	}
 	for _, chain := range cluster.Chains {
-		urls := make([]string, len(chain.RPC))
-		for i, source := range chain.RPC {
-			if urls[i], err = config.PathsOf(c.Config).ResolveRPC(source); err != nil {
-				return fmt.Errorf("chain %d, endpoint %d: %w", chain.ID, i, err)
-			}
+		urls, err := config.PathsOf(c.Config).Endpoints(&chain)
+		if err != nil {
+			return err
 		}
 		survey := ethrpc.Try(ctx, chain.Profile, urls, chain.Policy.Contracts())
 		_, _ = fmt.Fprintf(out, "Chain %d\n", chain.ID)
 		for _, place := range slices.Sorted(maps.Keys(survey.Endpoints)) {
-			show(fmt.Sprint("endpoint ", place), survey.Endpoints[place])
+			show(fmt.Sprint("endpoint ", place), append(survey.Endpoints[place], tryGuard(ctx, urls[place], &chain.Policy, cluster.Addresses())...))
 		}
 		show("all", survey.Together)
 		if survey.GasLimit > 0 {
@@ -66,4 +68,24 @@ func (c *doctorCmd) Run(ctx context.Context) error {
 		return errors.New("some endpoints cannot do their job: see the lines marked FAIL")
 	}
 	return nil
+}
+
+func tryGuard(ctx context.Context, url string, rules *policy.Rules, keys []common.Address) (findings []ethrpc.Finding) {
+	if !rules.HasGuard() {
+		return nil
+	}
+	note := func(grade ethrpc.Grade, detail string) {
+		findings = append(findings, ethrpc.Finding{Grade: grade, Trial: "guard", Detail: detail})
+	}
+	found, err := guardctl.Inspect(ctx, url, rules.Guard, keys)
+	switch {
+	case err != nil:
+		note(ethrpc.Prevents, "it cannot be read: "+err.Error())
+	case len(found.Faults) == 0:
+		note(ethrpc.Works, found.Sound())
+	}
+	for _, fault := range found.Faults {
+		note(ethrpc.Prevents, fault+"; see `kestrel guard`")
+	}
+	return findings
 }

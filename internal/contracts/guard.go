@@ -51,6 +51,9 @@ func OfferOwnership(to common.Address) []byte { return guardCall("offerOwnership
 // AcceptOwnership is the next owner's answer.
 func AcceptOwnership() []byte { return guardCall("acceptOwnership") }
 
+// Owner is the view that tells who owns the guard.
+func Owner() []byte { return guardCall("owner") }
+
 // IsKeeper is the view that tells whether an address may send carriers.
 func IsKeeper(address common.Address) []byte { return guardCall("isKeeper", address) }
 

@@ -2,6 +2,7 @@
 package guardctl
 
 import (
+	"cmp"
 	"context"
 	"crypto/ecdsa"
 	"errors"
@@ -23,39 +24,67 @@ var ErrUnfunded = errors.New("too few funds")
 
 // Sender sends single transactions from a key that is not one of the cluster's.
 type Sender struct {
-	Chain *ethclient.Client
-	Key   *ecdsa.PrivateKey
+	Chain   *ethclient.Client
+	ChainID uint64
+	Key     *ecdsa.PrivateKey
 }
 
 // Address is the key's.
 func (s Sender) Address() common.Address { return crypto.PubkeyToAddress(s.Key.PublicKey) }
 
-// Send returns a transaction's receipt once it is in a block. Without an address, it creates a contract.
+// SendNext sends a transaction at the key's next nonce, and returns its receipt if it succeeds. No error repeats the URL.
+func SendNext(ctx context.Context, url string, chainID uint64, key *ecdsa.PrivateKey, to *common.Address, data []byte) (*types.Receipt, error) {
+	chain, err := ethclient.DialContext(ctx, url)
+	if err != nil {
+		return nil, errors.New(WithoutURL(err))
+	}
+	defer chain.Close()
+	sender := Sender{Chain: chain, ChainID: chainID, Key: key}
+	nonce, err := chain.NonceAt(ctx, sender.Address(), nil)
+	if err != nil {
+		return nil, errors.New(WithoutURL(err))
+	}
+	return sender.Send(ctx, nonce, to, data)
+}
+
+// Send returns a transaction's receipt once it has succeeded. Without an address, it creates a contract. No error repeats the URL.
 func (s Sender) Send(ctx context.Context, nonce uint64, to *common.Address, data []byte) (*types.Receipt, error) {
 	tx, err := s.sign(ctx, nonce, to, data)
 	if err != nil {
 		return nil, err
 	}
 	if err := s.Chain.SendTransaction(ctx, tx); err != nil {
-		return nil, err
+		return nil, fmt.Errorf("transaction %s may not have been sent: %s", tx.Hash(), WithoutURL(err))
 	}
-	return s.await(ctx, tx.Hash())
+	receipt, err := s.await(ctx, tx.Hash())
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("transaction %s is sent, but in no block yet", tx.Hash())
+	case receipt.Status != types.ReceiptStatusSuccessful:
+		return nil, fmt.Errorf("transaction %s reverted", tx.Hash())
+	}
+	return receipt, nil
 }
 
 func (s Sender) sign(ctx context.Context, nonce uint64, to *common.Address, data []byte) (*types.Transaction, error) {
-	balance, err := s.Chain.BalanceAt(ctx, s.Address(), nil)
-	if err != nil {
-		return nil, err
-	}
-	if balance.Sign() == 0 {
+	id, idErr := s.Chain.ChainID(ctx)
+	balance, balanceErr := s.Chain.BalanceAt(ctx, s.Address(), nil)
+	switch err := cmp.Or(idErr, balanceErr); {
+	case err != nil:
+		return nil, errors.New(WithoutURL(err))
+	case id.Uint64() != s.ChainID:
+		return nil, fmt.Errorf("the endpoint is on chain %s, not %d", id, s.ChainID)
+	case balance.Sign() == 0:
 		return nil, fmt.Errorf("%w: %s has none", ErrUnfunded, s.Address())
 	}
-	id, idErr := s.Chain.ChainID(ctx)
+	gas, err := s.Chain.EstimateGas(ctx, ethereum.CallMsg{From: s.Address(), To: to, Data: data})
+	if err != nil {
+		return nil, fmt.Errorf("nothing was sent, since a simulation from %s failed: %s", s.Address(), WithoutURL(err))
+	}
 	price, priceErr := s.Chain.SuggestGasPrice(ctx)
 	tip, tipErr := s.Chain.SuggestGasTipCap(ctx)
-	gas, gasErr := s.Chain.EstimateGas(ctx, ethereum.CallMsg{From: s.Address(), To: to, Data: data})
-	if err := errors.Join(idErr, priceErr, tipErr, gasErr); err != nil {
-		return nil, err
+	if err := cmp.Or(priceErr, tipErr); err != nil {
+		return nil, errors.New(WithoutURL(err))
 	}
 	feeCap := new(big.Int).Add(tip, price.Lsh(price, 1))
 	tx, err := types.SignNewTx(s.Key, types.LatestSignerForChainID(id), &types.DynamicFeeTx{

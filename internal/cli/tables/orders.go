@@ -42,6 +42,16 @@ func (t table) carrier(o *client.Order) {
 	}
 }
 
+func (t table) logs(o *client.Order) {
+	for _, log := range o.Logs {
+		t.field(fmt.Sprint("log ", log.LogIndex), log.Address)
+		for _, topic := range log.Topics {
+			t.field("  topic", topic)
+		}
+		t.field("  data", log.Data)
+	}
+}
+
 func paidByCurrentTry(o *client.Order) *big.Int {
 	paid := o.FeePaid.Big()
 	for _, try := range o.Tries {
@@ -110,13 +120,7 @@ func Order(w io.Writer, o *client.Order) error {
 			t.field("block", o.BlockNumber)
 			t.field("gas paid", fmt.Sprintf("%s wei for %d gas", paidByCurrentTry(o), o.GasUsed))
 		}
-		for _, log := range o.Logs {
-			t.field(fmt.Sprint("log ", log.LogIndex), log.Address)
-			for _, topic := range log.Topics {
-				t.field("  topic", topic)
-			}
-			t.field("  data", log.Data)
-		}
+		t.logs(o)
 		t.row()
 		t.header("ATTEMPT SIGNED EPOCH CHECKED GAS FEE_CAP TIP TRANSACTION")
 		for _, a := range o.Attempts {

@@ -112,41 +112,39 @@ func (c *Cluster) deployGuard(ctx context.Context, chain Chain, key *ecdsa.Priva
 		}
 	}
 	for try := 0; load.Sleep(ctx, deployPeriod) == nil; try++ {
-		switch err := deployThrough(ctx, chain.RPC[try%len(chain.RPC)], chain.Guard, key, c.Info().Addresses); {
+		switch err := deployThrough(ctx, chain.RPC[try%len(chain.RPC)], chain, key, c.Info().Addresses); {
 		case err == nil:
 			tell("is deployed at " + chain.Guard.Hex())
 			return
 		case errors.Is(err, guardctl.ErrUnfunded):
 			tell("waits until its owner has the funds to deploy it")
-		case errors.Is(err, errNonceUsed):
-			tell("cannot be deployed, since " + err.Error())
 		default:
-			tell("is not deployed yet: " + guardctl.WithoutURL(err))
+			tell("is not deployed yet: " + err.Error())
 		}
 	}
 }
 
-// deployThrough returns nil if the guard is there when it ends.
-func deployThrough(ctx context.Context, url string, guard common.Address, key *ecdsa.PrivateKey, keepers []common.Address) error {
+// deployThrough returns nil if the guard is there when it ends. No error repeats the URL.
+func deployThrough(ctx context.Context, url string, chain Chain, key *ecdsa.PrivateKey, keepers []common.Address) error {
 	ctx, cancel := context.WithTimeout(ctx, deployLimit)
 	defer cancel()
-	chain, err := ethclient.DialContext(ctx, url)
+	node, err := ethclient.DialContext(ctx, url)
 	if err != nil {
-		return err
+		return errors.New(guardctl.WithoutURL(err))
 	}
-	defer chain.Close()
-	owner := guardctl.Sender{Chain: chain, Key: key}
-	nonce, err := chain.NonceAt(ctx, owner.Address(), nil)
-	if err == nil && nonce == 0 {
-		_, err = owner.Send(ctx, nonce, nil, contracts.DeployGuard(owner.Address(), keepers))
-	}
-	if err != nil {
-		return err
-	}
-	code, err := chain.CodeAt(ctx, guard, nil)
-	if err == nil && len(code) == 0 {
+	defer node.Close()
+	owner := guardctl.Sender{Chain: node, ChainID: chain.ChainID, Key: key}
+	nonce, nonceErr := node.NonceAt(ctx, owner.Address(), nil)
+	code, codeErr := node.CodeAt(ctx, chain.Guard, nil)
+	switch err := cmp.Or(nonceErr, codeErr); {
+	case err != nil:
+		return errors.New(guardctl.WithoutURL(err))
+	case len(code) > 0:
+		return nil
+	case nonce > 0:
 		return errNonceUsed
 	}
+	_, err = owner.Send(ctx, 0, nil, contracts.DeployGuard(owner.Address(), keepers))
 	return err
 }
 
@@ -155,22 +153,8 @@ func (c *Cluster) SetKeeper(ctx context.Context, keeper common.Address, listed b
 	key, err := c.GuardOwnerKey()
 	for _, chain := range c.Info().Chains {
 		if err == nil {
-			err = callAsOwner(ctx, chain, key, contracts.SetKeeper(keeper, listed))
+			_, err = guardctl.SendNext(ctx, cmp.Or(chain.Control, chain.RPC[0]), chain.ChainID, key, &chain.Guard, contracts.SetKeeper(keeper, listed))
 		}
-	}
-	return err
-}
-
-func callAsOwner(ctx context.Context, chain Chain, key *ecdsa.PrivateKey, data []byte) error {
-	node, err := ethclient.DialContext(ctx, cmp.Or(chain.Control, chain.RPC[0]))
-	if err != nil {
-		return err
-	}
-	defer node.Close()
-	owner := guardctl.Sender{Chain: node, Key: key}
-	nonce, err := node.NonceAt(ctx, owner.Address(), nil)
-	if err == nil {
-		_, err = owner.Send(ctx, nonce, &chain.Guard, data)
 	}
 	return err
 }

@@ -165,6 +165,17 @@ func (p Paths) ResolveRPC(source string) (string, error) {
 	return endpoint, err
 }
 
+// Endpoints returns the URL of each of a chain's endpoints.
+func (p Paths) Endpoints(c *Chain) (urls []string, err error) {
+	urls = make([]string, len(c.RPC))
+	for i, source := range c.RPC {
+		if urls[i], err = p.ResolveRPC(source); err != nil {
+			return nil, fmt.Errorf("chain %d, endpoint %d: %w", c.ID, i, err)
+		}
+	}
+	return urls, nil
+}
+
 // lookUp returns a value that is written as itself, "env:NAME" or "file:PATH", and what to call it in a message.
 func (p Paths) lookUp(source string, read func(string) ([]byte, error)) (value, holder string, err error) {
 	value, holder = strings.TrimSpace(source), "the value"
