@@ -129,6 +129,9 @@ func (l *Lane) stepIntake() {
 		}
 		b := in.batches[i]
 		if room, health, _ := l.room(in.promised(b)); room > 0 {
+			if l.awaitsBlock(b) {
+				break
+			}
 			l.check(b, b.Items[:min(room, len(b.Items))])
 		} else if health != wire.ChainUnreachable || l.now-b.since > headPatience {
 			in.finish(b)

@@ -86,6 +86,7 @@ type Lane struct {
 	chain   order.Chain
 	head    chain.Head
 	lineage lineage
+	beat    beat
 	// historyAt is when the chain is next asked for a link, after it gave none.
 	historyAt time.Duration
 	// current means that head is current, and not behind a block that the store has seen.
@@ -151,7 +152,7 @@ type openSlot struct {
 // New takes over a lane. State must be called next.
 func New(cfg Config, world World) *Lane {
 	l := &Lane{
-		cfg: cfg, world: world, slots: map[order.Nonce]*openSlot{}, repair: repair{most: maxBatch},
+		cfg: cfg, world: world, slots: map[order.Nonce]*openSlot{}, repair: repair{most: maxBatch}, beat: newBeat(cfg.MaxCheckAge),
 		signing: newSigning(cfg.MaxCheckAge), broadcast: newBroadcast(&cfg.Profile), crossChecks: crossChecks{listed: map[order.ID]bool{}},
 	}
 	l.view = slot.View{Profile: &l.cfg.Profile, NoopGas: plainGas}
@@ -169,6 +170,7 @@ func (l *Lane) Step(now time.Duration) time.Duration {
 	if head.BlockRef != l.head.BlockRef {
 		l.repair.hurry(now)
 		l.lineage.note(&head)
+		l.beat.headAt = now
 	}
 	l.head, l.current = head, known && head.Number >= l.floor
 	l.abreast = known && head.Number+1 >= l.floor
