@@ -91,7 +91,7 @@ func (s *Set) Read(purpose Purpose, at order.BlockRef, queries []chain.Query, ma
 	s.checkLimit = cmp.Or(maxAge*3/4, s.checkLimit)
 	first := r.addPart(s, at, need, all, r.compared, maxAge*3/4, now)
 	if purpose == Check {
-		first.spared = first.spares(now)
+		first.spare(now)
 	}
 	if need == needOne || need == needAgreed || disputed {
 		return r

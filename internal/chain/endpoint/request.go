@@ -76,8 +76,9 @@ type Request struct {
 	whole bool
 	// limit is zero except for a check. It is the longest usual time for which an endpoint is waited for.
 	limit time.Duration
-	// spared are asked only once the others have failed, disagreed or taken long.
-	spared panel
+	// spared are asked only once the others have failed, disagreed or taken sparedFor.
+	spared    panel
+	sparedFor time.Duration
 	// until, unless zero, is when it is done, whatever is missing.
 	until time.Time
 	tally func(now time.Time) progress
@@ -285,7 +286,7 @@ func (r *Request) asked(e *Endpoint, leads bool) (last *Try, count int) {
 // turn returns how long the request must wait for e's budget.
 func (r *Request) turn(e *Endpoint, now time.Time) time.Duration {
 	if slices.Contains(r.spared, e) {
-		return max(r.began.Add(r.limit*2/3).Sub(now), e.Budget.Rest(now))
+		return max(r.began.Add(r.sparedFor).Sub(now), e.Budget.Rest(now))
 	}
 	return e.Budget.Rest(now)
 }

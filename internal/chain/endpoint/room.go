@@ -15,6 +15,9 @@ import (
 // longestTurn is the wait after which a signer checks whatever there is credit for. So the one that has waited longest goes first.
 const longestTurn = 8 * time.Second
 
+// largeCheck is how many queries make a third endpoint's answers dearer than the wait for a slow one now and then.
+const largeCheck = 16
+
 // intake is a signer's last check of new orders.
 type intake struct {
 	at time.Time
@@ -114,19 +117,31 @@ func (s *Set) Reserve(signer common.Address, count int, urgent bool, now time.Ti
 	}
 }
 
-// spares returns the endpoints that a check asks only if two others fail it, because their credit is short.
-func (r *Request) spares(now time.Time) panel {
-	if !slices.ContainsFunc(r.set.all, func(e *Endpoint) bool { return e.Budget.Short(quota.Check, now) }) {
-		return nil
+// spare leaves a check to the two endpoints with the most credit, if it is large or credit is short.
+// A small one is otherwise asked of all, so that no slow reply delays it.
+func (r *Request) spare(now time.Time) {
+	if r.units < largeCheck && !r.set.isShort(now) {
+		return
 	}
 	ready := r.set.all.those(func(e *Endpoint) bool {
-		return e.counts() && e.State(Queries, now) == Sound && r.has(e) && !e.tooSlow(r.limit) && e.Budget.Rest(now) == 0
-	})
-	slices.SortStableFunc(ready, func(a, b *Endpoint) int {
-		return cmp.Compare(b.Budget.Credit(quota.Check, now), a.Budget.Credit(quota.Check, now))
+		hasBlock := r.has(e) || r.set.mayHaveUnshown(e, r.block, now)
+		return e.counts() && e.State(Queries, now) == Sound && hasBlock && !e.tooSlow(r.limit/2) && e.Budget.Rest(now) == 0
 	})
 	if len(ready) < 2 {
-		return nil
+		return
 	}
-	return r.set.all.those(func(e *Endpoint) bool { return e != ready[0] && e != ready[1] && e.Budget.Short(quota.Check, now) })
+	slices.SortStableFunc(ready, func(a, b *Endpoint) int { return richerFirst(a, b, now) })
+	chosen := ready[:2]
+	r.spared = r.set.all.those(func(e *Endpoint) bool { return !slices.Contains(chosen, e) })
+	r.sparedFor = min(2*max(chosen[0].usual(Queries), chosen[1].usual(Queries))+near, r.limit*2/3)
+}
+
+// isShort reports whether some endpoint's quota holds checks back.
+func (s *Set) isShort(now time.Time) bool {
+	return slices.ContainsFunc(s.all, func(e *Endpoint) bool { return e.Budget.Short(quota.Check, now) })
+}
+
+// richerFirst orders endpoints by their credit for checks, which get what other work leaves, and then by their speed.
+func richerFirst(a, b *Endpoint, now time.Time) int {
+	return cmp.Or(cmp.Compare(b.Budget.Credit(quota.Check, now), a.Budget.Credit(quota.Check, now)), cmp.Compare(a.pace(Queries), b.pace(Queries)))
 }
