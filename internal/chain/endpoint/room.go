@@ -18,6 +18,9 @@ const longestTurn = 8 * time.Second
 // largeCheck is how many queries make a third endpoint's answers dearer than the wait for a slow one now and then.
 const largeCheck = 16
 
+// thriftyBatch is the size past which a larger batch saves few calls.
+const thriftyBatch = 64
+
 // intake is a signer's last check of new orders.
 type intake struct {
 	at time.Time
@@ -28,13 +31,34 @@ type intake struct {
 	freshAt time.Time
 }
 
-// gatherings returns how much credit a signer saves up before its next check. Signers differ, or all would check at the same moment.
+// gatherings returns how much credit a signer saves up before its next check.
 func (in intake) gatherings(signer common.Address, now time.Time) float64 {
 	if !in.full {
 		return 0
 	}
 	patience := max(1-now.Sub(in.at).Seconds()/longestTurn.Seconds(), 0)
-	return patience * (0.5 + float64(signer[len(signer)-1])/512)
+	return patience * stagger(signer)
+}
+
+// stagger is between a half and one. Signers differ by it, or all would check at the same moment.
+func stagger(signer common.Address) float64 { return 0.5 + float64(signer[len(signer)-1])/512 }
+
+// worthwhile returns how many orders a signer checks at once in a backlog, in debt if need be. A check takes some calls whatever
+// it holds, and one executor of many could save up only for a few orders.
+func (s *Set) worthwhile(signer common.Address) int {
+	orders := float64(thriftyBatch)
+	for _, e := range s.all.those((*Endpoint).counts) {
+		orders = min(orders, e.Budget.BurstCalls()/s.orderCalls())
+	}
+	return int(orders * stagger(signer))
+}
+
+// orderCalls returns what an order has lately added to a check.
+func (s *Set) orderCalls() (calls float64) {
+	for _, e := range s.all.those((*Endpoint).counts) {
+		calls = max(calls, e.Budget.OrderCalls())
+	}
+	return calls
 }
 
 // room returns how many orders a quorum has the credit to check. It is math.MaxInt unless rate limits stand in the way.
@@ -46,10 +70,7 @@ func (s *Set) room(kind quota.Kind, gatherings float64, now time.Time) int {
 	if len(counting) == 0 {
 		return math.MaxInt // The lane has a better word for that.
 	}
-	var orderCalls float64
-	for _, e := range counting {
-		orderCalls = max(orderCalls, e.Budget.OrderCalls())
-	}
+	orderCalls := s.orderCalls()
 	roomOf := func(e *Endpoint) int { return e.Budget.Room(kind, orderCalls, gatherings, now) }
 	slices.SortStableFunc(counting, func(a, b *Endpoint) int { return cmp.Compare(roomOf(b), roomOf(a)) })
 	room := roomOf(counting[min(s.quorum(), len(counting))-1])
@@ -65,6 +86,9 @@ func (s *Set) room(kind quota.Kind, gatherings float64, now time.Time) int {
 func (s *Set) CheckRoom(signer common.Address, now time.Time) int {
 	in := s.intakes[signer]
 	room := s.room(quota.Check, in.gatherings(signer, now), now)
+	if in.full && room > 0 {
+		room = max(room, s.worthwhile(signer))
+	}
 	if in.held && room > 0 {
 		in.freshAt = s.freshen(now)
 	}

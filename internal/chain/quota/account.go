@@ -220,6 +220,14 @@ func (a *Account) OrderCalls() float64 {
 	return max((a.checkUnits/a.Plan.callWeight()+firstOrderCalls)/(a.orders+1), 1)
 }
 
+// BurstCalls returns how many calls one check may make, and leave the provider's credit to the others. It is infinite without a limit.
+func (a *Account) BurstCalls() float64 {
+	if !a.Limited() {
+		return math.Inf(1)
+	}
+	return a.share.Limit / 8 / a.Plan.callWeight()
+}
+
 // Room returns how many orders a kind has the credit to check. It is none until so many gatherings have been saved.
 func (a *Account) Room(kind Kind, orderCalls, gatherings float64, now time.Time) int {
 	if !a.Limited() {
