@@ -55,6 +55,11 @@ type route struct {
 	refusedSince time.Time
 }
 
+// isClearFor reports whether some nonces are new, and all before them are mined. Any endpoint can then take them.
+func (r *route) isClearFor(nonces Span) bool {
+	return !nonces.empty() && !r.given.empty() && r.given.To <= r.mined && nonces.From == r.mined
+}
+
 // Span is the nonces from From up to, but not including, To.
 type Span struct{ From, To order.Nonce }
 
@@ -81,11 +86,16 @@ func (s *Set) Route(signer common.Address, nonces Span, retry bool, tried []*End
 		})
 	}
 	e, other := bestBut(nil), bestBut(r.home)
+	// While quotas are short, a backlog's sends go to the endpoints in turn. That costs a distant one's round trip, and spares the nearest.
+	spreads := s.intakes[signer].full
 	switch {
 	case e == nil:
 		return nil
+	case spreads && !bad(e) && !retry && len(tried) == 0 && r.isClearFor(nonces):
+		leastUsed := s.all.best(func(e *Endpoint) bool { return !bad(e) }, func(a, b *Endpoint) int { return a.homedAt.Compare(b.homedAt) })
+		*r, leastUsed.homedAt = route{home: leastUsed, last: r.last, mined: r.mined}, now
 	case !slices.Contains(s.all, r.home) || !r.home.counts(),
-		!bad(e) && (bad(r.home) || e.lost <= r.home.lost && r.home.roundTrip() > 3*e.roundTrip()+near && r.left == nil):
+		!bad(e) && (bad(r.home) || e.lost <= r.home.lost && r.home.roundTrip() > 3*e.roundTrip()+near && r.left == nil && !spreads):
 		*r = route{home: e, last: r.last, mined: r.mined}
 	case other == nil || nonces.empty() || nonces.From < max(r.given.From, r.mined) || nonces.From >= r.given.To: // It repeats nothing.
 	case now.Sub(r.movedAt) < s.trial() && r.leftAt >= r.mined: // A bump may follow a resend at once.
