@@ -24,6 +24,7 @@ type chaosCommand struct {
 	Shape    string  `default:"small" enum:"small,brief" help:"The cluster's shape: small or brief."`
 	Model    string  `name:"chain-model" placeholder:"NAME" help:"Play it on this model chain: ethereum, base, arbitrum, arbitrum-async, bsc or 9001-cut."`
 	Shards   uint8   `default:"1" help:"How many shards."`
+	Guard    bool    `help:"Send the orders through a guard."`
 	Short    bool    `help:"Shrink pauses, backlogs and the rate, for a small machine."`
 	Dir      string  `type:"path" help:"A new directory for the cluster and the record, which is kept. By default a temporary one is kept only on failure."`
 	JSON     bool    `help:"Print the result as one JSON object."`
@@ -75,7 +76,7 @@ func (c *chaosCommand) Run(ctx context.Context) (err error) {
 func (c *chaosCommand) play(ctx context.Context, dir string) (*chaos.Result, error) {
 	options := chaos.Options{
 		Dir: dir, Scenario: c.Scenario, Seed: uint64(*c.Seed), Duration: time.Duration(c.Minutes * float64(time.Minute)), Rate: int(c.Rate),
-		Layout: devnet.Layout{Shape: c.Shape, Shards: int(c.Shards)}, Model: c.Model, Short: c.Short, Failpoints: failpoint.Enabled, Log: os.Stderr,
+		Layout: devnet.Layout{Shape: c.Shape, Shards: int(c.Shards), Guard: c.Guard}, Model: c.Model, Short: c.Short, Failpoints: failpoint.Enabled, Log: os.Stderr,
 	}
 	if c.Attach == "" {
 		return chaos.Run(ctx, options)
@@ -101,6 +102,9 @@ func (c *chaosCommand) replay() string {
 	}
 	if c.Model != "" {
 		command += " --chain-model " + c.Model
+	}
+	if c.Guard {
+		command += " --guard"
 	}
 	if c.Short {
 		command += " --short"

@@ -17,7 +17,8 @@ type soakCommand struct {
 	Seed     *uint32 `help:"Fixes the load and the choice of faults. Random by default."`
 	Minutes  float64 `default:"30" help:"How long the load goes on."`
 	Rate     uint16  `default:"3000" help:"Orders a second."`
-	Released string  `type:"existingfile" help:"The last release's kestrel, to start on and upgrade from."`
+	Released string  `type:"existingfile" xor:"start" help:"The last release's kestrel, to start on and upgrade from."`
+	Guard    bool    `xor:"start" help:"Send the orders through a guard."`
 	Judge    bool    `help:"Run nothing: judge the directory's record again."`
 }
 
@@ -34,6 +35,6 @@ func (c *soakCommand) Run(ctx context.Context) error {
 	}
 	fmt.Println("seed", *c.Seed)
 	return soak.Run(ctx, soak.Options{
-		Dir: c.Dir, Seed: uint64(*c.Seed), Duration: time.Duration(c.Minutes * float64(time.Minute)), Rate: int(c.Rate), Released: c.Released, Log: os.Stdout,
+		Dir: c.Dir, Seed: uint64(*c.Seed), Duration: time.Duration(c.Minutes * float64(time.Minute)), Rate: int(c.Rate), Released: c.Released, Guard: c.Guard, Log: os.Stdout,
 	})
 }

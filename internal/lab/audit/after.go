@@ -49,7 +49,7 @@ func (s *story) prerequisiteUndone() bool {
 
 // checkAfter checks that a signed order had seen its prerequisite succeed, and that no reorg could put it first.
 func (j *judge) checkAfter(s *story) {
-	if s.spec.After == "" || !s.inLane() {
+	if s.spec.After == "" || !s.inLane() || s.needs(s.prerequisite) {
 		return
 	}
 	p, signedAt := s.prerequisite, s.last.Attempts[0].SignedAt
@@ -60,7 +60,7 @@ func (j *judge) checkAfter(s *story) {
 	switch {
 	case p == nil || !p.inLane():
 		j.violate(afterBroken, s.key, "it was checked at block %d, where %s was not mined", s.last.Attempts[0].CheckedNumber, s.spec.After)
-	case p.last.lane() != s.last.lane() && p.finalAt() > by:
+	case (p.last.lane() != s.last.lane() || s.isMember()) && p.finalAt() > by:
 		j.violate(afterBroken, s.key, "it was signed for another lane by %s, and %s was final at %s", clock(by), p.key, clock(p.finalAt()))
 	case !p.succeededBy(by):
 		j.violate(afterBroken, s.key, "it was signed by %s, when %s had not succeeded", clock(by), p.key)

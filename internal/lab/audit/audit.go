@@ -42,10 +42,17 @@ type judge struct {
 	deadlines map[uint64][]int64
 	carriages map[uint64]*carriage
 	keyJudges []*judge
+	bookings  map[slotID][]booking
+	// tickets names the key or the oco set that each has served. forgetful keys have had more tries than they list.
+	tickets   map[ticketID]string
+	forgetful map[string]bool
 }
 
 func (e *evidence) newJudge() *judge {
-	return &judge{evidence: e, Report: newReport(), claims: map[Lane][]claim{}, deadlines: map[uint64][]int64{}, carriages: map[uint64]*carriage{}}
+	return &judge{
+		evidence: e, Report: newReport(), claims: map[Lane][]claim{}, deadlines: map[uint64][]int64{}, carriages: map[uint64]*carriage{},
+		bookings: map[slotID][]booking{}, tickets: map[ticketID]string{}, forgetful: map[string]bool{},
+	}
 }
 
 // Check audits a record that Collect has completed. The error means that there could be no audit;
@@ -69,7 +76,10 @@ func Check(r *Record) (*Report, error) {
 		j.checkLane(e.Lanes[i], claims)
 		return nil
 	})
-	report := newReport()
+	all := e.newJudge()
+	all.keyJudges = keyJudges
+	all.checkTickets()
+	report := all.Report
 	for _, j := range slices.Concat(keyJudges, laneJudges) {
 		report.merge(j.Report)
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kestrel-perps/kestrel/internal/lab/carried"
 	"github.com/kestrel-perps/kestrel/internal/lab/perps"
 	"github.com/kestrel-perps/kestrel/internal/lab/simchain/history"
 )
@@ -35,6 +36,7 @@ type block struct {
 	outdated   int64 // when the next block was made
 	final      int64
 	orphanedBy place
+	moves      int // how many transactions of others called the perps contract
 }
 
 // version is the value that one block left in a word of the state.
@@ -79,6 +81,7 @@ type sighting struct {
 	rejections          int  // how often one did not
 	gas, tipCap, feeCap uint64
 	listed              listed
+	carrier             *carrier
 	arrived             int64
 	includable          int64
 }
@@ -89,6 +92,11 @@ type receipt struct {
 	succeeded bool
 	gasUsed   uint64
 	price     uint64
+	reverted  bool
+	paid      uint64 // in all, with any L1 fee
+	// records are those of a carrier's members, and record that of the one to which asMember has narrowed it.
+	records []carried.Record
+	record  *carried.Record
 }
 
 // callID tells calls apart by their target, value and data.
@@ -172,7 +180,12 @@ func (f *chainFacts) addWrite(w history.Write, at place) {
 func (f *chainFacts) addReceipt(r *history.Receipt, at place) {
 	f.blocks[at].cheapest = min(cmp.Or(f.blocks[at].cheapest, r.Price), r.Price)
 	if lane := f.lanes[r.From]; lane != nil {
-		lane.mined[r.Nonce] = receipt{r.Hash, at, r.Succeeded, r.GasUsed, r.Price}
+		lane.mined[r.Nonce] = receipt{
+			hash: r.Hash, at: at, succeeded: r.Succeeded, reverted: !r.Succeeded, gasUsed: r.GasUsed, price: r.Price,
+			paid: r.GasUsed*r.Price + f.L1FeePerByte*uint64(len(r.Raw)), records: recordsIn(r),
+		}
+	} else if r.To == perps.Address {
+		f.blocks[at].moves++
 	}
 	for _, log := range r.Logs {
 		if effect, ok := perps.DecodeExecuted(log.Address, log.Topics, log.Data); ok {
@@ -197,7 +210,7 @@ func (f *chainFacts) addArrival(a *history.Arrival) error {
 		seen = append(seen, sighting{
 			hash: a.Hash, call: identify(a.To, a.Value, a.Data()), arrived: a.At, includable: cmp.Or(a.IncludableAt, never),
 			noop: !a.Creates && a.To == a.From && a.Value == common.Hash{} && a.DataLen == 0,
-			gas:  a.Gas, tipCap: a.TipCap, feeCap: a.FeeCap, listed: listedIn(a.Raw),
+			gas:  a.Gas, tipCap: a.TipCap, feeCap: a.FeeCap, listed: listedIn(a.Raw), carrier: carrierIn(&a.Tx),
 		})
 		lane.sent[a.Nonce] = seen
 	}

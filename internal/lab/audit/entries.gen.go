@@ -439,10 +439,92 @@ func (z *hashBytes) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *seat) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 8
+	o = append(o, 0x98)
+	o, err = (*addressBytes)(&z.Guard).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Guard")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Place)
+	o = msgp.AppendUint64(o, z.Size)
+	o = msgp.AppendString(o, z.Outcome)
+	o = msgp.AppendString(o, z.SkipReason)
+	o = msgp.AppendBytes(o, z.RevertData)
+	o = msgp.AppendUint64(o, z.GasUsed)
+	o = msgp.AppendUint64(o, z.Share)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *seat) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 8 {
+		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
+		return
+	}
+	bts, err = (*addressBytes)(&z.Guard).UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Guard")
+		return
+	}
+	z.Place, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Place")
+		return
+	}
+	z.Size, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Size")
+		return
+	}
+	z.Outcome, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Outcome")
+		return
+	}
+	z.SkipReason, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "SkipReason")
+		return
+	}
+	z.RevertData, bts, err = msgp.ReadBytesBytes(bts, z.RevertData)
+	if err != nil {
+		err = msgp.WrapError(err, "RevertData")
+		return
+	}
+	z.GasUsed, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "GasUsed")
+		return
+	}
+	z.Share, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Share")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *seat) Msgsize() (s int) {
+	s = 1 + (*addressBytes)(&z.Guard).Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Outcome) + msgp.StringPrefixSize + len(z.SkipReason) + msgp.BytesPrefixSize + len(z.RevertData) + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *spec) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 22
-	o = append(o, 0xdc, 0x0, 0x16)
+	// array header, size 23
+	o = append(o, 0xdc, 0x0, 0x17)
 	o = msgp.AppendUint64(o, z.ChainID)
 	o, err = (*addressBytes)(&z.To).MarshalMsg(o)
 	if err != nil {
@@ -498,6 +580,14 @@ func (z *spec) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, z.Append.ID)
 	o = msgp.AppendBool(o, z.Once)
 	o = msgp.AppendUint8(o, z.RetryReverts)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Postconditions)))
+	for za0003 := range z.Postconditions {
+		o, err = z.Postconditions[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Postconditions", za0003)
+			return
+		}
+	}
 	return
 }
 
@@ -509,8 +599,8 @@ func (z *spec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 22 {
-		err = msgp.ArrayError{Wanted: 22, Got: zb0001}
+	if zb0001 != 23 {
+		err = msgp.ArrayError{Wanted: 23, Got: zb0001}
 		return
 	}
 	z.ChainID, bts, err = msgp.ReadUint64Bytes(bts)
@@ -664,6 +754,24 @@ func (z *spec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "RetryReverts")
 		return
 	}
+	var zb0005 uint32
+	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Postconditions")
+		return
+	}
+	if cap(z.Postconditions) >= int(zb0005) {
+		z.Postconditions = (z.Postconditions)[:zb0005]
+	} else {
+		z.Postconditions = make([]condition, zb0005)
+	}
+	for za0003 := range z.Postconditions {
+		bts, err = z.Postconditions[za0003].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Postconditions", za0003)
+			return
+		}
+	}
 	o = bts
 	return
 }
@@ -678,7 +786,10 @@ func (z *spec) Msgsize() (s int) {
 	for za0002 := range z.Trigger {
 		s += z.Trigger[za0002].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.OCO) + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.Priority) + msgp.Uint8Size + (*addressBytes)(&z.Signer).Msgsize() + msgp.StringPrefixSize + len(z.After) + 1 + msgp.StringPrefixSize + len(z.Append.Source) + msgp.StringPrefixSize + len(z.Append.ID) + msgp.BoolSize + msgp.Uint8Size
+	s += msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.OCO) + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.Priority) + msgp.Uint8Size + (*addressBytes)(&z.Signer).Msgsize() + msgp.StringPrefixSize + len(z.After) + 1 + msgp.StringPrefixSize + len(z.Append.Source) + msgp.StringPrefixSize + len(z.Append.ID) + msgp.BoolSize + msgp.Uint8Size + msgp.ArrayHeaderSize
+	for za0003 := range z.Postconditions {
+		s += z.Postconditions[za0003].Msgsize()
+	}
 	return
 }
 
@@ -713,8 +824,8 @@ func (z state) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *view) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	o = msgp.AppendUint8(o, uint8(z.State))
 	o = msgp.AppendUint64(o, z.Revision)
 	o = msgp.AppendString(o, z.Reason)
@@ -752,6 +863,19 @@ func (z *view) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.Void)
+	if z.Seat == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Seat.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Seat")
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Members)))
+	for za0003 := range z.Members {
+		o = msgp.AppendString(o, z.Members[za0003])
+	}
 	return
 }
 
@@ -763,8 +887,8 @@ func (z *view) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 15 {
-		err = msgp.ArrayError{Wanted: 15, Got: zb0001}
+	if zb0001 != 17 {
+		err = msgp.ArrayError{Wanted: 17, Got: zb0001}
 		return
 	}
 	{
@@ -872,13 +996,47 @@ func (z *view) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Void")
 		return
 	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Seat = nil
+	} else {
+		if z.Seat == nil {
+			z.Seat = new(seat)
+		}
+		bts, err = z.Seat.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Seat")
+			return
+		}
+	}
+	var zb0005 uint32
+	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Members")
+		return
+	}
+	if cap(z.Members) >= int(zb0005) {
+		z.Members = (z.Members)[:zb0005]
+	} else {
+		z.Members = make([]string, zb0005)
+	}
+	for za0003 := range z.Members {
+		z.Members[za0003], bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Members", za0003)
+			return
+		}
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *view) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Reason) + msgp.Int64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + (*addressBytes)(&z.Signer).Msgsize() + msgp.Uint64Size + (*hashBytes)(&z.TxHash).Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize
+	s = 3 + msgp.Uint8Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Reason) + msgp.Int64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + (*addressBytes)(&z.Signer).Msgsize() + msgp.Uint64Size + (*hashBytes)(&z.TxHash).Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Attempts {
 		s += z.Attempts[za0001].Msgsize()
 	}
@@ -887,5 +1045,14 @@ func (z *view) Msgsize() (s int) {
 		s += z.Tries[za0002].Msgsize()
 	}
 	s += msgp.BoolSize
+	if z.Seat == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Seat.Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.Members {
+		s += msgp.StringPrefixSize + len(z.Members[za0003])
+	}
 	return
 }

@@ -4,7 +4,7 @@ import "github.com/ethereum/go-ethereum/common"
 
 //go:generate go tool msgp -file entries.go -o entries.gen.go -io=false -tests=false -unexported
 
-//msgp:tuple entry spec feed condition view attempt
+//msgp:tuple entry spec feed condition view attempt seat
 //msgp:replace common.Hash with:hashBytes
 //msgp:replace common.Address with:addressBytes
 
@@ -40,28 +40,29 @@ type entry struct {
 
 // spec is an order as its client sent it.
 type spec struct {
-	ChainID       uint64
-	To            common.Address
-	Value         common.Hash
-	Data          []byte `msg:",zerocopy"`
-	GasLimit      uint64
-	MaxFee        common.Hash
-	Preconditions []condition
-	Trigger       []condition // one or none
-	MinBlock      uint64
-	Simulate      bool
-	Exclusive     bool
-	OCO           string
-	Revision      uint64
-	NotBefore     int64
-	ExpiresAt     int64
-	Priority      string
-	Rearm         uint8
-	Signer        common.Address
-	After         string
-	Append        feed
-	Once          bool
-	RetryReverts  uint8
+	ChainID        uint64
+	To             common.Address
+	Value          common.Hash
+	Data           []byte `msg:",zerocopy"`
+	GasLimit       uint64
+	MaxFee         common.Hash
+	Preconditions  []condition
+	Trigger        []condition // one or none
+	MinBlock       uint64
+	Simulate       bool
+	Exclusive      bool
+	OCO            string
+	Revision       uint64
+	NotBefore      int64
+	ExpiresAt      int64
+	Priority       string
+	Rearm          uint8
+	Signer         common.Address
+	After          string
+	Append         feed
+	Once           bool
+	RetryReverts   uint8
+	Postconditions []condition
 }
 
 type condition struct {
@@ -109,9 +110,22 @@ type view struct {
 	Block    uint64
 	Attempts []attempt
 	Appended []byte
-	// Tries are the earlier ones, each as if it had failed. Void marks a row of a journal that holds such a try.
+	// Tries are the earlier ones, each as if it had failed, or were sent if it can still run. Void marks a row of a journal that holds such a try.
 	Tries []view
 	Void  bool
+	// Seat is set if the try is in a carrier. Members are the keys of those in a carrier's own row.
+	Seat    *seat
+	Members []string
+}
+
+// seat is what a try shows of its part in a carrier.
+type seat struct {
+	Guard               common.Address
+	Place, Size         uint64
+	Outcome, SkipReason string
+	RevertData          []byte
+	// Share is the wei that it paid.
+	GasUsed, Share uint64
 }
 
 type attempt struct {

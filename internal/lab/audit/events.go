@@ -23,11 +23,7 @@ func (j *judge) checkEvents(s *story) {
 		if len(steps) > 0 {
 			previous = steps[len(steps)-1]
 		}
-		follows := slices.Contains(successors[previous.State], v.State) && v.Revision >= previous.Revision
-		if previous.State >= sent && v.State <= queued { // Only a void try takes it back, and says why.
-			lostHistory := j.Setup.RecoveredAt != 0 // Its transaction may use a nonce, and the order is then never included.
-			follows = follows && v.Reason != "" && (previous.State == included || lostHistory)
-		}
+		follows := j.follows(s, previous, v)
 		// One write may change an order several times at one instant, so a repeat is told by its time.
 		repeat := slices.ContainsFunc(steps, func(step *view) bool { return sameEvent(step, v) })
 		switch {
@@ -56,7 +52,7 @@ func (j *judge) checkEvents(s *story) {
 			voids++
 		}
 	}
-	if s.last != nil && s.last.State.ended() && s.last.ChangedAt < j.CollectedAt && voids != len(s.last.Tries) {
+	if s.last != nil && !s.last.wasCarried() && s.last.State.ended() && s.last.ChangedAt < j.CollectedAt && voids != len(s.last.Tries) {
 		j.violate(missedEvent, s.key, "it had %d void tries, and the stream shows %d", len(s.last.Tries), voids)
 	}
 	if end := steps[len(steps)-1]; s.last == nil {
@@ -64,6 +60,30 @@ func (j *judge) checkEvents(s *story) {
 	} else if end.State.ended() && end.ChangedAt < j.CollectedAt && !sameStep(end, s.last) {
 		j.violate(endChanged, s.key, "the stream shows it %s %s, and it is %s %s", end.State, end.Reason, s.last.State, s.last.Reason)
 	}
+}
+
+func (j *judge) follows(s *story, previous, v *view) bool {
+	if s.last.wasCarried() && previous.State != absent && !previous.State.ended() {
+		return followsUnderGuard(previous, v)
+	}
+	follows := slices.Contains(successors[previous.State], v.State) && v.Revision >= previous.Revision
+	if previous.State >= sent && v.State <= queued { // Only a void try takes it back, and says why.
+		lostHistory := j.Setup.RecoveredAt != 0 // Its transaction may use a nonce, and the order is then never included.
+		return follows && v.Reason != "" && (previous.State == included || lostHistory)
+	}
+	return follows
+}
+
+// followsUnderGuard takes two events of an open order that has been in a carrier. It may give up a try that no block holds,
+// and come back to one that it has given up, in that one's revision.
+func followsUnderGuard(previous, v *view) bool {
+	switch {
+	case v.State == confirmed:
+		return previous.State == included && v.Revision == previous.Revision
+	case v.State <= queued:
+		return v.Revision >= previous.Revision && (previous.State <= queued || v.Reason != "")
+	}
+	return v.Revision >= previous.Revision || v.State == included
 }
 
 func sameStep(a, b *view) bool {

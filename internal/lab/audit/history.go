@@ -37,6 +37,9 @@ type register struct {
 	revision uint64
 	// tries counts the void ones.
 	tries int
+	// carried means that it has been in a carrier. begun then counts all its tries, since it may show any open one as the current.
+	carried bool
+	begun   int
 }
 
 // operation is a request that may bear on the register.
@@ -65,10 +68,25 @@ func (r *register) step(op operation) bool {
 	case op.View == nil:
 		return r.phase == unsaved
 	}
+	if op.View.wasCarried() {
+		return r.stepCarried(op.View)
+	}
 	seen, tries := phases[op.View.State], len(op.View.Tries)
 	stays, advances := tries == r.tries && seen == r.phase, tries > r.tries || tries == r.tries && seen > r.phase
-	legal := r.phase != unsaved && r.content == op.View.Content && (stays || advances && r.phase <= signed)
+	legal := r.phase != unsaved && !r.carried && r.content == op.View.Content && (stays || advances && r.phase <= signed)
 	r.phase, r.tries = seen, tries
+	return legal
+}
+
+// stepCarried takes what a reply shows of an order that has been in a carrier. That is an earlier revision while a try of that has succeeded.
+func (r *register) stepCarried(v *view) bool {
+	seen, begun := phases[v.State], min(v.triesBegun(), listedSkips)
+	ranEarlier := v.Revision < r.revision && v.Seat != nil && v.Seat.Outcome == "succeeded"
+	legal := r.phase != unsaved && (r.content == v.Content || ranEarlier) && begun >= r.begun && (r.phase <= signed || seen == r.phase)
+	r.phase, r.carried, r.begun = seen, true, begun
+	if seen == hasConfirmed {
+		r.content, r.revision = v.Content, v.Revision
+	}
 	return legal
 }
 
@@ -81,7 +99,7 @@ func (r *register) submit(op operation) bool {
 			r.tries++
 		}
 		if saves {
-			*r = register{unsigned, op.content, op.Spec.Revision, r.tries}
+			r.phase, r.content, r.revision = unsigned, op.content, op.Spec.Revision
 		}
 		return saves || op.unknown()
 	}

@@ -16,6 +16,8 @@ type claim struct {
 	attempts []attempt
 	// probe means that it is shown as Kestrel's own no-op.
 	probe bool
+	// members are the keys in a carrier.
+	members []string
 }
 
 // checkLane compares one lane's journal with all that its chain received from the signer.
@@ -45,6 +47,7 @@ func (j *judge) checkLane(lane Lane, claims []claim) {
 		}
 	}
 	j.checkMarks(lane, claims)
+	j.checkCarriers(lane, journal)
 	j.measureGaps(lane, claims)
 }
 

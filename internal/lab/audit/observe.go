@@ -175,6 +175,9 @@ func specOf(q *client.Request) *spec {
 	for i := range q.Preconditions {
 		s.Preconditions = append(s.Preconditions, conditionOf(&q.Preconditions[i]))
 	}
+	for i := range q.Postconditions {
+		s.Postconditions = append(s.Postconditions, conditionOf(&q.Postconditions[i]))
+	}
 	if q.Trigger != nil {
 		s.Trigger = []condition{conditionOf(q.Trigger)}
 	}
@@ -229,8 +232,15 @@ func viewOf(o *client.Order) *view {
 		v.Nonce = *o.Nonce
 	}
 	v.Attempts, v.Void = attemptsOf(o.Attempts), o.Void
+	share := low64(wordOf(o.FeePaid))
 	for i := range o.Tries {
-		v.Tries = append(v.Tries, viewOfTry(&o.Tries[i]))
+		v.Tries, share = append(v.Tries, viewOfTry(&o.Tries[i])), share-low64(wordOf(o.Tries[i].FeePaid))
+	}
+	if c := o.Carrier; c != nil {
+		v.Seat = &seat{c.Guard, c.Place, c.Size, o.Outcome, o.SkipReason, o.RevertData, o.GasUsed, share}
+	}
+	for _, member := range o.Members {
+		v.Members = append(v.Members, member.Key)
 	}
 	return v
 }

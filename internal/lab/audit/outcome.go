@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-perps/kestrel/internal/lab/carried"
 	"github.com/kestrel-perps/kestrel/internal/lab/perps"
 )
 
@@ -106,6 +107,9 @@ func (s *story) mined() (r receipt, isNoop, ok bool) {
 	i := slices.IndexFunc(s.sightings, func(seen sighting) bool { return seen.hash == r.hash })
 	if !ok || i < 0 {
 		return r, false, false
+	}
+	if s.isMember() {
+		r = r.asMember(s.last.Seat)
 	}
 	return r, s.sightings[i].noop, true
 }
@@ -229,9 +233,14 @@ func (j *judge) objectToReason(s *story, tag []*story) string {
 	decided := s.endedBy
 	switch reason := s.last.Reason; {
 	case reason == "reverted":
-		return unless(own && !isNoop && !r.succeeded, "no canonical block holds a reverted call of its own")
+		return unless(own && !isNoop && r.reverted, "no canonical block holds a reverted call of its own")
 	case reason == "nonce_taken":
 		return unless(s.signed() && !own, "its nonce went to one of its own attempts")
+	case s.isMember() && own && slices.Contains(ownCauses, reason) && r.record.Outcome != carried.SetWon, s.isMember() && reason == "dependency_failed" && s.prerequisite.failedBy(never):
+	case s.isMember() && own && !isNoop:
+		return objectToSkip(s, r.record.Outcome)
+	case s.isMember() && isNoop && slices.Contains(carriersTroubles, reason): // checkCarriersNoop asks for its cause.
+		return ""
 	case s.signed() && !isNoop:
 		return "it has a slot, which no no-op of its own took"
 	case s.signed():

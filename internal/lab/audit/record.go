@@ -31,7 +31,7 @@ const (
 	defaultMaxCheckAge = 500 * time.Millisecond
 	defaultCeiling     = 50e9
 
-	recordFormat = 2
+	recordFormat = 3
 	runFile      = "run.json"
 )
 
@@ -47,6 +47,8 @@ type Chain struct {
 	Ceiling uint64 `json:"ceiling"`
 	// Slot is the time between blocks of a chain that sometimes misses one, and otherwise zero.
 	Slot time.Duration `json:"slot,omitempty"`
+	// L1FeePerByte is what a transaction pays for each of its bytes, beside its gas.
+	L1FeePerByte uint64 `json:"l1_fee_per_byte,omitempty"`
 }
 
 // realHeadAges holds the documented max_head_age of the chains that have models.
@@ -59,7 +61,7 @@ func ChainOf(c simchain.Config, dir string) Chain {
 		slot = time.Duration(c.BlockTime)
 	}
 	return Chain{
-		ID: c.ChainID, Dir: dir, FinalityDepth: c.FinalityDepth, Ceiling: cmp.Or(c.Rules().Ceiling, defaultCeiling), Slot: slot,
+		ID: c.ChainID, Dir: dir, FinalityDepth: c.FinalityDepth, Ceiling: cmp.Or(c.Rules().Ceiling, defaultCeiling), Slot: slot, L1FeePerByte: c.L1FeePerByte,
 		MaxHeadAge: cmp.Or(realHeadAges[c.ChainID], 2*time.Second+3*time.Duration(c.BlockTime)),
 	}
 }

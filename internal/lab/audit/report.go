@@ -133,6 +133,9 @@ type Counts struct {
 	Transactions int `json:"transactions"`
 	Bumps        int `json:"bumps"`
 	Noops        int `json:"noops"`
+	// Carriers counts those in the journals, and Members the tries that they hold.
+	Carriers int `json:"carriers,omitempty"`
+	Members  int `json:"members,omitempty"`
 	// Checks counts the signatures whose checks were recomputed, and Unknowable those that read another contract.
 	Checks     int `json:"checks"`
 	Unknowable int `json:"unknowable"`
@@ -180,6 +183,8 @@ func (r *Report) merge(part *Report) {
 	r.Transactions += part.Transactions
 	r.Bumps += part.Bumps
 	r.Noops += part.Noops
+	r.Carriers += part.Carriers
+	r.Members += part.Members
 	r.Checks += part.Checks
 	r.Unknowable += part.Unknowable
 	r.StalestCheck = max(r.StalestCheck, part.StalestCheck)
@@ -220,6 +225,9 @@ func (r *Report) String() string {
 	line("failures", "%s", listCounts(r.Reasons))
 	line("requests", "%d, of which %d had no answer; %d events", r.Requests, r.Unanswered, r.Events)
 	line("transactions", "%d seen by the chains; %d fee bumps and %d no-ops journaled", r.Transactions, r.Bumps, r.Noops)
+	if r.Carriers > 0 {
+		line("carriers", "%d, with %d members", r.Carriers, r.Members)
+	}
 	line("checks", "%d recomputed, %d unknowable; the stalest block was %s out of date",
 		r.Checks, r.Unknowable, r.StalestCheck.Round(time.Millisecond))
 	line("longest gap", "%s, or %s outside blocking faults",

@@ -12,6 +12,9 @@ var (
 	notLinearizable = rule{NeverLost, "not_linearizable"}
 	badReply        = rule{NeverLost, "unreadable_reply"}
 	missedEvent     = rule{NeverLost, "missed_event"}
+	falseRecord     = rule{NeverLost, "untrue_record"}
+	wrongShares     = rule{NeverLost, "wrong_shares"}
+	harmed          = rule{NeverLost, "harmed_by_member"}
 
 	doubleEffect     = rule{AtMostOnce, "double_effect"}
 	secondSlot       = rule{AtMostOnce, "second_slot"}
@@ -26,6 +29,8 @@ var (
 	exclusiveOverlap = rule{AtMostOnce, "exclusive_overlap"}
 	ocoBroken        = rule{AtMostOnce, "oco_broken"}
 	afterBroken      = rule{AtMostOnce, "after_broken"}
+	sharedTicket     = rule{AtMostOnce, "shared_ticket"}
+	notGuarded       = rule{AtMostOnce, "not_guarded"}
 
 	twoCalls       = rule{OneCallPerNonce, "two_calls"}
 	notJournaled   = rule{OneCallPerNonce, "not_journaled"}

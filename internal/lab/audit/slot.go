@@ -28,7 +28,7 @@ func (j *judge) claimSlots(s *story) {
 		if s.last == nil && !v.Void || s.last != nil && !holds(*s.last) && !slices.ContainsFunc(s.last.Tries, holds) {
 			j.violate(secondSlot, s.key, "it holds %s, which is none of its tries", v.slot())
 		}
-		j.claims[v.lane()] = append(j.claims[v.lane()], claim{s.key, v.Nonce, v.Attempts, s.isProbe()})
+		j.claims[v.lane()] = append(j.claims[v.lane()], claim{s.key, v.Nonce, v.Attempts, s.isProbe(), v.Members})
 	}
 }
 
@@ -39,7 +39,7 @@ func (j *judge) checkSlot(s *story, facts *Order) bool {
 	inJournal := slices.ContainsFunc(s.slots, func(e *entry) bool {
 		return e.View.slot() == s.last.slot() && samePrefix(e.View.Attempts, s.last.Attempts)
 	})
-	if !inJournal || !s.inLane() {
+	if !inJournal && !s.isMember() || !s.inLane() { // checkCarriers looks for a member there.
 		j.violate(journalChanged, s.key, "it shows %s, which is not in that lane's journal", s.last.slot())
 		return false
 	}
@@ -51,7 +51,14 @@ func (j *judge) checkSlot(s *story, facts *Order) bool {
 		if a.Kind == feeBump {
 			facts.Bumps++
 		}
-		j.checkSignature(s, a)
+		if a.Kind == original || !s.isMember() { // The guard itself checks a carrier's members again.
+			j.checkSignature(s, a)
+		}
+	}
+	if s.isMember() {
+		j.checkMember(s)
+	} else if len(s.spec.Postconditions) > 0 {
+		j.violate(notGuarded, s.key, "it has postconditions, and was sent past the guard at %s", s.last.slot())
 	}
 	j.checkOutbids(s)
 	if named := s.spec.Signer; named != (common.Address{}) && named != s.last.Signer {
@@ -60,12 +67,22 @@ func (j *judge) checkSlot(s *story, facts *Order) bool {
 	if asked := s.spec.Append != (feed{}); asked != (len(s.last.Appended) > 0) {
 		j.violate(wrongCall, s.key, "%d bytes were appended to its call, and its append is %v", len(s.last.Appended), s.spec.Append)
 	}
-	call := identify(s.spec.To, s.spec.Value, slices.Concat(s.spec.Data, s.last.Appended))
+	j.noteSightings(s, facts)
+	return true
+}
+
+func (s *story) call() callID {
+	return identify(s.spec.To, s.spec.Value, slices.Concat(s.spec.Data, s.last.Appended))
+}
+
+// noteSightings notes what the chain did with a try's attempts, and checks their call and their fee.
+func (j *judge) noteSightings(s *story, facts *Order) {
+	call := s.call()
 	for _, seen := range s.sightings {
 		if seen.noop {
 			continue
 		}
-		if seen.call != call {
+		if seen.call != call && !s.isMember() {
 			j.violate(wrongCall, s.key, "%s does not carry the call of revision %d", seen.hash, s.spec.Revision)
 		}
 		if seen.includable != never && (facts.Includable == 0 || seen.includable < facts.Includable) {
@@ -76,12 +93,11 @@ func (j *judge) checkSlot(s *story, facts *Order) bool {
 	if r, isNoop, ok := s.mined(); ok {
 		b := s.chain.blocks[r.at]
 		facts.Fee, facts.LeastFee = facts.Fee+r.gasUsed*r.price, facts.LeastFee+r.gasUsed*b.least
-		if !isNoop {
+		if !isNoop && (r.succeeded || r.reverted) {
 			facts.Included, facts.Gas = b.made, r.gasUsed
 			j.checkFee(s, s.paidForCalls())
 		}
 	}
-	return true
 }
 
 func (j *judge) noteWait(s *story, facts *Order) {

@@ -34,6 +34,8 @@ type story struct {
 
 	// earlier holds its earlier tries.
 	earlier []*story
+	// whole is set in the story of an earlier try, and is its order's.
+	whole *story
 	// prerequisite is the order that spec.After names, or nil if the cluster never showed that key.
 	prerequisite *story
 }
@@ -98,7 +100,7 @@ func (j *judge) piece(s *story) {
 		if e.View == nil {
 			continue
 		}
-		if e.Kind != streamed && (s.last == nil || !s.last.State.ended() && len(e.View.Tries) >= len(s.last.Tries) || e.View.State.ended()) {
+		if e.Kind != streamed && (s.last == nil || !s.last.State.ended() && !e.View.precedes(s.last) || e.View.State.ended()) {
 			s.last = e.View
 		}
 		if at := e.View.ChangedAt; e.View.State.ended() {
@@ -125,6 +127,14 @@ func (j *judge) piece(s *story) {
 	}
 }
 
+// precedes reports whether a view's tries show that it is older than another.
+func (v *view) precedes(other *view) bool {
+	if other.wasCarried() {
+		return v.triesBegun() < min(other.triesBegun(), listedSkips)
+	}
+	return len(v.Tries) < len(other.Tries)
+}
+
 func (s *story) findSightings() {
 	for _, seen := range s.chain.lanes[s.last.Signer].sent[s.last.Nonce] {
 		if slices.ContainsFunc(s.last.Attempts, func(a attempt) bool { return a.Hash == seen.hash }) {
@@ -138,7 +148,7 @@ func (j *judge) checkKey(s *story, tag []*story) {
 	if s.effects > 1 {
 		j.violate(doubleEffect, s.key, "it took effect %d times", s.effects)
 	}
-	if j.claimSlots(s); s.isProbe() {
+	if j.claimSlots(s); s.isProbe() || s.isCarrier() && len(s.events) == 0 {
 		return
 	}
 	j.noteDeadlines(s)
@@ -217,6 +227,10 @@ func (j *judge) checkViews(s *story) {
 		if v.State.ended() && (v.State != s.last.State || v.Reason != s.last.Reason || v.TxHash != s.last.TxHash) {
 			j.violate(endChanged, s.key, "it was %s %s with %s, and then %s %s with %s",
 				v.State, v.Reason, v.TxHash, s.last.State, s.last.Reason, s.last.TxHash)
+		}
+		if s.last.wasCarried() {
+			j.checkSeatViews(s, e)
+			continue
 		}
 		for i := range v.Tries {
 			j.checkTryView(s, e, i, &v.Tries[i])

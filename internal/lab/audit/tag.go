@@ -66,6 +66,10 @@ func (j *judge) checkExclusive(before, after *story) {
 		}
 		return
 	}
+	if before.isMember() || after.isMember() {
+		j.checkCarriedTurn(before, after)
+		return
+	}
 	at, exists := after.chain.byHash[after.last.Attempts[0].CheckedHash]
 	if exists && after.chain.nonceAt(before.last.Signer, at) <= before.last.Nonce {
 		j.violate(exclusiveOverlap, after.key, "it was checked at block %d of chain %d, where %s was not mined",
@@ -90,6 +94,9 @@ func (j *judge) checkAlternatives(set []*story) {
 		}
 	}
 	forPairs(slices.DeleteFunc(set, func(s *story) bool { return !s.inLane() }), func(before, after *story) {
+		if sharesTicket(before, after, setTicket, setTicket) {
+			return
+		}
 		if final := before.finalAt(); after.arrived() < final-int64(j.Setup.ClockError) {
 			j.violate(ocoBroken, after.key, "it was sent at %s, and its alternative %s was final at %s", clock(after.arrived()), before.key, clock(final))
 		}

@@ -18,19 +18,28 @@ var (
 	ownCauses = []string{"cancelled", "expired", "superseded"}
 	// troubles are the other reasons for a no-op, outside a recovery.
 	troubles = []string{"precondition_failed", "simulation_reverted", "fee_limit", "unincludable", "policy", "dependency_failed"}
+	// carriersTroubles are those that a carrier passes on to its members.
+	carriersTroubles = []string{"fee_limit", "unincludable", "policy"}
 )
 
 func viewOfTry(t *client.EarlierTry) view {
-	return view{
+	v := view{
 		State: failed, Revision: t.Revision, Reason: t.Failure.Reason, ChangedAt: nanos(t.EndedAt), ChainID: t.ChainID, Signer: t.Signer, Nonce: t.Nonce,
 		TxHash: t.TxHash, Block: t.BlockNumber, Appended: t.Appended, Attempts: attemptsOf(t.Attempts),
 	}
+	if c := t.Carrier; c != nil {
+		v.Seat = &seat{c.Guard, c.Place, c.Size, t.Outcome, t.SkipReason, t.RevertData, t.GasUsed, low64(wordOf(t.FeePaid))}
+	}
+	if t.Open {
+		v.State = sent
+	}
+	return v
 }
 
 // allTries returns the stories of an order's earlier tries, and then its own.
 func (s *story) allTries() []*story { return append(slices.Clip(s.earlier), s) }
 
-// pieceTries makes the stories of an order's earlier tries. None can have begun before the one before it was final.
+// pieceTries makes the stories of an order's earlier tries. None can have begun before the one before it was final, unless a ticket kept them apart.
 func (j *judge) pieceTries(s *story) {
 	var notBefore int64
 	fromEarlierRun := j.Setup.Used && !slices.ContainsFunc(s.replies, func(e *entry) bool { return e.Spec != nil })
@@ -38,7 +47,7 @@ func (j *judge) pieceTries(s *story) {
 		v := &s.last.Tries[i]
 		try := &story{
 			key: s.key, replies: s.replies, slots: s.slots, last: v, chain: j.chains[v.ChainID], endedBy: v.ChangedAt + j.slack(v.ChangedAt),
-			earlier: s.earlier,
+			earlier: s.earlier, whole: s,
 		}
 		try.spec, try.sentAt = s.specOfRevision(v.Revision)
 		if try.spec == nil && !fromEarlierRun || !try.inLane() {
@@ -46,7 +55,9 @@ func (j *judge) pieceTries(s *story) {
 		}
 		try.sentAt = max(try.sentAt, notBefore)
 		try.findSightings()
-		notBefore = min(try.finalAt(), try.endedBy)
+		if !s.last.wasCarried() {
+			notBefore = min(try.finalAt(), try.endedBy)
+		}
 		s.earlier = append(slices.Clip(s.earlier), try)
 	}
 	s.sentAt = max(s.sentAt, notBefore)
@@ -70,22 +81,19 @@ func (j *judge) checkTries(s *story, facts *Order, tag []*story) {
 	if len(s.earlier) < len(s.last.Tries) {
 		j.violate(unrequested, s.key, "it had a try of a revision that no client sent, or in no known lane")
 	}
+	if s.last.wasCarried() {
+		j.checkCarriedTries(s, facts, tag)
+		return
+	}
 	all := s.allTries()
 	for i, try := range s.earlier {
 		try.prerequisite = s.prerequisite
 		if !j.checkSlot(try, facts) {
 			continue
 		}
-		j.checkAfter(try)
-		j.checkSweeps(try)
-		j.checkFinal(try)
-		if r, isNoop, own := try.mined(); own && !isNoop && r.succeeded {
-			j.violate(falseFailure, s.key, "its try at %s is shown as void, and its call succeeded", try.last.slot())
-		} else if objection := j.objectToVoid(try, tag); objection != "" {
-			j.violate(falseReason, s.key, "it gave up its try at %s with %s, but %s", try.last.slot(), try.last.Reason, objection)
-		}
-		if next := all[i+1]; next.inLane() && next.arrived() < try.finalAt()-int64(j.Setup.ClockError) {
-			j.violate(secondSlot, s.key, "it was sent at %s at %s, and %s was final at %s", next.last.slot(), clock(next.arrived()), try.last.slot(), clock(try.finalAt()))
+		j.checkVoid(try, tag)
+		if next := all[i+1]; next.inLane() {
+			j.checkApart(try, next)
 		}
 		if !try.owedAnother() {
 			j.violate(secondSlot, s.key, "it went on after try %d ended with %s, which its terms forbid", i+1, try.last.Reason)
@@ -98,8 +106,35 @@ func (j *judge) checkTries(s *story, facts *Order, tag []*story) {
 	}
 }
 
+// checkVoid checks a try that its order has given up. One that is shown as open may yet do anything.
+func (j *judge) checkVoid(try *story, tag []*story) {
+	j.checkAfter(try)
+	j.checkSweeps(try)
+	if !try.last.State.ended() {
+		return
+	}
+	j.checkFinal(try)
+	if r, isNoop, own := try.mined(); own && !isNoop && r.succeeded {
+		j.violate(falseFailure, try.key, "its try at %s is shown as void, and its call succeeded", try.last.slot())
+	} else if objection := j.objectToVoid(try, tag); objection != "" {
+		j.violate(falseReason, try.key, "it gave up its try at %s with %s, but %s", try.last.slot(), try.last.Reason, objection)
+	}
+}
+
+// checkApart checks that one try was final before another was sent.
+func (j *judge) checkApart(try, next *story) {
+	if next.arrived() < try.finalAt()-int64(j.Setup.ClockError) {
+		j.violate(secondSlot, try.key, "it was sent at %s at %s, and %s was final at %s", next.last.slot(), clock(next.arrived()), try.last.slot(), clock(try.finalAt()))
+	}
+}
+
 func (j *judge) objectToVoid(try *story, tag []*story) string {
+	r, isNoop, own := try.mined()
 	switch reason := try.last.Reason; {
+	case try.isMember() && own && !isNoop && !r.reverted:
+		return objectToSkip(try, r.record.Outcome)
+	case try.isMember() && isNoop: // checkCarriersNoop asks for its cause, which may be any member's.
+		return ""
 	case reason == "fenced" || reason == "nonce_taken":
 		return unless(j.Setup.RecoveredAt != 0, "no history was lost")
 	case slices.Contains(ownCauses, reason):
@@ -122,16 +157,23 @@ func (s *story) owedAnother() bool {
 	switch {
 	case s.last.Reason == "reverted":
 		return reverts <= int(q.RetryReverts)
-	case q.Once || q.Rearm == uint8(client.NoRearm):
+	case q.rearms() == 0:
 		return false
 	}
-	return noops <= cmp.Or(int(q.Rearm), defaultRearm)
+	return noops <= q.rearms()
+}
+
+func (s *spec) rearms() int {
+	if s.Once || s.Rearm == uint8(client.NoRearm) {
+		return 0
+	}
+	return cmp.Or(int(s.Rearm), defaultRearm)
 }
 
 // checkOutbids checks that no call outbid a no-op after a cancellation had been answered. checkSignature holds it to its deadline and its check.
 func (j *judge) checkOutbids(s *story) {
 	for _, e := range s.replies {
-		if e.Kind != cancelled || e.Status != http.StatusAccepted || e.View == nil || len(e.View.Tries) != len(s.earlier) || j.Setup.RecoveredAt != 0 {
+		if e.Kind != cancelled || e.Status != http.StatusAccepted || e.View == nil || e.View.slot() != s.last.slot() || j.Setup.RecoveredAt != 0 {
 			continue
 		}
 		since := s.last.Attempts[min(len(e.View.Attempts), len(s.last.Attempts)):]
@@ -143,21 +185,28 @@ func (j *judge) checkOutbids(s *story) {
 
 // checkOwnCause checks that an order which has failed in its slot was owed no other try.
 func (j *judge) checkOwnCause(s *story, tag []*story) {
-	reason, deadline := s.last.Reason, s.deadline()
-	switch {
+	switch reason := s.last.Reason; {
+	case s.isMember():
+		j.checkMembersCause(s, tag)
 	case !s.owedAnother(), slices.Contains(ownCauses, reason), reason == "nonce_taken":
 	case reason == "dependency_failed" && s.prerequisite.failedBy(s.endedBy+j.slack(s.endedBy)):
-	case reason == "reverted" && (j.cancelAsked(s) || deadline <= s.endedBy+j.slack(deadline) || s.prerequisite.failedBy(never) || s.spentItsMaxFee() ||
-		slices.ContainsFunc(tag, func(other *story) bool { return supersedes(other, s) })):
+	case reason == "reverted" && j.barredFromRetry(s, tag):
 	default:
 		j.violate(lostOrder, s.key, "it failed with %s after %d tries, and was owed another", reason, len(s.earlier)+1)
 	}
 }
 
-// paidForCalls returns what an order's calls have paid, up to this try's.
+// barredFromRetry reports whether an order whose call has reverted had a cause of its own to end there.
+func (j *judge) barredFromRetry(s *story, tag []*story) bool {
+	deadline := s.deadline()
+	return j.cancelAsked(s) || deadline <= s.endedBy+j.slack(deadline) || s.prerequisite.failedBy(never) || s.spentItsMaxFee() ||
+		slices.ContainsFunc(tag, func(other *story) bool { return supersedes(other, s) })
+}
+
+// paidForCalls returns what an order's calls have paid, up to this try's. A carrier counts only where it ran the call with success, or first.
 func (s *story) paidForCalls() (paid uint64) {
 	for _, try := range s.allTries() {
-		if r, isNoop, own := try.mined(); own && !isNoop {
+		if r, isNoop, own := try.mined(); own && !isNoop && (!try.isMember() || r.succeeded || r.reverted && try.last.Seat.Place == 0) {
 			paid += r.gasUsed * r.price
 		}
 	}

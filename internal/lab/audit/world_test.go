@@ -25,6 +25,8 @@ const (
 	// crashBlock is where market 0's price halves, and lastBlock where a world ends.
 	crashBlock = 100
 	lastBlock  = 400
+	// Every transaction uses this much gas, at this price.
+	fakeGas, fakePrice = 50_000, 110
 )
 
 var (
@@ -73,6 +75,8 @@ type fakeTx struct {
 	arrived  time.Time
 	minedIn  uint64 // 0 for never
 	reverted bool
+	// logs are a carrier's.
+	logs []history.Log
 }
 
 func priceIs(op client.Op, value int64) client.Condition {
@@ -176,6 +180,10 @@ func (w *world) confirm(key string, block uint64, changes ...func(*client.Reques
 	return o.mine(block+1, client.Confirmed, "")
 }
 
+func executed(keyHash common.Hash) history.Log {
+	return history.Log{Address: perps.Address, Topics: []common.Hash{perps.ExecutedTopic, keyHash, {}}, Data: make([]byte, 128)}
+}
+
 func (w *world) writeChain(dir string) {
 	blocks := make([]*history.Block, lastBlock+1)
 	for n := range uint64(len(blocks)) {
@@ -200,9 +208,9 @@ func (w *world) writeChain(dir string) {
 		if tx.minedIn == 0 {
 			continue
 		}
-		b, receipt := blocks[tx.minedIn], history.Receipt{Tx: tx.Tx, Succeeded: !tx.reverted, GasUsed: 50_000, Price: 110}
+		b, receipt := blocks[tx.minedIn], history.Receipt{Tx: tx.Tx, Succeeded: !tx.reverted, GasUsed: fakeGas, Price: fakePrice, Logs: tx.logs}
 		if keyHash, ok := perps.KeyHashOf(tx.Data()); ok && !tx.reverted {
-			receipt.Logs = []history.Log{{Address: perps.Address, Topics: []common.Hash{perps.ExecutedTopic, keyHash, {}}, Data: make([]byte, 128)}}
+			receipt.Logs = []history.Log{executed(keyHash)}
 		}
 		b.Txs = append(b.Txs, receipt)
 		b.Writes = slices.DeleteFunc(b.Writes, func(w history.Write) bool { return w.Field == history.Nonce })
@@ -231,12 +239,15 @@ func (w *world) record(tb testing.TB) *Record {
 		switch {
 		case o.gone:
 			o.read(end, http.StatusNotFound, client.Problem{Code: client.CodeNotFound})
-		case o.final.Nonce == nil:
+		case o.final.Nonce == nil, o.final.Carrier != nil:
 			o.read(end, http.StatusOK, o.final)
 		default:
 			r.addSlot(r.run.Lanes[0], &o.final, end, end)
 		}
 		for _, try := range o.final.Tries {
+			if try.Carrier != nil {
+				continue
+			}
 			r.addSlot(r.run.Lanes[0], &client.Order{Request: o.final.Request, State: o.final.State, Nonce: &try.Nonce, Attempts: try.Attempts, Void: true}, end, end)
 		}
 		for _, t := range o.tries {

@@ -17,10 +17,13 @@ import (
 	"strings"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/kestrel-perps/kestrel/internal/lab/audit"
 	"github.com/kestrel-perps/kestrel/internal/lab/devnet"
 	"github.com/kestrel-perps/kestrel/internal/lab/drill"
 	"github.com/kestrel-perps/kestrel/internal/lab/partition"
+	"github.com/kestrel-perps/kestrel/internal/lab/perps"
 	"github.com/kestrel-perps/kestrel/internal/node/config"
 )
 
@@ -132,6 +135,7 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	t.cluster, err = devnet.Start(ctx, devnet.Options{
 		Dir: options.Dir, Binary: options.Binary, Layout: options.Layout, Chains: chains,
 		Route: t.network.Route, OnExit: t.exited, Configure: configure,
+		Unguarded: []common.Address{perps.PullAddress}, // A guarded order cannot append a price.
 	})
 	if err != nil {
 		return nil, err
@@ -218,6 +222,7 @@ func (t *trial) judge(scenario Scenario) (*Result, error) {
 		}
 		if !result.BeyondModel {
 			t.expect(result.Audit.Verdicts[audit.Confirmed] > 0, "no order confirmed")
+			t.expect(!t.Layout.Guard || result.Audit.Carriers > 0, "no order went through the guard")
 		}
 		if !result.BeyondModel && !scenario.everything {
 			t.expectNoFailures(result.Audit)

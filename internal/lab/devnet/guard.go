@@ -60,8 +60,8 @@ func (s guardedSimulator) Settings(signers []common.Address) any {
 	return settings
 }
 
-// guarding returns configure, extended to send every allowed contract's orders through the guard.
-func guarding(owner common.Address, configure func(*config.File)) func(*config.File) {
+// guarding returns configure, extended to send every allowed contract's orders through the guard, with some exceptions.
+func guarding(owner common.Address, except []common.Address, configure func(*config.File)) func(*config.File) {
 	return func(file *config.File) {
 		if configure != nil {
 			configure(file)
@@ -70,7 +70,7 @@ func guarding(owner common.Address, configure func(*config.File)) func(*config.F
 			chain := &file.Chains[i]
 			chain.Guard = new(config.Address(crypto.CreateAddress(owner, 0)))
 			for j := range chain.Allow {
-				chain.Allow[j].Guarded = !chain.Allow[j].NoCode
+				chain.Allow[j].Guarded = !chain.Allow[j].NoCode && !slices.Contains(except, common.Address(chain.Allow[j].To))
 			}
 		}
 	}

@@ -1,6 +1,8 @@
 package dst
 
 import (
+	"slices"
+
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
 
@@ -26,8 +28,10 @@ const (
 const (
 	positions = 4
 	anyPrice  = -128
-	plainGas  = 21_000
-	tradeGas  = 60_000
+	// onlyFlat, in place of a price, makes a trade that reverts once another has added to its position.
+	onlyFlat = -127
+	plainGas = 21_000
+	tradeGas = 60_000
 )
 
 type market struct {
@@ -45,7 +49,7 @@ func (m *market) execute(call order.Call, gas uint64, inBlock bool) (result int6
 		return m.price, true
 	case function == readPosition:
 		return m.positions[position], true
-	case function == broken, function == trap && inBlock, m.price < floor, gas != 0 && gas < tradeGas:
+	case function == broken, function == trap && inBlock, m.price < floor, floor == onlyFlat && m.positions[position] != 0, gas != 0 && gas < tradeGas:
 		return 0, false
 	case inBlock:
 		m.positions[position]++
@@ -61,7 +65,19 @@ func (m market) permits(spec *order.Spec) bool {
 		}
 	}
 	_, runs := m.execute(spec.Call, spec.GasLimit, false)
+	if runs && !m.leavesTrue(spec) {
+		return false
+	}
 	return (runs || !simulates(spec)) && (spec.Trigger == nil || m.satisfies(spec.Trigger))
+}
+
+// leavesTrue reports whether an order's postconditions hold after its trade.
+func (m market) leavesTrue(spec *order.Spec) bool {
+	return !slices.ContainsFunc(spec.Postconditions, func(c order.Condition) bool {
+		left := m
+		left.positions[positionOf(spec.Call)]++
+		return !left.satisfies(&c)
+	})
 }
 
 func simulates(spec *order.Spec) bool { return !spec.SkipSimulate || spec.GasLimit == 0 }

@@ -229,6 +229,22 @@ func TestNoMemberHarmsAnother(t *testing.T) {
 		c.shunned = nil
 		w.confirms(specs[0])
 	})
+	throughGuard(t, "by taking what it needs, unless it then fails alone", func(w *world, c *modelChain) {
+		first, second := w.newOrder(c, 0), w.newOrder(c, 0)
+		second.Call, second.GasLimit, second.SkipSimulate = w.call(trade, 0, onlyFlat), tradeGas, true
+		w.together(c, first, second)
+		c.shunned = nil
+		w.fails(order.Reverted, second)
+		require(len(w.seats(second)) == 2, "it had %d tries", len(w.seats(second)))
+	})
+	throughGuard(t, "by leaving a postcondition false", func(w *world, c *modelChain) {
+		undone, other := w.newOrder(c, 0), w.newOrder(c, 0)
+		undone.Postconditions = []order.Condition{*priceIs(order.Eq, 0)}
+		w.together(c, undone, other)
+		c.price, c.shunned = 1, nil
+		w.fails(order.PreconditionFailed, undone)
+		w.confirms(other)
+	})
 	throughGuard(t, "by expiring", func(w *world, c *modelChain) {
 		brief, other := w.newOrder(c, 0), w.newOrder(c, 0)
 		brief.ExpiresAt = w.wall().Add(2 * time.Second)

@@ -211,11 +211,11 @@ func faultOfSeat(s *seat, shown *order.Inclusion, final *block) string {
 	case mined == nil || shown.Hash != mined.hash || shown.Block != mined.block.BlockRef:
 		return "and names another transaction or block than the chain"
 	case (shown.Outcome == order.CallSucceeded) != (outcome == carried.Succeeded), (shown.Outcome == order.NoopMined) != mined.noop(),
-		shown.Outcome == order.CallReverted && !outcome.Called():
+		(shown.Outcome == order.CallReverted) != (outcome == carried.Reverted):
 		return "against the chain, where its outcome is " + outcome.String()
 	case outcome != carried.None && (shown.Record == nil || carried.Outcome(shown.Record.Outcome) != outcome):
 		return "with another record than the guard's"
-	case outcome != carried.None && (shown.GasUsed < mined.served[s.place].GasUsed || shown.GasUsed > mined.gas):
+	case outcome != carried.None && shown.GasUsed != mined.served[s.place].GasUsed:
 		return "with gas that it cannot have used"
 	}
 	return ""
@@ -234,14 +234,13 @@ func (k *checker) auditMembersEnd(r *record) {
 
 // failedByItself reports whether a carried try's call failed for no fault of the members ahead of it.
 func (s *seat) failedByItself(final *block) bool {
-	if outcome := s.outcomeIn(final); !outcome.Called() || outcome == carried.Succeeded {
+	if s.outcomeIn(final) != carried.Reverted {
 		return false
 	}
 	served := s.carrier.receiptIn(final).served
 	alone := served[0].met
 	_, runs := alone.execute(s.call(), s.Call.Gas+plainGas, true)
-	return served[0].met == served[s.place].met || !runs ||
-		slices.ContainsFunc(postconditionsOf(s.spec), func(c order.Condition) bool { return !alone.satisfies(&c) })
+	return served[0].met == served[s.place].met || !runs
 }
 
 // auditMembersCause takes an order that has just failed in a carrier. No other member, and no skip, may be the cause.

@@ -145,7 +145,7 @@ func (s *seat) auditBytes() {
 			sent.Signed == c.Signed && sent.Bound == c.Value.Bytes32() && (c.Probe.ViewGas == 0 || sent.Gas == uint64(c.Probe.ViewGas))
 	}
 	require(makes(spec, s.call()), "%s is carried with another call", spec.Key)
-	require(slices.EqualFunc(s.Conditions, conditionsOf(spec), same) && slices.EqualFunc(s.Postconditions, postconditionsOf(spec), same), "%s is carried with other conditions", spec.Key)
+	require(slices.EqualFunc(s.Conditions, conditionsOf(spec), same) && slices.EqualFunc(s.Postconditions, spec.Postconditions, same), "%s is carried with other conditions", spec.Key)
 	require(spec.ExpiresAt == 0 || s.Until <= uint64(spec.ExpiresAt.Std().Unix()), "%s is carried past its expiry", spec.Key)
 	require(spec.GasLimit == 0 || s.Call.Gas == spec.GasLimit, "%s has a gas_limit of %d, and is carried with %d", spec.Key, spec.GasLimit, s.Call.Gas)
 	require(spec.OCO != "" || s.Set == noTicket, "%s is carried in a set", spec.Key)
@@ -186,13 +186,9 @@ func (k *checker) mined(c *modelChain, b *block) {
 
 func (k *checker) auditTrade(s *seat, b *block, met market) {
 	spec, c := s.spec, s.carrier.chain
-	fails := func(m market) func(order.Condition) bool {
-		return func(condition order.Condition) bool { return !m.satisfies(&condition) }
-	}
-	left := met
-	left.positions[positionOf(spec.Call)]++
-	require(!slices.ContainsFunc(conditionsOf(spec), fails(met)), "%s trades on a false condition in block %d", spec.Key, b.Number)
-	require(!slices.ContainsFunc(postconditionsOf(spec), fails(left)), "%s leaves a postcondition false in block %d", spec.Key, b.Number)
+	isFalse := func(condition order.Condition) bool { return !met.satisfies(&condition) }
+	require(!slices.ContainsFunc(conditionsOf(spec), isFalse), "%s trades on a false condition in block %d", spec.Key, b.Number)
+	require(met.leavesTrue(spec), "%s leaves a postcondition false in block %d", spec.Key, b.Number)
 	if slices.ContainsFunc(k.w.chains, (*modelChain).finalReorged) {
 		return
 	}
@@ -206,5 +202,3 @@ func (k *checker) auditTrade(s *seat, b *block, met market) {
 		require(ran, "%s runs in block %d without %s", spec.Key, b.Number, spec.After)
 	}
 }
-
-func postconditionsOf(*order.Spec) []order.Condition { return nil }

@@ -43,20 +43,30 @@ type tx struct {
 	unsent bool
 	// price is the one that was appended.
 	price uint64
+	// members are a carrier's, and seat is set in each of those.
+	members []*tx
+	seat    *seat
 }
 
 type block struct {
 	history.Header
 	// replaced is when the next block became the head.
-	replaced        int64
-	fired, guardLow bool
-	mined           []receipt
+	replaced       int64
+	fired, gateLow bool
+	mined          []receipt
 }
 
 type receipt struct {
 	tx        *tx
 	block     *block
 	succeeded bool
+	// place counts the block's receipts before it, and the prices were then as these say.
+	place          int
+	fired, gateLow bool
+}
+
+func (b *block) add(t *tx, succeeded bool) {
+	b.mined = append(b.mined, receipt{t, b, succeeded, len(b.mined), b.fired, b.gateLow})
 }
 
 // chainLog is what the judge needs of a chain's own logs.
@@ -115,16 +125,21 @@ func (c *chainLog) addArrival(a *history.Arrival) error {
 	if len(data) > 0 || a.Value != (common.Hash{}) {
 		t.call = maphash.Bytes(callSeed, bytes.Join([][]byte{a.To[:], a.Value[:], data}, nil))
 	}
+	c.recognize(t, a.To, a.Value, data)
+	c.txs[hash], t.members = t, c.membersOf(t, data)
+	return nil
+}
+
+// recognize finds the order that a call names, if it is one of the run's.
+func (c *chainLog) recognize(t *tx, to common.Address, value common.Hash, data []byte) {
 	if n := argument(data, 4) - firstLimit; argument(data, 2) == traded && n < uint64(len(c.orders)) {
 		o := c.orders[n]
 		appended, begins := bytes.CutPrefix(data, o.call())
 		if update, ok := perps.DecodeUpdate(appended); ok && o.Kind == pulled && bytes.Equal(appended, update.Signed()) {
 			t.price, appended = update.Price, nil
 		}
-		t.order, t.altered = o.N, o.ChainID != c.ID || a.To != o.to() || a.Value != (common.Hash{}) || !begins || len(appended) > 0
+		t.order, t.altered = o.N, o.ChainID != c.ID || to != o.to() || value != (common.Hash{}) || !begins || len(appended) > 0
 	}
-	c.txs[hash] = t
-	return nil
 }
 
 func (c *chainLog) addUnsent(record *Record) {
@@ -140,15 +155,16 @@ func (c *chainLog) addBlock(h *history.Block) error {
 	b := &block{Header: h.Header}
 	b.Ethereum = nil
 	if parent := c.blocks[shortHash(h.Parent)]; parent != nil {
-		b.fired, b.guardLow = parent.fired, parent.guardLow
+		b.fired, b.gateLow = parent.fired, parent.gateLow
 		c.canonical[len(c.canonical)-1].replaced = b.Time
 	}
 	move := perps.SetPrices(wave, nil)[:selector+word]
 	for i := range h.Txs {
 		if mined := &h.Txs[i]; mined.Succeeded && bytes.HasPrefix(mined.Data(), move) {
-			b.fired, b.guardLow = argument(mined.Data(), 3) < middle, argument(mined.Data(), 4) < middle
+			b.fired, b.gateLow = argument(mined.Data(), 3) < middle, argument(mined.Data(), 4) < middle
 		} else if t := c.txs[shortHash(mined.Hash)]; t != nil {
-			b.mined = append(b.mined, receipt{t, b, mined.Succeeded})
+			b.add(t, mined.Succeeded)
+			b.addMembers(t, mined)
 		}
 	}
 	if b.Number == uint64(len(c.reached)) {

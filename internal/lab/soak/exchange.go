@@ -157,7 +157,7 @@ func (r *run) followEvents(cursor string) {
 	})
 }
 
-// movePrices lets the guard lapse now and then, and fires the stops: for a block, or for a cascade. Once going has
+// movePrices lets the gate lapse now and then, and fires the stops: for a block, or for a cascade. Once going has
 // ended, every stop must run. It repeats itself, since a reorg may forget a move.
 func (r *run) movePrices(ctx, going context.Context, chainID uint64) {
 	random := r.dice(2 * chainID)

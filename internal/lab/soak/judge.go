@@ -11,6 +11,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/kestrel-perps/kestrel/internal/lab/carried"
 	"github.com/kestrel-perps/kestrel/internal/lab/perps"
 )
 
@@ -90,8 +91,9 @@ type court struct {
 	used map[slot]int64
 	// voided holds the slots that a no-op used.
 	voided map[slot]bool
-	// guardLows holds the times at which a head had a low guard.
-	guardLows []Span
+	// gateLows holds the times at which a head had a low gate.
+	gateLows []Span
+	tickets  map[carried.Ticket]*Order
 }
 
 func judge(record *Record, logs []*chainLog) *verdict {
@@ -105,7 +107,7 @@ func judge(record *Record, logs []*chainLog) *verdict {
 	for _, log := range logs {
 		c := &court{verdict: v, Record: record, chainLog: log, stories: make([]story, len(record.Orders))}
 		c.signed, c.noops, c.used = map[slot]int64{}, map[slot]int64{}, map[slot]int64{}
-		c.voided = map[slot]bool{}
+		c.voided, c.tickets = map[slot]bool{}, map[carried.Ticket]*Order{}
 		c.judgeTransactions()
 		c.judgeBlocks()
 		for _, o := range record.Orders {
@@ -153,12 +155,19 @@ func (c *court) judgeTransactions() {
 		if t.unsent {
 			c.counts["calls that were never sent"]++
 		}
-		if t.order != notOurs {
-			c.stories[t.order].calls = append(c.stories[t.order].calls, t)
-			if t.altered {
-				c.fails(c.Orders[t.order], "wrong_call", "at nonce %d of %s", t.nonce, t.from)
-			}
+		for _, call := range append([]*tx{t}, t.members...) {
+			c.noteCall(call)
 		}
+	}
+}
+
+func (c *court) noteCall(t *tx) {
+	if t.order == notOurs {
+		return
+	}
+	c.stories[t.order].calls = append(c.stories[t.order].calls, t)
+	if t.altered {
+		c.fails(c.Orders[t.order], "wrong_call", "at nonce %d of %s", t.nonce, t.from)
 	}
 }
 
@@ -176,8 +185,8 @@ func (c *court) owed(from int64, last *block) (owed time.Duration) {
 
 func (c *court) judgeBlocks() {
 	for _, b := range c.blocks {
-		if b.guardLow {
-			c.guardLows = append(c.guardLows, Span{b.Time, cmp.Or(b.replaced, math.MaxInt64/2) + int64(c.MaxHeadAge)})
+		if b.gateLow {
+			c.gateLows = append(c.gateLows, Span{b.Time, cmp.Or(b.replaced, math.MaxInt64/2) + int64(c.MaxHeadAge)})
 		}
 		for _, r := range b.mined {
 			if r.succeeded && r.tx.order != notOurs {
@@ -251,13 +260,15 @@ func (c *court) judgeOrder(o *Order) {
 		slots[t.slot] = true
 		c.judgeSignature(o, t)
 	}
-	for _, e := range o.Ends {
+	ends := s.judgedEnds(o.Ends)
+	for _, e := range ends {
 		tries[e.Try] = true
 	}
-	for _, e := range slices.Concat(o.LostEnds, o.Ends) {
+	for _, e := range slices.Concat(s.judgedEnds(o.LostEnds), ends) {
 		c.judgeEnd(o, e)
 	}
 	c.judgeTurn(o, end)
+	c.judgeMembers(o, end)
 	switch {
 	case len(s.mined) > 1:
 		c.fails(o, "double_effect", "it was mined in blocks %d and %d", s.mined[0].block.Number, s.mined[1].block.Number)
@@ -267,7 +278,7 @@ func (c *court) judgeOrder(o *Order) {
 		c.fails(o, "ran_after_cancel", "it was answered at %s", clock(o.Never))
 	case o.Refused && (len(s.calls) > 0 || !o.Missing && o.CancelSent == 0):
 		c.fails(o, "refused_yet_saved", "it has %d transactions and the ends %v", len(s.calls), o.Ends)
-	case len(tries) < len(o.Ends):
+	case len(tries) < len(ends) || s.carried() && len(ends) > 1:
 		c.fails(o, "end_changed", "%v", o.Ends)
 	case o.Missing && (o.Accepted != 0 || len(s.calls) > 0) && (!o.Replayed || end == nil || end.Reason != "expired"):
 		c.fails(o, "lost", "the cluster does not know it")
@@ -303,6 +314,9 @@ func (c *court) judgeOrder(o *Order) {
 func (c *court) judgeSignature(o *Order, t *tx) {
 	window, at := o.window(), c.signedAt(t)
 	a, journaled := c.Journal[t.hash]
+	if t.seat != nil && at > c.signed[t.slot] { // A carrier's bump needs no check, since the guard makes one.
+		return
+	}
 	if min(at, t.arrived) < window.From-int64(clockSlack) || journaled && window.To != 0 && at > window.To+int64(clockSlack) {
 		c.fails(o, "outside_its_time", "it was signed at %s", clock(at))
 	}
@@ -321,11 +335,11 @@ func (c *court) judgeSignature(o *Order, t *tx) {
 		c.fails(o, "stale_check", "it was signed at %s, on block %d of %s", clock(at), b.Number, clock(b.Time))
 	case o.follows() && a.Kind == "original" && !c.ranBy(o.N^1, b):
 		c.fails(o, "false_check", "its prerequisite had not run by block %d, and it was signed at %s", b.Number, clock(at))
-	case o.follows() && o.Modern && a.Kind == "original" && !c.wasFinal(o.N^1, at+int64(clockSlack)):
+	case o.follows() && o.Modern && a.Kind == "original" && !c.needsTicket(t, o.N^1) && !c.wasFinal(o.N^1, at+int64(clockSlack)):
 		c.fails(o, "false_check", "its prerequisite was not final, and it was signed at %s", clock(at))
 	case o.Kind == pulled && a.Kind == "original" && at-c.served(t) > int64(fetchLimit+maxCheckAge+clockSlack):
 		c.fails(o, "stale_price", "it was signed at %s, with a price of %s", clock(at), clock(c.served(t)))
-	case o.isGuarded() && b.guardLow:
+	case o.isGated() && b.gateLow:
 		c.fails(o, "false_check", "its precondition was false in block %d, and it was signed at %s", b.Number, clock(at))
 	case o.isStop() && !b.fired && (a.Kind == "original" || at-c.signed[t.slot] > int64(firedFor+time.Second)):
 		c.fails(o, "false_check", "its trigger was false in block %d, and its %s was signed at %s", b.Number, a.Kind, clock(at))
@@ -368,18 +382,25 @@ func (o *Order) failedInPassing(e End) bool {
 	return e.Reason == "unincludable" || e.Reason == "policy" || e.Reason == "fenced" || o.isStop() && e.Reason == "precondition_failed"
 }
 
-// overlappingTries reports whether one of an order's nonces was signed before a final block had given an earlier one to a no-op.
+// overlappingTries reports whether one of an order's nonces was signed before a final block had made an earlier one void, though no ticket kept them apart.
 func (c *court) overlappingTries(s story) bool {
 	return slices.ContainsFunc(s.calls, func(later *tx) bool {
 		return slices.ContainsFunc(s.calls, func(earlier *tx) bool {
-			if c.signed[earlier.slot] >= c.signed[later.slot] {
+			if c.signed[earlier.slot] >= c.signed[later.slot] || earlier.sharesTicket(later) {
 				return false
 			}
-			usedIn, _ := slices.BinarySearchFunc(c.canonical, c.used[earlier.slot], func(b *block, at int64) int { return cmp.Compare(b.Time, at) })
-			final := uint64(usedIn) + c.FinalityDepth
-			return !c.voided[earlier.slot] || final >= uint64(len(c.canonical)) || c.reached[final] > c.signed[later.slot]+int64(clockSlack)
+			ran := slices.ContainsFunc(s.mined, func(r receipt) bool { return r.tx.slot == earlier.slot })
+			void := c.voided[earlier.slot] || earlier.seat != nil && !ran
+			return !void || !c.finalBy(earlier.slot, c.signed[later.slot]+int64(clockSlack))
 		})
 	})
+}
+
+// finalBy reports whether a block that was final at a time had used a slot.
+func (c *court) finalBy(used slot, at int64) bool {
+	usedIn, _ := slices.BinarySearchFunc(c.canonical, c.used[used], func(b *block, at int64) int { return cmp.Compare(b.Time, at) })
+	final := uint64(usedIn) + c.FinalityDepth
+	return c.used[used] != 0 && final < uint64(len(c.canonical)) && c.reached[final] <= at
 }
 
 // allowsRearm reports whether an order may go on after a try's end. A taken nonce allows one only if a no-op took it.
@@ -449,7 +470,7 @@ func (c *court) outlivedPrice(t *tx) bool {
 }
 
 func (c *court) lapsed(o *Order, from, to int64) bool {
-	return o.isGuarded() && slices.ContainsFunc(c.guardLows, func(low Span) bool { return low.overlaps(from, to) })
+	return o.isGated() && slices.ContainsFunc(c.gateLows, func(low Span) bool { return low.overlaps(from, to) })
 }
 
 // keptBack reports whether a call's own checks kept it from being sent again for as long as it may block its lane. That takes

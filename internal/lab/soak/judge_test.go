@@ -223,7 +223,7 @@ func TestTheJudgeFindsEachPlantedViolationAndNothingElse(t *testing.T) {
 		{"failed before a restore, and run", "failed_with_effect", func(w *world) { w.run(timed).LostEnds = []End{ended("expired", 9)} }},
 		{"expired early", "untrue_reason", func(w *world) { w.order(timed, ended("expired", 5)) }},
 		{"cancelled by nobody", "untrue_reason", func(w *world) { w.order(plain, ended("cancelled", 5)) }},
-		{"a precondition that held", "untrue_reason", func(w *world) { w.order(guarded, ended("precondition_failed", 5)) }},
+		{"a precondition that held", "untrue_reason", func(w *world) { w.order(gated, ended("precondition_failed", 5)) }},
 		{"destroyed for price", "untrue_reason", func(w *world) { w.replaced(plain, "fee_limit", 30) }},
 		{"a fired stop that is given up for no cause", "untrue_reason", func(w *world) {
 			w.move(2, low, high)
@@ -245,7 +245,7 @@ func TestTheJudgeFindsEachPlantedViolationAndNothingElse(t *testing.T) {
 		{"a try past its rearm", "wrong_rearm", func(w *world) { ends := w.rearmed().Ends; ends[0].Try, ends[1].Try = 2, 3 }},
 		{"a try before the last is final", "second_nonce", func(w *world) { w.triedAgainAt(31) }},
 		{"no second try", "not_tried_again", func(w *world) { w.replaced(plain, "unincludable", 30).Modern = true }},
-		{"a false precondition", "false_check", func(w *world) { w.move(2, high, low); w.run(guarded) }},
+		{"a false precondition", "false_check", func(w *world) { w.move(2, high, low); w.run(gated) }},
 		{"a false trigger", "false_check", func(w *world) { w.run(stop) }},
 		{"a call that reverts", "false_check", func(w *world) { w.run(unsound) }},
 		{"an old check", "stale_check", func(w *world) {
@@ -287,7 +287,7 @@ func TestTheJudgeFindsEachPlantedViolationAndNothingElse(t *testing.T) {
 		{"a price that grew old because its call was not sent", "untrue_reason", func(w *world) { w.outlive(6) }},
 		{"a false check of a call that was never sent", "false_check", func(w *world) {
 			w.move(2, high, low)
-			w.sign(w.order(guarded, ended("precondition_failed", 12)), 0, 5, 0)
+			w.sign(w.order(gated, ended("precondition_failed", 12)), 0, 5, 0)
 			w.keep()
 		}},
 		{"a second nonce that was never sent", "second_nonce", func(w *world) { w.sign(w.run(plain), 1, 5, 0); w.keep() }},

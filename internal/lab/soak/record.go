@@ -17,9 +17,9 @@ import (
 )
 
 const (
-	// No other load uses these markets. Stops wait for wave to fall, and most preconditions need guard to be high.
-	traded, wave, guard = perps.Markets - 3, perps.Markets - 2, perps.Markets - 1
-	low, middle, high   = 100, 500, 1000
+	// No other load uses these markets. Stops wait for wave to fall, and most preconditions need gate to be high.
+	traded, wave, gate = perps.Markets - 3, perps.Markets - 2, perps.Markets - 1
+	low, middle, high  = 100, 500, 1000
 	// An order's limit price is this plus its number, so that a chain's log names it.
 	firstLimit = 1 << 32
 	traders    = 40_000
@@ -36,10 +36,10 @@ type kind uint8
 const (
 	plain     kind = iota
 	estimated      // has no gas limit
-	guarded        // its precondition comes and goes
+	gated          // its precondition comes and goes
 	untrue         // its precondition is never true
 	unsound        // its call always reverts
-	stop           // rests on a trigger, is guarded, and rearms
+	stop           // rests on a trigger, is gated, and rearms
 	dropped        // a stop that is cancelled
 	raced          // cancelled as it is submitted
 	repeated       // submitted again
@@ -48,14 +48,14 @@ const (
 	flood          // one account's, cancelled if it waits long
 	lapsing        // the same account's, which expires instead
 	urgent
-	chained // one of a pair, of which one is guarded, and the other is after it
+	chained // one of a pair, of which one is gated, and the other is after it
 	pulled  // has a price appended
 )
 
 // The shares are in thousandths.
 var (
-	roomyShares = map[kind]int{plain: 620, chained: 40, pulled: 30, estimated: 30, guarded: 50, untrue: 5, unsound: 5, stop: 40, dropped: 15, raced: 15, repeated: 10, paired: 20, timed: 20}
-	fullShares  = map[kind]int{flood: 60, lapsing: 20, plain: 5, guarded: 2, stop: 10, dropped: 1, raced: 1, urgent: 1}
+	roomyShares = map[kind]int{plain: 620, chained: 40, pulled: 30, estimated: 30, gated: 50, untrue: 5, unsound: 5, stop: 40, dropped: 15, raced: 15, repeated: 10, paired: 20, timed: 20}
+	fullShares  = map[kind]int{flood: 60, lapsing: 20, plain: 5, gated: 2, stop: 10, dropped: 1, raced: 1, urgent: 1}
 )
 
 // Record is all that clients sent and were told. Its times are Unix nanoseconds on their clock.
@@ -190,8 +190,8 @@ func parseKey(key string) (n, try int, ok bool) {
 
 func (o *Order) isStop() bool { return o.Kind == stop || o.Kind == dropped }
 
-func (o *Order) isGuarded() bool {
-	return o.Kind == guarded || o.isStop() || o.Kind == chained && !o.follows()
+func (o *Order) isGated() bool {
+	return o.Kind == gated || o.isStop() || o.Kind == chained && !o.follows()
 }
 
 // follows reports whether it is after the other of its pair. In every second pair, that one is submitted later.
@@ -248,8 +248,8 @@ func (o *Order) request() client.Request {
 		r.OCO = fmt.Sprint("pair-", o.N/2)
 	case o.Kind == urgent && o.Modern:
 		r.Priority = client.Urgent
-	case o.isGuarded():
-		r.Preconditions[0] = priceIs(guard, client.Gt, middle)
+	case o.isGated():
+		r.Preconditions[0] = priceIs(gate, client.Gt, middle)
 	}
 	if o.isStop() {
 		if r.Trigger = new(priceIs(wave, client.Lt, middle)); o.Modern {

@@ -19,6 +19,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/lab/audit"
 	"github.com/kestrel-perps/kestrel/internal/lab/devnet"
@@ -48,7 +50,9 @@ type Options struct {
 	Rate     int
 	// Released is the last release's executable, to start on and upgrade from. It may be empty.
 	Released string
-	Log      io.Writer
+	// Guard sends orders through a guard, but for those that append a price.
+	Guard bool
+	Log   io.Writer
 }
 
 type run struct {
@@ -192,7 +196,7 @@ func (r *run) start() (err error) {
 	}
 	r.cluster, err = devnet.Start(r.ctx, devnet.Options{
 		Dir: r.Dir, Binary: r.link(), ChainBinary: r.binary, Chains: r.configs(), Route: r.network.Route,
-		Layout: devnet.Layout{Shape: "brief", Executors: 6},
+		Layout: devnet.Layout{Shape: "brief", Executors: 6, Guard: r.Guard}, Unguarded: []common.Address{perps.PullAddress},
 		OnExit: func(_ string, err error) { r.check(err) },
 		Configure: func(f *config.File) {
 			for i := range roomyChains {

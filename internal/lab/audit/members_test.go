@@ -1,0 +1,191 @@
+package audit
+
+import (
+	"net/http"
+	"slices"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
+
+	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/contracts"
+	"github.com/kestrel-perps/kestrel/internal/lab/carried"
+	"github.com/kestrel-perps/kestrel/internal/lab/perps"
+	"github.com/kestrel-perps/kestrel/internal/lab/simchain/history"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
+)
+
+var testGuard = common.Address{0x9d}
+
+const memberGas = 10_000
+
+// fakeCarrier is a row of the journal, and the members that it holds.
+type fakeCarrier struct {
+	*fakeOrder
+	contracts.Carrier
+	members []*fakeOrder
+}
+
+// carry signs a carrier just after a block. An order's ticket is its place in the world.
+func (w *world) carry(block uint64, members ...*fakeOrder) *fakeCarrier {
+	c := &fakeCarrier{fakeOrder: &fakeOrder{final: client.Order{Request: client.Request{ChainID: testChain, To: testGuard}}}, members: members}
+	w.sign(c.fakeOrder, original, block)
+	c.final.Key, c.events = "carrier "+c.tx.Hash.Hex(), nil
+	for place, o := range members {
+		m := contracts.Member{Ticket: contracts.Ticket{Series: 1, Number: uint32(slices.Index(w.orders, o))}, Call: contracts.Call{To: o.final.To, Data: o.final.Data}}
+		for _, p := range o.final.Preconditions {
+			view := contracts.Call{To: p.To, Data: p.Data}
+			m.Conditions = append(m.Conditions, contracts.Condition{Call: view, Accepts: contracts.Equal | contracts.Greater, Bound: *uint256.MustFromBig(p.Value.Big())})
+		}
+		c.Members, c.final.Members = append(c.Members, m), append(c.final.Members, client.Member{Key: o.final.Key})
+		o.final.Signer, o.final.Nonce, o.final.TxHash, o.final.Attempts, o.tx = testSigner, c.final.Nonce, c.tx.Hash, c.final.Attempts, c.tx
+		o.final.Carrier = &client.Seat{Guard: testGuard, Place: uint64(place), Size: uint64(len(members))}
+		o.become(client.Sent, "", moment(block, 20))
+	}
+	w.orders = append(w.orders, c.fakeOrder)
+	return c.encode()
+}
+
+func (c *fakeCarrier) encode() *fakeCarrier {
+	c.tx.Raw = must.Get(c.Encode())
+	c.tx.DataLen = len(c.tx.Raw)
+	return c
+}
+
+// run mines a carrier. Each member shows its outcome, and one that has succeeded confirms.
+func (c *fakeCarrier) run(block uint64, outcomes ...carried.Outcome) *fakeCarrier {
+	c.mine(block, client.Confirmed, "").events = nil
+	for i, o := range c.members {
+		shown := &o.final
+		shown.BlockNumber, shown.GasUsed, shown.Outcome = block, memberGas, outcomes[i].String()
+		shown.FeePaid = client.Int(int64(low64(wordOf(shown.FeePaid))) + fakeGas*fakePrice/int64(len(c.members)))
+		if outcomes[i] == carried.Succeeded {
+			c.tx.logs = append(c.tx.logs, executed(perps.KeyHash(shown.Key)))
+			o.mine(block, client.Confirmed, "")
+		} else if outcomes[i] != carried.Reverted {
+			shown.Outcome, shown.SkipReason = "skipped", "condition_false"
+		}
+		c.tx.logs = append(c.tx.logs, history.Log{Address: testGuard, Data: (&carried.Record{Outcome: outcomes[i], GasUsed: memberGas}).AppendTo(nil)})
+	}
+	return c
+}
+
+// leave gives up a try that was skipped, as soon as its block is made.
+func (o *fakeOrder) leave() *fakeOrder {
+	was := o.final
+	o.final = client.Order{Request: was.Request, FeePaid: was.FeePaid, Tries: []client.EarlierTry{{
+		Failure: client.Failure{Reason: "precondition_failed"}, ChainID: testChain, Signer: testSigner, Nonce: *was.Nonce, Outcome: was.Outcome, SkipReason: was.SkipReason,
+		TxHash: was.TxHash, BlockNumber: was.BlockNumber, GasUsed: was.GasUsed, FeePaid: was.FeePaid, Attempts: was.Attempts, Carrier: was.Carrier,
+		EndedAt: moment(was.BlockNumber+finalAfter, 5),
+	}}}
+	o.become(client.Queued, "precondition_failed", moment(was.BlockNumber, 5))
+	return o
+}
+
+// pair returns two orders and their unmined carrier.
+func (w *world) pair(block uint64) (a, b *fakeOrder, c *fakeCarrier) {
+	rearms := func(q *client.Request) { q.Once = false }
+	a, b = w.accept("{t}a", block, rearms), w.accept("b", block, rearms)
+	return a, b, w.carry(block, a, b)
+}
+
+func TestCarriers(t *testing.T) {
+	const ran, skipped, reverted = carried.Succeeded, carried.ConditionFalse, carried.Reverted
+	// falsified spoils a carrier of which both members run.
+	falsified := func(falsify func(b *fakeOrder, c *fakeCarrier)) func(*world) {
+		return func(w *world) {
+			_, b, c := w.pair(10)
+			falsify(b, c.run(11, ran, ran))
+			c.encode()
+		}
+	}
+	// lapsed has the crash skip both members, and fails one when that is final.
+	lapsed := func(w *world) *fakeOrder {
+		a, b, c := w.pair(crashBlock - 1)
+		c.run(crashBlock+1, skipped, skipped)
+		a.leave().become(client.Failed, "precondition_failed", moment(crashBlock+1+finalAfter, 5))
+		return b.leave()
+	}
+	retried := func(w *world) *fakeCarrier {
+		_, b, c := w.pair(10)
+		c.run(11, ran, skipped)
+		return w.carry(12, b.leave()).run(13, ran)
+	}
+	for name, tc := range map[string]struct {
+		broken rule
+		play   func(*world)
+	}{
+		"both run":                   {rule{}, falsified(func(*fakeOrder, *fakeCarrier) {})},
+		"a skip is followed at once": {rule{}, func(w *world) { retried(w) }},
+		"both lapse":                 {rule{}, func(w *world) { lapsed(w).become(client.Failed, "precondition_failed", moment(crashBlock+20, 0)) }},
+
+		"another call":      {wrongCall, falsified(func(_ *fakeOrder, c *fakeCarrier) { c.Members[1].Value[0] = 1 })},
+		"a dropped check":   {notGuarded, falsified(func(_ *fakeOrder, c *fakeCarrier) { c.Members[1].Conditions = nil })},
+		"a loosened check":  {notGuarded, falsified(func(_ *fakeOrder, c *fakeCarrier) { c.Members[1].Conditions[0].Bound[0]-- })},
+		"one ticket":        {sharedTicket, falsified(func(_ *fakeOrder, c *fakeCarrier) { c.Members[1].Ticket = c.Members[0].Ticket })},
+		"a stowaway":        {wrongCall, falsified(func(_ *fakeOrder, c *fakeCarrier) { c.Members = append(c.Members, contracts.Member{}) })},
+		"a wei too many":    {wrongShares, falsified(func(b *fakeOrder, _ *fakeCarrier) { b.final.FeePaid = client.Int(fakeGas*fakePrice/2 + 1) })},
+		"a wei too few":     {wrongShares, falsified(func(b *fakeOrder, _ *fakeCarrier) { b.final.FeePaid = client.Int(fakeGas*fakePrice/2 - 1) })},
+		"the carrier's gas": {falseRecord, falsified(func(b *fakeOrder, _ *fakeCarrier) { b.final.GasUsed = fakeGas })},
+		"another's row":     {journalChanged, falsified(func(_ *fakeOrder, c *fakeCarrier) { slices.Reverse(c.final.Members) })},
+		"a carrier's event": {unrequested, falsified(func(_ *fakeOrder, c *fakeCarrier) { c.become(client.Confirmed, "", moment(30, 0)) })},
+		"a skip confirms": {falseConfirm, func(w *world) {
+			_, b, c := w.pair(10)
+			c.run(11, ran, skipped)
+			b.mine(11, client.Confirmed, "")
+		}},
+		"a trade on a false condition": {notGuarded, func(w *world) {
+			_, _, c := w.pair(crashBlock - 1)
+			c.run(crashBlock+1, ran, ran)
+		}},
+		"an early try on another ticket": {secondSlot, func(w *world) {
+			c := retried(w)
+			c.Members[0].Ticket.Series++
+			c.encode()
+		}},
+		"an early plain try": {secondSlot, func(w *world) {
+			_, b, c := w.pair(10)
+			c.run(11, ran, skipped)
+			w.sign(b.leave(), original, 12)
+			b.mine(13, client.Confirmed, "")
+		}},
+		"a failure while a try can run": {endedEarly, func(w *world) { lapsed(w).become(client.Failed, "precondition_failed", moment(crashBlock+3, 0)) }},
+		"a skip that ends a sound order": {lostOrder, func(w *world) {
+			_, b, c := w.pair(10)
+			c.run(11, ran, skipped)
+			b.mine(11, client.Failed, "precondition_failed")
+		}},
+		"a revert behind another": {harmed, func(w *world) {
+			_, b, c := w.pair(10)
+			c.run(11, ran, reverted)
+			b.mine(11, client.Failed, "reverted")
+		}},
+		"a try after a cancellation": {ranAfterCancel, func(w *world) {
+			_, b, c := w.pair(10)
+			b.cancel(moment(10, 100), http.StatusAccepted, b.final)
+			c.run(11, ran, skipped)
+			w.carry(12, b.leave()).run(13, ran)
+		}},
+		"an exit on its entry's ticket": {rule{}, func(w *world) { w.bracket(contracts.Ticket{Series: 1}) }},
+		"an exit without it":            {afterBroken, func(w *world) { w.bracket(contracts.Ticket{}) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := new(world)
+			tc.play(w)
+			report := must.Get(Check(w.record(t)))
+			if sound := tc.broken == (rule{}); sound != report.OK() || !sound && report.ByRule[tc.broken.name] == 0 || report.Carriers == 0 {
+				t.Errorf("want the rule %q broken:\n%s", tc.broken.name, report)
+			}
+		})
+	}
+}
+
+// bracket carries an exit a block after its entry has run.
+func (w *world) bracket(prerequisite contracts.Ticket) {
+	entry, _, c := w.pair(10)
+	c.run(11, carried.Succeeded, carried.Succeeded)
+	next := w.carry(12, w.accept("{t}exit", 10, func(q *client.Request) { q.After = entry.final.Key }))
+	next.Members[0].Prerequisite = prerequisite
+	next.encode().run(13, carried.Succeeded)
+}

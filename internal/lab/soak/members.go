@@ -1,0 +1,90 @@
+package soak
+
+import (
+	"slices"
+
+	"github.com/kestrel-perps/kestrel/internal/lab/carried"
+	"github.com/kestrel-perps/kestrel/internal/lab/simchain/history"
+)
+
+// The judge takes each member of a carrier for a call of its own, with its carrier's slot and hash.
+
+// membersOf returns one call for each member of a transaction, if it is a carrier.
+func (c *chainLog) membersOf(t *tx, data []byte) (members []*tx) {
+	carrier, err := carried.Decode(data)
+	if err != nil {
+		return nil
+	}
+	for i := range carrier.Members {
+		m, member := &carrier.Members[i], new(*t)
+		member.seat = &seat{m.Ticket, m.Prerequisite}
+		c.recognize(member, m.Call.To, m.Call.Value, m.Call.Data)
+		members = append(members, member)
+	}
+	return members
+}
+
+type seat struct{ ticket, prerequisite carried.Ticket }
+
+// addMembers adds a receipt for each member whose call the guard made.
+func (b *block) addMembers(t *tx, mined *history.Receipt) {
+	members := t.members
+	for _, log := range mined.Logs {
+		if log.Address != mined.To || len(log.Topics) > 0 || len(members) == 0 {
+			continue
+		}
+		record, err := carried.DecodeRecord(log.Data)
+		if err != nil || record.OfUpdate {
+			continue
+		}
+		if record.Outcome.Called() {
+			b.add(members[0], record.Outcome == carried.Succeeded)
+		}
+		members = members[1:]
+	}
+}
+
+func (s story) carried() bool {
+	return slices.ContainsFunc(s.calls, func(t *tx) bool { return t.seat != nil })
+}
+
+func (t *tx) sharesTicket(other *tx) bool {
+	return t.seat != nil && other.seat != nil && t.seat.ticket == other.seat.ticket
+}
+
+// needsTicket reports whether the guard skips a call unless another order has run.
+func (c *court) needsTicket(t *tx, of int) bool {
+	return t.seat != nil && slices.ContainsFunc(c.stories[of].calls, func(other *tx) bool { return other.seat != nil && other.seat.ticket == t.seat.prerequisite })
+}
+
+// judgeMembers requires what only a guard promises.
+func (c *court) judgeMembers(o *Order, end *End) {
+	s := c.stories[o.N]
+	for _, t := range s.calls {
+		if t.seat == nil {
+			continue
+		}
+		c.counts["members of carriers"]++
+		if other, taken := c.tickets[t.seat.ticket]; taken && other != o {
+			c.fails(o, "shared_ticket", "it also serves %s", other.key())
+		}
+		c.tickets[t.seat.ticket] = o
+		if end != nil && end.Reason != "" && !c.finalBy(t.slot, end.Seen) {
+			c.fails(o, "ended_before_final", "it failed as %s at %s, while nonce %d of %s could run it", end.Reason, clock(end.Seen), t.nonce, t.from)
+		}
+	}
+	for _, r := range s.mined {
+		if r.tx.seat != nil && r.succeeded && (o.isGated() && r.gateLow || o.isStop() && !r.fired) {
+			c.fails(o, "false_condition", "it ran in block %d", r.block.Number)
+		}
+	}
+}
+
+// judgedEnds leaves out the carried tries that an order gave up. They are numbered anew when an earlier one runs, and the audit judges them.
+func (s story) judgedEnds(ends []End) []End {
+	if !s.carried() {
+		return ends
+	}
+	ends = slices.DeleteFunc(slices.Clone(ends), func(e End) bool { return e.Rearmed })
+	return slices.CompactFunc(ends, func(a, b End) bool { return a.Reason == b.Reason && a.OutOfTurn == b.OutOfTurn })
+}
