@@ -72,7 +72,7 @@ func (m *metrics) count(changes []ledger.Change) {
 	confirmed := 0
 	for _, change := range changes {
 		switch o := change.New; {
-		case change.Old != nil && change.Old.Ended(), o.FillsFence():
+		case change.Old != nil && change.Old.Ended(), o.FillsFence(), o.IsCarrier():
 		case o.State == order.Confirmed:
 			confirmed++
 		case o.State == order.Failed:

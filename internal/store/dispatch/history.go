@@ -26,6 +26,9 @@ type history struct {
 }
 
 func (h *history) count(change ledger.Change) {
+	if change.New.IsCarrier() {
+		return
+	}
 	if change.Old == nil {
 		h.current.Accepted++
 	} else if change.Old.State == change.New.State {
