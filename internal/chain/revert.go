@@ -5,8 +5,9 @@ import (
 	"strings"
 	"unicode"
 
-	"github.com/ethereum/go-ethereum/accounts/abi"
 	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/kestrel-perps/kestrel/internal/contracts"
 )
 
 // MaxDetail bounds the bytes of text that are passed on from an endpoint or a contract.
@@ -18,7 +19,7 @@ func RevertReason(data []byte) string {
 	if len(data) < selector {
 		return ""
 	}
-	reason, err := abi.UnpackRevert(data)
+	reason, err := contracts.RevertText(data)
 	switch {
 	case err != nil:
 		return hexutil.Encode(data[:selector])

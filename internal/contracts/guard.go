@@ -69,3 +69,6 @@ func guardCall(method string, arguments ...any) []byte {
 	}
 	return data
 }
+
+// RevertText decodes the data of an Error(string) or a Panic(uint256).
+func RevertText(data []byte) (string, error) { return abi.UnpackRevert(data) }

@@ -31,8 +31,8 @@ type CarrierCheck struct {
 type Passage struct {
 	*Rider
 	Result Result
-	// Uses is the gas that it took, and warmed how much more it may take without the members before it that failed.
-	Uses, warmed uint64
+	// Uses is the gas that it took, and before what all those ahead of it did.
+	Uses, before uint64
 	// Untried means that it has passed, and that Result.Gas is a limit to try next.
 	Untried bool
 	// Unreached means that those before it left it no gas, and Shared that the whole carrier got no answer. Neither is its fault.
@@ -95,44 +95,37 @@ func (p *Plan) simulate(terms *Carriage, signer common.Address, riders []*Rider,
 // Passages reads the carrier's part of the plan's answers.
 func (c *CarrierCheck) Passages(answers []chain.Answer) []Passage {
 	passages := make([]Passage, len(c.riders))
-	var before, dropped uint64
+	var before uint64
 	for i, r := range c.riders {
 		at, p := c.checks[i].seat, &passages[i]
 		run := at.asRun(&answers[at.query])
-		*p = Passage{Rider: r, Result: c.checks[i].Result(answers), Uses: run.Runs[0].GasUsed, Shared: run.Status != chain.Answered}
+		*p = Passage{Rider: r, Result: c.checks[i].Result(answers), Uses: run.Runs[0].GasUsed, before: before, Shared: run.Status != chain.Answered}
 		// The first member has nobody to blame, and so always gets a verdict.
 		p.Unreached = i > 0 && (at.unreached(&answers[at.query]) || p.Result.Passed && seat{c.limited, i}.unreached(&answers[c.limited.query]))
 		if p.Result.Passed && !p.Unreached && r.Spec.GasLimit == 0 {
-			c.size(p, i, before, answers)
+			c.size(p, i, answers)
 		}
-		if before += p.Uses; p.MayBeSigned() {
-			p.warmed = min(dropped, (coldFactor-1)*p.Uses)
-			dropped -= p.warmed
-		} else {
-			dropped += min(p.Uses, c.terms.Generous())
-		}
+		before += p.Uses
 	}
 	return passages
 }
 
-// MayBeSigned reports whether the member needs no other check.
-func (p *Passage) MayBeSigned() bool { return p.Result.Passed && !p.Untried && !p.Unreached }
-
 // size chooses a member's gas limit, by the same trial as a plain call's.
-func (c *CarrierCheck) size(p *Passage, place int, before uint64, answers []chain.Answer) {
+func (c *CarrierCheck) size(p *Passage, place int, answers []chain.Answer) {
 	sizing := Sizing{Gas: c.terms.Gas}
 	sizing.Most = p.most
 	trial := Trial{
-		Data: p.Spec.Call.Data, Estimate: min(c.terms.estimate(p.Spec, p.Uses, before), p.most),
-		Tried: p.member.Call.Gas, Own: p.OwnGas, HasMaxFee: !p.Spec.MaxFee.IsZero(),
+		Data: p.Spec.Call.Data, Estimate: min(c.terms.estimate(p.Spec, p.Uses, p.before), p.most),
+		Tried: p.member.Call.Gas, HasMaxFee: !p.Spec.MaxFee.IsZero(),
 	}
 	runs := []chain.Answer{seat{c.ample, place}.asRun(&answers[c.ample.query]), seat{c.limited, place}.asRun(&answers[c.limited.query])}
 	if sizing.Fill(&trial, &Pair{ample: 0, limited: 1}, &Check{run: -1}, runs); trial.Unanswered != nil {
 		p.Result, p.Shared = unknown("too few RPC endpoints have tried its gas limit: %s", trial.Unanswered.Detail), true
 		return
 	}
+	trial.Own = p.OwnGas || *trial.Limited != *trial.Ample // If a generous limit is too little, no lower one is worth a try.
 	limit, sign := sizing.Limit(trial)
-	p.Result.Gas, p.Untried = limit, !sign
+	p.Result.Gas, p.member.Call.Gas, p.Untried = limit, limit, !sign
 }
 
 // CrossCheckAlone is CrossCheck for a guarded order. It rides alone, so that no other member can be the cause. Its call comes

@@ -98,11 +98,14 @@ func (c *Carriage) estimate(spec *order.Spec, used, before uint64) uint64 {
 // need returns the gas that reaches each of some members.
 func (c *Carriage) need(members []Passage) uint64 {
 	size, spent, peak := uint64(contracts.CarrierBytes), uint64(ownGas), uint64(0)
+	var kept uint64
 	for i := range members {
 		m := &members[i]
 		size += uint64(m.member.Size())
-		spent += m.Uses + m.Uses/growthPart + m.warmed + ownGasEach
-		peak = max(peak, spent+m.member.Headroom())
+		// Members that have been left out may have done work that these must now do.
+		leftOut := min(m.before-kept, c.Generous())
+		kept, spent = kept+m.Uses, spent+m.Uses+m.Uses/growthPart+ownGasEach
+		peak = max(peak, spent+leftOut+spareSlots*params.SstoreSetGas+m.member.Headroom())
 	}
 	const dearestByte = params.TxCostFloorPerToken7976 * params.TxTokenPerNonZeroByte
 	return params.TxGas + size*c.ByteGas + max(size*params.TxDataNonZeroGasEIP2028+peak+c.Manifest.Reserve, size*dearestByte)

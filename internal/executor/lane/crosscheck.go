@@ -38,6 +38,8 @@ type crossCheckCase struct {
 	item wire.Item
 	// slot is nil for an unsigned order.
 	slot *openSlot
+	// guard, unless zero, is the one through which the order goes.
+	guard common.Address
 	// failedAt is the block of the failed check. No older one may confirm it.
 	failedAt   uint64
 	crossCheck check.CrossCheck
@@ -65,6 +67,9 @@ func (l *Lane) stepCrossChecks() {
 		case l.head.Number < c.failedAt:
 			delete(h.listed, c.item.Order)
 			continue
+		case c.guard != common.Address{}:
+			l.crossCheckAlone(&plan, c)
+			continue
 		case c.slot != nil:
 			c.nonce, otherSenders = plan.Nonce(signer), others[:min(len(others), slotOtherSenders)]
 		case c.item.OtherSender != common.Address{}:
@@ -77,6 +82,18 @@ func (l *Lane) stepCrossChecks() {
 		h.id, h.head = l.nextID(), l.head
 		l.world.Confirm(h.id, h.head.BlockRef, plan.Queries)
 	}
+}
+
+// crossCheckAlone opens the cross-check of a guarded order, if the lane could carry it.
+func (l *Lane) crossCheckAlone(plan *check.Plan, c crossCheckCase) {
+	terms := l.carriage(&l.head)
+	rider, err := terms.Board(&c.item)
+	if err != nil || c.guard != terms.Manifest.Guard {
+		delete(l.crossChecks.listed, c.item.Order)
+		return
+	}
+	c.crossCheck = plan.CrossCheckAlone(terms, l.state.ID.Signer, rider)
+	l.crossChecks.open = append(l.crossChecks.open, c)
 }
 
 func (l *Lane) heard(answers []chain.Answer) {

@@ -25,6 +25,7 @@ const (
 	headPatience = 50 * time.Millisecond
 	// missesShown is how many stale writes in a row show in the lane's health.
 	missesShown = 3
+	oneEndpoint = "only one RPC endpoint answers, and min_endpoints asks for two"
 )
 
 type intake struct {
@@ -75,7 +76,7 @@ func (l *Lane) Work(work *wire.Work, now time.Duration) {
 	work = l.withGasLimits(work)
 	if work.CrossCheck {
 		for _, item := range work.Items {
-			l.crossChecks.ask(crossCheckCase{item: item, failedAt: work.MinBlock})
+			l.crossChecks.ask(crossCheckCase{item: item, failedAt: work.MinBlock, guard: work.Guard})
 		}
 		return
 	}
@@ -127,15 +128,7 @@ func (l *Lane) stepIntake() {
 		if i < 0 {
 			break
 		}
-		b := in.batches[i]
-		if room, health, _ := l.room(in.promised(b)); room > 0 {
-			if l.awaitsBlock(b) {
-				break
-			}
-			l.check(b, b.Items[:min(room, len(b.Items))])
-		} else if health != wire.ChainUnreachable || l.now-b.since > headPatience {
-			in.finish(b)
-		} else {
+		if !l.takeUp(in.batches[i]) {
 			break
 		}
 	}
@@ -144,7 +137,9 @@ func (l *Lane) stepIntake() {
 	}
 	room, health, detail := l.room(in.promised(nil))
 	ready := wire.Ready{Lane: l.state.ID, Epoch: l.state.Epoch, Batch: in.told.Batch, Room: room, Health: health, Detail: detail, Stall: l.line.Stall(&l.view)}
-	if len(in.done) == 0 && (in.told.Room != room || in.told.Health != health || health == wire.Stuck && in.told.Detail != detail || ready.Stall != nil) {
+	ready.Guard, ready.GuardTrouble = l.guarding.verified, l.guarding.trouble
+	guardChanged := in.told.Guard != ready.Guard || in.told.GuardTrouble != ready.GuardTrouble
+	if len(in.done) == 0 && (guardChanged || in.told.Room != room || in.told.Health != health || health == wire.Stuck && in.told.Detail != detail || ready.Stall != nil) {
 		l.tell(ready)
 	}
 	for _, b := range in.done {
@@ -153,6 +148,23 @@ func (l *Lane) stepIntake() {
 		ready.Stall = nil
 	}
 	in.done = nil
+}
+
+// takeUp begins a batch's check, or gives it back. It reports false if the batch is to wait.
+func (l *Lane) takeUp(b *batch) bool {
+	switch room, health, _ := l.room(l.intake.promised(b)); {
+	case room == 0 && health == wire.ChainUnreachable && l.now-b.since <= headPatience:
+		return false
+	case room == 0:
+		l.intake.finish(b)
+	case len(b.Carriers) > 0:
+		l.checkCarriers(b, room)
+	case l.awaitsBlock(b):
+		return false
+	default:
+		l.check(b, b.Items[:min(room, len(b.Items))])
+	}
+	return true
 }
 
 func (l *Lane) tell(ready wire.Ready) {
@@ -249,8 +261,8 @@ func (l *Lane) trouble(nonce order.Nonce) string {
 	return ""
 }
 
-// check begins on some of a batch's items. Its stamp is from before any fetch, and so bounds the age of those bytes too.
-func (l *Lane) check(b *batch, items []wire.Item) {
+// beginIntake starts the job for some of a batch's items, which need so many slots. Its stamp is from before any fetch, and so bounds the age of those bytes too.
+func (l *Lane) beginIntake(b *batch, items []wire.Item, slots int) *job {
 	in := &l.intake
 	in.active, in.items = b, items
 	in.second, in.halfway = in.halfway > 0, 0
@@ -268,8 +280,15 @@ func (l *Lane) check(b *batch, items []wire.Item) {
 	if slices.ContainsFunc(items, func(item wire.Item) bool { return item.Spec.Priority == order.Urgent }) {
 		j.priority = order.Urgent
 	}
-	l.world.ReserveChecks(j.id, len(items), !slices.ContainsFunc(items, func(item wire.Item) bool { return item.Spec.Priority != order.Urgent }))
-	in.job, in.checks = j, make([]check.Check, len(items))
+	l.world.ReserveChecks(j.id, slots, !slices.ContainsFunc(items, func(item wire.Item) bool { return item.Spec.Priority != order.Urgent }))
+	in.job = j
+	return j
+}
+
+// check begins on some of a plain batch's items.
+func (l *Lane) check(b *batch, items []wire.Item) {
+	in, j := &l.intake, l.beginIntake(b, items, len(items))
+	in.checks = make([]check.Check, len(items))
 	in.sizing, in.runs = l.sizing(&j.head), make([]*check.Pair, len(items))
 	if in.slotPrice = -1; l.now >= l.slotPriceAt && slices.ContainsFunc(items, func(i wire.Item) bool { return i.Spec.GasLimit == 0 }) {
 		in.slotPrice = j.plan.Add(chain.Query{Kind: chain.SlotPrice})
@@ -314,6 +333,10 @@ func (l *Lane) intakeRefused(j *job, refusal *wire.Refusal) {
 	} else if j.price {
 		failure.Reason = order.Undecided
 	}
+	if j.carrying != nil {
+		j.carrying.refused(refusal.Order, failure)
+		return
+	}
 	refused := j.request.Txs[0].Call
 	own := l.cfg.Policy.Call(refused)
 	forCall := failure.Reason == order.Policy && own != nil && own.Error() == refusal.Detail
@@ -348,20 +371,7 @@ func (l *Lane) checked(j *job, answers []chain.Answer) {
 	in.contracts.note(answers, l.now)
 	txs, budget := make([]wire.Unsigned, 0, len(in.checks)), l.spare()
 	for i := range in.checks {
-		item, result := &in.items[i], in.checks[i].Result(answers)
-		if result.Passed && !l.mayRestOn(&result) {
-			result = check.Result{Failure: order.Failure{Reason: order.Undecided, Detail: "only one RPC endpoint answers, and min_endpoints asks for two"}}
-		}
-		if result.Passed && !l.followsPrerequisite(item, in.active.Work, j) {
-			result = check.Result{Failure: order.Failure{Reason: order.Undecided, Detail: "the checked block is not known to be on the branch on which its prerequisite succeeded"}}
-		}
-		if lack := l.awaitsCode(item.Spec, &result, answers); lack != nil {
-			result = *lack
-		}
-		if at := in.limitTests[i]; result.Passed && at >= 0 && answers[at].Limit == chain.OutOfGas {
-			l.testLimitsUntil = l.now + limitsTestedFor
-			result = check.Unfit(&answers[at], "its gas_limit is too low for any transaction with its data: %s", answers[at].Detail)
-		}
+		item, result := &in.items[i], l.resultOf(j, i, answers)
 		if result.Passed && item.Spec.GasLimit == 0 {
 			if again := l.size(i, &result, answers); again {
 				in.checkAgain(j.again(item, result.Gas, ""))
@@ -398,4 +408,27 @@ func (l *Lane) checked(j *job, answers []chain.Answer) {
 		})
 	}
 	l.sign(j, txs)
+}
+
+// resultOf returns what the check has shown of its ith item, before any gas limit is chosen.
+func (l *Lane) resultOf(j *job, i int, answers []chain.Answer) check.Result {
+	in := &l.intake
+	item, result := &in.items[i], in.checks[i].Result(answers)
+	if result.Passed && !l.mayRestOn(&result) {
+		result = check.Result{Failure: order.Failure{Reason: order.Undecided, Detail: oneEndpoint}}
+	}
+	if l.cfg.Policy.Carries(item.Spec) {
+		result = check.Result{Failure: order.Failure{Reason: order.Undecided, Detail: "this executor's file sends it through the guard, and the leader's does not"}}
+	}
+	if result.Passed && !l.followsPrerequisite(item, in.active.Work, j) {
+		result = check.Result{Failure: order.Failure{Reason: order.Undecided, Detail: "the checked block is not known to be on the branch on which its prerequisite succeeded"}}
+	}
+	if lack := l.awaitsCode(item.Spec, &result, answers); lack != nil {
+		result = *lack
+	}
+	if at := in.limitTests[i]; result.Passed && at >= 0 && answers[at].Limit == chain.OutOfGas {
+		l.testLimitsUntil = l.now + limitsTestedFor
+		result = check.Unfit(&answers[at], "its gas_limit is too low for any transaction with its data: %s", answers[at].Detail)
+	}
+	return result
 }

@@ -113,6 +113,7 @@ type Lane struct {
 	reads       silence
 	signing     signing
 	marking     marking
+	guarding    guarding
 	intake      intake
 	repair      repair
 	broadcast   broadcast
@@ -182,6 +183,7 @@ func (l *Lane) Step(now time.Duration) time.Duration {
 	l.stepSigning()
 	l.stepRepair()
 	l.fence.step(l)
+	l.stepGuard()
 	l.stepIntake()
 	l.stepCrossChecks()
 	switch {
@@ -323,14 +325,16 @@ func (l *Lane) openSlots(yield func(*slot.Slot) bool) {
 
 // Answered takes the answers to a Read or a Confirm.
 func (l *Lane) Answered(id uint64, answers []chain.Answer, now time.Duration) {
-	if l.now = now; l.intake.fetched(id, answers, now) {
+	if l.now = now; l.intake.fetched(id, answers, now) || l.noteGuard(id, answers) {
 		return
 	}
 	l.noteMarkPrice(id, answers)
 	if l.noteSurcharge(id, answers); id != l.crossChecks.id {
 		l.reads.heard(answers, now)
 	}
-	if j := l.intake.job; j != nil && j.id == id {
+	if j := l.intake.job; j != nil && j.id == id && j.carrying != nil {
+		j.carrying.checked(answers)
+	} else if j != nil && j.id == id {
 		j.onceServed(func() { l.checked(j, answers) })
 	} else if j := l.repair.job; j != nil && j.id == id {
 		l.noteLink(j, answers)

@@ -63,6 +63,8 @@ func (l *Lane) mark(txs []wire.Unsigned) {
 		var name order.Name
 		switch {
 		case tx.FillsFence():
+		case tx.Manifest != nil:
+			name = order.CarrierName
 		case tx.Kind == order.Original:
 			items = items[slices.IndexFunc(items, func(item wire.Item) bool { return item.Order == tx.Order }):]
 			name = secret.Name(items[0].Spec)

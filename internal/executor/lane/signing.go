@@ -26,6 +26,8 @@ type job struct {
 	plan  check.Plan
 	freshness
 	link link
+	// carrying is set if it is for a guarded batch.
+	carrying *carrying
 	// priority is urgent unless it signs new orders, since a slot that waits holds up its whole lane.
 	priority order.Priority
 
@@ -141,7 +143,7 @@ func (l *Lane) Refused(refusal *wire.Refusal) {
 		}
 		return
 	}
-	if j.request.Txs[0].Order != refusal.Order || slices.Contains(j.refusers, refusal.Signer) {
+	if !j.request.Txs[0].IsFor(refusal.Order) || slices.Contains(j.refusers, refusal.Signer) {
 		return
 	}
 	j.refusers, j.price = append(j.refusers, refusal.Signer), j.price || refusal.Fees

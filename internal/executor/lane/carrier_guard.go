@@ -1,0 +1,77 @@
+package lane
+
+import (
+	"bytes"
+	"fmt"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	guards "github.com/kestrel-perps/kestrel/internal/contracts"
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+// A guard that could not be read is read again after guardRetry, one that is wrong after wrongGuardRetry, and a sound one after relearnAfter.
+const guardRetry, wrongGuardRetry = 250 * time.Millisecond, 2 * time.Second
+
+var guardCodeHash = crypto.Keccak256(guards.GuardCode())
+
+// guarding is what the lane knows of its chain's guard.
+type guarding struct {
+	// address is the configured one. verified is that too, or zero, and trouble then says why, if that is known.
+	address, verified common.Address
+	trouble           string
+	// read, unless zero, is the ID of the read that is out. The next begins at readAt.
+	read   uint64
+	readAt time.Duration
+}
+
+// stepGuard reads the guard's code, its list of keepers, and the price of the storage that its tickets fill.
+func (l *Lane) stepGuard() {
+	g := &l.guarding
+	if g.address != l.cfg.Policy.Guard {
+		*g = guarding{address: l.cfg.Policy.Guard}
+	}
+	if !l.cfg.Policy.HasGuard() || !l.abreast || g.read != 0 || l.now < g.readAt {
+		return
+	}
+	g.read = l.nextID()
+	l.world.Read(g.read, l.head.BlockRef, []chain.Query{
+		{Kind: chain.Codeless, Call: order.Call{To: g.address}},
+		{Kind: chain.Call, Call: order.Call{To: g.address, Data: guards.IsKeeper(l.state.ID.Signer)}},
+		{Kind: chain.SlotPrice},
+	})
+}
+
+// noteGuard takes the answers to any read, and reports whether they were stepGuard's. Silence changes nothing that is known.
+func (l *Lane) noteGuard(id uint64, answers []chain.Answer) bool {
+	g := &l.guarding
+	if id != g.read {
+		return false
+	}
+	code, keeper := &answers[0], &answers[1]
+	l.noteSlotPrice(&answers[2], l.now)
+	wrong := func(format string, args ...any) {
+		g.verified, g.trouble, g.readAt = common.Address{}, fmt.Sprintf(format, args...), l.now+wrongGuardRetry
+	}
+	switch g.read, g.readAt = 0, l.now+guardRetry; {
+	case !settled(code):
+	case !code.Number.IsZero():
+		wrong("there is no code at the guard's address, %s", g.address)
+	case !bytes.Equal(code.Data, guardCodeHash):
+		wrong("the code at %s is not the guard's", g.address)
+	case !settled(keeper):
+	case common.BytesToHash(keeper.Data) == common.Hash{}:
+		wrong("%s is no keeper of the guard at %s", l.state.ID.Signer, g.address)
+	default:
+		g.verified, g.trouble, g.readAt = g.address, "", l.now+relearnAfter
+	}
+	return true
+}
+
+// settled reports whether enough endpoints have given an answer.
+func settled(a *chain.Answer) bool {
+	return a.Status == chain.Answered && !a.Short && (a.Earlier == nil || settled(&a.Earlier.Answer) && bytes.Equal(a.Data, a.Earlier.Data))
+}
