@@ -10,6 +10,8 @@
  * could have of the other blocks is covered. A member may be skipped or revert for no reason, which covers
  * false conditions, failed updates and a carrier that runs out of gas.
  *
+ * The ledger is stricter in one way: it waits for a carrier's nonce to be final, even once its time has passed.
+ *
  * RELATION says how the orders are tied. Defining one of these removes a safeguard:
  *   NO_TICKET            the guard runs a member whose ticket is used, as if each try had a new one
  *   NO_SET_TICKET        it runs a member whose set is won
@@ -19,6 +21,7 @@
  *   EARLY_MOVE           a try goes early although one on another route can still run
  *   EARLY_RIVAL          it goes early although a rival on another route can still run
  *   EARLY_UNTIE          a member names no prerequisite once that has traded in any block
+ *   EARLY_TURN           an exclusive order follows one that has not traded, and can still
  *   UNFINAL_TIME         a carrier counts as dead once its time has passed in any block
  *   EARLY_FAILURE        an order fails once its newest try is void, whatever the others can do
  */
@@ -26,6 +29,7 @@
 #define APART 0
 #define OCO 1   /* at most one of the two may trade */
 #define AFTER 2 /* order 1 may trade only after order 0 */
+#define EXCLUSIVE 3 /* each trades only if the other's trade is as its check saw it */
 #ifndef RELATION
 #define RELATION APART
 #endif
@@ -39,7 +43,7 @@
 /* The promises. PROMISES selects those that a run checks. */
 #define ONE_EFFECT 1  /* no fork has two trades of one order */
 #define ONE_OF_SET 2  /* no fork has trades of both orders of a set */
-#define IN_TURN 4     /* no order trades before its prerequisite */
+#define IN_TURN 4     /* no order trades before its prerequisite, or out of its tag's turns */
 #define TRUE_ENDING 8 /* a confirmed order has traded, and a failed one never does */
 #define ALL_END 16    /* once every nonce is used in a final block, every order ends */
 #ifndef PROMISES
@@ -57,6 +61,7 @@
 typedef Tx {
 	byte route, members;
 	bit untied; /* Order 1 names no prerequisite, since that had traded in a final block, by whatever route. */
+	bit saw, follows; /* Its exclusive order's check saw the other's trade, and it names the other's ticket. */
 	byte mined_at, stale_at;
 	byte traded, ticketed; /* the members that succeeded, and those whose tickets it used */
 };
@@ -108,6 +113,13 @@ hidden byte i;
 #define other_allows(o, r) (!won(1 - (o)) && !any(unguarded_from, 1 - (o), r))
 #elif RELATION == AFTER
 #define other_allows(o, r) (o == 0 || r != PLAIN || won(0))
+#elif RELATION == EXCLUSIVE && defined(EARLY_TURN)
+#define other_allows(o, r) (!has_traded(o) && !any(unguarded_from, 1 - (o), r))
+#elif RELATION == EXCLUSIVE
+/* An order with an open try keeps its turn. One that has traded passes no check. */
+#define open_as(t, o, behind) (can_run(t, o, 0) && tx[t].follows == behind)
+#define is_first(o) (any(open_as, o, 0) || !any(open_as, o, 1) && !any(can_run, 1 - (o), 0))
+#define other_allows(o, r) (!has_traded(o) && !any(unguarded_from, 1 - (o), r) && (is_first(o) || has_traded(1 - (o))))
 #else
 #define other_allows(o, r) true
 #endif
@@ -122,6 +134,10 @@ hidden byte i;
 
 inline sign(r, who) {
 	tx[signed_txs].untied = RELATION == AFTER && r != PLAIN && entry_is_sure;
+#if RELATION == EXCLUSIVE
+	tx[signed_txs].saw = has_traded(2 - who);
+	tx[signed_txs].follows = tx[signed_txs].saw && !won(2 - who);
+#endif
 	tx[signed_txs].route = r; tx[signed_txs].members = who; signed_txs++
 }
 
@@ -129,7 +145,7 @@ inline carry(r) {
 	if
 	:: d_step { may_try(0, r) -> sign(r, BIT(0)) }
 	:: d_step { may_try(1, r) -> sign(r, BIT(1)) }
-	:: d_step { r != PLAIN && may_try(0, r) && may_try(1, r) -> sign(r, BIT(0) | BIT(1)) }
+	:: d_step { r != PLAIN && RELATION != EXCLUSIVE && may_try(0, r) && may_try(1, r) -> sign(r, BIT(0) | BIT(1)) }
 	fi
 }
 
@@ -172,6 +188,8 @@ end:	do
 #define tie_holds(t, o) (!ticket_used(1 - (o), tx[t].route))
 #elif RELATION == AFTER && !defined(NO_PREREQUISITE)
 #define tie_holds(t, o) (o == 0 || tx[t].untied || ticket_used(0, tx[t].route))
+#elif RELATION == EXCLUSIVE && !defined(NO_PREREQUISITE)
+#define tie_holds(t, o) (!tx[t].follows || ticket_used(1 - (o), tx[t].route))
 #else
 #define tie_holds(t, o) true
 #endif
@@ -188,6 +206,7 @@ inline serve(t, o) {
 		promise(ONE_EFFECT, !has_traded(o));
 		promise(ONE_OF_SET, RELATION != OCO || !has_traded(1 - (o)));
 		promise(IN_TURN, RELATION != AFTER || o == 0 || has_traded(0));
+		promise(IN_TURN, RELATION != EXCLUSIVE || tx[t].saw == has_traded(1 - (o)));
 		promise(TRUE_ENDING, state[o] != FAILED);
 		tx[t].traded = tx[t].traded | BIT(o);
 		tx[t].ticketed = tx[t].ticketed | BIT(o)
