@@ -36,6 +36,19 @@ func (o *Order) IsMember() bool { return o.Seat != nil }
 // OwnsSlot reports whether the order has a slot that carries its own call or no-op. Whatever counts transactions asks this.
 func (o *Order) OwnsSlot() bool { return o.HasSlot() && !o.IsMember() }
 
+// HasOpenTry reports whether an earlier try is in a carrier whose slot is not final.
+func (o *Order) HasOpenTry() bool {
+	for i := range o.Tries {
+		if o.Tries[i].Open {
+			return true
+		}
+	}
+	return false
+}
+
+// RunsFirst reports whether nothing of its transaction comes before a try's call, so that a revert is its own. A plain try's seat is nil.
+func (s *Seat) RunsFirst() bool { return s == nil || s.Place == 0 }
+
 // IsZero reports whether there is no ticket.
 func (t Ticket) IsZero() bool { return t == Ticket{} }
 

@@ -17,14 +17,15 @@ func Redact(o *Order) Redacted {
 		return Redacted{o}
 	}
 	blanked := *o
-	blanked.Attempts, blanked.Tries = withoutSignatures(o.Attempts), slices.Clone(o.Tries)
+	blanked.Attempts, blanked.Tries = WithoutSignatures(o.Attempts), slices.Clone(o.Tries)
 	for i := range blanked.Tries {
-		blanked.Tries[i].Attempts = withoutSignatures(o.Tries[i].Attempts)
+		blanked.Tries[i].Attempts = WithoutSignatures(o.Tries[i].Attempts)
 	}
 	return Redacted{&blanked}
 }
 
-func withoutSignatures(attempts []Attempt) []Attempt {
+// WithoutSignatures returns a copy of attempts that cannot be sent.
+func WithoutSignatures(attempts []Attempt) []Attempt {
 	attempts = slices.Clone(attempts)
 	for i := range attempts {
 		clear(attempts[i].Signature[:])

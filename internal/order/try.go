@@ -37,19 +37,31 @@ func (o *Order) Rearms() int {
 }
 
 // MayTryAfterNoop reports whether a no-op in the order's slot would leave it another try.
-// A recovery's fence is no fault of the call, so its no-ops do not count.
+// A recovery's fence is no fault of the call, so its no-ops do not count. Nor do a guard's skips, or a no-op for another member's sake.
 func (o *Order) MayTryAfterNoop() bool {
 	if o.Failure != nil && o.Failure.Reason == Fenced {
 		return o.Rearms() > 0
 	}
+	if o.IsMember() && o.Seat.Excused {
+		return !o.Spec.Once
+	}
 	noops := 0
 	for i := range o.Tries {
-		if try := &o.Tries[i]; try.Inclusion.Outcome != CallReverted && try.Failure.Reason != Fenced {
+		if o.Tries[i].CountsAsNoop() {
 			noops++
 		}
 	}
 	return noops < o.Rearms()
 }
+
+// CountsAsNoop reports whether a try counts against its order's Rearms. One that was given up unmined does until a block says otherwise.
+func (t *Try) CountsAsNoop() bool {
+	outcome, excused := t.Inclusion.Outcome, t.Failure.Reason == Fenced || t.Seat != nil && t.Seat.Excused
+	return outcome != CallReverted && outcome != Skipped && !excused
+}
+
+// CountsAsRevert reports whether a try counts against its order's RetryReverts and MaxFee.
+func (t *Try) CountsAsRevert() bool { return t.Inclusion.Outcome == CallReverted && t.Seat.RunsFirst() }
 
 // MayTryAfterRevert reports whether an order whose call has reverted may have another try. What its max_fee leaves must allow
 // one like it to be signed, or the order would wait for that for ever.
@@ -60,7 +72,11 @@ func (o *Order) MayTryAfterRevert() bool {
 
 // feeToSignAgain returns what a max_fee must cover for a call like the one that was mined: its whole gas limit, at a price an eighth higher.
 func (o *Order) feeToSignAgain() *uint256.Int {
-	fee, _ := new(uint256.Int).MulDivOverflow(&o.Inclusion.Fee, uint256.NewInt(9*o.Attempts[0].Fees.Gas), uint256.NewInt(8*o.Inclusion.GasUsed))
+	gas := o.Attempts[0].Fees.Gas
+	if o.IsMember() {
+		gas = o.Seat.Gas
+	}
+	fee, _ := new(uint256.Int).MulDivOverflow(&o.Inclusion.Fee, uint256.NewInt(9*gas), uint256.NewInt(8*o.Inclusion.GasUsed))
 	return fee
 }
 
@@ -70,15 +86,26 @@ func (o *Order) Reverts() (count int) {
 		count = o.Amends.LostReverts
 	}
 	for i := range o.Tries {
-		if o.Tries[i].Inclusion.Outcome == CallReverted {
+		if o.Tries[i].CountsAsRevert() {
 			count++
 		}
 	}
 	return count
 }
 
+// TriesBefore counts the earlier tries.
+func (o *Order) TriesBefore() int {
+	if o.Forgotten != nil {
+		return len(o.Tries) + o.Forgotten.Tries
+	}
+	return len(o.Tries)
+}
+
 // PaidBefore returns the wei that the earlier tries have paid in fees.
 func (o *Order) PaidBefore() (paid uint256.Int) {
+	if o.Forgotten != nil {
+		paid = o.Forgotten.Fees
+	}
 	for i := range o.Tries {
 		paid.Add(&paid, &o.Tries[i].Inclusion.Fee)
 	}
@@ -97,8 +124,8 @@ func (o *Order) MaxFee() uint256.Int {
 		paid = o.Amends.LostFees
 	}
 	for i := range o.Tries {
-		if in := &o.Tries[i].Inclusion; in.Outcome == CallReverted {
-			paid.Add(&paid, &in.Fee)
+		if try := &o.Tries[i]; try.CountsAsRevert() {
+			paid.Add(&paid, &try.Inclusion.Fee)
 		}
 	}
 	if !paid.Lt(&left) {

@@ -24,7 +24,7 @@ import (
 //msgp:replace uint256.Int with:packedAmount
 //msgp:vartuple Amends Adoption Spec Condition Order Attempt Inclusion Failure LastCheck Lane Chain Ceilings Change Event Margin
 //msgp:vartuple Debt LaneID Slot BlockRef Fees Call Probe Feed Doom Predecessor Try Name
-//msgp:vartuple Ticket Tickets Manifest Member Seat Record
+//msgp:vartuple Ticket Tickets Manifest Member Seat Record Forgotten
 //msgp:replace contracts.Outcome with:uint8
 
 type (
@@ -250,6 +250,16 @@ type Order struct {
 	Seat *Seat
 	// Ticket is given when the order is first carried, and serves all its tries and revisions.
 	Ticket Ticket
+	// Revised is the newest revision, while Spec is an earlier one whose try has run in a block that is not final.
+	Revised *Spec
+	// Forgotten sums up the oldest skips, once Tries would hold too many.
+	Forgotten *Forgotten
+}
+
+// Forgotten counts tries that are no longer listed, and the wei that they paid.
+type Forgotten struct {
+	Tries int
+	Fees  uint256.Int
 }
 
 // Ticket is one bit in a guard, which a success uses up. Zero is none.
@@ -294,6 +304,16 @@ type Seat struct {
 	Place, Members int
 	Guard          common.Address
 	Tickets        Tickets
+	// Gas is the limit of its call.
+	Gas uint64
+	// Follows is the exclusive order whose success it had to follow, or zero if that was final.
+	Follows ID
+	// GivenUp means that the order has gone on without this try.
+	GivenUp bool
+	// Ends means that what has used its slot leaves the order no further try.
+	Ends bool
+	// Excused means that the carrier's no-op is for another member's sake.
+	Excused bool
 }
 
 // Record is what a guard logged of one member.
@@ -324,7 +344,7 @@ type Try struct {
 	// Seat is as it was in the order. Open means that its slot is not final, so it can still run. Inclusion is zero while no block has used that slot.
 	Seat *Seat
 	Open bool
-	// Spec is set while it is open, if the order has been revised since.
+	// Spec is set while it is open, if the order has been revised since it was signed.
 	Spec *Spec
 }
 
@@ -511,6 +531,8 @@ type Inclusion struct {
 	// Record is set for a member whose carrier was mined. Outcome and GasUsed are then the member's own, and Fee is its share.
 	// If it was skipped, Revert says why.
 	Record *Record
+	// Unshared is the part of a carrier's Fee that its members' max_fee has kept out of their shares, if there is any.
+	Unshared *uint256.Int
 }
 
 // LaneID is one signer address on one chain. Leases and settings also take a WholeChain.

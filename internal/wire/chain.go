@@ -180,6 +180,8 @@ type Transaction struct {
 	Start *order.Call
 	// Mark is as in OutsideTx. Only MarkSecret.Open tells whether it is ours.
 	Mark *order.Mark
+	// Members has the digest of each member's call, if the call is a carrier's.
+	Members []common.Hash
 }
 
 // OutsideTx is a mined transaction from one of our keys that the journal does not hold.
@@ -195,7 +197,7 @@ type OutsideTx struct {
 func (s *OutsideTx) Summary(signer common.Address) *Transaction {
 	return &Transaction{
 		Nonce: s.Nonce, To: s.Call.To, Call: s.Call.Digest(), Size: len(s.Call.Data), Checksum: crc32.ChecksumIEEE(s.Call.Data),
-		Noop: s.Call.Equal(order.Call{To: signer}), Start: s.Call.Start(), Mark: s.Mark,
+		Noop: s.Call.Equal(order.Call{To: signer}), Start: s.Call.Start(), Mark: s.Mark, Members: memberDigests(s.Call.Data),
 	}
 }
 

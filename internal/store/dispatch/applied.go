@@ -33,7 +33,7 @@ func (l *Leader) Absorb(outcomes []ledger.Outcome, changes []ledger.Change, now 
 			c.progress.note(change.New)
 		}
 		l.schedule.Changed(change, now)
-		if change.New.HasSlot() && !mined(change) {
+		if change.New.OwnsSlot() && !mined(change) {
 			a.slots = append(a.slots, change.New)
 		}
 		for j := range change.New.Tries {

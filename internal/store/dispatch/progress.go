@@ -20,7 +20,7 @@ type progress struct {
 }
 
 func (p *progress) note(o *order.Order) {
-	if o.HasSlot() && o.Inclusion != nil {
+	if o.OwnsSlot() && o.Inclusion != nil {
 		p.blocks.NoteMined(o)
 	}
 }

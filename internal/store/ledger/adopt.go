@@ -80,7 +80,7 @@ func (l *Ledger) adopt(a wire.Adopt, by string, others *rivals) wire.Resolution 
 		return wire.Resolution{Refused: "the key has already run, as transaction " + saved.Inclusion.Hash.Hex()}
 	case l.successOf(a.Key) != nil:
 		return wire.Resolution{Refused: "the key has already run, as transaction " + l.successOf(a.Key).Tx.Inclusion.Hash.Hex()}
-	case saved != nil && saved.HasSlot() && !saved.Ended():
+	case !mayAdopt(saved):
 		return wire.Resolution{Refused: "the key has a signed transaction of its own, which may still run: cancel it, and adopt once it has ended"}
 	}
 	known := l.specsOf(a.Key, saved)
@@ -125,7 +125,7 @@ func (l *Ledger) endAs(saved *order.Order, spec *order.Spec, adoption *order.Ado
 		adopted.ID, adopted.AcceptedAt = saved.ID, saved.AcceptedAt
 		adopted.SubmittedBy, adopted.CancelledBy, adopted.DueAt = saved.SubmittedBy, saved.CancelledBy, saved.DueAt
 		adopted.Signer, adopted.Nonce, adopted.Attempts, adopted.Appended = saved.Signer, saved.Nonce, saved.Attempts, saved.Appended
-		adopted.Indexed, adopted.Tries, adopted.SignedIn = saved.Indexed, saved.Tries, saved.SignedIn
+		adopted.Indexed, adopted.Tries, adopted.SignedIn, adopted.Seat = saved.Indexed, saved.Tries, saved.SignedIn, saved.Seat
 		l.put(saved, adopted)
 	}
 	if c := l.chains[tx.Slot.Lane.ChainID]; c != nil && adoption.Listed {
@@ -143,7 +143,7 @@ func (l *Ledger) adopted(slot order.Slot, a wire.Adopt) (done wire.Resolution) {
 }
 
 func callRan(o *order.Order) bool {
-	return o.Inclusion != nil && (o.Inclusion.Outcome == order.CallSucceeded || o.Inclusion.Outcome == order.CallReverted)
+	return o.Inclusion != nil && (o.Inclusion.Outcome == order.CallSucceeded || o.Inclusion.Outcome == order.CallReverted && (o.Adoption != nil || o.Seat.RunsFirst()))
 }
 
 // specsOf returns every spec that a key is known with, the latest first.

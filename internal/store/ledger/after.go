@@ -11,7 +11,8 @@ import (
 
 // An order with After depends on the newest order of that key's line, its prerequisite. It waits until that has confirmed.
 // On a chain with AfterIncluded it waits only for a success in an agreed block. Until that block is final it may then only take
-// a later nonce of the same lane, so that no reorg can swap the two.
+// a later nonce of the same lane, so that no reorg can swap the two. Behind a member of a carrier it always goes on at that success,
+// but until the block is final only through the same guard, which keeps the two in turn.
 
 // reviewsPerApply bounds a command's time when one order has very many dependents.
 const reviewsPerApply = 4096
@@ -92,7 +93,9 @@ func (l *Ledger) prerequisite(spec *order.Spec) (*order.Order, order.Dependency)
 		return p, order.Unmet
 	case p.State == order.Confirmed:
 		return p, order.Met
-	case p.Spec.ChainID == spec.ChainID && spec.Allows(p.Signer) && (l.version < 5 || l.chains[spec.ChainID].AfterIncluded):
+	case p.IsMember() && p.Spec.ChainID == spec.ChainID && spec.Carriable(p.Seat.Guard) == nil:
+		return p, order.Provisional
+	case !p.IsMember() && p.Spec.ChainID == spec.ChainID && spec.Allows(p.Signer) && (l.version < 5 || l.chains[spec.ChainID].AfterIncluded):
 		return p, order.Provisional
 	case l.version < 5:
 		return p, order.Unmet
@@ -187,6 +190,7 @@ func (l *Ledger) review(o *order.Order) *order.Order {
 		l.dependents.unagreed[o.ID] = struct{}{}
 	}
 	switch failure := l.dependencyFailure(p); {
+	case o.IsMember(): // The guard skips it.
 	case o.HasSlot():
 		// It would be mined right behind whatever takes that nonce, so it cannot wait to see which.
 		if (dependency == order.Unmet || settling(p)) && !unagreed && !amends(p).Undone && (p.State != order.Sent || p.Failure != nil || p.Inclusion != nil) {

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -116,6 +117,9 @@ func (l *Ledger) apply(op *Op) (out Outcome) {
 		out.Missing = !l.configure(op.Configure)
 	case op.Journal != nil:
 		out.Committed, out.Refusal = l.journal(op.Journal, op.proven)
+		if refused, ok := errors.AsType[memberError](out.Refusal); ok {
+			out.Refusal, out.Member = refused.error, &refused.place
+		}
 	case op.Observation != nil:
 		if !l.legally(func() { out.Followed = l.observe(op.Observation) }) {
 			out.Followed = stopAt(l.chains[op.Observation.ChainID].Cursor.Number + 1)
@@ -162,6 +166,8 @@ func (l *Ledger) apply(op *Op) (out Outcome) {
 		l.legally(func() { l.cover(op.Cover) })
 	case op.Overtaking != nil:
 		l.legally(func() { l.stopOvertaking(op.Overtaking) })
+	case op.Stuck != nil:
+		l.legally(func() { l.leaveCarriers(op.Stuck) })
 	case op.HaltAll != "":
 		l.haltInWords(op.HaltAll)
 	}

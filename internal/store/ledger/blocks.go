@@ -153,7 +153,12 @@ func (l *Ledger) settleLane(ln *lane, budget int) (used int) {
 			ln.Next++
 			ln.ids = append(ln.ids, 0)
 		}
-		switch o := l.inSlot(ln, ln.Final); {
+		o := l.inSlot(ln, ln.Final)
+		if o != nil && o.IsCarrier() {
+			l.closeMembers(o)
+			used = min(used+len(o.Manifest.Members), budget-1)
+		}
+		switch {
 		case o == nil:
 		case o.Ended():
 			l.endAgain(o)

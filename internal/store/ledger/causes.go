@@ -38,6 +38,10 @@ const (
 	wentBack
 	// usedByLost: transaction Hash, which has our mark, used Nonce on Chain.
 	usedByLost
+	// ticketUsed: carrier Hash found the ticket of the key in Words used.
+	ticketUsed
+	// recordsLacking: the receipt of carrier Hash does not tell of its members.
+	recordsLacking
 )
 
 var none cause
@@ -69,6 +73,10 @@ func (c cause) String() string {
 		return fmt.Sprintf("final block %d was reorganised away, and perhaps earlier ones, so ended orders may be wrong", c.Number)
 	case usedByLost:
 		return fmt.Sprintf("this cluster signed transaction %s, which used nonce %d on chain %d, and the journal does not hold it", c.Hash, c.Nonce, c.Chain)
+	case ticketUsed:
+		return fmt.Sprintf("carrier %s found the ticket of order %s used, and no carrier in the journal has used it: the order may have run, by another keeper or in a lost history", c.Hash, c.Words)
+	case recordsLacking:
+		return fmt.Sprintf("the endpoints' receipt of carrier %s lacks the guard's logs, so its block cannot be followed: mend the endpoints", c.Hash)
 	case wentBack:
 		return c.Words + wire.RecoveryHint
 	}

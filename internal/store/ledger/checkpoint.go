@@ -188,7 +188,7 @@ func (cp *Checkpoint) index(written, o *order.Order) {
 	if written == nil {
 		cp.set(indexKey(o.Spec.Key), id)
 	}
-	if o.HasSlot() && (written == nil || !written.HasSlot()) {
+	if o.OwnsSlot() && (written == nil || !written.HasSlot()) {
 		cp.set(slotKey(o.Slot()), id)
 	}
 	attempts := indexedAttempts(o)
@@ -211,10 +211,13 @@ func (cp *Checkpoint) index(written, o *order.Order) {
 
 // indexTries lists all of an order's tries. Few orders have more than one, so it does not work out which are new.
 func (cp *Checkpoint) indexTries(o *order.Order, id []byte) {
-	if o.HasSlot() {
+	if o.OwnsSlot() {
 		cp.set(slotKey(o.Slot()), id)
 	}
 	for i := range o.Tries {
+		if o.Tries[i].Seat != nil { // Its slot and its hashes lead to its carrier.
+			continue
+		}
 		cp.set(slotKey(o.Tries[i].Slot), id)
 		for _, a := range o.Tries[i].Attempts {
 			cp.set(attemptKey(a.Hash), id)

@@ -42,6 +42,9 @@ func (l *Ledger) report(old, fresh *order.Order) {
 	if l.version >= 6 {
 		s.changes = s.changes.numbers(uint64(len(fresh.Tries)), uint64(fresh.Rearms()), uint64(fresh.Spec.RetryReverts))
 	}
+	if !fresh.Ticket.IsZero() {
+		s.changes = s.changes.carried(fresh)
+	}
 	l.changes, s.ends = append(l.changes, Change{Old: old, New: fresh}), append(s.ends, len(s.changes))
 }
 
@@ -129,4 +132,17 @@ func (b summand) chainSince4(c *chain) summand {
 		b = b.numbers(ln.SettingsVersion, uint64(ln.Halts.Shown.Kind))
 	}
 	return b.numbers(c.SettingsVersion, uint64(c.Halts.Shown.Kind), c.Window, c.Widest, c.Debt.Gas, c.Debt.Anchor, c.Debt.Since).numbers(c.Spent[:]...)
+}
+
+func (b summand) carried(o *order.Order) summand {
+	paid := o.PaidBefore()
+	if b = b.numbers(o.Ticket.Series, uint64(o.Ticket.Number)).numbers(paid[:]...); o.Inclusion != nil {
+		b = b.numbers(o.Inclusion.Fee[:]...)
+	}
+	for i := range o.Tries {
+		if try := &o.Tries[i]; try.Open {
+			b = b.numbers(uint64(try.Seat.Carrier), uint64(try.Inclusion.Outcome))
+		}
+	}
+	return b
 }

@@ -284,8 +284,8 @@ func (z *KeyMove) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Op) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 31
-	o = append(o, 0xdc, 0x0, 0x1f)
+	// array header, size 32
+	o = append(o, 0xdc, 0x0, 0x20)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Submit)))
 	for za0001 := range z.Submit {
 		o, err = z.Submit[za0001].MarshalMsg(o)
@@ -485,6 +485,14 @@ func (z *Op) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.HasBackup)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Stuck)))
+	for za0007 := range z.Stuck {
+		o, err = z.Stuck[za0007].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Stuck", za0007)
+			return
+		}
+	}
 	return
 }
 
@@ -1112,6 +1120,27 @@ func (z *Op) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0013 uint32
+		zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Stuck")
+			return
+		}
+		if cap(z.Stuck) >= int(zb0013) {
+			z.Stuck = (z.Stuck)[:zb0013]
+		} else {
+			z.Stuck = make([]order.ID, zb0013)
+		}
+		for za0007 := range z.Stuck {
+			bts, err = z.Stuck[za0007].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Stuck", za0007)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1225,7 +1254,10 @@ func (z *Op) Msgsize() (s int) {
 	} else {
 		s += 1 + z.KeyMove.Lane.Msgsize() + z.KeyMove.To.Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0007 := range z.Stuck {
+		s += z.Stuck[za0007].Msgsize()
+	}
 	return
 }
 

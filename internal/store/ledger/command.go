@@ -77,6 +77,8 @@ type Op struct {
 	KeyMove *KeyMove
 	// HasBackup means that the lanes of AddLanes are to wait for it. It counts from version 6.
 	HasBackup bool
+	// Stuck are carriers whose members are to go on without them. It counts from version 6.
+	Stuck []order.ID
 
 	// proven may hold, for each transaction of Journal, the version of its order that it is known to sign. It is not in the log.
 	proven []*order.Order

@@ -53,11 +53,11 @@ func (l *Ledger) emit(old, o *order.Order) {
 	if o.State == order.Failed {
 		event.Reason, event.Successor = o.Failure.Reason, o.Successor
 	}
-	if event.Tries = len(o.Tries); event.Tries > 0 {
+	if event.Tries = o.TriesBefore(); event.Tries > 0 {
 		event.PaidBefore = new(o.PaidBefore())
 	}
-	if old != nil && old.HasSlot() && !o.HasSlot() {
-		event.Reason = o.Tries[len(o.Tries)-1].Failure.Reason
+	if old != nil && old.HasSlot() && !o.HasSlot() && !o.Ended() {
+		event.Reason = o.Tries[o.TryIn(old.Slot())].Failure.Reason
 	}
 	if o.State >= order.Included && o.Inclusion != nil {
 		if event.Outcome = o.Inclusion.Outcome; l.version >= 4 && o.Inclusion.Ours() {

@@ -15,6 +15,9 @@ func attemptKey(hash common.Hash) []byte { return append([]byte{tableAttempt}, h
 // indexedAttempts returns those that the disk finds by hash. They only ever grow. o may be nil. Only an order that
 // fell due from version 4 on has any, so that older entries leave the disk as older builds did.
 func indexedAttempts(o *order.Order) []order.Attempt {
+	if o != nil && o.IsMember() { // Its attempts are its carrier's.
+		return nil
+	}
 	if o != nil && o.Adoption != nil && o.Adoption.Indexed { // No slot leads from an outside transaction to its order.
 		return append(slices.Clip(o.Attempts), order.Attempt{Hash: o.Inclusion.Hash})
 	}

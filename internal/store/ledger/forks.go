@@ -129,7 +129,7 @@ func (l *Ledger) forgottenSlots(ln *lane, from order.Nonce) []order.ID {
 		ids[order.Nonce(lastNumber(key))-from] = decodeID(id)
 	}
 	for o := range l.orders.byID.all { // The disk lacks what no checkpoint has saved yet.
-		if o.HasSlot() && o.Slot().Lane == ln.ID && o.Nonce >= from && o.Nonce < ln.Base {
+		if o.OwnsSlot() && o.Slot().Lane == ln.ID && o.Nonce >= from && o.Nonce < ln.Base {
 			ids[o.Nonce-from] = o.ID
 		}
 	}

@@ -50,9 +50,12 @@ func (l *Ledger) putGroup(name string, g group) {
 	l.groups[name] = &cachedGroup{group: g, checkpoint: l.checkpoints + 1}
 }
 
-// Item returns what a lane needs to check a queued order, or else the group that it must wait for.
+// Item returns what a lane needs to check a queued order's plain try, or else what it must wait for: a group, or ForFinality.
 func (l *Ledger) Item(o *order.Order) (item wire.Item, blockedBy string) {
 	item = wire.Item{Order: o.ID, Spec: o.SpecToSign()}
+	if o.HasOpenTry() || l.followsMember(o.Spec) {
+		return item, ForFinality
+	}
 	prerequisite := l.slotToFollow(o.Spec)
 	if o.Spec.OCO != "" {
 		// An included member may yet be reorged into its call, so only its end lets the next go.
@@ -62,7 +65,7 @@ func (l *Ledger) Item(o *order.Order) (item wire.Item, blockedBy string) {
 	}
 	if o.Spec.Exclusive {
 		g := l.group(tagGroup(o.Spec))
-		if item.Turn = g.Turns; l.InFlight(o.Spec) || l.Unagreed(o.Spec) || l.missed(g) != nil {
+		if item.Turn = g.Turns; l.InFlight(o.Spec) || l.Unagreed(o.Spec) || l.missed(g) != nil || l.lastCarried(g) != nil {
 			return item, tagGroup(o.Spec)
 		}
 		for _, slot := range l.notFinal(g.Slots) {
@@ -82,7 +85,11 @@ func (l *Ledger) Item(o *order.Order) (item wire.Item, blockedBy string) {
 
 // InFlight reports whether an exclusive order of a tag is signed and not mined.
 func (l *Ledger) InFlight(spec *order.Spec) bool {
-	return slices.ContainsFunc(l.group(tagGroup(spec)).Slots, func(slot order.Slot) bool {
+	g := l.group(tagGroup(spec))
+	if last := l.lastCarried(g); last != nil {
+		return last.State == order.Sent
+	}
+	return slices.ContainsFunc(g.Slots, func(slot order.Slot) bool {
 		_, ln := l.lane(slot.Lane)
 		return ln.Mined <= slot.Nonce
 	})
@@ -125,8 +132,11 @@ func (l *Ledger) noteMiss(o *order.Order, in *order.Inclusion) {
 // Sibling returns the order whose turn a queued one waits for, or nil.
 func (l *Ledger) Sibling(o *order.Order) (sibling *order.Order, ofOCO bool) {
 	_, name := l.Item(o)
-	if name == "" {
+	if name == "" || name == ForFinality {
 		return nil, false
+	}
+	if last := l.lastCarried(l.group(name)); last != nil {
+		return last, name != tagGroup(o.Spec)
 	}
 	sibling = l.missed(l.group(name))
 	for _, slot := range l.notFinal(l.group(name).Slots) {
@@ -157,6 +167,7 @@ func (l *Ledger) takeTurn(o *order.Order) {
 	for _, name := range Groups(o.Spec) {
 		g := l.group(name)
 		g.Turns++
+		g.noteRoute(name, o)
 		g.Slots = append(slices.DeleteFunc(l.notFinal(g.Slots), func(s order.Slot) bool { return s.Lane == slot.Lane }), slot)
 		l.putGroup(name, g)
 	}

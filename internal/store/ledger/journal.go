@@ -22,6 +22,7 @@ var (
 	ErrOldCheck   = errors.New("the checked block is older than the order's min_block")
 	ErrFees       = errors.New("the fees exceed a ceiling")
 	ErrCall       = errors.New("the signature is not for the order's call")
+	ErrTicket     = errors.New("a member has another ticket than its order's, or one that was given before")
 	ErrIllegal    = errors.New("a bug in the ledger would change the order illegally")
 )
 
@@ -50,28 +51,38 @@ func (l *Ledger) journal(write *wire.Journal, proven []*order.Order) (int, error
 		if i%prefetch.Run == 0 {
 			l.fetchSigned(write.Txs[i:])
 		}
-		signed := &write.Txs[i]
-		if signed.Tx.FillsFence() {
-			if err := l.fill(ln, signed, write.Checked); err != nil {
-				return i, err
-			}
-			continue
+		var err error
+		switch signed := &write.Txs[i]; {
+		case signed.Tx.FillsFence():
+			err = l.fill(ln, signed, write.Checked)
+		case signed.Tx.Manifest != nil:
+			err = l.carry(c, ln, signed, write.Checked)
+		default:
+			err = l.attempt(c, ln, signed, write.Checked, func(o *order.Order) bool { return proven != nil && proven[i] == o })
 		}
-		o := l.order(signed.Tx.Order)
-		if o != nil && signed.Tx.Kind != order.Original {
-			o = o.InSlot(order.Slot{Lane: ln.ID, Nonce: signed.Tx.Nonce})
-		}
-		if err := l.admit(c, ln, o, signed, write.Checked); err != nil {
+		if err != nil {
 			return i, err
-		}
-		if !l.signsFor(o, ln.ID, signed, proven != nil && proven[i] == o) {
-			return i, ErrCall
-		}
-		if !l.legally(func() { l.record(ln, o, signed, write.Checked) }) {
-			return i, ErrIllegal
 		}
 	}
 	return len(write.Txs), nil
+}
+
+// attempt journals a transaction of an order that is saved.
+func (l *Ledger) attempt(c *chain, ln *lane, signed *wire.Signed, checked order.BlockRef, proven func(*order.Order) bool) error {
+	o := l.order(signed.Tx.Order)
+	if o != nil && signed.Tx.Kind != order.Original {
+		o = o.InSlot(order.Slot{Lane: ln.ID, Nonce: signed.Tx.Nonce})
+	}
+	if err := l.admit(c, ln, o, signed, checked); err != nil {
+		return err
+	}
+	if !l.signsFor(o, ln.ID, signed, proven(o)) {
+		return ErrCall
+	}
+	if !l.legally(func() { l.record(ln, o, signed, checked) }) {
+		return ErrIllegal
+	}
+	return nil
 }
 
 func (l *Ledger) admit(c *chain, ln *lane, o *order.Order, signed *wire.Signed, checked order.BlockRef) error {
@@ -98,17 +109,26 @@ func (l *Ledger) admit(c *chain, ln *lane, o *order.Order, signed *wire.Signed, 
 	return err
 }
 
-func (l *Ledger) admitOriginal(c *chain, ln *lane, o *order.Order, tx *wire.Unsigned, checked order.BlockRef) error {
+// admitSlot says why a lane may not give a call a new slot, or nil.
+func (l *Ledger) admitSlot(c *chain, ln *lane, spec *order.Spec, tx *wire.Unsigned) error {
 	switch {
 	case ln.ModeOn(&c.Chain) != order.Active:
 		return ErrMode
-	case c.Fork != 0 && (l.version >= 5 || order.IsSuccessor(o.Spec.Key)): // The fork may be about to undo what the order follows.
+	case c.Fork != 0 && (l.version >= 5 || order.IsSuccessor(spec.Key)): // The fork may be about to undo what the order follows.
 		return ErrMode
 	case tx.Nonce != ln.Next || !ln.nextFree():
 		return ErrNonce
 	case c.Window != 0 && uint64(ln.Unmined()) >= c.Window:
 		return ErrWindow
-	case !l.mayStartTry(o) || !o.Spec.Allows(ln.ID.Signer) || !l.followsPrerequisite(o, ln, checked):
+	}
+	return nil
+}
+
+func (l *Ledger) admitOriginal(c *chain, ln *lane, o *order.Order, tx *wire.Unsigned, checked order.BlockRef) error {
+	if err := l.admitSlot(c, ln, o.Spec, tx); err != nil {
+		return err
+	}
+	if !l.mayStartTry(o) || !o.Spec.Allows(ln.ID.Signer) || !l.followsPrerequisite(o, ln, checked) {
 		return ErrOrder
 	}
 	if item, blockedBy := l.Item(o); blockedBy != "" || item.Turn != tx.Turn {
@@ -141,7 +161,7 @@ func (l *Ledger) admitCall(c *chain, ln *lane, o *order.Order, tx *wire.Unsigned
 	return nil
 }
 
-func (l *Ledger) record(ln *lane, o *order.Order, signed *wire.Signed, checked order.BlockRef) {
+func (l *Ledger) attemptOf(ln *lane, signed *wire.Signed, checked order.BlockRef) order.Attempt {
 	tx := &signed.Tx
 	attempt := order.Attempt{Kind: tx.Kind, Fees: tx.Fees, Hash: signed.Hash, Signature: signed.Signature, Epoch: ln.Epoch, Checked: checked, At: l.now, Mark: tx.Mark}
 	if l.version >= 4 {
@@ -150,6 +170,11 @@ func (l *Ledger) record(ln *lane, o *order.Order, signed *wire.Signed, checked o
 	if l.version >= 6 {
 		attempt.Made = tx.Made
 	}
+	return attempt
+}
+
+func (l *Ledger) record(ln *lane, o *order.Order, signed *wire.Signed, checked order.BlockRef) {
+	tx, attempt := &signed.Tx, l.attemptOf(ln, signed, checked)
 	o = l.update(o, func(o *order.Order) {
 		o.Attempts = append(slices.Clip(o.Attempts), attempt)
 		if tx.Kind == order.Original {
@@ -169,6 +194,9 @@ func (l *Ledger) record(ln *lane, o *order.Order, signed *wire.Signed, checked o
 			l.noteForerunners(o)
 		}
 	})
+	if o.IsCarrier() {
+		l.showAttempts(o)
+	}
 	if amends(o).Undone {
 		l.dependents.revoked = true
 	}

@@ -28,12 +28,14 @@ func (c *Command) oldestReader() uint8 {
 func (l *Ledger) raise(to uint8) {
 	l.lineage.Raised = max(l.lineage.Raised, to)
 	l.dependents.spoilAll()
+	l.drawTickets()
 }
 
 func (l *Ledger) beginTerm(id uint64) {
 	if l.lineage.Terms = append(l.lineage.Terms, term{ID: id}); len(l.lineage.Terms) > termsKept {
 		l.lineage.Terms = l.lineage.Terms[1:]
 	}
+	l.drawTickets()
 }
 
 // extendLineage ends a command.

@@ -223,6 +223,9 @@ func (l *Ledger) follow(c *chain, b *wire.Block) *Followed {
 			return stopAt(c.Cursor.Number + 1)
 		}
 	}
+	if l.lacksRecords(c, b, uses) {
+		return c.confirm(number)
+	}
 	if fresh {
 		c.push(b.Ref, false)
 		c.newest().Tentative, c.newest().Digest = true, b.Digest

@@ -29,6 +29,9 @@ func (l *Ledger) put(old, fresh *order.Order) *order.Order {
 	if old != nil && fresh.Tries == nil { // A revision or an adoption keeps them.
 		fresh.Tries = old.Tries
 	}
+	if old != nil && !old.Ticket.IsZero() {
+		keepOpenTries(old, fresh)
+	}
 	mustBeLegal(old, fresh)
 	if fresh.Void != nil {
 		l.putVoid(fresh)
@@ -38,22 +41,32 @@ func (l *Ledger) put(old, fresh *order.Order) *order.Order {
 		fresh.DueAt = l.dueAt(old, fresh)
 	}
 	l.orders.replace(old, fresh, l.checkpoints+1)
+	if fresh.Ended() && fresh.EndedAt == 0 {
+		fresh.EndedAt = l.now
+	}
+	if !fresh.IsCarrier() {
+		l.showClients(old, fresh)
+	}
+	l.reindex(old, fresh)
+	l.report(old, fresh)
+	if !fresh.Ticket.IsZero() && fresh.Failure != old.Failure {
+		l.stopCarriers(fresh)
+	}
+	return fresh
+}
+
+// showClients counts a change of an order, and tells of it.
+func (l *Ledger) showClients(old, fresh *order.Order) {
 	if old != nil {
 		l.meta.Counts[old.State]--
 	}
 	if l.version < 4 || !fresh.Ended() || !fresh.FillsFence() { // A fence's no-op is no client's failure.
 		l.meta.Counts[fresh.State]++
 	}
-	if fresh.Ended() && fresh.EndedAt == 0 {
-		fresh.EndedAt = l.now
-	}
 	// An adopted order may learn its spec after it has ended, which is no event.
-	if old == nil || old.State != fresh.State || old.Spec != fresh.Spec && (old.Adoption == nil || l.version < 5) || endChanges(old, fresh) || judgedLate(old, fresh) || l.onlyMoves(old, fresh) {
+	if old == nil || old.State != fresh.State || old.Spec != fresh.Spec && (old.Adoption == nil || l.version < 5) || endChanges(old, fresh) || judgedLate(old, fresh) || l.onlyMoves(old, fresh) || changesCarrier(old, fresh) {
 		l.emit(old, fresh)
 	}
-	l.reindex(old, fresh)
-	l.report(old, fresh)
-	return fresh
 }
 
 // dueAt returns since when an unsigned order has been queued without a break.

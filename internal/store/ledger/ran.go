@@ -146,7 +146,9 @@ func (l *Ledger) successOf(key string) *lostCall {
 }
 
 // mayAdopt reports whether an order, which may be nil, has not run and has no try that can.
-func mayAdopt(o *order.Order) bool { return o == nil || !callRan(o) && (o.Ended() || !o.HasSlot()) }
+func mayAdopt(o *order.Order) bool {
+	return o == nil || !callRan(o) && (o.Ended() || !o.HasSlot() && !o.HasOpenTry())
+}
 
 // MayLookUp reports whether a key must be looked up before it is read: a lost history has run some, or may yet be found to have.
 func (l *Ledger) MayLookUp() bool { return l.meta.LostCalls > 0 || l.Recovering() && l.Version() >= 6 }

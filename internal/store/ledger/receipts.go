@@ -151,7 +151,7 @@ func (l *Ledger) consume(c *chain, u use) (outside bool) {
 		l.alarm(c, raised)
 	}
 	ln.debit(&receipt.Fee)
-	l.include(ln, u.nonce, &inclusion)
+	l.include(ln, u.nonce, &inclusion, receipt.Members...)
 	l.advance(c, ln, u.nonce+1)
 	ln.Receipts = u.position + 1
 	return outside
@@ -171,7 +171,7 @@ func (l *Ledger) isOwnCall(o *order.Order, tx *wire.Transaction, name *order.Nam
 	if o == nil || o.Call().Digest() != tx.Call || l.version >= 5 && o.FillsFence() {
 		return false
 	}
-	return name == nil || *name == l.MarkSecret().Name(o.Spec)
+	return name == nil || *name == l.MarkSecret().NameOf(o)
 }
 
 // recordUse keeps a transaction that is no slot's own. It reports whether that is a call without our mark.
@@ -186,6 +186,10 @@ func (l *Ledger) recordUse(c *chain, u use, inclusion order.Inclusion, name *ord
 	record := &Outside{Slot: order.Slot{Lane: u.lane.ID, Nonce: u.nonce}, Inclusion: inclusion, To: tx.To, Call: tx.Call}
 	if l.version >= 4 {
 		record.MinedAt, record.Checksum, record.Summed, record.Start = u.minedAt, tx.Checksum, true, tx.Start
+	}
+	if name != nil && *name == order.CarrierName {
+		l.noteLostMembers(c, record, u.receipt)
+		return false
 	}
 	if name != nil {
 		l.noteLostCall(c, lostCall{Tx: *record, Name: *name})
@@ -205,12 +209,20 @@ func (ln *lane) debit(amount *uint256.Int) {
 	}
 }
 
-// include sets what the canonical chain did with a slot, or nil once a reorg undoes it.
-func (l *Ledger) include(ln *lane, nonce order.Nonce, inclusion *order.Inclusion) {
-	o := l.inSlot(ln, nonce)
-	if o == nil {
-		return
+// include sets what the canonical chain did with a slot, or nil once a reorg undoes it. records are a carrier's.
+func (l *Ledger) include(ln *lane, nonce order.Nonce, inclusion *order.Inclusion, records ...wire.MemberReceipt) {
+	switch o := l.inSlot(ln, nonce); {
+	case o == nil:
+	case o.IsCarrier():
+		l.includeCarrier(ln, o, inclusion, records)
+	default:
+		l.includeOwner(ln, o, inclusion)
 	}
+}
+
+// includeOwner is include for the order that owns the slot.
+func (l *Ledger) includeOwner(ln *lane, o *order.Order, inclusion *order.Inclusion) {
+	nonce := o.Nonce
 	if inclusion != nil {
 		l.putOffJudging(o)
 		l.noteMiss(o, inclusion)

@@ -1179,8 +1179,8 @@ func (z doubt) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *group) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint64(o, z.Turns)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Slots)))
 	for za0001 := range z.Slots {
@@ -1192,6 +1192,21 @@ func (z *group) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.Won)
 	o = msgp.AppendBool(o, z.Vetted)
+	o, err = (*packedAddress)(&z.Guard).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Guard")
+		return
+	}
+	o, err = z.Last.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Last")
+		return
+	}
+	o, err = z.Ticket.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Ticket")
+		return
+	}
 	return
 }
 
@@ -1249,6 +1264,30 @@ func (z *group) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = (*packedAddress)(&z.Guard).UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Guard")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Last.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Last")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Ticket.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ticket")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1267,7 +1306,7 @@ func (z *group) Msgsize() (s int) {
 	for za0001 := range z.Slots {
 		s += z.Slots[za0001].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize + (*packedAddress)(&z.Guard).Msgsize() + z.Last.Msgsize() + z.Ticket.Msgsize()
 	return
 }
 

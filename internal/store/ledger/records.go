@@ -223,4 +223,10 @@ type group struct {
 	Won bool
 	// Vetted goes with Won, from version 5. It means that the set has its teamMark if a confined token has sent the winner.
 	Vetted bool
+	// Guard is where the carriers in Slots go, or zero if those are plain. The two kinds are never open together.
+	Guard common.Address
+	// Last is the order that was last carried. A tag's does not change when an earlier one tries again.
+	Last order.ID
+	// Ticket is an oco set's.
+	Ticket order.Ticket
 }

@@ -56,7 +56,7 @@ func (l *Ledger) EventFloor() uint64 { return l.recovery.EventFloor }
 func (l *Ledger) NewestOrder() order.Time {
 	for id := l.meta.LastOrder; id > 0; id-- {
 		// A recovery makes orders of its own, for its no-ops and for keys that it has only heard of.
-		if o := l.order(id); !o.FillsFence() && !o.CancelledInAdvance() && (o.Adoption == nil || o.AcceptedAt != o.EndedAt) {
+		if o := l.order(id); !o.FillsFence() && !o.IsCarrier() && !o.CancelledInAdvance() && (o.Adoption == nil || o.AcceptedAt != o.EndedAt) {
 			return o.AcceptedAt
 		}
 	}

@@ -72,7 +72,7 @@ func listOpen(view Disk, list *wire.List, reply *wire.Reply) {
 	if bytes.Compare(from, end) >= 0 {
 		return
 	}
-	if last := readPage(view, idsOf(view.Scan(from, end)), list, reply); reply.More && list.State != 0 {
+	if last := readPage(view, idsOf(clientsOnly(view.Scan(from, end))), list, reply); reply.More && list.State != 0 {
 		reply.Last = last.Spec.Key
 	}
 }
@@ -102,6 +102,17 @@ func idsOfTag(view Disk, list *wire.List) (ids []order.ID, few bool) {
 	return slices.DeleteFunc(ids, func(id order.ID) bool { return id >= list.Before }), true
 }
 
+// clientsOnly leaves the carriers out of the index of open orders.
+func clientsOnly(index iter.Seq2[[]byte, []byte]) iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, id []byte) bool) {
+		for key, id := range index {
+			if !order.IsCarrierKey(string(key[len(openKey("")):])) && !yield(key, id) {
+				return
+			}
+		}
+	}
+}
+
 func idsOf(index iter.Seq2[[]byte, []byte]) iter.Seq[order.ID] {
 	return func(yield func(order.ID) bool) {
 		for _, id := range index {
@@ -128,6 +139,6 @@ func readPage(view Disk, ids iter.Seq[order.ID], list *wire.List, reply *wire.Re
 }
 
 func chosen(list *wire.List, o *order.Order) bool {
-	return list.State == 0 || o.State == list.State && strings.HasPrefix(o.Spec.Key, list.Prefix) &&
+	return list.State == 0 || o.State == list.State && !o.IsCarrier() && strings.HasPrefix(o.Spec.Key, list.Prefix) &&
 		(list.Reason == "" || o.Failure != nil && o.Failure.Reason == list.Reason)
 }

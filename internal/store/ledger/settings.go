@@ -13,6 +13,7 @@ func (l *Ledger) addLanes(ids []order.LaneID, hasBackup bool) {
 		if i, exists := c.findLane(id.Signer); !exists {
 			c.lanes = slices.Insert(c.lanes, i, &lane{laneRecord: laneRecord{Lane: order.Lane{ID: id, Mode: order.Active, Key: l.newLanesStanding(hasBackup)}}})
 			l.restrainNew(c, c.lanes[i])
+			l.drawSeries(c.lanes[i])
 		}
 	}
 }

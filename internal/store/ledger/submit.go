@@ -37,7 +37,7 @@ func (l *Ledger) submit(s Submission) wire.Result {
 
 // takes reports whether a spec is one that a client can have, at the command's version.
 func (l *Ledger) takes(spec *order.Spec) bool {
-	if spec == nil || spec.IsTombstone() {
+	if spec == nil || spec.IsTombstone() || l.version >= 6 && order.IsCarrierKey(spec.Key) {
 		return false
 	}
 	if size := len(spec.Call.Data); spec.Append != nil && (size < order.MinStem || size > order.MaxStem) {
@@ -115,18 +115,19 @@ func needsRoom(saved *order.Order, spec *order.Spec) bool {
 
 // compareSaved returns Saved if spec may replace the saved order, or else the answer to it.
 func (l *Ledger) compareSaved(saved *order.Order, spec *order.Spec) wire.Status {
+	terms := cmp.Or(saved.Revised, saved.Spec)
 	keptNoRearm := l.version >= 6 && saved.ID > l.meta.LastBefore6
-	sameRearm := !keptNoRearm || spec.NoRearm == saved.Spec.NoRearm
+	sameRearm := !keptNoRearm || spec.NoRearm == terms.NoRearm
 	switch {
 	case saved.CancelledInAdvance():
 		return wire.Conflict
-	case spec.Revision < saved.Spec.Revision:
+	case spec.Revision < terms.Revision:
 		return wire.StaleRevision
-	case spec.Revision == saved.Spec.Revision && spec.Equal(saved.Spec) && sameRearm:
+	case spec.Revision == terms.Revision && spec.Equal(terms) && sameRearm:
 		return wire.AlreadySaved
-	case spec.Revision == saved.Spec.Revision:
+	case spec.Revision == terms.Revision:
 		return wire.Conflict
-	case saved.HasSlot() || saved.Ended():
+	case saved.HasSlot() || saved.Ended() || awaitsItsTries(saved):
 		return wire.TooLate
 	}
 	return wire.Saved

@@ -61,7 +61,7 @@ func (l *Ledger) Tallies(chainID uint64, now order.Time) Tallies {
 }
 
 func (l *Ledger) tally(old, o *order.Order) {
-	if old == nil || old.Ended() {
+	if old == nil || old.Ended() || o.IsCarrier() {
 		return
 	}
 	// A resting order that reaches its expiry has done as it was told.

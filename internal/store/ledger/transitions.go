@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
@@ -45,6 +46,10 @@ func checkTransition(old, fresh *order.Order) error {
 		return errors.New("its key or ID changes")
 	case !fresh.Ended() && fresh.HasSlot() != (fresh.State >= order.Sent):
 		return errors.New("an open order has a slot exactly if it is sent or included")
+	case old.Ticket != fresh.Ticket && !old.Ticket.IsZero():
+		return errors.New("its ticket changes")
+	case (old.IsMember() || fresh.IsMember() || old.HasOpenTry()) && fresh.Adoption == nil && !amends(old).Undone:
+		return checkCarried(old, fresh)
 	case old.HasUndoneTry() && fresh.HasSlot() && old.TryIn(fresh.Slot()) >= 0:
 		return checkEarlierTryRan(old, fresh)
 	case len(fresh.Tries) != len(old.Tries):
@@ -69,7 +74,7 @@ func mayMove(old, fresh *order.Order) bool {
 	switch fresh.State {
 	case order.Waiting, order.Queued:
 		return old.State <= order.Queued
-	case order.Sent: // A fence's no-op starts here, and a reorg comes back.
+	case order.Sent: // A fence's no-op and a carrier start here, and a reorg comes back.
 		return old.State == 0 || old.State == order.Queued || old.State == order.Included
 	case order.Included:
 		return old.State == order.Sent && fresh.Inclusion != nil
@@ -122,6 +127,38 @@ func checkEarlierTryRan(old, fresh *order.Order) error {
 	try := &old.Tries[old.TryIn(fresh.Slot())]
 	if fresh.State != order.Confirmed || try.Anew == nil || fresh.Inclusion != try.Anew || try.Anew.Outcome != order.CallSucceeded {
 		return errors.New("it goes back to an earlier try that has not run")
+	}
+	return nil
+}
+
+// checkCarried holds the rules for an order that has a try in a carrier.
+func checkCarried(old, fresh *order.Order) error {
+	had, has := openSeats(old), openSeats(fresh)
+	switch {
+	case old.Ended() && fresh.State != old.State:
+		return errors.New("its end changes")
+	case old.OwnsSlot() || fresh.OwnsSlot():
+		return errors.New("it has a plain try beside a guarded one")
+	case fresh.State == order.Confirmed && !succeeded(fresh):
+		return errors.New("it is confirmed without a success")
+	case fresh.State == order.Failed && (len(has) > 0 || succeeded(fresh) || fresh.HasSlot() && fresh.Inclusion == nil):
+		return errors.New("it fails although a carrier has run it, or still can")
+	}
+	for _, seat := range has {
+		isNew := !slices.ContainsFunc(had, func(s *order.Seat) bool { return s.Carrier == seat.Carrier })
+		switch {
+		case seat.Tickets.Own != fresh.Ticket || fresh.Ticket.IsZero() || seat.Guard != has[0].Guard:
+			return errors.New("its open tries lack one ticket on one guard")
+		case isNew && (old.State != order.Queued || old.Failure != nil):
+			return errors.New("only a queued order is carried")
+		}
+	}
+	for _, seat := range had {
+		kept := func(t order.Try) bool { return inCarrier(&t, seat.Carrier) && (t.Open || isMiss(minedAs(&t))) }
+		shown := fresh.IsMember() && fresh.Seat.Carrier == seat.Carrier
+		if !shown && !slices.ContainsFunc(fresh.Tries, kept) {
+			return errors.New("it forgets a try that has run, or still can")
+		}
 	}
 	return nil
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // A no-op ends a try, and not its order. The entry that finds a try void in a final block makes its order unsigned again, so
-// at most one try of a key is ever open, and at most one takes effect. See journal/tries.md.
+// at most one plain try of a key is ever open, and at most one takes effect. members.go has the tries in carriers. See journal/tries.md.
 
 // mayStartTry reports whether an order may get a slot. Every try, the first too, passes here as it is journaled.
 func (l *Ledger) mayStartTry(o *order.Order) bool {
@@ -51,7 +51,12 @@ func (l *Ledger) outcomeOfTry(o *order.Order) (why *order.Failure, owed bool) {
 	case order.CallSucceeded:
 		return nil, false
 	case order.CallReverted:
+		if !o.Seat.RunsFirst() { // An earlier member may have caused it.
+			return in.Failure(), !o.Spec.Once
+		}
 		return in.Failure(), o.MayTryAfterRevert()
+	case order.Skipped:
+		return skipFailure(in), !o.Spec.Once
 	case order.NoopMined:
 		return cmp.Or(o.Failure, noopWon), o.MayTryAfterNoop()
 	default:
@@ -94,34 +99,39 @@ func (l *Ledger) voidTry(o *order.Order, why, bar *order.Failure) {
 		o.MinBlock = max(o.MinBlock, o.Inclusion.Block.Number)
 		o.LastCheck, o.Disarmed = nil, ""
 		shelveTry(o, why, l.now)
-		l.start(o)
-		switch {
-		case held != 0: // The lost history may have tried again, revised it or cancelled it.
-			hold(o, held)
-			if outlastsRevisions(o, bar) {
-				o.Failure = bar
-			}
-		case l.suspected(o.Spec):
-			hold(o, l.wanted())
-		}
+		l.startAgain(o, held, bar)
 	})
+}
+
+// startAgain edits an order that has given up its try. held is its holdAfterTry, and bar may be nil.
+func (l *Ledger) startAgain(o *order.Order, held order.Hold, bar *order.Failure) {
+	l.start(o)
+	switch {
+	case held != 0: // The lost history may have tried again, revised it or cancelled it.
+		hold(o, held)
+		if outlastsRevisions(o, bar) {
+			o.Failure = bar
+		}
+	case l.suspected(o.Spec):
+		hold(o, l.wanted())
+	}
 }
 
 // shelveTry edits an order, so that its current try is the last of its earlier ones.
 func shelveTry(o *order.Order, why *order.Failure, now order.Time) {
-	try := order.Try{Slot: o.Slot(), Revision: o.Spec.Revision, Attempts: o.Attempts, Failure: *why, EndedAt: now, Appended: o.Appended, SignedIn: o.SignedIn}
+	try := order.Try{Slot: o.Slot(), Revision: o.Spec.Revision, Attempts: o.Attempts, Failure: *why, EndedAt: now, Appended: o.Appended, SignedIn: o.SignedIn, Seat: o.Seat}
 	if o.Inclusion != nil {
 		try.Inclusion = *o.Inclusion
 	}
 	o.Tries = append(slices.Clip(o.Tries), try)
-	o.Signer, o.Nonce, o.Attempts, o.Appended, o.Inclusion, o.SignedIn, o.Failure = common.Address{}, 0, nil, nil, nil, 0, nil
+	o.Signer, o.Nonce, o.Attempts, o.Appended, o.Inclusion, o.SignedIn, o.Failure, o.Seat = common.Address{}, 0, nil, nil, nil, 0, nil, nil
 }
 
 // outranks reports whether a reason to stop a signed order takes the place of the one that it has. The order's own causes come
 // first, since they bar another try, and then the store's, since they bar the call from outbidding its no-op.
 func outranks(why order.Reason, o *order.Order) bool {
 	had := o.Failure.Reason
-	return o.HasSlot() && !o.FillsFence() && !had.EndsOrder() && (why.EndsOrder() || had.MayPass() && !why.MayPass())
+	return (o.HasSlot() || o.HasOpenTry()) && !o.FillsFence() && !had.EndsOrder() && (why.EndsOrder() || had.MayPass() && !why.MayPass())
 }
 
 // mayOutbidNoop reports whether a stopped order's call may be signed again.

@@ -163,7 +163,7 @@ func (l *Ledger) endAgain(o *order.Order) {
 		l.report(o, o) // Its oco set has waited again.
 		return
 	}
-	if o.Adoption == nil {
+	if o.Adoption == nil && !o.IsMember() {
 		l.chains[o.Spec.ChainID].spend(was, in)
 	}
 	o = l.update(o, func(o *order.Order) {

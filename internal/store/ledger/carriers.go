@@ -1,0 +1,238 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/store/prefetch"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// A carrier gets an order of its own in the write that journals it, so its slot is sent, bumped, replaced and settled like any other.
+// Each thing that happens to that slot is then passed on to its members. See journal/carriers-in-the-ledger.md.
+
+// memberError is the refusal of a carrier for one of its members.
+type memberError struct {
+	error
+	place int
+}
+
+var carrierStopped = &order.Failure{Reason: order.Cancelled, Detail: "a member of the carrier was stopped"}
+
+// carry journals a carrier's original, with a try for each member, or else changes nothing.
+func (l *Ledger) carry(c *chain, ln *lane, signed *wire.Signed, checked order.BlockRef) error {
+	tx, manifest := &signed.Tx, signed.Tx.Manifest
+	wellFormed := tx.Order == 0 && tx.Kind == order.Original && len(manifest.Members) > 0 && manifest.Guard != (common.Address{})
+	if l.version < 6 || !wellFormed {
+		return ErrOrder
+	}
+	spec := &order.Spec{Key: order.CarrierKey(signed.Hash), ChainID: c.ID, GasLimit: tx.Fees.Gas, MaxFee: manifest.MaxFee, SkipSimulate: true, Once: true}
+	carrier := &order.Order{Spec: spec, Manifest: manifest, Signer: ln.ID.Signer, Nonce: tx.Nonce, Indexed: true, SignedIn: l.version}
+	if err := l.admitSlot(c, ln, spec, tx); err != nil {
+		return err
+	}
+	if err := l.admitCall(c, ln, carrier, tx, checked); err != nil {
+		return err
+	}
+	members, b := l.members(carrier), boarding{next: ln.NextTicket, taken: map[string]bool{}}
+	specs, seats := make([]*order.Spec, len(members)), make([]*order.Seat, len(members))
+	var err error
+	for place, o := range members {
+		if seats[place], err = l.admitMember(c, ln, o, tx, place, checked, &b); err != nil {
+			return memberError{err, place}
+		}
+		specs[place] = o.Spec
+	}
+	spec.Priority = mostUrgent(specs)
+	spec.Call, err = manifest.Call(specs, l.MarkSecret(), carrier.Slot())
+	if err != nil || !signs(l.MarkSecret(), ln.ID, signed, order.CarrierName, spec.Call) {
+		return ErrCall
+	}
+	carrier.State, carrier.Attempts = order.Sent, []order.Attempt{l.attemptOf(ln, signed, checked)}
+	ln.NextTicket = b.next
+	if !l.legally(func() { l.recordCarrier(ln, carrier, members, seats) }) {
+		return ErrIllegal
+	}
+	return nil
+}
+
+// boarding is what the earlier members of a carrier have taken.
+type boarding struct {
+	next order.Ticket
+	// taken has their keys, and their groups, each after a space.
+	taken map[string]bool
+}
+
+// take reports whether an order is the carrier's first of its key and of each of its groups.
+func (b *boarding) take(spec *order.Spec) bool {
+	names := []string{spec.Key}
+	for _, name := range Groups(spec) {
+		names = append(names, " "+name)
+	}
+	for _, name := range names {
+		if b.taken[name] {
+			return false
+		}
+		b.taken[name] = true
+	}
+	return true
+}
+
+// admitMember returns the seat of an order, which may be nil, in the carrier that tx makes.
+func (l *Ledger) admitMember(c *chain, ln *lane, o *order.Order, tx *wire.Unsigned, place int, checked order.BlockRef, b *boarding) (*order.Seat, error) {
+	manifest := tx.Manifest
+	m := &manifest.Members[place]
+	if o == nil || o.Spec.ChainID != c.ID || o.Spec.Revision != m.Revision || !l.mayStartTry(o) || o.Spec.Carriable(manifest.Guard) != nil {
+		return nil, ErrOrder
+	}
+	item, follows, blockedBy := l.guardedItem(o, manifest.Guard)
+	switch {
+	case blockedBy != "" || item.Turn != m.Turn || !b.take(o.Spec):
+		return nil, ErrGroup
+	case !b.givesTickets(o.Spec, item.Tickets, m.Tickets):
+		return nil, ErrTicket
+	case o.Spec.GasLimit != 0 && m.Gas != o.Spec.GasLimit:
+		return nil, ErrCall
+	}
+	seat := &order.Seat{Place: place, Members: len(manifest.Members), Guard: manifest.Guard, Tickets: m.Tickets, Gas: m.Gas, Follows: follows}
+	return seat, l.admitCall(c, ln, o, &wire.Unsigned{Fees: order.Fees{Gas: m.Gas, Cap: tx.Fees.Cap}}, checked)
+}
+
+func mostUrgent(specs []*order.Spec) order.Priority {
+	for _, priority := range []order.Priority{order.Urgent, order.Normal} {
+		if slices.ContainsFunc(specs, func(s *order.Spec) bool { return s.Priority == priority }) {
+			return priority
+		}
+	}
+	return order.Low
+}
+
+func (l *Ledger) recordCarrier(ln *lane, carrier *order.Order, members []*order.Order, seats []*order.Seat) {
+	l.create(carrier)
+	ln.ids = append(ln.ids, carrier.ID)
+	ln.Next++
+	attempts := order.WithoutSignatures(carrier.Attempts)
+	for place, o := range members {
+		seat := seats[place]
+		seat.Carrier = carrier.ID
+		l.takeTurn(l.update(o, func(o *order.Order) {
+			o.State, o.Signer, o.Nonce, o.Attempts, o.SignedIn = order.Sent, carrier.Signer, carrier.Nonce, attempts, l.version
+			o.Seat, o.Ticket = seat, seat.Tickets.Own
+		}))
+	}
+}
+
+// members returns a carrier's orders, by their places.
+func (l *Ledger) members(carrier *order.Order) []*order.Order {
+	members := make([]*order.Order, 0, len(carrier.Manifest.Members))
+	for run := range slices.Chunk(carrier.Manifest.Members, prefetch.Run) {
+		ids := make([]order.ID, 0, prefetch.Run)
+		for i := range run {
+			ids = append(ids, run[i].Order)
+		}
+		l.fetch(ids)
+		for _, id := range ids {
+			members = append(members, l.order(id))
+		}
+	}
+	return members
+}
+
+// showAttempts passes a carrier's new attempt on.
+func (l *Ledger) showAttempts(carrier *order.Order) {
+	attempts := order.WithoutSignatures(carrier.Attempts)
+	for _, o := range l.members(carrier) {
+		l.changeTry(o, carrier, func(try *order.Try) { try.Attempts = attempts })
+	}
+}
+
+// includeCarrier sets what the canonical chain did with a carrier's slot, which is nil once a reorg undoes it.
+func (l *Ledger) includeCarrier(ln *lane, carrier *order.Order, in *order.Inclusion, records []wire.MemberReceipt) {
+	members := l.members(carrier)
+	parts := make([]order.Inclusion, len(members))
+	if in != nil {
+		parts = splitInclusion(in, records, len(members))
+		in = new(*in)
+		in.Unshared = capShares(parts, members, carrier.ID)
+	}
+	l.includeOwner(ln, carrier, in)
+	for place, o := range members {
+		if endedIn(o, carrier) {
+			l.noteUndone(o, minedAs(&order.Try{Inclusion: parts[place]}))
+			continue
+		}
+		l.changeTry(o, carrier, func(try *order.Try) {
+			try.Inclusion, try.Open = parts[place], try.Open || !o.Ended()
+		})
+	}
+}
+
+// closeMembers takes a carrier whose slot is final.
+func (l *Ledger) closeMembers(carrier *order.Order) {
+	for _, stale := range l.members(carrier) {
+		o := l.order(stale.ID) // An earlier member's end may have stopped it.
+		if endedIn(o, carrier) {
+			l.endAgain(o)
+			continue
+		}
+		l.changeTry(o, carrier, func(try *order.Try) { try.Open = false })
+		l.lookUp(o.Spec.Key)
+	}
+}
+
+// endedIn reports whether an order has ended by its try in a carrier. Only the reorg of a final block has news of that.
+func endedIn(o, carrier *order.Order) bool {
+	return o.Ended() && o.IsMember() && o.Seat.Carrier == carrier.ID
+}
+
+// stopCarriers follows a change of a guarded order's Failure. The guard knows nothing of a cancellation, or of a set that was won
+// elsewhere, so those get the order's carriers their no-ops. Any other reason does once it leaves a carrier no member that should run.
+func (l *Ledger) stopCarriers(o *order.Order) {
+	if o.Failure == nil {
+		return
+	}
+	wanted := func(m order.Member) bool {
+		other := l.order(m.Order)
+		return other.Failure == nil && !other.Ended()
+	}
+	unknownToGuard := o.Failure.Reason == order.Cancelled || o.Failure.Reason == order.Superseded
+	for _, seat := range openSeats(o) {
+		if carrier := l.order(seat.Carrier); unknownToGuard || !slices.ContainsFunc(carrier.Manifest.Members, wanted) {
+			l.stop(carrier, carrierStopped)
+		}
+	}
+}
+
+// maxStuckTries is how many unmined tries an order may have given up. A call that no miner takes so holds up only two lanes at a time.
+const maxStuckTries = 1
+
+// leaveCarriers lets the members of unmined carriers go on in others.
+func (l *Ledger) leaveCarriers(ids []order.ID) {
+	for _, id := range ids {
+		carrier := l.order(id)
+		if carrier == nil || !carrier.IsCarrier() || carrier.Inclusion != nil || l.Recovering() {
+			continue
+		}
+		for _, o := range l.members(carrier) {
+			if mayLeave(o, carrier) {
+				l.changeTry(o, carrier, func(try *order.Try) { reseat(try).GivenUp = true })
+			}
+		}
+	}
+}
+
+// MayLeave reports whether any member of an unmined carrier would go on without it.
+func (l *Ledger) MayLeave(carrier *order.Order) bool {
+	return slices.ContainsFunc(carrier.Manifest.Members, func(m order.Member) bool {
+		e := l.orders.byID.get(m.Order)
+		return e != nil && mayLeave(e.order, carrier)
+	})
+}
+
+func mayLeave(o, carrier *order.Order) bool {
+	waitsForIt := o.State == order.Sent && o.IsMember() && o.Seat.Carrier == carrier.ID
+	stuck := countTries(o, func(t *order.Try) bool { return t.Open && minedAs(t) == nil })
+	return waitsForIt && o.Failure == nil && o.MayTryAfterNoop() && stuck < maxStuckTries
+}

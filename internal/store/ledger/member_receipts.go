@@ -1,0 +1,160 @@
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/holiman/uint256"
+
+	"github.com/kestrel-perps/kestrel/internal/contracts"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// lacksRecords reports whether a block has a carrier that succeeded, and whose receipt does not say what became of each member.
+// No guess is safe, so the block is not followed. If endpoints agree on it, the chain halts too.
+func (l *Ledger) lacksRecords(c *chain, b *wire.Block, uses []use) bool {
+	for _, u := range uses {
+		if members := l.membersRun(u); members == 0 || tellsOfAll(u.receipt.Members, members) {
+			continue
+		}
+		if !b.Tentative {
+			c.Halts.prove(cause{Kind: recordsLacking, Hash: u.receipt.Hash})
+		}
+		return true
+	}
+	return false
+}
+
+// membersRun counts the members of a mined transaction, if it is a carrier of ours that has not reverted.
+func (l *Ledger) membersRun(u use) int {
+	if u.receipt.Reverted || u.attempt != nil && u.attempt.Kind == order.Noop {
+		return 0
+	}
+	o, tx := l.inSlot(u.lane, u.nonce), u.receipt.Tx
+	switch {
+	case o != nil && o.IsCarrier() && (u.attempt != nil || o.Call().Digest() == tx.Call):
+		return len(o.Manifest.Members)
+	case u.attempt != nil:
+		return 0
+	}
+	if name := l.openMark(u.lane, tx); name != nil && *name == order.CarrierName {
+		return len(tx.Members)
+	}
+	return 0
+}
+
+func tellsOfAll(records []wire.MemberReceipt, members int) bool {
+	stopped := len(records) > 0 && records[len(records)-1].Record.Outcome == contracts.NotReached
+	return len(records) == members || len(records) < members && stopped
+}
+
+// splitInclusion returns what a block did with each member of a carrier. A member's share of the fee follows the gas that it used,
+// and an equal part of the rest. The shares add up to the wei.
+func splitInclusion(whole *order.Inclusion, records []wire.MemberReceipt, members int) []order.Inclusion {
+	parts, own := make([]order.Inclusion, members), uint64(0)
+	for place := range parts {
+		parts[place] = memberInclusion(whole, records, place)
+		own += parts[place].GasUsed
+	}
+	// Refunds can leave the receipt with less gas than its members used, and a member with none.
+	common := max((whole.GasUsed-min(own, whole.GasUsed))/uint64(members), 1)
+	all, soFar := uint256.NewInt(own+common*uint64(members)), uint64(0)
+	var shared, upToHere uint256.Int
+	for place := range parts {
+		soFar += parts[place].GasUsed + common
+		upToHere.MulDivOverflow(&whole.Fee, uint256.NewInt(soFar), all)
+		parts[place].Fee.Sub(&upToHere, &shared)
+		shared = upToHere
+	}
+	return parts
+}
+
+func memberInclusion(whole *order.Inclusion, records []wire.MemberReceipt, place int) order.Inclusion {
+	part := order.Inclusion{Block: whole.Block, Hash: whole.Hash, Outcome: whole.Outcome}
+	if whole.Outcome != order.CallSucceeded && whole.Outcome != order.CallReverted {
+		return part
+	}
+	receipt := wire.MemberReceipt{Record: order.Record{Outcome: contracts.NotReached}}
+	if whole.Outcome == order.CallSucceeded && place < len(records) {
+		receipt = records[place]
+	}
+	part.Record, part.GasUsed = new(receipt.Record), receipt.GasUsed
+	switch {
+	case whole.Outcome == order.CallReverted:
+		part.Outcome, part.Revert = order.Skipped, "its whole carrier reverted"
+	case receipt.Record.Outcome == contracts.Reverted:
+		part.Outcome, part.Revert = order.CallReverted, receipt.Revert
+		if len(receipt.Data) < contracts.MaxCopy { // A part would not decode.
+			part.RevertData = receipt.Data
+		}
+	case receipt.Record.Outcome != contracts.Succeeded:
+		part.Outcome, part.Revert = order.Skipped, whySkipped(&receipt)
+	}
+	return part
+}
+
+// capShares cuts each member's share to its max_fee. It returns the excess, or nil.
+func capShares(parts []order.Inclusion, members []*order.Order, carrier order.ID) *uint256.Int {
+	var excess uint256.Int
+	for place, o := range members {
+		if i := findTry(o, func(t *order.Try) bool { return inCarrier(t, carrier) }); i >= 0 {
+			o = new(*o)
+			o.Spec = termsOf(o, &o.Tries[i])
+		}
+		if most, share := o.MaxFee(), &parts[place].Fee; !most.IsZero() && share.Gt(&most) {
+			excess.Add(&excess, share).Sub(&excess, &most)
+			*share = most
+		}
+	}
+	if excess.IsZero() {
+		return nil
+	}
+	return &excess
+}
+
+var skips = map[contracts.Outcome]order.Failure{
+	contracts.NotReached:          {Reason: order.Unincludable, Detail: "its carrier ran out of gas before it"},
+	contracts.NoCode:              {Reason: order.SimulationReverted, Detail: "its call is to an address without code"},
+	contracts.Refused:             {Reason: order.Policy, Detail: "the guard refused it"},
+	contracts.TicketUsed:          {Reason: order.Unincludable, Detail: "its ticket was used, as by another of its tries"},
+	contracts.SetWon:              {Reason: order.Superseded, Detail: "another order of its oco set had run"},
+	contracts.PrerequisiteUnmet:   {Reason: order.DependencyFailed, Detail: "the order that it follows had not run"},
+	contracts.TimePassed:          {Reason: order.Unincludable, Detail: "its carrier was mined too late"},
+	contracts.UpdateFailed:        {Reason: order.PreconditionFailed, Detail: "its source's update failed"},
+	contracts.ConditionFalse:      {Reason: order.PreconditionFailed, Detail: "its trigger or a precondition was false in its block"},
+	contracts.ConditionUnread:     {Reason: order.PreconditionFailed, Detail: "its trigger or a precondition could not be read in its block"},
+	contracts.PostconditionFalse:  {Reason: order.PreconditionFailed, Detail: "a postcondition was false, so its call was undone"},
+	contracts.PostconditionUnread: {Reason: order.PreconditionFailed, Detail: "a postcondition could not be read, so its call was undone"},
+}
+
+func whySkipped(receipt *wire.MemberReceipt) string {
+	switch outcome := receipt.Record.Outcome; {
+	case outcome == contracts.ConditionFalse || outcome == contracts.PostconditionFalse:
+		return fmt.Sprintf("%s: it read %s", skips[outcome].Detail, new(uint256.Int).SetBytes([]byte(receipt.Data)).Hex())
+	case receipt.Revert != "":
+		return skips[outcome].Detail + ": " + receipt.Revert
+	default:
+		return skips[outcome].Detail
+	}
+}
+
+func skipFailure(in *order.Inclusion) *order.Failure {
+	return &order.Failure{Reason: cmp.Or(skips[in.Record.Outcome].Reason, order.Unincludable), Detail: in.Revert}
+}
+
+// noteLostMembers takes a carrier that a lost history signed. Each member whose call succeeded, or reverted of itself, is a lost call.
+func (l *Ledger) noteLostMembers(c *chain, carrier *Outside, receipt *wire.Receipt) {
+	calls := receipt.Tx.Members
+	if receipt.Reverted || len(calls) == 0 {
+		return
+	}
+	for place, in := range splitInclusion(&carrier.Inclusion, receipt.Members, len(calls)) {
+		if in.Outcome != order.CallSucceeded && (in.Outcome != order.CallReverted || place > 0) {
+			continue
+		}
+		if name, ours := l.MarkSecret().Open(&receipt.Members[place].Mark, carrier.Slot, calls[place]); ours {
+			l.noteLostCall(c, lostCall{Name: name, Tx: Outside{Slot: carrier.Slot, Inclusion: in, To: carrier.To, Call: calls[place], MinedAt: carrier.MinedAt}})
+		}
+	}
+}

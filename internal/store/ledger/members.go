@@ -1,0 +1,324 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/contracts"
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+// A guarded order may have several open tries, since its ticket lets only one succeed. Whenever one changes, the order's state is
+// derived anew from all of them. The first of these that applies decides:
+//
+//  1. One has succeeded. The order shows it, and confirms once it is final.
+//  2. One is unmined, and has not been given up. The order shows it, and waits.
+//  3. The order may have no further try. It fails once all are final.
+//  4. It is unsigned, and goes on.
+
+const (
+	// maxSkipsListed bounds the final skips that an order's Tries hold.
+	maxSkipsListed = 32
+	// freeSkips is how many skips that are not final an order may have before it rests. The rest then grows with the square of the excess, in blocks,
+	// or for a stop in skipRest. So an order that passes every check and is always skipped pays for few carriers.
+	freeSkips = 2
+	skipRest  = 200 * time.Millisecond
+)
+
+var (
+	carrierUnmined   = &order.Failure{Reason: order.Unincludable, Detail: "its carrier has not been mined, and may still be"}
+	companionStopped = &order.Failure{Reason: order.Unincludable, Detail: "its carrier got a no-op, since another member was stopped"}
+)
+
+// changeTry edits an order's try in a carrier, and derives the order's state.
+func (l *Ledger) changeTry(old, carrier *order.Order, edit func(*order.Try)) {
+	o := l.update(old, func(o *order.Order) {
+		l.listAllTries(o)
+		i := findTry(o, func(t *order.Try) bool { return inCarrier(t, carrier.ID) })
+		if i >= 0 { // It may have been forgotten, before the reorg of its final block.
+			edit(&o.Tries[i])
+			l.judgeTry(o, i, carrier)
+		}
+		l.derive(old, o)
+		if !old.Ended() && l.ticketStolen(o, carrier) {
+			l.haltForTicket(o, carrier)
+		}
+		forgetSkips(o, old)
+	})
+	if o.State == order.Confirmed && !old.Ended() && o.Spec.OCO != "" {
+		l.winOCO(o)
+	}
+}
+
+// listAllTries edits an order, so that Tries is a copy that has the current try too, and Spec is the newest revision.
+func (l *Ledger) listAllTries(o *order.Order) {
+	if !o.IsMember() {
+		o.Tries = slices.Clone(o.Tries)
+		return
+	}
+	failure := o.Failure
+	why := carrierUnmined
+	if isMiss(o.Inclusion) {
+		why, _ = l.outcomeInCarrier(o, l.order(o.Seat.Carrier))
+	}
+	shelveTry(o, why, l.now)
+	last := len(o.Tries) - 1
+	o.Failure, o.Tries[last].Open = failure, !o.Ended()
+	if o.Revised != nil {
+		o.Tries[last].Spec, o.Spec, o.Revised = o.Spec, o.Revised, nil
+	}
+	for i := last; i > 0 && o.Tries[i-1].Seat != nil && o.Tries[i-1].Seat.Carrier > o.Tries[i].Seat.Carrier; i-- {
+		o.Tries[i-1], o.Tries[i] = o.Tries[i], o.Tries[i-1]
+	}
+}
+
+// showTry edits an order that has no current try, so that one of its Tries is that.
+func showTry(o *order.Order, i int) {
+	try := &o.Tries[i]
+	o.Signer, o.Nonce, o.Attempts, o.Inclusion, o.SignedIn, o.Seat = try.Slot.Lane.Signer, try.Slot.Nonce, try.Attempts, nil, try.SignedIn, try.Seat
+	o.State, o.Scheduled, o.Hold = order.Sent, false, 0
+	if minedAs(try) != nil {
+		o.Inclusion = new(try.Inclusion)
+	}
+	if o.Inclusion != nil && o.Inclusion.Outcome != order.TakenByOutsideTx {
+		o.State = order.Included
+	}
+	if try.Spec != nil {
+		o.Spec, o.Revised = try.Spec, o.Spec
+	}
+	o.Tries = append(append([]order.Try{}, o.Tries[:i]...), o.Tries[i+1:]...)
+}
+
+// judgeTry records why one of an order's listed tries has taken no effect, and whether that leaves the order another.
+func (l *Ledger) judgeTry(o *order.Order, i int, carrier *order.Order) {
+	try := &o.Tries[i]
+	try.EndedAt = l.now
+	seat := reseat(try)
+	seat.Excused = try.Inclusion.Outcome == order.NoopMined && carrier.Failure != nil && carrier.Failure.Reason == order.Cancelled
+	try.Failure, seat.Ends = *carrierUnmined, false
+	if isMiss(minedAs(try)) {
+		shown := *o
+		showTry(&shown, i)
+		why, owed := l.outcomeInCarrier(&shown, carrier)
+		try.Failure, seat.Ends = *why, !owed && try.Spec == nil // The fate of an earlier revision does not end a later one.
+	}
+}
+
+// outcomeInCarrier is outcomeOfTry for a member. The reason for a no-op is its carrier's, unless the member has one of its own.
+func (l *Ledger) outcomeInCarrier(o, carrier *order.Order) (why *order.Failure, owed bool) {
+	member := *o
+	member.Failure = cmp.Or(o.Failure, carrier.Failure)
+	if o.Failure == nil && o.Seat.Excused {
+		member.Failure = companionStopped
+	}
+	return l.outcomeOfTry(&member)
+}
+
+// derive edits an order whose tries are all listed. old is the order before the change.
+func (l *Ledger) derive(old, o *order.Order) {
+	wasShown := func(t *order.Try) bool { return old.IsMember() && inCarrier(t, old.Seat.Carrier) }
+	won := findTry(o, func(t *order.Try) bool { return t.Seat != nil && t.Inclusion.Outcome == order.CallSucceeded })
+	awaited := findTry(o, func(t *order.Try) bool { return t.Open && minedAs(t) == nil && !t.Seat.GivenUp })
+	switch {
+	case old.Ended() && old.IsMember():
+		showTry(o, findTry(o, wasShown))
+		o.State, o.Inclusion = old.State, old.Inclusion
+	case old.Ended() || old.OwnsSlot():
+	case won >= 0:
+		showSuccess(o, won)
+	case awaited >= 0:
+		showTry(o, awaited)
+	default:
+		l.goOnOrFail(old, o, findTry(o, wasShown))
+	}
+}
+
+func showSuccess(o *order.Order, won int) {
+	final := !o.Tries[won].Open
+	showTry(o, won)
+	// A check may have failed only because this try had run.
+	if final || o.Failure != nil && !o.Failure.Reason.EndsOrder() {
+		o.Failure = nil
+	}
+	if final {
+		o.State, o.Revised = order.Confirmed, nil
+	}
+}
+
+// goOnOrFail derives the state of an order that has no success, and waits for no try. shown is the one that it showed, or -1.
+func (l *Ledger) goOnOrFail(old, o *order.Order, shown int) {
+	last := findTry(o, func(t *order.Try) bool { return t.Seat != nil && t.Seat.Ends && t.Revision == o.Spec.Revision })
+	bar, held := o.Failure, old.Hold
+	if shown >= 0 {
+		bar, held = cmp.Or(bar, l.barToTry(o, &o.Tries[shown].Failure)), l.holdAfterTry(old)
+	}
+	verdict := bar
+	if last >= 0 && (bar == nil || o.Tries[last].Failure.Reason == order.Reverted) { // A revert was paid for, and says more.
+		verdict = new(o.Tries[last].Failure)
+	}
+	// A lost history may have carried the order again, and with success, whatever became of these tries.
+	mayHaveRun := l.Recovering() || heldInDoubt(old) || l.successOf(o.Spec.Key) != nil
+	switch {
+	case verdict != nil && !mayHaveRun:
+		failOnceFinal(o, bar, verdict, shown, last)
+	case shown >= 0:
+		l.goOn(o, &o.Tries[shown], held, verdict)
+	case last >= 0 && !o.Tries[last].Open:
+		o.Failure = verdict
+	}
+}
+
+// failOnceFinal edits an order that may have no further try. It shows the try that decided that, or else the one that it showed.
+// A reorg can still take a try's verdict back, so until its block is final only the order's own bar, which may be nil, is recorded.
+func failOnceFinal(o *order.Order, bar, verdict *order.Failure, shown, last int) {
+	anyOpen := o.HasOpenTry()
+	if last >= 0 {
+		shown = last
+	}
+	o.State, o.Scheduled, o.Failure = order.Waiting, true, verdict
+	if shown >= 0 && o.Tries[shown].Spec == nil && o.Tries[shown].Open == anyOpen {
+		showTry(o, shown)
+		o.Failure = bar
+	}
+	if !anyOpen {
+		o.State, o.Scheduled, o.Hold, o.Failure = order.Failed, false, 0, verdict
+	}
+}
+
+// goOn edits an order that leaves a try, so that it is where an unsigned one would be.
+func (l *Ledger) goOn(o *order.Order, left *order.Try, held order.Hold, bar *order.Failure) {
+	for i := range o.Tries {
+		if try := &o.Tries[i]; try.Open {
+			reseat(try).GivenUp = true
+		}
+	}
+	o.LastCheck, o.Failure = nil, nil
+	if in := minedAs(left); in != nil {
+		skips := countTries(o, func(t *order.Try) bool { return t.Open && t.Inclusion.Record != nil })
+		excess := max(skips-freeSkips, 0)
+		o.MinBlock = max(o.MinBlock, in.Block.Number+uint64(excess*excess))
+		if o.Spec.Trigger != nil && excess > 0 {
+			o.LastCheck = &order.LastCheck{Block: in.Block.Number, At: l.now, Failure: left.Failure, RestUntil: l.now.Add(time.Duration(excess*excess) * skipRest)}
+		}
+	}
+	l.startAgain(o, held, bar)
+}
+
+// ticketStolen reports whether a final block has shown an order's ticket used, and no success of the order is known.
+// Every earlier block has been applied by then, so any success of ours would be.
+func (l *Ledger) ticketStolen(o, carrier *order.Order) bool {
+	in := o.Inclusion
+	if i := findTry(o, func(t *order.Try) bool { return inCarrier(t, carrier.ID) && !t.Open }); i >= 0 {
+		in = &o.Tries[i].Inclusion
+	} else if !endedIn(o, carrier) {
+		return false
+	}
+	used := in.Record != nil && in.Record.Outcome == contracts.TicketUsed
+	return used && !succeeded(o) && !l.Recovering() && l.successOf(o.Spec.Key) == nil
+}
+
+// haltForTicket halts the chain of such an order, and edits that so that it neither fails nor goes on.
+func (l *Ledger) haltForTicket(o, carrier *order.Order) {
+	l.chains[carrier.Spec.ChainID].Halts.prove(cause{Kind: ticketUsed, Hash: carrier.Inclusion.Hash, Words: o.Spec.Key})
+	l.showHalts()
+	if o.HasSlot() && !o.Ended() { // It waits for a later try.
+		return
+	}
+	l.listAllTries(o)
+	hold(o, order.Suspect)
+}
+
+// forgetSkips edits an order, so that it lists a bounded number of tries that count against no limit. It keeps the one that old showed.
+func forgetSkips(o, old *order.Order) {
+	free := func(t *order.Try) bool {
+		wasShown := old.IsMember() && inCarrier(t, old.Seat.Carrier)
+		return t.Seat != nil && !t.Open && !t.Seat.Ends && !t.CountsAsNoop() && !t.CountsAsRevert() && !wasShown
+	}
+	for i := range o.Tries {
+		if !o.Tries[i].Open {
+			o.Tries[i].Spec = nil
+		}
+	}
+	if countTries(o, free) <= maxSkipsListed {
+		return
+	}
+	oldest, sum := findTry(o, free), *cmp.Or(o.Forgotten, &order.Forgotten{})
+	sum.Tries++
+	sum.Fees.Add(&sum.Fees, &o.Tries[oldest].Inclusion.Fee)
+	o.Forgotten, o.Tries = &sum, slices.Delete(o.Tries, oldest, oldest+1)
+}
+
+// keepOpenTries edits any new version of an order that has been carried. Whatever rule has made it, it keeps its ticket, and the terms
+// of each try that can still run. While there is one, it waits where it would have failed.
+func keepOpenTries(old, fresh *order.Order) {
+	fresh.Ticket, fresh.Forgotten = cmp.Or(fresh.Ticket, old.Ticket), cmp.Or(fresh.Forgotten, old.Forgotten)
+	if !old.HasSlot() && !fresh.HasSlot() && fresh.Spec.Revision != old.Spec.Revision {
+		fresh.Tries = slices.Clone(fresh.Tries)
+		for i := range fresh.Tries {
+			if try := &fresh.Tries[i]; try.Open {
+				try.Spec = cmp.Or(try.Spec, old.Spec)
+			}
+		}
+	}
+	if awaitsItsTries(fresh) {
+		fresh.State, fresh.Scheduled = order.Waiting, true
+	}
+}
+
+// awaitsItsTries reports whether an unsigned order has been stopped, and fails unless an earlier try still runs.
+func awaitsItsTries(o *order.Order) bool { return o.Failure != nil && !o.HasSlot() && o.HasOpenTry() }
+
+// changesCarrier reports whether an order shows another try than it did.
+func changesCarrier(old, fresh *order.Order) bool {
+	return old.IsMember() && fresh.IsMember() && old.Seat.Carrier != fresh.Seat.Carrier
+}
+
+// openSeats returns those of an order's tries whose carriers' slots are not final.
+func openSeats(o *order.Order) (seats []*order.Seat) {
+	if o.IsMember() && !o.Ended() {
+		seats = append(seats, o.Seat)
+	}
+	for i := range o.Tries {
+		if o.Tries[i].Open {
+			seats = append(seats, o.Tries[i].Seat)
+		}
+	}
+	return seats
+}
+
+// reseat gives a try a copy of its seat to edit.
+func reseat(try *order.Try) *order.Seat {
+	try.Seat = new(*try.Seat)
+	return try.Seat
+}
+
+func inCarrier(try *order.Try, carrier order.ID) bool {
+	return try.Seat != nil && try.Seat.Carrier == carrier
+}
+
+// minedAs returns what has used a try's slot, or nil.
+func minedAs(try *order.Try) *order.Inclusion {
+	if try.Inclusion.Outcome == 0 {
+		return nil
+	}
+	return &try.Inclusion
+}
+
+func findTry(o *order.Order, chosen func(*order.Try) bool) int {
+	for i := range o.Tries {
+		if chosen(&o.Tries[i]) {
+			return i
+		}
+	}
+	return -1
+}
+
+func countTries(o *order.Order, chosen func(*order.Try) bool) (count int) {
+	for i := range o.Tries {
+		if chosen(&o.Tries[i]) {
+			count++
+		}
+	}
+	return count
+}
