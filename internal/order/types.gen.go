@@ -1942,6 +1942,63 @@ func (z *Fees) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Forgotten) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendInt(o, z.Tries)
+	o, err = (*packedAmount)(&z.Fees).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Fees")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Forgotten) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Tries, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Tries")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = (*packedAmount)(&z.Fees).UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Fees")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Forgotten) Msgsize() (s int) {
+	s = 1 + msgp.IntSize + (*packedAmount)(&z.Fees).Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Hold) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint8(o, uint8(z))
@@ -2000,8 +2057,8 @@ func (z ID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Inclusion) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Block.Number)
@@ -2030,6 +2087,15 @@ func (z *Inclusion) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Record.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Record")
+			return
+		}
+	}
+	if z.Unshared == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = (*packedAmount)(z.Unshared).MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Unshared")
 			return
 		}
 	}
@@ -2150,6 +2216,25 @@ func (z *Inclusion) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Unshared = nil
+		} else {
+			if z.Unshared == nil {
+				z.Unshared = new(uint256.Int)
+			}
+			bts, err = (*packedAmount)(z.Unshared).UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unshared")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2169,6 +2254,11 @@ func (z *Inclusion) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Record.Msgsize()
+	}
+	if z.Unshared == nil {
+		s += msgp.NilSize
+	} else {
+		s += (*packedAmount)(z.Unshared).Msgsize()
 	}
 	return
 }
@@ -3260,8 +3350,8 @@ func (z Op) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 31
-	o = append(o, 0xdc, 0x0, 0x1f)
+	// array header, size 33
+	o = append(o, 0xdc, 0x0, 0x21)
 	o = msgp.AppendUint64(o, uint64(z.ID))
 	if z.Spec == nil {
 		o = msgp.AppendNil(o)
@@ -3381,6 +3471,27 @@ func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Ticket.Series)
 	o = msgp.AppendUint32(o, z.Ticket.Number)
+	if z.Revised == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Revised.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Revised")
+			return
+		}
+	}
+	if z.Forgotten == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendInt(o, z.Forgotten.Tries)
+		o, err = (*packedAmount)(&z.Forgotten.Fees).MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Forgotten", "Fees")
+			return
+		}
+	}
 	return
 }
 
@@ -3838,6 +3949,70 @@ func (z *Order) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Revised = nil
+		} else {
+			if z.Revised == nil {
+				z.Revised = new(Spec)
+			}
+			bts, err = z.Revised.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Revised")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Forgotten = nil
+		} else {
+			if z.Forgotten == nil {
+				z.Forgotten = new(Forgotten)
+			}
+			var zb0017 uint32
+			zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Forgotten")
+				return
+			}
+			for zb0017 > 0 {
+				z.Forgotten.Tries, bts, err = msgp.ReadIntBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Forgotten", "Tries")
+					return
+				}
+				if zb0017--; zb0017 == 0 {
+					break
+				}
+				bts, err = (*packedAmount)(&z.Forgotten.Fees).UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Forgotten", "Fees")
+					return
+				}
+				if zb0017--; zb0017 == 0 {
+					break
+				}
+				for ; zb0017 > 0; zb0017-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3906,6 +4081,16 @@ func (z *Order) Msgsize() (s int) {
 		s += z.Seat.Msgsize()
 	}
 	s += 1 + msgp.Uint64Size + msgp.Uint32Size
+	if z.Revised == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Revised.Msgsize()
+	}
+	if z.Forgotten == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.IntSize + (*packedAmount)(&z.Forgotten.Fees).Msgsize()
+	}
 	return
 }
 
@@ -4323,8 +4508,8 @@ func (z *Record) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Seat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint64(o, uint64(z.Carrier))
 	o = msgp.AppendInt(o, z.Place)
 	o = msgp.AppendInt(o, z.Members)
@@ -4338,6 +4523,11 @@ func (z *Seat) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Tickets")
 		return
 	}
+	o = msgp.AppendUint64(o, z.Gas)
+	o = msgp.AppendUint64(o, uint64(z.Follows))
+	o = msgp.AppendBool(o, z.GivenUp)
+	o = msgp.AppendBool(o, z.Ends)
+	o = msgp.AppendBool(o, z.Excused)
 	return
 }
 
@@ -4394,6 +4584,50 @@ func (z *Seat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Gas, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Gas")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Follows")
+				return
+			}
+			z.Follows = ID(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.GivenUp, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "GivenUp")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Ends, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ends")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Excused, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Excused")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4408,7 +4642,7 @@ func (z *Seat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Seat) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.IntSize + msgp.IntSize + (*packedAddress)(&z.Guard).Msgsize() + z.Tickets.Msgsize()
+	s = 1 + msgp.Uint64Size + msgp.IntSize + msgp.IntSize + (*packedAddress)(&z.Guard).Msgsize() + z.Tickets.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
