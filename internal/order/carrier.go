@@ -18,11 +18,11 @@ import (
 // CarrierName is what the mark of a carrier's transaction says. Its members have marks of their own.
 var CarrierName = Name{Revision: 1}
 
-// carrierPrefix has a space, as no client's key does.
-const carrierPrefix = "carrier "
+// carrierPrefix has a slash, as no client's key does, and then no successor's number.
+const carrierPrefix = "carrier/0x"
 
 // CarrierKey returns the key of the carrier whose original has a hash.
-func CarrierKey(original common.Hash) string { return carrierPrefix + original.Hex() }
+func CarrierKey(original common.Hash) string { return carrierPrefix + common.Bytes2Hex(original[:]) }
 
 // IsCarrierKey reports whether a key has that form.
 func IsCarrierKey(key string) bool { return strings.HasPrefix(key, carrierPrefix) }

@@ -31,6 +31,9 @@ func HashTag(tag string) TagHash { return TagHash(xxhash.Sum64String(tag)) }
 // FirstKey returns the key that a client submitted: a successor's key is that, "/" and its number from 1.
 // No client's key has a "/".
 func FirstKey(key string) string {
+	if IsCarrierKey(key) {
+		return key
+	}
 	first, _, _ := strings.Cut(key, "/")
 	return first
 }

@@ -21,6 +21,8 @@ const (
 	maxReceipts = 16_000
 	// explainedWeight is how many receipts one counts as that comes with the start of its call.
 	explainedWeight = 8
+	// memberWeight is how many a member of a carrier counts as, since each may come with a revert's bytes and words.
+	memberWeight = 4
 )
 
 // inParts cuts each block that has more than size receipts into parts, between signers where it can.
@@ -30,13 +32,13 @@ func inParts(blocks []wire.Block, size int) (parts []wire.Block) {
 			b.Time = b.Load.Time
 		}
 		all := b.Receipts
-		if len(all) > size {
+		if fitting(all, size) < len(all) {
 			all = slices.SortedStableFunc(slices.Values(all), func(a, b wire.Receipt) int { return a.Signer.Cmp(b.Signer) })
 		}
 		start := 0
 		for b.More = true; b.More; b.Part++ {
-			end := min(start+size, len(all))
-			for end < min(start+size*partStretch, len(all)) && all[end].Signer == all[end-1].Signer {
+			end, stretched := start+fitting(all[start:], size), start+fitting(all[start:], size*partStretch)
+			for end < stretched && all[end].Signer == all[end-1].Signer {
 				end++
 			}
 			if start > 0 {
@@ -50,6 +52,14 @@ func inParts(blocks []wire.Block, size int) (parts []wire.Block) {
 	return parts
 }
 
+// fitting returns how many of the first receipts fill a part. A carrier counts once more for each member.
+func fitting(receipts []wire.Receipt, size int) (count int) {
+	for ; count < len(receipts) && size > 0; count++ {
+		size -= 1 + len(receipts[count].Members)
+	}
+	return count
+}
+
 // oneObservation returns the parts that fit in one message, and the rest.
 func oneObservation(parts []wire.Block) (taken, rest []wire.Block) {
 	count := 0
@@ -58,6 +68,9 @@ func oneObservation(parts []wire.Block) (taken, rest []wire.Block) {
 			receipts += explainedWeight * len(all)
 		} else {
 			receipts += len(all)
+		}
+		for i := range parts[count].Receipts {
+			receipts += memberWeight * len(parts[count].Receipts[i].Members)
 		}
 	}
 	return parts[:count:count], parts[count:]
@@ -77,6 +90,11 @@ func digest(receipts []wire.Receipt) (sum common.Hash) {
 			h.Write([]byte{0})
 		} else {
 			h.Write([]byte{1})
+		}
+		for _, m := range receipts[i].Members {
+			m.Revert = ""                   // Builds may word it differently.
+			encoded, _ := m.MarshalMsg(nil) // Encoding to memory cannot fail.
+			h.Write(encoded)
 		}
 	}
 	h.Sum(sum[:0])

@@ -291,6 +291,7 @@ func (l *Leader) tick() {
 	l.reviewWitnesses()
 	l.reviewNeighbours()
 	l.reviewUndone()
+	l.reviewCarriers()
 	l.showCommit(false)
 	l.history.roll(l.now)
 }

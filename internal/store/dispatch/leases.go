@@ -69,6 +69,8 @@ type laneState struct {
 	configured bool
 	key        keyWatch
 	overtaking overtaking
+	// reviewedIn is the last block in which it was found to hold up carriers.
+	reviewedIn uint64
 	stream
 	queue *schedule.Lane
 }

@@ -61,7 +61,7 @@ func (l *Ledger) carry(c *chain, ln *lane, signed *wire.Signed, checked order.Bl
 // boarding is what the earlier members of a carrier have taken.
 type boarding struct {
 	next order.Ticket
-	// taken has their keys, and their groups, each after a space.
+	// taken has their keys, and their groups, each after a slash.
 	taken map[string]bool
 }
 
@@ -69,7 +69,7 @@ type boarding struct {
 func (b *boarding) take(spec *order.Spec) bool {
 	names := []string{spec.Key}
 	for _, name := range Groups(spec) {
-		names = append(names, " "+name)
+		names = append(names, "/"+name)
 	}
 	for _, name := range names {
 		if b.taken[name] {
@@ -110,6 +110,11 @@ func mostUrgent(specs []*order.Spec) order.Priority {
 }
 
 func (l *Ledger) recordCarrier(ln *lane, carrier *order.Order, members []*order.Order, seats []*order.Seat) {
+	carrier.Manifest = new(*carrier.Manifest)
+	carrier.Manifest.Members = slices.Clone(carrier.Manifest.Members)
+	for place, o := range members {
+		carrier.Manifest.Members[place].Key = o.Spec.Key
+	}
 	l.create(carrier)
 	ln.ids = append(ln.ids, carrier.ID)
 	ln.Next++

@@ -142,6 +142,7 @@ func showSuccess(o *order.Order, won int) {
 		o.Failure = nil
 	}
 	if final {
+		keepTerms(o, o.Revised)
 		o.State, o.Revised = order.Confirmed, nil
 	}
 }
@@ -254,15 +255,20 @@ func forgetSkips(o, old *order.Order) {
 func keepOpenTries(old, fresh *order.Order) {
 	fresh.Ticket, fresh.Forgotten = cmp.Or(fresh.Ticket, old.Ticket), cmp.Or(fresh.Forgotten, old.Forgotten)
 	if !old.HasSlot() && !fresh.HasSlot() && fresh.Spec.Revision != old.Spec.Revision {
-		fresh.Tries = slices.Clone(fresh.Tries)
-		for i := range fresh.Tries {
-			if try := &fresh.Tries[i]; try.Open {
-				try.Spec = cmp.Or(try.Spec, old.Spec)
-			}
-		}
+		keepTerms(fresh, old.Spec)
 	}
 	if awaitsItsTries(fresh) {
 		fresh.State, fresh.Scheduled = order.Waiting, true
+	}
+}
+
+// keepTerms edits an order that drops a revision, so that the open tries of that revision keep it.
+func keepTerms(o *order.Order, dropped *order.Spec) {
+	o.Tries = slices.Clone(o.Tries)
+	for i := range o.Tries {
+		if try := &o.Tries[i]; try.Open {
+			try.Spec = cmp.Or(try.Spec, dropped)
+		}
 	}
 }
 

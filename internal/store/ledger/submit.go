@@ -37,7 +37,7 @@ func (l *Ledger) submit(s Submission) wire.Result {
 
 // takes reports whether a spec is one that a client can have, at the command's version.
 func (l *Ledger) takes(spec *order.Spec) bool {
-	if spec == nil || spec.IsTombstone() || l.version >= 6 && order.IsCarrierKey(spec.Key) {
+	if spec == nil || spec.IsTombstone() || order.IsCarrierKey(spec.Key) {
 		return false
 	}
 	if size := len(spec.Call.Data); spec.Append != nil && (size < order.MinStem || size > order.MaxStem) {
@@ -175,6 +175,9 @@ func startState(spec *order.Spec) order.State {
 var cancelledByClient = &order.Failure{Reason: order.Cancelled, Detail: "cancelled by a client"}
 
 func (l *Ledger) cancel(key string) wire.Result {
+	if l.version >= 6 && order.IsCarrierKey(key) {
+		return wire.Result{Status: wire.Forbidden}
+	}
 	if !l.owns(key) {
 		return wire.Result{Status: wire.WrongShard}
 	}

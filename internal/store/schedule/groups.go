@@ -168,7 +168,7 @@ func (s *Scheduler) stir(g *group) {
 
 // groupsChanged takes a change of an order that may have held a turn.
 func (s *Scheduler) groupsChanged(old, o *order.Order) {
-	for _, name := range ledger.Groups(old.Spec) {
+	for _, name := range ledger.GroupsOfTries(old) {
 		if g := s.groups[name]; g != nil {
 			if undone(old, o) {
 				g.undoneAt = s.now.Monotonic

@@ -124,6 +124,9 @@ func (s *Scheduler) Changed(change ledger.Change, now Clock) {
 			if t.order = o; o.Dependency != old.Dependency && (t.nap.lane != nil || t.parkedAt != nil) {
 				s.enter(t, ready)
 			}
+			if old.HasOpenTry() {
+				s.groupsChanged(old, o)
+			}
 			return
 		}
 		if o.HasSlot() {
