@@ -77,7 +77,7 @@ without "a call that outbids its no-op" executor/slot/decide.go 'if !s.spurned |
 without "the trigger after a reorg" executor/slot/slot.go 'return !unfired &&' 'return (unfired || true) &&'
 without "the trigger after a minute" executor/slot/slot.go 'lasts = firedFor - margin' 'lasts = 60*firedFor - margin'
 without "the order of priorities" store/schedule/schedule.go '{order.Urgent, order.Normal, order.Low}' '{order.Normal, order.Urgent, order.Low}'
-without "a cancellation during a no-op" store/ledger/tries.go 'return o.HasSlot() && !o.FillsFence() &&' 'return false &&'
+without "a cancellation during a no-op" store/ledger/tries.go 'return signed && !o.FillsFence() &&' 'return false &&'
 without "another try after a no-op" store/ledger/tries.go 'if owed {' 'if owed && false {'
 without "the lookup of marks" store/ledger/ran.go 'l.meta.LostCalls++' ''
 without "the hold of a kept try" store/ledger/replay.go 'return order.InDoubt' 'return order.Wanted'

@@ -130,8 +130,8 @@ func shelveTry(o *order.Order, why *order.Failure, now order.Time) {
 // outranks reports whether a reason to stop a signed order takes the place of the one that it has. The order's own causes come
 // first, since they bar another try, and then the store's, since they bar the call from outbidding its no-op.
 func outranks(why order.Reason, o *order.Order) bool {
-	had := o.Failure.Reason
-	return (o.HasSlot() || o.HasOpenTry()) && !o.FillsFence() && !had.EndsOrder() && (why.EndsOrder() || had.MayPass() && !why.MayPass())
+	had, signed := o.Failure.Reason, o.HasSlot() || o.HasOpenTry()
+	return signed && !o.FillsFence() && !had.EndsOrder() && (why.EndsOrder() || had.MayPass() && !why.MayPass())
 }
 
 // mayOutbidNoop reports whether a stopped order's call may be signed again.
