@@ -13820,8 +13820,8 @@ func (z Support) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Transaction) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Nonce.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Nonce")
@@ -13855,6 +13855,14 @@ func (z *Transaction) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Mark.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Mark")
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Members)))
+	for za0001 := range z.Members {
+		o, err = (*packedHash)(&z.Members[za0001]).MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Members", za0001)
 			return
 		}
 	}
@@ -13956,6 +13964,31 @@ func (z *Transaction) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Members")
+			return
+		}
+		if zb0002 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Members) >= int(zb0002) {
+			z.Members = (z.Members)[:zb0002]
+		} else {
+			z.Members = make([]common.Hash, zb0002)
+		}
+		for za0001 := range z.Members {
+			bts, err = (*packedHash)(&z.Members[za0001]).UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Members", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -13980,6 +14013,10 @@ func (z *Transaction) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Mark.Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0001 := range z.Members {
+		s += (*packedHash)(&z.Members[za0001]).Msgsize()
 	}
 	return
 }
