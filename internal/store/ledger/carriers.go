@@ -168,8 +168,10 @@ func (l *Ledger) includeCarrier(ln *lane, carrier *order.Order, in *order.Inclus
 			l.noteUndone(o, minedAs(&order.Try{Inclusion: parts[place]}))
 			continue
 		}
+		// The reorg of a final block reopens a try, unless its order has ended or gone by another route since.
+		elsewhere := o.OwnsSlot() || slices.ContainsFunc(openSeats(o), func(s *order.Seat) bool { return s.Guard != carrier.Manifest.Guard })
 		l.changeTry(o, carrier, func(try *order.Try) {
-			try.Inclusion, try.Open = parts[place], try.Open || !o.Ended()
+			try.Inclusion, try.Open = parts[place], try.Open || !o.Ended() && !elsewhere
 		})
 	}
 }
@@ -189,7 +191,7 @@ func (l *Ledger) closeMembers(carrier *order.Order) {
 
 // endedIn reports whether an order has ended by its try in a carrier. Only the reorg of a final block has news of that.
 func endedIn(o, carrier *order.Order) bool {
-	return o.Ended() && o.IsMember() && o.Seat.Carrier == carrier.ID
+	return o.Ended() && shows(o, carrier.ID)
 }
 
 // stopCarriers follows a change of a guarded order's Failure. The guard knows nothing of a cancellation, or of a set that was won
@@ -237,7 +239,10 @@ func (l *Ledger) MayLeave(carrier *order.Order) bool {
 }
 
 func mayLeave(o, carrier *order.Order) bool {
-	waitsForIt := o.State == order.Sent && o.IsMember() && o.Seat.Carrier == carrier.ID
 	stuck := countTries(o, func(t *order.Try) bool { return t.Open && minedAs(t) == nil })
-	return waitsForIt && o.Failure == nil && o.MayTryAfterNoop() && stuck < maxStuckTries
+	return waitsFor(o, carrier) && o.Failure == nil && o.MayTryAfterNoop() && stuck < maxStuckTries
+}
+
+func waitsFor(o, carrier *order.Order) bool {
+	return o.State == order.Sent && shows(o, carrier.ID)
 }

@@ -28,7 +28,7 @@ func TestEachMemberEndsByItsOwnOutcome(t *testing.T) {
 		for _, key := range keys[2:] {
 			r.expect(key, order.Queued, "")
 			if item, _ := r.ItemThrough(r.Order(key), guardA); item.Leads != (key == "behind") {
-				t.Fatalf("%s must lead: %v", key, item.Leads)
+				r.Fatalf("%s must lead: %v", key, item.Leads)
 			}
 		}
 		r.finalize()
@@ -57,12 +57,12 @@ func TestClientsSeeNoCarrier(t *testing.T) {
 			shown = append(shown, event.Key)
 		}
 		if !slices.Equal(shown, slices.Repeat([]string{"a"}, 6)) {
-			t.Fatalf("two listings and four events show %v", shown)
+			r.Fatalf("two listings and four events show %v", shown)
 		}
 		carrier := r.At(slot)
 		found := append(listed(wire.Request{Slots: &wire.Slots{From: slot, Limit: 9}}), listed(wire.Request{Find: &carrier.Newest().Hash})...)
 		if !slices.Equal(found, []string{carrier.Spec.Key, carrier.Spec.Key}) {
-			t.Fatalf("the slot and the hash lead to %v", found)
+			r.Fatalf("the slot and the hash lead to %v", found)
 		}
 	})
 }
@@ -88,11 +88,11 @@ func TestACarrierIsRefusedWholeForAnyMember(t *testing.T) {
 				out := r.offerCarrier(laneA, m, specs)
 				r.refuses(out.Refusal, c.want)
 				if name != "other bytes" && *out.Member != 1 {
-					t.Fatalf("it blames member %d", *out.Member)
+					r.Fatalf("it blames member %d", *out.Member)
 				}
 				r.expect("a", order.Queued, "")
 				if slot := r.carry(laneA, "a"); slot.Nonce != 0 {
-					t.Fatal("the refused carrier took a nonce")
+					r.Fatal("the refused carrier took a nonce")
 				}
 			})
 		})
@@ -210,14 +210,14 @@ func TestSkipsCostNoTryAndTheirRecordIsBounded(t *testing.T) {
 			r.finalize()
 		}
 		if o := r.Order("a"); len(o.Tries) >= 40 || o.TriesBefore() != skips || o.PaidBefore() != *uint256.NewInt(skips * guardedFee) {
-			t.Fatalf("it lists %d tries of %d, which paid %v", len(o.Tries), o.TriesBefore(), o.PaidBefore())
+			r.Fatalf("it lists %d tries of %d, which paid %v", len(o.Tries), o.TriesBefore(), o.PaidBefore())
 		}
 		for range 100 {
 			_ = r.try(laneA, guardA, "a") // It is refused while the order rests.
 			r.include(laneA)
 		}
 		if carriers := r.lane(laneA).Next - skips; carriers > 10 {
-			t.Fatalf("it paid for %d carriers in 100 blocks", carriers)
+			r.Fatalf("it paid for %d carriers in 100 blocks", carriers)
 		}
 	})
 }
@@ -230,7 +230,7 @@ func TestSharesFollowGasAndPassNoMaxFee(t *testing.T) {
 		fee := func(key string) uint64 { return r.Order(key).Inclusion.Fee.Uint64() }
 		small, large, unshared := fee("a"), fee("a much longer call"), r.At(slot).Inclusion.Unshared.Uint64()
 		if small >= large || fee("c") != 500 || small+large+500+unshared != guardedFee {
-			t.Fatalf("the shares are %d, %d and %d, and the carrier's own is %d", small, large, fee("c"), unshared)
+			r.Fatalf("the shares are %d, %d and %d, and the carrier's own is %d", small, large, fee("c"), unshared)
 		}
 	})
 }
@@ -277,7 +277,7 @@ func TestGuardedExclusiveOrdersKeepTheirTurnsThroughAReorg(t *testing.T) {
 			r.include(laneB)
 		}
 		if !slices.Equal(r.head().ran, keys) {
-			t.Fatalf("they ran as %v", r.head().ran)
+			r.Fatalf("they ran as %v", r.head().ran)
 		}
 	})
 }
@@ -332,6 +332,52 @@ func TestARecoveryFindsLostMembersByTheirMarks(t *testing.T) {
 		r.expect("first", order.Failed, order.Reverted)
 		r.expect("{t}rival", order.Failed, order.Superseded)
 		r.expect("behind", order.Queued, "")
+		r.says(r.Chain(1).Halt, "")
+	})
+}
+
+func TestALaterTryDoesNotCountAgainstAnEarlierNoop(t *testing.T) {
+	runGuarded(t, func(r *guardRig) {
+		r.accept(spec("a", rearms(1)))
+		r.refuses(r.replace(r.carry(laneA, "a"), order.Noop), nil)
+		r.include(laneA)
+		r.carry(laneA, "a")
+		r.finalize()
+		r.fates(outcomes{"a": contracts.ConditionFalse})
+		r.include(laneA)
+		r.expect("a", order.Queued, "")
+	})
+}
+
+func TestAMemberThatAReorgSkipsWaitsForTheCallsThatItsCheckSaw(t *testing.T) {
+	runGuarded(t, func(r *guardRig) {
+		r.accept(spec("{t}open"), spec("{t}close"))
+		r.carry(laneA, "{t}open")
+		r.include(laneA)
+		r.carry(laneB, "{t}close")
+		r.reorg(1)
+		r.include()
+		r.fates(outcomes{"{t}close": contracts.ConditionFalse})
+		r.include(laneB)
+		if awaited := r.Forerunners(r.Order("{t}close"), r.Chain(1).Cursor.Number); len(awaited) != 1 || awaited[0].Order != r.Order("{t}open").ID {
+			r.Fatalf("a false check would wait for %v", awaited)
+		}
+	})
+}
+
+func TestTheReorgOfAFinalBlockCorrectsAMembersEnd(t *testing.T) {
+	runGuarded(t, func(r *guardRig) {
+		r.accept(spec("ran"), spec("skipped"))
+		r.carry(laneA, "ran", "skipped")
+		r.fates(outcomes{"skipped": contracts.ConditionFalse})
+		r.include(laneA)
+		r.finalize()
+		r.reorg(1)
+		r.fates(outcomes{"ran": contracts.Reverted})
+		r.forkFinal(r.block(firstBlock+1, r.grow(func(txs []signedTx) signedTx { return txs[0] }, laneA)...))
+		r.finalize()
+		r.expect("ran", order.Failed, order.Reverted)
+		r.expect("skipped", order.Confirmed, "")
 		r.says(r.Chain(1).Halt, "")
 	})
 }

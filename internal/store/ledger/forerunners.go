@@ -1,6 +1,10 @@
 package ledger
 
-import "github.com/kestrel-perps/kestrel/internal/order"
+import (
+	"slices"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
 
 // An order's check may have passed only because an earlier call of its tag had run. If a reorg undoes both, and the earlier is slow to
 // come back, the order's try is given up, and its next check is false through no fault of its own. So it remembers such calls,
@@ -17,7 +21,7 @@ func (l *Ledger) unminedCalls(c *chain) map[string][]*order.Order {
 	byTag := map[string][]*order.Order{}
 	for _, ln := range c.lanes {
 		for nonce := ln.Mined; nonce < ln.Next; nonce++ {
-			if o := l.inSlot(ln, nonce); o != nil && !o.Ended() {
+			for _, o := range l.callsIn(ln, nonce) {
 				tag := order.Tag(o.Spec.Key)
 				byTag[tag] = append(byTag[tag], o)
 			}
@@ -30,15 +34,34 @@ func (l *Ledger) unminedCalls(c *chain) map[string][]*order.Order {
 	return byTag
 }
 
+// callsIn returns the open orders that wait for an unmined slot.
+func (l *Ledger) callsIn(ln *lane, nonce order.Nonce) []*order.Order {
+	switch o := l.inSlot(ln, nonce); {
+	case o == nil || o.Ended():
+		return nil
+	case o.IsCarrier():
+		return slices.DeleteFunc(l.members(o), func(member *order.Order) bool { return !waitsFor(member, o) })
+	default:
+		return []*order.Order{o}
+	}
+}
+
 // noteForerunners edits an order that is getting a no-op. Only its first try counts, so that no two orders wait for each other.
 func (l *Ledger) noteForerunners(o *order.Order) {
-	tag := order.Tag(o.Spec.Key)
-	if tag == "" || o.Spec.Trigger != nil || len(o.Tries) > 0 || !o.MayOutbidNoop() {
+	if len(o.Tries) == 0 && o.MayOutbidNoop() {
+		l.listForerunners(o, o.Attempts[0].Checked.Number)
+	}
+}
+
+// listForerunners edits an order whose first try was checked on a block.
+func (l *Ledger) listForerunners(o *order.Order, checked uint64) {
+	tag, c := order.Tag(o.Spec.Key), l.chains[o.Spec.ChainID]
+	if tag == "" || o.Spec.Trigger != nil || c == nil {
 		return
 	}
 	o.Forerunners = nil
-	for _, other := range l.unminedCalls(l.chains[o.Spec.ChainID])[tag] {
-		if other.Attempts[0].Checked.Number < o.Attempts[0].Checked.Number {
+	for _, other := range l.unminedCalls(c)[tag] {
+		if other.Attempts[0].Checked.Number < checked {
 			o.Forerunners = append(o.Forerunners, other.ID)
 		}
 		if len(o.Forerunners) == maxForerunners {

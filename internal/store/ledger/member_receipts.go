@@ -98,7 +98,7 @@ func memberInclusion(whole *order.Inclusion, records []wire.MemberReceipt, place
 func capShares(parts []order.Inclusion, members []*order.Order, carrier order.ID) *uint256.Int {
 	var excess uint256.Int
 	for place, o := range members {
-		if i := findTry(o, func(t *order.Try) bool { return inCarrier(t, carrier) }); i >= 0 {
+		if i := tryIn(o, carrier); i >= 0 {
 			o = new(*o)
 			o.Spec = termsOf(o, &o.Tries[i])
 		}

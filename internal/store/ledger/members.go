@@ -35,7 +35,7 @@ var (
 func (l *Ledger) changeTry(old, carrier *order.Order, edit func(*order.Try)) {
 	o := l.update(old, func(o *order.Order) {
 		l.listAllTries(o)
-		i := findTry(o, func(t *order.Try) bool { return inCarrier(t, carrier.ID) })
+		i := tryIn(o, carrier.ID)
 		if i >= 0 { // It may have been forgotten, before the reorg of its final block.
 			edit(&o.Tries[i])
 			l.judgeTry(o, i, carrier)
@@ -99,6 +99,7 @@ func (l *Ledger) judgeTry(o *order.Order, i int, carrier *order.Order) {
 	try.Failure, seat.Ends = *carrierUnmined, false
 	if isMiss(minedAs(try)) {
 		shown := *o
+		shown.Tries = o.Tries[:i+1] // Only earlier ones count against it.
 		showTry(&shown, i)
 		why, owed := l.outcomeInCarrier(&shown, carrier)
 		try.Failure, seat.Ends = *why, !owed && try.Spec == nil // The fate of an earlier revision does not end a later one.
@@ -203,6 +204,9 @@ func (l *Ledger) goOn(o *order.Order, left *order.Try, held order.Hold, bar *ord
 			o.LastCheck = &order.LastCheck{Block: in.Block.Number, At: l.now, Failure: left.Failure, RestUntil: l.now.Add(time.Duration(excess*excess) * skipRest)}
 		}
 	}
+	if o.TriesBefore() == 1 && l.Orphaned(left.Slot.Lane.ChainID, left.Attempts[0].Checked) {
+		l.listForerunners(o, left.Attempts[0].Checked.Number)
+	}
 	l.startAgain(o, held, bar)
 }
 
@@ -297,6 +301,14 @@ func openSeats(o *order.Order) (seats []*order.Seat) {
 func reseat(try *order.Try) *order.Seat {
 	try.Seat = new(*try.Seat)
 	return try.Seat
+}
+
+// shows reports whether an order's current try is in a carrier.
+func shows(o *order.Order, carrier order.ID) bool { return o.IsMember() && o.Seat.Carrier == carrier }
+
+// tryIn returns the index of an order's earlier try in a carrier, or -1.
+func tryIn(o *order.Order, carrier order.ID) int {
+	return findTry(o, func(t *order.Try) bool { return inCarrier(t, carrier) })
 }
 
 func inCarrier(try *order.Try, carrier order.ID) bool {

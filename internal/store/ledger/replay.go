@@ -39,7 +39,7 @@ func (l *Ledger) replay(saved *order.Order, s Submission) wire.Result {
 
 // replaySaved takes a client's word that it still wants an open order as it is saved.
 func (l *Ledger) replaySaved(o *order.Order) wire.Result {
-	if o.HasSlot() {
+	if o.HasSlot() || o.HasOpenTry() {
 		o = l.update(o, func(o *order.Order) { amend(o, func(a *order.Amends) { a.ReplayedIn = l.Generation() }) })
 	}
 	o = l.release(o)

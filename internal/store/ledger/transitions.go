@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
@@ -145,7 +144,7 @@ func checkCarried(old, fresh *order.Order) error {
 		return errors.New("it fails although a carrier has run it, or still can")
 	}
 	for _, seat := range has {
-		isNew := !slices.ContainsFunc(had, func(s *order.Seat) bool { return s.Carrier == seat.Carrier })
+		isNew := !shows(old, seat.Carrier) && tryIn(old, seat.Carrier) < 0
 		switch {
 		case seat.Tickets.Own != fresh.Ticket || fresh.Ticket.IsZero() || seat.Guard != has[0].Guard:
 			return errors.New("its open tries lack one ticket on one guard")
@@ -154,9 +153,8 @@ func checkCarried(old, fresh *order.Order) error {
 		}
 	}
 	for _, seat := range had {
-		kept := func(t order.Try) bool { return inCarrier(&t, seat.Carrier) && (t.Open || isMiss(minedAs(&t))) }
-		shown := fresh.IsMember() && fresh.Seat.Carrier == seat.Carrier
-		if !shown && !slices.ContainsFunc(fresh.Tries, kept) {
+		i := tryIn(fresh, seat.Carrier)
+		if kept := i >= 0 && (fresh.Tries[i].Open || isMiss(minedAs(&fresh.Tries[i]))); !kept && !shows(fresh, seat.Carrier) {
 			return errors.New("it forgets a try that has run, or still can")
 		}
 	}
