@@ -186,6 +186,8 @@ type Chain struct {
 	Fees   Fees  `json:"fees"`
 	// Endpoints is what the whole cluster asks of each RPC endpoint. It is left out until the leader is of version 6.
 	Endpoints []Endpoint `json:"endpoints,omitzero"`
+	// TriggerAgeMS is the age of the oldest reading of a resting trigger. It is left out while there is none.
+	TriggerAgeMS int64 `json:"trigger_age_ms,omitzero"`
 }
 
 // Endpoint is an RPC endpoint's budget, in its units a second.

@@ -12,5 +12,13 @@ normal orders for 45 s, and 20 slices expired. The rest of [bug 29](bug-29-base-
 A kind is a priority with the functions of the call and the conditions. Only failures that are the order's own count, so an outage moves nothing, and each order counts once, however many addresses it is tried from.
 The first that gets through gives all the others their places back. Otherwise a rival who takes the first tenth of a cascade would slow the other nine.
 
+**Gain.** One run each on real processes, side by side: 3,000 urgent stops that revert, a quota of 500 calls a second, and one sound slice a second that expires in 20 s.
+
+| | Before | After |
+|---|---|---|
+| Slices that expired, of 69 | 13 | 0 |
+| The slowest of the others was sent after | 18 s | 0.46 s |
+| Five normal stops that became sound were sent after | 23 s | 1.6 s |
+
 **Cost.** No gas and no calls. A sound order in the midst of such a burst, and of its kind, waits up to four times as long while other orders want the checks. Nothing tells it from its neighbours before its own check.
 The old open test had such an order, the same in all but its key. Its successor gives the burst a condition of its own.

@@ -131,6 +131,8 @@ type Query struct {
 	Append *order.Feed
 	// Appended is how many bytes of Call.Data came so.
 	Appended int
+	// Turn, unless zero, has one endpoint alone read a trigger, and the next number another. It is the same throughout a batch.
+	Turn int
 	// Carrier means that a Call goes to a guard. Its answer keeps all the records, and has a Voice for each endpoint.
 	Carrier bool
 }

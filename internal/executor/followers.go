@@ -209,7 +209,7 @@ func (e *executor) follow(ctx context.Context, id followerID, f *follower) {
 				e.node.Log.Warn("cannot read the final block, so no signed order ends", "chain", id.chainID, "error", core.FinalError())
 			}
 			if seen.At != (order.BlockRef{}) {
-				unreadable.Set(float64(len(seen.Unreadable)))
+				unreadable.Set(float64(len(seen.Unreadable) + seen.Book.Unlisted))
 			}
 		}
 	}

@@ -207,6 +207,8 @@ const (
 	Recovering
 	// SetTaken refuses an order that would put a confined token's orders in one oco set with a key outside its prefix.
 	SetTaken
+	// TriggersFull is Overloaded for want of room for a distinct trigger call. It is from version 6.
+	TriggersFull
 )
 
 // Accepted reports whether a submission is saved as it was sent.
@@ -255,6 +257,8 @@ type ChainView struct {
 	Retired bool
 	// Quotas has each RPC endpoint that executors report on.
 	Quotas []QuotaView
+	// TriggerAge is that of the oldest reading of a resting trigger.
+	TriggerAge time.Duration
 }
 
 // LaneView is one lane.

@@ -953,6 +953,10 @@ export interface Chain {
    * `endpoints` is what the whole cluster asks of each RPC endpoint. It is left out until the leader is of version 6.
    */
   endpoints?: Endpoint[];
+  /**
+   * `triggerAgeMs` is the age of the oldest reading of a resting trigger. It is left out while there is none.
+   */
+  triggerAgeMs?: number;
 }
 
 /**

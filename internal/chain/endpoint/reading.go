@@ -45,6 +45,8 @@ type Reading struct {
 	compared []int
 	// accounts means that the batch reads balances.
 	accounts bool
+	// behind means that its only part is at an earlier block.
+	behind bool
 	// splits are the estimates that pass on one endpoint and revert on another. A sequel settles those of its original.
 	splits, settles []split
 	// passed index the answers of a check that may be read again at a later block. That sequel follows those of its original.
@@ -79,6 +81,9 @@ type response struct {
 // decides it alone must come with a canary. maxAge is max_check_age, for a Check.
 func (s *Set) Read(purpose Purpose, at order.BlockRef, queries []chain.Query, maxAge time.Duration, now time.Time) *Reading {
 	r := &Reading{purpose: purpose, queries: queries}
+	if len(queries) > 0 && queries[0].Turn != 0 && r.planTurn(s, at, now) {
+		return r
+	}
 	need, disputed := r.chooseCompared(s, now), s.all.inDispute(now)
 	if len(r.compared) > 0 {
 		r.queries = slices.Clone(queries) // Late replies are judged after the caller has gone on.
@@ -346,6 +351,7 @@ func (r *Reading) conclude(answers []chain.Answer, now time.Time) {
 				r.splits = append(r.splits, split{i, passing})
 			}
 		}
+		answers[i].Behind = r.behind
 	}
 	if len(r.Parts) == 1 {
 		return

@@ -79,6 +79,8 @@ type Request struct {
 	// spared are asked only once the others have failed, disagreed or taken sparedFor.
 	spared    panel
 	sparedFor time.Duration
+	// inTurn, if set, leads. Such a request is large and in no hurry, so it is not hedged, and its time says nothing of an endpoint.
+	inTurn *Endpoint
 	// until, unless zero, is when it is done, whatever is missing.
 	until time.Time
 	tally func(now time.Time) progress
@@ -219,8 +221,11 @@ func (r *Request) lead(now time.Time) {
 			last = t
 		}
 	}
+	if last != nil && r.inTurn != nil {
+		return
+	}
 	e := r.set.all.best(func(e *Endpoint) bool { return r.mayAsk(e, true, now) }, func(a, b *Endpoint) int {
-		return cmp.Or(cmp.Compare(a.State(r.subject, now), b.State(r.subject, now)), falseFirst(a.overtaken, b.overtaken), cmp.Compare(a.pace(r.subject), b.pace(r.subject)))
+		return cmp.Or(falseFirst(a != r.inTurn, b != r.inTurn), cmp.Compare(a.State(r.subject, now), b.State(r.subject, now)), falseFirst(a.overtaken, b.overtaken), cmp.Compare(a.pace(r.subject), b.pace(r.subject)))
 	})
 	if e == nil || last != nil && last.Budget.strained(now) && e.Budget.strained(now) { // They may share the quota.
 		return
@@ -428,6 +433,10 @@ func (r *Request) End(t *Try, result Result, now time.Time) {
 
 // learn takes a try that was answered.
 func (r *Request) learn(t *Try) {
+	if r.inTurn != nil {
+		r.led = t
+		return
+	}
 	t.records[r.subject].times.add(t.began, t.ended)
 	if !t.Leads || r.led != nil || t.wrong() {
 		return

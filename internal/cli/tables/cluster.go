@@ -121,6 +121,13 @@ func (t table) chains(chains []client.Chain, faults []client.Warning) {
 		}
 		t.row(c.ChainID, c.Mode, health, c.HeadBlock, c.FinalBlock, c.Queued, ceilings(c.Settings), strings.Join(c.Followers, ", "))
 	}
+	if watched := slices.DeleteFunc(slices.Clone(chains), func(c client.Chain) bool { return c.TriggerAgeMS == 0 }); len(watched) > 0 {
+		t.row()
+		t.row("CHAIN", "OLDEST TRIGGER READING")
+		for _, c := range watched {
+			t.row(c.ChainID, time.Duration(c.TriggerAgeMS)*time.Millisecond)
+		}
+	}
 	t.row()
 	t.row("CHAIN", "URGENT", "NORMAL", "LOW", "DRAINS IN", "BASE FEE", "OURS", "TIP", "CEILING", "SPENT")
 	for _, c := range chains {

@@ -196,6 +196,7 @@ func (s *server) chainOf(id uint64, overviews []*wire.Overview) client.Chain {
 		if merged.Endpoints == nil { // The first shard that answers divides the budgets.
 			merged.Endpoints = endpointsOf(view.Quotas)
 		}
+		merged.TriggerAgeMS = max(merged.TriggerAgeMS, view.TriggerAge.Milliseconds())
 		merged.Queued += view.Queued
 		addQueue(&merged.Queue, &view.Queue)
 		if spent.Add(&spent, &chain.Spent); chain.Cursor.Number >= newest {

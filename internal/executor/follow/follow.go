@@ -90,7 +90,7 @@ type Follower struct {
 
 // New returns a follower, which must be told the chain's state before anything else.
 func New(profile chain.Profile, source Source, partSize int) *Follower {
-	return &Follower{profile: profile, source: source, partSize: partSize, probes: probes{viewGas: profile.ViewGas}, observedAt: -idlePeriod, accounts: accounts{lookedAt: -accountsPeriod}}
+	return &Follower{profile: profile, source: source, partSize: partSize, probes: newProbes(profile.ViewGas), observedAt: -idlePeriod, accounts: accounts{lookedAt: -accountsPeriod}}
 }
 
 // Tell takes the leader's answer to the last observation. It reports whether that got nowhere, so that the next should wait a moment.
@@ -102,6 +102,9 @@ func (f *Follower) Tell(state *wire.ChainState) (stuck bool) {
 	if state.NewProbes {
 		f.probes.replace(state.Probes)
 	}
+	if state.Book != nil {
+		f.probes.change(state.Book)
+	}
 	if state.Stopped {
 		f.rest = nil
 	}
@@ -111,7 +114,7 @@ func (f *Follower) Tell(state *wire.ChainState) (stuck bool) {
 		f.signers[signer] = true
 	}
 	f.seekCovers()
-	return stuck
+	return stuck && !f.probes.listing
 }
 
 // FinalError returns why the last observation could not read the final block, or nil. No signed
@@ -130,7 +133,7 @@ func (f *Follower) Due(head chain.Head, now time.Duration) bool {
 		}
 	}
 	// A new trigger may already be true. Each block is read again at most once for such.
-	newTrigger := f.probes.unread && !f.repeated
+	newTrigger := f.probes.unread && !f.repeated || f.probes.listing || f.probes.sweep.hasNews()
 	return head.BlockRef != cursor || newTrigger || f.state.Compare || f.state.Stopped || f.stateless || f.accounts.unexplained ||
 		f.agreement.ready() || len(f.covering.done) > 0 || now-f.observedAt >= idlePeriod
 }
@@ -201,7 +204,7 @@ func (f *Follower) Observe(ctx context.Context, head chain.Head, now time.Durati
 	f.countQuiet(seen.Blocks)
 	reached := !f.stateless && last == head.BlockRef && whole
 	if reached || ahead {
-		seen.At, seen.Readings, seen.Unreadable = state.At, state.Readings, state.Unreadable
+		seen.At, seen.Readings, seen.Unreadable, seen.Book = state.At, state.Readings, state.Unreadable, state.Book
 	}
 	if reached {
 		seen.Accounts, seen.Pools, seen.Compared = state.Accounts, state.Pools, state.Compared

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/chain/quota"
@@ -28,14 +29,17 @@ const (
 	maxFollowedCalls = 32
 	// A probe's company grows after leastCalm answers in a row. Each time that it goes unanswered doubles that, up to mostCalm.
 	leastCalm, mostCalm = 8, 1024
+
+	notAnswered = "its call was not answered: "
 )
 
-// probes reads the trigger calls. They share requests, so one slow call leaves its neighbours
+// probes reads the trigger calls. The near ones share requests, so one slow call leaves its neighbours
 // unanswered too. Whatever goes unanswered is therefore set aside and tried in the background, in
 // ever smaller parts. Once answered it is read for each block again, but in no more company than it
 // had then: calls that are each quick enough may be too slow together.
 type probes struct {
-	byDigest map[common.Hash]*probe
+	book
+	sweep sweep
 	// prompt are read for each block. Those that went unanswered last come first, so that an
 	// endpoint too slow for all of them does not always cut off the same.
 	prompt []*probe
@@ -75,9 +79,27 @@ type probe struct {
 	// revert, unless empty, is how it last reverted in the lens. suspected means that it waits to be compared for that.
 	revert    string
 	suspected bool
-	// last is its answer at the block lastAt, where it is not read again.
-	last   chain.Answer
-	lastAt order.BlockRef
+	// number breaks ties, and series is the last that listed it.
+	number, series uint64
+	// orders and bounds are as in a wire.Watch.
+	orders int
+	bounds []wire.Bound
+	// value is the last that it had, if it is valued. distance is its gap from the nearest bound, and holds means that it is past one.
+	value         uint256.Int
+	distance      float64
+	valued, holds bool
+	// lack, unless nil, is why its last answer had no value. That answer was last known to be current at answeredAt.
+	lack       *wire.Unreadable
+	answeredAt time.Duration
+	// lastAt is a block where it is not read again. loneSince, unless zero, is when one endpoint alone read it there.
+	lastAt    order.BlockRef
+	loneSince time.Duration
+	// in is where it waits in the sweep, or nil. It is due there at sweepAt, and turn says for which endpoint.
+	in      *round
+	sweepAt time.Duration
+	turn    int
+	// askedDirectly is what direct was when its last read began.
+	near, hurried, removed, askedDirectly bool
 	// trouble, unless empty, is why its last read was not answered.
 	trouble string
 	// company, unless zero, is the most probes that its read may hold. It grows when answers, which counts those in a row, reaches calm.
@@ -106,62 +128,69 @@ type quarantine struct {
 	size, lead int
 }
 
+// part is a read in the background.
 type part struct {
 	probes  []*probe
 	answers <-chan []chain.Answer
+	at      order.BlockRef
+	began   time.Duration
+	inTurn  bool
 }
 
-// replace takes a new set of probes, and keeps what is known of those that stay.
-func (p *probes) replace(list []order.Probe) {
-	former := p.byDigest
-	p.byDigest = make(map[common.Hash]*probe, len(list))
-	var direct, added []*probe
-	for _, call := range list {
-		digest := call.Digest()
-		one := former[digest]
-		if one == nil {
-			one = &probe{Probe: call, digest: digest, viewGas: check.ProbeQuery(&call, p.viewGas).ViewGas}
-			p.prompt, p.unread = append(p.prompt, one), true
-			if one.viewGas == 0 {
-				added = append(added, one)
+// startPart starts a read. See chain.Query for turn.
+func startPart(source Source, at order.BlockRef, probes []*probe, turn int, now time.Duration) part {
+	return part{probes: probes, answers: source.Try(at, queries(probes, turn)), at: at, began: now, inTurn: turn != 0}
+}
+
+// end reports whether the read has ended, and if so visits the probes that are still wanted.
+func (t *part) end(visit func(*probe, *chain.Answer)) bool {
+	select {
+	case answers := <-t.answers:
+		for i, one := range t.probes {
+			if !one.gone() {
+				visit(one, &answers[i])
 			}
 		}
-		p.byDigest[digest] = one
-		if one.viewGas == 0 {
-			direct = append(direct, one)
-		}
-	}
-	p.rotation.replace(direct, added, p.gone)
-	p.prompt = slices.DeleteFunc(p.prompt, p.gone)
-	for _, w := range p.quarantines() {
-		w.waiting = slices.DeleteFunc(w.waiting, p.gone)
+		return true
+	default:
+		return false
 	}
 }
 
-func (p *probes) gone(one *probe) bool { return p.byDigest[one.digest] != one }
-
-// readDirectly takes a trigger of the direct kind out of the lens. What that last gave no longer counts.
-func (p *probes) readDirectly(one *probe) {
-	if !one.direct {
-		one.direct, one.lastAt, p.unread = true, order.BlockRef{}, true
+// setDirect takes a trigger of the direct kind out of the lens, or puts it back. What the lens last gave no longer counts.
+func (p *probes) setDirect(one *probe, direct bool) {
+	if one.direct == direct {
+		return
+	}
+	if one.direct = direct; direct {
+		one.lastAt, p.unread = order.BlockRef{}, true
+	}
+	if one.in != nil {
+		p.sweep.hurry(one)
 	}
 }
 
-// read reports every probe as either a reading or unreadable.
+// read reports every near probe as either a reading or unreadable, and what the sweep has found.
 func (p *probes) read(ctx context.Context, source Source, seen *wire.Observation, now time.Duration) {
+	p.began, p.now = cmp.Or(p.began, now), now
 	p.rotation.end(p, now)
 	var answered []*probe
-	for _, w := range p.quarantines() {
-		answered = append(answered, p.collect(w)...)
+	for _, a := range []*aside{&p.inLens, &p.outOfLens} {
+		a.collect(func(one *probe, _ *chain.Answer, tried *part) {
+			one.company, answered = len(tried.probes), append(answered, one)
+		})
 	}
 	p.prompt, p.unread = append(answered, p.prompt...), false
-	if len(p.prompt) > 0 {
+	if p.chooseNear(); len(p.prompt) > 0 {
 		p.readPrompt(ctx, source, seen)
 	}
 	for _, w := range p.quarantines() {
+		w.try(source, seen.At, now)
 		w.report(seen)
-		w.try(source, seen.At)
 	}
+	p.collectSwept(seen)
+	p.startSweep(source, seen)
+	p.reportBook(seen)
 	p.rotation.begin(source, seen.At, now)
 }
 
@@ -176,13 +205,13 @@ func (p *probes) readPrompt(ctx context.Context, source Source, seen *wire.Obser
 	directCalls := 0
 	for g, group := range groups {
 		answers[g] = make([]chain.Answer, len(group))
-		ctx := ctx
+		ctx, asked := ctx, queries(group, 0)
 		if group[0].direct {
 			if directCalls += len(group); directCalls > maxFollowedCalls {
 				ctx = quota.With(ctx, quota.Sweep)
 			}
 		}
-		reads[g] = func(source Source) { copy(answers[g], source.Read(ctx, seen.At, queries(group))) }
+		reads[g] = func(source Source) { copy(answers[g], source.Read(ctx, seen.At, asked)) }
 	}
 	source.Together(reads...)
 	for g, group := range groups {
@@ -191,22 +220,33 @@ func (p *probes) readPrompt(ctx context.Context, source Source, seen *wire.Obser
 				one.calm, one.answers = min(max(2*one.calm, leastCalm), mostCalm), 0
 				p.asideFor(one).suspect.admit(one, answer)
 			} else {
-				one.answered(len(p.byDigest))
-				one.report(answer, seen)
-				p.prompt = append(p.prompt, one)
-				p.keep(one, answer, seen.At)
+				p.takeNear(one, answer, seen)
 			}
 		}
 	}
 }
 
-// keep remembers an answer that another read of the same block could not change.
-func (p *probes) keep(one *probe, answer *chain.Answer, at order.BlockRef) {
-	if answer.Agreed && !answer.Behind && answer.Status != chain.Unknown && one.Append == nil {
-		one.last, one.lastAt = *answer, at
+func (p *probes) takeNear(one *probe, answer *chain.Answer, seen *wire.Observation) {
+	one.answered(len(p.byDigest))
+	p.heardOf(one, p.now)
+	value, lack := one.valueOf(answer)
+	if one.lack = lack; lack == nil {
+		p.setValue(one, &value)
 	}
-	if one.viewGas == 0 && !one.direct {
-		p.rotation.note(p, one, answer)
+	one.report(seen)
+	one.keep(answer, seen.At, false, p.now)
+	p.prompt = append(p.prompt, one)
+	p.rotation.note(p, one, answer)
+}
+
+// keep notes whether an answer stands for the whole of its block.
+func (one *probe) keep(answer *chain.Answer, at order.BlockRef, inTurn bool, now time.Duration) {
+	one.lastAt, one.loneSince = order.BlockRef{}, 0
+	if (answer.Agreed || inTurn) && !answer.Behind && answer.Status != chain.Unknown && one.Append == nil {
+		one.lastAt = at
+	}
+	if !answer.Agreed {
+		one.loneSince = now
 	}
 }
 
@@ -223,8 +263,9 @@ func (p *probes) takeGroups(seen *wire.Observation) (groups [][]*probe) {
 		of := sort{one.company, one.direct}
 		g, found := filling[of]
 		switch {
-		case one.lastAt == seen.At:
-			one.report(&one.last, seen)
+		case one.lastAt == seen.At && !p.wantsSecond(one):
+			p.heardOf(one, p.now)
+			one.report(seen)
 			known = append(known, one)
 		case found && len(groups[g]) != one.company:
 			groups[g] = append(groups[g], one)
@@ -247,31 +288,41 @@ func unanswered(answer *chain.Answer) bool {
 	return answer.Status == chain.Unknown && !answer.FromSource && answer.Limit == 0
 }
 
-func queries(probes []*probe) []chain.Query {
+func queries(probes []*probe, turn int) []chain.Query {
 	list := make([]chain.Query, len(probes))
 	for i, one := range probes {
 		list[i] = check.ProbeQuery(&one.Probe, cmp.Or(one.viewGas, restingGas))
-		if one.direct {
+		if list[i].Turn, one.askedDirectly = turn, one.direct; one.direct {
 			list[i].ViewGas = 0
 		}
 	}
 	return list
 }
 
-func (one *probe) report(answer *chain.Answer, seen *wire.Observation) {
-	switch word, lack := check.Word(&one.Probe, answer); {
+// valueOf returns the value in an answer, or why there is none.
+func (one *probe) valueOf(answer *chain.Answer) (uint256.Int, *wire.Unreadable) {
+	word, lack := check.Word(&one.Probe, answer)
+	switch {
 	case answer.FromSource:
-		seen.Unreadable = append(seen.Unreadable, wire.Unreadable{Probe: one.digest, Detail: answer.Detail, Unfed: true})
+		lack = answer.Detail
 	case answer.Status == chain.Unknown:
-		one.reportUnreadable("its call has no value: "+answer.Detail, seen)
+		lack = "its call has no value: " + answer.Detail
 	case answer.Status == chain.Reverted:
-		one.reportUnreadable("its call reverted: "+answer.Detail, seen)
+		lack = "its call reverted: " + answer.Detail
 	case one.viewGas == 0 && answer.GasUsed >= doubtfulGas: // It may have caught a failed write, and given a fallback.
-		one.reportUnreadable("its call is about to be read directly", seen)
-	case lack != "":
-		one.reportUnreadable(lack, seen)
-	default:
-		seen.Readings = append(seen.Readings, wire.Reading{Probe: one.digest, Value: word})
+		lack = "its call is about to be read directly"
+	case lack == "":
+		return word, nil
+	}
+	return word, &wire.Unreadable{Probe: one.digest, Detail: lack, Unfed: answer.FromSource}
+}
+
+// report adds the probe's last answer to an observation.
+func (one *probe) report(seen *wire.Observation) {
+	if one.lack != nil {
+		seen.Unreadable = append(seen.Unreadable, *one.lack)
+	} else {
+		seen.Readings = append(seen.Readings, wire.Reading{Probe: one.digest, Value: one.value})
 	}
 }
 
@@ -279,39 +330,32 @@ func (one *probe) reportUnreadable(why string, seen *wire.Observation) {
 	seen.Unreadable = append(seen.Unreadable, wire.Unreadable{Probe: one.digest, Detail: why})
 }
 
-// collect takes the parts of a quarantine's trial that have ended, and returns the probes that were answered.
-func (p *probes) collect(w *quarantine) (answered []*probe) {
-	w.parts = slices.DeleteFunc(w.parts, func(tried part) bool {
-		var answers []chain.Answer
-		select {
-		case answers = <-tried.answers:
-		default:
-			return false
-		}
-		before := len(answered)
-		for i, one := range tried.probes {
-			switch {
-			case p.gone(one):
-			case !unanswered(&answers[i]):
-				one.company, answered = len(tried.probes), append(answered, one)
-			case len(tried.probes) == 1:
-				p.asideFor(one).slow.admit(one, &answers[i])
-			default:
-				w.admit(one, &answers[i])
+// collect takes the parts of the trials that have ended, and releases the probes that were answered.
+func (a *aside) collect(release func(*probe, *chain.Answer, *part)) {
+	for _, w := range []*quarantine{&a.slow, &a.suspect} {
+		w.parts = slices.DeleteFunc(w.parts, func(tried part) bool {
+			lead := -1
+			ended := tried.end(func(one *probe, answer *chain.Answer) {
+				switch {
+				case !unanswered(answer):
+					release(one, answer, &tried)
+					lead = 1
+				case len(tried.probes) == 1:
+					a.slow.admit(one, answer)
+				default:
+					w.admit(one, answer)
+				}
+			})
+			if ended {
+				w.lead += lead
 			}
-		}
-		if len(answered) > before {
-			w.lead++
-		} else {
-			w.lead--
-		}
-		return true
-	})
-	return answered
+			return ended
+		})
+	}
 }
 
 func (w *quarantine) admit(one *probe, answer *chain.Answer) {
-	one.trouble = "its call was not answered: " + answer.Detail
+	one.trouble = notAnswered + answer.Detail
 	w.waiting = append(w.waiting, one)
 }
 
@@ -328,8 +372,8 @@ func (w *quarantine) report(seen *wire.Observation) {
 
 // try starts a trial unless one is running. Parts shrink until the slow calls stand alone, and grow
 // again while they are answered, so that the quarantine empties quickly after an outage.
-func (w *quarantine) try(source Source, at order.BlockRef) {
-	if len(w.parts) > 0 {
+func (w *quarantine) try(source Source, at order.BlockRef, now time.Duration) {
+	if w.waiting = slices.DeleteFunc(w.waiting, (*probe).gone); len(w.parts) > 0 {
 		return
 	}
 	even := (len(w.waiting) + trialParts - 1) / trialParts
@@ -343,6 +387,6 @@ func (w *quarantine) try(source Source, at order.BlockRef) {
 	}
 	for w.lead = 0; len(w.waiting) > 0 && len(w.parts) < trialParts; {
 		taken := slices.Clone(w.waiting[:min(w.size, len(w.waiting))])
-		w.parts, w.waiting = append(w.parts, part{taken, source.Try(at, queries(taken))}), w.waiting[len(taken):]
+		w.parts, w.waiting = append(w.parts, startPart(source, at, taken, 0, now)), w.waiting[len(taken):]
 	}
 }

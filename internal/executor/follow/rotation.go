@@ -1,7 +1,6 @@
 package follow
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -61,6 +60,9 @@ func plainRevert(a *chain.Answer) bool { return a.Status == chain.Reverted && a.
 // rotation holds the triggers of the direct kind. One of each function is compared at once, and the others take turns.
 type rotation struct {
 	functions map[function]likeness
+	// users counts each function's triggers, and removed those that have gone but may still be listed.
+	users   map[function]int
+	removed int
 	// firsts and fresh are due at once, and compared are the rest. Each list is in the order of dueAt.
 	firsts, fresh, compared []*probe
 	// turn is being compared, with two answers for each trigger. The next is due at nextAt.
@@ -73,31 +75,40 @@ type rotation struct {
 	now time.Duration
 }
 
-// replace takes all triggers of the direct kind, and those of them that are new.
-func (r *rotation) replace(all, added []*probe, gone func(*probe) bool) {
-	for _, list := range []*[]*probe{&r.firsts, &r.fresh, &r.compared, &r.reverted} {
-		*list = slices.DeleteFunc(*list, gone)
+// add takes a new trigger.
+func (r *rotation) add(one *probe) {
+	if one.viewGas != 0 {
+		return
 	}
-	// A stop's trigger goes while it is checked. If the lens has fired it wrongly, that must be known when it comes back.
-	former := r.functions
-	r.functions = maps.Clone(former)
-	maps.DeleteFunc(r.functions, func(_ function, known likeness) bool { return known == alike })
-	if r.functions == nil || len(r.functions) > maxRemembered {
-		r.functions = map[function]likeness{}
+	if r.functions == nil {
+		r.functions, r.users = map[function]likeness{}, map[function]int{}
 	}
-	for _, one := range all {
-		if known, found := former[functionOf(&one.Probe)]; found {
-			r.functions[functionOf(&one.Probe)] = known
+	of := functionOf(&one.Probe)
+	one.direct, one.dueAt = r.functions[of] == unlike, r.now
+	if r.users[of]++; r.users[of] > 1 || r.functions[of] != alike {
+		r.fresh = append(r.fresh, one)
+	} else {
+		r.firsts = append(r.firsts, one)
+	}
+}
+
+// remove takes a trigger that has gone. Its function's likeness stays: a stop's trigger goes while it is checked, and if the
+// lens has fired it wrongly, that must be known when it comes back.
+func (r *rotation) remove(one *probe) {
+	if one.viewGas != 0 {
+		return
+	}
+	of := functionOf(&one.Probe)
+	if r.users[of]--; r.users[of] == 0 {
+		if delete(r.users, of); len(r.functions) > maxRemembered {
+			delete(r.functions, of)
 		}
 	}
-	for _, one := range added {
-		known, found := r.functions[functionOf(&one.Probe)]
-		one.direct, one.dueAt, r.functions[functionOf(&one.Probe)] = known == unlike, r.now, known
-		if found {
-			r.fresh = append(r.fresh, one)
-		} else {
-			r.firsts = append(r.firsts, one)
+	if r.removed++; 2*r.removed > len(r.firsts)+len(r.fresh)+len(r.compared) {
+		for _, list := range []*[]*probe{&r.firsts, &r.fresh, &r.compared, &r.reverted} {
+			*list = slices.DeleteFunc(*list, (*probe).gone)
 		}
+		r.removed = 0
 	}
 }
 
@@ -128,14 +139,17 @@ func (r *rotation) needsDirect(one *probe, byLens *chain.Answer) bool {
 	return doubtful(byLens) || known == unlike || known == revertsInLens && plainRevert(byLens)
 }
 
-// note takes what the lens has given a trigger of the direct kind.
+// note takes a trigger's answer, which matters if it is of the direct kind and came through the lens.
 func (r *rotation) note(p *probes, one *probe, byLens *chain.Answer) {
+	if one.viewGas != 0 || one.direct {
+		return
+	}
 	before := one.revert
 	if one.revert = ""; plainRevert(byLens) {
 		one.revert = "reverted: " + byLens.Detail
 	}
 	if r.needsDirect(one, byLens) {
-		p.readDirectly(one)
+		p.setDirect(one, true)
 	} else if one.revert != "" && one.revert != before {
 		r.suspect(one)
 	}
@@ -157,7 +171,7 @@ func (r *rotation) tryReverted(source Source, at order.BlockRef) {
 	for _, repeats := range []bool{false, true} {
 		r.reverted = slices.DeleteFunc(r.reverted, func(one *probe) bool {
 			switch of := functionOf(&one.Probe); {
-			case one.direct || one.revert == "":
+			case one.direct || one.revert == "" || one.gone():
 			case len(taken) < turnSize && (repeats || !seen[of]):
 				seen[of], taken = true, append(taken, one)
 			default:
@@ -186,6 +200,7 @@ func (r *rotation) begin(source Source, at order.BlockRef, now time.Duration) {
 		}
 		one := (*list)[0]
 		switch *list = (*list)[1:]; {
+		case one.gone():
 		case one.direct && one.trouble != "": // It is slow, and would go unanswered.
 			r.rest(one, now)
 		case one.missedTurn:
@@ -208,7 +223,7 @@ func compare(source Source, at order.BlockRef, probes ...*probe) part {
 	for _, one := range probes {
 		both = append(both, check.ProbeQuery(&one.Probe, restingGas), check.ProbeQuery(&one.Probe, 0))
 	}
-	return part{probes, source.Try(at, both)}
+	return part{probes: probes, answers: source.Try(at, both)}
 }
 
 // end takes the answers of the turn and the trial, as far as they have come.
@@ -217,7 +232,7 @@ func (r *rotation) end(p *probes, now time.Duration) {
 		select {
 		case answers := <-read.answers:
 			for i, one := range read.probes {
-				if answered := r.judge(p, one, &answers[2*i], &answers[2*i+1]); !p.gone(one) {
+				if answered := r.judge(p, one, &answers[2*i], &answers[2*i+1]); !one.gone() {
 					then(one, answered)
 				}
 			}
@@ -259,11 +274,7 @@ func (r *rotation) judge(p *probes, one *probe, byLens, directly *chain.Answer) 
 	default:
 		r.learn(p, functionOf(&one.Probe), unlike)
 	}
-	if r.needsDirect(one, byLens) {
-		p.readDirectly(one)
-	} else {
-		one.direct = false
-	}
+	p.setDirect(one, r.needsDirect(one, byLens))
 	return true
 }
 
@@ -275,7 +286,7 @@ func (r *rotation) learn(p *probes, of function, shown likeness) {
 	r.functions[of] = shown
 	for _, one := range p.byDigest {
 		if one.viewGas == 0 && functionOf(&one.Probe) == of && (shown == unlike || one.revert != "") {
-			p.readDirectly(one)
+			p.setDirect(one, true)
 		}
 	}
 }

@@ -13,8 +13,8 @@ import (
 const (
 	// watchPeriod is the pause between two fetches of a watched feed.
 	watchPeriod = 250 * time.Millisecond
-	// watchFor is how long a feed is fetched after it was last read. A follower reads its triggers at least once a second.
-	watchFor = 5 * time.Second
+	// watchFor is how long a feed is fetched after it was last read. That outlasts a round of the follower's sweep.
+	watchFor = 8 * time.Second
 )
 
 // Watch keeps the feeds of a chain's triggers fetched, so that following a block does not wait for a source.

@@ -59,10 +59,13 @@ func (l *Leader) reviewSight(ls *lease, suspected bool, blindTo func() []order.F
 // unreadFeeds lists the feeds of the sources of whose triggers a chain's follower can read none.
 func (l *Leader) unreadFeeds(c *chainState) (feeds []order.Feed) {
 	readsAny := map[string]bool{}
-	for _, probe := range l.ledger.ListProbes(c.state.ID) {
-		if feed := probe.Append; feed != nil {
-			readsAny[feed.Source], feeds = readsAny[feed.Source] || c.unreadable[probe.Digest()] == nil, append(feeds, *feed)
+	lacksAny := map[string]bool{}
+	for _, probe := range l.ledger.ListProbes(c.state.ID, func(p *order.Probe) bool { return p.Append != nil }) {
+		if feeds = append(feeds, *probe.Append); c.unreadable[probe.Digest()] != nil {
+			lacksAny[probe.Append.Source] = true
+		} else if c.book.unlisted == 0 {
+			readsAny[probe.Append.Source] = true
 		}
 	}
-	return slices.DeleteFunc(feeds, func(feed order.Feed) bool { return readsAny[feed.Source] })
+	return slices.DeleteFunc(feeds, func(feed order.Feed) bool { return readsAny[feed.Source] || !lacksAny[feed.Source] })
 }

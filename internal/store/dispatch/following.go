@@ -40,8 +40,7 @@ type following struct {
 	// deferred means that the follower is not told to begin until the witnesses agree. A recovery has to
 	// see all that the chain shows of a lost history, and know which lanes had started before it.
 	deferred bool
-	// toldProbes is the version of the trigger calls that the follower has.
-	toldProbes uint64
+	book     book
 	// unreadable says, by digest, why trigger calls gave no reading when they were last read. It is
 	// replaced, never changed.
 	unreadable map[common.Hash]*order.LastCheck
@@ -65,7 +64,8 @@ func (l *Leader) reviewFollowing() {
 
 func (c *chainState) attach(l *Leader) {
 	c.triedSince, c.advance.applying = 0, false
-	if c.toldProbes, c.deferred = 0, !l.trusted() || l.awaitsUpgrade() || l.awaitsLanes(c); !c.deferred {
+	c.book.forget()
+	if c.deferred = !l.trusted() || l.awaitsUpgrade() || l.awaitsLanes(c); !c.deferred {
 		l.tellFollower(c, ledger.Followed{Next: c.state.Cursor.Number + 1})
 	}
 }
@@ -81,6 +81,7 @@ func (l *Leader) observation(s *session, seen *wire.Observation) {
 	}
 	if seen.At != (order.BlockRef{}) {
 		c.noteUnreadable(seen, l.now.Wall)
+		c.book.hear(&seen.Book, l.now.Monotonic)
 		l.readAhead(c, seen)
 	}
 	if seen.Suggested != 0 {
@@ -89,6 +90,7 @@ func (l *Leader) observation(s *session, seen *wire.Observation) {
 	l.takeCovers(c, seen)
 	ruled, from := l.underFinality(seen), c.state.Cursor.Number
 	ruled.Debt = c.queue.DebtAfter(seen.Loads)
+	ruled.Readings, ruled.Book = l.ledger.Firing(seen.ChainID, seen.Readings), wire.BookReport{}
 	ops, propose := observationOps(ruled), l.propose
 	if l.mayLackReceipts(c) || slices.ContainsFunc(ops, func(op ledger.Op) bool { return op.Msgsize() > maxObservationBytes }) {
 		l.tellFollower(c, ledger.Followed{Next: c.state.Cursor.Number + 1, Stopped: true})
@@ -298,9 +300,7 @@ func (l *Leader) tellFollower(c *chainState, followed ledger.Followed) {
 	if !wanted.Certain || len(m.Unstarted) > 0 {
 		m.Accounts, m.Idle, m.Clear = wire.Fingerprint{}, false, false
 	}
-	if version := l.ledger.ProbesVersion(c.state.ID); version != c.toldProbes {
-		m.NewProbes, m.Probes, c.toldProbes = true, l.ledger.ListProbes(c.state.ID), version
-	}
+	l.tellBook(c, m)
 	c.looks.toldAt = l.now.Monotonic
 	c.holder.Send(&wire.Message{ChainState: m})
 }

@@ -27,7 +27,10 @@ func (l *Leader) Overview() *wire.Overview {
 	slices.Sort(view.Executors)
 	slices.Sort(view.Signers)
 	for _, c := range l.chains {
-		view.Chains = append(view.Chains, wire.ChainView{Chain: *c.state, Health: l.chainHealth(c), Queued: c.queue.Queued(), Queue: c.queue.View(), Retired: c.retired(), Quotas: l.quotaViews(c.state.ID)})
+		view.Chains = append(view.Chains, wire.ChainView{
+			Chain: *c.state, Health: l.chainHealth(c), Queued: c.queue.Queued(), Queue: c.queue.View(), Retired: c.retired(),
+			Quotas: l.quotaViews(c.state.ID), TriggerAge: l.triggerAge(c),
+		})
 		for _, ln := range c.lanes {
 			view.Lanes = append(view.Lanes, l.laneView(ln))
 		}

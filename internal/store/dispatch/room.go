@@ -20,11 +20,14 @@ func (l *Leader) room(spec *order.Spec, token string) wire.Status {
 	if rests || spec.After != "" {
 		used = max(used, waiting)
 	}
+	unwatched := spec.Trigger != nil && !l.mayWatch(spec, token)
 	switch {
 	case l.host.DiskFull():
 		return wire.DiskFull
+	case unwatched && l.ledger.Version() >= bookChangesFrom:
+		return wire.TriggersFull
 	case !rests && !l.schedule.HasRoom(spec), // An order with after may be due at once.
-		spec.Trigger != nil && !l.mayWatch(spec, token),
+		unwatched,
 		!l.ration.Take(spec, used, l.now.Monotonic):
 		return wire.Overloaded
 	case spec.Trigger != nil:

@@ -136,7 +136,7 @@ func (c *chainState) unreadableCalls(now time.Duration) string {
 		return ""
 	}
 	first := slices.MinFunc(slices.Collect(maps.Values(c.unreadable)), func(a, b *order.LastCheck) int { return cmp.Compare(a.Failure.Detail, b.Failure.Detail) })
-	return fmt.Sprintf("the trigger calls with no value number %d; one %s", len(c.unreadable), first.Failure.Detail)
+	return fmt.Sprintf("the trigger calls with no value number %d; one %s", len(c.unreadable)+c.book.unlisted, first.Failure.Detail)
 }
 
 // sourceFault repeats the last leader's warning until this one has found a fault for itself, or has had the time to.

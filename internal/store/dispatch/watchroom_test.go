@@ -53,28 +53,28 @@ func TestTriggerCallsCountBeforeTheirOrdersAreSaved(t *testing.T) {
 		perRequest int
 		key, by    string
 	}{
-		"one token's batch":    {300, "{greedy %d}", "greedy"},
+		"one token's batch":    {1800, "{greedy %d}", "greedy"},
 		"one token's requests": {1, "{greedy %d}", "greedy"},
-		"one tag's batch":      {300, "{greedy}%d", "other"},
+		"one tag's batch":      {1800, "{greedy}%d", "other"},
 	} {
-		s := boundedShard(t, 1000, 1<<30)
+		s := boundedShard(t, 6000, 1<<30)
 		stop := func(key string) wire.Submission {
 			trigger := &order.Condition{Op: order.Gt, Probe: order.Probe{Data: fmt.Appendf(nil, "%16384s", key)}}
 			return wire.Submission{Spec: &order.Spec{Key: key, ChainID: 1, Trigger: trigger}}
 		}
 		var stops []wire.Submission
-		for i := range 300 {
+		for i := range 1800 {
 			stops = append(stops, stop(fmt.Sprintf(c.key, i)))
 		}
 		for part := range slices.Chunk(stops, c.perRequest) {
 			s.request(wire.Request{Submit: part, By: c.by})
 		}
-		for range 30 {
+		for range 180 {
 			s.pass(t, 5*time.Millisecond)
 		}
 		s.request(wire.Request{Submit: []wire.Submission{stop("{other}")}, By: "other"})
 		s.pass(t, 5*time.Millisecond)
-		if s.ledger.Order(stops[200].Spec.Key) == nil || s.ledger.Order("{other}") == nil {
+		if s.ledger.Order(stops[1200].Spec.Key) == nil || s.ledger.Order("{other}") == nil {
 			t.Errorf("%s: %.2f of the room is used, and another's stop is %v", name, s.ledger.Watched(1), s.ledger.Order("{other}"))
 		}
 	}

@@ -90,7 +90,7 @@ func TestAStopRestsAgainThoughOthersHaveTakenItsTriggersPlace(t *testing.T) {
 		r.submit(stop, wire.Saved)
 		r.observe(wire.Observation{At: r.Chain(1).Cursor, Readings: []wire.Reading{{Probe: stop.Trigger.Probe.Digest()}}})
 		_, noop := r.giveUp("stop", order.PreconditionFailed)
-		r.submitMany(10_000, func(i int) *order.Spec { return spec(fmt.Sprint(i), watching(i)) })
+		r.submitMany(120_000, func(i int) *order.Spec { return spec(fmt.Sprint(i), watching(i)) })
 		r.mine(noop)
 		r.finalize()
 		r.expect("stop", order.Waiting, "")

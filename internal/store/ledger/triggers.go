@@ -2,8 +2,6 @@ package ledger
 
 import (
 	"cmp"
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -17,10 +15,9 @@ import (
 const (
 	// firingsPerBlock bounds a command's time. Orders beyond it fire on the next reading.
 	firingsPerBlock = 25_000
-	// maxProbes and maxProbeBytes bound a chain's distinct trigger calls, which are read for each
-	// block and must fit in one message to its follower.
-	maxProbes     = 10_000
-	maxProbeBytes = 4 << 20
+	// maxWatches and maxWatchBytes bound a chain's distinct trigger calls. They leave room for 100,000 beside what is kept in reserve.
+	maxWatches    = 120_000
+	maxWatchBytes = 24 << 20
 	// restAfterCheck is how long a failed check holds for its block's number. A reorg may put
 	// another block there, and on a chain without empty blocks no later one need come.
 	restAfterCheck = 5 * time.Second
@@ -39,6 +36,9 @@ type triggers struct {
 	watches map[common.Hash]*watch
 	// version changes whenever the set of probes with resting orders does.
 	version uint64
+	// added counts the watches that there have been.
+	added  uint64
+	untold untold
 	// bytes is the size of the probes.
 	bytes int
 	// taken is the room that each tag's orders were the first to need. It may differ between replicas, so only a leader may act on it.
@@ -51,6 +51,8 @@ type watch struct {
 	probe order.Probe
 	owner order.TagHash
 	token string
+	// number orders the watches by age. listedIn is the series of untold changes that lists it, if any.
+	number, listedIn uint64
 	// users counts the unsigned orders with this probe, and orders holds those that rest.
 	users  int
 	orders *btree.BTreeG[threshold]
@@ -103,7 +105,8 @@ func (t *triggers) add(o *order.Order) {
 		if t.watches == nil {
 			t.watches, t.taken, t.takenBy = map[common.Hash]*watch{}, map[order.TagHash]watchRoom{}, map[string]watchRoom{}
 		}
-		w = &watch{probe: o.Spec.Trigger.Probe, owner: watchOwner(o.Spec), token: o.SubmittedBy, orders: NewTree(threshold.before)}
+		t.added++
+		w = &watch{number: t.added, probe: o.Spec.Trigger.Probe, owner: watchOwner(o.Spec), token: o.SubmittedBy, orders: NewTree(threshold.before)}
 		t.watches[name] = w
 		t.count(w, 1)
 	}
@@ -132,7 +135,7 @@ func (t *triggers) rest(w *watch, o *order.Order, rests bool) {
 	} else {
 		w.orders.Delete(threshold{o.Spec.Trigger, o.ID})
 	}
-	if wasRead != (w.orders.Len() > 0) {
+	if t.changed(w); wasRead != (w.orders.Len() > 0) {
 		t.version++
 	}
 }
@@ -216,17 +219,6 @@ func (l *Ledger) canWatchAgain(chainID uint64, probe *order.Probe) bool {
 }
 
 func (l *Ledger) fits(chainID uint64, probe *order.Probe, times int) bool {
-	c := l.chains[chainID]
-	return c == nil || len(c.triggers.watches) < times*maxProbes && c.triggers.bytes < times*maxProbeBytes || c.triggers.watches[probe.Digest()] != nil
-}
-
-// ListProbes returns the distinct trigger calls of a chain's resting orders.
-func (l *Ledger) ListProbes(chainID uint64) (probes []order.Probe) {
-	watches := l.chains[chainID].triggers.watches
-	for _, name := range slices.SortedFunc(maps.Keys(watches), common.Hash.Cmp) {
-		if w := watches[name]; w.orders.Len() > 0 {
-			probes = append(probes, w.probe)
-		}
-	}
-	return probes
+	c, most := l.chains[chainID], l.watchLimit()
+	return c == nil || len(c.triggers.watches) < times*most.probes && c.triggers.bytes < times*most.bytes || c.triggers.watches[probe.Digest()] != nil
 }

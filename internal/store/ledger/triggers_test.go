@@ -15,7 +15,7 @@ import (
 // largeTrigger gives an order the nth of some trigger calls, of which a chain has room for four.
 func largeTrigger(n byte) func(*order.Spec) {
 	return func(s *order.Spec) {
-		s.Trigger = &order.Condition{Op: order.Eq, Probe: order.Probe{Data: append(make([]byte, 1<<20), n)}}
+		s.Trigger = &order.Condition{Op: order.Eq, Probe: order.Probe{Data: append(make([]byte, 6<<20), n)}}
 	}
 }
 
@@ -31,13 +31,13 @@ func TestTriggerCallsTakeTheirRoomWhenAccepted(t *testing.T) {
 		if results := r.do(ledger.Op{Submit: batch}).Results; results[3].Status != wire.Saved || results[4].Status != wire.Overloaded {
 			r.Fatalf("the fourth got status %d, and the fifth %d", results[3].Status, results[4].Status)
 		}
-		if n := len(r.ListProbes(1)); n != 0 {
+		if n := len(r.ListProbes(1, func(*order.Probe) bool { return true })); n != 0 {
 			r.Fatalf("%d calls are read before their time", n)
 		}
 		r.submit(spec("shared", largeTrigger(0)), wire.Saved)
 		r.submit(spec("shared", largeTrigger(9), revised), wire.Overloaded)
 		r.pass(time.Minute)
-		if n := len(r.ListProbes(1)); n != 4 {
+		if n := len(r.ListProbes(1, func(*order.Probe) bool { return true })); n != 4 {
 			r.Fatalf("%d calls are read", n)
 		}
 

@@ -11,8 +11,15 @@ import (
 // watchRoom is an amount of a chain's room for distinct trigger calls.
 type watchRoom struct{ probes, bytes int }
 
-func (r watchRoom) part() float64 {
-	return max(float64(r.probes)/maxProbes, float64(r.bytes)/maxProbeBytes)
+func (l *Ledger) watchLimit() watchRoom {
+	if l.version < 6 {
+		return watchRoom{maxProbes, maxProbeBytes}
+	}
+	return watchRoom{maxWatches, maxWatchBytes}
+}
+
+func (r watchRoom) part(of watchRoom) float64 {
+	return max(float64(r.probes)/float64(of.probes), float64(r.bytes)/float64(of.bytes))
 }
 
 func (r watchRoom) plus(more watchRoom) watchRoom {
@@ -43,7 +50,7 @@ func addRoom[K comparable](taken map[K]watchRoom, owner K, probes, bytes int) {
 // Watched returns the part of a chain's room for distinct trigger calls that is used.
 func (l *Ledger) Watched(chainID uint64) float64 {
 	if c := l.chains[chainID]; c != nil {
-		return c.triggers.room().part()
+		return c.triggers.room().part(l.watchLimit())
 	}
 	return 0
 }
@@ -63,8 +70,8 @@ func (l *Ledger) WatchedFor(spec *order.Spec, token string, claims *Claims) (all
 	if c == nil || c.triggers.watches[name] != nil || claimed.watches[name] != nil {
 		return 0, 0, 0
 	}
-	t, tag := &c.triggers, watchOwner(spec)
-	return t.room().plus(claimed.room()).part(), t.taken[tag].plus(claimed.taken[tag]).part(), t.takenBy[token].plus(claimed.takenBy[token]).part()
+	t, tag, most := &c.triggers, watchOwner(spec), l.watchLimit()
+	return t.room().plus(claimed.room()).part(most), t.taken[tag].plus(claimed.taken[tag]).part(most), t.takenBy[token].plus(claimed.takenBy[token]).part(most)
 }
 
 // Claim counts an order's trigger call until Release, if that needs room.

@@ -29,6 +29,7 @@ const chainColumns: Column<Chain>[] = [
   ["Mode", (chain) => chain.mode],
   ["Head", (chain) => count(chain.headBlock), "number"],
   ["Final", (chain) => count(chain.finalBlock), "number"],
+  ["Trigger age", (chain) => (chain.triggerAgeMs ? duration(chain.triggerAgeMs) : ""), "number"],
 ];
 
 const note = (text: string | false) => text && h("div", { class: "muted" }, text);

@@ -1,0 +1,31 @@
+package endpoint
+
+import (
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+// planTurn gives a reading to the sound endpoint whose turn it is, and reports whether there is one. Another is asked only if that
+// fails. One that is behind is asked about its own head, or the quickest would get every turn, and could hide a trigger for ever.
+func (r *Reading) planTurn(s *Set, at order.BlockRef, now time.Time) bool {
+	sound := s.all.those(func(e *Endpoint) bool {
+		return e.counts() && e.State(Queries, now) <= Late && e.State(Heads, now) == Sound
+	})
+	if len(sound) == 0 {
+		return false
+	}
+	e := sound[r.queries[0].Turn%len(sound)]
+	if r.behind = e.highest.Number < at.Number && !s.mayHaveUnshown(e, at, now); r.behind {
+		at = e.highest.BlockRef
+	}
+	all := make([]int, len(r.queries))
+	for i := range all {
+		all[i] = i
+	}
+	r.addPart(s, at, needOne, all, nil, 0, now).inTurn = e
+	return true
+}
+
+// InTurn reports whether the part is one endpoint's turn. No order rests on its answers, so they need no canaries.
+func (p *Part) InTurn() bool { return p.inTurn != nil }

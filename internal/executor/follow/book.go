@@ -1,0 +1,243 @@
+package follow
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
+	"github.com/tidwall/btree"
+
+	"github.com/kestrel-perps/kestrel/internal/executor/check"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// The book is a chain's distinct trigger calls. Those that many orders share, and those nearest to firing, are near: they are
+// read at every block. The sweep reads the rest.
+
+const (
+	// A call is shared if sharedFrom orders rest on it.
+	sharedFrom = 8
+	// At most maxShared shared calls are near, and maxNearest others.
+	maxShared, maxNearest = 750, 250
+	// farthest is the distance of a call whose value says nothing of how soon it will fire.
+	farthest = 1.0
+	// maxListed bounds the calls outside the near ones that an observation names as unreadable.
+	maxListed = 1000
+)
+
+type probeSet = btree.BTreeG[*probe]
+
+// newSet orders probes by a key, which must not change while they are in it.
+func newSet[K cmp.Ordered](key func(*probe) K) *probeSet {
+	return btree.NewBTreeGOptions(func(a, b *probe) bool {
+		x, y := key(a), key(b)
+		return x < y || x == y && a.number < b.number
+	}, btree.Options{NoLocks: true})
+}
+
+func byDistance(one *probe) float64 { return one.distance }
+
+type book struct {
+	byDigest map[common.Hash]*probe
+	// nearest and oldest hold every probe. valueless holds those that the sweep could not read.
+	nearest, oldest, shared, valueless *probeSet
+	// added counts the probes, and series the leaders' series of changes.
+	added, series uint64
+	// since and expected name the next message. lost means that one was missed, and listing that the series has yet to name every call.
+	since         order.Time
+	expected      uint64
+	lost, listing bool
+	// unranked means that the leader gives no bounds, so that every call is near.
+	unranked bool
+	// The first pass was at began, and the last at now.
+	began, now time.Duration
+}
+
+func newProbes(viewGas uint32) probes {
+	return probes{
+		viewGas: viewGas, sweep: newSweep(),
+		book: book{
+			byDigest: map[common.Hash]*probe{},
+			nearest:  newSet(byDistance), oldest: newSet(func(one *probe) time.Duration { return one.answeredAt }),
+			shared: newSet(func(one *probe) int { return -one.orders }), valueless: newSet(func(*probe) int { return 0 }),
+		},
+	}
+}
+
+// change takes a leader's message. What is known of a call outlasts a new series.
+func (p *probes) change(changes *wire.BookChanges) {
+	if changes.Number == 0 {
+		p.since, p.expected, p.lost, p.listing, p.unranked = changes.Since, 0, false, true, false
+		p.series++
+	}
+	p.lost = p.lost || changes.Since != p.since || changes.Number != p.expected
+	p.expected++
+	for _, digest := range changes.Gone {
+		if one := p.byDigest[digest]; one != nil {
+			p.remove(one)
+		}
+	}
+	for i := range changes.Watches {
+		p.watch(&changes.Watches[i])
+	}
+	if p.listing && !changes.More {
+		if p.listing = false; !p.lost {
+			p.removeUnlisted()
+		}
+	}
+}
+
+func (p *probes) removeUnlisted() {
+	for _, one := range p.nearest.Items() {
+		if one.series != p.series {
+			p.remove(one)
+		}
+	}
+}
+
+func (p *probes) watch(w *wire.Watch) {
+	digest := w.Probe.Digest()
+	one, known := p.byDigest[digest]
+	if !known {
+		p.added++
+		one = &probe{Probe: w.Probe, digest: digest, viewGas: check.ProbeQuery(&w.Probe, p.viewGas).ViewGas}
+		one.number, one.answeredAt, one.sweepAt, one.turn, one.distance = p.added, p.now, p.now, int(p.added/lensPart), farthest
+		p.byDigest[digest], p.unread = one, true
+		p.oldest.Set(one)
+		p.nearest.Set(one)
+		p.rotation.add(one)
+	}
+	p.shared.Delete(one)
+	if one.series, one.orders, one.bounds = p.series, w.Orders, w.Bounds; one.orders >= sharedFrom {
+		p.shared.Set(one)
+	}
+	if p.rank(one); !known || one.holds && one.in != nil {
+		p.sweep.hurry(one)
+	}
+}
+
+func (p *probes) remove(one *probe) {
+	delete(p.byDigest, one.digest)
+	for _, set := range []*probeSet{p.nearest, p.oldest, p.shared, p.valueless} {
+		set.Delete(one)
+	}
+	one.leaveSweep()
+	one.removed = true
+	p.rotation.remove(one)
+}
+
+func (one *probe) gone() bool { return one.removed }
+
+// rank follows a change of a probe's value or bounds.
+func (p *probes) rank(one *probe) {
+	distance := farthest
+	one.holds = false
+	for i := 0; one.valued && i < len(one.bounds); i++ {
+		b := &one.bounds[i]
+		if (&order.Condition{Op: b.Op, Signed: b.Signed, Value: b.Value}).Holds(&one.value) {
+			distance, one.holds = 0, true
+		} else if b.Op != order.Ne {
+			distance = min(distance, gap(&one.value, &b.Value, b.Signed))
+		}
+	}
+	if distance == one.distance {
+		return
+	}
+	if one.hurried {
+		one.in.hurried.Delete(one)
+		defer one.in.hurried.Set(one)
+	}
+	p.nearest.Delete(one)
+	one.distance = distance
+	p.nearest.Set(one)
+}
+
+// gap returns the difference of two words as a part of the larger.
+func gap(a, b *uint256.Int, signed bool) float64 {
+	number := func(word *uint256.Int) float64 {
+		if signed && word.Sign() < 0 {
+			return -new(uint256.Int).Neg(word).Float64()
+		}
+		return word.Float64()
+	}
+	x, y := number(a), number(b)
+	return math.Abs(x-y) / max(math.Abs(x), math.Abs(y), 1)
+}
+
+// heardOf notes that a probe's last answer was current at a time.
+func (p *probes) heardOf(one *probe, at time.Duration) {
+	p.oldest.Delete(one)
+	one.answeredAt = at
+	p.oldest.Set(one)
+}
+
+// setValue takes a probe's new value, and hurries the sweep if that has crossed a bound.
+func (p *probes) setValue(one *probe, value *uint256.Int) {
+	before, rested, reads := one.value, one.valued && !one.holds, readsPerCrossing
+	if one.distance == farthest {
+		reads = readsPerFlag
+	}
+	one.value, one.valued = *value, true
+	if p.rank(one); !rested || !one.holds {
+		return
+	}
+	alarm := &p.sweep.alarm
+	alarm.reads += reads
+	alarm.near = alarm.near || one.near
+	if one.orders >= sharedFrom {
+		alarm.move = max(alarm.move, gap(&before, value, one.bounds[0].Signed))
+	}
+}
+
+// chooseNear moves probes between the near ones and the sweep. One that is being read in the background moves afterwards.
+func (p *probes) chooseNear() {
+	chosen := map[*probe]bool{}
+	choose := func(one *probe) {
+		if chosen[one] = true; one.in != nil {
+			one.leaveSweep()
+			p.valueless.Delete(one)
+			one.near, p.prompt = true, append(p.prompt, one)
+		}
+	}
+	p.shared.Scan(func(one *probe) bool {
+		choose(one)
+		return len(chosen) < maxShared
+	})
+	others, direct := 0, 0
+	p.nearest.Scan(func(one *probe) bool {
+		if chosen[one] {
+			return true
+		}
+		if others++; one.direct {
+			direct++
+		}
+		if p.unranked || !one.direct || direct <= maxFollowedCalls {
+			choose(one)
+		}
+		return p.unranked || others < maxNearest
+	})
+	p.prompt = slices.DeleteFunc(p.prompt, func(one *probe) bool {
+		if one.near = chosen[one]; !one.near && !one.gone() {
+			p.sweep.await(one, p.now)
+		}
+		return !one.near
+	})
+}
+
+// reportBook adds what the sweep could not read, and how old its readings are.
+func (p *probes) reportBook(seen *wire.Observation) {
+	listed := 0
+	p.valueless.Scan(func(one *probe) bool {
+		seen.Unreadable = append(seen.Unreadable, *one.lack)
+		listed++
+		return listed < maxListed
+	})
+	seen.Book = wire.BookReport{Lost: p.lost, Unlisted: p.valueless.Len() - listed}
+	if one, found := p.oldest.Min(); found {
+		seen.Book.Oldest = p.now - max(one.answeredAt, p.began)
+	}
+}

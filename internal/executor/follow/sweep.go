@@ -1,0 +1,273 @@
+package follow
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// The sweep reads the probes that are not near, in the background, each from one endpoint after another. A value that would fire
+// an order is read again from two, so a wrong endpoint can neither hide a trigger for more than a turn, nor fire the whole book.
+
+const (
+	// sweepPeriod is the longest that a probe waits for its next read, if the endpoints keep up.
+	sweepPeriod = 6 * time.Second
+	// retryPeriod is the wait of one that has fired no order although it holds, or whose endpoint was behind.
+	retryPeriod = 500 * time.Millisecond
+	// lensPart is how many views share a read. A provider runs nothing else of ours meanwhile.
+	lensPart = 500
+	// turns is a multiple of the usual numbers of endpoints.
+	turns = 6
+	// Each crossing hurries the readsPerCrossing nearest probes. So the haste lasts while more than one in so many has crossed.
+	// A flag is never near, so the next that has crossed may be anywhere.
+	readsPerCrossing, readsPerFlag = 8, 128
+	// A shared value that crosses also hurries all that are within leverage times its move.
+	leverage = 2
+	// Probes that are only due get one in duePart of the reads, however many are hurried.
+	duePart = 4
+	// standingBlock is how long a block must stay the head before one endpoint's word about it gets a second's.
+	standingBlock = 15 * time.Second
+)
+
+type sweep struct {
+	inLens, outOfLens round
+	alarm             alarm
+	// yields means that the last pass left the endpoints to the checks of a move's first stops.
+	yields bool
+	// movedAt is when a near probe last crossed, and reach the distance up to which others were then hurried.
+	movedAt time.Duration
+	reach   float64
+}
+
+// alarm is what has crossed in one pass.
+type alarm struct {
+	// reads is how many probes that hurries.
+	reads int
+	// near means that one was read at this very block. move is the largest relative move of a shared one.
+	near bool
+	move float64
+}
+
+// round sweeps the probes that are read one way.
+type round struct {
+	// waiting holds those that are not being read, as they fall due. Some are also hurried, and go nearest first.
+	hurried, waiting *probeSet
+	parts            []part
+	aside
+	// size is how many probes it had at the last pass.
+	size int
+	// partSize is how many share a read, and window how many are read at once. A round takes at least pace for each, up to sweepPeriod.
+	partSize, window int
+	pace             time.Duration
+}
+
+func newSweep() sweep {
+	newRound := func(partSize, parts, perSecond int) round {
+		return round{
+			hurried: newSet(byDistance), waiting: newSet(func(one *probe) time.Duration { return one.sweepAt }),
+			partSize: partSize, window: parts * partSize, pace: time.Second / time.Duration(perSecond),
+		}
+	}
+	return sweep{inLens: newRound(lensPart, 8, 2500), outOfLens: newRound(maxFollowedCalls, 4, 100)}
+}
+
+func (s *sweep) rounds() []*round { return []*round{&s.inLens, &s.outOfLens} }
+
+func (s *sweep) roundOf(one *probe) *round {
+	if one.direct {
+		return &s.outOfLens
+	}
+	return &s.inLens
+}
+
+func (one *probe) leaveSweep() {
+	if r := one.in; r != nil {
+		r.waiting.Delete(one)
+		if one.hurried {
+			r.hurried.Delete(one)
+		}
+		one.in, one.hurried = nil, false
+	}
+}
+
+// hurry leaves a probe its place among the waiting too, since nearer ones may be hurried again and again.
+func (s *sweep) hurry(one *probe) {
+	if one.in != s.roundOf(one) {
+		s.awaitUntil(one, one.sweepAt)
+	}
+	one.in.hurried.Set(one)
+	one.hurried = true
+}
+
+// await has a probe wait for its next read.
+func (s *sweep) await(one *probe, since time.Duration) {
+	r := s.roundOf(one)
+	wait := min(time.Duration(r.size)*r.pace, sweepPeriod)
+	if one.holds {
+		wait = min(wait, retryPeriod)
+	}
+	s.awaitUntil(one, since+max(wait, 1))
+}
+
+func (s *sweep) awaitUntil(one *probe, at time.Duration) {
+	one.leaveSweep()
+	one.sweepAt, one.in = at, s.roundOf(one)
+	one.in.waiting.Set(one)
+}
+
+// hasNews reports whether a read has ended, or one has been put off.
+func (s *sweep) hasNews() bool {
+	ended := func(read part) bool { return len(read.answers) > 0 }
+	return slices.ContainsFunc(s.rounds(), func(r *round) bool {
+		return s.yields && r.hurried.Len() > 0 || slices.ContainsFunc(r.parts, ended)
+	})
+}
+
+// collectSwept takes the reads that have ended.
+func (p *probes) collectSwept(seen *wire.Observation) {
+	for _, r := range p.sweep.rounds() {
+		take := func(one *probe, answer *chain.Answer, read *part) { p.takeSwept(one, answer, read, seen) }
+		r.parts = slices.DeleteFunc(r.parts, func(read part) bool {
+			return read.end(func(one *probe, answer *chain.Answer) {
+				if unanswered(answer) {
+					p.missed(r, one, answer)
+				} else {
+					take(one, answer, &read)
+				}
+			})
+		})
+		r.collect(take)
+	}
+}
+
+// missed gives a probe to the next endpoint, and after that sets it aside. An outage must not put the whole book there.
+func (p *probes) missed(r *round, one *probe, answer *chain.Answer) {
+	again := one.trouble != ""
+	one.turn++
+	if one.trouble = notAnswered + answer.Detail; again {
+		one.lack = &wire.Unreadable{Probe: one.digest, Detail: one.trouble}
+		p.valueless.Set(one)
+	}
+	if again && len(r.suspect.waiting) < r.window {
+		r.suspect.admit(one, answer)
+	} else {
+		p.sweep.awaitUntil(one, min(one.sweepAt, p.now))
+	}
+}
+
+func (p *probes) takeSwept(one *probe, answer *chain.Answer, read *part, seen *wire.Observation) {
+	if one.trouble = ""; one.direct != one.askedDirectly {
+		p.sweep.hurry(one)
+		return
+	}
+	one.turn++
+	p.heardOf(one, read.began)
+	value, lack := one.valueOf(answer)
+	if one.lack = lack; lack != nil {
+		p.valueless.Set(one)
+	} else {
+		p.valueless.Delete(one)
+		p.setValue(one, &value)
+	}
+	if lack == nil && !read.inTurn {
+		one.report(seen)
+	}
+	p.sweep.await(one, read.began)
+	switch {
+	case read.inTurn && one.mayFire(), read.began < p.sweep.movedAt && one.distance <= p.sweep.reach && read.at != seen.At:
+		one.lastAt = order.BlockRef{}
+		p.sweep.hurry(one)
+	case answer.Behind && read.inTurn:
+		p.sweep.awaitUntil(one, read.began+retryPeriod)
+	default:
+		one.keep(answer, read.at, read.inTurn, read.began)
+	}
+	p.rotation.note(p, one, answer)
+}
+
+// mayFire reports whether the leader must hear of a probe's value.
+func (one *probe) mayFire() bool { return one.lack == nil && (one.holds || len(one.bounds) == 0) }
+
+// raiseAlarm hurries the nearest probes after some have crossed. Unless that was just now, it spares those that have just been read.
+func (p *probes) raiseAlarm() {
+	raised := p.sweep.alarm
+	if p.sweep.alarm = (alarm{}); raised.near {
+		p.sweep.movedAt = p.now
+	}
+	left := raised.reads
+	p.nearest.Scan(func(one *probe) bool {
+		if left <= 0 && one.distance >= leverage*raised.move {
+			return false
+		}
+		if raised.near {
+			p.sweep.reach = one.distance
+		}
+		if one.in != nil && !one.hurried && (raised.near || p.now-one.answeredAt >= idlePeriod) {
+			p.sweep.hurry(one)
+			left--
+		}
+		return true
+	})
+}
+
+// startSweep starts the reads that are due and have room.
+func (p *probes) startSweep(source Source, seen *wire.Observation) {
+	p.sweep.yields = p.sweep.alarm.near && p.now-p.sweep.movedAt >= idlePeriod
+	if p.raiseAlarm(); p.sweep.yields {
+		return
+	}
+	for _, r := range p.sweep.rounds() {
+		r.slow.try(source, seen.At, p.now)
+		r.suspect.try(source, seen.At, p.now)
+		room := r.window
+		for _, read := range r.parts {
+			room -= len(read.probes)
+		}
+		r.size = r.waiting.Len() + r.window - room
+		var byTurn [1 + turns][]*probe // The first are read by two endpoints.
+		take := func(from *probeSet, most int) {
+			for ; most > 0; most-- {
+				one, found := from.Min()
+				if !found || from == r.waiting && one.sweepAt > p.now {
+					return
+				}
+				one.leaveSweep()
+				room--
+				if turn, needed := p.nextRead(one, seen); needed {
+					byTurn[turn] = append(byTurn[turn], one)
+				}
+			}
+		}
+		take(r.waiting, (room+duePart-1)/duePart)
+		take(r.hurried, room)
+		take(r.waiting, room)
+		for turn, list := range byTurn {
+			for some := range slices.Chunk(list, r.partSize) {
+				r.parts = append(r.parts, startPart(source, seen.At, some, turn, p.now))
+			}
+		}
+	}
+}
+
+func (p *probes) wantsSecond(one *probe) bool {
+	return one.loneSince != 0 && p.now-one.loneSince >= standingBlock
+}
+
+// nextRead returns the turn in which a due probe is read, or zero for two endpoints. One that was read at this block waits again instead.
+func (p *probes) nextRead(one *probe, seen *wire.Observation) (turn int, needed bool) {
+	known := one.lastAt == seen.At
+	switch {
+	case known && p.wantsSecond(one), !known && one.mayFire():
+		return 0, true
+	case !known:
+		return 1 + one.turn%turns, true
+	case one.mayFire():
+		one.report(seen)
+	}
+	p.heardOf(one, p.now)
+	p.sweep.await(one, p.now)
+	return 0, false
+}
