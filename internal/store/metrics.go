@@ -22,6 +22,7 @@ var (
 	diskFree     = describe("store_disk_free_bytes", "Free space under the data directory.")
 	ordersIn     = describe("orders", "Orders in each state.", "state")
 	chainHalted  = describe("chain_halted", "1 if the chain is paused because the journal may be wrong.", "chain")
+	triggerAge   = describe("chain_trigger_age_seconds", "The age of the oldest reading of a resting trigger.", "chain")
 	chainQueued  = describe("chain_queued", "Due orders that have no slot yet.", "chain")
 	chainHealthy = describe("chain_healthy", "1 if the chain's health is healthy.", "chain")
 	chainQueue   = describe("chain_queue_orders", "Due orders that have no slot yet, by priority.", "chain", "priority")
@@ -123,6 +124,7 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 		for priority, count := range c.Queue.Orders {
 			gauge(chainQueue, float64(count), id, order.Priority(priority).String())
 		}
+		gauge(triggerAge, c.TriggerAge.Seconds(), id)
 		gauge(chainDrain, c.Queue.Drain.Seconds(), id)
 		gauge(chainBaseFee, float64(c.Queue.BaseFee), id)
 		gauge(chainOwnFee, float64(c.Queue.OwnFee), id)

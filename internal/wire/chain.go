@@ -53,6 +53,8 @@ type ChainState struct {
 	Uncovered []Uncovered
 	// InOrder asks for receipts as their block has them, since an order may be mined again beside its prerequisite.
 	InOrder bool
+	// Book takes the place of Probes from version 6.
+	Book *BookChanges
 }
 
 // Fingerprint sums up some accounts, so that one call shows whether any has changed. Zero means that there is none.
@@ -98,6 +100,8 @@ type Observation struct {
 	Suggested uint64
 	// Covers answer ChainState.Uncovered. The leader makes each an operation of its own.
 	Covers []Cover
+	// Book comes with At. The leader keeps it out of the log.
+	Book BookReport
 }
 
 // Leap says that endpoints agree on a later block, after which the signers' nonces are the same as at the cursor.

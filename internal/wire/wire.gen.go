@@ -930,8 +930,8 @@ func (z *ChainRules) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ChainState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 20
-	o = append(o, 0xdc, 0x0, 0x14)
+	// array header, size 21
+	o = append(o, 0xdc, 0x0, 0x15)
 	o, err = z.Chain.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Chain")
@@ -1016,6 +1016,15 @@ func (z *ChainState) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.InOrder)
+	if z.Book == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Book.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Book")
+			return
+		}
+	}
 	return
 }
 
@@ -1333,6 +1342,25 @@ func (z *ChainState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Book = nil
+		} else {
+			if z.Book == nil {
+				z.Book = new(BookChanges)
+			}
+			bts, err = z.Book.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Book")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1376,14 +1404,19 @@ func (z *ChainState) Msgsize() (s int) {
 		s += z.Uncovered[za0007].Msgsize()
 	}
 	s += msgp.BoolSize
+	if z.Book == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Book.Msgsize()
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *ChainView) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Chain.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Chain")
@@ -1405,6 +1438,7 @@ func (z *ChainView) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendDuration(o, z.TriggerAge)
 	return
 }
 
@@ -1486,6 +1520,14 @@ func (z *ChainView) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.TriggerAge, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TriggerAge")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1504,6 +1546,7 @@ func (z *ChainView) Msgsize() (s int) {
 	for za0001 := range z.Quotas {
 		s += z.Quotas[za0001].Msgsize()
 	}
+	s += msgp.DurationSize
 	return
 }
 
@@ -6260,8 +6303,8 @@ func (z *Note) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Observation) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 20
-	o = append(o, 0xdc, 0x0, 0x14)
+	// array header, size 21
+	o = append(o, 0xdc, 0x0, 0x15)
 	o = msgp.AppendUint64(o, z.ChainID)
 	o, err = z.Epoch.MarshalMsg(o)
 	if err != nil {
@@ -6431,6 +6474,11 @@ func (z *Observation) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendBool(o, z.Book.Lost)
+	o = msgp.AppendDuration(o, z.Book.Oldest)
+	o = msgp.AppendInt(o, z.Book.Unlisted)
 	return
 }
 
@@ -6992,6 +7040,48 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0018 uint32
+		zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Book")
+			return
+		}
+		for zb0018 > 0 {
+			z.Book.Lost, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Book", "Lost")
+				return
+			}
+			if zb0018--; zb0018 == 0 {
+				break
+			}
+			z.Book.Oldest, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Book", "Oldest")
+				return
+			}
+			if zb0018--; zb0018 == 0 {
+				break
+			}
+			z.Book.Unlisted, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Book", "Unlisted")
+				return
+			}
+			if zb0018--; zb0018 == 0 {
+				break
+			}
+			for ; zb0018 > 0; zb0018-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -7069,6 +7159,7 @@ func (z *Observation) Msgsize() (s int) {
 	for za0010 := range z.Covers {
 		s += z.Covers[za0010].Msgsize()
 	}
+	s += 1 + msgp.BoolSize + msgp.DurationSize + msgp.IntSize
 	return
 }
 

@@ -26,6 +26,3 @@ func (r *Reading) planTurn(s *Set, at order.BlockRef, now time.Time) bool {
 	r.addPart(s, at, needOne, all, nil, 0, now).inTurn = e
 	return true
 }
-
-// InTurn reports whether the part is one endpoint's turn. No order rests on its answers, so they need no canaries.
-func (p *Part) InTurn() bool { return p.inTurn != nil }

@@ -95,7 +95,7 @@ func (c *Client) tryPart(part *endpoint.Part, try *endpoint.Try) attempt {
 	queries, indexes := part.Asks(try)
 	return func(ctx context.Context, e *remote) (func(time.Time), error) {
 		var canaries []canary
-		if try.Leads && !part.InTurn() {
+		if try.Leads {
 			canaries = canariesFor(queries, part.Strict)
 		}
 		answers, err := c.queryAtAnyPrice(ctx, e, part.Block(), queries, canaries)

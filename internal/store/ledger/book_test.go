@@ -31,26 +31,9 @@ func TestAFollowerThatTakesTheChangesKnowsWhatFires(t *testing.T) {
 				})
 			}
 			r.observe(wire.Observation{At: r.Chain(1).Cursor, Readings: []wire.Reading{{Probe: probe(dice.IntN(3 * probes)).Digest(), Value: word(dice.IntN(words))}}})
-			for more := true; more; {
-				var changes wire.BookChanges
-				if !r.TakeBookChanges(1, &changes, 3, 1<<20) {
-					r.RetellBook(1)
-					clear(told)
-					continue
-				}
-				if len(changes.Watches)+len(changes.Gone) > 3 {
-					t.Fatalf("the changes are %+v", changes)
-				}
-				for _, name := range changes.Gone {
-					delete(told, name)
-				}
-				for _, w := range changes.Watches {
-					told[w.Probe.Digest()] = w
-				}
-				more = changes.More
-			}
+			r.tellBook(told)
 			if resting := r.ListProbes(1, func(*order.Probe) bool { return true }); len(resting) != len(told) {
-				t.Fatalf("it knows of %d calls, and there are %d", len(told), len(resting))
+				r.Fatalf("it knows of %d calls, and there are %d", len(told), len(resting))
 			}
 			for n := range probes * words {
 				reading := wire.Reading{Probe: probe(n / words).Digest(), Value: word(n % words)}
@@ -59,9 +42,30 @@ func TestAFollowerThatTakesTheChangesKnowsWhatFires(t *testing.T) {
 					return (&order.Condition{Op: b.Op, Signed: b.Signed, Value: b.Value}).Holds(&reading.Value)
 				})
 				if fires := len(r.Firing(1, []wire.Reading{reading})) > 0; holds != fires && (!known || len(w.Bounds) > 0) {
-					t.Fatalf("%v fires: %t, but the bounds are %+v", reading.Value, fires, w.Bounds)
+					r.Fatalf("%v fires: %t, but the bounds are %+v", reading.Value, fires, w.Bounds)
 				}
 			}
 		}
 	})
+}
+
+func (r *rig) tellBook(told map[common.Hash]wire.Watch) {
+	for more := true; more; {
+		var changes wire.BookChanges
+		if !r.TakeBookChanges(1, &changes, 3, 1<<20) {
+			r.RetellBook(1)
+			clear(told)
+			continue
+		}
+		if len(changes.Watches)+len(changes.Gone) > 3 {
+			r.Fatalf("the changes are %+v", changes)
+		}
+		for _, name := range changes.Gone {
+			delete(told, name)
+		}
+		for _, w := range changes.Watches {
+			told[w.Probe.Digest()] = w
+		}
+		more = changes.More
+	}
 }
