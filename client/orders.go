@@ -246,6 +246,18 @@ type Order struct {
 	Carrier *Seat `json:"carrier,omitzero"`
 	// Members are the orders in a carrier. Only its row in a lane's journal, and a lookup by its hash, show them.
 	Members []Member `json:"members,omitzero"`
+	// UnsharedFee is the part of a carrier's fee that its members' MaxFee has kept out of their shares.
+	UnsharedFee Amount `json:"unshared_fee,omitzero"`
+	// NewestRevision is set while an earlier revision has run in a block that is not final. A reorg would put the newest back.
+	NewestRevision uint64 `json:"newest_revision,omitzero"`
+	// Omitted sums up the oldest skips of an order that has had more than 32. Tries leaves those out.
+	Omitted Omitted `json:"omitted,omitzero"`
+}
+
+// Omitted counts tries that are no longer listed, and the wei that they paid.
+type Omitted struct {
+	Tries   uint64 `json:"tries"`
+	FeePaid Amount `json:"fee_paid"`
 }
 
 // Seat is a try's place in a carrier, which is one transaction to the guard.

@@ -29,7 +29,7 @@ func (t table) tries(o *client.Order) {
 		if try.Outcome != "" {
 			by = ", by " + try.TxHash.Hex()
 		}
-		t.field(fmt.Sprint("try ", i+1), fmt.Sprintf("%s at nonce %d of %s%s: %s", standing, try.Nonce, try.Signer, by, text(&try.Failure)))
+		t.field(fmt.Sprint("try ", int(o.Omitted.Tries)+i+1), fmt.Sprintf("%s at nonce %d of %s%s: %s", standing, try.Nonce, try.Signer, by, text(&try.Failure)))
 	}
 	if len(o.Tries) > 0 {
 		t.field("paid in all", o.FeePaid+" wei")
@@ -54,6 +54,7 @@ func (t table) logs(o *client.Order) {
 
 func paidByCurrentTry(o *client.Order) *big.Int {
 	paid := o.FeePaid.Big()
+	paid.Sub(paid, o.Omitted.FeePaid.Big())
 	for _, try := range o.Tries {
 		paid.Sub(paid, try.FeePaid.Big())
 	}

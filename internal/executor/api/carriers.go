@@ -29,6 +29,23 @@ var skipReasons = map[contracts.Outcome]string{
 	contracts.PostconditionUnread: "postcondition_unread",
 }
 
+// guarded writes what only a carrier has, or an order that has been carried.
+func (o *object) guarded(saved *order.Order) {
+	o.seat(saved.Seat)
+	if saved.IsCarrier() {
+		*o = appendValue(o.name("members"), membersOf(saved))
+	}
+	if in := saved.Inclusion; in != nil && in.Unshared != nil {
+		o.amount("unshared_fee", in.Unshared, false)
+	}
+	if saved.Revised != nil {
+		o.number("newest_revision", saved.Revised.Revision)
+	}
+	if sum := saved.Forgotten; sum != nil {
+		*o = appendValue(o.name("omitted"), client.Omitted{Tries: uint64(sum.Tries), FeePaid: client.Amount(sum.Fees.Dec())})
+	}
+}
+
 func (o *object) seat(seat *order.Seat) {
 	if seat == nil {
 		return

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
 
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/chain"
@@ -105,8 +106,21 @@ func TestACarriersHashFindsTheFirstMemberThatATokenMayRead(t *testing.T) {
 	if got := lookUp("c"); got.status != http.StatusForbidden {
 		t.Errorf("a stranger gets %d: %s", got.status, got.body)
 	}
+	if found := must.Get(r.client().Order(t.Context(), carrier.Spec.Key)); found.Key != "a1" {
+		t.Errorf("the carrier's key finds %s", found.Key)
+	}
 	journal := as[client.JournalPage](t, r.expect("GET /v1/lanes/9001/"+signerAddress.Hex()+"/journal", "", http.StatusOK, ""))
 	if !slices.Equal(journal.Slots[0].Members, all) {
 		t.Errorf("the journal has %+v", journal.Slots)
+	}
+}
+
+func TestFeesThatNoListedTryPaidAreShown(t *testing.T) {
+	saved := signedOrder(7)
+	saved.Inclusion = &order.Inclusion{Outcome: order.CallSucceeded, Hash: common.Hash{1}, Fee: *uint256.NewInt(100), Unshared: uint256.NewInt(3)}
+	saved.Forgotten = &order.Forgotten{Tries: 2, Fees: *uint256.NewInt(20)}
+	shown := as[client.Order](t, reply{body: appendOrder(nil, saved)})
+	if shown.FeePaid != "120" || shown.UnsharedFee != "3" || shown.Omitted != (client.Omitted{Tries: 2, FeePaid: "20"}) {
+		t.Errorf("it shows as %+v", shown)
 	}
 }

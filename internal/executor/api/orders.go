@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"path"
 	"slices"
 	"time"
 
@@ -26,6 +27,13 @@ const holdRetry = 250 * time.Millisecond
 const unknownState = "must be one of waiting, queued, sent, included, confirmed, failed"
 
 func (s *server) get(x *exchange) *client.Problem {
+	if key := x.request.PathValue("key"); order.IsCarrierKey(key) { // A lane shows such a key for what blocks it.
+		if refusal := s.limits.pages.take(1); refusal != nil {
+			return refusal
+		}
+		defer s.limits.pages.give(1)
+		return s.sendByHash(x, path.Base(key))
+	}
 	key, badKey := x.key()
 	state, timeout, badWait := x.wait()
 	if refusal := cmp.Or(badKey, badWait); refusal != nil {
@@ -135,8 +143,12 @@ func (s *server) await(x *exchange, shard *storeclient.Shard, get wire.Get) (*wi
 }
 
 func (s *server) transaction(x *exchange) *client.Problem {
+	return s.sendByHash(x, x.request.PathValue("hash"))
+}
+
+func (s *server) sendByHash(x *exchange, text string) *client.Problem {
 	var hash common.Hash
-	if !parseFixed(hash[:], []byte(x.request.PathValue("hash"))) {
+	if !parseFixed(hash[:], []byte(text)) {
 		return fieldProblem(client.CodeInvalidField, "hash", "must be 0x and 64 hex digits")
 	}
 	found, unseen := s.findOnChain(x, hash)

@@ -140,10 +140,7 @@ func appendOrder(b []byte, saved *order.Order) []byte {
 	if saved.Void != nil {
 		o.raw("void", "true")
 	}
-	if saved.IsCarrier() {
-		o = appendValue(o.name("members"), membersOf(saved))
-	}
-	o.seat(saved.Seat)
+	o.guarded(saved)
 	o.attempts(saved.Attempts)
 	o.close()
 	return o

@@ -18,7 +18,7 @@ import { words } from "./problems.ts";
 export async function findOrder(query: string, read: (path: string) => Promise<Order>): Promise<Order> {
   const keys = [...new Set([query, query.trim()])].filter((key) => !/^\.{0,2}$/.test(key));
   const paths = keys.map((key) => `orders/${encodeURIComponent(key)}`);
-  const hash = /^(?:carrier )?(?:0x)?([\da-f]{64})$/i.exec(query.trim())?.[1];
+  const hash = /^(?:0x)?([\da-f]{64})$/i.exec(query.trim())?.[1];
   if (hash) paths.push(`transactions/0x${hash}`);
   let why = "";
   let unanswered: unknown;
