@@ -315,6 +315,14 @@ export interface Member {
 }
 
 /**
+ * Counts tries that are no longer listed, and the wei that they paid.
+ */
+export interface Omitted {
+  tries: number;
+  feePaid: bigint;
+}
+
+/**
  * A saved order, in normal form, and all that has happened to it. Of the submitted fields, a key that was cancelled in advance has only `key`.
  */
 export interface Order {
@@ -517,6 +525,18 @@ export interface Order {
    * `members` are the orders in a carrier. Only its row in a lane's journal, and a lookup by its hash, show them.
    */
   members?: Member[];
+  /**
+   * `unsharedFee` is the part of a carrier's fee that its members' `maxFee` has kept out of their shares.
+   */
+  unsharedFee?: bigint;
+  /**
+   * `newestRevision` is set while an earlier revision has run in a block that is not final. A reorg would put the newest back.
+   */
+  newestRevision?: number;
+  /**
+   * `omitted` sums up the oldest skips of an order that has had more than 32. `tries` leaves those out.
+   */
+  omitted?: Omitted;
 }
 
 /**
