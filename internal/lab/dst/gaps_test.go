@@ -50,6 +50,8 @@ func (k *checker) timeGaps(c *modelChain, before *block) {
 			case c.head == before || mined.from != id.Signer:
 			case !mined.noop(), o != nil && c.undid(o): // Each nonce that a reorg of a final block has reopened has 60 s of its own.
 				clock.healthyAt = clock.total
+			case o != nil && k.endsAnOutage(o, mined.transaction):
+				clock.healthyAt, cleared = clock.total, true
 			default:
 				cleared = true
 			}
@@ -80,6 +82,16 @@ func (k *checker) timeGaps(c *modelChain, before *block) {
 		stood := min(k.stoodStill(o), clock.total-clock.healthyAt) - c.BlockTime
 		require(stood < gapLimit, "%s leaves a gap for %s:%s", o.Spec.Key, stood, lazy(k.w.describe))
 	}
+}
+
+// endsAnOutage reports whether a mined no-op tips its whole ceiling, and blocks had left out its order's no-ops for 25 s.
+// An outage may cost only the first nonce, so those behind it then have time of their own.
+func (k *checker) endsAnOutage(o *order.Order, mined *transaction) bool {
+	first := slices.IndexFunc(o.Attempts, func(a order.Attempt) bool { return a.Kind == order.Noop })
+	if first < 0 || mined.fees.Tip < k.w.policy.Ceilings.Noop {
+		return false
+	}
+	return k.w.standstill(o.Slot().Lane).total-k.w.signatureAt(o.Attempts[first].Signature[:]).standstill >= leastPatience
 }
 
 // timeHalt is timeGaps for a halted chain.
