@@ -5,22 +5,21 @@ import (
 	"time"
 )
 
-// A provider that refuses calls has no credit left, so what gets through meanwhile is its limit. If refusals go on, the
-// budget falls further by their share. That soon ends those of a true limit. Others come at any rate, and are borne.
+// A provider that refuses calls has no credit left, so what gets through meanwhile is its limit. Until it has saved some again,
+// it refuses any large request, even at a lower rate. So the budget eases off for that long, which wastes nothing.
+// Refusals that go on regardless come at any rate, and are borne.
 
 const (
-	// window is the time over which refusals are judged. A cut takes one to show, since checks that have passed are still sent.
+	// window is the time over which refusals are judged.
 	window = time.Second
 	// shortestSpan is the least time from the first refusal to the last that shows a rate.
 	shortestSpan = 400 * time.Millisecond
 	// fewRefused is the share of refusals that begins no episode.
 	fewRefused = 0.05
-	// An episode ends after quietWindows in a row with no refusal.
-	quietWindows = 3
-	// Refusals that outlast mostCuts are borne, with a margin. A share over mostBorne begins a new episode.
-	mostCuts, borneMargin, mostBorne = 5, 0.15, 0.7
-	// deepestCut is the most that a later cut takes.
-	deepestCut = 0.2
+	// eased is the part of a found limit that is used until the provider has saved reserve's worth.
+	eased, reserve = 0.7, 500 * time.Millisecond
+	// Refusals that the limit does not explain are borne after mostUnexplained windows, with a margin. A share over mostBorne never is.
+	mostUnexplained, borneMargin, mostBorne = 3, 0.15, 0.7
 	// headroom is the part of a found limit that is used at first.
 	headroom = 0.9
 	// growthTime is how long a found limit takes to grow by half. After twice as long it is 13 times as high.
@@ -43,9 +42,8 @@ const (
 	watching phase = iota
 	// measuring counts what gets through after a refusal.
 	measuring
-	// settling waits for the first cut of an episode to show, and cutting makes the later ones.
-	settling
-	cutting
+	// easing lets the provider save up.
+	easing
 )
 
 // tally is the units that got through and were refused.
@@ -82,24 +80,29 @@ type estimate struct {
 	borneAt time.Time
 }
 
-// episode is the windows since the first cut showed.
+// episode is the time since a limit was measured.
 type episode struct {
-	// lost is the part of the limit that later cuts have taken.
-	lost        float64
-	cuts, quiet int
+	// spent is the units that have got through since refusedAt.
+	refusedAt time.Time
+	spent     float64
+	// unexplained counts the windows that had refusals at a flow under the limit, and tally is theirs.
+	unexplained int
 	tally       tally
-	lasted      time.Duration
 }
 
 // limit returns the units a second that may be used, or zero if no limit is known.
 func (e *estimate) limit(now time.Time) float64 {
 	switch e.phase {
-	case settling, cutting:
-		return headroom * e.found * (1 - e.episode.lost)
+	case easing:
+		return eased * e.found
 	case measuring:
-		now = e.since // It has grown far enough.
-	case watching:
+		return eased * e.grown(e.since)
+	default:
+		return e.grown(now)
 	}
+}
+
+func (e *estimate) grown(now time.Time) float64 {
 	age := now.Sub(e.foundAt).Seconds() / e.growth().Seconds()
 	if age >= lifetime {
 		return 0
@@ -126,52 +129,54 @@ func (e *estimate) add(round tally, least float64, now time.Time) {
 	}
 	next := e.phase
 	switch {
+	case e.phase == easing && e.hasSaved(round, now):
+		next, e.borne = watching, 0
 	case e.phase == watching && round.refused > 0:
 		next = measuring // This round may have spent the provider's credit, and so shows too much.
 	case lasted < window:
 		return
 	case e.phase == watching:
 		e.usual += (e.tally.through/lasted.Seconds() - e.usual) * min(lasted.Seconds()/usualTime.Seconds(), 1)
-	case e.phase == measuring, e.phase == cutting && e.tally.refusedShare() > mostBorne: // The limit has fallen again.
+	case e.phase == measuring, e.tally.refusedShare() > mostBorne && e.flow < eased*e.found: // The limit has fallen again.
 		next = e.measured(least, now)
-	case e.phase == settling:
-		next = cutting
-	case e.phase == cutting:
-		next = e.cut(least, now)
+	default:
+		next = e.judge(now)
 	}
 	e.phase, e.since, e.tally, e.flow = next, now, tally{}, 0
 }
 
 func (e *estimate) measured(least float64, now time.Time) (next phase) {
+	if outgrown := e.grown(now) > e.found && e.usual >= headroom*e.found; outgrown && e.flow == 0 {
+		e.flow = e.usual // Easing has ended the refusals before they showed a rate.
+	}
 	// A moment of refusals shows nothing of a rate, and nor does an endpoint that takes next to nothing.
 	if e.tally.refusedShare() <= max(fewRefused, e.borne) || e.flow < least {
 		return watching
 	}
 	foundAgain := e.limit(now) > 0 && max(e.flow/e.found, e.found/e.flow) <= alike
 	e.onTrial = !foundAgain && e.flow <= alike*e.usual
-	e.found, e.foundAt, e.episode = e.flow, now, episode{}
-	return settling
+	e.found, e.foundAt, e.episode = e.flow, now, episode{refusedAt: now}
+	return easing
 }
 
-func (e *estimate) cut(least float64, now time.Time) (next phase) {
-	p, share := &e.episode, e.tally.refusedShare()
-	p.tally, p.lasted = p.tally.plus(e.tally), p.lasted+now.Sub(e.since)
-	if share > e.borne {
-		share = min(share, deepestCut) // One large request can make up a larger share.
-		// Bursts are refused at any rate by a provider that saves up little, so what has got through since the first cut is kept.
-		kept := max(least, p.tally.through/p.lasted.Seconds())
-		p.lost, p.cuts, p.quiet = max(min(1-(1-p.lost)*(1-share), 1-kept/e.found), 0), p.cuts+1, 0
-	} else {
-		p.quiet++
+// hasSaved takes a round of easing.
+func (e *estimate) hasSaved(round tally, now time.Time) bool {
+	p := &e.episode
+	p.spent += round.through
+	if round.refused > 0 {
+		p.refusedAt, p.spent = now, 0
 	}
-	switch {
-	case p.quiet >= quietWindows:
-		if e.onTrial {
-			e.foundAt = now.Add(-trialTime / 2) // It grows from here, and not by a leap.
-		}
-		return watching
-	case p.cuts < mostCuts:
-		return cutting
+	return e.found*(now.Sub(p.refusedAt)-reserve).Seconds() >= p.spent || now.Sub(p.refusedAt) >= mostUnexplained*window
+}
+
+// judge takes a window of easing.
+func (e *estimate) judge(now time.Time) (next phase) {
+	p, flow := &e.episode, e.tally.through/now.Sub(e.since).Seconds()
+	if e.tally.refused > 0 && flow < e.found*(1+eased)/2 {
+		p.unexplained, p.tally = p.unexplained+1, p.tally.plus(e.tally)
+	}
+	if p.unexplained < mostUnexplained {
+		return easing
 	}
 	e.borne, e.borneAt = p.tally.refusedShare()+borneMargin, now
 	e.foundAt = now.Add(-e.growth()) // Either there is no limit, or it must be measured anew.
