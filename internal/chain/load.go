@@ -47,12 +47,6 @@ func LoadOf(block Head, payments []Payment, signers map[common.Address]bool, sha
 	return load
 }
 
-// NeedsBids reports whether a tip may depend on what others paid in a block.
-func (p *Profile) NeedsBids(block Head) bool {
-	const negligible = 20
-	return float64(block.GasUsed) > p.FeeRule().Capacity(block.GasLimit).Limit/negligible
-}
-
 // Cheaper reports whether one account of a block has its gas cost less than another does. Either may be nil.
 // One that has no prices for others' gas is never the cheaper, since some nodes' receipts lack them.
 func Cheaper(a, b *wire.Load) bool {

@@ -61,6 +61,7 @@ type Follower struct {
 
 	probes     probes
 	suggestion suggestion
+	bids       chain.Sample
 	agreement  agreement
 	covering   errand[[]wire.Cover]
 	// coverer belongs to that errand.
@@ -276,6 +277,7 @@ func (f *Follower) nextBlocks(ctx context.Context, source Source, head chain.Hea
 	}
 	for i := range blocks {
 		blocks[i].Tentative, blocks[i].Digest, blocks[i].Sole = i >= agreed, digest(blocks[i].Receipts), source.Sole()
+		f.bids.Take(blocks[i].Load)
 	}
 	return blocks, err
 }

@@ -2,7 +2,6 @@ package follow
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
@@ -33,7 +32,7 @@ func (f *Follower) skippable(head chain.Head) []chain.Head {
 		return nil
 	}
 	headers := f.source.Headers(s.Next, head.BlockRef)
-	if len(headers) == 0 || headers[0].Parent != s.Chain.Cursor.Hash || slices.ContainsFunc(headers, f.profile.NeedsBids) {
+	if len(headers) == 0 || headers[0].Parent != s.Chain.Cursor.Hash || !f.bids.StandsFor(headers[len(headers)-1], &f.profile) {
 		return nil
 	}
 	return headers
@@ -69,7 +68,7 @@ func (f *Follower) skip(ctx context.Context, source Source, headers []chain.Head
 		return nil, found
 	}
 	for _, h := range headers {
-		blocks = append(blocks, wire.Block{Ref: h.BlockRef, Parent: h.Parent, Tentative: !answer.Agreed, Sole: source.Sole(), Load: chain.LoadOf(h, nil, nil, nil)})
+		blocks = append(blocks, wire.Block{Ref: h.BlockRef, Parent: h.Parent, Tentative: !answer.Agreed, Sole: source.Sole(), Load: f.bids.Complete(chain.LoadOf(h, nil, nil, nil))})
 	}
 	return blocks, found
 }
