@@ -130,12 +130,13 @@ func (e *estimate) add(round tally, least float64, now time.Time) {
 	next := e.phase
 	switch {
 	case e.phase == easing && e.hasSaved(round, now):
-		next, e.borne = watching, 0
+		next = watching
 	case e.phase == watching && round.refused > 0:
 		next = measuring // This round may have spent the provider's credit, and so shows too much.
 	case lasted < window:
 		return
-	case e.phase == watching:
+	case e.phase == watching: // A whole window had no refusal.
+		e.borne = 0
 		e.usual += (e.tally.through/lasted.Seconds() - e.usual) * min(lasted.Seconds()/usualTime.Seconds(), 1)
 	case e.phase == measuring, e.tally.refusedShare() > mostBorne && e.flow < eased*e.found: // The limit has fallen again.
 		next = e.measured(least, now)
