@@ -53,12 +53,15 @@ func Any[T any](s *Set, number uint64, now time.Time) *Ballot[T, T] {
 }
 
 // Nonces finds each signer's extremes over the Sound endpoints. One endpoint can move them.
+// A new leader signs nothing meanwhile, so once two have answered, a third is not waited for while its quota holds it back.
 func (s *Set) Nonces(now time.Time) *Ballot[[]chain.Nonces, []chain.Nonces] {
-	return newBallot(s, Queries, needSound, now, func(votes []vote[[]chain.Nonces], _ time.Time) (extremes []chain.Nonces, ok bool, _ progress) {
+	return newBallot(s, Queries, needSound, now, func(votes []vote[[]chain.Nonces], now time.Time) (extremes []chain.Nonces, ok bool, _ progress) {
+		var heard panel
 		for _, v := range votes {
 			if v.by.wrong() {
 				continue
 			}
+			heard = append(heard, v.by)
 			if !ok {
 				extremes, ok = slices.Clone(v.value), true
 			}
@@ -66,7 +69,8 @@ func (s *Set) Nonces(now time.Time) *Ballot[[]chain.Nonces, []chain.Nonces] {
 				extremes[i] = chain.Nonces{Lowest: min(extremes[i].Lowest, own.Lowest), Highest: max(extremes[i].Highest, own.Highest)}
 			}
 		}
-		return extremes, ok, progress{wanting: true}
+		awaited := func(e *Endpoint) bool { return !slices.Contains(heard, e) && !e.Budget.overdrawn(now) }
+		return extremes, ok, progress{wanting: len(heard) < 2 || slices.ContainsFunc(s.all, awaited)}
 	})
 }
 

@@ -1,6 +1,7 @@
 package endpoint
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -38,10 +39,14 @@ func (s *Set) Blocks(from, last uint64, strict bool, now time.Time) *Ballot[[]Bl
 		case len(c.Blocks) > 0 && !strict:
 			return c, true, progress{wanting: true}
 		}
-		return Counted{}, false, progress{wanting: true, contested: len(lists) > 0}
+		return Counted{}, false, progress{wanting: true, contested: len(lists) > 1 || len(lists) == 1 && !strict}
 	})
 	b.block.Number = height
+	b.spareThird(now)
 	b.onEnd = func(t *Try) {
+		if len(b.votes) > 1 {
+			b.spared = nil
+		}
 		var list []Block
 		if i := slices.IndexFunc(b.votes, func(v vote[[]Block]) bool { return v.by == t.Endpoint }); i >= 0 {
 			list = b.votes[i].value
@@ -63,6 +68,25 @@ func (s *Set) Blocks(from, last uint64, strict bool, now time.Time) *Ballot[[]Bl
 		})
 	}
 	return b
+}
+
+// spareThird leaves blocks, which are the dearest call, to two of the endpoints that would be waited for. Near ones take turns,
+// so that each is tested. A caller that can wait gets the quickest, which have most likely given the blocks before.
+func (r *Request) spareThird(now time.Time) {
+	ready := r.set.all.those(func(e *Endpoint) bool {
+		hasBlock := r.has(e) || r.set.soonHas(e, r.block, near, now)
+		return hasBlock && e.State(Blocks, now) == Sound && r.waitsFor(e, r.need, now)
+	})
+	if len(ready) <= 2 {
+		return
+	}
+	turn := r.block.Number % uint64(len(ready))
+	ready = slices.Concat(ready[turn:], ready[:turn])
+	if r.need == needAgreed {
+		slices.SortStableFunc(ready, func(a, b *Endpoint) int { return cmp.Compare(a.pace(Blocks), b.pace(Blocks)) })
+	}
+	slices.SortStableFunc(ready, func(a, b *Endpoint) int { return falseFirst(a.Budget.overdrawn(now), b.Budget.overdrawn(now)) })
+	r.spared, r.sparedFor = ready[2:], max(ready[0].usual(Blocks), ready[1].usual(Blocks))+grace
 }
 
 func (s *Set) countBlocks(lists []vote[[]Block], now time.Time) (c Counted) {

@@ -39,7 +39,12 @@ func (b *Budget) Rationed(now time.Time) bool { return b.Limited() || now.Sub(b.
 
 // strained reports whether one more read would only take another's place.
 func (b *Budget) strained(now time.Time) bool {
-	return now.Sub(b.refused) < strainLasts || b.Short(quota.Follow, now) || b.Short(quota.Check, now)
+	return b.overdrawn(now) || b.Short(quota.Check, now)
+}
+
+// overdrawn reports whether the rate limit holds back even following.
+func (b *Budget) overdrawn(now time.Time) bool {
+	return now.Sub(b.refused) < strainLasts || b.Short(quota.Follow, now)
 }
 
 // Reply is what the rate limit did to a request.

@@ -1,0 +1,77 @@
+package endpoint
+
+import (
+	"testing"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+func TestAThirdEndpointIsAskedForBlocksOnlyIfTwoDoNotAgree(t *testing.T) {
+	for _, strict := range []bool{false, true} {
+		for second, want := range map[string]int{"agrees": 2, "differs": 3, "fails": 3, "hangs": 3} {
+			r := newRig(t, &node{}, &node{}, &node{})
+			ballot, asked := r.Blocks(1, 1, strict, r.now), 0
+			for range 20 {
+				tries, _, _ := ballot.Step(r.now)
+				for _, try := range tries {
+					asked++
+					switch odd := asked == 2; {
+					case odd && second == "hangs":
+					case odd && second == "fails":
+						ballot.End(try, Failed, r.now)
+					default:
+						receipts := []wire.Receipt{{Reverted: odd && second == "differs"}}
+						ballot.Enter(try, []Block{{Block: wire.Block{Ref: block(1).BlockRef, Receipts: receipts}}})
+						ballot.End(try, Answered, r.now)
+						more, _, _ := ballot.Step(r.now)
+						if asked == 1 && len(more) > 0 {
+							t.Errorf("the second %s, and is not waited for", second)
+						}
+						for _, third := range more {
+							asked++
+							ballot.Enter(third, []Block{{Block: wire.Block{Ref: block(1).BlockRef, Receipts: []wire.Receipt{{}}}}})
+							ballot.End(third, Answered, r.now)
+						}
+					}
+				}
+				r.pass(50 * ms)
+			}
+			if got, _ := ballot.Result(r.now); asked != want || got.Agreed != 1 || got.Blocks[0].Receipts[0].Reverted {
+				t.Errorf("strict %t, and the second %s: %d were asked, for %+v", strict, second, asked, got)
+			}
+		}
+	}
+}
+
+func TestEndpointsTakeTurnsAtBlocks(t *testing.T) {
+	r, asked := newRig(t, &node{}, &node{}, &node{}), [3]int{}
+	for range 6 {
+		r.nextBlock()
+		tries, _, _ := r.Blocks(r.head.Number, r.head.Number, false, r.now).Step(r.now)
+		for _, try := range tries {
+			asked[try.Place]++
+		}
+	}
+	if asked != [3]int{4, 4, 4} {
+		t.Errorf("they were asked %v times", asked)
+	}
+}
+
+func TestPendingNoncesWaitForAThirdEndpointUnlessItsQuotaHoldsIt(t *testing.T) {
+	for _, refused := range []float64{0, 20} {
+		r := newRig(t, &node{}, &node{}, &node{})
+		ballot := r.Nonces(r.now)
+		tries, _, _ := ballot.Step(r.now)
+		for _, try := range tries {
+			try.Budget.Took(Reply{Through: 20, Refused: refused}, r.now)
+		}
+		for i, try := range tries[:2] {
+			ballot.Enter(try, []chain.Nonces{{}})
+			ballot.End(try, Answered, r.now)
+			if _, _, done := ballot.Step(r.now); done != (i == 1 && refused > 0) {
+				t.Errorf("after %d answers, with %.0f refused, done is %t", i+1, refused, done)
+			}
+		}
+	}
+}
