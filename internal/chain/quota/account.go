@@ -46,6 +46,10 @@ type Account struct {
 	// The latest checks took checkUnits for so many orders.
 	checkUnits, orders float64
 
+	// The last block had so many receipts of ours, and picks means that the next one's are to be picked.
+	ours  int
+	picks bool
+
 	// streak counts the last requests in a row that met a rate limit.
 	streak int
 
@@ -205,14 +209,6 @@ func (a *Account) MostCalls(kind Kind) int {
 		return math.MaxInt
 	}
 	return max(count(min(a.rate(kind), a.share.Limit)/2/a.Plan.callWeight()), fewest)
-}
-
-// MostBlocks returns of how many blocks following can pay for the receipts in a second, or one.
-func (a *Account) MostBlocks() int {
-	if !a.Limited() {
-		return math.MaxInt
-	}
-	return max(count(min(a.rate(Follow), a.share.Limit)/a.Plan.Weight("eth_getBlockReceipts")), 1)
 }
 
 // OrderCalls returns what an order has lately added to a check, in calls of eth_call. It is too low where checks were refused or spared.

@@ -31,6 +31,8 @@ type outline struct {
 	sumFormat uint64
 	// unlisted means that it is only a header, so the receipts' gas must show that none is missing.
 	unlisted bool
+	// picked means that only the cluster's own receipts are wanted, if they are few.
+	picked bool
 }
 
 // size returns how many transactions it has, or may have.
@@ -146,6 +148,7 @@ func (s scanner) scanAll(ctx context.Context, outlines []outline) ([]endpoint.Bl
 	if last := slices.IndexFunc(outlines, func(o outline) bool { scanned += o.size(); return scanned >= maxScanned }); last >= 0 {
 		outlines = outlines[:last+1]
 	}
+	s.choosePicked(outlines)
 	found, errs := make([]scan, len(outlines)), make([]error, len(outlines))
 	var scans errgroup.Group
 	scans.SetLimit(maxParallel / 4) // Receipts are large.
@@ -160,7 +163,7 @@ func (s scanner) scanAll(ctx context.Context, outlines []outline) ([]endpoint.Bl
 		}
 	}
 	_ = scans.Wait() // Failures are in errs.
-	if errs[0] != nil && !s.readsByHash(outlines[0]) && s.e.cannotReadWhole(outlines[0], errs[0]) && !outlines[0].unlisted {
+	if errs[0] != nil && !outlines[0].picked && !s.readsByHash(outlines[0]) && s.e.cannotReadWhole(outlines[0], errs[0]) && !outlines[0].unlisted {
 		s.shards.Journal = nil
 		found[0], errs[0] = s.scan(ctx, outlines[0], true)
 	}
@@ -169,7 +172,7 @@ func (s scanner) scanAll(ctx context.Context, outlines []outline) ([]endpoint.Bl
 		if errs[i] != nil {
 			return blocks, errs[i]
 		}
-		load := chain.LoadOf(outlines[i].Head, found[i].payments, s.signers, s.shards.Of)
+		load := s.loadOf(outlines[i].Head, found[i].payments)
 		block := wire.Block{Ref: outlines[i].BlockRef, Parent: outlines[i].Parent, Receipts: found[i].receipts, Load: load}
 		blocks = append(blocks, endpoint.Block{Block: block, Sums: found[i].sums, LoggedFailure: found[i].loggedFailure})
 	}

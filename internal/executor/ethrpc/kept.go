@@ -37,7 +37,7 @@ func (s scanner) scanOnce(ctx context.Context, o outline) (scan, error) {
 		before.receipts = slices.Clone(before.receipts)
 		return before.scan, nil
 	}
-	found, err := s.scan(ctx, o, s.readsByHash(o))
+	found, err := s.scanOrPick(ctx, o)
 	if err == nil && s.isRationed(s.e) {
 		kept.mu.Lock()
 		defer kept.mu.Unlock()

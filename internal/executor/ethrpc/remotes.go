@@ -16,7 +16,7 @@ import (
 
 // remote is an endpoint with its connections and its dialect.
 type remote struct {
-	// Endpoint and the next four are guarded by the client's lock.
+	// Endpoint and the next five are guarded by the client's lock.
 	*endpoint.Endpoint
 	// spawn runs a task until the endpoint is retired or Run ends, which stop brings about. Both are nil outside Run.
 	spawn func(task func(context.Context))
@@ -25,6 +25,8 @@ type remote struct {
 	unsubscribe func()
 	// trouble is why it is unreachable, as last logged.
 	trouble error
+	// bids are from the last block of which it gave others' receipts.
+	bids chain.Sample
 
 	*transport
 	url     string

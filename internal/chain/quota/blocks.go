@@ -1,0 +1,40 @@
+package quota
+
+import (
+	"math"
+	"time"
+)
+
+// A block's receipts are read whole, or ours are picked: one call for its transactions, and one for each of our receipts.
+// That takes a round trip more, so it must at least halve the price.
+
+func (p *Plan) wholeWeight() float64 { return p.Weight("eth_getBlockReceipts") }
+
+func (p *Plan) pickedWeight(ours int) float64 {
+	return p.Weight("eth_getBlockByHash") + float64(ours)*p.Weight("eth_getTransactionReceipt")
+}
+
+// WorthPicking reports whether so many receipts of a block cost much less than all of them.
+func (p *Plan) WorthPicking(ours int) bool { return p.pickedWeight(ours) <= p.wholeWeight()/2 }
+
+// Followed notes how many receipts of ours a block had, which the next is taken to have too.
+// Without a plan the weights are a guess, which is relied on only where whole blocks would take over half of following's floor.
+func (a *Account) Followed(ours int, blockTime time.Duration) {
+	dear := a.Limited() && a.Plan.wholeWeight() > floors[Follow]*a.share.Limit*blockTime.Seconds()/2
+	a.ours, a.picks = ours, (dear || a.Plan.PerSecond != 0) && a.Plan.WorthPicking(ours)
+}
+
+// Picks reports whether the next block's receipts should be picked.
+func (a *Account) Picks() bool { return a.picks }
+
+// MostBlocks returns of how many blocks following can pay for the receipts in a second, or one.
+func (a *Account) MostBlocks() int {
+	if !a.Limited() {
+		return math.MaxInt
+	}
+	weight := a.Plan.wholeWeight()
+	if a.picks {
+		weight = a.Plan.pickedWeight(a.ours)
+	}
+	return max(count(min(a.rate(Follow), a.share.Limit)/weight), 1)
+}
