@@ -170,7 +170,7 @@ func (l *Lane) Step(now time.Duration) time.Duration {
 	head, known := l.world.Head()
 	if head.BlockRef != l.head.BlockRef {
 		l.repair.hurry(now)
-		l.lineage.note(&head)
+		l.noteHead(&head)
 		l.beat.headAt = now
 	}
 	l.head, l.current = head, known && head.Number >= l.floor
