@@ -60,11 +60,14 @@ func (t tally) refusedShare() float64 {
 
 // estimate learns an endpoint's limit from its refusals.
 type estimate struct {
-	// The window began at since, and has seen tally. flow is the units a second that got through until its last refusal.
+	// The window began at since, and has seen tally. flow is the units a second that got through in its last run of refusals.
 	phase phase
 	since time.Time
 	tally tally
 	flow  float64
+	// Every round since runSince has had a refusal, unless that is zero, and runThrough has got through.
+	runSince   time.Time
+	runThrough float64
 
 	// found is the flow with which the last episode began, and foundAt is when that did.
 	found   float64
@@ -121,9 +124,7 @@ func (e *estimate) growth() time.Duration {
 func (e *estimate) add(round tally, least float64, now time.Time) {
 	lasted := now.Sub(e.since)
 	e.tally = e.tally.plus(round)
-	if round.refused > 0 && lasted >= shortestSpan {
-		e.flow = e.tally.through / lasted.Seconds()
-	}
+	e.noteRun(round, now)
 	if now.Sub(e.borneAt) >= memory {
 		e.borne = 0
 	}
@@ -132,7 +133,7 @@ func (e *estimate) add(round tally, least float64, now time.Time) {
 	case e.phase == easing && e.hasSaved(round, now):
 		next = watching
 	case e.phase == watching && round.refused > 0:
-		next = measuring // This round may have spent the provider's credit, and so shows too much.
+		next = measuring
 	case lasted < window:
 		return
 	case e.phase == watching: // A whole window had no refusal.
@@ -144,6 +145,24 @@ func (e *estimate) add(round tally, least float64, now time.Time) {
 		next = e.judge(now)
 	}
 	e.phase, e.since, e.tally, e.flow = next, now, tally{}, 0
+	if round.refused > 0 {
+		e.runSince, e.runThrough = now, 0
+	}
+}
+
+// noteRun measures the flow. A provider that saves up little refuses bursts at any rate, and may stand idle between them.
+func (e *estimate) noteRun(round tally, now time.Time) {
+	switch lasted := now.Sub(e.runSince); {
+	case round.refused == 0:
+		e.runSince = time.Time{}
+	case e.runSince.IsZero(): // This round may have spent the provider's credit, and so shows too much.
+		e.runSince, e.runThrough = now, 0
+	default:
+		e.runThrough += round.through
+		if lasted >= shortestSpan {
+			e.flow = e.runThrough / lasted.Seconds()
+		}
+	}
 }
 
 func (e *estimate) measured(least float64, now time.Time) (next phase) {
