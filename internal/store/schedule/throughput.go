@@ -12,8 +12,10 @@ import (
 // quotas, processors and key stores all limit. That is measured, over the time in which the gas would have let more go.
 
 const (
-	// throughputMemory is the time over which it is averaged, and shortestSample the least that shows it.
+	// throughputMemory is the most time over which it is averaged, and shortestSample the least that shows it.
 	throughputMemory, shortestSample = 8 * time.Second, 500 * time.Millisecond
+	// findingTime is how long a backlog may take to find the endpoints' quotas. What is measured until then is soon forgotten.
+	findingTime = 6 * time.Second
 	// longestDry is how long orders may wait with none signed before no time is promised.
 	longestDry = 3 * time.Second
 	// A queue is backed up once it has waited backedUpAfter for checks and signatures, and would take backedUpFor to drain.
@@ -32,6 +34,10 @@ type throughput struct {
 // note counts an order that has been signed.
 func (f *throughput) note() { f.signed, f.dry = f.signed+1, 0 }
 
+func (f *throughput) memory() time.Duration {
+	return min(max(f.waited-findingTime, 3*shortestSample), throughputMemory)
+}
+
 func (c *Chain) sampleThroughput(now time.Duration) {
 	f := &c.throughput
 	elapsed := min(now-f.sampledAt, shortestSample)
@@ -39,7 +45,7 @@ func (c *Chain) sampleThroughput(now time.Duration) {
 		*f = throughput{sampledAt: now}
 		return
 	}
-	fade := math.Exp(-elapsed.Seconds() / throughputMemory.Seconds())
+	fade := math.Exp(-elapsed.Seconds() / f.memory().Seconds())
 	f.sampledAt, f.signed, f.seconds = now, fade*f.signed, fade*f.seconds
 	if c.quarantine.count > 0 || c.ready() > 0 && c.waitsForLanes() {
 		f.seconds, f.waited, f.dry = f.seconds+elapsed.Seconds(), f.waited+elapsed, f.dry+elapsed
@@ -66,7 +72,7 @@ func (f *throughput) timeFor(orders int) (_ time.Duration, known bool) {
 // them. It also returns how many wait, and how many are signed in a second.
 func (c *Chain) BackedUp() (backedUp bool, orders int, perSecond float64) {
 	f, orders := &c.throughput, c.ready()+c.quarantine.count
-	mostly := f.seconds >= throughputMemory.Seconds()/4
+	mostly := f.seconds >= f.memory().Seconds()/4
 	if f.waited < backedUpAfter || !mostly || !c.sharedLaneWorks() {
 		return false, 0, 0
 	}
