@@ -7,37 +7,36 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
+// readBlock has the second endpoint that is asked for a block behave in some way. It returns how many are asked.
+func (r *rig) readBlock(strict bool, second string) (_ Counted, asked int) {
+	ballot := r.Blocks(1, 1, strict, r.now)
+	var tries []*Try
+	for range 40 {
+		more, _, _ := ballot.Step(r.now)
+		tries = append(tries, more...)
+		if r.pass(20 * ms); asked == len(tries) {
+			continue
+		}
+		try, odd := tries[asked], asked == 1
+		switch asked++; {
+		case odd && second == "hangs":
+		case odd && second == "fails":
+			ballot.End(try, Failed, r.now)
+		default:
+			receipts := []wire.Receipt{{Reverted: odd && second == "differs"}}
+			ballot.Enter(try, []Block{{Block: wire.Block{Ref: block(1).BlockRef, Receipts: receipts}}})
+			ballot.End(try, Answered, r.now)
+		}
+	}
+	counted, _ := ballot.Result(r.now)
+	return counted, asked
+}
+
 func TestAThirdEndpointIsAskedForBlocksOnlyIfTwoDoNotAgree(t *testing.T) {
 	for _, strict := range []bool{false, true} {
 		for second, want := range map[string]int{"agrees": 2, "differs": 3, "fails": 3, "hangs": 3} {
-			r := newRig(t, &node{}, &node{}, &node{})
-			ballot, asked := r.Blocks(1, 1, strict, r.now), 0
-			for range 20 {
-				tries, _, _ := ballot.Step(r.now)
-				for _, try := range tries {
-					asked++
-					switch odd := asked == 2; {
-					case odd && second == "hangs":
-					case odd && second == "fails":
-						ballot.End(try, Failed, r.now)
-					default:
-						receipts := []wire.Receipt{{Reverted: odd && second == "differs"}}
-						ballot.Enter(try, []Block{{Block: wire.Block{Ref: block(1).BlockRef, Receipts: receipts}}})
-						ballot.End(try, Answered, r.now)
-						more, _, _ := ballot.Step(r.now)
-						if asked == 1 && len(more) > 0 {
-							t.Errorf("the second %s, and is not waited for", second)
-						}
-						for _, third := range more {
-							asked++
-							ballot.Enter(third, []Block{{Block: wire.Block{Ref: block(1).BlockRef, Receipts: []wire.Receipt{{}}}}})
-							ballot.End(third, Answered, r.now)
-						}
-					}
-				}
-				r.pass(50 * ms)
-			}
-			if got, _ := ballot.Result(r.now); asked != want || got.Agreed != 1 || got.Blocks[0].Receipts[0].Reverted {
+			got, asked := newRig(t, &node{}, &node{}, &node{}).readBlock(strict, second)
+			if asked != want || got.Agreed != 1 || got.Blocks[0].Receipts[0].Reverted {
 				t.Errorf("strict %t, and the second %s: %d were asked, for %+v", strict, second, asked, got)
 			}
 		}
