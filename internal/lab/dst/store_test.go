@@ -10,6 +10,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 	"github.com/kestrel-perps/kestrel/internal/node/pki"
 	"github.com/kestrel-perps/kestrel/internal/node/witness"
+	"github.com/kestrel-perps/kestrel/internal/policy"
 	"github.com/kestrel-perps/kestrel/internal/store/dispatch"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 	"github.com/kestrel-perps/kestrel/internal/store/replica/consensus"
@@ -329,6 +330,9 @@ func (s *store) Lead(term uint64) {
 	}
 	cfg.MarkSecret = &clusterSecret
 	cfg.NamedOnly = w.namedOnly
+	if w.policy.HasGuard() {
+		cfg.Policy = func(chainID uint64) *policy.Rules { return s.rules(chainID, &w.policy) }
+	}
 	s.configure(&cfg)
 	s.leader, s.term = dispatch.New(cfg, s.ledger, s, term, s.clock()), term
 	s.lead(func(now dispatch.Clock) {

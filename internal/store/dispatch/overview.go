@@ -123,6 +123,8 @@ func (l *Leader) laneView(ln *laneState) wire.LaneView {
 		view.Health, view.Detail = wire.Reconciling, l.waitsForCover(ln.chain)
 	case ln.queue.Health == wire.Healthy && l.catchesUp(ln.chain):
 		view.Health, view.Detail = wire.Reconciling, "orders wait until the chain has been followed to its head"
+	case ln.queue.Health == wire.Healthy && ln.queue.GuardTrouble != "":
+		view.Health, view.Detail = wire.GuardUnverified, ln.queue.GuardTrouble
 	default:
 		view.Health, view.Detail = ln.queue.Health, ln.queue.Detail
 	}

@@ -85,7 +85,7 @@ func (l *Leader) journal(write *wire.Journal) {
 	l.propose(ledger.Op{Journal: write}, func(out ledger.Outcome) {
 		failpoint.Reach(failpoint.AfterApply)
 		if applied(l.now); out.Refusal != nil && out.Committed < len(write.Txs) {
-			l.schedule.Refused(&write.Txs[out.Committed].Tx, out.Refusal)
+			l.schedule.Refused(&write.Txs[out.Committed].Tx, out.Member, out.Refusal)
 		}
 		if ln.state.Epoch == write.Epoch {
 			ln.done = append(ln.done, write.Write)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/policy"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -44,6 +45,10 @@ type Chain struct {
 	// common says until when each such revert counts as that.
 	common map[commonRevert]time.Duration
 
+	carrying carrying
+
+	// Policy is the leader's own, or nil. It decides only which orders are guarded.
+	Policy *policy.Rules
 	// Ceiling is the configured one for calls, or zero if that is not known.
 	Ceiling uint64
 	market  market
@@ -105,7 +110,9 @@ func (c *Chain) mined(o *order.Order, now time.Duration) {
 	if ln := c.lane(o.Signer); ln != nil {
 		ln.movedIn, ln.flowing = o.Inclusion.Block.Number, true
 	}
-	if outcome := o.Inclusion.Outcome; outcome == order.CallSucceeded || outcome == order.CallReverted {
+	if outcome := o.Inclusion.Outcome; o.IsCarrier() && outcome == order.CallSucceeded {
+		c.carrying.mined(o)
+	} else if outcome == order.CallSucceeded || outcome == order.CallReverted {
 		c.functions.mined(o)
 	}
 	c.offer.mined(o, c.offered.Tip[order.Normal], &c.market, now)
@@ -213,7 +220,7 @@ func (c *Chain) timeFor(orders int, p order.Priority) time.Duration {
 	}
 	blocks := c.market.blocksFor(float64(orders)*c.functions.typical()/c.meter.share, p)
 	if places := min(c.profile.MaxInFlight, len(c.lanes)*c.laneWindow()); places > 0 {
-		blocks = max(blocks, float64(orders)/float64(places))
+		blocks = max(blocks, float64(c.slotsFor(orders))/float64(places))
 	}
 	return time.Duration(blocks * float64(c.profile.BlockTime))
 }

@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -46,28 +47,50 @@ func (s *Scheduler) ConfirmEarly(t *Ticket, result wire.Result) {
 // Named returns a write with IDs for its aliases, ending before the first order that was not saved.
 // It returns nil while that is not yet known of one.
 func (ln *Lane) Named(write *wire.Journal) *wire.Journal {
-	if !slices.ContainsFunc(write.Txs, func(s wire.Signed) bool { return s.Tx.Order >= firstAlias }) {
+	if !slices.ContainsFunc(write.Txs, hasAlias) {
 		return write
 	}
 	named, b := *write, ln.batchOf(write)
 	named.Txs = slices.Clone(write.Txs)
 	at := 0
 	for i := range named.Txs {
-		tx := &named.Txs[i].Tx
-		if tx.Order < firstAlias {
-			continue
+		for id := range renamable(&named.Txs[i].Tx) {
+			if *id < firstAlias {
+				continue
+			}
+			for b != nil && at < len(b.items) && b.items[at].Order != *id {
+				at++
+			}
+			switch {
+			case b == nil || at == len(b.items) || b.tickets[at].state == gone:
+				named.Txs = named.Txs[:i]
+				return &named
+			case b.tickets[at].unsaved():
+				return nil
+			}
+			*id = b.tickets[at].order.ID
 		}
-		for b != nil && at < len(b.items) && b.items[at].Order != tx.Order {
-			at++
-		}
-		switch {
-		case b == nil || at == len(b.items) || b.tickets[at].state == gone:
-			named.Txs = named.Txs[:i]
-			return &named
-		case b.tickets[at].unsaved():
-			return nil
-		}
-		tx.Order = b.tickets[at].order.ID
 	}
 	return &named
+}
+
+func hasAlias(s wire.Signed) bool {
+	return s.Tx.Order >= firstAlias || s.Tx.Manifest != nil && slices.ContainsFunc(s.Tx.Manifest.Members, func(m order.Member) bool { return m.Order >= firstAlias })
+}
+
+// renamable visits the IDs of a transaction's orders. A carrier first gets a manifest of its own.
+func renamable(tx *wire.Unsigned) iter.Seq[*order.ID] {
+	return func(yield func(*order.ID) bool) {
+		if tx.Manifest == nil {
+			yield(&tx.Order)
+			return
+		}
+		tx.Manifest = new(*tx.Manifest)
+		tx.Manifest.Members = slices.Clone(tx.Manifest.Members)
+		for i := range tx.Manifest.Members {
+			if !yield(&tx.Manifest.Members[i].Order) {
+				return
+			}
+		}
+	}
 }

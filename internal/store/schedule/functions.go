@@ -58,6 +58,9 @@ type function struct {
 	size  float64
 	// given and chosen are of the calls whose limit the client gave, and of the others.
 	given, chosen usedPart
+	// carried is what it has used in carriers, or zero, and carriedLimit the last limit that was chosen for it there.
+	carried      float64
+	carriedLimit uint64
 	// signedAt is when each address last passed a check of it.
 	signedAt map[common.Address]time.Duration
 }
@@ -101,9 +104,9 @@ type revert struct {
 	fetched uint64
 }
 
-// signed learns from an order's first signature, and from the reverts that came before it. It returns the gas that the call will likely use.
-func (f *functions) signed(o *order.Order, reverts []revert, now time.Duration) (gas float64) {
-	id, attempt := functionOf(o.Spec), &o.Attempts[0]
+// of returns what is known of an order's function, to add to.
+func (f *functions) of(spec *order.Spec) *function {
+	id := functionOf(spec)
 	known := f.known[id]
 	if known == nil {
 		if f.known == nil || len(f.known) == maxFunctions {
@@ -112,6 +115,12 @@ func (f *functions) signed(o *order.Order, reverts []revert, now time.Duration) 
 		known = &function{signedAt: map[common.Address]time.Duration{}}
 		f.known[id] = known
 	}
+	return known
+}
+
+// signed learns from an order's first signature, and from the reverts that came before it. It returns the gas that the call will likely use.
+func (f *functions) signed(o *order.Order, reverts []revert, now time.Duration) (gas float64) {
+	id, attempt, known := functionOf(o.Spec), &o.Attempts[0], f.of(o.Spec)
 	if gas = known.part(o.Spec).of(attempt.Fees.Gas); o.Spec.GasLimit == 0 {
 		known.limit = attempt.Fees.Gas
 		smooth(&known.size, gas)
@@ -170,11 +179,25 @@ func smooth(mean *float64, sample float64) {
 	*mean += (sample - *mean) / gasSmoothing
 }
 
-func (f *functions) gasLimit(spec *order.Spec) uint64 {
-	if known := f.known[functionOf(spec)]; known != nil {
+func (f *functions) gasLimit(t *Ticket) uint64 {
+	switch known := f.known[functionOf(t.order.Spec)]; {
+	case known == nil:
+		return 0
+	case t.guarded():
+		return known.carriedLimit
+	default:
 		return known.limit
 	}
-	return 0
+}
+
+// asMember is the gas that an order will likely use in a carrier's simulation. A guess that is too low does little harm, since a
+// carrier leaves out the members that it has no gas for.
+func (f *functions) asMember(spec *order.Spec) uint64 {
+	gas := uint64(guessedGas)
+	if known := f.known[functionOf(spec)]; known != nil && known.carried != 0 {
+		gas = uint64(known.carried)
+	}
+	return gas
 }
 
 // expected is the gas that an unsigned order will likely use. One without a limit is taken to be like the last of its tag.

@@ -190,9 +190,12 @@ func (s *Scheduler) markOut(t *Ticket, out bool) {
 	}
 }
 
-// turnOf returns what a lane needs to check an order whose turn it is. Otherwise it returns where the order waits, and in what state.
+// turnOf returns what a lane needs to check an order whose turn it is. Otherwise it returns in what state the order waits, and in which group, if any.
 func (s *Scheduler) turnOf(t *Ticket) (item wire.Item, at *seat, waits state) {
-	item, blockedBy := s.ledger.Item(t.order)
+	item, blockedBy := s.ledger.ItemThrough(t.order, t.guard)
+	if blockedBy == ledger.ForFinality {
+		return item, nil, asleep
+	}
 	for i := range t.seats {
 		at = &t.seats[i]
 		next, blocked := first(at.waiting), blockedBy == at.name

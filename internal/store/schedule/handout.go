@@ -7,6 +7,8 @@ import (
 	"sort"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/store/prefetch"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -44,6 +46,9 @@ type batch struct {
 	// aside means that its orders wait for a source first, and kind is then the first one's asideKind.
 	aside bool
 	kind  string
+	// guard, unless zero, is where its orders go, in carriers of these sizes.
+	guard    common.Address
+	carriers []int
 }
 
 // HandOut gives a chain's due orders to lanes that have room, and returns when it could next.
@@ -65,6 +70,9 @@ func (s *Scheduler) handOut(c *Chain, now Clock) time.Duration {
 	if c.paced(now.Monotonic) { // The leader asks after every message, and a survey visits every lane.
 		return c.nextAt
 	}
+	if until := c.allAwaitCompany(now); until > now.Monotonic {
+		return until
+	}
 	u := c.survey()
 	c.reserve(u)
 	c.noteHurry(now)
@@ -77,6 +85,9 @@ func (s *Scheduler) handOut(c *Chain, now Clock) time.Duration {
 		}
 		if c.paced(now.Monotonic) {
 			return c.nextAt
+		}
+		if until := c.allAwaitCompany(now); until > now.Monotonic {
+			return until
 		}
 		ln, passed := s.nextLane(c, u, declined == 0)
 		if ln == nil {
@@ -166,7 +177,8 @@ type filling struct {
 	usage              *usage
 	limit, size, tried int
 	gasLimit           float64
-	passed             []*Ticket
+	// passed are out of their lines meanwhile, as are the tags of hidden.
+	passed, hidden []*Ticket
 }
 
 func (f *filling) hasRoom() bool {
@@ -203,7 +215,11 @@ func (s *Scheduler) fill(ln *Lane, limit int, u *usage) bool {
 	if s.putBack(f); len(f.items) == 0 {
 		return false
 	}
-	f.survivorsFirst()
+	if f.survivorsFirst(); f.tickets[0].guarded() {
+		f.cut(s.now.Monotonic)
+		ln.batch = s.hand(ln, &f.batch)
+		return true
+	}
 	for _, aside := range f.splitOff(maxAsides - len(ln.aside)) {
 		ln.aside = append(ln.aside, s.hand(ln, aside))
 	}
@@ -241,7 +257,10 @@ func (s *Scheduler) hand(ln *Lane, b *batch) *batch {
 	s.batches++
 	b.id, b.handedAt, b.reclaimAt = s.batches, s.now.Monotonic, s.now.Monotonic+s.tuning.MaxCheckAge
 	c.out, ln.room = c.out+len(b.items), 0
-	s.host.Hand(&wire.Work{Lane: ln.state.ID, Epoch: ln.state.Epoch, Batch: b.id, MinBlock: c.state.Cursor.Number, Items: b.items, Prices: c.offered, Aside: b.aside, Final: c.state.Final, Cursor: c.state.Cursor})
+	s.host.Hand(&wire.Work{
+		Lane: ln.state.ID, Epoch: ln.state.Epoch, Batch: b.id, MinBlock: c.state.Cursor.Number, Items: b.items, Prices: c.offered,
+		Aside: b.aside, Final: c.state.Final, Cursor: c.state.Cursor, Guard: b.guard, Carriers: b.carriers,
+	})
 	return b
 }
 
@@ -251,8 +270,15 @@ func (s *Scheduler) offer(f *filling, t *Ticket, charged bool) bool {
 	if f.tried++; t.company != 0 && t.company <= len(f.items) {
 		return false
 	}
+	if t.reroute(); len(f.items) > 0 && t.guard != f.guard || len(f.items) == 0 && c.companyUntil(t, s.now) > s.now.Monotonic {
+		return s.leave(f, t)
+	}
 	item, waitsAt, waits := s.turnOf(t)
-	switch only := c.tiedTo(spec, &item); {
+	switch only := t.tiedTo(&item); {
+	case s.awaitsGuard(t):
+		s.sleep(t, nap{reason: wire.ForLane, until: s.now.Monotonic + routeRetry, keepsTurn: true})
+	case waits == asleep && waitsAt == nil: // It is tied to a try on another route, until that is final.
+		s.sleep(t, nap{reason: wire.ForSibling, until: s.now.Monotonic + routeRetry})
 	case t.order.MinBlock > c.state.Cursor.Number:
 		s.sleep(t, nap{reason: wire.ForBlock, until: never, block: t.order.MinBlock})
 	case !t.order.InTime(s.now.Interval()): // The ledger would refuse it, and the rest of its batch.
@@ -288,19 +314,24 @@ func (s *Scheduler) offer(f *filling, t *Ticket, charged bool) bool {
 // passOver leaves a ticket for a lane that suits it better, and reports whether those behind it may be offered.
 // They may have no other lane, unless this one is wrong for their whole priority.
 func (s *Scheduler) passOver(f *filling, t *Ticket) bool {
+	if t.state == ready && (len(f.passed) >= maxPassed || s.prospect(f.lane, t) == misplaced) {
+		return false
+	}
+	s.setApart(f, t)
+	return true
+}
+
+func (s *Scheduler) setApart(f *filling, t *Ticket) {
 	if t.state == ready {
-		if len(f.passed) >= maxPassed || s.prospect(f.lane, t) == misplaced {
-			return false
-		}
 		t.turn = t.tag.turn
 	}
 	s.enter(t, passedOver)
 	f.passed = append(f.passed, t)
-	return true
 }
 
 // putBack gives the tickets that were passed over their places again.
 func (s *Scheduler) putBack(f *filling) {
+	f.unhide()
 	for _, t := range f.passed {
 		s.enter(t, ready)
 	}
@@ -310,13 +341,16 @@ func (s *Scheduler) putBack(f *filling) {
 func (s *Scheduler) take(f *filling, t *Ticket, item wire.Item, charged bool) {
 	c, spec := t.chain, t.order.Spec
 	if item.OwnGas = t.gasLimit != 0; spec.GasLimit == 0 {
-		item.Gas = cmp.Or(t.gasLimit, c.functions.gasLimit(spec))
+		item.Gas = cmp.Or(t.gasLimit, c.functions.gasLimit(t))
 	}
 	if t.servedRevision == spec.Revision && s.now.Monotonic-t.servedAt <= s.tuning.MaxCheckAge {
 		item.Served, item.Shown, t.served, t.shown = t.served, t.shown, 0, 0
 	}
 	item.Ahead = c.backlog && t.sparse() && c.lines[order.Normal].flooded()
-	t.batch, t.expected, t.charged, t.backTo = &f.batch, c.functions.expected(t), charged, nil
+	if t.guarded() && len(f.items) == 0 {
+		f.beginCarriers(t.guard)
+	}
+	t.batch, t.expected, t.charged, t.backTo = &f.batch, c.expected(t), charged, nil
 	if charged {
 		c.meter.spend(t.expected)
 		if t.state == ready {
@@ -338,7 +372,7 @@ func (s *Scheduler) take(f *filling, t *Ticket, item wire.Item, charged bool) {
 	if t.company != 0 {
 		f.limit, f.suspect = min(f.limit, t.company), true
 	}
-	if c.carriesTrial(t, f.lane, s.now) { // Nothing is to wait behind it.
+	if hasOwnTip := !t.guarded() || len(f.items) == 1; hasOwnTip && c.carriesTrial(t, f.lane, s.now) { // Nothing is to wait behind it.
 		f.limit = len(f.items)
 	}
 }
@@ -351,6 +385,7 @@ func (s *Scheduler) Ready(ln *Lane, r *wire.Ready, now Clock) {
 		return
 	}
 	ln.Health, ln.Detail = r.Health, r.Detail
+	s.noteGuard(ln, r)
 	s.releaseAside(ln, r.Verdicts, func(b *batch) bool { return b.id == r.Batch })
 	if ln.batch != nil && ln.batch.id != r.Batch {
 		return // It crossed a batch on its way, and another will follow that.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/tidwall/btree"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
@@ -27,6 +28,9 @@ type Lane struct {
 	// Health and Detail are what its holder last said.
 	Health wire.Health
 	Detail string
+	// GuardTrouble is why guard is zero, if its holder knows. Otherwise it has verified that one.
+	GuardTrouble string
+	guard        common.Address
 	// NamedOnly means that it sends only the orders that name it.
 	NamedOnly bool
 
@@ -142,7 +146,7 @@ func (ln *Lane) prompt() bool {
 // urgentCanAvoid reports whether a lane lacks a quality, and those that have it can hold all the urgent orders. If they
 // cannot, none waits for them, or the room in the others would go to lower priorities.
 func (ln *Lane) urgentCanAvoid(has func(*Lane) bool) bool {
-	return !has(ln) && ln.chain.lines[order.Urgent].ready <= ln.chain.roomWhere(has)
+	return !has(ln) && ln.chain.slotsFor(ln.chain.lines[order.Urgent].ready) <= ln.chain.roomWhere(has)
 }
 
 // longerThanReserved reports whether an urgent order would wait behind far more here than in the lane that is kept for it,
@@ -155,7 +159,7 @@ func (ln *Lane) longerThanReserved() bool {
 // hasPlace reports whether the lane would take one more order, now or after the batch that it has.
 func (ln *Lane) hasPlace() bool {
 	if ln.batch != nil {
-		return ln.state.Unmined()+len(ln.batch.items) < ln.chain.laneWindow()
+		return ln.state.Unmined()+ln.batch.slots() < ln.chain.laneWindow()
 	}
 	return ln.room > 0 && !ln.keptForAside()
 }
@@ -166,7 +170,7 @@ func (c *Chain) roomWhere(has func(*Lane) bool) (room int) {
 			continue
 		}
 		if room += c.laneWindow() - ln.state.Unmined(); ln.batch != nil {
-			room -= len(ln.batch.items)
+			room -= ln.batch.slots()
 		}
 	}
 	return room
@@ -275,11 +279,12 @@ func (s *Scheduler) mayRunAgain(ln *Lane, t *Ticket) bool {
 // In a flood it keeps the one before for other tags. See journal/lane-depth.md.
 func (c *Chain) reserve(u usage) {
 	c.reserved, c.express = nil, nil
-	c.backlog = c.inSight(u) > c.market.budget(order.Normal) || u.orders+c.ready() > max(u.working-1, 1)*c.laneWindow()
+	slots := u.orders + c.slotsFor(c.ready())
+	c.backlog = c.inSight(u) > c.market.budget(order.Normal) || slots > max(u.working-1, 1)*c.laneWindow()
 	if !c.market.known() { // Nothing is held back yet, so a flood would fill every lane.
-		c.backlog = u.orders+c.ready() > c.laneWindow()
+		c.backlog = slots > c.laneWindow()
 	}
-	overflowsPools := u.orders+c.ready() > max(u.working-1, 1)*c.surePlaces()
+	overflowsPools := slots > max(u.working-1, 1)*c.surePlaces()
 	if (c.backlog || overflowsPools || c.queuesOnChain()) && u.working+u.faltering >= leastLanesToReserve {
 		for _, ln := range c.lanes {
 			if ln.working() && ln.Health != wire.SlowChecks && !ln.NamedOnly {
@@ -310,12 +315,13 @@ func (c *Chain) surePlaces() int {
 }
 
 // tiedTo returns the only lane that may send an item, or nil if any may. While an order that it must
-// follow is not final, only a later nonce of the same address is sure to stay behind it in a reorg.
-func (c *Chain) tiedTo(spec *order.Spec, item *wire.Item) *Lane {
+// follow is not final, only a later nonce of the same address is sure to stay behind it in a reorg, unless a ticket sees to that.
+func (t *Ticket) tiedTo(item *wire.Item) *Lane {
+	c, spec := t.chain, t.order.Spec
 	if spec.Signer != nil {
 		return c.lane(*spec.Signer)
 	}
-	if len(item.After) == 0 {
+	if len(item.After) == 0 || t.guarded() {
 		return nil
 	}
 	return c.lane(item.After[len(item.After)-1].Lane.Signer)
@@ -323,7 +329,7 @@ func (c *Chain) tiedTo(spec *order.Spec, item *wire.Item) *Lane {
 
 func (s *Scheduler) stillTied(t *Ticket, ln *Lane) bool {
 	item, waitsAt, _ := s.turnOf(t)
-	return waitsAt == nil && t.chain.tiedTo(t.order.Spec, &item) == ln
+	return waitsAt == nil && t.tiedTo(&item) == ln
 }
 
 // tie sets an order aside for a lane.

@@ -56,7 +56,8 @@ func (t *meter) spend(gas float64) {
 type usage struct {
 	// gas leaves out the lanes that are blocked, since none of theirs is about to be mined, unless a pool is only being refilled.
 	gas, urgentGas float64
-	orders         int
+	// orders counts a carrier as one.
+	orders int
 	// working counts lanes, and faltering those that soon will again.
 	working, faltering int
 }
@@ -76,6 +77,7 @@ func (c *Chain) survey() usage {
 		}
 		if ln.batch != nil {
 			u.add(ln.batch.gas, !ln.batch.slow)
+			u.orders -= ln.batch.sharing()
 		}
 		for _, b := range ln.aside {
 			u.add(b.gas, !b.slow)

@@ -18,7 +18,9 @@ const (
 
 func (t *Ticket) named() bool { return t.order.Spec.Exclusive && t.order.Spec.Signer != nil }
 
-func (ln *Lane) bars(t *Ticket) bool { return ln.NamedOnly && t.order.Spec.Signer == nil }
+func (ln *Lane) bars(t *Ticket) bool {
+	return ln.NamedOnly && t.order.Spec.Signer == nil || t.guarded() && t.guard != ln.guard
+}
 
 // sharedLaneWorks reports whether a lane takes the orders that name no signer.
 func (c *Chain) sharedLaneWorks() bool {

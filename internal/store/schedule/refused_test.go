@@ -21,7 +21,7 @@ func TestOrdersThatTheLedgerKeepsRefusingHoldUpNoOthers(t *testing.T) {
 		r.HandOut(r.queue, r.clock)
 		for _, work := range r.handed {
 			if i := slices.IndexFunc(work.Items, func(item wire.Item) bool { return item.Order <= bad }); i >= 0 {
-				r.Refused(&wire.Unsigned{Order: work.Items[i].Order, Kind: order.Original}, ledger.ErrOrder)
+				r.Refused(&wire.Unsigned{Order: work.Items[i].Order, Kind: order.Original}, nil, ledger.ErrOrder)
 				work.Items = work.Items[:i]
 			}
 			signed += len(r.play(work))

@@ -44,9 +44,13 @@ type rig struct {
 	mines *uint64
 	// estimates, if set, gives the gas of orders, which then have no limit of their own.
 	estimates func(*order.Spec) uint64
+	// guards has the guard that each address has verified.
+	guards map[common.Address]common.Address
 }
 
-func (*rig) Item(o *order.Order) (wire.Item, string)       { return wire.Item{Order: o.ID, Spec: o.Spec}, "" }
+func (*rig) ItemThrough(o *order.Order, _ common.Address) (wire.Item, string) {
+	return wire.Item{Order: o.ID, Spec: o.Spec}, ""
+}
 func (*rig) Predecessors([]order.Slot) []order.Predecessor { return nil }
 func (*rig) Fate(*order.Doom) ([]order.ID, bool)           { return nil, false }
 func (*rig) InFlight(*order.Spec) bool                     { return false }
@@ -89,7 +93,7 @@ func (r *rig) elect() {
 }
 
 func (r *rig) tell(ln *Lane, ready wire.Ready) {
-	ready.Health, ready.Room = wire.Healthy, laneRoom-ln.state.Unmined()
+	ready.Guard, ready.Health, ready.Room = r.guards[ln.state.ID.Signer], wire.Healthy, laneRoom-ln.state.Unmined()
 	r.Ready(ln, &ready, r.clock)
 }
 
@@ -142,7 +146,9 @@ func (r *rig) sign() (signed []*order.Order) {
 
 func (r *rig) play(work *wire.Work) (signed []*order.Order) {
 	ln, ready := r.queue.lane(work.Lane.Signer), wire.Ready{Batch: work.Batch}
-	r.playing = ln.state
+	if r.playing = ln.state; work.Carriers != nil {
+		return r.carry(ln, work)
+	}
 	for _, item := range work.Items {
 		if r.verdict != nil {
 			if verdict := r.verdict(item.Spec); verdict != nil {

@@ -15,6 +15,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/tidwall/btree"
 
 	"github.com/kestrel-perps/kestrel/internal/node/config"
@@ -40,7 +41,7 @@ func (c Clock) Interval() order.Interval { return c.Margin.Around(c.Wall) }
 
 // Ledger is what a Scheduler reads of the ledger.
 type Ledger interface {
-	Item(*order.Order) (item wire.Item, blockedBy string)
+	ItemThrough(o *order.Order, guard common.Address) (item wire.Item, blockedBy string)
 	Predecessors([]order.Slot) []order.Predecessor
 	Forerunners(o *order.Order, checked uint64) []order.Predecessor
 	Fate(*order.Doom) (awaited []order.ID, lifted bool)
@@ -102,6 +103,7 @@ func New(tuning config.Tuning, shards int, state Ledger, host Host, queued []*or
 func (s *Scheduler) issue(o *order.Order, due time.Duration, rank order.ID) *Ticket {
 	t := &Ticket{order: o, chain: s.Chain(o.Spec.ChainID), size: o.Spec.Msgsize(), due: due, rank: rank, turn: turn{at: due, rank: rank}, checkableSince: s.now.Monotonic}
 	t.chain.functions.mean = cmp.Or(t.chain.functions.mean, float64(o.Spec.GasLimit))
+	t.reroute()
 	t.line().join(t)
 	s.joinGroups(t)
 	if check := o.LastCheck; check != nil && check.Doom != nil {
@@ -129,7 +131,7 @@ func (s *Scheduler) Changed(change ledger.Change, now Clock) {
 			}
 			return
 		}
-		if o.HasSlot() {
+		if o.OwnsSlot() || o.IsMember() && t.chain.justCarried(o) {
 			s.signed(t, o)
 		} else {
 			t.spoil()
@@ -143,9 +145,12 @@ func (s *Scheduler) Changed(change ledger.Change, now Clock) {
 		s.tickets[o.ID] = s.issue(o, due, rank)
 	}
 	if old == nil {
+		if o.IsCarrier() {
+			s.Chain(o.Spec.ChainID).carrierSigned(o, now.Monotonic)
+		}
 		return
 	}
-	mined := old.State == order.Sent && o.State != order.Sent && o.Inclusion != nil && o.Adoption == nil
+	mined := old.State == order.Sent && o.State != order.Sent && o.Inclusion != nil && o.Adoption == nil && !old.IsMember()
 	if len(o.Attempts) > len(old.Attempts) || mined && len(o.Attempts) > 1 { // A raise may have waited long.
 		s.Chain(o.Spec.ChainID).offer.own.add(o.Newest().Fees.Tip)
 	}
@@ -166,15 +171,21 @@ func (s *Scheduler) signed(t *Ticket, o *order.Order) {
 	}
 	c.offer.signed(o, &c.market, s.now)
 	c.signedBesideTrial(t, o, s.now)
-	t.tag.gas = c.functions.signed(o, t.reverts, s.now.Monotonic)
+	var gas float64
+	if o.IsMember() {
+		gas = c.memberSigned(o)
+	} else {
+		gas = c.functions.signed(o, t.reverts, s.now.Monotonic)
+		t.tag.gas = gas
+	}
 	if t.batch != nil {
 		t.batch.gas -= t.expected
 		if t.charged {
-			c.meter.spend(t.tag.gas - t.expected)
+			c.meter.spend(gas - t.expected)
 		}
 	}
-	if ln := c.lane(o.Signer); ln != nil {
-		ln.signed(o, t.tag.gas, s.now.Monotonic)
+	if ln := c.lane(o.Signer); ln != nil && o.OwnsSlot() {
+		ln.signed(o, gas, s.now.Monotonic)
 		if t.unfedAt != 0 {
 			for feed := range o.Spec.Feeds() {
 				delete(ln.unfed, feed)

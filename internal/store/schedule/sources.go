@@ -67,7 +67,7 @@ func (s *Scheduler) awaitSource(ln *Lane, t *Ticket, item *wire.Item, verdict *w
 		s.show(t, verdict.Block, order.Failure{Detail: why}, r)
 	}
 	// Every lane that it may use can be beside a bad adapter. So one of them is to go round the executors, and gets every other try.
-	scout := t.chain.tiedTo(t.order.Spec, item)
+	scout := t.tiedTo(item)
 	if waited < adapterPatience && (scout == nil || !verdict.Unfed) {
 		return
 	}

@@ -3,6 +3,8 @@ package schedule
 import (
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/kestrel-perps/kestrel/internal/chain/evidence"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -14,6 +16,8 @@ type Ticket struct {
 	chain *Chain
 	tag   *tag
 	state state
+	// guard, unless zero, is the one through which it goes.
+	guard common.Address
 	// size is its spec's, taken while that is in the processor's cache.
 	size int
 	// due is when the order joined the queue, and rank breaks ties. turn is the place that it gives its tag.
@@ -163,7 +167,7 @@ func (s *Scheduler) enter(t *Ticket, next state) {
 // move is the only way in which a ticket changes its state. The caller then reseats it.
 func (s *Scheduler) move(t *Ticket, next state) {
 	c := t.chain
-	switch t.state {
+	switch t.countReady(-1); t.state {
 	case gone:
 		return
 	case ready:
@@ -192,6 +196,7 @@ func (s *Scheduler) move(t *Ticket, next state) {
 	switch t.state = next; next {
 	case ready:
 		t.line().push(t)
+		t.countReady(1)
 		if t.deadline = t.order.Deadline; t.deadline != 0 {
 			c.deadlines.Load(deadline{t.deadline, t.rank, t})
 		}

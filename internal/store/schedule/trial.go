@@ -132,7 +132,9 @@ func (c *Chain) signedBesideTrial(ticket *Ticket, o *order.Order, now Clock) {
 	switch {
 	case t.phase != trying || t.lane.state.ID.Signer != o.Signer:
 	case ticket == t.ticket:
-		t.carrier = o.ID
+		if t.carrier = o.ID; o.IsMember() {
+			t.carrier = o.Seat.Carrier
+		}
 		c.beginCount(o.Attempts[0].Checked.Number, now.Monotonic)
 	case !c.hasTimeForTrial(o.Deadline, now) || o.Spec.Priority == order.Urgent:
 		t.enter(resting, now.Monotonic+recently(c.profile))

@@ -25,8 +25,8 @@ const (
 type rulings struct {
 	list    []ledger.Ruling
 	tickets []*Ticket
-	// crossCheck lists the orders whose failures the lane is to confirm.
-	crossCheck wire.Work
+	// crossChecks list the orders whose failures the lane is to confirm, by their routes.
+	crossChecks []*wire.Work
 }
 
 func (r *rulings) add(t *Ticket, block uint64, failure order.Failure) *ledger.Ruling {
@@ -84,7 +84,7 @@ func (s *Scheduler) end(ln *Lane, b *batch, verdicts []wire.Verdict) {
 		case late && (verdict == nil || verdict.Failure.Reason == order.Undecided && !verdict.Unfed):
 			s.ranOutOfTime(t, len(b.tickets), &r)
 		case verdict != nil:
-			t.company = 0
+			t.split(verdict, len(b.tickets))
 			s.judge(ln, t, &b.items[i], verdict, b.handedAt, &r)
 		case t.refusal != nil:
 			s.setBack(t, &r)
@@ -167,7 +167,7 @@ func (s *Scheduler) judge(ln *Lane, t *Ticket, item *wire.Item, verdict *wire.Ve
 // overtaken reports whether the orders that an item follows have changed since it was handed out. A write can outlast its batch,
 // so another order of the tag or set may even have got a slot.
 func (s *Scheduler) overtaken(t *Ticket, item *wire.Item) bool {
-	current, blockedBy := s.ledger.Item(t.order)
+	current, blockedBy := s.ledger.ItemThrough(t.order, t.guard)
 	return blockedBy != "" || current.Turn != item.Turn || t.order.Spec.Exclusive && !slices.Equal(current.After, item.After)
 }
 
@@ -233,7 +233,11 @@ func (s *Scheduler) counts(ln *Lane, t *Ticket, item *wire.Item, verdict *wire.V
 // askCrossCheck has a failure confirmed.
 func (s *Scheduler) askCrossCheck(t *Ticket, checked *wire.Item, verdict *wire.Verdict, r *rulings) {
 	item := wire.Item{Order: t.order.ID, Spec: t.order.Spec, Turn: checked.Turn}
-	r.crossCheck.MinBlock, r.crossCheck.Items = verdict.Block, append(r.crossCheck.Items, item)
+	if len(r.crossChecks) == 0 || r.crossChecks[len(r.crossChecks)-1].Guard != t.guard {
+		r.crossChecks = append(r.crossChecks, &wire.Work{CrossCheck: true, Guard: t.guard})
+	}
+	work := r.crossChecks[len(r.crossChecks)-1]
+	work.MinBlock, work.Items = verdict.Block, append(work.Items, item)
 }
 
 // unproven tells clients why a failed check has not ended their order.
@@ -244,9 +248,9 @@ var unproven = map[evidence.Strength]string{
 	evidence.Senders:     "only an address that is not taking orders can send it: ",
 }
 
-// noteRevert remembers a verdict that is a revert, and reports whether it is one.
+// noteRevert remembers a verdict that is a revert, and reports whether it is one. A guarded call comes from the guard on any lane.
 func (s *Scheduler) noteRevert(ln *Lane, t *Ticket, verdict *wire.Verdict) bool {
-	if verdict == nil || verdict.Failure.Reason != order.SimulationReverted {
+	if verdict == nil || verdict.Failure.Reason != order.SimulationReverted || t.guarded() {
 		return false
 	}
 	if t.passedOn == ln {
@@ -288,15 +292,15 @@ func (s *Scheduler) takeFinding(t *Ticket, r *rulings) {
 		return
 	}
 	ofEarlierTry := len(t.order.Tries) > 0 && finding.Block < t.order.MinBlock
-	if item, blockedBy := s.ledger.Item(t.order); blockedBy == "" && item.Turn == finding.Turn && !ofEarlierTry {
+	if item, blockedBy := s.ledger.ItemThrough(t.order, t.guard); blockedBy == "" && item.Turn == finding.Turn && !ofEarlierTry {
 		s.judge(t.findingFrom, t, &item, finding, s.now.Monotonic, r)
 	}
 }
 
 func (s *Scheduler) propose(ln *Lane, r rulings) {
-	if work := r.crossCheck; len(work.Items) > 0 {
-		work.Lane, work.Epoch, work.CrossCheck = ln.state.ID, ln.state.Epoch, true
-		s.host.Hand(&work)
+	for _, work := range r.crossChecks {
+		work.Lane, work.Epoch = ln.state.ID, ln.state.Epoch
+		s.host.Hand(work)
 	}
 	s.proposeRulings(&r)
 }

@@ -1,0 +1,237 @@
+package schedule
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/params"
+
+	"github.com/kestrel-perps/kestrel/internal/contracts"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// A guarded batch is filled like any other, by priority and fair share. It is then cut into carriers. See journal/carriers.md.
+
+const (
+	// A full carrier's members use one part in carrierPart of a block, and at most mostCarrierGas. That leaves a transaction room
+	// for members that use twice what was expected.
+	carrierPart, mostCarrierGas = 8, float64(params.MaxTxGas / 2)
+	// carrierBytes lets three carriers into a block of Arbitrum.
+	carrierBytes = 30_000
+	// An order waits for company for one part in companyPart of a block, at most.
+	companyPart = 4
+	// An order is thrifty if its max_fee allows less than thriftyRise times today's price. It would keep its carrier from being bumped.
+	thriftyRise = 8
+)
+
+// carrying is a chain's account of its guarded orders.
+type carrying struct {
+	// ready counts the guarded tickets that are.
+	ready int
+	// leftAt is when a guarded batch was last handed out.
+	leftAt time.Duration
+	// last is the carrier that was last signed. The changes of its members follow its own.
+	last *order.Order
+	// receipts is what mined carriers have used, against what their members did in simulation.
+	receipts usedPart
+}
+
+// carrierGas returns what the members of a full carrier use.
+func (c *Chain) carrierGas() float64 {
+	if !c.market.known() {
+		return mostCarrierGas
+	}
+	return min(c.market.Limit/carrierPart, mostCarrierGas)
+}
+
+// slotsFor returns how many slots so many of the ready orders need.
+func (c *Chain) slotsFor(orders int) int {
+	guarded := orders * c.carrying.ready / max(c.ready(), 1)
+	return orders - guarded + int(math.Ceil(float64(guarded)*min(c.functions.typical()/c.carrierGas(), 1)))
+}
+
+// companyUntil returns how long a ticket that would begin a batch waits for others to share its carrier. The first in a while does not.
+func (c *Chain) companyUntil(t *Ticket, now Clock) time.Duration {
+	patience := c.profile.BlockTime / companyPart
+	if !t.guarded() || t.priority() == order.Urgent || float64(c.carrying.ready)*c.expected(t) >= c.carrierGas() {
+		return 0
+	}
+	until := min(c.carrying.leftAt, t.due) + patience
+	if c.profile.SlowBlocks() { // No saving is worth such a block.
+		until = min(until, now.Monotonic+c.leastWait(now)-patience)
+	}
+	return until
+}
+
+// allAwaitCompany returns until when no ready order would begin a batch, or zero.
+func (c *Chain) allAwaitCompany(now Clock) (until time.Duration) {
+	if c.carrying.ready < c.ready()+c.sleeping[wire.ForLane] {
+		return 0
+	}
+	until = never
+	for i := range c.lines {
+		if t := c.lines[i].front(); t != nil {
+			until = min(until, c.companyUntil(t, now))
+		}
+	}
+	return until
+}
+
+// beginCarriers makes an empty batch a guarded one. What limited its orders then limits its carriers.
+func (f *filling) beginCarriers(guard common.Address) {
+	c := f.lane.chain
+	carriers := min(max(math.Floor(f.gasLimit/c.carrierGas()), 1), float64(f.limit))
+	f.guard, f.limit, f.gasLimit = guard, c.room(f.usage.working), carriers*c.carrierGas()
+}
+
+// expected is the gas that an unsigned order will likely use.
+func (c *Chain) expected(t *Ticket) float64 {
+	if !t.guarded() {
+		return c.functions.expected(t)
+	}
+	return c.carrying.receipts.of(c.functions.asMember(t.order.Spec))
+}
+
+// carrierSigned takes a new carrier.
+func (c *Chain) carrierSigned(o *order.Order, now time.Duration) {
+	if c.carrying.last = o; c.lane(o.Signer) != nil {
+		c.lane(o.Signer).signed(o, c.carrying.receipts.of(simulatedGas(o.Manifest)), now)
+	}
+}
+
+// justCarried reports whether a member's slot is that of the carrier that was just signed, and not an earlier try's.
+func (c *Chain) justCarried(o *order.Order) bool {
+	return c.carrying.last != nil && c.carrying.last.ID == o.Seat.Carrier && o.State == order.Sent && o.Failure == nil
+}
+
+// memberSigned learns from such a member, and returns the gas that it will likely use.
+func (c *Chain) memberSigned(o *order.Order) float64 {
+	member, known := &c.carrying.last.Manifest.Members[o.Seat.Place], c.functions.of(o.Spec)
+	if o.Spec.GasLimit == 0 {
+		known.carriedLimit = member.Gas
+	}
+	gas := c.carrying.receipts.of(member.Uses)
+	smooth(&known.carried, float64(member.Uses))
+	smooth(&c.functions.mean, gas)
+	return gas
+}
+
+// mined learns from a carrier's receipt.
+func (k *carrying) mined(o *order.Order) {
+	simulated := float64(simulatedGas(o.Manifest))
+	smooth(&k.receipts.used, max(float64(o.Inclusion.GasUsed), simulated/2)) // One that came too late says nothing of the next.
+	smooth(&k.receipts.limit, simulated)
+}
+
+func simulatedGas(m *order.Manifest) (gas uint64) {
+	for i := range m.Members {
+		gas += m.Members[i].Uses
+	}
+	return gas
+}
+
+// venue names orders that likely touch the same storage: they call one contract, and their first conditions read the same.
+type venue struct {
+	to, probe common.Address
+	data      string
+}
+
+func venueOf(spec *order.Spec) venue {
+	first := spec.Trigger
+	if first == nil && len(spec.Preconditions) > 0 {
+		first = &spec.Preconditions[0]
+	}
+	if first == nil {
+		return venue{to: spec.Call.To}
+	}
+	return venue{spec.Call.To, first.Probe.To, string(first.Probe.Data)}
+}
+
+func memberBytes(spec *order.Spec) int {
+	size := contracts.MemberBytes + len(spec.Call.Data)
+	for condition := range spec.Conditions() {
+		size += contracts.ConditionBytes + len(condition.Probe.Data)
+	}
+	return size
+}
+
+// class says which of a batch's orders may share a carrier. The least get the first nonces.
+type class uint8
+
+const (
+	// survivor has been set back again and again by changes of other orders.
+	survivor class = iota
+	ordinary
+	thrifty
+	// solitary rides alone. It has only one try, which another member must not cost it, or the ledger keeps refusing it.
+	solitary
+)
+
+func (t *Ticket) class() class {
+	spec := t.order.Spec
+	switch gas := float64(cmp.Or(spec.GasLimit, t.gasLimit, t.chain.functions.gasLimit(t))); {
+	case spec.Once || t.survived < 0:
+		return solitary
+	case t.survived > 1:
+		return survivor
+	case !spec.MaxFee.IsZero() && spec.MaxFee.Float64() < thriftyRise*gas*float64(t.chain.price()):
+		return thrifty
+	}
+	return ordinary
+}
+
+// cut orders a guarded batch by class and by venue, and divides it into carriers of about equal gas.
+func (f *filling) cut(now time.Duration) {
+	type rider struct {
+		*Ticket
+		item  wire.Item
+		class class
+		venue int
+	}
+	riders, venues := make([]rider, len(f.items)), map[venue]int{}
+	for i, t := range f.tickets {
+		at := venueOf(t.order.Spec)
+		venues[at] = cmp.Or(venues[at], i+1)
+		riders[i] = rider{t, f.items[i], t.class(), venues[at]}
+	}
+	slices.SortStableFunc(riders, func(a, b rider) int {
+		return cmp.Or(cmp.Compare(a.class, b.class), cmp.Compare(rankOf(a.priority()), rankOf(b.priority())), cmp.Compare(a.venue, b.venue))
+	})
+	each := f.gas / max(math.Round(f.gas/f.lane.chain.carrierGas()), 1)
+	gas, size := 0.0, 0
+	for i, r := range riders {
+		bytes := memberBytes(r.order.Spec)
+		full := gas >= each || size+bytes > carrierBytes
+		if i == 0 || full || r.item.Leads || r.class == solitary || r.class != riders[i-1].class {
+			f.carriers, gas, size = append(f.carriers, 0), 0, 0
+		}
+		f.tickets[i], f.items[i], gas, size = r.Ticket, r.item, gas+r.expected, size+bytes
+		f.carriers[len(f.carriers)-1]++
+	}
+	f.usage.orders -= f.sharing()
+	f.lane.chain.carrying.leftAt = now
+}
+
+// split takes a verdict. One member can keep its whole carrier from being simulated, so after a second try they go on in ever smaller batches.
+func (t *Ticket) split(verdict *wire.Verdict, batchSize int) {
+	if t.company = 0; verdict.Shared && t.naps > 0 {
+		t.company = max(batchSize/2, 1)
+	}
+}
+
+func rankOf(p order.Priority) int { return slices.Index(serviceOrder[:], p) }
+
+// sharing counts the batch's orders that need no slot of their own.
+func (b *batch) sharing() int {
+	if b.carriers == nil {
+		return 0
+	}
+	return len(b.items) - len(b.carriers)
+}
+
+// slots returns how many the batch needs.
+func (b *batch) slots() int { return len(b.items) - b.sharing() }

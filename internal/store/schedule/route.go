@@ -1,0 +1,89 @@
+package schedule
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// Each try of an order goes plain or through a guard, as the leader's file says when it is handed out. A batch has one route.
+
+const (
+	// carriersFrom is the first version that has them.
+	carriersFrom = 6
+	// routeRetry is how often an order looks again whose route is closed.
+	routeRetry = time.Second
+	// maxHidden is how many tags a batch may pass in its search for orders of its route.
+	maxHidden = 512
+)
+
+// guardFor returns the guard through which an order goes now, or zero.
+func (c *Chain) guardFor(spec *order.Spec) common.Address {
+	if c.Policy == nil || !c.Policy.Carries(spec) {
+		return common.Address{}
+	}
+	return c.Policy.Guard
+}
+
+func (t *Ticket) guarded() bool { return t.guard != common.Address{} }
+
+// reroute gives a ticket the route that it has now.
+func (t *Ticket) reroute() {
+	t.countReady(-1)
+	t.guard = t.chain.guardFor(t.order.Spec)
+	t.countReady(1)
+}
+
+func (t *Ticket) countReady(times int) {
+	if t.state == ready && t.guarded() {
+		t.chain.carrying.ready += times
+	}
+}
+
+// awaitsGuard reports whether a ticket is guarded, and no lane could carry it. It must then not stand before plain orders.
+func (s *Scheduler) awaitsGuard(t *Ticket) bool {
+	keeps := func(ln *Lane) bool { return !ln.bars(t) && (ln.working() || ln.falters()) }
+	return t.guarded() && (s.ledger.Version() < carriersFrom || !slices.ContainsFunc(t.chain.lanes, keeps))
+}
+
+// noteGuard takes what a lane's holder says of the guard.
+func (s *Scheduler) noteGuard(ln *Lane, r *wire.Ready) {
+	isNews := r.Guard != ln.guard
+	if ln.guard, ln.GuardTrouble = r.Guard, r.GuardTrouble; !isNews || ln.chain.sleeping[wire.ForLane] == 0 {
+		return
+	}
+	for _, t := range s.asleep.Items() {
+		if t.chain == ln.chain && t.nap.reason == wire.ForLane && t.guarded() {
+			s.enter(t, ready)
+		}
+	}
+}
+
+// leave keeps a ticket for another batch, and reports whether those behind it may be offered. Once many have been left so,
+// their whole tags are, since a flood on one route would otherwise leave the other only batches of one.
+func (s *Scheduler) leave(f *filling, t *Ticket) bool {
+	if t.state != ready || len(f.passed) < maxPassed {
+		s.setApart(f, t)
+		return true
+	}
+	if len(f.hidden) == maxHidden {
+		return false
+	}
+	_, hidden := t.line().turns.Delete(t.tag.place())
+	f.hidden = append(f.hidden, t)
+	return hidden
+}
+
+// unhide gives those tags their turns again.
+func (f *filling) unhide() {
+	for _, t := range f.hidden {
+		if t.tag.ready > 0 {
+			t.line().turns.Set(t.tag.place())
+		}
+	}
+	f.hidden = f.hidden[:0]
+}
