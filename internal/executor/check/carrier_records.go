@@ -129,9 +129,9 @@ func (s seat) judge(spec *order.Spec, report *contracts.Report) (result Result) 
 }
 
 func judgeCondition(spec *order.Spec, report *contracts.Report) Result {
-	conditions, list, index, reason := spec.Preconditions, "preconditions", report.Index, order.PreconditionFailed
+	conditions, list, index := spec.Preconditions, "preconditions", report.Index
 	if report.Outcome == contracts.PostconditionFalse || report.Outcome == contracts.PostconditionUnread {
-		conditions, list, reason = spec.Postconditions, "postconditions", order.SimulationReverted
+		conditions, list = spec.Postconditions, "postconditions"
 	} else if spec.Trigger != nil {
 		index--
 	}
@@ -145,7 +145,7 @@ func judgeCondition(spec *order.Spec, report *contracts.Report) Result {
 		const causes = "its call reverts, writes, runs out of its view_gas or returns too few bytes"
 		return unknown("%s cannot be read by the guard: %s", name, cmp.Or(chain.RevertReason(report.Data), causes))
 	}
-	result := untrue(reason, name, condition, new(uint256.Int).SetBytes(report.Data))
+	result := untrue(order.PreconditionFailed, name, condition, new(uint256.Int).SetBytes(report.Data))
 	result.TriggerFalse = index < 0
 	return result
 }

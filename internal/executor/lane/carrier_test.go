@@ -223,7 +223,7 @@ func TestMembersThatFailGetVerdictsAndTheRestAreSigned(t *testing.T) {
 	r.expect(6, order.SimulationReverted, wire.OneView, "0xffffffff")
 	r.expect(7, order.SimulationReverted, wire.OneView, "out of gas")
 	r.expect(8, order.Undecided, wire.OneView, "no code")
-	r.expect(9, order.SimulationReverted, wire.OneView, "postconditions[0]: read 2")
+	r.expect(9, order.PreconditionFailed, wire.OneView, "postconditions[0]: read 2")
 	r.expect(11, order.Undecided, wire.Confirmed, "guard")
 	if r.verdicts[1].TriggerFalse || !r.verdicts[4].TriggerFalse {
 		t.Error("a trigger is taken for a precondition, or the reverse")
