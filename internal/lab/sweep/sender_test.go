@@ -93,7 +93,7 @@ type pooled struct {
 	arrival time.Duration
 }
 
-func (*shard) Item(o *order.Order) (wire.Item, string) {
+func (*shard) ItemThrough(o *order.Order, _ common.Address) (wire.Item, string) {
 	return wire.Item{Order: o.ID, Spec: o.Spec}, ""
 }
 func (*shard) Predecessors([]order.Slot) []order.Predecessor { return nil }
