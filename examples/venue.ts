@@ -36,11 +36,12 @@ const cluster: {
   api: string[];
   token: string;
   config: string;
-  chains: { chain_id: number; rpc: string[]; perps: Address }[];
+  chains: { chain_id: number; rpc: string[]; perps: Address; guard?: Address }[];
 } = JSON.parse(readFileSync(file, "utf8"));
 const chain = cluster.chains.find((c) => c.chain_id === Number(flags.chain));
 assert(chain, `${file} has no chain ${flags.chain}`);
 const { chain_id: chainId, perps } = chain;
+export const { guard } = chain;
 export const configFile = cluster.config;
 export const market = BigInt(flags.market);
 const trader = privateKeyToAddress(generatePrivateKey());
