@@ -6,6 +6,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/kestrel-perps/kestrel/internal/contracts"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
@@ -32,20 +33,24 @@ func (r *Rules) Route(spec *order.Spec) error {
 		return &Violation{"postconditions", "only the guard checks them, and no allow entry for this function has guarded = true"}
 	case carried && spec.Fetches():
 		return &Violation{"append", "this function goes through the guard, which cannot take a source's bytes yet"}
+	case carried && spec.GasLimit > r.memberGas():
+		return &Violation{"gas_limit", fmt.Sprintf("%d is above the limit of %d for a guarded order", spec.GasLimit, r.memberGas())}
 	case carried && carriedSize(spec) > maxCarriedSize:
 		return &Violation{"data", fmt.Sprintf("a guarded order's conditions travel with its call, and together they take %d bytes, over the limit of %d", carriedSize(spec), maxCarriedSize)}
 	}
 	return nil
 }
 
+// memberGas leaves a carrier the 64th that a call keeps back, and as much again for its own work.
+func (r *Rules) memberGas() uint64 { return r.CarrierGas() - r.CarrierGas()/32 }
+
 // maxCarriedSize leaves room for the rest of a carrier in the 128 KiB that nodes accept.
 const maxCarriedSize = 120 << 10
 
 func carriedSize(spec *order.Spec) int {
-	const conditionHead = 70
 	size := len(spec.Call.Data)
 	for c := range spec.Conditions() {
-		size += conditionHead + len(c.Probe.Data)
+		size += contracts.ConditionBytes + len(c.Probe.Data)
 	}
 	return size
 }

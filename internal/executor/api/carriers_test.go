@@ -37,6 +37,7 @@ func TestAnOrderThatCannotGoItsWayIsRefusedByName(t *testing.T) {
 	large := strings.Repeat(`{"to":"`+contract+`","op":"eq","value":1,"data":"0x`+strings.Repeat("00", 16<<10)+`"},`, 8)
 	for members, want := range map[string]string{
 		guarded + after:                  "",
+		guarded + `"gas_limit":16777216`: "gas_limit: 16777216 is above the limit of 16252928 for a guarded order",
 		guarded + named + appends:        "",
 		`"data":"0x04030201",` + appends: "",
 		after:                            "postconditions: only the guard checks them, and no allow entry",
