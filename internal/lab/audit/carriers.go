@@ -49,8 +49,8 @@ func recordsIn(r *history.Receipt) (records []carried.Record) {
 	return records
 }
 
-// isCarrier reports whether a key is a carrier's. No client's may have a space.
-func (s *story) isCarrier() bool { return strings.HasPrefix(s.key, "carrier ") && len(s.slots) > 0 }
+// isCarrier reports whether a key is a carrier's.
+func (s *story) isCarrier() bool { return strings.HasPrefix(s.key, "carrier/0x") && len(s.slots) > 0 }
 
 // booking is what one try shows of its carrier.
 type booking struct {

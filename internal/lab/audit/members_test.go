@@ -31,7 +31,7 @@ type fakeCarrier struct {
 func (w *world) carry(block uint64, members ...*fakeOrder) *fakeCarrier {
 	c := &fakeCarrier{fakeOrder: &fakeOrder{final: client.Order{Request: client.Request{ChainID: testChain, To: testGuard}}}, members: members}
 	w.sign(c.fakeOrder, original, block)
-	c.final.Key, c.events = "carrier "+c.tx.Hash.Hex(), nil
+	c.final.Key, c.events = "carrier/"+c.tx.Hash.Hex(), nil
 	for place, o := range members {
 		m := contracts.Member{Ticket: contracts.Ticket{Series: 1, Number: uint32(slices.Index(w.orders, o))}, Call: contracts.Call{To: o.final.To, Data: o.final.Data}}
 		for _, p := range o.final.Preconditions {
