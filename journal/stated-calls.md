@@ -21,6 +21,8 @@ An endpoint may drop overrides in silence. go-ethereum would then refuse the cal
 So every request with conditions carries a canary whose code and funds both come from overrides. It takes the place of the SHA-256 canary for the endpoint that leads, and is one more call for the one that seconds.
 I thought of leaving it out there, since a second vote only counts if it equals a tested one. But an honest endpoint without overrides would then be called wrong, and not named for what it lacks.
 
+A gateway may also cut the connection at each override, which held orders without conditions too. A request that is cut twice is now asked without its conditions, and then without any override.
+
 **Cost.** A view that demands a gas price of zero now reverts, where it had no value. A view of address zero's balance sees the override. An endpoint without overrides is of no use for conditions, where a payer stood in.
 
 **"Internal error".** The relay and the wrapper that told such a revert from a node's trouble are gone too. They ran a third and a fourth kind of call, for Hardhat 3.1 and one error of Besu.
@@ -110,7 +112,7 @@ Priced runs were not tried on Nitro, whose charge for data may make the two diff
 **What held.** Both kinds saw the stated fee, price, sender and gas, also with results of 2 MB, and direct triggers fired on a chain from before Cancun. Ten ways of refusing, ignoring or delaying overrides gave no wrong value, and with three endpoints no wait.
 reth's texts, played by a gateway, failed no sound order. Old, early, frozen and badly signed prices failed none, with an update call or without. Version 5's client and examples work unchanged, and its resting stops fired at each step of an upgrade. Eighteen earlier cases passed with no expectation changed.
 
-**What remains.** A price that lapses between the check and the block still reverts on chain. The update call names no gas price. Of 3,000 triggers that need direct calls, at 300 calls a second, two of three had not fired after 60 s, as in version 5. With two endpoints, one that cuts the connection at each override holds plain orders too.
+**What remains.** A price that lapses between the check and the block still reverts on chain. The update call names no gas price. Of 3,000 triggers that need direct calls, at 300 calls a second, two of three had not fired after 60 s, as in version 5.
 Real reth, Nethermind and Nitro nodes, and two shards, were not tried.
 
 **Judges.** The changes to the simulation, the audit, chaos, the soak and the simulator's lie are as strict as before. The provider with few methods no longer refuses overrides, as the rule allows, and a test of its own covers that.

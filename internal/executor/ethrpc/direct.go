@@ -53,19 +53,32 @@ func judgeOverrides(a *chain.Answer, at order.BlockRef) (evidence string, err er
 	return "", nil
 }
 
+func hasOverrides(q *chain.Query) bool {
+	return isCondition(q) || isSimulation(q) || q.Kind == chain.Fingerprint
+}
+
 // queryWithOverrides is query, but a request that holds conditions also proves that the endpoint obeys state overrides.
 // If it does not, they have no value, and the rest is asked without them.
 func (c *Client) queryWithOverrides(ctx context.Context, e *remote, at order.BlockRef, queries []*chain.Query, canaries []canary) ([]chain.Answer, error) {
-	if !slices.ContainsFunc(queries, isCondition) {
-		return c.query(ctx, e, at, queries, canaries)
+	tests, hasConditions := canaries, slices.ContainsFunc(queries, isCondition)
+	if hasConditions { // This canary proves all that hashCanary does.
+		tests = append(slices.DeleteFunc(slices.Clone(canaries), func(k canary) bool { return k == hashCanary }), overridesCanary)
 	}
-	// This canary proves all that hashCanary does.
-	tests := append(slices.DeleteFunc(slices.Clone(canaries), func(k canary) bool { return k == hashCanary }), overridesCanary)
 	answers, err := c.query(ctx, e, at, queries, tests)
-	// A gateway may fail a whole request for its overrides, with any status.
-	_, failedWhole := errors.AsType[statusError](err)
-	if !failedWhole && !errors.Is(err, errNoOverrides) {
-		return answers, err
+	// A gateway may fail a whole request for its overrides, with any status or by cutting the connection.
+	cutOff := func() bool {
+		_, broke := errors.AsType[networkError](err)
+		return broke && ctx.Err() == nil && !unwanted(ctx) && slices.ContainsFunc(queries, hasOverrides)
 	}
-	return c.queryWithout(ctx, e, at, queries, canaries, isCondition, errNoOverrides.Error())
+	if cutOff() { // Once may be chance.
+		answers, err = c.query(ctx, e, at, queries, tests)
+	}
+	_, badStatus := errors.AsType[statusError](err)
+	if hasConditions && (badStatus || cutOff() || errors.Is(err, errNoOverrides)) {
+		answers, err = c.queryWithout(ctx, e, at, queries, canaries, isCondition, errNoOverrides.Error())
+	}
+	if cutOff() {
+		return c.queryWithout(ctx, e, at, queries, canaries, hasOverrides, errNoOverrides.Error())
+	}
+	return answers, err
 }

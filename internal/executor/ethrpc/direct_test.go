@@ -5,6 +5,7 @@ import (
 	"math/big"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -97,4 +98,36 @@ func TestAnAddressWithoutCodeIsToldFromAContract(t *testing.T) {
 			}
 		}
 	})
+}
+
+// gethThatResets cuts the connection at requests that hold some text, so many times.
+func gethThatResets(t *testing.T, text string, times int64) *witnessNode {
+	var left atomic.Int64
+	left.Store(times)
+	n := newWitnessNode(t, startGeth(t))
+	n.resets.Store(new(func(body []byte) bool { return bytes.Contains(body, []byte(text)) && left.Add(-1) >= 0 }))
+	return n
+}
+
+func TestAnEndpointThatResetsTheConnectionAtOverridesAnswersTheRest(t *testing.T) {
+	const always = 1 << 30
+	for name, c := range map[string]struct {
+		text            string
+		times           int64
+		condition, runs chain.Limit
+	}{
+		"at each":          {`"balance"`, always, chain.NoMethod, chain.NoMethod},
+		"at a condition's": {`"maxPriorityFeePerGas":"0x0"`, always, chain.NoMethod, 0},
+		"once by chance":   {`"balance"`, 1, 0, 0},
+	} {
+		n := gethThatResets(t, c.text, c.times)
+		call := simulation(whoCalls, 100_000, 0)
+		runs := chain.Query{Kind: chain.Simulate, Series: &chain.Series{Calls: []chain.Query{call}, Start: n.headAt(t, n.head.Number).Time + 1}}
+		answers := n.Read(t.Context(), n.head, []chain.Query{call, conditionOn(shyFee), runs})
+		for i, lack := range []chain.Limit{0, c.condition, c.runs} {
+			if a := answers[i]; a.Limit != lack || (a.Status == chain.Answered) != (lack == 0) {
+				t.Errorf("%s: query %d gives %+v", name, i, a)
+			}
+		}
+	}
 }

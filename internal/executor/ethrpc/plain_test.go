@@ -110,6 +110,8 @@ type witnessNode struct {
 	head   order.BlockRef
 	// refusal, if set, is the HTTP status for a request with a state override.
 	refusal atomic.Int64
+	// resets, unless nil, picks the requests at which the connection is cut.
+	resets atomic.Pointer[func(body []byte) bool]
 }
 
 func onEveryClient(t *testing.T, test func(*testing.T, *witnessNode)) {
@@ -145,6 +147,9 @@ func newWitnessNode(t *testing.T, node realNode) *witnessNode {
 	})
 	gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body) // A broken request is the node's to refuse.
+		if resets := n.resets.Load(); resets != nil && (*resets)(body) {
+			panic(http.ErrAbortHandler)
+		}
 		if status := n.refusal.Load(); status != 0 && bytes.Contains(body, []byte(`"balance"`)) {
 			w.WriteHeader(int(status))
 			return

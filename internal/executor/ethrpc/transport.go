@@ -91,12 +91,17 @@ func dialTCP(ctx context.Context, _, address string) (net.Conn, error) {
 	return tcp.Dial(ctx, address)
 }
 
+// networkError is a connection that could not be made, or broke.
+type networkError string
+
+func (e networkError) Error() string { return string(e) }
+
 // hide returns a network error without the URL's parts.
 func (t *transport) hide(err error) error {
 	if err == nil {
 		return nil
 	}
-	return errors.New(chain.Printable(t.redact.Replace(err.Error())))
+	return networkError(chain.Printable(t.redact.Replace(err.Error())))
 }
 
 // carry sends body and appends the answer to reply, unless it has over most bytes. After an error, body may still be in use.
