@@ -17,6 +17,8 @@ const (
 	firstWindow, maxWindow, minBatch = 4096, 65536, 4
 	// windowParts is into how many batches a window is split at most, however many lanes there are.
 	windowParts = 16
+	// roomyBatch is the size from which a batch's own work may be what makes it slow.
+	roomyBatch = 48
 	// cycleSmoothing is how many batches the estimate of their duration spans.
 	cycleSmoothing = 16
 	// lateSplit is into how many batches the orders of one that ran out of time are split.
@@ -40,6 +42,8 @@ type pacing struct {
 	// out is how many orders lanes have in hand, and window how many they may. Without it, a
 	// backlog slows every check past max_check_age, and all the work is thrown away again and again.
 	out, window int
+	// wasSlow means that the last batch came near its limit. One small batch may do so by chance.
+	wasSlow bool
 	// backlog means that more is wanted than the next block will take. reserved is then kept for urgent orders,
 	// and express for the tags that have no part in a flood.
 	backlog           bool
@@ -62,17 +66,19 @@ func (p *pacing) room(lanes int) int {
 
 // finished takes account of a batch whose checks took this long, of the limit.
 func (p *pacing) finished(b *batch, lanes int, took, limit time.Duration) {
-	size := len(b.items)
+	size, slow := len(b.items), took > limit*4/5
+	// A small batch's time is that of its round trips, which a larger one shares.
+	cramped := p.window < parts(lanes)*roomyBatch
 	switch {
-	case took > limit*4/5 && !b.suspect:
+	case slow && !b.suspect && (p.wasSlow || size >= roomyBatch):
 		p.window = min(p.window, max(p.out/2, parts(lanes)*max(size/2, minBatch)))
-	case took > limit*4/5 || p.out <= p.window/2 && p.window >= firstWindow:
-	case took < limit/4:
+	case slow || p.out <= p.window/2 && p.window >= firstWindow:
+	case took < limit/4 || cramped && took < limit*2/3:
 		p.window = min(p.window+size, maxWindow)
 	default:
 		p.window = min(p.window+size/8+1, maxWindow)
 	}
-	p.out -= size
+	p.out, p.wasSlow = p.out-size, slow
 	for _, t := range b.tickets {
 		if t.state == gone {
 			p.throughput.note()
