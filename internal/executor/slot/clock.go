@@ -128,7 +128,8 @@ func (l *Line) count(judged, blocks uint64, open time.Duration, v *View) {
 		l.doubted += judged
 		return
 	}
-	if doubted := v.blockTimes(l.doubted); l.Standing == Skipped && !l.first.Sent && doubted <= findingOut { // That was no outage after all.
+	sendsWereNoCause := l.Standing == Skipped && (!l.first.Sent || l.skips > 0) // It is refused by itself, or was skipped before and after.
+	if doubted := v.blockTimes(l.doubted); sendsWereNoCause && doubted <= findingOut {
 		l.skips, l.lost = l.skips+int(l.doubted), l.lost+doubted
 	}
 	switch {

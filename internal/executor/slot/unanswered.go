@@ -25,7 +25,7 @@ func (s *Slot) Heard(class chain.Class, now time.Duration) {
 		s.Unheard(now)
 		return
 	}
-	s.outlasted = class == chain.Acknowledged && s.Unanswered() && now-s.unanswered.since >= actsWithin
+	s.outlasted = class == chain.Acknowledged && s.Unanswered() && now-s.unanswered.since >= actsWithin && s.hadNoChance(now)
 	s.AnsweredAt, s.unanswered, s.Ignored = now, unanswered{}, false
 }
 
@@ -33,7 +33,13 @@ func (s *Slot) Heard(class chain.Class, now time.Duration) {
 func (s *Slot) Unheard(now time.Duration) {
 	run := &s.unanswered
 	run.count, run.since, run.last = run.count+1, cmp.Or(run.since, now), now
-	s.spurned = s.spurned || !s.isCall() && !s.Sent && s.unanswered.count >= spurnedAfter
+	s.spurned = s.spurned || !s.isCall() && !s.Sent && s.unanswered.count >= spurnedAfter && s.hadNoChance(now)
+}
+
+// hadNoChance reports whether nodes have taken nothing of the slot for nearly all of its patience. Sends that only fail often
+// have shorter runs, and must not start the clock again.
+func (s *Slot) hadNoChance(now time.Duration) bool {
+	return s.AnsweredAt == 0 || now-s.AnsweredAt >= patience-turn
 }
 
 // Passed notes that a node took a later nonce from the send in which it gave no known answer for this one.
