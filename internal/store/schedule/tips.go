@@ -12,7 +12,9 @@ import (
 
 const (
 	// leftToOthers of a block goes to the highest outside bids, which are not worth beating.
-	leftToOthers = 0.1
+	leftToOthers = 0.08
+	// worthARise is how much more of a block a higher tip must win, since a rise has every waiting transaction signed again.
+	worthARise = 0.03
 	// outbid is the margin over the bid that must be passed.
 	outbid = 1.25
 	// fade lowers a tip after a block that we filled, which hides what those left out had offered.
@@ -48,15 +50,27 @@ func (m *market) tipFor(gas float64, former uint64) uint64 {
 		return max(former, m.leastTip())
 	}
 	depth := max(m.Limit-gas, leftToOthers*m.Limit)
-	for _, bid := range m.last.Bids {
-		if depth -= float64(bid.Gas); depth <= 0 {
-			return max(times(bid.Tip, outbid), m.leastTip())
+	if bid, found := m.bidAt(depth); found {
+		tip := times(bid, outbid)
+		if lower, _ := m.bidAt(depth + worthARise*m.Limit); former > lower && float64(m.last.OurGas) > worthARise*m.Limit {
+			tip = min(tip, former)
 		}
+		return max(tip, m.leastTip())
 	}
 	if m.full() { // Another shard may have filled it, at a tip that this one never had to offer.
 		return max(times(max(former, m.last.ShardsTip), fade), m.leastTip())
 	}
 	return m.leastTip()
+}
+
+// bidAt returns the tip of the outside bid that had so much gas ahead of it in the last block.
+func (m *market) bidAt(depth float64) (tip uint64, found bool) {
+	for _, bid := range m.last.Bids {
+		if depth -= float64(bid.Gas); depth <= 0 {
+			return bid.Tip, true
+		}
+	}
+	return 0, false
 }
 
 // prices returns the tips when this much gas is waiting. They are for twice as much, since a later order with
