@@ -1,6 +1,6 @@
 # Bug 168: an order that expires before any block raises the tip
 
-**Found** by the simulation, in seed 60015543 with `-endpoints` ([the sweep](version-6-sweep.md)). **Open.**
+**Found** by the simulation, in seed 60015543 with `-endpoints` ([the sweep](version-6-sweep.md)). **Fixed.**
 
 **How it showed.** A lane paid for six trials' no-ops in 14 s, more than the judge allows. Three orders had each expired within 80 ms of their signing, on a chain with 250 ms blocks.
 
@@ -11,6 +11,6 @@ My first guess was that a spike in the endpoints' suggestion had made the old su
 
 **Tried, and not kept.** Ignoring calls that have less than a block to live makes the seed and the test pass. But with 12 s blocks, orders that live for 10 s would then never teach a higher tip, and would all be lost under a miners' floor.
 
-**Not tried.** End the wait when the first block after the call mines its first no-op. A chain that makes no block until a tip suits it would need care.
+**Fix.** The wait ends when the first block after the call mines its no-op. Where blocks are made only for a tip that suits, the call must also have been stopped within a block time.
 
-**Test.** `TestOpenBug168AnOrderThatNoBlockCouldTakeRaisesNoTip`.
+**Test.** `TestAnOrderThatNoBlockCouldTakeRaisesNoTip` failed first.

@@ -54,7 +54,7 @@ every lane had about 38 ahead of it, and it did not pick the shortest. A lane is
 and an urgent order goes there even before it is clear. It waits 2 blocks. Bounding what is signed by what the last block took was not tried, since one small block would then throttle the next.
 
 What is left: a block that holds only the slots ahead of an urgent order looks to the other lanes like one with room. Some then doubled their tips, twice at most.
-Calling that a queue would starve them under a hidden floor that only urgent orders meet.
+That became [bug 166](bug-166-bidding-for-bytes.md).
 
 ## On real processes
 
@@ -95,10 +95,10 @@ A wrong guess: every no-op that ended an unmined call was at first a lesson. One
 C1 on three models, C3 on Base and Arbitrum, and C4 lost no order, on seed 1 and before these mends. Against the ideal sender, their costs were within 3% of version 5's and their times within 1%. In absolute terms C1 paid up to 7% more for a gas, and C4 took 6% longer. Mixed faults passed the audit on Base, Arbitrum and BSC.
 The older cases of bugs 35, 146, 157 and 163 passed unchanged.
 
-**What is left,** as in version 5. A call that needs about eight raises runs its cap into the ceiling, and then tips all of it: 50 gwei under a floor of 1. Under a hidden floor on Ethereum, the first no-ops pay their whole ceiling, to keep the 60 s.
+**What is left,** as in version 5. Under a hidden floor on Ethereum, the first no-ops pay their whole ceiling, to keep the 60 s.
 
 C2 on Base is slower than version 5, and can miss its target. On a busy machine the other tags' p99 was 665 ms before these mends, and 638 and 694 ms after, against 506 ms. Those are ratios of 1.35, 1.20 and 1.48, where 1.25 is allowed.
-It signed over five times the bumps. The cause was not traced.
+It signed over five times the bumps. That was [traced and mended later](tips.md#a-rise-must-be-worth-its-bumps).
 
 **Not tried:** C3 on Ethereum, an upgrade under load, go-ethereum's own oracle, and the soak.
 

@@ -93,16 +93,40 @@ No order ran twice or was answered wrongly. Halts, pauses, empty purses, base fe
 | Ten shunned calls on Arbitrum's model, with three executors | 63 s | 44 s | The waits that show a call to be ignored count |
 | A sequencer refuses a call as reverting, and holds the one behind it for a second | 37 s | 27 s | The same |
 | A shunned call of 8M gas, in blocks of 10M that another shard uses | 122 s, as long as the load lasted | 26 s | That shard is no excuse once the call tips four times as much |
-| A least tip between the two ceilings, for 70 s | 15 no-ops | 2 | [Bug 165](bug-165-tip-over-the-ceiling.md), which is open in part |
+| A least tip between the two ceilings, for 70 s | 15 no-ops | 2 | [Bug 165](bug-165-tip-over-the-ceiling.md) |
 | At version 5, the call behind a no-op, with 12 s blocks | It ended with no block of its own | Two blocks and a raise | Seen only in `slot`'s tests |
 
 The second is a trade: the 60 s are kept, and those 34 wait a finality, which on a real chain is longer than the line would have taken.
 Other testers found three more: a cancellation's no-op kept the clock running on a lane that was only slow, a line of reopened calls was never cleared, and a no-op that waited behind another started the clock again.
 
-**Left as it is.** With seven sends in ten failing, a shunned call took 33 s. With eight it took 37 and 100 s, and with nine 110 s: a run of failed sends, of the call or its no-op, counts as an outage and starts the clock again. Endpoints that simulate a no-op and no call still count against the calls. [Bug 33](bug-33-no-trial-of-its-own.md) has two open parts.
+**Left as it is.** Endpoints that simulate a no-op and no call still count against the calls. [Bug 33](bug-33-no-trial-of-its-own.md) has two open parts.
 **Not tried:** go-ethereum, a contract that skips its work, and wrong clocks beside a stop's minute.
 
 **Changed judges.** These were restored, and pass: that no new order joins a line, that a banned address keeps its first try, the gap judge wherever nodes refuse no-ops for under 60 s, the raise before version 6, a line of mostly barred calls,
 calls that wait for their tag, and seven seeds. [Bug 56](bug-56-urgent-orders-wait.md) was reopened, and bug 77's first part got a test.
 These follow from the rule, and stay: a halt of an idle chain may cost the first nonce, only three shunned calls spare their line, sound calls in a cleared line get no-ops, and a call that waits for its tag has 40 s, or three blocks of 12 s.
 The audit now also excuses a no-op in a line whose first was mined together with sound calls. The case of bug 147 now gives its order `once`, since it would otherwise try again.
+
+## Sends that fail often
+
+With eight sends in ten failing, the tester saw a shunned call take 37 and 100 s, and with nine 110 s. Any three failed sends of the call, or six of its no-op, passed for an outage and started the clock again.
+That now takes a slot of which no node has taken anything for 20 s. A pause of under 6 s between two blocks that skip the call counts too. On real processes, three runs with eight in ten took 25 to 27 s, and two with nine took 26 and 40 s.
+
+These are the shares of about 100 simulated runs each in which the nonce stayed open for 60 s.
+
+| Sends | Before | Only a long run is an outage | And short pauses count |
+|---|---|---|---|
+| 70% are refused | 13% | 0 | 0 |
+| 80% | 38% | 0 | 0 |
+| 90% | 79% | 16% | 15% |
+| 70% hang | 27% | 4% | 1% |
+| 80% | 62% | 24% | 17% |
+| 90% | 94% | 90% | 87% |
+
+While sends hang, no endpoint replies for many seconds at a time. That is an outage that shows, so the clock stands, and I left it so.
+The price of the change: after an unseen outage of under 20 s, a call that also needs a higher tip has only what is left of its 25 s.
+
+## A raise that tipped its whole cap
+
+Each raise doubled the cap up to half the ceiling, and after that took a tenth more. The eighth reached the ceiling, where an attempt cannot be outbid and so tips all: 50 gwei under a floor of 1.
+A call's cap now doubles only up to an eighth of its limit, unless a node has refused it. A node that wants the cap doubled costs such a call one more round.

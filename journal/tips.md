@@ -35,6 +35,26 @@ I took 1.25, a tenth and 0.9, between the first two. Leaving more to others is c
 Fading the tip's *ratio* to the base fee looked better still: on Ethereum the fee rises an eighth a block, so every second block outbids a fading tip. It gained a point in C1. But a tip that creeps up by
 less than a tenth makes new transactions pass older ones that cannot yet be replaced. C2 on Ethereum fell from 99% to 63%, and one order was given up. It was dropped.
 
+## A rise must be worth its bumps
+
+On Base's 200 ms blocks, C2 had five times the bumps of the older model, and missed its time in two runs of three. The tip ran in a sawtooth: one outside bid too many lifted it by a quarter, and it faded for two blocks.
+Each rise had a block's worth of waiting calls signed again, which put them all ahead of the other tags' next orders. I had guessed at the first offer, which plays no part in full blocks.
+
+The tip now stays while a higher one would win under 3% more of the block. These are medians of 24 markets of Base, with the worst in brackets.
+
+| Left to others; worth a rise | C1: time | Cost | Bumps an order | C2 for 180 s: met | Time |
+|---|---|---|---|---|---|
+| 10%; any, as before | 0.97 | 1.16 (1.37) | 0.36 | 88% | 0.54 (1.22) |
+| The same, fading once a second | 0.96 | 1.15 (1.42) | 0.18 | 67% | 0.44 (2.39) |
+| The same, with a margin of 1.11 | 0.97 | 1.05 (1.15) | 0.51 | 8% | 2.02 (2.24) |
+| 12%; any | 0.98 | 0.98 (1.03) | 0.29 | 88% | 1.17 (1.77) |
+| 10%; 2% | 0.99 | 0.96 (1.04) | 0.10 | 100% | 0.31 (0.62) |
+| 10%; 5% | 1.01 | 0.85 (1.02) | 0.06 | 100% | 0.04 (0.24) |
+| **8%; 3%** | 0.98 | 1.03 (1.19) | 0.07 | 100% | 0.00 (0.17) |
+
+The wait is the main figure, so I took the one that gives up least of it: under 1%. BSC went from 1.20 to 1.09 of the ideal's cost, and from 0.33 to 0.08 bumps. Ethereum's bumps went from 0.16 to 0.10, and Arbitrum's worst from 0.38 to 0.19, at the same times.
+On real processes, C2 on Base with seed 1 signed 467 bumps where it had signed 4,500 to 5,100, and its time ratio was 0.70 where it had been 1.20 to 1.48. That was one run, on a busy machine.
+
 ## Two additions
 
 - **The tip follows the gas that is wanted,** not the budget. The model always priced a whole budget, so a lone order on a calm chain would have outbid nine tenths of a block.

@@ -23,7 +23,7 @@ None of the seven broke a rule of safety. A run stops at its first broken rule, 
 | 60003740 | The same | The lane counted a block as one that mined a no-op, because the slot had one. The block had mined the call. | Open. `Line.move` would have to look at the mined attempt. |
 | 60013854 | The same | A delegation used the first nonce. The ledger believes that only after several readings, so the lane counted a block that had moved it. | Open. |
 | 61200827 | The same | A call behind a stuck one could not be sent again, and got its no-op 25 s after its signing, with only two blocks made since. | Open. The holder was new, and I take it that it counted an older block too. |
-| 60015543 | Too many trials of a lower tip | [Bug 168](bug-168-raise-without-a-chance.md) | Open. |
+| 60015543 | Too many trials of a lower tip | [Bug 168](bug-168-raise-without-a-chance.md) | Fixed. |
 
 An early no-op costs its order a try. In each of the four, the call had waited for at least 25 s of true time.
 
@@ -40,6 +40,7 @@ The first run of all checks, on an overloaded machine, found three races. None w
 `gap-promise` later failed one run in six. It notes where each lane's line ends while that lane's first nonce blocks, but its wait stopped at the first lane that was not done.
 So the line of chain 9002 was first looked at once 9001's had cleared. In the failed run, nonces 30 to 32 had their no-ops within 40 s, and 33 was signed after that and taken for part of the line. The wait now shows every lane to its condition. The 60 s are unchanged.
 
-A throwaway scenario for that, with four shunned calls and a leader or a holder killed every 10 s, left the first nonce open for 60 s on a sequencer without empty blocks. That was not traced, and has no test yet.
+A throwaway scenario for that, with four shunned calls and a leader or a holder killed every 10 s, left the first nonce open for 60 s on a sequencer without empty blocks. The kills played no part. The model's sequencer kept the shunned call for ever, and answered each of five no-ops with "nonce too low", the first at 25 s. No sender can fill such a nonce.
+With a sequencer that refuses the calls, and with pools that refuse or shun them, all 352 runs cleared the line within 50 s: `TestALineIsClearedWhileTheLeaderAndTheHolderAreKilledInTurn`.
 
 `TestOnlyAHaltThatWasSeenIsCleared` was reported to have got 200 for 504 once. It passed 400 runs under load, and no run failed when six copies shared one core. I found no cause.

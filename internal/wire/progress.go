@@ -35,22 +35,34 @@ type Progress struct {
 	Earliest uint64
 	// Largest is, by order.Priority, the most gas and the most data of the orders that Served counts.
 	Largest [3]Size
+	// Cheapest is, by order.Priority, the lowest tip of the orders that Served counts, and MinedTip the lowest that Mined took.
+	// They are zero for a no-op, and from a leader of version 5.
+	Cheapest [3]uint64
+	MinedTip uint64
 }
 
 // NoteMined takes account of an order that is in a block.
 func (p *Progress) NoteMined(o *order.Order) {
 	block, checked, by := o.Inclusion.Block.Number, o.Attempts[0].Checked.Number, o.Spec.Priority
+	var tip uint64
+	if o.Newest().Kind != order.Noop {
+		tip = o.Newest().Fees.Tip
+	}
 	if block > p.Mined {
-		p.Mined, p.Earliest = block, 0
+		p.Mined, p.Earliest, p.MinedTip = block, 0, tip
+	}
+	if block == p.Mined {
+		p.MinedTip = min(p.MinedTip, tip)
 	}
 	if block == p.Mined && o.Newest().Kind != order.Noop && (p.Earliest == 0 || checked < p.Earliest) {
 		p.Earliest = checked
 	}
 	if checked > p.Served[by] {
-		p.Served[by], p.Largest[by] = checked, Size{}
+		p.Served[by], p.Largest[by], p.Cheapest[by] = checked, Size{}, tip
 	}
 	if size, largest := SizeOf(o), &p.Largest[by]; checked == p.Served[by] {
 		largest.Gas, largest.Data = max(largest.Gas, size.Gas), max(largest.Data, size.Data)
+		p.Cheapest[by] = min(p.Cheapest[by], tip)
 	}
 }
 

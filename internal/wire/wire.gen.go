@@ -8288,8 +8288,8 @@ func (z Problem) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Progress) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o = msgp.AppendUint64(o, z.Cursor)
 	o = msgp.AppendUint64(o, z.Mined)
 	o = msgp.AppendArrayHeader(o, uint32(3))
@@ -8372,6 +8372,11 @@ func (z *Progress) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, z.Largest[za0006].Gas)
 		o = msgp.AppendInt(o, z.Largest[za0006].Data)
 	}
+	o = msgp.AppendArrayHeader(o, uint32(3))
+	for za0007 := range z.Cheapest {
+		o = msgp.AppendUint64(o, z.Cheapest[za0007])
+	}
+	o = msgp.AppendUint64(o, z.MinedTip)
 	return
 }
 
@@ -8650,6 +8655,34 @@ func (z *Progress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0009 uint32
+		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Cheapest")
+			return
+		}
+		if zb0009 != uint32(3) {
+			err = msgp.ArrayError{Wanted: uint32(3), Got: zb0009}
+			return
+		}
+		for za0007 := range z.Cheapest {
+			z.Cheapest[za0007], bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Cheapest", za0007)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.MinedTip, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MinedTip")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -8700,7 +8733,7 @@ func (z *Progress) Msgsize() (s int) {
 	for za0005 := range z.Vacant {
 		s += z.Vacant[za0005].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.ArrayHeaderSize + (3 * (10 + msgp.Uint64Size + msgp.IntSize))
+	s += msgp.Uint64Size + msgp.ArrayHeaderSize + (3 * (10 + msgp.Uint64Size + msgp.IntSize)) + msgp.ArrayHeaderSize + (3 * (msgp.Uint64Size)) + msgp.Uint64Size
 	return
 }
 

@@ -89,3 +89,13 @@ func TestACancellationPaysOverTheCeilingAndClearsNoLine(t *testing.T) {
 		}
 	})
 }
+
+func TestACallThatNeedsManyRaisesTipsAtMostTwiceWhatIsWanted(t *testing.T) {
+	for _, baseFee := range []uint64{gwei / 100, gwei / 10, gwei, 3 * gwei} {
+		r := newRig(fast)
+		r.Head.BaseFee, r.Profile.FeeHeadroom = baseFee, 1024
+		if noops := r.wants(gwei, time.Hour); noops > 0 || r.mined[0].Newest().Fees.Tip > 2*gwei {
+			t.Errorf("at a base fee of %s: %d no-ops, and a tip of %s", order.Gwei(baseFee), noops, order.Gwei(r.mined[0].Newest().Fees.Tip))
+		}
+	}
+}

@@ -168,10 +168,10 @@ func (l *Line) noteMined(s *Slot, v *View) {
 	l.movedAt = v.Now
 }
 
-// noopWaited returns how long ago the no-op was signed that took the place of the slot's call.
+// noopWaited returns for how long blocks left out the no-op that took the place of the slot's call. The last one has mined it.
 func (s *Slot) noopWaited(v *View) (waited time.Duration) {
 	for i := len(s.Order.Attempts) - 1; i >= 0 && s.Order.Attempts[i].Kind == order.Noop; i-- {
-		waited = v.Wall.Sub(s.Order.Attempts[i].At)
+		waited = v.Wall.Sub(s.Order.Attempts[i].At) - v.Profile.BlockTime
 	}
 	return waited
 }

@@ -139,8 +139,7 @@ func (l *Line) bump(s *Slot, v *View) Action {
 		return Action{}
 	}
 	if action.Raise {
-		// Some nodes want the cap doubled too.
-		want.Tip, want.Cap = max(want.Tip, v.raised(last.Tip)), min(add(times(last.Cap, 2), 1), limit/2+1)
+		want.Tip, want.Cap = max(want.Tip, v.raised(last.Tip)), s.raisedCap(limit)
 	}
 	if l.doubts(s, v) {
 		want.Tip = max(want.Tip, times(v.tipAt(s.Order), farAbove+1))

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/params"
 
+	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -237,6 +238,16 @@ func (s *Slot) afford(kind order.Kind, fees order.Fees, v *View) (order.Fees, bo
 func (v *View) raised(tip uint64) uint64 {
 	tip = max(add(times(tip, 2), 1), v.Head.BaseFee/8, v.Profile.MinTip)
 	return max(tip, min(add(v.Hint, v.Hint/2), times(tip, maxHintStep)))
+}
+
+// raisedCap returns the cap for a raise. Some nodes want it doubled too. Until one says so, it leaves room for twenty more raises,
+// since the last that a limit allows has to tip all of it.
+func (s *Slot) raisedCap(limit uint64) uint64 {
+	most := limit/2 + 1
+	if s.isCall() && s.Complaint == chain.Acknowledged {
+		most = limit / 8
+	}
+	return min(add(times(s.highest().Cap, 2), 1), most)
 }
 
 // towards returns the first of so many equal multiples that lead from a tip to most.

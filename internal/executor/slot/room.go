@@ -5,8 +5,8 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-// No header shows that a block was full of bytes. So a block had room for a call only if it had the gas and took no earlier call
-// of ours, or if it took a later one that is no smaller.
+// No header shows that a block was full of bytes. So a block had room for a call only if it had the gas and took no call of ours
+// that had the right to go first, or if it took a later one that is no smaller and tipped about the same.
 
 // full reports whether the newest block had no gas to spare.
 func (v *View) full() bool { return v.Profile.Spare(v.Head.GasUsed, v.Head.GasLimit) == 0 }
@@ -27,8 +27,18 @@ func (s *Slot) behindAnotherShards(v *View) bool {
 }
 
 // behindOurs reports whether the newest block mined a call of ours that was signed no later than the slot's.
+// One that began under the market, as a trial does, joined the queue with its bump.
 func (s *Slot) behindOurs(v *View) bool {
-	return v.minedOurs() && v.Progress.Earliest != 0 && v.Progress.Earliest <= s.Order.Attempts[0].Checked.Number
+	joined := &s.Order.Attempts[0]
+	if len(s.Order.Attempts) == 2 && s.isCall() && s.Attempt.Fees.Tip <= v.tipAt(s.Order) {
+		joined = s.Attempt
+	}
+	return v.minedOurs() && v.Progress.Earliest != 0 && v.Progress.Earliest <= joined.Checked.Number
+}
+
+// yieldsTo reports whether a transaction of ours went first by an urgent order's tip, which those ahead of it in its lane offer too.
+func (s *Slot) yieldsTo(tip uint64, v *View) bool {
+	return tip >= times(max(s.Attempt.Fees.Tip, v.tipAt(s.Order), 1), wire.UrgentMargin)
 }
 
 // overtaken reports whether the newest block mined others of ours, although the slot's turn had come: an order that was signed later,
@@ -38,7 +48,7 @@ func (s *Slot) overtaken(v *View) bool {
 	after := func(by order.Priority, attempt *order.Attempt) bool {
 		served, checked := v.Progress.Served[by], attempt.Checked.Number
 		later := served > checked+1 || served > checked && v.Profile.BlockTime > turn/2
-		return later && v.Progress.Largest[by].Covers(wire.SizeOf(s.Order))
+		return later && v.Progress.Largest[by].Covers(wire.SizeOf(s.Order)) && !s.yieldsTo(v.Progress.Cheapest[by], v)
 	}
 	priority, arrival := s.Order.Spec.Priority, s.Attempt
 	if priority == order.Urgent && v.Profile.Replacement && s.tip(v) >= outbid(v.Tip(order.Normal)) {

@@ -534,10 +534,12 @@ func TestACallOffersWhatANoopBeforeItPaidOnlyToAvoidOneOfItsOwn(t *testing.T) {
 	}
 }
 
-func TestTheFirstRaiseDoublesTipAndCap(t *testing.T) {
+func TestARaiseDoublesTipAndCapOnceANodeHasRefusedOne(t *testing.T) {
 	r := newRig(fast)
 	r.Profile.FeeHeadroom = 200
 	s := r.open(order.Spec{})
+	r.run(2 * fast)
+	s.Complaint = chain.SlotHeld
 	r.run(2 * fast)
 	if first, last := s.Order.Attempts[0].Fees, s.Attempt.Fees; last.Tip < 2*first.Tip || last.Cap < 2*first.Cap {
 		t.Errorf("%+v follows %+v", last, first)

@@ -59,7 +59,7 @@ func (l *Line) judgeRoom(s *Slot, v *View) Standing {
 		return Queued
 	case s.overtaken(v) || l.outbidsMarket(s, v):
 		return Skipped
-	case s.behindOurs(v), !fits && v.minedOurs():
+	case s.behindOurs(v), v.minedOurs() && (!fits || s.yieldsTo(v.Progress.MinedTip, v)):
 		return Queued
 	case !fits:
 		return Outbid

@@ -4,23 +4,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
-// Bug 166 may double a tip twice. This keeps it from getting worse.
+// Bug 166. Only the calls ahead of an urgent order may come to offer its tip.
 func TestLanesDoNotOutbidEachOtherForBlocksThatAreFullOfBytes(t *testing.T) {
-	floodBlocksWithBytes(t, 4*usualTip+3)
-}
-
-func TestOpenBug166AnUrgentOrderStartsNoBiddingForBlocksThatAreFullOfBytes(t *testing.T) {
-	knownbug.Expect(t, 166)
-	floodBlocksWithBytes(t, 2*usualTip)
-}
-
-// floodBlocksWithBytes sends an urgent order past a flood, whose tips may then rise to a limit.
-func floodBlocksWithBytes(t *testing.T, mostTip uint64) {
-	t.Helper()
 	for name, submit := range map[string]func(*world, *modelChain) []*order.Spec{
 		"at once":          func(w *world, c *modelChain) []*order.Spec { return w.submitPlain(c, 150) },
 		"over some blocks": func(w *world, c *modelChain) []*order.Spec { return w.flow(c, 15, 10*time.Second) },
@@ -45,7 +33,7 @@ func floodBlocksWithBytes(t *testing.T, mostTip uint64) {
 				w.confirms(flood...)
 				waited := w.order(urgent).Inclusion.Block.Number - since
 				require(waited <= 4, "an urgent order waited for %d blocks", waited)
-				requireTipsUpTo(mostTip)
+				requireTipsUpTo(2 * usualTip)
 			}, withKeys(maxKeys))
 		})
 	}

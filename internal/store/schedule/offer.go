@@ -160,7 +160,7 @@ func (f *offer) mined(o *order.Order, usual uint64, m *market, now time.Duration
 		f.needed, f.suggested = min(f.needed, tip), min(f.suggested, tip)
 	}
 	f.trial.mined(o, refutes, offered, m.profile, now)
-	if attempt.Kind != order.Noop {
+	if attempt.Kind != order.Noop || metNoBlock(o, m.profile) {
 		f.waiting = nil
 	}
 	switch lesson := lessonOf(o, attempt, offered, m); {
@@ -169,6 +169,14 @@ func (f *offer) mined(o *order.Order, usual uint64, m *market, now time.Duration
 	case lesson != 0 && o.Attempts[0].Checked.Number >= f.excusedAt && (f.lesson == 0 || lesson < f.lesson):
 		f.lesson = lesson
 	}
+}
+
+// metNoBlock reports whether a call was stopped before any block could take it, and the very next one mined its no-op.
+// Some chains make no block until a tip suits them, so there its time counts too.
+func metNoBlock(o *order.Order, p *chain.Profile) bool {
+	call := &o.Attempts[0]
+	stoppedAtOnce := p.EmptyBlocks || o.Newest().At.Sub(call.At) < p.BlockTime
+	return call.Kind != order.Noop && stoppedAtOnce && o.Inclusion.Block.Number <= call.Checked.Number+1
 }
 
 // lessonOf returns the tip that a slot's mined attempt shows to be wanted, or zero unless blocks left out its call at the offer.

@@ -4,12 +4,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
-func TestOpenBug168AnOrderThatNoBlockCouldTakeRaisesNoTip(t *testing.T) {
-	knownbug.Expect(t, 168)
+// Bug 168.
+func TestAnOrderThatNoBlockCouldTakeRaisesNoTip(t *testing.T) {
 	scenario(t, publicPool, func(w *world, c *modelChain) {
 		c.suggestedTip = 1 // So the offer is the least tip, and no trial is due.
 		w.run(5 * time.Second)
