@@ -53,6 +53,7 @@ Version 5 raised 10 to 18 times, and lost 4 to 30 orders.
 | Sending the last mined transaction again | A firewall can reject any request that holds one call. That looks like lost sends, which must cost no no-op. |
 | Simulating a no-op | One call's slow check spoils its whole read, which looks like slow endpoints. |
 | The lane's debt to its first call | Without signers the clock would run out, and the first thing signed afterwards would be a no-op. |
+| A lane's own floor, beside the leader's offer | Without it a line under a hidden floor took 155 s to clear, and two recoveries passed their 60 s. The offer rises at most sixteenfold for each call that is mined. |
 | 40 s for a call that waits for its tag | It got its no-op a moment before the other lane was cleared. |
 
 ## Outbidding a no-op

@@ -19,7 +19,7 @@ None of the seven broke a rule of safety. A run stops at its first broken rule, 
 |---|---|---|---|
 | 60001873 | A gap of 60 s | A no-op that is mined 25 s after its signing starts the clock again, since that looks like the end of an outage. This one had only waited behind another no-op. | Fixed. `TestANoopThatWaitedBehindAnotherDoesNotStartTheClockAgain` failed first. |
 | 61200701 | A gap of 60 s | After a reorg, two stuck calls got their no-ops in turn. The second's began at 11 of the 20 that miners wanted, and lost a block. | Open. Why that call had no raise was not traced. |
-| 60001705 | A no-op a block early | The chain halted for one slot. A late block counts for up to 13 s, so two made 25 s. The judge does not count a halt. The call had waited for 34 s. | Open. A lane cannot tell this from a missed slot, which must count. |
+| 60001705 | A no-op a block early | The chain halted for one slot. A late block counts for up to 13 s, so two made 25 s. The judge does not count a halt. The call had waited for 34 s. | [Fixed later](bug-87-model-chain-runs.md). |
 | 60003740 | The same | The lane counted a block as one that mined a no-op, because the slot had one. The block had mined the call. | Open. `Line.move` would have to look at the mined attempt. |
 | 60013854 | The same | A delegation used the first nonce. The ledger believes that only after several readings, so the lane counted a block that had moved it. | Open. |
 | 61200827 | The same | A call behind a stuck one could not be sent again, and got its no-op 25 s after its signing, with only two blocks made since. | Open. The holder was new, and I take it that it counted an older block too. |

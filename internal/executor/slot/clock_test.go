@@ -220,3 +220,17 @@ func TestANoopThatWaitedBehindAnotherDoesNotStartTheClockAgain(t *testing.T) {
 		}
 	}
 }
+
+// Bug 87. The chain halts for one slot.
+func TestTwoSlowBlocksAreNotACallsWholePatience(t *testing.T) {
+	r := newRig(slow)
+	r.shun(1, 1)
+	r.block()
+	r.wait(slow)
+	if r.block(); isNoop(r.slots[0].Order) {
+		t.Fatal("it has its no-op after two blocks")
+	}
+	if r.block(); !isNoop(r.slots[0].Order) {
+		t.Error("it has none after three")
+	}
+}

@@ -101,8 +101,8 @@ func (l *Line) Follow(first *Slot, v *View) (leftOut, slow bool) {
 	if idle || blocks >= chain.LeastLeap/2 { // The follower has leapt an outage, in which nobody could have raised a fee.
 		blocks = 1
 	}
-	// If news of a block is over a second late, either the chain took nothing meanwhile, or the lane could not know that it had to act.
-	open := min(max(elapsed-l.debt.waived, 0), max(pace, l.interval)+time.Second)
+	// If news of a block is late, either the chain took nothing meanwhile, or the lane could not know that it had to act.
+	open := min(max(elapsed-l.debt.waived, 0), max(pace, l.interval)+v.lateness())
 	l.cursor, l.at, l.interval, l.idle, l.debt.waived = v.Cursor, v.Now, elapsed, idle, 0
 	if idle {
 		open = min(open, pace)
@@ -202,6 +202,14 @@ func noopWasRaised(o *order.Order) bool {
 }
 
 func (v *View) mayIdle() bool { return !v.Profile.EmptyBlocks && v.Profile.Idling != chain.NeverIdles }
+
+// lateness is how much longer than its time a block may count. Two slow ones must not add up to a call's patience.
+func (v *View) lateness() time.Duration {
+	if v.blockTimes(patientRounds) > patience {
+		return time.Second / 4
+	}
+	return time.Second
+}
 
 // round returns how many blocks an attempt gets before it counts as slow.
 func (v *View) round() int {

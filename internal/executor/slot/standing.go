@@ -57,7 +57,7 @@ func (l *Line) judgeRoom(s *Slot, v *View) Standing {
 	switch fits := s.fits(v); {
 	case !fits && !v.full() && (s.behindOurs(v) || s.behindAnotherShards(v)): // Large calls of ours take turns at the front, whatever they tip.
 		return Queued
-	case s.overtaken(v) || l.outbidsMarket(s, v):
+	case s.overtaken(v) || l.outbidsMarket(s, v), fits && !s.isCall() && !s.Order.FillsFence(): // A no-op has next to no bytes.
 		return Skipped
 	case s.behindOurs(v), v.minedOurs() && (!fits || s.yieldsTo(v.Progress.MinedTip, v)):
 		return Queued
