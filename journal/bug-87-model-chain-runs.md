@@ -93,13 +93,13 @@ The eight pinned seeds draw other runs since [the clock](one-clock.md), and pass
 
 Of 3,000 plain seeds from 1000, one gave a no-op after 22 s, behind a dozen reorgs (3718). That was not traced.
 
-A later sweep with `-full 1 -slow 0.4` failed 7 of 4,000 seeds from 70000000, all with 12 s blocks.
+A later sweep with `-full 1 -slow 0.4` failed 7 of 4,000 seeds from 70000000, all with 12 s blocks. Later code draws other runs from them.
 
 | Seeds | Cause | State |
 |---|---|---|
 | 70000556, 70001330 | A late block counted for 13 s, so two made 25 s. | Fixed: a slow block counts for at most a quarter of a second more. |
 | 70003568 | A no-op was taken to queue behind other lanes' calls, though it fitted. Then a sound call stood between two stuck ones, as in [bug 33](bug-33-no-trial-of-its-own.md). | The first is fixed, and the seed still fails. |
-| 70000067 | A new holder counted a block that the last had excused for its fee. | Open |
+| 70000067 | A new holder counted a block that the last had excused for its fee. | Open: `TestOpenBug87ANewHolderCountsNoBlockThatTheLastHadExcused` |
 | 70000467, 70003256 | A call failed its check, so it could not be sent or raised. The lane counted two blocks against it, and the judge five. | Open. I did not find which is right. |
 | 70003928 | A call of 3M gas at its `max_fee` never fitted. The lane's clock stands then, and the judge's does not. | Open |
 

@@ -41,6 +41,21 @@ func TestOpenBug33ALineWithSoundCallsBetweenIgnoredOnesIsClearedInTimeOnSlowBloc
 	}
 }
 
+// The holder dies before the stores have heard that fees were over the ceiling.
+func TestOpenBug87ANewHolderCountsNoBlockThatTheLastHadExcused(t *testing.T) {
+	knownbug.Expect(t, 87)
+	r := newRig(slow)
+	r.shun(1, 1)
+	usual, saved := r.Head.BaseFee, r.stall
+	r.Head.BaseFee = 60 * gwei
+	r.block()
+	r.Head.BaseFee, r.stall = usual, saved
+	r.takeOver()
+	if r.run(2 * slow); isNoop(r.slots[0].Order) {
+		t.Error("it has its no-op after two blocks with room")
+	}
+}
+
 // Each call is mined 8 s after the one before.
 func TestACancellationDoesNotTurnASlowLaneIntoAStuckLine(t *testing.T) {
 	r := newRig(fast)

@@ -1,10 +1,6 @@
 package dst
 
-import (
-	"testing"
-
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
-)
+import "testing"
 
 // The journal lists each of these seeds. A change to the code may make one draw another run.
 
@@ -26,13 +22,11 @@ func TestSeed50005953OfFullChainsGivesNoWaitingCallItsNoopEarly(t *testing.T) {
 	playFullSeed(t, 50005953)
 }
 
-func TestOpenBug87Seed60001705OfFullChainsGivesNoCallItsNoopEarly(t *testing.T) {
-	knownbug.Expect(t, 87)
+func TestSeed60001705OfFullChainsGivesNoCallItsNoopEarly(t *testing.T) {
 	playFullSeed(t, 60001705)
 }
 
-func TestOpenBug87Seed60001873OfFullChainsLeavesNoLongGap(t *testing.T) {
-	knownbug.Expect(t, 87)
+func TestSeed60001873OfFullChainsLeavesNoLongGap(t *testing.T) {
 	playFullSeed(t, 60001873)
 }
 
