@@ -67,12 +67,12 @@ These held:
 - Reading the code gave no way to run a member twice or on a false condition, to forge a record, or to spend the guard's coin. Its tokens are another matter, and the manual now says so.
 
 The model can reach an early try, an early exit, an early rival and a move to plain, and it fails if orders cannot end. It could not reach a guarded exit whose entry had gone by another route, since every exit named a ticket.
-An exit now names none once its entry is final, and doing that sooner breaks a promise. The model still has one time for a whole carrier, and no `exclusive` order.
+An exit now names none once its entry is final, and doing that sooner breaks a promise. The model still has one time for a whole carrier.
 
 The same tester checked the changes to the tests of upgrades, of the fence's window and of the benchmarks, and the audit's venue. One had become looser: the rollback to before an upgrade no longer used a field that the older version refuses. It now uses `once`.
 Not tried: a real venue, Nitro, and a keeper or a target that has an EIP-7702 delegation.
 
 ## Not covered
 
-No person has audited it. Nothing sends to it yet. The model has no restore, so "a ticket is never reused" is still only a requirement on the ledger.
+No person has audited it. The model has no restore, so "a ticket is never reused" is left to [the ledger](carriers-in-the-ledger.md).
 Under Glamsterdam, a transaction with more than 2^24 gas has a reservoir for state that passes whole into each call, so a carrier must stay under that.

@@ -2,7 +2,7 @@
 //
 // It enforces these itself, so that no buggy or stale executor can break them:
 //
-//  1. A key gets a slot only when final blocks have made all its earlier ones void, and is never forgotten.
+//  1. A key gets a slot only when final blocks have made all its earlier ones void, or those have its ticket on the same guard. It is never forgotten.
 //  2. A slot carries one call, for ever, or no-ops. Once its order is stopped for good, only no-ops.
 //  3. A nonce is allocated by the write that journals its transaction, and in no other way.
 //  4. Every write for a lane or chain carries its current epoch.
