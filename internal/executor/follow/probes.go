@@ -98,6 +98,8 @@ type probe struct {
 	in      *round
 	sweepAt time.Duration
 	turn    int
+	// misses counts the sweep's reads of it that have gone unanswered in a row.
+	misses int
 	// askedDirectly is what direct was when its last read began.
 	near, hurried, removed, askedDirectly bool
 	// trouble, unless empty, is why its last read was not answered.
@@ -126,6 +128,8 @@ type quarantine struct {
 	// size is how many probes each part of the last trial had, and lead by how many the parts that
 	// were answered outnumber the others.
 	size, lead int
+	// turn is that of the last trial. See chain.Query.
+	turn int
 }
 
 // part is a read in the background.
@@ -185,7 +189,7 @@ func (p *probes) read(ctx context.Context, source Source, seen *wire.Observation
 		p.readPrompt(ctx, source, seen)
 	}
 	for _, w := range p.quarantines() {
-		w.try(source, seen.At, now)
+		w.try(source, seen.At, false, now)
 		w.report(seen)
 	}
 	p.collectSwept(seen)
@@ -372,9 +376,12 @@ func (w *quarantine) report(seen *wire.Observation) {
 
 // try starts a trial unless one is running. Parts shrink until the slow calls stand alone, and grow
 // again while they are answered, so that the quarantine empties quickly after an outage.
-func (w *quarantine) try(source Source, at order.BlockRef, now time.Duration) {
+func (w *quarantine) try(source Source, at order.BlockRef, inTurn bool, now time.Duration) {
 	if w.waiting = slices.DeleteFunc(w.waiting, (*probe).gone); len(w.parts) > 0 {
 		return
+	}
+	if inTurn {
+		w.turn++
 	}
 	even := (len(w.waiting) + trialParts - 1) / trialParts
 	switch {
@@ -387,6 +394,6 @@ func (w *quarantine) try(source Source, at order.BlockRef, now time.Duration) {
 	}
 	for w.lead = 0; len(w.waiting) > 0 && len(w.parts) < trialParts; {
 		taken := slices.Clone(w.waiting[:min(w.size, len(w.waiting))])
-		w.parts, w.waiting = append(w.parts, startPart(source, at, taken, 0, now)), w.waiting[len(taken):]
+		w.parts, w.waiting = append(w.parts, startPart(source, at, taken, w.turn, now)), w.waiting[len(taken):]
 	}
 }

@@ -15,6 +15,8 @@ import (
 const (
 	// sweepPeriod is the longest that a probe waits for its next read, if the endpoints keep up.
 	sweepPeriod = 6 * time.Second
+	// Probes fall due in dueSteps steps of a round, so that their reads are full.
+	dueSteps = 6
 	// retryPeriod is the wait of one that has fired no order although it holds, or whose endpoint was behind.
 	retryPeriod = 500 * time.Millisecond
 	// lensPart is how many views share a read. A provider runs nothing else of ours meanwhile.
@@ -27,7 +29,8 @@ const (
 	// A shared value that crosses also hurries all that are within leverage times its move.
 	leverage = 2
 	// Probes that are only due get one in duePart of the reads, however many are hurried.
-	duePart = 4
+	duePart          = 4
+	missesUntilAside = 3
 	// standingBlock is how long a block must stay the head before one endpoint's word about it gets a second's.
 	standingBlock = 15 * time.Second
 )
@@ -109,7 +112,7 @@ func (s *sweep) await(one *probe, since time.Duration) {
 	if one.holds {
 		wait = min(wait, retryPeriod)
 	}
-	s.awaitUntil(one, since+max(wait, 1))
+	s.awaitUntil(one, (since + max(wait, 1)).Truncate(wait/dueSteps))
 }
 
 func (s *sweep) awaitUntil(one *probe, at time.Duration) {
@@ -143,10 +146,11 @@ func (p *probes) collectSwept(seen *wire.Observation) {
 	}
 }
 
-// missed gives a probe to the next endpoint, and after that sets it aside. An outage must not put the whole book there.
+// missed gives a probe to the next endpoint, and in the end sets it aside. An outage must not put the whole book there.
 func (p *probes) missed(r *round, one *probe, answer *chain.Answer) {
-	again := one.trouble != ""
 	one.turn++
+	one.misses++
+	again := one.misses >= missesUntilAside
 	if one.trouble = notAnswered + answer.Detail; again {
 		one.lack = &wire.Unreadable{Probe: one.digest, Detail: one.trouble}
 		p.valueless.Set(one)
@@ -159,7 +163,7 @@ func (p *probes) missed(r *round, one *probe, answer *chain.Answer) {
 }
 
 func (p *probes) takeSwept(one *probe, answer *chain.Answer, read *part, seen *wire.Observation) {
-	if one.trouble = ""; one.direct != one.askedDirectly {
+	if one.trouble, one.misses = "", 0; one.direct != one.askedDirectly {
 		p.sweep.hurry(one)
 		return
 	}
@@ -191,7 +195,7 @@ func (p *probes) takeSwept(one *probe, answer *chain.Answer, read *part, seen *w
 // mayFire reports whether the leader must hear of a probe's value.
 func (one *probe) mayFire() bool { return one.lack == nil && (one.holds || len(one.bounds) == 0) }
 
-// raiseAlarm hurries the nearest probes after some have crossed. Unless that was just now, it spares those that have just been read.
+// raiseAlarm hurries the nearest probes after some have crossed. It spares those that have just been read, after the move.
 func (p *probes) raiseAlarm() {
 	raised := p.sweep.alarm
 	if p.sweep.alarm = (alarm{}); raised.near {
@@ -205,7 +209,7 @@ func (p *probes) raiseAlarm() {
 		if raised.near {
 			p.sweep.reach = one.distance
 		}
-		if one.in != nil && !one.hurried && (raised.near || p.now-one.answeredAt >= idlePeriod) {
+		if one.in != nil && !one.hurried && one.answeredAt < max(p.sweep.movedAt, p.now-idlePeriod) {
 			p.sweep.hurry(one)
 			left--
 		}
@@ -220,13 +224,16 @@ func (p *probes) startSweep(source Source, seen *wire.Observation) {
 		return
 	}
 	for _, r := range p.sweep.rounds() {
-		r.slow.try(source, seen.At, p.now)
-		r.suspect.try(source, seen.At, p.now)
+		r.slow.try(source, seen.At, true, p.now)
+		r.suspect.try(source, seen.At, true, p.now)
 		room := r.window
 		for _, read := range r.parts {
 			room -= len(read.probes)
 		}
 		r.size = r.waiting.Len() + r.window - room
+		if room < r.partSize {
+			continue
+		}
 		var byTurn [1 + turns][]*probe // The first are read by two endpoints.
 		take := func(from *probeSet, most int) {
 			for ; most > 0; most-- {
