@@ -124,7 +124,8 @@ func (r *register) cancel(op operation) bool {
 		return true
 	}
 	want := map[int]phase{http.StatusOK: hasFailed, http.StatusAccepted: signed, http.StatusConflict: hasConfirmed}
-	return phases[op.View.State] == want[op.Status]
+	awaitsATry := op.Status == http.StatusAccepted && op.View.State == waiting && op.View.hasOpenTry()
+	return phases[op.View.State] == want[op.Status] || awaitsATry
 }
 
 // checkHistory checks that one key's replies could have come from a single copy of the order.

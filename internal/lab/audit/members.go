@@ -198,8 +198,7 @@ func (j *judge) checkAnswer(s *story, e *entry, tries []*story) {
 	if e.Kind == cancelled && e.View.triesBegun() < len(tries) && !j.forgetful[s.key] {
 		j.violate(ranAfterCancel, s.key, "it was cancelled at %s with %d tries, and had %d", clock(e.End), e.View.triesBegun(), len(tries))
 	}
-	warned := slices.ContainsFunc(e.View.Tries, func(try view) bool { return !try.State.ended() })
-	if e.Kind != submitted || warned {
+	if e.Kind != submitted || e.View.hasOpenTry() {
 		return
 	}
 	for _, try := range tries {
@@ -207,6 +206,10 @@ func (j *judge) checkAnswer(s *story, e *entry, tries []*story) {
 			j.violate(endedEarly, s.key, "revision %d was said to replace the others at %s, while its try at %s could run", e.View.Revision, clock(e.End), try.last.slot())
 		}
 	}
+}
+
+func (v *view) hasOpenTry() bool {
+	return slices.ContainsFunc(v.Tries, func(try view) bool { return !try.State.ended() })
 }
 
 func (v *view) triesBegun() int { return len(v.Tries) + min(len(v.Attempts), 1) }

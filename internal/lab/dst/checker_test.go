@@ -85,6 +85,7 @@ type record struct {
 	versions []*order.Order
 	// ruledAt is the number of the block of the last ruling against it.
 	ruledAt uint64
+	rulings []order.Failure
 	// firstSent is when a client first sent it.
 	firstSent time.Duration
 	// overtakenAt is when an order of a lower priority was first signed while its present revision was queued.

@@ -64,10 +64,10 @@ func (m market) permits(spec *order.Spec) bool {
 			return false
 		}
 	}
-	_, runs := m.execute(spec.Call, spec.GasLimit, false)
-	if runs && !m.leavesTrue(spec) {
+	if _, canRun := m.execute(spec.Call, 0, false); canRun && !m.leavesTrue(spec) {
 		return false
 	}
+	_, runs := m.execute(spec.Call, spec.GasLimit, false)
 	return (runs || !simulates(spec)) && (spec.Trigger == nil || m.satisfies(spec.Trigger))
 }
 

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/kestrel-perps/kestrel/internal/node/config"
 	"github.com/kestrel-perps/kestrel/internal/node/pki"
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -52,6 +54,12 @@ var (
 			c.Chains[i].Policy.Allow = nil
 		}
 	}}
+	// noGuard is drawn only where the others have one.
+	noGuard = slip{"no guard", []pki.Role{pki.Store, pki.Signer, pki.Executor}, func(c *config.Cluster) {
+		for i := range c.Chains {
+			c.Chains[i].Policy.Guard = common.Address{}
+		}
+	}}
 	slips = []slip{eagerFinality, missingChain, missingKey, otherShards, lowCeiling, emptyAllowList}
 )
 
@@ -93,6 +101,7 @@ func (h *host) rules(chainID uint64, usual *policy.Rules) *policy.Rules {
 		return nil
 	}
 	rules := *usual
+	rules.Guard = chain.Policy.Guard
 	if rules.Ceilings = chain.Policy.Ceilings; chain.Policy.Allow == nil {
 		rules.Allow = nil
 	}
@@ -118,7 +127,11 @@ func (h *host) configure(cfg *dispatch.Config) {
 // The slip outlasts healing, so it needs a node that another can stand in for.
 func (w *world) misconfigure() {
 	h := w.anyHost()
-	possible := slices.DeleteFunc(slices.Clone(slips), func(s slip) bool { return !slices.Contains(s.roles, h.Role) })
+	possible := slices.Clone(slips)
+	if w.policy.Guard == guard {
+		possible = append(possible, noGuard)
+	}
+	possible = slices.DeleteFunc(possible, func(s slip) bool { return !slices.Contains(s.roles, h.Role) })
 	if h.Role == pki.Store || h.Role == pki.Signer && len(w.signers) > 1 || h.Role == pki.Executor && len(w.executors) > 1 {
 		w.restartWith(h, pick(w, possible...))
 	}

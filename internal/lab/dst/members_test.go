@@ -67,10 +67,14 @@ func (k *checker) auditCarriersNoop(r *record, now order.Time) {
 	carrier := k.carrierOf(o.Slot(), &o.Attempts[0])
 	unwanted := slices.ContainsFunc(carrier.seats, func(s *seat) bool {
 		member := k.record(s.spec.Key)
-		m := member.order()
-		return member.cancelling || m.Deadline != 0 && k.w.maybePast(m.Deadline) || k.setIsWon(s.spec) || k.prerequisiteFailed(m)
+		return member.cancelling || k.setIsWon(s.spec) || k.setIsWon(member.order().Spec)
 	})
-	useless := !slices.ContainsFunc(carrier.seats, func(s *seat) bool { return !s.voidIn(carrier.chain.head) })
+	useless := !slices.ContainsFunc(carrier.seats, func(s *seat) bool {
+		stopped := func(was *order.Order) bool {
+			return (was.Failure != nil || was.Ended()) && slices.Contains(slotsOf(was), carrier.slot)
+		}
+		return !s.voidIn(carrier.chain.head) && !slices.ContainsFunc(k.record(s.spec.Key).versions, stopped)
+	})
 	if unwanted || useless {
 		k.w.counts["carriers' no-ops: "+string(o.Failure.Reason)]++
 		return
@@ -107,7 +111,9 @@ func (k *checker) auditCarried(r *record, old *order.Order, now order.Time) {
 	carrier := k.carrierOf(o.Slot(), attempt)
 	require(carrier != nil && o.Seat.Members == len(carrier.seats), "%s is a member of no carrier", r.key)
 	s, signed, checked := k.takeSeat(r, carrier, o.Seat.Place), carrier.original, c.blocks[attempt.RestsOn().Hash]
-	require(signed.check.members[s.place].Equal(spec), "%s is carried on the check of other content", r.key)
+	given := *signed.check.members[s.place]
+	given.MaxFee = spec.MaxFee // A lane is given what earlier tries have left of it.
+	require(given.Equal(spec), "%s is carried on the check of other content", r.key)
 	require(checked.Number >= spec.MinBlock, "%s is checked before its min_block", r.key)
 	require(s.passesAt(checked), "%s is carried, though its check is false at block %d, where the price is %d: %+v", r.key, checked.Number, checked.market.price, *spec)
 	require(!old.Ended() && old.Failure == nil, "%s is carried after it was stopped", r.key)
@@ -189,6 +195,14 @@ func (k *checker) auditCarriedAfter(r *record, checked *block, s *seat) {
 	}
 	k.auditAfter(r, checked)
 	require(k.record(s.spec.After).order().State == order.Confirmed, "%s is carried without the ticket of %s, which is not final", r.key, s.spec.After)
+}
+
+// faultOfTry is faultOfEnd for a plain order or a member.
+func (k *checker) faultOfTry(o *order.Order, final *block) string {
+	if o.IsMember() {
+		return faultOfSeat(k.seatAt(k.record(o.Spec.Key), o.Slot()), o.Inclusion, final)
+	}
+	return faultOfEnd(o, final)
 }
 
 // faultOfSeat says how what an order shows of a carried try disagrees with a final block, if it does.
@@ -320,4 +334,33 @@ func (k *checker) auditReplacement(r *record, spec *order.Spec, shown *order.Ord
 
 func hasOpenTry(o *order.Order) bool {
 	return slices.ContainsFunc(o.Tries, func(try order.Try) bool { return try.Open })
+}
+
+// inDecidingTry returns a record as it would be if its order showed the carried try for which it has failed. That may have been listed meanwhile.
+// If it failed a check while it was unsigned, it shows none, though it has since waited for an earlier one.
+func inDecidingTry(r *record) *record {
+	o := r.order()
+	showing := func(shown *order.Order) *record {
+		as := *r
+		as.versions = append(slices.Clone(r.versions), shown)
+		return &as
+	}
+	if o.Failure == nil || len(r.seats) == 0 {
+		return r
+	}
+	if slices.Contains(r.rulings, *o.Failure) && !o.OwnsSlot() {
+		unsigned := *o
+		unsigned.Attempts, unsigned.Seat, unsigned.Inclusion = nil, nil, nil
+		return showing(&unsigned)
+	}
+	for i, try := range slices.Backward(o.Tries) {
+		if o.HasSlot() || try.Seat == nil || try.Failure != *o.Failure {
+			continue
+		}
+		shown := *o
+		shown.Signer, shown.Nonce, shown.Attempts, shown.Seat, shown.Inclusion = try.Slot.Lane.Signer, try.Slot.Nonce, try.Attempts, try.Seat, &try.Inclusion
+		shown.Tries = slices.Delete(slices.Clone(o.Tries), i, i+1)
+		return showing(&shown)
+	}
+	return r
 }

@@ -198,14 +198,14 @@ func (k *checker) auditRecovered(r *record, old *order.Order) bool {
 			k.w.counts["ended: adopted"]++
 		}
 		c := k.w.chain(o.Spec.ChainID)
-		mined := c.final.receipt(o.Adoption.Slot.Lane.Signer, o.Adoption.Slot.Nonce)
+		mined := r.narrow(c.final.receipt(o.Adoption.Slot.Lane.Signer, o.Adoption.Slot.Nonce))
 		own := func(spec *order.Spec) bool { return makes(spec, mined.call) && (o.Adoption.Bare || spec.Equal(o.Spec)) }
 		require(mined != nil && mined.hash == o.Inclusion.Hash && slices.ContainsFunc(r.sent, own), "%s adopts what is not its call in a final block", r.key)
 		require(o.Ended() && (o.State == order.Failed) == mined.reverted, "%s is adopted against the chain", r.key)
 		if !old.Ended() {
 			k.open--
 		}
-		if signed := k.signedFor(mined.hash); signed != nil {
+		if signed := k.signedAs(r.key, mined.hash); signed != nil {
 			require(signed.Key == r.key && signed.Revision == o.Spec.Revision, "%s, revision %d, has the transaction of %s, revision %d", r.key, o.Spec.Revision, signed.Key, signed.Revision)
 		}
 		if ran := k.ranAs(o); ran.OCO != "" && !slices.Contains(k.turns[setOf(ran)], r) {
@@ -283,7 +283,7 @@ func (k *checker) ranAs(o *order.Order) *order.Spec {
 	if o.Adoption == nil {
 		return o.Spec
 	}
-	return cmp.Or(k.signedFor(o.Inclusion.Hash), o.Spec)
+	return cmp.Or(k.signedAs(o.Spec.Key, o.Inclusion.Hash), o.Spec)
 }
 
 // void reports whether a cursor may be of another generation. After a wrong clock, that may have had higher numbers.

@@ -31,7 +31,8 @@ func (k *checker) audit(state *ledger.Ledger, command *ledger.Command, outcomes 
 			k.auditWrite(op.Journal, outcomes[i])
 		}
 		for _, ruling := range op.Rulings {
-			k.byID[ruling.Order].ruledAt = ruling.Block
+			r := k.byID[ruling.Order]
+			r.ruledAt, r.rulings = ruling.Block, append(r.rulings, ruling.Failure)
 		}
 	}
 	for _, change := range changes {
@@ -151,8 +152,9 @@ func (k *checker) auditChange(o *order.Order, now order.Time) {
 		k.auditEndStands(o, old)
 	} else if o.Ended() {
 		k.open--
+		r = inDecidingTry(r)
 		k.auditEnd(r, now)
-		if k.auditEarlierTries(r); o.State == order.Failed && o.HasSlot() {
+		if k.auditEarlierTries(r); o.State == order.Failed && r.order().HasSlot() {
 			k.auditOwnCause(r, old)
 		}
 	}
@@ -162,8 +164,7 @@ func (k *checker) auditChange(o *order.Order, now order.Time) {
 func (k *checker) auditEndStands(o, old *order.Order) {
 	c, same := k.w.chain(o.Spec.ChainID), o.State == old.State && (o.Failure == nil || old.Failure != nil && *o.Failure == *old.Failure)
 	same = same || o.State == order.Confirmed && old.State == order.Confirmed && old.Failure == nil && c.undid(old) // It is only marked for a no-op.
-	corrected := o.OwnsSlot() && c.undid(old) && faultOfEnd(o, c.head) == "" ||
-		o.IsMember() && c.finalReorged() && faultOfSeat(k.seatAt(k.record(o.Spec.Key), o.Slot()), o.Inclusion, c.head) == ""
+	corrected := (o.OwnsSlot() && c.undid(old) || o.IsMember() && c.finalReorged()) && k.faultOfTry(o, c.head) == ""
 	require(same || corrected, "%s changes its end", o.Spec.Key)
 }
 
@@ -176,6 +177,9 @@ func (k *checker) mayRevise(old, o *order.Order) bool {
 func isEvent(old, o *order.Order) bool {
 	if o.IsCarrier() {
 		return false
+	}
+	if old != nil && old.IsMember() && o.IsMember() && old.Slot() != o.Slot() {
+		return true
 	}
 	// An adopted order that learns its spec has ended already, and is not revised.
 	return old == nil || old.State != o.State || old.Spec.Revision != o.Spec.Revision && old.Adoption == nil || old.CancelledInAdvance() != o.CancelledInAdvance() ||
@@ -368,7 +372,9 @@ func (k *checker) checkWasFalse(r *record) bool {
 	c := k.w.chain(o.Spec.ChainID)
 	if o.IsMember() {
 		s := k.seatAt(r, o.Slot())
-		return slices.ContainsFunc(c.finals(), func(final *block) bool { return s.outcomeIn(final) == carried.ConditionFalse })
+		return slices.ContainsFunc(c.finals(), func(final *block) bool {
+			return s.outcomeIn(final) == carried.ConditionFalse || s.outcomeIn(final) == carried.PostconditionFalse
+		})
 	}
 	if o.HasSlot() {
 		noop := o.Attempts[slices.IndexFunc(o.Attempts, func(a order.Attempt) bool { return a.Kind == order.Noop })]

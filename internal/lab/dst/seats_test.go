@@ -202,3 +202,39 @@ func (k *checker) auditTrade(s *seat, b *block, met market) {
 		require(ran, "%s runs in block %d without %s", spec.Key, b.Number, spec.After)
 	}
 }
+
+// seatIn returns the key's seat in a transaction, or nil.
+func (r *record) seatIn(tx *transaction) *seat {
+	for _, s := range r.seats {
+		if s.carrier.call.Equal(tx.call) {
+			return s
+		}
+	}
+	return nil
+}
+
+// narrow returns a receipt as it would be if the key's call had been made alone, if it is that of a carrier that made the call.
+func (r *record) narrow(mined *receipt) *receipt {
+	if mined == nil || mined.served == nil {
+		return mined
+	}
+	s := r.seatIn(mined.transaction)
+	if s == nil || !mined.served[s.place].Outcome.Called() {
+		return mined
+	}
+	alone := *mined.transaction
+	alone.call = s.call()
+	return &receipt{transaction: &alone, block: mined.block, reverted: mined.served[s.place].Outcome != carried.Succeeded}
+}
+
+// signedAs is signedFor, but gives a key's own spec for a carrier that holds it.
+func (k *checker) signedAs(key string, hash common.Hash) *order.Spec {
+	spec := k.signedFor(hash)
+	if spec == nil {
+		return nil
+	}
+	if s := k.record(key).seatIn(k.w.chain(spec.ChainID).transactions[hash]); s != nil {
+		return s.spec
+	}
+	return spec
+}

@@ -132,7 +132,7 @@ func (w *world) operate() {
 		}
 	}
 	for _, r := range w.checker.records {
-		if o := r.order(); o != nil && !o.Ended() && w.restsOn(o) {
+		if o := r.order(); o != nil && !o.Ended() && !o.IsCarrier() && w.restsOn(o) {
 			w.cancel(r.key)
 		}
 	}
@@ -257,7 +257,7 @@ func (k *checker) endUndone(r *record) bool {
 	o := r.order()
 	if !slices.ContainsFunc(r.versions, func(was *order.Order) bool {
 		return was.HasSlot() && was.Ended() && (was == o || was.Inclusion.Outcome != o.Inclusion.Outcome && o.Adoption == nil) &&
-			faultOfEnd(was, k.w.chain(o.Spec.ChainID).head) != "" && k.w.chain(o.Spec.ChainID).undid(was)
+			k.faultOfTry(was, k.w.chain(o.Spec.ChainID).head) != "" && k.w.chain(o.Spec.ChainID).undid(was)
 	}) {
 		return false
 	}
@@ -325,7 +325,10 @@ func (k *checker) auditReplicas() {
 		if i == 0 {
 			first = saved
 		}
-		require(slices.EqualFunc(first, saved, bytes.Equal), "%s saves another state than %s", s.Name, k.w.stores[0].Name)
+		for n := range min(len(first), len(saved)) {
+			require(bytes.Equal(first[n], saved[n]), "%s saves another state than %s, at %q:\n%x\n%x", s.Name, k.w.stores[0].Name, saved[n&^1], saved[n], first[n])
+		}
+		require(len(first) == len(saved), "%s saves more or less than %s", s.Name, k.w.stores[0].Name)
 		k.auditScans(s)
 	}
 }

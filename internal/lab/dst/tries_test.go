@@ -160,7 +160,11 @@ func (k *checker) triesUndone(r *record) int {
 	undone := map[order.Slot]bool{}
 	for _, o := range r.versions {
 		for _, try := range o.Tries {
-			if c := k.w.chain(try.Slot.Lane.ChainID); try.Inclusion.Outcome != 0 && c.undid(o.InSlot(try.Slot)) && !voidIn(c.head, try.Slot) {
+			c := k.w.chain(try.Slot.Lane.ChainID)
+			if try.Open || try.Inclusion.Outcome == 0 || !c.undid(o.InSlot(try.Slot)) {
+				continue
+			}
+			if !voidIn(c.head, try.Slot) && (try.Seat == nil || !k.seatAt(r, try.Slot).voidIn(c.head)) {
 				require(k.lane(order.LaneID{ChainID: c.ID}).alarmed, "a try of %s was undone, and its chain never halted", r.key)
 				undone[try.Slot] = true
 			}
