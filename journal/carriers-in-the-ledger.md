@@ -26,7 +26,7 @@ Only the chosen options were built. The others were rejected on paper, for the r
 Skips count against no limit, and a try needs no finality, so three things could have grown without end.
 
 - **Stuck lanes.** A call that no miner takes would stick a new lane every few blocks. An order may leave only one unmined carrier behind. After two have stuck it must lead its next, which parts it from its companions.
-- **Fees.** A condition can hold in every check and in no block. From its third open skip an order rests for the square of the excess. In 100 blocks it then pays for at most 10 carriers, where it would have paid for 100.
+- **Fees.** A condition can hold in every check and in no block. From its third open skip an order rests for 200 ms times the square of the excess. In 100 blocks of 200 ms it then pays for at most 10 carriers, where it would have paid for 100.
 - **An order's record.** It lists 32 final skips, and sums up older ones.
 
 ## Shares
@@ -55,5 +55,10 @@ That test judges only safety, and it passed while two faults failed orders needl
 
 - A try was judged against all the others. So a later one that was merely unmined counted as a no-op, and used up the order's `rearm` when an earlier no-op became final.
 - A member that a reorg had skipped had no [forerunners](tries.md). A false check could end it while the call on which it rested was still on its way.
+
+Runs on real processes showed two more.
+
+- A false postcondition counted as a skip. But its call has run and been paid for, so an order that is not simulated paid until its deadline. It now counts as a revert does.
+- The rest was first a `min_block` ahead of the cursor. The follower hurries for such an order, and made 860 calls a second. It is now a timer.
 
 A carrier's key first had a space, on the guess that no client's key can. They can, so it has a slash.

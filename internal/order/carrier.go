@@ -46,6 +46,12 @@ func (o *Order) HasOpenTry() bool {
 	return false
 }
 
+// RanInVain reports whether the call was made, and so paid for, and then reverted or was undone by a postcondition.
+func (in *Inclusion) RanInVain() bool {
+	undone := in.Record != nil && (in.Record.Outcome == contracts.PostconditionFalse || in.Record.Outcome == contracts.PostconditionUnread)
+	return undone || in.Outcome == CallReverted
+}
+
 // RunsFirst reports whether nothing of its transaction comes before a try's call, so that a revert is its own. A plain try's seat is nil.
 func (s *Seat) RunsFirst() bool { return s == nil || s.Place == 0 }
 

@@ -61,7 +61,7 @@ func (t *Try) CountsAsNoop() bool {
 }
 
 // CountsAsRevert reports whether a try counts against its order's RetryReverts and MaxFee.
-func (t *Try) CountsAsRevert() bool { return t.Inclusion.Outcome == CallReverted && t.Seat.RunsFirst() }
+func (t *Try) CountsAsRevert() bool { return t.Inclusion.RanInVain() && t.Seat.RunsFirst() }
 
 // MayTryAfterRevert reports whether an order whose call has reverted may have another try. What its max_fee leaves must allow
 // one like it to be signed, or the order would wait for that for ever.

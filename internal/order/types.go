@@ -199,7 +199,7 @@ type Order struct {
 	State      State
 	AcceptedAt Time
 	EndedAt    Time
-	// Scheduled means that a Waiting order waits for Spec.NotBefore, not yet for its trigger.
+	// Scheduled means that a Waiting order waits for Spec.NotBefore or the end of a rest after skips, not yet for its trigger.
 	Scheduled bool
 	// Deadline is Spec.ExpiresAt or its default, which is set once the time is agreed.
 	Deadline Time

@@ -37,7 +37,7 @@ func (l *Leader) reviewCarriers() {
 
 // sends reports whether a lane takes any order, and is not held up.
 func (ln *laneState) sends() bool {
-	return ln.queue.Health == wire.Healthy && !ln.queue.NamedOnly && ln.state.ModeOn(ln.chain.state) == order.Active
+	return ln.queue.Health == wire.Healthy && ln.queue.GuardTrouble == "" && !ln.queue.NamedOnly && ln.state.ModeOn(ln.chain.state) == order.Active
 }
 
 // leftOut returns the lane's carriers that blocks have left out, and whose members still wait for them.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
@@ -49,15 +50,21 @@ func (l *Leader) withSibling(o *order.Order) *order.Order {
 	if o.State != order.Queued {
 		return o
 	}
-	switch sibling, ofOCO := l.ledger.Sibling(o); {
+	guard := l.schedule.Guard(o.ID)
+	_, blockedBy := l.ledger.ItemThrough(o, guard)
+	switch sibling, ofOCO := l.ledger.Sibling(o, guard); {
 	case l.schedule.Doomed(o.ID):
 		return o
+	case blockedBy == ledger.ForFinality:
+		return delayed(o, l.now.Wall, "it waits until an earlier try, or the order that it follows, is final, since no guard can keep the two in turn")
 	case sibling == nil && l.schedule.Ahead(o.ID) != "":
 		return delayed(o, l.now.Wall, fmt.Sprintf("it waits for %s, which is ahead of it in its tag", l.schedule.Ahead(o.ID)))
 	case sibling == nil:
 		return o
 	case sibling.Hold != 0:
 		return delayed(o, l.now.Wall, fmt.Sprintf("it waits for %s, of its oco set, which is held because it may already have run", sibling.Spec.Key))
+	case sibling.HasOpenTry() && !sibling.HasSlot(), sibling.IsMember() && sibling.Seat.Guard != guard:
+		return delayed(o, l.now.Wall, fmt.Sprintf("it waits until the carriers of %s, with which it takes turns, are final", sibling.Spec.Key))
 	case !ofOCO && sibling.Inclusion != nil && sibling.Inclusion.Outcome != order.CallSucceeded:
 		return delayed(o, l.now.Wall, fmt.Sprintf("%s, an exclusive order of its tag, %s", sibling.Spec.Key, missNote(sibling)))
 	case !ofOCO && sibling.State == order.Included && l.ledger.Unagreed(o.Spec):

@@ -215,8 +215,9 @@ func TestSkipsCostNoTryAndTheirRecordIsBounded(t *testing.T) {
 		for range 100 {
 			_ = r.try(laneA, guardA, "a") // It is refused while the order rests.
 			r.include(laneA)
+			r.pass(200 * time.Millisecond)
 		}
-		if carriers := r.lane(laneA).Next - skips; carriers > 10 {
+		if carriers := r.lane(laneA).Next - skips; carriers < 8 || carriers > 10 {
 			r.Fatalf("it paid for %d carriers in 100 blocks", carriers)
 		}
 	})
@@ -379,5 +380,22 @@ func TestTheReorgOfAFinalBlockCorrectsAMembersEnd(t *testing.T) {
 		r.expect("ran", order.Failed, order.Reverted)
 		r.expect("skipped", order.Confirmed, "")
 		r.says(r.Chain(1).Halt, "")
+	})
+}
+
+func TestACallThatAPostconditionUndoesCountsAsARevert(t *testing.T) {
+	runGuarded(t, func(r *guardRig) {
+		r.accept(spec("first"), spec("behind"))
+		r.fates(outcomes{"first": contracts.PostconditionFalse, "behind": contracts.PostconditionUnread})
+		r.carry(laneA, "first", "behind")
+		r.include(laneA)
+		if item, _ := r.ItemThrough(r.Order("behind"), guardA); !item.Leads {
+			r.Fatal("it could be undone behind others for ever")
+		}
+		r.carry(laneA, "behind")
+		r.include(laneA)
+		r.finalize()
+		r.expect("first", order.Failed, order.PreconditionFailed)
+		r.expect("behind", order.Failed, order.PreconditionFailed)
 	})
 }

@@ -43,7 +43,7 @@ func TestAnExclusiveOrderWaitsIfAReorgSpoilsAnyEarlierOneOfItsTag(t *testing.T) 
 	r.submit(spec("{p}3", exclusive), wire.Saved)
 	receipts[0].Reverted = true
 	r.mineAt(r.Order("{p}1").Inclusion.Block.Number, receipts...)
-	if sibling, _ := r.Sibling(r.Order("{p}3")); sibling == nil || sibling.Spec.Key != "{p}1" || r.Order("{p}2").State != order.Included {
+	if sibling, _ := r.Sibling(r.Order("{p}3"), noGuard); sibling == nil || sibling.Spec.Key != "{p}1" || r.Order("{p}2").State != order.Included {
 		t.Errorf("the third waits for %v", sibling)
 	}
 	r.finalize()

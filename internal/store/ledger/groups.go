@@ -3,6 +3,7 @@ package ledger
 import (
 	"slices"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/tidwall/btree"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -129,9 +130,9 @@ func (l *Ledger) noteMiss(o *order.Order, in *order.Inclusion) {
 	}
 }
 
-// Sibling returns the order whose turn a queued one waits for, or nil.
-func (l *Ledger) Sibling(o *order.Order) (sibling *order.Order, ofOCO bool) {
-	_, name := l.Item(o)
+// Sibling returns the order whose turn a queued one waits for, or nil. guard is as for ItemThrough.
+func (l *Ledger) Sibling(o *order.Order, guard common.Address) (sibling *order.Order, ofOCO bool) {
+	_, name := l.ItemThrough(o, guard)
 	if name == "" || name == ForFinality {
 		return nil, false
 	}

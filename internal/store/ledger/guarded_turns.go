@@ -80,7 +80,7 @@ func (l *Ledger) guardedItem(o *order.Order, guard common.Address) (item wire.It
 
 // mustLead reports whether an order's next try has to be the first of its carrier, where a revert is its own.
 func mustLead(o *order.Order) bool {
-	reverted := findTry(o, func(t *order.Try) bool { return t.Inclusion.Outcome == order.CallReverted }) >= 0
+	reverted := findTry(o, func(t *order.Try) bool { return t.Inclusion.RanInVain() }) >= 0
 	return reverted || countTries(o, (*order.Try).CountsAsNoop) >= leadsAfterNoops
 }
 

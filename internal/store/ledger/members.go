@@ -20,8 +20,8 @@ import (
 const (
 	// maxSkipsListed bounds the final skips that an order's Tries hold.
 	maxSkipsListed = 32
-	// freeSkips is how many skips that are not final an order may have before it rests. The rest then grows with the square of the excess, in blocks,
-	// or for a stop in skipRest. So an order that passes every check and is always skipped pays for few carriers.
+	// freeSkips is how many skips that are not final an order may have before it rests. The rest is skipRest times the square of the excess.
+	// So an order that passes every check and is always skipped pays for few carriers.
 	freeSkips = 2
 	skipRest  = 200 * time.Millisecond
 )
@@ -196,18 +196,28 @@ func (l *Ledger) goOn(o *order.Order, left *order.Try, held order.Hold, bar *ord
 		}
 	}
 	o.LastCheck, o.Failure = nil, nil
-	if in := minedAs(left); in != nil {
-		skips := countTries(o, func(t *order.Try) bool { return t.Open && t.Inclusion.Record != nil })
-		excess := max(skips-freeSkips, 0)
-		o.MinBlock = max(o.MinBlock, in.Block.Number+uint64(excess*excess))
-		if o.Spec.Trigger != nil && excess > 0 {
-			o.LastCheck = &order.LastCheck{Block: in.Block.Number, At: l.now, Failure: left.Failure, RestUntil: l.now.Add(time.Duration(excess*excess) * skipRest)}
-		}
-	}
+	o.MinBlock = max(o.MinBlock, left.Inclusion.Block.Number)
 	if o.TriesBefore() == 1 && l.Orphaned(left.Slot.Lane.ChainID, left.Attempts[0].Checked) {
 		l.listForerunners(o, left.Attempts[0].Checked.Number)
 	}
 	l.startAgain(o, held, bar)
+	skips := countTries(o, func(t *order.Try) bool { return t.Open && t.Inclusion.Record != nil })
+	if excess := skips - freeSkips; excess > 0 && left.Inclusion.Record != nil {
+		o.State, o.Scheduled = order.Waiting, true
+		o.LastCheck = &order.LastCheck{Block: left.Inclusion.Block.Number, At: l.now, Failure: left.Failure, RestUntil: l.now.Add(time.Duration(excess*excess) * skipRest)}
+	}
+}
+
+// startsAt returns when a scheduled order goes on.
+func startsAt(o *order.Order) order.Time {
+	if o.Ticket.IsZero() || o.LastCheck == nil {
+		return o.Spec.NotBefore
+	}
+	rested := o.LastCheck.RestUntil
+	if o.ExpiredAt(rested) {
+		rested = o.Deadline + 1
+	}
+	return max(o.Spec.NotBefore, rested)
 }
 
 // ticketStolen reports whether a final block has shown an order's ticket used, and no success of the order is known.

@@ -50,7 +50,7 @@ func TestAnOrderThatIsHeldOnArrivalHoldsItsOCOSet(t *testing.T) {
 			r.submit(take, wire.Saved)
 			r.expect(stop.Key, order.Waiting, "")
 			r.journal(r.write(laneB, take.Key, order.Original), ledger.ErrGroup)
-			if sibling, ofOCO := r.Sibling(r.Order(take.Key)); sibling == nil || sibling.Spec.Key != stop.Key || !ofOCO {
+			if sibling, ofOCO := r.Sibling(r.Order(take.Key), noGuard); sibling == nil || sibling.Spec.Key != stop.Key || !ofOCO {
 				r.Errorf("it is said to wait for %+v", sibling)
 			}
 			if adopted {

@@ -26,7 +26,7 @@ func timerOf(o *order.Order) timer {
 	case lacksDeadline(o):
 		return timer{1, o.ID} // As soon as the time is agreed.
 	case o.Scheduled && o.Hold == 0 && !o.Dependency.Waits():
-		return timer{o.Spec.NotBefore, o.ID}
+		return timer{startsAt(o), o.ID}
 	case o.Deadline != 0 && o.Deadline < math.MaxInt64:
 		return timer{o.Deadline + 1, o.ID}
 	}

@@ -51,18 +51,23 @@ func (l *Ledger) outcomeOfTry(o *order.Order) (why *order.Failure, owed bool) {
 	case order.CallSucceeded:
 		return nil, false
 	case order.CallReverted:
-		if !o.Seat.RunsFirst() { // An earlier member may have caused it.
-			return in.Failure(), !o.Spec.Once
-		}
-		return in.Failure(), o.MayTryAfterRevert()
+		return in.Failure(), mayTryAfterCall(o)
 	case order.Skipped:
-		return skipFailure(in), !o.Spec.Once
+		return skipFailure(in), mayTryAfterCall(o)
 	case order.NoopMined:
 		return cmp.Or(o.Failure, noopWon), o.MayTryAfterNoop()
 	default:
 		// Any other transaction may be an operator's own version of the order, or their way to stop it.
 		return nonceTaken(in), l.lostNoop(o) && o.MayTryAfterNoop()
 	}
+}
+
+// mayTryAfterCall is for an order whose call was mined without effect. An earlier member of its carrier may have caused that.
+func mayTryAfterCall(o *order.Order) bool {
+	if o.Inclusion.RanInVain() && o.Seat.RunsFirst() {
+		return o.MayTryAfterRevert()
+	}
+	return !o.Spec.Once
 }
 
 // lostNoop reports whether a lost history's no-op took an order's nonce, or its call of another order. Neither is recorded as an outside transaction.

@@ -235,3 +235,11 @@ func (s *Scheduler) Ahead(id order.ID) string {
 	}
 	return ""
 }
+
+// Guard returns the guard through which a queued order is to go, or zero.
+func (s *Scheduler) Guard(id order.ID) common.Address {
+	if t := s.tickets[id]; t != nil {
+		return t.guard
+	}
+	return common.Address{}
+}
