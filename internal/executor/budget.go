@@ -81,4 +81,6 @@ func (h *heldLane) ReserveChecks(id uint64, count int, urgent bool) {
 	h.chain.Reserve(h.id.Signer, count, urgent)
 }
 
+func (h *heldLane) OrderTime() time.Duration { return h.chain.OrderTime() }
+
 func (h *heldLane) SendRoom() int { return h.chain.RepairRoom() }

@@ -52,6 +52,8 @@ type Ready struct {
 	// Guard, unless zero, has the published code and lists the lane's address as a keeper. GuardTrouble says which of those is not so.
 	Guard        common.Address
 	GuardTrouble string
+	// OrderTime is how long all the endpoints' quotas together take to pay for one plain order. It is zero if they are no limit.
+	OrderTime time.Duration
 }
 
 // Support is what stands behind a failed check.

@@ -111,6 +111,20 @@ func (s *Set) freshen(now time.Time) (freshAt time.Time) {
 	return freshAt
 }
 
+// OrderTime is as in wire.Ready.
+func (s *Set) OrderTime() time.Duration {
+	var accounts []*quota.Account
+	for _, e := range s.all {
+		if e.counts() {
+			accounts = append(accounts, &e.Budget.Account)
+		}
+	}
+	if len(accounts) == 0 {
+		return 0
+	}
+	return time.Duration(float64(time.Second) / quota.OrdersPerSecond(accounts))
+}
+
 // RepairRoom returns how many signed calls may be checked and sent again now.
 func (s *Set) RepairRoom(now time.Time) int { return s.room(quota.Send, 0, now) }
 

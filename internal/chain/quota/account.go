@@ -18,6 +18,8 @@ const (
 	promiseLasts = 100 * time.Millisecond
 	// firstOrderCalls is what an order's check is taken to cost, until checks have shown it.
 	firstOrderCalls = 5
+	// leastOrderCalls is its simulation on two endpoints.
+	leastOrderCalls = 2
 	// costMemory is how much of the earlier checks' weight is left after one more.
 	costMemory = 0.9
 )
@@ -214,6 +216,21 @@ func (a *Account) MostCalls(kind Kind) int {
 // OrderCalls returns what an order has lately added to a check, in calls of eth_call. It is too low where checks were refused or spared.
 func (a *Account) OrderCalls() float64 {
 	return max((a.checkUnits/a.Plan.callWeight()+firstOrderCalls)/(a.orders+1), 1)
+}
+
+// OrdersPerSecond returns how many orders some endpoints' quotas can check and send, if they do nothing else. It is infinite if one has no limit.
+func OrdersPerSecond(accounts []*Account) (orders float64) {
+	var calls float64
+	for _, a := range accounts {
+		calls += a.checkUnits / a.Plan.callWeight() / (a.orders + 1)
+	}
+	for _, a := range accounts {
+		if !a.Limited() {
+			return math.Inf(1)
+		}
+		orders += a.share.Limit / (max(calls, leastOrderCalls)*a.Plan.callWeight() + a.sendWeight())
+	}
+	return orders
 }
 
 // BurstCalls returns how many calls one check may make, and leave the provider's credit to the others. It is infinite without a limit.

@@ -47,6 +47,12 @@ func (c *Client) Reserve(signer common.Address, count int, urgent bool) {
 	c.locked(func(now time.Time) { c.set.Reserve(signer, count, urgent, now) })
 }
 
+// OrderTime is as in wire.Ready.
+func (c *Client) OrderTime() (each time.Duration) {
+	c.locked(func(time.Time) { each = c.set.OrderTime() })
+	return each
+}
+
 // RepairRoom returns how many signed calls may be checked and sent again now.
 func (c *Client) RepairRoom() (room int) {
 	c.locked(func(now time.Time) { room = c.set.RepairRoom(now) })

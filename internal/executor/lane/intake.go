@@ -168,6 +168,7 @@ func (l *Lane) takeUp(b *batch) bool {
 }
 
 func (l *Lane) tell(ready wire.Ready) {
+	ready.OrderTime = l.world.OrderTime()
 	l.intake.told = ready
 	l.world.Ready(&ready)
 }

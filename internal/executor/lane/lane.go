@@ -68,6 +68,8 @@ type World interface {
 	// CheckRoom returns how many new orders those limits would let the lane check. ReserveChecks keeps some of that for a Read that follows.
 	CheckRoom() int
 	ReserveChecks(id uint64, count int, urgent bool)
+	// OrderTime is as in wire.Ready.
+	OrderTime() time.Duration
 	// Send is answered through Lane.Sent, unless it hangs. again means that an earlier one does.
 	Send(id uint64, raws [][]byte, again bool)
 	// Missed says that a transaction is to be repeated because a node may have lost it, or has refused it for another cause than its price.

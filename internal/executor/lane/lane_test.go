@@ -151,6 +151,7 @@ func (*rig) Stamp() (wire.Stamp, bool)       { return wire.Stamp{}, true }
 func (*rig) Addresses() []common.Address     { return nil }
 func (*rig) CheckRoom() int                  { return maxWindow }
 func (*rig) ReserveChecks(uint64, int, bool) {}
+func (*rig) OrderTime() time.Duration        { return 0 }
 func (*rig) SendRoom() int                   { return maxWindow }
 func (r *rig) Missed()                       { r.missed = true }
 

@@ -67,8 +67,8 @@ func (s *Scheduler) handOut(c *Chain, now Clock) time.Duration {
 	if c.ready()+c.sleeping[wire.ForLane] == 0 {
 		return never
 	}
-	if c.paced(now.Monotonic) { // The leader asks after every message, and a survey visits every lane.
-		return c.nextAt
+	if until := c.pacedUntil(); until > now.Monotonic { // The leader asks after every message, and a survey visits every lane.
+		return until
 	}
 	if until := c.allAwaitCompany(now); until > now.Monotonic {
 		return until
@@ -83,8 +83,8 @@ func (s *Scheduler) handOut(c *Chain, now Clock) time.Duration {
 		if most <= 0 || !c.wantsLane(u) {
 			break
 		}
-		if c.paced(now.Monotonic) {
-			return c.nextAt
+		if until := c.pacedUntil(); until > now.Monotonic {
+			return until
 		}
 		if until := c.allAwaitCompany(now); until > now.Monotonic {
 			return until
@@ -102,8 +102,6 @@ func (s *Scheduler) handOut(c *Chain, now Clock) time.Duration {
 	}
 	return never
 }
-
-func (c *Chain) paced(now time.Duration) bool { return now < c.nextAt && c.ready() < fullBatch }
 
 // batchGap notes that a batch has gone out, and returns how long the next must wait.
 func (s *Scheduler) batchGap(c *Chain, u usage) time.Duration {
@@ -257,6 +255,7 @@ func (s *Scheduler) hand(ln *Lane, b *batch) *batch {
 	s.batches++
 	b.id, b.handedAt, b.reclaimAt = s.batches, s.now.Monotonic, s.now.Monotonic+s.tuning.MaxCheckAge
 	c.out, ln.room = c.out+len(b.items), 0
+	c.charge(b)
 	s.host.Hand(&wire.Work{
 		Lane: ln.state.ID, Epoch: ln.state.Epoch, Batch: b.id, MinBlock: c.state.Cursor.Number, Items: b.items, Prices: c.offered,
 		Aside: b.aside, Final: c.state.Final, Cursor: c.state.Cursor, Guard: b.guard, Carriers: b.carriers,
@@ -391,7 +390,7 @@ func (s *Scheduler) Ready(ln *Lane, r *wire.Ready, now Clock) {
 		return // It crossed a batch on its way, and another will follow that.
 	}
 	s.release(ln, r.Verdicts)
-	ln.room = r.Room
+	ln.room, ln.chain.orderTime = r.Room, r.OrderTime
 }
 
 // Reset takes a lane's batch back, because its holder has changed.

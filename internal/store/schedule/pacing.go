@@ -19,6 +19,9 @@ const (
 	windowParts = 16
 	// roomyBatch is the size from which a batch's own work may be what makes it slow.
 	roomyBatch = 48
+	// quotaAhead is how much of the quotas may be handed out at once. Providers save up about a second's worth.
+	// longestUnpaid keeps a wrong estimate from holding a chain for long.
+	quotaAhead, longestUnpaid = 250 * time.Millisecond, time.Second
 	// cycleSmoothing is how many batches the estimate of their duration spans.
 	cycleSmoothing = 16
 	// lateSplit is into how many batches the orders of one that ran out of time are split.
@@ -35,6 +38,8 @@ type pacing struct {
 	// cycle is how long a lane usually takes over a batch.
 	cycle time.Duration
 	pacer Pacer
+	// orderTime is as a lane last gave it. The endpoints' quotas will have paid for all that is handed out by paidAt.
+	orderTime, paidAt time.Duration
 	// lastLane is the index of the lane that got the last batch.
 	lastLane int
 	// tiedWent means that the last turn between tied orders and the lines went to a tied one.
@@ -49,6 +54,24 @@ type pacing struct {
 	backlog           bool
 	reserved, express *Lane
 	throughput        throughput
+}
+
+// charge takes account of a batch that goes out. Each executor spends its part of a quota in lumps, and only the leader can keep those apart.
+func (p *pacing) charge(b *batch) {
+	if b.carriers == nil {
+		p.paidAt = min(max(p.paidAt, b.handedAt)+time.Duration(len(b.items))*p.orderTime, b.handedAt+longestUnpaid)
+	}
+}
+
+// pacedUntil returns when the next batch may go.
+func (c *Chain) pacedUntil() (until time.Duration) {
+	if c.ready() < fullBatch {
+		until = c.nextAt
+	}
+	if c.lines[order.Urgent].ready == 0 {
+		until = max(until, c.paidAt-quotaAhead)
+	}
+	return until
 }
 
 // Cycle returns how long a lane usually takes over a batch.
