@@ -38,6 +38,8 @@ type repair struct {
 	most int
 	// nextAt is when to look over the slots again, and lastAt when that was last done.
 	nextAt, lastAt time.Duration
+	// recheckedAt is when the last check of calls began.
+	recheckedAt time.Duration
 	// consumed is the chain's nonce at block consumedAt, which the store may not have followed yet.
 	consumed   order.Nonce
 	consumedAt uint64
@@ -105,6 +107,7 @@ func (l *Lane) stepRepair() {
 	for i := range calls {
 		l.planRecheck(j, &calls[i])
 	}
+	r.recheckedAt = l.now
 	l.beginRecheck()
 	l.readFresh(j, j.plan.Queries)
 }
@@ -112,7 +115,7 @@ func (l *Lane) stepRepair() {
 // review returns the slots that need a no-op and those that need a check, and whether any tip is to be raised.
 func (l *Lane) review() (noops, calls []repairCase, raise bool) {
 	r, from := &l.repair, l.state.Mined
-	room := l.world.SendRoom()/recheckRuns + 1
+	room := l.recheckRoom()
 	sendsEnd := l.broadcast.firstDue + order.Nonce(min(l.broadcast.window, room))
 	if r.consumedAt > l.view.Cursor {
 		from = max(from, r.consumed)
@@ -144,6 +147,15 @@ func (l *Lane) review() (noops, calls []repairCase, raise bool) {
 	}
 	slices.SortStableFunc(calls, func(a, b repairCase) int { return cmp.Compare(turn(a), turn(b)) })
 	return noops, calls[:min(len(calls), r.most, room)], raise
+}
+
+// recheckRoom returns how many calls to check now. Without credit it is one now and then, or the checks would use up what their sends need.
+func (l *Lane) recheckRoom() int {
+	room := l.world.SendRoom()
+	if room == 0 && l.now-l.repair.recheckedAt < restPeriod {
+		return 0
+	}
+	return room/recheckRuns + 1
 }
 
 // needsCheck is given the first nonce that the next send cannot carry.
