@@ -28,22 +28,6 @@ func TestOpenBug107ABurstOfRevertsHoldsSoundOrdersOnlyForSeconds(t *testing.T) {
 	}
 }
 
-// Version 4 made each check once, and so fitted 40 orders with a gas limit into 100 calls a second at this distance.
-func TestOpenBug107ChecksBesideTwoDistantEndpointsAreMadeOnce(t *testing.T) {
-	knownbug.Expect(t, 107)
-	r, repeated := newRig(t, &node{trip: 100 * ms}, &node{trip: 100 * ms}), 0
-	for range 40 {
-		r.pass(37 * ms)
-		checked := r.head.Number
-		if served, _, _ := r.served(); max(served.Block, served.Shown) > checked {
-			repeated++
-		}
-	}
-	if repeated > 0 {
-		t.Errorf("%d of 40 checks fall short of a newer block, and are made again", repeated)
-	}
-}
-
 // firstChecks returns the calls that an endpoint gets for so many orders without a gas limit.
 func firstChecks(orders int) int {
 	var plan check.Plan

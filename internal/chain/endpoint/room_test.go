@@ -8,7 +8,10 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/chain/quota"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
 // limit configures an endpoint's quota, in calls a second.
@@ -109,5 +112,74 @@ func TestAFollowerThatIsFarBehindReadsWhatAQuorumCanPayForInASecond(t *testing.T
 	}
 	if r.limit(1, 5); r.MostBlocks(100) < 2 || r.MostBlocks(100) > 5 || r.MostBlocks(10) < 11 {
 		t.Errorf("it reads %d far behind, and %d near the head", r.MostBlocks(100), r.MostBlocks(10))
+	}
+}
+
+func TestALargeCheckAsksTheThirdEndpointOnlyIfAnotherIsSlow(t *testing.T) {
+	var asked int
+	counting := func(uint64) byte { asked++; return 1 }
+	r := newRig(t, &node{trip: 10 * ms}, &node{trip: 20 * ms}, &node{trip: 30 * ms, price: counting})
+	large := slices.Repeat([]chain.Query{probe}, largeCheck)
+	r.nextBlock()
+	r.pass(50 * ms)
+	a, _ := r.read(Check, large...)
+	if r.pass(230 * ms); !a.Agreed || asked > 0 {
+		t.Errorf("it gives %+v, and the third was asked %d queries", a, asked)
+	}
+	r.nodes[1].stalls = 1
+	if a, took := r.read(Check, large...); !a.Agreed || took > maxAge/3 {
+		t.Errorf("with one slow, %+v took %s", a, took)
+	}
+}
+
+// backlogged has three endpoints with a quota, and a signer that has taken all the room for checks.
+func backlogged(t *testing.T, signer common.Address) *rig {
+	r := newRig(t, &node{trip: 30 * ms}, &node{trip: 70 * ms}, &node{trip: 150 * ms})
+	for place := range r.all {
+		r.limit(place, 400)
+	}
+	r.Reserve(signer, r.CheckRoom(signer, r.now), false, r.now)
+	return r
+}
+
+func TestABacklogsSendsGoToTheEndpointsInTurnButNeverAheadOfAnUnminedNonce(t *testing.T) {
+	var signer common.Address
+	r := backlogged(t, signer)
+	send := func(nonce order.Nonce) int {
+		e := r.Route(signer, Span{nonce, nonce + 1}, false, nil, r.now)
+		r.Sent(signer, e, Span{nonce, nonce + 1}, Answered, r.now)
+		return e.Place
+	}
+	var turns [3]int
+	for nonce := order.Nonce(0); nonce < 60; nonce += 2 {
+		first, second := send(nonce), send(nonce+1)
+		if turns[first]++; second != first {
+			t.Errorf("nonce %d went to endpoint %d, and the next to %d", nonce, first, second)
+		}
+		r.Mined(signer, nonce+2, r.now)
+		r.pass(10 * ms)
+	}
+	if slices.Min(turns[:]) < 9 {
+		t.Errorf("they had %v turns", turns)
+	}
+	r.Reserve(signer, 1, true, r.now)
+	if place := send(60); place == 2 {
+		t.Error("an urgent order went to the farthest")
+	}
+}
+
+func TestAnExecutorWithASmallShareStillChecksABacklogInLargeBatches(t *testing.T) {
+	signer := common.Address{19: 255}
+	r := backlogged(t, signer)
+	share := wire.Share{Limit: 4000}
+	share.Rates[quota.Check] = 10
+	for _, e := range r.all {
+		e.Budget.Shared(share, r.now)
+	}
+	if r.pass(time.Second); r.CheckRoom(signer, r.now) < thriftyBatch/2 {
+		t.Errorf("it has room for %d", r.CheckRoom(signer, r.now))
+	}
+	if each := r.OrderTime(); each != 3*time.Second/(3*4000) {
+		t.Errorf("two simulations and a send take %s of the quotas", each)
 	}
 }

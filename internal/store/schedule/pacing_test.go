@@ -1,0 +1,51 @@
+package schedule
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+func TestOneSmallBatchThatIsLateShrinksNoOtherAndTwoDo(t *testing.T) {
+	const lanes, limit = 16, 500 * time.Millisecond
+	p := pacing{window: firstWindow}
+	finish := func(size int, took time.Duration) {
+		p.out += size
+		p.finished(&batch{items: make([]wire.Item, size)}, lanes, took, limit)
+	}
+	if finish(3, limit); p.window != firstWindow {
+		t.Errorf("after one the window is %d", p.window)
+	}
+	if finish(3, limit); p.room(lanes) != minBatch {
+		t.Errorf("after two a batch may have %d", p.room(lanes))
+	}
+	for range 3 * lanes {
+		finish(p.room(lanes), limit/2) // That is the round trips to distant endpoints and a KMS.
+	}
+	if p.room(lanes) < roomyBatch {
+		t.Errorf("three rounds later it may have %d", p.room(lanes))
+	}
+}
+
+func TestBatchesAreSpacedByTheQuotasButUrgentOrdersAreNot(t *testing.T) {
+	r := newRig(16)
+	for _, ln := range r.queue.lanes {
+		r.tell(ln, wire.Ready{OrderTime: 10 * time.Millisecond})
+	}
+	handedAfter := func(d time.Duration) int {
+		r.pass(d)
+		r.Wake(r.clock)
+		r.HandOut(r.queue, r.clock)
+		return len(r.handed)
+	}
+	r.flood("flood", 1000, order.Spec{})
+	if first, later := handedAfter(0), handedAfter(100*time.Millisecond); first != 2 || later != 3 {
+		t.Fatalf("%d batches went at once, and %d within 100 ms", first, later)
+	}
+	r.submit(order.Spec{Key: "urgent", Priority: order.Urgent})
+	if handedAfter(0) != 4 {
+		t.Errorf("with an urgent order, %d have gone", len(r.handed))
+	}
+}
