@@ -9106,8 +9106,8 @@ func (z *Reading) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Ready) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o, err = z.Lane.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Lane")
@@ -9157,6 +9157,7 @@ func (z *Ready) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendString(o, z.GuardTrouble)
+	o = msgp.AppendDuration(o, z.OrderTime)
 	return
 }
 
@@ -9338,6 +9339,14 @@ func (z *Ready) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.OrderTime, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OrderTime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -9352,7 +9361,7 @@ func (z *Ready) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Ready) Msgsize() (s int) {
-	s = 1 + z.Lane.Msgsize() + z.Epoch.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize
+	s = 3 + z.Lane.Msgsize() + z.Epoch.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Verdicts {
 		s += z.Verdicts[za0001].Msgsize()
 	}
@@ -9365,7 +9374,7 @@ func (z *Ready) Msgsize() (s int) {
 	} else {
 		s += z.Stall.Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + (*packedAddress)(&z.Guard).Msgsize() + msgp.StringPrefixSize + len(z.GuardTrouble)
+	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + (*packedAddress)(&z.Guard).Msgsize() + msgp.StringPrefixSize + len(z.GuardTrouble) + msgp.DurationSize
 	return
 }
 
