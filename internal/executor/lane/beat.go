@@ -25,7 +25,7 @@ func newBeat(maxCheckAge time.Duration) beat {
 func (l *Lane) awaitsBlock(b *batch) bool {
 	trip, blockTime := l.beat.asks.RoundTrip(), l.cfg.Profile.BlockTime
 	dueIn := l.beat.headAt + blockTime - l.now
-	imminent := dueIn < trip && -dueIn < min(trip, blockTime/4)
+	imminent := dueIn <= trip && -dueIn < min(trip, blockTime/4)
 	isRepeat := b.Items[0].Served != 0 // That need not reach a newer block.
 	wouldTake := l.now + max(dueIn, 0) - b.since + trip + l.signing.hedge.RoundTrip()
 	hasWaited := l.beat.headAt > b.since
