@@ -22,7 +22,7 @@ const (
 	// A member may use coldFactor times its gas if those before it, which have warmed its storage, are skipped.
 	coldFactor = 3
 	// A carrier's limit allows its members one part in growthPart more than they used.
-	growthPart = 8
+	growthPart = 32
 )
 
 // Carriage is the terms on which a lane builds carriers for the block after Head.

@@ -32,6 +32,7 @@ const (
 type carrying struct {
 	// ready counts the guarded tickets that are.
 	ready int
+	books map[bookID]*book
 	// leftAt is when a guarded batch was last handed out.
 	leftAt time.Duration
 	// last is the carrier that was last signed. The changes of its members follow its own.
@@ -134,23 +135,6 @@ func simulatedGas(m *order.Manifest) (gas uint64) {
 	return gas
 }
 
-// venue names orders that likely touch the same storage: they call one contract, and their first conditions read the same.
-type venue struct {
-	to, probe common.Address
-	data      string
-}
-
-func venueOf(spec *order.Spec) venue {
-	first := spec.Trigger
-	if first == nil && len(spec.Preconditions) > 0 {
-		first = &spec.Preconditions[0]
-	}
-	if first == nil {
-		return venue{to: spec.Call.To}
-	}
-	return venue{spec.Call.To, first.Probe.To, string(first.Probe.Data)}
-}
-
 func memberBytes(spec *order.Spec) int {
 	size := contracts.MemberBytes + len(spec.Call.Data)
 	for condition := range spec.Conditions() {
@@ -184,22 +168,21 @@ func (t *Ticket) class() class {
 	return ordinary
 }
 
-// cut orders a guarded batch by class and by venue, and divides it into carriers of about equal gas.
+// cut orders a guarded batch by class and by book, and divides it into carriers of about equal gas.
 func (f *filling) cut(now time.Duration) {
 	type rider struct {
 		*Ticket
 		item  wire.Item
 		class class
-		venue int
+		book  int
 	}
-	riders, venues := make([]rider, len(f.items)), map[venue]int{}
+	riders, books := make([]rider, len(f.items)), map[*book]int{}
 	for i, t := range f.tickets {
-		at := venueOf(t.order.Spec)
-		venues[at] = cmp.Or(venues[at], i+1)
-		riders[i] = rider{t, f.items[i], t.class(), venues[at]}
+		books[t.book] = cmp.Or(books[t.book], i+1)
+		riders[i] = rider{t, f.items[i], t.class(), books[t.book]}
 	}
 	slices.SortStableFunc(riders, func(a, b rider) int {
-		return cmp.Or(cmp.Compare(a.class, b.class), cmp.Compare(rankOf(a.priority()), rankOf(b.priority())), cmp.Compare(a.venue, b.venue))
+		return cmp.Or(cmp.Compare(a.class, b.class), cmp.Compare(rankOf(a.priority()), rankOf(b.priority())), cmp.Compare(a.book, b.book))
 	})
 	each := f.gas / max(math.Round(f.gas/f.lane.chain.carrierGas()), 1)
 	gas, size := 0.0, 0

@@ -3,6 +3,7 @@ package schedule
 import (
 	"fmt"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -150,18 +151,51 @@ func TestAGuardedOrderWaitsForALaneThatHasVerifiedTheGuardAndForVersionSix(t *te
 	}
 }
 
-func TestABatchPutsTheOrdersOfOneMarketTogether(t *testing.T) {
-	r := newGuardedRig(1)
-	for i := range 200 {
-		spec := guarded
-		spec.Key, spec.Trigger = fmt.Sprint(i), &order.Condition{Probe: order.Probe{Data: []byte{byte(i % 4)}}}
-		r.submit(spec)
+// stop submits a guarded order in a market.
+func (r *rig) stop(key string, market int) {
+	spec := guarded
+	spec.Key, spec.Trigger = key, &order.Condition{Probe: order.Probe{Data: []byte{byte(market)}}}
+	r.submit(spec)
+}
+
+func TestOrdersThatFellDueTogetherRideWithTheirMarket(t *testing.T) {
+	const markets = 20
+	r := newGuardedRig(8)
+	for i := range 2000 {
+		r.stop(strconv.Itoa(i), i%markets)
 	}
 	carriers, visits := carriersOf(r.sign()), 0
 	for _, members := range carriers {
 		visits += len(slices.CompactFunc(members, func(a, b *order.Order) bool { return a.Spec.Trigger.Probe.Data[0] == b.Spec.Trigger.Probe.Data[0] }))
 	}
-	if visits > len(carriers)+3 {
-		t.Errorf("%d carriers visit four markets %d times", len(carriers), visits)
+	if visits > 2*len(carriers) {
+		t.Errorf("%d carriers visit markets %d times", len(carriers), visits)
+	}
+}
+
+func TestAFloodInOneMarketGetsNoMoreThanItsTagsShare(t *testing.T) {
+	r := newGuardedRig(8)
+	for i := range 2000 {
+		r.stop(fmt.Sprint("{one}", i), 0)
+	}
+	for i := range 2000 {
+		r.stop(fmt.Sprint("{many}", i), 1+i%250)
+	}
+	keys := keysOf(r.sign())
+	ofOne := len(slices.DeleteFunc(slices.Clone(keys), func(key string) bool { return order.Tag(key) != "one" }))
+	if lead := 2*ofOne - len(keys); max(lead, -lead) > maxBorrowed+1 {
+		t.Errorf("it has %d of %d", ofOne, len(keys))
+	}
+}
+
+func TestNoOrderBringsAlongOneThatFellDueABlockLater(t *testing.T) {
+	r := newGuardedRig(8)
+	for i := range 2000 {
+		r.stop(fmt.Sprint("early", i), i%200)
+	}
+	r.pass(2 * r.profile.BlockTime)
+	r.stop("late", 0)
+	if slices.Contains(keysOf(r.sign()), "late") {
+		t.Error("it has passed those that were waiting")
 	}
 }

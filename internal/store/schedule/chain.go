@@ -70,6 +70,7 @@ func (s *Scheduler) Chain(id uint64) *Chain {
 			named:     ledger.NewTree((*Ticket).older),
 			deadlines: ledger.NewTree(deadline.before),
 			forBlock:  ledger.NewTree(by(func(t *Ticket) uint64 { return t.nap.block })),
+			carrying:  carrying{books: map[bookID]*book{}},
 			failing:   newFailingLine(),
 			standby:   newStandby(),
 			forPrice:  ledger.NewTree(by(func(t *Ticket) uint64 { return ^t.nap.price })),

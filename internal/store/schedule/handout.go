@@ -177,10 +177,20 @@ type filling struct {
 	gasLimit           float64
 	// passed are out of their lines meanwhile, as are the tags of hidden.
 	passed, hidden []*Ticket
+	// borrowing means that the ticket on offer is ahead of its turn.
+	borrowing bool
 }
 
 func (f *filling) hasRoom() bool {
 	return len(f.items) < f.limit && f.gas <= f.gasLimit && f.size < maxBatchBytes && f.tried < maxTicketsPerBatch
+}
+
+// takes reports whether the batch may have another order of a priority. A carrier that the budget has let begin is filled, and the next
+// block's pays for that. Otherwise each bit of budget that comes free would leave in a carrier of its own.
+func (f *filling) takes(p order.Priority) bool {
+	c := f.lane.chain
+	begun := len(f.items) > 0 && f.tickets[0].guarded() && f.tickets[0].priority() == p && f.gas < c.carrierGas()
+	return f.hasRoom() && (begun || c.serves(p, *f.usage))
 }
 
 // fill hands a lane up to limit orders, and reports whether there were any.
@@ -191,12 +201,11 @@ func (s *Scheduler) fill(ln *Lane, limit int, u *usage) bool {
 	f.tickets, f.items = make([]*Ticket, 0, most), make([]wire.Item, 0, most)
 	s.offerCalled(f)
 	for _, p := range serviceOrder {
-		for f.hasRoom() && c.serves(p, *u) {
+		for f.takes(p) {
 			if f.tried%prefetch.Run == 0 {
 				c.lines[p].fetchFront(f.limit - len(f.items))
 			}
-			t := ln.next(p)
-			if t == nil || !s.offer(f, t, true) {
+			if t := ln.next(p); t == nil || !s.giveTurn(f, t) {
 				break
 			}
 		}
@@ -225,6 +234,19 @@ func (s *Scheduler) fill(ln *Lane, limit int, u *usage) bool {
 		ln.batch = s.hand(ln, &f.batch)
 	}
 	return true
+}
+
+// giveTurn offers the batch the ticket whose turn it is, and reports whether the next may follow.
+func (s *Scheduler) giveTurn(f *filling, t *Ticket) bool {
+	if s.repay(t) {
+		f.tried++
+		return true
+	}
+	goesOn := s.offer(f, t, true)
+	if t.state == inHand && t.guarded() {
+		s.bringFellows(f, t)
+	}
+	return goesOn
 }
 
 // spoil is for a ticket that leaves the queue unsigned.
@@ -352,7 +374,9 @@ func (s *Scheduler) take(f *filling, t *Ticket, item wire.Item, charged bool) {
 	t.batch, t.expected, t.charged, t.backTo = &f.batch, c.expected(t), charged, nil
 	if charged {
 		c.meter.spend(t.expected)
-		if t.state == ready {
+		if f.borrowing {
+			t.tag.borrowed++
+		} else if t.state == ready {
 			t.line().serve(t, s.now.Monotonic)
 		}
 	}

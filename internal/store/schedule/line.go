@@ -34,6 +34,8 @@ type tag struct {
 	rest  *btree.BTreeG[*Ticket]
 	ready int
 	turn  turn
+	// borrowed counts its coming turns that its orders have used early, to share a carrier.
+	borrowed int
 	// gas is what its last signed order was expected to use, or zero.
 	gas float64
 }

@@ -34,7 +34,9 @@ func (t *Ticket) guarded() bool { return t.guard != common.Address{} }
 // reroute gives a ticket the route that it has now.
 func (t *Ticket) reroute() {
 	t.countReady(-1)
-	t.guard = t.chain.guardFor(t.order.Spec)
+	if t.guard = t.chain.guardFor(t.order.Spec); t.guarded() && t.book == nil {
+		t.joinBook()
+	}
 	t.countReady(1)
 }
 

@@ -16,8 +16,9 @@ type Ticket struct {
 	chain *Chain
 	tag   *tag
 	state state
-	// guard, unless zero, is the one through which it goes.
+	// guard, unless zero, is the one through which it goes. book is set once it has had one.
 	guard common.Address
+	book  *book
 	// size is its spec's, taken while that is in the processor's cache.
 	size int
 	// due is when the order joined the queue, and rank breaks ties. turn is the place that it gives its tag.
@@ -204,6 +205,7 @@ func (s *Scheduler) move(t *Ticket, next state) {
 		c.quarantine.count++
 	case gone:
 		t.line().leave(t)
+		t.leaveBook()
 		if t.named() {
 			c.named.Delete(t)
 		}

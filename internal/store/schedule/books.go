@@ -1,0 +1,98 @@
+package schedule
+
+import (
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+// Most of what a carrier saves comes from members that touch the same storage. So an order whose turn has come brings others of its
+// market along, if they fell due with it. Each borrows a later turn of its tag. See journal/carriers.md.
+
+const (
+	// maxBorrowed is how many turns a tag may owe.
+	maxBorrowed = 8
+	// fellowsSeen is how many of a market's orders are looked at for one that has its turn.
+	fellowsSeen = 256
+)
+
+// bookID names orders that likely trade in one market: they have one priority, call one contract, and their first conditions read the same.
+type bookID struct {
+	priority  order.Priority
+	to, probe common.Address
+	data      string
+}
+
+func bookOf(spec *order.Spec) bookID {
+	id, first := bookID{priority: spec.Priority, to: spec.Call.To}, spec.Trigger
+	if first == nil && len(spec.Preconditions) > 0 {
+		first = &spec.Preconditions[0]
+	}
+	if first != nil {
+		id.probe, id.data = first.Probe.To, string(first.Probe.Data)
+	}
+	return id
+}
+
+// book holds the guarded tickets that have one bookID.
+type book struct {
+	id bookID
+	// tickets are in the order in which they came. So many of them are gone.
+	tickets []*Ticket
+	gone    int
+}
+
+func (t *Ticket) joinBook() {
+	books, id := t.chain.carrying.books, bookOf(t.order.Spec)
+	if t.book = books[id]; t.book == nil {
+		t.book = &book{id: id}
+		books[id] = t.book
+	}
+	t.book.tickets = append(t.book.tickets, t)
+}
+
+// leaveBook is for any ticket that is gone.
+func (t *Ticket) leaveBook() {
+	b := t.book
+	if b == nil {
+		return
+	}
+	if b.gone++; b.gone == len(b.tickets) {
+		delete(t.chain.carrying.books, b.id)
+	} else if b.gone > len(b.tickets)/2 {
+		b.tickets, b.gone = slices.DeleteFunc(b.tickets, func(u *Ticket) bool { return u.state == gone }), 0
+	}
+}
+
+// bringFellows offers the batch more of the book of a ticket that it has just taken.
+func (s *Scheduler) bringFellows(f *filling, t *Ticket) {
+	c, b, seen := t.chain, t.book, 0
+	for ; b.tickets[0].state == gone; b.tickets = b.tickets[1:] {
+		b.gone--
+	}
+	for _, u := range b.tickets {
+		if seen == fellowsSeen || !f.takes(t.priority()) {
+			return
+		}
+		if u.state == gone || u.state == inHand {
+			continue
+		}
+		if seen++; u.state == ready && u.due <= t.due+c.profile.BlockTime && u.tag.borrowed < maxBorrowed {
+			f.borrowing = true
+			s.offer(f, u, true)
+			f.borrowing = false
+		}
+	}
+}
+
+// repay reports whether a ticket's tag has used its turn already, and then gives that turn up.
+func (s *Scheduler) repay(t *Ticket) bool {
+	if t.tag.borrowed == 0 || t.state != ready {
+		return false
+	}
+	t.tag.borrowed--
+	t.line().serve(t, s.now.Monotonic)
+	return true
+}
