@@ -160,7 +160,7 @@ func (j *judge) checkCarriedTries(s *story, facts *Order, tag []*story) {
 				j.checkApart(earlier, later)
 			}
 		}
-		if i > 0 && !j.allowsAnother(later.spec, tries[:i]) {
+		if i > 0 && !j.allowsAnother(later, tries[:i]) {
 			j.violate(secondSlot, s.key, "it had try %d, which its terms forbid", i+1)
 		}
 		if s.last.State == failed && later.finalAt() > s.endedBy {
@@ -173,13 +173,15 @@ func (j *judge) checkCarriedTries(s *story, facts *Order, tag []*story) {
 }
 
 // allowsAnother reports whether an order's terms allow a try after some others. A skip, a revert behind other members, and a no-op
-// that another member may have caused, count against nothing. Nor does what the chain made of a try that was given up while open.
-func (j *judge) allowsAnother(q *spec, tries []*story) bool {
+// that another member may have caused, count against nothing. Nor does a block that Kestrel may not have heard of, since a try may be given up unmined.
+func (j *judge) allowsAnother(later *story, tries []*story) bool {
 	reverts, noops := 0, 0
-	for _, try := range tries[:len(tries)-1] {
+	q, signed := later.spec, later.last.Attempts[0].SignedAt
+	heard := signed - j.slack(signed) - j.staleLimit(later.chain)
+	for _, try := range tries {
 		r, isNoop, own := try.mined()
 		switch {
-		case !own || try.spec.Revision != q.Revision || try.last.Reason == "fenced":
+		case !own || try.chain.blocks[r.at].made > heard || try.spec.Revision != q.Revision || try.last.Reason == "fenced":
 		case r.reverted && (!try.isMember() || try.last.Seat.Place == 0):
 			reverts++
 		case isNoop && (!try.isMember() || try.last.Seat.Size == 1):

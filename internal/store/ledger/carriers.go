@@ -194,12 +194,14 @@ func endedIn(o, carrier *order.Order) bool {
 	return o.Ended() && shows(o, carrier.ID)
 }
 
-// stopCarriers follows a change of a guarded order's Failure. The guard knows nothing of a cancellation, or of a set that was won
+// isNewlyStopped compares the failures' contents, since a replica that has reloaded an order has another pointer.
+func isNewlyStopped(old, fresh *order.Order) bool {
+	return fresh.Failure != nil && (old.Failure == nil || *old.Failure != *fresh.Failure)
+}
+
+// stopCarriers takes a guarded order that is newly stopped. The guard knows nothing of a cancellation, or of a set that was won
 // elsewhere, so those get the order's carriers their no-ops. Any other reason does once it leaves a carrier no member that should run.
 func (l *Ledger) stopCarriers(o *order.Order) {
-	if o.Failure == nil {
-		return
-	}
 	wanted := func(m order.Member) bool {
 		other := l.order(m.Order)
 		return other.Failure == nil && !other.Ended()

@@ -18,7 +18,8 @@ func indexedAttempts(o *order.Order) []order.Attempt {
 	if o != nil && o.IsMember() { // Its attempts are its carrier's.
 		return nil
 	}
-	if o != nil && o.Adoption != nil && o.Adoption.Indexed { // No slot leads from an outside transaction to its order.
+	// No slot leads from an outside transaction to its order. A lost carrier's hash is no one member's.
+	if o != nil && o.Adoption != nil && o.Adoption.Indexed && o.Inclusion.Record == nil {
 		return append(slices.Clip(o.Attempts), order.Attempt{Hash: o.Inclusion.Hash})
 	}
 	if o != nil && (o.Indexed || o.DueAt != 0 && (len(o.Attempts) > 1 || o.HasSlot() && o.Ended() && o.Inclusion.Hash != o.Attempts[0].Hash)) {

@@ -150,7 +150,7 @@ func showSuccess(o *order.Order, won int) {
 
 // goOnOrFail derives the state of an order that has no success, and waits for no try. shown is the one that it showed, or -1.
 func (l *Ledger) goOnOrFail(old, o *order.Order, shown int) {
-	last := findTry(o, func(t *order.Try) bool { return t.Seat != nil && t.Seat.Ends && t.Revision == o.Spec.Revision })
+	last := decidingTry(o)
 	bar, held := o.Failure, old.Hold
 	if shown >= 0 {
 		bar, held = cmp.Or(bar, l.barToTry(o, &o.Tries[shown].Failure)), l.holdAfterTry(old)
@@ -169,6 +169,15 @@ func (l *Ledger) goOnOrFail(old, o *order.Order, shown int) {
 	case last >= 0 && !o.Tries[last].Open:
 		o.Failure = verdict
 	}
+}
+
+// decidingTry returns the try that leaves an order no other, or -1. Of several, it is the one whose reason the order already has.
+func decidingTry(o *order.Order) int {
+	ends := func(t *order.Try) bool { return t.Seat != nil && t.Seat.Ends && t.Revision == o.Spec.Revision }
+	if i := findTry(o, func(t *order.Try) bool { return ends(t) && o.Failure != nil && t.Failure == *o.Failure }); i >= 0 {
+		return i
+	}
+	return findTry(o, ends)
 }
 
 // failOnceFinal edits an order that may have no further try. It shows the try that decided that, or else the one that it showed.

@@ -49,7 +49,7 @@ func (l *Ledger) put(old, fresh *order.Order) *order.Order {
 	}
 	l.reindex(old, fresh)
 	l.report(old, fresh)
-	if !fresh.Ticket.IsZero() && fresh.Failure != old.Failure {
+	if !fresh.Ticket.IsZero() && isNewlyStopped(old, fresh) {
 		l.stopCarriers(fresh)
 	}
 	return fresh
