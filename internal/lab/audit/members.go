@@ -51,6 +51,11 @@ func (r receipt) asMember(seat *seat) receipt {
 	return r
 }
 
+// calledInVain reports whether a call reverted, or was undone by a postcondition.
+func (r receipt) calledInVain() bool {
+	return r.reverted || r.record != nil && r.record.Outcome.Called() && !r.succeeded
+}
+
 // checkMember checks that the guard was told just what the client wrote, and that the try shows what the guard then did.
 func (j *judge) checkMember(s *story) {
 	j.book(s)
@@ -182,7 +187,7 @@ func (j *judge) allowsAnother(later *story, tries []*story) bool {
 		r, isNoop, own := try.mined()
 		switch {
 		case !own || try.chain.blocks[r.at].made > heard || try.spec.Revision != q.Revision || try.last.Reason == "fenced":
-		case r.reverted && (!try.isMember() || try.last.Seat.Place == 0):
+		case r.calledInVain() && (!try.isMember() || try.last.Seat.Place == 0):
 			reverts++
 		case isNoop && (!try.isMember() || try.last.Seat.Size == 1):
 			noops++
@@ -232,11 +237,15 @@ func (j *judge) checkMembersCause(s *story, tag []*story) {
 	for _, try := range s.allTries() {
 		if r, isNoop, own := try.mined(); !own || isNoop {
 			noops++
-		} else if r.reverted {
+		} else if r.calledInVain() {
 			reverts++
 		}
 	}
-	switch reason := s.last.Reason; {
+	reason := s.last.Reason
+	if r, _, _ := s.mined(); reason == "precondition_failed" && r.calledInVain() {
+		reason = "reverted"
+	}
+	switch {
 	case s.spec.Once, slices.Contains(ownCauses, reason), reason == "nonce_taken":
 	case reason == "dependency_failed" && s.prerequisite.failedBy(s.endedBy+j.slack(s.endedBy)):
 	case reason == "reverted" && s.last.Seat.Place > 0:

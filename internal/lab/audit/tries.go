@@ -206,7 +206,7 @@ func (j *judge) barredFromRetry(s *story, tag []*story) bool {
 // paidForCalls returns what an order's calls have paid, up to this try's. A carrier counts only where it ran the call with success, or first.
 func (s *story) paidForCalls() (paid uint64) {
 	for _, try := range s.allTries() {
-		if r, isNoop, own := try.mined(); own && !isNoop && (!try.isMember() || r.succeeded || r.reverted && try.last.Seat.Place == 0) {
+		if r, isNoop, own := try.mined(); own && !isNoop && (!try.isMember() || r.succeeded || r.calledInVain() && try.last.Seat.Place == 0) {
 			paid += r.gasUsed * r.price
 		}
 	}

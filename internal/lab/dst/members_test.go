@@ -154,7 +154,9 @@ func (k *checker) auditTurnAmongSeats(r *record, checked *block, s *seat) {
 	tag, c := tagOf(o.Spec), k.w.chain(o.Spec.ChainID)
 	for _, earlier := range k.groupSeats[tag] {
 		on := earlier.carrier.chain
-		if earlier.spec.Key == r.key || earlier.void() || slices.ContainsFunc(on.finals(), earlier.ranIn) {
+		// One that a reorg has undone keeps its turn, if those behind it need its ticket.
+		isBehind := s != nil && on == c && k.needs(earlier, s.Ticket)
+		if earlier.spec.Key == r.key || isBehind || earlier.void() || k.unknownYet(earlier) || slices.ContainsFunc(on.finals(), earlier.ranIn) {
 			continue
 		}
 		require(on == c && checked.tickets[earlier.Ticket] || on != c && hadSucceeded(k.record(earlier.spec.Key).order()),
@@ -164,6 +166,12 @@ func (k *checker) auditTurnAmongSeats(r *record, checked *block, s *seat) {
 	if s != nil {
 		k.groupSeats[tag] = append(k.groupSeats[tag], s)
 	}
+}
+
+// needs reports whether an exclusive member names a ticket as its prerequisite, itself or through others of its tag.
+func (k *checker) needs(s *seat, ticket carried.Ticket) bool {
+	between := slices.DeleteFunc(slices.Clone(k.groupSeats[tagOf(s.spec)]), func(other *seat) bool { return other.Ticket != s.Prerequisite })
+	return s.Prerequisite == ticket || len(between) > 0 && !slices.ContainsFunc(between, func(other *seat) bool { return !other.void() && !k.needs(other, ticket) })
 }
 
 // follows reports whether a try in a slot, which is plain if s is nil, can never run ahead of a ticket's use.
@@ -248,13 +256,13 @@ func (k *checker) auditMembersEnd(r *record) {
 
 // failedByItself reports whether a carried try's call failed for no fault of the members ahead of it.
 func (s *seat) failedByItself(final *block) bool {
-	if s.outcomeIn(final) != carried.Reverted {
+	if !s.outcomeIn(final).Called() || s.ranIn(final) {
 		return false
 	}
 	served := s.carrier.receiptIn(final).served
 	alone := served[0].met
 	_, runs := alone.execute(s.call(), s.Call.Gas+plainGas, true)
-	return served[0].met == served[s.place].met || !runs
+	return served[0].met == served[s.place].met || !runs || !served[0].met.leavesTrue(s.spec)
 }
 
 // auditMembersCause takes an order that has just failed in a carrier. No other member, and no skip, may be the cause.
@@ -262,7 +270,11 @@ func (k *checker) auditMembersCause(r *record) {
 	o := r.order()
 	s := k.seatAt(r, o.Slot())
 	c := s.carrier.chain
-	switch o.Failure.Reason {
+	reason := o.Failure.Reason
+	if reason == order.PreconditionFailed && s.outcomeIn(c.final).Called() { // A call that a postcondition has undone counts as a revert.
+		reason = order.Reverted
+	}
+	switch reason {
 	case order.Cancelled, order.Expired, order.Superseded, order.DependencyFailed: // justified has judged these.
 	case order.NonceTaken:
 		require(o.Inclusion != nil && o.Inclusion.Outcome == order.TakenByOutsideTx, "%s fails, though nobody took its nonce", r.key)

@@ -162,12 +162,14 @@ func callOf(c *carried.Call) (call order.Call) {
 }
 
 // auditNoSeatLeft requires that no carrier has run a key or can, when something is done or said that rests on that.
-// Stores that have lost history learn of its carriers only in their recovery, so auditEffects alone judges those until then.
 func (k *checker) auditNoSeatLeft(r *record, seats []*seat, deed string) {
 	for _, s := range seats {
-		require(s.void() || k.lost[s.carrier.original] && k.doubting(), "%s %s while the carrier at %v can run %s, or has", r.key, deed, s.carrier.slot, s.spec.Key)
+		require(s.void() || k.unknownYet(s), "%s %s while the carrier at %v can run %s, or has", r.key, deed, s.carrier.slot, s.spec.Key)
 	}
 }
+
+// unknownYet reports whether the stores have lost a seat, and not yet recovered. Until then only its effects are judged.
+func (k *checker) unknownYet(s *seat) bool { return k.lost[s.carrier.original] && k.doubting() }
 
 // mined holds each member that a block of any branch has run to the terms of its order.
 func (k *checker) mined(c *modelChain, b *block) {
