@@ -157,18 +157,24 @@ func (w *world) awaitWarning(kind wire.WarningKind, about *host) {
 	})
 }
 
+// putInCharge gives a slip to a signer, to the first lane's holder, or to a store that then comes to lead.
+func (w *world) putInCharge(role pki.Role, s slip) *host {
+	odd := map[pki.Role]*host{pki.Store: w.stores[0].host, pki.Signer: w.signers[0], pki.Executor: w.holder()}[role]
+	w.restartWith(odd, s)
+	for w.await("a leader", func() bool { return w.leader() != nil }); role == pki.Store && w.leader().host != odd; {
+		w.crash(w.leader().host)
+		w.await("every store and a leader", func() bool {
+			return w.leader() != nil && !slices.ContainsFunc(w.stores, func(s *storeHost) bool { return s.process == nil })
+		})
+	}
+	return odd
+}
+
 func TestOneOddFile(t *testing.T) {
 	for _, s := range slips {
 		for _, role := range s.roles {
 			variant(t, string(role)+" with "+s.name, func(w *world, c *modelChain) {
-				odd := map[pki.Role]*host{pki.Store: w.stores[0].host, pki.Signer: w.signers[0], pki.Executor: w.holder()}[role]
-				w.restartWith(odd, s)
-				for w.await("a leader", func() bool { return w.leader() != nil }); role == pki.Store && w.leader().host != odd; {
-					w.crash(w.leader().host)
-					w.await("every store and a leader", func() bool {
-						return w.leader() != nil && !slices.ContainsFunc(w.stores, func(s *storeHost) bool { return s.process == nil })
-					})
-				}
+				odd := w.putInCharge(role, s)
 				if w.files.odd.Shards > 1 {
 					w.awaitWarning(wire.ConfigMisplaced, odd)
 				} else {

@@ -313,3 +313,15 @@ func TestARecoveryOfGuardedOrders(t *testing.T) {
 		}, smallWindow)
 	}
 }
+
+func TestGuardedOrdersOutlastOneOddFile(t *testing.T) {
+	for _, s := range []slip{noGuard, missingChain} {
+		for _, role := range s.roles {
+			throughGuard(t, string(role)+" with "+s.name, func(w *world, c *modelChain) {
+				w.putInCharge(role, s)
+				w.confirms(w.submitPlain(c, 20)...)
+				require(w.counts["carriers' members"] >= 20, "%d were carried", w.counts["carriers' members"])
+			})
+		}
+	}
+}

@@ -87,6 +87,7 @@ var sparedFaults = []fault{
 func TestGapsFillAmidFaults(t *testing.T) {
 	t.Parallel()
 	sweep(t, *seedCount/20, func(w *world) {
+		w.drawGuard()
 		w.keys, w.executorCount, w.gossip = 1+w.rand.IntN(2), pick(w, 2, 3), w.chance(0.5)
 		w.addChain(publicPool, pick(w, blockTime, 2*time.Second), 3, w.chance(0.5))
 		c := w.chains[0]

@@ -228,6 +228,7 @@ func (k *checker) auditAttempt(r *record, old *order.Order, now order.Time) {
 	require(spec.ExpiresAt == 0 || now <= spec.ExpiresAt && !k.w.surelyPast(proposed, spec.ExpiresAt), "%s is signed after its expiry", r.key)
 	require(spec.MaxFee.IsZero() || !fee.Gt(feeLeft(o)), "%s is signed above its max_fee", r.key)
 	require(!isForbidden(spec), "%s is signed against policy", r.key)
+	require(k.w.policy.Guard != guard || !isGuarded(spec.Call) || spec.Signer != nil, "%s is signed past the guard", r.key)
 	if attempt.Kind == order.Original {
 		require(k.w.maybePast(spec.NotBefore), "%s is signed before its time", r.key)
 		require(k.slots[o.Slot()] == nil, "slot %v has two orders", o.Slot())
