@@ -7,12 +7,12 @@ const (
 	CarrierBytes   = 13
 )
 
-// Size returns the member's bytes, without its shared tails.
+// Size returns the member's bytes, if it shares no tail.
 func (m *Member) Size() int {
-	size := MemberBytes + len(m.Call.Data)
+	size := MemberBytes + len(m.Call.Data) + len(m.Call.Tail)
 	for _, conditions := range [...][]Condition{m.Conditions, m.Postconditions} {
 		for i := range conditions {
-			size += ConditionBytes + len(conditions[i].Data)
+			size += ConditionBytes + len(conditions[i].Data) + len(conditions[i].Tail)
 		}
 	}
 	return size

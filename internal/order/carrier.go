@@ -144,6 +144,9 @@ func (m *Manifest) conditions(conditions ...Condition) (views []contracts.Condit
 			Call: contracts.Call{To: c.Probe.To, Gas: uint64(cmp.Or(c.Probe.ViewGas, m.ViewGas)), Data: c.Probe.Data},
 			Word: c.Probe.Word, Accepts: accepted[c.Op], Bound: c.Value,
 		}
+		if len(view.Data) <= math.MaxUint16 { // Members often read the same, and equal tails travel once.
+			view.Data, view.Tail = nil, view.Data
+		}
 		if c.Signed {
 			view.Accepts |= contracts.Signed
 		}

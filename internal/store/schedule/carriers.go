@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/params"
 
 	"github.com/kestrel-perps/kestrel/internal/contracts"
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -17,9 +16,9 @@ import (
 // A guarded batch is filled like any other, by priority and fair share. It is then cut into carriers. See journal/carriers.md.
 
 const (
-	// A full carrier's members use one part in carrierPart of a block, and at most mostCarrierGas. That leaves a transaction room
-	// for members that use twice what was expected.
-	carrierPart, mostCarrierGas = 8, float64(params.MaxTxGas / 2)
+	// A full carrier's members use one part in carrierPart of a block, and at most mostCarrierGas. A larger one saves less than
+	// it leaves unused at the end of a block.
+	carrierPart, mostCarrierGas = 8, 5e6
 	// carrierBytes lets three carriers into a block of Arbitrum.
 	carrierBytes = 30_000
 	// An order waits for company for one part in companyPart of a block, at most.
