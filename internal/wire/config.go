@@ -7,7 +7,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 )
 
-//msgp:vartuple Configuration Part ChainRules Finality Placement KeyPlace Standing
+//msgp:vartuple Configuration Part ChainRules Finality Placement KeyPlace Standing GuardedEntry
 
 // Configuration is what a node says of the configuration that it has in force. It holds no secret.
 type Configuration struct {
@@ -50,6 +50,15 @@ type ChainRules struct {
 	Finality Finality
 	// Profile is a chain.Profile as JSON.
 	Profile []byte
+	// Guard, unless zero, is where the calls of the Guarded entries go.
+	Guard   common.Address
+	Guarded []GuardedEntry
+}
+
+// GuardedEntry is the functions of an allow entry. Without selectors it stands for all.
+type GuardedEntry struct {
+	To        common.Address
+	Selectors [][4]byte
 }
 
 // Finality says when a block is final: once Depth blocks stand on it and, with Tag, the chain's

@@ -823,14 +823,33 @@ func (z *Bound) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ChainRules) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint64(o, z.ID)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendBool(o, z.Finality.Tag)
 	o = msgp.AppendUint64(o, z.Finality.Depth)
 	o = msgp.AppendBytes(o, z.Profile)
+	o, err = (*packedAddress)(&z.Guard).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Guard")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Guarded)))
+	for za0001 := range z.Guarded {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = (*packedAddress)(&z.Guarded[za0001].To).MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Guarded", za0001, "To")
+			return
+		}
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Guarded[za0001].Selectors)))
+		for za0002 := range z.Guarded[za0001].Selectors {
+			o = msgp.AppendBytes(o, (z.Guarded[za0001].Selectors[za0002])[:])
+		}
+	}
 	return
 }
 
@@ -909,6 +928,82 @@ func (z *ChainRules) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = (*packedAddress)(&z.Guard).UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Guard")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Guarded")
+			return
+		}
+		if zb0004 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Guarded) >= int(zb0004) {
+			z.Guarded = (z.Guarded)[:zb0004]
+		} else {
+			z.Guarded = make([]GuardedEntry, zb0004)
+		}
+		for za0001 := range z.Guarded {
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Guarded", za0001)
+				return
+			}
+			for zb0005 > 0 {
+				bts, err = (*packedAddress)(&z.Guarded[za0001].To).UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Guarded", za0001, "To")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Guarded", za0001, "Selectors")
+					return
+				}
+				if zb0006 > z120873c7limitArrays {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				if cap(z.Guarded[za0001].Selectors) >= int(zb0006) {
+					z.Guarded[za0001].Selectors = (z.Guarded[za0001].Selectors)[:zb0006]
+				} else {
+					z.Guarded[za0001].Selectors = make([][4]byte, zb0006)
+				}
+				for za0002 := range z.Guarded[za0001].Selectors {
+					bts, err = msgp.ReadExactBytes(bts, (z.Guarded[za0001].Selectors[za0002])[:])
+					if err != nil {
+						err = msgp.WrapError(err, "Guarded", za0001, "Selectors", za0002)
+						return
+					}
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				for ; zb0005 > 0; zb0005-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -923,7 +1018,10 @@ func (z *ChainRules) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ChainRules) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + 1 + msgp.BoolSize + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Profile)
+	s = 1 + msgp.Uint64Size + 1 + msgp.BoolSize + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Profile) + (*packedAddress)(&z.Guard).Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Guarded {
+		s += 1 + (*packedAddress)(&z.Guarded[za0001].To).Msgsize() + msgp.ArrayHeaderSize + (len(z.Guarded[za0001].Selectors) * (4 * (msgp.ByteSize)))
+	}
 	return
 }
 
@@ -2922,6 +3020,83 @@ func (z *Get) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Get) Msgsize() (s int) {
 	s = 1 + msgp.StringPrefixSize + len(z.Key) + z.Wait.Msgsize() + msgp.DurationSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *GuardedEntry) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = (*packedAddress)(&z.To).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "To")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Selectors)))
+	for za0001 := range z.Selectors {
+		o = msgp.AppendBytes(o, (z.Selectors[za0001])[:])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *GuardedEntry) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = (*packedAddress)(&z.To).UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "To")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Selectors")
+			return
+		}
+		if zb0002 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Selectors) >= int(zb0002) {
+			z.Selectors = (z.Selectors)[:zb0002]
+		} else {
+			z.Selectors = make([][4]byte, zb0002)
+		}
+		for za0001 := range z.Selectors {
+			bts, err = msgp.ReadExactBytes(bts, (z.Selectors[za0001])[:])
+			if err != nil {
+				err = msgp.WrapError(err, "Selectors", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *GuardedEntry) Msgsize() (s int) {
+	s = 1 + (*packedAddress)(&z.To).Msgsize() + msgp.ArrayHeaderSize + (len(z.Selectors) * (4 * (msgp.ByteSize)))
 	return
 }
 

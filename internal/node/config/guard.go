@@ -8,6 +8,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/kestrel-perps/kestrel/internal/policy"
+	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
 // guard reads a chain's guard, and checks the allow entries against it.
@@ -54,4 +55,13 @@ func routes(rules *policy.Rules) []string {
 	}
 	slices.Sort(lines)
 	return slices.Compact(lines)
+}
+
+func guardedEntries(rules *policy.Rules) (entries []wire.GuardedEntry) {
+	for _, allow := range rules.Allow {
+		if allow.Guarded {
+			entries = append(entries, wire.GuardedEntry{To: allow.To, Selectors: allow.Selectors})
+		}
+	}
+	return entries
 }

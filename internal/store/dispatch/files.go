@@ -11,6 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/kestrel-perps/kestrel/internal/node/pki"
+	"github.com/kestrel-perps/kestrel/internal/policy"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
@@ -29,6 +30,8 @@ type files struct {
 	// told holds the sessions that have the standing.
 	told     map[*session]bool
 	finality map[uint64]wire.Finality
+	// routes has the chains on which the leader's own are outvoted.
+	routes map[uint64]*policy.Rules
 	service
 }
 
@@ -100,6 +103,7 @@ func (l *Leader) compareFiles() {
 	for _, node := range f.live {
 		node.odd = differences(node.Parts, standing.Parts)
 	}
+	f.routes = f.routesInPlaceOf(l.cfg.Name)
 	l.warnings.Set("files", slices.Concat(f.warnings(), oddTokens(voting))...)
 	if quorate {
 		l.serve(voting, placement)

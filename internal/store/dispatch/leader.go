@@ -250,9 +250,7 @@ func (l *Leader) Step(now Clock) time.Duration {
 		if c.deferred && c.holder != nil {
 			c.attach(l)
 		}
-		if l.cfg.Policy != nil {
-			c.queue.Policy = l.cfg.Policy(c.state.ID)
-		}
+		c.queue.Policy = l.routes(c.state.ID)
 		if l.covered(c) && c.compared {
 			next = min(next, l.schedule.HandOut(c.queue, now))
 		}

@@ -47,7 +47,7 @@ type Chain struct {
 
 	carrying carrying
 
-	// Policy is the leader's own, or nil. It decides only which orders are guarded.
+	// Policy, unless nil, says which orders are guarded.
 	Policy *policy.Rules
 	// Ceiling is the configured one for calls, or zero if that is not known.
 	Ceiling uint64

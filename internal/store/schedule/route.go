@@ -10,7 +10,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-// Each try of an order goes plain or through a guard, as the leader's file says when it is handed out. A batch has one route.
+// Each try of an order goes plain or through a guard, as most nodes' files say when it is handed out. A batch has one route.
 
 const (
 	// carriersFrom is the first version that has them.

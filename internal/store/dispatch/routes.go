@@ -1,0 +1,50 @@
+package dispatch
+
+import (
+	"github.com/kestrel-perps/kestrel/internal/policy"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// Lanes and signers refuse a route that their files do not give. So a leader whose own file is outvoted takes the routes of the others.
+
+// routes returns the rules that say which of a chain's orders are guarded, or nil.
+func (l *Leader) routes(chainID uint64) *policy.Rules {
+	if rules, outvoted := l.files.routes[chainID]; outvoted || l.cfg.Policy == nil {
+		return rules
+	}
+	return l.cfg.Policy(chainID)
+}
+
+// routesInPlaceOf returns the prevailing routes of each chain on which a node's own are odd. They are nil if no guard prevails.
+func (f *files) routesInPlaceOf(name string) map[uint64]*policy.Rules {
+	own, routes := f.byName[name], map[uint64]*policy.Rules{}
+	if own == nil {
+		return nil
+	}
+	for _, part := range own.odd {
+		if part.Name == wire.PartGuard {
+			routes[part.ChainID] = f.prevailingRoutes(part.ChainID)
+		}
+	}
+	return routes
+}
+
+func (f *files) prevailingRoutes(chainID uint64) *policy.Rules {
+	digest := wire.Digest(f.standing.Parts, wire.PartGuard, chainID)
+	for _, node := range f.live {
+		for _, told := range node.Chains {
+			if told.ID == chainID && digest != 0 && wire.Digest(node.Parts, wire.PartGuard, chainID) == digest {
+				return rulesOf(&told)
+			}
+		}
+	}
+	return nil
+}
+
+func rulesOf(told *wire.ChainRules) *policy.Rules {
+	rules := &policy.Rules{Guard: told.Guard}
+	for _, entry := range told.Guarded {
+		rules.Allow = append(rules.Allow, policy.Allow{To: entry.To, Selectors: entry.Selectors, Guarded: true})
+	}
+	return rules
+}
