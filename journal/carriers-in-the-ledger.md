@@ -61,4 +61,12 @@ Runs on real processes showed two more.
 - A false postcondition counted as a skip. But its call has run and been paid for, so an order that is not simulated paid until its deadline. It now counts as a revert does.
 - The rest was first a `min_block` ahead of the cursor. The follower hurries for such an order, and made 860 calls a second. It is now a timer.
 
+The simulation, whose judge another model wrote, found three.
+
+- Replicas diverged at a recovery. A rule asked whether an order's failure was new by comparing pointers, which differ once an order has been read from disk.
+- Replicas indexed a lost carrier's hash to different members. It now leads to none.
+- An order that failed as `reverted` could show another try than the one that had reverted.
+
+Then 18 safeguards were removed from the ledger, one at a time. **Its own tests missed 11.** Most refuse what no sound lane sends, such as a second ticket for one key, and the random test had played only sound lanes. Each now has a test.
+
 A carrier's key first had a space, on the guess that no client's key can. They can, so it has a slash.
