@@ -23,6 +23,8 @@ const (
 	sharedFrom = 8
 	// At most maxShared shared calls are near, and maxNearest others.
 	maxShared, maxNearest = 750, 250
+	// fewDirect is how many of those may need direct calls while their sweep is behind.
+	fewDirect = 2
 	// farthest is the distance of a call whose value says nothing of how soon it will fire.
 	farthest = 1.0
 	// maxListed bounds the calls outside the near ones that an observation names as unreadable.
@@ -207,7 +209,10 @@ func (p *probes) chooseNear() {
 		choose(one)
 		return len(chosen) < maxShared
 	})
-	others, direct := 0, 0
+	others, direct, mostDirect := 0, 0, maxFollowedCalls
+	if p.sweep.outOfLens.behind(p.now) {
+		mostDirect = fewDirect
+	}
 	p.nearest.Scan(func(one *probe) bool {
 		if chosen[one] {
 			return true
@@ -215,7 +220,7 @@ func (p *probes) chooseNear() {
 		if others++; one.direct {
 			direct++
 		}
-		if p.unranked || !one.direct || direct <= maxFollowedCalls {
+		if p.unranked || !one.direct || direct <= mostDirect {
 			choose(one)
 		}
 		return p.unranked || others < maxNearest

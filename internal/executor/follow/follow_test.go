@@ -35,7 +35,7 @@ var errTimeout = errors.New("timed out")
 type rig struct {
 	follow.Source
 	*follow.Follower
-	t     *testing.T
+	t     testing.TB
 	state wire.ChainState
 	head  uint64
 	now   time.Duration
@@ -63,7 +63,7 @@ func rival(number uint64) order.BlockRef {
 	return order.BlockRef{Number: number, Hash: common.Hash{2, byte(number)}}
 }
 
-func newRig(t *testing.T) *rig {
+func newRig(t testing.TB) *rig {
 	r := &rig{t: t, head: 1, capacity: 1 << 20, state: wire.ChainState{Chain: order.Chain{Cursor: ref(1)}, Next: 2, AgreedTo: 1, Tag: true}}
 	r.Follower = follow.New(chain.Profile{}, r, follow.PartSize)
 	return r

@@ -121,6 +121,12 @@ func (s *sweep) awaitUntil(one *probe, at time.Duration) {
 	one.in.waiting.Set(one)
 }
 
+// behind reports whether a probe has been due for a while, as when a quota is short.
+func (r *round) behind(now time.Duration) bool {
+	one, found := r.waiting.Min()
+	return found && now-one.sweepAt > idlePeriod
+}
+
 // hasNews reports whether a read has ended, or one has been put off.
 func (s *sweep) hasNews() bool {
 	ended := func(read part) bool { return len(read.answers) > 0 }

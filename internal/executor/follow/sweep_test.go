@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -51,7 +52,7 @@ type bookRig struct {
 	seen         *wire.Observation
 }
 
-func newBookRig(t *testing.T, seed uint64, positions int) *bookRig {
+func newBookRig(t testing.TB, seed uint64, positions int) *bookRig {
 	r := &bookRig{
 		rig: newRig(t), random: rand.New(rand.NewPCG(seed, 0)), price: firstPrice, byDigest: map[common.Hash]*position{}, passesPerBlock: 1, quota: 1 << 20,
 		spoil: func(int, *chain.Query, *chain.Answer) {}, hangs: func(chain.Query) bool { return false },
@@ -280,4 +281,21 @@ func TestAFollowerThatMissesChangesAsksForAllAndDropsWhatHasGone(t *testing.T) {
 	r.untold.Watches = whole.Watches[1:2]
 	r.run(passTime)
 	r.expect(r.seen, 2, 0)
+}
+
+// BenchmarkBook gives a pass's time and the memory held, both with the rig's own.
+func BenchmarkBook(b *testing.B) {
+	for _, size := range []int{10_000, 100_000} {
+		b.Run(fmt.Sprint(size), func(b *testing.B) {
+			r := newBookRig(b, 1, size)
+			for r.run(12 * time.Second); b.Loop(); r.price ^= 1 {
+				r.run(passTime)
+			}
+			var memory runtime.MemStats
+			runtime.GC()
+			runtime.ReadMemStats(&memory)
+			b.ReportMetric(float64(memory.HeapAlloc>>20), "MiB")
+			b.ReportMetric(r.seen.Book.Oldest.Seconds(), "s-oldest")
+		})
+	}
 }
