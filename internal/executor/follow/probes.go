@@ -100,6 +100,8 @@ type probe struct {
 	turn    int
 	// misses counts the sweep's reads of it that have gone unanswered in a row.
 	misses int
+	// doubted means that only one endpoint has found it to lack a value.
+	doubted bool
 	// askedDirectly is what direct was when its last read began.
 	near, hurried, removed, askedDirectly bool
 	// trouble, unless empty, is why its last read was not answered.

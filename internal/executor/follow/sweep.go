@@ -169,6 +169,7 @@ func (p *probes) missed(r *round, one *probe, answer *chain.Answer) {
 }
 
 func (p *probes) takeSwept(one *probe, answer *chain.Answer, read *part, seen *wire.Observation) {
+	knownToLack := one.lack != nil && one.trouble == ""
 	if one.trouble, one.misses = "", 0; one.direct != one.askedDirectly {
 		p.sweep.hurry(one)
 		return
@@ -182,12 +183,15 @@ func (p *probes) takeSwept(one *probe, answer *chain.Answer, read *part, seen *w
 		p.valueless.Delete(one)
 		p.setValue(one, &value)
 	}
+	mayNeedDirect := one.viewGas == 0 && !one.direct && doubtful(answer)
+	one.doubted = read.inTurn && lack != nil && (!knownToLack || mayNeedDirect)
 	if lack == nil && !read.inTurn {
 		one.report(seen)
 	}
 	p.sweep.await(one, read.began)
+	beforeMove := read.began < p.sweep.movedAt && one.distance <= p.sweep.reach && read.at != seen.At
 	switch {
-	case read.inTurn && one.mayFire(), read.began < p.sweep.movedAt && one.distance <= p.sweep.reach && read.at != seen.At:
+	case read.inTurn && one.mayFire(), one.doubted, beforeMove:
 		one.lastAt = order.BlockRef{}
 		p.sweep.hurry(one)
 	case answer.Behind && read.inTurn:
@@ -195,7 +199,9 @@ func (p *probes) takeSwept(one *probe, answer *chain.Answer, read *part, seen *w
 	default:
 		one.keep(answer, read.at, read.inTurn, read.began)
 	}
-	p.rotation.note(p, one, answer)
+	if !read.inTurn {
+		p.rotation.note(p, one, answer)
+	}
 }
 
 // mayFire reports whether the leader must hear of a probe's value.
@@ -273,7 +279,7 @@ func (p *probes) wantsSecond(one *probe) bool {
 func (p *probes) nextRead(one *probe, seen *wire.Observation) (turn int, needed bool) {
 	known := one.lastAt == seen.At
 	switch {
-	case known && p.wantsSecond(one), !known && one.mayFire():
+	case known && p.wantsSecond(one), !known && (one.mayFire() || one.doubted):
 		return 0, true
 	case !known:
 		return 1 + one.turn%turns, true

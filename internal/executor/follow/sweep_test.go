@@ -217,6 +217,19 @@ func TestAWrongEndpointDelaysATriggerByOneTurnAndFiresNone(t *testing.T) {
 	}
 }
 
+func TestOneEndpointThatCannotRunTheLensTakesNoTriggerOutOfIt(t *testing.T) {
+	r := newBookRig(t, 1, 5000)
+	r.Follower = follow.New(chain.Profile{}, r, follow.PartSize)
+	r.spoil = func(endpoint int, _ *chain.Query, a *chain.Answer) {
+		if endpoint == 0 {
+			*a = chain.Answer{Limit: chain.OutOfGas}
+		}
+	}
+	r.run(10 * time.Second)
+	r.drift(50)
+	r.allFireWithin(3 * time.Second)
+}
+
 func TestViewsThatHangKeepNoOtherFromTheSweep(t *testing.T) {
 	r := newBookRig(t, 1, 10_000)
 	r.hangs = func(q chain.Query) bool { return numberOf(&q)%1000 == 777 }

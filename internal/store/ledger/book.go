@@ -106,11 +106,12 @@ func (w *watch) bounds() (bounds []wire.Bound) {
 }
 
 // Firing returns the readings of which some resting order's trigger is true. Only those are worth a place in the log.
+// It returns one for each call, since a second would fire the same orders again.
 func (l *Ledger) Firing(chainID uint64, readings []wire.Reading) (firing []wire.Reading) {
-	watches := l.chains[chainID].triggers.watches
+	watches, taken := l.chains[chainID].triggers.watches, map[*watch]bool{}
 	for i := range readings {
-		if w := watches[readings[i].Probe]; w != nil && w.anyPassed(&readings[i].Value) {
-			firing = append(firing, readings[i])
+		if w := watches[readings[i].Probe]; w != nil && !taken[w] && w.anyPassed(&readings[i].Value) {
+			taken[w], firing = true, append(firing, readings[i])
 		}
 	}
 	return firing

@@ -41,7 +41,7 @@ func TestAFollowerThatTakesTheChangesKnowsWhatFires(t *testing.T) {
 				holds := slices.ContainsFunc(w.Bounds, func(b wire.Bound) bool {
 					return (&order.Condition{Op: b.Op, Signed: b.Signed, Value: b.Value}).Holds(&reading.Value)
 				})
-				if fires := len(r.Firing(1, []wire.Reading{reading})) > 0; holds != fires && (!known || len(w.Bounds) > 0) {
+				if fires := len(r.Firing(1, []wire.Reading{reading, reading})) == 1; holds != fires && (!known || len(w.Bounds) > 0) {
 					r.Fatalf("%v fires: %t, but the bounds are %+v", reading.Value, fires, w.Bounds)
 				}
 			}

@@ -1,0 +1,44 @@
+package dst
+
+import (
+	"encoding/binary"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+// Each stop has a call of its own. The nearest wait for a rise, so only the sweep can find the one that a fall fires.
+func TestTheSweepFindsAStopBesideAWrongEndpointAndAfterAnElection(t *testing.T) {
+	for liar, told := range []lie{wrongPrice, contractReverts, silence} {
+		t.Run(fmt.Sprint(told), func(t *testing.T) {
+			scenario(t, publicPool, func(w *world, c *modelChain) {
+				c.price = 100
+				w.run(2 * blockTime)
+				var stops []*order.Spec
+				for i := range 300 {
+					stop := w.newOrder(c, 0)
+					if stop.Trigger = priceIs(order.Gte, 120); i == 299 {
+						stop.Trigger = priceIs(order.Lte, 50)
+					}
+					stop.Trigger.Probe.Data = binary.BigEndian.AppendUint16(stop.Trigger.Probe.Data, uint16(i))
+					stops = append(stops, stop)
+				}
+				w.submit(stops...)
+				w.awaitState(order.Waiting, stops[299])
+				w.leader().kill()
+				w.run(3 * time.Second)
+				w.startAll()
+				c.nodes[liar].lie, c.price = told, 50
+				w.run(4 * time.Second)
+				require(w.order(stops[299]).HasSlot(), "the stop is %s", w.order(stops[299]).State)
+				c.nodes[liar].lie = ""
+				for _, stop := range stops[:299] {
+					require(w.order(stop).State == order.Waiting, "%s is %s", stop.Key, w.order(stop).State)
+				}
+				w.confirms(stops[299])
+			}, threeKeys, func(w *world) { w.addChain(publicPool, blockTime, 3, false) })
+		})
+	}
+}
