@@ -104,3 +104,5 @@ A later sweep with `-full 1 -slow 0.4` failed 7 of 4,000 seeds from 70000000, al
 | 70003928 | A call of 3M gas at its `max_fee` never fitted. The lane's clock stands then, and the judge's does not. | Open |
 
 In 40000429, three blocks left a no-op out by chance, two of them at its whole ceiling, and the next call was shunned. A lane must take that for an outage, so the judge now gives the calls behind such a no-op time of their own.
+
+After those mends, none of 2,500 plain seeds from 71000000 failed. One of 800 with `-endpoints` did: in 71100077, blocks of 12 s left out one no-op after another. So did 2 of 2,000 with `-full 1 -slow 0.4`: 71201621 gave a no-op a block early, and 71201646 left a gap. Those two were not traced.

@@ -124,8 +124,10 @@ These are the shares of about 100 simulated runs each in which the nonce stayed 
 | 80% | 62% | 24% | 17% |
 | 90% | 94% | 90% | 87% |
 
+With up to 80% refused, 3 of 1,500 runs still passed 60 s. A new holder knew of no send that had been taken, and so let the call outbid its no-op. It now goes by the journal's last raise, and none of 2,000 did.
+
 While sends hang, no endpoint replies for many seconds at a time. That is an outage that shows, so the clock stands, and I left it so.
-The price of the change: after an unseen outage of under 20 s, a call that also needs a higher tip has only what is left of its 25 s.
+The price of the change: after an unseen outage of under 20 s, a call that also needs a higher tip has only what is left of its 25 s. If such an outage begins once a call has been skipped for 5 s, its no-op stays on offer for 35 s.
 
 ## A raise that tipped its whole cap
 

@@ -271,7 +271,7 @@ func (l *Line) Resume(slots []*Slot, saved wire.Stall, v *View) {
 	first := slots[0].Order
 	for _, s := range slots {
 		signed := s.Order.Attempts[0].At
-		s.lost, s.signedAt = l.lost, v.Now-saved.Lost
+		s.lost, s.signedAt, s.raisedAt = l.lost, v.Now-saved.Lost, s.lastRaise(v)
 		if v.Wall != 0 {
 			s.signedAt = v.Now - max(v.Wall.Sub(signed), 0)
 		}

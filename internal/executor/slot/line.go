@@ -62,7 +62,7 @@ func (l *Line) Take(s *Slot, o *order.Order, v *View) bool {
 		return false
 	}
 	was := *s
-	*s = Slot{Order: o, Attempt: attempt, AnsweredAt: was.AnsweredAt, AwaitedTag: was.AwaitedTag, signedAt: was.signedAt, lost: was.lost}
+	*s = Slot{Order: o, Attempt: attempt, AnsweredAt: was.AnsweredAt, raisedAt: was.raisedAt, AwaitedTag: was.AwaitedTag, signedAt: was.signedAt, lost: was.lost}
 	s.Gas, s.passes = s.Call().Fees.Gas, l.passes+int(int64(attempt.Checked.Number-v.Cursor))
 	if s.isCall() {
 		s.unanswered = was.unanswered

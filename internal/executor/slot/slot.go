@@ -79,6 +79,8 @@ type Slot struct {
 	// spurned means that Attempt is a no-op for which nodes have given no known answer either. outlasted means that a node has just
 	// taken it after a long run of those.
 	spurned, outlasted bool
+	// raisedAt is lastRaise, as this holder found it.
+	raisedAt time.Duration
 	// signedAt is when the slot was opened, and lost the line's count then.
 	signedAt, lost time.Duration
 	// passes is the line's count at the block on which Attempt was priced.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
 // So many sends in a row with no known answer are no bad luck. A no-op needs more, since the clock then starts again.
@@ -33,13 +34,26 @@ func (s *Slot) Heard(class chain.Class, now time.Duration) {
 func (s *Slot) Unheard(now time.Duration) {
 	run := &s.unanswered
 	run.count, run.since, run.last = run.count+1, cmp.Or(run.since, now), now
-	s.spurned = s.spurned || !s.isCall() && !s.Sent && s.unanswered.count >= spurnedAfter && s.hadNoChance(now)
+	// In between, starting again would break the promise if it were only bad luck.
+	isOutage := run.count == spurnedAfter && s.hadNoChance(now) || run.count > spurnedAfter && now-run.since >= promise-patience
+	s.spurned = s.spurned || !s.isCall() && !s.Sent && isOutage
 }
 
 // hadNoChance reports whether nodes have taken nothing of the slot for nearly all of its patience. Sends that only fail often
 // have shorter runs, and must not start the clock again.
 func (s *Slot) hadNoChance(now time.Duration) bool {
-	return s.AnsweredAt == 0 || now-s.AnsweredAt >= patience-turn
+	takenAt := cmp.Or(s.AnsweredAt, s.raisedAt)
+	return takenAt == 0 || now-takenAt >= patience-turn
+}
+
+// lastRaise returns when an earlier holder last raised the call, which it does only to one that nodes had. It is zero if none did.
+func (s *Slot) lastRaise(v *View) (at time.Duration) {
+	for attempts, i := s.Order.Attempts, 1; i < len(attempts) && v.Wall != 0; i++ {
+		if attempts[i].Kind != order.Noop && attempts[i].Fees.Tip > times(attempts[i-1].Fees.Tip, 2) {
+			at = v.Now - max(v.Wall.Sub(attempts[i].At), 0)
+		}
+	}
+	return at
 }
 
 // Passed notes that a node took a later nonce from the send in which it gave no known answer for this one.
