@@ -7,9 +7,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"runtime"
 
 	"github.com/kestrel-perps/kestrel/internal/lab/bench"
+	"github.com/kestrel-perps/kestrel/internal/lab/bothways"
 	"github.com/kestrel-perps/kestrel/internal/lab/chaos"
 )
 
@@ -30,17 +32,21 @@ func (c *demoCmd) Run(ctx context.Context) error {
 	if err := result.Err(); err != nil {
 		return err
 	}
-	return c.fullChain(ctx)
-}
-
-// fullChain is the demo's second part.
-func (c *demoCmd) fullChain(ctx context.Context) error {
-	fmt.Print("\nThose chains had room for everything. A real one does not, so now a model of Base.\n\n")
 	dir, err := os.MkdirTemp("", "kestrel-demo-")
 	if err != nil {
 		return err
 	}
 	defer func() { _ = os.RemoveAll(dir) }() // The system clears what is left.
+	if err := c.fullChain(ctx, filepath.Join(dir, "full")); err != nil {
+		return err
+	}
+	fmt.Printf("\nA chain's room is its gas. Last, one cascade of %d stops runs both ways: as plain orders, and through a guard.\n\n", bothways.Stops)
+	return bothways.Run(ctx, dir, os.Stdout)
+}
+
+// fullChain is the demo's second part.
+func (c *demoCmd) fullChain(ctx context.Context, dir string) error {
+	fmt.Print("\nThose chains had room for everything. A real one does not, so now a model of Base.\n\n")
 	const coresForFullSize = 4
 	result, err := chaos.Run(ctx, chaos.Options{
 		Dir: dir, Scenario: chaos.Liquidation, Seed: *cmp.Or(c.Seed, new(uint64(rand.Uint32()))),

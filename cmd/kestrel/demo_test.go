@@ -28,6 +28,9 @@ func TestDemoPassesAndCleansUp(t *testing.T) {
 	if err != nil || len(left) > 0 || !strings.Contains(string(output), "passed: 0 violations") || !strings.Contains(string(output), "passed the flood") {
 		t.Fatalf("%v, and it left %v:\n%s", err, left, output)
 	}
+	if !strings.Contains(string(output), "guarded  200") {
+		t.Errorf("no cascade went through a guard:\n%s", output)
+	}
 }
 
 func TestInterruptingTheDemoLeavesNothing(t *testing.T) { endDemo(t, os.Interrupt) }

@@ -66,7 +66,7 @@ func (c *keyFlags) add(configFile string, private *ecdsa.PrivateKey) error {
 }
 
 func printAdded(key config.Key, next string) {
-	fmt.Fprintf(os.Stderr, "Added a key to shard %d. %s\nNodes take it up without a restart. Then fund this address:\n", key.Shard, next)
+	fmt.Fprintf(os.Stderr, "Added a key to shard %d. %s\nNodes take it up without a restart. If you use a guard, `kestrel guard` prints the call that lists it. Then fund this address:\n", key.Shard, next)
 	fmt.Println(key.Address)
 }
 
