@@ -34,9 +34,10 @@ func troublesOf(status *client.Status, overviews []*wire.Overview) (troubles []c
 	}
 	for _, overview := range overviews {
 		for i := range overview.Lanes {
-			// A lane that only shares its chain's trouble adds nothing.
 			view := &overview.Lanes[i]
-			if l := laneOf(overview.Shard, view); view.NeedsMending() && (l.Health != chainHealth[l.ChainID] || l.Halt != "") {
+			l := laneOf(overview.Shard, view)
+			saysMoreThanItsChain := l.Health != chainHealth[l.ChainID] || l.Halt != "" || view.Health == wire.GuardUnverified
+			if view.NeedsMending() && saysMoreThanItsChain {
 				trouble := troubleOf(l.ChainID, l.Diagnosis, l.Halt, l.Version, l.Changed)
 				trouble.Signer = l.Signer
 				troubles = append(troubles, trouble)
