@@ -75,7 +75,7 @@ type quota struct {
 	of   string
 }
 
-func (q *quota) take(n int) *client.Problem { return q.takeLeaving(n, 0) }
+func (q *quota) take() *client.Problem { return q.takeLeaving(1, 0) }
 
 // takeLeaving is take for a user who may not have the last of the quota.
 func (q *quota) takeLeaving(n int, reserve int64) *client.Problem {

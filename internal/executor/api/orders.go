@@ -28,7 +28,7 @@ const unknownState = "must be one of waiting, queued, sent, included, confirmed,
 
 func (s *server) get(x *exchange) *client.Problem {
 	if key := x.request.PathValue("key"); order.IsCarrierKey(key) { // A lane shows such a key for what blocks it.
-		if refusal := s.limits.pages.take(1); refusal != nil {
+		if refusal := s.limits.pages.take(); refusal != nil {
 			return refusal
 		}
 		defer s.limits.pages.give(1)
@@ -47,7 +47,7 @@ func (s *server) get(x *exchange) *client.Problem {
 	if timeout > 0 {
 		quota = &s.limits.waits
 	}
-	if refusal := quota.take(1); refusal != nil {
+	if refusal := quota.take(); refusal != nil {
 		return refusal
 	}
 	defer quota.give(1)
@@ -71,7 +71,7 @@ func (s *server) get(x *exchange) *client.Problem {
 func (s *server) sendWithLogs(x *exchange, o *order.Order) *client.Problem {
 	var logs []chain.Log
 	if o.Inclusion.Outcome == order.CallSucceeded {
-		if refusal := s.limits.pages.take(1); refusal != nil {
+		if refusal := s.limits.pages.take(); refusal != nil {
 			return refusal
 		}
 		defer s.limits.pages.give(1)

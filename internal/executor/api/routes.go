@@ -106,7 +106,7 @@ func (s *server) run(route *route, x *exchange) *client.Problem {
 		}
 	}
 	if route.quota != nil {
-		if refusal := route.quota.take(1); refusal != nil {
+		if refusal := route.quota.take(); refusal != nil {
 			return refusal
 		}
 		defer route.quota.give(1)
