@@ -152,10 +152,20 @@ func (l *Lane) stepBroadcast() {
 	if len(raws) == 0 && (settled || l.now < b.probeAt) {
 		return
 	}
-	next.id, next.patience = l.nextID(), min(b.hedge.Delay(len(raws))+b.backOff(), b.hedge.Most)
+	next.id, next.patience = l.nextID(), min(l.sendPatience(len(raws))+b.backOff(), b.hedge.Most)
 	again := b.overdue || b.elsewhere
 	b.sends, b.overdue, b.elsewhere = append(b.sends[max(len(b.sends)+1-sendsRemembered, 0):], next), false, false
 	l.world.Send(next.id, raws, again)
+}
+
+// sendPatience returns how long a send may take before it is repeated. A large one is dear to repeat, and may have gone to a more
+// distant endpoint than the last.
+func (l *Lane) sendPatience(count int) time.Duration {
+	patience := l.broadcast.hedge.Delay(count)
+	if count > gapWindow {
+		patience = max(patience, 3*l.beat.asks.RoundTrip())
+	}
+	return patience
 }
 
 // probesInstead makes the repeat of a send that hangs a bare read of the pending nonce: every other time, and when repeats
