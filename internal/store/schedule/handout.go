@@ -395,6 +395,9 @@ func (s *Scheduler) take(f *filling, t *Ticket, item wire.Item, charged bool) {
 	if t.company != 0 {
 		f.limit, f.suspect = min(f.limit, t.company), true
 	}
+	if s.goesAlone(t, f.lane) {
+		f.limit = len(f.items)
+	}
 	if hasOwnTip := !t.guarded() || len(f.items) == 1; hasOwnTip && c.carriesTrial(t, f.lane, s.now) { // Nothing is to wait behind it.
 		f.limit = len(f.items)
 	}

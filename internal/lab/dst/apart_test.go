@@ -3,12 +3,11 @@ package dst
 import (
 	"testing"
 
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
-func TestOpenBug56UrgentOrdersDoNotWaitBehindOneThatMinersShun(t *testing.T) {
-	knownbug.Expect(t, 56)
+// Bug 56.
+func TestUrgentOrdersDoNotWaitBehindOneThatMinersShun(t *testing.T) {
 	scenario(t, publicPool, func(w *world, c *modelChain) {
 		shunned, next := w.newOrder(c, 0), w.newOrder(c, 1)
 		shunned.Priority, next.Priority = order.Urgent, order.Urgent
