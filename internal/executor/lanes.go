@@ -146,6 +146,8 @@ func (h *heldLane) AskServed(id uint64) {
 	})
 }
 
+func (h *heldLane) RoundTrip() time.Duration { return h.chain.RoundTrip() }
+
 func (h *heldLane) Missed() { h.chain.Missed(h.id.Signer) }
 
 func (h *heldLane) Send(id uint64, raws [][]byte, again bool) {

@@ -62,6 +62,21 @@ func (s *Set) Served(maxAge time.Duration, now time.Time) *Ballot[uint64, chain.
 	return b
 }
 
+// RoundTrip returns how long a quorum has lately taken to give its heads.
+func (s *Set) RoundTrip() time.Duration {
+	var room [4]time.Duration
+	trips := room[:0]
+	for _, e := range s.all {
+		if e.counts() {
+			trips = append(trips, e.roundTrip())
+		}
+	}
+	if slices.Sort(trips); len(trips) == 0 {
+		return 0
+	}
+	return trips[min(s.quorum(), len(trips))-1]
+}
+
 // Showed takes a head that e gave to Served, and reports whether it was news.
 func (s *Set) Showed(e *Endpoint, header Header, now, wall time.Time) bool {
 	if header.Number <= e.highest.Number {

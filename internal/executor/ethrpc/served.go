@@ -23,3 +23,9 @@ func (c *Client) Served(ctx context.Context, maxAge time.Duration) (chain.Served
 		return header.Number, err
 	}))
 }
+
+// RoundTrip returns how long Served usually takes.
+func (c *Client) RoundTrip() (trip time.Duration) {
+	c.locked(func(time.Time) { trip = c.set.RoundTrip() })
+	return trip
+}

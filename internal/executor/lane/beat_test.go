@@ -13,6 +13,9 @@ type distantRig struct {
 	trip time.Duration
 }
 
+func (*rig) RoundTrip() time.Duration          { return 0 }
+func (r *distantRig) RoundTrip() time.Duration { return r.trip }
+
 func (r *distantRig) AskServed(id uint64) {
 	var await func()
 	until := r.clock + r.trip
@@ -29,8 +32,6 @@ func (r *distantRig) AskServed(id uint64) {
 func newDistantRig(trip time.Duration) *distantRig {
 	r := &distantRig{newRig(simulatedID), trip}
 	r.world, r.mines = r, everything
-	r.run(r.cfg.Profile.BlockTime)
-	r.offer(1) // That shows the round trip.
 	r.run(time.Second)
 	return r
 }
@@ -45,7 +46,7 @@ func TestChecksBesideDistantEndpointsAreMadeOnce(t *testing.T) {
 			r.offer(1)
 			r.run(41 * tick)
 		}
-		if signed, checks := len(r.orders)-1, r.simulations-before; signed != orders || checks != orders {
+		if signed, checks := len(r.orders), r.simulations-before; signed != orders || checks != orders {
 			t.Errorf("%s away, %d checks signed %d orders", trip, checks, signed)
 		}
 	}
@@ -57,7 +58,7 @@ func TestACheckDoesNotWaitLongForABlockThatFailsToCome(t *testing.T) {
 		r.blockAt += time.Minute
 		r.run(phase)
 		r.offer(1)
-		if r.run(8 * tick); len(r.orders) != 2 {
+		if r.run(10 * tick); len(r.orders) != 1 {
 			t.Errorf("%s on, it is not signed", phase)
 		}
 	}

@@ -163,7 +163,7 @@ func (l *Lane) stepBroadcast() {
 func (l *Lane) sendPatience(count int) time.Duration {
 	patience := l.broadcast.hedge.Delay(count)
 	if count > gapWindow {
-		patience = max(patience, 3*l.beat.asks.RoundTrip())
+		patience = max(patience, 3*l.world.RoundTrip())
 	}
 	return patience
 }

@@ -49,7 +49,6 @@ func (l *Lane) Served(id uint64, served chain.Served, known bool, now time.Durat
 	l.now = now
 	for _, j := range []*job{l.intake.job, l.repair.job} {
 		if j != nil && j.id == id {
-			l.beat.asks.Took(now-j.began, 1)
 			if j.asking, j.served, j.known = false, served, known; j.resume != nil {
 				j.resume()
 			}

@@ -54,6 +54,8 @@ type World interface {
 	// AskServed asks for the newest block that enough endpoints serve. It is answered through Lane.Served, within
 	// Config.MaxCheckAge, once Head knows of that block.
 	AskServed(id uint64)
+	// RoundTrip returns how long that usually takes.
+	RoundTrip() time.Duration
 	// Confirm is Read from two endpoints that agree, and may take much longer.
 	Confirm(id uint64, at order.BlockRef, queries []chain.Query)
 	// Addresses returns the cluster's signer addresses, in a slice of the caller's own.
@@ -88,7 +90,8 @@ type Lane struct {
 	chain   order.Chain
 	head    chain.Head
 	lineage lineage
-	beat    beat
+	// headAt is when the lane learnt of head.
+	headAt time.Duration
 	// historyAt is when the chain is next asked for a link, after it gave none.
 	historyAt time.Duration
 	// current means that head is current, and not behind a block that the store has seen.
@@ -155,7 +158,7 @@ type openSlot struct {
 // New takes over a lane. State must be called next.
 func New(cfg Config, world World) *Lane {
 	l := &Lane{
-		cfg: cfg, world: world, slots: map[order.Nonce]*openSlot{}, repair: repair{most: maxBatch}, beat: newBeat(cfg.MaxCheckAge),
+		cfg: cfg, world: world, slots: map[order.Nonce]*openSlot{}, repair: repair{most: maxBatch},
 		signing: newSigning(cfg.MaxCheckAge), broadcast: newBroadcast(&cfg.Profile), crossChecks: crossChecks{listed: map[order.ID]bool{}},
 	}
 	l.view = slot.View{Profile: &l.cfg.Profile, NoopGas: plainGas}
@@ -173,7 +176,7 @@ func (l *Lane) Step(now time.Duration) time.Duration {
 	if head.BlockRef != l.head.BlockRef {
 		l.repair.hurry(now)
 		l.noteHead(&head)
-		l.beat.headAt = now
+		l.headAt = now
 	}
 	l.head, l.current = head, known && head.Number >= l.floor
 	l.abreast = known && head.Number+1 >= l.floor

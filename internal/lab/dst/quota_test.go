@@ -130,6 +130,8 @@ func (h *heldLane) ReserveChecks(id uint64, count int, urgent bool) {
 	h.set.Reserve(h.w.lanes[h.index].Signer, count, urgent, h.clock())
 }
 
+func (h *heldLane) RoundTrip() time.Duration { return h.set.RoundTrip() }
+
 func (h *heldLane) OrderTime() time.Duration { return h.set.OrderTime() }
 
 func (h *heldLane) SendRoom() int { return h.set.RepairRoom(h.clock()) }
