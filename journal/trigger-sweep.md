@@ -25,6 +25,7 @@ Only the chosen options were built.
 | A crossing hurries 8 in place of 128, and the sweep leaves one pass to the checks | 0.34, 0.27 | 0.30, 1.2 | 5.9, 0.7 | 1.6, 1.5 |
 | Reads fall due in steps, and so are fuller. From here on there were 16 keys. | 0.25 | 0.28 | 4.1 | 0.40 |
 | With [cheaper following](cheap-following.md) | 0.11, 0.28 | 0.32, 0.28 | 4.9, 3.4 | 1.6, 0.36 |
+| The final rule, beside the whole million stops | 0.11 | 1.75 | 1.7 | 3.2 |
 
 All `eth_call`s together took 0.08 to 0.09 of the quotas wherever I counted them. The rest is receipts.
 The first stop **misses its 0.5 s** in most runs. In one that I traced, its check began 141 ms after the block. But 13 lanes then made 730 calls at once, which is nearly twice a second's quota, and the quota had not been learnt. Eleven checks ran out of time, and so did the next round.
