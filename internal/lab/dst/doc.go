@@ -13,6 +13,9 @@
 //   - TestLastingFaults breaks one part for good. Within 20 s orders must go through as if it were not there.
 //   - TestGapsFillAmidFaults has miners shun calls, while parts that have a spare fail in turn. None stops the 60 s.
 //
+// Each is told again of a cluster with a guard, by TestGuardedSeeds and its like. The chains run a model of that contract (guard_test.go),
+// and the checker reads every carrier's bytes (seats_test.go, members_test.go).
+//
 // -seeds sets the number for the first. The second takes a tenth of it, the third a hundredth for each fault, and the fourth a twentieth.
 //
 //	go test ./internal/lab/dst                                        the scenarios and a fixed set of seeds

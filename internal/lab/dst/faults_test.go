@@ -287,7 +287,6 @@ func (w *world) drawFaults() (deck []fault) {
 
 // storm is one seed's run: trading under faults, and then recovery.
 func (w *world) storm() {
-	w.drawGuard()
 	w.drawWorld()
 	w.found()
 	spans := []time.Duration{4 * time.Second, 8 * time.Second, 8 * time.Second, 16 * time.Second}

@@ -16,9 +16,6 @@ import (
 func throughGuard(t *testing.T, name string, script func(w *world, c *modelChain), reshape ...func(*world)) {
 	t.Helper()
 	t.Run(name, func(t *testing.T) {
-		if *guardedShare == 0 {
-			t.Skip("carriers are not whole yet: give -guarded 1")
-		}
 		scenario(t, publicPool, script, append(reshape, guarded)...)
 	})
 }

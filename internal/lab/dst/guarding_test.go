@@ -2,8 +2,8 @@ package dst
 
 import (
 	"cmp"
-	"flag"
 	"slices"
+	"testing"
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
@@ -13,8 +13,6 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/policy"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
-
-var guardedShare = flag.Float64("guarded", 0, "the share of seeds whose clusters have a guard")
 
 // bypass, as the second byte of a selector, makes a twin of a function that does not go through the guard.
 const bypass = 1
@@ -33,16 +31,31 @@ func guarded(w *world) {
 	}
 }
 
-// drawGuard gives some seeds a guard, and half of those plain orders as well. It draws nothing, so the others play as they would without it.
-func (w *world) drawGuard() {
-	const golden = 0x9e3779b97f4a7c15
-	if place := float64(w.seed*golden) / (1 << 64); place < *guardedShare {
-		w.counts["clusters with a guard"]++
+// withGuard tells a story of a cluster that has a guard. In half the seeds it has plain orders as well.
+func withGuard(story func(*world)) func(*world) {
+	return func(w *world) {
 		guarded(w)
-		if place < *guardedShare/2 {
-			w.plainShare = 0.4
+		w.plainShare = pick(w, 0, 0.4)
+		story(w)
+	}
+}
+
+func TestGuardedSeeds(t *testing.T) {
+	all := sweep(t, *seedCount/2, withGuard((*world).storm))
+	all.logCounts(t)
+	for _, name := range []string{"fault: revived carriers", "tries beside an open one", "members mined: ticket used", "members mined: condition false", "ended: adopted"} {
+		if all.runs >= 100 && all.counts[name] == 0 {
+			t.Errorf("no seed had %q", name)
 		}
 	}
+}
+
+func TestGuardedMarkets(t *testing.T) { sweep(t, *seedCount/20, withGuard((*world).market)) }
+
+func TestGuardedGaps(t *testing.T) { sweep(t, *seedCount/50, withGuard((*world).shunAmidFaults)) }
+
+func TestGuardedLastingFaults(t *testing.T) {
+	sweep(t, *seedCount/10, withGuard(func(w *world) { w.outlast(lastingFaults[w.seed%uint64(len(lastingFaults))]) }))
 }
 
 // unguarded makes an order call the twin of its function.

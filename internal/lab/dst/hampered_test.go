@@ -86,21 +86,22 @@ var sparedFaults = []fault{
 // Most of TestSeeds' faults end within 60 s. These go on until a line of shunned calls is cleared.
 func TestGapsFillAmidFaults(t *testing.T) {
 	t.Parallel()
-	sweep(t, *seedCount/20, func(w *world) {
-		w.drawGuard()
-		w.keys, w.executorCount, w.gossip = 1+w.rand.IntN(2), pick(w, 2, 3), w.chance(0.5)
-		w.addChain(publicPool, pick(w, blockTime, 2*time.Second), 3, w.chance(0.5))
-		c := w.chains[0]
-		w.found()
-		w.confirms(w.flow(c, 4, time.Second)...)
-		first, length := c.head.nonces[0], order.Nonce(1+w.rand.IntN(3))
-		c.shunned = func(tx *transaction) bool { return tx.from == keyAddress(0) && tx.nonce < first+length && calls(tx) }
-		w.submitPlain(c, 8)
-		for end := w.now + 2*gapLimit; w.now < end && (w.checker.open > 0 || w.clients.unanswered > 0); w.run(time.Second + w.upTo(3*time.Second)) {
-			f := pick(w, sparedFaults...)
-			w.logf("fault: %s", f.name)
-			f.strike(w)
-		}
-		w.settle()
-	})
+	sweep(t, *seedCount/20, (*world).shunAmidFaults)
+}
+
+func (w *world) shunAmidFaults() {
+	w.keys, w.executorCount, w.gossip = 1+w.rand.IntN(2), pick(w, 2, 3), w.chance(0.5)
+	w.addChain(publicPool, pick(w, blockTime, 2*time.Second), 3, w.chance(0.5))
+	c := w.chains[0]
+	w.found()
+	w.confirms(w.flow(c, 4, time.Second)...)
+	first, length := c.head.nonces[0], order.Nonce(1+w.rand.IntN(3))
+	c.shunned = func(tx *transaction) bool { return tx.from == keyAddress(0) && tx.nonce < first+length && calls(tx) }
+	w.submitPlain(c, 8)
+	for end := w.now + 2*gapLimit; w.now < end && (w.checker.open > 0 || w.clients.unanswered > 0); w.run(time.Second + w.upTo(3*time.Second)) {
+		f := pick(w, sparedFaults...)
+		w.logf("fault: %s", f.name)
+		f.strike(w)
+	}
+	w.settle()
 }

@@ -73,10 +73,7 @@ func TestLastingFaults(t *testing.T) {
 	for _, f := range lastingFaults {
 		t.Run(f.name, func(t *testing.T) {
 			t.Parallel()
-			sweep(t, *seedCount/100, func(w *world) {
-				w.drawGuard()
-				w.outlast(f)
-			})
+			sweep(t, *seedCount/100, func(w *world) { w.outlast(f) })
 		})
 	}
 }

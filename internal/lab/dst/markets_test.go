@@ -24,7 +24,6 @@ var singleFailures = []fault{
 
 // market is one seed's cascade: one tag floods the queue, while other tags send an order now and then.
 func (w *world) market() {
-	w.drawGuard()
 	w.keys, w.inFlight, w.executorCount, w.gossip = pick(w, 1, 2, maxKeys, maxKeys), pick(w, 4, 16, 64, 5000), pick(w, 2, 3), true
 	blockTime := w.drawBlockTime(0.1)
 	w.addChain(w.drawFlavour(blockTime), blockTime, pick(w, 1, 2), w.chance(0.5), w.drawCrowd)

@@ -89,11 +89,15 @@ func sweep(t *testing.T, count uint64, story func(*world)) *tally {
 	return all
 }
 
-func TestSeeds(t *testing.T) {
-	all := sweep(t, *seedCount, (*world).storm)
+func (all *tally) logCounts(t *testing.T) {
 	for _, name := range slices.Sorted(maps.Keys(all.counts)) {
 		t.Logf("%12d %s", all.counts[name], name)
 	}
+}
+
+func TestSeeds(t *testing.T) {
+	all := sweep(t, *seedCount, (*world).storm)
+	all.logCounts(t)
 	for _, f := range faults {
 		if all.runs >= 100 && all.counts["fault: "+f.name] == 0 {
 			t.Errorf("no seed had the fault %q", f.name)
