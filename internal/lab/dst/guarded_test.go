@@ -322,3 +322,21 @@ func TestGuardedOrdersOutlastOneOddFile(t *testing.T) {
 		}
 	}
 }
+
+func TestARevertThatAReorgTakesBackDuringARecoveryEndsNoOrder(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		w.confirms(w.send(c))
+		spec := w.newOrder(c, 0)
+		spec.Call = w.call(trade, 0, 0)
+		w.together(c, spec)
+		w.goBack(w.mark(), true)
+		w.await("the recovery", func() bool { return w.checker.recovering })
+		c.price, c.favoured = -1, firstAttempt
+		w.await("the news of its revert", func() bool { return len(w.order(spec).Tries) > 0 })
+		c.price, c.favoured, c.shunned = 0, nil, calls
+		c.reorg(c.finality, false)
+		w.await("the recovery's end", func() bool { return !w.checker.recovering })
+		c.shunned = nil
+		w.confirms(spec)
+	}, guarded, smallWindow, func(w *world) { w.confirmations = 40 })
+}

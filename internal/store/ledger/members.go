@@ -164,6 +164,8 @@ func (l *Ledger) goOnOrFail(old, o *order.Order, shown int) {
 	switch {
 	case verdict != nil && !mayHaveRun:
 		failOnceFinal(o, bar, verdict, shown, last)
+	case shown >= 0 && last >= 0 && o.Tries[last].Open: // A reorg can still take its verdict back.
+		l.goOn(o, &o.Tries[shown], held, bar)
 	case shown >= 0:
 		l.goOn(o, &o.Tries[shown], held, verdict)
 	case last >= 0 && !o.Tries[last].Open:
