@@ -376,3 +376,9 @@ func inDecidingTry(r *record) *record {
 	}
 	return r
 }
+
+// skippedOnce reports whether an order was to have one try, and a final block has given that an outcome.
+func (k *checker) skippedOnce(r *record, outcome carried.Outcome) bool {
+	o := r.order()
+	return o.Spec.Once && o.IsMember() && k.seatAt(r, o.Slot()).outcomeIn(k.w.chain(o.Spec.ChainID).final) == outcome
+}

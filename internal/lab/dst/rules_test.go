@@ -102,7 +102,7 @@ func (k *checker) auditChange(o *order.Order, now order.Time) {
 	old := r.order()
 	r.versions, k.byID[o.ID] = append(r.versions, o), r
 	k.noteSigned(o)
-	k.w.logf("order %d %s is %s with %d attempts at %d/%x/%d %v", o.ID, r.key, o.State, len(o.Attempts), o.Spec.ChainID, o.Signer[0], o.Nonce, o.Failure)
+	k.w.logf("order %d %s is %s in revision %d with %d attempts at %d/%x/%d %v", o.ID, r.key, o.State, o.Spec.Revision, len(o.Attempts), o.Spec.ChainID, o.Signer[0], o.Nonce, o.Failure)
 	if old == nil {
 		old = &order.Order{ID: o.ID, Spec: o.Spec}
 		k.w.counts["orders"]++
@@ -356,7 +356,7 @@ func (k *checker) justified(r *record, now order.Time) bool {
 	case order.Superseded:
 		return (r.isSuccessor() || len(o.Tries) > 0) && k.w.chain(o.Spec.ChainID).finalReorged() || k.wonInLostHistory(o.Spec) || k.wonByHand(o.Spec) || k.setIsWon(o.Spec)
 	case order.DependencyFailed:
-		return k.lostPrerequisite(o)
+		return k.lostPrerequisite(o) || k.skippedOnce(r, carried.PrerequisiteUnmet)
 	case order.Policy:
 		return k.w.tradesForbidden && o.HasSlot()
 	case order.FeeLimit:

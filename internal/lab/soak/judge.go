@@ -236,13 +236,14 @@ func (c *court) ranBy(n int, last *block) bool {
 	})
 }
 
-// ranBefore reports whether one order succeeded ahead of another. In one block, only a nonce can ensure that.
+// ranBefore reports whether one order succeeded ahead of another. In one block, only a nonce or a ticket can ensure that.
 func (c *court) ranBefore(first, second int) bool {
 	if !c.ran(first) {
 		return false
 	}
 	a, b := c.stories[first].mined[0], c.stories[second].mined[0]
-	return a.block.Number < b.block.Number || a.tx.from == b.tx.from && a.tx.nonce < b.tx.nonce
+	return a.block.Number < b.block.Number || a.tx.from == b.tx.from && a.tx.nonce < b.tx.nonce ||
+		a.block == b.block && a.place < b.place && c.needsTicket(b.tx, first)
 }
 
 // served returns when the source gave a call's price, or zero if it never did.
