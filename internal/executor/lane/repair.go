@@ -146,11 +146,6 @@ func (l *Lane) review() (noops, calls []repairCase, raise bool) {
 		return c.restUntil
 	}
 	slices.SortStableFunc(calls, func(a, b repairCase) int { return cmp.Compare(turn(a), turn(b)) })
-	// Behind a quota the store hears late of blocks, and calls that seem to need a bump are often mined. The first one's recheck shows that.
-	mayBeMined := len(calls) > 0 && calls[0].routine && l.head.Number > l.view.Cursor && l.now-r.recheckedAt > restPeriod
-	if mayBeMined && l.world.OrderTime() > 0 {
-		room = min(room, 1)
-	}
 	return noops, calls[:min(len(calls), r.most, room)], raise
 }
 
