@@ -340,3 +340,20 @@ func TestARevertThatAReorgTakesBackDuringARecoveryEndsNoOrder(t *testing.T) {
 		w.confirms(spec)
 	}, guarded, smallWindow, func(w *world) { w.confirmations = 40 })
 }
+
+func TestARecoveryBlamesNoRevisionForTheCheckOfAnEarlierOne(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		w.confirms(w.send(c))
+		spec := w.atPrice(c, 0)
+		w.together(c, spec)
+		c.price, c.shunned = 1, nil
+		w.await("its verdict", func() bool { return w.order(spec).Failure != nil })
+		w.checker.replays = duringTheRecovery
+		w.goBack(w.mark(), true)
+		w.await("its try's end", func() bool { return w.checker.recovering && !hasOpenTry(w.order(spec)) })
+		sound := *spec
+		sound.Revision, sound.Preconditions = 1, nil
+		w.submit(&sound)
+		w.fails(order.PreconditionFailed, spec)
+	}, guarded, smallWindow, func(w *world) { w.confirmations = 40 })
+}

@@ -300,6 +300,11 @@ func keepTerms(o *order.Order, dropped *order.Spec) {
 // awaitsItsTries reports whether an unsigned order has been stopped, and fails unless an earlier try still runs.
 func awaitsItsTries(o *order.Order) bool { return o.Failure != nil && !o.HasSlot() && o.HasOpenTry() }
 
+// hasItsVerdict reports whether an order that has been carried is to fail for what its revision did, though a recovery may put that off.
+func hasItsVerdict(o *order.Order) bool {
+	return !o.Ticket.IsZero() && o.Failure != nil && !o.Failure.Reason.EndsOrder()
+}
+
 // changesCarrier reports whether an order shows another try than it did.
 func changesCarrier(old, fresh *order.Order) bool {
 	return old.IsMember() && fresh.IsMember() && old.Seat.Carrier != fresh.Seat.Carrier

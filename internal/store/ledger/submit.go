@@ -127,7 +127,7 @@ func (l *Ledger) compareSaved(saved *order.Order, spec *order.Spec) wire.Status 
 		return wire.AlreadySaved
 	case spec.Revision == terms.Revision:
 		return wire.Conflict
-	case saved.HasSlot() || saved.Ended() || awaitsItsTries(saved):
+	case saved.HasSlot() || saved.Ended() || awaitsItsTries(saved) || hasItsVerdict(saved):
 		return wire.TooLate
 	}
 	return wire.Saved
