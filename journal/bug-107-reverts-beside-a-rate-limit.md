@@ -91,6 +91,6 @@ Each is worse than the release, and was chosen over the wrong answers of bugs 27
 
 - **Distant endpoints cost more, also with `gas_limit`.** An independent tester, a model, added a round trip of 100 ms to a quota of 100, with 250 ms blocks. About 25 orders got through in a second, and 15 to 25 with a precondition,
   where the release signed 40. Up to half of those that lived 10 s expired, and `status` did not warn. The likely cause, from reading, is that a check which falls short of a new block is [repeated whole](bug-27-stale-head.md).
-  *Not tried.* `TestOpenBug107ChecksBesideTwoDistantEndpointsAreMadeOnce` counts the repeats.
+  *Fixed in version 6:* a check [waits for a block that is due](calls-of-a-cascade.md). The open test could not see when a lane begins its checks, so `TestChecksBesideDistantEndpointsAreMadeOnce` counts the repeats in a lane. They remain where the wait would not fit in `max_check_age`.
 
 **In version 6,** [the budget](one-budget.md) replaced the pace of confirmations and its test. They are now sweeps, which get what checks leave, and failing orders get a quarter of the checks. What an order costs in calls is unchanged. The rates above were not measured again.

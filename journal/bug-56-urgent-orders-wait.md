@@ -1,6 +1,6 @@
-# Bug 56: urgent orders waited for a lane that could not serve them (partly open)
+# Bug 56: urgent orders waited for a lane that could not serve them
 
-**Open in part.** An order that is signed behind a shunned call must wait, which is a [limit](../docs/guarantees.md#what-no-sender-can-do). The bug was closed for that reason, and an independent tester, a model, reopened it:
+An order that is signed behind a shunned call must wait, which is a [limit](../docs/guarantees.md#what-no-sender-can-do). The bug was closed for that reason, and an independent tester, a model, reopened it:
 its test has two urgent orders and three idle lanes, so a sender could have kept them apart.
 
 **Found** by two independent testers, which were models. The open parts were known from earlier sweeps.
@@ -74,11 +74,10 @@ Only in a backlog did urgent orders avoid such a lane before it was called stuck
 
 Shards divide the room under the ceiling equally, which might have slowed one that floods alone. On real processes 4,000 orders of one tag took 5.2 s with 1, 4 or 8 shards, and 7.1 to 7.2 s with the ceiling at 1.5 times the base fee.
 
-## What is left
+## Fixed: urgent orders that fall due together
 
-- **An urgent order that is already signed behind one that miners shun** waits until that nonce is cleared. **No fix is possible** in general: nothing tells which call will be shunned, more orders than lanes must share one,
-  and moving an order needs a second nonce for its key. A lane for each urgent order, while there are few, was **not tried**. It would cost five RPC calls for each order where a batch now shares them.
-  `TestOpenBug56UrgentOrdersDoNotWaitBehindOneThatMinersShun` shows it.
+They shared a batch, and so a lane. Now each ends its batch while there is an idle lane for every other that is ready. `TestUrgentOrdersDoNotWaitBehindOneThatMinersShun` failed first. It was not run on real processes.
+Each then pays for a check of its own, about seven calls, and waits for the gap between two batches. More orders than idle lanes still share one, and a signed order cannot move, which is the limit above.
 
 ## Fixed: a burst that one block could take
 
