@@ -32,8 +32,8 @@ type carrying struct {
 	// ready counts the guarded tickets that are.
 	ready int
 	books map[bookID]*book
-	// leftAt is when a guarded batch was last handed out.
-	leftAt time.Duration
+	// leftAt is when a guarded batch was last handed out, and wakeAt when the next wait for company ends.
+	leftAt, wakeAt time.Duration
 	// last is the carrier that was last signed. The changes of its members follow its own.
 	last *order.Order
 	// receipts is what mined carriers have used, against what their members did in simulation.
@@ -65,6 +65,15 @@ func (c *Chain) companyUntil(t *Ticket, now Clock) time.Duration {
 		until = min(until, now.Monotonic+c.leastWait(now)-patience)
 	}
 	return until
+}
+
+// awaitsCompany reports whether such a ticket waits now, and notes until when.
+func (c *Chain) awaitsCompany(t *Ticket, now Clock) bool {
+	k, until := &c.carrying, c.companyUntil(t, now)
+	if until > now.Monotonic && (k.wakeAt <= now.Monotonic || until < k.wakeAt) {
+		k.wakeAt = until
+	}
+	return until > now.Monotonic
 }
 
 // allAwaitCompany returns until when no ready order would begin a batch, or zero.

@@ -199,3 +199,23 @@ func TestNoOrderBringsAlongOneThatFellDueABlockLater(t *testing.T) {
 		t.Error("it has passed those that were waiting")
 	}
 }
+
+func TestAWaitForCompanyEndsInTimeBesideAnOrderThatWaitsForItsLane(t *testing.T) {
+	r := newGuardedRig(2)
+	r.Ready(r.queue.lanes[0], &wire.Ready{Health: wire.Stuck}, r.clock)
+	r.flood("named", 1, order.Spec{Signer: &r.lanes[0].ID.Signer})
+	r.flood("first", 1, guarded)
+	r.sign()
+	r.flood("next", 1, guarded)
+	if wait := r.HandOut(r.queue, r.clock) - r.clock.Monotonic; len(r.handed) > 0 || wait > r.profile.BlockTime/4 {
+		t.Fatalf("it handed out %d batches, and would look again in %s", len(r.handed), wait)
+	}
+}
+
+func TestALaneThatIsShortOfFundsIsStillOfferedAGuardedOrder(t *testing.T) {
+	r := newGuardedRig(1)
+	r.Ready(r.queue.lanes[0], &wire.Ready{Health: wire.Unfunded, Room: 1, Guard: guard}, r.clock)
+	if r.flood("small", 1, guarded); len(r.sign()) != 1 {
+		t.Fatal("it waits")
+	}
+}

@@ -100,6 +100,9 @@ func (s *Scheduler) handOut(c *Chain, now Clock) time.Duration {
 			declined += passed
 		}
 	}
+	if c.carrying.wakeAt > now.Monotonic {
+		return c.carrying.wakeAt
+	}
 	return never
 }
 
@@ -291,12 +294,12 @@ func (s *Scheduler) offer(f *filling, t *Ticket, charged bool) bool {
 	if f.tried++; t.company != 0 && t.company <= len(f.items) {
 		return false
 	}
-	if t.reroute(); len(f.items) > 0 && t.guard != f.guard || len(f.items) == 0 && c.companyUntil(t, s.now) > s.now.Monotonic {
+	if t.reroute(); len(f.items) > 0 && t.guard != f.guard || len(f.items) == 0 && c.awaitsCompany(t, s.now) {
 		return s.leave(f, t)
 	}
 	item, waitsAt, waits := s.turnOf(t)
 	switch only := t.tiedTo(&item); {
-	case s.awaitsGuard(t):
+	case s.awaitsGuard(t, f.lane):
 		s.sleep(t, nap{reason: wire.ForLane, until: s.now.Monotonic + routeRetry, keepsTurn: true})
 	case waits == asleep && waitsAt == nil: // It is tied to a try on another route, until that is final.
 		s.sleep(t, nap{reason: wire.ForSibling, until: s.now.Monotonic + routeRetry})

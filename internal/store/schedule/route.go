@@ -47,8 +47,8 @@ func (t *Ticket) countReady(times int) {
 }
 
 // awaitsGuard reports whether a ticket is guarded, and no lane could carry it. It must then not stand before plain orders.
-func (s *Scheduler) awaitsGuard(t *Ticket) bool {
-	keeps := func(ln *Lane) bool { return !ln.bars(t) && (ln.working() || ln.falters()) }
+func (s *Scheduler) awaitsGuard(t *Ticket, offering *Lane) bool {
+	keeps := func(ln *Lane) bool { return !ln.bars(t) && (ln == offering || ln.working() || ln.falters()) }
 	return t.guarded() && (s.ledger.Version() < carriersFrom || !slices.ContainsFunc(t.chain.lanes, keeps))
 }
 
