@@ -289,3 +289,10 @@ func (j *judge) checkCarriedTurn(a, b *story) {
 		j.violate(exclusiveOverlap, b.key, "its try at %s and that of %s at %s were open together, and neither was checked behind the other's success", b.last.slot(), a.key, a.last.slot())
 	}
 }
+
+// wentOnAfter reports whether an order was signed again once Kestrel must have known that an earlier try was final. Until then the try may only have seemed stuck.
+func (j *judge) wentOnAfter(try *story) bool {
+	return slices.ContainsFunc(try.whole.allTries(), func(other *story) bool {
+		return other.signed() && other.last.Attempts[0].SignedAt-j.staleLimit(try.chain) > try.finalAt()
+	})
+}

@@ -135,6 +135,8 @@ func (j *judge) objectToVoid(try *story, tag []*story) string {
 		return objectToSkip(try, r.record.Outcome)
 	case try.isMember() && isNoop: // checkCarriersNoop asks for its cause, which may be any member's.
 		return ""
+	case try.isMember() && !own && reason == "nonce_taken" && !j.wentOnAfter(try):
+		return ""
 	case reason == "fenced" || reason == "nonce_taken":
 		return unless(j.Setup.RecoveredAt != 0, "no history was lost")
 	case slices.Contains(ownCauses, reason):

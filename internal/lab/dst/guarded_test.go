@@ -357,3 +357,9 @@ func TestARecoveryBlamesNoRevisionForTheCheckOfAnEarlierOne(t *testing.T) {
 		w.fails(order.PreconditionFailed, spec)
 	}, guarded, smallWindow, func(w *world) { w.confirmations = 40 })
 }
+
+func TestOneWrongEndpointChangesNoMembersFate(t *testing.T) {
+	for _, l := range allLies {
+		throughGuard(t, string(l), func(w *world, c *modelChain) { w.outlastLie(c, l, blockTime, 0) })
+	}
+}

@@ -169,28 +169,31 @@ func TestOneWrongEndpointChangesNoOrdersFate(t *testing.T) {
 			"the other is behind": {lag: 400 * time.Millisecond}, "the other is far behind": {lag: 1500 * time.Millisecond},
 		} {
 			t.Run(string(l)+"/"+name, func(t *testing.T) {
-				scenario(t, publicPool, func(w *world, c *modelChain) {
-					c.addNode()
-					c.nodes[0].lag = other.lag
-					c.nodes[0].slowBy(other.delay)
-					w.confirms(w.send(c))
-					stop := w.newOrder(c, 1)
-					stop.Trigger = priceIs(order.Lt, 1)
-					c.price = 5
-					w.run(5 * time.Second)
-					w.submit(stop)
-					c.nodes[1].tell(l)
-					specs := w.flow(c, 8, 2*time.Second)
-					c.reorg(3, false)
-					w.restartExecutors()
-					specs = append(specs, w.flow(c, 8, 4*time.Second)...)
-					c.nodes[1].tell("")
-					w.confirms(specs...)
-					require(w.order(stop).State == order.Waiting, "the stop fired on a price that did not move")
-				})
+				scenario(t, publicPool, func(w *world, c *modelChain) { w.outlastLie(c, l, other.delay, other.lag) })
 			})
 		}
 	}
+}
+
+// outlastLie trades while one of two nodes is wrong, and the other may be slow or behind.
+func (w *world) outlastLie(c *modelChain, l lie, delay, lag time.Duration) {
+	c.addNode()
+	c.nodes[0].lag = lag
+	c.nodes[0].slowBy(delay)
+	w.confirms(w.send(c))
+	stop := w.newOrder(c, 1)
+	stop.Trigger = priceIs(order.Lt, 1)
+	c.price = 5
+	w.run(5 * time.Second)
+	w.submit(stop)
+	c.nodes[1].tell(l)
+	specs := w.flow(c, 8, 2*time.Second)
+	c.reorg(3, false)
+	w.restartExecutors()
+	specs = append(specs, w.flow(c, 8, 4*time.Second)...)
+	c.nodes[1].tell("")
+	w.confirms(specs...)
+	require(w.order(stop).State == order.Waiting, "the stop fired on a price that did not move")
 }
 
 func TestAProvedLiarOrASilentEndpointDoesNotStopAChainThatHasThree(t *testing.T) {

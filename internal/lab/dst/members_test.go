@@ -366,7 +366,8 @@ func inDecidingTry(r *record) *record {
 		return showing(&unsigned)
 	}
 	for i, try := range slices.Backward(o.Tries) {
-		if o.HasSlot() || try.Seat == nil || try.Failure != *o.Failure {
+		stoppedByAnother := o.Failure.Reason == order.Reverted && try.Inclusion.Outcome == order.NoopMined
+		if o.HasSlot() || try.Seat == nil || try.Failure != *o.Failure || stoppedByAnother {
 			continue
 		}
 		shown := *o

@@ -356,7 +356,7 @@ func (k *checker) justified(r *record, now order.Time) bool {
 	case order.Superseded:
 		return (r.isSuccessor() || len(o.Tries) > 0) && k.w.chain(o.Spec.ChainID).finalReorged() || k.wonInLostHistory(o.Spec) || k.wonByHand(o.Spec) || k.setIsWon(o.Spec)
 	case order.DependencyFailed:
-		return k.lostPrerequisite(o) || k.skippedOnce(r, carried.PrerequisiteUnmet)
+		return k.skippedOnce(r, carried.PrerequisiteUnmet) || k.lostPrerequisite(o)
 	case order.Policy:
 		return k.w.tradesForbidden && o.HasSlot()
 	case order.FeeLimit:
