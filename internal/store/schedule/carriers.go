@@ -57,7 +57,8 @@ func (c *Chain) slotsFor(orders int) int {
 // companyUntil returns how long a ticket that would begin a batch waits for others to share its carrier. The first in a while does not.
 func (c *Chain) companyUntil(t *Ticket, now Clock) time.Duration {
 	patience := c.profile.BlockTime / companyPart
-	if !t.guarded() || t.priority() == order.Urgent || float64(c.carrying.ready)*c.expected(t) >= c.carrierGas() {
+	holdsUpLow := t.priority() == order.Normal && c.lines[order.Low].ready > 0
+	if !t.guarded() || t.priority() == order.Urgent || holdsUpLow || float64(c.carrying.ready)*c.expected(t) >= c.carrierGas() {
 		return 0
 	}
 	until := min(c.carrying.leftAt, t.due) + patience

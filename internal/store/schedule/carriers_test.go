@@ -219,3 +219,23 @@ func TestALaneThatIsShortOfFundsIsStillOfferedAGuardedOrder(t *testing.T) {
 		t.Fatal("it waits")
 	}
 }
+
+func TestNoOrderPassesAMoreUrgentOneOfTheOtherRoute(t *testing.T) {
+	r := newGuardedRig(1)
+	urgent := guarded
+	urgent.Priority = order.Urgent
+	r.flood("plain", 1, order.Spec{Priority: order.Urgent})
+	r.flood("guarded", 1, urgent)
+	r.flood("flood", laneRoom, order.Spec{})
+	if keys := keysOf(r.sign()); keys[1] != "{guarded}0" {
+		t.Fatalf("it signed %v", keys)
+	}
+	r = newGuardedRig(1)
+	r.flood("first", 1, guarded)
+	r.sign()
+	r.flood("normal", 1, guarded)
+	r.flood("low", 1, order.Spec{Priority: order.Low})
+	if keys := keysOf(r.sign()); keys[0] != "{normal}0" {
+		t.Fatalf("while one waited for company, it signed %v", keys)
+	}
+}

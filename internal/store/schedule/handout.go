@@ -180,6 +180,8 @@ type filling struct {
 	gasLimit           float64
 	// passed are out of their lines meanwhile, as are the tags of hidden.
 	passed, hidden []*Ticket
+	// leftOne means that an order waits for a batch of its route, so this one may take no lower priority.
+	leftOne bool
 	// borrowing means that the ticket on offer is ahead of its turn.
 	borrowing bool
 }
@@ -212,7 +214,7 @@ func (s *Scheduler) fill(ln *Lane, limit int, u *usage) bool {
 				break
 			}
 		}
-		if s.putBack(f); c.backlog && slices.ContainsFunc(f.tickets, (*Ticket).urgentlyFetches) {
+		if s.putBack(f); f.leftOne || c.backlog && slices.ContainsFunc(f.tickets, (*Ticket).urgentlyFetches) {
 			f.limit = len(f.items)
 		}
 	}

@@ -68,6 +68,7 @@ func (s *Scheduler) noteGuard(ln *Lane, r *wire.Ready) {
 // leave keeps a ticket for another batch, and reports whether those behind it may be offered. Once many have been left so,
 // their whole tags are, since a flood on one route would otherwise leave the other only batches of one.
 func (s *Scheduler) leave(f *filling, t *Ticket) bool {
+	f.leftOne = true
 	if t.state != ready || len(f.passed) < maxPassed {
 		s.setApart(f, t)
 		return true
