@@ -22,6 +22,8 @@ type lacks struct {
 	// Beside two sound endpoints nobody asks again, and later blocks may be empty. So exams do.
 	unread                uint64
 	unreadSince, unreadAt time.Time
+	// listed is the last block that it has given which was not empty.
+	listed uint64
 	// capped is for how long reads have lacked a quorum because they met a limit of its own.
 	capped silence
 	// overrides is for how long it has answered no request that holds a condition.
@@ -38,6 +40,11 @@ func (l *lacks) receiptsDue(now time.Time) bool {
 
 // noteUnread takes the end of a try that gave a list of blocks, of those from one number to another.
 func (e *Endpoint) noteUnread(list []Block, from, last uint64, result Result, now time.Time) {
+	for i := range list {
+		if b := &list[i]; len(b.Receipts) > 0 || b.Load != nil && b.Load.GasUsed > 0 {
+			e.listed = b.Ref.Number
+		}
+	}
 	switch next := from + uint64(len(list)); {
 	case next > last && slices.ContainsFunc(list, func(b Block) bool { return len(b.Receipts) > 0 }):
 		e.unread = 0

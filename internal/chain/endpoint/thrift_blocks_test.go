@@ -9,6 +9,9 @@ import (
 
 // readBlock has the second endpoint that is asked for a block behave in some way. It returns how many are asked.
 func (r *rig) readBlock(strict bool, second string) (_ Counted, asked int) {
+	for _, e := range r.all {
+		e.listed = 1
+	}
 	ballot := r.Blocks(1, 1, strict, r.now)
 	var tries []*Try
 	for range 40 {
@@ -43,17 +46,24 @@ func TestAThirdEndpointIsAskedForBlocksOnlyIfTwoDoNotAgree(t *testing.T) {
 	}
 }
 
-func TestEndpointsTakeTurnsAtBlocks(t *testing.T) {
-	r, asked := newRig(t, &node{}, &node{}, &node{}), [3]int{}
-	for range 6 {
-		r.nextBlock()
-		tries, _, _ := r.Blocks(r.head.Number, r.head.Number, false, r.now).Step(r.now)
-		for _, try := range tries {
-			asked[try.Place]++
+func TestEndpointsTakeTurnsAtBlocksUnlessFewHaveReceipts(t *testing.T) {
+	for gap, want := range map[int][3]int{1: {5, 5, 5}, 4: {7, 7, 7}} {
+		r, asked := newRig(t, &node{}, &node{}, &node{}), [3]int{}
+		for range 7 {
+			for range gap {
+				r.nextBlock()
+			}
+			ballot := r.Blocks(r.head.Number, r.head.Number, false, r.now)
+			tries, _, _ := ballot.Step(r.now)
+			for _, try := range tries {
+				asked[try.Place]++
+				ballot.Enter(try, []Block{{Block: wire.Block{Ref: r.head.BlockRef, Receipts: []wire.Receipt{{}}}}})
+				ballot.End(try, Answered, r.now)
+			}
 		}
-	}
-	if asked != [3]int{4, 4, 4} {
-		t.Errorf("they were asked %v times", asked)
+		if asked != want {
+			t.Errorf("with receipts in one block of %d, they were asked %v times", gap, asked)
+		}
 	}
 }
 
