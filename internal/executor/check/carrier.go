@@ -123,7 +123,7 @@ func (c *CarrierCheck) size(p *Passage, place int, answers []chain.Answer) {
 		p.Result, p.Shared = unknown("too few RPC endpoints have tried its gas limit: %s", trial.Unanswered.Detail), true
 		return
 	}
-	trial.Own = p.OwnGas || *trial.Limited != *trial.Ample // If a generous limit is too little, no lower one is worth a try.
+	trial.Own = p.OwnGas || runs[0].Runs[0] != runs[1].Runs[0] // If a generous limit is too little, no lower one is worth a try.
 	limit, sign := sizing.Limit(trial)
 	p.Result.Gas, p.member.Call.Gas, p.Untried = limit, limit, !sign
 }
