@@ -105,7 +105,7 @@ func (r *register) submit(op operation) bool {
 	}
 	switch {
 	case op.Status == http.StatusOK:
-		return r.content == op.content
+		return r.content == op.content || op.View.wasCarried() && op.View.Content == op.content // stepCarried judges what it shows.
 	case tombstone:
 		return true
 	case op.Code == client.CodeTooLate:

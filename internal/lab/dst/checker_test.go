@@ -297,7 +297,7 @@ func (k *checker) submitted(spec *order.Spec, result wire.Result) {
 		require(slices.ContainsFunc(r.versions, func(o *order.Order) bool { return o.Spec.Equal(spec) }), "%s is acknowledged but not saved", r.key)
 	case wire.Conflict, wire.StaleRevision, wire.TooLate:
 		r.refused = append(r.refused, spec)
-		require(r.order() != nil && !cmp.Or(r.order().Revised, r.order().Spec).Equal(spec), "%s is refused with status %d, though nothing else is saved", r.key, result.Status)
+		require(r.order() != nil && !r.order().Spec.Equal(spec), "%s is refused with status %d, though nothing else is saved", r.key, result.Status)
 	case wire.Forbidden: // The API answers 503, since the executor itself has refused nothing.
 		c := k.w.chain(spec.ChainID)
 		require(c.unlisted && r.firstSent <= cmp.Or(k.lane(order.LaneID{ChainID: c.ID}).added, k.w.now), "%s is refused, though its chain is in service", r.key)

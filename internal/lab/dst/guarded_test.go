@@ -174,6 +174,8 @@ func TestAReorgAfterWhichMinersTakeEveryCarrier(t *testing.T) {
 		w.run(time.Second)
 		c.price = -1
 		c.revive()
+		w.awaitState(order.Included, stop)
+		w.submit(stop) // A late retry of what has run must not be refused.
 		w.confirms(stop)
 		require(w.order(stop).Spec.Revision == 0, "it shows revision %d", w.order(stop).Spec.Revision)
 	}, farFromFinal)

@@ -121,6 +121,8 @@ func (l *Ledger) compareSaved(saved *order.Order, spec *order.Spec) wire.Status 
 	switch {
 	case saved.CancelledInAdvance():
 		return wire.Conflict
+	case saved.Revised != nil && spec.Equal(saved.Spec): // It has been revised, and has run all the same.
+		return wire.AlreadySaved
 	case spec.Revision < terms.Revision:
 		return wire.StaleRevision
 	case spec.Revision == terms.Revision && spec.Equal(terms) && sameRearm:
