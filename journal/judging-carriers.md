@@ -47,16 +47,20 @@ None of these was released. The counts are of the sweep that first showed each.
 
 ## Wrong guesses
 
-- The refused retry was first taken for a fault of the checker, which was changed to allow it. Another rule caught it again 4,000 seeds into a later sweep: "executes a revision that was refused". The ledger is mended, and the checker is as it was.
+- The refused retry was first taken for a fault of the checker, which was changed to allow it. A later seed failed with "executes a revision that was refused", so the ledger was mended and the checker put back.
+  That seed still failed, since its retry had come just before the old try ran. Such a refusal is true, and its reply shows the open try. The checker now allows just that.
 - The random lies of endpoints were expected to cover agreement on members' outcomes. With that safeguard removed, 100 seeds passed. A scenario now notices. The other eleven of the guard's safeguards were noticed at once.
 - The soak's judge called two exits out of turn. Each had run in its entry's block, later and on another lane, which a ticket allows.
 - The audit counted a revert against `retry_reverts` though it was mined only after the next try was signed. It also refused a try that was given up as stuck, and whose nonce then proved to be taken.
 
 ## What the runs reached
 
-The last sweep had 5,000 seeds, 500 cascades, 200 runs of shunned calls and 1,000 of lasting faults. One failed, by the refused retry. The 5,000 had 91,152 carriers with 144,002 members,
+The last sweep had 5,000 seeds, 500 cascades, 200 runs of shunned calls and 1,000 of lasting faults. One failed, by that true refusal. The 5,000 had 91,152 carriers with 144,002 members,
 8,727 tries beside an open one, 3,748 revisions beside an open try and 1,720 adoptions. The guard skipped 1,926 members for a used ticket and 367 for an unmet prerequisite,
 but only 2 for a won set, so that rests on a scenario.
+
+One seed of a further 2,000 still fails (45827 at 93e6d261). An urgent member without a `gas_limit` needed a second trial, and normal orders filled the window of two meanwhile.
+It missed a block, and a normal order was journaled before it in the next one too. That is not mended.
 
 ## What is not judged
 

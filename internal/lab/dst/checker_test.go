@@ -296,6 +296,9 @@ func (k *checker) submitted(spec *order.Spec, result wire.Result) {
 		}
 		require(slices.ContainsFunc(r.versions, func(o *order.Order) bool { return o.Spec.Equal(spec) }), "%s is acknowledged but not saved", r.key)
 	case wire.Conflict, wire.StaleRevision, wire.TooLate:
+		if result.Status == wire.StaleRevision && showsOpenTryOf(result.Order.Order(), spec) { // The answer itself says that it may still run.
+			return
+		}
 		r.refused = append(r.refused, spec)
 		require(r.order() != nil && !r.order().Spec.Equal(spec), "%s is refused with status %d, though nothing else is saved", r.key, result.Status)
 	case wire.Forbidden: // The API answers 503, since the executor itself has refused nothing.

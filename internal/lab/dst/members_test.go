@@ -383,3 +383,7 @@ func (k *checker) skippedOnce(r *record, outcome carried.Outcome) bool {
 	o := r.order()
 	return o.Spec.Once && o.IsMember() && k.seatAt(r, o.Slot()).outcomeIn(k.w.chain(o.Spec.ChainID).final) == outcome
 }
+
+func showsOpenTryOf(o *order.Order, spec *order.Spec) bool {
+	return slices.ContainsFunc(o.Tries, func(try order.Try) bool { return try.Open && try.Spec != nil && try.Spec.Equal(spec) })
+}
