@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -35,7 +36,7 @@ func (l *Lane) strandedSlots(yield func(*openSlot) bool) {
 
 // displacement is how far nodes are from being rid of a stranded slot's call.
 type displacement struct {
-	// since is when the wait for it began, and done means that a node has taken a no-op in its place.
+	// since is when the wait began, which for a pool is when no-ops first went ahead. done means that a node has taken a no-op in its place.
 	since time.Duration
 	done  bool
 }
@@ -58,23 +59,25 @@ func (l *Lane) heldNoops() heldNoops {
 }
 
 func (l *Lane) displaced(s *openSlot) bool {
-	d, replaces := &s.displacement, l.cfg.Profile.Replacement
-	if d.since == 0 || replaces && (s.Attempt.Kind != order.Noop || !l.broadcast.answering) {
-		d.since = l.now
-	}
-	if !replaces {
+	d := &s.displacement
+	if !l.cfg.Profile.Replacement {
+		d.since = cmp.Or(d.since, l.now)
 		return l.now-d.since >= gapHold
 	}
-	return d.done || l.now-d.since >= displacePatience
+	if s.Attempt.Kind != order.Noop || !l.broadcast.answering {
+		d.since = 0
+	}
+	return d.done || d.since != 0 && l.now-d.since >= displacePatience
 }
 
 // displacers returns the no-ops to send ahead of their turn. A sequencer would only keep the call that it has.
 func (l *Lane) displacers(held heldNoops) (txs []sentTx, raws [][]byte) {
 	for s := range l.strandedSlots {
-		if !l.cfg.Profile.Replacement || len(txs) == l.sendLimit() {
-			break
+		if !l.cfg.Profile.Replacement || s.Attempt.Kind != order.Noop || l.displaced(s) {
+			continue
 		}
-		if s.Attempt.Kind == order.Noop && !l.displaced(s) && !held.has(s) {
+		s.displacement.since = cmp.Or(s.displacement.since, l.now)
+		if !held.has(s) && len(txs) < l.sendLimit() {
 			txs, raws = append(txs, sentTx{openSlot: s, offered: s.Attempt, ahead: true}), append(raws, s.Order.Raw(s.Attempt))
 		}
 	}

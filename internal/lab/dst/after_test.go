@@ -191,6 +191,31 @@ func TestAnOrderDoesNotRunWhenAReorgUndoesItsPrerequisite(t *testing.T) {
 	}
 }
 
+// The lane sends an earlier no-op, and then waits for over 10 s at the entry, whose trigger has turned false.
+func TestTheWaitToDisplaceAnExitBeginsWhenItsNoopCanBeSent(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		c.shunned = everything
+		earlier := w.send(c)
+		w.cancel(earlier.Key)
+		w.await("a no-op", func() bool { return w.order(earlier).Newest().Kind == order.Noop })
+		entry, exit := w.guardedPair(c)
+		entry.Trigger, entry.Preconditions = &entry.Preconditions[0], nil
+		w.submit(entry, exit)
+		w.awaitAttempts(entry, 1)
+		c.shunned = func(tx *transaction) bool { return bytes.Equal(tx.call.Data, exit.Call.Data) }
+		w.awaitAttempts(exit, 1)
+		c.price--
+		c.reorg(finalityBlocks, false)
+		c.shunned = nil
+		w.run(time.Second)
+		w.cancel(exit.Key)
+		c.reorg(finalityBlocks, false)
+		w.fills(c, 3, w.now)
+		require(w.order(exit).State != order.Confirmed, "the exit has run")
+		w.cancel(entry.Key)
+	}, goingEarly)
+}
+
 func TestMinersCannotRunAnOrderWithoutItsPrerequisiteByDefault(t *testing.T) {
 	scenario(t, publicPool, func(w *world, c *modelChain) {
 		entry, exit := w.guardedPair(c)
