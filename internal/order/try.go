@@ -54,6 +54,22 @@ func (o *Order) MayTryAfterNoop() bool {
 	return noops < o.Rearms()
 }
 
+// IsLaterTry reports whether the order's slot follows another try of that order, or of any that it carries.
+func (o *Order) IsLaterTry() bool {
+	if o.IsCarrier() {
+		return slices.ContainsFunc(o.Manifest.Members, func(m Member) bool { return m.Later })
+	}
+	return len(o.Tries) > 0
+}
+
+// IsLastTry reports whether a no-op in the order's slot would end that order, or any that it carries.
+func (o *Order) IsLastTry() bool {
+	if o.IsCarrier() {
+		return slices.ContainsFunc(o.Manifest.Members, func(m Member) bool { return m.Last })
+	}
+	return !o.MayTryAfterNoop()
+}
+
 // CountsAsNoop reports whether a try counts against its order's Rearms. One that was given up unmined does until a block says otherwise.
 func (t *Try) CountsAsNoop() bool {
 	outcome, excused := t.Inclusion.Outcome, t.Failure.Reason == Fenced || t.Seat != nil && t.Seat.Excused

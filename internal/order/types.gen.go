@@ -3098,8 +3098,8 @@ func (z *MarkSecret) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Member) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint64(o, uint64(z.Order))
 	o = msgp.AppendUint64(o, z.Revision)
 	o = msgp.AppendUint64(o, z.Turn)
@@ -3111,6 +3111,8 @@ func (z *Member) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Gas)
 	o = msgp.AppendUint64(o, z.Uses)
 	o = msgp.AppendString(o, z.Key)
+	o = msgp.AppendBool(o, z.Later)
+	o = msgp.AppendBool(o, z.Last)
 	return
 }
 
@@ -3183,6 +3185,22 @@ func (z *Member) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Later, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Later")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Last, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Last")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3197,7 +3215,7 @@ func (z *Member) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Member) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.Tickets.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Key)
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.Tickets.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Key) + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

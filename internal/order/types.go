@@ -293,8 +293,10 @@ type Member struct {
 	Tickets        Tickets
 	// Gas is the limit of its call. Uses is not in the calldata: it is all the gas that the member took in its simulation.
 	Gas, Uses uint64
-	// Key is the order's, for those who read a journal. The ledger fills it in.
+	// Key is the order's, for those who read a journal. The ledger fills it in, and the rest.
 	Key string
+	// Later means that an earlier try is stuck or has had a no-op, and Last that a no-op would end the order.
+	Later, Last bool
 }
 
 // Seat is a try's place in a carrier.

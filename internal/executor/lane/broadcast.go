@@ -99,9 +99,14 @@ func (b *broadcast) active() bool { return len(b.sends) > 0 && !b.overdue || b.p
 func (b *broadcast) offer(nonce order.Nonce) { b.firstDue = min(b.firstDue, nonce) }
 
 // backOff returns how long to wait after a setback. The first retries are at once, since most errors do not come twice.
-func (b *broadcast) backOff() time.Duration {
+// A first slot that gets no answer goes alone, and for a while often, since a few failures in a row do not yet show an outage.
+func (l *Lane) backOff() time.Duration {
 	const undelayed, step = 2, 25 * time.Millisecond
-	return min(step<<min(max(b.setbacks-undelayed, 0), 8)-step, time.Second)
+	most := time.Second
+	if first := l.slots[l.state.Mined]; first != nil && first.Unlucky(l.now) {
+		most /= 5
+	}
+	return min(step<<min(max(l.broadcast.setbacks-undelayed, 0), 8)-step, most)
 }
 
 // sendable reports whether a slot may go out as it is. A call that has waited is checked again
@@ -152,7 +157,7 @@ func (l *Lane) stepBroadcast() {
 	if len(raws) == 0 && (settled || l.now < b.probeAt) {
 		return
 	}
-	next.id, next.patience = l.nextID(), min(l.sendPatience(len(raws))+b.backOff(), b.hedge.Most)
+	next.id, next.patience = l.nextID(), min(l.sendPatience(len(raws))+l.backOff(), b.hedge.Most)
 	again := b.overdue || b.elsewhere
 	b.sends, b.overdue, b.elsewhere = append(b.sends[max(len(b.sends)+1-sendsRemembered, 0):], next), false, false
 	l.world.Send(next.id, raws, again)
@@ -263,7 +268,7 @@ func (l *Lane) Sent(id uint64, result chain.Sent, now time.Duration) {
 		return
 	}
 	if refused || !answered {
-		b.nextAt = now + b.backOff()
+		b.nextAt = now + l.backOff()
 		b.setbacks++
 	} else if len(sent.txs) > 0 && b.misses == 0 || b.firstDue >= l.state.Next && b.pending >= l.state.Next {
 		// After a miss, only a pending nonce that moves shows that a send has got through.

@@ -16,7 +16,7 @@ func (l *Line) mostTip(s *Slot, v *View) uint64 {
 	switch {
 	case s.isCall() && !l.wantsLastTenth(s, whole, v):
 		return underbid(whole) // Its no-op has to outbid it.
-	case s.isCall(), s.onlyClearsTheWay() && (len(s.Order.Tries) > 0 || l.previous != nil && v.outpriced(l.previous)):
+	case s.isCall(), s.onlyClearsTheWay() && (s.Order.IsLaterTry() || l.previous != nil && v.outpriced(l.previous)):
 		return whole
 	}
 	return math.MaxUint64

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
@@ -97,5 +98,33 @@ func TestACallThatNeedsManyRaisesTipsAtMostTwiceWhatIsWanted(t *testing.T) {
 		if noops := r.wants(gwei, time.Hour); noops > 0 || r.mined[0].Newest().Fees.Tip > 2*gwei {
 			t.Errorf("at a base fee of %s: %d no-ops, and a tip of %s", order.Gwei(baseFee), noops, order.Gwei(r.mined[0].Newest().Fees.Tip))
 		}
+	}
+}
+
+func TestAnOutageOfSendsDoesNotLiftATipToTheCeiling(t *testing.T) {
+	r := newRig(fast)
+	r.Profile.FeeHeadroom = 1024
+	s := r.open(order.Spec{})
+	for r.Now < 4*promise {
+		if s.isCall() && s.Attempt.Fees.Tip > gwei {
+			t.Fatalf("after %s, attempt %d tips %s", r.Now, len(s.Order.Attempts), order.Gwei(s.Attempt.Fees.Tip))
+		}
+		s.Sent = false
+		s.Heard(chain.Unanswered, r.Now)
+		s.Ignored = s.Unanswered()
+		r.block()
+	}
+}
+
+func TestASendThatGotNoAnswerDoesNotDoubleTheCap(t *testing.T) {
+	r := newRig(fast)
+	r.Profile.FeeHeadroom = 1024
+	s := r.open(order.Spec{})
+	for r.Now < 2*turn {
+		s.Complaint = chain.Unanswered // Of a repeat.
+		r.block()
+	}
+	if fees := s.Attempt.Fees; fees.Cap >= r.Ceilings.Call/2 {
+		t.Errorf("it offers %+v", fees)
 	}
 }

@@ -73,7 +73,7 @@ func (l *Line) clearing() bool { return l.first.Order.Nonce < l.clearingTo }
 // patience returns how long a call may block its lane.
 func (s *Slot) patience() time.Duration {
 	switch {
-	case s.Ignored && (!s.MayBeRecalled() || !s.Order.MayTryAfterNoop()): // It may be an outage, and a no-op would end its order.
+	case s.Ignored && (!s.MayBeRecalled() || s.Order.IsLastTry()): // It may be an outage, and a no-op would end its order.
 		return promise - 2*turn
 	case s.AwaitedTag: // The lane that it waits for is cleared first.
 		return lastResort
@@ -124,25 +124,28 @@ func (l *Line) count(judged, blocks uint64, open time.Duration, v *View) {
 	if l.blocked(l.first, v) < v.inTime(l.first.patience()) {
 		l.dueAt = v.Now
 	}
-	if l.Standing == Unreachable || l.Standing == Skipped && (l.debt.overdue || blocks == 0) {
+	if l.Standing == Unreachable || l.Standing.counts() && (l.debt.overdue || blocks == 0) {
 		l.doubted += judged
 		return
 	}
-	sendsWereNoCause := l.Standing == Skipped && (!l.first.Sent || l.skips > 0) // It is refused by itself, or was skipped before and after.
+	sendsWereNoCause := l.Standing.counts() && (!l.first.Sent || l.skips > 0) // It is refused by itself, or was skipped before and after.
 	if doubted := v.blockTimes(l.doubted); sendsWereNoCause && doubted <= findingOut {
 		l.skips, l.lost = l.skips+int(l.doubted), l.lost+doubted
 	}
 	switch {
-	case l.Standing == Skipped && l.resumed:
+	case l.Standing.counts() && l.resumed:
 		// A follower that is catching up brings blocks from before this holder's time, in which the slot may never have been sent.
 		blocks = min(blocks, uint64(open/v.Profile.BlockTime)+1) + l.unseen
 		l.skips, l.lost = l.skips+int(blocks), l.lost+max(open, v.blockTimes(blocks))
-	case l.Standing == Skipped:
+	case l.Standing.counts():
 		l.skips, l.lost = l.skips+int(blocks), l.lost+open+l.excused
+		for _, s := range l.younger {
+			s.lost += l.excused
+		}
 	case l.Standing >= PricedOut:
 		l.restart()
 	}
-	l.resumed, l.excused, l.doubted = false, 0, 0
+	l.resumed, l.excused, l.younger, l.doubted = false, 0, nil, 0
 	// On a busy chain a call's first block always takes earlier ones of ours. If the next skips it, that was no queue.
 	if l.Standing == Queued && l.skips == 0 && l.first.fits(v) {
 		l.excused = open

@@ -234,3 +234,17 @@ func TestTwoSlowBlocksAreNotACallsWholePatience(t *testing.T) {
 		t.Error("it has none after three")
 	}
 }
+
+// Bug 87. A block that took an earlier call of ours counts once the next has skipped the first slot.
+func TestABlockThatCountsLateIsNotHeldAgainstACallSignedAfterIt(t *testing.T) {
+	r := newRig(slow)
+	r.open(order.Spec{})
+	r.takesEarlier()
+	r.block()
+	later := r.open(order.Spec{})
+	r.block()
+	r.wait(slow / 2)
+	if blocked := r.line.blocked(later, &r.View); blocked != slow {
+		t.Errorf("after one block it has blocked its lane for %s", blocked)
+	}
+}

@@ -110,6 +110,8 @@ func (l *Line) recall(s *Slot, v *View) Action {
 		return Action{}
 	}
 	fees, ok := v.replacement(s.highest(), order.Fees{Gas: s.Gas, Tip: v.tipAt(o)}, s.callLimit(v))
+	// If its cap is at the limit, replacements have brought it there, and not the market.
+	fees.Tip = min(fees.Tip, max(v.tipAt(o), outbid(s.highest().Tip)))
 	if !ok {
 		fees, ok = v.reissue(o, order.Fees{Gas: s.Gas}, s.callLimit(v))
 	}
@@ -200,7 +202,8 @@ func (l *Line) slow(s *Slot, v *View) bool {
 
 // doubts reports whether full blocks have been the first slot's excuse for so long that it is to be tested, with a tip far above the market's.
 func (l *Line) doubts(s *Slot, v *View) bool {
-	excused := (l.Standing == Queued && !s.behindOurs(v) || l.Standing == Outbid) && v.Profile.Replacement && v.Prices.Block != 0
+	crowded := l.Standing == Queued && !s.behindOurs(v) || l.Standing == Outbid || l.Standing == Yielded || l.Standing == Squeezed
+	excused := crowded && v.Profile.Replacement && v.Prices.Block != 0
 	return s == l.first && excused && v.blockTimes(above(v.Cursor, l.since)) >= v.doubtAfter() && s.Attempt.Checked.Number < v.Cursor &&
 		s.Attempt.Fees.Tip <= times(v.tipAt(s.Order), farAbove)
 }

@@ -34,8 +34,9 @@ type front struct {
 	// resumed means that this holder has yet to judge it, and that nobody judged the last unseen blocks.
 	resumed bool
 	unseen  uint64
-	// excused is the time of the last block, if that had gas to spare and took an earlier call of ours.
+	// excused is the time of the last block, if that had gas to spare and took an earlier call of ours. younger were signed after it.
 	excused time.Duration
+	younger []*Slot
 	// doubted are the latest blocks, if they have not counted since sends got no answer.
 	doubted uint64
 	// dueAt is when the last block came that found some of its patience left.
@@ -56,6 +57,9 @@ func (l *Line) Take(s *Slot, o *order.Order, v *View) bool {
 		s.signedAt, s.lost = v.Now, l.lost
 		if l.first != nil && attempt.Checked.Number > l.cursor {
 			l.early = append(l.early, s)
+		}
+		if l.excused > 0 {
+			l.younger = append(l.younger, s)
 		}
 	case s.Attempt.Hash == attempt.Hash:
 		s.Order = o
@@ -114,7 +118,7 @@ func (l *Line) Follow(first *Slot, v *View) (leftOut, slow bool) {
 	}
 	resends := l.resends(v)
 	l.Standing = l.judge(first, idle, v)
-	if l.Standing.passedOver() {
+	if l.Standing.passedOver() || l.Standing == Yielded {
 		l.passes, l.seenPasses = l.passes+int(blocks), l.seenPasses+int(blocks)
 	}
 	// Its attempt may have been priced ahead of the store, by more blocks than have since been counted.

@@ -41,6 +41,20 @@ func TestOpenBug33ALineWithSoundCallsBetweenIgnoredOnesIsClearedInTimeOnSlowBloc
 	}
 }
 
+// Another lane signs a call just before the first block, on the same head, and only the second block takes it.
+func TestOpenBug33ALineIsClearedInTimeOnSlowBlocksThatTakeCallsOfItsOwnHead(t *testing.T) {
+	knownbug.Expect(t, 33)
+	r := newRig(slow)
+	r.shun(16, 16)
+	for range 2 {
+		r.takesEarlier()
+		r.block()
+	}
+	if r.run(promise - r.Now); len(r.slots) > 0 {
+		t.Errorf("%d are left", len(r.slots))
+	}
+}
+
 // The holder dies before the stores have heard that fees were over the ceiling.
 func TestOpenBug87ANewHolderCountsNoBlockThatTheLastHadExcused(t *testing.T) {
 	knownbug.Expect(t, 87)

@@ -244,7 +244,7 @@ func (v *View) raised(tip uint64) uint64 {
 // since the last that a limit allows has to tip all of it.
 func (s *Slot) raisedCap(limit uint64) uint64 {
 	most := limit/2 + 1
-	if s.isCall() && s.Complaint == chain.Acknowledged {
+	if s.isCall() && s.Complaint <= chain.Acknowledged {
 		most = limit / 8
 	}
 	return min(add(times(s.highest().Cap, 2), 1), most)

@@ -1,6 +1,7 @@
 package slot
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -75,5 +76,35 @@ func TestAnIgnoredCallWithAWholeBlocksGasIsClearedBesideOurLaterOnes(t *testing.
 	r := newRig(fast)
 	if r.crowded(promise); len(r.slots) > 0 {
 		t.Error("it still holds its nonce")
+	}
+}
+
+func TestALargeCallThatMayPayNoMoreHoldsNoLane(t *testing.T) {
+	onEachPace(t, "beside other people's traffic", func(t *testing.T, r *rig) {
+		r.takes, r.Head.GasLimit, r.Head.GasUsed = isNoop, callGas, callGas/4
+		r.open(withMaxFee(r.Head.BaseFee / 5 * 6))
+		r.Prices.Tip[order.Normal] = r.Head.BaseFee
+		if r.run(promise); len(r.slots) > 0 {
+			t.Error("it still holds its nonce")
+		}
+	})
+}
+
+func TestALineOfLargeIgnoredCallsIsClearedInTime(t *testing.T) {
+	for _, ours := range []bool{false, true} {
+		onEachPace(t, fmt.Sprint("beside our later ones: ", ours), func(t *testing.T, r *rig) {
+			for range 10 {
+				r.crowded(0)
+			}
+			for len(r.slots) > 0 && r.Now < promise {
+				if ours {
+					r.Progress.Mined = r.Cursor + 1
+				}
+				r.block()
+			}
+			if len(r.slots) > 0 {
+				t.Errorf("%d are left", len(r.slots))
+			}
+		})
 	}
 }

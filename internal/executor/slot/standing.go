@@ -10,7 +10,7 @@ import (
 // Standing is why the last block did not mine a lane's first open slot.
 type Standing uint8
 
-// The standings. Only Skipped counts towards a no-op, and only while the lane can act.
+// The standings. Only Skipped and its two kinds count towards a no-op, and only while the lane can act.
 const (
 	// Moving means that no block has left the slot out yet.
 	Moving Standing = iota
@@ -20,6 +20,10 @@ const (
 	Outbid
 	// Skipped blocks a nonce that the chain would take.
 	Skipped
+	// Yielded is Skipped by a block that took urgent or smaller calls of ours. They may have crowded it out, so a raise waits.
+	Yielded
+	// Squeezed is Skipped by a block in which others left gas to spare, but too little for it.
+	Squeezed
 	// Unreachable means that no node is answering sends, or that none has had this one yet.
 	Unreachable
 	// PricedOut is under the market because of the ceiling, as every other call would be. It and the rest restart the count.
@@ -29,7 +33,10 @@ const (
 )
 
 // passedOver reports whether a higher tip might help.
-func (s Standing) passedOver() bool { return s == Outbid || s == Skipped }
+func (s Standing) passedOver() bool { return s == Outbid || s == Skipped || s == Squeezed }
+
+// counts reports whether the block had room.
+func (s Standing) counts() bool { return s == Skipped || s == Yielded || s == Squeezed }
 
 // judge says why a block, or the lack of one, has left the first slot out.
 func (l *Line) judge(s *Slot, idle bool, v *View) Standing {
@@ -59,10 +66,15 @@ func (l *Line) judgeRoom(s *Slot, v *View) Standing {
 		return Queued
 	case s.overtaken(v) || l.outbidsMarket(s, v), fits && !s.isCall() && !s.Order.FillsFence(): // A no-op has next to no bytes.
 		return Skipped
-	case s.behindOurs(v), v.minedOurs() && (!fits || s.yieldsTo(v.Progress.MinedTip, v)):
+	case s.behindOurs(v), v.full() && v.minedOurs():
 		return Queued
-	case !fits:
+	case v.full():
 		return Outbid
+	case l.blocked(s, v) >= v.doubtAfter():
+	case v.minedOurs() && (!fits || s.yieldsTo(v.Progress.MinedTip, v)):
+		return Yielded
+	case !fits:
+		return Squeezed
 	}
 	return Skipped
 }
@@ -79,7 +91,7 @@ func (s *Slot) answersBlock(v *View) bool {
 
 // Unexplained reports whether neither its price nor a full block says why the first slot was left out.
 func (l *Line) Unexplained(v *View) bool {
-	return l.Standing == Skipped && !l.first.underpriced(v)
+	return (l.Standing == Skipped || l.Standing == Yielded && l.first.fits(v)) && !l.first.underpriced(v)
 }
 
 // underpriced reports whether the slot's price explains why it is not mined.

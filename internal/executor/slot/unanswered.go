@@ -64,3 +64,8 @@ func (s *Slot) singledOut() bool { return s.Unanswered() && s.unanswered.passed 
 
 // Unanswered reports whether nodes keep giving no known answer for the slot.
 func (s *Slot) Unanswered() bool { return !s.Sent && s.unanswered.count >= unansweredAfter }
+
+// Unlucky reports whether that may be only chance, since the slot is young or a node has lately answered for it.
+func (s *Slot) Unlucky(now time.Duration) bool {
+	return s.Unanswered() && now-max(s.AnsweredAt, s.signedAt) < patience
+}

@@ -32,3 +32,17 @@ func TestATipBetweenTheTwoCeilingsEndsNoOrder(t *testing.T) {
 		}
 	}
 }
+
+func TestATipBetweenTheTwoCeilingsEndsNoGuardedOrder(t *testing.T) {
+	for _, pace := range []time.Duration{time.Second, 12 * time.Second} {
+		t.Run(fmt.Sprint(pace), func(t *testing.T) {
+			pacedScenario(t, publicPool, pace, func(w *world, c *modelChain) {
+				c.tipFloor = w.policy.Ceilings.Call / 100 * 140
+				specs := w.submitPlain(c, 3)
+				w.run(10 * time.Minute)
+				c.tipFloor = 0
+				w.confirms(specs...)
+			}, withKeys(maxKeys), guarded)
+		})
+	}
+}

@@ -345,6 +345,7 @@ func (c *modelChain) mine(evenIfEmpty bool) {
 	if evenIfEmpty || b.GasUsed > 0 || b.nonces != c.head.nonces {
 		c.head = c.seal(b)
 		c.w.checker.mined(c, b)
+		c.w.logf("chain %d makes block %d: base fee %d, least tip %d, gas %d of %d, nonces %v", c.ID, b.Number, b.BaseFee, c.tipFloor, b.GasUsed, b.GasLimit, b.nonces[:c.w.keys])
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
@@ -65,4 +66,60 @@ func TestAShunnedCallIsClearedWhileMostSendsFail(t *testing.T) {
 		c.refuses = nil
 		w.settle()
 	})
+}
+
+func TestAFirstNonceThatGetsNoAnswerIsSentOftenOnlyForAWhile(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		w.confirms(w.send(c))
+		sends := 0
+		c.refuses = func(tx *transaction) bool {
+			if tx.nonce == 1 {
+				sends++
+			}
+			return true
+		}
+		w.send(c)
+		w.run(20 * time.Second)
+		require(sends >= 70, "it was sent %d times in its first 20 s", sends) // Nine failures in ten leave 70 all lost once in 1,600 times.
+		w.run(15 * time.Second)
+		sends = 0
+		w.run(20 * time.Second)
+		require(sends <= 40, "it was sent %d times in a later 20 s", sends)
+		c.refuses = nil
+	})
+}
+
+func TestOpenBug169AShunnedCallIsClearedWhileNineSendsInTenHang(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, 169)
+	sweep(t, 10, func(w *world) {
+		w.addChain(pick(w, publicPool, privatePool, idlePool), pick(w, blockTime, 2*time.Second), 1, true)
+		c := w.chains[0]
+		w.found()
+		w.confirms(w.send(c))
+		c.shunned = func(tx *transaction) bool { return tx.nonce == 1 && calls(tx) }
+		w.rates.hungSend = 0.9
+		since := w.now
+		w.submitPlain(c, 8)
+		w.fills(c, 2, since)
+		w.rates.hungSend = 0
+		w.settle()
+	})
+}
+
+func TestACarrierThatNodesRefuseIsKeptLongerOnlyForAMembersLastTry(t *testing.T) {
+	for _, last := range []bool{false, true} {
+		t.Run(fmt.Sprint("last=", last), func(t *testing.T) {
+			scenario(t, publicPool, func(w *world, c *modelChain) {
+				w.confirms(w.send(c))
+				c.refuses = func(tx *transaction) bool { return tx.nonce == 1 && calls(tx) }
+				spec, since := w.newOrder(c, 0), w.now
+				spec.NoRearm = last
+				w.submit(spec)
+				cleared := w.until(gapLimit/2, func() bool { return c.head.nonces[0] > 1 })
+				require(cleared != last, "after 30 s, cleared is %v", cleared)
+				w.fills(c, 2, since)
+			}, guarded)
+		})
+	}
 }

@@ -25,6 +25,7 @@ type standstill struct {
 	halted time.Duration
 	// lowestCeiling is the lowest ceiling for calls that the lane has had.
 	lowestCeiling uint64
+	spurned       spurning
 }
 
 func (c *modelChain) laneOf(key int) order.LaneID {
@@ -50,14 +51,14 @@ func (k *checker) timeGaps(c *modelChain, before *block) {
 			case c.head == before || mined.from != id.Signer:
 			case !mined.noop(), o != nil && c.undid(o): // Each nonce that a reorg of a final block has reopened has 60 s of its own.
 				clock.healthyAt = clock.total
-			case o != nil && k.endsAnOutage(o, mined.transaction):
+			case o != nil && k.endsAnOutage(clock.spurned, mined.transaction):
 				clock.healthyAt, cleared = clock.total, true
 			default:
 				cleared = true
 			}
 		}
 		if moved {
-			clock.halted = 0
+			clock.halted, clock.spurned = 0, spurning{}
 		}
 		o := k.at(order.Slot{Lane: id, Nonce: c.head.nonces[key]})
 		if o == nil {
@@ -68,13 +69,16 @@ func (k *checker) timeGaps(c *modelChain, before *block) {
 		if moved && !cleared || c.head.BaseFee > max(ceiling, o.Newest().Fees.Cap) {
 			continue
 		}
+		if !moved {
+			c.noteSpurning(key)
+		}
 		// A nonce that an outsider has used without a transaction takes the stores several blocks to believe.
 		if clock.total += c.BlockTime; k.doubting() || k.w.hampers(c, key) || c.meddled && k.lane(id).Mined < c.head.nonces[key] {
 			clock.healthyAt = clock.total
 		}
 		// While miners want more than any call may pay, only the first gap that shows it has to be filled.
 		ahead := k.at(order.Slot{Lane: id, Nonce: o.Nonce - 1})
-		shown := len(o.Tries) > 0 || ahead != nil && ahead.Newest().Kind == order.Noop
+		shown := k.followsATry(o) || ahead != nil && ahead.Newest().Kind == order.Noop
 		if shown && c.head.BaseFee+c.tipFloor > ceiling {
 			clock.healthyAt = clock.total
 		}
@@ -84,14 +88,42 @@ func (k *checker) timeGaps(c *modelChain, before *block) {
 	}
 }
 
-// endsAnOutage reports whether a mined no-op tips its whole ceiling, and blocks had left out its order's no-ops for 25 s.
-// An outage may cost only the first nonce, so those behind it then have time of their own.
-func (k *checker) endsAnOutage(o *order.Order, mined *transaction) bool {
-	first := slices.IndexFunc(o.Attempts, func(a order.Attempt) bool { return a.Kind == order.Noop })
-	if first < 0 || mined.fees.Tip < k.w.policy.Ceilings.Noop {
-		return false
+// followsATry reports whether a slot's order has had an earlier one. For a carrier, a member has had one that is stuck or void.
+func (k *checker) followsATry(o *order.Order) bool {
+	if !o.IsCarrier() {
+		return len(o.Tries) > 0
 	}
-	return k.w.standstill(o.Slot().Lane).total-k.w.signatureAt(o.Attempts[first].Signature[:]).standstill >= leastPatience
+	lost := func(t order.Try) bool { return t.Seat != nil && t.Seat.Carrier < o.ID && t.Inclusion.Record == nil }
+	return slices.ContainsFunc(o.Manifest.Members, func(m order.Member) bool {
+		member := k.record(m.Key).order()
+		return member != nil && slices.ContainsFunc(member.Tries, lost)
+	})
+}
+
+// spurning is for how long blocks have left out a no-op for a lane's first nonce that a node held, and whether one tipped its whole ceiling.
+type spurning struct {
+	lasted    time.Duration
+	atCeiling bool
+}
+
+// noteSpurning takes a block time in which a lane did not move.
+func (c *modelChain) noteSpurning(key int) {
+	spurned, held := &c.standstills[key].spurned, false
+	for _, n := range c.nodes {
+		if tx := n.pool[key][c.head.nonces[key]]; tx != nil && tx.noop() {
+			held = true
+			spurned.atCeiling = spurned.atCeiling || tx.fees.Tip >= c.w.policy.Ceilings.Noop
+		}
+	}
+	if held {
+		spurned.lasted += c.BlockTime
+	}
+}
+
+// endsAnOutage reports whether miners have taken a no-op at its ceiling, after they spurned it for 25 s. No sender could have done more,
+// and an outage may cost only the first nonce, so those behind it then have time of their own. A no-op that was late or cheap excuses nothing.
+func (k *checker) endsAnOutage(spurned spurning, mined *transaction) bool {
+	return spurned.atCeiling && spurned.lasted >= leastPatience && mined.fees.Tip >= k.w.policy.Ceilings.Noop
 }
 
 // timeHalt is timeGaps for a halted chain.

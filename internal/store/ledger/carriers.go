@@ -113,7 +113,9 @@ func (l *Ledger) recordCarrier(ln *lane, carrier *order.Order, members []*order.
 	carrier.Manifest = new(*carrier.Manifest)
 	carrier.Manifest.Members = slices.Clone(carrier.Manifest.Members)
 	for place, o := range members {
-		carrier.Manifest.Members[place].Key = o.Spec.Key
+		m := &carrier.Manifest.Members[place]
+		m.Key, m.Last = o.Spec.Key, !o.MayTryAfterNoop()
+		m.Later = findTry(o, (*order.Try).CountsAsNoop) >= 0
 	}
 	l.create(carrier)
 	ln.ids = append(ln.ids, carrier.ID)
