@@ -90,3 +90,9 @@ The first version wrote that table for entries of any format. The replay of rele
 
 Logs are read from the chain when they are asked for. Two endpoints must agree on them, but a difference counts against neither: a client's read
 of an old receipt must not change which endpoint the lanes believe.
+
+## The wait began too soon
+
+An independent tester, a model, found this in seed 80002439 with `-full 1 -slow 0.4`. An entry's no-op waits up to 10 s for nodes to take its exit's. That time began when the lane sent any no-op.
+If the entry then held the lane for 10 s, the exit's no-op had never been sent, and the entry's let the exit run. The time now begins when no-ops first go ahead of their turn.
+`TestTheWaitToDisplaceAnExitBeginsWhenItsNoopCanBeSent` failed first.

@@ -11,3 +11,5 @@
 **Wrong guesses.** I first counted no-ops' tips too, and lines on 12 s blocks then passed 60 s. One lane also went on raising: its first call had tried a lower tip, and took its place in the queue from that attempt, not from its bump.
 
 **Test.** `TestLanesDoNotOutbidEachOtherForBlocksThatAreFullOfBytes` has its first bound again, of twice the usual tip.
+
+This fix at first stopped the clock too, which [left gaps open](one-clock.md#a-second-independent-test). Now only the raise waits.

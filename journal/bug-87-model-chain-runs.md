@@ -106,3 +106,12 @@ A later sweep with `-full 1 -slow 0.4` failed 7 of 4,000 seeds from 70000000, al
 In 40000429, three blocks left a no-op out by chance, two of them at its whole ceiling, and the next call was shunned. A lane must take that for an outage, so the judge now gives the calls behind such a no-op time of their own.
 
 After those mends, none of 2,500 plain seeds from 71000000 failed. One of 800 with `-endpoints` did: in 71100077, blocks of 12 s left out one no-op after another. So did 2 of 2,000 with `-full 1 -slow 0.4`: 71201621 gave a no-op a block early, and 71201646 left a gap. Those two were not traced.
+
+An independent tester, a model, then traced these:
+
+| Seed | Cause | State |
+|---|---|---|
+| 71201621 | A block that was counted late was held against a call signed after it. | Fixed |
+| 70003928, and 932 with the same flags | A call with a whole block's gas did not fit in blocks with gas to spare, and the clock stood. The judge was right. | Fixed |
+| 71201646 | Miners passed over a no-op in six blocks, four of them at its ceiling, and then over the next no-op. | It still fails. No sender could have done more for the first, and the second tipped enough. |
+| 71100077 | Behind a no-op that was mined late, a call had its turn. Miners then passed over its no-op, which tipped enough. | It draws another run now. With 12 s blocks, the 60 s leave no block to spare. |

@@ -133,3 +133,29 @@ The price of the change: after an unseen outage of under 20 s, a call that also 
 
 Each raise doubled the cap up to half the ceiling, and after that took a tenth more. The eighth reached the ceiling, where an attempt cannot be outbid and so tips all: 50 gwei under a floor of 1.
 A call's cap now doubles only up to an eighth of its limit, unless a node has refused it. A node that wants the cap doubled costs such a call one more round.
+
+## A second independent test
+
+An independent tester, a model, ran about 50 cases on real processes: shunned and refused calls, outages, failing sends and miners' floors, plain and guarded, and some on version 5 too. No order ran twice or was answered wrongly.
+Each mend has a test that failed first.
+
+| Case | Before | After | Mend |
+|---|---|---|---|
+| Ten shunned calls, while every block takes urgent orders | 100 s. On a sequencer, for as long as those came, as in version 5. | 40 to 49 s | The clock runs in any block with gas to spare that takes no earlier call of ours. Only the raise waits. |
+| The same with 12 s blocks | 82 s, and 70 s for the first | 70 s, and 58 s | The rest is in [bug 33](bug-33-no-trial-of-its-own.md)'s row: a call checked on the same block passes for an earlier one. |
+| A large call at its `max_fee`, in blocks that are half full (simulated) | For ever, in a `healthy` lane | Under 60 s | The same |
+| Guarded, on eight lanes, with a tip between the ceilings | A sound order had used its four tries in 52 s, and failed | It confirms, after three no-ops | Each carrier had looked like a first try. The ledger now notes its members' tries in it. |
+| A carrier that nodes refuse | No-op at 51 s | 26 s | It had also looked like a last try. |
+| Sends are refused for over two minutes, or often hang | A call tipped 45 or 50 gwei | Under 1 gwei, in unit tests | A cap that replacements have lifted is not tipped whole, and silence does not double it. |
+| Most sends fail | | | [Bug 169](bug-169-most-sends-fail.md) |
+
+**Worse than version 5, and kept.** Under a floor of 20 gwei that no endpoint shows, a call's raises reach only 12.8 gwei, so each lane loses a try. Version 5 paid 50 gwei after 11 s, and lost none.
+Under 0.5 or 5 gwei on Base's model it failed two orders, which now confirm.
+
+**The two changes to the judge of gaps.**
+
+- *A tip over the ceiling* is kept. Fees over the ceiling stop the clock, and the old judge already excused a base fee there. A no-op could fill such a gap, but no call could follow it. The tester extended this to carriers whose members have lost a try.
+- *A spurned no-op* is kept, and narrowed. In 40000429 the first nonce was mined 66 s after the second was signed, so no sender could have filled that one in time. The old judge would have passed only a line that was cleared while blocks took nothing of ours, which an outage must not cost.
+  But the new one counted from the no-op's signature, so it also excused one that was never sent. It now counts only blocks in which a node held it, and one must have left it out at its ceiling.
+
+**Not tried:** go-ethereum or anvil, killed nodes, an upgrade under load, and nodes that want a replacement to pay double.

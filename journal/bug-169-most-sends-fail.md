@@ -1,0 +1,24 @@
+# Bug 169: a gap can pass 60 s while most sends fail
+
+**Found** in the simulation, and on real processes by an independent tester, a model. **Open in part.** Lost messages are inside the fault model.
+
+**How it shows.** Miners shun a call, and most sends hang or are refused. Each run of failures looks like an outage, so the clock stands, or starts again.
+
+**Mended so far.** A lane slowed to one send a second, where nine failures in ten give 20 silent seconds one time in eight. A first nonce now goes every 200 ms, until nodes have said nothing of it for 25 s.
+That costs a lane at most 100 more sends of one transaction as a true outage begins.
+
+| Sends | Runs over 60 s, of 200 simulated: before | After | Longest gap of four lanes on real processes: version 5 | Before | After |
+|---|---|---|---|---|---|
+| 70% hang | 1 | 0 | | | |
+| 80% hang | 10 | 3 | | | |
+| 85% hang | | | 105 s | 71 s | 33 s |
+| 90% hang | 144 | 111 | | | 35 s |
+| 90% refused | 5 | 1 | 66 s | 80 s | 27 s |
+
+Each real case ran once. The simulation is harsher, since its reads of the pending nonce hang too.
+
+**What is left.** The clock stands from 2 s after each bump until a node answers it, though nodes hold the attempt before. The lane also changes its holder, and each new one waits for a pending nonce.
+
+**Not tried.** Counting that time. A bump that nodes never got may be all that the call needs, so an outage that shows would then cost no-ops.
+
+**Tests.** `TestOpenBug169AShunnedCallIsClearedWhileNineSendsInTenHang`, and `TestAFirstNonceThatGetsNoAnswerIsSentOftenOnlyForAWhile`.
