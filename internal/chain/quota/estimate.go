@@ -14,8 +14,8 @@ const (
 	window = time.Second
 	// shortestSpan is the least time from the first refusal to the last that shows a rate.
 	shortestSpan = 400 * time.Millisecond
-	// fewRefused is the share of refusals that begins no episode.
-	fewRefused = 0.05
+	// fewRefused is the share of refusals that begins no episode, and manyRefused the least that shows a limit to have fallen.
+	fewRefused, manyRefused = 0.05, 0.35
 	// eased is the part of a found limit that is used until the provider has saved reserve's worth.
 	eased, reserve = 0.7, 500 * time.Millisecond
 	// Refusals that the limit does not explain are borne after mostUnexplained windows, with a margin. A share over mostBorne never is.
@@ -25,8 +25,8 @@ const (
 	// growthTime is how long a found limit takes to grow by half. After twice as long it is 13 times as high.
 	// One that is on trial takes only trialTime.
 	growthTime, trialTime = 15 * time.Second, 4 * time.Second
-	// Two flows are alike if neither is over alike times the other.
-	alike = 1.5
+	// Two flows are alike if neither is over alike times the other. One that is fallen times lower is a brown-out, and grows back twice as fast.
+	alike, fallen = 1.5, 3
 	// usualTime is the time over which the flow that is not refused is averaged.
 	usualTime = 8 * time.Second
 	// lifetime is after how many such times a found limit is dropped.
@@ -60,22 +60,19 @@ func (t tally) refusedShare() float64 {
 
 // estimate learns an endpoint's limit from its refusals.
 type estimate struct {
-	// The window began at since, and has seen tally. flow is the units a second that got through in its last run of refusals.
+	// The window began at since, and has seen tally. flow is the units a second that got through until its last refusal.
 	phase phase
 	since time.Time
 	tally tally
 	flow  float64
-	// Every round since runSince has had a refusal, unless that is zero, and runThrough has got through.
-	runSince   time.Time
-	runThrough float64
 
-	// found is the flow with which the last episode began, and foundAt is when that did.
-	found   float64
-	foundAt time.Time
+	// found is the flow with which the last episode began, and foundAt is when that did. best is the highest since there was no limit.
+	found, best float64
+	foundAt     time.Time
 	// usual is the units a second that have lately got through with no refusal.
 	usual float64
-	// onTrial means that found is no more than that, and that the episode before found no such flow. A passing trouble is then
-	// as likely as a limit.
+	// onTrial means that found is no more than that, and that the episode before found no such flow.
+	// A passing trouble is then as likely as a limit.
 	onTrial bool
 	episode episode
 
@@ -114,8 +111,11 @@ func (e *estimate) grown(now time.Time) float64 {
 }
 
 func (e *estimate) growth() time.Duration {
-	if e.onTrial {
+	switch {
+	case e.onTrial:
 		return trialTime
+	case e.found < e.best/fallen:
+		return growthTime / 2
 	}
 	return growthTime
 }
@@ -124,7 +124,9 @@ func (e *estimate) growth() time.Duration {
 func (e *estimate) add(round tally, least float64, now time.Time) {
 	lasted := now.Sub(e.since)
 	e.tally = e.tally.plus(round)
-	e.noteRun(round, now)
+	if round.refused > 0 && lasted >= shortestSpan {
+		e.flow = e.tally.through / lasted.Seconds()
+	}
 	if now.Sub(e.borneAt) >= memory {
 		e.borne = 0
 	}
@@ -133,7 +135,7 @@ func (e *estimate) add(round tally, least float64, now time.Time) {
 	case e.phase == easing && e.hasSaved(round, now):
 		next = watching
 	case e.phase == watching && round.refused > 0:
-		next = measuring
+		next = measuring // This round may have spent the provider's credit, and so shows too much.
 	case lasted < window:
 		return
 	case e.phase == watching: // A whole window had no refusal.
@@ -145,37 +147,25 @@ func (e *estimate) add(round tally, least float64, now time.Time) {
 		next = e.judge(now)
 	}
 	e.phase, e.since, e.tally, e.flow = next, now, tally{}, 0
-	if round.refused > 0 {
-		e.runSince, e.runThrough = now, 0
-	}
-}
-
-// noteRun measures the flow. A provider that saves up little refuses bursts at any rate, and may stand idle between them.
-func (e *estimate) noteRun(round tally, now time.Time) {
-	switch lasted := now.Sub(e.runSince); {
-	case round.refused == 0:
-		e.runSince = time.Time{}
-	case e.runSince.IsZero(): // This round may have spent the provider's credit, and so shows too much.
-		e.runSince, e.runThrough = now, 0
-	default:
-		e.runThrough += round.through
-		if lasted >= shortestSpan {
-			e.flow = e.runThrough / lasted.Seconds()
-		}
-	}
 }
 
 func (e *estimate) measured(least float64, now time.Time) (next phase) {
-	if outgrown := e.grown(now) > e.found && e.usual >= headroom*e.found; outgrown && e.flow == 0 {
+	share, known := e.tally.refusedShare(), e.grown(now) > 0
+	outgrown := e.grown(now) > e.found && e.usual >= headroom*e.found
+	if outgrown && e.flow == 0 {
 		e.flow = e.usual // Easing has ended the refusals before they showed a rate.
 	}
-	// A moment of refusals shows nothing of a rate, and nor does an endpoint that takes next to nothing.
-	if e.tally.refusedShare() <= max(fewRefused, e.borne) || e.flow < least {
-		return watching
+	switch {
+	case share <= max(fewRefused, e.borne), e.flow < least:
+		return watching // A moment of refusals shows nothing of a rate, and nor does an endpoint that takes next to nothing.
+	case known && !outgrown && e.flow < e.found && share < manyRefused:
+		return watching // A provider that saves up little refuses bursts, and stands idle between them.
+	case !known:
+		e.best = 0
 	}
-	foundAgain := e.limit(now) > 0 && max(e.flow/e.found, e.found/e.flow) <= alike
+	foundAgain := known && max(e.flow/e.found, e.found/e.flow) <= alike
 	e.onTrial = !foundAgain && e.flow <= alike*e.usual
-	e.found, e.foundAt, e.episode = e.flow, now, episode{refusedAt: now}
+	e.found, e.best, e.foundAt, e.episode = e.flow, max(e.best, e.flow), now, episode{refusedAt: now}
 	return easing
 }
 
