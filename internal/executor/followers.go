@@ -237,13 +237,14 @@ func (e *executor) observe(ctx context.Context, f *follower, core *follow.Follow
 }
 
 // look answers only from a current head. The leader soon asks again.
+// Looks can cost more than the blocks that they stand in for, so they must not take the follower's budget.
 func (e *executor) look(shard int, ask *wire.Look) {
 	link := e.chains[ask.ChainID]
 	if link == nil {
 		return
 	}
 	e.tasks.Go(func() {
-		ctx, cancel := context.WithTimeout(quota.With(e.life, quota.Follow), lookTimeout)
+		ctx, cancel := context.WithTimeout(quota.With(e.life, quota.Sweep), lookTimeout)
 		defer cancel()
 		if head, current := link.Current(); current {
 			if answer := follow.Looked(ask, head, link.Read(ctx, head.BlockRef, follow.LookQueries(ask))); answer != nil {

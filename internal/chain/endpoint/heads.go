@@ -98,10 +98,17 @@ type heads struct {
 func (s *Set) Newest() (head chain.Head, expires time.Time) { return s.head, s.expires }
 
 // Headers returns those from a number up to a block, if all have been seen and their hashes prove that they lead to it.
-func (s *Set) Headers(from uint64, last order.BlockRef) (headers []chain.Head) {
+func (s *Set) Headers(from uint64, last order.BlockRef) []chain.Head {
+	if last.Number >= from+chain.MaxBlocks {
+		return nil
+	}
+	return s.lineage(from, last)
+}
+
+func (s *Set) lineage(from uint64, last order.BlockRef) (headers []chain.Head) {
 	for at := last; at.Number+1 > from; {
 		i := slices.IndexFunc(s.recent, func(seen sighting) bool { return seen.BlockRef == at && seen.proved })
-		if i < 0 || len(headers) == chain.MaxBlocks {
+		if i < 0 {
 			return nil
 		}
 		headers, at = append(headers, s.recent[i].Head), order.BlockRef{Number: at.Number - 1, Hash: s.recent[i].Parent}
@@ -110,8 +117,8 @@ func (s *Set) Headers(from uint64, last order.BlockRef) (headers []chain.Head) {
 	return headers
 }
 
-// Shown returns the Headers from a number up to the head that e last reported.
-func (s *Set) Shown(e *Endpoint, from uint64) []chain.Head { return s.Headers(from, e.last.BlockRef) }
+// Shown returns the Headers from a number up to the head that e last reported, however many they are.
+func (s *Set) Shown(e *Endpoint, from uint64) []chain.Head { return s.lineage(from, e.last.BlockRef) }
 
 // report records an endpoint's head, and returns whether the endpoint had not just shown it.
 func (s *Set) report(e *Endpoint, header Header, now, wall time.Time) bool {

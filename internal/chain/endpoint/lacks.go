@@ -48,7 +48,7 @@ func (e *Endpoint) noteUnread(list []Block, from, last uint64, result Result, no
 	switch next := from + uint64(len(list)); {
 	case next > last && slices.ContainsFunc(list, func(b Block) bool { return len(b.Receipts) > 0 }):
 		e.unread = 0
-	case e.unread == 0 && next <= min(last, e.highest.Number) && result != Limited && result != Abandoned:
+	case e.unread == 0 && next <= min(last, e.highest.Number) && result != Limited && result != Abandoned && !e.Budget.overdrawn(now):
 		e.unread, e.unreadSince, e.unreadAt = next, now, now
 	}
 }

@@ -18,14 +18,20 @@ func (p *Plan) pickedWeight(ours int) float64 {
 func (p *Plan) WorthPicking(ours int) bool { return p.pickedWeight(ours) <= p.wholeWeight()/2 }
 
 // Followed notes how many receipts of ours a block had, which the next is taken to have too.
-// Without a plan the weights are a guess, which is relied on only where whole blocks would take over half of following's floor.
-func (a *Account) Followed(ours int, blockTime time.Duration) {
+func (a *Account) Followed(ours int) { a.ours = ours }
+
+// ChoosePicking reports whether the next blocks' receipts are to be picked. Without a plan the weights
+// are a guess, which is relied on only where whole blocks would take over half of following's floor.
+func (a *Account) ChoosePicking(blockTime time.Duration) bool {
 	dear := a.Limited() && a.Plan.wholeWeight() > floors[Follow]*a.share.Limit*blockTime.Seconds()/2
-	a.ours, a.picks = ours, (dear || a.Plan.PerSecond != 0) && a.Plan.WorthPicking(ours)
+	a.picks = (dear || a.Plan.PerSecond != 0) && a.Plan.WorthPicking(a.ours)
+	return a.picks
 }
 
-// Picks reports whether the next block's receipts should be picked.
-func (a *Account) Picks() bool { return a.picks }
+// Starved reports whether all of the limit would not pay for each block's receipts.
+func (a *Account) Starved(blockTime time.Duration) bool {
+	return a.Limited() && a.Plan.wholeWeight() > a.share.Limit*blockTime.Seconds()
+}
 
 // MostBlocks returns of how many blocks following can pay for the receipts in a second, or one.
 func (a *Account) MostBlocks() int {

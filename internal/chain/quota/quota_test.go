@@ -238,3 +238,14 @@ func TestALimitThatAPassingTroubleShowedIsSoonOutgrown(t *testing.T) {
 		t.Errorf("the limit is still %.0f", c.pool.limit)
 	}
 }
+
+func TestRefusalsAtTheLimitAreNotTakenForRandomOnes(t *testing.T) {
+	var e estimate
+	now := time.Unix(1e9, 0)
+	for round := range 100 {
+		now = now.Add(roundPeriod)
+		if e.add(tally{through: 2000, refused: 1000}, 0, now); e.limit(now) > 10_000 || round > 10 && e.limit(now) == 0 {
+			t.Fatalf("after %d rounds at 10,000 a second, the limit is %.0f", round, e.limit(now))
+		}
+	}
+}

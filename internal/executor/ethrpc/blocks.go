@@ -112,9 +112,9 @@ type scanner struct {
 }
 
 // blocks returns as many of the blocks as it can, and why the next one failed, if one did.
-// Unless fresh is set, it does not ask for the headers that the endpoint has just given as its heads.
+// Unless fresh is set and the quota allows it, it does not ask for the headers that the endpoint has just given as its heads.
 func (s scanner) blocks(ctx context.Context, from uint64, count int, fresh bool) ([]endpoint.Block, error) {
-	if outlines := s.shown(from, count); len(outlines) > 0 && !fresh {
+	if outlines := s.shown(from, count); len(outlines) > 0 && (!fresh || s.starved()) {
 		blocks, err := s.scanAll(ctx, outlines)
 		if len(blocks) > 0 || errors.Is(err, errRateLimited) {
 			return blocks, err
@@ -130,7 +130,8 @@ func (s scanner) blocks(ctx context.Context, from uint64, count int, fresh bool)
 
 // shown returns unlisted outlines, if the endpoint has shown every header and its receipts can be read without a list.
 func (s scanner) shown(from uint64, count int) (outlines []outline) {
-	if !s.e.addsUp.Load() || s.shards.Journal != nil || s.profile().MaxBlockReceipts > 0 {
+	needsList := !s.e.addsUp.Load() || s.shards.Journal != nil || s.profile().MaxBlockReceipts > 0
+	if needsList && !s.picks() {
 		return nil
 	}
 	var headers []chain.Head

@@ -17,13 +17,32 @@ import (
 // Behind a quota, a block with few transactions of the cluster's is read with its senders, and only those receipts are picked.
 // Two endpoints must agree on them as on any others, so one that leaves a transaction out hides nothing.
 
-// choosePicked marks the blocks to read so. Only the last one's bids set a price.
+// picks is false for a reader with no signers, which may only be testing the endpoint's receipts.
+func (s scanner) picks() (picks bool) {
+	s.locked(func(time.Time) { picks = len(s.signers) > 0 && s.e.Budget.ChoosePicking(s.profile().BlockTime) })
+	return picks
+}
+
+func (s scanner) starved() (starved bool) {
+	s.locked(func(time.Time) { starved = s.e.Budget.Starved(s.profile().BlockTime) })
+	return starved
+}
+
+// choosePicked marks the blocks to read so. Only the last one's bids set a price, and only if it is near the head.
+// A starved follower does without them, since no order goes while it is far behind.
 func (s scanner) choosePicked(outlines []outline) {
+	if !s.picks() {
+		return
+	}
+	starved := s.starved()
 	s.locked(func(time.Time) {
+		if starved {
+			s.e.bids = chain.Sample{}
+		}
 		for i := range outlines {
 			o := &outlines[i]
-			needsBids := i == len(outlines)-1 && !s.e.bids.StandsFor(o.Head, s.profile())
-			o.picked = s.e.Budget.Picks() && len(s.signers) > 0 && o.size() > 0 && !needsBids
+			setsPrice := i == len(outlines)-1 && o.Number+chain.MaxBlocks > s.e.Head() && !starved
+			o.picked = o.size() > 0 && (!setsPrice || s.e.bids.StandsFor(o.Head, s.profile()))
 		}
 	})
 }
@@ -79,7 +98,7 @@ func (s scanner) loadOf(block chain.Head, payments []chain.Payment) *wire.Load {
 	s.locked(func(time.Time) {
 		s.e.bids.Take(load)
 		s.e.bids.Complete(load)
-		s.e.Budget.Followed(ours, s.profile().BlockTime)
+		s.e.Budget.Followed(ours)
 	})
 	return load
 }
