@@ -1,11 +1,33 @@
-# Bug 167: a quota that is not configured is found slowly
+# Bug 167: a quota that is not configured was found slowly
 
-**Found** by an independent reviewer, a model, who [ran the budget's tests on other seeds](judges-checked.md). **Open.** No fix was tried.
+**Found** by an independent reviewer, a model, who [ran the budget's tests on other seeds](judges-checked.md). **Fixed.**
 
-| In the simulation, behind three providers of 300 calls a second | Seen | The test's bound |
-|---|---|---|
-| Calls refused for each that got through, on one endpoint | 0.52 on one seed of ten, and about 0.35 as a rule | 0.5 |
-| The time to drain that is promised 8 s into a cascade, over the time taken | 1.27 to 1.79 on six seeds, and up to 2.5 in [earlier runs](one-budget.md#the-time-to-drain) | 1.5 at first, then 3 |
+A third of a cascade's calls were refused, and its first time to drain was up to twice too long. I logged every request of R1 on processes, by kind and method, and saw three causes.
 
-The budget learns such a quota from refusals, and [grows until it is refused again](one-budget.md#learning-the-limit). No order is lost.
-Both `TestOpenBug167` tests play up to eight seeds with the strict bounds. The plain tests play one seed.
+- **A true limit was taken for random refusals.** A provider with no credit refuses any large request, and at 90% of its limit it takes ten seconds to save up. So refusals outlasted five cuts, were "borne", and the budget leapt to 17,000 of 10,000.
+- **The budget kept overshooting for the second that it measured,** by about 35%.
+- **The first burst's stale sends were checked again, one at a time, for nine seconds.** That was mended with the calls of checks.
+
+Now a refusal slows work to 70% at once, until the provider has saved half a second. Only refusals well under the limit count as random. The later cuts went.
+
+| In the simulation: three providers of 300 calls a second, 12 or 24 seeds | Refused a second, mean (worst) | Orders a second | |
+|---|---|---|---|
+| Before | 98 (157) | 51 | |
+| Half the limit until the provider has saved 0.7 s | 75 (138) | 49 | Checks ran into long debts |
+| 70%, until 0.5 s | 84 (149) | 50 | |
+| The same, from the first refusal on | 36 (94) | 53 | Kept |
+| Also wait before a repeat, until the provider can pay for it | 43 (108) | 52 | No gain |
+| *Checks became cheaper here* | 41 (82) | 69 | |
+| Measure only through unbroken refusals, of 0.4 s (`cdcd9f03`) | 45 (75) | 68 | |
+| The same, of 0.8 s | 70 (155) | 69 | On processes it missed a true limit for 7 s, since our own back-off breaks the refusals |
+| Cut a known limit only if 35% is refused | 55 (113) | 69 | Kept, for providers that refuse bursts |
+
+A limit that has fallen to under a third grows back twice as fast. At the pace of a limit on trial, the model had 1,341 of 4,000 units refused, where its test allows 1,000.
+
+**The time to drain** averaged over 8 s, and so remembered the seconds spent finding the limits. With a memory of a fifth of the backlog's age, the promise at 8 s was right, but the one at 20 s was up to 1.7 times too long.
+The memory is now 1.5 s at first, and grows from the eighth second on. Over 24 seeds the two promises were 0.88 to 1.44 and 0.74 to 1.26 times the time taken.
+
+## What did not work
+
+The test on anvil behind 100 calls a second still takes about 100 s, as it did with every variant above. Its two URLs share one bucket of 20 calls, and one order's check is 24.
+Every check is thus partly refused, the learnt limits are about 75% of the truth, and about 60% of the quota is used. Three orders to a check took 108 s, and no budget at all 211 s. So my guess that the budget was at fault was wrong.

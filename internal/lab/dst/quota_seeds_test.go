@@ -3,17 +3,15 @@ package dst
 import (
 	"fmt"
 	"testing"
-
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 )
 
-func TestOpenBug167TheFirstTimeToDrainIsWithinAHalf(t *testing.T) {
-	knownbug.Expect(t, 167)
-	onFirstSeeds(t, func(t *testing.T) { drainBehindQuotas(t, 1.5) })
+// These two are of bug 167.
+
+func TestTheFirstTimeToDrainIsWithinAHalf(t *testing.T) {
+	onFirstSeeds(t, TestTheTimeToDrainCountsAQuotaAndAWarningNamesIt)
 }
 
-func TestOpenBug167NoCascadeHasAThirdOfItsCallsRefused(t *testing.T) {
-	knownbug.Expect(t, 167)
+func TestNoCascadeHasAThirdOfItsCallsRefused(t *testing.T) {
 	onFirstSeeds(t, TestACascadeBehindQuotasStarvesNoKindOfWork)
 }
 
