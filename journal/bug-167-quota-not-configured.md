@@ -1,6 +1,6 @@
 # Bug 167: a quota that is not configured was found slowly
 
-**Found** by an independent reviewer, a model, who [ran the budget's tests on other seeds](judges-checked.md). **Fixed.**
+**Found** by an independent reviewer, a model, who [ran the budget's tests on other seeds](judges-checked.md). **The refusals are fixed. Open:** the first time to drain is still sometimes too long.
 
 A third of a cascade's calls were refused, and its first time to drain was up to twice too long. I logged every request of R1 on processes, by kind and method, and saw three causes.
 
@@ -26,6 +26,7 @@ A limit that has fallen to under a third grows back twice as fast. At the pace o
 
 **The time to drain** averaged over 8 s, and so remembered the seconds spent finding the limits. With a memory of a fifth of the backlog's age, the promise at 8 s was right, but the one at 20 s was up to 1.7 times too long.
 The memory is now 1.5 s at first, and grows from the eighth second on. Over 24 seeds the two promises were 0.88 to 1.44 and 0.74 to 1.26 times the time taken.
+I took that for a fix, but after other changes one seed of eight gave 1.70. So short a memory holds only a few batches. `TestOpenBug167` plays seeds until it finds one.
 
 ## What did not work
 

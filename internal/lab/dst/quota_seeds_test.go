@@ -3,23 +3,24 @@ package dst
 import (
 	"fmt"
 	"testing"
+
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 )
 
-// These two are of bug 167.
-
-func TestTheFirstTimeToDrainIsWithinAHalf(t *testing.T) {
-	onFirstSeeds(t, TestTheTimeToDrainCountsAQuotaAndAWarningNamesIt)
+func TestOpenBug167TheFirstTimeToDrainIsWithinAHalf(t *testing.T) {
+	knownbug.Expect(t, 167)
+	onFirstSeeds(t, 200, func(t *testing.T) { drainBehindQuotas(t, 1.5) })
 }
 
 func TestNoCascadeHasAThirdOfItsCallsRefused(t *testing.T) {
-	onFirstSeeds(t, TestACascadeBehindQuotasStarvesNoKindOfWork)
+	onFirstSeeds(t, 8, TestACascadeBehindQuotasStarvesNoKindOfWork)
 }
 
 // onFirstSeeds plays a scenario on one seed after another, until it fails.
-func onFirstSeeds(t *testing.T, play func(*testing.T)) {
+func onFirstSeeds(t *testing.T, count uint64, play func(*testing.T)) {
 	t.Helper()
 	defer func(was uint64) { *firstSeed = was }(*firstSeed)
-	for *firstSeed = 1; *firstSeed <= 8 && !t.Failed(); *firstSeed++ {
+	for *firstSeed = 1; *firstSeed <= count && !t.Failed(); *firstSeed++ {
 		t.Run(fmt.Sprint("seed ", *firstSeed), func(t *testing.T) { t.Run("scenario", play) }) // The outer run waits for the parallel one.
 	}
 }
