@@ -8,6 +8,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/kestrel-perps/kestrel/internal/chain/evidence"
 	"github.com/kestrel-perps/kestrel/internal/contracts"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -25,6 +26,8 @@ const (
 	companyPart = 4
 	// An order is thrifty if its max_fee allows less than thriftyRise times today's price. It would keep its carrier from being bumped.
 	thriftyRise = 8
+	// An order rides alone once aloneAfter of its carriers have stuck or got no-ops.
+	aloneAfter = 2
 )
 
 // carrying is a chain's account of its guarded orders.
@@ -160,14 +163,14 @@ const (
 	survivor class = iota
 	ordinary
 	thrifty
-	// solitary rides alone. It has only one try, which another member must not cost it, or the ledger keeps refusing it.
+	// solitary rides alone.
 	solitary
 )
 
 func (t *Ticket) class() class {
 	spec := t.order.Spec
 	switch gas := float64(cmp.Or(spec.GasLimit, t.gasLimit, t.chain.functions.gasLimit(t))); {
-	case spec.Once || t.survived < 0:
+	case t.ridesAlone():
 		return solitary
 	case t.survived > 1:
 		return survivor
@@ -175,6 +178,19 @@ func (t *Ticket) class() class {
 		return thrifty
 	}
 	return ordinary
+}
+
+// ridesAlone reports whether company must cost an order no more. Any other member can get a carrier its no-op, by being cancelled or
+// by being a call that no miner takes, and any member ahead can make a check fail. An order that the ledger keeps refusing costs the others.
+func (t *Ticket) ridesAlone() bool {
+	lost := 0
+	for i := range t.order.Tries {
+		if try := &t.order.Tries[i]; try.Seat != nil && try.Inclusion.Record == nil {
+			lost++
+		}
+	}
+	isLastTry, failsInCompany := !t.order.MayTryAfterNoop(), t.failures.Strength == evidence.Unconfirmed
+	return lost >= aloneAfter || isLastTry || failsInCompany || t.survived < 0
 }
 
 // cut orders a guarded batch by class and by book, and divides it into carriers of about equal gas.

@@ -1,0 +1,43 @@
+package schedule
+
+import (
+	"testing"
+
+	"github.com/kestrel-perps/kestrel/internal/chain/evidence"
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+func TestAnOrderRidesAloneOnceCompanyMustCostItNoMore(t *testing.T) {
+	noop := order.Inclusion{Outcome: order.NoopMined}
+	stuck, excused := order.Try{Seat: &order.Seat{}, Inclusion: noop}, order.Try{Seat: &order.Seat{Excused: true}, Inclusion: noop}
+	skipped := order.Try{Seat: &order.Seat{}, Inclusion: order.Inclusion{Outcome: order.Skipped, Record: &order.Record{}}}
+	for name, c := range map[string]struct {
+		spec     order.Spec
+		tries    []order.Try
+		standing evidence.Strength
+		alone    bool
+	}{
+		"once":                        {spec: order.Spec{Once: true}, alone: true},
+		"no rearm":                    {spec: order.Spec{NoRearm: true}, alone: true},
+		"a rearm left":                {spec: order.Spec{Rearm: 1}},
+		"its last try":                {spec: order.Spec{Rearm: 1}, tries: []order.Try{stuck}, alone: true},
+		"one cancellation of another": {tries: []order.Try{excused}},
+		"two cancellations of others": {tries: []order.Try{excused, excused}, alone: true},
+		"skips":                       {tries: []order.Try{skipped, skipped, skipped}},
+		"one failed check":            {standing: evidence.Lone},
+		"failures only in company":    {standing: evidence.Unconfirmed, alone: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newGuardedRig(1)
+			c.spec.Call = guarded.Call
+			r.flood("", 5, c.spec)
+			for id := order.ID(1); id <= 5; id++ {
+				r.change(id, func(o *order.Order) { o.Tries = c.tries })
+				r.tickets[id].failures.Strength = c.standing
+			}
+			if signed := r.sign(); len(signed) != 5 || (len(carriersOf(signed)) == 5) != c.alone {
+				t.Fatalf("%d orders ride in %d carriers", len(signed), len(carriersOf(signed)))
+			}
+		})
+	}
+}
