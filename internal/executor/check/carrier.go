@@ -25,14 +25,16 @@ type CarrierCheck struct {
 	checks []Check
 	// ample is limited if every member gives its limit.
 	limited, ample *simulation
+	// alone has, by their places, where the members that need a tight limit run with nobody ahead.
+	alone map[int]seat
 }
 
 // Passage is what a carrier's check has shown of one member.
 type Passage struct {
 	*Rider
 	Result Result
-	// Uses is the gas that it took, and before what all those ahead of it did.
-	Uses, before uint64
+	// Uses is the gas that it took, before what all those ahead of it did, and heaviest the most that one of those did.
+	Uses, before, heaviest uint64
 	// Untried means that it has passed, and that Result.Gas is a limit to try next.
 	Untried bool
 	// Unreached means that those before it left it no gas, and Shared that the whole carrier got no answer. Neither is its fault.
@@ -41,7 +43,7 @@ type Passage struct {
 
 // Carrier adds the reads that check some riders as one carrier from signer.
 func (p *Plan) Carrier(terms *Carriage, signer common.Address, riders []*Rider) CarrierCheck {
-	c := CarrierCheck{terms: terms, riders: riders, checks: make([]Check, len(riders))}
+	c := CarrierCheck{terms: terms, riders: riders, checks: make([]Check, len(riders)), alone: map[int]seat{}}
 	c.limited = p.simulate(terms, signer, riders, false)
 	if c.ample = c.limited; slices.ContainsFunc(riders, func(r *Rider) bool { return r.Spec.GasLimit == 0 && r.member.Call.Gas < r.most }) {
 		c.ample = p.simulate(terms, signer, riders, true)
@@ -52,6 +54,13 @@ func (p *Plan) Carrier(terms *Carriage, signer common.Address, riders []*Rider) 
 			run = c.ample
 		}
 		c.checks[i] = p.member(r.Spec, r.After, seat{run, i})
+		if r.Spec.GasLimit != 0 || r.Spec.MaxFee.IsZero() {
+			continue
+		}
+		if i > 0 { // A max_fee must cover the whole limit, which so has no room for guesses.
+			run = p.simulate(terms, signer, riders[i:i+1], true)
+		}
+		c.alone[i] = seat{run, 0}
 	}
 	return c
 }
@@ -95,17 +104,19 @@ func (p *Plan) simulate(terms *Carriage, signer common.Address, riders []*Rider,
 // Passages reads the carrier's part of the plan's answers.
 func (c *CarrierCheck) Passages(answers []chain.Answer) []Passage {
 	passages := make([]Passage, len(c.riders))
-	var before uint64
+	var before, heaviest uint64
 	for i, r := range c.riders {
 		at, p := c.checks[i].seat, &passages[i]
 		run := at.asRun(&answers[at.query])
-		*p = Passage{Rider: r, Result: c.checks[i].Result(answers), Uses: run.Runs[0].GasUsed, before: before, Shared: run.Status != chain.Answered}
+		*p = Passage{Rider: r, Result: c.checks[i].Result(answers), Uses: run.Runs[0].GasUsed, before: before, heaviest: heaviest, Shared: run.Status != chain.Answered}
 		// The first member has nobody to blame, and so always gets a verdict.
 		p.Unreached = i > 0 && (at.unreached(&answers[at.query]) || p.Result.Passed && seat{c.limited, i}.unreached(&answers[c.limited.query]))
 		if p.Result.Passed && !p.Unreached && r.Spec.GasLimit == 0 {
 			c.size(p, i, answers)
 		}
-		before += p.Uses
+		if before += p.Uses; run.Runs[0].Succeeded {
+			heaviest = max(heaviest, p.Uses)
+		}
 	}
 	return passages
 }
@@ -114,8 +125,17 @@ func (c *CarrierCheck) Passages(answers []chain.Answer) []Passage {
 func (c *CarrierCheck) size(p *Passage, place int, answers []chain.Answer) {
 	sizing := Sizing{Gas: c.terms.Gas}
 	sizing.Most = p.most
+	estimate := c.terms.estimate(p)
+	if at, tight := c.alone[place]; tight {
+		run := at.asRun(&answers[at.query])
+		if run.Status != chain.Answered || run.Short {
+			p.Result = unknown("too few RPC endpoints have tried it alone: %s", run.Detail)
+			return
+		}
+		estimate = max(p.Uses, run.Runs[0].GasUsed)
+	}
 	trial := Trial{
-		Data: p.Spec.Call.Data, Estimate: min(c.terms.estimate(p.Spec, p.Uses, p.before), p.most),
+		Data: p.Spec.Call.Data, Estimate: min(estimate, p.most),
 		Tried: p.member.Call.Gas, HasMaxFee: !p.Spec.MaxFee.IsZero(),
 	}
 	runs := []chain.Answer{seat{c.ample, place}.asRun(&answers[c.ample.query]), seat{c.limited, place}.asRun(&answers[c.limited.query])}

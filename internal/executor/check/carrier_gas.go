@@ -63,6 +63,9 @@ func (c *Carriage) Board(item *wire.Item) (*Rider, error) {
 	}
 	r.member = alone.Members[0]
 	spare := c.Cap - min(c.need([]Passage{{Rider: r}}), c.Cap)
+	if item.Spec.GasLimit == 0 { // Its trial asks for all that is spare, after its conditions have been read.
+		spare -= min(r.furtherViews(), spare/2)
+	}
 	r.most = spare - spare/64
 	if len(r.member.Postconditions) > 0 {
 		r.most -= spare / 64
@@ -78,6 +81,16 @@ func (c *Carriage) Board(item *wire.Item) (*Rider, error) {
 	return r, nil
 }
 
+// furtherViews returns the allowances of a rider's conditions, but for the largest, which is in its headroom.
+func (r *Rider) furtherViews() uint64 {
+	var all, largest uint64
+	for i := range r.member.Conditions {
+		gas := r.member.Conditions[i].Gas
+		all, largest = all+gas, max(largest, gas)
+	}
+	return all - largest
+}
+
 // firstLimit returns the limit to try for an order that gives none.
 func (c *Carriage) firstLimit(item *wire.Item) uint64 {
 	if item.OwnGas || item.Gas != 0 && !item.Spec.MaxFee.IsZero() {
@@ -86,13 +99,10 @@ func (c *Carriage) firstLimit(item *wire.Item) uint64 {
 	return max(item.Gas, c.Generous())
 }
 
-// estimate returns the gas to allow for, given what a member used and what those before it did.
-func (c *Carriage) estimate(spec *order.Spec, used, before uint64) uint64 {
-	cold := min(coldFactor*used, used+before)
-	if !spec.MaxFee.IsZero() { // That must cover its whole limit.
-		return cold
-	}
-	return max(cold, c.Generous()/maxSlack)
+// estimate returns the gas to allow a member for. Those ahead may be skipped on chain, and leave it work that they did in its check.
+func (c *Carriage) estimate(p *Passage) uint64 {
+	inherited := min(max((coldFactor-1)*p.Uses, p.heaviest), p.before)
+	return max(p.Uses+inherited, c.Generous()/maxSlack)
 }
 
 // need returns the gas that reaches each of some members.
