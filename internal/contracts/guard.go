@@ -70,5 +70,12 @@ func guardCall(method string, arguments ...any) []byte {
 	return data
 }
 
-// RevertText decodes the data of an Error(string) or a Panic(uint256).
-func RevertText(data []byte) (string, error) { return abi.UnpackRevert(data) }
+// RevertText decodes the data of an Error(string) or a Panic(uint256). Of a string that a contract has cut at MaxCopy, it returns the start.
+func RevertText(data []byte) (string, error) {
+	const errorSelector, textAt = "\x08\xc3\x79\xa0", 4 + 2*32
+	text, err := abi.UnpackRevert(data)
+	if err != nil && len(data) == MaxCopy && string(data[:4]) == errorSelector {
+		return string(data[textAt:]) + "...", nil
+	}
+	return text, err
+}
