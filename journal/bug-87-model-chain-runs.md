@@ -115,3 +115,8 @@ An independent tester, a model, then traced these:
 | 70003928, and 932 with the same flags | A call with a whole block's gas did not fit in blocks with gas to spare, and the clock stood. The judge was right. | Fixed |
 | 71201646 | Miners passed over a no-op in six blocks, four of them at its ceiling, and then over the next no-op. | It still fails. No sender could have done more for the first, and the second tipped enough. |
 | 71100077 | Behind a no-op that was mined late, a call had its turn. Miners then passed over its no-op, which tipped enough. | It draws another run now. With 12 s blocks, the 60 s leave no block to spare. |
+
+With most of those mends, none of 6,000 seeds from 80000000 failed with `-full 1 -slow 0.4`, and none of 3,000 from 71100000 with `-endpoints`. With all of them, 3 of 4,000 from 82000000 failed with the first flags, and are open:
+
+- **82001078** left a gap. A reorg cut the chain from four blocks to one, and the follower reported nothing until it had four again, 34 s later.
+- **82001804 and 82003170** signed another order before an urgent one. They were not traced.
