@@ -1,7 +1,6 @@
 package schedule
 
 import (
-	"slices"
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -12,6 +11,9 @@ import (
 // Orders whose checks keep failing are the oldest, and would stand before every sound one for as long as their cause lasts.
 // So while checks are scarce they leave their lines, and come back in turn: one for every three other orders that are
 // checked, or as a batch while three quarters of the lanes have nothing to do.
+//
+// They wait in files, by doubt and priority, and the files take turns. So thousands that fail for ever hold up no order that
+// only met an outage, is only like them, or has a lower priority.
 
 const (
 	// failingPart is one in how many checks they get.
@@ -22,10 +24,41 @@ const (
 	mendedEarns = 2
 )
 
+// doubt is why an order counts as failing.
+type doubt int
+
+const (
+	noDoubt doubt = iota
+	// ofFailingKind has not failed itself.
+	ofFailingKind
+	hadNoVerdict
+	// awaitsConfirmation has failed a check, and the next may end it.
+	awaitsConfirmation
+	firedAgain
+	doubts
+
+	failingFiles = int(doubts) * int(order.Priorities)
+)
+
+// file returns where an order waits. One that is checked again stands behind those of a burst that have yet to be checked at all.
+func (d doubt) file(priority order.Priority) int {
+	if d == awaitsConfirmation {
+		d = ofFailingKind
+	}
+	return int(d)*int(order.Priorities) + int(priority)
+}
+
+// failingPlace is a ticket's place among the failing. The zero value is none.
+type failingPlace struct {
+	file   int
+	number uint64
+}
+
 // failingLine holds a chain's failing orders that wait for their turn.
 type failingLine struct {
-	// waiting is by priority, and then by when they left their lines.
+	// waiting is by file, and then by when they left their lines. served is the file that had the last turn.
 	waiting *tickets
+	served  int
 	// earned is how many may come back now. let holds the last of each priority that did.
 	earned  float64
 	let     [order.Priorities]*Ticket
@@ -35,20 +68,28 @@ type failingLine struct {
 
 func newFailingLine() failingLine {
 	return failingLine{streaks: map[orderKind]streak{}, waiting: ledger.NewTree(func(t, u *Ticket) bool {
-		own, other := slices.Index(serviceOrder[:], t.priority()), slices.Index(serviceOrder[:], u.priority())
-		return own < other || own == other && t.nap.failing < u.nap.failing
+		own, other := t.nap.failing, u.nap.failing
+		return own.file < other.file || own.file == other.file && own.number < other.number
 	})}
 }
 
 // failing leaves out an order that waits for its source, which stands by instead.
 func (t *Ticket) failing() bool {
-	return (t.failsItself() || t.chain.failing.ofFailingKind(t)) && !t.isRetry()
+	return t.doubt() != noDoubt && !t.isRetry()
 }
 
-func (t *Ticket) failsItself() bool {
-	check := t.order.LastCheck
-	refired := check != nil && check.RestUntil != 0 && t.order.DueAt.Sub(check.At) < refiring
-	return t.naps >= failingNaps || t.failures.Strength != 0 || refired
+func (t *Ticket) doubt() doubt {
+	switch check := t.order.LastCheck; {
+	case check != nil && check.RestUntil != 0 && t.order.DueAt.Sub(check.At) < refiring:
+		return firedAgain
+	case t.failures.Strength != 0:
+		return awaitsConfirmation
+	case t.naps >= failingNaps:
+		return hadNoVerdict
+	case t.chain.failing.ofFailingKind(t):
+		return ofFailingKind
+	}
+	return noDoubt
 }
 
 // makesWay reports whether a ticket must wait for its turn among the failing, where a batch has room for so many more.
@@ -59,10 +100,26 @@ func (t *Ticket) makesWay(room int) bool {
 }
 
 func (s *Scheduler) awaitTurn(t *Ticket) {
-	line := &t.chain.failing
+	line, why := &t.chain.failing, t.doubt()
 	line.count++
-	s.sleep(t, nap{reason: wire.ForCheck, until: never, failing: line.count, keepsTurn: !t.failsItself()})
+	place := failingPlace{file: why.file(t.priority()), number: line.count}
+	s.sleep(t, nap{reason: wire.ForCheck, until: never, failing: place, keepsTurn: why == ofFailingKind})
 	line.waiting.Set(t)
+}
+
+// next returns the first ticket of the file whose turn it is, or nil. It passes over some priorities.
+func (l *failingLine) next(passed [order.Priorities]bool) (next *Ticket) {
+	var front Ticket
+	for i := 1; i <= failingFiles && next == nil; i++ {
+		front.nap.failing.file = (l.served + i) % failingFiles
+		l.waiting.Ascend(&front, func(t *Ticket) bool {
+			if !passed[t.priority()] {
+				next = t
+			}
+			return false
+		})
+	}
+	return next
 }
 
 // taken notes that a ticket has gone into a batch.
@@ -79,7 +136,7 @@ func (l *failingLine) earn(turns float64) { l.earned = min(l.earned+turns, float
 func (s *Scheduler) letEarned(c *Chain) {
 	c.failing.forgetStreaks(s.now.Monotonic)
 	for ; c.failing.earned >= 1 && c.failing.waiting.Len() > 0; c.failing.earned-- {
-		s.let(first(c.failing.waiting))
+		s.let(c.failing.next([order.Priorities]bool{}))
 	}
 }
 
@@ -96,17 +153,25 @@ func (s *Scheduler) letIdle(c *Chain) bool {
 			room = max(room, min(ln.room, c.room(len(c.lanes))))
 		}
 	}
-	last := c.failing.let[first(c.failing.waiting).priority()]
-	if busy >= max(len(c.lanes)/failingPart, 1) || last != nil && last.let && last.state == ready {
+	if busy >= max(len(c.lanes)/failingPart, 1) {
 		return false
 	}
-	for range min(room, c.failing.waiting.Len()) {
-		s.let(first(c.failing.waiting))
+	var untaken [order.Priorities]bool
+	for priority, last := range c.failing.let {
+		untaken[priority] = last != nil && last.let && last.state == ready
+	}
+	for count := range room {
+		t := c.failing.next(untaken)
+		if t == nil {
+			return count > 0
+		}
+		s.let(t)
 	}
 	return room > 0
 }
 
 func (s *Scheduler) let(t *Ticket) {
-	t.let, t.chain.failing.let[t.priority()] = true, t
+	line := &t.chain.failing
+	t.let, line.let[t.priority()], line.served = true, t, t.nap.failing.file
 	s.enter(t, ready)
 }

@@ -11,7 +11,10 @@ import (
 
 // queueRefired queues a stop that has failed and fired again.
 func (r *rig) queueRefired(key string) {
-	id := r.submit(order.Spec{Key: key, Trigger: new(order.Condition)})
+	r.markRefired(r.submit(order.Spec{Key: key, Trigger: new(order.Condition)}))
+}
+
+func (r *rig) markRefired(id order.ID) {
 	r.change(id, func(o *order.Order) {
 		o.DueAt, o.LastCheck = r.clock.Wall, &order.LastCheck{At: r.clock.Wall, RestUntil: r.clock.Wall}
 	})
@@ -65,5 +68,46 @@ func TestAFailingOrderThatPassesKeepsItsTurnForTheSecondCheck(t *testing.T) {
 	}
 	if !slices.Contains(checked[1:], mended) {
 		t.Errorf("they were checked in the order %v", checked)
+	}
+}
+
+// Urgent stops on closed positions fail for ever. An order that joins them for another cause, or at another priority, must not stand behind them all.
+func TestStopsThatKeepFailingStarveNoOtherOrderOfItsTurn(t *testing.T) {
+	stop := func(key string, priority order.Priority) order.Spec {
+		return order.Spec{Key: key, Priority: priority, Trigger: new(order.Condition)}
+	}
+	for name, c := range map[string]struct {
+		queue    func(*rig)
+		silences int
+	}{
+		"it met an outage":        {func(r *rig) { r.submit(order.Spec{Key: "sound"}) }, failingNaps},
+		"it is of their kind":     {func(r *rig) { r.submit(stop("sound", order.Urgent)) }, 0},
+		"it has a lower priority": {func(r *rig) { r.queueRefired("sound") }, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, checks := newRig(1), 0
+			for i := range 3000 {
+				r.markRefired(r.submit(stop(fmt.Sprint("closed", i), order.Urgent)))
+			}
+			r.verdict = func(spec *order.Spec) *wire.Verdict {
+				if spec.Key != "sound" {
+					return &wire.Verdict{Failure: order.Failure{Reason: order.SimulationReverted}}
+				}
+				if checks++; checks <= c.silences {
+					return &wire.Verdict{Failure: order.Failure{Reason: order.Undecided}}
+				}
+				return nil
+			}
+			for round := range 40 {
+				if round == 20 {
+					c.queue(r)
+				}
+				r.queue.window = minBatch
+				r.rounds(1)
+			}
+			if checks <= c.silences {
+				t.Errorf("it has had %d checks", checks)
+			}
+		})
 	}
 }

@@ -126,7 +126,7 @@ type nap struct {
 	// keepsTurn means that the orders behind it in its groups wait too.
 	keepsTurn bool
 	// failing, unless zero, is its place among the failing orders that wait for their turn.
-	failing uint64
+	failing failingPlace
 	// sources names those that it waits for, and ids its feeds there.
 	sources, ids string
 	// doom, if set, is weighed when the nap ends.
@@ -179,7 +179,7 @@ func (s *Scheduler) move(t *Ticket, next state) {
 		c.forBlock.Delete(t)
 		c.forPrice.Delete(t)
 		c.standby.tickets.Delete(t)
-		if t.nap.failing != 0 {
+		if t.nap.failing != (failingPlace{}) {
 			c.failing.waiting.Delete(t)
 		}
 		c.sleeping[t.nap.reason]--
