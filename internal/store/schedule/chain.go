@@ -36,6 +36,7 @@ type Chain struct {
 	sleeping   map[wire.Obstacle]int
 	quarantine quarantine
 	failing    failingLine
+	vanguard   vanguard
 	// mendedAt is when the orders of a source that had mended were last woken.
 	mendedAt time.Duration
 	unfed    unfed

@@ -76,9 +76,13 @@ func (s *Scheduler) handOut(c *Chain, now Clock) time.Duration {
 	u := c.survey()
 	c.reserve(u)
 	c.noteHurry(now)
+	c.noteBurst(now.Monotonic)
 	c.reprice(u, now.Monotonic)
 	// Each free lane in turn may find that the next order is for another.
 	for declined := 0; declined < len(c.lanes); {
+		if c.vanguardRoom(now.Monotonic) <= 0 {
+			return c.vanguard.until
+		}
 		most := s.batchLimit(c, u)
 		if most <= 0 || !c.wantsLane(u) {
 			break
@@ -118,7 +122,7 @@ func (s *Scheduler) batchGap(c *Chain, u usage) time.Duration {
 
 // batchLimit returns the most orders for one batch.
 func (s *Scheduler) batchLimit(c *Chain, u usage) int {
-	return min(max(c.profile.MaxInFlight/s.shards, 1)-u.orders, c.room(u.working))
+	return min(max(c.profile.MaxInFlight/s.shards, 1)-u.orders, c.room(u.working), c.vanguardRoom(s.now.Monotonic))
 }
 
 // batchGas returns the gas past which a batch takes no more. It spreads what may be signed over the lanes, since
@@ -283,6 +287,7 @@ func (s *Scheduler) hand(ln *Lane, b *batch) *batch {
 	b.id, b.handedAt, b.reclaimAt = s.batches, s.now.Monotonic, s.now.Monotonic+s.tuning.MaxCheckAge
 	c.out, ln.room = c.out+len(b.items), 0
 	c.charge(b)
+	c.vanguard.handed(b)
 	s.host.Hand(&wire.Work{
 		Lane: ln.state.ID, Epoch: ln.state.Epoch, Batch: b.id, MinBlock: c.state.Cursor.Number, Items: b.items, Prices: c.offered,
 		Aside: b.aside, Final: c.state.Final, Cursor: c.state.Cursor, Guard: b.guard, Carriers: b.carriers,

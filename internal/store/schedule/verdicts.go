@@ -53,6 +53,7 @@ func (s *Scheduler) end(ln *Lane, b *batch, verdicts []wire.Verdict) {
 	}
 	b.suspect = b.suspect || b.aside && !slices.ContainsFunc(verdicts, passes) && len(verdicts) == len(b.items) // Its source may be slow, and nothing was to be signed.
 	c.finished(b, len(c.lanes), took, s.tuning.MaxCheckAge)
+	c.vanguard.ended(b, s.now.Monotonic)
 	c.meter.spend(-b.gas)
 	verdictOf := make(map[order.ID]*wire.Verdict, len(verdicts))
 	for i := range verdicts {
