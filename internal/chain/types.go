@@ -204,6 +204,8 @@ type Answer struct {
 	Voices []Voice
 	// Limit, if set, is the node's limit that the query may have met.
 	Limit Limit
+	// Rationed means that it is Unknown for want of an endpoint's budget, which says nothing of the query.
+	Rationed bool
 	// FromSource means that a source gave this answer, or failed to, and no node was asked.
 	FromSource bool
 	// Fetched, unless zero, is a hash of the bytes that were appended to the call.

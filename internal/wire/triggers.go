@@ -46,4 +46,6 @@ type BookReport struct {
 	Oldest time.Duration
 	// Unlisted counts the unreadable calls that the observation has no room for.
 	Unlisted int
+	// Inherited means that the oldest call has had no answer since this follower began, and so may be older.
+	Inherited bool
 }

@@ -689,13 +689,14 @@ func (z *BookChanges) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z BookReport) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *BookReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendBool(o, z.Lost)
 	o = msgp.AppendDuration(o, z.Oldest)
 	o = msgp.AppendInt(o, z.Unlisted)
+	o = msgp.AppendBool(o, z.Inherited)
 	return
 }
 
@@ -732,6 +733,14 @@ func (z *BookReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Inherited, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Inherited")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -745,8 +754,8 @@ func (z *BookReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z BookReport) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.DurationSize + msgp.IntSize
+func (z *BookReport) Msgsize() (s int) {
+	s = 1 + msgp.BoolSize + msgp.DurationSize + msgp.IntSize + msgp.BoolSize
 	return
 }
 
@@ -6649,11 +6658,11 @@ func (z *Observation) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendBool(o, z.Book.Lost)
-	o = msgp.AppendDuration(o, z.Book.Oldest)
-	o = msgp.AppendInt(o, z.Book.Unlisted)
+	o, err = z.Book.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Book")
+		return
+	}
 	return
 }
 
@@ -7215,44 +7224,10 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0018 uint32
-		zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Book.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Book")
 			return
-		}
-		for zb0018 > 0 {
-			z.Book.Lost, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Book", "Lost")
-				return
-			}
-			if zb0018--; zb0018 == 0 {
-				break
-			}
-			z.Book.Oldest, bts, err = msgp.ReadDurationBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Book", "Oldest")
-				return
-			}
-			if zb0018--; zb0018 == 0 {
-				break
-			}
-			z.Book.Unlisted, bts, err = msgp.ReadIntBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Book", "Unlisted")
-				return
-			}
-			if zb0018--; zb0018 == 0 {
-				break
-			}
-			for ; zb0018 > 0; zb0018-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -7334,7 +7309,7 @@ func (z *Observation) Msgsize() (s int) {
 	for za0010 := range z.Covers {
 		s += z.Covers[za0010].Msgsize()
 	}
-	s += 1 + msgp.BoolSize + msgp.DurationSize + msgp.IntSize
+	s += z.Book.Msgsize()
 	return
 }
 

@@ -166,6 +166,11 @@ func (r *Request) Seconding(now time.Time) bool {
 		})
 }
 
+// Running reports whether any try is still out.
+func (r *Request) Running() bool {
+	return slices.ContainsFunc(r.tries, func(t *Try) bool { return t.running })
+}
+
 // Tried reports whether any endpoint has been asked.
 func (r *Request) Tried() bool { return len(r.tries) > 0 }
 

@@ -80,3 +80,13 @@ func TestOnlyAnOrderThatTriesAgainHasAVoidTry(t *testing.T) {
 		}
 	}
 }
+
+func TestAChainShowsTheAgeOfItsOldestTriggerReadingIfItHasOne(t *testing.T) {
+	for _, age := range []int64{0, 12_500} {
+		var out strings.Builder
+		err := Chain(&out, &client.Chain{ChainID: 1, TriggerAgeMS: age})
+		if got := out.String(); err != nil || strings.Contains(got, "TRIGGER") != (age > 0) || strings.Contains(got, "12.5s") != (age > 0) {
+			t.Errorf("got %s, %v", got, err)
+		}
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -30,6 +31,9 @@ type asking struct {
 	replied chan struct{}
 	// over means that nobody waits for the tries any more. They read it without the lock.
 	over atomic.Bool
+	// held counts the tries that wait for their budget. rationed means that one has met a rate limit, or that the request ended for want of budget.
+	held     atomic.Int32
+	rationed atomic.Bool
 }
 
 // askingKey is that of a try's asking in its context.
@@ -48,6 +52,22 @@ func mayRepeat(ctx context.Context, fruitless int) bool {
 func unwanted(ctx context.Context) bool {
 	a, is := ctx.Value(askingKey{}).(*asking)
 	return is && a.over.Load()
+}
+
+// noteRationed is for a try that has met a rate limit.
+func noteRationed(ctx context.Context) {
+	if a, is := ctx.Value(askingKey{}).(*asking); is {
+		a.rationed.Store(true)
+	}
+}
+
+// awaitBudget is sleep for a try that its budget holds back.
+func awaitBudget(ctx context.Context, wait time.Duration) bool {
+	if a, is := ctx.Value(askingKey{}).(*asking); is {
+		a.held.Add(1)
+		defer a.held.Add(-1)
+	}
+	return sleep(ctx, wait, nil)
 }
 
 // run steps the request until it is done or ctx ends. Its error says why the replies may not be enough.
@@ -70,7 +90,7 @@ func (a *asking) run(ctx context.Context) (err error) {
 					return
 				}
 			}
-			err = a.finish(ctx)
+			err = a.finish(ctx, now)
 		})
 		if changed == nil {
 			return err
@@ -85,7 +105,11 @@ func (a *asking) run(ctx context.Context) (err error) {
 	}
 }
 
-func (a *asking) finish(ctx context.Context) error {
+func (a *asking) finish(ctx context.Context, now time.Time) error {
+	resting := func(e *remote) bool { return e.Budget.Rest(now) > 0 }
+	if a.held.Load() > 0 || slices.ContainsFunc(a.remotes, resting) && !a.request.Running() {
+		a.rationed.Store(true)
+	}
 	if !a.request.Tried() {
 		return cmp.Or(ctx.Err(), errNoEndpoint)
 	}

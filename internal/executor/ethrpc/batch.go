@@ -115,6 +115,7 @@ func (c *Client) exchange(ctx context.Context, e *remote, b batch) (failure erro
 		case errors.Is(err, errBatchLimit) && len(calls) == b.size:
 			return err
 		case errors.Is(err, errRateLimited) && !b.sends:
+			noteRationed(ctx)
 			if rationed++; len(again) < count {
 				rationed = 0
 			} else if count > 2 {
@@ -148,7 +149,8 @@ func (c *Client) awaitTurn(ctx context.Context, e *remote, b batch, most int) (i
 	c.locked(func(now time.Time) {
 		most, wait = e.Budget.Batch(min(most, e.Budget.MostCalls(quota.KindOf(ctx))), now), e.Budget.Rest(now)
 	})
-	if wait > 0 && !b.sends && (wait > maxWait || !sleep(ctx, wait, nil)) {
+	if wait > 0 && !b.sends && (wait > maxWait || !awaitBudget(ctx, wait)) {
+		noteRationed(ctx)
 		return 0, errRateLimited
 	}
 	return most, nil

@@ -80,7 +80,7 @@ func (c *Client) spend(ctx context.Context, e *remote, methods []string) error {
 		if wait == 0 {
 			return nil
 		}
-		if !sleep(ctx, wait, nil) {
+		if !awaitBudget(ctx, wait) {
 			return ctx.Err()
 		}
 		if unwanted(ctx) {

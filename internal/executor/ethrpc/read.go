@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/valyala/fastjson"
@@ -70,9 +71,14 @@ func (c *Client) inParts(ctx context.Context, purpose endpoint.Purpose, at order
 
 // carryOut runs a reading's parts, and puts an Unknown answer that has no detail down to their failure.
 func (c *Client) carryOut(ctx context.Context, reading *endpoint.Reading, watched bool, answers []chain.Answer) (sequel *endpoint.Reading) {
+	var rationed atomic.Bool
 	run := func(part *endpoint.Part) error {
 		a := asking{Client: c, request: &part.Request, patient: watched, prepare: func(try *endpoint.Try) attempt { return c.tryPart(part, try) }}
-		return a.run(ctx)
+		err := a.run(ctx)
+		if a.rationed.Load() {
+			rationed.Store(true)
+		}
+		return err
 	}
 	var others errgroup.Group
 	for _, part := range reading.Parts[1:] {
@@ -84,8 +90,8 @@ func (c *Client) carryOut(ctx context.Context, reading *endpoint.Reading, watche
 		sequel = reading.Sequel(now)
 	})
 	for i := range answers {
-		if a := &answers[i]; a.Status == chain.Unknown && a.Detail == "" {
-			a.Detail = err.Error()
+		if a := &answers[i]; a.Status == chain.Unknown {
+			a.Detail, a.Rationed = cmp.Or(a.Detail, err.Error()), rationed.Load()
 		}
 	}
 	return sequel

@@ -21,12 +21,14 @@ import (
 const (
 	// A call is shared if sharedFrom orders rest on it.
 	sharedFrom = 8
-	// At most maxShared shared calls are near, and maxNearest others.
+	// At most maxShared shared calls are near, maxNearest others that have yet to cross, and as many that have.
 	maxShared, maxNearest = 750, 250
 	// fewDirect is how many of those may need direct calls while their sweep is behind.
 	fewDirect = 2
 	// farthest is the distance of a call whose value says nothing of how soon it will fire.
 	farthest = 1.0
+	// crossed is the distance of a call that holds.
+	crossed = -1.0
 	// maxListed bounds the calls outside the near ones that an observation names as unreadable.
 	maxListed = 1000
 )
@@ -108,6 +110,9 @@ func (p *probes) watch(w *wire.Watch) {
 		p.added++
 		one = &probe{Probe: w.Probe, digest: digest, viewGas: check.ProbeQuery(&w.Probe, p.viewGas).ViewGas}
 		one.number, one.answeredAt, one.sweepAt, one.turn, one.distance = p.added, p.now, p.now, int(p.added/lensPart), farthest
+		if p.listing && p.series == 1 { // It has waited since before this follower began.
+			one.answeredAt = 0
+		}
 		p.byDigest[digest], p.unread = one, true
 		p.oldest.Set(one)
 		p.nearest.Set(one)
@@ -141,7 +146,7 @@ func (p *probes) rank(one *probe) {
 	for i := 0; one.valued && i < len(one.bounds); i++ {
 		b := &one.bounds[i]
 		if (&order.Condition{Op: b.Op, Signed: b.Signed, Value: b.Value}).Holds(&one.value) {
-			distance, one.holds = 0, true
+			distance, one.holds = crossed, true
 		} else if b.Op != order.Ne {
 			distance = min(distance, gap(&one.value, &b.Value, b.Signed))
 		}
@@ -209,22 +214,28 @@ func (p *probes) chooseNear() {
 		choose(one)
 		return len(chosen) < maxShared
 	})
-	others, direct, mostDirect := 0, 0, maxFollowedCalls
+	direct, mostDirect := 0, maxFollowedCalls
 	if p.sweep.outOfLens.behind(p.now) {
 		mostDirect = fewDirect
 	}
-	p.nearest.Scan(func(one *probe) bool {
-		if chosen[one] {
-			return true
-		}
-		if others++; one.direct {
-			direct++
-		}
-		if p.unranked || !one.direct || direct <= mostDirect {
-			choose(one)
-		}
-		return p.unranked || others < maxNearest
-	})
+	chooseNearest := func(from, below float64) {
+		others := 0
+		p.nearest.Ascend(&probe{distance: from}, func(one *probe) bool {
+			if chosen[one] || one.distance >= below {
+				return one.distance < below
+			}
+			if others++; one.direct {
+				direct++
+			}
+			if p.unranked || !one.direct || direct <= mostDirect {
+				choose(one)
+			}
+			return p.unranked || others < maxNearest
+		})
+	}
+	// Stops on closed positions hold for ever, and must not take the places of those that are about to.
+	chooseNearest(0, math.Inf(1))
+	chooseNearest(crossed, 0)
 	p.prompt = slices.DeleteFunc(p.prompt, func(one *probe) bool {
 		if one.near = chosen[one]; !one.near && !one.gone() {
 			p.sweep.await(one, p.now)
@@ -243,6 +254,6 @@ func (p *probes) reportBook(seen *wire.Observation) {
 	})
 	seen.Book = wire.BookReport{Lost: p.lost, Unlisted: p.valueless.Len() - listed}
 	if one, found := p.oldest.Min(); found {
-		seen.Book.Oldest = p.now - max(one.answeredAt, p.began)
+		seen.Book.Oldest, seen.Book.Inherited = p.now-max(one.answeredAt, p.began), one.answeredAt == 0 || p.listing
 	}
 }

@@ -21,6 +21,8 @@ const (
 	ProbesTimeout = time.Second
 	// trialParts is the most reads that one quarantine has in flight.
 	trialParts = 16
+	// It has only thriftyParts in the lens, until thriftLasts after a read has lacked the budget.
+	thriftyParts, thriftLasts = 2, 10 * time.Second
 	// partGrowth is how much larger parts get after a trial that most passed, or smaller if not.
 	partGrowth = 4
 	// maxGroups is how many reads the prompt probes may have of their own.
@@ -47,6 +49,8 @@ type probes struct {
 	inLens, outOfLens aside
 	// unread means that some have come since the last read.
 	unread bool
+	// thriftyUntil is for how long the budget counts as short.
+	thriftyUntil time.Duration
 	// viewGas is the chain's. See chain.Profile.
 	viewGas  uint32
 	rotation rotation
@@ -55,6 +59,20 @@ type probes struct {
 // aside holds probes that went unanswered: suspect among others, and slow alone. They are kept apart
 // so that many slow calls do not stand in the way of one that only met a passing fault.
 type aside struct{ suspect, slow quarantine }
+
+// try starts the trials that are not running.
+func (a *aside) try(source Source, at order.BlockRef, parts int, inTurn bool, now time.Duration) {
+	a.slow.try(source, at, parts, inTurn, now)
+	a.suspect.try(source, at, parts, inTurn, now)
+}
+
+// lensTrialParts returns into how many reads a trial in the lens is divided.
+func (p *probes) lensTrialParts() int {
+	if p.now < p.thriftyUntil {
+		return thriftyParts
+	}
+	return trialParts
+}
 
 func (p *probes) asideFor(one *probe) *aside {
 	if one.direct {
@@ -182,7 +200,7 @@ func (p *probes) read(ctx context.Context, source Source, seen *wire.Observation
 	p.rotation.end(p, now)
 	var answered []*probe
 	for _, a := range []*aside{&p.inLens, &p.outOfLens} {
-		a.collect(func(one *probe, _ *chain.Answer, tried *part) {
+		p.collect(a, func(one *probe, _ *chain.Answer, tried *part) {
 			one.company, answered = len(tried.probes), append(answered, one)
 		})
 	}
@@ -190,8 +208,9 @@ func (p *probes) read(ctx context.Context, source Source, seen *wire.Observation
 	if p.chooseNear(); len(p.prompt) > 0 {
 		p.readPrompt(ctx, source, seen)
 	}
+	p.inLens.try(source, seen.At, p.lensTrialParts(), false, now)
+	p.outOfLens.try(source, seen.At, trialParts, false, now)
 	for _, w := range p.quarantines() {
-		w.try(source, seen.At, false, now)
 		w.report(seen)
 	}
 	p.collectSwept(seen)
@@ -222,10 +241,14 @@ func (p *probes) readPrompt(ctx context.Context, source Source, seen *wire.Obser
 	source.Together(reads...)
 	for g, group := range groups {
 		for i, one := range group {
-			if answer := &answers[g][i]; unanswered(answer) {
+			switch answer := &answers[g][i]; {
+			case p.noteBudget(one, answer):
+				one.trouble, p.prompt = notAnswered+answer.Detail, append(p.prompt, one)
+				one.reportUnreadable(one.trouble, seen)
+			case unanswered(answer):
 				one.calm, one.answers = min(max(2*one.calm, leastCalm), mostCalm), 0
 				p.asideFor(one).suspect.admit(one, answer)
-			} else {
+			default:
 				p.takeNear(one, answer, seen)
 			}
 		}
@@ -294,6 +317,15 @@ func unanswered(answer *chain.Answer) bool {
 	return answer.Status == chain.Unknown && !answer.FromSource && answer.Limit == 0
 }
 
+// noteBudget reports whether a probe went unanswered in the lens for want of budget. It is not set aside for that, since
+// each smaller read would cost as much as the whole.
+func (p *probes) noteBudget(one *probe, answer *chain.Answer) (lacked bool) {
+	if lacked = unanswered(answer) && answer.Rationed && !one.askedDirectly; lacked {
+		p.thriftyUntil = p.now + thriftLasts
+	}
+	return lacked
+}
+
 func queries(probes []*probe, turn int) []chain.Query {
 	list := make([]chain.Query, len(probes))
 	for i, one := range probes {
@@ -337,7 +369,7 @@ func (one *probe) reportUnreadable(why string, seen *wire.Observation) {
 }
 
 // collect takes the parts of the trials that have ended, and releases the probes that were answered.
-func (a *aside) collect(release func(*probe, *chain.Answer, *part)) {
+func (p *probes) collect(a *aside, release func(*probe, *chain.Answer, *part)) {
 	for _, w := range []*quarantine{&a.slow, &a.suspect} {
 		w.parts = slices.DeleteFunc(w.parts, func(tried part) bool {
 			lead := -1
@@ -345,6 +377,9 @@ func (a *aside) collect(release func(*probe, *chain.Answer, *part)) {
 				switch {
 				case !unanswered(answer):
 					release(one, answer, &tried)
+					lead = 1
+				case p.noteBudget(one, answer):
+					w.admit(one, answer)
 					lead = 1
 				case len(tried.probes) == 1:
 					a.slow.admit(one, answer)
@@ -378,14 +413,14 @@ func (w *quarantine) report(seen *wire.Observation) {
 
 // try starts a trial unless one is running. Parts shrink until the slow calls stand alone, and grow
 // again while they are answered, so that the quarantine empties quickly after an outage.
-func (w *quarantine) try(source Source, at order.BlockRef, inTurn bool, now time.Duration) {
+func (w *quarantine) try(source Source, at order.BlockRef, parts int, inTurn bool, now time.Duration) {
 	if w.waiting = slices.DeleteFunc(w.waiting, (*probe).gone); len(w.parts) > 0 {
 		return
 	}
 	if inTurn {
 		w.turn++
 	}
-	even := (len(w.waiting) + trialParts - 1) / trialParts
+	even := min((len(w.waiting)+parts-1)/parts, lensPart)
 	switch {
 	case w.size == 0:
 		w.size = even
@@ -394,7 +429,7 @@ func (w *quarantine) try(source Source, at order.BlockRef, inTurn bool, now time
 	default:
 		w.size = min(max(w.size/partGrowth, 1), even)
 	}
-	for w.lead = 0; len(w.waiting) > 0 && len(w.parts) < trialParts; {
+	for w.lead = 0; len(w.waiting) > 0 && len(w.parts) < parts; {
 		taken := slices.Clone(w.waiting[:min(w.size, len(w.waiting))])
 		w.parts, w.waiting = append(w.parts, startPart(source, at, taken, w.turn, now)), w.waiting[len(taken):]
 	}

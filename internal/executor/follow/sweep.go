@@ -148,13 +148,19 @@ func (p *probes) collectSwept(seen *wire.Observation) {
 				}
 			})
 		})
-		r.collect(take)
+		p.collect(&r.aside, take)
 	}
 }
 
 // missed gives a probe to the next endpoint, and in the end sets it aside. An outage must not put the whole book there.
 func (p *probes) missed(r *round, one *probe, answer *chain.Answer) {
 	one.turn++
+	if p.noteBudget(one, answer) {
+		if p.sweep.awaitUntil(one, min(one.sweepAt, p.now)); one.holds {
+			p.sweep.hurry(one)
+		}
+		return
+	}
 	one.misses++
 	again := one.misses >= missesUntilAside
 	if one.trouble = notAnswered + answer.Detail; again {
@@ -235,9 +241,9 @@ func (p *probes) startSweep(source Source, seen *wire.Observation) {
 	if p.raiseAlarm(); p.sweep.yields {
 		return
 	}
+	p.sweep.inLens.try(source, seen.At, p.lensTrialParts(), true, p.now)
+	p.sweep.outOfLens.try(source, seen.At, trialParts, true, p.now)
 	for _, r := range p.sweep.rounds() {
-		r.slow.try(source, seen.At, true, p.now)
-		r.suspect.try(source, seen.At, true, p.now)
 		room := r.window
 		for _, read := range r.parts {
 			room -= len(read.probes)
@@ -246,7 +252,8 @@ func (p *probes) startSweep(source Source, seen *wire.Observation) {
 		if room < r.partSize {
 			continue
 		}
-		var byTurn [1 + turns][]*probe // The first are read by two endpoints.
+		var byTurn turnLists
+		behind := r.behind(p.now)
 		take := func(from *probeSet, most int) {
 			for ; most > 0; most-- {
 				one, found := from.Min()
@@ -263,12 +270,32 @@ func (p *probes) startSweep(source Source, seen *wire.Observation) {
 		take(r.waiting, (room+duePart-1)/duePart)
 		take(r.hurried, room)
 		take(r.waiting, room)
+		if behind {
+			byTurn = byTurn.inFullParts(r.partSize)
+		}
 		for turn, list := range byTurn {
 			for some := range slices.Chunk(list, r.partSize) {
 				r.parts = append(r.parts, startPart(source, seen.At, some, turn, p.now))
 			}
 		}
 	}
+}
+
+// turnLists holds the probes that a pass reads, by chain.Query's Turn.
+type turnLists [1 + turns][]*probe
+
+// inFullParts moves some probes to their neighbours' turns. Missed and hurried reads put probes out of step, and a sweep that is behind
+// cannot afford a read for each few.
+func (lists *turnLists) inFullParts(size int) (full turnLists) {
+	full[0] = lists[0]
+	for some := range slices.Chunk(slices.Concat(lists[1:]...), size) {
+		turn := some[len(some)/2].turn % turns
+		for _, one := range some {
+			one.turn = turn
+		}
+		full[1+turn] = append(full[1+turn], some...)
+	}
+	return full
 }
 
 func (p *probes) wantsSecond(one *probe) bool {

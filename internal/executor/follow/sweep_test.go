@@ -15,6 +15,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/executor/follow"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -29,7 +30,8 @@ const (
 // position is a trigger call whose value is the price less its loss.
 type position struct {
 	level, loss uint64
-	fired       bool
+	// stays means that its order rests on when it holds, as one does whose checks fail.
+	fired, stays bool
 	// readAt is the block at which it was last read.
 	readAt uint64
 }
@@ -47,6 +49,8 @@ type bookRig struct {
 	// spoil may change an answer of an endpoint, or of all if that is -1. hangs tells a query that leaves its read unanswered.
 	spoil func(endpoint int, q *chain.Query, a *chain.Answer)
 	hangs func(chain.Query) bool
+	// mayRead, unless nil, says whether a read has the budget.
+	mayRead func() bool
 	// quota is how many direct calls a pass may make, of which spent are.
 	quota, spent int
 	seen         *wire.Observation
@@ -87,6 +91,9 @@ func (r *bookRig) Read(_ context.Context, _ order.BlockRef, queries []chain.Quer
 	answers := make([]chain.Answer, len(queries))
 	if len(queries) == 0 || queries[0].Kind != chain.Call || slices.ContainsFunc(queries, r.hangs) {
 		return answers
+	}
+	if r.mayRead != nil && !r.mayRead() {
+		return slices.Repeat([]chain.Answer{{Rationed: true}}, len(queries))
 	}
 	for i := range queries {
 		q, endpoint := &queries[i], -1
@@ -133,7 +140,7 @@ func (r *bookRig) run(span time.Duration) {
 			r.t.Fatalf("an observation names %d calls", size)
 		}
 		for _, reading := range r.seen.Readings {
-			if p := r.byDigest[reading.Probe]; reading.Value.Uint64() <= p.level {
+			if p := r.byDigest[reading.Probe]; reading.Value.Uint64() <= p.level && !p.stays {
 				if p.fired, r.untold.Gone = true, append(r.untold.Gone, reading.Probe); !r.crossed(p) {
 					r.t.Fatal("a sound position has fired")
 				}
@@ -294,6 +301,70 @@ func TestAFollowerThatMissesChangesAsksForAllAndDropsWhatHasGone(t *testing.T) {
 	r.untold.Watches = whole.Watches[1:2]
 	r.run(passTime)
 	r.expect(r.seen, 2, 0)
+}
+
+// A read of the lens costs the same whatever its size, so a sweep that divided its reads would only get less for its budget.
+func TestAShortBudgetDividesNoReadOfTheLens(t *testing.T) {
+	r := newBookRig(t, 1, 10_000)
+	r.run(5 * time.Second)
+	r.mayRead = func() bool { return false }
+	r.run(3 * time.Second)
+	reads := map[int]int{}
+	r.mayRead = func() bool { // The near ones have a read at each pass, and the sweep at every other.
+		reads[r.passed]++
+		return reads[r.passed] <= 1+r.passed%2
+	}
+	r.run(30 * time.Second)
+	r.drift(20)
+	r.allFireWithin(20 * time.Second)
+}
+
+func TestTriggersThatHoldAndFireNothingLeaveTheNearestTheirPlaces(t *testing.T) {
+	r := newBookRig(t, 1, 20_000)
+	near := r.rest(firstPrice-1, 1)
+	for range 300 {
+		r.rest(2*firstPrice, 1).stays = true
+	}
+	r.run(10 * time.Second)
+	near.loss = 1
+	if r.run(passTime); !near.fired {
+		t.Error("it has not fired in its block")
+	}
+}
+
+func TestANewFollowerSaysWhileItHasNotReadTheWholeBook(t *testing.T) {
+	r := newBookRig(t, 1, 1000)
+	r.untold.More, r.hangs = true, func(q chain.Query) bool { return numberOf(&q) == 1000 }
+	r.run(passTime)
+	r.rest(1, 1)
+	if r.run(5 * time.Second); !r.seen.Book.Inherited {
+		t.Errorf("with one call unread it reports %+v", r.seen.Book)
+	}
+	r.hangs = func(chain.Query) bool { return false }
+	if r.run(time.Second); r.seen.Book.Inherited {
+		t.Errorf("with all read it reports %+v", r.seen.Book)
+	}
+}
+
+// An endpoint whose word is needed runs 2,000 views a second, and goes on with reads that have been given up. The near ones alone take 1,250.
+func TestOpenBug170TheSweepLeavesASlowEndpointTimeForTheNearTriggers(t *testing.T) {
+	knownbug.Expect(t, 170)
+	const viewTime = 500 * time.Microsecond
+	r := newBookRig(t, 1, 20_000)
+	near := r.rest(firstPrice-1, 1)
+	r.run(8 * time.Second)
+	var busyUntil time.Duration
+	r.spoil = func(endpoint int, _ *chain.Query, a *chain.Answer) {
+		if endpoint > 0 {
+			return
+		}
+		if busyUntil = max(busyUntil, r.now) + viewTime; busyUntil > r.now+follow.ProbesTimeout {
+			*a = chain.Answer{}
+		}
+	}
+	r.run(20 * time.Second)
+	near.loss = 1
+	r.allFireWithin(5 * time.Second)
 }
 
 // BenchmarkBook gives a pass's time and the memory held, both with the rig's own.

@@ -42,3 +42,21 @@ func TestTheSweepFindsAStopBesideAWrongEndpointAndAfterAnElection(t *testing.T) 
 		})
 	}
 }
+
+func TestTheAgeOfAnUnreadTriggerOutlastsItsFollower(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		age := func() time.Duration { return w.leader().running.leader.Overview().Chains[0].TriggerAge }
+		require(age() == 0, "with no trigger the age is %v", age())
+		stop := w.newOrder(c, 0)
+		c.price, stop.Trigger = 77, priceIs(order.Lte, 50)
+		w.run(2 * blockTime)
+		w.submit(stop)
+		w.run(5 * time.Second)
+		require(age() > 0 && age() < 2*time.Second, "while it is read the age is %v", age())
+		c.nodes[0].lie = wrongPrice
+		w.run(20 * time.Second)
+		w.restartExecutors()
+		w.run(5 * time.Second)
+		require(age() >= 25*time.Second, "25 s after its last reading the age is %v", age())
+	}, func(w *world) { w.addChain(publicPool, blockTime, 2, false) })
+}

@@ -30,7 +30,11 @@ type book struct {
 func (b *book) forget() { b.told, b.toldWhole = 0, 0 }
 
 func (b *book) hear(report *wire.BookReport, now time.Duration) {
-	if b.oldestAt, b.unlisted = now-report.Oldest, report.Unlisted; report.Lost {
+	if !report.Inherited {
+		b.oldestAt = now - report.Oldest
+	}
+	b.unlisted = report.Unlisted
+	if report.Lost {
 		b.forget()
 	}
 }
