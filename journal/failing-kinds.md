@@ -22,3 +22,10 @@ The first that gets through gives all the others their places back. Otherwise a 
 
 **Cost.** No gas and no calls. A sound order in the midst of such a burst, and of its kind, waits up to four times as long while other orders want the checks. Nothing tells it from its neighbours before its own check.
 The old open test had such an order, the same in all but its key. Its successor gives the burst a condition of its own.
+
+## One line starved sound orders
+
+An independent tester, a model, kept 2,000 urgent stops failing behind 200 calls a second, and gave sound orders an outage of 14 s. Two checks without a verdict put those among the failing, where the line went by priority.
+27 of 47 were still unsigned 70 s later. Now each cause and priority has a file, and the files take turns. All 47 were signed within 16 s of their submission, the outage included.
+
+A file of their own for orders that await a second check let them pass a burst's unchecked ones, so those two share one. A sound stop of the failing kind still waits for that burst's first checks, which took 50 s here.

@@ -44,6 +44,38 @@ With only two near while their sweep is behind, it was 6, 7 and 7 s.
 
 **Cost.** A far trigger can miss a move that is over within 6 s. In a cascade that uses up the quotas, the oldest reading grew to 12 to 18 s.
 
+## What a tester found
+
+An independent tester, a model, rested 1,500 to 114,000 positions, let one drift across each second, and judged by the chain. No stop traded twice or wrongly. Stops fired within a round through elections, killed followers, reorgs, churn and revisions,
+beside slow and huge views, with one endpoint of three lying, frozen or slow, on go-ethereum and anvil, and through an upgrade from version 5. The limit refused with 429. Each figure below is one run on a busy machine.
+
+| Find | Mend | Before | After |
+|---|---|---|---|
+| At a tenth of the quota, a read that lacked budget was taken for a slow one and divided. Each part cost as much as the whole. | Such a read stays whole, a sweep that is behind fills its reads, and a trial has two parts in place of 16. | Of 15 stops, 1 fired within the 30 to 45 s that they were given, and 1 of the next 15. | 10, and then all 15, within 17 s |
+| Triggers that hold and fire nothing took all 250 near places. | They have 250 of their own. | Beside 300 of them, 6 of 6 near stops missed a dip of 0.4 s. | None of 6 |
+| A new follower reset the oldest reading's age. | The leader keeps it until that follower has read every call. An election still resets it. | 3 s, where it was 27 | |
+| The sweep swamps a slow endpoint. | None: [bug 170](bug-170-sweep-swamps-an-endpoint.md) | | |
+
+Keeping reads whole gave 10 and 9 of 15 by itself, and filling them as well gave 8 and 5, so no gain showed from that. The near calls were still set aside after one miss, and came back in 16 reads a block. Trials of two parts ended that.
+Stops are still late in the first 45 s after such a fall, with the quota not configured.
+It read the changed tests of the scheduler and the ledger, and changed no expectation.
+Not tried: books with `append`, flags or guarded orders, 12 s blocks, two shards, and the page in a browser.
+
+## The first stop of a burst
+
+A trace of `R3` showed 13 lanes begin their checks within 9 ms. Each got a part of its calls through the quota, and had to ask again for the rest. So 32 orders now go ahead alone, until one is signed.
+These runs had 24 executors and 20,000 resting stops, on seven cores of a machine that was heavily overloaded.
+
+| | First stop sent, ms | The cascade's time, s |
+|---|---|---|
+| All at once | 584, 1,550, 1,660, 2,197 | 12.8 to 16.3 |
+| With 32 ahead | 371, 670, 727, 1,082 | 13.8 to 14.4 |
+
+On a quieter machine it was 464 ms without, and 491 and 508 with. So the longest waits are halved, but **0.5 s is still missed** in most runs. Traces show two causes.
+A block that comes during the check brings a second one, for 130 to 190 ms. And a follower makes one pass at a time, and reports readings only with that pass's blocks, so a slow pass made a stop due after 470 to 600 ms in place of 150.
+Reading near triggers apart from the blocks would mend the second, and is not built. Where distant endpoints have no quota, the rest of a burst loses up to 400 ms. That cost was not measured.
+In three of the eight runs, one of them with 32 ahead, crossed positions took 3 to 8 s to fall due. That was not traced.
+
 ## A stop in 125 ms: not built
 
 With endpoints 50 ms away, a stop is sent 164 to 177 ms after its block. Of that, 150 ms is on the wire: 25 for the head, 50 for the read, 50 for the check and 25 for the send. So only dropping a round trip reaches 125.
