@@ -142,6 +142,8 @@ type openSlot struct {
 	// failures follows its failed rechecks, and starved means that the last may have failed for want of gas.
 	failures evidence.Failures
 	starved  bool
+	// failedLimit, unless zero, is the gas limit with which its last answered trial failed.
+	failedLimit uint64
 	// lapse is a failed check that counts, on the block lapsedAt, which the store has yet to follow.
 	lapse    *order.Failure
 	lapsedAt uint64

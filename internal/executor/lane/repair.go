@@ -314,6 +314,8 @@ func (l *Lane) remedy(j *job, c repairCase, answers []chain.Answer, view *slot.V
 	switch {
 	case action.Verb == slot.Replace && passed && l.mayBump(j, c.check, &result):
 		tx.Kind, tx.Call, tx.Agreed = order.FeeBump, o.Call(), result.Agreed
+	case action.Verb == slot.Resend && passed && s.checkedAt == 0: // It has passed only with more gas than it was signed with.
+		s.Barred = unaffordable
 	case action.Verb == slot.Cancel:
 		tx.Kind, tx.Why = order.Noop, action.Why
 		if call := o.DearestCall(); call != nil {

@@ -77,3 +77,45 @@ func TestABumpWhoseLimitCannotBeTriedWaitsAndThenGetsAllTheGas(t *testing.T) {
 		t.Errorf("its attempts are %+v", attempts)
 	}
 }
+
+// Bug 172. It can be neither sent again nor signed again, which is no outage.
+func TestAnOutgrownCallThatCannotPayForMoreGasGetsANoop(t *testing.T) {
+	for name, limit := range map[string]func(r *rig, cost uint64){
+		"max_fee": func(r *rig, cost uint64) { r.orders[0].Spec.MaxFee.SetUint64(cost) },
+		"funds":   func(r *rig, cost uint64) { r.state.Lane.Balance.SetUint64(2 * cost) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := gatedRig(chain.Unanswered, callGas+1)
+			limit(r, costOf(r.orders[0]))
+			r.tell()
+			r.run(5 * time.Second)
+			r.node = r.answering(chain.Acknowledged)
+			if r.run(40 * time.Second); !r.hasNoop(0) || !r.whys[0].MayPass() {
+				t.Errorf("its attempts are %+v, for %v", r.orders[0].Attempts, r.whys)
+			}
+		})
+	}
+}
+
+func costOf(o *order.Order) uint64 { return o.Newest().Fees.Limit() * o.Newest().Fees.Cap }
+
+// Bug 172.
+func TestAnOutgrownCallIsNotSentAgainUntilATrialPasses(t *testing.T) {
+	r := gatedRig(chain.Unanswered, callGas+1)
+	r.noSigner = true
+	r.run(5 * time.Second)
+	var runs []chain.Run
+	r.alter = func(q *chain.Query, a *chain.Answer) {
+		if a.Runs = runs; q.Kind == chain.Simulate && runs == nil {
+			*a = chain.Answer{Limit: chain.BadSeries}
+		}
+	}
+	r.node, r.sends = r.answering(chain.Acknowledged), 0
+	if r.run(simulationPatience * 3 / 2); r.sends != 0 {
+		t.Fatalf("a call that is known to skip its work was sent %d times", r.sends)
+	}
+	runs = []chain.Run{{Succeeded: true, GasUsed: 300_000}}
+	if r.run(simulationPatience); r.sends == 0 {
+		t.Error("it is not sent, though its limit is enough again")
+	}
+}

@@ -38,8 +38,22 @@ func (l *Lane) planRetrial(j *job, spec *order.Spec, limit uint64) retrial {
 	return retrial{limit, l.planRuns(j, &wire.Item{Spec: spec, Gas: limit})}
 }
 
-// fit reads the retrial of a call that has passed its recheck.
+var unaffordable = &order.Failure{Reason: order.Unincludable, Detail: "it has come to need more gas, and its max_fee or its signer's funds allow no bump with all of max_gas"}
+
+// fit judges the limit of a call that has passed its recheck. One that has failed a trial stays outgrown until it passes another.
 func (l *Lane) fit(j *job, c *repairCase, answers []chain.Answer) fit {
+	shown := l.readRetrial(j, c, answers)
+	switch {
+	case shown == fits:
+		c.failedLimit = 0
+	case shown == outgrown || c.failedLimit == c.retrial.limit:
+		c.failedLimit = c.retrial.limit
+		return outgrown
+	}
+	return shown
+}
+
+func (l *Lane) readRetrial(j *job, c *repairCase, answers []chain.Answer) fit {
 	switch {
 	case c.retrial.limit == 0:
 		return fits
