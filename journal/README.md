@@ -175,3 +175,4 @@ Each has who found it, its cause, its fix and what that cost. The README lists [
 | [167](bug-167-quota-not-configured.md) | A quota that is not configured was found slowly |
 | [168](bug-168-raise-without-a-chance.md) | An order that expires before any block raises the tip |
 | [169](bug-169-most-sends-fail.md) | A gap can pass 60 s while most sends fail |
+| [172](bug-172-outgrown-and-unaffordable.md) | A call that outgrew its gas limit held its lane for ever |
