@@ -70,6 +70,10 @@ func (s *Set) room(kind quota.Kind, gatherings float64, now time.Time) int {
 	if len(counting) == 0 {
 		return math.MaxInt // The lane has a better word for that.
 	}
+	// Checks do not wait for one that lags while a quorum keeps up, so its credit is of no use.
+	if prompt := counting.those(func(e *Endpoint) bool { return e.lags.least() <= s.checkLimit }); len(prompt) >= s.quorum() {
+		counting = prompt
+	}
 	orderCalls := s.orderCalls()
 	roomOf := func(e *Endpoint) int { return e.Budget.Room(kind, orderCalls, gatherings, now) }
 	slices.SortStableFunc(counting, func(a, b *Endpoint) int { return cmp.Compare(roomOf(b), roomOf(a)) })
@@ -172,6 +176,15 @@ func (r *Request) spare(now time.Time) {
 	chosen := ready[:2]
 	r.spared = r.set.all.those(func(e *Endpoint) bool { return !slices.Contains(chosen, e) })
 	r.sparedFor = min(2*max(chosen[0].usual(Queries), chosen[1].usual(Queries))+near, r.limit*2/3)
+	isAwaited := func(e *Endpoint) bool {
+		last, _ := r.asked(e, false)
+		return last == nil || last.running
+	}
+	r.onEnd = func(*Try) {
+		if !slices.ContainsFunc(chosen, isAwaited) { // What they have left unsettled needs another's say at once.
+			r.spared = nil
+		}
+	}
 }
 
 // isShort reports whether some endpoint's quota holds checks back.

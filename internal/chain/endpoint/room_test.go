@@ -183,3 +183,22 @@ func TestAnExecutorWithASmallShareStillChecksABacklogInLargeBatches(t *testing.T
 		t.Errorf("two simulations and a send take %s of the quotas", each)
 	}
 }
+
+func TestALargeCheckAsksTheThirdEndpointAsSoonAsTwoDisagree(t *testing.T) {
+	r := newRig(t, &node{trip: 10 * ms}, &node{trip: 60 * ms}, &node{trip: 70 * ms})
+	r.nextBlock()
+	r.pass(80 * ms)
+	r.nodes[0].price = func(uint64) byte { return 2 }
+	const trips = (60 + 70 + 60) * ms // The second is asked again with canaries, since the one that passed them has proved wrong.
+	if a, took := r.read(Check, slices.Repeat([]chain.Query{probe}, largeCheck)...); !a.Agreed || took > trips {
+		t.Errorf("%+v took %s", a, took)
+	}
+}
+
+func TestTheCreditOfAnEndpointThatLagsMakesNoRoomForChecks(t *testing.T) {
+	r := newRig(t, &node{trip: ms, lag: time.Second}, &node{trip: ms}, &node{trip: ms})
+	r.pass(10 * time.Second)
+	if r.limit(2, 10); r.CheckRoom(common.Address{}, r.now) > 100 {
+		t.Errorf("there is room for %d, where one of the two that answer takes 10 calls a second", r.CheckRoom(common.Address{}, r.now))
+	}
+}
