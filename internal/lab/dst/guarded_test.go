@@ -227,6 +227,8 @@ func TestNoMemberHarmsAnother(t *testing.T) {
 		}
 		c.shunned = nil
 		w.confirms(specs[0])
+		shared := count(w.seats(specs[0]), func(s *seat) bool { return len(s.carrier.seats) > 1 })
+		require(shared <= 2, "the others have cost it %d carriers", shared)
 	})
 	throughGuard(t, "by taking what it needs, unless it then fails alone", func(w *world, c *modelChain) {
 		first, second := w.newOrder(c, 0), w.newOrder(c, 0)

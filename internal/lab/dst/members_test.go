@@ -280,12 +280,13 @@ func (k *checker) auditMembersCause(r *record) {
 		require(o.Inclusion != nil && o.Inclusion.Outcome == order.TakenByOutsideTx, "%s fails, though nobody took its nonce", r.key)
 	case order.Reverted:
 		require(slices.ContainsFunc(c.finals(), s.failedByItself) || o.Spec.Once && s.outcomeIn(c.final).Called(), "%s ends by a revert that is not its own", r.key)
-		reverts := count(r.seats, func(s *seat) bool { return s.outcomeIn(s.carrier.chain.final).Called() })
+		reverts := count(r.seats, func(s *seat) bool { return s.failedByItself(s.carrier.chain.final) })
 		barred := r.cancelling || o.Deadline != 0 && k.w.maybePast(o.Deadline) || k.setIsWon(o.Spec) || !o.Spec.MaxFee.IsZero() || c.finalReorged()
 		require(reverts > int(o.Spec.RetryReverts) || barred, "%s ends by a revert, though it may try again", r.key)
 	default:
 		unmined := count(r.seats, func(s *seat) bool { return s.carrier.receiptIn(s.carrier.chain.final) == nil })
 		require(o.Spec.Once || unmined > rearmsOf(o.Spec) || c.finalReorged(), "%s fails for no cause of its own: %v", r.key, o.Failure)
+		require(len(s.carrier.seats) == 1 || c.finalReorged(), "%s has spent its last try among others: %v", r.key, o.Failure)
 	}
 }
 
