@@ -13,7 +13,8 @@ import (
 )
 
 // One simulation of a carrier checks all its members, since the guard returns a record of each. If some give no gas limit, a second
-// gives those all the gas there is. The two records of a member are then the two runs of its trial.
+// gives those all the gas there is. The two records of a member are then the two runs of its trial. Each of those also runs alone,
+// since the members ahead may be skipped on chain, and leave it work that they did in the check.
 
 // unusedSeries has the tickets that simulations give to members that have none yet.
 const unusedSeries = math.MaxUint64
@@ -25,7 +26,7 @@ type CarrierCheck struct {
 	checks []Check
 	// ample is limited if every member gives its limit.
 	limited, ample *simulation
-	// alone has, by their places, where the members that need a tight limit run with nobody ahead.
+	// alone has, by their places, where the members that give no limit run with nobody ahead.
 	alone map[int]seat
 }
 
@@ -33,8 +34,8 @@ type CarrierCheck struct {
 type Passage struct {
 	*Rider
 	Result Result
-	// Uses is the gas that it took, before what all those ahead of it did, and heaviest the most that one of those did.
-	Uses, before, heaviest uint64
+	// Uses is the gas that it took, and before what all those ahead of it did.
+	Uses, before uint64
 	// Untried means that it has passed, and that Result.Gas is a limit to try next.
 	Untried bool
 	// Unreached means that those before it left it no gas, and Shared that the whole carrier got no answer. Neither is its fault.
@@ -54,10 +55,10 @@ func (p *Plan) Carrier(terms *Carriage, signer common.Address, riders []*Rider) 
 			run = c.ample
 		}
 		c.checks[i] = p.member(r.Spec, r.After, seat{run, i})
-		if r.Spec.GasLimit != 0 || r.Spec.MaxFee.IsZero() {
+		if r.Spec.GasLimit != 0 {
 			continue
 		}
-		if i > 0 { // A max_fee must cover the whole limit, which so has no room for guesses.
+		if i > 0 {
 			run = p.simulate(terms, signer, riders[i:i+1], true)
 		}
 		c.alone[i] = seat{run, 0}
@@ -104,19 +105,17 @@ func (p *Plan) simulate(terms *Carriage, signer common.Address, riders []*Rider,
 // Passages reads the carrier's part of the plan's answers.
 func (c *CarrierCheck) Passages(answers []chain.Answer) []Passage {
 	passages := make([]Passage, len(c.riders))
-	var before, heaviest uint64
+	var before uint64
 	for i, r := range c.riders {
 		at, p := c.checks[i].seat, &passages[i]
 		run := at.asRun(&answers[at.query])
-		*p = Passage{Rider: r, Result: c.checks[i].Result(answers), Uses: run.Runs[0].GasUsed, before: before, heaviest: heaviest, Shared: run.Status != chain.Answered}
+		*p = Passage{Rider: r, Result: c.checks[i].Result(answers), Uses: run.Runs[0].GasUsed, before: before, Shared: run.Status != chain.Answered}
 		// The first member has nobody to blame, and so always gets a verdict.
 		p.Unreached = i > 0 && (at.unreached(&answers[at.query]) || p.Result.Passed && seat{c.limited, i}.unreached(&answers[c.limited.query]))
 		if p.Result.Passed && !p.Unreached && r.Spec.GasLimit == 0 {
 			c.size(p, i, answers)
 		}
-		if before += p.Uses; run.Runs[0].Succeeded {
-			heaviest = max(heaviest, p.Uses)
-		}
+		before += p.Uses
 	}
 	return passages
 }
@@ -125,15 +124,12 @@ func (c *CarrierCheck) Passages(answers []chain.Answer) []Passage {
 func (c *CarrierCheck) size(p *Passage, place int, answers []chain.Answer) {
 	sizing := Sizing{Gas: c.terms.Gas}
 	sizing.Most = p.most
-	estimate := c.terms.estimate(p)
-	if at, tight := c.alone[place]; tight {
-		run := at.asRun(&answers[at.query])
-		if run.Status != chain.Answered || run.Short {
-			p.Result = unknown("too few RPC endpoints have tried it alone: %s", run.Detail)
-			return
-		}
-		estimate = max(p.Uses, run.Runs[0].GasUsed)
+	alone := c.alone[place].asRun(&answers[c.alone[place].query])
+	if alone.Status != chain.Answered || alone.Short {
+		p.Result = unknown("too few RPC endpoints have tried its gas limit: %s", alone.Detail)
+		return
 	}
+	estimate := c.terms.estimate(p.Spec, max(p.Uses, alone.Runs[0].GasUsed))
 	trial := Trial{
 		Data: p.Spec.Call.Data, Estimate: min(estimate, p.most),
 		Tried: p.member.Call.Gas, HasMaxFee: !p.Spec.MaxFee.IsZero(),

@@ -19,8 +19,6 @@ const (
 	ownGas, ownGasEach = 10_000, 2_000
 	// generousGas is the first limit to try, and the allowance of a condition that states none. Neither is over a generousPart of a carrier.
 	generousGas, generousPart = 1_000_000, 8
-	// A member may use coldFactor times its gas if those before it, which have warmed its storage, are skipped.
-	coldFactor = 3
 	// A carrier's limit allows its members one part in growthPart more than they used.
 	growthPart = 32
 )
@@ -99,10 +97,12 @@ func (c *Carriage) firstLimit(item *wire.Item) uint64 {
 	return max(item.Gas, c.Generous())
 }
 
-// estimate returns the gas to allow a member for. Those ahead may be skipped on chain, and leave it work that they did in its check.
-func (c *Carriage) estimate(p *Passage) uint64 {
-	inherited := min(max((coldFactor-1)*p.Uses, p.heaviest), p.before)
-	return max(p.Uses+inherited, c.Generous()/maxSlack)
+// estimate returns the gas to allow for, given the most that a member has used.
+func (c *Carriage) estimate(spec *order.Spec, used uint64) uint64 {
+	if !spec.MaxFee.IsZero() { // That must cover its whole limit.
+		return used
+	}
+	return max(used, c.Generous()/maxSlack)
 }
 
 // need returns the gas that reaches each of some members.

@@ -1,7 +1,6 @@
 package lane
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 
@@ -13,28 +12,23 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
-// accrueOnce gives the puppet code whose first call pays for so many bytes of memory, as a market's first trade accrues its funding.
-func (r *guardRig) accrueOnce(bytes int) {
-	r.evm.SetCode(r.puppet, common.FromHex(fmt.Sprintf("5f54600e5762%06x5160015f555b00", bytes)), tracing.CodeChangeUnspecified)
-}
+// catchUp is code that pays for as many bytes of memory as its argument is over the last call's, as a trade accrues the funding that is due.
+const catchUp = "5f5460043503516004355f55"
 
-// The member ahead may be skipped on chain. A venue that catches the failure would then leave the next confirmed with no trade.
-func TestAMembersLimitCoversTheWorkThatOneAheadHasDoneForIt(t *testing.T) {
-	for name, c := range map[string]struct {
-		bytes  int
-		maxFee uint64
-	}{"heavy": {900_000, 0}, "light, with a max_fee": {400_000, params.Ether / 10}, "heavy, with a max_fee": {900_000, params.Ether / 10}} {
-		t.Run(name, func(t *testing.T) {
-			r := newGuardRig(t)
-			r.accrueOnce(c.bytes)
-			specs := []*order.Spec{r.spec(2_500_000, "idle"), with(r.spec(0, "idle"), func(s *order.Spec) { s.MaxFee = uint256.Int{c.maxFee} })}
-			if len(r.carry(specs...)) < 2 {
-				r.expectSigned(r.carry(specs...), 1, 2)
-			}
-			if members := r.signed[0].Manifest.Members; members[1].Gas < members[0].Uses {
-				t.Errorf("it has %d gas, and alone would need %d", members[1].Gas, members[0].Uses)
-			}
-		})
+// The members ahead may be skipped on chain. A venue that catches the failure would then leave the next confirmed with no trade.
+func TestAMembersLimitCoversTheWorkThatThoseAheadHaveDoneForIt(t *testing.T) {
+	for _, maxFee := range []uint64{0, params.Ether / 2} {
+		r := newGuardRig(t)
+		r.evm.SetCode(r.puppet, common.FromHex(catchUp), tracing.CodeChangeUnspecified)
+		last := with(r.spec(0, "spew", 900_000), func(s *order.Spec) { s.MaxFee = uint256.Int{maxFee} })
+		specs := []*order.Spec{r.spec(400_000, "spew", 300_000), r.spec(400_000, "spew", 600_000), r.spec(400_000, "spew", 900_000), last}
+		if len(r.carry(specs...)) < len(specs) {
+			r.expectSigned(r.carry(specs...), 1, 2, 3, 4)
+		}
+		limit := r.signed[0].Manifest.Members[3].Gas
+		if _, err := r.call(r.keeper, last.Call, limit); err != nil {
+			t.Errorf("with a max_fee of %d it has %d gas, and alone that ends in: %v", maxFee, limit, err)
+		}
 	}
 }
 
