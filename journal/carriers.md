@@ -60,7 +60,7 @@ No limit that Kestrel chooses is signed untried, since a call may skip its work 
 | Try one order of each function | Another order of that function may need more. |
 | **Simulate the carrier twice: with the limits to sign, and with all the gas for each member** | Chosen. A member's two records are its trial, for one more call a carrier. |
 
-A member's limit costs its carrier only headroom, and only once. So the first to try is a generous million, which usually passes at once. It also covers a member whose storage turns cold because those before it are skipped.
+A member's limit costs its carrier only headroom, and only once. So the first to try is a generous million, which usually passes at once. A member also [runs alone](#an-independent-test), since those before it may be skipped.
 An order with a `max_fee` gets a close limit instead, at the price of a second check. The second run may ask a node for twice a transaction's gas. One that refuses makes such orders ride in ever smaller carriers, unless they or their allow entry give a limit.
 
 A carrier's limit is what its members used, a thirty-second more, and the largest headroom. That is about 1.5 million over its use, and a lone order must reserve funds for it too. Bidding a tip for that headroom changed nothing on a calm day (982 against 980 ms), and was dropped.
@@ -88,3 +88,26 @@ With the whole cluster and Base alone, seeds 21 to 23 gave a p99 of 13.1, 12.2 a
 - Calls were 0.53, 0.47 and 0.33 an order, against 0.19 to 0.25 with three executors. Each executor polls for heads, and a bump still reads the nonce.
 - With two or three chains at once, those four cores were saturated, and leases moved 174 times in one run. Base then took 14 to 28 s, Arbitrum 20 to 26 s, and Ethereum 72 to 84 s against an ideal of 108. Late checks split batches, which costs gas.
   Splitting only after a second late check saved 1.5% of the gas and no time, and was dropped.
+
+## An independent test
+
+An independent tester, a model, tried to make one member harm another or get an untrue answer, on anvil and go-ethereum with a venue of its own.
+
+| Found | Mended by | Afterwards |
+|---|---|---|
+| **Three orders confirmed with no trade.** The member ahead had done their market's 1.5 million gas of accrual in the check, and was skipped on chain. The venue caught their lack of gas. With a `max_fee`, 400,000 was enough. | A member that gives no limit also runs alone. | All traded. |
+| A trader cancelled one member of each carrier. Thirty sound orders had 40 no-ops each in 80 s, and none ran. | An order rides alone after two lost carriers. | All confirmed within 10 s. |
+| A shunned member ended companions whose `rearm` was 0 or 1. | An order's last try rides alone. | All confirmed. |
+| Forty calls that revert behind one another took 60 s. | An order rides alone while its failure is unconfirmed. | About 12 s |
+| A lone order with two conditions of 900,000 gas waited for ever. | Its trial leaves gas for all its conditions, up to half a carrier. | It confirms. |
+| A revert string of 300 bytes showed as `0x08c379a0`. | Its start is shown. | |
+
+The first mend of the gas limit allowed each member the gas of the heaviest one ahead, at no cost in calls. A member behind three lighter ones still got too little, and so would one under any guess.
+Allowing for all those ahead would double a carrier's limit. The run alone costs one call on each endpoint, which a `gas_limit` in the order or its allow entry saves.
+
+Nine of ten orders confirmed with no trade at a venue that ignores a second call in one transaction. A receipt shows nothing of that, so the manual names it, and postconditions guard against it.
+
+These held: members that burn gas, revert hugely, grow in company or carry value; unreadable and huge conditions; short balances; revisions at 30 a second; each member's logs, revert data and webhook; shares to the wei; confined tokens; keys taken off the keepers' list; and mistyped configuration.
+It did not try published contracts, the two clients, the page, or a dishonest executor.
+
+It read what the simulation, the audit and the soak's judge had learnt of carriers. The audit and the soak's judge were no looser for plain orders. The simulation let a shared carrier's no-op end an order, and counted reverts that another member had caused. It no longer does. The audit still does both.
