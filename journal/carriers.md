@@ -110,4 +110,4 @@ Nine of ten orders confirmed with no trade at a venue that ignores a second call
 These held: members that burn gas, revert hugely, grow in company or carry value; unreadable and huge conditions; short balances; revisions at 30 a second; each member's logs, revert data and webhook; shares to the wei; confined tokens; keys taken off the keepers' list; and mistyped configuration.
 It did not try published contracts, the two clients, the page, or a dishonest executor.
 
-It read what the simulation, the audit and the soak's judge had learnt of carriers. The audit and the soak's judge were no looser for plain orders. The simulation let a shared carrier's no-op end an order, and counted reverts that another member had caused. It no longer does. The audit still does both.
+It read what the simulation, the audit and the soak's judge had learnt of carriers. The audit and the soak's judge were no looser for plain orders. The simulation and the audit let a shared carrier's no-op end an order, and counted reverts that another member had caused. Neither does now.

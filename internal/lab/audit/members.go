@@ -237,7 +237,7 @@ func (j *judge) checkMembersCause(s *story, tag []*story) {
 	for _, try := range s.allTries() {
 		if r, isNoop, own := try.mined(); !own || isNoop {
 			noops++
-		} else if r.calledInVain() {
+		} else if r.calledInVain() && (!try.isMember() || try.last.Seat.Place == 0) {
 			reverts++
 		}
 	}
@@ -251,6 +251,8 @@ func (j *judge) checkMembersCause(s *story, tag []*story) {
 	case reason == "reverted" && s.last.Seat.Place > 0:
 		j.violate(harmed, s.key, "it ended by a revert behind %d other members", s.last.Seat.Place)
 	case reason == "reverted" && (reverts > int(s.spec.RetryReverts) || j.barredFromRetry(s, tag)):
+	case slices.Contains(carriersTroubles, reason) && s.last.Seat.Size > 1:
+		j.violate(harmed, s.key, "it ended with %s in a carrier of %d", reason, s.last.Seat.Size)
 	case reason != "reverted" && noops > s.spec.rearms():
 	default:
 		j.violate(lostOrder, s.key, "it failed with %s after %d tries, and was owed another", reason, len(s.earlier)+1)
