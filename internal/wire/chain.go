@@ -55,6 +55,8 @@ type ChainState struct {
 	InOrder bool
 	// Book takes the place of Probes from version 6.
 	Book *BookChanges
+	// Intact means that the stores have run all along, so the journal cannot have gone back.
+	Intact bool
 }
 
 // Fingerprint sums up some accounts, so that one call shows whether any has changed. Zero means that there is none.

@@ -53,8 +53,8 @@ func Any[T any](s *Set, number uint64, now time.Time) *Ballot[T, T] {
 }
 
 // Nonces finds each signer's extremes over the Sound endpoints. One endpoint can move them.
-// A new leader signs nothing meanwhile, so once two have answered, a third is not waited for while its quota holds it back.
-func (s *Set) Nonces(now time.Time) *Ballot[[]chain.Nonces, []chain.Nonces] {
+// Unless thorough is set, once two have answered, a third is not waited for while its quota holds it back.
+func (s *Set) Nonces(thorough bool, now time.Time) *Ballot[[]chain.Nonces, []chain.Nonces] {
 	return newBallot(s, Queries, needSound, now, func(votes []vote[[]chain.Nonces], now time.Time) (extremes []chain.Nonces, ok bool, _ progress) {
 		var heard panel
 		for _, v := range votes {
@@ -70,7 +70,7 @@ func (s *Set) Nonces(now time.Time) *Ballot[[]chain.Nonces, []chain.Nonces] {
 			}
 		}
 		awaited := func(e *Endpoint) bool { return !slices.Contains(heard, e) && !e.Budget.overdrawn(now) }
-		return extremes, ok, progress{wanting: len(heard) < 2 || slices.ContainsFunc(s.all, awaited)}
+		return extremes, ok, progress{wanting: thorough || len(heard) < 2 || slices.ContainsFunc(s.all, awaited)}
 	})
 }
 

@@ -68,18 +68,21 @@ func TestEndpointsTakeTurnsAtBlocksUnlessFewHaveReceipts(t *testing.T) {
 }
 
 func TestPendingNoncesWaitForAThirdEndpointUnlessItsQuotaHoldsIt(t *testing.T) {
-	for _, refused := range []float64{0, 20} {
+	for _, c := range []struct {
+		refused         float64
+		thorough, skips bool
+	}{{}, {refused: 20, skips: true}, {refused: 20, thorough: true}} {
 		r := newRig(t, &node{}, &node{}, &node{})
-		ballot := r.Nonces(r.now)
+		ballot := r.Nonces(c.thorough, r.now)
 		tries, _, _ := ballot.Step(r.now)
 		for _, try := range tries {
-			try.Budget.Took(Reply{Through: 20, Refused: refused}, r.now)
+			try.Budget.Took(Reply{Through: 20, Refused: c.refused}, r.now)
 		}
 		for i, try := range tries[:2] {
 			ballot.Enter(try, []chain.Nonces{{}})
 			ballot.End(try, Answered, r.now)
-			if _, _, done := ballot.Step(r.now); done != (i == 1 && refused > 0) {
-				t.Errorf("after %d answers, with %.0f refused, done is %t", i+1, refused, done)
+			if _, _, done := ballot.Step(r.now); done != (i == 1 && c.skips) {
+				t.Errorf("after %d answers, with %+v, done is %t", i+1, c, done)
 			}
 		}
 	}

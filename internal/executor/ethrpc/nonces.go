@@ -2,17 +2,23 @@ package ethrpc
 
 import (
 	"context"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/valyala/fastjson"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/chain/endpoint"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
 // Nonces returns each signer's extremes over the sound endpoints. One endpoint can move them.
-func (c *Client) Nonces(ctx context.Context, signers []common.Address) ([]chain.Nonces, error) {
-	return hold(ctx, c, c.set.Nonces, whole(func(ctx context.Context, e *remote) ([]chain.Nonces, error) { return c.noncesOn(ctx, e, signers) }))
+// Only a thorough read waits for a third that is out of quota.
+func (c *Client) Nonces(ctx context.Context, signers []common.Address, thorough bool) ([]chain.Nonces, error) {
+	open := func(now time.Time) *endpoint.Ballot[[]chain.Nonces, []chain.Nonces] {
+		return c.set.Nonces(thorough, now)
+	}
+	return hold(ctx, c, open, whole(func(ctx context.Context, e *remote) ([]chain.Nonces, error) { return c.noncesOn(ctx, e, signers) }))
 }
 
 // noncesOn reads each signer's latest and pending nonce, and those of an address that can have none.

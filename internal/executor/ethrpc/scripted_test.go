@@ -186,7 +186,7 @@ func TestWrongChainIsNeverUsed(t *testing.T) {
 	requireAnswered(t, c.Read(t.Context(), genesis, nonceQueries(3)))
 	c.Send(t.Context(), testSigner, [][]byte{{1}}, false)
 	c.Send(t.Context(), testSigner, [][]byte{{1}}, true)
-	must.Get(c.Nonces(t.Context(), []common.Address{testSigner}))
+	must.Get(c.Nonces(t.Context(), []common.Address{testSigner}, true))
 	eventually(t, "the cause is logged", func() bool { return strings.Contains(c.logged.String(), "its chain ID is 5, not 77") })
 	if n := wrong.requests.Load(); n != 0 {
 		t.Errorf("%d requests went to the wrong chain", n)
@@ -339,7 +339,7 @@ func TestRetryAfterIsObeyed(t *testing.T) {
 	for range 3 {
 		c.Read(t.Context(), genesis, nonceQueries(1))
 		c.Send(t.Context(), testSigner, nil, false)
-		_, _ = c.Nonces(t.Context(), []common.Address{testSigner})
+		_, _ = c.Nonces(t.Context(), []common.Address{testSigner}, true)
 	}
 	if n := s.requests.Load(); n != 1 {
 		t.Errorf("%d requests, want 1", n)
@@ -416,7 +416,7 @@ func TestNoncesSpanEndpoints(t *testing.T) {
 	}
 	c := startScripted(t, with(3, 4), with(4, 9), &script{intercept: hang})
 	eventually(t, "the extremes of the two that answer", func() bool {
-		return must.Get(c.Nonces(t.Context(), []common.Address{testSigner}))[0] == chain.Nonces{Lowest: 3, Highest: 9}
+		return must.Get(c.Nonces(t.Context(), []common.Address{testSigner}, true))[0] == chain.Nonces{Lowest: 3, Highest: 9}
 	})
 }
 

@@ -63,6 +63,12 @@ func (f *Follower) wantsPools() (wanted, urgent bool) {
 	return urgent || f.state.Pools, urgent
 }
 
+// needsEveryPool reports whether transactions may be pending that the journal does not hold. An address's
+// all go to one endpoint, so no other need show them.
+func (f *Follower) needsEveryPool() bool {
+	return !f.state.Intact || f.state.Pools || len(f.state.Unstarted) > 0
+}
+
 // nextLook returns nil unless a look at the accounts is due. On a chain that may be idle, such as a
 // developer's, a balance can change without a block.
 func (f *Follower) nextLook(head chain.Head, now time.Duration) *look {
@@ -95,7 +101,7 @@ func (f *Follower) readAccounts(ctx context.Context, source Source, l *look, see
 	l.fingerprint = answers[len(answers)-1].Fingerprint()
 	var everywhere []chain.Nonces
 	if pools, _ := f.wantsPools(); pools {
-		everywhere, _ = source.Nonces(ctx, signers) // Without them, nothing is compared or started this time.
+		everywhere, _ = source.Nonces(ctx, signers, f.needsEveryPool()) // Without them, nothing is compared or started this time.
 	}
 	for i, signer := range signers {
 		nonce, balance := &answers[2*i], &answers[2*i+1]

@@ -39,7 +39,7 @@ type Source interface {
 	Try(at order.BlockRef, queries []chain.Query) <-chan []chain.Answer
 	// Finalized returns the agreed block that has the "finalized" tag.
 	Finalized(ctx context.Context) (order.BlockRef, error)
-	Nonces(ctx context.Context, signers []common.Address) ([]chain.Nonces, error)
+	Nonces(ctx context.Context, signers []common.Address, thorough bool) ([]chain.Nonces, error)
 	// Sole reports whether the chain has only one endpoint.
 	Sole() bool
 	// Go runs work in the background, for at most the profile's AgreementTimeout.

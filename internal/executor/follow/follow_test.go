@@ -340,7 +340,7 @@ func (b behind) Together(reads ...func(follow.Source)) {
 	}
 }
 
-func (behind) Nonces(_ context.Context, signers []common.Address) ([]chain.Nonces, error) {
+func (behind) Nonces(_ context.Context, signers []common.Address, _ bool) ([]chain.Nonces, error) {
 	return make([]chain.Nonces, len(signers)), nil
 }
 

@@ -263,8 +263,8 @@ func (f *follower) Finalized(context.Context) (order.BlockRef, error) {
 	})
 }
 
-func (f *follower) Nonces(_ context.Context, signers []common.Address) ([]chain.Nonces, error) {
-	return fetch(f, f.set.Nonces(f.clock()), func(n *node, try *endpoint.Try) func() ([]chain.Nonces, bool) {
+func (f *follower) Nonces(_ context.Context, signers []common.Address, thorough bool) ([]chain.Nonces, error) {
+	return fetch(f, f.set.Nonces(thorough, f.clock()), func(n *node, try *endpoint.Try) func() ([]chain.Nonces, bool) {
 		var list []chain.Nonces
 		for _, signer := range signers {
 			list = append(list, chain.Nonces{Lowest: n.falseNonce(n.head.nonces[keyOf(signer)]), Highest: n.reportedPending(keyOf(signer))})

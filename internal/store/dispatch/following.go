@@ -273,7 +273,7 @@ func (l *Leader) tellFollower(c *chainState, followed ledger.Followed) {
 	m := &wire.ChainState{
 		Chain: *c.state, Next: followed.Next, Explain: followed.Explain, Stopped: followed.Stopped, Compare: !c.matched,
 		Confirm: followed.Stopped && followed.Next == wanted.Confirm, AgreedTo: wanted.AgreedTo, Tag: rule.Tag, Pools: wanted.Pools,
-		Uncovered: l.uncovered(c), InOrder: wanted.InOrder,
+		Uncovered: l.uncovered(c), InOrder: wanted.InOrder, Intact: !l.mayHaveGoneBack(c),
 	}
 	if wanted.Base {
 		m.Next = wanted.Confirm

@@ -44,6 +44,8 @@ type shard struct {
 	maxQueued, maxWaiting, maxBytes int
 	// shards, unless zero, is how many there are.
 	shards int
+	// cold means that every store has restarted.
+	cold bool
 	// The executor answers each look, unless it is blind. The head is so many blocks ahead of the cursor, and has those nonces, or zero.
 	blind  bool
 	ahead  uint64
@@ -91,6 +93,7 @@ func (s *shard) restart(t testing.TB) {
 	cfg.Witnesses, cfg.Policy = s.witnesses, func(uint64) *policy.Rules { return s.rules }
 	cfg.Tuning.Lease, cfg.Tuning.MaxCheckAge = cmp.Or(s.lease, time.Hour), cmp.Or(s.maxCheckAge, time.Hour)
 	cfg.Tuning.MaxQueued, cfg.Tuning.MaxWaiting = cmp.Or(s.maxQueued, cfg.Tuning.MaxQueued), cmp.Or(s.maxWaiting, cfg.Tuning.MaxWaiting)
+	cfg.Cold = s.cold
 	cfg.MaxBytes, cfg.MarkSecret, cfg.Backup = s.maxBytes, secret, s.backup
 	s.Leader, s.proposed, s.executor, s.signer = dispatch.New(cfg, s.ledger, s, 1, s.now), nil, &peer{}, &peer{}
 	s.Connect(s.executor, pki.Identity{Name: "executor", Role: pki.Executor})

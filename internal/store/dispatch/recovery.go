@@ -57,11 +57,14 @@ func (l *Leader) awaitsUpgrade() bool { return l.ledger.Recovering() && l.ledger
 // lanePatience bounds awaitsLanes, since a key in the leader's file alone never gets a lane.
 const lanePatience = 10 * time.Second
 
+func (l *Leader) mayHaveGoneBack(c *chainState) bool {
+	return l.ledger.Recovering() || l.cfg.Cold || l.ledger.Restarted(c.state.ID)
+}
+
 // awaitsLanes reports whether stores that may have gone back are about to get lanes that are newer than their state.
 // A block is read only once, so none is read before them.
 func (l *Leader) awaitsLanes(c *chainState) bool {
-	mayHaveGoneBack := l.ledger.Recovering() || l.cfg.Cold || l.ledger.Restarted(c.state.ID)
-	configured := mayHaveGoneBack && l.now.Monotonic-l.began.Monotonic < lanePatience && len(l.missingLanes()) > 0
+	configured := l.mayHaveGoneBack(c) && l.now.Monotonic-l.began.Monotonic < lanePatience && len(l.missingLanes()) > 0
 	return configured || len(l.lostLanes()) > 0
 }
 

@@ -1,6 +1,7 @@
 package dispatch_test
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"testing"
@@ -33,5 +34,28 @@ func TestNoChainIsFollowedBeforeTheWitnessesAreHeard(t *testing.T) {
 	view := s.ledger.Recovery([]wire.LaneWindow{{Lane: lane, Window: 1}})
 	if !view.Active || !strings.Contains(view.Lanes[0].Unwatched, "below nonce 7") {
 		t.Errorf("the recovery is %+v", view)
+	}
+}
+
+// Bug 173.
+func TestAFollowerIsToldWhetherTheJournalMayHaveGoneBack(t *testing.T) {
+	s := &shard{now: dispatch.Clock{Monotonic: time.Second, Wall: 1}}
+	intact := func(cold bool) bool {
+		s.save()
+		s.cold = cold
+		s.restart(t)
+		var told *wire.ChainState
+		for _, m := range s.executor.heard {
+			told = cmp.Or(m.ChainState, told)
+		}
+		return told.Intact
+	}
+	s.restart(t)
+	s.receive(t, story()[0])
+	if !intact(false) {
+		t.Error("a change of leader puts the journal in doubt")
+	}
+	if intact(true) || intact(false) {
+		t.Error("it counts as intact, although no leader has compared it since every store restarted")
 	}
 }
