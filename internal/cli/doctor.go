@@ -58,7 +58,7 @@ func (c *doctorCmd) Run(ctx context.Context) error {
 			perBlock := min(survey.GasLimit/orderGas, uint64(min(len(cluster.Keys)*chain.Window, chain.MaxInFlight)))
 			_, _ = fmt.Fprintf(out, "  At most %.0f orders of %d gas a second, by the blocks' gas limit and the keys. A provider's quota may allow fewer.\n",
 				float64(perBlock)/survey.BlockTime.Seconds(), orderGas)
-			workload{survey.BlockTime, cluster.Shards, min(len(survey.Endpoints), 2), int(c.Triggers), c.Rate}.print(out)
+			workload{survey.BlockTime, cluster.Shards, len(survey.Endpoints), int(c.Triggers), c.Rate}.print(out)
 		}
 		if err := out.Flush(); err != nil {
 			return err

@@ -14,16 +14,15 @@ const (
 	month = 30 * 24 * time.Hour
 	// Resting triggers are swept so many to a call, with a canary, once in a period.
 	triggersPerCall, sweepPeriod = 500, 6 * time.Second
-	// loneOrderCalls is what each agreeing endpoint is asked for an order that shares its check with no other.
-	loneOrderCalls = 4
+	// loneOrderCalls is what each endpoint is asked for an order that gives no gas limit, and shares its check with no other.
+	loneOrderCalls = 10
 )
 
 // workload is what a cluster is expected to do on one chain.
 type workload struct {
-	blockTime time.Duration
-	// opinions is how many endpoints must agree.
-	shards, opinions, triggers int
-	ordersPerSecond            float64
+	blockTime                   time.Duration
+	shards, endpoints, triggers int
+	ordersPerSecond             float64
 }
 
 // expense is what one kind of work asks of all endpoints together in a month.
@@ -39,12 +38,12 @@ func (w workload) expenses() []expense {
 		e.units += perSecond * month.Seconds() * usual.Weight(method)
 	}
 	blocks, triggers, orders := expense{work: "following"}, expense{work: "triggers"}, expense{work: "orders"}
-	blockReads := float64(w.shards*w.opinions) / w.blockTime.Seconds()
+	blockReads := float64(w.shards*min(w.endpoints, 2)) / w.blockTime.Seconds()
 	add(&blocks, blockReads, "eth_getBlockReceipts")
 	if w.triggers > 0 {
 		add(&triggers, 2*blockReads+2*math.Floor(float64(w.triggers)/triggersPerCall)/sweepPeriod.Seconds(), "eth_call")
 	}
-	add(&orders, w.ordersPerSecond*float64(w.opinions*loneOrderCalls), "eth_call")
+	add(&orders, w.ordersPerSecond*float64(w.endpoints*loneOrderCalls), "eth_call")
 	add(&orders, w.ordersPerSecond, "eth_sendRawTransaction")
 	add(&orders, w.ordersPerSecond, "eth_getTransactionCount")
 	return []expense{blocks, triggers, orders, {"in all", blocks.calls + triggers.calls + orders.calls, blocks.units + triggers.units + orders.units}}
