@@ -22,7 +22,7 @@ Others' tips add one whole block in 3 s, or 330 units a second, and the final bl
 | A third endpoint is asked for a block only if two do not agree | Its receipts in R1 fell from 1,380 units a second to 400. Fewer refusals helped too. | A hung endpoint delays agreement by 200 ms. A third endpoint's false receipts are seen only in its turn. |
 | One block's tips stand for 3 s of blocks with room | The idle row. Before, a block was skipped only if it was under a twentieth full, which Base never is. | A cascade's first tips may be a few seconds old. |
 | Our receipts are picked, where that halves the price | The calm row, with a quota. With none known, blocks are read whole, since the weights are a guess. | A round trip, for triggers too, and a call for each receipt |
-| A new leader's comparison of nonces waits for no third endpoint that is out of quota | R4's slowest urgent order fell from 15.4 s to between 3.0 and 7.6 s, together with the rows above. The log showed 34 calls going to a browned-out provider eight at a time, and the follower replaced before they ended. | A transaction that only that endpoint's pool holds is missed, as if it were down. |
+| A new leader's comparison of nonces waits for no third endpoint that is out of quota | R4's slowest urgent order fell from 15.4 s to between 3.0 and 7.6 s, together with the rows above. The log showed 34 calls going to a browned-out provider eight at a time, and the follower replaced before they ended. | A transaction that only that endpoint's pool holds is missed, so it is done only where the journal cannot have gone back ([bug 173](bug-173-unread-pool.md)). |
 
 `eth_feeHistory` would give each block's tips for 20 units, but they include ours, and some endpoints lack it. Asking the leader for its attempts would save picking's round trip,
 but needs the nonces as proof, and pays for each receipt that is not mined yet. I built neither.
@@ -44,3 +44,18 @@ A lane judged its slots only when the store's cursor moved. If a transaction was
 
 It does not resend a slot that the store has seen mined. Only the store knows whether the reorg has also undone that order's prerequisite, and a follower that has reported the block is near the head anyway.
 R4's longest gap was 5.3 s before and 3.6 to 5.2 s after, so there the rule gains little. In the simulation, with no block readable, the gap closes within 2.5 s and otherwise stays open.
+
+## An independent test
+
+An independent tester, a model, ran real processes against the simulator. The quickest endpoint told twelve lies in turn, such as false senders, hashes and statuses, missing transactions and logs, and a fork.
+Each came with a reorg, and some with a killed leader, or with a second endpoint out of quota. The four runs had about 750 orders each: plain and guarded, with one shard and two, two endpoints and three, and quotas configured and learnt.
+Every order ran once, and was confirmed in its true block. Nothing halted without cause. With three endpoints, an outside transaction that the liar hid halted its lane within a second.
+
+| Found | Outcome |
+|---|---|
+| After a rollback, orders ran twice because a third endpoint's nonces were skipped | [Bug 173](bug-173-unread-pool.md), mended |
+| A tenth of the quotas carries far under a tenth of the orders | [Bug 174](bug-174-a-tenth-of-a-quota.md), open |
+| `doctor` counted 10 calls for an order. On three endpoints one took 31, or 16 with `gas_limit`, and 19 at 23 orders a second. At rest it said 25 million calls a month, and 24 were measured. | It now counts 32. Its figure for triggers was not measured. |
+| One endpoint's false statuses raised `orders_reverting` for about 30 s, though no order ended by them | Not mended |
+
+The tester read this work's changes to the simulation, and found no judge looser. No script's expectation changed. Not tried: go-ethereum, an upgrade under load, and real public hosts.
