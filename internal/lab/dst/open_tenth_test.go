@@ -11,7 +11,7 @@ import (
 func TestOpenBug174ATenthOfAQuotaCarriesATenthOfTheOrders(t *testing.T) {
 	knownbug.Expect(t, 174)
 	onFirstSeeds(t, 8, func(t *testing.T) {
-		behindProviders(t, 300, func(w *world, c *modelChain) {
+		behindProviders(t, 400, func(w *world, c *modelChain) {
 			specs := slices.Concat(w.submitPlain(c, 1000), w.submitPlain(c, 1000), w.submitPlain(c, 1000))
 			rate := func(span time.Duration) float64 {
 				w.run(span) // The limits are found.
