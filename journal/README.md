@@ -178,3 +178,4 @@ Each has who found it, its cause, its fix and what that cost. The README lists [
 | [172](bug-172-outgrown-and-unaffordable.md) | A call that outgrew its gas limit held its lane for ever |
 | [173](bug-173-unread-pool.md) | A rollback went unnoticed beside an endpoint that was out of quota |
 | [174](bug-174-a-tenth-of-a-quota.md) | A tenth of a quota carries far under a tenth of the orders |
+| [175](bug-175-third-endpoint-gets-no-send.md) | A sound third endpoint never got a send that two others lost |

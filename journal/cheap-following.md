@@ -50,11 +50,13 @@ R4's longest gap was 5.3 s before and 3.6 to 5.2 s after, so there the rule gain
 An independent tester, a model, ran real processes against the simulator. The quickest endpoint told twelve lies in turn, such as false senders, hashes and statuses, missing transactions and logs, and a fork.
 Each came with a reorg, and some with a killed leader, or with a second endpoint out of quota. The four runs had about 750 orders each: plain and guarded, with one shard and two, two endpoints and three, and quotas configured and learnt.
 Every order ran once, and was confirmed in its true block. Nothing halted without cause. With three endpoints, an outside transaction that the liar hid halted its lane within a second.
+On anvil, with quotas configured, false senders and six reorgs, 150 orders ended truly, and the outside transaction was seen.
 
 | Found | Outcome |
 |---|---|
 | After a rollback, orders ran twice because a third endpoint's nonces were skipped | [Bug 173](bug-173-unread-pool.md), mended |
 | A tenth of the quotas carries far under a tenth of the orders | [Bug 174](bug-174-a-tenth-of-a-quota.md), open |
+| Sends that two endpoints lost never reached the third | [Bug 175](bug-175-third-endpoint-gets-no-send.md), mended |
 | `doctor` counted 10 calls for an order. On three endpoints one took 31, or 16 with `gas_limit`, and 19 at 23 orders a second. At rest it said 25 million calls a month, and 24 were measured. | It now counts 32. Its figure for triggers was not measured. |
 | One endpoint's false statuses raised `orders_reverting` for about 30 s, though no order ended by them | Not mended |
 

@@ -99,8 +99,9 @@ func (s *Set) Route(signer common.Address, nonces Span, retry bool, tried []*End
 		*r = route{home: e, last: r.last, mined: r.mined}
 	case other == nil || nonces.empty() || nonces.From < max(r.given.From, r.mined) || nonces.From >= r.given.To: // It repeats nothing.
 	case now.Sub(r.movedAt) < s.trial() && r.leftAt >= r.mined: // A bump may follow a resend at once.
-	case r.leftAt >= r.mined && !r.movedAt.IsZero(), // Both have had it, so whichever gets it mined shows nothing of the other.
-		!r.missed && !bad(other): // Nor does a better price, or a block with room.
+	case r.leftAt >= r.mined && !r.movedAt.IsZero(): // Two have had it, so each gets a turn, and whichever gets it mined shows nothing of the others.
+		*r = route{home: cmp.Or(s.nextAfter(r.home, bad), other), last: r.last, mined: r.mined, leftAt: nonces.From, movedAt: now}
+	case !r.missed && !bad(other): // Nor does a better price, or a block with room.
 		*r = route{home: other, last: r.last, mined: r.mined, leftAt: nonces.From, movedAt: now}
 	case !other.losesSends(now) || bad(r.home):
 		*r = route{home: other, last: r.last, mined: r.mined, left: r.home, leftAt: nonces.From, movedAt: now}
@@ -127,6 +128,17 @@ func (s *Set) Route(signer common.Address, nonces Span, retry bool, tried []*End
 	}
 	r.last = e
 	return e
+}
+
+// nextAfter goes round the list from an endpoint, and returns the first other that is not passed over, or nil.
+func (s *Set) nextAfter(e *Endpoint, passedOver func(*Endpoint) bool) *Endpoint {
+	i := slices.Index(s.all, e)
+	for _, next := range slices.Concat(s.all[i+1:], s.all[:i]) {
+		if !passedOver(next) {
+			return next
+		}
+	}
+	return nil
 }
 
 // Allow returns how many of a signer's transactions the budget of the endpoint that Route gave has room for.

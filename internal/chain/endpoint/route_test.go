@@ -120,3 +120,17 @@ func TestAStuckNonceReachesEvenAnEndpointWithABadName(t *testing.T) {
 		t.Error("the other endpoint is never tried")
 	}
 }
+
+// Bug 175.
+func TestANonceThatTwoEndpointsLoseGoesToAThird(t *testing.T) {
+	r := newRig(t, &node{trip: 30 * ms}, &node{trip: 70 * ms}, &node{trip: 150 * ms})
+	var given [3]bool
+	for range given {
+		given[r.send(1, 0, 1, false)] = true
+		r.Missed(common.Address{1})
+		r.pass(r.trial())
+	}
+	if given != [3]bool{true, true, true} {
+		t.Errorf("those that got it are %v", given)
+	}
+}
