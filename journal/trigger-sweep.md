@@ -68,13 +68,13 @@ These runs had 24 executors and 20,000 resting stops, on seven cores of a machin
 
 | | First stop sent, ms | The cascade's time, s |
 |---|---|---|
-| All at once | 584, 1,550, 1,660, 2,197 | 12.8 to 16.3 |
-| With 32 ahead | 371, 670, 727, 1,082 | 13.8 to 14.4 |
+| All at once | 460; 584; 1,550; 1,660; 2,197; 2,319 | 12.2 to 19.8 |
+| With 32 ahead | 371; 427; 670; 727; 1,082; 1,144 | 12.4 to 19.3 |
 
 On a quieter machine it was 464 ms without, and 491 and 508 with. So the longest waits are halved, but **0.5 s is still missed** in most runs. Traces show two causes.
 A block that comes during the check brings a second one, for 130 to 190 ms. And a follower makes one pass at a time, and reports readings only with that pass's blocks, so a slow pass made a stop due after 470 to 600 ms in place of 150.
 Reading near triggers apart from the blocks would mend the second, and is not built. Where distant endpoints have no quota, the rest of a burst loses up to 400 ms. That cost was not measured.
-In three of the eight runs, one of them with 32 ahead, crossed positions took 3 to 8 s to fall due. That was not traced.
+In five of the twelve runs, two of them with 32 ahead, crossed positions took 3 to 19 s to fall due. That was not traced.
 
 ## A stop in 125 ms: not built
 
