@@ -179,3 +179,4 @@ Each has who found it, its cause, its fix and what that cost. The README lists [
 | [173](bug-173-unread-pool.md) | A rollback went unnoticed beside an endpoint that was out of quota |
 | [174](bug-174-a-tenth-of-a-quota.md) | A tenth of a quota carries far under a tenth of the orders |
 | [175](bug-175-third-endpoint-gets-no-send.md) | A sound third endpoint never got a send that two others lost |
+| [176](bug-176-skips-without-rest.md) | An order that is always skipped never rests where finality is quick |
