@@ -6,7 +6,7 @@ Version 5 confirmed that order with no trade, so the bug was never released.
 
 **The cause.** The lane owed the call a resend, which it would never make. [The clock](one-clock.md) stops while a lane fails to do what it owes, since that is how an outage shows.
 
-A test of the lane then found a second fault. A resend does not wait for runs that get no answer, so one such recheck sent the call again with the limit that was known to skip its work.
+A test of the lane then found a second fault. A resend did not wait for runs that got no answer, so one such recheck sent the call again with the limit that was known to skip its work.
 
 | Option | Verdict |
 |---|---|
@@ -17,3 +17,9 @@ A test of the lane then found a second fault. A resend does not wait for runs th
 
 A limit that has failed a trial now stays failed until it passes another. A new holder of the lane does not know of that, and tries the limit itself.
 On real processes the no-op came after 25 s, and the next try traded once, within its `max_fee`. The rule costs no calls.
+
+## A resend without its trial
+
+With one of two endpoints refusing only `eth_simulateV1` for its rate limit, a lost call was sent again untried, and confirmed with no trade. A quota can do that, since the runs are the heaviest calls of a check.
+So a resend now follows the bump's rule: it waits up to 10 s for the runs, and then gets all the gas. That wait, and the checks repeated during it, are the price.
+If only one endpoint answers the check itself, nothing can be signed, and waiting would leave a gap for as long as that lasts. The call then goes out as it is, as a block could have taken it anyway.

@@ -82,3 +82,18 @@ Refusals come in the first seconds, before any limit is known, and whenever the 
 
 In two runs of the plain R4 with 3,000 orders, none was lost, and the slowest urgent order took 4.4 and 5.4 s, where 3 s is allowed. The longest gap of the first was 3.3 s.
 In the second, lanes had room half a second after the faults, and the leader handed out nothing for 5 s while the chain's follower caught up. The wait for unread blocks is the likely cause.
+
+## What a tester found
+
+An independent tester, a model, ran cascades of 80 to 400 orders on go-ethereum and on anvil, which made blocks 0.1 to 3.5 s apart. Three gateways allowed from 600 units a second to any number.
+One of them gave stale state, hid a gas limit's effect, lagged, swallowed sends, hung on large requests or reset at overrides. No order traded twice or on a false check, and no sound one failed.
+Of 923 orders whose precondition had just turned false, beside a lagging endpoint, none was signed. Behind 600 units a second, 80 orders took 58 s, and version 5 had confirmed none after 90 s.
+
+| Find | Now |
+|---|---|
+| A call that outgrew its gas limit could hold its lane for ever, or be sent again untried | [Bug 172](bug-172-outgrown-and-unaffordable.md) |
+| When a large check's two endpoints disagreed, the third was asked only after a timer | It is asked at once. In a test the check takes 190 ms, from 300. |
+| A lagging endpoint's unused credit counted as room for checks, which then overran the poorest quota. 161 orders took 84 s, and 69 s on version 5. | It counts only if too few others keep up. They took 71 s, and that quota refused a third as many calls. |
+
+Beside a lying endpoint, 400 orders took 24 to 28 s in four runs, and 15 to 20 s on version 5. In one run after these mends, on a calmer machine, they took 14 s and 15 s.
+The changed tests were read, and no judge is looser. It did not try an endpoint on a real fork, urgent orders behind a shunned one, reth, Nethermind or Nitro.

@@ -41,7 +41,7 @@ An estimate of exactly 21,000 used to mean that no code runs. Under Glamsterdam 
 A tester found two more ways to be confirmed with no trade.
 
 **A bump kept a limit that had gone bad.** Its check only asked whether the call reverts. Now every recheck of a limit that Kestrel chose repeats the two runs, which costs two calls on each of two endpoints.
-If they differ, the old attempt is not sent again, and a bump has all the gas. If they are not answered, a bump waits and then gets all the gas, as a new order does. A resend goes on, or a fault of one method would open a gap.
+If they differ, the old attempt is not sent again, and a bump has all the gas. If they are not answered, a bump waits and then gets all the gas, as a new order does. A resend first went on without them, which was part of [bug 172](bug-172-outgrown-and-unaffordable.md).
 Behind a quota of 300 calls a second, the dearer rechecks cut the simulation's cascade from 51 orders a second to 48, over 16 seeds. Taking a third as many at once gives 49.
 Climbing to a smaller limit would save reserved funds, and cost a round trip for each step while the old attempt can still be mined. Nothing helps a call that a block takes before any recheck, and the guarantees say so.
 

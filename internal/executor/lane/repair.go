@@ -375,10 +375,11 @@ func (l *Lane) judgeLimit(j *job, c *repairCase, result *check.Result, answers [
 	switch {
 	case fit == outgrown, c.resizing && (need > gas || gas > j.head.GasLimit):
 		s.checkedAt, s.checkedOn = 0, order.BlockRef{}
-	case fit == untriable && c.bump:
-	default: // Only a new signature waits for the runs.
+	case fit == fits, !l.mayRestOn(result): // One endpoint's word allows no trial and no bump, so waiting would leave a gap.
 		s.checkedAt, s.checkedOn, s.starved, s.Gas, s.restUntil = j.began, j.head.BlockRef, false, gas, 0
 		return fit == fits
+	case fit == unanswered:
+		return false
 	}
 	all := min(j.head.GasLimit, l.cfg.Policy.MaxGas)
 	s.starved, s.restUntil = true, l.now+restPeriod

@@ -119,3 +119,25 @@ func TestAnOutgrownCallIsNotSentAgainUntilATrialPasses(t *testing.T) {
 		t.Error("it is not sent, though its limit is enough again")
 	}
 }
+
+// Bug 172. A rate limit may refuse the runs, which come last and weigh most, and let the rest of a check through.
+func TestAResendWhoseLimitCannotBeTriedWaitsAndThenGetsAllTheGas(t *testing.T) {
+	for _, oneEndpoint := range []bool{false, true} {
+		r := gatedRig(chain.Unanswered, callGas+1)
+		r.alter = func(q *chain.Query, a *chain.Answer) {
+			if a.Alone, a.Short = oneEndpoint, oneEndpoint; q.Kind == chain.Simulate {
+				*a = chain.Answer{}
+			}
+		}
+		r.run(simulationPatience / 2)
+		r.node, r.sends = r.answering(chain.Acknowledged), 0
+		// Nothing can be signed on one endpoint's word, so the call goes out as it is.
+		if r.run(simulationPatience / 2); (r.sends > 0) != oneEndpoint {
+			t.Fatalf("one endpoint: %t, and it was sent %d times", oneEndpoint, r.sends)
+		}
+		r.run(8 * time.Second)
+		if attempts := r.orders[0].Attempts; !oneEndpoint && (len(attempts) < 2 || attempts[1].Fees.Gas != r.cfg.Policy.MaxGas) {
+			t.Errorf("its attempts are %+v", attempts)
+		}
+	}
+}
