@@ -199,7 +199,7 @@ type Answer struct {
 	Earlier *Earlier
 	// Later, unless nil, is one endpoint's answer at a block that it got during a check, which must not fail on that either.
 	Later *Earlier
-	// Runs are the worst that any endpoint made, and Voices what each did.
+	// Runs are the worst that any endpoint made, and Voices what each did. An answer that is Unknown for want of a second keeps them.
 	Runs   []Run
 	Voices []Voice
 	// Limit, if set, is the node's limit that the query may have met.

@@ -62,8 +62,12 @@ func (l *Lane) readRetrial(j *job, c *repairCase, answers []chain.Answer) fit {
 	}
 	trial := check.Trial{Tried: c.retrial.limit}
 	l.sizing(&j.head).Fill(&trial, c.retrial.runs, c.check, answers)
-	l.simulations.note(&trial, l.now)
+	if !c.result(answers).Alone { // Otherwise the runs are not what is lacking, and must go on.
+		l.simulations.note(&trial, l.now)
+	}
 	switch {
+	case trial.Unanswered != nil && c.retrial.runs.Differ(answers): // One endpoint's word passes no limit, but holds one back.
+		return outgrown
 	case trial.Unanswered != nil:
 		return unanswered
 	case *trial.Limited != *trial.Ample || trial.Ample.Floored:
