@@ -17,7 +17,7 @@ Figures here are as they were measured then. [docs/performance.md](../docs/perfo
 | On chain | [The guard's contract, and the lens](guard-contract.md), [how clients see guarded orders](guarded-orders-in-the-api.md), [filling, checking and signing carriers](carriers.md), [carriers in the ledger](carriers-in-the-ledger.md) |
 | Evidence | [The audit](audit.md), [fault runs](fault-runs.md), [simulation](simulation.md), [judging carriers](judging-carriers.md), [a sweep of version 6](version-6-sweep.md), [simulating full chains and lasting faults](simulating-full-chains.md), [the model check](model-check.md), [the gate's model check](gate-model-check.md), [the independent check](independent-check.md), [the record of version 6](version-6-record.md), [checking changed judges](judges-checked.md), [the soak](soak.md), [separate machines](separate-machines.md) |
 | The code | [The tree, its layers, and invariants in types](tree.md), [the product's size at version 4](size.md) and [at version 6](version-6-size.md) |
-| Measuring | [The first release's figures](first-release-figures.md), [those of version 3](version-3-figures.md), [of version 4](version-4-figures.md) and [of version 5](version-5-figures.md), [whether it is slower than version 3](no-worse-than-before.md), [the baseline](baseline.md), [real conditions](real-conditions.md), [a cascade on a full chain](full-chain-figures.md), [what distrust costs](cost-of-distrust.md), [the roofline](roofline.md), [the benchmark's rig](benchmark-rig.md), [a cluster on one machine](local-cluster.md) |
+| Measuring | [The first release's figures](first-release-figures.md), [those of version 3](version-3-figures.md), [of version 4](version-4-figures.md) and [of version 5](version-5-figures.md), [whether it is slower than version 3](no-worse-than-before.md), [the baseline](baseline.md), [real conditions](real-conditions.md), [version 6 under them](guard-figures.md), [a cascade on a full chain](full-chain-figures.md), [what distrust costs](cost-of-distrust.md), [the roofline](roofline.md), [the benchmark's rig](benchmark-rig.md), [a cluster on one machine](local-cluster.md) |
 
 ## Bugs
 
@@ -175,9 +175,11 @@ Each has who found it, its cause, its fix and what that cost. The README lists [
 | [167](bug-167-quota-not-configured.md) | A quota that is not configured was found slowly |
 | [168](bug-168-raise-without-a-chance.md) | An order that expires before any block raises the tip |
 | [169](bug-169-most-sends-fail.md) | A gap can pass 60 s while most sends fail |
+| [170](bug-170-sweep-swamps-an-endpoint.md) | The sweep swamps a slow endpoint |
 | [171](bug-171-carrier-on-a-dead-lane.md) | A carrier on a dead lane holds its members |
 | [172](bug-172-outgrown-and-unaffordable.md) | A call that outgrew its gas limit held its lane for ever |
 | [173](bug-173-unread-pool.md) | A rollback went unnoticed beside an endpoint that was out of quota |
 | [174](bug-174-a-tenth-of-a-quota.md) | A tenth of a quota carries far under a tenth of the orders |
 | [175](bug-175-third-endpoint-gets-no-send.md) | A sound third endpoint never got a send that two others lost |
 | [176](bug-176-skips-without-rest.md) | An order that is always skipped never rests where finality is quick |
+| [177](bug-177-second-call-ignored.md) | Guarded orders are confirmed with no trade at a venue that ignores a second call |

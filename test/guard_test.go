@@ -35,8 +35,8 @@ func TestGuardedOrdersOnChainsThatWeDidNotWrite(t *testing.T) {
 const stopMarket, stopPrice = 1, 2400
 
 // startGuarded mines until the guard is deployed and every lane is healthy.
-func startGuarded(n *node) *dev {
-	d := startDev(n, n.url, "--guard", "--confirmations", "2", "--shards", "2")
+func startGuarded(n *node, flags ...string) *dev {
+	d := startDev(n, n.url, append(flags, "--guard", "--confirmations", "2", "--shards", "2")...)
 	n.fund(append(d.info.Addresses, d.info.GuardOwner))
 	n.mine()
 	eventually(n.t, "the guard is sent", func() bool { return must.Get(n.PendingNonceAt(d.ctx(), d.info.GuardOwner)) > 0 })
