@@ -69,3 +69,14 @@ It missed a block, and a normal order was journaled before it in the next one to
 - No judge compares a member's `logs` with the receipt's.
 - The audit asks that an exclusive member was checked behind the one before. Only the simulation also asks that no reorg could swap them.
 - The soak's judge leaves the reasons of a carried order's earlier tries to the audit.
+
+## An independent check of changed judges
+
+A reviewer, a model, read the changes up to d6b01abe, and ran none of the changed tests.
+
+- `followsATry` is looser, and was not restored. While miners want more than the ceiling, it excuses a carrier's gap if any member has an earlier try without a record. That may be a try that is only pending.
+- `endsAnOutage` excuses only those behind a no-op that nodes held, and that was mined at its whole ceiling. The first nonce keeps its 60 s.
+- Bug 167's bounds are those of 111ccfb0. Its open test now searches 200 seeds, not 8. The other changed judges are as strict or stricter.
+
+These failures have no number and no test: seed 45827 above, [82001078, 82001804 and 82003170](bug-87-model-chain-runs.md), and guarded seed 81000638 with `-full 1 -slow 0.4`.
+In that one the ledger refused to fail a member after a final block's reorg ("it forgets a try that has run"), and falsely halted the chain. The seed's run has changed since, but no fix was aimed at it.
