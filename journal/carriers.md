@@ -111,3 +111,9 @@ These held: members that burn gas, revert hugely, grow in company or carry value
 It did not try published contracts, the two clients, the page, or a dishonest executor.
 
 It read what the simulation, the audit and the soak's judge had learnt of carriers. The audit and the soak's judge were no looser for plain orders. The simulation and the audit let a shared carrier's no-op end an order, and counted reverts that another member had caused. Neither does now.
+
+## One lagging endpoint held every guarded order
+
+An independent tester, a model, found that 15 of 16 guarded orders stayed queued while one of two endpoints was a block behind. Plain orders went on, and `status` said healthy.
+Such a check is also read at the lagging endpoint's head. Its answers were copied field by field, without a carrier's records, and so looked malformed. They are now copied whole.
+The simulation passed with this fault, so it does not yet require guarded orders to go on beside a lagging endpoint.

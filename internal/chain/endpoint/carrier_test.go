@@ -30,3 +30,11 @@ func TestEndpointsMustAgreeOnEachMembersOutcomeAndNotOnItsGas(t *testing.T) {
 		}
 	}
 }
+
+func TestEveryVoiceKeepsACarriersRecordsBesideALaggingEndpoint(t *testing.T) {
+	r := newRig(t, &node{trip: ms}, &node{trip: ms, lag: 1000 * ms})
+	a, _ := r.read(Check, chain.Query{Kind: chain.Call, From: [20]byte{1}, Carrier: true})
+	if a.Earlier == nil || len(a.Voices) != 3 || slices.ContainsFunc(a.Voices, func(v chain.Voice) bool { return v.Records != string(a.Data) }) {
+		t.Errorf("%+v", a)
+	}
+}

@@ -369,7 +369,8 @@ func (r *Reading) conclude(answers []chain.Answer, now time.Time) {
 		default:
 			takeWorse(&r.queries[i], &answers[i], &before)
 			for _, voice := range before.Voices {
-				answers[i].Voices = append(answers[i].Voices, chain.Voice{Source: ^voice.Source, Run: voice.Run})
+				voice.Source = ^voice.Source
+				answers[i].Voices = append(answers[i].Voices, voice)
 			}
 			answers[i].Earlier, answers[i].Alone, answers[i].Short = &chain.Earlier{Block: second.block, Answer: before}, before.Alone, before.Short
 		}

@@ -93,7 +93,10 @@ func (k *checker) followsATry(o *order.Order) bool {
 	if !o.IsCarrier() {
 		return len(o.Tries) > 0
 	}
-	lost := func(t order.Try) bool { return t.Seat != nil && t.Seat.Carrier < o.ID && t.Inclusion.Record == nil }
+	lost := func(t order.Try) bool {
+		givenUp := t.Failure.Reason != order.Undecided || t.Inclusion.Outcome == order.NoopMined
+		return t.Seat != nil && t.Seat.Carrier < o.ID && t.Inclusion.Record == nil && givenUp
+	}
 	return slices.ContainsFunc(o.Manifest.Members, func(m order.Member) bool {
 		member := k.record(m.Key).order()
 		return member != nil && slices.ContainsFunc(member.Tries, lost)
