@@ -61,3 +61,8 @@ On anvil, with quotas configured, false senders and six reorgs, 150 orders ended
 | One endpoint's false statuses raised `orders_reverting` for about 30 s, though no order ended by them | Not mended |
 
 The tester read this work's changes to the simulation, and found no judge looser. No script's expectation changed. Not tried: go-ethereum, an upgrade under load, and real public hosts.
+
+## The slowest endpoint was never tested
+
+Reads that need agreement went to the two quickest endpoints every time. A third that had once been slower was not asked again, so its lie about receipts was never named. It was never believed either.
+`TestNoLieIsAgreedAndTheLiarIsNamed` failed whenever its liar happened to be that one. Now every read also asks an endpoint that has given no receipts for three blocks. The figures above are from before this change.

@@ -86,9 +86,9 @@ func (r *Request) spareThird(now time.Time) {
 		slices.SortStableFunc(ready, func(a, b *Endpoint) int { return cmp.Compare(a.pace(Blocks), b.pace(Blocks)) })
 	}
 	slices.SortStableFunc(ready, func(a, b *Endpoint) int { return falseFirst(a.Budget.overdrawn(now), b.Budget.overdrawn(now)) })
-	// Where few blocks have receipts, an endpoint that cannot give any might never have its turn at one.
+	// A slow endpoint, or any where few blocks have receipts, might otherwise never have its turn at one.
 	untested := func(e *Endpoint) bool {
-		return e.listed == 0 || r.need != needAgreed && e.listed+uint64(len(ready)) < r.block.Number
+		return e.listed == 0 || e.listed+uint64(len(ready)) < r.block.Number
 	}
 	r.spared, r.sparedFor = slices.DeleteFunc(ready[2:], untested), max(ready[0].usual(Blocks), ready[1].usual(Blocks))+grace
 }
