@@ -14,7 +14,7 @@ import (
 
 var (
 	openBugTest = regexp.MustCompile(`(?m)^func TestOpenBug0?([1-9]\d*)`)
-	knownIssue  = regexp.MustCompile(`(?m)^\| \[(\d+)\]\(journal/bug-`)
+	knownIssue  = regexp.MustCompile(`(?m)^\| \[(\d+)\]\(\.\./journal/bug-`)
 )
 
 func TestTheKnownIssuesAreTheBugsWhoseTestsAreExpectedToFail(t *testing.T) {
@@ -32,7 +32,7 @@ func TestTheKnownIssuesAreTheBugsWhoseTestsAreExpectedToFail(t *testing.T) {
 			return err
 		}))
 	}
-	if note(listed, knownIssue, "README.md"); !maps.Equal(tested, listed) {
-		t.Errorf("the open bugs with a test are %v, and the README lists %v", slices.Sorted(maps.Keys(tested)), slices.Sorted(maps.Keys(listed)))
+	if note(listed, knownIssue, "docs/known-issues.md"); !maps.Equal(tested, listed) {
+		t.Errorf("the open bugs with a test are %v, and the known issues are %v", slices.Sorted(maps.Keys(tested)), slices.Sorted(maps.Keys(listed)))
 	}
 }

@@ -21,7 +21,7 @@ Figures here are as they were measured then. [docs/performance.md](../docs/perfo
 
 ## Bugs
 
-Each has who found it, its cause, its fix and what that cost. The README lists [those that are open](../README.md#known-issues). Where one of these undoes a decision above, it is the later word.
+Each has who found it, its cause, its fix and what that cost. The README lists [those that are open](../docs/known-issues.md). Where one of these undoes a decision above, it is the later word.
 
 | Bug | Subject |
 |---|---|
