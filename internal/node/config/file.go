@@ -16,119 +16,196 @@ import (
 
 // File is cluster.toml as it is written. A nil or empty field takes its default.
 type File struct {
-	ID        string         `toml:"id" comment:"Tells this cluster's disks from another's. Never change it, nor the number of shards."`
-	Shards    *int           `toml:"shards,omitempty"`
-	Tuning    TuningFile     `toml:"tuning,omitempty"`
-	Backup    BackupFile     `toml:"backup,omitempty"`
-	Chains    []ChainFile    `toml:"chain,omitempty" comment:"An RPC endpoint is a URL, \"env:NAME\" or \"file:PATH\". Orders may call only what is allowed."`
-	Sources   []SourceFile   `toml:"source,omitempty"`
-	Stores    []StoreFile    `toml:"store,omitempty"`
-	Signers   []SignerFile   `toml:"signer,omitempty"`
+	// ID is required. It tells this cluster from another: nodes refuse a disk or a peer that has a different one.
+	ID string `toml:"id" comment:"Tells this cluster's disks from another's. Never change it, nor the number of shards."`
+	// Shards is the number of Raft groups, from 1 (the default) to 1,024. It can never change. Each shard needs a store and a key.
+	Shards *int `toml:"shards,omitempty"`
+	// Tuning holds timings and bounds. None of them can make an order run twice.
+	Tuning TuningFile `toml:"tuning,omitempty"`
+	// Backup says where backups go. `kestrel backup init` writes it.
+	Backup BackupFile `toml:"backup,omitempty"`
+	// Chains has one table for each chain. A setting with no stated default comes from the preset for the chain's ID.
+	Chains []ChainFile `toml:"chain,omitempty" comment:"An RPC endpoint is a URL, \"env:NAME\" or \"file:PATH\". Orders may call only what is allowed."`
+	// Sources has one table for each service whose bytes orders append to their calls.
+	Sources []SourceFile `toml:"source,omitempty"`
+	// Stores has one table for each store.
+	Stores []StoreFile `toml:"store,omitempty"`
+	// Signers has one table for each signer.
+	Signers []SignerFile `toml:"signer,omitempty"`
+	// Executors has one table for each executor, or pool of executors.
 	Executors []ExecutorFile `toml:"executor,omitempty"`
-	Keys      []KeyFile      `toml:"key,omitempty" comment:"Add keys with 'kestrel key'. Never move one to another shard."`
-	Webhooks  []WebhookFile  `toml:"webhook,omitempty"`
-	Revoked   []RevokedFile  `toml:"revoked,omitempty"`
+	// Keys has one table for each signing key. `kestrel key` writes them.
+	Keys []KeyFile `toml:"key,omitempty" comment:"Add keys with 'kestrel key'. Never move one to another shard."`
+	// Webhooks has one table for each receiver of events.
+	Webhooks []WebhookFile `toml:"webhook,omitempty"`
+	// Revoked lists the certificates that nodes refuse. `kestrel cert revoke` puts these tables before all others, so that a copy which
+	// is cut short cannot lose them.
+	Revoked []RevokedFile `toml:"revoked,omitempty"`
 }
 
 // NodeFile is what every node's table has.
 type NodeFile struct {
-	Name    string `toml:"name"`
+	// Name has lower-case letters, digits and hyphens. The node's certificate bears it.
+	Name string `toml:"name"`
+	// Address is the `host:port` at which others reach the node.
 	Address string `toml:"address"`
-	Listen  string `toml:"listen,omitempty"`
+	// Listen is where the node binds. The default is `address`.
+	Listen string `toml:"listen,omitempty"`
 }
 
 // StoreFile is a [[store]] table.
 type StoreFile struct {
 	NodeFile
-	Ops   string `toml:"ops"`
-	Shard int    `toml:"shard,omitempty"`
+	// Ops is where `/healthz`, `/readyz` and `/metrics` listen, over plain HTTP.
+	Ops string `toml:"ops"`
+	// Shard is the store's shard, counted from 0.
+	Shard int `toml:"shard,omitempty"`
 }
 
 // SignerFile is a [[signer]] table.
 type SignerFile struct {
 	NodeFile
+	// Ops is where `/healthz`, `/readyz` and `/metrics` listen, over plain HTTP.
 	Ops string `toml:"ops"`
 }
 
 // ExecutorFile is an [[executor]] table.
 type ExecutorFile struct {
 	NodeFile
-	Pool           bool   `toml:"pool,omitempty"`
-	TLSCert        string `toml:"tls_cert,omitempty"`
-	TLSKey         string `toml:"tls_key,omitempty"`
-	BehindTLSProxy bool   `toml:"behind_tls_proxy,omitempty"`
+	// Pool lets any number of executors share this table and its certificate. It needs `listen`, and no `address`.
+	Pool bool `toml:"pool,omitempty"`
+	// TLSCert is the PEM file of the API's certificate.
+	TLSCert string `toml:"tls_cert,omitempty"`
+	// TLSKey is the PEM file of its key.
+	TLSKey string `toml:"tls_key,omitempty"`
+	// BehindTLSProxy permits plain HTTP off loopback, which is otherwise refused.
+	BehindTLSProxy bool `toml:"behind_tls_proxy,omitempty"`
 }
 
 // KeyFile is a [[key]] table.
 type KeyFile struct {
+	// Address is the key's address. Its keystore file is `signer/keystore/ADDRESS.json`, in lower case.
 	Address Address `toml:"address"`
-	Shard   int     `toml:"shard,omitempty"`
-	URI     string  `toml:"uri,omitempty"`
-	// NamedOnly keeps the key for the orders that name it.
+	// Shard is the shard that owns the key, counted from 0. It cannot change, since the key's journal stays there.
+	Shard int `toml:"shard,omitempty"`
+	// URI says where the key is, if it stays in a KMS or an HSM.
+	URI string `toml:"uri,omitempty"`
+	// NamedOnly keeps the key for orders that name it as `signer`. Only admins, and tokens that list it, may name it.
 	NamedOnly bool `toml:"named_only,omitempty"`
 }
 
 // ChainFile is a [[chain]] table. Its defaults are the preset for its ID.
 type ChainFile struct {
-	ID  uint64   `toml:"id"`
+	// ID is the chain ID, and is required. An endpoint that reports another is not used.
+	ID uint64 `toml:"id"`
+	// RPC lists 1 to 16 endpoints, best three. Each is an HTTP or WebSocket URL, `"env:NAME"` or `"file:PATH"`.
 	RPC []string `toml:"rpc"`
 
-	FeeCeiling     *Amount  `toml:"fee_ceiling,omitempty"`
-	NoopFeeCeiling *Amount  `toml:"noop_fee_ceiling,omitempty"`
-	MaxGas         *uint64  `toml:"max_gas,omitempty"`
-	MinTip         *Amount  `toml:"min_tip,omitempty"`
-	FeeHeadroom    *uint64  `toml:"fee_headroom,omitempty"`
-	L1FeeReserve   *Amount  `toml:"l1_fee_reserve,omitempty"`
-	NodeFeeCap     *Amount  `toml:"node_fee_cap,omitempty"`
-	MaxFeeLift     *float64 `toml:"max_fee_lift,omitempty"`
-	MinEndpoints   *int     `toml:"min_endpoints,omitempty"`
+	// FeeCeiling is the highest price for a unit of gas that is signed for a call.
+	FeeCeiling *Amount `toml:"fee_ceiling,omitempty"`
+	// NoopFeeCeiling is the same for a no-op. It must be a quarter above `fee_ceiling`, so that a no-op can replace any call. If you
+	// raise only `fee_ceiling`, this rises to twice that.
+	NoopFeeCeiling *Amount `toml:"noop_fee_ceiling,omitempty"`
+	// MaxGas is the highest gas limit that is signed. The default is 16,777,216.
+	MaxGas *uint64 `toml:"max_gas,omitempty"`
+	// MinTip is the least tip for a unit of gas.
+	MinTip *Amount `toml:"min_tip,omitempty"`
+	// FeeHeadroom is the highest multiple of the base fee that a fee cap covers. An address that is short of funds uses four.
+	FeeHeadroom *uint64 `toml:"fee_headroom,omitempty"`
+	// L1FeeReserve is the least balance that is set aside for each transaction's L1 fee.
+	L1FeeReserve *Amount `toml:"l1_fee_reserve,omitempty"`
+	// NodeFeeCap is the most that the endpoints let one transaction offer for gas, from 1 coin (the default) to 10.
+	NodeFeeCap *Amount `toml:"node_fee_cap,omitempty"`
+	// MaxFeeLift is how many times Kestrel's own `normal` orders may lift the base fee. It is 16 on Ethereum, 64 on Base, Optimism and
+	// Arbitrum, and 4 elsewhere.
+	MaxFeeLift *float64 `toml:"max_fee_lift,omitempty"`
+	// MinEndpoints is how many endpoints must agree. The default is 2, or 1 if `rpc` has one URL or one public host. With 1, a wrong
+	// endpoint can be believed.
+	MinEndpoints *int `toml:"min_endpoints,omitempty"`
 
-	Confirmations        *uint64   `toml:"confirmations,omitempty"`
-	BlockTime            *Duration `toml:"block_time,omitempty"`
-	MaxHeadAge           *Duration `toml:"max_head_age,omitempty"`
-	EmptyBlocks          *bool     `toml:"empty_blocks,omitempty"`
-	Replacement          *bool     `toml:"replacement,omitempty"`
-	PendingNonce         *bool     `toml:"pending_nonce,omitempty"`
-	AfterIncluded        *bool     `toml:"after_included,omitempty"`
-	InclusionBlocks      *uint64   `toml:"inclusion_blocks,omitempty"`
-	MaxInFlight          *int      `toml:"max_in_flight,omitempty"`
-	MaxInFlightPerSigner *int      `toml:"max_in_flight_per_signer,omitempty"`
-	MaxBatch             *int      `toml:"max_batch,omitempty"`
-	ViewGas              *uint32   `toml:"view_gas,omitempty"`
+	// Confirmations makes a block final once this many follow it. Without it, the `finalized` tag decides.
+	Confirmations *uint64 `toml:"confirmations,omitempty"`
+	// BlockTime is the usual time between blocks.
+	BlockTime *Duration `toml:"block_time,omitempty"`
+	// MaxHeadAge is how old the newest block may be before orders wait. It must exceed `block_time`.
+	MaxHeadAge *Duration `toml:"max_head_age,omitempty"`
+	// EmptyBlocks is `false` for a chain that makes no block while idle. Its newest block may then be of any age.
+	EmptyBlocks *bool `toml:"empty_blocks,omitempty"`
+	// Replacement says whether a higher fee replaces a waiting transaction.
+	Replacement *bool `toml:"replacement,omitempty"`
+	// PendingNonce says whether an endpoint's pending nonce counts waiting transactions.
+	PendingNonce *bool `toml:"pending_nonce,omitempty"`
+	// AfterIncluded lets a plain order with `after` go before its prerequisite is final. It is off by default, since a reorg can then
+	// run that order alone.
+	AfterIncluded *bool `toml:"after_included,omitempty"`
+	// InclusionBlocks is the most blocks that a well-priced transaction normally waits.
+	InclusionBlocks *uint64 `toml:"inclusion_blocks,omitempty"`
+	// MaxInFlight is the most unmined transactions, divided evenly among the shards.
+	MaxInFlight *int `toml:"max_in_flight,omitempty"`
+	// MaxInFlightPerSigner is the same for one address. A recovery's fence is twice the highest value that it has ever had.
+	MaxInFlightPerSigner *int `toml:"max_in_flight_per_signer,omitempty"`
+	// MaxBatch is the most calls in one JSON-RPC request.
+	MaxBatch *int `toml:"max_batch,omitempty"`
+	// ViewGas makes every condition a view, with this much gas unless it states its own. No preset has it, since it changes the sender
+	// that conditions see.
+	ViewGas *uint32 `toml:"view_gas,omitempty"`
 
+	// Guard is the address of the chain's guard. No allow entry or update call may be addressed to it.
 	Guard *Address `toml:"guard,omitempty"`
 
+	// Quota gives the rate limit of one endpoint, for the whole cluster.
 	Quota []QuotaFile `toml:"quota,omitempty"`
+	// Allow lists the calls that may be signed. One table must permit all of a call, so a chain with none takes no orders.
 	Allow []AllowFile `toml:"allow,omitempty"`
 }
 
 // AllowFile is a [[chain.allow]] table.
 type AllowFile struct {
-	To        Address     `toml:"to"`
+	// To is the address that orders may call, and is required.
+	To Address `toml:"to"`
+	// Selectors lists the permitted functions, each as `"0xa9059cbb"` or `"transfer(address,uint256)"`. `["*"]` permits any data. So
+	// does leaving the line out, which is refused in a reload and in the file's last table.
 	Selectors *[]Selector `toml:"selectors,omitempty"`
-	MaxValue  *Amount     `toml:"max_value,omitempty"`
-	GasLimit  *uint64     `toml:"gas_limit,omitempty"`
-	NoCode    bool        `toml:"no_code,omitempty"`
-	Guarded   bool        `toml:"guarded,omitempty"`
+	// MaxValue is the most that one call may send, or `"unlimited"`. The default is 0.
+	MaxValue *Amount `toml:"max_value,omitempty"`
+	// GasLimit is the gas limit of these calls, where the order gives none. If several tables give one, the highest counts.
+	GasLimit *uint64 `toml:"gas_limit,omitempty"`
+	// NoCode says that the address is meant to have no code, so calls with data do not wait for any.
+	NoCode bool `toml:"no_code,omitempty"`
+	// Guarded sends these calls through the chain's guard. If several tables cover a function, one with this is enough.
+	Guarded bool `toml:"guarded,omitempty"`
 }
 
 // BackupFile is the [backup] table.
 type BackupFile struct {
-	Target string    `toml:"target,omitempty"`
-	Keep   *Duration `toml:"keep,omitempty"`
+	// Target is a directory, or `s3://BUCKET/PREFIX`.
+	Target string `toml:"target,omitempty"`
+	// Keep is how long older backups are kept. The default is `"72h"`.
+	Keep *Duration `toml:"keep,omitempty"`
 }
 
 // TuningFile is the [tuning] table.
 type TuningFile struct {
-	MaxCheckAge     *Duration `toml:"max_check_age,omitempty"`
-	Lease           *Duration `toml:"lease,omitempty"`
+	// MaxCheckAge is the oldest that a check may be when its signature reaches the stores. The default is `"500ms"`. Raise it for slow
+	// endpoints, at the price of acting on older state.
+	MaxCheckAge *Duration `toml:"max_check_age,omitempty"`
+	// Lease is how long a silent executor keeps its lanes. The default is `"400ms"`.
+	Lease *Duration `toml:"lease,omitempty"`
+	// ElectionTimeout is how long a store waits for its leader. The default is `"250ms"`. Keep it well above the round trip between
+	// stores.
 	ElectionTimeout *Duration `toml:"election_timeout,omitempty"`
-	BatchInterval   *Duration `toml:"batch_interval,omitempty"`
-	MaxQueued       *int      `toml:"max_queued,omitempty"`
-	MaxWaiting      *int      `toml:"max_waiting,omitempty"`
-	MinFreeDisk     *Size     `toml:"min_free_disk,omitempty"`
-	EventRetention  *Duration `toml:"event_retention,omitempty"`
-	SignDelay       *Duration `toml:"sign_delay,omitempty"`
+	// BatchInterval is the least time between two partly filled batches of a busy chain's orders. The default is `"4ms"`.
+	BatchInterval *Duration `toml:"batch_interval,omitempty"`
+	// MaxQueued is the most due orders that a shard queues for a chain. The default is 50,000.
+	MaxQueued *int `toml:"max_queued,omitempty"`
+	// MaxWaiting is the same for orders that wait for their time or trigger. The default is 2,000,000.
+	MaxWaiting *int `toml:"max_waiting,omitempty"`
+	// MinFreeDisk is the free space under which a store refuses new orders. The default is `"1 GiB"`.
+	MinFreeDisk *Size `toml:"min_free_disk,omitempty"`
+	// EventRetention is how long events are kept. The default is `"7d"`.
+	EventRetention *Duration `toml:"event_retention,omitempty"`
+	// SignDelay slows signing, for tests. `kestreld` ignores it.
+	SignDelay *Duration `toml:"sign_delay,omitempty"`
 }
 
 // ReadTOML reads a file into the struct that into points to. An unknown key is an error, because

@@ -13,9 +13,12 @@ const mostUnits = 1e9
 
 // QuotaFile is a [[chain.quota]] table.
 type QuotaFile struct {
-	Endpoint  *int               `toml:"endpoint"`
-	PerSecond float64            `toml:"per_second"`
-	Weights   map[string]float64 `toml:"weights,omitempty,inline"`
+	// Endpoint is the endpoint's place in `rpc`, counted from 0, and is required.
+	Endpoint *int `toml:"endpoint"`
+	// PerSecond is the units that Kestrel may use in a second, and is required.
+	PerSecond float64 `toml:"per_second"`
+	// Weights gives each method's units, as in `{ eth_call = 26, other = 20 }`. The default is 1 for each call.
+	Weights map[string]float64 `toml:"weights,omitempty,inline"`
 }
 
 var methodName = regexp.MustCompile(`^(eth|web3)_[a-z]\w+$`)

@@ -13,7 +13,9 @@ import (
 
 // RevokedFile is a [[revoked]] table. Name is only a reminder of whose certificate it was.
 type RevokedFile struct {
-	Name   string `toml:"name,omitempty"`
+	// Name is a reminder of whose certificate it was.
+	Name string `toml:"name,omitempty"`
+	// Serial is its serial number, in hex.
 	Serial string `toml:"serial"`
 }
 

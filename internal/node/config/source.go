@@ -15,18 +15,26 @@ import (
 
 // SourceFile is a [[source]] table.
 type SourceFile struct {
+	// Name is what orders call the source.
 	Name string `toml:"name"`
-	URL  string `toml:"url"`
+	// URL is an HTTP URL, `"env:NAME"` or `"file:PATH"`. It may differ between hosts.
+	URL string `toml:"url"`
 
+	// Updates gives the calls that verify the source's bytes.
 	Updates []UpdateFile `toml:"update,omitempty"`
 }
 
 // UpdateFile is a [[source.update]] table.
 type UpdateFile struct {
-	Chain uint64  `toml:"chain,omitempty"`
-	ID    string  `toml:"id,omitempty"`
-	To    Address `toml:"to"`
-	Data  string  `toml:"data"`
+	// Chain is the ID of the chain that the call is for. The default is every chain.
+	Chain uint64 `toml:"chain,omitempty"`
+	// ID is the one `id` whose bytes it verifies. Such a table comes before one for every `id`.
+	ID string `toml:"id,omitempty"`
+	// To is the contract that verifies the bytes.
+	To Address `toml:"to"`
+	// Data is what comes before the bytes: a signature such as `"verify(bytes)"`, or hex that begins with a selector.
+	Data string `toml:"data"`
+	// Value is the oracle's fee. The default is 0.
 	Value *Amount `toml:"value,omitempty"`
 }
 

@@ -16,10 +16,15 @@ const minSecretBytes = 24
 
 // WebhookFile is a [[webhook]] table.
 type WebhookFile struct {
-	Name   string    `toml:"name"`
-	URL    string    `toml:"url"`
-	Secret string    `toml:"secret"`
-	Prefix *string   `toml:"prefix,omitempty"`
+	// Name has lower-case letters, digits and hyphens, and is no node's name. The stores remember how far each name has come.
+	Name string `toml:"name"`
+	// URL is an HTTP URL, `"env:NAME"` or `"file:PATH"`.
+	URL string `toml:"url"`
+	// Secret is `"env:NAME"` or `"file:PATH"`, which holds `whsec_` and at least 24 bytes in base64.
+	Secret string `toml:"secret"`
+	// Prefix selects the keys that start with it, and `""` selects all. The file's last table must have this line.
+	Prefix *string `toml:"prefix,omitempty"`
+	// States lists the states whose events are sent. The default is `["confirmed", "failed"]`.
 	States *[]string `toml:"states,omitempty"`
 }
 
