@@ -15,7 +15,7 @@ import {
 } from "viem";
 import { generatePrivateKey, privateKeyToAddress } from "viem/accounts";
 
-const abi = parseAbi([
+export const abi = parseAbi([
   "function price(uint256 market) view returns (uint256)",
   "function position(address trader, uint256 market) view returns (int256)",
   "function fills(address trader, uint256 market) view returns (uint256)",
@@ -36,16 +36,18 @@ const cluster: {
   api: string[];
   token: string;
   config: string;
-  chains: { chain_id: number; rpc: string[]; perps: Address; guard?: Address }[];
+  addresses: [Address];
+  chains: { chain_id: number; rpc: [string]; perps: Address; guard?: Address }[];
 } = JSON.parse(readFileSync(file, "utf8"));
 const chain = cluster.chains.find((c) => c.chain_id === Number(flags.chain));
 assert(chain, `${file} has no chain ${flags.chain}`);
-const { chain_id: chainId, perps } = chain;
-export const { guard } = chain;
+export const { chain_id: chainId, perps, guard } = chain;
+export const [endpoint] = chain.rpc;
+export const [signer] = cluster.addresses;
 export const configFile = cluster.config;
 export const market = BigInt(flags.market);
-const trader = privateKeyToAddress(generatePrivateKey());
-const rpc = createPublicClient({ transport: http(chain.rpc[0]) });
+export const trader = privateKeyToAddress(generatePrivateKey());
+const rpc = createPublicClient({ transport: http(endpoint) });
 
 export const kestrel = new Kestrel({ api: cluster.api, token: cluster.token });
 

@@ -31,6 +31,7 @@ interface Chain {
   chain_id: number;
   rpc: [string, ...string[]];
   perps: Address;
+  guard?: Address;
 }
 
 interface ClusterFile {
