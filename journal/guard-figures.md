@@ -42,6 +42,16 @@ The target came from a member with one condition, and these have a trigger and t
 
 On a few overloaded cores, `r3-book`'s first stop met its 500 ms in only two runs of six. See [the sweep](trigger-sweep.md).
 
+## Three more runs on Base, at 2137e2f9
+
+With more time for each, none was cut off. The two runs above had been too kind.
+
+| Case | Runs |
+|---|---|
+| `r3-book` | Quotas at rest 0.12, 0.22, 0.10. First stop sent after 439, 361 and 463 ms. Crossed positions due after 0.34, 0.27 and **8.3** s, and the drifting one after 1.3, 3.5 and 1.3 s. |
+| `r4-plain` | Urgent p99 3.3, 3.6 and **5.6** s. Longest gap 4.5, 4.2 and 5.4 s. |
+| `R2` | p99 11.7, 11.9 and 11.5 s, at 0.31, 0.32 and 0.29 calls an order |
+
 ## The yardsticks
 
 The ideal used to take each order's gas from Kestrel's own receipt. That charged it for our mark, and under the guard would have given it our saving.
