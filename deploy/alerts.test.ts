@@ -7,6 +7,7 @@ import { root, startDevnet } from "../clients/typescript/test/devnet.ts";
 const rules = readFileSync(`${root}/deploy/alerts.yml`, "utf8");
 const invented = readFileSync(`${root}/deploy/alerts_test.yml`, "utf8");
 const runbook = readFileSync(`${root}/docs/operations.md`, "utf8");
+const dashboard = readFileSync(`${root}/deploy/grafana.json`, "utf8");
 const dev = await startDevnet();
 
 const all = (text: string, pattern: RegExp) => [...text.matchAll(pattern)].map((match) => match[1] ?? "");
@@ -19,10 +20,11 @@ function shapes(text: string): string[] {
   });
 }
 
-test("the rules, their tests and the runbook name only series that the stores and executors export", async () => {
-  const scraped = dev.nodes.filter(({ role }) => role === "store" || role === "executor");
+test("the rules, their tests, the runbook and the dashboard name only series that the nodes export", async () => {
+  const scraped = dev.nodes.filter(({ ops }) => ops);
   const real = (await Promise.all(scraped.map(async ({ ops }) => (await fetch(`${ops}/metrics`)).text()))).join("");
-  for (const name of all(rules + runbook, /(kestrel_\w+)/g)) assert(real.search(`\\b${name}\\b`) >= 0, name);
+  for (const name of all(rules + runbook + dashboard, /(kestrel_\w+)/g))
+    assert(real.search(`\\b${name}\\b`) >= 0, name);
   for (const shape of shapes(invented)) assert(shapes(real).includes(shape), shape);
   // increase() cannot see the reverts that create a series, so it must exist before the first.
   assert.match(real, /^kestrel_orders_ended_total\{.*reason="reverted".*\} 0$/m);
