@@ -1,8 +1,8 @@
 // Draws the cluster: problems, counts, charts, nodes, chains and lanes.
-import type { Chain, Diagnosis, Endpoint, Lane, Node, Status } from "./api.ts";
+import type { Chain, Diagnosis, Endpoint, Lane, Node, Operated, Status } from "./api.ts";
 import { chart, type Series } from "./chart.ts";
-import { byId, type Child, type Column, chip, code, facts, h, show, table } from "./dom.ts";
-import { coins, count, duration, gwei, plural } from "./format.ts";
+import { byId, type Child, type Column, chip, code, facts, h, orderLink, show, table } from "./dom.ts";
+import { coins, count, duration, gwei, instant, plural } from "./format.ts";
 import { bySeverity, faults, problems, toneOf, words } from "./problems.ts";
 
 /** Below this, a healthy lane's first unmined nonce is only waiting for the next block. */
@@ -23,16 +23,21 @@ const wait: Series[] = [
 
 const health = ({ health }: Diagnosis) => chip(toneOf(health), words(health));
 
+const note = (text: string | false | undefined) => text && h("div", { class: "muted" }, text);
+const mode = ({ mode, changed }: Operated) => [
+  mode,
+  note(changed && `changed by ${changed.by}, ${instant(changed.at)}`),
+];
+
 const chainColumns: Column<Chain>[] = [
   ["Chain", (chain) => String(chain.chainId)],
   ["Health", (chain) => [health(chain), chain.detail && h("div", { class: "muted" }, chain.detail)], "prose"],
-  ["Mode", (chain) => chain.mode],
+  ["Mode", mode],
   ["Head", (chain) => count(chain.headBlock), "number"],
   ["Final", (chain) => count(chain.finalBlock), "number"],
   ["Trigger age", (chain) => (chain.triggerAgeMs ? duration(chain.triggerAgeMs) : ""), "number"],
 ];
 
-const note = (text: string | false) => text && h("div", { class: "muted" }, text);
 const queued = (n: number) => (n > 0 ? count(n) : h("span", { class: "muted" }, "0"));
 
 function ourShare({ fees: { baseFee, ownFee } }: Chain): Child[] {
@@ -89,8 +94,7 @@ function drawEndpoints(chains: Chain[]): void {
 
 function blocking({ blocking, health }: Lane): Child[] {
   if (!blocking || (health === "healthy" && blocking.forMs < blockingAfterMs)) return [];
-  const link = h("a", { href: `#order=${encodeURIComponent(blocking.key)}` }, `nonce ${blocking.nonce}`);
-  return [link, ` for ${duration(blocking.forMs)}`];
+  return [orderLink(blocking.key, `nonce ${blocking.nonce}`), ` for ${duration(blocking.forMs)}`];
 }
 
 const laneColumns: Column<Lane>[] = [
@@ -98,7 +102,7 @@ const laneColumns: Column<Lane>[] = [
   ["Chain", (lane) => String(lane.chainId)],
   ["Signer", (lane) => code(lane.signer)],
   ["Holder", (lane) => [lane.holder || "none", h("span", { class: "muted" }, ` epoch ${lane.epoch}`)]],
-  ["Mode", (lane) => lane.mode],
+  ["Mode", mode],
   ["Balance, coins", (lane) => coins(lane.balance), "number"],
   ["Next nonce", (lane) => String(lane.nextNonce), "number"],
   ["Unmined", (lane) => count(Math.max(lane.nextNonce - lane.minedNonce, 0)), "number"],

@@ -47,7 +47,8 @@ export type Column<Row> = [title: string, cell: (row: Row) => Child | Child[], s
 
 export function table<Row>(columns: Column<Row>[], rows: Row[]): Element {
   const head = columns.map(([title, , style = ""]) => h("th", { scope: "col", class: style }, title));
-  const line = (row: Row) => columns.map(([, cell, style = ""]) => h("td", { class: style }, ...[cell(row)].flat()));
+  const line = (row: Row) =>
+    columns.map(([title, cell, style = ""]) => h("td", { class: style, "data-title": title }, ...[cell(row)].flat()));
   return h(
     "table",
     {},
@@ -63,4 +64,5 @@ export const facts = (entries: [string, Child][]): Element[] =>
 export type Tone = "good" | "warn" | "bad" | "info" | "muted";
 
 export const chip = (tone: Tone, text: string) => h("span", { class: `chip ${tone}` }, text);
+export const orderLink = (key: string, text: Child) => h("a", { href: `#order=${encodeURIComponent(key)}` }, text);
 export const code = (text: string | undefined) => text && h("code", {}, text);

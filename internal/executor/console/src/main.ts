@@ -4,7 +4,7 @@ import { ApiError, get, type Lane, type Status } from "./api.ts";
 import { drawDashboard } from "./dashboard.ts";
 import { byId, show } from "./dom.ts";
 import { clock } from "./format.ts";
-import { drawOrder, findOrder } from "./order.ts";
+import { drawMembers, drawOrder, findOrder } from "./order.ts";
 
 const pollMs = 1000;
 const staleAfterMs = 4000;
@@ -102,7 +102,9 @@ function openOrder(query: string): void {
   const mine = { query };
   lookup = mine;
   show("order-problem");
+  show("members");
   show("history", "Looking…");
+  history.replaceState(null, "", `#order=${encodeURIComponent(query)}`);
   dialog.showModal();
   let order: Order | undefined;
   void poll(async () => {
@@ -116,8 +118,9 @@ function openOrder(query: string): void {
     if (lookup !== mine) return false;
     show("order-problem", error !== undefined && (order ? "Stale. " : "") + messageOf(error));
     show("history", ...(order ? drawOrder(order) : []));
-    // A search by hash asks every chain, so only an order that was found is followed.
-    return order !== undefined && (order.undone === true || (order.state !== "confirmed" && order.state !== "failed"));
+    if (order?.members) show("members", ...drawMembers(order.members));
+    if (!order) return error instanceof ApiError && error.mayPass;
+    return order.undone === true || (order.state !== "confirmed" && order.state !== "failed");
   });
 }
 
@@ -154,7 +157,9 @@ byId("forget").addEventListener("click", () => signOut(""));
 byId("close").addEventListener("click", () => dialog.close());
 byId("filter").addEventListener("input", draw);
 dialog.addEventListener("close", () => {
-  if (!dialog.open) lookup = undefined;
+  if (dialog.open) return;
+  lookup = undefined;
+  history.replaceState(null, "", location.pathname);
 });
 addEventListener("resize", draw);
 addEventListener("hashchange", takeFragment);

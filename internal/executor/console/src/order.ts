@@ -5,12 +5,13 @@ import type {
   EarlierTry,
   Failure,
   Feed,
+  Member,
   Order,
   Place,
   Seat,
 } from "../../../../clients/typescript/src/types.ts";
 import { ApiError } from "./api.ts";
-import { type Child, type Column, chip, code, facts, h, table } from "./dom.ts";
+import { type Child, type Column, chip, code, facts, h, orderLink, table } from "./dom.ts";
 import { count, exact, instant } from "./format.ts";
 import { words } from "./problems.ts";
 
@@ -44,7 +45,7 @@ const tones = {
 } as const;
 const operators = { eq: "=", ne: "≠", lt: "<", lte: "≤", gt: ">", gte: "≥" };
 
-const link = (key: string) => h("a", { href: `#order=${encodeURIComponent(key)}` }, code(key));
+const link = (key: string) => orderLink(key, code(key));
 const failure = (f?: Failure) => f && [words(f.reason), f.detail].filter(Boolean).join(": ");
 const place = ({ waitingFor, ahead, eta }: Place) =>
   [`waiting for ${waitingFor}`, `${count(ahead)} ahead`, eta && `signed by about ${instant(eta)}`]
@@ -62,14 +63,33 @@ const condition = (c: Condition) =>
     c.viewGas !== undefined && h("div", { class: "muted" }, `as a view with ${c.viewGas} gas`),
   );
 
-const earlierTry = (t: EarlierTry) =>
-  h(
-    "div",
-    {},
-    failure(t.failure),
-    h("div", { class: "muted" }, `nonce ${t.nonce} of `, code(t.signer), t.open && ", which is not final yet"),
-  );
-const seat = (s: Seat) => h("span", {}, `member ${s.place + 1} of ${s.size}, through the guard `, code(s.guard));
+/** A lookup by a carrier's hash lists its members. */
+function seat({ place, size }: Seat, txHash?: string): Child {
+  const text = `member ${place + 1} of ${size}`;
+  return txHash ? orderLink(txHash, text) : text;
+}
+
+const hashOf = (t: EarlierTry) => t.txHash ?? t.attempts.at(-1)?.txHash;
+const tryColumns: Column<EarlierTry>[] = [
+  ["Given up", (t) => [failure(t.failure), t.open && h("div", {}, chip("warn", "can still run"))], "prose"],
+  ["Revision", (t) => String(t.revision), "number"],
+  ["Paid, coins", (t) => exact(t.feePaid ?? 0n, 18), "number"],
+  [
+    "Transaction",
+    (t) => [
+      code(hashOf(t)),
+      h("div", { class: "muted" }, `nonce ${t.nonce} of `, code(t.signer)),
+      t.carrier && seat(t.carrier, hashOf(t)),
+    ],
+    "prose",
+  ],
+];
+
+function earlierTries({ tries, omitted }: Order): Child[] {
+  if (!tries) return [];
+  const before = omitted && `${count(omitted.tries)} older skips paid ${exact(omitted.feePaid, 18)} coins.`;
+  return [h("h3", {}, "Earlier tries"), before, h("div", { class: "scroll" }, table(tryColumns, tries))];
+}
 
 function attemptColumns(order: Order): Column<Attempt>[] {
   const mined = (attempt: Attempt) => order.blockHash !== undefined && attempt.txHash === order.txHash;
@@ -84,8 +104,13 @@ function attemptColumns(order: Order): Column<Attempt>[] {
   ];
 }
 
+export function drawMembers(members: Member[]): Child[] {
+  const links = members.map(({ key }) => h("li", {}, link(key)));
+  return [h("h3", {}, "Members of this carrier"), h("ol", {}, ...links), h("h3", {}, "The first member")];
+}
+
 export function drawOrder(order: Order): Child[] {
-  const { lastCheck, preconditions = [], postconditions, feePaid, queue, successor, skipReason, members } = order;
+  const { lastCheck, preconditions = [], postconditions, feePaid, queue, successor, skipReason, carrier } = order;
   const paidFor = order.tries ? "over all tries" : `for ${count(order.gasUsed ?? 0)} gas`;
   const summary = facts([
     ["Key", code(order.key)],
@@ -105,7 +130,6 @@ export function drawOrder(order: Order): Child[] {
     ["Cancelled by", order.cancelledBy],
     ["Adopted", order.adoptedBy && h("span", {}, code(order.txHash), ` by ${order.adoptedBy}`)],
     ["Stopping", failure(order.stopping)],
-    ["Earlier tries", order.tries && h("div", {}, ...order.tries.map(earlierTry))],
     ["Outcome", [order.outcome, skipReason && words(skipReason), order.revertReason].filter(Boolean).join(": ")],
     [
       "Last check",
@@ -117,14 +141,15 @@ export function drawOrder(order: Order): Child[] {
     ["Ended", instant(order.endedAt)],
     ["Chain", order.chainId?.toString()],
     ["Slot", order.nonce !== undefined && h("span", {}, `nonce ${order.nonce} of `, code(order.signer))],
-    ["Carrier", order.carrier && seat(order.carrier)],
-    ["Its members", members && h("div", {}, ...members.map(({ key }) => h("div", {}, link(key))))],
+    ["Carrier", carrier && h("span", {}, seat(carrier, order.txHash), ", through the guard ", code(carrier.guard))],
     ["Block", order.blockNumber !== undefined && h("span", {}, `${count(order.blockNumber)} `, code(order.blockHash))],
     ["Gas paid", feePaid !== undefined && `${exact(feePaid, 18)} coins ${paidFor}`],
   ]);
   const request = facts([
     ["To", code(order.to)],
     ["Value", order.value ? `${exact(order.value, 18)} coins` : undefined],
+    ["Gas limit", order.gasLimit !== undefined && count(order.gasLimit)],
+    ["Max fee", order.maxFee !== undefined && `${exact(order.maxFee, 18)} coins`],
     ["Data", code(order.data)],
     ["Append", feed(order.append)],
     ["Appended", code(order.appended)],
@@ -148,6 +173,7 @@ export function drawOrder(order: Order): Child[] {
       : order.tries
         ? "Nothing has been signed since the last try was given up."
         : "Nothing has been signed.",
+    ...earlierTries(order),
     request.length > 0 && h("h3", {}, "Request"),
     h("dl", { class: "facts" }, ...request),
   ];

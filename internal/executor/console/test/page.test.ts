@@ -1,44 +1,17 @@
-// The page in Chromium, against a real cluster. Set CHROMIUM if the browser is not `chromium` on the PATH.
+// The page in Chromium, against a real cluster.
 import assert from "node:assert/strict";
-import { after, type TestContext, test } from "node:test";
+import { type TestContext, test } from "node:test";
 import { Kestrel } from "@kestrel-perps/client";
-import { chromium, type Page } from "playwright-core";
 import { parseEther, toHex } from "viem";
 import { buy, run, sim, startDevnet, until } from "../../../../clients/typescript/test/devnet.ts";
+import { lookUp, openPage, sees } from "./browser.ts";
 
 const dev = await startDevnet();
 const kestrel = new Kestrel(dev);
 const [chain] = dev.chains;
 const url = `${dev.api[0]}/ui/`;
 
-const executablePath = process.env.CHROMIUM ?? (await run("which", ["chromium"])).stdout.trim();
-const browser = await chromium.launch({ executablePath, args: ["--disable-quic"] });
-after(() => browser.close());
-
-/** Opens the page. The test fails on any exception, breach of the content policy or request to another origin. */
-async function open(t: TestContext, fragment = `#token=${dev.token}`): Promise<Page> {
-  const page = await browser.newPage({ viewport: { width: 1280, height: 900 } });
-  page.setDefaultTimeout(60_000);
-  const complaints: string[] = [];
-  page.on("pageerror", (error) => complaints.push(error.message));
-  page.on("console", (line) => line.text().startsWith("Failed to load resource") || complaints.push(line.text()));
-  page.on("request", (request) => request.url().startsWith(dev.api[0]) || complaints.push(request.url()));
-  t.after(async () => {
-    await page.close();
-    assert.deepEqual(complaints, []);
-  });
-  await page.goto(url + fragment);
-  return page;
-}
-
-const sees = (page: Page, selector: string, text: string | RegExp) =>
-  page.locator(selector).filter({ hasText: text }).first().waitFor();
-
-async function lookUp(page: Page, query: string): Promise<void> {
-  await page.keyboard.press("Escape");
-  await page.getByLabel("Order key or transaction hash").fill(query);
-  await page.keyboard.press("Enter");
-}
+const open = (t: TestContext, fragment = `#token=${dev.token}`) => openPage(t, url + fragment);
 
 test("it asks for a token, by keyboard alone, and keeps it only for the tab", async (t) => {
   const page = await open(t, "");
@@ -63,6 +36,10 @@ test("a token in the address is used and removed, and both themes fit a phone", 
 
   await page.setViewportSize({ width: 375, height: 700 });
   assert.equal(await page.evaluate("document.documentElement.scrollWidth"), 375);
+  const spilling = await page
+    .locator(".scroll")
+    .evaluateAll((all) => all.filter((e) => e.scrollWidth > e.clientWidth).map((e) => e.id));
+  assert.deepEqual(spilling, []);
   const background = () => page.evaluate("getComputedStyle(document.documentElement).backgroundColor");
   const light = await background();
   await page.emulateMedia({ colorScheme: "dark" });
@@ -96,6 +73,20 @@ test("a link to an order outlasts the sign-in, and its key keeps its spaces", as
   await page.keyboard.type(`${dev.token}\n`);
   await sees(page, "#history", /coins for [\d,]+ gas/);
   assert.equal(await page.locator("#history dd").first().innerText(), key);
+});
+
+test("an open order is in the address, and a lookup that gets no answer is made again", async (t) => {
+  const key = "{a}limits & all";
+  await kestrel.submit({ ...buy(key, chain), gasLimit: 400_000n, maxFee: parseEther("0.5") });
+  const page = await open(t);
+  await sees(page, "#nodes", /leader/);
+  await page.route("**/v1/orders/*", (route) => route.fulfill({ status: 503, json: {} }), { times: 1 });
+  await lookUp(page, key);
+  await sees(page, "#history", "Gas limit400,000Max fee0.5 coins");
+  await page.reload();
+  await sees(page, "#history", key);
+  await page.keyboard.press("Escape");
+  await page.waitForURL(url);
 });
 
 test("during a recovery a hash is still found, and an adopted order shows its transaction", async (t) => {
@@ -173,6 +164,7 @@ test("a paused chain is one problem that says who paused it, and its queue shows
   await sees(page, "#history", /PriorityurgentQueuewaiting for/);
   await until("one problem", async () => (await page.locator(".problem").count()) === 1);
   await setMode("active");
+  await sees(page, "#chains", /9002.*active.* by \S+, /);
   await until("its fee", async () => Number(await cells.last().innerText()) > 0);
 });
 

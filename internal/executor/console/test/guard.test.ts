@@ -1,0 +1,41 @@
+// The page in Chromium, against a real cluster with a guard.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Kestrel } from "@kestrel-perps/client";
+import { buy, sim, startDevnet, until } from "../../../../clients/typescript/test/devnet.ts";
+import { openPage, sees } from "./browser.ts";
+
+const dev = await startDevnet("--guard");
+const kestrel = new Kestrel(dev);
+const [chain] = dev.chains;
+const linkTo = (key: string) => `${dev.api[0]}/ui/#token=${dev.token}&order=${encodeURIComponent(key)}`;
+
+test("a member leads to its carrier, and that to the other members", async (t) => {
+  const keys = Array.from({ length: 40 }, (_, i) => `<b>${i}`);
+  await kestrel.submitBatch(keys.map((key) => buy(key, chain)));
+  const orders = await Promise.all(keys.map((key) => kestrel.wait(key)));
+  const second = orders.find(({ carrier }) => carrier?.place === 1) ?? assert.fail("each rode alone");
+  const { members = [] } = await kestrel.transaction(second.txHash ?? "0x");
+  const page = await openPage(t, linkTo(second.key));
+  await page
+    .getByRole("link", { name: `member 2 of ${members.length}` })
+    .first()
+    .click();
+  await sees(page, "#members", second.key);
+  assert.deepEqual(
+    await page.locator("#members a").allInnerTexts(),
+    members.map(({ key }) => key),
+  );
+  await page.locator("#members a").nth(1).click();
+  await sees(page, "#history", `Key${second.key}Stateconfirmed`);
+});
+
+test("a try on a stuck lane shows that it can still run", async (t) => {
+  for (const sender of dev.addresses) await sim(chain, "sim_hold", { sender });
+  await kestrel.submit(buy("stuck", chain));
+  const { signer } = await kestrel.wait("stuck", { state: "sent" });
+  for (const sender of dev.addresses) if (sender.toLowerCase() !== signer) await sim(chain, "sim_release", sender);
+  await until("another try", async () => (await kestrel.get("stuck")).tries);
+  const page = await openPage(t, linkTo("stuck"));
+  await sees(page, "#history", new RegExp(`Earlier tries.*can still run.*nonce \\d+ of ${signer}member 1 of 1`));
+});
