@@ -33,9 +33,7 @@ test("a member leads to its carrier, and that to the other members", async (t) =
 test("a try on a stuck lane shows that it can still run", async (t) => {
   for (const sender of dev.addresses) await sim(chain, "sim_hold", { sender });
   await kestrel.submit(buy("stuck", chain));
-  const { signer } = await kestrel.wait("stuck", { state: "sent" });
-  for (const sender of dev.addresses) if (sender.toLowerCase() !== signer) await sim(chain, "sim_release", sender);
-  await until("another try", async () => (await kestrel.get("stuck")).tries);
+  const { signer } = await until("another try", async () => (await kestrel.get("stuck")).tries?.[0]);
   const page = await openPage(t, linkTo("stuck"));
   await sees(page, "#history", new RegExp(`Earlier tries.*can still run.*nonce \\d+ of ${signer}member 1 of 1`));
 });
