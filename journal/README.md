@@ -184,3 +184,4 @@ Each has who found it, its cause, its fix and what that cost. The README lists [
 | [175](bug-175-third-endpoint-gets-no-send.md) | A sound third endpoint never got a send that two others lost |
 | [176](bug-176-skips-without-rest.md) | An order that is always skipped never rests where finality is quick |
 | [177](bug-177-second-call-ignored.md) | Guarded orders are confirmed with no trade at a venue that ignores a second call |
+| [182](bug-182-resend-without-a-trial.md) | A lost call was sent again with an untried gas limit |

@@ -23,4 +23,4 @@ On real processes the no-op came after 25 s, and the next try traded once, withi
 With one of two endpoints refusing only `eth_simulateV1` for its rate limit, a lost call was sent again untried, and confirmed with no trade. A quota can do that, since the runs are the heaviest calls of a check.
 So a resend now follows the bump's rule: it waits up to 10 s for the runs, and then gets all the gas. That wait, and the checks repeated during it, are the price.
 That did not mend the case. The refusal also rests the endpoint, so the whole check had one opinion, on which a call may be sent again. The other endpoint's runs showed the fault, and were thrown away for want of a second.
-Now one endpoint's runs pass no limit, but do hold one back. If it makes none, the call goes out as it is: nothing can be signed, so waiting would leave a gap for as long as the outage lasts.
+Now one endpoint's runs pass no limit, but do hold one back. If it made none, the call went out as it was, which was [bug 182](bug-182-resend-without-a-trial.md).

@@ -143,10 +143,11 @@ type Sizing struct {
 // Pair is the indexes of the answers for a call's two runs. limited is -1 if there is no limit to try.
 type Pair struct{ ample, limited int }
 
-// Differ reports whether both runs were made, if only by one endpoint, and came out differently.
-func (p *Pair) Differ(answers []chain.Answer) bool {
+// Compare reports whether both runs were made, if only by one endpoint, and whether they show that the limit does what all the gas does.
+func (p *Pair) Compare(answers []chain.Answer) (made, alike bool) {
 	ample, limited := answers[p.ample].Runs, answers[p.limited].Runs
-	return len(ample) > 0 && len(limited) > 0 && ample[0] != limited[0]
+	made = len(ample) > 0 && len(limited) > 0
+	return made, made && ample[0] == limited[0] && !ample[0].Floored
 }
 
 // Add runs an item's call with all the gas there is, and with the limit tried, in a coming block.

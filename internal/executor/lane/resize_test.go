@@ -131,8 +131,7 @@ func TestAResendWhoseLimitCannotBeTriedWaitsAndThenGetsAllTheGas(t *testing.T) {
 		}
 		r.run(simulationPatience / 2)
 		r.node, r.sends = r.answering(chain.Acknowledged), 0
-		// Nothing can be signed on one endpoint's word, so the call goes out as it is.
-		if r.run(simulationPatience / 2); (r.sends > 0) != oneEndpoint {
+		if r.run(simulationPatience / 2); r.sends > 0 {
 			t.Fatalf("one endpoint: %t, and it was sent %d times", oneEndpoint, r.sends)
 		}
 		r.run(8 * time.Second)
@@ -159,5 +158,51 @@ func TestOneEndpointsRunsKeepAnOutgrownCallFromBeingSentAgain(t *testing.T) {
 		if r.run(time.Minute); (r.sends > 0) != (gate == callGas) || len(r.orders[0].Attempts) != 1 {
 			t.Errorf("a call that needs %d was sent %d times, and has %d attempts", gate, r.sends, len(r.orders[0].Attempts))
 		}
+	}
+}
+
+// Bug 182.
+func TestALostCallWaitsWhileItsOnlyEndpointMakesNoTrial(t *testing.T) {
+	for name, runs := range map[string]chain.Answer{
+		"no answer": {},
+		"no method": {Limit: chain.NoMethod},
+		"floored":   {Status: chain.Answered, Runs: []chain.Run{{Succeeded: true, GasUsed: 30_000, Floored: true}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := gatedRig(chain.Unanswered, callGas+1)
+			gated, checks := r.alter, 0
+			r.alter = func(q *chain.Query, a *chain.Answer) {
+				if q.Kind == chain.Simulate {
+					*a = runs
+				} else if q.Kind == chain.Nonce {
+					checks++
+				}
+				a.Alone, a.Short = true, true
+			}
+			r.run(5 * time.Second)
+			r.node, r.sends, checks = r.answering(chain.Acknowledged), 0, 0
+			if r.run(2 * time.Minute); r.sends > 0 || len(r.orders[0].Attempts) != 1 || checks > 121 {
+				t.Fatalf("it was sent %d times and checked %d, and its attempts are %+v", r.sends, checks, r.orders[0].Attempts)
+			}
+			r.alter = gated
+			r.run(3 * time.Second)
+			if attempts := r.orders[0].Attempts; len(attempts) < 2 || attempts[1].Fees.Gas != r.cfg.Policy.MaxGas || r.sends == 0 {
+				t.Errorf("after the outage it was sent %d times, and its attempts are %+v", r.sends, attempts)
+			}
+		})
+	}
+}
+
+// Bug 182. A first signature has the same rule.
+func TestRunsOfOnlyOneOfTheEndpointsThatCheckPassNoLimit(t *testing.T) {
+	r := gatedRig(chain.Acknowledged, callGas)
+	gated := r.alter
+	r.alter = func(q *chain.Query, a *chain.Answer) {
+		gated(q, a)
+		a.Alone = q.Kind == chain.Simulate
+	}
+	r.run(8 * time.Second)
+	if attempts := r.orders[0].Attempts; len(attempts) < 2 || attempts[1].Fees.Gas != r.cfg.Policy.MaxGas {
+		t.Errorf("its attempts are %+v", attempts)
 	}
 }

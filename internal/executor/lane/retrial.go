@@ -8,7 +8,7 @@ import (
 )
 
 // A contract may come to need more gas after its call is signed, and then skip its work without reverting.
-// So a recheck repeats the trial of a limit that the lane chose.
+// So a recheck repeats the trial of a limit that the lane chose. That limit goes out again only once it has passed, on as many endpoints as the check.
 
 // retrial is a recheck's part in that. It is zero for a limit that needs no trial.
 type retrial struct {
@@ -22,6 +22,8 @@ type fit uint8
 
 const (
 	fits fit = iota
+	// fitsAlone means that it fits on the only endpoint that answered the check. That allows a resend, and no bump.
+	fitsAlone
 	// outgrown means that the call does something else with it than with all the gas.
 	outgrown
 	// unanswered means that the runs failed, and are worth waiting for. With untriable they no longer are.
@@ -62,16 +64,21 @@ func (l *Lane) readRetrial(j *job, c *repairCase, answers []chain.Answer) fit {
 	}
 	trial := check.Trial{Tried: c.retrial.limit}
 	l.sizing(&j.head).Fill(&trial, c.retrial.runs, c.check, answers)
-	if !c.result(answers).Alone { // Otherwise the runs are not what is lacking, and must go on.
+	oneEndpoint := c.result(answers).Alone
+	if !oneEndpoint { // Otherwise the runs are not what is lacking, and must go on.
 		l.simulations.note(&trial, l.now)
 	}
-	switch {
-	case trial.Unanswered != nil && c.retrial.runs.Differ(answers): // One endpoint's word passes no limit, but holds one back.
+	switch made, alike := c.retrial.runs.Compare(answers); {
+	case trial.Unanswered != nil && made && !alike:
 		return outgrown
+	case trial.Unanswered != nil && made && oneEndpoint:
+		return fitsAlone
 	case trial.Unanswered != nil:
 		return unanswered
 	case *trial.Limited != *trial.Ample || trial.Ample.Floored:
 		return outgrown
+	case trial.Lone:
+		return untriable
 	}
 	return fits
 }
