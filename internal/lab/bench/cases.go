@@ -23,7 +23,7 @@ func p99(limit float64) goal { return atMost("ready_p99_ms", limit) }
 
 func one(s scenario) []scenario { return []scenario{s} }
 
-var cases = slices.Concat(roomyCases, fullCases(), realCases())
+var cases = slices.Concat(roomyCases, promptCases, fullCases(), realCases())
 
 var roomyCases = []benchCase{
 	{name: "T1", title: "Steady load", scenarios: one(scenario{goals: steady})},

@@ -214,6 +214,7 @@ func (result *Result) addUsage(samples []sample) {
 		}
 	}
 	result.OrdersPerCore = math.Round(ratio(result.ConfirmedPerS, result.KestrelCores))
+	result.CheckedTwice = ratio(ratio(last.rechecked-first.rechecked, seconds), result.OfferedPerS)
 	result.RPCCallsPerS = ratio(last.calls-first.calls, seconds)
 	result.RPCCallsPerOrder = ratio(result.RPCCallsPerS, result.OfferedPerS)
 	result.RPCRequestsPerOrder = ratio(ratio(last.requests-first.requests, seconds), result.OfferedPerS)

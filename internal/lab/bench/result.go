@@ -110,6 +110,7 @@ type Result struct {
 	RPCCallsPerS        float64         `json:"rpc_calls_per_s"`
 	RPCCallsPerOrder    float64         `json:"rpc_calls_per_order"`
 	RPCRequestsPerOrder float64         `json:"rpc_requests_per_order"`
+	CheckedTwice        float64         `json:"checked_twice_share"`
 
 	NeedlessElections  int     `json:"needless_elections"`
 	NeedlessLeaseMoves int     `json:"needless_lease_moves"`

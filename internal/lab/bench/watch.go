@@ -29,7 +29,9 @@ type sample struct {
 	// They are the sample's own if counted is set.
 	calls, requests uint64
 	counted         bool
-	usage           map[string]usage
+	// rechecked is how many orders' calls the chains have simulated on two blocks.
+	rechecked int
+	usage     map[string]usage
 }
 
 // watch samples the cluster once a second, and shows the progress.
@@ -83,7 +85,7 @@ func (w *watch) sample(ctx context.Context) sample {
 	asking.Go(func() { s.answered = s.askCluster(ctx, w.run.probe) })
 	if s.counted = s.askChains(ctx, w.run.site) == nil; !s.counted && len(w.samples) > 0 {
 		last := w.samples[len(w.samples)-1]
-		s.calls, s.requests = last.calls, last.requests
+		s.calls, s.requests, s.rechecked = last.calls, last.requests, last.rechecked
 	}
 	asking.Wait()
 	w.samples = append(w.samples, s)
@@ -126,6 +128,7 @@ func (s *sample) askChains(ctx context.Context, at *site) error {
 	}
 	return at.everyChain(func(c *simchain.Control) error {
 		status, err := c.Status(ctx)
+		s.rechecked += status.Rechecked
 		for _, calls := range status.Calls {
 			s.calls += calls
 		}

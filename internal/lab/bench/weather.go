@@ -33,12 +33,16 @@ func (r *run) burst(ctx context.Context) error {
 }
 
 func cascade(ctx context.Context, r *run, part *Part) error {
+	r.beginBurst(part)
+	return r.burst(ctx)
+}
+
+func (r *run) beginBurst(part *Part) {
 	r.begin(part, fmt.Sprintf("%d orders at once", r.Orders), false)
 	part.measure = func(r *run, figures Figures) {
 		waits := r.orders().waits(func(o *audit.Order) bool { return timed(o) && load.KindOf(o.Key) == load.InBurst })
 		figures["burst_ready_p50_ms"], figures["burst_ready_max_ms"] = waits.ReadyP50, waits.ReadyMax
 	}
-	return r.burst(ctx)
 }
 
 // throughout keeps faults on every chain and endpoint for as long as the load runs. A fee spike starts a

@@ -8,6 +8,9 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/lab/perps"
 )
 
+// A chain without a model takes millions of orders, so it keeps track of one in roomySample.
+const roomySample = 8
+
 // checks counts the orders whose call was simulated on more than one block.
 type checks struct {
 	mu sync.Mutex
@@ -16,9 +19,10 @@ type checks struct {
 	repeated int
 }
 
-func (c *checks) note(data []byte, block common.Hash) {
+// note lets one key in so many stand for the rest.
+func (c *checks) note(data []byte, block common.Hash, oneIn int) {
 	key, isOrder := perps.KeyHashOf(data)
-	if !isOrder {
+	if !isOrder || int(key[0])%oneIn != 0 {
 		return
 	}
 	c.mu.Lock()
@@ -30,7 +34,7 @@ func (c *checks) note(data []byte, block common.Hash) {
 		c.firstOn[key] = block
 	case first != block && first != (common.Hash{}):
 		c.firstOn[key] = common.Hash{}
-		c.repeated++
+		c.repeated += oneIn
 	}
 }
 

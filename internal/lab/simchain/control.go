@@ -31,7 +31,7 @@ type Status struct {
 	Endpoints []EndpointStatus `json:"endpoints"`
 	// Calls counts the calls that the endpoints ran, by method. The control endpoint's are left out.
 	Calls map[string]uint64 `json:"calls"`
-	// Rechecked counts, on a model chain, the orders whose call was simulated on more than one block.
+	// Rechecked counts the orders whose call was simulated on more than one block. Without a model it is estimated from a sample.
 	Rechecked int `json:"rechecked,omitempty"`
 	// Market is set on a model chain.
 	Market *MarketStatus `json:"market,omitempty"`

@@ -163,7 +163,9 @@ func (x *exchange) beginCall(p *ethjson.Params, block ethjson.SimulatedBlock) (*
 	})
 	msg := message.Priced(baseFee)
 	if x.cfg.Model != "" {
-		x.checks.note(msg.Data, ref.Hash)
+		x.checks.note(msg.Data, ref.Hash, 1)
+	} else {
+		x.checks.note(msg.Data, ref.Hash, roomySample)
 	}
 	return machine, msg, nil
 }
