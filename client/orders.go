@@ -246,7 +246,7 @@ type Order struct {
 	Carrier *Seat `json:"carrier,omitzero"`
 	// Members are the orders in a carrier. Only its row in a lane's journal, and a lookup by its hash, show them.
 	Members []Member `json:"members,omitzero"`
-	// UnsharedFee is the part of a carrier's fee that its members' MaxFee has kept out of their shares.
+	// UnsharedFee is the part of a carrier's fee that is in no member's share: what a MaxFee cuts off, and what falls to tries that were void before it was final.
 	UnsharedFee Amount `json:"unshared_fee,omitzero"`
 	// NewestRevision is set while an earlier revision has run in a block that is not final. A reorg would put the newest back.
 	NewestRevision uint64 `json:"newest_revision,omitzero"`
@@ -274,7 +274,7 @@ type Member struct {
 	Revision uint64 `json:"revision"`
 }
 
-// EarlierTry is a try that an order has given up. Unless it is Open, a final block used its nonce, and its call took no effect.
+// EarlierTry is a try that an order has given up. Unless it is Open, a final block has shown that its call took no effect, and never will.
 type EarlierTry struct {
 	// Failure is why it was given up.
 	Failure  Failure        `json:"failure"`
@@ -295,7 +295,7 @@ type EarlierTry struct {
 	RevertData   hexutil.Bytes `json:"revert_data,omitzero"`
 	EndedAt      time.Time     `json:"ended_at,omitzero"`
 	Carrier      *Seat         `json:"carrier,omitzero"`
-	// Open means that its carrier's nonce is not final, so it can still run. The guard lets at most one of the order's tries take effect.
+	// Open means that it is in a carrier that can still run it. The guard lets at most one of the order's tries take effect.
 	Open bool `json:"open,omitzero"`
 	// Undone means that the final block which used its nonce was reorganised away.
 	Undone   bool      `json:"undone,omitzero"`
@@ -425,6 +425,8 @@ type Event struct {
 	SkipReason string `json:"skip_reason,omitzero"`
 	// Tries counts the order's earlier tries.
 	Tries uint64 `json:"tries,omitzero"`
+	// OpenTries counts those that can still run, under the guard. Any of them can take a Waiting or Queued order straight to Included.
+	OpenTries uint64 `json:"open_tries,omitzero"`
 	// Successor is the key of the order that takes over from a Failed one, before version 6.
 	Successor string `json:"successor,omitzero"`
 	// OutOfTurn is as in Order.

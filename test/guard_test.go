@@ -122,6 +122,11 @@ func (d *dev) auditShares() {
 		for _, key := range d.keys {
 			unshared.Sub(unshared, d.order(key).FeePaid.Big())
 		}
+		for _, lane := range must.Get(d.api.Lanes(d.ctx())) {
+			for row, err := range d.api.Journal(d.ctx(), lane.ChainID, lane.Signer, 0) {
+				unshared.Sub(unshared, must.Get(row, err).UnsharedFee.Big())
+			}
+		}
 		return unshared.Sign() == 0
 	})
 }

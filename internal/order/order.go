@@ -97,17 +97,21 @@ func (o *Order) ExpiredAt(now Time) bool { return o.Deadline != 0 && now > o.Dea
 
 // Expiry is the failure of an order whose time has run out.
 func (o *Order) Expiry() *Failure {
+	unsigned := "not signed before its expiry"
+	if o.TriesBefore() > 0 {
+		unsigned = "its last try was given up, and no other was signed before its expiry"
+	}
 	switch {
 	case o.HasSlot() && o.Failure != nil:
 		return &Failure{Reason: Expired, Detail: "not mined before its expiry: " + cmp.Or(o.Failure.Detail, string(o.Failure.Reason))}
 	case o.HasSlot():
 		return &Failure{Reason: Expired, Detail: "not mined before its expiry"}
 	case o.Dependency.Waits():
-		return &Failure{Reason: Expired, Detail: "not signed before its expiry: it was waiting for " + o.Spec.After}
+		return &Failure{Reason: Expired, Detail: unsigned + ": it was waiting for " + o.Spec.After}
 	case o.LastCheck != nil:
-		return &Failure{Reason: Expired, Detail: "not signed before its expiry: " + o.LastCheck.Failure.Detail}
+		return &Failure{Reason: Expired, Detail: unsigned + ": " + o.LastCheck.Failure.Detail}
 	}
-	return &Failure{Reason: Expired, Detail: "not signed before its expiry"}
+	return &Failure{Reason: Expired, Detail: unsigned}
 }
 
 // Failure is that of a call which was mined and reverted.

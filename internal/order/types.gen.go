@@ -1514,8 +1514,8 @@ func (z Epoch) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Event) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o = msgp.AppendString(o, z.Key)
 	o = msgp.AppendUint8(o, uint8(z.State))
 	o = msgp.AppendUint64(o, z.Revision)
@@ -1547,6 +1547,7 @@ func (z *Event) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.Moved)
+	o = msgp.AppendInt(o, z.OpenTries)
 	return
 }
 
@@ -1721,6 +1722,14 @@ func (z *Event) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.OpenTries, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OpenTries")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1735,7 +1744,7 @@ func (z *Event) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Event) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Key) + msgp.Uint8Size + msgp.Uint64Size + msgp.Int64Size + msgp.StringPrefixSize + len(string(z.Reason)) + msgp.Uint8Size + msgp.StringPrefixSize + len(z.Successor)
+	s = 3 + msgp.StringPrefixSize + len(z.Key) + msgp.Uint8Size + msgp.Uint64Size + msgp.Int64Size + msgp.StringPrefixSize + len(string(z.Reason)) + msgp.Uint8Size + msgp.StringPrefixSize + len(z.Successor)
 	if z.Mined == nil {
 		s += msgp.NilSize
 	} else {
@@ -1747,7 +1756,7 @@ func (z *Event) Msgsize() (s int) {
 	} else {
 		s += (*packedAmount)(z.PaidBefore).Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.IntSize
 	return
 }
 
@@ -4526,8 +4535,8 @@ func (z *Record) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Seat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendUint64(o, uint64(z.Carrier))
 	o = msgp.AppendInt(o, z.Place)
 	o = msgp.AppendInt(o, z.Members)
@@ -4546,6 +4555,7 @@ func (z *Seat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.GivenUp)
 	o = msgp.AppendBool(o, z.Ends)
 	o = msgp.AppendBool(o, z.Excused)
+	o = msgp.AppendBool(o, z.Lapsed)
 	return
 }
 
@@ -4646,6 +4656,14 @@ func (z *Seat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Lapsed, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lapsed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4660,7 +4678,7 @@ func (z *Seat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Seat) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.IntSize + msgp.IntSize + (*packedAddress)(&z.Guard).Msgsize() + z.Tickets.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.Uint64Size + msgp.IntSize + msgp.IntSize + (*packedAddress)(&z.Guard).Msgsize() + z.Tickets.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

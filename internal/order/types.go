@@ -224,7 +224,7 @@ type Order struct {
 	DueAt Time
 	// Successor is the key of the order that took over when this one failed. None is made from version 6.
 	Successor string
-	// Disarmed is why an order that was already being stopped will have no successor. It is not set from version 6.
+	// Disarmed is why an order that was already being stopped will have no successor. From version 6 it only marks a carried order as cancelled.
 	Disarmed Reason
 	// Appended is the bytes of Spec.Append. They are set with the first attempt of each try.
 	Appended []byte
@@ -316,6 +316,8 @@ type Seat struct {
 	Ends bool
 	// Excused means that the carrier's no-op is for another member's sake.
 	Excused bool
+	// Lapsed means that a final block showed that the try cannot run, before its slot was final. It shows no outcome, and pays no share.
+	Lapsed bool
 }
 
 // Record is what a guard logged of one member.
@@ -343,10 +345,10 @@ type Try struct {
 	// Undone means that the final block is gone, and Anew is what has used the slot since, if anything has.
 	Undone bool
 	Anew   *Inclusion
-	// Seat is as it was in the order. Open means that its slot is not final, so it can still run. Inclusion is zero while no block has used that slot.
+	// Seat is as it was in the order. Open means that it can still run: its slot is not final, and it has not lapsed. Inclusion is zero while no block has used that slot.
 	Seat *Seat
 	Open bool
-	// Spec is set while it is open, if the order has been revised since it was signed.
+	// Spec is set at least until its slot is final, if the order has been revised since it was signed.
 	Spec *Spec
 }
 
@@ -533,7 +535,7 @@ type Inclusion struct {
 	// Record is set for a member whose carrier was mined. Outcome and GasUsed are then the member's own, and Fee is its share.
 	// If it was skipped, Revert says why.
 	Record *Record
-	// Unshared is the part of a carrier's Fee that its members' max_fee has kept out of their shares, if there is any.
+	// Unshared is the part of a carrier's Fee that is in no member's share, if there is any.
 	Unshared *uint256.Int
 }
 
@@ -679,6 +681,8 @@ type Event struct {
 	PaidBefore *uint256.Int
 	// Moved means that the end stands as it was told, but in another block or by another attempt.
 	Moved bool
+	// OpenTries counts those of the Tries that can still run.
+	OpenTries int
 }
 
 // Owner says whose order an event is about. It is zero in events from before version 5.

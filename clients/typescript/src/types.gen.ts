@@ -256,7 +256,7 @@ export interface Seat {
 }
 
 /**
- * A try that an order has given up. Unless it is `open`, a final block used its nonce, and its call took no effect.
+ * A try that an order has given up. Unless it is `open`, a final block has shown that its call took no effect, and never will.
  */
 export interface EarlierTry {
   /**
@@ -283,7 +283,7 @@ export interface EarlierTry {
   endedAt?: Date;
   carrier?: Seat;
   /**
-   * `open` means that its carrier's nonce is not final, so it can still run. The guard lets at most one of the order's tries take effect.
+   * `open` means that it is in a carrier that can still run it. The guard lets at most one of the order's tries take effect.
    */
   open?: boolean;
   /**
@@ -526,7 +526,7 @@ export interface Order {
    */
   members?: Member[];
   /**
-   * `unsharedFee` is the part of a carrier's fee that its members' `maxFee` has kept out of their shares.
+   * `unsharedFee` is the part of a carrier's fee that is in no member's share: what a `maxFee` cuts off, and what falls to tries that were void before it was final.
    */
   unsharedFee?: bigint;
   /**
@@ -582,6 +582,10 @@ export interface OrderEvent {
    * `tries` counts the order's earlier tries.
    */
   tries?: number;
+  /**
+   * `openTries` counts those that can still run, under the guard. Any of them can take a `waiting` or `queued` order straight to `included`.
+   */
+  openTries?: number;
   /**
    * `successor` is the key of the order that takes over from a `failed` one, before version 6.
    */

@@ -311,6 +311,9 @@ func appendEvent(b []byte, e *order.Event, cursor string) []byte {
 	if e.Tries > 0 {
 		o.number("tries", uint64(e.Tries))
 	}
+	if e.OpenTries > 0 {
+		o.number("open_tries", uint64(e.OpenTries))
+	}
 	if e.Mined == nil && e.PaidBefore != nil {
 		o.amount("fee_paid", e.PaidBefore, false)
 	}

@@ -232,7 +232,7 @@ func conflict(status wire.Status, saved *order.Order) *client.Problem {
 	case status == wire.StaleRevision:
 		return fieldProblem(client.CodeStaleRevision, "revision", "the key is already saved at a higher revision")
 	case status == wire.TooLate:
-		return problem(client.CodeTooLate, "the order is signed or has ended, and can no longer be replaced")
+		return problem(client.CodeTooLate, "the order is signed, was cancelled or has ended, and can no longer be replaced")
 	}
 	return problem(client.CodeConflict, "the key is already saved with other content; use a new key for a new order, or a higher revision to replace this one")
 }

@@ -152,6 +152,9 @@ func (j *judge) checkCarrier(lane Lane, c claim, bookings []booking) {
 	}
 	settled := !slices.ContainsFunc(bookings, func(b booking) bool { return !b.State.ended() })
 	limited := slices.ContainsFunc(bookings, func(b booking) bool { return b.limited })
+	if slices.ContainsFunc(bookings, booking.lapsed) {
+		shares, settled = shares+c.unshared, settled && c.ended
+	}
 	if r, mined := chain.receipt(lane.Signer, c.nonce); mined && settled && c.has(r.hash) && (shares > r.paid || shares < r.paid && !limited) {
 		j.violate(wrongShares, slotName(lane, c.nonce), "its members' shares add up to %d wei, and it paid %d", shares, r.paid)
 	}

@@ -32,6 +32,7 @@ type block struct {
 	cheapest   uint64 // the lowest that it did mine
 	gasUsed    uint64
 	gasLimit   uint64
+	timestamp  uint64 // as contracts see it
 	made       int64
 	outdated   int64 // when the next block was made
 	final      int64
@@ -148,7 +149,7 @@ func (f *chainFacts) addBlock(b *history.Block) error {
 	f.byHash[b.Hash] = at
 	f.blocks = append(f.blocks, block{
 		number: b.Number, hash: b.Hash, least: b.BaseFee + b.TipFloor, gasLimit: b.GasLimit, baseFee: b.BaseFee, gasUsed: b.GasUsed,
-		made: b.Time, outdated: never, final: never, orphanedBy: never,
+		timestamp: b.Timestamp(), made: b.Time, outdated: never, final: never, orphanedBy: never,
 	})
 	if b.Number >= f.FinalityDepth {
 		buried := &f.blocks[f.path[b.Number-f.FinalityDepth]]

@@ -824,8 +824,8 @@ func (z state) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *view) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 17
-	o = append(o, 0xdc, 0x0, 0x11)
+	// array header, size 19
+	o = append(o, 0xdc, 0x0, 0x13)
 	o = msgp.AppendUint8(o, uint8(z.State))
 	o = msgp.AppendUint64(o, z.Revision)
 	o = msgp.AppendString(o, z.Reason)
@@ -876,6 +876,8 @@ func (z *view) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0003 := range z.Members {
 		o = msgp.AppendString(o, z.Members[za0003])
 	}
+	o = msgp.AppendUint64(o, z.Unshared)
+	o = msgp.AppendBool(o, z.Cancelling)
 	return
 }
 
@@ -887,8 +889,8 @@ func (z *view) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 17 {
-		err = msgp.ArrayError{Wanted: 17, Got: zb0001}
+	if zb0001 != 19 {
+		err = msgp.ArrayError{Wanted: 19, Got: zb0001}
 		return
 	}
 	{
@@ -1030,6 +1032,16 @@ func (z *view) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	z.Unshared, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Unshared")
+		return
+	}
+	z.Cancelling, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Cancelling")
+		return
+	}
 	o = bts
 	return
 }
@@ -1054,5 +1066,6 @@ func (z *view) Msgsize() (s int) {
 	for za0003 := range z.Members {
 		s += msgp.StringPrefixSize + len(z.Members[za0003])
 	}
+	s += msgp.Uint64Size + msgp.BoolSize
 	return
 }

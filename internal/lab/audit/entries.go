@@ -116,6 +116,9 @@ type view struct {
 	// Seat is set if the try is in a carrier. Members are the keys of those in a carrier's own row.
 	Seat    *seat
 	Members []string
+	// Unshared is the part of a carrier's fee that is in no share. Cancelling means that an open order shows that it was cancelled.
+	Unshared   uint64
+	Cancelling bool
 }
 
 // seat is what a try shows of its part in a carrier.

@@ -109,7 +109,7 @@ func (r *register) submit(op operation) bool {
 	case tombstone:
 		return true
 	case op.Code == client.CodeTooLate:
-		return higher && phases[op.View.State] != unsigned
+		return higher && (phases[op.View.State] != unsigned || op.View.Cancelling && op.View.hasOpenTry())
 	case op.Code == client.CodeStaleRevision:
 		return !higher && r.content != op.content
 	}

@@ -77,7 +77,7 @@ func (j *judge) checkMember(s *story) {
 	if r.succeeded {
 		j.checkTrade(s, r.at)
 	}
-	if s.last.State.ended() {
+	if s.last.State.ended() && !s.lapsed() {
 		j.checkRecord(s, &r)
 		j.checkFee(s, s.last.Seat.Share)
 	}
@@ -151,6 +151,9 @@ func (s *story) needs(other *story) bool {
 // checkCarriedTries is checkTries for an order that has been in a carrier, whose tries need not come one after another.
 func (j *judge) checkCarriedTries(s *story, facts *Order, tag []*story) {
 	j.forgetful[s.key] = len(s.earlier) >= listedSkips
+	if s.last.State.ended() && s.last.hasOpenTry() {
+		j.violate(endedEarly, s.key, "it is %s, and says that a try can still run", s.last.State)
+	}
 	for _, try := range s.earlier {
 		try.prerequisite = s.prerequisite
 		if j.checkSlot(try, facts) {
@@ -224,7 +227,7 @@ func (v *view) triesBegun() int { return len(v.Tries) + min(len(v.Attempts), 1) 
 // objectToSkip returns why a try that the guard skipped, or undid, does not bear out its reason, or "".
 func objectToSkip(s *story, outcome carried.Outcome) string {
 	reason := map[carried.Outcome]string{
-		carried.NoCode: "simulation_reverted", carried.Refused: "policy", carried.SetWon: "superseded", carried.PrerequisiteUnmet: "dependency_failed",
+		carried.NoCode: "simulation_reverted", carried.Refused: "policy", carried.SetWon: "superseded",
 		carried.UpdateFailed: "precondition_failed", carried.ConditionFalse: "precondition_failed", carried.ConditionUnread: "precondition_failed",
 		carried.PostconditionFalse: "precondition_failed", carried.PostconditionUnread: "precondition_failed",
 	}[outcome]

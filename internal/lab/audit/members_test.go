@@ -112,6 +112,20 @@ func TestCarriers(t *testing.T) {
 		c.run(11, ran, skipped)
 		return w.carry(12, b.leave()).run(13, ran)
 	}
+	// overtaken has an order confirm by its second try. Its first is shown as void from a block on, with no outcome.
+	overtaken := func(w *world, voidFrom uint64) *fakeCarrier {
+		o := w.accept("a", 10, func(q *client.Request) { q.Once = false })
+		late, was := w.carry(10, o), o.final
+		o.final = client.Order{Request: was.Request, Tries: []client.EarlierTry{{
+			Failure: client.Failure{Reason: "unincludable"}, ChainID: testChain, Signer: testSigner, Nonce: *late.final.Nonce,
+			Attempts: late.final.Attempts, Carrier: &client.Seat{Guard: testGuard, Size: 1}, EndedAt: moment(voidFrom, 5),
+		}}}
+		o.become(client.Queued, "unincludable", moment(11, 5))
+		late.members = []*fakeOrder{{}}
+		late.run(11, skipped).final.UnsharedFee = client.Int(fakeGas * fakePrice)
+		w.carry(12, o).run(13, ran)
+		return late
+	}
 	for name, tc := range map[string]struct {
 		broken rule
 		play   func(*world)
@@ -119,6 +133,10 @@ func TestCarriers(t *testing.T) {
 		"both run":                   {rule{}, falsified(func(*fakeOrder, *fakeCarrier) {})},
 		"a skip is followed at once": {rule{}, func(w *world) { retried(w) }},
 		"both lapse":                 {rule{}, func(w *world) { lapsed(w).become(client.Failed, "precondition_failed", moment(crashBlock+20, 0)) }},
+
+		"a try is void by its ticket": {rule{}, func(w *world) { overtaken(w, 13+finalAfter) }},
+		"before that is final":        {endedEarly, func(w *world) { overtaken(w, 14) }},
+		"and its share is nobody's":   {wrongShares, func(w *world) { overtaken(w, 13+finalAfter).final.UnsharedFee = "" }},
 
 		"another call":      {wrongCall, falsified(func(_ *fakeOrder, c *fakeCarrier) { c.Members[1].Value[0] = 1 })},
 		"a dropped check":   {notGuarded, falsified(func(_ *fakeOrder, c *fakeCarrier) { c.Members[1].Conditions = nil })},

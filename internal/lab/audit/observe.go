@@ -232,6 +232,7 @@ func viewOf(o *client.Order) *view {
 		v.Nonce = *o.Nonce
 	}
 	v.Attempts, v.Void = attemptsOf(o.Attempts), o.Void
+	v.Unshared, v.Cancelling = low64(wordOf(o.UnsharedFee)), o.Stopping != nil && o.Stopping.Reason == "cancelled" || o.CancelledBy != ""
 	share := low64(wordOf(o.FeePaid))
 	for i := range o.Tries {
 		v.Tries, share = append(v.Tries, viewOfTry(&o.Tries[i])), share-low64(wordOf(o.Tries[i].FeePaid))

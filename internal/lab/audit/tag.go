@@ -105,6 +105,9 @@ func (j *judge) checkAlternatives(set []*story) {
 
 // finalAt returns when the block that used the order's nonce became final.
 func (s *story) finalAt() int64 {
+	if s.lapsed() {
+		return s.lapsedAt()
+	}
 	if b, used := s.chain.usedIn(s.last.Signer, s.last.Nonce); used {
 		return b.final
 	}

@@ -113,6 +113,10 @@ func (j *judge) checkVoid(try *story, tag []*story) {
 	if !try.last.State.ended() {
 		return
 	}
+	if try.lapsed() {
+		j.checkLapse(try)
+		return
+	}
 	j.checkFinal(try)
 	if r, isNoop, own := try.mined(); own && !isNoop && r.succeeded {
 		j.violate(falseFailure, try.key, "its try at %s is shown as void, and its call succeeded", try.last.slot())

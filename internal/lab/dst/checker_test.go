@@ -299,6 +299,9 @@ func (k *checker) submitted(spec *order.Spec, result wire.Result) {
 		if result.Status == wire.StaleRevision && showsOpenTryOf(result.Order.Order(), spec) { // The answer itself says that it may still run.
 			return
 		}
+		if result.Status == wire.TooLate {
+			auditTooLate(r, result.Order.Order())
+		}
 		r.refused = append(r.refused, spec)
 		require(r.order() != nil && !r.order().Spec.Equal(spec), "%s is refused with status %d, though nothing else is saved", r.key, result.Status)
 	case wire.Forbidden: // The API answers 503, since the executor itself has refused nothing.

@@ -306,15 +306,16 @@ func (k *checker) auditCarriages() {
 	}
 }
 
-// auditShares requires the members' shares to add up to what was paid. Only what would pass a max_fee is the carrier's own.
+// auditShares requires the members' shares and the carrier's own to add up to what was paid. Its own is only what would pass a max_fee,
+// or fall to a try that was void before the carrier's nonce was final.
 func (k *checker) auditShares(o *order.Order, carrier *carrierRecord) {
 	var sum uint64
-	capped, final := false, carrier.chain.final
+	capped, adopted, final := false, false, carrier.chain.final
 	for place, s := range carrier.seats {
 		require(s != nil, "no order has place %d of %s", place, o.Spec.Key)
 		m := k.record(s.spec.Key).order()
 		if m.Adoption != nil { // It shows the transaction of a lost history instead.
-			capped = true
+			adopted = true
 			continue
 		}
 		require(slices.Contains(slotsOf(m), carrier.slot), "%s does not show its try at %v", s.spec.Key, carrier.slot)
@@ -322,6 +323,11 @@ func (k *checker) auditShares(o *order.Order, carrier *carrierRecord) {
 		if i := m.TryIn(carrier.slot); i >= 0 {
 			shown = &m.Tries[i].Inclusion
 			require(!m.Tries[i].Open, "%s shows its try at %v as open", s.spec.Key, carrier.slot)
+			if m.Tries[i].Seat.Lapsed {
+				require(!s.ranIn(final) && shown.Outcome == 0, "the try of %s at %v has lapsed, and ran or shows an outcome", s.spec.Key, carrier.slot)
+				capped = true
+				continue
+			}
 		}
 		require(shown != nil && shown.Outcome != 0, "%s does not show what became of its try at %v", s.spec.Key, carrier.slot)
 		require(faultOfSeat(s, shown, final) == "", "the try of %s at %v ends %s", s.spec.Key, carrier.slot, faultOfSeat(s, shown, final))
@@ -330,7 +336,10 @@ func (k *checker) auditShares(o *order.Order, carrier *carrierRecord) {
 		sum, capped = sum+shown.Fee.Uint64(), capped || limited
 	}
 	if mined := final.receipt(o.Signer, o.Nonce); mined != nil && !mined.outside {
-		require(sum == mined.fee || capped && sum < mined.fee, "the shares of %s add up to %d wei, and it paid %d", o.Spec.Key, sum, mined.fee)
+		if own := o.Inclusion.Unshared; own != nil && (capped || adopted) {
+			sum += own.Uint64()
+		}
+		require(sum == mined.fee || adopted && sum < mined.fee, "the shares of %s add up to %d wei, and it paid %d", o.Spec.Key, sum, mined.fee)
 	}
 }
 
@@ -377,12 +386,6 @@ func inDecidingTry(r *record) *record {
 		return showing(&shown)
 	}
 	return r
-}
-
-// skippedOnce reports whether an order was to have one try, and a final block has given that an outcome.
-func (k *checker) skippedOnce(r *record, outcome carried.Outcome) bool {
-	o := r.order()
-	return o.Spec.Once && o.IsMember() && k.seatAt(r, o.Slot()).outcomeIn(k.w.chain(o.Spec.ChainID).final) == outcome
 }
 
 func showsOpenTryOf(o *order.Order, spec *order.Spec) bool {

@@ -150,8 +150,10 @@ func (k *checker) auditChange(o *order.Order, now order.Time) {
 	}
 	if old.Ended() {
 		k.auditEndStands(o, old)
+		k.auditStandsStill(r, old)
 	} else if o.Ended() {
 		k.open--
+		auditLastWords(o)
 		r = inDecidingTry(r)
 		k.auditEnd(r, now)
 		if k.auditEarlierTries(r); o.State == order.Failed && r.order().HasSlot() {
@@ -356,7 +358,10 @@ func (k *checker) justified(r *record, now order.Time) bool {
 	case order.Superseded:
 		return (r.isSuccessor() || len(o.Tries) > 0) && k.w.chain(o.Spec.ChainID).finalReorged() || k.wonInLostHistory(o.Spec) || k.wonByHand(o.Spec) || k.setIsWon(o.Spec)
 	case order.DependencyFailed:
-		return k.skippedOnce(r, carried.PrerequisiteUnmet) || k.lostPrerequisite(o)
+		if o.IsMember() {
+			return k.prerequisiteFailed(o)
+		}
+		return k.lostPrerequisite(o)
 	case order.Policy:
 		return k.w.tradesForbidden && o.HasSlot()
 	case order.FeeLimit:

@@ -291,6 +291,7 @@ func (k *checker) auditEvents() {
 	for _, r := range k.records {
 		var old *order.Order
 		events := seen[r.key]
+		auditOpenTriesTold(events)
 		for i, o := range r.versions {
 			if isEvent(old, o) && i >= r.eventsFrom {
 				require(len(events) > 0 && events[0].State == o.State && events[0].Revision == o.Spec.Revision, "the events miss that %s became %s", r.key, o.State)

@@ -151,7 +151,9 @@ func (l *Ledger) members(carrier *order.Order) []*order.Order {
 func (l *Ledger) showAttempts(carrier *order.Order) {
 	attempts := order.WithoutSignatures(carrier.Attempts)
 	for _, o := range l.members(carrier) {
-		l.changeTry(o, carrier, func(try *order.Try) { try.Attempts = attempts })
+		if isOpenIn(o, carrier.ID) || endedIn(o, carrier) {
+			l.changeTry(o, carrier, func(try *order.Try) { try.Attempts = attempts })
+		}
 	}
 }
 
@@ -164,8 +166,20 @@ func (l *Ledger) includeCarrier(ln *lane, carrier *order.Order, in *order.Inclus
 		in = new(*in)
 		in.Unshared = capShares(parts, members, carrier.ID)
 	}
+	// Only the reorg of a final block lets a try run that has lapsed.
+	concerns := func(place int) bool {
+		return takesPart(members[place], carrier.ID) || parts[place].Outcome == order.CallSucceeded
+	}
+	for place := range parts {
+		if !concerns(place) {
+			unshare(in, &parts[place].Fee)
+		}
+	}
 	l.includeOwner(ln, carrier, in)
 	for place, o := range members {
+		if !concerns(place) {
+			continue
+		}
 		if endedIn(o, carrier) {
 			l.noteUndone(o, minedAs(&order.Try{Inclusion: parts[place]}))
 			continue
@@ -174,6 +188,9 @@ func (l *Ledger) includeCarrier(ln *lane, carrier *order.Order, in *order.Inclus
 		elsewhere := o.OwnsSlot() || slices.ContainsFunc(openSeats(o), func(s *order.Seat) bool { return s.Guard != carrier.Manifest.Guard })
 		l.changeTry(o, carrier, func(try *order.Try) {
 			try.Inclusion, try.Open = parts[place], try.Open || !o.Ended() && !elsewhere
+			if lapsed(try) {
+				reseat(try).Lapsed = false
+			}
 		})
 	}
 }
@@ -186,7 +203,11 @@ func (l *Ledger) closeMembers(carrier *order.Order) {
 			l.endAgain(o)
 			continue
 		}
-		l.changeTry(o, carrier, func(try *order.Try) { try.Open = false })
+		if isOpenIn(o, carrier.ID) {
+			l.changeTry(o, carrier, func(try *order.Try) { try.Open = false })
+		} else {
+			l.report(o, o) // Its groups may have waited for the slot.
+		}
 		l.lookUp(o.Spec.Key)
 	}
 }

@@ -55,6 +55,7 @@ func (l *Ledger) emit(old, o *order.Order) {
 	}
 	if event.Tries = o.TriesBefore(); event.Tries > 0 {
 		event.PaidBefore = new(o.PaidBefore())
+		event.OpenTries = countTries(o, func(t *order.Try) bool { return t.Open })
 	}
 	if old != nil && old.HasSlot() && !o.HasSlot() && !o.Ended() {
 		event.Reason = o.Tries[o.TryIn(old.Slot())].Failure.Reason

@@ -147,11 +147,11 @@ func turnKept(o *order.Order) *order.Seat {
 // termsOf returns the revision for which one of an order's open tries was signed.
 func termsOf(o *order.Order, try *order.Try) *order.Spec { return cmp.Or(try.Spec, o.Revised, o.Spec) }
 
-// GroupsOfTries is Groups for an order's terms, and for those of each revision that may still run.
+// GroupsOfTries is Groups for an order's terms, and for those of each revision whose slot may not be final.
 func GroupsOfTries(o *order.Order) []string {
 	names := Groups(o.Spec)
 	for i := range o.Tries {
-		if terms := termsOf(o, &o.Tries[i]); o.Tries[i].Open && terms != o.Spec {
+		if terms := termsOf(o, &o.Tries[i]); terms != o.Spec {
 			names = append(names, Groups(terms)...)
 		}
 	}

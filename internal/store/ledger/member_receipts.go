@@ -119,7 +119,7 @@ var skips = map[contracts.Outcome]order.Failure{
 	contracts.Refused:             {Reason: order.Policy, Detail: "the guard refused it"},
 	contracts.TicketUsed:          {Reason: order.Unincludable, Detail: "its ticket was used, as by another of its tries"},
 	contracts.SetWon:              {Reason: order.Superseded, Detail: "another order of its oco set had run"},
-	contracts.PrerequisiteUnmet:   {Reason: order.DependencyFailed, Detail: "the order that it follows had not run"},
+	contracts.PrerequisiteUnmet:   {Reason: order.Unincludable, Detail: "after a reorg, its carrier was mined where the order that it follows had not run"},
 	contracts.TimePassed:          {Reason: order.Unincludable, Detail: "its carrier was mined too late"},
 	contracts.UpdateFailed:        {Reason: order.PreconditionFailed, Detail: "its source's update failed"},
 	contracts.ConditionFalse:      {Reason: order.PreconditionFailed, Detail: "its trigger or a precondition was false in its block"},

@@ -46,7 +46,11 @@ func (l *Ledger) changeTry(old, carrier *order.Order, edit func(*order.Try)) {
 		}
 		forgetSkips(o, old)
 	})
-	if o.State == order.Confirmed && !old.Ended() && o.Spec.OCO != "" {
+	if o.State != order.Confirmed || old.Ended() {
+		return
+	}
+	l.returnShares(old, o)
+	if o.Spec.OCO != "" {
 		l.winOCO(o)
 	}
 }
@@ -127,7 +131,7 @@ func (l *Ledger) derive(old, o *order.Order) {
 		o.State, o.Inclusion = old.State, old.Inclusion
 	case old.Ended() || old.OwnsSlot():
 	case won >= 0:
-		showSuccess(o, won)
+		l.showSuccess(o, won)
 	case awaited >= 0:
 		showTry(o, awaited)
 	default:
@@ -135,7 +139,7 @@ func (l *Ledger) derive(old, o *order.Order) {
 	}
 }
 
-func showSuccess(o *order.Order, won int) {
+func (l *Ledger) showSuccess(o *order.Order, won int) {
 	final := !o.Tries[won].Open
 	showTry(o, won)
 	// A check may have failed only because this try had run.
@@ -145,6 +149,7 @@ func showSuccess(o *order.Order, won int) {
 	if final {
 		keepTerms(o, o.Revised)
 		o.State, o.Revised = order.Confirmed, nil
+		l.closeOtherTries(o)
 	}
 }
 
@@ -262,11 +267,11 @@ func forgetSkips(o, old *order.Order) {
 		return t.Seat != nil && !t.Open && !t.Seat.Ends && !t.CountsAsNoop() && !t.CountsAsRevert() && !wasShown
 	}
 	for i := range o.Tries {
-		if !o.Tries[i].Open {
-			o.Tries[i].Spec = nil
+		if try := &o.Tries[i]; !try.Open && !o.Ended() && !lapsed(try) { // Otherwise its groups may still wait for its slot.
+			try.Spec = nil
 		}
 	}
-	if countTries(o, free) <= maxSkipsListed {
+	if o.Ended() || countTries(o, free) <= maxSkipsListed {
 		return
 	}
 	oldest, sum := findTry(o, free), *cmp.Or(o.Forgotten, &order.Forgotten{})
@@ -303,6 +308,21 @@ func awaitsItsTries(o *order.Order) bool { return o.Failure != nil && !o.HasSlot
 // hasItsVerdict reports whether an order that has been carried is to fail for what its revision did, though a recovery may put that off.
 func hasItsVerdict(o *order.Order) bool {
 	return !o.Ticket.IsZero() && o.Failure != nil && !o.Failure.Reason.EndsOrder()
+}
+
+// keepsItsFailure reports whether an unsigned order that is yet to fail takes no revision. Its client has cancelled it, or it is held.
+// Otherwise a revision replaces it, and with it whatever stopped the earlier one.
+func (l *Ledger) keepsItsFailure(o *order.Order) bool {
+	if !awaitsItsTries(o) && !hasItsVerdict(o) {
+		return false
+	}
+	cancelled := o.Failure.Reason == order.Cancelled || o.Disarmed == order.Cancelled
+	return cancelled || o.Hold != 0 || l.Recovering()
+}
+
+// hadItsOnlyTry reports whether an order with Once has been carried. A recovery lists that try, where it would otherwise be shown.
+func hadItsOnlyTry(o *order.Order) bool {
+	return o.Spec.Once && findTry(o, func(t *order.Try) bool { return t.Seat != nil && t.Revision == o.Spec.Revision }) >= 0
 }
 
 // changesCarrier reports whether an order shows another try than it did.

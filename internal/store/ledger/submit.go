@@ -129,7 +129,7 @@ func (l *Ledger) compareSaved(saved *order.Order, spec *order.Spec) wire.Status 
 		return wire.AlreadySaved
 	case spec.Revision == terms.Revision:
 		return wire.Conflict
-	case saved.HasSlot() || saved.Ended() || awaitsItsTries(saved) || hasItsVerdict(saved):
+	case saved.HasSlot() || saved.Ended() || l.keepsItsFailure(saved) || hadItsOnlyTry(saved):
 		return wire.TooLate
 	}
 	return wire.Saved
@@ -195,6 +195,9 @@ func (l *Ledger) cancel(key string) wire.Result {
 		o = l.create(barred)
 	} else if !o.Ended() && o.CancelledBy == "" && l.by != "" {
 		o = l.update(o, func(o *order.Order) { o.CancelledBy = l.by })
+	}
+	if !o.Ended() && !o.Ticket.IsZero() && o.Disarmed == "" { // Its failure may keep or take another reason.
+		o = l.update(o, func(o *order.Order) { o.Disarmed = order.Cancelled })
 	}
 	o = l.stop(o, cancelledByClient)
 	switch {

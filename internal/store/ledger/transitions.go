@@ -154,7 +154,7 @@ func checkCarried(old, fresh *order.Order) error {
 	}
 	for _, seat := range had {
 		i := tryIn(fresh, seat.Carrier)
-		if kept := i >= 0 && (fresh.Tries[i].Open || isMiss(minedAs(&fresh.Tries[i]))); !kept && !shows(fresh, seat.Carrier) {
+		if kept := i >= 0 && (fresh.Tries[i].Open || lapsed(&fresh.Tries[i]) || isMiss(minedAs(&fresh.Tries[i]))); !kept && !shows(fresh, seat.Carrier) {
 			return errors.New("it forgets a try that has run, or still can")
 		}
 	}

@@ -82,7 +82,7 @@ func (l *Ledger) barToTry(o *order.Order, why *order.Failure) *order.Failure {
 	switch spec := o.Spec; {
 	case o.Failure != nil && o.Failure.Reason.EndsOrder():
 		return o.Failure
-	case o.CancelledBy != "": // Version 5 left no other trace of it, if the no-op's reason gave no successor.
+	case o.CancelledBy != "" || o.IsMember() && o.Disarmed == order.Cancelled: // Version 5 left no other trace of it, if the no-op's reason gave no successor.
 		return cancelledByClient
 	case o.Disarmed != "":
 		return &order.Failure{Reason: o.Disarmed, Detail: "it was " + string(o.Disarmed) + " while its no-op was on its way"}
