@@ -27,16 +27,39 @@ var (
 	codePath = regexp.MustCompile(`(?:^|[\s(` + "`" + `]|\./)((?:internal|cmd)/[\w./-]*\w)`)
 	// declared matches "`dir/file.go`: `first`, `second`", which is how a page names what a file declares.
 	declared    = regexp.MustCompile("`([\\w./-]+\\.go)`: ((?:`\\w+`(?:, )?)+)")
+	manualPage  = regexp.MustCompile(`docs/[\w.-]+\.md(?:#[\w-]+)?`)
 	word        = regexp.MustCompile(`\w+`)
 	punctuation = regexp.MustCompile(`[^\pL\pN_ -]`)
 )
 
 func TestWhatTheManualPointsToExists(t *testing.T) {
 	root := os.DirFS("..")
-	for _, page := range append(must.Get(fs.Glob(root, "docs/*.md")), "README.md", "CHANGELOG.md") {
-		for _, target := range missing(root, page) {
-			t.Errorf("%s points to %s, which does not exist", page, target)
+	for _, pattern := range []string{"*.md", "docs/*.md", "internal/lab/*/README.md"} {
+		for _, page := range must.Get(fs.Glob(root, pattern)) {
+			for _, target := range missing(root, page) {
+				t.Errorf("%s points to %s, which does not exist", page, target)
+			}
 		}
+	}
+}
+
+func TestWhatPointsToTheManualExists(t *testing.T) {
+	root := os.DirFS("..")
+	for _, dir := range []string{"client", "clients", "cmd", "deploy", "examples", "internal", "journal", "model", "test"} {
+		must.Do(t, fs.WalkDir(root, dir, func(file string, entry fs.DirEntry, err error) error {
+			if err == nil && entry.Name() == "node_modules" && entry.IsDir() {
+				return fs.SkipDir
+			}
+			if err != nil || !entry.Type().IsRegular() {
+				return err
+			}
+			for _, target := range manualPage.FindAllString(string(must.Get(fs.ReadFile(root, file))), -1) {
+				if !resolves(root, "README.md", must.Get(url.Parse(target))) {
+					t.Errorf("%s points to %s, which does not exist", file, target)
+				}
+			}
+			return nil
+		}))
 	}
 }
 

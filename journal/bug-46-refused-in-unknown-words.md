@@ -104,7 +104,7 @@ Those moves each lost some suspicion while it was counted by blocks, so it now g
 
 That left five cases waiting, four of which the release had cleared, and two that were cleared late. The code had become a dozen predicates over `lane/refusal.go` and `lane/proof.go`.
 It is now one table in a pure core. `slot/inquiry.go` gathers a *finding*, `slot/refusal.go` turns that and the time into a *step*, and `lane/refusal.go` only sends.
-The weaker the finding, the later the call's own no-op is the test, but every finding that the release acted on now leads to one. [Mechanisms](../docs/mechanisms.md#calls-that-nodes-refuse) has the table.
+The weaker the finding, the later the call's own no-op is the test, but every finding that the release acted on now leads to one. [One clock](../docs/mechanisms.md#the-clock) has since replaced these findings.
 
 | Case | Change | On real processes |
 |---|---|---|

@@ -147,7 +147,7 @@ type faultEndpointCmd struct {
 	NullReceipts   float64          `placeholder:"CHANCE" help:"From 0 to 1: a receipt comes back null."`
 	PartialBatches float64          `placeholder:"CHANCE" help:"A batch is answered in part."`
 	ShuffleBatches bool             `help:"Answer batches out of order."`
-	Lie            simchain.Lie     `placeholder:"HOW" help:"Answer wrongly: zero, double, revert, contracts, succeeds, estimate, final, next-nonce, used-nonce, huge-nonce, fork, ahead, base-fee, frozen, status, omit or unindexed. docs/simulator.md explains them."`
+	Lie            simchain.Lie     `placeholder:"HOW" help:"Answer wrongly: zero, double, revert, contracts, succeeds, estimate, final, next-nonce, used-nonce, huge-nonce, fork, ahead, base-fee, frozen, status, omit or unindexed. internal/lab/simchain/README.md explains them."`
 }
 
 func (c *faultEndpointCmd) Run(ctx context.Context, on *faultCmd) error {

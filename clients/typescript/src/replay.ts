@@ -1,4 +1,4 @@
-// A client's whole part in a recovery: see docs/recovery.md.
+// A client's whole part in a recovery: see docs/recovery-reference.md.
 import type { BatchResult } from "./batch.ts";
 import { ConflictError, type KestrelError, UnknownOutcomeError } from "./errors.ts";
 import { pause } from "./time.ts";
