@@ -42,18 +42,18 @@ type page struct {
 }
 
 func (p *page) title(title, source, intro string) {
-	fmt.Fprintf(p, "<!-- Generated from %s by `go generate ./docs/...`. Do not edit. -->\n\n# %s\n\n%s\n", source, title, intro)
+	fmt.Fprintf(&p.Builder, "<!-- Generated from %s by `go generate ./docs/...`. Do not edit. -->\n\n# %s\n\n%s\n", source, title, intro)
 }
 
 // table begins a section, whose rows follow.
 func (p *page) table(heading, intro string, columns ...string) {
 	p.require(heading, intro)
-	fmt.Fprintf(p, "\n## %s\n\n%s\n\n| %s |\n%s|\n", heading, intro, strings.Join(columns, " | "), strings.Repeat("|---", len(columns)))
+	fmt.Fprintf(&p.Builder, "\n## %s\n\n%s\n\n| %s |\n%s|\n", heading, intro, strings.Join(columns, " | "), strings.Repeat("|---", len(columns)))
 }
 
 func (p *page) row(name string, cells ...string) {
 	p.require(name, cells[0])
-	fmt.Fprintf(p, "| `%s` | %s |\n", name, strings.Join(cells, " | "))
+	fmt.Fprintf(&p.Builder, "| `%s` | %s |\n", name, strings.Join(cells, " | "))
 }
 
 func (p *page) require(name, description string) {
