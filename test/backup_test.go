@@ -89,7 +89,12 @@ func (b *backedUp) stops(prefix string, count int) []client.Request {
 }
 
 func startBackedUp(t *testing.T, layout devnet.Layout) *backedUp {
-	b := &backedUp{cluster: startCluster(t, devnet.Options{Layout: layout}), target: t.TempDir(), keyFile: filepath.Join(t.TempDir(), "key")}
+	return backUp(startCluster(t, devnet.Options{Layout: layout}))
+}
+
+func backUp(c *cluster) *backedUp {
+	t := c.t
+	b := &backedUp{cluster: c, target: t.TempDir(), keyFile: filepath.Join(t.TempDir(), "key")}
 	t.Cleanup(b.killBackup)
 	b.expect(false, "backup init", "backup")
 	b.expect(false, "inside the target", "backup", "init", "--target", b.target, "--key-file", filepath.Join(b.target, "keys", "key"))

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,12 +22,15 @@ import (
 
 type guardCmd struct {
 	cli.ConfigFlag
-	Chain uint64 `placeholder:"ID" help:"The chain, if the configuration has several."`
+	Chain uint64          `placeholder:"ID" help:"The chain, if the configuration has several."`
+	At    *config.Address `placeholder:"ADDRESS" help:"A guard other than the configured one, such as its successor or its predecessor."`
 
 	Verify guardVerifyCmd `cmd:"" default:"1" help:"Check each guard's code, owner and keepers, and print the owner's calls that are missing."`
 	Deploy guardDeployCmd `cmd:"" help:"Create a guard whose keepers are the cluster's keys."`
 	Keeper guardKeeperCmd `cmd:"" help:"The owner's call that lists a keeper, or takes one off the list."`
 	Call   guardCallCmd   `cmd:"" help:"The owner's call that has the guard make another, to approve a venue or to move what it holds."`
+	Owner  guardOwnerCmd  `cmd:"" help:"The owner's call that names the next owner. Nothing changes until that one accepts."`
+	Accept guardAcceptCmd `cmd:"" help:"The next owner's call that takes the guard over."`
 }
 
 // guardSite is one chain of a cluster, with its endpoints' URLs.
@@ -51,7 +55,11 @@ func (c *guardCmd) sites() (sites []guardSite, err error) {
 		if err != nil {
 			return nil, err
 		}
-		sites = append(sites, guardSite{chain.ID, chain.Policy.Guard, urls, cluster.Addresses()})
+		site := guardSite{chain.ID, chain.Policy.Guard, urls, cluster.Addresses()}
+		if c.At != nil {
+			site.guard = common.Address(*c.At)
+		}
+		sites = append(sites, site)
 	}
 	if len(sites) == 0 {
 		return nil, fmt.Errorf("%s has no chain %d", c.Config, c.Chain)
@@ -68,6 +76,25 @@ func (c *guardCmd) site() (guardSite, error) {
 		return guardSite{}, errors.New("the configuration has several chains: name one with --chain")
 	}
 	return sites[0], nil
+}
+
+func (s guardSite) mayOwn(owner common.Address) error {
+	if owner == (common.Address{}) || slices.Contains(s.keys, owner) {
+		return errors.New("the owner must be an address that you control, and none of the cluster's keys")
+	}
+	return nil
+}
+
+// inspect asks the endpoints in turn, and returns the first that answers.
+func (s guardSite) inspect(ctx context.Context) (url string, found guardctl.Inspection, err error) {
+	for i, url := range s.urls {
+		found, failure := guardctl.Inspect(ctx, url, s.guard, nil)
+		if failure == nil {
+			return url, found, nil
+		}
+		err = errors.Join(err, fmt.Errorf("endpoint %d: %w", i, failure))
+	}
+	return "", found, err
 }
 
 func (s guardSite) unguarded() bool { return s.guard == common.Address{} }
@@ -138,7 +165,14 @@ func (f *senderFlags) send(ctx context.Context, site guardSite, to *common.Addre
 	}
 	ctx, cancel := context.WithTimeout(ctx, f.Timeout)
 	defer cancel()
-	receipt, err := guardctl.SendNext(ctx, site.urls[0], site.id, key, to, data)
+	url, found, err := site.inspect(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if to != nil && len(found.Faults) > 0 {
+		return nil, errors.New("nothing was sent, since " + strings.Join(found.Faults, "; "))
+	}
+	receipt, err := guardctl.SendNext(ctx, url, site.id, key, to, data)
 	if err == nil {
 		fmt.Printf("Transaction %s is in block %d.\n", receipt.TxHash, receipt.BlockNumber)
 	}
@@ -170,8 +204,8 @@ func (c *guardDeployCmd) Run(ctx context.Context, parent *guardCmd) error {
 		return err
 	}
 	owner := common.Address(c.Owner)
-	if owner == (common.Address{}) || slices.Contains(site.keys, owner) {
-		return errors.New("--owner: must be an address that you control, and none of the cluster's keys")
+	if err := site.mayOwn(owner); err != nil {
+		return err
 	}
 	creation := contracts.DeployGuard(owner, site.keys)
 	if c.KeyFile == "" {
@@ -204,4 +238,23 @@ type guardCallCmd struct {
 
 func (c *guardCallCmd) Run(ctx context.Context, parent *guardCmd) error {
 	return c.asOwner(ctx, parent, contracts.CallAsGuard(common.Address(c.To), c.Value.Wei.ToBig(), c.Data))
+}
+
+type guardOwnerCmd struct {
+	Address config.Address `arg:"" help:"The next owner. Naming the present one withdraws an offer."`
+	senderFlags
+}
+
+func (c *guardOwnerCmd) Run(ctx context.Context, parent *guardCmd) error {
+	site, err := parent.site()
+	if err := cmp.Or(err, site.mayOwn(common.Address(c.Address))); err != nil {
+		return err
+	}
+	return c.asOwner(ctx, parent, contracts.OfferOwnership(common.Address(c.Address)))
+}
+
+type guardAcceptCmd struct{ senderFlags }
+
+func (c *guardAcceptCmd) Run(ctx context.Context, parent *guardCmd) error {
+	return c.asOwner(ctx, parent, contracts.AcceptOwnership())
 }

@@ -79,7 +79,7 @@ func (s Sender) sign(ctx context.Context, nonce uint64, to *common.Address, data
 	}
 	gas, err := s.Chain.EstimateGas(ctx, ethereum.CallMsg{From: s.Address(), To: to, Data: data})
 	if err != nil {
-		return nil, fmt.Errorf("nothing was sent, since a simulation from %s failed: %s", s.Address(), WithoutURL(err))
+		return nil, fmt.Errorf("nothing was sent, since a simulation from %s failed: %s", s.Address(), describeRevert(err))
 	}
 	price, priceErr := s.Chain.SuggestGasPrice(ctx)
 	tip, tipErr := s.Chain.SuggestGasTipCap(ctx)
