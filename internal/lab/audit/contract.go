@@ -55,7 +55,7 @@ var (
 // trades reports whether an order executes a trade. Both calls that do begin with the same arguments.
 func (s *spec) trades() bool {
 	return s.To == perps.PullAddress && s.Append != feed{} && shapedLike(s.Data, executeCall) ||
-		s.To == perps.VenueAddress && shapedLike(s.Data, executeCall) ||
+		(s.To == perps.VenueAddress || s.To == perps.PoolsAddress) && shapedLike(s.Data, executeCall) ||
 		s.To == perps.Address && (shapedLike(s.Data, executeCall) || shapedLike(s.Data, heavyCall))
 }
 

@@ -2,10 +2,8 @@ package bench
 
 import (
 	"context"
-	"sync"
 	"time"
 
-	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/lab/load"
 	"github.com/kestrel-perps/kestrel/internal/lab/perps"
 	"github.com/kestrel-perps/kestrel/internal/lab/simchain"
@@ -32,15 +30,14 @@ type BookFigures struct {
 type book struct {
 	BookFigures
 	generator *load.Generator
-	// dueAt has when each order first left its rest, by the cluster's events.
-	dueAt sync.Map
-	// drifted gets that time for the Drifting one.
+	due       dueTimes
+	// drifted gets the time at which the Drifting one is due.
 	drifted chan time.Time
 }
 
 func (c *race) restPositions(ctx context.Context) (err error) {
 	config, b := c.load(), &book{drifted: make(chan time.Time, 1)}
-	config.Patience, c.book = bookPatience, b
+	config.Patience, c.book, b.due.onDue = bookPatience, b, b.noteDrift
 	if b.generator, err = c.run.generator(config); err != nil {
 		return err
 	}
@@ -52,17 +49,10 @@ func (c *race) restPositions(ctx context.Context) (err error) {
 }
 
 // watchBook counts what the book costs at rest, and then lets one position drift across its bound.
-func (c *race) watchBook(ctx context.Context) error {
-	cursor, err := ask(ctx, c.run.probe.Cursor)
-	if err != nil {
+func (c *race) watchBook(ctx context.Context) (err error) {
+	if err := c.book.due.follow(ctx, c.run); err != nil {
 		return err
 	}
-	following, stop := context.WithCancel(context.WithoutCancel(ctx))
-	c.run.mu.Lock()
-	c.run.onClose(stop)
-	c.run.mu.Unlock()
-	go c.book.follow(following, c.run.probe, cursor)
-
 	var shares [2]float64
 	for i, wait := range []time.Duration{bookLead, bookSpan} {
 		if err := load.Sleep(ctx, wait); err != nil {
@@ -100,15 +90,9 @@ func (c *race) quotaSeconds(ctx context.Context) (float64, error) {
 	return used / quota, err
 }
 
-// follow ends with ctx. An order whose event it misses counts as never due.
-func (b *book) follow(ctx context.Context, cluster *client.Client, cursor string) {
-	for event, err := range cluster.Events(ctx, cursor) {
-		if err != nil || event.State != client.Queued {
-			continue
-		}
-		if _, again := b.dueAt.LoadOrStore(event.Key, event.At); !again && load.KindOf(event.Key) == load.Drifting {
-			b.drifted <- event.At
-		}
+func (b *book) noteDrift(key string, due time.Time) {
+	if load.KindOf(key) == load.Drifting {
+		b.drifted <- due
 	}
 }
 
@@ -118,11 +102,11 @@ func (b *book) figures(c *race, entrants []entrant) *BookFigures {
 		return nil
 	}
 	for _, e := range entrants {
-		at, due := b.dueAt.Load(e.Key)
+		at, due := b.due.of(e.Key)
 		switch {
 		case load.KindOf(e.Key) != load.Exposed:
 		case due:
-			b.Due = max(b.Due, millis(at.(time.Time).Sub(c.sealed(c.firedIn))))
+			b.Due = max(b.Due, millis(at.Sub(c.sealed(c.firedIn))))
 		default:
 			b.Due = Forever
 		}

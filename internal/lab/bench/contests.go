@@ -28,6 +28,8 @@ type contest struct {
 	spike bool
 	// fills makes the stops urgent, and enough to fill the blocks of a chain that nobody else uses.
 	fills bool
+	// stalls makes one lane of each chain stick, under a steady load with brackets.
+	stalls bool
 	// quota is each endpoint's weighted rate limit.
 	quota float64
 	// real, if it is set, gives it an exchange's providers, keys and venue.
@@ -207,6 +209,9 @@ func (p *plan) chooseModels() error {
 		m.spec = market.Spec{Seed: random.Uint64() >> 1, Elasticity: p.Elasticity, Shape: market.Shapes[random.IntN(len(market.Shapes))]}
 		if name == cutChain || p.contest.fills {
 			m.spec.Shape = market.Empty
+		}
+		if p.contest.stalls {
+			m.spec.Shape = market.Steady
 		}
 		m.spec.Shape = cmp.Or(market.Shape(p.Market), m.spec.Shape)
 		if err := m.spec.Validate(); err != nil {

@@ -47,6 +47,8 @@ type race struct {
 	landings [2][]ideal.Landing
 	// book is set if positions rest on the chain.
 	book *book
+	// stall is set if one of its lanes sticks.
+	stall *stall
 	// yardstick is set if the orders trade on the venue.
 	yardstick yardstick
 }
@@ -117,7 +119,7 @@ func (c *race) load() load.Config {
 	config := c.run.load([]uint64{c.config.ChainID})
 	config.Stages, config.Mix, config.Unranked = nil, nil, c.run.Nodes != ""
 	if s := c.run.contest.real; s != nil {
-		config.Venue, config.Troubled, config.Unranked = true, s.troubled, false
+		config.Venue, config.Pools, config.Troubled, config.Unranked = !s.pools, s.pools, s.troubled, false
 	}
 	return config
 }
@@ -182,7 +184,7 @@ func (r *run) compete(ctx context.Context) error {
 			return c.trade(ctx, played)
 		})
 	})
-	if err := work.Wait(); err != nil {
+	if err := work.Wait(); err != nil || r.contest.stalls { // A bracket's other side waits for finality.
 		return err
 	}
 	return r.awaitLanding(ctx)
@@ -235,6 +237,8 @@ func (c *race) trade(ctx context.Context, played <-chan struct{}) error {
 	switch contest := c.run.contest; {
 	case contest.trickle > 0:
 		config.Stages = []load.Stage{{Duration: c.idleSpell()}, {Rate: contest.trickle, Duration: c.run.duration() - c.idleSpell()}}
+	case contest.stalls:
+		return c.tradeAroundStall(ctx)
 	case contest.real != nil && contest.real.troubled:
 		rate := max(1, int(math.Round(urgentShare*float64(c.stops())/c.run.duration().Seconds())))
 		config.Mix, config.Stages = load.Mix{load.Urgent: 1}, []load.Stage{{Rate: rate, Duration: c.run.duration()}}

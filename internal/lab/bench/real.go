@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/kestrel-perps/kestrel/internal/lab/audit"
 	"github.com/kestrel-perps/kestrel/internal/lab/devnet"
 	"github.com/kestrel-perps/kestrel/internal/lab/ideal"
@@ -26,6 +28,8 @@ type setting struct {
 	callsPerOrder float64
 	// guarded sends the orders through a guard.
 	guarded bool
+	// pools has them trade on the pools, in place of the venue.
+	pools bool
 	// troubled adds a rival, hostile orders and urgent ones.
 	troubled bool
 	// positions rest on triggers of their own.
@@ -90,6 +94,13 @@ func realCases() []benchCase {
 			calmDay("r5-calm", asIs), calmDay("r5-guarded", guarded),
 			{name: "r5-stop", plan: func(p *plan) { p.Orders = 1 }, contest: realCascade(&setting{providers: near}, atMost("first_sent_ms", 125)).with(onBase)},
 		}},
+		{name: "R6", title: "Guarded orders leave a stuck lane, and brackets follow their entries", scenarios: one(scenario{
+			name: "r6", contest: realCascade(ordinary(guarded), atLeast("stuck_orders", 1), atMost("left_late", 0), atLeast("brackets", 1), atMost("armed_blocks", 2)).
+				with(func(c *contest) { c.cascades, c.stalls = 0, true }),
+		})},
+		{name: "pools", title: "R2 with light trades on 20 pools", scenarios: one(scenario{
+			name: "pools", contest: realCascade(ordinary(func(s *setting) { guarded(s); s.pools = true })),
+		})},
 	}
 }
 
@@ -106,6 +117,13 @@ func calmDay(name string, route func(*setting)) scenario {
 	c := realCascade(ordinary(route), atMost("wait_ms", 1000)).with(onBase)
 	c.cascades, c.trickle = 0, 23
 	return scenario{name: name, plan: func(p *plan) { p.Seconds = 90 }, contest: c}
+}
+
+func (s *setting) venue() common.Address {
+	if s.pools {
+		return perps.PoolsAddress
+	}
+	return perps.VenueAddress
 }
 
 func (s *setting) plan(p *plan) {
@@ -134,7 +152,7 @@ func (s *setting) perSecond(blockTime time.Duration) float64 {
 
 // makeReal follows the resting of a chain's stops.
 func (c *race) makeReal(ctx context.Context, generator *load.Generator) (err error) {
-	if c.yardstick, err = weigh(generator.Trades(max(c.stops(), leastWeighed)), c.config.ExtraGas); err != nil {
+	if c.yardstick, err = weigh(c.run.contest.real.venue(), generator.Trades(max(c.stops(), leastWeighed)), c.config.ExtraGas); err != nil {
 		return err
 	}
 	if _, err := c.control.Mine(ctx, reorgDepth); err != nil { // A slow chain is too young for the reorg otherwise.
@@ -218,13 +236,14 @@ type RealFigures struct {
 	// OverHalf is by how much the wait passes half the ideal's, and a second or a block.
 	OverHalf float64 `json:"over_half_ms"`
 	// GapOver is by how much the longest gap passes 10 s and three blocks.
-	GapOver      float64 `json:"gap_over_ms"`
-	*BookFigures `json:",embed"`
+	GapOver       float64 `json:"gap_over_ms"`
+	*BookFigures  `json:",embed"`
+	*StallFigures `json:",embed"`
 }
 
 // addReal holds the rate against an ideal sender that has the quotas too, and urgent orders against fixed limits.
 func (s *Standing) addReal(c *race, entrants []entrant, ours outcome) {
-	blockTime, more := c.rules.BlockTime, &RealFigures{BookFigures: c.book.figures(c, entrants)}
+	blockTime, more := c.rules.BlockTime, &RealFigures{BookFigures: c.book.figures(c, entrants), StallFigures: c.stall.figures(entrants)}
 	s.RealFigures = more
 	limit := func(d time.Duration, blocks int) float64 { return millis(max(d, time.Duration(blocks)*blockTime)) }
 
@@ -277,6 +296,9 @@ func (f *RealFigures) String() string {
 	}
 	if b := f.BookFigures; b != nil {
 		text += fmt.Sprintf("; %d positions rest on %.0f%% of the quotas, due in %s, or %s by drift", b.Accepted, 100*b.QuotaShare, ms(b.Due), ms(b.DriftDue))
+	}
+	if f.StallFigures != nil {
+		text += "; " + f.StallFigures.String()
 	}
 	return text
 }

@@ -122,6 +122,9 @@ func (r *run) perform(ctx context.Context) (*Result, error) {
 		return nil, err
 	}
 	r.watch.stop()
+	if err := r.everyRace(ctx, (*race).readStall); err != nil {
+		return nil, err
+	}
 	return r.result(measured), r.writeBlocks()
 }
 

@@ -3,6 +3,7 @@ package bench
 import (
 	"errors"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/params"
 
 	"github.com/kestrel-perps/kestrel/internal/lab/perps"
@@ -14,9 +15,9 @@ type yardstick struct {
 	alone, bare uint64
 }
 
-// weigh takes calls to the venue, sorted by market.
-func weigh(calls [][]byte, extraGas uint64) (yardstick, error) {
-	alone, errAlone := perps.Weigh(calls, 0, extraGas)
-	bare, errBare := perps.Weigh(calls, params.MaxTxGas-perps.VenueGas, extraGas)
+// weigh takes calls to a venue, sorted by market.
+func weigh(venue common.Address, calls [][]byte, extraGas uint64) (yardstick, error) {
+	alone, errAlone := perps.Weigh(venue, calls, 0, extraGas)
+	bare, errBare := perps.Weigh(venue, calls, params.MaxTxGas-perps.VenueGas, extraGas)
 	return yardstick{alone / uint64(len(calls)), bare / uint64(len(calls))}, errors.Join(errAlone, errBare)
 }

@@ -47,6 +47,8 @@ type Config struct {
 	Gas uint64
 	// Venue sends each trade to the venue whose gas is real work, for a trader of its own. Troubled makes some of its Near stops Taken or Hostile.
 	Venue, Troubled bool
+	// Pools sends each trade to the pools instead, also for a trader of its own.
+	Pools bool
 	// Unranked leaves out the priority of Urgent orders, for builds that have none.
 	Unranked bool
 	// UrgentStops makes the resting stops urgent.

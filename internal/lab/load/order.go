@@ -50,9 +50,13 @@ func NewExchange(config Config) (*Exchange, error) {
 	if err := config.complete(); err != nil {
 		return nil, err
 	}
+	markets := Markets
+	if config.Pools {
+		markets = perps.Pools
+	}
 	return &Exchange{
 		config: config, kinds: slices.Sorted(maps.Keys(config.Mix)),
-		traders: newPopularity(config.Traders), markets: newPopularity(Markets),
+		traders: newPopularity(config.Traders), markets: newPopularity(markets),
 	}, nil
 }
 
@@ -75,7 +79,7 @@ func (e *Exchange) draw(n uint64) *ticket {
 	t := &ticket{Rand: rand.New(rand.NewPCG(e.config.Seed, n*spread)), kind: Plain, seed: e.config.Seed, number: n, config: &e.config}
 	t.chainID = e.config.Chains[n%uint64(len(e.config.Chains))]
 	t.trader, t.market = e.traders.draw(t.Rand), e.markets.draw(t.Rand)
-	if e.config.Venue {
+	if e.config.Venue || e.config.Pools {
 		t.trader = t.Uint64()
 	}
 	roll := t.Float64()
@@ -125,9 +129,12 @@ func (t *ticket) orderNamed(key string) *client.Request {
 			{To: perps.Address, Data: perps.Position(t.address(), t.market), Op: client.Gte, Signed: true, Value: client.Int(-positionLimit)},
 		},
 	}
-	if t.config.Venue {
+	switch gas := t.config.Gas; {
+	case t.config.Venue:
 		t.onVenue(order)
-	} else if gas := t.config.Gas; gas != 0 {
+	case t.config.Pools: // A swap checks no position.
+		order.To, order.GasLimit, order.Preconditions = perps.PoolsAddress, perps.PoolsGas, order.Preconditions[:1]
+	case gas != 0:
 		order.Data, order.GasLimit = perps.Heavy(order.Data, gas), gas+gas/25
 	}
 	if t.estimated {

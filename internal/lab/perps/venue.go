@@ -9,7 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 )
 
-//go:generate node ../../contracts/compile.cjs Proxy.runtime=venue-proxy.hex Registry.runtime=venue-registry.hex Oracle.runtime=venue-oracle.hex Token.runtime=venue-token.hex Pool.runtime=venue-pool.hex
+//go:generate node ../../contracts/compile.cjs Proxy.runtime=venue-proxy.hex Registry.runtime=venue-registry.hex Oracle.runtime=venue-oracle.hex Token.runtime=venue-token.hex Pool.runtime=venue-pool.hex Pools.runtime=pools.hex
 
 var (
 	//go:embed venue-proxy.hex
@@ -34,6 +34,7 @@ var (
 	healthSelector = selector("health(address,uint256)")
 	codeSlot       = common.HexToHash("0x360894a13ba1a3210667c828492db98dca3e2076cc3735a920a3ca505d382bbc")
 	treasury       = common.HexToAddress("0x9aff")
+	ray            = common.BigToHash(new(big.Int).Exp(big.NewInt(10), big.NewInt(27), nil))
 )
 
 // Health is the calldata that reads a position's health on the venue, signed: its market's price plus its trader's collateral.
@@ -47,9 +48,9 @@ type Contract struct {
 	Storage map[common.Hash]common.Hash
 }
 
-// Venue returns the venue's accounts. It needs the perps contract beside it.
+// Venue returns the accounts of the venue and of the pools. They need the perps contract beside them.
 func Venue() map[common.Address]Contract {
-	accounts := map[common.Address]Contract{}
+	accounts := map[common.Address]Contract{PoolsAddress: pools()}
 	// behindProxy puts a part at an address, and its code at the next.
 	behindProxy := func(at uint64, hex string) map[common.Hash]common.Hash {
 		storage := map[common.Hash]common.Hash{codeSlot: unsigned(at + 1)}
@@ -67,12 +68,9 @@ func Venue() map[common.Address]Contract {
 			tokens = append(tokens, storage)
 		}
 	}
-	ray := common.BigToHash(new(big.Int).Exp(big.NewInt(10), big.NewInt(27), nil))
 	for reserve := range uint64(Markets + 1) {
 		first := entry(unsigned(0), unsigned(reserve))
-		for field := range int64(3) {
-			pool[common.BigToHash(new(big.Int).Add(first.Big(), big.NewInt(field)))] = ray
-		}
+		startAtRay(pool, first, 3)
 		balances := entry(unsigned(1), unsigned(reserve))
 		for _, token := range tokens {
 			token[first] = ray
@@ -80,6 +78,12 @@ func Venue() map[common.Address]Contract {
 		}
 	}
 	return accounts
+}
+
+func startAtRay(storage map[common.Hash]common.Hash, first common.Hash, fields int64) {
+	for field := range fields {
+		storage[common.BigToHash(new(big.Int).Add(first.Big(), big.NewInt(field)))] = ray
+	}
 }
 
 // entry is the slot of a key in a Solidity mapping.

@@ -19,8 +19,8 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 )
 
-// The figures for Aave are those of its published bytecode. See journal/guard-contract.md.
-func TestTheVenueCostsWhatAaveDoesAloneAndInBatches(t *testing.T) {
+// The figures are those of Aave's and Uniswap's published bytecode. See journal/guard-contract.md.
+func TestTheVenuesCostWhatPublishedOnesDoAloneAndInBatches(t *testing.T) {
 	key := must.Get(crypto.GenerateKey())
 	keeper := crypto.PubkeyToAddress(key.PublicKey)
 	accounts := types.GenesisAlloc{perps.Address: {Code: perps.Code(), Storage: perps.Storage()}, contracts.LensAddress: {Code: contracts.LensCode()}}
@@ -51,7 +51,13 @@ func TestTheVenueCostsWhatAaveDoesAloneAndInBatches(t *testing.T) {
 		return contracts.Call{To: perps.VenueAddress, Gas: perps.VenueGas, Data: perps.Execute(crypto.Keccak256Hash(trader[:]), trader, market, -5, 0)},
 			contracts.Call{To: perps.VenueAddress, Gas: perps.VenueGas, Data: perps.Health(trader, market)}
 	}
-	batch := func(size int, checked bool) uint64 {
+	nextSwap := func() (trade, _ contracts.Call) {
+		traders++
+		trader := common.BytesToAddress(crypto.Keccak256(big.NewInt(int64(traders)).Bytes()))
+		data := perps.Execute(crypto.Keccak256Hash(trader[:]), trader, uint64(traders%perps.Pools), 5, 0)
+		return contracts.Call{To: perps.PoolsAddress, Gas: perps.PoolsGas, Data: data}, contracts.Call{}
+	}
+	batchOf := func(next func() (trade, health contracts.Call), size int, checked bool) uint64 {
 		c := contracts.Carrier{Reserve: contracts.ReserveFor(22_100)}
 		for range size {
 			trade, health := next()
@@ -70,6 +76,7 @@ func TestTheVenueCostsWhatAaveDoesAloneAndInBatches(t *testing.T) {
 		}
 		return receipt.GasUsed / uint64(size)
 	}
+	batch := func(size int, checked bool) uint64 { return batchOf(next, size, checked) }
 	views := func(count int) uint64 {
 		var reading contracts.Reading
 		for range count {
@@ -86,18 +93,19 @@ func TestTheVenueCostsWhatAaveDoesAloneAndInBatches(t *testing.T) {
 			trade, _ := next()
 			calls = append(calls, trade.Data)
 		}
-		return must.Get(perps.Weigh(calls, params.MaxTxGas, 0)) / uint64(size)
+		return must.Get(perps.Weigh(perps.VenueAddress, calls, params.MaxTxGas, 0)) / uint64(size)
 	}
 	plain := send(&trade.To, trade.Gas, trade.Data).GasUsed
-	if alone := must.Get(perps.Weigh([][]byte{trade.Data}, 0, 0)); alone != plain {
+	if alone := must.Get(perps.Weigh(perps.VenueAddress, [][]byte{trade.Data}, 0, 0)); alone != plain {
 		t.Errorf("an order weighs %d gas, and used %d on a node", alone, plain)
 	}
 	if bare, guarded := weighed(40), batch(40, false); bare > guarded || guarded-bare > 6000 {
 		t.Errorf("an order weighs %d gas in a bare batch, and used %d in a carrier", bare, guarded)
 	}
+	swap, _ := nextSwap()
 	for _, c := range []struct {
-		what      string
-		gas, aave uint64
+		what           string
+		gas, published uint64
 	}{
 		{"a health view", must.Get(node.Client.EstimateGas(t.Context(), ethereum.CallMsg{To: &health.To, Data: health.Data})), 124_785},
 		{"120 health views", views(120), 33_875},
@@ -107,9 +115,12 @@ func TestTheVenueCostsWhatAaveDoesAloneAndInBatches(t *testing.T) {
 		{"40", batch(40, false), 124_827},
 		{"10 with their health", batch(10, true), 162_842},
 		{"40 with their health", batch(40, true), 146_031},
+		{"a plain swap", send(&swap.To, swap.Gas, swap.Data).GasUsed, 100_276},
+		{"10 swaps over the pools in turn", batchOf(nextSwap, 10, false), 85_500},
+		{"40 swaps", batchOf(nextSwap, 40, false), 65_300},
 	} {
-		ratio := float64(c.gas) / float64(c.aave)
-		t.Logf("%s: %d gas each, %.2f of Aave's", c.what, c.gas, ratio)
+		ratio := float64(c.gas) / float64(c.published)
+		t.Logf("%s: %d gas each, %.2f of the published contract's", c.what, c.gas, ratio)
 		if math.Abs(ratio-1) > 0.1 {
 			t.Fail()
 		}

@@ -17,7 +17,7 @@ import (
 // Weigh returns the gas that some calls use on a new venue, when each transaction takes further calls until it has used fill gas.
 // So a fill of zero sends each alone, and any other makes bare batches: their multicall has no code, and costs nothing itself.
 // extra is what the chain adds to each transaction.
-func Weigh(calls [][]byte, fill, extra uint64) (total uint64, err error) {
+func Weigh(venue common.Address, calls [][]byte, fill, extra uint64) (total uint64, err error) {
 	db, err := newVenue()
 	if err != nil {
 		return 0, err
@@ -29,13 +29,13 @@ func Weigh(calls [][]byte, fill, extra uint64) (total uint64, err error) {
 	for i, data := range calls {
 		if used == 0 {
 			used = params.TxGas + extra
-			db.Prepare(rules, sender, block.Coinbase, &VenueAddress, vm.ActivePrecompiles(rules), nil)
+			db.Prepare(rules, sender, block.Coinbase, &venue, vm.ActivePrecompiles(rules), nil)
 		}
-		intrinsic, err := core.IntrinsicGas(data, nil, nil, sender, &VenueAddress, noValue, rules)
+		intrinsic, err := core.IntrinsicGas(data, nil, nil, sender, &venue, noValue, rules)
 		if err != nil {
 			return 0, err
 		}
-		_, left, err := evm.Call(sender, VenueAddress, data, vm.NewGasBudget(VenueGas, 0), noValue)
+		_, left, err := evm.Call(sender, venue, data, vm.NewGasBudget(VenueGas, 0), noValue)
 		if err != nil {
 			return 0, fmt.Errorf("call %d: %w", i, err)
 		}
