@@ -336,6 +336,11 @@ func (r *run) othersLanded(ctx context.Context) bool {
 	return true
 }
 
+func (r *run) allEnded(ctx context.Context) bool {
+	status, err := r.probe.Status(ctx)
+	return err == nil && status.Counts.Waiting+status.Counts.Queued+status.Counts.Sent+status.Counts.Included == 0
+}
+
 // hurryFinality makes blocks quickly on a contest's chains, until stop is called. Finality would take 20 minutes.
 func (r *run) hurryFinality(ctx context.Context) (stop func()) {
 	const steps, period = 20, 250 * time.Millisecond
@@ -346,7 +351,9 @@ func (r *run) hurryFinality(ctx context.Context) (stop func()) {
 			// A chain that fails these leaves orders open, which the audit reports.
 			_ = c.control.Heal(ctx)
 			for load.Sleep(ctx, period) == nil {
-				_, _ = c.control.Mine(ctx, 1+int(c.config.FinalityDepth/steps))
+				if !r.allEnded(ctx) { // Following such blocks would starve the audit's reads.
+					_, _ = c.control.Mine(ctx, 1+int(c.config.FinalityDepth/steps))
+				}
 			}
 		})
 	}

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// Entry is submitted together with its bracket: an Exit, and a Far take-profit.
+	// Entry is followed at once by its bracket: an Exit, and a Far take-profit.
 	Entry Kind = "entry"
 	// Exit is a stop-loss whose trigger is already true, so that it waits only for its Entry.
 	Exit Kind = "exit"
@@ -24,5 +24,6 @@ func (s *story) enter(ctx context.Context) {
 	stop.After, stop.OCO, stop.Trigger = entry.Key, "exits", new(s.price(client.Lte, above))
 	profit.After, profit.OCO, profit.Trigger = entry.Key, "exits", new(s.price(client.Gte, above))
 	stop.Preconditions[1].Value = client.Int(math.MinInt64)                     // The entry may spend all the trader's cash.
-	_ = s.g.submitBatch(ctx, s.meant, []client.Request{*entry, *stop, *profit}) // The audit judges the answers.
+	s.g.submit(ctx, entry)
+	s.submitAtOnce(ctx, stop, profit)
 }

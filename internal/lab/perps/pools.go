@@ -10,7 +10,10 @@ import (
 var poolsHex string
 
 // Pools is how many markets Pools.sol has, and PoolsGas covers a trade there.
-const Pools, PoolsGas = 20, 120_000
+const (
+	Pools    = 20
+	PoolsGas = 120_000
+)
 
 // PoolsAddress is where the exchange of Pools.sol lives. It takes the calldata of Execute.
 var PoolsAddress = common.HexToAddress("0x9a80")

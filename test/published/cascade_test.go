@@ -1,0 +1,146 @@
+// Package published_test is case R7 of docs/benchmarks.md: cascades on contracts and nodes that we did not write. Start it with ./run.
+package published_test
+
+import (
+	"context"
+	"encoding/json"
+	"flag"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/accounts/abi"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/contracts"
+	"github.com/kestrel-perps/kestrel/internal/lab/devnet"
+	"github.com/kestrel-perps/kestrel/internal/lab/devnet/devnettest"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
+	"github.com/kestrel-perps/kestrel/internal/node/config"
+)
+
+var (
+	orders     = flag.Int("orders", 1000, "the size of each cascade")
+	blockTime  = flag.Duration("block-time", 2*time.Second, "the time between blocks")
+	blockGas   = flag.Uint64("block-gas", 30_000_000, "each block's gas limit")
+	seed       = flag.Uint64("seed", uint64(rand.Uint32()), "decides the orders' sizes and markets")
+	resultFile = flag.String("result", "", "where to write the JSON")
+)
+
+// comparison is one cascade, both ways.
+type comparison struct {
+	Plain    cost    `json:"plain"`
+	Guarded  cost    `json:"guarded"`
+	GasRatio float64 `json:"gas_ratio"`
+	// BlocksOver is by how much the guarded cascade passes half the blocks that the plain one's gas would fill, and one.
+	BlocksOver float64 `json:"blocks_over"`
+}
+
+func BenchmarkR7(b *testing.B) {
+	if *resultFile == "" {
+		b.Skip("test/published/run installs the contracts, and starts this")
+	}
+	nodes := map[string]func(*testing.B) *node{"anvil": startAnvil, "geth": startGeth}
+	venues := map[string]func(*node) venue{"aave": deployAave, "pools": deployUniswap}
+	result := map[string]any{"seed": *seed, "orders": *orders, "block_gas": *blockGas, "block_time": blockTime.String()}
+	for _, kind := range slices.Sorted(maps.Keys(nodes)) {
+		b.Run(kind, func(b *testing.B) {
+			b.Run("guard", func(b *testing.B) { result[kind+"_guard"] = weighGuard(nodes[kind](b)) })
+			for _, name := range slices.Sorted(maps.Keys(venues)) {
+				b.Run(name, func(b *testing.B) { result[kind+"_"+name] = compare(b, nodes[kind], venues[name]) })
+			}
+		})
+	}
+	must.Do(b, os.WriteFile(*resultFile, append(must.Get(json.Marshal(result)), '\n'), 0o600))
+}
+
+func compare(b *testing.B, start func(*testing.B) *node, deploy func(*node) venue) (c comparison) {
+	b.Run("plain", func(b *testing.B) { c.Plain = cascade(start(b), deploy, false) })
+	b.Run("guarded", func(b *testing.B) { c.Guarded = cascade(start(b), deploy, true) })
+	if c.Plain.Gas > 0 && c.Guarded.Gas > 0 {
+		c.GasRatio = math.Round(1000*float64(c.Guarded.Gas)/float64(c.Plain.Gas)) / 1000
+		filled := math.Ceil(float64(c.Plain.Gas) * float64(*orders) / float64(*blockGas))
+		c.BlocksOver = float64(c.Guarded.Blocks) - filled/2 - 1
+	}
+	return c
+}
+
+// cascade rests a venue's orders on a new cluster, moves the price, and reads from the chain what followed.
+func cascade(n *node, deploy func(*node) venue, guarded bool) cost {
+	v := deploy(n)
+	ctx, cancel := context.WithTimeout(n.b.Context(), 2*patience)
+	defer cancel()
+	api := startCluster(ctx, n, v, guarded)
+
+	var requests []client.Request
+	for trader, request := range v.orders {
+		request.Key, request.ChainID = keyOf(trader), n.chainID()
+		requests = append(requests, request)
+	}
+	must.Get(api.SubmitBatch(ctx, requests))
+	const restingBlocks = 2
+	calmUntil := n.head() + restingBlocks
+	n.mineUntil("every lane is healthy", func() bool {
+		return n.head() >= calmUntil && !slices.ContainsFunc(must.Get(api.Lanes(ctx)), func(l client.Lane) bool { return l.Health != client.Healthy })
+	})
+
+	v.crash()
+	crashedIn := n.head() + 1
+	n.mineUntil("every order has ended", func() bool { return allEnded(ctx, api) })
+	paid, trades := n.tally(v, crashedIn, guarded)
+	for trader := range v.orders {
+		o := must.Get(api.Order(ctx, keyOf(trader)))
+		if o.State != client.Confirmed || !slices.Equal(trades[trader], []common.Hash{o.TxHash}) {
+			n.b.Fatalf("%s is %s in %s (%+v), and traded in %v", o.Key, o.State, o.TxHash, o.Failure, trades[trader])
+		}
+	}
+	return paid
+}
+
+func keyOf(trader common.Address) string { return "{" + trader.Hex() + "}close" }
+
+// startCluster returns once the guard and each key hold the venue's token, and have approved it.
+func startCluster(ctx context.Context, n *node, v venue, guarded bool) *client.Client {
+	guard := n.deployGuard()
+	info := devnettest.Start(n.b, devnet.Options{
+		Layout: devnet.Layout{RPC: [][]string{{n.url}}, Confirmations: new(uint64(1)), Allow: []common.Address{v.spender, v.token.address}},
+		Configure: func(file *config.File) {
+			chain := &file.Chains[0]
+			chain.BlockTime, chain.Guard, chain.Allow[0].Guarded = &config.Duration{Value: *blockTime}, new(config.Address(guard)), guarded
+		},
+	}).Info()
+	api := must.Get(client.New(client.Config{URLs: info.API, Token: info.Token}))
+	n.b.Cleanup(api.Close)
+
+	approve := v.token.data("approve", v.spender, abi.MaxUint256)
+	asOwner := func(data []byte) { n.send(n.admin, types.DynamicFeeTx{To: &guard, Data: data, Gas: smallGas}) }
+	v.token.mint(guard)
+	asOwner(contracts.CallAsGuard(v.token.address, zero, approve))
+	var approvals []client.Request
+	for _, key := range info.Addresses {
+		n.fund(units(100, 18), key)
+		v.token.mint(key)
+		asOwner(contracts.SetKeeper(key, true))
+		approvals = append(approvals, client.Request{Key: "approve-" + key.Hex(), ChainID: n.chainID(), Signer: key, To: v.token.address, Data: approve})
+	}
+	n.settle()
+	must.Get(api.SubmitBatch(ctx, approvals))
+	n.mineUntil("the keys have approved the venue", func() bool { return allEnded(ctx, api) })
+	return api
+}
+
+func allEnded(ctx context.Context, api *client.Client) bool {
+	counts := must.Get(api.Status(ctx)).Counts
+	return counts.Waiting+counts.Queued+counts.Sent+counts.Included == 0
+}
+
+func (n *node) deployGuard(keepers ...common.Address) common.Address {
+	n.send(n.admin, types.DynamicFeeTx{Data: contracts.DeployGuard(n.admin.address, keepers), Gas: setupGas})
+	return n.settle().ContractAddress
+}

@@ -1,0 +1,162 @@
+package published_test
+
+import (
+	"math/big"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/accounts/abi"
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/client"
+)
+
+// venue is a deployed protocol, with an order for each of its traders. Its tokens and price feeds are Aave's mocks.
+type venue struct {
+	orders map[common.Address]client.Request
+	// An order's sender pays with a token, which spender takes.
+	token   contract
+	spender common.Address
+	// crash sends the transactions that make every trigger true.
+	crash func()
+	// A trade logs event, with its trader at traderTopic.
+	event       common.Hash
+	traderTopic int
+}
+
+var (
+	zero = new(big.Int)
+	// plenty is more of a token than a run spends.
+	plenty = units(1, 30)
+)
+
+func (n *node) newToken(spender common.Address) contract {
+	token := n.deploy(aavePackage, "MintableERC20", "Token", "T", uint8(18))
+	token.mint(n.admin.address)
+	token.do("approve", spender, abi.MaxUint256)
+	return token
+}
+
+func (c contract) mint(to common.Address) { c.send(c.node.admin, "mint", to, plenty) }
+
+// deployAave has each trader borrow cash against a coin, which then falls until the loans can be liquidated.
+func deployAave(n *node) venue {
+	deploy := func(name string, args ...any) contract { return n.deploy(aavePackage, name, args...) }
+	feed := func(dollars int64) common.Address { return deploy("MockAggregator", units(dollars, 8)).address }
+
+	registry := deploy("PoolAddressesProvider", "market", n.admin.address)
+	registry.do("setACLAdmin", n.admin.address)
+	roles := deploy("ACLManager", registry.address)
+	roles.do("addPoolAdmin", n.admin.address)
+	registry.do("setACLManager", roles.address)
+	pool, configurator := deploy("Pool", registry.address), deploy("PoolConfigurator")
+	registry.do("setPoolImpl", pool.address)
+	registry.do("setPoolConfiguratorImpl", configurator.address)
+	pool.address, configurator.address = registry.readAddress("getPool"), registry.readAddress("getPoolConfigurator")
+
+	coin, cash := n.newToken(pool.address), n.newToken(pool.address)
+	assets := []common.Address{coin.address, cash.address}
+	oracle := deploy("AaveOracle", registry.address, assets, []common.Address{feed(2000), feed(1)}, common.Address{}, common.Address{}, units(1, 8))
+	registry.do("setPriceOracle", oracle.address)
+	registry.do("setPoolDataProvider", deploy("AaveProtocolDataProvider", registry.address).address)
+	n.listReserves(configurator, registry.address, pool.address, assets)
+	pool.do("supply", cash.address, units(1, 27), n.admin.address, uint16(0))
+
+	fallen := []common.Address{feed(1780)}
+	v := venue{
+		orders: map[common.Address]client.Request{}, token: cash, spender: pool.address, event: pool.abi.Events["LiquidationCall"].ID, traderTopic: 3,
+		crash: func() { oracle.send(n.admin, "setAssetSources", assets[:1], fallen) },
+	}
+	traders := make([]*account, *orders)
+	for i := range traders {
+		traders[i] = newAccount()
+		n.fund(units(1, 16), traders[i].address)
+		pool.send(n.admin, "supply", coin.address, units(10, 18), traders[i].address, uint16(0))
+	}
+	n.settle()
+	const variableRate, healthWord = 2, 5
+	random := rand.New(rand.NewPCG(*seed, 0))
+	for _, trader := range traders {
+		pool.send(trader, "borrow", cash.address, units(14_800+random.Int64N(600), 18), big.NewInt(variableRate), uint16(0), trader.address)
+		v.orders[trader.address] = client.Request{
+			To: pool.address, Data: pool.data("liquidationCall", coin.address, cash.address, trader.address, abi.MaxUint256, false),
+			Trigger: &client.Condition{To: pool.address, Data: pool.data("getUserAccountData", trader.address), Word: healthWord, Op: client.Lt, Value: client.Int(1e18)},
+		}
+	}
+	n.settle()
+	return v
+}
+
+func (n *node) listReserves(configurator contract, registry, pool common.Address, assets []common.Address) {
+	deploy := func(name string, args ...any) common.Address { return n.deploy(aavePackage, name, args...).address }
+	curve := []any{registry}
+	for _, percent := range []int64{80, 0, 4, 60, 1, 1, 1, 1, 20} {
+		curve = append(curve, units(percent, 25))
+	}
+	type reserve struct {
+		ATokenImpl, StableDebtTokenImpl, VariableDebtTokenImpl, InterestRateStrategyAddress, UnderlyingAsset, Treasury, IncentivesController common.Address
+
+		ATokenName, ATokenSymbol, VariableDebtTokenName, VariableDebtTokenSymbol, StableDebtTokenName, StableDebtTokenSymbol string
+
+		UnderlyingAssetDecimals uint8
+		Params                  []byte
+	}
+	listed := reserve{
+		ATokenImpl: deploy("AToken", pool), StableDebtTokenImpl: deploy("StableDebtToken", pool), VariableDebtTokenImpl: deploy("VariableDebtToken", pool),
+		InterestRateStrategyAddress: deploy("DefaultReserveInterestRateStrategy", curve...), Treasury: newAccount().address, UnderlyingAssetDecimals: 18,
+	}
+	for _, listed.UnderlyingAsset = range assets {
+		configurator.do("initReserves", []reserve{listed})
+		configurator.do("configureReserveAsCollateral", listed.UnderlyingAsset, big.NewInt(8000), big.NewInt(8250), big.NewInt(10_500))
+		configurator.do("setReserveBorrowing", listed.UnderlyingAsset, true)
+		configurator.do("setReserveFactor", listed.UnderlyingAsset, big.NewInt(1000))
+	}
+}
+
+// deployUniswap has each trader buy one of 20 coins once its price has fallen. Coins are popular by Zipf's law.
+func deployUniswap(n *node) venue {
+	const pools = 20
+	fee, unused := big.NewInt(3000), newAccount().address
+	factory := n.deploy(uniswapCore, "UniswapV3Factory")
+	router := n.deploy(uniswapPeriphery, "SwapRouter", factory.address, unused)
+	positions := n.deploy(uniswapPeriphery, "NonfungiblePositionManager", factory.address, unused, unused)
+	oracle, cash := n.deploy(aavePackage, "PriceOracle"), n.newToken(positions.address)
+	var coins []common.Address
+	for range pools {
+		coins = append(coins, n.newToken(positions.address).address)
+		pair := []common.Address{coins[len(coins)-1], cash.address}
+		slices.SortFunc(pair, common.Address.Cmp)
+		positions.do("createAndInitializePoolIfNecessary", pair[0], pair[1], fee, new(big.Int).Lsh(common.Big1, 96))
+		positions.do("mint", struct {
+			Token0, Token1, Recipient                                                                   common.Address
+			Fee, TickLower, TickUpper, Amount0Desired, Amount1Desired, Amount0Min, Amount1Min, Deadline *big.Int
+		}{pair[0], pair[1], n.admin.address, fee, big.NewInt(-60_000), big.NewInt(60_000), units(1, 27), units(1, 27), zero, zero, abi.MaxUint256})
+	}
+	setPrices := func(price int64) {
+		for _, coin := range coins {
+			oracle.send(n.admin, "setAssetPrice", coin, big.NewInt(price))
+		}
+	}
+	setPrices(100)
+	n.settle()
+
+	v := venue{
+		orders: map[common.Address]client.Request{}, token: cash, spender: router.address, crash: func() { setPrices(90) },
+		event: n.artifact(uniswapCore, "UniswapV3Pool").ABI.Events["Swap"].ID, traderTopic: 2,
+	}
+	random := rand.New(rand.NewPCG(*seed, 0))
+	popular := rand.NewZipf(random, 1.01, 1, pools-1)
+	for range *orders {
+		trader, coin := newAccount().address, coins[popular.Uint64()]
+		contract{n, cash.abi, coin}.mint(trader)
+		v.orders[trader] = client.Request{
+			To: router.address, Data: router.data("exactInputSingle", struct {
+				TokenIn, TokenOut, Recipient                                 common.Address
+				Fee, Deadline, AmountIn, AmountOutMinimum, SqrtPriceLimitX96 *big.Int
+			}{cash.address, coin, trader, fee, units(4, 9), units(1+random.Int64N(1000), 18), common.Big1, zero}),
+			Trigger: &client.Condition{To: oracle.address, Data: oracle.data("getAssetPrice", coin), Op: client.Lte, Value: client.Int(90 + random.Int64N(10))},
+		}
+	}
+	n.settle()
+	return v
+}
