@@ -244,6 +244,9 @@ type Order struct {
 	Logs []Log `json:"logs,omitzero"`
 	// Carrier is set if the current try goes through the guard. Its nonce, attempts, hash and block are then shared with other orders.
 	Carrier *Seat `json:"carrier,omitzero"`
+	// UpdateFee is the current try's share of the wei that its carrier paid to its sources' update calls. It is no part of FeePaid.
+	// A carrier's row in a lane's journal shows what no member does.
+	UpdateFee Amount `json:"update_fee,omitzero"`
 	// Members are the orders in a carrier. Only its row in a lane's journal, and a lookup by its hash, show them.
 	Members []Member `json:"members,omitzero"`
 	// UnsharedFee is the part of a carrier's fee that is in no member's share: what a MaxFee cuts off, and what falls to tries that were void before it was final.
@@ -291,6 +294,7 @@ type EarlierTry struct {
 	BlockHash    common.Hash   `json:"block_hash,omitzero"`
 	GasUsed      uint64        `json:"gas_used,omitzero" jsonschema_extras:"x-bigint=true"`
 	FeePaid      Amount        `json:"fee_paid,omitzero"`
+	UpdateFee    Amount        `json:"update_fee,omitzero"`
 	RevertReason string        `json:"revert_reason,omitzero"`
 	RevertData   hexutil.Bytes `json:"revert_data,omitzero"`
 	EndedAt      time.Time     `json:"ended_at,omitzero"`
@@ -438,6 +442,7 @@ type Event struct {
 	BlockHash    common.Hash   `json:"block_hash,omitzero"`
 	GasUsed      uint64        `json:"gas_used,omitzero" jsonschema_extras:"x-bigint=true"`
 	FeePaid      Amount        `json:"fee_paid,omitzero"`
+	UpdateFee    Amount        `json:"update_fee,omitzero"`
 	RevertReason string        `json:"revert_reason,omitzero"`
 	RevertData   hexutil.Bytes `json:"revert_data,omitzero"`
 	// Cursor resumes the stream after this event.

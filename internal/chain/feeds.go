@@ -2,10 +2,12 @@ package chain
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/kestrel-perps/kestrel/internal/contracts"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
@@ -17,6 +19,22 @@ type Fetched struct {
 
 // HashFetched returns what stands for some bytes in an Answer.
 func HashFetched(data []byte) uint64 { return cmp.Or(xxhash.Sum64(data), 1) }
+
+// UpdateRefuses says that a feed's update call has failed, and why.
+func UpdateRefuses(feed order.Feed, why string) string {
+	return fmt.Sprintf("source %q, asked for %q: its update call refuses its bytes: %s", feed.Source, feed.ID, why)
+}
+
+// WhyUpdateFailed reads the lens's or the guard's record of an update that did.
+func WhyUpdateFailed(update *order.Update, record *contracts.Result) string {
+	switch {
+	case record.Outcome == contracts.NoCode:
+		return "there is no code at " + update.Call.To.Hex()
+	case record.GasUsed >= update.Gas:
+		return fmt.Sprintf("it used all of its gas_limit of %d", update.Gas)
+	}
+	return cmp.Or(RevertReason(record.Data), "execution reverted")
+}
 
 // Feeds returns each feed that some queries need, once. A call in a Series must have a Fetch beside it.
 func Feeds(queries []Query) (feeds []order.Feed) {
@@ -58,6 +76,9 @@ func Complete(queries []Query, fetched map[order.Feed]Fetched) (asked []Query, m
 			if answer := &answers[i]; !answer.FromSource {
 				told[0].Fetched = answer.Fetched
 				*answer, told = told[0], told[1:]
+			}
+			if answers[i].UpdateFailed {
+				answers[i] = Answer{FromSource: true, Detail: UpdateRefuses(*queries[i].Append, answers[i].Detail)}
 			}
 		}
 		return answers

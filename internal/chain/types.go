@@ -131,6 +131,11 @@ type Query struct {
 	Append *order.Feed
 	// Appended is how many bytes of Call.Data came so.
 	Appended int
+	// Updated means that a view is a guarded order's trigger. Update, unless nil, then runs before it with the same bytes.
+	// The lens stands in for Guard meanwhile, since an oracle may take updates only from that address.
+	Updated bool
+	Update  *order.Update
+	Guard   common.Address
 	// Turn, unless zero, has one endpoint alone read a trigger, and the next number another. It is the same throughout a batch.
 	Turn int
 	// Carrier means that a Call goes to a guard. Its answer keeps all the records, and has a Voice for each endpoint.
@@ -206,8 +211,10 @@ type Answer struct {
 	Limit Limit
 	// Rationed means that it is Unknown for want of an endpoint's budget, which says nothing of the query.
 	Rationed bool
-	// FromSource means that a source gave this answer, or failed to, and no node was asked.
+	// FromSource means that a source gave this answer, or failed to, or gave bytes that a trigger's update call refuses.
 	FromSource bool
+	// UpdateFailed means that a view counts as Reverted because its Update did not succeed.
+	UpdateFailed bool
 	// Fetched, unless zero, is a hash of the bytes that were appended to the call.
 	Fetched uint64
 }

@@ -82,6 +82,15 @@ func ReserveFor(newSlot uint64) uint64 {
 	return 2*newSlot + recordsAndRefund
 }
 
+// Need adds an update, unless the carrier has an equal one. It returns that one's bit, for a member's Needs.
+func (c *Carrier) Need(update Update) uint32 {
+	i := slices.IndexFunc(c.Updates, update.Equal)
+	if i < 0 {
+		i, c.Updates = len(c.Updates), append(c.Updates, update)
+	}
+	return 1 << i
+}
+
 // Value is what the carrier's transaction must send. The guard returns what it does not pay.
 func (c *Carrier) Value() (sum uint256.Int) {
 	for i := range c.Updates {

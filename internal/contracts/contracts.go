@@ -5,6 +5,7 @@
 package contracts
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -49,6 +50,11 @@ func (c *Call) Headroom() uint64 {
 type Update struct {
 	Call
 	Value uint256.Int
+}
+
+// Equal reports whether two updates do the same.
+func (u *Update) Equal(v Update) bool {
+	return u.To == v.To && u.Gas == v.Gas && u.Value == v.Value && bytes.Equal(u.Data, v.Data) && bytes.Equal(u.Tail, v.Tail)
 }
 
 // Outcome is what became of a view, an update or a member.

@@ -1,9 +1,10 @@
 package contracts
 
-// The bytes of a member, and of a condition, beside their calls' data. A carrier without updates adds CarrierBytes.
+// The bytes of a member, a condition and an update, beside their calls' data. A carrier adds CarrierBytes.
 const (
 	MemberBytes    = 149
 	ConditionBytes = 67
+	UpdateBytes    = 48
 	CarrierBytes   = 13
 )
 

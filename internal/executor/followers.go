@@ -57,6 +57,9 @@ type source struct {
 }
 
 func (s source) Read(ctx context.Context, at order.BlockRef, queries []chain.Query) []chain.Answer {
+	if current := s.executor.node.Current().Chain(s.chainID); current != nil {
+		follow.AddUpdates(queries, &current.Policy)
+	}
 	return s.feeds.Read(queries, func(whole []chain.Query) []chain.Answer { return s.Client.Read(ctx, at, whole) })
 }
 

@@ -88,8 +88,6 @@ func (s *Spec) Carriable(guard common.Address) error {
 		return errors.New("its call is addressed to the guard")
 	case s.Signer != nil:
 		return errors.New("it names a signer")
-	case s.Fetches():
-		return errors.New("a guarded order cannot append a source's bytes")
 	}
 	return nil
 }
@@ -98,15 +96,16 @@ func (s *Spec) Carriable(guard common.Address) error {
 func (m *Manifest) Carrier(specs []*Spec, secret *MarkSecret, slot Slot) (*contracts.Carrier, error) {
 	carrier := &contracts.Carrier{Reserve: m.Reserve, Members: make([]contracts.Member, len(m.Members))}
 	for i, spec := range specs {
-		if err := spec.Carriable(m.Guard); err != nil {
+		needs, err := m.addUpdates(carrier, spec)
+		if err = cmp.Or(spec.Carriable(m.Guard), err); err != nil {
 			return nil, fmt.Errorf("%s: %w", spec.Key, err)
 		}
-		tickets, member := m.Members[i].Tickets, &carrier.Members[i]
+		tickets, member, appended := m.Members[i].Tickets, &carrier.Members[i], m.Bytes(spec.Append)
 		*member = contracts.Member{
-			Mark:   contracts.Mark(secret.MemberMark(spec, slot)),
+			Mark:   contracts.Mark(secret.MemberMark(spec, slot, appended)),
 			Ticket: contracts.Ticket(tickets.Own), Set: contracts.Ticket(tickets.Set), Prerequisite: contracts.Ticket(tickets.Prerequisite),
-			Until: m.Until,
-			Call:  contracts.Call{To: spec.Call.To, Gas: m.Members[i].Gas, Data: spec.Call.Data},
+			Until: m.Until, Needs: needs,
+			Call:  contracts.Call{To: spec.Call.To, Gas: m.Members[i].Gas, Data: spec.Call.Data, Tail: appended},
 			Value: spec.Call.Value,
 		}
 		if spec.ExpiresAt != 0 {
@@ -141,10 +140,10 @@ func (m *Manifest) conditions(conditions ...Condition) (views []contracts.Condit
 	for i := range conditions {
 		c := &conditions[i]
 		view := contracts.Condition{
-			Call: contracts.Call{To: c.Probe.To, Gas: uint64(cmp.Or(c.Probe.ViewGas, m.ViewGas)), Data: c.Probe.Data},
+			Call: contracts.Call{To: c.Probe.To, Gas: uint64(cmp.Or(c.Probe.ViewGas, m.ViewGas)), Data: c.Probe.Data, Tail: m.Bytes(c.Probe.Append)},
 			Word: c.Probe.Word, Accepts: accepted[c.Op], Bound: c.Value,
 		}
-		if len(view.Data) <= math.MaxUint16 { // Members often read the same, and equal tails travel once.
+		if view.Tail == nil && len(view.Data) <= math.MaxUint16 { // Members often read the same, and equal tails travel once.
 			view.Data, view.Tail = nil, view.Data
 		}
 		if c.Signed {
@@ -156,6 +155,6 @@ func (m *Manifest) conditions(conditions ...Condition) (views []contracts.Condit
 }
 
 // MemberMark returns the mark of an order's try in the carrier that has a slot. It is the one that a plain call would have there.
-func (s *MarkSecret) MemberMark(spec *Spec, slot Slot) Mark {
-	return s.Seal(s.Name(spec), slot, spec.Call.Digest())
+func (s *MarkSecret) MemberMark(spec *Spec, slot Slot, appended []byte) Mark {
+	return s.Seal(s.Name(spec), slot, spec.Call.Extended(appended).Digest())
 }

@@ -2008,6 +2008,72 @@ func (z *Forgotten) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Function) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = (*packedAddress)(&z.To).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "To")
+		return
+	}
+	o = msgp.AppendString(o, z.Selector)
+	o = msgp.AppendBool(o, z.NamesSigner)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Function) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = (*packedAddress)(&z.To).UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "To")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Selector, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Selector")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.NamesSigner, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NamesSigner")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Function) Msgsize() (s int) {
+	s = 1 + (*packedAddress)(&z.To).Msgsize() + msgp.StringPrefixSize + len(z.Selector) + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Hold) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint8(o, uint8(z))
@@ -2066,8 +2132,8 @@ func (z ID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Inclusion) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Block.Number)
@@ -2105,6 +2171,15 @@ func (z *Inclusion) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = (*packedAmount)(z.Unshared).MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Unshared")
+			return
+		}
+	}
+	if z.UpdateFee == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = (*packedAmount)(z.UpdateFee).MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "UpdateFee")
 			return
 		}
 	}
@@ -2244,6 +2319,25 @@ func (z *Inclusion) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.UpdateFee = nil
+		} else {
+			if z.UpdateFee == nil {
+				z.UpdateFee = new(uint256.Int)
+			}
+			bts, err = (*packedAmount)(z.UpdateFee).UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "UpdateFee")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2268,6 +2362,11 @@ func (z *Inclusion) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += (*packedAmount)(z.Unshared).Msgsize()
+	}
+	if z.UpdateFee == nil {
+		s += msgp.NilSize
+	} else {
+		s += (*packedAmount)(z.UpdateFee).Msgsize()
 	}
 	return
 }
@@ -2876,8 +2975,8 @@ func (z *LastCheck) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Manifest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = (*packedAddress)(&z.Guard).MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Guard")
@@ -2898,6 +2997,14 @@ func (z *Manifest) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "MaxFee")
 		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Supplies)))
+	for za0002 := range z.Supplies {
+		o, err = z.Supplies[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Supplies", za0002)
+			return
+		}
 	}
 	return
 }
@@ -2972,6 +3079,27 @@ func (z *Manifest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Supplies")
+			return
+		}
+		if cap(z.Supplies) >= int(zb0003) {
+			z.Supplies = (z.Supplies)[:zb0003]
+		} else {
+			z.Supplies = make([]Supply, zb0003)
+		}
+		for za0002 := range z.Supplies {
+			bts, err = z.Supplies[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Supplies", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2990,7 +3118,10 @@ func (z *Manifest) Msgsize() (s int) {
 	for za0001 := range z.Members {
 		s += z.Members[za0001].Msgsize()
 	}
-	s += (*packedAmount)(&z.MaxFee).Msgsize()
+	s += (*packedAmount)(&z.MaxFee).Msgsize() + msgp.ArrayHeaderSize
+	for za0002 := range z.Supplies {
+		s += z.Supplies[za0002].Msgsize()
+	}
 	return
 }
 
@@ -5274,6 +5405,121 @@ func (z State) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Supply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendString(o, z.Feed.Source)
+	o = msgp.AppendString(o, z.Feed.ID)
+	o = msgp.AppendBytes(o, z.Data)
+	if z.Update == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Update.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Update")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Supply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Feed")
+			return
+		}
+		for zb0002 > 0 {
+			z.Feed.Source, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Feed", "Source")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Feed.ID, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Feed", "ID")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Data, bts, err = msgp.ReadBytesBytes(bts, z.Data)
+		if err != nil {
+			err = msgp.WrapError(err, "Data")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Update = nil
+		} else {
+			if z.Update == nil {
+				z.Update = new(Update)
+			}
+			bts, err = z.Update.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Update")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Supply) Msgsize() (s int) {
+	s = 1 + 1 + msgp.StringPrefixSize + len(z.Feed.Source) + msgp.StringPrefixSize + len(z.Feed.ID) + msgp.BytesPrefixSize + len(z.Data)
+	if z.Update == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Update.Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Ticket) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -5765,6 +6011,105 @@ func (z *Try) Msgsize() (s int) {
 	} else {
 		s += z.Spec.Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Update) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = (*packedAddress)(&z.Call.To).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Call", "To")
+		return
+	}
+	o, err = (*packedAmount)(&z.Call.Value).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Call", "Value")
+		return
+	}
+	o = msgp.AppendBytes(o, z.Call.Data)
+	o = msgp.AppendUint64(o, z.Gas)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Update) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Call")
+			return
+		}
+		for zb0002 > 0 {
+			bts, err = (*packedAddress)(&z.Call.To).UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Call", "To")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			bts, err = (*packedAmount)(&z.Call.Value).UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Call", "Value")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Call.Data, bts, err = msgp.ReadBytesBytes(bts, z.Call.Data)
+			if err != nil {
+				err = msgp.WrapError(err, "Call", "Data")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Gas, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Gas")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Update) Msgsize() (s int) {
+	s = 1 + 1 + (*packedAddress)(&z.Call.To).Msgsize() + (*packedAmount)(&z.Call.Value).Msgsize() + msgp.BytesPrefixSize + len(z.Call.Data) + msgp.Uint64Size
 	return
 }
 

@@ -24,7 +24,7 @@ import (
 //msgp:replace uint256.Int with:packedAmount
 //msgp:vartuple Amends Adoption Spec Condition Order Attempt Inclusion Failure LastCheck Lane Chain Ceilings Change Event Margin
 //msgp:vartuple Debt LaneID Slot BlockRef Fees Call Probe Feed Doom Predecessor Try Name
-//msgp:vartuple Ticket Tickets Manifest Member Seat Record Forgotten
+//msgp:vartuple Ticket Tickets Manifest Member Seat Record Forgotten Supply Update Function
 //msgp:replace contracts.Outcome with:uint8
 
 type (
@@ -283,6 +283,30 @@ type Manifest struct {
 	Members []Member
 	// MaxFee is not in the calldata. Unless zero, it limits the carrier as Spec.MaxFee limits an order.
 	MaxFee uint256.Int
+	// Supplies has each feed that a member names. The ledger does not keep them, since the calldata has them.
+	Supplies []Supply
+}
+
+// Supply is a feed's bytes, as one carrier takes them.
+type Supply struct {
+	Feed Feed
+	Data []byte
+	// Update, unless nil, must succeed before any member that names the feed.
+	Update *Update
+}
+
+// Update is the call that verifies a source's bytes, which are appended to its data. It may store their price.
+type Update struct {
+	Call Call
+	// Gas is its limit.
+	Gas uint64
+}
+
+// Function is all of an order on which its route depends.
+type Function struct {
+	To          common.Address
+	Selector    string
+	NamesSigner bool
 }
 
 // Member is one try of a client's order, in a carrier.
@@ -537,6 +561,9 @@ type Inclusion struct {
 	Record *Record
 	// Unshared is the part of a carrier's Fee that is in no member's share, if there is any.
 	Unshared *uint256.Int
+	// UpdateFee is a member's share of the value that its carrier paid to update calls, if it has any. It is no part of Fee.
+	// A carrier's own is the shares of its lapsed tries.
+	UpdateFee *uint256.Int
 }
 
 // LaneID is one signer address on one chain. Leases and settings also take a WholeChain.

@@ -37,11 +37,12 @@ func (r *Rules) carrier(call order.Call, fees order.Fees) error {
 			return &MemberError{i, err}
 		}
 	}
+	if err := r.updates(carrier); err != nil {
+		return err
+	}
 	switch {
-	case len(carrier.Updates) > 0:
-		return errors.New("a carrier may make no update call")
 	case call.Value != carrier.Value():
-		return &Violation{"value", "a carrier's must be the sum of its members'"}
+		return &Violation{"value", "a carrier's must be the sum of its members' and its updates'"}
 	case fees.Limit() > r.CarrierGas():
 		return &Violation{"gas_limit", fmt.Sprintf("%d is above the limit of %d for a carrier", fees.Limit(), r.CarrierGas())}
 	}
@@ -55,4 +56,36 @@ func (r *Rules) member(m *contracts.Member) error {
 		return errUnguarded
 	}
 	return err
+}
+
+// updates blames an update that is forbidden on the first member that needs it, so that the others can go on.
+func (r *Rules) updates(carrier *contracts.Carrier) error {
+	for i := range carrier.Updates {
+		update := &carrier.Updates[i]
+		place := slices.IndexFunc(carrier.Members, func(m contracts.Member) bool { return m.Needs>>i&1 == 1 })
+		if place < 0 || slices.ContainsFunc(carrier.Updates[:i], update.Equal) {
+			return errors.New("a carrier makes each update call once, and only for a member that needs it")
+		}
+		if err := r.update(update); err != nil {
+			return &MemberError{place, err}
+		}
+	}
+	return nil
+}
+
+func (r *Rules) update(made *contracts.Update) error {
+	call := order.Call{To: made.To, Value: made.Value, Data: made.Data}
+	permits := func(listed Update) bool {
+		gasFits := made.Gas == listed.GasLimit || listed.GasLimit == 0 && made.Gas <= r.MaxGas
+		return gasFits && listed.Call.Equal(call)
+	}
+	switch {
+	case made.To == r.Guard:
+		return &Violation{"append", "its source's update call is addressed to the guard"}
+	case len(made.Tail) == 0 || len(made.Tail) > order.MaxAppended:
+		return &Violation{"append", fmt.Sprintf("an update call takes 1 to %d bytes of its source", order.MaxAppended)}
+	case !slices.ContainsFunc(r.Updates, permits):
+		return &Violation{"append", "no [[source.update]] has the to, data, value and gas_limit of its update call"}
+	}
+	return nil
 }

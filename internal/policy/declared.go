@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -27,13 +28,23 @@ func (r *Rules) NoCode(address common.Address) bool {
 type Update struct {
 	Feed order.Feed
 	Call order.Call
+	// GasLimit, unless zero, is what the guard and the lens give it.
+	GasLimit uint64
 }
 
 // Update returns the call that verifies a feed's bytes, or nil. One that names the feed's ID comes before one for its whole source.
 func (r *Rules) Update(feed order.Feed) *order.Call {
+	if update := r.UpdateWith(feed, 0); update != nil {
+		return &update.Call
+	}
+	return nil
+}
+
+// UpdateWith is Update with a gas limit: the configured one, or else as much of usualGas as a call may have.
+func (r *Rules) UpdateWith(feed order.Feed, usualGas uint64) *order.Update {
 	for _, wanted := range [...]order.Feed{feed, {Source: feed.Source}} {
 		if i := slices.IndexFunc(r.Updates, func(u Update) bool { return u.Feed == wanted }); i >= 0 {
-			return &r.Updates[i].Call
+			return &order.Update{Call: r.Updates[i].Call, Gas: cmp.Or(r.Updates[i].GasLimit, min(usualGas, r.MaxGas))}
 		}
 	}
 	return nil

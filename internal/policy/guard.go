@@ -23,6 +23,11 @@ func (r *Rules) Guards(call order.Call) bool {
 // Carries reports whether an order's tries go through the guard.
 func (r *Rules) Carries(spec *order.Spec) bool { return spec.Signer == nil && r.Guards(spec.Call) }
 
+// CarriesAll is Carries for all orders of a function.
+func (r *Rules) CarriesAll(f order.Function) bool {
+	return !f.NamesSigner && r.Guards(order.Call{To: f.To, Data: []byte(f.Selector)})
+}
+
 // Route returns the *Violation that keeps an order from going the way that the rules give it, or nil.
 func (r *Rules) Route(spec *order.Spec) error {
 	carried, checksAfter := r.Carries(spec), len(spec.Postconditions) > 0

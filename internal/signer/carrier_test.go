@@ -22,21 +22,42 @@ func TestACarrierIsSignedOnlyIfThePolicyPermitsAllThatItsBytesDo(t *testing.T) {
 		Guard: guard, Ceilings: rules.Ceilings, MaxGas: 100_000,
 		Allow: []policy.Allow{{To: contract, Selectors: [][4]byte{trade}, MaxValue: uint256.Int{5}, Guarded: true}, {To: unguarded}, {To: guard, Guarded: true}},
 	}
+	oracle := common.Address{0x0a}
+	for _, to := range []common.Address{oracle, guard} {
+		rules.Updates = append(rules.Updates, policy.Update{Call: order.Call{To: to, Value: uint256.Int{3}, Data: trade[:]}})
+	}
+	update := func(change func(*contracts.Carrier, *contracts.Update)) func(*contracts.Carrier) {
+		return func(c *contracts.Carrier) {
+			c.Members[1].Needs = c.Need(rules.UpdateWith(order.Feed{}, 1e6).With([]byte("price")))
+			change(c, &c.Updates[0])
+		}
+	}
 	for name, c := range map[string]struct {
 		carrier func(*contracts.Carrier)
 		tx      func(*wire.Unsigned)
 		refusal string
 	}{
-		"sound":                 {},
-		"a bump":                {tx: func(tx *wire.Unsigned) { tx.Kind = order.FeeBump }},
-		"an unlisted address":   {carrier: func(c *contracts.Carrier) { c.Members[1].Call.To = common.Address{1} }, refusal: "allow list"},
-		"an unguarded address":  {carrier: func(c *contracts.Carrier) { c.Members[1].Call.To, c.Members[1].Value = unguarded, uint256.Int{} }, refusal: "not guarded"},
-		"the guard as a member": {carrier: func(c *contracts.Carrier) { c.Members[1].Call.To = guard }, refusal: "guard"},
-		"another function":      {carrier: func(c *contracts.Carrier) { c.Members[1].Call.Data = []byte{4, 3, 2, 1} }, refusal: "selector"},
-		"a function in a tail":  {carrier: func(c *contracts.Carrier) { c.Members[1].Call.Data, c.Members[1].Call.Tail = trade[:3], []byte{9} }, refusal: "selector"},
-		"a member's value":      {carrier: func(c *contracts.Carrier) { c.Members[1].Value = uint256.Int{6} }, refusal: "value"},
-		"a member's gas":        {carrier: func(c *contracts.Carrier) { c.Members[1].Call.Gas++ }, refusal: "gas_limit"},
-		"an unlisted update":    {carrier: func(c *contracts.Carrier) { c.Updates = []contracts.Update{{Call: c.Members[0].Call}} }, refusal: "update"},
+		"sound":                   {},
+		"a bump":                  {tx: func(tx *wire.Unsigned) { tx.Kind = order.FeeBump }},
+		"an unlisted address":     {carrier: func(c *contracts.Carrier) { c.Members[1].Call.To = common.Address{1} }, refusal: "allow list"},
+		"an unguarded address":    {carrier: func(c *contracts.Carrier) { c.Members[1].Call.To, c.Members[1].Value = unguarded, uint256.Int{} }, refusal: "not guarded"},
+		"the guard as a member":   {carrier: func(c *contracts.Carrier) { c.Members[1].Call.To = guard }, refusal: "guard"},
+		"another function":        {carrier: func(c *contracts.Carrier) { c.Members[1].Call.Data = []byte{4, 3, 2, 1} }, refusal: "selector"},
+		"a function in a tail":    {carrier: func(c *contracts.Carrier) { c.Members[1].Call.Data, c.Members[1].Call.Tail = trade[:3], []byte{9} }, refusal: "selector"},
+		"a member's value":        {carrier: func(c *contracts.Carrier) { c.Members[1].Value = uint256.Int{6} }, refusal: "value"},
+		"a member's gas":          {carrier: func(c *contracts.Carrier) { c.Members[1].Call.Gas++ }, refusal: "gas_limit"},
+		"an unlisted update":      {carrier: func(c *contracts.Carrier) { c.Updates = []contracts.Update{{Call: c.Members[0].Call}} }, refusal: "update"},
+		"a listed update":         {carrier: update(func(_ *contracts.Carrier, _ *contracts.Update) {})},
+		"an update to the guard":  {carrier: update(func(_ *contracts.Carrier, u *contracts.Update) { u.To = guard }), refusal: "addressed to the guard"},
+		"an update elsewhere":     {carrier: update(func(_ *contracts.Carrier, u *contracts.Update) { u.To = contract }), refusal: "[[source.update]]"},
+		"an update's value":       {carrier: update(func(_ *contracts.Carrier, u *contracts.Update) { u.Value[0]++ }), refusal: "[[source.update]]"},
+		"an update's gas":         {carrier: update(func(_ *contracts.Carrier, u *contracts.Update) { u.Gas++ }), refusal: "[[source.update]]"},
+		"an update's function":    {carrier: update(func(_ *contracts.Carrier, u *contracts.Update) { u.Data = trade[:3] }), refusal: "[[source.update]]"},
+		"an update without bytes": {carrier: update(func(_ *contracts.Carrier, u *contracts.Update) { u.Tail = nil }), refusal: "bytes of its source"},
+		"an update for nobody":    {carrier: update(func(c *contracts.Carrier, _ *contracts.Update) { c.Members[1].Needs = 0 }), refusal: "needs it"},
+		"an update twice": {carrier: update(func(c *contracts.Carrier, u *contracts.Update) {
+			c.Updates, c.Members[1].Needs = append(c.Updates, *u), 3
+		}), refusal: "once"},
 		"more value":            {tx: func(tx *wire.Unsigned) { tx.Call.Value[0]++ }, refusal: "value"},
 		"more gas":              {tx: func(tx *wire.Unsigned) { tx.Fees.Gas = 1<<24 + 1 }, refusal: "gas_limit"},
 		"more gas for the mark": {tx: func(tx *wire.Unsigned) { tx.Fees.MarkGas = 1 << 24 }, refusal: "gas_limit"},

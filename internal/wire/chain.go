@@ -6,10 +6,11 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
 
+	"github.com/kestrel-perps/kestrel/internal/contracts"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
-//msgp:vartuple Transaction AgreedBlock Nonces Fingerprint Leap MemberReceipt
+//msgp:vartuple Transaction AgreedBlock Nonces Fingerprint Leap MemberReceipt UpdateReceipt UpdateBill
 
 // ChainNotCompared means that every store has restarted, and a chain that cannot be read holds up the others.
 const ChainNotCompared WarningKind = "chain_not_compared"
@@ -162,6 +163,22 @@ type Receipt struct {
 	RevertData string
 	// Members are the records that a guard has logged, if the transaction is a carrier. They end with the first that was not reached.
 	Members []MemberReceipt
+	// Updates are its records of the update calls that it made.
+	Updates []UpdateReceipt
+}
+
+// UpdateReceipt is the result of one update call of a mined carrier.
+type UpdateReceipt struct {
+	// Place counts from zero, among the carrier's updates.
+	Place     int
+	Succeeded bool
+	GasUsed   uint64
+}
+
+// UpdateBill is what an update call pays if it succeeds, and the places of the members that need it.
+type UpdateBill struct {
+	Value  uint256.Int
+	Payers []int
 }
 
 // MemberReceipt is the result of one member of a mined carrier.
@@ -188,6 +205,9 @@ type Transaction struct {
 	Mark *order.Mark
 	// Members has the digest of each member's call, if the call is a carrier's.
 	Members []common.Hash
+	Updates []UpdateBill
+	// Starts has, by place, the Start of each member's call, as far as the first byte that was appended. It is nil where none was.
+	Starts []*order.Call
 }
 
 // OutsideTx is a mined transaction from one of our keys that the journal does not hold.
@@ -201,10 +221,14 @@ type OutsideTx struct {
 
 // Summary returns what the ledger needs to know of the transaction, which signer sent.
 func (s *OutsideTx) Summary(signer common.Address) *Transaction {
-	return &Transaction{
+	tx := &Transaction{
 		Nonce: s.Nonce, To: s.Call.To, Call: s.Call.Digest(), Size: len(s.Call.Data), Checksum: crc32.ChecksumIEEE(s.Call.Data),
-		Noop: s.Call.Equal(order.Call{To: signer}), Start: s.Call.Start(), Mark: s.Mark, Members: memberDigests(s.Call.Data),
+		Noop: s.Call.Equal(order.Call{To: signer}), Start: s.Call.Start(), Mark: s.Mark,
 	}
+	if carrier, err := contracts.DecodeCarrier(s.Call.Data); err == nil {
+		tx.noteCarrier(carrier)
+	}
+	return tx
 }
 
 // Account is a signer's state at one block.
@@ -232,4 +256,8 @@ type Reading struct {
 	// Probe is the probe's digest.
 	Probe common.Hash
 	Value uint256.Int
+	// Updated is as in the Watch that was read.
+	Updated bool
+	// Except lists the functions whose orders must be read the other way. The leader fills it in, from version 6.
+	Except []order.Function
 }

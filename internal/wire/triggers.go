@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"crypto/sha256"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -29,6 +30,17 @@ type Watch struct {
 	Orders int
 	// Bounds are the comparisons of which one holds if any order's does. It is empty if there would be too many.
 	Bounds []Bound
+	// Updated means that the orders are guarded and the probe appends, so it is read behind its source's update call.
+	// A probe that has plain orders too is watched both ways.
+	Updated bool
+}
+
+// WatchName returns what BookChanges.Gone calls one way of watching the probe with a digest.
+func WatchName(digest common.Hash, updated bool) common.Hash {
+	if updated {
+		return sha256.Sum256(digest[:])
+	}
+	return digest
 }
 
 // Bound is a trigger without its call.

@@ -6545,16 +6545,9 @@ func (z *Observation) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Readings)))
 	for za0004 := range z.Readings {
-		// array header, size 2
-		o = append(o, 0x92)
-		o, err = (*packedHash)(&z.Readings[za0004].Probe).MarshalMsg(o)
+		o, err = z.Readings[za0004].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Readings", za0004, "Probe")
-			return
-		}
-		o, err = (*packedAmount)(&z.Readings[za0004].Value).MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Readings", za0004, "Value")
+			err = msgp.WrapError(err, "Readings", za0004)
 			return
 		}
 	}
@@ -6819,36 +6812,10 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Readings = make([]Reading, zb0005)
 		}
 		for za0004 := range z.Readings {
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Readings[za0004].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Readings", za0004)
 				return
-			}
-			for zb0006 > 0 {
-				bts, err = (*packedHash)(&z.Readings[za0004].Probe).UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Readings", za0004, "Probe")
-					return
-				}
-				if zb0006--; zb0006 == 0 {
-					break
-				}
-				bts, err = (*packedAmount)(&z.Readings[za0004].Value).UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Readings", za0004, "Value")
-					return
-				}
-				if zb0006--; zb0006 == 0 {
-					break
-				}
-				for ; zb0006 > 0; zb0006-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -6862,35 +6829,35 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0007 uint32
-		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Unreadable")
 			return
 		}
-		if zb0007 > z120873c7limitArrays {
+		if zb0006 > z120873c7limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Unreadable) >= int(zb0007) {
-			z.Unreadable = (z.Unreadable)[:zb0007]
+		if cap(z.Unreadable) >= int(zb0006) {
+			z.Unreadable = (z.Unreadable)[:zb0006]
 		} else {
-			z.Unreadable = make([]Unreadable, zb0007)
+			z.Unreadable = make([]Unreadable, zb0006)
 		}
 		for za0005 := range z.Unreadable {
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Unreadable", za0005)
 				return
 			}
-			for zb0008 > 0 {
+			for zb0007 > 0 {
 				bts, err = (*packedHash)(&z.Unreadable[za0005].Probe).UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Unreadable", za0005, "Probe")
 					return
 				}
-				if zb0008--; zb0008 == 0 {
+				if zb0007--; zb0007 == 0 {
 					break
 				}
 				z.Unreadable[za0005].Detail, bts, err = msgp.ReadStringBytes(bts)
@@ -6898,7 +6865,7 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Unreadable", za0005, "Detail")
 					return
 				}
-				if zb0008--; zb0008 == 0 {
+				if zb0007--; zb0007 == 0 {
 					break
 				}
 				z.Unreadable[za0005].Unfed, bts, err = msgp.ReadBoolBytes(bts)
@@ -6906,10 +6873,10 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Unreadable", za0005, "Unfed")
 					return
 				}
-				if zb0008--; zb0008 == 0 {
+				if zb0007--; zb0007 == 0 {
 					break
 				}
-				for ; zb0008 > 0; zb0008-- {
+				for ; zb0007 > 0; zb0007-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -6937,35 +6904,35 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0009 uint32
-		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Agreed")
 			return
 		}
-		if zb0009 > z120873c7limitArrays {
+		if zb0008 > z120873c7limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Agreed) >= int(zb0009) {
-			z.Agreed = (z.Agreed)[:zb0009]
+		if cap(z.Agreed) >= int(zb0008) {
+			z.Agreed = (z.Agreed)[:zb0008]
 		} else {
-			z.Agreed = make([]AgreedBlock, zb0009)
+			z.Agreed = make([]AgreedBlock, zb0008)
 		}
 		for za0006 := range z.Agreed {
-			var zb0010 uint32
-			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Agreed", za0006)
 				return
 			}
-			for zb0010 > 0 {
+			for zb0009 > 0 {
 				bts, err = z.Agreed[za0006].Ref.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Agreed", za0006, "Ref")
 					return
 				}
-				if zb0010--; zb0010 == 0 {
+				if zb0009--; zb0009 == 0 {
 					break
 				}
 				bts, err = (*packedHash)(&z.Agreed[za0006].Digest).UnmarshalMsg(bts)
@@ -6973,10 +6940,10 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Agreed", za0006, "Digest")
 					return
 				}
-				if zb0010--; zb0010 == 0 {
+				if zb0009--; zb0009 == 0 {
 					break
 				}
-				for ; zb0010 > 0; zb0010-- {
+				for ; zb0009 > 0; zb0009-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -6998,35 +6965,35 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Nonces == nil {
 				z.Nonces = new(Nonces)
 			}
-			var zb0011 uint32
-			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Nonces")
 				return
 			}
-			for zb0011 > 0 {
+			for zb0010 > 0 {
 				bts, err = z.Nonces.At.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Nonces", "At")
 					return
 				}
-				if zb0011--; zb0011 == 0 {
+				if zb0010--; zb0010 == 0 {
 					break
 				}
-				var zb0012 uint32
-				zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0011 uint32
+				zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Nonces", "Slots")
 					return
 				}
-				if zb0012 > z120873c7limitArrays {
+				if zb0011 > z120873c7limitArrays {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				if cap(z.Nonces.Slots) >= int(zb0012) {
-					z.Nonces.Slots = (z.Nonces.Slots)[:zb0012]
+				if cap(z.Nonces.Slots) >= int(zb0011) {
+					z.Nonces.Slots = (z.Nonces.Slots)[:zb0011]
 				} else {
-					z.Nonces.Slots = make([]order.Slot, zb0012)
+					z.Nonces.Slots = make([]order.Slot, zb0011)
 				}
 				for za0007 := range z.Nonces.Slots {
 					bts, err = z.Nonces.Slots[za0007].UnmarshalMsg(bts)
@@ -7035,10 +7002,10 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						return
 					}
 				}
-				if zb0011--; zb0011 == 0 {
+				if zb0010--; zb0010 == 0 {
 					break
 				}
-				for ; zb0011 > 0; zb0011-- {
+				for ; zb0010 > 0; zb0010-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -7060,35 +7027,35 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Base == nil {
 				z.Base = new(Nonces)
 			}
-			var zb0013 uint32
-			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0012 uint32
+			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Base")
 				return
 			}
-			for zb0013 > 0 {
+			for zb0012 > 0 {
 				bts, err = z.Base.At.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Base", "At")
 					return
 				}
-				if zb0013--; zb0013 == 0 {
+				if zb0012--; zb0012 == 0 {
 					break
 				}
-				var zb0014 uint32
-				zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0013 uint32
+				zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Base", "Slots")
 					return
 				}
-				if zb0014 > z120873c7limitArrays {
+				if zb0013 > z120873c7limitArrays {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				if cap(z.Base.Slots) >= int(zb0014) {
-					z.Base.Slots = (z.Base.Slots)[:zb0014]
+				if cap(z.Base.Slots) >= int(zb0013) {
+					z.Base.Slots = (z.Base.Slots)[:zb0013]
 				} else {
-					z.Base.Slots = make([]order.Slot, zb0014)
+					z.Base.Slots = make([]order.Slot, zb0013)
 				}
 				for za0008 := range z.Base.Slots {
 					bts, err = z.Base.Slots[za0008].UnmarshalMsg(bts)
@@ -7097,10 +7064,10 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						return
 					}
 				}
-				if zb0013--; zb0013 == 0 {
+				if zb0012--; zb0012 == 0 {
 					break
 				}
-				for ; zb0013 > 0; zb0013-- {
+				for ; zb0012 > 0; zb0012-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -7112,20 +7079,20 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0015 uint32
-		zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0014 uint32
+		zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Loads")
 			return
 		}
-		if zb0015 > z120873c7limitArrays {
+		if zb0014 > z120873c7limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Loads) >= int(zb0015) {
-			z.Loads = (z.Loads)[:zb0015]
+		if cap(z.Loads) >= int(zb0014) {
+			z.Loads = (z.Loads)[:zb0014]
 		} else {
-			z.Loads = make([]Load, zb0015)
+			z.Loads = make([]Load, zb0014)
 		}
 		for za0009 := range z.Loads {
 			bts, err = z.Loads[za0009].UnmarshalMsg(bts)
@@ -7166,19 +7133,19 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Leap == nil {
 				z.Leap = new(Leap)
 			}
-			var zb0016 uint32
-			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0015 uint32
+			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Leap")
 				return
 			}
-			for zb0016 > 0 {
+			for zb0015 > 0 {
 				bts, err = z.Leap.To.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Leap", "To")
 					return
 				}
-				if zb0016--; zb0016 == 0 {
+				if zb0015--; zb0015 == 0 {
 					break
 				}
 				bts, err = z.Leap.Final.UnmarshalMsg(bts)
@@ -7186,10 +7153,10 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Leap", "Final")
 					return
 				}
-				if zb0016--; zb0016 == 0 {
+				if zb0015--; zb0015 == 0 {
 					break
 				}
-				for ; zb0016 > 0; zb0016-- {
+				for ; zb0015 > 0; zb0015-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -7209,20 +7176,20 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0017 uint32
-		zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0016 uint32
+		zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Covers")
 			return
 		}
-		if zb0017 > z120873c7limitArrays {
+		if zb0016 > z120873c7limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Covers) >= int(zb0017) {
-			z.Covers = (z.Covers)[:zb0017]
+		if cap(z.Covers) >= int(zb0016) {
+			z.Covers = (z.Covers)[:zb0016]
 		} else {
-			z.Covers = make([]Cover, zb0017)
+			z.Covers = make([]Cover, zb0016)
 		}
 		for za0010 := range z.Covers {
 			bts, err = z.Covers[za0010].UnmarshalMsg(bts)
@@ -7275,7 +7242,7 @@ func (z *Observation) Msgsize() (s int) {
 	}
 	s += msgp.ArrayHeaderSize
 	for za0004 := range z.Readings {
-		s += 1 + (*packedHash)(&z.Readings[za0004].Probe).Msgsize() + (*packedAmount)(&z.Readings[za0004].Value).Msgsize()
+		s += z.Readings[za0004].Msgsize()
 	}
 	s += msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0005 := range z.Unreadable {
@@ -9205,8 +9172,8 @@ func (z *Reach) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Reading) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = (*packedHash)(&z.Probe).MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Probe")
@@ -9216,6 +9183,15 @@ func (z *Reading) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Value")
 		return
+	}
+	o = msgp.AppendBool(o, z.Updated)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Except)))
+	for za0001 := range z.Except {
+		o, err = z.Except[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Except", za0001)
+			return
+		}
 	}
 	return
 }
@@ -9245,6 +9221,39 @@ func (z *Reading) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Updated, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Updated")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Except")
+			return
+		}
+		if zb0002 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Except) >= int(zb0002) {
+			z.Except = (z.Except)[:zb0002]
+		} else {
+			z.Except = make([]order.Function, zb0002)
+		}
+		for za0001 := range z.Except {
+			bts, err = z.Except[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Except", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -9259,7 +9268,10 @@ func (z *Reading) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Reading) Msgsize() (s int) {
-	s = 1 + (*packedHash)(&z.Probe).Msgsize() + (*packedAmount)(&z.Value).Msgsize()
+	s = 1 + (*packedHash)(&z.Probe).Msgsize() + (*packedAmount)(&z.Value).Msgsize() + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0001 := range z.Except {
+		s += z.Except[za0001].Msgsize()
+	}
 	return
 }
 
@@ -9541,8 +9553,8 @@ func (z *Ready) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Receipt) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o, err = (*packedAddress)(&z.Signer).MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Signer")
@@ -9578,6 +9590,14 @@ func (z *Receipt) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Members", za0001)
 			return
 		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Updates)))
+	for za0002 := range z.Updates {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendInt(o, z.Updates[za0002].Place)
+		o = msgp.AppendBool(o, z.Updates[za0002].Succeeded)
+		o = msgp.AppendUint64(o, z.Updates[za0002].GasUsed)
 	}
 	return
 }
@@ -9691,6 +9711,65 @@ func (z *Receipt) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Updates")
+			return
+		}
+		if zb0003 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Updates) >= int(zb0003) {
+			z.Updates = (z.Updates)[:zb0003]
+		} else {
+			z.Updates = make([]UpdateReceipt, zb0003)
+		}
+		for za0002 := range z.Updates {
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Updates", za0002)
+				return
+			}
+			for zb0004 > 0 {
+				z.Updates[za0002].Place, bts, err = msgp.ReadIntBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Updates", za0002, "Place")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				z.Updates[za0002].Succeeded, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Updates", za0002, "Succeeded")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				z.Updates[za0002].GasUsed, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Updates", za0002, "GasUsed")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				for ; zb0004 > 0; zb0004-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -9715,6 +9794,7 @@ func (z *Receipt) Msgsize() (s int) {
 	for za0001 := range z.Members {
 		s += z.Members[za0001].Msgsize()
 	}
+	s += msgp.ArrayHeaderSize + (len(z.Updates) * (25 + msgp.IntSize + msgp.BoolSize + msgp.Uint64Size))
 	return
 }
 
@@ -14113,8 +14193,8 @@ func (z Support) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Transaction) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o, err = z.Nonce.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Nonce")
@@ -14157,6 +14237,32 @@ func (z *Transaction) MarshalMsg(b []byte) (o []byte, err error) {
 		if err != nil {
 			err = msgp.WrapError(err, "Members", za0001)
 			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Updates)))
+	for za0002 := range z.Updates {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = (*packedAmount)(&z.Updates[za0002].Value).MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Updates", za0002, "Value")
+			return
+		}
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Updates[za0002].Payers)))
+		for za0003 := range z.Updates[za0002].Payers {
+			o = msgp.AppendInt(o, z.Updates[za0002].Payers[za0003])
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Starts)))
+	for za0004 := range z.Starts {
+		if z.Starts[za0004] == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.Starts[za0004].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Starts", za0004)
+				return
+			}
 		}
 	}
 	return
@@ -14282,6 +14388,110 @@ func (z *Transaction) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Updates")
+			return
+		}
+		if zb0003 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Updates) >= int(zb0003) {
+			z.Updates = (z.Updates)[:zb0003]
+		} else {
+			z.Updates = make([]UpdateBill, zb0003)
+		}
+		for za0002 := range z.Updates {
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Updates", za0002)
+				return
+			}
+			for zb0004 > 0 {
+				bts, err = (*packedAmount)(&z.Updates[za0002].Value).UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Updates", za0002, "Value")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Updates", za0002, "Payers")
+					return
+				}
+				if zb0005 > z120873c7limitArrays {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				if cap(z.Updates[za0002].Payers) >= int(zb0005) {
+					z.Updates[za0002].Payers = (z.Updates[za0002].Payers)[:zb0005]
+				} else {
+					z.Updates[za0002].Payers = make([]int, zb0005)
+				}
+				for za0003 := range z.Updates[za0002].Payers {
+					z.Updates[za0002].Payers[za0003], bts, err = msgp.ReadIntBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Updates", za0002, "Payers", za0003)
+						return
+					}
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				for ; zb0004 > 0; zb0004-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Starts")
+			return
+		}
+		if zb0006 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Starts) >= int(zb0006) {
+			z.Starts = (z.Starts)[:zb0006]
+		} else {
+			z.Starts = make([]*order.Call, zb0006)
+		}
+		for za0004 := range z.Starts {
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Starts[za0004] = nil
+			} else {
+				if z.Starts[za0004] == nil {
+					z.Starts[za0004] = new(order.Call)
+				}
+				bts, err = z.Starts[za0004].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Starts", za0004)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -14310,6 +14520,18 @@ func (z *Transaction) Msgsize() (s int) {
 	s += msgp.ArrayHeaderSize
 	for za0001 := range z.Members {
 		s += (*packedHash)(&z.Members[za0001]).Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Updates {
+		s += 1 + (*packedAmount)(&z.Updates[za0002].Value).Msgsize() + msgp.ArrayHeaderSize + (len(z.Updates[za0002].Payers) * (msgp.IntSize))
+	}
+	s += msgp.ArrayHeaderSize
+	for za0004 := range z.Starts {
+		if z.Starts[za0004] == nil {
+			s += msgp.NilSize
+		} else {
+			s += z.Starts[za0004].Msgsize()
+		}
 	}
 	return
 }
@@ -14799,6 +15021,145 @@ func (z *Unsigned) Msgsize() (s int) {
 	} else {
 		s += z.Manifest.Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *UpdateBill) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = (*packedAmount)(&z.Value).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Value")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Payers)))
+	for za0001 := range z.Payers {
+		o = msgp.AppendInt(o, z.Payers[za0001])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *UpdateBill) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = (*packedAmount)(&z.Value).UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Value")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Payers")
+			return
+		}
+		if zb0002 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Payers) >= int(zb0002) {
+			z.Payers = (z.Payers)[:zb0002]
+		} else {
+			z.Payers = make([]int, zb0002)
+		}
+		for za0001 := range z.Payers {
+			z.Payers[za0001], bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Payers", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *UpdateBill) Msgsize() (s int) {
+	s = 1 + (*packedAmount)(&z.Value).Msgsize() + msgp.ArrayHeaderSize + (len(z.Payers) * (msgp.IntSize))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z UpdateReceipt) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendInt(o, z.Place)
+	o = msgp.AppendBool(o, z.Succeeded)
+	o = msgp.AppendUint64(o, z.GasUsed)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *UpdateReceipt) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Place, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Place")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Succeeded, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Succeeded")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.GasUsed, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "GasUsed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z UpdateReceipt) Msgsize() (s int) {
+	s = 1 + msgp.IntSize + msgp.BoolSize + msgp.Uint64Size
 	return
 }
 
@@ -15575,8 +15936,8 @@ func (z WarningKind) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Watch) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Probe.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Probe")
@@ -15599,6 +15960,7 @@ func (z *Watch) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.Updated)
 	return
 }
 
@@ -15686,6 +16048,14 @@ func (z *Watch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Updated, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Updated")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -15704,6 +16074,7 @@ func (z *Watch) Msgsize() (s int) {
 	for za0001 := range z.Bounds {
 		s += 1 + z.Bounds[za0001].Op.Msgsize() + msgp.BoolSize + (*packedAmount)(&z.Bounds[za0001].Value).Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 

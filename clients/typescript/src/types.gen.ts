@@ -278,6 +278,7 @@ export interface EarlierTry {
   blockHash?: Hex;
   gasUsed?: bigint;
   feePaid?: bigint;
+  updateFee?: bigint;
   revertReason?: string;
   revertData?: Hex;
   endedAt?: Date;
@@ -522,6 +523,10 @@ export interface Order {
    */
   carrier?: Seat;
   /**
+   * `updateFee` is the current try's share of the wei that its carrier paid to its sources' update calls. It is no part of `feePaid`. A carrier's row in a lane's journal shows what no member does.
+   */
+  updateFee?: bigint;
+  /**
    * `members` are the orders in a carrier. Only its row in a lane's journal, and a lookup by its hash, show them.
    */
   members?: Member[];
@@ -603,6 +608,7 @@ export interface OrderEvent {
   blockHash?: Hex;
   gasUsed?: bigint;
   feePaid?: bigint;
+  updateFee?: bigint;
   revertReason?: string;
   revertData?: Hex;
   /**

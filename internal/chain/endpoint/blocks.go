@@ -132,7 +132,8 @@ func compareBlocks(a, b *wire.Block) relation {
 	case a.Ref != b.Ref:
 		return apart
 	case a.Parent == b.Parent && slices.EqualFunc(a.Receipts, b.Receipts, func(x, y wire.Receipt) bool {
-		return x.Hash == y.Hash && x.Signer == y.Signer && x.Reverted == y.Reverted && x.GasUsed == y.GasUsed && x.Fee == y.Fee && slices.Equal(x.Members, y.Members)
+		return x.Hash == y.Hash && x.Signer == y.Signer && x.Reverted == y.Reverted && x.GasUsed == y.GasUsed && x.Fee == y.Fee &&
+			slices.Equal(x.Members, y.Members) && slices.Equal(x.Updates, y.Updates)
 	}):
 		return same
 	}

@@ -246,6 +246,9 @@ func (o *object) mined(mined *order.Inclusion, paidBefore *uint256.Int) {
 	o.hex("block_hash", mined.Block.Hash[:])
 	o.number("gas_used", mined.GasUsed)
 	o.amount("fee_paid", &paid, false)
+	if mined.UpdateFee != nil {
+		o.amount("update_fee", mined.UpdateFee, false)
+	}
 	if mined.Outcome == order.Skipped && mined.Record != nil {
 		o.text("skip_reason", skipReasons[mined.Record.Outcome])
 	} else if mined.Revert != "" {

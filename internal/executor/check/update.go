@@ -39,7 +39,7 @@ func (u update) verdict(answer *chain.Answer) Result {
 	case answer.FromSource:
 		return unknown("%s", answer.Detail).with(answer)
 	case answer.Status == chain.Reverted:
-		result := unknown("source %q, asked for %q: its update call refuses its bytes: %s", u.feed.Source, u.feed.ID, answer.Detail)
+		result := unknown("%s", chain.UpdateRefuses(u.feed, answer.Detail))
 		result.Unfed = true
 		return result
 	}

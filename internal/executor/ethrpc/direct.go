@@ -10,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/contracts"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
@@ -37,7 +38,11 @@ func (r *request) direct(call *order.Call, code []byte, at order.BlockRef) {
 	r.text(`,"maxPriorityFeePerGas":"0x0","maxFeePerGas":`).quantity(highPrice).text("}").pin(at.Hash)
 	r.text(",{").hex(zero[:]).text(`:{"balance":` + ampleFunds + "}")
 	if code != nil {
-		r.text(",").hex(call.To[:]).text(`:{"code":`).hex(code).text("}")
+		r.text(",").hex(call.To[:]).text(`:{"code":`).hex(code)
+		if call.To != contracts.LensAddress { // It stands in for a guard, and pays for an update call.
+			r.text(`,"balance":` + ampleFunds)
+		}
+		r.text("}")
 	}
 	r.text("}")
 }

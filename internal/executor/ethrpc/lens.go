@@ -1,12 +1,14 @@
 package ethrpc
 
 import (
+	"cmp"
 	"context"
 	"math/bits"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/holiman/uint256"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/contracts"
@@ -14,7 +16,8 @@ import (
 )
 
 // Views share calls of the lens, which are direct calls whose code comes from a state override. Each view gets its whole allowance
-// or is not reached, and those that a node's cap on gas leaves unreached go in further calls.
+// or is not reached, and those that a node's cap on gas leaves unreached go in further calls. No frame is reverted, so a call
+// that runs an update holds only the views that are to see what it stores.
 
 const (
 	// maxLensData keeps the charge for a call's data well under any node's cap on gas.
@@ -30,11 +33,28 @@ var lensCode = contracts.LensCode()
 
 func isView(q *chain.Query) bool { return q.ViewGas != 0 }
 
+// company is equal for the views that may share a call of the lens. It is zero for those that follow no update.
+type company struct {
+	guard, to  common.Address
+	value      uint256.Int
+	gas        uint64
+	data, tail string
+}
+
+func companyOf(q *chain.Query) company {
+	if q.Update == nil {
+		return company{}
+	}
+	call := &q.Update.Call
+	return company{q.Guard, call.To, call.Value, q.Update.Gas, string(call.Data), string(q.Call.Data[len(q.Call.Data)-q.Appended:])}
+}
+
 // glance is one view of a lens call: a query's, or a part of one whose words lie far apart.
 type glance struct {
 	contracts.View
 	// query is its index. skipped is how many words of that query's window come before the view's.
 	query, skipped int
+	asked          *chain.Query
 }
 
 func glancesOf(q *chain.Query, index int) (glances []glance) {
@@ -42,7 +62,7 @@ func glancesOf(q *chain.Query, index int) (glances []glance) {
 	call := contracts.Call{To: q.Call.To, Gas: uint64(q.ViewGas), Data: q.Call.Data[:own], Tail: q.Call.Data[own:]}
 	for skipped := 0; skipped < chain.WindowWords; skipped += contracts.MaxWords {
 		if words := bits.Len64(q.Words >> skipped & (1<<contracts.MaxWords - 1)); words > 0 {
-			glances = append(glances, glance{contracts.View{Call: call, FirstWord: q.FirstWord + uint32(skipped), Words: words}, index, skipped})
+			glances = append(glances, glance{contracts.View{Call: call, FirstWord: q.FirstWord + uint32(skipped), Words: words}, index, skipped, q})
 		}
 	}
 	return glances
@@ -51,7 +71,20 @@ func glancesOf(q *chain.Query, index int) (glances []glance) {
 // lensCall is some glances that are read together.
 type lensCall []glance
 
-// inLensCalls divides glances into calls of at most so many.
+// byCompany divides glances into those that may share calls.
+func byCompany(glances []glance) (groups [][]glance) {
+	places := map[company]int{}
+	for _, g := range glances {
+		of := companyOf(g.asked)
+		if _, known := places[of]; !known {
+			places[of], groups = len(groups), append(groups, nil)
+		}
+		groups[places[of]] = append(groups[places[of]], g)
+	}
+	return groups
+}
+
+// inLensCalls divides the glances of one company into calls of at most so many.
 func inLensCalls(glances []glance, most int) (calls []lensCall) {
 	for len(glances) > 0 {
 		count, size, tails := 0, 0, map[string]bool{}
@@ -72,12 +105,15 @@ func (l lensCall) reading() *contracts.Reading {
 	for i := range l {
 		reading.Views[i] = l[i].View
 	}
+	if update := l[0].asked.Update; update != nil {
+		reading.Updates = []contracts.Update{update.With(l[0].Tail)}
+	}
 	return reading
 }
 
 func (l lensCall) query() *chain.Query {
 	data, _ := l.reading().Encode() // An order's limits are within the lens's. Bad data would only leave its views unread.
-	return &chain.Query{Kind: chain.Call, Call: order.Call{To: contracts.LensAddress, Data: data}, Words: 1, Code: lensCode}
+	return &chain.Query{Kind: chain.Call, Call: order.Call{To: cmp.Or(l[0].asked.Guard, contracts.LensAddress), Data: data}, Words: 1, Code: lensCode}
 }
 
 // enter turns the answer to the call into those of its views, and returns the glances that were not reached.
@@ -99,6 +135,10 @@ func (l lensCall) enter(whole *chain.Answer, answers []chain.Answer) (unreached 
 	switch {
 	case err != nil:
 		return fail(chain.Answer{Detail: err.Error()})
+	case len(sight.Updates) > 0 && sight.Updates[0].Outcome == contracts.NotReached:
+		return fail(chain.Answer{Limit: chain.OutOfGas, Detail: "the RPC endpoint's cap on gas is too low for its source's update call"})
+	case len(sight.Updates) > 0 && sight.Updates[0].Outcome != contracts.Succeeded:
+		return fail(chain.Answer{Status: chain.Reverted, UpdateFailed: true, Detail: chain.WhyUpdateFailed(l[0].asked.Update, &sight.Updates[0])})
 	case sight.Views[0].Outcome == contracts.NotReached:
 		answers[l[0].query] = chain.Answer{Limit: chain.OutOfGas, Detail: "the RPC endpoint's cap on gas is too low for its view_gas"}
 		return l[1:]
@@ -149,7 +189,11 @@ func (c *Client) queryWithLens(ctx context.Context, e *remote, at order.BlockRef
 		}
 	}
 	var failure error
-	for calls := inLensCalls(glances, contracts.MaxViews); len(calls) > 0; others, canaries = nil, nil {
+	var calls []lensCall
+	for _, group := range byCompany(glances) {
+		calls = append(calls, inLensCalls(group, contracts.MaxViews)...)
+	}
+	for ; len(calls) > 0; others, canaries = nil, nil {
 		asked := make([]*chain.Query, 0, len(others)+len(calls))
 		for _, i := range others {
 			asked = append(asked, queries[i])
@@ -177,17 +221,17 @@ func (c *Client) queryWithLens(ctx context.Context, e *remote, at order.BlockRef
 	return answers, failure
 }
 
-// batchEnd returns where the batch of queries that begins at a place ends. It holds at most so many calls, of which its views share one.
+// batchEnd returns where the batch of queries that begins at a place ends. It holds at most so many calls, of which each company of views shares one.
 func batchEnd(queries []chain.Query, from, most int) (end int) {
-	calls, views := 0, 0
+	calls, views, companies := 0, 0, map[company]bool{}
 	for end = from; end < len(queries); end++ {
-		if !isView(&queries[end]) || views == 0 {
+		if q := &queries[end]; isView(q) {
+			companies[companyOf(q)] = true
+			views++
+		} else {
 			calls++
 		}
-		if isView(&queries[end]) {
-			views++
-		}
-		if calls > most || views > contracts.MaxViews {
+		if calls+len(companies) > most || views > contracts.MaxViews {
 			break
 		}
 	}

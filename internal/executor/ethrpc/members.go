@@ -16,12 +16,12 @@ import (
 
 // members returns the records in a carrier's receipt. It goes by their form, since no file need name the guard any more.
 // The ledger reads them only for a transaction that it knows to be a carrier, and refuses the block if any is missing.
-func (d *decoder) members(receipt *fastjson.Value, keeper common.Address) (members []wire.MemberReceipt) {
+func (d *decoder) members(receipt *fastjson.Value, keeper common.Address) (members []wire.MemberReceipt, updates []wire.UpdateReceipt) {
 	isRecord := func(log *fastjson.Value) bool {
 		return len(log.GetArray("topics")) == 0 && bytes.EqualFold(log.GetStringBytes("address"), receipt.GetStringBytes("to"))
 	}
 	if !slices.ContainsFunc(receipt.GetArray("logs"), isRecord) {
-		return nil
+		return nil, nil
 	}
 	var logs []*types.Log
 	for place, log := range d.logs(receipt) {
@@ -29,14 +29,16 @@ func (d *decoder) members(receipt *fastjson.Value, keeper common.Address) (membe
 	}
 	reports, err := contracts.ReportsOfLogs(d.address(receipt.Get("to")), keeper, logs)
 	if err != nil {
-		return nil
+		return nil, nil
 	}
 	for _, report := range reports {
 		if report.Mark != nil {
 			members = append(members, memberReceipt(&report))
+		} else {
+			updates = append(updates, wire.UpdateReceipt{Place: report.Index, Succeeded: report.Outcome == contracts.Succeeded, GasUsed: report.GasUsed})
 		}
 	}
-	return members
+	return members, updates
 }
 
 func memberReceipt(report *contracts.Report) wire.MemberReceipt {

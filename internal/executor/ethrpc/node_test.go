@@ -29,10 +29,12 @@ import (
 // Contracts of a few instructions each.
 var (
 	echo, reverter, invalid, spinner = common.Address{1, 1}, common.Address{1, 2}, common.Address{1, 3}, common.Address{1, 4}
+	register                         = common.Address{1, 5}
 
 	tinyContracts = types.GenesisAlloc{
-		echo:     {Code: common.FromHex("365f5f37365ff3")}, // Returns its calldata.
-		reverter: {Code: common.FromHex("365f5f37365ffd")}, // Reverts with its calldata.
+		echo:     {Code: common.FromHex("365f5f37365ff3")},                               // Returns its calldata.
+		reverter: {Code: common.FromHex("365f5f37365ffd")},                               // Reverts with its calldata.
+		register: {Code: common.FromHex("34600c575f545f5260205ff35b5f3534015f54015f55")}, // Adds its first word and any value to a sum. Without value it returns that.
 		invalid:  {Code: common.FromHex("fe")},
 		spinner:  {Code: common.FromHex("5b5f56")},
 	}

@@ -278,7 +278,7 @@ func (d *decoder) receipt(v *fastjson.Value, from common.Address, hash common.Ha
 		r.Fee.Mul(&price, uint256.NewInt(r.GasUsed))
 	}
 	r.Fee.Add(&r.Fee, d.rollupFees(v, r.GasUsed))
-	r.Members = d.members(v, from)
+	r.Members, r.Updates = d.members(v, from)
 	return r
 }
 

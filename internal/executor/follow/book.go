@@ -105,15 +105,19 @@ func (p *probes) removeUnlisted() {
 
 func (p *probes) watch(w *wire.Watch) {
 	digest := w.Probe.Digest()
-	one, known := p.byDigest[digest]
+	name, viewGas := wire.WatchName(digest, w.Updated), p.viewGas
+	if w.Updated { // The guard reads it as a view, and no direct call could see the update.
+		viewGas = cmp.Or(viewGas, restingGas)
+	}
+	one, known := p.byDigest[name]
 	if !known {
 		p.added++
-		one = &probe{Probe: w.Probe, digest: digest, viewGas: check.ProbeQuery(&w.Probe, p.viewGas).ViewGas}
+		one = &probe{Probe: w.Probe, digest: digest, updated: w.Updated, viewGas: check.ProbeQuery(&w.Probe, viewGas).ViewGas}
 		one.number, one.answeredAt, one.sweepAt, one.turn, one.distance = p.added, p.now, p.now, int(p.added/lensPart), farthest
 		if p.listing && p.series == 1 { // It has waited since before this follower began.
 			one.answeredAt = 0
 		}
-		p.byDigest[digest], p.unread = one, true
+		p.byDigest[name], p.unread = one, true
 		p.oldest.Set(one)
 		p.nearest.Set(one)
 		p.rotation.add(one)
@@ -128,7 +132,7 @@ func (p *probes) watch(w *wire.Watch) {
 }
 
 func (p *probes) remove(one *probe) {
-	delete(p.byDigest, one.digest)
+	delete(p.byDigest, wire.WatchName(one.digest, one.updated))
 	for _, set := range []*probeSet{p.nearest, p.oldest, p.shared, p.valueless} {
 		set.Delete(one)
 	}

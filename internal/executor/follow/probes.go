@@ -88,6 +88,8 @@ func (p *probes) quarantines() []*quarantine {
 type probe struct {
 	order.Probe
 	digest common.Hash
+	// updated is as in a wire.Watch.
+	updated bool
 	// viewGas is its allowance, or zero if it is of the direct kind. direct means that it is then read so, and not through the lens.
 	viewGas uint32
 	direct  bool
@@ -330,6 +332,7 @@ func queries(probes []*probe, turn int) []chain.Query {
 	list := make([]chain.Query, len(probes))
 	for i, one := range probes {
 		list[i] = check.ProbeQuery(&one.Probe, cmp.Or(one.viewGas, restingGas))
+		list[i].Updated = one.updated
 		if list[i].Turn, one.askedDirectly = turn, one.direct; one.direct {
 			list[i].ViewGas = 0
 		}
@@ -360,7 +363,7 @@ func (one *probe) report(seen *wire.Observation) {
 	if one.lack != nil {
 		seen.Unreadable = append(seen.Unreadable, *one.lack)
 	} else {
-		seen.Readings = append(seen.Readings, wire.Reading{Probe: one.digest, Value: one.value})
+		seen.Readings = append(seen.Readings, wire.Reading{Probe: one.digest, Value: one.value, Updated: one.updated})
 	}
 }
 

@@ -33,8 +33,8 @@ func carrierIn(tx *history.Tx) *carrier {
 	return &carrier{decoded, tx.To}
 }
 
-// recordsIn returns what a guard has logged of a carrier's members.
-func recordsIn(r *history.Receipt) (records []carried.Record) {
+// recordsIn returns what a guard has logged of a carrier's members, or of its updates.
+func recordsIn(r *history.Receipt, ofUpdates bool) (records []carried.Record) {
 	if !carried.IsCarrier(r.Data()) {
 		return nil
 	}
@@ -42,7 +42,7 @@ func recordsIn(r *history.Receipt) (records []carried.Record) {
 		if log.Address != r.To || len(log.Topics) > 0 {
 			continue
 		}
-		if record, err := carried.DecodeRecord(bytes.Clone(log.Data)); err == nil && !record.OfUpdate {
+		if record, err := carried.DecodeRecord(bytes.Clone(log.Data)); err == nil && record.OfUpdate == ofUpdates {
 			records = append(records, record)
 		}
 	}
@@ -127,7 +127,11 @@ func (j *judge) checkCarriers(lane Lane, journal map[uint64]claim) {
 
 func (j *judge) checkCarrier(lane Lane, c claim, bookings []booking) {
 	chain := j.chains[lane.ChainID]
+	var sent *carrier
 	for _, seen := range chain.lanes[lane.Signer].sent[c.nonce] {
+		if c.has(seen.hash) {
+			sent = cmp.Or(sent, seen.carrier)
+		}
 		held := 0
 		if seen.carrier != nil {
 			held = len(seen.carrier.Members)
@@ -138,6 +142,9 @@ func (j *judge) checkCarrier(lane Lane, c claim, bookings []booking) {
 	}
 	if len(c.members) == 0 {
 		return
+	}
+	if sent != nil {
+		j.checkUpdates(slotName(lane, c.nonce), sent)
 	}
 	j.Carriers++
 	j.Members += len(c.members)
@@ -157,6 +164,9 @@ func (j *judge) checkCarrier(lane Lane, c claim, bookings []booking) {
 	}
 	if r, mined := chain.receipt(lane.Signer, c.nonce); mined && settled && c.has(r.hash) && (shares > r.paid || shares < r.paid && !limited) {
 		j.violate(wrongShares, slotName(lane, c.nonce), "its members' shares add up to %d wei, and it paid %d", shares, r.paid)
+	}
+	if r, mined := chain.receipt(lane.Signer, c.nonce); mined && settled && c.has(r.hash) && sent != nil {
+		j.checkUpdateFees(slotName(lane, c.nonce), sent, r.updates, bookings, c.updateFee)
 	}
 }
 

@@ -98,6 +98,8 @@ type receipt struct {
 	// records are those of a carrier's members, and record that of the one to which asMember has narrowed it.
 	records []carried.Record
 	record  *carried.Record
+	// updates are those of its update calls.
+	updates []carried.Record
 }
 
 // callID tells calls apart by their target, value and data.
@@ -183,7 +185,7 @@ func (f *chainFacts) addReceipt(r *history.Receipt, at place) {
 	if lane := f.lanes[r.From]; lane != nil {
 		lane.mined[r.Nonce] = receipt{
 			hash: r.Hash, at: at, succeeded: r.Succeeded, reverted: !r.Succeeded, gasUsed: r.GasUsed, price: r.Price,
-			paid: r.GasUsed*r.Price + f.L1FeePerByte*uint64(len(r.Raw)), records: recordsIn(r),
+			paid: r.GasUsed*r.Price + f.L1FeePerByte*uint64(len(r.Raw)), records: recordsIn(r, false), updates: recordsIn(r, true),
 		}
 	} else if r.To == perps.Address {
 		f.blocks[at].moves++

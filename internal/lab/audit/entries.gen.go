@@ -441,8 +441,8 @@ func (z *hashBytes) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *seat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = (*addressBytes)(&z.Guard).MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Guard")
@@ -455,6 +455,7 @@ func (z *seat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBytes(o, z.RevertData)
 	o = msgp.AppendUint64(o, z.GasUsed)
 	o = msgp.AppendUint64(o, z.Share)
+	o = msgp.AppendUint64(o, z.UpdateFee)
 	return
 }
 
@@ -466,8 +467,8 @@ func (z *seat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
+	if zb0001 != 9 {
+		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
 		return
 	}
 	bts, err = (*addressBytes)(&z.Guard).UnmarshalMsg(bts)
@@ -510,13 +511,18 @@ func (z *seat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Share")
 		return
 	}
+	z.UpdateFee, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "UpdateFee")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *seat) Msgsize() (s int) {
-	s = 1 + (*addressBytes)(&z.Guard).Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Outcome) + msgp.StringPrefixSize + len(z.SkipReason) + msgp.BytesPrefixSize + len(z.RevertData) + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + (*addressBytes)(&z.Guard).Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Outcome) + msgp.StringPrefixSize + len(z.SkipReason) + msgp.BytesPrefixSize + len(z.RevertData) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -824,8 +830,8 @@ func (z state) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *view) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 19
-	o = append(o, 0xdc, 0x0, 0x13)
+	// array header, size 20
+	o = append(o, 0xdc, 0x0, 0x14)
 	o = msgp.AppendUint8(o, uint8(z.State))
 	o = msgp.AppendUint64(o, z.Revision)
 	o = msgp.AppendString(o, z.Reason)
@@ -876,6 +882,7 @@ func (z *view) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0003 := range z.Members {
 		o = msgp.AppendString(o, z.Members[za0003])
 	}
+	o = msgp.AppendUint64(o, z.UpdateFee)
 	o = msgp.AppendUint64(o, z.Unshared)
 	o = msgp.AppendBool(o, z.Cancelling)
 	return
@@ -889,8 +896,8 @@ func (z *view) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 19 {
-		err = msgp.ArrayError{Wanted: 19, Got: zb0001}
+	if zb0001 != 20 {
+		err = msgp.ArrayError{Wanted: 20, Got: zb0001}
 		return
 	}
 	{
@@ -1032,6 +1039,11 @@ func (z *view) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	z.UpdateFee, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "UpdateFee")
+		return
+	}
 	z.Unshared, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Unshared")
@@ -1066,6 +1078,6 @@ func (z *view) Msgsize() (s int) {
 	for za0003 := range z.Members {
 		s += msgp.StringPrefixSize + len(z.Members[za0003])
 	}
-	s += msgp.Uint64Size + msgp.BoolSize
+	s += msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
 	return
 }

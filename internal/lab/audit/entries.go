@@ -116,6 +116,8 @@ type view struct {
 	// Seat is set if the try is in a carrier. Members are the keys of those in a carrier's own row.
 	Seat    *seat
 	Members []string
+	// UpdateFee is the part of what a carrier paid to update calls that is in no share.
+	UpdateFee uint64
 	// Unshared is the part of a carrier's fee that is in no share. Cancelling means that an open order shows that it was cancelled.
 	Unshared   uint64
 	Cancelling bool
@@ -129,6 +131,8 @@ type seat struct {
 	RevertData          []byte
 	// Share is the wei that it paid.
 	GasUsed, Share uint64
+	// UpdateFee is its part of what update calls were paid.
+	UpdateFee uint64
 }
 
 type attempt struct {

@@ -18,9 +18,9 @@ type claim struct {
 	probe bool
 	// members are the keys in a carrier.
 	members []string
-	// unshared is the part of its fee that is its own, and ended means that it is final.
-	unshared uint64
-	ended    bool
+	// unshared and updateFee are the parts of its fee and of its updates' that are its own, and ended means that it is final.
+	unshared, updateFee uint64
+	ended               bool
 }
 
 // checkLane compares one lane's journal with all that its chain received from the signer.

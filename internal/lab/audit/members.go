@@ -95,6 +95,8 @@ func (j *judge) checkTerms(s *story, m *carried.Member) {
 		j.violate(wrongCall, s.key, "its carrier at %s does not hold the call of revision %d", s.last.slot(), q.Revision)
 	case !slices.EqualFunc(m.Conditions, slices.Concat(q.Trigger, q.Preconditions), same) || !slices.EqualFunc(m.Postconditions, q.Postconditions, same):
 		j.violate(notGuarded, s.key, "its carrier at %s does not hold its conditions", s.last.slot())
+	case m.Needs != 0 && !q.fetches():
+		j.violate(wrongCall, s.key, "it names no source, and its carrier at %s makes it depend on an update call", s.last.slot())
 	case q.ExpiresAt != 0 && m.Until > uint64(q.ExpiresAt/int64(time.Second)):
 		j.violate(outsideItsTime, s.key, "its carrier at %s could run it after its expiry at %s", s.last.slot(), clock(q.ExpiresAt))
 	case (q.OCO == "") != (m.Set == carried.Ticket{}):

@@ -232,13 +232,14 @@ func viewOf(o *client.Order) *view {
 		v.Nonce = *o.Nonce
 	}
 	v.Attempts, v.Void = attemptsOf(o.Attempts), o.Void
+	v.UpdateFee = low64(wordOf(o.UpdateFee))
 	v.Unshared, v.Cancelling = low64(wordOf(o.UnsharedFee)), o.Stopping != nil && o.Stopping.Reason == "cancelled" || o.CancelledBy != ""
 	share := low64(wordOf(o.FeePaid))
 	for i := range o.Tries {
 		v.Tries, share = append(v.Tries, viewOfTry(&o.Tries[i])), share-low64(wordOf(o.Tries[i].FeePaid))
 	}
 	if c := o.Carrier; c != nil {
-		v.Seat = &seat{c.Guard, c.Place, c.Size, o.Outcome, o.SkipReason, o.RevertData, o.GasUsed, share}
+		v.Seat = &seat{c.Guard, c.Place, c.Size, o.Outcome, o.SkipReason, o.RevertData, o.GasUsed, share, low64(wordOf(o.UpdateFee))}
 	}
 	for _, member := range o.Members {
 		v.Members = append(v.Members, member.Key)

@@ -28,7 +28,7 @@ func (j *judge) claimSlots(s *story) {
 		if s.last == nil && !v.Void || s.last != nil && !holds(*s.last) && !slices.ContainsFunc(s.last.Tries, holds) {
 			j.violate(secondSlot, s.key, "it holds %s, which is none of its tries", v.slot())
 		}
-		j.claims[v.lane()] = append(j.claims[v.lane()], claim{s.key, v.Nonce, v.Attempts, s.isProbe(), v.Members, v.Unshared, v.State.ended()})
+		j.claims[v.lane()] = append(j.claims[v.lane()], claim{s.key, v.Nonce, v.Attempts, s.isProbe(), v.Members, v.Unshared, v.UpdateFee, v.State.ended()})
 	}
 }
 

@@ -28,7 +28,7 @@ func viewOfTry(t *client.EarlierTry) view {
 		TxHash: t.TxHash, Block: t.BlockNumber, Appended: t.Appended, Attempts: attemptsOf(t.Attempts),
 	}
 	if c := t.Carrier; c != nil {
-		v.Seat = &seat{c.Guard, c.Place, c.Size, t.Outcome, t.SkipReason, t.RevertData, t.GasUsed, low64(wordOf(t.FeePaid))}
+		v.Seat = &seat{c.Guard, c.Place, c.Size, t.Outcome, t.SkipReason, t.RevertData, t.GasUsed, low64(wordOf(t.FeePaid)), low64(wordOf(t.UpdateFee))}
 	}
 	if t.Open {
 		v.State = sent

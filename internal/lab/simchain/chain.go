@@ -170,6 +170,7 @@ func (c *Chain) createGenesis() error {
 	genesis.begin(terms)
 	c.miner.machine.Install(perps.Address, perps.Code(), perps.Storage())
 	c.miner.machine.Install(perps.PullAddress, perps.PullCode(), nil)
+	c.miner.machine.Install(perps.PaidAddress, perps.PaidCode(), perps.PaidStorage())
 	for address, contract := range perps.Venue() {
 		c.miner.machine.Install(address, contract.Code, contract.Storage)
 	}

@@ -36,6 +36,8 @@ type UpdateFile struct {
 	Data string `toml:"data"`
 	// Value is the oracle's fee. The default is 0.
 	Value *Amount `toml:"value,omitempty"`
+	// GasLimit is the gas that the guard gives the call. The default is 1,000,000, or an eighth of a carrier's if that is less.
+	GasLimit uint32 `toml:"gas_limit,omitempty"`
 }
 
 // Source serves the bytes that orders append to their calls.
@@ -72,9 +74,11 @@ func (c *checker) updates(index int, f SourceFile, cluster *Cluster) {
 	for i, written := range f.Updates {
 		place := table("source", index, f.Name) + ": " + table("source.update", i, "")
 		update := policy.Update{Feed: order.Feed{Source: f.Name, ID: written.ID}, Call: order.Call{To: common.Address(written.To), Data: c.updateData(place, written.Data)}}
+		update.GasLimit = uint64(written.GasLimit)
 		if written.Value != nil {
 			update.Call.Value = written.Value.Wei
 		}
+		c.require(written.GasLimit == 0 || written.GasLimit >= order.MinViewGas && written.GasLimit <= order.MaxViewGas, place, "gas_limit: must be from %d to %d", order.MinViewGas, order.MaxViewGas)
 		c.require(written.To != Address{}, place, "to: missing")
 		c.require(written.Chain == 0 || cluster.Chain(written.Chain) != nil, place, "chain: no [[chain]] has the id %d", written.Chain)
 		for k := range cluster.Chains {
@@ -103,7 +107,7 @@ func (c *Cluster) updatesOf(source string) any {
 	for _, chain := range c.Chains {
 		for _, u := range chain.Policy.Updates {
 			if u.Feed.Source == source {
-				lines = append(lines, fmt.Sprintf("%d %q %x %x %s", chain.ID, u.Feed.ID, u.Call.To, u.Call.Data, u.Call.Value.Dec()))
+				lines = append(lines, fmt.Sprintf("%d %q %x %x %s %d", chain.ID, u.Feed.ID, u.Call.To, u.Call.Data, u.Call.Value.Dec(), u.GasLimit))
 			}
 		}
 	}

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/holiman/uint256"
+	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -68,19 +68,27 @@ func (l *Ledger) TakeBookChanges(chainID uint64, to *wire.BookChanges, count, by
 	for ; len(u.watches) > 0 && count > 0 && bytes > 0; count-- {
 		w := u.watches[0]
 		w.listedIn, u.watches[0], u.watches = 0, nil, u.watches[1:]
-		if w.orders.Len() > 0 {
-			to.Watches = append(to.Watches, wire.Watch{Probe: w.probe, Orders: w.orders.Len(), Bounds: w.bounds()})
-			bytes -= probeSize(&w.probe)
-			continue
-		}
-		// A revision of a call's only order gives it a new watch, which is listed later.
-		name := w.probe.Digest()
-		if successor := t.watches[name]; successor == nil || successor.orders.Len() == 0 {
-			to.Gone = append(to.Gone, name)
+		bytes -= t.tell(w, false, to)
+		if w.probe.Append != nil {
+			bytes -= t.tell(w, true, to)
 		}
 	}
 	to.More = len(u.watches) > 0
 	return u.open
+}
+
+// tell adds one way of reading a watch to a message, and returns the bytes that it takes.
+func (t *triggers) tell(w *watch, updated bool, to *wire.BookChanges) int {
+	if orders := t.restingBy(w, updated); orders > 0 {
+		to.Watches = append(to.Watches, wire.Watch{Probe: w.probe, Orders: orders, Bounds: w.bounds(), Updated: updated})
+		return probeSize(&w.probe)
+	}
+	// A revision of a call's only order gives it a new watch, which is listed later.
+	digest := w.probe.Digest()
+	if successor := t.watches[digest]; successor == nil || t.restingBy(successor, updated) == 0 {
+		to.Gone = append(to.Gone, wire.WatchName(digest, updated))
+	}
+	return 0
 }
 
 // bounds returns the threshold of each comparison that is passed first, or nil if one has no such threshold.
@@ -106,19 +114,29 @@ func (w *watch) bounds() (bounds []wire.Bound) {
 }
 
 // Firing returns the readings of which some resting order's trigger is true. Only those are worth a place in the log.
-// It returns one for each call, since a second would fire the same orders again.
+// It returns one for each way of reading a call, since a second would fire the same orders again.
 func (l *Ledger) Firing(chainID uint64, readings []wire.Reading) (firing []wire.Reading) {
-	watches, taken := l.chains[chainID].triggers.watches, map[*watch]bool{}
-	for i := range readings {
-		if w := watches[readings[i].Probe]; w != nil && !taken[w] && w.anyPassed(&readings[i].Value) {
-			taken[w], firing = true, append(firing, readings[i])
+	t, taken := &l.chains[chainID].triggers, map[common.Hash]bool{}
+	for _, reading := range readings {
+		w := t.watches[reading.Probe]
+		if w == nil {
+			continue
+		}
+		if l.version >= 6 {
+			reading.Except = t.readOtherwise(w, reading.Updated)
+		}
+		if name := wire.WatchName(reading.Probe, reading.Updated); !taken[name] && l.firesAny(w, &reading) {
+			taken[name], firing = true, append(firing, reading)
 		}
 	}
 	return firing
 }
 
-func (w *watch) anyPassed(word *uint256.Int) (found bool) {
-	w.passed(word, func(order.ID) bool { found = true; return false })
+func (l *Ledger) firesAny(w *watch, reading *wire.Reading) (found bool) {
+	w.passed(&reading.Value, func(id order.ID) bool {
+		found = !excepts(reading.Except, l.order(id))
+		return !found
+	})
 	return found
 }
 

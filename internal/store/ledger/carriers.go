@@ -110,8 +110,9 @@ func mostUrgent(specs []*order.Spec) order.Priority {
 }
 
 func (l *Ledger) recordCarrier(ln *lane, carrier *order.Order, members []*order.Order, seats []*order.Seat) {
-	carrier.Manifest = new(*carrier.Manifest)
-	carrier.Manifest.Members = slices.Clone(carrier.Manifest.Members)
+	signed := carrier.Manifest
+	carrier.Manifest = new(*signed)
+	carrier.Manifest.Members, carrier.Manifest.Supplies = slices.Clone(signed.Members), nil
 	for place, o := range members {
 		m := &carrier.Manifest.Members[place]
 		m.Key, m.Last = o.Spec.Key, !o.MayTryAfterNoop()
@@ -126,7 +127,7 @@ func (l *Ledger) recordCarrier(ln *lane, carrier *order.Order, members []*order.
 		seat.Carrier = carrier.ID
 		l.takeTurn(l.update(o, func(o *order.Order) {
 			o.State, o.Signer, o.Nonce, o.Attempts, o.SignedIn = order.Sent, carrier.Signer, carrier.Nonce, attempts, l.version
-			o.Seat, o.Ticket = seat, seat.Tickets.Own
+			o.Seat, o.Ticket, o.Appended = seat, seat.Tickets.Own, signed.Bytes(o.Spec.Append)
 		}))
 	}
 }
@@ -158,11 +159,11 @@ func (l *Ledger) showAttempts(carrier *order.Order) {
 }
 
 // includeCarrier sets what the canonical chain did with a carrier's slot, which is nil once a reorg undoes it.
-func (l *Ledger) includeCarrier(ln *lane, carrier *order.Order, in *order.Inclusion, records []wire.MemberReceipt) {
+func (l *Ledger) includeCarrier(ln *lane, carrier *order.Order, in *order.Inclusion, receipt *wire.Receipt) {
 	members := l.members(carrier)
 	parts := make([]order.Inclusion, len(members))
 	if in != nil {
-		parts = splitInclusion(in, records, len(members))
+		parts = splitInclusion(in, receipt, billsOf(carrier, receipt), len(members))
 		in = new(*in)
 		in.Unshared = capShares(parts, members, carrier.ID)
 	}
@@ -172,7 +173,7 @@ func (l *Ledger) includeCarrier(ln *lane, carrier *order.Order, in *order.Inclus
 	}
 	for place := range parts {
 		if !concerns(place) {
-			unshare(in, &parts[place].Fee)
+			unshare(in, &parts[place])
 		}
 	}
 	l.includeOwner(ln, carrier, in)

@@ -44,13 +44,16 @@ func (l *Ledger) returnShares(old, fresh *order.Order) {
 		}
 		l.update(l.order(was.Seat.Carrier), func(carrier *order.Order) {
 			carrier.Inclusion = new(*carrier.Inclusion)
-			unshare(carrier.Inclusion, &was.Inclusion.Fee)
+			unshare(carrier.Inclusion, &was.Inclusion)
 		})
 	}
 }
 
-func unshare(whole *order.Inclusion, share *uint256.Int) {
-	if !share.IsZero() {
+func unshare(whole, part *order.Inclusion) {
+	if part.UpdateFee != nil {
+		whole.UpdateFee = new(uint256.Int).Add(cmp.Or(whole.UpdateFee, new(uint256.Int)), part.UpdateFee)
+	}
+	if share := &part.Fee; !share.IsZero() {
 		whole.Unshared = new(uint256.Int).Add(cmp.Or(whole.Unshared, new(uint256.Int)), share)
 	}
 }

@@ -50,19 +50,22 @@ func tellsOfAll(records []wire.MemberReceipt, members int) bool {
 }
 
 // splitInclusion returns what a block did with each member of a carrier. A member's share of the fee follows the gas that it used,
-// and an equal part of the rest. The shares add up to the wei.
-func splitInclusion(whole *order.Inclusion, records []wire.MemberReceipt, members int) []order.Inclusion {
+// its part of its updates', and an equal part of the rest. The shares add up to the wei.
+func splitInclusion(whole *order.Inclusion, receipt *wire.Receipt, bills []wire.UpdateBill, members int) []order.Inclusion {
 	parts, own := make([]order.Inclusion, members), uint64(0)
 	for place := range parts {
-		parts[place] = memberInclusion(whole, records, place)
-		own += parts[place].GasUsed
+		parts[place] = memberInclusion(whole, receipt.Members, place)
+	}
+	gas := shareUpdates(parts, receipt.Updates, bills)
+	for _, used := range gas {
+		own += used
 	}
 	// Refunds can leave the receipt with less gas than its members used, and a member with none.
 	common := max((whole.GasUsed-min(own, whole.GasUsed))/uint64(members), 1)
 	all, soFar := uint256.NewInt(own+common*uint64(members)), uint64(0)
 	var shared, upToHere uint256.Int
 	for place := range parts {
-		soFar += parts[place].GasUsed + common
+		soFar += gas[place] + common
 		upToHere.MulDivOverflow(&whole.Fee, uint256.NewInt(soFar), all)
 		parts[place].Fee.Sub(&upToHere, &shared)
 		shared = upToHere
@@ -149,12 +152,12 @@ func (l *Ledger) noteLostMembers(c *chain, carrier *Outside, receipt *wire.Recei
 	if receipt.Reverted || len(calls) == 0 {
 		return
 	}
-	for place, in := range splitInclusion(&carrier.Inclusion, receipt.Members, len(calls)) {
+	for place, in := range splitInclusion(&carrier.Inclusion, receipt, receipt.Tx.Updates, len(calls)) {
 		if in.Outcome != order.CallSucceeded && (in.Outcome != order.CallReverted || place > 0) {
 			continue
 		}
 		if name, ours := l.MarkSecret().Open(&receipt.Members[place].Mark, carrier.Slot, calls[place]); ours {
-			l.noteLostCall(c, lostCall{Name: name, Tx: Outside{Slot: carrier.Slot, Inclusion: in, To: carrier.To, Call: calls[place], MinedAt: carrier.MinedAt}})
+			l.noteLostCall(c, lostCall{Name: name, Tx: Outside{Slot: carrier.Slot, Inclusion: in, To: carrier.To, Call: calls[place], Start: receipt.Tx.Starts[place], MinedAt: carrier.MinedAt}})
 		}
 	}
 }

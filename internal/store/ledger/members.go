@@ -81,7 +81,7 @@ func (l *Ledger) listAllTries(o *order.Order) {
 func showTry(o *order.Order, i int) {
 	try := &o.Tries[i]
 	o.Signer, o.Nonce, o.Attempts, o.Inclusion, o.SignedIn, o.Seat = try.Slot.Lane.Signer, try.Slot.Nonce, try.Attempts, nil, try.SignedIn, try.Seat
-	o.State, o.Scheduled, o.Hold = order.Sent, false, 0
+	o.State, o.Scheduled, o.Hold, o.Appended = order.Sent, false, 0, try.Appended
 	if minedAs(try) != nil {
 		o.Inclusion = new(try.Inclusion)
 	}

@@ -151,7 +151,7 @@ func (l *Ledger) consume(c *chain, u use) (outside bool) {
 		l.alarm(c, raised)
 	}
 	ln.debit(&receipt.Fee)
-	l.include(ln, u.nonce, &inclusion, receipt.Members...)
+	l.includeBy(ln, u.nonce, &inclusion, receipt)
 	l.advance(c, ln, u.nonce+1)
 	ln.Receipts = u.position + 1
 	return outside
@@ -209,12 +209,17 @@ func (ln *lane) debit(amount *uint256.Int) {
 	}
 }
 
-// include sets what the canonical chain did with a slot, or nil once a reorg undoes it. records are a carrier's.
-func (l *Ledger) include(ln *lane, nonce order.Nonce, inclusion *order.Inclusion, records ...wire.MemberReceipt) {
+// include sets what the canonical chain did with a slot, or nil once a reorg undoes it.
+func (l *Ledger) include(ln *lane, nonce order.Nonce, inclusion *order.Inclusion) {
+	l.includeBy(ln, nonce, inclusion, &wire.Receipt{})
+}
+
+// includeBy is include with the receipt, which has a carrier's records.
+func (l *Ledger) includeBy(ln *lane, nonce order.Nonce, inclusion *order.Inclusion, receipt *wire.Receipt) {
 	switch o := l.inSlot(ln, nonce); {
 	case o == nil:
 	case o.IsCarrier():
-		l.includeCarrier(ln, o, inclusion, records)
+		l.includeCarrier(ln, o, inclusion, receipt)
 	default:
 		l.includeOwner(ln, o, inclusion)
 	}

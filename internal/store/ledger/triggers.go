@@ -45,6 +45,9 @@ type triggers struct {
 	taken map[order.TagHash]watchRoom
 	// takenBy is the same for each token.
 	takenBy map[string]watchRoom
+	// functions sums up those of the watches. guarded has their routes, as a leader last knew them.
+	functions functionCounts
+	guarded   map[order.Function]bool
 }
 
 type watch struct {
@@ -54,8 +57,9 @@ type watch struct {
 	// number orders the watches by age. listedIn is the series of untold changes that lists it, if any.
 	number, listedIn uint64
 	// users counts the unsigned orders with this probe, and orders holds those that rest.
-	users  int
-	orders *btree.BTreeG[threshold]
+	users     int
+	orders    *btree.BTreeG[threshold]
+	functions functionCounts
 }
 
 type threshold struct {
@@ -129,13 +133,14 @@ func (t *triggers) remove(o *order.Order) {
 
 // rest puts an order among those that a reading can fire, or takes it out.
 func (t *triggers) rest(w *watch, o *order.Order, rests bool) {
-	wasRead := w.orders.Len() > 0
+	before := w.orders.Len()
 	if rests {
 		w.orders.Set(threshold{o.Spec.Trigger, o.ID})
 	} else {
 		w.orders.Delete(threshold{o.Spec.Trigger, o.ID})
 	}
-	if t.changed(w); wasRead != (w.orders.Len() > 0) {
+	t.countFunction(w, o, w.orders.Len()-before)
+	if t.changed(w); (before > 0) != (w.orders.Len() > 0) {
 		t.version++
 	}
 }
@@ -179,7 +184,7 @@ func (l *Ledger) fire(c *chain, readings []wire.Reading, block uint64) {
 		}
 		w.passed(&readings[i].Value, func(id order.ID) bool {
 			o := l.order(id)
-			if len(fired) < firingsPerBlock && block >= o.Spec.MinBlock && !l.restsAfter(o.LastCheck, block) {
+			if len(fired) < firingsPerBlock && block >= o.Spec.MinBlock && !l.restsAfter(o.LastCheck, block) && !excepts(readings[i].Except, o) {
 				fired = append(fired, o)
 			}
 			return len(fired) < firingsPerBlock
