@@ -36,6 +36,9 @@ type Passage struct {
 	Result Result
 	// Uses is the gas that it took, and before what all those ahead of it did.
 	Uses, before uint64
+	// voices are its runs by each endpoint. seconded means that those agree.
+	voices   []chain.Voice
+	seconded bool
 	// Untried means that it has passed, and that Result.Gas is a limit to try next.
 	Untried bool
 	// Unreached means that those before it left it no gas, and Shared that the whole carrier got no answer. Neither is its fault.
@@ -77,12 +80,18 @@ func (p *Plan) member(spec *order.Spec, after []order.Slot, at seat) Check {
 
 // simulate adds a run of a carrier. If it is ample, each member that gives no limit has all the gas there is.
 func (p *Plan) simulate(terms *Carriage, signer common.Address, riders []*Rider, ample bool) *simulation {
-	s := &simulation{carrier: contracts.Carrier{Reserve: terms.Manifest.Reserve, Members: make([]contracts.Member, len(riders))}}
+	carrier, query := p.carrierCall(terms, signer, riders, 0, ample)
+	return &simulation{carrier: carrier, query: p.Add(query)}
+}
+
+// carrierCall returns such a carrier and its call. ahead is how many members run before it on the same state.
+func (p *Plan) carrierCall(terms *Carriage, signer common.Address, riders []*Rider, ahead int, ample bool) (contracts.Carrier, chain.Query) {
+	carrier := contracts.Carrier{Reserve: terms.Manifest.Reserve, Members: make([]contracts.Member, len(riders))}
 	query := chain.Query{Kind: chain.Call, Carrier: true, From: signer, Gas: terms.Cap}
 	for i, r := range riders {
-		m := &s.carrier.Members[i]
+		m := &carrier.Members[i]
 		if *m = r.member; r.Tickets.Own.IsZero() {
-			m.Ticket = contracts.Ticket{Series: unusedSeries, Number: uint32(i)}
+			m.Ticket = contracts.Ticket{Series: unusedSeries, Number: uint32(ahead + i)}
 		}
 		switch {
 		case !ample || r.Spec.GasLimit != 0:
@@ -94,12 +103,11 @@ func (p *Plan) simulate(terms *Carriage, signer common.Address, riders []*Rider,
 			m.Call.Gas, query.Gas = r.most, max(query.Gas, terms.Cap+r.most)
 		}
 	}
-	data, _ := s.carrier.Encode() // The guard refuses what is not whole, and the carrier is then split.
-	if query.Call = (order.Call{To: terms.Manifest.Guard, Value: s.carrier.Value(), Data: data}); p.Price != nil {
+	data, _ := carrier.Encode() // The guard refuses what is not whole, and the carrier is then split.
+	if query.Call = (order.Call{To: terms.Manifest.Guard, Value: carrier.Value(), Data: data}); p.Price != nil {
 		query.Price = p.Price(&order.Spec{}, 0)
 	}
-	s.query = p.Add(query)
-	return s
+	return carrier, query
 }
 
 // Passages reads the carrier's part of the plan's answers.
@@ -110,6 +118,7 @@ func (c *CarrierCheck) Passages(answers []chain.Answer) []Passage {
 		at, p := c.checks[i].seat, &passages[i]
 		run := at.asRun(&answers[at.query])
 		*p = Passage{Rider: r, Result: c.checks[i].Result(answers), Uses: run.Runs[0].GasUsed, before: before, Shared: run.Status != chain.Answered}
+		p.voices, p.seconded = run.Voices, !answers[at.query].Alone
 		// The first member has nobody to blame, and so always gets a verdict.
 		p.Unreached = i > 0 && (at.unreached(&answers[at.query]) || p.Result.Passed && seat{c.limited, i}.unreached(&answers[c.limited.query]))
 		if p.Result.Passed && !p.Unreached && r.Spec.GasLimit == 0 {

@@ -53,6 +53,8 @@ type conditions struct {
 	funds             [maxKeys]uint64
 	// denied keys have no rights on the exchange.
 	denied [maxKeys]bool
+	// tradesOnce means that the exchange ignores all but the first trade of a transaction.
+	tradesOnce bool
 }
 
 type transaction struct {

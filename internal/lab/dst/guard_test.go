@@ -57,13 +57,17 @@ type carriage struct {
 	records  []carried.Record
 	served   []served
 	reverted bool
+	// tradesOnce is the block's. ignored counts the calls that did nothing, since one had traded.
+	tradesOnce, traded bool
+	ignored            int
 }
 
 // served is what became of a member, and the market that it met.
 type served struct {
 	carried.Record
-	met  market
-	call order.Call
+	met     market
+	call    order.Call
+	ignored bool
 }
 
 // isKeeper says of a key that is denied its rights that the guard's owner has taken it off the list.
@@ -111,7 +115,7 @@ func (b *block) carry(from common.Address, call order.Call, gas uint64, inBlock 
 	carrier, err := carried.Decode(call.Data)
 	run = &carriage{
 		Carrier: carrier, market: b.market, used: b.tickets, time: b.Time, inBlock: inBlock, gas: gas, unspent: call.Value.Uint64(),
-		warm: map[string]bool{}, written: map[string]bool{}, updated: map[int]carried.Outcome{},
+		warm: map[string]bool{}, written: map[string]bool{}, updated: map[int]carried.Outcome{}, tradesOnce: b.conditions.tradesOnce,
 	}
 	forData, floor := dataGas(call.Data)
 	run.spend(plainGas + forData + carryGas)
@@ -190,9 +194,11 @@ func (c *carriage) use(t carried.Ticket) {
 func (c *carriage) serveAll() {
 	stopped := false
 	for i := range c.Members {
-		s := served{carried.Record{Outcome: carried.NotReached, Mark: c.Members[i].Mark}, c.market, callOf(&c.Members[i].Call)}
+		s := served{carried.Record{Outcome: carried.NotReached, Mark: c.Members[i].Mark}, c.market, callOf(&c.Members[i].Call), false}
 		if !stopped {
+			before := c.ignored
 			s.Record = c.serve(&c.Members[i])
+			s.ignored = c.ignored > before
 			c.records, stopped = append(c.records, s.Record), s.Outcome == carried.NotReached
 		}
 		c.served = append(c.served, s)
@@ -344,6 +350,11 @@ func (c *carriage) call(call *carried.Call, static bool) (result int64, ok bool)
 	c.touch(call.To[:])
 	trades := call.To == exchange && call.Data[0] >= trade
 	needs := uint64(viewGas)
+	if trades && c.tradesOnce && c.traded {
+		c.ignored++
+		c.spend(needs)
+		return 0, true
+	}
 	if trades {
 		needs = workGas
 	}
@@ -358,6 +369,7 @@ func (c *carriage) call(call *carried.Call, static bool) (result int64, ok bool)
 	if trades && !c.inBlock { // Later members of a simulation see it too.
 		c.market.positions[positionOf(made)]++
 	}
+	c.traded = c.traded || trades
 	c.spend(needs)
 	return result, true
 }

@@ -23,9 +23,17 @@ type simulatedCall struct {
 	Status     hexutil.Uint64 `json:"status"`
 	GasUsed    hexutil.Uint64 `json:"gasUsed"`
 	ReturnData hexutil.Bytes  `json:"returnData"`
+	Logs       []simulatedLog `json:"logs"`
 }
 
-// simulate answers eth_simulateV1 with its calls' results, and neither headers nor logs. As in geth, they share one cap on gas.
+type simulatedLog struct {
+	Address common.Address `json:"address"`
+	Topics  []common.Hash  `json:"topics"`
+	Data    hexutil.Bytes  `json:"data"`
+	Index   hexutil.Uint64 `json:"logIndex"`
+}
+
+// simulate answers eth_simulateV1 with its calls' results and logs, and no headers. As in geth, they share one cap on gas.
 func (x *exchange) simulate(p *ethjson.Params, out []byte) ([]byte, error) {
 	blocks := p.Simulation(0, x.cfg.ChainID)
 	ref, state, err := x.state(p, 1)
@@ -52,6 +60,7 @@ func (x *exchange) simulate(p *ethjson.Params, out []byte) ([]byte, error) {
 		for address, override := range block.State {
 			machine.Override(address, (*[]byte)(override.Code), (*uint256.Int)(override.Balance))
 		}
+		var logIndex hexutil.Uint64
 		for _, call := range block.Calls {
 			msg := call.Priced(baseFee)
 			msg.Nonce = machine.Nonce(msg.From)
@@ -59,12 +68,16 @@ func (x *exchange) simulate(p *ethjson.Params, out []byte) ([]byte, error) {
 				return nil, errors.New("block gas limit reached")
 			}
 			msg.GasLimit = min(cmp.Or(msg.GasLimit, ref.GasLimit), gasLeft)
-			result, _, err := machine.Apply(msg)
+			result, logs, err := machine.Apply(msg)
 			if err != nil {
 				return nil, err
 			}
 			gasLeft -= result.UsedGas
-			ran := simulatedCall{GasUsed: hexutil.Uint64(result.UsedGas), ReturnData: result.Return()}
+			ran := simulatedCall{GasUsed: hexutil.Uint64(result.UsedGas), ReturnData: result.Return(), Logs: []simulatedLog{}}
+			for _, log := range logs {
+				ran.Logs = append(ran.Logs, simulatedLog{log.Address, append([]common.Hash{}, log.Topics...), log.Data, logIndex})
+				logIndex++
+			}
 			if !result.Failed() {
 				ran.Status = 1
 			}

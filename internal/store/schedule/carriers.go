@@ -190,7 +190,7 @@ func (t *Ticket) ridesAlone() bool {
 		}
 	}
 	isLastTry, failsInCompany := !t.order.MayTryAfterNoop(), t.failures.Strength == evidence.Unconfirmed
-	return lost >= aloneAfter || isLastTry || failsInCompany || t.survived < 0
+	return t.shunsCompany || lost >= aloneAfter || isLastTry || failsInCompany || t.survived < 0
 }
 
 // cut orders a guarded batch by class and by book, and divides it into carriers of about equal gas.

@@ -9,17 +9,23 @@ import (
 	"github.com/ethereum/go-ethereum/rpc"
 
 	"github.com/kestrel-perps/kestrel/client"
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 )
 
-func TestOpenBug177AVenueThatIgnoresASecondCallTradesEveryOrder(t *testing.T) {
+func TestAVenueThatIgnoresASecondCallTradesEveryOrder(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, 177)
+	for kind, start := range nodes {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			tradeOnceATransaction(t, start(t))
+		})
+	}
+}
+
+func tradeOnceATransaction(t *testing.T, n *node) {
 	// The venue logs the first call of a transaction, and does nothing in the others.
 	const end = 12
 	code := program.New().Push0().Op(vm.TLOAD).Push(end).Op(vm.JUMPI).Push(1).Push0().Op(vm.TSTORE).Push0().Push0().Op(vm.LOG0, vm.JUMPDEST)
-	n := nodes["geth"](t)
 	n.send(50, types.DynamicFeeTx{Data: program.New().ReturnViaCodeCopy(code.Bytes()).Bytes(), Gas: 500_000})
 	n.mine()
 	venue := must.Get(n.BlockReceipts(t.Context(), rpc.BlockNumberOrHashWithNumber(rpc.LatestBlockNumber)))[0].ContractAddress
