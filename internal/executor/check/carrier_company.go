@@ -47,10 +47,31 @@ type Company struct {
 
 // Vouches reports whether a carrier of members that have passed needs no rehearsal.
 func (c *Company) Vouches(members []Passage) bool {
-	return len(members) < 2 || !slices.ContainsFunc(members[1:], func(m Passage) bool {
-		isNew := func(v chain.Voice) bool { return !c.harmless[pathOf(m.Spec, v.GasUsed)] }
-		return c.wary[m.Spec.Call.To] || !c.harmless[pathOf(m.Spec, m.Uses)] || slices.ContainsFunc(m.voices, isNew)
-	})
+	return len(members) < 2 || !slices.ContainsFunc(members[1:], c.doubts)
+}
+
+func (c *Company) doubts(m Passage) bool {
+	isNew := func(v chain.Voice) bool { return !c.harmless[pathOf(m.Spec, v.GasUsed)] }
+	return c.wary[m.Spec.Call.To] || !c.harmless[pathOf(m.Spec, m.Uses)] || slices.ContainsFunc(m.voices, isNew)
+}
+
+// Sample returns a few members whose rehearsal may vouch for all: one of each doubted path, behind its neighbour.
+// It returns nil if that would save little.
+func (c *Company) Sample(members []Passage) (sample []Passage) {
+	taken, next := map[path]bool{}, 0
+	for i, m := range members {
+		switch p := pathOf(m.Spec, m.Uses); {
+		case c.wary[p.to]:
+			return nil
+		case i > 0 && !taken[p] && c.doubts(m):
+			sample = append(sample, members[max(i-1, next):i+1]...)
+			taken[p], next = true, i+1
+		}
+	}
+	if len(sample) > len(members)/2 {
+		return nil
+	}
+	return sample
 }
 
 // Rehearsal is one carrier's part of a plan.

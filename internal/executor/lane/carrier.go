@@ -133,7 +133,7 @@ func (c *carrying) checked(answers []chain.Answer) {
 			c.guarding.readAt = 0 // The guard does neither to a keeper.
 		}
 	}
-	c.rehearse()
+	c.rehearseSamples()
 }
 
 // admits reports whether a member may be signed, and otherwise gives the verdict on it.

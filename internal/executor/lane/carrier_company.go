@@ -12,24 +12,39 @@ type party struct {
 	rehearsal *check.Rehearsal
 }
 
-// rehearse makes a second read for the parties that need one, and otherwise signs at once.
-func (c *carrying) rehearse() {
+// rehearseSamples comes first, since whole carriers from every lane at once would swamp the endpoints as a cascade begins.
+func (c *carrying) rehearseSamples() {
+	company := &c.guarding.company
+	c.rehearse(company.Sample, func(answers []chain.Answer) {
+		for _, p := range c.parties {
+			if p.rehearsal != nil {
+				company.Cast(p.rehearsal, answers) // A sample only teaches.
+			}
+		}
+		c.rehearse(func(all []check.Passage) []check.Passage { return all }, c.rehearsed)
+	})
+}
+
+// rehearse runs the chosen members of each party that is in doubt. If there are none, it goes on at once.
+func (c *carrying) rehearse(choose func([]check.Passage) []check.Passage, then func([]chain.Answer)) {
 	j := c.job
 	plan := check.Plan{Price: j.plan.Price}
 	for i := range c.parties {
-		if p := &c.parties[i]; !c.guarding.company.Vouches(p.members) {
-			p.rehearsal = plan.Rehearse(c.terms, c.state.ID.Signer, p.members, c.cfg.Profile.NextTime(j.head.Time))
+		p := &c.parties[i]
+		p.rehearsal = nil
+		if chosen := choose(p.members); len(chosen) > 0 && !c.guarding.company.Vouches(p.members) {
+			p.rehearsal = plan.Rehearse(c.terms, c.state.ID.Signer, chosen, c.cfg.Profile.NextTime(j.head.Time))
 		}
 	}
 	if len(plan.Queries) == 0 {
-		c.rehearsed(nil)
+		then(nil)
 		return
 	}
-	j.id, j.surcharge, c.answered = c.nextID(), 0, c.rehearsed // What rode with the first read is not in this one.
+	j.id, j.surcharge, c.answered = c.nextID(), 0, then // What rode with the first read is not in this one.
 	c.world.Read(j.id, j.head.BlockRef, plan.Queries)
 }
 
-// rehearsed takes that read's answers, and asks for the carriers' signatures.
+// rehearsed takes the answers for whole parties, and asks for the carriers' signatures.
 func (c *carrying) rehearsed(answers []chain.Answer) {
 	c.funds, c.ticket = c.spare(), c.state.NextTicket
 	for _, p := range c.parties {

@@ -76,6 +76,15 @@ func TestACallThatCompanyWouldSilenceRidesAlone(t *testing.T) {
 	}
 }
 
+func TestASampleVouchesOnlyForCallsLikeItsOwn(t *testing.T) {
+	r := newGuardRig(t)
+	r.useVenue(logging(1), program.New())
+	if signed := r.carry(r.inMarkets(1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 1)...); len(signed) != 11 || r.rehearsed != 4 {
+		t.Errorf("it signed %v after %d runs", signed, r.rehearsed)
+	}
+	r.expectAlone(12)
+}
+
 func TestACallThatLogsNothingRidesAlone(t *testing.T) {
 	r := newGuardRig(t)
 	r.useVenue(program.New().Sstore(1, 1), program.New())
