@@ -1,10 +1,50 @@
 # Bug 177: a venue that ignores a transaction's second call
 
-**Found by** an independent tester, a model. It is open.
+**Found by** an independent tester, a model. It is fixed.
 
-**How it shows.** A carrier's members share one transaction, and so a venue's transient storage. At a venue that trades once in a transaction and returns from later calls without a revert, nine of ten guarded orders were `confirmed` with no trade. As plain orders all would trade.
+**How it showed.** A carrier's members share one transaction, and so a venue's transient storage. At a venue that trades once in a transaction and returns from later calls without a revert, nine of ten guarded orders were `confirmed` with no trade.
+As plain orders all would trade. In the simulation, 40 confirmed orders made 22 trades.
 
-**Why it is a bug and no limit.** Kestrel chose the company, and could have seen the difference before it signed.
+## The rule
 
-**A likely mend.** A member without `gas_limit` is already simulated alone. Compare what it does there with what it does in company, by its logs, and let a function whose two runs differ ride alone.
-Gas cannot tell, since company is meant to save gas. The guard's records have no count of logs, so this needs `eth_simulateV1` or a new field. Orders with a `gas_limit` need a sample for each function.
+**A member is signed behind others only once that is shown to be harmless.** A *rehearsal* shows it. Each endpoint runs the members twice with `eth_simulateV1`: as one carrier, and as one transaction each in one block.
+A member must log something, and the same both times. Otherwise it rides alone, as it does where too few endpoints serve the method. One with `skip_simulate` may revert, since that is no false success.
+
+A rehearsal vouches for later calls of that function that use the same gas in their check, to within 72 at most. A call that is ignored takes another path, so it shows a new figure and is rehearsed.
+That holds whether the venue ignores by transaction, market or trader, behind a lock, or after another function. Once company has changed a call of a contract, the lane rehearses every carrier for it.
+
+## Options
+
+Only the last three were considered sound enough to cost, and the last two were built.
+
+| Option | Why not |
+|---|---|
+| Compare return data | Most trades return nothing, and the guard would have to change. |
+| A call that succeeds under `STATICCALL` has done nothing | A re-entrancy lock writes before the call is ignored. A sound call also burns all the probe's gas. |
+| A floor on gas, against a warm run alone | Only a first call warms a venue, and the second is then the ignored one. Against a cold run, sound members use under half, and an ignored one may verify signatures first. |
+| Show once that a function is harmless | A venue that ignores by trader passes until two orders of one trader meet. |
+| Compare with a run alone on the same state | Members rightly move indexes and prices for each other, so their logs would always differ. |
+| Rehearse every carrier | Four calls for about 25 members would add 0.16 an order, and treble the endpoints' work. |
+| Rehearse a whole carrier if any gas figure is new | Only 51 of 577 carriers were rehearsed. But all 16 lanes began at once, their checks came late, and the batches were split. |
+| **First rehearse one member of each new figure, behind its neighbour** | Chosen. The whole carrier follows only if doubt remains. |
+
+These are runs of R2 on Base with seeds 21, 22 and 23, three executors and 16 keys, on a few cores of a busy machine.
+
+| | p99, s | Calls an order | Gas an order | First send, ms |
+|---|---|---|---|---|
+| Before | 12.1, 11.3, 12.1 | 0.277, 0.246, 0.313 | 167,700, 167,100, 167,800 | 488, 551, 464 |
+| Whole carriers | 13.6, 12.6 | 0.391, 0.375 | 170,200, 169,400 | 1,441, 1,265 |
+| **A sample first** | 12.3, 11.3, 12.3 | 0.264, 0.271, 0.331 | 167,300, 167,200, 168,100 | 726, 583, 709 |
+
+We had guessed that the number of rehearsals would be the cost, and meant to share them between lanes. The cost was their size, in a cascade's first second.
+
+## What it costs
+
+- A lane's first shared carrier waits one more round trip, or two. A lone order waits for nothing.
+- R2's venue has about five gas figures. One whose gas differs in every call has every carrier rehearsed. No published venue was measured.
+- A call that logs nothing, or logs its gas, always rides alone. So does every order where too few endpoints serve `eth_simulateV1`.
+
+## What is left
+
+- A venue may begin to ignore calls only between the check and the block. No sender sees that, and only a postcondition guards against it.
+- An ignored call passes unrehearsed if its member uses the gas of one that was shown to be harmless, before that lane has seen the contract ignore any. A member's gas includes its conditions'. Rehearsing every carrier would close that, at the price above.
