@@ -47,6 +47,7 @@ type exchange struct {
 type buffers struct {
 	parser    ethjson.Parser
 	body, out []byte
+	words     []byte // one call's arguments
 	replies   []span
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/rpc"
 
+	"github.com/kestrel-perps/kestrel/internal/lab/perps"
 	"github.com/kestrel-perps/kestrel/internal/lab/simchain"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 )
@@ -55,6 +56,22 @@ func TestCallsTakeTimeForTheirGasAndSomeRequestsLonger(t *testing.T) {
 	atLeast("20 at once", 150*time.Millisecond, 20)
 	r.endpointFaults(simchain.EndpointFaults{Tail: simchain.Duration(tail), TailChance: 1})
 	atLeast("a request in the tail", tail, 1)
+}
+
+func TestARepeatedCallTakesItsTimeAgainAndFollowsItsBlock(t *testing.T) {
+	r := newRig(t, gethLike)
+	before := r.head().Hash()
+	r.send(alice, 0)
+	r.mine(1)
+	const leastGas, pace = 21_000, 1e6
+	r.endpointFaults(simchain.EndpointFaults{GasPerSecond: pace})
+	for range 2 {
+		began := time.Now()
+		same(t, "before", must.Get(r.callAt(before, perps.Position(alice.address, 0))), 0)
+		same(t, "it took its time", time.Since(began).Seconds() >= leastGas/pace, true)
+		same(t, "it has traded", must.Get(r.callAt(r.head().Hash(), perps.Position(alice.address, 0))) != 0, true)
+	}
+	same(t, "counted", r.status().Calls["eth_call"], 4)
 }
 
 func TestStuckFinalityAndAWildTip(t *testing.T) {

@@ -1,6 +1,7 @@
 package ethjson
 
 import (
+	"cmp"
 	"encoding"
 	"encoding/json"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core"
+	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/rpc"
 	strictjson "github.com/go-json-experiment/json"
 	"github.com/holiman/uint256"
@@ -53,6 +55,14 @@ func (p *Params) Expect(least, most int) error {
 		p.err = InvalidParams("missing value for required argument %d", len(p.values))
 	}
 	return p.err
+}
+
+// AppendTo appends the arguments as text.
+func (p *Params) AppendTo(out []byte) []byte {
+	for _, v := range p.values {
+		out = append(v.MarshalTo(out), ',')
+	}
+	return out
 }
 
 func (p *Params) at(i int) *fastjson.Value {
@@ -201,7 +211,7 @@ func (m *Message) set(name []byte, v *fastjson.Value, chainID uint64) error {
 		m.hasFeeCap = true
 		return text(v, (*hexutil.U256)(m.GasTipCap))
 	case "accessList":
-		return json.Unmarshal(v.MarshalTo(nil), &m.AccessList)
+		return m.setAccessList(v)
 	case "authorizationList":
 		return json.Unmarshal(v.MarshalTo(nil), &m.SetCodeAuthorizations)
 	case "chainId":
@@ -212,6 +222,23 @@ func (m *Message) set(name []byte, v *fastjson.Value, chainID uint64) error {
 		return fmt.Errorf("chainId does not match node's (have=%d, want=%d)", given, chainID)
 	}
 	return nil
+}
+
+func (m *Message) setAccessList(v *fastjson.Value) error {
+	entries, err := v.Array()
+	m.AccessList = make(types.AccessList, len(entries))
+	for i, entry := range entries {
+		tuple, keys := &m.AccessList[i], entry.Get("storageKeys")
+		if keys == nil || keys.Type() != fastjson.TypeArray {
+			return errors.New("missing required field 'storageKeys' for AccessTuple")
+		}
+		err = cmp.Or(err, text(entry.Get("address"), &tuple.Address))
+		tuple.StorageKeys = make([]common.Hash, len(keys.GetArray()))
+		for j, key := range keys.GetArray() {
+			err = cmp.Or(err, text(key, &tuple.StorageKeys[j]))
+		}
+	}
+	return err
 }
 
 // Priced returns the message with its gas price worked out for a block.
