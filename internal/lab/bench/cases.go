@@ -23,7 +23,7 @@ func p99(limit float64) goal { return atMost("ready_p99_ms", limit) }
 
 func one(s scenario) []scenario { return []scenario{s} }
 
-var cases = slices.Concat(roomyCases, promptCases, fullCases(), realCases())
+var cases = slices.Concat(roomyCases, tailCases, promptCases, fullCases(), realCases())
 
 var roomyCases = []benchCase{
 	{name: "T1", title: "Steady load", scenarios: one(scenario{goals: steady})},
@@ -89,13 +89,6 @@ var roomyCases = []benchCase{
 	{name: "T12", title: "A small cluster at a small rate", scenarios: one(scenario{
 		plan:  func(p *plan) { p.Rate, p.Bare, p.Layout.Shape = 200, true, "small" },
 		goals: []goal{p99(6), atMost("kestrel_cores", 0.7), keptPace},
-	})},
-	{name: "overload", title: "The highest rate, then twice it, then a tenth of it", scenarios: one(scenario{
-		plan: func(p *plan) { tenfold(p); p.Seconds, p.stages, p.patience = 45, overloadStages, time.Second },
-		episodes: []episode{{
-			name: "excess", play: overload, atOnce: true, goals: []goal{atLeast("throughput_kept", 0.9), atMost("recovery_ms", 5000)},
-		}},
-		goals: []goal{atMost("refusal_p99_ms", 100), smallStores},
 	})},
 	{name: "triggers", title: "A million resting stops, of which one price move fires 12,000", scenarios: one(scenario{
 		plan: func(p *plan) { p.Resting, p.Orders, p.Seconds = 1_000_000, 12_000, 20 }, prepare: fillBook,

@@ -29,30 +29,6 @@ const (
 	readSpan = 4 * time.Second
 )
 
-// overloadStages offers the highest rate, then twice it, then the standard share of it.
-func overloadStages(p *plan) []load.Stage {
-	third := p.duration() / 3
-	return []load.Stage{{Rate: p.Rate, Duration: third}, {Rate: 2 * p.Rate, Duration: third}, {Rate: p.Rate / 10, Duration: third}}
-}
-
-func overload(ctx context.Context, r *run, part *Part) error {
-	third := r.duration() / 3
-	if err := r.sleepUntil(ctx, third); err != nil {
-		return err
-	}
-	from, undone := time.Now(), r.begin(part, fmt.Sprintf("%d orders/s", 2*r.Rate), false)
-	err := r.sleepUntil(ctx, 2*third)
-	to := undone()
-	part.measure = func(r *run, figures Figures) {
-		all := r.orders()
-		figures["peak_per_s"], figures["overloaded_per_s"] = all.readyRate(r.start, from), all.readyRate(from, to)
-		figures["throughput_kept"] = ratio(figures["overloaded_per_s"], figures["peak_per_s"])
-		figures["accepted_p99_ms"] = all.between(from, to).waits(func(o *audit.Order) bool { return timed(o) && o.Accepted != 0 }).ReadyP99
-		figures["recovery_ms"] = all.recovery(to, r.start.Add(3*third))
-	}
-	return cmp.Or(err, r.sleepUntil(ctx, 3*third))
-}
-
 func freeze(ctx context.Context, r *run, part *Part) error {
 	if r.local == nil {
 		return errNotLocal

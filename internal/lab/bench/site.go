@@ -23,6 +23,9 @@ import (
 // askLimit bounds one question to a cluster that should be up.
 const askLimit = 10 * time.Second
 
+// clientName stands for the load in a routed network.
+const clientName = "client"
+
 // site is the cluster under test.
 type site struct {
 	info  devnet.Info
@@ -144,7 +147,7 @@ func (s *site) routesToAPI() ([]string, error) {
 	urls := slices.Clone(s.info.API)
 	for i, name := range s.local.Names(devnet.RoleExecutor) {
 		if s.network != nil {
-			address, err := s.network.Route("client", name, strings.TrimPrefix(urls[i], "http://"))
+			address, err := s.network.Route(clientName, name, strings.TrimPrefix(urls[i], "http://"))
 			if err != nil {
 				return nil, err
 			}

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"time"
 )
 
 // Anyone stands for every node, on either end of a link.
@@ -32,13 +33,14 @@ type Network struct {
 	mu      sync.RWMutex
 	proxies map[route]string
 	cuts    map[link]bool
+	delays  map[link]time.Duration
 	mended  chan struct{} // closed and replaced whenever a cut ends
 }
 
 // New returns a network with no proxies and no cuts.
 func New() *Network {
 	ctx, stop := context.WithCancel(context.Background())
-	return &Network{ctx: ctx, stop: stop, proxies: map[route]string{}, cuts: map[link]bool{}, mended: make(chan struct{})}
+	return &Network{ctx: ctx, stop: stop, proxies: map[route]string{}, cuts: map[link]bool{}, delays: map[link]time.Duration{}, mended: make(chan struct{})}
 }
 
 // Route returns the loopback address at which node from reaches node to, which listens at target.
@@ -58,6 +60,19 @@ func (n *Network) Route(from, to, target string) (string, error) {
 	n.running.Go(func() { n.serve(listener, r) })
 	n.proxies[r] = listener.Addr().String()
 	return n.proxies[r], nil
+}
+
+// Separate gives two nodes a round trip. Heal leaves it as it is.
+func (n *Network) Separate(a, b string, roundTrip time.Duration) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.delays[link{a, b}], n.delays[link{b, a}] = roundTrip/2, roundTrip/2
+}
+
+func (n *Network) delay(l link) time.Duration {
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	return n.delays[l]
 }
 
 // Cut stops what from sends to to. The other direction keeps flowing.

@@ -77,3 +77,18 @@ func TestIsolatedNodeHidesEvenItsDeath(t *testing.T) {
 	n.Heal()
 	expect(t, a, io.EOF)
 }
+
+func TestSeparatedNodesHearEachOtherLateAndInOrder(t *testing.T) {
+	n, a, b := pair(t)
+	n.Separate("a", "b", 2*silence)
+	sent := time.Now()
+	send(t, a)
+	send(t, a)
+	_ = a.Close()
+	expect(t, b, nil)
+	if took := time.Since(sent); took < silence {
+		t.Errorf("a byte arrived after %s", took)
+	}
+	expect(t, b, nil)
+	expect(t, b, io.EOF)
+}

@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"log/slog"
@@ -10,8 +11,9 @@ import (
 )
 
 const (
-	// bufferSize bounds what a proxy holds for one direction of one connection.
+	// bufferSize bounds what a proxy holds for one direction of one connection, or maxParcels times that if the link has a delay.
 	bufferSize  = 32 << 10
+	maxParcels  = 1024
 	acceptPause = 100 * time.Millisecond
 )
 
@@ -42,6 +44,7 @@ func (n *Network) connect(caller net.Conn, r route) {
 	if !n.await(ctx, r.link) || !n.await(ctx, back) {
 		return
 	}
+	time.Sleep(n.delay(r.link) + n.delay(back)) // The caller's first bytes then take as long as they would behind a handshake.
 	callee, err := new(net.Dialer).DialContext(ctx, "tcp", r.target)
 	if err != nil {
 		return
@@ -56,18 +59,51 @@ func (n *Network) connect(caller net.Conn, r route) {
 
 // pump copies src to dst while the link is whole, and passes on the close too.
 func (n *Network) pump(ctx context.Context, dst, src net.Conn, l link) {
-	buf := make([]byte, bufferSize)
-	for {
-		size, err := src.Read(buf)
+	deliver := func(p parcel) bool {
+		time.Sleep(time.Until(p.due))
 		if !n.await(ctx, l) {
-			return
+			return false
 		}
-		if err != nil {
+		if p.closes {
 			_ = dst.Close()
-			return
+			return false
 		}
-		if _, err := dst.Write(buf[:size]); err != nil {
-			return // the other pump sees dst's end, and passes it on when its own link allows
+		_, err := dst.Write(p.data)
+		return err == nil // The other pump sees dst's end, and passes it on when its own link allows.
+	}
+	var underWay chan parcel
+	var courier sync.WaitGroup
+	defer courier.Wait()
+	for buf := make([]byte, bufferSize); ; {
+		size, err := src.Read(buf)
+		delay := n.delay(l)
+		p := parcel{data: buf[:size], closes: err != nil, due: time.Now().Add(delay)}
+		if delay == 0 && underWay == nil {
+			if !deliver(p) {
+				return
+			}
+			continue
+		}
+		if underWay == nil {
+			underWay = make(chan parcel, maxParcels)
+			courier.Go(func() {
+				open := true
+				for p := range underWay {
+					open = open && deliver(p)
+				}
+			})
+		}
+		p.data = bytes.Clone(p.data)
+		if underWay <- p; p.closes {
+			close(underWay)
+			return
 		}
 	}
+}
+
+// parcel is one read on its way over a link.
+type parcel struct {
+	data   []byte
+	closes bool
+	due    time.Time
 }
