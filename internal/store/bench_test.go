@@ -121,10 +121,17 @@ func (v *voter) spec() *order.Spec {
 }
 
 func (v *voter) signed(slot order.Slot, id order.ID, spec *order.Spec) wire.Signed {
-	fees := order.Fees{Gas: 120_000, Tip: 1_500_000, Cap: 20e9}
-	signed := wire.Signed{Tx: wire.Unsigned{Order: id, Nonce: slot.Nonce, Kind: order.Original, Fees: fees}}
+	return v.seal(wire.Unsigned{Order: id, Fees: order.Fees{Gas: spec.GasLimit}}, slot, v.ledger.MarkSecret().Name(spec), spec.Call)
+}
+
+// seal makes tx the original of a slot.
+func (v *voter) seal(tx wire.Unsigned, slot order.Slot, name order.Name, call order.Call) wire.Signed {
+	tx.Nonce, tx.Kind, tx.Fees.Tip, tx.Fees.Cap = slot.Nonce, order.Original, 1_500_000, 20e9
+	whole := order.NewTx(slot, order.Original, call, tx.Fees)
+	tx.Mark = v.ledger.MarkSecret().Mark(name, whole)
+	signed := wire.Signed{Tx: tx}
 	v.noise(signed.Signature[:64])
-	signed.Hash = order.NewTx(slot, order.Original, spec.Call, fees).Hash(&signed.Signature)
+	signed.Hash = whole.With(tx.Mark).Hash(&signed.Signature)
 	return signed
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/holiman/uint256"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/contracts"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 	"github.com/kestrel-perps/kestrel/internal/node/config"
 	"github.com/kestrel-perps/kestrel/internal/node/pki"
@@ -38,16 +39,25 @@ const (
 // locked-ns/op is the figure. The rest happens on other threads, so that the leader's cache holds only its own work. Run it
 // over whole checkpoints: -benchtime 500000x.
 func BenchmarkLeader(b *testing.B) {
+	for name, guard := range routes {
+		b.Run(name, func(b *testing.B) { timeLeader(b, guard) })
+	}
+}
+
+var routes = map[string]common.Address{"plain": {}, "guarded": {0x9a}}
+
+func timeLeader(b *testing.B, guard common.Address) {
 	if b.N == 1 {
 		return // The trial run would take as long as the real one.
 	}
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	w := newWorld(b)
+	w := newWorld(b, guard)
 	for w.orders < warmUpOrders {
 		w.beat(requestsPerBeat)
 	}
 	clear(w.took)
+	clear(w.tookBeside)
 	b.ResetTimer()
 	for int(w.orders) < warmUpOrders+b.N {
 		w.beat(requestsPerBeat)
@@ -58,17 +68,23 @@ func BenchmarkLeader(b *testing.B) {
 		locked += took
 		b.ReportMetric(float64(took)/float64(w.orders-warmUpOrders), part+"-ns/op")
 	}
+	for part, took := range w.tookBeside {
+		b.ReportMetric(float64(took)/float64(w.orders-warmUpOrders), part+"-ns/op")
+	}
+	b.ReportMetric(float64(w.disk.db.Metrics().Total().TablesSize)/float64(w.orders), "disk-B/op")
 	b.ReportMetric(float64(locked)/float64(w.orders-warmUpOrders), "locked-ns/op")
 	w.finish()
 }
 
 // Its entries are large enough for the dispatcher to run beside the ledger, so the race detector shows if they share anything.
 func TestABusyLeaderConfirmsEveryOrder(t *testing.T) {
-	w := newWorld(t)
-	for range 50 {
-		w.beat(5 * requestsPerBeat)
+	for _, guard := range routes {
+		w := newWorld(t, guard)
+		for range 50 {
+			w.beat(5 * requestsPerBeat)
+		}
+		w.finish()
 	}
-	w.finish()
 }
 
 // world plays a leader's host, one executor, one signer and the chains.
@@ -76,7 +92,9 @@ type world struct {
 	*voter
 	leader *dispatch.Leader
 	now    dispatch.Clock
-	took   map[string]time.Duration
+	guard  common.Address
+	// took is under the lock, by part, and tookBeside is on other threads.
+	took, tookBeside map[string]time.Duration
 
 	executor, signer mailbox
 	inbox            []*wire.Message
@@ -98,15 +116,17 @@ type benchChain struct {
 }
 
 type holder struct {
-	next  order.Nonce
-	batch uint64
+	next   order.Nonce
+	ticket order.Ticket
+	batch  uint64
 }
 
-func newWorld(tb testing.TB) *world {
+func newWorld(tb testing.TB, guard common.Address) *world {
 	w := &world{voter: blankVoter(tb), now: dispatch.Clock{Monotonic: time.Second, Wall: order.TimeOf(time.Now())}, took: map[string]time.Duration{}, holders: map[order.LaneID]*holder{}}
-	rules := &policy.Rules{Allow: []policy.Allow{{To: benchContract}}, MaxGas: 1e6, Ceilings: order.Ceilings{Call: 1e12, Noop: 1e12}}
+	w.guard, w.tookBeside = guard, map[string]time.Duration{}
+	rules := &policy.Rules{Guard: guard, Allow: []policy.Allow{{To: benchContract, Guarded: guard != common.Address{}}}, MaxGas: 1e6, Ceilings: order.Ceilings{Call: 1e12, Noop: 1e12}}
 	cfg := dispatch.Config{Shards: 1, Chains: map[uint64]chain.Profile{}, Tuning: config.DefaultTuning(), Policy: func(uint64) *policy.Rules { return rules }}
-	cfg.Tuning.Lease = time.Hour
+	cfg.Tuning.Lease, cfg.MarkSecret = time.Hour, &order.MarkSecret{1}
 	hello := &wire.Heartbeat{CanSign: true}
 	for _, id := range []uint64{9001, 9002, 9003} {
 		profile, _, _ := chain.DefaultProfile(id)
@@ -140,6 +160,12 @@ func (w *world) locked(part string, do func()) {
 	began := time.Now()
 	do()
 	w.took[part] += time.Since(began)
+}
+
+func (w *world) beside(part string, do func()) {
+	began := time.Now()
+	do()
+	w.tookBeside[part] += time.Since(began)
 }
 
 // post has a message arrive in the next beat, laid out in memory as a decoder leaves it.
@@ -187,10 +213,10 @@ func (w *world) beat(requests int) {
 func (w *world) others(requests int) {
 	for _, p := range w.proposed {
 		ledger.Encode(p.command)
-		p.prove()
+		w.beside("prove", p.prove)
 	}
 	if w.now.Monotonic%savePeriod == 0 {
-		must.Do(w, errors.Join(w.saveDurably(), w.fillFilter()))
+		w.beside("save", func() { must.Do(w, errors.Join(w.saveDurably(), w.fillFilter())) })
 	}
 	for _, m := range w.executor.messages {
 		must.Get(m.MarshalMsg(nil))
@@ -229,24 +255,47 @@ func (w *world) sign(work *wire.Work) {
 	c, h := w.chain(work.Lane.ChainID), w.holders[work.Lane]
 	h.batch = work.Batch
 	write := &wire.Journal{Lane: work.Lane, Epoch: work.Epoch, Write: work.Batch, Stamp: work.Stamp, Checked: c.blocks[len(c.blocks)-1]}
-	for i, item := range work.Items {
-		write.Txs = append(write.Txs, w.signed(order.Slot{Lane: work.Lane, Nonce: h.next + order.Nonce(i)}, item.Order, item.Spec))
+	for items := work.Items; len(items) > 0; {
+		slot := order.Slot{Lane: work.Lane, Nonce: h.next + order.Nonce(len(write.Txs))}
+		if work.Carriers == nil {
+			write.Txs, items = append(write.Txs, w.signed(slot, items[0].Order, items[0].Spec)), items[1:]
+			continue
+		}
+		size := work.Carriers[len(write.Txs)]
+		write.Txs, items = append(write.Txs, w.carry(slot, items[:size], h)), items[size:]
 	}
 	w.post(wire.Message{Journal: write})
+}
+
+func (w *world) carry(slot order.Slot, items []wire.Item, h *holder) wire.Signed {
+	manifest := &order.Manifest{Guard: w.guard, Reserve: 70_000, Until: uint64(w.now.Wall.Std().Unix()) + 30, ViewGas: 1e6}
+	var specs []*order.Spec
+	for _, item := range items {
+		manifest.Members, specs = append(manifest.Members, order.Member{Order: item.Order, Gas: item.Spec.GasLimit, Uses: benchGasUsed}), append(specs, item.Spec)
+	}
+	h.ticket = manifest.GiveTickets(specs, h.ticket)
+	tx := wire.Unsigned{Manifest: manifest, Fees: order.Fees{Gas: uint64(len(items)+2) * benchGasUsed}}
+	return w.seal(tx, slot, order.CarrierName, must.Get(manifest.Call(specs, w.ledger.MarkSecret(), slot)))
 }
 
 func (w *world) hold(state *wire.LaneState) {
 	id := state.Lane.ID
 	h, c := w.holders[id], w.chain(id.ChainID)
 	for _, o := range state.Orders {
-		c.pool = append(c.pool, benchReceipt(o.Signer, o.Newest().Hash))
+		receipt := benchReceipt(o.Signer, o.Newest().Hash)
+		if o.IsCarrier() {
+			member := wire.MemberReceipt{Record: order.Record{Outcome: contracts.Succeeded, Logs: 1}, GasUsed: benchGasUsed}
+			receipt.Members = slices.Repeat([]wire.MemberReceipt{member}, len(o.Manifest.Members))
+			receipt.GasUsed *= uint64(len(receipt.Members))
+		}
+		c.pool = append(c.pool, receipt)
 	}
 	if h == nil || state.Write != 0 {
 		if h == nil {
 			h = new(holder)
 		}
-		h.next, w.holders[id] = state.Lane.Next, h
-		w.post(wire.Message{Ready: &wire.Ready{Lane: id, Epoch: state.Lane.Epoch, Batch: h.batch, Room: 256, Health: wire.Healthy}})
+		h.next, h.ticket, w.holders[id] = state.Lane.Next, state.Lane.NextTicket, h
+		w.post(wire.Message{Ready: &wire.Ready{Lane: id, Epoch: state.Lane.Epoch, Batch: h.batch, Room: 256, Health: wire.Healthy, Guard: w.guard}})
 	}
 }
 
@@ -259,14 +308,20 @@ func (w *world) mine(c *benchChain) {
 	}
 	c.blocks, c.nextAt = append(c.blocks, mined.Ref), w.now.Monotonic+c.BlockTime
 	seen.Final = &c.blocks[max(len(c.blocks)-1-int(finalAfter/c.BlockTime), 0)]
-	used := uint64(len(c.pool)) * benchGasUsed
+	var used uint64
+	for i := range c.pool {
+		used += c.pool[i].GasUsed
+	}
 	seen.Loads = []wire.Load{{Block: mined.Ref.Number, Time: uint64(w.now.Wall.Std().Unix()), BaseFee: 1e8, GasLimit: uint64(16e9 * c.BlockTime.Seconds()), GasUsed: used, OurGas: used}}
 	for key := 0; len(c.blocks) == 1 && key < benchKeys; key++ {
 		seen.Accounts = append(seen.Accounts, wire.Account{Signer: common.Address{byte(key + 1)}, Quiet: true, Balance: *uint256.NewInt(1e19)})
 	}
 	slices.SortStableFunc(c.pool, func(a, b wire.Receipt) int { return a.Signer.Cmp(b.Signer) })
 	for more := true; more; mined.Part++ {
-		end := min(receiptsPerPart, len(c.pool))
+		end := 0
+		for orders := 0; end < len(c.pool) && orders < receiptsPerPart; end++ {
+			orders += max(len(c.pool[end].Members), 1)
+		}
 		for end < len(c.pool) && c.pool[end].Signer == c.pool[end-1].Signer {
 			end++
 		}
