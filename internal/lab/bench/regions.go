@@ -14,7 +14,7 @@ import (
 const clientRegion = 1
 
 // roundTrips are those between the regions, in milliseconds. Each region has its chains' endpoints next door.
-var roundTrips = [regions][regions]time.Duration{{0, 20, 80}, {20, 0, 60}, {80, 60, 0}}
+var roundTrips = [regions][regions]int{{0, 20, 80}, {20, 0, 60}, {80, 60, 0}}
 
 // nearest has, for each region, the one that its commits wait for.
 var nearest = [regions]int{1, 0, 1}
@@ -49,7 +49,7 @@ func spreadOut(ctx context.Context, r *run) (measure, error) {
 	places[clientName] = clientRegion
 	for a, here := range places {
 		for b, there := range places {
-			r.network.Separate(a, b, roundTrips[here][there]*time.Millisecond)
+			r.network.Separate(a, b, time.Duration(roundTrips[here][there])*time.Millisecond)
 		}
 	}
 	r.settle(ctx)
@@ -83,7 +83,10 @@ func regionLoss(name string, pick func(leaders int) int) episode {
 		}
 		part.Figures["whole_again_ms"] = timeUntil(ctx, undone(), audit.GapLimit, r.whole)
 		part.measure = func(r *run, figures Figures) {
-			urgent := r.orders().between(part.from, part.to).waits(func(o *audit.Order) bool { return load.KindOf(o.Key) == load.Urgent })
+			all, isUrgent := r.orders().between(part.from, part.to), func(o *audit.Order) bool { return load.KindOf(o.Key) == load.Urgent }
+			accepted := all.values(func(o *audit.Order) (float64, bool) { return waited(o, o.Meant, o.Accepted), isUrgent(o) })
+			figures["urgent_accept_max_ms"] = percentile(accepted, 100)
+			urgent := all.waits(isUrgent)
 			figures["urgent_orders"], figures["urgent_ready_p50_ms"], figures["urgent_ready_max_ms"] = float64(urgent.Orders), urgent.ReadyP50, urgent.ReadyMax
 		}
 		return nil
