@@ -176,7 +176,7 @@ Each has who found it, its cause, its fix and what that cost. The README lists [
 | [167](bug-167-quota-not-configured.md) | A quota that is not configured was found slowly |
 | [168](bug-168-raise-without-a-chance.md) | An order that expires before any block raises the tip |
 | [169](bug-169-most-sends-fail.md) | A gap can pass 60 s while most sends fail |
-| [170](bug-170-sweep-swamps-an-endpoint.md) | The sweep swamps a slow endpoint |
+| [170](bug-170-sweep-swamps-an-endpoint.md) | The sweep swamped a slow endpoint |
 | [171](bug-171-carrier-on-a-dead-lane.md) | A carrier on a dead lane holds its members |
 | [172](bug-172-outgrown-and-unaffordable.md) | A call that outgrew its gas limit held its lane for ever |
 | [173](bug-173-unread-pool.md) | A rollback went unnoticed beside an endpoint that was out of quota |

@@ -38,6 +38,8 @@ const (
 type sweep struct {
 	inLens, outOfLens round
 	alarm             alarm
+	// rations are those of the reads in the lens.
+	rations rations
 	// yields means that the last pass left the endpoints to the checks of a move's first stops.
 	yields bool
 	// movedAt is when a near probe last crossed, and reach the distance up to which others were then hurried.
@@ -141,6 +143,9 @@ func (p *probes) collectSwept(seen *wire.Observation) {
 		take := func(one *probe, answer *chain.Answer, read *part) { p.takeSwept(one, answer, read, seen) }
 		r.parts = slices.DeleteFunc(r.parts, func(read part) bool {
 			return read.end(func(one *probe, answer *chain.Answer) {
+				if r == &p.sweep.inLens && read.inTurn && !answer.Rationed {
+					p.sweep.rations.note(one, !unanswered(answer), p.now)
+				}
 				if unanswered(answer) {
 					p.missed(r, one, answer)
 				} else {
@@ -272,6 +277,10 @@ func (p *probes) startSweep(source Source, seen *wire.Observation) {
 		take(r.waiting, room)
 		if behind {
 			byTurn = byTurn.inFullParts(r.partSize)
+		}
+		if r == &p.sweep.inLens {
+			p.sweep.rations.count(r.parts)
+			p.sweep.rations.share(&byTurn, p.now)
 		}
 		for turn, list := range byTurn {
 			for some := range slices.Chunk(list, r.partSize) {

@@ -15,7 +15,6 @@ import (
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/executor/follow"
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -347,8 +346,8 @@ func TestANewFollowerSaysWhileItHasNotReadTheWholeBook(t *testing.T) {
 }
 
 // An endpoint whose word is needed runs 2,000 views a second, and goes on with reads that have been given up. The near ones alone take 1,250.
-func TestOpenBug170TheSweepLeavesASlowEndpointTimeForTheNearTriggers(t *testing.T) {
-	knownbug.Expect(t, 170)
+// Bug 170.
+func TestTheSweepLeavesASlowEndpointTimeForTheNearTriggers(t *testing.T) {
 	const viewTime = 500 * time.Microsecond
 	r := newBookRig(t, 1, 20_000)
 	near := r.rest(firstPrice-1, 1)
@@ -365,6 +364,12 @@ func TestOpenBug170TheSweepLeavesASlowEndpointTimeForTheNearTriggers(t *testing.
 	r.run(20 * time.Second)
 	near.loss = 1
 	r.allFireWithin(5 * time.Second)
+	for range 18 { // Its rations grow until they are too large again.
+		near = r.rest(firstPrice-1, 1)
+		r.run(3 * time.Second)
+		near.loss = 1
+		r.allFireWithin(5 * time.Second)
+	}
 }
 
 // BenchmarkBook gives a pass's time and the memory held, both with the rig's own.
