@@ -10,7 +10,7 @@ func (g *Generator) SubmitDueAt(ctx context.Context, count int, due time.Time) e
 	for first := 0; first < count; first += BurstBatch {
 		orders := g.ordersOf(bunch{first: uint64(first), count: uint64(min(BurstBatch, count-first)), burst: true})
 		for i := range orders {
-			orders[i].NotBefore = due
+			orders[i].NotBefore, orders[i].ExpiresAt = due, due.Add(time.Minute)
 		}
 		if err := g.submitBatch(ctx, due, orders); err != nil {
 			return err
