@@ -39,17 +39,21 @@ func (a Amount) Big() *big.Int {
 
 // Request is an order to submit. Only Key, ChainID and To are required.
 type Request struct {
-	// Key names one occasion, for ever. Its first {…} is its tag.
-	Key     string         `json:"key" jsonschema:"required,format=key"`
-	ChainID uint64         `json:"chain_id,omitzero" jsonschema:"required,minimum=1"`
-	To      common.Address `json:"to,omitzero" jsonschema:"required"`
+	// Key names this order for ever. It is case-sensitive printable ASCII without `/`, and not `.` or `..`. Its first {…} is its tag.
+	Key string `json:"key" jsonschema:"required,format=key"`
+	// ChainID is the chain to send it on.
+	ChainID uint64 `json:"chain_id,omitzero" jsonschema:"required,minimum=1"`
+	// To is the address to call.
+	To common.Address `json:"to,omitzero" jsonschema:"required"`
 	// Data is the calldata, up to 130,048 bytes. That leaves room for the rest of a transaction in the 128 KiB that nodes accept.
 	Data hexutil.Bytes `json:"data,omitzero" jsonschema:"maxLength=260098"`
 	// Value is the wei to send.
 	Value Amount `json:"value,omitzero"`
-	// GasLimit is estimated if it is left out.
+	// GasLimit is the allow entry's if it is left out, or else Kestrel chooses it. It must cover the chain's floor for the calldata
+	// (EIP-7623).
 	GasLimit uint64 `json:"gas_limit,omitzero" jsonschema:"minimum=21000" jsonschema_extras:"x-bigint=true"`
-	// MaxFee is the most wei that the call may spend on gas, over all its tries. It cannot be 0.
+	// MaxFee is the most wei that the call may spend on gas, over all its tries. It is refused if it cannot pay the chain's least price.
+	// The order waits until it would cover a base fee an eighth higher than the present one.
 	MaxFee Amount `json:"max_fee,omitzero" jsonschema:"format=fee-limit"`
 	// Preconditions must all hold immediately before signing.
 	Preconditions []Condition `json:"preconditions,omitzero" jsonschema:"maxItems=64"`
@@ -63,23 +67,23 @@ type Request struct {
 	Exclusive bool `json:"exclusive,omitzero" jsonschema:"default=false"`
 	// OCO names a set of alternatives within the tag, of which at most one takes effect. It needs a tag.
 	OCO string `json:"oco,omitzero" jsonschema:"format=name"`
-	// Revision, if higher than the saved one, replaces an order that is unsigned and open.
+	// Revision replaces a saved order that has a lower one, if that order is unsigned and open.
 	Revision uint64 `json:"revision,omitzero" jsonschema:"default=0"`
 	// NotBefore is when the order becomes due. It requires ExpiresAt.
 	NotBefore time.Time `json:"not_before,omitzero"`
-	// ExpiresAt is the last moment for signing. It defaults to an hour after acceptance, or to never with a trigger.
+	// ExpiresAt is the last moment for signing. It defaults to never with a trigger, and otherwise to an hour after acceptance, which a
+	// revision does not extend.
 	ExpiresAt time.Time `json:"expires_at,omitzero"`
 	// Priority says which orders go first when a chain is full. It is Normal if it is left out.
 	Priority Priority `json:"priority,omitzero"`
-	// Rearm is how many further tries the order may have after no-ops. A no-op ends a try when a check fails after signing,
-	// or the chain will not take the call.
+	// Rearm is how many further tries the order may have after no-ops.
 	Rearm Rearm `json:"rearm,omitzero" jsonschema:"maximum=100,default=3"`
 	// Signer is the address that must send the order. The key's shard must own it. If it is left out, Kestrel chooses one.
 	Signer common.Address `json:"signer,omitzero"`
 	// Append names bytes that are fetched just before the check, and appended to Data, which must hold the selector and
 	// at most 1,024 bytes.
 	Append *Feed `json:"append,omitzero"`
-	// After is a key with the same tag. This order waits until that one is included and has succeeded, and fails if that one does.
+	// After is a key with the same tag. This order waits until that one has succeeded, and fails if that one fails.
 	After string `json:"after,omitzero" jsonschema:"format=key"`
 	// Once gives the order a single try, and so a single nonce.
 	Once bool `json:"once,omitzero" jsonschema:"default=false"`
@@ -133,15 +137,18 @@ const (
 
 // Condition compares one 32-byte word of an eth_call's result with Value.
 type Condition struct {
+	// To is the contract to read.
 	To common.Address `json:"to" jsonschema:"required"`
 	// Data is the calldata, up to 16,384 bytes.
 	Data hexutil.Bytes `json:"data" jsonschema:"maxLength=32770"`
 	// Word says which word of the result to read, counting from 0.
 	Word uint32 `json:"word,omitzero" jsonschema:"maximum=65535,default=0"`
-	Op   Op     `json:"op" jsonschema:"required"`
+	// Op is Eq, Ne, Lt, Lte, Gt or Gte.
+	Op Op `json:"op" jsonschema:"required"`
 	// Signed reads the word as two's complement. It makes no difference to Eq and Ne, and the other comparisons require it.
-	Signed bool   `json:"signed"`
-	Value  Amount `json:"value" jsonschema:"required,format=signed"`
+	Signed bool `json:"signed"`
+	// Value is what the word is compared with. It may be negative with Eq, Ne or Signed.
+	Value Amount `json:"value" jsonschema:"required,format=signed"`
 	// Append names bytes that are fetched for each read, and appended to Data.
 	Append *Feed `json:"append,omitzero"`
 	// ViewGas makes the call a view: a STATICCALL from the lens with this much gas, which shares one eth_call with many others.
@@ -185,18 +192,20 @@ func (s State) Ended() bool { return s == Confirmed || s == Failed }
 // a key that was cancelled in advance has only Key.
 type Order struct {
 	Request
+	// State is how far the order has come.
 	State State `json:"state"`
 	// Outcome is "succeeded", "reverted", "noop" or, under the guard, "skipped". It is provisional while the order is Included.
 	Outcome string `json:"outcome,omitzero" jsonschema:"format=outcome"`
 	// SkipReason is why the guard did not make the call, or undid it, such as "condition_false" or "time_passed". Expect others.
 	SkipReason string `json:"skip_reason,omitzero"`
-	// Failure is set only on a Failed order.
+	// Failure has a Failed order's `reason` and `detail`, and any `revert_data` of up to 2,048 bytes.
 	Failure *Failure `json:"failure,omitzero"`
 	// UnknownKey means that the key was cancelled while it named no order. If it was mistyped, the order that was meant is still live.
 	UnknownKey bool `json:"unknown_key,omitzero"`
 	// Stopping is why an open order's call is being replaced by a no-op. The call may still win.
 	Stopping *Failure `json:"stopping,omitzero"`
-	// Held means that the order was open when its store went back in time, and waits to be submitted again or released.
+	// Held means that the order is not signed because it may have run already: the stores lost data, or an outside transaction made its
+	// call.
 	Held bool `json:"held,omitzero"`
 	// Queue is where a Queued order stands. Only a read of that one order shows it.
 	Queue *Place `json:"queue,omitzero"`
@@ -204,39 +213,47 @@ type Order struct {
 	Successor string `json:"successor,omitzero"`
 	// OutOfTurn means that its call ran although the order that After names had not succeeded. Only a reorg can cause that.
 	OutOfTurn bool `json:"out_of_turn,omitzero"`
-	// SubmittedBy is the token that submitted this revision, and CancelledBy the first that cancelled the order while it was open.
+	// SubmittedBy is the token that submitted this revision.
 	SubmittedBy string `json:"submitted_by,omitzero"`
+	// CancelledBy is the first token that cancelled the order while it was open.
 	CancelledBy string `json:"cancelled_by,omitzero"`
 	// Undone means that the final block in which it ended was reorganised away. Its end may change once its nonce is final again.
 	Undone bool `json:"undone,omitzero"`
-	// AdoptedBy is the token that recorded an outside transaction as this order's.
+	// AdoptedBy is set if the order ended by a transaction that the journal lacks. It is "the recovery", or the token that adopted it.
 	AdoptedBy string `json:"adopted_by,omitzero"`
 	// LastCheck is the check that last sent a triggered order back to rest, or why a queued one is Delayed.
-	LastCheck  *LastCheck `json:"last_check,omitzero"`
-	AcceptedAt time.Time  `json:"accepted_at,omitzero"`
-	EndedAt    time.Time  `json:"ended_at,omitzero"`
+	LastCheck *LastCheck `json:"last_check,omitzero"`
+	// AcceptedAt is when the order was saved.
+	AcceptedAt time.Time `json:"accepted_at,omitzero"`
+	// EndedAt is when it confirmed or failed.
+	EndedAt time.Time `json:"ended_at,omitzero"`
 	// Deadline is ExpiresAt or its default.
 	Deadline time.Time `json:"deadline,omitzero"`
-	// Signer and Nonce are those of the current try. Without one, Signer is the one that the order named, if any.
+	// Signer is the address of the current try, or else the one that the order named.
 	Signer common.Address `json:"signer,omitzero"`
-	Nonce  *uint64        `json:"nonce,omitzero"`
+	// Nonce is that of the current try.
+	Nonce *uint64 `json:"nonce,omitzero"`
 	// SignerNamed means that the order was submitted with this Signer.
 	SignerNamed bool `json:"signer_named,omitzero"`
 	// Appended is the bytes that were fetched for Append. Each try fetches its own.
 	Appended hexutil.Bytes `json:"appended,omitzero"`
 	// TxHash is the mined attempt's, or else the newest's.
-	TxHash      common.Hash `json:"tx_hash,omitzero"`
-	BlockNumber uint64      `json:"block_number,omitzero" jsonschema_extras:"x-bigint=true"`
-	BlockHash   common.Hash `json:"block_hash,omitzero"`
-	GasUsed     uint64      `json:"gas_used,omitzero" jsonschema_extras:"x-bigint=true"`
+	TxHash common.Hash `json:"tx_hash,omitzero"`
+	// BlockNumber is the number of the block that mined it.
+	BlockNumber uint64 `json:"block_number,omitzero" jsonschema_extras:"x-bigint=true"`
+	// BlockHash is that block's hash.
+	BlockHash common.Hash `json:"block_hash,omitzero"`
+	// GasUsed is the gas that it used there.
+	GasUsed uint64 `json:"gas_used,omitzero" jsonschema_extras:"x-bigint=true"`
 	// FeePaid is the wei paid for gas in all, by earlier tries too. Of a carrier, the order pays its share.
-	FeePaid      Amount `json:"fee_paid,omitzero"`
+	FeePaid Amount `json:"fee_paid,omitzero"`
+	// RevertReason comes from running a reverted call again after its block, so it may be missing or differ. It is cut at 256 bytes.
 	RevertReason string `json:"revert_reason,omitzero"`
 	// RevertData is the bytes of RevertReason.
 	RevertData hexutil.Bytes `json:"revert_data,omitzero"`
-	// Attempts are those of the current try.
+	// Attempts are the signed transactions of the current try: the `original`, and any `fee_bump` or `noop`.
 	Attempts []Attempt `json:"attempts"`
-	// Tries are the earlier tries, oldest first. None of them has taken effect, and only one that is Open still can.
+	// Tries are the earlier tries, oldest first. None of them has taken effect, and only one that is `open` still can.
 	Tries []EarlierTry `json:"tries,omitzero"`
 	// Void marks a row of a lane's journal that holds an earlier try. Its nonce, attempts, outcome and fee are that try's, and Stopping says why it was given up.
 	Void bool `json:"void,omitzero"`

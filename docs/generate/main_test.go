@@ -14,7 +14,7 @@ func TestTheReferenceIsCurrentAndComplete(t *testing.T) {
 		if p.String() != string(must.Get(os.ReadFile(path))) {
 			t.Errorf("%s is out of date: run `go generate ./docs/...`", path)
 		}
-		if len(p.undescribed) > 0 && path != "../fields.gen.md" {
+		if len(p.undescribed) > 0 {
 			t.Errorf("%s does not describe %q: give each a comment where it is declared", path, p.undescribed)
 		}
 	}

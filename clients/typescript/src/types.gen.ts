@@ -11,10 +11,16 @@ export type Priority = "urgent" | "normal" | "low";
  */
 export interface NewOrder {
   /**
-   * `key` names one occasion, for ever. Its first {…} is its tag.
+   * `key` names this order for ever. It is case-sensitive printable ASCII without `/`, and not `.` or `..`. Its first {…} is its tag.
    */
   key: string;
+  /**
+   * `chainId` is the chain to send it on.
+   */
   chainId: number;
+  /**
+   * `to` is the address to call.
+   */
   to: Address;
   /**
    * `data` is the calldata, up to 130,048 bytes. That leaves room for the rest of a transaction in the 128 KiB that nodes accept.
@@ -25,11 +31,11 @@ export interface NewOrder {
    */
   value?: bigint;
   /**
-   * `gasLimit` is estimated if it is left out.
+   * `gasLimit` is the allow entry's if it is left out, or else Kestrel chooses it. It must cover the chain's floor for the calldata (EIP-7623).
    */
   gasLimit?: bigint;
   /**
-   * `maxFee` is the most wei that the call may spend on gas, over all its tries. It cannot be 0.
+   * `maxFee` is the most wei that the call may spend on gas, over all its tries. It is refused if it cannot pay the chain's least price. The order waits until it would cover a base fee an eighth higher than the present one.
    */
   maxFee?: bigint;
   /**
@@ -57,7 +63,7 @@ export interface NewOrder {
    */
   oco?: string;
   /**
-   * `revision`, if higher than the saved one, replaces an order that is unsigned and open.
+   * `revision` replaces a saved order that has a lower one, if that order is unsigned and open.
    */
   revision?: number;
   /**
@@ -65,7 +71,7 @@ export interface NewOrder {
    */
   notBefore?: Date;
   /**
-   * `expiresAt` is the last moment for signing. It defaults to an hour after acceptance, or to never with a trigger.
+   * `expiresAt` is the last moment for signing. It defaults to never with a trigger, and otherwise to an hour after acceptance, which a revision does not extend.
    */
   expiresAt?: Date;
   /**
@@ -73,7 +79,7 @@ export interface NewOrder {
    */
   priority?: Priority;
   /**
-   * `rearm` is how many further tries the order may have after no-ops. A no-op ends a try when a check fails after signing, or the chain will not take the call.
+   * `rearm` is how many further tries the order may have after no-ops.
    */
   rearm?: number;
   /**
@@ -85,7 +91,7 @@ export interface NewOrder {
    */
   append?: Feed;
   /**
-   * `after` is a key with the same tag. This order waits until that one is included and has succeeded, and fails if that one does.
+   * `after` is a key with the same tag. This order waits until that one has succeeded, and fails if that one fails.
    */
   after?: string;
   /**
@@ -111,6 +117,9 @@ export type Op = "eq" | "ne" | "lt" | "lte" | "gt" | "gte";
  * Compares one 32-byte word of an eth_call's result with `value`.
  */
 export interface ConditionInput {
+  /**
+   * `to` is the contract to read.
+   */
   to: Address;
   /**
    * `data` is the calldata, up to 16,384 bytes.
@@ -120,11 +129,17 @@ export interface ConditionInput {
    * `word` says which word of the result to read, counting from 0.
    */
   word?: number;
+  /**
+   * `op` is `eq`, `ne`, `lt`, `lte`, `gt` or `gte`.
+   */
   op: Op;
   /**
    * `signed` reads the word as two's complement. It makes no difference to `eq` and `ne`, and the other comparisons require it.
    */
   signed?: boolean;
+  /**
+   * `value` is what the word is compared with. It may be negative with `eq`, `ne` or `signed`.
+   */
   value: bigint;
   /**
    * `append` names bytes that are fetched for each read, and appended to `data`.
@@ -328,10 +343,16 @@ export interface Omitted {
  */
 export interface Order {
   /**
-   * `key` names one occasion, for ever. Its first {…} is its tag.
+   * `key` names this order for ever. It is case-sensitive printable ASCII without `/`, and not `.` or `..`. Its first {…} is its tag.
    */
   key: string;
+  /**
+   * `chainId` is the chain to send it on.
+   */
   chainId?: number;
+  /**
+   * `to` is the address to call.
+   */
   to?: Address;
   /**
    * `data` is the calldata, up to 130,048 bytes. That leaves room for the rest of a transaction in the 128 KiB that nodes accept.
@@ -342,11 +363,11 @@ export interface Order {
    */
   value?: bigint;
   /**
-   * `gasLimit` is estimated if it is left out.
+   * `gasLimit` is the allow entry's if it is left out, or else Kestrel chooses it. It must cover the chain's floor for the calldata (EIP-7623).
    */
   gasLimit?: bigint;
   /**
-   * `maxFee` is the most wei that the call may spend on gas, over all its tries. It cannot be 0.
+   * `maxFee` is the most wei that the call may spend on gas, over all its tries. It is refused if it cannot pay the chain's least price. The order waits until it would cover a base fee an eighth higher than the present one.
    */
   maxFee?: bigint;
   /**
@@ -374,7 +395,7 @@ export interface Order {
    */
   oco?: string;
   /**
-   * `revision`, if higher than the saved one, replaces an order that is unsigned and open.
+   * `revision` replaces a saved order that has a lower one, if that order is unsigned and open.
    */
   revision?: number;
   /**
@@ -382,7 +403,7 @@ export interface Order {
    */
   notBefore?: Date;
   /**
-   * `expiresAt` is the last moment for signing. It defaults to an hour after acceptance, or to never with a trigger.
+   * `expiresAt` is the last moment for signing. It defaults to never with a trigger, and otherwise to an hour after acceptance, which a revision does not extend.
    */
   expiresAt?: Date;
   /**
@@ -390,11 +411,11 @@ export interface Order {
    */
   priority?: Priority;
   /**
-   * `rearm` is how many further tries the order may have after no-ops. A no-op ends a try when a check fails after signing, or the chain will not take the call.
+   * `rearm` is how many further tries the order may have after no-ops.
    */
   rearm?: number;
   /**
-   * `signer` and `nonce` are those of the current try. Without one, `signer` is the one that the order named, if any.
+   * `signer` is the address of the current try, or else the one that the order named.
    */
   signer?: Address;
   /**
@@ -402,7 +423,7 @@ export interface Order {
    */
   append?: Feed;
   /**
-   * `after` is a key with the same tag. This order waits until that one is included and has succeeded, and fails if that one does.
+   * `after` is a key with the same tag. This order waits until that one has succeeded, and fails if that one fails.
    */
   after?: string;
   /**
@@ -417,6 +438,9 @@ export interface Order {
    * `postconditions` must all hold just after the call, or it is undone. Only an order that goes through the guard may have them.
    */
   postconditions?: readonly Condition[];
+  /**
+   * `state` is how far the order has come.
+   */
   state: State;
   /**
    * `outcome` is "succeeded", "reverted", "noop" or, under the guard, "skipped". It is provisional while the order is `included`.
@@ -427,7 +451,7 @@ export interface Order {
    */
   skipReason?: string;
   /**
-   * `failure` is set only on a `failed` order.
+   * `failure` has a `failed` order's `reason` and `detail`, and any `revertData` of up to 2,048 bytes.
    */
   failure?: Failure;
   /**
@@ -439,7 +463,7 @@ export interface Order {
    */
   stopping?: Failure;
   /**
-   * `held` means that the order was open when its store went back in time, and waits to be submitted again or released.
+   * `held` means that the order is not signed because it may have run already: the stores lost data, or an outside transaction made its call.
    */
   held?: boolean;
   /**
@@ -455,28 +479,40 @@ export interface Order {
    */
   outOfTurn?: boolean;
   /**
-   * `submittedBy` is the token that submitted this revision, and `cancelledBy` the first that cancelled the order while it was open.
+   * `submittedBy` is the token that submitted this revision.
    */
   submittedBy?: string;
+  /**
+   * `cancelledBy` is the first token that cancelled the order while it was open.
+   */
   cancelledBy?: string;
   /**
    * `undone` means that the final block in which it ended was reorganised away. Its end may change once its nonce is final again.
    */
   undone?: boolean;
   /**
-   * `adoptedBy` is the token that recorded an outside transaction as this order's.
+   * `adoptedBy` is set if the order ended by a transaction that the journal lacks. It is "the recovery", or the token that adopted it.
    */
   adoptedBy?: string;
   /**
    * `lastCheck` is the check that last sent a triggered order back to rest, or why a queued one is `delayed`.
    */
   lastCheck?: LastCheck;
+  /**
+   * `acceptedAt` is when the order was saved.
+   */
   acceptedAt?: Date;
+  /**
+   * `endedAt` is when it confirmed or failed.
+   */
   endedAt?: Date;
   /**
    * `deadline` is `expiresAt` or its default.
    */
   deadline?: Date;
+  /**
+   * `nonce` is that of the current try.
+   */
   nonce?: number;
   /**
    * `signerNamed` means that the order was submitted with this `signer`.
@@ -490,24 +526,36 @@ export interface Order {
    * `txHash` is the mined attempt's, or else the newest's.
    */
   txHash?: Hex;
+  /**
+   * `blockNumber` is the number of the block that mined it.
+   */
   blockNumber?: bigint;
+  /**
+   * `blockHash` is that block's hash.
+   */
   blockHash?: Hex;
+  /**
+   * `gasUsed` is the gas that it used there.
+   */
   gasUsed?: bigint;
   /**
    * `feePaid` is the wei paid for gas in all, by earlier tries too. Of a carrier, the order pays its share.
    */
   feePaid?: bigint;
+  /**
+   * `revertReason` comes from running a reverted call again after its block, so it may be missing or differ. It is cut at 256 bytes.
+   */
   revertReason?: string;
   /**
    * `revertData` is the bytes of `revertReason`.
    */
   revertData?: Hex;
   /**
-   * `attempts` are those of the current try.
+   * `attempts` are the signed transactions of the current try: the `original`, and any `fee_bump` or `noop`.
    */
   attempts: Attempt[];
   /**
-   * `tries` are the earlier tries, oldest first. None of them has taken effect, and only one that is Open still can.
+   * `tries` are the earlier tries, oldest first. None of them has taken effect, and only one that is `open` still can.
    */
   tries?: EarlierTry[];
   /**
