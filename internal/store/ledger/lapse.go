@@ -28,7 +28,7 @@ func (l *Ledger) closeOtherTries(o *order.Order) {
 		switch try := &o.Tries[i]; {
 		case !try.Open:
 		case minedAs(try) != nil && try.Inclusion.Block.Number <= l.chains[try.Slot.Lane.ChainID].Final:
-			try.Open = false
+			try.Open, try.EndedAt = false, l.now
 		default:
 			lapse(try, anotherTryRan, l.now)
 		}
