@@ -408,7 +408,7 @@ func (s *Scheduler) take(f *filling, t *Ticket, item wire.Item, charged bool) {
 	if s.goesAlone(t, f.lane) {
 		f.limit = len(f.items)
 	}
-	if hasOwnTip := !t.guarded() || len(f.items) == 1; hasOwnTip && c.carriesTrial(t, f.lane, s.now) { // Nothing is to wait behind it.
+	if hasOwnTip := !t.guarded() || len(f.items) == 1; hasOwnTip && c.becomesTrial(t, f.lane, s.now) { // Nothing is to wait behind it.
 		f.limit = len(f.items)
 	}
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // An offer over the least tip stands only while trials keep showing that miners need it. A trial is one transaction at a lower tip,
-// in a lane that other orders avoid. An order with time for a raise carries it. A no-op does where there is no such order:
+// in a lane that other orders avoid. An order with time for a raise is its subject. A no-op serves where there is no such order:
 // among orders that are in a hurry or urgent, or that wait for a lower price.
 
 // The pause after a failed trial grows by pauseGrowth, up to maxPauses times the first.
@@ -23,7 +23,7 @@ type phase uint8
 const (
 	// resting lasts until a call is mined after the pause. While blocks take nothing a trial would show nothing.
 	resting phase = iota
-	// wanted waits for an order to carry it, or for its lane to be empty.
+	// wanted waits for a subject, or for its lane to be empty.
 	wanted
 	// trying waits for a block to take the lower tip.
 	trying
@@ -33,10 +33,10 @@ type trial struct {
 	phase phase
 	// until is when the phase is over at the latest, or the pause.
 	until time.Duration
-	// lane, unless nil, is kept for it. ticket is its order's, which lanes know as carrier. Both are zero for a no-op.
+	// lane, unless nil, is kept for it. ticket is its order's, which lanes know as subject. Both are zero for a no-op.
 	lane    *Lane
 	ticket  *Ticket
-	carrier order.ID
+	subject order.ID
 	// lastBlock is the last in which the lower tip may be mined, or zero until it is signed.
 	lastBlock uint64
 	findings
@@ -96,7 +96,7 @@ func (t *trial) review(offer uint64, now time.Duration) {
 func (t *trial) keeps(ln *Lane) bool { return t.lane == ln && !ln.chain.backlog }
 
 func (t *trial) isIn(o *order.Order) bool {
-	return t.phase == trying && t.lane.state.ID.Signer == o.Signer && (o.ID == t.carrier || t.carrier == 0 && o.FillsFence())
+	return t.phase == trying && t.lane.state.ID.Signer == o.Signer && (o.ID == t.subject || t.subject == 0 && o.FillsFence())
 }
 
 // mined takes one of our transactions, and whether it has lowered the offer.
@@ -132,8 +132,8 @@ func (c *Chain) signedBesideTrial(ticket *Ticket, o *order.Order, now Clock) {
 	switch {
 	case t.phase != trying || t.lane.state.ID.Signer != o.Signer:
 	case ticket == t.ticket:
-		if t.carrier = o.ID; o.IsMember() {
-			t.carrier = o.Seat.Carrier
+		if t.subject = o.ID; o.IsMember() {
+			t.subject = o.Seat.Carrier
 		}
 		c.beginCount(o.Attempts[0].Checked.Number, now.Monotonic)
 	case !c.hasTimeForTrial(o.Deadline, now) || o.Spec.Priority == order.Urgent:
@@ -162,16 +162,16 @@ func (c *Chain) overpays(factor float64) bool {
 	return !c.backlog && c.reserved == nil && !c.market.full() && c.offer.tip(&c.market) > times(c.market.leastTip(), factor)
 }
 
-// carriesTrial makes an order that a lane is about to take the trial, if it may be. While some are in a hurry, that is only one
+// becomesTrial makes an order that a lane is about to take the trial, if it may be. While some are in a hurry, that is only one
 // which has come to the lane that is kept for a no-op, and so has no other.
-func (c *Chain) carriesTrial(ticket *Ticket, ln *Lane, now Clock) bool {
+func (c *Chain) becomesTrial(ticket *Ticket, ln *Lane, now Clock) bool {
 	t := &c.offer.trial
 	suits := ticket.priority() != order.Urgent && c.hasTimeForTrial(ticket.deadline, now) && (!c.offer.hurried || t.keeps(ln))
 	if t.phase != wanted || !suits || !c.overpays(1) {
 		return false
 	}
 	t.enter(trying, now.Monotonic+recently(c.profile))
-	t.lane, t.ticket, t.carrier = ln, ticket, ticket.order.ID
+	t.lane, t.ticket, t.subject = ln, ticket, ticket.order.ID
 	c.priceTrial()
 	return true
 }
@@ -180,7 +180,7 @@ func (c *Chain) carriesTrial(ticket *Ticket, ln *Lane, now Clock) bool {
 func (c *Chain) priceTrial() {
 	c.offered.Trial, c.offered.TrialTip = 0, 0
 	if t := &c.offer.trial; t.phase == trying {
-		c.offered.Trial, c.offered.TrialTip = t.carrier, max(c.offer.tip(&c.market)/offerStep, c.market.leastTip(), 1)
+		c.offered.Trial, c.offered.TrialTip = t.subject, max(c.offer.tip(&c.market)/offerStep, c.market.leastTip(), 1)
 	}
 }
 
@@ -190,13 +190,13 @@ func (c *Chain) reviewTrial(now time.Duration) {
 	if t.phase != trying {
 		return
 	}
-	if t.lastBlock == 0 && t.carrier == 0 && t.lane.state.Unmined() > 0 {
+	if t.lastBlock == 0 && t.subject == 0 && t.lane.state.Unmined() > 0 {
 		c.beginCount(0, now)
 	}
 	switch {
 	case t.lastBlock != 0 && (c.market.last.Block >= t.lastBlock || now >= t.until):
 		t.fail(c.offer.tip(&c.market), c.profile, now)
-	case now >= t.until, t.lastBlock == 0 && t.carrier != 0 && !t.lane.Busy(): // It was never signed.
+	case now >= t.until, t.lastBlock == 0 && t.subject != 0 && !t.lane.Busy(): // It was never signed.
 		t.enter(wanted, 0)
 	}
 }
