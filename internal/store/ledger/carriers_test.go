@@ -202,12 +202,13 @@ func TestASkippedStopTrailsAtOnceAndReportsTheRevisionThatRan(t *testing.T) {
 func TestSkipsCostNoTryAndTheirRecordIsBounded(t *testing.T) {
 	runGuarded(t, func(r *guardRig) {
 		const skips = 50
-		r.accept(spec("a"))
+		r.accept(spec("a", r.lastsADay))
 		r.fates(outcomes{"a": contracts.ConditionFalse})
 		for range skips {
 			r.carry(laneA, "a")
 			r.include(laneA)
 			r.finalize()
+			r.pass(10 * time.Minute)
 		}
 		if o := r.Order("a"); len(o.Tries) >= 40 || o.TriesBefore() != skips || o.PaidBefore() != *uint256.NewInt(skips * guardedFee) {
 			r.Fatalf("it lists %d tries of %d, which paid %v", len(o.Tries), o.TriesBefore(), o.PaidBefore())

@@ -20,10 +20,12 @@ import (
 const (
 	// maxSkipsListed bounds the final skips that an order's Tries hold.
 	maxSkipsListed = 32
-	// freeSkips is how many skips that are not final an order may have before it rests. The rest is skipRest times the square of the excess.
+	// freeSkips is how many recent skips an order may have before it rests. The rest is skipRest times the square of the excess.
 	// So an order that passes every check and is always skipped pays for few carriers.
 	freeSkips = 2
 	skipRest  = 200 * time.Millisecond
+	// A skip is recent until it is final, and for skipMemory after that.
+	skipMemory = 10 * time.Minute
 )
 
 var (
@@ -217,7 +219,10 @@ func (l *Ledger) goOn(o *order.Order, left *order.Try, held order.Hold, bar *ord
 		l.listForerunners(o, left.Attempts[0].Checked.Number)
 	}
 	l.startAgain(o, held, bar)
-	skips := countTries(o, func(t *order.Try) bool { return t.Open && t.Inclusion.Record != nil })
+	skips := countTries(o, func(t *order.Try) bool {
+		isRecent := t.Open || l.now < t.EndedAt.Add(skipMemory)
+		return isRecent && t.Inclusion.Record != nil
+	})
 	if excess := skips - freeSkips; excess > 0 && left.Inclusion.Record != nil {
 		o.State, o.Scheduled = order.Waiting, true
 		o.LastCheck = &order.LastCheck{Block: left.Inclusion.Block.Number, At: l.now, Failure: left.Failure, RestUntil: l.now.Add(time.Duration(excess*excess) * skipRest)}
