@@ -36,8 +36,6 @@ func (r *Rules) Route(spec *order.Spec) error {
 		return &Violation{"postconditions", "only the guard checks them, and an order that names its signer does not go through it"}
 	case checksAfter && !carried:
 		return &Violation{"postconditions", "only the guard checks them, and no allow entry for this function has guarded = true"}
-	case carried && spec.Fetches():
-		return &Violation{"append", "this function goes through the guard, which cannot take a source's bytes yet"}
 	case carried && spec.GasLimit > r.memberGas():
 		return &Violation{"gas_limit", fmt.Sprintf("%d is above the limit of %d for a guarded order", spec.GasLimit, r.memberGas())}
 	case carried && carriedSize(spec) > maxCarriedSize:

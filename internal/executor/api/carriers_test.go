@@ -42,7 +42,7 @@ func TestAnOrderThatCannotGoItsWayIsRefusedByName(t *testing.T) {
 		`"data":"0x04030201",` + appends: "",
 		after:                            "postconditions: only the guard checks them, and no allow entry",
 		guarded + named + after:          "postconditions: only the guard checks them, and an order that names its signer",
-		guarded + appends:                "append: this function goes through the guard",
+		guarded + appends:                "",
 		guarded + `"preconditions":[` + strings.TrimSuffix(large, ",") + `]`: "data: a guarded order's conditions travel with its call",
 	} {
 		refusal := forbids(cluster, parsed(parseOrder([]byte(orderJSON("k", members)))))

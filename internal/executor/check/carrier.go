@@ -36,6 +36,8 @@ type Passage struct {
 	Result Result
 	// Uses is the gas that it took, and before what all those ahead of it did.
 	Uses, before uint64
+	// updateGas is what the update of each of its feeds used.
+	updateGas map[order.Feed]uint64
 	// voices are its runs by each endpoint. seconded means that those agree.
 	voices   []chain.Voice
 	seconded bool
@@ -81,7 +83,7 @@ func (p *Plan) member(spec *order.Spec, after []order.Slot, at seat) Check {
 // simulate adds a run of a carrier. If it is ample, each member that gives no limit has all the gas there is.
 func (p *Plan) simulate(terms *Carriage, signer common.Address, riders []*Rider, ample bool) *simulation {
 	carrier, query := p.carrierCall(terms, signer, riders, 0, ample)
-	return &simulation{carrier: carrier, query: p.Add(query)}
+	return &simulation{carrier: carrier, query: p.Add(query), riders: riders, updates: map[*chain.Answer][]contracts.Report{}}
 }
 
 // carrierCall returns such a carrier and its call. ahead is how many members run before it on the same state.
@@ -93,6 +95,7 @@ func (p *Plan) carrierCall(terms *Carriage, signer common.Address, riders []*Rid
 		if *m = r.member; r.Tickets.Own.IsZero() {
 			m.Ticket = contracts.Ticket{Series: unusedSeries, Number: uint32(ahead + i)}
 		}
+		m.Needs = r.needs(&carrier)
 		switch {
 		case !ample || r.Spec.GasLimit != 0:
 		case len(riders) == 1:
@@ -119,6 +122,7 @@ func (c *CarrierCheck) Passages(answers []chain.Answer) []Passage {
 		run := at.asRun(&answers[at.query])
 		*p = Passage{Rider: r, Result: c.checks[i].Result(answers), Uses: run.Runs[0].GasUsed, before: before, Shared: run.Status != chain.Answered}
 		p.voices, p.seconded = run.Voices, !answers[at.query].Alone
+		p.updateGas = at.updateGas(&answers[at.query])
 		// The first member has nobody to blame, and so always gets a verdict.
 		p.Unreached = i > 0 && (at.unreached(&answers[at.query]) || p.Result.Passed && seat{c.limited, i}.unreached(&answers[c.limited.query]))
 		if p.Result.Passed && !p.Unreached && r.Spec.GasLimit == 0 {

@@ -44,6 +44,8 @@ type Rider struct {
 	member contracts.Member
 	// most is all the gas that its call could have.
 	most uint64
+	// supplies are those of its feeds.
+	supplies []order.Supply
 }
 
 // Member returns the rider's entry in a manifest.
@@ -59,16 +61,16 @@ func (c *Carriage) Board(item *wire.Item) (*Rider, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.member = alone.Members[0]
+	r.member, r.supplies = alone.Members[0], manifest.SuppliesOf(item.Spec)
 	spare := c.Cap - min(c.need([]Passage{{Rider: r}}), c.Cap)
-	if item.Spec.GasLimit == 0 { // Its trial asks for all that is spare, after its conditions have been read.
-		spare -= min(r.furtherViews(), spare/2)
+	if item.Spec.GasLimit == 0 { // Its trial asks for all that is spare, after its updates and its conditions.
+		spare -= min(r.updateLimits()+r.furtherViews(), spare/2)
 	}
 	r.most = spare - spare/64
 	if len(r.member.Postconditions) > 0 {
 		r.most -= spare / 64
 	}
-	switch size := r.member.Size(); {
+	switch size := r.size(); {
 	case size > c.Bytes:
 		return nil, fmt.Errorf("it takes %d bytes with its conditions, and a carrier holds %d", size, c.Bytes)
 	case r.most < max(item.Spec.GasLimit, params.TxGas):
@@ -107,16 +109,23 @@ func (c *Carriage) estimate(spec *order.Spec, used uint64) uint64 {
 
 // need returns the gas that reaches each of some members.
 func (c *Carriage) need(members []Passage) uint64 {
-	size, spent, peak := uint64(contracts.CarrierBytes), uint64(ownGas), uint64(0)
+	spent, peak := uint64(ownGas), uint64(0)
+	var load cargo
 	var kept uint64
 	for i := range members {
 		m := &members[i]
-		size += uint64(m.member.Size())
+		for _, supply := range load.add(m.Rider) {
+			if used, made := m.updateGas[supply.Feed]; made {
+				peak = max(peak, spent+ownGas+new(supply.Update.With(supply.Data)).Headroom())
+				spent += used + used/growthPart + ownGasEach + spareSlots*params.SstoreSetGas
+			}
+		}
 		// Members that have been left out may have done work that these must now do.
 		leftOut := min(m.before-kept, c.Generous())
 		kept, spent = kept+m.Uses, spent+m.Uses+m.Uses/growthPart+ownGasEach
 		peak = max(peak, spent+leftOut+spareSlots*params.SstoreSetGas+m.member.Headroom())
 	}
+	size := uint64(contracts.CarrierBytes + load.bytes)
 	const dearestByte = params.TxCostFloorPerToken7976 * params.TxTokenPerNonZeroByte
 	return params.TxGas + size*c.ByteGas + max(size*params.TxDataNonZeroGasEIP2028+peak+c.Manifest.Reserve, size*dearestByte)
 }

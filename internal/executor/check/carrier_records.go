@@ -19,6 +19,9 @@ type simulation struct {
 	// query is the index of its answer.
 	query   int
 	decoded map[*chain.Answer][][]contracts.Report
+	riders  []*Rider
+	// updates has the records of those in each answer.
+	updates map[*chain.Answer][]contracts.Report
 }
 
 // reports returns the members' records in an answer, and then those in each of its voices. It returns nil if any is missing.

@@ -282,7 +282,7 @@ func (c *Check) result(answer func(at int) *chain.Answer) Result {
 		}
 	}
 	if c.seat != nil {
-		return c.seat.result(c.spec, answer(c.run))
+		return c.seat.fedResult(c.spec, answer(c.run))
 	}
 	result := Result{Passed: true, Gas: c.gas}
 	conditions := c.reads[len(c.after):]

@@ -39,9 +39,7 @@ func (u update) verdict(answer *chain.Answer) Result {
 	case answer.FromSource:
 		return unknown("%s", answer.Detail).with(answer)
 	case answer.Status == chain.Reverted:
-		result := unknown("%s", chain.UpdateRefuses(u.feed, answer.Detail))
-		result.Unfed = true
-		return result
+		return Unfed(chain.UpdateRefuses(u.feed, answer.Detail))
 	}
 	return unknown("the update call of source %q could not be simulated: %s", u.feed.Source, answer.Detail)
 }

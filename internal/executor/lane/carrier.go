@@ -27,6 +27,8 @@ const (
 	bareTransferBytes = 100
 	// Pools take transactions of 128 KiB, and Arbitrum of 95,000 bytes. These leave room for all but the members.
 	poolBytes, rollupBytes = 127 << 10, 94_000
+	// maxWriteBytes bounds all the carriers of a batch. The leader could not count their feeds.
+	maxWriteBytes = 2 << 20
 	// dearestSlot bounds what an endpoint can make us believe of a storage slot.
 	dearestSlot = 200_000
 )
@@ -81,11 +83,15 @@ func (l *Lane) checkCarriers(b *batch, room int) {
 	}
 	sizes := b.Carriers[:min(room, len(b.Carriers))]
 	j := l.beginIntake(b, b.Items, len(sizes))
-	c := &carrying{Lane: l, job: j, batch: b, terms: l.carriage(&j.head), funds: l.spare()}
+	c := &carrying{Lane: l, job: j, batch: b, terms: l.suppliedCarriage(&j.head, &b.fetching), funds: l.spare()}
 	j.carrying, c.answered = c, c.checked
-	items := b.Items
+	items, bytes := b.Items, 0
 	for _, size := range sizes {
-		if riders := c.board(items[:size]); len(riders) > 0 {
+		riders, taken := c.terms.Fitting(c.board(items[:size]))
+		if bytes += taken; bytes > maxWriteBytes {
+			break
+		}
+		if len(riders) > 0 {
 			c.checks = append(c.checks, j.plan.Carrier(c.terms, l.state.ID.Signer, riders))
 		}
 		items = items[size:]
@@ -101,13 +107,16 @@ func (l *Lane) checkCarriers(b *batch, room int) {
 func (c *carrying) board(items []wire.Item) (riders []*check.Rider) {
 	for i := range items {
 		item := &items[i]
+		lack, value := c.batch.lack(item.Spec), valueToJoin(c.terms, item.Spec, riders)
 		switch rider, err := c.terms.Board(item); {
+		case lack != nil:
+			c.rule(item, new(check.Unfed(lack.Error())))
 		case err != nil:
 			c.rule(item, new(check.Unboarded(err)))
-		case item.Spec.Call.Value.Gt(&c.funds):
+		case value.Gt(&c.funds):
 			c.delay(item, &slot.Delay{Detail: wire.Unaffordable})
 		default:
-			riders, c.funds = append(riders, rider), less(c.funds, item.Spec.Call.Value)
+			riders, c.funds = append(riders, rider), less(c.funds, *value)
 		}
 	}
 	return riders
@@ -179,6 +188,7 @@ func (c *carrying) build(members []check.Passage) (tx wire.Unsigned, nextTicket 
 		m := &members[i]
 		specs[i], manifest.Members[i] = m.Spec, m.Member(m.Result.Gas, m.Uses)
 	}
+	manifest.Supplies = manifest.SuppliesOf(specs...)
 	nextTicket = manifest.GiveTickets(specs, c.ticket)
 	tx = wire.Unsigned{Kind: order.Original, Nonce: c.state.Next + order.Nonce(len(c.txs)), Manifest: &manifest, Agreed: members[0].Result.Agreed, Made: c.job.head.Time}
 	call, err := manifest.Call(specs, &c.marking.secret, order.Slot{Lane: c.state.ID, Nonce: tx.Nonce})
@@ -220,7 +230,8 @@ func (c *carrying) refused(id order.ID, failure order.Failure) {
 	refused := c.batch.Items[slices.IndexFunc(c.batch.Items, func(item wire.Item) bool { return item.Order == id })].Spec
 	for _, item := range c.batch.Items {
 		asked := slices.ContainsFunc(c.txs, func(tx wire.Unsigned) bool { return tx.IsFor(item.Order) })
-		if asked && alike(item.Spec.Call, refused.Call) && item.Spec.GasLimit == refused.GasLimit {
+		sameFeeds := slices.Equal(slices.Collect(item.Spec.Feeds()), slices.Collect(refused.Feeds()))
+		if asked && sameFeeds && alike(item.Spec.Call, refused.Call) && item.Spec.GasLimit == refused.GasLimit {
 			c.batch.verdicts = append(c.batch.verdicts, wire.Verdict{Order: item.Order, Failure: failure, Block: c.job.head.Number})
 		}
 	}

@@ -32,6 +32,9 @@ type crossChecks struct {
 	open []crossCheckCase
 	id   uint64
 	head chain.Head
+	// supplies has the feeds of the guarded ones among the first so many that wait, whose carriers cannot be built without their bytes.
+	supplies fetching
+	count    int
 }
 
 type crossCheckCase struct {
@@ -58,7 +61,13 @@ func (l *Lane) stepCrossChecks() {
 	if len(h.waiting) == 0 || len(h.open) > 0 || !l.current {
 		return
 	}
-	signer, count := l.state.ID.Signer, min(len(h.waiting), maxCrossChecked)
+	if h.supplies.feeds == nil {
+		l.fetchForCrossChecks()
+	}
+	if h.isFetching() {
+		return
+	}
+	signer, count := l.state.ID.Signer, h.count
 	others := slices.DeleteFunc(l.world.Addresses(), func(a common.Address) bool { return a == signer })
 	plan := check.Plan{Price: l.view.TrialPrice, Update: l.cfg.Policy.Update, ViewGas: l.cfg.Profile.ViewGas}
 	for _, c := range h.waiting[:count] {
@@ -78,15 +87,32 @@ func (l *Lane) stepCrossChecks() {
 		c.crossCheck = plan.CrossCheck(c.item.Spec, signer, otherSenders)
 		h.open = append(h.open, c)
 	}
+	h.supplies = fetching{}
 	if h.waiting = slices.Delete(h.waiting, 0, count); len(h.open) > 0 {
 		h.id, h.head = l.nextID(), l.head
 		l.world.Confirm(h.id, h.head.BlockRef, plan.Queries)
 	}
 }
 
+func (l *Lane) fetchForCrossChecks() {
+	h := &l.crossChecks
+	h.count = min(len(h.waiting), maxCrossChecked)
+	for _, c := range h.waiting[:h.count] {
+		if c.guard != (common.Address{}) {
+			h.supplies.add(&c.item)
+		}
+	}
+	if h.isFetching() {
+		h.id = l.nextID()
+		l.world.Read(h.id, l.head.BlockRef, h.supplies.queries())
+	}
+}
+
+func (h *crossChecks) isFetching() bool { return h.supplies.feeds != nil && h.supplies.fetched == nil }
+
 // crossCheckAlone opens the cross-check of a guarded order, if the lane could carry it.
 func (l *Lane) crossCheckAlone(plan *check.Plan, c crossCheckCase) {
-	terms := l.carriage(&l.head)
+	terms := l.suppliedCarriage(&l.head, &l.crossChecks.supplies)
 	rider, err := terms.Board(&c.item)
 	if err != nil || c.guard != terms.Manifest.Guard {
 		delete(l.crossChecks.listed, c.item.Order)
@@ -98,6 +124,10 @@ func (l *Lane) crossCheckAlone(plan *check.Plan, c crossCheckCase) {
 
 func (l *Lane) heard(answers []chain.Answer) {
 	h := &l.crossChecks
+	if h.isFetching() {
+		h.supplies.take(answers)
+		return
+	}
 	var findings []wire.Verdict
 	for _, c := range h.open {
 		delete(h.listed, c.item.Order)

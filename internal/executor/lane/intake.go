@@ -2,7 +2,6 @@ package lane
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"math"
 	"math/big"
@@ -63,9 +62,8 @@ type batch struct {
 	// since is when it could first be checked.
 	since time.Duration
 	// fetch is the ID of the read of feeds, until that is answered.
-	fetch    uint64
-	feeds    []order.Feed
-	fetched  map[order.Feed]chain.Fetched
+	fetch uint64
+	fetching
 	verdicts []wire.Verdict
 }
 
@@ -93,16 +91,11 @@ func (l *Lane) Work(work *wire.Work, now time.Duration) {
 }
 
 func (l *Lane) fetchFor(b *batch) {
-	var queries []chain.Query
-	for _, item := range b.Items {
-		for feed := range item.Spec.Feeds() {
-			if !slices.Contains(b.feeds, feed) {
-				b.feeds, queries = append(b.feeds, feed), append(queries, chain.Query{Kind: chain.Fetch, Append: &feed})
-			}
-		}
+	for i := range b.Items {
+		b.add(&b.Items[i])
 	}
 	b.fetch = l.nextID()
-	l.world.Read(b.fetch, l.head.BlockRef, queries)
+	l.world.Read(b.fetch, l.head.BlockRef, b.queries())
 }
 
 // fetched takes the answers to fetchFor, and reports whether a read's are those.
@@ -112,12 +105,8 @@ func (in *intake) fetched(id uint64, answers []chain.Answer, now time.Duration) 
 		return false
 	}
 	b := in.batches[i]
-	b.fetch, b.since, b.fetched = 0, now, map[order.Feed]chain.Fetched{}
-	for i, feed := range b.feeds {
-		if b.fetched[feed] = (chain.Fetched{Data: answers[i].Data}); answers[i].Status != chain.Answered {
-			b.fetched[feed] = chain.Fetched{Err: errors.New(answers[i].Detail)}
-		}
-	}
+	b.fetch, b.since = 0, now
+	b.take(answers)
 	return true
 }
 
@@ -180,7 +169,7 @@ func (in *intake) promised(before *batch) (count int) {
 			break
 		}
 		if b.Aside {
-			count += len(b.Items)
+			count += cmp.Or(len(b.Carriers), len(b.Items))
 		}
 	}
 	return count

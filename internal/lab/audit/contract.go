@@ -130,7 +130,7 @@ func (s *story) holds(conditions []condition, at place) truth {
 
 func (s *spec) fetches() bool {
 	appends := func(c condition) bool { return c.Append != feed{} }
-	return s.Append != feed{} || slices.ContainsFunc(s.Trigger, appends) || slices.ContainsFunc(s.Preconditions, appends)
+	return s.Append != feed{} || slices.ContainsFunc(slices.Concat(s.Trigger, s.Preconditions, s.Postconditions), appends)
 }
 
 // pulledPrice returns a market's price in a feed, and whether the pull-oracle contract takes it at a block.

@@ -122,7 +122,7 @@ func (l *Ledger) Firing(chainID uint64, readings []wire.Reading) (firing []wire.
 		if w == nil {
 			continue
 		}
-		if l.version >= 6 {
+		if l.Version() >= 6 {
 			reading.Except = t.readOtherwise(w, reading.Updated)
 		}
 		if name := wire.WatchName(reading.Probe, reading.Updated); !taken[name] && l.firesAny(w, &reading) {

@@ -54,7 +54,7 @@ func (b *batch) splitOff(room int) (asides []*batch) {
 		at := slices.IndexFunc(asides, func(aside *batch) bool { return aside.kind == kind })
 		if at < 0 {
 			if len(asides) < room {
-				asides = append(asides, &batch{aside: true, kind: kind, suspect: b.suspect})
+				asides = append(asides, &batch{aside: true, kind: kind, suspect: b.suspect, guard: b.guard})
 			}
 			at = len(asides) - 1
 		}

@@ -22,6 +22,8 @@ const (
 	carrierPart, mostCarrierGas = 8, 5e6
 	// carrierBytes lets three carriers into a block of Arbitrum.
 	carrierBytes = 30_000
+	// usualFeedBytes is what a feed is expected to add to those. Only the lane learns the truth.
+	usualFeedBytes = 1500
 	// An order waits for company for one part in companyPart of a block, at most.
 	companyPart = 4
 	// An order is thrifty if its max_fee allows less than thriftyRise times today's price. It would keep its carrier from being bumped.
@@ -193,35 +195,44 @@ func (t *Ticket) ridesAlone() bool {
 	return t.shunsCompany || lost >= aloneAfter || isLastTry || failsInCompany || t.survived < 0
 }
 
-// cut orders a guarded batch by class and by book, and divides it into carriers of about equal gas.
-func (f *filling) cut(now time.Duration) {
+// cut orders a guarded batch by class, feed and book, and divides it into carriers of about equal gas. It is the filling's own, or was split off that.
+func (f *filling) cut(b *batch, now time.Duration) *batch {
+	if !b.tickets[0].guarded() {
+		return b
+	}
 	type rider struct {
 		*Ticket
 		item  wire.Item
 		class class
+		feeds string
 		book  int
 	}
-	riders, books := make([]rider, len(f.items)), map[*book]int{}
-	for i, t := range f.tickets {
+	riders, books := make([]rider, len(b.items)), map[*book]int{}
+	for i, t := range b.tickets {
 		books[t.book] = cmp.Or(books[t.book], i+1)
-		riders[i] = rider{t, f.items[i], t.class(), books[t.book]}
+		riders[i] = rider{t, b.items[i], t.class(), idsOf(t.order.Spec), books[t.book]}
 	}
 	slices.SortStableFunc(riders, func(a, b rider) int {
-		return cmp.Or(cmp.Compare(a.class, b.class), cmp.Compare(rankOf(a.priority()), rankOf(b.priority())), cmp.Compare(a.book, b.book))
+		return cmp.Or(cmp.Compare(a.class, b.class), cmp.Compare(rankOf(a.priority()), rankOf(b.priority())),
+			cmp.Compare(a.feeds, b.feeds), cmp.Compare(a.book, b.book))
 	})
-	each := f.gas / max(math.Round(f.gas/f.lane.chain.carrierGas()), 1)
+	each := b.gas / max(math.Round(b.gas/f.lane.chain.carrierGas()), 1)
 	gas, size := 0.0, 0
 	for i, r := range riders {
 		bytes := memberBytes(r.order.Spec)
+		if r.feeds != "" && (i == 0 || r.feeds != riders[i-1].feeds) {
+			bytes += usualFeedBytes
+		}
 		full := gas >= each || size+bytes > carrierBytes
 		if i == 0 || full || r.item.Leads || r.class == solitary || r.class != riders[i-1].class {
-			f.carriers, gas, size = append(f.carriers, 0), 0, 0
+			b.carriers, gas, size = append(b.carriers, 0), 0, 0
 		}
-		f.tickets[i], f.items[i], gas, size = r.Ticket, r.item, gas+r.expected, size+bytes
-		f.carriers[len(f.carriers)-1]++
+		b.tickets[i], b.items[i], gas, size = r.Ticket, r.item, gas+r.expected, size+bytes
+		b.carriers[len(b.carriers)-1]++
 	}
-	f.usage.orders -= f.sharing()
+	f.usage.orders -= b.sharing()
 	f.lane.chain.carrying.leftAt = now
+	return b
 }
 
 // split takes a verdict. One member can keep its whole carrier from being simulated, so after a second try they go on in ever smaller batches.

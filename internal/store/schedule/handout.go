@@ -231,16 +231,12 @@ func (s *Scheduler) fill(ln *Lane, limit int, u *usage) bool {
 	if s.putBack(f); len(f.items) == 0 {
 		return false
 	}
-	if f.survivorsFirst(); f.tickets[0].guarded() {
-		f.cut(s.now.Monotonic)
-		ln.batch = s.hand(ln, &f.batch)
-		return true
-	}
+	f.survivorsFirst()
 	for _, aside := range f.splitOff(maxAsides - len(ln.aside)) {
-		ln.aside = append(ln.aside, s.hand(ln, aside))
+		ln.aside = append(ln.aside, s.hand(ln, f.cut(aside, s.now.Monotonic)))
 	}
 	if len(f.items) > 0 {
-		ln.batch = s.hand(ln, &f.batch)
+		ln.batch = s.hand(ln, f.cut(&f.batch, s.now.Monotonic))
 	}
 	return true
 }

@@ -81,6 +81,7 @@ func (c *Chain) survey() usage {
 		}
 		for _, b := range ln.aside {
 			u.add(b.gas, !b.slow)
+			u.orders -= b.sharing()
 		}
 		if ln.batch != nil || ln.working() {
 			u.working++
