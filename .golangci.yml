@@ -42,6 +42,7 @@ linters:
             - "**/internal/wire/**"
             - "**/internal/chain/**"
             - "**/internal/policy/**"
+            - "**/internal/treasury/**"
             - "**/internal/contracts/**"
             - "**/internal/version/**"
             - "**/internal/node/**"
@@ -58,6 +59,7 @@ linters:
             - "**/internal/wire/**"
             - "**/internal/chain/**"
             - "**/internal/policy/**"
+            - "**/internal/treasury/**"
             - "**/internal/contracts/**"
             - "**/internal/version/**"
             - "!$test"
@@ -96,6 +98,7 @@ linters:
             - "**/internal/order/*.go"
             - "**/internal/wire/*.go"
             - "**/internal/policy/*.go"
+            - "**/internal/treasury/*.go"
             - "**/internal/chain/**"
             - "**/internal/store/ledger/*.go"
             - "**/internal/store/clock/*.go"
@@ -146,6 +149,7 @@ linters:
             - github.com/kestrel-perps/kestrel/internal/wire
             - github.com/kestrel-perps/kestrel/internal/chain
             - github.com/kestrel-perps/kestrel/internal/policy
+            - github.com/kestrel-perps/kestrel/internal/treasury
             - github.com/kestrel-perps/kestrel/internal/contracts
             - github.com/kestrel-perps/kestrel/internal/version
             - github.com/kestrel-perps/kestrel/internal/store/ledger
@@ -191,7 +195,7 @@ linters:
     paths: [node_modules]
     rules:
       - linters: [forbidigo]
-        path-except: ^internal/(order|wire|policy|chain|store/(ledger|clock|dispatch|schedule|replica/consensus)|executor/(lane|slot|check|follow))/
+        path-except: ^internal/(order|wire|policy|treasury|chain|store/(ledger|clock|dispatch|schedule|replica/consensus)|executor/(lane|slot|check|follow))/
       - linters: [forbidigo]
         path: _test\.go$
 formatters:

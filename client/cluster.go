@@ -93,6 +93,27 @@ type Lane struct {
 	NextNonce uint64    `json:"next_nonce"`
 	Balance   Amount    `json:"balance"`
 	Blocking  *Blocking `json:"blocking,omitzero"`
+	// LastsMS is how long the balance lasts at its present pace, without top-ups. It is absent while nothing is being spent.
+	LastsMS int64 `json:"lasts_ms,omitzero"`
+	// Treasury is present if the key is one.
+	Treasury *Treasury `json:"treasury,omitzero"`
+}
+
+// Funds is a lane's balance, as Lane has it.
+type Funds struct {
+	ChainID  uint64         `json:"chain_id"`
+	Signer   common.Address `json:"signer"`
+	Balance  Amount         `json:"balance"`
+	LastsMS  int64          `json:"lasts_ms,omitzero"`
+	Treasury *Treasury      `json:"treasury,omitzero"`
+}
+
+// Treasury is what a treasury key has paid on one chain.
+type Treasury struct {
+	// Paid is the wei of the top-ups that were signed in the last 24 hours.
+	Paid Amount `json:"paid"`
+	// DailyCap is its shard's part of the chain's daily_cap.
+	DailyCap Amount `json:"daily_cap"`
 }
 
 // Blocking is a lane's first unmined slot.
@@ -136,6 +157,8 @@ type Status struct {
 	Counts    Counts  `json:"counts"`
 	// History covers the last minutes of the leaders' terms, oldest first.
 	History []Second `json:"history"`
+	// Funds has each key's balance on each chain, by key.
+	Funds []Funds `json:"funds,omitzero"`
 }
 
 // Shard is one Raft group.

@@ -37,11 +37,11 @@ const cluster: {
   token: string;
   config: string;
   addresses: [Address];
-  chains: { chain_id: number; rpc: [string]; perps: Address; guard?: Address }[];
+  chains: { chain_id: number; rpc: [string]; control: string; perps: Address; guard?: Address }[];
 } = JSON.parse(readFileSync(file, "utf8"));
 const chain = cluster.chains.find((c) => c.chain_id === Number(flags.chain));
 assert(chain, `${file} has no chain ${flags.chain}`);
-export const { chain_id: chainId, perps, guard } = chain;
+export const { chain_id: chainId, perps, guard, control } = chain;
 export const [endpoint] = chain.rpc;
 export const [signer] = cluster.addresses;
 export const configFile = cluster.config;

@@ -18,11 +18,12 @@ type devCmd struct {
 	Dir   string `type:"path" default:".kestrel" env:"KESTREL_DIR" placeholder:"DIR" help:"Where the cluster lives (default: ${default}). It resumes if it exists."`
 	Shape string `placeholder:"small|brief" help:"small (the default): 3 stores, 2 signers, 3 executors, 4 keys. brief: 5, 3, 24 and 16."`
 	countFlags
-	Models []string         `name:"chain-model" placeholder:"NAME" help:"Run this model of a real chain, with its room and its other users, in place of the default three: ethereum, base, arbitrum, arbitrum-async, bsc or 9001-cut. Repeatable."`
-	RPC    []string         `name:"rpc" sep:"none" placeholder:"URL[,URL…]" help:"Use this chain in place of the simulated ones, and fund the keys yourself. Repeat it for each chain. Write env:NAME or file:PATH to keep a URL's secret out of the process list."`
-	KeyURI []string         `name:"key-uri" sep:"none" placeholder:"URI" help:"A key in a KMS or an HSM, as for 'kestrel init'. Give any file in it by its absolute path."`
-	Allow  []config.Address `placeholder:"ADDRESS" help:"Let orders call this address, with any data and any value. Repeatable."`
-	Guard  bool             `help:"Send every allowed contract's orders through a guard. With --rpc it is deployed once guard_owner in cluster.json has funds."`
+	Models   []string         `name:"chain-model" placeholder:"NAME" help:"Run this model of a real chain, with its room and its other users, in place of the default three: ethereum, base, arbitrum, arbitrum-async, bsc or 9001-cut. Repeatable."`
+	RPC      []string         `name:"rpc" sep:"none" placeholder:"URL[,URL…]" help:"Use this chain in place of the simulated ones, and fund the keys yourself. Repeat it for each chain. Write env:NAME or file:PATH to keep a URL's secret out of the process list."`
+	KeyURI   []string         `name:"key-uri" sep:"none" placeholder:"URI" help:"A key in a KMS or an HSM, as for 'kestrel init'. Give any file in it by its absolute path."`
+	Allow    []config.Address `placeholder:"ADDRESS" help:"Let orders call this address, with any data and any value. Repeatable."`
+	Guard    bool             `help:"Send every allowed contract's orders through a guard. With --rpc it is deployed once guard_owner in cluster.json has funds."`
+	Treasury bool             `help:"Add a treasury key, which tops up every other key to 5 coins once it has under 2, up to 100 a day."`
 	policyFlags
 }
 
@@ -35,6 +36,7 @@ func (c *devCmd) Run(ctx context.Context) error {
 		OnGuard: func(news string) { fmt.Println(news) },
 	}
 	options.Models, options.Confirmations, options.KeyURIs, options.Guard = c.Models, c.Confirmations, c.KeyURI, c.Guard
+	options.Treasury = c.Treasury
 	for _, address := range c.Allow {
 		options.Allow = append(options.Allow, common.Address(address))
 	}

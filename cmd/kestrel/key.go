@@ -28,11 +28,12 @@ type keyCmd struct {
 type keyFlags struct {
 	Shard                  *int   `placeholder:"N" help:"The shard that owns the key's lanes (default: the one with the fewest keys)."`
 	NamedOnly              bool   `help:"Keep the key for the orders that name it as their signer, from the tokens that list it."`
+	Treasury               bool   `help:"Make it the treasury, which tops up its shard's other keys and sends no order."`
 	KeystorePassphraseFile string `type:"path" placeholder:"FILE" help:"The passphrase of the cluster's keystore (default: secrets/passphrase or signer/passphrase, beside the configuration)."`
 }
 
 func (c *keyFlags) options() setup.KeyOptions {
-	return setup.KeyOptions{Shard: c.Shard, NamedOnly: c.NamedOnly}
+	return setup.KeyOptions{Shard: c.Shard, NamedOnly: c.NamedOnly, Treasury: c.Treasury}
 }
 
 type keyAddCmd struct {
@@ -111,7 +112,9 @@ func (*keyListCmd) Run(parent *keyCmd) error {
 	}
 	for _, key := range cluster.Keys {
 		var use string
-		if slices.Contains(cluster.NamedOnly, key.Address) {
+		if cluster.IsTreasury(key.Address) {
+			use = "treasury  "
+		} else if slices.Contains(cluster.NamedOnly, key.Address) {
 			use = "named_only  "
 		}
 		fmt.Println(strings.TrimSpace(fmt.Sprintf("%s  shard %d  %s%s", key.Address, key.Shard, use, tables.Escape(cluster.KeyURIs[key.Address]))))

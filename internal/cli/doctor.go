@@ -51,9 +51,9 @@ func (c *doctorCmd) Run(ctx context.Context) error {
 		survey := ethrpc.Try(ctx, chain.Profile, urls, chain.Policy.Contracts())
 		_, _ = fmt.Fprintf(out, "Chain %d\n", chain.ID)
 		for _, place := range slices.Sorted(maps.Keys(survey.Endpoints)) {
-			show(fmt.Sprint("endpoint ", place), append(survey.Endpoints[place], tryGuard(ctx, urls[place], &chain.Policy, cluster.Addresses())...))
+			show(fmt.Sprint("endpoint ", place), append(survey.Endpoints[place], tryGuard(ctx, urls[place], &chain.Policy, cluster.Senders())...))
 		}
-		show("all", survey.Together)
+		show("all", append(survey.Together, tryTreasury(ctx, urls, cluster.Keys, &chain.Policy.Treasury)...))
 		if survey.GasLimit > 0 {
 			perBlock := min(survey.GasLimit/orderGas, uint64(min(len(cluster.Keys)*chain.Window, chain.MaxInFlight)))
 			_, _ = fmt.Fprintf(out, "  At most %.0f orders of %d gas a second, by the blocks' gas limit and the keys. A provider's quota may allow fewer.\n",

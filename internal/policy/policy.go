@@ -45,7 +45,8 @@ type Rules struct {
 	// MaxGas bounds the gas limit of calls and of no-ops, before their marks.
 	MaxGas uint64
 	// Guard is the contract through which the calls of guarded entries go, or zero.
-	Guard common.Address
+	Guard    common.Address
+	Treasury Treasury
 }
 
 // Allow permits calls to one address.

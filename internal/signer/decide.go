@@ -59,7 +59,7 @@ func Decide(ctx context.Context, request *wire.Sign, key keys.Key, rules *policy
 func permit(request *wire.Sign, rules *policy.Rules) ([]wire.Unsigned, *wire.Refusal) {
 	for i := range request.Txs {
 		tx := &request.Txs[i]
-		err := rules.Tx(tx.Kind, tx.Call, tx.Fees)
+		err := rules.TxFrom(request.Lane.Signer, tx.Kind, tx.Call, tx.Fees)
 		if errors.Is(err, policy.ErrFees) && outbidsOwnCall(request.Lane, tx, rules) {
 			continue
 		}

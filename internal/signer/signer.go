@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -39,6 +40,7 @@ type signer struct {
 	log       *slog.Logger
 	node      *config.Node
 	keys      keyring
+	payments  payments
 	stores    *storeclient.Client
 	executors *executors
 	pending   *semaphore.Weighted
@@ -76,13 +78,20 @@ func newSigner(node *config.Node, backend Backend) (*signer, error) {
 	s.unable.Interval = 5 * time.Second
 	s.keys.stores.Paths, s.keys.stores.MaxCheckAge = node.Paths(), node.Cluster.Tuning.MaxCheckAge
 	s.stores = storeclient.New(node, func(shard int, m *wire.Message) {
-		if m.Leader != nil {
+		switch {
+		case m.Leader != nil:
 			s.executors.setReach(shard, m.Leader.Term != 0)
-		} else if m.Standing != nil {
+		case m.Standing != nil:
 			node.Heard(shard, m.Standing)
 			s.tellFitness()
+		case m.Payments != nil:
+			go s.answerPayments(shard, m.Payments) // A slow disk must not hold up the leader's other messages.
 		}
 	})
+	s.payments.path = filepath.Join(node.DataDir, paymentsFile)
+	if err := s.payments.load(); err != nil {
+		s.log.Warn("cannot read the treasury's payments, so this signer takes them from the stores", "file", s.payments.path, "error", err)
+	}
 	s.metrics = newMetrics(s.executors)
 	return s, s.keys.load(node.Cluster)
 }
@@ -167,7 +176,17 @@ func (s *signer) sign(ctx context.Context, conn *link.Conn, request *wire.Sign) 
 		working.Working = true
 		defer time.AfterFunc(workingAfter, func() { _ = conn.SendMessage(&wire.Message{Refusal: working}) }).Stop() // Like a refusal.
 	}
-	journal, refusal := Decide(ctx, request, held.key, s.rules(request.Lane.ChainID))
+	rules := s.rules(request.Lane.ChainID)
+	if Pays(request, rules) {
+		prefix, refusal := s.payments.charge(request, rules)
+		if refusal != nil {
+			s.unable.Do(func() { s.log.Warn("refused a top-up", "lane", request.Lane, "cause", refusal.Detail) })
+			s.refuse(conn, causePolicy, refusal)
+			return
+		}
+		request = prefix
+	}
+	journal, refusal := Decide(ctx, request, held.key, rules)
 	if journal != nil {
 		if s.metrics.signed(len(journal.Txs), time.Since(began)); refusal == nil && len(journal.Txs) < len(request.Txs) {
 			s.metrics.refusals.WithLabelValues(causeKeyStoreBusy).Inc()

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"strconv"
 
@@ -34,6 +36,9 @@ var (
 	rpcBudget    = describe("rpc_budget_units", "The units a second that the cluster lets itself ask of an endpoint, or 0 if no limit is known.", "chain", "endpoint")
 	rpcUse       = describe("rpc_use_units", "The units a second that the cluster uses of an endpoint.", "chain", "endpoint", "kind")
 	laneGap      = describe("lane_gap_seconds", "How long the first unmined nonce has been the first.", "chain", "signer")
+	laneLasts    = describe("lane_balance_lasts_seconds", "How long the signer's balance lasts at its present pace. It is +Inf while nothing is being spent.", "chain", "signer")
+	treasuryPaid = describe("treasury_paid_wei", "The top-ups that a treasury has signed in the last 24 hours.", "chain", "signer")
+	treasuryCap  = describe("treasury_daily_cap_wei", "The most that it may sign in that time.", "chain", "signer")
 	laneBalance  = describe("lane_balance_wei", "The signer's balance.", "chain", "signer")
 	laneHalted   = describe("lane_halted", "1 if the lane is paused because chain and journal disagree.", "chain", "signer")
 	laneHealthy  = describe("lane_healthy", "1 if the lane takes new orders.", "chain", "signer")
@@ -141,6 +146,11 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 		labels := []string{strconv.FormatUint(l.Lane.ID.ChainID, 10), l.Lane.ID.Signer.Hex()}
 		gauge(laneGap, l.BlockedFor.Seconds(), labels...)
 		gauge(laneBalance, l.Lane.Balance.Float64(), labels...)
+		gauge(laneLasts, cmp.Or(l.Lasts.Seconds(), math.Inf(1)), labels...)
+		if t := l.Treasury; t != nil {
+			gauge(treasuryPaid, t.Paid.Float64(), labels...)
+			gauge(treasuryCap, t.DailyCap.Float64(), labels...)
+		}
 		gauge(laneHalted, flag[l.Lane.Halt != ""], labels...)
 		gauge(laneHealthy, flag[l.Health == wire.Healthy], labels...)
 		gauge(laneUnmined, float64(l.Lane.Unmined()), labels...)

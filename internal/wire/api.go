@@ -272,6 +272,10 @@ type LaneView struct {
 	BlockedFor time.Duration
 	// Retired means that its key or its chain has left the configuration, with no slot open and no halt.
 	Retired bool
+	// Lasts is how long its balance lasts at its present pace, or zero if nothing is being spent.
+	Lasts time.Duration
+	// Treasury is set if its key is one.
+	Treasury *TreasuryView
 }
 
 // Second counts what happened in one second. The waits run from due to journaled.

@@ -4099,8 +4099,8 @@ func (z *LaneState) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LaneView) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Lane.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Lane")
@@ -4111,6 +4111,23 @@ func (z *LaneView) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, z.Blocking)
 	o = msgp.AppendDuration(o, z.BlockedFor)
 	o = msgp.AppendBool(o, z.Retired)
+	o = msgp.AppendDuration(o, z.Lasts)
+	if z.Treasury == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = (*packedAmount)(&z.Treasury.Paid).MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Treasury", "Paid")
+			return
+		}
+		o, err = (*packedAmount)(&z.Treasury.DailyCap).MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Treasury", "DailyCap")
+			return
+		}
+	}
 	return
 }
 
@@ -4175,6 +4192,59 @@ func (z *LaneView) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Lasts, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lasts")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Treasury = nil
+		} else {
+			if z.Treasury == nil {
+				z.Treasury = new(TreasuryView)
+			}
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Treasury")
+				return
+			}
+			for zb0003 > 0 {
+				bts, err = (*packedAmount)(&z.Treasury.Paid).UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Treasury", "Paid")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				bts, err = (*packedAmount)(&z.Treasury.DailyCap).UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Treasury", "DailyCap")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4189,7 +4259,12 @@ func (z *LaneView) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LaneView) Msgsize() (s int) {
-	s = 1 + z.Lane.Msgsize() + msgp.StringPrefixSize + len(string(z.Health)) + msgp.StringPrefixSize + len(z.Detail) + msgp.StringPrefixSize + len(z.Blocking) + msgp.DurationSize + msgp.BoolSize
+	s = 1 + z.Lane.Msgsize() + msgp.StringPrefixSize + len(string(z.Health)) + msgp.StringPrefixSize + len(z.Detail) + msgp.StringPrefixSize + len(z.Blocking) + msgp.DurationSize + msgp.BoolSize + msgp.DurationSize
+	if z.Treasury == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + (*packedAmount)(&z.Treasury.Paid).Msgsize() + (*packedAmount)(&z.Treasury.DailyCap).Msgsize()
+	}
 	return
 }
 
@@ -5317,8 +5392,8 @@ func (z *MemberReceipt) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Message) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 22
-	o = append(o, 0xdc, 0x0, 0x16)
+	// array header, size 23
+	o = append(o, 0xdc, 0x0, 0x17)
 	if z.Request == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -5516,6 +5591,32 @@ func (z *Message) MarshalMsg(b []byte) (o []byte, err error) {
 			o, err = z.Shares.Each[za0003].MarshalMsg(o)
 			if err != nil {
 				err = msgp.WrapError(err, "Shares", "Each", za0003)
+				return
+			}
+		}
+	}
+	if z.Payments == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 1
+		o = append(o, 0x91)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Payments.List)))
+		for za0004 := range z.Payments.List {
+			// array header, size 3
+			o = append(o, 0x93)
+			o, err = z.Payments.List[za0004].Slot.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Payments", "List", za0004, "Slot")
+				return
+			}
+			o, err = (*packedAmount)(&z.Payments.List[za0004].Value).MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Payments", "List", za0004, "Value")
+				return
+			}
+			o, err = z.Payments.List[za0004].At.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Payments", "List", za0004, "At")
 				return
 			}
 		}
@@ -6078,6 +6179,94 @@ func (z *Message) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Payments = nil
+		} else {
+			if z.Payments == nil {
+				z.Payments = new(Payments)
+			}
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Payments")
+				return
+			}
+			for zb0009 > 0 {
+				var zb0010 uint32
+				zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Payments", "List")
+					return
+				}
+				if zb0010 > z120873c7limitArrays {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				if cap(z.Payments.List) >= int(zb0010) {
+					z.Payments.List = (z.Payments.List)[:zb0010]
+				} else {
+					z.Payments.List = make([]Payment, zb0010)
+				}
+				for za0004 := range z.Payments.List {
+					var zb0011 uint32
+					zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Payments", "List", za0004)
+						return
+					}
+					for zb0011 > 0 {
+						bts, err = z.Payments.List[za0004].Slot.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Payments", "List", za0004, "Slot")
+							return
+						}
+						if zb0011--; zb0011 == 0 {
+							break
+						}
+						bts, err = (*packedAmount)(&z.Payments.List[za0004].Value).UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Payments", "List", za0004, "Value")
+							return
+						}
+						if zb0011--; zb0011 == 0 {
+							break
+						}
+						bts, err = z.Payments.List[za0004].At.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Payments", "List", za0004, "At")
+							return
+						}
+						if zb0011--; zb0011 == 0 {
+							break
+						}
+						for ; zb0011 > 0; zb0011-- {
+							bts, err = msgp.Skip(bts)
+							if err != nil {
+								err = msgp.WrapError(err)
+								return
+							}
+						}
+					}
+				}
+				if zb0009--; zb0009 == 0 {
+					break
+				}
+				for ; zb0009 > 0; zb0009-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -6203,6 +6392,14 @@ func (z *Message) Msgsize() (s int) {
 		s += 1 + msgp.ArrayHeaderSize
 		for za0003 := range z.Shares.Each {
 			s += z.Shares.Each[za0003].Msgsize()
+		}
+	}
+	if z.Payments == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.ArrayHeaderSize
+		for za0004 := range z.Payments.List {
+			s += 1 + z.Payments.List[za0004].Slot.Msgsize() + (*packedAmount)(&z.Payments.List[za0004].Value).Msgsize() + z.Payments.List[za0004].At.Msgsize()
 		}
 	}
 	return
@@ -8053,6 +8250,197 @@ func (z *Part) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Part) Msgsize() (s int) {
 	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Payment) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Slot.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Slot")
+		return
+	}
+	o, err = (*packedAmount)(&z.Value).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Value")
+		return
+	}
+	o, err = z.At.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "At")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Payment) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Slot.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Slot")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = (*packedAmount)(&z.Value).UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Value")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.At.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "At")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Payment) Msgsize() (s int) {
+	s = 1 + z.Slot.Msgsize() + (*packedAmount)(&z.Value).Msgsize() + z.At.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Payments) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.List)))
+	for za0001 := range z.List {
+		// array header, size 3
+		o = append(o, 0x93)
+		o, err = z.List[za0001].Slot.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "List", za0001, "Slot")
+			return
+		}
+		o, err = (*packedAmount)(&z.List[za0001].Value).MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "List", za0001, "Value")
+			return
+		}
+		o, err = z.List[za0001].At.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "List", za0001, "At")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Payments) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "List")
+			return
+		}
+		if zb0002 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.List) >= int(zb0002) {
+			z.List = (z.List)[:zb0002]
+		} else {
+			z.List = make([]Payment, zb0002)
+		}
+		for za0001 := range z.List {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "List", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				bts, err = z.List[za0001].Slot.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "List", za0001, "Slot")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				bts, err = (*packedAmount)(&z.List[za0001].Value).UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "List", za0001, "Value")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				bts, err = z.List[za0001].At.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "List", za0001, "At")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Payments) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.List {
+		s += 1 + z.List[za0001].Slot.Msgsize() + (*packedAmount)(&z.List[za0001].Value).Msgsize() + z.List[za0001].At.Msgsize()
+	}
 	return
 }
 
@@ -14533,6 +14921,67 @@ func (z *Transaction) Msgsize() (s int) {
 			s += z.Starts[za0004].Msgsize()
 		}
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *TreasuryView) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = (*packedAmount)(&z.Paid).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Paid")
+		return
+	}
+	o, err = (*packedAmount)(&z.DailyCap).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "DailyCap")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *TreasuryView) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = (*packedAmount)(&z.Paid).UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Paid")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = (*packedAmount)(&z.DailyCap).UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DailyCap")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *TreasuryView) Msgsize() (s int) {
+	s = 1 + (*packedAmount)(&z.Paid).Msgsize() + (*packedAmount)(&z.DailyCap).Msgsize()
 	return
 }
 

@@ -75,6 +75,9 @@ type Message struct {
 
 	// From the leader to an executor, in answer to a Heartbeat that has Uses.
 	Shares *Shares
+
+	// From the leader of a shard that has a treasury to a signer, which answers with its own.
+	Payments *Payments
 }
 
 // Member is a voter of a shard.

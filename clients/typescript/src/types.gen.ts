@@ -749,6 +749,20 @@ export interface Blocking {
 }
 
 /**
+ * What a treasury key has paid on one chain.
+ */
+export interface Treasury {
+  /**
+   * `paid` is the wei of the top-ups that were signed in the last 24 hours.
+   */
+  paid: bigint;
+  /**
+   * `dailyCap` is its shard's part of the chain's daily_cap.
+   */
+  dailyCap: bigint;
+}
+
+/**
  * One signer address on one chain.
  */
 export interface Lane {
@@ -812,6 +826,14 @@ export interface Lane {
   nextNonce: number;
   balance: bigint;
   blocking?: Blocking;
+  /**
+   * `lastsMs` is how long the balance lasts at its present pace, without top-ups. It is absent while nothing is being spent.
+   */
+  lastsMs?: number;
+  /**
+   * `treasury` is present if the key is one.
+   */
+  treasury?: Treasury;
 }
 
 /**
@@ -1051,6 +1073,17 @@ export interface Second {
 }
 
 /**
+ * A lane's balance, as Lane has it.
+ */
+export interface Funds {
+  chainId: number;
+  signer: Address;
+  balance: bigint;
+  lastsMs?: number;
+  treasury?: Treasury;
+}
+
+/**
  * Answers GET /v1/status. Totals cover only the shards that answered.
  */
 export interface Status {
@@ -1081,6 +1114,10 @@ export interface Status {
    * `history` covers the last minutes of the leaders' terms, oldest first.
    */
   history: Second[];
+  /**
+   * `funds` has each key's balance on each chain, by key.
+   */
+  funds?: Funds[];
 }
 
 /**

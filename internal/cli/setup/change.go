@@ -30,6 +30,7 @@ import (
 type KeyOptions struct {
 	Shard     *int
 	NamedOnly bool
+	Treasury  bool
 }
 
 // AddKey saves a key in the keystore, and appends it to the configuration, whose comments and
@@ -93,7 +94,7 @@ func appendKey(configFile string, table config.KeyFile, options KeyOptions, save
 		if key.Shard = emptiestShard(cluster); options.Shard != nil {
 			key.Shard = *options.Shard
 		}
-		table.Shard, table.NamedOnly = key.Shard, options.NamedOnly
+		table.Shard, table.NamedOnly, table.Treasury = key.Shard, options.NamedOnly, options.Treasury
 		return table, nil
 	}, save)
 	return key, err

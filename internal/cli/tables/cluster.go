@@ -18,7 +18,7 @@ import (
 // Lanes prints a line for each lane, and then explains each cause of ill health once.
 func Lanes(w io.Writer, list client.LaneList) error {
 	return write(w, func(t table) {
-		t.header("CHAIN SIGNER HOLDER EPOCH MODE HEALTH NEXT UNMINED BALANCE CEILINGS BLOCKING")
+		t.header("CHAIN SIGNER HOLDER EPOCH MODE HEALTH NEXT UNMINED BALANCE LASTS CEILINGS BLOCKING")
 		var causes explanations
 		for _, l := range list.Lanes {
 			var blocking string
@@ -26,7 +26,7 @@ func Lanes(w io.Writer, list client.LaneList) error {
 				blocking = fmt.Sprintf("nonce %d for %s (%s)", b.Nonce, time.Duration(b.ForMS)*time.Millisecond, b.Key)
 			}
 			t.row(l.ChainID, l.Signer, l.Holder, l.Epoch, l.Mode, l.Health, l.NextNonce,
-				l.NextNonce-min(l.MinedNonce, l.NextNonce), coins(l.Balance), ceilings(l.Settings), blocking)
+				l.NextNonce-min(l.MinedNonce, l.NextNonce), coins(l.Balance), lasts(l.LastsMS), ceilings(l.Settings), blocking)
 			causes.add(fmt.Sprintf("%d/%s", l.ChainID, l.Signer), withHalt(l.Diagnosis, l.Halt, l.Version), l.Changed)
 		}
 		causes.print(t)
@@ -226,6 +226,7 @@ func Status(w io.Writer, s *client.Status) error {
 		}
 		t.row()
 		t.chains(s.Chains, faults)
+		t.funds(s.Chains, s.Funds)
 	})
 }
 

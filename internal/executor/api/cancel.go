@@ -16,6 +16,9 @@ func (s *server) cancel(x *exchange) *client.Problem {
 	if refusal != nil {
 		return refusal
 	}
+	if order.IsTopUpKey(key) {
+		return fieldProblem(client.CodeForbidden, "key", "is kept for the treasury's transfers; to stop those, pause the treasury's lane")
+	}
 	doubt := s.lostItsBraces(x, key)
 	if doubt != nil && doubt.Code == client.CodeNotFound {
 		return doubt

@@ -40,7 +40,10 @@ func laneOf(shard int, view *wire.LaneView) client.Lane {
 		Settings: settingsOf(l.Mode, l.Ceilings, version{&l.SettingsVersion}), Changed: changeOf(l.Changed), Halt: l.Halt,
 		Diagnosis:  diagnose(view.Health, cmp.Or(view.Detail, l.Halt)),
 		FirstNonce: uint64(l.First), FinalNonce: uint64(l.Final), MinedNonce: uint64(l.Mined), NextNonce: uint64(l.Next),
-		Balance: client.Amount(l.Balance.Dec()),
+		Balance: client.Amount(l.Balance.Dec()), LastsMS: view.Lasts.Milliseconds(),
+	}
+	if t := view.Treasury; t != nil {
+		lane.Treasury = &client.Treasury{Paid: client.Amount(t.Paid.Dec()), DailyCap: client.Amount(t.DailyCap.Dec())}
 	}
 	if view.Blocking != "" {
 		lane.Blocking = &client.Blocking{Nonce: uint64(l.Mined), Key: view.Blocking, ForMS: view.BlockedFor.Milliseconds()}

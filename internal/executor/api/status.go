@@ -74,6 +74,7 @@ func (s *server) status(x *exchange) *client.Problem {
 		}
 	}
 	status.Executors, status.Signers, status.History = executors, signers, historyOf(answered)
+	status.Funds = fundsOf(answered)
 	status.Warnings, status.Troubles = warningsOf(answered), troublesOf(&status, answered)
 	if status.Health = client.Healthy; len(status.Warnings)+len(status.Troubles) > 0 {
 		status.Health = client.Degraded

@@ -158,7 +158,7 @@ func forbids(cluster *config.Cluster, spec *order.Spec) *client.Problem {
 			return fieldProblem(client.CodeUnknownSource, "append", "no source is named %q; the configuration has %s", feed.Source, cluster.SourceNames())
 		}
 	}
-	err := cmp.Or(chain.Policy.Call(spec.Call), chain.Policy.Gas(spec.GasLimit), chain.Policy.Route(spec))
+	err := chain.Policy.Order(spec)
 	if err == nil {
 		return nil
 	}

@@ -65,6 +65,9 @@ func (l Layout) flags() map[string]string {
 	if l.Guard {
 		flags["guard"] = "true"
 	}
+	if l.Treasury {
+		flags["treasury"] = "true"
+	}
 	if len(l.KeyURIs) > 0 {
 		flags["key-uri"] = fmt.Sprint(l.KeyURIs)
 	}
@@ -124,6 +127,9 @@ func (c *Cluster) plan(ctx context.Context, layout Layout) (plan setup.Plan, fil
 	}
 	if plan.Chains, files, err = externalChains(ctx, layout.RPC); err != nil {
 		return plan, nil, err
+	}
+	if layout.Treasury {
+		plan.Keys, plan.Configure = plan.Keys+layout.Shards, toppingUp(layout.Shards, plan.Configure)
 	}
 	if layout.Guard {
 		var owner common.Address

@@ -65,7 +65,7 @@ func (f *File) Check(path string) (*Cluster, error) {
 		c.require(key.Address != Address{}, place, "address: missing")
 		c.unique(place, "address "+common.Address(key.Address).Hex())
 		cluster.Keys = append(cluster.Keys, Key{Address: common.Address(key.Address), Shard: c.shard(place, key.Shard, cluster)})
-		if key.NamedOnly {
+		if key.NamedOnly || key.Treasury {
 			cluster.NamedOnly = append(cluster.NamedOnly, common.Address(key.Address))
 		}
 		c.keyURI(place, key, cluster)
@@ -82,6 +82,7 @@ func (f *File) Check(path string) (*Cluster, error) {
 	}
 	cluster.Revoked = c.revoked(f.Revoked)
 	c.guards(cluster)
+	c.treasuries(f, cluster)
 	c.coverage(cluster)
 	if len(c.mistakes) > 0 {
 		return nil, errors.Join(c.mistakes...)

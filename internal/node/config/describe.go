@@ -41,6 +41,9 @@ func (c *Cluster) Describe() wire.Configuration {
 			part(wire.PartFinality, chain.ID, chain.Finality()),
 			part(wire.PartProfile, chain.ID, compared(chain.Profile)),
 		)
+		if t := &chain.Policy.Treasury; len(t.Keys) > 0 {
+			told.Parts = append(told.Parts, part(wire.PartTreasury, chain.ID, []any{t.Keys, t.Below.Dec(), t.Target.Dec(), t.DailyCap.Dec()}))
+		}
 		if chain.Policy.HasGuard() {
 			told.Parts = append(told.Parts, part(wire.PartGuard, chain.ID, routes(&chain.Policy)))
 		}

@@ -92,6 +92,8 @@ type KeyFile struct {
 	URI string `toml:"uri,omitempty"`
 	// NamedOnly keeps the key for orders that name it as `signer`. Only admins, and tokens that list it, may name it.
 	NamedOnly bool `toml:"named_only,omitempty"`
+	// Treasury makes the key pay the top-ups of its shard, and send nothing else.
+	Treasury bool `toml:"treasury,omitempty"`
 }
 
 // ChainFile is a [[chain]] table. Its defaults are the preset for its ID.
@@ -152,6 +154,10 @@ type ChainFile struct {
 
 	// Guard is the address of the chain's guard. No allow entry or update call may be addressed to it.
 	Guard *Address `toml:"guard,omitempty"`
+
+	// TopUp keeps the keys funded. It is off by default, since it lets the cluster spend one more key's money. Turn it on
+	// unless something else funds them within seconds in a cascade. See journal/treasury.md.
+	TopUp *TopUpFile `toml:"top_up,omitempty"`
 
 	// Quota gives the rate limit of one endpoint, for the whole cluster.
 	Quota []QuotaFile `toml:"quota,omitempty"`

@@ -169,6 +169,15 @@ var Meanings = map[wire.WarningKind]Meaning{
 		Why:    "A source gives no bytes to append, or no new ones, so the orders that name it wait. A stop among them cannot fire.",
 		Advice: "Mend the source that the detail names, and the orders go on. If it only lacks their id, have their owner revise or cancel them.",
 	},
+	wire.FundsLow: {
+		Why:    "At its present pace a balance lasts less than an hour. A key that runs out sends nothing.",
+		Advice: "Send the chain's native coin to the address that the detail names. `kestrel lanes` shows how long each balance lasts.",
+	},
+	wire.TopUpsStopped: {
+		Urgent: true,
+		Why:    "A key is due a top-up that the treasury cannot pay, so it will run out.",
+		Advice: "Mend what the detail names: fund the treasury, resume its lane, or raise daily_cap on every host. No restart is needed.",
+	},
 	wire.FinalityStalled: {
 		Why:    "Blocks come but none becomes final, so included orders do not end.",
 		Advice: "Compare the endpoints' finalized block with a block explorer's, and replace one that is stuck. If the chain itself has stopped finalizing, wait.",

@@ -110,6 +110,7 @@ func (l *Leader) observation(s *session, seen *wire.Observation) {
 				l.schedule.Followed(c.queue, seen.Loads, from, l.now)
 				c.looks.followed(seen, c.state.Cursor, l.now.Monotonic)
 				c.answered(seen, answer.Stopped, l.now.Monotonic)
+				l.creditTopUps(c, seen)
 				l.observed(c, s, *answer)
 			}
 		})
@@ -299,6 +300,9 @@ func (l *Leader) tellFollower(c *chainState, followed ledger.Followed) {
 	m.Idle = m.Idle && !wanted.InOrder // An undone order waits for finality.
 	if !wanted.Certain || len(m.Unstarted) > 0 {
 		m.Accounts, m.Idle, m.Clear = wire.Fingerprint{}, false, false
+	}
+	if c.topUps.awaitsBalances() {
+		m.Accounts = wire.Fingerprint{}
 	}
 	l.tellBook(c, m)
 	c.looks.toldAt = l.now.Monotonic

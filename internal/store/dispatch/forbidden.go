@@ -63,10 +63,10 @@ func (p permit) broken(spec *order.Spec) error {
 		return &policy.Violation{Field: "signer", Rule: spec.Signer.Hex() + " has left the configuration"}
 	case p.gone:
 		return &policy.Violation{Field: "chain_id", Rule: fmt.Sprintf("chain %d has left the configuration", spec.ChainID)}
-	case p.rules == nil:
+	case p.rules == nil || order.IsTopUpKey(spec.Key):
 		return nil
 	}
-	return cmp.Or(p.rules.Call(spec.Call), p.rules.Gas(spec.GasLimit), p.rules.Route(spec))
+	return p.rules.Order(spec)
 }
 
 func unsigned(o *order.Order) bool { return o != nil && o.State <= order.Queued }

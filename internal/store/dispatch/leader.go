@@ -131,6 +131,9 @@ type Leader struct {
 	leap       leap
 	// undoneAt is when undone orders are next looked for.
 	undoneAt time.Duration
+	// fundsAt is when balances were last reviewed.
+	fundsAt  time.Duration
+	payments payments
 }
 
 // session is one connected node.
@@ -168,6 +171,8 @@ func New(cfg Config, state *ledger.Ledger, host Host, term uint64, now Clock) *L
 		l.propose(ledger.Op{Restarted: true, RestartedIn: term}, func(ledger.Outcome) {})
 	}
 	l.addOwnLanes()
+	l.fundsAt = now.Monotonic - fundsPeriod
+	l.reviewFunds()
 	l.reviewSymptoms() // Its first answer may come before its first tick.
 	return l
 }
@@ -214,6 +219,8 @@ func (l *Leader) Receive(peer Peer, m *wire.Message, now Clock) {
 		l.compareFiles()
 	case m.Journal != nil && s.Role == pki.Signer:
 		l.journal(m.Journal)
+	case m.Payments != nil && s.Role == pki.Signer:
+		l.hearPayments(m.Payments)
 	case m.Heartbeat != nil && s.Role != pki.Operator:
 		s.pulse = m.Heartbeat
 		if s.Send(&wire.Message{Stamp: new(l.stamp())}); executor {
@@ -293,6 +300,7 @@ func (l *Leader) tick() {
 	l.reviewNeighbours()
 	l.reviewUndone()
 	l.reviewCarriers()
+	l.reviewFunds()
 	l.showCommit(false)
 	l.history.roll(l.now)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 	"github.com/kestrel-perps/kestrel/internal/store/schedule"
+	"github.com/kestrel-perps/kestrel/internal/treasury"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
@@ -56,7 +57,10 @@ type chainState struct {
 	lanes    []*laneState
 	progress progress
 	following
-	queue *schedule.Chain
+	queue  *schedule.Chain
+	topUps topUps
+	// unpaidFor is how long a top-up that is due has been held up.
+	unpaidFor time.Duration
 }
 
 type laneState struct {
@@ -73,6 +77,7 @@ type laneState struct {
 	reviewedIn uint64
 	stream
 	queue *schedule.Lane
+	pace  treasury.Pace
 }
 
 // trackLanes starts to track the ledger's lanes that are new.

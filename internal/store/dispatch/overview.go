@@ -99,7 +99,7 @@ func (l *Leader) lanesHealth(c *chainState) wire.Health {
 
 func (l *Leader) laneView(ln *laneState) wire.LaneView {
 	state, chain := ln.state, ln.chain.state
-	view := wire.LaneView{Lane: *state, Detail: cmp.Or(state.Halt, chain.Halt)}
+	view := wire.LaneView{Lane: *state, Detail: cmp.Or(state.Halt, chain.Halt), Lasts: ln.lasts(), Treasury: l.treasuryView(ln)}
 	view.Health = cmp.Or(modeHealth(view.Detail, state.ModeOn(chain)), l.leaseHealth(&ln.lease))
 	switch view.Retired = ln.retired() && view.Detail == ""; {
 	case view.Retired:

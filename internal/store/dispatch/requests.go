@@ -80,7 +80,7 @@ func (l *Leader) admit(in []wire.Submission, token string) (out []ledger.Submiss
 		if i%prefetch.Run == 0 {
 			l.ledger.Fetch(out[i:])
 		}
-		if submission.Refused || submission.Spec == nil || submission.Spec.Priority >= order.Priorities {
+		if submission.Refused || submission.Spec == nil || submission.Spec.Priority >= order.Priorities || order.IsTopUpKey(submission.Spec.Key) {
 			out[i].Refusal = wire.Forbidden
 		} else if out[i].Refusal = l.room(submission.Spec, token); out[i].Refusal != 0 && l.ledger.Order(submission.Spec.Key) == nil {
 			refused = append(refused, wire.Result{Status: out[i].Refusal})

@@ -33,6 +33,8 @@ type Lane struct {
 	guard        common.Address
 	// NamedOnly means that it sends only the orders that name it.
 	NamedOnly bool
+	// Treasury means that it sends only top-ups.
+	Treasury bool
 
 	state *order.Lane
 	chain *Chain

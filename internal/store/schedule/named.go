@@ -19,6 +19,9 @@ const (
 func (t *Ticket) named() bool { return t.order.Spec.Exclusive && t.order.Spec.Signer != nil }
 
 func (ln *Lane) bars(t *Ticket) bool {
+	if ln.Treasury {
+		return !order.IsTopUpKey(t.order.Spec.Key)
+	}
 	return ln.NamedOnly && t.order.Spec.Signer == nil || t.guarded() && t.guard != ln.guard
 }
 

@@ -97,13 +97,20 @@ function blocking({ blocking, health }: Lane): Child[] {
   return [orderLink(blocking.key, `nonce ${blocking.nonce}`), ` for ${duration(blocking.forMs)}`];
 }
 
+function treasury(lane: Lane): Child[] {
+  if (!lane.treasury) return [];
+  const { paid, dailyCap } = lane.treasury;
+  return [h("div", { class: "muted" }, `treasury: paid ${coins(paid)} of ${coins(dailyCap)} coins in 24 h`)];
+}
+
 const laneColumns: Column<Lane>[] = [
   ["Health", health],
   ["Chain", (lane) => String(lane.chainId)],
-  ["Signer", (lane) => code(lane.signer)],
+  ["Signer", (lane) => [code(lane.signer), ...treasury(lane)]],
   ["Holder", (lane) => [lane.holder || "none", h("span", { class: "muted" }, ` epoch ${lane.epoch}`)]],
   ["Mode", mode],
   ["Balance, coins", (lane) => coins(lane.balance), "number"],
+  ["Lasts", (lane) => (lane.lastsMs ? duration(lane.lastsMs) : ""), "number"],
   ["Next nonce", (lane) => String(lane.nextNonce), "number"],
   ["Unmined", (lane) => count(Math.max(lane.nextNonce - lane.minedNonce, 0)), "number"],
   ["Blocked by", (lane) => [...blocking(lane), lane.detail && h("div", { class: "muted" }, lane.detail)], "prose"],

@@ -19,8 +19,11 @@ export const plural = (n: number, noun: string) => `${count(n)} ${noun}${n === 1
 export const clock = (at: Date) => at.toISOString().slice(11, 19);
 export const instant = (at?: Date) => at?.toISOString().replace("T", " ").replace("Z", " UTC");
 
+const dayMs = 86_400_000;
+
 export function duration(ms: number): string {
   if (ms < 1000) return `${Math.round(ms)} ms`;
   if (ms < 100_000) return `${(ms / 1000).toFixed(1)} s`;
+  if (ms >= 2 * dayMs) return `${Math.floor(ms / dayMs)} days`;
   return ms < 6_000_000 ? `${Math.round(ms / 60_000)} min` : `${(ms / 3_600_000).toFixed(1)} h`;
 }

@@ -1,0 +1,79 @@
+package signer
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
+
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/policy"
+	"github.com/kestrel-perps/kestrel/internal/signer/keys"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+var payee = common.Address{7}
+
+func asTreasury() *policy.Rules {
+	r := *rules
+	r.Guard = common.Address{8}
+	r.Treasury = policy.Treasury{Keys: []common.Address{lane.Signer}, Payees: []common.Address{payee}, DailyCap: uint256.Int{10}}
+	return &r
+}
+
+// transfers asks for so many of 5 wei.
+func transfers(first order.Nonce, count int) *wire.Sign {
+	sign := request(1, count)
+	for i := range sign.Txs {
+		sign.Txs[i].Nonce, sign.Txs[i].Call = first+order.Nonce(i), order.Call{To: payee, Value: uint256.Int{5}}
+	}
+	return sign
+}
+
+func TestATreasurySignsOnlyTransfersToTheClustersKeys(t *testing.T) {
+	wei := uint256.Int{1}
+	for name, call := range map[string]order.Call{
+		"an allowed call": request(1, 1).Txs[0].Call, "a stranger": {To: contract, Value: wei}, "the guard": {To: asTreasury().Guard, Value: wei},
+		"data": {To: payee, Value: wei, Data: []byte{1}}, "no value": {To: payee},
+	} {
+		sign := transfers(0, 2)
+		sign.Txs[1].Call = call
+		if journal, refusal := Decide(t.Context(), sign, keys.Local(private), asTreasury()); len(journal.Txs) != 1 || !refusal.Forbidden {
+			t.Errorf("%s: got %+v", name, refusal)
+		}
+	}
+}
+
+func TestNeitherARestartNorAnotherSignerRenewsTheCap(t *testing.T) {
+	first, second := &payments{path: filepath.Join(t.TempDir(), paymentsFile)}, &payments{path: filepath.Join(t.TempDir(), paymentsFile)}
+	if prefix, _ := first.charge(transfers(0, 3), asTreasury()); len(prefix.Txs) != 2 {
+		t.Fatalf("%d transfers pass", len(prefix.Txs))
+	}
+	must.Get(second.exchange(must.Get(first.exchange(&wire.Payments{}))))
+	for _, path := range []string{first.path, second.path} {
+		restarted := &payments{path: path}
+		must.Do(t, restarted.load())
+		if _, refusal := restarted.charge(transfers(2, 1), asTreasury()); refusal == nil || !strings.Contains(refusal.Detail, "daily cap") {
+			t.Errorf("a third transfer: got %+v", refusal)
+		}
+		repair := transfers(1, 2)
+		repair.Txs[0].Kind, repair.Txs[1].Kind = order.FeeBump, order.Noop
+		if prefix, refusal := restarted.charge(repair, asTreasury()); prefix != repair {
+			t.Errorf("a bump and a no-op: got %+v", refusal)
+		}
+	}
+}
+
+func TestNoTransferIsSignedUnlessItIsOnDisk(t *testing.T) {
+	p := &payments{path: filepath.Join(t.TempDir(), paymentsFile)}
+	must.Do(t, os.Mkdir(p.path, 0o700))
+	for range 2 {
+		if prefix, _ := p.charge(transfers(0, 1), asTreasury()); prefix != nil {
+			t.Error("it passes")
+		}
+	}
+}

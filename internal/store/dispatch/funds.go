@@ -1,0 +1,135 @@
+package dispatch
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/store/ledger"
+	"github.com/kestrel-perps/kestrel/internal/treasury"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+const (
+	fundsPeriod = 250 * time.Millisecond
+	// A balance is low if it lasts less than lowFunds.
+	lowFunds = time.Hour
+	// unpaidPatience is how long a top-up may be held up without a warning. It covers an election or a change of holder.
+	unpaidPatience = 5 * time.Second
+)
+
+// noteSpending counts a transaction that has been mined. A top-up only moves money between the cluster's keys.
+func (l *Leader) noteSpending(change ledger.Change) {
+	old, o := change.Old, change.New
+	if old == nil || old.Inclusion != nil || o.Inclusion == nil || !o.OwnsSlot() || order.IsTopUpKey(o.Spec.Key) {
+		return
+	}
+	spent := o.Inclusion.Fee.Float64()
+	if o.Inclusion.Outcome == order.CallSucceeded {
+		spent += o.Spec.Call.Value.Float64()
+	}
+	if ln := l.lanes[o.Slot().Lane]; ln != nil {
+		ln.pace.Spend(spent)
+	}
+}
+
+func (l *Leader) reviewFunds() {
+	passed := l.now.Monotonic - l.fundsAt
+	if passed < fundsPeriod {
+		return
+	}
+	l.fundsAt = l.now.Monotonic
+	var warnings []wire.Warning
+	for _, c := range l.chains {
+		for _, ln := range c.lanes {
+			ln.pace.Pass(passed)
+		}
+		why := l.reviewTopUps(c)
+		c.unpaidFor += passed
+		if why == "" {
+			c.unpaidFor = 0
+		} else if c.unpaidFor >= unpaidPatience {
+			warnings = append(warnings, wire.Warning{Kind: wire.TopUpsStopped, ChainID: c.state.ID, Detail: why})
+		}
+		if low := c.lowFunds(); low != "" {
+			warnings = append(warnings, wire.Warning{Kind: wire.FundsLow, ChainID: c.state.ID, Detail: low})
+		}
+	}
+	l.tellPayments()
+	l.warnings.Set("funds", warnings...)
+}
+
+// lasts returns how long a lane's balance lasts, or zero if nothing is being spent. A treasury's goes at the pace of all its keys.
+func (ln *laneState) lasts() time.Duration {
+	perSecond := 0.0
+	for _, other := range ln.chain.lanes {
+		if t := &ln.chain.topUps; other == ln || t.pays() && t.payer == ln {
+			perSecond += other.pace.PerSecond()
+		}
+	}
+	return treasury.Lasts(ln.state.Balance, perSecond)
+}
+
+// lowFunds names the balance that runs out first, if that is soon. A key that the treasury keeps funded does not run out.
+func (c *chainState) lowFunds() string {
+	var first *laneState
+	soonest, low := lowFunds, 0
+	for _, ln := range c.lanes {
+		keptFunded := c.topUps.pays() && c.unpaidFor < unpaidPatience && ln != c.topUps.payer
+		lasts := ln.lasts()
+		if lasts == 0 || lasts >= lowFunds || keptFunded || !ln.inService() {
+			continue
+		}
+		low++
+		if lasts < soonest {
+			first, soonest = ln, lasts
+		}
+	}
+	if first == nil {
+		return ""
+	}
+	whose := first.id.Signer.Hex()
+	if first == c.topUps.payer {
+		whose = "the treasury " + whose
+	}
+	text := fmt.Sprintf("%s has %s coins, which last about %s", whose, order.Coins(first.state.Balance.ToBig()), soonest)
+	if low > 1 {
+		text += fmt.Sprintf(", and is the first of %d to run out within an hour", low)
+	}
+	return text
+}
+
+// whyUnpaid says what keeps a treasury from a top-up that is due, or "". unable means that its lane cannot begin one.
+func (l *Leader) whyUnpaid(c *chainState, short treasury.Shortage, unable bool) string {
+	t := &c.topUps
+	name := "the treasury " + t.payer.id.Signer.Hex()
+	switch {
+	case short == treasury.OfCap:
+		return fmt.Sprintf("%s has reached its daily cap of %s coins", name, order.Coins(t.rules.DailyCap.ToBig()))
+	case short == treasury.OfFunds:
+		return fmt.Sprintf("%s has only %s coins", name, order.Coins(t.payer.state.Balance.ToBig()))
+	case unable:
+		return fmt.Sprintf("the lane of %s is %s", name, l.laneView(t.payer).Health)
+	}
+	for _, o := range t.open {
+		switch waited := l.now.Wall.Std().Sub(o.AcceptedAt.Std()); {
+		case o.rests(l.now.Wall):
+			return fmt.Sprintf("%s, to %s, has failed: %s", o.Spec.Key, o.Spec.Call.To, o.Failure.Detail)
+		case unsigned(o.Order) && o.LastCheck != nil:
+			return fmt.Sprintf("%s is not signed: %s", o.Spec.Key, o.LastCheck.Failure.Detail)
+		case o.State < order.Included && waited > max(stallPatience, stallBlocks*c.profile.BlockTime):
+			return fmt.Sprintf("%s is still %s after %s", o.Spec.Key, o.State, waited.Round(time.Second))
+		}
+	}
+	return ""
+}
+
+// treasuryView is nil for a lane that is no treasury's.
+func (l *Leader) treasuryView(ln *laneState) *wire.TreasuryView {
+	t := &ln.chain.topUps
+	if ln != t.payer {
+		return nil
+	}
+	paid, _ := l.payments.Paid(ln.nextSlot())
+	return &wire.TreasuryView{Paid: paid, DailyCap: t.rules.DailyCap}
+}

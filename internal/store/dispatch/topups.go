@@ -1,0 +1,277 @@
+package dispatch
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/node/pki"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/policy"
+	"github.com/kestrel-perps/kestrel/internal/store/ledger"
+	"github.com/kestrel-perps/kestrel/internal/treasury"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// A top-up is an urgent order with one try, which the leader submits in the treasury's name. The ledger knows nothing special
+// of it. Their keys are numbered in turn, which is how the next leader finds them. See journal/treasury.md.
+
+const (
+	// topUpPatience is how long a top-up may stay unsigned before it is withdrawn, and planned afresh if it is still due.
+	topUpPatience = time.Minute
+	// longestMiss is how many top-ups in a row a lost history may have begun in vain, and still have the next found at once.
+	longestMiss = 256
+	// paymentsPeriod is how often the signers' books are compared with the leader's while nothing changes.
+	paymentsPeriod = 10 * time.Second
+)
+
+// payments is the leader's book, which it and the signers merge into each other's.
+type payments struct {
+	treasury.Book
+	// heard means that a signer has answered in this term. Only signers know what a lost history has paid.
+	heard  bool
+	tellAt time.Duration
+}
+
+// topUps are those of one chain.
+type topUps struct {
+	// payer is the treasury's lane and rules are its own, or both are nil.
+	payer *laneState
+	rules *policy.Treasury
+	// next is the first number that may be free. It is zero until the ledger has been searched.
+	next int
+	// open have not ended, or have paid what no balance shows yet.
+	open []*topUp
+	// soughtIn is the generation whose lost top-ups have been found.
+	soughtIn  uint64
+	proposing bool
+}
+
+type topUp struct {
+	*order.Order
+	// credited is the block in which it stood when its payee's balance was last read.
+	credited order.BlockRef
+}
+
+// uncredited reports whether it has paid, and its payee's balance has not been read since.
+func (t *topUp) uncredited() bool {
+	return t.Inclusion != nil && t.Inclusion.Outcome == order.CallSucceeded && t.Inclusion.Block != t.credited
+}
+
+// rests reports whether it has lately failed its check, as the next to that key would.
+func (t *topUp) rests(now order.Time) bool {
+	return t.State == order.Failed && t.Failure.Reason == order.SimulationReverted && now < t.EndedAt.Add(topUpPatience)
+}
+
+func (l *Leader) notePayments(list ...wire.Payment) {
+	if l.payments.Merge(l.now.Wall, list...) {
+		l.payments.tellAt = 0
+	}
+}
+
+func (l *Leader) hearPayments(told *wire.Payments) {
+	l.payments.heard = true
+	l.notePayments(told.List...)
+}
+
+func (l *Leader) tellPayments() {
+	p := &l.payments
+	if p.heard && l.now.Monotonic < p.tellAt || !slices.ContainsFunc(l.chains, func(c *chainState) bool { return c.topUps.payer != nil }) {
+		return
+	}
+	p.tellAt = l.now.Monotonic + paymentsPeriod
+	message := &wire.Message{Payments: &wire.Payments{List: p.Payments()}}
+	for _, s := range l.sessions {
+		if s.Role == pki.Signer {
+			s.Send(message)
+		}
+	}
+}
+
+// findTreasury takes a chain's treasury from this store's file.
+func (l *Leader) findTreasury(c *chainState) {
+	c.topUps.payer, c.topUps.rules = nil, nil
+	rules := l.permit(c).rules
+	for _, ln := range c.lanes {
+		ln.queue.Treasury = rules != nil && rules.Treasury.Has(ln.id.Signer)
+		if ln.queue.Treasury && l.ledger.Version() >= 6 {
+			c.topUps.payer, c.topUps.rules = ln, &rules.Treasury
+		}
+	}
+}
+
+// topUpKey returns the first key from a number on that belongs to this shard, and the number after it.
+func (l *Leader) topUpKey(c *chainState, from int) (key string, next int) {
+	for next = from; key == "" || order.ShardOf(key, l.cfg.Shards) != l.cfg.Shard; next++ {
+		key = order.TopUpKey(c.state.ID, next)
+	}
+	return key, next
+}
+
+// firstRecentTopUp returns the number of the first that was begun in the last two days. An older one was signed or withdrawn over a day ago.
+func (l *Leader) firstRecentTopUp(c *chainState) int {
+	const most = 1 << 30
+	return 1 + sort.Search(most, func(i int) bool {
+		key, _ := l.topUpKey(c, i+1)
+		o := l.ledger.Order(key)
+		return o == nil || o.AcceptedAt.Add(2*treasury.Day) > l.now.Wall
+	})
+}
+
+// readTopUps brings a chain's open top-ups up to date, and enters those that are signed in the book.
+func (l *Leader) readTopUps(c *chainState) {
+	t := &c.topUps
+	if t.next == 0 {
+		t.next = l.firstRecentTopUp(c)
+	}
+	for key, next := l.topUpKey(c, t.next); l.ledger.Order(key) != nil; key, next = l.topUpKey(c, next) {
+		t.open, t.next = append(t.open, &topUp{Order: l.ledger.Order(key)}), next
+	}
+	var signed []wire.Payment
+	for _, o := range t.open {
+		o.Order = l.ledger.Order(o.Spec.Key)
+		if o.HasSlot() {
+			signed = append(signed, wire.Payment{Slot: o.Slot(), Value: o.Spec.Call.Value, At: o.Attempts[0].At})
+		}
+	}
+	l.notePayments(signed...)
+	t.open = slices.DeleteFunc(t.open, func(o *topUp) bool { return o.Ended() && !o.uncredited() && !o.rests(l.now.Wall) })
+}
+
+// awaitsBalances reports whether the follower must read every account, though their fingerprint may match.
+func (t *topUps) awaitsBalances() bool { return slices.ContainsFunc(t.open, (*topUp).uncredited) }
+
+// creditTopUps takes an observation that the ledger has applied.
+func (l *Leader) creditTopUps(c *chainState, seen *wire.Observation) {
+	for _, o := range c.topUps.open {
+		read := seen.At == c.state.Cursor && slices.ContainsFunc(seen.Accounts, func(a wire.Account) bool { return a.Signer == o.Spec.Call.To })
+		o.Order = l.ledger.Order(o.Spec.Key)
+		if o.Inclusion != nil && (read || !l.payee(c, o).isConfigured()) {
+			o.credited = o.Inclusion.Block
+		}
+	}
+}
+
+// payee returns the lane that a top-up pays. It is nil for one of a lost history, whose call is unknown.
+func (l *Leader) payee(c *chainState, o *topUp) *laneState {
+	return l.lanes[order.LaneID{ChainID: c.state.ID, Signer: o.Spec.Call.To}]
+}
+
+func (ln *laneState) isConfigured() bool { return ln != nil && ln.configured }
+
+// inService reports whether a lane, which may be nil, is meant to send. One that is halted may have lost its key to a thief.
+func (ln *laneState) inService() bool {
+	return ln.isConfigured() && ln.state.Started && ln.state.Key == order.Usable && ln.state.ModeOn(ln.chain.state) == order.Active
+}
+
+// staleTopUps returns the keys of the unsigned ones that should no longer go as they are. Nobody would replay one that a recovery holds.
+func (l *Leader) staleTopUps(c *chainState) (keys []string) {
+	for _, o := range c.topUps.open {
+		late := o.AcceptedAt.Add(topUpPatience) < l.now.Wall
+		if unsigned(o.Order) && o.Failure == nil && (late || o.Hold != 0 || !l.payee(c, o).inService()) {
+			keys = append(keys, o.Spec.Key)
+		}
+	}
+	return keys
+}
+
+// lostTopUps returns the free keys up to the last that a lost history has run. A cancellation looks each up, and so confirms it or bars it.
+func (l *Leader) lostTopUps(c *chainState) []string {
+	t := &c.topUps
+	if t.soughtIn == l.ledger.Generation() {
+		return nil
+	}
+	var keys, lost []string
+	for key, next := l.topUpKey(c, t.next); len(keys) < len(lost)+longestMiss; key, next = l.topUpKey(c, next) {
+		keys = append(keys, key)
+		if l.ledger.HasLostCalls(key) {
+			lost = keys
+		}
+	}
+	if lost == nil {
+		t.soughtIn = l.ledger.Generation()
+	}
+	return lost
+}
+
+// planTopUps returns the transfers that a chain's treasury should begin.
+func (l *Leader) planTopUps(c *chainState) ([]order.Call, treasury.Shortage) {
+	t := &c.topUps
+	purse := treasury.Purse{Balance: t.payer.state.Balance, CapLeft: l.payments.Left(t.payer.nextSlot(), t.rules.DailyCap)}
+	awaited := map[*laneState]bool{}
+	for _, o := range t.open {
+		purse.Promise(o.Order)
+		if o.State < order.Included || o.uncredited() || o.rests(l.now.Wall) {
+			awaited[l.payee(c, o)] = true
+		}
+	}
+	var paces []*treasury.Pace
+	shared := 0
+	for _, ln := range c.lanes {
+		paces = append(paces, &ln.pace)
+		if ln.inService() && !ln.queue.NamedOnly {
+			shared++
+		}
+	}
+	perCall := treasury.PerCall(paces)
+	var keys []treasury.Key
+	for _, ln := range c.lanes {
+		if ln == t.payer || awaited[ln] || !ln.inService() || !l.ledger.NextNonceFree(ln.id) {
+			continue
+		}
+		calls := float64(ln.state.Unmined())
+		if !ln.queue.NamedOnly {
+			calls += float64(c.queue.Queued()) / float64(shared)
+		}
+		keys = append(keys, treasury.Key{Address: ln.id.Signer, Balance: ln.state.Balance, PerSecond: ln.pace.PerSecond(), Due: calls * perCall})
+	}
+	return treasury.Plan(t.rules, purse, keys)
+}
+
+func (ln *laneState) nextSlot() order.Slot { return order.Slot{Lane: ln.id, Nonce: ln.state.Next} }
+
+// pays reports whether the chain has top-ups.
+func (t *topUps) pays() bool { return t.payer != nil && !t.rules.DailyCap.IsZero() }
+
+// reviewTopUps withdraws or begins a chain's top-ups. It returns why one that is due cannot be paid, or "".
+func (l *Leader) reviewTopUps(c *chainState) string {
+	t := &c.topUps
+	l.findTreasury(c)
+	if t.payer == nil && t.next == 0 || l.ledger.Recovering() || !l.trusted() {
+		return ""
+	}
+	l.readTopUps(c)
+	if stale := append(l.staleTopUps(c), l.lostTopUps(c)...); stale != nil {
+		l.proposeTopUps(t, ledger.Op{Cancel: stale})
+	}
+	if !t.pays() {
+		return ""
+	}
+	transfers, short := l.planTopUps(c)
+	able := t.payer.inService() && t.payer.queue.Health == wire.Healthy && l.payments.heard && !l.catchesUp(c)
+	if able && len(transfers) > 0 {
+		l.proposeTopUps(t, l.submitTopUps(c, transfers))
+	}
+	return l.whyUnpaid(c, short, len(transfers) > 0 && !able)
+}
+
+func (l *Leader) submitTopUps(c *chainState, transfers []order.Call) (op ledger.Op) {
+	number := c.topUps.next
+	for _, call := range transfers {
+		spec := &order.Spec{ChainID: c.state.ID, Call: call, Signer: new(c.topUps.payer.id.Signer), Priority: order.Urgent, Once: true}
+		spec.Key, number = l.topUpKey(c, number)
+		op.Submit = append(op.Submit, ledger.Submission{Spec: spec})
+	}
+	return op
+}
+
+// byTreasury stands for the token in a top-up's record. No token's name has a space.
+const byTreasury = "the treasury"
+
+// proposeTopUps drops an operation that was planned before the last one had been applied.
+func (l *Leader) proposeTopUps(t *topUps, op ledger.Op) {
+	if !t.proposing {
+		t.proposing, op.By = true, byTreasury
+		l.propose(op, func(ledger.Outcome) { t.proposing = false })
+	}
+}
