@@ -51,6 +51,8 @@ type conditions struct {
 	price             int64
 	baseFee, gasLimit uint64
 	funds             [maxKeys]uint64
+	// withdrawn is taken from what a key has received.
+	withdrawn [maxKeys]uint64
 	// denied keys have no rights on the exchange.
 	denied [maxKeys]bool
 	// tradesOnce means that the exchange ignores all but the first trade of a transaction.
@@ -103,14 +105,17 @@ type block struct {
 	tickets    tickets
 	nonces     [maxKeys]order.Nonce
 	spent      [maxKeys]uint64
-	receipts   []*receipt
+	// received is what each key has been sent by another.
+	received [maxKeys]uint64
+	receipts []*receipt
 	// bids are the crowd's transactions, in their order, and lift is how many times the lowest base fee the block costs.
 	bids []bid
 	lift float64
 }
 
 func (b *block) balance(key int) uint64 {
-	return b.conditions.funds[key] - min(b.spent[key], b.conditions.funds[key])
+	funds := b.conditions.funds[key] + b.received[key]
+	return funds - min(b.spent[key]+b.conditions.withdrawn[key], funds)
 }
 
 func (b *block) ancestor(number uint64) *block {
@@ -160,6 +165,9 @@ func (b *block) include(tx *transaction) {
 	} else if tx.call.To == exchange {
 		r.gas = tradeGas
 		b.spent[key] += tx.call.Value.Uint64()
+	} else if tx.paysKey() {
+		b.spent[key] += tx.call.Value.Uint64()
+		b.received[keyOf(tx.call.To)] += tx.call.Value.Uint64()
 	}
 	r.gas += listed
 	r.fee = r.gas * (b.BaseFee + b.tip(tx))
@@ -286,7 +294,7 @@ func (c *modelChain) open(parent *block) *block {
 	b := &block{parent: parent, conditions: c.conditions, lift: c.liftAfter(parent)}
 	if parent != nil {
 		b.Number, b.Parent, b.market, b.nonces, b.spent = parent.Number+1, parent.Hash, parent.market, parent.nonces, parent.spent
-		b.tickets = parent.tickets
+		b.tickets, b.received = parent.tickets, parent.received
 	}
 	b.minedAt, b.Time = c.w.now, uint64(c.w.wall().Std().Unix())
 	b.BaseFee, b.GasLimit, b.market.price = c.feeAfter(parent), c.gasLimit, c.price
@@ -347,6 +355,7 @@ func (c *modelChain) mine(evenIfEmpty bool) {
 	if evenIfEmpty || b.GasUsed > 0 || b.nonces != c.head.nonces {
 		c.head = c.seal(b)
 		c.w.checker.mined(c, b)
+		c.w.checker.auditTransfers(b)
 		c.w.logf("chain %d makes block %d: base fee %d, least tip %d, gas %d of %d, nonces %v", c.ID, b.Number, b.BaseFee, c.tipFloor, b.GasUsed, b.GasLimit, b.nonces[:c.w.keys])
 	}
 }

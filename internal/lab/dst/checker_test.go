@@ -244,7 +244,9 @@ func (k *checker) checkOf(tx *wire.Unsigned, at order.BlockRef, h *heldLane) mad
 	if spec.Trigger != nil && tx.Kind == order.Original {
 		needs(spec.Trigger.Probe.Data)
 	}
-	if simulates(spec) && (tx.Kind == order.Original || !spec.SkipSimulate) {
+	if isTransfer(spec.Call) {
+		needs(transferName(spec.Call))
+	} else if simulates(spec) && (tx.Kind == order.Original || !spec.SkipSimulate) {
 		needs(spec.Call.Data)
 		if tx.Kind != order.Noop {
 			needs(tx.Call.Data)

@@ -260,6 +260,10 @@ func (h *heldLane) Read(id uint64, at order.BlockRef, queries []chain.Query) {
 		h.read(endpoint.Check, at, queries, h.w.tuning.MaxCheckAge, func(answers []chain.Answer) {
 			answers = h.completeCalls(answers, at, queries)
 			for i := range answers {
+				if call := queries[i].Call; answers[i].Status == chain.Answered && isTransfer(call) {
+					made := read{at.Hash, string(transferName(call))}
+					h.reads[made] = max(h.reads[made], began)
+				}
 				if answers[i].Status != chain.Answered || len(queries[i].Call.Data) == 0 {
 					continue
 				}

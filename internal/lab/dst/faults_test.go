@@ -215,7 +215,7 @@ func (w *world) partition() {
 func (w *world) drawWorld() {
 	const ms = time.Millisecond
 	w.shape = shape{
-		storeCount: pick(w, 3, 3, 3, 3, 5), signerCount: pick(w, 1, 2), executorCount: pick(w, 1, 2, 2, 3), keys: pick(w, 1, 1, 2, 2, 3, maxKeys),
+		storeCount: pick(w, 3, 3, 3, 3, 5), signerCount: pick(w, 1, 2), executorCount: pick(w, 1, 2, 2, 3), keys: max(w.keys, pick(w, 1, 1, 2, 2, 3, maxKeys)),
 		inFlight: pick(w, 2, 16, 5000), savePeriod: pick(w, 100*ms, 500*ms, 3000*ms), gossip: w.chance(0.5),
 	}
 	w.tuning.MaxQueued = pick(w, 10, 1000, 1000)
@@ -289,6 +289,11 @@ func (w *world) drawFaults() (deck []fault) {
 func (w *world) storm() {
 	w.drawWorld()
 	w.found()
+	w.weather()
+}
+
+// weather is a storm in a world that has been founded.
+func (w *world) weather() {
 	spans := []time.Duration{4 * time.Second, 8 * time.Second, 8 * time.Second, 16 * time.Second}
 	if *ofEndpoints {
 		spans = []time.Duration{8 * time.Second, 16 * time.Second, 35 * time.Second}

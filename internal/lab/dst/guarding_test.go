@@ -113,7 +113,7 @@ func (r *receipt) members() (members []wire.MemberReceipt) {
 
 // effects returns the calls that a receipt's transaction has made with success.
 func (r *receipt) effects() (effects []order.Call) {
-	if r.call.To != guard && !r.reverted && len(r.call.Data) > 0 {
+	if r.call.To != guard && !r.reverted && (len(r.call.Data) > 0 || r.paysKey()) {
 		return []order.Call{r.call}
 	}
 	for _, s := range r.served {

@@ -116,6 +116,7 @@ func (k *checker) auditChange(o *order.Order, now order.Time) {
 		k.auditCarrier(r, old, now)
 		return
 	}
+	k.auditTreasury(r, old)
 	if k.auditRecovered(r, old) {
 		return
 	}

@@ -106,4 +106,8 @@ without "a second try after a revert behind others" store/ledger/tries.go ' && o
 without "the lookup of lost members" store/ledger/member_receipts.go 'receipt.Reverted || len(calls) == 0' 'len(calls) >= 0'
 without "agreement on members' outcomes" chain/endpoint/blocks.go ' && slices.Equal(x.Members, y.Members)' ''
 without "the policy for each member" policy/carrier.go 'r.member(&carrier.Members[i]); err != nil' 'r.member(&carrier.Members[i]); err != nil && false'
+without "the signers' daily cap" signer/cap.go 'tx.Kind == order.Noop ||' 'true ||'
+without "the signers' payments after a restore" store/dispatch/topups.go 'l.notePayments(told.List...)' ''
+without "waiting for a top-up to show in the balance" store/dispatch/topups.go '< order.Included || o.uncredited()' '< order.Included'
+without "keeping clients off the treasury" store/schedule/named.go 'if ln.Treasury {' 'if false {'
 exit "$unnoticed"

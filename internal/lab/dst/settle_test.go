@@ -199,7 +199,7 @@ func (k *checker) countEffects() (executed map[string]int, ofEqualCalls map[stri
 			for _, r := range b.receipts {
 				for _, call := range r.effects() {
 					if k.equalCalls[stem(call.Data)] {
-						signed := k.signedFor(r.hash)
+						signed := k.signedFor(c.original(r.transaction).hash)
 						ofEqualCalls[signed.Key] = append(ofEqualCalls[signed.Key], signed)
 					} else {
 						executed[stem(call.Data)]++

@@ -72,7 +72,10 @@ type signerProcess struct {
 
 func bootSigner(p *process) {
 	s := &signerProcess{process: p}
-	s.store = newLeaderLink(p, func(*wire.Message) {
+	s.store = newLeaderLink(p, func(m *wire.Message) {
+		if m.Payments != nil {
+			s.answerPayments(m.Payments)
+		}
 		for _, e := range s.executors {
 			s.tellReach(e)
 		}
@@ -94,12 +97,24 @@ func (s *signerProcess) tellReach(e *end) {
 	e.Send(&wire.Message{Reach: reach})
 }
 
+func (s *signerProcess) decide(request *wire.Sign, key fakeKey) (*wire.Journal, *wire.Refusal) {
+	rules := s.rules(request.Lane.ChainID, &s.w.signerPolicy)
+	if signer.Pays(request, rules) {
+		prefix, refusal := signer.Charge(request, rules, s.book(), s.w.wall())
+		if refusal != nil {
+			return nil, refusal
+		}
+		request = prefix
+	}
+	return signer.Decide(context.Background(), request, key, rules)
+}
+
 func (s *signerProcess) sign(from *end, f *frame) {
 	if s.neverSigns {
 		return
 	}
 	w, request := s.w, f.message().Sign
-	journal, refusal := signer.Decide(context.Background(), request, fakeKey{s.host, request.Lane.Signer, f.checks}, s.rules(request.Lane.ChainID, &w.signerPolicy))
+	journal, refusal := s.decide(request, fakeKey{s.host, request.Lane.Signer, f.checks})
 	s.after(w.upTo(w.rates.signLatency), func() {
 		s.reach(afterSign, func() {
 			if journal != nil && !s.store.send(&wire.Message{Journal: journal}) {

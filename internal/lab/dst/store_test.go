@@ -330,7 +330,7 @@ func (s *store) Lead(term uint64) {
 	}
 	cfg.MarkSecret = &clusterSecret
 	cfg.NamedOnly = w.namedOnly
-	if w.policy.HasGuard() {
+	if w.policy.HasGuard() || w.treasury != nil {
 		cfg.Policy = func(chainID uint64) *policy.Rules { return s.rules(chainID, &w.policy) }
 	}
 	s.configure(&cfg)

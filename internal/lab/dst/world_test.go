@@ -53,6 +53,8 @@ type shape struct {
 
 // world is one run. All its randomness comes from rand.
 type world struct {
+	// treasury is nil in a world without one.
+	treasury *treasuryModel
 	// namedOnly are the keys that are kept for the orders which name them.
 	namedOnly []common.Address
 
