@@ -18,7 +18,7 @@ Only the chosen options were built. The others were rejected on paper, for the r
 | No ticket twice after a rollback | A series for each generation, or for each term | Each term. A store that was rolled back serves before it learns of that, and so before it has a new generation. It cannot serve without a new term, whose ID is random. An election costs each lane one new storage slot. |
 | A member is cancelled after signing | Leave the carrier, or no-op it | No-op it. The others go on once that is mined, and it does not count against their `rearm`. An expiry does not, since the guard enforces it, and a cascade of short-lived orders would stop every carrier. |
 | Which revert is a member's own | Any behind no success, or only the first place's | The first place's. A member that reverted behind others is checked again and must lead its next carrier, so that can happen only once. |
-| A carrier whose time has passed | Dead once that is final, or once its nonce is | Its nonce. A gap is filled within a minute anyway, and no end then rests on a block's timestamp. A cancelled order behind a lane with no funds waits for the top-up. |
+| A carrier whose time has passed | Dead once that is final, or once its nonce is | Its nonce. A gap is filled within a minute anyway, and no end then rests on a block's timestamp. A cancelled order behind a lane with no funds waits for the top-up. That proved to be [bug 171](bug-171-carrier-on-a-dead-lane.md), and was reversed. |
 | A receipt without the guard's logs | Count all members as skipped, or stop | Stop following, and halt. The ticket would prevent a second trade, but a cancelled member that had run would be reported as failed. |
 
 ## Bounds that the tickets do not give

@@ -79,4 +79,4 @@ A reviewer, a model, read the changes up to d6b01abe, and ran none of the change
 - Bug 167's bounds are those of 111ccfb0. Its open test now searches 200 seeds, not 8. The other changed judges are as strict or stricter.
 
 These failures have no number and no test: seed 45827 above, [82001078, 82001804 and 82003170](bug-87-model-chain-runs.md), and guarded seed 81000638 with `-full 1 -slow 0.4`.
-In that one the ledger refused to fail a member after a final block's reorg ("it forgets a try that has run"), and falsely halted the chain. The seed's run has changed since, but no fix was aimed at it.
+In that one the ledger refused to fail a member after a final block's reorg ("it forgets a try that has run"), and falsely halted the chain. The seed's run has changed since. [A case with that message](lapsed-tries.md#after-the-reorg-of-a-final-block) has been mended.

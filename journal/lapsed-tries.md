@@ -34,6 +34,12 @@ A cancellation is now recorded apart from the order's failure. That keeps an ear
 
 The rules cost no gas, calls or waits.
 
+## After the reorg of a final block
+
+One seed had halted a chain for "a bug in Kestrel: it forgets a try that has run". Such a reorg is outside the fault model, and halts the chain anyway, but that message was false.
+The seed no longer shows it, so the case was rebuilt by reading: a confirmed order still had an open try, which ran in the new fork and then closed. No ended order has an open try now.
+The case gives that very message on the old code, and showed something worse. The order's own try is skipped in the new fork, so it ended again as `failed` although it had traded. It now stays `confirmed`. Its `tx_hash` is then stale, and `tries` has the one that ran.
+
 ## Evidence
 
 The invariants are in `internal/lab/dst/answers_test.go`, and were written first. On the old code they failed in four of the first 22 guarded seeds, and each bug has a scenario that failed.

@@ -10,7 +10,7 @@
  * could have of the other blocks is covered. A member may be skipped or revert for no reason, which covers
  * false conditions, failed updates and a carrier that runs out of gas.
  *
- * The ledger is stricter in one way: it waits for a carrier's nonce to be final, even once its time has passed.
+ * As in the ledger, a carrier is dead once its nonce is used in a final block, or its time has passed in one.
  *
  * RELATION says how the orders are tied. Defining one of these removes a safeguard:
  *   NO_TICKET            the guard runs a member whose ticket is used, as if each try had a new one

@@ -117,6 +117,8 @@ type Leap struct {
 type AgreedBlock struct {
 	Ref    order.BlockRef
 	Digest common.Hash
+	// Reached is as in Block.
+	Reached uint64
 }
 
 // Nonces are the first slots that were unused after a block, as endpoints agree.
@@ -145,6 +147,8 @@ type Block struct {
 	Time uint64
 	// Load stays with the follower, which reports it in Observation.Loads.
 	Load *Load `msg:"-"`
+	// Reached is the earliest timestamp that the endpoints which agree on it have given it, or zero. Carriers lapse by it.
+	Reached uint64
 }
 
 // Receipt is the result of one mined transaction.

@@ -106,6 +106,7 @@ func (s *Set) countBlocks(lists []vote[[]Block], now time.Time) (c Counted) {
 			return c
 		}
 		if c.Blocks = append(c.Blocks, *block); outcome.agreed() && c.Agreed == i {
+			c.Blocks[i].Reached = earliestTime(votes, block)
 			c.Agreed++
 		}
 		for _, v := range votes { // Prices are not compared, so no one endpoint may raise them.
@@ -138,4 +139,18 @@ func compareBlocks(a, b *wire.Block) relation {
 		return same
 	}
 	return contradictory
+}
+
+// earliestTime returns a timestamp that an agreed block has surely reached. One endpoint can make it earlier, which only delays.
+func earliestTime(votes []vote[*wire.Block], agreed *wire.Block) uint64 {
+	if agreed.Load == nil {
+		return 0
+	}
+	earliest := agreed.Load.Time
+	for _, v := range votes {
+		if v.value.Ref == agreed.Ref && v.value.Load != nil {
+			earliest = min(earliest, v.value.Load.Time)
+		}
+	}
+	return earliest
 }

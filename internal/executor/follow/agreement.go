@@ -117,7 +117,7 @@ func (f *Follower) agreeBlocks(seen *wire.Observation, now time.Duration) {
 			s.start(f.source, func(ctx context.Context, source Source) (agreed []wire.AgreedBlock) {
 				blocks, _ := source.ConfirmBlocks(ctx, from, count, signers) // It is asked again.
 				for _, b := range blocks {
-					agreed = append(agreed, wire.AgreedBlock{Ref: b.Ref, Digest: digest(b.Receipts)})
+					agreed = append(agreed, wire.AgreedBlock{Ref: b.Ref, Digest: digest(b.Receipts), Reached: b.Reached})
 				}
 				return agreed
 			})

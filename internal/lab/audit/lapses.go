@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"slices"
 	"sort"
 )
 
@@ -39,4 +40,15 @@ func (j *judge) checkLapse(try *story) {
 	} else if at := try.lapsedAt(); at > try.endedBy {
 		j.violate(endedEarly, try.key, "its try at %s was shown as void by %s, and could run until %s", try.last.slot(), clock(try.endedBy), clock(at))
 	}
+}
+
+// spentByLapses reports whether a try of an order has lapsed, and its terms allow no other. Only one that was given a no-op counts against its rearm.
+func (s *story) spentByLapses() bool {
+	noops := 0
+	for _, try := range s.earlier {
+		if slices.ContainsFunc(try.last.Attempts, func(a attempt) bool { return a.Kind == noop }) {
+			noops++
+		}
+	}
+	return slices.ContainsFunc(s.earlier, (*story).lapsed) && (s.spec.Once || noops > s.spec.rearms())
 }

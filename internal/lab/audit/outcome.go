@@ -241,6 +241,8 @@ func (j *judge) objectToReason(s *story, tag []*story) string {
 		return objectToSkip(s, r.record.Outcome)
 	case s.isMember() && isNoop && slices.Contains(carriersTroubles, reason): // checkCarriersNoop asks for its cause.
 		return ""
+	case !s.signed() && reason == "unincludable" && s.spentByLapses():
+		return ""
 	case s.signed() && !isNoop:
 		return "it has a slot, which no no-op of its own took"
 	case s.signed():

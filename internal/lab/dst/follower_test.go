@@ -206,6 +206,7 @@ func (f *follower) blocks(from uint64, count int, signers map[common.Address]boo
 	return fetchDear(f, ballot, receiptsCalls*int(last+1-from), func(n *node, _ *endpoint.Try) func() ([]endpoint.Block, bool) {
 		var list []endpoint.Block
 		for _, b := range n.blocks(from, last, signers) {
+			b.Load = n.falseLoad(b.Load)
 			list = append(list, endpoint.Block{Block: b})
 		}
 		return func() ([]endpoint.Block, bool) {

@@ -52,6 +52,7 @@ type block struct {
 	history.Header
 	// replaced is when the next block became the head.
 	replaced       int64
+	timestamp      uint64
 	fired, gateLow bool
 	mined          []receipt
 }
@@ -152,7 +153,7 @@ func (c *chainLog) addUnsent(record *Record) {
 }
 
 func (c *chainLog) addBlock(h *history.Block) error {
-	b := &block{Header: h.Header}
+	b := &block{Header: h.Header, timestamp: h.Timestamp()}
 	b.Ethereum = nil
 	if parent := c.blocks[shortHash(h.Parent)]; parent != nil {
 		b.fired, b.gateLow = parent.fired, parent.gateLow

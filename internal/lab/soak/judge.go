@@ -392,7 +392,7 @@ func (c *court) overlappingTries(s story) bool {
 			}
 			ran := slices.ContainsFunc(s.mined, func(r receipt) bool { return r.tx.slot == earlier.slot })
 			void := c.voided[earlier.slot] || earlier.seat != nil && !ran
-			return !void || !c.finalBy(earlier.slot, c.signed[later.slot]+int64(clockSlack))
+			return !void || !c.settledBy(earlier, c.signed[later.slot]+int64(clockSlack))
 		})
 	})
 }

@@ -2,6 +2,7 @@ package soak
 
 import (
 	"slices"
+	"sort"
 
 	"github.com/kestrel-perps/kestrel/internal/lab/carried"
 	"github.com/kestrel-perps/kestrel/internal/lab/simchain/history"
@@ -17,14 +18,26 @@ func (c *chainLog) membersOf(t *tx, data []byte) (members []*tx) {
 	}
 	for i := range carrier.Members {
 		m, member := &carrier.Members[i], new(*t)
-		member.seat = &seat{m.Ticket, m.Prerequisite}
+		member.seat = &seat{m.Ticket, m.Prerequisite, m.Until}
 		c.recognize(member, m.Call.To, m.Call.Value, m.Call.Data)
 		members = append(members, member)
 	}
 	return members
 }
 
-type seat struct{ ticket, prerequisite carried.Ticket }
+type seat struct {
+	ticket, prerequisite carried.Ticket
+	until                uint64
+}
+
+// settledBy reports whether a block that was final at a time had used a call's slot, or was past its time as a member.
+func (c *court) settledBy(t *tx, at int64) bool {
+	if used := c.finalBy(t.slot, at); used || t.seat == nil {
+		return used
+	}
+	final := uint64(sort.Search(len(c.canonical), func(n int) bool { return c.canonical[n].timestamp > t.seat.until })) + c.FinalityDepth
+	return final < uint64(len(c.canonical)) && c.reached[final] <= at
+}
 
 // addMembers adds a receipt for each member whose call the guard made.
 func (b *block) addMembers(t *tx, mined *history.Receipt) {
@@ -69,7 +82,7 @@ func (c *court) judgeMembers(o *Order, end *End) {
 			c.fails(o, "shared_ticket", "it also serves %s", other.key())
 		}
 		c.tickets[t.seat.ticket] = o
-		if end != nil && end.Reason != "" && !c.finalBy(t.slot, end.Seen) {
+		if end != nil && end.Reason != "" && !c.settledBy(t, end.Seen) {
 			c.fails(o, "ended_before_final", "it failed as %s at %s, while nonce %d of %s could run it", end.Reason, clock(end.Seen), t.nonce, t.from)
 		}
 	}

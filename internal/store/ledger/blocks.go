@@ -87,6 +87,7 @@ func (l *Ledger) advance(c *chain, ln *lane, end order.Nonce) {
 func (l *Ledger) rewind(c *chain, from uint64) {
 	if from <= max(c.Final, c.AdoptedIn) && from <= c.newest().Ref.Number {
 		c.Final = min(c.Final, from-1)
+		c.forgetLapses()
 		l.undoAdoptions(c, from, func(o *order.Order) bool { return c.mayHold(o.Inclusion.Block) })
 	}
 	if from <= c.newest().Ref.Number {
@@ -114,6 +115,7 @@ func (l *Ledger) rewind(c *chain, from uint64) {
 func (l *Ledger) finalize(c *chain, final uint64) {
 	for number := max(c.Final+1, c.blocks[0].Ref.Number); number <= final; number++ {
 		l.keepLostCalls(c.block(number).Lost)
+		c.Reached = max(c.Reached, c.block(number).Reached)
 		for _, m := range c.block(number).Moves {
 			c.lane(m.Signer).SettleTo, l.unsettled = m.To, true
 			l.settleGiven(c, m, c.block(number).Ref)

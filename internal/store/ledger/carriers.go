@@ -201,16 +201,29 @@ func (l *Ledger) closeMembers(carrier *order.Order) {
 	for _, stale := range l.members(carrier) {
 		o := l.order(stale.ID) // An earlier member's end may have stopped it.
 		if endedIn(o, carrier) {
-			l.endAgain(o)
-			continue
-		}
-		if isOpenIn(o, carrier.ID) {
-			l.changeTry(o, carrier, func(try *order.Try) { try.Open = false })
+			l.endAgain(l.keepConfirmed(o))
 		} else {
-			l.report(o, o) // Its groups may have waited for the slot.
+			l.closeTry(o, carrier, func(try *order.Try) { try.Open = false })
 		}
-		l.lookUp(o.Spec.Key)
 	}
+}
+
+// closeTry edits an order's try in a carrier that can no longer run it, unless that is closed already.
+func (l *Ledger) closeTry(o, carrier *order.Order, edit func(*order.Try)) {
+	if isOpenIn(o, carrier.ID) {
+		l.changeTry(o, carrier, edit)
+	} else {
+		l.report(o, o) // Its groups may have waited for the slot.
+	}
+	l.lookUp(o.Spec.Key)
+}
+
+// keepConfirmed takes an order whose final block is gone. If another of its tries has run in the new fork, it is to end as before.
+func (l *Ledger) keepConfirmed(o *order.Order) *order.Order {
+	if o.State != order.Confirmed || !amends(o).Undone || findTry(o, ranInCarrier) < 0 {
+		return o
+	}
+	return l.update(o, func(o *order.Order) { amend(o, func(a *order.Amends) { a.Anew = o.Inclusion }) })
 }
 
 // endedIn reports whether an order has ended by its try in a carrier. Only the reorg of a final block has news of that.

@@ -90,7 +90,7 @@ func (l *Ledger) InFlight(spec *order.Spec) bool {
 	if last := l.lastCarried(g); last != nil {
 		return last.State == order.Sent
 	}
-	return slices.ContainsFunc(g.Slots, func(slot order.Slot) bool {
+	return slices.ContainsFunc(l.notFinal(g.Slots), func(slot order.Slot) bool {
 		_, ln := l.lane(slot.Lane)
 		return ln.Mined <= slot.Nonce
 	})
@@ -154,7 +154,7 @@ func (l *Ledger) Sibling(o *order.Order, guard common.Address) (sibling *order.O
 // notFinal returns those of slots that are not settled by a final block.
 func (l *Ledger) notFinal(slots []order.Slot) (open []order.Slot) {
 	for _, slot := range slots {
-		if _, ln := l.lane(slot.Lane); ln.Final <= slot.Nonce {
+		if _, ln := l.lane(slot.Lane); ln.Final <= slot.Nonce && !l.hasLapsed(ln, slot.Nonce) {
 			open = append(open, slot)
 		}
 	}

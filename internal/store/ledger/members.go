@@ -30,7 +30,7 @@ const (
 
 var (
 	carrierUnmined   = &order.Failure{Reason: order.Unincludable, Detail: "its carrier has not been mined, and may still be"}
-	companionStopped = &order.Failure{Reason: order.Unincludable, Detail: "its carrier got a no-op, since another member was stopped"}
+	companionStopped = &order.Failure{Reason: order.Unincludable, Detail: "its carrier got a no-op, since a member was stopped"}
 )
 
 // changeTry edits an order's try in a carrier, and derives the order's state.
@@ -101,6 +101,11 @@ func (l *Ledger) judgeTry(o *order.Order, i int, carrier *order.Order) {
 	try := &o.Tries[i]
 	try.EndedAt = l.now
 	seat := reseat(try)
+	if seat.Lapsed {
+		seat.Excused = !blamesItsCall(carrier)
+		seat.Ends = try.Spec == nil && o.Spec.Once
+		return
+	}
 	seat.Excused = try.Inclusion.Outcome == order.NoopMined && carrier.Failure != nil && carrier.Failure.Reason == order.Cancelled
 	try.Failure, seat.Ends = *carrierUnmined, false
 	if isMiss(minedAs(try)) {
@@ -114,9 +119,12 @@ func (l *Ledger) judgeTry(o *order.Order, i int, carrier *order.Order) {
 
 // outcomeInCarrier is outcomeOfTry for a member. The reason for a no-op is its carrier's, unless the member has one of its own.
 func (l *Ledger) outcomeInCarrier(o, carrier *order.Order) (why *order.Failure, owed bool) {
-	member := *o
-	member.Failure = cmp.Or(o.Failure, carrier.Failure)
-	if o.Failure == nil && o.Seat.Excused {
+	member, own := *o, o.Failure
+	if own != nil && (own.Reason == order.Reverted || own.Reason == order.NonceTaken) { // That befell another try.
+		own = nil
+	}
+	member.Failure = cmp.Or(own, carrier.Failure)
+	if own == nil && o.Seat.Excused {
 		member.Failure = companionStopped
 	}
 	return l.outcomeOfTry(&member)
@@ -125,7 +133,7 @@ func (l *Ledger) outcomeInCarrier(o, carrier *order.Order) (why *order.Failure, 
 // derive edits an order whose tries are all listed. old is the order before the change.
 func (l *Ledger) derive(old, o *order.Order) {
 	wasShown := func(t *order.Try) bool { return old.IsMember() && inCarrier(t, old.Seat.Carrier) }
-	won := findTry(o, func(t *order.Try) bool { return t.Seat != nil && t.Inclusion.Outcome == order.CallSucceeded })
+	won := findTry(o, ranInCarrier)
 	awaited := findTry(o, func(t *order.Try) bool { return t.Open && minedAs(t) == nil && !t.Seat.GivenUp })
 	switch {
 	case old.Ended() && old.IsMember():
@@ -197,7 +205,7 @@ func failOnceFinal(o *order.Order, bar, verdict *order.Failure, shown, last int)
 		shown = last
 	}
 	o.State, o.Scheduled, o.Failure = order.Waiting, true, verdict
-	if shown >= 0 && o.Tries[shown].Spec == nil && o.Tries[shown].Open == anyOpen {
+	if shown >= 0 && o.Tries[shown].Spec == nil && o.Tries[shown].Open == anyOpen && !lapsed(&o.Tries[shown]) {
 		showTry(o, shown)
 		o.Failure = bar
 	}
@@ -364,6 +372,10 @@ func tryIn(o *order.Order, carrier order.ID) int {
 
 func inCarrier(try *order.Try, carrier order.ID) bool {
 	return try.Seat != nil && try.Seat.Carrier == carrier
+}
+
+func ranInCarrier(try *order.Try) bool {
+	return try.Seat != nil && try.Inclusion.Outcome == order.CallSucceeded
 }
 
 // minedAs returns what has used a try's slot, or nil.

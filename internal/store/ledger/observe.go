@@ -68,6 +68,7 @@ func (l *Ledger) observe(seen *wire.Observation) *Followed {
 	followed := l.believe(c, seen)
 	l.endAdoptedAgain(c)
 	l.reviewDoubts(c)
+	l.lapseCarriers(c)
 	if followed.Compared && c.Restarted {
 		c.Restarted, c.RestartWindowEnd = false, c.Cursor.Number+restartWindowBlocks
 	}
@@ -167,14 +168,17 @@ func (l *Ledger) agree(c *chain, agreed wire.AgreedBlock) *Followed {
 		l.rewind(c, number)
 		return c.confirm(number)
 	default:
-		l.agreed(c, b)
+		l.agreed(c, b, agreed.Reached)
 	}
 	return nil
 }
 
 // agreed takes a block, or as much of it as has come, as agreed.
-func (l *Ledger) agreed(c *chain, b *block) {
+func (l *Ledger) agreed(c *chain, b *block, reached uint64) {
 	c.changed(b).Tentative = false
+	if l.version >= 6 {
+		b.Reached = max(b.Reached, reached)
+	}
 	if b.Ref.Number >= c.Fork {
 		c.Fork = 0
 	}
@@ -198,7 +202,7 @@ func (l *Ledger) follow(c *chain, b *wire.Block) *Followed {
 		if b.Tentative {
 			return nil
 		}
-		return l.agree(c, wire.AgreedBlock{Ref: b.Ref, Digest: b.Digest})
+		return l.agree(c, wire.AgreedBlock{Ref: b.Ref, Digest: b.Digest, Reached: b.Reached})
 	}
 	begun := c.newest()
 	fresh := begun.Ref != b.Ref || begun.Digest != b.Digest
@@ -250,7 +254,7 @@ func (l *Ledger) take(c *chain, b *wire.Block, uses []use) {
 		c.Cursor = b.Ref
 	}
 	if !b.Tentative || !c.newest().Tentative {
-		l.agreed(c, c.newest())
+		l.agreed(c, c.newest(), b.Reached)
 	}
 }
 

@@ -82,6 +82,8 @@ type chainRecord struct {
 	Unjudged []order.ID
 	// LostHistory is a transaction with our mark that the journal lacks, until a recovery begins. It counts from version 6.
 	LostHistory cause
+	// Reached is the latest of its final blocks' Reached.
+	Reached uint64
 }
 
 // Coverage is how far the blocks of a chain are accounted for, as to one other shard.
@@ -170,6 +172,8 @@ type laneRecord struct {
 	SelfSend cause
 	// Kept is what Next was when the last recovery began, from version 6.
 	Kept order.Nonce
+	// LapsedTo says that every carrier from Final up to it has lapsed.
+	LapsedTo order.Nonce
 }
 
 // block is a canonical block and the nonces that it used. That is enough to undo or finalize it.
@@ -184,6 +188,8 @@ type block struct {
 	Alarms    []alarm
 	// Lost are its calls that have our mark and that the journal lacks, from version 6.
 	Lost []lostCall
+	// Reached is as in wire.Block, from version 6.
+	Reached uint64
 }
 
 // lostCall is a mined call that a lost history signed, with what its mark names.
