@@ -244,8 +244,8 @@ func (z *Adopt) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *AgreedBlock) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Ref.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ref")
@@ -256,6 +256,7 @@ func (z *AgreedBlock) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Digest")
 		return
 	}
+	o = msgp.AppendUint64(o, z.Reached)
 	return
 }
 
@@ -284,6 +285,14 @@ func (z *AgreedBlock) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Reached, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Reached")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -298,7 +307,7 @@ func (z *AgreedBlock) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *AgreedBlock) Msgsize() (s int) {
-	s = 1 + z.Ref.Msgsize() + (*packedHash)(&z.Digest).Msgsize()
+	s = 1 + z.Ref.Msgsize() + (*packedHash)(&z.Digest).Msgsize() + msgp.Uint64Size
 	return
 }
 
@@ -386,8 +395,8 @@ func (z Bid) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Block) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o, err = z.Ref.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ref")
@@ -417,6 +426,7 @@ func (z *Block) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.Sole)
 	o = msgp.AppendUint64(o, z.Time)
+	o = msgp.AppendUint64(o, z.Reached)
 	return
 }
 
@@ -526,6 +536,14 @@ func (z *Block) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Reached, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Reached")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -544,7 +562,7 @@ func (z *Block) Msgsize() (s int) {
 	for za0001 := range z.Receipts {
 		s += z.Receipts[za0001].Msgsize()
 	}
-	s += msgp.IntSize + msgp.BoolSize + msgp.IntSize + msgp.BoolSize + (*packedHash)(&z.Digest).Msgsize() + msgp.BoolSize + msgp.Uint64Size
+	s += msgp.IntSize + msgp.BoolSize + msgp.IntSize + msgp.BoolSize + (*packedHash)(&z.Digest).Msgsize() + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -6765,8 +6783,8 @@ func (z *Observation) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Pools)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Agreed)))
 	for za0006 := range z.Agreed {
-		// array header, size 2
-		o = append(o, 0x92)
+		// array header, size 3
+		o = append(o, 0x93)
 		o, err = z.Agreed[za0006].Ref.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Agreed", za0006, "Ref")
@@ -6777,6 +6795,7 @@ func (z *Observation) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Agreed", za0006, "Digest")
 			return
 		}
+		o = msgp.AppendUint64(o, z.Agreed[za0006].Reached)
 	}
 	if z.Nonces == nil {
 		o = msgp.AppendNil(o)
@@ -7140,6 +7159,14 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if zb0009--; zb0009 == 0 {
 					break
 				}
+				z.Agreed[za0006].Reached, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Agreed", za0006, "Reached")
+					return
+				}
+				if zb0009--; zb0009 == 0 {
+					break
+				}
 				for ; zb0009 > 0; zb0009-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
@@ -7447,7 +7474,7 @@ func (z *Observation) Msgsize() (s int) {
 	}
 	s += msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0006 := range z.Agreed {
-		s += 1 + z.Agreed[za0006].Ref.Msgsize() + (*packedHash)(&z.Agreed[za0006].Digest).Msgsize()
+		s += 1 + z.Agreed[za0006].Ref.Msgsize() + (*packedHash)(&z.Agreed[za0006].Digest).Msgsize() + msgp.Uint64Size
 	}
 	if z.Nonces == nil {
 		s += msgp.NilSize

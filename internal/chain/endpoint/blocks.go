@@ -134,7 +134,7 @@ func compareBlocks(a, b *wire.Block) relation {
 		return apart
 	case a.Parent == b.Parent && slices.EqualFunc(a.Receipts, b.Receipts, func(x, y wire.Receipt) bool {
 		return x.Hash == y.Hash && x.Signer == y.Signer && x.Reverted == y.Reverted && x.GasUsed == y.GasUsed && x.Fee == y.Fee &&
-			slices.Equal(x.Members, y.Members) && slices.Equal(x.Updates, y.Updates)
+			slices.Equal(x.Updates, y.Updates) && slices.Equal(x.Members, y.Members)
 	}):
 		return same
 	}

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/rlp"
 	"github.com/holiman/uint256"
 
 	"github.com/kestrel-perps/kestrel/client"
@@ -83,6 +85,17 @@ func (o *fakeOrder) leave() *fakeOrder {
 	return o
 }
 
+// lapse shows the try of a carrier's only member as void from one block on, and mines the carrier in another.
+func (c *fakeCarrier) lapse(voidFrom, minedIn uint64) {
+	o := c.members[0]
+	o.final = client.Order{Request: o.final.Request, Tries: []client.EarlierTry{{
+		Failure: client.Failure{Reason: "unincludable"}, ChainID: testChain, Signer: testSigner, Nonce: *c.final.Nonce,
+		Attempts: c.final.Attempts, Carrier: o.final.Carrier, EndedAt: moment(voidFrom, 5),
+	}}}
+	c.members = []*fakeOrder{{}}
+	c.run(minedIn, carried.ConditionFalse).final.UnsharedFee = client.Int(fakeGas * fakePrice)
+}
+
 // pair returns two orders and their unmined carrier.
 func (w *world) pair(block uint64) (a, b *fakeOrder, c *fakeCarrier) {
 	rearms := func(q *client.Request) { q.Once = false }
@@ -115,16 +128,21 @@ func TestCarriers(t *testing.T) {
 	// overtaken has an order confirm by its second try. Its first is shown as void from a block on, with no outcome.
 	overtaken := func(w *world, voidFrom uint64) *fakeCarrier {
 		o := w.accept("a", 10, func(q *client.Request) { q.Once = false })
-		late, was := w.carry(10, o), o.final
-		o.final = client.Order{Request: was.Request, Tries: []client.EarlierTry{{
-			Failure: client.Failure{Reason: "unincludable"}, ChainID: testChain, Signer: testSigner, Nonce: *late.final.Nonce,
-			Attempts: late.final.Attempts, Carrier: &client.Seat{Guard: testGuard, Size: 1}, EndedAt: moment(voidFrom, 5),
-		}}}
+		late := w.carry(10, o)
+		late.lapse(voidFrom, 11)
 		o.become(client.Queued, "unincludable", moment(11, 5))
-		late.members = []*fakeOrder{{}}
-		late.run(11, skipped).final.UnsharedFee = client.Int(fakeGas * fakePrice)
 		w.carry(12, o).run(13, ran)
 		return late
+	}
+	// outlasted has a cancelled order fail at a block. Its carrier is good until block 20, and is mined at 40.
+	outlasted := func(w *world, failsAt uint64) {
+		w.change = func(b *history.Block) { b.Ethereum = must.Get(rlp.EncodeToBytes(&types.Header{Time: b.Number})) }
+		o := w.accept("a", 10)
+		late := w.carry(10, o)
+		late.Members[0].Until = 20
+		o.cancel(moment(10, 100), http.StatusAccepted, o.final)
+		late.encode().lapse(failsAt, 40)
+		o.become(client.Failed, "cancelled", moment(failsAt, 5))
 	}
 	for name, tc := range map[string]struct {
 		broken rule
@@ -136,6 +154,8 @@ func TestCarriers(t *testing.T) {
 
 		"a try is void by its ticket": {rule{}, func(w *world) { overtaken(w, 13+finalAfter) }},
 		"before that is final":        {endedEarly, func(w *world) { overtaken(w, 14) }},
+		"or by its time":              {rule{}, func(w *world) { outlasted(w, 21+finalAfter) }},
+		"a block too soon":            {endedEarly, func(w *world) { outlasted(w, 20+finalAfter) }},
 		"and its share is nobody's":   {wrongShares, func(w *world) { overtaken(w, 13+finalAfter).final.UnsharedFee = "" }},
 
 		"another call":      {wrongCall, falsified(func(_ *fakeOrder, c *fakeCarrier) { c.Members[1].Value[0] = 1 })},

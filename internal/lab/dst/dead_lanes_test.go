@@ -105,9 +105,9 @@ func (n *node) falseLoad(load *wire.Load) *wire.Load {
 }
 
 func TestOneLaggingEndpointHoldsNoGuardedOrder(t *testing.T) {
-	for _, blocks := range []time.Duration{1, 2, 6} {
+	for _, blocks := range []int{1, 2, 6} {
 		throughGuard(t, fmt.Sprintf("%d blocks", blocks), func(w *world, c *modelChain) {
-			w.lagBehind(c, blocks*blockTime)
+			w.lagBehind(c, time.Duration(blocks)*blockTime)
 			w.runsWithin(5*time.Second, c, w.flow(c, 8, 4*time.Second)...)
 		})
 	}
