@@ -14,7 +14,6 @@ import (
 
 	"github.com/kestrel-perps/kestrel/internal/lab/devnet"
 	"github.com/kestrel-perps/kestrel/internal/lab/load"
-	"github.com/kestrel-perps/kestrel/internal/lab/perps"
 	"github.com/kestrel-perps/kestrel/internal/lab/simchain"
 	"github.com/kestrel-perps/kestrel/internal/node/config"
 )
@@ -230,7 +229,7 @@ func (p *plan) load(chains []uint64) load.Config {
 // configure applies Set, as if each were a line of cluster.toml.
 func (p *plan) configure(file *config.File) error {
 	for i := 0; p.contest != nil && p.contest.real != nil && i < len(file.Chains); i++ {
-		file.Chains[i].Allow = append(file.Chains[i].Allow, config.AllowFile{To: config.Address(perps.VenueAddress)})
+		file.Chains[i].Allow = append(file.Chains[i].Allow, config.AllowFile{To: config.Address(p.contest.real.venue())})
 	}
 	for name, value := range p.Set {
 		table, key, _ := strings.Cut(name, ".")
