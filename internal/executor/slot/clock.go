@@ -139,6 +139,9 @@ func (l *Line) count(judged, blocks uint64, open time.Duration, v *View) {
 		l.skips, l.lost = l.skips+int(blocks), l.lost+max(open, v.blockTimes(blocks))
 	case l.Standing.counts():
 		l.skips, l.lost = l.skips+int(blocks), l.lost+open+l.excused
+		if l.excused > 0 {
+			l.misjudged = 1
+		}
 		for _, s := range l.younger {
 			s.lost += l.excused
 		}
@@ -152,7 +155,9 @@ func (l *Line) count(judged, blocks uint64, open time.Duration, v *View) {
 	}
 }
 
-func (l *Line) restart() { l.forgiven, l.clearingTo, l.skips, l.seenPasses = l.lost, 0, 0, 0 }
+func (l *Line) restart() {
+	l.forgiven, l.clearingTo, l.skips, l.seenPasses, l.misjudged = l.lost, 0, 0, 0, 0
+}
 
 // noteMined takes the slot that was the first until now.
 func (l *Line) noteMined(s *Slot, v *View) {

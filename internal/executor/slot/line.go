@@ -31,6 +31,8 @@ type front struct {
 	sinceAt time.Duration
 	// skips are the blocks for which it has been Skipped since then. seenPasses counts only what this holder has seen.
 	skips, seenPasses int
+	// misjudged is 1 if the block before those was taken for a queue, and the next showed that it was none.
+	misjudged int
 	// resumed means that this holder has yet to judge it, and that nobody judged the last unseen blocks.
 	resumed bool
 	unseen  uint64
@@ -173,6 +175,9 @@ func (l *Line) resends(v *View) int {
 // A new holder takes another's word only for a long wait, since a short one ends with its first resend.
 func (l *Line) Stuck(v *View) bool {
 	usual := int(v.Profile.InclusionBlocks)
+	if l.first != nil && l.first.Order.IsCarrier() { // Its members can go on at once, so they wait for no further proof.
+		usual -= l.misjudged
+	}
 	switch {
 	case l.first == nil || l.Standing != Moving && l.Standing != Skipped:
 		return false

@@ -590,6 +590,26 @@ func TestASignedStopHasFiredForAMinute(t *testing.T) {
 	}
 }
 
+func TestACarrierIsStuckOnceItsSecondBlockShowsThatTheFirstWasNoQueue(t *testing.T) {
+	for name, c := range map[string]struct {
+		manifest    *order.Manifest
+		queuedTwice bool
+		want        bool
+	}{"a carrier": {&order.Manifest{}, false, true}, "one in a real queue": {&order.Manifest{}, true, false}, "a plain call": {}} {
+		r := newRig(slow)
+		r.open(order.Spec{}).Order.Manifest = c.manifest
+		r.takesEarlier()
+		r.block()
+		if c.queuedTwice {
+			r.takesEarlier()
+		}
+		r.block()
+		if r.line.Stuck(&r.View) != c.want {
+			t.Errorf("%s: stuck is %v", name, !c.want)
+		}
+	}
+}
+
 // Urgent orders share one lane in a backlog, so no other urgent one can show that this is passed.
 func TestAnUrgentCallThatNormalOnesPassShowsItsLaneStuck(t *testing.T) {
 	r := newRig(fast)
