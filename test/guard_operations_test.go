@@ -28,9 +28,11 @@ func TestAnOperatorReplacesAGuardAndIsToldWhatIsWrongWithIt(t *testing.T) {
 	run("guard deploy --owner "+key, false, "none of the cluster's keys")
 
 	c.confirm(c.trades("before", 3)...)
+	useGuard(common.Address{1})
+	c.troubled("there is no code at the guard's address")
 	useGuard(perps.PullAddress)
 	run("doctor", false, "has the hash")
-	c.troubled("is not the guard's")
+	c.troubled("is not the guard's: its hash is 0x")
 	plain := c.trade("plain")
 	plain.Signer = c.info.Addresses[0]
 	c.submit(c.trade("waits"))
@@ -40,6 +42,9 @@ func TestAnOperatorReplacesAGuardAndIsToldWhatIsWrongWithIt(t *testing.T) {
 	run("guard keeper "+key+asOwner, false, "nothing was sent", "has the hash")
 	useGuard(c.deployGuard())
 	c.finish()
+	if status := must.Get(c.api.Status(c.ctx())); warnsOf(status, "degraded", "there is no code") {
+		t.Errorf("a former guard is still warned of: %+v", status.Warnings)
+	}
 	run("guard keeper --remove "+key+asOwner, true)
 	run("doctor", false, key+" is no keeper")
 	c.submit(c.trade("waits again"))

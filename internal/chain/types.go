@@ -132,7 +132,7 @@ type Query struct {
 	// Appended is how many bytes of Call.Data came so.
 	Appended int
 	// Updated means that a view is a guarded order's trigger. Update, unless nil, then runs before it with the same bytes.
-	// The lens stands in for Guard meanwhile, since an oracle may take updates only from that address.
+	// The lens stands in for Guard meanwhile, since an oracle may take updates only from that address. A Codeless names Guard if it asks about that.
 	Updated bool
 	Update  *order.Update
 	Guard   common.Address

@@ -146,6 +146,7 @@ func (s *Set) noteCode(queries []chain.Query, answers []chain.Answer, now time.T
 	for i := range queries {
 		switch q, a := &queries[i], &answers[i]; {
 		case q.Kind != chain.Codeless || a.Status != chain.Answered:
+		case q.Guard != common.Address{}: // Its lanes report that, with the advice that fits.
 		case a.Number.IsZero():
 			delete(s.codeless, q.Call.To)
 		case s.codeless == nil:

@@ -42,7 +42,7 @@ func (l *Lane) stepGuard() {
 	}
 	g.read = l.nextID()
 	l.world.Read(g.read, l.head.BlockRef, []chain.Query{
-		{Kind: chain.Codeless, Call: order.Call{To: g.address}},
+		{Kind: chain.Codeless, Call: order.Call{To: g.address}, Guard: g.address},
 		{Kind: chain.Call, Call: order.Call{To: g.address, Data: guards.IsKeeper(l.state.ID.Signer)}},
 		{Kind: chain.SlotPrice},
 	})
