@@ -38,7 +38,8 @@ type guardSite struct {
 	id    uint64
 	guard common.Address
 	urls  []string
-	keys  []common.Address
+	// keepers are the keys that send carriers, which a treasury does not.
+	keys, keepers []common.Address
 }
 
 // sites returns the chain that was asked for, or else all.
@@ -55,7 +56,7 @@ func (c *guardCmd) sites() (sites []guardSite, err error) {
 		if err != nil {
 			return nil, err
 		}
-		site := guardSite{chain.ID, chain.Policy.Guard, urls, cluster.Addresses()}
+		site := guardSite{chain.ID, chain.Policy.Guard, urls, cluster.Addresses(), cluster.Senders()}
 		if c.At != nil {
 			site.guard = common.Address(*c.At)
 		}
@@ -125,7 +126,7 @@ func (s guardSite) verify(ctx context.Context) (sound bool) {
 	sound = true
 	var unlisted []common.Address
 	for i, url := range s.urls {
-		found, err := guardctl.Inspect(ctx, url, s.guard, s.keys)
+		found, err := guardctl.Inspect(ctx, url, s.guard, s.keepers)
 		verdict := found.Sound()
 		switch {
 		case err != nil:
@@ -136,7 +137,7 @@ func (s guardSite) verify(ctx context.Context) (sound bool) {
 		fmt.Printf("  endpoint %d: %s\n", i, verdict)
 		unlisted = append(unlisted, found.Unlisted...)
 	}
-	for _, key := range s.keys {
+	for _, key := range s.keepers {
 		if slices.Contains(unlisted, key) {
 			fmt.Printf("To list %s, have the owner send:\n", key)
 			printCall(s.guard.Hex(), contracts.SetKeeper(key, true))
@@ -207,7 +208,7 @@ func (c *guardDeployCmd) Run(ctx context.Context, parent *guardCmd) error {
 	if err := site.mayOwn(owner); err != nil {
 		return err
 	}
-	creation := contracts.DeployGuard(owner, site.keys)
+	creation := contracts.DeployGuard(owner, site.keepers)
 	if c.KeyFile == "" {
 		printCall("(none: it creates a contract)", creation)
 		return nil
