@@ -23,7 +23,7 @@ func (s *story) enter(ctx context.Context) {
 	above := s.between(1.1, 1.2)
 	stop.After, stop.OCO, stop.Trigger = entry.Key, "exits", new(s.price(client.Lte, above))
 	profit.After, profit.OCO, profit.Trigger = entry.Key, "exits", new(s.price(client.Gte, above))
-	stop.Preconditions[1].Value = client.Int(math.MinInt64)                     // The entry may spend all the trader's cash.
+	stop.Preconditions[1].Value = client.Int(math.MinInt64) // The entry may spend all the trader's cash.
 	s.g.submit(ctx, entry)
 	s.submitAtOnce(ctx, stop, profit)
 }
