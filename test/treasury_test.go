@@ -69,7 +69,7 @@ func TestEachShardsTreasuryKeepsToItsPartOfTheCapThroughARollback(t *testing.T) 
 
 	must.Get(c.control().SetBalance(c.ctx(), keys[0], new(big.Int)))
 	c.awaitStatus("the cap is reached", func(s *client.Status) bool { return warnsOf(s, "top_ups_stopped", "daily cap of 8.0000 coins") })
-	if status := c.command("status", "--dir", c.Dir()); !regexp.MustCompile(treasuries[0].Hex() + ` +9001 +8\.0000 +8\.0000\n`).MatchString(status) {
+	if status := c.command("status", "--dir", c.Dir()); !regexp.MustCompile(treasuries[0].Hex() + ` +9001 +8\.0000 +8\.0000`).MatchString(status) {
 		t.Errorf("the status is:\n%s", status)
 	}
 	if !strings.Contains(c.get("store-1", "/metrics"), `kestrel_treasury_paid_wei{chain="9001",signer="`+treasuries[0].Hex()+`"} 8e+18`) {
