@@ -1,6 +1,8 @@
 package api
 
 import (
+	"cmp"
+
 	"github.com/holiman/uint256"
 
 	"github.com/kestrel-perps/kestrel/client"
@@ -19,7 +21,7 @@ func underFloor(cluster *config.Cluster, spec *order.Spec) *client.Problem {
 	if spec.GasLimit != 0 && spec.GasLimit < leastGas {
 		return fieldProblem(client.CodeInvalidField, "gas_limit", "is below the %d gas that nodes ask of any transaction with this data", leastGas)
 	}
-	gas := max(spec.GasLimit, leastGas)
+	gas := max(cmp.Or(spec.GasLimit, chain.Policy.GasLimit(spec.Call)), leastGas)
 	leastFee := new(uint256.Int).Mul(uint256.NewInt(gas), uint256.NewInt(chain.LeastPrice()))
 	if !spec.MaxFee.IsZero() && spec.MaxFee.Lt(leastFee) {
 		return fieldProblem(client.CodeInvalidField, "max_fee",

@@ -168,3 +168,14 @@ func TestASetThatIsAnothersIsForbidden(t *testing.T) {
 	r.always(wire.Reply{Results: []wire.Result{{Status: wire.SetTaken}}})
 	r.expect("POST /v1/orders", orderJSON("{a}1", `"oco":"exit"`), 403, "forbidden")
 }
+
+func TestAMaxFeeMustCoverTheGasThatTheAllowEntryGives(t *testing.T) {
+	r := newRig(t, 1, func(r *rig) {
+		chain := &r.deps.Node.Cluster.Chains[0]
+		chain.MinTip, chain.Policy.Allow[0].GasLimit = 10, 300_000
+	})
+	r.play(heedRefusals)
+	least := 300_000 * r.deps.Node.Cluster.Chains[0].LeastPrice()
+	r.expect("POST /v1/orders", orderJSON("k", fmt.Sprintf(`"max_fee":"%d"`, least-1)), 400, client.CodeInvalidField)
+	r.expect("POST /v1/orders", orderJSON("k", fmt.Sprintf(`"max_fee":"%d"`, least)), 202, "")
+}
