@@ -34,6 +34,10 @@ type guarding struct {
 // stepGuard reads the guard's code, its list of keepers, and the price of the storage that its tickets fill.
 func (l *Lane) stepGuard() {
 	g := &l.guarding
+	if l.cfg.Policy.Treasury.Has(l.state.ID.Signer) { // It sends no carrier, and need be no keeper.
+		*g = guarding{}
+		return
+	}
 	if g.address != l.cfg.Policy.Guard {
 		*g = guarding{address: l.cfg.Policy.Guard}
 	}

@@ -98,7 +98,7 @@ func TestTopUpsKeepAheadOfACascade(t *testing.T) {
 			specs = append(specs, spec)
 			w.submit(spec)
 			w.run(100 * time.Millisecond)
-			require(min(c.head.balance(0), c.head.balance(1)) > topUpBelow/2, "a key has nearly run out")
+			require(min(c.head.balance(0), c.head.balance(1)) >= topUpBelow, "a key has fallen under its mark")
 		}
 		w.confirms(specs...)
 		require(len(w.checker.topUps()) < 40, "it took %d top-ups", len(w.checker.topUps()))
@@ -256,4 +256,56 @@ func TestABalanceIsWarnedOfBeforeItRunsOut(t *testing.T) {
 		c.setBalance(0, params.Ether)
 		w.await("the warning's end", func() bool { return !w.warns(wire.FundsLow) })
 	})
+}
+
+func TestATopUpDoesNotWaitBehindTheQueueThatItPaysFor(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		c.capacity, c.gasLimit = 20*tradeGas, 20*tradeGas
+		c.setBalance(0, 2*topUpBelow)
+		c.setBalance(1, 2*topUpBelow)
+		w.run(5 * time.Second)
+		specs := make([]*order.Spec, 900) // They cost four times what the keys have.
+		for i := range specs {
+			specs[i] = w.newOrder(c, 0)
+			specs[i].Call.Value, specs[i].Priority = uint256.Int{2 * milli}, order.Urgent
+		}
+		w.submit(specs...)
+		w.await("the last order", func() bool {
+			require(min(c.head.balance(0), c.head.balance(1)) >= topUpBelow, "a key has fallen under its mark")
+			return w.order(specs[len(specs)-1]).Ended()
+		})
+		w.confirms(specs...)
+	}, withTreasury(7000*milli))
+}
+
+func TestABurstIsPaidForInItsFirstBlock(t *testing.T) {
+	pacedScenario(t, publicPool, 2*time.Second, func(w *world, c *modelChain) {
+		burst := func(count int) (specs []*order.Spec) {
+			for i := range count {
+				specs = append(specs, w.newOrder(c, 0))
+				specs[i].Call.Value = uint256.Int{10 * milli}
+			}
+			w.submit(specs...)
+			return specs
+		}
+		w.confirms(burst(2)...)
+		c.setBalance(0, 2*topUpBelow)
+		c.setBalance(1, 2*topUpBelow)
+		read := c.head.Number + 5
+		w.await("the balances", func() bool { return c.head.Number == read })
+		specs := burst(100)
+		w.await("the last order", func() bool {
+			require(min(c.head.balance(0), c.head.balance(1)) >= topUpBelow, "a key has fallen under its mark")
+			return w.order(specs[len(specs)-1]).Ended()
+		})
+	}, withTreasury(7000*milli))
+}
+
+func TestTheTreasuryNeedNotBeAKeeper(t *testing.T) {
+	throughGuard(t, "of the guard", func(w *world, c *modelChain) {
+		c.denied[2] = true
+		w.restartExecutors()
+		w.confirms(w.flow(c, 20, time.Second)...)
+		require(w.laneView(2).Health == wire.Healthy, "its lane is %s", w.laneView(2).Health)
+	}, withTreasury(5000*milli))
 }
