@@ -22,7 +22,7 @@ const maxFence = 16
 
 // loseHistory takes the stores back, after a while, to where they are now.
 func (w *world) loseHistory(announced bool) {
-	// These are the limits that docs/recovery.md states: a lane that starts after the backup is unwatched, and
+	// These are the limits that docs/recovery-reference.md states: a lane that starts after the backup is unwatched, and
 	// a fence holds unless a reorg undoes a final block, or takes the chain two windows behind the lost journal.
 	covered := func() bool {
 		return !w.healed && !slices.ContainsFunc(w.lanes, func(id order.LaneID) bool {
