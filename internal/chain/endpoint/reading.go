@@ -97,6 +97,7 @@ func (s *Set) Read(purpose Purpose, at order.BlockRef, queries []chain.Query, ma
 	first := r.addPart(s, at, need, all, r.compared, maxAge*3/4, now)
 	if purpose == Check {
 		first.spare(now)
+		s.checks.note(now)
 	}
 	if need == needOne || need == needAgreed || disputed {
 		return r

@@ -159,10 +159,10 @@ func (s *Set) Reserve(signer common.Address, count int, urgent bool, now time.Ti
 	}
 }
 
-// spare leaves a check to the two endpoints with the most credit, if it is large or credit is short.
+// spare leaves a check to the two endpoints with the most credit, if it is large or one of many, or credit is short.
 // A small one is otherwise asked of all, so that no slow reply delays it.
 func (r *Request) spare(now time.Time) {
-	if r.units < largeCheck && !r.set.isShort(now) {
+	if r.units < largeCheck && !r.set.checks.busy(now) && !r.set.isShort(now) {
 		return
 	}
 	ready := r.set.all.those(func(e *Endpoint) bool {

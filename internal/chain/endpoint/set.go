@@ -36,6 +36,7 @@ type Set struct {
 	attested uint64
 	// checkLimit is the longest usual time for which the last check would wait.
 	checkLimit time.Duration
+	checks     recentChecks
 	// finalityAlike is when the endpoints last finalized alike, and finalityAsked when they were last asked.
 	finalityAlike, finalityAsked time.Time
 }
