@@ -8,7 +8,9 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/chain/endpoint"
 	"github.com/kestrel-perps/kestrel/internal/chain/quota"
+	"github.com/kestrel-perps/kestrel/internal/executor/ethrpc"
 	"github.com/kestrel-perps/kestrel/internal/executor/lane"
 	"github.com/kestrel-perps/kestrel/internal/node/failpoint"
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -30,6 +32,8 @@ type heldLane struct {
 	core    *lane.Lane
 	timer   *time.Timer
 	stopped bool
+	// heights, unless nil, are for the next Read to collect, in place of an AskServed.
+	heights *endpoint.Heights
 	budgeting
 }
 
@@ -130,16 +134,31 @@ func (h *heldLane) Confirm(id uint64, at order.BlockRef, queries []chain.Query) 
 }
 
 func (h *heldLane) Read(id uint64, at order.BlockRef, queries []chain.Query) {
-	h.call(h.kindOf(id), h.executor.node.Cluster.Tuning.MaxCheckAge, func(ctx context.Context) {
-		answers := h.executor.sources.Read(queries, func(whole []chain.Query) []chain.Answer {
-			return h.chain.Check(ctx, at, whole, h.executor.node.Cluster.Tuning.MaxCheckAge)
+	maxAge, heights := h.executor.node.Cluster.Tuning.MaxCheckAge, h.heights
+	h.heights = nil
+	h.call(h.kindOf(id), maxAge, func(ctx context.Context) {
+		if heights != nil {
+			ctx = ethrpc.WithHeights(ctx, heights)
+		}
+		answers := h.executor.sources.Read(queries, func(whole []chain.Query) []chain.Answer { return h.chain.Check(ctx, at, whole, maxAge) })
+		if heights == nil {
+			h.do(func(now time.Duration) { h.core.Answered(id, answers, now) })
+			return
+		}
+		served, err := h.chain.ServedAfter(ctx, heights, maxAge)
+		h.do(func(now time.Duration) {
+			h.core.Served(id, served, err == nil, now)
+			h.core.Answered(id, answers, now)
 		})
-		h.do(func(now time.Duration) { h.core.Answered(id, answers, now) })
 	})
 }
 
+// AskServed is always followed by its check's Read.
 func (h *heldLane) AskServed(id uint64) {
 	maxAge := h.executor.node.Cluster.Tuning.MaxCheckAge
+	if h.heights = h.chain.Heights(maxAge); h.heights != nil {
+		return
+	}
 	h.call(h.kindOf(id), maxAge, func(ctx context.Context) {
 		served, err := h.chain.Served(ctx, maxAge)
 		h.do(func(now time.Duration) { h.core.Served(id, served, err == nil, now) })

@@ -12,6 +12,11 @@ import (
 //
 // The head that was last pushed or polled is not enough: a poll can be a second old, and a subscription can silently stop.
 func (s *Set) Served(maxAge time.Duration, now time.Time) *Ballot[uint64, chain.Served] {
+	s.servedAt = now
+	return s.servedBallot(maxAge, now)
+}
+
+func (s *Set) servedBallot(maxAge time.Duration, now time.Time) *Ballot[uint64, chain.Served] {
 	// Only those that the check waits for can make up its quorum.
 	check := s.newRequest(Queries, needSound, nil, now)
 	check.limit = maxAge * 3 / 4

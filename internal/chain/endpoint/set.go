@@ -37,6 +37,8 @@ type Set struct {
 	// checkLimit is the longest usual time for which the last check would wait.
 	checkLimit time.Duration
 	checks     recentChecks
+	// servedAt is when Served was last held. Heights cannot stand in for it before heightsAt.
+	servedAt, heightsAt time.Time
 	// finalityAlike is when the endpoints last finalized alike, and finalityAsked when they were last asked.
 	finalityAlike, finalityAsked time.Time
 }

@@ -50,7 +50,7 @@ func (c *Client) inParts(ctx context.Context, purpose endpoint.Purpose, at order
 		}
 	}
 	answers := make([]chain.Answer, len(queries))
-	size := max(c.profile().MaxBatch-len(everyCanary), 1)
+	size := max(c.profile().MaxBatch-len(everyCanary), 1) // A check needs at most three, and a height.
 	var parts errgroup.Group
 	parts.SetLimit(maxParallel)
 	first := batchEnd(queries, 0, size)
@@ -137,7 +137,7 @@ func (c *Client) query(ctx context.Context, e *remote, at order.BlockRef, querie
 	var passed [canaryKinds]bool
 	var evidence string
 	began := time.Now()
-	err := c.exchange(ctx, e, batch{
+	err := c.exchangeWithHeight(ctx, e, batch{
 		size:  len(asked),
 		most:  modestReply,
 		write: func(r *request, i int) { r.query(asked[i], at, spoken) },
