@@ -174,7 +174,8 @@ func TestALostCallWaitsWhileItsOnlyEndpointMakesNoTrial(t *testing.T) {
 			r.alter = func(q *chain.Query, a *chain.Answer) {
 				if q.Kind == chain.Simulate {
 					*a = runs
-				} else if q.Kind == chain.Nonce {
+				}
+				if q.Kind == chain.Nonce {
 					checks++
 				}
 				a.Alone, a.Short = true, true
