@@ -216,6 +216,7 @@ func (f *follower) blocks(from uint64, count int, signers map[common.Address]boo
 }
 
 func (f *follower) Read(_ context.Context, at order.BlockRef, queries []chain.Query) []chain.Answer {
+	follow.AddUpdates(queries, &f.w.policy)
 	whole, merge := f.chain.source.fetch(f.w, f.executor.host, queries)
 	if whole == nil {
 		return merge(nil)
@@ -240,6 +241,7 @@ func (f *follower) awaitRead(purpose endpoint.Purpose, at order.BlockRef, querie
 
 func (f *follower) Try(at order.BlockRef, queries []chain.Query) <-chan []chain.Answer {
 	result := make(chan []chain.Answer, 1)
+	follow.AddUpdates(queries, &f.w.policy)
 	if whole, merge := f.chain.source.fetch(f.w, f.executor.host, queries); whole == nil {
 		result <- merge(nil)
 	} else {

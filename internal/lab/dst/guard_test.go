@@ -68,6 +68,8 @@ type served struct {
 	met     market
 	call    order.Call
 	ignored bool
+	// updates are the records of those that were made for it.
+	updates []carried.Record
 }
 
 // isKeeper says of a key that is denied its rights that the guard's owner has taken it off the list.
@@ -194,11 +196,11 @@ func (c *carriage) use(t carried.Ticket) {
 func (c *carriage) serveAll() {
 	stopped := false
 	for i := range c.Members {
-		s := served{carried.Record{Outcome: carried.NotReached, Mark: c.Members[i].Mark}, c.market, callOf(&c.Members[i].Call), false}
+		s := served{carried.Record{Outcome: carried.NotReached, Mark: c.Members[i].Mark}, c.market, callOf(&c.Members[i].Call), false, nil}
 		if !stopped {
-			before := c.ignored
-			s.Record = c.serve(&c.Members[i])
-			s.ignored = c.ignored > before
+			before, logged := c.ignored, len(c.records)
+			s.Record, s.met = c.serve(&c.Members[i])
+			s.ignored, s.updates = c.ignored > before, c.records[logged:]
 			c.records, stopped = append(c.records, s.Record), s.Outcome == carried.NotReached
 		}
 		c.served = append(c.served, s)
@@ -208,13 +210,15 @@ func (c *carriage) serveAll() {
 	}
 }
 
-func (c *carriage) serve(m *carried.Member) (record carried.Record) {
+// serve also returns the market that the member met, after its updates.
+func (c *carriage) serve(m *carried.Member) (record carried.Record, met market) {
 	before := c.gas
 	record.Outcome = c.reasonToSkip(m)
 	if record.Outcome == carried.None && m.Needs != 0 {
 		record.Outcome = c.update(m.Needs)
 		before = c.gas
 	}
+	met = c.market
 	if record.Outcome == carried.None {
 		record = c.attempt(m)
 	}
@@ -224,7 +228,7 @@ func (c *carriage) serve(m *carried.Member) (record carried.Record) {
 	}
 	record.Mark, record.GasUsed = m.Mark, before-c.gas
 	c.spend(memberGas/2 + memberByteGas*uint64(len(record.Data)))
-	return record
+	return record, met
 }
 
 func (c *carriage) reasonToSkip(m *carried.Member) carried.Outcome {
@@ -361,6 +365,7 @@ func (c *carriage) call(call *carried.Call, static bool) (result int64, ok bool)
 	made := order.Call{To: call.To, Data: call.Data}
 	if (!trades || !static) && call.Gas >= needs && !bytes.HasSuffix(call.Data, []byte(spoiltMark)) {
 		result, ok = c.market.execute(made, 0, c.inBlock)
+		ok = ok && c.market.takes(made, c.inBlock)
 	}
 	if !ok {
 		c.spend(call.Gas)

@@ -65,15 +65,12 @@ func unguarded(spec *order.Spec) *order.Spec {
 	return spec
 }
 
-// route makes an order one that the API would take: a guarded one appends nothing, and only such a one has postconditions.
+// route makes an order one that the API would take: only a guarded one has postconditions.
 func (w *world) route(spec *order.Spec) *order.Spec {
 	if w.policy.Guard != guard {
 		return spec
 	}
 	spec.Postconditions = nil
-	if spec.Fetches() {
-		return unguarded(spec)
-	}
 	if isGuarded(spec.Call) && w.chance(0.1) {
 		position := positionOf(spec.Call)
 		most := w.chain(spec.ChainID).head.market.positions[position] + w.rand.Int64N(4)

@@ -114,6 +114,7 @@ func (k *checker) auditCarried(r *record, old *order.Order, now order.Time) {
 	given := *signed.check.members[s.place]
 	given.MaxFee = spec.MaxFee // A lane is given what earlier tries have left of it.
 	require(given.Equal(spec), "%s is carried on the check of other content", r.key)
+	require(o.Call().Equal(s.call()), "%s shows other bytes than its carrier has", r.key)
 	require(checked.Number >= spec.MinBlock, "%s is checked before its min_block", r.key)
 	require(s.passesAt(checked), "%s is carried, though its check is false at block %d, where the price is %d: %+v", r.key, checked.Number, checked.market.price, *spec)
 	require(!old.Ended() && old.Failure == nil, "%s is carried after it was stopped", r.key)
@@ -249,6 +250,7 @@ func (k *checker) auditMembersEnd(r *record) {
 	s := k.seatAt(r, o.Slot())
 	c := s.carrier.chain
 	require(o.State == order.Failed || hadSucceeded(o) && s.spec.Equal(o.Spec), "%s confirms, and shows no success, or another revision than ran", r.key)
+	require(o.State == order.Failed || o.Call().Equal(s.call()), "%s confirms, and shows other bytes than ran", r.key)
 	agrees := slices.ContainsFunc(c.finals(), func(final *block) bool { return faultOfSeat(s, o.Inclusion, final) == "" })
 	require(agrees, "%s ends %s %v %s", r.key, o.State, o.Failure, faultOfSeat(s, o.Inclusion, c.final))
 	require(o.Dependency != order.OutOfTurn || c.finalReorged(), "%s is guarded, and says that it ran out of turn", r.key)
@@ -309,7 +311,8 @@ func (k *checker) auditCarriages() {
 // auditShares requires the members' shares and the carrier's own to add up to what was paid. Its own is only what would pass a max_fee,
 // or fall to a try that was void before the carrier's nonce was final.
 func (k *checker) auditShares(o *order.Order, carrier *carrierRecord) {
-	var sum uint64
+	var sum, forUpdates uint64
+	unshownUpdates := updateFeeOf(o.Inclusion) // It counts only if a try has lapsed.
 	capped, adopted, final := false, false, carrier.chain.final
 	for place, s := range carrier.seats {
 		require(s != nil, "no order has place %d of %s", place, o.Spec.Key)
@@ -325,7 +328,8 @@ func (k *checker) auditShares(o *order.Order, carrier *carrierRecord) {
 			require(!m.Tries[i].Open, "%s shows its try at %v as open", s.spec.Key, carrier.slot)
 			if m.Tries[i].Seat.Lapsed {
 				require(!s.ranIn(final) && shown.Outcome == 0, "the try of %s at %v has lapsed, and ran or shows an outcome", s.spec.Key, carrier.slot)
-				capped = true
+				capped, forUpdates = true, forUpdates+unshownUpdates
+				unshownUpdates = 0
 				continue
 			}
 		}
@@ -334,7 +338,10 @@ func (k *checker) auditShares(o *order.Order, carrier *carrierRecord) {
 		limited := !s.spec.MaxFee.IsZero()
 		require(!limited || shown.Outcome == order.NoopMined || !shown.Fee.Gt(&s.spec.MaxFee), "the share of %s passes its max_fee", s.spec.Key)
 		sum, capped = sum+shown.Fee.Uint64(), capped || limited
+		forUpdates += s.auditUpdateFee(shown)
 	}
+	paid := updateFee * uint64(len(carrier.paidUpdates()))
+	require(forUpdates == paid || adopted && forUpdates < paid, "the members of %s show %d wei for updates, and it paid %d", o.Spec.Key, forUpdates, paid)
 	if mined := final.receipt(o.Signer, o.Nonce); mined != nil && !mined.outside {
 		if own := o.Inclusion.Unshared; own != nil && (capped || adopted) {
 			sum += own.Uint64()

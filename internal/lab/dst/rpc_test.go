@@ -221,7 +221,11 @@ func (c *modelChain) answer(b *block, q *chain.Query) chain.Answer {
 		if q.Call.To == guard {
 			return b.askGuard(q)
 		}
-		result, ok := b.market.execute(q.Call, q.Gas, false)
+		seen := b.market
+		if q.Update != nil {
+			seen.takes(q.Update.Call.Extended(q.Call.Data[len(q.Call.Data)-q.Appended:]), false)
+		}
+		result, ok := seen.execute(q.Call, q.Gas, false)
 		if !ok {
 			return chain.Answer{Status: chain.Reverted, Detail: "reverted"}
 		}
@@ -249,7 +253,7 @@ func (n *node) blocks(from, last uint64, signers map[common.Address]bool) (block
 		out := wire.Block{Ref: b.BlockRef, Parent: b.Parent, Load: b.load(signers)}
 		for _, r := range b.receipts {
 			if signers[r.from] {
-				out.Receipts = append(out.Receipts, wire.Receipt{Signer: r.from, Hash: r.hash, Reverted: r.reverted, GasUsed: r.gas, Fee: uint256.Int{r.fee}, Members: r.members()})
+				out.Receipts = append(out.Receipts, wire.Receipt{Signer: r.from, Hash: r.hash, Reverted: r.reverted, GasUsed: r.gas, Fee: uint256.Int{r.fee}, Members: r.members(), Updates: r.updatesMade()})
 			}
 		}
 		out.Receipts = n.falseReceipts(out.Receipts)

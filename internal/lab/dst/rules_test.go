@@ -380,7 +380,8 @@ func (k *checker) checkWasFalse(r *record) bool {
 	if o.IsMember() {
 		s := k.seatAt(r, o.Slot())
 		return slices.ContainsFunc(c.finals(), func(final *block) bool {
-			return s.outcomeIn(final) == carried.ConditionFalse || s.outcomeIn(final) == carried.PostconditionFalse
+			spentOnlyTry := o.Spec.Once && s.outcomeIn(final) == carried.UpdateFailed
+			return spentOnlyTry || s.outcomeIn(final) == carried.ConditionFalse || s.outcomeIn(final) == carried.PostconditionFalse
 		})
 	}
 	if o.HasSlot() {

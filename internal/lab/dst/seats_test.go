@@ -36,6 +36,8 @@ type carrierRecord struct {
 	call     order.Call
 	original *signature
 	seats    []*seat
+	// bytesOf has what it appends for each feed that its members name.
+	bytesOf map[order.Feed]string
 }
 
 // seat is one try of a key, in a carrier.
@@ -90,7 +92,7 @@ func (k *checker) noteCarrier(o *order.Order) {
 	require(err == nil && len(decoded.Members) > 0 && o.Spec.Call.To == guard, "%s is no carrier to the guard", o.Spec.Key)
 	c := &carrierRecord{
 		Carrier: decoded, chain: k.w.chain(o.Spec.ChainID), slot: o.Slot(), call: o.Spec.Call,
-		original: k.w.signatureAt(o.Attempts[0].Signature[:]), seats: make([]*seat, len(decoded.Members)),
+		original: k.w.signatureAt(o.Attempts[0].Signature[:]), seats: make([]*seat, len(decoded.Members)), bytesOf: map[order.Feed]string{},
 	}
 	k.carriers[c.slot] = append(k.carriers[c.slot], c)
 	k.w.counts["carriers"]++
@@ -105,6 +107,7 @@ func (k *checker) takeSeat(r *record, c *carrierRecord, place int) *seat {
 	}
 	s := &seat{Member: &c.Members[place], carrier: c, place: place, spec: r.order().Spec}
 	s.auditBytes()
+	s.auditSources()
 	k.claimTicket(s.Ticket, r.key)
 	for _, other := range r.seats {
 		excluded := other.carrier.chain == c.chain && other.Ticket == s.Ticket

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -21,7 +22,7 @@ const fetchMark = "+fetch"
 const spoiltMark = "-spoilt"
 
 // updates verify the source's bytes.
-var updates = []policy.Update{{Feed: order.Feed{Source: "prices"}, Call: order.Call{To: common.Address{0x0a}, Data: []byte("verify")}}}
+var updates = []policy.Update{{Feed: order.Feed{Source: "prices"}, Call: order.Call{To: common.Address{0x0a}, Value: uint256.Int{updateFee}, Data: []byte("verify")}}}
 
 // unknownID is one that no source has.
 const unknownID = "mistyped"
@@ -32,12 +33,16 @@ type source struct {
 	fetches int
 	// spoils means that while it is down it gives spoilt bytes, and not an error.
 	spoils bool
+	// ages means that while it is slow, its bytes are too old for the oracle by the time that they are mined.
+	ages bool
 	// downFor, if set, is an executor whose own adapter is dead.
 	downFor *host
 	// gone, if set, names a source that is down for all.
 	gone string
 	// delay is added to each fetch.
 	delay time.Duration
+	// mark ends the bytes that it gives while it is up.
+	mark string
 }
 
 var sourceFault = fault{"source is down or slow", 3, onChain(func(w *world, c *modelChain) {
@@ -45,6 +50,7 @@ var sourceFault = fault{"source is down or slow", 3, onChain(func(w *world, c *m
 		c.source.spoils = c.source.fetches%2 == 1
 		change(w, &c.source.down, true, false)
 	} else {
+		c.source.ages = c.source.fetches%2 == 1
 		change(w, &c.source.delay, w.upTo(w.tuning.MaxCheckAge/2), 0)
 	}
 })}
@@ -69,9 +75,13 @@ func (w *world) sometimesAppend(spec *order.Spec) {
 // fetch completes queries as package sources does.
 func (s *source) fetch(w *world, asker *host, queries []chain.Query) (whole []chain.Query, merge func([]chain.Answer) []chain.Answer) {
 	fetched := map[order.Feed]chain.Fetched{}
+	mark := s.mark
+	if s.ages && s.delay > 0 && !w.healed {
+		mark = agingMark
+	}
 	for _, feed := range chain.Feeds(queries) {
 		s.fetches++
-		if fetched[feed] = (chain.Fetched{Data: fmt.Append(nil, fetchMark, s.fetches)}); (s.down || asker == s.downFor || feed.Source == s.gone || feed.ID == unknownID) && !w.healed {
+		if fetched[feed] = (chain.Fetched{Data: fmt.Append(nil, fetchMark, s.fetches, mark)}); (s.down || asker == s.downFor || feed.Source == s.gone || feed.ID == unknownID) && !w.healed {
 			fetched[feed] = chain.Fetched{Err: errors.New("it is down")}
 			w.counts["failed fetches"]++
 			if s.down && s.spoils {
@@ -82,8 +92,8 @@ func (s *source) fetch(w *world, asker *host, queries []chain.Query) (whole []ch
 	whole, complete := chain.Complete(queries, fetched)
 	return whole, func(answers []chain.Answer) []chain.Answer {
 		for i, q := range whole {
-			if a := &answers[i]; a.Status == chain.Answered && bytes.HasSuffix(q.Call.Data, []byte(spoiltMark)) {
-				*a = chain.Answer{Status: chain.Reverted, Detail: "price not signed", Agreed: a.Agreed}
+			if a := &answers[i]; a.Status == chain.Answered && !q.Carrier && bytes.HasSuffix(q.Call.Data, []byte(spoiltMark)) {
+				*a = chain.Answer{Status: chain.Reverted, Detail: "price not signed", Agreed: a.Agreed, UpdateFailed: q.Update != nil}
 			}
 		}
 		return complete(answers)
