@@ -12,7 +12,7 @@ Figures here are as they were measured then. [docs/performance.md](../docs/perfo
 | A full chain | [Our own lift of the base fee](own-lift.md), [how much to sign ahead](lane-depth.md), [where the tip comes from](tips.md), [the first offer](first-offer.md), [one decision for each slot](slot-decision.md), [when a call is given up](giving-up.md), [uneven orders and small balances](uneven-cascades.md), [fee limits, expiries and urgent orders](limits-in-a-cascade.md) |
 | Lanes | [One clock for a stuck nonce](one-clock.md), [batching](batching.md), [checking an order while it is being saved](early-handout.md), [the first fee cap](fee-cap.md), [following a chain](following.md), [leases](leases.md), [pools of executors, and revocation](pools.md), [a holder that falls silent](silent-holders.md), [a node that loses some of its links](lost-links.md), [counting raises](counting-raises.md), [slow reads](slow-reads.md), [checking a batch in a few calls](bundled-checks.md), [spending RPC calls](spending-calls.md), [one budget for each endpoint](one-budget.md), [the calls of a cascade](calls-of-a-cascade.md), [following a fast chain cheaply](cheap-following.md), [one judgement of health](judging-health.md), [overload](overload.md) |
 | Chains | [Writing and reading JSON-RPC](rpc-codec.md), [choosing endpoints](rpc-endpoints.md), [real chains and providers](real-chains.md), [when Base and Arbitrum changed](todays-chains.md), [anvil](anvil.md), [the simulator](simulator.md), [model chains](model-chains.md) |
-| Signers | [Batches](signer-batches.md), [keys on disk](signer-keystore.md), [keys in a KMS or an HSM](remote-keys.md) |
+| Signers | [Batches](signer-batches.md), [keys on disk](signer-keystore.md), [keys in a KMS or an HSM](remote-keys.md), [the treasury](treasury.md) |
 | API | [Parsing and the HTTP server](api-codec.md), [one description of the types](api-schema.md), [retries](api-retries.md), [webhooks](webhooks.md), [successors, forbidden orders and listings](rearm.md), [bytes that are fetched for a call](append.md), [a source verifies its own bytes](source-update.md), [one order after another, and finding any attempt](after.md) |
 | On chain | [The guard's contract, and the lens](guard-contract.md), [how clients see guarded orders](guarded-orders-in-the-api.md), [filling, checking and signing carriers](carriers.md), [carriers in the ledger](carriers-in-the-ledger.md), [sources in carriers](carried-sources.md), [tries that lapse, and bugs 178 to 181](lapsed-tries.md) |
 | Adoption | [A provider for viem and ethers](eip-1193-provider.md), [a manual that can be read](manual.md) |

@@ -46,5 +46,5 @@ Gas prices go by chain ID. When Glamsterdam reaches another chain, the old price
 
 ## Two small faults of bug 163
 
-- A `max_fee` under the gas times the least price is refused, with a message that says it is no price for each gas. Without `gas_limit` only the gas of the data is known, so such a slip can still pass.
+- A `max_fee` under the gas times the least price is refused, with a message that says it is no price for each gas. Without a `gas_limit` in the order or its allow entry, only the gas of the data is known, so such a slip can still pass.
 - A lane reserves the oracle's L1 fee where that passes `l1_fee_reserve`. Reading it always would cost each lane three calls on each endpoint every 4 s. So only a lane that can spare under 1,000 reserves reads it, about twice a minute.

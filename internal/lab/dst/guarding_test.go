@@ -17,7 +17,7 @@ import (
 // bypass, as the second byte of a selector, makes a twin of a function that does not go through the guard.
 const bypass = 1
 
-func isGuarded(call order.Call) bool { return call.Data[1] != bypass }
+func isGuarded(call order.Call) bool { return !isTransfer(call) && call.Data[1] != bypass }
 
 // guarded routes the exchange's functions through the guard, but not their twins.
 func guarded(w *world) {

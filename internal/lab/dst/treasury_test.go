@@ -304,7 +304,10 @@ func TestABurstIsPaidForInItsFirstBlock(t *testing.T) {
 func TestTheTreasuryNeedNotBeAKeeper(t *testing.T) {
 	throughGuard(t, "of the guard", func(w *world, c *modelChain) {
 		c.denied[2] = true
+		w.run(time.Second)
 		w.restartExecutors()
+		c.setBalance(0, 0)
+		w.awaitPaid(c, topUpTarget)
 		w.confirms(w.flow(c, 20, time.Second)...)
 		require(w.laneView(2).Health == wire.Healthy, "its lane is %s", w.laneView(2).Health)
 	}, withTreasury(5000*milli))
