@@ -26,14 +26,21 @@ var memo [memoSlots]struct {
 	gas    uint64
 }
 
-// ethCallOnce is ethCall, unless an honest endpoint has just answered the same words at the same block.
-func (x *exchange) ethCallOnce(p *ethjson.Params, out []byte) ([]byte, error) {
-	probe, ordinary := *p, x.fault.Lie == "" && x.fault.Dialect == ""
-	block, _, err := x.state(&probe, 1)
-	if err != nil || !ordinary || !probe.Block(1).ByHash {
-		return x.ethCall(p, out)
+// once makes a method whose second argument is a block repeat what an honest endpoint has just answered to the same words.
+func once(name string, run handler) handler {
+	return func(x *exchange, p *ethjson.Params, out []byte) ([]byte, error) { return x.runOnce(name, run, p, out) }
+}
+
+func (x *exchange) runOnce(name string, run handler, p *ethjson.Params, out []byte) ([]byte, error) {
+	if ordinary := x.fault.Lie == "" && x.fault.Dialect == ""; !ordinary || !p.NamesHash(1) {
+		return run(x, p, out)
 	}
-	x.words = p.AppendTo(binary.BigEndian.AppendUint64(x.words[:0], x.terms.Load().ExtraGas))
+	probe := *p
+	block, _, err := x.state(&probe, 1)
+	if err != nil {
+		return run(x, p, out)
+	}
+	x.words = p.AppendTo(binary.BigEndian.AppendUint64(append(x.words[:0], name...), x.terms.Load().ExtraGas))
 	key := sha256.Sum256(x.words)
 	slot := &memo[binary.BigEndian.Uint32(key[:])%memoSlots]
 	slot.Lock()
@@ -43,7 +50,7 @@ func (x *exchange) ethCallOnce(p *ethjson.Params, out []byte) ([]byte, error) {
 		return append(out, slot.answer...), nil
 	}
 	gasBefore := x.gas
-	whole, err := x.ethCall(p, out)
+	whole, err := run(x, p, out)
 	if err == nil && len(whole)-len(out) <= memoBytes {
 		slot.block, slot.key = block, key
 		slot.answer, slot.gas = append(slot.answer[:0], whole[len(out):]...), x.gas-gasBefore

@@ -27,9 +27,9 @@ var methods = map[string]method{
 	"eth_maxPriorityFeePerGas": {0, 0, quantity(func(x *exchange) uint64 { return x.suggest(x.tip()) })},
 	"eth_feeHistory":           {2, 3, (*exchange).feeHistory},
 
-	"eth_call":                {1, 4, (*exchange).ethCallOnce},
-	"eth_estimateGas":         {1, 4, (*exchange).estimateGas},
-	"eth_simulateV1":          {1, 2, (*exchange).simulate},
+	"eth_call":                {1, 4, once("call", (*exchange).ethCall)},
+	"eth_estimateGas":         {1, 4, once("estimate", (*exchange).estimateGas)},
+	"eth_simulateV1":          {1, 2, once("simulate", (*exchange).simulate)},
 	"eth_getBalance":          {2, 2, (*exchange).getBalance},
 	"eth_getCode":             {2, 2, (*exchange).getCode},
 	"eth_getStorageAt":        {3, 3, (*exchange).getStorageAt},

@@ -133,6 +133,13 @@ type BlockID struct {
 	Number           rpc.BlockNumber // negative for a tag
 }
 
+// NamesHash reports whether a block is given by its hash.
+func (p *Params) NamesHash(i int) bool {
+	return present(p.at(i).Get("blockHash")) || isHash(p.at(i).GetStringBytes())
+}
+
+func isHash(name []byte) bool { return len(name) == len("0x")+2*common.HashLength }
+
 // Block reads a number, a tag, a hash or an EIP-1898 object. An absent one is "latest".
 func (p *Params) Block(i int) BlockID {
 	v, id := p.at(i), BlockID{Number: rpc.LatestBlockNumber}
@@ -140,7 +147,7 @@ func (p *Params) Block(i int) BlockID {
 		return id
 	}
 	hash, number := v.Get("blockHash"), v.Get("blockNumber")
-	if name := v.GetStringBytes(); len(name) == len("0x")+2*common.HashLength {
+	if name := v.GetStringBytes(); isHash(name) {
 		hash = v
 	} else if name != nil {
 		number = v
