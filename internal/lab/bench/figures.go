@@ -179,6 +179,13 @@ func (result *Result) addWaits(r *run) {
 	result.OfferedPerS = ratio(len(all), result.Seconds)
 	result.ConfirmedPerS = ratio(confirmed, result.Seconds+all.fallenBehind(r.chainIDs()).Seconds())
 	result.Pace = ratio(result.ConfirmedPerS*result.Seconds, len(all)-doomed)
+	for from := r.start; from.Before(r.end); from = from.Add(time.Second) {
+		result.P99BySecond = append(result.P99BySecond, all.between(from, from.Add(time.Second)).waits(timed).ReadyP99)
+	}
+	result.P99ByChain = map[uint64]float64{}
+	for _, id := range r.chainIDs() {
+		result.P99ByChain[id] = all.waits(func(o *audit.Order) bool { return timed(o) && o.ChainID == id }).ReadyP99
+	}
 	for from := r.start; from.Before(r.end); from = from.Add(timelineStep) {
 		result.timeline = append(result.timeline, all.between(from, from.Add(timelineStep)).waits(timed))
 	}

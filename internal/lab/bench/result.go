@@ -83,7 +83,10 @@ type Result struct {
 	// Pace is ConfirmedPerS as a share of the orders a second that should have confirmed.
 	Pace float64 `json:"pace"`
 	Waits
-	Exclusive Waits `json:"exclusive"`
+	// P99BySecond and P99ByChain show where a tail lies.
+	P99BySecond []float64          `json:"p99_ms_by_second"`
+	P99ByChain  map[uint64]float64 `json:"p99_ms_by_chain"`
+	Exclusive   Waits              `json:"exclusive"`
 	// AcceptP99 runs from the intended time to the client's 202.
 	AcceptP50 float64 `json:"accept_p50_ms"`
 	AcceptP99 float64 `json:"accept_p99_ms"`

@@ -77,7 +77,7 @@ func standIn(ctx context.Context, r *run) (measure, error) {
 	r.api.URLs = []string{url}
 	a := r.usePlainAudit()
 	// The generator bears the cost of the real record, too.
-	r.onTry = audit.NewRecord(audit.Setup{}).Observe
+	r.spool.observe, r.onTry = audit.NewRecord(audit.Setup{}).Observe, r.spool.add
 	r.check = func(ctx context.Context) (*audit.Report, error) {
 		if err := r.readHistories(ctx, a); err != nil {
 			return nil, err

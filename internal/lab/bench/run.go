@@ -35,6 +35,7 @@ type run struct {
 	cleanups []func()
 
 	record *audit.Record
+	spool  spool
 	// recorder and onTry feed the audit, and check concludes it. A case without Kestrel's journals or the
 	// chains' histories replaces them.
 	recorder load.Recorder
@@ -78,7 +79,7 @@ func execute(ctx context.Context, p *plan) (result *Result, err error) {
 			return
 		}
 		if r.record != nil {
-			err = errors.Join(err, r.record.Save(filepath.Join(r.dir, "record")))
+			err = errors.Join(err, r.spool.flush(), r.record.Save(filepath.Join(r.dir, "record")))
 		}
 		r.say("logs, chains and the audit's record are kept in %s", r.dir)
 	}()
@@ -251,6 +252,9 @@ func (r *run) checkRecord(ctx context.Context) (*audit.Report, error) {
 	limited, cancel := context.WithTimeout(ctx, patience+overtime)
 	defer cancel()
 	defer r.hurryFinality(ctx)()
+	if err := r.spool.flush(); err != nil {
+		return nil, err
+	}
 	if err := r.record.Collect(limited, r.api, patience); err != nil {
 		return nil, err
 	}

@@ -3,7 +3,6 @@ package bench
 import (
 	"net/http"
 	"regexp"
-	"strings"
 	"sync"
 	"time"
 
@@ -49,7 +48,7 @@ func newSender(api client.Config, requests string, onTry func(*client.Try)) (s *
 }
 
 func refused(t *client.Try) bool {
-	if t.Status == http.StatusOK && strings.HasSuffix(t.Path, "/batch") {
+	if isAnsweredBatch(t) {
 		return batchRefusal.Match(t.Reply)
 	}
 	return t.Status == http.StatusTooManyRequests || t.Status == http.StatusServiceUnavailable

@@ -75,7 +75,7 @@ func (r *run) open(ctx context.Context) (err error) {
 	r.onClose(r.probe.Close)
 	if r.recorder == nil {
 		r.record = audit.NewRecord(r.setup)
-		r.recorder, r.onTry = r.record, r.record.Observe
+		r.recorder, r.spool.observe, r.onTry = r.record, r.record.Observe, r.spool.add
 	}
 	if r.StoredKeys > 0 {
 		if err := r.preload(ctx); err != nil {
