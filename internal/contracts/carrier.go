@@ -104,7 +104,11 @@ func (c *Carrier) Value() (sum uint256.Int) {
 
 // Encode returns the carrier's calldata. Equal carriers give equal bytes.
 func (c *Carrier) Encode() ([]byte, error) {
-	p := packer{data: slices.Clone(guardABI().Methods["carry"].ID)}
+	size, calls := CarrierBytes, 0
+	for i := range c.Members {
+		size, calls = size+c.Members[i].Size(), calls+len(c.Members[i].Conditions)
+	}
+	p := packer{data: append(make([]byte, 0, min(size, MaxInput)), guardABI().Methods["carry"].ID...), tails: make(map[string]int, calls)}
 	if len(c.Updates) > MaxUpdates {
 		p.refuse("the number of updates", len(c.Updates))
 	}
@@ -123,7 +127,10 @@ func (c *Carrier) Encode() ([]byte, error) {
 		}
 		p.section(func() { p.member(m) })
 	}
-	return p.data, p.err
+	if 2*len(p.data) < cap(p.data) { // Its members share much, and the result may be kept for long.
+		p.data = slices.Clone(p.data)
+	}
+	return slices.Clip(p.data), p.err
 }
 
 func (c *Carrier) shareTails(p *packer) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -112,10 +113,10 @@ func (m *Manifest) Carrier(specs []*Spec, secret *MarkSecret, slot Slot) (*contr
 			member.Until = min(m.Until, uint64(max(spec.ExpiresAt.Std().Unix(), 0)))
 		}
 		if spec.Trigger != nil {
-			member.Conditions = m.conditions(*spec.Trigger)
+			member.Conditions = m.appendViews(make([]contracts.Condition, 0, 1+len(spec.Preconditions)), *spec.Trigger)
 		}
-		member.Conditions = append(member.Conditions, m.conditions(spec.Preconditions...)...)
-		member.Postconditions = m.conditions(spec.Postconditions...)
+		member.Conditions = m.appendViews(member.Conditions, spec.Preconditions...)
+		member.Postconditions = m.appendViews(nil, spec.Postconditions...)
 	}
 	return carrier, nil
 }
@@ -136,7 +137,8 @@ var accepted = map[Op]contracts.Accepts{
 	Gt: contracts.Greater, Gte: contracts.Greater | contracts.Equal,
 }
 
-func (m *Manifest) conditions(conditions ...Condition) (views []contracts.Condition) {
+func (m *Manifest) appendViews(views []contracts.Condition, conditions ...Condition) []contracts.Condition {
+	views = slices.Grow(views, len(conditions))
 	for i := range conditions {
 		c := &conditions[i]
 		view := contracts.Condition{

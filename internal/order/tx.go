@@ -2,6 +2,8 @@ package order
 
 import (
 	"math"
+	"slices"
+	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -37,14 +39,21 @@ func (t Tx) With(mark Mark) Tx {
 
 // Raw returns the signed bytes of one of the order's attempts.
 func (o *Order) Raw(a *Attempt) []byte {
-	return NewTx(o.Slot(), a.Kind, o.Call(), a.Fees).With(a.Mark).encode(&a.Signature)
+	return NewTx(o.Slot(), a.Kind, o.Call(), a.Fees).With(a.Mark).appendTo(nil, &a.Signature)
 }
 
 // Digest is the hash that the signer's key signs.
-func (t Tx) Digest() common.Hash { return crypto.Keccak256Hash(t.encode(nil)) }
+func (t Tx) Digest() common.Hash { return t.Hash(nil) }
 
 // Hash is the transaction's hash once it has this signature.
-func (t Tx) Hash(signature *[65]byte) common.Hash { return crypto.Keccak256Hash(t.encode(signature)) }
+func (t Tx) Hash(signature *[65]byte) common.Hash {
+	buf := encodings.Get().(*[]byte)
+	defer encodings.Put(buf)
+	*buf = t.appendTo((*buf)[:0], signature)
+	return crypto.Keccak256Hash(*buf)
+}
+
+var encodings = sync.Pool{New: func() any { return new([]byte) }}
 
 // MaxCost is the balance that a node requires for the transaction.
 func (t Tx) MaxCost() uint256.Int {
@@ -64,9 +73,9 @@ func (f Fees) MaxFee() (fee uint256.Int) {
 	return fee
 }
 
-// encode avoids types.Transaction, whose big integers and reflection would be paid for each
+// appendTo avoids types.Transaction, whose big integers and reflection would be paid for each
 // attempt on every store node.
-func (t Tx) encode(signature *[65]byte) []byte {
+func (t Tx) appendTo(buf []byte, signature *[65]byte) []byte {
 	w := rlp.NewEncoderBuffer(nil)
 	fields := w.List()
 	for _, n := range [...]uint64{t.Slot.Lane.ChainID, uint64(t.Slot.Nonce), t.Fees.Tip, t.Fees.Cap, t.Fees.Limit()} {
@@ -94,7 +103,7 @@ func (t Tx) encode(signature *[65]byte) []byte {
 	}
 	w.ListEnd(fields)
 	const overhead = 192
-	encoded := w.AppendToBytes(append(make([]byte, 0, overhead+len(t.Mark)+len(t.Call.Data)), types.DynamicFeeTxType))
+	encoded := w.AppendToBytes(append(slices.Grow(buf, overhead+len(t.Mark)+len(t.Call.Data)), types.DynamicFeeTxType))
 	_ = w.Flush() // With no writer, Flush only returns the buffer to its pool.
 	return encoded
 }
