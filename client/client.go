@@ -57,6 +57,8 @@ type Client struct {
 	executors []executor
 	turn      atomic.Uint64
 	hedgeDebt atomic.Int64
+	// answeredFrom is when the try began that last settled a small write, or nil.
+	answeredFrom atomic.Pointer[time.Time]
 	// usual is how long a small request takes, in nanoseconds. It is not kept if Config sets HedgeAfter.
 	usual    atomic.Int64
 	adaptive bool

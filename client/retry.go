@@ -27,6 +27,8 @@ const (
 	// and no sooner than soonestHedge. usualSpan is how many of them that estimate spans.
 	smallBody, hedgeMargin, usualSpan = 16 << 10, 6, 32
 	soonestHedge                      = 50 * time.Millisecond
+	// A small write that waits looks so many times in each HedgeAfter whether it is stranded.
+	strandedLooks = 2
 	// slowestLink is in bytes a second. It is half of 1 Mbit/s, since a try may share the link with its hedge.
 	slowestLink = 64 << 10
 	maxLead     = time.Second
@@ -39,6 +41,8 @@ type executor struct {
 	url string
 	// probeAt is zero while the executor answers. Otherwise it is avoided until then.
 	probeAt atomic.Int64
+	// heardAt is when it last replied to anything, or nil.
+	heardAt atomic.Pointer[time.Time]
 }
 
 func (e *executor) avoid() { e.probeAt.Store(int64(time.Since(started) + probeInterval)) }
@@ -81,7 +85,13 @@ func (f *flow) moved(bytes int) {
 	f.until.Store(int64(time.Since(started) + min(f.lead()+transfer(bytes), maxLead)))
 }
 
-func (f *flow) lead() time.Duration { return max(time.Duration(f.until.Load())-time.Since(started), 0) }
+func (f *flow) lead() time.Duration {
+	until := f.until.Load()
+	if until == 0 {
+		return 0
+	}
+	return max(time.Duration(until)-time.Since(started), 0)
+}
 
 // call decides where and when one call's next try goes.
 type call struct {
@@ -166,6 +176,7 @@ func (c *call) do(ctx context.Context, r request) (end outcome) {
 	var open int
 	var replies flow
 	var newest, lastFailed *Try
+	var hedgeAt time.Time
 	next, wait := c.pick(len(r.keys) == 1 && c.used == nil && c.bunch.joins(time.Now()))
 	timer := time.NewTimer(wait)
 	defer timer.Stop()
@@ -179,17 +190,26 @@ func (c *call) do(ctx context.Context, r request) (end outcome) {
 			timeout := r.patience + tryTimeout + r.upload()
 			go func() { c.send(tries, t, timeout, &replies); done <- t }()
 			open, newest, next = open+1, t, nil
-			wait = c.hedgeDelay(&r, open)
+			hedgeAt = start.Add(c.hedgeDelay(&r, open))
+		}
+		if next == nil {
+			if wait = time.Until(hedgeAt); r.small() {
+				wait = min(wait, c.config.HedgeAfter/strandedLooks)
+			}
 		}
 		timer.Reset(wait)
 		select {
 		case <-ctx.Done():
 		case <-timer.C:
-			if wait = 0; next == nil && replies.lead() > 0 {
-				wait = replies.lead() + time.Millisecond
-			} else if next == nil && !c.mayHedge() {
-				wait = c.config.HedgeAfter
-			} else if next == nil {
+			wait = 0
+			stranded := next == nil && r.small() && c.stranded(newest)
+			switch {
+			case next != nil, !stranded && time.Now().Before(hedgeAt):
+			case replies.lead() > 0:
+				hedgeAt = time.Now().Add(replies.lead() + time.Millisecond)
+			case !stranded && !c.mayHedge():
+				hedgeAt = time.Now().Add(c.config.HedgeAfter)
+			default:
 				c.shun(newest.executor, 0)
 				next, wait = c.pick(false)
 			}
@@ -205,6 +225,9 @@ func (c *call) do(ctx context.Context, r request) (end outcome) {
 	abandon()
 	for range open {
 		c.note(<-done, &end)
+	}
+	if end.answer != nil && r.small() {
+		c.answeredFrom.Store(new(end.answer.Start))
 	}
 	if end.answer == nil {
 		end.err = gaveUp(ctx, lastFailed)
@@ -232,6 +255,23 @@ func (c *Client) hedgeDelay(r *request, open int) time.Duration {
 	return delay
 }
 
+// stranded reports whether the call waits only for executors that have fallen silent, while a later write has been answered. Its hedge
+// is then due, and costs no debt. When a region goes with the leader, the election uses that up before the dead can be told from the slow.
+func (c *call) stranded(newest *Try) bool {
+	silent := func(e *executor) bool {
+		heardAt := e.heardAt.Load()
+		return heardAt == nil || time.Since(*heardAt) >= c.config.HedgeAfter
+	}
+	for e := range c.used {
+		if !silent(e) {
+			return false
+		}
+	}
+	answeredFrom := c.answeredFrom.Load()
+	overtaken := answeredFrom != nil && answeredFrom.After(newest.Start)
+	return overtaken && silent(newest.executor) && time.Since(newest.Start) >= c.config.HedgeAfter
+}
+
 func (c *Client) mayHedge() bool {
 	if c.hedgeDebt.Load() >= maxHedgeDebt {
 		return false
@@ -255,6 +295,9 @@ func gaveUp(ctx context.Context, last *Try) error {
 func (c *call) note(t *Try, end *outcome) {
 	if c.config.OnTry != nil {
 		c.config.OnTry(t)
+	}
+	if t.Status != 0 {
+		t.executor.heardAt.Store(new(t.End))
 	}
 	end.unsure = end.unsure || t.Unknown()
 	switch {
