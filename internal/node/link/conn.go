@@ -187,12 +187,12 @@ func (c *Conn) Drain(ctx context.Context) error {
 
 // Receive returns the next frame, whose payload the caller may keep. An error closes the connection.
 func (c *Conn) Receive() (kind byte, payload []byte, err error) {
-	kind, payload, err = c.next()
+	kind, payload, err = c.Borrow()
 	return kind, bytes.Clone(payload), err
 }
 
-// next is Receive with a payload that is valid only until the next call.
-func (c *Conn) next() (kind byte, payload []byte, err error) {
+// Borrow is Receive with a payload that is valid only until the next call.
+func (c *Conn) Borrow() (kind byte, payload []byte, err error) {
 	for kind == kindPing && err == nil {
 		if kind, payload, err = c.readFrame(); kind == kindPacked && err == nil {
 			kind, err = kindPing, c.unpack(payload)

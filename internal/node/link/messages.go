@@ -16,7 +16,7 @@ func (c *Conn) DeferMessage(m *wire.Message) error { return c.Defer(wire.FrameKi
 func (c *Conn) ReceiveMessages(handle func(*wire.Message)) {
 	defer c.Close()
 	for {
-		kind, payload, err := c.next() // Decoding copies what it keeps.
+		kind, payload, err := c.Borrow() // Decoding copies what it keeps.
 		if err != nil {
 			return
 		}

@@ -20,6 +20,8 @@ type orderCache struct {
 	versions []version
 	// saved were in a checkpoint that has been written, and may be fit to evict.
 	saved []order.ID
+	// lastWrites sizes the next checkpoint's tables.
+	lastWrites [tableSlot + 1]int
 	// specBytes is the size of every entry's spec. keptBytes counts against MaxIncludedBytes.
 	specBytes, keptBytes int
 	shares               map[string]*Share

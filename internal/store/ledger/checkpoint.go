@@ -24,7 +24,9 @@ type Checkpoint struct {
 	number uint64
 	// tables holds all writes but the orders' records, by the first byte of their keys.
 	tables [tableSlot + 1][]write
-	orders []version
+	// lastWrites is how many each table had in the checkpoint before.
+	lastWrites [tableSlot + 1]int
+	orders     []version
 	// ids are those of orders, sorted. Write lists them.
 	ids       []order.ID
 	lastEvent uint64
@@ -49,7 +51,7 @@ func (l *Ledger) Unsaved() int { return len(l.orders.versions) }
 // Checkpoint takes a checkpoint. Each must be written, and passed to Saved, before the next is taken.
 func (l *Ledger) Checkpoint() *Checkpoint {
 	l.checkpoints++
-	cp := &Checkpoint{Applied: l.meta.Applied, Time: l.sureTime, number: l.checkpoints, lastEvent: l.meta.LastEvent, orders: l.orders.versions}
+	cp := &Checkpoint{Applied: l.meta.Applied, Time: l.sureTime, number: l.checkpoints, lastEvent: l.meta.LastEvent, orders: l.orders.versions, lastWrites: l.orders.lastWrites}
 	for _, page := range l.events.pages[l.events.after(l.events.taken):] {
 		cp.set(numberKey(tableEvents, page.last), page.data)
 	}
@@ -99,8 +101,8 @@ func (cp *Checkpoint) takeChain(c *chain) {
 func (cp *Checkpoint) Write(batch Batch) {
 	slices.SortFunc(cp.orders, func(a, b version) int { return cmp.Compare(a.id, b.id) })
 	cp.ids = make([]order.ID, 0, len(cp.orders))
-	for _, table := range []byte{tableKey, tableOpen, tableSlot} {
-		cp.tables[table] = slices.Grow(cp.tables[table], len(cp.orders))
+	for _, table := range []byte{tableAttempt, tableKey, tableOpen, tableSlot} {
+		cp.tables[table] = slices.Grow(cp.tables[table], min(cp.lastWrites[table]*9/8, len(cp.orders)))
 	}
 	for v := range fetched(cp.orders) {
 		cp.ids = append(cp.ids, v.id)
@@ -228,6 +230,9 @@ func (cp *Checkpoint) indexTries(o *order.Order, id []byte) {
 // Saved tells the ledger that its disk now shows a checkpoint, so memory may let go of it.
 func (l *Ledger) Saved(cp *Checkpoint) {
 	l.saved = cp.number
+	for table, writes := range &cp.tables {
+		l.orders.lastWrites[table] = len(writes)
+	}
 	l.orders.saved = append(l.orders.saved, cp.ids...)
 	maps.DeleteFunc(l.ran, func(_ string, row *cachedCalls) bool { return row.checkpoint <= cp.number })
 	maps.DeleteFunc(l.groups, func(_ string, g *cachedGroup) bool { return g.checkpoint <= cp.number })

@@ -88,7 +88,8 @@ func openKey(key string) []byte   { return append([]byte{tableOpen}, key...) }
 func orderKey(id order.ID) []byte { return numberKey(tableOrder, uint64(id)) }
 
 func laneKey(table byte, id order.LaneID) []byte {
-	return append(numberKey(table, id.ChainID), id.Signer[:]...)
+	key := append(make([]byte, 0, 1+8+len(id.Signer)+8), table) // A slot's key adds its nonce.
+	return append(binary.BigEndian.AppendUint64(key, id.ChainID), id.Signer[:]...)
 }
 
 func slotKey(slot order.Slot) []byte {

@@ -273,7 +273,7 @@ func (n *Node) serve(s *session) error {
 
 // receive handles a session's next frame.
 func (n *Node) receive(s *session) error {
-	kind, payload, err := s.Receive()
+	kind, payload, err := s.Borrow() // Each decoder copies what it keeps.
 	if err != nil {
 		return err
 	}
