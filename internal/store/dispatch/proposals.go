@@ -53,6 +53,7 @@ type proposals struct {
 	// nextAt is when the next entry may be proposed, and took how long the last took to be applied.
 	nextAt, took time.Duration
 	pacer        schedule.Pacer
+	lingering
 }
 
 type entry struct {
@@ -83,6 +84,7 @@ func (l *Leader) enqueue(list *[]proposal, op ledger.Op, early []*schedule.Ticke
 	size := op.Msgsize()
 	*list = append(*list, proposal{op, size, l.now.Monotonic, then, early})
 	l.proposals.pendingBytes += size
+	l.proposals.hurried = l.proposals.hurried || !l.mayLinger(&op)
 }
 
 // proposePaced queues an operation that may be spread out with its like.
@@ -105,20 +107,26 @@ func (l *Leader) sendProposal() time.Duration {
 	}
 	// An entry in flight may do what is due.
 	idle := p.pendingBytes == 0 && len(p.paced) == 0
-	if len(p.inFlight) >= usualInFlight || idle && (len(p.inFlight) > 0 || !l.ledger.HasWork(l.timerMargin().Around(l.now.Wall).Earliest)) {
+	if len(p.inFlight) >= usualInFlight || idle && (len(p.inFlight) > 0 || !l.ledgerHasWork()) {
 		return never
 	}
-	if l.now.Monotonic < p.nextAt {
-		return p.nextAt
+	if until := max(p.nextAt, l.lingerUntil()); l.now.Monotonic < until {
+		return until
 	}
 	l.sendCommand()
 	return never
 }
 
+func (l *Leader) ledgerHasWork() bool {
+	return l.ledger.HasWork(l.timerMargin().Around(l.now.Wall).Earliest)
+}
+
 func (l *Leader) sendCommand() {
 	p := &l.proposals
 	sent := entry{sentAt: l.now.Monotonic}
+	waiting := len(p.requests)
 	size := sent.take(&p.urgent, maxProposalBytes) + sent.take(&p.requests, maxRequestBytes)
+	p.noteEntry(waiting, len(p.urgent)+len(p.requests), sent.sentAt)
 	sent.take(&p.paced, pacedBytes+size/pacedShare)
 	p.standing = p.standing && len(p.requests) > 0
 	command := &ledger.Command{Time: l.now.Wall, Margin: l.timerMargin(), Ops: make([]ledger.Op, len(sent.proposals))}
