@@ -226,17 +226,22 @@ func (c *call) do(ctx context.Context, r request) (end outcome) {
 	for range open {
 		c.note(<-done, &end)
 	}
-	if end.answer != nil && r.small() {
-		c.answeredFrom.Store(new(end.answer.Start))
-	}
 	if end.answer == nil {
 		end.err = gaveUp(ctx, lastFailed)
-	} else if c.adaptive && r.small() {
-		took, usual := int64(min(end.answer.End.Sub(end.answer.Start), c.config.HedgeAfter)), c.usual.Load()
-		usual = cmp.Or(usual, took)
-		c.usual.Store(usual + (took-usual)/usualSpan) // A sample that a race loses is not missed.
+	} else if r.small() {
+		c.learnFrom(end.answer)
 	}
 	return end
+}
+
+// learnFrom takes the try that has settled a small write. A sample that a race loses is not missed.
+func (c *Client) learnFrom(answer *Try) {
+	c.answeredFrom.Store(new(answer.Start))
+	if c.adaptive {
+		took, usual := int64(min(answer.End.Sub(answer.Start), c.config.HedgeAfter)), c.usual.Load()
+		usual = cmp.Or(usual, took)
+		c.usual.Store(usual + (took-usual)/usualSpan)
+	}
 }
 
 // small reports whether a request is a write that should take about as long as any other like it.
