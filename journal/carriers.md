@@ -46,7 +46,7 @@ A member still takes nearly 600 bytes. Saving more needs another contract, with 
 | **A carrier that is not full leaves a quarter of a block after the last**, two runs | 236,000 and 237,000 | 1.9 and 1.5 | 469 and 462 ms |
 
 The 2,427 ms was not traced. The gain is small, since this load comes in bunches anyway. Counting from the last carrier, and not from the order, means that a lone stop never waits.
-On slow chains nothing waits in the last quarter of a block. Ethereum, where the wait should gain most, was not measured.
+On slow chains nothing waits in the last quarter of a block. On Ethereum the wait [saves 17% of the gas](guard-in-use.md#r6-a-stuck-lane-and-a-bracket).
 
 **The lone order** takes 372,000 gas with its three conditions, which is 22% more than plain. It still goes through the guard, since the venue may trust no other sender.
 
