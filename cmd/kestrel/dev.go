@@ -24,6 +24,7 @@ type devCmd struct {
 	Allow    []config.Address `placeholder:"ADDRESS" help:"Let orders call this address, with any data and any value. Repeatable."`
 	Guard    bool             `help:"Send every allowed contract's orders through a guard. With --rpc it is deployed once guard_owner in cluster.json has funds."`
 	Treasury bool             `help:"Add a treasury key, which tops up every other key to 5 coins once it has under 2, up to 100 a day."`
+	Private  bool             `help:"Give each simulated chain two private relays, and send calls only to those."`
 	policyFlags
 }
 
@@ -37,6 +38,7 @@ func (c *devCmd) Run(ctx context.Context) error {
 	}
 	options.Models, options.Confirmations, options.KeyURIs, options.Guard = c.Models, c.Confirmations, c.KeyURI, c.Guard
 	options.Treasury = c.Treasury
+	options.Private = c.Private
 	for _, address := range c.Allow {
 		options.Allow = append(options.Allow, common.Address(address))
 	}

@@ -53,6 +53,13 @@ func (c *doctorCmd) Run(ctx context.Context) error {
 		for _, place := range slices.Sorted(maps.Keys(survey.Endpoints)) {
 			show(fmt.Sprint("endpoint ", place), append(survey.Endpoints[place], tryGuard(ctx, urls[place], &chain.Policy, cluster.Senders())...))
 		}
+		relays, err := config.PathsOf(c.Config).Relays(&chain)
+		if err != nil {
+			return err
+		}
+		for i, url := range relays {
+			show(fmt.Sprint("relay ", i), []ethrpc.Finding{ethrpc.TryRelay(ctx, chain.Profile, url)})
+		}
 		show("all", append(survey.Together, tryTreasury(ctx, urls, cluster.Keys, &chain.Policy.Treasury)...))
 		if survey.GasLimit > 0 {
 			perBlock := min(survey.GasLimit/orderGas, uint64(min(len(cluster.Keys)*chain.Window, chain.MaxInFlight)))

@@ -87,6 +87,7 @@ func Run(ctx context.Context, node *config.Node) error {
 		link := &chainLink{config: &node.Cluster.Chains[i]}
 		link.Client = ethrpc.New(link.config.Profile, link.config.RPC, node.Log, registry, func() { e.headChanged(link) })
 		link.WarnOn(node.Warnings)
+		link.SetRelays(len(link.config.RPC), link.config.Relays)
 		link.SetPlans(link.config.Quotas)
 		e.chains[link.config.ID] = link
 	}

@@ -11,6 +11,7 @@ import (
 func (e *executor) reconfigure(cluster *config.Cluster) {
 	for id, link := range e.chains {
 		link.Reconfigure(link.config.Profile, cluster.Chain(id).RPC)
+		link.SetRelays(len(cluster.Chain(id).RPC), cluster.Chain(id).Relays)
 		link.SetPlans(cluster.Chain(id).Quotas)
 	}
 	e.mu.RLock()

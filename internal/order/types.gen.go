@@ -794,8 +794,8 @@ func (z Ceilings) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Chain) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o = msgp.AppendUint64(o, z.ID)
 	o = msgp.AppendUint64(o, uint64(z.Epoch))
 	o = msgp.AppendString(o, z.Follower)
@@ -831,6 +831,7 @@ func (z *Chain) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.AfterIncluded)
+	o = msgp.AppendBool(o, z.Private)
 	return
 }
 
@@ -1045,6 +1046,14 @@ func (z *Chain) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Private, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Private")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1059,7 +1068,7 @@ func (z *Chain) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Chain) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Follower) + msgp.Uint8Size + 1 + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.StringPrefixSize + len(z.Changed.By) + msgp.Int64Size + msgp.StringPrefixSize + len(z.Halt) + 1 + msgp.Uint64Size + (*packedHash)(&z.Cursor.Hash).Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.Debt.Msgsize() + (*packedAmount)(&z.Spent).Msgsize() + msgp.BoolSize
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Follower) + msgp.Uint8Size + 1 + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.StringPrefixSize + len(z.Changed.By) + msgp.Int64Size + msgp.StringPrefixSize + len(z.Halt) + 1 + msgp.Uint64Size + (*packedHash)(&z.Cursor.Hash).Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.Debt.Msgsize() + (*packedAmount)(&z.Spent).Msgsize() + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -667,6 +667,8 @@ type Chain struct {
 	Spent uint256.Int
 	// AfterIncluded lets an order go on before its prerequisite is final, as all did before version 5.
 	AfterIncluded bool
+	// Private means that calls go only to relays. It is false before version 6.
+	Private bool
 }
 
 // Debt is the gas that Kestrel has added to a chain, as far as the base fee still shows it.

@@ -141,6 +141,8 @@ const (
 	PartProfile  = "other settings"
 	// PartGuard is left out of a chain that names none.
 	PartGuard = "guard"
+	// PartRelays says only that a chain lists some.
+	PartRelays = "relays"
 )
 
 // The warnings about a node's files.

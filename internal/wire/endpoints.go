@@ -8,6 +8,8 @@ const (
 	EndpointsDisagree WarningKind = "endpoints_disagree"
 	// EndpointsTooFew means that fewer endpoints serve than min_endpoints asks for, so what cannot be undone waits.
 	EndpointsTooFew WarningKind = "endpoints_too_few"
+	// NoRelay means that none of a chain's relays works.
+	NoRelay WarningKind = "no_relay"
 	// Degraded means that an endpoint gives no answers to compare the others' with.
 	Degraded WarningKind = "degraded"
 )

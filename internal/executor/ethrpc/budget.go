@@ -19,7 +19,7 @@ import (
 // SetPlans says what is known of the endpoints' quotas, by their places.
 func (c *Client) SetPlans(plans map[int]quota.Plan) {
 	c.locked(func(time.Time) {
-		for _, e := range c.remotes {
+		for _, e := range slices.Concat(c.remotes, c.relayRemotes) {
 			e.Budget.Plan = plans[e.Place]
 		}
 	})
@@ -27,13 +27,16 @@ func (c *Client) SetPlans(plans map[int]quota.Plan) {
 
 // Uses returns the reports for a heartbeat.
 func (c *Client) Uses() (uses []wire.Use) {
-	c.locked(func(now time.Time) { uses = c.set.Uses(now) })
+	c.locked(func(now time.Time) { uses = append(c.set.Uses(now), c.relays.Set.Uses(now)...) })
 	return uses
 }
 
 // Shared takes a leader's answer to those.
 func (c *Client) Shared(shares []wire.Share) {
-	c.locked(func(now time.Time) { c.set.Shared(shares, now) })
+	c.locked(func(now time.Time) {
+		c.set.Shared(shares, now)
+		c.relays.Set.Shared(shares, now)
+	})
 }
 
 // CheckRoom returns how many new orders a signer may check now.

@@ -29,6 +29,8 @@ type Client struct {
 	onHead   func()
 	current  atomic.Pointer[currentHead]
 	board    atomic.Pointer[warning.Board]
+	// hasRelays is read at each step of a lane.
+	hasRelays atomic.Bool
 	// bulk is held by the one Confirm whose turn it is.
 	bulk chan struct{}
 	// headChanged wakes Run, which alone calls onHead.
@@ -40,8 +42,11 @@ type Client struct {
 	// remotes is replaced, never changed in place. listing is what is amiss with their URLs.
 	remotes []*remote
 	listing []wire.Warning
-	// watch starts watching an endpoint. It is nil unless Run is running.
-	watch func(*remote)
+	// relays and relayRemotes are the same for the endpoints that only take transactions.
+	relays       endpoint.Relays
+	relayRemotes []*remote
+	// enliven lets an endpoint spawn tasks. It is nil unless Run is running.
+	enliven func(*remote)
 	// changed is closed and replaced whenever something is learnt of an endpoint's head or health.
 	changed chan struct{}
 }
@@ -62,6 +67,7 @@ func New(profile chain.Profile, urls []string, log *slog.Logger, metrics prometh
 		headChanged: make(chan struct{}, 1),
 		bulk:        make(chan struct{}, 1),
 		changed:     make(chan struct{}),
+		relays:      endpoint.NewRelays(),
 	}
 	c.set = endpoint.NewSet(func(e *endpoint.Endpoint) {
 		if r := c.remoteOf(e); r != nil {
@@ -108,7 +114,7 @@ func (c *Client) announce(ctx context.Context) {
 		var warnings []wire.Warning
 		c.update(func(now time.Time) {
 			c.set.Review(now)
-			warnings = slices.Concat(c.listing, c.set.Warnings(now))
+			warnings = slices.Concat(c.listing, c.set.Warnings(now), c.relays.Review(now))
 		})
 		c.board.Load().Set(fmt.Sprint("endpoints of chain ", c.profile().ID), warnings...)
 		head, ok := c.Current()

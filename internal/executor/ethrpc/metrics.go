@@ -27,9 +27,9 @@ func (m *endpointMetrics) unregister(registry prometheus.Registerer) {
 	}
 }
 
-func newEndpointMetrics(registry prometheus.Registerer, chainID uint64, index int) endpointMetrics {
+func newEndpointMetrics(registry prometheus.Registerer, chainID uint64, name string) endpointMetrics {
 	with := promauto.With(registry)
-	labels := prometheus.Labels{"chain": strconv.FormatUint(chainID, 10), "endpoint": strconv.Itoa(index)}
+	labels := prometheus.Labels{"chain": strconv.FormatUint(chainID, 10), "endpoint": name}
 	counter := func(name, help string) prometheus.CounterOpts {
 		return prometheus.CounterOpts{Name: "kestrel_rpc_" + name, Help: help, ConstLabels: labels}
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -53,8 +54,10 @@ type remote struct {
 
 // remoteOf needs the lock. It returns nil for an endpoint that has been retired.
 func (c *Client) remoteOf(e *endpoint.Endpoint) *remote {
-	if i := slices.IndexFunc(c.remotes, func(r *remote) bool { return r.Endpoint == e }); i >= 0 {
-		return c.remotes[i]
+	for _, remotes := range [...][]*remote{c.remotes, c.relayRemotes} {
+		if i := slices.IndexFunc(remotes, func(r *remote) bool { return r.Endpoint == e }); i >= 0 {
+			return remotes[i]
+		}
 	}
 	return nil
 }
@@ -90,7 +93,7 @@ func (c *Client) Reconfigure(profile chain.Profile, urls []string) {
 			} else if i := slices.IndexFunc(former, func(e *remote) bool { return e.Place == place }); i >= 0 {
 				e = former[i]
 			} else {
-				e = c.enlist(place, url)
+				e = c.enlist(place, strconv.Itoa(place), url, c.watch)
 			}
 			if e != nil {
 				c.remotes, endpoints = append(c.remotes, e), append(endpoints, e.Endpoint)
@@ -102,9 +105,9 @@ func (c *Client) Reconfigure(profile chain.Profile, urls []string) {
 }
 
 // enlist returns a new endpoint, or nil if its URL is of no use. It needs the lock.
-func (c *Client) enlist(place int, url string) *remote {
+func (c *Client) enlist(place int, name, url string, watch func(*remote)) *remote {
 	e := &remote{
-		Endpoint: &endpoint.Endpoint{Place: place}, url: url, log: c.log.With("endpoint", place),
+		Endpoint: &endpoint.Endpoint{Place: place}, url: url, log: c.log.With("endpoint", name),
 		pollMoved: make(chan struct{}, 1), examMoved: make(chan struct{}, 1),
 	}
 	var err error
@@ -112,9 +115,10 @@ func (c *Client) enlist(place int, url string) *remote {
 		e.log.Error("RPC endpoint will not be used", "error", err)
 		return nil
 	}
-	e.metrics = newEndpointMetrics(c.registry, c.profile().ID, place)
-	if c.watch != nil {
-		c.watch(e)
+	e.metrics = newEndpointMetrics(c.registry, c.profile().ID, name)
+	if c.enliven != nil {
+		c.enliven(e)
+		watch(e)
 	}
 	return e
 }
@@ -127,28 +131,36 @@ func (c *Client) retire(e *remote) {
 	}
 }
 
+func (c *Client) watch(e *remote) {
+	e.spawn(func(ctx context.Context) { c.keepSubscribed(ctx, e) })
+	e.spawn(func(ctx context.Context) { c.keepExamining(ctx, e) })
+	e.spawn(func(ctx context.Context) {
+		defer e.closeIdle()
+		c.keepPolling(ctx, e)
+	})
+}
+
 // Run watches the endpoints until ctx ends.
 func (c *Client) Run(ctx context.Context) {
 	var watchers sync.WaitGroup
 	c.locked(func(time.Time) {
-		c.watch = func(e *remote) {
+		c.enliven = func(e *remote) {
 			var life context.Context
 			life, e.stop = context.WithCancel(ctx)
 			e.spawn = func(task func(context.Context)) { watchers.Go(func() { task(life) }) }
-			e.spawn(func(ctx context.Context) { c.keepSubscribed(ctx, e) })
-			e.spawn(func(ctx context.Context) { c.keepExamining(ctx, e) })
-			e.spawn(func(ctx context.Context) {
-				defer e.closeIdle()
-				c.keepPolling(ctx, e)
-			})
 		}
 		for _, e := range c.remotes {
+			c.enliven(e)
 			c.watch(e)
+		}
+		for _, e := range c.relayRemotes {
+			c.enliven(e)
+			c.watchRelay(e)
 		}
 	})
 	c.announce(ctx)
 	c.update(func(now time.Time) {
-		c.watch = nil
+		c.enliven = nil
 		c.set.Configure(*c.profile(), nil) // So nothing more is spawned.
 		c.set.Review(now)
 	})

@@ -22,14 +22,21 @@ import (
 // waits for one that hangs: the caller repeats a slow send with retry set, which goes elsewhere. So does a nonce
 // that an endpoint has been given before. With no transactions, an endpoint that refuses the pending nonce has failed.
 func (c *Client) Send(ctx context.Context, signer common.Address, raws [][]byte, retry bool) chain.Sent {
+	return c.sendBy(ctx, c.set, c.sendTo, signer, raws, retry)
+}
+
+// sender sends to one endpoint.
+type sender func(ctx context.Context, e *remote, signer common.Address, raws [][]byte, sent *chain.Sent) error
+
+func (c *Client) sendBy(ctx context.Context, set *endpoint.Set, sendTo sender, signer common.Address, raws [][]byte, retry bool) chain.Sent {
 	sent := chain.Sent{Classes: make([]chain.Class, len(raws))}
 	for tried, rest := []*endpoint.Endpoint{}, sent.Classes; ctx.Err() == nil; {
 		var e *remote
 		var count int
 		nonces := endpoint.SpanOf(raws)
 		c.locked(func(now time.Time) {
-			if e = c.remoteOf(c.set.Route(signer, nonces, retry, tried, now)); e != nil {
-				count = c.set.Allow(signer, e.Endpoint, len(raws), now)
+			if e = c.remoteOf(set.Route(signer, nonces, retry, tried, now)); e != nil {
+				count = set.Allow(signer, e.Endpoint, len(raws), now)
 			}
 		})
 		if e == nil {
@@ -39,7 +46,7 @@ func (c *Client) Send(ctx context.Context, signer common.Address, raws [][]byte,
 			continue
 		}
 		part := chain.Sent{Classes: rest}
-		err := c.sendTo(ctx, e, signer, raws[:count], &part)
+		err := sendTo(ctx, e, signer, raws[:count], &part)
 		sent.Refused = sent.Refused || part.Refused && len(rest) == len(sent.Classes)
 		if sent.Pending, sent.HasPending = part.Pending, part.HasPending; !responded(err) {
 			count = max(slices.Index(rest[:count], chain.Unanswered), 0)
@@ -49,9 +56,9 @@ func (c *Client) Send(ctx context.Context, signer common.Address, raws [][]byte,
 		}
 		c.locked(func(now time.Time) {
 			if part.Known {
-				c.set.Known(signer)
+				set.Known(signer)
 			}
-			c.set.Sent(signer, e.Endpoint, nonces, resultOf(ctx, err), now)
+			set.Sent(signer, e.Endpoint, nonces, resultOf(ctx, err), now)
 		})
 		if raws, rest = raws[count:], rest[count:]; responded(err) && len(raws) == 0 && (len(sent.Classes) > 0 || sent.HasPending) {
 			break
@@ -62,20 +69,30 @@ func (c *Client) Send(ctx context.Context, signer common.Address, raws [][]byte,
 
 // Mined notes that a signer's nonces below next are in blocks, which shows whose sends get there.
 func (c *Client) Mined(signer common.Address, next order.Nonce) {
-	c.locked(func(now time.Time) { c.set.Mined(signer, next, now) })
+	c.locked(func(now time.Time) {
+		c.set.Mined(signer, next, now)
+		c.relays.Set.Mined(signer, next, now)
+	})
 }
 
 // Missed notes that a signer's next repeat may be its endpoint's fault.
 func (c *Client) Missed(signer common.Address) {
-	c.locked(func(time.Time) { c.set.Missed(signer) })
+	c.locked(func(time.Time) {
+		c.set.Missed(signer)
+		c.relays.Set.Missed(signer)
+	})
 }
 
 func (c *Client) sendTo(ctx context.Context, e *remote, signer common.Address, raws [][]byte, sent *chain.Sent) error {
+	return c.offer(ctx, e, signer, raws, sent, c.profile().PendingNonce)
+}
+
+func (c *Client) offer(ctx context.Context, e *remote, signer common.Address, raws [][]byte, sent *chain.Sent, readPending bool) error {
 	if len(raws) > 0 {
 		failpoint.Reach(failpoint.InBroadcast)
 	}
-	if p := c.profile(); !p.HoldsSends() || len(raws) < 2 {
-		return c.exchange(ctx, e, sendBatch(signer, raws, sent, p.PendingNonce || len(raws) == 0))
+	if !c.profile().HoldsSends() || len(raws) < 2 {
+		return c.exchange(ctx, e, sendBatch(signer, raws, sent, readPending || len(raws) == 0))
 	}
 	// A sequencer may answer each send only once it is in a block, and run a batch's calls in turn. It
 	// holds a nonce that comes early for long enough that requests side by side need not keep their order.

@@ -39,7 +39,11 @@ type displacement struct {
 	// since is when the wait began, which for a pool is when no-ops first went ahead. done means that a node has taken a no-op in its place.
 	since time.Duration
 	done  bool
+	// withdrawn means that every relay has had that no-op too.
+	withdrawn bool
 }
+
+func (l *Lane) takenOut(d *displacement) bool { return d.done && (d.withdrawn || !l.broadcast.private) }
 
 // heldNoops holds the first keys of the orders whose no-ops could release a stranded call.
 type heldNoops map[string]bool
@@ -67,7 +71,7 @@ func (l *Lane) displaced(s *openSlot) bool {
 	if s.Attempt.Kind != order.Noop || !l.broadcast.answering {
 		d.since = 0
 	}
-	return d.done || d.since != 0 && l.now-d.since >= displacePatience
+	return l.takenOut(d) || d.since != 0 && l.now-d.since >= displacePatience
 }
 
 // displacers returns the no-ops to send ahead of their turn. A sequencer would only keep the call that it has.

@@ -62,6 +62,10 @@ type broadcast struct {
 	// pooled is the first nonce not known to be in a pool, which it has been since pooledAt.
 	pooled   order.Nonce
 	pooledAt time.Duration
+
+	// private means that calls go only to relays. withdrawals are the no-ops that those have yet to answer for, by their send.
+	private     bool
+	withdrawals map[uint64][]sentTx
 }
 
 type send struct {
@@ -69,6 +73,7 @@ type send struct {
 	at       time.Duration
 	patience time.Duration
 	txs      []sentTx
+	relayed  bool
 }
 
 type sentTx struct {
@@ -91,7 +96,7 @@ func newBroadcast(profile *chain.Profile) broadcast {
 		// A repeat costs a call for each transaction, and so short a wait seldom costs a block.
 		limits.Least = 200 * time.Millisecond
 	}
-	return broadcast{window: maxWindow, showsPool: profile.PendingNonce, hedge: hedge.Policy{Limits: limits}}
+	return broadcast{window: maxWindow, showsPool: profile.PendingNonce, hedge: hedge.Policy{Limits: limits}, withdrawals: map[uint64][]sentTx{}}
 }
 
 func (b *broadcast) active() bool { return len(b.sends) > 0 && !b.overdue || b.pooledAt != 0 }
@@ -160,7 +165,7 @@ func (l *Lane) stepBroadcast() {
 	next.id, next.patience = l.nextID(), min(l.sendPatience(len(raws))+l.backOff(), b.hedge.Most)
 	again := b.overdue || b.elsewhere
 	b.sends, b.overdue, b.elsewhere = append(b.sends[max(len(b.sends)+1-sendsRemembered, 0):], next), false, false
-	l.world.Send(next.id, raws, again)
+	l.dispatch(next, raws, again)
 }
 
 // sendPatience returns how long a send may take before it is repeated. A large one is dear to repeat, and may have gone to a more
@@ -209,7 +214,8 @@ func (l *Lane) dueSlots() (txs []sentTx, raws [][]byte) {
 			l.repair.hurry(l.now)
 			break
 		}
-		if len(txs) == l.sendLimit() || size > maxSendBytes {
+		goesElsewhere := b.private && len(txs) > 0 && s.forRelay() != txs[0].forRelay()
+		if len(txs) == l.sendLimit() || size > maxSendBytes || goesElsewhere {
 			break
 		}
 		raw := s.Order.Raw(s.Attempt)
@@ -236,7 +242,7 @@ func (l *Lane) Sent(id uint64, result chain.Sent, now time.Duration) {
 	}
 	b, first := &l.broadcast, l.slots[l.state.Mined]
 	heard := slices.ContainsFunc(result.Classes, func(c chain.Class) bool { return c != chain.Unanswered })
-	ignored := first != nil && first.Ignored
+	ignored := first != nil && (first.Ignored || first.noopIsOut() && l.sendPing.served(now))
 	if len(result.Classes) > 0 {
 		// Any node can say that a nonce is ahead of one that it has not passed on.
 		passed := slices.ContainsFunc(result.Classes, func(c chain.Class) bool { return c != chain.Unanswered && c != chain.NonceGap })
@@ -285,13 +291,17 @@ func (l *Lane) noteClasses(sent *send, result *chain.Sent) (refused bool) {
 		}
 		if s.ahead {
 			s.displacement.done = result.Classes[i] == chain.Acknowledged || result.Classes[i] == chain.NonceGap
-			refused = refused || !s.displacement.done
+			refused = refused || !l.takenOut(&s.displacement)
+			continue
+		}
+		if sent.relayed && s.Attempt.Kind == order.Noop && result.Classes[i] != chain.Unanswered {
+			l.vet(s.openSlot)
 			continue
 		}
 		switch l.noteClass(s.openSlot, result.Classes[i]); s.Complaint {
 		case chain.Acknowledged, chain.NonceLow, chain.SlotHeld:
 			b.reached = max(b.reached, s.Order.Nonce+1)
-			b.showsPool = b.showsPool || l.cfg.Profile.PendingNonce && s.Complaint == chain.Acknowledged && s.Order.Nonce < result.Pending
+			b.showsPool = b.showsPool || l.cfg.Profile.PendingNonce && !b.private && s.Complaint == chain.Acknowledged && s.Order.Nonce < result.Pending
 		case chain.Cheap, chain.BadGas, chain.NodeLimit:
 			l.repair.hurry(l.now)
 			refused, b.elsewhere = true, b.elsewhere || s.Complaint != chain.Cheap

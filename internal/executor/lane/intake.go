@@ -197,6 +197,8 @@ func (l *Lane) room(promised int) (int, wire.Health, string) {
 		return 0, wire.ChainUnreachable, fmt.Sprintf("the endpoints are at block %d, and the store has seen %d: they are behind, or the chain was reset", l.head.Number, l.floor)
 	case !l.current:
 		return 0, wire.ChainUnreachable, "no endpoint has a current head"
+	case l.relayTrouble() != "":
+		return 0, wire.ChainUnreachable, l.relayTrouble()
 	case len(l.slots) > 0 && b.silence.lasts(l.now):
 		return 0, wire.ChainUnreachable, "no endpoint answers its sends"
 	case l.line.SuspectsNodes(v):

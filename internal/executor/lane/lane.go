@@ -76,6 +76,7 @@ type World interface {
 	Send(id uint64, raws [][]byte, again bool)
 	// Missed says that a transaction is to be repeated because a node may have lost it, or has refused it for another cause than its price.
 	Missed()
+	Relays
 }
 
 // Lane is one lease on one lane.
@@ -155,6 +156,8 @@ type openSlot struct {
 	// learntAt is when this holder learnt of its attempt.
 	learntAt     time.Duration
 	displacement displacement
+	// vetted means that its attempt is a no-op for which a relay has answered.
+	vetted bool
 }
 
 // New takes over a lane. State must be called next.
@@ -183,6 +186,7 @@ func (l *Lane) Step(now time.Duration) time.Duration {
 	l.head, l.current = head, known && head.Number >= l.floor
 	l.abreast = known && head.Number+1 >= l.floor
 	l.stamp, l.stamped = l.world.Stamp()
+	l.notePrivacy()
 	l.look()
 	l.stepSendPing()
 	l.followLine()

@@ -153,6 +153,9 @@ func (*rig) CheckRoom() int                  { return maxWindow }
 func (*rig) ReserveChecks(uint64, int, bool) {}
 func (*rig) OrderTime() time.Duration        { return 0 }
 func (*rig) SendRoom() int                   { return maxWindow }
+func (*rig) HasRelays() bool                 { return false }
+func (*rig) Relay(uint64, [][]byte, bool)    { panic("the chain has no relay") }
+func (*rig) Withdraw(uint64, [][]byte)       { panic("the chain has no relay") }
 func (r *rig) Missed()                       { r.missed = true }
 
 func (r *rig) Confirm(id uint64, at order.BlockRef, queries []chain.Query) {

@@ -38,9 +38,11 @@ func (l *Lane) stepSendPing() {
 	if first == nil {
 		return
 	}
-	unanswered := first.Unanswered() && l.now-first.offeredAt < resentWithin
-	first.Ignored = unanswered && p.served(l.now)
-	if !unanswered || !l.abreast || !p.due(l.now) {
+	unanswered := func(s *openSlot) bool { return s != nil && s.Unanswered() && l.now-s.offeredAt < resentWithin }
+	first.Ignored = unanswered(first) && p.served(l.now)
+	// The block that mines a no-op is judged for the next slot too, so the answer must be there by then.
+	wanted := unanswered(first) || first.noopIsOut() && unanswered(l.slots[l.state.Mined+1])
+	if !wanted || !l.abreast || !p.due(l.now) {
 		return
 	}
 	var raws [][]byte
@@ -48,11 +50,17 @@ func (l *Lane) stepSendPing() {
 		raws = append(raws, mined.Raw(mined.Newest()))
 	}
 	p.id, p.askedAt = l.nextID(), l.now
-	l.world.Send(p.id, raws, false)
+	if l.broadcast.private {
+		l.world.Relay(p.id, raws, false)
+	} else {
+		l.world.Send(p.id, raws, false)
+	}
 }
 
+func (s *openSlot) noopIsOut() bool { return s.Attempt.Kind == order.Noop && s.Sent }
+
 func (l *Lane) sendPinged(result chain.Sent) {
-	served := result.HasPending
+	served := result.HasPending || result.Refused
 	if len(result.Classes) > 0 {
 		// Nodes may refuse every call of a contract, mined or not. Only the no-op can tell that from an outage.
 		first := l.slots[l.state.Mined]

@@ -24,6 +24,21 @@ func (j *judge) checkArrivals(lane Lane, claims []claim) {
 	}
 }
 
+// checkPrivacy requires that a chain with relays was sent nothing but no-ops by its other endpoints, whatever became of the send.
+func (j *judge) checkPrivacy(lane Lane) {
+	c := j.chains[lane.ChainID]
+	if len(c.Relays) == 0 {
+		return
+	}
+	for nonce, sent := range c.lanes[lane.Signer].sent {
+		for _, seen := range sent {
+			if seen.public && !seen.noop {
+				j.violate(madePublic, slotName(lane, nonce), "the call %s was sent to an endpoint that is no relay", seen.hash)
+			}
+		}
+	}
+}
+
 // earliestEntry returns how soon an entry with a date can have been made.
 func (e *evidence) earliestEntry(date int64) int64 {
 	if slices.ContainsFunc(e.skews, func(f Fault) bool {

@@ -73,6 +73,7 @@ func Check(r *Record) (*Report, error) {
 		}
 		j.keyJudges = keyJudges
 		j.checkArrivals(e.Lanes[i], claims)
+		j.checkPrivacy(e.Lanes[i])
 		j.checkLane(e.Lanes[i], claims)
 		return nil
 	})

@@ -79,6 +79,7 @@ type sighting struct {
 	call                callID
 	noop                bool
 	kept                bool // a pool took it
+	public              bool // it reached an endpoint that is no relay
 	rejections          int  // how often one did not
 	gas, tipCap, feeCap uint64
 	listed              listed
@@ -218,6 +219,7 @@ func (f *chainFacts) addArrival(a *history.Arrival) error {
 		lane.sent[a.Nonce] = seen
 	}
 	seen[i].arrived = min(seen[i].arrived, a.At)
+	seen[i].public = seen[i].public || !slices.Contains(f.Relays, a.Endpoint)
 	if a.Verdict == history.Pooled || a.Verdict == history.Known {
 		seen[i].kept = true
 	} else {

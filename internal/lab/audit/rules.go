@@ -46,5 +46,6 @@ var (
 	staleCheck  = rule{NeverGuessed, "stale_check"}
 	endedEarly  = rule{NeverGuessed, "ended_before_final"}
 	refusedRan  = rule{NeverGuessed, "refused_yet_saved"}
+	madePublic  = rule{NeverGuessed, "call_made_public"}
 	unrequested = rule{NeverGuessed, "unrequested"}
 )

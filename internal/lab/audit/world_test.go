@@ -53,6 +53,7 @@ type world struct {
 	orders []*fakeOrder
 	txs    []*fakeTx
 	faults []Fault
+	relays []int
 	nonce  uint64
 	// wickIn is the height of a block that halves the price and is replaced at once, or 0.
 	wickIn uint64
@@ -232,7 +233,9 @@ func (w *world) writeChain(dir string) {
 func (w *world) record(tb testing.TB) *Record {
 	dir := tb.TempDir()
 	w.writeChain(dir)
-	r := NewRecord(Setup{Chains: []Chain{ChainOf(simchain.Default(testChain), dir)}})
+	chain := ChainOf(simchain.Default(testChain), dir)
+	chain.Relays = w.relays
+	r := NewRecord(Setup{Chains: []Chain{chain}})
 	end := moment(lastBlock, 0)
 	r.run.Lanes, r.run.CollectedAt, r.run.Followed, r.run.Faults = []Lane{{testChain, testSigner}}, end.UnixNano(), true, w.faults
 	for _, o := range w.orders {

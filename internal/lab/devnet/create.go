@@ -62,6 +62,9 @@ func (l Layout) flags() map[string]string {
 	if len(l.Allow) > 0 {
 		flags["allow"] = fmt.Sprint(l.Allow)
 	}
+	if l.Private {
+		flags["private"] = "true"
+	}
 	if l.Guard {
 		flags["guard"] = "true"
 	}

@@ -81,6 +81,8 @@ type Layout struct {
 	// Guard sends every allowed contract's orders through a guard, also of those that Options.Configure
 	// allows. A simulated chain has it from genesis, and another once Info.GuardOwner has funds there.
 	Guard bool
+	// Private gives each simulated chain two relays, which get all its calls.
+	Private bool
 	// Treasury adds a key to each shard, which tops up the others. These come last.
 	Treasury bool
 }

@@ -1,6 +1,7 @@
 package devnet
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -36,7 +37,13 @@ func (o *Options) simulated() ([]simchain.Config, error) {
 		chains = append(chains, model)
 	}
 	if len(chains) == 0 && len(o.RPC) == 0 {
-		return simchain.Defaults(), nil
+		chains = simchain.Defaults()
+	}
+	if o.Private && len(o.RPC) > 0 {
+		return nil, errors.New("--private is for simulated chains: with --rpc, list your relays in cluster.toml")
+	}
+	for i := 0; o.Private && i < len(chains); i++ {
+		chains[i] = chains[i].WithRelay().WithRelay()
 	}
 	return chains, nil
 }
@@ -53,7 +60,11 @@ func (s *simulator) Place(next func() (address, listen string)) config.ChainFile
 	for i := range s.config.Endpoints {
 		var address string
 		address, s.config.Endpoints[i].Listen = next()
-		file.RPC = append(file.RPC, "http://"+address)
+		if s.config.Endpoints[i].Relay {
+			file.Relays = append(file.Relays, "http://"+address)
+		} else {
+			file.RPC = append(file.RPC, "http://"+address)
+		}
 	}
 	_, s.config.Control = next()
 	return file

@@ -40,6 +40,7 @@ var verdictFaults = []fault{
 
 // sendTo is node.send, unless the node's own cap refuses.
 func (c *modelChain) sendTo(n *node, id order.LaneID, raws [][]byte) chain.Sent {
+	c.requireNoLeak(id, raws)
 	if n != c.feeCapped {
 		return n.send(id.Signer, raws)
 	}

@@ -207,6 +207,7 @@ type modelChain struct {
 	blocks       map[common.Hash]*block
 	atHeight     map[uint64][]*block
 	nodes        []*node
+	relays       []*relay
 	clients      []*rpcClient
 	transactions map[common.Hash]*transaction
 	// seen holds every transaction that ever reached a node. A miner may have kept any of them.
@@ -262,6 +263,7 @@ func (w *world) addChain(f flavour, blockTime time.Duration, nodes int, byDepth 
 	for range nodes {
 		c.addNode()
 	}
+	c.addRelays()
 	w.chains = append(w.chains, c)
 	w.every(blockTime, c.tick)
 }
@@ -280,6 +282,7 @@ func (c *modelChain) calm() {
 		n.tell("")
 		n.catchUp()
 	}
+	c.setRelays(relayWorks)
 	if c.crowd != nil {
 		c.crowd.rush = 1
 	}
@@ -376,7 +379,7 @@ func (c *modelChain) choose(b *block, key int) (best *transaction) {
 		return best
 	}
 	best = nil
-	for _, n := range c.nodes {
+	for _, n := range c.offering(b, key) {
 		switch tx := n.pool[key][nonce]; {
 		case tx == nil:
 		case c.sequencer && !b.affords(tx):

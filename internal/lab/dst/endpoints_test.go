@@ -25,7 +25,8 @@ type rpcClient struct {
 	// hidden is a node whose heads this client misses.
 	hidden *node
 
-	set *endpoint.Set
+	set    *endpoint.Set
+	relays endpoint.Relays
 	// links are in the order of the chain's nodes.
 	links []*rpcLink
 	// steps are those of the requests that are running.
@@ -51,6 +52,7 @@ func newRPCClient(p *process, c *modelChain, changed func(flipped bool)) *rpcCli
 	r.set = endpoint.NewSet(func(e *endpoint.Endpoint) { r.links[e.Place].watch.set(0) })
 	c.clients = append(c.clients, r)
 	r.configure()
+	r.watchRelays()
 	p.every(reviewPeriod, r.review)
 	return r
 }
@@ -83,7 +85,7 @@ func (r *rpcClient) Head() (chain.Head, bool) {
 
 func (r *rpcClient) review() {
 	r.set.Review(r.clock())
-	r.warnings = r.set.Warnings(r.clock())
+	r.warnings = append(r.set.Warnings(r.clock()), r.relays.Review(r.clock())...)
 	r.announce()
 }
 

@@ -171,6 +171,7 @@ func (e *executor) laneState(m *wire.LaneState) {
 		e.lanes[index] = held
 	}
 	held.set.Mined(id.Signer, m.Lane.Mined, held.clock())
+	held.relays.Set.Mined(id.Signer, m.Lane.Mined, held.clock())
 	tell := func() { held.step(func(now time.Duration) { held.core.State(m, now) }) }
 	if m.Write != 0 && len(m.Orders) > 0 {
 		e.reach(afterCommit, tell)
@@ -295,7 +296,10 @@ func (h *heldLane) AskServed(id uint64) {
 	})
 }
 
-func (h *heldLane) Missed() { h.set.Missed(h.w.lanes[h.index].Signer) }
+func (h *heldLane) Missed() {
+	h.set.Missed(h.w.lanes[h.index].Signer)
+	h.relays.Set.Missed(h.w.lanes[h.index].Signer)
+}
 
 func (h *heldLane) Send(id uint64, raws [][]byte, again bool) {
 	answered := func(sent chain.Sent) {

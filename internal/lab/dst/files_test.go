@@ -66,7 +66,7 @@ var (
 func (w *world) writeFile(mistake func(*config.Cluster)) *file {
 	cluster := &config.Cluster{Shards: 1, Tuning: w.tuning, Signers: make([]config.Signer, w.signerCount), NamedOnly: w.namedOnly}
 	for _, c := range w.chains {
-		cluster.Chains = append(cluster.Chains, config.Chain{Profile: c.Profile, Policy: w.policy})
+		cluster.Chains = append(cluster.Chains, config.Chain{Profile: c.Profile, Policy: w.policy, Relays: make([]string, len(c.relays))})
 	}
 	for key := range w.keys {
 		cluster.Keys = append(cluster.Keys, config.Key{Address: keyAddress(key)})
@@ -130,6 +130,9 @@ func (w *world) misconfigure() {
 	possible := slices.Clone(slips)
 	if w.policy.Guard == guard {
 		possible = append(possible, noGuard)
+	}
+	if w.relayCount > 0 {
+		possible = append(possible, noRelays, noRelays)
 	}
 	possible = slices.DeleteFunc(possible, func(s slip) bool { return !slices.Contains(s.roles, h.Role) })
 	if h.Role == pki.Store || h.Role == pki.Signer && len(w.signers) > 1 || h.Role == pki.Executor && len(w.executors) > 1 {

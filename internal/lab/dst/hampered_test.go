@@ -21,7 +21,7 @@ func (w *world) hampers(c *modelChain, key int) bool {
 		}
 	}
 	unfunded := c.funds[key] != usualFunds
-	return unfunded || c.halted || c.gasLimit != c.capacity || c.lacksEndpoints() || w.lacksNodes(c)
+	return unfunded || c.halted || c.gasLimit != c.capacity || c.lacksEndpoints() || c.lacksRelays() || w.lacksNodes(c)
 }
 
 func (c *modelChain) lacksEndpoints() bool {
@@ -40,7 +40,7 @@ func (w *world) lacksNodes(c *modelChain) bool {
 			stores = append(stores, s.host)
 		}
 	}
-	needs := append(slices.Repeat([][]*host{stores}, len(w.stores)/2+1), w.signers, w.executorHosts())
+	needs := append(slices.Repeat([][]*host{stores}, len(w.stores)/2+1), w.signers, c.senders())
 	return w.rates.keyFailure == 1 || !completes([]*host{c.host}, needs)
 }
 

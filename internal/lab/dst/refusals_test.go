@@ -446,3 +446,11 @@ func TestRefusedCallsBetweenSoundOnesAreClearedTogether(t *testing.T) {
 		})
 	}
 }
+
+func TestALineOfRefusedCallsIsClearedInTime(t *testing.T) {
+	onEachPace(t, func(w *world, c *modelChain) {
+		c.refuses = calls
+		w.awaitState(order.Sent, w.submitPlain(c, 10)...)
+		w.fills(c, 10, w.now)
+	})
+}

@@ -44,6 +44,8 @@ without "commit before broadcast" store/dispatch/stream.go 'failpoint.Reach(fail
       ln.holder.Send(&wire.Message{LaneState: m})
     }
   }'
+without "sending calls only to relays" executor/lane/private.go 'len(raws) == 0 || !l.broadcast.private' 'true'
+without "the ledger's word on privacy" store/ledger/privacy.go 'c.Private = p.Private' 'c.Private = false'
 without "the freshness stamp" store/dispatch/stream.go 'stale = stale && movesMoney' 'stale = false && movesMoney'
 without "waiting for finality" store/ledger/observe.go 'l.finalize(c, number)' 'l.finalize(c, c.Cursor.Number)'
 without "the restart gate" store/replica/consensus/core.go 'c.shutGate()' 'c.shutGate(); c.openGate(0, Position{})'

@@ -65,6 +65,8 @@ type world struct {
 	once bool
 	// plainShare is the share of calls that do not go through the guard, in a world that has one.
 	plainShare float64
+	// relayCount is how many relays each chain has.
+	relayCount int
 	// confirmations make a block final, unless its chain is given another number.
 	confirmations uint64
 

@@ -67,6 +67,8 @@ func (b *branch) include(tx *pool.Tx) error {
 		return txpool.ErrUnderpriced
 	case tx.Gas > b.block.GasLimit-b.block.GasUsed:
 		return core.ErrGasLimitReached
+	case tx.Protected && b.dropIfItReverts(tx):
+		return errWouldRevert
 	}
 	msg := tx.Message(b.terms)
 	result, logs, err := b.m.machine.Apply(msg)
@@ -80,7 +82,7 @@ func (b *branch) include(tx *pool.Tx) error {
 	b.block.Txs = append(b.block.Txs, history.Receipt{
 		Tx: tx.Tx, Succeeded: !result.Failed(), Outside: tx.Outside, GasUsed: result.UsedGas, Price: msg.GasPrice.Uint64(), Logs: logs,
 	})
-	b.mined = append(b.mined, tx)
+	b.mined, tx.Protected = append(b.mined, tx), false
 	return nil
 }
 

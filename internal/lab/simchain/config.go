@@ -97,7 +97,9 @@ type PoolConfig struct {
 // EndpointConfig describes one RPC endpoint, which serves HTTP and WebSocket on one port.
 type EndpointConfig struct {
 	// Listen is a host:port. Port 0 takes a free one.
-	Listen string         `json:"listen" toml:"listen"`
+	Listen string `json:"listen" toml:"listen"`
+	// Relay makes it a private relay. See relay.go.
+	Relay  bool           `json:"relay,omitempty" toml:"relay,omitempty"`
 	Faults EndpointFaults `json:"faults,omitzero" toml:"faults,omitempty"`
 }
 

@@ -174,7 +174,7 @@ func (x *exchange) call(calls []ethjson.Call) {
 
 func (x *exchange) run(call *ethjson.Call, out []byte) ([]byte, error) {
 	m, known := methods[string(call.Method)]
-	if !known || x.fault.Dialect.lacks(string(call.Method)) {
+	if !known || x.fault.Dialect.lacks(string(call.Method)) || x.isRelay() && !relayServes(string(call.Method)) {
 		return nil, &ethjson.Error{Code: ethjson.CodeNoMethod, Message: fmt.Sprintf("the method %s does not exist/is not available", call.Method)}
 	}
 	x.calls[string(call.Method)].Add(1)

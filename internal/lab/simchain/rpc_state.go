@@ -139,12 +139,12 @@ func (x *exchange) getTransactionCount(p *ethjson.Params, out []byte) ([]byte, e
 // poolView is the set of endpoints whose transactions this request can see.
 func (x *exchange) poolView() uint64 {
 	switch {
-	case x.cfg.Pool.Private || x.fault.Dialect == DialectNoPending:
+	case x.cfg.Pool.Private || x.isRelay() || x.fault.Dialect == DialectNoPending:
 		return 0
 	case x.fault.SeparatePool:
 		return x.bit
 	}
-	return pool.Everywhere
+	return pool.Everywhere &^ x.cfg.relayBits()
 }
 
 // beginCall reads the arguments of eth_call or eth_estimateGas. block may replace the number, the time and the base fee.

@@ -143,7 +143,11 @@ func (x *exchange) offer(s *sendResult, now int64) history.Arrival {
 		s.Verdict = history.Lost
 	case s.Err != nil:
 		s.Verdict = history.Refused
+	case x.isRelay() && s.tx.IsEmptySelfSend():
+		s.Verdict = history.Dropped
+		x.pool.Withdraw(s.tx.From, s.tx.Nonce, x.bit, now)
 	default:
+		s.tx.Protected = x.isRelay()
 		seenHere := x.fault.SeparatePool && x.pool.Seen(s.tx, x.bit)
 		s.Result = x.pool.Add(s.tx, x.bit, s.fault.fate, now)
 		if x.fault.SeparatePool && !seenHere {

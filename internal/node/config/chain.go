@@ -61,7 +61,7 @@ func (c *checker) chain(index int, f *ChainFile) Chain {
 		}
 		rules.Allow = append(rules.Allow, c.allow(place+": "+table("chain.allow", i, ""), allow, rules.MaxGas))
 	}
-	return Chain{Profile: profile, Preset: preset, RPC: slices.Clone(f.RPC), Quotas: c.quotas(place, f), Policy: rules, Unlisted: unlisted}
+	return Chain{Profile: profile, Preset: preset, RPC: slices.Clone(f.RPC), Relays: c.relays(place, f), Quotas: c.quotas(place, f), Policy: rules, Unlisted: unlisted}
 }
 
 func (c *checker) profile(place string, p *chain.Profile, f *ChainFile) {

@@ -104,7 +104,9 @@ type Chain struct {
 	// RPC holds the endpoints' URLs, which may contain secrets.
 	RPC    []string
 	Policy policy.Rules
-	// Quotas are by place in RPC.
+	// Relays are as RPC, but only an executor looks them up.
+	Relays []string
+	// Quotas are by place in RPC, followed by Relays.
 	Quotas map[int]quota.Plan
 	// Unlisted are the indexes of the allow tables that permit any data only by leaving their selectors out.
 	Unlisted []int

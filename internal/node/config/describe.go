@@ -44,6 +44,9 @@ func (c *Cluster) Describe() wire.Configuration {
 		if t := &chain.Policy.Treasury; len(t.Keys) > 0 {
 			told.Parts = append(told.Parts, part(wire.PartTreasury, chain.ID, []any{t.Keys, t.Below.Dec(), t.Target.Dec(), t.DailyCap.Dec()}))
 		}
+		if len(chain.Relays) > 0 {
+			told.Parts = append(told.Parts, part(wire.PartRelays, chain.ID, true))
+		}
 		if chain.Policy.HasGuard() {
 			told.Parts = append(told.Parts, part(wire.PartGuard, chain.ID, routes(&chain.Policy)))
 		}

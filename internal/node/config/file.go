@@ -102,6 +102,8 @@ type ChainFile struct {
 	ID uint64 `toml:"id"`
 	// RPC lists 1 to 16 endpoints, best three. Each is an HTTP or WebSocket URL, `"env:NAME"` or `"file:PATH"`.
 	RPC []string `toml:"rpc"`
+	// Relays lists up to 16 endpoints that only take transactions, written as in `rpc`. Calls then go [only to those](private-sending.md).
+	Relays []string `toml:"relays,omitempty"`
 
 	// FeeCeiling is the highest price for a unit of gas that is signed for a call.
 	FeeCeiling *Amount `toml:"fee_ceiling,omitempty"`

@@ -144,6 +144,8 @@ func (c *Cluster) seenBy(id pki.Identity, path string) (cluster *Cluster, err er
 		chain := &cluster.Chains[i]
 		if chain.RPC = slices.Clone(chain.RPC); id.Role != pki.Executor {
 			chain.RPC = nil
+		} else if chain.Relays, err = PathsOf(path).Relays(chain); err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
 		}
 		for j, source := range chain.RPC {
 			if chain.RPC[j], err = PathsOf(path).ResolveRPC(source); err != nil {

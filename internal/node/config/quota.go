@@ -13,7 +13,7 @@ const mostUnits = 1e9
 
 // QuotaFile is a [[chain.quota]] table.
 type QuotaFile struct {
-	// Endpoint is the endpoint's place in `rpc`, counted from 0, and is required.
+	// Endpoint is the endpoint's place in `rpc`, counted from 0, and is required. The count goes on through `relays`.
 	Endpoint *int `toml:"endpoint"`
 	// PerSecond is the units that Kestrel may use in a second, and is required.
 	PerSecond float64 `toml:"per_second"`
@@ -26,8 +26,8 @@ var methodName = regexp.MustCompile(`^(eth|web3)_[a-z]\w+$`)
 func (c *checker) quotas(chainPlace string, f *ChainFile) (plans map[int]quota.Plan) {
 	for i, q := range f.Quota {
 		place := chainPlace + ": " + table("chain.quota", i, "")
-		listed := q.Endpoint != nil && *q.Endpoint >= 0 && *q.Endpoint < len(f.RPC)
-		if !c.require(listed, place, "endpoint: expected a place in rpc, from 0 to %d", len(f.RPC)-1) {
+		listed := q.Endpoint != nil && *q.Endpoint >= 0 && *q.Endpoint < len(f.RPC)+len(f.Relays)
+		if !c.require(listed, place, "endpoint: expected a place in rpc, from 0 to %d", len(f.RPC)+len(f.Relays)-1) {
 			continue
 		}
 		_, repeated := plans[*q.Endpoint]

@@ -189,7 +189,7 @@ func (c *Cluster) reloaded(written *Cluster) *Cluster {
 		chain := &next.Chains[i]
 		if changed := written.Chain(chain.ID); changed != nil {
 			chain.RPC, chain.Policy, chain.Unlisted = changed.RPC, changed.Policy, changed.Unlisted
-			chain.Quotas = changed.Quotas
+			chain.Relays, chain.Quotas = changed.Relays, changed.Quotas
 		}
 	}
 	return &next

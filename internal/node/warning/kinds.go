@@ -105,6 +105,11 @@ var Meanings = map[wire.WarningKind]Meaning{
 		Why:    "Only one RPC endpoint of a chain works, and it is not believed alone. No stop fires, no new call is signed and no order ends.",
 		Advice: "Mend the endpoint that the detail names, or add another to the chain's rpc list. No restart is needed. With three, one outage costs nothing.",
 	},
+	wire.NoRelay: {
+		Urgent: true,
+		Why:    "None of a private chain's relays works. Its calls wait, since they may go to no other endpoint.",
+		Advice: "Run kestrel doctor. Mend a relay, or add another to the chain's relays. No restart is needed.",
+	},
 	wire.Degraded: {
 		Why:    "An RPC endpoint is silent, rate-limited or too slow, or loses transactions. The chain has one opinion fewer.",
 		Advice: "Restore or replace that endpoint.",

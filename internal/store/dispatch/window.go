@@ -15,7 +15,7 @@ func (c *chainState) configuredWindow() uint64 {
 	return uint64(cmp.Or(c.profile.Window, c.profile.MaxInFlightPerSigner))
 }
 
-// reviewRules brings the ledger's windows, and its rules for after, into line with the configuration.
+// reviewRules brings the ledger's windows, and its rules for after and for privacy, into line with the configuration.
 func (l *Leader) reviewRules() {
 	if l.rulesProposed > 0 {
 		return
@@ -33,6 +33,9 @@ func (l *Leader) reviewRules() {
 		}
 		if included := c.profile.AfterIncluded; included != c.state.AfterIncluded {
 			change(ledger.Op{AfterRule: &ledger.AfterRule{ChainID: c.state.ID, Included: included}})
+		}
+		if private := l.shouldBePrivate(c); private != c.state.Private {
+			change(ledger.Op{Privacy: &ledger.Privacy{ChainID: c.state.ID, Private: private}})
 		}
 	}
 }

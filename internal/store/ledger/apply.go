@@ -143,6 +143,8 @@ func (l *Ledger) apply(op *Op) (out Outcome) {
 		l.setWindow(op.Window)
 	case op.AfterRule != nil:
 		l.setAfterRule(op.AfterRule)
+	case op.Privacy != nil:
+		l.setPrivacy(op.Privacy)
 	case op.SourceFault != nil:
 		l.noteSourceFault(op.SourceFault)
 	case op.Delivered != nil:

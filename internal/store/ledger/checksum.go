@@ -114,6 +114,9 @@ func (b summand) settings(epoch order.Epoch, holder string, mode order.Mode, cei
 }
 
 func (b summand) chain(c *order.Chain) summand {
+	if c.Private {
+		b = b.numbers(1)
+	}
 	return append(b.settings(c.Epoch, c.Follower, c.Mode, c.Ceilings, c.Halt).numbers(c.ID, c.Final, c.Cursor.Number), c.Cursor.Hash[:]...)
 }
 

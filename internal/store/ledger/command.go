@@ -8,7 +8,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false -o command.gen.go
-//msgp:vartuple Command Op KeyMove Submission Grant Stall Ruling SourceFault
+//msgp:vartuple Command Op KeyMove Submission Grant Stall Ruling SourceFault Privacy
 //msgp:ignore Outcome Change Followed
 
 // Command is one log entry. Even one without operations moves time on.
@@ -79,6 +79,8 @@ type Op struct {
 	HasBackup bool
 	// Stuck are carriers whose members are to go on without them. It counts from version 6.
 	Stuck []order.ID
+	// Privacy counts from version 6.
+	Privacy *Privacy
 
 	// proven may hold, for each transaction of Journal, the version of its order that it is known to sign. It is not in the log.
 	proven []*order.Order
@@ -88,6 +90,12 @@ type Op struct {
 type AfterRule struct {
 	ChainID  uint64
 	Included bool
+}
+
+// Privacy sets a chain's Private.
+type Privacy struct {
+	ChainID uint64
+	Private bool
 }
 
 // SourceFault begins a chain's warning of a failing source, or ends it if Detail is empty.

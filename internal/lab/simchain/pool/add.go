@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core"
 	"github.com/ethereum/go-ethereum/core/txpool"
 	"github.com/holiman/uint256"
@@ -194,6 +195,19 @@ func (p *Pool) Abandon(tx *Tx, now int64) {
 	if own := p.find(tx); own != nil {
 		own.abandoned, p.bySender[tx.From].misfit = true, true
 		p.Reset(p.state, p.terms, nil, nil, now)
+	}
+}
+
+// Withdraw has an endpoint forget what it holds at a nonce. That leaves the pool, unless another endpoint has seen it.
+func (p *Pool) Withdraw(from common.Address, nonce, endpoint uint64, now int64) {
+	s := p.bySender[from]
+	if s == nil || s.at(nonce) == nil {
+		return
+	}
+	held := s.at(nonce)
+	held.seenBy &^= endpoint
+	if held.seenBy == 0 {
+		p.Abandon(held, now)
 	}
 }
 

@@ -69,7 +69,7 @@ func (p *Pool) held(tx *Tx, now int64) bool {
 	if hold == nil || hold.EndedAt != 0 || !hold.covers(tx.Nonce) {
 		return false
 	}
-	if noop := tx.To == tx.From && tx.DataLen == 0 && tx.Value == (common.Hash{}); noop && hold.Calls > 0 {
+	if tx.IsEmptySelfSend() && hold.Calls > 0 {
 		return false
 	}
 	if hold.first == nil {

@@ -31,6 +31,8 @@ type Tx struct {
 	history.Tx
 	// Outside marks a transaction that a control call made.
 	Outside bool
+	// Protected marks one that came by a relay and has been in no block. It is dropped if it would revert.
+	Protected bool
 
 	accessList types.AccessList
 	auths      []types.SetCodeAuthorization
@@ -49,6 +51,11 @@ type Tx struct {
 
 // EffectiveTip is what the block's maker gets for each gas. The fee cap must cover the base fee.
 func (t *Tx) EffectiveTip(baseFee uint64) uint64 { return min(t.TipCap, t.FeeCap-baseFee) }
+
+// IsEmptySelfSend reports whether it only uses up its nonce.
+func (t *Tx) IsEmptySelfSend() bool {
+	return t.To == t.From && t.DataLen == 0 && t.Value == common.Hash{}
+}
 
 // Pays reports whether the transaction's fees are enough for a block.
 func (t *Tx) Pays(terms Terms) bool {

@@ -1,0 +1,90 @@
+package endpoint
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// RelayPollPeriod is how often a relay is asked for its chain ID, and how long it may take.
+const RelayPollPeriod = chain.SilenceLimit / 2
+
+// Relays are a chain's endpoints that only take transactions. They have no head and no opinion, so they are judged only by
+// whether they answer. Their places follow those of the other endpoints. See journal/private-sending.md.
+type Relays struct {
+	// Set routes and budgets their sends, as it does those of any endpoints. It is asked nothing else.
+	Set *Set
+}
+
+// NewRelays returns an empty list.
+func NewRelays() Relays { return Relays{NewSet(func(*Endpoint) {})} }
+
+// Configure sets the profile and the relays.
+func (r Relays) Configure(profile chain.Profile, relays []*Endpoint) {
+	for _, e := range relays {
+		e.reachable = e.pollEnd != OtherChain // One that is down is still the last resort, since there is no other.
+	}
+	r.Set.Configure(profile, relays)
+}
+
+// Polled takes the end of a poll. A relay need serve no method but sends, so one that declines it is there.
+func (r Relays) Polled(e *Endpoint, result Result, began, now time.Time) {
+	e.pollEnd, e.reachable = result, result != OtherChain
+	polls := &e.records[Heads]
+	if result <= Limited {
+		polls.heard(now)
+	} else {
+		polls.missed(began, now)
+	}
+	polls.late = polls.owing
+}
+
+// Took notes whether a relay gave a known answer for any transaction of a send. The time between two misses counts too, since a
+// lane whose sends fail moves from one executor to the next.
+func (r Relays) Took(e *Endpoint, answered bool, began, now time.Time) {
+	switch sends := &e.records[Queries]; {
+	case answered:
+		sends.heard(now)
+	case began.Before(sends.heardAt):
+	case sends.owing:
+		sends.length, sends.until = sends.length+now.Sub(sends.until), now
+	default:
+		sends.owing, sends.until = true, now
+	}
+}
+
+// Review returns the warnings. It must be called at least once a second.
+func (r Relays) Review(now time.Time) (all []wire.Warning) {
+	for number, e := range r.Set.all {
+		e.Budget.Review(now)
+		sends := &e.records[Queries]
+		if now.Sub(sends.until) > lossLasts && sends.owing { // One that is avoided has no chance to show itself mended.
+			sends.heard(now)
+		}
+		sends.late = sends.owing
+		if trouble := e.relayTrouble(now); trouble != "" {
+			all = append(all, wire.Warning{Kind: wire.Degraded, ChainID: r.Set.profile.ID, Detail: fmt.Sprintf("relay %d %s", number, trouble)})
+		}
+	}
+	if len(all) > 0 && len(all) == len(r.Set.all) {
+		all = append(all, wire.Warning{Kind: wire.NoRelay, ChainID: r.Set.profile.ID, Detail: "no relay works, so calls wait. Mend one, or add another to relays"})
+	}
+	return all
+}
+
+// relayTrouble completes a sentence about a relay that does not do its job, or is empty.
+func (e *Endpoint) relayTrouble(now time.Time) string {
+	switch {
+	case e.pollEnd == OtherChain:
+		return "is not used, because it serves another chain"
+	case e.records[Heads].long():
+		return fmt.Sprint("has given no answer for ", chain.SilenceLimit)
+	case e.records[Queries].long():
+		return fmt.Sprint("has taken no transaction for ", chain.SilenceLimit)
+	case e.losesSends(now):
+		return "loses or refuses transactions that another relay gets mined, so it is sent none"
+	}
+	return ""
+}

@@ -1,0 +1,77 @@
+package lane
+
+import (
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+// On a private chain, a call goes only to the relays. A relay may take a no-op for a cancellation, and never have it mined. So a no-op,
+// which reveals nothing, goes to the nodes, and to every relay so that it drops the call. See journal/private-sending.md.
+
+// Relays are the endpoints that only take transactions. Their methods are bound by the rules of a World's.
+type Relays interface {
+	// HasRelays reports whether this executor's file lists any.
+	HasRelays() bool
+	// Relay is Send, to a relay. Only with no transactions does it ask for a pending nonce.
+	Relay(id uint64, raws [][]byte, again bool)
+	// Withdraw gives no-ops to every relay. It is always answered, through Lane.Withdrawn.
+	Withdraw(id uint64, raws [][]byte)
+}
+
+// notePrivacy goes by the ledger too, so that it does not matter whose file lists the relays. No node's pending nonce counts what they hold.
+func (l *Lane) notePrivacy() {
+	b := &l.broadcast
+	b.private = l.chain.Private || l.world.HasRelays()
+	b.showsPool = b.showsPool && !b.private
+}
+
+// relayTrouble says why no new call may be signed, if this executor's file and the ledger differ. Another holder would send it otherwise.
+func (l *Lane) relayTrouble() string {
+	switch {
+	case l.chain.Private == l.world.HasRelays():
+		return ""
+	case l.chain.Private:
+		return "the chain is private, and this executor's file lists no relays"
+	}
+	return "its file lists relays, and the stores have yet to make the chain private, which needs version 6"
+}
+
+// forRelay reports whether a slot's attempt is next to go to a relay. A no-op that its call may yet outbid goes there first. If no relay
+// answers for that either, it is an outage, and nodes that had the no-op would mine it for nothing.
+func (s *openSlot) forRelay() bool {
+	if s.Attempt.Kind != order.Noop {
+		return true
+	}
+	return !s.vetted && s.Order.MayOutbidNoop() && s.Order.Failure.Reason == order.Unincludable
+}
+
+// vet takes a relay's answer for a no-op.
+func (l *Lane) vet(s *openSlot) {
+	s.Heard(chain.Acknowledged, l.now)
+	s.vetted = true
+}
+
+// dispatch sends transactions that all go the same way.
+func (l *Lane) dispatch(next *send, raws [][]byte, again bool) {
+	switch {
+	case len(raws) == 0 || !l.broadcast.private:
+		l.world.Send(next.id, raws, again)
+	case !next.txs[0].ahead && next.txs[0].forRelay():
+		next.relayed = true
+		l.world.Relay(next.id, raws, again)
+	default:
+		l.broadcast.withdrawals[next.id] = next.txs
+		l.world.Withdraw(next.id, raws)
+		l.world.Send(next.id, raws, again)
+	}
+}
+
+// Withdrawn takes the answer to a Withdraw: whether every relay has answered for all of it.
+func (l *Lane) Withdrawn(id uint64, everywhere bool) {
+	for _, s := range l.broadcast.withdrawals[id] {
+		if everywhere && s.ahead && s.Attempt == s.offered {
+			s.displacement.withdrawn = true
+		}
+	}
+	delete(l.broadcast.withdrawals, id)
+}

@@ -1,0 +1,27 @@
+package dispatch
+
+import (
+	"slices"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// shouldBePrivate reports whether a chain's calls are to go only to relays. One node's file is enough for that. The ledger keeps it, since that
+// node may die. It ends when no file lists a relay, an operator has drained the chain, and no call that was signed in private can be sent again.
+func (l *Leader) shouldBePrivate(c *chainState) bool {
+	if l.ledger.Version() < 6 {
+		return false
+	}
+	for _, node := range l.files.byName {
+		if wire.Digest(node.Parts, wire.PartRelays, c.state.ID) != 0 {
+			return true
+		}
+	}
+	mayEnd := l.files.settled && c.drained()
+	return c.state.Private && !mayEnd
+}
+
+func (c *chainState) drained() bool {
+	return c.state.Mode == order.Draining && !slices.ContainsFunc(c.lanes, func(ln *laneState) bool { return ln.state.Final < ln.state.Next })
+}
