@@ -205,6 +205,7 @@ func TestALateRestartDoesNotPutOffTheNoop(t *testing.T) {
 }
 
 // Bug 46.
+// Bug 183.
 func TestALineOfRefusedCallsIsClearedWhereNodesRefuseWhateverIsAhead(t *testing.T) {
 	pacedScenario(t, publicPool, 2*time.Second, func(w *world, c *modelChain) {
 		refusesCallsAndWhatIsAhead(w, c)
