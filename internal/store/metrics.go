@@ -70,7 +70,10 @@ func newMetrics(s *store, registry prometheus.Registerer) *metrics {
 	for _, reason := range []order.Reason{order.Reverted, order.Expired, order.FeeLimit, order.Policy, order.Unincludable} {
 		m.ended.WithLabelValues(order.Failed.String(), string(reason))
 	}
-	registry.MustRegister(m, m.ended, m.wait)
+	busy := prometheus.NewCounterFunc(prometheus.CounterOpts{
+		Name: "kestrel_store_busy_seconds_total", Help: "The time spent on work that only one thread can do. A shard is full when its leader's rises by nearly 1 a second.",
+	}, s.mu.seconds)
+	registry.MustRegister(m, m.ended, m.wait, busy)
 	return m
 }
 

@@ -12,7 +12,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -58,7 +57,7 @@ type store struct {
 	// lastBackup is the backup's last request. It is nil if there is no backup.
 	lastBackup atomic.Pointer[seenBackup]
 
-	mu        sync.Mutex
+	mu        meteredLock
 	disk      *disk
 	ledger    *ledger.Ledger
 	peers     map[*peer]struct{}

@@ -118,6 +118,7 @@ func (r *run) result(measured measure) *Result {
 	}
 	result.addSubmits(r)
 	result.addWaits(r)
+	result.addStores(r.storesBefore, r.storesAfter)
 	result.addFees(r.orders())
 	result.addUsage(r.watch.between(r.start, r.endSampled))
 	result.NeedlessElections, result.NeedlessLeaseMoves = churn(r.watch.between(r.start, time.Now()))

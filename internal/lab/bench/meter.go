@@ -1,12 +1,8 @@
 package bench
 
 import (
-	"bufio"
 	"context"
-	"fmt"
-	"io"
 	"maps"
-	"net/http"
 	"os"
 	"sync"
 
@@ -87,14 +83,6 @@ func readProcess(ctx context.Context, node devnet.Node) (usage, error) {
 }
 
 func (s *site) readMetrics(ctx context.Context, node devnet.Node) (u usage, err error) {
-	err = fetch(ctx, s.transport(), http.MethodGet, node.Ops+"/metrics", nil, func(body io.Reader) error {
-		lines := bufio.NewScanner(body)
-		for lines.Scan() {
-			// Every other line fails to match.
-			_, _ = fmt.Sscanf(lines.Text(), "process_cpu_seconds_total %g", &u.cpuSeconds)
-			_, _ = fmt.Sscanf(lines.Text(), "process_resident_memory_bytes %g", &u.bytes)
-		}
-		return lines.Err()
-	})
+	err = s.scrape(ctx, node, map[string]*float64{"process_cpu_seconds_total": &u.cpuSeconds, "process_resident_memory_bytes": &u.bytes})
 	return u, err
 }

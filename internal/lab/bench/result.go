@@ -115,6 +115,10 @@ type Result struct {
 	RPCRequestsPerOrder float64         `json:"rpc_requests_per_order"`
 	CheckedTwice        float64         `json:"checked_twice_share"`
 
+	// StoreBusy is the share of the time for which the busiest store held its lock, and SyncMean the slowest one's mean write of the log.
+	StoreBusy float64 `json:"store_busy_share"`
+	SyncMean  float64 `json:"sync_mean_ms"`
+
 	NeedlessElections  int     `json:"needless_elections"`
 	NeedlessLeaseMoves int     `json:"needless_lease_moves"`
 	LongestGap         float64 `json:"longest_gap_ms"`

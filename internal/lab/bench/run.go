@@ -50,7 +50,8 @@ type run struct {
 	remote tally
 	loads  []*load.Generator
 
-	start, end time.Time
+	start, end                time.Time
+	storesBefore, storesAfter map[string]storeWork
 	// endSampled is when the chains first told their counts after the end.
 	endSampled time.Time
 	parts      []*Part
@@ -135,6 +136,7 @@ func (r *run) drive(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	r.storesBefore = r.readStores(ctx)
 	r.start = time.Now().Add(headStart)
 	r.watch = r.startWatch(ctx)
 	r.onClose(r.watch.stop)
@@ -156,6 +158,7 @@ func (r *run) drive(ctx context.Context) error {
 		}
 		r.end = time.Now()
 		r.endSampled = r.watch.sampleUntil(ctx, counted)
+		r.storesAfter = r.readStores(ctx)
 		return err
 	})
 	return work.Wait()
