@@ -19,7 +19,8 @@ import (
 // peer is a connected executor, signer or operator.
 type peer struct {
 	*link.Conn
-	paces *paces
+	paces   *paces
+	commits *commitSigner
 	// pulsed is when it last sent a pulse or a heartbeat. It is nil until its first pulse, since builds of version 4 send none.
 	pulsed atomic.Pointer[time.Time]
 }
@@ -38,6 +39,10 @@ func (p *peer) silentFor(d time.Duration) bool {
 // Send encodes nothing, since the store's lock is what limits a shard's rate. It loses a message
 // only by closing the connection, which its reader reports.
 func (p *peer) Send(m *wire.Message) {
+	if m.Commit != nil {
+		_ = p.Defer(wire.FrameKind, p.commits.signed(m.Commit))
+		return
+	}
 	if m.Reply != nil {
 		reply, delay := p.paces.paced(m.Reply, time.Now())
 		if delay > 0 {
@@ -67,7 +72,7 @@ func (s *store) serve(ctx context.Context, conn *link.Conn) {
 		s.serveBackup(ctx, conn)
 		return
 	}
-	p := &peer{Conn: conn, paces: &s.paces}
+	p := &peer{Conn: conn, paces: &s.paces, commits: &s.commits}
 	s.join(p)
 	defer s.part(p)
 	var replacing sync.WaitGroup

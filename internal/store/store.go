@@ -62,6 +62,7 @@ type store struct {
 	ledger    *ledger.Ledger
 	peers     map[*peer]struct{}
 	witnesses *witness.Panel
+	commits   commitSigner
 	// canvass is set while a `store open` waits for the witnesses.
 	canvass *canvass
 	// disputed means that the checksums do not show this store's state to be the right one.
@@ -144,7 +145,7 @@ func run(ctx context.Context, node *config.Node) error {
 
 func open(node *config.Node, shard int) (s *store, err error) {
 	s = &store{node: node, shard: shard, began: time.Now().Add(-time.Second), peers: map[*peer]struct{}{}, inbox: newInbox(), notes: newNotes(node.Name)}
-	s.witnesses = s.newPanel()
+	s.witnesses, s.commits.notary = s.newPanel(), notaryOf(node, shard)
 	if node.Cluster.Backup.Target != "" {
 		s.lastBackup.Store(&seenBackup{at: time.Now()})
 	}

@@ -19,10 +19,9 @@ func notaryOf(node *config.Node, shard int) witness.Notary {
 
 func (s *store) newPanel() *witness.Panel {
 	panel := &witness.Panel{Nonce: rand.Uint64()}
-	panel.Sign = func(c *wire.Commit) {
+	panel.Finish = func(c *wire.Commit) {
 		heard, _ := panel.Attestations()
 		c.BackedUp = backedUp(s.saver.backup.Saved(), heard, c.Index)
-		notaryOf(s.node, s.shard).Sign(c)
 	}
 	for _, id := range s.node.Cluster.Identities() {
 		if id.Role == pki.Executor || id.Role == pki.Signer {

@@ -14,7 +14,7 @@ import (
 
 // newPanel signs nothing, since no simulated witness makes a commit up.
 func (w *world) newPanel() *witness.Panel {
-	panel := &witness.Panel{Nonce: w.rand.Uint64(), Sign: func(*wire.Commit) {}}
+	panel := &witness.Panel{Nonce: w.rand.Uint64(), Finish: func(*wire.Commit) {}}
 	for _, h := range w.hosts {
 		if h.Role == pki.Executor || h.Role == pki.Signer {
 			panel.Expected = append(panel.Expected, h.Name)

@@ -2,9 +2,13 @@ package witness
 
 import (
 	"crypto/tls"
+	"encoding/hex"
 	"fmt"
+	"slices"
+	"strconv"
 
 	"github.com/kestrel-perps/kestrel/internal/node/pki"
+	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
@@ -27,11 +31,18 @@ func (n Notary) statement(c *wire.Commit) []byte {
 			text = fmt.Appendf(text, " halt %q", r.Halt)
 		}
 	}
-	for _, start := range c.Starts {
-		text = fmt.Appendf(text, ", lane %d/%x from %d", start.Lane.ChainID, start.Lane.Signer[:], start.Nonce)
-	}
-	for _, next := range c.Reached {
-		text = fmt.Appendf(text, ", lane %d/%x to %d", next.Lane.ChainID, next.Lane.Signer[:], next.Nonce)
+	return appendSlots(appendSlots(text, c.Starts, " from "), c.Reached, " to ")
+}
+
+// appendSlots appends ", lane CHAIN/SIGNER", a word and the nonce for each. There may be a thousand, which fmt is too slow for.
+func appendSlots(text []byte, slots []order.Slot, word string) []byte {
+	const usualSize = 72
+	text = slices.Grow(text, usualSize*len(slots))
+	for i := range slots {
+		slot := &slots[i]
+		text = strconv.AppendUint(append(text, ", lane "...), slot.Lane.ChainID, 10)
+		text = hex.AppendEncode(append(text, '/'), slot.Lane.Signer[:])
+		text = strconv.AppendUint(append(text, word...), uint64(slot.Nonce), 10)
 	}
 	return text
 }

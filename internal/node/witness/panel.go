@@ -36,8 +36,8 @@ type Panel struct {
 	Expected []string
 	// Nonce is random. It tells this process's terms from any others of the same numbers.
 	Nonce uint64
-	// Sign makes a commit one that stores will believe.
-	Sign func(*wire.Commit)
+	// Finish adds what only the store knows to a commit that is about to be shown. The store signs that as it sends it.
+	Finish func(*wire.Commit)
 
 	heard []Attestation
 	// deadline is when the wait for the others ends, or zero while it has no end. An executor that

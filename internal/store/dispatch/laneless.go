@@ -57,7 +57,10 @@ func (l *Leader) addLostLanes() {
 
 // starts is what witnesses are shown. It takes the place of what they remembered, and so includes those lanes, even before version 5.
 func (l *Leader) starts() []order.Slot {
-	starts := slices.DeleteFunc(l.ledger.Starts(), func(start order.Slot) bool { return l.ledger.RetiredForGood(start.Lane) })
+	starts := l.ledger.Starts()
+	if slices.ContainsFunc(l.ledger.Lanes(), func(ln *order.Lane) bool { return ln.Key == order.Retired }) {
+		starts = slices.DeleteFunc(starts, func(start order.Slot) bool { return l.ledger.RetiredForGood(start.Lane) })
+	}
 	for _, id := range l.attestedLanes() {
 		if !slices.ContainsFunc(starts, func(start order.Slot) bool { return start.Lane == id }) {
 			starts = append(starts, order.Slot{Lane: id})

@@ -19,7 +19,7 @@ import (
 // wentBack restarts the store, whose signer then tells of a commit that it lacks.
 func (s *shard) wentBack(t *testing.T, lost wire.Commit) {
 	s.save()
-	s.witnesses = &witness.Panel{Expected: []string{"signer"}, Nonce: uint64(s.now.Monotonic), Sign: func(*wire.Commit) {}}
+	s.witnesses = &witness.Panel{Expected: []string{"signer"}, Nonce: uint64(s.now.Monotonic), Finish: func(*wire.Commit) {}}
 	s.restart(t)
 	s.witnesses.Hear(pki.Identity{Name: "signer", Role: pki.Signer}, lost, s.now.Monotonic)
 	for range 3 {
@@ -85,7 +85,7 @@ func TestARecoveryAtVersion4NamesAKeyThatNoFileLists(t *testing.T) {
 	remembered := wire.Commit{TermID: 9, Index: 900, Starts: []order.Slot{{Lane: newer}}}
 	for term := range 3 {
 		s.wentBack(t, remembered)
-		s.witnesses.Sign = func(shown *wire.Commit) { remembered = *shown }
+		s.witnesses.Finish = func(shown *wire.Commit) { remembered = *shown }
 		view := s.answer(t, wire.Request{Recover: &wire.Recover{}}).Recovery
 		if !slices.ContainsFunc(view.Lanes, func(ln wire.LaneRecovery) bool { return ln.Lane == newer && ln.Unwatched != "" }) {
 			t.Fatalf("in term %d its orders would run again, since the recovery is %+v", term, view)

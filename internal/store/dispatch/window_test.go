@@ -17,7 +17,7 @@ import (
 
 // runWith restarts the store with a window in its file. The signer testifies, and its new memory is returned.
 func (s *shard) runWith(t *testing.T, window int, memory wire.Commit) wire.Commit {
-	s.window, s.witnesses = window, &witness.Panel{Expected: []string{"signer"}, Nonce: uint64(s.now.Monotonic), Sign: func(*wire.Commit) {}}
+	s.window, s.witnesses = window, &witness.Panel{Expected: []string{"signer"}, Nonce: uint64(s.now.Monotonic), Finish: func(*wire.Commit) {}}
 	s.witnesses.Hear(pki.Identity{Name: "signer", Role: pki.Signer}, memory, s.now.Monotonic)
 	s.restart(t)
 	s.save()

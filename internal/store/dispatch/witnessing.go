@@ -152,7 +152,7 @@ func (l *Leader) showCommit(toAll bool) {
 		w.shown = &wire.Commit{Generation: l.ledger.Generation(), Term: l.term, TermID: termID, Index: index}
 		w.shown.Widest, w.shown.Restraints, w.shown.Starts = l.widestWindows(), l.restraints(), l.starts()
 		w.shown.Reached, w.shown.MarkSecret, w.shownAt = l.reached(), l.witnessedSecret(), l.now.Monotonic
-		panel.Sign(w.shown)
+		panel.Finish(w.shown)
 	}
 	for _, s := range l.sessions {
 		if s.commit != w.shown && panel.Heard(s.Name) {

@@ -16,7 +16,7 @@ import (
 // The snapshot is from before a key was added, and the signers are slow to start. Had the lane started
 // meanwhile, the recovery would take it for one whose lost transactions are all listed.
 func TestNoChainIsFollowedBeforeTheWitnessesAreHeard(t *testing.T) {
-	s := &shard{now: dispatch.Clock{Monotonic: time.Second, Wall: 1}, witnesses: &witness.Panel{Expected: []string{"signer"}, Sign: func(*wire.Commit) {}}}
+	s := &shard{now: dispatch.Clock{Monotonic: time.Second, Wall: 1}, witnesses: &witness.Panel{Expected: []string{"signer"}, Finish: func(*wire.Commit) {}}}
 	s.restart(t)
 	follow := func() {
 		if slices.ContainsFunc(s.executor.heard, func(m *wire.Message) bool { return m.ChainState != nil }) {
