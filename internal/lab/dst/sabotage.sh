@@ -100,7 +100,7 @@ without "a plain try's wait for a carried one" store/ledger/groups.go 'o.HasOpen
 without "one ticket for all tries" store/ledger/guarded_turns.go 'order.Tickets{Own: o.Ticket}' 'order.Tickets{}'
 without "a set's ticket" order/carrier.go ' Set: contracts.Ticket(tickets.Set),' ''
 without "a prerequisite's ticket" order/carrier.go ' Prerequisite: contracts.Ticket(tickets.Prerequisite),' ''
-without "a member's trigger" order/carrier.go 'member.Conditions = m.conditions(*spec.Trigger)' ''
+without "a member's trigger" order/carrier.go 'member.Conditions = m.appendViews(make([]contracts.Condition, 0, 1+len(spec.Preconditions)), *spec.Trigger)' ''
 without "a member's expiry" order/carrier.go 'if spec.ExpiresAt != 0 {' 'if false {'
 without "a new series of tickets in each term" store/ledger/tickets.go 'l.version < 6' 'l.version < 6 || !ln.NextTicket.IsZero()'
 without "waiting for a try that is still open" store/ledger/members.go 'anyOpen := o.HasOpenTry()' 'anyOpen := false'
