@@ -34,8 +34,9 @@ On a public chain the no-op is then refused too, and the call outbids it. Here s
 That was not foreseen. At first 14 of 82 seeds took too long to end every order, by up to 160 s. The model's relay now stops dropping just those calls when the world heals, as other shunning ends, and a scenario covers the lasting case.
 Then all of 500 plain seeds passed, and 249 of 250 guarded ones. The other tripped the checker over a revision that was refused as too late, after a repeat of it had been saved.
 
-The load of `kestrel chaos` has 1% of such orders, and its `mixed` scenario **fails** behind relays: 1,463 orders were still open at the end. No call leaked or ran twice, and the longest gap was 32 s.
+The load of `kestrel chaos` has several such orders a second, and its `mixed` scenario **fails** behind relays: 1,463 orders were still open at the end. No call leaked or ran twice, and the longest gap was 32 s.
 The audit also found one of 8,149 no-ops early. Its lane had stood still four times for 28 s in all, in a line that was being cleared, and the audit does not count all of that. Which of the two is right is not settled.
+Without those orders, the same scenario kept every promise through 52 faults and a recovery, with 9,929 orders confirmed and a longest gap of 9.4 s. A revert that checks do see holds a lane for about 1 s of 250 ms blocks.
 A shorter clock for relays was not built, since it would make every slow builder cost no-ops.
 
 The tests also found [bug 183](bug-183-line-of-refused-calls.md).
