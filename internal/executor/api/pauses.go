@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/node/threads"
 )
 
 const (
@@ -26,12 +28,7 @@ type pauses struct {
 type pause struct{ began, ended time.Time }
 
 func (p *pauses) watch(ctx context.Context) {
-	pulses := time.NewTicker(pulsePeriod)
-	defer pulses.Stop()
-	for ctx.Err() == nil {
-		p.backlog(time.Now())
-		<-pulses.C
-	}
+	threads.Every(ctx, pulsePeriod, func() { p.backlog(time.Now()) })
 }
 
 // backlog counts as a pulse. It returns since when a request that is read now may have waited, and

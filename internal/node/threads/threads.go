@@ -4,6 +4,7 @@ package threads
 import (
 	"context"
 	"runtime"
+	"sync"
 	"syscall"
 	"time"
 )
@@ -22,43 +23,42 @@ const (
 // burstOrders is how many orders at once are worth every thread.
 const burstOrders = 64
 
-var bursts = make(chan struct{}, 1)
+// fit is the process's. most is zero unless Fit is running.
+var fit struct {
+	sync.Mutex
+	most int
+	load threadLoad
+}
+
+func refit(change func()) {
+	fit.Lock()
+	defer fit.Unlock()
+	if change(); fit.load.light {
+		runtime.GOMAXPROCS(1)
+	} else {
+		runtime.GOMAXPROCS(fit.most) // Zero changes nothing.
+	}
+}
 
 // Expect says that some orders are about to be worked on, so that a burst need not wait for the next period.
 func Expect(orders int) {
-	if orders < burstOrders {
-		return
-	}
-	select {
-	case bursts <- struct{}{}:
-		runtime.Gosched() // Fit may have no other thread to run on.
-	default:
+	if orders >= burstOrders {
+		refit(func() { fit.load = threadLoad{} })
 	}
 }
 
 // Fit runs Go code on one thread while that is plenty, until ctx ends. With a second thread idle, the runtime
 // wakes it for each goroutine that becomes ready, which costs more than most of them do. See journal/roofline.md.
 func Fit(ctx context.Context) {
-	most := runtime.GOMAXPROCS(0)
-	defer runtime.GOMAXPROCS(most)
-	ticker := time.NewTicker(loadPeriod)
-	defer ticker.Stop()
-	var load threadLoad
-	for at, used := time.Now(), cpuTime(); ctx.Err() == nil; {
-		select {
-		case <-bursts:
-			load = threadLoad{}
-		case due := <-ticker.C:
-			lastAt, lastUsed := at, used
-			at, used = time.Now(), cpuTime()
-			load.note(used-lastUsed, at.Sub(lastAt), at.Sub(due))
-		}
-		if load.light {
-			runtime.GOMAXPROCS(1)
-		} else {
-			runtime.GOMAXPROCS(most)
-		}
-	}
+	refit(func() { fit.most = runtime.GOMAXPROCS(0) })
+	defer Expect(burstOrders)
+	at, used := time.Now(), cpuTime()
+	Every(ctx, loadPeriod, func() {
+		lastAt, lastUsed := at, used
+		at, used = time.Now(), cpuTime()
+		period := at.Sub(lastAt)
+		refit(func() { fit.load.note(used-lastUsed, period, period-loadPeriod) })
+	})
 }
 
 // threadLoad judges whether one thread is plenty.
