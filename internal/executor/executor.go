@@ -178,7 +178,9 @@ func (e *executor) fromLeader(shard int, m *wire.Message) {
 	case m.LaneState != nil:
 		e.laneState(shard, m.LaneState)
 	case m.Work != nil:
-		threads.Expect(len(m.Work.Items))
+		if len(m.Work.Carriers) == 0 { // A carrier is one call, however many it holds.
+			threads.Expect(len(m.Work.Items))
+		}
 		if held := e.lane(m.Work.Lane, m.Work.Epoch); held != nil {
 			held.do(func(now time.Duration) { held.core.Work(m.Work, now) })
 		}
