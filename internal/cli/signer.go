@@ -7,6 +7,7 @@ import (
 	"os"
 
 	"github.com/kestrel-perps/kestrel/internal/node/pki"
+	"github.com/kestrel-perps/kestrel/internal/node/threads"
 	"github.com/kestrel-perps/kestrel/internal/signer"
 )
 
@@ -33,5 +34,8 @@ func (c *signerCmd) Run(ctx context.Context) error {
 	if err := os.MkdirAll(node.DataDir, 0o700); err != nil {
 		return fmt.Errorf("a signer keeps a small file, so it needs a --data-dir that it can write to: %w", err)
 	}
-	return c.Serve(signerSlackMiB, func() error { return signer.Run(ctx, node, c.backend) })
+	return c.Serve(signerSlackMiB, func() error {
+		go threads.Fit(ctx)
+		return signer.Run(ctx, node, c.backend)
+	})
 }

@@ -24,6 +24,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/node/pki"
 	"github.com/kestrel-perps/kestrel/internal/node/storeclient"
 	"github.com/kestrel-perps/kestrel/internal/node/tcp"
+	"github.com/kestrel-perps/kestrel/internal/node/threads"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/policy"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -152,6 +153,7 @@ func (s *signer) serve(ctx context.Context, conn *link.Conn) {
 			s.refuse(conn, causeOverload, decline(request, "this signer is overloaded"))
 			return
 		}
+		threads.Expect(len(request.Txs))
 		requests.Go(func() {
 			defer s.pending.Release(weight)
 			s.sign(ctx, conn, request)
