@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/executor/ethrpc"
 	"github.com/kestrel-perps/kestrel/internal/executor/lane"
 	"github.com/kestrel-perps/kestrel/internal/node/failpoint"
+	"github.com/kestrel-perps/kestrel/internal/node/threads"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -179,6 +180,7 @@ func (h *heldLane) Send(id uint64, raws [][]byte, again bool) {
 // call lets a request finish even if the lease ends meanwhile: what it sends is journaled.
 func (h *heldLane) call(kind quota.Kind, timeout time.Duration, request func(context.Context)) {
 	h.executor.tasks.Go(func() {
+		threads.GrowStack()
 		ctx, cancel := context.WithTimeout(quota.With(h.executor.life, kind), timeout)
 		defer cancel()
 		request(ctx)

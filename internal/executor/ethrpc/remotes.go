@@ -12,6 +12,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/chain/endpoint"
+	"github.com/kestrel-perps/kestrel/internal/node/threads"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
@@ -147,7 +148,12 @@ func (c *Client) Run(ctx context.Context) {
 		c.enliven = func(e *remote) {
 			var life context.Context
 			life, e.stop = context.WithCancel(ctx)
-			e.spawn = func(task func(context.Context)) { watchers.Go(func() { task(life) }) }
+			e.spawn = func(task func(context.Context)) {
+				watchers.Go(func() {
+					threads.GrowStack()
+					task(life)
+				})
+			}
 		}
 		for _, e := range c.remotes {
 			c.enliven(e)

@@ -1,0 +1,11 @@
+package threads
+
+// GrowStack gives a new goroutine the stack that a request to an endpoint needs. The runtime would get there
+// by doubling it three times, and each time would walk every frame. See journal/cost-of-a-check.md.
+func GrowStack() { useStack(0) }
+
+//go:noinline
+func useStack(at int) byte {
+	var frame [10 << 10]byte
+	return frame[at]
+}
