@@ -274,11 +274,13 @@ func (p *Part) mayStandAlone(a *chain.Answer, kind chain.QueryKind, owed bool) b
 
 // noteUnheard counts the part against each endpoint that has not answered all of it, if it is short of a quorum.
 func (p *Part) noteUnheard(now time.Time) {
-	if p.need < needSound || !slices.ContainsFunc(p.compared, func(i int) bool { a, _ := p.count(i, now); return a.Short && p.reading.decides(i) }) {
+	isUnheard := func(e *Endpoint) bool { return e.unheard.heardAt.Before(p.began) }
+	isShort := func(i int) bool { a, _ := p.count(i, now); return a.Short && p.reading.decides(i) }
+	if p.need < needSound || !slices.ContainsFunc(p.set.all, isUnheard) || !slices.ContainsFunc(p.compared, isShort) {
 		return
 	}
 	for _, e := range p.set.all {
-		if e.unheard.heardAt.Before(p.began) {
+		if isUnheard(e) {
 			e.unheard.missed(p.began, now)
 		}
 	}
