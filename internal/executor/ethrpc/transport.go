@@ -43,7 +43,6 @@ type transport struct {
 	// redact removes the URL's parts from text, since dial errors and providers both quote them.
 	redact *redactor
 	hearing
-	inline inlinePool
 }
 
 // retryAfter is a rate limit that says how long to stay away.
@@ -117,7 +116,7 @@ func (t *transport) carry(ctx context.Context, body []byte, reply *bytes.Buffer,
 	req.Header = t.header.Clone()
 	// Every call may be repeated, so net/http may retry one that met a closed idle connection.
 	req.Header["Idempotency-Key"] = nil
-	resp, err := t.inline.RoundTrip(req)
+	resp, err := t.http.RoundTrip(req)
 	if err != nil {
 		return t.hide(err)
 	}
