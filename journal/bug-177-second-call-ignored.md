@@ -7,13 +7,22 @@ As plain orders all would trade. In the simulation, 40 confirmed orders made 22 
 
 ## The rule
 
+**Guarded orders share a carrier only if their allow entry says `batched = true`.** The operator can read the venue's code, and a sender cannot infer it.
+The scheduler decides, by the routes that most nodes' files give, so one wrong file batches nothing. `kestrel doctor` names an entry without it.
+
+An entry without it pays for a carrier an order. One with it costs nothing in gas, calls or waits. A false declaration is not noticed.
+
+## The first rule, which lost
+
+It was built in a59264f8 and 95c3b207, and [an independent test](#an-independent-test) beat it. About 330 lines of product code went with it.
+
 **A member is signed behind others only once that is shown to be harmless.** A *rehearsal* shows it. Each endpoint runs the members twice with `eth_simulateV1`: as one carrier, and as one transaction each in one block.
 A member must log something, and the same both times. Otherwise it rides alone, as it does where too few endpoints serve the method. One with `skip_simulate` may revert, since that is no false success.
 
 A rehearsal vouches for later calls of that function that use the same gas in their check, to within 72 at most. A call that is ignored takes another path, so it shows a new figure and is rehearsed.
 That holds whether the venue ignores by transaction, market or trader, behind a lock, or after another function. Once company has changed a call of a contract, the lane rehearses every carrier for it.
 
-## Options
+### Its options
 
 Only the last three were considered sound enough to cost, and the last two were built.
 
@@ -38,13 +47,37 @@ These are runs of R2 on Base with seeds 21, 22 and 23, three executors and 16 ke
 
 We had guessed that the number of rehearsals would be the cost, and meant to share them between lanes. The cost was their size, in a cascade's first second.
 
-## What it costs
+### What it cost
 
 - A lane's first shared carrier waits one more round trip, or two. A lone order waits for nothing.
 - R2's venue has about five gas figures. One whose gas differs in every call has every carrier rehearsed. No published venue was measured.
 - A call that logs nothing, or logs its gas, always rides alone. So does every order where too few endpoints serve `eth_simulateV1`.
 
-## What is left
+### What it left
 
 - A venue may begin to ignore calls only between the check and the block. No sender sees that, and only a postcondition guards against it.
 - An ignored call passes unrehearsed if its member uses the gas of one that was shown to be harmless, before that lane has seen the contract ignore any. A member's gas includes its conditions'. Rehearsing every carrier would close that, at the price above.
+
+## An independent test
+
+An independent tester, a model, wrote venues for anvil, and ran the rehearsals with default settings and two endpoints.
+
+| Venue | `confirmed` with no trade |
+|---|---|
+| It caps a transaction's volume, and logs a refusal. Orders too large for any transaction came first. They logged the same alone, and so vouched for the refusal's gas. | 22 of 24 |
+| It caps a transaction's notional. The price rose between the check and the block. | 22 of 24 |
+| It logs the same whether it trades or not. | 23 of 24 |
+
+So the equal gas needs no coincidence, and the second case was no limit: a sender that sends each order alone gets every trade.
+
+Sound venues lost their batches too. One that logs its keeper's gas refund took 40 carriers for 40 orders. So did every order while one endpoint of two was 1.5 s slow on `eth_simulateV1`, or refused it, or left out its logs.
+Venues that log the time, or whose gas differs in each call, kept theirs.
+
+These other mends were thought through, and not built:
+
+| Option | Why not |
+|---|---|
+| Rehearse every carrier | It mends only the first case. |
+| The guard undoes a member that uses less gas than in its check | A sound member often does, once another has filled a slot or accrued interest. A caught revert can use as much. |
+| Batch only if no code that the calls touch has `TSTORE` | A transient re-entrancy lock has it, and is harmless. A price move can also lead a call into other code. |
+| Keep the rehearsal under the declaration | It would still cost about 200 ms in a cascade's first second, and those venues' batches. |

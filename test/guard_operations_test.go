@@ -176,6 +176,7 @@ func (c *cluster) useGuard(guard common.Address) {
 		}
 		for i, entry := range chain.Allow {
 			chain.Allow[i].Guarded = guarded && common.Address(entry.To) == perps.Address
+			chain.Allow[i].Batched = chain.Allow[i].Guarded
 		}
 	})
 }

@@ -22,7 +22,7 @@ type devCmd struct {
 	RPC      []string         `name:"rpc" sep:"none" placeholder:"URL[,URL…]" help:"Use this chain in place of the simulated ones, and fund the keys yourself. Repeat it for each chain. Write env:NAME or file:PATH to keep a URL's secret out of the process list."`
 	KeyURI   []string         `name:"key-uri" sep:"none" placeholder:"URI" help:"A key in a KMS or an HSM, as for 'kestrel init'. Give any file in it by its absolute path."`
 	Allow    []config.Address `placeholder:"ADDRESS" help:"Let orders call this address, with any data and any value. Repeatable."`
-	Guard    bool             `help:"Send every allowed contract's orders through a guard. With --rpc it is deployed once guard_owner in cluster.json has funds."`
+	Guard    bool             `help:"Send every allowed contract's orders through a guard, and batch the toy exchange's. With --rpc the guard is deployed once guard_owner in cluster.json has funds."`
 	Treasury bool             `help:"Add a treasury key, which tops up every other key to 5 coins once it has under 2, up to 100 a day."`
 	Private  bool             `help:"Give each simulated chain two private relays, and send calls only to those."`
 	policyFlags

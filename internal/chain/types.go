@@ -139,7 +139,6 @@ type Query struct {
 	// Turn, unless zero, has one endpoint alone read a trigger, and the next number another. It is the same throughout a batch.
 	Turn int
 	// Carrier means that a Call goes to a guard. Its answer keeps all the records, and has a Voice for each endpoint.
-	// A Simulate then runs its carriers in one block, and answers as contracts.AppendRehearsed does.
 	Carrier bool
 }
 

@@ -61,6 +61,7 @@ func (c *doctorCmd) Run(ctx context.Context) error {
 			show(fmt.Sprint("relay ", i), []ethrpc.Finding{ethrpc.TryRelay(ctx, chain.Profile, url)})
 		}
 		show("all", append(survey.Together, tryTreasury(ctx, urls, cluster.Keys, &chain.Policy.Treasury)...))
+		show("all", unbatchedEntries(&chain.Policy))
 		if survey.GasLimit > 0 {
 			perBlock := min(survey.GasLimit/orderGas, uint64(min(len(cluster.Keys)*chain.Window, chain.MaxInFlight)))
 			_, _ = fmt.Fprintf(out, "  At most %.0f orders of %d gas a second, by the blocks' gas limit and the keys. A provider's quota may allow fewer.\n",
@@ -75,6 +76,16 @@ func (c *doctorCmd) Run(ctx context.Context) error {
 		return errors.New("some endpoints cannot do their job: see the lines marked FAIL")
 	}
 	return nil
+}
+
+func unbatchedEntries(rules *policy.Rules) (findings []ethrpc.Finding) {
+	for _, allow := range rules.Allow {
+		if allow.Guarded && !allow.Batched {
+			detail := fmt.Sprintf("an allow entry for %s lacks batched = true, so each order pays for a carrier of its own; see docs/guard.md#batches", allow.To)
+			findings = append(findings, ethrpc.Finding{Grade: ethrpc.Costs, Trial: "batches", Detail: detail})
+		}
+	}
+	return findings
 }
 
 func tryGuard(ctx context.Context, url string, rules *policy.Rules, keys []common.Address) (findings []ethrpc.Finding) {

@@ -20,6 +20,13 @@ func (r *Rules) Guards(call order.Call) bool {
 	})
 }
 
+// Batches reports whether a guarded call may share a carrier, which it may if any entry for its function says so.
+func (r *Rules) Batches(call order.Call) bool {
+	return slices.ContainsFunc(r.Allow, func(allow Allow) bool {
+		return allow.Batched && allow.To == call.To && allow.selects(call.Data)
+	})
+}
+
 // Carries reports whether an order's tries go through the guard.
 func (r *Rules) Carries(spec *order.Spec) bool { return spec.Signer == nil && r.Guards(spec.Call) }
 

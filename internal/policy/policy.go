@@ -61,6 +61,8 @@ type Allow struct {
 	NoCode bool
 	// Guarded means that the calls go through the chain's guard.
 	Guarded bool
+	// Batched means that guarded calls may share a carrier.
+	Batched bool
 }
 
 // Call returns the *Violation that forbids a call, or nil. Of several entries for one address any

@@ -124,7 +124,7 @@ type holder struct {
 func newWorld(tb testing.TB, guard common.Address) *world {
 	w := &world{voter: blankVoter(tb), now: dispatch.Clock{Monotonic: time.Second, Wall: order.TimeOf(time.Now())}, took: map[string]time.Duration{}, holders: map[order.LaneID]*holder{}}
 	w.guard, w.tookBeside = guard, map[string]time.Duration{}
-	rules := &policy.Rules{Guard: guard, Allow: []policy.Allow{{To: benchContract, Guarded: guard != common.Address{}}}, MaxGas: 1e6, Ceilings: order.Ceilings{Call: 1e12, Noop: 1e12}}
+	rules := &policy.Rules{Guard: guard, Allow: []policy.Allow{{To: benchContract, Guarded: guard != common.Address{}, Batched: true}}, MaxGas: 1e6, Ceilings: order.Ceilings{Call: 1e12, Noop: 1e12}}
 	cfg := dispatch.Config{Shards: 1, Chains: map[uint64]chain.Profile{}, Tuning: config.DefaultTuning(), Policy: func(uint64) *policy.Rules { return rules }}
 	cfg.Tuning.Lease, cfg.MarkSecret = time.Hour, &order.MarkSecret{1}
 	hello := &wire.Heartbeat{CanSign: true}

@@ -59,6 +59,7 @@ type ChainRules struct {
 type GuardedEntry struct {
 	To        common.Address
 	Selectors [][4]byte
+	Batched   bool
 }
 
 // Finality says when a block is final: once Depth blocks stand on it and, with Tag, the chain's

@@ -100,8 +100,6 @@ type Verdict struct {
 	Verified bool
 	// Shared means that its whole carrier got no answer.
 	Shared bool
-	// RidesAlone means that it has passed, and that no rehearsal has shown company to be harmless to it.
-	RidesAlone bool
 }
 
 // Unaffordable is the detail of a verdict that only its lane's balance has caused.

@@ -865,16 +865,10 @@ func (z *ChainRules) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Guarded)))
 	for za0001 := range z.Guarded {
-		// array header, size 2
-		o = append(o, 0x92)
-		o, err = (*packedAddress)(&z.Guarded[za0001].To).MarshalMsg(o)
+		o, err = z.Guarded[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Guarded", za0001, "To")
+			err = msgp.WrapError(err, "Guarded", za0001)
 			return
-		}
-		o = msgp.AppendArrayHeader(o, uint32(len(z.Guarded[za0001].Selectors)))
-		for za0002 := range z.Guarded[za0001].Selectors {
-			o = msgp.AppendBytes(o, (z.Guarded[za0001].Selectors[za0002])[:])
 		}
 	}
 	return
@@ -979,53 +973,10 @@ func (z *ChainRules) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Guarded = make([]GuardedEntry, zb0004)
 		}
 		for za0001 := range z.Guarded {
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Guarded[za0001].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Guarded", za0001)
 				return
-			}
-			for zb0005 > 0 {
-				bts, err = (*packedAddress)(&z.Guarded[za0001].To).UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Guarded", za0001, "To")
-					return
-				}
-				if zb0005--; zb0005 == 0 {
-					break
-				}
-				var zb0006 uint32
-				zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Guarded", za0001, "Selectors")
-					return
-				}
-				if zb0006 > z120873c7limitArrays {
-					err = msgp.ErrLimitExceeded
-					return
-				}
-				if cap(z.Guarded[za0001].Selectors) >= int(zb0006) {
-					z.Guarded[za0001].Selectors = (z.Guarded[za0001].Selectors)[:zb0006]
-				} else {
-					z.Guarded[za0001].Selectors = make([][4]byte, zb0006)
-				}
-				for za0002 := range z.Guarded[za0001].Selectors {
-					bts, err = msgp.ReadExactBytes(bts, (z.Guarded[za0001].Selectors[za0002])[:])
-					if err != nil {
-						err = msgp.WrapError(err, "Guarded", za0001, "Selectors", za0002)
-						return
-					}
-				}
-				if zb0005--; zb0005 == 0 {
-					break
-				}
-				for ; zb0005 > 0; zb0005-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -1047,7 +998,7 @@ func (z *ChainRules) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *ChainRules) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + 1 + msgp.BoolSize + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Profile) + (*packedAddress)(&z.Guard).Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Guarded {
-		s += 1 + (*packedAddress)(&z.Guarded[za0001].To).Msgsize() + msgp.ArrayHeaderSize + (len(z.Guarded[za0001].Selectors) * (4 * (msgp.ByteSize)))
+		s += z.Guarded[za0001].Msgsize()
 	}
 	return
 }
@@ -3063,8 +3014,8 @@ func (z *Get) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *GuardedEntry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = (*packedAddress)(&z.To).MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "To")
@@ -3074,6 +3025,7 @@ func (z *GuardedEntry) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0001 := range z.Selectors {
 		o = msgp.AppendBytes(o, (z.Selectors[za0001])[:])
 	}
+	o = msgp.AppendBool(o, z.Batched)
 	return
 }
 
@@ -3119,6 +3071,14 @@ func (z *GuardedEntry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Batched, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Batched")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3133,7 +3093,7 @@ func (z *GuardedEntry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *GuardedEntry) Msgsize() (s int) {
-	s = 1 + (*packedAddress)(&z.To).Msgsize() + msgp.ArrayHeaderSize + (len(z.Selectors) * (4 * (msgp.ByteSize)))
+	s = 1 + (*packedAddress)(&z.To).Msgsize() + msgp.ArrayHeaderSize + (len(z.Selectors) * (4 * (msgp.ByteSize))) + msgp.BoolSize
 	return
 }
 
@@ -15865,8 +15825,8 @@ func (z *Use) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Verdict) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 19
-	o = append(o, 0xdc, 0x0, 0x13)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	o, err = z.Order.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Order")
@@ -15893,7 +15853,6 @@ func (z *Verdict) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Shown)
 	o = msgp.AppendBool(o, z.Verified)
 	o = msgp.AppendBool(o, z.Shared)
-	o = msgp.AppendBool(o, z.RidesAlone)
 	return
 }
 
@@ -16054,14 +16013,6 @@ func (z *Verdict) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.RidesAlone, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "RidesAlone")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -16076,7 +16027,7 @@ func (z *Verdict) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Verdict) Msgsize() (s int) {
-	s = 3 + z.Order.Msgsize() + z.Failure.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.DurationSize + msgp.DurationSize + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s = 3 + z.Order.Msgsize() + z.Failure.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.DurationSize + msgp.DurationSize + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -113,6 +113,7 @@ func startCluster(ctx context.Context, n *node, v venue, guarded bool) *client.C
 		Configure: func(file *config.File) {
 			chain := &file.Chains[0]
 			chain.BlockTime, chain.Guard, chain.Allow[0].Guarded = &config.Duration{Value: *blockTime}, new(config.Address(guard)), guarded
+			chain.Allow[0].Batched = guarded
 		},
 	}).Info()
 	api := must.Get(client.New(client.Config{URLs: info.API, Token: info.Token}))

@@ -45,7 +45,7 @@ func (s *Set) Warnings(now time.Time) (all []wire.Warning) {
 	}
 	if now.Before(s.unsizedUntil) {
 		warn(wire.Degraded, "too few RPC endpoints serve eth_simulateV1. So an order without gas_limit is given all of max_gas, "+
-			"and may wait for a block with that much room. Guarded orders ride alone. Give gas_limit in the order or its allow entry, lower max_gas, or add endpoints that serve the method")
+			"and may wait for a block with that much room. Give gas_limit in the order or its allow entry, lower max_gas, or add endpoints that serve the method")
 	}
 	if now.Before(s.flooredUntil) {
 		warn(wire.Degraded, "some calls carry so much data that no simulation shows what gas they need. So an order for one is given all of max_gas, "+

@@ -38,9 +38,6 @@ type Passage struct {
 	Uses, before uint64
 	// updateGas is what the update of each of its feeds used.
 	updateGas map[order.Feed]uint64
-	// voices are its runs by each endpoint. seconded means that those agree.
-	voices   []chain.Voice
-	seconded bool
 	// Untried means that it has passed, and that Result.Gas is a limit to try next.
 	Untried bool
 	// Unreached means that those before it left it no gas, and Shared that the whole carrier got no answer. Neither is its fault.
@@ -82,20 +79,15 @@ func (p *Plan) member(spec *order.Spec, after []order.Slot, at seat) Check {
 
 // simulate adds a run of a carrier. If it is ample, each member that gives no limit has all the gas there is.
 func (p *Plan) simulate(terms *Carriage, signer common.Address, riders []*Rider, ample bool) *simulation {
-	carrier, query := p.carrierCall(terms, signer, riders, 0, ample)
-	return &simulation{carrier: carrier, query: p.Add(query), riders: riders, updates: map[*chain.Answer][]contracts.Report{}}
-}
-
-// carrierCall returns such a carrier and its call. ahead is how many members run before it on the same state.
-func (p *Plan) carrierCall(terms *Carriage, signer common.Address, riders []*Rider, ahead int, ample bool) (contracts.Carrier, chain.Query) {
-	carrier := contracts.Carrier{Reserve: terms.Manifest.Reserve, Members: make([]contracts.Member, len(riders))}
+	s := &simulation{riders: riders, updates: map[*chain.Answer][]contracts.Report{}}
+	s.carrier = contracts.Carrier{Reserve: terms.Manifest.Reserve, Members: make([]contracts.Member, len(riders))}
 	query := chain.Query{Kind: chain.Call, Carrier: true, From: signer, Gas: terms.Cap}
 	for i, r := range riders {
-		m := &carrier.Members[i]
+		m := &s.carrier.Members[i]
 		if *m = r.member; r.Tickets.Own.IsZero() {
-			m.Ticket = contracts.Ticket{Series: unusedSeries, Number: uint32(ahead + i)}
+			m.Ticket = contracts.Ticket{Series: unusedSeries, Number: uint32(i)}
 		}
-		m.Needs = r.needs(&carrier)
+		m.Needs = r.needs(&s.carrier)
 		switch {
 		case !ample || r.Spec.GasLimit != 0:
 		case len(riders) == 1:
@@ -106,11 +98,12 @@ func (p *Plan) carrierCall(terms *Carriage, signer common.Address, riders []*Rid
 			m.Call.Gas, query.Gas = r.most, max(query.Gas, terms.Cap+r.most)
 		}
 	}
-	data, _ := carrier.Encode() // The guard refuses what is not whole, and the carrier is then split.
-	if query.Call = (order.Call{To: terms.Manifest.Guard, Value: carrier.Value(), Data: data}); p.Price != nil {
+	data, _ := s.carrier.Encode() // The guard refuses what is not whole, and the carrier is then split.
+	if query.Call = (order.Call{To: terms.Manifest.Guard, Value: s.carrier.Value(), Data: data}); p.Price != nil {
 		query.Price = p.Price(&order.Spec{}, 0)
 	}
-	return carrier, query
+	s.query = p.Add(query)
+	return s
 }
 
 // Passages reads the carrier's part of the plan's answers.
@@ -121,7 +114,6 @@ func (c *CarrierCheck) Passages(answers []chain.Answer) []Passage {
 		at, p := c.checks[i].seat, &passages[i]
 		run := at.asRun(&answers[at.query])
 		*p = Passage{Rider: r, Result: c.checks[i].Result(answers), Uses: run.Runs[0].GasUsed, before: before, Shared: run.Status != chain.Answered}
-		p.voices, p.seconded = run.Voices, !answers[at.query].Alone
 		p.updateGas = at.updateGas(&answers[at.query])
 		// The first member has nobody to blame, and so always gets a verdict.
 		p.Unreached = i > 0 && (at.unreached(&answers[at.query]) || p.Result.Passed && seat{c.limited, i}.unreached(&answers[c.limited.query]))

@@ -28,11 +28,7 @@ func (r *request) query(q *chain.Query, at order.BlockRef, in dialect) {
 	case chain.Tip:
 		r.method("eth_maxPriorityFeePerGas")
 	case chain.Simulate:
-		if q.Carrier {
-			r.rehearsal(q.Series, at, in.validatesRuns)
-		} else {
-			r.series(q.Series, at, in.validatesRuns)
-		}
+		r.series(q.Series, at, in.validatesRuns)
 	case chain.Codeless:
 		r.method("eth_getCode").hex(q.Call.To[:]).pin(at.Hash)
 	case chain.SlotPrice:
@@ -78,8 +74,6 @@ func decodeAnswer(a *chain.Answer, q *chain.Query, result *fastjson.Value, refus
 		if *a = (chain.Answer{Status: chain.Answered, Data: crypto.Keccak256(code)}); len(code) == 0 {
 			a.Number.SetOne()
 		}
-	case q.Kind == chain.Simulate && q.Carrier:
-		*a = chain.Answer{Status: chain.Answered, Data: d.rehearsed(result, q.Series)}
 	case q.Kind == chain.Simulate:
 		*a = chain.Answer{Status: chain.Answered, Runs: d.runs(result, q.Series)}
 	default:

@@ -53,7 +53,7 @@ func ballastFor(call *chain.Query, s *chain.Series) ballast {
 
 // refusedOverCap reports whether a run that was over the cap may not have been made for that.
 func refusedOverCap(q *chain.Query, a *chain.Answer) bool {
-	if !isSimulation(q) || q.Carrier || q.Series.Capped || len(q.Series.Calls) == 0 || ballastFor(&q.Series.Calls[0], q.Series).gas <= max(gasCap(q.Series), q.Series.Calls[0].Gas) {
+	if !isSimulation(q) || q.Series.Capped || len(q.Series.Calls) == 0 || ballastFor(&q.Series.Calls[0], q.Series).gas <= max(gasCap(q.Series), q.Series.Calls[0].Gas) {
 		return false
 	}
 	return a.Limit == chain.BadSeries || len(a.Runs) > 0 && (a.Runs[0] == chain.Run{Floored: true} || a.Runs[0] == chain.Run{GasUsed: q.Series.Calls[0].Gas})
@@ -130,18 +130,14 @@ func runOf(call *chain.Query, s *chain.Series, succeeded bool, used uint64) chai
 	return chain.Run{Succeeded: succeeded, GasUsed: used - min(used, b.price()), Floored: used < b.floor}
 }
 
-func (d *decoder) requireBaseFee(result *fastjson.Value, s *chain.Series) {
-	if s.BaseFee != 0 && d.hash(result.Get("0", "calls", "0", "returnData")) == (common.Hash{}) {
-		d.err = cmp.Or(d.err, errNoBaseFee)
-	}
-}
-
 func (d *decoder) runs(result *fastjson.Value, s *chain.Series) (runs []chain.Run) {
 	blocks := result.GetArray()
 	if d.require(len(blocks) == len(s.Calls)+1); d.err != nil {
 		return nil
 	}
-	d.requireBaseFee(result, s)
+	if s.BaseFee != 0 && d.hash(blocks[0].Get("calls", "0", "returnData")) == (common.Hash{}) {
+		d.err = cmp.Or(d.err, errNoBaseFee)
+	}
 	for i, block := range blocks[1:] {
 		call := block.Get("calls", "0")
 		runs = append(runs, runOf(&s.Calls[i], s, d.uint64(call.Get("status")) == 1, d.uint64(call.Get("gasUsed"))))

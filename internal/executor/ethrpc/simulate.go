@@ -18,34 +18,32 @@ var baseFeeEcho = common.FromHex("4860005260206000f3")
 
 var errNoBaseFee = errors.New("the RPC endpoint shows a base fee of zero in eth_simulateV1")
 
-// series runs each call in a block of its own.
+// series keeps its calls out of the next block. While anvil adds that block it answers for its parent from its
+// state, in which work that a contract does once a block is already done. That block only shows which base fee a call sees.
 func (r *request) series(s *chain.Series, at order.BlockRef, validated bool) {
-	r.beginSeries(s, at, validated, ballastFor(&s.Calls[0], s).gas)
-	for i, call := range s.Calls {
-		r.text(",").simulatedBlock(s, at, uint64(i+1), ballastFor(&call, s).gas).text(`},"calls":[`).weighted(call, s).text("]}")
+	const echoGas = 1_000_000
+	r.method("eth_simulateV1").text(`{"validation":` + strconv.FormatBool(validated) + `,"blockStateCalls":[`)
+	for i := range uint64(len(s.Calls) + 1) {
+		if i > 0 {
+			r.text(",")
+		}
+		// Unless it is told the number, anvil runs the first in the block that it starts from.
+		r.text(`{"blockOverrides":{"number":`).quantity(at.Number + 1 + i).text(`,"time":`).quantity(s.Start + i)
+		call := s.Calls[max(i, 1)-1]
+		if gas := ballastFor(&call, s).gas; s.BlockGas != 0 && gas > s.BlockGas {
+			r.text(`,"gasLimit":`).quantity(gas)
+		}
+		r.text(`,"baseFeePerGas":`).quantity(s.BaseFee)
+		r.text(`},"stateOverrides":{`).hex(call.From[:]).text(`:{"balance":` + ampleFunds + "}")
+		if i == 0 {
+			r.text(",").hex(contracts.LensAddress[:]).text(`:{"code":`).hex(baseFeeEcho).text(`}},"calls":[`)
+			r.call(&chain.Query{From: call.From, Call: order.Call{To: contracts.LensAddress}, Gas: min(cmp.Or(s.BlockGas, echoGas), echoGas), Price: call.Price})
+		} else {
+			r.text(`},"calls":[`).weighted(call, s)
+		}
+		r.text("]}")
 	}
 	r.text("]}").pin(at.Hash)
-}
-
-// beginSeries keeps the calls out of the next block. While anvil adds that block it answers for its parent from its
-// state, in which work that a contract does once a block is already done. That block only shows which base fee a call sees.
-func (r *request) beginSeries(s *chain.Series, at order.BlockRef, validated bool, gas uint64) {
-	const echoGas = 1_000_000
-	r.method("eth_simulateV1").text(`{"validation":`+strconv.FormatBool(validated)+`,"blockStateCalls":[`).simulatedBlock(s, at, 0, gas)
-	r.text(",").hex(contracts.LensAddress[:]).text(`:{"code":`).hex(baseFeeEcho).text(`}},"calls":[`)
-	first := &s.Calls[0]
-	r.call(&chain.Query{From: first.From, Call: order.Call{To: contracts.LensAddress}, Gas: min(cmp.Or(s.BlockGas, echoGas), echoGas), Price: first.Price}).text("]}")
-}
-
-// simulatedBlock begins a series' block that holds at least so much gas, and leaves its state overrides open.
-func (r *request) simulatedBlock(s *chain.Series, at order.BlockRef, i, gas uint64) *request {
-	// Unless it is told the number, anvil runs the first in the block that it starts from.
-	r.text(`{"blockOverrides":{"number":`).quantity(at.Number + 1 + i).text(`,"time":`).quantity(s.Start + i)
-	if s.BlockGas != 0 && gas > s.BlockGas {
-		r.text(`,"gasLimit":`).quantity(gas)
-	}
-	r.text(`,"baseFeePerGas":`).quantity(s.BaseFee)
-	return r.text(`},"stateOverrides":{`).hex(s.Calls[max(i, 1)-1].From[:]).text(`:{"balance":` + ampleFunds + "}")
 }
 
 // slotPricer is creation code that returns what filling an empty storage slot cost it, apart from the first access.

@@ -62,13 +62,10 @@ func (l *Lane) chainTime(head *chain.Head) uint64 {
 // carrying is the check of a guarded batch.
 type carrying struct {
 	*Lane
-	job     *job
-	batch   *batch
-	terms   *check.Carriage
-	checks  []check.CarrierCheck
-	parties []party
-	// answered takes the answers to the read that is out.
-	answered func([]chain.Answer)
+	job    *job
+	batch  *batch
+	terms  *check.Carriage
+	checks []check.CarrierCheck
 	// txs are the carriers to sign. funds and ticket are what they leave for the next.
 	txs    []wire.Unsigned
 	funds  uint256.Int
@@ -84,7 +81,7 @@ func (l *Lane) checkCarriers(b *batch, room int) {
 	sizes := b.Carriers[:min(room, len(b.Carriers))]
 	j := l.beginIntake(b, b.Items, len(sizes))
 	c := &carrying{Lane: l, job: j, batch: b, terms: l.suppliedCarriage(&j.head, &b.fetching), funds: l.spare()}
-	j.carrying, c.answered = c, c.checked
+	j.carrying = c
 	items, bytes := b.Items, 0
 	for _, size := range sizes {
 		riders, taken := c.terms.Fitting(c.board(items[:size]))
@@ -131,18 +128,18 @@ func (c *carrying) delay(item *wire.Item, why *slot.Delay) {
 	c.rule(item, &check.Result{Failure: order.Failure{Reason: order.Undecided, Detail: why.Detail}}).Needs = why.Needs
 }
 
-// checked takes the answers to the check.
+// checked takes the answers, and asks for the carriers' signatures.
 func (c *carrying) checked(answers []chain.Answer) {
+	c.funds, c.ticket = c.spare(), c.state.NextTicket
 	for i := range c.checks {
-		members := slices.DeleteFunc(c.checks[i].Passages(answers), func(p check.Passage) bool { return !c.admits(&p) })
-		c.parties = append(c.parties, party{members: members})
+		c.add(slices.DeleteFunc(c.checks[i].Passages(answers), func(p check.Passage) bool { return !c.admits(&p) }))
 	}
 	for i, q := range c.job.plan.Queries {
 		if q.Carrier && (answers[i].Status == chain.Reverted || answers[i].Status == chain.Answered && len(answers[i].Data) == 0) {
 			c.guarding.readAt = 0 // The guard does neither to a keeper.
 		}
 	}
-	c.rehearseSamples()
+	c.sign(c.job, c.txs)
 }
 
 // admits reports whether a member may be signed, and otherwise gives the verdict on it.

@@ -20,7 +20,6 @@ func TestAMembersLimitCoversTheWorkThatThoseAheadHaveDoneForIt(t *testing.T) {
 	for _, maxFee := range []uint64{0, params.Ether / 2} {
 		r := newGuardRig(t)
 		r.evm.SetCode(r.puppet, common.FromHex(catchUp), tracing.CodeChangeUnspecified)
-		r.logEveryCall()
 		last := with(r.spec(0, "spew", 900_000), func(s *order.Spec) { s.MaxFee = uint256.Int{maxFee} })
 		specs := []*order.Spec{r.spec(400_000, "spew", 300_000), r.spec(400_000, "spew", 600_000), r.spec(400_000, "spew", 900_000), last}
 		if len(r.carry(specs...)) < len(specs) {
@@ -35,7 +34,6 @@ func TestAMembersLimitCoversTheWorkThatThoseAheadHaveDoneForIt(t *testing.T) {
 
 func TestAHeavyMemberRaisesNoLimitThatAMaxFeeMustCover(t *testing.T) {
 	r := newGuardRig(t)
-	r.logEveryCall()
 	specs := []*order.Spec{r.spec(2_500_000, "spew", 900_000), with(r.spec(0, "idle"), func(s *order.Spec) { s.MaxFee = uint256.Int{params.Ether / 10} })}
 	r.carry(specs...)
 	if r.expectSigned(r.carry(specs...), 1, 2); r.signed[0].Manifest.Members[1].Gas > 200_000 {

@@ -10,7 +10,6 @@ import (
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	guards "github.com/kestrel-perps/kestrel/internal/contracts"
-	"github.com/kestrel-perps/kestrel/internal/executor/check"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
@@ -27,8 +26,6 @@ type guarding struct {
 	// read, unless zero, is the ID of the read that is out. The next begins at readAt.
 	read   uint64
 	readAt time.Duration
-	// company is what rehearsals through it have shown.
-	company check.Company
 }
 
 // stepGuard reads the guard's code, its list of keepers, and the price of the storage that its tickets fill.
@@ -68,7 +65,7 @@ func (l *Lane) noteGuard(id uint64, answers []chain.Answer) bool {
 	case !code.Number.IsZero():
 		wrong("there is no code at the guard's address, %s", g.address)
 	case !bytes.Equal(code.Data, guardCodeHash):
-		wrong("the code at %s is not the guard's: its hash is %#x, and should be %#x", g.address, code.Data, guardCodeHash)
+		wrong("the code at %s is not the guard's", g.address)
 	case !settled(keeper):
 	case common.BytesToHash(keeper.Data) == common.Hash{}:
 		wrong("%s is no keeper of the guard at %s", l.state.ID.Signer, g.address)

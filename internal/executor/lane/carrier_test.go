@@ -38,8 +38,8 @@ type guardRig struct {
 	keeper, guard, puppet common.Address
 	signed                []wire.Unsigned
 	verdicts              map[order.ID]wire.Verdict
-	// carried counts the simulations of carriers, and rehearsed the runs of rehearsals.
-	carried, rehearsed int
+	// carried counts the simulations of carriers.
+	carried int
 }
 
 func newGuardRig(t *testing.T) *guardRig {
@@ -86,9 +86,6 @@ func (r *guardRig) answer(q *chain.Query, a *chain.Answer) {
 		if a.Data = crypto.Keccak256(code); len(code) == 0 {
 			a.Number.SetOne()
 		}
-	}
-	if q.Kind == chain.Simulate {
-		r.rehearse(q.Series, a)
 	}
 	if a.Agreed = true; q.Kind != chain.Call {
 		return
@@ -154,7 +151,7 @@ func (r *guardRig) hand(work *wire.Work, specs []*order.Spec) (members []order.I
 		spec.Key = strconv.Itoa(i)
 		work.Items = append(work.Items, wire.Item{Order: id, Spec: spec, Gas: r.verdicts[id].Gas, OwnGas: r.verdicts[id].Gas != 0})
 	}
-	r.signed, r.verdicts, r.carried, r.rehearsed = nil, map[order.ID]wire.Verdict{}, 0, 0
+	r.signed, r.verdicts, r.carried = nil, map[order.ID]wire.Verdict{}, 0
 	r.Work(work, r.clock)
 	r.run(10 * tick)
 	for _, tx := range r.signed {
@@ -245,7 +242,6 @@ func TestACrossCheckRunsEachMemberAloneFromTheGuard(t *testing.T) {
 
 func TestAMemberThatCannotFitStopsNoOther(t *testing.T) {
 	r := newGuardRig(t)
-	r.logEveryCall()
 	r.expectSigned(r.carry(
 		r.spec(params.MaxTxGas, "idle"),
 		with(r.trade(), func(s *order.Spec) { s.Call.Data = append(s.Call.Data, make([]byte, 128<<10)...) }),
@@ -267,7 +263,6 @@ func TestAMemberThatCannotFitStopsNoOther(t *testing.T) {
 
 func TestAMemberIsSignedOnlyWithAGasLimitThatDoesWhatAllTheGasDoes(t *testing.T) {
 	r := newGuardRig(t)
-	r.logEveryCall()
 	const least = 3_000_000
 	specs := []*order.Spec{r.spec(0, "trade", 1, 1), r.spec(0, "tradeWithGas", 2, least)}
 	if r.expectSigned(r.carry(specs...), 1); r.carried != 3 {

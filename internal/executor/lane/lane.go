@@ -344,7 +344,7 @@ func (l *Lane) Answered(id uint64, answers []chain.Answer, now time.Duration) {
 		l.reads.heard(answers, now)
 	}
 	if j := l.intake.job; j != nil && j.id == id && j.carrying != nil {
-		j.carrying.answered(answers)
+		j.carrying.checked(answers)
 	} else if j != nil && j.id == id {
 		j.onceServed(func() { l.checked(j, answers) })
 	} else if j := l.repair.job; j != nil && j.id == id {

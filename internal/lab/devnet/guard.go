@@ -18,6 +18,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/cli/guardctl"
 	"github.com/kestrel-perps/kestrel/internal/contracts"
 	"github.com/kestrel-perps/kestrel/internal/lab/load"
+	"github.com/kestrel-perps/kestrel/internal/lab/perps"
 	"github.com/kestrel-perps/kestrel/internal/lab/simchain"
 	"github.com/kestrel-perps/kestrel/internal/node/config"
 )
@@ -61,7 +62,8 @@ func (s guardedSimulator) Settings(signers []common.Address) any {
 }
 
 // guarding returns configure, extended to send every allowed contract's orders through the guard, with some exceptions.
-func guarding(owner common.Address, except []common.Address, configure func(*config.File)) func(*config.File) {
+// It batches them, unless they go to a contract of the user's own, for which only the user can vouch.
+func guarding(owner common.Address, except, usersOwn []common.Address, configure func(*config.File)) func(*config.File) {
 	return func(file *config.File) {
 		if configure != nil {
 			configure(file)
@@ -70,7 +72,10 @@ func guarding(owner common.Address, except []common.Address, configure func(*con
 			chain := &file.Chains[i]
 			chain.Guard = new(config.Address(crypto.CreateAddress(owner, 0)))
 			for j := range chain.Allow {
-				chain.Allow[j].Guarded = !chain.Allow[j].NoCode && !slices.Contains(except, common.Address(chain.Allow[j].To))
+				allow, to := &chain.Allow[j], common.Address(chain.Allow[j].To)
+				isOurs := to == perps.Address || to == perps.VenueAddress || !slices.Contains(usersOwn, to)
+				allow.Guarded = !allow.NoCode && !slices.Contains(except, to)
+				allow.Batched = allow.Guarded && isOurs
 			}
 		}
 	}

@@ -62,7 +62,7 @@ func (h *heldLane) completeCalls(answers []chain.Answer, at order.BlockRef, quer
 		case answers[i].Status == chain.Unknown:
 		case q.Kind == chain.SlotPrice:
 			answers[i].Number.SetUint64(params.SstoreSetGas)
-		case q.Kind == chain.Simulate && !q.Carrier:
+		case q.Kind == chain.Simulate:
 			answers[i].Runs = b.simulate(q.Series.Calls)
 		case trades && h.chain.unreadable:
 			answers[i] = chain.Answer{Detail: "contract not allowed"}

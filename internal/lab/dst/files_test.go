@@ -104,6 +104,8 @@ func (h *host) rules(chainID uint64, usual *policy.Rules) *policy.Rules {
 	rules.Guard = chain.Policy.Guard
 	if rules.Ceilings = chain.Policy.Ceilings; chain.Policy.Allow == nil {
 		rules.Allow = nil
+	} else if h.Role == pki.Store {
+		rules.Allow = chain.Policy.Allow
 	}
 	return &rules
 }

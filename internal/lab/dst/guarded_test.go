@@ -322,6 +322,7 @@ func TestGuardedOrdersOutlastOneOddFile(t *testing.T) {
 				w.putInCharge(role, s)
 				w.confirms(w.submitPlain(c, 20)...)
 				require(w.counts["carriers' members"] >= 20, "%d were carried", w.counts["carriers' members"])
+				require(w.counts["carriers"] < w.counts["carriers' members"], "none was batched")
 			})
 		}
 	}

@@ -23,7 +23,7 @@ func isGuarded(call order.Call) bool { return !isTransfer(call) && call.Data[1] 
 func guarded(w *world) {
 	for rules, functions := range map[*policy.Rules][]byte{&w.policy: {trade, broken, trap, forbidden}, &w.signerPolicy: {trade, broken, trap}} {
 		through, past := rules.Allow[0], rules.Allow[0]
-		through.Guarded, through.Selectors, past.Selectors = true, nil, nil
+		through.Guarded, through.Batched, through.Selectors, past.Selectors = true, true, nil, nil
 		for _, function := range functions {
 			through.Selectors, past.Selectors = append(through.Selectors, [4]byte{function}), append(past.Selectors, [4]byte{function, bypass})
 		}

@@ -128,7 +128,7 @@ func (n *node) fingerprint(b *block, q *chain.Query) chain.Answer {
 func (n *node) falsify(b *block, q *chain.Query, a chain.Answer) chain.Answer {
 	switch runs := q.Kind == chain.Call || q.Kind == chain.Estimate; {
 	case a.Status == chain.Unknown:
-	case q.Carrier && runs && a.Status == chain.Answered && (n.lie == wrongPrice || n.lie == contractReverts || n.lie == successes):
+	case q.Carrier && a.Status == chain.Answered && (n.lie == wrongPrice || n.lie == contractReverts || n.lie == successes):
 		a.Data = n.falseRecords(b, q)
 	case runs && (n.lie == reverts || n.lie == contractReverts):
 		a = chain.Answer{Status: chain.Reverted, Detail: "reverted"}

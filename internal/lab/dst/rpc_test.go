@@ -211,10 +211,6 @@ func (c *modelChain) answer(b *block, q *chain.Query) chain.Answer {
 			return chain.Answer{Status: chain.Answered, Data: guardCodeHash}
 		}
 		number = 0
-	case chain.Simulate:
-		if q.Carrier {
-			return b.rehearse(q.Series.Calls)
-		}
 	case chain.Tip:
 		number = c.suggestedTip
 	case chain.Call, chain.Estimate:

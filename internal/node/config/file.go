@@ -182,6 +182,10 @@ type AllowFile struct {
 	NoCode bool `toml:"no_code,omitempty"`
 	// Guarded sends these calls through the chain's guard. If several tables cover a function, one with this is enough.
 	Guarded bool `toml:"guarded,omitempty"`
+	// Batched lets these guarded calls share a carrier, which saves gas and RPC calls. It is off because a venue that ignores a call
+	// for sharing its transaction would leave the order confirmed with no trade. Turn it on if yours never does, or if each order has
+	// a postcondition that shows its trade. If several tables cover a function, one with this is enough. See journal/bug-177-second-call-ignored.md.
+	Batched bool `toml:"batched,omitempty"`
 }
 
 // BackupFile is the [backup] table.

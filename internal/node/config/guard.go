@@ -21,6 +21,7 @@ func (c *checker) guard(place string, f *ChainFile) common.Address {
 		c.require(f.Guard == nil || allow.To != guard, place, "to: is the chain's guard, and an order that called it could forge other orders' outcomes; allow the venue, with guarded = true")
 		c.require(!allow.Guarded || f.Guard != nil, place, `guarded: the chain has no guard; write guard = "0x…" in [[chain]], above its first [[chain.allow]]`)
 		c.require(!allow.Guarded || !allow.NoCode, place, "guarded: cannot go with no_code, since the guard calls no address without code")
+		c.require(!allow.Batched || allow.Guarded, place, "batched: needs guarded = true in the same table, since only the guard makes batches")
 	}
 	return common.Address(guard)
 }
@@ -39,12 +40,18 @@ func (c *checker) guards(cluster *Cluster) {
 	}
 }
 
-// routes lists a chain's guard and the functions that go through it, however their tables are split, ordered or repeated.
+// routes lists a chain's guard, the functions that go through it, and those that are batched.
 func routes(rules *policy.Rules) []string {
-	lines := []string{fmt.Sprintf("guard %x", rules.Guard)}
-	guarded := slices.DeleteFunc(slices.Clone(rules.Allow), func(allow policy.Allow) bool { return !allow.Guarded })
-	for _, allow := range guarded {
-		anyData := slices.ContainsFunc(guarded, func(a policy.Allow) bool { return a.To == allow.To && len(a.Selectors) == 0 })
+	guarded := functionsOf(rules, func(allow policy.Allow) bool { return allow.Guarded })
+	batched := functionsOf(rules, func(allow policy.Allow) bool { return allow.Batched })
+	return slices.Concat([]string{fmt.Sprintf("guard %x", rules.Guard)}, guarded, []string{"batched"}, batched)
+}
+
+// functionsOf lists those of some entries, however their tables are split, ordered or repeated.
+func functionsOf(rules *policy.Rules, chosen func(policy.Allow) bool) (lines []string) {
+	entries := slices.DeleteFunc(slices.Clone(rules.Allow), func(allow policy.Allow) bool { return !chosen(allow) })
+	for _, allow := range entries {
+		anyData := slices.ContainsFunc(entries, func(a policy.Allow) bool { return a.To == allow.To && len(a.Selectors) == 0 })
 		if anyData {
 			lines = append(lines, fmt.Sprintf("%x", allow.To))
 			continue
@@ -60,7 +67,7 @@ func routes(rules *policy.Rules) []string {
 func guardedEntries(rules *policy.Rules) (entries []wire.GuardedEntry) {
 	for _, allow := range rules.Allow {
 		if allow.Guarded {
-			entries = append(entries, wire.GuardedEntry{To: allow.To, Selectors: allow.Selectors})
+			entries = append(entries, wire.GuardedEntry{To: allow.To, Selectors: allow.Selectors, Batched: allow.Batched})
 		}
 	}
 	return entries

@@ -36,6 +36,9 @@ func TestOnlyTheFunctionsOfAGuardedEntryGoThroughTheGuard(t *testing.T) {
 	if rules.Guard != common.HexToAddress(theGuard) || !rules.Guards(order.Call{To: venue, Data: []byte{1, 2, 3, 4, 5}}) {
 		t.Errorf("the guarded function goes plain: %+v", rules)
 	}
+	if rules.Batches(order.Call{To: venue, Data: []byte{1, 2, 3, 4}}) {
+		t.Error("it is batched, although no entry says so")
+	}
 	for _, plain := range []order.Call{{To: venue}, {To: venue, Data: []byte{4, 3, 2, 1}}, {To: common.Address{1}, Data: []byte{1, 2, 3, 4}}} {
 		if rules.Guards(plain) {
 			t.Errorf("%+v is guarded", plain)
@@ -52,6 +55,7 @@ func TestAMistakeAboutTheGuardIsNamed(t *testing.T) {
 	for want, text := range map[string][]byte{
 		"guarded: the chain has no guard":     withGuard("", toVenue+"guarded = true"),
 		"guarded: cannot go with no_code":     withGuard(theGuard, toVenue+"guarded = true\nno_code = true"),
+		"batched: needs guarded = true":       withGuard(theGuard, toVenue+"batched = true"),
 		"to: is the chain's guard":            withGuard(theGuard, "to = '"+theGuard+"'"),
 		"guard: is the zero address":          withGuard(common.Address{}.Hex()),
 		"guard: is one of the cluster's keys": withGuard(key.Hex()),
@@ -77,8 +81,8 @@ func TestNodesCompareTheirGuardsAndRoutesInAPartOfItsOwn(t *testing.T) {
 	if digest("", toVenue) != 0 || digest(theGuard, guarded) != digest(theGuard, guarded+oneFunction, toVenue, guarded) {
 		t.Error("files of one meaning differ")
 	}
-	different := []uint64{0, digest(theGuard, toVenue), digest(theGuard, guarded), digest(theGuard, toVenue, guarded+oneFunction), digest(common.Address{3}.Hex(), guarded)}
-	if slices.Sort(different); len(slices.Compact(different)) != 5 {
+	different := []uint64{0, digest(theGuard, guarded+"batched = true"), digest(theGuard, toVenue), digest(theGuard, guarded), digest(theGuard, toVenue, guarded+oneFunction), digest(common.Address{3}.Hex(), guarded)}
+	if slices.Sort(different); len(slices.Compact(different)) != 6 {
 		t.Error("files with different guards or routes agree")
 	}
 }

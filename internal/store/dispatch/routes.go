@@ -44,7 +44,7 @@ func (f *files) prevailingRoutes(chainID uint64) *policy.Rules {
 func rulesOf(told *wire.ChainRules) *policy.Rules {
 	rules := &policy.Rules{Guard: told.Guard}
 	for _, entry := range told.Guarded {
-		rules.Allow = append(rules.Allow, policy.Allow{To: entry.To, Selectors: entry.Selectors, Guarded: true})
+		rules.Allow = append(rules.Allow, policy.Allow{To: entry.To, Selectors: entry.Selectors, Guarded: true, Batched: entry.Batched})
 	}
 	return rules
 }

@@ -6,8 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
-
 	"github.com/kestrel-perps/kestrel/internal/chain/evidence"
 	"github.com/kestrel-perps/kestrel/internal/contracts"
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -34,7 +32,7 @@ const (
 
 // carrying is a chain's account of its guarded orders.
 type carrying struct {
-	// ready counts the guarded tickets that are.
+	// ready counts the batched tickets that are.
 	ready int
 	books map[bookID]*book
 	// leftAt is when a guarded batch was last handed out, and wakeAt when the next wait for company ends.
@@ -55,15 +53,15 @@ func (c *Chain) carrierGas() float64 {
 
 // slotsFor returns how many slots so many of the ready orders need.
 func (c *Chain) slotsFor(orders int) int {
-	guarded := orders * c.carrying.ready / max(c.ready(), 1)
-	return orders - guarded + int(math.Ceil(float64(guarded)*min(c.functions.typical()/c.carrierGas(), 1)))
+	batched := orders * c.carrying.ready / max(c.ready(), 1)
+	return orders - batched + int(math.Ceil(float64(batched)*min(c.functions.typical()/c.carrierGas(), 1)))
 }
 
 // companyUntil returns how long a ticket that would begin a batch waits for others to share its carrier. The first in a while does not.
 func (c *Chain) companyUntil(t *Ticket, now Clock) time.Duration {
 	patience := c.profile.BlockTime / companyPart
 	holdsUpLow := t.priority() == order.Normal && c.lines[order.Low].ready > 0
-	if !t.guarded() || t.priority() == order.Urgent || holdsUpLow || float64(c.carrying.ready)*c.expected(t) >= c.carrierGas() {
+	if !t.batched || t.priority() == order.Urgent || holdsUpLow || float64(c.carrying.ready)*c.expected(t) >= c.carrierGas() {
 		return 0
 	}
 	until := min(c.carrying.leftAt, t.due) + patience
@@ -96,11 +94,15 @@ func (c *Chain) allAwaitCompany(now Clock) (until time.Duration) {
 	return until
 }
 
-// beginCarriers makes an empty batch a guarded one. What limited its orders then limits its carriers.
-func (f *filling) beginCarriers(guard common.Address) {
+// beginCarriers makes an empty batch a guarded one. If its first order is batched, what limited its orders then limits its carriers.
+func (f *filling) beginCarriers(first *Ticket) {
+	f.guard = first.guard
+	if !first.batched {
+		return
+	}
 	c := f.lane.chain
 	carriers := min(max(math.Floor(f.gasLimit/c.carrierGas()), 1), float64(f.limit))
-	f.guard, f.limit, f.gasLimit = guard, c.room(f.usage.working), carriers*c.carrierGas()
+	f.limit, f.gasLimit = c.room(f.usage.working), carriers*c.carrierGas()
 }
 
 // expected is the gas that an unsigned order will likely use.
@@ -172,7 +174,7 @@ const (
 func (t *Ticket) class() class {
 	spec := t.order.Spec
 	switch gas := float64(cmp.Or(spec.GasLimit, t.gasLimit, t.chain.functions.gasLimit(t))); {
-	case t.ridesAlone():
+	case !t.batched || t.ridesAlone():
 		return solitary
 	case t.survived > 1:
 		return survivor
@@ -192,7 +194,7 @@ func (t *Ticket) ridesAlone() bool {
 		}
 	}
 	isLastTry, failsInCompany := !t.order.MayTryAfterNoop(), t.failures.Strength == evidence.Unconfirmed
-	return t.shunsCompany || lost >= aloneAfter || isLastTry || failsInCompany || t.survived < 0
+	return lost >= aloneAfter || isLastTry || failsInCompany || t.survived < 0
 }
 
 // cut orders a guarded batch by class, feed and book, and divides it into carriers of about equal gas. It is the filling's own, or was split off that.

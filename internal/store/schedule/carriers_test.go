@@ -24,7 +24,7 @@ var (
 
 func newGuardedRig(lanes int) *rig {
 	r := newRig(lanes)
-	r.version, r.queue.Policy = carriersFrom, &policy.Rules{Guard: guard, Allow: []policy.Allow{{To: guarded.Call.To, Guarded: true}}}
+	r.version, r.queue.Policy = carriersFrom, &policy.Rules{Guard: guard, Allow: []policy.Allow{{To: guarded.Call.To, Guarded: true, Batched: true}}}
 	r.guards = map[common.Address]common.Address{}
 	for _, ln := range r.queue.lanes {
 		r.guards[ln.state.ID.Signer] = guard

@@ -375,7 +375,7 @@ func (s *Scheduler) take(f *filling, t *Ticket, item wire.Item, charged bool) {
 	}
 	item.Ahead = c.backlog && t.sparse() && c.lines[order.Normal].flooded()
 	if t.guarded() && len(f.items) == 0 {
-		f.beginCarriers(t.guard)
+		f.beginCarriers(t)
 	}
 	t.batch, t.expected, t.charged, t.backTo = &f.batch, c.expected(t), charged, nil
 	if charged {

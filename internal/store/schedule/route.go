@@ -37,11 +37,12 @@ func (t *Ticket) reroute() {
 	if t.guard = t.chain.guardFor(t.order.Spec); t.guarded() && t.book == nil {
 		t.joinBook()
 	}
+	t.batched = t.guarded() && t.chain.Policy.Batches(t.order.Spec.Call)
 	t.countReady(1)
 }
 
 func (t *Ticket) countReady(times int) {
-	if t.state == ready && t.guarded() {
+	if t.state == ready && t.batched {
 		t.chain.carrying.ready += times
 	}
 }

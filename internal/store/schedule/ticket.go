@@ -66,6 +66,8 @@ type Ticket struct {
 	// refusals counts the writes that the ledger stopped at it. refusal is why, if that was in its present batch and not the first.
 	refusals int
 	refusal  error
+	// batched means that it is guarded, and that its allow entry lets it share a carrier.
+	batched bool
 	// gasLimit, unless zero, is the limit that its next check should try.
 	gasLimit uint64
 	// served, unless zero, is the block that its last check was told of. That was of servedRevision, and ended at servedAt.
@@ -75,8 +77,6 @@ type Ticket struct {
 	shown uint64
 	// company, unless zero, is the largest batch that the order may be in, since a larger ran out of time.
 	company int
-	// shunsCompany means that a verdict has said that it rides alone.
-	shunsCompany bool
 	// slow counts its checks in a row that ran out of time although it was alone, and lateAlone those that were excused too.
 	slow, lateAlone int
 	// let means that it is failing, and its turn has come.

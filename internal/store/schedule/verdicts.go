@@ -79,9 +79,6 @@ func (s *Scheduler) end(ln *Lane, b *batch, verdicts []wire.Verdict) {
 			t.passed(ln)
 			t.let = t.failing() // Its second check belongs to the same turn.
 			s.enter(t, ready)
-		case verdict != nil && verdict.RidesAlone:
-			t.shunsCompany = true
-			s.enter(t, ready)
 		case t.unsaved(): // No ruling can name it yet.
 			s.noteRevert(ln, t, verdict)
 			s.enter(t, ready)
