@@ -34,6 +34,10 @@ type Settings struct {
 type Change struct {
 	By string    `json:"by"`
 	At time.Time `json:"at"`
+	// ModeBy is the token that last paused, drained or resumed it. A later change of a ceiling leaves that as it is.
+	ModeBy string `json:"mode_by,omitzero"`
+	// ModeAt is when it did so.
+	ModeAt time.Time `json:"mode_at,omitzero"`
 }
 
 const (

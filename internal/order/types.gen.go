@@ -804,10 +804,11 @@ func (z *Chain) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Ceilings.Call)
 	o = msgp.AppendUint64(o, z.Ceilings.Noop)
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendString(o, z.Changed.By)
-	o = msgp.AppendInt64(o, int64(z.Changed.At))
+	o, err = z.Changed.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Changed")
+		return
+	}
 	o = msgp.AppendString(o, z.Halt)
 	// array header, size 2
 	o = append(o, 0x92)
@@ -918,40 +919,10 @@ func (z *Chain) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0005 uint32
-		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Changed.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Changed")
 			return
-		}
-		for zb0005 > 0 {
-			z.Changed.By, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Changed", "By")
-				return
-			}
-			if zb0005--; zb0005 == 0 {
-				break
-			}
-			{
-				var zb0006 int64
-				zb0006, bts, err = msgp.ReadInt64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Changed", "At")
-					return
-				}
-				z.Changed.At = Time(zb0006)
-			}
-			if zb0005--; zb0005 == 0 {
-				break
-			}
-			for ; zb0005 > 0; zb0005-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -964,19 +935,19 @@ func (z *Chain) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0007 uint32
-		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Cursor")
 			return
 		}
-		for zb0007 > 0 {
+		for zb0005 > 0 {
 			z.Cursor.Number, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Cursor", "Number")
 				return
 			}
-			if zb0007--; zb0007 == 0 {
+			if zb0005--; zb0005 == 0 {
 				break
 			}
 			bts, err = (*packedHash)(&z.Cursor.Hash).UnmarshalMsg(bts)
@@ -984,10 +955,10 @@ func (z *Chain) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Cursor", "Hash")
 				return
 			}
-			if zb0007--; zb0007 == 0 {
+			if zb0005--; zb0005 == 0 {
 				break
 			}
-			for ; zb0007 > 0; zb0007-- {
+			for ; zb0005 > 0; zb0005-- {
 				bts, err = msgp.Skip(bts)
 				if err != nil {
 					err = msgp.WrapError(err)
@@ -1068,17 +1039,19 @@ func (z *Chain) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Chain) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Follower) + msgp.Uint8Size + 1 + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.StringPrefixSize + len(z.Changed.By) + msgp.Int64Size + msgp.StringPrefixSize + len(z.Halt) + 1 + msgp.Uint64Size + (*packedHash)(&z.Cursor.Hash).Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.Debt.Msgsize() + (*packedAmount)(&z.Spent).Msgsize() + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Follower) + msgp.Uint8Size + 1 + msgp.Uint64Size + msgp.Uint64Size + z.Changed.Msgsize() + msgp.StringPrefixSize + len(z.Halt) + 1 + msgp.Uint64Size + (*packedHash)(&z.Cursor.Hash).Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.Debt.Msgsize() + (*packedAmount)(&z.Spent).Msgsize() + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Change) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendString(o, z.By)
 	o = msgp.AppendInt64(o, int64(z.At))
+	o = msgp.AppendString(o, z.ModeBy)
+	o = msgp.AppendInt64(o, int64(z.ModeAt))
 	return
 }
 
@@ -1111,6 +1084,26 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ModeBy, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ModeBy")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 int64
+			zb0003, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ModeAt")
+				return
+			}
+			z.ModeAt = Time(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1124,8 +1117,8 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Change) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.By) + msgp.Int64Size
+func (z *Change) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.By) + msgp.Int64Size + msgp.StringPrefixSize + len(z.ModeBy) + msgp.Int64Size
 	return
 }
 
@@ -2480,10 +2473,11 @@ func (z *Lane) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Ceilings.Call)
 	o = msgp.AppendUint64(o, z.Ceilings.Noop)
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendString(o, z.Changed.By)
-	o = msgp.AppendInt64(o, int64(z.Changed.At))
+	o, err = z.Changed.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Changed")
+		return
+	}
 	o = msgp.AppendString(o, z.Halt)
 	o = msgp.AppendBool(o, z.Started)
 	o = msgp.AppendUint64(o, uint64(z.First))
@@ -2614,40 +2608,10 @@ func (z *Lane) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0006 uint32
-		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Changed.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Changed")
 			return
-		}
-		for zb0006 > 0 {
-			z.Changed.By, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Changed", "By")
-				return
-			}
-			if zb0006--; zb0006 == 0 {
-				break
-			}
-			{
-				var zb0007 int64
-				zb0007, bts, err = msgp.ReadInt64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Changed", "At")
-					return
-				}
-				z.Changed.At = Time(zb0007)
-			}
-			if zb0006--; zb0006 == 0 {
-				break
-			}
-			for ; zb0006 > 0; zb0006-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -2669,13 +2633,37 @@ func (z *Lane) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		{
-			var zb0008 uint64
-			zb0008, bts, err = msgp.ReadUint64Bytes(bts)
+			var zb0006 uint64
+			zb0006, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "First")
 				return
 			}
-			z.First = Nonce(zb0008)
+			z.First = Nonce(zb0006)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0007 uint64
+			zb0007, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Final")
+				return
+			}
+			z.Final = Nonce(zb0007)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0008 uint64
+			zb0008, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Mined")
+				return
+			}
+			z.Mined = Nonce(zb0008)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -2684,34 +2672,10 @@ func (z *Lane) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			var zb0009 uint64
 			zb0009, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Final")
-				return
-			}
-			z.Final = Nonce(zb0009)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0010 uint64
-			zb0010, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Mined")
-				return
-			}
-			z.Mined = Nonce(zb0010)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0011 uint64
-			zb0011, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
 				err = msgp.WrapError(err, "Next")
 				return
 			}
-			z.Next = Nonce(zb0011)
+			z.Next = Nonce(zb0009)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -2733,42 +2697,42 @@ func (z *Lane) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		{
-			var zb0012 uint64
-			zb0012, bts, err = msgp.ReadUint64Bytes(bts)
+			var zb0010 uint64
+			zb0010, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Fence")
 				return
 			}
-			z.Fence = Nonce(zb0012)
+			z.Fence = Nonce(zb0010)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
 		{
-			var zb0013 uint8
-			zb0013, bts, err = msgp.ReadUint8Bytes(bts)
+			var zb0011 uint8
+			zb0011, bts, err = msgp.ReadUint8Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Key")
 				return
 			}
-			z.Key = KeyStanding(zb0013)
+			z.Key = KeyStanding(zb0011)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0014 uint32
-		zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0012 uint32
+		zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "NextTicket")
 			return
 		}
-		for zb0014 > 0 {
+		for zb0012 > 0 {
 			z.NextTicket.Series, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "NextTicket", "Series")
 				return
 			}
-			if zb0014--; zb0014 == 0 {
+			if zb0012--; zb0012 == 0 {
 				break
 			}
 			z.NextTicket.Number, bts, err = msgp.ReadUint32Bytes(bts)
@@ -2776,10 +2740,10 @@ func (z *Lane) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "NextTicket", "Number")
 				return
 			}
-			if zb0014--; zb0014 == 0 {
+			if zb0012--; zb0012 == 0 {
 				break
 			}
-			for ; zb0014 > 0; zb0014-- {
+			for ; zb0012 > 0; zb0012-- {
 				bts, err = msgp.Skip(bts)
 				if err != nil {
 					err = msgp.WrapError(err)
@@ -2804,7 +2768,7 @@ func (z *Lane) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Lane) Msgsize() (s int) {
-	s = 3 + 1 + msgp.Uint64Size + (*packedAddress)(&z.ID.Signer).Msgsize() + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Holder) + msgp.Uint8Size + 1 + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.StringPrefixSize + len(z.Changed.By) + msgp.Int64Size + msgp.StringPrefixSize + len(z.Halt) + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + (*packedAmount)(&z.Balance).Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint8Size + 1 + msgp.Uint64Size + msgp.Uint32Size
+	s = 3 + 1 + msgp.Uint64Size + (*packedAddress)(&z.ID.Signer).Msgsize() + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Holder) + msgp.Uint8Size + 1 + msgp.Uint64Size + msgp.Uint64Size + z.Changed.Msgsize() + msgp.StringPrefixSize + len(z.Halt) + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + (*packedAmount)(&z.Balance).Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint8Size + 1 + msgp.Uint64Size + msgp.Uint32Size
 	return
 }
 

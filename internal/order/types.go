@@ -600,6 +600,9 @@ type Ceilings struct {
 type Change struct {
 	By string
 	At Time
+	// ModeBy and ModeAt are those of the last change that altered the mode, from version 6.
+	ModeBy string
+	ModeAt Time
 }
 
 // Lane is a lane's replicated state. Once Started, First <= Final <= Mined, and every nonce from

@@ -734,6 +734,14 @@ export interface Settings {
 export interface Change {
   by: string;
   at: Date;
+  /**
+   * `modeBy` is the token that last paused, drained or resumed it. A later change of a ceiling leaves that as it is.
+   */
+  modeBy?: string;
+  /**
+   * `modeAt` is when it did so.
+   */
+  modeAt?: Date;
 }
 
 /**

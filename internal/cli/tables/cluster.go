@@ -85,6 +85,9 @@ func (e *explanations) add(subject string, d client.Diagnosis, changed *client.C
 	}
 	if d.Detail == "" && changed != nil && (d.Health == string(client.Paused) || d.Health == string(client.Draining)) {
 		d.Detail = "settings changed " + text(changed)
+		if changed.ModeBy != "" {
+			d.Detail = "set " + text(&client.Change{By: changed.ModeBy, At: changed.ModeAt})
+		}
 	}
 	if d.Detail != "" {
 		cause.details = append(cause.details, subject+": "+d.Detail)

@@ -65,7 +65,11 @@ func changeOf(change order.Change) *client.Change {
 	if change.At == 0 {
 		return nil
 	}
-	return &client.Change{By: change.By, At: change.At.Std()}
+	shown := &client.Change{By: change.By, At: change.At.Std()}
+	if change.ModeAt != 0 {
+		shown.ModeBy, shown.ModeAt = change.ModeBy, change.ModeAt.Std()
+	}
+	return shown
 }
 
 // chainID reads the path's chain.

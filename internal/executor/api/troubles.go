@@ -53,7 +53,11 @@ func troubleOf(chainID uint64, d client.Diagnosis, halt, version string, changed
 	if halt != "" {
 		d.Detail = fmt.Sprintf("%s (settings version %s)", halt, version)
 	} else if changed != nil && (health == wire.Paused || health == wire.Draining) {
-		d.Detail = cmp.Or(d.Detail, fmt.Sprintf("settings last changed by %s at %s", changed.By, changed.At.UTC().Format("2006-01-02 15:04:05 UTC")))
+		what, by, at := "settings last changed", changed.By, changed.At
+		if changed.ModeBy != "" {
+			what, by, at = "set", changed.ModeBy, changed.ModeAt
+		}
+		d.Detail = cmp.Or(d.Detail, fmt.Sprintf("%s by %s at %s", what, by, at.UTC().Format("2006-01-02 15:04:05 UTC")))
 	}
 	return client.Warning{Kind: d.Health, Urgent: !slices.Contains(passing, health), ChainID: chainID, Detail: d.Detail, Why: d.Why, Advice: d.Advice}
 }

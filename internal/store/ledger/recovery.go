@@ -296,6 +296,7 @@ func (l *Ledger) liftRecovery(c *chain, by string) {
 	c.Unrecorded, c.Changed = 0, order.Change{By: by, At: l.now}
 	if l.version >= 6 {
 		c.Mode = order.Paused
+		c.Changed.ModeBy, c.Changed.ModeAt = by, l.now
 	}
 	c.SettingsVersion++
 	for _, ln := range c.lanes {

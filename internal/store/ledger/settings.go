@@ -77,8 +77,12 @@ func (l *Ledger) configure(change *wire.Configure) bool {
 func (l *Ledger) changed(s order.Settings, change *wire.Configure) order.Settings {
 	switch {
 	case change.Version == nil || *change.Version == s.Version:
+		modeBefore := s.Mode
 		s = change.Over(s)
-		s.Changed = order.Change{By: change.By, At: l.now}
+		s.Changed.By, s.Changed.At = change.By, l.now
+		if s.Mode != modeBefore && l.version >= 6 {
+			s.Changed.ModeBy, s.Changed.ModeAt = change.By, l.now
+		}
 	case !change.InForce(s):
 		return s
 	}

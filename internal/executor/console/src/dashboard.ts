@@ -24,9 +24,9 @@ const wait: Series[] = [
 const health = ({ health }: Diagnosis) => chip(toneOf(health), words(health));
 
 const note = (text: string | false | undefined) => text && h("div", { class: "muted" }, text);
-const mode = ({ mode, changed }: Operated) => [
+const mode = ({ mode, changed, halt }: Operated) => [
   mode,
-  note(changed && `changed by ${changed.by}, ${instant(changed.at)}`),
+  note(!halt && changed?.modeBy && `set by ${changed.modeBy}, ${instant(changed.modeAt)}`),
 ];
 
 const chainColumns: Column<Chain>[] = [

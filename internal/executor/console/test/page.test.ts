@@ -156,7 +156,7 @@ test("a paused chain is one problem that says who paused it, and its queue shows
   const setMode = (mode: string) => run(dev.binary, ["set", "chain", "9002", `--mode=${mode}`, `--dir=${dev.dir}`]);
   await sees(page, "#problems", "All healthy");
   await setMode("paused");
-  await sees(page, "#problems", /chain 9002: paused.*settings last changed by \S+ at/);
+  await sees(page, "#problems", /chain 9002: paused.*set by \S+ at/);
   await kestrel.submit({ ...buy("delayed", chain), chainId: 9002, priority: "urgent" });
   const cells = page.locator("#queues tbody tr").nth(1).locator("td");
   await until("its queue", async () => (await cells.allInnerTexts()).slice(0, 4).join() === "9002,1,0,0");
