@@ -22,7 +22,7 @@ type memberError struct {
 var carrierStopped = &order.Failure{Reason: order.Cancelled, Detail: "a member of the carrier was stopped"}
 
 // carry journals a carrier's original, with a try for each member, or else changes nothing.
-func (l *Ledger) carry(c *chain, ln *lane, signed *wire.Signed, checked order.BlockRef) error {
+func (l *Ledger) carry(c *chain, ln *lane, signed *wire.Signed, checked order.BlockRef, proven *proof) error {
 	tx, manifest := &signed.Tx, signed.Tx.Manifest
 	wellFormed := tx.Order == 0 && tx.Kind == order.Original && len(manifest.Members) > 0 && manifest.Guard != (common.Address{})
 	if l.version < 6 || !wellFormed {
@@ -36,7 +36,7 @@ func (l *Ledger) carry(c *chain, ln *lane, signed *wire.Signed, checked order.Bl
 	if err := l.admitCall(c, ln, carrier, tx, checked); err != nil {
 		return err
 	}
-	members, b := l.members(carrier), boarding{next: ln.NextTicket, taken: map[string]bool{}}
+	members, b := l.members(carrier), boarding{next: ln.NextTicket, taken: make(map[string]bool, len(manifest.Members))}
 	specs, seats := make([]*order.Spec, len(members)), make([]*order.Seat, len(members))
 	var err error
 	for place, o := range members {
@@ -45,11 +45,11 @@ func (l *Ledger) carry(c *chain, ln *lane, signed *wire.Signed, checked order.Bl
 		}
 		specs[place] = o.Spec
 	}
-	spec.Priority = mostUrgent(specs)
-	spec.Call, err = manifest.Call(specs, l.MarkSecret(), carrier.Slot())
-	if err != nil || !signs(l.MarkSecret(), ln.ID, signed, order.CarrierName, spec.Call) {
+	call := l.callOf(ln.ID, signed, specs, proven)
+	if call == nil {
 		return ErrCall
 	}
+	spec.Call, spec.Priority = *call, mostUrgent(specs)
 	carrier.State, carrier.Attempts = order.Sent, []order.Attempt{l.attemptOf(ln, signed, checked)}
 	ln.NextTicket = b.next
 	if !l.legally(func() { l.recordCarrier(ln, carrier, members, seats) }) {

@@ -82,8 +82,8 @@ type Op struct {
 	// Privacy counts from version 6.
 	Privacy *Privacy
 
-	// proven may hold, for each transaction of Journal, the version of its order that it is known to sign. It is not in the log.
-	proven []*order.Order
+	// proven may hold a proof for each transaction of Journal. It is not in the log.
+	proven []proof
 }
 
 // AfterRule sets a chain's AfterIncluded.

@@ -42,7 +42,7 @@ func (l *Ledger) NextNonceFree(id order.LaneID) bool {
 func (ln *lane) nextFree() bool { return ln.unused() == ln.Next }
 
 // journal commits a write's longest valid prefix.
-func (l *Ledger) journal(write *wire.Journal, proven []*order.Order) (int, error) {
+func (l *Ledger) journal(write *wire.Journal, proofs []proof) (int, error) {
 	if l.WrongEpoch(write) {
 		return 0, ErrWrongEpoch
 	}
@@ -51,14 +51,18 @@ func (l *Ledger) journal(write *wire.Journal, proven []*order.Order) (int, error
 		if i%prefetch.Run == 0 {
 			l.fetchSigned(write.Txs[i:])
 		}
+		var proven proof
+		if proofs != nil {
+			proven = proofs[i]
+		}
 		var err error
 		switch signed := &write.Txs[i]; {
 		case signed.Tx.FillsFence():
 			err = l.fill(ln, signed, write.Checked)
 		case signed.Tx.Manifest != nil:
-			err = l.carry(c, ln, signed, write.Checked)
+			err = l.carry(c, ln, signed, write.Checked, &proven)
 		default:
-			err = l.attempt(c, ln, signed, write.Checked, func(o *order.Order) bool { return proven != nil && proven[i] == o })
+			err = l.attempt(c, ln, signed, write.Checked, &proven)
 		}
 		if err != nil {
 			return i, err
@@ -68,7 +72,7 @@ func (l *Ledger) journal(write *wire.Journal, proven []*order.Order) (int, error
 }
 
 // attempt journals a transaction of an order that is saved.
-func (l *Ledger) attempt(c *chain, ln *lane, signed *wire.Signed, checked order.BlockRef, proven func(*order.Order) bool) error {
+func (l *Ledger) attempt(c *chain, ln *lane, signed *wire.Signed, checked order.BlockRef, proven *proof) error {
 	o := l.order(signed.Tx.Order)
 	if o != nil && signed.Tx.Kind != order.Original {
 		o = o.InSlot(order.Slot{Lane: ln.ID, Nonce: signed.Tx.Nonce})
@@ -76,7 +80,7 @@ func (l *Ledger) attempt(c *chain, ln *lane, signed *wire.Signed, checked order.
 	if err := l.admit(c, ln, o, signed, checked); err != nil {
 		return err
 	}
-	if !l.signsFor(o, ln.ID, signed, proven(o)) {
+	if !l.signsFor(o, ln.ID, signed, proven.signs == o) {
 		return ErrCall
 	}
 	if !l.legally(func() { l.record(ln, o, signed, checked) }) {
