@@ -10,9 +10,12 @@ import {Calls} from "./Calls.sol";
 ///
 ///     carrier    reserve(3) sharedSize(3) shared updatesSize(3) updates members
 ///     update     value(16) call
-///     member     size(3) mark(52) ticket(12) set(12) prerequisite(12) until(5) needs(4)
-///                count(1) conditions value(16) call postconditions
-///     condition  call word(2) accepts(1) bound(32)
+///     member     size(3) mark(52) ticket(12) until(5) count(1) ties* conditions value* call postconditions
+///     ties       prerequisite(12) set(12) needs(4)
+///     condition  callAt(3) word(2) accepts(1) bound*
+///
+/// A starred number is short: its size in one byte, and then its bytes without leading zeros. A condition's
+/// call lies in the shared bytes, since members often make the same.
 ///
 /// Each update that runs, and each member, gets one record. It is logged without topics, and returned too,
 /// for simulations. A member's record begins with its mark. Its own logs lie between that record and the one
@@ -41,11 +44,13 @@ contract Guard is Calls {
     // Places in a member.
     uint256 private constant MARK = 3;
     uint256 private constant TICKET = 55;
-    uint256 private constant SET = 67;
-    uint256 private constant PREREQUISITE = 79;
-    uint256 private constant UNTIL = 91;
-    uint256 private constant NEEDS = 96;
-    uint256 private constant CONDITIONS = 100;
+    uint256 private constant UNTIL = 67;
+    uint256 private constant COUNT = 72;
+    uint256 private constant TIES = 73;
+    // Places in a condition.
+    uint256 private constant WORD = 3;
+    uint256 private constant ACCEPTS = 5;
+    uint256 private constant BOUND = 6;
     // The bits of `accepts`.
     uint256 private constant LESS = 1;
     uint256 private constant EQUAL = 2;
@@ -94,7 +99,7 @@ contract Guard is Calls {
         uint256 member = pastSection(pastSection(SHARED));
         while (member < msg.data.length) {
             uint256 end = pastSection(member);
-            if (end <= member + CONDITIONS || end > msg.data.length) revert Malformed();
+            if (end <= member + TIES || end > msg.data.length) revert Malformed();
             if (serve(run, member, end) == Outcome.NotReached) break;
             member = end;
         }
@@ -106,8 +111,9 @@ contract Guard is Calls {
     function serve(Run memory run, uint256 member, uint256 end) private returns (Outcome outcome) {
         unchecked {
             uint256 gasBefore = gasleft();
-            outcome = gasBefore < reserve() + CALL_MARGIN ? Outcome.NotReached : reasonToSkip(member);
-            uint256 needs = number(member + NEEDS, 4);
+            uint256 ties = short(member + TIES);
+            outcome = gasBefore < reserve() + CALL_MARGIN ? Outcome.NotReached : reasonToSkip(member, ties);
+            uint256 needs = uint32(ties);
             if (outcome == Outcome.None && needs != 0) {
                 outcome = update(run, needs);
                 gasBefore = gasleft();
@@ -117,18 +123,18 @@ contract Guard is Calls {
             if (outcome == Outcome.None) (outcome, index) = attempt(run, member, end);
             if (outcome == Outcome.Succeeded) {
                 use(number(member + TICKET, 12));
-                use(number(member + SET, 12));
+                use(setOf(ties));
             }
             report(record, outcome, index, gasBefore);
         }
     }
 
     /// Ticket zero stands for no set and no prerequisite.
-    function reasonToSkip(uint256 member) private view returns (Outcome) {
+    function reasonToSkip(uint256 member, uint256 ties) private view returns (Outcome) {
         unchecked {
             uint256 ticket = number(member + TICKET, 12);
-            uint256 set = number(member + SET, 12);
-            uint256 prerequisite = number(member + PREREQUISITE, 12);
+            uint256 set = setOf(ties);
+            uint256 prerequisite = ties >> 128;
             if (ticket == 0) return Outcome.Refused;
             if (used(ticket)) return Outcome.TicketUsed;
             if (set != 0 && used(set)) return Outcome.SetWon;
@@ -151,7 +157,7 @@ contract Guard is Calls {
                 uint256 gasBefore = gasleft();
                 if (gasBefore < reserve() + CALL_MARGIN) return Outcome.NotReached;
                 uint256 record = open(0, 0);
-                uint256 value = affordable(run, at);
+                uint256 value = affordable(run, number(at, 16));
                 Outcome outcome = act(at + 16, value, reserve());
                 report(record, outcome, OF_UPDATE + i, gasBefore);
                 if (outcome == Outcome.NotReached) return outcome;
@@ -166,38 +172,41 @@ contract Guard is Calls {
     /// Checks a member's conditions and makes its call. `index` names the condition that stopped it.
     function attempt(Run memory run, uint256 member, uint256 end) private returns (Outcome outcome, uint256 index) {
         unchecked {
-            uint256 at = member + CONDITIONS + 1;
-            for (uint256 count = number(member + CONDITIONS, 1); index < count; index++) {
-                (outcome, at) = check(at, Outcome.ConditionFalse, Outcome.ConditionUnread);
+            uint256 at = pastShort(member + TIES);
+            uint256 previous;
+            for (uint256 count = number(member + COUNT, 1); index < count; index++) {
+                bool sameCall = index != 0 && number(at, 3) == number(previous, 3);
+                outcome = check(at, sameCall, Outcome.ConditionFalse, Outcome.ConditionUnread);
                 if (outcome != Outcome.None) return (outcome, index);
+                (previous, at) = (at, pastShort(at + BOUND));
             }
-            uint256 value = affordable(run, at);
-            bool hasPostconditions = past(at + 16) < end;
-            (outcome, index) = hasPostconditions ? inOwnFrame(at, end) : (act(at + 16, value, reserve()), 0);
+            uint256 value = affordable(run, short(at));
+            uint256 callAt = pastShort(at);
+            bool hasPostconditions = past(callAt) < end;
+            (outcome, index) = hasPostconditions ? inOwnFrame(at, end) : (act(callAt, value, reserve()), 0);
             if (outcome == Outcome.Succeeded) run.unspent -= value;
         }
     }
 
     /// Returns None if the condition holds. Otherwise it keeps the word that was read, or why none was.
-    function check(uint256 at, Outcome ifFalse, Outcome ifUnread) private view returns (Outcome, uint256 next) {
+    /// With `sameCall`, the member's last condition has just made this one's call, whose answer is still at hand.
+    function check(uint256 at, bool sameCall, Outcome ifFalse, Outcome ifUnread) private view returns (Outcome) {
         unchecked {
-            uint256 rest = past(at);
-            next = rest + 35;
-            Outcome outcome = look(at, reserve());
-            if (outcome == Outcome.NotReached) return (outcome, next);
+            Outcome outcome = sameCall ? Outcome.Succeeded : look(number(at, 3), reserve());
+            if (outcome == Outcome.NotReached) return outcome;
             if (outcome == Outcome.Reverted) {
                 keep(0, MAX_COPY);
-                return (ifUnread, next);
+                return ifUnread;
             }
-            uint256 from = 32 * number(rest, 2);
-            if (returnedSize() < from + 32) return (ifUnread, next);
+            uint256 from = 32 * number(at + WORD, 2);
+            if (returnedSize() < from + 32) return ifUnread;
             uint256 word = returnedWord(from);
-            uint256 accepts = number(rest + 2, 1);
-            uint256 bound = number(rest + 3, 32);
+            uint256 accepts = number(at + ACCEPTS, 1);
+            uint256 bound = short(at + BOUND);
             if (accepts & SIGNED != 0) (word, bound) = (word ^ (1 << 255), bound ^ (1 << 255));
-            if (accepts & (word < bound ? LESS : word == bound ? EQUAL : GREATER) != 0) return (Outcome.None, next);
+            if (accepts & (word < bound ? LESS : word == bound ? EQUAL : GREATER) != 0) return Outcome.None;
             keep(from, 32);
-            return (ifFalse, next);
+            return ifFalse;
         }
     }
 
@@ -232,12 +241,12 @@ contract Guard is Calls {
         if (msg.sender != address(this)) revert NotAllowed();
         uint256 verdict = open(0, 32 - RECORD_HEAD);
         uint256 at = pastSection(SHARED);
-        Outcome outcome = act(at + 16, number(at, 16), 0);
+        Outcome outcome = act(pastShort(at), short(at), 0);
         uint256 index;
         if (outcome == Outcome.Succeeded) {
-            for (at = past(at + 16); ; index++) {
+            for (at = past(pastShort(at)); ; (index, at) = (index + 1, pastShort(at + BOUND))) {
                 if (at >= msg.data.length) return;
-                (outcome, at) = check(at, Outcome.PostconditionFalse, Outcome.PostconditionUnread);
+                outcome = check(at, false, Outcome.PostconditionFalse, Outcome.PostconditionUnread);
                 if (outcome != Outcome.None) break;
             }
         }
@@ -251,10 +260,14 @@ contract Guard is Calls {
         if (ticket != 0) usedTickets[ticket >> 8] |= 1 << (ticket & 255);
     }
 
-    /// Reads the value at `at`, which the carrier must have brought.
-    function affordable(Run memory run, uint256 at) private pure returns (uint256 value) {
-        value = number(at, 16);
+    function setOf(uint256 ties) private pure returns (uint256) {
+        return uint96(ties >> 32);
+    }
+
+    /// Returns a value, which the carrier must have brought.
+    function affordable(Run memory run, uint256 value) private pure returns (uint256) {
         if (value > run.unspent) revert ValueShort();
+        return value;
     }
 
     function report(uint256 record, Outcome outcome, uint256 index, uint256 gasBefore) private {
@@ -278,6 +291,18 @@ contract Guard is Calls {
     function pastSection(uint256 at) private pure returns (uint256) {
         unchecked {
             return at + 3 + number(at, 3);
+        }
+    }
+
+    function short(uint256 at) private pure returns (uint256) {
+        unchecked {
+            return number(at + 1, number(at, 1));
+        }
+    }
+
+    function pastShort(uint256 at) private pure returns (uint256) {
+        unchecked {
+            return at + 1 + number(at, 1);
         }
     }
 

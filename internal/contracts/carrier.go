@@ -1,6 +1,7 @@
 package contracts
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
 
@@ -108,12 +109,13 @@ func (c *Carrier) Encode() ([]byte, error) {
 	for i := range c.Members {
 		size, calls = size+c.Members[i].Size(), calls+len(c.Members[i].Conditions)
 	}
-	p := packer{data: append(make([]byte, 0, min(size, MaxInput)), guardABI().Methods["carry"].ID...), tails: make(map[string]int, calls)}
+	p := packer{data: append(make([]byte, 0, min(size, MaxInput)), guardABI().Methods["carry"].ID...), views: make(map[string]int, calls)}
 	if len(c.Updates) > MaxUpdates {
 		p.refuse("the number of updates", len(c.Updates))
 	}
 	p.number("the reserve", c.Reserve, 3)
-	p.section(func() { c.shareTails(&p) })
+	var places []int
+	p.section(func() { places = c.share(&p) })
 	p.section(func() {
 		for i := range c.Updates {
 			p.value(&c.Updates[i].Value)
@@ -125,7 +127,7 @@ func (c *Carrier) Encode() ([]byte, error) {
 		if uint64(m.Needs)>>len(c.Updates) != 0 {
 			p.refuse("a member's set of updates", m.Needs)
 		}
-		p.section(func() { p.member(m) })
+		p.section(func() { places = p.member(m, places) })
 	}
 	if 2*len(p.data) < cap(p.data) { // Its members share much, and the result may be kept for long.
 		p.data = slices.Clone(p.data)
@@ -133,7 +135,8 @@ func (c *Carrier) Encode() ([]byte, error) {
 	return slices.Clip(p.data), p.err
 }
 
-func (c *Carrier) shareTails(p *packer) {
+// share writes the shared bytes, and returns the place of each condition's call in them.
+func (c *Carrier) share(p *packer) (places []int) {
 	for i := range c.Updates {
 		p.share(&c.Updates[i].Call)
 	}
@@ -142,34 +145,58 @@ func (c *Carrier) shareTails(p *packer) {
 		p.share(&m.Call)
 		for _, conditions := range [][]Condition{m.Conditions, m.Postconditions} {
 			for j := range conditions {
-				p.share(&conditions[j].Call)
+				places = append(places, p.shareView(&conditions[j].Call))
 			}
 		}
 	}
+	return places
 }
 
-func (p *packer) member(m *Member) {
-	p.data = m.Prerequisite.appendTo(m.Set.appendTo(m.Ticket.appendTo(append(p.data, m.Mark[:]...))))
+// shareView writes a whole call, unless an equal one is there, and returns its place.
+func (p *packer) shareView(c *Call) int {
+	p.share(c)
+	place := len(p.data)
+	p.call(c)
+	if earlier, shared := p.views[string(p.data[place:])]; shared {
+		p.data = p.data[:place]
+		return earlier
+	}
+	p.views[string(p.data[place:])] = place
+	return place
+}
+
+// short writes a big-endian number behind its size, without leading zeros.
+func (p *packer) short(number []byte) {
+	number = bytes.TrimLeft(number, "\x00")
+	p.data = append(append(p.data, byte(len(number))), number...)
+}
+
+// member takes the places of its conditions' calls from the front of places, and returns the rest.
+func (p *packer) member(m *Member, places []int) []int {
+	p.data = m.Ticket.appendTo(append(p.data, m.Mark[:]...))
 	p.number("a member's time", m.Until, 5)
-	p.number("a member's set of updates", uint64(m.Needs), 4)
 	p.number("the number of conditions", uint64(len(m.Conditions)), 1)
-	p.conditions(m.Conditions)
-	p.value(&m.Value)
+	p.short(binary.BigEndian.AppendUint32(m.Set.appendTo(m.Prerequisite.appendTo(make([]byte, 0, wordSize))), m.Needs))
+	places = p.conditions(m.Conditions, places)
+	value := p.wei(&m.Value)
+	p.short(value[:])
 	p.call(&m.Call)
-	p.conditions(m.Postconditions)
+	return p.conditions(m.Postconditions, places)
 }
 
-func (p *packer) conditions(conditions []Condition) {
+func (p *packer) conditions(conditions []Condition, places []int) []int {
 	if len(conditions) > MaxConditions {
 		p.refuse("the number of conditions", len(conditions))
 	}
 	for i := range conditions {
 		c := &conditions[i]
-		p.call(&c.Call)
+		p.number("the place of a condition's call", uint64(places[i]), 3)
 		p.number("a condition's word", uint64(c.Word), 2)
 		bound := c.Bound.Bytes32()
-		p.data = append(append(p.data, byte(c.Accepts)), bound[:]...)
+		p.data = append(p.data, byte(c.Accepts))
+		p.short(bound[:])
 	}
+	return places[len(conditions):]
 }
 
 // Report is the guard's record of one member or update.

@@ -25,6 +25,7 @@ const (
 	MaxInput = 128 << 10
 
 	wordSize   = 32
+	valueSize  = 16
 	recordHead = 8
 	// These two are those of Calls.sol.
 	callMargin = 30_000
@@ -108,9 +109,9 @@ func cutRecord(records []byte) (result Result, index uint8, rest []byte, err err
 // packer writes calldata, and remembers the first thing that did not fit its field.
 type packer struct {
 	data []byte
-	// tails has the place of each tail in data.
-	tails map[string]int
-	err   error
+	// tails has the place of each tail in data, and views that of each condition's call.
+	tails, views map[string]int
+	err          error
 }
 
 func (p *packer) refuse(what string, value any) {
@@ -128,13 +129,17 @@ func (p *packer) number(what string, value uint64, size int) {
 	p.data = append(p.data, full[len(full)-size:]...)
 }
 
-func (p *packer) value(wei *uint256.Int) {
-	const size = 16
-	if wei.ByteLen() > size {
-		p.refuse("a value", wei)
+func (p *packer) wei(value *uint256.Int) [valueSize]byte {
+	if value.ByteLen() > valueSize {
+		p.refuse("a value", value)
 	}
-	full := wei.Bytes32()
-	p.data = append(p.data, full[len(full)-size:]...)
+	full := value.Bytes32()
+	return [valueSize]byte(full[len(full)-valueSize:])
+}
+
+func (p *packer) value(value *uint256.Int) {
+	wei := p.wei(value)
+	p.data = append(p.data, wei[:]...)
 }
 
 // section writes what fill writes, behind its size.

@@ -56,29 +56,37 @@ func (u *unpacker) section() *unpacker {
 	return &unpacker{whole: u.whole, rest: u.take(u.number(3)), short: u.short}
 }
 
+// from reads the whole calldata from a place on.
+func (u *unpacker) from(place uint64) *unpacker {
+	return &unpacker{whole: u.whole, rest: u.whole[min(place, uint64(len(u.whole))):], short: u.short}
+}
+
+func (u *unpacker) shortNumber() uint256.Int { return u.word(u.number(1)) }
+
 func (u *unpacker) call() Call {
 	c := Call{To: common.BytesToAddress(u.take(common.AddressLength)), Gas: u.number(4)}
 	size, tailAt, tailSize := u.number(3), u.number(3), u.number(2)
-	shared := unpacker{rest: u.whole, short: u.short}
-	shared.take(tailAt)
-	c.Data, c.Tail = u.take(size), shared.take(tailSize)
+	c.Data, c.Tail = u.take(size), u.from(tailAt).take(tailSize)
 	return c
 }
 
 func (u *unpacker) ticket() Ticket { return Ticket{Series: u.number(8), Number: uint32(u.number(4))} }
 
 func (u *unpacker) condition() Condition {
-	return Condition{Call: u.call(), Word: uint32(u.number(2)), Accepts: Accepts(u.number(1)), Bound: u.word(wordSize)}
+	return Condition{Call: u.from(u.number(3)).call(), Word: uint32(u.number(2)), Accepts: Accepts(u.number(1)), Bound: u.shortNumber()}
 }
 
 func (u *unpacker) member() (m Member) {
 	copy(m.Mark[:], u.take(uint64(len(m.Mark))))
-	m.Ticket, m.Set, m.Prerequisite = u.ticket(), u.ticket(), u.ticket()
-	m.Until, m.Needs = u.number(5), uint32(u.number(4))
-	for range u.number(1) {
+	m.Ticket, m.Until = u.ticket(), u.number(5)
+	count, word := u.number(1), new(u.shortNumber()).Bytes32()
+	const tiesSize = 28
+	ties := unpacker{rest: word[wordSize-tiesSize:], short: u.short}
+	m.Prerequisite, m.Set, m.Needs = ties.ticket(), ties.ticket(), uint32(ties.number(4))
+	for range count {
 		m.Conditions = append(m.Conditions, u.condition())
 	}
-	m.Value, m.Call = u.word(16), u.call()
+	m.Value, m.Call = u.shortNumber(), u.call()
 	for u.more() {
 		m.Postconditions = append(m.Postconditions, u.condition())
 	}

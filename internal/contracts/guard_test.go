@@ -35,7 +35,7 @@ func (r *rig) bothWays(call contracts.Call) []contracts.Member {
 // framed is what the guard sends itself to make a call in a frame of its own.
 func framed(m contracts.Member) []byte {
 	carrier := must.Get(carrierOf(m).Encode())
-	const head, value, call = 10, 16, 32
+	const head, value, call = 10, 1, 32
 	return slices.Concat(crypto.Keccak256([]byte("callOrUndo()"))[:4], carrier[4:head], carrier[len(carrier)-value-call-len(m.Call.Data):])
 }
 
@@ -284,6 +284,27 @@ func TestOnlyKeepersCarryAndOnlyTheOwnerRules(t *testing.T) {
 		if r.cell(1) != 1 || r.balance(r.puppet).Int64() != 50 || r.view(r.guard, contracts.IsKeeper(keeper.address)).Sign() != 0 {
 			r.Errorf("the cell holds %d, and the venue %v", r.cell(1), r.balance(r.puppet))
 		}
+	})
+}
+
+func TestConditionsShareAnAnswerOnlyWithinAMemberAndBeforeItsCall(t *testing.T) {
+	onEachNode(t, func(r *rig) {
+		underTwo := slices.Concat(r.cellIs(1, anything, 0), r.cellIs(1, contracts.Less, 2))
+		c := carrierOf()
+		for range 3 {
+			m := r.member(r.call("trade", 1, 1))
+			m.Conditions = underTwo
+			c.Members = append(c.Members, m)
+		}
+		c.Members[0].Postconditions = r.cellIs(1, contracts.Equal, 1)
+		if last := r.expect(c, ran, ran, contracts.ConditionFalse)[2]; last.Index != 1 || !bytes.Equal(last.Data, word(2)) {
+			r.Errorf("the last member is reported as %+v", last)
+		}
+
+		starved, beyond := r.member(r.call("idle")), r.member(r.call("idle"))
+		starved.Conditions, beyond.Conditions = slices.Repeat(underTwo[:1], 2), slices.Repeat(underTwo[:1], 2)
+		starved.Conditions[1].Gas, beyond.Conditions[1].Word = 10, 1
+		r.expect(carrierOf(starved, beyond), contracts.ConditionUnread, contracts.ConditionUnread)
 	})
 }
 

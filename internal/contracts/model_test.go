@@ -172,11 +172,18 @@ func (d *dealer) deed() (deed, contracts.Call) {
 func (d *dealer) tests() (tests []test, conditions []contracts.Condition) {
 	for range max(d.IntN(5)-2, 0) {
 		cell := d.IntN(cells)
+		repeats := len(tests) > 0 && d.IntN(2) == 0
+		if repeats {
+			cell = tests[0].cell
+		}
 		c := test{cell, contracts.Accepts(d.IntN(16) | 1<<d.IntN(3)), []int64{0, d.model.cells[cell]}[d.IntN(2)] + d.Int64N(3) - 1}
 		condition := contracts.Condition{Call: d.call("cells", cell), Accepts: c.accepts}
 		condition.Bound.SetBytes(signedWord(c.bound))
 		if cut := d.IntN(40); cut < len(condition.Data) {
 			condition.Data, condition.Tail = condition.Data[:cut], condition.Data[cut:]
+		}
+		if repeats {
+			condition.Call = conditions[0].Call
 		}
 		tests, conditions = append(tests, c), append(conditions, condition)
 	}

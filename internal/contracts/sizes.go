@@ -1,14 +1,14 @@
 package contracts
 
-// The bytes of a member, a condition and an update, beside their calls' data. A carrier adds CarrierBytes.
+// The most bytes of a member, a condition and an update, beside their calls' data. A carrier adds CarrierBytes.
 const (
-	MemberBytes    = 149
-	ConditionBytes = 67
+	MemberBytes    = 151
+	ConditionBytes = 71
 	UpdateBytes    = 48
 	CarrierBytes   = 13
 )
 
-// Size returns the member's bytes, if it shares no tail.
+// Size returns the most bytes that the member can take, whatever its tickets are.
 func (m *Member) Size() int {
 	size := MemberBytes + len(m.Call.Data) + len(m.Call.Tail)
 	for _, conditions := range [...][]Condition{m.Conditions, m.Postconditions} {

@@ -145,9 +145,6 @@ func (m *Manifest) appendViews(views []contracts.Condition, conditions ...Condit
 			Call: contracts.Call{To: c.Probe.To, Gas: uint64(cmp.Or(c.Probe.ViewGas, m.ViewGas)), Data: c.Probe.Data, Tail: m.Bytes(c.Probe.Append)},
 			Word: c.Probe.Word, Accepts: accepted[c.Op], Bound: c.Value,
 		}
-		if view.Tail == nil && len(view.Data) <= math.MaxUint16 { // Members often read the same, and equal tails travel once.
-			view.Data, view.Tail = nil, view.Data
-		}
 		if c.Signed {
 			view.Accepts |= contracts.Signed
 		}

@@ -89,7 +89,7 @@ func Decode(data []byte) (*Carrier, error) {
 	c := &Carrier{Reserve: r.number(3)}
 	r.section() // Calls name their parts of the shared bytes by place.
 	for updates := r.section(); len(updates.rest) > 0; {
-		c.Updates = append(c.Updates, updates.paidCall())
+		c.Updates = append(c.Updates, updates.paidCall(common.BytesToHash(updates.take(16))))
 	}
 	for len(r.rest) > 0 {
 		c.Members = append(c.Members, r.section().member())
@@ -130,25 +130,35 @@ func (r *reader) call() Call {
 	size, tailAt, tailSize := r.number(3), r.number(3), r.number(2)
 	c.Data = r.take(size)
 	if tailSize > 0 {
-		tail := &reader{r.whole, r.whole, r.short}
-		tail.take(tailAt)
-		c.Data = slices.Concat(c.Data, tail.take(tailSize))
+		c.Data = slices.Concat(c.Data, r.at(tailAt).take(tailSize))
 	}
 	return c
 }
 
-func (r *reader) paidCall() Call {
-	value := common.BytesToHash(r.take(16))
+func (r *reader) at(place uint64) *reader {
+	there := &reader{r.whole, r.whole, r.short}
+	there.take(place)
+	return there
+}
+
+// starred reads a number that begins with its size.
+func (r *reader) starred() common.Hash {
+	size := r.number(1)
+	*r.short = *r.short || size > common.HashLength
+	return common.BytesToHash(r.take(size))
+}
+
+func (r *reader) paidCall(value common.Hash) Call {
 	c := r.call()
 	c.Value = value
 	return c
 }
 
 func (r *reader) condition() Condition {
-	c := Condition{Call: r.call(), Word: r.number(2)}
+	c := Condition{Call: r.at(r.number(3)).call(), Word: r.number(2)}
 	accepts := r.number(1)
 	c.Less, c.Equal, c.Greater, c.Signed = accepts&1 != 0, accepts&2 != 0, accepts&4 != 0, accepts&8 != 0
-	c.Bound = common.Hash(r.take(common.HashLength))
+	c.Bound = r.starred()
 	return c
 }
 
@@ -156,11 +166,17 @@ func (r *reader) ticket() Ticket { return Ticket(r.take(uint64(len(Ticket{})))) 
 func (r *reader) mark() Mark     { return Mark(r.take(uint64(len(Mark{})))) }
 
 func (r *reader) member() Member {
-	m := Member{Mark: r.mark(), Ticket: r.ticket(), Set: r.ticket(), Prerequisite: r.ticket(), Until: r.number(5), Needs: r.number(4)}
-	for range r.number(1) {
+	m := Member{Mark: r.mark(), Ticket: r.ticket(), Until: r.number(5)}
+	count := r.number(1)
+	ties := &reader{rest: r.starred().Bytes(), short: r.short}
+	if ties.number(4) != 0 {
+		*r.short = true
+	}
+	m.Prerequisite, m.Set, m.Needs = ties.ticket(), ties.ticket(), ties.number(4)
+	for range count {
 		m.Conditions = append(m.Conditions, r.condition())
 	}
-	m.Call = r.paidCall()
+	m.Call = r.paidCall(r.starred())
 	for len(r.rest) > 0 {
 		m.Postconditions = append(m.Postconditions, r.condition())
 	}

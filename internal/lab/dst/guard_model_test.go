@@ -85,6 +85,9 @@ func (w *world) drawCarrier(now uint64) *contracts.Carrier {
 	conditions := func(chance float64) (list []contracts.Condition) {
 		for w.chance(chance) {
 			view := call(readPrice, readPrice, readPrice, readPosition, readPosition, readPosition, trade)
+			if len(list) > 0 && w.chance(0.5) {
+				view = list[len(list)-1].Call
+			}
 			list = append(list, contracts.Condition{Call: view, Word: uint32(w.rand.IntN(20) / 19), Accepts: contracts.Accepts(w.rand.IntN(16) | w.rand.IntN(8)), Bound: word(w.rand.Int64N(5) - 2)})
 		}
 		return list
