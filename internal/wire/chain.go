@@ -58,6 +58,8 @@ type ChainState struct {
 	Book *BookChanges
 	// Intact means that the stores have run all along, so the journal cannot have gone back.
 	Intact bool
+	// LinksFrom, unless zero, is the lowest block that is not final, and whose parent the ledger remembers.
+	LinksFrom uint64
 }
 
 // Fingerprint sums up some accounts, so that one call shows whether any has changed. Zero means that there is none.

@@ -97,12 +97,16 @@ func (f *Follower) readAccounts(ctx context.Context, source Source, l *look, see
 	if !l.whole {
 		queries = append(queries, chain.Query{Kind: chain.Fingerprint, Accounts: f.state.Signers, Decisive: spot})
 	}
-	answers := source.Read(ctx, seen.At, queries)
-	l.fingerprint = answers[len(answers)-1].Fingerprint()
+	var answers []chain.Answer
 	var everywhere []chain.Nonces
+	reads := []func(Source){func(source Source) { answers = source.Read(ctx, seen.At, queries) }}
 	if pools, _ := f.wantsPools(); pools {
-		everywhere, _ = source.Nonces(ctx, signers, f.needsEveryPool()) // Without them, nothing is compared or started this time.
+		reads = append(reads, func(source Source) {
+			everywhere, _ = source.Nonces(ctx, signers, f.needsEveryPool()) // Without them, nothing is compared or started this time.
+		})
 	}
+	source.Together(reads...)
+	l.fingerprint = answers[len(answers)-1].Fingerprint()
 	for i, signer := range signers {
 		nonce, balance := &answers[2*i], &answers[2*i+1]
 		if nonce.Status != chain.Answered || balance.Status != chain.Answered {

@@ -273,6 +273,7 @@ func (f *Follower) nextBlocks(ctx context.Context, source Source, head chain.Hea
 			return nil, fmt.Errorf("%w: %w", errUnconfirmed, err)
 		}
 	default:
+		from = min(from, f.firstToRead(head))
 		blocks, agreed, err = source.BlocksSoFar(ctx, from, int(min(head.Number+1-from, chain.MaxBlocks)), f.signers)
 	}
 	for i := range blocks {

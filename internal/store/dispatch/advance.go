@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
@@ -26,6 +27,8 @@ type advance struct {
 	owedSince time.Duration
 	// applying means that the follower waits for the ledger.
 	applying bool
+	// searched is how far back the search for a fork has gone.
+	searched uint64
 	// recent is the cursor's number as of recentAt, and lagged the one before.
 	recent, lagged uint64
 	recentAt       time.Duration
@@ -38,9 +41,13 @@ func (a *advance) stalled(now time.Duration) bool {
 }
 
 // answered takes the ledger's answer to an observation.
-func (c *chainState) answered(seen *wire.Observation, stopped bool, now time.Duration) {
-	if n := len(seen.Blocks); n > 0 && seen.Blocks[n-1].More && !stopped {
+func (c *chainState) answered(seen *wire.Observation, answer *ledger.Followed, now time.Duration) {
+	if n := len(seen.Blocks); n > 0 && seen.Blocks[n-1].More && !answer.Stopped {
 		c.triedSince = now // A large block takes several observations.
+	}
+	// So does the search for a fork, which another follower would begin again.
+	if depth := c.state.Cursor.Number + 1 - min(answer.Next, c.state.Cursor.Number+1); answer.Stopped && depth > c.advance.searched {
+		c.advance.searched, c.triedSince = depth, now
 	}
 	c.advance.applying = false
 }
@@ -84,7 +91,7 @@ func (l *Leader) reviewAdvance(c *chainState) {
 		a.lagged, a.recent, a.recentAt = a.recent, c.state.Cursor.Number, now
 	}
 	if c.state.Cursor != a.cursor && c.matched {
-		a.cursor, a.owedSince = c.state.Cursor, 0
+		a.cursor, a.owedSince, a.searched = c.state.Cursor, 0, 0
 		c.patience, c.triedSince = max(c.patience/2, patienceFactor*(now-cmp.Or(c.triedSince, now))), 0
 	}
 	// A halted chain may be on a fork that the ledger refuses.

@@ -109,7 +109,7 @@ func (l *Leader) observation(s *session, seen *wire.Observation) {
 			if i == len(ops)-1 && out.Followed != nil {
 				l.schedule.Followed(c.queue, seen.Loads, from, l.now)
 				c.looks.followed(seen, c.state.Cursor, l.now.Monotonic)
-				c.answered(seen, answer.Stopped, l.now.Monotonic)
+				c.answered(seen, answer, l.now.Monotonic)
 				l.creditTopUps(c, seen)
 				l.observed(c, s, *answer)
 			}
@@ -274,7 +274,7 @@ func (l *Leader) tellFollower(c *chainState, followed ledger.Followed) {
 	m := &wire.ChainState{
 		Chain: *c.state, Next: followed.Next, Explain: followed.Explain, Stopped: followed.Stopped, Compare: !c.matched,
 		Confirm: followed.Stopped && followed.Next == wanted.Confirm, AgreedTo: wanted.AgreedTo, Tag: rule.Tag, Pools: wanted.Pools,
-		Uncovered: l.uncovered(c), InOrder: wanted.InOrder, Intact: !l.mayHaveGoneBack(c),
+		Uncovered: l.uncovered(c), InOrder: wanted.InOrder, Intact: !l.mayHaveGoneBack(c), LinksFrom: wanted.LinksFrom,
 	}
 	if wanted.Base {
 		m.Next = wanted.Confirm

@@ -23,12 +23,17 @@ type Wanted struct {
 	// Certain means that nothing of the chain is in doubt.
 	Certain bool
 	InOrder bool
+	// LinksFrom is zero while no block is remembered.
+	LinksFrom uint64
 }
 
 // Wanted says what a chain's follower must read besides new blocks.
 func (l *Ledger) Wanted(chainID uint64) Wanted {
 	c := l.chains[chainID]
 	w := Wanted{AgreedTo: c.agreedTo(), Confirm: c.Confirm, Base: l.needsBase(c), Certain: l.certain(c), InOrder: c.Fork != 0 || l.Reopened(chainID)}
+	if len(c.blocks) > 0 {
+		w.LinksFrom = max(c.Final, c.blocks[0].Ref.Number) + 1
+	}
 	for _, ln := range c.lanes {
 		if ln.doubted() {
 			w.Doubted = append(w.Doubted, ln.ID.Signer)
