@@ -14,6 +14,8 @@ const (
 	minPollGap, failedPollGap, maxPollGap = 20 * time.Millisecond, 125 * time.Millisecond, time.Minute
 	// dueGap is the most time between polls while a block is about due.
 	dueGap = 250 * time.Millisecond
+	// Two subscriptions that are quiet together most likely show a missed slot, which gets pollsPerMissedSlot.
+	pollsPerMissedSlot = 3
 	// maxMissedHeads is how many new heads polls may find before the subscription counts as silent.
 	maxMissedHeads = 3
 	// examGap is the least time between tests of an endpoint. A rate limit makes it late, and tests would add to the cause.
@@ -49,6 +51,9 @@ type watch struct {
 	// Until hintsUntil a push only causes a poll, because a poll has not found the block that was pushed. Requests may
 	// reach a node that is behind the one that pushes, or its pushes may have wrong hashes.
 	hintsUntil time.Time
+	// orphan is the last pushed block that a poll found replaced, at orphanedAt.
+	orphan     order.BlockRef
+	orphanedAt time.Time
 	// Until timidUntil it is not asked about a block before it has shown it.
 	timidUntil time.Time
 
@@ -71,6 +76,9 @@ const (
 
 // Reachable reports whether the endpoint answers, and serves the right chain.
 func (w *watch) Reachable() bool { return w.reachable }
+
+// pushes reports whether its subscription has brought its last head.
+func (w *watch) pushes() bool { return w.subscribed && w.missed == 0 }
 
 func (e *Endpoint) counts() bool { return e.reachable && !e.wrong() }
 
@@ -112,8 +120,11 @@ func (s *Set) NextPoll(e *Endpoint) time.Time {
 	if s.profile.EmptyBlocks && (e.lastPoll.Sub(e.advanced)-s.profile.BlockTime).Abs() < gap+dueGap {
 		gap = min(gap, dueGap)
 	}
-	if e.subscribed && e.missed == 0 && !s.profile.EmptyBlocks {
+	if e.pushes() && !s.profile.EmptyBlocks {
 		gap, quiet = time.Second, time.Second
+	}
+	if e.pushes() && s.profile.EmptyBlocks && slices.ContainsFunc(s.all, func(w *Endpoint) bool { return w != e && w.counts() && w.pushes() }) {
+		gap = max(gap, s.profile.BlockTime/pollsPerMissedSlot)
 	}
 	next := e.lastPoll.Add(gap)
 	switch {
@@ -125,7 +136,7 @@ func (s *Set) NextPoll(e *Endpoint) time.Time {
 		next = e.lastPoll
 	case e.pollEnd != Answered:
 		next = e.lastPoll.Add(failedPollGap)
-	case e.subscribed && e.missed == 0:
+	case e.pushes():
 		next = earlier(later(next, later(e.pushed, e.advanced).Add(quiet)), e.lastPoll.Add(maxPollGap))
 		if e.lastPoll.Before(e.behindSince) && e.pushed.Before(e.behindSince) {
 			next = earlier(next, e.behindSince.Add(e.lags.high()+grace/2))
@@ -162,6 +173,19 @@ func (p Poll) refutes(found *Header) bool {
 		return found.Parent != p.pushed.Hash
 	}
 	return found.Number < p.pushed.Number
+}
+
+// distrustPushes follows a poll that refutes a push. One block in a minute is taken to have been lost in a reorg. Otherwise each reorg would
+// have every executor poll every endpoint at every block.
+func (w *watch) distrustPushes(poll Poll, found *Header, now time.Time) {
+	if found.Number >= poll.pushed.Number {
+		reorg := poll.pushed == w.orphan || now.Sub(w.orphanedAt) >= maxPollGap
+		w.orphan, w.orphanedAt = poll.pushed, now
+		if reorg {
+			return
+		}
+	}
+	w.hintsUntil = now.Add(maxPollGap)
 }
 
 // BeginPoll must be followed by Polled, within chain.SilenceLimit.
@@ -215,7 +239,7 @@ func (s *Set) Polled(e *Endpoint, poll Poll, header Header, result Result, now, 
 		s.firstAnswer = now
 	}
 	if poll.refutes(&header) && e.subscribed {
-		e.hintsUntil = now.Add(maxPollGap)
+		e.distrustPushes(poll, &header, now)
 	}
 	hinted := now.Before(e.hintsUntil)
 	if !hinted && e.pushed.After(poll.began) && header.Number <= e.last.Number {
