@@ -257,7 +257,7 @@ func (l *Leader) Step(now Clock) time.Duration {
 		if c.deferred && c.holder != nil {
 			c.attach(l)
 		}
-		c.queue.Policy = l.routes(c.state.ID)
+		l.schedule.Route(c.queue, l.routes(c.state.ID))
 		if l.covered(c) && c.compared {
 			next = min(next, l.schedule.HandOut(c.queue, now))
 		}

@@ -1,11 +1,14 @@
 package schedule
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/policy"
 )
 
 // Most of what a carrier saves comes from members that touch the same storage. So an order whose turn has come brings others of its
@@ -51,6 +54,21 @@ func (t *Ticket) joinBook() {
 		books[id] = t.book
 	}
 	t.book.tickets = append(t.book.tickets, t)
+}
+
+// Route sets a chain's Policy. A term begins with none, so the orders that it has inherited only now join their books.
+func (s *Scheduler) Route(c *Chain, rules *policy.Rules) {
+	first := c.Policy == nil && rules != nil
+	c.Policy = rules
+	if !first || rules.Guard == (common.Address{}) {
+		return
+	}
+	byAge := func(t, u *Ticket) int { return cmp.Or(cmp.Compare(t.due, u.due), cmp.Compare(t.rank, u.rank)) }
+	for _, t := range slices.SortedFunc(maps.Values(s.tickets), byAge) {
+		if t.chain == c && t.state != gone {
+			t.reroute()
+		}
+	}
 }
 
 // leaveBook is for any ticket that is gone.
