@@ -1006,8 +1006,8 @@ func (z *ChainRules) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ChainState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 22
-	o = append(o, 0xdc, 0x0, 0x16)
+	// array header, size 23
+	o = append(o, 0xdc, 0x0, 0x17)
 	o, err = z.Chain.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Chain")
@@ -1102,6 +1102,7 @@ func (z *ChainState) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.Intact)
+	o = msgp.AppendUint64(o, z.LinksFrom)
 	return
 }
 
@@ -1446,6 +1447,14 @@ func (z *ChainState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.LinksFrom, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LinksFrom")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1494,7 +1503,7 @@ func (z *ChainState) Msgsize() (s int) {
 	} else {
 		s += z.Book.Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.Uint64Size
 	return
 }
 
