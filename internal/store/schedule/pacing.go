@@ -17,6 +17,8 @@ const (
 	firstWindow, maxWindow, minBatch = 4096, 65536, 4
 	// windowParts is into how many batches a window is split at most, however many lanes there are.
 	windowParts = 16
+	// fullCarrier is about how many orders one holds.
+	fullCarrier = 64
 	// roomyBatch is the size from which a batch's own work may be what makes it slow.
 	roomyBatch = 48
 	// quotaAhead is how much of the quotas may be handed out at once. Providers save up about a second's worth.
@@ -26,6 +28,8 @@ const (
 	cycleSmoothing = 16
 	// lateSplit is into how many batches the orders of one that ran out of time are split.
 	lateSplit = 4
+	// A carrier is one call, and far more often late for its endpoints than for a member. So it is split only after lateCarriers.
+	lateCarriers = 2
 	// slowSpacing is how many times max_check_age lies between the tries of quarantined orders.
 	slowSpacing = 2
 	// chanceLasts is how long one such order shows that, and mostChances is how often another is then excused.
@@ -87,6 +91,14 @@ func (p *pacing) room(lanes int) int {
 	return max(p.window/parts(lanes), minBatch)
 }
 
+// leastSize returns the batch that a window must leave each lane after this one. Smaller carriers would take as many calls each, and more gas.
+func (b *batch) leastSize() int {
+	if slices.ContainsFunc(b.tickets, func(t *Ticket) bool { return t.batched }) {
+		return fullCarrier
+	}
+	return minBatch
+}
+
 // finished takes account of a batch whose checks took this long, of the limit.
 func (p *pacing) finished(b *batch, lanes int, took, limit time.Duration) {
 	size, slow := len(b.items), took > limit*4/5
@@ -94,7 +106,7 @@ func (p *pacing) finished(b *batch, lanes int, took, limit time.Duration) {
 	cramped := p.window < parts(lanes)*roomyBatch
 	switch {
 	case slow && !b.suspect && (p.wasSlow || size >= roomyBatch):
-		p.window = min(p.window, max(p.out/2, parts(lanes)*max(size/2, minBatch)))
+		p.window = min(p.window, max(p.out/2, parts(lanes)*max(size/2, b.leastSize())))
 	case slow || p.out <= p.window/2 && p.window >= firstWindow:
 	case took < limit/4 || cramped && took < limit*2/3:
 		p.window = min(p.window+size, maxWindow)
@@ -123,6 +135,11 @@ type quarantine struct {
 // ranOutOfTime deals with an order whose batch came too late.
 func (s *Scheduler) ranOutOfTime(t *Ticket, batchSize int, r *rulings) {
 	t.gotNoVerdict(s.now.Monotonic)
+	if t.batched && batchSize > 1 && t.lateInCompany < lateCarriers {
+		t.lateInCompany++
+		s.enter(t, ready)
+		return
+	}
 	if batchSize == 1 {
 		t.lateAlone++
 	}
