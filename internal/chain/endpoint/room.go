@@ -18,6 +18,9 @@ const longestTurn = 8 * time.Second
 // largeCheck is how many queries make a third endpoint's answers dearer than the wait for a slow one now and then.
 const largeCheck = 16
 
+// largeCarrier is the bytes of about as many members.
+const largeCarrier = 400 * largeCheck
+
 // thriftyBatch is the size past which a larger batch saves few calls.
 const thriftyBatch = 64
 
@@ -161,30 +164,34 @@ func (s *Set) Reserve(signer common.Address, count int, urgent bool, now time.Ti
 
 // spare leaves a check to the two endpoints with the most credit, if it is large or one of many, or credit is short.
 // A small one is otherwise asked of all, so that no slow reply delays it.
-func (r *Request) spare(now time.Time) {
-	if r.units < largeCheck && !r.set.checks.busy(now) && !r.set.isShort(now) {
+func (p *Part) spare(now time.Time) {
+	if !p.isLarge() && !p.set.checks.busy(now) && !p.set.isShort(now) {
 		return
 	}
-	ready := r.set.all.those(func(e *Endpoint) bool {
-		hasBlock := r.has(e) || r.set.mayHaveUnshown(e, r.block, now)
-		return e.counts() && e.State(Queries, now) == Sound && hasBlock && !e.tooSlow(r.limit/2) && e.Budget.Rest(now) == 0
+	ready := p.set.all.those(func(e *Endpoint) bool {
+		hasBlock := p.has(e) || p.set.mayHaveUnshown(e, p.block, now)
+		return e.counts() && e.State(Queries, now) == Sound && hasBlock && !e.tooSlow(p.limit/2) && e.Budget.Rest(now) == 0
 	})
 	if len(ready) < 2 {
 		return
 	}
 	slices.SortStableFunc(ready, func(a, b *Endpoint) int { return richerFirst(a, b, now) })
 	chosen := ready[:2]
-	r.spared = r.set.all.those(func(e *Endpoint) bool { return !slices.Contains(chosen, e) })
-	r.sparedFor = min(2*max(chosen[0].usual(Queries), chosen[1].usual(Queries))+near, r.limit*2/3)
+	p.spared = p.set.all.those(func(e *Endpoint) bool { return !slices.Contains(chosen, e) })
+	p.sparedFor = min(2*max(chosen[0].usual(Queries), chosen[1].usual(Queries))+near, p.limit*2/3)
 	isAwaited := func(e *Endpoint) bool {
-		last, _ := r.asked(e, false)
+		last, _ := p.asked(e, false)
 		return last == nil || last.running
 	}
-	r.onEnd = func(*Try) {
+	p.onEnd = func(*Try) {
 		if !slices.ContainsFunc(chosen, isAwaited) { // What they have left unsettled needs another's say at once.
-			r.spared = nil
+			p.spared = nil
 		}
 	}
+}
+
+func (p *Part) isLarge() bool {
+	return p.units >= largeCheck || slices.ContainsFunc(p.reading.queries, func(q chain.Query) bool { return q.Carrier && len(q.Call.Data) >= largeCarrier })
 }
 
 // isShort reports whether some endpoint's quota holds checks back.
