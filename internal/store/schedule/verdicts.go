@@ -140,6 +140,9 @@ func (s *Scheduler) judge(ln *Lane, t *Ticket, item *wire.Item, verdict *wire.Ve
 			t.tooPoor = append(t.tooPoor, ln)
 		}
 		if verdict.Needs != 0 && verdict.Needs < t.chain.price() {
+			if !t.order.Spec.MaxFee.IsZero() { // A passing fault may have raised its limit past what that can ever cover.
+				t.gasLimit = 0
+			}
 			s.sleep(t, nap{reason: wire.ForFees, until: s.now.Monotonic + setAsideFor, price: verdict.Needs})
 		} else if !s.napUndecided(t) {
 			return
