@@ -74,6 +74,18 @@ func TestAnswersAboutGuardedOrdersAreTrue(t *testing.T) {
 		w.submit(&sound)
 		w.confirms(&sound)
 	}, farFromFinal)
+	throughGuard(t, "when a revision is repeated after the earlier one has run", func(w *world, c *modelChain) {
+		stop := w.skipped(c)
+		moved := *stop
+		moved.Revision, moved.Trigger = 1, priceIs(order.Lt, -5)
+		w.submit(&moved)
+		w.run(time.Second)
+		c.price = -1
+		c.revive()
+		w.awaitState(order.Included, stop)
+		w.submit(&moved)
+		w.confirms(stop)
+	}, farFromFinal)
 	throughGuard(t, "when a revision follows an expiry and a cancellation", func(w *world, c *modelChain) {
 		stop := w.skipped(c)
 		brief, lasting := *stop, *stop

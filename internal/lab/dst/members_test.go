@@ -350,9 +350,10 @@ func (k *checker) auditShares(o *order.Order, carrier *carrierRecord) {
 	}
 }
 
-// auditReplacement takes the answer that a spec is saved. Unless that shows an open try, no earlier revision may ever run.
+// auditReplacement takes the answer that a spec is saved. Unless that shows an open try, or one that has run, no earlier revision may ever run.
 func (k *checker) auditReplacement(r *record, spec *order.Spec, shown *order.Order) {
-	if hasOpenTry(shown) {
+	showsEarlier := shown.IsMember() && shown.Spec.Revision < spec.Revision && shown.Revised != nil
+	if hasOpenTry(shown) || showsEarlier {
 		k.w.counts["revisions beside an open try"]++
 		return
 	}
