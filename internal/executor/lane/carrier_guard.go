@@ -65,7 +65,7 @@ func (l *Lane) noteGuard(id uint64, answers []chain.Answer) bool {
 	case !code.Number.IsZero():
 		wrong("there is no code at the guard's address, %s", g.address)
 	case !bytes.Equal(code.Data, guardCodeHash):
-		wrong("the code at %s is not the guard's", g.address)
+		wrong("the code at %s is not the guard's: its hash is %#x, and should be %#x", g.address, code.Data, guardCodeHash)
 	case !settled(keeper):
 	case common.BytesToHash(keeper.Data) == common.Hash{}:
 		wrong("%s is no keeper of the guard at %s", l.state.ID.Signer, g.address)
