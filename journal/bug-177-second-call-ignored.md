@@ -14,7 +14,7 @@ An entry without it pays for a carrier an order. One with it costs nothing in ga
 
 ## The first rule, which lost
 
-It was built in a59264f8 and 95c3b207, and [an independent test](#an-independent-test) beat it. About 330 lines of product code went with it.
+It was built in a59264f8 and 95c3b207, and [an independent test](#an-independent-test) beat it. It was removed in 510f005b, which took out 431 lines of Go and added 116, apart from tests.
 
 **A member is signed behind others only once that is shown to be harmless.** A *rehearsal* shows it. Each endpoint runs the members twice with `eth_simulateV1`: as one carrier, and as one transaction each in one block.
 A member must log something, and the same both times. Otherwise it rides alone, as it does where too few endpoints serve the method. One with `skip_simulate` may revert, since that is no false success.

@@ -56,7 +56,7 @@ The oracle's fee is a field of its own, because `fee_paid` adds up to what the c
 ## Evidence
 
 The simulation holds each carrier's bytes, updates and shares against its members, and its guarded seeds now carry orders that append. Five breaks each failed `TestGuardedOrdersWithSources`: no `needs`, a lost wei, a reading for both routes, no update in the lens, and an update for each member.
-`kestrel chaos --scenario price-source --guard --short` passed. So did a guarded soak of 4 minutes at 200 orders a second, with 91 faults, a restore and 1,176 trades with a price. Both ran with the pull-oracle contract guarded, whose update call is free, and before carriers were rehearsed.
+`kestrel chaos --scenario price-source --guard --short` passed. So did a guarded soak of 4 minutes at 200 orders a second, with 91 faults, a restore and 1,176 trades with a price. Both ran with the pull-oracle contract guarded, whose update call is free.
 
 Two of 2,000 seeds of `TestGuardedSeeds` fail at dccc26a2, and neither is traced to its end. In 774, a revision is submitted again while the earlier one is in a block, and the judge reads the answer as a replacement.
 In 1522, a lane with room for two carriers leaves a normal order of a batch unsigned again and again, and signs a low one. No order of that batch appends.
