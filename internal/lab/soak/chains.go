@@ -61,13 +61,15 @@ type receipt struct {
 	tx        *tx
 	block     *block
 	succeeded bool
+	// gas is the whole transaction's, and zero for a member.
+	gas uint64
 	// place counts the block's receipts before it, and the prices were then as these say.
 	place          int
 	fired, gateLow bool
 }
 
-func (b *block) add(t *tx, succeeded bool) {
-	b.mined = append(b.mined, receipt{t, b, succeeded, len(b.mined), b.fired, b.gateLow})
+func (b *block) add(t *tx, succeeded bool, gas uint64) {
+	b.mined = append(b.mined, receipt{t, b, succeeded, gas, len(b.mined), b.fired, b.gateLow})
 }
 
 // chainLog is what the judge needs of a chain's own logs.
@@ -164,7 +166,7 @@ func (c *chainLog) addBlock(h *history.Block) error {
 		if mined := &h.Txs[i]; mined.Succeeded && bytes.HasPrefix(mined.Data(), move) {
 			b.fired, b.gateLow = argument(mined.Data(), 3) < middle, argument(mined.Data(), 4) < middle
 		} else if t := c.txs[shortHash(mined.Hash)]; t != nil {
-			b.add(t, mined.Succeeded)
+			b.add(t, mined.Succeeded, mined.GasUsed)
 			b.addMembers(t, mined)
 		}
 	}

@@ -117,6 +117,7 @@ func judge(record *Record, logs []*chainLog) *verdict {
 		}
 		c.judgeUrgent()
 		c.judgeWaits()
+		c.judgeCeiling()
 	}
 	return v
 }

@@ -62,7 +62,7 @@ func (w *world) sign(o *Order, nonce uint64, second, minedIn int) uint64 {
 	w.arrivals = append(w.arrivals, history.Arrival{Tx: tx, At: at(second)})
 	w.Journal[shortHash(tx.Hash)] = Attempt{kind, shortHash(hashOf(second)), at(second)}
 	if minedIn != 0 {
-		w.mined[minedIn] = append(w.mined[minedIn], history.Receipt{Tx: tx, Succeeded: true})
+		w.mined[minedIn] = append(w.mined[minedIn], history.Receipt{Tx: tx, Succeeded: true, GasUsed: heavyGas})
 	}
 	return shortHash(tx.Hash)
 }

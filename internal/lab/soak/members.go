@@ -51,7 +51,7 @@ func (b *block) addMembers(t *tx, mined *history.Receipt) {
 			continue
 		}
 		if record.Outcome.Called() {
-			b.add(members[0], record.Outcome == carried.Succeeded)
+			b.add(members[0], record.Outcome == carried.Succeeded, 0)
 		}
 		members = members[1:]
 	}

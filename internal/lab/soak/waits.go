@@ -40,7 +40,7 @@ func (c *court) judgeWaits() {
 
 // freeTime adds up, to each block, the time that counts against Kestrel.
 func (c *court) freeTime() []time.Duration {
-	free, budget := make([]time.Duration, len(c.canonical)), budget{Rules: market.Base.Sized(fullChainGas), lowestFee: math.Inf(1)}
+	free, budget := make([]time.Duration, len(c.canonical)), budget{Rules: fullChainRules, lowestFee: math.Inf(1)}
 	for n := 1; n < len(free); n++ {
 		b, unused := c.canonical[n], 1.0
 		if c.ID == fullChain {
@@ -54,6 +54,9 @@ func (c *court) freeTime() []time.Duration {
 // maxFeeLift is how many times Kestrel's own gas may lift the full chain's base fee.
 const maxFeeLift = 64
 
+// blocksInFlight is over how many blocks the gas may be spread that is signed and not yet seen mined. All of it must fit under the ceiling.
+const blocksInFlight = 10
+
 // budget follows the gas that Kestrel is to put into each block of the full chain, whose queue may rightly be long.
 type budget struct {
 	market.Rules
@@ -62,7 +65,7 @@ type budget struct {
 }
 
 // unused returns the part of its budget that Kestrel has left in the next block. That is whole blocks until it has lifted the fee as far as
-// it may, and never less than a quarter of the target. It spends half of what is left in a block, and spares the fees near the ceiling.
+// it may, and never less than a quarter of the target. It spends half of what is left in a block, and slows down in the last 5% before liftsTo.
 func (g *budget) unused(b *block, ceiling uint64) float64 {
 	ours, target, fee := 0.0, float64(g.Target), float64(max(b.BaseFee, 1))
 	for _, r := range b.mined {
@@ -73,9 +76,8 @@ func (g *budget) unused(b *block, ceiling uint64) float64 {
 	fold, share := target*float64(g.Denominator), target/4
 	g.lowestFee = min(g.lowestFee, fee)
 	g.added = min(g.added, fold*math.Log(fee/g.lowestFee))
-	if room := float64(g.Limit) - max(float64(b.GasUsed)-ours, 0); b.BaseFee <= ceiling/2 {
-		share = max(share, min((fold*math.Log(maxFeeLift)-g.added+target)/2, room))
-	}
+	room := float64(g.Limit) - max(float64(b.GasUsed)-ours, 0)
+	share = max(share, min((fold*math.Log(maxFeeLift)-g.added+target)/2, gasUnderCeiling(b.BaseFee, ceiling)/blocksInFlight, room))
 	g.added = max(g.added+ours-target/4, 0)
 	return max(1-ours/share, 0)
 }

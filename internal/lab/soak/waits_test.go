@@ -46,6 +46,7 @@ func TestTheJudgeNoticesATrickleOnTheFullChain(t *testing.T) {
 		"a quarter, though the fee has not risen":      {0, 17, flat, false},
 		"the target, though the fee has not risen":     {0, 67, flat, false},
 		"a quarter, though others have lifted it":      {0, 17, risen(100 * floor), false},
+		"a quarter, at nine tenths of the ceiling":     {0, 17, risen(ceiling * 9 / 10), false},
 		"a quarter, after lifting it as far as it may": {35_000, 17, risen(100 * floor), true},
 	} {
 		w := newWorld()
