@@ -20,7 +20,8 @@ const (
 
 // Expect begins a top-level test, named TestOpenBugNN…, that asserts the right outcome of an open bug.
 // The test runs in a process of its own, so that no failure, panic or hang of it fails this one. It is
-// then reported as skipped, with what happened. A pass is no error either, since a bug may show only at times.
+// then reported as skipped, with what happened. A pass is an error, so the test must not depend on real time, the order
+// of goroutines or unseeded chance. It can show a rare bug by trying one seed after another.
 func Expect(t *testing.T, bug int) {
 	t.Helper()
 	if prefix := fmt.Sprintf("TestOpenBug%02d", bug); !strings.HasPrefix(t.Name(), prefix) || strings.Contains(t.Name(), "/") {
@@ -41,5 +42,5 @@ func Expect(t *testing.T, bug int) {
 	case bytes.Contains(output, []byte("--- SKIP: "+t.Name()+" ")):
 		t.Skipf("bug %d is open, and its test cannot run here:\n%s", bug, output)
 	}
-	t.Skipf("bug %d did not show this time. If it is fixed, remove this mark and the README's line.", bug)
+	t.Fatalf("the test of bug %d passes. If the bug is fixed, make this a plain test, and update docs/known-issues.md. If not, make it show the bug again.", bug)
 }

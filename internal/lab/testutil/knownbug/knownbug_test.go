@@ -20,19 +20,23 @@ func TestOpenBug00Sample(t *testing.T) {
 	switch os.Getenv(outcome) {
 	case "fail":
 		t.Error("the wrong outcome")
+	case "skip":
+		t.Skip("it lacks a tool")
 	case "panic":
 		panic("the wrong outcome")
 	}
 }
 
-func TestAnOpenBugsTestRunsAndFailsOnlyWhenAskedTo(t *testing.T) {
+func TestAnOpenBugsTestFailsOnlyIfItPassesOrIsAskedTo(t *testing.T) {
 	for _, c := range []struct {
 		outcome, asked, says string
 		fails                bool
 	}{
 		{"fail", "", "the wrong outcome", false},
 		{"panic", "", "failed as expected", false},
-		{"pass", "", "did not show", false},
+		{"skip", "", "cannot run here", false},
+		{"pass", "", "the test of bug 0 passes", true},
+		{"pass", "fail", "PASS", false},
 		{"fail", "fail", "the wrong outcome", true},
 	} {
 		sample := exec.Command(os.Args[0], "-test.v", "-test.run=TestOpenBug00Sample")
