@@ -51,7 +51,7 @@ The second run peaked at 28 GiB, which includes the made-up run that it audits.
 ## Where it is lenient
 
 - A check is stale only when its block stopped being the head more than `max_head_age` plus `max_check_age` before the
-  signature: 3.25 s on the fast chains. That is what Kestrel promises when every endpoint lags. In a scenario or a soak it is 1 s, unless a fault may make an endpoint late. The stalest is reported.
+  signature: 3.25 s on the fast chains. That is what Kestrel promises when every endpoint lags. In a scenario or a soak it is 1 s, unless faults make an endpoint late and leave fewer than two others. The stalest is reported.
 - A failed check is true if it was false on any block within that same span, so the audit would miss a verdict that
   came a block too soon. `min_block` is checked exactly.
 - A call that is given up is excused by the nonce that held up its lane, which may be an earlier order's. That order's own

@@ -1,13 +1,13 @@
 # Bug 86: fault runs do not notice the loss of two safeguards
 
-**Found** in earlier work ([fault-runs.md](fault-runs.md#can-they-fail)), and by models that read the checks against the promises. **Partly fixed.**
+**Found** in earlier work ([fault-runs.md](fault-runs.md#can-they-fail)), and by models that read the checks against the promises. **Fixed** for scenarios and soaks.
 
 | Blind spot | Cause | State |
 |---|---|---|
 | `paused-holder` passes without the epoch check. | A woken holder's write is also too old, or names a used nonce. The record holds no leases, so the audit sees only epochs that fall. | Fixed, by the scenario `stale-holder`. |
 | A send before its commit passes. | The audit compares arrivals with the final journal, whose times are those of proposals. It shows only if that entry is then lost. | Fixed, by the scenario `lost-proposal`. |
-| The four scenarios that lose history excused twelve rules for the whole run. | The audit knows of no lost history, fence or adoption. | Fixed for all that follows the recovery. Nine rules are still excused for the orders before it, which the drill judges. |
-| A check is stale only 3.25 s after its block was replaced, and only the test contract's conditions are worked out again. | See [audit.md](audit.md#where-it-is-lenient). | Fixed in part, see below. |
+| The four scenarios that lose history excused twelve rules for the whole run. | The audit knows of no lost history, fence or adoption. | Fixed. No rule is excused. |
+| A check is stale only 3.25 s after its block was replaced, and only the test contract's conditions are worked out again. | See [audit.md](audit.md#where-it-is-lenient). | Fixed for staleness, see below. |
 | The model of the restart gate checks only the design's safety. Some benchmarks withdraw their flood, or leave out markets. | See [gate-model-check.md](gate-model-check.md#what-it-leaves-out) and [full-chain-figures.md](full-chain-figures.md). | Open. |
 
 **Fix.** The drill tells the audit when the recovery ended. `not_journaled` and `wrong_kind` now hold for every nonce that is first used after that, and `stale_epoch` also holds between all neighbouring slots.
@@ -43,11 +43,32 @@ And it did not excuse an election that load alone causes. It now reads terms fro
 That is looser than the simulation, and looser the fewer statuses a run reads. The soak's audit sees only the last ones, so there the bound says little.
 `TestTrialsOfOneTipNeedAPause` and `TestTheCheckerNoticesTrialsWithoutEnd` plant too many. No-ops on a chain that stands still have no such bound.
 
+## One late endpoint
+
+Any fault that could make one endpoint late brought back the 3.25 s. The promise is the newest block that two endpoints serve. So a fault now names its endpoint, and the excuse needs one that is late while fewer than two others are left (`lags.go`).
+An endpoint is not left if it was harmed in the last 8 s or so, since Kestrel distrusts it for 5, or if an executor is cut from it. All of that is in the record of faults.
+With two endpoints, one that is late still excuses: an attempt then shows the older block, as the guarantees say. `TestALateEndpointExcusesAStaleCheckOnlyIfTooFewOthersAreLeft` takes over the open test.
+
+## Orders from before a loss
+
+Nine rules were excused for a whole drill, because the audit took each key to have one history. It has two, and the audit now judges both (`lost.go`).
+
+- **The lost history** has every answer from before the stores were killed, and the journals, which the scenario reads just before that. It is held to every rule but those for a run's end. So lost signatures have their checks worked out again, which nothing did before.
+- **In the history that goes on,** an answer that may be lost counts as none. The model of a key already knew what an unanswered request may do. Answers from before a snapshot still bind. A backup's or a survivor's reach is not recorded, so there any answer may be lost.
+- **Between them,** every key must come back, an end must stay, and a confirmed order must keep its transaction. An adopted one must name a lost transaction that made its call in a final block.
+
+Excusing rules key by key was the other way. It would have kept the excuse for just the keys that matter.
+
+Several places had also switched a rule off for any record with a recovery in or before it, which included the soak's whole audit: an order could go on after its cancellation, or a guarded one past its `rearm`.
+Each now excuses only a try or a transaction that met the recovery, or nothing. `TestOrdersFromBeforeALossAreHeldToEveryRule` plants nine violations beside four sound stories.
+
+**Wrong guesses.** The first version raised four false alarms, and found no fault of Kestrel's.
+It objected to a key that took effect though the lost history had never shown it. Its model did not know that a recovery answers a cancellation with 202, even for an unknown key.
+And it took the request that began last for an order's last state. A journal is read page by page, so in three of nine loaded runs an earlier request had the later answer.
+The fourth came from a harsher copy of `lost-journal`, with every lane stuck across the snapshot: a member had left a slow carrier, and a lost bump of that carrier then took the nonce.
+
 ## What is left
 
-None of it was tried.
-
-- One late endpoint brings back the 3.25 s even if two others are prompt, as `TestOpenBug86OneEndpointOfThreeExcusesNoStaleCheck` shows. The audit would have to know what each endpoint served, since two tracks of `mixed` can harm different ones at once.
-  Kestrel would probably pass: in a short run of `wrong-endpoint`, the stalest of 4,108 checks was 148 ms out of date.
-- Benchmarks and runs against a cluster that is already up keep the 3.25 s.
-- The last row.
+- Benchmarks and runs against a cluster that is already up keep the 3.25 s. Nothing records when their endpoints are late.
+- A lost transaction that was signed after the last reading of the journals shows its checked block nowhere.
+- The last row of the table.

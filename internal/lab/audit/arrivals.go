@@ -16,7 +16,8 @@ func (j *judge) checkArrivals(lane Lane, claims []claim) {
 	for _, c := range claims {
 		for _, a := range c.attempts {
 			for _, seen := range sent[c.nonce] {
-				if seen.hash == a.Hash && seen.arrived >= j.Setup.RecoveredAt && seen.arrived < j.earliestEntry(a.SignedAt) {
+				signedAgain := j.mayBeLost(seen.arrived) && a.SignedAt >= j.Loss.At
+				if seen.hash == a.Hash && !signedAgain && seen.arrived < j.earliestEntry(a.SignedAt) {
 					j.violate(sentEarly, slotName(lane, c.nonce), "the chain received %s at %s, and the journal at %s", seen.hash, clock(seen.arrived), clock(a.SignedAt))
 				}
 			}

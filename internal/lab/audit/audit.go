@@ -46,6 +46,8 @@ type judge struct {
 	// tickets names the key or the oco set that each has served. forgetful keys have had more tries than they list.
 	tickets   map[ticketID]string
 	forgetful map[string]bool
+	// ofLostHistory means that its stories end at a loss.
+	ofLostHistory bool
 }
 
 func (e *evidence) newJudge() *judge {

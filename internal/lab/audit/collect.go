@@ -76,9 +76,11 @@ func (r *Record) Collect(ctx context.Context, api client.Config, patience time.D
 		return fmt.Errorf("waiting for orders to end: %w", err)
 	}
 	r.update(func(n *run) { n.CollectedAt = time.Now().UnixNano() })
-	if err := r.collectJournals(ctx, c); err != nil {
+	lanes, err := r.ReadJournals(ctx, c)
+	if err != nil {
 		return fmt.Errorf("reading the journals: %w", err)
 	}
+	r.update(func(n *run) { n.Lanes = lanes })
 	if r.snapshot().Followed {
 		r.awaitEvents(ctx, ended)
 	}
@@ -133,15 +135,16 @@ func onlyResting(ctx context.Context, c *client.Client, deadline time.Time) (boo
 	return true, nil
 }
 
-func (r *Record) collectJournals(ctx context.Context, c *client.Client) error {
+// ReadJournals records every lane's journal. Collect does that, so only a run that is about to lose history needs it.
+func (r *Record) ReadJournals(ctx context.Context, c *client.Client) (read []Lane, err error) {
 	lanes, err := c.Lanes(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	readers, ctx := errgroup.WithContext(ctx)
 	readers.SetLimit(collectors)
 	for _, lane := range lanes {
-		r.update(func(n *run) { n.Lanes = append(n.Lanes, Lane{lane.ChainID, lane.Signer}) })
+		read = append(read, Lane{lane.ChainID, lane.Signer})
 		readers.Go(func() error {
 			start := time.Now()
 			for o, err := range c.Journal(ctx, lane.ChainID, lane.Signer, 0) {
@@ -153,7 +156,7 @@ func (r *Record) collectJournals(ctx context.Context, c *client.Client) error {
 			return nil
 		})
 	}
-	return readers.Wait()
+	return read, readers.Wait()
 }
 
 func (r *Record) addSlot(lane Lane, o *client.Order, start, end time.Time) {

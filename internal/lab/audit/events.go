@@ -68,7 +68,7 @@ func (j *judge) follows(s *story, previous, v *view) bool {
 	}
 	follows := slices.Contains(successors[previous.State], v.State) && v.Revision >= previous.Revision
 	if previous.State >= sent && v.State <= queued { // Only a void try takes it back, and says why.
-		lostHistory := j.Setup.RecoveredAt != 0 // Its transaction may use a nonce, and the order is then never included.
+		lostHistory := j.inRecovery(previous.ChangedAt, v.ChangedAt) // Its transaction may use a nonce, and the order is then never included.
 		return follows && v.Reason != "" && (previous.State == included || lostHistory)
 	}
 	return follows

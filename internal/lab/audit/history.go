@@ -46,6 +46,8 @@ type register struct {
 type operation struct {
 	*entry
 	content uint64 // of Spec
+	// recovering means that a recovery may have served it.
+	recovering bool
 }
 
 var keyModel = porcupine.Model{
@@ -94,7 +96,8 @@ func (r *register) submit(op operation) bool {
 	tombstone := r.phase != unsaved && r.content == 0
 	higher := op.Spec.Revision > r.revision
 	if op.unknown() || op.Status == http.StatusAccepted {
-		saves := r.phase == unsaved || r.phase <= signed && higher
+		learns := op.recovering && op.unknown() && r.phase == unsigned && r.content == 0
+		saves := r.phase == unsaved || learns || r.phase <= signed && higher
 		if saves && r.phase == signed { // That try must have been void by then.
 			r.tries++
 		}
@@ -117,6 +120,10 @@ func (r *register) submit(op operation) bool {
 }
 
 func (r *register) cancel(op operation) bool {
+	if op.recovering && (op.unknown() || op.Status == http.StatusAccepted) { // The key may have run, so even an unknown one stays open.
+		r.phase = max(r.phase, unsigned)
+		return op.unknown() || op.View.State != confirmed
+	}
 	if r.phase == unsaved && (op.unknown() || op.Status == http.StatusOK) {
 		r.phase = hasFailed
 	}
@@ -132,7 +139,7 @@ func (r *register) cancel(op operation) bool {
 func (j *judge) checkHistory(s *story) {
 	var ops []operation
 	for _, e := range s.replies {
-		op := operation{entry: e}
+		op := operation{entry: e, recovering: s.lost != nil && e.Start < j.Setup.RecoveredAt && (e.unknown() || e.Start >= j.Loss.At)}
 		if e.Spec != nil {
 			op.content = e.Spec.fingerprint()
 		}

@@ -39,15 +39,13 @@ func (j *judge) checkLane(lane Lane, claims []claim) {
 			j.checkNeighbours(lane, claims[i-1], c)
 		}
 		journal[c.nonce] = c
-		if c.attempts[0].SignedAt >= j.Setup.RecoveredAt {
-			j.checkKinds(lane, c, j.mayProbe(lane, journal, c))
-		}
+		signed := c.attempts[0].SignedAt
+		fences := c.probe && j.inRecovery(signed-j.slack(signed), signed+j.slack(signed))
+		j.checkKinds(lane, c, fences || j.mayProbe(lane, journal, c))
 	}
 	sent := chain.lanes[lane.Signer].sent
 	for _, nonce := range slices.Sorted(maps.Keys(sent)) {
-		if !slices.ContainsFunc(sent[nonce], func(s sighting) bool { return s.arrived < j.Setup.RecoveredAt }) {
-			j.checkSightings(lane, nonce, journal[nonce], sent[nonce])
-		}
+		j.checkSightings(lane, nonce, journal[nonce], sent[nonce])
 	}
 	j.checkMarks(lane, claims)
 	j.checkCarriers(lane, journal)
@@ -101,6 +99,9 @@ func (j *judge) checkSightings(lane Lane, nonce uint64, c claim, sightings []sig
 			j.violate(twoCalls, slotName(lane, nonce), "the chain received different calls in %s and %s", call.hash, seen.hash)
 		}
 		i := slices.IndexFunc(c.attempts, func(a attempt) bool { return a.Hash == seen.hash })
+		if i < 0 && j.mayBeLost(seen.arrived) {
+			continue
+		}
 		if i < 0 {
 			// A cluster that was still signing may have journaled it since. That is unproven, so it counts too.
 			late := unless(seen.arrived <= j.CollectedAt, ", after the audit began to read the journals")

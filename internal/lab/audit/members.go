@@ -199,12 +199,12 @@ func (j *judge) allowsAnother(later *story, tries []*story) bool {
 		}
 	}
 	spent := q.Once && tries[len(tries)-1].spec.Once
-	return !spent && reverts <= int(q.RetryReverts) && noops <= q.rearms() || j.Setup.RecoveredAt != 0
+	return !spent && reverts <= int(q.RetryReverts) && noops <= q.rearms()
 }
 
 // checkAnswer checks that no try followed the answer to a cancellation, and that none of an earlier revision ran unless the answer to a later one said that it might.
 func (j *judge) checkAnswer(s *story, e *entry, tries []*story) {
-	if e.View == nil || !succeeded(e.Status) || j.Setup.RecoveredAt != 0 {
+	if e.View == nil || !succeeded(e.Status) {
 		return
 	}
 	if e.Kind == cancelled && e.View.triesBegun() < len(tries) && !j.forgetful[s.key] {

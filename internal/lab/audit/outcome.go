@@ -18,7 +18,7 @@ const restingLimit = restingQuiet
 func (j *judge) checkOutcome(s *story, facts *Order, tag []*story) Verdict {
 	switch {
 	case s.last == nil:
-		if s.effects > 0 {
+		if s.effects > 0 && !j.ofLostHistory {
 			j.violate(refusedRan, s.key, "it took effect, though the cluster never showed it")
 		}
 		return NotSaved
@@ -38,12 +38,16 @@ func (j *judge) checkOutcome(s *story, facts *Order, tag []*story) Verdict {
 	j.checkCancels(s)
 	j.checkSweeps(s)
 	j.checkAfter(s)
-	switch s.last.State {
-	case confirmed:
+	switch {
+	case s.isAdopted():
+		return j.checkAdopted(s)
+	case s.last.State == confirmed:
 		j.checkConfirmed(s)
 		return Confirmed
-	case failed:
+	case s.last.State == failed:
 		return j.checkFailed(s, tag)
+	case j.ofLostHistory:
+		return Resting
 	}
 	return j.checkOpen(s)
 }
@@ -243,9 +247,14 @@ func (j *judge) objectToReason(s *story, tag []*story) string {
 		return ""
 	case !s.signed() && reason == "unincludable" && s.spentByLapses():
 		return ""
-	case s.signed() && !isNoop:
-		return "it has a slot, which no no-op of its own took"
 	case s.signed():
+		lost, byLostNoop := j.takenByLost(s)
+		if lost && !own && s.isMember() && s.whole != nil && reason == "unincludable" { // It had left its carrier, which was slow to be mined.
+			return ""
+		}
+		if !isNoop && !byLostNoop {
+			return "it has a slot, which no no-op of its own took"
+		}
 		decided = min(decided, s.chain.blocks[r.at].made)
 	}
 	switch s.last.Reason {

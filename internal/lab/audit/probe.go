@@ -16,10 +16,10 @@ const (
 )
 
 // isProbe reports whether a key is that of a no-op which Kestrel sent of its own accord, and which nobody asked for.
-func (s *story) isProbe() bool {
-	asked := slices.ContainsFunc(s.replies, func(e *entry) bool { return e.Kind == submitted })
+func (e *evidence) isProbe(s *story) bool {
+	asked := slices.ContainsFunc(s.replies, func(reply *entry) bool { return reply.Kind == submitted })
 	return strings.HasPrefix(s.key, "fence-") && !asked && s.signed() && s.last.Attempts[0].Kind == noop &&
-		(!s.last.State.ended() || s.last.State == failed && s.last.Reason == "fenced")
+		(!s.last.State.ended() || s.last.State == failed && (s.last.Reason == "fenced" || s.last.Reason == "nonce_taken" && e.metRecovery(s)))
 }
 
 // mayProbe reports whether a slot is a probe that had cause: it is directly behind a call, in a lane that had been waiting, or the chain stood still,

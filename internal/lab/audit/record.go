@@ -41,6 +41,8 @@ type Chain struct {
 	// Dir is the chain's data directory.
 	Dir           string `json:"dir"`
 	FinalityDepth uint64 `json:"finality_depth"`
+	// Endpoints is how many serve reads, or zero if that is not known.
+	Endpoints int `json:"endpoints,omitempty"`
 	// MaxHeadAge is how long Kestrel may take a block for the head.
 	MaxHeadAge time.Duration `json:"max_head_age"`
 	// Ceiling is the most wei that Kestrel may pay for a call's gas.
@@ -80,8 +82,7 @@ type Setup struct {
 	Used bool `json:"used"`
 	// Prompt means that endpoints serve each block as it is made, except under a fault that Lags.
 	Prompt bool `json:"prompt,omitempty"`
-	// RecoveredAt is when a recovery ended. The journals lack its lost transactions and begin
-	// its fence with no-ops, so nonces that were first used earlier are not held against them.
+	// RecoveredAt is when a recovery ended. The journals lack its lost transactions, and have a fence of no-ops.
 	RecoveredAt int64 `json:"recovered_at,omitempty"`
 }
 
@@ -98,6 +99,9 @@ type Fault struct {
 	Suspends bool `json:"suspends,omitempty"`
 	// Lags means that endpoints may serve blocks late meanwhile, or that executors may not ask for the newest.
 	Lags bool `json:"lags,omitempty"`
+	// Hides means that an executor may not reach endpoints meanwhile. Endpoint narrows this, and Lags, to one.
+	Hides    bool `json:"hides,omitempty"`
+	Endpoint *int `json:"endpoint,omitempty"`
 	// Forbids means that the policy in force forbade the load's calls meanwhile, on ChainID or on every chain.
 	Forbids bool `json:"forbids,omitempty"`
 	// Skew is how far it moved a node's clock.
@@ -130,6 +134,8 @@ type run struct {
 	Faults []Fault            `json:"faults"`
 	Sweeps map[string][]sweep `json:"sweeps"`
 	Terms  []term             `json:"terms,omitempty"`
+	// Loss is zero if the stores lost nothing, or did so before the record began.
+	Loss Loss `json:"loss,omitzero"`
 	// Lanes are those whose journals were collected, at CollectedAt.
 	Lanes       []Lane `json:"lanes"`
 	CollectedAt int64  `json:"collected_at"`

@@ -28,7 +28,7 @@ func (j *judge) claimSlots(s *story) {
 		if s.last == nil && !v.Void || s.last != nil && !holds(*s.last) && !slices.ContainsFunc(s.last.Tries, holds) {
 			j.violate(secondSlot, s.key, "it holds %s, which is none of its tries", v.slot())
 		}
-		j.claims[v.lane()] = append(j.claims[v.lane()], claim{s.key, v.Nonce, v.Attempts, s.isProbe(), v.Members, v.Unshared, v.UpdateFee, v.State.ended()})
+		j.claims[v.lane()] = append(j.claims[v.lane()], claim{s.key, v.Nonce, v.Attempts, j.isProbe(s), v.Members, v.Unshared, v.UpdateFee, v.State.ended()})
 	}
 }
 
@@ -39,7 +39,7 @@ func (j *judge) checkSlot(s *story, facts *Order) bool {
 	inJournal := slices.ContainsFunc(s.slots, func(e *entry) bool {
 		return e.View.slot() == s.last.slot() && samePrefix(e.View.Attempts, s.last.Attempts)
 	})
-	if !inJournal && !s.isMember() || !s.inLane() { // checkCarriers looks for a member there.
+	if !inJournal && !s.isMember() && !j.ofLostHistory || !s.inLane() { // checkCarriers looks for a member there.
 		j.violate(journalChanged, s.key, "it shows %s, which is not in that lane's journal", s.last.slot())
 		return false
 	}
@@ -119,20 +119,6 @@ func (j *judge) checkFee(s *story, paid uint64) {
 
 // staleLimit is how long after the next block was made a signature may still rest on a block.
 func (e *evidence) staleLimit(f *chainFacts) int64 { return int64(f.MaxHeadAge + e.Setup.MaxCheckAge) }
-
-// servingTime is how long a prompt endpoint may take to serve a block that it has made, on a busy machine.
-const servingTime = 500 * time.Millisecond
-
-// checkLimit is staleLimit for an order's own check between two times. That begins on the newest block that endpoints serve, if it reads any.
-func (e *evidence) checkLimit(s *story, from, until int64) int64 {
-	reads := s.spec.Simulate || len(s.spec.Preconditions) > 0
-	if !e.Setup.Prompt || !reads || slices.ContainsFunc(e.Faults, func(f Fault) bool {
-		return f.Lags && f.strikes(s.chain.ID) && f.Start.UnixNano() <= until && from <= f.End.UnixNano()+e.staleLimit(s.chain)
-	}) {
-		return e.staleLimit(s.chain)
-	}
-	return int64(e.Setup.MaxCheckAge + servingTime)
-}
 
 // checkSignature checks that a money-moving attempt followed a fresh check that really passed.
 func (j *judge) checkSignature(s *story, a attempt) {

@@ -38,6 +38,8 @@ type story struct {
 	whole *story
 	// prerequisite is the order that spec.After names, or nil if the cluster never showed that key.
 	prerequisite *story
+	// lost is the key's story in a history that the stores have lost, if they have.
+	lost *story
 }
 
 func (s *story) signed() bool { return s.last != nil && len(s.last.Attempts) > 0 }
@@ -57,6 +59,14 @@ func (j *judge) checkShard(from *shard) error {
 		}
 		s.add(e)
 	})
+	if j.Loss.At != 0 {
+		j.checkLostHistory(stories)
+	}
+	j.checkStories(stories)
+	return err
+}
+
+func (j *judge) checkStories(stories map[string]*story) {
 	tags := map[string][]*story{}
 	for _, key := range slices.Sorted(maps.Keys(stories)) {
 		s := stories[key]
@@ -74,7 +84,6 @@ func (j *judge) checkShard(from *shard) error {
 	for _, tag := range tags {
 		j.checkTag(tag)
 	}
-	return err
 }
 
 func (s *story) add(e *entry) {
@@ -100,7 +109,7 @@ func (j *judge) piece(s *story) {
 		if e.View == nil {
 			continue
 		}
-		if e.Kind != streamed && (s.last == nil || !s.last.State.ended() && !e.View.precedes(s.last) || e.View.State.ended()) {
+		if e.Kind != streamed && (s.last == nil || !s.last.State.ended() && !j.isOlder(e.View, s.last) || e.View.State.ended()) {
 			s.last = e.View
 		}
 		if at := e.View.ChangedAt; e.View.State.ended() {
@@ -148,7 +157,7 @@ func (j *judge) checkKey(s *story, tag []*story) {
 	if s.effects > 1 {
 		j.violate(doubleEffect, s.key, "it took effect %d times", s.effects)
 	}
-	if j.claimSlots(s); s.isProbe() || s.isCarrier() && len(s.events) == 0 {
+	if j.claimSlots(s); j.isProbe(s) || s.isCarrier() && len(s.events) == 0 {
 		return
 	}
 	j.noteDeadlines(s)
@@ -159,6 +168,7 @@ func (j *judge) checkKey(s *story, tag []*story) {
 	}
 	j.checkViews(s)
 	j.checkHistory(s)
+	j.checkOutlasted(s)
 	if j.Followed {
 		j.checkEvents(s)
 	}

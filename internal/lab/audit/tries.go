@@ -100,7 +100,7 @@ func (j *judge) checkTries(s *story, facts *Order, tag []*story) {
 		}
 		if slices.ContainsFunc(s.replies, func(e *entry) bool {
 			return e.Kind == cancelled && e.Status == http.StatusAccepted && e.View != nil && len(e.View.Tries) <= i
-		}) && j.Setup.RecoveredAt == 0 {
+		}) && (all[i+1].signed() || !j.metRecovery(try)) {
 			j.violate(ranAfterCancel, s.key, "it was cancelled during try %d, and went on", i+1)
 		}
 	}
@@ -142,9 +142,9 @@ func (j *judge) objectToVoid(try *story, tag []*story) string {
 	case try.isMember() && !own && reason == "nonce_taken" && !j.wentOnAfter(try):
 		return ""
 	case reason == "fenced" || reason == "nonce_taken":
-		return unless(j.Setup.RecoveredAt != 0, "no history was lost")
+		return unless(j.metRecovery(try), "it was open in no recovery")
 	case slices.Contains(ownCauses, reason):
-		return unless(j.Setup.RecoveredAt != 0, "that should have ended the order")
+		return unless(j.metRecovery(try), "that should have ended the order")
 	}
 	return j.objectToReason(try, tag)
 }
@@ -179,7 +179,7 @@ func (s *spec) rearms() int {
 // checkOutbids checks that no call outbid a no-op after a cancellation had been answered. checkSignature holds it to its deadline and its check.
 func (j *judge) checkOutbids(s *story) {
 	for _, e := range s.replies {
-		if e.Kind != cancelled || e.Status != http.StatusAccepted || e.View == nil || e.View.slot() != s.last.slot() || j.Setup.RecoveredAt != 0 {
+		if e.Kind != cancelled || e.Status != http.StatusAccepted || e.View == nil || e.View.slot() != s.last.slot() {
 			continue
 		}
 		since := s.last.Attempts[min(len(e.View.Attempts), len(s.last.Attempts)):]

@@ -26,6 +26,9 @@ func onChain(chainID uint64, blocks bool, format string, args ...any) audit.Faul
 func onEndpoint(chainID uint64, blocks bool, endpoint int, faults simchain.EndpointFaults) audit.Fault {
 	f := onChain(chainID, blocks, "endpoint %d %s", endpoint, describe(faults))
 	f.Suspends, f.Lags = true, faults.MayDelayBlocks()
+	if endpoint != simchain.AllEndpoints {
+		f.Endpoint = &endpoint
+	}
 	return f
 }
 
@@ -34,7 +37,14 @@ func describe(faults any) string {
 	return string(text)
 }
 
-func finality(chainID uint64) uint64 { return simchain.Default(chainID).FinalityDepth }
+func defaultFinality(chainID uint64) uint64 { return simchain.Default(chainID).FinalityDepth }
+
+func (t *trial) finality(chainID uint64) uint64 {
+	if t.Model != "" {
+		return t.configs[0].FinalityDepth
+	}
+	return defaultFinality(chainID)
+}
 
 func (d dice) sendFaults() simchain.SendFaults {
 	return pick(d, ambiguous, ambiguous,
@@ -46,10 +56,10 @@ func (d dice) winner() simchain.Winner {
 	return pick(d, simchain.WinnerPooled, simchain.WinnerFirst, simchain.WinnerLast, simchain.WinnerRandom)
 }
 
-// reorg stops short of finality.
+// reorg stops short of any scenario's finality.
 func (d dice) reorg(chainID uint64) simchain.Reorg {
 	return simchain.Reorg{
-		Depth: 1 + d.Uint64N(finality(chainID)-1), Winner: d.winner(),
+		Depth: 1 + d.Uint64N(defaultFinality(chainID)-1), Winner: d.winner(),
 		Orphans: pick(d, simchain.OrphansRemined, simchain.OrphansReordered, simchain.OrphansForgotten, simchain.OrphansMixed),
 	}
 }
@@ -98,8 +108,8 @@ func (t *trial) harmChain(d dice, chainID uint64) {
 // onlyIfYoung, it does so only for a chain too short for a reorg.
 func (t *trial) mineFinality(chainID uint64, onlyIfYoung bool) {
 	status, err := t.chains[chainID].Status(t.ctx)
-	if t.check(err) && (!onlyIfYoung || status.Head < finality(chainID)) {
-		t.check(second(t.chains[chainID].Mine(t.ctx, int(finality(chainID)))))
+	if t.check(err) && (!onlyIfYoung || status.Head < t.finality(chainID)) {
+		t.check(second(t.chains[chainID].Mine(t.ctx, int(t.finality(chainID)))))
 	}
 }
 

@@ -17,13 +17,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
-
 	"github.com/kestrel-perps/kestrel/internal/lab/audit"
 	"github.com/kestrel-perps/kestrel/internal/lab/devnet"
 	"github.com/kestrel-perps/kestrel/internal/lab/drill"
 	"github.com/kestrel-perps/kestrel/internal/lab/partition"
-	"github.com/kestrel-perps/kestrel/internal/lab/perps"
 	"github.com/kestrel-perps/kestrel/internal/node/config"
 )
 
@@ -66,22 +63,22 @@ type Result struct {
 	// Findings are what went wrong besides: a crash, a stall, or an unmet expectation of the scenario.
 	Findings []string `json:"findings"`
 	Faults   int      `json:"faults"`
-	// BeyondModel means that the scenario breaks promises on purpose, and only its findings count.
+	// BeyondModel means that the stores lose history on purpose. The audit then judges both histories.
 	BeyondModel bool `json:"beyond_model,omitempty"`
 	// Drill is how such a scenario's clients fared.
 	Drill *drill.Result `json:"drill,omitempty"`
 }
 
 // OK reports whether the run passed.
-func (r *Result) OK() bool { return len(r.Findings) == 0 && (r.BeyondModel || r.Audit.OK()) }
+func (r *Result) OK() bool { return len(r.Findings) == 0 && r.Audit.OK() }
 
 func (r *Result) String() string {
 	var b strings.Builder
 	fmt.Fprintf(&b, "%-20s%d\n", "faults", r.Faults)
-	switch {
-	case r.Drill != nil:
+	if r.Drill != nil {
 		b.WriteString(r.Drill.String())
-	case r.Audit != nil:
+	}
+	if r.Audit != nil {
 		b.WriteString(r.Audit.String())
 	}
 	for _, finding := range r.Findings {
@@ -120,7 +117,7 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	t.network, t.configs = partition.New(), chains
 	defer t.network.Close()
 	var configure func(*config.File)
-	if scenario.excused != nil && options.Short {
+	if scenario.losesHistory && options.Short {
 		configure = shortenFences
 	}
 	if scenario.patience != 0 {
@@ -135,13 +132,12 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	t.cluster, err = devnet.Start(ctx, devnet.Options{
 		Dir: options.Dir, Binary: options.Binary, Layout: options.Layout, Chains: chains,
 		Route: t.network.Route, OnExit: t.exited, Configure: configure,
-		Unguarded: []common.Address{perps.PullAddress}, // A guarded order cannot append a price.
 	})
 	if err != nil {
 		return nil, err
 	}
 	err = t.play(scenario, t.cluster.Info(), audit.Setup{MaxCheckAge: scenario.patience, Prompt: true})
-	if err == nil && scenario.excused != nil {
+	if err == nil && scenario.losesHistory {
 		return t.tradeOn(scenario)
 	}
 	t.check(t.cluster.Stop())
@@ -186,44 +182,39 @@ func (t *trial) play(scenario Scenario, info devnet.Info, setup audit.Setup) (er
 	defer t.api.Close()
 	defer t.separate.Close()
 	// A scenario that loses history breaks cursors, and has a drill for its load.
-	stopFollowing, stopLoad, patience := func() error { return nil }, func() {}, time.Duration(0)
-	if scenario.excused == nil {
+	stopFollowing, stopLoad := func() error { return nil }, func() {}
+	if !scenario.losesHistory {
 		if stopFollowing, err = t.record.Follow(t.ctx, t.apiConfig); err != nil {
 			return err
 		}
-		stopLoad, patience = t.startLoad(scenario), endLimit
+		stopLoad = t.startLoad(scenario)
 	}
 	t.leader(0) // The record learns the terms that the run begins in.
 	t.sleep(time.Second)
 	scenario.play(t)
 	t.logf("waiting for orders to end")
 	stopLoad()
-	if t.Model != "" && scenario.excused == nil {
+	if t.Model != "" && !scenario.losesHistory {
 		t.drain(scenario.everything || slices.Contains(t.tolerated, "nonce_taken"))
 	}
 
 	ctx, cancel := context.WithTimeout(t.ctx, collectLimit)
 	defer cancel()
-	t.finalizing(func() { err = t.record.Collect(ctx, t.apiConfig, patience) }) // A stop may fire at the last moment.
+	t.finalizing(func() { err = t.record.Collect(ctx, t.apiConfig, endLimit) }) // A stop may fire at the last moment.
 	t.collected = err == nil
 	t.check(errors.Join(err, stopFollowing()))
 	return errors.Join(t.record.Save(filepath.Join(t.Dir, recordDir)), t.ctx.Err())
 }
 
 func (t *trial) judge(scenario Scenario) (*Result, error) {
-	result := &Result{Faults: t.faults, BeyondModel: scenario.excused != nil, Drill: t.drilled}
+	result := &Result{Faults: t.faults, BeyondModel: scenario.losesHistory, Drill: t.drilled}
 	if t.collected {
 		var err error
 		if result.Audit, err = audit.Check(t.record); err != nil {
 			return nil, err
 		}
-		for rule, broken := range result.Audit.ByRule {
-			t.expect(broken == 0 || !result.BeyondModel || slices.Contains(scenario.excused, rule), "the rule %s was broken", rule)
-		}
-		if !result.BeyondModel {
-			t.expect(result.Audit.Verdicts[audit.Confirmed] > 0, "no order confirmed")
-			t.expect(!t.Layout.Guard || result.Audit.Carriers > 0, "no order went through the guard")
-		}
+		t.expect(result.Audit.Verdicts[audit.Confirmed] > 0, "no order confirmed")
+		t.expect(!t.Layout.Guard || result.Audit.Carriers > 0, "no order went through the guard")
 		if !result.BeyondModel && !scenario.everything {
 			t.expectNoFailures(result.Audit)
 		}

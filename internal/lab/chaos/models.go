@@ -22,16 +22,20 @@ const (
 	shortRoom = 150
 	// leastDrillRate keeps some stops resting at any moment, so that the stores have cancellations to lose.
 	leastDrillRate = 10
+	// deepestFinality is Ethereum's. A rollup's is thousands of blocks, and a run must see its orders end.
+	deepestFinality = 64
 )
 
-// modelFor returns the model chain that the options name, and fills in a rate that it can carry. Its finality is that of the
-// default chains, so that a run can see its orders end.
+// modelFor returns the model chain that the options name, and fills in a rate that it can carry.
 func (s Scenario) modelFor(options *Options) ([]simchain.Config, error) {
 	c, err := simchain.Model(options.Model)
 	if err != nil {
 		return nil, err
 	}
-	c.Seed, c.FinalityDepth = c.Seed+options.Seed, finality(c.ChainID)
+	c.Seed, c.FinalityDepth = c.Seed+options.Seed, min(max(c.FinalityDepth, defaultFinality(c.ChainID)), deepestFinality)
+	if options.Short {
+		c.FinalityDepth = defaultFinality(c.ChainID)
+	}
 	c.Market = market.Spec{Seed: options.Seed, Shape: market.Shapes[options.Seed%uint64(len(market.Shapes))]}
 	rules := c.Rules()
 	switch {
@@ -50,7 +54,7 @@ func (s Scenario) modelFor(options *Options) ([]simchain.Config, error) {
 	if s.keys != 0 {
 		perBlock = min(perBlock, laneShare*float64(s.keys*rules.PerSender))
 	}
-	if s.excused != nil {
+	if s.losesHistory {
 		least = leastDrillRate
 	}
 	options.Rate = max(least, cmp.Or(options.Rate, int(perBlock/rules.BlockTime.Seconds())))
@@ -69,7 +73,7 @@ func (t *trial) blockTime() time.Duration {
 func (t *trial) finalizing(waits func()) {
 	going, stop := context.WithCancel(t.ctx)
 	var miner sync.WaitGroup
-	if time.Duration(finality(t.chainIDs[0]))*t.blockTime() > audit.GapLimit/2 {
+	if time.Duration(t.finality(t.chainIDs[0]))*t.blockTime() > audit.GapLimit/2 {
 		miner.Go(func() {
 			for load.Sleep(going, t.blockTime()) == nil {
 				t.mineFinality(t.chainIDs[0], false)

@@ -131,7 +131,9 @@ func (t *trial) harmNetwork(d dice) {
 		[2][]string{{holder}, voters}, [2][]string{{holder}, signers}, [2][]string{{holder}, endpoints},
 		[2][]string{some(d, 2, endpoints), everyone})
 	arrow, span := pick(d, arrows...), d.span()
-	t.fault(blocking("cut %v %s %v for %s", sides[0], arrow, sides[1], span), func() {
+	cut := blocking("cut %v %s %v for %s", sides[0], arrow, sides[1], span)
+	cut.Hides = slices.Contains(endpoints, sides[0][0]) || sides[0][0] == holder && (sides[1][0] == partition.Anyone || sides[1][0] == endpoints[0])
+	t.fault(cut, func() {
 		t.partition(sides[0], arrow, sides[1])
 		t.sleep(span)
 		t.network.Heal()

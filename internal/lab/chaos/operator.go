@@ -119,7 +119,7 @@ func haltTwoLanes(t *trial) {
 // and would rightly fail the audit.
 func orphanFinalBlock(t *trial) {
 	chainID := t.chainIDs[0]
-	depth := 2 * finality(chainID)
+	depth := 2 * t.finality(chainID)
 	t.fault(onChain(chainID, true, "reorg of %d, past finality", depth), func() {
 		t.setChain(chainID, client.Draining)
 		t.finalizing(func() {
@@ -128,7 +128,7 @@ func orphanFinalBlock(t *trial) {
 		head, err := t.chains[chainID].Mine(t.ctx, int(depth))
 		t.check(err)
 		t.awaitStatus("the empty blocks are followed", func(s *client.Status) error {
-			return unless(s.Chains[0].FinalBlock >= head-finality(chainID), "only %d is final", s.Chains[0].FinalBlock)
+			return unless(s.Chains[0].FinalBlock >= head-t.finality(chainID), "only %d is final", s.Chains[0].FinalBlock)
 		})
 		t.check(t.chains[chainID].SetFaults(t.ctx, simchain.Faults{Halt: true}))
 		status, err := t.chains[chainID].Status(t.ctx)

@@ -25,16 +25,7 @@ const (
 	shortWindow = 128
 )
 
-// byLostHistory are the audit's rules that a recovery breaks, since the audit knows of no lost history, fence or
-// adoption, and does not wait for orders to end. The drill judges each key's end in their place. The rules for
-// a slot's transactions are not among them: those hold for every nonce that is first used after the recovery.
-// See tradeOn for the orders that come after it.
-var byLostHistory = []string{
-	"lost", "never_ended", "confirmed_without_effect", "untrue_reason", "end_changed", "not_linearizable",
-	"second_slot", "journal_changed", "unrequested",
-}
-
-// tradeOn judges a drill, sends new orders, and stops the cluster. Those have a record of their own, in which every rule holds.
+// tradeOn judges a drill, sends new orders, and stops the cluster. Those have a record of their own, which follows the new history's events.
 func (t *trial) tradeOn(drilled Scenario) (*Result, error) {
 	options, calm := t.Options, Scenario{play: (*trial).awaitFlow}
 	options.Dir, options.Seed = filepath.Join(t.Dir, "recovered"), t.Seed+1
@@ -103,9 +94,10 @@ func (t *trial) awaitConfirmed(more int) {
 }
 
 // loseStores lets trading go on past the backup, and kills every store with signed transactions in
-// the pools, some of them behind a gap.
-func (t *trial) loseStores(stores []string) {
+// the pools, some of them behind a gap. kept is a time whose commits the backup is known to hold, or zero.
+func (t *trial) loseStores(stores []string, kept time.Time) {
 	t.awaitConfirmed(3 * t.Rate)
+	t.check(second(t.record.ReadJournals(t.ctx, t.api)))
 	chain, signer := t.chains[t.chainIDs[0]], t.info.Addresses[0]
 	if t.Model != "" { // A backlog keeps one lane free for urgent orders, so it must be a busy one.
 		if lanes, ok := t.awaitLanes("the lanes are listed", anyLane); ok {
@@ -118,6 +110,7 @@ func (t *trial) loseStores(stores []string) {
 		return unless(lane.ChainID != t.chainIDs[0] || lane.Signer != signer || lane.NextNonce > nonce, "it has not reached %d", nonce)
 	})
 	t.check(t.cluster.Kill(stores...))
+	t.record.NoteLoss(kept, time.Now())
 	t.check(chain.Heal(t.ctx))
 }
 
@@ -135,7 +128,7 @@ func restoreFromBackup(t *trial) {
 		t.fault(blocking("lose the backup process, and later every store"), func() {
 			killBackup()
 			_ = backup.Wait() // It ends by a signal.
-			t.loseStores(stores)
+			t.loseStores(stores, time.Time{})
 			for _, name := range stores {
 				t.check(os.RemoveAll(t.dataDir(name)))
 			}
@@ -150,9 +143,10 @@ func restoreFromBackup(t *trial) {
 func rollBackStores(t *trial) {
 	stores := t.cluster.Names(devnet.RoleStore)
 	t.drill(func() {
+		kept := time.Now()
 		t.fault(blocking("take a snapshot of every disk"), func() { t.withDisks(stores, backUp) })
 		t.fault(blocking("roll every disk back"), func() {
-			t.loseStores(stores)
+			t.loseStores(stores, kept)
 			t.withDisks(stores, restore)
 		})
 	})
@@ -166,7 +160,7 @@ func recoverFromOneVoter(t *trial) {
 	t.drill(func() {
 		t.fault(blocking("lose every voter but %s, which has been down", survivor), func() {
 			t.check(t.cluster.Terminate(survivor))
-			t.loseStores(others)
+			t.loseStores(others, time.Time{})
 			t.kestrel("store", "force-recover", "--name", survivor, "--data-dir", t.dataDir(survivor), "--unsafe")
 			t.check(t.cluster.Restart(survivor))
 		})

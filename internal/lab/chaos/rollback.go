@@ -5,8 +5,8 @@ import (
 	"math"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
+	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/lab/devnet"
 )
@@ -18,6 +18,7 @@ const mixedRollback = "mixed-rollback"
 func rollBackAmidFaults(t *trial) {
 	stores := t.cluster.Names(devnet.RoleStore)
 	t.drill(func() {
+		kept := time.Now()
 		t.fault(blocking("take a snapshot of every disk"), func() { t.withDisks(stores, backUp) })
 		var playing sync.WaitGroup
 		for i, play := range []track{t.harmSigners, t.harmExecutors, t.harmNetwork} {
@@ -29,7 +30,7 @@ func rollBackAmidFaults(t *trial) {
 			forgetful, change = t.cluster.Names(devnet.RoleSigner), os.RemoveAll
 		}
 		t.fault(blocking("roll every disk back, and make %v forget", forgetful), func() {
-			t.loseStores(stores)
+			t.loseStores(stores, kept)
 			t.withDisks(forgetful, change)
 			t.withDisks(stores, restore)
 		})
@@ -48,8 +49,8 @@ func sometimesRollBack(ctx context.Context, options Options, result *Result) err
 		return err
 	}
 	result.Faults += sequel.Faults
-	for _, finding := range slices.Concat(sequel.Findings, sequel.Drill.Findings) {
-		result.Findings = append(result.Findings, mixedRollback+": "+finding)
+	if !sequel.OK() {
+		result.Findings = append(result.Findings, mixedRollback+":\n"+sequel.String())
 	}
 	return nil
 }

@@ -40,9 +40,8 @@ type Scenario struct {
 	spare bool
 	// replaces means that it needs a pool, in which one transaction can replace another.
 	replaces bool
-	// excused marks a scenario that goes beyond the fault model, and lists the only rules of the audit
-	// that may break there.
-	excused []string
+	// losesHistory marks a scenario that takes the stores back in time, and has a drill for its load.
+	losesHistory bool
 	// stores, keys, rate, chainID and model replace the defaults.
 	model              string
 	stores, keys, rate int
@@ -79,14 +78,14 @@ var Scenarios = []Scenario{
 	{Name: "woken-twin", About: "a frozen store wakes after its name was started elsewhere, and stops", play: wakeTwins},
 	{Name: "absent-voter", About: "after an outage four voters of five go on, and three on an operator's command", play: leaveVotersOut, stores: 5},
 	{Name: "store-replace", About: "a dead voter is replaced, and the new one is then needed for a quorum", play: replaceStore},
-	{Name: "force-recover", About: "a shard is rebuilt from one voter that is behind, and clients replay", play: recoverFromOneVoter, excused: byLostHistory},
-	{Name: "restore", About: "every store is destroyed and restored from a backup, and clients replay", play: restoreFromBackup, excused: byLostHistory},
-	{Name: "lost-journal", About: "every store's disk is rolled back, the stores notice, and clients replay", play: rollBackStores, excused: byLostHistory},
+	{Name: "force-recover", About: "a shard is rebuilt from one voter that is behind, and clients replay", play: recoverFromOneVoter, losesHistory: true},
+	{Name: "restore", About: "every store is destroyed and restored from a backup, and clients replay", play: restoreFromBackup, losesHistory: true},
+	{Name: "lost-journal", About: "every store's disk is rolled back, the stores notice, and clients replay", play: rollBackStores, losesHistory: true},
 	{Name: "wrong-endpoint", About: "one endpoint of three lies in each way, is named, and orders go on", play: tellEachLie, spare: true, chainID: 9001},
 	{Name: "two-endpoints", About: "one endpoint of two lies or fails in each way, orders wait under a warning, and none fails", play: waitOutEach, rate: shortRate, chainID: 9001},
 	{Name: "poor-endpoint", About: "endpoints lose sends, stall finality, suggest a wild tip or speak a dialect, and no order fails", play: serveEachPoorly, spare: true, rate: shortRate, chainID: 9001},
 	{Name: "price-source", About: "a source of appended prices fails in each way and delays only its own orders, and a signed call keeps its price", play: failEachSource, sources: true, keys: 2, rate: shortRate, chainID: 9001},
-	{Name: mixedRollback, About: "every disk is rolled back after random faults, and the executors or the signers forget", play: rollBackAmidFaults, excused: byLostHistory},
+	{Name: mixedRollback, About: "every disk is rolled back after random faults, and the executors or the signers forget", play: rollBackAmidFaults, losesHistory: true},
 	{Name: "outside-tx", About: "a stranger uses a key, which halts that lane until it is resumed", play: haltOneLane, chainID: 9001},
 	{Name: "outside-tx-twice", About: "strangers use two keys, which pauses the chain until it is resumed", play: haltTwoLanes, chainID: 9001},
 	{Name: "deep-reorg", About: "a final block is orphaned, which pauses the chain until it is resumed", play: orphanFinalBlock, chainID: 9001},

@@ -83,7 +83,9 @@ func (t *trial) connect(info devnet.Info, setup audit.Setup) (err error) {
 		if t.Model != "" {
 			config = t.configs[0]
 		}
-		setup.Chains = append(setup.Chains, audit.ChainOf(config, chain.DataDir))
+		known := audit.ChainOf(config, chain.DataDir)
+		known.Endpoints = len(chain.RPC)
+		setup.Chains = append(setup.Chains, known)
 	}
 	if t.probes, err = load.NewExchange(load.Config{Seed: t.Seed * seedsPerRun, Chains: t.chainIDs}); err != nil {
 		return err

@@ -133,7 +133,9 @@ func (r *run) wrongParts() (deck []card) {
 func (r *run) cut(role string, others []string) card {
 	return func(d dice, last func()) {
 		name, way := r.some(d, role), pick(d, "->", "<-", "<->")
-		r.fault(named("cut %s %s %s %v", role, name, way, others), func() {
+		f := named("cut %s %s %s %v", role, name, way, others)
+		f.Hides = role == devnet.RoleExecutor && (others[0] == partition.Anyone || others[0] == devnet.Endpoint(roomyChains[0], 0))
+		r.fault(f, func() {
 			for _, other := range others {
 				if way != "<-" {
 					r.network.Cut(name, other)
@@ -152,7 +154,7 @@ func (r *run) cut(role string, others []string) card {
 func (r *run) harmEndpoint(f Fault, faults simchain.EndpointFaults, last func()) {
 	endpoint := int((r.Seed + f.ChainID) % 2)
 	f.Name += fmt.Sprint(", on endpoint ", endpoint)
-	f.Lags = faults.MayDelayBlocks()
+	f.Lags, f.Endpoint = faults.MayDelayBlocks(), endpoint
 	r.fault(f, func() {
 		r.check(r.chains[f.ChainID].SetEndpointFaults(r.ctx, endpoint, faults))
 		last()

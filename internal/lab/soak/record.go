@@ -101,8 +101,9 @@ type Fault struct {
 	Nonce   uint64
 	// Forbids means that every node's policy forbade the chain's orders.
 	Forbids bool
-	// Lags means that an endpoint may have served blocks late.
-	Lags bool
+	// Lags means that Endpoint may have served blocks late, and Hides that an executor was cut from endpoints.
+	Lags, Hides bool
+	Endpoint    int
 }
 
 // upgrading names the fault that lasts while some nodes run the last release.

@@ -19,8 +19,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
-
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/lab/audit"
 	"github.com/kestrel-perps/kestrel/internal/lab/devnet"
@@ -50,7 +48,7 @@ type Options struct {
 	Rate     int
 	// Released is the last release's executable, to start on and upgrade from. It may be empty.
 	Released string
-	// Guard sends orders through a guard, but for those that append a price.
+	// Guard sends orders through a guard.
 	Guard bool
 	Log   io.Writer
 }
@@ -156,9 +154,14 @@ func judgeAndTell(record *Record, log io.Writer) error {
 
 func (r *run) runAudit() error {
 	for _, f := range r.record.Faults {
+		var endpoint *int
+		if f.Lags {
+			endpoint = &f.Endpoint
+		}
 		r.audit.NoteFault(audit.Fault{
 			Name: f.Name, Start: time.Unix(0, f.From), End: time.Unix(0, f.To), ChainID: f.ChainID, Blocking: f.Blocking, Forbids: f.Forbids, Skew: clockSlack,
-			Lags: f.Lags, Misdates: strings.HasPrefix(f.Name, skewing+leader) || strings.HasPrefix(f.Name, skewing+devnet.RoleStore),
+			Lags: f.Lags, Hides: f.Hides, Endpoint: endpoint,
+			Misdates: strings.HasPrefix(f.Name, skewing+leader) || strings.HasPrefix(f.Name, skewing+devnet.RoleStore),
 		})
 	}
 	if err := r.audit.Save(filepath.Join(r.Dir, "record")); err != nil {
@@ -196,7 +199,7 @@ func (r *run) start() (err error) {
 	}
 	r.cluster, err = devnet.Start(r.ctx, devnet.Options{
 		Dir: r.Dir, Binary: r.link(), ChainBinary: r.binary, Chains: r.configs(), Route: r.network.Route,
-		Layout: devnet.Layout{Shape: "brief", Executors: 6, Guard: r.Guard}, Unguarded: []common.Address{perps.PullAddress},
+		Layout: devnet.Layout{Shape: "brief", Executors: 6, Guard: r.Guard},
 		OnExit: func(_ string, err error) { r.check(err) },
 		Configure: func(f *config.File) {
 			for i := range roomyChains {
@@ -215,6 +218,7 @@ func (r *run) connect() (err error) {
 			return err
 		}
 		known := audit.ChainOf(c, info.Chains[i].DataDir)
+		known.Endpoints = len(c.Endpoints)
 		r.auditSetup.Chains = append(r.auditSetup.Chains, known)
 		r.record.Chains = append(r.record.Chains, Chain{known.ID, known.FinalityDepth, known.Ceiling, known.MaxHeadAge, known.Dir})
 	}
