@@ -1,6 +1,6 @@
 # Bug 83: the simulation was kinder than the world
 
-**Found** by models that read the checks against the promises. **Partly fixed.** Each leniency was added to end a false alarm, or to keep the simulation small, and hid real faults too.
+**Found** by models that read the checks against the promises. **Fixed,** within the limits at the end. Each leniency was added to end a false alarm, or to keep the simulation small, and hid real faults too.
 
 | Leniency | State |
 |---|---|
@@ -9,7 +9,7 @@
 | No random run leapt. | Fixed for the ledger with [bug 5](bug-05-restart-after-leap.md). The whole cluster leaps in the scripted cases of `leap_test.go`. |
 | It asserts no gap while faults are on, and healing restarts the 60 s. | Fixed. A gap is timed while faults are on, unless one hampers its lane, and healing restarts nothing. |
 | A reorg of a final block excuses gaps and `after` on its whole chain. Healing also shows the miners' hidden tip floor. | Fixed in part. It excuses no gap, and `after` only for the orders that it undid. The tip floor is open. |
-| It has one shard and at most four keys. It has no real disk, JSON-RPC adapter, forced recovery or drifting monotonic clock. | Open. |
+| It has one shard and at most four keys. It has no real disk, JSON-RPC adapter, forced recovery or drifting monotonic clock. | Fixed for shards and keys. The rest is left to tests on processes. |
 
 **Fix of the fourth row.** `hampers` in `hampered_test.go` says whether a lane lacks something that it needs: a majority of stores, a signer, an executor, two sound endpoints, funds, or leave to act.
 It looks at the faults that were injected, and never at whether Kestrel has noticed, so a slow election or takeover counts in full. Most random runs end their faults within 60 s,
@@ -26,8 +26,24 @@ That test has cases for this, and for a gap across a healing. The checker also a
 and in one miners take not even a no-op for five minutes. The first two are now part of the rule, and the third says so itself.
 It also raised false alarms on 12 s blocks, in 4 of some 600 seeds of `-full 1 -slow 0.4`: each reorg added its blocks to a lane's clock, so a run of 48 s had a gap of 72. The manual starts the 60 s at a reorg, and now so does the checker.
 
+**Reopened nonces** no longer have 60 s each. The clause is deleted, so a line of them is one gap like any other. `TestTheCheckerNoticesASlowLineOfReopenedNonces` takes over the open test.
+
+## Two shards
+
+This page used to say that a second shard means rewriting most of the checker, which has one log throughout. That was wrong. The checker needs no change if there are two of it.
+Each shard is a `world` with its own nodes, clients, faults and checker. They share the time, the chains and the record of the guard's tickets. So every rule holds for each shard, and a ticket that serves both is caught.
+One shard draws the same numbers as before, so its seeds keep their runs.
+
+Three things pass between shards, as they do through real executors and signers: news of outside transactions, vouches, and which keys a shard has ceded. I forgot the last, and no shard ever got a lane.
+Four faults are new: a whole shard down, an executor that fails in both, a power loss in both, and a restore of both. Seeds draw up to 16 keys, as does `TestSeedsWithManyKeys` on one shard.
+
+| Sweep | Seeds | Failed |
+|---|---|---|
+| `TestShardedSeeds` | 100 from 1, and 1,125 from 1000 | None |
+| `TestGuardedShardedSeeds` | 100 from 1 | None |
+
 ## What is left
 
-- **Not tried.** A line of reopened nonces may take over 60 s in all, which is [bug 80](bug-80-beyond-the-fault-model.md)'s long gap. `TestOpenBug83TheCheckerNoticesASlowLineOfReopenedNonces` is expected to fail.
-  After such a reorg, healing also ends the miners' tip floor.
-- **Not tried.** One shard and at most four keys. The checker has one log and one set of lanes throughout, so a second shard means rewriting most of it. Tests on processes have several shards.
+- An executor has a host in each shard, so its two halves share no endpoints' state and no quota. They can also fail apart, which real ones cannot.
+- Only the storm is told of two shards. The stories of markets and lasting faults have one.
+- After a reorg of a final block, which is beyond the fault model, healing also ends the miners' tip floor, and the run has longer to settle.

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -171,9 +170,8 @@ func TestAClientReplaysWhatOneHistoryRefusedAndAnotherSaved(t *testing.T) {
 }
 
 // Miners take one no-op of the reopened nonces every 40 s.
-func TestOpenBug83TheCheckerNoticesASlowLineOfReopenedNonces(t *testing.T) {
+func TestTheCheckerNoticesASlowLineOfReopenedNonces(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, 83)
 	w := tracedWorld(*firstSeed)
 	failure := w.play(func() {
 		w.addChain(publicPool, blockTime, 1, true)

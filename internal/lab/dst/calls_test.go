@@ -23,7 +23,7 @@ type callFaults struct {
 var verdictFaults = []fault{
 	sourceFault,
 	{"address without rights", 2, onChain(func(w *world, c *modelChain) {
-		var denied, none [maxKeys]bool
+		var denied, none [keyRoom]bool
 		denied[w.rand.IntN(w.keys)] = w.keys > 1
 		change(w, &c.denied, denied, none)
 	})},

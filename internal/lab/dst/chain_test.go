@@ -16,7 +16,9 @@ import (
 )
 
 const (
-	maxKeys        = 4
+	// maxKeys is the most keys of the usual stories, and keyRoom the most of any.
+	maxKeys, keyRoom = 4, 16
+
 	gwei           = params.GWei
 	usualBaseFee   = gwei / 10
 	usualTip       = gwei / 100
@@ -50,11 +52,11 @@ func keyOf(address common.Address) int { return int(address[0]) - 1 }
 type conditions struct {
 	price             int64
 	baseFee, gasLimit uint64
-	funds             [maxKeys]uint64
+	funds             [keyRoom]uint64
 	// withdrawn is taken from what a key has received.
-	withdrawn [maxKeys]uint64
+	withdrawn [keyRoom]uint64
 	// denied keys have no rights on the exchange.
-	denied [maxKeys]bool
+	denied [keyRoom]bool
 	// tradesOnce means that the exchange ignores all but the first trade of a transaction.
 	tradesOnce bool
 }
@@ -103,10 +105,10 @@ type block struct {
 	conditions conditions
 	market     market
 	tickets    tickets
-	nonces     [maxKeys]order.Nonce
-	spent      [maxKeys]uint64
+	nonces     [keyRoom]order.Nonce
+	spent      [keyRoom]uint64
 	// received is what each key has been sent by another.
-	received [maxKeys]uint64
+	received [keyRoom]uint64
 	receipts []*receipt
 	// bids are the crowd's transactions, in their order, and lift is how many times the lowest base fee the block costs.
 	bids []bid
@@ -198,7 +200,7 @@ type modelChain struct {
 	// finality is how many blocks make one final.
 	finality uint64
 	// standstills are the checker's.
-	standstills [maxKeys]standstill
+	standstills [keyRoom]standstill
 	// trials are the checker's too: the no-ops that have tried a lower tip in trialTerm.
 	trials    []audit.Trial
 	trialTerm uint64
@@ -223,7 +225,7 @@ type modelChain struct {
 	// favoured picks among a slot's attempts, in the order seen, ahead of the pools. It may return nil.
 	favoured func([]*transaction) *transaction
 	// delegating keys lose a nonce in the next block, and delegated ones get one transaction in flight.
-	delegating, delegated [maxKeys]bool
+	delegating, delegated [keyRoom]bool
 	// liar is the node that the deck of faults last made wrong, and liesUntil when it mends.
 	liar      *node
 	liesUntil time.Duration
@@ -270,8 +272,8 @@ func (w *world) addChain(f flavour, blockTime time.Duration, nodes int, byDepth 
 
 // calm ends every fault of the chain but a raised tip floor, which is only the market.
 func (c *modelChain) calm() {
-	c.conditions = conditions{price: c.price, baseFee: usualBaseFee, gasLimit: c.capacity, funds: [...]uint64{usualFunds, usualFunds, usualFunds, usualFunds}}
-	c.halted, c.shunned, c.favoured, c.delegated, c.callFaults = false, nil, nil, [maxKeys]bool{}, callFaults{}
+	c.conditions = conditions{price: c.price, baseFee: usualBaseFee, gasLimit: c.capacity, funds: [keyRoom]uint64(slices.Repeat([]uint64{usualFunds}, keyRoom))}
+	c.halted, c.shunned, c.favoured, c.delegated, c.callFaults = false, nil, nil, [keyRoom]bool{}, callFaults{}
 	c.suggestedTip, c.refuses = max(c.tipFloor, usualTip), nil
 	for _, n := range c.nodes {
 		n.lag, n.importTime, n.delay, n.hangs = 0, 0, 0, false
@@ -321,7 +323,9 @@ func (c *modelChain) tick() {
 		c.finalize()
 		c.publish()
 	}
-	c.w.checker.timeGaps(c, before)
+	for _, shard := range c.w.shards {
+		shard.checker.timeGaps(c, before)
+	}
 }
 
 // slowFinality is how long a transaction takes to become final, on a chain where that is a good part of a minute.
@@ -357,7 +361,7 @@ func (c *modelChain) mine(evenIfEmpty bool) {
 	}
 	if evenIfEmpty || b.GasUsed > 0 || b.nonces != c.head.nonces {
 		c.head = c.seal(b)
-		c.w.checker.mined(c, b)
+		c.auditMembers(b)
 		c.w.checker.auditTransfers(b)
 		c.w.logf("chain %d makes block %d: base fee %d, least tip %d, gas %d of %d, nonces %v", c.ID, b.Number, b.BaseFee, c.tipFloor, b.GasUsed, b.GasLimit, b.nonces[:c.w.keys])
 	}

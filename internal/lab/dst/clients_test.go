@@ -21,7 +21,6 @@ type clients struct {
 	// unanswered counts the requests that are still being retried.
 	unanswered int
 	specs      []*order.Spec
-	labels     int
 	events     []order.Event
 	// cursor is where the subscriber stands.
 	cursor uint64
@@ -146,8 +145,8 @@ func (w *world) subscribe() {
 
 // call returns a call whose label no other has, nor begins with.
 func (w *world) call(function, position byte, floor int8) order.Call {
-	w.clients.labels++
-	call := order.Call{To: exchange, Data: fmt.Appendf(callData(function, position, floor), "%d.", w.clients.labels)}
+	w.labels++
+	call := order.Call{To: exchange, Data: fmt.Appendf(callData(function, position, floor), "%d.", w.labels)}
 	if w.chance(w.plainShare) {
 		call.Data[1] = bypass
 	}
@@ -156,7 +155,7 @@ func (w *world) call(function, position byte, floor int8) order.Call {
 
 // newOrder returns a plain trade under a new key, whose tag names its position.
 func (w *world) newOrder(c *modelChain, position byte) *order.Spec {
-	spec := &order.Spec{Key: fmt.Sprintf("{p%d}%d", position, len(w.clients.specs)), ChainID: c.ID, Call: w.call(trade, position, anyPrice), Once: w.once}
+	spec := &order.Spec{Key: fmt.Sprintf("{%s}%d", w.ownTag(fmt.Sprint("p", position)), len(w.clients.specs)), ChainID: c.ID, Call: w.call(trade, position, anyPrice), Once: w.once}
 	w.clients.specs = append(w.clients.specs, spec)
 	return spec
 }

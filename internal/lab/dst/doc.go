@@ -15,6 +15,7 @@
 //
 // Each is told again of a cluster with a guard, by TestGuardedSeeds and its like. The chains run a model of that contract (guard_test.go),
 // and the checker reads every carrier's bytes (seats_test.go, members_test.go).
+// TestShardedSeeds and TestGuardedShardedSeeds tell the first of two shards, with up to 16 keys (shards_test.go).
 //
 // -seeds sets the number for the first. The second takes a tenth of it, the third a hundredth for each fault, and the fourth a twentieth.
 //

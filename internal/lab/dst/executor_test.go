@@ -32,6 +32,8 @@ type executor struct {
 	signers []*signerLink
 	chains  []*rpcClient
 	leaving bool
+	// news is the latest that its shard has for the others.
+	news *wire.OutsideNews
 
 	stamp            *wire.Stamp
 	stampAt, heardAt time.Duration
@@ -106,6 +108,7 @@ func (e *executor) beat() {
 }
 
 func (e *executor) fromLeader(m *wire.Message) {
+	e.carryNews(m)
 	switch e.heardAt = e.w.now; {
 	case m.Leader != nil:
 		clear(e.lanes)

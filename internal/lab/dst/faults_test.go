@@ -277,6 +277,9 @@ func (w *world) drawFaults() (deck []fault) {
 	if w.policy.Guard == guard {
 		kinds = slices.Concat(faults, guardFaults)
 	}
+	if len(w.shards) > 1 {
+		kinds = slices.Concat(kinds, shardFaults)
+	}
 	for _, f := range kinds {
 		if always[f.name] > 0 || w.chance(share) {
 			deck = append(deck, slices.Repeat([]fault{f}, cmp.Or(always[f.name], f.weight))...)
@@ -302,6 +305,15 @@ func (w *world) weather() {
 	if w.chance(0.02) {
 		end, w.pace = 80*time.Second, pick(w, 1, 12) // Long enough to give up on a slot, and to forget old blocks.
 	}
+	for _, shard := range w.shards {
+		shard.planWeather(deck, end)
+	}
+	w.run(end)
+	w.settle()
+}
+
+// planWeather plans one shard's trading and faults.
+func (w *world) planWeather(deck []fault, end time.Duration) {
 	repeat := func(meanGap time.Duration, act func()) {
 		var again func()
 		again = func() {
@@ -328,6 +340,4 @@ func (w *world) weather() {
 			f.strike(w)
 		}
 	})
-	w.run(end)
-	w.settle()
 }

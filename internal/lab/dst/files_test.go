@@ -43,7 +43,7 @@ var (
 	}}
 	missingChain = slip{"a chain too few", []pki.Role{pki.Store, pki.Signer}, func(c *config.Cluster) { c.Chains = c.Chains[1:] }}
 	missingKey   = slip{"a key too few", []pki.Role{pki.Store}, func(c *config.Cluster) { c.Keys = c.Keys[1:] }}
-	otherShards  = slip{"two shards", []pki.Role{pki.Signer, pki.Executor}, func(c *config.Cluster) { c.Shards = 2 }}
+	otherShards  = slip{"a shard too many", []pki.Role{pki.Signer, pki.Executor}, func(c *config.Cluster) { c.Shards++ }}
 	lowCeiling   = slip{"a low ceiling", []pki.Role{pki.Signer, pki.Executor}, func(c *config.Cluster) {
 		for i := range c.Chains {
 			c.Chains[i].Policy.Ceilings = order.Ceilings{Call: usualBaseFee / 2, Noop: usualBaseFee}
@@ -64,15 +64,17 @@ var (
 )
 
 func (w *world) writeFile(mistake func(*config.Cluster)) *file {
-	cluster := &config.Cluster{Shards: 1, Tuning: w.tuning, Signers: make([]config.Signer, w.signerCount), NamedOnly: w.namedOnly}
+	cluster := &config.Cluster{Shards: len(w.shards), Tuning: w.tuning, Signers: make([]config.Signer, w.signerCount), NamedOnly: w.namedOnly}
 	for _, c := range w.chains {
 		cluster.Chains = append(cluster.Chains, config.Chain{Profile: c.Profile, Policy: w.policy, Relays: make([]string, len(c.relays))})
 	}
 	for key := range w.keys {
-		cluster.Keys = append(cluster.Keys, config.Key{Address: keyAddress(key)})
+		cluster.Keys = append(cluster.Keys, config.Key{Address: keyAddress(key), Shard: w.ownerOf(keyAddress(key)).shard})
 	}
 	mistake(cluster)
-	return &file{cluster, cluster.Describe()}
+	told := cluster.Describe()
+	told.Placement.Shard = w.shard
+	return &file{cluster, told}
 }
 
 func (h *host) isOdd() bool { return h.w.files.oddHost == h }

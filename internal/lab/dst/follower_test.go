@@ -155,6 +155,9 @@ func fetchDear[T, R any](f *follower, ballot *endpoint.Ballot[T, R], calls int, 
 func (f *follower) Sole() bool { return len(f.chain.nodes) == 1 }
 
 func (f *follower) Headers(from uint64, last order.BlockRef) []chain.Head {
+	if len(f.w.shards) > 1 {
+		return nil
+	}
 	headers := f.set.Headers(from, last)
 	f.w.counts["offers of blocks to skip"] += min(len(headers), 1)
 	return headers
@@ -202,10 +205,16 @@ func (f *follower) blocks(from uint64, count int, signers map[common.Address]boo
 		return endpoint.Counted{}, errNoAnswer
 	}
 	last := min(from+uint64(min(count, f.set.MostBlocks(head.Number-from)))-1, head.Number)
+	others := f.w.othersKeys()
+	for signer := range signers {
+		if _, another := others[signer]; another {
+			others = nil
+		}
+	}
 	ballot := f.set.Blocks(from, last, strict, f.clock())
 	return fetchDear(f, ballot, receiptsCalls*int(last+1-from), func(n *node, _ *endpoint.Try) func() ([]endpoint.Block, bool) {
 		var list []endpoint.Block
-		for _, b := range n.blocks(from, last, signers) {
+		for _, b := range n.blocks(from, last, signers, others) {
 			b.Load = n.falseLoad(b.Load)
 			list = append(list, endpoint.Block{Block: b})
 		}

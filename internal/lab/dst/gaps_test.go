@@ -44,12 +44,15 @@ func (k *checker) callCeiling(id order.LaneID) uint64 {
 func (k *checker) timeGaps(c *modelChain, before *block) {
 	for key := range k.w.keys {
 		id, clock := c.laneOf(key), &c.standstills[key]
+		if k.w.ownerOf(id.Signer) != k.w {
+			continue
+		}
 		// Slots that are only cleared by no-ops are one gap, however many they are.
 		moved, cleared := c.head.nonces[key] > before.nonces[key], false
 		for _, mined := range c.head.receipts {
 			switch o := k.at(order.Slot{Lane: id, Nonce: mined.nonce}); {
 			case c.head == before || mined.from != id.Signer:
-			case !mined.noop(), o != nil && c.undid(o): // Each nonce that a reorg of a final block has reopened has 60 s of its own.
+			case !mined.noop():
 				clock.healthyAt = clock.total
 			case o != nil && k.endsAnOutage(clock.spurned, mined.transaction):
 				clock.healthyAt, cleared = clock.total, true

@@ -75,7 +75,7 @@ type served struct {
 // isKeeper says of a key that is denied its rights that the guard's owner has taken it off the list.
 func (b *block) isKeeper(a common.Address) bool {
 	key := keyOf(a)
-	return key >= 0 && key < maxKeys && a == keyAddress(key) && !b.conditions.denied[key]
+	return key >= 0 && key < keyRoom && a == keyAddress(key) && !b.conditions.denied[key]
 }
 
 // denies reports whether the exchange refuses a caller.

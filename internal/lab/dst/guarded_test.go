@@ -87,7 +87,7 @@ func TestGuardedOrders(t *testing.T) {
 		w.confirms(thrifty, other)
 	})
 	throughGuard(t, "are not sent by a key that is no keeper", func(w *world, c *modelChain) {
-		c.denied = [maxKeys]bool{true, true, false}
+		c.denied = [keyRoom]bool{true, true, false}
 		w.run(time.Second)
 		w.confirms(w.flow(c, 20, 3*time.Second)...)
 		require(c.head.spent[0]+c.head.spent[1] == 0, "they have paid for a carrier")

@@ -23,7 +23,11 @@ type notes struct {
 func (h *host) wall() order.Time { return h.w.wall().Add(h.skew) }
 
 // report is what a process says of itself.
-func (p *process) report() *wire.Report { return &wire.Report{Wall: p.wall(), Config: &p.file().told} }
+func (p *process) report() *wire.Report {
+	told := p.file().told
+	told.Ceded = p.ceded()
+	return &wire.Report{Wall: p.wall(), Config: &told}
+}
 
 func (s *store) clock() dispatch.Clock {
 	now := dispatch.Clock{Monotonic: s.monotonic()}

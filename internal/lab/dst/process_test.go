@@ -142,6 +142,8 @@ type process struct {
 	dead, paused bool
 	backlog      []func()
 	ends         []*end
+	// standing is what a signer has last heard of its shard.
+	standing *wire.Standing
 	// accept takes a new connection, and died is told of the process's end.
 	accept func(*end)
 	died   func()

@@ -39,7 +39,7 @@ var relayOutages = []relayState{relayIsDown, relayHangs, relayErrs}
 func (c *modelChain) addRelays() {
 	for range c.w.relayCount {
 		r := &relay{node: &node{chain: c, ghosts: map[*transaction]bool{}, pool: c.nodes[0].pool}}
-		for key := 0; key < maxKeys && !c.sequencer; key++ {
+		for key := 0; key < keyRoom && !c.sequencer; key++ {
 			r.pool[key] = map[order.Nonce]*transaction{}
 		}
 		c.relays = append(c.relays, r)
@@ -52,7 +52,7 @@ func (r *relay) become(state relayState) {
 	if state == relayIsDown {
 		r.lie = silence
 	}
-	for key := 0; key < maxKeys && state != relayWorks && !r.chain.sequencer; key++ {
+	for key := 0; key < keyRoom && state != relayWorks && !r.chain.sequencer; key++ {
 		clear(r.pool[key])
 	}
 }

@@ -32,7 +32,7 @@ type node struct {
 	delay, pushedAt time.Duration
 	// hangs means that it answers nothing, and refuses nothing either.
 	hangs bool
-	pool  [maxKeys]map[order.Nonce]*transaction
+	pool  [keyRoom]map[order.Nonce]*transaction
 	// ghosts were dropped, and are "already known" for ever.
 	ghosts map[*transaction]bool
 	lie    lie
@@ -158,7 +158,7 @@ func (c *modelChain) decode(raw []byte) *transaction {
 			list: decoded.AccessList(),
 		}
 		c.see(signed.tx)
-		c.w.checker.broadcast(c, signed)
+		c.w.ownerOf(signed.signer).checker.broadcast(c, signed)
 	}
 	c.w.counts["sends"]++
 	signed.tx.sent = c.w.now
@@ -244,9 +244,9 @@ func fingerprint(b *block, q *chain.Query, shown func(order.Nonce) order.Nonce) 
 }
 
 // blocks returns those that the node has from one number to another.
-func (n *node) blocks(from, last uint64, signers map[common.Address]bool) (blocks []wire.Block) {
+func (n *node) blocks(from, last uint64, signers map[common.Address]bool, others map[common.Address]int) (blocks []wire.Block) {
 	for b := n.head.ancestor(last); b != nil && b.Number >= from; b = b.parent {
-		out := wire.Block{Ref: b.BlockRef, Parent: b.Parent, Load: b.load(signers)}
+		out := wire.Block{Ref: b.BlockRef, Parent: b.Parent, Load: b.load(signers, others)}
 		for _, r := range b.receipts {
 			if signers[r.from] {
 				out.Receipts = append(out.Receipts, wire.Receipt{Signer: r.from, Hash: r.hash, Reverted: r.reverted, GasUsed: r.gas, Fee: uint256.Int{r.fee}, Members: r.members(), Updates: r.updatesMade()})
@@ -260,7 +260,7 @@ func (n *node) blocks(from, last uint64, signers map[common.Address]bool) (block
 }
 
 // load is what a follower of the keys measures in the block.
-func (b *block) load(signers map[common.Address]bool) *wire.Load {
+func (b *block) load(signers map[common.Address]bool, others map[common.Address]int) *wire.Load {
 	var payments []chain.Payment
 	for _, r := range b.receipts {
 		payments = append(payments, chain.Payment{From: r.from, Gas: r.gas, Price: b.BaseFee + b.tip(r.transaction)})
@@ -268,5 +268,5 @@ func (b *block) load(signers map[common.Address]bool) *wire.Load {
 	for _, outside := range b.bids {
 		payments = append(payments, chain.Payment{Gas: outside.gas, Price: b.BaseFee + outside.tip})
 	}
-	return chain.LoadOf(b.Head, payments, signers, nil)
+	return chain.LoadOf(b.Head, payments, signers, others)
 }

@@ -174,9 +174,10 @@ func (k *checker) auditNoSeatLeft(r *record, seats []*seat, deed string) {
 // unknownYet reports whether the stores have lost a seat, and not yet recovered. Until then only its effects are judged.
 func (k *checker) unknownYet(s *seat) bool { return k.lost[s.carrier.original] && k.doubting() }
 
-// mined holds each member that a block of any branch has run to the terms of its order.
-func (k *checker) mined(c *modelChain, b *block) {
+// auditMembers holds each member that a block of any branch has run to the terms of its order.
+func (c *modelChain) auditMembers(b *block) {
 	for _, mined := range b.receipts {
+		k := c.w.ownerOf(mined.from).checker
 		for place, s := range mined.served {
 			k.w.counts["members mined: "+s.Outcome.String()]++
 			if s.Outcome != carried.Succeeded {

@@ -60,7 +60,7 @@ func TestHealingEndsANodesLag(t *testing.T) {
 }
 
 func (w *world) settle() {
-	w.heal()
+	inEveryShard((*world).heal)(w)
 	w.recover(w.reopenedDelay())
 }
 
@@ -68,13 +68,17 @@ func (w *world) settle() {
 // quarter of a block's target, and each that takes turns with others may have to wait for a final block.
 // The limit on gaps is never lengthened.
 func (w *world) drainTime() (most time.Duration) {
+	var records []*record
+	for _, shard := range w.shards {
+		records = append(records, shard.checker.records...)
+	}
 	for _, c := range w.chains {
 		if most += c.slowFinality(); c.crowd == nil {
 			continue
 		}
 		// A lifted fee falls by an eighth a block at best, and a recovery waits for finality twice.
 		blocks := 3*float64(c.finality) + 2*feeDenominator*math.Log(c.head.lift)
-		for _, r := range w.checker.records {
+		for _, r := range records {
 			if slices.ContainsFunc(r.sent, func(spec *order.Spec) bool { return spec.ChainID == c.ID }) && (r.order() == nil || !r.order().Ended()) {
 				blocks += max(float64(8*tradeGas)/float64(c.capacity), 2/float64(w.inFlight))
 				if spec := r.sent[len(r.sent)-1]; spec.Exclusive || spec.OCO != "" || spec.Rearm > 0 || spec.After != "" {
@@ -90,23 +94,28 @@ func (w *world) drainTime() (most time.Duration) {
 // recover requires every order to end in time, and audits the result. A run that is late goes on for a while, so that
 // it is audited too, and so that its failure says whether it was only slow.
 func (w *world) recover(grace time.Duration) {
-	k, healed, limit := w.checker, w.now, recoveryLimit+grace+w.drainTime()
+	healed, limit := w.now, recoveryLimit+grace+w.drainTime()
 	const overtime = 5 * time.Minute
 	late := ""
-	for !w.recovered() {
+	for slices.ContainsFunc(w.shards, func(shard *world) bool { return !shard.recovered() }) {
 		if w.now-healed >= limit && late == "" {
 			late = w.describe()
 		}
 		require(w.now-healed < limit+overtime, "stuck: no recovery within %s of healing:%s", limit+overtime, lazy(w.describe))
-		w.operate()
+		inEveryShard((*world).operate)(w)
 		w.run(250 * time.Millisecond)
 	}
 	w.recovery = w.now - healed
-	k.auditEffects()
-	k.auditCarriages()
-	k.auditEvents()
-	k.auditReplicas()
-	require(late == "", "slow: the recovery took %s, after %d rollbacks, and its limit is %s. It then stood at:%s", w.recovery, k.rollbacks, limit, late)
+	rollbacks := 0
+	for _, shard := range w.shards {
+		k := shard.checker
+		k.auditEffects()
+		k.auditCarriages()
+		k.auditEvents()
+		k.auditReplicas()
+		rollbacks += k.rollbacks
+	}
+	require(late == "", "slow: the recovery took %s, after %d rollbacks, and its limit is %s. It then stood at:%s", w.recovery, rollbacks, limit, late)
 }
 
 type lazy func() string
@@ -117,7 +126,8 @@ func (l lazy) String() string { return l() }
 // rightly rest on. A trigger that is true must fire by itself.
 func (w *world) operate() {
 	for _, c := range w.chains {
-		for _, id := range append(slices.Clone(w.lanes[c.index*w.keys:][:w.keys]), order.LaneID{ChainID: c.ID}) {
+		lanes := slices.DeleteFunc(slices.Clone(w.lanes), func(id order.LaneID) bool { return id.ChainID != c.ID })
+		for _, id := range append(lanes, order.LaneID{ChainID: c.ID}) {
 			if lane := w.checker.lane(id); lane.Halt != "" && !w.haltsAreFalse() || max(lane.mode, lane.Mode) != order.Active || lane.Ceilings != (order.Ceilings{}) {
 				w.configure(wire.Configure{Lane: id, Mode: order.Active, CallCeiling: new(uint64), NoopCeiling: new(uint64), Version: new(lane.SettingsVersion)})
 			}
@@ -164,7 +174,15 @@ func (w *world) recovered() bool {
 
 func (w *world) describe() string {
 	var text strings.Builder
-	fmt.Fprintf(&text, "\n%d requests unanswered, %d of %d events read", w.clients.unanswered, len(w.clients.events), w.checker.events)
+	for _, shard := range w.shards {
+		text.WriteString(shard.describeShard())
+	}
+	return text.String()
+}
+
+func (w *world) describeShard() string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "\nshard %d: %d requests unanswered, %d of %d events read", w.shard, w.clients.unanswered, len(w.clients.events), w.checker.events)
 	for _, s := range w.stores {
 		status := s.running.core.Status()
 		status.Members = nil

@@ -73,6 +73,9 @@ type signerProcess struct {
 func bootSigner(p *process) {
 	s := &signerProcess{process: p}
 	s.store = newLeaderLink(p, func(m *wire.Message) {
+		if m.Standing != nil {
+			p.standing = m.Standing
+		}
 		if m.Payments != nil {
 			s.answerPayments(m.Payments)
 		}
@@ -92,7 +95,7 @@ func bootSigner(p *process) {
 func (s *signerProcess) tellReach(e *end) {
 	reach := new(wire.Reach)
 	if s.store.leader != nil {
-		reach.Shards = []int{0}
+		reach.Shards = []int{s.w.shard}
 	}
 	e.Send(&wire.Message{Reach: reach})
 }

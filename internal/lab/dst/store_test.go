@@ -107,7 +107,7 @@ func (s *store) crash() {
 func (s *store) load() {
 	var err error
 	s.disk = s.machine.flushed.clone()
-	s.ledger, err = ledger.Open(s.disk, 0, 1)
+	s.ledger, err = ledger.Open(s.disk, s.w.shard, len(s.w.shards))
 	must.Succeed(err)
 }
 
@@ -324,7 +324,7 @@ func (s *store) Lead(term uint64) {
 	w := s.w
 	w.logf("%s leads term %d", s.Name, term)
 	w.counts["terms"]++
-	cfg := dispatch.Config{Name: s.Name, Cold: s.warmFrom == 0, Witnesses: s.witnesses, Shards: 1, Lanes: w.lanes, Tuning: w.tuning, Chains: map[uint64]chain.Profile{}}
+	cfg := dispatch.Config{Name: s.Name, Cold: s.warmFrom == 0, Witnesses: s.witnesses, Shard: w.shard, Shards: len(w.shards), Lanes: w.lanes, Tuning: w.tuning, Chains: map[uint64]chain.Profile{}}
 	for _, c := range w.chains {
 		cfg.Chains[c.ID] = c.Profile
 	}

@@ -48,7 +48,7 @@ func (s *signerProcess) answerPayments(told *wire.Payments) {
 // paysKey reports whether it is a transfer from one of Kestrel's keys to another.
 func (tx *transaction) paysKey() bool {
 	key := keyOf(tx.call.To)
-	return key >= 0 && key < maxKeys && tx.call.To == keyAddress(key) && tx.call.To != tx.from && len(tx.call.Data) == 0
+	return key >= 0 && key < keyRoom && tx.call.To == keyAddress(key) && tx.call.To != tx.from && len(tx.call.Data) == 0
 }
 
 // original returns the transfer that a person has sped up, or else tx itself. Two top-ups can make the same call, so only its slot tells.

@@ -56,7 +56,7 @@ func TestAnAddressWithoutRightsIsPassedOverAndNamed(t *testing.T) {
 				return warning.Kind == wire.AddressLacksRights && strings.Contains(warning.Detail, keyAddress(key).Hex())
 			})
 		}
-		c.denied = [maxKeys]bool{true, true, false}
+		c.denied = [keyRoom]bool{true, true, false}
 		w.run(time.Second)
 		w.confirms(w.flow(c, 20, 3*time.Second)...)
 		require(named(0) && named(1) && !named(2), "the warnings are %v", w.leader().running.leader.Warnings())
@@ -70,7 +70,7 @@ func TestAnAddressWithoutRightsIsPassedOverAndNamed(t *testing.T) {
 		w.submit(hopeless)
 		w.fails(order.SimulationReverted, hopeless)
 
-		c.denied = [maxKeys]bool{}
+		c.denied = [keyRoom]bool{}
 		w.flow(c, 2, 15*time.Second)
 		require(!named(0) && !named(1), "the warnings outlive their cause")
 	}, threeKeys)

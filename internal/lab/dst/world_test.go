@@ -51,8 +51,38 @@ type shape struct {
 	gossip bool
 }
 
-// world is one run. All its randomness comes from rand.
+// universe is what the shards of one run share. All its randomness comes from rand.
+type universe struct {
+	seed    uint64
+	rand    *rand.Rand
+	rates   rates
+	now     time.Duration
+	agenda  agenda
+	planned uint64
+	trace   io.Writer
+
+	shards     []*world
+	chains     []*modelChain
+	signatures []*signature
+	coroutines []func()
+	counts     map[string]int
+	// labels counts the calls that have been made up.
+	labels int
+
+	// healed means that no fault is to come, and that the promises of progress hold. They have since healedAt.
+	healed   bool
+	healedAt time.Duration
+	// beyondRemedy means that a script has miners take no transaction at all, so that nothing could fill a gap.
+	beyondRemedy bool
+	// pace stretches outages and the orders' times, to suit slow blocks.
+	pace int
+}
+
+// world is one shard, and in most runs the only one. See shards_test.go.
 type world struct {
+	*universe
+	shard int
+
 	// treasury is nil in a world without one.
 	treasury *treasuryModel
 	// namedOnly are the keys that are kept for the orders which name them.
@@ -70,14 +100,6 @@ type world struct {
 	// confirmations make a block final, unless its chain is given another number.
 	confirmations uint64
 
-	seed    uint64
-	rand    *rand.Rand
-	rates   rates
-	now     time.Duration
-	agenda  agenda
-	planned uint64
-	trace   io.Writer
-
 	// formerHosts are the machines of stores whose names have been started elsewhere.
 	formerHosts []*host
 	// partSizes are taken in turn by a chain's followers, so that one cuts a block otherwise than the last.
@@ -92,26 +114,15 @@ type world struct {
 	stores    []*storeHost
 	signers   []*host
 	executors []*executorHost
-	chains    []*modelChain
 	lanes     []order.LaneID
 
-	ends       []*end
-	ambushes   map[step]func(*host)
-	snapshots  map[string]disk
-	signatures []*signature
-	coroutines []func()
+	ends      []*end
+	ambushes  map[step]func(*host)
+	snapshots map[string]disk
 
 	clients clients
 	checker *checker
 	files   files
-	counts  map[string]int
-	// healed means that no fault is to come, and that the promises of progress hold. They have since healedAt.
-	healed   bool
-	healedAt time.Duration
-	// beyondRemedy means that a script has miners take no transaction at all, so that nothing could fill a gap.
-	beyondRemedy bool
-	// pace stretches outages and the orders' times, to suit slow blocks.
-	pace int
 	// timeError is the most by which a majority of the stores' clocks may have been wrong.
 	timeError time.Duration
 	// recovery is how long settle took.
@@ -120,16 +131,17 @@ type world struct {
 
 func newWorld(seed uint64) *world {
 	w := &world{
-		shape: shape{storeCount: 3, signerCount: 2, executorCount: 2, keys: 1, inFlight: 5000, savePeriod: time.Second},
-		rand:  rand.New(rand.NewPCG(seed, 0)), afterIncluded: seed%2 == 1, rates: calmRates, pace: 1, tuning: config.DefaultTuning(), partSizes: []int{1, 2, 3, follow.PartSize},
-		ambushes: map[step]func(*host){}, snapshots: map[string]disk{}, counts: map[string]int{}, seed: seed, confirmations: finalityBlocks,
+		shape:         shape{storeCount: 3, signerCount: 2, executorCount: 2, keys: 1, inFlight: 5000, savePeriod: time.Second},
+		universe:      &universe{seed: seed, rand: rand.New(rand.NewPCG(seed, 0)), rates: calmRates, pace: 1, counts: map[string]int{}},
+		afterIncluded: seed%2 == 1, tuning: config.DefaultTuning(), partSizes: []int{1, 2, 3, follow.PartSize},
+		ambushes: map[step]func(*host){}, snapshots: map[string]disk{}, confirmations: finalityBlocks,
 	}
 	allow := policy.Allow{To: exchange, MaxValue: uint256.Int{params.Ether}}
 	w.policy = policy.Rules{Allow: []policy.Allow{allow}, Ceilings: order.Ceilings{Call: 50 * gwei, Noop: 100 * gwei}, MaxGas: params.MaxTxGas, Updates: updates}
 	w.signerPolicy = w.policy
 	w.signerPolicy.Allow = []policy.Allow{allow}
 	w.allowTrades()
-	w.checker = newChecker(w)
+	w.checker, w.shards = newChecker(w), []*world{w}
 	return w
 }
 
@@ -189,6 +201,9 @@ func pick[T any](w *world, among ...T) T { return among[w.rand.IntN(len(among))]
 
 func (w *world) logf(format string, args ...any) {
 	if w.trace != nil {
+		if w.shard > 0 {
+			format = fmt.Sprintf("[shard %d] %s", w.shard, format)
+		}
 		_, _ = fmt.Fprintf(w.trace, "%9.4f %s\n", w.now.Seconds(), fmt.Sprintf(format, args...))
 	}
 }
