@@ -27,6 +27,7 @@ A limit that has fallen to under a third grows back twice as fast. At the pace o
 **The time to drain** averaged over 8 s, and so remembered the seconds spent finding the limits. With a memory of a fifth of the backlog's age, the promise at 8 s was right, but the one at 20 s was up to 1.7 times too long.
 The memory is now 1.5 s at first, and grows from the eighth second on. Over 24 seeds the two promises were 0.88 to 1.44 and 0.74 to 1.26 times the time taken.
 I took that for a fix, but after other changes one seed of eight gave 1.70. So short a memory holds only a few batches. `TestOpenBug167` plays seeds until it finds one.
+At a later count, the first promise was 0.78 to 1.37 times the time taken in all 200 seeds. Only seed 147 failed, by its second promise, at 1.53. That search outlasted the test's three minutes, so it now runs only with `KNOWN_BUGS=fail`.
 
 ## What did not work
 

@@ -6,7 +6,7 @@
 |---|---|
 | CI did not run the last release. | Fixed. `.ci/run` builds it, and upgrades from it. |
 | CI plays only two scenarios on a model chain, both on Base's. | Open. On 12 s blocks each takes minutes. |
-| Scenarios on model chains are eased: finality is 8 blocks and is mined ahead, rates are cut, and the lies `final` and `omit` need no warning. | Open. |
+| Scenarios on model chains are eased: finality is 8 blocks and is mined ahead, rates are cut, and the lies `final` and `omit` need no warning. | Open. A full run now has the model's finality, from 8 blocks up to Ethereum's 64. |
 | `paused-signer` failed on Ethereum's model with seed 1168817051, and `poor-endpoint` with seed 437662517. | Both pass in full with those seeds at e28200c, once each. Neither failure was traced, so that does not show that its cause is gone. With both endpoints a block behind their sockets, a recovery still took 72 s, and the longest that a ready order waited in that run was 89 s. |
 | The simulation's seed 3641729 made an orphan final, and 7 of 6,000 seeds failed with `-full 1 -slow 0.4`. | None was traced, and those seeds draw other runs on today's code. New seeds were swept, as below. |
 
@@ -73,9 +73,9 @@ The three early no-ops pass with both, and their stories first differ at that no
 
 The last three gaps are of the kind that [bug 47](bug-47-gaps-without-a-bound.md#seven-slow-recoveries) describes: waits that are each allowed follow one another. They break the promise of 60 s all the same.
 
-More scenarios on model chains in CI, and their real finality, were **not tried**.
+More scenarios on model chains in CI, and a rollup's real finality, were **not tried**.
 
-**Tests.** Each of these seeds has a test of its own, such as `TestOpenBug87Seed33606Passes`, but for 12001593 and 42002033, which take longer. `TestOpenBug87AScenarioKeepsTheFinalityOfItsModelChain` shows the easing: 8 blocks, where Ethereum's model has 64.
+**Tests.** Each of these seeds has a test of its own, such as `TestOpenBug87Seed33606Passes`, but for 12001593 and 42002033, which take longer. `TestOpenBug87AScenarioKeepsTheFinalityOfItsModelChain` shows the easing: 64 blocks, where Base's model has 6,000.
 
 ## With one clock
 

@@ -8,7 +8,7 @@ import (
 )
 
 func TestOpenBug167TheFirstTimeToDrainIsWithinAHalf(t *testing.T) {
-	knownbug.Expect(t, 167)
+	knownbug.Rare(t, 167)
 	onFirstSeeds(t, 200, func(t *testing.T) { drainBehindQuotas(t, 1.5) })
 }
 

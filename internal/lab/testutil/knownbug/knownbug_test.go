@@ -16,6 +16,10 @@ func TestOpenBug00Sample(t *testing.T) {
 	if os.Getenv(outcome) == "" {
 		t.Skip("it runs only as a sample")
 	}
+	if os.Getenv(outcome) == "rare" {
+		knownbug.Rare(t, 0)
+		t.Fatal("the wrong outcome")
+	}
 	knownbug.Expect(t, 0)
 	switch os.Getenv(outcome) {
 	case "fail":
@@ -34,6 +38,8 @@ func TestAnOpenBugsTestFailsOnlyIfItPassesOrIsAskedTo(t *testing.T) {
 	}{
 		{"fail", "", "the wrong outcome", false},
 		{"panic", "", "failed as expected", false},
+		{"rare", "", "searches for it", false},
+		{"rare", "fail", "the wrong outcome", true},
 		{"skip", "", "cannot run here", false},
 		{"pass", "", "the test of bug 0 passes", true},
 		{"pass", "fail", "PASS", false},
