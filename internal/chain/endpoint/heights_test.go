@@ -5,17 +5,40 @@ import (
 	"testing"
 )
 
-// heightsRig has so many endpoints, which have just given their heads.
-func heightsRig(t *testing.T, count int) *rig {
+// heightsRig has so many endpoints, which have given their heads and heights after each of some blocks.
+func heightsRig(t *testing.T, count, blocks int) *rig {
 	var nodes []*node
 	for range count {
 		nodes = append(nodes, &node{trip: 10 * ms})
 	}
 	r := newRig(t, nodes...)
-	r.nextBlock()
-	r.pass(50 * ms)
-	r.served()
+	for range blocks {
+		r.nextBlock()
+		r.pass(50 * ms)
+		r.served()
+		heights := r.Heights(maxAge, r.now)
+		for _, e := range r.all {
+			heights.Ask(e)
+			heights.Take(e, r.head.Number, r.now)
+		}
+	}
 	return r
+}
+
+func TestHeightsCountOnlyOnceTheyHaveKeptUpWithSomeBlocks(t *testing.T) {
+	for blocks := 1; blocks <= heightProofs; blocks++ {
+		r := heightsRig(t, 2, blocks)
+		for range 2 * heightProofs { // A cache would give these too.
+			heights := r.Heights(maxAge, r.now)
+			for _, e := range r.all {
+				heights.Ask(e)
+				heights.Take(e, r.head.Number, r.now)
+			}
+			if _, settled := heights.Served(r.now); settled != (blocks == heightProofs) || heights.OnTrial == settled {
+				t.Fatalf("after %d blocks, settled is %t and on trial %t", blocks, settled, heights.OnTrial)
+			}
+		}
+	}
 }
 
 // Each endpoint has a new block or not, has pushed it or not, and gives its height or not.
@@ -23,7 +46,7 @@ func TestHeightsNeverSettleOnLessThanAQuorumServes(t *testing.T) {
 	const has, pushed, gives, bits = 1, 2, 4, 3
 	for count := 2; count <= 3; count++ {
 		for all := range 1 << (bits * count) {
-			r := heightsRig(t, count)
+			r := heightsRig(t, count, heightProofs)
 			before, heights := r.head.Number, r.Heights(maxAge, r.now)
 			var heads []uint64
 			given := 0
@@ -68,7 +91,7 @@ func TestHeadsAreAskedForWhereHeightsWillNotDo(t *testing.T) {
 			r.served()
 		},
 	} {
-		r := heightsRig(t, 2)
+		r := heightsRig(t, 2, heightProofs)
 		if change(r); r.Heights(maxAge, r.now) != nil {
 			t.Errorf("%s, and heights stand in for heads", name)
 		}

@@ -12,7 +12,7 @@ import (
 
 type heightsKey struct{}
 
-// Heights returns nil unless a Check that begins now can do the work of Served, under a context from WithHeights.
+// Heights returns nil unless a Check that begins now is to collect them, under a context from WithHeights.
 func (c *Client) Heights(maxAge time.Duration) (heights *endpoint.Heights) {
 	c.locked(func(now time.Time) { heights = c.set.Heights(maxAge, now) })
 	return heights

@@ -12,13 +12,13 @@ import (
 func TestACheckAsksForAHeightOnceAndOutlivesItsRefusal(t *testing.T) {
 	const maxAge = time.Hour
 	for name, c := range map[string]struct {
-		status  int
-		reply   string
-		settles bool
+		status int
+		reply  string
+		good   bool
 	}{
-		"given":     {reply: `"result":"0x7"`, settles: true},
+		"given":     {reply: `"result":"0x7"`, good: true},
 		"cached":    {reply: `"result":"0x6"`},
-		"unknown":   {reply: `"result":"0x8"`},
+		"unknown":   {reply: `"result":"0x8"`, good: true},
 		"null":      {reply: `"result":null`},
 		"refused":   {reply: `"error":{"code":-32601,"message":"no such method"}`},
 		"forbidden": {status: http.StatusForbidden},
@@ -46,6 +46,7 @@ func TestACheckAsksForAHeightOnceAndOutlivesItsRefusal(t *testing.T) {
 			s.head.Store(7)
 			head := r.headAt(t, 7)
 			var heights *endpoint.Heights
+			began := time.Now()
 			r.locked(func(now time.Time) {
 				r.set.Subscribed(r.remotes[0].Endpoint, true)
 				r.set.Served(maxAge, now)
@@ -55,8 +56,10 @@ func TestACheckAsksForAHeightOnceAndOutlivesItsRefusal(t *testing.T) {
 				requireAnswered(t, r.Check(WithHeights(t.Context(), heights), head.BlockRef, nonceQueries(3), maxAge))
 			}
 			r.locked(func(now time.Time) {
-				if served, settled := heights.Served(now); settled != c.settles || settled && served.Block != 7 || asked.Load() != 1 {
-					t.Errorf("asked %d times, it gives %+v and %t", asked.Load(), served, settled)
+				r.set.Subscribed(r.remotes[0].Endpoint, true)
+				r.set.Served(maxAge, now)
+				if goesOn := r.set.Heights(maxAge, began) != nil; goesOn != c.good || asked.Load() != 1 {
+					t.Errorf("it was asked %d times, and will be again: %t", asked.Load(), goesOn)
 				}
 			})
 		})
