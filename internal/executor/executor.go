@@ -82,7 +82,7 @@ func Run(ctx context.Context, node *config.Node) error {
 	e.unreadable = newUnreadableGauge(registry)
 	e.store = storeclient.New(node, e.fromLeader)
 	e.signers = newSigners(node, registry, e.refused, e.beatNow)
-	e.sources = sources.New(life, &e.tasks, e.sourceURL, node.Cluster.Tuning.MaxCheckAge/2)
+	e.sources = sources.New(life, &e.tasks, node.SourceURL, node.Cluster.Tuning.MaxCheckAge/2)
 	for i := range node.Cluster.Chains {
 		link := &chainLink{config: &node.Cluster.Chains[i]}
 		link.Client = ethrpc.New(link.config.Profile, link.config.RPC, node.Log, registry, func() { e.headChanged(link) })

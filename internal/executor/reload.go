@@ -21,12 +21,5 @@ func (e *executor) reconfigure(cluster *config.Cluster) {
 	}
 }
 
-func (e *executor) sourceURL(name string) string {
-	if source := e.node.Current().Source(name); source != nil {
-		return source.URL
-	}
-	return ""
-}
-
 // ready holds while any shard is reached. A balancer would otherwise keep clients from the sound shards, which go on trading.
 func (e *executor) ready() error { return cmp.Or(e.node.Misplaced(), e.store.Useful()) }

@@ -24,7 +24,7 @@ func TestAHandshakeThatHangsIsGivenUp(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer func() { _ = front.Close() }()
-	c := New(t.Context(), new(sync.WaitGroup), func(string) string { return "https://" + front.Addr().String() }, time.Hour)
+	c := New(t.Context(), new(sync.WaitGroup), func(string) (string, error) { return "https://" + front.Addr().String(), nil }, time.Hour)
 	go c.fetch(price("ETH"))
 	conn, err := front.Accept()
 	if err != nil {
@@ -46,7 +46,7 @@ func TestASourceIsNotOfferedHTTP2(t *testing.T) {
 	}}
 	server.StartTLS()
 	defer server.Close()
-	New(t.Context(), new(sync.WaitGroup), func(string) string { return server.URL }, time.Hour).fetch(price("ETH"))
+	New(t.Context(), new(sync.WaitGroup), func(string) (string, error) { return server.URL, nil }, time.Hour).fetch(price("ETH"))
 	if protocols := <-offered; slices.Contains(protocols, "h2") {
 		t.Fatalf("it offers %v", protocols)
 	}

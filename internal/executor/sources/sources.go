@@ -38,7 +38,7 @@ const (
 type Client struct {
 	life             context.Context
 	tasks            *sync.WaitGroup
-	urlOf            func(source string) string
+	urlOf            func(source string) (string, error)
 	patience, memory time.Duration
 	late             error
 
@@ -74,8 +74,8 @@ func (c *Client) link(source string) *link {
 	return c.links[source]
 }
 
-// New returns a client whose background work is in tasks, and ends with life. urlOf returns "" for an unknown source.
-func New(life context.Context, tasks *sync.WaitGroup, urlOf func(source string) string, patience time.Duration) *Client {
+// New returns a client whose background work is in tasks, and ends with life. urlOf may refuse a source, in words that clients read.
+func New(life context.Context, tasks *sync.WaitGroup, urlOf func(source string) (string, error), patience time.Duration) *Client {
 	return &Client{
 		life: life, tasks: tasks, urlOf: urlOf, patience: patience, memory: silenceMemory, late: fmt.Errorf("it did not answer within %s", patience),
 		links: map[string]*link{}, silent: map[order.Feed]time.Time{}, answers: map[order.Feed]bool{}, onTrial: map[order.Feed]bool{},
@@ -205,9 +205,13 @@ func (c *Client) isSilent(feed order.Feed) bool { return time.Since(c.silent[fee
 
 // get follows no redirect. Clients read its errors, so they hold nothing of the URL or of the reply's body.
 func (c *Client) get(ctx context.Context, via *http.Transport, feed order.Feed) ([]byte, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, c.urlOf(feed.Source), nil)
-	if err != nil || request.URL.Host == "" {
-		return nil, errors.New("it is not in the executor's configuration")
+	address, err := c.urlOf(feed.Source)
+	if err != nil {
+		return nil, err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
+	if err != nil {
+		return nil, errors.New("its URL is malformed")
 	}
 	if request.URL.RawQuery != "" {
 		request.URL.RawQuery += "&"

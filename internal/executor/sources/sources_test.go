@@ -2,6 +2,7 @@ package sources
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -28,7 +29,12 @@ func serve(t *testing.T, patience time.Duration, handle http.HandlerFunc) *Clien
 		server.Close()
 	})
 	urls := map[string]string{"prices": server.URL + "/feed?key=" + secret}
-	return New(life, &tasks, func(name string) string { return urls[name] }, patience)
+	return New(life, &tasks, func(name string) (string, error) {
+		if urls[name] == "" {
+			return "", errors.New("it is not in the executor's configuration")
+		}
+		return urls[name], nil
+	}, patience)
 }
 
 func price(id string) order.Feed { return order.Feed{Source: "prices", ID: id} }

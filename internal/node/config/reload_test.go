@@ -147,6 +147,32 @@ func TestASignerVouchesForAKeyOnlyOnceOtherShardsHaveCededIt(t *testing.T) {
 	}
 }
 
+func TestAnExecutorFetchesNothingFromASourceWhoseUpdateCallsAreOutvoted(t *testing.T) {
+	const bare = twoShards + "[[source]]\nname = 'prices'\nurl = 'http://127.0.0.1:1'\n"
+	const updated = bare + "[[source.update]]\nto = '0x4444444444444444444444444444444444444444'\ndata = 'update(bytes)'\n"
+	for name, c := range map[string]struct {
+		own    string
+		shards []string
+		want   error
+	}{
+		"it lacks the call":        {bare, []string{updated, updated}, errOddUpdates},
+		"it has another":           {updated + "value = '1 wei'\n", []string{updated}, errOddUpdates},
+		"it lacks the source":      {twoShards, []string{updated}, errNoSource},
+		"it has the usual one":     {updated, []string{updated}, nil},
+		"one shard is behind":      {updated, []string{bare, updated}, nil},
+		"most have no such source": {bare, []string{twoShards}, nil},
+	} {
+		r, write := reloading(t, pki.Identity{Name: "e", Role: pki.Executor})
+		write([]byte(c.own))
+		for shard, usual := range c.shards {
+			r.node.Heard(shard, &wire.Standing{Placement: r.node.Configuration(shard).Placement, Parts: must.Get(Parse("f", []byte(usual))).Describe().Parts})
+		}
+		if url, err := r.node.SourceURL("prices"); !errors.Is(err, c.want) || (url == "") != (err != nil) {
+			t.Errorf("%s: got %q and %v", name, url, err)
+		}
+	}
+}
+
 func TestAReloadAllowsAnyDataOnlyInSoManyWords(t *testing.T) {
 	const selectors, table = `selectors = ["0xa9059cbb", "0x00000001"]`, "[[chain.allow]]\nto = '0x4444444444444444444444444444444444444444'\n"
 	r, write := reloading(t, pki.Identity{Name: "s", Role: pki.Signer})

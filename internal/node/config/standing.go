@@ -1,6 +1,7 @@
 package config
 
 import (
+	"errors"
 	"maps"
 	"slices"
 
@@ -88,6 +89,39 @@ func (n *Node) IsNamedOnly(key common.Address) bool {
 		}
 	}
 	return slices.Contains(n.Current().NamedOnly, key)
+}
+
+var (
+	errNoSource   = errors.New("it is not in the executor's configuration")
+	errOddUpdates = errors.New("its update calls in the executor's configuration are not those of most nodes")
+)
+
+// SourceURL returns where an executor fetches a source's bytes, or why it must not. Without the update calls that most
+// nodes have, it would fire stops and trade on a stale stored price, and no signer could tell. See journal/carried-sources.md.
+func (n *Node) SourceURL(name string) (string, error) {
+	source := n.Current().Source(name)
+	if source == nil {
+		return "", errNoSource
+	}
+	if n.isOutvoted(wire.PartSource + name) {
+		return "", errOddUpdates
+	}
+	return source.URL, nil
+}
+
+// isOutvoted reports whether another form of a part prevails in some shard, and this node's in none.
+func (n *Node) isOutvoted(part string) (outvoted bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	own := wire.Digest(n.revision().told.Parts, part, 0)
+	for _, standing := range n.standings {
+		usual := wire.Digest(standing.Parts, part, 0)
+		if usual == own {
+			return false
+		}
+		outvoted = outvoted || usual != 0
+	}
+	return outvoted
 }
 
 // SharesPolicy reports whether most of a shard's nodes have this one's policy for an order's chain and its
