@@ -278,6 +278,8 @@ type Order struct {
 type Omitted struct {
 	Tries   uint64 `json:"tries"`
 	FeePaid Amount `json:"fee_paid"`
+	// UpdateFee is what they paid to update calls.
+	UpdateFee Amount `json:"update_fee"`
 }
 
 // Seat is a try's place in a carrier, which is one transaction to the guard.

@@ -260,6 +260,8 @@ type Order struct {
 type Forgotten struct {
 	Tries int
 	Fees  uint256.Int
+	// UpdateFees is the sum of their Inclusion.UpdateFee.
+	UpdateFees uint256.Int
 }
 
 // Ticket is one bit in a guard, which a success uses up. Zero is none.

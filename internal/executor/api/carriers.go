@@ -42,7 +42,7 @@ func (o *object) guarded(saved *order.Order) {
 		o.number("newest_revision", saved.Revised.Revision)
 	}
 	if sum := saved.Forgotten; sum != nil {
-		*o = appendValue(o.name("omitted"), client.Omitted{Tries: uint64(sum.Tries), FeePaid: client.Amount(sum.Fees.Dec())})
+		*o = appendValue(o.name("omitted"), client.Omitted{Tries: uint64(sum.Tries), FeePaid: client.Amount(sum.Fees.Dec()), UpdateFee: client.Amount(sum.UpdateFees.Dec())})
 	}
 }
 

@@ -119,9 +119,9 @@ func TestACarriersHashFindsTheFirstMemberThatATokenMayRead(t *testing.T) {
 func TestFeesThatNoListedTryPaidAreShown(t *testing.T) {
 	saved := signedOrder(7)
 	saved.Inclusion = &order.Inclusion{Outcome: order.CallSucceeded, Hash: common.Hash{1}, Fee: *uint256.NewInt(100), Unshared: uint256.NewInt(3)}
-	saved.Forgotten = &order.Forgotten{Tries: 2, Fees: *uint256.NewInt(20)}
+	saved.Forgotten = &order.Forgotten{Tries: 2, Fees: *uint256.NewInt(20), UpdateFees: *uint256.NewInt(9)}
 	shown := as[client.Order](t, reply{body: appendOrder(nil, saved)})
-	if shown.FeePaid != "120" || shown.UnsharedFee != "3" || shown.Omitted != (client.Omitted{Tries: 2, FeePaid: "20"}) {
+	if shown.FeePaid != "120" || shown.UnsharedFee != "3" || shown.Omitted != (client.Omitted{Tries: 2, FeePaid: "20", UpdateFee: "9"}) {
 		t.Errorf("it shows as %+v", shown)
 	}
 }

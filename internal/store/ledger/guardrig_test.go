@@ -162,6 +162,9 @@ func (r *guardRig) execute(b *guardBlock, tx signedTx) wire.Receipt {
 	case err != nil:
 		b.ran = append(b.ran, string(tx.Call.Data))
 	default:
+		for place := range carrier.Updates {
+			receipt.Updates = append(receipt.Updates, wire.UpdateReceipt{Place: place, Succeeded: true})
+		}
 		for i := range carrier.Members {
 			m := &carrier.Members[i]
 			outcome := r.serve(b, tx.Call.To, m)

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/holiman/uint256"
+
 	"github.com/kestrel-perps/kestrel/internal/contracts"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
@@ -227,13 +229,24 @@ func (l *Ledger) goOn(o *order.Order, left *order.Try, held order.Hold, bar *ord
 		l.listForerunners(o, left.Attempts[0].Checked.Number)
 	}
 	l.startAgain(o, held, bar)
-	skips := countTries(o, func(t *order.Try) bool {
-		isRecent := t.Open || l.now < t.EndedAt.Add(skipMemory)
-		return isRecent && t.Inclusion.Record != nil
-	})
-	if excess := skips - freeSkips; excess > 0 && left.Inclusion.Record != nil {
+	if left.Inclusion.Record != nil || minedAs(left) == nil { // A slow carrier is left first, and skips it later.
+		l.restAfterSkips(o)
+	}
+}
+
+// restAfterSkips edits an order that goes on, so that it first rests if it has had many lately.
+func (l *Ledger) restAfterSkips(o *order.Order) {
+	var newest *order.Try
+	excess := -freeSkips
+	for i := range o.Tries {
+		try := &o.Tries[i]
+		if isRecent := try.Open || l.now < try.EndedAt.Add(skipMemory); isRecent && try.Inclusion.Record != nil {
+			newest, excess = try, excess+1
+		}
+	}
+	if excess > 0 {
 		o.State, o.Scheduled = order.Waiting, true
-		o.LastCheck = &order.LastCheck{Block: left.Inclusion.Block.Number, At: l.now, Failure: left.Failure, RestUntil: l.now.Add(time.Duration(excess*excess) * skipRest)}
+		o.LastCheck = &order.LastCheck{Block: newest.Inclusion.Block.Number, At: l.now, Failure: newest.Failure, RestUntil: l.now.Add(time.Duration(excess*excess) * skipRest)}
 	}
 }
 
@@ -290,6 +303,7 @@ func forgetSkips(o, old *order.Order) {
 	oldest, sum := findTry(o, free), *cmp.Or(o.Forgotten, &order.Forgotten{})
 	sum.Tries++
 	sum.Fees.Add(&sum.Fees, &o.Tries[oldest].Inclusion.Fee)
+	sum.UpdateFees.Add(&sum.UpdateFees, cmp.Or(o.Tries[oldest].Inclusion.UpdateFee, new(uint256.Int)))
 	o.Forgotten, o.Tries = &sum, slices.Delete(o.Tries, oldest, oldest+1)
 }
 
