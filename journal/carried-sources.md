@@ -62,3 +62,23 @@ Two of 2,000 seeds of `TestGuardedSeeds` fail at dccc26a2, and neither is traced
 In 1522, a lane with room for two carriers leaves a normal order of a batch unsigned again and again, and signs a low one. No order of that batch appends.
 
 **What went.** The refusals in the API, the builder and the signers, and the scheduler's separate path for guarded batches.
+
+## An independent test
+
+An independent tester, a model, wrote an oracle that takes a fee and stores the newest price, and a venue that trades at the stored one. Both ran on anvil with real processes, and the cases found three bugs.
+
+| Bug | What happened | The rule now |
+|---|---|---|
+| 184 | One executor's file lacked `[[source.update]]`. Its carriers made no update, and 12 of 24 orders traded at a stored 1,000 while the source said 2,000. | An executor whose update calls are outvoted fetches nothing from that source. All 24 traded at 2,000, within 8 s. |
+| 185 | Carriers took five blocks, and prices lasted three. An order left each carrier before it was skipped there, so it never rested. Two orders paid for 53 carriers in 90 s, at a steady rate. | Leaving an unmined carrier rests an order as a skip does: 15, 6 and 4 carriers in each 30 s. |
+| 186 | Past 32 skips, the oldest lost their `update_fee`. | `omitted` sums it. |
+
+For 184, taking the odd executor's leases would leave it at work until the leader had heard of its file. Refusing the fetch covers carriers, cross-checks and triggers in one place, and the work moves as it does from a bad adapter.
+It does not cover bytes that were fetched in the instant before a reload. The cost of 185 is that an order with three recent skips also rests before it goes round a stuck nonce.
+
+Three things were as built, and the manual had not said so. A signed stop trades on its bytes after the price has recovered, as a plain one does.
+An update call that reverts unless its price is newer lets one carrier a block through, and orders took up to 30 s. And a stop that moves to plain is read without the update, and so fired on the stored price.
+
+These held: 40 feeds in one cascade, twelve feeds of 16,000 bytes, ten feeds in one order, and two sources with equal bytes. So did updates that were wrongly signed, old, unaffordable or burnt their gas, and a fee that changed on chain, in every file, or only in the signers'.
+No carrier made an update twice, and shares otherwise matched the receipts and the oracle's balance to the wei. The changes to the audit and the simulation's judges loosen nothing but what `once` requires.
+Reorgs, lying endpoints, go-ethereum and thousands of feeds were not tried with this oracle.
