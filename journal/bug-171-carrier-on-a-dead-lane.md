@@ -35,3 +35,5 @@ By the venue's logs, no order ran twice, on a false condition, out of turn or af
 | 9003, where any transaction waits 1 to 3 | 8 | 1 to 3 |
 
 Each is one run.
+
+[An independent test](lapsed-tries.md#an-independent-test) found no wrong answer in this rule.

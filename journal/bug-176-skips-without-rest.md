@@ -14,3 +14,7 @@
 | All, for ever | Ever fewer | Ever longer, also for a sound stop that a price has brushed over months |
 
 The fees are slowed, and end only with the order. Failing it after some skips was rejected, since a price that wavers could then take a trader's stop away.
+
+## An independent test
+
+An independent tester, a model, turned a stop's trigger false just before each of its carriers, on anvil. The stop had 8 tries in 20 s and 14 in two minutes, and a cancellation then ended it at once.

@@ -20,3 +20,8 @@ That fix left two exceptions, and each could end an order as `confirmed` with no
 
 **A surprise.** The simulation's test of resends with one endpoint failed under the new rule. Its chain added the runs only to answers that two nodes had agreed on, so a lone node never made any, and the test had passed through the very exception.
 Each node now makes its own.
+
+## An independent test
+
+An independent tester, a model, made signed calls need more gas, and then had them dropped or held. Meanwhile one endpoint's trials were sound, false, in error, rate-limited or cut off.
+All ten calls got a higher limit, and traded once. It did not try an endpoint that is wholly down.

@@ -45,3 +45,20 @@ The case gives that very message on the old code, and showed something worse. Th
 The invariants are in `internal/lab/dst/answers_test.go`, and were written first. On the old code they failed in four of the first 22 guarded seeds, and each bug has a scenario that failed.
 Of 3,000 further seeds one failed, for an older fault: in a recovery, a revision gave an order with `once` a second nonce. Such an order now takes no revision once it has been carried.
 The simulation now also requires shares and `unshared_fee` to add up exactly, where it had let any sum pass that a `max_fee` might have cut. The audit holds a lapsed try against the chain's own finality.
+
+## An independent test
+
+An independent tester, a model, found no wrong answer in these rules on real processes. It tried paused and unfunded lanes, reorgs of 15 blocks, a restore under load, and an endpoint that shifts timestamps.
+That endpoint is set aside, since its headers do not match their hashes. With only one other, tries lapse once it has mended.
+It did not try a halted lane, a chain that makes blocks on demand, or an upgrade.
+
+It read the changes to the audit, the soak's judge and the simulation, and found them as strict as the rules allow.
+The outside recorder's checker had been loosened for guarded orders: it excused their changes of state and a fee that changed after the end, and left out a dozen rules. With those back, recordings on one shard and on two broke no rule.
+
+Three seeds of the simulation had failed:
+
+| Seed | Cause |
+|---|---|
+| 774, at dccc26a2 | The checker's. A revision was saved beside an open try, which then ran. A repeat of it got 200, with the earlier revision shown as `included`. That is true, but the checker took it for a promise that the earlier one would never run. |
+| 9100070, at 6650102c | Kestrel's, with `min_endpoints = 1`. In five checks in a row, an endpoint left out part of a gas trial. Each raised the limit, up to 16 million, which the order's `max_fee` could never cover. Such an order is now sized anew after it has been set aside, which can cost a check or more each time. |
+| 9104289, at 6650102c | A plain order's `max_fee` kept it out of blocks. Each of its two tries rightly took 30 s to clear, so the run ended 0.75 s past its limit, though no gap came near 60 s. The limit was left as it is. |
