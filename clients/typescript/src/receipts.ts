@@ -3,6 +3,7 @@ import type { Address, Hex, Order } from "./types.ts";
 
 export interface NodeReceipt {
   blockHash: Hex;
+  to: Address;
   logs: { logIndex: Hex }[];
 }
 
@@ -39,12 +40,11 @@ export function transactionOf(handle: Hex, from: Address, order: Order) {
   };
 }
 
-/** Returns the receipt of an order that has succeeded. Of a carrier's receipt, that is the member's part. */
-export function ownReceipt({ carrier, to, gasUsed, logs }: Order, receipt: NodeReceipt) {
-  if (!carrier) return receipt;
+/** Returns a member's part of its carrier's receipt. */
+export function memberReceipt({ to, gasUsed, logs }: Order, receipt: NodeReceipt) {
   const own = new Set(logs?.map((log) => log.logIndex));
   const ownLogs = receipt.logs.filter((log) => own.has(Number(log.logIndex)));
-  return { ...receipt, from: carrier.guard, to, gasUsed: quantity(gasUsed), logs: ownLogs };
+  return { ...receipt, from: receipt.to, to, gasUsed: quantity(gasUsed), logs: ownLogs };
 }
 
 /** An order can fail with no transaction, or by one that succeeded, so its receipt is never the chain's. */

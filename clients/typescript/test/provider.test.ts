@@ -2,20 +2,37 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { BrowserProvider, Contract, isError } from "ethers";
-import { createWalletClient, custom, type Hex, keccak256, parseAbi, publicActions, stringToHex } from "viem";
+import {
+  createWalletClient,
+  custom,
+  encodeFunctionData,
+  type Hex,
+  keccak256,
+  parseAbi,
+  publicActions,
+  stringToHex,
+} from "viem";
 import { generatePrivateKey, privateKeyToAddress } from "viem/accounts";
-import { Kestrel, KestrelProvider, type NewOrder, type ProviderConfig, UnknownOutcomeError } from "../src/index.ts";
+import {
+  Kestrel,
+  KestrelProvider,
+  type NewOrder,
+  type Order,
+  type ProviderConfig,
+  UnknownOutcomeError,
+} from "../src/index.ts";
 import { rpcOf, sim, startDevnet, until } from "./devnet.ts";
 
-const dev = await startDevnet("--guard");
+const dev = await startDevnet("--guard", "--shards", "2");
 const kestrel = new Kestrel(dev);
 const [chain] = dev.chains;
-const [signer] = dev.addresses;
+const [, signer] = dev.addresses;
 const guard = chain.guard ?? assert.fail("no guard");
 
 const signatures = [
   "function execute(bytes32 keyHash, address trader, uint256 market, int128 size, uint256 limit)",
   "function fills(address trader, uint256 market) view returns (uint256)",
+  "function setPrice(uint256 market, uint256 price)",
 ] as const;
 const perps = { address: chain.perps, abi: parseAbi(signatures) };
 
@@ -90,7 +107,7 @@ for (const [name, connect] of Object.entries(libraries)) {
     test(`${title}: each call has its own receipt, and a second run of the job sends nothing`, async () => {
       const { trade, fills, job } = newTrader();
       const script = async () => {
-        const send = await connect(new KestrelProvider(kestrel, job(sender)));
+        const send = await connect(new KestrelProvider(kestrel, { ...job(sender), repeats: true }));
         const together = await Promise.all([1n, 2n, 3n, 4n].map(async (size) => (await send(trade(size))).mined()));
         return [...together, await (await send(trade(1n))).mined()];
       };
@@ -120,6 +137,8 @@ for (const [name, connect] of Object.entries(libraries)) {
     const sent = await send(trade(1n));
     await assert.rejects(send(trade(1n)), /already sent as 0x/);
     assert((await sent.mined()).succeeded);
+    // A wait for confirmations can time out after it has read the receipt.
+    await assert.rejects(send(trade(1n)), /already sent as 0x/);
     await allEnded(job({ signer }).job);
     assert.equal(await fills(), 1n);
   });
@@ -152,11 +171,75 @@ for (const [name, connect] of Object.entries(libraries)) {
     await sim(chain, "sim_hold", { sender: signer, calls: 1 });
     const sent = await send(trade(1n));
     const mined = sent.mined();
-    await kestrel.cancel(`${job({ signer }).job}:${sent.hash}`);
+    await kestrel.cancelPrefix(`${job({ signer }).job}:`);
     assert.deepEqual([(await mined).succeeded, await fills()], [false, 0n]);
     assert.deepEqual([(await (await send(trade(1n))).mined()).succeeded, await fills()], [true, 1n]);
   });
 }
+
+const { viem = assert.fail(), ethers = assert.fail() } = libraries;
+
+test("a signer of any shard sends", async () => {
+  const { trade, fills, job } = newTrader();
+  const sendFrom = async (signer: Hex) => (await viem(new KestrelProvider(kestrel, job({ signer }))))(trade(1n));
+  await Promise.all(dev.addresses.map(async (address) => (await sendFrom(address)).mined()));
+  assert.equal(await fills(), BigInt(dev.addresses.length));
+});
+
+test("a rerun finds a call that has run and could not run again", async () => {
+  const { trade, job } = newTrader();
+  const [keyHash, trader] = trade(1n);
+  const market = 77n;
+  const runAt = async (price: bigint) => {
+    const data = encodeFunctionData({ abi: perps.abi, functionName: "setPrice", args: [market, price] });
+    await sim(chain, "sim_mineOutside", { to: chain.perps, data });
+    const send = await ethers(new KestrelProvider(kestrel, job({ signer })));
+    return (await send([keyHash, trader, market, 1n, 100n])).mined();
+  };
+  const first = await runAt(100n);
+  assert(first.succeeded);
+  assert.deepEqual(await runAt(101n), first);
+});
+
+test("with final, a receipt waits until its order has confirmed", async () => {
+  const { trade, job } = newTrader();
+  const send = await viem(new KestrelProvider(kestrel, { ...job({ signer }), final: true }));
+  const { hash } = await (await send(trade(1n))).mined();
+  assert.equal((await kestrel.transaction(hash as Hex)).state, "confirmed");
+});
+
+/** Answers as stores do after a recovery: a key that failed is free again, and no order shows its carrier. */
+class Restored extends Kestrel {
+  failed = "";
+
+  #anew = (key: string) => (key === this.failed ? `${key}-anew` : key);
+
+  override submit(order: NewOrder) {
+    return super.submit({ ...order, key: this.#anew(order.key) });
+  }
+
+  override async get(...[key, options]: Parameters<Kestrel["get"]>): Promise<Order> {
+    return { ...(await super.get(this.#anew(key), options)), carrier: undefined };
+  }
+}
+
+test("a rerun has the same receipt after the stores have forgotten that a call's first order failed", async () => {
+  const { trade, fills, job } = newTrader();
+  const config = { ...job({ guard }), final: true };
+  const script = async (client: Kestrel) =>
+    (await (await viem(new KestrelProvider(client, config)))(trade(1n))).mined();
+  const restored = new Restored(dev);
+
+  await kestrel.setChain(chain.chain_id, { mode: "paused" });
+  const refused = assert.rejects(script(kestrel), /cancelled/);
+  restored.failed = await until("an order", async () => (await kestrel.list(config.job).next()).value?.key);
+  await kestrel.cancel(restored.failed);
+  await refused;
+  await kestrel.setChain(chain.chain_id, { mode: "active" });
+
+  const receipt = await script(kestrel);
+  assert.deepEqual([await script(restored), await fills()], [receipt, 1n]);
+});
 
 test("what Kestrel cannot do is refused with its cause", async () => {
   const { request } = new KestrelProvider(kestrel, newTrader().job({ signer }));
