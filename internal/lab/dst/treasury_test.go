@@ -258,6 +258,29 @@ func TestABalanceIsWarnedOfBeforeItRunsOut(t *testing.T) {
 	})
 }
 
+func TestTheCapIsWarnedOfBeforeItStopsATopUp(t *testing.T) {
+	for name, capped := range map[string]bool{"used up": true, "ample": false} {
+		dailyCap := uint64(5000 * milli)
+		if capped {
+			dailyCap = topUpTarget + milli
+		}
+		t.Run(name, func(t *testing.T) {
+			scenario(t, publicPool, func(w *world, c *modelChain) {
+				c.setBalance(0, 0)
+				w.awaitPaid(c, topUpTarget)
+				c.setBalance(0, 10*params.Ether)
+				w.flow(c, 2, 2*time.Minute)
+				require(!w.warns(wire.FundsLow), "it warns although no key needs a top-up for hours")
+				perMinute := c.head.spent[0] / 2
+				c.setBalance(0, topUpBelow+30*perMinute)
+				w.flow(c, 2, 10*time.Second)
+				require(!w.warns(wire.TopUpsStopped), "a top-up is due already")
+				require(w.warns(wire.FundsLow) == capped, "half an hour before the next top-up, the warning is %t", !capped)
+			}, withTreasury(dailyCap))
+		})
+	}
+}
+
 func TestATopUpDoesNotWaitBehindTheQueueThatItPaysFor(t *testing.T) {
 	scenario(t, publicPool, func(w *world, c *modelChain) {
 		c.capacity, c.gasLimit = 20*tradeGas, 20*tradeGas

@@ -175,8 +175,8 @@ var Meanings = map[wire.WarningKind]Meaning{
 		Advice: "Mend the source that the detail names, and the orders go on. If it only lacks their id, have their owner revise or cancel them.",
 	},
 	wire.FundsLow: {
-		Why:    "At its present pace a balance lasts less than an hour. A key that runs out sends nothing.",
-		Advice: "Send the chain's native coin to the address that the detail names. `kestrel lanes` shows how long each balance lasts.",
+		Why:    "At its present pace a balance, or a treasury's daily cap, lasts less than an hour. A key that runs out sends nothing.",
+		Advice: "Send the chain's native coin to the address that the detail names, or raise daily_cap if it names that. `kestrel lanes` shows how long each balance lasts.",
 	},
 	wire.TopUpsStopped: {
 		Urgent: true,

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -51,7 +52,7 @@ func (l *Leader) reviewFunds() {
 		} else if c.unpaidFor >= unpaidPatience {
 			warnings = append(warnings, wire.Warning{Kind: wire.TopUpsStopped, ChainID: c.state.ID, Detail: why})
 		}
-		if low := c.lowFunds(); low != "" {
+		if low := cmp.Or(c.lowFunds(), l.lowCap(c)); low != "" {
 			warnings = append(warnings, wire.Warning{Kind: wire.FundsLow, ChainID: c.state.ID, Detail: low})
 		}
 	}
@@ -97,6 +98,19 @@ func (c *chainState) lowFunds() string {
 		text += fmt.Sprintf(", and is the first of %d to run out within an hour", low)
 	}
 	return text
+}
+
+// lowCap says so if the daily cap will soon stop a top-up. Until then its keys count as kept funded, and nothing else would warn.
+func (l *Leader) lowCap(c *chainState) string {
+	t := &c.topUps
+	if !t.pays() || c.unpaidFor >= unpaidPatience {
+		return ""
+	}
+	if _, short := l.planTopUps(c, lowFunds); short != treasury.OfCap {
+		return ""
+	}
+	left := l.payments.Left(t.payer.nextSlot(), t.rules.DailyCap)
+	return fmt.Sprintf("the treasury %s has %s coins of its daily cap left, and its keys need more within an hour", t.payer.id.Signer.Hex(), order.Coins(left.ToBig()))
 }
 
 // whyUnpaid says what keeps a treasury from a top-up that is due, or "". unable means that its lane cannot begin one.

@@ -194,8 +194,8 @@ func (l *Leader) lostTopUps(c *chainState) []string {
 	return lost
 }
 
-// planTopUps returns the transfers that a chain's treasury should begin.
-func (l *Leader) planTopUps(c *chainState) ([]order.Call, treasury.Shortage) {
+// planTopUps returns the transfers that a chain's treasury should begin now, or that fall due within some time at its keys' pace.
+func (l *Leader) planTopUps(c *chainState, within time.Duration) ([]order.Call, treasury.Shortage) {
 	t := &c.topUps
 	purse := treasury.Purse{Balance: t.payer.state.Balance, CapLeft: l.payments.Left(t.payer.nextSlot(), t.rules.DailyCap)}
 	awaited := map[*laneState]bool{}
@@ -223,7 +223,8 @@ func (l *Leader) planTopUps(c *chainState) ([]order.Call, treasury.Shortage) {
 		if !ln.queue.NamedOnly {
 			calls += float64(c.queue.Queued()) / float64(shared)
 		}
-		keys = append(keys, treasury.Key{Address: ln.id.Signer, Balance: ln.state.Balance, PerSecond: ln.pace.PerSecond(), Due: calls * perCall})
+		pace := ln.pace.PerSecond()
+		keys = append(keys, treasury.Key{Address: ln.id.Signer, Balance: ln.state.Balance, PerSecond: pace, Due: calls*perCall + pace*within.Seconds()})
 	}
 	return treasury.Plan(t.rules, purse, keys)
 }
@@ -247,7 +248,7 @@ func (l *Leader) reviewTopUps(c *chainState) string {
 	if !t.pays() {
 		return ""
 	}
-	transfers, short := l.planTopUps(c)
+	transfers, short := l.planTopUps(c, 0)
 	able := t.payer.inService() && t.payer.queue.Health == wire.Healthy && l.payments.heard && !l.catchesUp(c)
 	if able && len(transfers) > 0 {
 		l.proposeTopUps(t, l.submitTopUps(c, transfers))
