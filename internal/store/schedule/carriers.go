@@ -15,11 +15,10 @@ import (
 // A guarded batch is filled like any other, by priority and fair share. It is then cut into carriers. See journal/carriers.md.
 
 const (
-	// A full carrier's members use one part in carrierPart of a block, and at most mostCarrierGas. A larger one saves less than
-	// it leaves unused at the end of a block.
+	// A full carrier's members use one part in carrierPart of a block, and at most mostCarrierGas.
 	carrierPart, mostCarrierGas = 8, 5e6
-	// carrierBytes lets three carriers into a block of Arbitrum.
-	carrierBytes = 30_000
+	// carrierBytes lets two carriers into a block of Arbitrum, or more if their members share conditions.
+	carrierBytes = 45_000
 	// usualFeedBytes is what a feed is expected to add to those. Only the lane learns the truth.
 	usualFeedBytes = 1500
 	// An order waits for company for one part in companyPart of a block, at most.
@@ -30,6 +29,10 @@ const (
 	aloneAfter = 2
 )
 
+// mixedSizes are the multiples of a full carrier that a backlog's batches get in turn. The large ones save gas and calls,
+// and the small ones fill the ends of blocks. See journal/filling-blocks-with-carriers.md.
+var mixedSizes = [...]float64{1.75, 1.25, 1.75, 0.5}
+
 // carrying is a chain's account of its guarded orders.
 type carrying struct {
 	// ready counts the batched tickets that are.
@@ -37,6 +40,8 @@ type carrying struct {
 	books map[bookID]*book
 	// leftAt is when a guarded batch was last handed out, and wakeAt when the next wait for company ends.
 	leftAt, wakeAt time.Duration
+	// mixed counts the batches that have had one of mixedSizes.
+	mixed int
 	// last is the carrier that was last signed. The changes of its members follow its own.
 	last *order.Order
 	// receipts is what mined carriers have used, against what their members did in simulation.
@@ -101,8 +106,14 @@ func (f *filling) beginCarriers(first *Ticket) {
 		return
 	}
 	c := f.lane.chain
-	carriers := min(max(math.Floor(f.gasLimit/c.carrierGas()), 1), float64(f.limit))
-	f.limit, f.gasLimit = c.room(f.usage.working), carriers*c.carrierGas()
+	largest := f.carrierGas
+	if c.backlog && first.priority() != order.Urgent {
+		largest *= slices.Max(mixedSizes[:])
+		f.carrierGas *= mixedSizes[c.carrying.mixed%len(mixedSizes)]
+		c.carrying.mixed++
+	}
+	carriers := min(max(math.Floor(f.gasLimit/largest), 1), float64(f.limit))
+	f.limit, f.gasLimit = c.room(f.usage.working), carriers*f.carrierGas
 }
 
 // expected is the gas that an unsigned order will likely use.
@@ -218,7 +229,7 @@ func (f *filling) cut(b *batch, now time.Duration) *batch {
 		return cmp.Or(cmp.Compare(a.class, b.class), cmp.Compare(rankOf(a.priority()), rankOf(b.priority())),
 			cmp.Compare(a.feeds, b.feeds), cmp.Compare(a.book, b.book))
 	})
-	each := b.gas / max(math.Round(b.gas/f.lane.chain.carrierGas()), 1)
+	each := b.gas / max(math.Round(b.gas/f.carrierGas), 1)
 	gas, size := 0.0, 0
 	for i, r := range riders {
 		bytes := memberBytes(r.order.Spec)

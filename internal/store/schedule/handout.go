@@ -182,6 +182,8 @@ type filling struct {
 	usage              *usage
 	limit, size, tried int
 	gasLimit           float64
+	// carrierGas is what the members of each of its carriers are to use.
+	carrierGas float64
 	// passed are out of their lines meanwhile, as are the tags of hidden.
 	passed, hidden []*Ticket
 	// leftOne means that an order waits for a batch of its route, so this one may take no lower priority.
@@ -198,14 +200,14 @@ func (f *filling) hasRoom() bool {
 // block's pays for that. Otherwise each bit of budget that comes free would leave in a carrier of its own.
 func (f *filling) takes(p order.Priority) bool {
 	c := f.lane.chain
-	begun := len(f.items) > 0 && f.tickets[0].guarded() && f.tickets[0].priority() == p && f.gas < c.carrierGas()
+	begun := len(f.items) > 0 && f.tickets[0].guarded() && f.tickets[0].priority() == p && f.gas < f.carrierGas
 	return f.hasRoom() && (begun || c.serves(p, *f.usage))
 }
 
 // fill hands a lane up to limit orders, and reports whether there were any.
 func (s *Scheduler) fill(ln *Lane, limit int, u *usage) bool {
 	c := ln.chain
-	f := &filling{lane: ln, usage: u, limit: limit, gasLimit: c.batchGas(*u)}
+	f := &filling{lane: ln, usage: u, limit: limit, gasLimit: c.batchGas(*u), carrierGas: c.carrierGas()}
 	most := min(limit, c.ready())
 	f.tickets, f.items = make([]*Ticket, 0, most), make([]wire.Item, 0, most)
 	s.offerCalled(f)
