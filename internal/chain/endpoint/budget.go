@@ -44,8 +44,11 @@ func (b *Budget) strained(now time.Time) bool {
 
 // overdrawn reports whether the rate limit holds back even following.
 func (b *Budget) overdrawn(now time.Time) bool {
-	return now.Sub(b.refused) < strainLasts || b.Short(quota.Follow, now)
+	return b.refuses(now) || b.Short(quota.Follow, now)
 }
+
+// refuses reports whether a call has just met the rate limit.
+func (b *Budget) refuses(now time.Time) bool { return now.Sub(b.refused) < strainLasts }
 
 // Reply is what the rate limit did to a request.
 type Reply struct {

@@ -230,14 +230,20 @@ func (r *Request) lead(now time.Time) {
 		return
 	}
 	e := r.set.all.best(func(e *Endpoint) bool { return r.mayAsk(e, true, now) }, func(a, b *Endpoint) int {
-		return cmp.Or(falseFirst(a != r.inTurn, b != r.inTurn), cmp.Compare(a.State(r.subject, now), b.State(r.subject, now)), falseFirst(a.overtaken, b.overtaken), cmp.Compare(a.pace(r.subject), b.pace(r.subject)))
+		return cmp.Or(falseFirst(a != r.inTurn, b != r.inTurn), cmp.Compare(a.State(r.subject, now), b.State(r.subject, now)),
+			falseFirst(a.Budget.refuses(now), b.Budget.refuses(now)), falseFirst(a.overtaken, b.overtaken), cmp.Compare(a.pace(r.subject), b.pace(r.subject)))
 	})
-	if e == nil || last != nil && last.Budget.strained(now) && e.Budget.strained(now) { // They may share the quota.
+	if e == nil {
+		return
+	}
+	// A try that meets a rate limit is repeated for as long as a check may take.
+	relieves := last != nil && last.Budget.refuses(now) && !e.Budget.refuses(now)
+	if last != nil && !relieves && last.Budget.strained(now) && e.Budget.strained(now) { // They may share the quota.
 		return
 	}
 	// Leaving a bad endpoint for a good one is not overload.
 	good := func(e *Endpoint) bool { return e.State(r.subject, now) == Sound && !e.overtaken }
-	if policy := &r.set.hedges[r.subject]; last != nil && (good(last.Endpoint) || !good(e)) {
+	if policy := &r.set.hedges[r.subject]; last != nil && !relieves && (good(last.Endpoint) || !good(e)) {
 		delay := policy.Delay(r.units)
 		if slow := last.began.Add(delay); now.Before(slow) {
 			r.wakeAt(slow, now)
