@@ -24,7 +24,7 @@ func TestLateCarriersAreSplitOnlyOnceThatLasts(t *testing.T) {
 	r := newGuardedRig(8)
 	r.flood("", 2000, guarded)
 	full := r.lateRound()
-	for round := range lateCarriers {
+	for round := range lateUnsplit {
 		if size := r.lateRound(); size < min(full, fullCarrier)*3/4 {
 			t.Fatalf("after %d late rounds, carriers hold %d in place of %d", round+1, size, full)
 		}

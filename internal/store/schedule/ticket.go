@@ -77,7 +77,7 @@ type Ticket struct {
 	shown uint64
 	// company, unless zero, is the largest batch that the order may be in, since a larger ran out of time.
 	company int
-	// lateInCompany counts its carriers that ran out of time and were not split.
+	// lateInCompany counts its batches that ran out of time and were not split.
 	lateInCompany int
 	// slow counts its checks in a row that ran out of time although it was alone, and lateAlone those that were excused too.
 	slow, lateAlone int
