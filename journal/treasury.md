@@ -63,4 +63,20 @@ The pace is the leader's soft state. After an election it starts from nothing, a
 - `TestTreasurySeeds` empties keys under the whole deck of faults. 1,500 seeds passed, with 2,402 top-ups.
 - `sabotage.sh` removes four safeguards, and scenarios fail for each: the signers' cap, their books after a restore, waiting until a top-up shows in the balance, and keeping clients off the treasury.
 - On real processes, 7,800 orders ran while a key was emptied and a node killed 13 times. All confirmed. The chain had 13 transfers, whose sum equalled the 13 confirmed top-ups to the wei.
-- The lapse of the cap after 24 hours is tested only in the pure core. `kestrel audit` has not been taught top-ups.
+- The lapse of the cap after 24 hours is tested only in the pure core.
+
+## What an independent tester found
+
+An independent tester, a model, tried these on real processes.
+
+| Case | Result |
+|---|---|
+| Two shards and three chains, with nodes killed and paused, sends lost, an endpoint lagging, and top-ups reorganised | 260 drained balances had 260 top-ups. |
+| A restore from a backup that lacks a top-up | It was found, and counted against the cap. |
+| Every signer and store restarts, and then every key is emptied | Exactly the cap was paid. A raised cap took effect without a restart. |
+| 2,000 orders on keys that can pay for a tenth of them | No key was seen under `below`. It paid 24 coins for a cascade that cost about 6, so a cap needs that much room. |
+| Steady spending, with minutes of the cap left | **`status` said healthy,** and that the treasury would last 15 days. `funds_low` now also plans the coming hour's top-ups, and warns if the cap would cut them. It ignores payments that lapse in that hour. |
+| `bench --cluster` with a treasury | **The audit called each top-up unrequested.** It now judges one like any order, and requires a plain transfer between the cluster's keys, from a lane that sends nothing else. It does not judge the need or the cap. |
+
+`funds_low` makes `status` degraded while a balance loses over a sixtieth in a minute, and for some minutes after a cascade. The tests that require a healthy cluster give each key 100 coins, which at the simulator's fee would take 200,000 orders a minute from one key.
+The simulation's checker exempts top-ups only from clients' replays, which is right. Not tried: a KMS, anvil, a replaced treasury key, and an upgrade.

@@ -76,6 +76,7 @@ func Check(r *Record) (*Report, error) {
 		j.keyJudges = keyJudges
 		j.checkArrivals(e.Lanes[i], claims)
 		j.checkPrivacy(e.Lanes[i])
+		j.checkTreasury(e.Lanes[i], claims)
 		j.checkLane(e.Lanes[i], claims)
 		return nil
 	})

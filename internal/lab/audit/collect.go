@@ -208,7 +208,7 @@ func isBadKey(err error) bool {
 func (s *shard) unsettled(collectedAt int64) (keys []string, err error) {
 	settled := map[string]bool{}
 	err = s.visit(func(e *entry) {
-		if e.Kind != streamed {
+		if e.Kind != streamed || isTopUpKey(e.Key) {
 			settled[e.Key] = settled[e.Key] || e.View != nil && !e.View.Void && e.Start >= collectedAt
 		}
 	})

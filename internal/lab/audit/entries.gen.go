@@ -830,8 +830,8 @@ func (z state) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *view) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 20
-	o = append(o, 0xdc, 0x0, 0x14)
+	// array header, size 21
+	o = append(o, 0xdc, 0x0, 0x15)
 	o = msgp.AppendUint8(o, uint8(z.State))
 	o = msgp.AppendUint64(o, z.Revision)
 	o = msgp.AppendString(o, z.Reason)
@@ -885,6 +885,15 @@ func (z *view) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.UpdateFee)
 	o = msgp.AppendUint64(o, z.Unshared)
 	o = msgp.AppendBool(o, z.Cancelling)
+	if z.TopUp == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.TopUp.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "TopUp")
+			return
+		}
+	}
 	return
 }
 
@@ -896,8 +905,8 @@ func (z *view) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 20 {
-		err = msgp.ArrayError{Wanted: 20, Got: zb0001}
+	if zb0001 != 21 {
+		err = msgp.ArrayError{Wanted: 21, Got: zb0001}
 		return
 	}
 	{
@@ -1054,6 +1063,22 @@ func (z *view) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Cancelling")
 		return
 	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.TopUp = nil
+	} else {
+		if z.TopUp == nil {
+			z.TopUp = new(spec)
+		}
+		bts, err = z.TopUp.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TopUp")
+			return
+		}
+	}
 	o = bts
 	return
 }
@@ -1079,5 +1104,10 @@ func (z *view) Msgsize() (s int) {
 		s += msgp.StringPrefixSize + len(z.Members[za0003])
 	}
 	s += msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
+	if z.TopUp == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.TopUp.Msgsize()
+	}
 	return
 }

@@ -121,6 +121,8 @@ type view struct {
 	// Unshared is the part of a carrier's fee that is in no share. Cancelling means that an open order shows that it was cancelled.
 	Unshared   uint64
 	Cancelling bool
+	// TopUp is the order shown, if it has the key of one. No client sends those.
+	TopUp *spec
 }
 
 // seat is what a try shows of its part in a carrier.

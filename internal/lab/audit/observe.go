@@ -223,7 +223,7 @@ func viewOf(o *client.Order) *view {
 		ChainID: o.ChainID, Signer: o.Signer, TxHash: o.TxHash, Block: o.BlockNumber, Appended: o.Appended,
 	}
 	if o.ChainID != 0 {
-		v.Content = specOf(&o.Request).fingerprint()
+		v.Content, v.TopUp = specOf(&o.Request).fingerprint(), topUpOf(&o.Request)
 	}
 	if o.Failure != nil {
 		v.Reason = o.Failure.Reason

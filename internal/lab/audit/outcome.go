@@ -226,7 +226,8 @@ func (s *story) passesUntriggered(at place) truth {
 
 func (j *judge) cancelAsked(s *story) bool {
 	asks := func(e *entry) bool { return e.Kind == cancelled && !e.refused() && e.Start <= s.endedBy }
-	return slices.ContainsFunc(s.replies, asks) ||
+	withdrawn := isTopUpKey(s.key) // The treasury cancels its own.
+	return withdrawn || slices.ContainsFunc(s.replies, asks) ||
 		slices.ContainsFunc(j.sweepsOver(s.key), func(w sweep) bool { return w.Start <= s.endedBy })
 }
 

@@ -123,7 +123,7 @@ func (j *judge) piece(s *story) {
 	if s.last == nil {
 		return
 	}
-	s.chain = j.chains[s.last.ChainID]
+	s.chain, s.spec = j.chains[s.last.ChainID], s.last.TopUp
 	for _, e := range s.replies {
 		if e.Spec != nil && !e.refused() && e.Spec.fingerprint() == s.last.Content {
 			s.spec, s.sentAt = e.Spec, e.Start
@@ -167,7 +167,11 @@ func (j *judge) checkKey(s *story, tag []*story) {
 		return
 	}
 	j.checkViews(s)
-	j.checkHistory(s)
+	if s.last != nil && s.last.TopUp != nil {
+		j.checkTopUp(s)
+	} else {
+		j.checkHistory(s)
+	}
 	j.checkOutlasted(s)
 	if j.Followed {
 		j.checkEvents(s)
