@@ -139,7 +139,7 @@ func (c *Cluster) plan(ctx context.Context, layout Layout) (plan setup.Plan, fil
 		if files[ownerFile], owner, err = newOwner(); err != nil {
 			return plan, nil, err
 		}
-		plan.Configure = guarding(owner, c.options.Unguarded, layout.Allow, plan.Configure)
+		plan.Configure = guarding(owner, layout.Allow, plan.Configure)
 		for i, chain := range chains {
 			plan.Simulated[i] = guardedSimulator{&simulator{chain}, owner}
 		}

@@ -48,8 +48,6 @@ type Options struct {
 	Chains []simchain.Config
 	// Configure changes tuning and chain settings.
 	Configure func(*config.File)
-	// Unguarded are contracts whose orders stay plain when the layout has a guard.
-	Unguarded []common.Address
 
 	// Route returns the address at which the node from reaches to, which listens at address. to is
 	// a node's name, or Endpoint's name for an RPC endpoint.

@@ -61,9 +61,9 @@ func (s guardedSimulator) Settings(signers []common.Address) any {
 	return settings
 }
 
-// guarding returns configure, extended to send every allowed contract's orders through the guard, with some exceptions.
+// guarding returns configure, extended to send every allowed contract's orders through the guard.
 // It batches them, unless they go to a contract of the user's own, for which only the user can vouch.
-func guarding(owner common.Address, except, usersOwn []common.Address, configure func(*config.File)) func(*config.File) {
+func guarding(owner common.Address, usersOwn []common.Address, configure func(*config.File)) func(*config.File) {
 	return func(file *config.File) {
 		if configure != nil {
 			configure(file)
@@ -74,7 +74,7 @@ func guarding(owner common.Address, except, usersOwn []common.Address, configure
 			for j := range chain.Allow {
 				allow, to := &chain.Allow[j], common.Address(chain.Allow[j].To)
 				isOurs := to == perps.Address || to == perps.VenueAddress || !slices.Contains(usersOwn, to)
-				allow.Guarded = !allow.NoCode && !slices.Contains(except, to)
+				allow.Guarded = !allow.NoCode
 				allow.Batched = allow.Guarded && isOurs
 			}
 		}
