@@ -52,7 +52,7 @@ An independent tester, a model, found no wrong answer in these rules on real pro
 That endpoint is set aside, since its headers do not match their hashes. With only one other, tries lapse once it has mended.
 It did not try a halted lane, a chain that makes blocks on demand, or an upgrade.
 
-It read the changes to the audit, the soak's judge and the simulation, and found them as strict as the rules allow.
+It read the changes to the audit, the soak's judge and the simulation, and found them as strict as the rules allow. The audit let shares fall short if a member had a `max_fee`, and now adds those up to the wei too.
 The outside recorder's checker had been loosened for guarded orders: it excused their changes of state and a fee that changed after the end, and left out a dozen rules. With those back, recordings on one shard and on two broke no rule.
 
 Three seeds of the simulation had failed:

@@ -158,11 +158,16 @@ func TestCarriers(t *testing.T) {
 		"a block too soon":            {endedEarly, func(w *world) { outlasted(w, 20+finalAfter) }},
 		"and its share is nobody's":   {wrongShares, func(w *world) { overtaken(w, 13+finalAfter).final.UnsharedFee = "" }},
 
-		"another call":      {wrongCall, falsified(func(_ *fakeOrder, c *fakeCarrier) { c.Members[1].Value[0] = 1 })},
-		"a dropped check":   {notGuarded, falsified(func(_ *fakeOrder, c *fakeCarrier) { c.Members[1].Conditions = nil })},
-		"a loosened check":  {notGuarded, falsified(func(_ *fakeOrder, c *fakeCarrier) { c.Members[1].Conditions[0].Bound[0]-- })},
-		"one ticket":        {sharedTicket, falsified(func(_ *fakeOrder, c *fakeCarrier) { c.Members[1].Ticket = c.Members[0].Ticket })},
-		"a stowaway":        {wrongCall, falsified(func(_ *fakeOrder, c *fakeCarrier) { c.Members = append(c.Members, contracts.Member{}) })},
+		"another call":     {wrongCall, falsified(func(_ *fakeOrder, c *fakeCarrier) { c.Members[1].Value[0] = 1 })},
+		"a dropped check":  {notGuarded, falsified(func(_ *fakeOrder, c *fakeCarrier) { c.Members[1].Conditions = nil })},
+		"a loosened check": {notGuarded, falsified(func(_ *fakeOrder, c *fakeCarrier) { c.Members[1].Conditions[0].Bound[0]-- })},
+		"one ticket":       {sharedTicket, falsified(func(_ *fakeOrder, c *fakeCarrier) { c.Members[1].Ticket = c.Members[0].Ticket })},
+		"a stowaway":       {wrongCall, falsified(func(_ *fakeOrder, c *fakeCarrier) { c.Members = append(c.Members, contracts.Member{}) })},
+		"a wei too few under a max_fee": {wrongShares, func(w *world) {
+			o := w.accept("a", 10, func(q *client.Request) { q.MaxFee = "1000000000000000000" })
+			w.carry(10, o).run(11, ran)
+			o.final.FeePaid = client.Int(fakeGas*fakePrice - 1)
+		}},
 		"a wei too many":    {wrongShares, falsified(func(b *fakeOrder, _ *fakeCarrier) { b.final.FeePaid = client.Int(fakeGas*fakePrice/2 + 1) })},
 		"a wei too few":     {wrongShares, falsified(func(b *fakeOrder, _ *fakeCarrier) { b.final.FeePaid = client.Int(fakeGas*fakePrice/2 - 1) })},
 		"the carrier's gas": {falseRecord, falsified(func(b *fakeOrder, _ *fakeCarrier) { b.final.GasUsed = fakeGas })},
