@@ -48,7 +48,7 @@ I first trusted a height until one was below a block that its endpoint had pushe
 | 120 ms late | Both begin to cache it at the same moment | 1, 1, 0 |
 
 The last row is two endpoints that are wrong alike. But two that always cache would have got a new chance after each minute of doubt. So an endpoint's heights now count only once they have kept up with three new blocks, and the second and third runs had that rule.
-It cannot help when both change at once. Over a run of 8 s it raised requests from 0.66 an order to 0.72, and calls by 0.1.
+With both caching throughout, for 250 s side by side, 2 of 4,495 orders were signed wrongly without it, and none of 4,519 with it. It cannot help when both change at once. Over a run of 8 s it raised requests from 0.66 an order to 0.72, and calls by 0.1.
 
 | Option | Verdict |
 |---|---|
@@ -74,7 +74,7 @@ Stores on one thread under load, entries 4 ms apart and a shorter wait for a blo
 | Target | Now | Floor | Cause |
 |---|---|---|---|
 | T1's p99, 15 ms | 22 to 28 | About 12 on this disk | Being accepted, which is one commit, takes 6 ms at the median and 11 to 22 at p99. The generator's own lateness is 2.5 to 4.6 of that. A signature needs a second commit. |
-| 3 cores | 4.4 to 4.7 | 0.9, [reasoned](roofline.md) | The stores alone take 2.5. An executor's order costs 125 µs in batches of 100, and 550 in T1, where each is a request of its own and wakes one of 24 idle processes. The profile is flat: system calls 20%, the scheduler 11%, allocation 11%. |
+| 3 cores | 4.4 to 4.7 | 0.9, [reasoned](roofline.md) | The stores alone take 2.5. An executor's order costs 125 µs in requests of 100 (profiled on a busier machine), and 550 in T1, where each is a request of its own and wakes one of 24 idle processes. The profile is flat: system calls 20%, the scheduler 11%, allocation 11%. |
 | 7 calls | 8.6 | 7, less shared reads | Two conditions and a simulation on two endpoints, and a send, are already 7. By arithmetic, a batch of seven adds 0.7 for canaries, heights and the pending nonce, and the tenth that has no gas limit 0.7. Batches of 33 took 7.2. |
 | 50 ms away, p99 100 ms | 161, from 181; 0.7% checked twice | About 135 | The median is 91. For one round trip in each block, no check on the known head can be shown to be current, so a fifth of the orders wait up to 50 ms more. Only reading at `latest` avoids that, and then two endpoints may answer for different blocks. |
 | T2, under 5% checked twice | 6 to 8% of all orders in the run | | In a trace, no first check of the burst met a newer block. The count is that of fee bumps, 1,356 to 1,698, which came after the burst was sent. Why they were needed was not traced. |
