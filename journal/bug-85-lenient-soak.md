@@ -33,7 +33,11 @@ Two simpler rules were dropped on paper. Blaming any block that our gas took pas
 
 The judge also asked for only a quarter of the target from half the ceiling on. It now asks for whole blocks up to about 91%, and less from there to 96%.
 `TestTheJudgeNoticesAFloodThatLiftsTheFeePastTheCeiling` takes over the open test, and `TestAFloodIsJudgedByTheFeeAtWhichItWasSigned` plants a spike on each side of a signature.
-No soak of 30 minutes has been judged by these two rules yet.
+A soak of 3 minutes at 150 orders/s broke neither rule, but so light a load comes nowhere near the ceiling.
+
+**A false alarm of an older rule.** That soak failed `wrong_rearm` 17 times. A cancelled order whose try ends during a recovery waits for that to end, since it may have run in the lost history. The judge took the wait for another try.
+It now allows that only for a replayed order which then fails for the same reason, with no call signed since. The audit already allowed it. The same record passes with that change, which is no new soak.
+`TestACancelledOrderOutlastsItsTryOnlyToWaitForARecovery` plants both sides.
 
 ## What is left
 

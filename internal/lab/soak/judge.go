@@ -361,11 +361,21 @@ func (c *court) judgeEnd(o *Order, e End) {
 		c.fails(o, "failed_with_effect", "it failed as %s at %s, and ran in block %d", e.Reason, clock(e.Seen), s.mined[0].block.Number)
 	case !c.isTrue(o, e):
 		c.fails(o, "untrue_reason", "it failed as %s at %s, with %d transactions%s", e.Reason, clock(e.Seen), len(s.calls), c.where(s))
+	case e.Rearmed && c.heldInDoubt(o, e):
 	case e.Rearmed && (!c.allowsRearm(s, e) || o.noopsBefore(e) >= o.rearms() && e.Reason != "fenced"):
 		c.fails(o, "wrong_rearm", "%v", e)
 	case !e.Rearmed && o.Modern && o.failedInPassing(e) && o.noopsBefore(e) < o.rearms():
 		c.fails(o, "not_tried_again", "%v", e)
 	}
+}
+
+// heldInDoubt reports whether an order only waited for a recovery after its try's end, since it might have run in the lost history.
+// It must then have failed for the same cause of its own, with no call signed since.
+func (c *court) heldInDoubt(o *Order, e End) bool {
+	last, calls := lastEnd(o.Ends), c.stories[o.N].calls
+	signedSince := slices.ContainsFunc(calls, func(t *tx) bool { return c.signedAt(t) > c.Lost.To })
+	ownCause := slices.Contains([]string{"cancelled", "expired", "superseded"}, e.Reason)
+	return o.Replayed && e.Seen > c.Lost.From && ownCause && !signedSince && last != nil && last.Reason == e.Reason
 }
 
 // noopsBefore counts the tries before one that count against the order's rearm.
