@@ -40,7 +40,10 @@ Four faults are new: a whole shard down, an executor that fails in both, a power
 | Sweep | Seeds | Failed |
 |---|---|---|
 | `TestShardedSeeds` | 100 from 1, and 1,125 from 1000 | None |
-| `TestGuardedShardedSeeds` | 100 from 1 | None |
+| `TestGuardedShardedSeeds` | 100 from 1, and 800 from 1000 | 1006 and 1547 |
+
+1547 was [bug 192](bug-192-held-for-a-late-revision.md). In 1006 a reorg of a final block revived a carrier whose member had since been revised. The old revision ran, and the order confirmed showing the new one.
+That is beyond the fault model, and I changed neither the ledger nor the checker, so the seed still fails.
 
 ## What is left
 

@@ -29,7 +29,8 @@ func (l *Ledger) submit(s Submission) wire.Result {
 	}
 	l.lookUpFor(spec)
 	result := l.saveApart(l.catchUp(l.Order(spec.Key)), s)
-	if result.Status == wire.Forbidden || result.Status == wire.SetTaken || result.Status == wire.AlreadyExpired {
+	spent := result.Status == wire.TooLate && l.version >= 6 && hadItsOnlyTry(l.Order(spec.Key))
+	if spent || result.Status == wire.Forbidden || result.Status == wire.SetTaken || result.Status == wire.AlreadyExpired {
 		l.stopAwaiting(spec)
 	}
 	return result
