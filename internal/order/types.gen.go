@@ -1955,12 +1955,17 @@ func (z *Fees) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Forgotten) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendInt(o, z.Tries)
 	o, err = (*packedAmount)(&z.Fees).MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Fees")
+		return
+	}
+	o, err = (*packedAmount)(&z.UpdateFees).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "UpdateFees")
 		return
 	}
 	return
@@ -1991,6 +1996,14 @@ func (z *Forgotten) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = (*packedAmount)(&z.UpdateFees).UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UpdateFees")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2005,7 +2018,7 @@ func (z *Forgotten) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Forgotten) Msgsize() (s int) {
-	s = 1 + msgp.IntSize + (*packedAmount)(&z.Fees).Msgsize()
+	s = 1 + msgp.IntSize + (*packedAmount)(&z.Fees).Msgsize() + (*packedAmount)(&z.UpdateFees).Msgsize()
 	return
 }
 
@@ -3614,12 +3627,17 @@ func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Forgotten == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 2
-		o = append(o, 0x92)
+		// array header, size 3
+		o = append(o, 0x93)
 		o = msgp.AppendInt(o, z.Forgotten.Tries)
 		o, err = (*packedAmount)(&z.Forgotten.Fees).MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Forgotten", "Fees")
+			return
+		}
+		o, err = (*packedAmount)(&z.Forgotten.UpdateFees).MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Forgotten", "UpdateFees")
 			return
 		}
 	}
@@ -4132,6 +4150,14 @@ func (z *Order) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if zb0017--; zb0017 == 0 {
 					break
 				}
+				bts, err = (*packedAmount)(&z.Forgotten.UpdateFees).UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Forgotten", "UpdateFees")
+					return
+				}
+				if zb0017--; zb0017 == 0 {
+					break
+				}
 				for ; zb0017 > 0; zb0017-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
@@ -4220,7 +4246,7 @@ func (z *Order) Msgsize() (s int) {
 	if z.Forgotten == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + msgp.IntSize + (*packedAmount)(&z.Forgotten.Fees).Msgsize()
+		s += 1 + msgp.IntSize + (*packedAmount)(&z.Forgotten.Fees).Msgsize() + (*packedAmount)(&z.Forgotten.UpdateFees).Msgsize()
 	}
 	return
 }

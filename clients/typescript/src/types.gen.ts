@@ -336,6 +336,10 @@ export interface Member {
 export interface Omitted {
   tries: number;
   feePaid: bigint;
+  /**
+   * `updateFee` is what they paid to update calls.
+   */
+  updateFee: bigint;
 }
 
 /**
