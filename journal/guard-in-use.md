@@ -62,7 +62,7 @@ Guarded audits of 100,000 orders take about six minutes, since a lane's journal 
 
 ## An independent test
 
-An independent tester, a model, followed each runbook on two shards under load, and also removed every keeper. All 1,292 orders traded once. So did 210 across a restore whose lost history had replaced the guard.
+An independent tester, a model, followed each runbook on two shards under load, and also removed every keeper. All 1,356 orders traded once. So did 220 across a restore whose lost history had replaced the guard.
 `kestrel guard verify` offered to list a stolen key again while it was still in the file, so the manual now says to retire that key.
 
 Eight runs looked for needless second carriers, on the models of Ethereum, Base and BSC, with blocks that were full at times. None of 39,940 batched orders had a second try, nor any of 19,111 that rode alone.
