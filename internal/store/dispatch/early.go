@@ -1,8 +1,6 @@
 package dispatch
 
 import (
-	"time"
-
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 	"github.com/kestrel-perps/kestrel/internal/store/schedule"
@@ -13,36 +11,22 @@ import (
 // two commits ages their checks.
 const earlyShare = 8
 
-// Going early costs a sixth of the time under the leader's lock. So only urgent orders do while others come faster than one in earlyGap,
-// and have got earlyBurst ahead of that. See journal/tenfold.md.
-const earlyGap, earlyBurst = 100 * time.Microsecond, 2000
-
 // early follows the new orders that are checked and signed while their acceptance is being committed.
 type early struct {
 	// keys are those of the tickets whose submissions are not yet applied.
 	keys map[string]struct{}
 	// waiting are the writes that wait for such a submission.
 	waiting []*wire.Journal
-	// paidAt is when the recent submissions would have come, at one in earlyGap.
-	paidAt time.Duration
-}
-
-// floods notes some submissions, and reports whether they are too many.
-func (e *early) floods(count int, now time.Duration) bool {
-	owed := min(max(e.paidAt-now, 0)+time.Duration(count)*earlyGap, 2*earlyBurst*earlyGap)
-	e.paidAt = now + owed
-	return owed > earlyBurst*earlyGap
 }
 
 // queueEarly returns a ticket, or nil, for each submission.
 func (l *Leader) queueEarly(submissions []ledger.Submission) []*schedule.Ticket {
-	flood := l.early.floods(len(submissions), l.now.Monotonic)
 	if p := &l.proposals; p.pendingBytes >= maxProposalBytes || p.took > l.cfg.Tuning.MaxCheckAge/earlyShare {
 		return nil
 	}
 	tickets := make([]*schedule.Ticket, len(submissions))
 	for i, s := range submissions {
-		if s.Refusal == 0 && (!flood || s.Spec.Priority == order.Urgent) && l.likelyDue(s.Spec) {
+		if s.Refusal == 0 && l.likelyDue(s.Spec) {
 			l.early.keys[s.Spec.Key] = struct{}{}
 			tickets[i] = l.schedule.QueueEarly(s.Spec, l.now)
 		}

@@ -52,19 +52,3 @@ func TestOnlyACrowdOfGuardedSubmissionsWaitsForTheLog(t *testing.T) {
 		})
 	}
 }
-
-func TestOnlyUrgentOrdersGoEarlyInAFlood(t *testing.T) {
-	s := startedShard(t)
-	flood := make([]wire.Submission, 250)
-	for i := range flood {
-		flood[i] = wire.Submission{Spec: &order.Spec{Key: "refused", ChainID: 1}, Refused: true}
-	}
-	for range 16 {
-		s.request(wire.Request{Submit: flood})
-		s.pass(t, 3*time.Millisecond)
-	}
-	s.submitSpecs(&order.Spec{Key: "normal", ChainID: 1}, &order.Spec{Key: "urgent", ChainID: 1, Priority: order.Urgent})
-	if work := s.work(); work == nil || len(work.Items) != 1 || work.Items[0].Spec.Key != "urgent" {
-		t.Fatalf("the lane was given %+v", work)
-	}
-}
