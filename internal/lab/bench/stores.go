@@ -12,7 +12,10 @@ import (
 )
 
 // storeWork is what a store's metrics have added up.
-type storeWork struct{ busySeconds, syncSeconds, syncs float64 }
+type storeWork struct {
+	at                              time.Time
+	busySeconds, syncSeconds, syncs float64
+}
 
 // readStores leaves out those that do not answer.
 func (s *site) readStores(ctx context.Context) map[string]storeWork {
@@ -20,7 +23,7 @@ func (s *site) readStores(ctx context.Context) map[string]storeWork {
 	defer cancel()
 	all := map[string]storeWork{}
 	for _, node := range s.info.Nodes {
-		var w storeWork
+		w := storeWork{at: time.Now()}
 		wanted := map[string]*float64{
 			"kestrel_store_busy_seconds_total": &w.busySeconds, "kestrel_raft_sync_seconds_sum": &w.syncSeconds, "kestrel_raft_sync_seconds_count": &w.syncs,
 		}
@@ -48,7 +51,7 @@ func (s *site) scrape(ctx context.Context, node devnet.Node, wanted map[string]*
 func (result *Result) addStores(before, after map[string]storeWork) {
 	for name, now := range after {
 		if then, known := before[name]; known && now.syncs > then.syncs {
-			result.StoreBusy = max(result.StoreBusy, ratio(now.busySeconds-then.busySeconds, result.Seconds))
+			result.StoreBusy = max(result.StoreBusy, ratio(now.busySeconds-then.busySeconds, (now.at.Sub(then.at)-headStart).Seconds()))
 			result.SyncMean = max(result.SyncMean, ratio(1000*(now.syncSeconds-then.syncSeconds), now.syncs-then.syncs))
 		}
 	}
