@@ -269,7 +269,24 @@ func (r *run) busiestEndpoints(ctx context.Context) (busiest []int, err error) {
 	return busiest, err
 }
 
-// restartExecutors kills them all once r.Orders transactions wait in the pools, and starts them again.
+// pendingOrders counts those that wait in the pools. A pool does not know a carrier's members, so under a guard the stores count them.
+func (r *run) pendingOrders(ctx context.Context) (pending int, err error) {
+	if r.Layout.Guard {
+		status, err := r.probe.Status(ctx)
+		if err != nil {
+			return 0, err
+		}
+		return int(status.Counts.Sent), nil
+	}
+	err = r.everyChain(func(c *simchain.Control) error {
+		status, err := c.Status(ctx)
+		pending += status.Pending
+		return err
+	})
+	return pending, err
+}
+
+// restartExecutors kills them all once r.Orders orders wait in the pools, and starts them again.
 func restartExecutors(ctx context.Context, r *run, part *Part) error {
 	if r.local == nil {
 		return errNotLocal
@@ -282,13 +299,10 @@ func restartExecutors(ctx context.Context, r *run, part *Part) error {
 		return err
 	}
 	var pending int
-	await(ctx, askLimit, func(context.Context) bool {
-		pending = 0
-		return r.everyChain(func(c *simchain.Control) error {
-			status, err := c.Status(ctx)
-			pending += status.Pending
-			return err
-		}) == nil && pending >= r.Orders
+	await(ctx, askLimit, func(ctx context.Context) bool {
+		var err error
+		pending, err = r.pendingOrders(ctx)
+		return err == nil && pending >= r.Orders
 	})
 	journaled, err := ask(ctx, r.probe.Lanes)
 	executors, died := r.local.Names(devnet.RoleExecutor), time.Now()
