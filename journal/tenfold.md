@@ -85,6 +85,7 @@ Three more stores' machines answer the second half, up to the 85,000/s or so tha
 | T3's kills and pauses, guarded, at 1,000/s | No wait over 422 ms |
 | `regions`, at 1,000 to 1,500/s | The slowest urgent order took 3.2, 1.8 and 2.4 s when the leader's region went. |
 | The same at 3,000/s, quiet, with the client mended | 1.41 s, of which 0.91 until it was saved. 0.80 s when the nearest region went. None was lost. The usual wait is 170 ms. |
+| The same, guarded, at 400/s | 1.45 and 0.50 s. So the limit of 1.5 s holds with little to spare. |
 | `overload`, three times 25,000/s, on the slow host | **Missed:** 69% of throughput kept, refusals in 133 ms, recovery in 3 s. The generator was up to 4.7 s late, so it had filled the machine. |
 | `starved`, quiet, for 5 s | 93% of throughput kept, at a p99 of 0.9 s, and recovery at once. On the busy cores it kept 23%, and took 3.75 s. |
 | `hot` | Run only on the busy cores, where the others' p99 was 116 ms and the hot tag's 135. That shows nothing about 25 ms. |
