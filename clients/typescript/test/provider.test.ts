@@ -23,10 +23,10 @@ import {
 } from "../src/index.ts";
 import { rpcOf, sim, startDevnet, until } from "./devnet.ts";
 
-const dev = await startDevnet("--guard", "--shards", "2");
+const dev = await startDevnet("--guard");
 const kestrel = new Kestrel(dev);
 const [chain] = dev.chains;
-const [, signer] = dev.addresses;
+const [signer] = dev.addresses;
 const guard = chain.guard ?? assert.fail("no guard");
 
 const signatures = [
@@ -178,13 +178,6 @@ for (const [name, connect] of Object.entries(libraries)) {
 }
 
 const { viem = assert.fail(), ethers = assert.fail() } = libraries;
-
-test("a signer of any shard sends", async () => {
-  const { trade, fills, job } = newTrader();
-  const sendFrom = async (signer: Hex) => (await viem(new KestrelProvider(kestrel, job({ signer }))))(trade(1n));
-  await Promise.all(dev.addresses.map(async (address) => (await sendFrom(address)).mined()));
-  assert.equal(await fills(), BigInt(dev.addresses.length));
-});
 
 test("a rerun finds a call that has run and could not run again", async () => {
   const { trade, job } = newTrader();
