@@ -10,7 +10,7 @@ func TestAFollowerFindsAForkInFewReadsAndKeepsItsLease(t *testing.T) {
 	const trip = 300 * time.Millisecond
 	for name, reorg := range map[string]struct {
 		depth uint64
-		trips time.Duration
+		trips int
 	}{"shallow": {4, 4}, "deep": {14, 6}} {
 		t.Run(name, func(t *testing.T) {
 			scenario(t, publicPool, func(w *world, c *modelChain) {
@@ -22,7 +22,7 @@ func TestAFollowerFindsAForkInFewReadsAndKeepsItsLease(t *testing.T) {
 				}
 				c.reorg(reorg.depth, false)
 				w.await("the new branch", func() bool { return state.Cursor.Number > orphaned })
-				require(w.now-began <= reorg.trips*trip && state.Epoch == epoch, "it took %s and %d moves of the lease", w.now-began, state.Epoch-epoch)
+				require(w.now-began <= time.Duration(reorg.trips)*trip && state.Epoch == epoch, "it took %s and %d moves of the lease", w.now-began, state.Epoch-epoch)
 				for _, n := range c.nodes {
 					n.delay = 0
 				}
