@@ -24,16 +24,20 @@ type vanguard struct {
 	distant bool
 	// The next burst can begin at calmAt. The last had its vanguard out alone from since, until until.
 	calmAt, since, until time.Duration
+	// size is how many orders it has, if fewer are urgent.
+	size int
 }
 
-// noteBurst sends a vanguard ahead if a burst begins, and no quota is known by which to pace it.
+// noteBurst sends a vanguard ahead if a burst begins, and no quota is known by which to pace it. Behind a known one, only its urgent orders go ahead.
 func (c *Chain) noteBurst(now time.Duration) {
 	if c.ready() < fullBatch {
 		return
 	}
 	v := &c.vanguard
 	if now >= v.calmAt && v.distant && c.orderTime == 0 {
-		v.since, v.until = now, now+longestLead
+		v.since, v.until, v.size = now, now+longestLead, vanguardSize
+	} else if now >= v.calmAt && c.orderTime != 0 && c.lines[order.Urgent].ready > 0 { // As after an election.
+		v.since, v.until, v.size = now, now+longestLead, 0
 	}
 	v.calmAt = now + calmBefore
 }
@@ -43,7 +47,7 @@ func (c *Chain) vanguardRoom(now time.Duration) int {
 	if now >= c.vanguard.until || c.lines[order.Urgent].ready > 0 {
 		return math.MaxInt
 	}
-	return vanguardSize - c.out
+	return c.vanguard.size - c.out
 }
 
 // handed ends the lead at a batch of carriers, which take few calls.

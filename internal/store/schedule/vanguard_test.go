@@ -41,3 +41,19 @@ func TestABurstOnAnUnknownQuotaIsLedByAVanguard(t *testing.T) {
 		})
 	}
 }
+
+func TestBehindAKnownQuotaANewLeadersUrgentOrdersGoAhead(t *testing.T) {
+	r := newRig(4)
+	r.flood("", 2*fullBatch, order.Spec{})
+	r.submit(order.Spec{Key: "urgent", Priority: order.Urgent})
+	r.elect()
+	r.queue.orderTime = time.Microsecond
+	if r.HandOut(r.queue, r.clock); len(r.handed) != 1 || r.handed[0].Items[0].Spec.Key != "urgent" {
+		t.Fatalf("%d batches went out", len(r.handed))
+	}
+	r.play(r.handed[0])
+	r.pass(r.limits.BatchInterval)
+	if r.HandOut(r.queue, r.clock); len(r.handed) == 1 {
+		t.Error("none follows the urgent order")
+	}
+}
