@@ -16,19 +16,23 @@ const firstStep = time.Second
 func (f *Follower) firstToRead(head chain.Head) uint64 {
 	s, afterCursor := f.state, f.state.Chain.Cursor.Number+1
 	searching := s.Stopped && s.Next < afterCursor && len(s.Explain) == 0
-	if s.LinksFrom == 0 || !searching && (s.Next != afterCursor || !f.orphanedBy(head)) {
+	if s.LinksFrom == 0 || !searching && (s.Next != afterCursor || !f.seemsOrphaned(head)) {
 		return s.Next
 	}
 	step := min(uint64(firstStep/max(f.profile.BlockTime, 1)), chain.MaxBlocks/2, afterCursor)
 	return min(s.Next, max(afterCursor-step, s.LinksFrom))
 }
 
-// orphanedBy reports whether the headers that have been pushed show that a head does not descend from the cursor.
-func (f *Follower) orphanedBy(head chain.Head) bool {
+// seemsOrphaned reports whether the headers that have been pushed suggest that a head does not descend from the cursor.
+func (f *Follower) seemsOrphaned(head chain.Head) bool {
 	cursor := f.state.Chain.Cursor
 	if head.Number == cursor.Number {
 		return head.Hash != cursor.Hash
 	}
 	headers := f.source.Headers(cursor.Number+1, head.BlockRef)
-	return len(headers) > 0 && headers[0].Parent != cursor.Hash
+	if len(headers) == 0 {
+		// After a reorg, nodes push only the new head. That is worth a guess while a new leader waits to sign.
+		return f.state.Compare && !f.failed && head.Number <= cursor.Number+chain.MaxBlocks/2
+	}
+	return headers[0].Parent != cursor.Hash
 }
