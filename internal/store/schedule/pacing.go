@@ -28,7 +28,7 @@ const (
 	cycleSmoothing = 16
 	// lateSplit is into how many batches the orders of one that ran out of time are split.
 	lateSplit = 4
-	// The endpoints are the likely cause if other batches are late too, or if a carrier is, which is one call. That is excused lateUnsplit times.
+	// A carrier is one call, and far more often late for its endpoints than for a member. So that is excused lateUnsplit times.
 	lateUnsplit = 2
 	// slowSpacing is how many times max_check_age lies between the tries of quarantined orders.
 	slowSpacing = 2
@@ -53,9 +53,6 @@ type pacing struct {
 	out, window int
 	// wasSlow means that the last batch came near its limit. One small batch may do so by chance.
 	wasSlow bool
-	// slowAt is when a batch last did. lateTogether means that the last to end was out by then.
-	slowAt       time.Duration
-	lateTogether bool
 	// backlog means that more is wanted than the next block will take. reserved is then kept for urgent orders,
 	// and express for the tags that have no part in a flood.
 	backlog           bool
@@ -116,10 +113,7 @@ func (p *pacing) finished(b *batch, lanes int, took, limit time.Duration) {
 	default:
 		p.window = min(p.window+size/8+1, maxWindow)
 	}
-	p.out, p.wasSlow, p.lateTogether = p.out-size, slow, p.slowAt > b.handedAt
-	if slow {
-		p.slowAt = b.handedAt + took
-	}
+	p.out, p.wasSlow = p.out-size, slow
 	for _, t := range b.tickets {
 		if t.state == gone {
 			p.throughput.note()
@@ -141,7 +135,7 @@ type quarantine struct {
 // ranOutOfTime deals with an order whose batch came too late.
 func (s *Scheduler) ranOutOfTime(t *Ticket, batchSize int, r *rulings) {
 	t.gotNoVerdict(s.now.Monotonic)
-	if mayStayWhole := t.batched || t.chain.lateTogether; mayStayWhole && batchSize > 1 && t.priority() != order.Urgent && t.lateInCompany < lateUnsplit {
+	if t.batched && batchSize > 1 && t.priority() != order.Urgent && t.lateInCompany < lateUnsplit {
 		t.lateInCompany++
 		s.enter(t, ready)
 		return
