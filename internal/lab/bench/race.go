@@ -292,7 +292,8 @@ func (c *race) countCalls(ctx context.Context) {
 func (r *run) awaitLanding(ctx context.Context) error {
 	landed := func(ctx context.Context) bool {
 		status, err := r.probe.Status(ctx)
-		return load.Sleep(ctx, samplePeriod/4) == nil && err == nil && status.Counts.Waiting+status.Counts.Queued+status.Counts.Sent <= r.lingering()
+		allCounted := err == nil && !slices.ContainsFunc(status.Shards, func(s client.Shard) bool { return s.Leader == "" })
+		return load.Sleep(ctx, samplePeriod/4) == nil && allCounted && status.Counts.Waiting+status.Counts.Queued+status.Counts.Sent <= r.lingering()
 	}
 	if r.contest.flood {
 		await(ctx, floodLimit, r.othersLanded)
