@@ -33,7 +33,7 @@ type heldLane struct {
 	core    *lane.Lane
 	timer   *time.Timer
 	stopped bool
-	// heights, unless nil, are for the next Read to collect.
+	// heights, unless nil, are for the next Read to collect, in place of an AskServed.
 	heights *endpoint.Heights
 	budgeting
 }
@@ -142,7 +142,7 @@ func (h *heldLane) Read(id uint64, at order.BlockRef, queries []chain.Query) {
 			ctx = ethrpc.WithHeights(ctx, heights)
 		}
 		answers := h.executor.sources.Read(queries, func(whole []chain.Query) []chain.Answer { return h.chain.Check(ctx, at, whole, maxAge) })
-		if heights == nil || heights.OnTrial {
+		if heights == nil {
 			h.do(func(now time.Duration) { h.core.Answered(id, answers, now) })
 			return
 		}
@@ -157,7 +157,7 @@ func (h *heldLane) Read(id uint64, at order.BlockRef, queries []chain.Query) {
 // AskServed is always followed by its check's Read.
 func (h *heldLane) AskServed(id uint64) {
 	maxAge := h.executor.node.Cluster.Tuning.MaxCheckAge
-	if h.heights = h.chain.Heights(maxAge); h.heights != nil && !h.heights.OnTrial {
+	if h.heights = h.chain.Heights(maxAge); h.heights != nil {
 		return
 	}
 	h.call(h.kindOf(id), maxAge, func(ctx context.Context) {

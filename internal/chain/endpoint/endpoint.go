@@ -77,7 +77,6 @@ type Endpoint struct {
 	watch
 	finals
 	sends
-	heightRecord
 	// homedAt is when it last had its turn at a backlog's sends.
 	homedAt time.Time
 	// overtaken means that a hedge has beaten it since its last answer, so it is the last choice to lead.

@@ -5,40 +5,17 @@ import (
 	"testing"
 )
 
-// heightsRig has so many endpoints, which have given their heads and heights after each of some blocks.
-func heightsRig(t *testing.T, count, blocks int) *rig {
+// heightsRig has so many endpoints, which have just given their heads.
+func heightsRig(t *testing.T, count int) *rig {
 	var nodes []*node
 	for range count {
 		nodes = append(nodes, &node{trip: 10 * ms})
 	}
 	r := newRig(t, nodes...)
-	for range blocks {
-		r.nextBlock()
-		r.pass(50 * ms)
-		r.served()
-		heights := r.Heights(maxAge, r.now)
-		for _, e := range r.all {
-			heights.Ask(e)
-			heights.Take(e, r.head.Number, r.now)
-		}
-	}
+	r.nextBlock()
+	r.pass(50 * ms)
+	r.served()
 	return r
-}
-
-func TestHeightsCountOnlyOnceTheyHaveKeptUpWithSomeBlocks(t *testing.T) {
-	for blocks := 1; blocks <= heightProofs; blocks++ {
-		r := heightsRig(t, 2, blocks)
-		for range 2 * heightProofs { // A cache would give these too.
-			heights := r.Heights(maxAge, r.now)
-			for _, e := range r.all {
-				heights.Ask(e)
-				heights.Take(e, r.head.Number, r.now)
-			}
-			if _, settled := heights.Served(r.now); settled != (blocks == heightProofs) || heights.OnTrial == settled {
-				t.Fatalf("after %d blocks, settled is %t and on trial %t", blocks, settled, heights.OnTrial)
-			}
-		}
-	}
 }
 
 // Each endpoint has a new block or not, has pushed it or not, and gives its height or not.
@@ -46,7 +23,7 @@ func TestHeightsNeverSettleOnLessThanAQuorumServes(t *testing.T) {
 	const has, pushed, gives, bits = 1, 2, 4, 3
 	for count := 2; count <= 3; count++ {
 		for all := range 1 << (bits * count) {
-			r := heightsRig(t, count, heightProofs)
+			r := heightsRig(t, count)
 			before, heights := r.head.Number, r.Heights(maxAge, r.now)
 			var heads []uint64
 			given := 0
@@ -73,28 +50,23 @@ func TestHeightsNeverSettleOnLessThanAQuorumServes(t *testing.T) {
 }
 
 func TestHeadsAreAskedForWhereHeightsWillNotDo(t *testing.T) {
-	giving := func(height func(head uint64) uint64) func(*rig) {
-		return func(r *rig) {
-			heights := r.Heights(maxAge, r.now)
-			heights.Ask(r.all[0])
-			heights.Take(r.all[0], height(r.head.Number), r.now)
-		}
-	}
 	for name, change := range map[string]func(*rig){
-		"a second has passed":  func(r *rig) { r.pass(headsPeriod) },
-		"one is polled":        func(r *rig) { r.Subscribed(r.all[1], false) },
-		"one gives none":       giving(func(uint64) uint64 { return 0 }),
-		"one gives an old one": giving(func(head uint64) uint64 { return head - 1 }),
+		"a second has passed": func(r *rig) { r.pass(headsPeriod) },
+		"one is polled":       func(r *rig) { r.Subscribed(r.all[1], false) },
+		"one gives none":      func(r *rig) { r.Heights(maxAge, r.now).Take(r.all[0], 0, r.now) },
 		"one is far": func(r *rig) {
 			r.nodes[1].trip = maxAge / 4
 			r.served()
 			r.served()
 		},
 	} {
-		r := heightsRig(t, 2, heightProofs)
+		r := heightsRig(t, 2)
 		if change(r); r.Heights(maxAge, r.now) != nil {
 			t.Errorf("%s, and heights stand in for heads", name)
 		}
+	}
+	if r := heightsRig(t, 4); r.Heights(maxAge, r.now) != nil {
+		t.Error("two heights stand in for four heads")
 	}
 }
 

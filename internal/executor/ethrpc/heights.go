@@ -12,7 +12,7 @@ import (
 
 type heightsKey struct{}
 
-// Heights returns nil unless a Check that begins now is to collect them, under a context from WithHeights.
+// Heights returns nil unless a Check that begins now can do the work of Served, under a context from WithHeights.
 func (c *Client) Heights(maxAge time.Duration) (heights *endpoint.Heights) {
 	c.locked(func(now time.Time) { heights = c.set.Heights(maxAge, now) })
 	return heights
@@ -32,7 +32,7 @@ func (c *Client) ServedAfter(ctx context.Context, heights *endpoint.Heights, max
 	return c.Served(ctx, maxAge)
 }
 
-// exchangeWithHeight is exchange, and first asks for the endpoint's height if the context wants that.
+// exchangeWithHeight is exchange, and first asks for the endpoint's head if the context wants that.
 func (c *Client) exchangeWithHeight(ctx context.Context, e *remote, b batch) error {
 	heights, wanted := ctx.Value(heightsKey{}).(*endpoint.Heights)
 	if wanted {
@@ -41,12 +41,15 @@ func (c *Client) exchangeWithHeight(ctx context.Context, e *remote, b batch) err
 	if !wanted {
 		return c.exchange(ctx, e, b)
 	}
-	take := func(height uint64) { c.locked(func(now time.Time) { heights.Take(e.Endpoint, height, now) }) }
+	take := func(height uint64) (news bool) {
+		c.locked(func(now time.Time) { news = heights.Take(e.Endpoint, height, now) })
+		return news
+	}
 	with := b
-	with.size++
+	with.size, with.header = b.size+1, true
 	with.write = func(r *request, i int) {
 		if i == 0 {
-			r.method("eth_blockNumber")
+			r.head()
 		} else {
 			b.write(r, i-1)
 		}
@@ -55,11 +58,16 @@ func (c *Client) exchangeWithHeight(ctx context.Context, e *remote, b batch) err
 		if i > 0 {
 			return b.read(i-1, result, refused)
 		}
-		take(new(decoder).uint64(result))
+		var d decoder
+		if take(d.uint64(result.Get("number"))) {
+			if header := d.checkedHeader(result); d.err == nil {
+				c.showed(e, header)
+			}
+		}
 		return nil
 	}
 	err := c.exchange(ctx, e, with)
-	if forbidden(err) { // A gateway may allow only some methods.
+	if forbidden(err) { // The check must not suffer for it.
 		take(0)
 		return c.exchange(ctx, e, b)
 	}

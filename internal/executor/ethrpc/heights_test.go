@@ -9,59 +9,60 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/chain/endpoint"
 )
 
-func TestACheckAsksForAHeightOnceAndOutlivesItsRefusal(t *testing.T) {
-	const maxAge = time.Hour
-	for name, c := range map[string]struct {
-		status int
-		reply  string
-		good   bool
-	}{
-		"given":     {reply: `"result":"0x7"`, good: true},
-		"cached":    {reply: `"result":"0x6"`},
-		"unknown":   {reply: `"result":"0x8"`, good: true},
-		"null":      {reply: `"result":null`},
-		"refused":   {reply: `"error":{"code":-32601,"message":"no such method"}`},
-		"forbidden": {status: http.StatusForbidden},
-	} {
-		t.Run(name, func(t *testing.T) {
-			var asked atomic.Int32
-			s := &script{
-				reply: func(call scriptedCall) string {
-					if call.Method == "eth_blockNumber" {
-						return c.reply
-					}
-					return `"result":"0x5"`
-				},
-				intercept: func(w http.ResponseWriter, _ *http.Request, calls []scriptedCall) bool {
-					if calls[0].Method != "eth_blockNumber" {
-						return false
-					}
-					if asked.Add(1); c.status != 0 {
-						w.WriteHeader(c.status)
-					}
-					return c.status != 0
-				},
+const heightsAge = time.Hour
+
+// heightsOf is Heights for a busy executor whose one endpoint seems to push its heads.
+func heightsOf(c *Client, at time.Time) (heights *endpoint.Heights) {
+	c.locked(func(time.Time) {
+		c.set.Subscribed(c.remotes[0].Endpoint, true)
+		c.set.Served(heightsAge, at)
+		heights = c.set.Heights(heightsAge, at)
+	})
+	return heights
+}
+
+func TestACheckFindsABlockThatAGatewayHasNeitherPushedNorCounted(t *testing.T) {
+	var asked atomic.Int32
+	s := &script{
+		reply: func(scriptedCall) string { return `"result":"0x7"` }, // So it answers eth_blockNumber too.
+		intercept: func(_ http.ResponseWriter, _ *http.Request, calls []scriptedCall) bool {
+			if calls[0].polls() {
+				asked.Add(1)
 			}
-			r := startScripted(t, s)
-			s.head.Store(7)
-			head := r.headAt(t, 7)
-			var heights *endpoint.Heights
-			began := time.Now()
-			r.locked(func(now time.Time) {
-				r.set.Subscribed(r.remotes[0].Endpoint, true)
-				r.set.Served(maxAge, now)
-				heights = r.set.Heights(maxAge, now)
-			})
-			for range 2 {
-				requireAnswered(t, r.Check(WithHeights(t.Context(), heights), head.BlockRef, nonceQueries(3), maxAge))
+			return false
+		},
+	}
+	r := startScripted(t, s)
+	s.head.Store(7)
+	head, heights := r.headAt(t, 7), heightsOf(r.Client, time.Now())
+	s.head.Store(8)
+	for range 2 {
+		requireAnswered(t, r.Check(WithHeights(t.Context(), heights), head.BlockRef, nonceQueries(3), heightsAge))
+	}
+	r.locked(func(now time.Time) {
+		if served, settled := heights.Served(now); !settled || served.Block != 8 || asked.Load() != 1 {
+			t.Errorf("asked %d times, it gives %+v and %t", asked.Load(), served, settled)
+		}
+	})
+}
+
+func TestACheckOutlivesTheRefusalOfItsHead(t *testing.T) {
+	s := &script{
+		reply: func(scriptedCall) string { return `"result":"0x5"` },
+		intercept: func(w http.ResponseWriter, _ *http.Request, calls []scriptedCall) bool {
+			if calls[0].polls() {
+				w.WriteHeader(http.StatusForbidden)
 			}
-			r.locked(func(now time.Time) {
-				r.set.Subscribed(r.remotes[0].Endpoint, true)
-				r.set.Served(maxAge, now)
-				if goesOn := r.set.Heights(maxAge, began) != nil; goesOn != c.good || asked.Load() != 1 {
-					t.Errorf("it was asked %d times, and will be again: %t", asked.Load(), goesOn)
-				}
-			})
-		})
+			return calls[0].polls()
+		},
+	}
+	r, began := startScripted(t, s), time.Now()
+	s.head.Store(7)
+	head, heights := r.headAt(t, 7), heightsOf(r.Client, began)
+	requireAnswered(t, r.Check(WithHeights(t.Context(), heights), head.BlockRef, nonceQueries(3), heightsAge))
+	var settled bool
+	r.locked(func(now time.Time) { _, settled = heights.Served(now) })
+	if goesOn := heightsOf(r.Client, began) != nil; settled || goesOn {
+		t.Errorf("settled is %t, and it will be asked again: %t", settled, goesOn)
 	}
 }

@@ -15,13 +15,20 @@ func (c *Client) Served(ctx context.Context, maxAge time.Duration) (chain.Served
 	open := func(now time.Time) *endpoint.Ballot[uint64, chain.Served] { return c.set.Served(maxAge, now) }
 	return hold(ctx, c, open, whole(func(ctx context.Context, e *remote) (uint64, error) {
 		header, err := c.askHead(ctx, e, false)
-		c.locked(func(now time.Time) {
-			if err == nil && c.set.Showed(e.Endpoint, header, now, failpoint.Wall()) {
-				c.publish(now)
-			}
-		})
+		if err == nil {
+			c.showed(e, header)
+		}
 		return header.Number, err
 	}))
+}
+
+// showed takes a head that an endpoint gave for a check.
+func (c *Client) showed(e *remote, header endpoint.Header) {
+	c.locked(func(now time.Time) {
+		if c.set.Showed(e.Endpoint, header, now, failpoint.Wall()) {
+			c.publish(now)
+		}
+	})
 }
 
 // RoundTrip returns how long Served usually takes.

@@ -76,7 +76,7 @@ func (c *Client) askHead(ctx context.Context, e *remote, identify bool) (header 
 			if i < calls-1 {
 				r.method("eth_chainId")
 			} else {
-				r.method("eth_getBlockByNumber").text(`"latest",false`)
+				r.head()
 			}
 		},
 		read: decoding(func(d *decoder, i int, result *fastjson.Value) {
@@ -92,6 +92,8 @@ func (c *Client) askHead(ctx context.Context, e *remote, identify bool) (header 
 	}
 	return header, err
 }
+
+func (r *request) head() { r.method("eth_getBlockByNumber").text(`"latest",false`) }
 
 // keepExamining tests an endpoint whenever that is due.
 func (c *Client) keepExamining(ctx context.Context, e *remote) {
