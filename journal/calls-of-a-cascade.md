@@ -78,10 +78,24 @@ Refusals come in the first seconds, before any limit is known, and whenever the 
 - **Asking only two endpoints for their heads.** It saves one call a batch. One slow reply in 200 would put a whole batch at risk, which costs about as much.
 - **Dropping the read of the pending nonce.** It is one call for each send of a batch, only on chains that show a pool, and is how a dropped transaction is found at once.
 
+## The overshoots
+
+A later log of 4,000 orders with views showed where the rest goes. Between overshoots, about 200 orders a second were signed, at under 4 calls each.
+But the first burst passed all three quotas, every check got only some of its calls through, and the next five seconds signed 90 orders. The learnt limit outgrew the true one after 18 s, which cost three more.
+
+| Tried, each in one run beside its control | Orders/s | Calls |
+|---|---|---|
+| A batch that was late together with others is not split (f1ca0de8) | 140, for 148 | 5.4, for 5.0 |
+| A burst begins with 32 orders in hand, and grows by a quarter each round | 146, for 155 | 4.8, for 4.8 |
+| The same with direct conditions | 81, for 85 | 10.4, for 9.7 |
+
+Both were dropped. The slow start only moved the overshoot a second later, since a provider's saved credit hides the limit until then.
+A third idea is untested, as its runs had too few cores: begin no check while a quorum refuses calls and no limit is known.
+
 ## Faults at the peak
 
 In two runs of the plain R4 with 3,000 orders, none was lost, and the slowest urgent order took 4.4 and 5.4 s, where 3 s is allowed. The longest gap of the first was 3.3 s.
-In the second, lanes had room half a second after the faults, and the leader handed out nothing for 5 s while the chain's follower caught up. The wait for unread blocks is the likely cause.
+In the second, lanes had room half a second after the faults, and the leader handed out nothing for 5 s while the chain's follower caught up. The cause was [the search for the fork](following-a-reorg.md).
 
 ## What a tester found
 

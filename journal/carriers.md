@@ -82,6 +82,8 @@ A signer decodes the calldata, encodes it again, and signs only if that gives th
 
 ## What is still missed
 
+[A tighter format and mixed sizes](filling-blocks-with-carriers.md) came after these figures.
+
 With the whole cluster and Base alone, seeds 21 to 23 gave a p99 of 13.1, 12.2 and 11.6 s, where the target is about 10.4 s. Fees were 0.55, 0.53 and 0.39 of the ideal's, and gas 1.36 to 1.37 times a bare batch's.
 
 - **Gas is the cause of most of that.** A member's own 160,000 is already 1.30 times the bare figure, and 0.52 of a plain order. The guard takes about 5,000 of the difference, so the rest is the three conditions. No way of filling carriers can reach the target with those.

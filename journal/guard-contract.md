@@ -27,7 +27,7 @@ A lone swap costs 22% more than a plain one, which is above the 18% that the thr
 | Question | Options | Chosen, and why |
 |---|---|---|
 | Encoding | ABI, or packed | Packed. By arithmetic, ABI padding about triples a member's 149 bytes of overhead, and Arbitrum closes a block at 95,000 bytes. Not built. |
-| Absent tickets and value | Flags, or zeros | Zeros: 40 bytes and 160 gas a member, for fixed offsets that a reader can check. A 32M block of Aave members with a condition each comes to about 95,000 bytes, so flags are the first saving to try if bytes bind. |
+| Absent tickets and value | Flags, or zeros | Zeros: 40 bytes and 160 gas a member, for fixed offsets that a reader can check. A 32M block of Aave members with a condition each comes to about 95,000 bytes, so flags are the first saving to try if bytes bind. They did, and [zeros are now left out](filling-blocks-with-carriers.md). |
 | Too little gas | Revert all, as ERC-4337 does, or stop | Stop. The members that ran keep their place in the block. One record stands for all the rest, so stopping has a fixed cost. |
 | The gas kept for bookkeeping | A constant, or a field | A field of the carrier. Two new ticket slots cost 44,200 gas today and 220,040 under Glamsterdam, and the contract can never change. Too small a field can only revert the whole carrier: the margin that gives a call its whole limit is a constant. |
 | Undoing a call | A frame for every member, or only with postconditions | Only then. The guard calls itself, which is why nothing may be addressed to it. The frame gets the carrier's head, so shared bytes keep their offsets. |
