@@ -80,7 +80,7 @@ func (c *doctorCmd) Run(ctx context.Context) error {
 
 func unbatchedEntries(rules *policy.Rules) (findings []ethrpc.Finding) {
 	for _, allow := range rules.Allow {
-		if allow.Guarded && !allow.Batched {
+		if !allow.Batched && slices.ContainsFunc(allow.Functions(), rules.Guards) {
 			detail := fmt.Sprintf("an allow entry for %s lacks batched = true, so each order pays for a carrier of its own; see docs/guard.md#batches", allow.To)
 			findings = append(findings, ethrpc.Finding{Grade: ethrpc.Costs, Trial: "batches", Detail: detail})
 		}

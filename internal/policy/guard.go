@@ -20,11 +20,33 @@ func (r *Rules) Guards(call order.Call) bool {
 	})
 }
 
-// Batches reports whether a guarded call may share a carrier, which it may if any entry for its function says so.
+// Batches reports whether a guarded call may share a carrier, which takes the word of every entry that names its function.
+// If none does, it takes that of every entry for any data.
 func (r *Rules) Batches(call order.Call) bool {
-	return slices.ContainsFunc(r.Allow, func(allow Allow) bool {
-		return allow.Batched && allow.To == call.To && allow.selects(call.Data)
-	})
+	var found, named, batched bool
+	for i := range r.Allow {
+		allow := &r.Allow[i]
+		switch names := len(allow.Selectors) > 0; {
+		case allow.To != call.To || !allow.selects(call.Data):
+		case !found || names && !named:
+			found, named, batched = true, names, allow.Batched
+		case names == named:
+			batched = batched && allow.Batched
+		}
+	}
+	return batched
+}
+
+// Functions returns a call for each function that an entry names. For any data, it returns one without data.
+func (a *Allow) Functions() []order.Call {
+	if len(a.Selectors) == 0 {
+		return []order.Call{{To: a.To}}
+	}
+	calls := make([]order.Call, len(a.Selectors))
+	for i, selector := range a.Selectors {
+		calls[i] = order.Call{To: a.To, Data: selector[:]}
+	}
+	return calls
 }
 
 // Carries reports whether an order's tries go through the guard.

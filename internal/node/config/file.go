@@ -184,7 +184,8 @@ type AllowFile struct {
 	Guarded bool `toml:"guarded,omitempty"`
 	// Batched lets these guarded calls share a carrier, which saves gas and RPC calls. It is off because a venue that ignores a call
 	// for sharing its transaction would leave the order confirmed with no trade. Turn it on if yours never does, or if each order has
-	// a postcondition that shows its trade. If several tables cover a function, one with this is enough. See journal/bug-177-second-call-ignored.md.
+	// a postcondition that shows its trade. Every table that names the function must have it, or, if none does, every table for any data.
+	// See journal/bug-177-second-call-ignored.md.
 	Batched bool `toml:"batched,omitempty"`
 }
 

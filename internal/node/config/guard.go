@@ -7,6 +7,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/policy"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -42,32 +43,33 @@ func (c *checker) guards(cluster *Cluster) {
 
 // routes lists a chain's guard, the functions that go through it, and those that are batched.
 func routes(rules *policy.Rules) []string {
-	guarded := functionsOf(rules, func(allow policy.Allow) bool { return allow.Guarded })
-	batched := functionsOf(rules, func(allow policy.Allow) bool { return allow.Batched })
-	return slices.Concat([]string{fmt.Sprintf("guard %x", rules.Guard)}, guarded, []string{"batched"}, batched)
+	return slices.Concat([]string{fmt.Sprintf("guard %x", rules.Guard)}, functionsOf(rules, rules.Guards), []string{"batched"}, functionsOf(rules, rules.Batches))
 }
 
-// functionsOf lists those of some entries, however their tables are split, ordered or repeated.
-func functionsOf(rules *policy.Rules, chosen func(policy.Allow) bool) (lines []string) {
-	entries := slices.DeleteFunc(slices.Clone(rules.Allow), func(allow policy.Allow) bool { return !chosen(allow) })
-	for _, allow := range entries {
-		anyData := slices.ContainsFunc(entries, func(a policy.Allow) bool { return a.To == allow.To && len(a.Selectors) == 0 })
+// functionsOf lists the addresses that are chosen for any data, and the functions that differ from their addresses.
+// So it does not matter how the tables are split, ordered or repeated.
+func functionsOf(rules *policy.Rules, chosen func(order.Call) bool) (lines []string) {
+	for _, allow := range rules.Allow {
+		anyData := chosen(order.Call{To: allow.To})
 		if anyData {
 			lines = append(lines, fmt.Sprintf("%x", allow.To))
-			continue
 		}
-		for _, selector := range allow.Selectors {
-			lines = append(lines, fmt.Sprintf("%x %x", allow.To, selector))
+		for _, call := range allow.Functions() {
+			if chosen(call) != anyData {
+				lines = append(lines, fmt.Sprintf("%x %x", call.To, call.Data))
+			}
 		}
 	}
 	slices.Sort(lines)
 	return slices.Compact(lines)
 }
 
+// guardedEntries returns the part of each table that is guarded, by itself or by another.
 func guardedEntries(rules *policy.Rules) (entries []wire.GuardedEntry) {
 	for _, allow := range rules.Allow {
-		if allow.Guarded {
-			entries = append(entries, wire.GuardedEntry{To: allow.To, Selectors: allow.Selectors, Batched: allow.Batched})
+		isPlain := func(selector [4]byte) bool { return !rules.Guards(order.Call{To: allow.To, Data: selector[:]}) }
+		if slices.ContainsFunc(allow.Functions(), rules.Guards) {
+			entries = append(entries, wire.GuardedEntry{To: allow.To, Selectors: slices.DeleteFunc(slices.Clone(allow.Selectors), isPlain), Batched: allow.Batched})
 		}
 	}
 	return entries

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/policy"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
@@ -84,5 +85,44 @@ func TestNodesCompareTheirGuardsAndRoutesInAPartOfItsOwn(t *testing.T) {
 	different := []uint64{0, digest(theGuard, guarded+"batched = true"), digest(theGuard, toVenue), digest(theGuard, guarded), digest(theGuard, toVenue, guarded+oneFunction), digest(common.Address{3}.Hex(), guarded)}
 	if slices.Sort(different); len(slices.Compact(different)) != 6 {
 		t.Error("files with different guards or routes agree")
+	}
+}
+
+func TestTheTablesThatNameAFunctionDecideWhetherItIsBatched(t *testing.T) {
+	const one, guarded, batched = "selectors = ['0x01020304']\n", toVenue + "guarded = true\n", toVenue + "guarded = true\nbatched = true\n"
+	type batches struct{ named, others bool }
+	digests := map[batches]uint64{}
+	for _, c := range []struct {
+		entries []string
+		want    batches
+	}{
+		{[]string{batched, guarded + one + "batched = false"}, batches{others: true}},
+		{[]string{toVenue + one + "batched = false", batched}, batches{others: true}},
+		{[]string{guarded, batched + one}, batches{named: true}},
+		{[]string{guarded, batched + one, guarded + one}, batches{}},
+		{[]string{batched, guarded}, batches{}},
+		{[]string{batched, batched + one}, batches{true, true}},
+		{[]string{batched}, batches{true, true}},
+	} {
+		cluster := must.Get(Parse(FileName, withGuard(theGuard, c.entries...)))
+		told := cluster.Describe()
+		var heard policy.Rules
+		for _, entry := range told.Chains[0].Guarded {
+			heard.Allow = append(heard.Allow, policy.Allow{To: entry.To, Selectors: entry.Selectors, Guarded: true, Batched: entry.Batched})
+		}
+		venue := common.HexToAddress(theVenue)
+		for _, rules := range []*policy.Rules{&cluster.Chains[0].Policy, &heard} {
+			got := batches{rules.Batches(order.Call{To: venue, Data: []byte{1, 2, 3, 4}}), rules.Batches(order.Call{To: venue, Data: []byte{4, 3, 2, 1}})}
+			if got != c.want {
+				t.Errorf("%q batches %+v", c.entries, got)
+			}
+		}
+		digest := wire.Digest(told.Parts, wire.PartGuard, 8453)
+		for meaning, other := range digests {
+			if (meaning == c.want) != (other == digest) {
+				t.Errorf("nodes wrongly compare %q with a file that batches %+v", c.entries, meaning)
+			}
+		}
+		digests[c.want] = digest
 	}
 }
