@@ -20,13 +20,14 @@ func (m *Member) Size() int {
 }
 
 // Headroom is the most gas that any of the member's calls needs to find left, beside the carrier's reserve.
-func (m *Member) Headroom() uint64 {
+// A call with postconditions runs in a frame of its own, whose input is at most the carrier's size.
+func (m *Member) Headroom(carrierSize uint64) uint64 {
 	most := m.Call.Headroom()
 	for i := range m.Postconditions {
 		most = max(most, m.Postconditions[i].Headroom())
 	}
-	if len(m.Postconditions) > 0 { // They and the call lie in a frame of their own.
-		most += most/63 + 2*callMargin + gasPerByte*uint64(m.Size())
+	if len(m.Postconditions) > 0 {
+		most += most/63 + 2*callMargin + gasPerByte*carrierSize
 	}
 	for i := range m.Conditions {
 		most = max(most, m.Conditions[i].Headroom())

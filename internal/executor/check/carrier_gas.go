@@ -110,7 +110,11 @@ func (c *Carriage) estimate(spec *order.Spec, used uint64) uint64 {
 // need returns the gas that reaches each of some members.
 func (c *Carriage) need(members []Passage) uint64 {
 	spent, peak := uint64(ownGas), uint64(0)
-	var load cargo
+	var whole, load cargo
+	for i := range members {
+		whole.add(members[i].Rider)
+	}
+	size := uint64(contracts.CarrierBytes + whole.bytes)
 	var kept uint64
 	for i := range members {
 		m := &members[i]
@@ -123,9 +127,8 @@ func (c *Carriage) need(members []Passage) uint64 {
 		// Members that have been left out may have done work that these must now do.
 		leftOut := min(m.before-kept, c.Generous())
 		kept, spent = kept+m.Uses, spent+m.Uses+m.Uses/growthPart+ownGasEach
-		peak = max(peak, spent+leftOut+spareSlots*params.SstoreSetGas+m.member.Headroom())
+		peak = max(peak, spent+leftOut+spareSlots*params.SstoreSetGas+m.member.Headroom(size))
 	}
-	size := uint64(contracts.CarrierBytes + load.bytes)
 	const dearestByte = params.TxCostFloorPerToken7976 * params.TxTokenPerNonZeroByte
 	return params.TxGas + size*c.ByteGas + max(size*params.TxDataNonZeroGasEIP2028+peak+c.Manifest.Reserve, size*dearestByte)
 }

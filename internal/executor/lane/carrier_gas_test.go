@@ -1,7 +1,7 @@
 package lane
 
 import (
-	"slices"
+	"bytes"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -43,9 +43,28 @@ func TestAHeavyMemberRaisesNoLimitThatAMaxFeeMustCover(t *testing.T) {
 
 func TestAMembersTrialLeavesGasForAllItsConditions(t *testing.T) {
 	r := newGuardRig(t)
-	dear := order.Condition{Probe: order.Probe{To: r.puppet, Data: r.data("spew", 600_000)}, Op: order.Eq, Value: uint256.Int{7}}
-	spec := with(r.spec(0, "idle"), func(s *order.Spec) { s.Preconditions = slices.Repeat([]order.Condition{dear}, 4) })
+	spec := r.spec(0, "idle")
+	for i := range int64(4) { // Equal calls would be made once.
+		spec.Preconditions = append(spec.Preconditions, order.Condition{Probe: order.Probe{To: r.puppet, Data: r.data("spew", 600_000+i)}, Op: order.Eq, Value: uint256.Int{7}})
+	}
 	if len(r.carry(spec)) == 0 {
 		r.expectSigned(r.carry(spec), 1)
+	}
+}
+
+// To undo a call the guard calls itself, with the calls of every member's conditions.
+func TestACarrierReachesAMemberWithPostconditionsWhateverOthersShare(t *testing.T) {
+	r := newGuardRig(t)
+	var specs []*order.Spec
+	for i := range 40 {
+		long := r.cellIs(0)
+		long.Probe.ViewGas, long.Probe.Data = 30_000, append(long.Probe.Data, bytes.Repeat([]byte{byte(i + 1)}, 1500)...)
+		specs = append(specs, with(r.spec(120_000, "spew", 200_000), func(s *order.Spec) { s.Preconditions = []order.Condition{long} }))
+	}
+	traded := r.cellIs(1)
+	traded.Probe.ViewGas = 30_000
+	specs = append(specs, with(r.trade(), func(s *order.Spec) { s.Postconditions = []order.Condition{traded} }))
+	if signed := r.carry(specs...); len(signed) != len(specs) {
+		t.Errorf("it signed only %v", signed)
 	}
 }
