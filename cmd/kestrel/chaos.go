@@ -25,6 +25,7 @@ type chaosCommand struct {
 	Model    string  `name:"chain-model" placeholder:"NAME" help:"Play it on this model chain: ethereum, base, arbitrum, arbitrum-async, bsc or 9001-cut."`
 	Shards   uint8   `default:"1" help:"How many shards."`
 	Guard    bool    `help:"Send the orders through a guard."`
+	Private  bool    `help:"Send the calls only to private relays."`
 	Short    bool    `help:"Shrink pauses, backlogs and the rate, for a small machine."`
 	Dir      string  `type:"path" help:"A new directory for the cluster and the record, which is kept. By default a temporary one is kept only on failure."`
 	JSON     bool    `help:"Print the result as one JSON object."`
@@ -76,7 +77,7 @@ func (c *chaosCommand) Run(ctx context.Context) (err error) {
 func (c *chaosCommand) play(ctx context.Context, dir string) (*chaos.Result, error) {
 	options := chaos.Options{
 		Dir: dir, Scenario: c.Scenario, Seed: uint64(*c.Seed), Duration: time.Duration(c.Minutes * float64(time.Minute)), Rate: int(c.Rate),
-		Layout: devnet.Layout{Shape: c.Shape, Shards: int(c.Shards), Guard: c.Guard}, Model: c.Model, Short: c.Short, Failpoints: failpoint.Enabled, Log: os.Stderr,
+		Layout: devnet.Layout{Shape: c.Shape, Shards: int(c.Shards), Guard: c.Guard, Private: c.Private}, Model: c.Model, Short: c.Short, Failpoints: failpoint.Enabled, Log: os.Stderr,
 	}
 	if c.Attach == "" {
 		return chaos.Run(ctx, options)
@@ -102,6 +103,9 @@ func (c *chaosCommand) replay() string {
 	}
 	if c.Model != "" {
 		command += " --chain-model " + c.Model
+	}
+	if c.Private {
+		command += " --private"
 	}
 	if c.Guard {
 		command += " --guard"
