@@ -61,7 +61,7 @@ type Request struct {
 	Trigger *Condition `json:"trigger,omitzero"`
 	// MinBlock is the oldest block that a check may use.
 	MinBlock uint64 `json:"min_block,omitzero" jsonschema:"maximum=9223372036854775807" jsonschema_extras:"x-bigint=true"`
-	// Simulate is true if it is left out: a call that would revert fails unsigned.
+	// Simulate is true if it is left out: a call that would revert fails unsigned. A chain with relays simulates every plain order.
 	Simulate *bool `json:"simulate,omitzero" jsonschema:"default=true"`
 	// Exclusive keeps one such order per tag in flight at a time. It needs a tag.
 	Exclusive bool `json:"exclusive,omitzero" jsonschema:"default=false"`

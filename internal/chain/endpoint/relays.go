@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -52,6 +54,13 @@ func (r Relays) Took(e *Endpoint, answered bool, began, now time.Time) {
 		sends.length, sends.until = sends.length+now.Sub(sends.until), now
 	default:
 		sends.owing, sends.until = true, now
+	}
+}
+
+// Withdrawn notes that a signer's no-ops go to the nodes. That its nonces are then mined shows nothing against the relay that it left.
+func (r Relays) Withdrawn(signer common.Address) {
+	if route := r.Set.routes[signer]; route != nil {
+		route.left, route.missed = nil, false
 	}
 }
 

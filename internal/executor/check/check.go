@@ -28,6 +28,8 @@ type Plan struct {
 	ViewGas uint32
 	// Final is the oldest block on which a pass may rest. An older one may lack an order that has ended, and that this one must follow.
 	Final uint64
+	// Private means that calls go to relays. One that reverts is then never mined and blocks its lane, so none skips its simulation.
+	Private bool
 	// ReadsState means that some order's verdict depends on which block is read.
 	ReadsState bool
 	shared     map[sharedRead]int
@@ -136,7 +138,7 @@ func (p *Plan) Order(spec *order.Spec, signer common.Address, gas uint64, after 
 	switch {
 	case gas == 0: // An estimate simulates the call too.
 		c.run = p.Add(chain.Query{Kind: chain.Estimate, From: signer, Call: spec.Call, Append: spec.Append})
-	case !spec.SkipSimulate:
+	case !spec.SkipSimulate, p.Private && !order.IsCarrierKey(spec.Key): // A member's revert is not its carrier's.
 		c.run = p.Add(chain.Query{Kind: chain.Call, From: signer, Call: spec.Call, Append: spec.Append, Gas: gas})
 	}
 	if c.idle = c.run < 0 && len(c.reads) == 0 && len(c.updates) == 0; c.idle {
@@ -318,7 +320,7 @@ func (c *Check) result(answer func(at int) *chain.Answer) Result {
 		return result
 	}
 	switch run := answer(c.run); {
-	case run.Status == chain.Reverted && c.spec.SkipSimulate:
+	case run.Status == chain.Reverted && c.spec.SkipSimulate && c.gas == 0:
 		failure := failed(order.SimulationReverted, "%s (gas cannot be estimated for a call that reverts; give gas_limit)", run.Detail)
 		return c.verified(failure.with(run), c.spec.Append, answer)
 	case run.Status == chain.Reverted, run.Limit == chain.OutOfGas && c.gas != 0:

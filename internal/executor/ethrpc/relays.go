@@ -103,7 +103,10 @@ func (c *Client) relayTo(ctx context.Context, e *remote, signer common.Address, 
 // Withdraw gives no-ops to every relay, since any may hold the calls that they replace. It reports whether all have answered for each.
 func (c *Client) Withdraw(ctx context.Context, signer common.Address, raws [][]byte) (everywhere bool) {
 	var relays []*remote
-	c.locked(func(time.Time) { relays = c.relayRemotes })
+	c.locked(func(time.Time) {
+		relays = c.relayRemotes
+		c.relays.Withdrawn(signer)
+	})
 	var sends sync.WaitGroup
 	var missed atomic.Bool
 	for _, e := range relays {

@@ -69,7 +69,7 @@ func (l *Lane) stepCrossChecks() {
 	}
 	signer, count := l.state.ID.Signer, h.count
 	others := slices.DeleteFunc(l.world.Addresses(), func(a common.Address) bool { return a == signer })
-	plan := check.Plan{Price: l.view.TrialPrice, Update: l.cfg.Policy.Update, ViewGas: l.cfg.Profile.ViewGas}
+	plan := l.newPlan(0)
 	for _, c := range h.waiting[:count] {
 		otherSenders := others
 		switch {

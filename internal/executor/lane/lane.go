@@ -156,7 +156,7 @@ type openSlot struct {
 	// learntAt is when this holder learnt of its attempt.
 	learntAt     time.Duration
 	displacement displacement
-	// vetted means that its attempt is a no-op for which a relay has answered.
+	// vetted means that a relay has answered for its no-op, or for the attempt that this replaces.
 	vetted bool
 }
 
@@ -300,7 +300,7 @@ func (l *Lane) learn(o *order.Order) {
 		l.slots[o.Nonce] = s
 		l.view.Ends[o.Spec.Priority] = max(l.view.Ends[o.Spec.Priority], o.Nonce+1)
 	}
-	refused := s.Complaint == chain.Cheap || s.Unanswered()
+	refused, vetted := s.Complaint == chain.Cheap || s.Unanswered(), s.isVetted()
 	if l.cfg.Profile.Replacement && s.Order != nil && s.Attempt.Kind != order.Noop {
 		s.displacement = displacement{} // Nodes cannot have ignored a no-op that it did not have.
 	}
@@ -312,7 +312,7 @@ func (l *Lane) learn(o *order.Order) {
 		l.broadcast.setbacks, l.broadcast.nextAt = 0, 0
 	}
 	l.reserved.Sub(&l.reserved, &s.cost)
-	*s = openSlot{Slot: s.Slot, learntAt: l.now, checkedAt: l.signing.checkedAt(s.Attempt), checkedOn: s.Attempt.Checked, displacement: s.displacement}
+	*s = openSlot{Slot: s.Slot, learntAt: l.now, checkedAt: l.signing.checkedAt(s.Attempt), checkedOn: s.Attempt.Checked, displacement: s.displacement, vetted: vetted}
 	s.cost = l.cost(order.NewTx(o.Slot(), s.Attempt.Kind, o.Call(), s.Attempt.Fees))
 	l.reserved.Add(&l.reserved, &s.cost)
 	l.broadcast.offer(o.Nonce)

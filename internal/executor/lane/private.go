@@ -45,6 +45,14 @@ func (s *openSlot) forRelay() bool {
 	return !s.vetted && s.Order.MayOutbidNoop() && s.Order.Failure.Reason == order.Unincludable
 }
 
+// isVetted reports whether a relay has answered for a slot's attempt. One that takes a call is in no outage, whatever it says to its cancellation.
+func (s *openSlot) isVetted() bool {
+	if s.Attempt == nil || s.Attempt.Kind == order.Noop {
+		return s.vetted
+	}
+	return s.AnsweredAt != 0 && !s.Unanswered()
+}
+
 // vet takes a relay's answer for a no-op.
 func (l *Lane) vet(s *openSlot) {
 	s.Heard(chain.Acknowledged, l.now)

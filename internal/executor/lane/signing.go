@@ -61,7 +61,11 @@ func newSigning(maxCheckAge time.Duration) signing {
 
 // newJob starts a check of the head. finish is called once, whatever comes of it.
 func (l *Lane) newJob(stamp wire.Stamp, finish func()) *job {
-	return &job{id: l.nextID(), stamp: stamp, began: l.now, head: l.head, plan: check.Plan{Price: l.view.TrialPrice, Update: l.cfg.Policy.Update, ViewGas: l.cfg.Profile.ViewGas, Final: l.final}, priority: order.Urgent, finish: finish}
+	return &job{id: l.nextID(), stamp: stamp, began: l.now, head: l.head, plan: l.newPlan(l.final), priority: order.Urgent, finish: finish}
+}
+
+func (l *Lane) newPlan(final uint64) check.Plan {
+	return check.Plan{Price: l.view.TrialPrice, Update: l.cfg.Policy.Update, ViewGas: l.cfg.Profile.ViewGas, Final: final, Private: l.chain.Private}
 }
 
 // mayRestOn reports whether a call may be signed on a check that has passed. Sending it again needs no more than the pass.

@@ -18,6 +18,8 @@ const (
 	// a no-op offers all that it may.
 	patience, lastResort = 25 * time.Second, 40 * time.Second
 	patientRounds        = 3
+	// overcount allows for time that the clock counts and no block had to offer: blocks that came late, or mined no-ops ahead.
+	overcount = 2 * time.Second
 	// turn is how long a call that has used up its patience behind others gets as the first, if that holds two blocks.
 	turn = 5 * time.Second
 	// actsWithin is how long a lane that works may take to bump or resend a call: a back-off, a check and a signature.
@@ -55,12 +57,18 @@ func (l *Line) overdue(s *Slot, v *View) bool {
 	case s.mayBeCleared() && l.clearing() && s.singledOut() && !v.Paused: // It needs no turn to show that it would block.
 		return true
 	case s == l.first:
-		return l.hadTurn(v)
+		return l.hadTurn(v) && l.surelyBlocked(v)
 	case l.first.isCall() || l.first.spurned || v.Paused && !s.Order.Ended():
 		return false
 	}
 	// It would block as soon as the first's no-op is mined, or there is no time left to find that out.
 	return s.obstacle(v) != nil || s.mayBeCleared() && l.clearing() && l.clearsLine(v)
+}
+
+// surelyBlocked reports whether the blocks that left the first call out add up to its patience, or the clock is clearly past that.
+// The first of them may have been made before it was signed.
+func (l *Line) surelyBlocked(v *View) bool {
+	return v.blockTimes(uint64(l.skips+l.misjudged)) > patience || l.blocked(l.first, v) >= v.inTime(patience+overcount)
 }
 
 // mayBeCleared reports whether the slot may get a no-op for standing in a line. One from before version 6 would lose its order, so it

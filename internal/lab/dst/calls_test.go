@@ -101,5 +101,7 @@ func (k *checker) ownFailure(r *record, came time.Duration) bool {
 	// for as much, since the model's is exact.
 	came -= max(k.w.majorityBehind()-time.Second, 0)
 	overtaken := slices.ContainsFunc(c.atHeight[r.ruledAt+1], func(b *block) bool { return b.minedAt < came })
-	return slices.ContainsFunc(c.atHeight[r.ruledAt], func(b *block) bool { return !b.market.permits(o.Spec) && (!overtaken || b.minedAt >= came) })
+	return slices.ContainsFunc(c.atHeight[r.ruledAt], func(b *block) bool {
+		return !b.market.permits(c.asChecked(o.Spec)) && (!overtaken || b.minedAt >= came)
+	})
 }

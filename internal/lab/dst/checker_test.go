@@ -88,6 +88,8 @@ type record struct {
 	rulings []order.Failure
 	// firstSent is when a client first sent it.
 	firstSent time.Duration
+	// triesWhenSent is how many tries had ended when each of sent first went out.
+	triesWhenSent map[*order.Spec]int
 	// overtakenAt is when an order of a lower priority was first signed while its present revision was queued.
 	overtakenAt time.Duration
 	// queuedAt is when it last joined the queue.
@@ -281,6 +283,18 @@ func (k *checker) submitting(spec *order.Spec) {
 	r := k.record(spec.Key)
 	r.firstSent = cmp.Or(r.firstSent, k.w.now)
 	r.sent = append(r.sent, spec)
+	if r.triesWhenSent == nil {
+		r.triesWhenSent = map[*order.Spec]int{}
+	}
+	if _, again := r.triesWhenSent[spec]; !again && r.order() != nil {
+		r.triesWhenSent[spec] = len(r.order().Tries)
+	}
+}
+
+// overtookRefusal reports whether a revision was refused for a try that was open since it was sent, and a repeat saved after that try's end.
+func (r *record) overtookRefusal(spec *order.Spec, shown *order.Order) bool {
+	wasTrue := shown.HasSlot() && !shown.Spec.Equal(spec) && r.triesWhenSent[spec] <= len(shown.Tries)
+	return wasTrue && slices.ContainsFunc(r.versions, func(o *order.Order) bool { return o.Spec.Equal(spec) && len(o.Tries) > len(shown.Tries) })
 }
 
 func (k *checker) submitted(spec *order.Spec, result wire.Result) {
@@ -303,6 +317,9 @@ func (k *checker) submitted(spec *order.Spec, result wire.Result) {
 		}
 		if result.Status == wire.TooLate {
 			auditTooLate(r, result.Order.Order())
+			if r.overtookRefusal(spec, result.Order.Order()) {
+				return
+			}
 		}
 		r.refused = append(r.refused, spec)
 		require(r.order() != nil && !r.order().Spec.Equal(spec), "%s is refused with status %d, though nothing else is saved", r.key, result.Status)

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/node/config"
 	"github.com/kestrel-perps/kestrel/internal/node/pki"
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -109,6 +110,10 @@ func TestGapsCloseBehindARelayThatDropsOrRefusesCalls(t *testing.T) {
 	for name, strike := range map[string]func(*modelChain){
 		"drops":   func(c *modelChain) { c.setRelays(relaySwallows) },
 		"refuses": func(c *modelChain) { c.refuses = calls },
+		"refuses to cancel": func(c *modelChain) {
+			c.setRelays(relayCancelsNothing)
+			c.shunned = calls
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			privately(t, 1, func(w *world, c *modelChain) {
@@ -205,6 +210,7 @@ func TestAChainStaysPrivateWithoutRelaysUntilItIsDrained(t *testing.T) {
 		w.leader().kill()
 		w.startAll()
 		w.run(10 * time.Second)
+		require(w.warns(wire.NoRelay), "nothing says why calls wait")
 		w.configure(wire.Configure{Lane: order.LaneID{ChainID: c.ID}, Mode: order.Draining})
 		w.run(time.Minute)
 		require(private(), "it ceases to be private while a call is open")
@@ -213,5 +219,127 @@ func TestAChainStaysPrivateWithoutRelaysUntilItIsDrained(t *testing.T) {
 		c.relays = nil
 		w.resume(c)
 		w.runsWithoutNoop(w.send(c))
+		require(!w.warns(wire.NoRelay), "the warning stays")
 	}, relays(1))
+}
+
+func TestAnOrderThatSkipsItsSimulationBlocksNoLaneAtARelay(t *testing.T) {
+	blind := func(w *world, c *modelChain) *order.Spec {
+		spec := w.newOrder(c, 0)
+		spec.Call, spec.GasLimit, spec.SkipSimulate = w.call(trade, 0, int8(c.price)), tradeGas, true
+		return spec
+	}
+	t.Run("if it reverts from the start", func(t *testing.T) {
+		privately(t, 1, func(w *world, c *modelChain) {
+			spec := blind(w, c)
+			c.price--
+			w.run(2 * c.BlockTime)
+			w.submit(spec)
+			w.fails(order.SimulationReverted, spec)
+			require(w.lane().Next == 0, "it has taken a nonce")
+		})
+	})
+	t.Run("if a rival comes between its check and its block", func(t *testing.T) {
+		privately(t, 1, func(w *world, c *modelChain) {
+			spec := blind(w, c)
+			c.shunned = everything
+			w.submit(spec)
+			w.awaitAttempts(spec, 1)
+			c.price, c.shunned = c.price-1, nil
+			w.run(min(8*c.BlockTime, gapLimit))
+			require(c.head.nonces[0] == 1, "it still blocks its lane")
+			w.fails(order.SimulationReverted, spec)
+			require(w.lane().Next == 1, "it has taken another nonce")
+		})
+	})
+}
+
+func TestOpenBug188ARevertThatNoCheckShowsHoldsUpNoOtherOrder(t *testing.T) {
+	knownbug.Expect(t, 188)
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		doomed := w.newOrder(c, 0)
+		doomed.Call = w.call(trap, 0, anyPrice)
+		w.submit(doomed)
+		w.awaitState(order.Sent, doomed)
+		w.send(c)
+		w.run(10 * time.Second)
+		require(c.head.nonces[0] >= 2, "a sound order still waits behind it")
+	}, relays(1))
+}
+
+// asChecked returns an order as a chain has it checked. Behind relays, no plain one skips its simulation.
+func (c *modelChain) asChecked(spec *order.Spec) *order.Spec {
+	if len(c.relays) == 0 || order.IsCarrierKey(spec.Key) || c.w.goesByGuard(spec) {
+		return spec
+	}
+	simulated := *spec
+	simulated.SkipSimulate = false
+	return &simulated
+}
+
+// isTrapped reports whether a private lane stands at a call that passes every check and reverts in every block, which is bug 188. The checker
+// allows it no no-op for leastPatience on any of its tries, so that time cannot count towards recoveryLimit. It does towards gapLimit.
+func (w *world) isTrapped() bool {
+	return slices.ContainsFunc(w.lanes, func(id order.LaneID) bool {
+		c := w.chain(id.ChainID)
+		o := w.checker.at(order.Slot{Lane: id, Nonce: c.head.nonces[keyOf(id.Signer)]})
+		return len(c.relays) > 0 && o != nil && o.Newest().Kind != order.Noop && o.Spec.Call.To == exchange && o.Spec.Call.Data[0] == trap
+	})
+}
+
+func (w *world) goesByGuard(spec *order.Spec) bool {
+	return w.policy.Guard == guard && isGuarded(spec.Call)
+}
+
+func TestAShortHaltBringsNoNoopForward(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		c.shunned = calls
+		since := w.now
+		w.send(c)
+		w.run(time.Second)
+		c.halted = true
+		w.run(time.Second)
+		c.halted = false
+		w.fills(c, 1, since) // The checker times the no-op.
+	})
+}
+
+func TestNoRelayIsBlamedForCallsThatRevert(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		specs := make([]*order.Spec, 12)
+		c.shunned = everything
+		for i := range specs {
+			specs[i] = w.newOrder(c, 0)
+			specs[i].Call = w.call(trade, 0, int8(c.price))
+			w.submit(specs[i])
+			w.awaitAttempts(specs[i], 1)
+		}
+		c.price, c.shunned = c.price-1, nil
+		for range 10 {
+			w.run(time.Second)
+			require(!c.warnsOfRelay(wire.Degraded), "a sound relay is said to lose transactions")
+		}
+	}, relays(2), threeKeys)
+}
+
+func TestARefusalMayArriveAfterItsRepeatIsSaved(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		c.shunned = calls
+		spec := w.send(c)
+		revised := *spec
+		revised.Revision = 1
+		var delayed wire.Result
+		w.checker.submitting(&revised)
+		w.ask(wire.Request{Submit: []wire.Submission{{Spec: &revised}}}, func(reply *wire.Reply) bool {
+			delayed = reply.Results[0]
+			return true
+		})
+		w.awaitState(order.Included, spec)
+		w.pause(c.laneOf(0))
+		w.await("a void try", func() bool { return len(w.order(spec).Tries) == 1 })
+		w.submit(new(revised))
+		w.await("the revision", func() bool { return w.order(spec).Spec.Revision == 1 })
+		require(delayed.Status == wire.TooLate, "the first answer was %d", delayed.Status)
+		w.checker.submitted(&revised, delayed)
+	})
 }

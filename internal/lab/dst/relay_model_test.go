@@ -32,6 +32,8 @@ const (
 	relayErrs relayState = "errs"
 	// relaySwallows acknowledges everything, and passes nothing on. No sender can tell that from calls that are shunned.
 	relaySwallows relayState = "swallows"
+	// relayCancelsNothing works, but answers each no-op with an error in unknown words.
+	relayCancelsNothing relayState = "cancels nothing"
 )
 
 var relayOutages = []relayState{relayIsDown, relayHangs, relayErrs}
@@ -94,7 +96,9 @@ func (r *relay) take(raws [][]byte) chain.Sent {
 		if r.state == relaySwallows {
 			continue
 		}
-		if tx := c.decode(raws[i]); tx.noop() && !c.sequencer {
+		if tx := c.decode(raws[i]); tx.noop() && r.state == relayCancelsNothing {
+			sent.Classes[i], sent.Refused = chain.Unanswered, sent.Refused || i == 0
+		} else if tx.noop() && !c.sequencer {
 			c.w.counts["cancellations at a relay"]++
 			delete(r.pool[keyOf(tx.from)], tx.nonce)
 		} else {
@@ -110,18 +114,11 @@ func (c *modelChain) offering(b *block, key int) []*node {
 	pools := slices.Clip(c.nodes)
 	for i := 0; i < len(c.relays) && !c.sequencer; i++ {
 		maps.DeleteFunc(c.relays[i].pool[key], func(nonce order.Nonce, tx *transaction) bool {
-			return nonce < b.nonces[key] || c.w.now-tx.sent > relayBlocks*c.BlockTime || nonce == b.nonces[key] && b.wouldRevert(tx) && !c.letsRevert(tx)
+			return nonce < b.nonces[key] || c.w.now-tx.sent > relayBlocks*c.BlockTime || nonce == b.nonces[key] && b.wouldRevert(tx)
 		})
 		pools = append(pools, c.relays[i].node)
 	}
 	return pools
-}
-
-// letsRevert ends, when the world heals, the dropping of calls whose revert no check can show. That is shunning, and ends as any other does.
-// TestACallThatRevertsOnlyAtTheRelayUsesUpItsTries has it last.
-func (c *modelChain) letsRevert(tx *transaction) bool {
-	o := c.w.checker.at(order.Slot{Lane: c.laneOf(keyOf(tx.from)), Nonce: tx.nonce})
-	return c.w.healed && o != nil && tx.call.To == exchange && (!simulates(o.Spec) || tx.call.Data[0] == trap)
 }
 
 func (b *block) wouldRevert(tx *transaction) bool {
@@ -176,6 +173,7 @@ func (h *heldLane) Relay(id uint64, raws [][]byte, again bool) {
 }
 
 func (h *heldLane) Withdraw(id uint64, raws [][]byte) {
+	h.relays.Withdrawn(h.w.lanes[h.index].Signer)
 	left, everywhere := len(h.chain.relays), h.HasRelays()
 	done := func() { h.step(func(time.Duration) { h.core.Withdrawn(id, everywhere) }) }
 	if !h.HasRelays() {

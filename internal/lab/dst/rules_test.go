@@ -216,7 +216,7 @@ func (k *checker) auditAttempt(r *record, old *order.Order, now order.Time) {
 	require(k.w.signatureAt(attempt.Signature[:]).revision == spec.Revision, "%s is signed on the check of another revision", r.key)
 	require(k.w.signatureAt(attempt.Signature[:]).check.spec.Equal(spec), "%s is signed on the check of other content", r.key)
 	require(checked.Number >= spec.MinBlock, "%s is checked before its min_block", r.key)
-	rechecked := *spec
+	rechecked := *c.asChecked(spec)
 	if rechecked.GasLimit = attempt.Fees.Gas; attempt.Kind == order.FeeBump && k.hasFired(old, k.w.signatureAt(attempt.Signature[:]).check.began) {
 		rechecked.Trigger = nil
 	}
@@ -386,7 +386,7 @@ func (k *checker) checkWasFalse(r *record) bool {
 	}
 	if o.HasSlot() {
 		noop := o.Attempts[slices.IndexFunc(o.Attempts, func(a order.Attempt) bool { return a.Kind == order.Noop })]
-		rechecked := *o.Spec
+		rechecked := *c.asChecked(o.Spec)
 		rechecked.GasLimit, rechecked.Trigger = o.Attempts[0].Fees.Gas, nil
 		for number := o.Attempts[0].Checked.Number; number <= noop.Checked.Number; number++ {
 			if slices.ContainsFunc(c.atHeight[number], func(b *block) bool { return !consumed(b, o) && !b.market.permits(&rechecked) }) {
@@ -396,7 +396,7 @@ func (k *checker) checkWasFalse(r *record) bool {
 		return false
 	}
 	return o.Spec.Trigger == nil && r.ruledAt >= o.Spec.MinBlock && slices.ContainsFunc(c.atHeight[r.ruledAt], func(b *block) bool {
-		return !b.market.permits(o.Spec) && slices.ContainsFunc(c.finals(), func(final *block) bool { return !k.restsOnOpenTurn(o, b, final) })
+		return !b.market.permits(c.asChecked(o.Spec)) && slices.ContainsFunc(c.finals(), func(final *block) bool { return !k.restsOnOpenTurn(o, b, final) })
 	})
 }
 

@@ -95,15 +95,18 @@ func (w *world) drainTime() (most time.Duration) {
 // it is audited too, and so that its failure says whether it was only slow.
 func (w *world) recover(grace time.Duration) {
 	healed, limit := w.now, recoveryLimit+grace+w.drainTime()
-	const overtime = 5 * time.Minute
-	late := ""
+	const overtime, step = 5 * time.Minute, 250 * time.Millisecond
+	late, trapped := "", time.Duration(0)
 	for slices.ContainsFunc(w.shards, func(shard *world) bool { return !shard.recovered() }) {
-		if w.now-healed >= limit && late == "" {
+		if w.now-healed >= limit+trapped && late == "" {
 			late = w.describe()
 		}
 		require(w.now-healed < limit+overtime, "stuck: no recovery within %s of healing:%s", limit+overtime, lazy(w.describe))
 		inEveryShard((*world).operate)(w)
-		w.run(250 * time.Millisecond)
+		w.run(step)
+		if w.isTrapped() {
+			trapped += step
+		}
 	}
 	w.recovery = w.now - healed
 	rollbacks := 0
@@ -155,7 +158,7 @@ func (w *world) restsOn(o *order.Order) bool {
 		return false
 	}
 	c := w.chain(o.Spec.ChainID)
-	untriggered := o.Spec.Trigger != nil && !c.head.market.permits(o.Spec)
+	untriggered := o.Spec.Trigger != nil && !c.head.market.permits(c.asChecked(o.Spec))
 	// It leaves room for a margin on the gas, and for a tip that outbids the crowd.
 	price := max(o.Spec.GasLimit, 2*tradeGas) * (2*c.head.BaseFee + 16*max(c.tipFloor, usualTip))
 	orphan := o.Spec.After != "" && w.checker.record(o.Spec.After).order() == nil

@@ -13,13 +13,29 @@ func (l *Leader) shouldBePrivate(c *chainState) bool {
 	if l.ledger.Version() < 6 {
 		return false
 	}
+	mayEnd := l.files.settled && c.drained()
+	return l.listsRelays(c) || c.state.Private && !mayEnd
+}
+
+// listsRelays reports whether any node's file does.
+func (l *Leader) listsRelays(c *chainState) bool {
 	for _, node := range l.files.byName {
 		if wire.Digest(node.Parts, wire.PartRelays, c.state.ID) != 0 {
 			return true
 		}
 	}
-	mayEnd := l.files.settled && c.drained()
-	return c.state.Private && !mayEnd
+	return false
+}
+
+func (l *Leader) warnOfUnlistedRelays() {
+	const detail = "the chain is private, and no node's file lists a relay. Put relays back, or drain the chain to make it public"
+	var warnings []wire.Warning
+	for _, c := range l.chains {
+		if c.state.Private && l.files.settled && !l.listsRelays(c) {
+			warnings = append(warnings, wire.Warning{Kind: wire.NoRelay, ChainID: c.state.ID, Detail: detail})
+		}
+	}
+	l.warnings.Set("relays", warnings...)
 }
 
 func (c *chainState) drained() bool {

@@ -17,6 +17,7 @@ func (c *chainState) configuredWindow() uint64 {
 
 // reviewRules brings the ledger's windows, and its rules for after and for privacy, into line with the configuration.
 func (l *Leader) reviewRules() {
+	l.warnOfUnlistedRelays()
 	if l.rulesProposed > 0 {
 		return
 	}
