@@ -51,7 +51,7 @@ export interface NewOrder {
    */
   minBlock?: bigint;
   /**
-   * `simulate` is true if it is left out: a call that would revert fails unsigned.
+   * `simulate` is true if it is left out: a call that would revert fails unsigned. A chain with relays simulates every plain order.
    */
   simulate?: boolean;
   /**
@@ -387,7 +387,7 @@ export interface Order {
    */
   minBlock?: bigint;
   /**
-   * `simulate` is true if it is left out: a call that would revert fails unsigned.
+   * `simulate` is true if it is left out: a call that would revert fails unsigned. A chain with relays simulates every plain order.
    */
   simulate?: boolean;
   /**
