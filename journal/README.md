@@ -186,4 +186,6 @@ Each has who found it, its cause, its fix and what that cost. The README lists [
 | [177](bug-177-second-call-ignored.md) | Guarded orders are confirmed with no trade at a venue that ignores a second call |
 | [182](bug-182-resend-without-a-trial.md) | A lost call was sent again with an untried gas limit |
 | [183](bug-183-line-of-refused-calls.md) | A line of refused calls outlasted 60 s on slow blocks |
+| [187, 189 to 191](private-sending.md#what-an-independent-tester-found) | Reverts and refused cancellations blocked private lanes, a no-op came early, and two warnings misled |
+| [188](bug-188-reverts-that-no-check-shows.md) | Behind relays, a revert that no check shows blocks its lane |
 | [192](bug-192-held-for-a-late-revision.md) | An expired order was held for a revision that came too late |
