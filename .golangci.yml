@@ -51,7 +51,6 @@ linters:
             - { pkg: github.com/kestrel-perps/kestrel/internal/store, desc: shared code imports no role }
             - { pkg: github.com/kestrel-perps/kestrel/internal/executor, desc: shared code imports no role }
             - { pkg: github.com/kestrel-perps/kestrel/internal/signer, desc: shared code imports no role }
-            - { pkg: github.com/kestrel-perps/kestrel/internal/backup, desc: shared code imports no role }
             - { pkg: github.com/kestrel-perps/kestrel/internal/cli, desc: shared code imports no role }
         types:
           files:
@@ -76,22 +75,55 @@ linters:
           deny:
             - { pkg: github.com/kestrel-perps/kestrel/internal/store, desc: roles meet only through wire }
             - { pkg: github.com/kestrel-perps/kestrel/internal/signer, desc: roles meet only through wire }
-            - { pkg: github.com/kestrel-perps/kestrel/internal/backup, desc: roles meet only through wire }
             - { pkg: github.com/kestrel-perps/kestrel/internal/cli, desc: commands build on the roles }
         signer:
           files: ["**/internal/signer/**", "!$test"]
           deny:
             - { pkg: github.com/kestrel-perps/kestrel/internal/store, desc: roles meet only through wire }
             - { pkg: github.com/kestrel-perps/kestrel/internal/executor, desc: roles meet only through wire }
-            - { pkg: github.com/kestrel-perps/kestrel/internal/backup, desc: roles meet only through wire }
             - { pkg: github.com/kestrel-perps/kestrel/internal/cli, desc: commands build on the roles }
-        backup:
-          files: ["**/internal/backup/**", "!$test"]
+        # The store's layers, from the top. Only the process, in internal/store itself, may import them all.
+        dispatch:
+          files: ["**/internal/store/dispatch/**", "!$test"]
+          list-mode: lax
           deny:
-            - { pkg: github.com/kestrel-perps/kestrel/internal/executor, desc: of the roles backup knows only the store's formats }
-            - { pkg: github.com/kestrel-perps/kestrel/internal/signer, desc: of the roles backup knows only the store's formats }
-            - { pkg: github.com/kestrel-perps/kestrel/internal/cli, desc: of the roles backup knows only the store's formats }
-            - { pkg: github.com/kestrel-perps/kestrel/internal/store/dispatch, desc: of the roles backup knows only the store's formats }
+            - { pkg: github.com/kestrel-perps/kestrel/internal/store, desc: a layer of the store imports only those below it }
+          allow:
+            - github.com/kestrel-perps/kestrel/internal/store/schedule
+            - github.com/kestrel-perps/kestrel/internal/store/ledger
+            - github.com/kestrel-perps/kestrel/internal/store/clock
+            - github.com/kestrel-perps/kestrel/internal/store/prefetch
+        backup:
+          files: ["**/internal/store/backup/**", "!$test"]
+          list-mode: lax
+          deny:
+            - { pkg: github.com/kestrel-perps/kestrel/internal/store, desc: a layer of the store imports only those below it }
+          allow:
+            - github.com/kestrel-perps/kestrel/internal/store/ledger
+            - github.com/kestrel-perps/kestrel/internal/store/replica
+        schedule:
+          files: ["**/internal/store/schedule/**", "!$test"]
+          list-mode: lax
+          deny:
+            - { pkg: github.com/kestrel-perps/kestrel/internal/store, desc: a layer of the store imports only those below it }
+          allow:
+            - github.com/kestrel-perps/kestrel/internal/store/ledger
+            - github.com/kestrel-perps/kestrel/internal/store/prefetch
+        ledger:
+          files: ["**/internal/store/ledger/**", "**/internal/store/clock/**", "**/internal/store/prefetch/**", "!$test"]
+          list-mode: lax
+          deny:
+            - { pkg: github.com/kestrel-perps/kestrel/internal/store, desc: a layer of the store imports only those below it }
+          allow:
+            - github.com/kestrel-perps/kestrel/internal/store/ledger/keyindex
+            - github.com/kestrel-perps/kestrel/internal/store/prefetch
+        replica:
+          files: ["**/internal/store/replica/**", "!$test"]
+          list-mode: lax
+          deny:
+            - { pkg: github.com/kestrel-perps/kestrel/internal/store, desc: a layer of the store imports only those below it }
+          allow:
+            - github.com/kestrel-perps/kestrel/internal/store/replica
         # A core decides. Its shell does the I/O and passes in the time. The list is repeated for forbidigo, below.
         cores:
           files:

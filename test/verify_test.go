@@ -10,9 +10,9 @@ import (
 	"filippo.io/age"
 	"github.com/klauspost/compress/zstd"
 
-	"github.com/kestrel-perps/kestrel/internal/backup"
 	"github.com/kestrel-perps/kestrel/internal/lab/devnet"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
+	"github.com/kestrel-perps/kestrel/internal/store/backup"
 )
 
 // The base is sealed anew without its files, so that it decrypts well and only a store can tell.

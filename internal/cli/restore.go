@@ -5,9 +5,9 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/kestrel-perps/kestrel/internal/backup"
 	"github.com/kestrel-perps/kestrel/internal/cli/tables"
 	"github.com/kestrel-perps/kestrel/internal/store"
+	"github.com/kestrel-perps/kestrel/internal/store/backup"
 )
 
 type restoreCmd struct {

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/kestrel-perps/kestrel/internal/backup"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
+	"github.com/kestrel-perps/kestrel/internal/store/backup"
 )
 
 func TestAStoreThatHasAppliedNothingSinceItsStartGivesASoundSnapshot(t *testing.T) {
