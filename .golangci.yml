@@ -132,7 +132,7 @@ linters:
             - "**/internal/policy/*.go"
             - "**/internal/treasury/*.go"
             - "**/internal/chain/**"
-            - "**/internal/store/ledger/*.go"
+            - "**/internal/store/ledger/**"
             - "**/internal/store/clock/*.go"
             - "**/internal/store/prefetch/*.go"
             - "**/internal/store/dispatch/*.go"

@@ -73,7 +73,7 @@ records how many it has taken from the block. The leader refuses an operation of
 
 ## Old entries
 
-Entries of formats 1 and 2 are applied by the old rules, in `observe_format2.go`. The chain and parts tests of `1bfdfe9` passed unchanged against it, with their entries marked as format 2.
+Entries of formats 1 and 2 are applied by the old rules, in `format2_observe.go`. The chain and parts tests of `1bfdfe9` passed unchanged against it, with their entries marked as format 2.
 
 ## What is left
 

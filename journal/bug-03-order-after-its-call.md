@@ -12,7 +12,7 @@ The index of calls used to be built for each use. Each chain now keeps one, in t
 
 The tester also saw that such an order lacked `held` in the API, because it shared a state with the orders that a client has replayed. It now has its own, `Suspect`.
 
-**Tests.** `holds_test.go`. All three failed before the fix.
+**Tests.** `recovery_holds_test.go`. All three failed before the fix.
 
 **Cost.** One lookup for each new order, which ends at once while the chain has no outside transaction.
 

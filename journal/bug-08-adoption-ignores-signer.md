@@ -12,7 +12,7 @@ From version 5 the ledger also refuses such an adoption by hash, unless it has `
 The same wrong end needed no `signer`: two equal keys, adopted without hashes, were paired with a success and a revert by the alphabet.
 A key now needs its hash if the transactions that could be its own ended differently.
 
-**Tests.** The four about signers and hashes in `adopt_test.go`, which failed before the fix.
+**Tests.** The four about signers and hashes in `outside_adopt_test.go`, which failed before the fix.
 
 **Cost.** An operator needs hashes in that last case.
 

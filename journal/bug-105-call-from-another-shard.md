@@ -17,7 +17,7 @@ A key adopts such a transaction by its hash. The executor then tells the shard t
 | Every shard following every address all the time was rejected. | It cannot tell another shard's orders from outside transactions without that shard's journal, and would read and log every transaction of the cluster. |
 
 **Tests.** `TestACallSentFromAnotherShardsAddressHoldsItsOrder`, on real processes, failed before the fix. It now waits for the hold, since the news takes a moment, and goes on to adopt the transaction and fire the stop.
-`neighbours_test.go` has late news, a dismissal, a repeated adoption and both shards' recoveries. It was written with the fix.
+`outside_neighbours_test.go` has late news, a dismissal, a repeated adoption and both shards' recoveries. It was written with the fix.
 
 **Cost.** Nothing while there is no outside transaction. An order whose call equals that of another shard's lost order waits until that shard's recovery ends.
 
@@ -51,7 +51,7 @@ A recovering shard now tells of nothing and vouches for nothing, so the 128 and 
 | Keys of two shards could adopt one transaction at the same instant. | The shard that has the address first reserves it for one key. A refusal frees it. | `TestATransactionIsReservedForOneKeyOfAnotherShard`, `TestAnotherShardsTransactionIsAdoptedOnlyByTheKeyForWhichItIsReserved` |
 | A restore lost all but the last 1,024 adoptions between shards. | The news counts them. A recovery that finds more than that missing calls its lanes unwatched, so `resume` is refused. The older ones are not brought back. | `TestARecoveryDoesNotEndPastAdoptionsThatAreForgotten` |
 
-**Tests.** `TestACallSentFromTheAddressOfAShardThatIsDownHoldsItsOrder`, on real processes, failed before the fix. Those above and `covers_test.go` were written with it.
+**Tests.** `TestACallSentFromTheAddressOfAShardThatIsDownHoldsItsOrder`, on real processes, failed before the fix. Those above and `outside_covers_test.go` were written with it.
 Under 100 orders a second in each of two shards, three calls were sent by hand while one shard was killed, paused, or restored with 600 lost orders, and once across a restart of the other's stores.
 All twelve stops were held and then adopted, and the live shard's median time to a signature did not change.
 

@@ -12,7 +12,7 @@ Only the chosen options were built. The others were rejected on paper, for the r
 |---|---|---|
 | Who owns a carrier's slot | A new kind of record, or an order of the ledger's own | An order, as a fence's no-op has. Bumps, no-ops, takeovers, checkpoints and the index of slots needed no new rule. It costs a key for each carrier, and filters in events, counts and listings. |
 | What a member shows | Only a pointer to its carrier, or a copy of its slot and attempts | A copy, without signatures. Cancelling, revising, holding and rendering then work unchanged, and a read needs no second order. Each bump rewrites all members. Whatever counts transactions must ask `OwnsSlot`. |
-| Several open tries | A transition for each event in each state, or a state derived from all tries | Derived, by the four rules at the top of `members.go`. A block, a reorg, a bump, finality and giving up are then each one line that edits one try. |
+| Several open tries | A transition for each event in each state, or a state derived from all tries | Derived, by the four rules at the top of `guard_members.go`. A block, a reorg, a bump, finality and giving up are then each one line that edits one try. |
 | An order that is stopped while an earlier try is open | Show that try again, or wait unsigned | Wait. Showing it would have taken a revised order back to an older revision that had not run. One rule in `put` turns any failure into that wait, whichever rule asked for it. |
 | Who numbers tickets | The order's ID, the leader as it hands out, or the lane | The lane, like nonces. IDs scatter: a cascade picks 10,000 stops from a million, and would fill nearly all of 3,900 storage slots where 40 do, at 22,100 gas each. A leader's numbers would be committed out of order, so the ledger could not check them with one counter. |
 | No ticket twice after a rollback | A series for each generation, or for each term | Each term. A store that was rolled back serves before it learns of that, and so before it has a new generation. It cannot serve without a new term, whose ID is random. An election costs each lane one new storage slot. |

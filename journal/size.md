@@ -59,7 +59,7 @@ They did not make the rules fewer. Nor was it later patches that made them large
 `endpoint`'s `Request` is again hard to check by reading.
 
 The rest is mostly features. `ledger` gained successors, sweeps, listings and better suggestions. Keys in a KMS or an HSM, a backup's histories and the clients' `replay` are new.
-Typed halts were meant to save 100 lines. They cost more, because entries of version 3 must keep their effect, and so `halts_format3.go` keeps the old rules beside the new.
+Typed halts were meant to save 100 lines. They cost more, because entries of version 3 must keep their effect, and so `format3_halts.go` keeps the old rules beside the new.
 
 ## What a second reading found
 
@@ -74,5 +74,5 @@ Typed halts were meant to save 100 lines. They cost more, because entries of ver
 | Change | Why it was not made |
 |---|---|
 | One routine that splits a slow batch, for `schedule/pacing.go`, `lane`'s `fitRechecks` and `follow/probes.go` | Not tried. The three split by different factors, so merging them changes behaviour. |
-| `halts_format3.go` and `observe_format2.go` | Logs of those versions must still replay. |
+| `format3_halts.go` and `format2_observe.go` | Logs of those versions must still replay. |
 | `tableFence` and `InDoubt`, and *fence* in the Spin model of the gate, which use two words in older senses | The test of released constants pins the first two by name. |

@@ -1,6 +1,9 @@
 package ledger
 
-import "github.com/kestrel-perps/kestrel/internal/order"
+import (
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/store/ledger/keyindex"
+)
 
 const (
 	entriesPerPage, pagesPerShelf = 32, 64
@@ -15,7 +18,7 @@ const (
 // orderCache holds every order that is open without a block, or that no saved checkpoint holds.
 type orderCache struct {
 	byID  entries
-	byKey keyIndex
+	byKey keyindex.Index
 	// versions has the orders that have changed since the last checkpoint was taken. Kept up to date, they let one be taken at once.
 	versions []version
 	// saved were in a checkpoint that has been written, and may be fit to evict.
@@ -43,7 +46,7 @@ type entry struct {
 
 // Order returns the order saved under a key, or nil.
 func (l *Ledger) Order(key string) *order.Order {
-	for id := range l.orders.byKey.find(hashKey(key)) {
+	for id := range l.orders.byKey.Find(keyindex.Hash(key)) {
 		if o := l.order(id); o.Spec.Key == key {
 			return o
 		}
@@ -63,8 +66,8 @@ func (l *Ledger) order(id order.ID) *order.Order {
 
 func (c *orderCache) add(o *order.Order) *entry {
 	e := c.byID.add(o)
-	e.state, e.keyHash = o.State, hashKey(o.Spec.Key)
-	c.byKey.add(e.keyHash, o.ID)
+	e.state, e.keyHash = o.State, keyindex.Hash(o.Spec.Key)
+	c.byKey.Add(e.keyHash, o.ID)
 	return e
 }
 
@@ -95,7 +98,7 @@ func (c *orderCache) replace(old, fresh *order.Order, checkpoint uint64) {
 func (l *Ledger) evict(created int) {
 	c := &l.orders
 	n := min(len(c.saved), evictionsPerApply+4*created)
-	leaving := make([]keyCell, 0, n)
+	leaving := make([]keyindex.Cell, 0, n)
 	for _, id := range c.saved[:n] {
 		switch e := c.byID.get(id); {
 		case e == nil || e.checkpoint > l.saved || e.state < order.Included || e.keptBytes > 0:
@@ -104,13 +107,13 @@ func (l *Ledger) evict(created int) {
 			c.keptBytes += int(e.keptBytes)
 		default:
 			c.count(e, -1)
-			leaving = append(leaving, keyCell{e.keyHash, id})
+			leaving = append(leaving, keyindex.Cell{Hash: e.keyHash, ID: id})
 			c.byID.remove(id)
 		}
 	}
-	c.byKey.fetch(leaving)
+	c.byKey.Fetch(leaving)
 	for _, cell := range leaving {
-		c.byKey.remove(cell.hash, cell.id)
+		c.byKey.Remove(cell.Hash, cell.ID)
 	}
 	c.saved = c.saved[n:]
 }

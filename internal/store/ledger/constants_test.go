@@ -24,7 +24,7 @@ var recordConstants = flag.Bool("record-constants", false, "write what replicas 
 
 // local are the constants that only bound one node's memory, work or replies, or name its build.
 var local = []string{
-	"ledger.Format", "ledger.loadChunk", "ledger.entriesPerPage", "ledger.evictionsPerApply", "ledger.MaxIncludedBytes", "ledger.pagesPerShelf", "ledger.entriesPerShelf", "ledger.keyTableBits", "ledger.keptOverhead",
+	"ledger.Format", "ledger.loadChunk", "ledger.entriesPerPage", "ledger.evictionsPerApply", "ledger.MaxIncludedBytes", "ledger.pagesPerShelf", "ledger.entriesPerShelf", "ledger.keptOverhead",
 	"ledger.eventPageBytes", "ledger.savedPagesKept", "ledger.expiriesPerCheckpoint", "ledger.sumsKept", "ledger.MaxPage", "ledger.MaxReplyBytes",
 	"wire.ReportPeriod", "ledger.readsPerPage", "ledger.keysPerPage",
 }

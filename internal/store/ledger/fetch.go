@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/store/ledger/keyindex"
 	"github.com/kestrel-perps/kestrel/internal/store/prefetch"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -61,9 +62,9 @@ func (l *Ledger) Fetch(submissions []Submission) {
 		}
 	}
 	prefetch.Specs(specs)
-	cells := make([]keyCell, 0, prefetch.Run)
+	cells := make([]keyindex.Cell, 0, prefetch.Run)
 	for _, spec := range specs {
-		cells = append(cells, keyCell{hash: hashKey(spec.Key)})
+		cells = append(cells, keyindex.Cell{Hash: keyindex.Hash(spec.Key)})
 	}
-	l.orders.byKey.fetch(cells)
+	l.orders.byKey.Fetch(cells)
 }

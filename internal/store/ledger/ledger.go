@@ -1,22 +1,3 @@
-// Package ledger is a shard's replicated state machine: its orders, leases and journal.
-//
-// It enforces these itself, so that no buggy or stale executor can break them:
-//
-//  1. A key gets a slot only when final blocks have made all its earlier ones void, or those have its ticket on the same guard. It is never forgotten.
-//  2. A slot carries one call, for ever, or no-ops. Once its order is stopped for good, only no-ops.
-//  3. A nonce is allocated by the write that journals its transaction, and in no other way.
-//  4. Every write for a lane or chain carries its current epoch.
-//  5. Only a final block ends a try, and only an adoption, or the reorg of that block, changes an order's end.
-//
-// For 5 it takes the follower's word on which blocks are agreed and final. It also keeps a lane from signing a call
-// beyond its chain's window of unmined nonces, which a recovery's fence rests on.
-//
-// Apply is deterministic: it depends on the state and the command alone, never on what happens to
-// be cached, and a bad command gets a refusal, never a panic. Open orders without a block live in
-// memory. The rest is written behind, in checkpoints, and read back on demand; the Raft log covers
-// what a crash loses.
-//
-// A Ledger is not safe for concurrent use.
 package ledger
 
 import (

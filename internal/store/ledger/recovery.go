@@ -11,8 +11,8 @@ import (
 
 // A store that has gone back in time has lost a stretch of history: orders, cancellations and
 // signatures. Until its recovery ends, it signs no call and says of no unsigned order that it has not
-// run. The recovery ends once no lost signature can be mined any more (fence.go), and every one that
-// was mined is accounted for: by its mark (ran.go), or else by an operator (adopt.go). It leaves every chain paused, since
+// run. The recovery ends once no lost signature can be mined any more (recovery_fence.go), and every one that
+// was mined is accounted for: by its mark (recovery_ran.go), or else by an operator (outside_adopt.go). It leaves every chain paused, since
 // no client can replay what an operator set in the lost history.
 
 // byRecovery stands for the token in the record of what a recovery did by itself.

@@ -10,7 +10,7 @@ import (
 )
 
 // A no-op ends a try, and not its order. The entry that finds a try void in a final block makes its order unsigned again, so
-// at most one plain try of a key is ever open, and at most one takes effect. members.go has the tries in carriers. See journal/tries.md.
+// at most one plain try of a key is ever open, and at most one takes effect. guard_members.go has the tries in carriers. See journal/tries.md.
 
 // mayStartTry reports whether an order may get a slot. Every try, the first too, passes here as it is journaled.
 func (l *Ledger) mayStartTry(o *order.Order) bool {

@@ -1,4 +1,4 @@
-package ledger
+package keyindex
 
 import (
 	"math/rand/v2"
@@ -11,32 +11,22 @@ import (
 // The hashes are few and in one table, so they clash, crowd each other and wrap around its end.
 func TestTheKeyIndexFindsExactlyWhatItHolds(t *testing.T) {
 	const hashes = 40
-	var index keyIndex
+	var index Index
 	random, model := rand.New(rand.NewPCG(1, 2)), map[uint64][]order.ID{}
 	for id := order.ID(1); id < 5000; id++ {
 		hash := 1000 + random.Uint64N(hashes)
 		if ids := model[hash]; len(ids) > 0 && random.IntN(3) > 0 {
 			i := random.IntN(len(ids))
-			index.remove(hash, ids[i])
+			index.Remove(hash, ids[i])
 			model[hash] = slices.Delete(ids, i, i+1)
 		} else {
-			index.add(hash, id)
+			index.Add(hash, id)
 			model[hash] = append(ids, id)
 		}
 		for hash, want := range model {
-			if got := slices.Sorted(index.find(hash)); !slices.Equal(got, want) {
+			if got := slices.Sorted(index.Find(hash)); !slices.Equal(got, want) {
 				t.Fatalf("after step %d, hash %d has %v, want %v", id, hash, got, want)
 			}
 		}
-	}
-}
-
-func TestAKeyIsNotMistakenForAnotherWithItsHash(t *testing.T) {
-	l := &Ledger{orders: orderCache{byID: entries{}}}
-	l.orders.byID.add(&order.Order{ID: 1, Spec: &order.Spec{Key: "other"}})
-	l.orders.byKey.add(hashKey("key"), 1)
-	l.orders.add(&order.Order{ID: 2, Spec: &order.Spec{Key: "key"}})
-	if o := l.Order("key"); o.ID != 2 {
-		t.Fatalf("it found order %d", o.ID)
 	}
 }
