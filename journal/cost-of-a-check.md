@@ -81,3 +81,5 @@ Stores on one thread under load, entries 4 ms apart and a shorter wait for a blo
 | A stop in 125 ms | About 171, not timed again | 150 for three round trips | Not built, for [the reasons already given](trigger-sweep.md#a-stop-in-125-ms-not-built): it would take a standing check of a resting order in every block, and help only the nearest. |
 
 In one traced run, 6,000 slices that fell due at once were all ready in 261 ms, where the target is 300. All were handed out within 30 ms, and most of the rest was the wait for their checks.
+That needs free cores. On a crowded host, at ab993f2e, three runs took 913, 1,352 and 1,606 ms, with 21 to 25% of all orders checked twice. There f3cbf1b6 took 750 and 1,234 ms, and its third run could not be made.
+In the same crowded runs, the p99 with endpoints 50 ms away was 179 to 192 ms, and guarded T1 took 4.7 to 5.0 cores. Guarded T1's only quiet run, before these changes, took 3.75, where the target is 2.
