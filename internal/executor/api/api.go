@@ -55,6 +55,7 @@ type server struct {
 	metrics  metrics
 	limits   *limits
 	versions shardVersions
+	receipts sharedReceipts
 }
 
 // Serve listens on the executor's endpoint until ctx ends. It then ends waits and streams, finishes

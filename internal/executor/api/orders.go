@@ -75,9 +75,7 @@ func (s *server) sendWithLogs(x *exchange, o *order.Order) *client.Problem {
 			return refusal
 		}
 		defer s.limits.pages.give(1)
-		ctx, cancel := context.WithTimeout(x.request.Context(), storeTimeout)
-		defer cancel()
-		all, err := s.Logs(ctx, o.Spec.ChainID, o.Inclusion)
+		all, err := s.receiptLogs(x.request.Context(), o.Spec.ChainID, o.Inclusion)
 		if err == nil {
 			logs, err = ownLogs(all, o.Inclusion.Record)
 		}
