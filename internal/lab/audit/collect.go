@@ -186,18 +186,25 @@ func (r *Record) collectOrders(ctx context.Context, c *client.Client) error {
 	collectedAt := r.snapshot().CollectedAt
 	readers, ctx := errgroup.WithContext(ctx)
 	readers.SetLimit(orderReaders)
+	// A shard holds whole tags, so one may hold most of the keys. They are shared out singly.
+	var finders errgroup.Group
 	for i := range r.shards {
-		readers.Go(func() error {
+		finders.Go(func() error {
 			keys, err := r.shards[i].unsettled(collectedAt)
 			for _, key := range keys {
-				if _, err := c.Order(ctx, key); err != nil && !client.IsNotFound(err) && !isBadKey(err) {
-					return err
-				}
+				readers.Go(func() error { return readOrder(ctx, c, key) })
 			}
 			return err
 		})
 	}
-	return readers.Wait()
+	return errors.Join(finders.Wait(), readers.Wait())
+}
+
+func readOrder(ctx context.Context, c *client.Client, key string) error {
+	if _, err := c.Order(ctx, key); err != nil && !client.IsNotFound(err) && !isBadKey(err) {
+		return err
+	}
+	return nil
 }
 
 func isBadKey(err error) bool {
