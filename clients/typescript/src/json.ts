@@ -18,7 +18,12 @@ function fromWire(value: unknown, name = ""): unknown {
   if (Array.isArray(value)) return value.map((item) => fromWire(item));
   if (value === null) return undefined;
   if (typeof value === "object") {
-    return Object.fromEntries(Object.entries(value).map(([k, field]) => [camelCase(k), fromWire(field, camelCase(k))]));
+    const fields: Record<string, unknown> = {};
+    for (const spelt of Object.keys(value)) {
+      const field = camelCase(spelt);
+      fields[field] = fromWire((value as Record<string, unknown>)[spelt], field);
+    }
+    return fields;
   }
   if (bigints.has(name)) return BigInt(value as string);
   return dates.has(name) ? new Date(value as string) : value;
