@@ -74,7 +74,8 @@ export class KestrelProvider {
   readonly #account: Address;
   /** The handle that the script was given for each step, which is undefined while its send is under way. */
   readonly #steps = new Map<Hex, Hex | undefined>();
-  #tag?: string;
+  /** Sends that start together share one choice. */
+  #tag?: Promise<string>;
 
   constructor(kestrel: Kestrel, config: ProviderConfig) {
     this.#kestrel = kestrel;
@@ -239,8 +240,11 @@ export class KestrelProvider {
   }
 
   async #keyOf(handle: Hex): Promise<string> {
-    this.#tag ??= await this.#chooseTag();
-    return `${this.#config.job}:${this.#tag}${lower(handle)}`;
+    this.#tag ??= this.#chooseTag().catch((error) => {
+      this.#tag = undefined;
+      throw error;
+    });
+    return `${this.#config.job}:${await this.#tag}${lower(handle)}`;
   }
 
   /** An order that names its signer must be in that signer's shard. A job with a tag has chosen its own. */

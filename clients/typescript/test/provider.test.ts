@@ -244,3 +244,14 @@ test("what Kestrel cannot do is refused with its cause", async () => {
   await assert.rejects(send({ chainId: "0x1" }), /serves chain/);
   await assert.rejects(send({ to: privateKeyToAddress(generatePrivateKey()) }), { code: -32003, message: /policy/ });
 });
+
+test("requests that start together look up the signer's shard once, and again if that fails", async (t) => {
+  const lane = t.mock.method(kestrel, "lane");
+  lane.mock.mockImplementationOnce(() => Promise.reject(new Error("no answer")));
+  const { request } = new KestrelProvider(kestrel, newTrader().job({ signer }));
+  const receipt = (name: string) =>
+    request({ method: "eth_getTransactionReceipt", params: [keccak256(stringToHex(name))] });
+  await assert.rejects(Promise.all(["a", "b"].map(receipt)), /no answer/);
+  assert.deepEqual(await Promise.all(["a", "b"].map(receipt)), [null, null]);
+  assert.equal(lane.mock.callCount(), 2);
+});
