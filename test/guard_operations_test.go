@@ -49,8 +49,12 @@ func TestAnOperatorReplacesAGuardAndIsToldWhatIsWrongWithIt(t *testing.T) {
 	run("doctor", false, key+" is no keeper")
 	c.submit(c.trade("waits again"))
 	c.troubled(key + " is no keeper")
-	call := run("guard keeper "+key, true)
-	run("guard verify", false, key+" is no keeper", call)
+	call := run("guard keeper "+key, true, "data  0x")
+	if advice := run("guard verify", false, key+" is no keeper", "retire it"); strings.Contains(advice, call) {
+		t.Errorf("it offers to list a removed key again:\n%s", advice)
+	}
+	run("guard verify --at "+c.deployGuard().Hex(), false, key+" is no keeper")
+	run("guard call --to "+key+" --data 0x095ea7b3"+asOwner, false, "has no code")
 	run("guard keeper "+key+asOwner, true)
 	c.finish()
 	run("guard call --to "+perps.Address.Hex()+" --data 0x"+common.Bytes2Hex(c.trade("by hand").Data)+asOwner, true)

@@ -87,9 +87,9 @@ func (s guardSite) mayOwn(owner common.Address) error {
 }
 
 // inspect asks the endpoints in turn, and returns the first that answers.
-func (s guardSite) inspect(ctx context.Context) (url string, found guardctl.Inspection, err error) {
+func (s guardSite) inspect(ctx context.Context, keys []common.Address) (url string, found guardctl.Inspection, err error) {
 	for i, url := range s.urls {
-		found, failure := guardctl.Inspect(ctx, url, s.guard, nil)
+		found, failure := guardctl.Inspect(ctx, url, s.guard, keys)
 		if failure == nil {
 			return url, found, nil
 		}
@@ -139,8 +139,7 @@ func (s guardSite) verify(ctx context.Context) (sound bool) {
 	}
 	for _, key := range s.keepers {
 		if slices.Contains(unlisted, key) {
-			fmt.Printf("To list %s, have the owner send:\n", key)
-			printCall(s.guard.Hex(), contracts.SetKeeper(key, true))
+			fmt.Printf("If %[1]s was taken off the list, as a stolen key is, retire it. Only if it is new, run `kestrel guard keeper %[1]s`.\n", key)
 		}
 	}
 	return sound
@@ -166,7 +165,7 @@ func (f *senderFlags) send(ctx context.Context, site guardSite, to *common.Addre
 	}
 	ctx, cancel := context.WithTimeout(ctx, f.Timeout)
 	defer cancel()
-	url, found, err := site.inspect(ctx)
+	url, found, err := site.inspect(ctx, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -208,7 +207,11 @@ func (c *guardDeployCmd) Run(ctx context.Context, parent *guardCmd) error {
 	if err := site.mayOwn(owner); err != nil {
 		return err
 	}
-	creation := contracts.DeployGuard(owner, site.keepers)
+	keepers, err := site.nextKeepers(ctx)
+	if err != nil {
+		return err
+	}
+	creation := contracts.DeployGuard(owner, keepers)
 	if c.KeyFile == "" {
 		printCall("(none: it creates a contract)", creation)
 		return nil
@@ -218,6 +221,21 @@ func (c *guardDeployCmd) Run(ctx context.Context, parent *guardCmd) error {
 		fmt.Printf("Add this to [[chain]] %d, and then run `kestrel guard verify`:\nguard = %q\n", site.id, receipt.ContractAddress.Hex())
 	}
 	return err
+}
+
+// nextKeepers leaves out the keys that the present guard does not list, since its owner may have removed them as stolen.
+func (s guardSite) nextKeepers(ctx context.Context) ([]common.Address, error) {
+	if s.unguarded() {
+		return s.keepers, nil
+	}
+	_, present, err := s.inspect(ctx, s.keepers)
+	if err != nil {
+		return nil, fmt.Errorf("the present guard's keepers cannot be read: %w", err)
+	}
+	for _, key := range present.Unlisted {
+		fmt.Printf("%s is left out, since it is no keeper of the present guard.\n", key)
+	}
+	return slices.DeleteFunc(slices.Clone(s.keepers), func(key common.Address) bool { return slices.Contains(present.Unlisted, key) }), nil
 }
 
 type guardKeeperCmd struct {
@@ -238,6 +256,15 @@ type guardCallCmd struct {
 }
 
 func (c *guardCallCmd) Run(ctx context.Context, parent *guardCmd) error {
+	site, err := parent.site()
+	if err != nil {
+		return err
+	}
+	if onlyPays := len(c.Data) == 0 && !c.Value.Wei.IsZero(); !onlyPays {
+		if err := guardctl.RequireCode(ctx, site.urls, common.Address(c.To)); err != nil {
+			return fmt.Errorf("--to: %w", err)
+		}
+	}
 	return c.asOwner(ctx, parent, contracts.CallAsGuard(common.Address(c.To), c.Value.Wei.ToBig(), c.Data))
 }
 

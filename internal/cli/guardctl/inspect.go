@@ -88,5 +88,31 @@ func (in *Inspection) Sound() string {
 	return fmt.Sprintf("it has the published code, every key is a keeper, and its owner is %s", in.Owner)
 }
 
+// RequireCode fails unless some endpoint shows code at an address. A call to any other succeeds, and does nothing. No error repeats a URL.
+func RequireCode(ctx context.Context, urls []string, address common.Address) (err error) {
+	for i, url := range urls {
+		switch code, failure := codeAt(ctx, url, address); {
+		case failure != nil:
+			err = errors.Join(err, fmt.Errorf("endpoint %d: %s", i, WithoutURL(failure)))
+		case len(code) == 0:
+			err = errors.Join(err, fmt.Errorf("endpoint %d: %s has no code, so a call to it would do nothing", i, address))
+		default:
+			return nil
+		}
+	}
+	return err
+}
+
+func codeAt(ctx context.Context, url string, address common.Address) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, inspectLimit)
+	defer cancel()
+	chain, err := ethclient.DialContext(ctx, url)
+	if err != nil {
+		return nil, err
+	}
+	defer chain.Close()
+	return chain.CodeAt(ctx, address, nil)
+}
+
 // CodeHash is that of every guard.
 func CodeHash() common.Hash { return crypto.Keccak256Hash(contracts.GuardCode()) }
