@@ -159,10 +159,12 @@ func (j *judge) checkCarrier(lane Lane, c claim, bookings []booking) {
 	}
 	settled := !slices.ContainsFunc(bookings, func(b booking) bool { return !b.State.ended() })
 	limited := slices.ContainsFunc(bookings, func(b booking) bool { return b.limited })
-	if limited || slices.ContainsFunc(bookings, booking.lapsed) {
+	lapsed := slices.ContainsFunc(bookings, booking.lapsed)
+	if lapsed || limited && c.ended {
 		shares, settled = shares+c.unshared, settled && c.ended
 	}
-	if r, mined := chain.receipt(lane.Signer, c.nonce); mined && settled && c.has(r.hash) && shares != r.paid {
+	restUnknown := limited && !c.ended
+	if r, mined := chain.receipt(lane.Signer, c.nonce); mined && settled && c.has(r.hash) && (shares > r.paid || shares < r.paid && !restUnknown) {
 		j.violate(wrongShares, slotName(lane, c.nonce), "its members' shares add up to %d wei, and it paid %d", shares, r.paid)
 	}
 	if r, mined := chain.receipt(lane.Signer, c.nonce); mined && settled && c.has(r.hash) && sent != nil {

@@ -163,6 +163,12 @@ func TestCarriers(t *testing.T) {
 		"a loosened check": {notGuarded, falsified(func(_ *fakeOrder, c *fakeCarrier) { c.Members[1].Conditions[0].Bound[0]-- })},
 		"one ticket":       {sharedTicket, falsified(func(_ *fakeOrder, c *fakeCarrier) { c.Members[1].Ticket = c.Members[0].Ticket })},
 		"a stowaway":       {wrongCall, falsified(func(_ *fakeOrder, c *fakeCarrier) { c.Members = append(c.Members, contracts.Member{}) })},
+		"a wei too many under a max_fee, in a carrier that was last seen open": {wrongShares, func(w *world) {
+			o := w.accept("a", 10, func(q *client.Request) { q.MaxFee = "1000000000000000000" })
+			c := w.carry(10, o)
+			c.run(11, ran)
+			o.final.FeePaid, c.final.State = client.Int(fakeGas*fakePrice+1), client.Included
+		}},
 		"a wei too few under a max_fee": {wrongShares, func(w *world) {
 			o := w.accept("a", 10, func(q *client.Request) { q.MaxFee = "1000000000000000000" })
 			w.carry(10, o).run(11, ran)

@@ -352,7 +352,7 @@ func (k *checker) auditShares(o *order.Order, carrier *carrierRecord) {
 
 // auditReplacement takes the answer that a spec is saved. Unless that shows an open try, or one that has run, no earlier revision may ever run.
 func (k *checker) auditReplacement(r *record, spec *order.Spec, shown *order.Order) {
-	showsEarlier := shown.IsMember() && shown.Spec.Revision < spec.Revision && shown.Revised != nil
+	showsEarlier := shown.IsMember() && shown.State >= order.Included && shown.Spec.Revision < spec.Revision && shown.Revised != nil
 	if hasOpenTry(shown) || showsEarlier {
 		k.w.counts["revisions beside an open try"]++
 		return

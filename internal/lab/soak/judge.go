@@ -362,6 +362,7 @@ func (c *court) judgeEnd(o *Order, e End) {
 	case !c.isTrue(o, e):
 		c.fails(o, "untrue_reason", "it failed as %s at %s, with %d transactions%s", e.Reason, clock(e.Seen), len(s.calls), c.where(s))
 	case e.Rearmed && c.heldInDoubt(o, e):
+		c.counts["stopped, and held for the recovery"]++
 	case e.Rearmed && (!c.allowsRearm(s, e) || o.noopsBefore(e) >= o.rearms() && e.Reason != "fenced"):
 		c.fails(o, "wrong_rearm", "%v", e)
 	case !e.Rearmed && o.Modern && o.failedInPassing(e) && o.noopsBefore(e) < o.rearms():
@@ -370,12 +371,19 @@ func (c *court) judgeEnd(o *Order, e End) {
 }
 
 // heldInDoubt reports whether an order only waited for a recovery after its try's end, since it might have run in the lost history.
-// It must then have failed for the same cause of its own, with no call signed since.
+// That try's nonce must have been used by the recovery's end. The order must then have failed for the same cause of its own, with no further try.
 func (c *court) heldInDoubt(o *Order, e End) bool {
 	last, calls := lastEnd(o.Ends), c.stories[o.N].calls
-	signedSince := slices.ContainsFunc(calls, func(t *tx) bool { return c.signedAt(t) > c.Lost.To })
+	outlastsRecovery := slices.ContainsFunc(calls, func(t *tx) bool { return !c.finalBy(t.slot, c.Lost.To) })
 	ownCause := slices.Contains([]string{"cancelled", "expired", "superseded"}, e.Reason)
-	return o.Replayed && e.Seen > c.Lost.From && ownCause && !signedSince && last != nil && last.Reason == e.Reason
+	journaled := map[slot]bool{}
+	for _, t := range calls {
+		if _, known := c.Journal[t.hash]; known {
+			journaled[t.slot] = true
+		}
+	}
+	endsUntried := last != nil && last.Reason == e.Reason && last.Try == e.Try+1 && len(journaled) <= last.Try
+	return o.Replayed && e.Seen > c.Lost.From && ownCause && !outlastsRecovery && endsUntried
 }
 
 // noopsBefore counts the tries before one that count against the order's rearm.
