@@ -118,5 +118,5 @@ An independent tester, a model, then traced these:
 
 With most of those mends, none of 6,000 seeds from 80000000 failed with `-full 1 -slow 0.4`, and none of 3,000 from 71100000 with `-endpoints`. With all of them, 3 of 4,000 from 82000000 failed with the first flags, and are open:
 
-- **82001078** left a gap. A reorg cut the chain from four blocks to one, and the follower reported nothing until it had four again, 34 s later.
+- **82001078** left a gap. A reorg cut the chain from four blocks to one, and the follower reported nothing until it had four again, 34 s later. That is now [bug 196](bug-196-shorter-chain-on-slow-blocks.md).
 - **82001804 and 82003170** signed another order before an urgent one. They were not traced.

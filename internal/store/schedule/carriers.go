@@ -170,7 +170,7 @@ func memberBytes(spec *order.Spec) int {
 	return size
 }
 
-// class says which of a batch's orders may share a carrier. The least get the first nonces.
+// class says which of a batch's orders may share a carrier. Within a priority, the least get the first nonces.
 type class uint8
 
 const (
@@ -208,7 +208,7 @@ func (t *Ticket) ridesAlone() bool {
 	return lost >= aloneAfter || isLastTry || failsInCompany || t.survived < 0
 }
 
-// cut orders a guarded batch by class, feed and book, and divides it into carriers of about equal gas. It is the filling's own, or was split off that.
+// cut orders a guarded batch by priority, class, feed and book, and divides it into carriers of about equal gas. It is the filling's own, or was split off that.
 func (f *filling) cut(b *batch, now time.Duration) *batch {
 	if !b.tickets[0].guarded() {
 		return b
@@ -226,7 +226,8 @@ func (f *filling) cut(b *batch, now time.Duration) *batch {
 		riders[i] = rider{t, b.items[i], t.class(), idsOf(t.order.Spec), books[t.book]}
 	}
 	slices.SortStableFunc(riders, func(a, b rider) int {
-		return cmp.Or(cmp.Compare(a.class, b.class), cmp.Compare(rankOf(a.priority()), rankOf(b.priority())),
+		survivorsFirst := cmp.Compare(min(a.class, ordinary), min(b.class, ordinary))
+		return cmp.Or(survivorsFirst, cmp.Compare(rankOf(a.priority()), rankOf(b.priority())), cmp.Compare(a.class, b.class),
 			cmp.Compare(a.feeds, b.feeds), cmp.Compare(a.book, b.book))
 	})
 	each := b.gas / max(math.Round(b.gas/f.carrierGas), 1)

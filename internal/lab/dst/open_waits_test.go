@@ -1,0 +1,65 @@
+package dst
+
+import (
+	"testing"
+	"time"
+
+	"github.com/holiman/uint256"
+
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+func TestOpenBug163AnOrderEndsIfNoPriceCouldFitItsMaxFee(t *testing.T) {
+	knownbug.Expect(t, 163)
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		spec := w.newOrder(c, 0)
+		spec.MaxFee = uint256.Int{tradeGas / 2 * c.LeastPrice()} // That covers its data, so the API takes it.
+		w.submit(spec)
+		w.run(2 * time.Minute)
+		require(w.order(spec).Ended(), "it still waits: %+v", w.order(spec).LastCheck)
+	})
+}
+
+// signedFirst requires an urgent order to get a nonce no later than a low one that comes with it.
+func (w *world) signedFirst(urgent, low *order.Spec, ahead ...*order.Spec) {
+	urgent.Priority, low.Priority = order.Urgent, order.Low
+	w.submit(append(ahead, urgent, low)...)
+	w.confirms(urgent, low)
+	require(w.order(urgent).Nonce <= w.order(low).Nonce, "the low order was carried first")
+}
+
+func TestAnUrgentOrderThatRidesAloneGoesBeforeALowCarrier(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		alone := w.newOrder(c, 0)
+		alone.Once = true
+		w.signedFirst(alone, w.newOrder(c, 0))
+	}, guarded, func(w *world) { w.inFlight = 1 })
+}
+
+func TestOpenBug195AMemberThatNeedsAnotherCheckKeepsItsPlace(t *testing.T) {
+	knownbug.Expect(t, 195)
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		burners, low := []*order.Spec{w.newOrder(c, 0), w.newOrder(c, 0)}, w.newOrder(c, 0)
+		for _, spec := range burners { // They use all of the simulation's gas.
+			spec.Call, spec.Priority = w.call(broken, 0, anyPrice), order.Urgent
+		}
+		low.Once = true // It has a carrier of its own.
+		w.signedFirst(w.newOrder(c, 0), low, burners...)
+	}, guarded, func(w *world) { w.inFlight = 2 })
+}
+
+func TestOpenBug196AReorgToAShorterChainIsFollowedWithinTwoSlowBlocks(t *testing.T) {
+	knownbug.Expect(t, 196)
+	pacedScenario(t, publicPool, slowBlockTime, func(w *world, c *modelChain) {
+		w.rates.shorterFork = 1
+		spec := w.send(c)
+		w.awaitState(order.Included, spec)
+		orphan := w.order(spec).Inclusion.Block
+		w.run(3 * slowBlockTime)
+		c.fork(orphan.Number-1, false)
+		w.run(2 * slowBlockTime)
+		in := w.order(spec).Inclusion
+		require(in == nil || in.Block != orphan, "the order still shows its orphaned block")
+	}, func(w *world) { w.confirmations = 4 })
+}
