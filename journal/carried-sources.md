@@ -38,7 +38,7 @@ Neither contract changed.
 | Run the update for every trigger that appends | A plain stop would miss a stored price that has crossed. |
 | Read both ways, and let either reading fire all | Each would fire the other route's stops at every block, only for their checks to send them back. |
 | Put the order's function in the probe's digest | Old logs hold those digests, and each function would be read apart. |
-| **Read each way that has orders. The leader lists in a reading the functions that it is not for.** | Kept |
+| **Read each way that has orders. The leader lists in a reading the functions that it is not for.** | Kept until [bug 193](bug-193-a-move-changes-a-meaning.md), which put the route in the order |
 
 The lens reverts no frame, so each update gets a call of its own. In that call the lens is installed at the guard's address, since an oracle may take updates only from its keeper.
 On chain the guard runs a member's updates before all its conditions, and later members meet what they stored. That is the true state of their transaction. In a check, a failure behind another member's update does not count until the order has failed alone.
@@ -59,7 +59,7 @@ The simulation holds each carrier's bytes, updates and shares against its member
 `kestrel chaos --scenario price-source --guard --short` passed. So did a guarded soak of 4 minutes at 200 orders a second, with 91 faults, a restore and 1,176 trades with a price. Both ran with the pull-oracle contract guarded, whose update call is free.
 
 Two of 2,000 seeds of `TestGuardedSeeds` fail at dccc26a2, and neither is traced to its end. In 774, a revision is submitted again while the earlier one is in a block, and the judge reads the answer as a replacement.
-In 1522, a lane with room for two carriers leaves a normal order of a batch unsigned again and again, and signs a low one. No order of that batch appends.
+In 1522, a lane with room for two carriers leaves a normal order of a batch unsigned again and again, and signs a low one. No order of that batch appends. That is [bug 195](bug-195-carried-out-of-priority.md).
 
 **What went.** The refusals in the API, the builder and the signers, and the scheduler's separate path for guarded batches.
 

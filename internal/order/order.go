@@ -59,6 +59,8 @@ func (s *Spec) NeedsVersion() (version uint8, field string) {
 		return 6, "once"
 	case s.RetryReverts != 0:
 		return 6, "retry_reverts"
+	case s.Guarded:
+		return 6, "guarded"
 	case s.Priority != Normal:
 		return 4, "priority"
 	case s.Rearm != 0:
@@ -78,6 +80,7 @@ func (s *Spec) Plain() *Spec {
 	plain := *s
 	plain.Priority, plain.Rearm, plain.Signer, plain.Append, plain.After = Normal, 0, nil, nil, ""
 	plain.Once, plain.NoRearm, plain.RetryReverts, plain.Postconditions = false, false, 0, nil
+	plain.Guarded = false
 	plain.Preconditions = slices.Clone(s.Preconditions)
 	for i := range plain.Preconditions {
 		plain.Preconditions[i].Probe.Append, plain.Preconditions[i].Probe.ViewGas = nil, 0
@@ -120,11 +123,11 @@ func (in *Inclusion) Failure() *Failure {
 }
 
 // Equal reports whether two specs say the same. It overlooks NoRearm: before version 6 that was not saved, and an order from then
-// must still equal its own replay.
+// must still equal its own replay. It also overlooks Guarded, which no client writes.
 func (s *Spec) Equal(t *Spec) bool {
-	if s.NoRearm != t.NoRearm {
+	if s.NoRearm != t.NoRearm || s.Guarded != t.Guarded {
 		t = new(*t)
-		t.NoRearm = s.NoRearm
+		t.NoRearm, t.Guarded = s.NoRearm, s.Guarded
 	}
 	a, _ := s.MarshalMsg(nil) // Encoding to memory cannot fail.
 	b, _ := t.MarshalMsg(nil)

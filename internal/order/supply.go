@@ -66,7 +66,11 @@ func (m *Manifest) addUpdates(carrier *contracts.Carrier, spec *Spec) (needs uin
 	return needs, nil
 }
 
-// Function returns the order's.
-func (s *Spec) Function() Function {
-	return Function{To: s.Call.To, Selector: string(s.Call.Data[:min(len(s.Call.Data), MinStem)]), NamesSigner: s.Signer != nil}
+// NeedsGuard reports whether the order would mean something else as a plain one, which checks no postcondition and makes no update call.
+// Any source counts, since the log does not say which have such a call.
+func (s *Spec) NeedsGuard() bool { return len(s.Postconditions) > 0 || s.Guarded && s.Fetches() }
+
+// RestsBehindUpdate reports whether the order's trigger sees what its source's update call stores.
+func (s *Spec) RestsBehindUpdate() bool {
+	return s.Guarded && s.Trigger != nil && s.Trigger.Probe.Append != nil
 }

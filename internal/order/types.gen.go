@@ -2023,72 +2023,6 @@ func (z *Forgotten) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Function) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o, err = (*packedAddress)(&z.To).MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "To")
-		return
-	}
-	o = msgp.AppendString(o, z.Selector)
-	o = msgp.AppendBool(o, z.NamesSigner)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Function) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		bts, err = (*packedAddress)(&z.To).UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "To")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Selector, bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Selector")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.NamesSigner, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "NamesSigner")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Function) Msgsize() (s int) {
-	s = 1 + (*packedAddress)(&z.To).Msgsize() + msgp.StringPrefixSize + len(z.Selector) + msgp.BoolSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z Hold) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint8(o, uint8(z))
@@ -4929,8 +4863,8 @@ func (z *Slot) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Spec) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 23
-	o = append(o, 0xdc, 0x0, 0x17)
+	// array header, size 24
+	o = append(o, 0xdc, 0x0, 0x18)
 	o = msgp.AppendString(o, z.Key)
 	o = msgp.AppendUint64(o, z.ChainID)
 	// array header, size 3
@@ -5007,6 +4941,7 @@ func (z *Spec) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.Guarded)
 	return
 }
 
@@ -5334,6 +5269,14 @@ func (z *Spec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Guarded, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Guarded")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5372,6 +5315,7 @@ func (z *Spec) Msgsize() (s int) {
 	for za0002 := range z.Postconditions {
 		s += z.Postconditions[za0002].Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 

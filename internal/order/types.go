@@ -24,7 +24,7 @@ import (
 //msgp:replace uint256.Int with:packedAmount
 //msgp:vartuple Amends Adoption Spec Condition Order Attempt Inclusion Failure LastCheck Lane Chain Ceilings Change Event Margin
 //msgp:vartuple Debt LaneID Slot BlockRef Fees Call Probe Feed Doom Predecessor Try Name
-//msgp:vartuple Ticket Tickets Manifest Member Seat Record Forgotten Supply Update Function
+//msgp:vartuple Ticket Tickets Manifest Member Seat Record Forgotten Supply Update
 //msgp:replace contracts.Outcome with:uint8
 
 type (
@@ -91,6 +91,8 @@ type Spec struct {
 	RetryReverts uint8
 	// Postconditions undo the call unless they all hold after it. Only a guard checks them, from version 6.
 	Postconditions []Condition
+	// Guarded means that its route was the guard when it was accepted, which decides what its conditions mean. The leader sets it, from version 6.
+	Guarded bool
 }
 
 // Feed names bytes that a source serves afresh each time, such as a signed price.
@@ -302,13 +304,6 @@ type Update struct {
 	Call Call
 	// Gas is its limit.
 	Gas uint64
-}
-
-// Function is all of an order on which its route depends.
-type Function struct {
-	To          common.Address
-	Selector    string
-	NamesSigner bool
 }
 
 // Member is one try of a client's order, in a carrier.

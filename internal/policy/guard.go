@@ -52,11 +52,6 @@ func (a *Allow) Functions() []order.Call {
 // Carries reports whether an order's tries go through the guard.
 func (r *Rules) Carries(spec *order.Spec) bool { return spec.Signer == nil && r.Guards(spec.Call) }
 
-// CarriesAll is Carries for all orders of a function.
-func (r *Rules) CarriesAll(f order.Function) bool {
-	return !f.NamesSigner && r.Guards(order.Call{To: f.To, Data: []byte(f.Selector)})
-}
-
 // Route returns the *Violation that keeps an order from going the way that the rules give it, or nil.
 func (r *Rules) Route(spec *order.Spec) error {
 	carried, checksAfter := r.Carries(spec), len(spec.Postconditions) > 0
@@ -65,6 +60,8 @@ func (r *Rules) Route(spec *order.Spec) error {
 		return &Violation{"postconditions", "only the guard checks them, and an order that names its signer does not go through it"}
 	case checksAfter && !carried:
 		return &Violation{"postconditions", "only the guard checks them, and no allow entry for this function has guarded = true"}
+	case spec.NeedsGuard() && !carried:
+		return &Violation{"append", "it was accepted for the guard, which alone makes a source's update call; set guarded = true again, or revise it"}
 	case carried && spec.GasLimit > r.memberGas():
 		return &Violation{"gas_limit", fmt.Sprintf("%d is above the limit of %d for a guarded order", spec.GasLimit, r.memberGas())}
 	case carried && carriedSize(spec) > maxCarriedSize:

@@ -264,6 +264,4 @@ type Reading struct {
 	Value uint256.Int
 	// Updated is as in the Watch that was read.
 	Updated bool
-	// Except lists the functions whose orders must be read the other way. The leader fills it in, from version 6.
-	Except []order.Function
 }

@@ -6729,11 +6729,19 @@ func (z *Observation) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Readings)))
 	for za0004 := range z.Readings {
-		o, err = z.Readings[za0004].MarshalMsg(o)
+		// array header, size 3
+		o = append(o, 0x93)
+		o, err = (*packedHash)(&z.Readings[za0004].Probe).MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Readings", za0004)
+			err = msgp.WrapError(err, "Readings", za0004, "Probe")
 			return
 		}
+		o, err = (*packedAmount)(&z.Readings[za0004].Value).MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Readings", za0004, "Value")
+			return
+		}
+		o = msgp.AppendBool(o, z.Readings[za0004].Updated)
 	}
 	o = msgp.AppendBool(o, z.Compared)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Unreadable)))
@@ -6997,10 +7005,44 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Readings = make([]Reading, zb0005)
 		}
 		for za0004 := range z.Readings {
-			bts, err = z.Readings[za0004].UnmarshalMsg(bts)
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Readings", za0004)
 				return
+			}
+			for zb0006 > 0 {
+				bts, err = (*packedHash)(&z.Readings[za0004].Probe).UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Readings", za0004, "Probe")
+					return
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				bts, err = (*packedAmount)(&z.Readings[za0004].Value).UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Readings", za0004, "Value")
+					return
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				z.Readings[za0004].Updated, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Readings", za0004, "Updated")
+					return
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				for ; zb0006 > 0; zb0006-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -7014,35 +7056,35 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0006 uint32
-		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Unreadable")
 			return
 		}
-		if zb0006 > z120873c7limitArrays {
+		if zb0007 > z120873c7limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Unreadable) >= int(zb0006) {
-			z.Unreadable = (z.Unreadable)[:zb0006]
+		if cap(z.Unreadable) >= int(zb0007) {
+			z.Unreadable = (z.Unreadable)[:zb0007]
 		} else {
-			z.Unreadable = make([]Unreadable, zb0006)
+			z.Unreadable = make([]Unreadable, zb0007)
 		}
 		for za0005 := range z.Unreadable {
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Unreadable", za0005)
 				return
 			}
-			for zb0007 > 0 {
+			for zb0008 > 0 {
 				bts, err = (*packedHash)(&z.Unreadable[za0005].Probe).UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Unreadable", za0005, "Probe")
 					return
 				}
-				if zb0007--; zb0007 == 0 {
+				if zb0008--; zb0008 == 0 {
 					break
 				}
 				z.Unreadable[za0005].Detail, bts, err = msgp.ReadStringBytes(bts)
@@ -7050,7 +7092,7 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Unreadable", za0005, "Detail")
 					return
 				}
-				if zb0007--; zb0007 == 0 {
+				if zb0008--; zb0008 == 0 {
 					break
 				}
 				z.Unreadable[za0005].Unfed, bts, err = msgp.ReadBoolBytes(bts)
@@ -7058,10 +7100,10 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Unreadable", za0005, "Unfed")
 					return
 				}
-				if zb0007--; zb0007 == 0 {
+				if zb0008--; zb0008 == 0 {
 					break
 				}
-				for ; zb0007 > 0; zb0007-- {
+				for ; zb0008 > 0; zb0008-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -7089,35 +7131,35 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0008 uint32
-		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0009 uint32
+		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Agreed")
 			return
 		}
-		if zb0008 > z120873c7limitArrays {
+		if zb0009 > z120873c7limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Agreed) >= int(zb0008) {
-			z.Agreed = (z.Agreed)[:zb0008]
+		if cap(z.Agreed) >= int(zb0009) {
+			z.Agreed = (z.Agreed)[:zb0009]
 		} else {
-			z.Agreed = make([]AgreedBlock, zb0008)
+			z.Agreed = make([]AgreedBlock, zb0009)
 		}
 		for za0006 := range z.Agreed {
-			var zb0009 uint32
-			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Agreed", za0006)
 				return
 			}
-			for zb0009 > 0 {
+			for zb0010 > 0 {
 				bts, err = z.Agreed[za0006].Ref.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Agreed", za0006, "Ref")
 					return
 				}
-				if zb0009--; zb0009 == 0 {
+				if zb0010--; zb0010 == 0 {
 					break
 				}
 				bts, err = (*packedHash)(&z.Agreed[za0006].Digest).UnmarshalMsg(bts)
@@ -7125,75 +7167,13 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Agreed", za0006, "Digest")
 					return
 				}
-				if zb0009--; zb0009 == 0 {
+				if zb0010--; zb0010 == 0 {
 					break
 				}
 				z.Agreed[za0006].Reached, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Agreed", za0006, "Reached")
 					return
-				}
-				if zb0009--; zb0009 == 0 {
-					break
-				}
-				for ; zb0009 > 0; zb0009-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		if msgp.IsNil(bts) {
-			bts, err = msgp.ReadNilBytes(bts)
-			if err != nil {
-				return
-			}
-			z.Nonces = nil
-		} else {
-			if z.Nonces == nil {
-				z.Nonces = new(Nonces)
-			}
-			var zb0010 uint32
-			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Nonces")
-				return
-			}
-			for zb0010 > 0 {
-				bts, err = z.Nonces.At.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Nonces", "At")
-					return
-				}
-				if zb0010--; zb0010 == 0 {
-					break
-				}
-				var zb0011 uint32
-				zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Nonces", "Slots")
-					return
-				}
-				if zb0011 > z120873c7limitArrays {
-					err = msgp.ErrLimitExceeded
-					return
-				}
-				if cap(z.Nonces.Slots) >= int(zb0011) {
-					z.Nonces.Slots = (z.Nonces.Slots)[:zb0011]
-				} else {
-					z.Nonces.Slots = make([]order.Slot, zb0011)
-				}
-				for za0007 := range z.Nonces.Slots {
-					bts, err = z.Nonces.Slots[za0007].UnmarshalMsg(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Nonces", "Slots", za0007)
-						return
-					}
 				}
 				if zb0010--; zb0010 == 0 {
 					break
@@ -7215,52 +7195,52 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if err != nil {
 				return
 			}
-			z.Base = nil
+			z.Nonces = nil
 		} else {
-			if z.Base == nil {
-				z.Base = new(Nonces)
+			if z.Nonces == nil {
+				z.Nonces = new(Nonces)
 			}
-			var zb0012 uint32
-			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0011 uint32
+			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Base")
+				err = msgp.WrapError(err, "Nonces")
 				return
 			}
-			for zb0012 > 0 {
-				bts, err = z.Base.At.UnmarshalMsg(bts)
+			for zb0011 > 0 {
+				bts, err = z.Nonces.At.UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Base", "At")
+					err = msgp.WrapError(err, "Nonces", "At")
 					return
 				}
-				if zb0012--; zb0012 == 0 {
+				if zb0011--; zb0011 == 0 {
 					break
 				}
-				var zb0013 uint32
-				zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0012 uint32
+				zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Base", "Slots")
+					err = msgp.WrapError(err, "Nonces", "Slots")
 					return
 				}
-				if zb0013 > z120873c7limitArrays {
+				if zb0012 > z120873c7limitArrays {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				if cap(z.Base.Slots) >= int(zb0013) {
-					z.Base.Slots = (z.Base.Slots)[:zb0013]
+				if cap(z.Nonces.Slots) >= int(zb0012) {
+					z.Nonces.Slots = (z.Nonces.Slots)[:zb0012]
 				} else {
-					z.Base.Slots = make([]order.Slot, zb0013)
+					z.Nonces.Slots = make([]order.Slot, zb0012)
 				}
-				for za0008 := range z.Base.Slots {
-					bts, err = z.Base.Slots[za0008].UnmarshalMsg(bts)
+				for za0007 := range z.Nonces.Slots {
+					bts, err = z.Nonces.Slots[za0007].UnmarshalMsg(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Base", "Slots", za0008)
+						err = msgp.WrapError(err, "Nonces", "Slots", za0007)
 						return
 					}
 				}
-				if zb0012--; zb0012 == 0 {
+				if zb0011--; zb0011 == 0 {
 					break
 				}
-				for ; zb0012 > 0; zb0012-- {
+				for ; zb0011 > 0; zb0011-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -7272,20 +7252,82 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0014 uint32
-		zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Base = nil
+		} else {
+			if z.Base == nil {
+				z.Base = new(Nonces)
+			}
+			var zb0013 uint32
+			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Base")
+				return
+			}
+			for zb0013 > 0 {
+				bts, err = z.Base.At.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Base", "At")
+					return
+				}
+				if zb0013--; zb0013 == 0 {
+					break
+				}
+				var zb0014 uint32
+				zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Base", "Slots")
+					return
+				}
+				if zb0014 > z120873c7limitArrays {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				if cap(z.Base.Slots) >= int(zb0014) {
+					z.Base.Slots = (z.Base.Slots)[:zb0014]
+				} else {
+					z.Base.Slots = make([]order.Slot, zb0014)
+				}
+				for za0008 := range z.Base.Slots {
+					bts, err = z.Base.Slots[za0008].UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Base", "Slots", za0008)
+						return
+					}
+				}
+				if zb0013--; zb0013 == 0 {
+					break
+				}
+				for ; zb0013 > 0; zb0013-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0015 uint32
+		zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Loads")
 			return
 		}
-		if zb0014 > z120873c7limitArrays {
+		if zb0015 > z120873c7limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Loads) >= int(zb0014) {
-			z.Loads = (z.Loads)[:zb0014]
+		if cap(z.Loads) >= int(zb0015) {
+			z.Loads = (z.Loads)[:zb0015]
 		} else {
-			z.Loads = make([]Load, zb0014)
+			z.Loads = make([]Load, zb0015)
 		}
 		for za0009 := range z.Loads {
 			bts, err = z.Loads[za0009].UnmarshalMsg(bts)
@@ -7326,19 +7368,19 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Leap == nil {
 				z.Leap = new(Leap)
 			}
-			var zb0015 uint32
-			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0016 uint32
+			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Leap")
 				return
 			}
-			for zb0015 > 0 {
+			for zb0016 > 0 {
 				bts, err = z.Leap.To.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Leap", "To")
 					return
 				}
-				if zb0015--; zb0015 == 0 {
+				if zb0016--; zb0016 == 0 {
 					break
 				}
 				bts, err = z.Leap.Final.UnmarshalMsg(bts)
@@ -7346,10 +7388,10 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Leap", "Final")
 					return
 				}
-				if zb0015--; zb0015 == 0 {
+				if zb0016--; zb0016 == 0 {
 					break
 				}
-				for ; zb0015 > 0; zb0015-- {
+				for ; zb0016 > 0; zb0016-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -7369,20 +7411,20 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0016 uint32
-		zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0017 uint32
+		zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Covers")
 			return
 		}
-		if zb0016 > z120873c7limitArrays {
+		if zb0017 > z120873c7limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Covers) >= int(zb0016) {
-			z.Covers = (z.Covers)[:zb0016]
+		if cap(z.Covers) >= int(zb0017) {
+			z.Covers = (z.Covers)[:zb0017]
 		} else {
-			z.Covers = make([]Cover, zb0016)
+			z.Covers = make([]Cover, zb0017)
 		}
 		for za0010 := range z.Covers {
 			bts, err = z.Covers[za0010].UnmarshalMsg(bts)
@@ -7435,7 +7477,7 @@ func (z *Observation) Msgsize() (s int) {
 	}
 	s += msgp.ArrayHeaderSize
 	for za0004 := range z.Readings {
-		s += z.Readings[za0004].Msgsize()
+		s += 1 + (*packedHash)(&z.Readings[za0004].Probe).Msgsize() + (*packedAmount)(&z.Readings[za0004].Value).Msgsize() + msgp.BoolSize
 	}
 	s += msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0005 := range z.Unreadable {
@@ -9556,8 +9598,8 @@ func (z *Reach) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Reading) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = (*packedHash)(&z.Probe).MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Probe")
@@ -9569,14 +9611,6 @@ func (z *Reading) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.Updated)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Except)))
-	for za0001 := range z.Except {
-		o, err = z.Except[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Except", za0001)
-			return
-		}
-	}
 	return
 }
 
@@ -9613,31 +9647,6 @@ func (z *Reading) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Except")
-			return
-		}
-		if zb0002 > z120873c7limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Except) >= int(zb0002) {
-			z.Except = (z.Except)[:zb0002]
-		} else {
-			z.Except = make([]order.Function, zb0002)
-		}
-		for za0001 := range z.Except {
-			bts, err = z.Except[za0001].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Except", za0001)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -9652,10 +9661,7 @@ func (z *Reading) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Reading) Msgsize() (s int) {
-	s = 1 + (*packedHash)(&z.Probe).Msgsize() + (*packedAmount)(&z.Value).Msgsize() + msgp.BoolSize + msgp.ArrayHeaderSize
-	for za0001 := range z.Except {
-		s += z.Except[za0001].Msgsize()
-	}
+	s = 1 + (*packedHash)(&z.Probe).Msgsize() + (*packedAmount)(&z.Value).Msgsize() + msgp.BoolSize
 	return
 }
 

@@ -26,7 +26,7 @@ func TestEveryFieldOfAnOrderIsSavedAndShown(t *testing.T) {
 		}
 	}
 	for name, ok := range filled {
-		if !ok {
+		if leadersOwn := name == "order.Spec.Guarded"; ok == leadersOwn {
 			t.Errorf("%s is empty: give it in fullOrder, and convert it in specOf and object.spec", name)
 		}
 	}
@@ -56,7 +56,7 @@ func TestEveryLaterFieldWaitsForItsVersion(t *testing.T) {
 			continue
 		}
 		reflect.ValueOf(&spec).Elem().Field(i).Set(full.Field(i))
-		spec.Once = full.Type().Field(i).Name == "Once"
+		spec.Once, spec.Guarded = full.Type().Field(i).Name == "Once", full.Type().Field(i).Name == "Guarded"
 		if version, _ := spec.NeedsVersion(); version < 4 || !spec.Plain().Equal(&order.Spec{}) {
 			t.Errorf("an older store would drop Spec.%s: name it in NeedsVersion and Plain", full.Type().Field(i).Name)
 		}

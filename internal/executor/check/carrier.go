@@ -24,6 +24,7 @@ type CarrierCheck struct {
 	terms  *Carriage
 	riders []*Rider
 	checks []Check
+	moved  []*movedCheck
 	// ample is limited if every member gives its limit.
 	limited, ample *simulation
 	// alone has, by their places, where the members that give no limit run with nobody ahead.
@@ -57,6 +58,7 @@ func (p *Plan) Carrier(terms *Carriage, signer common.Address, riders []*Rider) 
 			run = c.ample
 		}
 		c.checks[i] = p.member(r.Spec, r.After, seat{run, i})
+		c.moved = append(c.moved, p.moved(r.Spec, signer))
 		if r.Spec.GasLimit != 0 {
 			continue
 		}
@@ -114,6 +116,7 @@ func (c *CarrierCheck) Passages(answers []chain.Answer) []Passage {
 		at, p := c.checks[i].seat, &passages[i]
 		run := at.asRun(&answers[at.query])
 		*p = Passage{Rider: r, Result: c.checks[i].Result(answers), Uses: run.Runs[0].GasUsed, before: before, Shared: run.Status != chain.Answered}
+		p.Result = c.moved[i].amend(p.Result, p.Result.Support == wire.Confirmed, answers)
 		p.updateGas = at.updateGas(&answers[at.query])
 		// The first member has nobody to blame, and so always gets a verdict.
 		p.Unreached = i > 0 && (at.unreached(&answers[at.query]) || p.Result.Passed && seat{c.limited, i}.unreached(&answers[c.limited.query]))
@@ -152,7 +155,7 @@ func (c *CarrierCheck) size(p *Passage, place int, answers []chain.Answer) {
 // CrossCheckAlone is CrossCheck for a guarded order. It rides alone, so that no other member can be the cause. Its call comes
 // from the guard whichever keeper signs, so no other address is tried.
 func (p *Plan) CrossCheckAlone(terms *Carriage, signer common.Address, r *Rider) CrossCheck {
-	return CrossCheck{check: p.member(r.Spec, nil, seat{p.simulate(terms, signer, []*Rider{r}, true), 0}), estimate: -1}
+	return CrossCheck{check: p.member(r.Spec, nil, seat{p.simulate(terms, signer, []*Rider{r}, true), 0}), moved: p.moved(r.Spec, signer), estimate: -1}
 }
 
 // Unboarded is the result for an order that Board has refused. No outage is the cause.

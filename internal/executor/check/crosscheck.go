@@ -12,6 +12,7 @@ import (
 // two endpoints that agree.
 type CrossCheck struct {
 	check Check
+	moved *movedCheck
 	// estimate is the index of an estimate beside a simulation with a gas limit, or -1.
 	estimate     int
 	otherSenders []otherSender
@@ -49,6 +50,7 @@ func (p *Plan) CrossCheck(spec *order.Spec, signer common.Address, others []comm
 func (h *CrossCheck) Result(answers []chain.Answer) Result {
 	result := h.check.Result(answers)
 	if result.Failure.Reason != order.SimulationReverted {
+		result = h.moved.amend(result, true, answers)
 		result.Support = wire.Confirmed
 		return result
 	}

@@ -123,7 +123,7 @@ func (r *guardRig) data(method string, arguments ...int64) []byte {
 }
 
 func (r *guardRig) spec(gas uint64, method string, arguments ...int64) *order.Spec {
-	return &order.Spec{Call: order.Call{To: r.puppet, Data: r.data(method, arguments...)}, GasLimit: gas}
+	return &order.Spec{Call: order.Call{To: r.puppet, Data: r.data(method, arguments...)}, GasLimit: gas, Guarded: true}
 }
 
 func (r *guardRig) trade() *order.Spec { return r.spec(100_000, "trade", 1, 1) }

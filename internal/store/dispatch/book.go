@@ -59,8 +59,6 @@ func (l *Leader) tellBook(c *chainState, m *wire.ChainState) {
 		return
 	}
 	m.Book = &wire.BookChanges{}
-	routes := l.routes(id)
-	l.ledger.RouteBook(id, func(f order.Function) bool { return routes != nil && routes.CarriesAll(f) })
 	if b.told == 0 || !l.ledger.TakeBookChanges(id, m.Book, maxBookChanges, maxBookBytes) {
 		b.since, b.told = l.now.Wall, 0
 		l.ledger.RetellBook(id)

@@ -74,7 +74,7 @@ func (l *Leader) submit(s *session, r *wire.Request, submissions []ledger.Submis
 func (l *Leader) admit(in []wire.Submission, token string) (out []ledger.Submission, refused []wire.Result) {
 	out = make([]ledger.Submission, len(in))
 	for i, submission := range in {
-		out[i].Spec, out[i].Confined, out[i].ByTeam, out[i].TeamsTag = submission.Spec, submission.Confined, submission.ByTeam, submission.TeamsTag
+		out[i].Spec, out[i].Confined, out[i].ByTeam, out[i].TeamsTag = l.routed(submission.Spec), submission.Confined, submission.ByTeam, submission.TeamsTag
 	}
 	for i, submission := range in {
 		if i%prefetch.Run == 0 {

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/policy"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -13,6 +14,19 @@ func (l *Leader) routes(chainID uint64) *policy.Rules {
 		return rules
 	}
 	return l.cfg.Policy(chainID)
+}
+
+// routed returns a submitted spec as it is to be saved, with its present route. See journal/bug-193-a-move-changes-a-meaning.md.
+func (l *Leader) routed(spec *order.Spec) *order.Spec {
+	if spec == nil {
+		return nil
+	}
+	routes := l.routes(spec.ChainID)
+	if guarded := routes != nil && routes.Carries(spec) && l.ledger.Version() >= 6; guarded != spec.Guarded {
+		spec = new(*spec)
+		spec.Guarded = guarded
+	}
+	return spec
 }
 
 // routesInPlaceOf returns the prevailing routes of each chain on which a node's own are odd. They are nil if no guard prevails.

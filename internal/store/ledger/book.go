@@ -79,16 +79,24 @@ func (l *Ledger) TakeBookChanges(chainID uint64, to *wire.BookChanges, count, by
 
 // tell adds one way of reading a watch to a message, and returns the bytes that it takes.
 func (t *triggers) tell(w *watch, updated bool, to *wire.BookChanges) int {
-	if orders := t.restingBy(w, updated); orders > 0 {
+	if orders := w.restingBy(updated); orders > 0 {
 		to.Watches = append(to.Watches, wire.Watch{Probe: w.probe, Orders: orders, Bounds: w.bounds(), Updated: updated})
 		return probeSize(&w.probe)
 	}
 	// A revision of a call's only order gives it a new watch, which is listed later.
 	digest := w.probe.Digest()
-	if successor := t.watches[digest]; successor == nil || t.restingBy(successor, updated) == 0 {
+	if successor := t.watches[digest]; successor == nil || successor.restingBy(updated) == 0 {
 		to.Gone = append(to.Gone, wire.WatchName(digest, updated))
 	}
 	return 0
+}
+
+// restingBy counts the orders whose triggers are read in one way.
+func (w *watch) restingBy(updated bool) int {
+	if updated {
+		return w.behindUpdate
+	}
+	return w.orders.Len() - w.behindUpdate
 }
 
 // bounds returns the threshold of each comparison that is passed first, or nil if one has no such threshold.
@@ -122,9 +130,6 @@ func (l *Ledger) Firing(chainID uint64, readings []wire.Reading) (firing []wire.
 		if w == nil {
 			continue
 		}
-		if l.Version() >= 6 {
-			reading.Except = t.readOtherwise(w, reading.Updated)
-		}
 		if name := wire.WatchName(reading.Probe, reading.Updated); !taken[name] && l.firesAny(w, &reading) {
 			taken[name], firing = true, append(firing, reading)
 		}
@@ -134,7 +139,7 @@ func (l *Ledger) Firing(chainID uint64, readings []wire.Reading) (firing []wire.
 
 func (l *Ledger) firesAny(w *watch, reading *wire.Reading) (found bool) {
 	w.passed(&reading.Value, func(id order.ID) bool {
-		found = !excepts(reading.Except, l.order(id))
+		found = l.order(id).Spec.RestsBehindUpdate() == reading.Updated
 		return !found
 	})
 	return found

@@ -132,8 +132,7 @@ func (l *Ledger) admitOriginal(c *chain, ln *lane, o *order.Order, tx *wire.Unsi
 	if err := l.admitSlot(c, ln, o.Spec, tx); err != nil {
 		return err
 	}
-	needsGuard := len(o.Spec.Postconditions) > 0
-	if needsGuard || !l.mayStartTry(o) || !o.Spec.Allows(ln.ID.Signer) || !l.followsPrerequisite(o, ln, checked) {
+	if o.Spec.NeedsGuard() || !l.mayStartTry(o) || !o.Spec.Allows(ln.ID.Signer) || !l.followsPrerequisite(o, ln, checked) {
 		return ErrOrder
 	}
 	if item, blockedBy := l.Item(o); blockedBy != "" || item.Turn != tx.Turn {

@@ -45,9 +45,6 @@ type triggers struct {
 	taken map[order.TagHash]watchRoom
 	// takenBy is the same for each token.
 	takenBy map[string]watchRoom
-	// functions sums up those of the watches. guarded has their routes, as a leader last knew them.
-	functions functionCounts
-	guarded   map[order.Function]bool
 }
 
 type watch struct {
@@ -57,9 +54,10 @@ type watch struct {
 	// number orders the watches by age. listedIn is the series of untold changes that lists it, if any.
 	number, listedIn uint64
 	// users counts the unsigned orders with this probe, and orders holds those that rest.
-	users     int
-	orders    *btree.BTreeG[threshold]
-	functions functionCounts
+	users  int
+	orders *btree.BTreeG[threshold]
+	// behindUpdate counts those of them that are read behind their source's update call.
+	behindUpdate int
 }
 
 type threshold struct {
@@ -139,7 +137,9 @@ func (t *triggers) rest(w *watch, o *order.Order, rests bool) {
 	} else {
 		w.orders.Delete(threshold{o.Spec.Trigger, o.ID})
 	}
-	t.countFunction(w, o, w.orders.Len()-before)
+	if o.Spec.RestsBehindUpdate() {
+		w.behindUpdate += w.orders.Len() - before
+	}
 	if t.changed(w); (before > 0) != (w.orders.Len() > 0) {
 		t.version++
 	}
@@ -184,7 +184,7 @@ func (l *Ledger) fire(c *chain, readings []wire.Reading, block uint64) {
 		}
 		w.passed(&readings[i].Value, func(id order.ID) bool {
 			o := l.order(id)
-			if len(fired) < firingsPerBlock && block >= o.Spec.MinBlock && !l.restsAfter(o.LastCheck, block) && !excepts(readings[i].Except, o) {
+			if len(fired) < firingsPerBlock && block >= o.Spec.MinBlock && !l.restsAfter(o.LastCheck, block) && o.Spec.RestsBehindUpdate() == readings[i].Updated {
 				fired = append(fired, o)
 			}
 			return len(fired) < firingsPerBlock

@@ -304,6 +304,8 @@ func (s *Scheduler) offer(f *filling, t *Ticket, charged bool) bool {
 	}
 	item, waitsAt, waits := s.turnOf(t)
 	switch only := t.tiedTo(&item); {
+	case !t.guarded() && spec.NeedsGuard():
+		s.sleep(t, nap{reason: wire.ForPolicy, until: s.now.Monotonic + routeRetry})
 	case s.awaitsGuard(t, f.lane):
 		s.sleep(t, nap{reason: wire.ForLane, until: s.now.Monotonic + routeRetry, keepsTurn: true})
 	case waits == asleep && waitsAt == nil: // It is tied to a try on another route, until that is final.
