@@ -16,7 +16,7 @@ Figures here are as they were measured then. [docs/performance.md](../docs/perfo
 | API | [Parsing and the HTTP server](api-codec.md), [one description of the types](api-schema.md), [retries](api-retries.md), [webhooks](webhooks.md), [successors, forbidden orders and listings](rearm.md), [bytes that are fetched for a call](append.md), [a source verifies its own bytes](source-update.md), [one order after another, and finding any attempt](after.md) |
 | On chain | [The guard's contract, and the lens](guard-contract.md), [how clients see guarded orders](guarded-orders-in-the-api.md), [filling, checking and signing carriers](carriers.md), [carriers in the ledger](carriers-in-the-ledger.md), [the guard in use](guard-in-use.md), [sources in carriers, and bugs 184 to 186](carried-sources.md), [tries that lapse, and bugs 178 to 181](lapsed-tries.md) |
 | Adoption | [A provider for viem and ethers](eip-1193-provider.md), [the page and the dashboard](bug-164-the-page.md), [a manual that can be read](manual.md) |
-| Evidence | [The audit](audit.md), [fault runs](fault-runs.md), [simulation](simulation.md), [judging carriers](judging-carriers.md), [a sweep of version 6](version-6-sweep.md), [simulating full chains and lasting faults](simulating-full-chains.md), [the model check](model-check.md), [the gate's model check](gate-model-check.md), [the independent check](independent-check.md), [the record of version 6](version-6-record.md), [checking changed judges](judges-checked.md), [the soak](soak.md), [separate machines](separate-machines.md) |
+| Evidence | [The audit](audit.md), [fault runs](fault-runs.md), [simulation](simulation.md), [judging carriers](judging-carriers.md), [a sweep of version 6](version-6-sweep.md), [simulating full chains and lasting faults](simulating-full-chains.md), [the model check](model-check.md), [the gate's model check](gate-model-check.md), [the independent check](independent-check.md), [the record of version 6](version-6-record.md), [checking changed judges](judges-checked.md) and [a second reading](second-reading-of-judges.md), [the soak](soak.md), [separate machines](separate-machines.md) |
 | The code | [The tree, its layers, and invariants in types](tree.md), [the product's size at version 4](size.md) and [at version 6](version-6-size.md) |
 | Measuring | [The first release's figures](first-release-figures.md), [those of version 3](version-3-figures.md), [of version 4](version-4-figures.md) and [of version 5](version-5-figures.md), [whether it is slower than version 3](no-worse-than-before.md), [the baseline](baseline.md), [real conditions](real-conditions.md), [version 6 under them](guard-figures.md), [a cascade on a full chain](full-chain-figures.md), [what distrust costs](cost-of-distrust.md), [the roofline](roofline.md), [the benchmark's rig](benchmark-rig.md), [a cluster on one machine](local-cluster.md) |
 
@@ -171,6 +171,7 @@ Each has who found it, its cause, its fix and what that cost. The README lists [
 | [144](bug-144-one-vote-a-host.md) | Two URLs of one provider made a quorum, and other faults of URLs, pushes and connections |
 | [148](bug-148-outage-reorders-a-tag.md) | An outage swapped a tag's exclusive orders |
 | [153](bug-153-what-a-token-may-send.md) | A bot's token used an owner key, and malformed signatures loaded as other selectors |
+| [163](bug-163-hopeless-max-fee.md) | A hopeless `max_fee` waits |
 | [165](bug-165-tip-over-the-ceiling.md) | A least tip between the two ceilings costs sound calls their tries |
 | [166](bug-166-bidding-for-bytes.md) | Lanes outbid each other for blocks that are full of bytes |
 | [167](bug-167-quota-not-configured.md) | A quota that is not configured was found slowly |
@@ -189,3 +190,7 @@ Each has who found it, its cause, its fix and what that cost. The README lists [
 | [187, 189 to 191](private-sending.md#what-an-independent-tester-found) | Reverts and refused cancellations blocked private lanes, a no-op came early, and two warnings misled |
 | [188](bug-188-reverts-that-no-check-shows.md) | Behind relays, a revert that no check shows blocks its lane |
 | [192](bug-192-held-for-a-late-revision.md) | An expired order was held for a revision that came too late |
+| [193](bug-193-a-move-changes-a-meaning.md) | Moving a contract changed what its open orders meant |
+| [194](bug-194-sound-order-in-a-failing-burst.md) | A sound order waits in a burst that fails |
+| [195, 197](bug-195-carried-out-of-priority.md) | Guarded orders are carried out of priority |
+| [196](bug-196-shorter-chain-on-slow-blocks.md) | A shorter chain is followed late on slow blocks |

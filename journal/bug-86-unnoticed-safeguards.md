@@ -1,6 +1,6 @@
 # Bug 86: fault runs do not notice the loss of two safeguards
 
-**Found** in earlier work ([fault-runs.md](fault-runs.md#can-they-fail)), and by models that read the checks against the promises. **Fixed** for scenarios and soaks.
+**Found** in earlier work ([fault-runs.md](fault-runs.md#can-they-fail)), and by models that read the checks against the promises. **Fixed** for scenarios and soaks, and **open** for benchmarks.
 
 | Blind spot | Cause | State |
 |---|---|---|

@@ -14,6 +14,9 @@ An independent reader, a model, who wrote none of these changes, asked whether e
 | bdf741b2 | A rare bug's search runs only when asked for | It could not fail CI before bd37c78d either. Nothing now notices if bug 167 is gone. |
 | 510f005b | Batches only where declared | Stricter by default, since the venue now changes after signing. The old case is no longer promised for `batched = true`, as the guarantees say. |
 | 212517d6 | Top-ups in the audit | No client's order is judged more kindly. A top-up's cancellation is always believed, and its need and the daily cap are not judged. |
+| 5554fb24 | `overtookRefusal` | Right. It asks that the refusal show a try of other content, and that the revision be saved only after that try. |
+| The same | `asChecked` | Stricter, but it missed an order that names its signer beside a guard. That is plain too, and is now held to its simulation. |
+| The same | `isTrapped` | Kept. Bug 188 cannot meet the simulation's limit on settling. The pause covers every lane of that run, which is more than the bug needs, but no limit on gaps pauses. |
 
 Benchmarks were not given the tighter limit, because many overload their chain or its quotas on purpose, and their record does not say when. The audit would blame sound checks.
 

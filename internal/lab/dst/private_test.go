@@ -288,7 +288,7 @@ func (w *world) isTrapped() bool {
 }
 
 func (w *world) goesByGuard(spec *order.Spec) bool {
-	return w.policy.Guard == guard && isGuarded(spec.Call)
+	return w.policy.Guard == guard && isGuarded(spec.Call) && spec.Signer == nil
 }
 
 func TestAShortHaltBringsNoNoopForward(t *testing.T) {
