@@ -2,6 +2,27 @@
 
 One machine cannot show whether fsync is honoured, what a network costs, or whether shards add capacity.
 
+## Version 6
+
+[The question](tenfold.md#four-shards-on-one-machine) was what one guarded shard carries when its leader has its cores to itself, and whether four carry 3.2 times that. **One peaked at 40,000 orders/s and four at 53,000, so T11 is missed.**
+
+Each is one run of ab993f2e with a clean audit, on virtual machines of 8 cores whose network is a tunnel, and whose speed varies by up to a factor of two. One sent the load, three ran a chain each, and two a signer and two executors each.
+One shard's three stores had a machine each. Four shards' twelve shared six. There were 160 keys, and a step lasted 2.5 s.
+
+| One shard, offered a second | 14,000 | 16,030 | 18,354 | 21,015 | 24,063 | 27,552 | 31,547 | 36,121 | 41,359 |
+|---|---|---|---|---|---|---|---|---|---|
+| p50 / p99, ms | 56 / 164 | 55 / 98 | 50 / 102 | 59 / 113 | 52 / 123 | 56 / 246 | 176 / 381 | 42 / 215 | 72 / 1,041 |
+
+That run averaged 25,900 orders/s on 7.6 cores, or 3,400 a core. The leader's lock was held for 0.66 of it, which puts its limit at 39,000/s. So cores of its own do not lift a shard to 60,000.
+
+| Four shards, offered a second | 40,000 | 45,800 | 52,441 | 60,044 | 68,751 |
+|---|---|---|---|---|---|
+| p50 / p99, ms | 86 / 342 | 97 / 759 | 175 / 1,386 | 318 / 23,876 | 1,016 / 23,730 |
+
+The stores were not the limit here, since the busiest lock was held for 0.40 of the run. I had expected the chains to last until 85,000/s. But from 60,000 the fastest chain's orders waited 24 s, and the other two's 3 and 6 s.
+Leases moved 817 times with no node down, and each executor grew to about 4 GB. Whether that chain's simulator or the executors gave way first was not traced, and the chains' CPU was not recorded.
+So the second half of the question is still open. More machines would not have reached the target, as four times 40,000 is under 200,000.
+
 ## Version 4
 
 **T1, T3 and T11 are all still missed here.** T1 is no worse than at the release, 61c641e, and so is most of T3. One shard's highest rate was lower, and [has since been mended](order-cost.md#on-separate-machines). Every audit was clean.
