@@ -81,3 +81,13 @@ These other mends were thought through, and not built:
 | The guard undoes a member that uses less gas than in its check | A sound member often does, once another has filled a slot or accrued interest. A caught revert can use as much. |
 | Batch only if no code that the calls touch has `TSTORE` | A transient re-entrancy lock has it, and is harmless. A price move can also lead a call into other code. |
 | Keep the rehearsal under the declaration | It would still cost about 200 ms in a cascade's first second, and those venues' batches. |
+
+## An independent test of the declaration
+
+Another independent tester, a model, tried `batched = true` on anvil and go-ethereum. It mixed entries, priorities, sources and further tries, and took the line out while stops rested.
+
+**An entry for any data overruled one that said `batched = false` for a function,** since one `true` was enough. So 29 of 30 orders were `confirmed` with no trade, while `kestrel doctor` said that each had its own carrier.
+Since 5224af12 the entries that name a function decide, and all of them must agree. All 30 then traded. Asking every entry that covers the function would be as safe, but a wide entry would then forbid batching one sound function.
+
+Nothing was batched while only the leader's file or the stores' had the line, through three elections. Orders were batched when only the signers' lacked it. That follows the rule, and the manual now says so.
+The simulation's changed test of company was read, and is stricter than the one before.

@@ -75,3 +75,16 @@ Base's gain in time is about as large as the spread of the runs. Its fees were h
 - **Arbitrum** is now bound by gas too. Whole blocks of 32 million would take 14.2 s, and 0.5 s to begin. We get about 29.5 million.
 - **Ethereum** took 84 s before and after, in one run with a missed slot. Its gas is now 1.297 times a bare batch's. Five blocks would have to hold 50 million of ours each, and held 47 to 52 in the logged run.
   Its calls cannot reach 375 in all: 55 carriers take about 220, and suggested tips and following about 200.
+
+## An independent test
+
+An independent tester, a model, ran about 4,700 random orders at a venue of its own, on anvil and on go-ethereum, under Amsterdam's rules too. Members changed the values that their neighbours' repeated conditions read.
+In each of 25 reorgs, the node was offered the first carrier ever sent at each open nonce, also those that had been kept from it. No order ran twice, ran on a false condition or ended untruly.
+Of 600,000 mutated carriers, the signers' decoder took 312,418. The simulator's decoder read the same calls, values and bounds in each.
+
+It found two things, both mended in 5d15d4d3:
+
+- **A member with postconditions could be skipped as `not_reached`.** Its frame gets the shared bytes, which now hold every member's conditions, and the carrier's limit counted only its own. It took over 40 KB of conditions and a small `view_gas`.
+- The test that a trial leaves gas for four dear conditions had become a test of one, since they were equal. They now differ.
+
+It did not try the new sizes of carriers in a full cascade, or Arbitrum's limit on bytes.

@@ -61,3 +61,8 @@ A lane sends such a slot again only once the ledger has undone it. Sending it on
 
 Plain urgent orders also took up to 2.8 s in a cascade's first seconds, with no fault. That is [the first overshoot of the quotas](calls-of-a-cascade.md#the-overshoots).
 A fault at that moment is worse: with 800 orders, urgent ones took 3.5 and 4.9 s, since the follower was already ten blocks behind.
+
+## An independent test
+
+An independent tester, a model, made reorgs of 1 to 85 blocks under guarded load. Most came with an election, or with an endpoint that lagged, froze, left out transactions or served a fork of its own. On anvil and go-ethereum some left the chain shorter.
+Every order that fell due ran once, and was reported truly. Beside a lagging or forked endpoint, plain stops were signed about as soon as by version 5. It did not try reorgs behind quotas, or with 12 s blocks.
