@@ -41,7 +41,9 @@ func (f *Follower) skippable(head chain.Head) []chain.Head {
 // mayGather reports whether so many blocks may go unreported. Where finality takes seconds, an order would notice that.
 func (f *Follower) mayGather(blocks int) bool {
 	s := f.state
-	return time.Duration(max(blocks, 2))*f.profile.BlockTime <= idleSpan && (s.Idle || s.Clear && !f.profile.SteadyFinality) && !s.Compare && len(f.probes.byDigest) == 0
+	brief := time.Duration(max(blocks, 2))*f.profile.BlockTime <= idleSpan
+	noOrderNotices := s.Idle || s.Clear && !f.profile.SteadyFinality
+	return brief && noOrderNotices && !s.Compare && len(f.probes.byDigest) == 0
 }
 
 // worthSkipping returns the first of the skippable headers, as far as they are likely to have no receipt of ours.

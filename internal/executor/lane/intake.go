@@ -128,7 +128,9 @@ func (l *Lane) stepIntake() {
 	ready := wire.Ready{Lane: l.state.ID, Epoch: l.state.Epoch, Batch: in.told.Batch, Room: room, Health: health, Detail: detail, Stall: l.line.Stall(&l.view)}
 	ready.Guard, ready.GuardTrouble = l.guarding.verified, l.guarding.trouble
 	guardChanged := in.told.Guard != ready.Guard || in.told.GuardTrouble != ready.GuardTrouble
-	if len(in.done) == 0 && (guardChanged || in.told.Room != room || in.told.Health != health || health == wire.Stuck && in.told.Detail != detail || ready.Stall != nil) {
+	healthChanged := in.told.Health != health || health == wire.Stuck && in.told.Detail != detail
+	hasNews := guardChanged || healthChanged || in.told.Room != room || ready.Stall != nil
+	if len(in.done) == 0 && hasNews {
 		l.tell(ready)
 	}
 	for _, b := range in.done {

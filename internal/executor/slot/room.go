@@ -62,5 +62,6 @@ func (s *Slot) overtaken(v *View) bool {
 func (l *Line) outbidsMarket(s *Slot, v *View) bool {
 	fees, market := s.Attempt.Fees, v.tipAt(s.Order)
 	tip := min(fees.Tip, above(fees.Cap, v.nextBaseFee()))
-	return v.Prices.Block != 0 && l.raises(s) > 0 && tip > times(market, farAbove) || l.skips > 0 && v.minedOurs() && tip >= outbid(market)
+	raisedFar := v.Prices.Block != 0 && l.raises(s) > 0 && tip > times(market, farAbove)
+	return raisedFar || l.skips > 0 && v.minedOurs() && tip >= outbid(market)
 }

@@ -106,8 +106,10 @@ func (l *Leader) hearLook(answer *wire.Look) {
 		return
 	}
 	k, seen := &c.looks, &look{at, answer.Block, answer.Nonces}
+	unwatched := !recent(k.seenAt, at) || l.leapt(c, seen.block)
+	givesOwedNonces := k.owed != nil && k.owed.nonces == nil && k.owed.at <= at && k.owed.block <= seen.block
 	// A nonce that is past the journal is owed too, lest a lane that signs for it seem to explain it.
-	if !recent(k.seenAt, at) || l.leapt(c, seen.block) || k.owed != nil && k.owed.nonces == nil && k.owed.at <= at && k.owed.block <= seen.block || !c.explainsOwn(seen, true) {
+	if unwatched || givesOwedNonces || !c.explainsOwn(seen, true) {
 		k.owed = seen
 	}
 	k.newest, k.seenAt, k.seenBlock = seen, max(k.seenAt, at), max(k.seenBlock, seen.block)

@@ -15,14 +15,14 @@ func attemptKey(hash common.Hash) []byte { return append([]byte{tableAttempt}, h
 // indexedAttempts returns those that the disk finds by hash. They only ever grow. o may be nil. Only an order that
 // fell due from version 4 on has any, so that older entries leave the disk as older builds did.
 func indexedAttempts(o *order.Order) []order.Attempt {
-	if o != nil && o.IsMember() { // Its attempts are its carrier's.
+	if o == nil || o.IsMember() { // A member's attempts are its carrier's.
 		return nil
 	}
 	// No slot leads from an outside transaction to its order. A lost carrier's hash is no one member's.
-	if o != nil && o.Adoption != nil && o.Adoption.Indexed && o.Inclusion.Record == nil {
+	if o.Adoption != nil && o.Adoption.Indexed && o.Inclusion.Record == nil {
 		return append(slices.Clip(o.Attempts), order.Attempt{Hash: o.Inclusion.Hash})
 	}
-	if o != nil && (o.Indexed || o.DueAt != 0 && (len(o.Attempts) > 1 || o.HasSlot() && o.Ended() && o.Inclusion.Hash != o.Attempts[0].Hash)) {
+	if o.Indexed || o.DueAt != 0 && wasReplaced(o) {
 		return o.Attempts
 	}
 	return nil
@@ -45,4 +45,9 @@ func (l *Ledger) Unmined(hash common.Hash) *order.Order {
 		}
 	}
 	return nil
+}
+
+// wasReplaced reports whether an order's first attempt was followed by another, or lost its slot to some other transaction.
+func wasReplaced(o *order.Order) bool {
+	return len(o.Attempts) > 1 || o.HasSlot() && o.Ended() && o.Inclusion.Hash != o.Attempts[0].Hash
 }

@@ -64,7 +64,9 @@ func (l *Ledger) showClients(old, fresh *order.Order) {
 		l.meta.Counts[fresh.State]++
 	}
 	// An adopted order may learn its spec after it has ended, which is no event.
-	if old == nil || old.State != fresh.State || old.Spec != fresh.Spec && (old.Adoption == nil || l.version < 5) || endChanges(old, fresh) || judgedLate(old, fresh) || l.onlyMoves(old, fresh) || changesCarrier(old, fresh) {
+	revised := old != nil && old.Spec != fresh.Spec && (old.Adoption == nil || l.version < 5)
+	plainNews := old == nil || old.State != fresh.State || revised
+	if plainNews || endChanges(old, fresh) || judgedLate(old, fresh) || l.onlyMoves(old, fresh) || changesCarrier(old, fresh) {
 		l.emit(old, fresh)
 	}
 }

@@ -23,7 +23,9 @@ func (l *Ledger) saveApart(saved *order.Order, s Submission) wire.Result {
 	}
 	mark, member := teamMark(s.Spec), saved != nil && saved.Spec.OCO == s.Spec.OCO
 	marked := l.group(mark).Won
-	if s.ByTeam && !marked && l.hasOutsider(ocoGroup(s.Spec)) || !s.ByTeam && !member && (marked || s.TeamsTag && l.hasUnvetted(ocoGroup(s.Spec))) {
+	teamJoinsOutsider := s.ByTeam && !marked && l.hasOutsider(ocoGroup(s.Spec))
+	outsiderJoinsTeam := !s.ByTeam && !member && (marked || s.TeamsTag && l.hasUnvetted(ocoGroup(s.Spec)))
+	if teamJoinsOutsider || outsiderJoinsTeam {
 		allowed := s.Refusal != wire.Forbidden
 		s.Refusal, s.Confined = wire.Forbidden, s.ByTeam
 		result := l.save(saved, s)

@@ -53,7 +53,9 @@ func (l *Ledger) line(key string) iter.Seq[*order.Order] {
 func (l *Ledger) undoneForGood(key string) (undone bool) {
 	for o := range l.line(key) {
 		in := standing(o)
-		if in != nil && in.Outcome == order.CallSucceeded || in == nil && o.Failure == nil && o.HasSlot() && o.Newest().Kind != order.Noop || l.adoptedMayRun(o) {
+		ran := in != nil && in.Outcome == order.CallSucceeded
+		beingSent := in == nil && o.Failure == nil && o.HasSlot() && o.Newest().Kind != order.Noop
+		if ran || beingSent || l.adoptedMayRun(o) {
 			return false
 		}
 		undone = undone || amends(o).Undone

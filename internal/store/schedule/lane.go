@@ -151,6 +151,12 @@ func (ln *Lane) urgentCanAvoid(has func(*Lane) bool) bool {
 	return !has(ln) && ln.chain.slotsFor(ln.chain.lines[order.Urgent].ready) <= ln.chain.roomWhere(has)
 }
 
+// urgentHasBetter reports whether the urgent orders fit in lanes that are prompt, or clear where that matters, while this one is not.
+func (ln *Lane) urgentHasBetter() bool {
+	wantsClear := ln.chain.backlog || ln.chain.reserved != nil
+	return wantsClear && ln.urgentCanAvoid((*Lane).clear) || ln.urgentCanAvoid((*Lane).prompt)
+}
+
 // longerThanReserved reports whether an urgent order would wait behind far more here than in the lane that is kept for it,
 // which may not be clear yet.
 func (ln *Lane) longerThanReserved() bool {
@@ -238,7 +244,7 @@ func (s *Scheduler) prospect(ln *Lane, t *Ticket) prospect {
 		return shunned
 	case urgent && (ln.Health == wire.SlowChecks || slices.Contains(t.tooPoor, ln)):
 		return unable
-	case urgent && ((c.backlog || c.reserved != nil) && ln.urgentCanAvoid((*Lane).clear) || ln.urgentCanAvoid((*Lane).prompt)), !urgent && ln == c.reserved, c.offer.trial.keeps(ln):
+	case urgent && ln.urgentHasBetter(), !urgent && ln == c.reserved, c.offer.trial.keeps(ln):
 		return misplaced
 	case urgent && ln.longerThanReserved():
 		return misplaced
