@@ -98,14 +98,7 @@ func newSigner(node *config.Node, backend Backend) (*signer, error) {
 }
 
 func (s *signer) beat(ctx context.Context) {
-	ticker := time.NewTicker(s.node.Cluster.Tuning.Lease / wire.HeartbeatsPerLease)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
-			return
-		}
+	for range threads.Ticks(ctx, s.node.Cluster.Tuning.Lease/wire.HeartbeatsPerLease) {
 		s.tellFitness()
 		for _, shard := range s.stores.Shards {
 			shard.Beat(wire.Heartbeat{})

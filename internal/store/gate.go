@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/internal/node/config"
 	"github.com/kestrel-perps/kestrel/internal/node/pki"
+	"github.com/kestrel-perps/kestrel/internal/node/threads"
 	"github.com/kestrel-perps/kestrel/internal/node/witness"
 	"github.com/kestrel-perps/kestrel/internal/store/dispatch"
 	"github.com/kestrel-perps/kestrel/internal/store/replica"
@@ -81,16 +82,9 @@ func (s *store) witnessed() (commit replica.Position, heard bool) {
 // watchRoster tells the dispatcher of a voter that the restart gate keeps out because its commits are not the shard's.
 // It also warns of stores that have no vote.
 func (s *store) watchRoster(ctx context.Context) {
-	ticker := time.NewTicker(conflictPeriod)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ticker.C:
-			status := s.replica.Status()
-			s.node.Warnings.Set("roster", withoutVotes(s.node.Current().Stores, s.shard, status)...)
-			s.lead(func(now dispatch.Clock) { s.leader.Conflict(status.Conflict, now) })
-		case <-ctx.Done():
-			return
-		}
+	for range threads.Ticks(ctx, conflictPeriod) {
+		status := s.replica.Status()
+		s.node.Warnings.Set("roster", withoutVotes(s.node.Current().Stores, s.shard, status)...)
+		s.lead(func(now dispatch.Clock) { s.leader.Conflict(status.Conflict, now) })
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/node/pki"
+	"github.com/kestrel-perps/kestrel/internal/node/threads"
 	"github.com/kestrel-perps/kestrel/internal/store/dispatch"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -13,16 +14,9 @@ const yieldPeriod = 50 * time.Millisecond
 
 // keepYielding keeps one store's handicap from stopping its shard.
 func (s *store) keepYielding(ctx context.Context) {
-	ticker := time.NewTicker(yieldPeriod)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ticker.C:
-			if heir, why := s.findHeir(); heir != "" {
-				s.replica.Yield(heir, why)
-			}
-		case <-ctx.Done():
-			return
+	for range threads.Ticks(ctx, yieldPeriod) {
+		if heir, why := s.findHeir(); heir != "" {
+			s.replica.Yield(heir, why)
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kestrel-perps/kestrel/internal/node/threads"
 	"github.com/kestrel-perps/kestrel/internal/store/replica"
 )
 
@@ -20,14 +21,8 @@ type replicated interface {
 // The replica times only its own tasks, and nothing can be proposed without the lock. So while turns, which count takings of
 // the lock, stand still, this proposes an empty entry. Applying it needs the lock, and is timed.
 func watchLock(ctx context.Context, turns *atomic.Uint64, log replicated) {
-	ticker := time.NewTicker(watchdogPeriod)
-	defer ticker.Stop()
-	for last := turns.Load(); ; {
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
-			return
-		}
+	last := turns.Load()
+	for range threads.Ticks(ctx, watchdogPeriod) {
 		if now := turns.Load(); now != last {
 			last = now
 		} else if status := log.Status(); status.Leader == status.Name && status.Applied == status.Commit {
@@ -41,14 +36,8 @@ const stuckAfter = 5 * time.Second
 
 // watchTurns counts periods and not time, so that a process which was paused does not blame its disk.
 func (s *store) watchTurns(ctx context.Context) {
-	ticker := time.NewTicker(watchdogPeriod)
-	defer ticker.Stop()
-	for last, still := s.turns.Load(), time.Duration(0); ; {
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
-			return
-		}
+	last, still := s.turns.Load(), time.Duration(0)
+	for range threads.Ticks(ctx, watchdogPeriod) {
 		if still += watchdogPeriod; s.turns.Load() != last {
 			last, still = s.turns.Load(), 0
 		}

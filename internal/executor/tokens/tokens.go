@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/node/textfile"
+	"github.com/kestrel-perps/kestrel/internal/node/threads"
 )
 
 // reloadPeriod is how often a running executor reads the file. A revocation takes two reads.
@@ -97,14 +98,8 @@ func (s *Set) Denied() bool { return s.denied.Load() }
 // admits nobody until it is back. After each read, tell is given the tokens' digest and what is wrong
 // with the file, if that has lasted.
 func (s *Set) Run(ctx context.Context, tell func(digest uint64, damage error)) {
-	ticker := time.NewTicker(reloadPeriod)
-	defer ticker.Stop()
-	for sound := true; ; {
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
-			return
-		}
+	sound := true
+	for range threads.Ticks(ctx, reloadPeriod) {
 		err := s.read()
 		if err == nil || !sound {
 			tell(s.digest(), err)

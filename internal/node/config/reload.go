@@ -12,6 +12,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/internal/node/pki"
 	"github.com/kestrel-perps/kestrel/internal/node/textfile"
+	"github.com/kestrel-perps/kestrel/internal/node/threads"
 	"github.com/kestrel-perps/kestrel/internal/policy"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -35,15 +36,8 @@ func (n *Node) KeepReloading(ctx context.Context, prepare func(*Cluster) error) 
 		return
 	}
 	r := reloader{node: n, prepare: prepare, whole: n.text}
-	ticker := time.NewTicker(ReloadPeriod)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ticker.C:
-			r.read()
-		case <-ctx.Done():
-			return
-		}
+	for range threads.Ticks(ctx, ReloadPeriod) {
+		r.read()
 	}
 }
 

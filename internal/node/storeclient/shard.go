@@ -213,16 +213,9 @@ func (s *Shard) testify(conn *link.Conn) {
 func (s *Shard) report() *wire.Message { return &wire.Message{Report: s.node.Report(s.Number)} }
 
 func (s *Shard) keepReporting(ctx context.Context) {
-	ticker := time.NewTicker(wire.ReportPeriod)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ticker.C:
-			if !s.Send(s.report()) {
-				s.followFile(ctx)
-			}
-		case <-ctx.Done():
-			return
+	for range threads.Ticks(ctx, wire.ReportPeriod) {
+		if !s.Send(s.report()) {
+			s.followFile(ctx)
 		}
 	}
 }
