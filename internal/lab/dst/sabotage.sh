@@ -83,7 +83,7 @@ without "a cancellation during a no-op" store/ledger/tries.go 'return signed && 
 without "another try after a no-op" store/ledger/tries.go 'if owed {' 'if owed && false {'
 without "the lookup of marks" store/ledger/recovery_ran.go 'l.meta.LostCalls++' ''
 without "the hold of a kept try" store/ledger/recovery_replay.go 'return order.InDoubt' 'return order.Wanted'
-without "the pause that ends a recovery" store/ledger/recovery.go 'c.Mode = order.Paused' ''
+without "the pause that ends a recovery" store/ledger/recovery_halts.go 'c.Mode = order.Paused' ''
 without "the bound on tries" order/try.go 'return noops < o.Rearms()' 'return noops >= 0'
 without "stopping a later try after a reorg" store/ledger/undone.go 'l.stopLaterTry(o.ID)' ''
 without "journaling appended bytes" store/ledger/journal.go 'tx.Nonce, tx.Appended' 'tx.Nonce, nil'
