@@ -69,7 +69,8 @@ func (s *subscription) run(ctx context.Context) error {
 		if s.prefix != "" {
 			t.Path += "&prefix=" + url.QueryEscape(s.prefix)
 		}
-		if s.follow(ctx, t); settles(t.Status) {
+		s.follow(ctx, t)
+		if settles(t.Status) {
 			return t.problem
 		}
 		if !s.stopped && ctx.Err() == nil {
@@ -87,7 +88,8 @@ func (s *subscription) follow(ctx context.Context, t *Try) {
 	silence := time.AfterFunc(streamSilence, hangUp)
 	defer silence.Stop()
 	response, err := s.open(ctx, t)
-	if t.Err = err; err != nil {
+	t.Err = err
+	if err != nil {
 		return
 	}
 	defer response.Body.Close() //nolint:errcheck // The stream is over either way.

@@ -57,7 +57,8 @@ func (c *Client) Wait(ctx context.Context, key string, state State) (*Order, err
 		if err != nil {
 			return last, err
 		}
-		if last = order; order.State.Ended() || slices.Index(progress, order.State) >= slices.Index(progress, state) {
+		last = order
+		if order.State.Ended() || slices.Index(progress, order.State) >= slices.Index(progress, state) {
 			return order, nil
 		}
 	}

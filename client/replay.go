@@ -80,7 +80,8 @@ func (c *Client) Replay(ctx context.Context, h History) ([]Result, error) {
 			case <-time.After(replayPoll):
 			case <-ctx.Done():
 			}
-			if now, err = r.recoveries(ctx); len(before) == 0 {
+			now, err = r.recoveries(ctx)
+			if len(before) == 0 {
 				break
 			}
 		}

@@ -193,7 +193,8 @@ func (c *call) do(ctx context.Context, r request) (end outcome) {
 			hedgeAt = start.Add(c.hedgeDelay(&r, open))
 		}
 		if next == nil {
-			if wait = time.Until(hedgeAt); r.small() {
+			wait = time.Until(hedgeAt)
+			if r.small() {
 				wait = min(wait, c.config.HedgeAfter/strandedLooks)
 			}
 		}
@@ -215,7 +216,8 @@ func (c *call) do(ctx context.Context, r request) (end outcome) {
 			}
 		case t := <-done:
 			open--
-			if c.note(t, &end); end.answer == nil && ctx.Err() == nil {
+			c.note(t, &end)
+			if end.answer == nil && ctx.Err() == nil {
 				lastFailed = t
 				c.failed(t)
 				next, wait = c.pick(false)

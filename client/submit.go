@@ -70,7 +70,8 @@ func (c *Client) write(ctx context.Context, key, path string, body []byte) (Resu
 	case err == nil:
 		result.Err = verdict(fmt.Errorf("the reply is about the key %q", order.Key), true)
 	default:
-		if result.Err = verdict(err, end.unsure); result.Problem != nil {
+		result.Err = verdict(err, end.unsure)
+		if result.Problem != nil {
 			result.Order = result.Problem.Order
 		}
 	}
@@ -140,12 +141,14 @@ func (c *call) submitAll(ctx context.Context, orders []Encoded) ([]Result, error
 		for start, size, i := 0, 0, 0; i < len(open); i++ {
 			if size += len(open[i].JSON); i+1 == len(open) || i+1-start == MaxBatch || size+len(open[i+1].JSON) > maxBatchBytes {
 				left, answer := c.sendPart(ctx, open[start:i+1])
-				if again, start, size = append(again, left...), i+1, 0; len(left) > 0 {
+				again, start, size = append(again, left...), i+1, 0
+				if len(left) > 0 {
 					last = answer
 				}
 			}
 		}
-		if open = again; last != nil {
+		open = again
+		if last != nil {
 			c.failed(last)
 		}
 	}
@@ -211,7 +214,8 @@ func (c *call) sendPart(ctx context.Context, items []*item) (again []*item, answ
 	for i, it := range items {
 		it.unsure = it.unsure || end.unsure
 		if err != nil {
-			if it.result.Err = verdict(err, it.unsure); end.answer != nil {
+			it.result.Err = verdict(err, it.unsure)
+			if end.answer != nil {
 				it.result.Status, it.result.Problem = end.answer.Status, end.answer.problem
 			} else if last := it.result.Problem; last != nil && it.unsure {
 				it.result.Err = fmt.Errorf("%w; last answer: %s", it.result.Err, last.Error())
@@ -228,7 +232,8 @@ func (c *call) sendPart(ctx context.Context, items []*item) (again []*item, answ
 }
 
 func (it *item) settle(result Result, from *Try) bool {
-	if result.Key = it.Key; result.Problem != nil {
+	result.Key = it.Key
+	if result.Problem != nil {
 		it.unsure = it.unsure || from.leavesOpen(result.Problem)
 		result.Err = verdict(result.Problem, it.unsure)
 	}

@@ -92,7 +92,8 @@ func (c *Client) send(ctx context.Context, t *Try, timeout time.Duration, replie
 	var local atomic.Pointer[net.Addr]
 	trace := httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) { local.Store(new(got.Conn.LocalAddr())) }}
 	response, err := c.open(httptrace.WithClientTrace(ctx, &trace), t)
-	if t.Err = err; err == nil {
+	t.Err = err
+	if err == nil {
 		peer, own := response.Header.Get(PeerHeader), local.Load()
 		t.direct = peer != "" && own != nil && peer == fmt.Sprint(*own)
 		response.Body = watchedBody{response.Body, func(bytes int) { silence.Reset(tryTimeout); replies.moved(bytes) }}

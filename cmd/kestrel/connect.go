@@ -143,7 +143,8 @@ func listAPI(ctx context.Context, f *apiFlags, limit uint, table func(io.Writer,
 			Recovering bool `json:"recovering"`
 		}
 		if try.Status == http.StatusOK { // A page may be empty.
-			if renew(); json.Unmarshal(try.Reply, &page) == nil && page.Recovering {
+			renew()
+			if json.Unmarshal(try.Reply, &page) == nil && page.Recovering {
 				warn()
 			}
 		}

@@ -55,7 +55,8 @@ func (c *demoCmd) fullChain(ctx context.Context, dir string) error {
 	if err != nil {
 		return err
 	}
-	if fmt.Print("\n", result); !result.OK() {
+	fmt.Print("\n", result)
+	if !result.OK() {
 		return errors.New("the run on a full chain failed")
 	}
 	return nil

@@ -115,7 +115,8 @@ func listOutside(ctx context.Context, f *apiFlags, api *client.Client) (all []cl
 	for from := new(""); from != nil; {
 		ctx, cancel := f.trying(ctx)
 		page, err := api.Outside(ctx, *from)
-		if cancel(); err != nil {
+		cancel()
+		if err != nil {
 			return nil, err
 		}
 		all, from = append(all, page.Transactions...), page.Next
@@ -141,7 +142,8 @@ func resolveAll[T any](ctx context.Context, f *apiFlags, items []T, send func(co
 	for batch := range slices.Chunk(items, client.MaxBatch) {
 		ctx, cancel := f.trying(ctx)
 		part, err := send(ctx, batch)
-		if cancel(); err != nil {
+		cancel()
+		if err != nil {
 			return fmt.Errorf("after %d of %d: %w", total.Done+len(total.Refused), len(items), err)
 		}
 		total.Done, total.Refused = total.Done+part.Done, append(total.Refused, part.Refused...)
@@ -207,7 +209,8 @@ func (c *recoverDismissCommand) Run(ctx context.Context) error {
 		}
 		risky := map[common.Hash]bool{}
 		for _, tx := range all {
-			if risky[tx.TxHash] = tx.Risky; c.Unmatched && len(tx.Keys) == 0 && tx.Final {
+			risky[tx.TxHash] = tx.Risky
+			if c.Unmatched && len(tx.Keys) == 0 && tx.Final {
 				c.Hashes = append(c.Hashes, tx.TxHash)
 			}
 		}

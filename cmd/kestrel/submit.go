@@ -97,7 +97,8 @@ func (c *submitCommand) Run(ctx context.Context) error {
 			trying, again, done := c.forBatch(batch).whileAnswered(sending)
 			renew = again
 			part, _ := api.SubmitEncodedBatch(trying, batch) // Each result has its own error.
-			if results = append(results, part...); trying.Err() != nil {
+			results = append(results, part...)
+			if trying.Err() != nil {
 				giveUp(errors.New("not sent, because earlier orders got no answer"))
 			}
 			done()

@@ -81,7 +81,8 @@ func (*tokenListCmd) Run(parent *tokenCmd) error {
 	}
 	list, err := tokens.List(file)
 	for _, token := range list {
-		if fmt.Printf("%-7s %s", token.Scope, token.Name); token.Prefix != "" {
+		fmt.Printf("%-7s %s", token.Scope, token.Name)
+		if token.Prefix != "" {
 			fmt.Printf(" (keys that start with %q)", token.Prefix)
 		}
 		fmt.Println(token.Limits.String())

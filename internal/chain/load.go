@@ -35,7 +35,8 @@ func LoadOf(block Head, payments []Payment, signers map[common.Address]bool, sha
 				load.ShardsTip = tip
 			}
 			load.ShardsTop = max(load.ShardsTop, tip)
-			if load.OurGas += p.Gas; !slices.Contains(shards, shard) {
+			load.OurGas += p.Gas
+			if !slices.Contains(shards, shard) {
 				shards = append(shards, shard)
 			}
 		case p.Gas > 0:

@@ -154,7 +154,8 @@ func (c *backupVerifyCmd) verify(ctx context.Context, cluster *config.Cluster, s
 			err = errors.Join(err, c.verify(ctx, cluster, shard, reading))
 		}
 	} else if restored != nil && restored.Reached != nil {
-		if printReached(shard, restored.Reached); len(restored.Damage) > 0 {
+		printReached(shard, restored.Reached)
+		if len(restored.Damage) > 0 {
 			err = cmp.Or(err, backup.ErrDamaged)
 		}
 	}

@@ -85,7 +85,8 @@ func (s *signers) run(ctx context.Context) {
 }
 
 func (s *signers) refusedBy(peer *signer, refusal *wire.Refusal) {
-	if refusal.Signer = peer.Name; refusal.Kind() != wire.SignerUnavailable || refusal.Throttled { // Its quota may be its own.
+	refusal.Signer = peer.Name
+	if refusal.Kind() != wire.SignerUnavailable || refusal.Throttled { // Its quota may be its own.
 		s.mu.Lock()
 		peer.slowAt = time.Now()
 		s.mu.Unlock()
@@ -143,7 +144,8 @@ func (s *signers) sign(shard int, request *wire.Sign, again bool, except []strin
 		}
 	}
 	peer := s.best(shard, except)
-	if s.asked[request.Lane] = peer; peer == nil {
+	s.asked[request.Lane] = peer
+	if peer == nil {
 		s.mu.Unlock()
 		return false
 	}

@@ -46,7 +46,8 @@ func (r Redacted) MarshalMsg(b []byte) ([]byte, error) {
 
 // UnmarshalMsg implements msgp.Unmarshaler.
 func (r *Redacted) UnmarshalMsg(b []byte) ([]byte, error) {
-	if r.order = nil; msgp.IsNil(b) {
+	r.order = nil
+	if msgp.IsNil(b) {
 		return msgp.ReadNilBytes(b)
 	}
 	r.order = new(Order)

@@ -165,7 +165,8 @@ func (r *keyring) reread(ctx context.Context) {
 	for range len(r.away) {
 		select {
 		case read := <-readings:
-			if r.away[read.Key] = read.Err; read.Err == nil && read.Found == read.Key.Address {
+			r.away[read.Key] = read.Err
+			if read.Err == nil && read.Found == read.Key.Address {
 				delete(r.away, read.Key)
 			} else if read.Err == nil {
 				r.away[read.Key] = fmt.Errorf("its uri names the key of %s", read.Found)

@@ -183,7 +183,8 @@ func (s *signer) sign(ctx context.Context, conn *link.Conn, request *wire.Sign) 
 	}
 	journal, refusal := Decide(ctx, request, held.key, rules)
 	if journal != nil {
-		if s.metrics.signed(len(journal.Txs), time.Since(began)); refusal == nil && len(journal.Txs) < len(request.Txs) {
+		s.metrics.signed(len(journal.Txs), time.Since(began))
+		if refusal == nil && len(journal.Txs) < len(request.Txs) {
 			s.metrics.refusals.WithLabelValues(causeKeyStoreBusy).Inc()
 		}
 		failpoint.Reach(failpoint.AfterSign)

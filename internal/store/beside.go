@@ -29,7 +29,8 @@ func (s *store) applyDecoded(entries []replica.Entry) error {
 		}
 	}
 	for i, entry := range entries {
-		if beside.Wait(); errs[i] != nil {
+		beside.Wait()
+		if errs[i] != nil {
 			return errs[i]
 		}
 		if large(i+1) && errs[i+1] == nil {

@@ -74,7 +74,8 @@ func (c comparison) hear(name string, report *wire.Report, own history, now time
 	if theirs == s.reported {
 		return
 	}
-	if compare(theirs); theirs.Index > own.Applied() && s.ahead.Index == 0 {
+	compare(theirs)
+	if theirs.Index > own.Applied() && s.ahead.Index == 0 {
 		s.ahead = theirs
 	}
 	s.reported = theirs

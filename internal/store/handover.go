@@ -34,7 +34,8 @@ func (s *store) findHeir() (heir, why string) {
 	if s.leader == nil {
 		return "", ""
 	}
-	if heir, why = s.leader.Heir(own, s.clock()); hangs {
+	heir, why = s.leader.Heir(own, s.clock())
+	if hangs {
 		why = "the disk of its state does not answer"
 	}
 	return heir, why

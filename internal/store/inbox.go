@@ -31,7 +31,8 @@ func (s *store) receive(ctx context.Context, l inbound) {
 	if s.mu.TryLock() {
 		defer s.mu.Unlock()
 		s.readInbox()
-		if s.read(l); !l.from.HasMore() { // Or a bunch's first order would take an entry and a lane to itself.
+		s.read(l)
+		if !l.from.HasMore() { // Or a bunch's first order would take an entry and a lane to itself.
 			s.step()
 		}
 		return

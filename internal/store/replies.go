@@ -59,7 +59,8 @@ func (p *paces) reserve(name string, size int, now time.Time) (delay time.Durati
 		shared = p.all.ReserveN(now, size)
 	}
 	if delay = shared.DelayFrom(now); delay > largeDelay {
-		if turn.CancelAt(now); shared != turn {
+		turn.CancelAt(now)
+		if shared != turn {
 			shared.CancelAt(now)
 		}
 	}

@@ -200,7 +200,8 @@ func (r *rebuilder) Apply(base uint64, entries []replica.Entry) error {
 		if err != nil {
 			return err
 		}
-		if r.store = s; s.ledger.Applied() != base {
+		r.store = s
+		if s.ledger.Applied() != base {
 			return fmt.Errorf("the base of index %d holds the state of index %d", base, s.ledger.Applied())
 		}
 	}

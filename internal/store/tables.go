@@ -50,13 +50,15 @@ func (t *table) open() bool {
 }
 
 func (t *table) Set(key, value []byte) {
-	if t.bytes += len(key) + len(value); t.open() {
+	t.bytes += len(key) + len(value)
+	if t.open() {
 		t.err = t.writer.Set(key, value)
 	}
 }
 
 func (t *table) Delete(key []byte) {
-	if t.bytes += len(key); t.open() {
+	t.bytes += len(key)
+	if t.open() {
 		t.err = t.writer.Delete(key)
 	}
 }

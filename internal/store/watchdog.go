@@ -38,7 +38,8 @@ const stuckAfter = 5 * time.Second
 func (s *store) watchTurns(ctx context.Context) {
 	last, still := s.turns.Load(), time.Duration(0)
 	for range threads.Ticks(ctx, watchdogPeriod) {
-		if still += watchdogPeriod; s.turns.Load() != last {
+		still += watchdogPeriod
+		if s.turns.Load() != last {
 			last, still = s.turns.Load(), 0
 		}
 		s.locked.Store(still >= stuckAfter)

@@ -105,7 +105,8 @@ func (s *Set) countBlocks(lists []vote[[]Block], now time.Time) (c Counted) {
 		if block == nil || i > 0 && block.Parent != c.Blocks[i-1].Ref.Hash {
 			return c
 		}
-		if c.Blocks = append(c.Blocks, *block); outcome.agreed() && c.Agreed == i {
+		c.Blocks = append(c.Blocks, *block)
+		if outcome.agreed() && c.Agreed == i {
 			c.Blocks[i].Reached = earliestTime(votes, block)
 			c.Agreed++
 		}

@@ -54,7 +54,8 @@ func countAnswers(p panel, quorum int, q *chain.Query, votes []vote[*chain.Answe
 		if v.by.wrong() {
 			continue
 		}
-		if takeWorse(q, &answer, v.value); len(v.value.Runs) > 0 {
+		takeWorse(q, &answer, v.value)
+		if len(v.value.Runs) > 0 {
 			answer.Voices = append(answer.Voices, chain.Voice{Source: v.by.Place, Run: v.value.Runs[0]})
 		} else if q.Carrier {
 			answer.Voices = append(answer.Voices, chain.Voice{Source: v.by.Place, Records: string(v.value.Data)})

@@ -58,7 +58,8 @@ func (e *Endpoint) noteReread(number uint64, failed bool, now time.Time) {
 	if number != e.unread {
 		return
 	}
-	if e.unreadAt = now; !failed || number > e.highest.Number {
+	e.unreadAt = now
+	if !failed || number > e.highest.Number {
 		e.unread = 0
 	}
 }

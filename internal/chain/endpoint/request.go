@@ -130,7 +130,8 @@ func (r *Request) Step(now time.Time) (start []*Try, wake time.Time, done bool) 
 	r.starting, r.wake = nil, now.Add(time.Second)
 	r.wakeAt(r.until, now)
 	need := r.need
-	if r.contested = p.contested; p.contested {
+	r.contested = p.contested
+	if p.contested {
 		need, r.spared = needAgreed, nil
 	}
 	if r.noteOverdue(need, now) {
@@ -199,7 +200,8 @@ func (r *Request) noteOverdue(need need, now time.Time) (found bool) {
 		if !record.late {
 			r.set.poll(t.Endpoint)
 		}
-		if record.late, found = true, true; need == needAgreed {
+		record.late, found = true, true
+		if need == needAgreed {
 			r.miss(t, !t.timed, now)
 			t.timed = true
 		}
@@ -210,7 +212,8 @@ func (r *Request) noteOverdue(need need, now time.Time) (found bool) {
 // miss counts a try as silence. fresh means that it was asked only just now.
 func (r *Request) miss(t *Try, fresh bool, now time.Time) {
 	record := &t.records[r.subject]
-	if record.missedBlock = r.block.Number; fresh {
+	record.missedBlock = r.block.Number
+	if fresh {
 		record.provedAt = now
 	}
 	// Blocks that are wanted are asked for again at once, so in a longer gap nobody wanted any.
@@ -255,7 +258,8 @@ func (r *Request) lead(now time.Time) {
 		}
 	}
 	r.start(e, true, false, now)
-	if r.starting[0].Hedges = last != nil; last != nil {
+	r.starting[0].Hedges = last != nil
+	if last != nil {
 		r.set.doubt(now)
 	}
 	r.wakeAt(now.Add(r.set.hedges[r.subject].Delay(r.units)), now)
@@ -406,7 +410,8 @@ func (r *Request) owed(now time.Time) bool {
 func (r *Request) End(t *Try, result Result, now time.Time) {
 	s, e, record := r.set, t.Endpoint, &t.records[r.subject]
 	t.running, t.result, t.ended = false, result, now
-	if record.sampling = record.sampling && !t.sample; result <= Lacks {
+	record.sampling = record.sampling && !t.sample
+	if result <= Lacks {
 		e.answered, e.overtaken = now, false
 	}
 	if result != Answered {
@@ -419,7 +424,8 @@ func (r *Request) End(t *Try, result Result, now time.Time) {
 	switch {
 	case result == Answered:
 		r.learn(t)
-		if record.late = r.led != nil && now.After(r.due(t)); counts {
+		record.late = r.led != nil && now.After(r.due(t))
+		if counts {
 			record.heard(now)
 		}
 	case result == Abandoned:
@@ -432,7 +438,8 @@ func (r *Request) End(t *Try, result Result, now time.Time) {
 		}
 		s.examine(e) // A test at its own head will show whose fault it is.
 	default:
-		if record.late = true; counts && (!t.timed || record.long()) {
+		record.late = true
+		if counts && (!t.timed || record.long()) {
 			r.miss(t, !t.timed && now.Sub(t.began) < repeatGap, now)
 		}
 		if result != Limited {
@@ -456,7 +463,8 @@ func (r *Request) learn(t *Try) {
 	r.set.hedges[r.subject].Took(t.ended.Sub(t.began), r.units)
 	for _, slower := range r.tries {
 		if slower.running && slower.Leads && slower.began.Before(t.began) {
-			if slower.overtaken = true; t.Hedges { // Two that are asked together often end in the other order.
+			slower.overtaken = true
+			if t.Hedges { // Two that are asked together often end in the other order.
 				r.set.poll(slower.Endpoint)
 			}
 		}

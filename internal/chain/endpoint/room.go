@@ -100,7 +100,8 @@ func (s *Set) CheckRoom(signer common.Address, now time.Time) int {
 		in.freshAt = s.freshen(now)
 	}
 	in.held = room == 0
-	if s.intakes[signer] = in; now.Before(in.freshAt) {
+	s.intakes[signer] = in
+	if now.Before(in.freshAt) {
 		return 0
 	}
 	return room
@@ -148,7 +149,8 @@ func (s *Set) MostBlocks(behind uint64) int {
 	for _, e := range s.all.those((*Endpoint).counts) {
 		most = append(most, e.Budget.MostBlocks())
 	}
-	if slices.Sort(most); len(most) == 0 {
+	slices.Sort(most)
+	if len(most) == 0 {
 		return math.MaxInt
 	}
 	return most[max(len(most)-s.quorum(), 0)]

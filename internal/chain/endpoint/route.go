@@ -121,7 +121,8 @@ func (s *Set) Route(signer common.Address, nonces Span, retry bool, tried []*End
 		}
 	}
 	// A lane that only asks for its pending nonce may be stopped by a false one, and makes no read that would show it.
-	if r.probes++; !nonces.empty() {
+	r.probes++
+	if !nonces.empty() {
 		r.probes = 0
 	} else if r.probes%probesPerExam == 0 {
 		s.examine(e)

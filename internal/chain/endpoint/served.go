@@ -29,7 +29,8 @@ func (s *Set) servedBallot(maxAge time.Duration, now time.Time) *Ballot[uint64, 
 		for _, e := range awaited(now) {
 			heights = append(heights, height(e))
 		}
-		if slices.Sort(heights); len(heights) == 0 {
+		slices.Sort(heights)
+		if len(heights) == 0 {
 			return math.MaxUint64
 		}
 		return heights[max(len(heights)-s.quorum(), 0)]
@@ -76,7 +77,8 @@ func (s *Set) RoundTrip() time.Duration {
 			trips = append(trips, e.roundTrip())
 		}
 	}
-	if slices.Sort(trips); len(trips) == 0 {
+	slices.Sort(trips)
+	if len(trips) == 0 {
 		return 0
 	}
 	return trips[min(s.quorum(), len(trips))-1]
@@ -87,7 +89,8 @@ func (s *Set) Showed(e *Endpoint, header Header, now, wall time.Time) bool {
 	if header.Number <= e.highest.Number {
 		return false
 	}
-	if s.report(e, header, now, wall); e.subscribed {
+	s.report(e, header, now, wall)
+	if e.subscribed {
 		e.missed++
 		s.wake(e)
 	}

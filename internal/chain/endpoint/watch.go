@@ -214,7 +214,8 @@ func (s *Set) Polled(e *Endpoint, poll Poll, header Header, result Result, now, 
 	defer s.Review(now)
 	defer s.wake(e)
 	latest := poll.began.Equal(e.lastPoll)
-	if e.polling = e.polling && !latest; result != Answered {
+	e.polling = e.polling && !latest
+	if result != Answered {
 		if latest || !e.polled {
 			e.failPoll(result, now)
 		}
@@ -255,7 +256,8 @@ func (s *Set) Polled(e *Endpoint, poll Poll, header Header, result Result, now, 
 // Subscribed notes that e's subscription to new heads has begun or ended.
 func (s *Set) Subscribed(e *Endpoint, subscribed bool) {
 	if e.subscribed != subscribed {
-		if e.subscribed, e.missed = subscribed, 0; e.silenced {
+		e.subscribed, e.missed = subscribed, 0
+		if e.silenced {
 			e.missed = 1 // It may be as silent as the last, so polls go on until its first push.
 		}
 		s.poll(e) // A block may have come in between.
@@ -346,7 +348,8 @@ func (s *Set) BeginExam(e *Endpoint, now time.Time) *Exam {
 // Examined takes the end of an exam.
 func (s *Set) Examined(e *Endpoint, x *Exam, found Findings, now time.Time) {
 	defer s.Review(now)
-	if e.examined = now; e.exam == examRuns {
+	e.examined = now
+	if e.exam == examRuns {
 		e.exam = examRests
 	}
 	if x.Receipts != 0 {
@@ -361,7 +364,8 @@ func (s *Set) Examined(e *Endpoint, x *Exam, found Findings, now time.Time) {
 			q.times.add(x.began, now)
 		}
 		q.late, e.answered = false, now
-		if q.heard(now); e.roundTrip() > now.Sub(x.began)+near {
+		q.heard(now)
+		if e.roundTrip() > now.Sub(x.began)+near {
 			s.poll(e) // It has become quicker.
 		}
 	} else {

@@ -35,7 +35,8 @@ func MayBeTheSources(v *wire.Verdict) bool {
 // Fetched notes the bytes with which an executor's check failed. It comes before Weigh, unless the owner cannot wait for a source.
 func (f *Failures) Fetched(v *wire.Verdict, executor string) {
 	seen, now := &f.fetches, fetch{executor, partOf(&v.Failure), v.Fetched}
-	if seen.frozen = false; now.hash == 0 {
+	seen.frozen = false
+	if now.hash == 0 {
 		return
 	}
 	if i := slices.IndexFunc(seen.firsts, func(first fetch) bool { return first.executor == executor && first.part == now.part }); i < 0 {

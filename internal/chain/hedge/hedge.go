@@ -51,7 +51,8 @@ func (p *Policy) Took(d time.Duration, units int) {
 		p.roundTrip = min(d, 2*p.Delay(units))
 		return
 	}
-	if d = min(d, 2*p.Delay(units)); units <= smallRequest {
+	d = min(d, 2*p.Delay(units))
+	if units <= smallRequest {
 		p.roundTrip += (d - p.roundTrip) / smoothing
 	} else {
 		p.perUnit += (max(d-p.roundTrip, 0)/time.Duration(units) - p.perUnit) / smoothing

@@ -192,7 +192,8 @@ func (a *Account) Spend(kind Kind, units float64, now time.Time) (wait time.Dura
 // A provider that has no credit left refuses the next request too, and one that errs now and then does not. So refusals
 // count only from the second in a row, and each call's only once.
 func (a *Account) Answered(kind Kind, through, refused float64, repeat bool) {
-	if a.streak++; refused == 0 {
+	a.streak++
+	if refused == 0 {
 		a.streak = 0
 	}
 	if a.streak == 2 || a.streak > 2 && !repeat {

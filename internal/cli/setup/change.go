@@ -91,7 +91,8 @@ func appendKey(configFile string, table config.KeyFile, options KeyOptions, save
 		if slices.Contains(cluster.Addresses(), key.Address) {
 			return nil, fmt.Errorf("%s is already one of the cluster's keys", key.Address)
 		}
-		if key.Shard = emptiestShard(cluster); options.Shard != nil {
+		key.Shard = emptiestShard(cluster)
+		if options.Shard != nil {
 			key.Shard = *options.Shard
 		}
 		table.Shard, table.NamedOnly, table.Treasury = key.Shard, options.NamedOnly, options.Treasury
@@ -124,7 +125,8 @@ func appendTable(configFile, array string, compose func(*config.Cluster) (any, e
 	if err != nil {
 		return err
 	}
-	if lines = fmt.Appendf(nil, "[[%s]]\n%s", array, lines); array == "revoked" {
+	lines = fmt.Appendf(nil, "[[%s]]\n%s", array, lines)
+	if array == "revoked" {
 		text = config.WithFirstTable(text, lines)
 	} else {
 		text = fmt.Appendf(text, "\n%s", lines)

@@ -223,11 +223,13 @@ func sendList[T any](x *exchange, name string, items []T, render func([]byte, T)
 
 // refuse answers with a problem, and the saved order if there is one.
 func (x *exchange) refuse(refusal *client.Problem, saved *order.Order) {
-	if x.writer.Header().Set(client.ProblemHeader, refusal.Code); refusal.Code == client.CodeRecovering {
+	x.writer.Header().Set(client.ProblemHeader, refusal.Code)
+	if refusal.Code == client.CodeRecovering {
 		x.askToRetry()
 	}
 	x.send(refusal.Status, problemType, func(b []byte) []byte {
-		if b = appendValue(b, refusal); saved != nil {
+		b = appendValue(b, refusal)
+		if saved != nil {
 			b = append(appendOrder(append(b[:len(b)-1], `,"order":`...), saved), '}')
 		}
 		return b

@@ -89,7 +89,8 @@ func mergePages(pages []*wire.Reply, limit int) (orders []*order.Order, next *st
 		if page == nil {
 			continue
 		}
-		if orders = append(orders, page.Page()...); page.Last != "" {
+		orders = append(orders, page.Page()...)
+		if page.Last != "" {
 			ends = append(ends, page.Last)
 		} else if page.More && len(page.Orders) > 0 {
 			ends = append(ends, orders[len(orders)-1].Spec.Key)
@@ -130,7 +131,8 @@ func (s *server) listEnded(x *exchange, list wire.List) *client.Problem {
 func newestFirst(pages []*wire.Reply, limit int, before cursor) (orders []*order.Order) {
 	left := make([][]*order.Order, len(pages))
 	for shard, page := range pages {
-		if before[shard] = 0; page != nil {
+		before[shard] = 0
+		if page != nil {
 			left[shard], before[shard] = page.Page(), page.Cursor
 		}
 	}

@@ -153,7 +153,8 @@ func (o *outbox) next(now time.Time) (l letter, ok bool) {
 			return l, false
 		}
 		first, o.fresh = o.fresh[len(o.fresh)-1], o.fresh[:len(o.fresh)-1]
-		if first.scout = true; now.Sub(o.takenAt) >= postTimeout {
+		first.scout = true
+		if now.Sub(o.takenAt) >= postTimeout {
 			o.scoutGap = min(2*o.scoutGap, postTimeout)
 		}
 	case mayRetry && o.postingOwn < postsAtOnce/2 && (!o.retriedLast || len(o.fresh) == 0):
@@ -167,11 +168,13 @@ func (o *outbox) next(now time.Time) (l letter, ok bool) {
 	default:
 		return l, false
 	}
-	if o.pacer.posted(now); first.failure == nil || o.scoutAt.IsZero() {
+	o.pacer.posted(now)
+	if first.failure == nil || o.scoutAt.IsZero() {
 		o.scoutAt = now.Add(o.scoutGap)
 	}
 	first.postedAt, first.behind = now, o.posting
-	if o.posting++; first.own || first.scout {
+	o.posting++
+	if first.own || first.scout {
 		o.postingOwn, first.apart = o.postingOwn+1, true
 	}
 	return first.letters[0], true
@@ -197,7 +200,8 @@ func (o *outbox) outOfPatience(now time.Time) bool {
 // note takes the receipt of a letter that next has given.
 func (o *outbox) note(r receipt, now time.Time) {
 	if o.testing && r.number == o.lastTaken.number {
-		if o.testing, o.hopeless = false, r.err != nil; r.err == nil {
+		o.testing, o.hopeless = false, r.err != nil
+		if r.err == nil {
 			for _, l := range o.lines {
 				l.own = l.failure != nil
 			}
@@ -209,11 +213,13 @@ func (o *outbox) note(r receipt, now time.Time) {
 	if r.status != 0 {
 		o.scoutGap = max(scoutAfter, now.Sub(l.postedAt))
 	}
-	if o.posting--; l.apart {
+	o.posting--
+	if l.apart {
 		o.postingOwn, l.apart = o.postingOwn-1, false
 	}
 	if r.err == nil {
-		if o.works(now); l.scout {
+		o.works(now)
+		if l.scout {
 			o.scoutAt = now // The next newest is likely to be taken too.
 		}
 		most := o.queue.took(now.Sub(l.postedAt), l.behind, now)
@@ -246,8 +252,10 @@ func (o *outbox) beginAgain() {
 }
 
 func (o *outbox) taken(l *line, r receipt) {
-	if o.owed--; l.failure != nil {
-		if o.retryAt = (time.Time{}); o.reopened { // The receiver may have been mended.
+	o.owed--
+	if l.failure != nil {
+		o.retryAt = (time.Time{})
+		if o.reopened { // The receiver may have been mended.
 			o.beginAgain()
 		}
 	}
@@ -257,7 +265,8 @@ func (o *outbox) taken(l *line, r receipt) {
 	if r.number > o.lastTaken.number && !o.testing {
 		o.lastTaken = r.letter
 	}
-	if *l = (line{letters: l.letters[1:]}); len(l.letters) == 0 {
+	*l = (line{letters: l.letters[1:]})
+	if len(l.letters) == 0 {
 		delete(o.lines, r.key)
 	} else {
 		at, _ := slices.BinarySearchFunc(o.fresh, l, byNumber)
@@ -273,7 +282,8 @@ func (o *outbox) refused(l *line, r receipt, now time.Time) {
 	limited := r.status == http.StatusTooManyRequests // That says little about this key.
 	l.own = l.own || l.failure != nil && o.takenCount > l.takenThen && !limited
 	l.failure, l.takenThen = fmt.Errorf("the event of %q: %w", r.key, r.err), o.takenCount
-	if l.backoff = min(cmp.Or(2*l.backoff, retryPause), maxBackoff); limited {
+	l.backoff = min(cmp.Or(2*l.backoff, retryPause), maxBackoff)
+	if limited {
 		l.backoff = min(l.backoff, time.Second/4)
 	}
 	l.due = now.Add(max(l.backoff, r.retryAfter))
@@ -290,12 +300,14 @@ func (o *outbox) refused(l *line, r receipt, now time.Time) {
 		o.failure, o.status, o.window = l.failure, r.status, min(o.window+1, postsAtOnce)
 		return
 	}
-	if o.failure, o.status, o.window = l.failure, r.status, max(o.window-1, 1); limited || r.status == 0 {
+	o.failure, o.status, o.window = l.failure, r.status, max(o.window-1, 1)
+	if limited || r.status == 0 {
 		o.window = max(o.window/2, 1)
 	}
 	rest := failureGap
 	if limited { // That speaks for every key.
-		if rest = max(rest, r.retryAfter); r.retryAfter > 0 {
+		rest = max(rest, r.retryAfter)
+		if r.retryAfter > 0 {
 			o.pacer.refused(r.retryAfter)
 		}
 	}

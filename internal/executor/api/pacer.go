@@ -62,7 +62,8 @@ func (p *pacer) endRound(now time.Time) {
 	switch got := float64(p.taken) / now.Sub(p.began).Seconds(); {
 	case p.stage == measuring && p.taken > 0 && !p.ranDry:
 		p.measured++
-		if p.unpaced += (got - p.unpaced) / float64(p.measured); p.measured > p.losses {
+		p.unpaced += (got - p.unpaced) / float64(p.measured)
+		if p.measured > p.losses {
 			p.stage, p.rate = seeking, p.unpaced
 		}
 	case p.stage < seeking, p.ranDry:

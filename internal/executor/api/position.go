@@ -74,7 +74,8 @@ func (s *server) position(x *exchange) *client.Problem {
 		if incomplete(page) {
 			recovering.Store(true)
 		}
-		if next[shard.Number], generations[shard.Number] = page.Cursor, page.Generation; page.Cursor == 0 {
+		next[shard.Number], generations[shard.Number] = page.Cursor, page.Generation
+		if page.Cursor == 0 {
 			return problem(client.CodeNeedsUpgrade, "the leader of shard %d has an older build, which gives no position; list the orders and cancel each by its key", shard.Number)
 		}
 		return nil

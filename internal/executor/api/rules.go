@@ -79,7 +79,8 @@ func newRule(t reflect.Type, s *schema) *rule {
 	if t.Kind() == reflect.Pointer {
 		t = t.Elem()
 	}
-	if r.Enum = s.Enum; s.Properties == nil || t == reflect.TypeFor[entry]() {
+	r.Enum = s.Enum
+	if s.Properties == nil || t == reflect.TypeFor[entry]() {
 		return r
 	}
 	for field := range t.Fields() {

@@ -22,7 +22,8 @@ type version []*uint64
 func (v version) String() string {
 	parts := make([]string, len(v))
 	for i, number := range v {
-		if parts[i] = unknownVersion; number != nil {
+		parts[i] = unknownVersion
+		if number != nil {
 			parts[i] = strconv.FormatUint(*number, 10)
 		}
 	}
@@ -122,7 +123,8 @@ func (s *server) configure(x *exchange, shards []*storeclient.Shard, change sett
 	if refusal := s.checkCeilings(&change.Configure); refusal != nil {
 		return nil, refusal
 	}
-	if change.By = x.token.Name; change.seen == nil {
+	change.By = x.token.Name
+	if change.seen == nil {
 		change.seen = make(version, len(shards))
 	} else if len(change.seen) != len(shards) {
 		return nil, fieldProblem(client.CodeInvalidField, "settings_version", "is not a version of these settings")

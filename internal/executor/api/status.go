@@ -76,7 +76,8 @@ func (s *server) status(x *exchange) *client.Problem {
 	status.Executors, status.Signers, status.History = executors, signers, historyOf(answered)
 	status.Funds = fundsOf(answered)
 	status.Warnings, status.Troubles = warningsOf(answered), troublesOf(&status, answered)
-	if status.Health = client.Healthy; len(status.Warnings)+len(status.Troubles) > 0 {
+	status.Health = client.Healthy
+	if len(status.Warnings)+len(status.Troubles) > 0 {
 		status.Health = client.Degraded
 	}
 	x.sendValue(status)
@@ -200,7 +201,8 @@ func (s *server) chainOf(id uint64, overviews []*wire.Overview) client.Chain {
 		merged.TriggerAgeMS = max(merged.TriggerAgeMS, view.TriggerAge.Milliseconds())
 		merged.Queued += view.Queued
 		addQueue(&merged.Queue, &view.Queue)
-		if spent.Add(&spent, &chain.Spent); chain.Cursor.Number >= newest {
+		spent.Add(&spent, &chain.Spent)
+		if chain.Cursor.Number >= newest {
 			market, newest = view.Queue, chain.Cursor.Number
 		}
 	}

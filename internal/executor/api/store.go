@@ -52,7 +52,8 @@ func (x *exchange) change(shard *storeclient.Shard, request wire.Request) (reply
 	if refusal := x.lapsed(); refusal != nil {
 		return nil, false, refusal
 	}
-	if request.By = x.token.Name; x.generations != nil {
+	request.By = x.token.Name
+	if x.generations != nil {
 		request.Generation = &x.generations[shard.Number]
 	}
 	reply, unsure, refusal = ask(context.Background(), shard, 0, request)

@@ -144,7 +144,8 @@ func (w *sweep) reached(ctx context.Context, shard *storeclient.Shard, orders []
 func (w *sweep) tally(reply *wire.Reply, unsure bool, refusal *client.Problem) *client.Problem {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.wrote = w.wrote || unsure || refusal == nil; refusal != nil {
+	w.wrote = w.wrote || unsure || refusal == nil
+	if refusal != nil {
 		return refusal
 	}
 	for _, result := range reply.Results {

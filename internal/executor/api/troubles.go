@@ -28,7 +28,8 @@ func troublesOf(status *client.Status, overviews []*wire.Overview) (troubles []c
 		if health := wire.Health(c.Health); c.Mode == client.Active && (health == wire.Paused || health == wire.Draining) {
 			continue // It is each of its lanes that has that mode.
 		}
-		if chainHealth[c.ChainID] = c.Health; c.Health != client.Healthy {
+		chainHealth[c.ChainID] = c.Health
+		if c.Health != client.Healthy {
 			troubles = append(troubles, troubleOf(c.ChainID, c.Diagnosis, c.Halt, c.Version, c.Changed))
 		}
 	}
@@ -78,13 +79,15 @@ func shardTroubles(shard *client.Shard) []client.Warning {
 	var stores []client.Node
 	spare := -(len(shard.Stores)/2 + 1)
 	for _, store := range shard.Stores {
-		if stores = append(stores, store.Node); store.Healthy {
+		stores = append(stores, store.Node)
+		if store.Healthy {
 			spare++
 		}
 	}
 	troubles := nodesDown("store", stores, "Or it has stored nothing new for 5 s. Its shard runs while a majority of its stores does.")
 	for i := range troubles {
-		if troubles[i].Detail = fmt.Sprintf("shard %d can lose %d more", shard.Shard, spare); spare <= 0 {
+		troubles[i].Detail = fmt.Sprintf("shard %d can lose %d more", shard.Shard, spare)
+		if spare <= 0 {
 			troubles[i].Detail = fmt.Sprintf("shard %d stops if it loses another", shard.Shard)
 		}
 	}

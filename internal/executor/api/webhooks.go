@@ -148,7 +148,8 @@ func (c *courier) hold(ctx context.Context, turn *wire.Reply) (through uint64, e
 			}
 		}
 	}
-	if through, _ = box.progress(); !errors.Is(context.Cause(ctx), context.Canceled) {
+	through, _ = box.progress()
+	if !errors.Is(context.Cause(ctx), context.Canceled) {
 		err = context.Cause(ctx)
 	}
 	return through, err

@@ -49,7 +49,8 @@ type Passage struct {
 func (p *Plan) Carrier(terms *Carriage, signer common.Address, riders []*Rider) CarrierCheck {
 	c := CarrierCheck{terms: terms, riders: riders, checks: make([]Check, len(riders)), alone: map[int]seat{}}
 	c.limited = p.simulate(terms, signer, riders, false)
-	if c.ample = c.limited; slices.ContainsFunc(riders, func(r *Rider) bool { return r.Spec.GasLimit == 0 && r.member.Call.Gas < r.most }) {
+	c.ample = c.limited
+	if slices.ContainsFunc(riders, func(r *Rider) bool { return r.Spec.GasLimit == 0 && r.member.Call.Gas < r.most }) {
 		c.ample = p.simulate(terms, signer, riders, true)
 	}
 	for i, r := range riders {
@@ -86,7 +87,8 @@ func (p *Plan) simulate(terms *Carriage, signer common.Address, riders []*Rider,
 	query := chain.Query{Kind: chain.Call, Carrier: true, From: signer, Gas: terms.Cap}
 	for i, r := range riders {
 		m := &s.carrier.Members[i]
-		if *m = r.member; r.Tickets.Own.IsZero() {
+		*m = r.member
+		if r.Tickets.Own.IsZero() {
 			m.Ticket = contracts.Ticket{Series: unusedSeries, Number: uint32(i)}
 		}
 		m.Needs = r.needs(&s.carrier)
@@ -101,7 +103,8 @@ func (p *Plan) simulate(terms *Carriage, signer common.Address, riders []*Rider,
 		}
 	}
 	data, _ := s.carrier.Encode() // The guard refuses what is not whole, and the carrier is then split.
-	if query.Call = (order.Call{To: terms.Manifest.Guard, Value: s.carrier.Value(), Data: data}); p.Price != nil {
+	query.Call = (order.Call{To: terms.Manifest.Guard, Value: s.carrier.Value(), Data: data})
+	if p.Price != nil {
 		query.Price = p.Price(&order.Spec{}, 0)
 	}
 	s.query = p.Add(query)
@@ -143,7 +146,8 @@ func (c *CarrierCheck) size(p *Passage, place int, answers []chain.Answer) {
 		Tried: p.member.Call.Gas, HasMaxFee: !p.Spec.MaxFee.IsZero(),
 	}
 	runs := []chain.Answer{seat{c.ample, place}.asRun(&answers[c.ample.query]), seat{c.limited, place}.asRun(&answers[c.limited.query])}
-	if sizing.Fill(&trial, &Pair{ample: 0, limited: 1}, &Check{run: -1}, runs); trial.Unanswered != nil {
+	sizing.Fill(&trial, &Pair{ample: 0, limited: 1}, &Check{run: -1}, runs)
+	if trial.Unanswered != nil {
 		p.Result, p.Shared = unknown("too few RPC endpoints have tried its gas limit: %s", trial.Unanswered.Detail), true
 		return
 	}

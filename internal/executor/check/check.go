@@ -296,7 +296,8 @@ func (c *Check) result(answer func(at int) *chain.Answer) Result {
 	}
 	for i, at := range conditions {
 		if verdict := c.condition(i, answer(at)); verdict.Failure.Reason != order.Undecided {
-			if verdict.TriggerFalse = i == len(c.spec.Preconditions); answer(at).Agreed {
+			verdict.TriggerFalse = i == len(c.spec.Preconditions)
+			if answer(at).Agreed {
 				verdict.Support = wire.Confirmed
 			}
 			return c.verified(verdict, c.conditionAt(i).Probe.Append, answer)

@@ -46,7 +46,8 @@ func (c *cargo) add(r *Rider) (fresh []order.Supply) {
 func (c *Carriage) Fitting(riders []*Rider) (_ []*Rider, bytes int) {
 	var load cargo
 	for i, r := range riders {
-		if load.add(r); i > 0 && (load.bytes > c.Bytes || load.updates > contracts.MaxUpdates) {
+		load.add(r)
+		if i > 0 && (load.bytes > c.Bytes || load.updates > contracts.MaxUpdates) {
 			return riders[:i], bytes
 		}
 		bytes = load.bytes

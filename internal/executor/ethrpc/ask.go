@@ -85,7 +85,8 @@ func (a *asking) run(ctx context.Context) (err error) {
 				for _, try := range tries {
 					a.start(ctx, try)
 				}
-				if timer.Reset(wake.Sub(now)); !done {
+				timer.Reset(wake.Sub(now))
+				if !done {
 					changed = a.changed
 					return
 				}
@@ -124,7 +125,8 @@ func (a *asking) finish(ctx context.Context, now time.Time) error {
 func (a *asking) start(ctx context.Context, try *endpoint.Try) {
 	ctx, cancel := context.WithCancel(context.WithValue(context.WithoutCancel(ctx), askingKey{}, a))
 	e, attempt := a.remoteOf(try.Endpoint), a.prepare(try)
-	if a.cancels = append(a.cancels, cancel); try.Hedges {
+	a.cancels = append(a.cancels, cancel)
+	if try.Hedges {
 		e.metrics.hedges.Inc()
 	}
 	e.spawn(func(life context.Context) {
@@ -133,11 +135,13 @@ func (a *asking) start(ctx context.Context, try *endpoint.Try) {
 		enter, err := attempt(ctx, e)
 		a.locked(func(now time.Time) {
 			result := resultOf(ctx, err)
-			if a.failure = cmp.Or(err, a.failure); enter != nil {
+			a.failure = cmp.Or(err, a.failure)
+			if enter != nil {
 				enter(now)
 				result = endpoint.Answered
 			}
-			if a.request.End(try, result, now); a.set.Unsettled(now) {
+			a.request.End(try, result, now)
+			if a.set.Unsettled(now) {
 				a.set.Review(now)
 				a.publish(now)
 			}

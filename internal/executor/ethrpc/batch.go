@@ -116,7 +116,8 @@ func (c *Client) exchange(ctx context.Context, e *remote, b batch) (failure erro
 			return err
 		case errors.Is(err, errRateLimited) && !b.sends:
 			noteRationed(ctx)
-			if rationed++; len(again) < count {
+			rationed++
+			if len(again) < count {
 				rationed = 0
 			} else if count > 2 {
 				most = count / 2 // A request that is larger than the quota's bucket would never get through.
@@ -218,7 +219,8 @@ func (r *request) encode(b batch, calls []int, bare bool) (count int) {
 		b.write(r.text(`,"method":"`), calls[count])
 		r.text(`]},`)
 	}
-	if r.buf = r.buf[:len(r.buf)-1]; !bare {
+	r.buf = r.buf[:len(r.buf)-1]
+	if !bare {
 		r.text("]")
 	}
 	return count
@@ -253,7 +255,8 @@ func (e *remote) deliver(s *scratch, b batch, calls []int) (err error) {
 			refused = newRefusal(field, e.redact)
 			// One error for several calls, or for none of them, is about the request.
 			met := limitMet(refused, len(replies) == 1 && (len(calls) > 1 || !own))
-			if limit = cmp.Or(limit, met); met != nil && (len(calls) > 1 || !errors.Is(met, errBatchLimit)) {
+			limit = cmp.Or(limit, met)
+			if met != nil && (len(calls) > 1 || !errors.Is(met, errBatchLimit)) {
 				continue
 			}
 			if met != nil {
@@ -261,7 +264,8 @@ func (e *remote) deliver(s *scratch, b batch, calls []int) (err error) {
 			}
 		}
 		if own && (result != nil || refused != nil) {
-			if s.open[k] = false; b.items != nil {
+			s.open[k] = false
+			if b.items != nil {
 				*b.items = lists[place]
 			}
 			failure = cmp.Or(failure, b.read(calls[k], result, refused))

@@ -135,7 +135,8 @@ func (s scanner) shown(from uint64, count int) (outlines []outline) {
 		return nil
 	}
 	var headers []chain.Head
-	if s.locked(func(time.Time) { headers = s.set.Shown(s.e.Endpoint, from) }); len(headers) < count {
+	s.locked(func(time.Time) { headers = s.set.Shown(s.e.Endpoint, from) })
+	if len(headers) < count {
 		return nil
 	}
 	for _, h := range headers[:count] {

@@ -150,7 +150,8 @@ func (d *decoder) header(block *fastjson.Value) (h chain.Head) {
 	h.GasLimit, h.GasUsed = d.uint64(block.Get("gasLimit")), d.uint64(block.Get("gasUsed"))
 	if field := block.Get("baseFeePerGas"); !isNull(field) {
 		fee := d.amount(field)
-		if h.BaseFee = fee.Uint64(); !fee.IsUint64() {
+		h.BaseFee = fee.Uint64()
+		if !fee.IsUint64() {
 			h.BaseFee = math.MaxUint64
 		}
 	}

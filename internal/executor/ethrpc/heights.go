@@ -26,7 +26,8 @@ func WithHeights(ctx context.Context, heights *endpoint.Heights) context.Context
 // ServedAfter is Served for a check that has collected heights. It seldom makes a request.
 func (c *Client) ServedAfter(ctx context.Context, heights *endpoint.Heights, maxAge time.Duration) (served chain.Served, err error) {
 	var settled bool
-	if c.locked(func(now time.Time) { served, settled = heights.Served(now) }); settled {
+	c.locked(func(now time.Time) { served, settled = heights.Served(now) })
+	if settled {
 		return served, nil
 	}
 	return c.Served(ctx, maxAge)

@@ -50,7 +50,8 @@ func (s scanner) ownReceipts(ctx context.Context, o outline) (scan, error) {
 	var elsewhere []chain.Payment
 	outside := len(o.hashes)
 	for key, count := range used {
-		if outside -= int(count); !s.signers[key] {
+		outside -= int(count)
+		if !s.signers[key] {
 			elsewhere = append(elsewhere, chain.Payment{From: key})
 			delete(used, key)
 		}

@@ -66,12 +66,14 @@ func decodeAnswer(a *chain.Answer, q *chain.Query, result *fastjson.Value, refus
 	case q.Kind == chain.Call:
 		*a = chain.Answer{Status: chain.Answered, Data: d.window(result, q)}
 	case q.Kind == chain.Fingerprint:
-		if *a = (chain.Answer{Status: chain.Answered, Data: d.bytes(result)}); len(a.Data) == 0 {
+		*a = (chain.Answer{Status: chain.Answered, Data: d.bytes(result)})
+		if len(a.Data) == 0 {
 			*a = chain.Answer{Limit: chain.NoMethod} // It has ignored the overrides.
 		}
 	case q.Kind == chain.Codeless:
 		code := d.bytes(result)
-		if *a = (chain.Answer{Status: chain.Answered, Data: crypto.Keccak256(code)}); len(code) == 0 {
+		*a = (chain.Answer{Status: chain.Answered, Data: crypto.Keccak256(code)})
+		if len(code) == 0 {
 			a.Number.SetOne()
 		}
 	case q.Kind == chain.Simulate:
@@ -80,7 +82,8 @@ func decodeAnswer(a *chain.Answer, q *chain.Query, result *fastjson.Value, refus
 		*a = chain.Answer{Status: chain.Answered, Number: d.amount(result)}
 	}
 	if d.err != nil {
-		if *a = (chain.Answer{Detail: d.err.Error()}); q.Kind == chain.Simulate {
+		*a = (chain.Answer{Detail: d.err.Error()})
+		if q.Kind == chain.Simulate {
 			a.Limit = chain.BadSeries
 		}
 	}

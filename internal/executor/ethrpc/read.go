@@ -115,7 +115,8 @@ func (c *Client) tryPart(part *endpoint.Part, try *endpoint.Try) attempt {
 func canariesFor(queries []*chain.Query, strict bool) (canaries []canary) {
 	for _, q := range queries {
 		if k, needed := canaryFor(q.Kind); needed && !slices.Contains(canaries, k) {
-			if canaries = append(canaries, k); k == failingCanary && strict {
+			canaries = append(canaries, k)
+			if k == failingCanary && strict {
 				canaries = append(canaries, passingCanary)
 			}
 		}

@@ -233,12 +233,14 @@ func (d *decoder) receipts(list [][]byte, o outline, signers map[common.Address]
 		d.require(o.unlisted && d.uint64(v.Get("transactionIndex")) == uint64(i) || !o.unlisted && hash == o.hashes[i])
 		from := d.sender(v, o.Hash, hash)
 		found.payments[i] = payment(v, from)
-		if gas += found.payments[i].Gas; signers[from] {
+		gas += found.payments[i].Gas
+		if signers[from] {
 			found.receipts = append(slices.Grow(found.receipts, len(list)-i), d.receipt(v, from, hash))
 			found.note(&found.receipts[len(found.receipts)-1], v)
 		}
 	}
-	if d.require(!o.unlisted || gas == o.GasUsed); o.sumFormat != 0 {
+	d.require(!o.unlisted || gas == o.GasUsed)
+	if o.sumFormat != 0 {
 		found.sums = endpoint.Test{Format: o.sumFormat, Passed: gas == o.GasUsed}
 	}
 	return found
@@ -292,7 +294,8 @@ func (d *decoder) rollupFees(receipt *fastjson.Value, gasUsed uint64) *uint256.I
 	}
 	fees := amount("operatorFeeScalar")
 	// The Jovian upgrade changed the scalar's unit, and gave receipts this field.
-	if fees.Mul(fees, uint256.NewInt(gasUsed)); isNull(receipt.Get("daFootprintGasScalar")) {
+	fees.Mul(fees, uint256.NewInt(gasUsed))
+	if isNull(receipt.Get("daFootprintGasScalar")) {
 		fees.Div(fees, uint256.NewInt(1_000_000))
 	} else {
 		fees.Mul(fees, uint256.NewInt(100))

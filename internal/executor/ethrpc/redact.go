@@ -49,7 +49,8 @@ func newRedactor(u *url.URL) *redactor {
 		add(minRun, u.User.Username())
 		add(minSecret, password, basicCredentials(u.User))
 	}
-	if r.keyed = len(r.pieces) > 0; len(u.Hostname()) >= minRun {
+	r.keyed = len(r.pieces) > 0
+	if len(u.Hostname()) >= minRun {
 		r.pieces = append(r.pieces, lowerASCII(u.Hostname()))
 	}
 	slices.Sort(r.pieces)
@@ -59,7 +60,8 @@ func newRedactor(u *url.URL) *redactor {
 
 // Replace returns what may be shown of a text.
 func (r *redactor) Replace(text string) string {
-	if text = r.withoutPieces(text); r.keyed {
+	text = r.withoutPieces(text)
+	if r.keyed {
 		return inHarmlessWords(text)
 	}
 	return text
@@ -75,13 +77,15 @@ func (r *redactor) withoutPieces(text string) string {
 			if at < 0 {
 				break
 			}
-			if from += at; hidden == nil {
+			from += at
+			if hidden == nil {
 				hidden = make([]bool, len(lower))
 			}
 			copy(hidden[from:], slices.Repeat([]bool{true}, len(piece)))
 		}
 	}
-	if text = text[:min(len(text), most)]; hidden == nil {
+	text = text[:min(len(text), most)]
+	if hidden == nil {
 		return text
 	}
 	var shown strings.Builder

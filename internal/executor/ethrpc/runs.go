@@ -105,7 +105,8 @@ func (b ballast) price() uint64 { return b.addresses * params.TxAccessListAddres
 func (r *request) weighted(call chain.Query, s *chain.Series) *request {
 	b := ballastFor(&call, s)
 	call.Gas = b.gas
-	if r.call(&call); b.addresses == 0 {
+	r.call(&call)
+	if b.addresses == 0 {
 		return r
 	}
 	r.buf = bytes.TrimSuffix(r.buf, []byte("}"))
@@ -132,7 +133,8 @@ func runOf(call *chain.Query, s *chain.Series, succeeded bool, used uint64) chai
 
 func (d *decoder) runs(result *fastjson.Value, s *chain.Series) (runs []chain.Run) {
 	blocks := result.GetArray()
-	if d.require(len(blocks) == len(s.Calls)+1); d.err != nil {
+	d.require(len(blocks) == len(s.Calls)+1)
+	if d.err != nil {
 		return nil
 	}
 	if s.BaseFee != 0 && d.hash(blocks[0].Get("calls", "0", "returnData")) == (common.Hash{}) {

@@ -42,13 +42,15 @@ func (c *Client) sendBy(ctx context.Context, set *endpoint.Set, sendTo sender, s
 		if e == nil {
 			break
 		}
-		if tried = append(tried, e.Endpoint); count == 0 && len(raws) > 0 {
+		tried = append(tried, e.Endpoint)
+		if count == 0 && len(raws) > 0 {
 			continue
 		}
 		part := chain.Sent{Classes: rest}
 		err := sendTo(ctx, e, signer, raws[:count], &part)
 		sent.Refused = sent.Refused || part.Refused && len(rest) == len(sent.Classes)
-		if sent.Pending, sent.HasPending = part.Pending, part.HasPending; !responded(err) {
+		sent.Pending, sent.HasPending = part.Pending, part.HasPending
+		if !responded(err) {
 			count = max(slices.Index(rest[:count], chain.Unanswered), 0)
 		}
 		if count < len(raws) {
@@ -156,7 +158,8 @@ func sendBatch(signer common.Address, raws [][]byte, sent *chain.Sent, readPendi
 				sent.Refused = sent.Refused || i == 0 && sent.Classes[0] == chain.Unanswered
 				sent.Known = sent.Known || i == 0 && (sent.Classes[0] == chain.Acknowledged || sent.Classes[0] == chain.NonceLow)
 			case i < len(raws):
-				if d.hash(result); d.err == nil {
+				d.hash(result)
+				if d.err == nil {
 					sent.Classes[i] = chain.Acknowledged
 				}
 			case refused == nil:

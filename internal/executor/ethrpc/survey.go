@@ -150,7 +150,8 @@ func (c *Client) try(ctx context.Context, e *remote) (found []Finding) {
 	if err == nil && header.Legacy {
 		err = errors.New("its blocks have no base fee")
 	}
-	if note("head", err, Prevents, fmt.Sprint("block ", header.Number), "it cannot be used"); err != nil {
+	note("head", err, Prevents, fmt.Sprint("block ", header.Number), "it cannot be used")
+	if err != nil {
 		return found
 	}
 	at, began := header.BlockRef, time.Now()

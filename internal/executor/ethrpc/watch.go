@@ -137,7 +137,8 @@ func (c *Client) examine(ctx context.Context, e *remote, exam *endpoint.Exam) (f
 	for i, number := range exam.Numbers {
 		asks.Go(func() { blocks[i], errs[i] = c.blockNumbered(limited, e, number) })
 	}
-	if asks.Wait(); !slices.ContainsFunc(errs, func(err error) bool { return !responded(err) }) {
+	asks.Wait()
+	if !slices.ContainsFunc(errs, func(err error) bool { return !responded(err) }) {
 		found.Blocks = blocks
 	}
 	return found

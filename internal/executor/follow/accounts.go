@@ -49,10 +49,12 @@ type look struct {
 func (l *look) needsRead(skipping bool) bool { return l != nil && (len(l.some) > 0 || !skipping) }
 
 func (a *accounts) take(l *look, at order.BlockRef, now time.Duration) {
-	if a.lookedAt, a.of, a.unexplained = now, at, false; l.whole {
+	a.lookedAt, a.of, a.unexplained = now, at, false
+	if l.whole {
 		return
 	}
-	if a.found = &l.fingerprint; len(l.some) > 0 {
+	a.found = &l.fingerprint
+	if len(l.some) > 0 {
 		a.spots, a.spottedAt = a.spots+1, now
 	}
 }

@@ -110,7 +110,8 @@ func (f *Follower) agreeBlocks(seen *wire.Observation, now time.Duration) {
 	}
 	for _, s := range a.spans {
 		agreed, ended := s.collect()
-		if seen.Agreed, s.next = append(seen.Agreed, agreed...), s.next+uint64(len(agreed)); ended && agreed == nil {
+		seen.Agreed, s.next = append(seen.Agreed, agreed...), s.next+uint64(len(agreed))
+		if ended && agreed == nil {
 			s.restsUntil = now + idlePeriod
 		}
 		if from, count, signers := s.next, int(s.last+1-s.next), f.signers; count > 0 && s.idle(now) {

@@ -89,7 +89,8 @@ func (p *probes) change(changes *wire.BookChanges) {
 		p.watch(&changes.Watches[i])
 	}
 	if p.listing && !changes.More {
-		if p.listing = false; !p.lost {
+		p.listing = false
+		if !p.lost {
 			p.removeUnlisted()
 		}
 	}
@@ -126,7 +127,8 @@ func (p *probes) watch(w *wire.Watch) {
 	if one.series, one.orders, one.bounds = p.series, w.Orders, w.Bounds; one.orders >= sharedFrom {
 		p.shared.Set(one)
 	}
-	if p.rank(one); !known || one.holds && one.in != nil {
+	p.rank(one)
+	if !known || one.holds && one.in != nil {
 		p.sweep.hurry(one)
 	}
 }
@@ -193,7 +195,8 @@ func (p *probes) setValue(one *probe, value *uint256.Int) {
 		reads = readsPerFlag
 	}
 	one.value, one.valued = *value, true
-	if p.rank(one); !rested || !one.holds {
+	p.rank(one)
+	if !rested || !one.holds {
 		return
 	}
 	alarm := &p.sweep.alarm
@@ -208,7 +211,8 @@ func (p *probes) setValue(one *probe, value *uint256.Int) {
 func (p *probes) chooseNear() {
 	chosen := map[*probe]bool{}
 	choose := func(one *probe) {
-		if chosen[one] = true; one.in != nil {
+		chosen[one] = true
+		if one.in != nil {
 			one.leaveSweep()
 			p.valueless.Delete(one)
 			one.near, p.prompt = true, append(p.prompt, one)
@@ -228,7 +232,8 @@ func (p *probes) chooseNear() {
 			if chosen[one] || one.distance >= below {
 				return one.distance < below
 			}
-			if others++; one.direct {
+			others++
+			if one.direct {
 				direct++
 			}
 			if p.unranked || !one.direct || direct <= mostDirect {

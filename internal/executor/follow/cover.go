@@ -214,7 +214,8 @@ func sight(cover *wire.Cover, b *wire.Block) bool {
 			}
 			cover.Txs = append(cover.Txs, tx)
 		}
-		if slot.Nonce++; i >= 0 {
+		slot.Nonce++
+		if i >= 0 {
 			cover.Next[i] = slot
 		} else {
 			cover.Next = append(cover.Next, slot)

@@ -38,7 +38,8 @@ func (f *finality) due(head chain.Head, profile *chain.Profile, idle bool, now t
 
 func (f *finality) read(ctx context.Context, source Source, head chain.Head, now time.Duration) {
 	final, err := source.Finalized(ctx)
-	if f.newest, f.err, f.at, f.head = &final, err, now, head.Number; err != nil {
+	f.newest, f.err, f.at, f.head = &final, err, now, head.Number
+	if err != nil {
 		f.newest = nil
 	}
 }

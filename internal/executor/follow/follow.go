@@ -97,7 +97,8 @@ func New(profile chain.Profile, source Source, partSize int) *Follower {
 // Tell takes the leader's answer to the last observation. It reports whether that got nowhere, so that the next should wait a moment.
 func (f *Follower) Tell(state *wire.ChainState) (stuck bool) {
 	stuck = !f.waiting && f.state != nil && state.Chain.Cursor == f.state.Chain.Cursor && state.Next == f.toldNext
-	if f.state, f.toldNext = state, state.Next; f.waiting && state.Clear {
+	f.state, f.toldNext = state, state.Next
+	if f.waiting && state.Clear {
 		f.cleared = f.observed.Number
 	}
 	if state.NewProbes {
@@ -157,7 +158,8 @@ func (f *Follower) Observe(ctx context.Context, head chain.Head, now time.Durati
 	if f.state.Settled != nil {
 		return seen, f.findBase(ctx, head, seen)
 	}
-	if f.descent = nil; !f.state.Tag {
+	f.descent = nil
+	if !f.state.Tag {
 		f.finality = finality{}
 	}
 	// The head's state is read beside the blocks, if they are likely to reach it.
@@ -170,7 +172,8 @@ func (f *Follower) Observe(ctx context.Context, head chain.Head, now time.Durati
 	reads := []func(Source){func(source Source) {
 		if len(headers) > 0 {
 			var found wire.Fingerprint
-			if f.rest, found = f.skip(ctx, source, headers); look != nil && len(look.some) == 0 {
+			f.rest, found = f.skip(ctx, source, headers)
+			if look != nil && len(look.some) == 0 {
 				look.fingerprint = found
 			}
 		}

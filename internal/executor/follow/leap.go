@@ -47,7 +47,8 @@ func (f *Follower) seekLeap(known *landing, head chain.Head, seen *wire.Observat
 		l.start(f.source, func(ctx context.Context, source Source) *landing {
 			var found landing
 			var err error
-			if found.Final.Number = head.Number; tag {
+			found.Final.Number = head.Number
+			if tag {
 				if found.Final, err = source.Finalized(ctx); err != nil {
 					return nil
 				}

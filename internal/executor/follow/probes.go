@@ -106,7 +106,8 @@ func (one *probe) answered(all int) {
 	if one.answers++; one.answers < one.calm {
 		return
 	}
-	if one.answers = 0; one.company == 0 {
+	one.answers = 0
+	if one.company == 0 {
 		one.calm = 0
 	} else if one.company *= partGrowth; one.company >= all {
 		one.company = 0
@@ -118,7 +119,8 @@ func (p *probes) setDirect(one *probe, direct bool) {
 	if one.direct == direct {
 		return
 	}
-	if one.direct = direct; direct {
+	one.direct = direct
+	if direct {
 		one.lastAt, p.unread = order.BlockRef{}, true
 	}
 	if one.in != nil {
@@ -137,7 +139,8 @@ func (p *probes) read(ctx context.Context, source Source, seen *wire.Observation
 		})
 	}
 	p.prompt, p.unread = append(answered, p.prompt...), false
-	if p.chooseNear(); len(p.prompt) > 0 {
+	p.chooseNear()
+	if len(p.prompt) > 0 {
 		p.readPrompt(ctx, source, seen)
 	}
 	p.inLens.try(source, seen.At, p.lensTrialParts(), false, now)
@@ -191,7 +194,8 @@ func (p *probes) takeNear(one *probe, answer *chain.Answer, seen *wire.Observati
 	one.answered(len(p.byDigest))
 	p.heardOf(one, p.now)
 	value, lack := one.valueOf(answer)
-	if one.lack = lack; lack == nil {
+	one.lack = lack
+	if lack == nil {
 		p.setValue(one, &value)
 	}
 	one.report(seen)
@@ -263,7 +267,8 @@ func queries(probes []*probe, turn int) []chain.Query {
 	for i, one := range probes {
 		list[i] = check.ProbeQuery(&one.Probe, cmp.Or(one.viewGas, restingGas))
 		list[i].Updated = one.updated
-		if list[i].Turn, one.askedDirectly = turn, one.direct; one.direct {
+		list[i].Turn, one.askedDirectly = turn, one.direct
+		if one.direct {
 			list[i].ViewGas = 0
 		}
 	}

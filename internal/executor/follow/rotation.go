@@ -100,7 +100,8 @@ func (r *rotation) remove(one *probe) {
 	}
 	of := functionOf(&one.Probe)
 	if r.users[of]--; r.users[of] == 0 {
-		if delete(r.users, of); len(r.functions) > maxRemembered {
+		delete(r.users, of)
+		if len(r.functions) > maxRemembered {
 			delete(r.functions, of)
 		}
 	}
@@ -145,7 +146,8 @@ func (r *rotation) note(p *probes, one *probe, byLens *chain.Answer) {
 		return
 	}
 	before := one.revert
-	if one.revert = ""; plainRevert(byLens) {
+	one.revert = ""
+	if plainRevert(byLens) {
 		one.revert = "reverted: " + byLens.Detail
 	}
 	if r.needsDirect(one, byLens) {
@@ -189,7 +191,8 @@ func (r *rotation) tryReverted(source Source, at order.BlockRef) {
 // begin starts a trial and a turn, if they are due and not running. A turn's triggers share a read, but for those that one has left unanswered.
 func (r *rotation) begin(source Source, at order.BlockRef, now time.Duration) {
 	r.tryReverted(source, at)
-	if r.now = now; len(r.turn) > 0 {
+	r.now = now
+	if len(r.turn) > 0 {
 		return
 	}
 	var together []*probe

@@ -77,7 +77,8 @@ func (f *Follower) skip(ctx context.Context, source Source, headers []chain.Head
 
 func (f *Follower) countQuiet(blocks []wire.Block) {
 	for i := range blocks {
-		if f.quiet++; len(blocks[i].Receipts) > 0 {
+		f.quiet++
+		if len(blocks[i].Receipts) > 0 {
 			f.quiet = min(f.quiet, 0)
 		}
 	}

@@ -24,7 +24,8 @@ func (f *Follower) suggested(head order.BlockRef, now time.Duration) uint64 {
 	}
 	select {
 	case answers := <-s.answers:
-		if s.answers = nil; answers[0].Status == chain.Answered && answers[0].Number.IsUint64() {
+		s.answers = nil
+		if answers[0].Status == chain.Answered && answers[0].Number.IsUint64() {
 			s.tip = answers[0].Number.Uint64()
 		}
 	default:

@@ -143,7 +143,8 @@ func (l *Lane) stepBroadcast() {
 		}
 		// One transaction can hang a whole request, so a smaller one is likelier to get through.
 		b.overdue, b.window, b.probeAt = true, max(len(last.txs)/2, gapWindow), 0
-		if b.setbacks++; len(last.txs) > 0 {
+		b.setbacks++
+		if len(last.txs) > 0 {
 			b.silence.missed(l.now)
 			if s := last.txs[0]; s.Attempt == s.offered {
 				s.Unheard(l.now)
@@ -258,7 +259,8 @@ func (l *Lane) Sent(id uint64, result chain.Sent, now time.Duration) {
 		b.sends = slices.Delete(b.sends, i, i+1)
 		return
 	}
-	if b.sends = b.sends[i+1:]; answered || l.cfg.Profile.PendingNonce || len(sent.txs) == 0 {
+	b.sends = b.sends[i+1:]
+	if answered || l.cfg.Profile.PendingNonce || len(sent.txs) == 0 {
 		b.answering = answered || ignored
 	}
 	refused := l.noteClasses(sent, &result)

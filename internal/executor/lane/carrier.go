@@ -218,7 +218,8 @@ func (c *carrying) asOneOrder(members []check.Passage, call order.Call, gas uint
 			continue
 		}
 		fee := uint256.NewInt(saturated(&m.Spec.MaxFee) / (m.Result.Gas + c.view.MarkGas))
-		if fee.Mul(fee, uint256.NewInt(gas+c.view.MarkGas)); whole.Spec.MaxFee.IsZero() || fee.Lt(&whole.Spec.MaxFee) {
+		fee.Mul(fee, uint256.NewInt(gas+c.view.MarkGas))
+		if whole.Spec.MaxFee.IsZero() || fee.Lt(&whole.Spec.MaxFee) {
 			whole.Spec.MaxFee = *fee
 		}
 	}

@@ -88,7 +88,8 @@ func (l *Lane) stepCrossChecks() {
 		h.open = append(h.open, c)
 	}
 	h.supplies = fetching{}
-	if h.waiting = slices.Delete(h.waiting, 0, count); len(h.open) > 0 {
+	h.waiting = slices.Delete(h.waiting, 0, count)
+	if len(h.open) > 0 {
 		h.id, h.head = l.nextID(), l.head
 		l.world.Confirm(h.id, h.head.BlockRef, plan.Queries)
 	}
@@ -140,7 +141,8 @@ func (l *Lane) heard(answers []chain.Answer) {
 			l.weigh(c.slot, &result, &h.head, l.now)
 		}
 	}
-	if h.open = nil; len(findings) > 0 {
+	h.open = nil
+	if len(findings) > 0 {
 		l.world.Ready(&wire.Ready{Lane: l.state.ID, Epoch: l.state.Epoch, Findings: findings})
 	}
 }

@@ -53,7 +53,8 @@ func (f *fence) step(l *Lane) {
 	}
 	from, signer := l.state.Next, l.state.ID.Signer
 	f.job = l.newJob(l.stamp, func() {
-		if f.job = nil; l.state.Next == from {
+		f.job = nil
+		if l.state.Next == from {
 			f.nextAt = l.now + reviewPeriod
 		} else {
 			f.refusal = ""

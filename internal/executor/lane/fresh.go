@@ -49,7 +49,8 @@ func (l *Lane) Served(id uint64, served chain.Served, known bool, now time.Durat
 	l.now = now
 	for _, j := range []*job{l.intake.job, l.repair.job} {
 		if j != nil && j.id == id {
-			if j.asking, j.served, j.known = false, served, known; j.resume != nil {
+			j.asking, j.served, j.known = false, served, known
+			if j.resume != nil {
 				j.resume()
 			}
 		}
@@ -101,7 +102,8 @@ func (l *Lane) mayBump(j *job, c *check.Check, result *check.Result) bool {
 // beginRecheck gives a recheck the block that the last fell short of, if that was a moment ago.
 func (l *Lane) beginRecheck() {
 	r := &l.repair
-	if r.told, r.served = r.served, 0; l.now-r.servedAt > l.cfg.MaxCheckAge {
+	r.told, r.served = r.served, 0
+	if l.now-r.servedAt > l.cfg.MaxCheckAge {
 		r.told = 0
 	}
 }

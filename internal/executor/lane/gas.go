@@ -51,7 +51,8 @@ func (l *Lane) sizing(head *chain.Head) *check.Sizing {
 
 // noteSlotPrice asks again soon after a failure, but not in every batch: a chain may forbid creating contracts.
 func (g *gasFacts) noteSlotPrice(answer *chain.Answer, now time.Duration) {
-	if g.slotPriceAt = now + relearnAfter/10; answer.Status == chain.Answered {
+	g.slotPriceAt = now + relearnAfter/10
+	if answer.Status == chain.Answered {
 		g.slotPrice, g.slotPriceAt = answer.Number.Uint64(), now+relearnAfter
 	}
 }

@@ -179,7 +179,8 @@ func (in *intake) finish(b *batch) {
 }
 
 func (in *intake) drop(b *batch) {
-	if in.batches = slices.DeleteFunc(in.batches, func(other *batch) bool { return other == b }); in.active == b {
+	in.batches = slices.DeleteFunc(in.batches, func(other *batch) bool { return other == b })
+	if in.active == b {
 		in.active, in.job, in.items, in.checks, in.merge = nil, nil, nil, nil, nil
 	}
 }
@@ -213,7 +214,8 @@ func (l *Lane) check(b *batch, items []wire.Item) {
 	in, j := &l.intake, l.beginIntake(b, items, len(items))
 	in.checks = make([]check.Check, len(items))
 	in.sizing, in.runs = l.sizing(&j.head), make([]*check.Pair, len(items))
-	if in.slotPrice = -1; l.now >= l.slotPriceAt && slices.ContainsFunc(items, func(i wire.Item) bool { return i.Spec.GasLimit == 0 }) {
+	in.slotPrice = -1
+	if l.now >= l.slotPriceAt && slices.ContainsFunc(items, func(i wire.Item) bool { return i.Spec.GasLimit == 0 }) {
 		in.slotPrice = j.plan.Add(chain.Query{Kind: chain.SlotPrice})
 	}
 	l.planContracts(&j.plan, items)
@@ -242,7 +244,8 @@ func (l *Lane) check(b *batch, items []wire.Item) {
 
 // checkAgain takes the verdict on an order that has passed, and needs another check.
 func (in *intake) checkAgain(verdict wire.Verdict) {
-	if in.active.verdicts = append(in.active.verdicts, verdict); !in.second {
+	in.active.verdicts = append(in.active.verdicts, verdict)
+	if !in.second {
 		in.halfway++
 	}
 }
@@ -284,7 +287,8 @@ func (l *Lane) checked(j *job, answers []chain.Answer) {
 	if in.merge != nil {
 		answers = in.merge(answers)
 	}
-	if l.noteLink(j, answers); in.slotPrice >= 0 {
+	l.noteLink(j, answers)
+	if in.slotPrice >= 0 {
 		l.noteSlotPrice(&answers[in.slotPrice], l.now)
 		in.sizing.SlotPrice = l.slotPrice
 	}

@@ -265,7 +265,8 @@ func (l *Lane) State(m *wire.LaneState, now time.Duration) {
 	l.notePrices(m.Prices)
 	if m.Progress != nil {
 		l.forgetDisplacements(m.Progress.Stranded)
-		if l.view.Progress = *m.Progress; m.Progress.Previous != nil {
+		l.view.Progress = *m.Progress
+		if m.Progress.Previous != nil {
 			l.line.Mined(m.Progress.Previous)
 		}
 		if m.Progress.Stall != nil {
@@ -336,11 +337,13 @@ func (l *Lane) openSlots(yield func(*slot.Slot) bool) {
 
 // Answered takes the answers to a Read or a Confirm.
 func (l *Lane) Answered(id uint64, answers []chain.Answer, now time.Duration) {
-	if l.now = now; l.intake.fetched(id, answers, now) || l.noteGuard(id, answers) {
+	l.now = now
+	if l.intake.fetched(id, answers, now) || l.noteGuard(id, answers) {
 		return
 	}
 	l.noteMarkPrice(id, answers)
-	if l.noteSurcharge(id, answers); id != l.crossChecks.id {
+	l.noteSurcharge(id, answers)
+	if id != l.crossChecks.id {
 		l.reads.heard(answers, now)
 	}
 	if j := l.intake.job; j != nil && j.id == id && j.carrying != nil {

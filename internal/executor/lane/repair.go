@@ -239,7 +239,8 @@ func (l *Lane) repairRefused(j *job, refusal *wire.Refusal) {
 		if s == nil || i > 0 && (why == nil || !asksAsMuch(tx, refused, j.price)) {
 			continue
 		}
-		if s.restUntil = l.now + restPeriod; tx.Kind == order.Noop {
+		s.restUntil = l.now + restPeriod
+		if tx.Kind == order.Noop {
 			s.noopAt = s.restUntil
 		} else if why != nil {
 			s.Barred = why

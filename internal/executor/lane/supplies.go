@@ -37,7 +37,8 @@ func (f *fetching) queries() (queries []chain.Query) {
 func (f *fetching) take(answers []chain.Answer) {
 	f.fetched = map[order.Feed]chain.Fetched{}
 	for i, feed := range f.feeds {
-		if f.fetched[feed] = (chain.Fetched{Data: answers[i].Data}); answers[i].Status != chain.Answered {
+		f.fetched[feed] = (chain.Fetched{Data: answers[i].Data})
+		if answers[i].Status != chain.Answered {
 			f.fetched[feed] = chain.Fetched{Err: errors.New(answers[i].Detail)}
 		}
 	}

@@ -24,7 +24,8 @@ func (l *Lane) withSurcharge(j *job, queries []chain.Query) []chain.Query {
 	s, limited := &l.view.Surcharge, false
 	s.Appended = map[order.Feed]int{}
 	note := func(spec *order.Spec, appended []byte) {
-		if limited = limited || !spec.MaxFee.IsZero(); spec.Append != nil {
+		limited = limited || !spec.MaxFee.IsZero()
+		if spec.Append != nil {
 			s.Appended[*spec.Append] = max(s.Appended[*spec.Append], len(appended))
 		}
 	}
@@ -50,7 +51,8 @@ func (l *Lane) noteSurcharge(id uint64, answers []chain.Answer) {
 	for _, j := range []*job{l.intake.job, l.repair.job} {
 		if s := &l.view.Surcharge; j != nil && j.id == id && j.surcharge > 0 {
 			fees, known := chain.SurchargeOf(answers[j.surcharge-1:])
-			if s.Unread = !known; known {
+			s.Unread = !known
+			if known {
 				s.Surcharge, s.Until = fees, l.now+surchargeLasts
 			}
 		}

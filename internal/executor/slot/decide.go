@@ -168,7 +168,8 @@ func (l *Line) bump(s *Slot, v *View) Action {
 		fees, ok = v.reissue(s.Order, want, limit)
 	}
 	fees, funded := s.afford(kind, fees, v)
-	if action.Fees = fees; !ok || !funded {
+	action.Fees = fees
+	if !ok || !funded {
 		return Action{}
 	}
 	return action

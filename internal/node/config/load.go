@@ -142,7 +142,8 @@ func (c *Cluster) seenBy(id pki.Identity, path string) (cluster *Cluster, err er
 	}
 	for i := range cluster.Chains {
 		chain := &cluster.Chains[i]
-		if chain.RPC = slices.Clone(chain.RPC); id.Role != pki.Executor {
+		chain.RPC = slices.Clone(chain.RPC)
+		if id.Role != pki.Executor {
 			chain.RPC = nil
 		} else if chain.Relays, err = PathsOf(path).Relays(chain); err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)

@@ -86,7 +86,8 @@ func (r *reloader) read() {
 		return
 	}
 	var waiting []string
-	if r.steady++; err == nil {
+	r.steady++
+	if err == nil {
 		err = cutShort(r.whole, r.text, r.steady > stallReads)
 	}
 	if err == nil {

@@ -120,7 +120,8 @@ func parseQuantity(text []byte, units []unit) (*big.Int, bool) {
 func formatQuantity(n *big.Int, units []unit) []byte {
 	count, rest := new(big.Int), new(big.Int)
 	for {
-		if count.QuoRem(n, big.NewInt(units[0].size), rest); rest.Sign() == 0 {
+		count.QuoRem(n, big.NewInt(units[0].size), rest)
+		if rest.Sign() == 0 {
 			return []byte(count.String() + " " + units[0].name)
 		}
 		units = units[1:]

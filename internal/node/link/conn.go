@@ -119,7 +119,8 @@ func (c *Conn) Send(kind byte, payload Payload) error {
 		return err
 	}
 	queue, err := appendFrame(c.queue, frame{kind, payload})
-	if c.queue = queue; err != nil {
+	c.queue = queue
+	if err != nil {
 		return c.failLocked(err) // Later frames must not arrive without this one.
 	}
 	return nil

@@ -33,7 +33,8 @@ var fit struct {
 func refit(change func()) {
 	fit.Lock()
 	defer fit.Unlock()
-	if change(); fit.load.light {
+	change()
+	if fit.load.light {
 		runtime.GOMAXPROCS(1)
 	} else {
 		runtime.GOMAXPROCS(fit.most) // Zero changes nothing.

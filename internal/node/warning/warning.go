@@ -40,7 +40,8 @@ func (b *Board) Set(topic string, warnings ...wire.Warning) {
 			b.log.Info("a warning has ended", "warning", w.Kind, "about", w.Node, "chain", w.ChainID)
 		}
 	}
-	if b.topics[topic] = slices.Clone(warnings); len(warnings) == 0 {
+	b.topics[topic] = slices.Clone(warnings)
+	if len(warnings) == 0 {
 		delete(b.topics, topic)
 	}
 }

@@ -108,7 +108,8 @@ func (b *bucket) List(ctx context.Context, prefix string) (listed []Stored, err 
 	stalled := time.AfterFunc(pageTimeout, func() { cancel(context.DeadlineExceeded) })
 	defer stalled.Stop()
 	for info := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.prefix + prefix, Recursive: true}) {
-		if stalled.Reset(pageTimeout); info.Err != nil {
+		stalled.Reset(pageTimeout)
+		if info.Err != nil {
 			return nil, cmp.Or(context.Cause(ctx), info.Err)
 		}
 		listed = append(listed, Stored{strings.TrimPrefix(info.Key, b.prefix), info.Size, info.LastModified})

@@ -28,7 +28,8 @@ func (d directory) Put(_ context.Context, name string, content *io.SectionReader
 		if err = os.Mkdir(child, 0o700); err == nil {
 			err = wal.SyncDir(vfs.Default, parent)
 		}
-		if parent = child; err != nil && !errors.Is(err, fs.ErrExist) {
+		parent = child
+		if err != nil && !errors.Is(err, fs.ErrExist) {
 			return err
 		}
 	}

@@ -41,12 +41,14 @@ func (d *download) open() error {
 	ctx, cancel := context.WithCancel(d.ctx)
 	body, info, _, err := minio.Core{Client: d.bucket.reader}.GetObject(ctx, d.bucket.name, d.bucket.prefix+d.name, options)
 	if err != nil {
-		if cancel(); minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+		cancel()
+		if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
 			return fs.ErrNotExist
 		}
 		return err
 	}
-	if d.body, d.cancel = body, cancel; d.offset == 0 {
+	d.body, d.cancel = body, cancel
+	if d.offset == 0 {
 		d.etag, d.size = info.ETag, info.Size
 	}
 	return nil

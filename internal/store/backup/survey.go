@@ -41,14 +41,16 @@ func (s *survey) take(stores []polled, written uint64) {
 		return cmp.Or(cmp.Compare(rank(a), rank(b)), cmp.Compare(b.Commit, a.Commit), cmp.Compare(a.name, b.name))
 	})
 	for _, store := range s.ranked {
-		if commit = max(commit, store.Commit); store.Leading {
+		commit = max(commit, store.Commit)
+		if store.Leading {
 			if store.Commit > s.leaderCommit {
 				s.rewrites++
 			}
 			s.leaderCommit = store.Commit
 		}
 	}
-	if s.commit = commit; commit >= written {
+	s.commit = commit
+	if commit >= written {
 		s.rewrites = 0
 	}
 }

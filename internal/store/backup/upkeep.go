@@ -183,7 +183,8 @@ func (u *upkeep) readBase(ctx context.Context, of *series, sources []polled) err
 		return nil
 	}
 	u.failures++
-	if u.dropBase(); !errors.Is(err, errSilent) {
+	u.dropBase()
+	if !errors.Is(err, errSilent) {
 		select {
 		case <-time.After(restFactor * time.Since(began)):
 		case <-ctx.Done():
@@ -271,7 +272,8 @@ func (u *upkeep) inspect(ctx context.Context, current *series) error {
 		u.mu.Lock()
 		defer u.mu.Unlock()
 		gone := func(o object) bool { return lost[o.Name] }
-		if current.logs = slices.DeleteFunc(current.logs, gone); len(needed) > 0 && gone(needed[0]) {
+		current.logs = slices.DeleteFunc(current.logs, gone)
+		if len(needed) > 0 && gone(needed[0]) {
 			current.bases = nil
 		}
 		return nil
@@ -279,7 +281,8 @@ func (u *upkeep) inspect(ctx context.Context, current *series) error {
 	for _, name := range found.expired(u.keep(), current.seriesID) {
 		deleting, cancel := context.WithTimeout(ctx, deleteTimeout)
 		err := u.shelf.Delete(deleting, name)
-		if cancel(); err != nil {
+		cancel()
+		if err != nil {
 			return fmt.Errorf("pruning the target: %w", err)
 		}
 	}

@@ -92,7 +92,8 @@ func (w *writer) repeat(ctx context.Context, task int, step func() (again bool, 
 		}
 		w.mu.Lock()
 		former := w.troubles[task]
-		if w.troubles[task] = ""; err != nil {
+		w.troubles[task] = ""
+		if err != nil {
 			w.troubles[task] = err.Error()
 		}
 		w.mu.Unlock()

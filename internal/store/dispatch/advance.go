@@ -102,7 +102,8 @@ func (l *Leader) reviewAdvance(c *chainState) {
 	if !c.matched { // That read has every account and pool too, and often a reorg.
 		c.patience = max(c.patience, 2*leastPatience)
 	}
-	if a.owedSince = cmp.Or(a.owedSince, now); !a.applying {
+	a.owedSince = cmp.Or(a.owedSince, now)
+	if !a.applying {
 		l.rotate(&c.lease, func(s *session) bool { return l.knowsMore(s, c) })
 	}
 }

@@ -74,7 +74,8 @@ func (l *Leader) Applied(outcomes []ledger.Outcome, changes []ledger.Change, now
 func fetchChanged(changes []ledger.Change) {
 	orders, sum := make([]*order.Order, 0, prefetch.Run), 0
 	for _, change := range changes[:min(len(changes), prefetch.Run)] {
-		if orders = append(orders, change.New); change.Old != nil {
+		orders = append(orders, change.New)
+		if change.Old != nil {
 			sum += int(change.Old.State) + len(change.Old.Attempts)
 		}
 	}

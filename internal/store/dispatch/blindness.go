@@ -43,7 +43,8 @@ func (l *Leader) reviewSight(ls *lease, suspected bool, blindTo func() []order.F
 	if feeds = slices.DeleteFunc(feeds, func(feed order.Feed) bool { return now-b.since < b.moves[feed].patience }); len(feeds) == 0 {
 		return
 	}
-	if b.since = 0; !l.passOn(ls, func(s *session) bool { return l.fit(s, ls) && !l.lags(s, ls.id.ChainID) }) {
+	b.since = 0
+	if !l.passOn(ls, func(s *session) bool { return l.fit(s, ls) && !l.lags(s, ls.id.ChainID) }) {
 		return
 	}
 	if b.moves == nil {
@@ -61,7 +62,8 @@ func (l *Leader) unreadFeeds(c *chainState) (feeds []order.Feed) {
 	readsAny := map[string]bool{}
 	lacksAny := map[string]bool{}
 	for _, probe := range l.ledger.ListProbes(c.state.ID, func(p *order.Probe) bool { return p.Append != nil }) {
-		if feeds = append(feeds, *probe.Append); c.unreadable[probe.Digest()] != nil {
+		feeds = append(feeds, *probe.Append)
+		if c.unreadable[probe.Digest()] != nil {
 			lacksAny[probe.Append.Source] = true
 		} else if c.book.unlisted == 0 {
 			readsAny[probe.Append.Source] = true

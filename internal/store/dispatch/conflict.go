@@ -23,7 +23,8 @@ func (l *Leader) Conflict(store string, now Clock) {
 // Dispute says whether another store's state differs from this one's, with no majority known for this one. While it does, each call
 // adds an entry, since the stores can compare only new ones.
 func (l *Leader) Dispute(disputed bool) {
-	if l.disputed = disputed; disputed {
+	l.disputed = disputed
+	if disputed {
 		l.propose(ledger.Op{}, func(ledger.Outcome) {})
 	}
 }

@@ -174,7 +174,8 @@ func prevailing(nodes []*file) (parts []wire.Part) {
 				continue
 			}
 			cast[ballot] = true
-			if votes[digest] += len(nodes) + 1; node.Role == pki.Signer {
+			votes[digest] += len(nodes) + 1
+			if node.Role == pki.Signer {
 				votes[digest]++
 			}
 		}

@@ -288,7 +288,8 @@ func (l *Leader) tellFollower(c *chainState, followed ledger.Followed) {
 		m.Signers = append(m.Signers, ln.id.Signer)
 		chain.AddAccount(&m.Accounts, ln.id.Signer, ln.state.Mined, &ln.state.Balance)
 		m.Clear = m.Clear && ln.state.Mined >= ln.state.Next
-		if m.Idle = m.Idle && ln.state.Final >= max(ln.state.Next, ln.state.Mined); !ln.state.Started {
+		m.Idle = m.Idle && ln.state.Final >= max(ln.state.Next, ln.state.Mined)
+		if !ln.state.Started {
 			m.Unstarted = append(m.Unstarted, ln.id.Signer)
 		} else if wanted.Base {
 			m.Settled = append(m.Settled, order.Slot{Lane: ln.id, Nonce: l.ledger.Lasting(ln.id)})

@@ -223,7 +223,8 @@ func (l *Leader) Receive(peer Peer, m *wire.Message, now Clock) {
 		l.hearPayments(m.Payments)
 	case m.Heartbeat != nil && s.Role != pki.Operator:
 		s.pulse = m.Heartbeat
-		if s.Send(&wire.Message{Stamp: new(l.stamp())}); executor {
+		s.Send(&wire.Message{Stamp: new(l.stamp())})
+		if executor {
 			l.heartbeat(s, m.Heartbeat)
 			l.shareQuotas(s, m.Heartbeat.Uses)
 		}
@@ -269,7 +270,8 @@ func (l *Leader) tick() {
 	// Time in which this leader did not run is not held against executors: their heartbeats may
 	// be waiting in its sockets.
 	if stalled := l.now.Monotonic - l.lastTick - 2*tickPeriod; stalled > 0 {
-		if l.began.Monotonic += stalled; stalled > l.cfg.Tuning.Lease/2 {
+		l.began.Monotonic += stalled
+		if stalled > l.cfg.Tuning.Lease/2 {
 			l.wokeAt = l.now.Monotonic
 		}
 		for _, s := range l.sessions {

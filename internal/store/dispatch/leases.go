@@ -241,7 +241,8 @@ func (l *Leader) review(ls *lease, fewest int) {
 // grant proposes to move a lease to next, which may be nil.
 func (l *Leader) grant(ls *lease, next *session) {
 	grant := &ledger.Grant{Lane: ls.id}
-	if ls.settleUnread(); ls.holder != nil {
+	ls.settleUnread()
+	if ls.holder != nil {
 		ls.holder.leases--
 	}
 	if next != nil {

@@ -150,7 +150,8 @@ func (l *Leader) explains(c *chainState, seen *look, signed bool) bool {
 		}
 		bounds := coverage.Next
 		if vouch, heard := c.covers.latest[coverage.Shard]; heard && l.restsOnKnownNews(vouch.Vouch) {
-			if bounds = slices.Concat(bounds, vouch.Next); signed && recent(vouch.at, l.now.Monotonic) {
+			bounds = slices.Concat(bounds, vouch.Next)
+			if signed && recent(vouch.at, l.now.Monotonic) {
 				bounds = append(bounds, vouch.Signed...)
 			}
 		}

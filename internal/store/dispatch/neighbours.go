@@ -51,7 +51,8 @@ func (l *Leader) reviewNeighbours() {
 	n := &l.neighbours
 	if mark := l.ledger.NewsMark(); n.own == nil || mark != n.mark {
 		news := l.ledger.OutsideNews()
-		if n.mark = mark; n.own == nil || !saysSame(news, n.own) {
+		n.mark = mark
+		if n.own == nil || !saysSame(news, n.own) {
 			n.own, n.told = news, map[*session]bool{}
 		}
 	}

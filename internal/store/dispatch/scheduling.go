@@ -36,7 +36,8 @@ func (l *Leader) ready(s *session, r *wire.Ready) {
 	if ln := l.lanes[r.Lane]; ln != nil && ln.holder == s && ln.state.Epoch == r.Epoch {
 		l.schedule.Ready(ln.queue, r, l.now)
 		if swamped := l.swamped(s, &ln.lease); ln.unread > 0 && !ln.granting {
-			if ln.settleUnread(); swamped {
+			ln.settleUnread()
+			if swamped {
 				l.reviewLeases()
 			}
 		}

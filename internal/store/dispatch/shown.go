@@ -93,7 +93,8 @@ type lister struct {
 }
 
 func (p lister) Send(m *wire.Message) {
-	if m.Reply.Generation = p.generation; p.recovering && m.Reply.Problem == 0 {
+	m.Reply.Generation = p.generation
+	if p.recovering && m.Reply.Problem == 0 {
 		m.Reply.Detail = wire.Incomplete
 	}
 	for i, o := range m.Reply.Orders {

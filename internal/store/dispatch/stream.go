@@ -84,7 +84,8 @@ func (l *Leader) journal(write *wire.Journal) {
 	ln.proposed[write.Write%writesRemembered] = write.Write
 	l.propose(ledger.Op{Journal: write}, func(out ledger.Outcome) {
 		failpoint.Reach(failpoint.AfterApply)
-		if applied(l.now); out.Refusal != nil && out.Committed < len(write.Txs) {
+		applied(l.now)
+		if out.Refusal != nil && out.Committed < len(write.Txs) {
 			l.schedule.Refused(&write.Txs[out.Committed].Tx, out.Member, out.Refusal)
 		}
 		if ln.state.Epoch == write.Epoch {

@@ -49,7 +49,8 @@ func (l *Leader) reviewOvertaking(c *chainState) {
 	reopened, now := l.ledger.Reopened(c.state.ID), l.now.Monotonic
 	for _, ln := range c.lanes {
 		was := ln.overtaking
-		if ln.overtaking = (overtaking{}); !reopened {
+		ln.overtaking = (overtaking{})
+		if !reopened {
 			continue
 		}
 		first := l.ledger.At(ln.firstOpen())
@@ -57,7 +58,8 @@ func (l *Leader) reviewOvertaking(c *chainState) {
 		if !waits {
 			continue
 		}
-		if ln.overtaking = (overtaking{order: first.ID, key: first.Spec.After, since: was.since}); awaited != nil {
+		ln.overtaking = (overtaking{order: first.ID, key: first.Spec.After, since: was.since})
+		if awaited != nil {
 			ln.overtaking.behind = awaited.firstOpen()
 		}
 		if ln.overtaking != was || c.state.Halt != "" || l.catchesUp(c) || !l.hopeless(first, awaited) {

@@ -78,7 +78,8 @@ func (l *Leader) deliver(s *session, r *wire.Request) {
 	if r.Audience == wire.Prefixed && !hadPrefix {
 		l.propose(ledger.Op{Delivered: &wire.Delivery{Webhook: w.prefixMark()}}, func(ledger.Outcome) {})
 	}
-	if w.holder, w.refused = s, said.Refused; said.Failure != "" {
+	w.holder, w.refused = s, said.Refused
+	if said.Failure != "" {
 		w.holder, w.failure = nil, s.Name+": "+said.Failure
 	} else if said.Through > through {
 		w.failure = ""

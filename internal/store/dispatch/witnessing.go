@@ -141,7 +141,8 @@ func (l *Leader) showBeforeReplies(applied []proposal) {
 // Unless toAll is set, an executor that sends heartbeats is told only with its next message, since waking them all would be a fifth of the leader's writes.
 func (l *Leader) showCommit(toAll bool) {
 	w, panel := &l.witnessing, l.cfg.Witnesses
-	if l.hearWitnesses(); panel == nil || !l.witnessesAgree() {
+	l.hearWitnesses()
+	if panel == nil || !l.witnessesAgree() {
 		return
 	}
 	termID, index := l.ledger.LastCommand()

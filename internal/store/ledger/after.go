@@ -40,7 +40,8 @@ func settling(o *order.Order) bool { return depends(o) && o.Dependency == order.
 func (d *dependents) changed(old, fresh *order.Order) {
 	if depends(old) {
 		set := d.byPrerequisite[old.Spec.After]
-		if delete(set, old.ID); len(set) == 0 {
+		delete(set, old.ID)
+		if len(set) == 0 {
 			delete(d.byPrerequisite, old.Spec.After)
 		}
 	}

@@ -5,7 +5,8 @@ import "github.com/kestrel-perps/kestrel/internal/order"
 // amend edits what an order has to remember. Most have nothing.
 func amend(o *order.Order, edit func(*order.Amends)) {
 	fresh := amends(o)
-	if edit(&fresh); fresh == (order.Amends{}) {
+	edit(&fresh)
+	if fresh == (order.Amends{}) {
 		o.Amends = nil
 	} else {
 		o.Amends = &fresh

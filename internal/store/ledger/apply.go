@@ -109,7 +109,8 @@ func (l *Ledger) apply(op *Op) (out Outcome) {
 	case op.Cancel != nil:
 		out.Results = make([]wire.Result, len(op.Cancel))
 		for i, key := range op.Cancel {
-			if out.Results[i].Status = op.CancelRefusal; op.CancelRefusal == 0 || l.Order(key) != nil {
+			out.Results[i].Status = op.CancelRefusal
+			if op.CancelRefusal == 0 || l.Order(key) != nil {
 				out.Results[i] = l.answer(func() wire.Result { l.forgoRearm(key); return l.cancel(key) })
 			}
 		}

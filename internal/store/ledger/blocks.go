@@ -54,7 +54,8 @@ func (c *chain) changed(b *block) *block {
 
 // push adds a block, whole or not.
 func (c *chain) push(ref order.BlockRef, whole bool) {
-	if c.blocks = append(c.blocks, block{Ref: ref}); whole {
+	c.blocks = append(c.blocks, block{Ref: ref})
+	if whole {
 		c.Cursor = ref
 	}
 	c.unsavedFrom = min(c.unsavedFrom, ref.Number)
@@ -105,7 +106,8 @@ func (l *Ledger) rewind(c *chain, from uint64) {
 			l.stopFenced(ln, m.From, min(m.To, ln.Next))
 			ln.Mined, ln.SettleTo, ln.Final = m.From, min(ln.SettleTo, m.From), min(ln.Final, m.From)
 		}
-		if c.blocks = c.blocks[:last]; last > 0 {
+		c.blocks = c.blocks[:last]
+		if last > 0 {
 			c.Cursor = c.blocks[last-1].Ref
 		}
 	}

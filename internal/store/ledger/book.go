@@ -103,7 +103,8 @@ func (w *watch) restingBy(updated bool) int {
 func (w *watch) bounds() (bounds []wire.Bound) {
 	for least, more := w.orders.Min(); more; {
 		end := threshold{Condition: &order.Condition{Op: least.Op, Signed: least.Signed}, id: ^order.ID(0)}
-		if end.Value.SetAllOne(); end.Signed {
+		end.Value.SetAllOne()
+		if end.Signed {
 			end.Value.Rsh(&end.Value, 1)
 		}
 		var most threshold

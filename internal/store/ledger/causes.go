@@ -105,7 +105,8 @@ func (c *cause) MarshalMsg(b []byte) ([]byte, error) {
 
 // UnmarshalMsg implements msgp.Unmarshaler.
 func (c *cause) UnmarshalMsg(b []byte) (rest []byte, err error) {
-	if *c = none; msgp.NextType(b) != msgp.StrType {
+	*c = none
+	if msgp.NextType(b) != msgp.StrType {
 		return (*causeRecord)(c).UnmarshalMsg(b)
 	}
 	c.Words, rest, err = msgp.ReadStringBytes(b)

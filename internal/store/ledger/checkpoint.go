@@ -147,7 +147,8 @@ func writeSorted(to Batch, writes []write) {
 	for run := range slices.Chunk(writes, prefetch.Run) {
 		sum := 0
 		for _, w := range run {
-			if sum += int(w.key[0]) + int(w.key[len(w.key)-1]); len(w.value) > 0 {
+			sum += int(w.key[0]) + int(w.key[len(w.key)-1])
+			if len(w.value) > 0 {
 				sum += int(w.value[0])
 			}
 		}

@@ -36,7 +36,8 @@ func (l *Ledger) ChecksumAt(index uint64) (sum uint64, known bool) {
 func (l *Ledger) report(old, fresh *order.Order) {
 	l.tally(old, fresh)
 	s := &l.sums
-	if s.changes = s.changes.numbers(0).order(fresh); l.version >= 4 {
+	s.changes = s.changes.numbers(0).order(fresh)
+	if l.version >= 4 {
 		s.changes = s.changes.orderSince4(fresh)
 	}
 	if l.version >= 6 {
@@ -61,7 +62,8 @@ func (l *Ledger) sumChanges() {
 	b = append(s.buf[:0], b...)
 	if m.Applied%entriesPerLaneSum == 0 {
 		for _, c := range l.sortedChains() {
-			if b = b.chain(&c.Chain); l.version >= 4 {
+			b = b.chain(&c.Chain)
+			if l.version >= 4 {
 				b = b.chainSince4(c)
 			}
 			for _, ln := range c.lanes {
@@ -139,7 +141,8 @@ func (b summand) chainSince4(c *chain) summand {
 
 func (b summand) carried(o *order.Order) summand {
 	paid := o.PaidBefore()
-	if b = b.numbers(o.Ticket.Series, uint64(o.Ticket.Number)).numbers(paid[:]...); o.Inclusion != nil {
+	b = b.numbers(o.Ticket.Series, uint64(o.Ticket.Number)).numbers(paid[:]...)
+	if o.Inclusion != nil {
 		b = b.numbers(o.Inclusion.Fee[:]...)
 	}
 	for i := range o.Tries {

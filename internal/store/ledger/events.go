@@ -61,7 +61,8 @@ func (l *Ledger) emit(old, o *order.Order) {
 		event.Reason = o.Tries[o.TryIn(old.Slot())].Failure.Reason
 	}
 	if o.State >= order.Included && o.Inclusion != nil {
-		if event.Outcome = o.Inclusion.Outcome; l.version >= 4 && o.Inclusion.Ours() {
+		event.Outcome = o.Inclusion.Outcome
+		if l.version >= 4 && o.Inclusion.Ours() {
 			event.Mined, event.ChainID = o.Inclusion, o.Spec.ChainID
 		}
 	}
@@ -119,7 +120,8 @@ func (p eventPage) read(reply *wire.Reply, limit int) bool {
 
 func scanEvents(view Disk, request *wire.Events, reply *wire.Reply) {
 	from := request.After + 1
-	if reply.Cursor = request.After; request.After == wire.Oldest {
+	reply.Cursor = request.After
+	if request.After == wire.Oldest {
 		from = eventFloor(view) + 1
 	}
 	for key, value := range view.Scan(numberKey(tableEvents, from), []byte{tableEvents + 1}) {

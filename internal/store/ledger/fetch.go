@@ -37,7 +37,8 @@ func (l *Ledger) fetch(run []order.ID) {
 	found, missing := make([]*order.Order, 0, prefetch.Run), []order.ID(nil)
 	for _, id := range run {
 		if e := c.byID.get(id); e != nil {
-			if found = append(found, e.order); e.checkpoint > l.checkpoints {
+			found = append(found, e.order)
+			if e.checkpoint > l.checkpoints {
 				sum += int(c.versions[e.version].id)
 			}
 		} else if id != 0 && id <= l.meta.LastOrder && !slices.Contains(missing, id) {

@@ -144,7 +144,8 @@ func (l *Ledger) explain2(c *chain, receipts []wire.Receipt, outsideTxs []wire.O
 		u.nonce, u.attempt = l.findAttempt(ln, max(ln.Mined, expected[ln]), receipt.Hash)
 		if u.attempt == nil {
 			nonce, known := nonceOf[receipt.Hash]
-			if unexplained = append(unexplained, receipt.Hash); !known {
+			unexplained = append(unexplained, receipt.Hash)
+			if !known {
 				complete = false
 				continue
 			}

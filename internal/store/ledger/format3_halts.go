@@ -56,7 +56,8 @@ func (l *Ledger) reviewHalts3(c *chain) {
 	for _, ln := range c.lanes {
 		why := cmp.Or(open[ln.ID.Signer], ln.nonceDoubt()).String()
 		atRestart := c.Restarted && why != ln.Doubt.Why || c.Suspicion == lost
-		if ln.worded().suspect(why); why != "" && ln.Halt != "" && atRestart {
+		ln.worded().suspect(why)
+		if why != "" && ln.Halt != "" && atRestart {
 			suspicion = lost
 		}
 	}

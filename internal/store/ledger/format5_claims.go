@@ -127,7 +127,8 @@ func (r *recovery) setAwaited(key string, awaited bool) {
 	if r.awaited.Contains(key) == awaited {
 		return
 	}
-	if r.unsavedAwaited[key] = struct{}{}; awaited {
+	r.unsavedAwaited[key] = struct{}{}
+	if awaited {
 		r.awaited.Insert(key)
 	} else {
 		r.awaited.Delete(key)

@@ -52,7 +52,8 @@ func (l *Ledger) restrainNew(c *chain, ln *lane) {
 		if lost.Mode != order.Active {
 			change.Mode = lost.Mode
 		}
-		if l.configure(change); lost.Halt != "" {
+		l.configure(change)
+		if lost.Halt != "" {
 			ln.Foreign = cause{Words: lost.Halt}
 			ln.Halts.Proved = ln.Foreign
 			l.showHalts()

@@ -109,7 +109,8 @@ func (l *Ledger) createSuccessor(ended *order.Order) {
 	spec.Key, spec.Rearm = ended.Successor, spec.Rearm-1
 	o := l.accept(&spec)
 	o.SubmittedBy = ended.SubmittedBy
-	if o.MinBlock = max(o.MinBlock, ended.Inclusion.Block.Number); o.Dependency != order.Settling {
+	o.MinBlock = max(o.MinBlock, ended.Inclusion.Block.Number)
+	if o.Dependency != order.Settling {
 		o.Deadline = cmp.Or(ended.Deadline, o.Deadline)
 	}
 	if l.Recovering() { // The lost history may have made it too, and run or cancelled it.

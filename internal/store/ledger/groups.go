@@ -66,7 +66,8 @@ func (l *Ledger) Item(o *order.Order) (item wire.Item, blockedBy string) {
 	}
 	if o.Spec.Exclusive {
 		g := l.group(tagGroup(o.Spec))
-		if item.Turn = g.Turns; l.InFlight(o.Spec) || l.Unagreed(o.Spec) || l.missed(g) != nil || l.lastCarried(g) != nil {
+		item.Turn = g.Turns
+		if l.InFlight(o.Spec) || l.Unagreed(o.Spec) || l.missed(g) != nil || l.lastCarried(g) != nil {
 			return item, tagGroup(o.Spec)
 		}
 		for _, slot := range l.notFinal(g.Slots) {
@@ -255,7 +256,8 @@ func (m setIndex) leave(o *order.Order) {
 		return
 	}
 	name := ocoGroup(o.Spec)
-	if m[name].Delete(o.ID); m[name].Len() == 0 {
+	m[name].Delete(o.ID)
+	if m[name].Len() == 0 {
 		delete(m, name)
 	}
 }

@@ -54,7 +54,8 @@ func (l *Ledger) guardedItem(o *order.Order, guard common.Address) (item wire.It
 	}
 	if spec.OCO != "" {
 		g := l.group(ocoGroup(spec))
-		if item.Tickets.Set = g.Ticket; !l.setLetsGo(g, r) || l.doubtedMember(ocoGroup(spec)) != nil {
+		item.Tickets.Set = g.Ticket
+		if !l.setLetsGo(g, r) || l.doubtedMember(ocoGroup(spec)) != nil {
 			return item, 0, ocoGroup(spec)
 		}
 	}

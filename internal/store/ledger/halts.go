@@ -43,7 +43,8 @@ func (h *halts) show(why cause, words *string, version *uint64) {
 	if why == h.Shown {
 		return
 	}
-	if h.Shown, *words = why, why.String(); why != none {
+	h.Shown, *words = why, why.String()
+	if why != none {
 		*version++
 	}
 }
@@ -136,7 +137,8 @@ func (l *Ledger) prove(c *chain, b *block, inferred bool) {
 			continue
 		}
 		a.Proved = true
-		if c.changed(b); l.version < 4 {
+		c.changed(b)
+		if l.version < 4 {
 			l.prove3(c, ln, a)
 			continue
 		}
@@ -221,11 +223,13 @@ func (l *Ledger) reviewDoubts(c *chain) {
 		why := cmp.Or(open[ln.ID.Signer], ln.nonceDoubt())
 		// A doubt that begins just after every store has restarted is one about the journal, for as long as it halts a lane.
 		sinceRestart := c.Restarted && why != ln.Halts.Doubt || c.Suspicion.Kind == lostInRestart
-		if ln.Halts.suspect(why); sinceRestart && why != none && ln.Halts.standing() != none {
+		ln.Halts.suspect(why)
+		if sinceRestart && why != none && ln.Halts.standing() != none {
 			suspicion = c.lostInRestart()
 		}
 	}
-	if c.Suspicion = suspicion; c.AcceptedFork != c.fork() {
+	c.Suspicion = suspicion
+	if c.AcceptedFork != c.fork() {
 		c.AcceptedFork = none
 	}
 	var shared cause

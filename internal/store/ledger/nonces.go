@@ -128,7 +128,8 @@ func (l *Ledger) consumeUnseen(c *chain, ln *lane, end order.Nonce) {
 func (l *Ledger) retract(c *chain, ln *lane, nonce order.Nonce) bool {
 	for _, b := range c.unfinal() {
 		if slices.ContainsFunc(b.Alarms, func(a alarm) bool { return a.Inferred && a.Signer == ln.ID.Signer && nonce < a.End }) {
-			if l.rewind(c, b.Ref.Number); len(c.blocks) == 0 {
+			l.rewind(c, b.Ref.Number)
+			if len(c.blocks) == 0 {
 				c.push(b.Ref, true) // Following began at it, so it held nothing but those readings.
 			}
 			return true

@@ -287,7 +287,8 @@ func (l *Ledger) link(c *chain, b *wire.Block) *Followed {
 		c.Fork, c.Unlinked = max(oldest, 1), true
 		return c.confirm(oldest + 1)
 	default:
-		if c.Fork, c.Unlinked = number, false; !l.forkAccepted(c) && (!b.Sole || c.settledSince(number)) {
+		c.Fork, c.Unlinked = number, false
+		if !l.forkAccepted(c) && (!b.Sole || c.settledSince(number)) {
 			return c.confirm(number)
 		}
 		l.rewind(c, number)

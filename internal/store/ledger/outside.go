@@ -125,7 +125,8 @@ func (c *chain) addOutside(tx *Outside) {
 	if c.outside == nil {
 		c.outside, c.undone = map[common.Hash]*Outside{}, map[common.Hash]*Outside{}
 	}
-	if c.outside[tx.Inclusion.Hash] = tx; tx.Undone {
+	c.outside[tx.Inclusion.Hash] = tx
+	if tx.Undone {
 		c.undone[tx.Inclusion.Hash] = tx
 	}
 	c.calls.add(tx)

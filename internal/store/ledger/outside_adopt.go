@@ -58,7 +58,8 @@ func (l *Ledger) adopt(a wire.Adopt, by string, others *rivals) wire.Resolution 
 	}
 	saved := l.newest(a.Key)
 	tx, final := l.findAnywhere(a.Hash)
-	if a.Key = order.FirstKey(a.Key); saved != nil {
+	a.Key = order.FirstKey(a.Key)
+	if saved != nil {
 		a.Key = saved.Spec.Key
 	}
 	switch {

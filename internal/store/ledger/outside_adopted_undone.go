@@ -101,7 +101,8 @@ func (l *Ledger) endAdoptedAgain(c *chain) {
 		if in.Outcome != order.CallSucceeded {
 			l.stopUndoneDependents() // Once it has ended again, nothing shows that it was undone.
 		}
-		if l.endAgain(o); in.Ours() {
+		l.endAgain(o)
+		if in.Ours() {
 			l.dropAdopted(slot, hash)
 		}
 		return true

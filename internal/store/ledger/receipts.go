@@ -54,7 +54,8 @@ func (l *Ledger) explain(c *chain, b *wire.Block, begun *block) (uses []use, une
 			continue
 		}
 		u := use{lane: ln, receipt: receipt, position: p.position, minedAt: order.TimeOf(time.Unix(int64(b.Time), 0))}
-		if p.position++; u.position < p.taken {
+		p.position++
+		if u.position < p.taken {
 			continue
 		}
 		from := p.expected

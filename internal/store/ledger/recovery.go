@@ -88,7 +88,8 @@ func (l *Ledger) moveRecovery(step *wire.Recover, out *wire.Recovery) {
 	case !l.passPosition(step.At):
 		out.Refused = l.refuseLate(step)
 	case step.Begin != nil:
-		if l.beginRecovery(*step.Begin); step.Lost != nil {
+		l.beginRecovery(*step.Begin)
+		if step.Lost != nil {
 			l.noteLost(step.Lost)
 		}
 	case step.Lost != nil:
@@ -151,7 +152,8 @@ func (l *Ledger) beginRecovery(rollback wire.Rollback) {
 	for _, c := range l.sortedChains() {
 		c.LostHistory = none
 		for _, ln := range c.lanes {
-			if ln.Fence = 0; r.Active {
+			ln.Fence = 0
+			if r.Active {
 				continue
 			}
 			if ln.Halts.Proved.Kind != usedByLost {
@@ -176,7 +178,8 @@ func (l *Ledger) beginRecovery(rollback wire.Rollback) {
 	if unfinished.Active && l.version >= 4 { // Its newer orders are that recovery's own.
 		r.KnownUntil = min(r.KnownUntil, unfinished.KnownUntil)
 	}
-	if r.KeptGeneration, r.BeganIn = unfinished.KeptGeneration, unfinished.BeganIn; !unfinished.Active && l.version >= 5 {
+	r.KeptGeneration, r.BeganIn = unfinished.KeptGeneration, unfinished.BeganIn
+	if !unfinished.Active && l.version >= 5 {
 		r.KeptGeneration, r.BeganIn = unfinished.Rollback.Generation, l.meta.Applied
 	}
 	if unfinished.Active {

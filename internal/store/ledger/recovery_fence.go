@@ -99,7 +99,8 @@ func (l *Ledger) fenceProgress(ln *order.Lane, configured []wire.LaneWindow) (wi
 	if i < 0 || l.recovery.Fences[i].Window < view.Window {
 		return view, wire.StepFence
 	}
-	if view.Window = l.recovery.Fences[i].Window; !ln.Started || ln.Final < ln.Fence {
+	view.Window = l.recovery.Fences[i].Window
+	if !ln.Started || ln.Final < ln.Fence {
 		return view, wire.StepSettle
 	}
 	return view, wire.StepResume
@@ -132,7 +133,8 @@ func (l *Ledger) fill(ln *lane, signed *wire.Signed, checked order.BlockRef) err
 	if vacant {
 		why = vacancyNoop
 	} else if tx.Nonce >= ln.Fence {
-		if why = probeNoop; l.mayProbeBehind(ln) {
+		why = probeNoop
+		if l.mayProbeBehind(ln) {
 			why = sendsNoop
 		}
 	}

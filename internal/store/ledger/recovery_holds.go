@@ -117,7 +117,8 @@ func (l *Ledger) holdSuspects(suspects []*order.Order) {
 // clearSuspects ends a command that has resolved outside transactions. It moves on the orders whose
 // calls none of the others makes.
 func (l *Ledger) clearSuspects() {
-	if l.outsideResolved = false; l.Recovering() {
+	l.outsideResolved = false
+	if l.Recovering() {
 		return
 	}
 	for _, held := range l.residents(heldInDoubt) {
@@ -171,7 +172,8 @@ func (l *Ledger) startUnrevised(o *order.Order) {
 		o.Deadline = was
 		amend(o, func(a *order.Amends) { a.Deadline = 0 })
 	}
-	if l.start(o); l.version >= 5 && o.Spec.OCO != "" && l.group(ocoGroup(o.Spec)).Won {
+	l.start(o)
+	if l.version >= 5 && o.Spec.OCO != "" && l.group(ocoGroup(o.Spec)).Won {
 		o.State, o.Scheduled, o.Failure = order.Failed, false, superseded
 	}
 }

@@ -131,7 +131,8 @@ func readPage(view Disk, ids iter.Seq[order.ID], list *wire.List, reply *wire.Re
 			break
 		}
 		last = readOrders(view, []order.ID{id})[0]
-		if size, reads = size+last.Msgsize(), reads+1; chosen(list, last) {
+		size, reads = size+last.Msgsize(), reads+1
+		if chosen(list, last) {
 			reply.Orders = append(reply.Orders, order.Redact(last))
 		}
 	}

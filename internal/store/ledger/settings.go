@@ -68,7 +68,8 @@ func (l *Ledger) configure(change *wire.Configure) bool {
 	}
 	was := target.Settings()
 	now := l.changed(was, change)
-	if target.Set(now); l.version >= 4 && was.Halt != "" && now.Halt == "" {
+	target.Set(now)
+	if l.version >= 4 && was.Halt != "" && now.Halt == "" {
 		l.resumed(c, ln)
 	}
 	return true

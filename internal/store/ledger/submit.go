@@ -56,7 +56,8 @@ func (l *Ledger) save(saved *order.Order, s Submission) wire.Result {
 			return heard
 		}
 	}
-	if l.claimIfSignedInVain(saved); l.Recovering() && mayRearm(saved) && l.compareSaved(saved, spec) == wire.AlreadySaved {
+	l.claimIfSignedInVain(saved)
+	if l.Recovering() && mayRearm(saved) && l.compareSaved(saved, spec) == wire.AlreadySaved {
 		l.addClaim(spec) // It vouches for a successor that is yet to come too.
 	}
 	switch {
@@ -143,10 +144,12 @@ func (l *Ledger) accept(spec *order.Spec) *order.Order {
 		o.Deadline = l.defaultDeadline()
 	}
 	p, _ := l.prerequisite(spec)
-	if o.Failure = l.dependencyFailure(p); spec.OCO != "" && l.group(ocoGroup(spec)).Won {
+	o.Failure = l.dependencyFailure(p)
+	if spec.OCO != "" && l.group(ocoGroup(spec)).Won {
 		o.Failure = superseded
 	}
-	if o.State = order.Failed; o.Failure == nil {
+	o.State = order.Failed
+	if o.Failure == nil {
 		l.start(o)
 	}
 	if l.version >= 5 && l.suspected(spec) {
@@ -222,7 +225,8 @@ func (l *Ledger) stop(o *order.Order, why *order.Failure) *order.Order {
 		return l.disarm(o, why.Reason)
 	}
 	return l.update(o, func(o *order.Order) {
-		if o.Failure = why; l.awaitsHold(o) {
+		o.Failure = why
+		if l.awaitsHold(o) {
 			hold(o, order.InDoubt)
 		}
 		if !o.HasSlot() && !heldInDoubt(o) {

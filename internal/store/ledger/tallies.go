@@ -77,7 +77,8 @@ func (l *Ledger) tally(old, o *order.Order) {
 	*tallied = tallied.at(l.now)
 	t := &tallied.Tallies[0]
 	if mined {
-		if t.Mined++; o.Inclusion.Outcome == order.CallReverted {
+		t.Mined++
+		if o.Inclusion.Outcome == order.CallReverted {
 			t.Reverted++
 		}
 	}

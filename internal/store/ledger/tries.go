@@ -35,7 +35,8 @@ func (l *Ledger) endTry(o *order.Order) {
 		}
 	}
 	o = l.update(o, func(o *order.Order) {
-		if o.State, o.Failure = order.Failed, why; why == nil {
+		o.State, o.Failure = order.Failed, why
+		if why == nil {
 			o.State = order.Confirmed
 		}
 	})

@@ -112,7 +112,8 @@ func (t *triggers) add(o *order.Order) {
 		t.watches[name] = w
 		t.count(w, 1)
 	}
-	if w.users++; resting(o) {
+	w.users++
+	if resting(o) {
 		t.rest(w, o, true)
 	}
 }
@@ -140,7 +141,8 @@ func (t *triggers) rest(w *watch, o *order.Order, rests bool) {
 	if o.Spec.RestsBehindUpdate() {
 		w.behindUpdate += w.orders.Len() - before
 	}
-	if t.changed(w); (before > 0) != (w.orders.Len() > 0) {
+	t.changed(w)
+	if (before > 0) != (w.orders.Len() > 0) {
 		t.version++
 	}
 }

@@ -172,14 +172,16 @@ func (l *Ledger) endAgain(o *order.Order) {
 		amend(o, func(a *order.Amends) { a.Undone, a.Anew, a.Early = false, nil, false })
 		switch o.Inclusion = in; in.Outcome {
 		case order.CallSucceeded: // Its successors have been stopped, unless one has run too.
-			if o.State, o.Failure = order.Confirmed, nil; early || l.runsEarly(o) {
+			o.State, o.Failure = order.Confirmed, nil
+			if early || l.runsEarly(o) {
 				o.Dependency = order.OutOfTurn
 			}
 		case order.CallReverted:
 			o.State, o.Failure = order.Failed, in.Failure()
 		case was.Outcome:
 		case order.TakenByOutsideTx:
-			if o.State, o.Failure = order.Failed, nonceTaken(in); o.Adoption != nil {
+			o.State, o.Failure = order.Failed, nonceTaken(in)
+			if o.Adoption != nil {
 				o.Failure.Detail = "a reorg undid the transaction that it had adopted, and another has used that nonce"
 			}
 		default:

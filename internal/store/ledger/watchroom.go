@@ -42,7 +42,8 @@ func (t *triggers) count(w *watch, sign int) {
 
 func addRoom[K comparable](taken map[K]watchRoom, owner K, probes, bytes int) {
 	own := taken[owner]
-	if taken[owner] = (watchRoom{own.probes + probes, own.bytes + bytes}); own.probes+probes == 0 {
+	taken[owner] = (watchRoom{own.probes + probes, own.bytes + bytes})
+	if own.probes+probes == 0 {
 		delete(taken, owner)
 	}
 }

@@ -29,7 +29,8 @@ func Orders(orders []*order.Order) (sum int) {
 		}
 	}
 	for _, o := range orders {
-		if sum += key(o.Spec); o.State <= order.Included {
+		sum += key(o.Spec)
+		if o.State <= order.Included {
 			sum += call(o.Spec)
 		}
 	}

@@ -22,7 +22,8 @@ func (n *Node) SendNote(to string, note []byte) {
 // receiveNote drops a note from a process that has been superseded.
 func (n *Node) receiveNote(s *session, note []byte) {
 	current := false
-	if n.with(func(c *consensus.Core) { current = c.BootOf(s.id) == s.Boot }); current && n.cfg.OnNote != nil {
+	n.with(func(c *consensus.Core) { current = c.BootOf(s.id) == s.Boot })
+	if current && n.cfg.OnNote != nil {
 		n.cfg.OnNote(s.Peer.Name, slices.Clone(note))
 	}
 }

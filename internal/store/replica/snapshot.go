@@ -66,7 +66,8 @@ func (n *Node) startSnapshot(id consensus.ID, p *peer) {
 	to := p.member
 	n.workers.Go(func() {
 		err := n.dial(n.ctx, to, errandSnapshot, n.sendSnapshot)
-		if n.noteSnapshot("sent", to.Name, err); err != nil {
+		n.noteSnapshot("sent", to.Name, err)
+		if err != nil {
 			sleep(n, time.After(snapshotPause))
 		}
 		n.with(func(c *consensus.Core) {
@@ -95,7 +96,8 @@ func (n *Node) sendSnapshot(s *session) error {
 	}
 	m := manifest{Files: len(files)}
 	err = errStopped
-	if n.with(func(c *consensus.Core) { m.Snapshot, err = c.DescribeSnapshot(index) }); err != nil {
+	n.with(func(c *consensus.Core) { m.Snapshot, err = c.DescribeSnapshot(index) })
+	if err != nil {
 		return err
 	}
 	if err := errors.Join(s.Send(kindSnapshot, jsonFrame{m}), <-accepted); err != nil {
@@ -156,7 +158,8 @@ func (n *Node) receiveSnapshot(s *session) error {
 		return err
 	}
 	wanted := false
-	if n.with(func(c *consensus.Core) { wanted = c.WantsSnapshot(m.Snapshot) }); !wanted {
+	n.with(func(c *consensus.Core) { wanted = c.WantsSnapshot(m.Snapshot) })
+	if !wanted {
 		return errors.New("this node is behind its gate, or the sender no longer leads")
 	}
 	dir := n.snapshotDir("incoming")

@@ -97,7 +97,8 @@ func (s *Scheduler) bringFellows(f *filling, t *Ticket) {
 		if u.state == gone || u.state == inHand {
 			continue
 		}
-		if seen++; u.state == ready && u.due <= t.due+c.profile.BlockTime && u.tag.borrowed < maxBorrowed {
+		seen++
+		if u.state == ready && u.due <= t.due+c.profile.BlockTime && u.tag.borrowed < maxBorrowed {
 			f.borrowing = true
 			s.offer(f, u, true)
 			f.borrowing = false

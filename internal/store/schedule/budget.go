@@ -58,7 +58,8 @@ func (m *market) see(load *wire.Load) {
 	if floored || m.Anchor == 0 {
 		m.forgive(load.BaseFee, load.Time)
 	}
-	if m.climb = 0; m.last.BaseFee != 0 && load.BaseFee > m.last.BaseFee && m.last.Block+1 == load.Block {
+	m.climb = 0
+	if m.last.BaseFee != 0 && load.BaseFee > m.last.BaseFee && m.last.Block+1 == load.Block {
 		m.climb = min(float64(load.BaseFee)/float64(m.last.BaseFee)-1, maxClimb)
 	}
 	m.last, m.idle, m.GasLimit, m.BaseFee = *load, false, load.GasLimit, load.BaseFee

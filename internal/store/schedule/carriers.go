@@ -126,7 +126,8 @@ func (c *Chain) expected(t *Ticket) float64 {
 
 // carrierSigned takes a new carrier.
 func (c *Chain) carrierSigned(o *order.Order, now time.Duration) {
-	if c.carrying.last = o; c.lane(o.Signer) != nil {
+	c.carrying.last = o
+	if c.lane(o.Signer) != nil {
 		c.lane(o.Signer).signed(o, c.carrying.receipts.of(simulatedGas(o.Manifest)), now)
 	}
 }
@@ -251,7 +252,8 @@ func (f *filling) cut(b *batch, now time.Duration) *batch {
 
 // split takes a verdict. One member can keep its whole carrier from being simulated, so after a second try they go on in ever smaller batches.
 func (t *Ticket) split(verdict *wire.Verdict, batchSize int) {
-	if t.company = 0; verdict.Shared && t.naps > 0 {
+	t.company = 0
+	if verdict.Shared && t.naps > 0 {
 		t.company = max(batchSize/2, 1)
 	}
 }

@@ -121,11 +121,13 @@ func (f *functions) of(spec *order.Spec) *function {
 // signed learns from an order's first signature, and from the reverts that came before it. It returns the gas that the call will likely use.
 func (f *functions) signed(o *order.Order, reverts []revert, now time.Duration) (gas float64) {
 	id, attempt, known := functionOf(o.Spec), &o.Attempts[0], f.of(o.Spec)
-	if gas = known.part(o.Spec).of(attempt.Fees.Gas); o.Spec.GasLimit == 0 {
+	gas = known.part(o.Spec).of(attempt.Fees.Gas)
+	if o.Spec.GasLimit == 0 {
 		known.limit = attempt.Fees.Gas
 		smooth(&known.size, gas)
 	}
-	if smooth(&f.mean, gas); o.Spec.GasLimit != 0 && o.Spec.SkipSimulate {
+	smooth(&f.mean, gas)
+	if o.Spec.GasLimit != 0 && o.Spec.SkipSimulate {
 		return gas // It shows nothing of rights.
 	}
 	known.signedAt[o.Signer] = now

@@ -124,7 +124,8 @@ func (s *Scheduler) reseat(t *Ticket) {
 			continue
 		}
 		led := first(from) == t
-		if at.in = to; from != nil {
+		at.in = to
+		if from != nil {
 			from.Delete(t)
 		}
 		if to != nil {

@@ -220,7 +220,8 @@ func (s *Scheduler) fill(ln *Lane, limit int, u *usage) bool {
 				break
 			}
 		}
-		if s.putBack(f); f.leftOne || c.backlog && slices.ContainsFunc(f.tickets, (*Ticket).urgentlyFetches) {
+		s.putBack(f)
+		if f.leftOne || c.backlog && slices.ContainsFunc(f.tickets, (*Ticket).urgentlyFetches) {
 			f.limit = len(f.items)
 		}
 	}
@@ -230,7 +231,8 @@ func (s *Scheduler) fill(ln *Lane, limit int, u *usage) bool {
 		}
 	}
 	ln.retrying = 0
-	if s.putBack(f); len(f.items) == 0 {
+	s.putBack(f)
+	if len(f.items) == 0 {
 		return false
 	}
 	f.survivorsFirst()
@@ -296,10 +298,12 @@ func (s *Scheduler) hand(ln *Lane, b *batch) *batch {
 // offer puts a ticket in the batch, or sets it aside. It reports false if the ticket stays where it is, for another lane.
 func (s *Scheduler) offer(f *filling, t *Ticket, charged bool) bool {
 	c, spec := t.chain, t.order.Spec
-	if f.tried++; t.company != 0 && t.company <= len(f.items) {
+	f.tried++
+	if t.company != 0 && t.company <= len(f.items) {
 		return false
 	}
-	if t.reroute(); len(f.items) > 0 && t.guard != f.guard || len(f.items) == 0 && c.awaitsCompany(t, s.now) {
+	t.reroute()
+	if len(f.items) > 0 && t.guard != f.guard || len(f.items) == 0 && c.awaitsCompany(t, s.now) {
 		return s.leave(f, t)
 	}
 	item, waitsAt, waits := s.turnOf(t)
@@ -371,7 +375,8 @@ func (s *Scheduler) putBack(f *filling) {
 
 func (s *Scheduler) take(f *filling, t *Ticket, item wire.Item, charged bool) {
 	c, spec := t.chain, t.order.Spec
-	if item.OwnGas = t.gasLimit != 0; spec.GasLimit == 0 {
+	item.OwnGas = t.gasLimit != 0
+	if spec.GasLimit == 0 {
 		item.Gas = cmp.Or(t.gasLimit, c.functions.gasLimit(t))
 	}
 	if t.servedRevision == spec.Revision && s.now.Monotonic-t.servedAt <= s.tuning.MaxCheckAge {
@@ -392,7 +397,8 @@ func (s *Scheduler) take(f *filling, t *Ticket, item wire.Item, charged bool) {
 	}
 	s.enter(t, inHand)
 	c.failing.taken(t)
-	if s.markOut(t, true); t.isRetry() {
+	s.markOut(t, true)
+	if t.isRetry() {
 		t.number, f.lane.retrying = 0, f.lane.retrying+1
 	}
 	f.tickets, f.items, f.size = append(f.tickets, t), append(f.items, item), f.size+t.size

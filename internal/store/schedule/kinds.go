@@ -74,7 +74,8 @@ func (s *Scheduler) gotThrough(t *Ticket) {
 		return
 	}
 	held := line.ofFailingKind(t)
-	if delete(line.streaks, kindOf(t.order.Spec)); !held {
+	delete(line.streaks, kindOf(t.order.Spec))
+	if !held {
 		return
 	}
 	for _, u := range line.waiting.Items() {

@@ -94,7 +94,8 @@ func (ln *Lane) Late(now time.Duration) bool {
 func (ln *Lane) signed(o *order.Order, gas float64, now time.Duration) {
 	ln.expected = append(ln.expected, slotGas{o.Nonce, o.Spec.Priority, gas, now})
 	ln.gas[o.Spec.Priority] += gas
-	if ln.usedAt = now; len(ln.expected) == 1 {
+	ln.usedAt = now
+	if len(ln.expected) == 1 {
 		ln.movedIn, ln.flowing = o.Attempts[0].Checked.Number, false
 	}
 	if o.Spec.Priority != order.Urgent {
@@ -177,7 +178,8 @@ func (c *Chain) roomWhere(has func(*Lane) bool) (room int) {
 		if !ln.working() || !has(ln) {
 			continue
 		}
-		if room += c.laneWindow() - ln.state.Unmined(); ln.batch != nil {
+		room += c.laneWindow() - ln.state.Unmined()
+		if ln.batch != nil {
 			room -= ln.batch.slots()
 		}
 	}
@@ -267,7 +269,8 @@ func (s *Scheduler) betterLane(ln *Lane, t *Ticket) (better *Lane) {
 	for _, other := range ln.chain.lanes {
 		soon := own == misplaced && ln == ln.chain.reserved && other.falters()
 		if (other.working() || soon) && s.ledger.NextNonceFree(other.state.ID) && s.prospect(other, t) < own && (other.hasPlace() || !s.mayRunAgain(ln, t)) {
-			if better = other; s.free(other) {
+			better = other
+			if s.free(other) {
 				break
 			}
 		}

@@ -41,7 +41,8 @@ type tag struct {
 }
 
 func (g *tag) add(t *Ticket) {
-	if g.ready++; g.first == nil || t.older(g.first) {
+	g.ready++
+	if g.first == nil || t.older(g.first) {
 		g.first, t = t, g.first
 	}
 	if t == nil {
@@ -127,7 +128,8 @@ func (l *line) push(t *Ticket) {
 		l.turns.Load(g.place())
 	}
 	l.ready++
-	if g.add(t); g.ready == 2 {
+	g.add(t)
+	if g.ready == 2 {
 		l.several++
 	}
 }
@@ -178,7 +180,8 @@ func (t *Ticket) sparse() bool { return t.priority() == order.Normal && t.tag.ti
 // serve uses up the turn of a ready ticket's tag. The caller then takes the ticket out.
 func (l *line) serve(t *Ticket, now time.Duration) {
 	g := t.tag
-	if t.turn = g.turn; g.ready > 1 {
+	t.turn = g.turn
+	if g.ready > 1 {
 		l.turns.Delete(g.place())
 		l.served++
 		g.turn = turn{at: now, served: l.served}

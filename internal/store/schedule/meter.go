@@ -35,7 +35,8 @@ type meter struct {
 // refill grants one block's budget. Shards need no messages: each takes an equal part, or all that the others left.
 func (t *meter) refill(m *market) {
 	t.share = 1
-	if t.otherShardsGas = 0; m.last.OtherShards > 0 {
+	t.otherShardsGas = 0
+	if m.last.OtherShards > 0 {
 		t.otherShardsGas = max(float64(m.last.OurGas)-t.ownGas, 0)
 		t.share = max(1/float64(m.last.OtherShards+1), 1-t.otherShardsGas/m.budget(order.Normal))
 	}
@@ -63,7 +64,8 @@ type usage struct {
 }
 
 func (u *usage) add(gas float64, urgent bool) {
-	if u.gas += gas; urgent {
+	u.gas += gas
+	if urgent {
 		u.urgentGas += gas
 	}
 }

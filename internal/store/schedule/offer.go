@@ -206,7 +206,8 @@ func minedAttempt(o *order.Order) *order.Attempt {
 
 // saw takes a block, after the transactions of ours that it has mined.
 func (f *offer) saw(m *market) {
-	if f.own.add(m.last.ShardsTip); m.full() {
+	f.own.add(m.last.ShardsTip)
+	if m.full() {
 		f.excusedAt, f.lesson, f.waiting = m.last.Block, 0, nil
 	}
 }

@@ -20,7 +20,8 @@ type Pacer struct {
 func (p *Pacer) After(now, interval time.Duration) time.Duration {
 	cost := pacerCost * interval
 	owed := min(max(p.paidAt-now, 0)+cost, 2*pacerBurst*cost)
-	if p.paidAt = now + owed; owed < pacerBurst*cost {
+	p.paidAt = now + owed
+	if owed < pacerBurst*cost {
 		return 0
 	}
 	return interval

@@ -167,7 +167,8 @@ func (s *Scheduler) releaseQuarantine(c *Chain) {
 func (s *Scheduler) retrySlow(c *Chain) bool {
 	for q := &c.quarantine; len(q.line) > 0; {
 		t := q.line[0]
-		if q.line[0], q.line = nil, q.line[1:]; t.state == quarantined {
+		q.line[0], q.line = nil, q.line[1:]
+		if t.state == quarantined {
 			s.enter(t, ready)
 			return true
 		}

@@ -34,7 +34,8 @@ func (t *Ticket) guarded() bool { return t.guard != common.Address{} }
 // reroute gives a ticket the route that it has now.
 func (t *Ticket) reroute() {
 	t.countReady(-1)
-	if t.guard = t.chain.guardFor(t.order.Spec); t.guarded() && t.book == nil {
+	t.guard = t.chain.guardFor(t.order.Spec)
+	if t.guarded() && t.book == nil {
 		t.joinBook()
 	}
 	t.batched = t.guarded() && t.chain.Policy.Batches(t.order.Spec.Call)
@@ -56,7 +57,8 @@ func (s *Scheduler) awaitsGuard(t *Ticket, offering *Lane) bool {
 // noteGuard takes what a lane's holder says of the guard.
 func (s *Scheduler) noteGuard(ln *Lane, r *wire.Ready) {
 	isNews := r.Guard != ln.guard
-	if ln.guard, ln.GuardTrouble = r.Guard, r.GuardTrouble; !isNews || ln.chain.sleeping[wire.ForLane] == 0 {
+	ln.guard, ln.GuardTrouble = r.Guard, r.GuardTrouble
+	if !isNews || ln.chain.sleeping[wire.ForLane] == 0 {
 		return
 	}
 	for _, t := range s.asleep.Items() {

@@ -123,7 +123,8 @@ func (s *Scheduler) Changed(change ledger.Change, now Clock) {
 	if old != nil && old.State == order.Queued {
 		t := s.tickets[old.ID]
 		if o.State == order.Queued && o.Spec == old.Spec {
-			if t.order = o; o.Dependency != old.Dependency && (t.nap.lane != nil || t.parkedAt != nil) {
+			t.order = o
+			if o.Dependency != old.Dependency && (t.nap.lane != nil || t.parkedAt != nil) {
 				s.enter(t, ready)
 			}
 			if old.HasOpenTry() {

@@ -46,13 +46,15 @@ func (u unfedCounts) add(n *nap, count int) {
 		return
 	}
 	set := u[n.sources]
-	if set.all += count; set.ofIDs == nil {
+	set.all += count
+	if set.ofIDs == nil {
 		set.ofIDs = map[string]int{}
 	}
 	if set.ofIDs[n.ids] += count; set.ofIDs[n.ids] == 0 {
 		delete(set.ofIDs, n.ids)
 	}
-	if u[n.sources] = set; set.all == 0 {
+	u[n.sources] = set
+	if set.all == 0 {
 		delete(u, n.sources)
 	}
 }
@@ -92,7 +94,8 @@ func (c *Chain) firstWorking(otherwise *Lane) *Lane {
 // sleepForSource lengthens a nap where many wait. They then wake together, since each batch costs a lane a round trip however small it is.
 func (s *Scheduler) sleepForSource(t *Ticket, n nap, why string) {
 	c, now := t.chain, s.now.Monotonic
-	if n.reason, n.sources, n.ids = wire.ForSource, sourcesOf(t.order.Spec), idsOf(t.order.Spec); c.sleeping[wire.ForSource] >= cheapBatch {
+	n.reason, n.sources, n.ids = wire.ForSource, sourcesOf(t.order.Spec), idsOf(t.order.Spec)
+	if c.sleeping[wire.ForSource] >= cheapBatch {
 		set := c.unfedOf[n.sources]
 		until := max(n.until-maxSourceNap, now+time.Duration(min(set.all, (set.ofIDs[n.ids]+1)*len(set.ofIDs))*len(c.unfedOf))*sourceNapEach)
 		n.until, n.block = until.Truncate(maxSourceNap)+maxSourceNap, 0

@@ -87,7 +87,8 @@ func (t *trial) prove(tip uint64, until time.Duration) { t.proven, t.provenUntil
 
 // review keeps the proven tip within the offer, and forgets it if no trial has followed.
 func (t *trial) review(offer uint64, now time.Duration) {
-	if t.proven = min(t.proven, offer); now >= t.provenUntil {
+	t.proven = min(t.proven, offer)
+	if now >= t.provenUntil {
 		t.proven = 0
 	}
 }
@@ -132,7 +133,8 @@ func (c *Chain) signedBesideTrial(ticket *Ticket, o *order.Order, now Clock) {
 	switch {
 	case t.phase != trying || t.lane.state.ID.Signer != o.Signer:
 	case ticket == t.ticket:
-		if t.subject = o.ID; o.IsMember() {
+		t.subject = o.ID
+		if o.IsMember() {
 			t.subject = o.Seat.Carrier
 		}
 		c.beginCount(o.Attempts[0].Checked.Number, now.Monotonic)

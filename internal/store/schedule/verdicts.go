@@ -66,7 +66,8 @@ func (s *Scheduler) end(ln *Lane, b *batch, verdicts []wire.Verdict) {
 		if b.spoilt && verdict == nil && t.survived >= 0 {
 			t.survived++
 		}
-		if t.batch = nil; t.slow+t.lateAlone > 0 && !late && (t.state == gone || verdict != nil) {
+		t.batch = nil
+		if t.slow+t.lateAlone > 0 && !late && (t.state == gone || verdict != nil) {
 			s.provedPrompt(t)
 		}
 		switch {
@@ -269,7 +270,8 @@ func (s *Scheduler) noteRevert(ln *Lane, t *Ticket, verdict *wire.Verdict) bool 
 
 // passed notes that an order has passed a check on a lane, and needs another. That lane may be the only one that can send it.
 func (t *Ticket) passed(ln *Lane) {
-	if t.passedOn = ln; len(t.reverts) > 0 {
+	t.passedOn = ln
+	if len(t.reverts) > 0 {
 		t.backTo = ln
 	}
 }
@@ -292,7 +294,8 @@ func (s *Scheduler) takeFinding(t *Ticket, r *rulings) {
 	if finding == nil || t.state == inHand {
 		return
 	}
-	if t.finding = nil; t.state != ready && t.state != asleep || t.nap.doom != nil || t.failures.Strength < evidence.Unconfirmed || t.order.Spec.Revision != finding.Revision {
+	t.finding = nil
+	if t.state != ready && t.state != asleep || t.nap.doom != nil || t.failures.Strength < evidence.Unconfirmed || t.order.Spec.Revision != finding.Revision {
 		return
 	}
 	ofEarlierTry := len(t.order.Tries) > 0 && finding.Block < t.order.MinBlock

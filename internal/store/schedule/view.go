@@ -73,7 +73,8 @@ func (c *Chain) timeBehind(priority order.Priority, orders int) (total time.Dura
 		if p == priority {
 			own = orders
 		}
-		if ahead += own; c.market.known() {
+		ahead += own
+		if c.market.known() {
 			level := time.Duration(float64(own) * c.functions.typical() / c.meter.share / c.market.level() * float64(c.profile.BlockTime))
 			total = max(total, min(c.timeFor(ahead, p), total+max(level, c.timeFor(own, p))))
 		}

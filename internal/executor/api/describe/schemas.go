@@ -77,7 +77,8 @@ func toOpenAPI(p *jsonschema.Schema, input bool) {
 		return
 	}
 	ref := jsonschema.Schema{Ref: strings.Replace(p.Ref, "#/$defs/", components, 1)}
-	if p.Ref, p.Type = "", ""; reflect.ValueOf(*p).IsZero() {
+	p.Ref, p.Type = "", ""
+	if reflect.ValueOf(*p).IsZero() {
 		*p = ref
 	} else { // A reference may have nothing beside it.
 		p.AllOf = []*jsonschema.Schema{&ref}

@@ -201,7 +201,8 @@ func (k *tokenKey) logIn(slot uint, info *pkcs11.TokenInfo) (*session, error) {
 		return nil, err
 	}
 	if err := k.module.Login(handle, pkcs11.CKU_USER, pin); err != nil && !is(err, pkcs11.CKR_USER_ALREADY_LOGGED_IN) {
-		if _ = k.module.CloseSession(handle); is(err, pkcs11.CKR_PIN_INCORRECT) { // The login's error says more.
+		_ = k.module.CloseSession(handle)
+		if is(err, pkcs11.CKR_PIN_INCORRECT) { // The login's error says more.
 			k.refused = []string{pin}
 		}
 		return nil, fmt.Errorf("logging in with the PIN in %s: %w", k.pinFile, err)

@@ -90,7 +90,8 @@ func (c *childKeys) Call(call ModuleCall, answer *ModuleAnswer) (err error) {
 	} else {
 		answer.R, answer.S, err = key.sign(call.Digest)
 	}
-	if answer.Refused = key.refusedPIN(nil); err != nil {
+	answer.Refused = key.refusedPIN(nil)
+	if err != nil {
 		answer.Failure, answer.Throttled = err.Error(), errors.Is(err, keys.ErrThrottled)
 	}
 	return nil
@@ -150,7 +151,8 @@ func (p *moduleProcess) start() error {
 	if err == nil {
 		err = child.Start()
 	}
-	if _, _ = calls.Close(), answers.Close(); err != nil { // The child has its own copies.
+	_, _ = calls.Close(), answers.Close()
+	if err != nil { // The child has its own copies.
 		_, _ = toChild.Close(), fromChild.Close()
 		return err
 	}

@@ -46,7 +46,8 @@ func (c *Core) tickBatches() {
 	c.raft.WithProgress(func(id ID, _ raft.ProgressType, pr tracker.Progress) {
 		p := c.peer(id)
 		c.flush(p)
-		if p.batched = false; id != c.id && !pr.IsLearner && pr.State == tracker.StateReplicate {
+		p.batched = false
+		if id != c.id && !pr.IsLearner && pr.State == tracker.StateReplicate {
 			followers = append(followers, follower{p, pr.Match})
 		}
 	})

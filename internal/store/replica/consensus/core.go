@@ -159,7 +159,8 @@ func (c *Core) Receive(m Message) {
 			c.conflict = conflict{with: m.From, until: c.now + c.timeout()}
 		}
 	}
-	if c.advance(); !admitted {
+	c.advance()
+	if !admitted {
 		return
 	}
 	if m.via == 0 {
@@ -181,7 +182,8 @@ func (c *Core) Receive(m Message) {
 	case m.Raft != nil && c.raft != nil && m.Raft.GetFrom() == m.From:
 		c.step(m.Raft)
 	}
-	if c.advance(); m.via == 0 {
+	c.advance()
+	if m.via == 0 {
 		c.hearDeposed(m.From)
 	}
 }
@@ -199,7 +201,8 @@ func (c *Core) step(m *pb.Message) {
 		c.noteAnswer(m)
 		c.peer(m.GetFrom()).probe = true
 	case pb.MsgAppResp:
-		if c.noteAnswer(m); m.GetReject() {
+		c.noteAnswer(m)
+		if m.GetReject() {
 			c.peer(m.GetFrom()).probe = true
 		}
 		if c.role == raft.StateLeader && m.GetTerm() > c.log.State.Term {

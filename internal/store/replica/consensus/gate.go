@@ -95,7 +95,8 @@ func (c *Core) askAll() {
 }
 
 func (c *Core) tickGate() {
-	if c.poll(); c.raft != nil || c.now%c.cfg.HeartbeatTicks != 0 {
+	c.poll()
+	if c.raft != nil || c.now%c.cfg.HeartbeatTicks != 0 {
 		return
 	}
 	if c.cfg.AbsenceTicks > 0 && c.now-c.gate.since >= c.cfg.AbsenceTicks {
@@ -114,7 +115,8 @@ func (c *Core) report(nonce uint64) *Report {
 
 func (c *Core) onAsk(m Message) {
 	r := c.report(m.Ask.Nonce)
-	if c.reply(m, r); !r.Binding {
+	c.reply(m, r)
+	if !r.Binding {
 		c.peer(m.From).unanswered = m.Ask.Nonce
 	}
 	if c.role != raft.StateLeader || m.Ask.Conflict {

@@ -126,7 +126,8 @@ func (c *Core) answeredWithin(ticks int) bool {
 		if p.IsLearner {
 			return
 		}
-		if voters++; id == c.id || c.now-max(c.peer(id).answeredAt, c.reign.since) < ticks {
+		voters++
+		if id == c.id || c.now-max(c.peer(id).answeredAt, c.reign.since) < ticks {
 			answered++
 		}
 	})
@@ -137,7 +138,8 @@ func (c *Core) tickLeader() {
 	c.tickBatches()
 	if (c.now-c.reign.since)%c.cfg.HeartbeatTicks == 0 {
 		c.raft.Tick()
-		if c.advance(); c.role != raft.StateLeader {
+		c.advance()
+		if c.role != raft.StateLeader {
 			return
 		}
 	}

@@ -78,7 +78,8 @@ func (c *Core) ReceiveSnapshot(from ID, r Restore) {
 		return
 	}
 	c.learn(r.Incarnations...)
-	if c.advance(); c.raft == nil || !c.current(r.Incarnations.of(from)) || !r.Incarnations.of(c.id).is(c.identity.self) {
+	c.advance()
+	if c.raft == nil || !c.current(r.Incarnations.of(from)) || !r.Incarnations.of(c.id).is(c.identity.self) {
 		return
 	}
 	c.heardLeader(from)
