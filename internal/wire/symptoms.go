@@ -14,6 +14,7 @@ const (
 	TriggersUnreadable WarningKind = "triggers_unreadable"
 	FinalityStalled    WarningKind = "finality_stalled"
 	ShardFull          WarningKind = "shard_full"
+	ShardOverloaded    WarningKind = "shard_overloaded"
 )
 
 // NeedsMending reports whether a lane's health is worth an operator's attention. Under load, some lane misses a block most of the time.

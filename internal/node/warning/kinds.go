@@ -192,6 +192,11 @@ var Meanings = map[wire.WarningKind]Meaning{
 		Why:    "A shard has used nine tenths of max_waiting, of its memory for orders, or of a chain's room for trigger calls. New orders are rationed, and those of the token or tag that holds most are refused first.",
 		Advice: "Cancel orders that are no longer wanted, or raise max_waiting. If that token misbehaves, revoke it and cancel its prefix.",
 	},
+	wire.ShardOverloaded: {
+		Urgent: true,
+		Why:    "A shard keeps refusing new orders, because they come faster than it can save or send them. Those that it has accepted go on.",
+		Advice: "Send fewer orders. If the detail names the stores, give them faster processors or disks. If it names max_queued, see what the chain's queue waits for in `kestrel status`.",
+	},
 	wire.ClocksDisagree: {
 		Urgent: true,
 		Why:    "No majority of the stores agrees on the time, or their clocks have leapt away from the chains', so orders with not_before or expires_at wait.",

@@ -45,6 +45,7 @@ type proposals struct {
 	urgent, requests []proposal
 	pendingBytes     int
 	standing         bool
+	overload         overload
 	// paced are the blocks and parts of observations that have several. They are not in pendingBytes.
 	paced    []proposal
 	inFlight []entry
@@ -96,7 +97,12 @@ func (l *Leader) proposePaced(op ledger.Op, then func(ledger.Outcome)) {
 func (l *Leader) tooBusyFor(r *wire.Request) bool {
 	p := &l.proposals
 	p.standing = p.standing || len(p.requests) > 0 && l.now.Monotonic-p.requests[0].at > standingWait
-	return p.pendingBytes > maxPendingBytes || p.standing && p.pendingBytes > standingBytes && len(r.Submit) > 0
+	submits := len(r.Submit) > 0
+	busy := p.pendingBytes > maxPendingBytes || p.standing && p.pendingBytes > standingBytes && submits
+	if busy && submits {
+		p.overload.noteRefusal(l.now.Monotonic)
+	}
+	return busy
 }
 
 // sendProposal proposes what it can, and returns when it could next.

@@ -41,6 +41,8 @@ type symptoms struct {
 	// final became the final block at finalAt, with the cursor at finalCursor.
 	final, finalCursor uint64
 	finalAt            time.Duration
+	// overload is of the orders that max_queued refuses.
+	overload overload
 }
 
 func (s *symptoms) count(change ledger.Change, now time.Duration) {
@@ -78,6 +80,7 @@ func (l *Leader) reviewSymptoms() {
 	}
 	l.warnings.Set("symptoms", warnings...)
 	l.reviewRoom()
+	l.reviewOverload()
 }
 
 func (l *Leader) heldOrders(c *chainState) string {
