@@ -76,7 +76,7 @@ func (x *callIndex) count(tx *Outside, times int) {
 func (x *callIndex) making(spec *order.Spec) iter.Seq[*Outside] {
 	return func(yield func(*Outside) bool) {
 		switch call := &spec.Call; {
-		case x.unsummed+len(x.checksums) == 0:
+		case x.empty():
 		case spec.Append != nil:
 			// The first start that is longer than the stem is the stem and a zero.
 			x.byStart.Ascend(&Outside{Start: new(call.Extended([]byte{0}))}, func(tx *Outside) bool { return spec.Makes(tx.Call, tx.Start) && yield(tx) })
@@ -86,6 +86,11 @@ func (x *callIndex) making(spec *order.Spec) iter.Seq[*Outside] {
 		}
 	}
 }
+
+func (x *callIndex) empty() bool { return x.unsummed+len(x.checksums) == 0 }
+
+// makes reports whether making visits anything. Every new order asks, and a visit allocates.
+func (x *callIndex) makes(spec *order.Spec) bool { return !x.empty() && firstOf(x.making(spec)) != nil }
 
 // succeeded visits the transactions that succeeded, the oldest first.
 func (x *callIndex) succeeded(yield func(*Outside) bool) {
@@ -108,7 +113,8 @@ func (l *Ledger) making(spec *order.Spec) iter.Seq[*Outside] {
 
 // suspected reports whether an order may have run as an outside transaction. Its signer does not clear it, since a person may use any address.
 func (l *Ledger) suspected(spec *order.Spec) bool {
-	return firstOf(l.making(spec)) != nil || l.neighbours.suspect(spec)
+	c := l.chains[spec.ChainID]
+	return c != nil && c.calls.makes(spec) || l.neighbours.suspect(spec)
 }
 
 func firstOf(transactions iter.Seq[*Outside]) *Outside {

@@ -164,7 +164,8 @@ func hasMore(set, other map[common.Hash]*wire.SharedTx) bool {
 
 // suspect reports whether another shard's transaction may have made a spec's call. Any may have, where they are too many to tell.
 func (n *neighbours) suspect(spec *order.Spec) bool {
-	return slices.Contains(n.untold, spec.ChainID) || firstOf(n.making(spec)) != nil
+	calls := n.calls[spec.ChainID]
+	return slices.Contains(n.untold, spec.ChainID) || calls != nil && calls.makes(spec)
 }
 
 func (n *neighbours) index() {
