@@ -8,12 +8,14 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"runtime"
 	"runtime/debug"
 	"slices"
 	"syscall"
 
 	"github.com/alecthomas/kong"
 
+	"github.com/kestrel-perps/kestrel/internal/node/failpoint"
 	"github.com/kestrel-perps/kestrel/internal/signer"
 )
 
@@ -47,6 +49,9 @@ func NodeCommands(keys signer.Backend) []Command {
 
 // Main runs the command that the arguments name, and exits if it fails.
 func Main(program, description string, commands []Command) {
+	if !failpoint.Enabled { // Only a build with faults serves the heap's profile.
+		runtime.MemProfileRate = 0
+	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// A second signal ends a shutdown that hangs.
 	context.AfterFunc(ctx, stop)
