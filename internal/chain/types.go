@@ -192,6 +192,8 @@ type Answer struct {
 	GasUsed uint64
 	// Behind means that a trigger was read at an earlier block than the one that was asked about.
 	Behind bool
+	// Third means that it was read in turn, and that three or more endpoints share the turns.
+	Third bool
 	// Detail is the decoded revert reason, or what went wrong.
 	Detail string
 	// RevertData is all that a call reverted with, unless that is very long.

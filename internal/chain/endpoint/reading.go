@@ -47,6 +47,8 @@ type Reading struct {
 	accounts bool
 	// behind means that its only part is at an earlier block.
 	behind bool
+	// third is as in chain.Answer.
+	third bool
 	// splits are the estimates that pass on one endpoint and revert on another. A sequel settles those of its original.
 	splits, settles []split
 	// passed index the answers of a check that may be read again at a later block. That sequel follows those of its original.
@@ -354,7 +356,7 @@ func (r *Reading) conclude(answers []chain.Answer, now time.Time) {
 				r.splits = append(r.splits, split{i, passing})
 			}
 		}
-		answers[i].Behind = r.behind
+		answers[i].Behind, answers[i].Third = r.behind, r.third
 	}
 	if len(r.Parts) == 1 {
 		return

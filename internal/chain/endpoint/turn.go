@@ -16,6 +16,7 @@ func (r *Reading) planTurn(s *Set, at order.BlockRef, now time.Time) bool {
 		return false
 	}
 	e := sound[r.queries[0].Turn%len(sound)]
+	r.third = len(sound) > 2
 	if r.behind = e.highest.Number < at.Number && !s.mayHaveUnshown(e, at, now); r.behind {
 		at = e.highest.BlockRef
 	}

@@ -40,6 +40,8 @@ type sweep struct {
 	alarm             alarm
 	// rations are those of the reads in the lens.
 	rations rations
+	// third is the chain.Answer's Third that one of those last gave.
+	third bool
 	// yields means that the last pass left the endpoints to the checks of a move's first stops.
 	yields bool
 	// movedAt is when a near probe last crossed, and reach the distance up to which others were then hurried.
@@ -145,6 +147,7 @@ func (p *probes) collectSwept(seen *wire.Observation) {
 			return read.end(func(one *probe, answer *chain.Answer) {
 				if r == &p.sweep.inLens && read.inTurn && !answer.Rationed {
 					p.sweep.rations.note(one, !unanswered(answer), p.now)
+					p.sweep.third = answer.Third
 				}
 				if unanswered(answer) {
 					p.missed(r, one, answer)
@@ -279,8 +282,7 @@ func (p *probes) startSweep(source Source, seen *wire.Observation) {
 			byTurn = byTurn.inFullParts(r.partSize)
 		}
 		if r == &p.sweep.inLens {
-			p.sweep.rations.count(r.parts)
-			p.sweep.rations.share(&byTurn, p.now)
+			p.sweep.ration(&byTurn, p.now)
 		}
 		for turn, list := range byTurn {
 			for some := range slices.Chunk(list, r.partSize) {

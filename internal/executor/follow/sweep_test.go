@@ -109,7 +109,7 @@ func (r *bookRig) Read(_ context.Context, _ order.BlockRef, queries []chain.Quer
 			r.reread++
 		}
 		p.readAt = r.head
-		answers[i] = chain.Answer{Status: chain.Answered, Agreed: q.Turn == 0, Data: uint256.NewInt(r.price - p.loss).PaddedBytes(32)}
+		answers[i] = chain.Answer{Status: chain.Answered, Agreed: q.Turn == 0, Third: q.Turn != 0, Data: uint256.NewInt(r.price - p.loss).PaddedBytes(32)}
 		r.spoil(endpoint, q, &answers[i])
 	}
 	return answers
@@ -221,6 +221,23 @@ func TestAWrongEndpointDelaysATriggerByOneTurnAndFiresNone(t *testing.T) {
 			r.allFireWithin(20 * time.Second)
 		})
 	}
+}
+
+func TestASlowSpellOfTheOthersLeavesNoTriggerToAWrongEndpoint(t *testing.T) {
+	r, down := newBookRig(t, 1, 5000), false
+	asked := map[[2]int]int{} // By pass and endpoint.
+	r.spoil = func(endpoint int, _ *chain.Query, a *chain.Answer) {
+		if endpoint == 0 {
+			a.Data[0] = 1
+		} else if asked[[2]int{r.passed, endpoint}]++; down && endpoint > 0 && asked[[2]int{r.passed, endpoint}] > 20 {
+			*a = chain.Answer{}
+		}
+	}
+	for _, down = range []bool{false, true, false} {
+		r.run(8 * time.Second)
+	}
+	r.drift(30)
+	r.allFireWithin(7 * time.Second) // It may have two turns of 2 s in a row.
 }
 
 func TestOneEndpointThatCannotRunTheLensTakesNoTriggerOutOfIt(t *testing.T) {

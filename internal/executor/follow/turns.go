@@ -50,6 +50,30 @@ func (all *rations) note(one *probe, answered bool, now time.Duration) {
 	}
 }
 
+// ration holds the reads that a pass is about to start in the lens to their turns' rations.
+func (s *sweep) ration(lists *turnLists, now time.Duration) {
+	if s.third {
+		s.rations.freeTwo(now)
+	}
+	s.rations.count(s.inLens.parts)
+	s.rations.share(lists, now)
+}
+
+// freeTwo sees that two turns in a row are free, which are two endpoints'. One that read the book alone could hide a move.
+// It is for three endpoints or more: should that swamp one, two are left for the near calls.
+func (all *rations) freeTwo(now time.Duration) {
+	var next *ration
+	for i := range all {
+		if all[i].most(now) != math.MaxInt {
+			continue
+		}
+		if next = &all[(i+1)%turns]; next.most(now) == math.MaxInt {
+			return
+		}
+	}
+	next.since = 0 // One turn is always free.
+}
+
 // count begins a pass.
 func (all *rations) count(running []part) {
 	for i := range all {
