@@ -64,3 +64,8 @@ The search now starts with three calls, and goes on only as far as it finds trou
 | A line of ignored calls on 12 s blocks outlasts the 60 s | **No fix is possible** that [spares sound calls](slot-decision.md#with-12-s-blocks), since a block reveals one call and there are five. | `TestOpenBug33ALineOfIgnoredCallsOnSlowBlocksIsClearedInTime` |
 | The one-block trial loses the first sound call behind a long line, if a builder passes it over just then | **No fix is possible** that also clears 128 in time. That call looks like an ignored one, and the 35 s after the first no-op hold 140 blocks, not 256. | `TestOpenBug33ASoundCallInALongLineOutlastsOneBlockThatPassesItOver` |
 | A line of calls whose checks each run out of time | **Tried and failed.** A lane makes one check at a time, and 60 s clear 8 of 400. Giving a call up for one such check, in place of three, cleared only 22. Checks side by side were **not tried**: they would slow the endpoint by which the lane tells an outage. | `TestOpenBug33ALineOfCallsWhoseChecksAllTimeOutIsClearedTogether` |
+
+## Pools that lose a no-op
+
+A second reader, a model, played `TestGapsFillAmidFaults` with 12 s blocks, which that test does not draw. Thirteen of 60 seeds left a gap of 60 s, and the same 13 did without the fix of bug 190.
+None of 100 failed without faults, nor with every fault but the emptied pools. In the two that were traced, the pools were emptied within 1.3 s before a block. A line has no block to spare at that pace. A resend just before each block would narrow that, and was not built.

@@ -20,7 +20,7 @@ An independent reader, a model, who wrote none of these changes, asked whether e
 
 Benchmarks were not given the tighter limit, because many overload their chain or its quotas on purpose, and their record does not say when. The audit would blame sound checks.
 
-The fixes 542052d8, 4e273c93, a0bf3444 and d2d856f0 were read too, and no mistake was found.
+The fixes 542052d8, 4e273c93, a0bf3444 and d2d856f0 were read too, and no mistake was found. The fix of bug 190 changes nothing with 12 s blocks, where both of its limits are cut to 25 s. Checking that showed [another case of bug 33](bug-33-no-trial-of-its-own.md#pools-that-lose-a-no-op).
 
 ## Fresh soaks
 
@@ -30,3 +30,4 @@ Each ran once, for 5 minutes at 300 orders a second, on three cores of a busy ma
 |---|---|---|---|---|
 | Plain | 60418162 | 79,068 | 115 | No rule broken, by the old judge or the narrower one. Seven orders needed its excuse. |
 | Guarded | 2096470670 | 81,356 | 109 | No rule broken |
+| Guarded, with the fixes of bugs 193 and 197 | 3602815376 | 81,094 | 105 | No rule broken |
