@@ -23,3 +23,16 @@ So a slow endpoint is overrun by at most twice, once in a minute or two. A view 
 
 **The cost.** One lost request can ration a turn. Its endpoint still has one or two others, so a wrong endpoint may hide a far trigger for one more round of 6 s.
 Direct calls are not rationed, since what stops those is a quota, which the budget already shares out.
+
+## An independent test
+
+An independent tester, a model, had two endpoints of three hang on large reads for 12 s. That rationed all their turns, so the third read nearly the whole book alone. It was wrong, and hid a move from a far trigger among 6,000.
+
+| Build | That stop was sent after |
+|---|---|
+| Without rations | 0.6 and 3.5 s |
+| With them | 44, 81 and 87 s |
+| **With two turns in a row always free, where three or more endpoints share them** (2e9b9c9e) | 1.3, 1.5, 1.6 and 4.0 s |
+
+Those two turns are two endpoints'. If one of them is swamped, two are still left for the near calls: with two of three at 5M gas a second, 20 near stops were each sent within 0.3 s, as before.
+Two endpoints keep the old rule, since a wrong one stops every trigger there anyway. Letting quick answers grow a ration was not built, since the sweep sees a read's end only at its next pass.

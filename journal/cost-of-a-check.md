@@ -36,8 +36,13 @@ All together, three runs each in turn. Both sides have the same load generator a
 ## Heights
 
 A check must reach [the block that the endpoints serve as it begins](bug-27-stale-head.md). Asking for that took a request to each endpoint, whose reply held every transaction's hash.
-A busy executor now puts `eth_blockNumber` first in the check's own requests, and the same ballot counts those *heights*. So the promise is the same. If they do not settle it, or a header has yet to be pushed, the heads are asked for afterwards.
+A busy executor now puts that question first in the check's own requests, and the same ballot counts the heads' numbers, their *heights*. If they do not settle it, the heads are asked for afterwards.
 That costs a round trip, so heights are used only where all endpoints push heads and a round trip is under an eighth of `max_check_age`. Heads are still asked for once a second, which times the endpoints.
+They are not used with four endpoints, or with several and a `min_endpoints` of 1, since those that a check does not wait for could then make a quorum.
+
+### First built with `eth_blockNumber`
+
+The figures above and below are of that build (7387fb57), which also saved the hashes.
 
 I first trusted a height until one was below a block that its endpoint had pushed. Then I tried it on real processes under load, with about 75 orders in each row, each submitted just after its precondition had turned false.
 
@@ -52,8 +57,25 @@ With both caching throughout, for 250 s side by side, 2 of 4,495 orders were sig
 
 | Option | Verdict |
 |---|---|
-| The whole head inside the check's request | Not built. It keeps the hashes, which were 12 KB an order. |
+| `eth_blockNumber`, with that trial | Removed, for the reason below |
+| **The whole head inside the check's request** (61e7bfc1) | Kept. It saves the requests, but keeps the hashes, which were 12 KB an order. Its gain by itself has not been timed. |
 | Ask for the next block by number, which is mostly null | Not built. Some gateways retry an empty result, and hold the whole batch meanwhile. |
+
+### An independent test
+
+An independent tester, a model, found that one gateway is enough. A gateway may answer `eth_blockNumber` from the feed that its subscriptions use. While that is prompt it passes any trial, and when it is late its heights still match its pushes.
+But a late feed is the very case that the question is asked for. In these runs pushes turned late after 3 s, and each order was submitted just after its precondition had turned false.
+
+| Orders that traded wrongly | f3cbf1b6 | With `eth_blockNumber` | With the head |
+|---|---|---|---|
+| Three endpoints: one such gateway, one honest node 150 ms behind, and a sound one | 0 of 40 | 2 of 39 | 0 of 76 |
+| The first two of those | 0 of 14 | 6 of 14 | 0 of 28 |
+| Two such gateways, whose feeds are late or stop | 0 of 52 | 5 of 53 | 0 of 51 |
+
+In the first row two endpoints served the block, and only one gave a wrong number. That is inside the fault model. With the ballot's own question, the trial and the changelog's warning against caches could go.
+
+It also tried a lying endpoint beside one that hangs, a load balancer among three endpoints, and a reorg to a longer chain, and no order was signed wrongly. With a balancer's lagging node and the only other endpoint both behind, a third were in either build, which is a [stated limit](../docs/guarantees.md#what-no-sender-can-do).
+Paused signers and leaders, a throttling KMS, a burst on two cores, nodes built with `-race` or without cgo, a restore, a rollback and an upgrade from the release kept the five promises. It did not try a reorg of the same height, and only compiled for macOS.
 
 ## What lost
 
