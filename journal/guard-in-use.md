@@ -58,7 +58,7 @@ None of these lost or doubled an order, and the ledger needed no change. The too
 After a recovery, a lost carrier's hash still finds no order. Its members are found by their keys.
 
 C5 with a guard found a closed try whose time was that of its order's inclusion, not of finality. It is mended in d9528062.
-Guarded audits of 100,000 orders take about six minutes, since a lane's journal lists only a carrier's keys, and each order is then read by itself.
+Guarded audits of 100,000 orders take about six minutes, since a lane's journal lists only a carrier's keys, and each order is then read by itself. [The cause proved to be another](interface-figures.md#what-was-fixed).
 
 ## An independent test
 
