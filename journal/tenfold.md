@@ -24,13 +24,13 @@ Cores at 30,000/s, quiet:
 
 So the lab was half of the CPU, and by itself gives a p99 of 40 ms. The stand-in keeps no keys, so in its slow run 64 of the client's hedges ran twice.
 
-**The first run on each new machine, in bold, collapsed.** The likely cause is that the host backs each page of memory when it is first touched, and a store's heap grows to 2 GB. That was not tested.
+**The first run on each new machine, in bold, collapsed.** The likely cause is that the host backs each page of memory when it is first touched, and a store's heap grows to 2 GB. A [later test](tenfold-spikes.md#the-collapse) bore that out.
 
 My first guesses were the machine's total CPU, and then the one disk that five stores share. The first matters only next, and the second was wrong. A counter of the lock's time, now `kestrel_store_busy_seconds_total`, read 0.96 to 1.0 in every such run of group 3,
 also when a sync took 0.3 ms in place of 2.9. Once it is full, refusals and their one-second retries turn a shortfall of a tenth into a p99 of 10 s. That counter should have come first.
 Those readings included the backlog's first moments after the load, so they are a little high. At 20,000/s, in group 4, they were 0.56 to 0.62.
 
-The lock is not all. With two shards it was held half the time, and T10 still had 52 / 226 ms, on 25 of the 32 cores. Those spikes were not traced.
+The lock is not all. With two shards it was held half the time, and T10 still had 52 / 226 ms, on 25 of the 32 cores. One shard's spikes were [traced later](tenfold-spikes.md#the-spikes).
 
 ## What each change gained
 
