@@ -59,7 +59,7 @@ func (s *Spec) NeedsVersion() (version uint8, field string) {
 		return 6, "once"
 	case s.RetryReverts != 0:
 		return 6, "retry_reverts"
-	case s.Guarded:
+	case s.Guarded, s.Updated != nil:
 		return 6, "guarded"
 	case s.Priority != Normal:
 		return 4, "priority"
@@ -80,7 +80,7 @@ func (s *Spec) Plain() *Spec {
 	plain := *s
 	plain.Priority, plain.Rearm, plain.Signer, plain.Append, plain.After = Normal, 0, nil, nil, ""
 	plain.Once, plain.NoRearm, plain.RetryReverts, plain.Postconditions = false, false, 0, nil
-	plain.Guarded = false
+	plain.Guarded, plain.Updated = false, nil
 	plain.Preconditions = slices.Clone(s.Preconditions)
 	for i := range plain.Preconditions {
 		plain.Preconditions[i].Probe.Append, plain.Preconditions[i].Probe.ViewGas = nil, 0
@@ -123,11 +123,11 @@ func (in *Inclusion) Failure() *Failure {
 }
 
 // Equal reports whether two specs say the same. It overlooks NoRearm: before version 6 that was not saved, and an order from then
-// must still equal its own replay. It also overlooks Guarded, which no client writes.
+// must still equal its own replay. It also overlooks Guarded and Updated, which no client writes.
 func (s *Spec) Equal(t *Spec) bool {
-	if s.NoRearm != t.NoRearm || s.Guarded != t.Guarded {
+	if s.NoRearm != t.NoRearm || s.Guarded != t.Guarded || s.Updated != t.Updated {
 		t = new(*t)
-		t.NoRearm, t.Guarded = s.NoRearm, s.Guarded
+		t.NoRearm, t.Guarded, t.Updated = s.NoRearm, s.Guarded, s.Updated
 	}
 	a, _ := s.MarshalMsg(nil) // Encoding to memory cannot fail.
 	b, _ := t.MarshalMsg(nil)

@@ -60,14 +60,37 @@ func (m *Manifest) addUpdates(carrier *contracts.Carrier, spec *Spec) (needs uin
 			needs |= carrier.Need(supply.Update.With(supply.Data))
 		}
 	}
+	if err := spec.LostUpdate(func(feed Feed) bool { return m.Supply(&feed).Update != nil }); err != nil {
+		return 0, err
+	}
 	if len(carrier.Updates) > contracts.MaxUpdates {
 		return 0, fmt.Errorf("a carrier makes at most %d update calls", contracts.MaxUpdates)
 	}
 	return needs, nil
 }
 
+// Equal reports whether two sets are the same. Either may be nil.
+func (f *FeedSet) Equal(g *FeedSet) bool {
+	return f == g || f != nil && g != nil && slices.Equal(f.Has, g.Has)
+}
+
+// LostUpdate returns an error if a feed that had an update call when the order was accepted has none now.
+func (s *Spec) LostUpdate(hasUpdate func(Feed) bool) error {
+	if s.Updated == nil {
+		return nil
+	}
+	place := 0
+	for feed := range s.Feeds() {
+		if place < len(s.Updated.Has) && s.Updated.Has[place] && !hasUpdate(feed) {
+			return fmt.Errorf("it was accepted with an update call of source %q; restore that [[source.update]], or revise the order", feed.Source)
+		}
+		place++
+	}
+	return nil
+}
+
 // NeedsGuard reports whether the order would mean something else as a plain one, which checks no postcondition and makes no update call.
-// Any source counts, since the log does not say which have such a call.
+// Any source counts, since the guard also reads a trigger that appends in its own way.
 func (s *Spec) NeedsGuard() bool { return len(s.Postconditions) > 0 || s.Guarded && s.Fetches() }
 
 // RestsBehindUpdate reports whether the order's trigger sees what its source's update call stores.

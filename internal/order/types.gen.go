@@ -1882,6 +1882,66 @@ func (z Feed) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *FeedSet) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Has)))
+	for za0001 := range z.Has {
+		o = msgp.AppendBool(o, z.Has[za0001])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *FeedSet) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Has")
+			return
+		}
+		if cap(z.Has) >= int(zb0002) {
+			z.Has = (z.Has)[:zb0002]
+		} else {
+			z.Has = make([]bool, zb0002)
+		}
+		for za0001 := range z.Has {
+			z.Has[za0001], bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Has", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *FeedSet) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Has) * (msgp.BoolSize))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Fees) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4
@@ -4863,8 +4923,8 @@ func (z *Slot) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Spec) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 24
-	o = append(o, 0xdc, 0x0, 0x18)
+	// array header, size 25
+	o = append(o, 0xdc, 0x0, 0x19)
 	o = msgp.AppendString(o, z.Key)
 	o = msgp.AppendUint64(o, z.ChainID)
 	// array header, size 3
@@ -4942,6 +5002,16 @@ func (z *Spec) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.Guarded)
+	if z.Updated == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 1
+		o = append(o, 0x91)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Updated.Has)))
+		for za0003 := range z.Updated.Has {
+			o = msgp.AppendBool(o, z.Updated.Has[za0003])
+		}
+	}
 	return
 }
 
@@ -5277,6 +5347,56 @@ func (z *Spec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Updated = nil
+		} else {
+			if z.Updated == nil {
+				z.Updated = new(FeedSet)
+			}
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Updated")
+				return
+			}
+			for zb0009 > 0 {
+				var zb0010 uint32
+				zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Updated", "Has")
+					return
+				}
+				if cap(z.Updated.Has) >= int(zb0010) {
+					z.Updated.Has = (z.Updated.Has)[:zb0010]
+				} else {
+					z.Updated.Has = make([]bool, zb0010)
+				}
+				for za0003 := range z.Updated.Has {
+					z.Updated.Has[za0003], bts, err = msgp.ReadBoolBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Updated", "Has", za0003)
+						return
+					}
+				}
+				if zb0009--; zb0009 == 0 {
+					break
+				}
+				for ; zb0009 > 0; zb0009-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5316,6 +5436,11 @@ func (z *Spec) Msgsize() (s int) {
 		s += z.Postconditions[za0002].Msgsize()
 	}
 	s += msgp.BoolSize
+	if z.Updated == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.ArrayHeaderSize + (len(z.Updated.Has) * (msgp.BoolSize))
+	}
 	return
 }
 

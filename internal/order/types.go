@@ -24,7 +24,7 @@ import (
 //msgp:replace uint256.Int with:packedAmount
 //msgp:vartuple Amends Adoption Spec Condition Order Attempt Inclusion Failure LastCheck Lane Chain Ceilings Change Event Margin
 //msgp:vartuple Debt LaneID Slot BlockRef Fees Call Probe Feed Doom Predecessor Try Name
-//msgp:vartuple Ticket Tickets Manifest Member Seat Record Forgotten Supply Update
+//msgp:vartuple Ticket Tickets Manifest Member Seat Record Forgotten Supply Update FeedSet
 //msgp:replace contracts.Outcome with:uint8
 
 type (
@@ -93,6 +93,14 @@ type Spec struct {
 	Postconditions []Condition
 	// Guarded means that its route was the guard when it was accepted, which decides what its conditions mean. The leader sets it, from version 6.
 	Guarded bool
+	// Updated, unless nil, has those of a Guarded order's feeds that had an update call then. It never runs without one for each.
+	Updated *FeedSet
+}
+
+// FeedSet is some of an order's feeds.
+type FeedSet struct {
+	// Has is in the order of Spec.Feeds.
+	Has []bool
 }
 
 // Feed names bytes that a source serves afresh each time, such as a signed price.

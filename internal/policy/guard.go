@@ -52,16 +52,32 @@ func (a *Allow) Functions() []order.Call {
 // Carries reports whether an order's tries go through the guard.
 func (r *Rules) Carries(spec *order.Spec) bool { return spec.Signer == nil && r.Guards(spec.Call) }
 
+// Updated returns the Spec.Updated of an order that is accepted under these rules.
+func (r *Rules) Updated(spec *order.Spec) *order.FeedSet {
+	var updated []bool
+	for feed := range spec.Feeds() {
+		updated = append(updated, r.hasUpdate(feed))
+	}
+	if !slices.Contains(updated, true) || !r.Carries(spec) {
+		return nil
+	}
+	return &order.FeedSet{Has: updated}
+}
+
+func (r *Rules) hasUpdate(feed order.Feed) bool { return r.Update(feed) != nil }
+
 // Route returns the *Violation that keeps an order from going the way that the rules give it, or nil.
 func (r *Rules) Route(spec *order.Spec) error {
 	carried, checksAfter := r.Carries(spec), len(spec.Postconditions) > 0
-	switch {
+	switch lost := spec.LostUpdate(r.hasUpdate); {
 	case checksAfter && spec.Signer != nil:
 		return &Violation{"postconditions", "only the guard checks them, and an order that names its signer does not go through it"}
 	case checksAfter && !carried:
 		return &Violation{"postconditions", "only the guard checks them, and no allow entry for this function has guarded = true"}
 	case spec.NeedsGuard() && !carried:
 		return &Violation{"append", "it was accepted for the guard, which alone makes a source's update call; set guarded = true again, or revise it"}
+	case lost != nil:
+		return &Violation{"append", lost.Error()}
 	case carried && spec.GasLimit > r.memberGas():
 		return &Violation{"gas_limit", fmt.Sprintf("%d is above the limit of %d for a guarded order", spec.GasLimit, r.memberGas())}
 	case carried && carriedSize(spec) > maxCarriedSize:

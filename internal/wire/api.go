@@ -66,6 +66,19 @@ type Submission struct {
 	ByTeam bool
 	// TeamsTag means that some token with a prefix may use the order's oco set, and does not cover its key.
 	TeamsTag bool
+	// Meaning, unless nil, is the order's by the executor's file. It is refused unless the leader finds the same.
+	Meaning *Meaning
+}
+
+// Meaning is the part of a spec that the configuration decides.
+type Meaning struct {
+	Guarded bool
+	Updated *order.FeedSet
+}
+
+// IsOf reports whether a spec has this meaning.
+func (m *Meaning) IsOf(spec *order.Spec) bool {
+	return m.Guarded == spec.Guarded && m.Updated.Equal(spec.Updated)
 }
 
 // Get reads one order.

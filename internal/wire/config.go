@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
 //msgp:vartuple Configuration Part ChainRules Finality Placement KeyPlace Standing GuardedEntry
@@ -53,6 +55,8 @@ type ChainRules struct {
 	// Guard, unless zero, is where the calls of the Guarded entries go.
 	Guard   common.Address
 	Guarded []GuardedEntry
+	// Updated lists the feeds that have an update call. One without an ID stands for all of its source's.
+	Updated []order.Feed
 }
 
 // GuardedEntry is the functions of an allow entry. Without selectors it stands for all.

@@ -850,8 +850,8 @@ func (z *Bound) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ChainRules) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, z.ID)
 	// array header, size 2
 	o = append(o, 0x92)
@@ -868,6 +868,14 @@ func (z *ChainRules) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Guarded[za0001].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Guarded", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Updated)))
+	for za0002 := range z.Updated {
+		o, err = z.Updated[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Updated", za0002)
 			return
 		}
 	}
@@ -982,6 +990,31 @@ func (z *ChainRules) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Updated")
+			return
+		}
+		if zb0005 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Updated) >= int(zb0005) {
+			z.Updated = (z.Updated)[:zb0005]
+		} else {
+			z.Updated = make([]order.Feed, zb0005)
+		}
+		for za0002 := range z.Updated {
+			bts, err = z.Updated[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Updated", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -999,6 +1032,10 @@ func (z *ChainRules) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + 1 + msgp.BoolSize + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Profile) + (*packedAddress)(&z.Guard).Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Guarded {
 		s += z.Guarded[za0001].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Updated {
+		s += z.Updated[za0002].Msgsize()
 	}
 	return
 }
@@ -5231,6 +5268,83 @@ func (z *Look) Msgsize() (s int) {
 	s += msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0002 := range z.Nonces {
 		s += z.Nonces[za0002].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Meaning) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendBool(o, z.Guarded)
+	if z.Updated == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Updated.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Updated")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Meaning) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Guarded, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Guarded")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Updated = nil
+		} else {
+			if z.Updated == nil {
+				z.Updated = new(order.FeedSet)
+			}
+			bts, err = z.Updated.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Updated")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Meaning) Msgsize() (s int) {
+	s = 1 + msgp.BoolSize
+	if z.Updated == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Updated.Msgsize()
 	}
 	return
 }
@@ -14450,8 +14564,8 @@ func (z *StoreView) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Submission) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	if z.Spec == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -14465,6 +14579,22 @@ func (z *Submission) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Confined)
 	o = msgp.AppendBool(o, z.ByTeam)
 	o = msgp.AppendBool(o, z.TeamsTag)
+	if z.Meaning == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendBool(o, z.Meaning.Guarded)
+		if z.Meaning.Updated == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.Meaning.Updated.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Meaning", "Updated")
+				return
+			}
+		}
+	}
 	return
 }
 
@@ -14528,6 +14658,62 @@ func (z *Submission) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Meaning = nil
+		} else {
+			if z.Meaning == nil {
+				z.Meaning = new(Meaning)
+			}
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Meaning")
+				return
+			}
+			for zb0002 > 0 {
+				z.Meaning.Guarded, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Meaning", "Guarded")
+					return
+				}
+				if zb0002--; zb0002 == 0 {
+					break
+				}
+				if msgp.IsNil(bts) {
+					bts, err = msgp.ReadNilBytes(bts)
+					if err != nil {
+						return
+					}
+					z.Meaning.Updated = nil
+				} else {
+					if z.Meaning.Updated == nil {
+						z.Meaning.Updated = new(order.FeedSet)
+					}
+					bts, err = z.Meaning.Updated.UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Meaning", "Updated")
+						return
+					}
+				}
+				if zb0002--; zb0002 == 0 {
+					break
+				}
+				for ; zb0002 > 0; zb0002-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -14549,6 +14735,16 @@ func (z *Submission) Msgsize() (s int) {
 		s += z.Spec.Msgsize()
 	}
 	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	if z.Meaning == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.BoolSize
+		if z.Meaning.Updated == nil {
+			s += msgp.NilSize
+		} else {
+			s += z.Meaning.Updated.Msgsize()
+		}
+	}
 	return
 }
 

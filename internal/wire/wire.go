@@ -18,7 +18,7 @@ import (
 //msgp:replace common.Address with:packedAddress
 //msgp:replace common.Hash with:packedHash
 //msgp:replace uint256.Int with:packedAmount
-//msgp:vartuple Message Member Leader Stamp Heartbeat Request Submission Get List Slots Events Configure Replace Reply Result Overview StoreView ChainView LaneView Second
+//msgp:vartuple Message Member Leader Stamp Heartbeat Request Submission Meaning Get List Slots Events Configure Replace Reply Result Overview StoreView ChainView LaneView Second
 //msgp:vartuple LaneState Ready Verdict Work Item Sign Unsigned Refusal Reach Journal Signed ChainState Observation Block Receipt OutsideTx Account Reading Unreadable
 
 type (

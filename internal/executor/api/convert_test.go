@@ -26,7 +26,7 @@ func TestEveryFieldOfAnOrderIsSavedAndShown(t *testing.T) {
 		}
 	}
 	for name, ok := range filled {
-		if leadersOwn := name == "order.Spec.Guarded"; ok == leadersOwn {
+		if leadersOwn := name == "order.Spec.Guarded" || name == "order.Spec.Updated"; ok == leadersOwn {
 			t.Errorf("%s is empty: give it in fullOrder, and convert it in specOf and object.spec", name)
 		}
 	}
@@ -57,6 +57,9 @@ func TestEveryLaterFieldWaitsForItsVersion(t *testing.T) {
 		}
 		reflect.ValueOf(&spec).Elem().Field(i).Set(full.Field(i))
 		spec.Once, spec.Guarded = full.Type().Field(i).Name == "Once", full.Type().Field(i).Name == "Guarded"
+		if full.Type().Field(i).Name == "Updated" {
+			spec.Updated = &order.FeedSet{}
+		}
 		if version, _ := spec.NeedsVersion(); version < 4 || !spec.Plain().Equal(&order.Spec{}) {
 			t.Errorf("an older store would drop Spec.%s: name it in NeedsVersion and Plain", full.Type().Field(i).Name)
 		}

@@ -118,6 +118,7 @@ func (s *server) save(x *exchange, shard *storeclient.Shard, entries []*entry) {
 		}
 		submissions[i] = wire.Submission{Spec: spec, Refused: e.refusal != nil, Confined: spec.OCO != "" && !x.mayUse(braced(spec.Key))}
 		submissions[i].ByTeam, submissions[i].TeamsTag = spec.OCO != "" && x.token.Prefix != "", s.hasTeamsTag(spec)
+		submissions[i].Meaning = meaningOf(cluster, spec)
 	}
 	var reply *wire.Reply
 	var unsure bool
@@ -140,6 +141,15 @@ func (s *server) save(x *exchange, shard *storeclient.Shard, entries []*entry) {
 		}
 		s.metrics.submissions.WithLabelValues(strconv.Itoa(e.code())).Inc()
 	}
+}
+
+// meaningOf returns nil for an order that names no source, so that a move refuses none of those.
+func meaningOf(cluster *config.Cluster, spec *order.Spec) *wire.Meaning {
+	chain := cluster.Chain(spec.ChainID)
+	if chain == nil || !spec.Fetches() {
+		return nil
+	}
+	return &wire.Meaning{Guarded: chain.Policy.Carries(spec), Updated: chain.Policy.Updated(spec)}
 }
 
 // forbids returns the rule of a configuration that stands against an order.

@@ -20,9 +20,9 @@ func (w *world) move(guarded bool) {
 }
 
 // fedAt returns an order that starts in three seconds, with a precondition that appends.
-func (w *world) fedAt(c *modelChain, op order.Op, price int64) *order.Spec {
+func (w *world) fedAt(c *modelChain, op order.Op) *order.Spec {
 	spec := w.newOrder(c, 0)
-	spec.Preconditions = []order.Condition{*priceIs(op, price)}
+	spec.Preconditions = []order.Condition{*priceIs(op, lowPrice)}
 	spec.Preconditions[0].Probe.Append = &order.Feed{Source: "prices", ID: "a"}
 	spec.MinBlock = c.head.Number + uint64(3*time.Second/c.BlockTime)
 	return spec
@@ -30,7 +30,7 @@ func (w *world) fedAt(c *modelChain, op order.Op, price int64) *order.Spec {
 
 func TestAnOrderKeepsItsMeaningWhenItsContractMoves(t *testing.T) {
 	throughGuard(t, "to plain", func(w *world, c *modelChain) {
-		stop, checked, trade, other := w.fedStop(c), w.fedAt(c, order.Gt, lowPrice), fed(w.newOrder(c, 0), "prices", "a"), w.newOrder(c, 0)
+		stop, checked, trade, other := w.fedStop(c), w.fedAt(c, order.Gt), fed(w.newOrder(c, 0), "prices", "a"), w.newOrder(c, 0)
 		trade.MinBlock, other.MinBlock = checked.MinBlock, checked.MinBlock
 		w.submit(stop, checked, trade, other)
 		w.run(time.Second)
@@ -52,7 +52,7 @@ func TestAnOrderKeepsItsMeaningWhenItsContractMoves(t *testing.T) {
 	})
 	throughGuard(t, "to the guard", func(w *world, c *modelChain) {
 		w.move(false)
-		stop, untrue, disputed, sound := w.fedStop(c), w.fedAt(c, order.Lte, lowPrice), w.fedAt(c, order.Gt, lowPrice), w.atPrice(c, 0)
+		stop, untrue, disputed, sound := w.fedStop(c), w.fedAt(c, order.Lte), w.fedAt(c, order.Gt), w.atPrice(c, 0)
 		sound.MinBlock = untrue.MinBlock
 		w.submit(stop, untrue, disputed, sound)
 		w.run(time.Second)
@@ -67,6 +67,31 @@ func TestAnOrderKeepsItsMeaningWhenItsContractMoves(t *testing.T) {
 		c.source.mark = ""
 		w.confirms(disputed)
 		c.price = lowPrice
+		w.confirms(stop)
+	})
+}
+
+// Bug 199.
+func TestAGuardedOrderWaitsWhileItsUpdateCallIsDeleted(t *testing.T) {
+	throughGuard(t, "from every file", func(w *world, c *modelChain) {
+		stop, checked, other := w.fedStop(c), w.fedAt(c, order.Gt), w.newOrder(c, 0)
+		other.MinBlock = checked.MinBlock
+		w.submit(stop, checked, other)
+		w.run(time.Second)
+		w.policy.Updates, w.signerPolicy.Updates, c.price = nil, nil, lowPrice
+		w.confirms(other)
+		w.run(20 * time.Second)
+		for _, spec := range []*order.Spec{stop, checked} {
+			require(w.order(spec).State <= order.Queued, "%s is %s without its update call", spec.Key, w.order(spec).State)
+			require(w.policy.Order(w.order(spec).Spec) != nil, "no rule says why %s waits", spec.Key)
+		}
+		c.price = 0
+		w.run(time.Second)
+		w.policy.Updates, w.signerPolicy.Updates = updates, updates
+		w.confirms(checked)
+		w.run(10 * time.Second)
+		require(w.order(stop).State == order.Waiting, "the stop is %s", w.order(stop).State)
+		c.source.mark = lowMark
 		w.confirms(stop)
 	})
 }

@@ -34,7 +34,11 @@ func (c *Cluster) Describe() wire.Configuration {
 	for i := range c.Chains {
 		chain := &c.Chains[i]
 		whole, _ := json.Marshal(chain.Profile) // Plain values always encode.
-		told.Chains = append(told.Chains, wire.ChainRules{ID: chain.ID, Finality: chain.Finality(), Profile: whole, Guard: chain.Policy.Guard, Guarded: guardedEntries(&chain.Policy)})
+		rules := wire.ChainRules{ID: chain.ID, Finality: chain.Finality(), Profile: whole, Guard: chain.Policy.Guard, Guarded: guardedEntries(&chain.Policy)}
+		for _, update := range chain.Policy.Updates {
+			rules.Updated = append(rules.Updated, update.Feed)
+		}
+		told.Chains = append(told.Chains, rules)
 		told.Parts = append(told.Parts,
 			part(wire.PartAllow, chain.ID, permissions(chain.Policy.Allow)),
 			part(wire.PartCeilings, chain.ID, []any{chain.Policy.Ceilings, chain.Policy.MaxGas}),

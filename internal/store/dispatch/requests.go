@@ -74,15 +74,20 @@ func (l *Leader) submit(s *session, r *wire.Request, submissions []ledger.Submis
 func (l *Leader) admit(in []wire.Submission, token string) (out []ledger.Submission, refused []wire.Result) {
 	out = make([]ledger.Submission, len(in))
 	for i, submission := range in {
-		out[i].Spec, out[i].Confined, out[i].ByTeam, out[i].TeamsTag = l.routed(submission.Spec), submission.Confined, submission.ByTeam, submission.TeamsTag
+		spec, disputed := l.routed(&submission)
+		out[i] = ledger.Submission{Spec: spec, Confined: submission.Confined, ByTeam: submission.ByTeam, TeamsTag: submission.TeamsTag}
+		if submission.Refused || disputed || spec == nil || spec.Priority >= order.Priorities || order.IsTopUpKey(spec.Key) {
+			out[i].Refusal = wire.Forbidden
+		}
 	}
 	for i, submission := range in {
 		if i%prefetch.Run == 0 {
 			l.ledger.Fetch(out[i:])
 		}
-		if submission.Refused || submission.Spec == nil || submission.Spec.Priority >= order.Priorities || order.IsTopUpKey(submission.Spec.Key) {
-			out[i].Refusal = wire.Forbidden
-		} else if out[i].Refusal = l.room(submission.Spec, token); out[i].Refusal != 0 && l.ledger.Order(submission.Spec.Key) == nil {
+		if out[i].Refusal != 0 {
+			continue
+		}
+		if out[i].Refusal = l.room(submission.Spec, token); out[i].Refusal != 0 && l.ledger.Order(submission.Spec.Key) == nil {
 			refused = append(refused, wire.Result{Status: out[i].Refusal})
 		}
 	}

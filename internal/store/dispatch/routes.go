@@ -16,17 +16,23 @@ func (l *Leader) routes(chainID uint64) *policy.Rules {
 	return l.cfg.Policy(chainID)
 }
 
-// routed returns a submitted spec as it is to be saved, with its present route. See journal/bug-193-a-move-changes-a-meaning.md.
-func (l *Leader) routed(spec *order.Spec) *order.Spec {
+// routed returns a submitted spec as it is to be saved, with its present meaning. A new leader may not yet know that its file
+// is the odd one, so the executor can dispute that. See journal/bug-199-a-deleted-update-call.md.
+func (l *Leader) routed(submission *wire.Submission) (spec *order.Spec, disputed bool) {
+	spec = submission.Spec
 	if spec == nil {
-		return nil
+		return nil, false
 	}
-	routes := l.routes(spec.ChainID)
-	if guarded := routes != nil && routes.Carries(spec) && l.ledger.Version() >= 6; guarded != spec.Guarded {
+	var meaning wire.Meaning
+	isKept := l.ledger.Version() >= 6
+	if routes := l.routes(spec.ChainID); routes != nil && isKept {
+		meaning = wire.Meaning{Guarded: routes.Carries(spec), Updated: routes.Updated(spec)}
+	}
+	if !meaning.IsOf(spec) {
 		spec = new(*spec)
-		spec.Guarded = guarded
+		spec.Guarded, spec.Updated = meaning.Guarded, meaning.Updated
 	}
-	return spec
+	return spec, isKept && submission.Meaning != nil && !submission.Meaning.IsOf(spec)
 }
 
 // routesInPlaceOf returns the prevailing routes of each chain on which a node's own are odd. They are nil if no guard prevails.
@@ -59,6 +65,9 @@ func rulesOf(told *wire.ChainRules) *policy.Rules {
 	rules := &policy.Rules{Guard: told.Guard}
 	for _, entry := range told.Guarded {
 		rules.Allow = append(rules.Allow, policy.Allow{To: entry.To, Selectors: entry.Selectors, Guarded: true, Batched: entry.Batched})
+	}
+	for _, feed := range told.Updated {
+		rules.Updates = append(rules.Updates, policy.Update{Feed: feed})
 	}
 	return rules
 }
