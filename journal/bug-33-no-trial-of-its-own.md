@@ -68,4 +68,32 @@ The search now starts with three calls, and goes on only as far as it finds trou
 ## Pools that lose a no-op
 
 A second reader, a model, played `TestGapsFillAmidFaults` with 12 s blocks, which that test does not draw. Thirteen of 60 seeds left a gap of 60 s, and the same 13 did without the fix of bug 190.
-None of 100 failed without faults, nor with every fault but the emptied pools. In the two that were traced, the pools were emptied within 1.3 s before a block. A line has no block to spare at that pace. A resend just before each block would narrow that, and was not built.
+None of 100 failed without faults, nor with every fault but the emptied pools.
+
+A line is signed just after a block. Three blocks skip it, the fourth mines the first no-op, and the fifth clears the rest at 60 s. The judge does not count the first, so it lets one lost block pass, and not two.
+The seeds below are of 9b785f8c, with both of the story's paces replaced by 12 s.
+
+| Cause | Evidence |
+|---|---|
+| **A lane looks at the pools only after a block or a takeover.** So a loss at any time in the 12 s costs that block. | In all 13, the pools were emptied between a no-op's block and the next one, which then mined nothing. In seed 36 that was 10 s ahead of it. |
+| **A lost no-op passes for a cheap one.** With one round left, its raise goes to the ceiling: from 0.033 to 100 gwei in seed 22. Once it is mined, `outpriced` takes that for [a market that no call can pay](bug-165-tip-over-the-ceiling.md), and the clock starts again. | In 9 of the 13, the first no-op missed its block. In seed 22 the calls behind it then got bumps at 60 s, and no no-ops. So one loss can cost far more than one block. |
+| **A pending nonce cannot vouch for a no-op.** Late gossip brings the replaced call back into an emptied pool, and the nonce counts that. | Seed 137, once the lane read the pending nonce between blocks |
+
+### Mends that were tried
+
+None is in the tree, since none has had an independent test or a run on real processes. Each row counts the failures of seeds 1 to 600.
+
+| Once the first slot's patience is used up | Failed |
+|---|---|
+| As it is | 142 |
+| Read the pending nonce each second | 9 |
+| Read it four times a second | 5 |
+| That, and send no-ops again each second | 2 |
+| That, and raise no no-op for a block that nodes had lost it for | 1 |
+
+With the last, the guarded story went from 39 failures in 200 to none, and the private one from 36 to 2. It costs such a lane up to four reads a second, and a send a second for each no-op.
+
+**What they leave.** In seed 512 the pools were emptied 0.12 s before one block and 0.23 s before the next. Quicker reads would only narrow that. A block to spare would have to come out of the first call's three.
+Behind relays no pending nonce shows a loss, so the second cause stays there (private seed 102).
+
+**Wrong guesses.** The first two traces suggested that only a loss just before a block mattered. Next I blamed the raise that a call is owed behind a raised no-op. Taking it away at 60 s changed no seed, since the clock had started again.
