@@ -36,3 +36,33 @@ The script for the stops crashed in its first two runs before it judged, by a sl
 
 The scheduler did note only once a second that a lane works, so an order that named it could lose its turn up to a second early. A test showed that, and it now notes it at every tick.
 Seed 81359 was not run again. The advice for a lane that has not started now names the backup too.
+
+## With the guard, sources, a treasury and relays
+
+Another independent tester, a model, recorded plain and guarded orders together while nodes, endpoints, relays and the price source failed.
+**No order was lost, ran twice or was answered untruly,** among 153,290 under 1,463 faults. The longest gap was 32 s. Five of the ten records failed the checker as it first stood, and pass the one described below.
+
+| Seeds | Commit | Cluster | Orders | First verdict |
+|---|---|---|---|---|
+| 7101, 7102 | 2bd85ce9 | No source or treasury. The second had no guard. | 8,473 | Passed, and all 87 planted violations were caught |
+| 7103, 7104 | 2bd85ce9 | Two shards; relays | 17,590 | **Failed:** aged prices |
+| 7106 | 891813b5 | Two shards and relays | 37,997 | **Failed:** an aged price, an expired stop |
+| 7107 | 891813b5 | `base` | 12,553 | **Failed:** an aged price, a replaced revision |
+| 7109, 7110 | 891813b5 | Keys emptied until the cap was reached; relays with no guard | 19,511 | Passed |
+| 7111 | ab2e0f8d | Five stores | 37,110 | Passed |
+| 7113 | ab2e0f8d | `base`, two shards and relays | 20,056 | **Failed:** aged prices |
+
+**Aged prices.** The checker took a call for sound after its signed price had grown too old. It now compares the time in those bytes with the block's.
+My first mend let such a call wait only behind another nonce. In 7113 one held its lane for 12.6 s behind an earlier call of its tag, [which is deliberate](bug-43-held-by-another-order.md) but had dropped out of the manual.
+Another was a stop, whose 5 s of grace had begun again at a failover. The checker now asks the record for one of those three causes.
+
+**A replaced revision ran,** by a try that the answer had shown as open. The manual allows that, and three older rules did not. They now do, only if that try was signed before the revision and succeeded on chain.
+
+**An expired stop rested** while its last try was open. Past its deadline the checker no longer asks it to fire, but to end within 8 s without faults once that try has closed.
+The rule for exclusive orders also overlooked a lane that was stuck behind carriers, and now reads those too.
+
+**Restores.** Every store of a shard was destroyed under load, with the backup over 5 s behind. Each run forgot 157 to 428 orders, of which about half had traded. None ran twice, and the treasury's cap was not renewed.
+Seeds 7105 and 7108 passed. Seed 7112 reported two lost orders, and its record was not kept. A repeat showed the same: the client sent a prefix's old position for ever, got 504 each time,
+and submitted its last orders after the recorder had begun to read. The client now takes a new position, as the manual now says, and one that never gets a verdict fails the run. The seed then passed twice, once with that case.
+
+Not recorded: webhooks, an update call's fee, lying endpoints, wrong clocks and upgrades.
