@@ -22,6 +22,8 @@ type BookChanges struct {
 	Gone    []common.Hash
 	// More means that further changes did not fit.
 	More bool
+	// Shortlist is the last BookReport's, in the first message of a series. Its calls are listed first.
+	Shortlist []common.Hash
 }
 
 // Watch is a trigger call on which orders rest.
@@ -60,4 +62,6 @@ type BookReport struct {
 	Unlisted int
 	// Inherited means that the oldest call has had no answer since this follower began, and so may be older.
 	Inherited bool
+	// Shortlist, unless empty, has the digests of the calls that the next follower should read first, in that order.
+	Shortlist []common.Hash
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/holiman/uint256"
 	"github.com/tidwall/btree"
 
+	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/executor/check"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -23,6 +24,8 @@ const (
 	sharedFrom = 8
 	// At most maxShared shared calls are near, maxNearest others that have yet to cross, and as many that have.
 	maxShared, maxNearest = 750, 250
+	// maxAfterMove takes the place of maxNearest while many cross.
+	maxAfterMove = 2000
 	// fewDirect is how many of those may need direct calls while their sweep is behind.
 	fewDirect = 2
 	// farthest is the distance of a call whose value says nothing of how soon it will fire.
@@ -59,6 +62,24 @@ type book struct {
 	unranked bool
 	// The first pass was at began, and the last at now.
 	began, now time.Duration
+	// shortlisted are the digests in the leader's shortlist. This follower's own is next due at shortlistAt.
+	shortlisted map[common.Hash]bool
+	shortlistAt time.Duration
+	// lastNear is what the near calls showed in the last pass.
+	lastNear nearPass
+}
+
+// nearPass counts the near calls that a pass read, and those of them that had just crossed.
+type nearPass struct {
+	began         time.Duration
+	read, crossed int
+}
+
+// places returns how many of the nearest calls the next pass reads. After a move it takes all that the crossings hurry, since the
+// checks will soon leave the sweep little of the quotas. But at the last pass's pace it must end well within its time.
+func (last *nearPass) places(now time.Duration) int {
+	inTime := time.Duration(last.read) * (ProbesTimeout / 2) / max(now-last.began, time.Millisecond)
+	return max(min(last.crossed*readsPerCrossing, int(inTime), maxAfterMove), maxNearest)
 }
 
 func newProbes(viewGas uint32) probes {
@@ -77,6 +98,7 @@ func (p *probes) change(changes *wire.BookChanges) {
 	if changes.Number == 0 {
 		p.since, p.expected, p.lost, p.listing, p.unranked = changes.Since, 0, false, true, false
 		p.series++
+		p.takeShortlist(changes.Shortlist)
 	}
 	p.lost = p.lost || changes.Since != p.since || changes.Number != p.expected
 	p.expected++
@@ -93,6 +115,7 @@ func (p *probes) change(changes *wire.BookChanges) {
 		if !p.lost {
 			p.removeUnlisted()
 		}
+		p.shortlisted = nil
 	}
 }
 
@@ -118,6 +141,7 @@ func (p *probes) watch(w *wire.Watch) {
 		if p.listing && p.series == 1 { // It has waited since before this follower began.
 			one.answeredAt = 0
 		}
+		one.presumedNear = p.shortlisted[digest]
 		p.byDigest[name], p.unread = one, true
 		p.oldest.Set(one)
 		p.nearest.Set(one)
@@ -148,6 +172,9 @@ func (one *probe) gone() bool { return one.removed }
 // rank follows a change of a probe's value or bounds.
 func (p *probes) rank(one *probe) {
 	distance := farthest
+	if one.presumedNear {
+		distance = 0
+	}
 	one.holds = false
 	for i := 0; one.valued && i < len(one.bounds); i++ {
 		b := &one.bounds[i]
@@ -188,31 +215,47 @@ func (p *probes) heardOf(one *probe, at time.Duration) {
 	p.oldest.Set(one)
 }
 
+// takeAnswer notes a probe's value, or its lack of one.
+func (p *probes) takeAnswer(one *probe, answer *chain.Answer) {
+	value, lack := one.valueOf(answer)
+	if one.lack = lack; lack == nil {
+		p.setValue(one, &value)
+	} else {
+		one.presumedNear = false
+		p.rank(one)
+	}
+}
+
 // setValue takes a probe's new value, and hurries the sweep if that has crossed a bound.
 func (p *probes) setValue(one *probe, value *uint256.Int) {
-	before, rested, reads := one.value, one.valued && !one.holds, readsPerCrossing
+	before, rested, reads := one.value, (one.valued || one.presumedNear) && !one.holds, readsPerCrossing
 	if one.distance == farthest {
 		reads = readsPerFlag
 	}
-	one.value, one.valued = *value, true
+	one.value, one.valued, one.presumedNear = *value, true, false
 	p.rank(one)
 	if !rested || !one.holds {
 		return
 	}
 	alarm := &p.sweep.alarm
 	alarm.reads += reads
-	alarm.near = alarm.near || one.near
+	if one.near {
+		alarm.near = true
+		p.lastNear.crossed++
+	}
 	if one.orders >= sharedFrom {
 		alarm.move = max(alarm.move, gap(&before, value, one.bounds[0].Signed))
 	}
 }
 
-// chooseNear moves probes between the near ones and the sweep. One that is being read in the background moves afterwards.
-func (p *probes) chooseNear() {
+// chooseNear moves probes between the near ones and the sweep. One that is set aside, or that the sweep is reading at this block, moves afterwards.
+func (p *probes) chooseNear(at order.BlockRef) {
 	chosen := map[*probe]bool{}
 	choose := func(one *probe) {
 		chosen[one] = true
-		if one.in != nil {
+		overtaken := one.sweptAt != (order.BlockRef{}) && one.sweptAt != at
+		if one.in != nil || overtaken {
+			one.sweptAt = order.BlockRef{}
 			one.leaveSweep()
 			p.valueless.Delete(one)
 			one.near, p.prompt = true, append(p.prompt, one)
@@ -226,7 +269,7 @@ func (p *probes) chooseNear() {
 	if p.sweep.outOfLens.behind(p.now) {
 		mostDirect = fewDirect
 	}
-	chooseNearest := func(from, below float64) {
+	chooseNearest := func(from, below float64, places int) {
 		others := 0
 		p.nearest.Ascend(&probe{distance: from}, func(one *probe) bool {
 			if chosen[one] || one.distance >= below {
@@ -239,18 +282,22 @@ func (p *probes) chooseNear() {
 			if p.unranked || !one.direct || direct <= mostDirect {
 				choose(one)
 			}
-			return p.unranked || others < maxNearest
+			return p.unranked || others < places
 		})
 	}
 	// Stops on closed positions hold for ever, and must not take the places of those that are about to.
-	chooseNearest(0, math.Inf(1))
-	chooseNearest(crossed, 0)
+	chooseNearest(0, math.Inf(1), p.lastNear.places(p.now))
+	chooseNearest(crossed, 0, maxNearest)
 	p.prompt = slices.DeleteFunc(p.prompt, func(one *probe) bool {
 		if one.near = chosen[one]; !one.near && !one.gone() {
 			p.sweep.await(one, p.now)
+			if one.trouble != "" { // It has lost its place unread.
+				p.sweep.hurry(one)
+			}
 		}
 		return !one.near
 	})
+	p.lastNear = nearPass{began: p.now}
 }
 
 // reportBook adds what the sweep could not read, and how old its readings are.
@@ -261,7 +308,7 @@ func (p *probes) reportBook(seen *wire.Observation) {
 		listed++
 		return listed < maxListed
 	})
-	seen.Book = wire.BookReport{Lost: p.lost, Unlisted: p.valueless.Len() - listed}
+	seen.Book = wire.BookReport{Lost: p.lost, Unlisted: p.valueless.Len() - listed, Shortlist: p.shortlist()}
 	if one, found := p.oldest.Min(); found {
 		seen.Book.Oldest, seen.Book.Inherited = p.now-max(one.answeredAt, p.began), one.answeredAt == 0 || p.listing
 	}

@@ -78,6 +78,8 @@ type probe struct {
 	value         uint256.Int
 	distance      float64
 	valued, holds bool
+	// presumedNear means that it was on the shortlist, and has had no answer yet.
+	presumedNear bool
 	// lack, unless nil, is why its last answer had no value. That answer was last known to be current at answeredAt.
 	lack       *wire.Unreadable
 	answeredAt time.Duration
@@ -88,6 +90,8 @@ type probe struct {
 	in      *round
 	sweepAt time.Duration
 	turn    int
+	// sweptAt, unless zero, is the block of the sweep's read whose answer it waits for.
+	sweptAt order.BlockRef
 	// misses counts the sweep's reads of it that have gone unanswered in a row.
 	misses int
 	// doubted means that only one endpoint has found it to lack a value.
@@ -139,7 +143,7 @@ func (p *probes) read(ctx context.Context, source Source, seen *wire.Observation
 		})
 	}
 	p.prompt, p.unread = append(answered, p.prompt...), false
-	p.chooseNear()
+	p.chooseNear(seen.At)
 	if len(p.prompt) > 0 {
 		p.readPrompt(ctx, source, seen)
 	}
@@ -192,12 +196,9 @@ func (p *probes) readPrompt(ctx context.Context, source Source, seen *wire.Obser
 
 func (p *probes) takeNear(one *probe, answer *chain.Answer, seen *wire.Observation) {
 	one.answered(len(p.byDigest))
+	p.lastNear.read++
 	p.heardOf(one, p.now)
-	value, lack := one.valueOf(answer)
-	one.lack = lack
-	if lack == nil {
-		p.setValue(one, &value)
-	}
+	p.takeAnswer(one, answer)
 	one.report(seen)
 	one.keep(answer, seen.At, false, p.now)
 	p.prompt = append(p.prompt, one)

@@ -145,6 +145,10 @@ func (p *probes) collectSwept(seen *wire.Observation) {
 		take := func(one *probe, answer *chain.Answer, read *part) { p.takeSwept(one, answer, read, seen) }
 		r.parts = slices.DeleteFunc(r.parts, func(read part) bool {
 			return read.end(func(one *probe, answer *chain.Answer) {
+				if one.sweptAt != read.at { // It has become near meanwhile.
+					return
+				}
+				one.sweptAt = order.BlockRef{}
 				if r == &p.sweep.inLens && read.inTurn && !answer.Rationed {
 					p.sweep.rations.note(one, !unanswered(answer), p.now)
 					p.sweep.third = answer.Third
@@ -190,12 +194,12 @@ func (p *probes) takeSwept(one *probe, answer *chain.Answer, read *part, seen *w
 	}
 	one.turn++
 	p.heardOf(one, read.began)
-	value, lack := one.valueOf(answer)
-	if one.lack = lack; lack != nil {
+	p.takeAnswer(one, answer)
+	lack := one.lack
+	if lack != nil {
 		p.valueless.Set(one)
 	} else {
 		p.valueless.Delete(one)
-		p.setValue(one, &value)
 	}
 	mayNeedDirect := one.viewGas == 0 && !one.direct && doubtful(answer)
 	one.doubted = read.inTurn && lack != nil && (!knownToLack || mayNeedDirect)
@@ -271,7 +275,7 @@ func (p *probes) startSweep(source Source, seen *wire.Observation) {
 				one.leaveSweep()
 				room--
 				if turn, needed := p.nextRead(one, seen); needed {
-					byTurn[turn] = append(byTurn[turn], one)
+					one.sweptAt, byTurn[turn] = seen.At, append(byTurn[turn], one)
 				}
 			}
 		}

@@ -3,6 +3,8 @@ package dispatch
 import (
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -24,6 +26,8 @@ type book struct {
 	// oldestAt is when its oldest reading was made, and unlisted how many unreadable calls it has not named.
 	oldestAt time.Duration
 	unlisted int
+	// shortlist is the last that any follower has reported.
+	shortlist []common.Hash
 }
 
 // forget has the follower told everything again.
@@ -34,6 +38,9 @@ func (b *book) hear(report *wire.BookReport, now time.Duration) {
 		b.oldestAt = now - report.Oldest
 	}
 	b.unlisted = report.Unlisted
+	if len(report.Shortlist) > 0 {
+		b.shortlist = report.Shortlist
+	}
 	if report.Lost {
 		b.forget()
 	}
@@ -61,7 +68,8 @@ func (l *Leader) tellBook(c *chainState, m *wire.ChainState) {
 	m.Book = &wire.BookChanges{}
 	if b.told == 0 || !l.ledger.TakeBookChanges(id, m.Book, maxBookChanges, maxBookBytes) {
 		b.since, b.told = l.now.Wall, 0
-		l.ledger.RetellBook(id)
+		m.Book.Shortlist = b.shortlist
+		l.ledger.RetellBook(id, b.shortlist...)
 		l.ledger.TakeBookChanges(id, m.Book, maxBookChanges, maxBookBytes)
 	}
 	m.Book.Since, m.Book.Number = b.since, b.told

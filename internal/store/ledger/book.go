@@ -31,10 +31,15 @@ func (t *triggers) changed(w *watch) {
 	}
 }
 
-// RetellBook makes changes of all of a chain's trigger calls, those with the most orders first.
-func (l *Ledger) RetellBook(chainID uint64) {
+// RetellBook makes changes of all of a chain's trigger calls: those with these digests, and then those with the most orders first.
+func (l *Ledger) RetellBook(chainID uint64, first ...common.Hash) {
 	t := &l.chains[chainID].triggers
 	t.untold = untold{series: t.untold.series + 1, open: true}
+	for _, digest := range first {
+		if w := t.watches[digest]; w != nil {
+			t.changed(w)
+		}
+	}
 	for _, w := range t.resting(func(*watch) bool { return true }) {
 		t.changed(w)
 	}
