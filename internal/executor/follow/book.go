@@ -24,8 +24,8 @@ const (
 	sharedFrom = 8
 	// At most maxShared shared calls are near, maxNearest others that have yet to cross, and as many that have.
 	maxShared, maxNearest = 750, 250
-	// maxAfterMove takes the place of maxNearest while many cross.
-	maxAfterMove = 2000
+	// maxAfterMove takes the place of maxNearest while one near call in moveShare crosses.
+	maxAfterMove, moveShare = 1000, 4
 	// fewDirect is how many of those may need direct calls while their sweep is behind.
 	fewDirect = 2
 	// farthest is the distance of a call whose value says nothing of how soon it will fire.
@@ -75,11 +75,14 @@ type nearPass struct {
 	read, crossed int
 }
 
-// places returns how many of the nearest calls the next pass reads. After a move it takes all that the crossings hurry, since the
-// checks will soon leave the sweep little of the quotas. But at the last pass's pace it must end well within its time.
+// places returns how many of the nearest calls the next pass reads. After a move it takes more, since the checks will soon leave
+// the sweep little of the quotas. But at the last pass's pace it must end well within its time.
 func (last *nearPass) places(now time.Duration) int {
+	if last.crossed*moveShare < last.read {
+		return maxNearest
+	}
 	inTime := time.Duration(last.read) * (ProbesTimeout / 2) / max(now-last.began, time.Millisecond)
-	return max(min(last.crossed*readsPerCrossing, int(inTime), maxAfterMove), maxNearest)
+	return max(min(int(inTime), maxAfterMove), maxNearest)
 }
 
 func newProbes(viewGas uint32) probes {

@@ -1,6 +1,7 @@
 package follow_test
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -66,7 +67,7 @@ func TestAMoveFiresALargeBookInThreePassesWhileTheSweepHasNoBudget(t *testing.T)
 }
 
 func TestAFollowerThatTakesOverDuringAMoveReadsTheNearestFirst(t *testing.T) {
-	r := newMoveRig(t, 60_000)
+	r := newMoveRig(t, 80_000)
 	r.move()
 	r.run(passTime)
 	r.replaceFollower()
@@ -75,12 +76,15 @@ func TestAFollowerThatTakesOverDuringAMoveReadsTheNearestFirst(t *testing.T) {
 
 func TestTriggersThatLoseTheirNearPlacesUnreadAreHurried(t *testing.T) {
 	r := newMoveRig(t, 60_000)
-	r.price = 850_000
+	nearest := slices.SortedFunc(slices.Values(r.positions), func(a, b *position) int { return cmp.Compare(b.level, a.level) })
+	for _, p := range slices.Concat(nearest[:250], nearest[500:600]) {
+		p.loss = r.price
+	}
 	r.run(passTime)
 	r.mayRead = func() bool { return false }
 	r.run(passTime)
 	r.mayRead = nil
-	r.allFireWithin(2 * passTime)
+	r.allFireWithin(3 * passTime) // One endpoint reads them, and then two.
 }
 
 func TestShortlistedCallsThatRevertKeepNoNearPlace(t *testing.T) {

@@ -3,6 +3,7 @@ package dst
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -41,6 +42,36 @@ func TestTheSweepFindsAStopBesideAWrongEndpointAndAfterAnElection(t *testing.T) 
 			}, threeKeys, func(w *world) { w.addChain(publicPool, blockTime, 3, false) })
 		})
 	}
+}
+
+func TestANewFollowerIsToldOfTheNearestTriggerFirst(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		c.price = 100
+		w.run(2 * blockTime)
+		var stops []*order.Spec
+		for i := range 300 {
+			stop := w.newOrder(c, 0)
+			stop.Trigger = priceIs(order.Lte, 50)
+			stop.Trigger.Probe.Data = binary.BigEndian.AppendUint16(stop.Trigger.Probe.Data, uint16(i))
+			stops = append(stops, stop)
+		}
+		stops[299].Trigger = priceIs(order.Lte, 99)
+		w.submit(stops...)
+		w.run(8 * time.Second)
+		w.restartExecutors()
+		for range 5000 {
+			w.run(time.Millisecond)
+			for _, e := range w.executors {
+				if f := e.running.followers[c.index]; f != nil && f.told.Book != nil && f.told.Book.Number == 0 {
+					book, nearest := f.told.Book, stops[299].Trigger.Probe.Digest()
+					require(slices.Index(book.Shortlist, nearest) == 0 && book.Watches[0].Probe.Digest() == nearest, "another comes first")
+					require(len(book.Watches) == len(stops), "%d calls are listed", len(book.Watches))
+					return
+				}
+			}
+		}
+		require(false, "no follower has begun")
+	}, threeKeys, func(w *world) { w.addChain(publicPool, blockTime, 3, false) })
 }
 
 func TestTheAgeOfAnUnreadTriggerOutlastsItsFollower(t *testing.T) {
