@@ -74,7 +74,7 @@ These runs had 24 executors and 20,000 resting stops, on seven cores of a machin
 On a quieter machine it was 464 ms without, and 491 and 508 with. So the longest waits are halved, but **0.5 s is still missed** in most runs. Traces show two causes.
 A block that comes during the check brings a second one, for 130 to 190 ms. And a follower makes one pass at a time, and reports readings only with that pass's blocks, so a slow pass made a stop due after 470 to 600 ms in place of 150.
 Reading near triggers apart from the blocks would mend the second, and is not built. Where distant endpoints have no quota, the rest of a burst loses up to 400 ms. That cost was not measured.
-In five of the twelve runs, two of them with 32 ahead, crossed positions took 3 to 19 s to fall due. That was not traced.
+In five of the twelve runs, two of them with 32 ahead, crossed positions took 3 to 19 s to fall due. [Bug 198](bug-198-a-move-outlasts-its-follower.md) has the cause of such waits.
 
 ## A stop in 125 ms: not built
 

@@ -2,6 +2,8 @@ package follow_test
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +12,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/executor/follow"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -17,9 +20,9 @@ import (
 // moveRig has a book at rest. After its move the checks take the quotas, so reads in the background get no budget.
 type moveRig struct {
 	*bookRig
-	moved     bool
-	whole     []wire.Watch
-	shortlist []common.Hash
+	moved, refusesBlocks bool
+	whole                []wire.Watch
+	shortlist            []common.Hash
 }
 
 func newMoveRig(t *testing.T, positions int) *moveRig {
@@ -43,6 +46,19 @@ func (r *moveRig) Try(at order.BlockRef, queries []chain.Query) <-chan []chain.A
 	answers := make(chan []chain.Answer, 1)
 	answers <- slices.Repeat([]chain.Answer{{Rationed: true}}, len(queries))
 	return answers
+}
+
+func (r *moveRig) Together(reads ...func(follow.Source)) {
+	for _, read := range reads {
+		read(r)
+	}
+}
+
+func (r *moveRig) BlocksSoFar(ctx context.Context, from uint64, count int, signers map[common.Address]bool) ([]wire.Block, int, error) {
+	if r.refusesBlocks {
+		return nil, 0, errors.New("rate limit")
+	}
+	return r.bookRig.BlocksSoFar(ctx, from, count, signers)
 }
 
 func (r *moveRig) replaceFollower() {
@@ -99,4 +115,19 @@ func TestShortlistedCallsThatRevertKeepNoNearPlace(t *testing.T) {
 	r.run(5 * time.Second)
 	near.loss = 1
 	r.allFireWithin(passTime)
+}
+
+// The checks of a move's first orders have used up the quotas, so blocks are refused for a while. The lens is still answered.
+func TestOpenBug200CrossedTriggersWaitForTheirPassesBlocks(t *testing.T) {
+	knownbug.Expect(t, 200)
+	r := newMoveRig(t, 1000)
+	r.move()
+	r.refusesBlocks = true
+	for range 2 * time.Second / passTime {
+		r.head, r.now = r.head+1, r.now+passTime
+		if seen, _ := r.Observe(t.Context(), chain.Head{BlockRef: ref(r.head)}, r.now); seen != nil && len(seen.Readings) > 0 {
+			return
+		}
+	}
+	t.Error("no trigger has been reported in 2 s")
 }
