@@ -569,8 +569,8 @@ func (z *Block) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *BookChanges) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Since.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Since")
@@ -594,6 +594,14 @@ func (z *BookChanges) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.More)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Shortlist)))
+	for za0003 := range z.Shortlist {
+		o, err = (*packedHash)(&z.Shortlist[za0003]).MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Shortlist", za0003)
+			return
+		}
+	}
 	return
 }
 
@@ -680,6 +688,31 @@ func (z *BookChanges) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Shortlist")
+			return
+		}
+		if zb0004 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Shortlist) >= int(zb0004) {
+			z.Shortlist = (z.Shortlist)[:zb0004]
+		} else {
+			z.Shortlist = make([]common.Hash, zb0004)
+		}
+		for za0003 := range z.Shortlist {
+			bts, err = (*packedHash)(&z.Shortlist[za0003]).UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Shortlist", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -702,19 +735,30 @@ func (z *BookChanges) Msgsize() (s int) {
 	for za0002 := range z.Gone {
 		s += (*packedHash)(&z.Gone[za0002]).Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0003 := range z.Shortlist {
+		s += (*packedHash)(&z.Shortlist[za0003]).Msgsize()
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *BookReport) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendBool(o, z.Lost)
 	o = msgp.AppendDuration(o, z.Oldest)
 	o = msgp.AppendInt(o, z.Unlisted)
 	o = msgp.AppendBool(o, z.Inherited)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Shortlist)))
+	for za0001 := range z.Shortlist {
+		o, err = (*packedHash)(&z.Shortlist[za0001]).MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Shortlist", za0001)
+			return
+		}
+	}
 	return
 }
 
@@ -759,6 +803,31 @@ func (z *BookReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Shortlist")
+			return
+		}
+		if zb0002 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Shortlist) >= int(zb0002) {
+			z.Shortlist = (z.Shortlist)[:zb0002]
+		} else {
+			z.Shortlist = make([]common.Hash, zb0002)
+		}
+		for za0001 := range z.Shortlist {
+			bts, err = (*packedHash)(&z.Shortlist[za0001]).UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Shortlist", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -773,7 +842,10 @@ func (z *BookReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *BookReport) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.DurationSize + msgp.IntSize + msgp.BoolSize
+	s = 1 + msgp.BoolSize + msgp.DurationSize + msgp.IntSize + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0001 := range z.Shortlist {
+		s += (*packedHash)(&z.Shortlist[za0001]).Msgsize()
+	}
 	return
 }
 
