@@ -194,4 +194,5 @@ Each has who found it, its cause, its fix and what that cost. The README lists [
 | [194](bug-194-sound-order-in-a-failing-burst.md) | A sound order waits in a burst that fails |
 | [195, 197](bug-195-carried-out-of-priority.md) | Guarded orders are carried out of priority |
 | [196](bug-196-shorter-chain-on-slow-blocks.md) | A shorter chain is followed late on slow blocks |
+| [198, 200](bug-198-a-move-outlasts-its-follower.md) | Crossed positions waited for a new follower to read the whole book |
 | [199](bug-199-a-deleted-update-call.md) | A stop traded at an old price once its update call was deleted |
