@@ -30,3 +30,18 @@ An order that is submitted, revised or replayed into a history that lacks it, af
 So `verify` now prints no call and names both cases, and `deploy` leaves out every key that the present guard does not list.
 
 `guard call` to an address without code succeeded and did nothing. The command now refuses that, unless it only pays.
+
+## What an independent tester found
+
+An independent tester, a model, tried this mend and those made beside it, on anvil and the simulator. It found [bug 199](bug-199-a-deleted-update-call.md), and nothing else wrong.
+
+| Tried | Result |
+|---|---|
+| A move to plain and back under load, with a stop of each kind | Each fired only on its own price. |
+| Each executor in turn without the update calls | No stop fired, and all 36 trades had the source's price. |
+| Entries that disagree on `batched`, and a burst of three priorities | Every order traded once, and none came behind a lower priority. |
+| Preconditions that turn false under load, behind late gateways or by reorgs, 45 of them to the same height | None of 317 orders was signed. |
+| Members' logs across six reorgs | All 2,833 answers matched their blocks' receipts. |
+| The provider, with retries, reruns, reorgs and a restore | Nothing ran twice. |
+
+It did not try go-ethereum, two shards, or a move during a recovery.

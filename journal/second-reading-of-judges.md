@@ -31,3 +31,8 @@ Each ran once, for 5 minutes at 300 orders a second, on three cores of a busy ma
 | Plain | 60418162 | 79,068 | 115 | No rule broken, by the old judge or the narrower one. Seven orders needed its excuse. |
 | Guarded | 2096470670 | 81,356 | 109 | No rule broken |
 | Guarded, with the fixes of bugs 193 and 197 | 3602815376 | 81,094 | 105 | No rule broken |
+
+## A third reading
+
+An independent tester, a model, read the changes to judges and tests in 03363755, 2acebcf1, edf7bd91, 60256832 and 927b9ecf, and planted no violations. Four are as strict as before, or stricter.
+In 60256832, a guarded T6 takes its count of pending orders from the stores. That shows that they are signed, and not that the pools hold them.
