@@ -122,7 +122,7 @@ func (l *Ledger) judgeTry(o *order.Order, i int, carrier *order.Order) {
 // outcomeInCarrier is outcomeOfTry for a member. The reason for a no-op is its carrier's, unless the member has one of its own.
 func (l *Ledger) outcomeInCarrier(o, carrier *order.Order) (why *order.Failure, owed bool) {
 	member, own := *o, o.Failure
-	if own != nil && (own.Reason == order.Reverted || own.Reason == order.NonceTaken) { // That befell another try.
+	if own != nil && isTheChainsVerdict(own.Reason) { // That befell another try.
 		own = nil
 	}
 	member.Failure = cmp.Or(own, carrier.Failure)
@@ -130,6 +130,11 @@ func (l *Ledger) outcomeInCarrier(o, carrier *order.Order) (why *order.Failure, 
 		member.Failure = companionStopped
 	}
 	return l.outcomeOfTry(&member)
+}
+
+// isTheChainsVerdict reports whether a reason says what a block did with a try. That says more than why the order was being stopped.
+func isTheChainsVerdict(reason order.Reason) bool {
+	return reason == order.Reverted || reason == order.NonceTaken
 }
 
 // derive edits an order whose tries are all listed. old is the order before the change.
@@ -173,7 +178,7 @@ func (l *Ledger) goOnOrFail(old, o *order.Order, shown int) {
 		bar, held = cmp.Or(bar, l.barToTry(o, &o.Tries[shown].Failure)), l.holdAfterTry(old)
 	}
 	verdict := bar
-	if last >= 0 && (bar == nil || o.Tries[last].Failure.Reason == order.Reverted) { // A revert was paid for, and says more.
+	if last >= 0 && (bar == nil || isTheChainsVerdict(o.Tries[last].Failure.Reason)) {
 		verdict = new(o.Tries[last].Failure)
 	}
 	// A lost history may have carried the order again, and with success, whatever became of these tries.
