@@ -52,6 +52,36 @@ With more time for each, none was cut off. The two runs above had been too kind.
 | `r4-plain` | Urgent p99 3.3, 3.6 and **5.6** s. Longest gap 4.5, 4.2 and 5.4 s. |
 | `R2` | p99 11.7, 11.9 and 11.5 s, at 0.31, 0.32 and 0.29 calls an order |
 
+## With a tighter guard and a quicker fork search, at 9b785f8c
+
+Four clusters ran side by side, and `r4-guarded` joined them after 70 s. Every audit was clean. [What changed](filling-blocks-with-carriers.md) has its own page.
+
+| `R2` | p99, s | The ideal's | Fees over the ideal's | Calls an order |
+|---|---|---|---|---|
+| Ethereum | 72, 60, 72 | 108 | 0.43, 0.42, 0.41 | 0.66, 0.61, 0.69 |
+| Base | 11.6, 11.1, 11.2 | 18.8 | 0.55, 0.35, 0.37 | 0.20, 0.19, 0.19 |
+| Arbitrum | 16.6, 16.3, 17.8 | 27.0, 27.0, 35.3 | 0.13, 0.13, 0.18 | 0.20, 0.19, 0.22 |
+
+| `R1`: p99, s; share of the allowed rate | Ethereum | Base | Arbitrum |
+|---|---|---|---|
+| Views | 108, 120, 132; 0.90, 0.90, 0.91 | 68, 71, 68; 0.73, 0.70, 0.73 | 62, 61, 60; 0.77, 0.78, 0.79 |
+| Direct | 108; 0.82, 1.00, 0.90 | 138, 130, 126; 0.67, 0.70, 0.74 | 132, 120, 111; 0.68, 0.80, 0.81 |
+
+| `R4`, on Base | Urgent p99, s | Longest gap, s | The others' p99, s |
+|---|---|---|---|
+| Plain | 1.54, 1.68, 1.50 | 1.5, 1.0, 1.8 | 158, 158, 168 |
+| Guarded | **4.2, 4.5, 4.3** | 0.9, 1.2, 4.5 | 9.7, 10.3, 9.9 |
+
+[The work on reorgs](following-a-reorg.md) had measured 2.1 s for guarded `R4`, with `--seconds 20`. That was taken to be harsher, since its faults come while the cascade is still going. The case as it is defined is twice as slow, in every run. That is not traced.
+
+| In turn with 36cc57e9 | Version 6 | Version 5 |
+|---|---|---|
+| `T1` for 20 s: p99, ms | 21.2, 24.9, 23.0 | 22.0, 22.3, 27.0 |
+| `T10` for 10 s: p50 / p99, ms | 55 / 172, 370 / 4,953, 82 / 1,257 | 145 / 1,440, 87 / 431, 545 / 2,979 |
+| Seconds of CPU that the host withheld | 13, 64, 12 | 10, 6, 5 |
+
+Each version ran its own simulator, and version 6's is cheaper. So these runs show no gain of Kestrel's own in either wait.
+
 ## The yardsticks
 
 The ideal used to take each order's gas from Kestrel's own receipt. That charged it for our mark, and under the guard would have given it our saving.
