@@ -156,9 +156,9 @@ func (r *run) harmEndpoint(f Fault, faults simchain.EndpointFaults, last func())
 	f.Name += fmt.Sprint(", on endpoint ", endpoint)
 	f.Lags, f.Endpoint = faults.MayDelayBlocks(), endpoint
 	r.fault(f, func() {
-		r.check(r.chains[f.ChainID].SetEndpointFaults(r.ctx, endpoint, faults))
+		r.check(r.setEndpoint(f.ChainID, endpoint, faults))
 		last()
-		r.check(r.chains[f.ChainID].SetEndpointFaults(r.ctx, endpoint, simchain.EndpointFaults{}))
+		r.check(r.setEndpoint(f.ChainID, endpoint, simchain.EndpointFaults{}))
 	})
 }
 

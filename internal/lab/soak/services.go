@@ -64,6 +64,7 @@ func (r *run) addServices() {
 	update := config.UpdateFile{To: config.Address(perps.PullAddress), Data: hexutil.Encode(perps.Price(traded))}
 	file.Sources = []config.SourceFile{{Name: sourceName, URL: r.source.URL, Updates: []config.UpdateFile{update}}}
 	file.Webhooks = []config.WebhookFile{{Name: "books", URL: r.receiver.URL, Secret: "file:" + secret, Prefix: new("")}}
+	r.stateQuotas(&file)
 	r.check(config.WriteTOML(path, &file))
 	for _, name := range r.nodes() {
 		r.check(r.cluster.SetApart(name, nil))

@@ -50,6 +50,8 @@ type Options struct {
 	Released string
 	// Guard sends orders through a guard.
 	Guard bool
+	// Quota, unless zero, puts each endpoint behind an ordinary provider that gives so many units a second.
+	Quota int
 	Log   io.Writer
 }
 
@@ -216,6 +218,11 @@ func (r *run) connect() (err error) {
 	for i, c := range r.configs() {
 		if r.chains[c.ChainID], err = simchain.NewControl(info.Chains[i].Control); err != nil {
 			return err
+		}
+		for endpoint := range c.Endpoints {
+			if err := r.setEndpoint(c.ChainID, endpoint, simchain.EndpointFaults{}); err != nil {
+				return err
+			}
 		}
 		known := audit.ChainOf(c, info.Chains[i].DataDir)
 		known.Endpoints = len(c.Endpoints)
