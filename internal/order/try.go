@@ -190,6 +190,7 @@ func (o *Order) InSlot(slot Slot) *Order {
 		Attempts: try.Attempts, Inclusion: &try.Inclusion, Appended: try.Appended, SignedIn: try.SignedIn, SubmittedBy: o.SubmittedBy, Void: o,
 	}
 	if try.Revision != o.Spec.Revision {
+		void.SubmittedBy = "" // That token is no longer known.
 		void.Spec = &Spec{Key: o.Spec.Key, ChainID: slot.Lane.ChainID, Revision: try.Revision, Exclusive: o.Spec.Exclusive, OCO: o.Spec.OCO}
 	}
 	if try.Undone {

@@ -4100,7 +4100,7 @@ func (z *Order) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Revised = nil
 		} else {
 			if z.Revised == nil {
-				z.Revised = new(Spec)
+				z.Revised = new(Terms)
 			}
 			bts, err = z.Revised.UnmarshalMsg(bts)
 			if err != nil {
@@ -5588,6 +5588,110 @@ func (z *Supply) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Terms) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	if z.Spec == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Spec.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Spec")
+			return
+		}
+	}
+	o = msgp.AppendInt64(o, int64(z.Deadline))
+	o = msgp.AppendString(o, z.SubmittedBy)
+	o = msgp.AppendUint8(o, uint8(z.Dependency))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Terms) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Spec = nil
+		} else {
+			if z.Spec == nil {
+				z.Spec = new(Spec)
+			}
+			bts, err = z.Spec.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Spec")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 int64
+			zb0002, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Deadline")
+				return
+			}
+			z.Deadline = Time(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.SubmittedBy, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SubmittedBy")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint8
+			zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Dependency")
+				return
+			}
+			z.Dependency = Dependency(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Terms) Msgsize() (s int) {
+	s = 1
+	if z.Spec == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Spec.Msgsize()
+	}
+	s += msgp.Int64Size + msgp.StringPrefixSize + len(z.SubmittedBy) + msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Ticket) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -5869,12 +5973,12 @@ func (z *Try) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.Open)
-	if z.Spec == nil {
+	if z.Terms == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		o, err = z.Spec.MarshalMsg(o)
+		o, err = z.Terms.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Spec")
+			err = msgp.WrapError(err, "Terms")
 			return
 		}
 	}
@@ -6030,14 +6134,14 @@ func (z *Try) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if err != nil {
 				return
 			}
-			z.Spec = nil
+			z.Terms = nil
 		} else {
-			if z.Spec == nil {
-				z.Spec = new(Spec)
+			if z.Terms == nil {
+				z.Terms = new(Terms)
 			}
-			bts, err = z.Spec.UnmarshalMsg(bts)
+			bts, err = z.Terms.UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Spec")
+				err = msgp.WrapError(err, "Terms")
 				return
 			}
 		}
@@ -6074,10 +6178,10 @@ func (z *Try) Msgsize() (s int) {
 		s += z.Seat.Msgsize()
 	}
 	s += msgp.BoolSize
-	if z.Spec == nil {
+	if z.Terms == nil {
 		s += msgp.NilSize
 	} else {
-		s += z.Spec.Msgsize()
+		s += z.Terms.Msgsize()
 	}
 	return
 }

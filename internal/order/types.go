@@ -24,7 +24,7 @@ import (
 //msgp:replace uint256.Int with:packedAmount
 //msgp:vartuple Amends Adoption Spec Condition Order Attempt Inclusion Failure LastCheck Lane Chain Ceilings Change Event Margin
 //msgp:vartuple Debt LaneID Slot BlockRef Fees Call Probe Feed Doom Predecessor Try Name
-//msgp:vartuple Ticket Tickets Manifest Member Seat Record Forgotten Supply Update FeedSet
+//msgp:vartuple Ticket Tickets Manifest Member Seat Record Forgotten Supply Update FeedSet Terms
 //msgp:replace contracts.Outcome with:uint8
 
 type (
@@ -261,7 +261,7 @@ type Order struct {
 	// Ticket is given when the order is first carried, and serves all its tries and revisions.
 	Ticket Ticket
 	// Revised is the newest revision, while Spec is an earlier one whose try has run in a block that is not final.
-	Revised *Spec
+	Revised *Terms
 	// Forgotten sums up the oldest skips, once Tries would hold too many.
 	Forgotten *Forgotten
 }
@@ -377,8 +377,16 @@ type Try struct {
 	// Seat is as it was in the order. Open means that it can still run: its slot is not final, and it has not lapsed. Inclusion is zero while no block has used that slot.
 	Seat *Seat
 	Open bool
-	// Spec is set at least until its slot is final, if the order has been revised since it was signed.
-	Spec *Spec
+	// Terms are set at least until its slot is final, if the order has been revised since it was signed.
+	Terms *Terms
+}
+
+// Terms are a revision that an order does not show, with those of the order's fields that follow from it.
+type Terms struct {
+	Spec        *Spec
+	Deadline    Time
+	SubmittedBy string
+	Dependency  Dependency
 }
 
 // Dependency is how far an order's prerequisite has come.

@@ -39,7 +39,7 @@ func (o *object) guarded(saved *order.Order) {
 		o.amount("unshared_fee", in.Unshared, false)
 	}
 	if saved.Revised != nil {
-		o.number("newest_revision", saved.Revised.Revision)
+		o.number("newest_revision", saved.Revised.Spec.Revision)
 	}
 	if sum := saved.Forgotten; sum != nil {
 		*o = appendValue(o.name("omitted"), client.Omitted{Tries: uint64(sum.Tries), FeePaid: client.Amount(sum.Fees.Dec()), UpdateFee: client.Amount(sum.UpdateFees.Dec())})

@@ -397,5 +397,5 @@ func inDecidingTry(r *record) *record {
 }
 
 func showsOpenTryOf(o *order.Order, spec *order.Spec) bool {
-	return slices.ContainsFunc(o.Tries, func(try order.Try) bool { return try.Open && try.Spec != nil && try.Spec.Equal(spec) })
+	return slices.ContainsFunc(o.Tries, func(try order.Try) bool { return try.Open && try.Terms != nil && try.Terms.Spec.Equal(spec) })
 }

@@ -117,6 +117,7 @@ func (k *checker) auditChange(o *order.Order, now order.Time) {
 		return
 	}
 	k.auditTreasury(r, old)
+	k.auditTerms(r, old)
 	if k.auditRecovered(r, old) {
 		return
 	}

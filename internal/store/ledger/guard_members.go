@@ -74,7 +74,9 @@ func (l *Ledger) listAllTries(o *order.Order) {
 	last := len(o.Tries) - 1
 	o.Failure, o.Tries[last].Open = failure, !o.Ended()
 	if o.Revised != nil {
-		o.Tries[last].Spec, o.Spec, o.Revised = o.Spec, o.Revised, nil
+		o.Tries[last].Terms = o.Terms()
+		o.ShowTerms(o.Revised)
+		o.Revised = nil
 	}
 	for i := last; i > 0 && o.Tries[i-1].Seat != nil && o.Tries[i-1].Seat.Carrier > o.Tries[i].Seat.Carrier; i-- {
 		o.Tries[i-1], o.Tries[i] = o.Tries[i], o.Tries[i-1]
@@ -92,8 +94,9 @@ func showTry(o *order.Order, i int) {
 	if o.Inclusion != nil && o.Inclusion.Outcome != order.TakenByOutsideTx {
 		o.State = order.Included
 	}
-	if try.Spec != nil {
-		o.Spec, o.Revised = try.Spec, o.Spec
+	if try.Terms != nil {
+		o.Revised = o.Terms()
+		o.ShowTerms(try.Terms)
 	}
 	o.Tries = append(append([]order.Try{}, o.Tries[:i]...), o.Tries[i+1:]...)
 }
@@ -105,7 +108,7 @@ func (l *Ledger) judgeTry(o *order.Order, i int, carrier *order.Order) {
 	seat := reseat(try)
 	if seat.Lapsed {
 		seat.Excused = !blamesItsCall(carrier)
-		seat.Ends = try.Spec == nil && o.Spec.Once
+		seat.Ends = try.Terms == nil && o.Spec.Once
 		return
 	}
 	seat.Excused = try.Inclusion.Outcome == order.NoopMined && carrier.Failure != nil && carrier.Failure.Reason == order.Cancelled
@@ -115,7 +118,7 @@ func (l *Ledger) judgeTry(o *order.Order, i int, carrier *order.Order) {
 		shown.Tries = o.Tries[:i+1] // Only earlier ones count against it.
 		showTry(&shown, i)
 		why, owed := l.outcomeInCarrier(&shown, carrier)
-		try.Failure, seat.Ends = *why, !owed && try.Spec == nil // The fate of an earlier revision does not end a later one.
+		try.Failure, seat.Ends = *why, !owed && try.Terms == nil // The fate of an earlier revision does not end a later one.
 	}
 }
 
@@ -212,7 +215,7 @@ func failOnceFinal(o *order.Order, bar, verdict *order.Failure, shown, last int)
 		shown = last
 	}
 	o.State, o.Scheduled, o.Failure = order.Waiting, true, verdict
-	if shown >= 0 && o.Tries[shown].Spec == nil && o.Tries[shown].Open == anyOpen && !lapsed(&o.Tries[shown]) {
+	if shown >= 0 && o.Tries[shown].Terms == nil && o.Tries[shown].Open == anyOpen && !lapsed(&o.Tries[shown]) {
 		showTry(o, shown)
 		o.Failure = bar
 	}
@@ -299,7 +302,7 @@ func forgetSkips(o, old *order.Order) {
 	}
 	for i := range o.Tries {
 		if try := &o.Tries[i]; !try.Open && !o.Ended() && !lapsed(try) { // Otherwise its groups may still wait for its slot.
-			try.Spec = nil
+			try.Terms = nil
 		}
 	}
 	if o.Ended() || countTries(o, free) <= maxSkipsListed {
@@ -317,7 +320,7 @@ func forgetSkips(o, old *order.Order) {
 func keepOpenTries(old, fresh *order.Order) {
 	fresh.Ticket, fresh.Forgotten = cmp.Or(fresh.Ticket, old.Ticket), cmp.Or(fresh.Forgotten, old.Forgotten)
 	if !old.HasSlot() && !fresh.HasSlot() && fresh.Spec.Revision != old.Spec.Revision {
-		keepTerms(fresh, old.Spec)
+		keepTerms(fresh, old.Terms())
 	}
 	if awaitsItsTries(fresh) {
 		fresh.State, fresh.Scheduled = order.Waiting, true
@@ -325,11 +328,11 @@ func keepOpenTries(old, fresh *order.Order) {
 }
 
 // keepTerms edits an order that drops a revision, so that the open tries of that revision keep it.
-func keepTerms(o *order.Order, dropped *order.Spec) {
+func keepTerms(o *order.Order, dropped *order.Terms) {
 	o.Tries = slices.Clone(o.Tries)
 	for i := range o.Tries {
 		if try := &o.Tries[i]; try.Open {
-			try.Spec = cmp.Or(try.Spec, dropped)
+			try.Terms = cmp.Or(try.Terms, dropped)
 		}
 	}
 }

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -146,7 +145,12 @@ func turnKept(o *order.Order) *order.Seat {
 }
 
 // termsOf returns the revision for which one of an order's open tries was signed.
-func termsOf(o *order.Order, try *order.Try) *order.Spec { return cmp.Or(try.Spec, o.Revised, o.Spec) }
+func termsOf(o *order.Order, try *order.Try) *order.Spec {
+	if try.Terms != nil {
+		return try.Terms.Spec
+	}
+	return o.NewestSpec()
+}
 
 // GroupsOfTries is Groups for an order's terms, and for those of each revision whose slot may not be final.
 func GroupsOfTries(o *order.Order) []string {

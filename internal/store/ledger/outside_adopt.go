@@ -127,6 +127,9 @@ func (l *Ledger) endAs(saved *order.Order, spec *order.Spec, adoption *order.Ado
 		adopted.SubmittedBy, adopted.CancelledBy, adopted.DueAt = saved.SubmittedBy, saved.CancelledBy, saved.DueAt
 		adopted.Signer, adopted.Nonce, adopted.Attempts, adopted.Appended = saved.Signer, saved.Nonce, saved.Attempts, saved.Appended
 		adopted.Indexed, adopted.Tries, adopted.SignedIn, adopted.Seat = saved.Indexed, saved.Tries, saved.SignedIn, saved.Seat
+		if l.version >= 6 && spec.Revision != saved.Spec.Revision { // The token of the revision that ran is not known.
+			adopted.SubmittedBy = ""
+		}
 		l.put(saved, adopted)
 	}
 	if c := l.chains[tx.Slot.Lane.ChainID]; c != nil && adoption.Listed {

@@ -117,7 +117,7 @@ func needsRoom(saved *order.Order, spec *order.Spec) bool {
 
 // compareSaved returns Saved if spec may replace the saved order, or else the answer to it.
 func (l *Ledger) compareSaved(saved *order.Order, spec *order.Spec) wire.Status {
-	terms := cmp.Or(saved.Revised, saved.Spec)
+	terms := saved.NewestSpec()
 	keptNoRearm := l.version >= 6 && saved.ID > l.meta.LastBefore6
 	sameRearm := !keptNoRearm || spec.NoRearm == terms.NoRearm
 	switch {

@@ -47,7 +47,8 @@ func (l *Ledger) confirmBy(o *order.Order, i int, ran *order.Order) {
 	}
 	o.State, o.Scheduled, o.Hold, o.Failure, o.Amends, o.Dependency = order.Confirmed, false, 0, nil, nil, ran.Dependency
 	if ran.Spec.Revision != o.Spec.Revision { // Its call is no longer known, so only a no-op could fill its slot again.
-		o.Spec, o.Failure = ran.Spec, earlierTryUndone
+		o.ShowTerms(ran.Terms())
+		o.Failure = earlierTryUndone
 	}
 	o.Signer, o.Nonce, o.Attempts, o.Appended, o.Inclusion, o.SignedIn = ran.Signer, ran.Nonce, ran.Attempts, ran.Appended, ran.Inclusion, ran.SignedIn
 }
