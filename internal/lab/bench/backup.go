@@ -26,7 +26,7 @@ const lagPeriod = 370 * time.Millisecond
 var (
 	backupKeepsUp = atMost("backup_lag_max_ms", 5000)
 	backupCase    = benchCase{name: "backup", title: "T1 with a backup going, and then a restore", scenarios: []scenario{
-		{name: "steady", prepare: backUp, goals: append(slices.Clone(steady), backupKeepsUp)},
+		{name: "steady", prepare: backUp, goals: []goal{p99(25), keptPace, backupKeepsUp}},
 		{
 			name: "failovers", plan: inTurns, prepare: backUp, goals: []goal{backupKeepsUp},
 			episodes: []episode{failure(leader, killed, outage), failure(leader, paused, outage)},

@@ -13,7 +13,6 @@ import (
 
 var (
 	keptPace    = atLeast("pace", 0.98)
-	steady      = []goal{p99(25), keptPace}
 	smallStores = atMost("roles.store.peak_node_mib", 4096)
 	oneSecond   = []goal{atMost("ready_max_ms", 1000)}
 	unstuck     = []goal{atMost("cleared_ms", 5000), atMost("later_orders_p99_ms", 50)}
@@ -26,14 +25,14 @@ func one(s scenario) []scenario { return []scenario{s} }
 var cases = slices.Concat(roomyCases, tailCases, promptCases, fullCases(), realCases())
 
 var roomyCases = []benchCase{
-	{name: "T1", title: "Steady load", scenarios: one(scenario{goals: steady})},
+	{name: "T1", title: "Steady load", scenarios: one(scenario{goals: []goal{p99(15), atMost("kestrel_cores", 3), atMost("rpc_calls_per_order", 7), keptPace}})},
 	{name: "T2", title: "12,000 more orders at one instant", scenarios: one(scenario{
 		plan:     func(p *plan) { p.Orders = 12_000 },
-		episodes: []episode{{name: "burst", play: cascade, goals: []goal{atMost("burst_ready_max_ms", 500)}}},
+		episodes: []episode{{name: "burst", play: cascade, goals: []goal{atMost("burst_ready_max_ms", 400)}}},
 	})},
 	{name: "T3", title: "One node or endpoint killed, paused or cut off", scenarios: []scenario{
-		{name: "signals", plan: func(p *plan) { inTurns(p); p.spare = true }, episodes: failures(oneSecond, killed, paused)},
-		{name: "partitions", plan: func(p *plan) { inTurns(p); p.routed, p.spare = true, true }, episodes: failures(oneSecond, cutOff)},
+		{name: "signals", plan: func(p *plan) { inTurns(p); p.spare = true }, episodes: failures(victim.failsOver, killed, paused)},
+		{name: "partitions", plan: func(p *plan) { inTurns(p); p.routed, p.spare = true, true }, episodes: failures(victim.failsOver, cutOff)},
 		{name: "links", plan: func(p *plan) { inTurns(p); p.routed = true }, episodes: partialCuts(oneSecond)},
 	}},
 	{name: "T4", title: "2% of sends hang, and half of those never arrive", scenarios: one(scenario{

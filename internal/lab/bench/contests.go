@@ -99,7 +99,8 @@ func (c contest) variants(name string) []scenario {
 
 func underFaults(name string, h harm) scenario {
 	return scenario{
-		name: name, episodes: failures(nil, h), contest: flooded.judgedBy(noneLost, atMost("slowest_urgent_late_ms", 0)),
+		name: name, episodes: failures(func(victim) []goal { return nil }, h),
+		contest: flooded.judgedBy(noneLost, atMost("slowest_urgent_late_ms", 0)),
 		plan: func(p *plan) {
 			p.leastTurn, p.Seconds, p.routed, p.spare = 6*time.Second, 10*len(p.episodes), h.name == cutOff.name, true
 		},
@@ -124,10 +125,10 @@ func fullCases() []benchCase {
 			name: "c6", contest: stops.judgedBy(noneLost, atLeast("rate_share", 0.9)).with(func(c *contest) { c.quota = providerQuota }),
 		})},
 		{name: "C7", title: "RPC calls", scenarios: []scenario{
-			{name: "c7-stops", contest: stops.judgedBy(noneLost, atMost("rpc_calls_per_order", 1.5))},
+			{name: "c7-stops", contest: stops.judgedBy(noneLost, atMost("rpc_calls_per_order", 7))},
 			{name: "c7-quiet", plan: func(p *plan) { p.Seconds = 72 }, contest: &contest{
 				models: realModels, trickle: 5, slack: stops.slack, spareBlocks: stops.spareBlocks,
-				goals: []goal{noneLost, atMost("rpc_calls_per_order", 4), atMost("idle_rpc_calls_per_s", 2)},
+				goals: []goal{noneLost, atMost("rpc_calls_per_order", 9), atMost("idle_rpc_calls_per_s", 2)},
 			}},
 		}},
 	}

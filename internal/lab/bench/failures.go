@@ -26,15 +26,19 @@ type victim struct {
 	pick func(context.Context, *run, *client.Status) (string, error)
 	// elects and moves mean that losing it calls for an election, or for leases to move.
 	elects, moves bool
+	// limitMillis is the longest wait that losing it may cause on a chain with room.
+	limitMillis float64
 }
 
+func (v victim) failsOver() []goal { return []goal{atMost("ready_max_ms", v.limitMillis)} }
+
 var (
-	holder   = victim{name: "lane-holder", pick: pickHolder, moves: true}
-	tracker  = victim{name: "chain-follower", pick: pickChainFollower, moves: true}
-	signer   = victim{name: "signer", pick: pickSigner}
-	leader   = victim{name: "store-leader", pick: pickLeader, elects: true}
-	follower = victim{name: "store-follower", pick: pickFollower}
-	endpoint = victim{name: "rpc-endpoint"}
+	holder   = victim{name: "lane-holder", pick: pickHolder, moves: true, limitMillis: 150}
+	tracker  = victim{name: "chain-follower", pick: pickChainFollower, moves: true, limitMillis: 150}
+	signer   = victim{name: "signer", pick: pickSigner, limitMillis: 150}
+	leader   = victim{name: "store-leader", pick: pickLeader, elects: true, limitMillis: 350}
+	follower = victim{name: "store-follower", pick: pickFollower, limitMillis: 150}
+	endpoint = victim{name: "rpc-endpoint", limitMillis: 350}
 )
 
 // harm is a way to fail. Without an endpoint fault of its own, it treats endpoints as nodes.
@@ -63,10 +67,10 @@ var (
 )
 
 // failures returns an episode for every victim and each of the harms.
-func failures(goals []goal, harms ...harm) (episodes []episode) {
+func failures(goals func(victim) []goal, harms ...harm) (episodes []episode) {
 	for _, v := range []victim{holder, tracker, signer, leader, follower, endpoint} {
 		for _, h := range harms {
-			episodes = append(episodes, failure(v, h, outage, goals...))
+			episodes = append(episodes, failure(v, h, outage, goals(v)...))
 		}
 	}
 	return episodes

@@ -32,8 +32,8 @@ var (
 // tailCases are those of uneven load, too much of it, and failures at its peak.
 var tailCases = []benchCase{
 	{name: "T3-burst", title: "T3's failures, each in the middle of T2's burst", scenarios: []scenario{
-		{name: "signals", plan: withBursts, episodes: inBursts(failures(oneSecond, killed, paused))},
-		{name: "partitions", plan: func(p *plan) { withBursts(p); p.routed = true }, episodes: inBursts(failures(oneSecond, cutOff))},
+		{name: "signals", plan: withBursts, episodes: inBursts(failures(victim.failsOver, killed, paused))},
+		{name: "partitions", plan: func(p *plan) { withBursts(p); p.routed = true }, episodes: inBursts(failures(victim.failsOver, cutOff))},
 	}},
 	regionsCase,
 	{name: "hot", title: "One tag sends a fifth of the orders", scenarios: one(scenario{
