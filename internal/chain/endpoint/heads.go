@@ -18,6 +18,8 @@ const (
 	absurdLead = 10_000
 	// unprovedLead is the most blocks by which a head may lead all others before its endpoint has served one so high.
 	unprovedLead = 64
+	// abandonedAfter is how long an endpoint must not have shown a block that all have left. In a missed slot, it is polled more often than that.
+	abandonedAfter = 5 * time.Second
 	// maxSilence is how long a head lasts unconfirmed on a chain that may make no empty blocks.
 	maxSilence = 5 * time.Second
 )
@@ -292,10 +294,11 @@ func (v *view) supersedes(w *view) bool {
 // is merely behind shows nothing, because its blocks are older.
 func (s *Set) retracted(e *Endpoint, now time.Time) bool {
 	top := &e.highest
-	if now.Sub(top.seen) < max(4*s.profile.BlockTime, time.Second) {
-		return false
+	stoodStill, abandoned := now.Sub(top.seen) >= max(4*s.profile.BlockTime, time.Second), now.Sub(e.confirmed) >= abandonedAfter
+	if (stoodStill || abandoned) && s.allLeft(top) {
+		return true
 	}
-	return s.allLeft(top) || slices.ContainsFunc(s.all, func(w *Endpoint) bool {
+	return stoodStill && slices.ContainsFunc(s.all, func(w *Endpoint) bool {
 		if !w.counts() || w.last.Number >= top.Number {
 			return false
 		}

@@ -129,6 +129,45 @@ func TestReorgToAShorterChain(t *testing.T) {
 	s.expect(s.show(s.a, s.block(95, 0)))
 }
 
+// slowScene has both endpoints show two blocks, 12 s apart. It returns the second, and a rival of the first.
+func slowScene(t *testing.T) (s *scene, top, rival chain.Head) {
+	s = newScene(t, true)
+	s.profile.BlockTime, s.profile.MaxHeadAge = 12*time.Second, time.Minute
+	s.show(s.b, s.show(s.a, s.block(99, 0)))
+	rival = s.block(99, 1)
+	s.pass(12)
+	return s, s.show(s.b, s.show(s.a, s.block(100, 0))), rival
+}
+
+// Bug 196.
+func TestASlowBlockThatAllHaveLeftIsGivenUpWithinHalfABlock(t *testing.T) {
+	s, top, rival := slowScene(t)
+	s.pass(1)
+	s.show(s.b, s.show(s.a, rival))
+	s.expect(top)
+	s.pass(5)
+	s.expect(rival)
+}
+
+func TestOrphansDoNotRewindTheHeadWhileSlotsAreMissed(t *testing.T) {
+	for name, orphaned := range map[string]func(second int) (a, b bool){
+		"one endpoint stays on it":           func(int) (a, b bool) { return true, false },
+		"two balancers show it now and then": func(second int) (a, b bool) { return second%2 == 0, second%2 == 0 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, top, orphan := slowScene(t)
+			heads := map[bool]chain.Head{false: top, true: orphan}
+			for second := range 36 {
+				s.pass(1)
+				a, b := orphaned(second)
+				s.show(s.a, heads[a])
+				s.show(s.b, heads[b])
+				s.expect(top)
+			}
+		})
+	}
+}
+
 func TestAbsurdHeightIsForgotten(t *testing.T) {
 	for name, then := range map[string]func(*scene){
 		"it recovers": func(s *scene) { s.show(s.a, s.block(103, 1)) },

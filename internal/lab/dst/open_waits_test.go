@@ -48,18 +48,3 @@ func TestOpenBug195AMemberThatNeedsAnotherCheckKeepsItsPlace(t *testing.T) {
 		w.signedFirst(w.newOrder(c, 0), low, burners...)
 	}, guarded, func(w *world) { w.inFlight = 2 })
 }
-
-func TestOpenBug196AReorgToAShorterChainIsFollowedWithinTwoSlowBlocks(t *testing.T) {
-	knownbug.Expect(t, 196)
-	pacedScenario(t, publicPool, slowBlockTime, func(w *world, c *modelChain) {
-		w.rates.shorterFork = 1
-		spec := w.send(c)
-		w.awaitState(order.Included, spec)
-		orphan := w.order(spec).Inclusion.Block
-		w.run(3 * slowBlockTime)
-		c.fork(orphan.Number-1, false)
-		w.run(2 * slowBlockTime)
-		in := w.order(spec).Inclusion
-		require(in == nil || in.Block != orphan, "the order still shows its orphaned block")
-	}, func(w *world) { w.confirmations = 4 })
-}

@@ -53,3 +53,18 @@ func TestAShorterChainThatLostAFinalBlockGetsNoCallAndHalts(t *testing.T) {
 		require(w.attempts(spec) == 0, "a call is signed before the halt")
 	})
 }
+
+// Bug 196.
+func TestAReorgToAShorterChainIsFollowedWithinASlowBlock(t *testing.T) {
+	pacedScenario(t, publicPool, slowBlockTime, func(w *world, c *modelChain) {
+		w.rates.shorterFork = 1
+		spec := w.send(c)
+		w.awaitState(order.Included, spec)
+		orphan := w.order(spec).Inclusion.Block
+		w.run(3 * slowBlockTime)
+		c.fork(orphan.Number-1, false)
+		w.run(slowBlockTime)
+		in := w.order(spec).Inclusion
+		require(in == nil || in.Block != orphan, "the order still shows its orphaned block")
+	}, func(w *world) { w.confirmations = 4 })
+}
