@@ -1,9 +1,10 @@
 # Bug 33: sound calls were given up with no trial of their own
 
-**Fixed** in version 6, by [one clock](one-clock.md), but for two parts that are **open**:
+**Fixed** in version 6, by [one clock](one-clock.md) and [the rules for slow blocks](five-blocks.md), but for three parts that are **open**:
 
-- With 12 s blocks, a stuck call that follows a sound one gets two blocks, so its line is cleared after 72 s. One block would keep the 60 s. But then one builder that passes over any call behind a single shunned one would clear the rest: about one line of 16 in seven, at 1% a call.
-  `TestOpenBug33ALineWithSoundCallsBetweenIgnoredOnesIsClearedInTimeOnSlowBlocks` shows it.
+- With 12 s blocks, a line has [no block to spare](five-blocks.md#a-block-to-spare). Each block that leaves out one of its no-ops makes it a block late. If that is the first no-op, its raise goes to the ceiling, which passes for a market that no call can pay, and the clock starts again.
+  On real processes such a line took 106 s. `TestOpenBug33ALineWhoseFirstNoopMissesASlowBlockIsClearedInTime` shows it.
+- Calls that were checked on the same block pass for earlier ones, so two blocks that take such calls make a line a block late. `TestOpenBug33ALineIsClearedInTimeOnSlowBlocksThatTakeCallsOfItsOwnHead` shows it.
 - Calls that were signed before version 6 take turns, since a no-op ends their orders. On real processes ten shunned ones took 70 s, where the last release took 33 s. Three refused ones took 62 s, against 26 s.
 
 The rest of this page tells of earlier versions.
@@ -81,7 +82,7 @@ The seeds below are of 9b785f8c, with both of the story's paces replaced by 12 s
 
 ### Mends that were tried
 
-None is in the tree, since none has had an independent test or a run on real processes. Each row counts the failures of seeds 1 to 600.
+[Other rules](five-blocks.md) took their place. Under the judge of that time, each row counts the failures of seeds 1 to 600.
 
 | Once the first slot's patience is used up | Failed |
 |---|---|

@@ -241,6 +241,10 @@ func (l *Lane) Sent(id uint64, result chain.Sent, now time.Duration) {
 		l.sendPinged(result)
 		return
 	}
+	if id == l.repeat.id {
+		l.repeated(result)
+		return
+	}
 	b, first := &l.broadcast, l.slots[l.state.Mined]
 	heard := slices.ContainsFunc(result.Classes, func(c chain.Class) bool { return c != chain.Unanswered })
 	ignored := first != nil && (first.Ignored || first.noopIsOut() && l.sendPing.served(now))

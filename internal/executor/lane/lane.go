@@ -127,6 +127,8 @@ type Lane struct {
 	fence       fence
 	// sendPing and checkPing tell an outage from a call's own trouble.
 	sendPing, checkPing ping
+	// repeat is the last of repeatNoops.
+	repeat ping
 	// testLimitsUntil is how long given gas limits are tested before they are signed.
 	testLimitsUntil time.Duration
 }
@@ -190,6 +192,7 @@ func (l *Lane) Step(now time.Duration) time.Duration {
 	l.look()
 	l.stepSendPing()
 	l.followLine()
+	l.repeatNoops()
 	l.stepBroadcast()
 	l.stepSigning()
 	l.stepRepair()

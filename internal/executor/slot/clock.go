@@ -38,6 +38,8 @@ type clock struct {
 	clearingTo order.Nonce
 	// movedAt is when this holder last saw a slot mined.
 	movedAt time.Duration
+	// settlesAt is when a new holder has had time to send its first slot.
+	settlesAt time.Duration
 	// early are the slots that were checked on a block which is yet to be judged.
 	early []*Slot
 	// saved is what the stores last had of it.
@@ -95,7 +97,7 @@ func (s *Slot) MayBeRecalled() bool { return s.Order.SignedIn != 0 && !s.Order.E
 // hadTurn reports whether the first call has been skipped as the first, after all that could be done for it.
 func (l *Line) hadTurn(v *View) bool {
 	s, blocks := l.first, max(v.turnBlocks(), 2)
-	if s.mayBeCleared() && l.behindNoop() && v.blockTimes(6) >= promise { // The first call took three blocks and its no-op a fourth. A fifth must clear the line.
+	if s.mayBeCleared() && (l.behindNoop() || l.clearing()) && v.blockTimes(6) >= promise { // The first call took three blocks and its no-op a fourth. A fifth must clear the line.
 		blocks = 1
 	}
 	hadChance := l.Standing == Skipped && !l.debt.overdue && l.passes > s.passes && (!v.Paused || s.Order.Ended())
@@ -104,6 +106,13 @@ func (l *Line) hadTurn(v *View) bool {
 	hadLastSend := !s.Ignored || s.unanswered.last >= l.dueAt // An outage may have just ended.
 	turnIsOver := l.skips >= blocks && v.Now-l.sinceAt >= turn-v.Profile.BlockTime || s.AwaitedTag && s.obstacle(v) != nil
 	return hadChance && hadLastSend && !mayOfferMore && turnIsOver
+}
+
+// Pressed reports whether the promise can spare no block: they are slow, and the first slot has used up its patience. It ends once the
+// promise is past saving, so a long outage does not keep it up.
+func (l *Line) Pressed(v *View) bool {
+	isDue := l.first != nil && l.blocked(l.first, v) >= v.inTime(patience)
+	return isDue && v.blocksAreScarce() && v.Now-max(l.dueAt, l.sinceAt) < promise
 }
 
 // clearsLine reports whether the calls behind the first slot, which has a no-op, are to have theirs too,
@@ -296,6 +305,7 @@ func (l *Line) Resume(slots []*Slot, saved wire.Stall, v *View) {
 		}
 	}
 	l.begin(slots[0], v)
+	l.settlesAt = v.Now + actsWithin
 	l.since = first.Attempts[0].Checked.Number
 	if l.previous != nil && l.previous.Inclusion != nil {
 		l.since = max(l.since, l.previous.Inclusion.Block.Number)
@@ -311,4 +321,19 @@ func (l *Line) Resume(slots []*Slot, saved wire.Stall, v *View) {
 	}
 	l.debt.inherited, l.debt.inheritedAttempts = &wire.Stall{Lost: l.lost, Skips: l.skips}, len(first.Attempts)
 	l.resumed, l.unseen = true, min(above(v.Cursor, max(l.since, saved.Block)), uint64(max(takeover/v.Profile.BlockTime, 1)))
+	if v.blocksAreScarce() && saved.Skips > 0 {
+		l.inheritNewestBlock(saved, v)
+	}
+}
+
+// inheritNewestBlock has the new holder of a lane that was being skipped act on the newest block, as the last would have.
+func (l *Line) inheritNewestBlock(saved wire.Stall, v *View) {
+	sameSlot := l.first.Order.Nonce == saved.Nonce
+	nextInLine := l.behindNoop() && l.first.Order.Attempts[0].Checked.Number < v.Cursor
+	switch {
+	case v.Cursor == saved.Block && sameSlot:
+		l.Standing, l.seenPasses = Skipped, 1
+	case v.Cursor == saved.Block+1 && (sameSlot || nextInLine): // Nobody has judged it.
+		l.cursor, l.passes, l.at, l.unseen = saved.Block, l.passes-1, v.Now-v.Profile.BlockTime, 0
+	}
 }

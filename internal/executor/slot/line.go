@@ -93,6 +93,9 @@ func (l *Line) Follow(first *Slot, v *View) (leftOut, slow bool) {
 		return false, false
 	}
 	l.watchDebt(v)
+	if l.awaitsFirstAnswer(v) {
+		return false, false
+	}
 	l.cursor = min(l.cursor, v.Cursor)
 	blocks, elapsed, pace := v.Cursor-l.cursor, v.Now-l.at, v.Profile.BlockTime
 	// Some chains make no block until a transaction is good enough, so a block that does not come has to count too.
@@ -135,6 +138,12 @@ func (l *Line) Follow(first *Slot, v *View) (leftOut, slow bool) {
 		l.learnFloor(l.previous, first, v)
 	}
 	return true, l.resends(v) > resends
+}
+
+// awaitsFirstAnswer reports whether a new holder has yet to hear of its first slot. It would take a block for an outage meanwhile.
+func (l *Line) awaitsFirstAnswer(v *View) bool {
+	answered := v.Answering && (l.first.Sent || l.first.AnsweredAt != 0)
+	return !answered && v.Now < l.settlesAt && v.blocksAreScarce()
 }
 
 // move takes a new first slot, and reports whether the block that moved the lane is to be judged for it too. It is if that block mined a
@@ -211,6 +220,9 @@ func noopWasRaised(o *order.Order) bool {
 }
 
 func (v *View) mayIdle() bool { return !v.Profile.EmptyBlocks && v.Profile.Idling != chain.NeverIdles }
+
+// blocksAreScarce reports whether a lane that waits for one more block may miss the promise.
+func (v *View) blocksAreScarce() bool { return v.Profile.BlockTime > turn }
 
 // lateness is how much longer than its time a block may count. Two slow ones must not add up to a call's patience.
 func (v *View) lateness() time.Duration {

@@ -31,13 +31,17 @@ func TestALineWithSoundCallsBetweenIgnoredOnesIsClearedInTime(t *testing.T) {
 	}
 }
 
-func TestOpenBug33ALineWithSoundCallsBetweenIgnoredOnesIsClearedInTimeOnSlowBlocks(t *testing.T) {
-	knownbug.Expect(t, 33)
-	r := newRig(slow)
-	r.shun(0, 16)
-	r.takes = func(o *order.Order) bool { return o.Nonce%3 != 0 || isNoop(o) }
-	if r.run(promise); len(r.slots) > 0 {
-		t.Errorf("%d are left", len(r.slots))
+// Bug 33. The block that clears the line must itself come within the promise, whatever the pace.
+func TestALineIsClearedInTimeAtEveryPace(t *testing.T) {
+	for pace := fast; pace <= slow; pace += fast {
+		for _, every := range []order.Nonce{1, 3} {
+			r := newRig(pace)
+			r.shun(0, 16)
+			r.takes = func(o *order.Order) bool { return o.Nonce%every != 0 || isNoop(o) }
+			if r.run(2 * promise); len(r.slots) > 0 || r.minedAt > promise {
+				t.Errorf("with blocks of %s and one call in %d ignored, %d are left after %s", pace, every, len(r.slots), r.minedAt)
+			}
+		}
 	}
 }
 

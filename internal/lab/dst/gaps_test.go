@@ -21,6 +21,8 @@ type standstill struct {
 	total time.Duration
 	// healthyAt is total when the lane's signer last became healthy, or had a call mined.
 	healthyAt time.Duration
+	// roomlessAt is total after the last block time that had no room even for a no-op.
+	roomlessAt time.Duration
 	// halted is for how long a chain without empty blocks has been halted, since a block last moved the lane. That looks like a shunned call.
 	halted time.Duration
 	// lowestCeiling is the lowest ceiling for calls that the lane has had.
@@ -85,10 +87,22 @@ func (k *checker) timeGaps(c *modelChain, before *block) {
 		if shown && c.head.BaseFee+c.tipFloor > ceiling {
 			clock.healthyAt = clock.total
 		}
-		// The slot may have been journaled at the very end of the first block time that counted.
-		stood := min(k.stoodStill(o), clock.total-clock.healthyAt) - c.BlockTime
+		// The slot may have been journaled at the very end of the first block time that counted, but it stays open for one more.
+		stood := clock.lessRoomless(min(k.stoodStill(o), clock.total-clock.healthyAt), c, before)
 		require(stood < gapLimit, "%s leaves a gap for %s:%s", o.Spec.Key, stood, lazy(k.w.describe))
 	}
+}
+
+// lessRoomless takes one block time off a gap that holds a full block or a missed slot. The promise counts none of those.
+func (clock *standstill) lessRoomless(gap time.Duration, c *modelChain, before *block) time.Duration {
+	missed, full := c.EmptyBlocks && c.head == before, c.head.GasUsed+plainGas > c.head.GasLimit
+	if missed || full {
+		clock.roomlessAt = clock.total
+	}
+	if clock.total-clock.roomlessAt < gap {
+		return gap - c.BlockTime
+	}
+	return gap
 }
 
 // followsATry reports whether a slot's order has had an earlier one. For a carrier, a member has had one that is stuck or void.

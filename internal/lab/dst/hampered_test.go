@@ -61,6 +61,8 @@ func count[T any](among []T, is func(T) bool) (n int) {
 	return n
 }
 
+const poolsEmptied = "the pools are emptied"
+
 // sparedFaults each take a part that has a spare for a while.
 var sparedFaults = []fault{
 	{name: "a node is down", strike: func(w *world) {
@@ -80,7 +82,7 @@ var sparedFaults = []fault{
 		w.run(w.outage())
 		n.tell("")
 	}},
-	{name: "the pools are emptied", strike: func(w *world) { w.chains[0].emptyPools() }},
+	{name: poolsEmptied, strike: func(w *world) { w.chains[0].emptyPools() }},
 }
 
 // Most of TestSeeds' faults end within 60 s. These go on until a line of shunned calls is cleared.
@@ -89,9 +91,11 @@ func TestGapsFillAmidFaults(t *testing.T) {
 	sweep(t, *seedCount/20, (*world).shunAmidFaults)
 }
 
-func (w *world) shunAmidFaults() {
+func (w *world) shunAmidFaults() { w.shunAmid(sparedFaults, blockTime, 2*time.Second) }
+
+func (w *world) shunAmid(faults []fault, paces ...time.Duration) {
 	w.keys, w.executorCount, w.gossip = 1+w.rand.IntN(2), pick(w, 2, 3), w.chance(0.5)
-	w.addChain(publicPool, pick(w, blockTime, 2*time.Second), 3, w.chance(0.5))
+	w.addChain(publicPool, pick(w, paces...), 3, w.chance(0.5))
 	c := w.chains[0]
 	w.found()
 	w.confirms(w.flow(c, 4, time.Second)...)
@@ -99,7 +103,7 @@ func (w *world) shunAmidFaults() {
 	c.shunned = func(tx *transaction) bool { return tx.from == keyAddress(0) && tx.nonce < first+length && calls(tx) }
 	w.submitPlain(c, 8)
 	for end := w.now + 2*gapLimit; w.now < end && (w.checker.open > 0 || w.clients.unanswered > 0); w.run(time.Second + w.upTo(3*time.Second)) {
-		f := pick(w, sparedFaults...)
+		f := pick(w, faults...)
 		w.logf("fault: %s", f.name)
 		f.strike(w)
 	}
