@@ -130,9 +130,7 @@ func (c *carrying) delay(item *wire.Item, why *slot.Delay) {
 
 // checked takes the answers, and asks for the carriers' signatures.
 func (c *carrying) checked(answers []chain.Answer) {
-	if c.head == (chain.Head{}) { // That happens for a moment at each block, while an unreachable endpoint is the first to push it.
-		c.view.Head = c.job.head
-	}
+	c.fallBackOnHeadOf(c.job)
 	c.funds, c.ticket = c.spare(), c.state.NextTicket
 	for i := range c.checks {
 		c.add(slices.DeleteFunc(c.checks[i].Passages(answers), func(p check.Passage) bool { return !c.admits(&p) }))

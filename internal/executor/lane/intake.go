@@ -280,6 +280,14 @@ func alike(a, b order.Call) bool {
 	return a.Equal(b)
 }
 
+// fallBackOnHeadOf has new orders priced on the block of their check, if no head is current. That happens for a moment at
+// each block, while an unreachable endpoint is the first to push it.
+func (l *Lane) fallBackOnHeadOf(j *job) {
+	if l.head == (chain.Head{}) {
+		l.view.Head = j.head
+	}
+}
+
 // checked gives consecutive nonces to the orders that passed. They are only a proposal: a nonce
 // exists once the journal has committed it.
 func (l *Lane) checked(j *job, answers []chain.Answer) {
@@ -287,6 +295,7 @@ func (l *Lane) checked(j *job, answers []chain.Answer) {
 	if in.merge != nil {
 		answers = in.merge(answers)
 	}
+	l.fallBackOnHeadOf(j)
 	l.noteLink(j, answers)
 	if in.slotPrice >= 0 {
 		l.noteSlotPrice(&answers[in.slotPrice], l.now)
