@@ -8,7 +8,7 @@ The only alert was for a balance under one coin, which says nothing of time: a c
 ## A top-up is an order
 
 The leader submits an urgent order with `once`, whose `signer` is the treasury. The ledger, the lanes' repairs and the formats have no new rule, and exactly-once is inherited.
-The keys are numbered in turn, so a new leader finds the last two days' by binary search. The decision is `treasury.Plan`.
+The keys are numbered in turn, so a new leader finds the newest, and those of the two days before it, by binary search. The decision is `treasury.Plan`.
 
 These were set aside on paper, and not built:
 

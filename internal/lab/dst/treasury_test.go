@@ -41,22 +41,25 @@ func (w *world) laneView(key int) wire.LaneView {
 }
 
 func TestTreasurySeeds(t *testing.T) {
-	all := sweep(t, *seedCount/4, func(w *world) {
-		w.keys = 2
-		w.drawWorld()
-		w.setTreasury(topUpBelow, topUpTarget, pick[uint64](w, 400*milli, 1000*milli, 5000*milli))
-		w.found()
-		w.every(w.paced(time.Second, 3*time.Second), func() {
-			if c := pick(w, w.chains...); !w.healed {
-				c.setBalance(w.rand.IntN(w.keys-1), pick[uint64](w, 0, 20*milli, 90*milli))
-			}
-		})
-		w.weather()
-	})
+	all := sweep(t, *seedCount/4, (*world).drainingStorm)
 	all.logCounts(t)
 	if all.runs >= 20 && all.counts["top-ups"] < all.runs {
 		t.Errorf("%d seeds had only %d top-ups", all.runs, all.counts["top-ups"])
 	}
+}
+
+// drainingStorm is a storm in which keys keep losing their funds, beside a treasury.
+func (w *world) drainingStorm() {
+	w.keys = 2
+	w.drawWorld()
+	w.setTreasury(topUpBelow, topUpTarget, pick[uint64](w, 400*milli, 1000*milli, 5000*milli))
+	w.found()
+	w.every(w.paced(time.Second, 3*time.Second), func() {
+		if c := pick(w, w.chains...); !w.healed {
+			c.setBalance(w.rand.IntN(w.keys-1), pick[uint64](w, 0, 20*milli, 90*milli))
+		}
+	})
+	w.weather()
 }
 
 func TestAnEmptyKeyIsToppedUpOnce(t *testing.T) {
@@ -84,6 +87,26 @@ func TestAnEmptyKeyIsToppedUpOnce(t *testing.T) {
 			}, withTreasury(5000*milli))
 		})
 	}
+}
+
+// Bug 203.
+func TestALeaderWhoseClockIsDaysAheadFindsAnOpenTopUp(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		c.setBalance(0, 0)
+		w.await("a top-up", func() bool { return len(w.checker.topUps()) > 0 })
+		w.rates.failedBalance = 1    // So only the top-up itself shows that the key is paid.
+		for i, s := range w.stores { // No two agree, so whichever leads has only its own clock.
+			s.kill()
+			s.skew = time.Duration(i+1) * 240 * time.Hour
+			s.start()
+		}
+		w.run(5 * time.Second)
+		for _, s := range w.stores {
+			s.skew = 0
+		}
+		w.rates = calmRates
+		w.awaitPaid(c, topUpTarget)
+	}, withTreasury(5000*milli))
 }
 
 func TestTopUpsKeepAheadOfACascade(t *testing.T) {

@@ -108,13 +108,18 @@ func (l *Leader) topUpKey(c *chainState, from int) (key string, next int) {
 	return key, next
 }
 
-// firstRecentTopUp returns the number of the first that was begun in the last two days. An older one was signed or withdrawn over a day ago.
+// firstRecentTopUp returns the number of the first that was begun within two days of the newest. An older one was signed or withdrawn
+// over a day ago. This store's own clock plays no part, since it may be days ahead.
 func (l *Leader) firstRecentTopUp(c *chainState) int {
 	const most = 1 << 30
-	return 1 + sort.Search(most, func(i int) bool {
-		key, _ := l.topUpKey(c, i+1)
-		o := l.ledger.Order(key)
-		return o == nil || o.AcceptedAt.Add(2*treasury.Day) > l.now.Wall
+	from := func(number int) *order.Order {
+		key, _ := l.topUpKey(c, number)
+		return l.ledger.Order(key)
+	}
+	newest := sort.Search(most, func(i int) bool { return from(i+1) == nil })
+	return 1 + sort.Search(newest, func(i int) bool {
+		o := from(i + 1)
+		return o == nil || o.AcceptedAt.Add(2*treasury.Day) > from(newest).AcceptedAt
 	})
 }
 
