@@ -16,6 +16,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/ethclient"
 
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/lab/audit"
@@ -132,12 +133,14 @@ type mined struct {
 	receipt *types.Receipt
 }
 
-func (d *dev) minedByHash() map[common.Hash]mined {
-	ctx, found := d.ctx(), map[common.Hash]mined{}
-	for height := range d.node.head().Number.Uint64() + 1 {
-		for _, tx := range must.Get(d.node.BlockByNumber(ctx, number(height))).Transactions() {
-			if from := must.Get(types.Sender(types.LatestSignerForChainID(tx.ChainId()), tx)); slices.Contains(d.info.Addresses, from) {
-				found[tx.Hash()] = mined{tx, from, must.Get(d.node.TransactionReceipt(ctx, tx.Hash()))}
+func (d *dev) minedByHash() map[common.Hash]mined { return d.minedOn(d.node.Client) }
+
+func (u *user) minedOn(chain *ethclient.Client) map[common.Hash]mined {
+	ctx, found := u.ctx(), map[common.Hash]mined{}
+	for height := range must.Get(chain.BlockNumber(ctx)) + 1 {
+		for _, tx := range must.Get(chain.BlockByNumber(ctx, number(height))).Transactions() {
+			if from := must.Get(types.Sender(types.LatestSignerForChainID(tx.ChainId()), tx)); slices.Contains(u.info.Addresses, from) {
+				found[tx.Hash()] = mined{tx, from, must.Get(chain.TransactionReceipt(ctx, tx.Hash()))}
 			}
 		}
 	}

@@ -17,11 +17,11 @@ import (
 )
 
 // auditMarks requires each mined transaction to name its order, under the operator's copy of the secret.
-func (d *dev) auditMarks(all map[common.Hash]mined) {
-	d.t.Helper()
-	secret := must.Get(config.PathsOf(d.info.Config).ReadMarkSecret())
+func (u *user) auditMarks(all map[common.Hash]mined) {
+	u.t.Helper()
+	secret := must.Get(config.PathsOf(u.info.Config).ReadMarkSecret())
 	for hash, tx := range all {
-		o, err := d.api.Transaction(d.ctx(), hash)
+		o, err := u.api.Transaction(u.ctx(), hash)
 		if err != nil {
 			continue // It stays unexplained.
 		}
@@ -31,12 +31,12 @@ func (d *dev) auditMarks(all map[common.Hash]mined) {
 		}
 		list := tx.AccessList()
 		if len(list) != 1 || len(list[0].StorageKeys) != 1 {
-			d.t.Fatalf("%s has the access list %v", o.Key, list)
+			u.t.Fatalf("%s has the access list %v", o.Key, list)
 		}
 		slot := order.Slot{Lane: order.LaneID{ChainID: o.ChainID, Signer: tx.from}, Nonce: order.Nonce(tx.Nonce())}
 		call := order.Call{To: *tx.To(), Value: *uint256.MustFromBig(tx.Value()), Data: tx.Data()}
 		if name, ours := secret.Open(order.MarkOf(list[0].Address, list[0].StorageKeys[0]), slot, call.Digest()); !ours || name != want {
-			d.t.Fatalf("the mark of %s does not name it", o.Key)
+			u.t.Fatalf("the mark of %s does not name it", o.Key)
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"archive/zip"
 	"bytes"
 	"cmp"
+	"crypto/ecdsa"
 	"flag"
 	"fmt"
 	"io/fs"
@@ -39,7 +40,7 @@ func releasedData(format int) string {
 }
 
 // lastReleased is the newest format that has such a file.
-const lastReleased = 5
+const lastReleased = 6
 
 var makeReleasedData = flag.Bool("make-released-data", false, "overwrite "+releasedData(ledger.Format))
 
@@ -72,8 +73,17 @@ func (u *user) releasedOrder(key string) client.Request {
 	return o
 }
 
+// throwawayKey is one that anyone can derive.
+func throwawayKey(use string) *ecdsa.PrivateKey {
+	return must.Get(crypto.ToECDSA(crypto.Keccak256([]byte("a throwaway key for " + use))))
+}
+
+func saveThrowawayKey(paths config.Paths, use string) common.Address {
+	return must.Get(must.Get(keys.Open(paths.Keystore(), paths.Passphrase())).Save(throwawayKey(use), keys.Light))
+}
+
 // layOutReleased makes a stopped cluster with new ports and certificates, the data's cluster ID and
-// a key that anyone can derive. It has no data.
+// a throwaway key. It has no data.
 func layOutReleased(t *testing.T) (dir string, paths config.Paths) {
 	c := startCluster(t, devnet.Options{Configure: func(f *config.File) { f.ID = "released" }})
 	must.Do(t, c.Stop())
@@ -81,8 +91,7 @@ func layOutReleased(t *testing.T) (dir string, paths config.Paths) {
 	for _, unused := range must.Get(filepath.Glob(filepath.Join(paths.Keystore(), "*"))) { // The released cluster never had it.
 		must.Do(t, os.Remove(unused))
 	}
-	private := must.Get(crypto.ToECDSA(crypto.Keccak256([]byte("a throwaway key for tests"))))
-	address := must.Get(must.Get(keys.Open(paths.Keystore(), paths.Passphrase())).Save(private, keys.Light))
+	address := saveThrowawayKey(paths, "tests")
 	editTOML(t, paths.Config(), func(f *config.File) { f.Keys[0].Address = config.Address(address) })
 	editTOML(t, paths.Simulator(simulatedChain), func(f *simchain.Config) { f.Fund = []common.Address{address} })
 	must.Do(t, os.RemoveAll(paths.Data("")))
@@ -101,6 +110,10 @@ func startOnReleasedData(t *testing.T, format int) *cluster {
 	archive := must.Get(zip.OpenReader(releasedData(format)))
 	must.Do(t, cmp.Or(os.CopyFS(paths.Data(""), archive), archive.Close()))
 	editTOML(t, paths.Config(), func(f *config.File) { f.Chains[0].MaxInFlightPerSigner = new(16) }) // For a short fence.
+	if format >= 6 {
+		layOutFormat6(t, paths, laterSourcePrice)
+		must.Do(t, cmp.Or(os.Rename(paths.Data(secretFile), paths.MarkSecret()), os.Chmod(paths.MarkSecret(), 0o600)))
+	}
 	return startCluster(t, devnet.Options{Dir: dir})
 }
 
@@ -129,6 +142,9 @@ func finishReleasedData(t *testing.T, format int) {
 	}
 	if c.confirm(c.trade("new")); c.fills() != confirmed+1 {
 		t.Errorf("%d orders made %d trades", confirmed+1, c.fills())
+	}
+	if format >= 6 {
+		c.finishFormat6()
 	}
 }
 
@@ -168,29 +184,36 @@ func TestMakeReleasedData(t *testing.T) {
 		t.Skip("runs only with -make-released-data")
 	}
 	dir, paths := layOutReleased(t)
+	layOutFormat6(t, paths, sourcePrice)
 	must.Do(t, store.Bootstrap(loadNode(paths, pki.Identity{Name: "store-1", Role: pki.Store})))
 	c := startCluster(t, devnet.Options{Dir: dir})
+	c.addFinalOfFormat6()
 	submit := func(key string) string { return c.submit(c.releasedOrder(key))[0] }
 	c.reach(client.Confirmed, submit("confirmed"))
 	c.fails(submit("untrue"), "precondition_failed")
 	must.Get(c.api.Cancel(c.ctx(), "forestalled"))
 	submit("triggered")
+	c.addOpenOfFormat6()
 	// What came so far is in the store's tables. What follows is only in its log.
 	must.Do(t, cmp.Or(c.Terminate("store-1"), c.Restart("store-1"), c.AwaitLanes(c.ctx())))
 
 	c.reach(client.Included, submit("included"))
+	c.addMinedMembers("{logged}", loggedWick)
 	must.Do(t, c.control().SetFaults(c.ctx(), simchain.Faults{Halt: true}))
+	c.addSentMembers()
 	c.reach(client.Sent, submit("sent"), submit("stopping"))
 	must.Get(c.api.Cancel(c.ctx(), "stopping"))
 	eventually(t, "the no-op is journaled", func() bool { return len(c.order("stopping").Attempts) > 1 })
 	c.setMode(client.Draining)
 	submit("{tag}first")
 	submit("{tag}other")
+	c.submit(c.member("member queued"))
 	for _, key := range slices.Sorted(maps.Keys(releasedOrders)) {
 		if got := c.order(key).State; got != releasedOrders[key].state {
 			t.Fatalf("%s is %s", key, got)
 		}
 	}
+	c.saveShownAndSecret()
 	must.Do(t, cmp.Or(c.Kill("store-1", "executor-1"), c.Stop()))
 	pack(t, os.DirFS(paths.Data("")))
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -165,22 +166,27 @@ func TestReleasedLogsKeepTheirEffect(t *testing.T) {
 		t.Fatal("there are no released logs")
 	}
 	for _, file := range files {
-		var logs []releasedLog
-		var states [][][]byte
-		unpack(file, &logs)
-		unpack(strings.Replace(file, "logs-", "states-", 1), &states)
-		for n, log := range logs {
-			for _, reopenEvery := range []int{0, 7} {
-				effects, disk := replay(log.Entries, reopenEvery)
-				for i, e := range effects {
-					if difference := e.difference(log.Effects[i]); difference != "" {
-						t.Fatalf("%s, seed %d, reopening every %d: entry %d has another effect than it had. Let new behaviour depend on a new field or on the version.\n%s\nentry %.3000s",
-							file, log.Seed, reopenEvery, i+1, difference, must.Get(json.Marshal(must.Get(ledger.Decode(log.Entries[i])))))
-					}
+		t.Run(filepath.Base(file), func(t *testing.T) { replayReleasedLogs(t, file) })
+	}
+}
+
+func replayReleasedLogs(t *testing.T, file string) {
+	t.Parallel()
+	var logs []releasedLog
+	var states [][][]byte
+	unpack(file, &logs)
+	unpack(strings.Replace(file, "logs-", "states-", 1), &states)
+	for n, log := range logs {
+		for _, reopenEvery := range []int{0, 7} {
+			effects, disk := replay(log.Entries, reopenEvery)
+			for i, e := range effects {
+				if difference := e.difference(log.Effects[i]); difference != "" {
+					t.Fatalf("%s, seed %d, reopening every %d: entry %d has another effect than it had. Let new behaviour depend on a new field or on the version.\n%s\nentry %.3000s",
+						file, log.Seed, reopenEvery, i+1, difference, must.Get(json.Marshal(must.Get(ledger.Decode(log.Entries[i])))))
 				}
-				if key := diskDifference(states[n], disk); key != nil {
-					t.Fatalf("%s, seed %d: a replica that replays the log differs, under key %q, from one that saved it with the old build", file, log.Seed, key)
-				}
+			}
+			if key := diskDifference(states[n], disk); key != nil {
+				t.Fatalf("%s, seed %d: a replica that replays the log differs, under key %q, from one that saved it with the old build", file, log.Seed, key)
 			}
 		}
 	}
@@ -197,7 +203,7 @@ func featuresOf(log releasedLog) map[string]bool {
 		for _, o := range orders {
 			features[fmt.Sprint(states[o.ID], o.State, o.HasSlot(), o.Scheduled, o.LastCheck != nil, o.Inclusion != nil && o.Inclusion.Outcome == order.TakenByOutsideTx)] = true
 			if states[o.ID] = o.State; o.Failure != nil {
-				add(o.State, o.HasSlot(), o.Failure.Reason, o.Failure.Reason == order.NonceTaken && o.Inclusion.Hash == [32]byte{})
+				add(o.State, o.HasSlot(), o.Failure.Reason, o.Failure.Reason == order.NonceTaken && o.Inclusion != nil && o.Inclusion.Hash == [32]byte{})
 			}
 		}
 		lanes, _ := decodeAll[order.Lane](e.Lanes)
@@ -225,37 +231,41 @@ func TestRecordReleasedLogs(t *testing.T) {
 	if !*recordReleasedLogs {
 		t.Skip("runs only with -record-released-logs")
 	}
-	var logs []releasedLog
-	shown := map[string]int{}
-	for seed := range *seedCount {
-		w, log := newWorld(*firstSeed+seed), releasedLog{Seed: *firstSeed + seed}
-		if failure := w.play(w.storm); failure != "" {
-			t.Fatal(failure)
-		}
+	stories := []func(*world){(*world).storm, withGuard((*world).storm), (*world).drainingStorm}
+	played, features := make([]releasedLog, *seedCount), make([]map[string]bool, *seedCount)
+	sweep(t, *seedCount, func(w *world) {
+		n := int(w.seed - *firstSeed)
+		stories[n%len(stories)](w)
+		log := releasedLog{Seed: w.seed}
 		for _, entry := range w.checker.log[1:] {
 			log.Entries = append(log.Entries, entry.Data)
 		}
-		if log.Effects, _ = replay(log.Entries, 0); len(log.Entries) > 700 || w.counts["orders"] > 150 {
+		if len(log.Entries) > 700 || w.counts["orders"] > 150 {
+			return
+		}
+		played[n] = log // Its effects would take too much memory.
+		log.Effects, _ = replay(log.Entries, 0)
+		features[n] = featuresOf(log)
+		for name := range w.counts {
+			features[n][name] = true
+		}
+	})
+	if t.Failed() {
+		return
+	}
+	var logs []releasedLog
+	var states [][][]byte
+	shown := map[string]int{}
+	for n, log := range played {
+		names := slices.Collect(maps.Keys(features[n]))
+		if !slices.ContainsFunc(names, func(name string) bool { return shown[name] < 2 }) {
 			continue
 		}
-		features, rare := featuresOf(log), false
-		for name, count := range w.counts {
-			features[name] = count > 0
+		for _, name := range names {
+			shown[name]++
 		}
-		for name := range features {
-			rare = rare || shown[name] < 2
-		}
-		if rare {
-			logs = append(logs, log)
-			for name := range features {
-				shown[name]++
-			}
-		}
-	}
-	var states [][][]byte
-	for _, log := range logs {
-		_, disk := replay(log.Entries, 0)
-		states = append(states, records(disk))
+		effects, disk := replay(log.Entries, 0)
+		logs, states = append(logs, releasedLog{log.Seed, log.Entries, effects}), append(states, records(disk))
 	}
 	pack("logs", logs)
 	pack("states", states)
