@@ -199,3 +199,4 @@ Each has who found it, its cause, its fix and what that cost. The README lists [
 | [201](bug-201-cancelled-hides-nonce-taken.md) | "Cancelled" hid a taken nonce |
 | [202](bug-202-fields-of-another-revision.md) | An order showed the fields of another revision |
 | [203](bug-203-a-top-up-overlooked.md) | A new leader overlooked an open top-up |
+| [206](bug-206-offer-climbs-behind-gaps.md) | The offer doubled after each stuck call |

@@ -41,7 +41,7 @@ type offer struct {
 	own    ownTips
 	// roseAt is the last block that may be older than the offer's last leap, and so says nothing against it.
 	roseAt uint64
-	// excusedAt is the last block that was full, or took the offer. It shows that a call which it left out had no need of more.
+	// excusedAt is the last block that was full, took the offer, or ended a gap that no tip explains. A call which it left out may have had no need of more.
 	excusedAt uint64
 	// sufficedAt is when a block last took the offer.
 	sufficedAt time.Duration
@@ -168,6 +168,8 @@ func (f *offer) mined(o *order.Order, usual uint64, m *market, now time.Duration
 		f.excusedAt, f.sufficedAt, f.lesson = o.Inclusion.Block.Number, now, 0
 	case lesson != 0 && o.Attempts[0].Checked.Number >= f.excusedAt && (f.lesson == 0 || lesson < f.lesson):
 		f.lesson = lesson
+	case lesson == 0 && attempt.Kind == order.Noop && o.Failure != nil && o.Failure.Reason == order.Unincludable:
+		f.excusedAt = o.Inclusion.Block.Number // The calls behind it have waited for its nonce, and may have been dropped meanwhile.
 	}
 }
 
