@@ -14,9 +14,10 @@ With that pace, and a judge that counts all five, 45 of 150 seeds failed.
 | A lane learnt that pools had lost a no-op from the block that left it out. | Once its patience is used up, it repeats its no-ops twice a second. |
 | A new holder waited for a block of its own before it acted. Killing the holder from 200 ms before the third or fourth block to 15 ms after it broke the promise each time. | It acts on the newest block, as the last holder would have. |
 | After an election, a block could come before any node had answered the lane, and passed for an outage. | The holder waits up to 2 s for its first answer before it judges one. |
+| A line that was signed, or taken over, in the last second before a block reached only 24 s in three blocks, and waited for a fourth. | The first block counts whole. The no-op still waits until its call is 25 s old. |
 | In a line that was being cleared, a stuck call behind a sound one got a turn of two blocks. | It gets one, as a call behind a no-op does. |
 
-The first three hold where blocks take over 5 s, and the last from 10 s.
+The first four hold where blocks take over 5 s, and the last from 10 s.
 
 | Seeds that failed, plain, guarded and private together | Pools are emptied at any time | But not in the last second before a block |
 |---|---|---|

@@ -130,3 +130,15 @@ func TestAnOutageBehindAnOldNoopCostsOnlyTheFirstNonce(t *testing.T) {
 		}
 	})
 }
+
+func TestAQueuedBlockJustAfterATakeoverCountsWhole(t *testing.T) {
+	r := newRig(slow)
+	r.shun(16, 16)
+	r.takesEarlier()
+	r.wait(slow - fast)
+	r.takeOver()
+	r.wait(fast - slow) // The next block is due a whole block time after the last.
+	if r.run(promise); len(r.slots) > 0 {
+		t.Errorf("%d are left", len(r.slots))
+	}
+}

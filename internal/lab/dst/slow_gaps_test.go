@@ -75,3 +75,17 @@ func TestALineWithSoundCallsInItIsClearedByTheSixthSlowBlock(t *testing.T) {
 		w.fills(c, 10, since+slowBlockTime)
 	})
 }
+
+func TestALineIsClearedInTimeWheneverInASlowBlockItIsSigned(t *testing.T) {
+	for _, lead := range []time.Duration{6 * time.Second, time.Second, time.Second / 4} {
+		t.Run(lead.String(), func(t *testing.T) {
+			pacedScenario(t, publicPool, slowBlockTime, func(w *world, c *modelChain) {
+				w.runUntilBeforeBlock(c, lead)
+				since := w.now
+				w.shunLine(c, 3)
+				require(w.now-since >= leastPatience, "its no-op came after %s", w.now-since)
+				w.fills(c, 3, since)
+			})
+		})
+	}
+}
