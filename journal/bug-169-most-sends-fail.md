@@ -17,6 +17,15 @@ That costs a lane at most 100 more sends of one transaction as a true outage beg
 
 Each real case ran once. The simulation is harsher, since its reads of the pending nonce hang too.
 
+Two things still slowed such a lane. Once its repeats had run out, it read the pending nonce in place of each send. And a new holder knew of no answer, so it made one request a second.
+The first nonce now goes each time, and a new holder goes by the journal's last raise. These are of 200 runs each, under [the stricter judge](five-blocks.md#the-judge). None was made on real processes.
+
+| Sends | Before | No read in place of the send | And a new holder keeps the pace |
+|---|---|---|---|
+| 80% hang | 6 | 4 | 1 |
+| 90% hang | 105 | 94 | 53 |
+| 90% refused | 1 | 1 | 0 |
+
 **What is left.** The clock stands from 2 s after each bump until a node answers it, though nodes hold the attempt before. The lane also changes its holder, and each new one waits for a pending nonce.
 
 **Not tried.** Counting that time. A bump that nodes never got may be all that the call needs, so an outage that shows would then cost no-ops.

@@ -108,10 +108,16 @@ func (b *broadcast) offer(nonce order.Nonce) { b.firstDue = min(b.firstDue, nonc
 func (l *Lane) backOff() time.Duration {
 	const undelayed, step = 2, 25 * time.Millisecond
 	most := time.Second
-	if first := l.slots[l.state.Mined]; first != nil && first.Unlucky(l.now) {
+	if l.unlucky() {
 		most /= 5
 	}
 	return min(step<<min(max(l.broadcast.setbacks-undelayed, 0), 8)-step, most)
+}
+
+// unlucky reports whether the first slot, or the read that must come before it, gets no answer, and that may be only chance.
+func (l *Lane) unlucky() bool {
+	first := l.slots[l.state.Mined]
+	return first != nil && (first.Unanswered() || !l.broadcast.probed) && first.IsFresh(l.now)
 }
 
 // sendable reports whether a slot may go out as it is. A call that has waited is checked again
@@ -156,7 +162,8 @@ func (l *Lane) stepBroadcast() {
 	}
 	next := &send{at: l.now}
 	var raws [][]byte
-	if b.probed && !b.probesInstead() {
+	insists := l.unlucky() && !l.cfg.Profile.HoldsSends() // It goes alone, so a read in its place would spare the node little.
+	if b.probed && (insists || !b.probesInstead()) {
 		next.txs, raws = l.dueSlots()
 	}
 	settled := b.probed && len(l.slots) == 0 && b.pending <= max(l.state.Next, l.state.Mined)

@@ -3,6 +3,9 @@ package lane
 import (
 	"testing"
 	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
 // stuckRig has just sent the no-op of a call that three slow blocks left out.
@@ -47,5 +50,19 @@ func TestACancellationThatHasTimeIsNotRepeated(t *testing.T) {
 	r.cancel(0)
 	if sends := r.sendsIn(10 * repeatPeriod); sends != 1 {
 		t.Errorf("it was sent %d times", sends)
+	}
+}
+
+// Bug 169. Nine failures in ten leave 70 sends all lost once in 1,600 times.
+func TestAFirstNonceWhoseSendsHangIsSentOftenOnlyForAWhile(t *testing.T) {
+	r := newRig(simulatedID)
+	r.node = func([]order.Nonce) (chain.Sent, bool) { return chain.Sent{}, true }
+	r.offer(1)
+	if sends := r.sendsIn(20 * time.Second); sends < 70 {
+		t.Errorf("it was sent %d times in its first 20 s", sends)
+	}
+	r.run(15 * time.Second)
+	if sends := r.sendsIn(20 * time.Second); sends > 20 {
+		t.Errorf("it was sent %d times in a later 20 s", sends)
 	}
 }

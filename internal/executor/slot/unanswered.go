@@ -65,7 +65,7 @@ func (s *Slot) singledOut() bool { return s.Unanswered() && s.unanswered.passed 
 // Unanswered reports whether nodes keep giving no known answer for the slot.
 func (s *Slot) Unanswered() bool { return !s.Sent && s.unanswered.count >= unansweredAfter }
 
-// Unlucky reports whether that may be only chance, since the slot is young or a node has lately answered for it.
-func (s *Slot) Unlucky(now time.Duration) bool {
-	return s.Unanswered() && now-max(s.AnsweredAt, s.signedAt) < patience
+// IsFresh reports whether the slot is young, or a node has lately answered this holder or an earlier one for it.
+func (s *Slot) IsFresh(now time.Duration) bool {
+	return now-max(s.AnsweredAt, s.raisedAt, s.signedAt) < patience
 }
