@@ -1,10 +1,11 @@
 # Bug 33: sound calls were given up with no trial of their own
 
-**Fixed** in version 6, by [one clock](one-clock.md) and [the rules for slow blocks](five-blocks.md), but for three parts that are **open**:
+**Fixed** in version 6, by [one clock](one-clock.md) and [the rules for slow blocks](five-blocks.md), but for four parts that are **open**:
 
 - With 12 s blocks, a line has [no block to spare](five-blocks.md#a-block-to-spare). Each block that leaves out one of its no-ops makes it a block late. If that is the first no-op, its raise goes to the ceiling, which passes for a market that no call can pay, and the clock starts again.
   On real processes such a line took 106 s. `TestOpenBug33ALineWhoseFirstNoopMissesASlowBlockIsClearedInTime` shows it.
 - Calls that were checked on the same block pass for earlier ones, so two blocks that take such calls make a line a block late. `TestOpenBug33ALineIsClearedInTimeOnSlowBlocksThatTakeCallsOfItsOwnHead` shows it.
+- A line that is signed in the last second before a block takes up to 61 s. `TestOpenBug33ALineThatIsSignedJustBeforeASlowBlockIsClearedInTime` shows it.
 - Calls that were signed before version 6 take turns, since a no-op ends their orders. On real processes ten shunned ones took 70 s, where the last release took 33 s. Three refused ones took 62 s, against 26 s.
 
 The rest of this page tells of earlier versions.

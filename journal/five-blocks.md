@@ -14,10 +14,9 @@ With that pace, and a judge that counts all five, 45 of 150 seeds failed.
 | A lane learnt that pools had lost a no-op from the block that left it out. | Once its patience is used up, it repeats its no-ops twice a second. |
 | A new holder waited for a block of its own before it acted. Killing the holder from 200 ms before the third or fourth block to 15 ms after it broke the promise each time. | It acts on the newest block, as the last holder would have. |
 | After an election, a block could come before any node had answered the lane, and passed for an outage. | The holder waits up to 2 s for its first answer before it judges one. |
-| A line that was signed, or taken over, in the last second before a block reached only 24 s in three blocks, and waited for a fourth. | The first block counts whole. The no-op still waits until its call is 25 s old. |
 | In a line that was being cleared, a stuck call behind a sound one got a turn of two blocks. | It gets one, as a call behind a no-op does. |
 
-The first four hold where blocks take over 5 s, and the last from 10 s.
+The first three hold where blocks take over 5 s, and the last from 10 s.
 
 | Seeds that failed, plain, guarded and private together | Pools are emptied at any time | But not in the last second before a block |
 |---|---|---|
@@ -57,6 +56,7 @@ Giving the whole line its no-ops along with the first would spare a block too. I
 
 - **Reading the pending nonce four times a second, and marking no-ops as unsent each second.** That nonce may count the replaced call, and behind relays nothing, so the reads added little. It had no end, and ignored quotas.
 - **Raising no no-op for a block that nodes had lost it for.** It shortens a line that is late already. But it withholds the raise before the last block of the promise, which a pool that evicts by price would need.
+- **Counting every call's first slow block whole.** It mended a line that is signed in the last second before a block, which takes up to 61 s. But an outage then cost a no-op, in `TestAnOutageThatShowsCostsNoNoop`. Only a new holder now counts a queued block whole, which was the last of the 900 seeds.
 - **Trusting the rig on sound calls in a line.** There the shorter turn clears it in 60 s, and at a chance of 1% costs 7.5% of the sound calls behind one shunned call, against 1.1%. The rig does not tell a lane that a block took its own calls. Real processes showed that this block does not count.
 
 ## The judge

@@ -67,15 +67,6 @@ func (l *Line) overdue(s *Slot, v *View) bool {
 	return s.obstacle(v) != nil || s.mayBeCleared() && l.clearing() && l.clearsLine(v)
 }
 
-// lacksOnlyAge reports whether the first call has had all its slow blocks, and will be overdue within a second. A bump would earn it another.
-func (l *Line) lacksOnlyAge(s *Slot, v *View) bool {
-	if s != l.first || !v.blocksAreScarce() || v.blockTimes(uint64(l.skips)) <= patience {
-		return false
-	}
-	left := v.inTime(s.patience()) - (v.Now - s.signedAt)
-	return left > 0 && left <= time.Second
-}
-
 // surelyBlocked reports whether the blocks that left the first call out add up to its patience, or the clock is clearly past that.
 // The first of them may have been made before it was signed.
 func (l *Line) surelyBlocked(v *View) bool {
@@ -173,6 +164,9 @@ func (l *Line) count(judged, blocks uint64, open time.Duration, v *View) {
 		}
 	case l.Standing >= PricedOut:
 		l.restart()
+	}
+	if l.resumed { // The block was open before this holder came.
+		open = max(open, v.Profile.BlockTime)
 	}
 	l.resumed, l.excused, l.younger, l.doubted = false, 0, nil, 0
 	// On a busy chain a call's first block always takes earlier ones of ours. If the next skips it, that was no queue.

@@ -58,7 +58,7 @@ func Decide(s *Slot, l *Line, v *View) Action {
 		}
 	} else if why := l.reasonToCancel(s, v); why != nil {
 		return l.cancel(s, why, v)
-	} else if s.mayBump(v) && !l.lacksOnlyAge(s, v) {
+	} else if s.mayBump(v) {
 		if action := l.bump(s, v); action.Verb != Wait {
 			return action
 		}

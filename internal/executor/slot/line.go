@@ -110,7 +110,8 @@ func (l *Line) Follow(first *Slot, v *View) (leftOut, slow bool) {
 	if idle || blocks >= chain.LeastLeap/2 { // The follower has leapt an outage, in which nobody could have raised a fee.
 		blocks = 1
 	}
-	open := l.openFor(elapsed, v)
+	// If news of a block is late, either the chain took nothing meanwhile, or the lane could not know that it had to act.
+	open := min(max(elapsed-l.debt.waived, 0), max(pace, l.interval)+v.lateness())
 	l.cursor, l.at, l.interval, l.idle, l.debt.waived = v.Cursor, v.Now, elapsed, idle, 0
 	if idle {
 		open = min(open, pace)
@@ -137,17 +138,6 @@ func (l *Line) Follow(first *Slot, v *View) (leftOut, slow bool) {
 		l.learnFloor(l.previous, first, v)
 	}
 	return true, l.resends(v) > resends
-}
-
-// openFor returns for how long a block counts, whose news came so long after the last.
-func (l *Line) openFor(elapsed time.Duration, v *View) time.Duration {
-	pace := v.Profile.BlockTime
-	// The first is one of the promise's few, however little of it this holder saw. No slot is held to have blocked for more than its age.
-	if l.Standing == Moving && v.blocksAreScarce() {
-		elapsed = max(elapsed, pace)
-	}
-	// If news of a block is late, either the chain took nothing meanwhile, or the lane could not know that it had to act.
-	return min(max(elapsed-l.debt.waived, 0), max(pace, l.interval)+v.lateness())
 }
 
 // awaitsFirstAnswer reports whether a new holder has yet to hear of its first slot. It would take a block for an outage meanwhile.

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 )
 
 // The promise is tightest at Ethereum's pace, where it holds five blocks.
@@ -76,16 +78,13 @@ func TestALineWithSoundCallsInItIsClearedByTheSixthSlowBlock(t *testing.T) {
 	})
 }
 
-func TestALineIsClearedInTimeWheneverInASlowBlockItIsSigned(t *testing.T) {
-	for _, lead := range []time.Duration{6 * time.Second, time.Second, time.Second / 4} {
-		t.Run(lead.String(), func(t *testing.T) {
-			pacedScenario(t, publicPool, slowBlockTime, func(w *world, c *modelChain) {
-				w.runUntilBeforeBlock(c, lead)
-				since := w.now
-				w.shunLine(c, 3)
-				require(w.now-since >= leastPatience, "its no-op came after %s", w.now-since)
-				w.fills(c, 3, since)
-			})
-		})
-	}
+// Three blocks then hold under 25 s, so it waits for a fourth.
+func TestOpenBug33ALineThatIsSignedJustBeforeASlowBlockIsClearedInTime(t *testing.T) {
+	knownbug.Expect(t, 33)
+	pacedScenario(t, publicPool, slowBlockTime, func(w *world, c *modelChain) {
+		w.runUntilBeforeBlock(c, time.Second/4)
+		since := w.now
+		w.shunLine(c, 3)
+		w.fills(c, 3, since)
+	})
 }
