@@ -130,10 +130,10 @@ func (s *Slot) metTrouble() bool {
 	return s.Order.Failure != nil && s.Order.Failure.Reason.MayPass() || s.Order.State == order.Confirmed
 }
 
-// inTime brings a moment forward if a transaction signed at the first block after it would not see three more within the promise.
+// inTime brings a moment forward if a transaction signed at the first block after it would not see two more within the promise.
 // The second keeps it clear of a block's own time.
 func (v *View) inTime(moment time.Duration) time.Duration {
-	return max(min(moment, promise-4*v.Profile.BlockTime+time.Second), v.Profile.BlockTime)
+	return max(min(moment, promise-3*v.Profile.BlockTime+time.Second), v.Profile.BlockTime)
 }
 
 // count takes so many blocks that have just been judged, and the time for which they were open. The lane could act in some of them.

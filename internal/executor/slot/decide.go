@@ -152,7 +152,7 @@ func (l *Line) bump(s *Slot, v *View) Action {
 	case s.Order.FillsFence() && len(s.Order.Attempts) == 1 && outbid(last.Tip) <= offer: // It has only tried a lower tip.
 		want.Tip = max(want.Tip, offer)
 	case !s.Order.FillsFence() || l.blocked(s, v) >= turn:
-		rounds := int((max(min(lastResort, promise-3*v.Profile.BlockTime+time.Second), v.Profile.BlockTime)-l.blocked(s, v))/v.blockTimes(uint64(l.spacing(s, v)))) + 1
+		rounds := int((v.inTime(lastResort)-l.blocked(s, v))/v.blockTimes(uint64(l.spacing(s, v)))) + 1
 		want.Tip = max(want.Tip, towards(want.Tip/2, limit, replacementsLeft(last.Cap, limit, rounds)))
 	}
 	mostTip := l.mostTip(s, v)
