@@ -36,7 +36,7 @@ I first allowed it half. Behind 40 calls a second, only 4 no-ops then made the f
 
 ## A block to spare
 
-A spare block can only come out of the first call's three. In `slot`'s test rig, builders pass over each transaction with a given chance, and each cell is of 10,000 runs.
+A spare block can only come out of the first call's three. That is commit 1afc9e57. In `slot`'s test rig, builders pass over each transaction with a given chance, and each cell is of 10,000 runs.
 
 | | Chance | **Three blocks** | Two |
 |---|---|---|---|
