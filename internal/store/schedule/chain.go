@@ -25,9 +25,9 @@ type Chain struct {
 	byKey   map[common.Address]*Lane
 
 	lines [order.Priorities]line
-	// deadlines holds the ready tickets that have one. forBlock and forPrice hold sleepers.
-	deadlines          *btree.BTreeG[deadline]
-	forBlock, forPrice *btree.BTreeG[*Ticket]
+	// deadlines holds the ready tickets that have one. forBlock, forPrice and forKeeper hold sleepers.
+	deadlines                     *btree.BTreeG[deadline]
+	forBlock, forPrice, forKeeper *btree.BTreeG[*Ticket]
 	// standby holds the sleepers whose retries are due.
 	standby standby
 	// named holds the exclusive orders that name their signer. They are next looked at when it is namedAt.
@@ -71,6 +71,7 @@ func (s *Scheduler) Chain(id uint64) *Chain {
 			named:     ledger.NewTree((*Ticket).older),
 			deadlines: ledger.NewTree(deadline.before),
 			forBlock:  ledger.NewTree(by(func(t *Ticket) uint64 { return t.nap.block })),
+			forKeeper: ledger.NewTree((*Ticket).older),
 			carrying:  carrying{books: map[bookID]*book{}},
 			failing:   newFailingLine(),
 			standby:   newStandby(),

@@ -55,6 +55,7 @@ type batch struct {
 func (s *Scheduler) HandOut(c *Chain, now Clock) time.Duration {
 	s.now = now
 	s.releaseQuarantine(c)
+	s.wakeForKeeper(c)
 	s.letEarned(c)
 	next := s.handOut(c, now)
 	if s.letIdle(c) {
@@ -310,8 +311,9 @@ func (s *Scheduler) offer(f *filling, t *Ticket, charged bool) bool {
 	switch only := t.tiedTo(&item); {
 	case !t.guarded() && spec.NeedsGuard():
 		s.sleep(t, nap{reason: wire.ForPolicy, until: s.now.Monotonic + routeRetry})
-	case s.awaitsGuard(t, f.lane):
+	case s.awaitsKeeper(t):
 		s.sleep(t, nap{reason: wire.ForLane, until: s.now.Monotonic + routeRetry, keepsTurn: true})
+		c.forKeeper.Set(t)
 	case waits == asleep && waitsAt == nil: // It is tied to a try on another route, until that is final.
 		s.sleep(t, nap{reason: wire.ForSibling, until: s.now.Monotonic + routeRetry})
 	case t.order.MinBlock > c.state.Cursor.Number:
@@ -427,7 +429,7 @@ func (s *Scheduler) Ready(ln *Lane, r *wire.Ready, now Clock) {
 		return
 	}
 	ln.Health, ln.Detail = r.Health, r.Detail
-	s.noteGuard(ln, r)
+	ln.guard, ln.GuardTrouble = r.Guard, r.GuardTrouble
 	s.releaseAside(ln, r.Verdicts, func(b *batch) bool { return b.id == r.Batch })
 	if ln.batch != nil && ln.batch.id != r.Batch {
 		return // It crossed a batch on its way, and another will follow that.

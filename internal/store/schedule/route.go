@@ -7,7 +7,6 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
-	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
 // Each try of an order goes plain or through a guard, as most nodes' files say when it is handed out. A batch has one route.
@@ -48,23 +47,20 @@ func (t *Ticket) countReady(times int) {
 	}
 }
 
-// awaitsGuard reports whether a ticket is guarded, and no lane could carry it. It must then not stand before plain orders.
-func (s *Scheduler) awaitsGuard(t *Ticket, offering *Lane) bool {
-	keeps := func(ln *Lane) bool { return !ln.bars(t) && (ln == offering || ln.working() || ln.falters()) }
+// awaitsKeeper reports whether a ticket is guarded, and no lane could carry it. It must then not stand before plain orders.
+func (s *Scheduler) awaitsKeeper(t *Ticket) bool {
+	keeps := func(ln *Lane) bool { return !ln.bars(t) && (ln.working() || ln.falters() || s.free(ln)) }
 	return t.guarded() && (s.ledger.Version() < carriersFrom || !slices.ContainsFunc(t.chain.lanes, keeps))
 }
 
-// noteGuard takes what a lane's holder says of the guard.
-func (s *Scheduler) noteGuard(ln *Lane, r *wire.Ready) {
-	isNews := r.Guard != ln.guard
-	ln.guard, ln.GuardTrouble = r.Guard, r.GuardTrouble
-	if !isNews || ln.chain.sleeping[wire.ForLane] == 0 {
-		return
-	}
-	for _, t := range s.asleep.Items() {
-		if t.chain == ln.chain && t.nap.reason == wire.ForLane && t.guarded() {
-			s.enter(t, ready)
+// wakeForKeeper gives such tickets their places again, before a lane that is back is offered anything else.
+func (s *Scheduler) wakeForKeeper(c *Chain) {
+	for t, ok := c.forKeeper.Min(); ok; t, ok = c.forKeeper.Min() {
+		t.reroute()
+		if s.awaitsKeeper(t) {
+			return
 		}
+		s.enter(t, ready)
 	}
 }
 

@@ -182,6 +182,7 @@ func (s *Scheduler) move(t *Ticket, next state) {
 		s.asleep.Delete(t)
 		c.forBlock.Delete(t)
 		c.forPrice.Delete(t)
+		c.forKeeper.Delete(t)
 		c.standby.tickets.Delete(t)
 		if t.nap.failing != (failingPlace{}) {
 			c.failing.waiting.Delete(t)
