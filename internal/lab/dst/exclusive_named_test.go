@@ -1,6 +1,7 @@
 package dst
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -16,9 +17,12 @@ func TestAnExclusiveOrderKeepsItsTurnWhileTheLaneThatItNamesChangesHands(t *test
 		t.Run(name, func(t *testing.T) {
 			scenario(t, publicPool, func(w *world, c *modelChain) {
 				var specs []*order.Spec
-				for _, lane := range w.lanes {
-					named, younger := w.exclusive(c), w.exclusive(c)
-					named.Key, younger.Key = "{"+lane.Signer.Hex()+"}named", "{"+lane.Signer.Hex()+"}younger"
+				for i := range 2 * len(w.lanes) {
+					lane, named, younger := w.lanes[i/2], w.exclusive(c), w.exclusive(c)
+					named.Key, younger.Key = fmt.Sprintf("{%d}named", i), fmt.Sprintf("{%d}younger", i)
+					if i%2 == 1 {
+						named.Priority, younger.Priority = order.Urgent, order.Urgent
+					}
 					named.Signer, named.NotBefore, younger.NotBefore = &lane.Signer, w.wall().Add(2*time.Second), w.wall().Add(2*time.Second+time.Millisecond)
 					specs = append(specs, named, younger)
 				}
