@@ -14,6 +14,8 @@ const (
 	// A follower has three times as long to advance as it last took, and at least leastPatience. Each
 	// that fails doubles the next one's time, so a block that is slow to read is read in the end.
 	leastPatience, mostPatience, patienceFactor = time.Second, time.Minute, 3
+	// It has crowdedPatience while others are slow too. The next would meet the same endpoints, and read everything again.
+	crowdedPatience = 3 * time.Second
 	// stalledAfter is how long a chain may go unfollowed before its health says so.
 	stalledAfter = 5 * time.Second
 	// An executor lags once its head has stayed below the cursor of lagAge ago for lagFor, and for a block.
@@ -103,9 +105,17 @@ func (l *Leader) reviewAdvance(c *chainState) {
 		c.patience = max(c.patience, 2*leastPatience)
 	}
 	a.owedSince = cmp.Or(a.owedSince, now)
+	if c.othersAreSlow() {
+		c.patience = max(c.patience, crowdedPatience)
+	}
 	if !a.applying {
 		l.rotate(&c.lease, func(s *session) bool { return l.knowsMore(s, c) })
 	}
+}
+
+// othersAreSlow reports whether another executor's checks have run out of time while the follower has owed a block.
+func (c *chainState) othersAreSlow() bool {
+	return slices.ContainsFunc(c.lanes, func(ln *laneState) bool { return ln.holder != c.holder && ln.queue.RanOutSince(c.advance.owedSince) })
 }
 
 func (l *Leader) followerHealth(c *chainState) wire.Health {

@@ -443,7 +443,7 @@ func (s *Scheduler) Reset(ln *Lane, health wire.Health, now Clock) {
 	s.now = now
 	s.release(ln, nil)
 	s.releaseAside(ln, nil, func(*batch) bool { return true })
-	ln.room, ln.Health, ln.Detail = 0, health, ""
+	ln.room, ln.ranOutAt, ln.Health, ln.Detail = 0, 0, health, ""
 }
 
 // Writing notes that a write of the lane is going into the log, and returns what to call once it is

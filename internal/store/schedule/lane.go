@@ -64,6 +64,8 @@ type Lane struct {
 	flowing bool
 	// workedAt is when it was last seen to take orders, or no lane did.
 	workedAt time.Duration
+	// ranOutAt is when a batch of its present holder last ran out of time, or zero.
+	ranOutAt time.Duration
 }
 
 type slotGas struct {
@@ -90,6 +92,9 @@ func (ln *Lane) Busy() bool { return ln.batch != nil || len(ln.aside) > 0 }
 func (ln *Lane) Late(now time.Duration) bool {
 	return ln.batch != nil && now-ln.batch.handedAt >= ln.chain.cycle || len(ln.aside) > 0
 }
+
+// RanOutSince reports whether a batch of its present holder has run out of time since then.
+func (ln *Lane) RanOutSince(then time.Duration) bool { return ln.ranOutAt > then }
 
 func (ln *Lane) signed(o *order.Order, gas float64, now time.Duration) {
 	ln.expected = append(ln.expected, slotGas{o.Nonce, o.Spec.Priority, gas, now})

@@ -51,6 +51,9 @@ func (s *Scheduler) end(ln *Lane, b *batch, verdicts []wire.Verdict) {
 	if !late && !b.aside { // One slow order or source must not space out everyone's batches.
 		c.cycle += (span - c.cycle) / cycleSmoothing
 	}
+	if late && !b.aside {
+		ln.ranOutAt = s.now.Monotonic
+	}
 	b.suspect = b.suspect || b.aside && !slices.ContainsFunc(verdicts, passes) && len(verdicts) == len(b.items) // Its source may be slow, and nothing was to be signed.
 	c.finished(b, len(c.lanes), took, s.tuning.MaxCheckAge)
 	c.vanguard.ended(b, s.now.Monotonic)
