@@ -132,8 +132,13 @@ func (c *carrying) delay(item *wire.Item, why *slot.Delay) {
 func (c *carrying) checked(answers []chain.Answer) {
 	c.fallBackOnHeadOf(c.job)
 	c.funds, c.ticket = c.spare(), c.state.NextTicket
+	carriers := make([][]check.Passage, len(c.checks))
 	for i := range c.checks {
-		c.add(slices.DeleteFunc(c.checks[i].Passages(answers), func(p check.Passage) bool { return !c.admits(&p) }))
+		carriers[i] = c.checks[i].Passages(answers)
+	}
+	lowest := lowestToSign(carriers, len(c.slots)+len(carriers) >= c.window())
+	for _, members := range carriers {
+		c.add(slices.DeleteFunc(members, func(p check.Passage) bool { return !c.admits(&p) || outranks(lowest, p.Spec.Priority) }))
 	}
 	for i, q := range c.job.plan.Queries {
 		if q.Carrier && (answers[i].Status == chain.Reverted || answers[i].Status == chain.Answered && len(answers[i].Data) == 0) {

@@ -37,8 +37,7 @@ func TestAnUrgentOrderThatRidesAloneGoesBeforeALowCarrier(t *testing.T) {
 	}, guarded, func(w *world) { w.inFlight = 1 })
 }
 
-func TestOpenBug195AMemberThatNeedsAnotherCheckKeepsItsPlace(t *testing.T) {
-	knownbug.Expect(t, 195)
+func TestAMemberThatNeedsAnotherCheckKeepsItsPlace(t *testing.T) {
 	scenario(t, publicPool, func(w *world, c *modelChain) {
 		burners, low := []*order.Spec{w.newOrder(c, 0), w.newOrder(c, 0)}, w.newOrder(c, 0)
 		for _, spec := range burners { // They use all of the simulation's gas.
