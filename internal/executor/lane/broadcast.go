@@ -142,7 +142,8 @@ func (l *Lane) stepBroadcast() {
 	if l.cfg.Profile.HoldsSends() && len(b.sends) > 0 && b.sends[len(b.sends)-1].replaced() {
 		b.sends, b.overdue, b.nextAt = nil, false, 0
 	}
-	if len(b.sends) > 0 && !b.overdue {
+	probing := b.awaitsProbe(l.now)
+	if len(b.sends) > 0 && !b.overdue && !probing {
 		last := b.sends[len(b.sends)-1]
 		if l.now-last.at < last.patience {
 			return
@@ -167,13 +168,23 @@ func (l *Lane) stepBroadcast() {
 		next.txs, raws = l.dueSlots()
 	}
 	settled := b.probed && len(l.slots) == 0 && b.pending <= max(l.state.Next, l.state.Mined)
-	if len(raws) == 0 && (settled || l.now < b.probeAt) {
+	if len(raws) == 0 && (settled || probing || l.now < b.probeAt) {
 		return
 	}
 	next.id, next.patience = l.nextID(), min(l.sendPatience(len(raws))+l.backOff(), b.hedge.Most)
 	again := b.overdue || b.elsewhere
 	b.sends, b.overdue, b.elsewhere = append(b.sends[max(len(b.sends)+1-sendsRemembered, 0):], next), false, false
 	l.dispatch(next, raws, again)
+}
+
+// awaitsProbe reports whether the send in flight only reads the pending nonce. No transaction waits for that.
+func (b *broadcast) awaitsProbe(now time.Duration) bool {
+	if len(b.sends) == 0 || b.overdue {
+		return false
+	}
+	last := b.sends[len(b.sends)-1]
+	standsInForRepeat := slices.ContainsFunc(b.sends, func(s *send) bool { return len(s.txs) > 0 })
+	return !standsInForRepeat && now-last.at < last.patience
 }
 
 // sendPatience returns how long a send may take before it is repeated. A large one is dear to repeat, and may have gone to a more

@@ -300,6 +300,7 @@ func (l *Lane) learn(o *order.Order) {
 	}
 	s := l.slots[o.Nonce]
 	if s == nil {
+		l.resendBehind(o.Nonce)
 		s = &openSlot{}
 		l.slots[o.Nonce] = s
 		l.view.Ends[o.Spec.Priority] = max(l.view.Ends[o.Spec.Priority], o.Nonce+1)
