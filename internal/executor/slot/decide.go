@@ -187,7 +187,7 @@ func (s *Slot) behind(tip uint64, v *View) bool {
 		tip = min(tip, last.Tip) // Unless it holds up a more urgent order.
 	}
 	holdsUp := v.Prices.Foreseen != 0 && s.Order.Spec.Priority != order.Urgent && s.Order.Nonce < v.Ends[order.Urgent]
-	leftOut := holdsUp || s.Attempt.Checked.Number < v.Cursor || !s.Sent && s.Complaint > chain.Acknowledged
+	leftOut := holdsUp || s.tooLateFor < v.Cursor || !s.Sent && s.Complaint > chain.Acknowledged
 	return last.Cap < add(base, min(last.Tip, tip)) || leftOut && (tip >= enough || last.Cap < add(v.nextBaseFee(), min(last.Tip, tip)))
 }
 

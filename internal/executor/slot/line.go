@@ -50,6 +50,9 @@ type front struct {
 	idle         bool
 }
 
+// signedWithin is the most that an attempt is taken to have needed from its block to the journal. A new holder learns of it much later.
+const signedWithin = 500 * time.Millisecond
+
 // Take puts an order from the journal's stream into its slot, which is zero if it is new. It reports whether the
 // attempt is new too, and so has to be sent.
 func (l *Line) Take(s *Slot, o *order.Order, v *View) bool {
@@ -70,6 +73,10 @@ func (l *Line) Take(s *Slot, o *order.Order, v *View) bool {
 	was := *s
 	*s = Slot{Order: o, Attempt: attempt, AnsweredAt: was.AnsweredAt, raisedAt: was.raisedAt, AwaitedTag: was.AwaitedTag, signedAt: was.signedAt, lost: was.lost}
 	s.Gas, s.passes = s.Call().Fees.Gas, l.passes+int(int64(attempt.Checked.Number-v.Cursor))
+	s.tooLateFor = attempt.Checked.Number
+	if !o.IsCarrier() { // Its bump takes few calls for so many orders, and had better be early. See journal/distance-from-the-floor.md.
+		s.tooLateFor += min(above(v.Head.Number, attempt.Checked.Number), uint64(signedWithin/v.Profile.BlockTime))
+	}
 	if s.isCall() {
 		s.unanswered = was.unanswered
 	}
