@@ -6,7 +6,7 @@ Seed 1522 of `TestGuardedSeeds` at dccc26a2 carried a low order before a normal 
 The batch's next carrier passed, and took the lane's last room. A member that needs [a second gas trial](judging-carriers.md) loses its place in the same way.
 
 The lane could leave a batch's lower priorities unsigned when that happens. That throws away their checks, and other lanes would still take the room, so it was not built. The leader would have to keep room for the order.
-The test is `TestOpenBug195AMemberThatNeedsAnotherCheckKeepsItsPlace`.
+The test is `TestAMemberThatNeedsAnotherCheckKeepsItsPlace`.
 
 ## 197: an order that rides alone (fixed)
 
