@@ -65,3 +65,9 @@ It now counts every block time. My first version then failed seed 40000429, in w
 So a gap that holds a full block or a missed slot is still let off one block time, as every gap was before. No run passes that the old judge failed.
 
 `TestGapsFillAmidFaultsOnSlowBlocks` is new, and the older stories draw what they did. It empties no pool in the last second before a block, since that is [still open](bug-33-no-trial-of-its-own.md).
+
+## Not explained
+
+The scenario `gap-promise`, which has quick blocks, failed once on a very busy machine, and its output was not kept. Eighteen more runs passed, with no gap over 32 s. The cause was not found.
+
+Seed 91000349, with `-full 1 -slow 1`, left a gap under the stricter judge, both before these rules and with a draft of them. Miners there want a tip that no endpoint shows. It was not traced further.
