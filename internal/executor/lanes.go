@@ -127,8 +127,8 @@ func (h *heldLane) Signers() int { return len(h.executor.node.Current().Signers)
 
 func (h *heldLane) Addresses() []common.Address { return h.executor.node.Current().SharedAddresses() }
 
-func (h *heldLane) Confirm(id uint64, at order.BlockRef, queries []chain.Query) {
-	h.call(quota.Sweep, h.chain.config.AgreementTimeout(), func(ctx context.Context) {
+func (h *heldLane) Confirm(id uint64, kind quota.Kind, at order.BlockRef, queries []chain.Query) {
+	h.call(kind, h.chain.config.AgreementTimeout(), func(ctx context.Context) {
 		answers := h.executor.sources.Read(queries, func(whole []chain.Query) []chain.Answer { return h.chain.Confirm(ctx, at, whole) })
 		h.do(func(now time.Duration) { h.core.Answered(id, answers, now) })
 	})

@@ -27,7 +27,7 @@ const (
 	Check
 	// Heads polls and tests endpoints.
 	Heads
-	// Sweep is whatever can wait: distant triggers, confirmations of failures, and clients' lookups.
+	// Sweep is whatever can wait: distant triggers, confirmations of unsigned orders' failures, and clients' lookups.
 	Sweep
 	Kinds = Kind(wire.WorkKinds)
 )

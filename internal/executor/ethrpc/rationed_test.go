@@ -1,10 +1,12 @@
 package ethrpc
 
 import (
+	"context"
 	"encoding/json"
 	"net/http"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/chain/quota"
@@ -23,6 +25,18 @@ func TestAReadThatIsAwaitedOutlastsABurstOfRefusals(t *testing.T) {
 		},
 	})
 	if a := c.Confirm(t.Context(), genesis, []chain.Query{{Kind: chain.Balance, From: testSigner}})[0]; a.Status != chain.Answered {
+		t.Errorf("%+v", a)
+	}
+}
+
+func TestARepairsConfirmationDoesNotWaitItsTurnBehindALimit(t *testing.T) {
+	c := startScripted(t, &script{reply: func(scriptedCall) string { return `"result":"0x7"` }})
+	c.SetPlans(map[int]quota.Plan{0: {PerSecond: 400}})
+	eventually(t, "the limit holds", c.holds(0, func(e *remote) bool { return e.Budget.Limited() }))
+	c.bulk <- struct{}{}
+	ctx, cancel := context.WithTimeout(quota.With(t.Context(), quota.Send), time.Minute)
+	defer cancel()
+	if a := c.Confirm(ctx, genesis, []chain.Query{{Kind: chain.Estimate, From: testSigner}})[0]; a.Status != chain.Answered {
 		t.Errorf("%+v", a)
 	}
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/chain/endpoint"
+	"github.com/kestrel-perps/kestrel/internal/chain/quota"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
@@ -33,8 +34,9 @@ func (c *Client) Check(ctx context.Context, at order.BlockRef, queries []chain.Q
 
 // Confirm is Read for what cannot be undone: an answer is Unknown unless it is agreed. It waits for a
 // slow endpoint until ctx ends. Behind rate limits, simulations go a few at a time, and the last may not be reached.
+// Those of a repair go at once, since its lane has fitted them to its credit.
 func (c *Client) Confirm(ctx context.Context, at order.BlockRef, queries []chain.Query) []chain.Answer {
-	if !slices.ContainsFunc(queries, func(q chain.Query) bool { return q.Simulates() }) {
+	if quota.KindOf(ctx) == quota.Send || !slices.ContainsFunc(queries, func(q chain.Query) bool { return q.Simulates() }) {
 		return c.inParts(ctx, endpoint.Confirm, at, queries, 0)
 	}
 	return c.confirmInTurn(ctx, at, queries)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/chain/evidence"
+	"github.com/kestrel-perps/kestrel/internal/chain/quota"
 	"github.com/kestrel-perps/kestrel/internal/executor/check"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -24,8 +25,10 @@ const (
 	stopGrace = 5 * time.Second
 )
 
-// crossChecks confirm failed checks. They wait for a second endpoint, so nothing else waits for them.
+// crossChecks confirm failed checks. They wait for a second endpoint, so nothing else waits for them. A lane has two lines of them.
+// A signed call holds up its lane meanwhile, so its cross-check is part of its repair. That of an unsigned order can wait for spare quota.
 type crossChecks struct {
+	kind    quota.Kind
 	waiting []crossCheckCase
 	listed  map[order.ID]bool
 	// open are being read as id, at head.
@@ -50,19 +53,22 @@ type crossCheckCase struct {
 	nonce int
 }
 
+func newCrossChecks(kind quota.Kind) crossChecks {
+	return crossChecks{kind: kind, listed: map[order.ID]bool{}}
+}
+
 func (h *crossChecks) ask(c crossCheckCase) {
 	if !h.listed[c.item.Order] && len(h.waiting) < maxAwaitingCrossCheck {
 		h.listed[c.item.Order], h.waiting = true, append(h.waiting, c)
 	}
 }
 
-func (l *Lane) stepCrossChecks() {
-	h := &l.crossChecks
+func (l *Lane) stepCrossChecks(h *crossChecks) {
 	if len(h.waiting) == 0 || len(h.open) > 0 || !l.current {
 		return
 	}
 	if h.supplies.feeds == nil {
-		l.fetchForCrossChecks()
+		l.fetchForCrossChecks(h)
 	}
 	if h.isFetching() {
 		return
@@ -91,13 +97,15 @@ func (l *Lane) stepCrossChecks() {
 	h.waiting = slices.Delete(h.waiting, 0, count)
 	if len(h.open) > 0 {
 		h.id, h.head = l.nextID(), l.head
-		l.world.Confirm(h.id, h.head.BlockRef, plan.Queries)
+		l.world.Confirm(h.id, h.kind, h.head.BlockRef, plan.Queries)
 	}
 }
 
-func (l *Lane) fetchForCrossChecks() {
-	h := &l.crossChecks
+func (l *Lane) fetchForCrossChecks(h *crossChecks) {
 	h.count = min(len(h.waiting), maxCrossChecked)
+	if h.kind == quota.Send {
+		h.count = min(h.count, max(l.recheckRoom(), 1))
+	}
 	for _, c := range h.waiting[:h.count] {
 		if c.guard != (common.Address{}) {
 			h.supplies.add(&c.item)
@@ -123,8 +131,7 @@ func (l *Lane) crossCheckAlone(plan *check.Plan, c crossCheckCase) {
 	l.crossChecks.open = append(l.crossChecks.open, c)
 }
 
-func (l *Lane) heard(answers []chain.Answer) {
-	h := &l.crossChecks
+func (l *Lane) heard(h *crossChecks, answers []chain.Answer) {
 	if h.isFetching() {
 		h.supplies.take(answers)
 		return
@@ -189,6 +196,6 @@ func (l *Lane) weigh(s *openSlot, result *check.Result, head *chain.Head, began 
 	case standing == evidence.Own:
 		s.lapse, s.lapsedAt, l.repair.nextAt = &result.Failure, head.Number, 0
 	case standing >= evidence.Unconfirmed && result.Support == wire.OneView:
-		l.crossChecks.ask(crossCheckCase{item: item, slot: s, failedAt: head.Number})
+		l.slotCrossChecks.ask(crossCheckCase{item: item, slot: s, failedAt: head.Number})
 	}
 }

@@ -22,6 +22,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/chain/evidence"
+	"github.com/kestrel-perps/kestrel/internal/chain/quota"
 	"github.com/kestrel-perps/kestrel/internal/executor/slot"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/policy"
@@ -57,7 +58,7 @@ type World interface {
 	// RoundTrip returns how long that usually takes.
 	RoundTrip() time.Duration
 	// Confirm is Read from two endpoints that agree, and may take much longer.
-	Confirm(id uint64, at order.BlockRef, queries []chain.Query)
+	Confirm(id uint64, kind quota.Kind, at order.BlockRef, queries []chain.Query)
 	// Addresses returns the cluster's signer addresses, in a slice of the caller's own.
 	Addresses() []common.Address
 	// Signers returns how many signer processes are configured.
@@ -116,15 +117,15 @@ type Lane struct {
 	stall wire.Stall
 
 	gasFacts
-	reads       silence
-	signing     signing
-	marking     marking
-	guarding    guarding
-	intake      intake
-	repair      repair
-	broadcast   broadcast
-	crossChecks crossChecks
-	fence       fence
+	reads                        silence
+	signing                      signing
+	marking                      marking
+	guarding                     guarding
+	intake                       intake
+	repair                       repair
+	broadcast                    broadcast
+	crossChecks, slotCrossChecks crossChecks
+	fence                        fence
 	// sendPing and checkPing tell an outage from a call's own trouble.
 	sendPing, checkPing ping
 	// repeat is the last of repeatNoops.
@@ -166,7 +167,8 @@ type openSlot struct {
 func New(cfg Config, world World) *Lane {
 	l := &Lane{
 		cfg: cfg, world: world, slots: map[order.Nonce]*openSlot{}, repair: repair{most: maxBatch},
-		signing: newSigning(cfg.MaxCheckAge), broadcast: newBroadcast(&cfg.Profile), crossChecks: crossChecks{listed: map[order.ID]bool{}},
+		signing: newSigning(cfg.MaxCheckAge), broadcast: newBroadcast(&cfg.Profile),
+		crossChecks: newCrossChecks(quota.Sweep), slotCrossChecks: newCrossChecks(quota.Send),
 	}
 	l.view = slot.View{Profile: &l.cfg.Profile, NoopGas: plainGas}
 	return l
@@ -199,7 +201,8 @@ func (l *Lane) Step(now time.Duration) time.Duration {
 	l.fence.step(l)
 	l.stepGuard()
 	l.stepIntake()
-	l.stepCrossChecks()
+	l.stepCrossChecks(&l.slotCrossChecks)
+	l.stepCrossChecks(&l.crossChecks)
 	switch {
 	case len(l.intake.batches) > 0 || l.repair.job != nil || l.fence.job != nil || l.broadcast.active():
 		return busyPeriod
@@ -347,7 +350,7 @@ func (l *Lane) Answered(id uint64, answers []chain.Answer, now time.Duration) {
 	}
 	l.noteMarkPrice(id, answers)
 	l.noteSurcharge(id, answers)
-	if id != l.crossChecks.id {
+	if id != l.crossChecks.id && id != l.slotCrossChecks.id {
 		l.reads.heard(answers, now)
 	}
 	if j := l.intake.job; j != nil && j.id == id && j.carrying != nil {
@@ -362,7 +365,9 @@ func (l *Lane) Answered(id uint64, answers []chain.Answer, now time.Duration) {
 	}
 	switch id {
 	case l.crossChecks.id:
-		l.heard(answers)
+		l.heard(&l.crossChecks, answers)
+	case l.slotCrossChecks.id:
+		l.heard(&l.slotCrossChecks, answers)
 	case l.checkPing.id:
 		l.checkPinged(answers)
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/holiman/uint256"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/chain/quota"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/policy"
@@ -49,8 +50,8 @@ type rig struct {
 	forbidsBumps bool
 	// slowQuery, unless nil, picks queries that keep their read from being answered in time.
 	slowQuery func(chain.Query) bool
-	// confirms has cross-checks answered.
-	confirms bool
+	// confirms has cross-checks answered. noSpareQuota leaves out those that can wait.
+	confirms, noSpareQuota bool
 	// refuses, unless nil, picks the transactions that get no known answer, whatever node says. wholeSends then leaves none of their send answered.
 	refuses    func(*types.Transaction) bool
 	wholeSends bool
@@ -158,8 +159,8 @@ func (*rig) Relay(uint64, [][]byte, bool)    { panic("the chain has no relay") }
 func (*rig) Withdraw(uint64, [][]byte)       { panic("the chain has no relay") }
 func (r *rig) Missed()                       { r.missed = true }
 
-func (r *rig) Confirm(id uint64, at order.BlockRef, queries []chain.Query) {
-	if r.confirms {
+func (r *rig) Confirm(id uint64, kind quota.Kind, at order.BlockRef, queries []chain.Query) {
+	if r.confirms && (kind != quota.Sweep || !r.noSpareQuota) {
 		r.Read(id, at, queries)
 	}
 }

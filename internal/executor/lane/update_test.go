@@ -10,6 +10,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/chain/evidence"
+	"github.com/kestrel-perps/kestrel/internal/chain/quota"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/policy"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -66,7 +67,7 @@ func (r *oracleRig) Read(id uint64, _ order.BlockRef, queries []chain.Query) {
 	r.replies = append(r.replies, func() { r.Answered(id, merge(answers), r.clock) })
 }
 
-func (r *oracleRig) Confirm(id uint64, at order.BlockRef, queries []chain.Query) {
+func (r *oracleRig) Confirm(id uint64, _ quota.Kind, at order.BlockRef, queries []chain.Query) {
 	r.Read(id, at, queries)
 }
 

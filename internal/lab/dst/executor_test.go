@@ -250,9 +250,9 @@ func (h *heldLane) Addresses() (addresses []common.Address) {
 	return addresses
 }
 
-func (h *heldLane) Confirm(id uint64, at order.BlockRef, queries []chain.Query) {
+func (h *heldLane) Confirm(id uint64, kind quota.Kind, at order.BlockRef, queries []chain.Query) {
 	h.afterFetch(id, queries, func(queries []chain.Query, answer func([]chain.Answer)) {
-		h.kind = quota.Sweep
+		h.kind = kind
 		h.read(endpoint.Confirm, at, queries, confirmTimeout, func(answers []chain.Answer) { answer(h.completeCalls(answers, at, queries)) })
 	})
 }
