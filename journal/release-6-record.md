@@ -47,7 +47,7 @@ All but 9305 had the guard, a source and a treasury. "Then" is the verdict when 
 | 9304 | 892d5754 | Three stores, webhooks, nearly half plain | 3,193 | 42 | **Failed:** those posts, an exclusive order passed | **Fails** the second |
 | 9305 | ef5c6c4d | No guard | 4,358 | 36 | Passed | Passes |
 | 9306 | ef5c6c4d | A restore, two shards, relays | 3,084 | 28 | Passed | |
-| 9306 | ef5c6c4d | Two shards, relays, webhooks | 11,082 | 166 | **Failed:** a sound call given up | Passes, since the manual changed |
+| 9306 | ef5c6c4d | Two shards, relays, webhooks | 11,082 | 166 | **Failed:** a sound call given up | **Fails:** bug 208 |
 | 9307 | ef5c6c4d | Regions 80 ms apart, two shards, `base` | 13,490 | 93 | **Failed:** a slow signature | **Fails** |
 
 The longest count of the 60 s was 34 s. With regions 30 ms apart, no bare order waited over 1.5 s for its signature while one was lost, or over 0.3 s while a provider was. The runs shared four busy cores.
@@ -61,6 +61,7 @@ The longest count of the 60 s was 34 s. With regions 30 ms apart, no bare order 
 No run above had the last two mends. Three more finds were answered by changing the manual, and the checker followed only then:
 
 - **A stop lost a try for a precondition that had been false for 0.7 s** (9306). It stood ten nonces behind a shunned call, a relay had it, and its neighbours were mined in the next block. It confirmed on its second try. With `once` it would have failed.
+  The first answer was to describe this in the manual and let the checker pass it, which only excused the run. It is bug 208: a stop's 5 s of grace held on one of the two ways to a no-op. Now it holds on both, and in a line for every order, and the checker's exception is gone. A line is still cleared at 40 s, whatever its checks do.
 - **Calls were signed on a block 3.7 s old, with a `max_head_age` of 2.75 s** (9201, 9302). The age counts from the end of the timestamp's second.
 - **A call undone for its postcondition ends as `precondition_failed`** (9201). The checker had always accepted that reason, and now holds such an end to the count of reverts.
 

@@ -21,7 +21,7 @@ const (
 	// slotOtherSenders is how many other addresses try a signed call. Its own could send it a moment ago.
 	slotOtherSenders = 2
 	// stopGrace is how long a signed stop's check may fail before it gets a no-op. It cannot go back to rest, as an
-	// unsigned one does, but its lane stands still meanwhile.
+	// unsigned one does, but its lane stands still meanwhile. Any call in a line gets as long for a failure that does not count yet.
 	stopGrace = 5 * time.Second
 )
 
@@ -191,8 +191,9 @@ func (l *Lane) weigh(s *openSlot, result *check.Result, head *chain.Head, began 
 	if standing == evidence.Senders {
 		s.Barred = &order.Failure{Reason: order.Unincludable, Detail: fmt.Sprintf("the call reverts from %s, which signed it, and not from another address", l.state.ID.Signer)}
 	}
+	s.GraceUntil = s.failures.Since + stopGrace
 	switch {
-	case standing == evidence.Own && s.Order.Spec.Trigger != nil && l.now-s.failures.Since < stopGrace:
+	case standing == evidence.Own && s.Order.Spec.Trigger != nil && l.now < s.GraceUntil:
 	case standing == evidence.Own:
 		s.lapse, s.lapsedAt, l.repair.nextAt = &result.Failure, head.Number, 0
 	case standing >= evidence.Unconfirmed && result.Support == wire.OneView:

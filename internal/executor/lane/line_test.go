@@ -156,3 +156,28 @@ func TestALineOfCallsWhoseChecksAllTimeOutIsClearedTogether(t *testing.T) {
 	r.slowChecks, r.slowTo = true, &ownContract
 	r.clears(t)
 }
+
+// Bug 208. The pools keep losing the stop, so it is checked again and again while the call ahead of it gets its no-op.
+func TestAStopBehindANoopOutlivesACheckThatFailsForAMoment(t *testing.T) {
+	for from := 22 * time.Second; from < 28*time.Second; from += time.Second / 2 {
+		r, venue := lineOfOwnCalls(simulatedID, 2), common.Address{2}
+		stop := r.orders[1].Spec
+		stop.Call.To, stop.Trigger = venue, &order.Condition{}
+		pool := r.node
+		r.node = func(nonces []order.Nonce) (chain.Sent, bool) {
+			sent, hangs := pool(nonces)
+			sent.Pending = min(sent.Pending, 1)
+			return sent, hangs
+		}
+		r.alter = func(q *chain.Query, a *chain.Answer) {
+			since := r.clock - began - from
+			if q.Call.To == venue && since >= 0 && since < 2*time.Second {
+				a.Status = chain.Reverted
+			}
+		}
+		r.mines = func(o *order.Order) bool { return o.Nonce > 0 || onlyNoops(o) }
+		if r.clears(t); !r.hasNoop(0) || r.hasNoop(1) {
+			t.Errorf("failing from %s, the no-ops are %v", from, r.whys)
+		}
+	}
+}

@@ -64,7 +64,8 @@ func (l *Line) overdue(s *Slot, v *View) bool {
 		return false
 	}
 	// It would block as soon as the first's no-op is mined, or there is no time left to find that out.
-	return s.obstacle(v) != nil || s.mayBeCleared() && l.clearing() && l.clearsLine(v)
+	wouldBlock := s.obstacle(v) != nil && v.Now >= s.GraceUntil
+	return wouldBlock || s.mayBeCleared() && l.clearing() && l.clearsLine(v)
 }
 
 // surelyBlocked reports whether the blocks that left the first call out add up to its patience, or the clock is clearly past that.

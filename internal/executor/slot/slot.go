@@ -72,6 +72,8 @@ type Slot struct {
 	Gas uint64
 	// Lapsed is a failed check that counts. Barred is why the call cannot be signed again for the present.
 	Lapsed, Barred *order.Failure
+	// GraceUntil is when its check will have failed for too long to be a passing matter.
+	GraceUntil time.Duration
 	// AwaitedTag means that its check has failed while an earlier call of its tag was not mined.
 	AwaitedTag bool
 
