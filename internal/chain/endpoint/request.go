@@ -124,7 +124,7 @@ func (s *Set) newRequest(subject Subject, need need, tally func(time.Time) progr
 // Step returns the tries to start, and whether the replies are as good as they will get in good time.
 func (r *Request) Step(now time.Time) (start []*Try, wake time.Time, done bool) {
 	p := r.tally(now)
-	if !p.open && !p.wanting || !r.until.IsZero() && !now.Before(r.until) {
+	if !p.open && !p.wanting || !r.until.IsZero() && !now.Before(r.until) || r.orphaned() {
 		return nil, now, true
 	}
 	r.starting, r.wake = nil, now.Add(time.Second)
@@ -154,6 +154,25 @@ func (r *Request) Step(now time.Time) (start []*Try, wake time.Time, done bool) 
 		}
 	}
 	return r.starting, r.wake, done
+}
+
+// orphaned reports whether nobody has answered, and most endpoints have said that they have left the block behind on another branch.
+func (r *Request) orphaned() bool {
+	if r.led != nil || r.subject != Queries || r.block.Hash == (order.BlockRef{}).Hash {
+		return false
+	}
+	left := 0
+	for _, e := range r.set.all {
+		last, count := r.asked(e, false)
+		if last == nil || last.result != Lacks || e.wrong() {
+			continue
+		}
+		passedUnshown := !last.early && !r.mayRetry(last, count)
+		if e.contradicts(r.block) || passedUnshown {
+			left++
+		}
+	}
+	return left > 1 && 2*left > len(r.set.all)
 }
 
 // Answered reports whether an endpoint that led has answered.
