@@ -109,14 +109,7 @@ func (f *filling) beginCarriers(first *Ticket) {
 	largest := f.carrierGas
 	if c.backlog && first.priority() != order.Urgent {
 		largest *= slices.Max(mixedSizes[:])
-		size := mixedSizes[c.carrying.mixed%len(mixedSizes)]
-		if c.profile.SlowBlocks() {
-			size = 2
-			if f.usage.gas+2*f.carrierGas > 0.75*c.market.Limit {
-				size = 0.75
-			}
-		}
-		f.carrierGas *= size
+		f.carrierGas *= mixedSizes[c.carrying.mixed%len(mixedSizes)]
 		c.carrying.mixed++
 	}
 	carriers := min(max(math.Floor(f.gasLimit/largest), 1), float64(f.limit))
