@@ -12,3 +12,6 @@ Waiting for the clocks to agree was set aside, since it does nothing for the out
 
 **The test.** Its first forms passed without the fix. A shunned top-up blocks the treasury's lane, so no second can begin. And one wrong clock among running stores is outvoted at once.
 `TestALeaderWhoseClockIsDaysAheadFindsAnOpenTopUp` restarts the stores with clocks that all differ.
+
+**What was left.** An independent tester, a model, found in the simulation that the newest top-up's time is no better than the clock of the leader that began it. If that was days ahead, the next leader overlooked all earlier ones, and paid a key again.
+So the latest 256 numbers are now read whatever their times. Taking the earlier of that time and the leader's own would still fail with two such leaders in a row. The test is `TestAnOpenTopUpIsFoundBehindOneThatWasBegunDaysAhead`.

@@ -358,3 +358,30 @@ func TestTheTreasuryNeedNotBeAKeeper(t *testing.T) {
 		require(w.laneView(2).Health == wire.Healthy, "its lane is %s", w.laneView(2).Health)
 	}, withTreasury(5000*milli))
 }
+
+// The newest top-up's time is no better than the clock of the leader that began it.
+func TestAnOpenTopUpIsFoundBehindOneThatWasBegunDaysAhead(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		restartStores := func(apart time.Duration) {
+			for i, s := range w.stores {
+				s.kill()
+				s.skew = time.Duration(i+1) * apart
+				s.start()
+			}
+		}
+		w.configure(wire.Configure{Lane: c.laneOf(1), Mode: order.Paused})
+		c.setBalance(0, 0)
+		c.setBalance(1, 0)
+		w.await("a top-up", func() bool { return len(w.checker.topUps()) > 0 })
+		w.rates.failedBalance = 1 // So only the top-up itself shows that the key is paid.
+		w.run(5 * time.Second)
+		restartStores(240 * time.Hour)
+		w.run(5 * time.Second)
+		w.configure(wire.Configure{Lane: c.laneOf(1), Mode: order.Active})
+		w.await("another", func() bool { return len(w.checker.topUps()) > 1 })
+		restartStores(0)
+		w.run(5 * time.Second)
+		w.rates = calmRates
+		w.awaitPaid(c, 2*topUpTarget)
+	}, withTreasury(5000*milli))
+}

@@ -109,15 +109,15 @@ func (l *Leader) topUpKey(c *chainState, from int) (key string, next int) {
 }
 
 // firstRecentTopUp returns the number of the first that was begun within two days of the newest. An older one was signed or withdrawn
-// over a day ago. This store's own clock plays no part, since it may be days ahead.
+// over a day ago. This store's own clock plays no part, since it may be days ahead. So may the newest's, so the latest count in any case.
 func (l *Leader) firstRecentTopUp(c *chainState) int {
-	const most = 1 << 30
+	const most, latest = 1 << 30, 256
 	from := func(number int) *order.Order {
 		key, _ := l.topUpKey(c, number)
 		return l.ledger.Order(key)
 	}
 	newest := sort.Search(most, func(i int) bool { return from(i+1) == nil })
-	return 1 + sort.Search(newest, func(i int) bool {
+	return 1 + sort.Search(max(newest-latest, 0), func(i int) bool {
 		o := from(i + 1)
 		return o == nil || o.AcceptedAt.Add(2*treasury.Day) > from(newest).AcceptedAt
 	})
