@@ -1,4 +1,4 @@
-// Package published_test is case R7 of docs/benchmarks.md: cascades on contracts and nodes that we did not write. Start it with ./run.
+// Package published_test is cases R1, R3 and R7 of docs/benchmarks.md: cascades on contracts and nodes that we did not write. Start it with ./run.
 package published_test
 
 import (
@@ -43,20 +43,26 @@ type comparison struct {
 }
 
 func BenchmarkR7(b *testing.B) {
+	venues := map[string]func(*node) venue{"aave": deployAave, "pools": deployUniswap}
+	onEachNode(b, func(b *testing.B, kind string, start func(*testing.B) *node) {
+		b.Run("guard", func(b *testing.B) { result[kind+"_guard"] = weighGuard(start(b)) })
+		for _, name := range slices.Sorted(maps.Keys(venues)) {
+			b.Run(name, func(b *testing.B) { result[kind+"_"+name] = compare(b, start, venues[name]) })
+		}
+	})
+}
+
+// result gathers the figures of every case that has run.
+var result = map[string]any{}
+
+// onEachNode runs a case on anvil and on go-ethereum, and saves the result.
+func onEachNode(b *testing.B, run func(b *testing.B, kind string, start func(*testing.B) *node)) {
 	if *resultFile == "" {
 		b.Skip("test/published/run installs the contracts, and starts this")
 	}
-	nodes := map[string]func(*testing.B) *node{"anvil": startAnvil, "geth": startGeth}
-	venues := map[string]func(*node) venue{"aave": deployAave, "pools": deployUniswap}
-	result := map[string]any{"seed": *seed, "orders": *orders, "block_gas": *blockGas, "block_time": blockTime.String()}
-	for _, kind := range slices.Sorted(maps.Keys(nodes)) {
-		b.Run(kind, func(b *testing.B) {
-			b.Run("guard", func(b *testing.B) { result[kind+"_guard"] = weighGuard(nodes[kind](b)) })
-			for _, name := range slices.Sorted(maps.Keys(venues)) {
-				b.Run(name, func(b *testing.B) { result[kind+"_"+name] = compare(b, nodes[kind], venues[name]) })
-			}
-		})
-	}
+	maps.Copy(result, map[string]any{"seed": *seed, "orders": *orders, "block_gas": *blockGas, "block_time": blockTime.String()})
+	b.Run("anvil", func(b *testing.B) { run(b, "anvil", startAnvil) })
+	b.Run("geth", func(b *testing.B) { run(b, "geth", startGeth) })
 	must.Do(b, os.WriteFile(*resultFile, append(must.Get(json.Marshal(result)), '\n'), 0o600))
 }
 
@@ -76,19 +82,8 @@ func cascade(n *node, deploy func(*node) venue, guarded bool) cost {
 	v := deploy(n)
 	ctx, cancel := context.WithTimeout(n.b.Context(), 2*patience)
 	defer cancel()
-	api := startCluster(ctx, n, v, guarded)
-
-	var requests []client.Request
-	for trader, request := range v.orders {
-		request.Key, request.ChainID = keyOf(trader), n.chainID()
-		requests = append(requests, request)
-	}
-	must.Get(api.SubmitBatch(ctx, requests))
-	const restingBlocks = 2
-	calmUntil := n.head() + restingBlocks
-	n.mineUntil("every lane is healthy", func() bool {
-		return n.head() >= calmUntil && !slices.ContainsFunc(must.Get(api.Lanes(ctx)), func(l client.Lane) bool { return l.Health != client.Healthy })
-	})
+	api := startCluster(ctx, n, v, route{rpc: []string{n.url}, guarded: guarded})
+	n.rest(ctx, api, v)
 
 	v.crash()
 	crashedIn := n.head() + 1
@@ -103,17 +98,41 @@ func cascade(n *node, deploy func(*node) venue, guarded bool) cost {
 	return paid
 }
 
+// rest submits a venue's orders, and returns once the cluster is ready for them to fire.
+func (n *node) rest(ctx context.Context, api *client.Client, v venue) {
+	var requests []client.Request
+	for trader, request := range v.orders {
+		request.Key, request.ChainID = keyOf(trader), n.chainID()
+		requests = append(requests, request)
+	}
+	must.Get(api.SubmitBatch(ctx, requests))
+	const restingBlocks = 2
+	calmUntil := n.head() + restingBlocks
+	n.mineUntil("every lane is healthy", func() bool {
+		return n.head() >= calmUntil && !slices.ContainsFunc(must.Get(api.Lanes(ctx)), func(l client.Lane) bool { return l.Health != client.Healthy })
+	})
+}
+
 func keyOf(trader common.Address) string { return "{" + trader.Hex() + "}close" }
 
+// route is how a cluster reaches the node and the venue.
+type route struct {
+	rpc            []string
+	guarded, views bool
+}
+
 // startCluster returns once the guard and each key hold the venue's token, and have approved it.
-func startCluster(ctx context.Context, n *node, v venue, guarded bool) *client.Client {
+func startCluster(ctx context.Context, n *node, v venue, r route) *client.Client {
 	guard := n.deployGuard()
 	info := devnettest.Start(n.b, devnet.Options{
-		Layout: devnet.Layout{RPC: [][]string{{n.url}}, Confirmations: new(uint64(1)), Allow: []common.Address{v.spender, v.token.address}},
+		Layout: devnet.Layout{RPC: [][]string{r.rpc}, Confirmations: new(uint64(1)), Allow: []common.Address{v.spender, v.token.address}},
 		Configure: func(file *config.File) {
 			chain := &file.Chains[0]
-			chain.BlockTime, chain.Guard, chain.Allow[0].Guarded = &config.Duration{Value: *blockTime}, new(config.Address(guard)), guarded
-			chain.Allow[0].Batched = guarded
+			chain.BlockTime, chain.Guard, chain.Allow[0].Guarded = &config.Duration{Value: *blockTime}, new(config.Address(guard)), r.guarded
+			chain.Allow[0].Batched = r.guarded
+			if r.views {
+				chain.ViewGas = new(uint32(300_000))
+			}
 		},
 	}).Info()
 	api := must.Get(client.New(client.Config{URLs: info.API, Token: info.Token}))

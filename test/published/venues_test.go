@@ -41,6 +41,45 @@ func (c contract) mint(to common.Address) { c.send(c.node.admin, "mint", to, ple
 
 // deployAave has each trader borrow cash against a coin, which then falls until the loans can be liquidated.
 func deployAave(n *node) venue {
+	l := lend(n, riskyDebts())
+	l.crash = l.prepareFall(0, fallenPrice).send
+	return l.venue
+}
+
+// riskyDebts can all be liquidated at fallenPrice.
+func riskyDebts() []int64 { return drawDebts(*orders, 14_800, 15_400) }
+
+// drawDebts returns dollars, from least up to most.
+func drawDebts(count int, least, most int64) (debts []int64) {
+	random := rand.New(rand.NewPCG(*seed, 0))
+	for range count {
+		debts = append(debts, least+random.Int64N(most-least))
+	}
+	return debts
+}
+
+const (
+	calmPrice, fallenPrice = 2000, 1780
+	// A loan can be liquidated once its debt is over this many ten-thousandths of its coins' worth.
+	coinsPerLoan, liquidationThreshold = 10, 8250
+)
+
+// fall is a coin's new price, and the traders whose loans it crosses.
+type fall struct {
+	send    func()
+	crosses map[common.Address]bool
+}
+
+// lender is Aave.
+type lender struct {
+	venue
+	// priceAtMost is a condition on the first coin.
+	priceAtMost func(dollars int64) client.Condition
+	prepareFall func(coin int, dollars int64) fall
+}
+
+// lend lists one coin for each list of debts, and opens those loans against it.
+func lend(n *node, debts ...[]int64) lender {
 	deploy := func(name string, args ...any) contract { return n.deploy(aavePackage, name, args...) }
 	feed := func(dollars int64) common.Address { return deploy("MockAggregator", units(dollars, 8)).address }
 
@@ -54,37 +93,61 @@ func deployAave(n *node) venue {
 	registry.do("setPoolConfiguratorImpl", configurator.address)
 	pool.address, configurator.address = registry.readAddress("getPool"), registry.readAddress("getPoolConfigurator")
 
-	coin, cash := n.newToken(pool.address), n.newToken(pool.address)
-	assets := []common.Address{coin.address, cash.address}
-	oracle := deploy("AaveOracle", registry.address, assets, []common.Address{feed(2000), feed(1)}, common.Address{}, common.Address{}, units(1, 8))
+	var assets, feeds []common.Address
+	for range debts {
+		assets, feeds = append(assets, n.newToken(pool.address).address), append(feeds, feed(calmPrice))
+	}
+	cash := n.newToken(pool.address)
+	assets, feeds = append(assets, cash.address), append(feeds, feed(1))
+	oracle := deploy("AaveOracle", registry.address, assets, feeds, common.Address{}, common.Address{}, units(1, 8))
 	registry.do("setPriceOracle", oracle.address)
 	registry.do("setPoolDataProvider", deploy("AaveProtocolDataProvider", registry.address).address)
 	n.listReserves(configurator, registry.address, pool.address, assets)
 	pool.do("supply", cash.address, units(1, 27), n.admin.address, uint16(0))
 
-	fallen := []common.Address{feed(1780)}
-	v := venue{
-		orders: map[common.Address]client.Request{}, token: cash, spender: pool.address, event: pool.abi.Events["LiquidationCall"].ID, traderTopic: 3,
-		crash: func() { oracle.send(n.admin, "setAssetSources", assets[:1], fallen) },
+	traders := make([][]*account, len(debts))
+	l := lender{
+		venue: venue{
+			orders: map[common.Address]client.Request{}, token: cash, spender: pool.address, event: pool.abi.Events["LiquidationCall"].ID, traderTopic: 3,
+		},
+		priceAtMost: func(dollars int64) client.Condition {
+			return client.Condition{To: oracle.address, Data: oracle.data("getAssetPrice", assets[0]), Op: client.Lte, Value: client.Int(dollars * 1e8)}
+		},
+		prepareFall: func(coin int, dollars int64) fall {
+			fallen, crosses := []common.Address{feed(dollars)}, map[common.Address]bool{}
+			for i, debt := range debts[coin] {
+				if debt*10_000 >= coinsPerLoan*dollars*liquidationThreshold { // Interest takes an equal debt over.
+					crosses[traders[coin][i].address] = true
+				}
+			}
+			return fall{func() { oracle.send(n.admin, "setAssetSources", assets[coin:coin+1], fallen) }, crosses}
+		},
 	}
-	traders := make([]*account, *orders)
+	for coin := range debts {
+		traders[coin] = l.openLoans(pool, assets[coin], debts[coin])
+	}
+	return l
+}
+
+// openLoans also adds an order for each, which rests on its health.
+func (l lender) openLoans(pool contract, coin common.Address, debts []int64) []*account {
+	n, cash, traders := pool.node, l.token.address, make([]*account, len(debts))
 	for i := range traders {
 		traders[i] = newAccount()
 		n.fund(units(1, 16), traders[i].address)
-		pool.send(n.admin, "supply", coin.address, units(10, 18), traders[i].address, uint16(0))
+		pool.send(n.admin, "supply", coin, units(coinsPerLoan, 18), traders[i].address, uint16(0))
 	}
 	n.settle()
 	const variableRate, healthWord = 2, 5
-	random := rand.New(rand.NewPCG(*seed, 0))
-	for _, trader := range traders {
-		pool.send(trader, "borrow", cash.address, units(14_800+random.Int64N(600), 18), big.NewInt(variableRate), uint16(0), trader.address)
-		v.orders[trader.address] = client.Request{
-			To: pool.address, Data: pool.data("liquidationCall", coin.address, cash.address, trader.address, abi.MaxUint256, false),
+	for i, trader := range traders {
+		pool.send(trader, "borrow", cash, units(debts[i], 18), big.NewInt(variableRate), uint16(0), trader.address)
+		l.orders[trader.address] = client.Request{
+			To: pool.address, Data: pool.data("liquidationCall", coin, cash, trader.address, abi.MaxUint256, false),
 			Trigger: &client.Condition{To: pool.address, Data: pool.data("getUserAccountData", trader.address), Word: healthWord, Op: client.Lt, Value: client.Int(1e18)},
 		}
 	}
 	n.settle()
-	return v
+	return traders
 }
 
 func (n *node) listReserves(configurator contract, registry, pool common.Address, assets []common.Address) {
@@ -107,7 +170,7 @@ func (n *node) listReserves(configurator contract, registry, pool common.Address
 	}
 	for _, listed.UnderlyingAsset = range assets {
 		configurator.do("initReserves", []reserve{listed})
-		configurator.do("configureReserveAsCollateral", listed.UnderlyingAsset, big.NewInt(8000), big.NewInt(8250), big.NewInt(10_500))
+		configurator.do("configureReserveAsCollateral", listed.UnderlyingAsset, big.NewInt(8000), big.NewInt(liquidationThreshold), big.NewInt(10_500))
 		configurator.do("setReserveBorrowing", listed.UnderlyingAsset, true)
 		configurator.do("setReserveFactor", listed.UnderlyingAsset, big.NewInt(1000))
 	}
