@@ -21,4 +21,12 @@ Seven elections under load, with two odd stores, did not show it in 279 stops. I
 **Cost.** A byte for each feed, and no gas or calls. While such a change rolls, outvoted executors answer those orders with 503.
 While the call is missing, the stored price can still move a stop to `queued`. Nothing is signed, and it rests again once the call is back.
 
-`TestAGuardedOrderWaitsWhileItsUpdateCallIsDeleted` failed before. Only its author has tried this mend.
+`TestAGuardedOrderWaitsWhileItsUpdateCallIsDeleted` failed before.
+
+## An independent test
+
+An independent tester, a model, deleted, restored and added the call on anvil. No stop that was accepted with it traded at the stored price.
+
+**But one store that lacked the call refused every such order for as long as it led,** 20 of 20 in 40 s, and the 503 blamed each sound executor. A leader took the others' routes only if its guard was outvoted, and update calls belong to a source.
+It now takes them in both cases, with each source's calls as most nodes have them. `TestAnOutvotedLeaderTakesTheUpdateCallsOfMostNodes` failed before. On anvil, that leader then saved every stop, and one that was crossed traded at the source's price.
+It still warns of `orders_forbidden` by its own file, beside `config_differs`.

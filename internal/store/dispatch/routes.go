@@ -1,6 +1,9 @@
 package dispatch
 
 import (
+	"slices"
+	"strings"
+
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/policy"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -46,6 +49,13 @@ func (f *files) routesInPlaceOf(name string) map[uint64]*policy.Rules {
 			routes[part.ChainID] = f.prevailingRoutes(part.ChainID)
 		}
 	}
+	// A source's part holds its update calls, on every chain.
+	hasOddSource := slices.ContainsFunc(own.odd, func(part wire.Part) bool { return strings.HasPrefix(part.Name, wire.PartSource) })
+	for _, part := range own.Parts {
+		if part.Name == wire.PartGuard && hasOddSource {
+			routes[part.ChainID] = f.prevailingRoutes(part.ChainID)
+		}
+	}
 	return routes
 }
 
@@ -54,20 +64,35 @@ func (f *files) prevailingRoutes(chainID uint64) *policy.Rules {
 	for _, node := range f.live {
 		for _, told := range node.Chains {
 			if told.ID == chainID && digest != 0 && wire.Digest(node.Parts, wire.PartGuard, chainID) == digest {
-				return rulesOf(&told)
+				return rulesOf(&told, f.prevailingUpdates(chainID))
 			}
 		}
 	}
 	return nil
 }
 
-func rulesOf(told *wire.ChainRules) *policy.Rules {
-	rules := &policy.Rules{Guard: told.Guard}
+// prevailingUpdates names the feeds that have an update call. Each source has its own vote, so no one file need have them all.
+func (f *files) prevailingUpdates(chainID uint64) (updates []policy.Update) {
+	listed := map[order.Feed]bool{}
+	for _, node := range f.live {
+		for _, told := range node.Chains {
+			for _, feed := range told.Updated {
+				source := wire.PartSource + feed.Source
+				prevails := wire.Digest(node.Parts, source, 0) == wire.Digest(f.standing.Parts, source, 0)
+				if told.ID == chainID && prevails && !listed[feed] {
+					listed[feed] = true
+					updates = append(updates, policy.Update{Feed: feed})
+				}
+			}
+		}
+	}
+	return updates
+}
+
+func rulesOf(told *wire.ChainRules, updates []policy.Update) *policy.Rules {
+	rules := &policy.Rules{Guard: told.Guard, Updates: updates}
 	for _, entry := range told.Guarded {
 		rules.Allow = append(rules.Allow, policy.Allow{To: entry.To, Selectors: entry.Selectors, Guarded: true, Batched: entry.Batched})
-	}
-	for _, feed := range told.Updated {
-		rules.Updates = append(rules.Updates, policy.Update{Feed: feed})
 	}
 	return rules
 }
