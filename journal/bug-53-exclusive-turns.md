@@ -39,9 +39,12 @@ On real processes, beside an urgent order each second, it was signed after 13 s,
 The cost is that such urgent orders wait for one finality. A new leader counts the two finalities afresh.
 
 **A lane that changes hands.** A record of an independent tester, a model, suggested that younger orders pass one that names its signer. They did, whenever its lane took no orders for a moment while another did, as when its holder pauses:
-the rule for paused lanes covered any. Such an order now keeps its turn for 5 s and two blocks, unless an operator has stopped the lane. Stops and urgent orders pass it meanwhile, so they wait no longer than before.
+the rule for paused lanes covered any. Such an order now keeps its turn for 5 s and two blocks, unless an operator has stopped the lane. Stops and urgent orders pass it meanwhile, unless it is one itself.
 The paused holder in `TestAnExclusiveOrderKeepsItsTurnWhileTheLaneThatItNamesChangesHands` failed first. My first two guesses, an election and a dead holder, showed nothing, since the lane is back within milliseconds.
 On real processes an executor was stopped as 8 such pairs fell due: 3 ran out of order before, and none now.
+
+For a while that also held them behind a lane that was stuck or had no funds, which no new holder mends. An independent tester, a model, saw a stop wait 5.4 s in place of 0.5 s, and urgent orders with 4 s to live expire.
+They now pass such a lane's order at once, which may then wait for finality. `TestAnUrgentOrderPassesOneThatNamesALaneWithoutFunds` failed before.
 
 The same record had `low` orders wait for 164 s. That was not looked into, as the record is gone. They wait by design while any other order is ready, or the fee is lifted.
 

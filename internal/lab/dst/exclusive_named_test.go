@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
 // The orders fall due just after the fault, when some lanes take orders and others do not yet.
@@ -37,4 +38,22 @@ func TestAnExclusiveOrderKeepsItsTurnWhileTheLaneThatItNamesChangesHands(t *test
 			}, threeKeys)
 		})
 	}
+}
+
+func TestAnUrgentOrderPassesOneThatNamesALaneWithoutFunds(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		signer := w.lanes[0].Signer
+		c.setBalance(keyOf(signer), 0)
+		w.await("unfunded", func() bool { return w.laneView(keyOf(signer)).Health == wire.Unfunded })
+		named, younger := w.exclusive(c), w.exclusive(c)
+		named.Key, named.Priority, named.Signer = "{a}named", order.Urgent, &signer
+		younger.Key, younger.Priority = "{a}younger", order.Urgent
+		w.submit(named)
+		w.run(300 * time.Millisecond)
+		w.submit(younger)
+		w.run(time.Second)
+		require(w.attempts(younger) > 0, "the younger order still waits")
+		c.funds[keyOf(signer)] = usualFunds
+		w.confirms(named, younger)
+	}, threeKeys)
 }

@@ -77,8 +77,8 @@ func (t *Ticket) outranks(u *Ticket) bool {
 func (t *Ticket) staysBehind(u *Ticket, now order.Time) bool {
 	expires := t.order.Deadline != 0 && t.order.Deadline.Sub(now) < overdueAfter*t.chain.finalityTime()
 	pressing := t.order.Spec.Trigger != nil || t.priority() == order.Urgent && (!u.overdue || expires)
-	asPressingAndSoonBack := u.forLane && (u.priority() == order.Urgent || u.order.Spec.Trigger != nil)
-	return u.aheadInRow(t) && (u.outranks(t) || !pressing || asPressingAndSoonBack)
+	asPressing := u.priority() == order.Urgent || u.order.Spec.Trigger != nil
+	return u.aheadInRow(t) && (u.outranks(t) || !pressing || asPressing && u.soonBack())
 }
 
 // joinGroups gives a new ticket its seats. That of its oco set is first, so that it does not hold its tag while it waits for the set.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
 // An exclusive order that names another address than its tag has been using needs a whole finality in which none of the tag is signed.
@@ -45,6 +46,15 @@ func (t *Ticket) keptLane() *Lane {
 func (ln *Lane) returning(now time.Duration) bool {
 	c := ln.chain
 	return !ln.working() && ln.state.ModeOn(c.state) == order.Active && now-ln.workedAt < c.turnPatience()
+}
+
+// soonBack reports whether a ticket waits for its lane, and nothing is known against that lane which a new holder would not mend.
+func (t *Ticket) soonBack() bool {
+	if !t.forLane || !t.named() {
+		return false
+	}
+	ln := t.chain.lane(*t.order.Spec.Signer)
+	return ln != nil && ln.Health != wire.Unfunded && (ln.Health != wire.Stuck || ln.falters())
 }
 
 // finalityBlocks is how far the final block is behind.
