@@ -1,12 +1,13 @@
 # Bugs 195 and 197: guarded orders are carried out of priority
 
-## 195: a member that needs another check (open)
+## 195: a member that needs another check (fixed)
 
 Seed 1522 of `TestGuardedSeeds` at dccc26a2 carried a low order before a normal one. Members ahead of the normal one burnt all of the simulation's gas, in one check after another, so it was not reached.
 The batch's next carrier passed, and took the lane's last room. A member that needs [a second gas trial](judging-carriers.md) loses its place in the same way.
 
-The lane could leave a batch's lower priorities unsigned when that happens. That throws away their checks, and other lanes would still take the room, so it was not built. The leader would have to keep room for the order.
-The test is `TestAMemberThatNeedsAnotherCheckKeepsItsPlace`.
+The lane now leaves the batch's lower priorities unsigned when a member was not reached, which throws away their checks. Second gas trials are common, and a stream of them would starve the lower priorities.
+So those hold them back only when the batch would fill the lane's window. Other lanes still sign lower priorities meanwhile, as they do beside any order that is being checked.
+`TestAMemberThatNeedsAnotherCheckKeepsItsPlace` failed before.
 
 ## 197: an order that rides alone (fixed)
 
