@@ -14,7 +14,7 @@ Figures here are as they were measured then. [docs/performance.md](../docs/perfo
 | Chains | [Writing and reading JSON-RPC](rpc-codec.md), [choosing endpoints](rpc-endpoints.md), [real chains and providers](real-chains.md), [when Base and Arbitrum changed](todays-chains.md), [anvil](anvil.md), [the simulator](simulator.md), [model chains](model-chains.md) |
 | Signers | [Batches](signer-batches.md), [keys on disk](signer-keystore.md), [keys in a KMS or an HSM](remote-keys.md), [the treasury](treasury.md) |
 | API | [Parsing and the HTTP server](api-codec.md), [one description of the types](api-schema.md), [retries](api-retries.md), [webhooks](webhooks.md), [successors, forbidden orders and listings](rearm.md), [bytes that are fetched for a call](append.md), [a source verifies its own bytes](source-update.md), [one order after another, and finding any attempt](after.md) |
-| On chain | [The guard's contract, and the lens](guard-contract.md), [how clients see guarded orders](guarded-orders-in-the-api.md), [filling, checking and signing carriers](carriers.md), [carriers in the ledger](carriers-in-the-ledger.md), [fewer bytes, less gas and fuller blocks](filling-blocks-with-carriers.md), [the guard in use](guard-in-use.md), [sources in carriers, and bugs 184 to 186](carried-sources.md), [tries that lapse, and bugs 178 to 181](lapsed-tries.md) |
+| On chain | [The guard's contract, and the lens](guard-contract.md), [how clients see guarded orders](guarded-orders-in-the-api.md), [filling, checking and signing carriers](carriers.md), [carriers in the ledger](carriers-in-the-ledger.md), [fewer bytes, less gas and fuller blocks](filling-blocks-with-carriers.md), [how far a cascade is from its floor](distance-from-the-floor.md), [the guard in use](guard-in-use.md), [sources in carriers, and bugs 184 to 186](carried-sources.md), [tries that lapse, and bugs 178 to 181](lapsed-tries.md) |
 | Adoption | [A provider for viem and ethers](eip-1193-provider.md), [the page and the dashboard](bug-164-the-page.md), [a manual that can be read](manual.md) |
 | Evidence | [The audit](audit.md), [fault runs](fault-runs.md), [simulation](simulation.md), [judging carriers](judging-carriers.md), [a sweep of version 6](version-6-sweep.md), [simulating full chains and lasting faults](simulating-full-chains.md), [the model check](model-check.md), [the gate's model check](gate-model-check.md), [the independent check](independent-check.md), [the record of version 6](version-6-record.md) and [of its release](release-6-record.md), [checking changed judges](judges-checked.md) and [a second reading](second-reading-of-judges.md), [the soak](soak.md) and [its runs for version 6](release-6-soak.md), [separate machines](separate-machines.md) |
 | The code | [The tree, its layers, and invariants in types](tree.md), [the store's layers](store-layers.md), [the product's size at version 4](size.md) and [at version 6](version-6-size.md) |
