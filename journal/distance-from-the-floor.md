@@ -98,6 +98,13 @@ Carriers are still bumped at once. With the change, `R2` on Base took 11.32 s fo
 
 My wrong guess was that split batches cause the stall after an overshoot. Kept whole, they stalled as long, since lanes were still rechecking what they had signed.
 
+### Runs that were short of CPU
+
+Later runs on Base met a busier machine, where a tenth of the nearest provider's replies took 80 to 400 ms in place of 45. Late checks are made again, so the calls rise too.
+After the changes, the whole case reached 0.54 with views and 0.53 with direct conditions, and 6,000 direct orders with configured quotas 0.54.
+
+To tell that from a regression, both builds then ran side by side on three seeds, with views. The old one reached 0.57, 0.24 and 0.19, and the new one 0.59, 0.21 and 0.27, at 5 to 18 calls an order.
+
 ### The same causes in other cases
 
 - **`C6` on Base** landed 29 orders a second at 13.5 calls each, before and after the change. Rechecks took 2.7 to 3.3 of those, and over half were of calls already mined. Batches held two or three orders, and only 68% of the quotas was used.
