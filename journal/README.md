@@ -199,5 +199,6 @@ Each has who found it, its cause, its fix and what that cost. The README lists [
 | [201](bug-201-cancelled-hides-nonce-taken.md) | "Cancelled" hid a taken nonce |
 | [202](bug-202-fields-of-another-revision.md) | An order showed the fields of another revision |
 | [203](bug-203-a-top-up-overlooked.md) | A new leader overlooked an open top-up |
+| [204, 205](urgent-orders-through-faults.md) | Urgent orders were passed, and waited for a read of an orphaned head |
 | [206](bug-206-offer-climbs-behind-gaps.md) | The offer doubled after each stuck call |
 | [207](bug-207-a-repair-waits-for-spare-quota.md) | A signed call that failed its check waited for spare quota |
