@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
@@ -18,8 +19,11 @@ const (
 
 // repeatNoops sends the no-ops at the front of a pressed lane again.
 func (l *Lane) repeatNoops() {
-	p := &l.repeat
-	if l.now-p.askedAt < repeatPeriod || !l.line.Pressed(&l.view) {
+	p, period := &l.repeat, repeatPeriod
+	if p.id != 0 { // The last has hung or failed. That counts against endpoints which the lane needs for what is due.
+		period = l.cfg.Profile.BlockTime
+	}
+	if l.now-p.askedAt < period || !l.line.Pressed(&l.view) {
 		return
 	}
 	var raws [][]byte
@@ -39,6 +43,9 @@ func (l *Lane) repeatNoops() {
 
 // repeated takes the reply, which may show that the calls behind the no-ops were lost too. One that fails says nothing of any slot.
 func (l *Lane) repeated(result chain.Sent) {
+	if !slices.Contains(result.Classes, chain.Unanswered) {
+		l.repeat.id = 0
+	}
 	if b := &l.broadcast; b.showsPool && result.HasPending && result.Pending < b.pending {
 		b.probeAt = 0
 	}

@@ -36,6 +36,14 @@ func TestANoopIsRepeatedBetweenSlowBlocksOnlyForAWhile(t *testing.T) {
 	}
 }
 
+func TestARepeatThatHangsIsTheLastForABlock(t *testing.T) {
+	r := stuckRig(t)
+	r.node = func([]order.Nonce) (chain.Sent, bool) { return chain.Sent{}, true }
+	if sends := r.sendsIn(10 * repeatPeriod); sends != 1 {
+		t.Errorf("it was sent %d times", sends)
+	}
+}
+
 func TestNoNoopIsRepeatedWithoutCreditToSpare(t *testing.T) {
 	r := stuckRig(t)
 	r.world = creditlessRig{r}
