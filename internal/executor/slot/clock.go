@@ -38,6 +38,8 @@ type clock struct {
 	clearingTo order.Nonce
 	// movedAt is when this holder last saw a slot mined.
 	movedAt time.Duration
+	// clearedAt is when a stuck call's no-op was last mined, or zero. Nodes were taking sends then.
+	clearedAt time.Duration
 	// settlesAt is when a new holder has had time to send its first slot.
 	settlesAt time.Duration
 	// early are the slots that were checked on a block which is yet to be judged.
@@ -192,7 +194,7 @@ func (l *Line) noteMined(s *Slot, v *View) {
 	case v.outpriced(s.Order):
 		l.clearingTo = 0
 	case s.metTrouble(), l.blocked(s, v) >= v.inTime(patience): // A mere cancellation shows nothing.
-		l.clearingTo = v.Next
+		l.clearingTo, l.clearedAt = v.Next, v.Now
 	}
 	l.movedAt = v.Now
 }
@@ -315,7 +317,7 @@ func (l *Line) Resume(slots []*Slot, saved wire.Stall, v *View) {
 		l.since = max(l.since, l.previous.Inclusion.Block.Number)
 	}
 	if saved.Clearing > 0 || first.Nonce > saved.Nonce && l.behindNoop() {
-		l.clearingTo = saved.Next
+		l.clearingTo, l.clearedAt = saved.Next, v.Now-v.blockTimes(above(v.Cursor, l.since))
 	}
 	if first.Nonce == saved.Nonce {
 		l.skips, l.sinceAt = saved.Skips, v.Now-v.blockTimes(uint64(saved.Skips))

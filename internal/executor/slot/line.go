@@ -72,6 +72,7 @@ func (l *Line) Take(s *Slot, o *order.Order, v *View) bool {
 	}
 	was := *s
 	*s = Slot{Order: o, Attempt: attempt, AnsweredAt: was.AnsweredAt, raisedAt: was.raisedAt, AwaitedTag: was.AwaitedTag, signedAt: was.signedAt, lost: was.lost}
+	s.clock = &l.clock
 	s.Gas, s.passes = s.Call().Fees.Gas, l.passes+int(int64(attempt.Checked.Number-v.Cursor))
 	s.tooLateFor = attempt.Checked.Number
 	if !o.IsCarrier() { // Its bump takes few calls for so many orders, and had better be early. See journal/distance-from-the-floor.md.
@@ -171,6 +172,9 @@ func (l *Line) move(first *Slot, v *View) bool {
 		return false
 	}
 	l.cursor, l.at = before.cursor, before.at
+	if l.clearing() { // Its sends may only have waited for that no-op.
+		first.outlasted = false
+	}
 	return true
 }
 

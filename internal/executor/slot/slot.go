@@ -81,6 +81,8 @@ type Slot struct {
 	// spurned means that Attempt is a no-op for which nodes have given no known answer either. outlasted means that a node has just
 	// taken it after a long run of those.
 	spurned, outlasted bool
+	// clock is that of its line.
+	clock *clock
 	// raisedAt is lastRaise, as this holder found it.
 	raisedAt time.Duration
 	// signedAt is when the slot was opened, and lost the line's count then.

@@ -39,11 +39,12 @@ func (s *Slot) Unheard(now time.Duration) {
 	s.spurned = s.spurned || !s.isCall() && !s.Sent && isOutage
 }
 
-// hadNoChance reports whether nodes have taken nothing of the slot for nearly all of its patience. Sends that only fail often
-// have shorter runs, and must not start the clock again.
+// hadNoChance reports whether nodes have taken nothing of the slot, and blocks no no-op ahead of it, for nearly all of its patience.
+// Sends that only fail often have shorter runs, and must not start the clock again.
 func (s *Slot) hadNoChance(now time.Duration) bool {
 	takenAt := cmp.Or(s.AnsweredAt, s.raisedAt)
-	return takenAt == 0 || now-takenAt >= patience-turn
+	lately := func(at time.Duration) bool { return at != 0 && now-at < patience-turn }
+	return !lately(takenAt) && !lately(s.clock.clearedAt)
 }
 
 // lastRaise returns when an earlier holder last raised the call, which it does only to one that nodes had. It is zero if none did.
