@@ -82,6 +82,37 @@ func TestACallBehindAStuckNonceGoesOnlyForAFaultOfItsOwn(t *testing.T) {
 	}
 }
 
+func TestAStopGoesUnsentOnlyIfAReorgUnfiredIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		firedIn, noopIn, dipIn uint64
+		removed, excused       bool
+	}{
+		"its trigger stays false":       {2, 102, 0, true, true},
+		"it is given up too soon":       {2, 90, 0, true, false},
+		"its trigger holds again":       {150, 250, 0, true, false},
+		"its trigger held a moment ago": {2, 130, 110, true, false},
+		"its trigger held long ago":     {2, 130, 20, true, true},
+		"the block that fired it stays": {2, 102, 2, false, false},
+	} {
+		// The price is halved in the block that fires it, in dipIn, and from block 200 on.
+		w := &world{crashIn: 200, dipIn: c.dipIn}
+		if c.removed {
+			w.wickIn = c.firedIn
+		}
+		o := w.accept("k", 1, unguarded, func(q *client.Request) { q.Trigger = new(priceIs(client.Lt, 2000)) })
+		w.sign(o, original, c.firedIn)
+		if c.removed {
+			o.final.Attempts[0].CheckedBlockHash = orphanHash
+		}
+		w.sign(o, noop, c.noopIn)
+		w.txs = w.txs[1:] // The chain never has its call.
+		o.mine(c.noopIn+1, client.Failed, "unincludable")
+		if report := must.Get(Check(w.record(t))); (report.ByRule[falseReason.name] == 0) != c.excused {
+			t.Errorf("%s, excused should be %t:\n%s", name, c.excused, report)
+		}
+	}
+}
+
 func TestALineIsClearedOnlyOnceANoopIsMined(t *testing.T) {
 	for noopIn, excused := range map[uint64]bool{102: false, 105: true} {
 		w := new(world)

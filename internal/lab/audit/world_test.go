@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"encoding/binary"
 	"net/http"
 	"net/url"
@@ -57,6 +58,8 @@ type world struct {
 	nonce  uint64
 	// wickIn is the height of a block that halves the price and is replaced at once, or 0.
 	wickIn uint64
+	// dipIn, unless 0, halves the price for one block that stays. crashIn, unless 0, replaces crashBlock.
+	dipIn, crashIn uint64
 	// change alters every block.
 	change func(*history.Block)
 }
@@ -195,10 +198,14 @@ func (w *world) writeChain(dir string) {
 			w.change(blocks[n])
 		}
 	}
+	crash := blocks[cmp.Or(w.crashIn, crashBlock)]
 	for slot, price := range perps.Storage() {
 		blocks[0].Writes = append(blocks[0].Writes, history.Write{Address: perps.Address, Slot: slot, Value: price})
 		if low64(price) == perps.InitialPrice(0) {
-			blocks[crashBlock].Writes = []history.Write{{Address: perps.Address, Slot: slot, Value: numbered(0, 1250)}}
+			crash.Writes = []history.Write{{Address: perps.Address, Slot: slot, Value: numbered(0, 1250)}}
+			if w.dipIn > 0 {
+				blocks[w.dipIn].Writes, blocks[w.dipIn+1].Writes = crash.Writes, []history.Write{{Address: perps.Address, Slot: slot, Value: price}}
+			}
 		}
 	}
 	witness := must.Get(history.OpenWitnessLog(dir))
@@ -219,7 +226,7 @@ func (w *world) writeChain(dir string) {
 	}
 	if w.wickIn > 0 {
 		orphan := *blocks[w.wickIn]
-		orphan.Hash, orphan.Writes = orphanHash, blocks[crashBlock].Writes
+		orphan.Hash, orphan.Writes = orphanHash, crash.Writes
 		blocks = slices.Insert(blocks, int(w.wickIn), &orphan)
 	}
 	log, _, err := history.OpenBlockLog(dir)
