@@ -494,7 +494,7 @@ func (c *court) lapsed(o *Order, from, to int64) bool {
 }
 
 // keptBack reports whether a call's own checks kept it from being sent again for as long as it may block its lane. That takes
-// a trigger that no longer counts as fired, or a false precondition that an unmined earlier call of its tag might mend.
+// a trigger that no longer counts as fired, or a failed check that an unmined earlier call of its tag might explain.
 func (c *court) keptBack(o *Order, t *tx) bool {
 	signed, replaced := c.signed[t.slot], c.noops[t.slot]
 	if !c.blocked(t) {
@@ -505,7 +505,8 @@ func (c *court) keptBack(o *Order, t *tx) bool {
 	if o.isStop() && unfired {
 		return true
 	}
-	for pair := o.N / 2 % traders; 2*pair+1 < len(c.stories) && c.lapsed(o, signed, replaced); pair += traders {
+	failedCheck := c.lapsed(o, signed, replaced) || o.Kind == pulled && c.outlivedPrice(t)
+	for pair := o.N / 2 % traders; 2*pair+1 < len(c.stories) && failedCheck; pair += traders {
 		for _, other := range slices.Concat(c.stories[2*pair].calls, c.stories[2*pair+1].calls) {
 			if c.signed[other.slot] < signed && c.used[other.slot] > signed+int64(blockedFor) {
 				return true

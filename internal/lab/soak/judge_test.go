@@ -88,6 +88,13 @@ func (w *world) outlive(block int) {
 	w.sign(nil, 1, 12, 13)
 }
 
+// outwait has a call with a price block its lane until some second. An earlier call of its tag is mined in some block.
+func (w *world) outwait(second, block int) {
+	w.replaced(pulled, "unincludable", second)
+	w.sign(w.order(plain, ended("", 50)), 7, 4, block)
+	w.Faults = nil
+}
+
 func (w *world) move(block int, wavePrice, guardPrice uint64) {
 	data := perps.SetPrices(wave, []uint64{wavePrice, guardPrice})
 	w.mined[block] = append(w.mined[block], history.Receipt{Tx: history.Tx{Raw: data, DataLen: len(data)}, Succeeded: true})
@@ -283,6 +290,9 @@ func TestTheJudgeFindsEachPlantedViolationAndNothingElse(t *testing.T) {
 		{"a fresh price that reverted", "untrue_reason", func(w *world) { w.revert(6) }},
 		{"a price that grew old", "", func(w *world) { w.replaced(pulled, "simulation_reverted", 12) }},
 		{"a fresh price that is given up", "untrue_reason", func(w *world) { w.replaced(pulled, "simulation_reverted", 6) }},
+		{"an old price that waits for its tag", "", func(w *world) { w.outwait(30, 30) }},
+		{"an old price whose tag has nothing unmined", "untrue_reason", func(w *world) { w.outwait(30, 6) }},
+		{"an old price that does not wait for its tag", "untrue_reason", func(w *world) { w.outwait(15, 30) }},
 		{"a price that grew old behind a gap", "", func(w *world) { w.outlive(11) }},
 		{"a price that grew old because its call was not sent", "untrue_reason", func(w *world) { w.outlive(6) }},
 		{"a false check of a call that was never sent", "false_check", func(w *world) {
