@@ -36,6 +36,8 @@ type story struct {
 	earlier []*story
 	// whole is set in the story of an earlier try, and is its order's.
 	whole *story
+	// kin holds all the orders of its tag.
+	kin []*story
 	// prerequisite is the order that spec.After names, or nil if the cluster never showed that key.
 	prerequisite *story
 	// lost is the key's story in a history that the stores have lost, if they have.
@@ -67,10 +69,11 @@ func (j *judge) checkShard(from *shard) error {
 }
 
 func (j *judge) checkStories(stories map[string]*story) {
-	tags := map[string][]*story{}
+	tags, kin := map[string][]*story{}, map[string][]*story{}
 	for _, key := range slices.Sorted(maps.Keys(stories)) {
 		s := stories[key]
 		j.piece(s)
+		kin[tagOf(key)] = append(kin[tagOf(key)], s)
 		for _, try := range s.allTries() {
 			if try.spec != nil && (try.spec.Exclusive || try.spec.OCO != "") {
 				tags[tagOf(key)] = append(tags[tagOf(key)], try)
@@ -78,6 +81,7 @@ func (j *judge) checkStories(stories map[string]*story) {
 		}
 	}
 	for _, s := range stories {
+		s.kin = kin[tagOf(s.key)]
 		s.findPrerequisite(stories)
 		j.checkKey(s, tags[tagOf(s.key)])
 	}

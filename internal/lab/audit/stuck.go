@@ -35,7 +35,7 @@ func (j *judge) objectToGivingUp(s *story) string {
 	objection := fmt.Sprintf("its lane had never stood still for %s when it was given up", leastStuck)
 	first, reopened := s.chain.openBetween(s.last.Signer, signed-slack, gaveUp)
 	stood := time.Duration(slack) + journalLag
-	withheld := j.stayedUnfired(s, gaveUp)
+	withheld := j.stayedUnfired(s, gaveUp) || j.awaitedTag(s, gaveUp)
 	for nonce := first; nonce <= s.last.Nonce; nonce++ {
 		from, until := signed, gaveUp
 		for _, seen := range lane.sent[nonce] {
@@ -66,28 +66,6 @@ func (j *judge) objectToGivingUp(s *story) string {
 		}
 	}
 	return objection
-}
-
-// stayedUnfired reports whether a signed stop was rightly never sent: a reorg removed the block that fired it while its check was
-// still fresh, and it would have failed a check at every block of the last 25 s.
-func (j *judge) stayedUnfired(s *story, gaveUp int64) bool {
-	first := s.last.Attempts[0]
-	fired, exists := s.chain.byHash[first.CheckedHash]
-	sent := slices.ContainsFunc(s.sightings, func(seen sighting) bool { return !seen.noop })
-	since := gaveUp + j.slack(gaveUp) + j.slack(first.SignedAt) - int64(leastStuck-journalLag)
-	if len(s.spec.Trigger) == 0 || !exists || sent || since < first.SignedAt {
-		return false
-	}
-	removed := s.chain.blocks[fired].orphanedBy
-	if removed > s.chain.headAt(first.SignedAt+int64(j.Setup.MaxCheckAge)) {
-		return false
-	}
-	for at := max(removed, s.chain.headAt(min(since, gaveUp))); at <= s.chain.headAt(gaveUp); at++ {
-		if s.passes(at) != isFalse {
-			return false
-		}
-	}
-	return true
 }
 
 // priceLimit is the most that an order's call may pay for gas.

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -84,18 +85,19 @@ func TestACallBehindAStuckNonceGoesOnlyForAFaultOfItsOwn(t *testing.T) {
 
 func TestAStopGoesUnsentOnlyIfAReorgUnfiredIt(t *testing.T) {
 	for name, c := range map[string]struct {
-		firedIn, noopIn, dipIn uint64
-		removed, excused       bool
+		firedIn, noopIn, dipIn, dipFor uint64
+		removed, excused               bool
 	}{
-		"its trigger stays false":       {2, 102, 0, true, true},
-		"it is given up too soon":       {2, 90, 0, true, false},
-		"its trigger holds again":       {150, 250, 0, true, false},
-		"its trigger held a moment ago": {2, 130, 110, true, false},
-		"its trigger held long ago":     {2, 130, 20, true, true},
-		"the block that fired it stays": {2, 102, 2, false, false},
+		"its trigger stays false":       {2, 102, 0, 1, true, true},
+		"it is given up too soon":       {2, 90, 0, 1, true, false},
+		"its trigger holds again":       {150, 250, 0, 1, true, false},
+		"its trigger held a moment ago": {2, 130, 110, 1, true, false},
+		"its trigger held long ago":     {2, 130, 20, 1, true, true},
+		"it held for 10 s, long ago":    {2, 170, 20, 40, true, false},
+		"the block that fired it stays": {2, 102, 2, 1, false, false},
 	} {
 		// The price is halved in the block that fires it, in dipIn, and from block 200 on.
-		w := &world{crashIn: 200, dipIn: c.dipIn}
+		w := &world{crashIn: 200, dipIn: c.dipIn, dipFor: c.dipFor}
 		if c.removed {
 			w.wickIn = c.firedIn
 		}
@@ -107,6 +109,33 @@ func TestAStopGoesUnsentOnlyIfAReorgUnfiredIt(t *testing.T) {
 		w.sign(o, noop, c.noopIn)
 		w.txs = w.txs[1:] // The chain never has its call.
 		o.mine(c.noopIn+1, client.Failed, "unincludable")
+		if report := must.Get(Check(w.record(t))); (report.ByRule[falseReason.name] == 0) != c.excused {
+			t.Errorf("%s, excused should be %t:\n%s", name, c.excused, report)
+		}
+	}
+}
+
+func TestAFailingCallWaitsUnsentOnlyForItsTag(t *testing.T) {
+	// Its precondition turns false at crashBlock.
+	for name, c := range map[string]struct {
+		earlier                   string
+		signedIn, minedIn, noopIn uint64
+		excused                   bool
+	}{
+		"an earlier call is unmined":  {"{t}first", 98, 205, 200, true},
+		"that call is of another tag": {"{u}first", 98, 205, 200, false},
+		"that call is soon mined":     {"{t}first", 98, 110, 200, false},
+		"it is given up too soon":     {"{t}first", 98, 205, 180, false},
+	} {
+		// Blocks are full of dearer gas, so the earlier call gives no cause by itself.
+		w := &world{change: full(150, c.minedIn, 206)}
+		first, second := w.accept(c.earlier, 90, unguarded), w.accept("{t}second", 90)
+		w.sign(first, original, c.signedIn-1)
+		first.mine(c.minedIn, client.Confirmed, "")
+		w.sign(second, original, c.signedIn)
+		w.sign(second, noop, c.noopIn)
+		w.txs = slices.Delete(w.txs, 1, 2)
+		second.mine(206, client.Failed, "unincludable")
 		if report := must.Get(Check(w.record(t))); (report.ByRule[falseReason.name] == 0) != c.excused {
 			t.Errorf("%s, excused should be %t:\n%s", name, c.excused, report)
 		}

@@ -58,8 +58,8 @@ type world struct {
 	nonce  uint64
 	// wickIn is the height of a block that halves the price and is replaced at once, or 0.
 	wickIn uint64
-	// dipIn, unless 0, halves the price for one block that stays. crashIn, unless 0, replaces crashBlock.
-	dipIn, crashIn uint64
+	// dipIn, unless 0, halves the price for dipFor blocks that stay. crashIn, unless 0, replaces crashBlock.
+	dipIn, dipFor, crashIn uint64
 	// change alters every block.
 	change func(*history.Block)
 }
@@ -204,7 +204,7 @@ func (w *world) writeChain(dir string) {
 		if low64(price) == perps.InitialPrice(0) {
 			crash.Writes = []history.Write{{Address: perps.Address, Slot: slot, Value: numbered(0, 1250)}}
 			if w.dipIn > 0 {
-				blocks[w.dipIn].Writes, blocks[w.dipIn+1].Writes = crash.Writes, []history.Write{{Address: perps.Address, Slot: slot, Value: price}}
+				blocks[w.dipIn].Writes, blocks[w.dipIn+w.dipFor].Writes = crash.Writes, []history.Write{{Address: perps.Address, Slot: slot, Value: price}}
 			}
 		}
 	}
