@@ -73,7 +73,9 @@ func (j *judge) checkStories(stories map[string]*story) {
 	for _, key := range slices.Sorted(maps.Keys(stories)) {
 		s := stories[key]
 		j.piece(s)
-		kin[tagOf(key)] = append(kin[tagOf(key)], s)
+		if tag := tagOf(key); tag != "" {
+			kin[tag] = append(kin[tag], s)
+		}
 		for _, try := range s.allTries() {
 			if try.spec != nil && (try.spec.Exclusive || try.spec.OCO != "") {
 				tags[tagOf(key)] = append(tags[tagOf(key)], try)

@@ -116,23 +116,31 @@ func TestAStopGoesUnsentOnlyIfAReorgUnfiredIt(t *testing.T) {
 }
 
 func TestAFailingCallWaitsUnsentOnlyForItsTag(t *testing.T) {
-	// Its precondition turns false at crashBlock.
+	// The price is halved from crashIn on, which makes the precondition false. A stop has none, and fires on a dip.
 	for name, c := range map[string]struct {
-		earlier                   string
-		signedIn, minedIn, noopIn uint64
-		excused                   bool
+		earlier, key             string
+		crashIn, minedIn, noopIn uint64
+		stop, excused            bool
 	}{
-		"an earlier call is unmined":  {"{t}first", 98, 205, 200, true},
-		"that call is of another tag": {"{u}first", 98, 205, 200, false},
-		"that call is soon mined":     {"{t}first", 98, 110, 200, false},
-		"it is given up too soon":     {"{t}first", 98, 205, 180, false},
+		"an earlier call is unmined":  {"{t}first", "{t}second", 100, 205, 200, false, true},
+		"that call is of another tag": {"{u}first", "{t}second", 100, 205, 200, false, false},
+		"neither has a tag":           {"first", "second", 100, 205, 200, false, false},
+		"that call is soon mined":     {"{t}first", "{t}second", 100, 110, 200, false, false},
+		"it is given up too soon":     {"{t}first", "{t}second", 100, 205, 180, false, false},
+		"it has only just failed":     {"{t}first", "{t}second", 195, 205, 200, false, false},
+		"only its trigger is false":   {"{t}first", "{t}second", 300, 205, 200, true, false},
 	} {
 		// Blocks are full of dearer gas, so the earlier call gives no cause by itself.
-		w := &world{change: full(150, c.minedIn, 206)}
-		first, second := w.accept(c.earlier, 90, unguarded), w.accept("{t}second", 90)
-		w.sign(first, original, c.signedIn-1)
+		w := &world{change: full(150, c.minedIn), crashIn: c.crashIn}
+		var terms []func(*client.Request)
+		if c.stop {
+			w.dipIn, w.dipFor = 98, 1
+			terms = append(terms, unguarded, func(q *client.Request) { q.Trigger = new(priceIs(client.Lt, 2000)) })
+		}
+		first, second := w.accept(c.earlier, 90, unguarded), w.accept(c.key, 90, terms...)
+		w.sign(first, original, 97)
 		first.mine(c.minedIn, client.Confirmed, "")
-		w.sign(second, original, c.signedIn)
+		w.sign(second, original, 98)
 		w.sign(second, noop, c.noopIn)
 		w.txs = slices.Delete(w.txs, 1, 2)
 		second.mine(206, client.Failed, "unincludable")

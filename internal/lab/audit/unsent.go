@@ -11,6 +11,9 @@ import (
 // sendsWithin is how long a lane may take to check and send a call whose check has come to pass again.
 const sendsWithin = 2 * time.Second
 
+// failsFor is how long the check of a call that waits for its tag must have failed when it is given up.
+const failsFor = 5 * time.Second
+
 // unsentSince reports whether a call was never sent, and had been signed for as long as it may block its lane. It returns when that time began.
 func (j *judge) unsentSince(s *story, gaveUp int64) (since int64, ok bool) {
 	signed := s.last.Attempts[0].SignedAt
@@ -43,8 +46,8 @@ func (j *judge) stayedUnfired(s *story, gaveUp int64) bool {
 	return true
 }
 
-// awaitedTag reports whether a call was rightly never sent: it would have failed a check whenever its nonce was the first, and at
-// the end. An earlier call of its tag, which might have mended that, stayed unmined for its first 25 s.
+// awaitedTag reports whether a call was rightly never sent: trigger aside, it would have failed a check whenever its nonce was the first, and all through
+// the last 5 s. An earlier call of its tag, which might have mended that, stayed unmined for its first 25 s.
 func (j *judge) awaitedTag(s *story, gaveUp int64) bool {
 	signed, last := s.last.Attempts[0].SignedAt, s.chain.headAt(gaveUp)
 	since, unsent := j.unsentSince(s, gaveUp)
@@ -53,7 +56,8 @@ func (j *judge) awaitedTag(s *story, gaveUp int64) bool {
 	}
 	for at := s.chain.headAt(signed); at <= last; at++ {
 		hasTurn := s.chain.nonceAt(s.last.Signer, at) == s.last.Nonce
-		if (hasTurn || at == last) && s.passes(at) != isFalse {
+		isRecent := s.chain.blocks[at].outdated > gaveUp-int64(failsFor)
+		if (hasTurn || isRecent) && s.passesUntriggered(at) != isFalse {
 			return false
 		}
 	}
