@@ -202,3 +202,4 @@ Each has who found it, its cause, its fix and what that cost. The README lists [
 | [204, 205](urgent-orders-through-faults.md) | Urgent orders were passed, and waited for a read of an orphaned head |
 | [206](bug-206-offer-climbs-behind-gaps.md) | The offer doubled after each stuck call |
 | [207](bug-207-a-repair-waits-for-spare-quota.md) | A signed call that failed its check waited for spare quota |
+| [210](bug-210-refused-noop-never-raised.md) | A no-op that nodes had refused was never raised |

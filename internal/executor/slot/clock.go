@@ -240,7 +240,7 @@ type debt struct {
 // watchDebt brings the debt up to date. A no-op, or a call that is being stopped, has nothing to lose by the clock.
 func (l *Line) watchDebt(v *View) {
 	d, s := &l.debt, l.first
-	if s.spurned || s.outlasted { // So the trouble was not the call's.
+	if s.spurned && s.Unanswered() || s.outlasted { // So the trouble was not the call's. Once a node answers, blocks count again.
 		s.outlasted = false
 		l.restart()
 	}
