@@ -46,3 +46,7 @@ So a move that takes more than two passes is due after 3 to 4 s. Reporting readi
 
 Its wait is not the sweep's. It has the same priority as the 1,249 positions that cross with it, and the quotas pass 50 to 70 orders a second.
 In one run every trigger had fired after 1.6 s, and the stop was sent after 14.3 s. Its price has only that one order, so it is ranked like any position, and its place in the line depends on its threshold. Four more runs gave 14.8, 0.58, 0.53 and 6.9 s. Made `urgent` for one trial run, it was sent after 0.92 s.
+
+## An independent test
+
+An independent tester, a model, crossed 500 of 10,000 cheap triggers behind quotas, and killed each executor in turn at the move. The 20 that it sampled were due within 0.3 s each time, and each crossed stop traded once. It tried no heavy views.

@@ -9,3 +9,7 @@ That matters, because only `nonce_taken` tells a client that the outsider may ha
 
 **Fix.** What a block did with a try comes first, whether that is a revert or a taken nonce. One function now names those two, for both places that asked.
 The other way was to let the audit accept either reason, since both are true. That would have hidden the warning. The simulation does accept either, which is why it missed this.
+
+## An independent test
+
+An independent tester, a model, took the nonces of cancelled and expired orders on real processes. They failed as `nonce_taken` on both routes. When a reorg undid the outsider, a cancelled one failed as `cancelled`.

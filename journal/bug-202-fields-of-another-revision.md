@@ -20,3 +20,8 @@ If a reorg brings the newest revision back, its expiry, its set and its prerequi
 
 **The other way** was to derive `deadline` from the spec as it is rendered. That is one line, but cannot know a default deadline or a token, and leaves the ledger's own state mixed.
 The fix costs about 20 bytes for each open try of a revised order, and no gas, calls or waits.
+
+## An independent test
+
+An independent tester, a model, had one reorg run the earlier revision and another put the newest back, also across an election. Orders that were cancelled, expired, superseded or without their prerequisite were stopped again, and none ran.
+One that only a false precondition had stopped was checked afresh, and ran since that now held, as before the fix. Nine fuzzed runs with faults found no answer with another revision's expiry, call or reason.

@@ -112,3 +112,8 @@ To tell that from a regression, both builds then ran side by side on three seeds
 - **`c7-quiet`** took 10.0 calls for a target of 9. A batch held 1.6 orders, so checks took 7.2 and heads 1.2. Bumps took 0.5.
 - **`distant`,** at a tenth of its rate, had a p99 of 147 ms and a median of 87. A batch's median was one round trip, 53 ms, and its p99 was 114 ms, which fits [the wait for a block that is due](calls-of-a-cascade.md#no-second-check).
   A check that meets a new block takes that wait or a second round trip, so 100 ms cannot be met while the promise about its block holds.
+
+## An independent test
+
+An independent tester, a model, ran the two changes to plain orders beside 892d5754 on real processes. The tip's floor rose 600-fold in four steps, on the three default chains, with endpoints up to 200 ms away. Every order confirmed, and waited about as long as before.
+With one endpoint of three dead and the base fee jumping, none of 40 orders passed a precondition that had just turned false. Whether that run ever lacked a current head was not traced. No remote key or model chain was tried.

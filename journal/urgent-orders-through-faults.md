@@ -75,3 +75,18 @@ So a saturated chain is the likelier cause, since executors lose and regain it a
 
 - Seed 7231, with `-endpoints`, fails without these changes too. After an outage, normal orders passed an urgent one for seconds. The likely cause is that orders whose checks had no verdict come back in turns across priorities.
 - Seed 2156 took 61.75 s to recover, against 60. One call with a `max_fee` blocked two lanes in turn, for about 26 s each.
+
+## An independent test
+
+An independent tester, a model, ran these rules beside 892d5754 on real processes, on an overloaded machine. No order was lost or doubled. It found that [stops waited for a stuck lane's order](bug-53-exclusive-turns.md), which is mended.
+
+| Tried | Result |
+|---|---|
+| Reorgs every 2.3 s on a sequencer, with a tenth of requests 1.5 s late | The longest wait was 1.8 to 10.8 s, and 2.1 to 9.0 s before, in 19 runs each |
+| Reorgs every 2 to 6 s with 1 s blocks and three endpoints | 14 to 35 s, and 17 to 32 s before. The new build's was longer in 8 pairs of 12. |
+| Reorgs behind lagging endpoints, or with no pending nonce | No clear difference |
+| Heavy or failing urgent members beside normal and low ones | None starved unless urgent ones alone filled the lane, as before |
+| 1,500 guarded orders while the keepers were unlisted, unfunded or stuck | All that were still open ran, and plain orders went on meanwhile |
+| Each executor's endpoints hanging in turn | A stop was mined within 0.8 s on both builds, so this did not reach the follower's longer patience |
+
+No judge was loosened by these commits. No model chain or upgrade was tried.
