@@ -121,4 +121,4 @@ With most of those mends, none of 6,000 seeds from 80000000 failed with `-full 1
 - **82001078** left a gap. A reorg cut the chain from four blocks to one, and the follower reported nothing until it had four again, 34 s later. That is now [bug 196](bug-196-shorter-chain-on-slow-blocks.md).
 - **82001804 and 82003170** signed another order before an urgent one. They were not traced.
 
-One of 80 seeds of `TestGuardedMarkets` from 730001 left a gap at 013f2c06, and is open. In 730030, with 12 s blocks of 960,000 gas, a carrier with a limit of 420,000 was raised only once. Six blocks left it out, while they took other lanes' calls. Why it got no further raise was not traced.
+One of 80 seeds of `TestGuardedMarkets` from 730001 left a gap at 013f2c06, and is open. In 730030, with 12 s blocks of 960,000 gas, a carrier with a limit of 420,000 was raised only once. Six blocks left it out, while they took other lanes' calls. Its lane took it to be [queued behind our own calls](release-6-seeds.md#older-seeds). That page also has two no-ops that came early after a change of holders.

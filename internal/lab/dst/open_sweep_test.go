@@ -1,0 +1,41 @@
+package dst
+
+import (
+	"testing"
+	"time"
+
+	"github.com/holiman/uint256"
+
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
+	"github.com/kestrel-perps/kestrel/internal/node/pki"
+)
+
+func TestOpenBug211AKeyIsToppedUpThoughTheLeadersFileLacksItsChain(t *testing.T) {
+	knownbug.Expect(t, 211)
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		w.putInCharge(pki.Store, missingChain)
+		c.setBalance(0, 0)
+		require(w.until(time.Minute, func() bool { return c.head.paid() > 0 }), "the key has had no top-up")
+	}, withTreasury(1000*milli))
+}
+
+// A change to the code may make the seed draw another run.
+func TestOpenBug212AnUrgentOrderGoesFirstAfterAnOutage(t *testing.T) {
+	knownbug.Rare(t, 212)
+	defer func(was bool) { *ofEndpoints = was }(*ofEndpoints)
+	*ofEndpoints = true
+	playSeed(t, 7231)
+}
+
+func TestOpenBug213AMaxFeeUnderTheTipFloorBlocksItsLaneOnlyOnce(t *testing.T) {
+	knownbug.Expect(t, 213)
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		c.tipFloor = 100 * usualTip
+		spec := w.newOrder(c, 0)
+		spec.MaxFee = uint256.Int{6 * usualBaseFee * tradeGas}
+		w.submit(spec)
+		w.run(70 * time.Second)
+		require(len(w.order(spec).Tries) <= 1, "it has blocked its lane %d times", len(w.order(spec).Tries))
+		w.cancel(spec.Key)
+	})
+}
