@@ -34,7 +34,7 @@ That took 114 minutes of one core's time. The tests that print counts had 2.0 mi
 |---|---|---|
 | 640012741 | Orders ended 66 s after the faults, against 60. | A `max_fee` under the miners' floor blocked a lane twice: [bug 213](bug-213-max-fee-under-a-floor.md). |
 | 640040559 | A carrier got its no-op after 23.25 s, against 25. | It had waited 25.3 s. The judge leaves out eight blocks whose base fee was over the ceiling. The lane changed hands during those, and its clock did not leave them out. See [bug 87](bug-87-model-chain-runs.md). |
-| 640060210 | Orders ended after 61 s. | A signer refused a top-up for the daily cap, after a rollback. The leader withdraws an unsigned one after a minute, as it is meant to, which is past the judge's limit. No client's order was still open. |
+| 640060210 | Orders ended after 61 s. | A signer refused a top-up for the daily cap. It had probably counted the one before, which was withdrawn without reaching the journal. The leader withdraws an unsigned one after a minute, as it is meant to, which is past the judge's limit. No client's order was still open. |
 | 640060466 | A top-up ran, and is not confirmed. | A rollback lost it, and the new leader's file lacked its chain, so it was never looked up: [bug 211](bug-211-leader-without-the-chain.md). |
 
 ## Before the freeze
