@@ -23,7 +23,7 @@ The second was within a tenth too, but its views were nearly a tenth too cheap, 
 
 ## The release's figures
 
-36cc57e9's nodes ran under the benchmark of b241d33c, three times, on an otherwise idle machine of 32 cores. The five clusters ran side by side. [Performance](../docs/performance.md#real-conditions) sums them up.
+36cc57e9's nodes ran under the benchmark of b241d33c, three times, on an otherwise idle machine of 32 cores. The five clusters ran side by side. [Performance](../docs/performance.md#a-cascade) sums them up.
 "Lost" orders had not landed when the case gave up and cancelled them. They were not lost in the sense of the promises.
 
 | Runs 1, 2 and 3 | Lost | p99, s | Landed a second | Calls an order | Checked twice |
