@@ -202,6 +202,7 @@ Each has who found it, its cause, its fix and what that cost. The README lists [
 | [204, 205](urgent-orders-through-faults.md) | Urgent orders were passed, and waited for a read of an orphaned head |
 | [206](bug-206-offer-climbs-behind-gaps.md) | The offer doubled after each stuck call |
 | [207](bug-207-a-repair-waits-for-spare-quota.md) | A signed call that failed its check waited for spare quota |
+| [209](bug-209-a-line-starts-again.md) | A few failed sends restarted the clock of a line |
 | [210](bug-210-refused-noop-never-raised.md) | A no-op that nodes had refused was never raised |
 | [211](bug-211-leader-without-the-chain.md) | A leader whose file lacks a chain makes no top-ups there |
 | [212](bug-212-passed-after-an-outage.md) | An urgent order is passed after an outage |

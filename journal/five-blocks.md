@@ -68,6 +68,6 @@ So a gap that holds a full block or a missed slot is still let off one block tim
 
 ## Not explained
 
-The scenario `gap-promise`, which has quick blocks, failed once on a very busy machine, and its output was not kept. Eighteen more runs passed, with no gap over 32 s. The cause was not found.
+The scenario `gap-promise`, which has quick blocks, failed once on a very busy machine, and its output was not kept. Eighteen more runs passed, with no gap over 32 s. It may have been [bug 209](bug-209-a-line-starts-again.md), whose page also has an independent test of these rules.
 
 Seed 91000349, with `-full 1 -slow 1`, left a gap under the stricter judge, both before these rules and with a draft of them. Miners there want a tip that no endpoint shows. It was not traced further.
