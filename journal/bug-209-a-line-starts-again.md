@@ -41,3 +41,8 @@ Each case ran beside 892d5754, most of them once. No order ran twice or was answ
 - Behind 50 calls a second that nobody had configured, those seven lines took 142 s on both builds, and 70 s after these fixes, as with no limit. Behind 25 they took 154 s and 98 no-ops, against 184 s and 46, and urgent orders waited up to 3 s, against 0.2 s. That was not run again, or traced.
 
 The simulation's changed judge of gaps was read: it passes nothing that the old one failed. Two shards, go-ethereum and an upgrade were not tried.
+
+## The other failed run
+
+Two of its four held calls joined the line about 26 s after the first, and the scenario wants all cleared within the first's 60 s. That happened in 1 of 70 runs on a busy machine.
+A draft gave each such call 60 s from its own signing, as the simulation's judge does. It was rejected, because it is less strict. So the scenario can still fail in this way.

@@ -1,0 +1,38 @@
+package dst
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
+)
+
+func TestLinesAreClearedInTimeBehindAQuota(t *testing.T) { clearLinesBehind(t, 400) }
+
+func TestOpenBug214LinesAreClearedInTimeBehindASmallQuota(t *testing.T) {
+	knownbug.Expect(t, 214)
+	clearLinesBehind(t, 25)
+}
+
+// clearLinesBehind signs 96 calls that miners shun, and then lets each of three providers take so many calls a second.
+func clearLinesBehind(t *testing.T, perSecond float64) {
+	behindProviders(t, 1e6, func(w *world, c *modelChain) {
+		const count = 96
+		c.shunned = calls
+		specs := w.submitPlain(c, count)
+		w.run(3 * time.Second)
+		require(w.signed(specs) == count, "only %d are signed", w.signed(specs))
+		for _, n := range c.nodes {
+			n.quota.perSecond = perSecond
+		}
+		mined := func() (sum int) {
+			for _, nonce := range c.head.nonces {
+				sum += int(nonce)
+			}
+			return sum
+		}
+		inTime := w.until(gapLimit, func() bool { return mined() >= count })
+		require(inTime, "%d of %d nonces are mined after %s", mined(), count, gapLimit)
+		c.shunned = nil
+	})
+}
