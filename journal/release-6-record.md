@@ -2,7 +2,8 @@
 
 An independent tester, a model that wrote none of Kestrel, listed its promises and held records of real processes against them. This follows [the earlier records](version-6-record.md), whose checker it took over.
 
-**No order was lost or ran twice,** among 152,286 in twelve runs. Two showed a wrong `deadline`, which is [bug 202](bug-202-fields-of-another-revision.md). Six runs failed the checker as it stood when they were made.
+**No order was lost or ran twice,** among 180,555 in fifteen runs. Two showed a wrong `deadline`, which is [bug 202](bug-202-fields-of-another-revision.md). Six runs failed the checker as it stood when they were made.
+[The last three](#the-repeat-on-the-releases-code), on the release's code, passed.
 
 ## The promises
 
@@ -49,8 +50,11 @@ All but 9305 had the guard, a source and a treasury. "Then" is the verdict when 
 | 9306 | ef5c6c4d | A restore, two shards, relays | 3,084 | 28 | Passed | |
 | 9306 | ef5c6c4d | Two shards, relays, webhooks | 11,082 | 166 | **Failed:** a sound call given up | **Fails:** bug 208 |
 | 9307 | ef5c6c4d | Regions 80 ms apart, two shards, `base` | 13,490 | 93 | **Failed:** a slow signature | **Fails** |
+| 9401 | 80b9bc9d | Regions, webhooks, lies, dialects, rate limits and wrong clocks | 14,862 | 147 | Passed | Passes |
+| 9401 | 80b9bc9d | Two shards, relays, webhooks | 10,392 | 165 | Passed | Passes |
+| 9401 | 80b9bc9d | A restore, two shards, relays | 3,015 | 29 | Passed | |
 
-The longest count of the 60 s was 34 s. With regions 30 ms apart, no bare order waited over 1.5 s for its signature while one was lost, or over 0.3 s while a provider was. The runs shared four busy cores.
+The longest count of the 60 s was 37 s. With regions 30 ms apart, no bare order waited over 1.7 s for its signature while one was lost, or over 0.3 s while a provider was. The runs shared four busy cores.
 
 ## What they found in Kestrel
 
@@ -58,7 +62,7 @@ The longest count of the 60 s was 34 s. With regions 30 ms apart, no bare order 
 - **An urgent guarded order waited 9.9 s, and twelve later ones passed it** (9201). Commit 329ab95d mends a cause of that: guarded orders slept a second at a time while no keeper worked.
 - **An urgent exclusive order lost its place** 0.6 s after it was saved, while its named lane changed hands (9304). It then waited a finality. Commit ae00584a mends it.
 
-No run above had the last two mends. Three more finds were answered by changing the manual, and the checker followed only then:
+Only 9401 had the last two mends. Three more finds were answered by changing the manual, and the checker followed only then:
 
 - **A stop lost a try for a precondition that had been false for 0.7 s** (9306). It stood ten nonces behind a shunned call, a relay had it, and its neighbours were mined in the next block. It confirmed on its second try. With `once` it would have failed.
   The first answer was to describe this in the manual and let the checker pass it, which only excused the run. It is bug 208: a stop's 5 s of grace held on one of the two ways to a no-op. Now it holds on both, and in a line for every order, and the checker's exception is gone. A line is still cleared at 40 s, whatever its checks do.
@@ -126,7 +130,14 @@ The record was kept, but not the nodes' logs. It shows where the 3,126 ms went, 
 
 My guess is that its gas trial and signature, over 80 ms round trips and with one provider gone, often missed the 500 ms of `max_check_age`, and that it stood last in line for each new check. The failure stands.
 
+## The repeat on the release's code
+
+Another independent tester, a model, recorded seed 9401 once, with the checker as the second reader had left it. The last change to the product before 80b9bc9d is 20d10ea6.
+
+All three parts passed, with 28,269 orders and 341 faults. Wrong clocks and a pause of every executor were drawn for the first time, twice each. The restore forgot 148 orders, of which 90 had traded, and its judge caught its 17 plants.
+Of the two reworded promises, 17 undone calls ended as `precondition_failed`, and no signature broke the rule for a block's age.
+
 ## Not recorded
 
 An update call's fee, upgrades, `force-recover`, webhooks across a restore, stated quotas, fairness between tags and 12 s blocks. A carrier's no-op is judged only by what it costs its members.
-Wrong clocks and a pause of every executor were among 9303's faults, but were never drawn. No run left a key empty and its chain well for long enough to test how soon a top-up comes.
+No run left a key empty and its chain well for long enough to test how soon a top-up comes.
