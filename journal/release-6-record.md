@@ -137,6 +137,26 @@ Another independent tester, a model, recorded seed 9401 once, with the checker a
 All three parts passed, with 28,269 orders and 341 faults. Wrong clocks and a pause of every executor were drawn for the first time, twice each. The restore forgot 148 orders, of which 90 had traded, and its judge caught its 17 plants.
 Of the two reworded promises, 17 undone calls ended as `precondition_failed`, and no signature broke the rule for a block's age.
 
+### The last mends
+
+That tester also read the last mends, and tried them in 24 small runs of real processes at 80b9bc9d. None showed a loss, a double or an order's wrong end.
+
+| Mend | Case | Result |
+|---|---|---|
+| 20d10ea6 | A no-op is refused ten times, and then meets a tip floor | Mined in 1 to 2 s on fast blocks, plain or guarded, and in 20 s on `ethereum`. There 892d5754 stood for 130 s, until the floor was lifted. On chain 9001 it passed too. |
+| 98104264, 0a6e7811 | The same, with seven shunned calls behind it | Cleared in 43 s with six in ten sends refused, and in **61 s** with eight in ten ([bug 169](bug-169-most-sends-fail.md)). On `ethereum` it took **81 s,** and 82 s with no refusal at all, since blocks left no-ops out ([bug 33](bug-33-no-trial-of-its-own.md)). |
+| 0b7cd319 | Stops behind a stuck call have a false precondition for 0.7 or 4 s | All kept their try |
+| 06c81ec9 | 44 signed calls lapse behind a quota of 100 calls a second, as 300 orders come | The last no-op was mined in 9 s, and each order gave its own reason |
+| 1625d4dd | The leader's file lacks the update calls | Seven stops were accepted, and the one that was due traded |
+| 01bfebb3 | Stops stand behind orders that name an empty, stuck or moving lane | Half of each kind were mined within 0.7 s. But if the named order is signed before its key is seen to be empty, it is in flight, and its tag waits for funds. |
+| d35f8c34 | Keys are emptied 16 times while leaders die | 16 top-ups. No clock was wrong, so that part was only read. |
+
+Two lesser faults were found, and are not mended at 80b9bc9d:
+
+- **Bug 208's grace does not cover a trigger.** A stop that was signed over 60 s ago has its trigger read again. Five stood behind a stuck call after a pause of 40 s, and the pool lost them.
+  Their trigger had been false for under 2 s when that call got its no-op, and all five got theirs at once. With `rearm: 0` they failed. With a false precondition in its place, none did. `putOff` bars a call without setting `GraceUntil`.
+- **An outvoted leader raises `orders_forbidden` for orders that can be sent.** It counts them by its own file. `config_differs` shows beside it.
+
 ## Not recorded
 
 An update call's fee, upgrades, `force-recover`, webhooks across a restore, stated quotas, fairness between tags and 12 s blocks. A carrier's no-op is judged only by what it costs its members.
