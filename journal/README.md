@@ -3,6 +3,23 @@
 One file for each [bug](#bugs) and each design decision: the problem, what was tried, the numbers, and the wrong guesses.
 Figures here are as they were measured then. [docs/performance.md](../docs/performance.md) has today's.
 
+## Start here
+
+These ten explain most of the design. Read [the architecture](../docs/architecture.md) first, for its terms.
+
+1. [The fence in front of the signature](fence-before-signature.md): why a paused executor cannot use a nonce twice.
+2. [Tries](tries.md): how an order outlives a no-op, and still trades at most once.
+3. [One clock](one-clock.md): how a stuck nonce is cleared within 60 s.
+4. [The store](store.md): why Kestrel has its own.
+5. [The restart gate](restart-gate.md): why a store with an old disk loses no order.
+6. [Two endpoints agree](endpoints-agree.md): why no RPC provider is believed alone.
+7. [Marks](marks.md): how a recovery finds what a lost history sent.
+8. [The guard](guard-contract.md): what a contract adds, and its gas.
+9. [A cascade's distance from its floor](distance-from-the-floor.md): where the time goes, and why targets are missed.
+10. [The simulation](simulation.md): how one seed tests the whole system.
+
+## Decisions
+
 | Area | Decision |
 |---|---|
 | Exactly once | [The fence in front of the signature](fence-before-signature.md), [one slot for a key](one-slot-per-key.md), [a no-op ends a try, and not its order](tries.md) |
@@ -16,13 +33,13 @@ Figures here are as they were measured then. [docs/performance.md](../docs/perfo
 | API | [Parsing and the HTTP server](api-codec.md), [one description of the types](api-schema.md), [retries](api-retries.md), [webhooks](webhooks.md), [successors, forbidden orders and listings](rearm.md), [bytes that are fetched for a call](append.md), [a source verifies its own bytes](source-update.md), [one order after another, and finding any attempt](after.md) |
 | On chain | [The guard's contract, and the lens](guard-contract.md), [how clients see guarded orders](guarded-orders-in-the-api.md), [filling, checking and signing carriers](carriers.md), [carriers in the ledger](carriers-in-the-ledger.md), [fewer bytes, less gas and fuller blocks](filling-blocks-with-carriers.md), [how far a cascade is from its floor](distance-from-the-floor.md), [the guard in use](guard-in-use.md), [sources in carriers, and bugs 184 to 186](carried-sources.md), [tries that lapse, and bugs 178 to 181](lapsed-tries.md) |
 | Adoption | [A provider for viem and ethers](eip-1193-provider.md), [the page and the dashboard](bug-164-the-page.md), [a manual that can be read](manual.md) |
-| Evidence | [The audit](audit.md), [fault runs](fault-runs.md), [simulation](simulation.md), [judging carriers](judging-carriers.md), [a sweep of version 6](version-6-sweep.md) and [of its release](release-6-seeds.md), [simulating full chains and lasting faults](simulating-full-chains.md), [the model check](model-check.md), [the gate's model check](gate-model-check.md), [the independent check](independent-check.md), [the record of version 6](version-6-record.md) and [of its release](release-6-record.md), [checking changed judges](judges-checked.md) and [a second reading](second-reading-of-judges.md), [the soak](soak.md) and [its runs for version 6](release-6-soak.md), [the testers' old cases on version 6](release-6-cases.md), [separate machines](separate-machines.md) |
+| Evidence | [The audit](audit.md), [fault runs](fault-runs.md), [simulation](simulation.md), [judging carriers](judging-carriers.md), [a sweep of version 6](version-6-sweep.md) and [of its release](release-6-seeds.md), [simulating full chains and lasting faults](simulating-full-chains.md), [the model check](model-check.md), [the gate's model check](gate-model-check.md), [the independent check](independent-check.md), [the record of version 6](version-6-record.md) and [of its release](release-6-record.md), [checking changed judges](judges-checked.md) and [a second reading](second-reading-of-judges.md), [the soak](soak.md) and [its runs for version 6](release-6-soak.md), [the testers' old cases on version 6](release-6-cases.md), [separate machines](separate-machines.md), [a new user's trial of version 6](release-6-new-user.md) |
 | The code | [The tree, its layers, and invariants in types](tree.md), [the store's layers](store-layers.md), [the product's size at version 4](size.md) and [at version 6](version-6-size.md) |
 | Measuring | [The first release's figures](first-release-figures.md), [those of version 3](version-3-figures.md), [of version 4](version-4-figures.md) and [of version 5](version-5-figures.md), [those of the other interfaces](interface-figures.md), [whether it is slower than version 3](no-worse-than-before.md), [the baseline](baseline.md), [real conditions](real-conditions.md), [Aave behind quotas](published-behind-quotas.md), [the other cases before the release](release-6-survey.md), [version 6 under them](guard-figures.md), [a cascade on a full chain](full-chain-figures.md), [what distrust costs](cost-of-distrust.md), [the roofline](roofline.md), [the benchmark's rig](benchmark-rig.md), [a cluster on one machine](local-cluster.md) |
 
 ## Bugs
 
-Each has who found it, its cause, its fix and what that cost. The README lists [those that are open](../docs/known-issues.md). Where one of these undoes a decision above, it is the later word.
+Each has who found it, its cause, its fix and what that cost. The manual lists [those that are open](../docs/known-issues.md). Where one of these undoes a decision above, it is the later word.
 
 | Bug | Subject |
 |---|---|
