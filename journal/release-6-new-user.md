@@ -10,8 +10,8 @@ A model that had not seen Kestrel followed the README and the manual, in fresh c
 | Outside the checkout: the binaries, the packed TypeScript client, and the Go client from another module | Each client confirmed an order. |
 | All eight examples | Passed |
 | About 15 slips in commands and JSON | Each refusal named its cause. |
-| The README's tests on two cores | No failure in the first 32 minutes, with only `./test/...` left. `lab/chaos` took 18 minutes, and `lab/dst` 10. |
-| The tests of open bugs, up to bug 213 | Each listed bug has a test that fails. |
+| The README's tests on two cores | All passed in about 34 minutes. `lab/chaos` took 18, `test` 11 and `lab/dst` 10. |
+| The tests of open bugs, up to bug 214 | Each listed bug has a test that fails. |
 
 **A trap.** With `-trimpath`, a fresh clone shares Go's cache of test results, so many packages did not run. They passed on two cores with `-count=1`.
 
