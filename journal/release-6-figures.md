@@ -72,3 +72,42 @@ The three rounds took 181, 180 and 236 s, and the host withheld 6, 9 and **2,988
 
 Three things were not traced. The third `r1-direct` on Arbitrum paid 9.24 times the ideal's fees, perhaps because it was still sending long after the ideal had finished, while a rival lifted the fee.
 `R2` on Base paid 0.55 of them in a surge. On Ethereum it took 0.62 to 0.95 calls an order, where only 1,500 orders share a minute of following and rechecks.
+
+## Faults at the peak, and a large book
+
+Three runs of `r4-guarded` on Base, with `--seconds 20`, ran side by side with three of `r3-book`. Together they used 23 of the 32 cores on average, and the host withheld 364 s. `R4`'s audits were clean, and it lost no order.
+
+| Seed | Market | p99, ms | Urgent p99 | Slowest urgent | Longest gap | Calls an order |
+|---|---|---|---|---|---|---|
+| 4222369456 | `surge` | 13,274 | 1,769 | 1,931 | 3,148 | 0.70 |
+| 2649416691 | `cliff` | 12,190 | 1,608 | 1,608 | 2,253 | 0.71 |
+| 3268793345 | `waves` | 12,935 | 2,209 | 2,337 | 2,903 | 0.65 |
+
+**All three runs of `r3-book` were cut off at 200 s, with no figures and no audit.** Each last reported at about 126 s, with 700 orders confirmed and none failed or waiting to be sent. I had probably left too little time to audit a million orders.
+
+## A chain with room
+
+Each run had the machine to itself, with 10 s of load. The versions ran in turn. Every audit was clean, and every order became ready. The host withheld 8, 17 and 30 s in the three rounds.
+
+| Case | Commit | Seed | p50, ms | p99, ms | Cores | Calls an order | Orders/s a core |
+|---|---|---|---|---|---|---|---|
+| T1 | 20d10ea6 | 1662903174 | 12.4 | 24.3 | 4.49 | 8.53 | 665 |
+| T1 | 20d10ea6 | 1475165133 | 11.8 | 25.8 | 4.01 | 8.53 | 745 |
+| T1 | 20d10ea6 | 3659541129 | 11.9 | 21.8 | 4.05 | 8.53 | 738 |
+| T1 | 36cc57e9 | 1021769965 | 12.6 | 23.0 | 4.44 | 12.2 | 673 |
+| T1 | 36cc57e9 | 725867317 | 13.1 | 25.6 | 4.68 | 12.2 | 637 |
+| T1 | 36cc57e9 | 2864784132 | 12.3 | 23.1 | 4.24 | 12.1 | 705 |
+| T1 | db134ba | 1662766026 | 11.0 | 17.0 | 5.99 | 4.26 | 498 |
+| T1 | db134ba | 732405477 | 10.3 | 15.6 | 5.30 | 4.26 | 563 |
+| T1 | db134ba | 3842809912 | 10.3 | 15.5 | 5.28 | 4.26 | 565 |
+| T10 | 20d10ea6 | 1066343390 | 42.7 | 133 | 13.7 | 7.90 | 2178 |
+| T10 | 20d10ea6 | 1988354120 | 44.0 | 132 | 13.6 | 7.90 | 2187 |
+| T10 | 20d10ea6 | 330076514 | 140 | 2227 | 13.4 | 7.61 | 2231 |
+| T10 | 36cc57e9 | 3223893393 | 62.4 | 201 | 12.7 | 9.98 | 2351 |
+| T10 | 36cc57e9 | 2786425596 | 96.4 | 739 | 12.5 | 10.2 | 2384 |
+| T10 | 36cc57e9 | 1400735820 | 71.2 | 257 | 12.2 | 10.0 | 2443 |
+| T10 | db134ba | 1331197597 | 20.5 | 75.2 | 11.1 | 3.71 | 2695 |
+| T10 | db134ba | 3257528854 | 21.2 | 65.2 | 11.2 | 3.70 | 2658 |
+| T10 | db134ba | 3887780805 | 21.4 | 88.1 | 11.4 | 3.70 | 2619 |
+
+`T2` had 8 s of load. Its burst was ready in 514 ms on seed 1718389925 and 460 ms on 4185701283, with 4.4% and 2.7% checked twice.
