@@ -111,3 +111,17 @@ Each run had the machine to itself, with 10 s of load. The versions ran in turn.
 | T10 | db134ba | 3887780805 | 21.4 | 88.1 | 11.4 | 3.70 | 2619 |
 
 `T2` had 8 s of load. Its burst was ready in 514 ms on seed 1718389925 and 460 ms on 4185701283, with 4.4% and 2.7% checked twice.
+A third run, on another such machine, took 467 ms on seed 3671342231, with 4.9%.
+
+That machine also ran these, of 20d10ea6, with clean audits. `T12`'s three ran side by side, for 5 s. The host withheld 17 and 49 s in guarded `T10`, whose third run was never started, for lack of time.
+
+| Case | Seed | p50, ms | p99, ms | Cores | Calls an order | Orders/s a core |
+|---|---|---|---|---|---|---|
+| T1, guarded | 80299494 | 51.0 | 148 | 2.85 | 0.355 | 1049 |
+| T1, guarded | 538473741 | 50.6 | 150 | 2.84 | 0.359 | 1050 |
+| T1, guarded | 1800094080 | 49.4 | 153 | 2.88 | 0.360 | 1038 |
+| T10, guarded | 98079650 | 56.3 | 280 | 11.9 | 0.312 | 2508 |
+| T10, guarded | 270309426 | 156 | 373 | 11.8 | 0.308 | 2537 |
+| T12 | 882017571 | 7.8 | 14.9 | 0.628 | 5.04 | 318 |
+| T12 | 1321964284 | 7.8 | 13.5 | 0.624 | 5.07 | 320 |
+| T12 | 3763471772 | 8.0 | 13.9 | 0.606 | 4.86 | 330 |
