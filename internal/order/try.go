@@ -20,8 +20,11 @@ func (r Reason) EndsOrder() bool { return r == Cancelled || r == Expired || r ==
 // MayPass reports whether a reason for a no-op is trouble that a lane's holder has met. If that passes before the no-op is mined,
 // the call may outbid it, from version 6. The store's own reasons stand.
 func (r Reason) MayPass() bool {
-	return r == PreconditionFailed || r == SimulationReverted || r == FeeLimit || r == Unincludable || r == Policy
+	return r == PreconditionFailed || r == SimulationReverted || r == FeeLimit || r.IsForTime() || r == Policy
 }
+
+// IsForTime reports whether a reason for a no-op is only that its call was not mined in time.
+func (r Reason) IsForTime() bool { return r == Unincludable || r == Delayed }
 
 // Rearms returns how many further tries may follow the no-ops of the order's tries.
 func (o *Order) Rearms() int {
@@ -37,12 +40,12 @@ func (o *Order) Rearms() int {
 }
 
 // MayTryAfterNoop reports whether a no-op in the order's slot would leave it another try.
-// A recovery's fence is no fault of the call, so its no-ops do not count. Nor do a guard's skips, or a no-op for another member's sake.
+// A recovery's fence and a delay are no fault of the call, so their no-ops do not count. Nor do a guard's skips, or a no-op for another member's sake.
 func (o *Order) MayTryAfterNoop() bool {
 	if o.Failure != nil && o.Failure.Reason == Fenced {
 		return o.Rearms() > 0
 	}
-	if o.IsMember() && o.Seat.Excused {
+	if o.IsMember() && o.Seat.Excused || o.Failure != nil && o.Failure.Reason == Delayed {
 		return !o.Spec.Once
 	}
 	noops := 0
@@ -73,7 +76,8 @@ func (o *Order) IsLastTry() bool {
 // CountsAsNoop reports whether a try counts against its order's Rearms. One that was given up unmined does until a block says otherwise.
 func (t *Try) CountsAsNoop() bool {
 	outcome, excused := t.Inclusion.Outcome, t.Failure.Reason == Fenced || t.Seat != nil && t.Seat.Excused
-	return outcome != CallReverted && outcome != Skipped && !excused
+	delayed := outcome != 0 && t.Failure.Reason == Delayed
+	return outcome != CallReverted && outcome != Skipped && !excused && !delayed
 }
 
 // CountsAsRevert reports whether a try counts against its order's RetryReverts and MaxFee.

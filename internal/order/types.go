@@ -188,10 +188,12 @@ const (
 	NonceTaken         Reason = "nonce_taken"
 	Fenced             Reason = "fenced"
 	DependencyFailed   Reason = "dependency_failed"
+	// Delayed is for a try that was given up with nothing known against its call. It does not count against Rearms. It is used from version 7.
+	Delayed Reason = "delayed"
 )
 
 // Reasons lists them.
-var Reasons = []Reason{PreconditionFailed, SimulationReverted, Reverted, Expired, Cancelled, Superseded, FeeLimit, Unincludable, Policy, NonceTaken, Fenced, DependencyFailed}
+var Reasons = []Reason{PreconditionFailed, SimulationReverted, Reverted, Expired, Cancelled, Superseded, FeeLimit, Unincludable, Policy, NonceTaken, Fenced, DependencyFailed, Delayed}
 
 // Failure is a reason with its detail for people.
 type Failure struct {

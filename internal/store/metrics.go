@@ -67,7 +67,7 @@ func newMetrics(s *store, registry prometheus.Registerer) *metrics {
 	}
 	// A series that appears with its first failure would hide that one from rate().
 	m.ended.WithLabelValues(order.Confirmed.String(), "")
-	for _, reason := range []order.Reason{order.Reverted, order.Expired, order.FeeLimit, order.Policy, order.Unincludable} {
+	for _, reason := range []order.Reason{order.Reverted, order.Expired, order.FeeLimit, order.Policy, order.Unincludable, order.Delayed} {
 		m.ended.WithLabelValues(order.Failed.String(), string(reason))
 	}
 	busy := prometheus.NewCounterFunc(prometheus.CounterOpts{

@@ -188,6 +188,7 @@ export type Reason =
   | "nonce_taken"
   | "fenced"
   | "dependency_failed"
+  | "delayed"
   | (string & {});
 
 /**
