@@ -95,9 +95,15 @@ const types = await Promise.all(
 const imports = 'import type { Address, Condition, Hex } from "./types.ts";\n';
 writeFileSync("clients/typescript/src/types.gen.ts", [banner + imports, ...types].join("\n"));
 
+const inputs = Object.entries(described).flatMap(([name, schema]) =>
+  name.endsWith("Input") ? Object.keys(schema.properties ?? {}).map(camelCase) : [],
+);
 const fieldsOf = (type: string) =>
   JSON.stringify([...fieldTypes.keys()].filter((name) => fieldTypes.get(name) === type));
 writeFileSync(
   "clients/typescript/src/fields.gen.ts",
-  `${banner}export const bigints = new Set(${fieldsOf("bigint")});\nexport const dates = new Set(${fieldsOf("Date")});\n`,
+  `${banner}export const bigints = new Set(${fieldsOf("bigint")});
+export const dates = new Set(${fieldsOf("Date")});
+export const inputs = new Set(${JSON.stringify([...new Set(inputs)])});
+`,
 );

@@ -2,7 +2,7 @@ import { type BatchResult, type Item, submitAll } from "./batch.ts";
 import { ConflictError, KestrelError, NotSavedError, UnknownOutcomeError, writeError } from "./errors.ts";
 import { follow } from "./events.ts";
 import { type Ending, Executors, type Request } from "./executors.ts";
-import { encode } from "./json.ts";
+import { encode, fieldsOf } from "./json.ts";
 import { type History, replay } from "./replay.ts";
 import { sweep } from "./sweep.ts";
 import { Deadline } from "./time.ts";
@@ -99,7 +99,8 @@ export class Kestrel {
    * Returns the order as it is now, and with `include: "logs"` its receipt's logs, if it is mined.
    * An unknown key throws with `problem.code` `not_found`.
    */
-  async get(key: string, { include, ...options }: CallOptions & { include?: "logs" } = {}): Promise<Order> {
+  async get(key: string, options: CallOptions & { include?: "logs" } = {}): Promise<Order> {
+    const { include } = options;
     if (include) return await this.#look(`${orderPath(key)}?${new URLSearchParams({ include })}`, options);
     return replyOf(await this.#send<Order>({ method: "GET", path: orderPath(key) }, options));
   }
@@ -130,7 +131,8 @@ export class Kestrel {
    * Yields the open orders whose keys start with `prefix`, in key order, or only those in `state`.
    * Orders that have ended, such as those that failed for a `reason`, come newest first.
    */
-  async *list(prefix: string, { state, reason, ...options }: CallOptions & Choice = {}): AsyncGenerator<Order> {
+  async *list(prefix: string, options: CallOptions & Choice = {}): AsyncGenerator<Order> {
+    const { state, reason } = options;
     const choice = { ...(state && { state }), ...(reason && { reason }) };
     const patienceMs = state || reason ? bulkPatienceMs : 0;
     for (let after: string | undefined = ""; after !== undefined; ) {
@@ -203,7 +205,7 @@ export class Kestrel {
       }
       settingsVersion = present.settingsVersion;
     }
-    const body = encode({ ...settings, settingsVersion });
+    const body = encode({ ...Object.fromEntries(fieldsOf(settings)), settingsVersion });
     return replyOf(
       await this.#send<T>({ method: "PATCH", path, body, patienceMs: bulkPatienceMs }, options),
       writeError,

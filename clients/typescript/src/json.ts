@@ -1,6 +1,6 @@
 // Converts between the API's JSON and the client's types. Every field is passed on, known or not, so that the
 // server refuses a misspelt `preconditions` and the order does not run unguarded.
-import { bigints, dates } from "./fields.gen.ts";
+import { bigints, dates, inputs } from "./fields.gen.ts";
 import { camelCase, snakeCase } from "./names.ts";
 
 function toWire(value: unknown): unknown {
@@ -11,7 +11,21 @@ function toWire(value: unknown): unknown {
   if (typeof value === "bigint") return Number.isSafeInteger(Number(value)) ? Number(value) : value.toString();
   if (Array.isArray(value)) return value.map(toWire);
   if (typeof value !== "object" || value === null) return value;
-  return Object.fromEntries(Object.entries(value).map(([name, field]) => [snakeCase(name), toWire(field)]));
+  return Object.fromEntries(fieldsOf(value).map(([name, field]) => [snakeCase(name), toWire(field)]));
+}
+
+/** Returns all that an object holds, as its type sees it: getters and inherited fields too, but no methods. */
+export function fieldsOf(object: object): [string, unknown][] {
+  const names: string[] = [];
+  for (let holder = object; holder && holder !== Object.prototype; holder = Object.getPrototypeOf(holder))
+    names.push(...Object.getOwnPropertyNames(holder).filter((name) => name !== "__proto__"));
+  // A proxy need not list what it holds.
+  return [...new Set([...names, ...inputs])].flatMap((name): [string, unknown][] => {
+    const field: unknown = Reflect.get(object, name);
+    if (typeof field !== "function" && typeof field !== "symbol") return field === undefined ? [] : [[name, field]];
+    if (inputs.has(camelCase(name))) throw new TypeError(`${name} is a ${typeof field}, and not a value`);
+    return [];
+  });
 }
 
 function fromWire(value: unknown, name = ""): unknown {

@@ -390,3 +390,47 @@ test("a replay gives each key's newest revision first, and its results in the hi
     [2, 1, 0],
   );
 });
+
+const trigger = { to: "0x01", data: "0x02", op: "lte", signed: false, value: 2400n } as const;
+
+/** Has each field as a getter of its class's parent. */
+function viaGetters<T extends object>(fields: T): T {
+  class Parent {}
+  for (const [name, value] of Object.entries(fields))
+    Object.defineProperty(Parent.prototype, name, { get: () => value });
+  return new (class extends Parent {})() as T;
+}
+
+test("a field is sent however its object holds it", async (t) => {
+  const { seen, kestrel } = await cluster(t, [accept]);
+  const shapes: (<T extends object>(fields: T) => T)[] = [
+    (fields) => fields,
+    viaGetters,
+    (fields) => Object.create(fields),
+    (fields) => new Proxy({} as typeof fields, { get: (_, name) => Reflect.get(fields, name) }),
+    (fields) => ({ ...fields, raise() {} }),
+  ];
+  const bodies = [];
+  for (const shape of shapes) {
+    await kestrel.submit(shape({ ...order, trigger: shape(trigger), preconditions: [shape(trigger)] }));
+    await kestrel.setChain(9001, shape({ mode: "paused", feeCeiling: 1n, settingsVersion: "1" }));
+    await assert.rejects(kestrel.get(order.key, shape({ signal: AbortSignal.abort() })));
+    bodies.push(seen.splice(0).map(({ body }) => JSON.parse(body)));
+  }
+  assert.equal(bodies[0]?.[0].trigger.value, 2400);
+  for (const body of bodies) assert.deepEqual(body, bodies[0]);
+});
+
+test("a misspelt getter reaches the server, which refuses unknown fields", async (t) => {
+  const { seen, kestrel } = await cluster(t, [accept]);
+  await kestrel.submit(viaGetters({ ...order, triger: trigger }));
+  assert.match(seen[0]?.body ?? "", /"triger"/);
+});
+
+test("a field that JSON would drop is refused by name", async (t) => {
+  const { seen, kestrel } = await cluster(t, [accept]);
+  const method = Object.assign(Object.create({ trigger() {} }), order);
+  for (const odd of [method, { ...order, trigger: () => trigger }, { ...order, trigger: Symbol() }])
+    await assert.rejects(kestrel.submit(odd), { name: "NotSavedError", message: /trigger is a (function|symbol)/ });
+  assert.deepEqual(seen, []);
+});
