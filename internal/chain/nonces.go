@@ -4,3 +4,9 @@ import "github.com/kestrel-perps/kestrel/internal/order"
 
 // Nonces are the extremes of a signer's latest and pending nonces.
 type Nonces struct{ Lowest, Highest order.Nonce }
+
+// Pools has the Nonces of some signers, over all endpoints but those whose places are Unheard.
+type Pools struct {
+	Nonces  []Nonces
+	Unheard []int
+}

@@ -107,6 +107,8 @@ type Observation struct {
 	Covers []Cover
 	// Book comes with At. The leader keeps it out of the log.
 	Book BookReport
+	// Unheard are the places of the endpoints whose pending nonces Accounts lack, despite Pools. The leader keeps them out of the log.
+	Unheard []int
 }
 
 // Leap says that endpoints agree on a later block, after which the signers' nonces are the same as at the cursor.

@@ -6867,8 +6867,8 @@ func (z *Note) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Observation) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 21
-	o = append(o, 0xdc, 0x0, 0x15)
+	// array header, size 22
+	o = append(o, 0xdc, 0x0, 0x16)
 	o = msgp.AppendUint64(o, z.ChainID)
 	o, err = z.Epoch.MarshalMsg(o)
 	if err != nil {
@@ -7044,6 +7044,10 @@ func (z *Observation) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Book")
 		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Unheard)))
+	for za0011 := range z.Unheard {
+		o = msgp.AppendInt(o, z.Unheard[za0011])
 	}
 	return
 }
@@ -7630,6 +7634,31 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0018 uint32
+		zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unheard")
+			return
+		}
+		if zb0018 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Unheard) >= int(zb0018) {
+			z.Unheard = (z.Unheard)[:zb0018]
+		} else {
+			z.Unheard = make([]int, zb0018)
+		}
+		for za0011 := range z.Unheard {
+			z.Unheard[za0011], bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unheard", za0011)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -7707,7 +7736,7 @@ func (z *Observation) Msgsize() (s int) {
 	for za0010 := range z.Covers {
 		s += z.Covers[za0010].Msgsize()
 	}
-	s += z.Book.Msgsize()
+	s += z.Book.Msgsize() + msgp.ArrayHeaderSize + (len(z.Unheard) * (msgp.IntSize))
 	return
 }
 

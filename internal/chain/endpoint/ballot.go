@@ -52,10 +52,10 @@ func Any[T any](s *Set, number uint64, now time.Time) *Ballot[T, T] {
 	return b
 }
 
-// Nonces finds each signer's extremes over the Sound endpoints. One endpoint can move them.
+// Nonces finds each signer's extremes over the Sound endpoints, and names the rest. One endpoint can move them.
 // Unless thorough is set, once two have answered, a third is not waited for while its quota holds it back.
-func (s *Set) Nonces(thorough bool, now time.Time) *Ballot[[]chain.Nonces, []chain.Nonces] {
-	return newBallot(s, Queries, needSound, now, func(votes []vote[[]chain.Nonces], now time.Time) (extremes []chain.Nonces, ok bool, _ progress) {
+func (s *Set) Nonces(thorough bool, now time.Time) *Ballot[[]chain.Nonces, chain.Pools] {
+	return newBallot(s, Queries, needSound, now, func(votes []vote[[]chain.Nonces], now time.Time) (pools chain.Pools, ok bool, _ progress) {
 		var heard panel
 		for _, v := range votes {
 			if v.by.wrong() {
@@ -63,14 +63,19 @@ func (s *Set) Nonces(thorough bool, now time.Time) *Ballot[[]chain.Nonces, []cha
 			}
 			heard = append(heard, v.by)
 			if !ok {
-				extremes, ok = slices.Clone(v.value), true
+				pools.Nonces, ok = slices.Clone(v.value), true
 			}
 			for i, own := range v.value {
-				extremes[i] = chain.Nonces{Lowest: min(extremes[i].Lowest, own.Lowest), Highest: max(extremes[i].Highest, own.Highest)}
+				pools.Nonces[i] = chain.Nonces{Lowest: min(pools.Nonces[i].Lowest, own.Lowest), Highest: max(pools.Nonces[i].Highest, own.Highest)}
+			}
+		}
+		for _, e := range s.all {
+			if !slices.Contains(heard, e) {
+				pools.Unheard = append(pools.Unheard, e.Place)
 			}
 		}
 		awaited := func(e *Endpoint) bool { return !slices.Contains(heard, e) && !e.Budget.overdrawn(now) }
-		return extremes, ok, progress{wanting: thorough || len(heard) < 2 || slices.ContainsFunc(s.all, awaited)}
+		return pools, ok, progress{wanting: thorough || len(heard) < 2 || slices.ContainsFunc(s.all, awaited)}
 	})
 }
 

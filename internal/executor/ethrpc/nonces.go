@@ -14,8 +14,8 @@ import (
 
 // Nonces returns each signer's extremes over the sound endpoints. One endpoint can move them.
 // Only a thorough read waits for a third that is out of quota.
-func (c *Client) Nonces(ctx context.Context, signers []common.Address, thorough bool) ([]chain.Nonces, error) {
-	open := func(now time.Time) *endpoint.Ballot[[]chain.Nonces, []chain.Nonces] {
+func (c *Client) Nonces(ctx context.Context, signers []common.Address, thorough bool) (chain.Pools, error) {
+	open := func(now time.Time) *endpoint.Ballot[[]chain.Nonces, chain.Pools] {
 		return c.set.Nonces(thorough, now)
 	}
 	return hold(ctx, c, open, whole(func(ctx context.Context, e *remote) ([]chain.Nonces, error) { return c.noncesOn(ctx, e, signers) }))

@@ -100,7 +100,7 @@ func (f *Follower) readAccounts(ctx context.Context, source Source, l *look, see
 		queries = append(queries, chain.Query{Kind: chain.Fingerprint, Accounts: f.state.Signers, Decisive: spot})
 	}
 	var answers []chain.Answer
-	var everywhere []chain.Nonces
+	var everywhere chain.Pools
 	reads := []func(Source){func(source Source) { answers = source.Read(ctx, seen.At, queries) }}
 	if pools, _ := f.wantsPools(); pools {
 		reads = append(reads, func(source Source) {
@@ -115,13 +115,13 @@ func (f *Follower) readAccounts(ctx context.Context, source Source, l *look, see
 			continue
 		}
 		account := wire.Account{Signer: signer, Nonce: order.Nonce(nonce.Number.Uint64()), Balance: balance.Number}
-		if everywhere != nil {
-			account.Pending = everywhere[i].Highest
-			account.Quiet = everywhere[i] == chain.Nonces{Lowest: account.Nonce, Highest: account.Nonce}
+		if everywhere.Nonces != nil {
+			account.Pending = everywhere.Nonces[i].Highest
+			account.Quiet = everywhere.Nonces[i] == chain.Nonces{Lowest: account.Nonce, Highest: account.Nonce}
 		}
 		seen.Accounts = append(seen.Accounts, account)
 	}
-	seen.Pools = everywhere != nil
+	seen.Pools, seen.Unheard = everywhere.Nonces != nil, everywhere.Unheard
 	seen.Compared = f.state.Compare && seen.Pools && len(seen.Accounts) == len(signers)
 }
 

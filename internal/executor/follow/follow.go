@@ -39,7 +39,7 @@ type Source interface {
 	Try(at order.BlockRef, queries []chain.Query) <-chan []chain.Answer
 	// Finalized returns the agreed block that has the "finalized" tag.
 	Finalized(ctx context.Context) (order.BlockRef, error)
-	Nonces(ctx context.Context, signers []common.Address, thorough bool) ([]chain.Nonces, error)
+	Nonces(ctx context.Context, signers []common.Address, thorough bool) (chain.Pools, error)
 	// Sole reports whether the chain has only one endpoint.
 	Sole() bool
 	// Go runs work in the background, for at most the profile's AgreementTimeout.
@@ -211,7 +211,7 @@ func (f *Follower) Observe(ctx context.Context, head chain.Head, now time.Durati
 		seen.At, seen.Readings, seen.Unreadable, seen.Book = state.At, state.Readings, state.Unreadable, state.Book
 	}
 	if reached {
-		seen.Accounts, seen.Pools, seen.Compared = state.Accounts, state.Pools, state.Compared
+		seen.Accounts, seen.Pools, seen.Unheard, seen.Compared = state.Accounts, state.Pools, state.Unheard, state.Compared
 		if look != nil {
 			f.accounts.take(look, seen.At, now)
 		}

@@ -340,8 +340,8 @@ func (b behind) Together(reads ...func(follow.Source)) {
 	}
 }
 
-func (behind) Nonces(_ context.Context, signers []common.Address, _ bool) ([]chain.Nonces, error) {
-	return make([]chain.Nonces, len(signers)), nil
+func (behind) Nonces(_ context.Context, signers []common.Address, _ bool) (chain.Pools, error) {
+	return chain.Pools{Nonces: make([]chain.Nonces, len(signers))}, nil
 }
 
 func (b behind) Confirm(_ context.Context, at order.BlockRef, queries []chain.Query) []chain.Answer {

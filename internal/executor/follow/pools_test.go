@@ -20,11 +20,11 @@ func (p rationedPool) Together(reads ...func(follow.Source)) {
 	}
 }
 
-func (rationedPool) Nonces(_ context.Context, _ []common.Address, thorough bool) ([]chain.Nonces, error) {
+func (rationedPool) Nonces(_ context.Context, _ []common.Address, thorough bool) (chain.Pools, error) {
 	if thorough {
-		return []chain.Nonces{{Highest: 1}}, nil
+		return chain.Pools{Nonces: []chain.Nonces{{Highest: 1}}}, nil
 	}
-	return []chain.Nonces{{}}, nil
+	return chain.Pools{Nonces: []chain.Nonces{{}}}, nil
 }
 
 // Bug 173.

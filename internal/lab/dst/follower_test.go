@@ -275,7 +275,7 @@ func (f *follower) Finalized(context.Context) (order.BlockRef, error) {
 	})
 }
 
-func (f *follower) Nonces(_ context.Context, signers []common.Address, thorough bool) ([]chain.Nonces, error) {
+func (f *follower) Nonces(_ context.Context, signers []common.Address, thorough bool) (chain.Pools, error) {
 	return fetch(f, f.set.Nonces(thorough, f.clock()), func(n *node, try *endpoint.Try) func() ([]chain.Nonces, bool) {
 		var list []chain.Nonces
 		for _, signer := range signers {

@@ -71,7 +71,7 @@ var Meanings = map[wire.WarningKind]Meaning{
 	wire.ChainNotCompared: {
 		Urgent: true,
 		Why:    "Every store has restarted, and no chain signs until this one has been compared with the journal, which may have lost data.",
-		Advice: "Mend the chain's endpoints. If it will stay down, and no store was restored from an old disk, pause it so that the others go on.",
+		Advice: "Mend the chain's endpoints. If no store was restored from an old disk, you may instead remove one that stays down from rpc, or pause the chain so that the others go on.",
 	},
 	wire.ShardSilent: {
 		Why:    "Another shard is down, behind or recovering. A person may have sent an order's call from one of its addresses, so some orders wait.",

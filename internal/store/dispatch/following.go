@@ -1,7 +1,6 @@
 package dispatch
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -25,8 +24,10 @@ const comparisonPatience = 5 * time.Second
 type following struct {
 	// matched means that every lane has been held against the chain's nonces in this term, in case
 	// the journal has lost data since the last. compared means that no other chain is awaited either.
-	// Nothing is signed before that.
-	matched, compared bool
+	// No order gets a nonce before that. Those that have one may be repaired once the chain is repairable.
+	matched, compared, repairable bool
+	// unheard are the endpoints that the last reading of the pools lacked.
+	unheard []int
 	// outliving means that a proposal to take back the chain's restart is on its way.
 	outliving bool
 	// vouching means that the witnesses' word for that restart has been proposed.
@@ -89,6 +90,7 @@ func (l *Leader) observation(s *session, seen *wire.Observation) {
 	}
 	l.takeCovers(c, seen)
 	ruled, from := l.underFinality(seen), c.state.Cursor.Number
+	l.weighPools(c, ruled)
 	ruled.Debt = c.queue.DebtAfter(seen.Loads)
 	ruled.Readings, ruled.Book = l.ledger.Firing(seen.ChainID, seen.Readings), wire.BookReport{}
 	ops, propose := observationOps(ruled), l.propose
@@ -111,6 +113,7 @@ func (l *Leader) observation(s *session, seen *wire.Observation) {
 				c.looks.followed(seen, c.state.Cursor, l.now.Monotonic)
 				c.answered(seen, answer, l.now.Monotonic)
 				l.creditTopUps(c, seen)
+				c.matched = c.matched || seen.Compared && !ruled.Compared && !answer.Stopped && seen.At == c.state.Cursor
 				l.observed(c, s, *answer)
 			}
 		})
@@ -179,15 +182,13 @@ func (l *Leader) reviewRestart(c *chainState) {
 func (l *Leader) reviewComparisons() {
 	var awaited []wire.Warning
 	for _, c := range l.chains {
-		if l.ledger.Restarted(c.state.ID) && c.state.Mode != order.Paused && !l.ledger.RestartVouched(c.state.ID) && !l.vouchedFor(c) && slices.ContainsFunc(c.lanes, func(ln *laneState) bool { return ln.configured }) {
-			awaited = append(awaited, wire.Warning{
-				Kind: wire.ChainNotCompared, ChainID: c.state.ID,
-				Detail: fmt.Sprintf("Every store has restarted, and no chain signs until chain %d has been compared with the journal.", c.state.ID),
-			})
+		if l.restartUnproved(c) && c.state.Mode != order.Paused && slices.ContainsFunc(c.lanes, func(ln *laneState) bool { return ln.configured }) {
+			awaited = append(awaited, c.notCompared())
 		}
 	}
 	for _, c := range l.chains {
-		c.compared = c.compared || c.matched && len(awaited) == 0
+		c.compared = c.compared || c.matched && len(awaited) == 0 && !l.restartUnproved(c)
+		c.repairable = c.matched
 	}
 	if l.now.Monotonic-l.began.Monotonic < comparisonPatience {
 		awaited = nil
@@ -273,7 +274,7 @@ func (l *Leader) tellFollower(c *chainState, followed ledger.Followed) {
 	rule, _ := l.finality(c.state.ID)
 	m := &wire.ChainState{
 		Chain: *c.state, Next: followed.Next, Explain: followed.Explain, Stopped: followed.Stopped, Compare: !c.matched,
-		Confirm: followed.Stopped && followed.Next == wanted.Confirm, AgreedTo: wanted.AgreedTo, Tag: rule.Tag, Pools: wanted.Pools,
+		Confirm: followed.Stopped && followed.Next == wanted.Confirm, AgreedTo: wanted.AgreedTo, Tag: rule.Tag, Pools: wanted.Pools || l.ledger.Restarted(c.state.ID),
 		Uncovered: l.uncovered(c), InOrder: wanted.InOrder, Intact: !l.mayHaveGoneBack(c), LinksFrom: wanted.LinksFrom,
 	}
 	if wanted.Base {

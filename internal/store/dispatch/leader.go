@@ -79,6 +79,9 @@ type Host interface {
 
 // Leader is one term of leadership.
 type Leader struct {
+	// restartNoted means that the ledger has been told that this leader began cold.
+	restartNoted bool
+
 	cfg    Config
 	ledger *ledger.Ledger
 	host   Host
@@ -168,7 +171,7 @@ func New(cfg Config, state *ledger.Ledger, host Host, term uint64, now Clock) *L
 	l.trackLanes()
 	l.beginWitnessing()
 	if cfg.Cold {
-		l.propose(ledger.Op{Restarted: true, RestartedIn: term}, func(ledger.Outcome) {})
+		l.propose(ledger.Op{Restarted: true, RestartedIn: term}, func(ledger.Outcome) { l.restartNoted = true })
 	}
 	l.addOwnLanes()
 	l.fundsAt = now.Monotonic - fundsPeriod

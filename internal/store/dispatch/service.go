@@ -106,7 +106,7 @@ func (l *Leader) openLanes(c *chainState) {
 	for _, ln := range c.lanes {
 		ln.configured = listed(ln)
 	}
-	c.compared = false
+	c.compared, c.repairable = false, false
 	l.grant(&c.lease, nil)
 }
 

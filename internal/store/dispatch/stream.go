@@ -101,7 +101,8 @@ func (l *Leader) journal(write *wire.Journal) {
 func (l *Leader) refuseLate(ln *laneState, write *wire.Journal) bool {
 	movesMoney := slices.ContainsFunc(write.Txs, func(s wire.Signed) bool { return s.Tx.Kind != order.Noop })
 	stale := write.Stamp.Term != l.term || l.now.Monotonic-write.Stamp.Monotonic > l.cfg.Tuning.MaxCheckAge
-	if stale = stale && movesMoney; !stale && l.trusted() && ln.chain.compared {
+	repairs := !slices.ContainsFunc(write.Txs, func(s wire.Signed) bool { return s.Tx.Kind == order.Original || s.Tx.Nonce >= ln.state.Next })
+	if stale = stale && movesMoney; !stale && l.trusted() && (ln.chain.compared || repairs && ln.chain.repairable) {
 		return false
 	}
 	if ln.holder != nil && ln.state.Epoch == write.Epoch {

@@ -3,6 +3,8 @@ package ledger
 import (
 	"slices"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -47,6 +49,19 @@ func (c *chain) compare(account *wire.Account, pools bool) {
 	if pools {
 		ln.Pending = max(account.Pending, account.Nonce)
 	}
+}
+
+// Pending returns the end of the transactions that wait in a pool and are not in a lane's journal, or zero.
+func (l *Ledger) Pending(chainID uint64, signer common.Address) order.Nonce {
+	if ln := l.chains[chainID].lane(signer); ln != nil {
+		return ln.Pending
+	}
+	return 0
+}
+
+// DoubtsRestart reports whether a chain suggests, without proof, that the journal lost data when every store restarted.
+func (l *Ledger) DoubtsRestart(chainID uint64) bool {
+	return l.chains[chainID].Suspicion.Kind == lostInRestart
 }
 
 // weighNonces holds lanes against their agreed nonces, if every receipt up to that block is agreed too.

@@ -1,0 +1,104 @@
+package dst
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// rollBackEveryDisk leaves nobody who remembers what came after a moment.
+func (w *world) rollBackEveryDisk(m *moment) {
+	for _, h := range w.hosts {
+		h.powerOff()
+		h.witnessed = wire.Commit{}
+	}
+	for i, s := range w.stores {
+		s.storage = m.disks[i]
+	}
+	w.checker.rewind(m)
+	w.checker.unaware = true
+}
+
+func (w *world) recoverByHand() {
+	w.ask(wire.Request{Recover: &wire.Recover{Begin: &wire.Rollback{}}}, func(*wire.Reply) bool { return true })
+	w.replayAndRecover()
+	w.awaitResumed()
+}
+
+// loseInOnePool rolls every disk back while a call waits in the pool of one node of three.
+func (w *world) loseInOnePool(c *modelChain) (*order.Spec, *node) {
+	c.addNode()
+	c.addNode()
+	w.confirms(w.send(c))
+	w.run(3 * w.savePeriod)
+	m := w.mark()
+	c.shunned, w.gossip = everything, false
+	lost := w.send(c)
+	w.run(50 * time.Millisecond)
+	w.rollBackEveryDisk(m)
+	return lost, c.nodes[slices.IndexFunc(c.nodes, func(n *node) bool { return len(n.pool[0]) > 0 })]
+}
+
+// Bug 215.
+func TestAfterATotalRestartNoCallIsSignedUntilEveryPoolIsRead(t *testing.T) {
+	for _, name := range []string{"it is down", "it hangs", "its nonces are false"} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, publicPool, func(w *world, c *modelChain) {
+				lost, holder := w.loseInOnePool(c)
+				outages[name](holder)
+				w.startAll()
+				fresh := w.submitPlain(c, 1)[0]
+				w.run(20 * time.Second)
+				w.leader().kill() // The next leader must wait too.
+				w.run(20 * time.Second)
+				require(w.attempts(fresh) == 0, "a call is signed")
+				named := func(warning wire.Warning) bool {
+					return warning.Kind == wire.ChainNotCompared && strings.Contains(warning.Detail, fmt.Sprint("RPC endpoint ", slices.Index(c.nodes, holder)))
+				}
+				require(slices.ContainsFunc(w.leader().running.leader.Warnings(), named), "no warning names the endpoint")
+				holder.hangs = false
+				holder.tell("")
+				w.await("the halt", func() bool { return w.health() == wire.Halted })
+				outages[name](holder)
+				w.run(30 * time.Second)
+				require(w.health() == wire.Halted, "the halt ends when its only witness is gone")
+				c.calm()
+				w.recoverByHand()
+				w.confirms(lost, fresh)
+			}, smallWindow)
+		})
+	}
+}
+
+func TestARecoveryEndsTheWaitForAPool(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		lost, holder := w.loseInOnePool(c)
+		holder.tell(silence)
+		w.startAll()
+		w.run(10 * time.Second)
+		c.shunned = calls
+		w.recoverByHand()
+		c.shunned = nil
+		w.confirms(lost, w.send(c))
+	}, smallWindow)
+}
+
+func TestSignedCallsAreBumpedWhileAPoolIsAwaited(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		c.addNode()
+		c.addNode()
+		c.tipFloor = 3 * usualTip
+		signed := w.send(c)
+		c.nodes[2].tell(silence)
+		w.restartStores()
+		w.restartExecutors()
+		w.confirms(signed)
+		c.calm()
+		w.confirms(w.send(c))
+	})
+}

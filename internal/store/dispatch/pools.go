@@ -1,0 +1,45 @@
+package dispatch
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// If every disk has gone back, a transaction that waits in a pool may be the only sign of it. An address's all go to one endpoint,
+// so the others' word that nothing waits proves nothing. See journal/bug-215-rollback-beside-a-down-endpoint.md.
+
+// restartUnproved reports whether every store has restarted, and neither the witnesses nor a chain have yet shown that nothing was lost.
+func (l *Leader) restartUnproved(c *chainState) bool {
+	return l.ledger.Restarted(c.state.ID) && !l.ledger.RestartVouched(c.state.ID) && !l.vouchedFor(c)
+}
+
+// weighPools lets a reading that lacks an endpoint's pool raise a doubt about a restart, but not end one.
+// A recovery needs no pool, since its fence outlasts whatever they hold.
+func (l *Leader) weighPools(c *chainState, seen *wire.Observation) {
+	if !seen.Pools {
+		return
+	}
+	id := c.state.ID
+	c.unheard, seen.Unheard = seen.Unheard, nil
+	unproved := l.restartUnproved(c) || l.cfg.Cold && !l.restartNoted
+	if len(c.unheard) == 0 || l.ledger.Recovering() || !unproved && !l.ledger.DoubtsRestart(id) {
+		seen.Compared = seen.Compared || l.ledger.Restarted(id) && len(seen.Accounts) == len(c.lanes)-len(c.omitted)
+		return
+	}
+	seen.Compared, seen.Accounts = false, slices.Clone(seen.Accounts)
+	for i := range seen.Accounts {
+		account := &seen.Accounts[i]
+		account.Pending = max(account.Pending, l.ledger.Pending(id, account.Signer))
+	}
+}
+
+// notCompared says what a chain that holds up the others waits for.
+func (c *chainState) notCompared() wire.Warning {
+	detail := fmt.Sprintf("Every store has restarted, and no chain signs until chain %d has been compared with the journal.", c.state.ID)
+	for _, place := range c.unheard {
+		detail += fmt.Sprintf(" RPC endpoint %d has not said what waits in its pool.", place)
+	}
+	return wire.Warning{Kind: wire.ChainNotCompared, ChainID: c.state.ID, Detail: detail}
+}

@@ -1,0 +1,31 @@
+# Bug 215: keys traded twice after a rollback, beside an endpoint that was down
+
+**Found** on real processes by an independent tester, a model.
+
+**How it showed.** Thirty signed orders waited in the pool of one endpoint of three. Every disk went back to a snapshot, the signers' too, so no witness remembered them.
+That endpoint was down, or 6 s slow, while the cluster started. The lanes signed at once. A client repeated 15 keys, and all 15 traded twice when the endpoint came back, with `once` too.
+
+**Cause.** A pending nonce is the only sign of such a rollback. The follower called the chain compared as soon as any endpoint had given its pending nonces.
+But an address's transactions all go to one endpoint, so the others' word that nothing waits proves nothing. [Bug 173](bug-173-unread-pool.md) was the same fault, and its fix covered only an endpoint that is out of quota.
+
+**Fix.** A reading of the pools now names the endpoints that it lacks, for whatever reason. While a restart of every store is unproved, the leader lets such a reading raise a doubt, but not end one:
+
+- The chain stays marked as restarted in the ledger, so a later leader waits too. No order gets a nonce, and `chain_not_compared` names the endpoint.
+- A halt for a pending transaction stands when the only endpoint that showed it goes away. Before, the others' lower nonce lifted it.
+- Blocks are still followed. Calls that the journal holds get their bumps and no-ops, which cannot double anything.
+
+The ledger's rules are unchanged, so this needs no new version. A follower of version 6 names no endpoint, and is believed as before.
+
+| Option | Verdict |
+|---|---|
+| Wait for the endpoint for a fixed time | The transactions outlast any such time. A node keeps them for hours. |
+| Have the follower withhold the comparison | The leader then takes the follower for stuck and moves the lease for ever, and no nonce gap is filled. A recovery would also wait, though its fence needs no pool. |
+| The leader waits for every pool | Chosen |
+
+**Test.** `TestAfterATotalRestartNoCallIsSignedUntilEveryPoolIsRead` failed with "slot carries two calls" for an endpoint that is down, hangs or is wrong.
+`TestARecoveryEndsTheWaitForAPool` and `TestSignedCallsAreBumpedWhileAPoolIsAwaited` hold the two things that must not wait.
+
+**Why no judge saw it.** The simulation's random rollbacks always leave a witness that remembers. Its rule of one call for each slot catches this once a story has none.
+
+**Cost.** If the stores and the executors all restart while one endpoint is down, wrong or over about 4 s slow, the shard gives no order a nonce until that endpoint answers, is removed from `rpc`, or a recovery is run.
+A restart in which one store or every executor and signer kept running waits for nothing.
