@@ -14,7 +14,7 @@ import (
 
 // Of 100 calls a second, following blocks takes about 12, and 40 orders take 20 for sends, since two endpoints share those.
 func TestOpenBug107FortyOrdersWithoutAGasLimitFitASmallQuota(t *testing.T) {
-	knownbug.Expect(t, 107)
+	knownbug.Expect(t, 107, `their checks take \d+ calls`)
 	if calls := firstChecks(40); calls > 100-12-20 {
 		t.Errorf("their checks take %d calls", calls)
 	}
@@ -22,7 +22,7 @@ func TestOpenBug107FortyOrdersWithoutAGasLimitFitASmallQuota(t *testing.T) {
 
 // Of 60 calls a second, about 30 are spare. Sound orders wait behind the first checks of a burst, which version 4 made in about 100 calls.
 func TestOpenBug107ABurstOfRevertsHoldsSoundOrdersOnlyForSeconds(t *testing.T) {
-	knownbug.Expect(t, 107)
+	knownbug.Expect(t, 107, `their first checks take \d+ calls`)
 	if calls := firstChecks(100); calls > 5*30 {
 		t.Errorf("their first checks take %d calls", calls)
 	}

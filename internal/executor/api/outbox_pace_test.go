@@ -207,7 +207,7 @@ func TestSoundEventsAreTakenBesideManyKeysWhosePostsHang(t *testing.T) {
 }
 
 func TestOpenBug65SoundEventsAreTakenBesideASteadyFlowOfKeysWhosePostsHang(t *testing.T) {
-	knownbug.Expect(t, 65)
+	knownbug.Expect(t, 65, `event \d+ was not taken within`)
 	taken := courierFor(100*time.Second, steadily(3000, 0, 20*time.Millisecond), func(l letter, _ time.Duration) (int, time.Duration) {
 		if l.number%50 != 0 {
 			return 0, postTimeout

@@ -51,7 +51,7 @@ func TestAReceiverThatTurnsSlowWithoutAQueueIsSentNoLess(t *testing.T) {
 }
 
 func TestOpenBug65AReceiverThatTakesOnePostInFiveSecondsGetsFewRepeats(t *testing.T) {
-	knownbug.Expect(t, 65)
+	knownbug.Expect(t, 65, `\d+ were taken in 10m0s, and not 60`)
 	expectTaken(t, "5 s", workers(1, 5*time.Second, 5*time.Second), 10*time.Minute, 60)
 }
 

@@ -167,7 +167,7 @@ func TestBehindAQuotaMostBlocksAreNotReadAgainAndAgain(t *testing.T) {
 
 // The nonces say that there is a call, and no node has the state that would say in which block.
 func TestOpenBug105OneCallInTheMiddleOfALongOutageIsFoundWithoutReadingUpToIt(t *testing.T) {
-	knownbug.Expect(t, 105)
+	knownbug.Expect(t, 105, `orders wait while \d+ blocks are read`)
 	c := theirChain{calls: map[uint64]int{5000: 1}, prunedBelow: 10_000 - 128}
 	if c.readAll(t, 10_000); c.reads > 1000 {
 		t.Errorf("orders wait while %d blocks are read", c.reads)

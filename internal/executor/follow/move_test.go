@@ -119,7 +119,7 @@ func TestShortlistedCallsThatRevertKeepNoNearPlace(t *testing.T) {
 
 // The checks of a move's first orders have used up the quotas, so blocks are refused for a while. The lens is still answered.
 func TestOpenBug200CrossedTriggersWaitForTheirPassesBlocks(t *testing.T) {
-	knownbug.Expect(t, 200)
+	knownbug.Expect(t, 200, `no trigger has been reported in 2 s`)
 	r := newMoveRig(t, 1000)
 	r.move()
 	r.refusesBlocks = true

@@ -47,7 +47,7 @@ func TestALineIsClearedInTimeAtEveryPace(t *testing.T) {
 
 // Another lane signs a call just before the first block, on the same head, and only the second block takes it.
 func TestOpenBug33ALineIsClearedInTimeOnSlowBlocksThatTakeCallsOfItsOwnHead(t *testing.T) {
-	knownbug.Expect(t, 33)
+	knownbug.Expect(t, 33, `\d+ are left`)
 	r := newRig(slow)
 	r.shun(16, 16)
 	for range 2 {
@@ -61,7 +61,7 @@ func TestOpenBug33ALineIsClearedInTimeOnSlowBlocksThatTakeCallsOfItsOwnHead(t *t
 
 // The holder dies before the stores have heard that fees were over the ceiling.
 func TestOpenBug87ANewHolderCountsNoBlockThatTheLastHadExcused(t *testing.T) {
-	knownbug.Expect(t, 87)
+	knownbug.Expect(t, 87, `it has its no-op after two blocks with room`)
 	r := newRig(slow)
 	r.shun(1, 1)
 	usual, saved := r.Head.BaseFee, r.stall

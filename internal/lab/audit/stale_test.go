@@ -65,7 +65,7 @@ func TestALateEndpointExcusesAStaleCheckOnlyIfTooFewOthersAreLeft(t *testing.T) 
 
 // A benchmark's record does not say when its endpoints were prompt.
 func TestOpenBug86ABenchmarksAuditNoticesACheckThatIsTwoSecondsOld(t *testing.T) {
-	knownbug.Expect(t, 86)
+	knownbug.Expect(t, 86, `the stalest block was 2.02s out of date`)
 	w := &world{}
 	a := &w.confirm("k", 20, unguarded).final.Attempts[0]
 	a.CheckedBlock, a.CheckedBlockHash = 11, blockHash(11)

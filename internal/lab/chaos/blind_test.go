@@ -9,7 +9,7 @@ import (
 )
 
 func TestOpenBug87AScenarioKeepsTheFinalityOfItsModelChain(t *testing.T) {
-	knownbug.Expect(t, 87)
+	knownbug.Expect(t, 87, `blocks are final after \d+ in a scenario`)
 	played := must.Get(Scenario{}.modelFor(&Options{Model: "base"}))[0]
 	if model := must.Get(simchain.Model("base")); played.FinalityDepth != model.FinalityDepth {
 		t.Errorf("blocks are final after %d in a scenario, and after %d on the model", played.FinalityDepth, model.FinalityDepth)

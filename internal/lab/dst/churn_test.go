@@ -91,7 +91,7 @@ func TestAFirstNonceThatGetsNoAnswerIsSentOftenOnlyForAWhile(t *testing.T) {
 
 func TestOpenBug169AShunnedCallIsClearedWhileNineSendsInTenHang(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, 169)
+	knownbug.Expect(t, 169, `leaves a gap for 1m0s`)
 	sweep(t, 10, func(w *world) {
 		w.addChain(pick(w, publicPool, privatePool, idlePool), pick(w, blockTime, 2*time.Second), 1, true)
 		c := w.chains[0]

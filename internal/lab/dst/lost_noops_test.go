@@ -51,7 +51,7 @@ func TestANoopThatMissesASlowBlockIsStillInTime(t *testing.T) {
 
 // It has none for a line.
 func TestOpenBug33ALineWhoseFirstNoopMissesASlowBlockIsClearedInTime(t *testing.T) {
-	knownbug.Expect(t, 33)
+	knownbug.Expect(t, 33, `leaves a gap for 1m0s`)
 	pacedScenario(t, publicPool, slowBlockTime, func(w *world, c *modelChain) { w.loseNoopAtTheLastMoment(c, 3) })
 }
 

@@ -7,7 +7,7 @@ import (
 )
 
 func TestOpenBug66ADeadChainStopsNoOtherAfterAPowerCut(t *testing.T) {
-	knownbug.Expect(t, 66)
+	knownbug.Expect(t, 66, `being confirmed did not come within 1m0s`)
 	scenario(t, publicPool, func(w *world, c *modelChain) {
 		w.cutOff(w.chains[1])
 		w.restartStores()

@@ -11,7 +11,7 @@ import (
 )
 
 func TestOpenBug211AKeyIsToppedUpThoughTheLeadersFileLacksItsChain(t *testing.T) {
-	knownbug.Expect(t, 211)
+	knownbug.Expect(t, 211, `the key has had no top-up`)
 	scenario(t, publicPool, func(w *world, c *modelChain) {
 		w.putInCharge(pki.Store, missingChain)
 		c.setBalance(0, 0)
@@ -28,7 +28,7 @@ func TestOpenBug212AnUrgentOrderGoesFirstAfterAnOutage(t *testing.T) {
 }
 
 func TestOpenBug213AMaxFeeUnderTheTipFloorBlocksItsLaneOnlyOnce(t *testing.T) {
-	knownbug.Expect(t, 213)
+	knownbug.Expect(t, 213, `it has blocked its lane \d+ times`)
 	scenario(t, publicPool, func(w *world, c *modelChain) {
 		c.tipFloor = 100 * usualTip
 		spec := w.newOrder(c, 0)

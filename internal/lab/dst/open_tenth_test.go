@@ -9,7 +9,7 @@ import (
 )
 
 func TestOpenBug174ATenthOfAQuotaCarriesATenthOfTheOrders(t *testing.T) {
-	knownbug.Expect(t, 174)
+	knownbug.Expect(t, 174, `orders were signed in a second, and \S+ before the fall`)
 	onFirstSeeds(t, 8, func(t *testing.T) {
 		behindProviders(t, 400, func(w *world, c *modelChain) {
 			specs := slices.Concat(w.submitPlain(c, 1000), w.submitPlain(c, 1000), w.submitPlain(c, 1000))

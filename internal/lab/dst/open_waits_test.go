@@ -11,7 +11,7 @@ import (
 )
 
 func TestOpenBug163AnOrderEndsIfNoPriceCouldFitItsMaxFee(t *testing.T) {
-	knownbug.Expect(t, 163)
+	knownbug.Expect(t, 163, `it still waits: .* its limit allows`)
 	scenario(t, publicPool, func(w *world, c *modelChain) {
 		spec := w.newOrder(c, 0)
 		spec.MaxFee = uint256.Int{tradeGas / 2 * c.LeastPrice()} // That covers its data, so the API takes it.

@@ -255,7 +255,7 @@ func TestAnOrderThatSkipsItsSimulationBlocksNoLaneAtARelay(t *testing.T) {
 }
 
 func TestOpenBug188ARevertThatNoCheckShowsHoldsUpNoOtherOrder(t *testing.T) {
-	knownbug.Expect(t, 188)
+	knownbug.Expect(t, 188, `a sound order still waits behind it`)
 	scenario(t, publicPool, func(w *world, c *modelChain) {
 		doomed := w.newOrder(c, 0)
 		doomed.Call = w.call(trap, 0, anyPrice)

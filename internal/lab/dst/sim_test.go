@@ -3,6 +3,7 @@ package dst
 import (
 	"bytes"
 	"flag"
+	"fmt"
 	"maps"
 	"os"
 	"runtime"
@@ -85,7 +86,7 @@ func sweep(t *testing.T, count uint64, story func(*world)) *tally {
 		})
 	}
 	workers.Wait()
-	t.Logf("%d of %d seeds failed; %s simulated; the longest recovery took %s (seed %d)", all.failures, all.runs, all.simulated.Round(time.Second), all.recovery, all.slowest)
+	fmt.Fprintf(t.Output(), "%d of %d seeds failed; %s simulated; the longest recovery took %s (seed %d)\n", all.failures, all.runs, all.simulated.Round(time.Second), all.recovery, all.slowest)
 	return all
 }
 

@@ -80,7 +80,7 @@ func TestALineWithSoundCallsInItIsClearedByTheSixthSlowBlock(t *testing.T) {
 
 // Three blocks then hold under 25 s, so it waits for a fourth.
 func TestOpenBug33ALineThatIsSignedJustBeforeASlowBlockIsClearedInTime(t *testing.T) {
-	knownbug.Expect(t, 33)
+	knownbug.Expect(t, 33, `leaves a gap for 1m0s`)
 	pacedScenario(t, publicPool, slowBlockTime, func(w *world, c *modelChain) {
 		w.runUntilBeforeBlock(c, time.Second/4)
 		since := w.now

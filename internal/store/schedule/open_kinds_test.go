@@ -9,7 +9,7 @@ import (
 )
 
 func TestOpenBug194ASoundStopPassesABurstOfItsKindThatFails(t *testing.T) {
-	knownbug.Expect(t, 194)
+	knownbug.Expect(t, 194, `it is unsigned after 2 s`)
 	r, stop := newRig(1), order.Spec{Key: "sound", Trigger: &order.Condition{}, Priority: order.Urgent}
 	r.verdict = func(spec *order.Spec) *wire.Verdict {
 		if spec.Key == stop.Key {

@@ -20,24 +20,35 @@ func TestOpenBug00Sample(t *testing.T) {
 		knownbug.Rare(t, 0)
 		t.Fatal("the wrong outcome")
 	}
-	knownbug.Expect(t, 0)
+	knownbug.Expect(t, 0, "the wrong outcome")
 	switch os.Getenv(outcome) {
 	case "fail":
 		t.Error("the wrong outcome")
 	case "skip":
 		t.Skip("it lacks a tool")
+	case "other":
+		t.Error("another fault")
+	case "both":
+		t.Error("the wrong outcome")
+		t.Run("part", func(t *testing.T) { t.Error("another fault") })
+	case "mute":
+		t.Fail()
 	case "panic":
+		t.Error("the wrong outcome")
 		panic("the wrong outcome")
 	}
 }
 
-func TestAnOpenBugsTestFailsOnlyIfItPassesOrIsAskedTo(t *testing.T) {
+func TestAnOpenBugsTestMayFailOnlyInItsOwnWay(t *testing.T) {
 	for _, c := range []struct {
 		outcome, asked, says string
 		fails                bool
 	}{
 		{"fail", "", "the wrong outcome", false},
-		{"panic", "", "failed as expected", false},
+		{"panic", "", "should fail only with", true},
+		{"other", "", "should fail only with", true},
+		{"both", "", "should fail only with", true},
+		{"mute", "", "should fail only with", true},
 		{"rare", "", "searches for it", false},
 		{"rare", "fail", "the wrong outcome", true},
 		{"skip", "", "cannot run here", false},
