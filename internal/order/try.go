@@ -113,6 +113,29 @@ func (o *Order) Reverts() (count int) {
 	return count
 }
 
+// AllTries visits the earlier tries, and then the current one as if it were listed.
+func (o *Order) AllTries(yield func(*Try) bool) {
+	for i := range o.Tries {
+		if !yield(&o.Tries[i]) {
+			return
+		}
+	}
+	if !o.HasSlot() {
+		return
+	}
+	current := Try{Slot: o.Slot(), Revision: o.Spec.Revision, Attempts: o.Attempts, SignedIn: o.SignedIn, Seat: o.Seat, Open: o.IsMember() && !o.Ended()}
+	if o.Inclusion != nil {
+		current.Inclusion = *o.Inclusion
+	}
+	if o.Revised != nil {
+		current.Terms = o.Terms()
+	}
+	if o.Amends != nil {
+		current.Undone, current.Anew = o.Amends.Undone, o.Amends.Anew
+	}
+	yield(&current)
+}
+
 // TriesBefore counts the earlier tries.
 func (o *Order) TriesBefore() int {
 	if o.Forgotten != nil {

@@ -30,6 +30,8 @@ type checker struct {
 	// log is indexed by log index, and buf is scratch space for its digests.
 	log []logged
 	buf []byte
+	// version is the ledger's, as of the newest entry.
+	version uint8
 
 	keys    map[string]*record
 	byID    map[order.ID]*record

@@ -52,6 +52,9 @@ func (k *checker) auditCarrier(r *record, old *order.Order, now order.Time) {
 		if attempt.Kind == order.Noop && old.Newest().Kind != order.Noop && !o.Ended() {
 			k.auditCarriersNoop(r, now)
 		}
+		if attempt.Kind == order.FeeBump {
+			k.auditCarriersBump(o)
+		}
 	}
 	if o.Ended() && !old.Ended() {
 		k.open--
@@ -67,7 +70,7 @@ func (k *checker) auditCarriersNoop(r *record, now order.Time) {
 	carrier := k.carrierOf(o.Slot(), &o.Attempts[0])
 	unwanted := slices.ContainsFunc(carrier.seats, func(s *seat) bool {
 		member := k.record(s.spec.Key)
-		return member.cancelling || k.setIsWon(s.spec) || k.setIsWon(member.order().Spec)
+		return member.cancelling || s.wasBarred || k.setIsWon(s.spec) || k.setIsWon(member.order().Spec)
 	})
 	useless := !slices.ContainsFunc(carrier.seats, func(s *seat) bool {
 		stopped := func(was *order.Order) bool {

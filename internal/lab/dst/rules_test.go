@@ -18,6 +18,7 @@ const firedFor = 60 * time.Second
 
 // audit holds one committed command to the rules.
 func (k *checker) audit(state *ledger.Ledger, command *ledger.Command, outcomes []ledger.Outcome, changes []ledger.Change) {
+	k.version = state.Version()
 	k.auditRecovery(state, command, outcomes)
 	for i, op := range command.Ops {
 		switch {
@@ -118,6 +119,7 @@ func (k *checker) auditChange(o *order.Order, now order.Time) {
 	}
 	k.auditTreasury(r, old)
 	k.auditTerms(r, old)
+	k.auditSumOfTries(r)
 	if k.auditRecovered(r, old) {
 		return
 	}

@@ -46,6 +46,8 @@ type seat struct {
 	carrier *carrierRecord
 	place   int
 	spec    *order.Spec
+	// wasBarred means that its order should at some time not have run, for a reason that the guard could not know.
+	wasBarred bool
 }
 
 var noTicket carried.Ticket

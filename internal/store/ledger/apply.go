@@ -69,6 +69,9 @@ func (l *Ledger) ApplyInSteps(index uint64, command *Command, soFar func([]Outco
 		l.meta.LastBefore6 = l.meta.LastOrder
 		l.legally(l.leaveClaims)
 	}
+	if l.version >= sumsTriesFrom && l.lineage.Raised < sumsTriesFrom {
+		l.legally(l.restrainAllCarriers)
+	}
 	outcomes, before := make([]Outcome, len(command.Ops)), l.meta.LastOrder
 	for i := range command.Ops {
 		outcomes[i] = l.apply(&command.Ops[i])

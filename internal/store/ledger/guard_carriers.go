@@ -231,26 +231,6 @@ func endedIn(o, carrier *order.Order) bool {
 	return o.Ended() && shows(o, carrier.ID)
 }
 
-// isNewlyStopped compares the failures' contents, since a replica that has reloaded an order has another pointer.
-func isNewlyStopped(old, fresh *order.Order) bool {
-	return fresh.Failure != nil && (old.Failure == nil || *old.Failure != *fresh.Failure)
-}
-
-// stopCarriers takes a guarded order that is newly stopped. The guard knows nothing of a cancellation, or of a set that was won
-// elsewhere, so those get the order's carriers their no-ops. Any other reason does once it leaves a carrier no member that should run.
-func (l *Ledger) stopCarriers(o *order.Order) {
-	wanted := func(m order.Member) bool {
-		other := l.order(m.Order)
-		return other.Failure == nil && !other.Ended()
-	}
-	unknownToGuard := o.Failure.Reason == order.Cancelled || o.Failure.Reason == order.Superseded
-	for _, seat := range openSeats(o) {
-		if carrier := l.order(seat.Carrier); unknownToGuard || !slices.ContainsFunc(carrier.Manifest.Members, wanted) {
-			l.stop(carrier, carrierStopped)
-		}
-	}
-}
-
 // maxStuckTries is how many unmined tries an order may have given up. A call that no miner takes so holds up only two lanes at a time.
 const maxStuckTries = 1
 

@@ -115,11 +115,22 @@ func (l *Ledger) judgeTry(o *order.Order, i int, carrier *order.Order) {
 	try.Failure, seat.Ends = *carrierUnmined, false
 	if isMiss(minedAs(try)) {
 		shown := *o
-		shown.Tries = o.Tries[:i+1] // Only earlier ones count against it.
+		shown.Tries = l.triesUpTo(o, i)
 		showTry(&shown, i)
 		why, owed := l.outcomeInCarrier(&shown, carrier)
 		try.Failure, seat.Ends = *why, !owed && try.Terms == nil // The fate of an earlier revision does not end a later one.
 	}
+}
+
+// triesUpTo returns a listed try, at its index, and those that count against it: the earlier ones, and later calls that were mined first.
+func (l *Ledger) triesUpTo(o *order.Order, i int) []order.Try {
+	tries, block := slices.Clip(o.Tries[:i+1]), o.Tries[i].Inclusion.Block.Number
+	for j := i + 1; j < len(o.Tries) && l.version >= sumsTriesFrom; j++ {
+		if in := &o.Tries[j].Inclusion; in.Record != nil && in.Block.Number <= block {
+			tries = append(tries, o.Tries[j])
+		}
+	}
+	return tries
 }
 
 // outcomeInCarrier is outcomeOfTry for a member. The reason for a no-op is its carrier's, unless the member has one of its own.

@@ -49,8 +49,12 @@ func (l *Ledger) put(old, fresh *order.Order) *order.Order {
 	}
 	l.reindex(old, fresh)
 	l.report(old, fresh)
-	if !fresh.Ticket.IsZero() && isNewlyStopped(old, fresh) {
-		l.stopCarriers(fresh)
+	switch {
+	case fresh.Ticket.IsZero():
+	case l.version < sumsTriesFrom:
+		l.stopCarriers6(old, fresh)
+	default:
+		l.restrainCarriers(fresh)
 	}
 	return fresh
 }

@@ -12,6 +12,9 @@ import (
 // A no-op ends a try, and not its order. The entry that finds a try void in a final block makes its order unsigned again, so
 // at most one plain try of a key is ever open, and at most one takes effect. guard_members.go has the tries in carriers. See journal/tries.md.
 
+// sumsTriesFrom is the first version at which all of an order's tries together decide its end, its fee and what may be sent for it.
+const sumsTriesFrom = 7
+
 // mayStartTry reports whether an order may get a slot. Every try, the first too, passes here as it is journaled.
 func (l *Ledger) mayStartTry(o *order.Order) bool {
 	return o.State == order.Queued && !l.awaitsHold(o) && l.successOf(o.Spec.Key) == nil

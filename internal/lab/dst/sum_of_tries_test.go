@@ -1,0 +1,76 @@
+package dst
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+// sumsTriesFrom is the first version that is held to these rules.
+const sumsTriesFrom = 7
+
+// barred reports whether what a client can read of an order says that it should not run.
+func (r *record) barred() bool {
+	o, reverts := r.order(), 0
+	for try := range o.AllTries {
+		if try.Seat != nil && try.Seat.Place == 0 && try.Inclusion.RanInVain() && try.Revision == o.NewestSpec().Revision {
+			reverts++
+		}
+	}
+	return o.Failure != nil || o.Disarmed == order.Cancelled || reverts > int(o.NewestSpec().RetryReverts)
+}
+
+// auditSumOfTries takes each change of a client's order.
+func (k *checker) auditSumOfTries(r *record) {
+	o := r.order()
+	for _, s := range r.seats {
+		knownToGuard := o.Failure != nil && o.Failure.Reason == order.Expired && s.spec.ExpiresAt == o.Deadline
+		s.wasBarred = s.wasBarred || r.barred() && !knownToGuard
+	}
+}
+
+// auditCarriersBump requires that a carrier which is signed again could run no order that should not.
+func (k *checker) auditCarriersBump(o *order.Order) {
+	carrier := k.carrierOf(o.Slot(), &o.Attempts[0])
+	for _, s := range carrier.seats {
+		member := k.record(s.spec.Key)
+		tooLate := k.w.maybePast(order.TimeOf(time.Unix(int64(s.Until), 0)))
+		require(k.version < sumsTriesFrom || !member.barred() || tooLate || s.void(), "%s is bumped, and could run %s, which should not run", o.Spec.Key, member.key)
+	}
+}
+
+func TestALostCarrierIsNotSentAgainForAnOrderThatMayNotRun(t *testing.T) {
+	for name, bar := range map[string]func(*world, *modelChain, *order.Spec){
+		"after its revert": func(w *world, c *modelChain, stop *order.Spec) {
+			stuck := c.shunned
+			c.price, c.shunned = -1, everything
+			w.await("its second try", func() bool { return len(w.seats(stop)) == 2 })
+			c.price, c.shunned = -2, stuck
+			w.await("its last revert", w.checker.record(stop.Key).barred)
+		},
+		"after its expiry and cancellation": func(w *world, _ *modelChain, stop *order.Spec) {
+			brief := *stop
+			brief.Revision, brief.ExpiresAt = 1, w.wall().Add(time.Second)
+			w.submit(&brief)
+			w.run(3 * time.Second)
+			w.cancel(stop.Key)
+		},
+	} {
+		throughGuard(t, name, func(w *world, c *modelChain) {
+			stop, other := w.newOrder(c, 0), w.newOrder(c, 0)
+			stop.Trigger, other.Trigger, stop.Postconditions = priceIs(order.Lt, 0), priceIs(order.Eq, -1), []order.Condition{*priceIs(order.Eq, -1)}
+			c.price = -1
+			first := w.stickLane(c, stop, other)
+			c.price = 0
+			w.await("its rest", func() bool { return w.order(stop).State == order.Waiting })
+			bar(w, c, stop)
+			w.run(3 * time.Second)
+			c.price, c.shunned = -1, nil
+			w.confirms(other)
+			w.await("its end", func() bool { return w.order(stop).Ended() })
+			require(!w.ran(c, stop) && !slices.ContainsFunc(first.seats, func(s *seat) bool { return s.ranIn(c.head) }), "its first carrier ran")
+		}, threeKeys)
+	}
+}
