@@ -52,3 +52,5 @@ An independent tester, a model, ran stock viem and ethers against real processes
 
 Fee bumps, further tries, reorgs that forget the call, three providers on one job, and endpoints that lose half of their receipts gave right answers. Browsers and anvil were not tried.
 One test's expectation changed: the script that sends an equal call after a receipt now sets `repeats`.
+
+Later testers found more, and several of these rules changed: see [The provider, judged against a wallet](provider-against-a-wallet.md).

@@ -1,9 +1,13 @@
 // An EIP-1193 provider, so that a script written for viem or ethers sends through Kestrel.
 import type { Kestrel } from "./client.ts";
-import { KestrelError } from "./errors.ts";
-import { failedReceipt, memberReceipt, type NodeReceipt, quantity, transactionOf } from "./receipts.ts";
-import { tagIn } from "./shards.ts";
-import type { Address, Failure, Hex, NewOrder, Order } from "./types.ts";
+import { Endpoint, isRevert } from "./endpoint.ts";
+import { ConflictError, KestrelError, NotSavedError } from "./errors.ts";
+import { type Call, Job, lower, neverRuns } from "./job.ts";
+import { codes, failureError, ProviderError, providerError, unknownError } from "./provider-errors.ts";
+import { failedReceipt, lastAttempt, memberReceipt, type NodeReceipt, quantity, transactionOf } from "./receipts.ts";
+import { pause } from "./time.ts";
+import { type Turn, Turns } from "./turns.ts";
+import type { Address, Hex, NewOrder, Order } from "./types.ts";
 
 export type ProviderConfig = {
   chainId: number;
@@ -11,7 +15,7 @@ export type ProviderConfig = {
   rpc: string;
   /**
    * Names one piece of work, such as "set-fees-2027-03", and starts its keys. A script that is run again under the
-   * same name finds the calls that it has made, and sends only the others.
+   * same name sees the calls that it has made end as they did, and sends only the others.
    */
   job: string;
   /**
@@ -29,20 +33,9 @@ export type ProviderConfig = {
   | { /** The chain's guard, for a script whose contracts are all guarded. */ guard: Address; signer?: never }
 );
 
-/** An error as EIP-1193 has it. */
-export class ProviderError extends Error {
-  override name = "ProviderError";
-  readonly code: number;
-  readonly data?: unknown;
-
-  constructor({ code, message, data }: { code: number; message: string; data?: unknown }, options?: ErrorOptions) {
-    super(message, options);
-    this.code = code;
-    this.data = data;
-  }
-}
-
-const codes = { reverted: 3, unauthorized: 4100, unsupported: 4200, rejected: -32003, internal: -32603 };
+const askAgainMs = 500;
+/** For 250 ms ethers repeats an estimate's answer. A rerun is quick, and its retry of a call would get the old revert. */
+const pastEthersCacheMs = 300;
 const needsAKey = /^(eth_sign|eth_sendRaw|eth_fill|personal_|wallet_)/;
 
 interface TransactionRequest {
@@ -57,43 +50,46 @@ interface TransactionRequest {
   blobVersionedHashes?: unknown;
 }
 
-type Call = Required<Pick<NewOrder, "chainId" | "to" | "data" | "value">> & Pick<NewOrder, "signer">;
-
 /**
  * Makes an order of each `eth_sendTransaction`, and passes reads on to the chain.
  *
  * The hash that it returns is a handle on the order, and is not on chain: a real one would change with each fee bump
- * and try, and is shared by a carrier's members. The receipt has the real one.
- *
- * A step is one call that the script means to run. It gets a new order whenever the last has failed, and they form an
- * `oco` set, so only one runs even if the stores forget a failure.
+ * and try, and is shared by a carrier's members.
  */
 export class KestrelProvider {
   readonly #kestrel: Kestrel;
   readonly #config: ProviderConfig;
   readonly #account: Address;
+  readonly #endpoint: Endpoint;
+  readonly #job: Job;
+  readonly #turns: Turns;
   /** The handle that the script was given for each step, which is undefined while its send is under way. */
   readonly #steps = new Map<Hex, Hex | undefined>();
-  /** Sends that start together share one choice. */
-  #tag?: Promise<string>;
+  /** The handle for each hash that the script was given. viem reads a receipt again by the hash that it shows. */
+  readonly #handles = new Map<Hex, Hex>();
 
   constructor(kestrel: Kestrel, config: ProviderConfig) {
     this.#kestrel = kestrel;
     this.#config = config;
     this.#account = config.signer ?? config.guard;
     if (!config.job || !this.#account) throw new TypeError("a KestrelProvider needs a job, and a signer or a guard");
-    if (!/^[^{]*($|\{[^}]+\})/.test(config.job)) throw new TypeError("the job's first { must open a tag, as in {desk}");
+    this.#endpoint = new Endpoint(config.rpc, config.chainId);
+    this.#job = new Job(kestrel, config);
+    this.#turns = new Turns(kestrel);
   }
 
   readonly request = async ({ method, params }: { method: string; params?: unknown }): Promise<unknown> => {
     try {
       return await this.#answer(method, Array.isArray(params) ? params : []);
     } catch (cause) {
-      if (cause instanceof ProviderError) throw cause;
-      const code = cause instanceof KestrelError && cause.refused ? codes.rejected : codes.internal;
-      throw new ProviderError({ code, message: String(cause) }, { cause });
+      throw providerError(cause);
     }
   };
+
+  /** Returns the order behind a hash that a send or a receipt gave. Its `txHash` is the one on chain. */
+  order(hash: string): Promise<Order | undefined> {
+    return this.#job.find(this.#handleOf(hash as Hex));
+  }
 
   /** The chain and the account never change, so there are no events. */
   on(_event: string, _listener: unknown): this {
@@ -115,12 +111,14 @@ export class KestrelProvider {
         return this.#send(this.#callOf(this.#checked(params[0] as TransactionRequest)));
       case "eth_estimateGas":
         return this.#estimate(params);
+      case "eth_call":
+        return this.#simulate(params);
       case "eth_getTransactionByHash":
         return this.#transaction(params[0] as Hex);
       case "eth_getTransactionReceipt":
         return this.#receipt(params[0] as Hex);
     }
-    if (!needsAKey.test(method)) return this.#read(method, params);
+    if (!needsAKey.test(method)) return this.#endpoint.read(method, params);
     const message = `Kestrel signs only the calls of eth_sendTransaction, and does not serve ${method}`;
     throw new ProviderError({ code: codes.unsupported, message });
   }
@@ -144,16 +142,19 @@ export class KestrelProvider {
   }
 
   async #send(call: Call): Promise<Hex> {
+    const turn = this.#turns.next();
     let step = await this.#nextStep(call);
     while (this.#config.repeats && this.#steps.has(step)) step = await this.#nextStep(call);
     if (this.#steps.has(step)) {
       const sent = this.#steps.get(step) ? `was already sent as ${this.#steps.get(step)}` : "is being sent";
       const message = `this call ${sent}: wait for that receipt, or set \`repeats\` to run it again`;
-      throw new ProviderError({ code: codes.rejected, message });
+      throw new ProviderError({ code: codes.alreadySent, message });
     }
     this.#steps.set(step, undefined);
     try {
-      const handle = await this.#submit(step, call);
+      await this.#endpoint.verify();
+      const handle = await this.#submit(step, call, turn);
+      this.#handles.set(handle, handle);
       this.#steps.set(step, handle);
       return handle;
     } catch (error) {
@@ -164,129 +165,157 @@ export class KestrelProvider {
   }
 
   /** With `repeats`, equal calls are numbered. */
-  async #nextStep({ chainId, signer, to, data, value }: Call): Promise<Hex> {
+  async #nextStep(call: Call): Promise<Hex> {
     for (let number = 0; ; number++) {
-      const step = await digest(this.#config.job, chainId, signer?.toLowerCase(), to, data, String(value), number);
+      const step = await this.#job.step(call, number);
       if (!this.#config.repeats || !this.#steps.has(step)) return step;
     }
   }
 
-  /** Returns the first of a step's handles whose order has not failed, and that order if there is one. */
-  async #live(step: Hex): Promise<{ handle: Hex; order?: Order }> {
-    for (let number = 0; ; number++) {
-      const handle = await digest(step, number);
-      const order = await this.#find(handle);
-      if (order?.state !== "failed") return { handle, order };
-    }
-  }
-
-  async #submit(step: Hex, call: Call): Promise<Hex> {
+  /** An order that was ever signed shows its failure in its receipt, so that a send ends alike in every run. */
+  async #submit(step: Hex, call: Call, turn: Turn): Promise<Hex> {
     for (;;) {
-      const { handle } = await this.#live(step);
-      const { key } = await this.#kestrel.submit({ key: await this.#keyOf(handle), oco: step.slice(2), ...call });
-      const { failure } = await this.#kestrel.wait(key, { state: "sent" });
-      if (!failure) return handle;
-      if (failure.reason !== "superseded") throw errorOf(failure);
+      const { handle, order: met } = await this.#job.current(step);
+      const key = await this.#job.keyOf(handle);
+      const prerequisite = await turn.come();
+      if (!met?.failure)
+        await this.#save({ key, oco: step.slice(2), after: met ? met.after : prerequisite, ...call }, met);
+      const order = await this.#kestrel.wait(key, { state: "sent" }).catch((cause) => {
+        throw unknownError(cause);
+      });
+      const { failure } = order;
+      if (failure?.reason === "superseded") continue;
+      if (failure && !neverRuns(order))
+        throw unknownError(`${key} failed as ${failure.reason}, but its call may have run: ask Kestrel's operator`);
+      if (failure && !lastAttempt(order)) {
+        this.#job.toldOfFailure(handle);
+        throw failureError(failure);
+      }
+      turn.taken(key);
+      return handle;
     }
   }
 
-  /** ethers estimates before each send. A call that has run often cannot run again, which must not stop a rerun. */
-  async #estimate(params: unknown[]): Promise<unknown> {
+  async #save(order: NewOrder, met?: Order): Promise<void> {
     try {
-      return await this.#read("eth_estimateGas", params);
+      await this.#kestrel.submit(order);
+    } catch (cause) {
+      // A cancellation came first, or another try of this send that followed another order.
+      const first = cause instanceof ConflictError && cause.problem?.order;
+      if (first && (first.failure || first.after !== order.after)) return;
+      if (met || !(cause instanceof NotSavedError && cause.refused)) throw unknownError(cause);
+      throw new ProviderError({ code: codes.rejected, message: String(cause) }, { cause });
+    }
+  }
+
+  /** Returns the step that a send of the request would be, if the provider could send it. */
+  async #stepOf(request: unknown): Promise<Hex | undefined> {
+    const { from, to } = (request ?? {}) as TransactionRequest;
+    if (!to || lower(from ?? "0x") !== lower(this.#account)) return undefined;
+    return this.#nextStep(this.#callOf(request as TransactionRequest));
+  }
+
+  /**
+   * ethers estimates before each send, and sends nothing if that fails. So an estimate's revert is saved as a failure
+   * that a rerun meets, and the estimate of a call that has an order never fails.
+   */
+  async #estimate(params: unknown[]): Promise<unknown> {
+    const step = await this.#stepOf(params[0]);
+    const estimate = this.#endpoint.read("eth_estimateGas", params);
+    if (!step) return estimate;
+    const error = await estimate.then(() => undefined, providerError);
+    const met = isRevert(error)
+      ? await untilAnswered(() => this.#saveRevert(step))
+      : await this.#job.current(step).catch(() => undefined); // The send will report that.
+    if (!met?.order) return estimate;
+    const { handle, order } = met;
+    if (!order.unknownKey) return error ? quantity(order.gasUsed ?? lastAttempt(order)?.gasLimit) : estimate;
+    await pause(pastEthersCacheMs);
+    this.#job.toldOfFailure(handle);
+    const message = "execution reverted in an earlier run of this job: send the call again to give it another try";
+    throw isRevert(error) ? error : new ProviderError({ code: codes.reverted, message, data: "0x" });
+  }
+
+  async #saveRevert(step: Hex): Promise<{ handle: Hex; order?: Order }> {
+    const { handle, order } = await this.#job.current(step);
+    return { handle, order: order ?? (this.#steps.has(step) ? undefined : await this.#job.bar(handle)) };
+  }
+
+  /** viem's scripts simulate before they send. A call that an earlier run made is simulated as it was then. */
+  async #simulate(params: unknown[]): Promise<unknown> {
+    const [request, block = "latest", ...overrides] = params;
+    try {
+      return await this.#endpoint.read("eth_call", params);
     } catch (error) {
-      const request = params[0] as TransactionRequest;
-      if (lower(request.from ?? "0x") !== lower(this.#account)) throw error;
-      const { order } = await this.#live(await this.#nextStep(this.#callOf(request)));
-      if (!order) throw error;
-      return quantity(order.gasUsed ?? order.attempts.at(-1)?.gasLimit);
+      const step = isRevert(error) && block === "latest" && overrides.length === 0 && (await this.#stepOf(request));
+      if (!step || this.#steps.has(step)) throw error;
+      const { order } = await this.#job.current(step);
+      const attempt = order && lastAttempt(order);
+      if (!attempt) throw error;
+      return this.#endpoint.read("eth_call", [request, quantity(attempt.checkedBlock)]).catch(() => {
+        throw unknownError(`an earlier run made this call as ${order.key}, and it can no longer be simulated`);
+      });
     }
   }
 
   async #transaction(hash: Hex): Promise<unknown> {
-    const order = await this.#find(hash);
-    return order ? transactionOf(hash, this.#account, order) : this.#read("eth_getTransactionByHash", [hash]);
+    const order = await this.#job.find(hash);
+    return order ? transactionOf(hash, this.#account, order) : this.#endpoint.read("eth_getTransactionByHash", [hash]);
+  }
+
+  #handleOf(hash: Hex): Hex {
+    return this.#handles.get(lower(hash)) ?? lower(hash);
   }
 
   async #receipt(hash: Hex): Promise<unknown> {
-    const order = await this.#find(hash);
-    if (!order) return this.#read("eth_getTransactionReceipt", [hash]);
-    const receipt = await this.#receiptOf(hash, order);
-    if (receipt && order.state === "failed") this.#reopen(lower(hash));
-    return receipt;
-  }
-
-  /** Lets the script send a step again, once it knows that its order has failed. */
-  #reopen(failed: Hex): void {
-    for (const [step, handle] of this.#steps) if (handle === failed) this.#steps.delete(step);
-  }
-
-  async #receiptOf(hash: Hex, order: Order): Promise<unknown> {
-    if (order.state === "failed") {
-      // A receipt that moved with the head would never gain confirmations.
-      const mined = order.blockNumber ?? order.tries?.at(-1)?.blockNumber;
-      const at = mined === undefined ? "latest" : quantity(mined);
-      return failedReceipt(hash, this.#account, order, await this.#read("eth_getBlockByNumber", [at, false]));
+    const handle = this.#handleOf(hash);
+    try {
+      const order = await this.#job.find(handle);
+      if (!order) return await this.#endpoint.read("eth_getTransactionReceipt", [hash]);
+      return await (neverRuns(order) ? this.#failure(handle, order) : this.#success(handle, order));
+    } catch (cause) {
+      // The wait for a call that was sent goes on through an outage. An error in ethers' poll would end the process.
+      if (this.#handles.has(handle) && providerError(cause).code !== codes.unauthorized) return null;
+      throw cause;
     }
-    if (order.outcome !== "succeeded" || (this.#config.final && order.state !== "confirmed")) return null;
-    const receipt = await this.#read<NodeReceipt | null>("eth_getTransactionReceipt", [order.txHash]);
-    if (!receipt || receipt.blockHash !== order.blockHash) return null;
+  }
+
+  /** Also lets the script send the step again, now that it knows. */
+  async #failure(handle: Hex, order: Order): Promise<unknown> {
+    // A receipt that moved with the head would never gain confirmations.
+    const number = order.blockNumber ?? order.tries?.at(-1)?.blockNumber ?? lastAttempt(order)?.checkedBlock;
+    const at = number === undefined ? "latest" : quantity(number);
+    const block = await this.#endpoint.read<{ hash: Hex; number: Hex } | null>("eth_getBlockByNumber", [at, false]);
+    if (!block) return null;
+    this.#job.toldOfFailure(handle);
+    for (const [step, given] of this.#steps) if (given === handle) this.#steps.delete(step);
+    return failedReceipt(handle, this.#account, order, block);
+  }
+
+  async #success(handle: Hex, order: Order): Promise<unknown> {
+    const final = order.state === "confirmed" && !order.undone;
+    if (order.outcome !== "succeeded" || (this.#config.final && !final)) return null;
+    const receipt = await this.#endpoint.read<NodeReceipt | null>("eth_getTransactionReceipt", [order.txHash]);
+    if (!receipt || receipt.blockHash !== order.blockHash || Number(receipt.status) !== 1) return null;
     // An order that a recovery has found shows no `carrier`, so only its receipt tells.
     const { guard } = this.#config;
-    if (!order.carrier && !(guard && lower(receipt.to) === lower(guard))) return receipt;
+    if (!order.carrier && !(guard && lower(receipt.to) === lower(guard))) {
+      this.#handles.set(lower(receipt.transactionHash), handle);
+      return receipt;
+    }
     const member = await this.#kestrel.get(order.key, { include: "logs" });
     const agreed = member.outcome === "succeeded" && member.blockHash === receipt.blockHash;
-    return agreed ? memberReceipt(member, receipt) : null;
+    return agreed ? memberReceipt(handle, member, receipt) : null;
   }
+}
 
-  async #keyOf(handle: Hex): Promise<string> {
-    this.#tag ??= this.#chooseTag().catch((error) => {
-      this.#tag = undefined;
-      throw error;
-    });
-    return `${this.#config.job}:${await this.#tag}${lower(handle)}`;
-  }
-
-  /** An order that names its signer must be in that signer's shard. A job with a tag has chosen its own. */
-  async #chooseTag(): Promise<string> {
-    const { job, chainId, signer } = this.#config;
-    if (job.includes("{")) return "";
-    if (!signer) return tagIn(0, 1);
-    const [{ shard }, { shards }] = await Promise.all([this.#kestrel.lane(chainId, signer), this.#kestrel.status()]);
-    return tagIn(shard, shards.length);
-  }
-
-  async #find(handle: Hex): Promise<Order | undefined> {
+/** ethers takes any error of an estimate for a revert, so one that depends on Kestrel waits for it. */
+async function untilAnswered<T>(ask: () => Promise<T>): Promise<T> {
+  for (; ; await pause(askAgainMs)) {
     try {
-      return await this.#kestrel.get(await this.#keyOf(handle));
+      return await ask();
     } catch (error) {
-      if (error instanceof KestrelError && error.problem?.code === "not_found") return undefined;
-      throw error;
+      if (!(error instanceof KestrelError) || error.refused) throw error;
     }
   }
-
-  async #read<T>(method: string, params: unknown[]): Promise<T> {
-    const response = await fetch(this.#config.rpc, {
-      method: "POST",
-      headers: { "content-type": "application/json" },
-      body: JSON.stringify({ jsonrpc: "2.0", id: 1, method, params }),
-    });
-    if (!response.ok) throw new Error(`the chain's endpoint answered ${method} with HTTP ${response.status}`);
-    const { result, error } = await response.json();
-    if (error) throw new ProviderError(error);
-    return result;
-  }
-}
-
-const lower = (hex: Hex) => hex.toLowerCase() as Hex;
-
-async function digest(...parts: unknown[]): Promise<Hex> {
-  const bytes = new Uint8Array(await crypto.subtle.digest("SHA-256", new TextEncoder().encode(JSON.stringify(parts))));
-  return `0x${Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("")}`;
-}
-
-/** Revert data goes where a node puts it, so that viem and ethers decode it. */
-function errorOf({ reason, detail, revertData }: Failure): ProviderError {
-  const message = `the order failed as ${reason}: ${detail}`;
-  return new ProviderError({ code: revertData ? codes.reverted : codes.rejected, message, data: revertData });
 }

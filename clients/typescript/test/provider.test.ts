@@ -1,6 +1,7 @@
 // Stock viem and ethers send through the provider, to a real cluster.
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { inspect } from "node:util";
 import { BrowserProvider, Contract, isError } from "ethers";
 import {
   createWalletClient,
@@ -22,6 +23,7 @@ import {
   UnknownOutcomeError,
 } from "../src/index.ts";
 import { rpcOf, sim, startDevnet, until } from "./devnet.ts";
+import { startEndpoint } from "./players.ts";
 
 const dev = await startDevnet("--guard");
 const kestrel = new Kestrel(dev);
@@ -43,9 +45,14 @@ function newTrader() {
   const trader = privateKeyToAddress(generatePrivateKey());
   return {
     trade: (size: bigint): Trade => [keccak256(stringToHex(trader + size)), trader, 0n, size, 0n],
-    fills: () => rpcOf(chain).readContract({ ...perps, functionName: "fills", args: [trader, 0n] }),
+    fills: (market = 0n) => rpcOf(chain).readContract({ ...perps, functionName: "fills", args: [trader, market] }),
     job: (sender: Sender): ProviderConfig => ({ chainId: chain.chain_id, rpc: chain.rpc[0], job: trader, ...sender }),
   };
+}
+
+async function setPrice(market: bigint, price: bigint): Promise<void> {
+  const data = encodeFunctionData({ abi: perps.abi, functionName: "setPrice", args: [market, price] });
+  await sim(chain, "sim_mineOutside", { to: chain.perps, data });
 }
 
 interface Sent {
@@ -106,8 +113,9 @@ for (const [name, connect] of Object.entries(libraries)) {
 
     test(`${title}: each call has its own receipt, and a second run of the job sends nothing`, async () => {
       const { trade, fills, job } = newTrader();
+      const provider = () => new KestrelProvider(kestrel, { ...job(sender), repeats: true });
       const script = async () => {
-        const send = await connect(new KestrelProvider(kestrel, { ...job(sender), repeats: true }));
+        const send = await connect(provider());
         const together = await Promise.all([1n, 2n, 3n, 4n].map(async (size) => (await send(trade(size))).mined()));
         return [...together, await (await send(trade(1n))).mined()];
       };
@@ -123,7 +131,11 @@ for (const [name, connect] of Object.entries(libraries)) {
 
       const receipts = await running;
       assert(receipts.every(({ succeeded, logs }) => succeeded && logs === 1));
-      assert.equal(new Set(receipts.map(({ hash }) => hash)).size < 5, "guard" in sender);
+      const onChain = async (hash: string) =>
+        "guard" in sender ? (await provider().order(hash))?.txHash : (hash as Hex);
+      const hashes = new Set(await Promise.all(receipts.map(({ hash }) => onChain(hash))));
+      assert.equal(hashes.size < 5, "guard" in sender);
+      for (const hash of hashes) await rpcOf(chain).getTransactionReceipt({ hash: hash ?? assert.fail() });
       assert.deepEqual(await script(), receipts);
       await allEnded(job(sender).job);
       assert.equal(await fills(), 5n);
@@ -184,8 +196,7 @@ test("a rerun finds a call that has run and could not run again", async () => {
   const [keyHash, trader] = trade(1n);
   const market = 77n;
   const runAt = async (price: bigint) => {
-    const data = encodeFunctionData({ abi: perps.abi, functionName: "setPrice", args: [market, price] });
-    await sim(chain, "sim_mineOutside", { to: chain.perps, data });
+    await setPrice(market, price);
     const send = await ethers(new KestrelProvider(kestrel, job({ signer })));
     return (await send([keyHash, trader, market, 1n, 100n])).mined();
   };
@@ -211,6 +222,10 @@ class Restored extends Kestrel {
     return super.submit({ ...order, key: this.#anew(order.key) });
   }
 
+  override wait(...[key, options]: Parameters<Kestrel["wait"]>) {
+    return super.wait(this.#anew(key), options);
+  }
+
   override async get(...[key, options]: Parameters<Kestrel["get"]>): Promise<Order> {
     return { ...(await super.get(this.#anew(key), options)), carrier: undefined };
   }
@@ -219,19 +234,20 @@ class Restored extends Kestrel {
 test("a rerun has the same receipt after the stores have forgotten that a call's first order failed", async () => {
   const { trade, fills, job } = newTrader();
   const config = { ...job({ guard }), final: true };
-  const script = async (client: Kestrel) =>
-    (await (await viem(new KestrelProvider(client, config)))(trade(1n))).mined();
+  const connect = (client: Kestrel) => viem(new KestrelProvider(client, config));
+  const send = await connect(kestrel);
   const restored = new Restored(dev);
 
   await kestrel.setChain(chain.chain_id, { mode: "paused" });
-  const refused = assert.rejects(script(kestrel), /cancelled/);
+  const refused = assert.rejects(send(trade(1n)), /cancelled/);
   restored.failed = await until("an order", async () => (await kestrel.list(config.job).next()).value?.key);
   await kestrel.cancel(restored.failed);
   await refused;
   await kestrel.setChain(chain.chain_id, { mode: "active" });
 
-  const receipt = await script(kestrel);
-  assert.deepEqual([await script(restored), await fills()], [receipt, 1n]);
+  const receipt = await (await send(trade(1n))).mined();
+  const rerun = await (await connect(restored))(trade(1n));
+  assert.deepEqual([await rerun.mined(), await fills()], [receipt, 1n]);
 });
 
 test("what Kestrel cannot do is refused with its cause", async () => {
@@ -254,4 +270,104 @@ test("requests that start together look up the signer's shard once, and again if
   await assert.rejects(Promise.all(["a", "b"].map(receipt)), /no answer/);
   assert.deepEqual(await Promise.all(["a", "b"].map(receipt)), [null, null]);
   assert.equal(lane.mock.callCount(), 2);
+});
+
+for (const [name, connect] of Object.entries(libraries)) {
+  test(`${name}: a rerun sees a call fail as it did, and only a retry after that runs it`, async () => {
+    const { trade, fills, job } = newTrader();
+    const [keyHash, trader] = trade(1n);
+    const limited: Trade = [keyHash, trader, 78n, 1n, 100n];
+    const runAt = async (price: bigint) => {
+      await setPrice(78n, price);
+      const send = await connect(new KestrelProvider(kestrel, job({ signer })));
+      await assert.rejects(send(limited), /revert/);
+      return { send, fallback: await (await send(trade(1n))).mined() };
+    };
+    const [first, second] = [await runAt(101n), await runAt(99n)];
+    assert.deepEqual([second.fallback, await fills(), await fills(78n)], [first.fallback, 1n, 0n]);
+
+    const retried = await (await second.send(limited)).mined();
+    const third = await runAt(101n);
+    assert.deepEqual([await (await third.send(limited)).mined(), await fills(78n)], [retried, 1n]);
+  });
+}
+
+test("a rerun gets the same failed receipt for a call that was signed", async () => {
+  const { trade, fills, job } = newTrader();
+  const run = async () => (await viem(new KestrelProvider(kestrel, job({ signer }))))(trade(1n));
+  await sim(chain, "sim_hold", { sender: signer, calls: 1 });
+  const sent = await run();
+  await kestrel.cancelPrefix(`${job({ signer }).job}:`);
+  const failed = { succeeded: false, hash: sent.hash, logs: 0 };
+  assert.deepEqual([await sent.mined(), await (await run()).mined(), await fills()], [failed, failed, 0n]);
+});
+
+test("a rerun's simulation of a call that has run passes as it did", async () => {
+  const { trade, job } = newTrader();
+  const [keyHash, trader] = trade(1n);
+  const runAt = async (price: bigint) => {
+    await setPrice(79n, price);
+    const transport = custom(new KestrelProvider(kestrel, job({ signer })));
+    const wallet = createWalletClient({ account: signer, transport, pollingInterval: 100 }).extend(publicActions);
+    const args = [keyHash, trader, 79n, 1n, 100n] as const;
+    const { request } = await wallet.simulateContract({ ...perps, functionName: "execute", args });
+    return wallet.waitForTransactionReceipt({ hash: await wallet.writeContract({ ...request, chain: null }) });
+  };
+  assert.deepEqual(await runAt(100n), await runAt(101n));
+});
+
+const sendOf = (args: Trade) => ({
+  method: "eth_sendTransaction",
+  params: [{ to: chain.perps, data: encodeFunctionData({ abi: perps.abi, functionName: "execute", args }) }],
+});
+
+test("a call whose nonce was taken is not shown as failed, and is not sent again", async (t) => {
+  const { trade, job } = newTrader();
+  const run = () => new KestrelProvider(kestrel, job({ signer }));
+  const first = run();
+  const handle = (await first.request(sendOf(trade(1n)))) as Hex;
+  const order = (await first.order(handle)) ?? assert.fail();
+  const taken: Order = {
+    ...order,
+    state: "failed",
+    outcome: undefined,
+    failure: { reason: "nonce_taken", detail: "" },
+  };
+  t.mock.method(kestrel, "get", async (key: string) => (key === order.key ? taken : assert.fail("another key")));
+  t.mock.method(kestrel, "wait", async () => taken);
+  assert.equal(await first.request({ method: "eth_getTransactionReceipt", params: [handle] }), null);
+  await assert.rejects(first.request(sendOf(trade(1n))), { code: -32002 });
+  const rerun = run();
+  for (const _ of [1, 2])
+    await assert.rejects(rerun.request(sendOf(trade(1n))), { code: 4900, message: /nonce_taken/ });
+});
+
+test("ethers' wait outlasts an outage of Kestrel", async (t) => {
+  const { trade, job } = newTrader();
+  const sent = await (await ethers(new KestrelProvider(kestrel, job({ signer }))))(trade(1n));
+  t.mock.method(kestrel, "get", () => Promise.reject(new Error("no answer")), { times: 3 });
+  assert((await sent.mined()).succeeded);
+});
+
+test("an endpoint of another chain is refused before anything is sent", async () => {
+  const { trade, job } = newTrader();
+  const config = { ...job({ signer }), rpc: dev.chains[1]?.rpc[0] ?? "" };
+  const { request } = new KestrelProvider(kestrel, config);
+  for (const asked of [{ method: "eth_blockNumber" }, sendOf(trade(1n))])
+    await assert.rejects(request(asked), { code: 4901, message: /chain 9002/ });
+  assert((await kestrel.list(config.job).next()).done);
+});
+
+test("no error holds the endpoint's password or key", async (t) => {
+  const endpoint = await startEndpoint(t, chain.rpc[0]);
+  const rpc = `${endpoint.rpc}/v2/PATHKEY1?key=QUERYKEY`;
+  const config = newTrader().job({ signer });
+  const { request } = new KestrelProvider(kestrel, { ...config, rpc });
+  const clean = (error: unknown) => !/secret|PATHKEY|QUERYKEY/.test(inspect(error, { depth: null }));
+  assert.match(String(await request({ method: "eth_blockNumber" })), /^0x/);
+  endpoint.relay = (response) => response.end(JSON.stringify({ error: { code: -32000, message: rpc, data: { rpc } } }));
+  await assert.rejects(request({ method: "eth_blockNumber" }), clean);
+  endpoint.relay = (response) => response.destroy();
+  await assert.rejects(request({ method: "eth_blockNumber" }), clean);
+  assert.throws(() => new KestrelProvider(kestrel, { ...config, rpc: rpc.replace("http://", "") }), clean);
 });

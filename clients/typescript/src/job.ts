@@ -1,0 +1,104 @@
+// Names a job's orders, so that each run of a script meets the same ones, and sees them end in the same way.
+import type { Kestrel } from "./client.ts";
+import { ConflictError, KestrelError } from "./errors.ts";
+import { tagIn } from "./shards.ts";
+import type { Address, Hex, NewOrder, Order } from "./types.ts";
+
+export type Call = Required<Pick<NewOrder, "chainId" | "to" | "data" | "value">> & Pick<NewOrder, "signer">;
+
+interface JobConfig {
+  job: string;
+  chainId: number;
+  signer?: Address;
+}
+
+export const lower = (hex: Hex) => hex.toLowerCase() as Hex;
+
+/** Whether an order's call is known never to run. Whoever took its nonce may have made the call, and an end that is undone may change. */
+export const neverRuns = ({ failure, undone }: Order): boolean =>
+  failure !== undefined && failure.reason !== "nonce_taken" && !undone;
+
+/** Gives undefined if the key names no order. */
+export const unlessUnknown = (read: Promise<Order>): Promise<Order | undefined> =>
+  read.catch((error) => {
+    if (error instanceof KestrelError && error.problem?.code === "not_found") return undefined;
+    throw error;
+  });
+
+/**
+ * A step is one call that the script means to run. It gets a new order only once this run has told the script that the
+ * last one failed. They form an `oco` set, so only one runs even if the stores forget a failure.
+ */
+export class Job {
+  readonly #kestrel: Kestrel;
+  readonly #config: JobConfig;
+  /** The handles whose failure this run has shown to the script. */
+  readonly #told = new Set<Hex>();
+  /** Sends that start together share one choice. */
+  #tag?: Promise<string>;
+
+  constructor(kestrel: Kestrel, config: JobConfig) {
+    if (!/^[^{]*($|\{[^}]+\})/.test(config.job)) throw new TypeError("the job's first { must open a tag, as in {desk}");
+    this.#kestrel = kestrel;
+    this.#config = config;
+  }
+
+  /** `number` counts equal calls. */
+  step({ chainId, signer, to, data, value }: Call, number: number): Promise<Hex> {
+    return digest(this.#config.job, chainId, signer?.toLowerCase(), to, data, String(value), number);
+  }
+
+  toldOfFailure(handle: Hex): void {
+    this.#told.add(handle);
+  }
+
+  /** Returns the handle that a send of this step meets, and its order if there is one. */
+  async current(step: Hex, rereadFailures = false): Promise<{ handle: Hex; order?: Order }> {
+    for (let number = 0; ; number++) {
+      const handle = await digest(step, number);
+      const told = this.#told.has(handle);
+      if (told && !rereadFailures) continue;
+      const order = await this.find(handle);
+      if (order?.failure?.reason === "superseded") {
+        // Another of the step's orders has run. After the reorg of a final block, that can be one which had failed.
+        if (!rereadFailures) return this.current(step, true);
+      } else if (!(told && order && neverRuns(order))) return { handle, order };
+    }
+  }
+
+  async find(handle: Hex): Promise<Order | undefined> {
+    return unlessUnknown(this.#kestrel.get(await this.keyOf(handle)));
+  }
+
+  /** Saves a failure under a handle that has no order. It returns any order that got there first. */
+  async bar(handle: Hex): Promise<Order> {
+    try {
+      return await this.#kestrel.cancel(await this.keyOf(handle));
+    } catch (error) {
+      if (error instanceof ConflictError && error.problem?.order) return error.problem.order;
+      throw error;
+    }
+  }
+
+  async keyOf(handle: Hex): Promise<string> {
+    this.#tag ??= this.#chooseTag().catch((error) => {
+      this.#tag = undefined;
+      throw error;
+    });
+    return `${this.#config.job}:${await this.#tag}${lower(handle)}`;
+  }
+
+  /** An order that names its signer must be in that signer's shard. A job with a tag has chosen its own. */
+  async #chooseTag(): Promise<string> {
+    const { job, chainId, signer } = this.#config;
+    if (job.includes("{")) return "";
+    if (!signer) return tagIn(0, 1);
+    const [{ shard }, { shards }] = await Promise.all([this.#kestrel.lane(chainId, signer), this.#kestrel.status()]);
+    return tagIn(shard, shards.length);
+  }
+}
+
+async function digest(...parts: unknown[]): Promise<Hex> {
+  const bytes = new Uint8Array(await crypto.subtle.digest("SHA-256", new TextEncoder().encode(JSON.stringify(parts))));
+  return `0x${Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("")}`;
+}

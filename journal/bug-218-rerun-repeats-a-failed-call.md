@@ -1,0 +1,23 @@
+# Bug 218: a rerun made a failed call again, so a script with a fallback traded twice
+
+**Found by** an independent tester, a model.
+
+**How it showed.** A script sold with a limit, and at the market if that failed. Run again under its job at a better price, it also sold with the limit.
+
+**Cause.** A send passed over every failed order of its call, even one of which this run had never been told. So a rerun took another path. Under ethers there was a second way: the estimate reverted, and nothing was saved at all.
+
+**Fix.** A send passes over an order only once this run has shown its failure to the script. An order that was ever signed fails in its receipt, and any other in its send, so each run sees the failure in the same place.
+An estimate that reverts cancels the call's unused key. A rerun's estimate meets that and reverts too.
+
+| Option for the estimate | Verdict |
+|---|---|
+| Never fail it, and let the order's check do so | ethers decodes a revert only from an estimate, and a script's own estimates would lie. |
+| Submit an order to record the failure | It could run. |
+| Cancel the key | Chosen. The others were not built. |
+
+**Tests.** "a rerun sees a call fail as it did", for both libraries, and "a rerun gets the same failed receipt". All failed first. The tester's case gives one fill.
+
+**Why no judge saw it.** Reruns were tested only for the successes that they found. One test even counted on a rerun to retry a cancelled call. It now retries within its run.
+
+**Cost.** Running a job again no longer retries a failed call: the script must send it again. Each estimate costs a read of Kestrel. One that reverts costs a write and 300 ms, shows as a cancelled key, and waits while Kestrel is away.
+If the call would no longer revert, a rerun's error has no revert data.

@@ -1,0 +1,26 @@
+# Bug 221: the provider ran a script's sends in reverse
+
+**Found by** an independent tester, a model.
+
+**How it showed.** `await setPrice(1111); await setPrice(2222)` ended at 1111 in 5 of 20 pairs under the guard, with no fault. With `signer` it did so when miners shunned the first call.
+
+**Cause.** A send returned once signed, and nothing tied the next order to it. Guarded orders take different keys, and a void try goes to the back of its lane.
+
+**Fix.** A send submits its order only once those that had returned before it began have had their turn: mined with a success, mined with a revert that counts, or failed.
+Under the guard it also names the last success as `after`, so that the guard keeps the order through a reorg.
+
+| Option | Verdict |
+|---|---|
+| `after` alone | A plain order would wait a finality. One revert would fail every later call, which a wallet runs. |
+| `exclusive` | Jobs share a tag, later orders may pass, and nothing could share a carrier. |
+| `once`, so that nonces keep the order | Does nothing under the guard, and a bystander of a stuck nonce would fail. |
+| Wait in the provider | Tried, by leaving `after` out of the fix. A reorg then reversed both guarded pairs. |
+| Wait, and give `after` under the guard | Chosen |
+
+**Tests.** The two stories of order in `wallet.test.ts`. The tester's cases give 0 of 20 and 0 of 1 in reverse.
+
+**Why no judge saw it.** Its tests counted fills, whose order they ignored. [The comparison with a wallet](provider-against-a-wallet.md) reads the order from the chain.
+
+**Cost.** Sends in a row take an inclusion each: the tester's 20 pairs took 82 s against 55 s. After a no-op from `signer`, the next send waits a finality. If a reorg makes a guarded call fail, those that followed it fail too.
+
+**Left.** Three cases after a reorg, which the client's README names. An order has one `after`, and that demands a success, so closing them would cost a finality for each send.
