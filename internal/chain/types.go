@@ -277,6 +277,8 @@ type Sent struct {
 	Known bool
 	// Refused means that a node replied to the first transaction with an error that we do not recognise.
 	Refused bool
+	// Withheld counts the last transactions, which reached no node for want of quota. Their classes mean nothing.
+	Withheld int
 }
 
 // Log is one event in a receipt. Index is its place in the block.

@@ -84,3 +84,5 @@ func (h *heldLane) ReserveChecks(id uint64, count int, urgent bool) {
 func (h *heldLane) OrderTime() time.Duration { return h.chain.OrderTime() }
 
 func (h *heldLane) SendRoom() int { return h.chain.RepairRoom() }
+
+func (h *heldLane) AwaitQuota() { h.chain.AwaitQuota() }

@@ -19,6 +19,8 @@ type Use struct {
 	Refused float64
 	// Held says which kinds have just had to wait.
 	Held [WorkKinds]bool
+	// SignedWait means that a signed transaction of the chain has just found no quota for its send, or for the check before that.
+	SignedWait bool
 }
 
 // Shares answer a heartbeat's Uses.
@@ -35,6 +37,8 @@ type Share struct {
 	Learnt bool
 	// Rates are by kind of work.
 	Rates [WorkKinds]float64
+	// SignedWait is as in Use, for any executor.
+	SignedWait bool
 }
 
 // QuotaView is the whole cluster's use of an endpoint. Its fields are those of Use and Share.

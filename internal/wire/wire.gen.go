@@ -13561,8 +13561,8 @@ func (z *Second) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Share) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, z.ChainID)
 	o = msgp.AppendInt(o, z.Place)
 	o = msgp.AppendFloat64(o, z.Limit)
@@ -13571,6 +13571,7 @@ func (z *Share) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0001 := range z.Rates {
 		o = msgp.AppendFloat64(o, z.Rates[za0001])
 	}
+	o = msgp.AppendBool(o, z.SignedWait)
 	return
 }
 
@@ -13635,6 +13636,14 @@ func (z *Share) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.SignedWait, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SignedWait")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -13649,7 +13658,7 @@ func (z *Share) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Share) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.IntSize + msgp.Float64Size + msgp.BoolSize + msgp.ArrayHeaderSize + (WorkKinds * (msgp.Float64Size))
+	s = 1 + msgp.Uint64Size + msgp.IntSize + msgp.Float64Size + msgp.BoolSize + msgp.ArrayHeaderSize + (WorkKinds * (msgp.Float64Size)) + msgp.BoolSize
 	return
 }
 
@@ -16000,8 +16009,8 @@ func (z *Upgrade) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Use) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint64(o, z.ChainID)
 	o = msgp.AppendInt(o, z.Place)
 	o = msgp.AppendFloat64(o, z.Configured)
@@ -16016,6 +16025,7 @@ func (z *Use) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0002 := range z.Held {
 		o = msgp.AppendBool(o, z.Held[za0002])
 	}
+	o = msgp.AppendBool(o, z.SignedWait)
 	return
 }
 
@@ -16116,6 +16126,14 @@ func (z *Use) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.SignedWait, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SignedWait")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -16130,7 +16148,7 @@ func (z *Use) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Use) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.IntSize + msgp.Float64Size + msgp.Float64Size + msgp.Float64Size + msgp.ArrayHeaderSize + (WorkKinds * (msgp.Float64Size)) + msgp.Float64Size + msgp.ArrayHeaderSize + (WorkKinds * (msgp.BoolSize))
+	s = 1 + msgp.Uint64Size + msgp.IntSize + msgp.Float64Size + msgp.Float64Size + msgp.Float64Size + msgp.ArrayHeaderSize + (WorkKinds * (msgp.Float64Size)) + msgp.Float64Size + msgp.ArrayHeaderSize + (WorkKinds * (msgp.BoolSize)) + msgp.BoolSize
 	return
 }
 

@@ -1,6 +1,7 @@
 package endpoint
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/chain/quota"
@@ -12,13 +13,15 @@ const (
 	minRest, maxRest, maxRetryAfter = 20 * time.Millisecond, 2 * time.Second, 30 * time.Second
 	// A refusal shows strain for strainLasts, and a rate limit for limitLasts. So long is a limit on batches believed at most.
 	strainLasts, limitLasts = time.Second, time.Minute
+	// Limits that let no transaction through for shutAfter are an outage.
+	shutAfter = 10 * time.Second
 )
 
 // Budget is how many calls an endpoint takes from this process, in a second and in a request.
 type Budget struct {
 	quota.Account
-	// refused is when a call last met its rate limit.
-	refused time.Time
+	// refused is when a call last met its rate limit, and tookSend when a transaction last got past that.
+	refused, tookSend time.Time
 	// It is sent nothing until restUntil, which was rest after the last refusal.
 	restUntil time.Time
 	rest      time.Duration
@@ -98,6 +101,11 @@ func (b *Budget) LearnBatch(calls int, now time.Time) {
 		b.batchLasts = min(8*b.batchLasts, limitLasts)
 	}
 	b.batch, b.batchEnd = calls, now.Add(b.batchLasts)
+}
+
+// OnlyRations reports whether a send that has met a rate limit only has to wait its turn.
+func (s *Set) OnlyRations(now time.Time) bool {
+	return slices.ContainsFunc(s.all, func(e *Endpoint) bool { return now.Sub(e.Budget.tookSend) < shutAfter })
 }
 
 // Uses returns this process's reports for a leader's pools.

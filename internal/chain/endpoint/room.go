@@ -136,6 +136,13 @@ func (s *Set) OrderTime() time.Duration {
 // RepairRoom returns how many signed calls may be checked and sent again now.
 func (s *Set) RepairRoom(now time.Time) int { return s.room(quota.Send, 0, now) }
 
+// AwaitQuota notes that a signed transaction waits for quota. Every leader hears of it, and meanwhile hands out only urgent orders.
+func (s *Set) AwaitQuota(now time.Time) {
+	for _, e := range s.all {
+		e.Budget.HoldSigned(now)
+	}
+}
+
 // MaySweep reports whether a quorum has credit for what can wait.
 func (s *Set) MaySweep(now time.Time) bool { return s.room(quota.Sweep, 0, now) > 0 }
 
@@ -156,11 +163,15 @@ func (s *Set) MostBlocks(behind uint64) int {
 	return most[max(len(most)-s.quorum(), 0)]
 }
 
-// Reserve keeps some of the CheckRoom for a check that begins.
+// Reserve keeps some of the CheckRoom for a check that begins, and for its sends.
 func (s *Set) Reserve(signer common.Address, count int, urgent bool, now time.Time) {
 	s.intakes[signer] = intake{at: now, full: count > s.room(quota.Check, 0, now)/4*3 && !urgent}
 	for _, e := range s.all {
 		e.Budget.Promise(count, urgent, now)
+	}
+	counting := s.all.those((*Endpoint).counts)
+	for _, e := range counting {
+		e.Budget.Prepay(float64(count)/float64(len(counting)), now)
 	}
 }
 

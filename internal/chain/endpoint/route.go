@@ -169,6 +169,9 @@ func (s *Set) Sent(signer common.Address, e *Endpoint, nonces Span, result Resul
 	if result != Limited {
 		e.answered = now
 	}
+	if !nonces.empty() {
+		e.Budget.tookSend = now
+	}
 	switch r := s.routes[signer]; {
 	case r.home != e || nonces.empty():
 	case r.given.empty():

@@ -40,11 +40,15 @@ type Account struct {
 	credit   [Kinds]float64
 	creditAt time.Time
 	heldAt   [Kinds]time.Time
+	// signedHeldAt is when a signed transaction last had to wait.
+	signedHeldAt time.Time
 	// urgent means that the last check was.
 	urgent bool
 	// promised is the units of checks that began at promisedAt, and are yet to be charged.
 	promised   float64
 	promisedAt time.Time
+	// prepaid is the units that checks have paid for sends that are yet to go.
+	prepaid float64
 	// The latest checks took checkUnits for so many orders.
 	checkUnits, orders float64
 
@@ -73,6 +77,7 @@ func (a *Account) Use(now time.Time) wire.Use {
 	for kind := range Kinds {
 		use.Held[kind] = a.Short(kind, now) && (kind != Urgent || a.urgent)
 	}
+	use.SignedWait = now.Sub(a.signedHeldAt) < heldLasts
 	return use
 }
 
@@ -102,7 +107,9 @@ func (a *Account) take(share wire.Share, now time.Time) {
 	if !a.Limited() {
 		a.credit = [Kinds]float64{}
 	}
-	a.share = share
+	if a.share = share; !share.SignedWait {
+		a.prepaid = 0
+	}
 }
 
 // purse returns the kind whose credit another uses.
@@ -161,6 +168,9 @@ func (a *Account) Short(kind Kind, now time.Time) bool {
 // Hold notes that work of a kind is held back.
 func (a *Account) Hold(kind Kind, now time.Time) { a.heldAt[purse(kind)] = now }
 
+// HoldSigned notes that a signed transaction is held back, here and at every other endpoint.
+func (a *Account) HoldSigned(now time.Time) { a.signedHeldAt = now }
+
 // ClearAt returns when a kind will be out of debt, or the zero time if it has none.
 func (a *Account) ClearAt(kind Kind) time.Time {
 	debt := -a.credit[purse(kind)]
@@ -198,6 +208,10 @@ func (a *Account) Answered(kind Kind, through, refused float64, repeat bool) {
 	}
 	if a.streak == 2 || a.streak > 2 && !repeat {
 		a.refused += refused
+	}
+	if kind == Send {
+		paid := min(a.prepaid, through)
+		a.prepaid, a.through[Urgent], through = a.prepaid-paid, a.through[Urgent]+paid, through-paid
 	}
 	a.through[kind] += through
 	if purse(kind) == Check {
@@ -264,6 +278,16 @@ func (a *Account) Promise(orders int, urgent bool, now time.Time) {
 	}
 	a.promised, a.promisedAt, a.urgent = a.promised+float64(orders)*a.OrderCalls()*a.Plan.callWeight(), now, urgent
 	a.checkUnits, a.orders = costMemory*a.checkUnits, costMemory*a.orders+float64(orders)
+}
+
+// Prepay has a check that begins while signed transactions wait pay for its own sends. Those would otherwise keep the credit
+// of sends below what the check of a repair needs.
+func (a *Account) Prepay(sends float64, now time.Time) {
+	if a.Limited() && a.share.SignedWait {
+		a.save(now)
+		units := sends * a.sendWeight()
+		a.credit[Check], a.credit[Send], a.prepaid = a.credit[Check]-units, a.credit[Send]+units, a.prepaid+units
+	}
 }
 
 func (a *Account) sendWeight() float64 { return a.Plan.Weight("eth_sendRawTransaction") }

@@ -67,7 +67,7 @@ func (p *Pool) Hear(name string, use *wire.Use, now time.Time) wire.Share {
 		p.chooseLimit(now)
 		p.divide()
 	}
-	return wire.Share{ChainID: use.ChainID, Place: use.Place, Limit: p.limit, Learnt: p.learnt, Rates: m.rates}
+	return wire.Share{ChainID: use.ChainID, Place: use.Place, Limit: p.limit, Learnt: p.learnt, Rates: m.rates, SignedWait: p.SignedWait(now)}
 }
 
 func (p *Pool) endRound(least float64, now time.Time) {
@@ -153,6 +153,11 @@ func (p *Pool) level(kind Kind, total float64) float64 {
 		total -= want
 	}
 	return math.Inf(1)
+}
+
+// SignedWait reports whether some executor has a signed transaction that waits for quota.
+func (p *Pool) SignedWait(now time.Time) bool {
+	return slices.ContainsFunc(p.members, func(m *member) bool { return m.last.SignedWait && now.Sub(m.heardAt) < heldLasts })
 }
 
 // View describes the pool. It returns false once no executor reports to it.

@@ -62,6 +62,9 @@ func (c *Client) RepairRoom() (room int) {
 	return room
 }
 
+// AwaitQuota notes that a signed transaction waits for quota.
+func (c *Client) AwaitQuota() { c.locked(c.set.AwaitQuota) }
+
 func (c *Client) isRationed(e *remote) (rationed bool) {
 	c.locked(func(now time.Time) { rationed = e.Budget.Rationed(now) })
 	return rationed

@@ -18,7 +18,7 @@ import (
 )
 
 // Send sends one signer's transactions in order, then reads its pending nonce from the same endpoint, if that counts
-// them or there are none. What one endpoint fails at or has no budget for goes to the next, or else is Unanswered. It
+// them or there are none. What one endpoint fails at or has no budget for goes to the next, or else is Unanswered or Withheld. It
 // waits for one that hangs: the caller repeats a slow send with retry set, which goes elsewhere. So does a nonce
 // that an endpoint has been given before. With no transactions, an endpoint that refuses the pending nonce has failed.
 func (c *Client) Send(ctx context.Context, signer common.Address, raws [][]byte, retry bool) chain.Sent {
@@ -42,11 +42,14 @@ func (c *Client) sendBy(ctx context.Context, set *endpoint.Set, sendTo sender, s
 		if e == nil {
 			break
 		}
+		if len(tried) == 0 {
+			sent.Withheld = len(raws)
+		}
 		tried = append(tried, e.Endpoint)
 		if count == 0 && len(raws) > 0 {
 			continue
 		}
-		part := chain.Sent{Classes: rest}
+		part, left := chain.Sent{Classes: rest}, count
 		err := sendTo(ctx, e, signer, raws[:count], &part)
 		sent.Refused = sent.Refused || part.Refused && len(rest) == len(sent.Classes)
 		sent.Pending, sent.HasPending = part.Pending, part.HasPending
@@ -61,7 +64,11 @@ func (c *Client) sendBy(ctx context.Context, set *endpoint.Set, sendTo sender, s
 				set.Known(signer)
 			}
 			set.Sent(signer, e.Endpoint, nonces, resultOf(ctx, err), now)
+			if errors.Is(err, errRateLimited) && set.OnlyRations(now) {
+				left = count
+			}
 		})
+		sent.Withheld = min(sent.Withheld, len(raws)-left)
 		if raws, rest = raws[count:], rest[count:]; responded(err) && len(raws) == 0 && (len(sent.Classes) > 0 || sent.HasPending) {
 			break
 		}

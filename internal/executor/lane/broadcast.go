@@ -223,7 +223,7 @@ func (l *Lane) dueSlots() (txs []sentTx, raws [][]byte) {
 			}
 			break
 		}
-		if s.State(&l.view) == slot.Withheld {
+		if s.State(&l.view) == slot.Suspended {
 			if l.cfg.Profile.Replacement { // A pool may still hold a later call, which its no-op must displace.
 				continue
 			}
@@ -255,6 +255,9 @@ func (l *Lane) sendLimit() int {
 // Sent takes the reply to a Send.
 func (l *Lane) Sent(id uint64, result chain.Sent, now time.Duration) {
 	l.now = now
+	if l.dropWithheld(id, &result) {
+		return
+	}
 	if id == l.sendPing.id {
 		l.sendPinged(result)
 		return

@@ -68,6 +68,8 @@ type World interface {
 	Sign(request *wire.Sign, again bool, except []string) bool
 	// SendRoom returns how many calls the endpoints' rate limits would let the lane send.
 	SendRoom() int
+	// AwaitQuota says that those limits have just kept back a signed transaction, or its check.
+	AwaitQuota()
 	// CheckRoom returns how many new orders those limits would let the lane check. ReserveChecks keeps some of that for a Read that follows.
 	CheckRoom() int
 	ReserveChecks(id uint64, count int, urgent bool)

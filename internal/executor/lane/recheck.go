@@ -23,7 +23,7 @@ func (l *Lane) recheckRoom() int {
 // needsCheck is given the first nonce that the next send cannot carry.
 func (l *Lane) needsCheck(s *openSlot, verb slot.Verb, sendsEnd order.Nonce) bool {
 	switch {
-	case s.Attempt.Kind == order.Noop && verb != slot.Replace || s.Stopping() || l.stranded(s) || s.lapse != nil || s.State(&l.view) == slot.Withheld:
+	case s.Attempt.Kind == order.Noop && verb != slot.Replace || s.Stopping() || l.stranded(s) || s.lapse != nil || s.State(&l.view) == slot.Suspended:
 	case !s.Order.Ended() && !s.Order.InTime(l.stamp.Interval()):
 		// It may have expired, and waits until the stores know.
 	case l.head.Number < s.Attempt.Checked.Number:

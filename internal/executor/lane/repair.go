@@ -146,6 +146,9 @@ func (l *Lane) review() (noops, calls []repairCase, raise bool) {
 		return c.restUntil
 	}
 	slices.SortStableFunc(calls, func(a, b repairCase) int { return cmp.Compare(turn(a), turn(b)) })
+	for _, c := range calls[min(len(calls), room):] {
+		l.withhold(c.openSlot)
+	}
 	return noops, calls[:min(len(calls), r.most, room)], raise
 }
 

@@ -66,6 +66,8 @@ type Slot struct {
 	AnsweredAt time.Duration
 	// Ignored means that nodes keep giving no known answer for Attempt, and do answer other sends.
 	Ignored bool
+	// Withheld means that Attempt waits for quota, for its send or for the check before that. That is evidence of nothing.
+	Withheld bool
 	// OneOpinion means that only one endpoint answered its last check, where two are needed.
 	OneOpinion bool
 	// Gas is the limit that the call needs now.
@@ -98,8 +100,8 @@ type State uint8
 
 // The states.
 const (
-	// Withheld is a call that a pause keeps from going out.
-	Withheld State = iota + 1
+	// Suspended is a call that a pause keeps from going out.
+	Suspended State = iota + 1
 	// Unsent has not been sent, or has been refused or dropped.
 	Unsent
 	// Taken was acknowledged, which a node may also do as it drops a transaction.
@@ -112,7 +114,7 @@ const (
 func (s *Slot) State(v *View) State {
 	switch {
 	case !s.Sent && v.Paused && s.isLive() && !s.Order.Ended():
-		return Withheld
+		return Suspended
 	case !s.Sent:
 		return Unsent
 	case v.ShowsPool && s.Order.Nonce < v.Pending:

@@ -153,6 +153,8 @@ func (s *Slot) Trouble() string {
 		return complaints[s.Complaint]
 	case s.Barred != nil:
 		return s.Barred.Detail
+	case !s.Sent && s.Withheld:
+		return "it waits for the endpoints' quota"
 	case !s.Sent && s.Complaint != chain.Acknowledged:
 		return "no node has taken it"
 	}

@@ -21,7 +21,7 @@ type unanswered struct {
 
 // Heard takes what a node has just said of the slot's attempt.
 func (s *Slot) Heard(class chain.Class, now time.Duration) {
-	s.Complaint = class
+	s.Complaint, s.Withheld = class, false
 	if class == chain.Unanswered {
 		s.Unheard(now)
 		return

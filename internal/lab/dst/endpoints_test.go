@@ -348,15 +348,23 @@ func (r *rpcClient) call(n *node, timeout time.Duration, hangs float64, serve fu
 
 // send sends as ethrpc.Client.Send does. A send that is never answered has taken all its time.
 func (r *rpcClient) send(id order.LaneID, raws [][]byte, retry bool, done func(chain.Sent)) {
-	nonces, deadline := endpoint.SpanOf(raws), r.w.now+sendTimeout
+	nonces, deadline, withheld := endpoint.SpanOf(raws), r.w.now+sendTimeout, 0
 	var next func(tried []*endpoint.Endpoint)
 	next = func(tried []*endpoint.Endpoint) {
 		e := r.set.Route(id.Signer, nonces, retry, tried, r.clock())
 		if e == nil || r.w.now >= deadline {
-			r.after(0, func() { done(chain.Sent{Classes: make([]chain.Class, len(raws))}) })
+			r.after(0, func() { done(chain.Sent{Classes: make([]chain.Class, len(raws)), Withheld: withheld}) })
 			return
 		}
-		if !r.maySend(r.links[e.Place], id.Signer, len(raws)) {
+		count := r.allowed(r.links[e.Place], id.Signer, len(raws))
+		if len(tried) == 0 {
+			withheld = len(raws)
+		}
+		limited := count == 0 && len(raws) > 0 || !r.maySend(r.links[e.Place], count)
+		if !limited || !r.set.OnlyRations(r.clock()) {
+			withheld = min(withheld, len(raws)-count)
+		}
+		if limited {
 			next(append(tried, e))
 			return
 		}
@@ -366,11 +374,13 @@ func (r *rpcClient) send(id order.LaneID, raws [][]byte, retry bool, done func(c
 			n = r.chain.anyNode()
 		}
 		r.call(r.links[e.Place].node, deadline-r.w.now, r.w.rates.hungSend, func() {
-			if sent = r.chain.sendTo(n, id, raws); len(raws) > 0 && !r.chain.PendingNonce {
+			if sent = r.chain.sendTo(n, id, raws[:count]); len(raws) > 0 && !r.chain.PendingNonce {
 				sent.Pending, sent.HasPending = 0, false
 			}
 		}, func(answered bool) {
-			if r.set.Sent(id.Signer, e, nonces, resultOf(answered), r.clock()); answered {
+			if r.set.Sent(id.Signer, e, endpoint.SpanOf(raws[:count]), resultOf(answered), r.clock()); answered {
+				sent.Withheld = len(raws) - count
+				sent.Classes = append(sent.Classes, make([]chain.Class, sent.Withheld)...)
 				done(sent)
 			} else {
 				next(append(tried, e))

@@ -1,6 +1,7 @@
 package dst
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"testing"
@@ -22,6 +23,8 @@ type providerQuota struct {
 	perSecond, credit float64
 	at                time.Duration
 	taken, refused    int
+	// sendCalls, unless zero, takes the place of the usual weight, and the executors' files state the quota.
+	sendCalls int
 }
 
 // take returns how many of some calls get through.
@@ -36,6 +39,11 @@ func (q *providerQuota) take(calls int, now time.Duration) int {
 func (r *rpcClient) uses() []wire.Use {
 	if !slices.ContainsFunc(r.chain.nodes, func(n *node) bool { return n.quota != nil }) {
 		return nil
+	}
+	for _, l := range r.links {
+		if q := l.node.quota; q != nil && q.sendCalls != 0 {
+			l.Budget.Plan = quota.Plan{PerSecond: q.perSecond, Weights: map[string]float64{"eth_sendrawtransaction": float64(q.sendCalls), "eth_getblockreceipts": receiptsCalls}}
+		}
 	}
 	return r.set.Uses(r.clock())
 }
@@ -79,15 +87,20 @@ func (r *rpcClient) metered(l *rpcLink, kind quota.Kind, calls int, unwanted *bo
 	next()
 }
 
-// maySend reports whether a send gets past its endpoint's budget and quota. It goes whole or not at all.
-func (r *rpcClient) maySend(l *rpcLink, signer common.Address, count int) bool {
+// allowed returns how many of a send's transactions its endpoint's budget lets leave.
+func (r *rpcClient) allowed(l *rpcLink, signer common.Address, count int) int {
+	if l.node.quota == nil || count == 0 {
+		return count
+	}
+	return r.set.Allow(signer, l.Endpoint, count, r.clock())
+}
+
+// maySend reports whether they get past its quota. They go whole or not at all.
+func (r *rpcClient) maySend(l *rpcLink, count int) bool {
 	if l.node.quota == nil || count == 0 {
 		return true
 	}
-	if r.set.Allow(signer, l.Endpoint, count, r.clock()) == 0 {
-		return false
-	}
-	weight, calls := l.Budget.Plan.Weight("eth_call"), sendCalls*count
+	weight, calls := l.Budget.Plan.Weight("eth_call"), cmp.Or(l.node.quota.sendCalls, sendCalls)*count
 	l.Budget.Spend(quota.Send, weight*float64(calls), r.clock())
 	taken := l.node.quota.take(calls, r.w.now)
 	l.Budget.Took(endpoint.Reply{Kind: quota.Send, Through: weight * float64(taken), Refused: weight * float64(calls-taken), Sends: true}, r.clock())
@@ -136,8 +149,10 @@ func (h *heldLane) OrderTime() time.Duration { return h.set.OrderTime() }
 
 func (h *heldLane) SendRoom() int { return h.set.RepairRoom(h.clock()) }
 
+func (h *heldLane) AwaitQuota() { h.set.AwaitQuota(h.clock()) }
+
 // behindProviders has eight executors and four keys share three providers, each with a quota that nobody has configured.
-func behindProviders(t *testing.T, perSecond float64, script func(w *world, c *modelChain)) {
+func behindProviders(t *testing.T, perSecond float64, script func(w *world, c *modelChain), reshape ...func(*world)) {
 	t.Helper()
 	scenario(t, publicPool, func(w *world, c *modelChain) {
 		for _, n := range c.nodes {
@@ -148,10 +163,10 @@ func behindProviders(t *testing.T, perSecond float64, script func(w *world, c *m
 		for _, n := range c.nodes {
 			n.quota.perSecond = 1e6
 		}
-	}, func(w *world) {
+	}, append(reshape, func(w *world) {
 		w.executorCount, w.keys = 8, maxKeys
 		w.addChain(publicPool, blockTime, 3, true)
-	})
+	})...)
 }
 
 // firesWithin has an urgent stop rest, crosses its price, and requires that the chain sees it in time.

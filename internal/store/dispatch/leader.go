@@ -262,6 +262,7 @@ func (l *Leader) Step(now Clock) time.Duration {
 			c.attach(l)
 		}
 		l.schedule.Route(c.queue, l.routes(c.state.ID))
+		c.queue.OnlyUrgent = l.signedWait(c.state.ID)
 		if l.covered(c) && c.compared {
 			next = min(next, l.schedule.HandOut(c.queue, now))
 		}

@@ -43,6 +43,16 @@ func (q quotas) pool(use *wire.Use) *quota.Pool {
 	return pools[use.Place]
 }
 
+// signedWait reports whether a signed transaction of a chain waits for quota, in any shard.
+func (l *Leader) signedWait(chainID uint64) bool {
+	for _, pool := range l.quotas[chainID] {
+		if pool.SignedWait(l.quotaClock()) {
+			return true
+		}
+	}
+	return false
+}
+
 // quotaViews describes the endpoints of a chain that executors report on.
 func (l *Leader) quotaViews(chainID uint64) (views []wire.QuotaView) {
 	pools := l.quotas[chainID]

@@ -15,6 +15,9 @@ import (
 
 // Chain is one chain's queue, lanes and market.
 type Chain struct {
+	// OnlyUrgent keeps all other orders back, so that what is signed is finished first.
+	OnlyUrgent bool
+
 	id     uint64
 	ledger Ledger
 	shards int

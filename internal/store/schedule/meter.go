@@ -108,6 +108,9 @@ func (c *Chain) depth(perBlock float64) float64 {
 
 // admits reports whether the budget lets a priority have another order, if it may go over by loan.
 func (c *Chain) admits(p order.Priority, u usage, loan float64) bool {
+	if c.OnlyUrgent && p != order.Urgent {
+		return false
+	}
 	if !c.market.known() {
 		return true
 	}
@@ -128,6 +131,9 @@ func (c *Chain) admits(p order.Priority, u usage, loan float64) bool {
 
 // exception returns an order that goes although the budget is spent, or nil, and whether it is charged to the next block's.
 func (c *Chain) exception(u usage) (t *Ticket, charged bool) {
+	if c.OnlyUrgent {
+		return nil, false
+	}
 	// A flood takes each block's budget at once. Whoever comes later may borrow, and so need not wait a block for a turn.
 	loan := ownShare * c.market.Target * c.meter.share
 	if t := c.lines[order.Normal].newcomer(); t != nil && c.admits(order.Normal, u, loan) {

@@ -1,0 +1,38 @@
+package lane
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+)
+
+// A send that the quota keeps back says nothing of its transaction or of any endpoint. See journal/finish-first.md.
+
+// quotaPoll is how soon such a send is offered again.
+const quotaPoll = 50 * time.Millisecond
+
+// withhold notes that a slot waits for quota.
+func (l *Lane) withhold(s *openSlot) {
+	s.Withheld = true
+	l.world.AwaitQuota()
+}
+
+// dropWithheld takes what reached no node out of a send and its result. It reports whether that was all of it.
+func (l *Lane) dropWithheld(id uint64, result *chain.Sent) (all bool) {
+	if result.Withheld == 0 {
+		return false
+	}
+	b, left := &l.broadcast, len(result.Classes)-result.Withheld
+	result.Classes = result.Classes[:left]
+	if i := slices.IndexFunc(b.sends, func(s *send) bool { return s.id == id }); i >= 0 {
+		for _, s := range b.sends[i].txs[left:] {
+			l.withhold(s.openSlot)
+		}
+		b.sends[i].txs, b.nextAt = b.sends[i].txs[:left], l.now+quotaPoll
+		if left == 0 {
+			b.sends = slices.Delete(b.sends, i, i+1)
+		}
+	}
+	return left == 0
+}

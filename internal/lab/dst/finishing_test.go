@@ -1,0 +1,56 @@
+package dst
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// Bug 232. A reorg forgets 400 sound calls on two lanes, and new orders then want all of the quota.
+func TestWhatIsSignedIsFinishedBeforeMoreIsSigned(t *testing.T) {
+	for priority, limit := range map[order.Priority]time.Duration{order.Normal: 20 * time.Second, order.Urgent: gapLimit} {
+		t.Run(fmt.Sprint("amid ", priority, " orders"), func(t *testing.T) {
+			behindProviders(t, 1e6, func(w *world, c *modelChain) {
+				const each = 200
+				var undone []*order.Spec
+				for i := range 2 * each {
+					undone = append(undone, w.newOrder(c, 0))
+					undone[i].Signer = new(keyAddress(i % 2))
+				}
+				from := c.head.Number
+				allMined := func() bool { return min(c.head.nonces[0], c.head.nonces[1]) >= each }
+				w.submit(undone...)
+				w.await("their blocks", allMined)
+				w.run(time.Second)
+				for _, n := range c.nodes {
+					n.quota.perSecond, n.quota.sendCalls = 300, 10
+				}
+				w.run(time.Second)
+				c.reorg(c.head.Number-from, false)
+				require(c.head.nonces[0] == 0, "the reorg undid too little")
+
+				flood := make([]*order.Spec, 1000)
+				for i := range flood {
+					flood[i] = w.newOrder(c, 0)
+					flood[i].Priority = priority
+				}
+				since := w.now
+				w.submit(flood...)
+				for ; !allMined() && w.now-since < limit; w.run(c.BlockTime) {
+					require(w.health() != wire.ChainUnreachable, "sound endpoints are blamed: %s", w.leader().running.leader.Overview().Lanes[0].Detail)
+				}
+				t.Logf("it took %s, and %d new orders were signed", w.now-since, w.signed(flood))
+				require(allMined(), "after %s the nonces are %v", limit, c.head.nonces)
+				if priority == order.Urgent {
+					require(w.signed(flood) >= each/2, "only %d urgent orders were signed meanwhile", w.signed(flood))
+				} else {
+					require(w.signed(flood) < each, "%d new orders were signed meanwhile", w.signed(flood))
+				}
+				w.runsWithoutNoop(undone...)
+			}, func(w *world) { w.confirmations = 40 })
+		})
+	}
+}

@@ -1,0 +1,40 @@
+# Finish what is signed before signing more
+
+Behind a full quota, a reorg's undone calls were sent again at one a second, while new orders went at full speed. That is half of bug 232, and the `chain_unreachable` of bug 271.
+
+Sends and the checks before resends share one purse, and a send may overdraw it twice as far as a check. New orders were admitted on another purse, so their sends kept this one below what a check needs.
+A send that the budget kept back also came back as unanswered. The lane backed off, sent one call at a time, and blamed its endpoints.
+
+## The rule
+
+- A send that the budget keeps back is *withheld*. The lane takes it out of the result before anything is concluded: `lane/withheld.go`. So is one that meets a provider's rate limit, unless none has got through for 10 s.
+- A lane says so whenever a send or a recheck that it wants finds no credit. Heartbeats take that to every shard's leader, which hands out only urgent orders until 0.4 s have passed without it.
+- An urgent check that begins meanwhile pays for its sends from the checks' purse: `Account.Prepay`.
+
+The gate is in the scheduler, since a lane's room has no priority. Cutting the checks' share instead, as a first trial did, would leave an urgent order no lane with room.
+
+## What was tried
+
+`TestWhatIsSignedIsFinishedBeforeMoreIsSigned` undoes 400 calls behind three quotas of 300 calls a second, where a send costs 10. A thousand new orders are due.
+
+| Design | Amid normal orders | Amid urgent ones |
+|---|---|---|
+| Version 6 | `chain_unreachable` after 3 s | The same |
+| The gate, and checks prepay only on an executor whose own calls wait | 17 s | 155 were mined after 25 s, beside 410 new ones |
+| Checks prepay on every executor | 17 s | About 220 beside 235 |
+| Prepaid sends also count as the checks' use, so that the pool does not pay twice | | About 235 beside 235 |
+| Sends that meet a provider's limit are withheld too | 16 to 18 s | All mined in 39 to 45 s, beside about 400 new ones |
+
+I had guessed that only the budget's own refusals needed the new name. Without the last row, one seed in six still showed `chain_unreachable`, and so did real processes with a learnt quota.
+
+On real processes, with the soak's quotas, the slowest lane had moved 1.2 to 1.4 nonces a second. It now moves about 8, and 10.5 with no new orders at all.
+
+## What it costs
+
+- Normal orders wait until a reorg is repaired: 12 s in that run.
+- Urgent orders have a quarter of the quota meanwhile, where they could take most of it.
+- The simulation's cascade behind quotas signs 61 to 64 orders a second, where it signed 66.
+
+## What stays
+
+A lane without credit still rechecks one call a second, and still sends one every 2 s. Those were to go with this rule. But lanes of one executor share a purse, and whichever asks first takes it, so they are what keeps one lane from starving another.
