@@ -214,9 +214,11 @@ func (o *Order) InSlot(slot Slot) *Order {
 	try := &o.Tries[i]
 	void := &Order{
 		ID: o.ID, Spec: o.Spec, State: Failed, AcceptedAt: o.AcceptedAt, EndedAt: try.EndedAt, Failure: &try.Failure, Signer: slot.Lane.Signer, Nonce: slot.Nonce,
-		Attempts: try.Attempts, Inclusion: &try.Inclusion, Appended: try.Appended, SignedIn: try.SignedIn, SubmittedBy: o.SubmittedBy, Void: o,
+		Attempts: try.Attempts, Inclusion: &try.Inclusion, Appended: try.Appended, SignedIn: try.SignedIn, SubmittedBy: o.SubmittedBy, Seat: try.Seat, Void: o,
 	}
-	if try.Revision != o.Spec.Revision {
+	if t := try.Terms; t != nil {
+		void.Spec, void.Deadline, void.SubmittedBy = t.Spec, t.Deadline, t.SubmittedBy
+	} else if try.Revision != o.Spec.Revision {
 		void.SubmittedBy = "" // That token is no longer known.
 		void.Spec = &Spec{Key: o.Spec.Key, ChainID: slot.Lane.ChainID, Revision: try.Revision, Exclusive: o.Spec.Exclusive, OCO: o.Spec.OCO}
 	}

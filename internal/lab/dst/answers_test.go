@@ -38,12 +38,13 @@ func auditTooLate(r *record, shown *order.Order) {
 	require(shown.State > order.Queued || r.cancelling || shown.Hold != 0, "%s is %s, and refuses a revision", r.key, shown.State)
 }
 
-// auditOpenTriesTold takes a key's events. An order may return to an earlier try only if its last event said that one could run.
-func auditOpenTriesTold(events []order.Event) {
+// auditOpenTriesTold takes a key's events. An order may return to an earlier try only if its last event said that one could run,
+// or a final block has been undone.
+func (k *checker) auditOpenTriesTold(r *record, events []order.Event) {
 	for i := 1; i < len(events); i++ {
 		was, is := events[i-1], events[i]
 		returns := was.State <= order.Queued && is.State == order.Included || was.State == order.Waiting && is.State == order.Sent
-		require(!returns || was.OpenTries > 0, "%s goes from %s to %s, with no word that a try could run", is.Key, was.State, is.State)
+		require(!returns || was.OpenTries > 0 || k.triesUndone(r) > 0, "%s goes from %s to %s, with no word that a try could run", is.Key, was.State, is.State)
 	}
 }
 

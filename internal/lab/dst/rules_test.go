@@ -37,7 +37,7 @@ func (k *checker) audit(state *ledger.Ledger, command *ledger.Command, outcomes 
 		}
 	}
 	for _, change := range changes {
-		k.auditChange(k.withSignatures(change.New), command.Time)
+		k.auditChange(k.withItsTerms(k.withSignatures(change.New)), command.Time)
 	}
 	for _, lane := range state.Lanes() {
 		chain := state.Chain(lane.ID.ChainID)

@@ -260,7 +260,7 @@ func (k *checker) auditEffects() {
 			undone += k.triesUndone(line[len(line)-1])
 		}
 		require(len(effects) <= min(1+undone, tries), "%s has %d effects", r.key, len(effects))
-		if r.auditRevisions(effects); undone > 0 {
+		if r.auditRevisions(effects, undone > 0); undone > 0 {
 			continue
 		}
 		r.auditOutcome(line[len(line)-1].order(), effects)
@@ -295,11 +295,12 @@ func (r *record) auditOutcome(o *order.Order, effects []*order.Spec) {
 	require(executed || !slices.Contains(r.cancelAnswers, wire.Executed), "a cancellation said that %s had executed", r.key)
 }
 
-func (r *record) auditRevisions(effects []*order.Spec) {
+// auditRevisions lets a revision that was answered as replaced run only if a final block was undone.
+func (r *record) auditRevisions(effects []*order.Spec, undone bool) {
 	o := r.order()
 	require(len(effects) == 0 || !slices.ContainsFunc(r.refused, effects[0].Equal), "%s executes a revision that was refused", r.key)
 	for _, spec := range r.saved {
-		require(o.Spec.Revision > spec.Revision || o.Spec.Equal(spec) || o.State == order.Confirmed && !slices.Contains(r.replacing, spec), "%s loses acknowledged revision %d", r.key, spec.Revision)
+		require(o.Spec.Revision > spec.Revision || o.Spec.Equal(spec) || o.State == order.Confirmed && (undone || !slices.Contains(r.replacing, spec)), "%s loses acknowledged revision %d", r.key, spec.Revision)
 	}
 }
 
@@ -312,7 +313,7 @@ func (k *checker) auditEvents() {
 	for _, r := range k.records {
 		var old *order.Order
 		events := seen[r.key]
-		auditOpenTriesTold(events)
+		k.auditOpenTriesTold(r, events)
 		for i, o := range r.versions {
 			if isEvent(old, o) && i >= r.eventsFrom {
 				require(len(events) > 0 && events[0].State == o.State && events[0].Revision == o.Spec.Revision, "the events miss that %s became %s", r.key, o.State)

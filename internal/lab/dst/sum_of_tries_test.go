@@ -29,6 +29,10 @@ func (k *checker) auditSumOfTries(r *record) {
 		knownToGuard := o.Failure != nil && o.Failure.Reason == order.Expired && s.spec.ExpiresAt == o.Deadline
 		s.wasBarred = s.wasBarred || r.barred() && !knownToGuard
 	}
+	for try := range o.AllTries {
+		ran := try.Inclusion.Outcome == order.CallSucceeded && !try.Undone
+		require(k.version < sumsTriesFrom || o.State != order.Failed || !ran, "%s has failed, though its try at %v has run", r.key, try.Slot)
+	}
 }
 
 // auditCarriersBump requires that a carrier which is signed again could run no order that should not.
@@ -73,4 +77,49 @@ func TestALostCarrierIsNotSentAgainForAnOrderThatMayNotRun(t *testing.T) {
 			require(!w.ran(c, stop) && !slices.ContainsFunc(first.seats, func(s *seat) bool { return s.ranIn(c.head) }), "its first carrier ran")
 		}, threeKeys)
 	}
+}
+
+func TestAVoidGuardedTryThatANewForkRuns(t *testing.T) {
+	for name, later := range map[string]func(*world, *order.Spec){
+		"confirms an order that had failed": func(w *world, stop *order.Spec) {
+			w.cancel(stop.Key)
+			w.fails(order.Cancelled, stop)
+		},
+		"shows its own revision": func(w *world, stop *order.Spec) {
+			moved := *stop
+			moved.Revision, moved.Trigger = 1, priceIs(order.Lt, -5)
+			w.submit(&moved)
+			w.run(time.Second)
+		},
+	} {
+		throughGuard(t, name, func(w *world, c *modelChain) {
+			stop := w.skipped(c)
+			w.await("its skip's finality", func() bool { return !hasOpenTry(w.order(stop)) })
+			later(w, stop)
+			c.price, c.favoured = -1, anyCarrier
+			c.fork(w.order(stop).Tries[0].Inclusion.Block.Number-1, false)
+			w.await("the halt", func() bool { return w.checker.lane(order.WholeChain(c.ID)).alarmed })
+			w.resume(c)
+			w.await("its new end", func() bool { return w.order(stop).State == order.Confirmed })
+			require(w.order(stop).Spec.Revision == 0, "it shows revision %d", w.order(stop).Spec.Revision)
+		})
+	}
+}
+
+// withItsTerms returns an order as it would be if it still had the revision that it names. After the reorg of a final block,
+// a guarded try can run whose terms are gone.
+func (k *checker) withItsTerms(o *order.Order) *order.Order {
+	if !o.IsMember() || o.Adoption != nil || len(o.Spec.Call.Data) > 0 {
+		return o
+	}
+	s := k.seatAt(k.record(o.Spec.Key), o.Slot())
+	require(s.carrier.chain.finalReorged() && s.spec.Revision == o.Spec.Revision, "%s shows no call, or another revision than was carried", o.Spec.Key)
+	whole := *o
+	whole.Spec, whole.Deadline = s.spec, s.spec.ExpiresAt
+	for _, was := range k.record(o.Spec.Key).versions {
+		if was.Spec.Equal(s.spec) {
+			whole.Deadline, whole.SubmittedBy = was.Deadline, was.SubmittedBy
+		}
+	}
+	return &whole
 }

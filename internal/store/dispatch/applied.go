@@ -38,7 +38,7 @@ func (l *Leader) Absorb(outcomes []ledger.Outcome, changes []ledger.Change, now 
 			a.slots = append(a.slots, change.New)
 		}
 		for j := range change.New.Tries {
-			if try := &change.New.Tries[j]; try.Undone {
+			if try := &change.New.Tries[j]; try.Undone && try.Seat == nil {
 				a.slots = append(a.slots, change.New.InSlot(try.Slot))
 			}
 		}

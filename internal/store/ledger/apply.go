@@ -125,8 +125,8 @@ func (l *Ledger) apply(op *Op) (out Outcome) {
 			out.Refusal, out.Member = refused.error, &refused.place
 		}
 	case op.Observation != nil:
-		if !l.legally(func() { out.Followed = l.observe(op.Observation) }) {
-			out.Followed = stopAt(l.chains[op.Observation.ChainID].Cursor.Number + 1)
+		if c := l.chains[op.Observation.ChainID]; c != nil && !l.legallyWithin(&c.Halts, func() { out.Followed = l.observe(op.Observation) }) {
+			out.Followed = stopAt(c.Cursor.Number + 1)
 		}
 		l.dependents.observed()
 	case op.AddLanes != nil:

@@ -129,12 +129,15 @@ func (l *Ledger) finalize(c *chain, final uint64) {
 }
 
 // settle ends some of the orders whose slots are final, and more than the command has created.
+// A lane in which a change was refused waits until it is resumed.
 func (l *Ledger) settle(created int) {
-	if l.unsettled {
+	if l.unsettled || l.version >= sumsTriesFrom {
 		budget, stuck := settlementsPerApply+2*created, false
 		for _, c := range l.sortedChains() {
 			for _, ln := range c.lanes {
-				stuck = !l.legally(func() { budget -= l.settleLane(ln, budget) }) || stuck
+				if ln.Final < ln.SettleTo && ln.Halts.Proved.Kind != changeRefused {
+					stuck = !l.legallyWithin(&ln.Halts, func() { budget -= l.settleLane(ln, budget) }) || stuck
+				}
 			}
 		}
 		l.unsettled = budget == 0 || stuck
@@ -164,6 +167,8 @@ func (l *Ledger) settleLane(ln *lane, budget int) (used int) {
 		}
 		switch {
 		case o == nil:
+		case o.Ended() && l.version >= sumsTriesFrom:
+			l.endByAllTries(o)
 		case o.Ended():
 			l.endAgain(o)
 		case l.version < 6:

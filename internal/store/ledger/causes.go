@@ -42,6 +42,8 @@ const (
 	ticketUsed
 	// recordsLacking: the receipt of carrier Hash does not tell of its members.
 	recordsLacking
+	// changeRefused: the ledger met the illegal change that Words describe.
+	changeRefused
 )
 
 var none cause

@@ -52,7 +52,7 @@ func (l *Ledger) carry(c *chain, ln *lane, signed *wire.Signed, checked order.Bl
 	spec.Call, spec.Priority = *call, mostUrgent(specs)
 	carrier.State, carrier.Attempts = order.Sent, []order.Attempt{l.attemptOf(ln, signed, checked)}
 	ln.NextTicket = b.next
-	if !l.legally(func() { l.recordCarrier(ln, carrier, members, seats) }) {
+	if !l.legallyWithin(&ln.Halts, func() { l.recordCarrier(ln, carrier, members, seats) }) {
 		return ErrIllegal
 	}
 	return nil
@@ -185,24 +185,54 @@ func (l *Ledger) includeCarrier(ln *lane, carrier *order.Order, in *order.Inclus
 			l.noteUndone(o, minedAs(&order.Try{Inclusion: parts[place]}))
 			continue
 		}
-		// The reorg of a final block reopens a try, unless its order has ended or gone by another route since.
-		elsewhere := o.OwnsSlot() || slices.ContainsFunc(openSeats(o), func(s *order.Seat) bool { return s.Guard != carrier.Manifest.Guard })
-		l.changeTry(o, carrier, func(try *order.Try) {
-			try.Inclusion, try.Open = parts[place], try.Open || !o.Ended() && !elsewhere
-			if lapsed(try) {
-				reseat(try).Lapsed = false
-			}
-		})
+		if l.version < sumsTriesFrom {
+			l.includeTry6(o, carrier, parts[place])
+		} else {
+			l.includeTry(o, carrier, place, parts[place])
+		}
 	}
+}
+
+// includeTry sets what the chain did with a try, unless its order has ended by it. Only the reorg of a final block has news of one that is closed.
+func (l *Ledger) includeTry(o, carrier *order.Order, place int, part order.Inclusion) {
+	if o.Forgotten != nil && !shows(o, carrier.ID) && tryIn(o, carrier.ID) < 0 {
+		o = l.recallTry(o, carrier, place)
+	}
+	var revised *order.Terms
+	if i := tryIn(o, carrier.ID); i >= 0 && !o.Tries[i].Open {
+		void := l.standIn(o, &o.Tries[i])
+		if !mayReopen(o, &o.Tries[i]) {
+			l.noteUndone(void, minedAs(&order.Try{Inclusion: part}))
+			return
+		}
+		if void.Spec.Revision != o.NewestSpec().Revision {
+			revised = void.Terms()
+		}
+	}
+	l.changeTry(o, carrier, func(try *order.Try) {
+		try.Inclusion, try.Open = part, true
+		if lapsed(try) {
+			reseat(try).Lapsed = false
+		}
+		if revised != nil {
+			try.Terms, reseat(try).GivenUp = revised, true
+		}
+	})
 }
 
 // closeMembers takes a carrier whose slot is final.
 func (l *Ledger) closeMembers(carrier *order.Order) {
 	for _, stale := range l.members(carrier) {
 		o := l.order(stale.ID) // An earlier member's end may have stopped it.
-		if endedIn(o, carrier) {
+		switch i := tryIn(o, carrier.ID); {
+		case endedIn(o, carrier) && l.version < sumsTriesFrom:
 			l.endAgain(l.keepConfirmed(o))
-		} else {
+		case endedIn(o, carrier):
+			l.endByAllTries(o)
+		case l.version >= sumsTriesFrom && i >= 0 && !o.Tries[i].Open && (o.Tries[i].Undone || hasRun(&o.Tries[i])):
+			o = l.markUndone6(o, i)
+			l.endByAllTries(l.standIn(o, &o.Tries[i]))
+		default:
 			l.closeTry(o, carrier, func(try *order.Try) { try.Open = false })
 		}
 	}
@@ -216,14 +246,6 @@ func (l *Ledger) closeTry(o, carrier *order.Order, edit func(*order.Try)) {
 		l.report(o, o) // Its groups may have waited for the slot.
 	}
 	l.lookUp(o.Spec.Key)
-}
-
-// keepConfirmed takes an order whose final block is gone. If another of its tries has run in the new fork, it is to end as before.
-func (l *Ledger) keepConfirmed(o *order.Order) *order.Order {
-	if o.State != order.Confirmed || !amends(o).Undone || findTry(o, ranInCarrier) < 0 {
-		return o
-	}
-	return l.update(o, func(o *order.Order) { amend(o, func(a *order.Amends) { a.Anew = o.Inclusion }) })
 }
 
 // endedIn reports whether an order has ended by its try in a carrier. Only the reorg of a final block has news of that.

@@ -58,7 +58,7 @@ func staysConfirmed(t *testing.T, first, second order.LaneID) {
 		r.observe(wire.Observation{Blocks: []wire.Block{fork}})
 		r.finalize()
 		r.says(r.Chain(1).Halt, "")
-		if o := r.Order("a"); o.State != order.Confirmed || o.Tries[0].Inclusion.Outcome != order.CallSucceeded || r.Reopened(1) {
+		if o := r.Order("a"); o.State != order.Confirmed || o.Slot().Lane != first || o.Inclusion.Outcome != order.CallSucceeded || r.Reopened(1) {
 			r.Fatalf("it is %+v", o)
 		}
 	})

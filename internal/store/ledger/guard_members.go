@@ -356,14 +356,14 @@ func hasItsVerdict(o *order.Order) bool {
 	return !o.Ticket.IsZero() && o.Failure != nil && !o.Failure.Reason.EndsOrder()
 }
 
-// keepsItsFailure reports whether an unsigned order that is yet to fail takes no revision. Its client has cancelled it, or it is held.
+// keepsItsFailure reports whether an unsigned order that is yet to fail takes no revision. It is cancelled or held, or a void try may run again.
 // Otherwise a revision replaces it, and with it whatever stopped the earlier one.
 func (l *Ledger) keepsItsFailure(o *order.Order) bool {
 	if !awaitsItsTries(o) && !hasItsVerdict(o) {
 		return false
 	}
 	cancelled := o.Failure.Reason == order.Cancelled || o.Disarmed == order.Cancelled
-	return cancelled || o.Hold != 0 || l.Recovering()
+	return cancelled || o.Hold != 0 || l.Recovering() || l.version >= sumsTriesFrom && o.HasUndoneTry()
 }
 
 // hadItsOnlyTry reports whether an order with Once has been carried. A recovery lists that try, where it would otherwise be shown.

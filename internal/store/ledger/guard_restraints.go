@@ -11,11 +11,13 @@ import (
 
 // restrainCarriers stops each unmined carrier that could run an order which may not run.
 func (l *Ledger) restrainCarriers(o *order.Order) {
-	if len(o.Tries) == 0 && o.Failure == nil || !mayNotRun(o) {
+	if len(o.Tries) == 0 && o.Failure == nil {
 		return
 	}
+	barred := mayNotRun(o)
 	for try := range o.AllTries {
-		if !try.Open || minedAs(try) != nil {
+		unmined := try.Open && minedAs(try) == nil || try.Seat != nil && try.Undone && try.Anew == nil
+		if !unmined || !barred && !isUndoneRival(o, try) {
 			continue
 		}
 		carrier := l.order(try.Seat.Carrier)

@@ -83,7 +83,7 @@ func (l *Ledger) attempt(c *chain, ln *lane, signed *wire.Signed, checked order.
 	if !l.signsFor(o, ln.ID, signed, proven.signs == o) {
 		return ErrCall
 	}
-	if !l.legally(func() { l.record(ln, o, signed, checked) }) {
+	if !l.legallyWithin(&ln.Halts, func() { l.record(ln, o, signed, checked) }) {
 		return ErrIllegal
 	}
 	return nil

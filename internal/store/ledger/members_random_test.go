@@ -42,15 +42,24 @@ type guardGame struct {
 
 func pick[T any](g *guardGame, choices ...T) T { return choices[g.IntN(len(choices))] }
 
-func playGuarded(t *testing.T, seed uint64, restarts bool) wire.Checksum {
+func newGuardGame(t *testing.T, seed uint64, restarts bool) *guardGame {
 	g := &guardGame{guardRig: newGuardRig(newRig(t, ledger.Format, restarts)), Rand: rand.New(rand.NewPCG(seed, 6)), specs: map[string]*order.Spec{}, barred: map[string]bool{}}
 	g.do(ledger.Op{Raise: ledger.Format, MarkSecret: lostSecret})
 	g.routes = pick(g, []common.Address{guardA}, []common.Address{guardA, guardA, guardA, guardB, noGuard})
 	g.fate = func(string) contracts.Outcome {
 		return pick(g, contracts.Succeeded, contracts.Succeeded, contracts.Succeeded, contracts.ConditionFalse, contracts.ConditionFalse, contracts.Reverted, contracts.NotReached)
 	}
+	return g
+}
+
+func (g *guardGame) move() {
+	pick(g, g.submitOne, g.submitOne, g.signSome, g.signSome, g.signSome, g.signSome, g.meddle, g.mineSome, g.mineSome, g.fall)()
+}
+
+func playGuarded(t *testing.T, seed uint64, restarts bool) wire.Checksum {
+	g := newGuardGame(t, seed, restarts)
 	for range 300 {
-		pick(g, g.submitOne, g.submitOne, g.signSome, g.signSome, g.signSome, g.signSome, g.meddle, g.mineSome, g.mineSome, g.fall)()
+		g.move()
 		g.judge()
 	}
 	g.finish()
@@ -161,8 +170,8 @@ func (g *guardGame) judge() {
 	}
 }
 
-// finish cancels all orders and fills every nonce. Then all must have ended, and have paid what the chain took.
-func (g *guardGame) finish() {
+// endAll cancels all orders and fills every nonce.
+func (g *guardGame) endAll() {
 	for _, key := range g.keys {
 		g.cancelKey(key)
 	}
@@ -173,6 +182,11 @@ func (g *guardGame) finish() {
 	for g.HasWork(g.now) {
 		g.pass(0)
 	}
+}
+
+// finish requires all orders to end, and to have paid what the chain took.
+func (g *guardGame) finish() {
+	g.endAll()
 	g.judge()
 	var paid uint256.Int
 	for id := range order.ID(g.Keys()) {

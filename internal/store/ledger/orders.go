@@ -32,7 +32,7 @@ func (l *Ledger) put(old, fresh *order.Order) *order.Order {
 	if old != nil && !old.Ticket.IsZero() {
 		keepOpenTries(old, fresh)
 	}
-	mustBeLegal(old, fresh)
+	l.mustBeLegal(old, fresh)
 	if fresh.Void != nil {
 		l.putVoid(fresh)
 		return fresh

@@ -42,7 +42,7 @@ func TestABlockBelowTheFinalOneStopsNoStore(t *testing.T) {
 
 // No command is known to ask for an illegal change, so the test plays the bug.
 func TestAnIllegalChangeIsRefusedAndHaltsTheShard(t *testing.T) {
-	for _, version := range []uint8{3, ledger.Format} {
+	for _, version := range []uint8{3, 6} {
 		r := newRig(t, version, false)
 		for _, key := range []string{"twice", "lost", "sound"} {
 			r.submit(spec(key), wire.Saved)
@@ -61,4 +61,28 @@ func TestAnIllegalChangeIsRefusedAndHaltsTheShard(t *testing.T) {
 		r.submit(spec("later"), wire.Saved)
 		r.cancel("later", wire.NeverExecutes)
 	}
+}
+
+func TestAnIllegalChangeHaltsOnlyItsLaneUntilThatIsResumed(t *testing.T) {
+	r := newRig(t, ledger.Format, false)
+	r.mine(r.sent(laneA, "lost"))
+	r.sent(laneB, "twice")
+	r.Corrupt("twice", func(o *order.Order) { o.State = order.Queued })
+	r.journal(r.write(laneA, "twice", order.Original), ledger.ErrIllegal)
+	r.says(r.lane(laneA).Halt, "illegal")
+	if r.lane(laneA).Next != 1 || len(r.Order("twice").Attempts) != 1 {
+		t.Fatal("the key has a second slot")
+	}
+	r.resume(laneA)
+	r.Corrupt("lost", func(o *order.Order) { o.State = order.Sent })
+	r.finalize()
+	r.expect("lost", order.Sent, "")
+	r.says(r.lane(laneA).Halt, "illegal")
+	r.sent(laneB, "sound")
+	if r.HasWork(r.now) {
+		t.Fatal("the change is tried again in every entry")
+	}
+	r.Corrupt("lost", func(o *order.Order) { o.State = order.Included })
+	r.resume(laneA)
+	r.expect("lost", order.Confirmed, "")
 }

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -13,20 +14,28 @@ type illegalChange string
 
 // mustBeLegal abandons a step before it saves or shows a change that could give a key two effects. Every
 // rule refuses a bad command before it changes an order, so only a bug in this package comes here.
-func mustBeLegal(old, fresh *order.Order) {
-	if err := checkTransition(old, fresh); err != nil {
+func (l *Ledger) mustBeLegal(old, fresh *order.Order) {
+	if err := checkTransition(old, fresh, l.version); err != nil {
 		panic(illegalChange(fmt.Sprintf("a bug in Kestrel asked for an illegal change of order %q, to state %s (%v), which was refused: please report it", fresh.Spec.Key, fresh.State, err)))
 	}
 }
 
 // legally takes a step, and reports whether it came to its end. If it met an illegal change, every chain halts. Each replica
 // does the same, where stopping would stop them all at every replay. Any other panic, such as a disk's, still stops the node.
-func (l *Ledger) legally(step func()) (done bool) {
+func (l *Ledger) legally(step func()) (done bool) { return l.legallyWithin(nil, step) }
+
+// legallyWithin is legally for a step that only one lane or chain needs. From version 7 it halts only that.
+func (l *Ledger) legallyWithin(own *halts, step func()) (done bool) {
 	defer func() {
 		switch p := recover().(type) {
 		case nil:
 		case illegalChange:
-			l.haltInWords(string(p))
+			if own == nil || l.version < sumsTriesFrom {
+				l.haltInWords(string(p))
+				return
+			}
+			own.prove(cause{Kind: changeRefused, Words: string(p)})
+			l.showHalts()
 		default:
 			panic(p)
 		}
@@ -36,10 +45,11 @@ func (l *Ledger) legally(step func()) (done bool) {
 }
 
 // checkTransition says why fresh may not replace old, which is nil for a new order.
-func checkTransition(old, fresh *order.Order) error {
+func checkTransition(old, fresh *order.Order, version uint8) error {
 	if old == nil {
 		old = &order.Order{ID: fresh.ID, Spec: fresh.Spec}
 	}
+	returnsToVoidTry := fresh.HasSlot() && findTry(old, func(t *order.Try) bool { return t.Slot == fresh.Slot() && (t.Undone || old.Ended()) }) >= 0
 	switch {
 	case old.ID != fresh.ID || old.Spec != fresh.Spec && old.Spec.Key != fresh.Spec.Key:
 		return errors.New("its key or ID changes")
@@ -47,11 +57,13 @@ func checkTransition(old, fresh *order.Order) error {
 		return errors.New("an open order has a slot exactly if it is sent or included")
 	case old.Ticket != fresh.Ticket && !old.Ticket.IsZero():
 		return errors.New("its ticket changes")
-	case (old.IsMember() || fresh.IsMember() || old.HasOpenTry()) && fresh.Adoption == nil && !amends(old).Undone:
+	case returnsToVoidTry && version >= sumsTriesFrom:
+		return checkEarlierTryRan(old, fresh)
+	case (old.IsMember() || fresh.IsMember() || old.HasOpenTry()) && fresh.Adoption == nil && fresh.Void == nil && !amends(old).Undone:
 		return checkCarried(old, fresh)
 	case old.HasUndoneTry() && fresh.HasSlot() && old.TryIn(fresh.Slot()) >= 0:
 		return checkEarlierTryRan(old, fresh)
-	case len(fresh.Tries) != len(old.Tries):
+	case len(fresh.Tries) != len(old.Tries) && (version < sumsTriesFrom || fresh.TriesBefore() != old.TriesBefore()):
 		return checkVoid(old, fresh)
 	case old.State != fresh.State && !mayMove(old, fresh):
 		return fmt.Errorf("it cannot get there from state %s", old.State)
@@ -124,7 +136,7 @@ func checkVoid(old, fresh *order.Order) error {
 // checkEarlierTryRan holds the rule for an order that takes an earlier try back, after the reorg of a final block.
 func checkEarlierTryRan(old, fresh *order.Order) error {
 	try := &old.Tries[old.TryIn(fresh.Slot())]
-	if fresh.State != order.Confirmed || try.Anew == nil || fresh.Inclusion != try.Anew || try.Anew.Outcome != order.CallSucceeded {
+	if fresh.State != order.Confirmed || !hasRun(try) || fresh.Inclusion != cmp.Or(try.Anew, &try.Inclusion) {
 		return errors.New("it goes back to an earlier try that has not run")
 	}
 	return nil

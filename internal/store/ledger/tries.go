@@ -90,6 +90,8 @@ func (l *Ledger) barToTry(o *order.Order, why *order.Failure) *order.Failure {
 		return cancelledByClient
 	case o.Disarmed != "":
 		return &order.Failure{Reason: o.Disarmed, Detail: "it was " + string(o.Disarmed) + " while its no-op was on its way"}
+	case l.version >= sumsTriesFrom && o.HasUndoneTry():
+		return earlierTryUndone
 	case o.ExpiredAt(l.time.Earliest):
 		return o.Expiry()
 	case spec.OCO != "" && l.group(ocoGroup(spec)).Won:

@@ -165,35 +165,51 @@ func (l *Ledger) endAgain(o *order.Order) {
 		l.report(o, o) // Its oco set has waited again.
 		return
 	}
-	if o.Adoption == nil && !o.IsMember() {
-		l.chains[o.Spec.ChainID].spend(was, in)
-	}
+	l.spendAnew(o)
+	failure := l.failureAnew(o)
 	o = l.update(o, func(o *order.Order) {
 		amend(o, func(a *order.Amends) { a.Undone, a.Anew, a.Early = false, nil, false })
-		switch o.Inclusion = in; in.Outcome {
-		case order.CallSucceeded: // Its successors have been stopped, unless one has run too.
-			o.State, o.Failure = order.Confirmed, nil
-			if early || l.runsEarly(o) {
-				o.Dependency = order.OutOfTurn
-			}
-		case order.CallReverted:
-			o.State, o.Failure = order.Failed, in.Failure()
-		case was.Outcome:
-		case order.TakenByOutsideTx:
-			o.State, o.Failure = order.Failed, nonceTaken(in)
-			if o.Adoption != nil {
-				o.Failure.Detail = "a reorg undid the transaction that it had adopted, and another has used that nonce"
-			}
-		default:
-			if o.State != order.Confirmed || o.Failure == nil { // A successor that was stopped has its reason.
-				o.Failure = &order.Failure{Reason: order.Unincludable, Detail: "the final block in which it had ended was reorganised away, and a no-op has used its nonce"}
-			}
+		o.Inclusion, o.Failure = in, failure
+		switch {
+		case in.Outcome != order.CallSucceeded:
 			o.State = order.Failed
+		case early || l.runsEarly(o):
+			o.State, o.Dependency = order.Confirmed, order.OutOfTurn
+		default: // Its successors have been stopped, unless one has run too.
+			o.State = order.Confirmed
 		}
 	})
 	if o.State == order.Confirmed && was.Outcome != in.Outcome && o.Spec.OCO != "" {
 		l.winOCO(o)
 	}
+}
+
+// spendAnew counts the fee of what has used an undone order's slot. A member's is its carrier's.
+func (l *Ledger) spendAnew(o *order.Order) {
+	if o.Adoption == nil && !o.IsMember() {
+		l.chains[o.Spec.ChainID].spend(o.Inclusion, o.Amends.Anew)
+	}
+}
+
+// failureAnew returns why what has used an undone order's slot is no success, or nil.
+func (l *Ledger) failureAnew(o *order.Order) *order.Failure {
+	switch in := o.Amends.Anew; {
+	case in.Outcome == order.CallSucceeded:
+		return nil
+	case in.Outcome == order.CallReverted:
+		return in.Failure()
+	case in.Outcome == o.Inclusion.Outcome:
+		return o.Failure
+	case in.Outcome == order.TakenByOutsideTx && o.Adoption != nil:
+		return &order.Failure{Reason: order.NonceTaken, Detail: "a reorg undid the transaction that it had adopted, and another has used that nonce"}
+	case in.Outcome == order.TakenByOutsideTx:
+		return nonceTaken(in)
+	case in.Outcome == order.Skipped && l.version >= sumsTriesFrom:
+		return skipFailure(in)
+	case o.State == order.Confirmed && o.Failure != nil: // A successor that was stopped has its reason.
+		return o.Failure
+	}
+	return &order.Failure{Reason: order.Unincludable, Detail: "the final block in which it had ended was reorganised away, and a no-op has used its nonce"}
 }
 
 // endChanges reports whether a change tells more of an ended order's end, though its state may stay.
