@@ -99,6 +99,8 @@ func diskDifference(released [][]byte, replayed *memdisk.Disk) []byte {
 		value := append([]byte{}, record[1]...)
 		if key := record[0]; key[0] == 'd' && len(key) > 1+8 { // No checkpoint writes an outside transaction again.
 			_, value = decodeAll[ledger.Outside]([][]byte{value})
+		} else if key[0] == 'h' { // Nor a lost call.
+			value = withTodaysFields(value)
 		}
 		saved.Set(record[0], value)
 	}
@@ -109,6 +111,18 @@ func diskDifference(released [][]byte, replayed *memdisk.Disk) []byte {
 		}
 	}
 	return nil
+}
+
+// withTodaysFields encodes format 6's lost calls as this build would.
+func withTodaysFields(row []byte) (canonical []byte) {
+	canonical = []byte{}
+	for len(row) > 0 {
+		var tx ledger.Outside
+		var name order.Name
+		row = must.Get(name.UnmarshalMsg(must.Get(tx.UnmarshalMsg(row[1:]))))
+		canonical = msgp.AppendBool(slices.Concat(msgp.AppendArrayHeader(canonical, 3), encoded(&tx), encoded(&name)), false)
+	}
+	return canonical
 }
 
 func effectOf(outcomes []ledger.Outcome, changes []ledger.Change) (e effect) {

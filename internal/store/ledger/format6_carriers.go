@@ -51,3 +51,8 @@ func (l *Ledger) keepConfirmed(o *order.Order) *order.Order {
 	}
 	return l.update(o, func(o *order.Order) { amend(o, func(a *order.Amends) { a.Anew = o.Inclusion }) })
 }
+
+// isLostCall6 reports whether version 6 kept a member of a lost carrier: its call succeeded, or reverted of itself.
+func isLostCall6(in *order.Inclusion, place int) bool {
+	return in.Outcome == order.CallSucceeded || in.Outcome == order.CallReverted && place == 0
+}

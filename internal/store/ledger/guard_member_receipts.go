@@ -142,22 +142,31 @@ func whySkipped(receipt *wire.MemberReceipt) string {
 	}
 }
 
+// callFailure is that of a call which reverted or was skipped.
+func callFailure(in *order.Inclusion) *order.Failure {
+	if in.Outcome == order.Skipped {
+		return skipFailure(in)
+	}
+	return in.Failure()
+}
+
 func skipFailure(in *order.Inclusion) *order.Failure {
 	return &order.Failure{Reason: cmp.Or(skips[in.Record.Outcome].Reason, order.Unincludable), Detail: in.Revert}
 }
 
-// noteLostMembers takes a carrier that a lost history signed. Each member whose call succeeded, or reverted of itself, is a lost call.
+// noteLostMembers takes a carrier that a lost history signed. Each member is a lost call, since even a skip is a try.
 func (l *Ledger) noteLostMembers(c *chain, carrier *Outside, receipt *wire.Receipt) {
 	calls := receipt.Tx.Members
 	if receipt.Reverted || len(calls) == 0 {
 		return
 	}
 	for place, in := range splitInclusion(&carrier.Inclusion, receipt, receipt.Tx.Updates, len(calls)) {
-		if in.Outcome != order.CallSucceeded && (in.Outcome != order.CallReverted || place > 0) {
+		if place >= len(receipt.Members) || l.version < sumsTriesFrom && !isLostCall6(&in, place) { // Only its record has its mark.
 			continue
 		}
 		if name, ours := l.MarkSecret().Open(&receipt.Members[place].Mark, carrier.Slot, calls[place]); ours {
-			l.noteLostCall(c, lostCall{Name: name, Tx: Outside{Slot: carrier.Slot, Inclusion: in, To: carrier.To, Call: calls[place], Start: receipt.Tx.Starts[place], MinedAt: carrier.MinedAt}})
+			tx := Outside{Slot: carrier.Slot, Inclusion: in, To: carrier.To, Call: calls[place], Start: receipt.Tx.Starts[place], MinedAt: carrier.MinedAt}
+			l.noteLostCall(c, lostCall{Name: name, Tx: tx, Behind: place > 0 && l.version >= sumsTriesFrom})
 		}
 	}
 }

@@ -116,7 +116,7 @@ func (l *Ledger) adopt(a wire.Adopt, by string, others *rivals) wire.Resolution 
 func (l *Ledger) endAs(saved *order.Order, spec *order.Spec, adoption *order.Adoption, tx *Outside, outOfTurn bool) *order.Order {
 	adopted := &order.Order{Spec: spec, State: order.Confirmed, Inclusion: new(tx.Inclusion), Adoption: adoption}
 	if !tx.succeeded() {
-		adopted.State, adopted.Failure = order.Failed, tx.Inclusion.Failure()
+		adopted.State, adopted.Failure = order.Failed, callFailure(&tx.Inclusion)
 	} else if outOfTurn {
 		adopted.Dependency = order.OutOfTurn
 	}
@@ -147,7 +147,17 @@ func (l *Ledger) adopted(slot order.Slot, a wire.Adopt) (done wire.Resolution) {
 }
 
 func callRan(o *order.Order) bool {
-	return o.Inclusion != nil && (o.Inclusion.Outcome == order.CallSucceeded || o.Inclusion.Outcome == order.CallReverted && (o.Adoption != nil || o.Seat.RunsFirst()))
+	if o.Inclusion == nil {
+		return false
+	}
+	switch o.Inclusion.Outcome {
+	case order.CallReverted:
+		return o.Adoption != nil || o.Seat.RunsFirst()
+	case order.Skipped:
+		return o.Adoption != nil
+	default:
+		return succeeded(o)
+	}
 }
 
 // specsOf returns every spec that a key is known with, the latest first.

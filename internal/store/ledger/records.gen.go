@@ -468,8 +468,8 @@ func (z *block) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Lost)))
 	for za0003 := range z.Lost {
-		// array header, size 2
-		o = append(o, 0x92)
+		// array header, size 3
+		o = append(o, 0x93)
 		o, err = z.Lost[za0003].Tx.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Lost", za0003, "Tx")
@@ -480,6 +480,7 @@ func (z *block) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Lost", za0003, "Name")
 			return
 		}
+		o = msgp.AppendBool(o, z.Lost[za0003].Behind)
 	}
 	o = msgp.AppendUint64(o, z.Reached)
 	return
@@ -637,6 +638,14 @@ func (z *block) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if zb0006--; zb0006 == 0 {
 					break
 				}
+				z.Lost[za0003].Behind, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Lost", za0003, "Behind")
+					return
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
 				for ; zb0006 > 0; zb0006-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
@@ -681,7 +690,7 @@ func (z *block) Msgsize() (s int) {
 	}
 	s += msgp.ArrayHeaderSize
 	for za0003 := range z.Lost {
-		s += 1 + z.Lost[za0003].Tx.Msgsize() + z.Lost[za0003].Name.Msgsize()
+		s += 1 + z.Lost[za0003].Tx.Msgsize() + z.Lost[za0003].Name.Msgsize() + msgp.BoolSize
 	}
 	s += msgp.Uint64Size
 	return
@@ -1723,8 +1732,8 @@ func (z *laneRecord) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *lostCall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Tx.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Tx")
@@ -1735,6 +1744,7 @@ func (z *lostCall) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Name")
 		return
 	}
+	o = msgp.AppendBool(o, z.Behind)
 	return
 }
 
@@ -1763,6 +1773,14 @@ func (z *lostCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Behind, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Behind")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1777,7 +1795,7 @@ func (z *lostCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *lostCall) Msgsize() (s int) {
-	s = 1 + z.Tx.Msgsize() + z.Name.Msgsize()
+	s = 1 + z.Tx.Msgsize() + z.Name.Msgsize() + msgp.BoolSize
 	return
 }
 

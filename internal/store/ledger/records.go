@@ -196,6 +196,8 @@ type block struct {
 type lostCall struct {
 	Tx   Outside
 	Name order.Name
+	// Behind means that other members of its carrier came first. It is set from version 7.
+	Behind bool
 }
 
 // alarm is the first thing that a block did to a lane which the journal does not explain.

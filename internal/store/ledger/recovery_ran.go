@@ -179,12 +179,8 @@ func (l *Ledger) lookUpFor(terms *order.Spec) *order.Order {
 		if saved != nil && saved.Spec.Revision >= terms.Revision && !saved.CancelledInAdvance() {
 			terms = saved.Spec
 		}
-		reverts := len(calls)
-		if saved != nil {
-			reverts += saved.Reverts() - amends(saved).LostReverts
-		}
-		if reverts > int(terms.RetryReverts) {
-			return l.endAsLost(terms.Key, &calls[len(calls)-1], terms)
+		if last := lastLostTry(calls, saved, terms); last != nil {
+			return l.endAsLost(terms.Key, last, terms)
 		}
 	}
 	if terms.After != "" {
@@ -196,6 +192,27 @@ func (l *Ledger) lookUpFor(terms *order.Spec) *order.Order {
 	return nil
 }
 
+// countsAsRevert is Try.CountsAsRevert.
+func (call *lostCall) countsAsRevert() bool { return call.Tx.Inclusion.RanInVain() && !call.Behind }
+
+// lastLostTry returns the one of a key's lost calls, which took no effect, that leaves it no further try under some terms, or nil. saved may be nil.
+func lastLostTry(calls []lostCall, saved *order.Order, terms *order.Spec) (last *lostCall) {
+	reverts := 0
+	if saved != nil {
+		reverts = saved.Reverts() - amends(saved).LostReverts
+	}
+	for i := range calls {
+		call := &calls[i]
+		if call.countsAsRevert() {
+			reverts++
+		}
+		if call.countsAsRevert() && reverts > int(terms.RetryReverts) || terms.Once && call.Name.Revision == terms.Revision {
+			last = call
+		}
+	}
+	return last
+}
+
 // countLostReverts edits an order that goes on, so that its lost calls count against its limits as earlier tries do.
 func (l *Ledger) countLostReverts(o *order.Order) {
 	calls := l.callsOf(o.Spec.Key)
@@ -203,9 +220,12 @@ func (l *Ledger) countLostReverts(o *order.Order) {
 		return
 	}
 	amend(o, func(a *order.Amends) {
-		a.LostReverts, a.LostFees = len(calls), uint256.Int{}
+		a.LostReverts, a.LostFees = 0, uint256.Int{}
 		for i := range calls {
-			a.LostFees.Add(&a.LostFees, &calls[i].Tx.Inclusion.Fee)
+			if calls[i].countsAsRevert() {
+				a.LostReverts++
+				a.LostFees.Add(&a.LostFees, &calls[i].Tx.Inclusion.Fee)
+			}
 		}
 	})
 }
