@@ -105,6 +105,8 @@ type record struct {
 	seats []*seat
 	// replacing were saved with no word that an earlier revision may still run.
 	replacing []*order.Spec
+	// throughSent are the versions that followed a reorg of its block, and are not sent. Each is owed that event first.
+	throughSent []*order.Order
 }
 
 func (r *record) order() *order.Order {

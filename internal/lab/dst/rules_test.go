@@ -112,6 +112,10 @@ func (k *checker) auditChange(o *order.Order, now order.Time) {
 	if isEvent(old, o) {
 		k.events++
 	}
+	if k.version >= sumsTriesFrom && passesThroughSent(old, o) {
+		k.events++
+		r.throughSent = append(r.throughSent, o)
+	}
 	require(o.ID == old.ID, "%s is saved twice", r.key)
 	if o.IsCarrier() {
 		k.auditCarrier(r, old, now)

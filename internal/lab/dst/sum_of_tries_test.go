@@ -123,3 +123,24 @@ func (k *checker) withItsTerms(o *order.Order) *order.Order {
 	}
 	return &whole
 }
+
+// passesThroughSent reports whether a reorg has undone what an order was told to be included by, and it does not wait for that try again.
+func passesThroughSent(old, o *order.Order) bool {
+	undone := func(try order.Try) bool { return try.Slot == old.Slot() && try.Open && try.Inclusion.Outcome == 0 }
+	return old.State == order.Included && o.State != order.Sent && slices.ContainsFunc(o.Tries, undone)
+}
+
+func TestAFillOfATryThatWasGivenUpIsToldToBeUndone(t *testing.T) {
+	throughGuard(t, "by sent", func(w *world, c *modelChain) {
+		stop := w.skipped(c)
+		c.price = -1
+		c.revive()
+		w.awaitState(order.Included, stop)
+		c.price = 0
+		c.revive()
+		w.run(5 * time.Second)
+		heard := slices.DeleteFunc(slices.Clone(w.clients.events), func(e order.Event) bool { return e.State < order.Sent })
+		require(w.order(stop).State == order.Waiting && heard[len(heard)-1].State == order.Sent, "the last word of its tries is %s", heard[len(heard)-1].State)
+		w.cancel(stop.Key)
+	}, farFromFinal)
+}

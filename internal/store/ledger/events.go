@@ -76,6 +76,20 @@ func (l *Ledger) emit(old, o *order.Order) {
 	page.last = l.meta.LastEvent
 }
 
+// unminedAgain returns an order as it is just after a reorg has taken its try out of a block, if the same change moves it on
+// from there, or else nil. So every included that is undone is followed by sent, whatever the order's other tries make of it. old may be nil.
+func (l *Ledger) unminedAgain(old, fresh *order.Order) *order.Order {
+	if l.version < sumsTriesFrom || old == nil || old.State != order.Included || fresh.State == order.Sent {
+		return nil
+	}
+	if i := fresh.TryIn(old.Slot()); i < 0 || !fresh.Tries[i].Open || minedAs(&fresh.Tries[i]) != nil {
+		return nil
+	}
+	unmined := *old
+	unmined.State, unmined.Inclusion = order.Sent, nil
+	return &unmined
+}
+
 // after returns the index of the first page that has events after a number.
 func (e *eventLog) after(number uint64) int {
 	i, _ := slices.BinarySearchFunc(e.pages, number, func(p eventPage, n uint64) int {

@@ -67,6 +67,10 @@ func (l *Ledger) showClients(old, fresh *order.Order) {
 	if l.version < 4 || !fresh.Ended() || !fresh.FillsFence() { // A fence's no-op is no client's failure.
 		l.meta.Counts[fresh.State]++
 	}
+	if unmined := l.unminedAgain(old, fresh); unmined != nil {
+		l.emit(old, unmined)
+		old = unmined
+	}
 	// An adopted order may learn its spec after it has ended, which is no event.
 	revised := old != nil && old.Spec != fresh.Spec && (old.Adoption == nil || l.version < 5)
 	plainNews := old == nil || old.State != fresh.State || revised
