@@ -13,3 +13,13 @@
 **Why no judge saw it.** All endpoints numbered logs alike.
 
 **Cost.** None.
+
+## A log before the first member
+
+A tester also put a log at the head of a carrier's receipt, and the first member was given it. Kestrel gives a member the logs between the guard's last record and its own, and left out only EIP-7708's note of the carrier's value.
+
+It now leaves out every leading log in which a reserved address names the keeper as a payer. That is the form in which some chains are said to note a value or a fee, but no such chain was run.
+`TestAChainsNotesOfWhatTheKeeperPaidAreNoMembers` failed first. The tester's injection was not kept, and so was not rerun.
+
+**Left.** Any other leading log still goes to the first member. A contract cannot count the logs of its callee, and the deployed guard writes nothing before its first call. So that receipt is the same as one in which the member made the log.
+Only a new guard with an opening record could tell them apart, at 375 gas or more for each carrier.

@@ -237,15 +237,18 @@ func ReportsOfCall(returned []byte) (reports []Report, err error) {
 	return reports, nil
 }
 
-// isPayment reports whether a log is the chain's own note of value that was sent (EIP-7708).
-func isPayment(log *types.Log, from, to common.Address) bool {
-	topics := []common.Hash{params.EthTransferLogEvent, common.BytesToHash(from[:]), common.BytesToHash(to[:])}
-	return log.Address == params.SystemAddress && slices.Equal(log.Topics, topics)
+// isPayment reports whether a log is the chain's own note of a value or a fee that from has paid. Chains log those under
+// EIP-7708's address or a reserved one, and their last topics are the payer and the payee.
+func isPayment(log *types.Log, from common.Address) bool {
+	const reservedBits = 16
+	payer := len(log.Topics) - 2
+	byChain := log.Address == params.SystemAddress || log.Address.Big().BitLen() <= reservedBits
+	return byChain && payer > 0 && log.Topics[payer] == common.BytesToHash(from[:])
 }
 
 // ReportsOfLogs reads the receipt of a carrier that a keeper has sent. Only the guard can log under its address.
 func ReportsOfLogs(guard, keeper common.Address, logs []*types.Log) (reports []Report, err error) {
-	if len(logs) > 0 && isPayment(logs[0], keeper, guard) { // It is the whole carrier's.
+	for len(logs) > 0 && isPayment(logs[0], keeper) { // It is the whole carrier's.
 		logs = logs[1:]
 	}
 	var own []*types.Log
