@@ -77,15 +77,7 @@ func (s *server) events(x *exchange) *client.Problem {
 	ctx, done := s.whileServing(x)
 	defer done()
 
-	// Positions are fixed before the reply starts, so whatever the client does next is in the stream.
-	refusals := onEach(s.Store.Shards, func(shard *storeclient.Shard) *client.Problem {
-		reply, refusal := read(ctx, shard, wire.Request{Events: &wire.Events{After: at[shard.Number], Limit: 1}})
-		if refusal == nil {
-			at[shard.Number] = reply.Cursor - uint64(len(reply.Events))
-		}
-		return refusal
-	})
-	if refusal := cmp.Or(refusals...); refusal != nil {
+	if refusal := s.fixPositions(ctx, at, s.shardsWith(prefix)); refusal != nil {
 		return refusal
 	}
 	pages := make(chan eventPage)
@@ -100,6 +92,36 @@ func (s *server) events(x *exchange) *client.Problem {
 	x.begin(http.StatusOK, streamType)
 	s.stream(ctx, x, at, prefix, pages)
 	return nil
+}
+
+// fixPositions runs before a reply starts, so that whatever the client does next is in the stream. A silent shard keeps its
+// position, and hides no other's events. That fails only if it is wanted from now, or no wanted shard answers.
+func (s *server) fixPositions(ctx context.Context, at cursor, wanted []*storeclient.Shard) *client.Problem {
+	needed := func(shard *storeclient.Shard) bool {
+		return slices.Contains(wanted, shard) && (len(wanted) == 1 || at[shard.Number] == wire.Latest)
+	}
+	briefly, cancel := context.WithTimeout(ctx, overviewTimeout)
+	defer cancel()
+	refusals := onEach(s.Store.Shards, func(shard *storeclient.Shard) *client.Problem {
+		within := briefly
+		if needed(shard) {
+			within = ctx
+		}
+		reply, refusal := read(within, shard, wire.Request{Events: &wire.Events{After: at[shard.Number], Limit: 1}})
+		if refusal == nil {
+			at[shard.Number] = reply.Cursor - uint64(len(reply.Events))
+		}
+		return refusal
+	})
+	for _, shard := range s.Store.Shards {
+		if refusal := refusals[shard.Number]; refusal != nil && (needed(shard) || !mustWait(refusal.Status)) {
+			return refusal
+		}
+	}
+	if slices.ContainsFunc(wanted, func(shard *storeclient.Shard) bool { return refusals[shard.Number] == nil }) {
+		return nil
+	}
+	return refusals[wanted[0].Number]
 }
 
 // follow sends a shard's events to pages until they cannot be had. Their numbers are replicated,

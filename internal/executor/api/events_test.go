@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net/url"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -132,4 +133,27 @@ func TestStreamEndsWhenItCannotGoOn(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAShardThatIsDownHidesOnlyItsOwnEvents(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2)
+	log := &eventLog{}
+	log.last.Store(6)
+	r.play(log.answer)
+	r.stopShard[1]()
+	tagOf := map[int]string{}
+	for i := range 20 {
+		tag := fmt.Sprintf("{%d}", i)
+		tagOf[r.deps.Store.Owner(tag).Number] = url.QueryEscape(tag)
+	}
+
+	_, resumed := r.openStream("", cursor{5, 4}.encode("test"))
+	if id := nextLine(resumed, "id: "); id != (cursor{6, 4}).encode("test") {
+		t.Errorf("the cursor %s does not keep the silent shard's place", id)
+	}
+	r.openStream("?prefix="+tagOf[0], "")
+	// No place in the silent shard can be called now, and a stream of it alone has nothing to show.
+	r.expect("GET /v1/events", "", 503, client.CodeUnavailable)
+	r.expect("GET /v1/events?cursor=oldest&prefix="+tagOf[1], "", 503, client.CodeUnavailable)
 }
