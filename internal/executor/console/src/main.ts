@@ -4,7 +4,7 @@ import { ApiError, get, type Lane, type Status } from "./api.ts";
 import { drawDashboard } from "./dashboard.ts";
 import { byId, show } from "./dom.ts";
 import { clock } from "./format.ts";
-import { drawMembers, drawOrder, findOrder } from "./order.ts";
+import { drawFound, drawMembers, findOrder } from "./order.ts";
 
 const pollMs = 1000;
 const staleAfterMs = 4000;
@@ -117,7 +117,7 @@ function openOrder(query: string): void {
     }
     if (lookup !== mine) return false;
     show("order-problem", error !== undefined && (order ? "Stale. " : "") + messageOf(error));
-    show("history", ...(order ? drawOrder(order) : []));
+    show("history", ...(order ? drawFound(query, order) : []));
     if (order?.members) show("members", ...drawMembers(order.members));
     if (!order) return error instanceof ApiError && error.mayPass;
     return order.undone === true || (order.state !== "confirmed" && order.state !== "failed");

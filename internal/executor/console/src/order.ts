@@ -109,7 +109,28 @@ export function drawMembers(members: Member[]): Child[] {
   return [h("h3", {}, "Members of this carrier"), h("ol", {}, ...links), h("h3", {}, "The first member")];
 }
 
-export function drawOrder(order: Order): Child[] {
+/** Draws what a lookup asked for. The hash of a try that was given up says nothing of how its order has fared since. */
+export function drawFound(query: string, order: Order): Child[] {
+  const hash = query.trim() !== order.key.trim() && /[\da-f]{64}$/.exec(query.trim().toLowerCase())?.[0];
+  const holds = ({ txHash, attempts }: Order | EarlierTry) =>
+    [{ txHash }, ...attempts].some((a) => a.txHash === `0x${hash}`);
+  if (!hash || holds(order)) return drawOrder(order);
+  const earlier = order.tries?.find(holds);
+  const summary = facts([
+    ["An earlier try of", link(order.key)],
+    [
+      "Outcome",
+      [earlier?.outcome ?? "not known", earlier?.skipReason && words(earlier.skipReason)].filter(Boolean).join(": "),
+    ],
+    ["Block", earlier?.blockNumber !== undefined && count(earlier.blockNumber)],
+  ]);
+  return [
+    h("dl", { class: "facts" }, ...summary),
+    earlier && h("div", { class: "scroll" }, table(tryColumns, [earlier])),
+  ];
+}
+
+function drawOrder(order: Order): Child[] {
   const { lastCheck, preconditions = [], postconditions, feePaid, queue, successor, skipReason, carrier } = order;
   const paidFor = order.tries ? "over all tries" : `for ${count(order.gasUsed ?? 0)} gas`;
   const summary = facts([

@@ -33,7 +33,18 @@ test("a member leads to its carrier, and that to the other members", async (t) =
 test("a try on a stuck lane shows that it can still run", async (t) => {
   for (const sender of dev.addresses) await sim(chain, "sim_hold", { sender });
   await kestrel.submit(buy("stuck", chain));
-  const { signer } = await until("another try", async () => (await kestrel.get("stuck")).tries?.[0]);
+  const { signer, nonce, attempts } = await until("another try", async () => (await kestrel.get("stuck")).tries?.[0]);
   const page = await openPage(t, linkTo("stuck"));
   await sees(page, "#history", new RegExp(`Earlier tries.*can still run.*nonce \\d+ of ${signer}member 1 of 1`));
+
+  // The order now confirms in another carrier, of which the stuck one's hash must say nothing.
+  const others = dev.addresses.filter((address) => address.toLowerCase() !== signer.toLowerCase());
+  for (const sender of others) await sim(chain, "sim_release", sender);
+  assert.equal((await kestrel.wait("stuck")).state, "confirmed");
+  const { blocking } = await kestrel.lane(chain.chain_id, signer);
+  for (const query of [attempts[0]?.txHash, blocking?.key]) {
+    const byHash = await openPage(t, linkTo(query ?? assert.fail()));
+    await sees(byHash, "#history", new RegExp(`An earlier try ofstuck.*nonce ${nonce} of ${signer}`));
+    assert.doesNotMatch(await byHash.locator("#history").innerText(), /confirmed|succeeded/);
+  }
 });

@@ -1,0 +1,15 @@
+# Bug 266: the page showed a stuck carrier as confirmed
+
+**Found by** an independent tester, a model.
+
+**How it showed.** The hash of an earlier carrier, or a stuck lane's link, opened on "confirmed, succeeded", with another transaction's nonce and block.
+
+**Cause.** A lookup by hash answers with an order, and the page drew that order's newest try whichever one the hash belonged to. The same held for a plain order's void try.
+
+**Fix.** Unless the hash is of the current try, the page draws only its own try, and links to the order.
+
+**Test.** "a try on a stuck lane shows that it can still run" now lets the order confirm elsewhere, and opens both the hash and the lane's link. It failed first. That is the tester's case, on real processes.
+
+**Why no judge saw it.** The page's tests looked up only the hash that had run.
+
+**Cost.** None.
