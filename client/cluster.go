@@ -195,11 +195,14 @@ type Store struct {
 	Match uint64 `json:"match"`
 }
 
-// Chain is one chain. It is healthy only while some lane of each shard takes orders. Where shards differ, it shows the least advanced and the least healthy.
+// Chain is one chain. It is healthy only while some lane of each shard takes orders. Where shards differ, it shows the least advanced and the least healthy,
+// and only those limits that every shard is known to have.
 type Chain struct {
 	ChainID uint64 `json:"chain_id"`
 	Settings
-	Changed *Change `json:"changed,omitzero"`
+	// ShardModes has each shard's mode, or "unknown" for one that did not answer. It is left out if all have the same.
+	ShardModes []string `json:"shard_modes,omitzero"`
+	Changed    *Change  `json:"changed,omitzero"`
 	// Halt is why the chain is halted, if it is.
 	Halt string `json:"halt,omitzero"`
 	Diagnosis

@@ -1012,7 +1012,7 @@ export interface Endpoint {
 }
 
 /**
- * One chain. It is healthy only while some lane of each shard takes orders. Where shards differ, it shows the least advanced and the least healthy.
+ * One chain. It is healthy only while some lane of each shard takes orders. Where shards differ, it shows the least advanced and the least healthy, and only those limits that every shard is known to have.
  */
 export interface Chain {
   chainId: number;
@@ -1032,6 +1032,10 @@ export interface Chain {
    * `settingsVersion` changes with each change and each halt. A change that gives one is made only if it is still current.
    */
   settingsVersion: string;
+  /**
+   * `shardModes` has each shard's mode, or "unknown" for one that did not answer. It is left out if all have the same.
+   */
+  shardModes?: string[];
   changed?: Change;
   /**
    * `halt` is why the chain is halted, if it is.

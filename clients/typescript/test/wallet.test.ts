@@ -21,7 +21,7 @@ const priceAt = (to: bigint) => ({
   to: chain.perps,
   data: encodeFunctionData({ abi, functionName: "setPrice", args: [market, to] }),
 });
-const nameOf = (keyHash?: string) => hexToString(keyHash as Hex, { size: 32 });
+const nameOf = (keyHash?: string) => (keyHash ? hexToString(keyHash as Hex, { size: 32 }) : "no trade");
 const head = () => node.getBlockNumber({ cacheTime: 0 });
 
 async function blocksPass(count: bigint): Promise<void> {

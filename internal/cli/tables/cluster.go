@@ -122,7 +122,7 @@ func (t table) chains(chains []client.Chain, faults []client.Warning) {
 		if health == client.Healthy && slices.ContainsFunc(faults, func(w client.Warning) bool { return w.ChainID == c.ChainID }) {
 			health = client.Degraded
 		}
-		t.row(c.ChainID, c.Mode, health, c.HeadBlock, c.FinalBlock, c.Queued, ceilings(c.Settings), strings.Join(c.Followers, ", "))
+		t.row(c.ChainID, cmp.Or(strings.Join(c.ShardModes, "/"), string(c.Mode)), health, c.HeadBlock, c.FinalBlock, c.Queued, ceilings(c.Settings), strings.Join(c.Followers, ", "))
 	}
 	if watched := slices.DeleteFunc(slices.Clone(chains), func(c client.Chain) bool { return c.TriggerAgeMS == 0 }); len(watched) > 0 {
 		t.row()
@@ -136,6 +136,9 @@ func (t table) chains(chains []client.Chain, faults []client.Warning) {
 	for _, c := range chains {
 		q, f := c.Queue, c.Fees
 		t.row(c.ChainID, q.Urgent, q.Normal, q.Low, drain(q), gwei(f.BaseFee), gwei(f.OwnFee), gwei(f.Tip), gwei(f.Ceiling), coins(f.Spent)+" coins")
+	}
+	if slices.ContainsFunc(chains, func(c client.Chain) bool { return slices.Contains(c.ShardModes, "unknown") }) {
+		t.row("Queues and spending are only those of the shards that answer.")
 	}
 	t.endpoints(chains)
 }

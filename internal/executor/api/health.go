@@ -58,6 +58,14 @@ var diagnoses = map[wire.Health]struct{ why, advice string }{
 		"The chain and the journal disagree, so only no-ops are signed.",
 		"Find out what else used the key, or whether the store lost data. Then set the mode to active, with the settings version, on the chain too if it is halted.",
 	},
+	shardsDiffer: {
+		"The shards have different settings for the chain, so some may trade while others are paused, or under another ceiling.",
+		"Run `kestrel set chain` again, with the settings that all should have.",
+	},
+	shardUnknown: {
+		"A shard has not reported on the chain, and may be trading on it.",
+		"Bring that shard back. A change that it missed must then be made again.",
+	},
 	wire.Paused: {
 		"An operator paused the lane or its chain, so only no-ops are signed.",
 		"Set the mode to active to resume.",

@@ -2,6 +2,8 @@ package api
 
 import (
 	"errors"
+	"fmt"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -240,4 +242,52 @@ func TestAPauseWithoutAVersionAlwaysWorks(t *testing.T) {
 	o.expect(patchChain, withVersion("active", o.version()), 200, "")
 	o.expect(patchChain, `{"mode":"paused"}`, 200, "")
 	o.expectModes(order.Paused, order.Paused)
+}
+
+func TestOneShardsSettingsAreNotShownAsTheChains(t *testing.T) {
+	type view = wire.ChainView
+	paused := view{Chain: order.Chain{Mode: order.Paused}, Health: wire.Paused}
+	active := view{Chain: order.Chain{Mode: order.Active}, Health: wire.Healthy}
+	capped, lanesPaused, halted := active, active, active
+	capped.Chain.Ceilings.Call, lanesPaused.Health = 9, wire.Paused
+	halted.Chain.Halt, halted.Health = "why", wire.Halted
+	for want, views := range map[string][]view{
+		"paused [] paused  paused":                                 {paused, paused},
+		"active [paused active] shards_differ  shards_differ!":     {paused, active},
+		"active [active paused] shards_differ  shards_differ!":     {active, paused},
+		"active [paused unknown] unknown ":                         {paused},
+		"active [active unknown] unknown ":                         {capped},
+		"active [] healthy 9":                                      {capped, capped},
+		"active [] shards_differ  shards_differ!":                  {capped, active},
+		"active [] partly_paused  Only 1 of 2 shards report this":  {lanesPaused, active},
+		"active [] halted  halted! Only 1 of 2 shards report this": {halted, active},
+	} {
+		t.Run(want, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, 2)
+			r.play(func(shard int, _ *wire.Request) *wire.Reply {
+				overview := overviewOf(shard)
+				overview.Chains[0], overview.Lanes = views[shard], nil
+				overview.Chains[0].Chain.ID = 9001
+				return &wire.Reply{Overview: overview}
+			})
+			if len(views) == 1 {
+				r.stopShard[1]()
+			}
+			status := as[client.Status](t, r.expect("GET /v1/status", "", 200, ""))
+			c := status.Chains[0]
+			got := fmt.Sprintf("%s %v %s %s", c.Mode, c.ShardModes, c.Health, c.FeeCeiling)
+			for _, trouble := range status.Troubles {
+				if trouble.ChainID == c.ChainID {
+					got += " " + trouble.Kind + map[bool]string{true: "!"}[trouble.Urgent]
+				}
+			}
+			if _, rest, found := strings.Cut(c.Why, " Only"); found {
+				got += " Only" + strings.Split(rest, ",")[0]
+			}
+			if got != want {
+				t.Errorf("got %s", got)
+			}
+		})
+	}
 }

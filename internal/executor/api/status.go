@@ -161,10 +161,11 @@ func addCounts(total *client.Counts, byState []uint64) {
 	total.Failed += counts[order.Failed]
 }
 
-// chainOf merges the shards' views of a chain. It sums queues and spending, and shows the worst of the rest. A shard that did not answer is nil.
+// chainOf merges the shards' views of a chain. It sums queues and spending, and shows the worst health. A shard that did not answer is nil.
 func (s *server) chainOf(id uint64, overviews []*wire.Overview) client.Chain {
 	merged := client.Chain{ChainID: id}
-	worst := order.Chain{Mode: order.Active}
+	views := make(shardViews, len(overviews))
+	var changed order.Change
 	var health wire.Health
 	var halts []string
 	var market wire.QueueView
@@ -184,8 +185,8 @@ func (s *server) chainOf(id uint64, overviews []*wire.Overview) client.Chain {
 		if health == "" || health == wire.Healthy || view.Health == wire.Halted {
 			health = view.Health
 		}
-		if chain.Changed.At > worst.Changed.At {
-			worst.Changed = chain.Changed
+		if chain.Changed.At > changed.At {
+			changed = chain.Changed
 		}
 		if chain.Follower != "" {
 			merged.Followers = append(merged.Followers, chain.Follower)
@@ -193,7 +194,7 @@ func (s *server) chainOf(id uint64, overviews []*wire.Overview) client.Chain {
 		if chain.Halt != "" && !slices.Contains(halts, chain.Halt) {
 			halts = append(halts, chain.Halt)
 		}
-		worst.Mode, worst.Ceilings, versions[shard] = max(worst.Mode, chain.Mode), worst.Ceilings.Lower(chain.Ceilings), &chain.SettingsVersion
+		views[shard], versions[shard] = view, &chain.SettingsVersion
 		merged.HeadBlock, merged.FinalBlock = min(merged.HeadBlock, chain.Cursor.Number), min(merged.FinalBlock, chain.Final)
 		if merged.Endpoints == nil { // The first shard that answers divides the budgets.
 			merged.Endpoints = endpointsOf(view.Quotas)
@@ -206,7 +207,8 @@ func (s *server) chainOf(id uint64, overviews []*wire.Overview) client.Chain {
 			market, newest = view.Queue, chain.Cursor.Number
 		}
 	}
-	ceilings := worst.Ceilings
+	mode, set := views.limits()
+	ceilings := set
 	if configured := s.Node.Current().Chain(id); configured != nil {
 		ceilings = configured.Policy.Ceilings.Lower(ceilings)
 	}
@@ -214,9 +216,9 @@ func (s *server) chainOf(id uint64, overviews []*wire.Overview) client.Chain {
 		BaseFee: amountOf(market.BaseFee), OwnFee: amountOf(market.OwnFee), Tip: amountOf(market.Tip),
 		Ceiling: amountOf(ceilings.Call), Spent: client.Amount(spent.Dec()),
 	}
-	merged.Settings, merged.Changed = settingsOf(worst.Mode, worst.Ceilings, versions), changeOf(worst.Changed)
+	merged.Settings, merged.Changed = settingsOf(mode, set, versions), changeOf(changed)
 	merged.Halt = strings.Join(halts, "; ")
-	merged.Diagnosis = diagnose(cmp.Or(health, wire.NoHolder), merged.Halt)
+	merged.ShardModes, merged.Diagnosis = views.modes(), views.diagnose(cmp.Or(health, wire.NoHolder), merged.Halt)
 	return merged
 }
 

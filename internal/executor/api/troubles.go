@@ -25,8 +25,11 @@ func troublesOf(status *client.Status, overviews []*wire.Overview) (troubles []c
 	troubles = append(troubles, nodesDown("executor", status.Executors, "Lanes move to the executors that are up.")...)
 	chainHealth := map[uint64]string{}
 	for _, c := range status.Chains {
-		if health := wire.Health(c.Health); c.Mode == client.Active && (health == wire.Paused || health == wire.Draining) {
+		if health := wire.Health(strings.TrimPrefix(c.Health, partly)); c.Mode == client.Active && isMode(health) {
 			continue // It is each of its lanes that has that mode.
+		}
+		if c.Health == string(shardUnknown) {
+			continue // That shard has a trouble of its own.
 		}
 		chainHealth[c.ChainID] = c.Health
 		if c.Health != client.Healthy {

@@ -32,7 +32,7 @@ const mode = ({ mode, changed, halt }: Operated) => [
 const chainColumns: Column<Chain>[] = [
   ["Chain", (chain) => String(chain.chainId)],
   ["Health", (chain) => [health(chain), chain.detail && h("div", { class: "muted" }, chain.detail)], "prose"],
-  ["Mode", mode],
+  ["Mode", (chain) => chain.shardModes?.map((one, shard) => h("div", {}, `shard ${shard}: ${one}`)) ?? mode(chain)],
   ["Head", (chain) => count(chain.headBlock), "number"],
   ["Final", (chain) => count(chain.finalBlock), "number"],
   ["Trigger age", (chain) => (chain.triggerAgeMs ? duration(chain.triggerAgeMs) : ""), "number"],

@@ -15,7 +15,8 @@ const maxDetails = 5;
 /** Causes that an operator chose, or that pass unaided. Any other, even one that this page predates, is bad. */
 const mild = new Set(["starting", "reconciling", "draining", "paused", "degraded"]);
 
-export const toneOf = (health: string) => (health === "healthy" ? "good" : mild.has(health) ? "warn" : "bad");
+export const toneOf = (health: string) =>
+  health === "healthy" ? "good" : mild.has(health.replace(/^partly_/, "")) ? "warn" : "bad";
 export const bySeverity = (a: string, b: string) =>
   ["bad", "warn", "good"].indexOf(a) - ["bad", "warn", "good"].indexOf(b);
 export const words = (name: string) => name.replaceAll("_", " ");
