@@ -21,8 +21,8 @@ func (l *Ledger) replay(saved *order.Order, s Submission) wire.Result {
 	if saved != nil && !saved.CancelledInAdvance() {
 		status = l.compareSaved(saved, spec)
 	}
-	hasRoom := s.Refusal == 0 || s.Refusal != wire.Forbidden && !needsRoom(saved, spec)
-	canWatch := spec.Trigger == nil || l.CanWatch(spec.ChainID, &spec.Trigger.Probe)
+	hasRoom := s.Refusal == 0 || s.Refusal != wire.Forbidden && !l.needsRoom(saved, spec)
+	canWatch := l.canWatchFor(saved, spec)
 	// A transaction without a mark may have made the saved call, and only that call ties it to the order.
 	hidesCall := saved != nil && !saved.CancelledInAdvance() && status == wire.Saved && callOf(saved.Spec) != callOf(spec)
 	switch {

@@ -75,11 +75,11 @@ func (l *Ledger) save(saved *order.Order, s Submission) wire.Result {
 		}
 	}
 	switch {
-	case s.Refusal == wire.Forbidden, s.Refusal != 0 && needsRoom(saved, spec):
+	case s.Refusal == wire.Forbidden, s.Refusal != 0 && l.needsRoom(saved, spec):
 		return wire.Result{Status: s.Refusal}
 	case spec.ExpiresAt != 0 && l.time.Earliest > spec.ExpiresAt && !l.mayBeReplayed(saved, spec):
 		return wire.Result{Status: wire.AlreadyExpired}
-	case spec.Trigger != nil && !l.CanWatch(spec.ChainID, &spec.Trigger.Probe):
+	case !l.canWatchFor(saved, spec):
 		// The leader asked too, but before the submissions ahead of this one were applied.
 		return wire.Result{Status: wire.Overloaded}
 	}
@@ -108,11 +108,6 @@ func (l *Ledger) credited(saved *order.Order, s Submission) *order.Spec {
 	alone := *s.Spec
 	alone.OCO = ""
 	return &alone
-}
-
-// needsRoom is false for a revision that is no larger, so that a full store still lets a stop trail.
-func needsRoom(saved *order.Order, spec *order.Spec) bool {
-	return saved == nil || specSize(spec) > specSize(saved.Spec)
 }
 
 // compareSaved returns Saved if spec may replace the saved order, or else the answer to it.
