@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/executor/tokens"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
@@ -37,17 +38,26 @@ func (x *exchange) mayOrder(spec *order.Spec) *client.Problem {
 
 func braced(key string) string { return "{" + order.Tag(key) + "}" }
 
-// hasTeamsTag reports whether an order's oco set is open to a confined token that does not cover its key.
-func (s *server) hasTeamsTag(spec *order.Spec) bool {
-	if spec.OCO == "" || strings.HasPrefix(spec.Key, "{") {
+// hasTeamsTag reports whether a key's tag is open to a confined token that may not cover the key.
+func (s *server) hasTeamsTag(key string) bool {
+	if strings.HasPrefix(key, "{") {
 		return false
 	}
 	for _, token := range s.tokens.All() {
-		if token.Prefix != "" && strings.HasPrefix(braced(spec.Key), token.Prefix) {
+		if token.Prefix != "" && token.Scope != tokens.Read && strings.HasPrefix(braced(key), token.Prefix) {
 			return true
 		}
 	}
 	return false
+}
+
+// mayTakeTurns keeps an order out of the turns of a team that has no right to it. The team's orders could pass it until it expires.
+func (s *server) mayTakeTurns(spec *order.Spec) *client.Problem {
+	if !spec.Exclusive || !s.hasTeamsTag(spec.Key) {
+		return nil
+	}
+	return fieldProblem(client.CodeForbidden, "exclusive", "would let a confined token's orders hold up this one, which that token does not cover; "+
+		"use another tag, or start the key with %s to make it that team's", braced(spec.Key))
 }
 
 // mayQueue refuses a tag that the token's holder chose freely. It could be another team's, and a tag's orders share a place in the queue.

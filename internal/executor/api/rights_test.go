@@ -179,3 +179,21 @@ func TestAMaxFeeMustCoverTheGasThatTheAllowEntryGives(t *testing.T) {
 	r.expect("POST /v1/orders", orderJSON("k", fmt.Sprintf(`"max_fee":"%d"`, least-1)), 400, client.CodeInvalidField)
 	r.expect("POST /v1/orders", orderJSON("k", fmt.Sprintf(`"max_fee":"%d"`, least)), 202, "")
 }
+
+// Bug 249.
+func TestNoOrderTakesTurnsWithATeamThatDoesNotCoverIt(t *testing.T) {
+	const exclusive = `"exclusive":true`
+	for body, want := range map[string]int{
+		orderJSON("risk{a:1}sell", exclusive): 403, orderJSON("risk{a:1}saved", exclusive): 200, orderJSON("risk{a:1}sell"): 202,
+		orderJSON("{a:1}sell", exclusive): 202, orderJSON("risk{b:1}sell", exclusive): 202, orderJSON("risk{c:1}sell", exclusive): 202,
+	} {
+		r := newRig(t, 1, func(r *rig) {
+			must.Get(tokens.Add(r.deps.Node.TokensFile, tokens.Token{Name: "team", Scope: tokens.Submit, Prefix: "{a:"}))
+			must.Get(tokens.Add(r.deps.Node.TokensFile, tokens.Token{Name: "reader", Scope: tokens.Read, Prefix: "{b:"}))
+		})
+		r.play(heedRefusals)
+		if got := r.send(r.request("POST /v1/orders", body)).status; got != want {
+			t.Errorf("%s got %d, want %d", body, got, want)
+		}
+	}
+}

@@ -114,10 +114,10 @@ func (s *server) save(x *exchange, shard *storeclient.Shard, entries []*entry) {
 		if e.refusal = tooNew(spec, version); e.refusal != nil {
 			spec = spec.Plain() // Its key is still looked up: it may have run in a later history, which was lost.
 		} else {
-			e.refusal = cmp.Or(x.mayQueue(spec), s.maySend(x, cluster, spec), underFloor(cluster, spec), forbids(cluster, spec))
+			e.refusal = cmp.Or(x.mayQueue(spec), s.mayTakeTurns(spec), s.maySend(x, cluster, spec), underFloor(cluster, spec), forbids(cluster, spec))
 		}
 		submissions[i] = wire.Submission{Spec: spec, Refused: e.refusal != nil, Confined: spec.OCO != "" && !x.mayUse(braced(spec.Key))}
-		submissions[i].ByTeam, submissions[i].TeamsTag = spec.OCO != "" && x.token.Prefix != "", s.hasTeamsTag(spec)
+		submissions[i].ByTeam, submissions[i].TeamsTag = spec.OCO != "" && x.token.Prefix != "", spec.OCO != "" && s.hasTeamsTag(spec.Key)
 		submissions[i].Meaning = meaningOf(cluster, spec)
 	}
 	var reply *wire.Reply
