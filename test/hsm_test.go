@@ -86,7 +86,7 @@ func TestKeysInAnHSMSignEachOrderOnceWhileASignerIsKilled(t *testing.T) {
 		strings.TrimSuffix(uri("lane-0"), "pin") + "wrong":               "CKR_PIN_INCORRECT",
 		strings.Replace(uri("lane-0"), "pin-source=", "pin-value=47", 1): `"pin-value"`,
 	} {
-		output, err := exec.CommandContext(c.ctx(), c.info.Nodes[0].Argv[0], "key", "add", "--uri", uri, "--config", c.Paths().Config()).CombinedOutput()
+		output, err := exec.CommandContext(c.ctx(), c.info.Nodes[0].Argv[0], "key", "add", "--shared", "--uri", uri, "--config", c.Paths().Config()).CombinedOutput()
 		if err == nil || !strings.Contains(string(output), want) || strings.Contains(string(output), "-pin") {
 			t.Errorf("%s: want %q, got %v: %s", uri, want, err, output)
 		}

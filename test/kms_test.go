@@ -68,7 +68,7 @@ func TestAKeyInAKMSIsNamedByItsURI(t *testing.T) {
 		t.Errorf("got %q, want %q", got, want)
 	}
 
-	run("key", "add", "--uri", uri, "--config", c.Paths().Config())
+	run("key", "add", "--shared", "--uri", uri, "--config", c.Paths().Config())
 	eventually(t, "the new key has a lane", func() bool { return len(c.lanes()) == 5 })
 	editTOML(t, c.Paths().Config(), func(f *config.File) { f.Keys[0].URI = uri })
 	eventually(t, "a signer refuses another address's key", func() bool { return c.logged("signer-1", "its uri names the key of "+address.Hex()) })

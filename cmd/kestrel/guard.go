@@ -86,18 +86,6 @@ func (s guardSite) mayOwn(owner common.Address) error {
 	return nil
 }
 
-// inspect asks the endpoints in turn, and returns the first that answers.
-func (s guardSite) inspect(ctx context.Context, keys []common.Address) (url string, found guardctl.Inspection, err error) {
-	for i, url := range s.urls {
-		found, failure := guardctl.Inspect(ctx, url, s.guard, keys)
-		if failure == nil {
-			return url, found, nil
-		}
-		err = errors.Join(err, fmt.Errorf("endpoint %d: %w", i, failure))
-	}
-	return "", found, err
-}
-
 func (s guardSite) unguarded() bool { return s.guard == common.Address{} }
 
 var errNoGuard = errors.New("the configuration names no guard: `kestrel guard deploy` creates one")
@@ -165,14 +153,14 @@ func (f *senderFlags) send(ctx context.Context, site guardSite, to *common.Addre
 	}
 	ctx, cancel := context.WithTimeout(ctx, f.Timeout)
 	defer cancel()
-	url, found, err := site.inspect(ctx, nil)
+	via, err := guardctl.Ask(ctx, site.urls, site.guard, nil).Sender(to != nil)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("nothing was sent, since %w", err)
 	}
-	if to != nil && len(found.Faults) > 0 {
-		return nil, errors.New("nothing was sent, since " + strings.Join(found.Faults, "; "))
+	receipt, err := guardctl.SendNext(ctx, site.urls[via], site.id, key, to, data)
+	if err == nil {
+		err = guardctl.Confirm(ctx, slices.Delete(slices.Clone(site.urls), via, via+1), receipt)
 	}
-	receipt, err := guardctl.SendNext(ctx, url, site.id, key, to, data)
 	if err == nil {
 		fmt.Printf("Transaction %s is in block %d.\n", receipt.TxHash, receipt.BlockNumber)
 	}
@@ -228,14 +216,14 @@ func (s guardSite) nextKeepers(ctx context.Context) ([]common.Address, error) {
 	if s.unguarded() {
 		return s.keepers, nil
 	}
-	_, present, err := s.inspect(ctx, s.keepers)
+	unlisted, err := guardctl.Ask(ctx, s.urls, s.guard, s.keepers).Unlisted()
 	if err != nil {
 		return nil, fmt.Errorf("the present guard's keepers cannot be read: %w", err)
 	}
-	for _, key := range present.Unlisted {
+	for _, key := range unlisted {
 		fmt.Printf("%s is left out, since it is no keeper of the present guard.\n", key)
 	}
-	return slices.DeleteFunc(slices.Clone(s.keepers), func(key common.Address) bool { return slices.Contains(present.Unlisted, key) }), nil
+	return slices.DeleteFunc(slices.Clone(s.keepers), func(key common.Address) bool { return slices.Contains(unlisted, key) }), nil
 }
 
 type guardKeeperCmd struct {

@@ -33,7 +33,7 @@ type initCmd struct {
 	FirstPort      uint16   `default:"7400" help:"Ports count up from this one."`
 	BehindTLSProxy bool     `name:"behind-tls-proxy" help:"Serve the API over plain HTTP, for a proxy that adds TLS. Otherwise, off loopback, it gets a self-signed certificate."`
 	Chain          []string `sep:"none" placeholder:"ID=RPC[,RPC…]" help:"A real chain. An RPC endpoint is a URL, env:NAME or file:PATH. List three. Repeat it for each chain."`
-	KeyURI         []string `name:"key-uri" sep:"none" placeholder:"URI" help:"A key in a KMS or an HSM, as for 'kestrel key add --uri'. Repeat it for each. No other key is made, unless --keys asks for more."`
+	KeyURI         []string `name:"key-uri" sep:"none" placeholder:"URI" help:"A key in a KMS or an HSM, as for 'kestrel key add --shared --uri'. Repeat it for each. No other key is made, unless --keys asks for more."`
 	Allow          []string `sep:"none" placeholder:"ADDRESS=FUNCTION" help:"Let orders call this function of this address, on every chain. A function is a selector, a signature, or * for any data. Repeat it for each."`
 	policyFlags
 }

@@ -27,13 +27,15 @@ type keyCmd struct {
 
 type keyFlags struct {
 	Shard                  *int   `placeholder:"N" help:"The shard that owns the key's lanes (default: the one with the fewest keys)."`
-	NamedOnly              bool   `help:"Keep the key for the orders that name it as their signer, from the tokens that list it."`
-	Treasury               bool   `help:"Make it the treasury, which tops up its shard's other keys and sends no order."`
+	NamedOnly              bool   `xor:"named" help:"Keep the key for the orders that name it as their signer, from the tokens that list it. This is the default for a key that exists already, since it may have special rights."`
+	Shared                 bool   `xor:"named,treasury" help:"Let the key send any token's orders. This is the default for a new key."`
+	Treasury               bool   `xor:"treasury" help:"Make it the treasury, which tops up its shard's other keys and sends no order."`
 	KeystorePassphraseFile string `type:"path" placeholder:"FILE" help:"The passphrase of the cluster's keystore (default: secrets/passphrase or signer/passphrase, beside the configuration)."`
 }
 
-func (c *keyFlags) options() setup.KeyOptions {
-	return setup.KeyOptions{Shard: c.Shard, NamedOnly: c.NamedOnly, Treasury: c.Treasury}
+// options are for a key that Kestrel has just made, if isNew.
+func (c *keyFlags) options(isNew bool) setup.KeyOptions {
+	return setup.KeyOptions{Shard: c.Shard, NamedOnly: c.NamedOnly || !isNew && !c.Shared && !c.Treasury, Treasury: c.Treasury}
 }
 
 type keyAddCmd struct {
@@ -43,30 +45,33 @@ type keyAddCmd struct {
 
 func (c *keyAddCmd) Run(ctx context.Context, parent *keyCmd) error {
 	if c.URI != "" {
-		key, err := setup.AddRemoteKey(ctx, parent.Config, c.URI, c.options())
+		key, err := setup.AddRemoteKey(ctx, parent.Config, c.URI, c.options(false))
 		if err != nil {
 			return err
 		}
-		printAdded(key, "Let the signers reach it, and copy the configuration to every host.")
+		printAdded(key, c.options(false), "Let the signers reach it, and copy the configuration to every host.")
 		return nil
 	}
 	private, err := crypto.GenerateKey()
 	if err != nil {
 		return err
 	}
-	return c.add(parent.Config, private)
+	return c.add(parent.Config, private, c.options(true))
 }
 
-func (c *keyFlags) add(configFile string, private *ecdsa.PrivateKey) error {
-	key, err := setup.AddKey(configFile, c.KeystorePassphraseFile, private, c.options(), keys.Standard)
+func (c *keyFlags) add(configFile string, private *ecdsa.PrivateKey, options setup.KeyOptions) error {
+	key, err := setup.AddKey(configFile, c.KeystorePassphraseFile, private, options, keys.Standard)
 	if err != nil {
 		return err
 	}
-	printAdded(key, "Copy the keystore to the signers, and the configuration to every host.")
+	printAdded(key, options, "Copy the keystore to the signers, and the configuration to every host.")
 	return nil
 }
 
-func printAdded(key config.Key, next string) {
+func printAdded(key config.Key, options setup.KeyOptions, next string) {
+	if options.NamedOnly {
+		next += "\nIt sends only the orders that name it. To let it send any token's, delete named_only from its [[key]] table."
+	}
 	fmt.Fprintf(os.Stderr, "Added a key to shard %d. %s\nNodes take it up without a restart. If you use a guard, `kestrel guard` prints the call that lists it. Then fund this address:\n", key.Shard, next)
 	fmt.Println(key.Address)
 }
@@ -82,7 +87,7 @@ func (c *keyImportCmd) Run(parent *keyCmd) error {
 	if err != nil {
 		return err
 	}
-	return c.add(parent.Config, private)
+	return c.add(parent.Config, private, c.options(false))
 }
 
 func readKey(file, passphraseFile string) (*ecdsa.PrivateKey, error) {

@@ -78,8 +78,23 @@ func Main(program, description string, commands []Command) {
 	}
 	command, err := parser.Parse(args)
 	parser.FatalIfErrorf(err)
+	parser.FatalIfErrorf(repeatedFlag(command))
 	if err := command.Run(); err != nil {
 		sayLast(os.Stderr, program, err)
 		os.Exit(1)
 	}
+}
+
+// repeatedFlag refuses a second value for a flag that takes one. The parser would drop the first without a word.
+func repeatedFlag(command *kong.Context) error {
+	given := map[*kong.Flag]bool{}
+	for _, step := range command.Path {
+		if flag := step.Flag; flag != nil && !flag.IsCumulative() && !flag.IsBool() {
+			if given[flag] {
+				return fmt.Errorf("--%s takes one value, and is given twice", flag.Name)
+			}
+			given[flag] = true
+		}
+	}
+	return nil
 }

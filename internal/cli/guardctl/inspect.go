@@ -25,6 +25,8 @@ type Inspection struct {
 	Unlisted []common.Address
 	// Faults say what is wrong, in a sentence each.
 	Faults []string
+	// isGuard means that the address has a guard's code.
+	isGuard bool
 }
 
 // Inspect reads a guard at an endpoint's newest block. keys are the cluster's. No error repeats the URL.
@@ -54,6 +56,7 @@ func (in *Inspection) read(ctx context.Context, chain *ethclient.Client, guard c
 		in.fault("the code of %s has the hash %s, and a guard's has %s", guard, crypto.Keccak256Hash(code), CodeHash())
 		return nil
 	}
+	in.isGuard = true
 	view := func(data []byte) (common.Hash, error) {
 		word, err := chain.CallContract(ctx, ethereum.CallMsg{To: &guard, Data: data}, nil)
 		return common.BytesToHash(word), err

@@ -100,7 +100,7 @@ func (s Sender) sign(ctx context.Context, nonce uint64, to *common.Address, data
 func (s Sender) await(ctx context.Context, hash common.Hash) (*types.Receipt, error) {
 	for {
 		receipt, err := s.Chain.TransactionReceipt(ctx, hash)
-		if err == nil {
+		if err == nil && receipt.TxHash == hash {
 			return receipt, nil
 		}
 		select {

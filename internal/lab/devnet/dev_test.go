@@ -105,7 +105,7 @@ func TestDevOnAChainThatWeDidNotWrite(t *testing.T) {
 	release := devnet.HoldPorts(t, info)
 	keyFile := dir + "/rich.key"
 	must.Do(t, crypto.SaveECDSA(keyFile, rich))
-	kestrel(t, binary, "key", "import", keyFile, "--config", info.Config)
+	kestrel(t, binary, "key", "import", keyFile, "--shared", "--config", info.Config)
 	must.Do(t, os.Remove(keyFile))
 	release()
 	startDev(t, nil, binary, dir)
