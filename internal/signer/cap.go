@@ -2,6 +2,7 @@ package signer
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/policy"
@@ -14,13 +15,31 @@ func Pays(request *wire.Sign, rules *policy.Rules) bool {
 	return rules != nil && rules.Treasury.Has(request.Lane.Signer) && movesMoney(request)
 }
 
+// Counted has, for each shard, what its leader last told this process of the payments.
+type Counted map[int]*wire.Payments
+
+// reaches reports whether a signer has been told what every nonce before a slot has paid. Its own disk may be old or empty, and
+// another signer may have paid a moment ago.
+func (c Counted) reaches(slot order.Slot) bool {
+	for _, told := range c {
+		if !told.Counts || slices.ContainsFunc(told.Counted, func(next order.Slot) bool { return next.Lane == slot.Lane && next.Nonce >= slot.Nonce }) {
+			return true
+		}
+	}
+	return false
+}
+
 // Charge enters a treasury's permitted transfers in a book, and returns the longest prefix of the request that keeps to the
 // daily cap. If that is empty, it returns a refusal instead. The book must be on disk before anything is signed.
-func Charge(request *wire.Sign, rules *policy.Rules, book *treasury.Book, now order.Time) (*wire.Sign, *wire.Refusal) {
+func Charge(request *wire.Sign, rules *policy.Rules, book *treasury.Book, counted Counted, now order.Time) (*wire.Sign, *wire.Refusal) {
 	permitted, _ := permit(request, rules) // Decide gives that refusal.
+	first := slices.IndexFunc(permitted, func(tx wire.Unsigned) bool { return tx.Kind == order.Original })
+	if first >= 0 && !counted.reaches(order.Slot{Lane: request.Lane, Nonce: permitted[first].Nonce}) {
+		return nil, decline(request, "this signer has not heard yet what the treasury has paid")
+	}
 	for i, tx := range permitted {
 		payment := wire.Payment{Slot: order.Slot{Lane: request.Lane, Nonce: tx.Nonce}, Value: tx.Call.Value, At: now}
-		if tx.Kind == order.Noop || book.Charge(payment, rules.Treasury.DailyCap) {
+		if tx.Kind == order.Noop || book.Charge(payment, &rules.Treasury) {
 			continue
 		}
 		if i == 0 {

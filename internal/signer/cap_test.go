@@ -49,14 +49,16 @@ func TestATreasurySignsOnlyTransfersToTheClustersKeys(t *testing.T) {
 }
 
 func TestNeitherARestartNorAnotherSignerRenewsTheCap(t *testing.T) {
-	first, second := &payments{path: filepath.Join(t.TempDir(), paymentsFile)}, &payments{path: filepath.Join(t.TempDir(), paymentsFile)}
+	first, second := newPayments(filepath.Join(t.TempDir(), paymentsFile)), newPayments(filepath.Join(t.TempDir(), paymentsFile))
+	tellUpTo(first, 0)
 	if prefix, _ := first.charge(transfers(0, 3), asTreasury()); len(prefix.Txs) != 2 {
 		t.Fatalf("%d transfers pass", len(prefix.Txs))
 	}
-	must.Get(second.exchange(must.Get(first.exchange(&wire.Payments{}))))
+	must.Get(second.exchange(0, tellUpTo(first, 0)))
 	for _, path := range []string{first.path, second.path} {
-		restarted := &payments{path: path}
+		restarted := newPayments(path)
 		must.Do(t, restarted.load())
+		tellUpTo(restarted, 2)
 		if _, refusal := restarted.charge(transfers(2, 1), asTreasury()); refusal == nil || !strings.Contains(refusal.Detail, "daily cap") {
 			t.Errorf("a third transfer: got %+v", refusal)
 		}
@@ -69,11 +71,32 @@ func TestNeitherARestartNorAnotherSignerRenewsTheCap(t *testing.T) {
 }
 
 func TestNoTransferIsSignedUnlessItIsOnDisk(t *testing.T) {
-	p := &payments{path: filepath.Join(t.TempDir(), paymentsFile)}
+	p := newPayments(filepath.Join(t.TempDir(), paymentsFile))
+	tellUpTo(p, 0)
 	must.Do(t, os.Mkdir(p.path, 0o700))
 	for range 2 {
 		if prefix, _ := p.charge(transfers(0, 1), asTreasury()); prefix != nil {
 			t.Error("it passes")
 		}
+	}
+}
+
+// tellUpTo is a leader that knows of no payment before a nonce.
+func tellUpTo(p *payments, next order.Nonce) *wire.Payments {
+	return must.Get(p.exchange(0, &wire.Payments{Counts: true, Counted: []order.Slot{{Lane: lane, Nonce: next}}}))
+}
+
+// Bug 240.
+func TestNoTransferIsSignedBeforeTheEarlierOnesAreKnown(t *testing.T) {
+	p := newPayments(filepath.Join(t.TempDir(), paymentsFile))
+	passes := func(nonce order.Nonce) bool {
+		prefix, _ := p.charge(transfers(nonce, 1), asTreasury())
+		return prefix != nil
+	}
+	if passes(0) {
+		t.Error("it signs before it has heard from a leader")
+	}
+	if tellUpTo(p, 3); passes(4) || !passes(3) {
+		t.Error("it does not sign just as far as it has been told")
 	}
 }

@@ -24,8 +24,11 @@ type payments struct {
 
 	mu      sync.Mutex
 	book    treasury.Book
+	counted Counted
 	unsaved bool
 }
+
+func newPayments(path string) *payments { return &payments{path: path, counted: Counted{}} }
 
 func (p *payments) load() error {
 	data, err := os.ReadFile(p.path)
@@ -56,7 +59,7 @@ func (p *payments) save() error {
 func (p *payments) charge(request *wire.Sign, rules *policy.Rules) (*wire.Sign, *wire.Refusal) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	prefix, refusal := Charge(request, rules, &p.book, order.TimeOf(time.Now()))
+	prefix, refusal := Charge(request, rules, &p.book, p.counted, order.TimeOf(time.Now()))
 	if refusal != nil {
 		return nil, refusal
 	}
@@ -67,9 +70,10 @@ func (p *payments) charge(request *wire.Sign, rules *policy.Rules) (*wire.Sign, 
 }
 
 // exchange takes a leader's payments, and returns all that this signer knows of.
-func (p *payments) exchange(told *wire.Payments) (known *wire.Payments, err error) {
+func (p *payments) exchange(shard int, told *wire.Payments) (known *wire.Payments, err error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.counted[shard] = told
 	if p.book.Merge(order.TimeOf(time.Now()), told.List...) || p.unsaved {
 		err = p.save()
 	}
@@ -77,7 +81,7 @@ func (p *payments) exchange(told *wire.Payments) (known *wire.Payments, err erro
 }
 
 func (s *signer) answerPayments(shard int, told *wire.Payments) {
-	known, err := s.payments.exchange(told)
+	known, err := s.payments.exchange(shard, told)
 	if err != nil {
 		s.log.Warn("cannot record the treasury's payments", "error", err)
 	}

@@ -41,7 +41,7 @@ type signer struct {
 	log       *slog.Logger
 	node      *config.Node
 	keys      keyring
-	payments  payments
+	payments  *payments
 	stores    *storeclient.Client
 	executors *executors
 	pending   *semaphore.Weighted
@@ -89,7 +89,7 @@ func newSigner(node *config.Node, backend Backend) (*signer, error) {
 			go s.answerPayments(shard, m.Payments) // A slow disk must not hold up the leader's other messages.
 		}
 	})
-	s.payments.path = filepath.Join(node.DataDir, paymentsFile)
+	s.payments = newPayments(filepath.Join(node.DataDir, paymentsFile))
 	if err := s.payments.load(); err != nil {
 		s.log.Warn("cannot read the treasury's payments, so this signer takes them from the stores", "file", s.payments.path, "error", err)
 	}

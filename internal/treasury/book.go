@@ -10,6 +10,7 @@ import (
 	"github.com/holiman/uint256"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/policy"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
@@ -55,13 +56,13 @@ func (b *Book) Merge(now order.Time, payments ...wire.Payment) (news bool) {
 }
 
 // Charge adds a payment that is about to be signed, and reports true, unless that would take its lane past a daily cap.
-func (b *Book) Charge(p wire.Payment, dailyCap uint256.Int) bool {
+func (b *Book) Charge(p wire.Payment, rules *policy.Treasury) bool {
 	b.Merge(p.At)
 	more := p.Value
 	if i, found := slices.BinarySearchFunc(b.payments, p.Slot, bySlot); found {
 		more = less(more, b.payments[i].Value)
 	}
-	if left := b.Left(order.Slot{Lane: p.Slot.Lane, Nonce: afterAll}, dailyCap); more.Gt(&left) {
+	if left := b.Left(order.Slot{Lane: p.Slot.Lane, Nonce: afterAll}, rules); more.Gt(&left) {
 		return false
 	}
 	b.Merge(p.At, p)
@@ -71,21 +72,23 @@ func (b *Book) Charge(p wire.Payment, dailyCap uint256.Int) bool {
 // afterAll is above every nonce that a chain takes.
 const afterAll = ^order.Nonce(0)
 
-// Paid sums the payments of a lane's nonces before a slot, and counts them.
-func (b *Book) Paid(before order.Slot) (sum uint256.Int, count int) {
+// Paid sums the payments of a lane's nonces before a slot, and counts them. Those of the chain's former treasuries count too, or
+// a new key would renew the cap.
+func (b *Book) Paid(before order.Slot, rules *policy.Treasury) (sum uint256.Int, count int) {
 	for _, p := range b.payments {
-		if p.Slot.Lane == before.Lane && p.Slot.Nonce < before.Nonce {
+		former := p.Slot.Lane.ChainID == before.Lane.ChainID && !rules.Has(p.Slot.Lane.Signer)
+		if former || p.Slot.Lane == before.Lane && p.Slot.Nonce < before.Nonce {
 			sum, count = plus(sum, p.Value), count+1
 		}
 	}
 	return sum, count
 }
 
-// Left returns what those payments leave of a daily cap.
-func (b *Book) Left(before order.Slot, dailyCap uint256.Int) uint256.Int {
-	paid, count := b.Paid(before)
+// Left returns what those payments leave of the daily cap.
+func (b *Book) Left(before order.Slot, rules *policy.Treasury) uint256.Int {
+	paid, count := b.Paid(before, rules)
 	if count >= maxPayments {
 		return uint256.Int{}
 	}
-	return less(dailyCap, paid)
+	return less(rules.DailyCap, paid)
 }

@@ -15,18 +15,28 @@ const longest = 999 * Day
 
 // Pace follows what one key spends. Its zero value has seen nothing.
 type Pace struct {
-	// spent is in wei for each span, and calls counts the last span's transactions. Both fade.
+	// spent is in wei for each span, and lately is what the last span has seen. Both fade.
 	spent   [len(spans)]float64
-	calls   float64
+	lately  Spending
 	watched time.Duration
 }
 
-// Spend notes a mined transaction's fee and value.
-func (p *Pace) Spend(wei float64) {
+// Spending is what some transactions have cost, in wei, and how many orders they carried.
+type Spending struct{ Transactions, Orders, Fees, Value float64 }
+
+// Spend notes mined transactions.
+func (p *Pace) Spend(s Spending) {
 	for i := range p.spent {
-		p.spent[i] += wei
+		p.spent[i] += s.Fees + s.Value
 	}
-	p.calls++
+	p.lately.add(s, 1)
+}
+
+func (s *Spending) add(more Spending, times float64) {
+	s.Transactions += times * more.Transactions
+	s.Orders += times * more.Orders
+	s.Fees += times * more.Fees
+	s.Value += times * more.Value
 }
 
 // Pass lets time go by.
@@ -34,7 +44,7 @@ func (p *Pace) Pass(d time.Duration) {
 	for i, span := range spans {
 		p.spent[i] *= fading(d, span)
 	}
-	p.calls *= fading(d, spans[len(spans)-1])
+	p.lately.add(p.lately, fading(d, spans[len(spans)-1])-1)
 	p.watched += d
 }
 
@@ -49,16 +59,30 @@ func (p *Pace) PerSecond() (wei float64) {
 	return wei
 }
 
-// PerCall returns the wei that a transaction of these keys has cost lately, or zero.
-func PerCall(paces []*Pace) float64 {
-	var spent, calls float64
+// Lately returns what these keys have spent in about the last hour.
+func Lately(paces []*Pace) (all Spending) {
 	for _, p := range paces {
-		spent, calls = spent+p.spent[len(spans)-1], calls+p.calls
+		all.add(p.lately, 1)
 	}
-	if calls == 0 {
+	return all
+}
+
+// Backlog is the work ahead of a key.
+type Backlog struct {
+	// Unmined counts its own transactions. Queued counts its part of the chain's due orders.
+	Unmined, Queued float64
+	// Value is what both are known to send, in wei.
+	Value float64
+}
+
+// Expect returns what a backlog will cost, to judge by this spending of so many keys. A few dear calls must not price a long queue,
+// so it expects no more in fees than it has seen. Nor does it count a value that nothing mined suggests, since that order may never run.
+func (s Spending) Expect(b Backlog, keys int) (wei float64) {
+	if s.Transactions == 0 {
 		return 0
 	}
-	return spent / calls
+	times := b.Unmined/s.Transactions + b.Queued/s.Orders
+	return min(times, 1/float64(keys))*s.Fees + min(times*s.Value, b.Value)
 }
 
 // Lasts returns how long a balance lasts, which is at least a second. It is zero if nothing is being spent.

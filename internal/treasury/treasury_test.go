@@ -41,11 +41,11 @@ func TestTheCapCountsEachNonceOnceForADay(t *testing.T) {
 		{"more than has lapsed", payment(2, 61, Day), false},
 		{"what has lapsed", payment(2, 60, Day), true},
 	} {
-		if got := book.Charge(step.Payment, uint256.Int{100}); got != step.want {
+		if got := book.Charge(step.Payment, capped(100, common.Address{})); got != step.want {
 			t.Errorf("%s: got %v", step.name, got)
 		}
 	}
-	if !book.Charge(payment(2, 60, Day), uint256.Int{}) {
+	if !book.Charge(payment(2, 60, Day), capped(0, common.Address{})) {
 		t.Error("a lower cap forbids a bump")
 	}
 }
@@ -110,11 +110,48 @@ func TestAPaceSeesACascadeSoonAndForgetsItSlowly(t *testing.T) {
 		perSecond, want float64
 	}{{1, 60, 1.6}, {600, 60, 60}, {7200, 60, 60}, {60, 6000, 3800}, {600, 0, 140}} {
 		for range step.seconds {
-			pace.Spend(step.perSecond)
+			pace.Spend(Spending{Transactions: 1, Orders: 1, Fees: step.perSecond})
 			pace.Pass(time.Second)
 		}
 		if got := pace.PerSecond(); math.Abs(got/step.want-1) > 0.05 {
 			t.Errorf("after %+v: got %.1f", step, got)
+		}
+	}
+}
+
+func capped(dailyCap uint64, keys ...common.Address) *policy.Treasury {
+	return &policy.Treasury{Keys: keys, DailyCap: uint256.Int{dailyCap}}
+}
+
+// Bug 240.
+func TestANewTreasuryKeyDoesNotRenewTheCap(t *testing.T) {
+	var book Book
+	old, next := payment(0, 60, 0), payment(0, 60, time.Hour)
+	next.Slot.Lane.Signer = common.Address{1}
+	book.Merge(start, old)
+	if book.Charge(next, capped(100, next.Slot.Lane.Signer)) {
+		t.Error("the old key's payment is forgotten")
+	}
+	if !book.Charge(next, capped(100, old.Slot.Lane.Signer, next.Slot.Lane.Signer)) {
+		t.Error("another shard's payment counts")
+	}
+}
+
+// Bug 236.
+func TestWhatABacklogIsExpectedToCost(t *testing.T) {
+	for name, c := range map[string]struct {
+		Spending
+		Backlog
+		want float64
+	}{
+		"like many before":    {Spending{1000, 1000, 5000, 0}, Backlog{Unmined: 10, Queued: 90}, 500},
+		"after one dear call": {Spending{1, 1, 5000, 0}, Backlog{Queued: 1000}, 2500},
+		"in carriers":         {Spending{10, 1000, 5000, 0}, Backlog{Unmined: 1, Queued: 100}, 1000},
+		"after a deposit":     {Spending{1, 1, 0, 5000}, Backlog{Queued: 1000, Value: 7}, 7},
+		"a value without any": {Spending{1, 1, 0, 0}, Backlog{Queued: 1, Value: 5000}, 0},
+	} {
+		if got := c.Expect(c.Backlog, 2); math.Abs(got-c.want) > 0.01 {
+			t.Errorf("%s: got %.2f", name, got)
 		}
 	}
 }

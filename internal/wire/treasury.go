@@ -22,6 +22,10 @@ const PartTreasury = "treasury"
 // Payments are those of the last day that the sender knows of.
 type Payments struct {
 	List []Payment
+	// Counted has a slot for each treasury's lane of which List lacks no earlier payment. Only a leader that Counts gives any, and
+	// a build of version 6 does not.
+	Counted []order.Slot
+	Counts  bool
 }
 
 // Payment is the most that any transaction signed for one nonce of a treasury moves.

@@ -5771,27 +5771,10 @@ func (z *Message) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Payments == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 1
-		o = append(o, 0x91)
-		o = msgp.AppendArrayHeader(o, uint32(len(z.Payments.List)))
-		for za0004 := range z.Payments.List {
-			// array header, size 3
-			o = append(o, 0x93)
-			o, err = z.Payments.List[za0004].Slot.MarshalMsg(o)
-			if err != nil {
-				err = msgp.WrapError(err, "Payments", "List", za0004, "Slot")
-				return
-			}
-			o, err = (*packedAmount)(&z.Payments.List[za0004].Value).MarshalMsg(o)
-			if err != nil {
-				err = msgp.WrapError(err, "Payments", "List", za0004, "Value")
-				return
-			}
-			o, err = z.Payments.List[za0004].At.MarshalMsg(o)
-			if err != nil {
-				err = msgp.WrapError(err, "Payments", "List", za0004, "At")
-				return
-			}
+		o, err = z.Payments.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Payments")
+			return
 		}
 	}
 	return
@@ -6362,79 +6345,10 @@ func (z *Message) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Payments == nil {
 				z.Payments = new(Payments)
 			}
-			var zb0009 uint32
-			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Payments.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Payments")
 				return
-			}
-			for zb0009 > 0 {
-				var zb0010 uint32
-				zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Payments", "List")
-					return
-				}
-				if zb0010 > z120873c7limitArrays {
-					err = msgp.ErrLimitExceeded
-					return
-				}
-				if cap(z.Payments.List) >= int(zb0010) {
-					z.Payments.List = (z.Payments.List)[:zb0010]
-				} else {
-					z.Payments.List = make([]Payment, zb0010)
-				}
-				for za0004 := range z.Payments.List {
-					var zb0011 uint32
-					zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Payments", "List", za0004)
-						return
-					}
-					for zb0011 > 0 {
-						bts, err = z.Payments.List[za0004].Slot.UnmarshalMsg(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Payments", "List", za0004, "Slot")
-							return
-						}
-						if zb0011--; zb0011 == 0 {
-							break
-						}
-						bts, err = (*packedAmount)(&z.Payments.List[za0004].Value).UnmarshalMsg(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Payments", "List", za0004, "Value")
-							return
-						}
-						if zb0011--; zb0011 == 0 {
-							break
-						}
-						bts, err = z.Payments.List[za0004].At.UnmarshalMsg(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Payments", "List", za0004, "At")
-							return
-						}
-						if zb0011--; zb0011 == 0 {
-							break
-						}
-						for ; zb0011 > 0; zb0011-- {
-							bts, err = msgp.Skip(bts)
-							if err != nil {
-								err = msgp.WrapError(err)
-								return
-							}
-						}
-					}
-				}
-				if zb0009--; zb0009 == 0 {
-					break
-				}
-				for ; zb0009 > 0; zb0009-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -6570,10 +6484,7 @@ func (z *Message) Msgsize() (s int) {
 	if z.Payments == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + msgp.ArrayHeaderSize
-		for za0004 := range z.Payments.List {
-			s += 1 + z.Payments.List[za0004].Slot.Msgsize() + (*packedAmount)(&z.Payments.List[za0004].Value).Msgsize() + z.Payments.List[za0004].At.Msgsize()
-		}
+		s += z.Payments.Msgsize()
 	}
 	return
 }
@@ -8583,8 +8494,8 @@ func (z *Payment) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Payments) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.List)))
 	for za0001 := range z.List {
 		// array header, size 3
@@ -8605,6 +8516,15 @@ func (z *Payments) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Counted)))
+	for za0002 := range z.Counted {
+		o, err = z.Counted[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Counted", za0002)
+			return
+		}
+	}
+	o = msgp.AppendBool(o, z.Counts)
 	return
 }
 
@@ -8676,6 +8596,39 @@ func (z *Payments) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Counted")
+			return
+		}
+		if zb0004 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Counted) >= int(zb0004) {
+			z.Counted = (z.Counted)[:zb0004]
+		} else {
+			z.Counted = make([]order.Slot, zb0004)
+		}
+		for za0002 := range z.Counted {
+			bts, err = z.Counted[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Counted", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Counts, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Counts")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -8694,6 +8647,11 @@ func (z *Payments) Msgsize() (s int) {
 	for za0001 := range z.List {
 		s += 1 + z.List[za0001].Slot.Msgsize() + (*packedAmount)(&z.List[za0001].Value).Msgsize() + z.List[za0001].At.Msgsize()
 	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Counted {
+		s += z.Counted[za0002].Msgsize()
+	}
+	s += msgp.BoolSize
 	return
 }
 

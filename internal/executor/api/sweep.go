@@ -149,6 +149,9 @@ func (w *sweep) tally(reply *wire.Reply, unsure bool, refusal *client.Problem) *
 		return refusal
 	}
 	for _, result := range reply.Results {
+		if result.Status == wire.Forbidden { // A top-up is no client's order.
+			continue
+		}
 		switch a := answerTo(result, unsure); a.code() {
 		case http.StatusOK:
 			w.summary.Cancelled++

@@ -68,10 +68,11 @@ type signerProcess struct {
 	*process
 	store     *leaderLink
 	executors []*end
+	counted   signer.Counted
 }
 
 func bootSigner(p *process) {
-	s := &signerProcess{process: p}
+	s := &signerProcess{process: p, counted: signer.Counted{}}
 	s.store = newLeaderLink(p, func(m *wire.Message) {
 		if m.Standing != nil {
 			p.standing = m.Standing
@@ -103,7 +104,7 @@ func (s *signerProcess) tellReach(e *end) {
 func (s *signerProcess) decide(request *wire.Sign, key fakeKey) (*wire.Journal, *wire.Refusal) {
 	rules := s.rules(request.Lane.ChainID, &s.w.signerPolicy)
 	if signer.Pays(request, rules) {
-		prefix, refusal := signer.Charge(request, rules, s.book(), s.w.wall())
+		prefix, refusal := signer.Charge(request, rules, s.book(), s.counted, s.w.wall())
 		if refusal != nil {
 			return nil, refusal
 		}

@@ -41,6 +41,7 @@ func (s *signerProcess) book() *treasury.Book {
 }
 
 func (s *signerProcess) answerPayments(told *wire.Payments) {
+	s.counted[s.w.shard] = told
 	s.book().Merge(s.w.wall(), told.List...)
 	s.store.send(&wire.Message{Payments: &wire.Payments{List: s.book().Payments()}})
 }
@@ -113,7 +114,7 @@ func (b *block) paid() (wei uint64) {
 	return wei
 }
 
-// auditTransfers holds a new block to the treasury's limits. No run lasts a day. Once the stores have lost history, each signer answers only for itself.
+// auditTransfers holds a new block to the treasury's limits. No run lasts a day.
 func (k *checker) auditTransfers(b *block) {
 	t := k.w.treasury
 	if t == nil {
@@ -123,9 +124,5 @@ func (k *checker) auditTransfers(b *block) {
 		ours := r.from == t.address && r.mark() != nil
 		require(!ours || r.noop() || r.paysKey() && keyOf(r.call.To) < k.w.keys, "the treasury calls %s", r.call.To)
 	}
-	books := 1
-	if k.rollbacks > 0 {
-		books = k.w.signerCount
-	}
-	require(b.paid() <= uint64(books)*t.dailyCap, "the treasury has paid %d wei, over its cap of %d", b.paid(), t.dailyCap)
+	require(b.paid() <= t.dailyCap, "the treasury has paid %d wei, over its cap of %d", b.paid(), t.dailyCap)
 }

@@ -57,6 +57,7 @@ func (l *Leader) Applied(outcomes []ledger.Outcome, changes []ledger.Change, now
 	l.Absorb(outcomes, changes, now)
 	applied, slots := l.proposals.finish(now.Monotonic), l.absorbed.slots
 	l.showBeforeReplies(applied)
+	l.tellOfNewPayments()
 	for _, o := range slots {
 		l.streamChange(o)
 	}

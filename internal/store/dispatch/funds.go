@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/holiman/uint256"
+
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 	"github.com/kestrel-perps/kestrel/internal/treasury"
@@ -19,19 +21,51 @@ const (
 	unpaidPatience = 5 * time.Second
 )
 
-// noteSpending counts a transaction that has been mined. A top-up only moves money between the cluster's keys.
+// noteSpending counts a transaction that has been mined, and the values in the queue. A top-up only moves money between the cluster's keys.
 func (l *Leader) noteSpending(change ledger.Change) {
 	old, o := change.Old, change.New
-	if old == nil || old.Inclusion != nil || o.Inclusion == nil || !o.OwnsSlot() || order.IsTopUpKey(o.Spec.Key) {
+	if order.IsTopUpKey(o.Spec.Key) {
 		return
 	}
-	spent := o.Inclusion.Fee.Float64()
+	l.queuedValues.count(old, (*uint256.Int).Sub)
+	l.queuedValues.count(o, (*uint256.Int).Add)
+	if old == nil || old.Inclusion != nil || o.Inclusion == nil || !o.OwnsSlot() {
+		return
+	}
+	spent := treasury.Spending{Transactions: 1, Orders: 1, Fees: o.Inclusion.Fee.Float64()}
+	if o.IsCarrier() {
+		spent.Orders = float64(len(o.Manifest.Members))
+	}
 	if o.Inclusion.Outcome == order.CallSucceeded {
-		spent += o.Spec.Call.Value.Float64()
+		spent.Value = o.Spec.Call.Value.Float64()
 	}
 	if ln := l.lanes[o.Slot().Lane]; ln != nil {
 		ln.pace.Spend(spent)
 	}
+}
+
+// queuedValues has what each chain's queued orders send.
+type queuedValues map[uint64]uint256.Int
+
+func (q queuedValues) count(o *order.Order, apply func(sum, a, b *uint256.Int) *uint256.Int) {
+	if o != nil && o.State == order.Queued && !o.Spec.Call.Value.IsZero() {
+		sum := q[o.Spec.ChainID]
+		q[o.Spec.ChainID] = *apply(&sum, &sum, &o.Spec.Call.Value)
+	}
+}
+
+// backlog returns the work ahead of a lane, if so many share its chain's queue.
+func (l *Leader) backlog(ln *laneState, shared int) treasury.Backlog {
+	b := treasury.Backlog{Unmined: float64(ln.state.Unmined())}
+	if !ln.queue.NamedOnly {
+		b.Queued, b.Value = float64(ln.chain.queue.Queued())/float64(shared), new(l.queuedValues[ln.id.ChainID]).Float64()/float64(shared)
+	}
+	for nonce := ln.state.Mined; nonce < ln.state.Next; nonce++ {
+		if o := l.ledger.At(order.Slot{Lane: ln.id, Nonce: nonce}); o != nil {
+			b.Value += o.Spec.Call.Value.Float64()
+		}
+	}
+	return b
 }
 
 func (l *Leader) reviewFunds() {
@@ -109,7 +143,7 @@ func (l *Leader) lowCap(c *chainState) string {
 	if _, short := l.planTopUps(c, lowFunds); short != treasury.OfCap {
 		return ""
 	}
-	left := l.payments.Left(t.payer.nextSlot(), t.rules.DailyCap)
+	left := l.payments.Left(t.payer.nextSlot(), t.rules)
 	return fmt.Sprintf("the treasury %s has %s coins of its daily cap left, and its keys need more within an hour", t.payer.id.Signer.Hex(), order.Coins(left.ToBig()))
 }
 
@@ -144,6 +178,6 @@ func (l *Leader) treasuryView(ln *laneState) *wire.TreasuryView {
 	if ln != t.payer {
 		return nil
 	}
-	paid, _ := l.payments.Paid(ln.nextSlot())
+	paid, _ := l.payments.Paid(ln.nextSlot(), t.rules)
 	return &wire.TreasuryView{Paid: paid, DailyCap: t.rules.DailyCap}
 }

@@ -135,8 +135,9 @@ type Leader struct {
 	// undoneAt is when undone orders are next looked for.
 	undoneAt time.Duration
 	// fundsAt is when balances were last reviewed.
-	fundsAt  time.Duration
-	payments payments
+	fundsAt      time.Duration
+	payments     payments
+	queuedValues queuedValues
 }
 
 // session is one connected node.
@@ -163,11 +164,15 @@ type session struct {
 func New(cfg Config, state *ledger.Ledger, host Host, term uint64, now Clock) *Leader {
 	l := &Leader{
 		cfg: cfg, ledger: state, host: host, term: term, now: now, began: now, lastTick: now.Monotonic, agreedAt: now.Monotonic,
-		byPeer: map[Peer]*session{}, lanes: map[order.LaneID]*laneState{},
+		byPeer: map[Peer]*session{}, lanes: map[order.LaneID]*laneState{}, queuedValues: queuedValues{},
 		early: early{keys: map[string]struct{}{}}, waits: newWaits(), warnings: warning.NewBoard(cfg.Log),
 	}
 	l.raiseByItself()
-	l.schedule = schedule.New(cfg.Tuning, cfg.Shards, state, scheduleHost{l}, state.Queued(), now)
+	queued := state.Queued()
+	for _, o := range queued {
+		l.noteSpending(ledger.Change{New: o})
+	}
+	l.schedule = schedule.New(cfg.Tuning, cfg.Shards, state, scheduleHost{l}, queued, now)
 	l.trackLanes()
 	l.beginWitnessing()
 	if cfg.Cold {
@@ -184,6 +189,9 @@ func New(cfg Config, state *ledger.Ledger, host Host, term uint64, now Clock) *L
 func (l *Leader) Connect(peer Peer, who pki.Identity) {
 	s := &session{Peer: peer, Identity: who, behindSince: map[uint64]time.Duration{}, unread: map[uint64]int{}}
 	l.sessions, l.byPeer[peer] = append(l.sessions, s), s
+	if who.Role == pki.Signer {
+		l.payments.tellAt = 0
+	}
 }
 
 func (l *Leader) connected(name string) bool {

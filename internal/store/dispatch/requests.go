@@ -35,11 +35,7 @@ func (l *Leader) request(s *session, r *wire.Request) {
 			l.submit(s, r, submissions)
 		}
 	case r.Cancel != nil:
-		op := ledger.Op{Cancel: r.Cancel, By: r.By}
-		if l.host.DiskFull() {
-			op.CancelRefusal = wire.DiskFull
-		}
-		l.proposeRequest(op, func(out ledger.Outcome) { s.reply(r, resultsReply(out.Results)) })
+		l.cancel(s, r)
 	case r.Deliver != nil:
 		l.deliver(s, r)
 	case r.Recover != nil:
@@ -53,6 +49,28 @@ func (l *Leader) request(s *session, r *wire.Request) {
 	default:
 		l.proposeRequest(ledger.Op{}, func(ledger.Outcome) { l.read(s, r) })
 	}
+}
+
+// cancel answers Forbidden for the keys of top-ups, and cancels the rest.
+func (l *Leader) cancel(s *session, r *wire.Request) {
+	op, results := ledger.Op{By: r.By}, make([]wire.Result, len(r.Cancel))
+	var places []int
+	for i, key := range r.Cancel {
+		if l.isTreasurys(key) {
+			results[i].Status = wire.Forbidden
+		} else {
+			op.Cancel, places = append(op.Cancel, key), append(places, i)
+		}
+	}
+	if l.host.DiskFull() {
+		op.CancelRefusal = wire.DiskFull
+	}
+	l.proposeRequest(op, func(out ledger.Outcome) {
+		for i, result := range out.Results {
+			results[places[i]] = result
+		}
+		s.reply(r, resultsReply(results))
+	})
 }
 
 // submit splits a large request, so that it fits in log entries and others can pass between them.

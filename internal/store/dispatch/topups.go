@@ -5,7 +5,6 @@ import (
 	"sort"
 	"time"
 
-	"github.com/kestrel-perps/kestrel/internal/node/pki"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/policy"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
@@ -21,17 +20,7 @@ const (
 	topUpPatience = time.Minute
 	// longestMiss is how many top-ups in a row a lost history may have begun in vain, and still have the next found at once.
 	longestMiss = 256
-	// paymentsPeriod is how often the signers' books are compared with the leader's while nothing changes.
-	paymentsPeriod = 10 * time.Second
 )
-
-// payments is the leader's book, which it and the signers merge into each other's.
-type payments struct {
-	treasury.Book
-	// heard means that a signer has answered in this term. Only signers know what a lost history has paid.
-	heard  bool
-	tellAt time.Duration
-}
 
 // topUps are those of one chain.
 type topUps struct {
@@ -43,7 +32,9 @@ type topUps struct {
 	// open have not ended, or have paid what no balance shows yet.
 	open []*topUp
 	// soughtIn is the generation whose lost top-ups have been found.
-	soughtIn  uint64
+	soughtIn uint64
+	// counted is a slot of the payer's before which the book has every payment, or nil.
+	counted   *order.Slot
 	proposing bool
 }
 
@@ -61,31 +52,6 @@ func (t *topUp) uncredited() bool {
 // rests reports whether it has lately failed its check, as the next to that key would.
 func (t *topUp) rests(now order.Time) bool {
 	return t.State == order.Failed && t.Failure.Reason == order.SimulationReverted && now < t.EndedAt.Add(topUpPatience)
-}
-
-func (l *Leader) notePayments(list ...wire.Payment) {
-	if l.payments.Merge(l.now.Wall, list...) {
-		l.payments.tellAt = 0
-	}
-}
-
-func (l *Leader) hearPayments(told *wire.Payments) {
-	l.payments.heard = true
-	l.notePayments(told.List...)
-}
-
-func (l *Leader) tellPayments() {
-	p := &l.payments
-	if p.heard && l.now.Monotonic < p.tellAt || !slices.ContainsFunc(l.chains, func(c *chainState) bool { return c.topUps.payer != nil }) {
-		return
-	}
-	p.tellAt = l.now.Monotonic + paymentsPeriod
-	message := &wire.Message{Payments: &wire.Payments{List: p.Payments()}}
-	for _, s := range l.sessions {
-		if s.Role == pki.Signer {
-			s.Send(message)
-		}
-	}
 }
 
 // findTreasury takes a chain's treasury from this store's file.
@@ -137,6 +103,9 @@ func (l *Leader) readTopUps(c *chainState) {
 		o.Order = l.ledger.Order(o.Spec.Key)
 		if o.HasSlot() {
 			signed = append(signed, wire.Payment{Slot: o.Slot(), Value: o.Spec.Call.Value, At: o.Attempts[0].At})
+		}
+		if lost := o.Adoption; lost != nil && lost.Start != nil {
+			signed = append(signed, wire.Payment{Slot: lost.Slot, Value: lost.Start.Value, At: o.EndedAt})
 		}
 	}
 	l.notePayments(signed...)
@@ -202,7 +171,7 @@ func (l *Leader) lostTopUps(c *chainState) []string {
 // planTopUps returns the transfers that a chain's treasury should begin now, or that fall due within some time at its keys' pace.
 func (l *Leader) planTopUps(c *chainState, within time.Duration) ([]order.Call, treasury.Shortage) {
 	t := &c.topUps
-	purse := treasury.Purse{Balance: t.payer.state.Balance, CapLeft: l.payments.Left(t.payer.nextSlot(), t.rules.DailyCap)}
+	purse := treasury.Purse{Balance: t.payer.state.Balance, CapLeft: l.payments.Left(t.payer.nextSlot(), t.rules)}
 	awaited := map[*laneState]bool{}
 	for _, o := range t.open {
 		purse.Promise(o.Order)
@@ -218,18 +187,15 @@ func (l *Leader) planTopUps(c *chainState, within time.Duration) ([]order.Call, 
 			shared++
 		}
 	}
-	perCall := treasury.PerCall(paces)
+	lately := treasury.Lately(paces)
 	var keys []treasury.Key
 	for _, ln := range c.lanes {
 		if ln == t.payer || awaited[ln] || !ln.inService() || !l.ledger.NextNonceFree(ln.id) {
 			continue
 		}
-		calls := float64(ln.state.Unmined())
-		if !ln.queue.NamedOnly {
-			calls += float64(c.queue.Queued()) / float64(shared)
-		}
 		pace := ln.pace.PerSecond()
-		keys = append(keys, treasury.Key{Address: ln.id.Signer, Balance: ln.state.Balance, PerSecond: pace, Due: calls*perCall + pace*within.Seconds()})
+		due := lately.Expect(l.backlog(ln, shared), max(shared, 1)) + pace*within.Seconds()
+		keys = append(keys, treasury.Key{Address: ln.id.Signer, Balance: ln.state.Balance, PerSecond: pace, Due: due})
 	}
 	return treasury.Plan(t.rules, purse, keys)
 }
@@ -249,6 +215,8 @@ func (l *Leader) reviewTopUps(c *chainState) string {
 	l.readTopUps(c)
 	if stale := append(l.staleTopUps(c), l.lostTopUps(c)...); stale != nil {
 		l.proposeTopUps(t, ledger.Op{Cancel: stale})
+	} else if t.payer != nil {
+		l.noteCounted(t)
 	}
 	if !t.pays() {
 		return ""
@@ -273,6 +241,15 @@ func (l *Leader) submitTopUps(c *chainState, transfers []order.Call) (op ledger.
 
 // byTreasury stands for the token in a top-up's record. No token's name has a space.
 const byTreasury = "the treasury"
+
+// isTreasurys reports whether a key is a top-up's, or is kept for one. Before version 6 a client could take such a key.
+func (l *Leader) isTreasurys(key string) bool {
+	if !order.IsTopUpKey(key) {
+		return false
+	}
+	o := l.ledger.Order(key)
+	return o == nil || o.SubmittedBy == byTreasury
+}
 
 // proposeTopUps drops an operation that was planned before the last one had been applied.
 func (l *Leader) proposeTopUps(t *topUps, op ledger.Op) {
