@@ -85,7 +85,9 @@ func (f *apiFlags) withWatchedClient(see func(*client.Try), use func(*client.Cli
 		return err
 	}
 	defer api.Close()
-	if err := use(api); err != nil {
+	if err := use(api); isUndecided(err) {
+		return undecidedError(tables.Escape(err.Error()))
+	} else if err != nil {
 		return errors.New(tables.Escape(err.Error()))
 	}
 	return nil

@@ -27,8 +27,13 @@ func (c *orderCommand) Run(ctx context.Context) error {
 	}
 	return c.withClient(func(api *client.Client) error {
 		order, err := c.find(ctx, api)
-		if err != nil {
+		if err != nil && c.Wait != nil {
+			return undecided("%v", err) // Even a key that names no order may have one on its way.
+		} else if err != nil {
 			return err
+		}
+		if c.Wait != nil && len(order.Members) > 1 {
+			return undecided("that transaction carries %d orders, which may end differently; wait for each by its key", len(order.Members))
 		}
 		if c.Wait != nil {
 			ctx, cancel := c.waiting(ctx)
@@ -44,7 +49,7 @@ func (c *orderCommand) Run(ctx context.Context) error {
 			whole, err = api.OrderWithLogs(ctx, order.Key)
 			order = cmp.Or(whole, order)
 		}
-		return cmp.Or(printAnswer(&c.apiFlags, tables.Order, order), err)
+		return gravest(printAnswer(&c.apiFlags, tables.Order, order), err)
 	})
 }
 
@@ -57,19 +62,24 @@ func (c *orderCommand) find(ctx context.Context, api *client.Client) (*client.Or
 	return api.Order(ctx, c.Key)
 }
 
-// awaitOrder counts an order that fails as an error, unless that is what was waited for. It goes on with any successor.
+// awaitOrder returns an error unless the order reaches state, and an undecided one unless it never will. It goes on with any successor.
 func awaitOrder(ctx context.Context, api *client.Client, key string, state client.State) (*client.Order, error) {
 	order, err := api.Wait(ctx, key, state)
-	if err == nil && order.State == client.Failed && order.Successor != "" && state != client.Failed {
-		return awaitOrder(ctx, api, order.Successor, state)
-	}
 	switch {
 	case order != nil && errors.Is(err, context.DeadlineExceeded):
-		err = fmt.Errorf("%s is not yet %s, but %s; `kestrel lanes` and `kestrel status` show what holds orders up", key, state, order.State)
+		err = undecided("%s is not yet %s, but %s; `kestrel lanes` and `kestrel status` show what holds orders up", key, state, order.State)
 	case err != nil:
-		err = fmt.Errorf("%s is not yet %s: %w", key, state, err)
+		err = undecided("%s is not yet %s: %v", key, state, err)
+	case order.State == client.Failed && order.Successor != "":
+		return awaitOrder(ctx, api, order.Successor, state)
+	case order.Undone:
+		err = undecided("%s is %s, but its final block was reorganised away, so that may change", key, order.State)
+	case order.Failure != nil && order.Failure.Reason == "nonce_taken":
+		err = undecided("%s failed: %s; whoever took its nonce may have made its call", key, order.Failure.Reason)
 	case order.Failure != nil && state != client.Failed:
 		err = fmt.Errorf("%s failed: %s", key, order.Failure.Reason)
+	case order.State == client.Confirmed && state == client.Failed:
+		err = fmt.Errorf("%s has confirmed, and will not fail", key)
 	}
 	return order, err
 }

@@ -60,7 +60,7 @@ func printResults(f *apiFlags, table func(io.Writer, []client.Result) error, res
 	case err != nil:
 		return err
 	case unknown > 0:
-		return fmt.Errorf("%d of %d unknown, %d refused; %srun the same command again, with the same keys", unknown, len(results), refused, mend)
+		return undecided("%d of %d unknown, %d refused; %srun the same command again, with the same keys", unknown, len(results), refused, mend)
 	case refused > 0:
 		return fmt.Errorf("%d of %d refused; %w", refused, len(results), first)
 	}

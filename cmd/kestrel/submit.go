@@ -106,7 +106,7 @@ func (c *submitCommand) Run(ctx context.Context) error {
 		if c.Wait != nil {
 			err = c.await(ctx, api, results)
 		}
-		return cmp.Or(printResults(&c.apiFlags, tables.Submitted, results), err)
+		return gravest(printResults(&c.apiFlags, tables.Submitted, results), err)
 	})
 }
 
@@ -136,5 +136,5 @@ func (c *submitCommand) await(ctx context.Context, api *client.Client, results [
 			result.Order, failures[i] = cmp.Or(order, result.Order), err
 		}
 	})
-	return cmp.Or(failures...)
+	return gravest(failures...)
 }

@@ -5,6 +5,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/node/failpoint"
 	"github.com/kestrel-perps/kestrel/internal/signer"
 )
@@ -81,7 +83,7 @@ func Main(program, description string, commands []Command) {
 	parser.FatalIfErrorf(repeatedFlag(command))
 	if err := command.Run(); err != nil {
 		sayLast(os.Stderr, program, err)
-		os.Exit(1)
+		os.Exit(ExitStatus(err))
 	}
 }
 
@@ -97,4 +99,15 @@ func repeatedFlag(command *kong.Context) error {
 		}
 	}
 	return nil
+}
+
+// ExitStatus is 1 for a failure, and 2 for an outcome that is not known. A crash gives 2 as well.
+func ExitStatus(err error) int {
+	switch {
+	case err == nil:
+		return 0
+	case errors.Is(err, client.ErrUnknown):
+		return 2
+	}
+	return 1
 }
