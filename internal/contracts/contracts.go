@@ -47,6 +47,10 @@ func (c *Call) Headroom() uint64 {
 	return c.Gas + c.Gas/63 + gasPerByte*uint64(len(c.Data)+len(c.Tail)) + callMargin
 }
 
+// MayHaveRunOut reports whether a call that failed after using so much gas may have lacked more. Each contract on the way
+// to the one that ran out, such as a proxy, keeps a 64th and reverts with that.
+func (c *Call) MayHaveRunOut(used uint64) bool { return used >= c.Gas-c.Gas/4 }
+
 // Update is a call that verifies a source's bytes, and may store its price.
 type Update struct {
 	Call

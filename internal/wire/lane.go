@@ -100,6 +100,12 @@ type Verdict struct {
 	Verified bool
 	// Shared means that its whole carrier got no answer.
 	Shared bool
+	// InCompany means that it failed behind a member that may be the cause, which says nothing of it.
+	InCompany bool
+	// Displaced means that it passed behind a member that was then left out, and is to be checked again at once.
+	Displaced bool
+	// Unread, unless zero, is the condition that the guard could not read, counting Spec.Conditions from 1.
+	Unread int
 }
 
 // Unaffordable is the detail of a verdict that only its lane's balance has caused.
@@ -153,6 +159,8 @@ type Item struct {
 	Tickets order.Tickets
 	// Leads means that it must be the first of its carrier, since it has reverted behind others.
 	Leads bool
+	// Unread is that of the order's last verdict that had one. The check is to find out why.
+	Unread int
 }
 
 // Sign asks a signer to sign transactions and hand them to the journal.

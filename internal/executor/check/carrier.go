@@ -39,6 +39,8 @@ type Passage struct {
 	Uses, before uint64
 	// updateGas is what the update of each of its feeds used.
 	updateGas map[order.Feed]uint64
+	// trace is what it may have left for those behind it.
+	trace trace
 	// Untried means that it has passed, and that Result.Gas is a limit to try next.
 	Untried bool
 	// Unreached means that those before it left it no gas, and Shared that the whole carrier got no answer. Neither is its fault.
@@ -59,6 +61,7 @@ func (p *Plan) Carrier(terms *Carriage, signer common.Address, riders []*Rider) 
 			run = c.ample
 		}
 		c.checks[i] = p.member(r.Spec, r.After, seat{run, i})
+		c.checks[i].view = p.runView(terms, signer, r)
 		c.moved = append(c.moved, p.moved(r.Spec, signer))
 		if r.Spec.GasLimit != 0 {
 			continue
@@ -84,7 +87,7 @@ func (p *Plan) member(spec *order.Spec, after []order.Slot, at seat) Check {
 func (p *Plan) simulate(terms *Carriage, signer common.Address, riders []*Rider, ample bool) *simulation {
 	s := &simulation{riders: riders, updates: map[*chain.Answer][]contracts.Report{}}
 	s.carrier = contracts.Carrier{Reserve: terms.Manifest.Reserve, Members: make([]contracts.Member, len(riders))}
-	query := chain.Query{Kind: chain.Call, Carrier: true, From: signer, Gas: terms.Cap}
+	gas := terms.Cap
 	for i, r := range riders {
 		m := &s.carrier.Members[i]
 		*m = r.member
@@ -99,16 +102,22 @@ func (p *Plan) simulate(terms *Carriage, signer common.Address, riders []*Rider,
 		case terms.hasReservoir():
 			m.Call.Gas = max(min(r.most, terms.Cap/2), m.Call.Gas)
 		default:
-			m.Call.Gas, query.Gas = r.most, max(query.Gas, terms.Cap+r.most)
+			m.Call.Gas, gas = r.most, max(gas, terms.Cap+r.most)
 		}
 	}
+	p.addRun(s, terms, signer, gas)
+	return s
+}
+
+// addRun adds the query of a simulation whose carrier is complete.
+func (p *Plan) addRun(s *simulation, terms *Carriage, signer common.Address, gas uint64) {
+	query := chain.Query{Kind: chain.Call, Carrier: true, From: signer, Gas: gas}
 	data, _ := s.carrier.Encode() // The guard refuses what is not whole, and the carrier is then split.
 	query.Call = (order.Call{To: terms.Manifest.Guard, Value: s.carrier.Value(), Data: data})
 	if p.Price != nil {
 		query.Price = p.Price(&order.Spec{}, 0)
 	}
 	s.query = p.Add(query)
-	return s
 }
 
 // Passages reads the carrier's part of the plan's answers.
@@ -120,6 +129,8 @@ func (c *CarrierCheck) Passages(answers []chain.Answer) []Passage {
 		run := at.asRun(&answers[at.query])
 		*p = Passage{Rider: r, Result: c.checks[i].Result(answers), Uses: run.Runs[0].GasUsed, before: before, Shared: run.Status != chain.Answered}
 		p.Result = c.moved[i].amend(p.Result, p.Result.Support == wire.Confirmed, answers)
+		p.trace = trace{updates: at.carrier.Members[i].Needs}
+		p.trace.ran = seat{c.limited, i}.ran(&answers[c.limited.query]) || seat{c.ample, i}.ran(&answers[c.ample.query])
 		p.updateGas = at.updateGas(&answers[at.query])
 		// The first member has nobody to blame, and so always gets a verdict.
 		p.Unreached = i > 0 && (at.unreached(&answers[at.query]) || p.Result.Passed && seat{c.limited, i}.unreached(&answers[c.limited.query]))
@@ -159,7 +170,9 @@ func (c *CarrierCheck) size(p *Passage, place int, answers []chain.Answer) {
 // CrossCheckAlone is CrossCheck for a guarded order. It rides alone, so that no other member can be the cause. Its call comes
 // from the guard whichever keeper signs, so no other address is tried.
 func (p *Plan) CrossCheckAlone(terms *Carriage, signer common.Address, r *Rider) CrossCheck {
-	return CrossCheck{check: p.member(r.Spec, nil, seat{p.simulate(terms, signer, []*Rider{r}, true), 0}), moved: p.moved(r.Spec, signer), estimate: -1}
+	alone := p.member(r.Spec, nil, seat{p.simulate(terms, signer, []*Rider{r}, true), 0})
+	alone.view = p.runView(terms, signer, r)
+	return CrossCheck{check: alone, moved: p.moved(r.Spec, signer), estimate: -1}
 }
 
 // Unboarded is the result for an order that Board has refused. No outage is the cause.

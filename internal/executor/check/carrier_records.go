@@ -78,8 +78,9 @@ func (s seat) asRun(answer *chain.Answer) chain.Answer {
 	return own
 }
 
-// result judges the member by its record.
-func (s seat) result(spec *order.Spec, answer *chain.Answer) Result {
+// result judges the member by its record. view may be nil.
+func (s seat) result(spec *order.Spec, view *viewRun, answers func(at int) *chain.Answer) Result {
+	answer := answers(s.query)
 	all := s.reports(answer)
 	switch {
 	case all == nil:
@@ -88,31 +89,46 @@ func (s seat) result(spec *order.Spec, answer *chain.Answer) Result {
 		return Unfit(answer, "a carrier has too little gas to read its conditions and give its call the whole limit")
 	}
 	report := &all[0][s.place]
-	// A member that ran before it may be the cause of its failure, and may never run on chain.
-	isOwn := answer.Agreed && !slices.ContainsFunc(all[0][:s.place], func(r contracts.Report) bool { return r.Outcome == contracts.Succeeded })
-	result := s.judge(spec, report)
-	switch reverted := result.Failure.Reason == order.SimulationReverted; {
-	case reverted && spec.SkipSimulate && spec.GasLimit != 0:
+	switch {
+	case report.Outcome == contracts.Succeeded, report.Outcome == contracts.Reverted && spec.SkipSimulate && spec.GasLimit != 0:
 		return Result{Passed: true, Gas: spec.GasLimit}
-	case isOwn && (report.Outcome == contracts.ConditionFalse || report.Outcome == contracts.ConditionUnread || report.Outcome == contracts.NoCode):
+	case report.Outcome == contracts.UpdateFailed:
+		return s.updateFailed(answer)
+	}
+	result := s.failure(spec, report)
+	switch {
+	case s.inCompany(answer):
+		result.InCompany = result.Failure.Reason != order.Undecided || result.Unread != 0
+	case answer.Agreed && (report.Outcome == contracts.ConditionFalse || report.Outcome == contracts.ConditionUnread || report.Outcome == contracts.NoCode):
 		result.Support = wire.Confirmed
 	}
-	return result
+	if result.Unread != 0 && !result.InCompany {
+		condition, name, _ := conditionOf(spec, report)
+		result = view.explain(result, name, answers)
+		result.TriggerFalse = condition == spec.Trigger && result.Failure.Reason != order.Undecided
+	}
+	return s.riders[s.place].withSource(result, report)
 }
 
-func (s seat) judge(spec *order.Spec, report *contracts.Report) (result Result) {
+const bareRevert = "execution reverted"
+
+// wholeRevertData returns a record's data, unless the guard may have cut it. A part would not decode.
+func wholeRevertData(data []byte) string {
+	if len(data) >= contracts.MaxCopy {
+		return ""
+	}
+	return string(data)
+}
+
+func (s seat) failure(spec *order.Spec, report *contracts.Report) (result Result) {
 	switch report.Outcome {
-	case contracts.Succeeded:
-		return Result{Passed: true, Gas: spec.GasLimit}
 	case contracts.Reverted:
-		bare := "execution reverted"
+		bare := bareRevert
 		if report.GasUsed >= s.carrier.Members[s.place].Call.Gas {
 			bare = "out of gas"
 		}
 		result = failed(order.SimulationReverted, "%s", cmp.Or(chain.RevertReason(report.Data), bare))
-		if len(report.Data) < contracts.MaxCopy { // A part would not decode.
-			result.Failure.RevertData = string(report.Data)
-		}
+		result.Failure.RevertData = wholeRevertData(report.Data)
 		return result
 	case contracts.ConditionFalse, contracts.ConditionUnread, contracts.PostconditionFalse, contracts.PostconditionUnread:
 		return judgeCondition(spec, report)
@@ -131,24 +147,37 @@ func (s seat) judge(spec *order.Spec, report *contracts.Report) (result Result) 
 	}
 }
 
-func judgeCondition(spec *order.Spec, report *contracts.Report) Result {
-	conditions, list, index := spec.Preconditions, "preconditions", report.Index
+// conditionOf returns the condition that a record names, or nil, with its name and its number as in a wire.Verdict's Unread.
+func conditionOf(spec *order.Spec, report *contracts.Report) (_ *order.Condition, name string, number int) {
+	conditions, list, index, before := spec.Preconditions, "preconditions", report.Index, 0
+	if spec.Trigger != nil {
+		before++
+	}
 	if report.Outcome == contracts.PostconditionFalse || report.Outcome == contracts.PostconditionUnread {
-		conditions, list = spec.Postconditions, "postconditions"
-	} else if spec.Trigger != nil {
-		index--
+		conditions, list, before = spec.Postconditions, "postconditions", before+len(spec.Preconditions)
+	} else {
+		index -= before
 	}
-	condition, name := spec.Trigger, "trigger"
-	if index >= len(conditions) {
+	switch {
+	case index >= len(conditions):
+		return nil, "", 0
+	case index < 0:
+		return spec.Trigger, "trigger", 1
+	}
+	return &conditions[index], fmt.Sprintf("%s[%d]", list, index), before + index + 1
+}
+
+func judgeCondition(spec *order.Spec, report *contracts.Report) (result Result) {
+	switch condition, name, number := conditionOf(spec, report); {
+	case condition == nil:
 		return unknown("%s", contracts.ErrMalformed)
-	} else if index >= 0 {
-		condition, name = &conditions[index], fmt.Sprintf("%s[%d]", list, index)
-	}
-	if report.Outcome == contracts.ConditionUnread || report.Outcome == contracts.PostconditionUnread {
+	case report.Outcome == contracts.ConditionUnread || report.Outcome == contracts.PostconditionUnread:
 		const causes = "its call reverts, writes, runs out of its view_gas or returns too few bytes"
-		return unknown("%s cannot be read by the guard: %s", name, cmp.Or(chain.RevertReason(report.Data), causes))
+		result = unknown("%s cannot be read by the guard: %s", name, cmp.Or(chain.RevertReason(report.Data), causes))
+		result.Unread = number
+	default:
+		result = untrue(order.PreconditionFailed, name, condition, new(uint256.Int).SetBytes(report.Data))
+		result.TriggerFalse = condition == spec.Trigger
 	}
-	result := untrue(order.PreconditionFailed, name, condition, new(uint256.Int).SetBytes(report.Data))
-	result.TriggerFalse = index < 0
 	return result
 }

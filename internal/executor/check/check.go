@@ -116,6 +116,7 @@ type Check struct {
 	idle bool
 	// seat is set for a member of a carrier. run is then the carrier's, and stands for its conditions too.
 	seat *seat
+	view *viewRun
 }
 
 // Order adds the reads that check an order as sent by signer. If gas is zero, it is estimated. The
@@ -181,9 +182,10 @@ type Result struct {
 	Later uint64
 	// Appended is the bytes with which the call passed.
 	Appended []byte
-	// Unfed, Verified and Fetched are as in a wire.Verdict.
-	Unfed, Verified bool
-	Fetched         uint64
+	// The rest are as in a wire.Verdict.
+	Unfed, Verified, InCompany bool
+	Fetched                    uint64
+	Unread                     int
 }
 
 func unknown(format string, args ...any) Result {
@@ -284,7 +286,7 @@ func (c *Check) result(answer func(at int) *chain.Answer) Result {
 		}
 	}
 	if c.seat != nil {
-		return c.seat.fedResult(c.spec, answer(c.run))
+		return c.seat.result(c.spec, c.view, answer)
 	}
 	result := Result{Passed: true, Gas: c.gas}
 	conditions := c.reads[len(c.after):]
@@ -351,7 +353,7 @@ func (c *Check) condition(i int, answer *chain.Answer) Result {
 	word, lack := Word(&condition.Probe, answer)
 	switch {
 	case answer.Status == chain.Reverted && answer.Limit == 0:
-		return failed(order.PreconditionFailed, "%s: its call reverted: %s", name(), answer.Detail).with(answer)
+		return viewReverted(name(), answer.Detail).with(answer)
 	case answer.Status != chain.Answered:
 		return Unfit(answer, "%s could not be read: %s", name(), answer.Detail).with(answer)
 	case lack != "":
@@ -360,6 +362,10 @@ func (c *Check) condition(i int, answer *chain.Answer) Result {
 		return untrue(order.PreconditionFailed, name(), condition, &word).with(answer)
 	}
 	return Result{Passed: true}
+}
+
+func viewReverted(name, why string) Result {
+	return failed(order.PreconditionFailed, "%s: its call reverted: %s", name, why)
 }
 
 func untrue(reason order.Reason, name string, c *order.Condition, word *uint256.Int) Result {

@@ -7,7 +7,6 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/contracts"
 	"github.com/kestrel-perps/kestrel/internal/order"
-	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
 // A carrier holds each feed's bytes once, and makes its update call once, before the first member that names it.
@@ -135,8 +134,7 @@ func (r *Rider) withSource(result Result, report *contracts.Report) Result {
 	if !failed || supply == nil {
 		return result
 	}
-	unread := report.Outcome == contracts.ConditionUnread || report.Outcome == contracts.PostconditionUnread
-	if unread && supply.Update == nil {
+	if result.Unread != 0 && supply.Update == nil {
 		return Unfed("its source names no update call to show whether its bytes are the cause, and " + result.Failure.Detail)
 	}
 	result.Fetched, result.Verified = chain.HashFetched(supply.Data), supply.Update != nil
@@ -167,26 +165,4 @@ func failingFeed(spec *order.Spec, report *contracts.Report) (feed *order.Feed, 
 	default:
 	}
 	return nil, false
-}
-
-// followsOthersUpdate reports whether an update that the member does not need may have run before it. Its own transaction need not make that.
-func (s seat) followsOthersUpdate() bool {
-	members := s.carrier.Members
-	return slices.ContainsFunc(members[:s.place], func(m contracts.Member) bool { return m.Needs&^members[s.place].Needs != 0 })
-}
-
-// fedResult is result, with the part that the member's sources have in it.
-func (s seat) fedResult(spec *order.Spec, answer *chain.Answer) Result {
-	result, all := s.result(spec, answer), s.reports(answer)
-	if result.Passed || all == nil || s.unreached(answer) {
-		return result
-	}
-	report := &all[0][s.place]
-	if report.Outcome == contracts.UpdateFailed {
-		return s.updateFailed(answer)
-	}
-	if s.followsOthersUpdate() {
-		result.Support = wire.OneView
-	}
-	return s.riders[s.place].withSource(result, report)
 }

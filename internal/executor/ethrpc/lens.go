@@ -24,9 +24,6 @@ const (
 	maxLensData = 96 << 10
 	// viewOverhead is more than a view's encoding adds to its data.
 	viewOverhead = 40
-	// A view that fails with less than one part in spentShare of its gas left may have run out. Each contract on the way
-	// to the call that did, such as a proxy, keeps a 64th and reverts with that.
-	spentShare = 4
 )
 
 var lensCode = contracts.LensCode()
@@ -162,7 +159,7 @@ func (g *glance) enter(result *contracts.Result, a *chain.Answer) {
 			a.Data = append(a.Data, make([]byte, max(from+len(result.Data)-len(a.Data), 0))...)
 			copy(a.Data[from:], result.Data)
 		}
-	case result.GasUsed >= g.Gas-g.Gas/spentShare: // More gas might give it a value, and warm storage would in other company.
+	case g.MayHaveRunOut(result.GasUsed): // More gas might give it a value, and warm storage would in other company.
 		*a = chain.Answer{Status: chain.Reverted, Limit: chain.OutOfGas, Detail: "it used all of its view_gas or nearly, or tried to change state"}
 	default:
 		revert := refusal{message: "execution reverted", data: hexutil.Encode(result.Data)}

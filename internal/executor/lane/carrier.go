@@ -138,7 +138,7 @@ func (c *carrying) checked(answers []chain.Answer) {
 	}
 	lowest := lowestToSign(carriers, len(c.slots)+len(carriers) >= c.window())
 	for _, members := range carriers {
-		c.add(slices.DeleteFunc(members, func(p check.Passage) bool { return !c.admits(&p) || outranks(lowest, p.Spec.Priority) }))
+		c.add(c.toSign(members, lowest))
 	}
 	for i, q := range c.job.plan.Queries {
 		if q.Carrier && (answers[i].Status == chain.Reverted || answers[i].Status == chain.Answered && len(answers[i].Data) == 0) {
@@ -146,6 +146,20 @@ func (c *carrying) checked(answers []chain.Answer) {
 		}
 	}
 	c.sign(c.job, c.txs)
+}
+
+// toSign returns those of a checked carrier's members that may be signed together, none of a priority below lowest.
+func (c *carrying) toSign(members []check.Passage, lowest order.Priority) []check.Passage {
+	var crew check.Crew
+	for i := range members {
+		switch p := &members[i]; {
+		case !c.admits(p) || outranks(lowest, p.Spec.Priority):
+			crew.Leave(p)
+		case !crew.Keep(p):
+			c.rule(p.Item, &check.Result{Failure: order.Failure{Detail: "it was checked behind an order that was then left out"}}).Displaced = true
+		}
+	}
+	return crew.Kept
 }
 
 // admits reports whether a member may be signed, and otherwise gives the verdict on it.

@@ -149,7 +149,7 @@ func (r *guardRig) hand(work *wire.Work, specs []*order.Spec) (members []order.I
 	for i, spec := range specs {
 		id := order.ID(i + 1)
 		spec.Key = strconv.Itoa(i)
-		work.Items = append(work.Items, wire.Item{Order: id, Spec: spec, Gas: r.verdicts[id].Gas, OwnGas: r.verdicts[id].Gas != 0})
+		work.Items = append(work.Items, wire.Item{Order: id, Spec: spec, Gas: r.verdicts[id].Gas, OwnGas: r.verdicts[id].Gas != 0, Unread: r.verdicts[id].Unread})
 	}
 	r.signed, r.verdicts, r.carried = nil, map[order.ID]wire.Verdict{}, 0
 	r.Work(work, r.clock)
@@ -170,6 +170,15 @@ func (r *guardRig) expect(id order.ID, reason order.Reason, support wire.Support
 	r.t.Helper()
 	if v := r.verdicts[id]; v.Failure.Reason != reason || v.Support != support || !strings.Contains(v.Failure.Detail, detail) {
 		r.t.Errorf("order %d has the verdict %+v, want %q with support %d: %s", id, v, reason, support, detail)
+	}
+}
+
+func (r *guardRig) expectDisplaced(ids ...order.ID) {
+	r.t.Helper()
+	for _, id := range ids {
+		if !r.verdicts[id].Displaced {
+			r.t.Errorf("order %d has the verdict %+v, and is not to be checked again at once", id, r.verdicts[id])
+		}
 	}
 }
 
@@ -242,7 +251,7 @@ func TestACrossCheckRunsEachMemberAloneFromTheGuard(t *testing.T) {
 
 func TestAMemberThatCannotFitStopsNoOther(t *testing.T) {
 	r := newGuardRig(t)
-	r.expectSigned(r.carry(
+	specs := []*order.Spec{
 		r.spec(params.MaxTxGas, "idle"),
 		with(r.trade(), func(s *order.Spec) { s.Call.Data = append(s.Call.Data, make([]byte, 128<<10)...) }),
 		with(r.trade(), func(s *order.Spec) { s.Call.Value = uint256.Int{2 * params.Ether} }),
@@ -252,13 +261,16 @@ func TestAMemberThatCannotFitStopsNoOther(t *testing.T) {
 		}),
 		r.spec(16_000_000, "idle"),
 		r.trade(),
-	), 5, 6, 7)
+	}
+	r.expectSigned(r.carry(specs...))
 	r.expect(1, order.Undecided, wire.Confirmed, "gas")
 	r.expect(2, order.Undecided, wire.Confirmed, "bytes")
 	r.expect(3, order.Undecided, wire.OneView, wire.Unaffordable)
 	if r.verdicts[4].Needs == 0 {
 		t.Errorf("the order that is priced out has the verdict %+v", r.verdicts[4])
 	}
+	r.expectDisplaced(5, 6, 7)
+	r.expectSigned(r.carry(specs[4:]...), 1, 2, 3)
 }
 
 func TestAMemberIsSignedOnlyWithAGasLimitThatDoesWhatAllTheGasDoes(t *testing.T) {
@@ -280,7 +292,8 @@ func TestAMemberIsSignedOnlyWithAGasLimitThatDoesWhatAllTheGasDoes(t *testing.T)
 
 func TestAMemberThatBurnsAllTheGasInATrialLeavesTheOthersInLine(t *testing.T) {
 	r := newGuardRig(t)
-	r.expectSigned(r.carry(r.spec(0, "idle"), r.spec(0, "burn"), r.spec(0, "burn"), r.spec(0, "idle"), r.trade()), 1, 5)
+	r.expectSigned(r.carry(r.spec(0, "idle"), r.spec(0, "burn"), r.spec(0, "burn"), r.spec(0, "idle"), r.trade()), 1)
+	r.expectDisplaced(5)
 	if r.expect(2, order.SimulationReverted, wire.OneView, "out of gas"); r.verdicts[4] != (wire.Verdict{}) {
 		t.Errorf("one that was not reached has the verdict %+v", r.verdicts[4])
 	}

@@ -158,7 +158,7 @@ func (l *Lane) verdictOn(item *wire.Item, result *check.Result, head *chain.Head
 	verdict := wire.Verdict{
 		Order: item.Order, Revision: item.Spec.Revision, Turn: item.Turn, Block: head.Number, Made: head.Time,
 		Failure: result.Failure, TriggerFalse: result.TriggerFalse, Support: result.Support, Unfed: result.Unfed, Fetched: result.Fetched, Verified: result.Verified,
-		BlockTime: l.cfg.Profile.BlockTime, MaxHeadAge: l.cfg.Profile.MaxHeadAge,
+		InCompany: result.InCompany, Unread: result.Unread, BlockTime: l.cfg.Profile.BlockTime, MaxHeadAge: l.cfg.Profile.MaxHeadAge,
 	}
 	if verdict.Support == wire.Confirmed && evidence.MayBeTheSources(&verdict) { // It is not shown to be the order's own.
 		verdict.Support = wire.OneView

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/internal/node/config"
 	"github.com/kestrel-perps/kestrel/internal/node/pki"
+	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
 // unbatched follows guarded, and leaves its entry as a file has it by default.
@@ -56,4 +57,41 @@ func TestUnbatchedSeeds(t *testing.T) {
 		unbatched(w)
 		w.storm()
 	}))
+}
+
+// Bug 224.
+func TestNoMemberIsSignedOnTheWorkOfOneThatIsDropped(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		opening, stop := w.newOrder(c, 0), w.newOrder(c, 0)
+		opening.MaxFee[0] = 1000 * usualBaseFee * tradeGas // So it needs a second gas trial.
+		stop.Preconditions = []order.Condition{*condition(readPosition, 0, order.Eq, 1)}
+		c.shunned = everything
+		w.submit(opening, stop)
+		w.awaitAttempts(opening, 1)
+		for _, s := range w.seats(stop) {
+			require(s.place > 0, "it is signed at the head of a carrier, where its precondition is false")
+		}
+		c.shunned = nil
+	}, guarded)
+}
+
+// Bug 251. Each would pass by itself, as its plain twin does.
+func TestStopsThatFailOnlyInCompanyDoNotRest(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		stops := make([]*order.Spec, 10)
+		for i := range stops {
+			stops[i] = w.newOrder(c, 0)
+			stops[i].Call, stops[i].Trigger = w.call(trade, 0, onlyFlat), priceIs(order.Lt, 0)
+		}
+		w.submit(stops...)
+		w.run(time.Second)
+		c.price, c.shunned = -1, everything
+		w.awaitAttempts(stops[0], 1)
+		w.run(time.Second)
+		for _, stop := range stops {
+			blamed := func(o *order.Order) bool { return o.LastCheck != nil && o.LastCheck.Failure.Reason != order.Undecided }
+			require(len(w.seats(stop)) > 0 && !slices.ContainsFunc(w.checker.record(stop.Key).versions, blamed), "%s was judged by its company", stop.Key)
+		}
+		c.shunned = nil
+	}, guarded, threeKeys)
 }

@@ -30,8 +30,10 @@ const (
 	anyPrice  = -128
 	// onlyFlat, in place of a price, makes a trade that reverts once another has added to its position.
 	onlyFlat = -127
-	plainGas = 21_000
-	tradeGas = 60_000
+	// whileOpen, in place of a position, makes a read of the price that reverts while that is negative.
+	whileOpen = positions
+	plainGas  = 21_000
+	tradeGas  = 60_000
 )
 
 type market struct {
@@ -46,7 +48,7 @@ func (m *market) execute(call order.Call, gas uint64, inBlock bool) (result int6
 	}
 	switch function, position, floor := call.Data[0], positionOf(call), int64(int8(call.Data[5])); {
 	case function == readPrice:
-		return m.price, true
+		return m.price, !m.refusesRead(call)
 	case function == readPosition:
 		return m.positions[position], true
 	case function == broken, function == trap && inBlock, m.price < floor, floor == onlyFlat && m.positions[position] != 0, gas != 0 && gas < tradeGas:
@@ -55,6 +57,11 @@ func (m *market) execute(call order.Call, gas uint64, inBlock bool) (result int6
 		m.positions[position]++
 	}
 	return 0, true
+}
+
+// refusesRead reports whether a call is a view that reverts. Unlike any other failure, that leaves it gas.
+func (m *market) refusesRead(call order.Call) bool {
+	return call.To == exchange && call.Data[0] == readPrice && positionOf(call) == whileOpen && m.price < 0
 }
 
 // permits reports whether an order's check is true of m. It shares nothing with package check.
@@ -83,9 +90,9 @@ func (m market) leavesTrue(spec *order.Spec) bool {
 func simulates(spec *order.Spec) bool { return !spec.SkipSimulate || spec.GasLimit == 0 }
 
 func (m market) satisfies(c *order.Condition) bool {
-	is, _ := m.execute(order.Call{To: c.Probe.To, Data: c.Probe.Data}, 0, false)
+	is, read := m.execute(order.Call{To: c.Probe.To, Data: c.Probe.Data}, 0, false)
 	value := int64(c.Value.Uint64())
-	return [...]bool{
+	return read && [...]bool{
 		order.Eq: is == value, order.Ne: is != value, order.Lt: is < value,
 		order.Lte: is <= value, order.Gt: is > value, order.Gte: is >= value,
 	}[c.Op]
@@ -102,6 +109,9 @@ func condition(function, position byte, op order.Op, value int64) *order.Conditi
 }
 
 func priceIs(op order.Op, value int64) *order.Condition { return condition(readPrice, 0, op, value) }
+
+// isOpen is true, unless its call reverts.
+func isOpen() order.Condition { return *condition(readPrice, whileOpen, order.Gte, anyPrice) }
 
 func callData(function, position byte, floor int8) []byte {
 	return []byte{function, 0, 0, 0, position, byte(floor)}

@@ -349,7 +349,7 @@ func (c *carriage) act(call *carried.Call, reserve uint64) carried.Outcome {
 	return carried.Succeeded
 }
 
-// call makes a call as the guard. One that fails burns all its gas, as the model's transactions do.
+// call makes a call as the guard. One that fails burns all its gas, as the model's transactions do, unless it is a refused read.
 func (c *carriage) call(call *carried.Call, static bool) (result int64, ok bool) {
 	c.touch(call.To[:])
 	trades := call.To == exchange && call.Data[0] >= trade
@@ -368,7 +368,10 @@ func (c *carriage) call(call *carried.Call, static bool) (result int64, ok bool)
 		ok = ok && c.market.takes(made, c.inBlock)
 	}
 	if !ok {
-		c.spend(call.Gas)
+		if !c.market.refusesRead(made) {
+			needs = call.Gas
+		}
+		c.spend(min(needs, call.Gas))
 		return 0, false
 	}
 	if trades && !c.inBlock { // Later members of a simulation see it too.

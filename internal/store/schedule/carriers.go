@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kestrel-perps/kestrel/internal/chain/evidence"
 	"github.com/kestrel-perps/kestrel/internal/contracts"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -205,8 +204,8 @@ func (t *Ticket) ridesAlone() bool {
 			lost++
 		}
 	}
-	isLastTry, failsInCompany := !t.order.MayTryAfterNoop(), t.failures.Strength == evidence.Unconfirmed
-	return lost >= aloneAfter || isLastTry || failsInCompany || t.survived < 0
+	isLastTry := !t.order.MayTryAfterNoop()
+	return lost >= aloneAfter || isLastTry || t.failedInCompany || t.survived < 0
 }
 
 // cut orders a guarded batch by priority, class, feed and book, and divides it into carriers of about equal gas. It is the filling's own, or was split off that.

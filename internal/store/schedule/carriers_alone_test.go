@@ -15,6 +15,7 @@ func TestAnOrderRidesAloneOnceCompanyMustCostItNoMore(t *testing.T) {
 		spec     order.Spec
 		tries    []order.Try
 		standing evidence.Strength
+		company  bool
 		alone    bool
 	}{
 		"once":                        {spec: order.Spec{Once: true}, alone: true},
@@ -25,7 +26,7 @@ func TestAnOrderRidesAloneOnceCompanyMustCostItNoMore(t *testing.T) {
 		"two cancellations of others": {tries: []order.Try{excused, excused}, alone: true},
 		"skips":                       {tries: []order.Try{skipped, skipped, skipped}},
 		"one failed check":            {standing: evidence.Lone},
-		"failures only in company":    {standing: evidence.Unconfirmed, alone: true},
+		"a failure in company":        {company: true, alone: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newGuardedRig(1)
@@ -33,7 +34,7 @@ func TestAnOrderRidesAloneOnceCompanyMustCostItNoMore(t *testing.T) {
 			r.flood("", 5, c.spec)
 			for id := order.ID(1); id <= 5; id++ {
 				r.change(id, func(o *order.Order) { o.Tries = c.tries })
-				r.tickets[id].failures.Strength = c.standing
+				r.tickets[id].failures.Strength, r.tickets[id].failedInCompany = c.standing, c.company
 			}
 			if signed := r.sign(); len(signed) != 5 || (len(carriersOf(signed)) == 5) != c.alone {
 				t.Fatalf("%d orders ride in %d carriers", len(signed), len(carriersOf(signed)))

@@ -61,13 +61,16 @@ type Ticket struct {
 	passedOn, frozenOn, backTo *Lane
 	// tooPoor holds the lanes whose balances did not cover it.
 	tooPoor []*Lane
-	// survived counts the batches in which it came back because another order had changed. It is -1 once the ledger has refused it twice.
+	// survived counts the batches in which it came back because another order had changed or was left out. It is -1 once the ledger has refused it twice.
 	survived int
 	// refusals counts the writes that the ledger stopped at it. refusal is why, if that was in its present batch and not the first.
 	refusals int
 	refusal  error
 	// batched means that it is guarded, and that its allow entry lets it share a carrier.
 	batched bool
+	// failedInCompany means that a check of it has failed behind another member. unread is for its item.
+	failedInCompany bool
+	unread          int
 	// gasLimit, unless zero, is the limit that its next check should try.
 	gasLimit uint64
 	// served, unless zero, is the block that its last check was told of. That was of servedRevision, and ended at servedAt.

@@ -66,8 +66,11 @@ func (s *Scheduler) end(ln *Lane, b *batch, verdicts []wire.Verdict) {
 	fetchTickets(b.tickets)
 	for i, t := range b.tickets {
 		verdict := verdictOf[b.items[i].Order]
-		if b.spoilt && verdict == nil && t.survived >= 0 {
+		if (b.spoilt && verdict == nil || verdict != nil && verdict.Displaced) && t.survived >= 0 {
 			t.survived++
+		}
+		if verdict != nil {
+			t.failedInCompany, t.unread = t.failedInCompany || verdict.InCompany, cmp.Or(verdict.Unread, t.unread)
 		}
 		t.batch = nil
 		if t.slow+t.lateAlone > 0 && !late && (t.state == gone || verdict != nil) {
@@ -82,6 +85,8 @@ func (s *Scheduler) end(ln *Lane, b *batch, verdicts []wire.Verdict) {
 			t.served, t.shown, t.servedRevision, t.servedAt = verdict.Served, verdict.Shown, verdict.Revision, s.now.Monotonic
 			t.passed(ln)
 			t.let = t.failing() // Its second check belongs to the same turn.
+			s.enter(t, ready)
+		case verdict != nil && (verdict.InCompany || verdict.Displaced): // Neither says anything of the order itself.
 			s.enter(t, ready)
 		case t.unsaved(): // No ruling can name it yet.
 			s.noteRevert(ln, t, verdict)
@@ -240,7 +245,7 @@ func (s *Scheduler) counts(ln *Lane, t *Ticket, item *wire.Item, verdict *wire.V
 
 // askCrossCheck has a failure confirmed.
 func (s *Scheduler) askCrossCheck(t *Ticket, checked *wire.Item, verdict *wire.Verdict, r *rulings) {
-	item := wire.Item{Order: t.order.ID, Spec: t.order.Spec, Turn: checked.Turn}
+	item := wire.Item{Order: t.order.ID, Spec: t.order.Spec, Turn: checked.Turn, Unread: t.unread}
 	if len(r.crossChecks) == 0 || r.crossChecks[len(r.crossChecks)-1].Guard != t.guard {
 		r.crossChecks = append(r.crossChecks, &wire.Work{CrossCheck: true, Guard: t.guard})
 	}

@@ -1,0 +1,17 @@
+# Bug 251: stops that failed only in company traded one every 5 s
+
+**Found** by an independent tester, a model. At a venue that reverts a transaction's second trade, 30 of 100 batched stops had traded after a minute. The others rested with `simulation_reverted`, though each would have passed alone.
+
+**Cause.** The leader took any failed check of a stop as reason to let it rest. It guessed that company was to blame only after two failures on one ticket, and each firing makes a new ticket.
+
+**Fix.** The check knows whether anything ran ahead of a member, and the verdict now says so. The leader counts such a failure for nothing, stop or not, and the order rides alone at once. The guess is deleted.
+This also keeps a failure in company from being one of the two that end an order.
+
+It could have led a carrier instead, with others behind it. But each such order would then cut the batch around it into another carrier, and those behind would often fail for the same cause.
+
+**Tests.** `TestStopsThatFailOnlyInCompanyDoNotRest` failed first. The tester's case passes.
+
+**Why no judge saw it.** A stop that rests breaks no rule of safety, and the simulation's stops all ran in the end.
+
+**Cost.** A stop that fails for its own cause behind a member that ran takes a second check before it rests. One that passes alone pays for a whole carrier.
+As with plain orders, several that each pass alone can all be signed, and the later ones can then revert on chain.
