@@ -16,6 +16,8 @@ import (
 const (
 	// A full carrier's members use one part in carrierPart of a block, and at most mostCarrierGas.
 	carrierPart, mostCarrierGas = 8, 5e6
+	// Nor do they use over one part in maxGasPart of max_gas, so that the largest of mixedSizes fits with its headroom.
+	maxGasPart = 3
 	// carrierBytes lets two carriers into a block of Arbitrum, or more if their members share conditions.
 	carrierBytes = 45_000
 	// usualFeedBytes is what a feed is expected to add to those. Only the lane learns the truth.
@@ -49,10 +51,14 @@ type carrying struct {
 
 // carrierGas returns what the members of a full carrier use.
 func (c *Chain) carrierGas() float64 {
-	if !c.market.known() {
-		return mostCarrierGas
+	most := float64(mostCarrierGas)
+	if c.Policy != nil && c.Policy.MaxGas != 0 {
+		most = min(most, float64(c.Policy.MaxGas)/maxGasPart)
 	}
-	return min(c.market.Limit/carrierPart, mostCarrierGas)
+	if !c.market.known() {
+		return most
+	}
+	return min(c.market.Limit/carrierPart, most)
 }
 
 // slotsFor returns how many slots so many of the ready orders need.
