@@ -12,7 +12,7 @@ So it counts as a setback, and after two the order rides among the survivors, wh
 Testing `max_fee` before the simulation would save some of these checks. It was not done, since a priced-out order would then outlive a false precondition, which a plain one does not.
 
 **Tests.** `TestNoMemberIsSignedOnTheWorkOfOneThatIsDropped` failed first. `TestThoseBehindAMemberThatRanAndIsLeftOutAreCheckedAgain` uses the real guard.
-Two older tests required the very signatures that this forbids, and now require a second check. The tester's case passes, also with a buy that is priced out: the stop rests, pays nothing, and trades later.
+Two older tests required the very signatures that this forbids, and now require a second check. The tester's case passes, also with a buy that is priced out: the stop trades once the price is truly within its limit.
 
 **Why no judge saw it.** The simulation's checker does forbid it. Its random orders never had a check that only another member made true.
 

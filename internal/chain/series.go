@@ -13,6 +13,8 @@ type Series struct {
 	BaseFee uint64
 	// Ample means that its calls must have at least their gas, where others must have at most that.
 	Ample bool
+	// AllGas is that of its trial's ample run. A node that would give a call less makes neither run.
+	AllGas uint64
 	// Capped means that no run may have more gas than a transaction can, so nothing is added to measure it.
 	Capped bool
 }

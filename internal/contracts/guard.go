@@ -62,6 +62,12 @@ func Used(ticket Ticket) []byte {
 	return guardCall("used", new(big.Int).SetBytes(ticket.appendTo(nil)))
 }
 
+// RefundFailed reports whether a carrier's revert data says that its keeper did not take back the value that was left.
+func RefundFailed(revertData string) bool {
+	id := guardABI().Errors["RefundFailed"].ID
+	return revertData == string(id[:4])
+}
+
 func guardCall(method string, arguments ...any) []byte {
 	data, err := guardABI().Pack(method, arguments...)
 	if err != nil {

@@ -44,8 +44,8 @@ func (s *Set) Warnings(now time.Time) (all []wire.Warning) {
 			"Mend that endpoint, or add another to rpc", s.lacking(subject, now))
 	}
 	if now.Before(s.unsizedUntil) {
-		warn(wire.Degraded, "too few RPC endpoints serve eth_simulateV1. So an order without gas_limit is given all of max_gas, "+
-			"and may wait for a block with that much room. Give gas_limit in the order or its allow entry, lower max_gas, or add endpoints that serve the method")
+		warn(wire.Degraded, "too few RPC endpoints serve eth_simulateV1 with as much gas as max_gas. So an order without gas_limit is given all of max_gas, "+
+			"and may wait for a block with that much room. Give gas_limit in the order or its allow entry, lower max_gas, or add endpoints that serve the method with no lower cap on gas")
 	}
 	if now.Before(s.flooredUntil) {
 		warn(wire.Degraded, "some calls carry so much data that no simulation shows what gas they need. So an order for one is given all of max_gas, "+

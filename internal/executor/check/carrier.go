@@ -52,7 +52,7 @@ func (p *Plan) Carrier(terms *Carriage, signer common.Address, riders []*Rider) 
 	c := CarrierCheck{terms: terms, riders: riders, checks: make([]Check, len(riders)), alone: map[int]seat{}}
 	c.limited = p.simulate(terms, signer, riders, false)
 	c.ample = c.limited
-	if slices.ContainsFunc(riders, func(r *Rider) bool { return r.Spec.GasLimit == 0 && r.member.Call.Gas < r.most }) {
+	if slices.ContainsFunc(riders, (*Rider).needsTrial) {
 		c.ample = p.simulate(terms, signer, riders, true)
 	}
 	for i, r := range riders {
@@ -71,6 +71,7 @@ func (p *Plan) Carrier(terms *Carriage, signer common.Address, riders []*Rider) 
 		}
 		c.alone[i] = seat{run, 0}
 	}
+	c.checks[0].allowForCap(riders[0], func() *simulation { return c.limited })
 	return c
 }
 
@@ -124,6 +125,7 @@ func (p *Plan) addRun(s *simulation, terms *Carriage, signer common.Address, gas
 func (c *CarrierCheck) Passages(answers []chain.Answer) []Passage {
 	passages := make([]Passage, len(c.riders))
 	var before uint64
+	capped := c.checks[0].isCapped(func(at int) *chain.Answer { return &answers[at] })
 	for i, r := range c.riders {
 		at, p := c.checks[i].seat, &passages[i]
 		run := at.asRun(&answers[at.query])
@@ -134,7 +136,13 @@ func (c *CarrierCheck) Passages(answers []chain.Answer) []Passage {
 		p.updateGas = at.updateGas(&answers[at.query])
 		// The first member has nobody to blame, and so always gets a verdict.
 		p.Unreached = i > 0 && (at.unreached(&answers[at.query]) || p.Result.Passed && seat{c.limited, i}.unreached(&answers[c.limited.query]))
-		if p.Result.Passed && !p.Unreached && r.Spec.GasLimit == 0 {
+		switch {
+		case capped && i == 0:
+			c.checks[i].sizeCapped(p, answers)
+		case capped && r.Spec.GasLimit == 0: // It will need a whole carrier's gas too.
+			p.Result, p.Unreached = unknown("a node's cap on gas allows it no trial behind another order"), false
+			p.Result.InCompany = true
+		case p.Result.Passed && !p.Unreached && r.Spec.GasLimit == 0:
 			c.size(p, i, answers)
 		}
 		before += p.Uses
@@ -172,6 +180,7 @@ func (c *CarrierCheck) size(p *Passage, place int, answers []chain.Answer) {
 func (p *Plan) CrossCheckAlone(terms *Carriage, signer common.Address, r *Rider) CrossCheck {
 	alone := p.member(r.Spec, nil, seat{p.simulate(terms, signer, []*Rider{r}, true), 0})
 	alone.view = p.runView(terms, signer, r)
+	alone.allowForCap(r, func() *simulation { return p.simulate(terms, signer, []*Rider{r}, false) })
 	return CrossCheck{check: alone, moved: p.moved(r.Spec, signer), estimate: -1}
 }
 

@@ -44,6 +44,8 @@ type Rider struct {
 	member contracts.Member
 	// most is all the gas that its call could have.
 	most uint64
+	// cramped means that its updates and conditions may leave less than that.
+	cramped bool
 	// supplies are those of its feeds.
 	supplies []order.Supply
 }
@@ -52,6 +54,9 @@ type Rider struct {
 func (r *Rider) Member(limit, uses uint64) order.Member {
 	return order.Member{Order: r.Order, Revision: r.Spec.Revision, Turn: r.Turn, Tickets: r.Tickets, Gas: limit, Uses: uses}
 }
+
+// needsTrial reports whether the limit that the rider has is not its own, and is less than it could be.
+func (r *Rider) needsTrial() bool { return r.Spec.GasLimit == 0 && r.member.Call.Gas < r.most }
 
 // Board returns an order as a rider, or why no carrier could hold it even alone.
 func (c *Carriage) Board(item *wire.Item) (*Rider, error) {
@@ -64,7 +69,9 @@ func (c *Carriage) Board(item *wire.Item) (*Rider, error) {
 	r.member, r.supplies = alone.Members[0], manifest.SuppliesOf(item.Spec)
 	spare := c.Cap - min(c.need([]Passage{{Rider: r}}), c.Cap)
 	if item.Spec.GasLimit == 0 { // Its trial asks for all that is spare, after its updates and its conditions.
-		spare -= min(r.updateLimits()+r.furtherViews(), spare/2)
+		before := r.updateLimits() + r.furtherViews()
+		r.cramped = before > spare/2
+		spare -= min(before, spare/2)
 	}
 	r.most = spare - spare/64
 	if len(r.member.Postconditions) > 0 {

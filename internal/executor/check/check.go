@@ -117,6 +117,8 @@ type Check struct {
 	// seat is set for a member of a carrier. run is then the carrier's, and stands for its conditions too.
 	seat *seat
 	view *viewRun
+	// lesser, if set, stands for seat where a node's cap on gas keeps that run from reaching the member.
+	lesser *seat
 }
 
 // Order adds the reads that check an order as sent by signer. If gas is zero, it is estimated. The
@@ -285,7 +287,9 @@ func (c *Check) result(answer func(at int) *chain.Answer) Result {
 			return unknown("the checked block does not show the order that it must follow")
 		}
 	}
-	if c.seat != nil {
+	if c.isCapped(answer) {
+		return c.cappedResult(answer)
+	} else if c.seat != nil {
 		return c.seat.result(c.spec, c.view, answer)
 	}
 	result := Result{Passed: true, Gas: c.gas}

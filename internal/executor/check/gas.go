@@ -158,7 +158,7 @@ func (s *Sizing) Add(p *Plan, from common.Address, item *wire.Item) *Pair {
 	}
 	run := func(gas uint64, ample bool) int {
 		call := chain.Query{From: from, Call: item.Spec.Call, Append: item.Spec.Append, Gas: gas, Price: price}
-		series := chain.Series{Calls: []chain.Query{call}, Start: s.Start, BlockGas: s.Head.GasLimit, BaseFee: s.Head.BaseFee, Ample: ample}
+		series := chain.Series{Calls: []chain.Query{call}, Start: s.Start, BlockGas: s.Head.GasLimit, BaseFee: s.Head.BaseFee, Ample: ample, AllGas: s.ample()}
 		return p.Add(chain.Query{Kind: chain.Simulate, Series: &series})
 	}
 	at := &Pair{ample: run(s.ample(), true), limited: -1}

@@ -1,6 +1,8 @@
 package ethrpc
 
 import (
+	"errors"
+
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/valyala/fastjson"
 
@@ -18,6 +20,9 @@ func (r *request) query(q *chain.Query, at order.BlockRef, in dialect) {
 			r.direct(&q.Call, q.Code, at)
 		} else {
 			r.method("eth_call").call(q).pin(at.Hash)
+		}
+		if q.Undelegated {
+			r.text(",{").hex(q.From[:]).text(`:{"code":"0x"}}`)
 		}
 	case chain.Estimate:
 		r.method("eth_estimateGas").call(q).block(at, in.estimatesByNumber)
@@ -78,6 +83,9 @@ func decodeAnswer(a *chain.Answer, q *chain.Query, result *fastjson.Value, refus
 		}
 	case q.Kind == chain.Simulate:
 		*a = chain.Answer{Status: chain.Answered, Runs: d.runs(result, q.Series)}
+		if errors.Is(d.err, errGasCut) { // No trial can be made there, which is no fault.
+			*a, d.err = chain.Answer{Limit: chain.NoMethod, Detail: d.err.Error()}, nil
+		}
 	default:
 		*a = chain.Answer{Status: chain.Answered, Number: d.amount(result)}
 	}

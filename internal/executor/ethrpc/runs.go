@@ -10,6 +10,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/params"
+	"github.com/holiman/uint256"
 	"github.com/valyala/fastjson"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
@@ -137,12 +138,27 @@ func (d *decoder) runs(result *fastjson.Value, s *chain.Series) (runs []chain.Ru
 	if d.err != nil {
 		return nil
 	}
-	if s.BaseFee != 0 && d.hash(blocks[0].Get("calls", "0", "returnData")) == (common.Hash{}) {
-		d.err = cmp.Or(d.err, errNoBaseFee)
-	}
+	d.echo(blocks[0].Get("calls", "0"), s)
 	for i, block := range blocks[1:] {
 		call := block.Get("calls", "0")
 		runs = append(runs, runOf(&s.Calls[i], s, d.uint64(call.Get("status")) == 1, d.uint64(call.Get("gasUsed"))))
 	}
 	return runs
+}
+
+// echo requires the call of termsEcho to have found what the series asked for. A node cuts a call's gas to its own cap in silence.
+func (d *decoder) echo(call *fastjson.Value, s *chain.Series) {
+	returned, used := d.bytes(call.Get("returnData")), d.uint64(call.Get("gasUsed"))
+	if d.require(len(returned) == 2*common.HashLength); d.err != nil {
+		return
+	}
+	given := new(uint256.Int).SetBytes(returned[common.HashLength:]).Uint64() + used
+	// From Glamsterdam on, no call sees the gas that it has over the chain's own cap.
+	atChainsCap := given >= params.MaxTxGas && given < params.MaxTxGas+params.TxGas
+	switch {
+	case s.BaseFee != 0 && common.Hash(returned) == common.Hash{}:
+		d.err = errNoBaseFee
+	case given < s.AllGas && !atChainsCap:
+		d.err = errGasCut
+	}
 }

@@ -180,3 +180,19 @@ func TestARunShowsNothingIfItsNodeIgnoresTheBallast(t *testing.T) {
 		}
 	}
 }
+
+// Bug 222. go-ethereum does this under --rpc.gascap.
+func TestANodeThatCutsARunsGasInSilenceShowsNoLimit(t *testing.T) {
+	n := gethBehind(t, `"gas":"0x([3-9a-f]|[0-9a-f]{2,})[0-9a-f]{5}"`, `"gas":"0x300000"`)
+	if limit, all := n.limitFor(t, gatedAt, gatedData(4_000_000, 0)); limit != all {
+		t.Errorf("a call that works only with more gas than the node gives it gets %d", limit)
+	}
+	var plan check.Plan
+	head := n.headAt(t, n.head.Number)
+	sizing := check.Sizing{Gas: check.Gas{Head: &head, Most: 1 << 24}, Start: head.Time + 1}
+	signed := &wire.Item{Spec: &order.Spec{Call: order.Call{To: witness(gatedAt), Data: gatedData(4_000_000, 0)}}, Gas: 200_000}
+	pair := sizing.Add(&plan, testSigner, signed)
+	if made, _ := pair.Compare(n.Read(t.Context(), n.head, plan.Queries)); made {
+		t.Error("its runs would count in a fee bump's trial")
+	}
+}

@@ -27,9 +27,9 @@ func TestTheSlotPricerMatchesItsSource(t *testing.T) {
 	}
 }
 
-func TestTheBaseFeeEchoMatchesItsSource(t *testing.T) {
-	if want := program.New().Op(vm.BASEFEE).Push(0).Op(vm.MSTORE).Return(0, common.HashLength).Bytes(); !bytes.Equal(baseFeeEcho, want) {
-		t.Errorf("baseFeeEcho should be %x", want)
+func TestTheEchoMatchesItsSource(t *testing.T) {
+	if want := program.New().Op(vm.GAS).Push(common.HashLength).Op(vm.MSTORE, vm.BASEFEE).Push(0).Op(vm.MSTORE).Return(0, 2*common.HashLength).Bytes(); !bytes.Equal(termsEcho, want) {
+		t.Errorf("termsEcho should be %x", want)
 	}
 }
 

@@ -2,6 +2,7 @@ package lane
 
 import (
 	"bytes"
+	"cmp"
 	"math/big"
 	"os"
 	"slices"
@@ -40,6 +41,8 @@ type guardRig struct {
 	verdicts              map[order.ID]wire.Verdict
 	// carried counts the simulations of carriers.
 	carried int
+	// gasCap, unless zero, is the most that the node gives a simulation.
+	gasCap uint64
 }
 
 func newGuardRig(t *testing.T) *guardRig {
@@ -94,7 +97,7 @@ func (r *guardRig) answer(q *chain.Query, a *chain.Answer) {
 		r.carried++
 	}
 	var err error
-	if a.Data, err = r.call(q.From, q.Call, q.Gas); err != nil {
+	if a.Data, err = r.call(q.From, q.Call, min(q.Gas, cmp.Or(r.gasCap, q.Gas))); err != nil {
 		*a = chain.Answer{Status: chain.Reverted, Detail: err.Error()}
 	}
 }
@@ -244,7 +247,7 @@ func TestACrossCheckRunsEachMemberAloneFromTheGuard(t *testing.T) {
 	r.hand(&wire.Work{CrossCheck: true}, []*order.Spec{
 		r.trade(), with(r.trade(), func(s *order.Spec) { s.Preconditions = []order.Condition{r.cellIs(0)} }), r.spec(0, "fail", 3, 4),
 	})
-	if r.expect(3, order.SimulationReverted, wire.Confirmed, "0xffffffff"); len(r.verdicts) != 1 || r.carried != 3 {
+	if r.expect(3, order.SimulationReverted, wire.Confirmed, "0xffffffff"); len(r.verdicts) != 1 || r.carried != 4 {
 		t.Errorf("%d simulations have found %+v", r.carried, r.verdicts)
 	}
 }

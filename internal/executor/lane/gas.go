@@ -93,7 +93,7 @@ func (l *Lane) blameRuns() {
 // sizingTrouble says why calls get more gas than they need, if they do.
 func (l *Lane) sizingTrouble() string {
 	if l.unsized {
-		return "too few endpoints serve eth_simulateV1, so a call without gas_limit is given all of max_gas"
+		return "too few endpoints serve eth_simulateV1 with enough gas, so a call without gas_limit is given all of max_gas"
 	}
 	return ""
 }

@@ -1,0 +1,20 @@
+# Bug 222: orders were confirmed with no trade where nodes cap a simulation's gas
+
+**Found** by an independent tester, a model, on an unchanged geth with `--rpc.gascap 2500000`. The venue skips its work under 3,000,000 gas. Ten of ten orders were signed with 248,808 gas, and confirmed with no trade.
+
+**Cause.** A gas trial takes two equal runs as proof, one of them with all the gas there is. A node cuts that run to its own cap, and says nothing.
+
+**Fix, for plain orders and fee bumps.** Each `eth_simulateV1` already began with a call of Kestrel's own code, which shows the base fee. That call now asks for all the gas, and returns what it found.
+If that is less, the endpoint counts as not serving the method, for both runs. The rule for that was there already: other endpoints make the trial, or the call gets all of `max_gas`, and `status` warns.
+Testing each endpoint once at the start would have missed a balancer with unequal nodes.
+
+**Fix, for guarded orders.** These had the opposite fault. The guard makes no call without its whole limit, so they waited until they expired, where a plain one trades.
+Now the first member is judged by its run with less, and is given all the gas. The other members without a limit then ride alone.
+
+**Tests.** `TestANodeThatCutsARunsGasInSilenceShowsNoLimit`, on geth, and `TestANodesCapOnGasChangesNoMembersEnd`, on the real guard, failed first. In the tester's case ten of ten now trade, plain and guarded.
+
+**Why no judge saw it.** The simulation's capped nodes give an error. None cut gas in silence.
+
+**Cost.** No further call for a plain order, and one in the cross-check of a guarded order without a limit. Behind caps under `max_gas`, such orders reserve all of it, so a block takes few of them.
+
+**What is left.** A cap that is only just above `max_gas` can still take the price of a run's access list from it. A guarded order whose own `gas_limit` is above the cap waits, and says why. `status` does not warn of a cap that only guarded orders meet.
