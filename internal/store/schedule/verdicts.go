@@ -66,12 +66,7 @@ func (s *Scheduler) end(ln *Lane, b *batch, verdicts []wire.Verdict) {
 	fetchTickets(b.tickets)
 	for i, t := range b.tickets {
 		verdict := verdictOf[b.items[i].Order]
-		if (b.spoilt && verdict == nil || verdict != nil && verdict.Displaced) && t.survived >= 0 {
-			t.survived++
-		}
-		if verdict != nil {
-			t.failedInCompany, t.unread = t.failedInCompany || verdict.InCompany, cmp.Or(verdict.Unread, t.unread)
-		}
+		t.cameBack(b, verdict)
 		t.batch = nil
 		if t.slow+t.lateAlone > 0 && !late && (t.state == gone || verdict != nil) {
 			s.provedPrompt(t)
@@ -108,6 +103,17 @@ func (s *Scheduler) end(ln *Lane, b *batch, verdicts []wire.Verdict) {
 		t.finding, t.refusal = nil, nil
 	}
 	s.propose(ln, r)
+}
+
+// cameBack notes what a batch has shown that bears on the ticket's next one. verdict may be nil.
+func (t *Ticket) cameBack(b *batch, verdict *wire.Verdict) {
+	setBack := b.spoilt
+	if verdict != nil {
+		setBack, t.failedInCompany, t.unread = verdict.Displaced, t.failedInCompany || verdict.InCompany, cmp.Or(verdict.Unread, t.unread)
+	}
+	if setBack && t.survived >= 0 {
+		t.survived++
+	}
 }
 
 // leftUnfaulted takes a ticket that has left the queue with no verdict against it. Others may have shared its former trouble.
