@@ -172,6 +172,9 @@ func (e *executor) fromLeader(shard int, m *wire.Message) {
 	case m.Standing != nil:
 		e.node.Heard(shard, m.Standing)
 	case m.Stamp != nil:
+		for _, link := range e.chains {
+			link.TimeIs(m.Stamp.Wall)
+		}
 		e.stamps[shard].Store(&heardStamp{*m.Stamp, e.now()})
 	case m.Shares != nil:
 		e.shared(shard, m.Shares)

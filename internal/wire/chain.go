@@ -10,7 +10,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
-//msgp:vartuple Transaction AgreedBlock Nonces Fingerprint Leap MemberReceipt UpdateReceipt UpdateBill
+//msgp:vartuple Transaction Balances AgreedBlock Nonces Fingerprint Leap MemberReceipt UpdateReceipt UpdateBill
 
 // ChainNotCompared means that every store has restarted, and a chain that cannot be read holds up the others.
 const ChainNotCompared WarningKind = "chain_not_compared"
@@ -109,6 +109,16 @@ type Observation struct {
 	Book BookReport
 	// Unheard are the places of the endpoints whose pending nonces Accounts lack, despite Pools. The leader keeps them out of the log.
 	Unheard []int
+	// Balances, unless nil, were Lone in an earlier observation.
+	Balances *Balances
+	// Tip, unless nil, is a block below the cursor that has stayed the endpoints' agreed head for some time.
+	Tip *order.BlockRef
+}
+
+// Balances are those that endpoints agree on, after a block. Their accounts have nothing else.
+type Balances struct {
+	At       order.BlockRef
+	Accounts []Account
 }
 
 // Leap says that endpoints agree on a later block, after which the signers' nonces are the same as at the cursor.
@@ -248,6 +258,8 @@ type Account struct {
 	Pending order.Nonce
 	// Quiet means that latest and pending equal Nonce on every reachable endpoint.
 	Quiet bool
+	// Lone means that Balance rests on one endpoint, where two are needed.
+	Lone bool
 }
 
 // Unreadable is why a trigger's probe has no value.

@@ -16,8 +16,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Account) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = (*packedAddress)(&z.Signer).MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Signer")
@@ -39,6 +39,7 @@ func (z *Account) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.Quiet)
+	o = msgp.AppendBool(o, z.Lone)
 	return
 }
 
@@ -91,6 +92,14 @@ func (z *Account) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Lone, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lone")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -105,7 +114,7 @@ func (z *Account) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Account) Msgsize() (s int) {
-	s = 1 + (*packedAddress)(&z.Signer).Msgsize() + z.Nonce.Msgsize() + (*packedAmount)(&z.Balance).Msgsize() + z.Pending.Msgsize() + msgp.BoolSize
+	s = 1 + (*packedAddress)(&z.Signer).Msgsize() + z.Nonce.Msgsize() + (*packedAmount)(&z.Balance).Msgsize() + z.Pending.Msgsize() + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -336,6 +345,90 @@ func (z *Audience) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Audience) Msgsize() (s int) {
 	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Balances) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.At.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "At")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Accounts)))
+	for za0001 := range z.Accounts {
+		o, err = z.Accounts[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Accounts", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Balances) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.At.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "At")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Accounts")
+			return
+		}
+		if zb0002 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Accounts) >= int(zb0002) {
+			z.Accounts = (z.Accounts)[:zb0002]
+		} else {
+			z.Accounts = make([]Account, zb0002)
+		}
+		for za0001 := range z.Accounts {
+			bts, err = z.Accounts[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Accounts", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Balances) Msgsize() (s int) {
+	s = 1 + z.At.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Accounts {
+		s += z.Accounts[za0001].Msgsize()
+	}
 	return
 }
 
@@ -6787,8 +6880,8 @@ func (z *Note) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Observation) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 22
-	o = append(o, 0xdc, 0x0, 0x16)
+	// array header, size 24
+	o = append(o, 0xdc, 0x0, 0x18)
 	o = msgp.AppendUint64(o, z.ChainID)
 	o, err = z.Epoch.MarshalMsg(o)
 	if err != nil {
@@ -6968,6 +7061,34 @@ func (z *Observation) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Unheard)))
 	for za0011 := range z.Unheard {
 		o = msgp.AppendInt(o, z.Unheard[za0011])
+	}
+	if z.Balances == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Balances.At.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Balances", "At")
+			return
+		}
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Balances.Accounts)))
+		for za0012 := range z.Balances.Accounts {
+			o, err = z.Balances.Accounts[za0012].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Balances", "Accounts", za0012)
+				return
+			}
+		}
+	}
+	if z.Tip == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Tip.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Tip")
+			return
+		}
 	}
 	return
 }
@@ -7579,6 +7700,87 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Balances = nil
+		} else {
+			if z.Balances == nil {
+				z.Balances = new(Balances)
+			}
+			var zb0019 uint32
+			zb0019, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Balances")
+				return
+			}
+			for zb0019 > 0 {
+				bts, err = z.Balances.At.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Balances", "At")
+					return
+				}
+				if zb0019--; zb0019 == 0 {
+					break
+				}
+				var zb0020 uint32
+				zb0020, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Balances", "Accounts")
+					return
+				}
+				if zb0020 > z120873c7limitArrays {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				if cap(z.Balances.Accounts) >= int(zb0020) {
+					z.Balances.Accounts = (z.Balances.Accounts)[:zb0020]
+				} else {
+					z.Balances.Accounts = make([]Account, zb0020)
+				}
+				for za0012 := range z.Balances.Accounts {
+					bts, err = z.Balances.Accounts[za0012].UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Balances", "Accounts", za0012)
+						return
+					}
+				}
+				if zb0019--; zb0019 == 0 {
+					break
+				}
+				for ; zb0019 > 0; zb0019-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Tip = nil
+		} else {
+			if z.Tip == nil {
+				z.Tip = new(order.BlockRef)
+			}
+			bts, err = z.Tip.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Tip")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -7657,6 +7859,19 @@ func (z *Observation) Msgsize() (s int) {
 		s += z.Covers[za0010].Msgsize()
 	}
 	s += z.Book.Msgsize() + msgp.ArrayHeaderSize + (len(z.Unheard) * (msgp.IntSize))
+	if z.Balances == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + z.Balances.At.Msgsize() + msgp.ArrayHeaderSize
+		for za0012 := range z.Balances.Accounts {
+			s += z.Balances.Accounts[za0012].Msgsize()
+		}
+	}
+	if z.Tip == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Tip.Msgsize()
+	}
 	return
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math/bits"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -50,6 +51,9 @@ func countAnswers(p panel, quorum int, q *chain.Query, votes []vote[*chain.Answe
 	answer := *winner
 	answer.Agreed, answer.Alone, answer.Lowest = outcome.agreed(), outcome != seconded, answer.Number
 	answer.Short = quorum > 1 && !answer.Agreed
+	if answer.Status == chain.Reverted && answer.Limit == 0 && outcome == seconded {
+		answer.Detail, answer.RevertData = agreedReason(full)
+	}
 	for _, v := range full {
 		if v.by.wrong() {
 			continue
@@ -62,6 +66,24 @@ func countAnswers(p panel, quorum int, q *chain.Query, votes []vote[*chain.Answe
 		}
 	}
 	return answer, outcome
+}
+
+// reasonsDiffer is the Detail of a revert for which no two endpoints give the same reason.
+const reasonsDiffer = "execution reverted, and the RPC endpoints give different reasons"
+
+// agreedReason returns why a call reverts, if two endpoints say the same. Clients word a revert differently, so its bytes decide where both have any or none.
+func agreedReason(votes []vote[*chain.Answer]) (detail, data string) {
+	reverts := func(v vote[*chain.Answer]) bool { return !v.by.wrong() && v.value.Status == chain.Reverted }
+	for i, v := range votes {
+		for k, w := range votes {
+			switch a, b := v.value, w.value; {
+			case i == k || !reverts(v) || !reverts(w):
+			case a.RevertData == b.RevertData && len(a.Detail) <= len(b.Detail), b.RevertData == "" && strings.Contains(b.Detail, a.Detail):
+				return a.Detail, a.RevertData
+			}
+		}
+	}
+	return reasonsDiffer, ""
 }
 
 // takeWorse gives an answer the higher of two estimates, or has each of its runs fail if it does in either

@@ -88,5 +88,5 @@ func (s *Set) party(e *Endpoint) (n int) {
 
 // mayBeCurrent reports whether e's head could be the chain's, for all that its age shows.
 func (s *Set) mayBeCurrent(e *Endpoint, now time.Time) bool {
-	return s.mayIdle(e) || now.Sub(e.last.born) <= s.profile.MaxHeadAge
+	return s.mayIdle(e) || now.Sub(s.born(&e.last)) <= s.profile.MaxHeadAge
 }

@@ -1,7 +1,6 @@
 package endpoint
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -165,8 +164,7 @@ func (h *heads) sight(header Header, now, wall time.Time) sighting {
 	if i := slices.IndexFunc(h.recent, func(s sighting) bool { return s.Head == block }); i >= 0 {
 		return h.recent[i]
 	}
-	// Timestamps are rounded down to a second. Those of test nodes may run ahead.
-	age := wall.Sub(time.Unix(int64(min(block.Time, math.MaxUint32))+1, 0))
+	age := wall.Sub(endOfSecond(block.Time)) // The timestamps of test nodes may run ahead.
 	s := sighting{Head: block, seen: now, born: now.Add(-max(age, 0)), proved: header.Hashes.Passed}
 	if len(h.recent) == rememberedHeads {
 		h.recent = slices.Delete(h.recent, 0, 1)
@@ -179,6 +177,7 @@ func (s *Set) chooseHead(now time.Time) {
 	var best *Endpoint
 	var highest uint64
 	for _, e := range s.all {
+		s.forgetLoneHead(e, now)
 		distrusted := e.wrong() || s.garbledAlone(e, now)
 		if distrusted || s.retracted(e, now) {
 			e.highest = e.last
@@ -197,7 +196,7 @@ func (s *Set) chooseHead(now time.Time) {
 		s.head, s.expires = chain.Head{}, time.Time{}
 		return
 	}
-	s.head, s.expires = best.highest.Head, best.highest.born.Add(s.profile.MaxHeadAge)
+	s.head, s.expires = best.highest.Head, s.born(&best.highest).Add(s.profile.MaxHeadAge)
 	if unconfirmed := best.confirmed.Add(maxSilence); !s.profile.EmptyBlocks && (unconfirmed.Before(s.expires) || s.showsIdle(best, now)) {
 		s.expires = unconfirmed
 	}
@@ -261,7 +260,7 @@ func (s *Set) noteLag(e *Endpoint, now time.Time) {
 
 // leftBehind reports whether e's head is too old to be current, while another endpoint has a higher one.
 func (s *Set) leftBehind(e *Endpoint, now time.Time) bool {
-	return !e.behindSince.IsZero() && !s.mayIdle(e) && now.Sub(e.highest.born) > s.profile.MaxHeadAge
+	return !e.behindSince.IsZero() && !s.mayIdle(e) && now.Sub(s.born(&e.highest)) > s.profile.MaxHeadAge
 }
 
 // outranks prefers, at one height, the block that more endpoints have.
@@ -306,6 +305,29 @@ func (s *Set) retracted(e *Endpoint, now time.Time) bool {
 		absurd := top.Number-w.last.Number > absurdLead && (s.profile.EmptyBlocks || w == e)
 		return absurd || w.last.Time > top.Time
 	})
+}
+
+// forgetLoneHead drops e's highest block if no other endpoint has come as far, e has long ceased to show it, and a quorum agrees without it.
+// Where blocks need transactions, the chain would otherwise never be as high again.
+func (s *Set) forgetLoneHead(e *Endpoint, now time.Time) {
+	top, answers := e.highest.Number, e.reachable && e.pollEnd == Answered
+	if now.Sub(e.confirmed) < abandonedAfter || answers && e.last.Number >= top {
+		return
+	}
+	others := s.all.those(func(w *Endpoint) bool { return w != e })
+	agreed := func(w *Endpoint) bool {
+		with := s.all.those(func(x *Endpoint) bool {
+			return x.counts() && x.last.Number < top && slices.Contains(x.shown, w.last.BlockRef)
+		})
+		return w.counts() && w.confirmed.Sub(e.confirmed) >= abandonedAfter && len(with) >= s.quorum()
+	}
+	if slices.ContainsFunc(others, func(w *Endpoint) bool { return w.highest.Number >= top }) || !slices.ContainsFunc(others, agreed) {
+		return
+	}
+	if e.last.Number >= top {
+		e.last, e.shown = sighting{}, nil
+	}
+	e.highest = e.last
 }
 
 // allLeft reports whether every endpoint that counts has gone from a block to a lower one, which is new and has replaced another.

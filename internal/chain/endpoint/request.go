@@ -393,6 +393,8 @@ func (r *Request) waitsFor(e *Endpoint, need need, now time.Time) bool {
 	switch state := e.State(r.subject, now); {
 	case need == needAgreed:
 		return !e.absent(r.subject, now)
+	case r.set.leftBehind(e, now): // A prompt answer may have made it Sound, but its head is too old for anything to rest on.
+		return false
 	case need == needSound && r.set.quorum() > 1:
 		keepsUp := state == Sound || state == Late && e.reachable && (r.has(e) || e.State(Heads, now) == Sound)
 		return keepsUp && !r.set.stranded(e, now) && !e.alwaysTooSlow(r.limit) && r.turn(e, now) <= cmp.Or(r.limit, maxRest)

@@ -21,6 +21,8 @@ type Set struct {
 	wake func(*Endpoint)
 
 	heads
+	agreedTime agreedTime
+
 	hedges  [subjects]hedge.Policy
 	routes  map[common.Address]*route
 	intakes map[common.Address]intake

@@ -17,6 +17,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/chain/endpoint"
 	"github.com/kestrel-perps/kestrel/internal/node/warning"
+	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
@@ -91,6 +92,16 @@ func (c *Client) Current() (chain.Head, bool) {
 		return head.Head, true
 	}
 	return chain.Head{}, false
+}
+
+// TimeIs takes the earliest that the true time can be, by the stores' clocks. That is zero while they disagree.
+func (c *Client) TimeIs(earliest order.Time) {
+	c.locked(func(now time.Time) {
+		if earliest != 0 && c.set.TimeIs(earliest.Std(), now) {
+			c.set.Review(now)
+			c.publish(now)
+		}
+	})
 }
 
 // CutOff reports whether no endpoint seems to answer this process, although the head may still be current.

@@ -2,11 +2,14 @@ package ethrpc
 
 import (
 	"context"
+	"math/big"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/valyala/fastjson"
 
+	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/chain/endpoint"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -96,15 +99,35 @@ func (d *decoder) mark(accessList []*fastjson.Value) *order.Mark {
 	return nil
 }
 
-// transaction takes one endpoint's word.
+// provesItself reports whether a transaction's fields give its hash and its sender.
+func provesItself(v *fastjson.Value, t *transaction) bool {
+	var signed types.Transaction
+	if signed.UnmarshalJSON(v.MarshalTo(nil)) != nil || signed.Hash() != t.Hash {
+		return false
+	}
+	var chainID *big.Int
+	if signed.Protected() {
+		chainID = signed.ChainId()
+	}
+	from, err := types.Sender(types.LatestSignerForChainID(chainID), &signed)
+	return err == nil && from == t.from
+}
+
+// transaction needs no second endpoint, since it takes only what proves itself. A chain's own kinds, such as deposits, are not found.
 func (c *Client) transaction(ctx context.Context, hash common.Hash) (transaction, error) {
 	return first(ctx, c, 0, func(ctx context.Context, e *remote) (transaction, error) {
 		return fetchFrom(ctx, c, e, false, func(r *request) { r.method("eth_getTransactionByHash").hex(hash[:]) },
-			func(d *decoder, v *fastjson.Value) transaction { return d.transaction(v, hash) })
+			func(d *decoder, v *fastjson.Value) transaction {
+				t := d.transaction(v, hash)
+				if d.err == nil && !provesItself(v, &t) {
+					d.err = chain.ErrNotFound
+				}
+				return t
+			})
 	})
 }
 
-// Transaction returns a transaction and its sender, or ErrNotFound, on one endpoint's word.
+// Transaction returns a transaction and its sender, or ErrNotFound.
 func (c *Client) Transaction(ctx context.Context, hash common.Hash) (from common.Address, tx wire.OutsideTx, err error) {
 	t, err := c.transaction(ctx, hash)
 	return t.from, t.OutsideTx, err

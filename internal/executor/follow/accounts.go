@@ -94,7 +94,7 @@ func (f *Follower) readAccounts(ctx context.Context, source Source, l *look, see
 	signers, spot := l.some, !l.whole && len(l.some) > 0
 	var queries []chain.Query
 	for _, signer := range signers {
-		queries = append(queries, chain.Query{Kind: chain.Nonce, From: signer, Decisive: spot}, chain.Query{Kind: chain.Balance, From: signer, Decisive: spot})
+		queries = append(queries, chain.Query{Kind: chain.Nonce, From: signer, Decisive: spot}, chain.Query{Kind: chain.Balance, From: signer, Decisive: true})
 	}
 	if !l.whole {
 		queries = append(queries, chain.Query{Kind: chain.Fingerprint, Accounts: f.state.Signers, Decisive: spot})
@@ -114,7 +114,7 @@ func (f *Follower) readAccounts(ctx context.Context, source Source, l *look, see
 		if nonce.Status != chain.Answered || balance.Status != chain.Answered {
 			continue
 		}
-		account := wire.Account{Signer: signer, Nonce: order.Nonce(nonce.Number.Uint64()), Balance: balance.Number}
+		account := wire.Account{Signer: signer, Nonce: order.Nonce(nonce.Number.Uint64()), Balance: balance.Number, Lone: balance.Short}
 		if everywhere.Nonces != nil {
 			account.Pending = everywhere.Nonces[i].Highest
 			account.Quiet = everywhere.Nonces[i] == chain.Nonces{Lowest: account.Nonce, Highest: account.Nonce}

@@ -87,6 +87,8 @@ type Follower struct {
 	waiting  bool
 	cleared  uint64
 	accounts accounts
+	balances balances
+	overhang overhang
 }
 
 // New returns a follower, which must be told the chain's state before anything else.
@@ -137,7 +139,7 @@ func (f *Follower) Due(head chain.Head, now time.Duration) bool {
 	// A new trigger may already be true. Each block is read again at most once for such.
 	newTrigger := f.probes.unread && !f.repeated || f.probes.listing || f.probes.sweep.hasNews()
 	return head.BlockRef != cursor || newTrigger || f.state.Compare || f.state.Stopped || f.stateless || f.accounts.unexplained ||
-		f.agreement.ready() || len(f.covering.done) > 0 || now-f.observedAt >= idlePeriod
+		f.agreement.ready() || len(f.covering.done)+len(f.balances.done) > 0 || now-f.observedAt >= idlePeriod
 }
 
 // Observe reads the chain up to head, or part of the way.
@@ -145,6 +147,7 @@ func (f *Follower) Observe(ctx context.Context, head chain.Head, now time.Durati
 	if head.Number < f.state.Chain.Cursor.Number {
 		return f.observeShorter(ctx, head, now)
 	}
+	f.overhang = overhang{}
 	headers := f.worthSkipping(head)
 	if len(headers) > 0 {
 		head = headers[len(headers)-1]
@@ -217,6 +220,7 @@ func (f *Follower) Observe(ctx context.Context, head chain.Head, now time.Durati
 		}
 	}
 	f.confirmFirstNonces(seen, now)
+	f.seekBalances(seen, now)
 	f.seekAgreement(seen, now)
 	f.seekLeap(landing, head, seen, now)
 	return seen, nil

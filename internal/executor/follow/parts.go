@@ -96,6 +96,10 @@ func digest(receipts []wire.Receipt) (sum common.Hash) {
 			encoded, _ := m.MarshalMsg(nil) // Encoding to memory cannot fail.
 			h.Write(encoded)
 		}
+		for _, u := range receipts[i].Updates {
+			encoded, _ := u.MarshalMsg(nil) // Encoding to memory cannot fail.
+			h.Write(encoded)
+		}
 	}
 	h.Sum(sum[:0])
 	return sum

@@ -24,6 +24,8 @@ type rpcClient struct {
 	changed func(flipped bool)
 	// hidden is a node whose heads this client misses.
 	hidden *node
+	// skew is the error of the clock by which it dates blocks.
+	skew time.Duration
 
 	set    *endpoint.Set
 	relays endpoint.Relays
@@ -114,7 +116,7 @@ func (r *rpcClient) push(n *node, place int) {
 	// Pushes share a connection, so they keep their order.
 	n.pushedAt = max(n.pushedAt, r.w.now+n.delay/2+r.w.latency())
 	r.after(n.pushedAt-r.w.now, func() {
-		r.set.Pushed(r.links[place].Endpoint, header, r.clock(), r.clock())
+		r.set.Pushed(r.links[place].Endpoint, header, r.clock(), r.clock().Add(r.skew))
 		r.announce()
 	})
 }
@@ -140,7 +142,7 @@ func (r *rpcClient) poll(l *rpcLink) {
 		hangs = 1
 	}
 	polled := func(result endpoint.Result) {
-		r.set.Polled(l.Endpoint, poll, header, result, r.clock(), r.clock())
+		r.set.Polled(l.Endpoint, poll, header, result, r.clock(), r.clock().Add(r.skew))
 		r.announce()
 	}
 	r.metered(l, quota.Heads, 1, nil, func() { polled(endpoint.Limited) }, func() {
@@ -226,13 +228,18 @@ func (r *rpcClient) try(request *endpoint.Request, try *endpoint.Try, kind quota
 		}
 		step()
 	}
+	slow := l.node.receiptsTake != 0 && kind == quota.Follow && r.calls >= receiptsCalls
 	r.metered(l, kind, r.calls, over, func() { end(func() endpoint.Result { return endpoint.Limited }) }, func() {
 		var enter func() endpoint.Result
 		r.call(l.node, requestTimeout, r.w.rates.hungRead, func() { enter = serve(l.node) }, func(answered bool) {
 			if !answered {
 				enter = func() endpoint.Result { return endpoint.Failed }
 			}
-			end(enter)
+			if slow {
+				r.after(l.node.receiptsTake, func() { end(enter) })
+			} else {
+				end(enter)
+			}
 		})
 	})
 }

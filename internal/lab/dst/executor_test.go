@@ -119,6 +119,11 @@ func (e *executor) fromLeader(m *wire.Message) {
 		e.beat()
 	case m.Stamp != nil:
 		e.stamp, e.stampAt = m.Stamp, e.w.now
+		for _, client := range e.chains {
+			if m.Stamp.Wall != 0 && client.set.TimeIs(m.Stamp.Wall.Std(), client.clock()) {
+				client.review()
+			}
+		}
 	case m.Shares != nil:
 		for _, client := range e.chains {
 			client.set.Shared(m.Shares.Each, client.clock())
@@ -289,7 +294,7 @@ func (h *heldLane) AskServed(id uint64) {
 	hold(r, r.set.Served(maxAge, r.clock()), 1, maxAge, func(n *node, try *endpoint.Try) func() (uint64, bool) {
 		header := n.header()
 		return func() (uint64, bool) {
-			if n != r.hidden && r.set.Showed(try.Endpoint, header, r.clock(), r.clock()) {
+			if n != r.hidden && r.set.Showed(try.Endpoint, header, r.clock(), r.clock().Add(r.skew)) {
 				r.after(0, r.announce)
 			}
 			return header.Number, n != r.hidden

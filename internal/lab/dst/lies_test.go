@@ -34,6 +34,8 @@ const (
 	losingFork      lie = "a fork of equal height"
 	wrongStatus     lie = "receipts of the wrong status"
 	wrongFee        lie = "receipts with the wrong fee"
+	noBalance       lie = "no balance for any key"
+	lostTransfers   lie = "balances without what the keys have received"
 	lostReceipts    lie = "blocks without some receipts"
 	silence         lie = "nothing"
 )
@@ -139,6 +141,10 @@ func (n *node) falsify(b *block, q *chain.Query, a chain.Answer) chain.Answer {
 	case q.Kind == chain.Call && q.From == common.Address{} && n.lie == wrongPrice:
 		price := word(pick[int64](n.chain.w, -100, 100))
 		a = chain.Answer{Status: chain.Answered, Data: price.PaddedBytes(common.HashLength)}
+	case q.Kind == chain.Balance && n.lie == noBalance:
+		a.Number.Clear()
+	case q.Kind == chain.Balance && n.lie == lostTransfers:
+		a.Number[0] -= min(a.Number[0], b.received[keyOf(q.From)])
 	case q.Kind == chain.Nonce:
 		a.Number = uint256.Int{uint64(n.falseNonce(order.Nonce(a.Number.Uint64())))}
 	}

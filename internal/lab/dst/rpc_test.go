@@ -30,6 +30,8 @@ type node struct {
 	catchUps int
 	// delay is added to each round trip. Its last head reaches a client at pushedAt.
 	delay, pushedAt time.Duration
+	// receiptsTake is how much longer it needs for blocks.
+	receiptsTake time.Duration
 	// hangs means that it answers nothing, and refuses nothing either.
 	hangs bool
 	pool  [keyRoom]map[order.Nonce]*transaction

@@ -94,7 +94,7 @@ func (l *Leader) observation(s *session, seen *wire.Observation) {
 	ruled.Debt = c.queue.DebtAfter(seen.Loads)
 	ruled.Readings, ruled.Book = l.ledger.Firing(seen.ChainID, seen.Readings), wire.BookReport{}
 	ops, propose := observationOps(ruled), l.propose
-	if l.mayLackReceipts(c) || slices.ContainsFunc(ops, func(op ledger.Op) bool { return op.Msgsize() > maxObservationBytes }) {
+	if l.mayLackReceipts(c) || l.repeatsDisproved(c, seen) || slices.ContainsFunc(ops, func(op ledger.Op) bool { return op.Msgsize() > maxObservationBytes }) {
 		l.tellFollower(c, ledger.Followed{Next: c.state.Cursor.Number + 1, Stopped: true})
 		return
 	}
@@ -118,6 +118,29 @@ func (l *Leader) observation(s *session, seen *wire.Observation) {
 			}
 		})
 	}
+}
+
+// disproved returns the number of the next block, if the ledger has undone it for false receipts, and otherwise zero.
+func (l *Leader) disproved(c *chainState) uint64 {
+	if next := c.state.Cursor.Number + 1; l.ledger.Wanted(c.state.ID).Confirm == next {
+		return next
+	}
+	return 0
+}
+
+// repeatsDisproved reports whether an observation gives that block on one endpoint's word again. No follower need know which was wrong.
+func (l *Leader) repeatsDisproved(c *chainState, seen *wire.Observation) bool {
+	return slices.ContainsFunc(seen.Blocks, func(b wire.Block) bool { return b.Tentative && b.Ref.Number == l.disproved(c) })
+}
+
+// givesBalance reports whether an observation that has been applied gave the ledger an address's balance, as of a block or later.
+func (l *Leader) givesBalance(c *chainState, seen *wire.Observation, signer common.Address, block uint64) bool {
+	seconded := l.ledger.Version() >= ledger.SecondedFrom
+	gives := func(a wire.Account) bool { return a.Signer == signer && (!a.Lone || !seconded) }
+	if b := seen.Balances; seconded && b != nil && b.At.Number >= block && l.ledger.Holds(c.state.ID, b.At) && slices.ContainsFunc(b.Accounts, gives) {
+		return true
+	}
+	return seen.At == c.state.Cursor && slices.ContainsFunc(seen.Accounts, gives)
 }
 
 // underFinality applies the cluster's strictest rule, whatever the follower's own file says.
@@ -274,7 +297,7 @@ func (l *Leader) tellFollower(c *chainState, followed ledger.Followed) {
 	rule, _ := l.finality(c.state.ID)
 	m := &wire.ChainState{
 		Chain: *c.state, Next: followed.Next, Explain: followed.Explain, Stopped: followed.Stopped, Compare: !c.matched,
-		Confirm: followed.Stopped && followed.Next == wanted.Confirm, AgreedTo: wanted.AgreedTo, Tag: rule.Tag, Pools: wanted.Pools || l.ledger.Restarted(c.state.ID),
+		Confirm: followed.Next == wanted.Confirm && (followed.Stopped || l.disproved(c) != 0), AgreedTo: wanted.AgreedTo, Tag: rule.Tag, Pools: wanted.Pools || l.ledger.Restarted(c.state.ID),
 		Uncovered: l.uncovered(c), InOrder: wanted.InOrder, Intact: !l.mayHaveGoneBack(c), LinksFrom: wanted.LinksFrom,
 	}
 	if wanted.Base {

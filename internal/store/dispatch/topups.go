@@ -118,9 +118,8 @@ func (t *topUps) awaitsBalances() bool { return slices.ContainsFunc(t.open, (*to
 // creditTopUps takes an observation that the ledger has applied.
 func (l *Leader) creditTopUps(c *chainState, seen *wire.Observation) {
 	for _, o := range c.topUps.open {
-		read := seen.At == c.state.Cursor && slices.ContainsFunc(seen.Accounts, func(a wire.Account) bool { return a.Signer == o.Spec.Call.To })
 		o.Order = l.ledger.Order(o.Spec.Key)
-		if o.Inclusion != nil && (read || !l.payee(c, o).isConfigured()) {
+		if o.Inclusion != nil && (l.givesBalance(c, seen, o.Spec.Call.To, o.Inclusion.Block.Number) || !l.payee(c, o).isConfigured()) {
 			o.credited = o.Inclusion.Block
 		}
 	}

@@ -33,12 +33,14 @@ func (ln *lane) startAt(n order.Nonce) {
 }
 
 // compare sets a new lane's first nonce, or notes how one endpoint's account at the cursor differs from a lane.
-func (c *chain) compare(account *wire.Account, pools bool) {
+func (l *Ledger) compare(c *chain, account *wire.Account, pools bool) {
 	ln := c.lane(account.Signer)
 	if ln == nil {
 		return
 	}
-	ln.Balance = account.Balance
+	if !account.Lone || l.version < SecondedFrom {
+		ln.Balance = account.Balance
+	}
 	if !ln.Started {
 		if account.Quiet {
 			ln.startAt(account.Nonce)

@@ -101,6 +101,10 @@ func (l *Ledger) believe(c *chain, seen *wire.Observation) *Followed {
 	if seen.Base != nil {
 		l.rebase(c, seen.Base)
 	}
+	if seen.Tip != nil {
+		l.endAt(c, *seen.Tip)
+	}
+	l.takeBalances(c, seen.Balances)
 	next := c.Cursor.Number + 1
 	for i := range seen.Blocks {
 		if stopped := l.follow(c, &seen.Blocks[i]); stopped != nil {
@@ -123,7 +127,7 @@ func (l *Ledger) believe(c *chain, seen *wire.Observation) *Followed {
 	atCursor := seen.At == c.Cursor && c.newest().Ref == c.Cursor
 	if atCursor {
 		for i := range seen.Accounts {
-			c.compare(&seen.Accounts[i], seen.Pools)
+			l.compare(c, &seen.Accounts[i], seen.Pools)
 		}
 	}
 	// While the follower catches up, triggers are read ahead of it. Their orders are checked at the head, as any others are.
