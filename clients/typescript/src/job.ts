@@ -6,6 +6,12 @@ import type { Address, Hex, NewOrder, Order } from "./types.ts";
 
 export type Call = Required<Pick<NewOrder, "chainId" | "to" | "data" | "value">> & Pick<NewOrder, "signer">;
 
+export interface Met {
+  handle: Hex;
+  oco: string;
+  order?: Order;
+}
+
 interface JobConfig {
   job: string;
   chainId: number;
@@ -34,8 +40,10 @@ export class Job {
   readonly #config: JobConfig;
   /** The handles whose failure this run has shown to the script. */
   readonly #told = new Set<Hex>();
+  /** The name that each step had while names held the signer. A job that began then keeps it. */
+  readonly #formerNames = new Map<Hex, Hex>();
   /** Sends that start together share one choice. */
-  #tag?: Promise<string>;
+  #tags?: Promise<string[]>;
 
   constructor(kestrel: Kestrel, config: JobConfig) {
     if (!/^[^{]*($|\{[^}]+\})/.test(config.job)) throw new TypeError("the job's first { must open a tag, as in {desk}");
@@ -43,9 +51,12 @@ export class Job {
     this.#config = config;
   }
 
-  /** `number` counts equal calls. */
-  step({ chainId, signer, to, data, value }: Call, number: number): Promise<Hex> {
-    return digest(this.#config.job, chainId, signer?.toLowerCase(), to, data, String(value), number);
+  /** `number` counts equal calls. The name leaves the sender out, so that a rerun from another meets the same orders. */
+  async step({ chainId, signer, to, data, value }: Call, number: number): Promise<Hex> {
+    const name = (sender?: Hex) => digest(this.#config.job, chainId, sender, to, data, String(value), number);
+    const step = await name();
+    if (signer) this.#formerNames.set(step, await name(lower(signer)));
+    return step;
   }
 
   toldOfFailure(handle: Hex): void {
@@ -53,7 +64,13 @@ export class Job {
   }
 
   /** Returns the handle that a send of this step meets, and its order if there is one. */
-  async current(step: Hex, rereadFailures = false): Promise<{ handle: Hex; order?: Order }> {
+  async current(step: Hex): Promise<Met> {
+    const former = this.#formerNames.get(step);
+    const begun = former && (await unlessUnknown(this.#kestrel.get(await this.keyOf(await digest(former, 0)))));
+    return this.#current(begun ? former : step);
+  }
+
+  async #current(step: Hex, rereadFailures = false): Promise<Met> {
     for (let number = 0; ; number++) {
       const handle = await digest(step, number);
       const told = this.#told.has(handle);
@@ -61,13 +78,17 @@ export class Job {
       const order = await this.find(handle);
       if (order?.failure?.reason === "superseded") {
         // Another of the step's orders has run. After the reorg of a final block, that can be one which had failed.
-        if (!rereadFailures) return this.current(step, true);
-      } else if (!(told && order && neverRuns(order))) return { handle, order };
+        if (!rereadFailures) return this.#current(step, true);
+      } else if (!(told && order && neverRuns(order))) return { handle, oco: step.slice(2), order };
     }
   }
 
   async find(handle: Hex): Promise<Order | undefined> {
-    return unlessUnknown(this.#kestrel.get(await this.keyOf(handle)));
+    for (const key of await this.#keysOf(handle)) {
+      const order = await unlessUnknown(this.#kestrel.get(key));
+      if (order) return order;
+    }
+    return undefined;
   }
 
   /** Saves a failure under a handle that has no order. It returns any order that got there first. */
@@ -81,20 +102,32 @@ export class Job {
   }
 
   async keyOf(handle: Hex): Promise<string> {
-    this.#tag ??= this.#chooseTag().catch((error) => {
-      this.#tag = undefined;
-      throw error;
-    });
-    return `${this.#config.job}:${await this.#tag}${lower(handle)}`;
+    return (await this.#keysOf(handle))[0] as string;
   }
 
-  /** An order that names its signer must be in that signer's shard. A job with a tag has chosen its own. */
-  async #chooseTag(): Promise<string> {
+  async #keysOf(handle: Hex): Promise<string[]> {
+    this.#tags ??= this.#chooseTags().catch((error) => {
+      this.#tags = undefined;
+      throw error;
+    });
+    return (await this.#tags).map((tag) => `${this.#config.job}:${tag}${lower(handle)}`);
+  }
+
+  /**
+   * Returns the tag for new orders, and then those that a run from another sender may have used. An order that names its
+   * signer must be in that signer's shard. A job with a tag has chosen its own.
+   */
+  async #chooseTags(): Promise<string[]> {
     const { job, chainId, signer } = this.#config;
-    if (job.includes("{")) return "";
-    if (!signer) return tagIn(0, 1);
-    const [{ shard }, { shards }] = await Promise.all([this.#kestrel.lane(chainId, signer), this.#kestrel.status()]);
-    return tagIn(shard, shards.length);
+    if (job.includes("{")) return [""];
+    const own = signer ? (await this.#kestrel.lane(chainId, signer)).shard : 0;
+    const { shards } = await this.#kestrel.status().catch((error) => {
+      // A confined token cannot learn a signer's shard either, so its runs have all used the guard.
+      if (!signer && error instanceof KestrelError && error.problem?.code === "forbidden") return { shards: [] };
+      throw error;
+    });
+    const first = tagIn(own, signer ? shards.length : 1);
+    return [...new Set([first, ...shards.map(({ shard }) => tagIn(shard, shards.length))])];
   }
 }
 

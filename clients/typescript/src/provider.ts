@@ -175,11 +175,12 @@ export class KestrelProvider {
   /** An order that was ever signed shows its failure in its receipt, so that a send ends alike in every run. */
   async #submit(step: Hex, call: Call, turn: Turn): Promise<Hex> {
     for (;;) {
-      const { handle, order: met } = await this.#job.current(step);
-      const key = await this.#job.keyOf(handle);
+      const { handle, oco, order: met } = await this.#job.current(step);
+      const ownKey = await this.#job.keyOf(handle);
+      const key = met?.key ?? ownKey;
+      if (key !== ownKey && !met?.failure) throw sentByAnother(key);
       const prerequisite = await turn.come();
-      if (!met?.failure)
-        await this.#save({ key, oco: step.slice(2), after: met ? met.after : prerequisite, ...call }, met);
+      if (!met?.failure) await this.#save({ key, oco, after: met ? met.after : prerequisite, ...call }, met);
       const order = await this.#kestrel.wait(key, { state: "sent" }).catch((cause) => {
         throw unknownError(cause);
       });
@@ -200,8 +201,11 @@ export class KestrelProvider {
     try {
       await this.#kestrel.submit(order);
     } catch (cause) {
+      const first = cause instanceof ConflictError ? cause.problem?.order : undefined;
+      const named = first?.signerNamed ? first.signer : undefined;
+      if (first && !first.failure && named?.toLowerCase() !== order.signer?.toLowerCase())
+        throw sentByAnother(first.key);
       // A cancellation came first, or another try of this send that followed another order.
-      const first = cause instanceof ConflictError && cause.problem?.order;
       if (first && (first.failure || first.after !== order.after)) return;
       if (met || !(cause instanceof NotSavedError && cause.refused)) throw unknownError(cause);
       throw new ProviderError({ code: codes.rejected, message: String(cause) }, { cause });
@@ -307,6 +311,12 @@ export class KestrelProvider {
     const agreed = member.outcome === "succeeded" && member.blockHash === receipt.blockHash;
     return agreed ? memberReceipt(handle, member, receipt) : null;
   }
+}
+
+/** A script may mean each sender to make the call, so the other's order is neither repeated nor passed off as this one's. */
+function sentByAnother(key: string): ProviderError {
+  const message = `this call was already sent as ${key} by another sender: finish the job with that one, or give each sender a job of its own`;
+  return new ProviderError({ code: codes.alreadySent, message });
 }
 
 /** ethers takes any error of an estimate for a revert, so one that depends on Kestrel waits for it. */

@@ -11,6 +11,7 @@ import {
   keccak256,
   parseAbi,
   publicActions,
+  sha256,
   stringToHex,
 } from "viem";
 import { generatePrivateKey, privateKeyToAddress } from "viem/accounts";
@@ -22,10 +23,11 @@ import {
   type ProviderConfig,
   UnknownOutcomeError,
 } from "../src/index.ts";
+import { tagIn } from "../src/shards.ts";
 import { rpcOf, sim, startDevnet, until } from "./devnet.ts";
 import { startEndpoint } from "./players.ts";
 
-const dev = await startDevnet("--guard");
+const dev = await startDevnet("--guard", "--shards", "2");
 const kestrel = new Kestrel(dev);
 const [chain] = dev.chains;
 const [signer] = dev.addresses;
@@ -333,7 +335,9 @@ test("a call whose nonce was taken is not shown as failed, and is not sent again
     outcome: undefined,
     failure: { reason: "nonce_taken", detail: "" },
   };
-  t.mock.method(kestrel, "get", async (key: string) => (key === order.key ? taken : assert.fail("another key")));
+  const get = kestrel.get.bind(kestrel);
+  t.mock.method(kestrel, "get", async (key: string) => (key === order.key ? taken : get(key)));
+  t.mock.method(kestrel, "submit", () => assert.fail("it was sent again"));
   t.mock.method(kestrel, "wait", async () => taken);
   assert.equal(await first.request({ method: "eth_getTransactionReceipt", params: [handle] }), null);
   await assert.rejects(first.request(sendOf(trade(1n))), { code: -32002 });
@@ -370,4 +374,28 @@ test("no error holds the endpoint's password or key", async (t) => {
   endpoint.relay = (response) => response.destroy();
   await assert.rejects(request({ method: "eth_blockNumber" }), clean);
   assert.throws(() => new KestrelProvider(kestrel, { ...config, rpc: rpc.replace("http://", "") }), clean);
+});
+
+test("a rerun finds a call under the name that the last release gave it", async () => {
+  const { trade, fills, job } = newTrader();
+  const config = job({ signer });
+  const [{ to, data } = assert.fail()] = sendOf(trade(1n)).params;
+  const digest = (...parts: unknown[]) => sha256(stringToHex(JSON.stringify(parts)));
+  const step = digest(config.job, chain.chain_id, signer.toLowerCase(), to.toLowerCase(), data, "0", 0);
+  const key = `${config.job}:${tagIn((await kestrel.lane(chain.chain_id, signer)).shard, 2)}${digest(step, 0)}`;
+  await kestrel.submit({ key, oco: step.slice(2), chainId: chain.chain_id, signer, to, data });
+  const sent = await (await viem(new KestrelProvider(kestrel, config)))(trade(1n));
+  assert.deepEqual([sent.hash, (await sent.mined()).succeeded, await fills()], [digest(step, 0), true, 1n]);
+});
+
+test("a rerun from another sender is refused a call that was made, in any shard", async () => {
+  const { trade, fills, job } = newTrader();
+  const run = async (sender: Sender) => (await viem(new KestrelProvider(kestrel, job(sender))))(trade(1n));
+  const lanes = await Promise.all(dev.addresses.map((address) => kestrel.lane(chain.chain_id, address)));
+  assert.equal(new Set(lanes.map(({ shard }) => shard)).size, 2);
+  await (await run({ signer })).mined();
+  for (const sender of [{ guard }, ...dev.addresses.slice(1).map((other) => ({ signer: other }))])
+    await assert.rejects(run(sender), /already sent as .* by another sender/);
+  await allEnded(job({ signer }).job);
+  assert.equal(await fills(), 1n);
 });
