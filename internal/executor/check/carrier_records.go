@@ -99,7 +99,7 @@ func (s seat) result(spec *order.Spec, view *viewRun, answers func(at int) *chai
 	switch {
 	case s.inCompany(answer):
 		result.InCompany = result.Failure.Reason != order.Undecided || result.Unread != 0
-	case answer.Agreed && (report.Outcome == contracts.ConditionFalse || report.Outcome == contracts.ConditionUnread || report.Outcome == contracts.NoCode):
+	case answer.Agreed && (report.Outcome == contracts.ConditionFalse || result.Unread != 0 || report.Outcome == contracts.NoCode):
 		result.Support = wire.Confirmed
 	}
 	if result.Unread != 0 && !result.InCompany {

@@ -49,13 +49,10 @@ func TestAViewThatRevertsIsAnAnswerAndOneThatLacksGasIsNot(t *testing.T) {
 		} {
 			t.Run(name+"/"+place, func(t *testing.T) {
 				r.t, r.verdicts = t, nil
-				spec, support := with(r.trade(), give), wire.Confirmed
-				if spec.Postconditions != nil {
-					support = wire.OneView
-				}
+				spec := with(r.trade(), give)
 				r.expectSigned(r.carry(spec))
 				r.expectSigned(r.carry(spec))
-				r.expect(1, c.want, support, place)
+				r.expect(1, c.want, wire.Confirmed, place)
 			})
 		}
 	}
@@ -68,5 +65,5 @@ func TestAPostconditionThatRevertsOnlyAfterItsCallIsAnAnswer(t *testing.T) {
 	spec := with(r.spec(0, "idle"), func(s *order.Spec) { s.Postconditions = []order.Condition{r.cellIs(0)} })
 	r.expectSigned(r.carry(spec))
 	r.expectSigned(r.carry(spec))
-	r.expect(1, order.PreconditionFailed, wire.OneView, "postconditions[0]: its call reverted")
+	r.expect(1, order.PreconditionFailed, wire.Confirmed, "postconditions[0]: its call reverted")
 }

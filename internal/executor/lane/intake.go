@@ -353,6 +353,9 @@ func (l *Lane) resultOf(j *job, i int, answers []chain.Answer) check.Result {
 	if result.Passed && !l.mayRestOn(&result) {
 		result = check.Result{Failure: order.Failure{Reason: order.Undecided, Detail: oneEndpoint}}
 	}
+	if !result.Passed && result.Failure.Reason == order.Undecided && !result.Unfed && item.Spec.Call.Value.Gt(new(l.spare())) {
+		result = check.Result{Failure: order.Failure{Detail: wire.Unaffordable}} // Nodes do not simulate it then.
+	}
 	if l.cfg.Policy.Carries(item.Spec) {
 		result = check.Result{Failure: order.Failure{Reason: order.Undecided, Detail: "this executor's file sends it through the guard, and the leader's does not"}}
 	}

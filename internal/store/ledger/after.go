@@ -11,11 +11,14 @@ import (
 
 // An order with After depends on the newest order of that key's line, its prerequisite. It waits until that has confirmed.
 // On a chain with AfterIncluded it waits only for a success in an agreed block. Until that block is final it may then only take
-// a later nonce of the same lane, so that no reorg can swap the two. Behind a member of a carrier it always goes on at that success,
+// a later nonce of the same lane, so that no reorg can swap the two. Behind a member of a carrier a guarded one always goes on at that success,
 // but until the block is final only through the same guard, which keeps the two in turn.
 
 // reviewsPerApply bounds a command's time when one order has very many dependents.
 const reviewsPerApply = 4096
+
+// plainSettlesFrom is the version from which an order that was accepted as a plain one waits for a member's finality as for any other.
+const plainSettlesFrom = 7
 
 // dependents indexes the resident orders that have a Dependency.
 type dependents struct {
@@ -94,7 +97,7 @@ func (l *Ledger) prerequisite(spec *order.Spec) (*order.Order, order.Dependency)
 		return p, order.Unmet
 	case p.State == order.Confirmed:
 		return p, order.Met
-	case p.IsMember() && p.Spec.ChainID == spec.ChainID && spec.Carriable(p.Seat.Guard) == nil:
+	case p.IsMember() && p.Spec.ChainID == spec.ChainID && spec.Carriable(p.Seat.Guard) == nil && (spec.Guarded || l.version < plainSettlesFrom):
 		return p, order.Provisional
 	case !p.IsMember() && p.Spec.ChainID == spec.ChainID && spec.Allows(p.Signer) && (l.version < 5 || l.chains[spec.ChainID].AfterIncluded):
 		return p, order.Provisional

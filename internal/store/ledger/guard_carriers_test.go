@@ -237,9 +237,11 @@ func TestSharesFollowGasAndPassNoMaxFee(t *testing.T) {
 	})
 }
 
+func acceptedGuarded(s *order.Spec) { s.Guarded = true }
+
 func TestAGuardedBracketWaitsForNoFinality(t *testing.T) {
 	runGuarded(t, func(r *guardRig) {
-		r.accept(spec("{t}entry"), spec("{t}stop", after("{t}entry"), oco), spec("{t}profit", after("{t}entry"), oco))
+		r.accept(spec("{t}entry"), spec("{t}stop", after("{t}entry"), oco, acceptedGuarded), spec("{t}profit", after("{t}entry"), oco, acceptedGuarded))
 		r.carry(laneA, "{t}entry")
 		r.include(laneA)
 		r.refuses(r.try(laneA, noGuard, "{t}stop"), ledger.ErrGroup)

@@ -32,7 +32,7 @@ func TestAMemberIsHeldToItsOrdersTerms(t *testing.T) {
 
 func TestAMemberMustNameTheTicketsThatItsOrderHas(t *testing.T) {
 	runGuarded(t, func(r *guardRig) {
-		r.accept(spec("{t}entry"), spec("{t}exit", after("{t}entry"), oco))
+		r.accept(spec("{t}entry"), spec("{t}exit", after("{t}entry"), oco, acceptedGuarded))
 		r.fates(outcomes{"{t}exit": contracts.ConditionFalse})
 		for _, key := range []string{"{t}entry", "{t}exit"} {
 			r.carry(laneA, key)

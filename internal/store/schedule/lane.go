@@ -225,7 +225,7 @@ const (
 	suited prospect = iota
 	// misplaced would put an urgent order behind slower ones, another tag's behind a flood, or any order in a lane that is kept for others.
 	misplaced
-	// unable cannot pay for an urgent order, or does not get its signatures in time.
+	// unable cannot pay for an urgent or exclusive order, or does not get an urgent one signed in time.
 	unable
 	// shunned lacks rights on the order's function, and reverted has failed this very order.
 	shunned
@@ -249,7 +249,7 @@ func (s *Scheduler) prospect(ln *Lane, t *Ticket) prospect {
 		return reverted
 	case c.functions.shuns(t.order.Spec, signer, s.now.Monotonic):
 		return shunned
-	case urgent && (ln.Health == wire.SlowChecks || slices.Contains(t.tooPoor, ln)):
+	case urgent && ln.Health == wire.SlowChecks, (urgent || t.order.Spec.Exclusive) && slices.Contains(t.tooPoor, ln):
 		return unable
 	case urgent && ln.urgentHasBetter(), !urgent && ln == c.reserved, c.offer.trial.keeps(ln):
 		return misplaced

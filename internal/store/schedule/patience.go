@@ -2,6 +2,7 @@ package schedule
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -27,6 +28,18 @@ type silence struct {
 // isSilence reports whether a verdict names no cause that is known to be the order's own.
 func isSilence(v *wire.Verdict) bool {
 	return v.Failure.Reason == order.Undecided && v.Support != wire.Confirmed && !v.Unfed && v.Needs == 0
+}
+
+// noteFunds remembers a lane whose balance has not covered an order, and reports whether that is so of all that could send it.
+func (t *Ticket) noteFunds(ln *Lane, item *wire.Item, verdict *wire.Verdict) bool {
+	if verdict.Failure.Detail != wire.Unaffordable {
+		return false
+	}
+	if !slices.Contains(t.tooPoor, ln) {
+		t.tooPoor = append(t.tooPoor, ln)
+	}
+	mayPay := func(other *Lane) bool { return other.working() && !other.bars(t) && !slices.Contains(t.tooPoor, other) }
+	return t.tiedTo(item) != nil || !slices.ContainsFunc(t.chain.lanes, mayPay)
 }
 
 // gotNoVerdict notes a check that an outage may have spoilt.

@@ -136,7 +136,7 @@ func (s *Scheduler) judge(ln *Lane, t *Ticket, item *wire.Item, verdict *wire.Ve
 	if !verdict.Unfed && verdict.Fetched == 0 && (verdict.Failure.Reason != order.Undecided || verdict.Needs != 0) {
 		t.unfedAt, t.blame = 0, ""
 	}
-	if isSilence(verdict) {
+	if unpaid := t.noteFunds(ln, item, verdict); isSilence(verdict) && !unpaid {
 		t.gotNoVerdict(s.now.Monotonic)
 	} else {
 		t.silence = silence{}
@@ -151,9 +151,6 @@ func (s *Scheduler) judge(ln *Lane, t *Ticket, item *wire.Item, verdict *wire.Ve
 		return
 	case reason == order.Undecided:
 		t.failures = evidence.Failures{}
-		if verdict.Failure.Detail == wire.Unaffordable && !slices.Contains(t.tooPoor, ln) {
-			t.tooPoor = append(t.tooPoor, ln)
-		}
 		if verdict.Needs != 0 && verdict.Needs < t.chain.price() {
 			if !t.order.Spec.MaxFee.IsZero() { // A passing fault may have raised its limit past what that can ever cover.
 				t.gasLimit = 0
