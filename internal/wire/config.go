@@ -126,6 +126,8 @@ type Standing struct {
 	Parts []Part
 	// NamedOnly lists the keys that some node's file keeps for the orders which name them.
 	NamedOnly []common.Address
+	// OddTokens has the digests of the executors' token files that most executors do not share.
+	OddTokens []uint64
 }
 
 // The parts of a configuration.

@@ -14573,8 +14573,8 @@ func (z *Stamp) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Standing) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Placement.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Placement")
@@ -14595,6 +14595,10 @@ func (z *Standing) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "NamedOnly", za0002)
 			return
 		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.OddTokens)))
+	for za0003 := range z.OddTokens {
+		o = msgp.AppendUint64(o, z.OddTokens[za0003])
 	}
 	return
 }
@@ -14700,6 +14704,31 @@ func (z *Standing) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OddTokens")
+			return
+		}
+		if zb0005 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.OddTokens) >= int(zb0005) {
+			z.OddTokens = (z.OddTokens)[:zb0005]
+		} else {
+			z.OddTokens = make([]uint64, zb0005)
+		}
+		for za0003 := range z.OddTokens {
+			z.OddTokens[za0003], bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "OddTokens", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -14722,6 +14751,7 @@ func (z *Standing) Msgsize() (s int) {
 	for za0002 := range z.NamedOnly {
 		s += (*packedAddress)(&z.NamedOnly[za0002]).Msgsize()
 	}
+	s += msgp.ArrayHeaderSize + (len(z.OddTokens) * (msgp.Uint64Size))
 	return
 }
 

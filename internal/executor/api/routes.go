@@ -63,7 +63,7 @@ func (s *server) handler() http.Handler {
 		mux.HandleFunc(route.pattern, func(w http.ResponseWriter, r *http.Request) {
 			began := time.Now()
 			x := &exchange{writer: w, request: r}
-			if refusal := s.run(&route, x); refusal != nil {
+			if refusal := s.unlessOutvoted(s.run(&route, x)); refusal != nil {
 				x.refuse(refusal, nil)
 			}
 			seconds.Observe(time.Since(began).Seconds())

@@ -81,6 +81,9 @@ func (s *server) submitBatch(x *exchange) *client.Problem {
 		}
 		return nil
 	})
+	for _, e := range entries {
+		e.refusal = s.unlessOutvoted(e.refusal)
+	}
 	if slices.ContainsFunc(entries, func(e *entry) bool {
 		return mustWait(e.code()) || e.refusal != nil && e.refusal.Code == client.CodeRecovering
 	}) {

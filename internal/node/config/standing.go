@@ -91,6 +91,18 @@ func (n *Node) IsNamedOnly(key common.Address) bool {
 	return slices.Contains(n.Current().NamedOnly, key)
 }
 
+// HasOddTokens reports whether some shard has said that most executors do not have this one's tokens.
+func (n *Node) HasOddTokens() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, standing := range n.standings {
+		if slices.Contains(standing.OddTokens, n.TokensDigest.Load()) {
+			return true
+		}
+	}
+	return false
+}
+
 var (
 	errNoSource   = errors.New("it is not in the executor's configuration")
 	errOddUpdates = errors.New("its update calls in the executor's configuration are not those of most nodes")

@@ -91,6 +91,11 @@ func (l *Leader) compareFiles() {
 	}
 	voting := slices.DeleteFunc(slices.Clone(f.live), func(node *file) bool { return node.misplaced != nil })
 	standing := &wire.Standing{Placement: placement, Parts: prevailing(voting)}
+	var tokenWarnings []wire.Warning
+	for _, node := range oddTokens(voting) {
+		standing.OddTokens = append(standing.OddTokens, node.Tokens)
+		tokenWarnings = append(tokenWarnings, wire.Warning{Kind: wire.ConfigDiffers, Node: node.Name, Detail: "its tokens differ from other executors'"})
+	}
 	for _, key := range placement.Keys {
 		if l.namedOnly(key.Address) {
 			standing.NamedOnly = append(standing.NamedOnly, key.Address)
@@ -104,7 +109,7 @@ func (l *Leader) compareFiles() {
 		node.odd = differences(node.Parts, standing.Parts)
 	}
 	f.routes = f.routesInPlaceOf(l.cfg.Name)
-	l.warnings.Set("files", slices.Concat(f.warnings(), oddTokens(voting))...)
+	l.warnings.Set("files", slices.Concat(f.warnings(), tokenWarnings)...)
 	if quorate {
 		l.serve(voting, placement)
 	}
@@ -228,17 +233,13 @@ func (f *files) warnings() (all []wire.Warning) {
 	return all
 }
 
-// oddTokens names the executors whose tokens are not those of most: one may still take a revoked token.
-func oddTokens(nodes []*file) (all []wire.Warning) {
+// oddTokens returns the executors whose tokens are not those of most: one may still take a revoked token.
+func oddTokens(nodes []*file) []*file {
 	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node *file) bool { return node.Tokens == 0 })
 	votes := map[uint64]int{}
 	for _, node := range nodes {
 		votes[node.Tokens]++
 	}
-	for _, node := range nodes {
-		if votes[node.Tokens] <= len(nodes)/2 {
-			all = append(all, wire.Warning{Kind: wire.ConfigDiffers, Node: node.Name, Detail: "its tokens differ from other executors'"})
-		}
-	}
-	return all
+	half := len(nodes) / 2
+	return slices.DeleteFunc(nodes, func(node *file) bool { return votes[node.Tokens] > half })
 }

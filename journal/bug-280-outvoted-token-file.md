@@ -1,0 +1,16 @@
+# Bug 280: one executor with an older token file refused a valid token for good
+
+**Found by** an independent tester, a model.
+
+**How it showed.** A new token had not been copied to one host of three. 15 of 30 submissions were refused as final, and 2 of 6 streams ended, although `status` warned of the file.
+
+**Cause.** Only the leader knew whose tokens were odd. The executor answered 401, which clients rightly do not retry. For an odd allow list it already answered 503.
+
+**Fix.** The leader tells every node which token files lack a majority. An executor with such a file answers 503 in place of any 401 or 403, in a batch too. It admits nothing more than before.
+Having clients ask a second executor was rejected, since it does nothing behind one load balancer's URL, or for a client of one's own.
+
+**Test.** `TestAnExecutorWithOddTokensRefusesNoTokenForGood`, which failed first. It plays the leader's word. The tester's case, on real processes, now refuses 0 of 30 and ends 0 of 6.
+
+**Why no judge saw it.** No test sent a token that only some executors knew.
+
+**Cost.** It works once the leader has this build. A removed token's client is now sent on from an executor that has the new file, while most still have the old one.
