@@ -45,14 +45,18 @@ func (r *run) clearMarket() {
 	r.check(second(r.chains[fullChain].SetMarket(r.ctx, market.Spec{Shape: market.Empty})))
 }
 
-// awaitEnds gives each chain's orders their time to end, and then reads them for the last time.
-func (r *run) awaitEnds() {
+// cancelOrphans cancels each order that would wait for an hour, if its prerequisite was never saved.
+func (r *run) cancelOrphans() {
 	for _, o := range r.record.Orders {
-		// It would wait for an hour, if its prerequisite was never saved.
 		if o.follows() && !o.Refused && r.record.Orders[o.N^1].Accepted == 0 {
-			r.cancel(r.audited, o)
+			r.cancel(o)
 		}
 	}
+}
+
+// awaitEnds gives each chain's orders their time to end, and then reads them for the last time.
+func (r *run) awaitEnds() {
+	r.cancelOrphans()
 	eth, err := ethclient.Dial(r.cluster.Info().Chains[len(roomyChains)].Control)
 	if !r.check(err) {
 		return

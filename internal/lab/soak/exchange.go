@@ -51,6 +51,7 @@ func (r *run) trade(ctx context.Context) {
 		r.locked(func() {
 			for i := range orders {
 				orders[i] = newOrder(r.Seed, len(r.record.Orders), modern)
+				orders[i].api = api
 				r.record.Orders = append(r.record.Orders, orders[i])
 			}
 		})
@@ -58,13 +59,13 @@ func (r *run) trade(ctx context.Context) {
 		for _, o := range orders {
 			if most := afterwards[o.Kind]; most != 0 {
 				wait := time.Duration(random.Int64N(int64(most)))
-				calls.Go(func() { r.followUp(ctx, api, o, wait) })
+				calls.Go(func() { r.followUp(ctx, o, wait) })
 			}
 		}
 	})
 }
 
-func (r *run) followUp(ctx context.Context, api *client.Client, o *Order, wait time.Duration) {
+func (r *run) followUp(ctx context.Context, o *Order, wait time.Duration) {
 	if load.Sleep(ctx, wait) != nil {
 		return
 	}
@@ -75,16 +76,16 @@ func (r *run) followUp(ctx context.Context, api *client.Client, o *Order, wait t
 	switch {
 	case skip:
 	case o.Kind == repeated:
-		r.submit(api, false, o)
+		r.submit(o.api, false, o)
 	default:
-		r.cancel(api, o)
+		r.cancel(o)
 	}
 }
 
-func (r *run) cancel(api *client.Client, o *Order) {
+func (r *run) cancel(o *Order) {
 	r.call(func(ctx context.Context) {
 		r.locked(func() { o.CancelSent = cmp.Or(o.CancelSent, now()) })
-		result, _ := api.Cancel(ctx, o.key()) // The result holds the error.
+		result, _ := o.api.Cancel(ctx, o.key()) // The result holds the error.
 		r.noteCancel(o, result)
 	})
 }

@@ -126,6 +126,8 @@ type Order struct {
 	Born, Accepted, CancelSent, Never int64
 	// Ends holds each different end that was shown. Those from before the order was replayed are in LostEnds.
 	Ends, LostEnds []End
+	// api is the client that made it, and makes its later requests. The audit must see all of those or none.
+	api *client.Client
 }
 
 // End is how a key's try number Try, from 0, was said to have ended. Rearmed means that the key went on. Reason is empty if it confirmed.
