@@ -9,8 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
-
 	"github.com/kestrel-perps/kestrel/internal/lab/carried"
 	"github.com/kestrel-perps/kestrel/internal/lab/perps"
 )
@@ -110,6 +108,7 @@ func judge(record *Record, logs []*chainLog) *verdict {
 		c.voided, c.tickets = map[slot]bool{}, map[carried.Ticket]*Order{}
 		c.judgeTransactions()
 		c.judgeBlocks()
+		c.judgeGaps()
 		for _, o := range record.Orders {
 			if o.ChainID == c.ID {
 				c.judgeOrder(o)
@@ -195,7 +194,7 @@ func (c *court) judgeBlocks() {
 			}
 		}
 	}
-	lastMined, lastOrder := map[common.Address]int64{}, c.Trading.From
+	lastOrder := c.Trading.From
 	for _, b := range c.canonical {
 		if b.GasUsed+2*heavyGas > b.GasLimit {
 			c.counts[fmt.Sprint("full blocks on ", c.ID)]++
@@ -208,14 +207,8 @@ func (c *court) judgeBlocks() {
 			}
 		}
 		for _, r := range b.mined {
-			if first := max(lastMined[r.tx.from], c.signed[r.tx.slot]); b.Time-first > int64(5*time.Second) {
-				gap := c.owed(first, b)
-				if c.measure("longest gap", gap); gap > gapLimit {
-					c.breaks("long_gap", "nonce %d of %s on chain %d was first from %s to %s", r.tx.nonce, r.tx.from, c.ID, clock(first), clock(b.Time))
-				}
-			}
 			c.voided[r.tx.slot] = r.tx.call == 0
-			if lastMined[r.tx.from], c.used[r.tx.slot] = b.Time, b.Time; r.tx.order != notOurs {
+			if c.used[r.tx.slot] = b.Time; r.tx.order != notOurs {
 				c.stories[r.tx.order].mined, lastOrder = append(c.stories[r.tx.order].mined, r), b.Time
 			}
 		}

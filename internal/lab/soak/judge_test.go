@@ -209,7 +209,7 @@ func TestTheJudgeFindsEachPlantedViolationAndNothingElse(t *testing.T) {
 		{"a sound order", "", func(w *world) { w.run(plain) }},
 		{"a sound stop", "", func(w *world) { w.move(2, low, high); w.run(stop) }},
 		{"a sound second try", "", func(w *world) { w.rearmed() }},
-		{"a long wait on a full chain", "", func(w *world) { w.full = true; late(w, plain, 5, 90) }},
+		{"a long gap on a full chain", "long_gap", func(w *world) { w.full = true; late(w, plain, 5, 90) }},
 		{"a long wait under a halt", "", func(w *world) { w.Faults = []Fault{{Span: Span{at(5), at(50)}, Blocking: true}}; late(w, plain, 5, 90) }},
 		{"two effects", "double_effect", func(w *world) { w.sign(w.run(plain), 1, 5, 7) }},
 		{"two tries both run", "double_effect", func(w *world) { w.sign(w.rearmed(), 2, 42, 43) }},
