@@ -142,3 +142,7 @@ The last two are waits that the last release lacks. They are kept, since without
 A call that is sent by hand lies outside the fault model, so the first two rows stand in the [guarantees](../docs/guarantees.md#where-an-answer-can-be-wrong). The waits beside a shard that is down need no such call, and stay a known issue. Marks could now tell that shard's orders from a person's calls, which was not tried.
 
 The open tests of those two rows were removed, since each asked for what is not promised. Commit 36cc57e9 has them.
+
+## Open again
+
+Stating a fault in the manual does not fix it. So the expected failure for a call that is sent by hand is back, and the bug is a known issue again. See [the judges without their excuses](judges-without-excuses.md#tests-that-came-back).

@@ -54,3 +54,7 @@ The second is asked for the missing block again every 2 s, and raises `degraded`
 What is left is a limit of any sender, and stands in the [guarantees](../docs/guarantees.md#what-no-sender-can-do).
 
 - `TestOpenBug24NoChangeIsHiddenWhileTheOtherEndpointIsBehind` became `TestMinBlockKeepsAnEndpointFromHidingAChange`, which asks for what is stated.
+
+## Open again
+
+Stating a fault in the manual does not fix it. So the expected failure is back, and the bug is a known issue again. See [the judges without their excuses](judges-without-excuses.md#tests-that-came-back).

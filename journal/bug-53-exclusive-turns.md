@@ -63,3 +63,7 @@ The stop is preferred. A client that wants the other choice gives the named orde
 What is left is a limit of any sender, and stands in the [guarantees](../docs/guarantees.md#what-no-sender-can-do).
 
 - `TestOpenBug53ExclusiveStopsDoNotStarveOneThatWaitsForFinality` became `TestAnExclusiveOrderThatNamesAnotherAddressGoesOnceStopsCease`, which asks for what is stated.
+
+## Open again
+
+Stating a fault in the manual does not fix it. So the expected failure is back, and the bug is a known issue again. See [the judges without their excuses](judges-without-excuses.md#tests-that-came-back).

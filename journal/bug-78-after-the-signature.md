@@ -40,3 +40,7 @@ What is left limits any sender, and stands in the [guarantees](../docs/guarantee
 - `TestOpenBug78NoBumpIsSignedOnAFalseTrigger` became `TestAFiredStopIsBumpedThroughAWick`, which asks for what is stated.
 - `TestOpenBug78NoCallRunsAfterItsPreconditionHasTurnedFalse` became `TestACallThatIsMinedAfterItsPreconditionTurnedFalseIsConfirmed`, which asks for what is stated.
 - `TestOpenBug78ARevertedAlternativeHoldsNoOther` became `TestARevertedAlternativeHoldsTheOthersUntilItIsFinal`, which asks for what is stated.
+
+## Open again
+
+Stating a fault in the manual does not fix it. So the expected failure for a reverted member of an `oco` set is back, and the bug is a known issue again. See [the judges without their excuses](judges-without-excuses.md#tests-that-came-back).

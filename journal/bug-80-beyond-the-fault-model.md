@@ -213,3 +213,7 @@ What is left lies outside the fault model, and stands in the [guarantees](../doc
 - `TestOpenBug80ReopenedSlotsAreFilledWithinAMinute` became `TestReopenedSlotsAreFilledWithinAMinute`, which asks for what is stated.
 
 The other open tests were removed, since each asked for what is not promised. Commit 36cc57e9 has them.
+
+## Open again
+
+Stating a fault in the manual does not fix it. So the expected failure for deep forks, `out_of_turn`, clocks and a leader that has diverged is back, and the bug is a known issue again. See [the judges without their excuses](judges-without-excuses.md#tests-that-came-back).

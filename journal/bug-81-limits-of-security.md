@@ -75,3 +75,7 @@ What is left takes a compromise, which lies outside the fault model. [Security](
 - `TestOpenBug81OneMemberOfAPoolCanBeRevoked` became `TestRevokingAPoolsCertificateCutsOffEveryMember`, which asks for what is stated.
 
 The other open tests were removed, since each asked for what is not promised. Commit 36cc57e9 has them.
+
+## Open again
+
+Stating a fault in the manual does not fix it. So the expected failure for a store's disk, a pool's certificate and an old key file is back, and the bug is a known issue again. See [the judges without their excuses](judges-without-excuses.md#tests-that-came-back).

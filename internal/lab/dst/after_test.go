@@ -373,3 +373,14 @@ func TestAnOutageOfSendsCostsNoUndoneExit(t *testing.T) {
 		require(w.order(exit).State == order.Confirmed, "it has failed: %+v", w.order(exit).Failure)
 	}, func(w *world) { w.keys = 2 })
 }
+
+// Nodes refuse all that the entry's address sends, its no-op too.
+func TestAnUndoneExitBehindABannedAddressHoldsItsLaneForUnderAMinute(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		w.beyondRemedy = true
+		exit := w.undoneBehind(c, func(tx *transaction) bool { return tx.from == keyAddress(1) })
+		w.run(time.Minute)
+		require(c.head.nonces[0] > w.order(exit).Nonce, "its nonce is a gap")
+		c.refuses = nil
+	}, func(w *world) { w.keys = 2 })
+}

@@ -26,7 +26,7 @@ func TestATipBetweenTheTwoCeilingsEndsNoOrder(t *testing.T) {
 						require(tries <= maxKeys, "%d lanes have lost %d tries", maxKeys, tries)
 						c.tipFloor, c.suggestedTip = 0, usualTip
 						w.confirms(specs...)
-					}, withKeys(maxKeys))
+					}, withKeys(maxKeys), knownToBeLate)
 				})
 			}
 		}
@@ -42,7 +42,7 @@ func TestATipBetweenTheTwoCeilingsEndsNoGuardedOrder(t *testing.T) {
 				w.run(10 * time.Minute)
 				c.tipFloor = 0
 				w.confirms(specs...)
-			}, withKeys(maxKeys), guarded)
+			}, withKeys(maxKeys), guarded, knownToBeLate)
 		})
 	}
 }

@@ -199,7 +199,11 @@ type modelChain struct {
 	mostMined int
 	// finality is how many blocks make one final.
 	finality uint64
-	// standstills are the checker's.
+	// period is the time between its blocks, whatever its profile says. missedSlot means that the last did not come.
+	period     time.Duration
+	missedSlot bool
+	// minutes and standstills are the checker's.
+	minutes     [keyRoom]minute
 	standstills [keyRoom]standstill
 	// trials are the checker's too: the no-ops that have tried a lower tip in trialTerm.
 	trials    []audit.Trial
@@ -241,7 +245,7 @@ type modelChain struct {
 
 func (w *world) addChain(f flavour, blockTime time.Duration, nodes int, byDepth bool, reshape ...func(*modelChain)) {
 	c := &modelChain{
-		flavour: f, index: len(w.chains), blocks: map[common.Hash]*block{}, atHeight: map[uint64][]*block{},
+		flavour: f, period: blockTime, index: len(w.chains), blocks: map[common.Hash]*block{}, atHeight: map[uint64][]*block{},
 		transactions: map[common.Hash]*transaction{}, seen: map[order.Slot][]*transaction{}, capacity: usualGasLimit, finality: w.confirmations,
 		Profile: chain.Profile{
 			ID: uint64(len(w.chains) + 1), BlockTime: blockTime, EmptyBlocks: f.emptyBlocks, Replacement: !f.sequencer,
@@ -268,6 +272,7 @@ func (w *world) addChain(f flavour, blockTime time.Duration, nodes int, byDepth 
 	c.addRelays()
 	w.chains = append(w.chains, c)
 	w.every(blockTime, c.tick)
+	w.every(glance, c.glanceAtLines)
 }
 
 // calm ends every fault of the chain but a raised tip floor, which is only the market.
@@ -317,8 +322,9 @@ func (c *modelChain) tick() {
 		c.timeHalt()
 		return
 	}
+	c.judgeLines()
 	before := c.head
-	if c.BlockTime < slowBlockTime || !c.w.chance(c.w.rates.missedSlot) {
+	if c.missedSlot = c.BlockTime >= slowBlockTime && c.w.chance(c.w.rates.missedSlot); !c.missedSlot {
 		c.mine(c.EmptyBlocks || c.conditions != c.head.conditions || c.feeAfter(c.head) != c.head.BaseFee)
 		c.finalize()
 		c.publish()
@@ -404,7 +410,7 @@ func (c *modelChain) reorg(depth uint64, kept bool) {
 // fork replaces every block above a number, final or not, with as many new ones.
 func (c *modelChain) fork(number uint64, kept bool) {
 	c.w.logf("chain %d forks after block %d", c.ID, number)
-	height := c.head.Number
+	height, used := c.head.Number, c.head.nonces
 	for key := range c.standstills { // What the lanes gained in these blocks is lost.
 		clock := &c.standstills[key]
 		if clock.total += time.Duration(height-number) * c.BlockTime; !c.w.healed { // The 60 s start at a reorg.
@@ -430,6 +436,11 @@ func (c *modelChain) fork(number uint64, kept bool) {
 	}
 	for c.head.Number < height {
 		c.mine(true)
+	}
+	for key, next := range c.head.nonces {
+		if next < used[key] {
+			c.restartMinute(key)
+		}
 	}
 	if final != c.final {
 		// Whoever counts confirmations takes new blocks for final at once, and a reorg may still reach those.

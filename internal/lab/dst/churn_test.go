@@ -91,8 +91,9 @@ func TestAFirstNonceThatGetsNoAnswerIsSentOftenOnlyForAWhile(t *testing.T) {
 
 func TestOpenBug169AShunnedCallIsClearedWhileNineSendsInTenHang(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, 169, `leaves a gap for 1m0s`)
-	sweep(t, 10, func(w *world) {
+	knownbug.Expect(t, 169, `leaves a gap for 1m0s|the gap at 1 is open after 1m0s`)
+	sweep(t, 200, func(w *world) { // About one run in ten is late, and a sweep ends at its fifth.
+		w.bearsLateness = false
 		w.addChain(pick(w, publicPool, privatePool, idlePool), pick(w, blockTime, 2*time.Second), 1, true)
 		c := w.chains[0]
 		w.found()

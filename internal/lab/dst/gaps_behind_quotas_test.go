@@ -10,7 +10,7 @@ import (
 func TestLinesAreClearedInTimeBehindAQuota(t *testing.T) { clearLinesBehind(t, 400) }
 
 func TestOpenBug214LinesAreClearedInTimeBehindASmallQuota(t *testing.T) {
-	knownbug.Expect(t, 214, `\d+ of 96 nonces are mined after 1m0s`)
+	knownbug.Expect(t, 214, `\d+ of 96 nonces are mined after 1m0s|`+overAMinute)
 	clearLinesBehind(t, 25)
 }
 

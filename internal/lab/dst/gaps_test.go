@@ -8,12 +8,8 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
-const (
-	// gapLimit is the promise: a slot is filled before its lane has stood still for this long.
-	gapLimit = 60 * time.Second
-	// leastPatience is how long a lane must have stood still before the 60 s are at stake.
-	leastPatience = 25 * time.Second
-)
+// leastPatience is how long a lane must have stood still before the 60 s are at stake.
+const leastPatience = 25 * time.Second
 
 // standstill is a lane's clock. It runs while the lane has a journaled slot that the chain does not mine, although
 // it makes blocks, at a base fee that the lane may pay. So waiting one's turn, or for a lower fee, takes no time.
@@ -27,7 +23,6 @@ type standstill struct {
 	halted time.Duration
 	// lowestCeiling is the lowest ceiling for calls that the lane has had.
 	lowestCeiling uint64
-	spurned       spurning
 }
 
 func (c *modelChain) laneOf(key int) order.LaneID {
@@ -42,7 +37,8 @@ func (k *checker) callCeiling(id order.LaneID) uint64 {
 	return k.w.policy.Ceilings.Lower(k.lane(order.LaneID{ChainID: id.ChainID}).Ceilings).Lower(k.lane(id).Ceilings).Call
 }
 
-// timeGaps runs the lanes' clocks for one block time, which began at the block before.
+// timeGaps runs the lanes' clocks for one block time, which began at the block before. The promise is judged in minute_test.go.
+// The limit here only bounds a run that is knownToBeLate, and what it lets off is what the open bugs cost. It goes when they do.
 func (k *checker) timeGaps(c *modelChain, before *block) {
 	for key := range k.w.keys {
 		id, clock := c.laneOf(key), &c.standstills[key]
@@ -52,18 +48,16 @@ func (k *checker) timeGaps(c *modelChain, before *block) {
 		// Slots that are only cleared by no-ops are one gap, however many they are.
 		moved, cleared := c.head.nonces[key] > before.nonces[key], false
 		for _, mined := range c.head.receipts {
-			switch o := k.at(order.Slot{Lane: id, Nonce: mined.nonce}); {
+			switch {
 			case c.head == before || mined.from != id.Signer:
 			case !mined.noop():
 				clock.healthyAt = clock.total
-			case o != nil && k.endsAnOutage(clock.spurned, mined.transaction):
-				clock.healthyAt, cleared = clock.total, true
 			default:
 				cleared = true
 			}
 		}
 		if moved {
-			clock.halted, clock.spurned = 0, spurning{}
+			clock.halted = 0
 		}
 		o := k.at(order.Slot{Lane: id, Nonce: c.head.nonces[key]})
 		if o == nil {
@@ -74,11 +68,8 @@ func (k *checker) timeGaps(c *modelChain, before *block) {
 		if moved && !cleared || c.head.BaseFee > max(ceiling, o.Newest().Fees.Cap) {
 			continue
 		}
-		if !moved {
-			c.noteSpurning(key)
-		}
 		// A nonce that an outsider has used without a transaction takes the stores several blocks to believe.
-		if clock.total += c.BlockTime; k.doubting() || k.w.hampers(c, key) || c.meddled && k.lane(id).Mined < c.head.nonces[key] {
+		if clock.total += c.period; k.doubting() || k.w.hampers(c, key) || c.meddled && k.lane(id).Mined < c.head.nonces[key] {
 			clock.healthyAt = clock.total
 		}
 		// While miners want more than any call may pay, only the first gap that shows it has to be filled.
@@ -93,7 +84,7 @@ func (k *checker) timeGaps(c *modelChain, before *block) {
 	}
 }
 
-// lessRoomless takes one block time off a gap that holds a full block or a missed slot. The promise counts none of those.
+// lessRoomless takes one block time off a gap that holds a full block or a missed slot.
 func (clock *standstill) lessRoomless(gap time.Duration, c *modelChain, before *block) time.Duration {
 	missed, full := c.EmptyBlocks && c.head == before, c.head.GasUsed+plainGas > c.head.GasLimit
 	if missed || full {
@@ -118,32 +109,6 @@ func (k *checker) followsATry(o *order.Order) bool {
 		member := k.record(m.Key).order()
 		return member != nil && slices.ContainsFunc(member.Tries, lost)
 	})
-}
-
-// spurning is for how long blocks have left out a no-op for a lane's first nonce that a node held, and whether one tipped its whole ceiling.
-type spurning struct {
-	lasted    time.Duration
-	atCeiling bool
-}
-
-// noteSpurning takes a block time in which a lane did not move.
-func (c *modelChain) noteSpurning(key int) {
-	spurned, held := &c.standstills[key].spurned, false
-	for _, n := range c.nodes {
-		if tx := n.pool[key][c.head.nonces[key]]; tx != nil && tx.noop() {
-			held = true
-			spurned.atCeiling = spurned.atCeiling || tx.fees.Tip >= c.w.policy.Ceilings.Noop
-		}
-	}
-	if held {
-		spurned.lasted += c.BlockTime
-	}
-}
-
-// endsAnOutage reports whether miners have taken a no-op at its ceiling, after they spurned it for 25 s. No sender could have done more,
-// and an outage may cost only the first nonce, so those behind it then have time of their own. A no-op that was late or cheap excuses nothing.
-func (k *checker) endsAnOutage(spurned spurning, mined *transaction) bool {
-	return spurned.atCeiling && spurned.lasted >= leastPatience && mined.fees.Tip >= k.w.policy.Ceilings.Noop
 }
 
 // timeHalt is timeGaps for a halted chain.

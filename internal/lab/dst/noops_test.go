@@ -119,6 +119,7 @@ func TestAnOutageThatShowsCostsNoNoop(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			onEachPace(t, func(w *world, c *modelChain) {
+				knownToBeLateIf(name == "no funds" && c.BlockTime == slowBlockTime)(w)
 				w.confirms(w.send(c))
 				c.tipFloor = 3 * usualTip // So they need a bump.
 				specs := w.submitPlain(c, 10)
@@ -148,6 +149,7 @@ func TestAFeePastTheCeilingCostsNoOrder(t *testing.T) {
 	for name, fee := range map[string]uint64{"for calls": 60 * gwei, "for no-ops too": 200 * gwei} {
 		t.Run(name, func(t *testing.T) {
 			onEachPace(t, func(w *world, c *modelChain) {
+				knownToBeLateIf(fee < w.policy.Ceilings.Noop)(w)
 				c.baseFee = fee // Lanes know only the last block's.
 				specs := w.submitPlain(c, 10)
 				w.awaitState(order.Sent, specs...)

@@ -40,6 +40,7 @@ func playFullSeed(t *testing.T, seed uint64) {
 func playSeed(t *testing.T, seed uint64) {
 	t.Helper()
 	w := tracedWorld(seed)
+	knownToBeLate(w)
 	if failure := w.play(w.storm); failure != "" {
 		t.Errorf("seed %d fails %.200s", seed, failure)
 	}

@@ -119,6 +119,9 @@ func (w *world) recover(grace time.Duration) {
 		rollbacks += k.rollbacks
 	}
 	require(late == "", "slow: the recovery took %s, after %d rollbacks, and its limit is %s. It then stood at:%s", w.recovery, rollbacks, limit, late)
+	if w.recovery >= limit+step {
+		w.isLate(lateBehindATrap, "slow: the recovery took %s behind calls that a relay drops, and its limit is %s", w.recovery, limit)
+	}
 }
 
 type lazy func() string

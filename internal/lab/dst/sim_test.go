@@ -75,6 +75,7 @@ func sweep(t *testing.T, count uint64, story func(*world)) *tally {
 			for n := taken.Add(1); n <= max(count, 1); n = taken.Add(1) {
 				seed := *firstSeed + n - 1
 				w := tracedWorld(seed)
+				knownToBeLate(w)
 				failure := w.play(func() { story(w) })
 				if failure != "" {
 					t.Errorf("go test ./internal/lab/dst -run %s -seed %d -seeds 1 -story\n%s", strings.ReplaceAll(t.Name(), "'", "."), seed, failure)
@@ -87,6 +88,11 @@ func sweep(t *testing.T, count uint64, story func(*world)) *tally {
 	}
 	workers.Wait()
 	fmt.Fprintf(t.Output(), "%d of %d seeds failed; %s simulated; the longest recovery took %s (seed %d)\n", all.failures, all.runs, all.simulated.Round(time.Second), all.recovery, all.slowest)
+	for _, kind := range []lateness{lateLine, lateBehindATrap} {
+		if runs := all.counts[string(kind)]; runs > 0 {
+			fmt.Fprintf(t.Output(), "%d %s, which -strict shows\n", runs, kind)
+		}
+	}
 	return all
 }
 
@@ -112,6 +118,7 @@ func TestASeedRepeatsItsRun(t *testing.T) {
 		var worlds [2]*world
 		for i := range worlds {
 			w := newWorld(*firstSeed + seed)
+			knownToBeLate(w)
 			w.trace, worlds[i] = &traces[i], w
 			w.play(w.storm)
 		}

@@ -74,6 +74,8 @@ type universe struct {
 	healedAt time.Duration
 	// beyondRemedy means that a script has miners take no transaction at all, so that nothing could fill a gap.
 	beyondRemedy bool
+	// bearsLateness means that the run goes on past what open bugs make late. See open_lateness_test.go.
+	bearsLateness bool
 	// pace stretches outages and the orders' times, to suit slow blocks.
 	pace int
 }

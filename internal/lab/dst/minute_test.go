@@ -1,0 +1,84 @@
+package dst
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+// This file judges "The 60 seconds" of docs/guarantees.md, with the exceptions that are listed there and no other.
+
+const (
+	// gapLimit is the promise: a nonce is used within this long of its signing, or of its signer becoming healthy.
+	gapLimit = 60 * time.Second
+	// glance is how often the checker looks for the exceptions.
+	glance = 100 * time.Millisecond
+)
+
+// minute holds the exceptions that a lane has met.
+type minute struct {
+	// restarted is when the count last started afresh, and stopped has each glance since at which it stood still.
+	restarted time.Duration
+	stopped   []time.Duration
+}
+
+// counted is how much of the time between a signing and now counts.
+func (m *minute) counted(signed, now time.Duration) time.Duration {
+	since := max(signed, m.restarted)
+	earlier, _ := slices.BinarySearch(m.stopped, since)
+	return now - since - time.Duration(len(m.stopped)-earlier)*glance
+}
+
+func (c *modelChain) restartMinute(key int) { c.minutes[key] = minute{restarted: c.w.now} }
+
+// openLines yields each lane's first nonce that is signed and unused. No other of its line is older.
+func (c *modelChain) openLines(yield func(*world, *order.Order) bool) {
+	for key := range c.w.keys {
+		w := c.w.ownerOf(keyAddress(key))
+		if first := w.checker.at(order.Slot{Lane: c.laneOf(key), Nonce: c.head.nonces[key]}); first != nil && !yield(w, first) {
+			return
+		}
+	}
+}
+
+func (c *modelChain) glanceAtLines() {
+	for w, first := range c.openLines {
+		switch key := keyOf(first.Signer); {
+		case w.isUnhealthy(c, first):
+			c.restartMinute(key)
+		case c.isOut():
+			c.minutes[key].stopped = append(c.minutes[key].stopped, w.now)
+		}
+	}
+	c.judgeLines()
+}
+
+func (c *modelChain) judgeLines() {
+	for w, first := range c.openLines {
+		signed := w.signatureAt(first.Attempts[0].Signature[:]).proposed
+		if c.minutes[keyOf(first.Signer)].counted(signed, w.now) > gapLimit {
+			w.isLate(lateLine, "%s leaves a gap for %s of wall time:%s", first.Spec.Key, gapLimit, lazy(w.describe))
+		}
+	}
+}
+
+// isUnhealthy reports a pause, a halt, a lack of funds, of a signer or of a majority, or a market over the no-op's ceiling.
+func (w *world) isUnhealthy(c *modelChain, first *order.Order) bool {
+	lane, whole := w.checker.lane(first.Slot().Lane), w.checker.lane(order.LaneID{ChainID: c.ID})
+	ceiling, fees := w.policy.Ceilings.Lower(whole.Ceilings).Lower(lane.Ceilings).Noop, first.Newest().Fees
+	paused := max(lane.mode, lane.Mode, whole.mode, whole.Mode) == order.Paused
+	halted := lane.Halt+whole.Halt != "" || w.checker.doubting()
+	unfunded := c.head.balance(keyOf(first.Signer)) < max(plainGas*ceiling, fees.Gas*fees.Cap+first.Spec.Call.Value.Uint64())
+	return paused || halted || unfunded || c.head.BaseFee+c.tipFloor > ceiling || w.lacksNodes(c)
+}
+
+// isOut reports a chain that has stopped, answers no send, or has no two endpoints that can agree.
+func (c *modelChain) isOut() bool {
+	w := c.w
+	usable := count(c.nodes, func(n *node) bool {
+		return n.lie == "" && !n.hangs && !n.frozen && n.lag+c.BlockTime < c.MaxHeadAge && n.delay < w.tuning.MaxCheckAge &&
+			slices.ContainsFunc(c.clients, func(r *rpcClient) bool { return r.hidden != n })
+	})
+	return c.halted || c.missedSlot || w.beyondRemedy && !w.healed || w.rates.hungSend == 1 || c.lacksRelays() || usable < min(2, len(c.nodes))
+}
