@@ -65,12 +65,12 @@ groups:
         keep_firing_for: 30s
         labels: {severity: page}
         annotations:
-          summary: Due orders on chain {{ $labels.chain }} have failed as expired, fee_limit, policy or unincludable.
+          summary: Due orders on chain {{ $labels.chain }} have failed as expired, fee_limit, policy, unincludable or delayed.
           runbook: docs/operations.md#kestrelorderslost
 
       - alert: KestrelOrdersNotRun
         # Unlike KestrelOrdersLost, it counts resting orders that expire, and it outlasts an election.
-        expr: sum by (reason) (increase(kestrel_orders_ended_total{reason=~"expired|fee_limit|policy|unincludable"}[5m])) > 0
+        expr: sum by (reason) (increase(kestrel_orders_ended_total{reason=~"expired|fee_limit|policy|unincludable|delayed"}[5m])) > 0
         labels: {severity: warn}
         annotations:
           summary: Orders have ended as {{ $labels.reason }} in the last 5 minutes.

@@ -120,7 +120,7 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page, chain: "1"}
             exp_annotations:
-              summary: Due orders on chain 1 have failed as expired, fee_limit, policy or unincludable.
+              summary: Due orders on chain 1 have failed as expired, fee_limit, policy, unincludable or delayed.
               runbook: docs/operations.md#kestrelorderslost
       - eval_time: 30s
         alertname: KestrelOrdersNotRun

@@ -27,13 +27,15 @@ The gate is in the scheduler, since a lane's room has no priority. Cutting the c
 
 I had guessed that only the budget's own refusals needed the new name. Without the last row, one seed in six still showed `chain_unreachable`, and so did real processes with a learnt quota.
 
-On real processes, with the soak's quotas, the slowest lane had moved 1.2 to 1.4 nonces a second. It now moves about 8, and 10.5 with no new orders at all.
+The gate then still leaked. A call that has had one recheck gets its next only if the credit would cover its send, and that wait was not reported. On real processes, two lanes moved two nonces a second beside 70 new calls. In the simulation, 94 new orders passed. Now none does.
+
+On real processes, with the soak's quotas, the slowest lane had moved 1.2 to 1.4 nonces a second. It now moves 9.9, and 10.5 with no new orders at all.
 
 ## What it costs
 
-- Normal orders wait until a reorg is repaired: 12 s in that run.
+- Normal orders wait until a reorg is repaired: 10 s in that run.
 - Urgent orders have a quarter of the quota meanwhile, where they could take most of it.
-- The simulation's cascade behind quotas signs 61 to 64 orders a second, where it signed 66.
+- The simulation's cascade behind quotas signs 61 to 65 orders a second, where it signed 66.
 
 ## What stays
 

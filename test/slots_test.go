@@ -128,7 +128,7 @@ func TestANoopReplacesACallThatWasSignedUnderHigherCeilings(t *testing.T) {
 	}
 	c.confirm(c.trade("behind"))
 	if o := c.reach(client.Confirmed, key); len(o.Tries) != 1 || o.Tries[0].Failure.Reason != "unincludable" {
-		t.Errorf("the shunned order is %+v", o)
+		t.Errorf("the shunned order had the tries %+v", o.Tries)
 	}
 }
 

@@ -266,6 +266,8 @@ const (
 	NodeLimit
 	// Reverts means that the node runs what it is sent, and refuses a call that fails.
 	Reverts
+	// Doubtful means that a relay has acknowledged bytes which it had refused. It may never pass them on.
+	Doubtful
 )
 
 // Sent is the result of sending one signer's transactions.

@@ -39,6 +39,8 @@ type Progress struct {
 	// They are zero for a no-op, and from a leader of version 5.
 	Cheapest [3]uint64
 	MinedTip uint64
+	// MinedCall is the newest block that mined a slot without a no-op.
+	MinedCall uint64
 }
 
 // NoteMined takes account of an order that is in a block.
@@ -46,7 +48,7 @@ func (p *Progress) NoteMined(o *order.Order) {
 	block, checked, by := o.Inclusion.Block.Number, o.Attempts[0].Checked.Number, o.Spec.Priority
 	var tip uint64
 	if o.Newest().Kind != order.Noop {
-		tip = o.Newest().Fees.Tip
+		tip, p.MinedCall = o.Newest().Fees.Tip, max(p.MinedCall, block)
 	}
 	if block > p.Mined {
 		p.Mined, p.Earliest, p.MinedTip = block, 0, tip

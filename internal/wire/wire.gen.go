@@ -9238,8 +9238,8 @@ func (z Problem) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Progress) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o = msgp.AppendUint64(o, z.Cursor)
 	o = msgp.AppendUint64(o, z.Mined)
 	o = msgp.AppendArrayHeader(o, uint32(3))
@@ -9327,6 +9327,7 @@ func (z *Progress) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, z.Cheapest[za0007])
 	}
 	o = msgp.AppendUint64(o, z.MinedTip)
+	o = msgp.AppendUint64(o, z.MinedCall)
 	return
 }
 
@@ -9633,6 +9634,14 @@ func (z *Progress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.MinedCall, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MinedCall")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -9647,7 +9656,7 @@ func (z *Progress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Progress) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (3 * (msgp.Uint64Size)) + msgp.ArrayHeaderSize
+	s = 3 + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (3 * (msgp.Uint64Size)) + msgp.ArrayHeaderSize
 	for za0002 := range z.Unfired {
 		s += z.Unfired[za0002].Msgsize()
 	}
@@ -9683,7 +9692,7 @@ func (z *Progress) Msgsize() (s int) {
 	for za0005 := range z.Vacant {
 		s += z.Vacant[za0005].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.ArrayHeaderSize + (3 * (10 + msgp.Uint64Size + msgp.IntSize)) + msgp.ArrayHeaderSize + (3 * (msgp.Uint64Size)) + msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.ArrayHeaderSize + (3 * (10 + msgp.Uint64Size + msgp.IntSize)) + msgp.ArrayHeaderSize + (3 * (msgp.Uint64Size)) + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

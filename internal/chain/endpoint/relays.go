@@ -2,9 +2,12 @@ package endpoint
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/lru"
+	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -18,10 +21,22 @@ const RelayPollPeriod = chain.SilenceLimit / 2
 type Relays struct {
 	// Set routes and budgets their sends, as it does those of any endpoints. It is asked nothing else.
 	Set *Set
+	// refused has the latest transactions that a relay answered in unknown words.
+	refused *lru.BasicLRU[refusedTx, struct{}]
 }
 
+type refusedTx struct {
+	by   *Endpoint
+	hash common.Hash
+}
+
+// refusalsKept bounds those.
+const refusalsKept = 1 << 16
+
 // NewRelays returns an empty list.
-func NewRelays() Relays { return Relays{NewSet(func(*Endpoint) {})} }
+func NewRelays() Relays {
+	return Relays{NewSet(func(*Endpoint) {}), new(lru.NewBasicLRU[refusedTx, struct{}](refusalsKept))}
+}
 
 // Configure sets the profile and the relays.
 func (r Relays) Configure(profile chain.Profile, relays []*Endpoint) {
@@ -43,11 +58,23 @@ func (r Relays) Polled(e *Endpoint, result Result, began, now time.Time) {
 	polls.late = polls.owing
 }
 
+// Replied takes a relay's reply to a send. An acknowledgement wipes out no refusal of the same bytes, and becomes Doubtful.
+func (r Relays) Replied(e *Endpoint, raws [][]byte, classes []chain.Class) {
+	for i, raw := range raws {
+		switch {
+		case classes[i] == chain.Unanswered:
+			r.refused.Add(refusedTx{e, crypto.Keccak256Hash(raw)}, struct{}{})
+		case classes[i] == chain.Acknowledged && r.refused.Len() > 0 && r.refused.Contains(refusedTx{e, crypto.Keccak256Hash(raw)}):
+			classes[i] = chain.Doubtful
+		}
+	}
+}
+
 // Took notes whether a relay gave a known answer for any transaction of a send. The time between two misses counts too, since a
 // lane whose sends fail moves from one executor to the next.
-func (r Relays) Took(e *Endpoint, answered bool, began, now time.Time) {
+func (r Relays) Took(e *Endpoint, classes []chain.Class, began, now time.Time) {
 	switch sends := &e.records[Queries]; {
-	case answered:
+	case slices.ContainsFunc(classes, func(c chain.Class) bool { return c != chain.Unanswered && c != chain.Doubtful }):
 		sends.heard(now)
 	case began.Before(sends.heardAt):
 	case sends.owing:

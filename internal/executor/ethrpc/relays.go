@@ -95,8 +95,12 @@ func (c *Client) relayTo(ctx context.Context, e *remote, signer common.Address, 
 		sent.Refused = !sent.HasPending && (responded(err) || forbidden(err))
 		return err
 	}
-	answered := slices.ContainsFunc(sent.Classes[:len(raws)], func(class chain.Class) bool { return class != chain.Unanswered })
-	c.locked(func(now time.Time) { c.relays.Took(e.Endpoint, answered, began, now) })
+	c.locked(func(now time.Time) {
+		if responded(err) {
+			c.relays.Replied(e.Endpoint, raws, sent.Classes)
+		}
+		c.relays.Took(e.Endpoint, sent.Classes[:len(raws)], began, now)
+	})
 	return err
 }
 

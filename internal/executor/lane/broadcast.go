@@ -321,12 +321,15 @@ func (l *Lane) noteClasses(sent *send, result *chain.Sent) (refused bool) {
 			refused = refused || !l.takenOut(&s.displacement)
 			continue
 		}
-		if sent.relayed && s.Attempt.Kind == order.Noop && result.Classes[i] != chain.Unanswered {
-			l.vet(s.openSlot)
-			continue
+		class := result.Classes[i]
+		if sent.relayed && s.Attempt.Kind == order.Noop {
+			if l.vet(s.openSlot, class) {
+				continue
+			}
+			class = chain.Unanswered
 		}
-		switch l.noteClass(s.openSlot, result.Classes[i]); s.Complaint {
-		case chain.Acknowledged, chain.NonceLow, chain.SlotHeld:
+		switch l.noteClass(s.openSlot, class); s.Complaint {
+		case chain.Acknowledged, chain.Doubtful, chain.NonceLow, chain.SlotHeld:
 			b.reached = max(b.reached, s.Order.Nonce+1)
 			b.showsPool = b.showsPool || l.cfg.Profile.PendingNonce && !b.private && s.Complaint == chain.Acknowledged && s.Order.Nonce < result.Pending
 		case chain.Cheap, chain.BadGas, chain.NodeLimit:
@@ -352,7 +355,7 @@ func (l *Lane) noteClasses(sent *send, result *chain.Sent) (refused bool) {
 func (l *Lane) noteClass(s *openSlot, class chain.Class) {
 	s.Heard(class, l.now)
 	switch class {
-	case chain.Acknowledged, chain.NonceLow, chain.SlotHeld:
+	case chain.Acknowledged, chain.Doubtful, chain.NonceLow, chain.SlotHeld:
 		s.Sent, s.takenAt = true, l.now
 	case chain.BadGas:
 		l.noteBadGas(s)

@@ -187,13 +187,14 @@ func (l *Lane) weigh(s *openSlot, result *check.Result, head *chain.Head, began 
 		return
 	}
 	standing := s.failures.Weigh(&verdict, due, began, l.now)
-	s.Barred = &order.Failure{Reason: order.Unincludable, Detail: "it cannot be sent again while " + result.Failure.Detail}
+	detail := "it cannot be sent again while " + result.Failure.Detail
 	if standing == evidence.Senders {
-		s.Barred = &order.Failure{Reason: order.Unincludable, Detail: fmt.Sprintf("the call reverts from %s, which signed it, and not from another address", l.state.ID.Signer)}
+		detail = fmt.Sprintf("the call reverts from %s, which signed it, and not from another address", l.state.ID.Signer)
 	}
-	s.GraceUntil = s.failures.Since + stopGrace
+	graceUntil := s.failures.Since + stopGrace
+	s.Fail(detail, graceUntil)
 	switch {
-	case standing == evidence.Own && s.Order.Spec.Trigger != nil && l.now < s.GraceUntil:
+	case standing == evidence.Own && s.Order.Spec.Trigger != nil && l.now < graceUntil:
 	case standing == evidence.Own:
 		s.lapse, s.lapsedAt, l.repair.nextAt = &result.Failure, head.Number, 0
 	case standing >= evidence.Unconfirmed && result.Support == wire.OneView:

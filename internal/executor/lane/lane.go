@@ -223,7 +223,7 @@ func (l *Lane) look() {
 	v.Ceilings, v.Configured, v.MaxGas = rules.Ceilings.Lower(l.chain.Ceilings).Lower(l.state.Ceilings), rules.Ceilings, rules.MaxGas
 	v.Answering, v.Pending, v.ShowsPool = b.answering && l.abreast && l.stamped, b.pending, b.showsPool
 	v.Balance, v.Spare = saturated(&l.state.Balance), saturated(new(l.spare()))
-	v.Share = l.share()
+	v.Share, v.Private = l.share(), b.private
 	v.Paused = l.state.ModeOn(&l.chain) == order.Paused
 }
 

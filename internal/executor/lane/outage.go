@@ -85,12 +85,12 @@ func (l *Lane) lastMined() *order.Order {
 	return nil
 }
 
-var unreadable = &order.Failure{Reason: order.Unincludable, Detail: "the endpoints give no agreed verdict on its check, and do simulate a no-op"}
+var unreadable = &order.Failure{Reason: order.Delayed, Detail: "the endpoints give no agreed verdict on its check, and do simulate a no-op"}
 
 // noteUnread takes a recheck that gave no verdict on a call, and has a no-op simulated.
 func (l *Lane) noteUnread(s *openSlot, answers []chain.Answer) {
 	// Whatever an earlier check found may no longer be so.
-	if s.Barred != nil && s.Barred.Reason == order.Unincludable {
+	if s.Barred != nil && s.Barred.Reason == order.Delayed {
 		s.Barred = nil
 	}
 	// Endpoints that disagree, or lack a method, are an outage that shows.

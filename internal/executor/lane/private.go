@@ -1,6 +1,8 @@
 package lane
 
 import (
+	"time"
+
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
@@ -42,7 +44,7 @@ func (s *openSlot) forRelay() bool {
 	if s.Attempt.Kind != order.Noop {
 		return true
 	}
-	return !s.vetted && s.Order.MayOutbidNoop() && s.Order.Failure.Reason == order.Unincludable
+	return !s.vetted && s.Order.MayOutbidNoop() && s.Order.Failure.Reason.IsForTime()
 }
 
 // isVetted reports whether a relay has answered for a slot's attempt. One that takes a call is in no outage, whatever it says to its cancellation.
@@ -50,13 +52,20 @@ func (s *openSlot) isVetted() bool {
 	if s.Attempt == nil || s.Attempt.Kind == order.Noop {
 		return s.vetted
 	}
-	return s.AnsweredAt != 0 && !s.Unanswered()
+	return s.AnsweredAt != 0 && !s.Unanswered() && s.Complaint != chain.Doubtful
 }
 
-// vet takes a relay's answer for a no-op.
-func (l *Lane) vet(s *openSlot) {
+// recallsWithin is how long a call may take to outbid a no-op that the relays have refused. Those may never answer for these bytes again.
+const recallsWithin = 5 * time.Second
+
+// vet takes a relay's answer for a no-op, and reports whether that may now go to the nodes.
+func (l *Lane) vet(s *openSlot, class chain.Class) bool {
+	if class == chain.Unanswered || class == chain.Doubtful && l.now-s.learntAt < recallsWithin {
+		return false
+	}
 	s.Heard(chain.Acknowledged, l.now)
 	s.vetted = true
+	return true
 }
 
 // dispatch sends transactions that all go the same way.

@@ -175,7 +175,7 @@ func (l *Lane) judgeRecheck(j *job, c repairCase, result check.Result) (passed b
 	case !result.Passed:
 		return false
 	}
-	if s.failures = (evidence.Failures{}); s.Barred != nil && s.Barred.Reason == order.Unincludable {
+	if s.failures = (evidence.Failures{}); s.Barred != nil && s.Barred.Reason == order.Delayed {
 		s.Barred = nil
 	}
 	return true
@@ -201,7 +201,7 @@ func (l *Lane) judgeLimit(j *job, c *repairCase, result *check.Result, answers [
 	all := min(j.head.GasLimit, l.cfg.Policy.MaxGas)
 	s.starved, s.restUntil = true, l.now+restPeriod
 	if need > all {
-		s.Barred = &order.Failure{Reason: order.Unincludable, Detail: "it has come to need more gas than a transaction may have"}
+		s.Barred = &order.Failure{Reason: order.Delayed, Detail: "it has come to need more gas than a transaction may have"}
 		return false
 	}
 	s.Gas = all // An estimate shows only what the call needs not to revert. With that much it may skip its work.

@@ -116,6 +116,7 @@ func (l *Lane) stepRepair() {
 func (l *Lane) review() (noops, calls []repairCase, raise bool) {
 	r, from := &l.repair, l.state.Mined
 	room := l.recheckRoom()
+	windowEnd := l.broadcast.firstDue + order.Nonce(l.broadcast.window)
 	sendsEnd := l.broadcast.firstDue + order.Nonce(min(l.broadcast.window, room))
 	if r.consumedAt > l.view.Cursor {
 		from = max(from, r.consumed)
@@ -135,6 +136,8 @@ func (l *Lane) review() (noops, calls []repairCase, raise bool) {
 			c.bump = action.Verb == slot.Replace
 			c.routine = c.bump && s.Complaint == chain.Acknowledged
 			calls = append(calls, c)
+		case l.needsCheck(s, action.Verb, windowEnd):
+			l.withhold(s)
 		}
 		raise = raise || action.Raise && action.Verb != slot.Wait
 	}
@@ -203,7 +206,7 @@ func (l *Lane) before(s *openSlot) *slot.Slot {
 // putOff keeps a call back until another block, for a failed check that is no reason to stop it.
 func (l *Lane) putOff(s *openSlot, head *chain.Head, why string) {
 	s.checkedAt, s.checkedOn, s.waitsPast, s.wasBehind = 0, order.BlockRef{}, head.BlockRef, l.behind(s)
-	s.Barred = &order.Failure{Reason: order.Unincludable, Detail: why}
+	s.Fail(why, l.now+stopGrace)
 }
 
 // settleLapse stops a call whose failed check counts, once the store has followed that block too. Only then
@@ -233,7 +236,7 @@ func (l *Lane) repairRefused(j *job, refusal *wire.Refusal) {
 	case j.unanimous:
 		why = &order.Failure{Reason: order.Policy, Detail: refusal.Detail}
 	case j.ruling != nil && !j.price: // The reason policy would take every signer's word.
-		why = &order.Failure{Reason: order.Unincludable, Detail: refusal.Signer + " refuses it, and no other signer signs it: " + refusal.Detail}
+		why = &order.Failure{Reason: order.Delayed, Detail: refusal.Signer + " refuses it, and no other signer signs it: " + refusal.Detail}
 	}
 	refused := &j.request.Txs[0]
 	for i := range j.request.Txs {

@@ -40,7 +40,7 @@ func (l *Lane) planRetrial(j *job, spec *order.Spec, limit uint64) retrial {
 	return retrial{limit, l.planRuns(j, &wire.Item{Spec: spec, Gas: limit})}
 }
 
-var unaffordable = &order.Failure{Reason: order.Unincludable, Detail: "it has come to need more gas, and its max_fee or its signer's funds allow no bump with all of max_gas"}
+var unaffordable = &order.Failure{Reason: order.Delayed, Detail: "it has come to need more gas, and its max_fee or its signer's funds allow no bump with all of max_gas"}
 
 // fit judges the limit of a call that has passed its recheck. One that has failed a trial stays outgrown until it passes another.
 func (l *Lane) fit(j *job, c *repairCase, answers []chain.Answer) fit {

@@ -35,7 +35,7 @@ func (l *Line) wantsLastTenth(s *Slot, whole uint64, v *View) bool {
 // onlyClearsTheWay reports whether the slot has a no-op because its call was not mined, and not because that must not run.
 func (s *Slot) onlyClearsTheWay() bool {
 	why := s.Order.Failure
-	return why != nil && (why.Reason == order.Unincludable || why.Reason == order.FeeLimit) && !s.Order.Ended() && !s.Order.FillsFence()
+	return why != nil && (why.Reason.IsForTime() || why.Reason == order.FeeLimit) && !s.Order.Ended() && !s.Order.FillsFence()
 }
 
 // paid returns what an attempt would pay for a gas now.

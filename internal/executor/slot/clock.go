@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -103,9 +104,9 @@ func (l *Line) hadTurn(v *View) bool {
 	if s.mayBeCleared() && (l.behindNoop() || l.clearing()) && v.blockTimes(6) >= promise { // The first call took three blocks and its no-op a fourth. A fifth must clear the line.
 		blocks = 1
 	}
-	hadChance := l.Standing == Skipped && !l.debt.overdue && l.passes > s.passes && (!v.Paused || s.Order.Ended())
+	hadChance := l.Standing == Skipped && !l.debt.overdue && (l.passes > s.passes || s.Complaint == chain.Doubtful) && (!v.Paused || s.Order.Ended())
 	owedRaise := !s.mayBeCleared() && len(s.Order.Attempts) == 1 && outbid(s.Attempt.Fees.Tip) <= l.mostTip(s, v)
-	mayOfferMore := s.canRaise(v) && !s.Ignored && (s.underpriced(v) || l.belowFloor(s, v) || owedRaise)
+	mayOfferMore := s.canRaise(v) && !s.Ignored && (s.underpriced(v) || l.belowFloor(s, v) || owedRaise || l.needsOtherBytes(s, v))
 	hadLastSend := !s.Ignored || s.unanswered.last >= l.dueAt // An outage may have just ended.
 	turnIsOver := l.skips >= blocks && v.Now-l.sinceAt >= turn-v.Profile.BlockTime || s.AwaitedTag && s.obstacle(v) != nil
 	return hadChance && hadLastSend && !mayOfferMore && turnIsOver
@@ -123,7 +124,7 @@ func (l *Line) Pressed(v *View) bool {
 func (l *Line) clearsLine(v *View) bool {
 	why := l.first.Order.Failure
 	// A call that fails its check says nothing of those behind it, which have checks of their own.
-	failedCheck := why != nil && (why.Reason == order.PreconditionFailed || why.Reason == order.SimulationReverted) || l.first.AwaitedTag
+	failedCheck := why != nil && (why.Reason == order.PreconditionFailed || why.Reason == order.SimulationReverted) || l.first.AwaitedTag || l.first.failedCheck
 	wasInTheWay := l.first.metTrouble() && !failedCheck && l.skips > 0
 	return wasInTheWay && l.blocked(l.first, v) >= v.inTime(lastResort)
 }

@@ -2,7 +2,6 @@ package slot
 
 import (
 	"cmp"
-	"fmt"
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
@@ -42,7 +41,7 @@ type Action struct {
 	Fees order.Fees
 	// Raise means that they go past the market's, for which View.Hint is worth reading.
 	Raise bool
-	// Why is the reason for a slot's first no-op.
+	// Why is the reason for a slot's first no-op, or one that takes its place.
 	Why *order.Failure
 }
 
@@ -79,9 +78,7 @@ func (l *Line) reasonToCancel(s *Slot, v *View) *order.Failure {
 	case !l.overdue(s, v):
 		return nil
 	}
-	cause := cmp.Or(s.obstacle(v), s.Barred, &order.Failure{Reason: order.Unincludable, Detail: s.Trouble()})
-	blocked := l.blocked(s, v).Round(time.Second)
-	return &order.Failure{Reason: cause.Reason, Detail: fmt.Sprintf("it blocked its lane for %s (%s)", blocked, cause.Detail)}
+	return l.whyOverdue(s, v)
 }
 
 // cancel prices a slot's first no-op. It is signed whatever the funds, since it also stops the call from being sent.
@@ -105,7 +102,7 @@ func (l *Line) cancel(s *Slot, why *order.Failure, v *View) Action {
 // recall prices a call that outbids its own no-op. Nodes have refused that too, so it was an outage, which would end with the no-op mined.
 func (l *Line) recall(s *Slot, v *View) Action {
 	o := s.Order
-	if !s.spurned || !o.MayOutbidNoop() || o.Failure.Reason != order.Unincludable || s.Lapsed != nil || !s.mayBump(v) ||
+	if !s.spurned || !o.MayOutbidNoop() || !o.Failure.Reason.IsForTime() || s.Lapsed != nil || !s.mayBump(v) ||
 		len(o.Attempts) >= order.MaxCallAttempts-spareAttempts || s.Sent && !v.Profile.Replacement {
 		return Action{}
 	}
@@ -136,7 +133,7 @@ func (l *Line) bump(s *Slot, v *View) Action {
 		action.Verb, kind, most, limit = Cancel, order.Noop, order.MaxAttempts, s.noopLimit(want.Gas, v)
 	}
 	market := v.tipAt(s.Order)
-	follows := s.behind(market, v) || want.Gas != last.Gas
+	follows := s.behind(market, v) || want.Gas != last.Gas || l.needsOtherBytes(s, v)
 	if !action.Raise && !follows && !s.behind(want.Tip, v) || !l.replaceable(s, v) || len(s.Order.Attempts) >= most {
 		return Action{}
 	}
@@ -165,6 +162,7 @@ func (l *Line) bump(s *Slot, v *View) Action {
 		ok = ok && (follows || fees.Tip <= mostTip)
 	}
 	if !ok && action.Raise && len(s.Order.Attempts) < most-spareAttempts && l.mayBeDropped(s, v) {
+		action.Why = s.acquittal()
 		fees, ok = v.reissue(s.Order, want, limit)
 	}
 	fees, funded := s.afford(kind, fees, v)
@@ -198,7 +196,7 @@ func (l *Line) slow(s *Slot, v *View) bool {
 	}
 	// A higher tip helps only a transaction that nodes have seen and could pay for.
 	seen := s.Sent || s.Complaint != chain.Unanswered && s.Complaint != chain.NoFunds
-	return seen && (s == l.first && l.passedOver(v) && l.passes-s.passes >= l.spacing(s, v) || l.doubts(s, v))
+	return seen && !s.doubtful.lasts() && (s == l.first && l.passedOver(v) && l.passes-s.passes >= l.spacing(s, v) || l.doubts(s, v))
 }
 
 // doubts reports whether full blocks have been the first slot's excuse for so long that it is to be tested, with a tip far above the market's.

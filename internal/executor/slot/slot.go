@@ -43,6 +43,8 @@ type View struct {
 	// Pending is a node's pending nonce, if that is known to count the lane's sends, as ShowsPool says.
 	Pending   order.Nonce
 	ShowsPool bool
+	// Private means that calls go only to relays.
+	Private bool
 	// Paused keeps back every call that no node is known to hold.
 	Paused bool
 	// Balance is the lane's, of which Spare is not reserved, and Share falls to each slot of a full window. Each is in wei, and saturates.
@@ -79,7 +81,10 @@ type Slot struct {
 	// AwaitedTag means that its check has failed while an earlier call of its tag was not mined.
 	AwaitedTag bool
 
-	unanswered unanswered
+	// failedCheck means that Attempt is a no-op for a call that was failing its check.
+	failedCheck bool
+	unanswered  unanswered
+	doubtful    doubtful
 	// spurned means that Attempt is a no-op for which nodes have given no known answer either. outlasted means that a node has just
 	// taken it after a long run of those.
 	spurned, outlasted bool

@@ -26,8 +26,12 @@ func (s *Slot) Heard(class chain.Class, now time.Duration) {
 		s.Unheard(now)
 		return
 	}
-	s.outlasted = class == chain.Acknowledged && s.Unanswered() && now-s.unanswered.since >= actsWithin && s.hadNoChance(now)
-	s.AnsweredAt, s.unanswered, s.Ignored = now, unanswered{}, false
+	wasSilence := s.Unanswered() && now-s.unanswered.since >= actsWithin
+	s.outlasted = (class == chain.Acknowledged && (wasSilence || s.doubtful.lasts()) || class == chain.Doubtful && wasSilence) && s.hadNoChance(now)
+	s.unanswered, s.Ignored = unanswered{}, false
+	if s.doubtful.note(class, s.Attempt, now); class != chain.Doubtful {
+		s.AnsweredAt = now
+	}
 }
 
 // Unheard notes a send that has got no known answer so far.

@@ -31,6 +31,8 @@ type evidence struct {
 	// sweepLengths holds the length of each prefix that was cancelled.
 	sweepLengths []int
 	skews        []Fault
+	// upgradedAt, unless zero, is when version 7 was surely in force.
+	upgradedAt int64
 }
 
 // judge weighs the evidence on some keys, or on one lane.
@@ -117,6 +119,9 @@ func gather(n run) (*evidence, error) {
 	slices.Sort(e.sweepLengths)
 	e.sweepLengths = slices.Compact(e.sweepLengths)
 	e.skews = slices.DeleteFunc(slices.Clone(n.Faults), func(f Fault) bool { return f.Skew == 0 })
+	if i := slices.IndexFunc(n.Faults, func(f Fault) bool { return f.Upgrades }); i >= 0 {
+		e.upgradedAt = n.Faults[i].End.UnixNano()
+	}
 
 	signers := map[uint64][]common.Address{}
 	for _, lane := range n.Lanes {

@@ -46,7 +46,7 @@ func (j *judge) checkLapse(try *story) {
 func (s *story) spentByLapses() bool {
 	noops := 0
 	for _, try := range s.earlier {
-		if slices.ContainsFunc(try.last.Attempts, func(a attempt) bool { return a.Kind == noop }) {
+		if try.last.Reason != "delayed" && slices.ContainsFunc(try.last.Attempts, func(a attempt) bool { return a.Kind == noop }) {
 			noops++
 		}
 	}

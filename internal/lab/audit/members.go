@@ -194,7 +194,7 @@ func (j *judge) allowsAnother(later *story, tries []*story) bool {
 		case !own || try.chain.blocks[r.at].made > heard || try.spec.Revision != q.Revision || try.last.Reason == "fenced":
 		case r.calledInVain() && (!try.isMember() || try.last.Seat.Place == 0):
 			reverts++
-		case isNoop && (!try.isMember() || try.last.Seat.Size == 1):
+		case isNoop && try.last.Reason != "delayed" && (!try.isMember() || try.last.Seat.Size == 1):
 			noops++
 		}
 	}
@@ -227,22 +227,22 @@ func (v *view) hasOpenTry() bool {
 func (v *view) triesBegun() int { return len(v.Tries) + min(len(v.Attempts), 1) }
 
 // objectToSkip returns why a try that the guard skipped, or undid, does not bear out its reason, or "".
-func objectToSkip(s *story, outcome carried.Outcome) string {
+func (j *judge) objectToSkip(s *story, outcome carried.Outcome) string {
 	reason := map[carried.Outcome]string{
 		carried.NoCode: "simulation_reverted", carried.Refused: "policy", carried.SetWon: "superseded",
 		carried.UpdateFailed: "precondition_failed", carried.ConditionFalse: "precondition_failed", carried.ConditionUnread: "precondition_failed",
 		carried.PostconditionFalse: "precondition_failed", carried.PostconditionUnread: "precondition_failed",
 	}[outcome]
-	return unless(s.last.Reason == cmp.Or(reason, "unincludable"), "the guard logged "+outcome.String())
+	return unless(j.reasonOf(s) == cmp.Or(reason, "delayed"), "the guard logged "+outcome.String())
 }
 
 // checkMembersCause is checkOwnCause for an order that has failed in a carrier. Neither a skip nor another member may be the cause.
 func (j *judge) checkMembersCause(s *story, tag []*story) {
 	reverts, noops := 0, 0
 	for _, try := range s.allTries() {
-		if r, isNoop, own := try.mined(); !own || isNoop {
+		if r, isNoop, own := try.mined(); !own || isNoop && try.last.Reason != "delayed" {
 			noops++
-		} else if r.calledInVain() && (!try.isMember() || try.last.Seat.Place == 0) {
+		} else if !isNoop && r.calledInVain() && (!try.isMember() || try.last.Seat.Place == 0) {
 			reverts++
 		}
 	}

@@ -236,21 +236,21 @@ func (j *judge) objectToReason(s *story, tag []*story) string {
 	r, isNoop, own := s.mined()
 	// decided is the latest that the reason can have been found.
 	decided := s.endedBy
-	switch reason := s.last.Reason; {
+	switch reason := j.reasonOf(s); {
 	case reason == "reverted":
 		return unless(own && !isNoop && r.reverted, "no canonical block holds a reverted call of its own")
 	case reason == "nonce_taken":
 		return unless(s.signed() && !own, "its nonce went to one of its own attempts")
 	case s.isMember() && own && slices.Contains(ownCauses, reason) && r.record.Outcome != carried.SetWon, s.isMember() && reason == "dependency_failed" && s.prerequisite.failedBy(never):
 	case s.isMember() && own && !isNoop:
-		return objectToSkip(s, r.record.Outcome)
+		return j.objectToSkip(s, r.record.Outcome)
 	case s.isMember() && isNoop && slices.Contains(carriersTroubles, reason): // checkCarriersNoop asks for its cause.
 		return ""
-	case !s.signed() && reason == "unincludable" && s.spentByLapses():
+	case !s.signed() && (reason == "unincludable" || reason == "delayed") && s.spentByLapses():
 		return ""
 	case s.signed():
 		lost, byLostNoop := j.takenByLost(s)
-		if lost && !own && s.isMember() && s.whole != nil && reason == "unincludable" { // It had left its carrier, which was slow to be mined.
+		if lost && !own && s.isMember() && s.whole != nil && reason == "delayed" { // It had left its carrier, which was slow to be mined.
 			return ""
 		}
 		if !isNoop && !byLostNoop {
@@ -258,7 +258,7 @@ func (j *judge) objectToReason(s *story, tag []*story) string {
 		}
 		decided = min(decided, s.chain.blocks[r.at].made)
 	}
-	switch s.last.Reason {
+	switch j.reasonOf(s) {
 	case "cancelled":
 		return unless(j.cancelAsked(s), "nobody had cancelled it")
 	case "expired":
@@ -279,13 +279,25 @@ func (j *judge) objectToReason(s *story, tag []*story) string {
 			return "it calls the allowed contract"
 		}
 		return unless(s.signed(), "an unsigned order should wait for a policy that allows it")
-	case "unincludable":
+	case "unincludable", "delayed":
 		if j.inSight(s, decided, func(b block) bool { return b.gasLimit < s.gas() }) {
 			return ""
 		}
 		return j.objectToGivingUp(s)
 	}
 	return "the audit knows no such reason"
+}
+
+// reasonOf returns a try's reason as today's manual has it. Version 6 claimed no more by unincludable than a delay.
+func (j *judge) reasonOf(s *story) string {
+	began := s.sentAt
+	if s.signed() {
+		began = s.last.Attempts[0].SignedAt
+	}
+	if s.last.Reason == "unincludable" && began-j.slack(began) < j.upgradedAt {
+		return "delayed"
+	}
+	return s.last.Reason
 }
 
 func unless(ok bool, objection string) string {

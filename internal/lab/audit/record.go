@@ -102,6 +102,8 @@ type Fault struct {
 	// Hides means that an executor may not reach endpoints meanwhile. Endpoint narrows this, and Lags, to one.
 	Hides    bool `json:"hides,omitempty"`
 	Endpoint *int `json:"endpoint,omitempty"`
+	// Upgrades means that the cluster was at version 6 until End, and so called every delay unincludable.
+	Upgrades bool `json:"upgrades,omitempty"`
 	// Forbids means that the policy in force forbade the load's calls meanwhile, on ChainID or on every chain.
 	Forbids bool `json:"forbids,omitempty"`
 	// Skew is how far it moved a node's clock.

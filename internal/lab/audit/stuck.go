@@ -21,7 +21,7 @@ const (
 
 // objectToGivingUp returns why the chain gave no cause to replace a signed call by a no-op, or "". There was cause if
 // its nonce and those ahead of it held up the lane for long in all, paying more was no remedy, and it had a fault of its own or
-// stood in a line.
+// stood in a line. One that is called unincludable must have been sent, and have stood first.
 func (j *judge) objectToGivingUp(s *story) string {
 	if !s.signed() {
 		return "it was never signed"
@@ -35,7 +35,7 @@ func (j *judge) objectToGivingUp(s *story) string {
 	objection := fmt.Sprintf("its lane had never stood still for %s when it was given up", leastStuck)
 	first, reopened := s.chain.openBetween(s.last.Signer, signed-slack, gaveUp)
 	stood := time.Duration(slack) + journalLag
-	withheld := j.stayedUnfired(s, gaveUp) || j.awaitedTag(s, gaveUp)
+	withheld := j.reasonOf(s) != "unincludable" && (j.stayedUnfired(s, gaveUp) || j.awaitedTag(s, gaveUp))
 	for nonce := first; nonce <= s.last.Nonce; nonce++ {
 		from, until := signed, gaveUp
 		for _, seen := range lane.sent[nonce] {
@@ -58,14 +58,25 @@ func (j *judge) objectToGivingUp(s *story) string {
 		}
 		if waited := time.Duration(until - from); withheld || s.chain.hopeless(lane.sent[nonce], limit, from, until) {
 			if stood += waited; stood >= leastStuck {
-				return unless(s.hadItsTurn(signed, gaveUp+j.slack(gaveUp)) || s.hadAnObstacle(signed-slack, gaveUp+slack) || s.stoodInALine(signed, gaveUp+slack),
-					"no block could have taken it, and it had no obstacle of its own")
+				return j.objectToItsPlace(s, signed, gaveUp)
 			}
 		} else if waited >= leastStuck {
 			objection = fmt.Sprintf("nonce %d was not sent, or was only outbid and could have paid more", nonce)
 		}
 	}
 	return objection
+}
+
+// objectToItsPlace is objectToGivingUp for a call whose lane has stood still for long enough.
+func (j *judge) objectToItsPlace(s *story, signed, gaveUp int64) string {
+	slack := j.slack(gaveUp) + j.slack(signed)
+	hadItsTurn := s.hadItsTurn(signed, gaveUp+j.slack(gaveUp))
+	if j.reasonOf(s) == "unincludable" {
+		wasSent := slices.ContainsFunc(s.sightings, func(seen sighting) bool { return !seen.noop })
+		return unless(hadItsTurn && wasSent, "no miner could have taken it")
+	}
+	return unless(hadItsTurn || s.hadAnObstacle(signed-slack, gaveUp+slack) || s.stoodInALine(signed, gaveUp+slack),
+		"no block could have taken it, and it had no obstacle of its own")
 }
 
 // priceLimit is the most that an order's call may pay for gas.

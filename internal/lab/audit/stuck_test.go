@@ -76,7 +76,7 @@ func TestACallBehindAStuckNonceGoesOnlyForAFaultOfItsOwn(t *testing.T) {
 		w.sign(first, noop, 102)
 		first.mine(103, client.Failed, "unincludable")
 		w.sign(second, noop, c.noopIn)
-		second.mine(c.noopIn+1, client.Failed, "unincludable")
+		second.mine(c.noopIn+1, client.Failed, "delayed")
 		if report := must.Get(Check(w.record(t))); report.OK() != c.excused || report.Violations != report.ByRule[falseReason.name] {
 			t.Errorf("%s, excused should be %t:\n%s", name, c.excused, report)
 		}
@@ -84,89 +84,95 @@ func TestACallBehindAStuckNonceGoesOnlyForAFaultOfItsOwn(t *testing.T) {
 }
 
 func TestAStopGoesUnsentOnlyIfAReorgUnfiredIt(t *testing.T) {
-	for name, c := range map[string]struct {
-		firedIn, noopIn, dipIn, dipFor uint64
-		removed, excused               bool
-	}{
-		"its trigger stays false":       {2, 102, 0, 1, true, true},
-		"it is given up too soon":       {2, 90, 0, 1, true, false},
-		"its trigger holds again":       {150, 250, 0, 1, true, false},
-		"its trigger held a moment ago": {2, 130, 110, 1, true, false},
-		"its trigger held long ago":     {2, 130, 20, 1, true, true},
-		"it held for 10 s, long ago":    {2, 170, 20, 40, true, false},
-		"the block that fired it stays": {2, 102, 2, 1, false, false},
-	} {
-		// The price is halved in the block that fires it, in dipIn, and from block 200 on.
-		w := &world{crashIn: 200, dipIn: c.dipIn, dipFor: c.dipFor}
-		if c.removed {
-			w.wickIn = c.firedIn
+	onlyAsADelay(t, func(t *testing.T, reason string, mayBeTrue bool) {
+		for name, c := range map[string]struct {
+			firedIn, noopIn, dipIn, dipFor uint64
+			removed, excused               bool
+		}{
+			"its trigger stays false":       {2, 102, 0, 1, true, true},
+			"it is given up too soon":       {2, 90, 0, 1, true, false},
+			"its trigger holds again":       {150, 250, 0, 1, true, false},
+			"its trigger held a moment ago": {2, 130, 110, 1, true, false},
+			"its trigger held long ago":     {2, 130, 20, 1, true, true},
+			"it held for 10 s, long ago":    {2, 170, 20, 40, true, false},
+			"the block that fired it stays": {2, 102, 2, 1, false, false},
+		} {
+			// The price is halved in the block that fires it, in dipIn, and from block 200 on.
+			w := &world{crashIn: 200, dipIn: c.dipIn, dipFor: c.dipFor}
+			if c.removed {
+				w.wickIn = c.firedIn
+			}
+			o := w.accept("k", 1, unguarded, func(q *client.Request) { q.Trigger = new(priceIs(client.Lt, 2000)) })
+			w.sign(o, original, c.firedIn)
+			if c.removed {
+				o.final.Attempts[0].CheckedBlockHash = orphanHash
+			}
+			w.sign(o, noop, c.noopIn)
+			w.txs = w.txs[1:] // The chain never has its call.
+			o.mine(c.noopIn+1, client.Failed, reason)
+			if report := must.Get(Check(w.record(t))); (report.ByRule[falseReason.name] == 0) != (c.excused && mayBeTrue) {
+				t.Errorf("%s, excused should be %t:\n%s", name, c.excused, report)
+			}
 		}
-		o := w.accept("k", 1, unguarded, func(q *client.Request) { q.Trigger = new(priceIs(client.Lt, 2000)) })
-		w.sign(o, original, c.firedIn)
-		if c.removed {
-			o.final.Attempts[0].CheckedBlockHash = orphanHash
-		}
-		w.sign(o, noop, c.noopIn)
-		w.txs = w.txs[1:] // The chain never has its call.
-		o.mine(c.noopIn+1, client.Failed, "unincludable")
-		if report := must.Get(Check(w.record(t))); (report.ByRule[falseReason.name] == 0) != c.excused {
-			t.Errorf("%s, excused should be %t:\n%s", name, c.excused, report)
-		}
-	}
+	})
 }
 
 func TestAFailingCallWaitsUnsentOnlyForItsTag(t *testing.T) {
-	// The price is halved from crashIn on, which makes the precondition false. A stop has none, and fires on a dip.
-	for name, c := range map[string]struct {
-		earlier, key             string
-		crashIn, minedIn, noopIn uint64
-		stop, excused            bool
-	}{
-		"an earlier call is unmined":  {"{t}first", "{t}second", 100, 205, 200, false, true},
-		"that call is of another tag": {"{u}first", "{t}second", 100, 205, 200, false, false},
-		"neither has a tag":           {"first", "second", 100, 205, 200, false, false},
-		"that call is soon mined":     {"{t}first", "{t}second", 100, 110, 200, false, false},
-		"it is given up too soon":     {"{t}first", "{t}second", 100, 205, 180, false, false},
-		"it has only just failed":     {"{t}first", "{t}second", 195, 205, 200, false, false},
-		"only its trigger is false":   {"{t}first", "{t}second", 300, 205, 200, true, false},
-	} {
-		// Blocks are full of dearer gas, so the earlier call gives no cause by itself.
-		w := &world{change: full(150, c.minedIn), crashIn: c.crashIn}
-		var terms []func(*client.Request)
-		if c.stop {
-			w.dipIn, w.dipFor = 98, 1
-			terms = append(terms, unguarded, func(q *client.Request) { q.Trigger = new(priceIs(client.Lt, 2000)) })
+	onlyAsADelay(t, func(t *testing.T, reason string, mayBeTrue bool) {
+		// The price is halved from crashIn on, which makes the precondition false. A stop has none, and fires on a dip.
+		for name, c := range map[string]struct {
+			earlier, key             string
+			crashIn, minedIn, noopIn uint64
+			stop, excused            bool
+		}{
+			"an earlier call is unmined":  {"{t}first", "{t}second", 100, 205, 200, false, true},
+			"that call is of another tag": {"{u}first", "{t}second", 100, 205, 200, false, false},
+			"neither has a tag":           {"first", "second", 100, 205, 200, false, false},
+			"that call is soon mined":     {"{t}first", "{t}second", 100, 110, 200, false, false},
+			"it is given up too soon":     {"{t}first", "{t}second", 100, 205, 180, false, false},
+			"it has only just failed":     {"{t}first", "{t}second", 195, 205, 200, false, false},
+			"only its trigger is false":   {"{t}first", "{t}second", 300, 205, 200, true, false},
+		} {
+			// Blocks are full of dearer gas, so the earlier call gives no cause by itself.
+			w := &world{change: full(150, c.minedIn), crashIn: c.crashIn}
+			var terms []func(*client.Request)
+			if c.stop {
+				w.dipIn, w.dipFor = 98, 1
+				terms = append(terms, unguarded, func(q *client.Request) { q.Trigger = new(priceIs(client.Lt, 2000)) })
+			}
+			first, second := w.accept(c.earlier, 90, unguarded), w.accept(c.key, 90, terms...)
+			w.sign(first, original, 97)
+			first.mine(c.minedIn, client.Confirmed, "")
+			w.sign(second, original, 98)
+			w.sign(second, noop, c.noopIn)
+			w.txs = slices.Delete(w.txs, 1, 2)
+			second.mine(206, client.Failed, reason)
+			if report := must.Get(Check(w.record(t))); (report.ByRule[falseReason.name] == 0) != (c.excused && mayBeTrue) {
+				t.Errorf("%s, excused should be %t:\n%s", name, c.excused, report)
+			}
 		}
-		first, second := w.accept(c.earlier, 90, unguarded), w.accept(c.key, 90, terms...)
-		w.sign(first, original, 97)
-		first.mine(c.minedIn, client.Confirmed, "")
-		w.sign(second, original, 98)
-		w.sign(second, noop, c.noopIn)
-		w.txs = slices.Delete(w.txs, 1, 2)
-		second.mine(206, client.Failed, "unincludable")
-		if report := must.Get(Check(w.record(t))); (report.ByRule[falseReason.name] == 0) != c.excused {
-			t.Errorf("%s, excused should be %t:\n%s", name, c.excused, report)
-		}
-	}
+	})
 }
 
 func TestALineIsClearedOnlyOnceANoopIsMined(t *testing.T) {
-	for noopIn, excused := range map[uint64]bool{102: false, 105: true} {
-		w := new(world)
-		line := []*fakeOrder{w.accept("first", 2), w.accept("second", 2, unguarded), w.accept("third", 2, unguarded)}
-		for _, o := range line {
-			w.sign(o, original, 2)
+	onlyAsADelay(t, func(t *testing.T, reason string, mayBeTrue bool) {
+		for noopIn, excused := range map[uint64]bool{102: false, 105: true} {
+			w := new(world)
+			line := []*fakeOrder{w.accept("first", 2), w.accept("second", 2, unguarded), w.accept("third", 2, unguarded)}
+			for _, o := range line {
+				w.sign(o, original, 2)
+			}
+			w.sign(line[0], noop, 102)
+			line[0].mine(103, client.Failed, "unincludable")
+			w.sign(line[1], noop, 105)
+			w.sign(line[2], noop, noopIn)
+			line[1].mine(106, client.Failed, "unincludable")
+			line[2].mine(106, client.Failed, reason)
+			if report := must.Get(Check(w.record(t))); report.OK() != (excused && mayBeTrue) {
+				t.Errorf("with the third's no-op in block %d, excused should be %t:\n%s", noopIn, excused, report)
+			}
 		}
-		w.sign(line[0], noop, 102)
-		line[0].mine(103, client.Failed, "unincludable")
-		w.sign(line[1], noop, 105)
-		w.sign(line[2], noop, noopIn)
-		line[1].mine(106, client.Failed, "unincludable")
-		line[2].mine(106, client.Failed, "unincludable")
-		if report := must.Get(Check(w.record(t))); report.OK() != excused {
-			t.Errorf("with the third's no-op in block %d, excused should be %t:\n%s", noopIn, excused, report)
-		}
-	}
+	})
 }
 
 func TestAReopenedNonceHasStoodStillSinceItsReorg(t *testing.T) {
@@ -280,4 +286,11 @@ func TestACallIsNotGivenUpBefore25Seconds(t *testing.T) {
 			t.Errorf("with a no-op at block %d:\n%s", noopIn, report)
 		}
 	}
+}
+
+// onlyAsADelay runs the cases of a call that no miner could have taken. None of them makes it unincludable.
+func onlyAsADelay(t *testing.T, cases func(t *testing.T, reason string, mayBeTrue bool)) {
+	t.Helper()
+	t.Run("delayed", func(t *testing.T) { cases(t, "delayed", true) })
+	t.Run("never unincludable", func(t *testing.T) { cases(t, "unincludable", false) })
 }

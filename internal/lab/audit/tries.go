@@ -17,9 +17,9 @@ var (
 	// ownCauses end an order, whatever tries it has left.
 	ownCauses = []string{"cancelled", "expired", "superseded"}
 	// troubles are the other reasons for a no-op, outside a recovery.
-	troubles = []string{"precondition_failed", "simulation_reverted", "fee_limit", "unincludable", "policy", "dependency_failed"}
+	troubles = []string{"precondition_failed", "simulation_reverted", "fee_limit", "unincludable", "delayed", "policy", "dependency_failed"}
 	// carriersTroubles are those that a carrier passes on to its members.
-	carriersTroubles = []string{"fee_limit", "unincludable", "policy"}
+	carriersTroubles = []string{"fee_limit", "unincludable", "delayed", "policy"}
 )
 
 func viewOfTry(t *client.EarlierTry) view {
@@ -136,7 +136,7 @@ func (j *judge) objectToVoid(try *story, tag []*story) string {
 	r, isNoop, own := try.mined()
 	switch reason := try.last.Reason; {
 	case try.isMember() && own && !isNoop && !r.reverted:
-		return objectToSkip(try, r.record.Outcome)
+		return j.objectToSkip(try, r.record.Outcome)
 	case try.isMember() && isNoop: // checkCarriersNoop asks for its cause, which may be any member's.
 		return ""
 	case try.isMember() && !own && reason == "nonce_taken" && !j.wentOnAfter(try):
@@ -155,7 +155,7 @@ func (s *story) owedAnother() bool {
 	for _, try := range s.allTries() {
 		if try.last.Reason == "reverted" {
 			reverts++
-		} else if try.last.Reason != "fenced" {
+		} else if try.last.Reason != "fenced" && try.last.Reason != "delayed" {
 			noops++
 		}
 	}
@@ -163,6 +163,8 @@ func (s *story) owedAnother() bool {
 	switch {
 	case s.last.Reason == "reverted":
 		return reverts <= int(q.RetryReverts)
+	case s.last.Reason == "delayed":
+		return !q.Once
 	case q.rearms() == 0:
 		return false
 	}

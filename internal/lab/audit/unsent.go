@@ -7,6 +7,7 @@ import (
 )
 
 // A call whose check has gone out of date is checked again before its first send. So one may block its lane although no node ever had it.
+// Its try is then delayed, and never unincludable.
 
 // sendsWithin is how long a lane may take to check and send a call whose check has come to pass again.
 const sendsWithin = 2 * time.Second

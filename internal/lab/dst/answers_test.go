@@ -126,7 +126,7 @@ func TestAnswersAboutGuardedOrdersAreTrue(t *testing.T) {
 		w.awaitOutcome(c, second, carried.PrerequisiteUnmet)
 		c.shunned = nil
 		w.confirms(first)
-		w.fails(order.Unincludable, second)
+		w.fails(order.Delayed, second)
 	}, threeKeys, farFromFinal)
 }
 

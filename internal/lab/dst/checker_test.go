@@ -107,6 +107,8 @@ type record struct {
 	replacing []*order.Spec
 	// throughSent are the versions that followed a reorg of its block, and are not sent. Each is owed that event first.
 	throughSent []*order.Order
+	// triesShown is how many of its tries showThatRelaysWork has answered.
+	triesShown int
 }
 
 func (r *record) order() *order.Order {

@@ -43,7 +43,7 @@ func TestACarrierOnADeadLaneHoldsNoOrderPastItsTime(t *testing.T) {
 		spec := w.newOrder(c, 0)
 		spec.Once = true
 		revive := strand(w, c, spec)
-		w.fails(order.Unincludable, spec)
+		w.fails(order.Delayed, spec)
 		revive()
 	}, threeKeys)
 	for tie, join := range map[string]func(*order.Spec){"tag": func(s *order.Spec) { s.Exclusive = true }, "set": func(s *order.Spec) { s.OCO = "set" }} {

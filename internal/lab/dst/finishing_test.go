@@ -1,7 +1,6 @@
 package dst
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -11,8 +10,17 @@ import (
 
 // Bug 232. A reorg forgets 400 sound calls on two lanes, and new orders then want all of the quota.
 func TestWhatIsSignedIsFinishedBeforeMoreIsSigned(t *testing.T) {
-	for priority, limit := range map[order.Priority]time.Duration{order.Normal: 20 * time.Second, order.Urgent: gapLimit} {
-		t.Run(fmt.Sprint("amid ", priority, " orders"), func(t *testing.T) {
+	for name, test := range map[string]struct {
+		priority order.Priority
+		// The first calls are refused for so long, while the others have their checks.
+		refused, limit time.Duration
+	}{
+		"amid normal orders":                {order.Normal, 0, 20 * time.Second},
+		"amid urgent orders":                {order.Urgent, 0, gapLimit},
+		"once their checks are out of date": {order.Normal, 15 * time.Second, 20 * time.Second},
+	} {
+		priority, limit := test.priority, test.limit
+		t.Run(name, func(t *testing.T) {
 			behindProviders(t, 1e6, func(w *world, c *modelChain) {
 				const each = 200
 				var undone []*order.Spec
@@ -31,6 +39,9 @@ func TestWhatIsSignedIsFinishedBeforeMoreIsSigned(t *testing.T) {
 				w.run(time.Second)
 				c.reorg(c.head.Number-from, false)
 				require(c.head.nonces[0] == 0, "the reorg undid too little")
+				c.refuses = func(tx *transaction) bool { return tx.nonce == 0 }
+				w.run(test.refused)
+				c.refuses = nil
 
 				flood := make([]*order.Spec, 1000)
 				for i := range flood {
@@ -47,7 +58,7 @@ func TestWhatIsSignedIsFinishedBeforeMoreIsSigned(t *testing.T) {
 				if priority == order.Urgent {
 					require(w.signed(flood) >= each/2, "only %d urgent orders were signed meanwhile", w.signed(flood))
 				} else {
-					require(w.signed(flood) < each, "%d new orders were signed meanwhile", w.signed(flood))
+					require(w.signed(flood) < each/10, "%d new orders were signed meanwhile", w.signed(flood))
 				}
 				w.runsWithoutNoop(undone...)
 			}, func(w *world) { w.confirmations = 40 })

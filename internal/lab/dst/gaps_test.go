@@ -133,12 +133,15 @@ func (k *checker) auditNoop(r *record, now order.Time) {
 	}
 	k.w.counts["no-ops: "+string(o.Failure.Reason)]++
 	require(k.justified(r, now), "%s gets a no-op without cause: %v", r.key, *o.Failure)
-	if slices.Contains([]order.Reason{order.FeeLimit, order.Unincludable, order.Policy}, o.Failure.Reason) {
+	if slices.Contains([]order.Reason{order.FeeLimit, order.Unincludable, order.Delayed, order.Policy}, o.Failure.Reason) {
 		stood := k.stoodStill(o)
 		if k.w.chain(o.Spec.ChainID).head.nonces[keyOf(o.Signer)] == o.Nonce { // What may be an outage costs only the first nonce.
 			stood += k.w.standstill(o.Slot().Lane).halted
 		}
 		require(stood >= leastPatience, "%s gets a no-op after its lane has stood still for only %s: %v", r.key, stood, *o.Failure)
+	}
+	if o.Failure.Reason == order.Unincludable && o.SignedIn >= 7 {
+		k.auditBlame(o)
 	}
 }
 

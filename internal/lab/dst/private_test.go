@@ -94,8 +94,29 @@ func TestAnOutageOfEveryRelayCostsNoNonce(t *testing.T) {
 	}
 }
 
+// Bug 233.
+func TestAnAcknowledgementWipesOutNoRefusal(t *testing.T) {
+	for _, lasts := range []time.Duration{100 * time.Millisecond, 10 * time.Second, 24 * time.Second, 35 * time.Second, 2 * time.Minute} {
+		t.Run(lasts.String(), func(t *testing.T) {
+			privately(t, 1, func(w *world, c *modelChain) {
+				w.confirms(w.send(c))
+				w.once = true
+				c.setRelays(relayErrsOnce)
+				specs, warned := w.submitPlain(c, 8), false
+				w.until(lasts, func() bool {
+					warned = warned || c.warnsOfRelay(wire.NoRelay)
+					return false
+				})
+				require(warned || lasts < 30*time.Second, "nothing warns of it")
+				c.setRelays(relayWorks)
+				w.confirms(specs...)
+			})
+		})
+	}
+}
+
 func TestASpareRelayTakesOver(t *testing.T) {
-	for _, state := range append([]relayState{relaySwallows}, relayOutages...) {
+	for _, state := range append([]relayState{relaySwallows, relayErrsOnce}, relayOutages...) {
 		t.Run(string(state), func(t *testing.T) {
 			privately(t, 2, func(w *world, c *modelChain) {
 				w.confirms(w.send(c))
@@ -146,9 +167,10 @@ func TestACallThatRevertsOnlyAtTheRelayUsesUpItsTries(t *testing.T) {
 		doomed := w.newOrder(c, 0)
 		doomed.Call = w.call(trap, 0, anyPrice)
 		w.submit(doomed)
-		w.awaitState(order.Sent, doomed)
-		w.runsWithoutNoop(w.send(c))
-		w.until(10*time.Minute, func() bool { return w.order(doomed).Ended() }) // The checker times each of its gaps.
+		for try := range defaultRearm + 2 { // The first is not charged, since nothing has yet shown that the relay works.
+			w.await("its next try", func() bool { return len(w.order(doomed).Tries) == try && w.order(doomed).HasSlot() })
+			w.runsWithoutNoop(w.send(c)) // The checker times each of its gaps.
+		}
 		w.fails(order.Unincludable, doomed)
 	})
 }

@@ -26,6 +26,7 @@ func TestARefusedCallIsClearedWhateverOtherLanesMeet(t *testing.T) {
 		for keys := 1; keys <= 2; keys++ {
 			t.Run(fmt.Sprint(f.name, "/", keys, " keys"), func(t *testing.T) {
 				scenario(t, f, func(w *world, c *modelChain) {
+					w.once = true
 					key := keys - 1
 					c.refuses = func(tx *transaction) bool {
 						return tx.from != keyAddress(key) || tx.nonce == order.Nonce(7*key) && calls(tx)
@@ -34,7 +35,6 @@ func TestARefusedCallIsClearedWhateverOtherLanesMeet(t *testing.T) {
 					if keys > 1 {
 						banned = append(banned, sendOnLane(w, c, 0))
 					}
-					w.once = true
 					since, refused, behind := w.now, sendOnLane(w, c, key), sendOnLane(w, c, key)
 					w.fails(order.Unincludable, refused)
 					w.runsWithoutNoop(behind)

@@ -20,6 +20,8 @@ const relayBlocks = 25
 type relay struct {
 	*node
 	state relayState
+	// marked are the bytes that it acknowledges, whatever its state, and never passes on.
+	marked map[string]bool
 }
 
 type relayState string
@@ -30,6 +32,8 @@ const (
 	relayHangs  relayState = "hangs"
 	// relayErrs answers every send with an error in unknown words.
 	relayErrs relayState = "errs"
+	// relayErrsOnce does so only for new bytes, and marks them, as Flashbots Protect does while its backend is down.
+	relayErrsOnce relayState = "errs once"
 	// relaySwallows acknowledges everything, and passes nothing on. No sender can tell that from calls that are shunned.
 	relaySwallows relayState = "swallows"
 	// relayCancelsNothing works, but answers each no-op with an error in unknown words.
@@ -40,7 +44,7 @@ var relayOutages = []relayState{relayIsDown, relayHangs, relayErrs}
 
 func (c *modelChain) addRelays() {
 	for range c.w.relayCount {
-		r := &relay{node: &node{chain: c, ghosts: map[*transaction]bool{}, pool: c.nodes[0].pool}}
+		r := &relay{marked: map[string]bool{}, node: &node{chain: c, ghosts: map[*transaction]bool{}, pool: c.nodes[0].pool}}
 		for key := 0; key < keyRoom && !c.sequencer; key++ {
 			r.pool[key] = map[order.Nonce]*transaction{}
 		}
@@ -66,7 +70,7 @@ func (c *modelChain) setRelays(state relayState) {
 }
 
 func (c *modelChain) lacksRelays() bool {
-	return len(c.relays) > 0 && !slices.ContainsFunc(c.relays, func(r *relay) bool { return !slices.Contains(relayOutages, r.state) })
+	return len(c.relays) > 0 && !slices.ContainsFunc(c.relays, func(r *relay) bool { return !slices.Contains(relayOutages, r.state) && r.state != relayErrsOnce })
 }
 
 // senders returns the executors whose files let them send the chain's calls.
@@ -93,7 +97,11 @@ func (r *relay) take(raws [][]byte) chain.Sent {
 	r.head = c.head
 	for i := 0; i < len(raws) && r.state != relayErrs; i++ {
 		sent.Classes[i] = chain.Acknowledged
-		if r.state == relaySwallows {
+		if r.state == relaySwallows || r.marked[string(raws[i])] {
+			continue
+		}
+		if r.state == relayErrsOnce {
+			r.marked[string(raws[i])], sent.Classes[i], sent.Refused = true, chain.Unanswered, sent.Refused || i == 0
 			continue
 		}
 		if tx := c.decode(raws[i]); tx.noop() && r.state == relayCancelsNothing {
@@ -158,8 +166,13 @@ func (h *heldLane) Relay(id uint64, raws [][]byte, again bool) {
 		}
 		to, sent := h.chain.relays[e.Place], chain.Sent{}
 		h.call(to.node, deadline-h.w.now, h.w.rates.hungSend, func() { sent = to.take(raws) }, func(answered bool) {
+			if answered {
+				h.relays.Replied(e, raws, sent.Classes)
+			} else {
+				sent.Classes = nil
+			}
 			if len(raws) > 0 {
-				h.relays.Took(e, answered && !sent.Refused, began, h.clock())
+				h.relays.Took(e, sent.Classes, began, h.clock())
 			}
 			h.relays.Set.Sent(signer, e, nonces, resultOf(answered), h.clock())
 			if answered {

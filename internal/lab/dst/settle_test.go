@@ -106,6 +106,7 @@ func (w *world) recover(grace time.Duration) {
 		w.run(step)
 		if w.isTrapped() {
 			trapped += step
+			w.showThatRelaysWork()
 		}
 	}
 	w.recovery = w.now - healed

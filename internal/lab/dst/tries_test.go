@@ -73,7 +73,7 @@ func (k *checker) termsAllowAnother(o *order.Order) bool {
 		case try.Inclusion.Outcome == order.CallReverted:
 			reverts++
 			paid.Add(&paid, &try.Inclusion.Fee)
-		case try.Failure.Reason != order.Fenced:
+		case try.Failure.Reason != order.Fenced && try.Failure.Reason != order.Delayed:
 			noops++
 		}
 	}
@@ -86,6 +86,10 @@ func (k *checker) termsAllowAnother(o *order.Order) bool {
 		price := o.Inclusion.Fee.Uint64() / o.Inclusion.GasUsed
 		paid.AddUint64(&paid, o.Attempts[0].Fees.Gas*price*9/8)
 		return reverts < int(spec.RetryReverts) && (spec.MaxFee.IsZero() || !spec.MaxFee.Lt(&paid))
+	}
+	outbidItsNoop := o.Failure == nil && o.Inclusion.Outcome == order.NoopMined && o.SignedIn >= 7
+	if outbidItsNoop || o.Failure != nil && o.Failure.Reason == order.Delayed {
+		return !spec.Once
 	}
 	if o.Failure != nil && o.Failure.Reason == order.Fenced {
 		noops = 0
@@ -338,7 +342,7 @@ func TestAnOrderOutlastsTheVoidTryOfACallThatItsCheckNeeds(t *testing.T) {
 		c.shunned = func(tx *transaction) bool { return tx.from == w.lanes[0].Signer && tx.nonce == 0 && calls(tx) }
 		c.reorg(finalityBlocks, false)
 		w.run(20 * time.Second)
-		w.triesAgain(1, order.Unincludable, closing)
+		w.triesAgain(1, order.Delayed, closing)
 		w.resume(c)
 		w.triesAgain(1, order.Unincludable, opening)
 		w.confirms(opening, closing)

@@ -356,9 +356,9 @@ func (c *court) judgeEnd(o *Order, e End) {
 		c.fails(o, "untrue_reason", "it failed as %s at %s, with %d transactions%s", e.Reason, clock(e.Seen), len(s.calls), c.where(s))
 	case e.Rearmed && c.heldInDoubt(o, e):
 		c.counts["stopped, and held for the recovery"]++
-	case e.Rearmed && (!c.allowsRearm(s, e) || o.noopsBefore(e) >= o.rearms() && e.Reason != "fenced"):
+	case e.Rearmed && (!c.allowsRearm(s, e) || o.noopsBefore(e) >= o.rearms() && e.isCharged()):
 		c.fails(o, "wrong_rearm", "%v", e)
-	case !e.Rearmed && o.Modern && o.failedInPassing(e) && o.noopsBefore(e) < o.rearms():
+	case !e.Rearmed && o.Modern && o.failedInPassing(e) && (o.noopsBefore(e) < o.rearms() || e.Reason == "delayed"):
 		c.fails(o, "not_tried_again", "%v", e)
 	}
 }
@@ -379,11 +379,14 @@ func (c *court) heldInDoubt(o *Order, e End) bool {
 	return o.Replayed && e.Seen > c.Lost.From && ownCause && !outlastsRecovery && endsUntried
 }
 
+// isCharged reports whether a try counts against its order's rearm.
+func (e End) isCharged() bool { return e.Reason != "fenced" && e.Reason != "delayed" }
+
 // noopsBefore counts the tries before one that count against the order's rearm.
 func (o *Order) noopsBefore(e End) int {
 	noops := e.Try
 	for _, earlier := range o.Ends {
-		if earlier.Try < e.Try && earlier.Reason == "fenced" {
+		if earlier.Try < e.Try && !earlier.isCharged() {
 			noops--
 		}
 	}
@@ -392,7 +395,7 @@ func (o *Order) noopsBefore(e End) int {
 
 // failedInPassing reports whether an end's reason can only be that of a no-op, and is no cause of the order's own. A stop fails no check unsigned.
 func (o *Order) failedInPassing(e End) bool {
-	return e.Reason == "unincludable" || e.Reason == "policy" || e.Reason == "fenced" || o.isStop() && e.Reason == "precondition_failed"
+	return e.Reason == "unincludable" || e.Reason == "delayed" || e.Reason == "policy" || e.Reason == "fenced" || o.isStop() && e.Reason == "precondition_failed"
 }
 
 // overlappingTries reports whether one of an order's nonces was signed before a final block had made an earlier one void, though no ticket kept them apart.
@@ -421,7 +424,7 @@ func (c *court) allowsRearm(s story, e End) bool {
 	if e.Reason == "nonce_taken" {
 		return slices.ContainsFunc(s.calls, func(t *tx) bool { return c.voided[t.slot] })
 	}
-	return slices.Contains([]string{"precondition_failed", "simulation_reverted", "unincludable", "policy", "fenced"}, e.Reason)
+	return slices.Contains([]string{"precondition_failed", "simulation_reverted", "unincludable", "delayed", "policy", "fenced"}, e.Reason)
 }
 
 func (c *court) where(s story) string {
@@ -455,8 +458,9 @@ func (c *court) isTrue(o *Order, e End) bool {
 		return o.follows() && !c.ran(o.N^1) && lastEnd(c.Orders[o.N^1].Ends) != nil
 	case "precondition_failed":
 		return o.Kind == untrue || c.lapsed(o, o.Born, e.Seen)
-	case "unincludable":
-		return replaced(c.shunned) || slices.ContainsFunc(s.calls, func(t *tx) bool { return c.keptBack(o, t) })
+	case "unincludable", "delayed":
+		mayBeUnsent := e.Reason == "delayed" || !o.Modern // Version 6 had one word for both.
+		return replaced(c.shunned) || mayBeUnsent && slices.ContainsFunc(s.calls, func(t *tx) bool { return c.keptBack(o, t) })
 	case "policy":
 		return replaced(func(t *tx, f Fault) bool { return f.Forbids && c.blocked(t) })
 	case "fenced", "nonce_taken":

@@ -90,7 +90,7 @@ func (w *world) outlive(block int) {
 
 // outwait has a call with a price block its lane until some second. An earlier call of its tag is mined in some block.
 func (w *world) outwait(second, block int) {
-	w.replaced(pulled, "unincludable", second)
+	w.replaced(pulled, "delayed", second)
 	w.sign(w.order(plain, ended("", 50)), 7, 4, block)
 	w.Faults = nil
 }
@@ -291,6 +291,10 @@ func TestTheJudgeFindsEachPlantedViolationAndNothingElse(t *testing.T) {
 		{"a price that grew old", "", func(w *world) { w.replaced(pulled, "simulation_reverted", 12) }},
 		{"a fresh price that is given up", "untrue_reason", func(w *world) { w.replaced(pulled, "simulation_reverted", 6) }},
 		{"an old price that waits for its tag", "", func(w *world) { w.outwait(30, 30) }},
+		{"and is blamed for that", "untrue_reason", func(w *world) {
+			w.outwait(30, 30)
+			w.Orders[0].Modern, w.Orders[0].Ends[0].Reason = true, "unincludable"
+		}},
 		{"an old price whose tag has nothing unmined", "untrue_reason", func(w *world) { w.outwait(30, 6) }},
 		{"an old price that does not wait for its tag", "untrue_reason", func(w *world) { w.outwait(15, 30) }},
 		{"a price that grew old behind a gap", "", func(w *world) { w.outlive(11) }},

@@ -162,7 +162,7 @@ func (r *run) runAudit() error {
 		}
 		r.audit.NoteFault(audit.Fault{
 			Name: f.Name, Start: time.Unix(0, f.From), End: time.Unix(0, f.To), ChainID: f.ChainID, Blocking: f.Blocking, Forbids: f.Forbids, Skew: clockSlack,
-			Lags: f.Lags, Hides: f.Hides, Endpoint: endpoint,
+			Lags: f.Lags, Hides: f.Hides, Endpoint: endpoint, Upgrades: f.Name == upgrading,
 			Misdates: strings.HasPrefix(f.Name, skewing+leader) || strings.HasPrefix(f.Name, skewing+devnet.RoleStore),
 		})
 	}

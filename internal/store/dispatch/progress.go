@@ -103,7 +103,8 @@ func (l *Leader) earliestCalls(c *chainState) map[order.TagHash]uint64 {
 // progressOf returns what a lane's holder has yet to be told, or nil.
 func (l *Leader) progressOf(ln *laneState) *wire.Progress {
 	c := ln.chain
-	if ln.state.Unmined() == 0 || !ln.attached && ln.toldChain.Cursor == c.state.Cursor && ln.toldLane.Mined == ln.state.Mined {
+	missedNews := ln.attached || c.state.Private && ln.toldLane.Unmined() == 0 // An empty lane has not heard that the relays work.
+	if ln.state.Unmined() == 0 || !missedNews && ln.toldChain.Cursor == c.state.Cursor && ln.toldLane.Mined == ln.state.Mined {
 		return nil
 	}
 	p := new(c.progress.blocks)

@@ -110,6 +110,9 @@ func losses(tallies *ledger.Tallies) string {
 			parts = append(parts, fmt.Sprintf("%d as %s", count, reason))
 		}
 	}
+	if count := tallies[0].Delayed + tallies[1].Delayed; count > 0 {
+		parts = append(parts, fmt.Sprintf("%d as %s", count, order.Delayed))
+	}
 	if parts == nil {
 		return ""
 	}

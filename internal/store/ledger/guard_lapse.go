@@ -18,8 +18,8 @@ import (
 const lapsesPerApply = 256
 
 var (
-	anotherTryRan = order.Failure{Reason: order.Unincludable, Detail: "another try of the order ran first"}
-	timeRanOut    = order.Failure{Reason: order.Unincludable, Detail: "its carrier was not mined in time"}
+	anotherTryRan = order.Failure{Reason: order.Delayed, Detail: "another try of the order ran first"}
+	timeRanOut    = order.Failure{Reason: order.Delayed, Detail: "its carrier was not mined in time"}
 )
 
 // lapse edits an open try. What a block that is not final did with it could still change, so it is dropped.
@@ -38,7 +38,7 @@ func (l *Ledger) closeOtherTries(o *order.Order) {
 		case minedAs(try) != nil && try.Inclusion.Block.Number <= l.chains[try.Slot.Lane.ChainID].Final:
 			try.Open, try.EndedAt = false, l.now
 		default:
-			lapse(try, anotherTryRan, l.now)
+			lapse(try, *l.asKnown(anotherTryRan), l.now)
 		}
 	}
 }
@@ -121,8 +121,12 @@ func (l *Ledger) worthWaitingFor(c *chain, ln *lane, carrier *order.Order) bool 
 }
 
 func (l *Ledger) lapseMembers(carrier *order.Order) {
+	why := *l.asKnown(timeRanOut)
+	if blamesItsCall(carrier) {
+		why.Reason = order.Unincludable
+	}
 	for _, stale := range l.members(carrier) {
-		l.closeTry(l.order(stale.ID), carrier, func(try *order.Try) { lapse(try, timeRanOut, l.now) })
+		l.closeTry(l.order(stale.ID), carrier, func(try *order.Try) { lapse(try, why, l.now) })
 	}
 }
 
@@ -145,5 +149,5 @@ func (c *chain) forgetLapses() {
 // blamesItsCall reports whether a carrier has a no-op of the kind that counts against its members. Time alone counts against none,
 // since an outage must end no order.
 func blamesItsCall(carrier *order.Order) bool {
-	return carrier.Failure != nil && carrier.Failure.Reason.MayPass()
+	return carrier.Failure != nil && carrier.Failure.Reason.MayPass() && carrier.Failure.Reason != order.Delayed
 }

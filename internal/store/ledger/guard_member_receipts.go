@@ -117,13 +117,13 @@ func capShares(parts []order.Inclusion, members []*order.Order, carrier order.ID
 }
 
 var skips = map[contracts.Outcome]order.Failure{
-	contracts.NotReached:          {Reason: order.Unincludable, Detail: "its carrier ran out of gas before it"},
+	contracts.NotReached:          {Reason: order.Delayed, Detail: "its carrier ran out of gas before it"},
 	contracts.NoCode:              {Reason: order.SimulationReverted, Detail: "its call is to an address without code"},
 	contracts.Refused:             {Reason: order.Policy, Detail: "the guard refused it"},
-	contracts.TicketUsed:          {Reason: order.Unincludable, Detail: "its ticket was used, as by another of its tries"},
+	contracts.TicketUsed:          {Reason: order.Delayed, Detail: "its ticket was used, as by another of its tries"},
 	contracts.SetWon:              {Reason: order.Superseded, Detail: "another order of its oco set had run"},
-	contracts.PrerequisiteUnmet:   {Reason: order.Unincludable, Detail: "after a reorg, its carrier was mined where the order that it follows had not run"},
-	contracts.TimePassed:          {Reason: order.Unincludable, Detail: "its carrier was mined too late"},
+	contracts.PrerequisiteUnmet:   {Reason: order.Delayed, Detail: "after a reorg, its carrier was mined where the order that it follows had not run"},
+	contracts.TimePassed:          {Reason: order.Delayed, Detail: "its carrier was mined too late"},
 	contracts.UpdateFailed:        {Reason: order.PreconditionFailed, Detail: "its source's update failed"},
 	contracts.ConditionFalse:      {Reason: order.PreconditionFailed, Detail: "its trigger or a precondition was false in its block"},
 	contracts.ConditionUnread:     {Reason: order.PreconditionFailed, Detail: "its trigger or a precondition could not be read in its block"},
@@ -151,7 +151,7 @@ func callFailure(in *order.Inclusion) *order.Failure {
 }
 
 func skipFailure(in *order.Inclusion) *order.Failure {
-	return &order.Failure{Reason: cmp.Or(skips[in.Record.Outcome].Reason, order.Unincludable), Detail: in.Revert}
+	return &order.Failure{Reason: cmp.Or(skips[in.Record.Outcome].Reason, order.Delayed), Detail: in.Revert}
 }
 
 // noteLostMembers takes a carrier that a lost history signed. Each member is a lost call, since even a skip is a try.

@@ -31,8 +31,8 @@ const (
 )
 
 var (
-	carrierUnmined   = &order.Failure{Reason: order.Unincludable, Detail: "its carrier has not been mined, and may still be"}
-	companionStopped = &order.Failure{Reason: order.Unincludable, Detail: "its carrier got a no-op, since a member was stopped"}
+	carrierUnmined   = &order.Failure{Reason: order.Delayed, Detail: "its carrier has not been mined, and may still be"}
+	companionStopped = &order.Failure{Reason: order.Delayed, Detail: "its carrier got a no-op, since a member was stopped"}
 )
 
 // changeTry edits an order's try in a carrier, and derives the order's state.
@@ -66,7 +66,7 @@ func (l *Ledger) listAllTries(o *order.Order) {
 		return
 	}
 	failure := o.Failure
-	why := carrierUnmined
+	why := l.asKnown(*carrierUnmined)
 	if isMiss(o.Inclusion) {
 		why, _ = l.outcomeInCarrier(o, l.order(o.Seat.Carrier))
 	}
@@ -112,7 +112,7 @@ func (l *Ledger) judgeTry(o *order.Order, i int, carrier *order.Order) {
 		return
 	}
 	seat.Excused = try.Inclusion.Outcome == order.NoopMined && carrier.Failure != nil && carrier.Failure.Reason == order.Cancelled
-	try.Failure, seat.Ends = *carrierUnmined, false
+	try.Failure, seat.Ends = *l.asKnown(*carrierUnmined), false
 	if isMiss(minedAs(try)) {
 		shown := *o
 		shown.Tries = l.triesUpTo(o, i)
@@ -141,7 +141,7 @@ func (l *Ledger) outcomeInCarrier(o, carrier *order.Order) (why *order.Failure, 
 	}
 	member.Failure = cmp.Or(own, carrier.Failure)
 	if own == nil && o.Seat.Excused {
-		member.Failure = companionStopped
+		member.Failure = l.asKnown(*companionStopped)
 	}
 	return l.outcomeOfTry(&member)
 }
@@ -271,7 +271,7 @@ func (l *Ledger) restAfterSkips(o *order.Order) {
 
 // startsAt returns when a scheduled order goes on.
 func startsAt(o *order.Order) order.Time {
-	if o.Ticket.IsZero() || o.LastCheck == nil {
+	if o.LastCheck == nil || o.Ticket.IsZero() && o.LastCheck.Failure.Reason != order.Delayed {
 		return o.Spec.NotBefore
 	}
 	rested := o.LastCheck.RestUntil

@@ -196,6 +196,8 @@ func (l *Ledger) record(ln *lane, o *order.Order, signed *wire.Signed, checked o
 				o.Failure = &order.Failure{Reason: order.Unincludable}
 			}
 			l.noteForerunners(o)
+		} else if tx.Kind == order.Noop && l.acquits(tx.Why, o) {
+			o.Failure = tx.Why
 		}
 	})
 	if o.IsCarrier() {

@@ -131,8 +131,8 @@ func (z *Tallies) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Tally) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendArrayHeader(o, uint32(4))
 	for za0001 := range z.Lost {
 		o = msgp.AppendInt(o, z.Lost[za0001])
@@ -140,6 +140,7 @@ func (z *Tally) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt(o, z.Mined)
 	o = msgp.AppendInt(o, z.Reverted)
 	o = msgp.AppendInt(o, z.Refused)
+	o = msgp.AppendInt(o, z.Delayed)
 	return
 }
 
@@ -196,6 +197,14 @@ func (z *Tally) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Delayed, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Delayed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -210,6 +219,6 @@ func (z *Tally) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Tally) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (4 * (msgp.IntSize)) + msgp.IntSize + msgp.IntSize + msgp.IntSize
+	s = 1 + msgp.ArrayHeaderSize + (4 * (msgp.IntSize)) + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize
 	return
 }

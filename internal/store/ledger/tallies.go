@@ -25,6 +25,8 @@ type Tally struct {
 	Mined, Reverted int
 	// Refused counts the orders that failed their simulation.
 	Refused int
+	// Delayed counts those that were lost for that reason, which came after Lost had its size.
+	Delayed int
 }
 
 // Tallies begin with the newest.
@@ -89,6 +91,8 @@ func (l *Ledger) tally(old, o *order.Order) {
 		t.Lost[i]++
 	} else if o.Failure.Reason == order.SimulationReverted {
 		t.Refused++
+	} else if o.Failure.Reason == order.Delayed {
+		t.Delayed++
 	}
 }
 

@@ -21,7 +21,7 @@ func (l *Ledger) mayStartTry(o *order.Order) bool {
 }
 
 // noopWon is why a try is void whose call had outbid its no-op.
-var noopWon = &order.Failure{Reason: order.Unincludable, Detail: "it blocked its lane, and its no-op was mined before the call that was to replace it"}
+var noopWon = &order.Failure{Reason: order.Delayed, Detail: "it blocked its lane, and its no-op was mined before the call that was to replace it"}
 
 // endTry takes an open order whose slot is final.
 func (l *Ledger) endTry(o *order.Order) {
@@ -57,9 +57,11 @@ func (l *Ledger) outcomeOfTry(o *order.Order) (why *order.Failure, owed bool) {
 	case order.CallReverted:
 		return in.Failure(), mayTryAfterCall(o)
 	case order.Skipped:
-		return skipFailure(in), mayTryAfterCall(o)
+		return l.asKnown(*skipFailure(in)), mayTryAfterCall(o)
 	case order.NoopMined:
-		return cmp.Or(o.Failure, noopWon), o.MayTryAfterNoop()
+		stopped := *o
+		stopped.Failure = cmp.Or(o.Failure, l.asKnown(*noopWon))
+		return stopped.Failure, stopped.MayTryAfterNoop()
 	default:
 		// Any other transaction may be an operator's own version of the order, or their way to stop it.
 		return nonceTaken(in), l.lostNoop(o) && o.MayTryAfterNoop()
@@ -111,6 +113,7 @@ func (l *Ledger) voidTry(o *order.Order, why, bar *order.Failure) {
 		o.LastCheck, o.Disarmed = nil, ""
 		shelveTry(o, why, l.now)
 		l.startAgain(o, held, bar)
+		l.restAfterDelays(o)
 	})
 }
 

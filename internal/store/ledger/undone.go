@@ -101,7 +101,7 @@ func (l *Ledger) stopUnmined(o *order.Order, why *order.Failure) {
 func (l *Ledger) stopOvertaking(ids []order.ID) {
 	for _, id := range ids {
 		if o := l.order(id); l.version >= 5 && o != nil && o.HasSlot() && o.Failure == nil && standing(o) == nil && !l.followsAgain(o) {
-			l.stopUnmined(o, &order.Failure{Reason: order.Unincludable, Detail: "it blocked its lane while it waited for " + o.Spec.After + ", which a reorg had undone"})
+			l.stopUnmined(o, l.asKnown(order.Failure{Reason: order.Delayed, Detail: "it blocked its lane while it waited for " + o.Spec.After + ", which a reorg had undone"}))
 			l.dependents.revoked = true
 		}
 	}
@@ -209,7 +209,7 @@ func (l *Ledger) failureAnew(o *order.Order) *order.Failure {
 	case o.State == order.Confirmed && o.Failure != nil: // A successor that was stopped has its reason.
 		return o.Failure
 	}
-	return &order.Failure{Reason: order.Unincludable, Detail: "the final block in which it had ended was reorganised away, and a no-op has used its nonce"}
+	return l.asKnown(order.Failure{Reason: order.Delayed, Detail: "the final block in which it had ended was reorganised away, and a no-op has used its nonce"})
 }
 
 // endChanges reports whether a change tells more of an ended order's end, though its state may stay.

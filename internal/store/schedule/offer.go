@@ -168,7 +168,7 @@ func (f *offer) mined(o *order.Order, usual uint64, m *market, now time.Duration
 		f.excusedAt, f.sufficedAt, f.lesson = o.Inclusion.Block.Number, now, 0
 	case lesson != 0 && o.Attempts[0].Checked.Number >= f.excusedAt && (f.lesson == 0 || lesson < f.lesson):
 		f.lesson = lesson
-	case lesson == 0 && attempt.Kind == order.Noop && o.Failure != nil && o.Failure.Reason == order.Unincludable:
+	case lesson == 0 && attempt.Kind == order.Noop && o.Failure != nil && o.Failure.Reason.IsForTime():
 		f.excusedAt = o.Inclusion.Block.Number // The calls behind it have waited for its nonce, and may have been dropped meanwhile.
 	}
 }
@@ -188,6 +188,7 @@ func lessonOf(o *order.Order, mined *order.Attempt, offered uint64, m *market) u
 	// A no-op that blocks took at once says nothing of tips, since they may have shunned the call.
 	cheaperNoop := func(a order.Attempt) bool { return a.Kind == order.Noop && a.Fees.Tip <= mined.Fees.Tip/2 }
 	switch {
+	case mined.Kind == order.Noop && o.Failure != nil && o.Failure.Reason == order.Delayed:
 	case mined.Kind != order.Noop && mined != first && offersEnough(first):
 		return mined.Fees.Tip
 	case mined.Kind == order.Noop && call != nil && offersEnough(call) && slices.ContainsFunc(o.Attempts, cheaperNoop):

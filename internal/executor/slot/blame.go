@@ -1,0 +1,86 @@
+package slot
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+// The clock says when a call gets its no-op, and this file whether that counts against its order. See journal/blame.md.
+
+const (
+	// delaysVersion is the first whose ledger knows order.Delayed.
+	delaysVersion = 7
+	// leastSkips is how many blocks must leave a call out. Anything may be skipped once.
+	leastSkips = 2
+)
+
+// whyOverdue returns the reason for the no-op of a call whose time has run out.
+func (l *Line) whyOverdue(s *Slot, v *View) *order.Failure {
+	cause := cmp.Or(s.obstacle(v), s.Barred, &order.Failure{Reason: order.Unincludable, Detail: s.Trouble()})
+	why, what := order.Failure{Reason: cause.Reason}, "it blocked its lane"
+	if s != l.first {
+		what = "it waited behind a stuck nonce"
+	}
+	why.Detail = fmt.Sprintf("%s for %s (%s)", what, l.blocked(s, v).Round(time.Second), cause.Detail)
+	switch {
+	case !why.Reason.IsForTime():
+	case s.Order.SignedIn < delaysVersion:
+		why.Reason = order.Unincludable
+	case !l.wasShunned(s, v):
+		why.Reason = order.Delayed
+	}
+	return &why
+}
+
+// wasShunned reports whether a call stood first in its lane, and nodes or miners had it and would not take it.
+func (l *Line) wasShunned(s *Slot, v *View) bool {
+	switch {
+	case s != l.first:
+		return false
+	case s.obstacle(v) != nil:
+		return true
+	case s.Ignored: // Nodes that have refused its no-op too were in an outage.
+		return !s.hadNoop()
+	case s.Withheld, !s.Sent && s.AnsweredAt == 0, l.skips < leastSkips:
+		return false
+	case s.Complaint == chain.NonceGap, s.Complaint == chain.Delegated, s.Complaint == chain.Doubtful:
+		return false
+	}
+	return !v.Private || l.relaysWork(s, v)
+}
+
+// relaysWork reports whether the relays have got another call mined while this one was left out. One that gets nothing mined acknowledges
+// calls too. A lone lane can show that only between two tries.
+func (l *Line) relaysWork(s *Slot, v *View) bool {
+	since := l.since
+	if tries := s.Order.Tries; len(tries) > 0 && tries[len(tries)-1].Failure.Reason.IsForTime() {
+		since = tries[len(tries)-1].Inclusion.Block.Number - 1
+	}
+	return v.Progress.MinedCall > min(since, l.since)
+}
+
+func (s *Slot) hadNoop() bool {
+	return slices.ContainsFunc(s.Order.Attempts, func(a order.Attempt) bool { return a.Kind == order.Noop })
+}
+
+// acquittal returns the new reason, or nil, of a no-op that miners leave out though it offers all that it may. They had nothing against its call.
+func (s *Slot) acquittal() *order.Failure {
+	why := s.Order.Failure
+	if s.Order.SignedIn < delaysVersion || why == nil || why.Reason != order.Unincludable {
+		return nil
+	}
+	return &order.Failure{Reason: order.Delayed, Detail: "it blocked its lane, and so did its no-op"}
+}
+
+// Fail bars a call for a failed check. The first of a run says until when that may be a passing matter.
+func (s *Slot) Fail(detail string, graceUntil time.Duration) {
+	if s.Barred == nil || s.GraceUntil == 0 {
+		s.GraceUntil = graceUntil
+	}
+	s.Barred = &order.Failure{Reason: order.Delayed, Detail: detail}
+}
