@@ -165,6 +165,7 @@ func (c *Client) post(ctx context.Context, e *remote, b batch, calls []int, bare
 	}
 	s := scratches.Get().(*scratch)
 	defer scratches.Put(s)
+	s.request.afterID = e.takeIDs(len(calls))
 	calls = calls[:s.request.encode(b, calls, bare)]
 	if !b.repeat {
 		if err = c.spend(ctx, e, s.request.methods); err != nil {
@@ -175,7 +176,9 @@ func (c *Client) post(ctx context.Context, e *remote, b batch, calls []int, bare
 	s.open = append(s.open[:0], slices.Repeat([]bool{true}, len(calls))...)
 	s.reply.Reset()
 	if err = e.carry(ctx, s.request.buf, &s.reply, cmp.Or(b.most, maxReply)); err == nil {
-		err = e.deliver(s, b, calls)
+		if err = e.deliver(s, b, calls); e.httpURL == "" && errors.Is(err, errMalformed) {
+			e.closeIdle() // Its socket may be a reply behind.
+		}
 	} else {
 		s.request.buf = nil // net/http may still be writing it.
 		if status, is := errors.AsType[statusError](err); is {
@@ -208,14 +211,14 @@ func (c *Client) post(ctx context.Context, e *remote, b batch, calls []int, bare
 	return len(calls), rationed, err
 }
 
-// encode replaces the request's text. Each call's id is its place in the request, from 1.
+// encode replaces the request's text. Each call's id is afterID and its place in the request, from 1.
 func (r *request) encode(b batch, calls []int, bare bool) (count int) {
 	r.buf, r.methods = r.buf[:0], r.methods[:0]
 	if !bare {
 		r.text("[")
 	}
 	for ; count < len(calls) && len(r.buf) < maxRequest; count++ {
-		r.buf = strconv.AppendInt(r.text(`{"jsonrpc":"2.0","id":`).buf, int64(count+1), 10)
+		r.buf = strconv.AppendInt(r.text(`{"jsonrpc":"2.0","id":`).buf, int64(r.afterID+count+1), 10)
 		b.write(r.text(`,"method":"`), calls[count])
 		r.text(`]},`)
 	}
@@ -248,7 +251,7 @@ func (e *remote) deliver(s *scratch, b batch, calls []int) (err error) {
 	}
 	var limit, failure error
 	for place, reply := range replies {
-		k, result := reply.GetInt("id")-1, reply.Get("result")
+		k, result := reply.GetInt("id")-s.request.afterID-1, reply.Get("result")
 		own := k >= 0 && k < len(calls) && s.open[k]
 		var refused *refusal
 		if field := reply.Get("error"); !isNull(field) {

@@ -19,6 +19,7 @@ type request struct {
 	buf []byte
 	// methods has each call's.
 	methods []string
+	afterID int
 }
 
 func (r *request) text(s string) *request {

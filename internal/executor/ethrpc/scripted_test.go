@@ -149,7 +149,7 @@ func (s *script) serveSilence(w http.ResponseWriter, r *http.Request) {
 	defer func() { _ = conn.Close() }()
 	s.sockets.Add(1)
 	for call := new(scriptedCall); conn.ReadJSON(call) == nil; {
-		_ = conn.WriteMessage(websocket.TextMessage, fmt.Appendf(nil, `{%s,"id":1}`, s.member(*call)))
+		_ = conn.WriteMessage(websocket.TextMessage, fmt.Appendf(nil, `{%s,"id":%d}`, s.member(*call), call.ID))
 	}
 }
 

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -13,6 +15,8 @@ import (
 	"time"
 
 	"github.com/gorilla/websocket"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/valyala/fastjson"
 
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 )
@@ -96,4 +100,38 @@ func TestConnectionsAreMadeAnewOnceAPollHangs(t *testing.T) {
 		t.Error("a read on a dead connection was left to time out")
 	}
 	c.headAt(t, s.head.Add(1))
+}
+
+// Bug 287.
+func TestARepeatedReplyIsNoAnswerToTheNextRequest(t *testing.T) {
+	s := &script{}
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		conn, err := new(websocket.Upgrader).Upgrade(w, r, nil)
+		if err != nil {
+			return
+		}
+		defer func() { _ = conn.Close() }()
+		for calls := new([]scriptedCall); conn.ReadJSON(calls) == nil; {
+			call := (*calls)[0]
+			reply := fmt.Appendf(nil, `[{"id":%d,"result":%s}]`, call.ID, call.Params[0])
+			_ = conn.WriteMessage(websocket.TextMessage, reply)
+			if string(call.Params[0]) == "0" {
+				_ = conn.WriteMessage(websocket.TextMessage, reply)
+			}
+		}
+	}))
+	defer server.Close()
+	c := New(profileOf(scriptedID), []string{strings.Replace(server.URL, "http", "ws", 1), s.serve(t).URL}, slog.New(slog.DiscardHandler), prometheus.NewRegistry(), func() {})
+	defer c.remotes[0].closeIdle()
+	for asked := range 4 {
+		got := -1
+		err := c.exchange(t.Context(), c.remotes[0], batch{
+			size:  1,
+			write: func(r *request, _ int) { r.method("eth_call").text(fmt.Sprint(asked)) },
+			read:  decoding(func(_ *decoder, _ int, result *fastjson.Value) { got = result.GetInt() }),
+		})
+		if err == nil && got != asked || err != nil && asked != 1 {
+			t.Errorf("request %d got the answer to %d, and %v", asked, got, err)
+		}
+	}
 }

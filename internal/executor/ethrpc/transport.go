@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/gorilla/websocket"
@@ -38,6 +39,7 @@ type transport struct {
 	header             http.Header
 	http               *http.Transport
 	sockets            *idleSockets
+	ids                atomic.Uint64
 	// large holds a token for each large reply to queries that is being read.
 	large chan struct{}
 	// redact removes the URL's parts from text, since dial errors and providers both quote them.
@@ -172,6 +174,15 @@ func (t *transport) dial(ctx context.Context) (*websocket.Conn, error) {
 	conn, _, err := dialer.DialContext(ctx, t.socketURL, t.header) //nolint:bodyclose // The dialer owns the body.
 	release()
 	return conn, t.hide(err)
+}
+
+// takeIDs returns the number that the IDs of a request's calls follow. On a socket only those tie a reply to its request.
+func (t *transport) takeIDs(calls int) int {
+	const most = 1 << 30 // Some nodes keep an ID in 32 bits.
+	if t.httpURL != "" {
+		return 0
+	}
+	return int((t.ids.Add(uint64(calls)) - uint64(calls)) % most)
 }
 
 func (t *transport) overSocket(ctx context.Context, body []byte, reply *bytes.Buffer, most int64) (err error) {

@@ -52,6 +52,10 @@ func openKMS(ctx context.Context, uri *url.URL) (device, string, error) {
 		awsconfig.WithRegion(cmp.Or(query.Get("region"), named.Region)), awsconfig.WithRetryMaxAttempts(kmsOpenTries),
 		awsconfig.WithHTTPClient(awshttp.NewBuildableClient().WithTransportOptions(func(t *http.Transport) {
 			t.MaxIdleConns, t.MaxIdleConnsPerHost = kmsCalls, kmsCalls
+			// With HTTP/1.1 a call that runs out of time closes its connection. With HTTP/2 all would go on using one that is dead.
+			t.Protocols = new(http.Protocols)
+			t.Protocols.SetHTTP1(true)
+			t.TLSClientConfig.NextProtos = nil
 		})),
 	}
 	endpoint := query.Get("endpoint")
