@@ -19,6 +19,9 @@ func (s *server) cancel(x *exchange) *client.Problem {
 	if order.IsTopUpKey(key) {
 		return fieldProblem(client.CodeForbidden, "key", "is kept for the treasury's transfers; to stop those, pause the treasury's lane")
 	}
+	if refusal := s.namesNoSuccessor(x, key); refusal != nil {
+		return refusal
+	}
 	doubt := s.lostItsBraces(x, key)
 	if doubt != nil && doubt.Code == client.CodeNotFound {
 		return doubt
@@ -36,6 +39,18 @@ func (s *server) cancel(x *exchange) *client.Problem {
 	}
 	x.sendAnswer(a)
 	return nil
+}
+
+// namesNoSuccessor refuses a key that has a successor's form and is none. Cancelling one cancels its first key, which may be another order.
+func (s *server) namesNoSuccessor(x *exchange, key string) *client.Problem {
+	if !order.IsSuccessor(key) {
+		return nil
+	}
+	reply, refusal := read(x.request.Context(), s.Store.Owner(key), wire.Request{Get: &wire.Get{Key: key}, By: x.token.Name})
+	if refusal == nil && cmp.Or(reply.Page()...) == nil {
+		return fieldProblem(client.CodeInvalidField, "key", "has a slash, so no order can be submitted under it; nothing was cancelled")
+	}
+	return refusal
 }
 
 // lostItsBraces refuses a key of curl's that names no order, if with braces around some parts it names one that may run, or has.

@@ -39,7 +39,7 @@ func specOf(r *client.Request) *order.Spec {
 	}
 	s.Priority, _ = order.ParsePriority(string(r.Priority))
 	s.NoRearm = r.Rearm == client.NoRearm
-	if !s.NoRearm {
+	if !s.NoRearm && !r.Once { // A client may spell out the default beside once.
 		s.Rearm = uint8(r.Rearm)
 	}
 	if r.Signer != (common.Address{}) {

@@ -36,7 +36,7 @@ func TestEveryFieldOfAnOrderIsSavedAndShown(t *testing.T) {
 var singleTryOrder = orderJSON("k", `"once":true,"rearm":0`)
 
 func TestARearmOfZeroIsKeptApartFromTheDefault(t *testing.T) {
-	for members, want := range map[string]int{`"value":0`: order.DefaultRearm, `"rearm":null`: order.DefaultRearm, `"rearm":0`: 0, `"rearm":"0"`: 0, `"once":true`: 0, `"rearm":7`: 7} {
+	for members, want := range map[string]int{`"value":0`: order.DefaultRearm, `"rearm":null`: order.DefaultRearm, `"rearm":0`: 0, `"rearm":"0"`: 0, `"once":true`: 0, `"once":true,"rearm":3`: 0, `"rearm":7`: 7} {
 		saved := &order.Order{Spec: parsed(parseOrder([]byte(orderJSON("k", members)))), State: order.Queued}
 		shown := as[client.Order](t, reply{body: appendOrder(nil, saved)})
 		replayed := &order.Order{Spec: parsed(parseOrder(appendValue(nil, shown.Request)))}

@@ -89,7 +89,7 @@ func checkOrder(r *client.Request) error {
 		return blame("after", client.CodeInvalidField, "is this order's own key")
 	case order.IsSuccessor(r.After):
 		return blame("after", client.CodeInvalidField, "is a successor's key; name the key that was submitted, which stands for its successors too")
-	case r.Once && r.Rearm != 0 && r.Rearm != client.NoRearm:
+	case r.Once && r.Rearm != 0 && r.Rearm != client.NoRearm && r.Rearm != order.DefaultRearm:
 		return blame("rearm", client.CodeInvalidField, asksForTries)
 	case r.Once && r.RetryReverts != 0:
 		return blame("retry_reverts", client.CodeInvalidField, asksForTries)

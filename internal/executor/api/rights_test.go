@@ -197,3 +197,22 @@ func TestNoOrderTakesTurnsWithATeamThatDoesNotCoverIt(t *testing.T) {
 		}
 	}
 }
+
+// Bug 276.
+func TestAKeyThatOnlyLooksLikeASuccessorsCancelsNothing(t *testing.T) {
+	r, successor := newRig(t, 1), openOrder("old")
+	successor.Spec.Key += "/1"
+	r.play(func(_ int, request *wire.Request) *wire.Reply {
+		switch {
+		case request.Cancel != nil && request.Cancel[0] == "live":
+			t.Error("another order is cancelled")
+		case request.Get != nil && request.Get.Key == "old/1":
+			return &wire.Reply{Orders: []order.Redacted{order.Redact(successor)}}
+		case request.Get != nil:
+			return &wire.Reply{}
+		}
+		return &wire.Reply{Results: []wire.Result{{Status: wire.MayExecute, Order: order.Redact(successor)}}}
+	})
+	r.expect("POST /v1/orders/live%2F2/cancel", "", 400, client.CodeInvalidField)
+	r.expect("POST /v1/orders/old%2F1/cancel", "", 202, "")
+}

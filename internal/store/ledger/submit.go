@@ -113,6 +113,9 @@ func (l *Ledger) credited(saved *order.Order, s Submission) *order.Spec {
 // compareSaved returns Saved if spec may replace the saved order, or else the answer to it.
 func (l *Ledger) compareSaved(saved *order.Order, spec *order.Spec) wire.Status {
 	terms := saved.NewestSpec()
+	if l.version >= 7 {
+		spec = spec.SpeltAs(terms)
+	}
 	keptNoRearm := l.version >= 6 && saved.ID > l.meta.LastBefore6
 	sameRearm := !keptNoRearm || spec.NoRearm == terms.NoRearm
 	switch {
