@@ -26,6 +26,8 @@ type Configuration struct {
 	Signers int
 	// Unlisted is sent only by signers of version 5, and is not read.
 	Unlisted []common.Address
+	// Receivers has each webhook's URL as it is written. They are not among Parts, which a build of version 6 would then seem to lack.
+	Receivers []Part
 }
 
 // Part is the digest of one part of a configuration.

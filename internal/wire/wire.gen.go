@@ -2350,8 +2350,8 @@ func (z *Commit) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Configuration) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Placement.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Placement")
@@ -2391,6 +2391,14 @@ func (z *Configuration) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Unlisted", za0004)
 			return
 		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Receivers)))
+	for za0005 := range z.Receivers {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendString(o, z.Receivers[za0005].Name)
+		o = msgp.AppendUint64(o, z.Receivers[za0005].ChainID)
+		o = msgp.AppendUint64(o, z.Receivers[za0005].Digest)
 	}
 	return
 }
@@ -2570,6 +2578,65 @@ func (z *Configuration) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Receivers")
+			return
+		}
+		if zb0007 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Receivers) >= int(zb0007) {
+			z.Receivers = (z.Receivers)[:zb0007]
+		} else {
+			z.Receivers = make([]Part, zb0007)
+		}
+		for za0005 := range z.Receivers {
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Receivers", za0005)
+				return
+			}
+			for zb0008 > 0 {
+				z.Receivers[za0005].Name, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Receivers", za0005, "Name")
+					return
+				}
+				if zb0008--; zb0008 == 0 {
+					break
+				}
+				z.Receivers[za0005].ChainID, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Receivers", za0005, "ChainID")
+					return
+				}
+				if zb0008--; zb0008 == 0 {
+					break
+				}
+				z.Receivers[za0005].Digest, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Receivers", za0005, "Digest")
+					return
+				}
+				if zb0008--; zb0008 == 0 {
+					break
+				}
+				for ; zb0008 > 0; zb0008-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2599,6 +2666,10 @@ func (z *Configuration) Msgsize() (s int) {
 	s += msgp.DurationSize + msgp.Uint64Size + msgp.IntSize + msgp.ArrayHeaderSize
 	for za0004 := range z.Unlisted {
 		s += (*packedAddress)(&z.Unlisted[za0004]).Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0005 := range z.Receivers {
+		s += 1 + msgp.StringPrefixSize + len(z.Receivers[za0005].Name) + msgp.Uint64Size + msgp.Uint64Size
 	}
 	return
 }

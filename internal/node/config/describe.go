@@ -60,6 +60,7 @@ func (c *Cluster) Describe() wire.Configuration {
 	}
 	for _, w := range c.Webhooks {
 		told.Parts = append(told.Parts, part(wire.PartWebhook+w.Name, 0, []any{w.Prefix, w.States}))
+		told.Receivers = append(told.Receivers, part(w.Name, 0, w.writtenURL))
 	}
 	return told
 }

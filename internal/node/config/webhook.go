@@ -34,6 +34,8 @@ type Webhook struct {
 	// URL and Secret are as written, except on an executor. There URL is resolved, and Keys sign.
 	URL, Secret string
 	Keys        [][]byte
+	// writtenURL is never resolved.
+	writtenURL string
 	// It gets the events whose key has Prefix, and whose state is among States, which is sorted.
 	Prefix string
 	States []order.State
@@ -44,6 +46,7 @@ type Webhook struct {
 func (c *checker) webhook(index int, f WebhookFile) Webhook {
 	place := table("webhook", index, f.Name)
 	w := Webhook{Name: c.name(place, f.Name), URL: strings.TrimSpace(f.URL), Secret: strings.TrimSpace(f.Secret), States: []order.State{order.Confirmed, order.Failed}}
+	w.writtenURL = w.URL
 	if f.Prefix == nil {
 		w.Audience = wire.Unstated
 	} else if w.Prefix = *f.Prefix; w.Prefix != "" {

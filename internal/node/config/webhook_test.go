@@ -50,7 +50,7 @@ func TestMistakesInWebhooksPoolsAndRevocationsAreNamed(t *testing.T) {
 func TestWebhooksAndRevocationsAreComparedByMeaning(t *testing.T) {
 	usual := must.Get(withTables("", "")).Describe()
 	for change, same := range map[[2]string]bool{
-		{`books.example`, `10.0.0.9`}: true, {`states = ["confirmed", "failed"]`, ``}: true, {`"confirmed", "failed"`, `"Failed ", "confirmed"`}: true,
+		{`books.example`, `10.0.0.9`}: false, {`states = ["confirmed", "failed"]`, ``}: true, {`"confirmed", "failed"`, `"Failed ", "confirmed"`}: true,
 		{`ab12`, `00:AB:12`}: true, {`ab12`, `ab13`}: false, {`, "failed"`, ``}: false, {`states`, "prefix = 'a'\nstates"}: false,
 	} {
 		if told := must.Get(withTables(change[0], change[1])).Describe(); reflect.DeepEqual(told, usual) != same {

@@ -42,6 +42,8 @@ type file struct {
 	// misplaced is how it contradicts the ledger, and odd lists the parts in which it is outvoted.
 	misplaced error
 	odd       []wire.Part
+	// oddReceivers names the webhooks for which most nodes have another URL.
+	oddReceivers []string
 }
 
 // finality returns the strictest rule that any node has for a chain. No block may become final
@@ -109,7 +111,7 @@ func (l *Leader) compareFiles() {
 		node.odd = differences(node.Parts, standing.Parts)
 	}
 	f.routes = f.routesInPlaceOf(l.cfg.Name)
-	l.warnings.Set("files", slices.Concat(f.warnings(), tokenWarnings)...)
+	l.warnings.Set("files", slices.Concat(f.warnings(), tokenWarnings, compareReceivers(voting))...)
 	if quorate {
 		l.serve(voting, placement)
 	}

@@ -59,7 +59,28 @@ func (l *Leader) mayDeliver(s *session, w *webhook) bool {
 		return false
 	}
 	node, part := l.files.byName[s.Name], wire.PartWebhook+w.name
-	return node != nil && wire.Digest(node.Parts, part, 0) == wire.Digest(l.files.standing.Parts, part, 0)
+	return node != nil && wire.Digest(node.Parts, part, 0) == wire.Digest(l.files.standing.Parts, part, 0) && !slices.Contains(node.oddReceivers, w.name)
+}
+
+// compareReceivers sets the nodes' oddReceivers, and returns their warnings.
+func compareReceivers(nodes []*file) (warnings []wire.Warning) {
+	votes, most := map[wire.Part]int{}, map[string]int{}
+	for _, node := range nodes {
+		for _, url := range node.Receivers {
+			votes[url]++
+			most[url.Name] = max(most[url.Name], votes[url])
+		}
+	}
+	for _, node := range nodes {
+		node.oddReceivers = nil
+		for _, url := range node.Receivers {
+			if votes[url] < most[url.Name] {
+				node.oddReceivers = append(node.oddReceivers, url.Name)
+				warnings = append(warnings, wire.Warning{Kind: wire.ConfigDiffers, Node: node.Name, Detail: "its url of the webhook " + url.Name + " differs from most nodes', so it sends none of those events"})
+			}
+		}
+	}
+	return warnings
 }
 
 func (l *Leader) deliver(s *session, r *wire.Request) {
@@ -102,6 +123,9 @@ func (l *Leader) reviewWebhooks() {
 		switch through, known := l.ledger.Delivered(w.name); {
 		case !known && !w.begun:
 			w.begun = true
+			if l.ledger.Recovering() { // The lost history may have known it, so it must hear of the loss.
+				w.mark = 0
+			}
 			l.propose(ledger.Op{Delivered: &wire.Delivery{Webhook: w.name, Through: w.mark}}, func(ledger.Outcome) {})
 		case known && through >= w.mark:
 			w.mark, w.markedAt = l.ledger.LastEvent(), l.now.Monotonic

@@ -2,6 +2,7 @@ package dispatch_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -94,5 +95,34 @@ func TestAWebhookWhoseTableHasLostItsPrefixGetsNoTurn(t *testing.T) {
 	}
 	if !getsTurn(wire.Prefixed) || !getsTurn(0) {
 		t.Error("it waits though its table has a prefix, or an empty one")
+	}
+}
+
+// Bug 297.
+func TestAWebhookThatAppearsInARecoveryStartsBeforeTheLoss(t *testing.T) {
+	s := startedShard(t)
+	s.wentBack(t, wire.Commit{TermID: 9, Index: 900})
+	s.joinWithWebhook("a", 1)
+	s.pass(t, time.Second)
+	s.pass(t, time.Second)
+	if through, known := s.ledger.Delivered("books"); !known || through >= s.ledger.EventFloor() {
+		t.Errorf("it starts after event %d, and the loss came before %d", through, s.ledger.EventFloor())
+	}
+}
+
+// Bug 282.
+func TestAnExecutorWithAnotherURLDeliversNothing(t *testing.T) {
+	s := startedShard(t)
+	a, b, odd, older := s.joinWithWebhook("a", 1), s.joinWithWebhook("b", 1), s.joinWithWebhook("odd", 1), s.joinWithWebhook("older", 1)
+	for n, url := range map[*node]uint64{&a: 1, &b: 1, &odd: 2} {
+		n.file = &wire.Configuration{Placement: n.file.Placement, Parts: n.file.Parts, Receivers: []wire.Part{{Name: "books", Digest: url}}}
+	}
+	s.report(a, b, odd)
+	s.pass(t, time.Second)
+	if s.turn(t, odd, 0, "") >= 0 || !slices.Contains(s.warned(wire.ConfigDiffers), "odd") {
+		t.Errorf("it has the turn, or is not among %v", s.warned(wire.ConfigDiffers))
+	}
+	if s.turn(t, older, 0, "") < 0 {
+		t.Error("a build that tells of no URL gets no turn")
 	}
 }
