@@ -1,6 +1,7 @@
 package dst
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -87,4 +88,50 @@ func TestAnOrderRunsAlthoughEveryLaneThatTakesOrdersIsBesideADeadAdapter(t *test
 			w.configure(wire.Configure{Lane: lane, Mode: order.Active})
 		}
 	}, threeKeys)
+}
+
+func (w *world) stopOnFeed(c *modelChain, id string, price int64) *order.Spec {
+	stop := w.newOrder(c, 0)
+	stop.Trigger = priceIs(order.Eq, price)
+	stop.Trigger.Probe.Append = &order.Feed{Source: "prices", ID: id}
+	return stop
+}
+
+// Bug 250.
+func TestAStopFiresAlthoughTheFollowersAdapterHasLostItsFeed(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		stop, other := w.stopOnFeed(c, "a", 1), w.stopOnFeed(c, "b", 2)
+		w.submit(stop, other)
+		w.run(time.Second)
+		c.source.downFor, c.source.onlyID = w.follower(c), "a"
+		w.run(time.Second)
+		c.price = 1
+		require(w.until(10*time.Second, func() bool { return w.order(stop).HasSlot() }), "it is still %s", w.order(stop).State)
+	}, threeKeys)
+}
+
+func TestWrongIDsDoNotKeepTheFollowerMoving(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		w.submit(w.stopOnFeed(c, "a", 1), w.stopOnFeed(c, unknownID, 1))
+		w.run(2 * time.Minute)
+		moves, follower := 0, w.follower(c)
+		for range 120 {
+			if w.run(time.Second); w.follower(c) != follower {
+				moves, follower = moves+1, w.follower(c)
+			}
+		}
+		require(moves <= 3, "the follower moved %d times in two minutes", moves)
+	}, threeKeys)
+}
+
+// Bug 285.
+func TestAnOrderLeavesADeadAdapterThoughTheFirstLaneMayNotTakeIt(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		w.run(5 * time.Second)
+		c.source.downFor = w.hosts[slices.IndexFunc(w.hosts, func(h *host) bool { return h.Name == w.laneView(1).Lane.Holder })]
+		spec := w.newOrder(c, 0)
+		spec.Append = &order.Feed{Source: "prices", ID: "a"}
+		w.submit(spec)
+		require(w.until(10*time.Second, func() bool { return w.order(spec).HasSlot() }), "it is still %s", w.order(spec).State)
+	}, func(w *world) { w.keys, w.namedOnly = 2, append(w.namedOnly, keyAddress(0)) })
 }

@@ -37,6 +37,8 @@ type source struct {
 	ages bool
 	// downFor, if set, is an executor whose own adapter is dead.
 	downFor *host
+	// onlyID, if set, is the one feed that this adapter lacks.
+	onlyID string
 	// gone, if set, names a source that is down for all.
 	gone string
 	// delay is added to each fetch.
@@ -81,7 +83,7 @@ func (s *source) fetch(w *world, asker *host, queries []chain.Query) (whole []ch
 	}
 	for _, feed := range chain.Feeds(queries) {
 		s.fetches++
-		if fetched[feed] = (chain.Fetched{Data: fmt.Append(nil, fetchMark, s.fetches, mark)}); (s.down || asker == s.downFor || feed.Source == s.gone || feed.ID == unknownID) && !w.healed {
+		if fetched[feed] = (chain.Fetched{Data: fmt.Append(nil, fetchMark, s.fetches, mark)}); (s.down || asker == s.downFor && (s.onlyID == "" || feed.ID == s.onlyID) || feed.Source == s.gone || feed.ID == unknownID) && !w.healed {
 			fetched[feed] = chain.Fetched{Err: errors.New("it is down")}
 			w.counts["failed fetches"]++
 			if s.down && s.spoils {

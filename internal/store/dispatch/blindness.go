@@ -57,17 +57,34 @@ func (l *Leader) reviewSight(ls *lease, suspected bool, blindTo func() []order.F
 	}
 }
 
-// unreadFeeds lists the feeds of the sources of whose triggers a chain's follower can read none.
-func (l *Leader) unreadFeeds(c *chainState) (feeds []order.Feed) {
-	readsAny := map[string]bool{}
-	lacksAny := map[string]bool{}
-	for _, probe := range l.ledger.ListProbes(c.state.ID, func(p *order.Probe) bool { return p.Append != nil }) {
-		feeds = append(feeds, *probe.Append)
-		if c.unreadable[probe.Digest()] != nil {
-			lacksAny[probe.Append.Source] = true
-		} else if c.book.unlisted == 0 {
-			readsAny[probe.Append.Source] = true
+// unreadFeeds lists the feeds for which a chain's follower should make way.
+func (l *Leader) unreadFeeds(c *chainState) []order.Feed {
+	probes := l.ledger.ListProbes(c.state.ID, func(p *order.Probe) bool { return p.Append != nil })
+	return lostFeeds(probes, func(p *order.Probe) bool { return c.unreadable[p.Digest()] != nil }, c.book.unlisted == 0)
+}
+
+// lostFeeds returns those of whose triggers most are unreadable. The rest prove nothing, since they may be too new to have been read.
+// Unless allListed, nothing is known of the triggers that are not called unreadable.
+// Where a source has a feed that is read, its lost ones count as one, with no ID. They may be wrong IDs, of which there is no end.
+func lostFeeds(probes []order.Probe, unreadable func(*order.Probe) bool, allListed bool) (lost []order.Feed) {
+	margins := map[order.Feed]int{}
+	for i := range probes {
+		if unreadable(&probes[i]) {
+			margins[*probes[i].Append]++
+		} else if allListed {
+			margins[*probes[i].Append]--
 		}
 	}
-	return slices.DeleteFunc(feeds, func(feed order.Feed) bool { return readsAny[feed.Source] || !lacksAny[feed.Source] })
+	readsAny := map[string]bool{}
+	for feed, margin := range margins {
+		readsAny[feed.Source] = readsAny[feed.Source] || margin <= 0
+	}
+	for feed, margin := range margins {
+		if margin > 0 && readsAny[feed.Source] {
+			lost = append(lost, order.Feed{Source: feed.Source})
+		} else if margin > 0 {
+			lost = append(lost, feed)
+		}
+	}
+	return lost
 }

@@ -74,7 +74,7 @@ func (s *Scheduler) awaitSource(ln *Lane, t *Ticket, item *wire.Item, verdict *w
 		return
 	}
 	if scout == nil {
-		scout = t.chain.firstWorking(ln)
+		scout = t.firstLane(ln)
 		if scout != ln && t.chain.unfedOf[t.nap.sources].all < cheapBatch { // Of many, some reach it anyway.
 			t.backTo, t.frozenOn = scout, scout
 		}
@@ -84,9 +84,10 @@ func (s *Scheduler) awaitSource(ln *Lane, t *Ticket, item *wire.Item, verdict *w
 	}
 }
 
-func (c *Chain) firstWorking(otherwise *Lane) *Lane {
-	if i := slices.IndexFunc(c.lanes, (*Lane).working); i >= 0 {
-		return c.lanes[i]
+// firstLane returns the first that works and may take the order.
+func (t *Ticket) firstLane(otherwise *Lane) *Lane {
+	if i := slices.IndexFunc(t.chain.lanes, func(ln *Lane) bool { return ln.working() && !ln.bars(t) }); i >= 0 {
+		return t.chain.lanes[i]
 	}
 	return otherwise
 }

@@ -1,0 +1,15 @@
+# Bugs 250 and 278: a stop did not fire beside one bad adapter
+
+**Found** by two independent testers, which were models. Each had three executors with an adapter each, and a crossed stop still waited after 70 s. In bug 250 the follower's adapter had lost one feed. In [bug 278](bug-278-new-stops-hide-a-dead-adapter.md) it was dead, and new stops kept coming.
+
+**Cause.** The leader moved the follower only if it could read no trigger of a source, and took any trigger that it had not called unreadable for read.
+
+**Fix.** `lostFeeds` goes by feed. One is lost if most of its triggers are unreadable.
+
+The old rule had a reason: a client's wrong ID is unreadable everywhere, and a new follower must read the whole book again. With a patience for each feed, a new wrong ID every few seconds would move the follower that often. So while a source has a feed that is read, its lost ones share one patience, which doubles up to a minute.
+
+**Test.** `TestAStopFiresAlthoughTheFollowersAdapterHasLostItsFeed` failed before. `TestWrongIDsDoNotKeepTheFollowerMoving` bounds the moves. The tester's case and its control pass on real processes.
+
+**Why no judge saw it.** The simulation's adapters failed for all feeds at once.
+
+**Cost.** While a stop rests on a wrong ID, the follower moves once a minute, and a feed of that source that is truly lost may wait as long.
