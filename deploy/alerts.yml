@@ -87,7 +87,7 @@ groups:
           runbook: docs/operations.md#kestrellowbalance
 
       - alert: KestrelNoHealthyLane
-        expr: max by (chain) (kestrel_lane_healthy) == 0 unless on (chain) (kestrel_chain_halted == 1)
+        expr: max by (chain) (kestrel_lane_healthy unless on (chain, signer) kestrel_treasury_daily_cap_wei) == 0 unless on (chain) (kestrel_chain_halted == 1)
         for: 30s
         keep_firing_for: 30s
         labels: {severity: page}
@@ -98,7 +98,7 @@ groups:
       - alert: KestrelChainUnhealthy
         expr: |
           min by (chain) (kestrel_chain_healthy) == 0
-          unless on (chain) (kestrel_chain_halted == 1 or max by (chain) (kestrel_lane_healthy) == 0)
+          unless on (chain) (kestrel_chain_halted == 1 or max by (chain) (kestrel_lane_healthy unless on (chain, signer) kestrel_treasury_daily_cap_wei) == 0)
         for: 15s
         keep_firing_for: 30s
         labels: {severity: page}

@@ -167,6 +167,8 @@ tests:
     interval: 15s
     input_series:
       - {series: 'kestrel_lane_healthy{chain="9001",signer="0xa",instance="s1"}', values: '0x6'}
+      - {series: 'kestrel_lane_healthy{chain="9001",signer="0xc",instance="s1"}', values: '1x6'}
+      - {series: 'kestrel_treasury_daily_cap_wei{chain="9001",signer="0xc",instance="s1"}', values: '1x6'}
       - {series: 'kestrel_lane_healthy{chain="9001",signer="0xb",instance="s1"}', values: '1 1 1 1 0 0 0'}
     alert_rule_test:
       - {eval_time: 45s, alertname: KestrelNoHealthyLane}

@@ -1,6 +1,7 @@
 package dst
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -251,7 +252,7 @@ func (w *world) addChain(f flavour, blockTime time.Duration, nodes int, byDepth 
 			ID: uint64(len(w.chains) + 1), BlockTime: blockTime, EmptyBlocks: f.emptyBlocks, Replacement: !f.sequencer,
 			PendingNonce: f.pendingNonce, MaxHeadAge: 2*time.Second + 3*blockTime, InclusionBlocks: 2,
 			FinalByDepth: byDepth && f.emptyBlocks, Confirmations: w.confirmations, AfterIncluded: w.afterIncluded,
-			MaxInFlight: w.inFlight * w.keys, MaxInFlightPerSigner: w.inFlight, MaxBatch: 100, MinTip: gwei / 1000, FeeHeadroom: 8,
+			MaxInFlight: cmp.Or(w.chainInFlight, w.inFlight*w.keys), MaxInFlightPerSigner: w.inFlight, MaxBatch: 100, MinTip: gwei / 1000, FeeHeadroom: 8,
 			Window: w.inFlight, MaxFeeLift: 4,
 		},
 	}

@@ -109,7 +109,8 @@ without "the lookup of lost members" store/ledger/guard_member_receipts.go 'rece
 without "agreement on members' outcomes" chain/endpoint/blocks.go ' && slices.Equal(x.Members, y.Members)' ''
 without "the policy for each member" policy/carrier.go 'r.member(&carrier.Members[i]); err != nil' 'r.member(&carrier.Members[i]); err != nil && false'
 without "the signers' daily cap" signer/cap.go 'tx.Kind == order.Noop ||' 'true ||'
-without "the signers' payments after a restore" store/dispatch/topups.go 'l.notePayments(told.List...)' ''
+without "a lost history's payments" store/dispatch/topups.go 'lost != nil && lost.Start != nil' 'false'
+without "a signer's wait for the earlier payments" signer/cap.go 'first >= 0 &&' 'false &&'
 without "waiting for a top-up to show in the balance" store/dispatch/topups.go '< order.Included || o.uncredited()' '< order.Included'
 without "keeping clients off the treasury" store/schedule/named.go 'if ln.Treasury {' 'if false {'
 exit "$unnoticed"

@@ -104,3 +104,59 @@ func TestASignerCatchesUpBeforeItPays(t *testing.T) {
 		})
 	}
 }
+
+// Bug 288.
+func TestAnIdleTreasuryDoesNotMakeItsChainHealthy(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		c.shunned = everything
+		specs := w.flow(c, 10, time.Second)
+		w.await("stuck lanes", func() bool { return w.laneView(0).Health == wire.Stuck && w.laneView(1).Health == wire.Stuck })
+		w.run(12 * time.Second)
+		health := w.leader().running.leader.Overview().Chains[0].Health
+		require(health == wire.Stuck, "the chain is %s", health)
+		c.shunned = nil
+		w.confirms(specs...)
+	}, withTreasury(5000*milli))
+}
+
+// Bug 289.
+func TestKeysAreToppedUpThoughTheirCallsFillTheChainsLimit(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		c.mostMined, c.shunned = 0, everything
+		specs := make([]*order.Spec, 30)
+		for i := range specs {
+			specs[i] = w.newOrder(c, 0)
+		}
+		w.submit(specs...)
+		w.await("a full chain", func() bool { return new(w.laneView(0).Lane).Unmined()+new(w.laneView(1).Lane).Unmined() == 8 })
+		c.setBalance(0, 0)
+		c.setBalance(1, 0)
+		c.shunned = nil
+		require(w.until(10*time.Second, func() bool { return c.head.paid() > 0 }), "no key is topped up")
+		w.confirms(specs...)
+	}, withTreasury(5000*milli), func(w *world) { w.inFlight, w.chainInFlight = 4, 8 })
+}
+
+// Bug 290.
+func TestASignedTopUpIsWithdrawnFromAKeyThatIsStopped(t *testing.T) {
+	for name, stop := range map[string]func(*world, *modelChain){
+		"halted": func(_ *world, c *modelChain) { c.meddle(0, order.Call{}) },
+		"paused": func(w *world, c *modelChain) { w.configure(wire.Configure{Lane: c.laneOf(0), Mode: order.Paused}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, publicPool, func(w *world, c *modelChain) {
+				c.shunned = (*transaction).paysKey
+				c.setBalance(0, topUpBelow/2)
+				w.await("a top-up", func() bool { return len(w.checker.topUps()) > 0 })
+				topUp := w.checker.topUps()[0].Spec
+				w.awaitState(order.Sent, topUp)
+				stop(w, c)
+				w.run(5 * time.Second)
+				c.shunned = nil
+				w.run(5 * time.Second)
+				require(c.head.paid() == 0, "the key is paid")
+				w.fails(order.Cancelled, topUp)
+			}, withTreasury(5000*milli))
+		})
+	}
+}

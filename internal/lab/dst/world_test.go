@@ -45,8 +45,10 @@ var calmRates = rates{latency: time.Millisecond, diskLatency: time.Millisecond, 
 type shape struct {
 	storeCount, signerCount, executorCount, keys int
 	// inFlight bounds each lane's unmined slots.
-	inFlight   int
-	savePeriod time.Duration
+	inFlight int
+	// chainInFlight, unless zero, limits all the lanes of a chain together.
+	chainInFlight int
+	savePeriod    time.Duration
 	// gossip passes transactions from one RPC node to another.
 	gossip bool
 }

@@ -137,11 +137,17 @@ func (ln *laneState) inService() bool {
 	return ln.isConfigured() && ln.state.Started && ln.state.Key == order.Usable && ln.state.ModeOn(ln.chain.state) == order.Active
 }
 
-// staleTopUps returns the keys of the unsigned ones that should no longer go as they are. Nobody would replay one that a recovery holds.
+// isStopped reports whether a lane, which may be nil, is out of service for a cause that is not its whole chain's.
+func (ln *laneState) isStopped() bool {
+	return ln == nil || ln.state.Key != order.Usable || ln.state.ModeOn(&order.Chain{Mode: order.Active}) != order.Active
+}
+
+// staleTopUps returns the keys of those that should no longer go as they are. Nobody would replay one that a recovery holds.
 func (l *Leader) staleTopUps(c *chainState) (keys []string) {
 	for _, o := range c.topUps.open {
 		late := o.AcceptedAt.Add(topUpPatience) < l.now.Wall
-		if unsigned(o.Order) && o.Failure == nil && (late || o.Hold != 0 || !l.payee(c, o).inService()) {
+		stale := unsigned(o.Order) && (late || o.Hold != 0 || !l.payee(c, o).inService()) || o.State == order.Sent && l.payee(c, o).isStopped()
+		if stale && o.Failure == nil {
 			keys = append(keys, o.Spec.Key)
 		}
 	}

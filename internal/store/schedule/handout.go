@@ -85,6 +85,9 @@ func (s *Scheduler) handOut(c *Chain, now Clock) time.Duration {
 			return c.vanguard.until
 		}
 		most := s.batchLimit(c, u)
+		if most <= 0 {
+			s.handOutTopUps(c, &u)
+		}
 		if most <= 0 || !c.wantsLane(u) {
 			break
 		}

@@ -26,6 +26,16 @@ func (ln *Lane) bars(t *Ticket) bool {
 	return ln.NamedOnly && t.order.Spec.Signer == nil || t.guarded() && t.guard != ln.guard
 }
 
+// handOutTopUps passes the chain's limit on orders in flight, since those that fill it may be waiting for these funds.
+// A key awaits one top-up at a time, which bounds the excess.
+func (s *Scheduler) handOutTopUps(c *Chain, u *usage) {
+	for _, ln := range c.lanes {
+		if ln.Treasury && ln.firstTied() != nil && s.free(ln) && c.room(u.working) > 0 {
+			s.fill(ln, min(ln.room, c.room(u.working)), u)
+		}
+	}
+}
+
 // sharedLaneWorks reports whether a lane takes the orders that name no signer.
 func (c *Chain) sharedLaneWorks() bool {
 	return slices.ContainsFunc(c.lanes, func(ln *Lane) bool { return ln.working() && !ln.NamedOnly })
