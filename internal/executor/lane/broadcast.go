@@ -131,7 +131,7 @@ func (l *Lane) sendable(s *openSlot) bool {
 		lifetime = max(lifetime, checkLifetime)
 	}
 	recent := s.checkedAt != 0 && l.now-s.checkedAt < lifetime
-	unchanged := l.current && l.stamped && s.checkedOn == l.head.BlockRef && s.Order.InTime(l.stamp.Interval())
+	unchanged := l.current && l.stamped && s.checkedOn == l.head.BlockRef && !s.newestAlone && s.Order.InTime(l.stamp.Interval())
 	return !s.Stopping() && !l.stranded(s) && (recent || unchanged) && l.stillOnBranch(s)
 }
 

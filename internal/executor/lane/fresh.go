@@ -99,6 +99,12 @@ func (l *Lane) mayBump(j *job, c *check.Check, result *check.Result) bool {
 	return false
 }
 
+// mayResend reports whether a recheck that has passed lets its call go out again. A call that nodes have lost
+// runs only if it does, so that takes as much as a signature.
+func (l *Lane) mayResend(j *job, c *check.Check, result *check.Result) bool {
+	return c.ReadsNothing() || l.mayRestOn(result) && l.mayBump(j, c, result)
+}
+
 // beginRecheck gives a recheck the block that the last fell short of, if that was a moment ago.
 func (l *Lane) beginRecheck() {
 	r := &l.repair

@@ -145,6 +145,8 @@ type openSlot struct {
 	// checkedAt is when this holder began the last check, if the order passed it, or zero. checkedOn is the block of such a check by any holder.
 	checkedAt time.Duration
 	checkedOn order.BlockRef
+	// newestAlone means that only one endpoint had that block, so another check of it may find more.
+	newestAlone bool
 	// failures follows its failed rechecks, and starved means that the last may have failed for want of gas.
 	failures evidence.Failures
 	starved  bool
@@ -323,6 +325,7 @@ func (l *Lane) learn(o *order.Order) {
 	}
 	l.reserved.Sub(&l.reserved, &s.cost)
 	*s = openSlot{Slot: s.Slot, learntAt: l.now, checkedAt: l.signing.checkedAt(s.Attempt), checkedOn: s.Attempt.Checked, displacement: s.displacement, vetted: vetted}
+	s.newestAlone = s.Attempt.RestsOn() != s.Attempt.Checked
 	s.cost = l.cost(order.NewTx(o.Slot(), s.Attempt.Kind, o.Call(), s.Attempt.Fees))
 	l.reserved.Add(&l.reserved, &s.cost)
 	l.broadcast.offer(o.Nonce)

@@ -141,8 +141,8 @@ func TestAResendWhoseLimitCannotBeTriedWaitsAndThenGetsAllTheGas(t *testing.T) {
 	}
 }
 
-// Bug 172.
-func TestOneEndpointsRunsKeepAnOutgrownCallFromBeingSentAgain(t *testing.T) {
+// Bugs 172 and 223.
+func TestNoCallIsSentAgainOnOneEndpointsRuns(t *testing.T) {
 	for _, gate := range []uint64{callGas, callGas + 1} {
 		r := gatedRig(chain.Unanswered, gate)
 		gated := r.alter
@@ -155,7 +155,7 @@ func TestOneEndpointsRunsKeepAnOutgrownCallFromBeingSentAgain(t *testing.T) {
 		r.run(2 * simulationPatience)
 		r.node, r.sends = r.answering(chain.Acknowledged), 0
 		r.mines = func(*order.Order) bool { return r.sends > 0 }
-		if r.run(time.Minute); (r.sends > 0) != (gate == callGas) || len(r.orders[0].Attempts) != 1 {
+		if r.run(time.Minute); r.sends > 0 || len(r.orders[0].Attempts) != 1 {
 			t.Errorf("a call that needs %d was sent %d times, and has %d attempts", gate, r.sends, len(r.orders[0].Attempts))
 		}
 	}

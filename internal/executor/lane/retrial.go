@@ -26,7 +26,7 @@ const (
 	fitsAlone
 	// outgrown means that the call does something else with it than with all the gas.
 	outgrown
-	// unanswered means that the runs failed, and are worth waiting for. With untriable they no longer are.
+	// unanswered means that the check or its runs lack an agreed, recent answer, which is worth waiting for. With untriable the runs no longer are.
 	unanswered
 	untriable
 )
@@ -44,6 +44,11 @@ var unaffordable = &order.Failure{Reason: order.Delayed, Detail: "it has come to
 
 // fit judges the limit of a call that has passed its recheck. One that has failed a trial stays outgrown until it passes another.
 func (l *Lane) fit(j *job, c *repairCase, answers []chain.Answer) fit {
+	result := c.result(answers)
+	if !l.mayResend(j, c.check, &result) {
+		return unanswered
+	}
+	c.newestAlone = result.Agreed != order.BlockRef{}
 	shown := l.readRetrial(j, c, answers)
 	switch {
 	case shown == fits:
@@ -64,15 +69,12 @@ func (l *Lane) readRetrial(j *job, c *repairCase, answers []chain.Answer) fit {
 	}
 	trial := check.Trial{Tried: c.retrial.limit}
 	l.sizing(&j.head).Fill(&trial, c.retrial.runs, c.check, answers)
-	oneEndpoint := c.result(answers).Alone
-	if !oneEndpoint { // Otherwise the runs are not what is lacking, and must go on.
+	if !c.result(answers).Alone { // Otherwise the runs are not what is lacking, and must go on.
 		l.simulations.note(&trial, l.now)
 	}
 	switch made, alike := c.retrial.runs.Compare(answers); {
 	case trial.Unanswered != nil && made && !alike:
 		return outgrown
-	case trial.Unanswered != nil && made && oneEndpoint:
-		return fitsAlone
 	case trial.Unanswered != nil:
 		return unanswered
 	case *trial.Limited != *trial.Ample || trial.Ample.Floored:

@@ -68,7 +68,7 @@ func (l *Lane) newPlan(final uint64) check.Plan {
 	return check.Plan{Price: l.view.TrialPrice, Update: l.cfg.Policy.Update, ViewGas: l.cfg.Profile.ViewGas, Final: final, Private: l.chain.Private}
 }
 
-// mayRestOn reports whether a call may be signed on a check that has passed. Sending it again needs no more than the pass.
+// mayRestOn reports whether a call may be signed on a check that has passed.
 func (l *Lane) mayRestOn(result *check.Result) bool {
 	return !result.Alone
 }

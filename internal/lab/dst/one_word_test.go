@@ -31,7 +31,7 @@ func TestAWrongReceiptIsNotBelievedAgainWhileTheOthersAreSlow(t *testing.T) {
 				believed++
 			}
 		}
-		require(believed <= 1, "the wrong receipt was believed %d times", believed)
+		require(believed == 0, "the wrong receipt was believed %d times", believed)
 		require(w.now-since < 25*time.Second, "it took %s", w.now-since)
 	}, func(w *world) { w.executorCount = 3 })
 }
@@ -135,4 +135,60 @@ func TestAnEndpointsOldBalanceCausesNoSecondTopUp(t *testing.T) {
 		c.setBalance(0, 0)
 		w.awaitPaid(c, topUpTarget)
 	}, withTreasury(5000*milli))
+}
+
+func TestNoOrderShowsAnOutcomeOrFeeThatOnlyOneEndpointGives(t *testing.T) {
+	for name, hamper := range map[string]func(*node){
+		"the others are down":   outages["it is down"],
+		"the others are slow":   func(n *node) { n.slowBy(300 * time.Millisecond) },
+		"the others are behind": func(n *node) { n.lag = 4 * blockTime },
+	} {
+		for _, l := range []lie{wrongStatus, wrongFee} {
+			variant(t, string(l)+"/"+name, func(w *world, c *modelChain) {
+				liar := w.threeEndpoints(c)
+				c.shunned = calls
+				spec := w.send(c)
+				hamper(c.nodes[1])
+				hamper(c.nodes[2])
+				w.run(3 * time.Second)
+				liar.tell(l)
+				c.shunned = nil
+				w.run(20 * time.Second)
+				c.calm()
+				w.confirms(spec)
+				end := w.order(spec).Inclusion
+				for _, o := range w.checker.record(spec.Key).versions {
+					require(o.Inclusion == nil || *o.Inclusion == *end, "it showed %+v, and ends with %+v", o.Inclusion, end)
+				}
+			})
+		}
+	}
+}
+
+// Bug 223.
+func TestNoCallIsSentAgainOnOneEndpointsWordThatItsConditionHolds(t *testing.T) {
+	for name, hamper := range map[string]func(*node){
+		"the others are down": outages["it is down"],
+		"the others are slow": func(n *node) { n.slowBy(600 * time.Millisecond) },
+	} {
+		variant(t, name, func(w *world, c *modelChain) {
+			liar := w.threeEndpoints(c)
+			w.movePrice(c, 5)
+			c.shunned = calls
+			spec := w.newOrder(c, 0)
+			spec.GasLimit, spec.Preconditions = 100_000, []order.Condition{*priceIs(order.Ne, 4)}
+			w.submit(spec)
+			w.awaitAttempts(spec, 1)
+			hamper(c.nodes[1])
+			hamper(c.nodes[2])
+			liar.tell(wrongPrice)
+			w.movePrice(c, 4)
+			w.run(1500 * time.Millisecond)
+			c.emptyPools()
+			c.shunned = nil
+			w.run(40 * time.Second)
+			c.calm()
+			w.fails(order.PreconditionFailed, spec)
+		})
+	}
 }

@@ -133,12 +133,15 @@ func TestAFinalBlockThatStandsStillIsADispute(t *testing.T) {
 	}
 }
 
-func TestResendsAndNoopsGoOnWithOneEndpointOfTwo(t *testing.T) {
+func TestNoopsAndResendsThatNeedNoCheckGoOnWithOneEndpointOfTwo(t *testing.T) {
 	scenario(t, publicPool, func(w *world, c *modelChain) {
 		c.addNode()
 		w.confirms(w.send(c))
 		c.shunned = func(tx *transaction) bool { return !tx.noop() }
-		kept, dropped := w.send(c), w.newOrder(c, 0)
+		kept, dropped := w.newOrder(c, 0), w.newOrder(c, 0)
+		kept.GasLimit, kept.SkipSimulate, kept.Preconditions = 100_000, true, nil
+		w.submit(kept)
+		w.awaitAttempts(kept, 1)
 		dropped.ExpiresAt = w.wall().Add(20 * time.Second)
 		w.submit(dropped)
 		w.awaitState(order.Sent, dropped)
@@ -149,9 +152,9 @@ func TestResendsAndNoopsGoOnWithOneEndpointOfTwo(t *testing.T) {
 		w.run(10 * time.Second)
 		c.emptyPools()
 		c.shunned = func(tx *transaction) bool { return !tx.noop() && tx.nonce != w.order(kept).Nonce }
-		w.awaitState(order.Included, kept, dropped)
+		w.await("both nonces being used", func() bool { return c.head.nonces[0] > w.order(dropped).Nonce })
 		w.run(10 * time.Second)
-		require(!w.order(kept).Ended() && !w.order(dropped).Ended(), "an order has ended on one endpoint's word")
+		require(w.order(kept).State == order.Sent && w.order(dropped).State == order.Sent, "an order has an outcome on one endpoint's word")
 		c.calm()
 		w.confirms(kept)
 		w.fails(order.Expired, dropped)

@@ -38,8 +38,8 @@ func (l *Leader) weighPools(c *chainState, seen *wire.Observation) {
 // notCompared says what a chain that holds up the others waits for.
 func (c *chainState) notCompared() wire.Warning {
 	detail := fmt.Sprintf("Every store has restarted, and no chain signs until chain %d has been compared with the journal.", c.state.ID)
-	for _, place := range c.unheard {
-		detail += fmt.Sprintf(" RPC endpoint %d has not said what waits in its pool.", place)
+	if len(c.unheard) > 0 {
+		detail += fmt.Sprintf(" RPC endpoint %d has not said what waits in its pool.", c.unheard[0])
 	}
 	return wire.Warning{Kind: wire.ChainNotCompared, ChainID: c.state.ID, Detail: detail}
 }

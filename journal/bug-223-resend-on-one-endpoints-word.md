@@ -1,0 +1,30 @@
+# Bug 223: one wrong endpoint had calls sent again on a false precondition
+
+**Found** on real processes by an independent tester, a model. Two of its three cases are fixed. For the third, no fix is possible.
+
+**How it showed.** One endpoint of three answered zero for every contract, and ten orders had the precondition `eq 0`. They were signed, the precondition turned false, and the pool lost them.
+With the other two endpoints down, all ten were sent again and traded. With those 600 ms slow, three did.
+
+**Cause.** A resend was thought to be harmless, since the signature is out anyway. So its recheck needed one opinion, on a block of any age within `max_head_age`. But a call that every node has lost runs only if Kestrel sends it again.
+
+**Fix.** A recheck allows a resend only if it would allow a fee bump: two endpoints agree, on a block as new as they serve. A call whose check reads nothing is exempt, since there is nothing to be wrong about.
+A pass also used to stand for as long as the head stayed the same. It no longer does if only one endpoint had that head.
+
+**Test.** `TestNoCallIsSentAgainOnOneEndpointsWordThatItsConditionHolds` failed before, with the others down and with them slow. On real processes both cases now trade 0 of 10, as does the control.
+Two tests demanded a resend on one opinion. `TestNoCallIsSentAgainOnOneEndpointsRuns` now forbids it, and `TestNoopsAndResendsThatNeedNoCheckGoOnWithOneEndpointOfTwo` uses an order that reads nothing.
+
+**Why no judge saw it.** The manual listed it as a limit, and those tests held it in place.
+
+**Cost.** While only one endpoint answers, a call that nodes have lost waits, and so do the nonces behind it. Cancellations and expiries still get their no-ops.
+
+## The third case
+
+The two honest endpoints are four blocks behind. New orders come just after the change, pass on those endpoints' block, and pass on the newest by the wrong one's word. All ten trade, as before.
+
+Take two histories. In one, all three endpoints are honest, and the chain has made no block for a second. In the other, it has made four, two endpoints lack them, and the third keeps them to itself.
+Kestrel gets the same answers in both, and must sign in the first. I ran the second on real processes, with the third endpoint frozen just before the change: 10 of 10 traded.
+
+The tester's endpoint does show the newer heads, so Kestrel could hold each order until a second endpoint has the highest block that any had shown. I did not build that. It would stop only a liar that chooses to give itself away.
+Every order would wait for the second endpoint's whole lag, and a stop for twice that. And the signature would still rest on a block that is as old by then, so a change during the wait is hidden just the same.
+
+This is the stated limit that a check may pass on a block up to `max_head_age` old. A client that has seen the change can say so: with `min_block`, the tester's case traded 0 of 10. The guard lifts it too.
