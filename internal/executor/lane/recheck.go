@@ -24,8 +24,7 @@ func (l *Lane) recheckRoom() int {
 func (l *Lane) needsCheck(s *openSlot, verb slot.Verb, sendsEnd order.Nonce) bool {
 	switch {
 	case s.Attempt.Kind == order.Noop && verb != slot.Replace || s.Stopping() || l.stranded(s) || s.lapse != nil || s.State(&l.view) == slot.Suspended:
-	case !s.Order.Ended() && !s.Order.InTime(l.stamp.Interval()):
-		// It may have expired, and waits until the stores know.
+	case l.mayHaveExpired(s):
 	case l.head.Number < s.Attempt.Checked.Number:
 		// An earlier holder saw further. This head may be from before the order's reason to act.
 	case s.failures.Waits(l.head.Number, l.now) || s.waitsPast == l.head.BlockRef && s.wasBehind == l.behind(s):
@@ -36,6 +35,31 @@ func (l *Lane) needsCheck(s *openSlot, verb slot.Verb, sendsEnd order.Nonce) boo
 		return s.checkedAt <= s.takenAt || s.Order.Nonce < sendsEnd
 	}
 	return false
+}
+
+// mayHaveExpired reports whether a call must wait until the stores know the time.
+func (l *Lane) mayHaveExpired(s *openSlot) bool {
+	return !s.Order.Ended() && !s.Order.InTime(l.stamp.Interval())
+}
+
+var timeUnknown = &order.Failure{Reason: order.Delayed, Detail: "it may have expired, and the stores do not agree on the time"}
+
+// noteTime bars such a call, so that it holds its nonce for no longer than any other. Its no-op needs no time.
+func (l *Lane) noteTime(s *openSlot) {
+	if l.mayHaveExpired(s) && s.Attempt.Kind != order.Noop {
+		s.Barred, s.GraceUntil = timeUnknown, l.now
+	} else if s.Barred == timeUnknown {
+		s.Barred = nil
+	}
+}
+
+// awaitSource bars a call whose check got no bytes. If that repeats, the leader is to try another executor's adapter.
+func (l *Lane) awaitSource(s *openSlot, why string) {
+	if s.Barred != nil {
+		l.world.Ready(&wire.Ready{Lane: l.state.ID, Epoch: l.state.Epoch, Findings: []wire.Verdict{{Order: s.Order.ID, Unfed: true}}})
+	}
+	s.Fail(why, l.now+stopGrace)
+	s.restUntil = l.now + restPeriod
 }
 
 // missized reports whether the gas limit that we chose for a call may no longer suit it.
@@ -135,7 +159,7 @@ func (l *Lane) fitRechecks(answers []chain.Answer, served, late bool) {
 		l.simulations.miss(false, l.now) // The runs may be what the time went on.
 	}
 	switch result := first.check.Result(answers); {
-	case late || !served || !result.Passed && result.Failure.Reason == order.Undecided:
+	case late || !served || !result.Passed && result.Failure.Reason == order.Undecided && !result.Unfed:
 		if r.most == 1 && (late || served) { // The trouble is its own, so those behind it get their turn.
 			first.restUntil = l.now + restPeriod
 		}
@@ -171,6 +195,9 @@ func (l *Lane) judgeRecheck(j *job, c repairCase, result check.Result) (passed b
 		return false
 	case result.Failure.Reason != order.Undecided:
 		l.weigh(s, &result, &j.head, j.began)
+		return false
+	case result.Unfed:
+		l.awaitSource(s, result.Failure.Detail)
 		return false
 	case !result.Passed:
 		return false

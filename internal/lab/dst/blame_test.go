@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/store/clock"
 )
 
 // auditBlame takes a call that gets its no-op as unincludable. It must have stood first in its lane, and have reached the chain if any block could hold it.
@@ -134,5 +135,61 @@ func TestUnfiredStopsClearNoLine(t *testing.T) {
 			w.await("its no-op", func() bool { return c.head.nonces[0] > nonce })
 		}
 		w.runsWithoutNoop(sound)
+	})
+}
+
+// loses has the pool lose some signed calls, and one with no terms that stands behind them, once a fault has struck. It returns that one.
+func (w *world) loses(c *modelChain, strike func(), specs ...*order.Spec) (behind *order.Spec) {
+	c.shunned, behind = everything, w.newOrder(c, 0)
+	for _, spec := range append(specs, behind) {
+		w.submit(spec)
+		w.awaitAttempts(spec, 1)
+	}
+	c.halted = true
+	strike()
+	w.run(2 * time.Second)
+	clear(c.nodes[0].pool[0])
+	c.halted, c.shunned = false, nil
+	return behind
+}
+
+// Bug 283.
+func TestASignedCallWhoseCheckLacksItsSource(t *testing.T) {
+	fed := func(w *world, c *modelChain) (specs []*order.Spec) {
+		for range 8 {
+			spec := w.newOrder(c, 0)
+			spec.Preconditions = []order.Condition{*priceIs(order.Eq, c.price)}
+			spec.Preconditions[0].Probe.Append = &order.Feed{Source: "prices", ID: "a"}
+			specs = append(specs, spec)
+		}
+		return specs
+	}
+	variant(t, "moves to a sound adapter", func(w *world, c *modelChain) {
+		specs := fed(w, c)
+		behind := w.loses(c, func() { c.source.downFor = w.holder() }, specs...)
+		w.runsWithoutNoop(append(specs, behind)...)
+	})
+	variant(t, "costs no other call its try", func(w *world, c *modelChain) {
+		specs := fed(w, c)
+		w.runsWithoutNoop(w.loses(c, func() { c.source.gone = "prices" }, specs...))
+		w.triesAgain(1, order.Delayed, specs[0])
+		c.source.gone = ""
+		w.confirms(specs...)
+	})
+}
+
+// Bug 284.
+func TestACallThatMayHaveExpiredLeavesNoGapWhileTheTimeIsDisputed(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		timed := w.newOrder(c, 0)
+		timed.ExpiresAt = w.wall().Add(24 * time.Hour)
+		behind := w.loses(c, func() {
+			w.stores[1].skew, w.stores[2].skew = 2*time.Hour, -2*time.Hour
+			w.run(2 * clock.Lifetime)
+		}, timed)
+		w.fills(c, 2, w.now)
+		w.stores[1].skew, w.stores[2].skew = 0, 0
+		w.runsWithoutNoop(behind)
+		w.confirms(timed)
 	})
 }

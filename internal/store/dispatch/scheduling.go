@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -32,9 +33,23 @@ func (ln *laneState) open() bool {
 	return ln.holder != nil && !ln.granting && ln.configured && ln.state.Started && ln.state.Key == order.Usable && ln.state.ModeOn(ln.chain.state) == order.Active
 }
 
+// noteUnfedSlots takes a holder's word that the checks of signed calls get no bytes.
+func (l *Leader) noteUnfedSlots(ln *laneState, findings []wire.Verdict) {
+	if len(findings) == 0 {
+		return
+	}
+	for o := range l.unmined(ln) {
+		if slices.ContainsFunc(findings, func(v wire.Verdict) bool { return v.Unfed && v.Order == o.ID }) {
+			ln.queue.Starve(o.Spec, l.now.Monotonic)
+			return
+		}
+	}
+}
+
 func (l *Leader) ready(s *session, r *wire.Ready) {
 	if ln := l.lanes[r.Lane]; ln != nil && ln.holder == s && ln.state.Epoch == r.Epoch {
 		l.schedule.Ready(ln.queue, r, l.now)
+		l.noteUnfedSlots(ln, r.Findings)
 		if swamped := l.swamped(s, &ln.lease); ln.unread > 0 && !ln.granting {
 			ln.settleUnread()
 			if swamped {
