@@ -31,6 +31,8 @@ The gate then still leaked. A call that has had one recheck gets its next only i
 
 On real processes, with the soak's quotas, the slowest lane had moved 1.2 to 1.4 nonces a second. It now moves 9.9, and 10.5 with no new orders at all.
 
+The gate also hid a backlog at first. Its time did not count as waiting, so `orders_backed_up` came late on 7 seeds of 16. It counts now.
+
 ## What it costs
 
 - Normal orders wait until a reorg is repaired: 10 s in that run.

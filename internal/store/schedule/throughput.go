@@ -47,7 +47,7 @@ func (c *Chain) sampleThroughput(now time.Duration) {
 	}
 	fade := math.Exp(-elapsed.Seconds() / f.memory().Seconds())
 	f.sampledAt, f.signed, f.seconds = now, fade*f.signed, fade*f.seconds
-	if c.quarantine.count > 0 || c.ready() > 0 && c.waitsForLanes() {
+	if c.quarantine.count > 0 || c.ready() > 0 && (c.OnlyUrgent || c.waitsForLanes()) {
 		f.seconds, f.waited, f.dry = f.seconds+elapsed.Seconds(), f.waited+elapsed, f.dry+elapsed
 	}
 }
