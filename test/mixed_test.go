@@ -60,14 +60,51 @@ func (u *upgradable) leadFrom(build uint8) {
 	})
 }
 
-func TestTheLastReleaseRunsBesideThisBuildUntilItIsUpgraded(t *testing.T) {
-	releasedBinary := os.Getenv("KESTREL_RELEASED")
-	if releasedBinary == "" {
+const released = thisVersion - 1
+
+func startReleased(t *testing.T, guarded bool) *upgradable {
+	binary := os.Getenv("KESTREL_RELEASED")
+	if binary == "" {
 		t.Skip("KESTREL_RELEASED names no executable of the last release")
 	}
 	t.Parallel()
-	const released = thisVersion - 1
-	u := startUpgradable(t, released, releasedBinary, devnettest.Binary(t))
+	return startUpgradable(t, released, binary, devnettest.Binary(t), func(l *devnet.Layout) { l.Guard = guarded })
+}
+
+func TestTriesThatAreOpenAtAnUpgradeEndTruly(t *testing.T) {
+	t.Parallel()
+	for name, guarded := range map[string]bool{"plain": false, "guarded": true} {
+		t.Run(name, func(t *testing.T) {
+			u := startReleased(t, guarded)
+			stop := u.load()
+			executors := u.Names(devnet.RoleExecutor)
+			u.roll(thisVersion, u.Names(devnet.RoleStore, devnet.RoleSigner)...)
+			u.roll(thisVersion, executors[1:]...)
+			stop()
+
+			u.setMode(client.Draining)
+			open, cancelled := u.submit(u.trades("open", 8)...), u.trade("cancelled")
+			must.Get(u.api.Submit(u.ctx(), &cancelled))
+			must.Do(t, u.control().SetFaults(u.ctx(), simchain.Faults{Send: simchain.SendFaults{Drop: 1}}))
+			u.setMode(client.Active)
+			u.reach(client.Sent, append(open, cancelled.Key)...)
+			u.restart(executors[0], thisVersion)
+			eventually(t, "the version is raised", func() bool { _, err := u.upgrade(); return err == nil })
+			must.Get(u.api.Cancel(u.ctx(), cancelled.Key))
+			eventually(t, "the no-op is journaled", func() bool {
+				o := u.order(cancelled.Key)
+				return o.State == client.Failed || slices.ContainsFunc(o.Attempts, func(a client.Attempt) bool { return a.Kind == "noop" })
+			})
+			must.Do(t, u.control().SetFaults(u.ctx(), simchain.Faults{}))
+			u.fails(cancelled.Key, "cancelled")
+			u.finish()
+			u.await(t)
+		})
+	}
+}
+
+func TestTheLastReleaseRunsBesideThisBuildUntilItIsUpgraded(t *testing.T) {
+	u := startReleased(t, false)
 	stores, signers, executors := u.Names(devnet.RoleStore), u.Names(devnet.RoleSigner), u.Names(devnet.RoleExecutor)
 	resting := u.stopAtZero("resting")
 	u.submit(resting)
@@ -76,8 +113,8 @@ func TestTheLastReleaseRunsBesideThisBuildUntilItIsUpgraded(t *testing.T) {
 	urgent.Priority = client.Urgent
 	u.submit(urgent)
 
-	// Under every mix of builds an order waits for its prerequisite's finality. Transactions carry a mark only after the raise.
-	expectRules := func(tag string, marked bool) {
+	// Under every mix of builds an order waits for its prerequisite's finality. Its transaction carries a mark.
+	expectRules := func(tag string) {
 		t.Helper()
 		sized := u.trade(tag + "exit")
 		sized.GasLimit = perps.OrderGas
@@ -87,7 +124,7 @@ func TestTheLastReleaseRunsBesideThisBuildUntilItIsUpgraded(t *testing.T) {
 		if signed.CheckedBlock < u.order(tag+"entry").BlockNumber+simchain.Default(simulatedID).FinalityDepth {
 			t.Errorf("%s was signed before its prerequisite was final", exit.Key)
 		}
-		if hasMarksGas := signed.GasLimit > exit.GasLimit; hasMarksGas != marked {
+		if signed.GasLimit <= exit.GasLimit {
 			t.Errorf("%s asked for %d gas and was signed with %d", exit.Key, exit.GasLimit, signed.GasLimit)
 		}
 	}
@@ -98,10 +135,10 @@ func TestTheLastReleaseRunsBesideThisBuildUntilItIsUpgraded(t *testing.T) {
 	u.roll(released, executors[1])
 	u.leadFrom(released)
 	u.exercise("an old leader of mixed nodes")
-	expectRules("{old}", false)
+	expectRules("{old}")
 	u.leadFrom(thisVersion)
 	u.exercise("a new leader of mixed nodes")
-	expectRules("{new}", false)
+	expectRules("{new}")
 	u.roll(released, executors[0], signers[0])
 	u.roll(thisVersion, stores[2])
 	u.exercise("new stores")
@@ -113,7 +150,7 @@ func TestTheLastReleaseRunsBesideThisBuildUntilItIsUpgraded(t *testing.T) {
 		t.Fatalf("%v: %s", err, output)
 	}
 	u.exercise("upgraded")
-	expectRules("{raised}", true)
+	expectRules("{raised}")
 	if again := u.post(resting); again.status != http.StatusOK {
 		t.Errorf("a repeat of the release's order is answered %+v", again)
 	}

@@ -70,11 +70,15 @@ func buildNextVersion(t *testing.T) string {
 }
 
 // startUpgradable starts on a build of one version. The other is of the next.
-func startUpgradable(t *testing.T, from uint8, older, newer string) *upgradable {
+func startUpgradable(t *testing.T, from uint8, older, newer string, reshape ...func(*devnet.Layout)) *upgradable {
+	layout := devnet.Layout{Stores: 3, Signers: 2, Executors: 2, Keys: 2}
+	for _, change := range reshape {
+		change(&layout)
+	}
 	u := &upgradable{link: filepath.Join(t.TempDir(), "kestrel"), builds: map[uint8]string{from: older, from + 1: newer}, newest: from + 1}
 	must.Do(t, os.Symlink(older, u.link))
 	u.cluster = startCluster(t, devnet.Options{
-		Binary: u.link, ChainBinary: newer, OnExit: u.add, Layout: devnet.Layout{Stores: 3, Signers: 2, Executors: 2, Keys: 2},
+		Binary: u.link, ChainBinary: newer, OnExit: u.add, Layout: layout,
 	})
 	return u
 }
