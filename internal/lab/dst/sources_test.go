@@ -43,6 +43,8 @@ type source struct {
 	gone string
 	// delay is added to each fetch.
 	delay time.Duration
+	// steady means that it gives the same bytes each time.
+	steady bool
 	// mark ends the bytes that it gives while it is up.
 	mark string
 }
@@ -82,7 +84,9 @@ func (s *source) fetch(w *world, asker *host, queries []chain.Query) (whole []ch
 		mark = agingMark
 	}
 	for _, feed := range chain.Feeds(queries) {
-		s.fetches++
+		if !s.steady {
+			s.fetches++
+		}
 		if fetched[feed] = (chain.Fetched{Data: fmt.Append(nil, fetchMark, s.fetches, mark)}); (s.down || asker == s.downFor && (s.onlyID == "" || feed.ID == s.onlyID) || feed.Source == s.gone || feed.ID == unknownID) && !w.healed {
 			fetched[feed] = chain.Fetched{Err: errors.New("it is down")}
 			w.counts["failed fetches"]++
