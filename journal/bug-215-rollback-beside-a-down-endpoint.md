@@ -24,8 +24,22 @@ The ledger's rules are unchanged, so this needs no new version. A follower of ve
 
 **Test.** `TestAfterATotalRestartNoCallIsSignedUntilEveryPoolIsRead` failed with "slot carries two calls" for an endpoint that is down, hangs or is wrong.
 `TestARecoveryEndsTheWaitForAPool` and `TestSignedCallsAreBumpedWhileAPoolIsAwaited` hold the two things that must not wait.
+On real processes the tester's case now trades no key twice: plain, with the slow endpoint, with `once` and guarded. So does its control.
 
 **Why no judge saw it.** The simulation's random rollbacks always leave a witness that remembers. Its rule of one call for each slot catches this once a story has none.
 
-**Cost.** If the stores and the executors all restart while one endpoint is down, wrong or over about 4 s slow, the shard gives no order a nonce until that endpoint answers, is removed from `rpc`, or a recovery is run.
+**Cost.** If the stores and the executors all restart while one endpoint is down, wrong or so slow that its head is too old, the shard gives no order a nonce until that endpoint answers, is removed from `rpc`, or a recovery is run.
 A restart in which one store or every executor and signer kept running waits for nothing.
+
+## Pools that no endpoint shows
+
+A relay gives no pending nonce, so the same double needed no endpoint to be down there. Flashbots Protect tries a transaction for 25 blocks. So on a chain with relays, the leader now also waits for that many blocks and block times.
+By then a lost call has been mined, which halts the shard, or dropped. `TestAfterATotalRestartNoCallIsSignedWhileARelayMayHoldALostOne` failed before. I did not run that case on real processes.
+
+**Cost.** After such a restart, the whole shard's new orders wait for those blocks: five minutes on Ethereum, and 5 s on Base. An election begins the count again.
+
+**Still open.** An OP Stack sequencer keeps a transaction that it cannot yet mine for hours, and no other node's pending nonce counts it. No pending nonce counts one behind a missing nonce either, and a relay may keep one for longer.
+No wait covers those. `TestOpenBug215ALostCallInAPoolThatNoEndpointShowsIsNoticed` shows the first.
+
+The one complete fix that I see is the recovery's fence: a window of no-ops on each lane after every such restart. It would replace both waits. It is **not built**.
+It needs a new rule in the ledger, costs 16 no-ops for each lane on Ethereum, 128 on Base and 5,000 on the simulator, and needs an answer for lanes that are paused or have no funds.

@@ -216,10 +216,10 @@ func (l *Lane) judgeLimit(j *job, c *repairCase, result *check.Result, answers [
 	switch {
 	case fit == outgrown, c.resizing && (need > gas || gas > j.head.GasLimit):
 		s.checkedAt, s.checkedOn = 0, order.BlockRef{}
-	case fit == fits, fit == fitsAlone:
+	case fit == fits:
 		s.checkedAt, s.checkedOn, s.starved, s.Gas, s.restUntil = j.began, j.head.BlockRef, false, gas, 0
-		return fit == fits
-	case !l.mayRestOn(result): // Nor can it be signed with all the gas, so it waits out the outage.
+		return true
+	case !l.mayRestOn(result): // It waits out the outage.
 		s.restUntil = l.now + restPeriod
 		return false
 	case fit == unanswered:

@@ -22,8 +22,6 @@ type fit uint8
 
 const (
 	fits fit = iota
-	// fitsAlone means that it fits on the only endpoint that answered the check. That allows a resend, and no bump.
-	fitsAlone
 	// outgrown means that the call does something else with it than with all the gas.
 	outgrown
 	// unanswered means that the check or its runs lack an agreed, recent answer, which is worth waiting for. With untriable the runs no longer are.

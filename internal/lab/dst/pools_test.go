@@ -30,10 +30,8 @@ func (w *world) recoverByHand() {
 	w.awaitResumed()
 }
 
-// loseInOnePool rolls every disk back while a call waits in the pool of one node of three.
-func (w *world) loseInOnePool(c *modelChain) (*order.Spec, *node) {
-	c.addNode()
-	c.addNode()
+// loseUnmined rolls every disk back while a call waits, and blocks take nothing.
+func (w *world) loseUnmined(c *modelChain) *order.Spec {
 	w.confirms(w.send(c))
 	w.run(3 * w.savePeriod)
 	m := w.mark()
@@ -41,6 +39,14 @@ func (w *world) loseInOnePool(c *modelChain) (*order.Spec, *node) {
 	lost := w.send(c)
 	w.run(50 * time.Millisecond)
 	w.rollBackEveryDisk(m)
+	return lost
+}
+
+// loseInOnePool is loseUnmined with three nodes. It also returns the one that has the call.
+func (w *world) loseInOnePool(c *modelChain) (*order.Spec, *node) {
+	c.addNode()
+	c.addNode()
+	lost := w.loseUnmined(c)
 	return lost, c.nodes[slices.IndexFunc(c.nodes, func(n *node) bool { return len(n.pool[0]) > 0 })]
 }
 
@@ -101,4 +107,21 @@ func TestSignedCallsAreBumpedWhileAPoolIsAwaited(t *testing.T) {
 		c.calm()
 		w.confirms(w.send(c))
 	})
+}
+
+// minedUnseen has a lost call, which no pending nonce shows, mined 5 s after the restart.
+func minedUnseen(w *world, c *modelChain) {
+	lost := w.loseUnmined(c)
+	w.startAll()
+	fresh := w.submitPlain(c, 1)[0]
+	w.run(5 * time.Second)
+	c.shunned = nil
+	w.await("the halt", func() bool { return w.health() == wire.Halted })
+	w.replayAndRecover()
+	w.awaitResumed()
+	w.confirms(lost, fresh)
+}
+
+func TestAfterATotalRestartNoCallIsSignedWhileARelayMayHoldALostOne(t *testing.T) {
+	scenario(t, publicPool, minedUnseen, smallWindow, relays(1))
 }

@@ -27,7 +27,8 @@ type following struct {
 	// No order gets a nonce before that. Those that have one may be repaired once the chain is repairable.
 	matched, compared, repairable bool
 	// unheard are the endpoints that the last reading of the pools lacked.
-	unheard []int
+	unheard   []int
+	relayWait relayWait
 	// outliving means that a proposal to take back the chain's restart is on its way.
 	outliving bool
 	// vouching means that the witnesses' word for that restart has been proposed.
