@@ -16,6 +16,7 @@ Against the old provider, with the password taken out, all nine stories fail.
 - Recording only orders' failures was thought to cure the rerun. Under ethers no order is made, since its estimate fails first.
 - The first fix of that failed its own test. A rerun is so quick that ethers answered the retry's estimate from its 250 ms cache.
 - The judge's first run against the old code proved little: every story failed on the endpoint's password alone.
+- The judge itself hung once on a loaded machine. It stopped inclusion and then had each player send, so a late one found its lane stuck. Delaying a player by 2.5 s repeated that. Orders are now gathered under a pause first.
 
 **Leads that were settled with it.**
 

@@ -9,6 +9,7 @@ import { abi, ethers, type Library, type Receipt, startEndpoint, viem } from "./
 
 const dev = await startDevnet("--guard");
 const [chain] = dev.chains;
+const admin = new Kestrel(dev);
 const node = rpcOf(chain);
 const senders = {
   wallet: undefined,
@@ -62,8 +63,7 @@ async function newPlayer(t: TestContext, connect: typeof viem, way: keyof typeof
     endpoint,
     link,
     saw,
-    /** Only a wallet's script must number its own sends, and so cannot overlap them. */
-    overlaps: way !== "wallet",
+    viaKestrel: way !== "wallet",
     async buy(name: string, limit = 0n) {
       try {
         sends.set(name, await library.send([stringToHex(name, { size: 32 }), trader, market, 1n, limit]));
@@ -121,9 +121,32 @@ function story(title: string, seen: string[], script: (each: Each) => Promise<un
   });
 }
 
+/**
+ * Has every player send a call, and stops the chain's blocks before any is mined. Kestrel signs nothing more on a lane that is
+ * stuck or a head that is old, so a pause gathers its orders first. A slow player would otherwise wait for ever.
+ */
+async function buyUnmined(each: Each, name: string, limit?: bigint) {
+  await admin.setChain(chain.chain_id, { mode: "paused" });
+  const sending = await each(async (p) => {
+    if (!p.viaKestrel) return {};
+    const [before, send] = [p.link.keys.length, p.buy(name, limit)];
+    await until(`${name}'s order`, () => p.link.keys.length > before);
+    return { send };
+  });
+  await sim(chain, "sim_setFaults", { halt: true, halt_inclusion: true });
+  const keepHeadFresh = setInterval(() => sim(chain, "sim_mine", 1), 2000);
+  try {
+    await admin.setChain(chain.chain_id, { mode: "active" });
+    await Promise.all([...sending.map(({ send }) => send), each(async (p) => p.viaKestrel || p.buy(name, limit))]);
+    await each((p) => p.atNode(name));
+  } finally {
+    clearInterval(keepHeadFresh);
+  }
+}
+
 /** Mines a call while the chain makes no blocks of its own, so that no delay can let it become final. */
 async function mineByHand(each: Each, name: string) {
-  await each((p) => p.atNode(name));
+  await sim(chain, "sim_setFaults", { halt: true });
   await sim(chain, "sim_mine", 2);
   await each((p) => p.hasReceipt(name));
 }
@@ -145,15 +168,15 @@ story(
   "each receipt has its own logs and fee, however the endpoint numbers logs",
   ["a: success [a]", "b: success [b]", "c: success [c]", "on chain: a,b,c"],
   async (each) => {
-    const admin = new Kestrel(dev);
     // The pause gathers the calls, so that under the guard they share a carrier.
     await admin.setChain(chain.chain_id, { mode: "paused" });
     const sending = each(async (p) => {
       p.endpoint.relay = (response, _, reply) => response.end(reply.replace(/"logIndex":"\w+"/g, '"logIndex":"0x0"'));
-      if (p.overlaps) await Promise.all(three.map((name) => p.buy(name)));
+      // A wallet's script numbers its own sends, and so cannot overlap them.
+      if (p.viaKestrel) await Promise.all(three.map((name) => p.buy(name)));
       else for (const name of three) await p.buy(name);
     });
-    await each((p) => until("three orders", () => !p.overlaps || p.link.keys.length + p.saw.length === 3));
+    await each((p) => until("three orders", () => !p.viaKestrel || p.link.keys.length + p.saw.length === 3));
     await admin.setChain(chain.chain_id, { mode: "active" });
     await sending;
     await each(async (p) => {
@@ -180,8 +203,7 @@ story(
   "a call that reverts on chain has failed, early and late, and the next runs",
   ["a: failure []", "a: failure []", "b: success [b]", "on chain: b"],
   async (each) => {
-    await sim(chain, "sim_setFaults", { halt_inclusion: true });
-    await each((p) => p.buy("a", price));
+    await buyUnmined(each, "a", price);
     await sim(chain, "sim_mineOutside", priceAt(price + 1n));
     await sim(chain, "sim_heal");
     await each(async (p) => {
@@ -197,8 +219,7 @@ story(
   "a reorg turns a success into a revert during a wait for confirmations",
   ["a: failure []", "on chain: "],
   async (each) => {
-    await sim(chain, "sim_setFaults", { halt: true });
-    await each((p) => p.buy("a", price));
+    await buyUnmined(each, "a", price);
     await mineByHand(each, "a");
     const waiting = each((p) => p.wait("a", 6));
     await each((p) => p.hasReceipt("a")); // The waits, which began first, have read the success too.
@@ -212,8 +233,7 @@ story(
   "calls run in the order of their sends, though miners shun the first",
   ["a: success [a]", "b: success [b]", "a then b", "on chain: a,b"],
   async (each) => {
-    await sim(chain, "sim_setFaults", { halt_inclusion: true });
-    await each((p) => p.buy("a"));
+    await buyUnmined(each, "a");
     const shunned = await shun(await each((p) => p.atNode("a")));
     await sim(chain, "sim_setFaults", {});
     const sending = each((p) => p.buy("b"));
@@ -232,13 +252,14 @@ story(
   "calls keep their order when a reorg undoes both, and delays the first",
   ["a: success [a]", "b: success [b]", "a then b", "on chain: a,b"],
   async (each) => {
-    await sim(chain, "sim_setFaults", { halt: true });
     for (const name of ["a", "b"]) {
-      await each((p) => p.buy(name));
+      await buyUnmined(each, name);
       await mineByHand(each, name);
     }
-    await shun(await each((p) => p.atNode("a")));
-    await sim(chain, "sim_reorg", { depth: 4, orphans: "repool" });
+    const firsts = await each((p) => p.atNode("a"));
+    const depth = Number(await head()) + 1 - Math.min(...firsts.map(({ blockNumber }) => Number(blockNumber)));
+    await shun(firsts);
+    await sim(chain, "sim_reorg", { depth, orphans: "repool" });
     await sim(chain, "sim_mine", 2);
     await sim(chain, "sim_heal");
     await each((p) => p.wait("a", 12));
