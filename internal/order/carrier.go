@@ -109,8 +109,8 @@ func (m *Manifest) Carrier(specs []*Spec, secret *MarkSecret, slot Slot) (*contr
 			Call:  contracts.Call{To: spec.Call.To, Gas: m.Members[i].Gas, Data: spec.Call.Data, Tail: appended},
 			Value: spec.Call.Value,
 		}
-		if spec.ExpiresAt != 0 {
-			member.Until = min(m.Until, uint64(max(spec.ExpiresAt.Std().Unix(), 0)))
+		if deadline := cmp.Or(spec.ExpiresAt, m.Members[i].Deadline); deadline != 0 {
+			member.Until = min(m.Until, uint64(max(deadline.Std().Unix(), 0)))
 		}
 		if spec.Trigger != nil {
 			member.Conditions = m.appendViews(make([]contracts.Condition, 0, 1+len(spec.Preconditions)), *spec.Trigger)

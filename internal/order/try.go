@@ -84,19 +84,22 @@ func (t *Try) CountsAsNoop() bool {
 func (t *Try) CountsAsRevert() bool { return t.Inclusion.RanInVain() && t.Seat.RunsFirst() }
 
 // MayTryAfterRevert reports whether an order whose call has reverted may have another try. What its max_fee leaves must allow
-// one like it to be signed, or the order would wait for that for ever.
-func (o *Order) MayTryAfterRevert() bool {
-	left, needed := o.MaxFee(), o.feeToSignAgain()
-	return o.Reverts() < int(o.Spec.RetryReverts) && (left.IsZero() || !left.Lt(needed.Add(needed, &o.Inclusion.Fee)))
+// one like it to be signed, or the order would wait for that for ever. mined is its whole transaction.
+func (o *Order) MayTryAfterRevert(mined *Inclusion) bool {
+	needed := o.feeToSignAgain(mined)
+	if o.IsMember() && o.Seat.UpdateFee != nil { // It has paid that, and would again.
+		needed = plus(plus(needed, o.Inclusion.UpdateFee), o.Seat.UpdateFee)
+	}
+	return o.Reverts() < int(o.Spec.RetryReverts) && (o.Spec.MaxFee.IsZero() || !o.Unspent().Lt(needed.Add(needed, &o.Inclusion.Fee)))
 }
 
 // feeToSignAgain returns what a max_fee must cover for a call like the one that was mined: its whole gas limit, at a price an eighth higher.
-func (o *Order) feeToSignAgain() *uint256.Int {
+func (o *Order) feeToSignAgain(mined *Inclusion) *uint256.Int {
 	gas := o.Attempts[0].Fees.Gas
 	if o.IsMember() {
 		gas = o.Seat.Gas
 	}
-	fee, _ := new(uint256.Int).MulDivOverflow(&o.Inclusion.Fee, uint256.NewInt(9*gas), uint256.NewInt(8*o.Inclusion.GasUsed))
+	fee, _ := new(uint256.Int).MulDivOverflow(&mined.Fee, uint256.NewInt(9*gas), uint256.NewInt(8*mined.GasUsed))
 	return fee
 }
 
@@ -113,16 +116,20 @@ func (o *Order) Reverts() (count int) {
 	return count
 }
 
-// AllTries visits the earlier tries, and then the current one as if it were listed.
+// AllTries visits the earlier tries, and then the current one.
 func (o *Order) AllTries(yield func(*Try) bool) {
 	for i := range o.Tries {
 		if !yield(&o.Tries[i]) {
 			return
 		}
 	}
-	if !o.HasSlot() {
-		return
+	if o.HasSlot() {
+		yield(o.CurrentTry())
 	}
+}
+
+// CurrentTry returns that of an order which has a slot, without a Failure.
+func (o *Order) CurrentTry() *Try {
 	current := Try{Slot: o.Slot(), Revision: o.Spec.Revision, Attempts: o.Attempts, SignedIn: o.SignedIn, Seat: o.Seat, Open: o.IsMember() && !o.Ended()}
 	if o.Inclusion != nil {
 		current.Inclusion = *o.Inclusion
@@ -133,7 +140,7 @@ func (o *Order) AllTries(yield func(*Try) bool) {
 	if o.Amends != nil {
 		current.Undone, current.Anew = o.Amends.Undone, o.Amends.Anew
 	}
-	yield(&current)
+	return &current
 }
 
 // TriesBefore counts the earlier tries.
@@ -153,39 +160,6 @@ func (o *Order) PaidBefore() (paid uint256.Int) {
 		paid.Add(&paid, &o.Tries[i].Inclusion.Fee)
 	}
 	return paid
-}
-
-// MaxFee returns what is left of Spec.MaxFee after the calls of earlier tries, or zero if the order has no such limit.
-// No-ops do not count, since a nonce must be filled whatever that costs.
-func (o *Order) MaxFee() uint256.Int {
-	left := o.Spec.MaxFee
-	if left.IsZero() {
-		return left
-	}
-	var paid uint256.Int
-	if o.Amends != nil {
-		paid = o.Amends.LostFees
-	}
-	for i := range o.Tries {
-		if try := &o.Tries[i]; try.CountsAsRevert() {
-			paid.Add(&paid, &try.Inclusion.Fee)
-		}
-	}
-	if !paid.Lt(&left) {
-		return *uint256.NewInt(1) // A revision has lowered the limit. Zero would lift it.
-	}
-	return *left.Sub(&left, &paid)
-}
-
-// SpecToSign returns the spec as a lane must obey it: with the MaxFee that is left.
-func (o *Order) SpecToSign() *Spec {
-	left := o.MaxFee()
-	if left == o.Spec.MaxFee {
-		return o.Spec
-	}
-	spec := *o.Spec
-	spec.MaxFee = left
-	return &spec
 }
 
 // MayOutbidNoop reports whether the order's call may replace its own no-op, once the trouble that led to it has passed.

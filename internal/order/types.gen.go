@@ -2015,8 +2015,8 @@ func (z *Fees) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Forgotten) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendInt(o, z.Tries)
 	o, err = (*packedAmount)(&z.Fees).MarshalMsg(o)
 	if err != nil {
@@ -2026,6 +2026,11 @@ func (z *Forgotten) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = (*packedAmount)(&z.UpdateFees).MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "UpdateFees")
+		return
+	}
+	o, err = (*packedAmount)(&z.Spent).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Spent")
 		return
 	}
 	return
@@ -2064,6 +2069,14 @@ func (z *Forgotten) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = (*packedAmount)(&z.Spent).UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Spent")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2078,7 +2091,7 @@ func (z *Forgotten) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Forgotten) Msgsize() (s int) {
-	s = 1 + msgp.IntSize + (*packedAmount)(&z.Fees).Msgsize() + (*packedAmount)(&z.UpdateFees).Msgsize()
+	s = 1 + msgp.IntSize + (*packedAmount)(&z.Fees).Msgsize() + (*packedAmount)(&z.UpdateFees).Msgsize() + (*packedAmount)(&z.Spent).Msgsize()
 	return
 }
 
@@ -3218,8 +3231,8 @@ func (z *MarkSecret) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Member) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint64(o, uint64(z.Order))
 	o = msgp.AppendUint64(o, z.Revision)
 	o = msgp.AppendUint64(o, z.Turn)
@@ -3233,6 +3246,7 @@ func (z *Member) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, z.Key)
 	o = msgp.AppendBool(o, z.Later)
 	o = msgp.AppendBool(o, z.Last)
+	o = msgp.AppendInt64(o, int64(z.Deadline))
 	return
 }
 
@@ -3321,6 +3335,18 @@ func (z *Member) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0003 int64
+			zb0003, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Deadline")
+				return
+			}
+			z.Deadline = Time(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3335,7 +3361,7 @@ func (z *Member) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Member) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.Tickets.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Key) + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.Tickets.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Key) + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size
 	return
 }
 
@@ -3621,17 +3647,9 @@ func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Forgotten == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendInt(o, z.Forgotten.Tries)
-		o, err = (*packedAmount)(&z.Forgotten.Fees).MarshalMsg(o)
+		o, err = z.Forgotten.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Forgotten", "Fees")
-			return
-		}
-		o, err = (*packedAmount)(&z.Forgotten.UpdateFees).MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Forgotten", "UpdateFees")
+			err = msgp.WrapError(err, "Forgotten")
 			return
 		}
 	}
@@ -4121,44 +4139,10 @@ func (z *Order) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Forgotten == nil {
 				z.Forgotten = new(Forgotten)
 			}
-			var zb0017 uint32
-			zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Forgotten.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Forgotten")
 				return
-			}
-			for zb0017 > 0 {
-				z.Forgotten.Tries, bts, err = msgp.ReadIntBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Forgotten", "Tries")
-					return
-				}
-				if zb0017--; zb0017 == 0 {
-					break
-				}
-				bts, err = (*packedAmount)(&z.Forgotten.Fees).UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Forgotten", "Fees")
-					return
-				}
-				if zb0017--; zb0017 == 0 {
-					break
-				}
-				bts, err = (*packedAmount)(&z.Forgotten.UpdateFees).UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Forgotten", "UpdateFees")
-					return
-				}
-				if zb0017--; zb0017 == 0 {
-					break
-				}
-				for ; zb0017 > 0; zb0017-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -4240,7 +4224,7 @@ func (z *Order) Msgsize() (s int) {
 	if z.Forgotten == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + msgp.IntSize + (*packedAmount)(&z.Forgotten.Fees).Msgsize() + (*packedAmount)(&z.Forgotten.UpdateFees).Msgsize()
+		s += z.Forgotten.Msgsize()
 	}
 	return
 }
@@ -4659,8 +4643,8 @@ func (z *Record) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Seat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o = msgp.AppendUint64(o, uint64(z.Carrier))
 	o = msgp.AppendInt(o, z.Place)
 	o = msgp.AppendInt(o, z.Members)
@@ -4680,6 +4664,25 @@ func (z *Seat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Ends)
 	o = msgp.AppendBool(o, z.Excused)
 	o = msgp.AppendBool(o, z.Lapsed)
+	o = msgp.AppendBool(o, z.PaysExtras)
+	if z.UpdateFee == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = (*packedAmount)(z.UpdateFee).MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "UpdateFee")
+			return
+		}
+	}
+	if z.Reserved == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = (*packedAmount)(z.Reserved).MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Reserved")
+			return
+		}
+	}
 	return
 }
 
@@ -4788,6 +4791,52 @@ func (z *Seat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.PaysExtras, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PaysExtras")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.UpdateFee = nil
+		} else {
+			if z.UpdateFee == nil {
+				z.UpdateFee = new(uint256.Int)
+			}
+			bts, err = (*packedAmount)(z.UpdateFee).UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "UpdateFee")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Reserved = nil
+		} else {
+			if z.Reserved == nil {
+				z.Reserved = new(uint256.Int)
+			}
+			bts, err = (*packedAmount)(z.Reserved).UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Reserved")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4802,7 +4851,17 @@ func (z *Seat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Seat) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.IntSize + msgp.IntSize + (*packedAddress)(&z.Guard).Msgsize() + z.Tickets.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.Uint64Size + msgp.IntSize + msgp.IntSize + (*packedAddress)(&z.Guard).Msgsize() + z.Tickets.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	if z.UpdateFee == nil {
+		s += msgp.NilSize
+	} else {
+		s += (*packedAmount)(z.UpdateFee).Msgsize()
+	}
+	if z.Reserved == nil {
+		s += msgp.NilSize
+	} else {
+		s += (*packedAmount)(z.Reserved).Msgsize()
+	}
 	return
 }
 

@@ -274,6 +274,8 @@ type Forgotten struct {
 	Fees  uint256.Int
 	// UpdateFees is the sum of their Inclusion.UpdateFee.
 	UpdateFees uint256.Int
+	// Spent is what they took of the order's MaxFee.
+	Spent uint256.Int
 }
 
 // Ticket is one bit in a guard, which a success uses up. Zero is none.
@@ -295,7 +297,7 @@ type Manifest struct {
 	// ViewGas is the allowance of each condition that states none.
 	ViewGas uint32
 	Members []Member
-	// MaxFee is not in the calldata. Unless zero, it limits the carrier as Spec.MaxFee limits an order.
+	// MaxFee is not in the calldata. Unless zero, it limits the carrier as Spec.MaxFee limits an order. The ledger may lower it.
 	MaxFee uint256.Int
 	// Supplies has each feed that a member names. The ledger does not keep them, since the calldata has them.
 	Supplies []Supply
@@ -328,6 +330,8 @@ type Member struct {
 	Key string
 	// Later means that an earlier try is stuck or has had a no-op, and Last that a no-op would end the order.
 	Later, Last bool
+	// Deadline, unless zero, is its order's default one. It is set from version 7.
+	Deadline Time
 }
 
 // Seat is a try's place in a carrier.
@@ -349,6 +353,12 @@ type Seat struct {
 	Excused bool
 	// Lapsed means that a final block showed that the try cannot run, before its slot was final. It shows no outcome, and pays no share.
 	Lapsed bool
+	// PaysExtras means that its order's MaxFee covers skips and update fees too, as it does if that was accepted from version 7.
+	PaysExtras bool
+	// UpdateFee is then the value of the update calls that it needs, if they take any.
+	UpdateFee *uint256.Int
+	// Reserved is the part of its order's MaxFee that is kept for it, while it is given up and not mined.
+	Reserved *uint256.Int
 }
 
 // Record is what a guard logged of one member.

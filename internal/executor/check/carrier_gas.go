@@ -52,7 +52,7 @@ type Rider struct {
 
 // Member returns the rider's entry in a manifest.
 func (r *Rider) Member(limit, uses uint64) order.Member {
-	return order.Member{Order: r.Order, Revision: r.Spec.Revision, Turn: r.Turn, Tickets: r.Tickets, Gas: limit, Uses: uses}
+	return order.Member{Order: r.Order, Revision: r.Spec.Revision, Turn: r.Turn, Tickets: r.Tickets, Gas: limit, Uses: uses, Deadline: r.Deadline}
 }
 
 // needsTrial reports whether the limit that the rider has is not its own, and is less than it could be.

@@ -272,6 +272,9 @@ func (j *judge) objectToReason(s *story, tag []*story) string {
 	case "precondition_failed", "simulation_reverted":
 		return j.objectToCheck(s, decided)
 	case "fee_limit":
+		if !s.signed() && s.skipsSpentItsMaxFee() {
+			return ""
+		}
 		return j.objectToGivingUp(s)
 	case "policy":
 		// The audit knows the policy only for the perps contract.

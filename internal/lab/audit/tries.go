@@ -228,6 +228,44 @@ func (s *story) spentItsMaxFee() bool {
 	return limit.Sign() > 0 && limit.IsUint64() && s.paidForCalls()+s.gas()*r.price*9/8 > limit.Uint64()
 }
 
+// skipsSpentItsMaxFee reports whether an order's shares have left too little for a try like one that was skipped.
+func (s *story) skipsSpentItsMaxFee() bool {
+	var paid, needed uint64
+	for _, try := range s.earlier {
+		if r, isNoop, own := try.mined(); own && !isNoop && try.isMember() {
+			paid += try.last.Seat.Share
+			if !r.calledInVain() {
+				needed = max(needed, try.mostCost())
+			}
+		}
+	}
+	limit := s.spec.MaxFee.Big()
+	return needed > 0 && limit.Sign() > 0 && limit.IsUint64() && paid+needed > limit.Uint64()
+}
+
+// barredByAnotherTry reports whether a carried try has lost its order's leave to run to another: by its revert, or for their one max_fee.
+func (s *story) barredByAnotherTry() bool {
+	return slices.ContainsFunc(cmp.Or(s.whole, s).allTries(), func(other *story) bool {
+		if other.last == s.last || !other.isMember() {
+			return false
+		}
+		r, _, _ := other.mined()
+		limit, both := other.spec.MaxFee.Big(), s.mostCost()+other.mostCost()
+		return r.calledInVain() && other.last.Seat.Place == 0 || limit.Sign() > 0 && limit.IsUint64() && both > limit.Uint64()
+	})
+}
+
+// mostCost returns what a member's gas limit and a mark come to, at the highest price at which its carrier was sent.
+func (s *story) mostCost() (cost uint64) {
+	const dearestMark = 8228
+	for _, seen := range s.sightings {
+		if m := s.member(); m != nil && !seen.noop {
+			cost = max(cost, (m.Call.Gas+dearestMark)*seen.feeCap)
+		}
+	}
+	return cost
+}
+
 // noopHadOtherCause reports whether a signed order's no-op is borne out by some trouble, though the order has ended for a cause of its own that came later.
 func (j *judge) noopHadOtherCause(s *story, tag []*story) bool {
 	return slices.ContainsFunc(troubles, func(reason string) bool {

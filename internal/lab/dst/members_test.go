@@ -55,6 +55,9 @@ func (k *checker) auditCarrier(r *record, old *order.Order, now order.Time) {
 		if attempt.Kind == order.FeeBump {
 			k.auditCarriersBump(o)
 		}
+		if attempt.Kind != order.Noop {
+			k.auditBudgets(o)
+		}
 	}
 	if o.Ended() && !old.Ended() {
 		k.open--

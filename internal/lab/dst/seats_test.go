@@ -221,13 +221,14 @@ func (r *record) seatIn(tx *transaction) *seat {
 	return nil
 }
 
-// narrow returns a receipt as it would be if the key's call had been made alone, if it is that of a carrier that made the call.
+// narrow returns a receipt as it would be if the key's call had been made alone, if it is that of a carrier that made the call,
+// or skipped its only try.
 func (r *record) narrow(mined *receipt) *receipt {
 	if mined == nil || mined.served == nil {
 		return mined
 	}
 	s := r.seatIn(mined.transaction)
-	if s == nil || !mined.served[s.place].Outcome.Called() {
+	if s == nil || !mined.served[s.place].Outcome.Called() && !s.spec.Once {
 		return mined
 	}
 	alone := *mined.transaction

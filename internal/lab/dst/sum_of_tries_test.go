@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-perps/kestrel/internal/lab/carried"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
@@ -33,6 +34,41 @@ func (k *checker) auditSumOfTries(r *record) {
 		ran := try.Inclusion.Outcome == order.CallSucceeded && !try.Undone
 		require(k.version < sumsTriesFrom || o.State != order.Failed || !ran, "%s has failed, though its try at %v has run", r.key, try.Slot)
 	}
+}
+
+// auditBudgets takes a carrier that has just been signed. With it, all that a member's tries have cost it, and still can, must be within its max_fee.
+func (k *checker) auditBudgets(carrier *order.Order) {
+	for _, m := range carrier.Manifest.Members {
+		o := k.byID[m.Order].order()
+		if k.version < sumsTriesFrom || o.Spec.MaxFee.IsZero() || hadSucceeded(o) || o.Ended() {
+			continue
+		}
+		cost := m.Gas * carrier.Newest().Fees.Cap
+		for try := range o.AllTries {
+			in := &try.Inclusion
+			switch {
+			case try.Slot == carrier.Slot() && !try.Open:
+				cost -= m.Gas * carrier.Newest().Fees.Cap
+			case try.Slot == carrier.Slot():
+			case try.Open && in.Outcome == 0:
+				cost += try.Seat.Gas * k.at(try.Slot).DearestCall().Fees.Cap
+			case in.RanInVain() && try.Seat.RunsFirst(), in.Record != nil && carried.Outcome(in.Record.Outcome) == carried.ConditionFalse && try.Seat.PaysExtras:
+				cost += in.Fee.Uint64() + updateFeeOf(in)
+			}
+		}
+		require(!o.Spec.MaxFee.LtUint64(cost), "the tries of %s can cost %d wei, and its max_fee is %s", m.Key, cost, &o.Spec.MaxFee)
+	}
+}
+
+// spentItsMaxFee reports whether an order's skips have left less than its last try was first signed with.
+func spentItsMaxFee(o *order.Order) bool {
+	paid, needed := o.PaidBefore(), uint64(0)
+	for _, try := range o.Tries {
+		if first := try.Attempts[0].Fees; try.Seat != nil {
+			needed = max(needed, (try.Seat.Gas+first.MarkGas)*first.Cap+2*updateFeeOf(&try.Inclusion))
+		}
+	}
+	return !o.Spec.MaxFee.IsZero() && o.Spec.MaxFee.LtUint64(paid.Uint64()+needed)
 }
 
 // auditCarriersBump requires that a carrier which is signed again could run no order that should not.
@@ -143,4 +179,42 @@ func TestAFillOfATryThatWasGivenUpIsToldToBeUndone(t *testing.T) {
 		require(w.order(stop).State == order.Waiting && heard[len(heard)-1].State == order.Sent, "the last word of its tries is %s", heard[len(heard)-1].State)
 		w.cancel(stop.Key)
 	}, farFromFinal)
+}
+
+func TestAGuardedOrdersTriesShareItsMaxFee(t *testing.T) {
+	for name, times := range map[string]uint64{"which pays for one at a time": 2, "which pays for two": 8} {
+		throughGuard(t, name, func(w *world, c *modelChain) {
+			spec := w.newOrder(c, 0)
+			spec.GasLimit, spec.MaxFee[0] = tradeGas, times*usualBaseFee*tradeGas
+			first := w.together(c, spec)
+			c.shunned = func(tx *transaction) bool { return tx.call.Equal(first.call) }
+			w.runsWithin(map[uint64]time.Duration{2: 29 * time.Second, 8: 5 * time.Second}[times], c, spec)
+			w.confirms(spec)
+		}, threeKeys, farFromFinal)
+	}
+	throughGuard(t, "until its skips have spent it", func(w *world, c *modelChain) {
+		stop := w.newOrder(c, 0)
+		stop.Trigger, stop.GasLimit, stop.MaxFee[0] = priceIs(order.Lt, 0), tradeGas, 3*usualBaseFee*tradeGas
+		w.submit(stop)
+		for wick := 0; wick == 0 || w.order(stop).Failure == nil; wick++ {
+			c.price, c.shunned = -1, everything
+			w.await("its next try", func() bool { return len(w.seats(stop)) > wick })
+			c.price, c.shunned = 0, nil
+			w.await("its rest", func() bool { return w.order(stop).State == order.Waiting })
+		}
+		w.fails(order.FeeLimit, stop)
+	})
+}
+
+func TestAnUpdateFeeComesOutOfTheMaxFee(t *testing.T) {
+	throughGuard(t, "before the gas", func(w *world, c *modelChain) {
+		spec := fed(w.newOrder(c, 0), updates[0].Feed.Source, "a")
+		spec.GasLimit, spec.MaxFee[0] = tradeGas, 2*usualBaseFee*tradeGas
+		w.together(c, spec)
+		w.run(10 * time.Second)
+		fees := w.order(spec).DearestCall().Fees
+		require((tradeGas+fees.MarkGas)*fees.Cap+updateFee <= spec.MaxFee[0], "it offers %d a gas", fees.Cap)
+		c.shunned = nil
+		w.confirms(spec)
+	})
 }

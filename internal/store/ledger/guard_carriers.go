@@ -91,13 +91,22 @@ func (l *Ledger) admitMember(c *chain, ln *lane, o *order.Order, tx *wire.Unsign
 	switch {
 	case blockedBy != "" || item.Turn != m.Turn || !b.take(o.Spec):
 		return nil, ErrGroup
+	case m.Deadline != item.Deadline:
+		return nil, ErrOrder
 	case !b.givesTickets(o.Spec, item.Tickets, m.Tickets):
 		return nil, ErrTicket
 	case o.Spec.GasLimit != 0 && m.Gas != o.Spec.GasLimit:
 		return nil, ErrCall
 	}
 	seat := &order.Seat{Place: place, Members: len(manifest.Members), Guard: manifest.Guard, Tickets: m.Tickets, Gas: m.Gas, Follows: follows}
-	return seat, l.admitCall(c, ln, o, &wire.Unsigned{Fees: order.Fees{Gas: m.Gas, Cap: tx.Fees.Cap}}, checked)
+	fees := order.Fees{Gas: m.Gas, Cap: tx.Fees.Cap}
+	if item.PaysExtras {
+		seat.PaysExtras, seat.UpdateFee = true, manifest.UpdateFee(o.Spec)
+	}
+	if seat.UpdateFee != nil && !o.Spec.MaxFee.IsZero() && order.Less(o.Unreserved(), seat.UpdateFee).Lt(new(fees.MaxFee())) {
+		return nil, ErrFees
+	}
+	return seat, l.admitCall(c, ln, o, &wire.Unsigned{Fees: fees}, checked)
 }
 
 func mostUrgent(specs []*order.Spec) order.Priority {
@@ -165,7 +174,7 @@ func (l *Ledger) includeCarrier(ln *lane, carrier *order.Order, in *order.Inclus
 	if in != nil {
 		parts = splitInclusion(in, receipt, billsOf(carrier, receipt), len(members))
 		in = new(*in)
-		in.Unshared = capShares(parts, members, carrier.ID)
+		in.Unshared = l.capShares(parts, members, carrier.ID)
 	}
 	// Only the reorg of a final block lets a try run that has lapsed.
 	concerns := func(place int) bool {
@@ -264,7 +273,7 @@ func (l *Ledger) leaveCarriers(ids []order.ID) {
 			continue
 		}
 		for _, o := range l.members(carrier) {
-			if mayLeave(o, carrier) {
+			if l.mayLeave(o, carrier) {
 				l.changeTry(o, carrier, func(try *order.Try) { reseat(try).GivenUp = true })
 			}
 		}
@@ -275,13 +284,13 @@ func (l *Ledger) leaveCarriers(ids []order.ID) {
 func (l *Ledger) MayLeave(carrier *order.Order) bool {
 	return slices.ContainsFunc(carrier.Manifest.Members, func(m order.Member) bool {
 		e := l.orders.byID.get(m.Order)
-		return e != nil && mayLeave(e.order, carrier)
+		return e != nil && l.mayLeave(e.order, carrier)
 	})
 }
 
-func mayLeave(o, carrier *order.Order) bool {
+func (l *Ledger) mayLeave(o, carrier *order.Order) bool {
 	stuck := countTries(o, func(t *order.Try) bool { return t.Open && minedAs(t) == nil })
-	return waitsFor(o, carrier) && o.Failure == nil && o.MayTryAfterNoop() && stuck < maxStuckTries
+	return waitsFor(o, carrier) && o.Failure == nil && o.MayTryAfterNoop() && stuck < maxStuckTries && l.affordsToLeave(o)
 }
 
 func waitsFor(o, carrier *order.Order) bool {

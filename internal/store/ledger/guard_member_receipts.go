@@ -98,14 +98,17 @@ func memberInclusion(whole *order.Inclusion, records []wire.MemberReceipt, place
 }
 
 // capShares cuts each member's share to its max_fee. It returns the excess, or nil.
-func capShares(parts []order.Inclusion, members []*order.Order, carrier order.ID) *uint256.Int {
+func (l *Ledger) capShares(parts []order.Inclusion, members []*order.Order, carrier order.ID) *uint256.Int {
 	var excess uint256.Int
 	for place, o := range members {
 		if i := tryIn(o, carrier); i >= 0 {
 			o = new(*o)
 			o.Spec = termsOf(o, &o.Tries[i])
 		}
-		if most, share := o.MaxFee(), &parts[place].Fee; !most.IsZero() && share.Gt(&most) {
+		if o.Spec.MaxFee.IsZero() {
+			continue
+		}
+		if most, share := l.mostToPay(o, &parts[place], place), &parts[place].Fee; share.Gt(&most) {
 			excess.Add(&excess, share).Sub(&excess, &most)
 			*share = most
 		}

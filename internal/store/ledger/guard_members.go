@@ -45,6 +45,9 @@ func (l *Ledger) changeTry(old, carrier *order.Order, edit func(*order.Try)) {
 			l.judgeTry(o, i, carrier)
 		}
 		l.derive(old, o)
+		if i = tryIn(o, carrier.ID); i >= 0 {
+			l.stopIfSpent(o, &o.Tries[i])
+		}
 		if !old.Ended() && l.ticketStolen(o, carrier) {
 			l.haltForTicket(o, carrier)
 		}
@@ -86,6 +89,9 @@ func (l *Ledger) listAllTries(o *order.Order) {
 // showTry edits an order that has no current try, so that one of its Tries is that.
 func showTry(o *order.Order, i int) {
 	try := &o.Tries[i]
+	if try.Seat.Reserved != nil {
+		reseat(try).Reserved = nil
+	}
 	o.Signer, o.Nonce, o.Attempts, o.Inclusion, o.SignedIn, o.Seat = try.Slot.Lane.Signer, try.Slot.Nonce, try.Attempts, nil, try.SignedIn, try.Seat
 	o.State, o.Scheduled, o.Hold, o.Appended = order.Sent, false, 0, try.Appended
 	if minedAs(try) != nil {
@@ -321,6 +327,7 @@ func forgetSkips(o, old *order.Order) {
 	}
 	oldest, sum := findTry(o, free), *cmp.Or(o.Forgotten, &order.Forgotten{})
 	sum.Tries++
+	sum.Spent.Add(&sum.Spent, o.Tries[oldest].Spent())
 	sum.Fees.Add(&sum.Fees, &o.Tries[oldest].Inclusion.Fee)
 	sum.UpdateFees.Add(&sum.UpdateFees, cmp.Or(o.Tries[oldest].Inclusion.UpdateFee, new(uint256.Int)))
 	o.Forgotten, o.Tries = &sum, slices.Delete(o.Tries, oldest, oldest+1)

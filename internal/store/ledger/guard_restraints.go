@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -9,7 +10,7 @@ import (
 // A carrier's holder bumps and resends it until the ledger stops it. So every change of a guarded order ends here, where all its
 // tries decide which of its unmined carriers may still go. See journal/the-sum-of-tries.md.
 
-// restrainCarriers stops each unmined carrier that could run an order which may not run.
+// restrainCarriers stops each unmined carrier that could run an order which may not run, and keeps the others within its max_fee.
 func (l *Ledger) restrainCarriers(o *order.Order) {
 	if len(o.Tries) == 0 && o.Failure == nil {
 		return
@@ -17,11 +18,14 @@ func (l *Ledger) restrainCarriers(o *order.Order) {
 	barred := mayNotRun(o)
 	for try := range o.AllTries {
 		unmined := try.Open && minedAs(try) == nil || try.Seat != nil && try.Undone && try.Anew == nil
-		if !unmined || !barred && !isUndoneRival(o, try) {
+		if !unmined {
 			continue
 		}
-		carrier := l.order(try.Seat.Carrier)
-		if standing(carrier) == nil && !isStopped(carrier) && (!pastItsDeadline(o, try) || !l.hasWantedMember(carrier)) {
+		switch carrier := l.order(try.Seat.Carrier); {
+		case standing(carrier) != nil || isStopped(carrier):
+		case !barred && !isUndoneRival(o, try):
+			l.keepWithinMaxFee(o, try, carrier)
+		case !pastItsDeadline(o, try, carrier) || !l.hasWantedMember(carrier):
 			l.stopUnmined(carrier, carrierStopped)
 		}
 	}
@@ -44,11 +48,11 @@ func isStopped(carrier *order.Order) bool {
 }
 
 // pastItsDeadline reports whether an order has only expired, and the guard knows that from a try's carrier. The other members need not lose it then.
-func pastItsDeadline(o *order.Order, try *order.Try) bool {
+func pastItsDeadline(o *order.Order, try *order.Try, carrier *order.Order) bool {
 	if o.Failure == nil || o.Failure.Reason != order.Expired || o.Disarmed == order.Cancelled {
 		return false
 	}
-	carried := termsOf(o, try).ExpiresAt
+	carried := cmp.Or(termsOf(o, try).ExpiresAt, carrier.Manifest.Members[try.Seat.Place].Deadline)
 	return carried != 0 && carried <= o.Deadline
 }
 

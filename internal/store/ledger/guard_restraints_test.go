@@ -100,3 +100,20 @@ func TestAReorgOfARevertLeavesItsOwnCarrierFree(t *testing.T) {
 		r.refuses(r.replace(slot, order.FeeBump), nil)
 	})
 }
+
+func TestACarrierHoldsADefaultDeadlineThatItCouldOutlast(t *testing.T) {
+	runGuarded(t, func(r *guardRig) {
+		r.accept(spec("a"), spec("other", r.lastsADay))
+		r.restarts = false // A leader applies a command, and so learns the time, before it hands out any order.
+		early, specs := r.manifest(laneA, guardA, "a", "other")
+		r.pass(time.Hour - time.Second)
+		r.refuses(r.offerCarrier(laneA, early, specs).Refusal, ledger.ErrOrder)
+		slot := r.carry(laneA, "a", "other")
+		if sent, _ := contracts.DecodeCarrier(r.At(slot).Spec.Call.Data); int64(sent.Members[0].Until) != r.Order("a").Deadline.Std().Unix() {
+			r.Fatalf("it may run until %d", sent.Members[0].Until)
+		}
+		r.pass(2 * time.Second)
+		r.expect("a", order.Sent, order.Expired)
+		r.refuses(r.replace(slot, order.FeeBump), nil)
+	})
+}

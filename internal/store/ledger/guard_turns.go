@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"slices"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -42,6 +43,7 @@ func (l *Ledger) ItemThrough(o *order.Order, guard common.Address) (item wire.It
 func (l *Ledger) guardedItem(o *order.Order, guard common.Address) (item wire.Item, follows order.ID, blockedBy string) {
 	spec, r := o.Spec, route{o.Spec.ChainID, guard}
 	item = wire.Item{Order: o.ID, Spec: o.SpecToSign(), Tickets: order.Tickets{Own: o.Ticket}, Leads: mustLead(o)}
+	item.PaysExtras, item.Deadline = l.paysExtras(o), l.deadlineToCarry(o)
 	if findTry(o, func(t *order.Try) bool { return t.Open && !r.has(t.Slot, t.Seat) }) >= 0 {
 		return item, 0, ForFinality
 	}
@@ -76,6 +78,16 @@ func (l *Ledger) guardedItem(o *order.Order, guard common.Address) (item wire.It
 		item.Tickets.Prerequisite, item.After = before.Ticket, []order.Slot{before.Slot()}
 	}
 	return item, follows, ""
+}
+
+// deadlineToCarry returns an order's default deadline once a carrier could outlast it, or else zero. A distant one is left out,
+// so that orders without an expiry still run on a chain whose clock is ahead, as a test chain's may be.
+func (l *Ledger) deadlineToCarry(o *order.Order) order.Time {
+	const near = 10 * time.Minute
+	if !l.sumsTries() || o.Spec.ExpiresAt != 0 || o.Deadline > l.now.Add(near) {
+		return 0
+	}
+	return o.Deadline
 }
 
 // mustLead reports whether an order's next try has to be the first of its carrier, where a revert is its own.

@@ -73,7 +73,7 @@ func (r *guardRig) manifest(id order.LaneID, guard common.Address, keys ...strin
 	for _, key := range keys {
 		o := r.Order(key)
 		item, _ := r.ItemThrough(o, guard)
-		m.Members, specs = append(m.Members, order.Member{Order: o.ID, Revision: o.Spec.Revision, Turn: item.Turn, Tickets: item.Tickets, Gas: 100}), append(specs, o.Spec)
+		m.Members, specs = append(m.Members, order.Member{Order: o.ID, Revision: o.Spec.Revision, Turn: item.Turn, Tickets: item.Tickets, Gas: 100, Deadline: item.Deadline}), append(specs, o.Spec)
 	}
 	m.GiveTickets(specs, r.lane(id).NextTicket)
 	return m, specs

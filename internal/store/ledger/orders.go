@@ -31,6 +31,9 @@ func (l *Ledger) put(old, fresh *order.Order) *order.Order {
 	}
 	if old != nil && !old.Ticket.IsZero() {
 		keepOpenTries(old, fresh)
+		if l.version >= sumsTriesFrom {
+			reserveFees(fresh)
+		}
 	}
 	l.mustBeLegal(old, fresh)
 	if fresh.Void != nil {

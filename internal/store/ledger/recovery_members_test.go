@@ -16,7 +16,7 @@ func TestALostTryCountsAsItDidInItsOwnHistory(t *testing.T) {
 			for _, keys := range [][]string{{"a"}, {"first", "a"}} {
 				for _, kept := range []bool{false, true} {
 					t.Run(fmt.Sprint(name, " ", fate, keys, kept), func(t *testing.T) {
-						runGuarded(t, func(r *guardRig) { r.compareWithLostHistory(spec("a", terms), fate, keys, kept) })
+						runGuarded(t, func(r *guardRig) { r.compareWithLostHistory(spec("a", terms, maySpend(3*guardedFee)), fate, keys, kept) })
 					})
 				}
 			}

@@ -224,8 +224,8 @@ func (l *Ledger) countLostReverts(o *order.Order) {
 		for i := range calls {
 			if calls[i].countsAsRevert() {
 				a.LostReverts++
-				a.LostFees.Add(&a.LostFees, &calls[i].Tx.Inclusion.Fee)
 			}
+			a.LostFees.Add(&a.LostFees, calls[i].Tx.Inclusion.Spent(!calls[i].Behind, l.paysExtras(o)))
 		}
 	})
 }

@@ -15,6 +15,9 @@ import (
 // sumsTriesFrom is the first version at which all of an order's tries together decide its end, its fee and what may be sent for it.
 const sumsTriesFrom = 7
 
+// sumsTries is for the rules that the leader also asks between commands.
+func (l *Ledger) sumsTries() bool { return max(l.version, l.Version()) >= sumsTriesFrom }
+
 // mayStartTry reports whether an order may get a slot. Every try, the first too, passes here as it is journaled.
 func (l *Ledger) mayStartTry(o *order.Order) bool {
 	return o.State == order.Queued && !l.awaitsHold(o) && l.successOf(o.Spec.Key) == nil
@@ -55,9 +58,9 @@ func (l *Ledger) outcomeOfTry(o *order.Order) (why *order.Failure, owed bool) {
 	case order.CallSucceeded:
 		return nil, false
 	case order.CallReverted:
-		return in.Failure(), mayTryAfterCall(o)
+		return in.Failure(), l.mayTryAfterCall(o)
 	case order.Skipped:
-		return l.asKnown(*skipFailure(in)), mayTryAfterCall(o)
+		return l.asKnown(*skipFailure(in)), l.mayTryAfterCall(o)
 	case order.NoopMined:
 		stopped := *o
 		stopped.Failure = cmp.Or(o.Failure, l.asKnown(*noopWon))
@@ -69,11 +72,14 @@ func (l *Ledger) outcomeOfTry(o *order.Order) (why *order.Failure, owed bool) {
 }
 
 // mayTryAfterCall is for an order whose call was mined without effect. An earlier member of its carrier may have caused that.
-func mayTryAfterCall(o *order.Order) bool {
-	if o.Inclusion.RanInVain() && o.Seat.RunsFirst() {
-		return o.MayTryAfterRevert()
+func (l *Ledger) mayTryAfterCall(o *order.Order) bool {
+	switch {
+	case !o.Inclusion.RanInVain() || !o.Seat.RunsFirst():
+		return !o.Spec.Once
+	case o.IsMember() && l.version >= sumsTriesFrom: // Its share pays for more gas than its own, so it does not show the price.
+		return o.MayTryAfterRevert(cmp.Or(standing(l.order(o.Seat.Carrier)), o.Inclusion))
 	}
-	return !o.Spec.Once
+	return o.MayTryAfterRevert(o.Inclusion)
 }
 
 // lostNoop reports whether a lost history's no-op took an order's nonce, or its call of another order. Neither is recorded as an outside transaction.

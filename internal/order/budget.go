@@ -1,0 +1,132 @@
+package order
+
+import (
+	"github.com/holiman/uint256"
+
+	"github.com/kestrel-perps/kestrel/internal/contracts"
+)
+
+// All of an order's tries are paid from one MaxFee. No-ops do not count, since a nonce must be filled whatever that costs.
+// Nor does what other orders, a source or a delay have caused.
+
+// IsOwnDoing reports whether a call, or its order's own terms, caused an outcome.
+func (in *Inclusion) IsOwnDoing(runsFirst bool) bool {
+	if in.RanInVain() {
+		return runsFirst
+	}
+	if in.Outcome != Skipped {
+		return in.Outcome == CallSucceeded
+	}
+	switch in.Record.Outcome {
+	case contracts.ConditionFalse, contracts.ConditionUnread, contracts.NoCode, contracts.Refused, contracts.TicketUsed:
+		return true
+	default:
+		return false
+	}
+}
+
+// Spent returns what an outcome takes of its order's MaxFee. paysExtras is as in a Seat.
+func (in *Inclusion) Spent(runsFirst, paysExtras bool) *uint256.Int {
+	switch {
+	case paysExtras && in.IsOwnDoing(runsFirst):
+		return plus(&in.Fee, in.UpdateFee)
+	case runsFirst && in.RanInVain():
+		return in.Fee.Clone()
+	}
+	return new(uint256.Int)
+}
+
+// Spent is that of the try's Inclusion.
+func (t *Try) Spent() *uint256.Int {
+	return t.Inclusion.Spent(t.Seat.RunsFirst(), t.Seat != nil && t.Seat.PaysExtras)
+}
+
+// CostAt returns the most that a guarded try can take of its order's MaxFee, at a price for gas.
+func (t *Try) CostAt(price uint64) *uint256.Int {
+	return plus(new(Fees{Gas: t.Seat.Gas, MarkGas: t.Attempts[0].Fees.MarkGas, Cap: price}.MaxFee()), t.Seat.UpdateFee)
+}
+
+// SignedCost is CostAt the highest price that its carrier has offered.
+func (t *Try) SignedCost() *uint256.Int {
+	return t.CostAt((&Order{Attempts: t.Attempts}).DearestCall().Fees.Cap)
+}
+
+// PriceWithin returns the highest price at which a guarded try costs no more than an amount.
+func (t *Try) PriceWithin(amount *uint256.Int) *uint256.Int {
+	forGas := Less(amount, t.Seat.UpdateFee)
+	return forGas.Div(forGas, uint256.NewInt(t.Seat.Gas+t.Attempts[0].Fees.MarkGas))
+}
+
+// Unspent returns what the earlier tries that are mined have left of Spec.MaxFee.
+func (o *Order) Unspent() *uint256.Int {
+	left := o.Spec.MaxFee.Clone()
+	if o.Amends != nil {
+		left = Less(left, &o.Amends.LostFees)
+	}
+	if o.Forgotten != nil {
+		left = Less(left, &o.Forgotten.Spent)
+	}
+	for i := range o.Tries {
+		left = Less(left, o.Tries[i].Spent())
+	}
+	return left
+}
+
+// Unreserved is Unspent, less what is kept for the earlier tries that are not mined.
+func (o *Order) Unreserved() *uint256.Int {
+	left := o.Unspent()
+	for i := range o.Tries {
+		if try := &o.Tries[i]; try.Open {
+			left = Less(left, try.Seat.Reserved)
+		}
+	}
+	return left
+}
+
+// MaxFee returns the most that the order's current or next try may cost, or zero if it has no such limit.
+func (o *Order) MaxFee() uint256.Int {
+	switch {
+	case o.IsCarrier():
+		return o.Manifest.MaxFee
+	case o.Spec.MaxFee.IsZero():
+		return o.Spec.MaxFee
+	}
+	return AsLimit(o.Unreserved())
+}
+
+// AsLimit returns an amount as a MaxFee, where zero would be no limit. One wei pays for no transaction either.
+func AsLimit(amount *uint256.Int) uint256.Int {
+	if amount.IsZero() {
+		return *uint256.NewInt(1)
+	}
+	return *amount
+}
+
+// SpecToSign returns the spec as a lane must obey it: with the MaxFee that is left.
+func (o *Order) SpecToSign() *Spec {
+	left := o.MaxFee()
+	if left == o.Spec.MaxFee {
+		return o.Spec
+	}
+	spec := *o.Spec
+	spec.MaxFee = left
+	return &spec
+}
+
+// Less returns what is left of a after b, which may be nil or greater.
+func Less(a, b *uint256.Int) *uint256.Int {
+	switch {
+	case b == nil:
+		return a.Clone()
+	case a.Lt(b):
+		return new(uint256.Int)
+	}
+	return new(uint256.Int).Sub(a, b)
+}
+
+func plus(a, orNil *uint256.Int) *uint256.Int {
+	if orNil == nil {
+		return a.Clone()
+	}
+	return new(uint256.Int).Add(a, orNil)
+}
