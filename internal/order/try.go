@@ -151,10 +151,13 @@ func (o *Order) TriesBefore() int {
 	return len(o.Tries)
 }
 
-// PaidBefore returns the wei that the earlier tries have paid in fees.
+// PaidBefore returns the wei that the earlier tries have paid in fees, those of a lost history too.
 func (o *Order) PaidBefore() (paid uint256.Int) {
 	if o.Forgotten != nil {
 		paid = o.Forgotten.Fees
+	}
+	if o.Amends != nil {
+		paid.Add(&paid, &o.Amends.LostPaid)
 	}
 	for i := range o.Tries {
 		paid.Add(&paid, &o.Tries[i].Inclusion.Fee)

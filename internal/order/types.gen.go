@@ -203,8 +203,8 @@ func (z *Adoption) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Amends) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o = msgp.AppendInt64(o, int64(z.Deadline))
 	o = msgp.AppendBool(o, z.MayRearm)
 	o = msgp.AppendBool(o, z.Undone)
@@ -236,6 +236,21 @@ func (z *Amends) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Kept")
 			return
 		}
+	}
+	if z.Next == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Next.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Next")
+			return
+		}
+	}
+	o = msgp.AppendUint64(o, z.NextIn)
+	o, err = (*packedAmount)(&z.LostPaid).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "LostPaid")
+		return
 	}
 	return
 }
@@ -371,6 +386,41 @@ func (z *Amends) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Next = nil
+		} else {
+			if z.Next == nil {
+				z.Next = new(Terms)
+			}
+			bts, err = z.Next.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Next")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.NextIn, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NextIn")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = (*packedAmount)(&z.LostPaid).UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LostPaid")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -397,6 +447,12 @@ func (z *Amends) Msgsize() (s int) {
 	} else {
 		s += z.Kept.Msgsize()
 	}
+	if z.Next == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Next.Msgsize()
+	}
+	s += msgp.Uint64Size + (*packedAmount)(&z.LostPaid).Msgsize()
 	return
 }
 

@@ -776,4 +776,9 @@ type Amends struct {
 	LostFees    uint256.Int
 	// Kept is the revision that the kept state had, while an unconfirmed one stands in its place.
 	Kept *Spec
+	// The rest is set from version 7. Next is a revision that came in the recovery of generation NextIn, and is saved when that ends.
+	Next   *Terms
+	NextIn uint64
+	// LostPaid is the wei that a lost history's tries paid for gas, but for one that the order shows.
+	LostPaid uint256.Int
 }

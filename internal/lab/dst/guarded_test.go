@@ -359,7 +359,8 @@ func TestARecoveryBlamesNoRevisionForTheCheckOfAnEarlierOne(t *testing.T) {
 		sound := *spec
 		sound.Revision, sound.Preconditions = 1, nil
 		w.submit(&sound)
-		w.fails(order.PreconditionFailed, spec)
+		w.confirms(&sound)
+		require(w.order(spec).Spec.Revision == 1, "it ran in revision 0")
 	}, guarded, smallWindow, func(w *world) { w.confirmations = 40 })
 }
 

@@ -203,6 +203,9 @@ func (cp *Checkpoint) index(written, o *order.Order) {
 	for _, a := range attempts {
 		cp.set(attemptKey(a.Hash), id)
 	}
+	for hash := range unjournaledHashes(o) {
+		cp.set(attemptKey(hash), id)
+	}
 	cp.listAdopted(written, o)
 	switch listed := written != nil && !written.Ended(); {
 	case !listed && !o.Ended():

@@ -53,7 +53,7 @@ func (l *Ledger) emit(old, o *order.Order) {
 	if o.State == order.Failed {
 		event.Reason, event.Successor = o.Failure.Reason, o.Successor
 	}
-	if event.Tries = o.TriesBefore(); event.Tries > 0 {
+	if event.Tries = o.TriesBefore(); event.Tries > 0 || o.Amends != nil && !o.Amends.LostPaid.IsZero() {
 		event.PaidBefore = new(o.PaidBefore())
 		event.OpenTries = countTries(o, func(t *order.Try) bool { return t.Open })
 	}

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -26,6 +27,19 @@ func indexedAttempts(o *order.Order) []order.Attempt {
 		return o.Attempts
 	}
 	return nil
+}
+
+// unjournaledHashes visits the final transactions that made an order's call in one of its own slots, and are none of its attempts, such as a lost fee bump.
+func unjournaledHashes(o *order.Order) iter.Seq[common.Hash] {
+	return func(yield func(common.Hash) bool) {
+		for try := range o.AllTries {
+			in, final := &try.Inclusion, o.Ended() || !o.HasSlot() || try.Slot != o.Slot()
+			journaled := slices.ContainsFunc(try.Attempts, func(a order.Attempt) bool { return a.Hash == in.Hash })
+			if try.SignedIn >= sumsTriesFrom && try.Seat == nil && final && in.Ours() && !journaled && !yield(in.Hash) {
+				return
+			}
+		}
+	}
 }
 
 // Unmined returns the sent order that has an attempt with a hash, or nil.

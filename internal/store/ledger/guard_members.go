@@ -363,14 +363,25 @@ func hasItsVerdict(o *order.Order) bool {
 	return !o.Ticket.IsZero() && o.Failure != nil && !o.Failure.Reason.EndsOrder()
 }
 
-// keepsItsFailure reports whether an unsigned order that is yet to fail takes no revision. It is cancelled or held, or a void try may run again.
-// Otherwise a revision replaces it, and with it whatever stopped the earlier one.
+// keepsItsFailure reports whether an unsigned order that is yet to fail takes no revision. At version 6 none did while it was held.
 func (l *Ledger) keepsItsFailure(o *order.Order) bool {
 	if !awaitsItsTries(o) && !hasItsVerdict(o) {
 		return false
 	}
-	cancelled := o.Failure.Reason == order.Cancelled || o.Disarmed == order.Cancelled
-	return cancelled || o.Hold != 0 || l.Recovering() || l.version >= sumsTriesFrom && o.HasUndoneTry()
+	if l.version < sumsTriesFrom {
+		return isCancelled(o) || o.Hold != 0 || l.Recovering()
+	}
+	return !l.revisionDropsFailure(o)
+}
+
+// revisionDropsFailure reports whether a later revision would replace an unsigned order that has been carried, and with it whatever has stopped it.
+func (l *Ledger) revisionDropsFailure(o *order.Order) bool {
+	return l.version >= sumsTriesFrom && !o.Ticket.IsZero() && o.Failure != nil && !isCancelled(o) && !o.HasUndoneTry()
+}
+
+// isCancelled takes a carried order that has a Failure.
+func isCancelled(o *order.Order) bool {
+	return o.Failure.Reason == order.Cancelled || o.Disarmed == order.Cancelled
 }
 
 // hadItsOnlyTry reports whether an order with Once has been carried. A recovery lists that try, where it would otherwise be shown.

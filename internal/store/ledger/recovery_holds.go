@@ -81,19 +81,26 @@ func (l *Ledger) release(o *order.Order) *order.Order {
 
 // endDoubt moves on an order that no unmarked transaction can have run.
 func (l *Ledger) endDoubt(o *order.Order) {
+	if o = l.saveKept(o); l.suspected(o.Spec) {
+		return
+	}
 	wanted := o.Hold != order.InDoubt && !l.recovery.revised(o.Spec) && !awaitsRevision(o)
-	if l.lookUp(o.Spec.Key) != nil || (wanted || o.Failure != nil) && l.lookUpFor(o.Spec) != nil {
+	// Only its client knows whether a lost revision has dropped its failure.
+	fails := o.Failure != nil && (wanted || !l.revisionDropsFailure(o) || hadItsOnlyTry(o))
+	if l.lookUp(o.Spec.Key) != nil || (wanted || fails) && l.lookUpFor(o.Spec) != nil {
 		return
 	}
 	l.update(o, func(o *order.Order) {
-		amend(o, func(a *order.Amends) { a.Unconfirmed, a.Kept, a.ReplayedIn, a.FormerSets = false, nil, 0, "" })
+		amend(o, func(a *order.Amends) {
+			a.Unconfirmed, a.Kept, a.ReplayedIn, a.FormerSets, a.Next, a.NextIn = false, nil, 0, "", nil, 0
+		})
 		switch {
-		case o.Failure != nil:
+		case fails:
 			o.State, o.Scheduled, o.Hold = order.Failed, false, 0
 		case wanted:
 			l.startUnrevised(o)
 		case l.version >= 6:
-			o.Hold = order.Unreplayed
+			o.Hold, o.Failure = order.Unreplayed, nil
 		default:
 			o.Hold = order.Unclaimed
 			l.putOffDeadline(o)
@@ -175,5 +182,8 @@ func (l *Ledger) startUnrevised(o *order.Order) {
 	l.start(o)
 	if l.version >= 5 && o.Spec.OCO != "" && l.group(ocoGroup(o.Spec)).Won {
 		o.State, o.Scheduled, o.Failure = order.Failed, false, superseded
+	}
+	if last := decidingTry(o); l.version >= sumsTriesFrom && last >= 0 && !o.Tries[last].Open {
+		o.State, o.Scheduled, o.Failure = order.Failed, false, new(o.Tries[last].Failure)
 	}
 }

@@ -179,7 +179,7 @@ func (l *Ledger) lookUpFor(terms *order.Spec) *order.Order {
 		if saved != nil && saved.Spec.Revision >= terms.Revision && !saved.CancelledInAdvance() {
 			terms = saved.Spec
 		}
-		if last := lastLostTry(calls, saved, terms); last != nil {
+		if last := l.lastLostTry(calls, saved, terms); last != nil {
 			return l.endAsLost(terms.Key, last, terms)
 		}
 	}
@@ -196,7 +196,7 @@ func (l *Ledger) lookUpFor(terms *order.Spec) *order.Order {
 func (call *lostCall) countsAsRevert() bool { return call.Tx.Inclusion.RanInVain() && !call.Behind }
 
 // lastLostTry returns the one of a key's lost calls, which took no effect, that leaves it no further try under some terms, or nil. saved may be nil.
-func lastLostTry(calls []lostCall, saved *order.Order, terms *order.Spec) (last *lostCall) {
+func (l *Ledger) lastLostTry(calls []lostCall, saved *order.Order, terms *order.Spec) (last *lostCall) {
 	reverts := 0
 	if saved != nil {
 		reverts = saved.Reverts() - amends(saved).LostReverts
@@ -206,7 +206,9 @@ func lastLostTry(calls []lostCall, saved *order.Order, terms *order.Spec) (last 
 		if call.countsAsRevert() {
 			reverts++
 		}
-		if call.countsAsRevert() && reverts > int(terms.RetryReverts) || terms.Once && call.Name.Revision == terms.Revision {
+		// A guarded order takes a revision beside an open try, and the fate of an earlier revision does not end a later one.
+		revisedSince := l.version >= sumsTriesFrom && call.Tx.Inclusion.Record != nil && call.Name.Revision < terms.Revision
+		if call.countsAsRevert() && reverts > int(terms.RetryReverts) && !revisedSince || terms.Once && call.Name.Revision == terms.Revision {
 			last = call
 		}
 	}
@@ -220,7 +222,7 @@ func (l *Ledger) countLostReverts(o *order.Order) {
 		return
 	}
 	amend(o, func(a *order.Amends) {
-		a.LostReverts, a.LostFees = 0, uint256.Int{}
+		a.LostReverts, a.LostFees, a.LostPaid = 0, uint256.Int{}, l.lostPaid(calls, nil)
 		for i := range calls {
 			if calls[i].countsAsRevert() {
 				a.LostReverts++
@@ -228,6 +230,16 @@ func (l *Ledger) countLostReverts(o *order.Order) {
 			a.LostFees.Add(&a.LostFees, calls[i].Tx.Inclusion.Spent(!calls[i].Behind, l.paysExtras(o)))
 		}
 	})
+}
+
+// lostPaid sums the fees of a key's lost calls, but for the transaction that it shows, which may be nil.
+func (l *Ledger) lostPaid(calls []lostCall, shown *Outside) (paid uint256.Int) {
+	for i := range calls {
+		if in := &calls[i].Tx.Inclusion; l.version >= sumsTriesFrom && (shown == nil || in.Hash != shown.Inclusion.Hash) {
+			paid.Add(&paid, &in.Fee)
+		}
+	}
+	return paid
 }
 
 // ranAs reports whether a lost call was signed for a spec, as far as its mark and its bytes show.

@@ -245,6 +245,9 @@ func TestAKeptTryThatIsVoidIsFollowedByNoOtherUntilItsOrderIsReplayed(t *testing
 				r.expectRan(stop.Key, 0, hash)
 			case "replayed":
 				r.expect(stop.Key, order.Queued, "")
+			case "revised":
+				r.expect(stop.Key, order.Queued, "")
+				r.submit(stop, wire.StaleRevision)
 			default:
 				r.expect(stop.Key, order.Waiting, "")
 				r.submit(spec(stop.Key, revisedOnce), wire.Saved)
@@ -365,14 +368,14 @@ func TestAKeyThatRanFromAnUnwatchedLaneWinsItsSetAndFreesItsExit(t *testing.T) {
 	}
 }
 
-// The recovery ends between two batches of a replay, and between the two revisions of one key.
+// The recovery ends between two batches of a replay, and between the two revisions of one key. It had no room for the newer.
 func TestAnOlderRevisionFreesNoOrderWhoseNewerOneIsAwaited(t *testing.T) {
 	for _, refused := range []bool{false, true} {
 		runMarked(t, func(r *rig) {
 			kept, revised := spec("stop"), spec("stop", revisedOnce, calling(spec("another call")))
 			r.submit(kept, wire.Saved)
 			r.restore()
-			r.submit(revised, wire.Recovering)
+			r.do(ledger.Op{Submit: []ledger.Submission{{Spec: revised, Refusal: wire.Overloaded}}})
 			r.fenceAndResume()
 			r.submit(kept, wire.AlreadySaved)
 			r.expect(kept.Key, order.Waiting, "")

@@ -30,9 +30,12 @@ func (l *Ledger) replay(saved *order.Order, s Submission) wire.Result {
 	case status == wire.AlreadySaved:
 		return l.replaySaved(saved)
 	case status == wire.Saved && hasRoom && canWatch && !hidesCall && l.Recovering():
-		l.saveHeld(saved, spec)
+		l.saveHeld(saved, spec, l.by)
 	case saved != nil && saved.Hold != order.Suspect:
 		l.awaitRevision(l.noteSet(saved, l.credited(saved, s).OCO), spec.Revision)
+		if hasRoom && l.Recovering() && l.version >= sumsTriesFrom {
+			l.keepForLater(l.order(saved.ID), spec)
+		}
 	}
 	return wire.Result{Status: wire.Recovering}
 }
@@ -50,13 +53,19 @@ func (l *Ledger) replaySaved(o *order.Order) wire.Result {
 }
 
 // saveHeld saves an order, or its later revision. One that has been cancelled stays so. A default deadline starts when the hold ends.
-func (l *Ledger) saveHeld(saved *order.Order, spec *order.Spec) {
+func (l *Ledger) saveHeld(saved *order.Order, spec *order.Spec, by string) {
 	replace := func(o *order.Order) {
 		hadDefault := o.Spec != nil && getsDefaultDeadline(o)
 		if o.Spec != nil && !amends(o).Unconfirmed {
 			amend(o, func(a *order.Amends) { a.Kept = o.Spec })
 		}
-		o.Spec, o.MinBlock, o.SubmittedBy, o.LastCheck = spec, max(o.MinBlock, spec.MinBlock), l.by, nil
+		o.Spec, o.MinBlock, o.SubmittedBy, o.LastCheck = spec, max(o.MinBlock, spec.MinBlock), by, nil
+		if l.version >= sumsTriesFrom {
+			o.MinBlock = spec.MinBlock
+		}
+		if l.revisionDropsFailure(o) {
+			o.Failure = nil
+		}
 		if !hadDefault || !getsDefaultDeadline(o) {
 			o.Deadline = spec.ExpiresAt
 		}
@@ -77,6 +86,33 @@ func (l *Ledger) awaitRevision(o *order.Order, revision uint64) {
 	if revision > max(o.Spec.Revision, amends(o).Revision) {
 		l.update(o, func(o *order.Order) { amend(o, func(a *order.Amends) { a.Revision = revision }) })
 	}
+}
+
+// keepForLater remembers the revision that an order awaits, which its slot or its other call keeps from being saved yet.
+func (l *Ledger) keepForLater(o *order.Order, spec *order.Spec) {
+	if awaitsRevision(o) && spec.Revision == amends(o).Revision && l.keptForLater(o) == nil {
+		l.update(o, func(o *order.Order) {
+			amend(o, func(a *order.Amends) { a.Next, a.NextIn = &order.Terms{Spec: spec, SubmittedBy: l.by}, l.Generation() })
+		})
+	}
+}
+
+// keptForLater returns that revision, or nil.
+func (l *Ledger) keptForLater(o *order.Order) *order.Terms {
+	if a := amends(o); a.Next != nil && a.NextIn == l.Generation() && a.Next.Spec.Revision == a.Revision {
+		return a.Next
+	}
+	return nil
+}
+
+// saveKept takes a held order that no unmarked transaction can have run, and returns it with that revision saved if it may be.
+func (l *Ledger) saveKept(o *order.Order) *order.Order {
+	next := l.keptForLater(o)
+	if next == nil || l.compareSaved(o, next.Spec) != wire.Saved || !l.canWatchFor(o, next.Spec) {
+		return o
+	}
+	l.saveHeld(o, next.Spec, next.SubmittedBy)
+	return l.order(o.ID)
 }
 
 func awaitsRevision(o *order.Order) bool { return amends(o).Revision > o.Spec.Revision }

@@ -1,0 +1,17 @@
+# Bug 295: after a restore, `fee_paid` fell to that of the last try
+
+**Found by** an independent tester, a model.
+
+**How it showed.** An order reverted and then succeeded. Its `fee_paid` was 10834447673088 wei, and 7853210834688 after a recovery.
+
+**Cause.** The recovered order was built from one lost call alone.
+
+**Fix,** from version 7. `Amends.LostPaid` sums a key's other lost calls and skips. It is part of what the earlier tries paid, in reads and events, whether the order ends or goes on.
+
+**Test.** `TestARecoveredOrderHasPaidForAllItsLostTries`, and `TestALostTryCountsAsItDidInItsOwnHistory`, which compares that sum too.
+
+**Rerun.** On real processes the fee is the same before and after.
+
+**Why no judge saw it.** The judges add fees up only over the tries that an order lists.
+
+**Cost.** None. Two fees are still in no order's sum. One is a lost no-op's, since a carrier's no-op names no member. The other is a lost skip's, if a try that the kept state had then confirms the order.
