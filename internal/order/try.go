@@ -14,6 +14,9 @@ import (
 // no miner takes must not come back for ever.
 const DefaultRearm = 3
 
+// outlastsFencesFrom is the first version whose tries leave an order with no Rearms another after a recovery.
+const outlastsFencesFrom = 7
+
 // EndsOrder reports whether a reason is the order's own, so that it gets no further try. Any other only ends a try.
 func (r Reason) EndsOrder() bool { return r == Cancelled || r == Expired || r == Superseded }
 
@@ -43,7 +46,7 @@ func (o *Order) Rearms() int {
 // A recovery's fence and a delay are no fault of the call, so their no-ops do not count. Nor do a guard's skips, or a no-op for another member's sake.
 func (o *Order) MayTryAfterNoop() bool {
 	if o.Failure != nil && o.Failure.Reason == Fenced {
-		return o.Rearms() > 0
+		return o.Rearms() > 0 || o.SignedIn >= outlastsFencesFrom && !o.Spec.Once
 	}
 	if o.IsMember() && o.Seat.Excused || o.Failure != nil && o.Failure.Reason == Delayed {
 		return !o.Spec.Once

@@ -271,6 +271,8 @@ func (j *judge) objectToReason(s *story, tag []*story) string {
 		return unless(s.prerequisite.failedBy(s.endedBy+j.slack(s.endedBy)) || s.prerequisiteUndone(), s.spec.After+" had neither failed nor been undone")
 	case "precondition_failed", "simulation_reverted":
 		return j.objectToCheck(s, decided)
+	case "fenced":
+		return unless(j.metRecovery(s), "it was open in no recovery")
 	case "fee_limit":
 		if !s.signed() && s.skipsSpentItsMaxFee() {
 			return ""

@@ -163,7 +163,7 @@ func (s *story) owedAnother() bool {
 	switch {
 	case s.last.Reason == "reverted":
 		return reverts <= int(q.RetryReverts)
-	case s.last.Reason == "delayed":
+	case s.last.Reason == "delayed", s.last.Reason == "fenced":
 		return !q.Once
 	case q.rearms() == 0:
 		return false

@@ -328,7 +328,7 @@ func (k *checker) auditEnd(r *record, now order.Time) {
 	agrees := slices.ContainsFunc(c.finals(), func(final *block) bool { return faultOfEnd(o, final) == "" })
 	require(agrees, "%s ends %s %v %s", r.key, o.State, o.Failure, faultOfEnd(o, c.final))
 	k.auditTurn(c, o)
-	if o.Failure != nil && o.Failure.Reason == order.NonceTaken {
+	if o.Inclusion.Outcome == order.TakenByOutsideTx {
 		return
 	}
 	if o.Inclusion.Hash != o.Newest().Hash {
@@ -339,6 +339,9 @@ func (k *checker) auditEnd(r *record, now order.Time) {
 // faultOfEnd says how a signed order's end disagrees with a final block, if it does.
 func faultOfEnd(o *order.Order, final *block) string {
 	mined, taken := final.receipt(o.Signer, o.Nonce), o.State == order.Failed && o.Failure.Reason == order.NonceTaken
+	if o.State == order.Failed && o.Inclusion.Outcome == order.TakenByOutsideTx && mined != nil && len(mined.list) > 0 {
+		taken = true // A lost history's transaction has a mark, and is no outsider's.
+	}
 	switch {
 	case !consumed(final, o):
 		return "before its slot is final"

@@ -91,7 +91,11 @@ func (k *checker) termsAllowAnother(o *order.Order) bool {
 	if outbidItsNoop || o.Failure != nil && o.Failure.Reason == order.Delayed {
 		return !spec.Once
 	}
-	if o.Failure != nil && o.Failure.Reason == order.Fenced {
+	byLostHistory := k.version >= sumsTriesFrom && o.Inclusion.Outcome == order.TakenByOutsideTx
+	if byLostHistory || o.Failure != nil && o.Failure.Reason == order.Fenced {
+		if o.SignedIn >= sumsTriesFrom {
+			return !spec.Once
+		}
 		noops = 0
 	}
 	if spec.Rearm == 0 && !spec.Once && !spec.NoRearm && o.SignedIn != 0 && !strings.Contains(spec.Key, "/") {
@@ -113,7 +117,7 @@ func (k *checker) auditVoid(r *record, old *order.Order) {
 	require(k.termsAllowAnother(old), "%s gets a try that its terms forbid, after %v", r.key, try.Failure)
 	taker := c.transactions[try.Inclusion.Hash]
 	byLostHistory := k.rollbacks > 0 && taker != nil && (taker.noop() || k.signedFor(taker.hash) != nil)
-	require(try.Failure.Reason != order.NonceTaken || byLostHistory, "%s tries again after a stranger's transaction", r.key)
+	require(try.Inclusion.Outcome != order.TakenByOutsideTx || byLostHistory, "%s tries again after a stranger's transaction", r.key)
 	require(len(r.cancelAnswers) == 0 || o.Failure != nil || k.rollbacks > 0, "%s tries again after its cancellation", r.key)
 	require(o.Spec.Trigger == nil || o.State == order.Waiting, "%s does not rest again", r.key)
 	for _, group := range []string{tagOf(o.Spec), setOf(o.Spec)} { // Its turn is over for good.

@@ -198,8 +198,8 @@ func (l *Ledger) goOnOrFail(old, o *order.Order, shown int) {
 		bar, held = cmp.Or(bar, l.barToTry(o, &o.Tries[shown].Failure)), l.holdAfterTry(old)
 	}
 	verdict := bar
-	if last >= 0 && (bar == nil || isTheChainsVerdict(o.Tries[last].Failure.Reason)) {
-		verdict = new(o.Tries[last].Failure)
+	if last >= 0 {
+		verdict = reasonToFail(new(o.Tries[last].Failure), bar)
 	}
 	// A lost history may have carried the order again, and with success, whatever became of these tries.
 	mayHaveRun := l.Recovering() || heldInDoubt(old) || l.successOf(o.Spec.Key) != nil

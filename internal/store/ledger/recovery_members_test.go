@@ -180,3 +180,34 @@ func TestAnOrderIsFoundByTheLostBumpThatRanIt(t *testing.T) {
 		}
 	})
 }
+
+func TestALostNoopIsNoOutsidersAndCostsNoTry(t *testing.T) {
+	for name, c := range map[string]struct {
+		terms  func(*order.Spec)
+		state  order.State
+		reason order.Reason
+	}{
+		"no rearm":  {func(s *order.Spec) { s.NoRearm = true }, order.Queued, ""},
+		"once":      {once, order.Failed, order.Fenced},
+		"cancelled": {once, order.Failed, order.Cancelled},
+	} {
+		for _, guard := range [][20]byte{noGuard, guardA} {
+			t.Run(name, func(t *testing.T) {
+				replayed(t, func(r *guardRig, recoverWith func(*order.Spec)) {
+					lost := r.lostHistory()
+					for _, history := range []*guardRig{r, lost} {
+						history.accept(spec("a", c.terms))
+						history.refuses(history.try(laneB, guard, "a"), nil)
+					}
+					lost.refuses(lost.replace(order.Slot{Lane: laneB}, order.Noop), nil)
+					if r.restore(); c.reason == order.Cancelled {
+						r.cancel("a", wire.MayExecute)
+					}
+					r.include(laneB)
+					recoverWith(spec("a", c.terms))
+					r.expect("a", c.state, c.reason)
+				})
+			})
+		}
+	}
+}

@@ -26,19 +26,21 @@ func (l *Ledger) mayStartTry(o *order.Order) bool {
 // noopWon is why a try is void whose call had outbid its no-op.
 var noopWon = &order.Failure{Reason: order.Delayed, Detail: "it blocked its lane, and its no-op was mined before the call that was to replace it"}
 
+var replacedInLostHistory = &order.Failure{Reason: order.Fenced, Detail: "Kestrel itself used its nonce for something else, in a history that the stores have lost"}
+
 // endTry takes an open order whose slot is final.
 func (l *Ledger) endTry(o *order.Order) {
 	why, owed := l.outcomeOfTry(o)
-	if owed {
-		// The lost history may have made another try before the order was barred, so a recovery has to keep it in doubt.
+	if owed || why != nil && l.version >= sumsTriesFrom && isClients(o) {
 		bar := l.barToTry(o, why)
-		if bar == nil || l.Recovering() {
+		if owed && (bar == nil || l.Recovering()) { // The lost history may have made another try before the order was barred.
 			l.voidTry(o, why, bar)
 			return
 		}
-		if why.Reason != order.Reverted { // A revert was paid for, and says more than what barred the next try.
+		if l.version < sumsTriesFrom && why.Reason == order.NonceTaken { // That stood for a lost no-op too.
 			why = bar
 		}
+		why = reasonToFail(why, bar)
 	}
 	o = l.update(o, func(o *order.Order) {
 		o.State, o.Failure = order.Failed, why
@@ -46,10 +48,19 @@ func (l *Ledger) endTry(o *order.Order) {
 			o.State = order.Confirmed
 		}
 	})
-	l.claimIfSignedInVain(o)
 	if o.State == order.Confirmed && o.Spec.OCO != "" {
 		l.winOCO(o)
 	}
+}
+
+func isClients(o *order.Order) bool { return !o.IsCarrier() && !o.FillsFence() }
+
+// reasonToFail returns why an order fails, plain or guarded, given why its last try took no effect and what bars another, which may be nil.
+func reasonToFail(last, bar *order.Failure) *order.Failure {
+	if bar == nil || isTheChainsVerdict(last.Reason) {
+		return last
+	}
+	return bar
 }
 
 // outcomeOfTry returns why a try whose slot is final took no effect, or nil if it did, and whether the order's terms allow another.
@@ -66,6 +77,11 @@ func (l *Ledger) outcomeOfTry(o *order.Order) (why *order.Failure, owed bool) {
 		stopped.Failure = cmp.Or(o.Failure, l.asKnown(*noopWon))
 		return stopped.Failure, stopped.MayTryAfterNoop()
 	default:
+		if l.version >= sumsTriesFrom && isClients(o) && l.lostNoop(o) {
+			stopped := *o
+			stopped.Failure = replacedInLostHistory
+			return stopped.Failure, stopped.MayTryAfterNoop()
+		}
 		// Any other transaction may be an operator's own version of the order, or their way to stop it.
 		return nonceTaken(in), l.lostNoop(o) && o.MayTryAfterNoop()
 	}
