@@ -112,10 +112,6 @@ func (k *checker) auditChange(o *order.Order, now order.Time) {
 	if isEvent(old, o) {
 		k.events++
 	}
-	if k.version >= sumsTriesFrom && passesThroughSent(old, o) {
-		k.events++
-		r.throughSent = append(r.throughSent, o)
-	}
 	require(o.ID == old.ID, "%s is saved twice", r.key)
 	if o.IsCarrier() {
 		k.auditCarrier(r, old, now)
@@ -123,7 +119,7 @@ func (k *checker) auditChange(o *order.Order, now order.Time) {
 	}
 	k.auditTreasury(r, old)
 	k.auditTerms(r, old)
-	k.auditSumOfTries(r)
+	k.auditSumOfTries(r, old)
 	if k.auditRecovered(r, old) {
 		return
 	}

@@ -19,16 +19,23 @@ func (r *record) barred() bool {
 		if try.Seat != nil && try.Seat.Place == 0 && try.Inclusion.RanInVain() && try.Revision == o.NewestSpec().Revision {
 			reverts++
 		}
+		if try.Inclusion.Outcome == order.TakenByOutsideTx && try.Seat != nil && try.Seat.Ends && try.Revision == o.NewestSpec().Revision {
+			return true
+		}
 	}
 	return o.Failure != nil || o.Disarmed == order.Cancelled || reverts > int(o.NewestSpec().RetryReverts)
 }
 
 // auditSumOfTries takes each change of a client's order.
-func (k *checker) auditSumOfTries(r *record) {
+func (k *checker) auditSumOfTries(r *record, old *order.Order) {
 	o := r.order()
+	if k.version >= sumsTriesFrom && passesThroughSent(old, o) {
+		k.events++
+		r.throughSent = append(r.throughSent, o)
+	}
 	for _, s := range r.seats {
 		knownToGuard := o.Failure != nil && o.Failure.Reason == order.Expired && s.spec.ExpiresAt == o.Deadline
-		s.wasBarred = s.wasBarred || r.barred() && !knownToGuard
+		s.wasBarred = s.wasBarred || r.barred() && !knownToGuard || k.isOverdrawn(o)
 	}
 	for try := range o.AllTries {
 		ran := try.Inclusion.Outcome == order.CallSucceeded && !try.Undone
@@ -40,24 +47,32 @@ func (k *checker) auditSumOfTries(r *record) {
 func (k *checker) auditBudgets(carrier *order.Order) {
 	for _, m := range carrier.Manifest.Members {
 		o := k.byID[m.Order].order()
-		if k.version < sumsTriesFrom || o.Spec.MaxFee.IsZero() || hadSucceeded(o) || o.Ended() {
+		i := o.TryIn(carrier.Slot())
+		if k.version < sumsTriesFrom || o.Spec.MaxFee.IsZero() || hadSucceeded(o) || o.Ended() || i >= 0 && !o.Tries[i].Open {
 			continue
 		}
-		cost := m.Gas * carrier.Newest().Fees.Cap
-		for try := range o.AllTries {
-			in := &try.Inclusion
-			switch {
-			case try.Slot == carrier.Slot() && !try.Open:
-				cost -= m.Gas * carrier.Newest().Fees.Cap
-			case try.Slot == carrier.Slot():
-			case try.Open && in.Outcome == 0:
-				cost += try.Seat.Gas * k.at(try.Slot).DearestCall().Fees.Cap
-			case in.RanInVain() && try.Seat.RunsFirst(), in.Record != nil && carried.Outcome(in.Record.Outcome) == carried.ConditionFalse && try.Seat.PaysExtras:
-				cost += in.Fee.Uint64() + updateFeeOf(in)
-			}
-		}
+		cost := m.Gas*carrier.Newest().Fees.Cap + costBeside(o, carrier.Slot())
 		require(!o.Spec.MaxFee.LtUint64(cost), "the tries of %s can cost %d wei, and its max_fee is %s", m.Key, cost, &o.Spec.MaxFee)
 	}
+}
+
+func (k *checker) isOverdrawn(o *order.Order) bool {
+	return k.version >= sumsTriesFrom && !o.Spec.MaxFee.IsZero() && o.Spec.MaxFee.LtUint64(costBeside(o, order.Slot{}))
+}
+
+// costBeside returns what an order's tries in other slots than one have cost it, and still can.
+func costBeside(o *order.Order, slot order.Slot) (cost uint64) {
+	for try := range o.AllTries {
+		switch in := &try.Inclusion; {
+		case try.Slot == slot:
+		case try.Open && in.Outcome == 0:
+			fees := (&order.Order{Attempts: try.Attempts}).DearestCall().Fees
+			cost += (try.Seat.Gas + fees.MarkGas) * fees.Cap
+		case in.RanInVain() && try.Seat.RunsFirst(), in.Record != nil && carried.Outcome(in.Record.Outcome) == carried.ConditionFalse && try.Seat != nil && try.Seat.PaysExtras:
+			cost += in.Fee.Uint64() + updateFeeOf(in)
+		}
+	}
+	return cost
 }
 
 // spentItsMaxFee reports whether an order's skips have left less than its last try was first signed with.

@@ -70,12 +70,12 @@ func TestOnlyItsOwnSkipsSpendAnOrdersMaxFee(t *testing.T) {
 		for n := range skips {
 			r.finalize()
 			r.pass(10 * time.Minute)
-			r.meets("a", []contracts.Outcome{contracts.NotReached, contracts.TimePassed, contracts.UpdateFailed}[n%3])
-			r.meets("a", contracts.ConditionFalse)
+			r.meets([]contracts.Outcome{contracts.NotReached, contracts.TimePassed, contracts.UpdateFailed}[n%3])
+			r.meets(contracts.ConditionFalse)
 		}
 		r.expect("a", order.Waiting, order.FeeLimit)
 		r.accept(spec("a", r.lastsADay, revisedOnce, maySpend(skips*guardedFee+500)))
-		r.meets("a", contracts.ConditionFalse)
+		r.meets(contracts.ConditionFalse)
 		r.finalize()
 		r.expect("a", order.Failed, order.FeeLimit)
 	})
@@ -85,8 +85,8 @@ func TestSkipsStayFreeForAnOrderFromBeforeTheUpgrade(t *testing.T) {
 	runGuardedAt6(t, func(r *guardRig) {
 		r.accept(spec("a", maySpend(guardedFee)))
 		r.do(ledger.Op{Raise: ledger.Format})
-		r.meets("a", contracts.ConditionFalse)
-		r.meets("a", contracts.Succeeded)
+		r.meets(contracts.ConditionFalse)
+		r.meets(contracts.Succeeded)
 		r.expect("a", order.Included, "")
 	})
 }

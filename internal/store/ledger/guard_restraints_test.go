@@ -16,8 +16,9 @@ func (r *guardRig) leave(slot order.Slot) order.Slot {
 	return slot
 }
 
-// meets has an order carried alone on lane B, and mined with an outcome.
-func (r *guardRig) meets(key string, outcome contracts.Outcome) order.Slot {
+// meets has order a carried alone on lane B, and mined with an outcome.
+func (r *guardRig) meets(outcome contracts.Outcome) order.Slot {
+	const key = "a"
 	r.Helper()
 	slot := r.carry(laneB, key)
 	r.fates(outcomes{key: outcome})
@@ -26,9 +27,9 @@ func (r *guardRig) meets(key string, outcome contracts.Outcome) order.Slot {
 }
 
 var waysToBarAnOrder = map[string]func(*guardRig){
-	"a revert":        func(r *guardRig) { r.meets("a", contracts.Reverted) },
-	"a postcondition": func(r *guardRig) { r.meets("a", contracts.PostconditionFalse) },
-	"a final revert":  func(r *guardRig) { r.meets("a", contracts.Reverted); r.finalize() },
+	"a revert":        func(r *guardRig) { r.meets(contracts.Reverted) },
+	"a postcondition": func(r *guardRig) { r.meets(contracts.PostconditionFalse) },
+	"a final revert":  func(r *guardRig) { r.meets(contracts.Reverted); r.finalize() },
 	"a failed check": func(r *guardRig) {
 		r.do(ledger.Op{Rulings: []ledger.Ruling{{Order: r.Order("a").ID, Failure: order.Failure{Reason: order.SimulationReverted}}}})
 	},
@@ -78,7 +79,7 @@ func TestRevertsCountInTheOrderInWhichTheyAreMined(t *testing.T) {
 	runGuarded(t, func(r *guardRig) {
 		r.accept(spec("a", func(s *order.Spec) { s.RetryReverts = 1 }))
 		r.leave(r.carry(laneA, "a"))
-		r.meets("a", contracts.Reverted)
+		r.meets(contracts.Reverted)
 		third := r.carry(laneB, "a")
 		r.include(laneA)
 		r.refuses(r.replace(third, order.FeeBump), ledger.ErrStopped)

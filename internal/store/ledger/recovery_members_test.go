@@ -151,7 +151,7 @@ func TestARecoveredOrderHasPaidForAllItsLostTries(t *testing.T) {
 		lost.accept(spec("a", retriesOnce))
 		r.restore()
 		for _, fate := range []contracts.Outcome{contracts.Reverted, contracts.ConditionFalse, contracts.Succeeded} {
-			lost.meets("a", fate)
+			lost.meets(fate)
 			r.fates(outcomes{"a": fate})
 			r.include(laneB)
 		}

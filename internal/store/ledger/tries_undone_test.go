@@ -20,7 +20,9 @@ func (r *guardRig) forkAll(lanes ...order.LaneID) {
 	r.forkFinal(r.block(firstBlock+1, r.grow(func(txs []signedTx) signedTx { return txs[0] }, lanes...)...))
 }
 
-func (r *guardRig) expectConfirmedBy(key string, revision uint64, slot order.Slot) {
+// expectConfirmedBy is for the first revision of order a.
+func (r *guardRig) expectConfirmedBy(slot order.Slot) {
+	const key, revision = "a", 0
 	r.Helper()
 	r.expectRan(key, revision, r.signed[slot][0].hash)
 	if o := r.Order(key); isUndone(o) || r.Chain(1).Halt != "" || r.lane(slot.Lane).Halt != "" {
@@ -35,8 +37,8 @@ func retriesOnce(s *order.Spec) { s.RetryReverts = 1 }
 func TestAnOrderIsConfirmedByWhicheverTryANewForkRuns(t *testing.T) {
 	for name, later := range map[string]func(*guardRig){
 		"is signed":    func(r *guardRig) { r.carry(laneB, "a") },
-		"has reverted": func(r *guardRig) { r.meets("a", contracts.Reverted) },
-		"has failed":   func(r *guardRig) { r.meets("a", contracts.Reverted); r.finalize() },
+		"has reverted": func(r *guardRig) { r.meets(contracts.Reverted) },
+		"has failed":   func(r *guardRig) { r.meets(contracts.Reverted); r.finalize() },
 		"is plain":     func(r *guardRig) { r.refuses(r.try(laneB, noGuard, "a"), nil) },
 		"is revised":   func(r *guardRig) { r.accept(spec("a", revisedOnce)) },
 		"is cancelled": func(r *guardRig) { r.cancel("a", wire.NeverExecutes) },
@@ -60,7 +62,7 @@ func TestAnOrderIsConfirmedByWhicheverTryANewForkRuns(t *testing.T) {
 					r.fates(outcomes{"a": contracts.Reverted})
 					r.include(laneB)
 					r.finalize()
-					r.expectConfirmedBy("a", 0, order.Slot{Lane: laneB})
+					r.expectConfirmedBy(order.Slot{Lane: laneB})
 				})
 			})
 		}
@@ -70,7 +72,7 @@ func TestAnOrderIsConfirmedByWhicheverTryANewForkRuns(t *testing.T) {
 func TestAnUndoneOrderIsNotToldAsFailedWhileAnotherTryHasRun(t *testing.T) {
 	runGuarded(t, func(r *guardRig) {
 		r.accept(spec("a"))
-		first := r.meets("a", contracts.ConditionFalse)
+		first := r.meets(contracts.ConditionFalse)
 		second := r.carry(laneA, "a")
 		r.fates(nil)
 		r.include(laneA)
@@ -82,7 +84,7 @@ func TestAnUndoneOrderIsNotToldAsFailedWhileAnotherTryHasRun(t *testing.T) {
 		r.include(laneB)
 		r.observe(wire.Observation{Final: &noop})
 		r.finalize()
-		r.expectConfirmedBy("a", 0, first)
+		r.expectConfirmedBy(first)
 		if slices.ContainsFunc(r.eventsAfter(0), func(e order.Event) bool { return e.State == order.Failed }) {
 			r.Fatal("an event says that it failed")
 		}
@@ -93,14 +95,14 @@ func TestAForgottenSkipThatANewForkRunsConfirmsItsOrder(t *testing.T) {
 	runGuarded(t, func(r *guardRig) {
 		r.accept(spec("a", r.lastsADay))
 		for range 40 {
-			r.meets("a", contracts.ConditionFalse)
+			r.meets(contracts.ConditionFalse)
 			r.finalize()
 			r.pass(10 * time.Minute)
 		}
 		r.cancel("a", wire.NeverExecutes)
 		r.forkAll(slices.Repeat([]order.LaneID{laneB}, 40)...)
 		r.finalize()
-		r.expectConfirmedBy("a", 0, order.Slot{Lane: laneB})
+		r.expectConfirmedBy(order.Slot{Lane: laneB})
 	})
 }
 
@@ -118,7 +120,7 @@ func TestTheUpgradeEndsTheHaltOfAPlainTryBesideAGuardedOne(t *testing.T) {
 		r.says(r.Chain(1).Halt, "illegal")
 		r.do(ledger.Op{Raise: ledger.Format})
 		r.resume(order.WholeChain(1))
-		r.expectConfirmedBy("a", 0, order.Slot{Lane: laneB})
+		r.expectConfirmedBy(order.Slot{Lane: laneB})
 	})
 }
 
