@@ -16,4 +16,5 @@ Two older tests required the very signatures that this forbids, and now require 
 
 **Why no judge saw it.** The simulation's checker does forbid it. Its random orders never had a check that only another member made true.
 
-**Cost.** One more check for those behind such a member, and so smaller carriers where many orders have a `max_fee` and no `gas_limit`. That was not measured.
+**Cost.** One more check for those behind such a member. In a simulated burst of 600 orders, of which every tenth needed a second trial, that made 26 carriers of 21.
+With every second or all of them, or with priced-out ones, it made no more. All were mined as soon as before. Each was one run.

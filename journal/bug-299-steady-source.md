@@ -9,7 +9,7 @@
 I first built more: no failure with verified bytes waited, reverts included. That broke `TestAdaptersThatFrozeOnDifferentPricesFailNoOrder`.
 An oracle's own update function may take a price of any age, and a frozen source would then fail every sound order. So reverts still wait.
 
-**Tests.** `TestASteadySourceKeepsNoOrderWithAFalseConditionAlive` has preconditions with and without a feed, plain and guarded, and a postcondition. Its guarded precondition failed first. The tester's case now ends `precondition_failed` in under 2 s.
+**Tests.** `TestASteadySourceKeepsNoOrderWithAFalseConditionAlive` has preconditions with and without a feed, plain and guarded, and a postcondition. Its guarded precondition failed first. The tester's case now ends `precondition_failed` in under 3 s.
 
 **Why no judge saw it.** The simulation's source never gave the same bytes twice.
 

@@ -43,3 +43,16 @@ func TestAPlainOrderHasNoDeadlineWhileAGuardedPrerequisiteSettles(t *testing.T) 
 		require(w.order(exit).Deadline.Sub(first) > 10*time.Second, "it gets no new hour")
 	}, guarded, farFromFinal)
 }
+
+// Bug 252.
+func TestAnUrgentOrderDoesNotHoldBackTheOneWhoseTurnItAwaits(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		slice, liquidation := w.exclusive(c), w.exclusive(c)
+		liquidation.Priority = order.Urgent
+		stuck := w.together(c, slice).slot.Lane.Signer
+		c.shunned = func(tx *transaction) bool { return tx.from == stuck }
+		w.submit(liquidation)
+		w.runsWithin(5*time.Second, c, slice, liquidation)
+		c.shunned = nil
+	}, guarded, threeKeys, farFromFinal)
+}

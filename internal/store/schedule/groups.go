@@ -193,6 +193,7 @@ func (s *Scheduler) markOut(t *Ticket, out bool) {
 }
 
 // turnOf returns what a lane needs to check an order whose turn it is. Otherwise it returns in what state the order waits, and in which group, if any.
+// One with an open try has taken its turn already. It stays behind nobody, since those that are stayed may be waiting for it.
 func (s *Scheduler) turnOf(t *Ticket) (item wire.Item, at *seat, waits state) {
 	item, blockedBy := s.ledger.ItemThrough(t.order, t.guard)
 	if blockedBy == ledger.ForFinality {
@@ -208,7 +209,7 @@ func (s *Scheduler) turnOf(t *Ticket) (item wire.Item, at *seat, waits state) {
 			return item, at, parked
 		case blocked && s.ledger.Unagreed(t.order.Spec):
 			return item, at, asleep
-		case blocked, at.stayed.Len() > 0 && t.staysBehind(first(at.stayed), s.now.Wall):
+		case blocked, at.stayed.Len() > 0 && !t.order.HasOpenTry() && t.staysBehind(first(at.stayed), s.now.Wall):
 			return item, at, stayed
 		}
 	}
