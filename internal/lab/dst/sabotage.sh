@@ -104,7 +104,7 @@ without "a member's trigger" order/carrier.go 'member.Conditions = m.appendViews
 without "a member's expiry" order/carrier.go 'deadline != 0 {' 'deadline != 0 && false {'
 without "a new series of tickets in each term" store/ledger/guard_tickets.go 'l.version < 6' 'l.version < 6 || !ln.NextTicket.IsZero()'
 without "waiting for a try that is still open" store/ledger/guard_members.go 'anyOpen := o.HasOpenTry()' 'anyOpen := false'
-without "a second try after a revert behind others" store/ledger/tries.go ' && o.Seat.RunsFirst()' ''
+without "a second try after a revert behind others" store/ledger/tries.go ' || !o.Seat.RunsFirst()' ''
 without "the lookup of lost members" store/ledger/guard_member_receipts.go 'receipt.Reverted || len(calls) == 0' 'len(calls) >= 0'
 without "agreement on members' outcomes" chain/endpoint/blocks.go ' && slices.Equal(x.Members, y.Members)' ''
 without "the policy for each member" policy/carrier.go 'r.member(&carrier.Members[i]); err != nil' 'r.member(&carrier.Members[i]); err != nil && false'
