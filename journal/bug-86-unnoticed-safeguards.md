@@ -1,6 +1,6 @@
 # Bug 86: fault runs do not notice the loss of two safeguards
 
-**Found** in earlier work ([fault-runs.md](fault-runs.md#can-they-fail)), and by models that read the checks against the promises. **Fixed** for scenarios and soaks, and **open** for benchmarks.
+**Found** in earlier work ([fault-runs.md](fault-runs.md#can-they-fail)), and by models that read the checks against the promises. **Fixed** wherever the harness knows that endpoints are prompt.
 
 | Blind spot | Cause | State |
 |---|---|---|
@@ -67,8 +67,14 @@ It objected to a key that took effect though the lost history had never shown it
 And it took the request that began last for an order's last state. A journal is read page by page, so in three of nine loaded runs an earlier request had the later answer.
 The fourth came from a harsher copy of `lost-journal`, with every lane stuck across the snapshot: a member had left a slow carrier, and a lost bump of that carrier then took the nonce.
 
+## Benchmarks
+
+A benchmark's record did not say when its endpoints were prompt, so its audit allowed every check 3.25 s. One that starts its own chains now says so, and each episode that harms an endpoint marks its fault as one that lags. This costs the product nothing.
+
+`TestABenchmarkTellsItsAuditWhenEndpointsWerePrompt` runs one on real processes and reads its record. With `TestACheckIsOfTheNewestBlockUnlessItsEndpointsMayLag`, which plants the stale check in such a record, it replaces the open test. That one built a record of its own, so no change of a benchmark could have made it pass.
+
 ## What is left
 
-- Benchmarks and runs against a cluster that is already up keep the 3.25 s. Nothing records when their endpoints are late.
+- Runs against a cluster that is already up keep the 3.25 s, and so do benchmarks that model providers or cut links. Their endpoints may be late at any time, and `max_head_age` is then what Kestrel promises.
 - A lost transaction that was signed after the last reading of the journals shows its checked block nowhere.
 - The last row of the table.

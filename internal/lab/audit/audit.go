@@ -143,11 +143,7 @@ func gather(n run) (*evidence, error) {
 	}
 	for _, f := range facts {
 		e.chains[f.ID] = f
-		f.blocking = slices.DeleteFunc(slices.Clone(n.Faults), func(fault Fault) bool {
-			return !fault.Blocking || !fault.strikes(f.ID)
-		})
-		f.blocking = append(f.blocking, f.pricedOut()...)
-		slices.SortFunc(f.blocking, func(a, b Fault) int { return a.Start.Compare(b.Start) })
+		f.noteBlocking(n.Faults)
 	}
 	return e, nil
 }

@@ -137,7 +137,7 @@ func TestAGapsMinuteStartsWhenFeesReturnUnderTheCeiling(t *testing.T) {
 	for returned, want := range map[uint64]int{100: 0, 20: 1} {
 		w := &world{change: func(b *history.Block) {
 			if b.Number < returned {
-				b.BaseFee = defaultCeiling
+				b.BaseFee = 2 * defaultCeiling
 			}
 		}}
 		o := w.accept("k", 2)

@@ -62,8 +62,8 @@ type chainFacts struct {
 	effects   map[common.Hash][]place // the blocks, orphans too, that emitted each key's hash
 	lanes     map[common.Address]*laneFacts
 	malformed []common.Hash
-	// blocking holds the faults under which its lanes may stand still, by their starts.
-	blocking []Fault
+	// blocksCalls holds the faults under which its orders may wait, by their starts, and blocksNoops those under which its nonces may.
+	blocksCalls, blocksNoops []Fault
 }
 
 // laneFacts is what a chain saw of one signer.
@@ -101,6 +101,8 @@ type receipt struct {
 	record  *carried.Record
 	// updates are those of its update calls.
 	updates []carried.Record
+	// logs has a digest of those of each member, or of the one plain call.
+	logs []uint64
 }
 
 // callID tells calls apart by their target, value and data.
@@ -187,6 +189,7 @@ func (f *chainFacts) addReceipt(r *history.Receipt, at place) {
 		lane.mined[r.Nonce] = receipt{
 			hash: r.Hash, at: at, succeeded: r.Succeeded, reverted: !r.Succeeded, gasUsed: r.GasUsed, price: r.Price,
 			paid: r.GasUsed*r.Price + f.L1FeePerByte*uint64(len(r.Raw)), records: recordsIn(r, false), updates: recordsIn(r, true),
+			logs: digestCalls(r),
 		}
 	} else if r.To == perps.Address {
 		f.blocks[at].moves++

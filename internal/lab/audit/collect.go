@@ -87,7 +87,7 @@ func (r *Record) Collect(ctx context.Context, api client.Config, patience time.D
 	if err := r.collectOrders(ctx, c); err != nil {
 		return fmt.Errorf("reading orders: %w", err)
 	}
-	return nil
+	return r.collectLogs(ctx, c)
 }
 
 // awaitRest returns how many orders have ended.

@@ -123,6 +123,8 @@ type view struct {
 	Cancelling bool
 	// TopUp is the order shown, if it has the key of one. No client sends those.
 	TopUp *spec
+	// Logs is a digest of those shown, or 0 if the read did not ask for them.
+	Logs uint64
 }
 
 // seat is what a try shows of its part in a carrier.

@@ -231,7 +231,7 @@ func viewOf(o *client.Order) *view {
 	if o.Nonce != nil {
 		v.Nonce = *o.Nonce
 	}
-	v.Attempts, v.Void = attemptsOf(o.Attempts), o.Void
+	v.Attempts, v.Void, v.Logs = attemptsOf(o.Attempts), o.Void, digestShown(o.Logs)
 	v.UpdateFee = low64(wordOf(o.UpdateFee))
 	v.Unshared, v.Cancelling = low64(wordOf(o.UnsharedFee)), o.Stopping != nil && o.Stopping.Reason == "cancelled" || o.CancelledBy != ""
 	share := low64(wordOf(o.FeePaid))

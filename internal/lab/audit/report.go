@@ -97,7 +97,7 @@ type Gap struct {
 	Nonce uint64 `json:"nonce"`
 	// Longest includes the time under blocking faults.
 	Longest time.Duration `json:"longest"`
-	// AfterFault is the longest with no blocking fault in force, perhaps at another nonce. GapLimit bounds it.
+	// AfterFault is the longest that any of the lane's nonces was open since its signing, with no blocking fault in force. GapLimit bounds it.
 	AfterFault time.Duration `json:"after_fault"`
 }
 
@@ -127,6 +127,8 @@ type Report struct {
 // Counts says how much evidence an audit weighed.
 type Counts struct {
 	Requests int `json:"requests"`
+	// Logs counts the replies whose logs were compared with a receipt.
+	Logs int `json:"logs"`
 	// Unanswered counts the submits and cancels whose result the client could not know.
 	Unanswered   int `json:"unanswered"`
 	Events       int `json:"events"`
@@ -186,6 +188,7 @@ func (r *Report) merge(part *Report) {
 	r.Carriers += part.Carriers
 	r.Members += part.Members
 	r.Checks += part.Checks
+	r.Logs += part.Logs
 	r.Unknowable += part.Unknowable
 	r.StalestCheck = max(r.StalestCheck, part.StalestCheck)
 	if part.SlowestWait > r.SlowestWait {
@@ -223,7 +226,7 @@ func (r *Report) String() string {
 	}
 	line("orders", "%s", listCounts(r.Verdicts))
 	line("failures", "%s", listCounts(r.Reasons))
-	line("requests", "%d, of which %d had no answer; %d events", r.Requests, r.Unanswered, r.Events)
+	line("requests", "%d, of which %d had no answer and %d showed logs; %d events", r.Requests, r.Unanswered, r.Logs, r.Events)
 	line("transactions", "%d seen by the chains; %d fee bumps and %d no-ops journaled", r.Transactions, r.Bumps, r.Noops)
 	if r.Carriers > 0 {
 		line("carriers", "%d, with %d members", r.Carriers, r.Members)

@@ -106,7 +106,7 @@ func (j *judge) noteWait(s *story, facts *Order) {
 	if mayWait || time.Duration(facts.Includable-facts.Meant) <= j.SlowestWait {
 		return
 	}
-	if wait := s.chain.unblocked(facts.Meant, facts.Includable); wait > j.SlowestWait {
+	if wait := unblocked(s.chain.blocksCalls, facts.Meant, facts.Includable); wait > j.SlowestWait {
 		j.SlowestKey, j.SlowestWait = s.key, wait
 	}
 }

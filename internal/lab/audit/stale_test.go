@@ -3,7 +3,6 @@ package audit
 import (
 	"testing"
 
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 )
 
@@ -60,16 +59,5 @@ func TestALateEndpointExcusesAStaleCheckOnlyIfTooFewOthersAreLeft(t *testing.T) 
 		if report := checkedBefore(t, 9, c.endpoints, c.faults...); report.ByRule[staleCheck.name] != c.stale {
 			t.Errorf("%s:\n%s", name, report)
 		}
-	}
-}
-
-// A benchmark's record does not say when its endpoints were prompt.
-func TestOpenBug86ABenchmarksAuditNoticesACheckThatIsTwoSecondsOld(t *testing.T) {
-	knownbug.Expect(t, 86, `the stalest block was 2.02s out of date`)
-	w := &world{}
-	a := &w.confirm("k", 20, unguarded).final.Attempts[0]
-	a.CheckedBlock, a.CheckedBlockHash = 11, blockHash(11)
-	if report := must.Get(Check(w.record(t))); report.ByRule[staleCheck.name] != 1 {
-		t.Error(report)
 	}
 }

@@ -179,6 +179,7 @@ func (j *judge) checkKey(s *story, tag []*story) {
 		j.checkHistory(s)
 	}
 	j.checkOutlasted(s)
+	j.checkLogs(s)
 	if j.Followed {
 		j.checkEvents(s)
 	}

@@ -3,9 +3,6 @@ package audit
 import (
 	"slices"
 	"testing"
-	"time"
-
-	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/lab/perps"
@@ -196,40 +193,6 @@ func TestAReopenedNonceHasStoodStillSinceItsReorg(t *testing.T) {
 		}
 		if report := must.Get(Check(w.record(t))); (report.Verdicts[RightlyFailed] == 2) != c.excused {
 			t.Errorf("%s, excused should be %t:\n%s", name, c.excused, report)
-		}
-	}
-}
-
-func TestThreeFullBlocksMayHideAGap(t *testing.T) {
-	for _, c := range []struct {
-		blocks  func(*history.Block)
-		minedIn uint64
-		long    int
-	}{{full(150), 245, 0}, {full(150), 246, 1}, {full(105), 245, 1}, {nil, 245, 1}} {
-		w := &world{change: c.blocks}
-		o := w.accept("k", 2, unguarded)
-		w.sign(o, original, 2)
-		o.mine(c.minedIn, client.Confirmed, "")
-		if report := must.Get(Check(w.record(t))); report.ByRule[longGap.name] != c.long {
-			t.Errorf("mined in block %d, it should break the limit %d times:\n%s", c.minedIn, c.long, report)
-		}
-	}
-}
-
-func TestAFullBlockThatMinesALaterCallHidesNothing(t *testing.T) {
-	other := &laneFacts{sent: map[uint64][]sighting{7: {{arrived: 5}}}, mined: map[uint64]receipt{7: {at: 2}}}
-	f := &chainFacts{lanes: map[common.Address]*laneFacts{{1}: other}}
-	for n := range int64(4) {
-		f.blocks = append(f.blocks, block{made: 10 * n, outdated: 10 * (n + 1), gasUsed: 9, gasLimit: 10})
-	}
-	for _, c := range []struct {
-		attempts []sighting
-		arrived  int64
-		want     time.Duration
-	}{{[]sighting{{arrived: 1}}, 5, 20}, {[]sighting{{arrived: 1}}, 15, 10}, {[]sighting{{arrived: 1}, {arrived: 11}}, 15, 20}, {nil, 5, 0}} {
-		other.sent[7][0].arrived = c.arrived
-		if got := f.hidden(c.attempts, 0, 30); got != c.want {
-			t.Errorf("%+v: %d is hidden", c, got)
 		}
 	}
 }

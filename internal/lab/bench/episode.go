@@ -30,6 +30,8 @@ type turn struct {
 	from, began, to time.Time
 	// elects and moves mean that it gives cause for elections or lease moves.
 	elects, moves bool
+	// lags means that it may make endpoints late with a block.
+	lags bool
 	// cutShort gives up the rest of the turn.
 	cutShort bool
 	measure  measure
@@ -79,7 +81,7 @@ func (r *run) begin(part *Part, subject string, blocking bool) (undone func() ti
 	return func() time.Time {
 		end := time.Now()
 		if part.Undone = r.since(end); r.record != nil {
-			r.record.NoteFault(audit.Fault{Name: part.Name, Start: start, End: end, Blocking: blocking})
+			r.record.NoteFault(audit.Fault{Name: part.Name, Start: start, End: end, Blocking: blocking, Lags: part.lags})
 		}
 		return end
 	}

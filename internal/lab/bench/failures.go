@@ -123,7 +123,7 @@ func failure(v victim, h harm, lasting time.Duration, goals ...goal) episode {
 		if err != nil {
 			return err
 		}
-		part.elects, part.moves = v.elects, v.moves
+		part.elects, part.moves, part.lags = v.elects, v.moves, v.pick == nil
 		undone := r.begin(part, strings.Join(names, ", "), false)
 		if err := errors.Join(do(), load.Sleep(ctx, lasting), undo()); err != nil {
 			return err

@@ -34,6 +34,7 @@ func freeze(ctx context.Context, r *run, part *Part) error {
 		return errNotLocal
 	}
 	names := r.local.Names(devnet.RoleStore, devnet.RoleSigner, devnet.RoleExecutor, devnet.RoleChain)
+	part.lags = true
 	undone := r.begin(part, "every node and chain", true)
 	if err := errors.Join(r.local.Pause(names...), load.Sleep(ctx, time.Second), r.local.Resume(names...)); err != nil {
 		return err

@@ -135,11 +135,17 @@ func (r *run) startLocal(ctx context.Context, rpc [][]string) (err error) {
 		return err
 	}
 	s.setup.MaxCheckAge = cluster.Tuning.MaxCheckAge
+	s.setup.Prompt = r.hasPromptEndpoints()
 	if s.api.URLs, err = s.routesToAPI(); err != nil {
 		return err
 	}
 	s.api.Token = s.info.Token
 	return nil
+}
+
+// hasPromptEndpoints reports whether no cut and no provider can make an endpoint late with a block. An episode that can says so itself.
+func (p *plan) hasPromptEndpoints() bool {
+	return !p.routed && (p.contest == nil || p.contest.real == nil && p.contest.quota == 0)
 }
 
 // routesToAPI lets a cut separate an executor from its clients too.

@@ -49,6 +49,7 @@ func (r *run) beginBurst(part *Part) {
 // quarter in, and stays.
 func throughout(name, what string, faults simchain.Faults, endpoints simchain.EndpointFaults) []episode {
 	play := func(ctx context.Context, r *run, part *Part) (err error) {
+		part.lags = endpoints.MayDelayBlocks()
 		undone := r.begin(part, what, false)
 		defer func() { err = errors.Join(err, r.heal(context.WithoutCancel(ctx))); undone() }()
 		early := faults
