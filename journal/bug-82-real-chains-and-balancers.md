@@ -25,3 +25,7 @@ My guess is that the repeated reads gave the two more chances to agree on the fo
 Two endpoints that are wrong alike lie outside the fault model, so the balancers stand in the [guarantees](../docs/guarantees.md#where-an-answer-can-be-wrong). The clients that were never run are among the README's limits.
 
 `TestOpenBug82BalancersWithANodeOnALostForkHaltNothing` was removed, since it asked for what is not promised. Commit 36cc57e9 has it.
+
+## Open again
+
+Stating a fault in the manual does not fix it. So that test is back, and the bug is a known issue again. See [the judges without their excuses](judges-without-excuses.md#tests-that-came-back).

@@ -48,6 +48,18 @@ Bug 169's test rested on one seed of ten. It now searches up to 200, and stops a
 Its judge gave each nonce a minute from when the one before was mined. It left out full blocks, fees over `fee_ceiling`, and the time in which the policy forbade calls. It now counts from the signing, and leaves out only a halted chain, the restore and fees over the no-op's ceiling.
 A reorg restarts the lines that it reopens, but no nonce may stand first for over 60 s, as before. `TestTheMinuteIsCountedForAWholeLine` plants seven late lines beside four sound ones.
 
+## The 60 s in the audit
+
+The audit had the soak's fault too, which no review had named: each nonce had its own minute. It also let off three full blocks, and restarted for fees over `fee_ceiling` and for a strict policy. It now counts from the signing, without those excuses. Its `TestTheMinuteIsCountedForAWholeLine` plants five late lines beside four sound ones.
+On real processes, the longest gap of `gap-promise` was 30 s by the old count, and 41 s by the new.
+
+It still believes its harness about which faults block a lane. The `mixed` scenarios call some short ones blocking that the promise does not excuse: a held call, any fee spike, and small blocks. On 12 s blocks, `gap-promise` has a looser count of its own, beside the audit's.
+
+## Logs
+
+No judge compared the `logs` that an order shows with its receipt. The audit now does so for every such reply of a confirmed order, and reads up to 64 itself, from the largest carriers. It splits a carrier's logs at the guard's records. It does not judge `log_index`, and its report says how many it compared.
+`TestAnOrderShowsTheLogsOfItsOwnCall` plants another member's, the whole carrier's and none. Ten short scenarios on real processes, two of them guarded, found no wrong log. A saved record is now of format 5, so an older one needs the build that wrote it.
+
 ## Soak seed 2685829775
 
 Its audit reported `not_linearizable` and `unrequested`, 22 times each. This was the harness's fault, as far as reading can show. The run's records were not at hand.
@@ -74,5 +86,5 @@ Commit 2a12b9ea dropped seven seeds. `TestSeedsThatFailedInVersion5Pass` had alr
 | Reopened slots | 80 | Had become a plain test already |
 | A mined call after its condition, a fired stop's bump, the L1 fee | 78, 42 | Limits of any sender |
 | Data that no copy or witness holds (4), a rehearsal that reaches production | 79 | Limits |
-| Every endpoint is wrong alike (2) | 80, 82 | Not restored: there is nothing to compare with |
+| Every endpoint is wrong alike (2) | 80, 82 | Expected to fail |
 | An executor's invented receipt | 81 | Not restored. Its steps are those of any order that confirms, so no fix could make it pass. |

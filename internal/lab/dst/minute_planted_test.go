@@ -12,8 +12,8 @@ import (
 func TestOnlyTheStatedExceptionsExcuseALateLine(t *testing.T) {
 	t.Parallel()
 	thrice := func(w *world, do func()) {
-		for n := range time.Duration(3) {
-			w.after((n+1)*gapLimit/2, do)
+		for at := gapLimit / 2; at < 2*gapLimit; at += gapLimit / 2 {
+			w.after(at, do)
 		}
 	}
 	briefly := func(w *world, set func(on bool)) {

@@ -56,3 +56,33 @@ func TestOpenBug78ARevertedAlternativeHoldsNoOther(t *testing.T) {
 		require(!w.order(first).Ended(), "it waited until the revert was final")
 	})
 }
+
+// The checker fails at a halt that has no cause.
+func TestOpenBug82BalancersWithANodeOnALostForkHaltNothing(t *testing.T) {
+	knownbug.Expect(t, 82, `a false alarm halts chain 1: final block|being confirmed did not come`)
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		c.addNode()
+		w.confirms(w.send(c))
+		lost := c.head
+		w.every(blockTime, func() {
+			lost = c.seal(c.open(lost))
+			for _, n := range c.nodes {
+				if n.astray = lost; w.healed {
+					n.astray = nil
+				}
+			}
+		})
+		w.confirms(w.flow(c, 4, time.Minute)...)
+	})
+}
+
+func TestOpenBug80ASoleEndpointsInventedRevertIsNotBelieved(t *testing.T) {
+	knownbug.Expect(t, 80, `ends failed .*reverted.* against the chain`)
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		c.nodes[0].lie = wrongStatus
+		spec := w.submitPlain(c, 1)[0]
+		w.run(30 * time.Second)
+		require(w.order(spec).State != order.Failed, "a sound order has failed: %+v", w.order(spec).Failure)
+		c.nodes[0].lie = ""
+	})
+}

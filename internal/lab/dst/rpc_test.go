@@ -35,6 +35,8 @@ type node struct {
 	// hangs means that it answers nothing, and refuses nothing either.
 	hangs bool
 	pool  [keyRoom]map[order.Nonce]*transaction
+	// astray, unless nil, is the head of a node on a lost fork, to which a load balancer sends some reads of blocks.
+	astray *block
 	// ghosts were dropped, and are "already known" for ever.
 	ghosts map[*transaction]bool
 	lie    lie
@@ -247,7 +249,11 @@ func fingerprint(b *block, q *chain.Query, shown func(order.Nonce) order.Nonce) 
 
 // blocks returns those that the node has from one number to another.
 func (n *node) blocks(from, last uint64, signers map[common.Address]bool, others map[common.Address]int) (blocks []wire.Block) {
-	for b := n.head.ancestor(last); b != nil && b.Number >= from; b = b.parent {
+	head := n.head
+	if n.astray != nil && n.chain.w.chance(0.7) {
+		head = n.astray
+	}
+	for b := head.ancestor(last); b != nil && b.Number >= from; b = b.parent {
 		out := wire.Block{Ref: b.BlockRef, Parent: b.Parent, Load: b.load(signers, others)}
 		for _, r := range b.receipts {
 			if signers[r.from] {
