@@ -39,3 +39,6 @@ The 3% is the guard's own gas. `max_fee` sets the price by the call's gas limit,
 **Why no judge saw it.** They held each try against the limit, and never the sum. `auditBudgets` now adds up what all tries have cost and can cost, at every signature.
 
 **Cost.** An order whose limit cannot pay for two tries waits in a stuck lane until its no-op is mined. In a lane without funds it waits until its carrier's time has passed in a final block. A stop with a tight limit can now fail after a few skips.
+
+**Still open: the guard's own gas.** With a small gas limit it weighs more. A lone call that burnt its limit, after bumps up to its whole `max_fee`, cost its carrier 159% of that: `TestOpenBug231TheGuardsOwnGasStaysWithinTheMaxFee`.
+The fix is to price a member by its limit and a lone carrier's overhead together. It was not built. By the gas rules, it would about double the `max_fee` that a small order needs, so orders that are signed today would wait until they expire.

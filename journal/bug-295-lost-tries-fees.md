@@ -15,3 +15,4 @@
 **Why no judge saw it.** The judges add fees up only over the tries that an order lists.
 
 **Cost.** None. Two fees are still in no order's sum. One is a lost no-op's, since a carrier's no-op names no member. The other is a lost skip's, if a try that the kept state had then confirms the order.
+That part stays open: `TestOpenBug295ARecoveredOrderHasPaidForItsLostNoop`.
