@@ -186,7 +186,7 @@ func (c *Client) post(ctx context.Context, e *remote, b batch, calls []int, bare
 			inner := e.deliver(s, b, calls)
 			if inner == nil || errors.Is(inner, errTooLarge) || errors.Is(inner, errRateLimited) {
 				err = inner
-			} else if status == http.StatusBadRequest && b.sure && !bare {
+			} else if status == http.StatusBadRequest && (b.sure || b.sends) && !bare {
 				err = errBatchLimit
 			}
 		}

@@ -93,6 +93,7 @@ func (l *Leader) observation(s *session, seen *wire.Observation) {
 	ruled, from := l.underFinality(seen), c.state.Cursor.Number
 	l.weighPools(c, ruled)
 	ruled.Debt = c.queue.DebtAfter(seen.Loads)
+	l.ledger.Arm(seen.ChainID, seen.At.Number)
 	ruled.Readings, ruled.Book = l.ledger.Firing(seen.ChainID, seen.Readings), wire.BookReport{}
 	ops, propose := observationOps(ruled), l.propose
 	if l.mayLackReceipts(c) || l.repeatsDisproved(c, seen) || slices.ContainsFunc(ops, func(op ledger.Op) bool { return op.Msgsize() > maxObservationBytes }) {

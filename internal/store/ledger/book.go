@@ -107,7 +107,7 @@ func (w *watch) restingBy(updated bool) int {
 // bounds returns the threshold of each comparison that is passed first, or nil if one has no such threshold.
 func (w *watch) bounds() (bounds []wire.Bound) {
 	for least, more := w.orders.Min(); more; {
-		end := threshold{Condition: &order.Condition{Op: least.Op, Signed: least.Signed}, id: ^order.ID(0)}
+		end := threshold{Condition: &order.Condition{Op: least.Op, Signed: least.Signed}, id: ^order.ID(0), early: least.early}
 		end.Value.SetAllOne()
 		if end.Signed {
 			end.Value.Rsh(&end.Value, 1)

@@ -45,6 +45,9 @@ type triggers struct {
 	taken map[order.TagHash]watchRoom
 	// takenBy is the same for each token.
 	takenBy map[string]watchRoom
+	// early has the resting orders whose MinBlock is past armedTo. Both may differ between replicas.
+	early   *btree.BTreeG[earlyOrder]
+	armedTo uint64
 }
 
 type watch struct {
@@ -63,13 +66,19 @@ type watch struct {
 type threshold struct {
 	*order.Condition
 	id order.ID
+	// early puts it where no reading looks.
+	early bool
 }
 
 func (a threshold) class() int {
-	if a.Signed {
-		return -int(a.Op)
+	class := int(a.Op)
+	if a.early {
+		class += int(order.Gte)
 	}
-	return int(a.Op)
+	if a.Signed {
+		return -class
+	}
+	return class
 }
 
 func (a threshold) before(b threshold) bool {
@@ -106,6 +115,7 @@ func (t *triggers) add(o *order.Order) {
 	if w == nil {
 		if t.watches == nil {
 			t.watches, t.taken, t.takenBy = map[common.Hash]*watch{}, map[order.TagHash]watchRoom{}, map[string]watchRoom{}
+			t.early = NewTree(earlyOrder.before)
 		}
 		t.added++
 		w = &watch{number: t.added, probe: o.Spec.Trigger.Probe, owner: watchOwner(o.Spec), token: o.SubmittedBy, orders: NewTree(threshold.before)}
@@ -132,11 +142,10 @@ func (t *triggers) remove(o *order.Order) {
 
 // rest puts an order among those that a reading can fire, or takes it out.
 func (t *triggers) rest(w *watch, o *order.Order, rests bool) {
-	before := w.orders.Len()
-	if rests {
-		w.orders.Set(threshold{o.Spec.Trigger, o.ID})
-	} else {
-		w.orders.Delete(threshold{o.Spec.Trigger, o.ID})
+	before, place := w.orders.Len(), threshold{o.Spec.Trigger, o.ID, o.Spec.MinBlock > t.armedTo}
+	keep(w.orders, place, rests)
+	if place.early {
+		keep(t.early, earlyOrder{o.Spec.MinBlock, place, w}, rests)
 	}
 	if o.Spec.RestsBehindUpdate() {
 		w.behindUpdate += w.orders.Len() - before
@@ -178,6 +187,7 @@ func (w *watch) passed(word *uint256.Int, visit func(order.ID) bool) {
 
 // fire queues the orders whose triggers are true at a block.
 func (l *Ledger) fire(c *chain, readings []wire.Reading, block uint64) {
+	c.triggers.arm(block)
 	var fired []*order.Order
 	for i := range readings {
 		w := c.triggers.watches[readings[i].Probe]

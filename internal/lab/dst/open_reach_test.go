@@ -1,0 +1,56 @@
+package dst
+
+import (
+	"testing"
+	"time"
+
+	"github.com/holiman/uint256"
+
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+func TestOpenBug270AnOrderIsPromptWhereNodesSuggestNoTip(t *testing.T) {
+	knownbug.Expect(t, 270, `it took \d+ blocks`)
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		c.tipFloor, c.suggestedTip, c.suggestsNoTip = 100*usualTip, 100*usualTip, true
+		w.crash(w.leader().host)
+		w.restartExecutors()
+		w.run(20 * time.Second)
+		before := c.head.Number
+		w.awaitState(order.Included, w.send(c))
+		require(c.head.Number-before <= 10, "it took %d blocks, and takes 6 with a suggestion", c.head.Number-before)
+	})
+}
+
+func TestOpenBug286ALeaderThatReachesOnlyAUselessSignerHandsOver(t *testing.T) {
+	knownbug.Expect(t, 286, `nothing is signed`)
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		w.cut(w.leader().host, w.signers[0])
+		for _, e := range w.executors {
+			w.cut(e.host, w.signers[1])
+		}
+		spec := w.newOrder(c, 0)
+		w.submit(spec)
+		require(w.until(30*time.Second, func() bool { return w.order(spec).HasSlot() }), "nothing is signed")
+	})
+}
+
+func TestOpenBug272NoTopUpIsBegunThatTheSignersWillRefuse(t *testing.T) {
+	knownbug.Expect(t, 272, `is still unsigned`)
+	const dailyCap = 2 * topUpTarget
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		inVain := wire.Payment{Slot: order.Slot{Lane: c.laneOf(2), Nonce: c.head.nonces[2]}, Value: uint256.Int{dailyCap}, At: w.wall()}
+		for _, book := range w.treasury.disks {
+			book.Merge(w.wall(), inVain)
+		}
+		w.run(15 * time.Second)
+		c.setBalance(0, 0)
+		c.setBalance(1, 0)
+		w.run(30 * time.Second)
+		for _, o := range w.checker.topUps() {
+			require(o.HasSlot() || o.Ended(), "%s is still unsigned", o.Spec.Key)
+		}
+	}, withTreasury(dailyCap))
+}
