@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -124,4 +125,9 @@ func minedUnseen(w *world, c *modelChain) {
 
 func TestAfterATotalRestartNoCallIsSignedWhileARelayMayHoldALostOne(t *testing.T) {
 	scenario(t, publicPool, minedUnseen, smallWindow, relays(1))
+}
+
+func TestOpenBug215ALostCallInAPoolThatNoEndpointShowsIsNoticed(t *testing.T) {
+	knownbug.Expect(t, 215, `carries two calls`)
+	scenario(t, privatePool, minedUnseen, smallWindow)
 }
