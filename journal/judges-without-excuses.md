@@ -68,7 +68,8 @@ Its audit reported `not_linearizable` and `unrequested`, 22 times each. This was
 2. At its end, the soak cancelled each order whose prerequisite was never acknowledged. It did so through that client, even if the order was made before the restore. No other request changed clients.
 3. The answer shows a saved order that the audit never saw sent. That is `unrequested`. Its model also takes the cancellation of an unknown key to leave a tombstone, so the same answer is `not_linearizable`.
 
-So each such key breaks both rules once, and no other. `TestACancellationOfAnOrderFromBeforeTheRecordBreaksTwoRules` shows that. Each order now keeps the client that made it, and the audit is unchanged.
+So each such key breaks both rules once, and no other. `TestACancellationOfAnOrderFromBeforeTheRecordBreaksTwoRules` shows that. Each order now keeps the client that made it, and that rule of the audit is unchanged.
+A soak of that seed then passed both judges, which agreed on a longest gap of 32 s. It ran for four minutes at 300 orders a second, so it is no rerun of the half hour at 3,000.
 
 ## Tests that came back
 
