@@ -9,12 +9,14 @@ If that is less, the endpoint counts as not serving the method, for both runs. T
 Testing each endpoint once at the start would have missed a balancer with unequal nodes.
 
 **Fix, for guarded orders.** These had the opposite fault. The guard makes no call without its whole limit, so they waited until they expired, where a plain one trades.
-Now the first member is judged by its run with less, and is given all the gas. The other members without a limit then ride alone.
+Now the first member's next check runs it several times in one carrier, each time with half as much gas again. It is judged by the first run that passes, or the last that the node reaches, and is given all the gas. The other members without a limit then ride alone.
+
+I first judged it by its one run with 1,000,000 gas. Another independent tester, a model, broke that twice. A venue that wants 2,000,000 failed a sound order. And the function's next order inherited the large limit, so it had no smaller run and waited. Both cases pass now.
 
 **Tests.** `TestANodeThatCutsARunsGasInSilenceShowsNoLimit`, on geth, and `TestANodesCapOnGasChangesNoMembersEnd`, on the real guard, failed first. In the tester's case ten of ten now trade, plain and guarded.
 
 **Why no judge saw it.** The simulation's capped nodes give an error. None cut gas in silence.
 
-**Cost.** No further call for a plain order, and one in the cross-check of a guarded order without a limit. Behind caps under `max_gas`, such orders reserve all of it, so a block takes few of them.
+**Cost.** No further call for a plain order, and one in the cross-check of a guarded order without a limit. Behind a cap, that order can take a second check. Behind caps under `max_gas`, such orders reserve all of it, so a block takes few of them.
 
-**What is left.** A cap that is only just above `max_gas` can still take the price of a run's access list from it. A guarded order whose own `gas_limit` is above the cap waits, and says why. `status` does not warn of a cap that only guarded orders meet.
+**What is left.** A cap that is only just above `max_gas` can still take the price of a run's access list from it. A guarded order whose own `gas_limit` is above the cap waits, as `TestOpenBug222AMemberWhoseOwnLimitIsAboveTheNodesCapIsSigned` shows. One without a limit can fail if its venue demands over two thirds of the cap. `status` does not warn of a cap that only guarded orders meet.

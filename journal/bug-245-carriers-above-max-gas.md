@@ -2,10 +2,14 @@
 
 **Found** by an independent tester, a model. With `max_gas = 2000000`, carriers had 2,915,658 gas. The manual gives that setting for chains with two sizes of block, and a lane stuck when small ones came.
 
-**Cause.** A carrier had a limit of its own, the larger of `max_gas` and 16,777,216.
+**Cause.** A carrier has a limit of its own, the larger of `max_gas` and 16,777,216.
 
-**Fix.** That limit is deleted. Signers and lanes hold a carrier, with its mark, to `max_gas`. The leader cuts batches to fit it, and the API refuses a `gas_limit` that leaves no room for the guard's own work.
+**Eased.** The leader cuts batches so that their members use at most about half of `max_gas`. The tester's case passes. But a member's own headroom can still take a carrier over, and signers allow that.
+`TestOpenBug245NoCarrierHasMoreThanMaxGas` shows it.
 
-**Tests.** `TestNoCarrierHasMoreThanMaxGas` failed first. The signer's own test took a carrier of four times `max_gas` for sound, which is why nothing saw it. It now refuses one gas over. The tester's case passes.
+**Tried and undone.** The commit "Hold carriers to max_gas" also made signers and lanes enforce it. Another independent tester, a model, broke that twice, with `max_gas = 2000000`.
 
-**Cost.** None by default. A lower `max_gas` gives smaller carriers, and an eighth of it bounds the gas of a condition or update call that states none.
+- A condition's default gas is an eighth of a carrier's at most. It fell to 250,000, so a resting stop whose view needs 300,000 could no longer trade.
+- In a rolling upgrade, new signers refused the carriers of old lanes, and 0 of 60 orders ran in 45 s.
+
+A disarmed stop is worse than a late carrier. A whole fix must keep open orders' allowances, fit calls that need nearly all of `max_gas`, and have signers wait until no old lane is left.

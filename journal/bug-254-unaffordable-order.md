@@ -10,6 +10,9 @@ A postcondition that two endpoints could not read is the order's own cause, as a
 
 **Tests.** `TestAnExclusiveOrderThatNoKeyCanPayForIsPassed` failed first: plain, named and guarded. The tester's three cases pass.
 
+My first form also let an order step aside when it was only tied to its tag's last key. Another independent tester, a model, had 41 later orders pass one that three other keys could pay for.
+Only a named signer counts as the only one now, and `TestAnExclusiveOrderThatAnotherKeyCanPayForKeepsItsPlace` has that case.
+
 **Why no judge saw it.** The simulation's values were all far below its keys' funds.
 
 **Cost.** Such an order is checked once on each lane before it is passed.

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/ethereum/go-ethereum/params"
+
 	"github.com/kestrel-perps/kestrel/internal/contracts"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
@@ -20,6 +22,9 @@ type MemberError struct {
 }
 
 func (e *MemberError) Error() string { return e.Rule.Error() }
+
+// CarrierGas returns the highest gas limit of a carrier, with its mark. A chain's cap is EIP-7825's, unless max_gas is higher.
+func (r *Rules) CarrierGas() uint64 { return max(r.MaxGas, params.MaxTxGas) }
 
 // carrier returns the rule that forbids a call to the guard, or nil. It reads the bytes that are to be signed, and takes nobody's word for them.
 func (r *Rules) carrier(call order.Call, fees order.Fees) error {
@@ -38,8 +43,8 @@ func (r *Rules) carrier(call order.Call, fees order.Fees) error {
 	switch {
 	case call.Value != carrier.Value():
 		return &Violation{"value", "a carrier's must be the sum of its members' and its updates'"}
-	case fees.Limit() > r.MaxGas:
-		return &Violation{"gas_limit", fmt.Sprintf("%d is above the limit of %d for a carrier", fees.Limit(), r.MaxGas)}
+	case fees.Limit() > r.CarrierGas():
+		return &Violation{"gas_limit", fmt.Sprintf("%d is above the limit of %d for a carrier", fees.Limit(), r.CarrierGas())}
 	}
 	return nil
 }

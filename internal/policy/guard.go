@@ -86,11 +86,8 @@ func (r *Rules) Route(spec *order.Spec) error {
 	return nil
 }
 
-// memberGas leaves a carrier the 64th that a call keeps back, and as much again for its own work, or at least leastOwnGas.
-func (r *Rules) memberGas() uint64 {
-	const leastOwnGas = 250_000
-	return r.MaxGas - min(r.MaxGas/64+max(r.MaxGas/64, leastOwnGas), r.MaxGas)
-}
+// memberGas leaves a carrier the 64th that a call keeps back, and as much again for its own work.
+func (r *Rules) memberGas() uint64 { return r.CarrierGas() - r.CarrierGas()/32 }
 
 // maxCarriedSize leaves room for the rest of a carrier in the 128 KiB that nodes accept.
 const maxCarriedSize = 120 << 10

@@ -59,8 +59,8 @@ func TestACarrierIsSignedOnlyIfThePolicyPermitsAllThatItsBytesDo(t *testing.T) {
 			c.Updates, c.Members[1].Needs = append(c.Updates, *u), 3
 		}), refusal: "once"},
 		"more value":            {tx: func(tx *wire.Unsigned) { tx.Call.Value[0]++ }, refusal: "value"},
-		"more gas":              {tx: func(tx *wire.Unsigned) { tx.Fees.Gas++ }, refusal: "gas_limit"},
-		"more gas for the mark": {tx: func(tx *wire.Unsigned) { tx.Fees.MarkGas = 1 }, refusal: "gas_limit"},
+		"more gas":              {tx: func(tx *wire.Unsigned) { tx.Fees.Gas = 1<<24 + 1 }, refusal: "gas_limit"},
+		"more gas for the mark": {tx: func(tx *wire.Unsigned) { tx.Fees.MarkGas = 1 << 24 }, refusal: "gas_limit"},
 		"a higher price":        {tx: func(tx *wire.Unsigned) { tx.Fees.Cap++ }, refusal: "ceiling"},
 		"a byte more":           {tx: func(tx *wire.Unsigned) { tx.Call.Data = append(tx.Call.Data, 0) }, refusal: "no carrier"},
 		"an owner's call":       {tx: func(tx *wire.Unsigned) { tx.Call.Data = contracts.AcceptOwnership() }, refusal: "no carrier"},
@@ -74,7 +74,7 @@ func TestACarrierIsSignedOnlyIfThePolicyPermitsAllThatItsBytesDo(t *testing.T) {
 		}
 		sign := request(1, 1)
 		tx := &sign.Txs[0]
-		tx.Call, tx.Fees.Gas = order.Call{To: guard, Value: carrier.Value(), Data: must.Get(carrier.Encode())}, rules.MaxGas
+		tx.Call, tx.Fees.Gas = order.Call{To: guard, Value: carrier.Value(), Data: must.Get(carrier.Encode())}, 400_000
 		if c.tx != nil {
 			c.tx(tx)
 		}

@@ -71,7 +71,9 @@ func (p *Plan) Carrier(terms *Carriage, signer common.Address, riders []*Rider) 
 		}
 		c.alone[i] = seat{run, 0}
 	}
-	c.checks[0].allowForCap(riders[0], func() *simulation { return c.limited })
+	if !riders[0].needsTrial() {
+		c.checks[0].ladder = p.ladder(terms, signer, riders[0])
+	}
 	return c
 }
 
@@ -125,7 +127,7 @@ func (p *Plan) addRun(s *simulation, terms *Carriage, signer common.Address, gas
 func (c *CarrierCheck) Passages(answers []chain.Answer) []Passage {
 	passages := make([]Passage, len(c.riders))
 	var before uint64
-	capped := c.checks[0].isCapped(func(at int) *chain.Answer { return &answers[at] })
+	capped := c.riders[0].mayMeetCap() && seat{c.ample, 0}.unreached(&answers[c.ample.query])
 	for i, r := range c.riders {
 		at, p := c.checks[i].seat, &passages[i]
 		run := at.asRun(&answers[at.query])
@@ -137,8 +139,10 @@ func (c *CarrierCheck) Passages(answers []chain.Answer) []Passage {
 		// The first member has nobody to blame, and so always gets a verdict.
 		p.Unreached = i > 0 && (at.unreached(&answers[at.query]) || p.Result.Passed && seat{c.limited, i}.unreached(&answers[c.limited.query]))
 		switch {
+		case capped && i == 0 && r.needsTrial(): // Its next check has the ladder.
+			p.Result, p.Untried = Result{Passed: true, Gas: r.most}, true
 		case capped && i == 0:
-			c.checks[i].sizeCapped(p, answers)
+			p.Result.Gas = r.most
 		case capped && r.Spec.GasLimit == 0: // It will need a whole carrier's gas too.
 			p.Result, p.Unreached = unknown("a node's cap on gas allows it no trial behind another order"), false
 			p.Result.InCompany = true
@@ -180,7 +184,7 @@ func (c *CarrierCheck) size(p *Passage, place int, answers []chain.Answer) {
 func (p *Plan) CrossCheckAlone(terms *Carriage, signer common.Address, r *Rider) CrossCheck {
 	alone := p.member(r.Spec, nil, seat{p.simulate(terms, signer, []*Rider{r}, true), 0})
 	alone.view = p.runView(terms, signer, r)
-	alone.allowForCap(r, func() *simulation { return p.simulate(terms, signer, []*Rider{r}, false) })
+	alone.ladder = p.ladder(terms, signer, r)
 	return CrossCheck{check: alone, moved: p.moved(r.Spec, signer), estimate: -1}
 }
 

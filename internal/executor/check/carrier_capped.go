@@ -1,43 +1,47 @@
 package check
 
 import (
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/contracts"
 )
 
-// A node cuts a simulation's gas to its own cap, and the guard then makes no call that is to have all the gas. No trial is possible
-// there. So the first member is judged by its run with less, and is then given all the gas, as a plain call is.
+// A node cuts a simulation's gas to its own cap, and the guard then makes no call that is to have all the gas. No trial is possible there.
+// So the first member is judged with as much gas as the node allows, and is then given all the gas, as a plain call is.
 
-// allowForCap gives the check of a carrier's first member that run. Not if its own conditions may be what leaves it too little.
-func (c *Check) allowForCap(r *Rider, limited func() *simulation) {
-	if r.needsTrial() && !r.cramped {
-		c.lesser = &seat{limited(), 0}
+// ladder adds a run of one rider again and again, with ever more gas. It returns nil if the rider gives its limit, or if its own
+// conditions may be what leaves it too little.
+func (p *Plan) ladder(terms *Carriage, signer common.Address, r *Rider) *simulation {
+	if !r.mayMeetCap() {
+		return nil
 	}
-}
-
-func (c *Check) isCapped(answer func(at int) *chain.Answer) bool {
-	return c.lesser != nil && c.seat.unreached(answer(c.run))
-}
-
-func (c *Check) cappedResult(answer func(at int) *chain.Answer) Result {
-	if c.lesser.mayHaveRunOut(answer(c.lesser.query)) {
-		return unknown("the call ran out of gas, perhaps at a node's own limit")
+	var rungs []*Rider
+	for gas := min(terms.Generous(), r.most); gas <= r.most; gas += gas/2 + 1 {
+		rung := *r
+		rung.member.Call.Gas = gas
+		rungs = append(rungs, &rung)
 	}
-	return c.lesser.result(c.spec, c.view, answer)
+	return p.simulate(terms, signer, rungs, false)
 }
 
-// sizeCapped chooses the gas limit of such a member.
-func (c *Check) sizeCapped(p *Passage, answers []chain.Answer) {
-	switch {
-	case c.lesser.mayHaveRunOut(&answers[c.lesser.query]):
-		p.Result, p.Untried = Result{Passed: true, Gas: min(2*p.member.Call.Gas, p.most)}, true
-	case p.Result.Passed:
-		p.Result.Gas, p.member.Call.Gas = p.most, p.most
-		p.Result.Alone = p.Result.Alone || answers[c.lesser.query].Short
+func (r *Rider) mayMeetCap() bool { return r.Spec.GasLimit == 0 && !r.cramped }
+
+// cappedResult judges the member by the first rung of its ladder on which more gas could change nothing, or else by the last that was reached.
+func (c *Check) cappedResult(answers func(at int) *chain.Answer) Result {
+	rung, answer := seat{c.ladder, 0}, answers(c.ladder.query)
+	for all := rung.reports(answer); all != nil && mayWantGas(all[0][rung.place].Outcome); rung.place++ {
+		if next := (seat{c.ladder, rung.place + 1}); next.place < len(c.ladder.riders) && !next.unreached(answer) {
+			continue
+		}
+		if rung.carrier.Members[rung.place].Call.MayHaveRunOut(all[0][rung.place].GasUsed) {
+			return unknown("the call ran out of gas, perhaps at a node's own limit")
+		}
+		break
 	}
+	return rung.result(c.spec, c.view, answers)
 }
 
-func (s seat) mayHaveRunOut(answer *chain.Answer) bool {
-	all := s.reports(answer)
-	return all != nil && all[0][s.place].Outcome == contracts.Reverted && s.carrier.Members[s.place].Call.MayHaveRunOut(all[0][s.place].GasUsed)
+func mayWantGas(outcome contracts.Outcome) bool {
+	return outcome == contracts.Reverted || outcome == contracts.PostconditionFalse || outcome == contracts.PostconditionUnread
 }

@@ -117,8 +117,8 @@ type Check struct {
 	// seat is set for a member of a carrier. run is then the carrier's, and stands for its conditions too.
 	seat *seat
 	view *viewRun
-	// lesser, if set, stands for seat where a node's cap on gas keeps that run from reaching the member.
-	lesser *seat
+	// ladder, if set, stands for seat where a node's cap on gas keeps that run from reaching the member.
+	ladder *simulation
 }
 
 // Order adds the reads that check an order as sent by signer. If gas is zero, it is estimated. The
@@ -287,7 +287,7 @@ func (c *Check) result(answer func(at int) *chain.Answer) Result {
 			return unknown("the checked block does not show the order that it must follow")
 		}
 	}
-	if c.isCapped(answer) {
+	if c.ladder != nil && c.seat.unreached(answer(c.run)) {
 		return c.cappedResult(answer)
 	} else if c.seat != nil {
 		return c.seat.result(c.spec, c.view, answer)

@@ -36,7 +36,7 @@ const (
 // carriage returns the terms of the carriers that are checked on a head.
 func (l *Lane) carriage(head *chain.Head) *check.Carriage {
 	profile, prices := &l.cfg.Profile, l.cfg.Profile.GasPrices()
-	whole := min(l.cfg.Policy.MaxGas, head.GasLimit)
+	whole := min(l.cfg.Policy.CarrierGas(), head.GasLimit)
 	terms := &check.Carriage{Gas: l.gas(head), Cap: whole - min(l.view.MarkGas, whole), Bytes: poolBytes}
 	if profile.DataCostsGas {
 		terms.Bytes = rollupBytes

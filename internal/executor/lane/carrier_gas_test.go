@@ -70,43 +70,22 @@ func TestACarrierReachesAMemberWithPostconditionsWhateverOthersShare(t *testing.
 	}
 }
 
-// Bug 222. A plain call then gets all the gas too, and fails if it reverts.
+// Bug 222. A plain call then gets all the gas too, and fails if it reverts. A second check comes with that limit, as does the function's next order.
 func TestANodesCapOnGasChangesNoMembersEnd(t *testing.T) {
 	r := newGuardRig(t)
-	r.gasCap = 2_500_000
-	for _, spec := range []*order.Spec{r.spec(0, "tradeWithGas", 2, 3_000_000), r.spec(0, "spew", 900_000)} {
-		if r.verdicts = nil; len(r.carry(spec)) == 0 {
-			r.expectSigned(r.carry(spec), 1)
-		}
+	r.gasCap = 10_000_000
+	noticed := with(r.spec(0, "tradeWithGas", 1, 2_000_000), func(s *order.Spec) { s.Postconditions = []order.Condition{r.cellIs(1)} })
+	for _, spec := range []*order.Spec{r.spec(0, "tradeWithGas", 2, 11_000_000), r.spec(0, "spew", 900_000), noticed} {
+		r.expectSigned(r.carry(spec))
+		r.expectSigned(r.carry(spec), 1)
 		if limit := r.signed[0].Manifest.Members[0].Gas; limit < 12_000_000 {
 			t.Errorf("it is signed with %d gas, which no trial has shown to be enough", limit)
 		}
 	}
 	hopeless := r.spec(0, "fail", 3, 4)
 	r.expectSigned(r.carry(hopeless))
+	r.expectSigned(r.carry(hopeless))
 	r.expect(1, order.SimulationReverted, wire.OneView, "0xffffffff")
 	r.hand(&wire.Work{CrossCheck: true}, []*order.Spec{hopeless})
 	r.expect(1, order.SimulationReverted, wire.Confirmed, "0xffffffff")
-}
-
-// Bug 245.
-func TestNoCarrierHasMoreThanMaxGas(t *testing.T) {
-	r := newGuardRig(t)
-	r.cfg.Policy.MaxGas = 2_000_000
-	var specs []*order.Spec
-	for i := range 100 {
-		specs = append(specs, r.spec(100_000, "trade", int64(i), 1))
-	}
-	if len(r.carry(specs...)) == 0 || r.signed[0].Fees.Limit() > r.cfg.Policy.MaxGas {
-		t.Fatalf("it signed %d carriers, or one above max_gas", len(r.signed))
-	}
-	tx := r.signed[0]
-	if tx.Fees.Gas = r.cfg.Policy.MaxGas + 1; r.cfg.Policy.Tx(tx.Kind, tx.Call, tx.Fees) == nil {
-		t.Error("a signer would sign one above max_gas")
-	}
-	largest := r.spec(r.cfg.Policy.MaxGas, "idle")
-	for r.cfg.Policy.Route(largest) != nil {
-		largest.GasLimit -= 1000
-	}
-	r.expectSigned(r.carry(largest), 1)
 }

@@ -23,10 +23,7 @@ func TestAnExclusiveOrderThatNoKeyCanPayForIsPassed(t *testing.T) {
 			w.submit(dear, next)
 			require(w.until(3*time.Second, func() bool { return w.order(next).HasSlot() }), "it holds up its tag:%s", lazy(w.describe))
 			w.cancel(dear.Key)
-		}, threeKeys, func(w *world) {
-			w.policy.Allow[0].MaxValue.SetAllOne()
-			w.signerPolicy.Allow[0].MaxValue.SetAllOne()
-		})
+		}, threeKeys, anyValue)
 	}
 }
 
@@ -55,4 +52,19 @@ func TestAnUrgentOrderDoesNotHoldBackTheOneWhoseTurnItAwaits(t *testing.T) {
 		w.runsWithin(5*time.Second, c, slice, liquidation)
 		c.shunned = nil
 	}, guarded, threeKeys, farFromFinal)
+}
+
+func TestAnExclusiveOrderThatAnotherKeyCanPayForKeepsItsPlace(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		first, second, last := w.exclusive(c), w.exclusive(c), w.exclusive(c)
+		first.Call.Value[0], second.Call.Value[0] = usualFunds/5*3, usualFunds/5*3
+		w.submit(first, second, last)
+		w.awaitState(order.Sent, last)
+		require(w.order(second).HasSlot(), "it was passed")
+	}, threeKeys, anyValue)
+}
+
+func anyValue(w *world) {
+	w.policy.Allow[0].MaxValue.SetAllOne()
+	w.signerPolicy.Allow[0].MaxValue.SetAllOne()
 }

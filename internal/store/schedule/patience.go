@@ -31,7 +31,7 @@ func isSilence(v *wire.Verdict) bool {
 }
 
 // noteFunds remembers a lane whose balance has not covered an order, and reports whether that is so of all that could send it.
-func (t *Ticket) noteFunds(ln *Lane, item *wire.Item, verdict *wire.Verdict) bool {
+func (t *Ticket) noteFunds(ln *Lane, verdict *wire.Verdict) bool {
 	if verdict.Failure.Detail != wire.Unaffordable {
 		return false
 	}
@@ -39,7 +39,7 @@ func (t *Ticket) noteFunds(ln *Lane, item *wire.Item, verdict *wire.Verdict) boo
 		t.tooPoor = append(t.tooPoor, ln)
 	}
 	mayPay := func(other *Lane) bool { return other.working() && !other.bars(t) && !slices.Contains(t.tooPoor, other) }
-	return t.tiedTo(item) != nil || !slices.ContainsFunc(t.chain.lanes, mayPay)
+	return t.order.Spec.Signer != nil || !slices.ContainsFunc(t.chain.lanes, mayPay)
 }
 
 // gotNoVerdict notes a check that an outage may have spoilt.

@@ -136,7 +136,7 @@ func (s *Scheduler) judge(ln *Lane, t *Ticket, item *wire.Item, verdict *wire.Ve
 	if !verdict.Unfed && verdict.Fetched == 0 && (verdict.Failure.Reason != order.Undecided || verdict.Needs != 0) {
 		t.unfedAt, t.blame = 0, ""
 	}
-	if unpaid := t.noteFunds(ln, item, verdict); isSilence(verdict) && !unpaid {
+	if unpaid := t.noteFunds(ln, verdict); isSilence(verdict) && !unpaid {
 		t.gotNoVerdict(s.now.Monotonic)
 	} else {
 		t.silence = silence{}
