@@ -17,12 +17,23 @@ func (p *Plan) ladder(terms *Carriage, signer common.Address, r *Rider) *simulat
 		return nil
 	}
 	var rungs []*Rider
-	for gas := min(terms.Generous(), r.most); gas <= r.most; gas += gas/2 + 1 {
+	for _, gas := range terms.risingLimits(r) {
 		rung := *r
 		rung.member.Call.Gas = gas
 		rungs = append(rungs, &rung)
 	}
 	return p.simulate(terms, signer, rungs, false)
+}
+
+// risingLimits returns those of a ladder, or only the one that the rider gives.
+func (c *Carriage) risingLimits(r *Rider) (limits []uint64) {
+	if r.Spec.GasLimit != 0 {
+		return []uint64{r.Spec.GasLimit}
+	}
+	for gas := min(c.Generous(), r.most); gas <= r.most; gas += gas/2 + 1 {
+		limits = append(limits, gas)
+	}
+	return limits
 }
 
 func (r *Rider) mayMeetCap() bool { return r.Spec.GasLimit == 0 && !r.cramped }

@@ -28,15 +28,18 @@ func (p *Plan) runView(terms *Carriage, signer common.Address, r *Rider) *viewRu
 		return nil
 	}
 	s := &simulation{carrier: contracts.Carrier{Reserve: terms.Manifest.Reserve}}
-	add := func(m contracts.Member) {
-		m.Ticket, m.Until, m.Needs = contracts.Ticket{Series: unusedSeries, Number: uint32(len(s.carrier.Members))}, r.member.Until, r.needs(&s.carrier)
+	add := func(ticket uint32, m contracts.Member) {
+		m.Ticket, m.Until, m.Needs = contracts.Ticket{Series: unusedSeries, Number: ticket}, r.member.Until, r.needs(&s.carrier)
 		s.carrier.Members = append(s.carrier.Members, m)
 	}
 	if r.Unread > len(r.member.Conditions) { // A postcondition is read after the call.
-		add(contracts.Member{Call: r.member.Call, Value: r.member.Value})
-		s.carrier.Members[0].Call.Gas = cmp.Or(r.Spec.GasLimit, r.most)
+		for _, gas := range terms.risingLimits(r) { // A node's cap may not allow all the gas. They share a ticket, so only one runs.
+			call := r.member.Call
+			call.Gas = gas
+			add(0, contracts.Member{Call: call, Value: r.member.Value})
+		}
 	}
-	add(contracts.Member{Call: slices.Concat(r.member.Conditions, r.member.Postconditions)[r.Unread-1].Call})
+	add(1, contracts.Member{Call: slices.Concat(r.member.Conditions, r.member.Postconditions)[r.Unread-1].Call})
 	p.addRun(s, terms, signer, terms.Cap)
 	return &viewRun{s, r.Unread}
 }

@@ -20,3 +20,16 @@ func TestOpenBug253ASecondExclusiveExitWaitsForNoFinality(t *testing.T) {
 		require(w.until(5*time.Second, func() bool { return w.ran(c, second) }), "the second exit waits")
 	}, guarded, farFromFinal)
 }
+
+func TestOpenBug255AnOrderThatMovedOffTheGuardHasNoDeadlineWhileItsPrerequisiteSettles(t *testing.T) {
+	knownbug.Expect(t, 255, `its deadline is not lifted`)
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		entry, exit := w.guardedPair(c)
+		exit.MinBlock = c.head.Number + 20
+		w.submit(entry, exit)
+		w.runsWithin(3*time.Second, c, entry)
+		w.move(false)
+		w.run(10 * time.Second)
+		require(w.order(exit).Deadline == 0, "its deadline is not lifted")
+	}, guarded, farFromFinal)
+}
