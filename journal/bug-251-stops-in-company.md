@@ -15,3 +15,5 @@ It could have led a carrier instead, with others behind it. But each such order 
 
 **Cost.** A stop that fails for its own cause behind a member that ran takes a second check before it rests. One that passes alone pays for a whole carrier.
 As with plain orders, several that each pass alone can all be signed, and the later ones can then revert on chain.
+Another independent tester, a model, measured that on 40 batched stops with a limit price. In four runs 11, 21, 21 and 21 ended `reverted`. Before, it was 1, 10, 10 and 1, since more of them rested and traded later.
+During an upgrade an old lane does not report company, so its orders do not ride alone for it.
