@@ -1,6 +1,6 @@
 # Bug 223: one wrong endpoint had calls sent again on a false precondition
 
-**Found** on real processes by an independent tester, a model. Two of its three cases are fixed. For the third, no fix is possible.
+**Found** on real processes by an independent tester, a model. Two of its three cases are fixed. For the third, I argue below that no fix is possible. [A second reader disagrees](judges-read-again.md#is-no-fix-possible).
 
 **How it showed.** One endpoint of three answered zero for every contract, and ten orders had the precondition `eq 0`. They were signed, the precondition turned false, and the pool lost them.
 With the other two endpoints down, all ten were sent again and traded. With those 600 ms slow, three did.

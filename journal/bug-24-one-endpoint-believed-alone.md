@@ -47,7 +47,7 @@ The second is asked for the missing block again every 2 s, and raises `degraded`
   Kestrel gets the same answers at the same times in both, so it acts alike in both. Waiting for N+1 only moves the argument on by a block, and on an idle chain it never comes.
   The block's age does not tell them apart either: slots are missed, and timestamps are whole seconds. `max_head_age` bounds the harm, and `min_block` ends it for what the client has seen.
   If the endpoint that has the block does show it, the call must pass there: see [bug 27](bug-27-stale-head.md). `TestOpenBug24NoChangeIsHiddenWhileTheOtherEndpointIsBehind` shows it.
-- **While no other answers, it can have a signed call sent again.** *No fix is possible:* it could as well send the copy that it was given.
+- **While no other answers, it can have a signed call sent again.** *No fix is possible:* it could as well send the copy that it was given. That argument was wrong for an endpoint that is only broken, and [bug 223](bug-223-resend-on-one-endpoints-word.md) ended such resends.
 
 ## From version 6
 

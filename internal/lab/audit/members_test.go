@@ -210,6 +210,20 @@ func TestCarriers(t *testing.T) {
 			c.run(11, ran, reverted)
 			b.mine(11, client.Failed, "reverted")
 		}},
+		"a no-op with no cause but a later revert that it may retry": {falseReason, func(w *world) {
+			o := w.accept("a", 10, mayTryAgain, func(q *client.Request) { q.RetryReverts = 1 })
+			first := w.carry(10, o)
+			w.sign(first.fakeOrder, noop, 11)
+			first.mine(12, client.Failed, "delayed").events = nil
+			o.final.Attempts, o.final.TxHash, o.final.BlockNumber = first.final.Attempts, first.final.TxHash, 12
+			earlier := o.leave().final.Tries[0]
+			w.carry(13, o).run(14, reverted)
+			o.final.Outcome = "reverted"
+			o.leave()
+			earlier.Failure.Reason, o.final.Tries[0].Failure.Reason = "delayed", "reverted"
+			o.final.Tries = slices.Insert(o.final.Tries, 0, earlier)
+			w.carry(15, o).run(16, ran)
+		}},
 		"a try after a cancellation": {ranAfterCancel, func(w *world) {
 			_, b, c := w.pair(10)
 			b.cancel(moment(10, 100), http.StatusAccepted, b.final)

@@ -246,6 +246,8 @@ func (j *judge) objectToReason(s *story, tag []*story) string {
 		return j.objectToSkip(s, r.record.Outcome)
 	case s.isMember() && isNoop && slices.Contains(carriersTroubles, reason): // checkCarriersNoop asks for its cause.
 		return ""
+	case !s.signed() && s.last.Reason == "delayed" && !s.spec.Once:
+		return "that ends only an order with once"
 	case !s.signed() && (reason == "unincludable" || reason == "delayed") && s.spentByLapses():
 		return ""
 	case s.signed():
@@ -272,7 +274,7 @@ func (j *judge) objectToReason(s *story, tag []*story) string {
 	case "precondition_failed", "simulation_reverted":
 		return j.objectToCheck(s, decided)
 	case "fenced":
-		return unless(j.metRecovery(s), "it was open in no recovery")
+		return unless(s.signed() && j.metRecovery(s), "it was open in no recovery")
 	case "fee_limit":
 		if !s.signed() && s.skipsSpentItsMaxFee() {
 			return ""

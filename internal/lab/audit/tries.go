@@ -243,15 +243,20 @@ func (s *story) skipsSpentItsMaxFee() bool {
 	return needed > 0 && limit.Sign() > 0 && limit.IsUint64() && paid+needed > limit.Uint64()
 }
 
-// barredByAnotherTry reports whether a carried try has lost its order's leave to run to another: by its revert, or for their one max_fee.
-func (s *story) barredByAnotherTry() bool {
+// barredByAnotherTry reports whether a carried try has lost its order's leave to run to those that were signed by a time:
+// by more reverts than it may retry, or for their one max_fee.
+func (s *story) barredByAnotherTry(by int64) bool {
+	reverts := 0
 	return slices.ContainsFunc(cmp.Or(s.whole, s).allTries(), func(other *story) bool {
-		if other.last == s.last || !other.isMember() {
+		if other.last == s.last || !other.signed() || other.last.Attempts[0].SignedAt > by {
 			return false
 		}
-		r, _, _ := other.mined()
-		limit, both := other.spec.MaxFee.Big(), s.mostCost()+other.mostCost()
-		return r.calledInVain() && other.last.Seat.Place == 0 || limit.Sign() > 0 && limit.IsUint64() && both > limit.Uint64()
+		if r, _, _ := other.mined(); r.calledInVain() && (!other.isMember() || other.last.Seat.Place == 0) {
+			reverts++
+		}
+		limit := other.spec.MaxFee.Big()
+		overdrawn := other.isMember() && limit.Sign() > 0 && limit.IsUint64() && s.mostCost()+other.mostCost() > limit.Uint64()
+		return reverts > int(other.spec.RetryReverts) || overdrawn
 	})
 }
 

@@ -43,6 +43,9 @@ func TestTries(t *testing.T) {
 		w.sign(o, original, 2).reverted = true
 		return o
 	}
+	tooLarge := func(w *world, reason string) {
+		w.accept("k", 2, mayTryAgain, func(q *client.Request) { q.GasLimit = 1 << 40 }).become(client.Failed, reason, moment(3, 0))
+	}
 	revise := func(o *fakeOrder, block uint64, state client.State) {
 		o.final.Revision++
 		shown := o.in(state)
@@ -73,6 +76,21 @@ func TestTries(t *testing.T) {
 		{"a revert is tried again as asked", rule{}, func(w *world) { w.run(reverts(w, 1).void(3, "reverted"), 20) }},
 
 		{"there is no second", lostOrder, func(w *world) { w.givenUp().mine(102, client.Failed, "unincludable") }},
+		{"nor after a delay, with no rearm", lostOrder, func(w *world) {
+			w.givenUp(func(q *client.Request) { q.Rearm = client.NoRearm }).mine(102, client.Failed, "delayed")
+		}},
+		{"a delay has no cause", falseReason, func(w *world) {
+			o := w.accept("k", 2, mayTryAgain)
+			w.sign(o, original, 2)
+			w.sign(o, noop, 3)
+			w.run(o.void(4, "delayed"), 20)
+		}},
+		{"a delay gives it a try that once forbids", secondSlot, func(w *world) {
+			w.run(w.givenUp(func(q *client.Request) { q.Once = true }).void(102, "delayed"), 120)
+		}},
+		{"it is fenced with no try", falseReason, func(w *world) { w.accept("k", 2).become(client.Failed, "fenced", moment(3, 0)) }},
+		{"it is too large for a block", rule{}, func(w *world) { tooLarge(w, "unincludable") }},
+		{"and is called delayed", falseReason, func(w *world) { tooLarge(w, "delayed") }},
 		{"nor after a revert, though it asked", lostOrder, func(w *world) { reverts(w, 1).mine(3, client.Failed, "reverted") }},
 		{"the second is signed before the no-op is final", secondSlot, func(w *world) { w.run(w.givenUp().void(102, "unincludable"), 104) }},
 		{"it was to have one", secondSlot, func(w *world) {

@@ -99,6 +99,18 @@ func (w *world) showThatRelaysWork() {
 	}
 }
 
+// The storms do not have this case, because of showThatRelaysWork.
+func TestATrapWithNoOrderBesideItEndsByItsDeadline(t *testing.T) {
+	pacedScenario(t, publicPool, 2*time.Second, func(w *world, c *modelChain) {
+		const life = 5 * time.Minute
+		doomed := w.newOrder(c, 0)
+		doomed.Call, doomed.ExpiresAt = w.call(trap, 0, anyPrice), w.wall().Add(life)
+		w.submit(doomed)
+		require(w.until(life+gapLimit, func() bool { return w.order(doomed).Ended() }), "it outlasts its deadline")
+		w.fails(order.Expired, doomed)
+	}, relays(1))
+}
+
 func TestAnOrderThatIsDelayedForEverRestsEverLonger(t *testing.T) {
 	pacedScenario(t, publicPool, 2*time.Second, func(w *world, c *modelChain) {
 		c.setRelays(relaySwallows)

@@ -325,6 +325,7 @@ func (k *checker) auditEnd(r *record, now order.Time) {
 	require(agrees, "%s ends %s %v %s", r.key, o.State, o.Failure, faultOfEnd(o, c.final))
 	k.auditTurn(c, o)
 	if o.Inclusion.Outcome == order.TakenByOutsideTx {
+		require(k.rollbacks > 0 || o.Failure != nil && o.Failure.Reason == order.NonceTaken, "%s ends by a lost history, and none was lost: %v", r.key, o.Failure)
 		return
 	}
 	if o.Inclusion.Hash != o.Newest().Hash {
