@@ -8,6 +8,8 @@
 
 Leaving a key out on one endpoint's word is deliberate. The command names it, and `guard keeper` adds it back, whereas a listed thief acts at once.
 
+My first form waited for every endpoint before it sent. An independent tester, a model, hung one of three, and a removal took 20 s, or failed under a shorter `--timeout`. It now goes through the quickest.
+
 **Test.** `TestGuardCommandsBelieveNoEndpointAlone`, on real processes. The tester's case and its control pass.
 
 **Why no judge saw it.** Wrong endpoints were played against the nodes, and never against the operator's commands.

@@ -13,7 +13,7 @@
 
 Like a token's other limits, this applies when an order is submitted. An operator who gives a team a tag that others' open orders use has to cancel those.
 
-**Test.** `TestNoOrderTakesTurnsWithATeamThatDoesNotCoverIt` failed before. In the tester's case the order is now refused at once, where it was accepted and lost. So that case had to change: it passes on a 403, and its control gives the order a tag that no team covers, and needs it to confirm.
+**Test.** `TestNoOrderTakesTurnsWithATeamThatDoesNotCoverIt` failed before. In the tester's case the order is now refused at once, where it was accepted and lost. So that case had to change: it passes on a 403, and its control gives the order a tag that no team covers, and needs it to confirm. A second tester, a model, found the changed case a little laxer: only its control still judges the two `oco` sets.
 
 **Why no judge saw it.** The tests of confinement asked what a token may send and read, and not what its orders do to others.
 

@@ -12,4 +12,9 @@ The old rule had a reason: a client's wrong ID is unreadable everywhere, and a n
 
 **Why no judge saw it.** The simulation's adapters failed for all feeds at once.
 
-**Cost.** While a stop rests on a wrong ID, the follower moves once a minute, and a feed of that source that is truly lost may wait as long.
+**Cost.** While a stop rests on a wrong ID, the follower moves once a minute. Each move can meet a bad adapter for 2 s. A lost feed that no follower has read yet may wait for the whole minute.
+
+## What a second tester found
+
+An independent tester, a model, rested one stop on a wrong ID. That walked the lease from a sound adapter to one that had lost a feed, and the shared patience kept it there. Up to 8 of 20 stops missed their dips, where the release missed none.
+A feed that some follower has read is no wrong ID. It now has a patience of its own, which starts afresh whenever it is read. `TestAWrongIDDoesNotLeaveTheFollowerWithAnAdapterThatHasLostAFeed` failed before.

@@ -37,14 +37,17 @@ type dev struct {
 	killed int
 }
 
-// startDev starts a cluster whose keys have no funds. Later flags win.
+// startDev starts a cluster whose keys have no funds.
 func startDev(n *node, rpc string, flags ...string) *dev {
 	t := n.t
 	d := &dev{node: n, binary: devnettest.Binary(t), dir: t.TempDir()}
-	command := exec.Command(d.binary, append([]string{
-		"dev", "--dir", d.dir, "--rpc", rpc, "--allow", perps.Address.Hex(), "--allow", payee.Hex(),
-		"--stores", "1", "--signers", "1", "--executors", "2", "--keys", "2",
-	}, flags...)...)
+	args := append([]string{"dev", "--dir", d.dir, "--rpc", rpc, "--allow", perps.Address.Hex(), "--allow", payee.Hex()}, flags...)
+	for flag, usual := range map[string]string{"--stores": "1", "--signers": "1", "--executors": "2", "--keys": "2"} {
+		if !slices.Contains(flags, flag) {
+			args = append(args, flag, usual)
+		}
+	}
+	command := exec.Command(d.binary, args...)
 	output := must.Get(os.Create(filepath.Join(d.dir, "output")))
 	command.Stdout, command.Stderr = output, output
 	must.Do(t, command.Start())

@@ -44,6 +44,11 @@ func TestGuardCommandsBelieveNoEndpointAlone(t *testing.T) {
 	behind.Close()
 	c.operate(deploy, false, "two endpoints must show it")
 	c.operate("guard keeper --timeout 8s "+stolen+c.asOwner(), false, "outcome is unknown")
+
+	hung := httptest.NewUnstartedServer(nil)
+	defer hung.Close()
+	use(sound[0], sound[1], "http://"+hung.Listener.Addr().String())
+	c.operate("guard keeper --timeout 19s --remove "+stolen+c.asOwner(), true)
 	use(sound...)
 }
 

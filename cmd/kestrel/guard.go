@@ -153,7 +153,7 @@ func (f *senderFlags) send(ctx context.Context, site guardSite, to *common.Addre
 	}
 	ctx, cancel := context.WithTimeout(ctx, f.Timeout)
 	defer cancel()
-	via, err := guardctl.Ask(ctx, site.urls, site.guard, nil).Sender(to != nil)
+	via, err := guardctl.Quickest(ctx, site.urls, site.guard, to != nil)
 	if err != nil {
 		return nil, fmt.Errorf("nothing was sent, since %w", err)
 	}

@@ -26,10 +26,20 @@ type opinion struct {
 
 // Ask inspects a guard at every endpoint.
 func Ask(ctx context.Context, urls []string, guard common.Address, keys []common.Address) Opinions {
+	return askUntil(ctx, urls, guard, keys, func(opinion) bool { return false })
+}
+
+func askUntil(ctx context.Context, urls []string, guard common.Address, keys []common.Address, enough func(opinion) bool) Opinions {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	all := make(Opinions, len(urls))
 	var asking sync.WaitGroup
 	for i, url := range urls {
-		asking.Go(func() { all[i].Inspection, all[i].err = Inspect(ctx, url, guard, keys) })
+		asking.Go(func() {
+			if all[i].Inspection, all[i].err = Inspect(ctx, url, guard, keys); enough(all[i]) {
+				cancel()
+			}
+		})
 	}
 	asking.Wait()
 	return all
@@ -54,9 +64,11 @@ func (all Opinions) Unlisted() (keys []common.Address, err error) {
 	return slices.Compact(keys), nil
 }
 
-// Sender returns the first endpoint that answers, and that shows the guard if a transaction needs it.
-func (all Opinions) Sender(needsGuard bool) (int, error) {
-	if i := slices.IndexFunc(all, func(o opinion) bool { return o.err == nil && (o.isGuard || !needsGuard) }); i >= 0 {
+// Quickest returns the first endpoint to answer, and to show the guard if a transaction needs it. The removal of a stolen key cannot wait for the rest.
+func Quickest(ctx context.Context, urls []string, guard common.Address, needsGuard bool) (int, error) {
+	serves := func(o opinion) bool { return o.err == nil && (o.isGuard || !needsGuard) }
+	all := askUntil(ctx, urls, guard, nil, serves)
+	if i := slices.IndexFunc(all, serves); i >= 0 {
 		return i, nil
 	}
 	return 0, all.failures()

@@ -135,3 +135,17 @@ func TestAnOrderLeavesADeadAdapterThoughTheFirstLaneMayNotTakeIt(t *testing.T) {
 		require(w.until(10*time.Second, func() bool { return w.order(spec).HasSlot() }), "it is still %s", w.order(spec).State)
 	}, func(w *world) { w.keys, w.namedOnly = 2, append(w.namedOnly, keyAddress(0)) })
 }
+
+func TestAWrongIDDoesNotLeaveTheFollowerWithAnAdapterThatHasLostAFeed(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		stop := w.stopOnFeed(c, "a", 1)
+		w.submit(stop, w.stopOnFeed(c, "b", 2), w.stopOnFeed(c, unknownID, 2))
+		w.run(70 * time.Second)
+		sound := w.follower(c)
+		require(w.until(2*time.Minute, func() bool { return w.follower(c) != sound }), "no other adapter is tried")
+		c.source.downFor, c.source.onlyID = w.follower(c), "a"
+		w.run(time.Second)
+		c.price = 1
+		require(w.until(3*time.Second, func() bool { return w.order(stop).State != order.Waiting }), "it has not fired")
+	}, threeKeys)
+}

@@ -19,6 +19,8 @@ type blindness struct {
 	since, lookedAt time.Duration
 	// moves are kept by feed, so that a source that is down for all, or a wrong id, does not delay the move for another.
 	moves map[order.Feed]blindMove
+	// wasRead has the feeds that some holder has been seen to read.
+	wasRead map[order.Feed]bool
 }
 
 // blindMove is when the lease last moved for a source, and how long the next holder has.
@@ -60,13 +62,14 @@ func (l *Leader) reviewSight(ls *lease, suspected bool, blindTo func() []order.F
 // unreadFeeds lists the feeds for which a chain's follower should make way.
 func (l *Leader) unreadFeeds(c *chainState) []order.Feed {
 	probes := l.ledger.ListProbes(c.state.ID, func(p *order.Probe) bool { return p.Append != nil })
-	return lostFeeds(probes, func(p *order.Probe) bool { return c.unreadable[p.Digest()] != nil }, c.book.unlisted == 0)
+	return c.blindness.lostFeeds(probes, func(p *order.Probe) bool { return c.unreadable[p.Digest()] != nil }, c.book.unlisted == 0)
 }
 
 // lostFeeds returns those of whose triggers most are unreadable. The rest prove nothing, since they may be too new to have been read.
 // Unless allListed, nothing is known of the triggers that are not called unreadable.
-// Where a source has a feed that is read, its lost ones count as one, with no ID. They may be wrong IDs, of which there is no end.
-func lostFeeds(probes []order.Probe, unreadable func(*order.Probe) bool, allListed bool) (lost []order.Feed) {
+// Where a source has a feed that is read, the lost ones that no holder has read count as one, with no ID.
+// They may be wrong IDs, of which there is no end.
+func (b *blindness) lostFeeds(probes []order.Probe, unreadable func(*order.Probe) bool, allListed bool) (lost []order.Feed) {
 	margins := map[order.Feed]int{}
 	for i := range probes {
 		if unreadable(&probes[i]) {
@@ -75,12 +78,16 @@ func lostFeeds(probes []order.Probe, unreadable func(*order.Probe) bool, allList
 			margins[*probes[i].Append]--
 		}
 	}
-	readsAny := map[string]bool{}
+	readsAny, wasRead := map[string]bool{}, map[order.Feed]bool{}
 	for feed, margin := range margins {
-		readsAny[feed.Source] = readsAny[feed.Source] || margin <= 0
+		readsAny[feed.Source], wasRead[feed] = readsAny[feed.Source] || margin <= 0, b.wasRead[feed] || margin < 0
+		if margin < 0 {
+			delete(b.moves, feed)
+		}
 	}
+	b.wasRead = wasRead
 	for feed, margin := range margins {
-		if margin > 0 && readsAny[feed.Source] {
+		if margin > 0 && readsAny[feed.Source] && !wasRead[feed] {
 			lost = append(lost, order.Feed{Source: feed.Source})
 		} else if margin > 0 {
 			lost = append(lost, feed)

@@ -15,7 +15,7 @@ func TestAFeedIsLostThoughSomeTriggersAreNotYetRead(t *testing.T) {
 			probes = append(probes, order.Probe{Data: []byte{letter}, Append: &order.Feed{Source: "prices", ID: string(letter | ' ')}})
 		}
 		var got []string
-		for _, feed := range lostFeeds(probes, func(p *order.Probe) bool { return p.Data[0] < 'a' }, true) {
+		for _, feed := range new(blindness).lostFeeds(probes, func(p *order.Probe) bool { return p.Data[0] < 'a' }, true) {
 			got = append(got, feed.ID)
 		}
 		if slices.Sort(got); !slices.Equal(slices.Compact(got), want) {

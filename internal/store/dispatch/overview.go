@@ -80,13 +80,13 @@ func (l *Leader) chainHealth(c *chainState) wire.Health {
 }
 
 // lanesHealth is Healthy if any of a chain's lanes takes orders, and otherwise their commonest cause.
-// A lane that is kept for the orders which name it counts only if all are.
+// A lane that is kept for the orders which name it counts only if all are, and a treasury's never does.
 func (l *Leader) lanesHealth(c *chainState) wire.Health {
 	counts, commonest := map[wire.Health]int{}, wire.Healthy
 	anyShared := slices.ContainsFunc(c.lanes, func(ln *laneState) bool { return !ln.queue.NamedOnly && !ln.retired() })
 	for _, ln := range c.lanes {
 		view := l.laneView(ln)
-		if view.Retired && !c.retired() || ln.queue.NamedOnly && anyShared {
+		if view.Retired && !c.retired() || ln.queue.NamedOnly && anyShared || ln.queue.Treasury {
 			continue
 		}
 		if !view.NeedsMending() && !view.Retired {
