@@ -28,3 +28,19 @@ The tester's endpoint does show the newer heads, so Kestrel could hold each orde
 Every order would wait for the second endpoint's whole lag, and a stop for twice that. And the signature would still rest on a block that is as old by then, so a change during the wait is hidden just the same.
 
 This is the stated limit that a check may pass on a block up to `max_head_age` old. A client that has seen the change can say so: with `min_block`, the tester's case traded 0 of 10. The guard lifts it too.
+
+## The fix left a gap beside a slow endpoint
+
+Another tester, a model, made one endpoint of two take 600 ms, and had the pool lose ten sound calls. The gap was still open after 75 s, where the last release closed it in 0.4 s.
+A check leaves out an endpoint that is too slow for a signature, so the recheck never had its second opinion. The resend that the lane owed stopped its clock.
+
+A resend has no `max_check_age`. So a recheck of a lost call that passes on one opinion is now followed by a *patient* one, which waits until two endpoints agree. It allows a resend, and never a signature.
+It is given up after 5 s or `max_head_age`, whichever is less, or after 2 s if a no-op waits for it.
+
+The other way was to bar the call, so that it gets its no-op. I did not build that: a slow endpoint would then end sound orders with `once`.
+
+`TestLostCallsAreSentAgainBesideSlowEndpoints` failed before, with one of two and two of three slow. The first fix had tested slow endpoints only with a false precondition, where doing nothing passes.
+On real processes the gap now closes in 2.5 s and 3.3 s, and the control's in 0.4 s. Both of the first cases still trade 0 of 10.
+
+**Cost.** Beside a slow endpoint, a resend takes two rechecks, and may rest on one that began up to 6 s before. While an endpoint is down and a call is lost, a no-op in that lane may start 2 s later.
+An endpoint that takes over about 2.5 s for each request may still be too slow, since it must first show the block.

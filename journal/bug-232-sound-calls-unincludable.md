@@ -13,3 +13,16 @@ It had three causes.
 I had expected the first fix to be enough. With it alone, 15 sound calls still got no-ops on real processes. With all three, none did.
 
 The judges had seen such ends, and had each been given an excuse. The simulation had no reorg behind a quota. `auditBlame` now watches every run. The two pages above give the costs.
+
+## The third fix let a line outlast the 60 s
+
+Another tester, a model, had miners shun 20 calls whose price source then went down. Each was failing its check, so none cleared the line, and each took a turn of 5 s. Eight nonces were used at 60 s, where the last release used all at 40 s.
+
+The rule was too wide. A failed check explains why a call is stuck only if that keeps it from the chain: it needs a resend or a price that it may not have. Such a call still clears no line.
+One that nodes hold was shunned as well. It now clears its line, unless every call behind it can still have a turn within the 60 s, with a turn to spare.
+
+`TestALineOfShunnedCallsIsClearedThoughTheirChecksFail` failed before, with a dead source and with false triggers. The judge of gaps sees it, but no story had a long line that was both shunned and barred.
+On real processes all 20 nonces are now used at 40 s, as in the control. The first case still gives no sound call a no-op.
+One of its two reruns had five calls unmined when it stopped, at 32 s. It stops on a sum of nonces, to which new orders add.
+
+**Cost.** A sound call at the end of such a long line loses its try as `delayed`, as it does behind any shunned calls.

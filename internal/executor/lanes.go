@@ -128,6 +128,10 @@ func (h *heldLane) Signers() int { return len(h.executor.node.Current().Signers)
 func (h *heldLane) Addresses() []common.Address { return h.executor.node.Current().SharedAddresses() }
 
 func (h *heldLane) Confirm(id uint64, kind quota.Kind, at order.BlockRef, queries []chain.Query) {
+	if h.heights != nil { // They ride only with a Read.
+		h.heights = nil
+		h.askServedApart(id)
+	}
 	h.call(kind, h.chain.config.AgreementTimeout(), func(ctx context.Context) {
 		answers := h.executor.sources.Read(queries, func(whole []chain.Query) []chain.Answer { return h.chain.Confirm(ctx, at, whole) })
 		h.do(func(now time.Duration) { h.core.Answered(id, answers, now) })
@@ -154,12 +158,15 @@ func (h *heldLane) Read(id uint64, at order.BlockRef, queries []chain.Query) {
 	})
 }
 
-// AskServed is always followed by its check's Read.
+// AskServed is always followed by its check's Read or Confirm.
 func (h *heldLane) AskServed(id uint64) {
-	maxAge := h.executor.node.Cluster.Tuning.MaxCheckAge
-	if h.heights = h.chain.Heights(maxAge); h.heights != nil {
-		return
+	if h.heights = h.chain.Heights(h.executor.node.Cluster.Tuning.MaxCheckAge); h.heights == nil {
+		h.askServedApart(id)
 	}
+}
+
+func (h *heldLane) askServedApart(id uint64) {
+	maxAge := h.executor.node.Cluster.Tuning.MaxCheckAge
 	h.call(h.kindOf(id), maxAge, func(ctx context.Context) {
 		served, err := h.chain.Served(ctx, maxAge)
 		h.do(func(now time.Duration) { h.core.Served(id, served, err == nil, now) })

@@ -29,10 +29,14 @@ type freshness struct {
 
 // readFresh begins the check of a job that may sign calls.
 func (l *Lane) readFresh(j *job, queries []chain.Query) {
+	l.askServed(j)
+	l.world.Read(j.id, j.head.BlockRef, l.withSurcharge(j, l.withMarkPrice(j, queries)))
+}
+
+func (l *Lane) askServed(j *job) {
 	if j.asking = j.plan.ReadsState; j.asking {
 		l.world.AskServed(j.id)
 	}
-	l.world.Read(j.id, j.head.BlockRef, l.withSurcharge(j, l.withMarkPrice(j, queries)))
 }
 
 // onceServed runs what follows from a job's answers, as soon as it has both.

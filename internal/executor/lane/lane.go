@@ -142,7 +142,7 @@ type openSlot struct {
 	cost uint256.Int
 	// offeredAt is when its attempt last went out, and takenAt when a node last took it.
 	offeredAt, takenAt time.Duration
-	// checkedAt is when this holder began the last check, if the order passed it, or zero. checkedOn is the block of such a check by any holder.
+	// checkedAt is when this holder began the last check, or ended a patient one, if the order passed it, or zero. checkedOn is the block of such a check by any holder.
 	checkedAt time.Duration
 	checkedOn order.BlockRef
 	// newestAlone means that only one endpoint had that block, so another check of it may find more.

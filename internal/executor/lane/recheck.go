@@ -121,7 +121,7 @@ func (l *Lane) rechecked(j *job, answers []chain.Answer) {
 	}
 	served := r.nonce < 0 || answers[r.nonce].Status == chain.Answered
 	if !r.cancelling {
-		l.fitRechecks(answers, served, l.now-j.began > l.cfg.MaxCheckAge*9/10)
+		l.fitRechecks(answers, served, !r.patient && l.now-j.began > l.cfg.MaxCheckAge*9/10)
 	}
 	if !served {
 		j.finish()
@@ -218,6 +218,9 @@ func (l *Lane) judgeLimit(j *job, c *repairCase, result *check.Result, answers [
 		s.checkedAt, s.checkedOn = 0, order.BlockRef{}
 	case fit == fits:
 		s.checkedAt, s.checkedOn, s.starved, s.Gas, s.restUntil = j.began, j.head.BlockRef, false, gas, 0
+		if l.repair.patient { // It would be out of date as it came.
+			s.checkedAt = l.now
+		}
 		return true
 	case !l.mayRestOn(result): // It waits out the outage.
 		s.restUntil = l.now + restPeriod

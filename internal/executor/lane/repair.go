@@ -7,6 +7,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/chain/evidence"
+	"github.com/kestrel-perps/kestrel/internal/chain/quota"
 	"github.com/kestrel-perps/kestrel/internal/executor/check"
 	"github.com/kestrel-perps/kestrel/internal/executor/slot"
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -22,6 +23,8 @@ const (
 	recheckRuns = 3
 	// restPeriod is how long a slot goes unread after a recheck or a refusal that nothing could be done about.
 	restPeriod = time.Second
+	// A patient recheck is given up after mostPatience, or after leastPatience if no-ops wait for it.
+	leastPatience, mostPatience = 2 * time.Second, 5 * time.Second
 )
 
 // repair carries out what package slot decides: it reads what a decision needs, decides again, and has the result signed.
@@ -30,6 +33,8 @@ type repair struct {
 	cases []repairCase
 	// cancelling means that the last cases were no-ops.
 	cancelling bool
+	// patient means that the last recheck waited for a second endpoint, however slow. That is too late for a signature, but not for a resend.
+	patient bool
 	// wary means that some call did not pass the last recheck, so the next reads the chain's nonce too.
 	wary bool
 	// nonce, noopGas and hint are the indexes of those answers, or -1.
@@ -70,6 +75,9 @@ func (r *repair) hurry(now time.Duration) { r.nextAt = min(r.nextAt, max(now, r.
 
 func (l *Lane) stepRepair() {
 	r := &l.repair
+	if r.job != nil && r.patient && !r.cancelling && l.outOfPatience(l.now-r.job.began) {
+		r.job.finish()
+	}
 	if r.job != nil || len(l.slots) == 0 || l.now < r.nextAt || !l.stamped || !l.current || !l.broadcast.probed {
 		return
 	}
@@ -109,7 +117,24 @@ func (l *Lane) stepRepair() {
 	}
 	r.recheckedAt = l.now
 	l.beginRecheck()
-	l.readFresh(j, j.plan.Queries)
+	// The two kinds take turns, unless a patient one has only fallen short of a block.
+	lacksOpinion := slices.ContainsFunc(calls, func(c repairCase) bool { return c.OneOpinion && !c.Sent })
+	if r.patient = lacksOpinion && (!r.patient || r.told != 0); r.patient {
+		l.askServed(j)
+		l.world.Confirm(j.id, quota.Send, j.head.BlockRef, j.plan.Queries)
+	} else {
+		l.readFresh(j, j.plan.Queries)
+	}
+}
+
+func (l *Lane) outOfPatience(waited time.Duration) bool {
+	if r := &l.repair; waited >= leastPatience && l.now >= r.nextAt {
+		r.nextAt, r.lastAt = l.now+reviewPeriod, l.now
+		if noops, _, _ := l.review(); len(noops) > 0 {
+			return true
+		}
+	}
+	return waited >= min(mostPatience, l.cfg.Profile.MaxHeadAge)
 }
 
 // review returns the slots that need a no-op and those that need a check, and whether any tip is to be raised.
@@ -175,7 +200,9 @@ func (l *Lane) remedy(j *job, c repairCase, answers []chain.Answer, view *slot.V
 		if l.lacksSecondOpinion(s, &result) {
 			l.noteUnread(s, nil)
 		}
-		s.OneOpinion = result.Passed && result.Alone
+		if !l.repair.patient || passed || result.Failure.Reason != order.Undecided {
+			s.OneOpinion = result.Passed && result.Alone
+		}
 	}
 	if l.line.Refused(&s.Slot, l.before(s), view) {
 		l.repair.hurry(l.now)
@@ -183,7 +210,7 @@ func (l *Lane) remedy(j *job, c repairCase, answers []chain.Answer, view *slot.V
 	action := slot.Decide(&s.Slot, &l.line, view)
 	tx = wire.Unsigned{Order: o.ID, Revision: o.Spec.Revision, Nonce: o.Nonce, Position: len(o.Attempts), Fees: action.Fees}
 	switch {
-	case action.Verb == slot.Replace && passed && l.mayBump(j, c.check, &result):
+	case action.Verb == slot.Replace && passed && !l.repair.patient && l.mayBump(j, c.check, &result):
 		tx.Kind, tx.Call, tx.Agreed = order.FeeBump, o.Call(), result.Agreed
 	case action.Verb == slot.Resend && passed && s.checkedAt == 0: // It has passed only with more gas than it was signed with.
 		s.Barred = unaffordable

@@ -123,10 +123,16 @@ func (l *Line) Pressed(v *View) bool {
 // since the promise has no time left in which to give each its turn.
 func (l *Line) clearsLine(v *View) bool {
 	why := l.first.Order.Failure
-	// A call that fails its check says nothing of those behind it, which have checks of their own.
-	failedCheck := why != nil && (why.Reason == order.PreconditionFailed || why.Reason == order.SimulationReverted) || l.first.AwaitedTag || l.first.failedCheck
+	// A call that its check keeps from the chain says nothing of those behind it, which have checks of their own.
+	failedCheck := why != nil && (why.Reason == order.PreconditionFailed || why.Reason == order.SimulationReverted) || l.first.AwaitedTag || l.first.keptBack
 	wasInTheWay := l.first.metTrouble() && !failedCheck && l.skips > 0
-	return wasInTheWay && l.blocked(l.first, v) >= v.inTime(lastResort)
+	return wasInTheWay && l.blocked(l.first, v) >= v.inTime(lastResort) && (!l.first.failedCheck || !l.turnsFit(v))
+}
+
+// turnsFit reports whether each call behind the first could have its turn and its no-op within the promise, with a turn to spare.
+func (l *Line) turnsFit(v *View) bool {
+	behind := above(uint64(v.Next), uint64(l.first.Order.Nonce)+1)
+	return l.blocked(l.first, v)+v.blockTimes(behind*uint64(max(v.turnBlocks(), 2)+1)) <= promise-turn
 }
 
 // metTrouble reports whether the slot's no-op is for trouble that its lane has met. An order that had been confirmed records no cause.

@@ -82,6 +82,7 @@ func (l *Line) Take(s *Slot, o *order.Order, v *View) bool {
 		s.unanswered = was.unanswered
 	} else {
 		s.failedCheck = was.failedCheck || was.Barred != nil && was.GraceUntil != 0
+		s.keptBack = was.keptBack || s.failedCheck && was.obstacle(v) != nil
 	}
 	return true
 }

@@ -81,10 +81,10 @@ type Slot struct {
 	// AwaitedTag means that its check has failed while an earlier call of its tag was not mined.
 	AwaitedTag bool
 
-	// failedCheck means that Attempt is a no-op for a call that was failing its check.
-	failedCheck bool
-	unanswered  unanswered
-	doubtful    doubtful
+	// failedCheck means that Attempt is a no-op for a call that was failing its check, and keptBack that this is what kept it from the chain.
+	failedCheck, keptBack bool
+	unanswered            unanswered
+	doubtful              doubtful
 	// spurned means that Attempt is a no-op for which nodes have given no known answer either. outlasted means that a node has just
 	// taken it after a long run of those.
 	spurned, outlasted bool

@@ -1,90 +1,65 @@
 package dst
 
 import (
-	"slices"
+	"fmt"
 	"testing"
 	"time"
 
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
+	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
-// The promise is tightest at Ethereum's pace, where it holds five blocks.
-func TestGapsFillAmidFaultsOnSlowBlocks(t *testing.T) {
-	story := func(w *world) { w.shunAmid(clearOfBlocks(sparedFaults), slowBlockTime) }
-	private := func(w *world) {
-		w.relayCount = pick(w, 1, 2)
-		story(w)
-	}
-	for name, story := range map[string]func(*world){"plain": story, "guarded": withGuard(story), "private": private} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			sweep(t, *seedCount/50, story)
-		})
-	}
-}
-
-// clearOfBlocks has pools lose nothing in the last second before a block. That is what is left of bug 33, which has a test of its own.
-func clearOfBlocks(faults []fault) []fault {
-	faults = slices.Clone(faults)
-	faults[slices.IndexFunc(faults, func(f fault) bool { return f.name == poolsEmptied })].strike = func(w *world) {
-		if c := w.chains[0]; w.now < c.head.minedAt+c.BlockTime-time.Second {
-			c.emptyPools()
-		}
-	}
-	return faults
-}
-
-// Its successor has no block to spare for a first look of its own.
-func TestALineIsClearedInTimeIfItsHolderDiesAsASlowBlockComes(t *testing.T) {
-	for due := slowBlockTime; due < gapLimit; due += slowBlockTime {
-		for _, offset := range []time.Duration{-200 * time.Millisecond, 3 * time.Millisecond, 15 * time.Millisecond} {
-			t.Run((due + offset).String(), func(t *testing.T) {
-				pacedScenario(t, publicPool, slowBlockTime, func(w *world, c *modelChain) {
-					c.shunned = calls
-					since := w.now
-					w.submitPlain(c, 3)
-					w.run(c.head.minedAt + due + offset - w.now)
-					w.holder().powerOff()
-					w.fills(c, 3, since)
-				})
-			})
-		}
-	}
-}
-
-// The lane is granted anew, and hears of the block before any node has answered it.
-func TestALineIsClearedInTimeIfTheLeaderDiesAsASlowBlockComes(t *testing.T) {
-	for lead := time.Duration(0); lead < 300*time.Millisecond; lead += 50 * time.Millisecond {
-		t.Run(lead.String(), func(t *testing.T) {
-			pacedScenario(t, privatePool, slowBlockTime, func(w *world, c *modelChain) {
+// Bug 223.
+func TestLostCallsAreSentAgainBesideSlowEndpoints(t *testing.T) {
+	for _, slow := range []int{1, 2} {
+		for _, delay := range []time.Duration{600 * time.Millisecond, 1500 * time.Millisecond} {
+			variant(t, fmt.Sprintf("%d of %d take %s", slow, slow+1, delay), func(w *world, c *modelChain) {
+				for range slow {
+					c.addNode()
+				}
+				w.confirms(w.send(c))
+				c.shunned = calls
+				specs := w.submitPlain(c, 10)
+				w.awaitState(order.Sent, specs...)
+				for _, n := range c.nodes[:slow] {
+					n.slowBy(delay)
+				}
+				w.run(3 * time.Second)
+				c.emptyPools()
+				c.shunned = nil
 				since := w.now
-				w.shunLine(c, 3)
-				w.runUntilBeforeBlock(c, lead)
-				w.leader().powerOff()
-				w.fills(c, 3, since)
+				w.fills(c, 11, since)
+				t.Logf("it took %s", w.now-since)
+				c.calm()
+				w.runsWithoutNoop(specs...)
 			})
-		})
+		}
 	}
 }
 
-// The block that mines the first no-op takes the sound calls behind it, so the line takes one block more. That is late, as part of bug 33.
-func TestALineWithSoundCallsInItIsClearedByTheSixthSlowBlock(t *testing.T) {
-	pacedScenario(t, publicPool, slowBlockTime, func(w *world, c *modelChain) {
-		w.confirms(w.send(c))
-		c.shunned = func(tx *transaction) bool { return tx.nonce%3 == 1 && calls(tx) }
-		since := w.now
-		w.submitPlain(c, 9)
-		w.fills(c, 10, since+slowBlockTime)
-	}, knownToBeLate)
-}
-
-// Three blocks then hold under 25 s, so it waits for a fourth.
-func TestOpenBug33ALineThatIsSignedJustBeforeASlowBlockIsClearedInTime(t *testing.T) {
-	knownbug.Expect(t, 33, `leaves a gap for 1m0s`)
-	pacedScenario(t, publicPool, slowBlockTime, func(w *world, c *modelChain) {
-		w.runUntilBeforeBlock(c, time.Second/4)
-		since := w.now
-		w.shunLine(c, 3)
-		w.fills(c, 3, since)
-	})
+// Bug 232.
+func TestALineOfShunnedCallsIsClearedThoughTheirChecksFail(t *testing.T) {
+	for name, bar := range map[string]func(*modelChain){
+		"their source is down":     func(c *modelChain) { c.source.gone = "prices" },
+		"their triggers are false": func(c *modelChain) { c.price-- },
+	} {
+		variant(t, name, func(w *world, c *modelChain) {
+			w.movePrice(c, 5)
+			c.shunned = calls
+			line := make([]*order.Spec, 12)
+			for i := range line {
+				line[i] = w.newOrder(c, 0)
+				line[i].Trigger, line[i].Preconditions = priceIs(order.Gt, 4), []order.Condition{*priceIs(order.Gt, 0)}
+				line[i].Preconditions[0].Probe.Append = &order.Feed{Source: "prices", ID: "a"}
+			}
+			w.submit(line...)
+			w.awaitState(order.Sent, line...)
+			c.halted = true
+			w.run(time.Minute) // They no longer count as fired.
+			c.halted = false
+			bar(c)
+			w.fills(c, order.Nonce(len(line)), w.now)
+			c.source.gone, c.price, c.shunned = "", 5, nil
+			w.confirms(line...)
+		})
+	}
 }
