@@ -13,7 +13,7 @@ import (
 )
 
 var (
-	openBugTest = regexp.MustCompile(`(?m)^func TestOpenBug0?([1-9]\d*)`)
+	openBugTest = regexp.MustCompile(`(?m)^(?:func TestOpenBug0?|openBug\()([1-9]\d*)`)
 	knownIssue  = regexp.MustCompile(`(?m)^\| \[(\d+)\]\(\.\./journal/bug-`)
 )
 
@@ -24,9 +24,9 @@ func TestTheKnownIssuesAreTheBugsWhoseTestsAreExpectedToFail(t *testing.T) {
 			bugs[string(match[1])] = true
 		}
 	}
-	for _, dir := range []string{"client", "cmd", "internal", "test"} {
+	for _, dir := range []string{"client", "clients/typescript/test", "cmd", "internal", "test"} {
 		must.Do(t, fs.WalkDir(root, dir, func(path string, _ fs.DirEntry, err error) error {
-			if strings.HasSuffix(path, "_test.go") {
+			if strings.HasSuffix(path, "_test.go") || strings.HasSuffix(path, ".test.ts") {
 				note(tested, openBugTest, path)
 			}
 			return err

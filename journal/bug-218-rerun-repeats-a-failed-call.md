@@ -21,3 +21,23 @@ An estimate that reverts cancels the call's unused key. A rerun's estimate meets
 
 **Cost.** Running a job again no longer retries a failed call: the script must send it again. Each estimate costs a read of Kestrel. One that reverts costs a write and 300 ms, shows as a cancelled key, and waits while Kestrel is away.
 If the call would no longer revert, a rerun's error has no revert data.
+
+## Two ways that the fix missed
+
+The tester of this fix, a model, found both.
+
+**With `repeats`, a finished TWAP's rerun traded.** A failed receipt freed its call's number for the next equal send. The first run read that receipt after all its sends, and the rerun at once, so its second slice became a retry of the first.
+The rule is now that timing chooses no key: with `repeats`, a send keeps its number once its outcome is known. The number is used again only if an earlier run did so, as version 6's client did.
+"With repeats, a rerun meets the same calls" failed first.
+
+**A refusal, or an estimate's 503, saved nothing.** The script took its fallback, and its rerun made the first call too. Now every such failure is saved before the job's next order.
+
+| When to save it | Verdict |
+|---|---|
+| At once, as a revert is | Not built. A script that dies of an endpoint's outage could never finish its job. |
+| Before the next send | Chosen. Until then, no call depends on the failure. |
+
+"A call that was refused" and "a call whose estimate got an error" test both ends, and failed first where the script went on. The cost is one write for each such failure.
+The tester's three cases now pass.
+
+**A script that branches on a read** can still take another path in a rerun. viem's `simulateContract` is such a read, an `eth_call` that looks like any view's. A wallet on a node answers it from the newest block too, and so its rerun makes both calls as well.

@@ -15,3 +15,11 @@
 **Cost.** A script that compared codes must follow the table in the client's README.
 
 **Left.** ethers makes a `CALL_EXCEPTION` of any error of a provider's `eth_call` or `eth_estimateGas`, such as an endpoint that stays down. No provider can prevent that. So an estimate does not fail if its call's order is found.
+A wallet on a node has this too: ethers makes the same exception of any JSON-RPC error that answers those two methods. An estimate that fails now waits for Kestrel, and [counts as the call's failure](bug-218-rerun-repeats-a-failed-call.md), so the call does not run.
+
+## An endpoint's code as a verdict
+
+The tester of this fix, a model, found a regression. The new check of the endpoint's chain passed on the endpoint's own error code. So one -32603 told a rerun that a call which had traded had reverted, and its fallback traded again.
+That check now fails only as 4900 or 4901. The tester also read that a refused retry said -32003 while the first try might still arrive. It now says 4900.
+
+"An endpoint's error is no verdict on a send" and "a refusal is no verdict on a call that may be saved, or is" failed first. The second also covers a 401 during the wait, which was already 4900. The tester's case gives one fill with either code.

@@ -21,3 +21,20 @@
 
 **Cost.** A new call takes one more read for each other shard, and one for its old key. It cannot be sent while any shard is down, unless its job has a tag. A job cannot be finished from another sender unless its script passes over the refusals.
 A job that began under the old keys is protected only while it keeps its signer.
+
+## Two senders in two shards
+
+The tester of this fix, a model, got two fills from runs that overlapped, and from a submission that a paused executor held. Each run read the other shard's key and then wrote its own, and nothing made that one step.
+
+A sender now first cancels a key that names the call and its shard, under a tag that all senders share, and then reads the other shards' such keys. It goes on only if its own is the oldest.
+
+| Option | Verdict |
+|---|---|
+| Cancel the call's keys in the other shards | It would stop the first sender's live order. |
+| Leave a mark, and give way to any other | Two runs that overlap would both be refused for good. |
+| Leave a mark, and let the oldest win | Chosen. The others were not built. |
+
+"Of two senders in different shards, only the first makes a call" failed first. Neither of the tester's cases trades twice now.
+
+**Cost.** With several shards, each call of a job without a tag takes one more write, which shows as a cancelled key, and a read for each other shard. If two marks are of the same millisecond, both senders are refused, and the call needs a new job.
+The new keys also caused [bug 301](bug-301-older-client-reruns.md).

@@ -1,6 +1,6 @@
 // The chain's endpoint that answers a script's reads. A custom provider bypasses viem's and ethers' HTTP transports,
 // so their timeouts, retries and passwords are here.
-import { codes, ProviderError } from "./provider-errors.ts";
+import { codes, ProviderError, unknownError } from "./provider-errors.ts";
 import { Deadline, pause } from "./time.ts";
 
 /** The first try's limit is viem's. It doubles, so that a read which is only slow still ends. */
@@ -53,6 +53,9 @@ export class Endpoint {
   /** Throws unless the endpoint is of the right chain. It asks until it has once been told so. */
   verify(): Promise<void> {
     this.#verified ??= this.#ask("eth_chainId", [])
+      .catch((cause) => {
+        throw unknownError(cause); // The endpoint's own code would pass for a verdict on the request that waits.
+      })
       .then((id) => {
         const message = `\`rpc\` is an endpoint of chain ${Number(id)}, and \`chainId\` is ${this.#chainId}`;
         if (Number(id) !== Number(this.#chainId)) throw new ProviderError({ code: codes.wrongChain, message });

@@ -40,6 +40,8 @@ export class Job {
   readonly #config: JobConfig;
   /** The handles whose failure this run has shown to the script. */
   readonly #told = new Set<Hex>();
+  /** Those of them for which the stores have no failure yet. */
+  readonly #unsaved = new Set<Hex>();
   /** The name that each step had while names held the signer. A job that began then keeps it. */
   readonly #formerNames = new Map<Hex, Hex>();
   /** Sends that start together share one choice. */
@@ -61,6 +63,36 @@ export class Job {
 
   toldOfFailure(handle: Hex): void {
     this.#told.add(handle);
+  }
+
+  toldOfUnsavedFailure(handle: Hex): void {
+    this.#told.add(handle);
+    this.#unsaved.add(handle);
+  }
+
+  /**
+   * Must precede each new order, which the script may be sending because of a failure that a rerun has to meet too.
+   * A script that dies of such a failure leaves none behind, so its rerun can finish the job.
+   */
+  async saveFailures(): Promise<void> {
+    for (const handle of this.#unsaved) {
+      const order = await this.bar(handle);
+      if (!neverRuns(order)) throw new Error(`an earlier run's ${order.key} has arrived late: run the job again`);
+      this.#unsaved.delete(handle);
+    }
+  }
+
+  /**
+   * Reports whether a step belongs to this sender's shard. Keys exclude each other only within a shard, so each sender
+   * first leaves a mark in one that they share, and the oldest mark wins. Of two that are equally old, neither does.
+   */
+  async claim(step: Hex): Promise<boolean> {
+    const markOf = (tag: string) => `${this.#config.job}:${tagIn(0, 1)}claim-${step}-for-${tag.slice(1, -1)}`;
+    const [own, ...others] = (await this.#allTags()).map(markOf);
+    if (!own || others.length === 0) return true;
+    const { endedAt } = await this.#kestrel.cancel(own);
+    const rivals = await Promise.all(others.map((mark) => unlessUnknown(this.#kestrel.get(mark))));
+    return rivals.every((rival) => !rival || Number(endedAt) < Number(rival.endedAt));
   }
 
   /** Returns the handle that a send of this step meets, and its order if there is one. */
@@ -106,11 +138,15 @@ export class Job {
   }
 
   async #keysOf(handle: Hex): Promise<string[]> {
+    return (await this.#allTags()).map((tag) => `${this.#config.job}:${tag}${lower(handle)}`);
+  }
+
+  #allTags(): Promise<string[]> {
     this.#tags ??= this.#chooseTags().catch((error) => {
       this.#tags = undefined;
       throw error;
     });
-    return (await this.#tags).map((tag) => `${this.#config.job}:${tag}${lower(handle)}`);
+    return this.#tags;
   }
 
   /**

@@ -63,10 +63,12 @@ export class KestrelProvider {
   readonly #endpoint: Endpoint;
   readonly #job: Job;
   readonly #turns: Turns;
-  /** The handle that the script was given for each step, which is undefined while its send is under way. */
+  /** The steps that are taken, each with its handle, which is undefined while its send is under way. */
   readonly #steps = new Map<Hex, Hex | undefined>();
   /** The handle for each hash that the script was given. viem reads a receipt again by the hash that it shows. */
   readonly #handles = new Map<Hex, Hex>();
+  /** The keys that this run may have saved without an answer. */
+  readonly #unanswered = new Set<string>();
 
   constructor(kestrel: Kestrel, config: ProviderConfig) {
     this.#kestrel = kestrel;
@@ -151,17 +153,28 @@ export class KestrelProvider {
       throw new ProviderError({ code: codes.alreadySent, message });
     }
     this.#steps.set(step, undefined);
-    try {
-      await this.#endpoint.verify();
-      const handle = await this.#submit(step, call, turn);
-      this.#handles.set(handle, handle);
-      this.#steps.set(step, handle);
-      return handle;
-    } catch (error) {
+    const { handle, failure } = await this.#submit(step, call, turn).catch((error) => {
       // The script's retry must meet this step's order, which may have been saved.
       this.#steps.delete(step);
       throw error;
-    }
+    });
+    this.#handles.set(handle, handle);
+    this.#steps.set(step, handle);
+    if (!failure) return handle;
+    await this.#tellOfFailure(handle);
+    throw failure;
+  }
+
+  /**
+   * Lets the script send a failed call again. With `repeats` that is a new step, since which send comes next after a
+   * failure depends on timing. But version 6's client used the same step again, and a rerun must meet that order.
+   */
+  async #tellOfFailure(handle: Hex): Promise<void> {
+    this.#job.toldOfFailure(handle);
+    const [step] = [...this.#steps].find(([, given]) => given === handle) ?? [];
+    if (!step) return;
+    const free = !this.#config.repeats || (await untilAnswered(() => this.#job.current(step))).order;
+    if (free && this.#steps.get(step) === handle) this.#steps.delete(step);
   }
 
   /** With `repeats`, equal calls are numbered. */
@@ -173,14 +186,22 @@ export class KestrelProvider {
   }
 
   /** An order that was ever signed shows its failure in its receipt, so that a send ends alike in every run. */
-  async #submit(step: Hex, call: Call, turn: Turn): Promise<Hex> {
+  async #submit(step: Hex, call: Call, turn: Turn): Promise<{ handle: Hex; failure?: ProviderError }> {
+    await this.#endpoint.verify();
+    await this.#job.saveFailures();
     for (;;) {
       const { handle, oco, order: met } = await this.#job.current(step);
       const ownKey = await this.#job.keyOf(handle);
       const key = met?.key ?? ownKey;
       if (key !== ownKey && !met?.failure) throw sentByAnother(key);
       const prerequisite = await turn.come();
-      if (!met?.failure) await this.#save({ key, oco, after: met ? met.after : prerequisite, ...call }, met);
+      if (!met && !(await this.#job.claim(step))) throw sentByAnother(handle);
+      const after = met ? met.after : prerequisite;
+      const refusal = met?.failure ? undefined : await this.#save({ key, oco, after, ...call }, met);
+      if (refusal) {
+        this.#job.toldOfUnsavedFailure(handle);
+        return { handle, failure: refusal };
+      }
       const order = await this.#kestrel.wait(key, { state: "sent" }).catch((cause) => {
         throw unknownError(cause);
       });
@@ -188,16 +209,14 @@ export class KestrelProvider {
       if (failure?.reason === "superseded") continue;
       if (failure && !neverRuns(order))
         throw unknownError(`${key} failed as ${failure.reason}, but its call may have run: ask Kestrel's operator`);
-      if (failure && !lastAttempt(order)) {
-        this.#job.toldOfFailure(handle);
-        throw failureError(failure);
-      }
+      if (failure && !lastAttempt(order)) return { handle, failure: failureError(failure) };
       turn.taken(key);
-      return handle;
+      return { handle };
     }
   }
 
-  async #save(order: NewOrder, met?: Order): Promise<void> {
+  /** Returns the refusal of an order that is known not to be saved. */
+  async #save(order: NewOrder, met?: Order): Promise<ProviderError | undefined> {
     try {
       await this.#kestrel.submit(order);
     } catch (cause) {
@@ -207,8 +226,10 @@ export class KestrelProvider {
         throw sentByAnother(first.key);
       // A cancellation came first, or another try of this send that followed another order.
       if (first && (first.failure || first.after !== order.after)) return;
-      if (met || !(cause instanceof NotSavedError && cause.refused)) throw unknownError(cause);
-      throw new ProviderError({ code: codes.rejected, message: String(cause) }, { cause });
+      if (!(cause instanceof NotSavedError)) this.#unanswered.add(order.key);
+      const refused = cause instanceof NotSavedError && cause.refused;
+      if (met || !refused || this.#unanswered.has(order.key)) throw unknownError(cause);
+      return new ProviderError({ code: codes.rejected, message: String(cause) }, { cause });
     }
   }
 
@@ -220,7 +241,7 @@ export class KestrelProvider {
   }
 
   /**
-   * ethers estimates before each send, and sends nothing if that fails. So an estimate's revert is saved as a failure
+   * ethers estimates before each send, and calls any error of that a revert. So the error counts as a failure
    * that a rerun meets, and the estimate of a call that has an order never fails.
    */
   async #estimate(params: unknown[]): Promise<unknown> {
@@ -228,21 +249,25 @@ export class KestrelProvider {
     const estimate = this.#endpoint.read("eth_estimateGas", params);
     if (!step) return estimate;
     const error = await estimate.then(() => undefined, providerError);
-    const met = isRevert(error)
-      ? await untilAnswered(() => this.#saveRevert(step))
+    const met = error
+      ? await untilAnswered(() => this.#failEstimate(step, error))
       : await this.#job.current(step).catch(() => undefined); // The send will report that.
     if (!met?.order) return estimate;
     const { handle, order } = met;
     if (!order.unknownKey) return error ? quantity(order.gasUsed ?? lastAttempt(order)?.gasLimit) : estimate;
     await pause(pastEthersCacheMs);
     this.#job.toldOfFailure(handle);
-    const message = "execution reverted in an earlier run of this job: send the call again to give it another try";
+    const message =
+      "this call reverted or was refused in an earlier run of this job: send the call again to give it another try";
     throw isRevert(error) ? error : new ProviderError({ code: codes.reverted, message, data: "0x" });
   }
 
-  async #saveRevert(step: Hex): Promise<{ handle: Hex; order?: Order }> {
+  async #failEstimate(step: Hex, error: ProviderError): Promise<{ handle: Hex; order?: Order }> {
     const { handle, order } = await this.#job.current(step);
-    return { handle, order: order ?? (this.#steps.has(step) ? undefined : await this.#job.bar(handle)) };
+    if (order || this.#steps.has(step)) return { handle, order };
+    if (isRevert(error)) return { handle, order: await this.#job.bar(handle) };
+    this.#job.toldOfUnsavedFailure(handle);
+    return { handle };
   }
 
   /** viem's scripts simulate before they send. A call that an earlier run made is simulated as it was then. */
@@ -284,15 +309,13 @@ export class KestrelProvider {
     }
   }
 
-  /** Also lets the script send the step again, now that it knows. */
   async #failure(handle: Hex, order: Order): Promise<unknown> {
     // A receipt that moved with the head would never gain confirmations.
     const number = order.blockNumber ?? order.tries?.at(-1)?.blockNumber ?? lastAttempt(order)?.checkedBlock;
     const at = number === undefined ? "latest" : quantity(number);
     const block = await this.#endpoint.read<{ hash: Hex; number: Hex } | null>("eth_getBlockByNumber", [at, false]);
     if (!block) return null;
-    this.#job.toldOfFailure(handle);
-    for (const [step, given] of this.#steps) if (given === handle) this.#steps.delete(step);
+    await this.#tellOfFailure(handle);
     return failedReceipt(handle, this.#account, order, block);
   }
 

@@ -1,3 +1,6 @@
+/** A timer that is set for longer, about 25 days, fires at once. Such a limit counts as none. */
+const longestTimerMs = 2 ** 31 - 1;
+
 /** A signal that aborts with its parent, after a time, or on `end`, which must be called to free the timer. */
 export class Deadline {
   readonly #controller = new AbortController();
@@ -14,7 +17,7 @@ export class Deadline {
 
   reset(ms: number): void {
     clearTimeout(this.#timer);
-    if (ms === Infinity || this.signal.aborted) return;
+    if (ms > longestTimerMs || this.signal.aborted) return;
     this.#timer = setTimeout(() => this.#controller.abort(new DOMException("timed out", "TimeoutError")), ms);
   }
 

@@ -53,8 +53,8 @@ export class Turns {
       const order = await unlessUnknown(this.#kestrel.wait(key, { state: "included" }));
       if (!order) throw new Error(`the stores have lost ${key}, which this call follows: run the job again`);
       if (order.state === "confirmed" || order.outcome === "succeeded") return order;
-      // A no-op, a skip and a revert behind other members each lead to another try.
-      const reverted = order.outcome === "reverted" && !order.carrier?.place;
+      // A no-op, a skip and a revert behind other members each lead to another try, and an open try may yet run.
+      const reverted = order.outcome === "reverted" && !order.carrier?.place && !order.tries?.some(({ open }) => open);
       if (order.state === "failed" || reverted) return order.after ? this.#shared(order.after) : undefined;
     }
   }

@@ -19,12 +19,14 @@ import {
   Kestrel,
   KestrelProvider,
   type NewOrder,
+  NotSavedError,
   type Order,
   type ProviderConfig,
   UnknownOutcomeError,
 } from "../src/index.ts";
 import { tagIn } from "../src/shards.ts";
 import { rpcOf, sim, startDevnet, until } from "./devnet.ts";
+import { openBug } from "./knownbug.ts";
 import { startEndpoint } from "./players.ts";
 
 const dev = await startDevnet("--guard", "--shards", "2");
@@ -376,12 +378,15 @@ test("no error holds the endpoint's password or key", async (t) => {
   assert.throws(() => new KestrelProvider(kestrel, { ...config, rpc: rpc.replace("http://", "") }), clean);
 });
 
+const digest = (...parts: unknown[]) => sha256(stringToHex(JSON.stringify(parts)));
+const formerStep = (job: string, trade: Trade) =>
+  digest(job, chain.chain_id, signer.toLowerCase(), chain.perps.toLowerCase(), sendOf(trade).params[0]?.data, "0", 0);
+
 test("a rerun finds a call under the name that the last release gave it", async () => {
   const { trade, fills, job } = newTrader();
   const config = job({ signer });
   const [{ to, data } = assert.fail()] = sendOf(trade(1n)).params;
-  const digest = (...parts: unknown[]) => sha256(stringToHex(JSON.stringify(parts)));
-  const step = digest(config.job, chain.chain_id, signer.toLowerCase(), to.toLowerCase(), data, "0", 0);
+  const step = formerStep(config.job, trade(1n));
   const key = `${config.job}:${tagIn((await kestrel.lane(chain.chain_id, signer)).shard, 2)}${digest(step, 0)}`;
   await kestrel.submit({ key, oco: step.slice(2), chainId: chain.chain_id, signer, to, data });
   const sent = await (await viem(new KestrelProvider(kestrel, config)))(trade(1n));
@@ -398,4 +403,101 @@ test("a rerun from another sender is refused a call that was made, in any shard"
     await assert.rejects(run(sender), /already sent as .* by another sender/);
   await allEnded(job({ signer }).job);
   assert.equal(await fills(), 1n);
+});
+
+test("of two senders in different shards, only the first makes a call, though its order arrives last", async (t) => {
+  const { trade, fills, job } = newTrader();
+  const lanes = await Promise.all(dev.addresses.map((address) => kestrel.lane(chain.chain_id, address)));
+  const other = dev.addresses[lanes.findIndex(({ shard }) => shard !== lanes[0]?.shard)] ?? assert.fail();
+  const run = (from: Hex) => new KestrelProvider(kestrel, job({ signer: from })).request(sendOf(trade(1n)));
+  t.mock.method(kestrel, "submit", () => Promise.reject(new UnknownOutcomeError({ cause: "delayed" })), { times: 1 });
+  await assert.rejects(run(signer), { code: 4900 });
+  await assert.rejects(run(other), { code: -32002 });
+  await run(signer);
+  await allEnded(job({ signer }).job);
+  assert.equal(await fills(), 1n);
+});
+
+test("an endpoint's error is no verdict on a send", async (t) => {
+  const { trade, job } = newTrader();
+  const endpoint = await startEndpoint(t, chain.rpc[0]);
+  const { request } = new KestrelProvider(kestrel, { ...job({ signer }), rpc: endpoint.rpc });
+  for (const code of [3, -32003, -32603]) {
+    endpoint.relay = (response) => response.end(JSON.stringify({ error: { code, message: "internal error" } }));
+    await assert.rejects(request(sendOf(trade(1n))), { code: 4900 });
+  }
+});
+
+test("with repeats, a rerun meets the same calls, whenever it reads a failed receipt", async () => {
+  const { trade, job } = newTrader();
+  const run = () => viem(new KestrelProvider(kestrel, { ...job({ signer }), repeats: true }));
+  const send = await run();
+  await sim(chain, "sim_hold", { sender: signer, calls: 1 });
+  await send(trade(1n));
+  await kestrel.cancelPrefix(`${job({ signer }).job}:`);
+  const second = await send(trade(1n));
+  const again = await run();
+  assert(!(await (await again(trade(1n))).mined()).succeeded);
+  assert.equal((await again(trade(1n))).hash, second.hash);
+});
+
+for (const fallsBack of [true, false]) {
+  const end = fallsBack ? "fails in a rerun, if the script went on" : "runs in a rerun, if the script ended there";
+
+  test(`a call that was refused ${end}`, async (t) => {
+    const { trade, job } = newTrader();
+    const run = () => new KestrelProvider(kestrel, job({ signer })).request;
+    const refusal = new NotSavedError({ problem: { status: 403, code: "forbidden", detail: "not allowed" } });
+    t.mock.method(kestrel, "submit", () => Promise.reject(refusal), { times: 1 });
+    const first = run();
+    await assert.rejects(first(sendOf(trade(1n))), { code: -32003 });
+    if (fallsBack) await first(sendOf(trade(2n)));
+    const rerun = run()(sendOf(trade(1n)));
+    await (fallsBack ? assert.rejects(rerun, { code: -32003 }) : assert.doesNotReject(rerun));
+  });
+
+  test(`a call whose estimate got an error ${end}`, async (t) => {
+    const { trade, job } = newTrader();
+    const endpoint = await startEndpoint(t, chain.rpc[0]);
+    const run = () => ethers(new KestrelProvider(kestrel, { ...job({ signer }), rpc: endpoint.rpc }));
+    const errors = ['{"error":{"code":-32000,"message":"busy"}}'];
+    endpoint.relay = (response, method, reply) => response.end((method === "eth_estimateGas" && errors.pop()) || reply);
+    const first = await run();
+    await assert.rejects(first(trade(1n)), { code: "CALL_EXCEPTION" });
+    if (fallsBack) await first(trade(2n));
+    const rerun = (await run())(trade(1n));
+    await (fallsBack ? assert.rejects(rerun, { code: "CALL_EXCEPTION" }) : assert.doesNotReject(rerun));
+  });
+}
+
+test("a refusal is no verdict on a call that may be saved, or is", async (t) => {
+  const { trade, job } = newTrader();
+  const { request } = new KestrelProvider(kestrel, job({ signer }));
+  const refusal = new NotSavedError({ problem: { status: 401, code: "unauthorized", detail: "no such token" } });
+  for (const [method, error] of [
+    ["submit", new UnknownOutcomeError({ cause: "delayed" })],
+    ["submit", refusal],
+    ["wait", refusal],
+  ] as const) {
+    t.mock.method(kestrel, method, () => Promise.reject(error), { times: 1 });
+    await assert.rejects(request(sendOf(trade(1n))), { code: 4900 });
+  }
+});
+
+openBug(301, "version 6's client would find a call that this one made", /it looks under another key/, async () => {
+  const { trade, job } = newTrader();
+  const config = job({ signer });
+  const handle = await new KestrelProvider(kestrel, config).request(sendOf(trade(1n)));
+  assert.equal(handle, digest(formerStep(config.job, trade(1n)), 0), "it looks under another key");
+});
+
+openBug(302, "the wait for a call whose nonce was taken ends", /it is shown as pending/, async (t) => {
+  const { trade, job } = newTrader();
+  const provider = new KestrelProvider(kestrel, job({ signer }));
+  const handle = (await provider.request(sendOf(trade(1n)))) as Hex;
+  const failure = { reason: "nonce_taken", detail: "" };
+  const taken = { ...(await provider.order(handle)), state: "failed", outcome: undefined, failure };
+  t.mock.method(kestrel, "get", async () => taken);
+  const answer = await provider.request({ method: "eth_getTransactionReceipt", params: [handle] }).catch(String);
+  assert.notEqual(answer, null, "it is shown as pending");
 });
