@@ -26,9 +26,14 @@ const streamSilence = 3 * time.Second
 // Cursor returns where the event stream stands now. Take it before submitting, and Events will
 // miss nothing of what follows.
 func (c *Client) Cursor(ctx context.Context) (string, error) {
-	s := subscription{call: call{Client: c}}
+	return c.CursorOf(ctx, "", FromNow)
+}
+
+// CursorOf returns where EventsOf would start, once an executor has opened that stream. It needs only the shards that the stream does.
+func (c *Client) CursorOf(ctx context.Context, prefix, cursor string) (string, error) {
+	s := subscription{call: call{Client: c}, prefix: prefix, cursor: cursor}
 	err := s.run(ctx)
-	return s.cursor, err
+	return cmp.Or(cursor, s.cursor), err
 }
 
 // Events yields every change of state after cursor, at least once and in order per key, moving to

@@ -74,6 +74,9 @@ func (c *Client) Orders(ctx context.Context, prefix string) iter.Seq2[*Order, er
 	return c.List(ctx, Filter{Prefix: prefix})
 }
 
+// ErrIncomplete follows the last order of a listing that was made during a recovery.
+var ErrIncomplete = errors.New("a recovery is under way, so orders may be missing")
+
 // Filter chooses orders. The zero Filter chooses all that are open.
 type Filter struct {
 	Prefix string
@@ -84,14 +87,24 @@ type Filter struct {
 
 // List yields open orders in key order, or ended ones newest first within each shard. An error is the last item.
 func (c *Client) List(ctx context.Context, f Filter) iter.Seq2[*Order, error] {
-	return pages("", func(after string) ([]Order, *string, error) {
-		query := url.Values{"prefix": {f.Prefix}, "state": {string(f.State)}, "reason": {f.Reason}, "after": {after}, "limit": {pageSize}}
+	type position struct {
+		after      string
+		recovering bool
+	}
+	return pages(position{}, func(at position) ([]Order, *position, error) {
+		query := url.Values{"prefix": {f.Prefix}, "state": {string(f.State)}, "reason": {f.Reason}, "after": {at.after}, "limit": {pageSize}}
 		maps.DeleteFunc(query, func(_ string, value []string) bool { return value[0] == "" })
 		page, err := read[OrderPage](ctx, c, request{path: "/v1/orders?" + query.Encode(), patience: f.patience()})
 		if err != nil {
 			return nil, nil, err
 		}
-		return page.Orders, page.Next, nil
+		switch recovering := at.recovering || page.Recovering; {
+		case page.Next != nil:
+			return page.Orders, &position{*page.Next, recovering}, nil
+		case recovering:
+			return page.Orders, nil, ErrIncomplete
+		}
+		return page.Orders, nil, nil
 	})
 }
 
@@ -117,14 +130,14 @@ func pages[P any](first P, fetch func(P) ([]Order, *P, error)) iter.Seq2[*Order,
 	return func(yield func(*Order, error) bool) {
 		for position := &first; position != nil; {
 			orders, next, err := fetch(*position)
-			if err != nil {
-				yield(nil, err)
-				return
-			}
 			for i := range orders {
 				if !yield(&orders[i], nil) {
 					return
 				}
+			}
+			if err != nil {
+				yield(nil, err)
+				return
 			}
 			position = next
 		}

@@ -46,3 +46,28 @@ func TestAForbiddenOrderEndsAReplayOnlyDuringARecovery(t *testing.T) {
 		}
 	}
 }
+
+func TestAReplayPassesOverATopUpThatWasSeenToFail(t *testing.T) {
+	c := newCluster(t, patience, func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPost {
+			w.WriteHeader(http.StatusForbidden)
+		}
+		_, _ = fmt.Fprint(w, `{"shards":[]}`)
+	})
+	if _, err := c.Replay(c.ctx, client.History{Failed: []string{"kestrel-top-up-9001-1"}}); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAListingSaysWhenARecoveryMayHideOrders(t *testing.T) {
+	c := newCluster(t, patience, func(w http.ResponseWriter, _ *http.Request) {
+		_, _ = fmt.Fprint(w, `{"orders":[{"key":"kept"}],"recovering":true}`)
+	})
+	var errs []error
+	for _, err := range c.Orders(c.ctx, "") {
+		errs = append(errs, err)
+	}
+	if len(errs) != 2 || errs[0] != nil || !errors.Is(errs[1], client.ErrIncomplete) {
+		t.Errorf("got %v", errs)
+	}
+}

@@ -22,4 +22,4 @@ A wallet on a node has this too: ethers makes the same exception of any JSON-RPC
 The tester of this fix, a model, found a regression. The new check of the endpoint's chain passed on the endpoint's own error code. So one -32603 told a rerun that a call which had traded had reverted, and its fallback traded again.
 That check now fails only as 4900 or 4901. The tester also read that a refused retry said -32003 while the first try might still arrive. It now says 4900.
 
-"An endpoint's error is no verdict on a send" and "a refusal is no verdict on a call that may be saved, or is" failed first. The second also covers a 401 during the wait, which was already 4900. The tester's case gives one fill with either code.
+"An endpoint's error is no verdict on a send" and "a refusal is no verdict on a call that may be saved, or is" failed first. The second also covers a 401 during the wait, which was already 4900. A first fix kept the endpoint's error as a cause. Its test passed, but the tester's case still traded twice, since it walks the causes. With either code, that case now ends in the unknown error, and sends no fallback.

@@ -14,3 +14,8 @@ An order that is `undone`, or failed as `nonce_taken`, counts as unknown. A wait
 **Why no judge saw it.** No test waited for `failed`, or told one status that is not zero from another.
 
 **Cost.** A script that tests for exactly 1 must also expect 2.
+
+## Other errors still exited 1
+
+The tester of this fix, a model, got status 1 for an order that traded: from a repeat that reached no executor, from logs that could not be read, and from output to a full disk. 1 was still the default.
+With `--wait`, only an end that was seen now gives 1. So a refused submission gives 2, since an earlier run may have saved its key. `TestAWaitExitsOneOnlyForAnEndThatItSaw` failed first, and the three cases now exit 2.

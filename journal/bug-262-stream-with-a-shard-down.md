@@ -13,3 +13,10 @@
 **Why no judge saw it.** The judges of streams demand every event by the end of a run, and not in time.
 
 **Cost.** While a shard is down, streams reconnect every few seconds, which delays an event by about a second. A stream of one tag that starts then has no place in the silent shard, so its cursor is good only for that tag.
+
+**A stream of all keys from now** must still be refused. Its cursor needs the silent shard's last event number, which only that shard knows. A guess would skip events, or give old ones as new.
+
+## The command
+
+The tester of this fix, a model, found that `kestrel events` still could not start, since it first asked for such a stream whatever it was given. It now asks only for the one that it shows.
+`TestEventsAsksOnlyForTheStreamThatItShows` failed first, and both of the tester's streams show the order.

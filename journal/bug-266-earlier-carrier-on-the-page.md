@@ -13,3 +13,5 @@
 **Why no judge saw it.** The page's tests looked up only the hash that had run.
 
 **Cost.** None.
+
+`kestrel order --tx` had the same fault. Its table now says first that the hash is an earlier try's, which has not made the call (`TestAnEarlierTrysHashIsNotShownAsTheOneThatRan`).

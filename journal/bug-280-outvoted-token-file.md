@@ -14,3 +14,8 @@ Having clients ask a second executor was rejected, since it does nothing behind 
 **Why no judge saw it.** No test sent a token that only some executors knew.
 
 **Cost.** It works once the leader has this build. A removed token's client is now sent on from an executor that has the new file, while most still have the old one.
+
+## Before a leader has spoken
+
+The tester of this fix, a model, restarted the odd executor while the stores lacked a majority. It refused 934 orders for good, since it took silence for agreement.
+An executor now answers 503 unless it has a leader and has heard one's word. `TestAnExecutorThatHearsNoLeaderRefusesNoTokenForGood` failed first, and that case now refuses none. So while no shard has a leader, a wrong token gets 503 too.

@@ -90,7 +90,9 @@ func (c *cancelCommand) count(ctx context.Context, api *client.Client) (string, 
 	defer cancel()
 	count := 0
 	for _, err := range api.Orders(ctx, c.Prefix) {
-		if err != nil {
+		if errors.Is(err, client.ErrIncomplete) {
+			return fmt.Sprint("at least ", count), nil
+		} else if err != nil {
 			return "", err
 		}
 		if count++; count > maxCounted {

@@ -87,6 +87,8 @@ func (f *apiFlags) withWatchedClient(see func(*client.Try), use func(*client.Cli
 	defer api.Close()
 	if err := use(api); isUndecided(err) {
 		return undecidedError(tables.Escape(err.Error()))
+	} else if isEnded(err) {
+		return endedError{errors.New(tables.Escape(err.Error()))}
 	} else if err != nil {
 		return errors.New(tables.Escape(err.Error()))
 	}
@@ -139,7 +141,7 @@ func askAPI[T any](ctx context.Context, f *apiFlags, table func(io.Writer, T) er
 func listAPI(ctx context.Context, f *apiFlags, limit uint, table func(io.Writer, []*client.Order) error, call func(context.Context, *client.Client) iter.Seq2[*client.Order, error]) error {
 	ctx, renew, done := f.whileAnswered(ctx)
 	defer done()
-	warn := sync.OnceFunc(func() { fmt.Fprintln(os.Stderr, "kestrel: a recovery is under way, so orders may be missing") })
+	warn := sync.OnceFunc(func() { fmt.Fprintln(os.Stderr, "kestrel:", client.ErrIncomplete) })
 	answered := func(try *client.Try) {
 		var page struct {
 			Recovering bool `json:"recovering"`
@@ -154,7 +156,9 @@ func listAPI(ctx context.Context, f *apiFlags, limit uint, table func(io.Writer,
 	return f.withWatchedClient(answered, func(api *client.Client) error {
 		var orders []*client.Order
 		for order, err := range call(ctx, api) {
-			if err != nil {
+			if errors.Is(err, client.ErrIncomplete) { // It has been warned of.
+				break
+			} else if err != nil {
 				return err
 			}
 			if limit > 0 && uint(len(orders)) == limit {

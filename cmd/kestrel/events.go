@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 
 	"github.com/kestrel-perps/kestrel/client"
@@ -19,13 +18,13 @@ func (c *eventsCommand) Run(ctx context.Context) error {
 		// The stream retries in silence, which would hide a wrong address; this gives up.
 		trying, cancel := c.trying(ctx)
 		defer cancel()
-		now, err := api.Cursor(trying)
+		start, err := api.CursorOf(trying, c.Prefix, c.Cursor)
 		if err != nil {
 			return err
 		}
 		ctx, stop := c.waiting(ctx)
 		defer stop()
-		for event, err := range api.EventsOf(ctx, c.Prefix, cmp.Or(c.Cursor, now)) {
+		for event, err := range api.EventsOf(ctx, c.Prefix, start) {
 			if err == nil {
 				err = printAnswer(&c.apiFlags, tables.Event, event)
 			}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"testing"
 	"time"
 
@@ -55,5 +56,36 @@ func TestAWaitsExitStatusSaysOnlyWhatIsKnown(t *testing.T) {
 			}
 		}
 		server.Close()
+	}
+}
+
+func TestAWaitExitsOneOnlyForAnEndThatItSaw(t *testing.T) {
+	t.Setenv("KESTREL_TOKEN", "token")
+	const confirmed = `{"key":"k","state":"confirmed"}`
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPost || r.URL.Query().Has("include") {
+			http.Error(w, `{"status":401,"code":"unauthorized"}`, http.StatusUnauthorized)
+			return
+		}
+		_, _ = fmt.Fprint(w, confirmed)
+	}))
+	defer server.Close()
+	flags, wait := apiFlags{API: []string{server.URL}, JSON: true}, new(client.Confirmed)
+	submit := submitCommand{Order: orderFlags{Key: new("k")}, Wait: wait, apiFlags: flags}
+	ends := map[string]error{
+		"a refused repeat": submit.Run(t.Context()),
+		"unread logs":      (&orderCommand{Key: "k", Wait: wait, Logs: true, apiFlags: flags}).Run(t.Context()),
+	}
+	stdout := os.Stdout
+	os.Stdout = nil
+	ends["lost output"] = (&orderCommand{Key: "k", Wait: wait, apiFlags: flags}).Run(t.Context())
+	os.Stdout = stdout
+	server.Close()
+	submit.Timeout = 200 * time.Millisecond
+	ends["no executor"] = submit.Run(t.Context())
+	for name, err := range ends {
+		if got := cli.ExitStatus(err); got != 2 {
+			t.Errorf("with %s it exits %d: %v", name, got, err)
+		}
 	}
 }

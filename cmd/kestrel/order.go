@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"iter"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -21,15 +23,15 @@ type orderCommand struct {
 	apiFlags
 }
 
-func (c *orderCommand) Run(ctx context.Context) error {
+func (c *orderCommand) Run(ctx context.Context) error { return ofWait(c.Wait, c.run(ctx)) }
+
+func (c *orderCommand) run(ctx context.Context) error {
 	if (c.Key == "") == (c.Tx == nil) {
 		return errors.New("give either a key or --tx")
 	}
 	return c.withClient(func(api *client.Client) error {
 		order, err := c.find(ctx, api)
-		if err != nil && c.Wait != nil {
-			return undecided("%v", err) // Even a key that names no order may have one on its way.
-		} else if err != nil {
+		if err != nil {
 			return err
 		}
 		if c.Wait != nil && len(order.Members) > 1 {
@@ -49,8 +51,19 @@ func (c *orderCommand) Run(ctx context.Context) error {
 			whole, err = api.OrderWithLogs(ctx, order.Key)
 			order = cmp.Or(whole, order)
 		}
-		return gravest(printAnswer(&c.apiFlags, tables.Order, order), err)
+		return gravest(printAnswer(&c.apiFlags, c.table, order), err)
 	})
+}
+
+// table keeps an earlier try's hash from passing for the transaction that the order's state describes.
+func (c *orderCommand) table(w io.Writer, order *client.Order) error {
+	for i, try := range order.Tries {
+		if c.Tx != nil && slices.ContainsFunc(try.Attempts, func(a client.Attempt) bool { return a.TxHash == *c.Tx }) {
+			_, err := fmt.Fprintf(w, "That transaction is of earlier try %d, which has not made the call. This is its order now.\n\n", i+1)
+			return cmp.Or(err, tables.Order(w, order))
+		}
+	}
+	return tables.Order(w, order)
 }
 
 func (c *orderCommand) find(ctx context.Context, api *client.Client) (*client.Order, error) {
@@ -77,9 +90,9 @@ func awaitOrder(ctx context.Context, api *client.Client, key string, state clien
 	case order.Failure != nil && order.Failure.Reason == "nonce_taken":
 		err = undecided("%s failed: %s; whoever took its nonce may have made its call", key, order.Failure.Reason)
 	case order.Failure != nil && state != client.Failed:
-		err = fmt.Errorf("%s failed: %s", key, order.Failure.Reason)
+		err = endedError{fmt.Errorf("%s failed: %s", key, order.Failure.Reason)}
 	case order.State == client.Confirmed && state == client.Failed:
-		err = fmt.Errorf("%s has confirmed, and will not fail", key)
+		err = endedError{fmt.Errorf("%s has confirmed, and will not fail", key)}
 	}
 	return order, err
 }

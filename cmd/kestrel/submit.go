@@ -73,7 +73,9 @@ func (c *submitCommand) orders() ([]client.Encoded, error) {
 	return orderfile.Split(text)
 }
 
-func (c *submitCommand) Run(ctx context.Context) error {
+func (c *submitCommand) Run(ctx context.Context) error { return ofWait(c.Wait, c.run(ctx)) }
+
+func (c *submitCommand) run(ctx context.Context) error {
 	// A batch goes in parts, and has its time again with the first answer to each.
 	var renew func()
 	answered := map[string]bool{}

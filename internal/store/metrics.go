@@ -33,7 +33,7 @@ var (
 	chainOwnFee  = describe("chain_own_fee_wei", "The part of the base fee that Kestrel's gas has caused.", "chain")
 	chainTip     = describe("chain_tip_wei", "The tip that normal orders offer.", "chain")
 	chainSpent   = describe("chain_spent_wei", "The fees that the shard's mined transactions have paid. A reorg can lower it.", "chain")
-	rpcBudget    = describe("rpc_budget_units", "The units a second that the cluster lets itself ask of an endpoint, or 0 if no limit is known.", "chain", "endpoint")
+	rpcBudget    = describe("rpc_budget_units", "An endpoint's stated or learnt limit in units a second, or 0 if none is known.", "chain", "endpoint")
 	rpcUse       = describe("rpc_use_units", "The units a second that the cluster uses of an endpoint.", "chain", "endpoint", "kind")
 	laneGap      = describe("lane_gap_seconds", "How long the first unmined nonce has been the first.", "chain", "signer")
 	laneLasts    = describe("lane_balance_lasts_seconds", "How long the signer's balance lasts at its present pace. It is +Inf while nothing is being spent.", "chain", "signer")

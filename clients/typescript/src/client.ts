@@ -130,18 +130,25 @@ export class Kestrel {
   /**
    * Yields the open orders whose keys start with `prefix`, in key order, or only those in `state`.
    * Orders that have ended, such as those that failed for a `reason`, come newest first.
+   * During a recovery orders may be missing, so after the last it throws with `problem.code` `recovering`.
    */
   async *list(prefix: string, options: CallOptions & Choice = {}): AsyncGenerator<Order> {
     const { state, reason } = options;
     const choice = { ...(state && { state }), ...(reason && { reason }) };
     const patienceMs = state || reason ? bulkPatienceMs : 0;
+    let recovering = false;
     for (let after: string | undefined = ""; after !== undefined; ) {
       const path: string = `/v1/orders?${new URLSearchParams({ prefix, after, ...choice })}`;
       const request: Request = { method: "GET", path, patienceMs };
-      const page = replyOf(await this.#send<{ orders: Order[]; next?: string }>(request, options));
+      const page = replyOf(
+        await this.#send<{ orders: Order[]; next?: string; recovering?: boolean }>(request, options),
+      );
       yield* page.orders;
       after = page.next;
+      recovering ||= page.recovering === true;
     }
+    const detail = "a recovery is under way, so orders may be missing";
+    if (recovering) throw new KestrelError({ problem: { status: 504, code: "recovering", detail } });
   }
 
   /**

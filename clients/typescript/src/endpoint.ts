@@ -54,7 +54,8 @@ export class Endpoint {
   verify(): Promise<void> {
     this.#verified ??= this.#ask("eth_chainId", [])
       .catch((cause) => {
-        throw unknownError(cause); // The endpoint's own code would pass for a verdict on the request that waits.
+        // The endpoint's own code, even in a cause, would pass for a verdict on the request that waits.
+        throw unknownError(String(cause));
       })
       .then((id) => {
         const message = `\`rpc\` is an endpoint of chain ${Number(id)}, and \`chainId\` is ${this.#chainId}`;

@@ -8,6 +8,8 @@ import type { NewOrder, Order, Recovery } from "./types.ts";
 const cancelsAtOnce = 64;
 /** How often a replay asks whether the recovery has ended. */
 const pollMs = 500;
+/** A stream shows the treasury's orders too, which no client may cancel. */
+const topUpPrefix = "kestrel-top-up-";
 
 /** What a client did in the time that the stores may have lost. Too long a time does no harm. */
 export interface History {
@@ -38,7 +40,7 @@ export async function replay(calls: Calls, history: History, signal?: AbortSigna
   if (![orders, cancelled, failed].every(Array.isArray)) {
     throw new TypeError("orders, cancelled and failed must each be an array, even if it is empty");
   }
-  const stopped = new Set([...cancelled, ...failed]);
+  const stopped = new Set([...cancelled, ...failed.filter((key) => !key.startsWith(topUpPrefix))]);
   const wanted = orders.filter(({ key }) => !stopped.has(key));
   const unwanted = orders.filter(({ key }) => stopped.has(key));
   let began: string | undefined;

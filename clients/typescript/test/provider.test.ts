@@ -424,7 +424,8 @@ test("an endpoint's error is no verdict on a send", async (t) => {
   const { request } = new KestrelProvider(kestrel, { ...job({ signer }), rpc: endpoint.rpc });
   for (const code of [3, -32003, -32603]) {
     endpoint.relay = (response) => response.end(JSON.stringify({ error: { code, message: "internal error" } }));
-    await assert.rejects(request(sendOf(trade(1n))), { code: 4900 });
+    const error = await request(sendOf(trade(1n))).catch((thrown) => thrown);
+    assert.deepEqual(inspect(error, { depth: null }).match(/code: -?\d+/g), ["code: 4900"]); // viem reads causes too.
   }
 });
 

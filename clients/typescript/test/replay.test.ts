@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
-import { test } from "node:test";
+import { type TestContext, test } from "node:test";
 import { Kestrel } from "../src/index.ts";
 
 test("a forbidden order ends a replay only during a recovery", async (t) => {
@@ -25,4 +25,31 @@ test("a forbidden order ends a replay only during a recovery", async (t) => {
   shards = [];
   const [refused, saved] = await kestrel.replay(history);
   assert.deepEqual([refused?.error?.problem?.status, saved?.order?.key], [403, "b"]);
+});
+
+async function serve(t: TestContext, answer: (url: string) => [number, object], timeoutMs?: number) {
+  const server = createServer(({ url = "" }, response) => {
+    const [status, body] = answer(url);
+    response.writeHead(status, { "content-type": "application/json" }).end(JSON.stringify(body));
+  }).listen(0, "127.0.0.1");
+  await once(server, "listening");
+  t.after(() => server.close().closeAllConnections());
+  return new Kestrel({ api: [`http://127.0.0.1:${(server.address() as AddressInfo).port}`], token: "t", timeoutMs });
+}
+
+test("a replay passes over a top-up that was seen to fail", async (t) => {
+  const kestrel = await serve(t, (url) => (url === "/v1/recovery" ? [200, { shards: [] }] : [403, {}]));
+  assert.deepEqual(await kestrel.replay({ orders: [], cancelled: [], failed: ["kestrel-top-up-9001-1"] }), []);
+});
+
+test("a listing says when a recovery may hide orders", async (t) => {
+  const listing = (await serve(t, () => [200, { orders: [{ key: "kept" }], recovering: true }])).list("");
+  assert.equal((await listing.next()).value.key, "kept");
+  await assert.rejects(listing.next(), /504 recovering/);
+});
+
+test("a timeout too long for a timer does not fire at once", async (t) => {
+  const statuses = [503, 503, 200];
+  const kestrel = await serve(t, () => [statuses.shift() ?? 200, { key: "k" }], Number.MAX_SAFE_INTEGER);
+  assert.equal((await kestrel.get("k")).key, "k");
 });

@@ -163,6 +163,7 @@ func (p *Pool) SignedWait(now time.Time) bool {
 // View describes the pool. It returns false once no executor reports to it.
 func (p *Pool) View(now time.Time) (view wire.QuotaView, live bool) {
 	view.Limit, view.Learnt = p.limit, p.learnt
+	var used float64
 	for _, m := range p.members {
 		if now.Sub(m.heardAt) > absence {
 			continue
@@ -170,8 +171,12 @@ func (p *Pool) View(now time.Time) (view wire.QuotaView, live bool) {
 		view.Place, live = m.last.Place, true
 		for kind := range Kinds {
 			view.Use[kind] += m.use[kind]
+			used += m.use[kind]
 			view.Held[kind] = view.Held[kind] || m.last.Held[kind]
 		}
+	}
+	if p.learnt { // The budget grows far beyond the limit that was found, to probe for a higher one.
+		view.Limit = min(p.limit, max(p.estimate.found, used))
 	}
 	return view, live
 }

@@ -22,3 +22,14 @@ func TestAnExecutorWithOddTokensRefusesNoTokenForGood(t *testing.T) {
 		r.expect("POST /v1/orders", orderJSON("k"), 202, "")
 	}
 }
+
+func TestAnExecutorThatHearsNoLeaderRefusesNoTokenForGood(t *testing.T) {
+	r := newRig(t, 1)
+	r.stopShard[0]()
+	eventually(t, "the leader is gone", func() bool { return r.deps.Store.Ready() != nil })
+	request := r.request("POST /v1/orders", orderJSON("k"))
+	request.Header.Set("Authorization", "Bearer newer")
+	if got := as[client.Problem](t, r.send(request)); got.Code != client.CodeUnavailable {
+		t.Errorf("got %+v", got)
+	}
+}

@@ -127,6 +127,7 @@ func newRig(t testing.TB, shards int, adjust ...func(*rig)) *rig {
 	for _, change := range adjust {
 		change(r)
 	}
+	node.Heard(0, &wire.Standing{Placement: node.Configuration(0).Placement, Parts: node.Configuration(0).Parts})
 	r.start()
 	return r
 }

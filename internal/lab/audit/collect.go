@@ -120,7 +120,9 @@ func awaitRest(ctx context.Context, c *client.Client, deadline time.Time) (ended
 // onlyResting reports whether every open order waits for a trigger, a prerequisite, or a time after the deadline.
 func onlyResting(ctx context.Context, c *client.Client, deadline time.Time) (bool, error) {
 	for o, err := range c.Orders(ctx, "") {
-		if err != nil {
+		if errors.Is(err, client.ErrIncomplete) {
+			break
+		} else if err != nil {
 			return false, err
 		}
 		triggered := o.Trigger != nil && time.Since(o.NotBefore) > restingQuiet

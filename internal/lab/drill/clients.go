@@ -2,6 +2,7 @@ package drill
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -104,7 +105,9 @@ func (d *drill) cancel(ctx context.Context, o *order) error {
 func (d *drill) countLost(ctx context.Context) error {
 	open := map[string]bool{}
 	for o, err := range d.api.Orders(ctx, "drill-") {
-		if err != nil {
+		if errors.Is(err, client.ErrIncomplete) {
+			break
+		} else if err != nil {
 			return err
 		}
 		open[o.Key] = o.Held

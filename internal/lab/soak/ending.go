@@ -2,6 +2,7 @@ package soak
 
 import (
 	"context"
+	"errors"
 	"math/big"
 	"time"
 
@@ -97,7 +98,7 @@ func (r *run) readLast(wanted func(*Order) bool) {
 
 func (r *run) mayHaveOpen(ctx context.Context, prefix string) bool {
 	for order, err := range r.api.Orders(ctx, prefix) {
-		return order != nil || err != nil
+		return order != nil || !errors.Is(err, client.ErrIncomplete)
 	}
 	return false
 }

@@ -91,8 +91,8 @@ func (n *Node) IsNamedOnly(key common.Address) bool {
 	return slices.Contains(n.Current().NamedOnly, key)
 }
 
-// HasOddTokens reports whether some shard has said that most executors do not have this one's tokens.
-func (n *Node) HasOddTokens() bool {
+// MayHaveOddTokens reports whether some shard has said that most executors do not have this one's tokens, or none has spoken yet.
+func (n *Node) MayHaveOddTokens() bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for _, standing := range n.standings {
@@ -100,7 +100,7 @@ func (n *Node) HasOddTokens() bool {
 			return true
 		}
 	}
-	return false
+	return len(n.standings) == 0
 }
 
 var (

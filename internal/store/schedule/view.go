@@ -16,9 +16,15 @@ func (c *Chain) Queued() (count int) {
 	return count
 }
 
-// Movable returns how many of them wait for nothing but room, a lane or a check.
+// Movable returns how many of them wait for nothing but room, a lane or a check. One whose only lane is paused or draining waits for an operator.
 func (c *Chain) Movable() int {
-	return c.ready() + c.out + c.quarantine.count + c.sleeping[wire.ForLane] + c.sleeping[wire.ForCheck]
+	count := c.ready() + c.out + c.quarantine.count + c.sleeping[wire.ForLane] + c.sleeping[wire.ForCheck]
+	for _, ln := range c.lanes {
+		if ln.state.Mode > order.Active {
+			count -= ln.tied.Len()
+		}
+	}
+	return count
 }
 
 // SetAside returns how many queued orders wait for the policy or for a source. They count against max_waiting, not max_queued.
