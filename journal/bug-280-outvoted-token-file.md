@@ -19,3 +19,6 @@ Having clients ask a second executor was rejected, since it does nothing behind 
 
 The tester of this fix, a model, restarted the odd executor while the stores lacked a majority. It refused 934 orders for good, since it took silence for agreement.
 An executor now answers 503 unless it has a leader and has heard one's word. `TestAnExecutorThatHearsNoLeaderRefusesNoTokenForGood` failed first, and that case now refuses none. So while no shard has a leader, a wrong token gets 503 too.
+
+That was not enough for a start in a healthy cluster, which still refused 35 of 1,255. The executor's first report left before it had read its tokens, so the leader's first word did not judge them. It now reads them first.
+Two reruns refused 0 of 1,197. That race has no test of its own.

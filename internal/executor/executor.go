@@ -20,6 +20,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/executor/api"
 	"github.com/kestrel-perps/kestrel/internal/executor/ethrpc"
 	"github.com/kestrel-perps/kestrel/internal/executor/sources"
+	"github.com/kestrel-perps/kestrel/internal/executor/tokens"
 	"github.com/kestrel-perps/kestrel/internal/node/config"
 	"github.com/kestrel-perps/kestrel/internal/node/ops"
 	"github.com/kestrel-perps/kestrel/internal/node/storeclient"
@@ -94,6 +95,7 @@ func Run(ctx context.Context, node *config.Node) error {
 	for _, link := range e.chains {
 		e.tasks.Go(func() { link.Run(life) })
 	}
+	node.TokensDigest.Store(tokens.DigestOf(node.TokensFile)) // The answer to the first report must judge the tokens too.
 	// Losing each leader drops its leases, so no lane is left to start a task when this returns.
 	e.tasks.Go(func() { e.store.Run(life) })
 	e.tasks.Go(func() { e.signers.run(life) })

@@ -81,6 +81,15 @@ func Open(path string) (*Set, error) {
 	return s, nil
 }
 
+// DigestOf returns what Run would tell of the file at path, or zero if Open fails.
+func DigestOf(path string) uint64 {
+	s, err := Open(path)
+	if err != nil {
+		return 0
+	}
+	return s.digest()
+}
+
 // Lookup returns the token that has this secret.
 func (s *Set) Lookup(secret string) (Token, bool) {
 	token, ok := (*s.byHash.Load())[sha256.Sum256([]byte(secret))]

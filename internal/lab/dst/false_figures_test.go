@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
-	"github.com/kestrel-perps/kestrel/internal/node/pki"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -33,17 +32,5 @@ func TestOpenBug265AWarningOfLowFundsOutlastsAnElection(t *testing.T) {
 		w.leader().kill()
 		w.run(10 * time.Second)
 		require(w.warns(wire.FundsLow), "the election has ended the warning")
-	})
-}
-
-func TestOpenBug271AnOutvotedLeaderCallsNoOrderForbidden(t *testing.T) {
-	knownbug.Expect(t, 271, `it warns of an order that most files allow`)
-	scenario(t, publicPool, func(w *world, c *modelChain) {
-		stop := w.newOrder(c, 0)
-		stop.Trigger = priceIs(order.Gt, c.price)
-		w.submit(stop)
-		w.putInCharge(pki.Store, emptyAllowList)
-		w.run(10 * time.Second)
-		require(!w.warns(wire.OrdersForbidden), "it warns of an order that most files allow")
 	})
 }

@@ -2,12 +2,15 @@ package dispatch_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
+	"github.com/kestrel-perps/kestrel/internal/node/pki"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/policy"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -92,6 +95,26 @@ func TestAReloadThatForbidsRestingOrdersIsWarnedOfAtOnce(t *testing.T) {
 	if check := s.answer(t, wire.Request{Get: &wire.Get{Key: "2-0"}}).Page()[0].LastCheck; check != nil {
 		t.Errorf("an order that is allowed again has the last check %+v", check)
 	}
+}
+
+func TestOpenBug271AnOutvotedLeaderCallsNoOrderForbidden(t *testing.T) {
+	knownbug.Expect(t, 271, `the warning is "the policy forbids 1 .*selector`)
+	s := startedShard(t)
+	s.rules = allowing([4]byte{1})
+	s.rest(t, 1, 1)
+	for _, name := range []string{"executor-1", "executor-2"} {
+		s.join(pki.Identity{Name: name, Role: pki.Executor}, wire.Part{Name: wire.PartAllow, ChainID: 1, Digest: 1})
+	}
+	s.rules = allowing([4]byte{2})
+	s.Reported(pki.Identity{Name: "store", Role: pki.Store}, &wire.Report{Wall: s.now.Wall, Config: &wire.Configuration{
+		Placement: wire.Placement{Shards: 1, Keys: []wire.KeyPlace{{Address: lane.Signer}}}, Chains: []wire.ChainRules{{ID: 1}},
+		Parts: []wire.Part{{Name: wire.PartAllow, ChainID: 1, Digest: 2}},
+	}}, s.now)
+	s.receive(t, &wire.Message{})
+	if odd := s.warned(wire.ConfigDiffers); !slices.Contains(odd, "store") {
+		t.Fatalf("the odd ones are %q", odd)
+	}
+	s.expectForbidden(t, "")
 }
 
 // BenchmarkCensus times the ticks that follow a reload, with a million resting orders.
