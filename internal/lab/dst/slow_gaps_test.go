@@ -63,3 +63,36 @@ func TestALineOfShunnedCallsIsClearedThoughTheirChecksFail(t *testing.T) {
 		})
 	}
 }
+
+// Bug 310.
+func TestAStuckLineIsClearedWhileOneEndpointOfTwoIsLateWithReceipts(t *testing.T) {
+	for _, late := range []time.Duration{time.Second, 3 * time.Second, 4500 * time.Millisecond, 7 * time.Second, time.Hour} {
+		t.Run(late.String(), func(t *testing.T) {
+			scenario(t, publicPool, func(w *world, c *modelChain) {
+				c.addNode()
+				w.confirms(w.send(c))
+				c.nodes[1].receiptsTake = late
+				c.shunned = func(tx *transaction) bool { return calls(tx) && tx.from == keyAddress(0) }
+				sendBy := func(key int) *order.Spec {
+					spec := w.newOrder(c, 0)
+					spec.Signer = new(keyAddress(key))
+					w.submit(spec)
+					return spec
+				}
+				const stuck = 8
+				since, end := w.now, c.head.nonces[0]+stuck
+				var line []*order.Spec
+				for range stuck {
+					line = append(line, sendBy(0))
+				}
+				for ; c.head.nonces[0] < end && w.now-since < gapLimit; w.run(time.Second) {
+					sendBy(1)
+				}
+				t.Logf("with receipts %s late it took %s", late, w.now-since)
+				require(c.head.nonces[0] >= end, "the gap at %d is open after %s", c.head.nonces[0], gapLimit)
+				c.nodes[1].receiptsTake, c.shunned = 0, nil
+				w.confirms(line...)
+			}, func(w *world) { w.executorCount, w.keys = 3, 2 })
+		})
+	}
+}
