@@ -19,3 +19,7 @@ On real processes, both of the tester's orders end rightly within 6 s.
 **Why no judge saw it.** The simulation's slow endpoints were slow at everything, and for 1.2 s at most. Its nodes can now be slow at receipts alone.
 
 **Cost.** After a false receipt, the chain is followed no further until two endpoints agree on that block.
+
+## A false receipt is still believed once
+
+For a while the follower also held back every receipt until two endpoints agreed. That stopped the repair of stuck calls, and was undone: [bug 310](bug-310-included-on-one-endpoints-word.md). The fix above does not rest on it.

@@ -11,7 +11,7 @@ So I listed every read of a chain, with what rests on it.
 | The second endpoint's head | The block that a check rests on | One, within `max_head_age`: [bug 273](bug-273-old-block-after-a-pause.md) | `TestAnExecutorThatWakesSignsNothingOnTheBlockOfAnEndpointThatFrozeMeanwhile` |
 | Triggers, conditions, simulations, estimates, code | A firing, a signature, a failure | Two, as before | `TestOneWrongEndpointChangesNoOrdersFate` |
 | The recheck before a resend | Whether a lost call runs | Two: [bug 223](bug-223-resend-on-one-endpoints-word.md) | `TestNoCallIsSentAgainOnOneEndpointsWordThatItsConditionHolds` |
-| A block with receipts of ours | `included`, its outcome and its fee | Two: see below | `TestNoOrderShowsAnOutcomeOrFeeThatOnlyOneEndpointGives` |
+| A block with receipts of ours | `included`, its outcome and its fee | Still one: [bug 310](bug-310-included-on-one-endpoints-word.md) | `TestOpenBug310NoOrderShowsAnOutcomeOrFeeThatOnlyOneEndpointGives` |
 | A block without any, or a fingerprint in its place | The cursor, and so the time for a bump or no-op | One at first, two to be final, and two once it is disproved: [bug 234](bug-234-wrong-receipt-believed-again.md) | `TestOneWrongEndpointChangesNoOrdersFate` |
 | Balances | Top-ups, a lane's funds, a carrier's lapse | Two: [bug 235](bug-235-balance-on-one-endpoints-word.md) | `TestTheStoresTakeNoBalanceOnOneEndpointsWord` |
 | Mined nonces | A lane's start, a nonce used unseen, a leap | Two, as before | `TestALiarIsNotBelievedWhileTheOtherEndpointIsOut` |
@@ -32,11 +32,9 @@ A block was reported on one endpoint's word, and read again later. Meanwhile cli
 | Keep it, since a reorg can undo `included` too | A reorg shows what did happen. This shows what never did. |
 | Take the receipt, and show the order as `sent` until it is agreed | Not built. Lanes would lose nothing. But every order would change twice, and counts, listings, events and guarded tries would each need two states. |
 | Wait for the second endpoint in each pass | Not built. Beside endpoints that take 1.5 s for receipts, triggers would be read only that often. |
-| Hold back a block that has receipts of ours, and confirm it in the background | Chosen. Triggers are read at the head meanwhile, as they are while a follower catches up. It needs no new version. |
+| Hold back a block that has receipts of ours, and confirm it in the background | Built, and then [undone](bug-310-included-on-one-endpoints-word.md). Triggers are read at the head meanwhile, as they are while a follower catches up. It needs no new version. |
 
-I expected that to break many of the simulation's stories about slow endpoints. It broke one, which asked for `included` while one endpoint of two was down. That story now looks at the chain's nonce, and forbids the outcome.
+I expected that to break many of the simulation's stories about slow endpoints. It broke one, which asked for `included` while one endpoint of two was down. I changed that story, which was a mistake, and its demand is back.
 The tester's case of bug 234 ends in 2 s, where it took 6 s with that bug's own fix.
 
-**Cost.** `included` comes when the second quickest endpoint has the block, and up to 100 ms more if that one is over 50 ms further away. A lane's window frees as much later. I did not measure the effect on throughput.
-While only one endpoint gives receipts, the cursor stops at the first block that has one of ours. A stuck call then gets no no-op for its time, though a cancelled or expired one does. After an election in that state, no-ops wait too.
-With `min_endpoints = 1` nothing is held back.
+**Why it was undone.** While only one endpoint gave receipts, the cursor stopped at the first block that had one of ours. A stuck call then got no bump and no no-op, and its lane went on taking orders.

@@ -2,8 +2,8 @@
 // accounts and the trigger calls. The work grows with new blocks, not with open slots or executors.
 //
 // A follower only reports. The ledger holds the cursor, links blocks by hash, undoes reorgs and
-// says which block it wants next, so a follower can be replaced at any moment. It reports a block without
-// receipts of ours as soon as one endpoint shows it, and waits for their agreement in the background.
+// says which block it wants next, so a follower can be replaced at any moment. It reports what one
+// endpoint shows at once, and waits for their agreement in the background.
 package follow
 
 import (
@@ -89,10 +89,6 @@ type Follower struct {
 	accounts accounts
 	balances balances
 	overhang overhang
-	receipts receipts
-	// unreadable and unlisted are what the last reading of triggers said of those that have no value.
-	unreadable []wire.Unreadable
-	unlisted   int
 }
 
 // New returns a follower, which must be told the chain's state before anything else.
@@ -140,9 +136,6 @@ func (f *Follower) Due(head chain.Head, now time.Duration) bool {
 			return false
 		}
 	}
-	if f.receipts.awaited(now) && len(f.rest) == 0 && head.BlockRef == f.observed && now-f.observedAt < idlePeriod {
-		return false
-	}
 	// A new trigger may already be true. Each block is read again at most once for such.
 	newTrigger := f.probes.unread && !f.repeated || f.probes.listing || f.probes.sweep.hasNews()
 	return head.BlockRef != cursor || newTrigger || f.state.Compare || f.state.Stopped || f.stateless || f.accounts.unexplained ||
@@ -155,7 +148,6 @@ func (f *Follower) Observe(ctx context.Context, head chain.Head, now time.Durati
 		return f.observeShorter(ctx, head, now)
 	}
 	f.overhang = overhang{}
-	head = f.takeReceipts(head, now)
 	headers := f.worthSkipping(head)
 	if len(headers) > 0 {
 		head = headers[len(headers)-1]
@@ -194,12 +186,10 @@ func (f *Follower) Observe(ctx context.Context, head chain.Head, now time.Durati
 		reads = append(reads, func(source Source) { f.finality.read(ctx, source, head, now) })
 	}
 	ahead := f.planState(head, now)
-	if f.receipts.agreed != nil { // Triggers have been read at these blocks, or a later one.
-		state.Unreadable, state.Book = f.unreadable, wire.BookReport{Inherited: true, Unlisted: f.unlisted}
-	} else if ahead || !f.stateless {
+	if ahead || !f.stateless {
 		reads = append(reads, func(source Source) { f.probes.read(ctx, source, state, now) })
 	}
-	if !f.stateless && f.receipts.idle(now) && look.needsRead(len(headers) > 0) {
+	if !f.stateless && look.needsRead(len(headers) > 0) {
 		reads = append(reads, func(source Source) { f.readAccounts(ctx, source, look, state) })
 	}
 	f.source.Together(reads...)
@@ -213,27 +203,15 @@ func (f *Follower) Observe(ctx context.Context, head chain.Head, now time.Durati
 		f.rest = nil
 		return nil, fmt.Errorf("no final block is known (if the chain has no \"finalized\" tag, set confirmations): %w", f.finality.err)
 	}
-	f.addState(seen, state, look, head, ahead)
-	f.confirmFirstNonces(seen, now)
-	f.seekBalances(seen, now)
-	f.seekAgreement(seen, now)
-	f.seekLeap(landing, head, seen, now)
-	return seen, nil
-}
-
-// addState gives an observation as much of what was read at the head as its blocks allow.
-func (f *Follower) addState(seen, state *wire.Observation, look *look, head chain.Head, ahead bool) {
-	now := f.observedAt
 	last, whole := f.state.Chain.Cursor, true
 	if n := len(seen.Blocks); n > 0 {
 		last, whole = seen.Blocks[n-1].Ref, !seen.Blocks[n-1].More
 	}
 	seen.Final = f.finality.reached(last, head)
 	f.countQuiet(seen.Blocks)
-	reached := !f.stateless && f.receipts.idle(now) && last == head.BlockRef && whole
-	if reached || ahead || !f.stateless && !f.receipts.idle(now) {
+	reached := !f.stateless && last == head.BlockRef && whole
+	if reached || ahead {
 		seen.At, seen.Readings, seen.Unreadable, seen.Book = state.At, state.Readings, state.Unreadable, state.Book
-		f.unreadable, f.unlisted = seen.Unreadable, seen.Book.Unlisted
 	}
 	if reached {
 		seen.Accounts, seen.Pools, seen.Unheard, seen.Compared = state.Accounts, state.Pools, state.Unheard, state.Compared
@@ -241,6 +219,11 @@ func (f *Follower) addState(seen, state *wire.Observation, look *look, head chai
 			f.accounts.take(look, seen.At, now)
 		}
 	}
+	f.confirmFirstNonces(seen, now)
+	f.seekBalances(seen, now)
+	f.seekAgreement(seen, now)
+	f.seekLeap(landing, head, seen, now)
+	return seen, nil
 }
 
 // planState sets stateless. Stops must not wait for a long way of blocks, so it reports whether their triggers are read at the head all the same.
@@ -296,16 +279,9 @@ func (f *Follower) nextBlocks(ctx context.Context, source Source, head chain.Hea
 		if blocks, err = source.ConfirmBlocks(ctx, from, 1, f.signers); err != nil {
 			return nil, fmt.Errorf("%w: %w", errUnconfirmed, err)
 		}
-	case f.receipts.agreed != nil:
-		blocks, agreed = f.receipts.agreed, len(f.receipts.agreed)
-	case len(f.state.Explain) > 0: // Its transactions need two endpoints too, and the ledger asks only once.
-		blocks, err = source.ConfirmBlocks(ctx, from, int(min(head.Number+1-from, chain.MaxBlocks)), f.signers)
-		agreed = len(blocks)
-	case !f.receipts.idle(f.observedAt):
 	default:
 		from = min(from, f.firstToRead(head))
 		blocks, agreed, err = source.BlocksSoFar(ctx, from, int(min(head.Number+1-from, chain.MaxBlocks)), f.signers)
-		blocks = f.holdBack(blocks, agreed)
 	}
 	for i := range blocks {
 		blocks[i].Tentative, blocks[i].Digest, blocks[i].Sole = i >= agreed, digest(blocks[i].Receipts), source.Sole()

@@ -364,28 +364,9 @@ func TestANewLaneStartsOnceAnEndpointThatIsBehindAgrees(t *testing.T) {
 	}
 }
 
-func TestReceiptsWaitForASecondEndpointAndTriggersDoNot(t *testing.T) {
+func TestBlocksDoNotWaitForAnEndpointThatHasNotAgreed(t *testing.T) {
 	r := newRig(t)
-	r.watch(prompt, 3)
 	r.tentative, r.receipts = true, make([]wire.Receipt, 1)
-	for range 3 {
-		if seen, err := r.observe(); err != nil || len(seen.Blocks) > 0 || len(seen.Readings) != 3 || seen.At != ref(r.head) {
-			t.Fatalf("%+v, %v", seen, err)
-		}
-	}
-	r.errands[0](t.Context(), r)
-	if seen, err := r.observe(); err != nil || len(seen.Blocks) != 1 || seen.Blocks[0].Tentative || seen.At != ref(2) {
-		t.Fatalf("%+v, %v", seen, err)
-	}
-	r.state.Stopped, r.state.Explain = true, make([]common.Hash, 1)
-	if seen, err := r.observe(); err != nil || len(seen.Blocks) == 0 || seen.Blocks[0].Receipts[0].Tx == nil {
-		t.Fatalf("an outside transaction is not explained: %+v, %v", seen, err)
-	}
-}
-
-func TestBlocksWithoutReceiptsDoNotWaitForAnEndpointThatHasNotAgreed(t *testing.T) {
-	r := newRig(t)
-	r.tentative = true
 	first := r.passes(1).Blocks[0]
 	if seen := r.passes(5); !seen.Blocks[0].Tentative || len(seen.Agreed) > 0 || len(r.errands) != 6 {
 		t.Fatalf("%+v, with %d reads in the background", seen, len(r.errands))
@@ -407,7 +388,7 @@ func TestBlocksWithoutReceiptsDoNotWaitForAnEndpointThatHasNotAgreed(t *testing.
 func TestAgreedBlocksDoNotInterruptTheSearchForAFork(t *testing.T) {
 	r := newRig(t)
 	r.passes(3 * chain.MaxBlocks)
-	r.state.AgreedTo, r.tentative = r.head, true
+	r.state.AgreedTo, r.tentative, r.receipts = r.head, true, make([]wire.Receipt, 1)
 	r.passes(1)
 	r.errands[len(r.errands)-1](t.Context(), r)
 	r.state.Next, r.state.Stopped, r.tentative = 2, true, false

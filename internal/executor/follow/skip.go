@@ -28,8 +28,7 @@ const (
 // skippable returns the headers from the cursor up to head, if nothing but receipts of ours is needed of their blocks.
 func (f *Follower) skippable(head chain.Head) []chain.Head {
 	s := f.state
-	if f.quiet < 0 || f.observedAt >= f.scanAt || s.Accounts.Nonces.IsZero() || s.Stopped || s.Next != s.Chain.Cursor.Number+1 || len(f.rest) > 0 ||
-		!f.receipts.idle(f.observedAt) || f.receipts.agreed != nil {
+	if f.quiet < 0 || f.observedAt >= f.scanAt || s.Accounts.Nonces.IsZero() || s.Stopped || s.Next != s.Chain.Cursor.Number+1 || len(f.rest) > 0 {
 		return nil
 	}
 	headers := f.source.Headers(s.Next, head.BlockRef)

@@ -152,9 +152,9 @@ func TestNoopsAndResendsThatNeedNoCheckGoOnWithOneEndpointOfTwo(t *testing.T) {
 		w.run(10 * time.Second)
 		c.emptyPools()
 		c.shunned = func(tx *transaction) bool { return !tx.noop() && tx.nonce != w.order(kept).Nonce }
-		w.await("both nonces being used", func() bool { return c.head.nonces[0] > w.order(dropped).Nonce })
+		w.awaitState(order.Included, kept, dropped)
 		w.run(10 * time.Second)
-		require(w.order(kept).State == order.Sent && w.order(dropped).State == order.Sent, "an order has an outcome on one endpoint's word")
+		require(!w.order(kept).Ended() && !w.order(dropped).Ended(), "an order has ended on one endpoint's word")
 		c.calm()
 		w.confirms(kept)
 		w.fails(order.Expired, dropped)
