@@ -43,4 +43,4 @@ The other way was to bar the call, so that it gets its no-op. I did not build th
 On real processes the gap now closes in 2.5 s and 3.3 s, and the control's in 0.4 s. Both of the first cases still trade 0 of 10.
 
 **Cost.** Beside a slow endpoint, a resend takes two rechecks, and may rest on one that began up to 6 s before. While an endpoint is down and a call is lost, a no-op in that lane may start 2 s later.
-An endpoint that takes over about 2.5 s for each request may still be too slow, since it must first show the block.
+An endpoint that is too slow even for that is [bug 311](bug-311-resend-beside-a-very-slow-endpoint.md).

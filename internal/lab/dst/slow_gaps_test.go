@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
@@ -12,27 +13,35 @@ import (
 func TestLostCallsAreSentAgainBesideSlowEndpoints(t *testing.T) {
 	for _, slow := range []int{1, 2} {
 		for _, delay := range []time.Duration{600 * time.Millisecond, 1500 * time.Millisecond} {
-			variant(t, fmt.Sprintf("%d of %d take %s", slow, slow+1, delay), func(w *world, c *modelChain) {
-				for range slow {
-					c.addNode()
-				}
-				w.confirms(w.send(c))
-				c.shunned = calls
-				specs := w.submitPlain(c, 10)
-				w.awaitState(order.Sent, specs...)
-				for _, n := range c.nodes[:slow] {
-					n.slowBy(delay)
-				}
-				w.run(3 * time.Second)
-				c.emptyPools()
-				c.shunned = nil
-				since := w.now
-				w.fills(c, 11, since)
-				t.Logf("it took %s", w.now-since)
-				c.calm()
-				w.runsWithoutNoop(specs...)
-			})
+			variant(t, fmt.Sprintf("%d of %d take %s", slow, slow+1, delay), lostBesideSlow(slow, delay))
 		}
+	}
+}
+
+func TestOpenBug311LostCallsAreSentAgainBesideAVerySlowEndpoint(t *testing.T) {
+	knownbug.Expect(t, 311, `the gap at 1 is open`)
+	scenario(t, publicPool, lostBesideSlow(1, 4*time.Second))
+}
+
+// lostBesideSlow has the pools lose ten sound calls, while all endpoints but one are slow.
+func lostBesideSlow(slow int, delay time.Duration) func(*world, *modelChain) {
+	return func(w *world, c *modelChain) {
+		for range slow {
+			c.addNode()
+		}
+		w.confirms(w.send(c))
+		c.shunned = calls
+		specs := w.submitPlain(c, 10)
+		w.awaitState(order.Sent, specs...)
+		for _, n := range c.nodes[:slow] {
+			n.slowBy(delay)
+		}
+		w.run(3 * time.Second)
+		c.emptyPools()
+		c.shunned = nil
+		w.fills(c, 11, w.now)
+		c.calm()
+		w.runsWithoutNoop(specs...)
 	}
 }
 
