@@ -2,7 +2,7 @@
 
 **Open.** See `TestOpenBug188ARevertThatNoCheckShowsHoldsUpNoOtherOrder`.
 
-**The problem.** A plain call passes on the newest block, and reverts in each block that a builder tries. Its relay drops it without a word. So it looks shunned, and gets its no-op after 25 s, on each of its four tries. Its tip is raised meanwhile, and the no-op must outbid that.
+**The problem.** A plain call passes on the newest block, and reverts in each block that a builder tries. Its relay drops it without a word. So it looks shunned, and gets its no-op after 25 s, on each try. Its tip is raised meanwhile, and the no-op must outbid that.
 
 On anvil with 1 s blocks and four lanes, 18 of 180 orders were of this kind. After 170 s, 24 of the 162 sound ones were still unmined, and sound ones had lost 37 tries. The machine was overloaded, so those figures are on the high side. Nothing leaked or ran twice.
 
@@ -14,3 +14,18 @@ On anvil with 1 s blocks and four lanes, 18 of 180 orders were of this kind. Aft
 | Ask the relay what became of it | This is the likely fix. Each relay has its own interface, and none could be tried. |
 
 A guarded order does not have the problem, since its carrier is mined anyway.
+
+## Alone on its chain, it never ends
+
+[A second reader of the judges](judges-read-again.md), a model, found that version 7 made this worse. A try now [counts](blame.md) only if the relays got another call mined meanwhile. With no other traffic, each try is `delayed`, and `rearm` bounds nothing.
+In the simulation with 2 s blocks, a stop took 23 nonces in 15 minutes and 29 in half an hour. The reader's order took 35 in an hour. Version 6 allowed four. Each pays for a no-op.
+The growing rest slows that to about 80 in a day, but a stop with no expiry never ends. Cancel it, or give it `expires_at`.
+
+`TestOpenBug188ALoneStopThatTheRelayDropsPaysNoNoopsWithoutEnd` shows it. No judge did, since none bounds `delayed` tries. None of these is built:
+
+| Option | Verdict |
+|---|---|
+| A limit on `delayed` tries | A sound stop in a long outage of the relays looks the same, and would end. |
+| A rest that doubles | Fewer no-ops, but still no bound. After an outage, a sound stop could rest for as long again. |
+| Rest until another call is mined through the relays | A bound, but a sound stop on a quiet chain would never wake. |
+| Send an empty transfer through the relays alone, and count the try if that is mined | Left to try. It would tell an outage from a dropped call, but needs a new kind of attempt, and time within the 60 s. |

@@ -29,7 +29,7 @@ On real processes the tester's case now trades no key twice: plain, with the slo
 **Why no judge saw it.** The simulation's random rollbacks always leave a witness that remembers. Its rule of one call for each slot catches this once a story has none.
 
 **Cost.** If the stores and the executors all restart while one endpoint is down, wrong or so slow that its head is too old, the shard gives no order a nonce until that endpoint answers, is removed from `rpc`, or a recovery is run.
-A restart in which one store or every executor and signer kept running waits for nothing.
+A restart in which one store or every executor and signer kept running waits for nothing. The wait breaks the promise that one endpoint of three can fail at no cost, so it is open as [bug 321](bug-321-dead-endpoint-after-a-restart.md).
 
 ## Pools that no endpoint shows
 

@@ -26,6 +26,7 @@ const (
 
 	// Only another node shows these.
 	wrongPrice      lie = "a wrong price"
+	zeroPrice       lie = "a price of zero"
 	contractReverts lie = "a revert for the contract's calls"
 	successes       lie = "success for calls that revert"
 	nextNonce       lie = "the keys' nonces one too high"
@@ -136,7 +137,7 @@ func (n *node) falsify(b *block, q *chain.Query, a chain.Answer) chain.Answer {
 		a = chain.Answer{Status: chain.Reverted, Detail: "reverted"}
 	case runs && n.lie == successes && a.Status == chain.Reverted && q.From != common.Address{}:
 		a = chain.Answer{Status: chain.Answered, Number: uint256.Int{plainGas}}
-	case q.Kind == chain.Call && n.lie == zeros:
+	case q.Kind == chain.Call && n.lie == zeros, q.Kind == chain.Call && q.From == common.Address{} && n.lie == zeroPrice:
 		a = chain.Answer{Status: chain.Answered, Data: make([]byte, common.HashLength)}
 	case q.Kind == chain.Call && q.From == common.Address{} && n.lie == wrongPrice:
 		price := word(pick[int64](n.chain.w, -100, 100))
