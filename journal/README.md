@@ -34,6 +34,7 @@ These ten explain most of the design. Read [the architecture](../docs/architectu
 | On chain | [The guard's contract, and the lens](guard-contract.md), [how clients see guarded orders](guarded-orders-in-the-api.md), [filling, checking and signing carriers](carriers.md), [carriers in the ledger](carriers-in-the-ledger.md), [fewer bytes, less gas and fuller blocks](filling-blocks-with-carriers.md), [how far a cascade is from its floor](distance-from-the-floor.md), [the guard in use](guard-in-use.md), [sources in carriers, and bugs 184 to 186](carried-sources.md), [tries that lapse, and bugs 178 to 181](lapsed-tries.md) |
 | Adoption | [A provider for viem and ethers](eip-1193-provider.md), [the page and the dashboard](bug-164-the-page.md), [a manual that can be read](manual.md) |
 | Evidence | [The audit](audit.md), [fault runs](fault-runs.md), [simulation](simulation.md), [judging carriers](judging-carriers.md), [a sweep of version 6](version-6-sweep.md) and [of its release](release-6-seeds.md), [simulating full chains and lasting faults](simulating-full-chains.md), [the model check](model-check.md), [the gate's model check](gate-model-check.md), [the independent check](independent-check.md), [the record of version 6](version-6-record.md) and [of its release](release-6-record.md), [checking changed judges](judges-checked.md) and [a second reading](second-reading-of-judges.md), [the soak](soak.md) and [its runs for version 6](release-6-soak.md), [the testers' old cases on version 6](release-6-cases.md), [separate machines](separate-machines.md), [a new user's trial of version 6](release-6-new-user.md) |
+| The rules of version 7 | [Finish what is signed first](finish-first.md), [which tries are charged](blame.md), [an order is the sum of its tries](the-sum-of-tries.md), [one story on every route](routes-compared.md), [one endpoint's word](one-endpoints-word.md), [the provider against a wallet](provider-against-a-wallet.md), [the judges without their excuses](judges-without-excuses.md), [their second reading](judges-read-again.md), [the testers and the cost](version-7-checks.md) |
 | The code | [The tree, its layers, and invariants in types](tree.md), [the store's layers](store-layers.md), [the product's size at version 4](size.md) and [at version 6](version-6-size.md) |
 | Measuring | [The first release's figures](first-release-figures.md), [those of version 3](version-3-figures.md), [of version 4](version-4-figures.md) and [of version 5](version-5-figures.md), [those of version 6's release](release-6-figures.md), [those of the other interfaces](interface-figures.md), [whether it is slower than version 3](no-worse-than-before.md), [the baseline](baseline.md), [real conditions](real-conditions.md), [Aave behind quotas](published-behind-quotas.md), [the other cases before the release](release-6-survey.md), [version 6 under them](guard-figures.md), [a cascade on a full chain](full-chain-figures.md), [what distrust costs](cost-of-distrust.md), [the roofline](roofline.md), [the benchmark's rig](benchmark-rig.md), [a cluster on one machine](local-cluster.md) |
 
@@ -225,3 +226,85 @@ Each has who found it, its cause, its fix and what that cost. The manual lists [
 | [212](bug-212-passed-after-an-outage.md) | An urgent order is passed after an outage |
 | [213](bug-213-max-fee-under-a-floor.md) | A `max_fee` under the miners' floor blocks a lane on each try |
 | [214](bug-214-lines-behind-a-small-quota.md) | Behind a small quota, lines of stuck calls pass 60 s |
+| [215](bug-215-rollback-beside-a-down-endpoint.md) | Keys traded twice after a rollback, beside an endpoint that was down |
+| [216](bug-216-receipt-read-again.md) | viem reported success for an order that failed |
+| [217](bug-217-getters-dropped.md) | The TypeScript client dropped a class's getters, so a stop sold at once |
+| [218](bug-218-rerun-repeats-a-failed-call.md) | A rerun made a failed call again, so a script with a fallback traded twice |
+| [219](bug-219-unknown-shown-as-revert.md) | viem called an unknown outcome a revert |
+| [220](bug-220-wait-failed-exits-0.md) | `--wait failed` exited 0 for an order that had traded |
+| [221](bug-221-sends-out-of-order.md) | The provider ran a script's sends in reverse |
+| [222](bug-222-capped-simulations.md) | Orders were confirmed with no trade where nodes cap a simulation's gas |
+| [223](bug-223-resend-on-one-endpoints-word.md) | One wrong endpoint had calls sent again on a false precondition |
+| [224](bug-224-dropped-member.md) | A stop was signed on the work of a member that was then dropped |
+| [225](bug-225-reverting-condition.md) | A guarded order whose condition reverts did not fail, and traded later |
+| [226](bug-226-refused-refund.md) | A delegated key's refused refund kept an order alive |
+| [227](bug-227-bumped-after-its-last-revert.md) | An order that had used up `retry_reverts` traded |
+| [228](bug-228-cancelled-after-expiry.md) | An order that had expired got no no-op for its cancellation, and traded |
+| [229](bug-229-lost-skip-tried-again.md) | After a restore, a guarded order got a try that its terms forbid |
+| [230](bug-230-failed-though-a-try-ran.md) | After a final block's reorg, a guarded order that had traded ended `failed` |
+| [231](bug-231-two-tries-one-max-fee.md) | Two open tries spent 174% of `max_fee` |
+| [232](bug-232-sound-calls-unincludable.md) | Sound calls ended as `unincludable` after a reorg behind a full quota |
+| [233](bug-233-acknowledged-after-refusal.md) | A relay's outage ended sound orders, if it acknowledged repeats |
+| [234](bug-234-wrong-receipt-believed-again.md) | One wrong receipt stopped a chain's orders from ending |
+| [235](bug-235-balance-on-one-endpoints-word.md) | One endpoint's old balance made the treasury pay again and again |
+| [236](bug-236-one-deposit-draws-the-cap.md) | One order with a value made the next burst draw most of the daily cap |
+| [237](bug-237-prefix-cancels-top-ups.md) | A submit token cancelled top-ups by prefix |
+| [238](bug-238-revisions-take-room.md) | Revisions let one token take all of a chain's room for triggers |
+| [239](bug-239-new-guard-lists-stolen-key.md) | Beside one lagging endpoint, a new guard listed a stolen key |
+| [240](bug-240-empty-signer-renews-the-cap.md) | An empty disk, a restore or a new key renewed the treasury's daily cap |
+| [241](bug-241-rpc-password.md) | The provider's `rpc` never worked with a password, and its errors showed it |
+| [242](bug-242-half-paused.md) | `status` said "paused" while the chain traded |
+| [243](bug-243-member-logs.md) | A member's receipt had logs that were not its own |
+| [244](bug-244-undone-fill-not-told.md) | A webhook heard of a guarded fill, and never that a reorg undid it |
+| [245](bug-245-carriers-above-max-gas.md) | Signers signed carriers above `max_gas` |
+| [246](bug-246-blip-behind-a-stuck-call.md) | Stops behind a stuck call were given up on one false reading |
+| [247](bug-247-source-without-update.md) | Beside a source with no update call, a refused order trades later |
+| [248](bug-248-imported-key-serves-all.md) | An imported key lent its rights to every submit token |
+| [249](bug-249-teams-share-a-tag.md) | A confined token's stops made another token's exclusive order expire |
+| [250](bug-250-one-feed-lost.md) | A stop did not fire beside one bad adapter |
+| [251](bug-251-stops-in-company.md) | Stops that failed only in company traded one every 5 s |
+| [252](bug-252-urgent-order-locks-its-tag.md) | An urgent exclusive order and the one before it waited for each other |
+| [253](bug-253-second-exit-waits.md) | A second exclusive exit waits for its entry's finality |
+| [254](bug-254-unaffordable-order.md) | An exclusive order that no key could pay for held up its tag's stop |
+| [255](bug-255-plain-exit-deadline.md) | A plain exit kept its deadline behind a guarded entry |
+| [256](bug-256-lone-block-stops-an-idle-chain.md) | A block that one endpoint showed stopped an idle chain for good |
+| [257](bug-257-endless-illegal-change.md) | After a final block's reorg, one order halted every chain for good |
+| [258](bug-258-retired-key-blocks-recovery.md) | A recovery cannot end while a retired key is in use elsewhere |
+| [259](bug-259-min-block-stalls-the-shard.md) | Stops that waited for `min_block` stalled every chain of their shard |
+| [260](bug-260-slower-than-its-preset.md) | A chain that is slower than its preset breaks the 60 s |
+| [261](bug-261-a-stuck-lane-shows-healthy.md) | After a failover, a pause or a fee spike, a stuck lane takes new orders |
+| [262](bug-262-stream-with-a-shard-down.md) | While one shard was down, no stream showed the other's fills |
+| [263](bug-263-reads-without-retries.md) | One lost read hung viem, and one 429 killed ethers |
+| [266](bug-266-earlier-carrier-on-the-page.md) | The page showed a stuck carrier as confirmed |
+| [267](bug-267-rollback-gives-no-time.md) | After a rollback, `kestrel recover` gives no time to replay from |
+| [268](bug-268-endpoints-that-take-no-arrays.md) | Sends stop at an endpoint that takes no JSON arrays |
+| [269](bug-269-margin-over-the-cap.md) | A margin took a gas limit over the chain's cap |
+| [270](bug-270-no-suggested-tip.md) | Without `eth_maxPriorityFeePerGas`, the first orders wait many blocks |
+| [272](bug-272-seeds-that-failed.md) | Seeds that failed at the release of version 6 |
+| [273](bug-273-old-block-after-a-pause.md) | Executors that woke signed on a block that was 8 s old |
+| [274](bug-274-a-repeated-flag.md) | A flag that was given twice lost its first value |
+| [275](bug-275-slow-clock-signs-on-old-blocks.md) | An executor whose clock was behind signed on old blocks |
+| [276](bug-276-cancel-of-a-slash-key.md) | Cancelling `K/2` cancelled the live stop `K` |
+| [277](bug-277-default-rearm-conflicts.md) | A repeat with `rearm: 3` spelt out was a conflict |
+| [278](bug-278-new-stops-hide-a-dead-adapter.md) | New stops hid a dead adapter |
+| [279](bug-279-dead-kms-connection.md) | Nothing was signed after a connection to the KMS died silently |
+| [280](bug-280-outvoted-token-file.md) | One executor with an older token file refused a valid token for good |
+| [281](bug-281-rerun-from-another-sender.md) | A job that was rerun from another sender traded again |
+| [282](bug-282-old-webhook-url.md) | One host with a webhook's old URL took all its events |
+| [283](bug-283-resend-beside-a-dead-adapter.md) | A signed call beside one dead adapter took its whole line with it |
+| [284](bug-284-disputed-time-left-a-gap.md) | A dispute of the stores' clocks left a gap open |
+| [285](bug-285-a-kept-lane-as-scout.md) | Beside a treasury, an order stayed with a dead adapter |
+| [286](bug-286-leader-in-a-partial-partition.md) | In a partial partition, a leader that can sign nothing keeps the lead |
+| [287](bug-287-a-socket-one-reply-behind.md) | One repeated reply left a socket answering the request before |
+| [288](bug-288-treasury-hides-dead-lanes.md) | An idle treasury made a dead chain look healthy |
+| [289](bug-289-top-ups-behind-unfunded-calls.md) | Keys that ran dry in a backlog were never topped up |
+| [290](bug-290-top-up-pays-a-halted-key.md) | A signed top-up was sent again to a key that had been halted as stolen |
+| [291](bug-291-old-revisions-revert.md) | The lost revert of an earlier revision ended a live stop |
+| [292](bug-292-replayed-revision-dropped.md) | A recovery refused a replayed revision, and failed the stop under its old terms |
+| [293](bug-293-trailing-in-a-recovery.md) | A stop that was trailed during a recovery stayed held |
+| [294](bug-294-replayed-min-block.md) | A replayed revision kept the old one's `min_block` |
+| [295](bug-295-lost-tries-fees.md) | After a restore, `fee_paid` fell to that of the last try |
+| [296](bug-296-lost-bump-by-hash.md) | An order that a lost fee bump confirmed was not found by that hash |
+| [297](bug-297-new-webhook-hears-of-no-loss.md) | A webhook that was newer than the restored state got no `events.lost` |
+| [298](bug-298-lost-noop-as-nonce-taken.md) | After a restore, Kestrel's own no-op was reported as an outsider's |
+| [299](bug-299-steady-source.md) | A steady source kept a failing order alive |

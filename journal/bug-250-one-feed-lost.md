@@ -17,4 +17,4 @@ The old rule had a reason: a client's wrong ID is unreadable everywhere, and a n
 ## What a second tester found
 
 An independent tester, a model, rested one stop on a wrong ID. That walked the lease from a sound adapter to one that had lost a feed, and the shared patience kept it there. Up to 8 of 20 stops missed their dips, where the release missed none.
-A feed that some follower has read is no wrong ID. It now has a patience of its own, which starts afresh whenever it is read. `TestAWrongIDDoesNotLeaveTheFollowerWithAnAdapterThatHasLostAFeed` failed before.
+A feed that some follower has read is no wrong ID. It now has a patience of its own, which starts afresh whenever it is read. `TestAWrongIDDoesNotLeaveTheFollowerWithAnAdapterThatHasLostAFeed` failed before. In the tester's case no stop now misses its dip.

@@ -1,0 +1,1 @@
+# Version 7's testers, and what its fixes cost
