@@ -8,7 +8,7 @@ const rules = readFileSync(`${root}/deploy/alerts.yml`, "utf8");
 const invented = readFileSync(`${root}/deploy/alerts_test.yml`, "utf8");
 const runbook = readFileSync(`${root}/docs/operations.md`, "utf8");
 const dashboard = readFileSync(`${root}/deploy/grafana.json`, "utf8");
-const dev = await startDevnet();
+const dev = await startDevnet("--treasury");
 
 const all = (text: string, pattern: RegExp) => [...text.matchAll(pattern)].map((match) => match[1] ?? "");
 

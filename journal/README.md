@@ -275,11 +275,14 @@ Each has who found it, its cause, its fix and what that cost. The manual lists [
 | [261](bug-261-a-stuck-lane-shows-healthy.md) | After a failover, a pause or a fee spike, a stuck lane takes new orders |
 | [262](bug-262-stream-with-a-shard-down.md) | While one shard was down, no stream showed the other's fills |
 | [263](bug-263-reads-without-retries.md) | One lost read hung viem, and one 429 killed ethers |
+| [264](bug-264-learnt-limit-shown.md) | A full endpoint was shown as 1% used |
+| [265](bug-265-funds-and-health-lag.md) | The figures for funds and health can be too hopeful |
 | [266](bug-266-earlier-carrier-on-the-page.md) | The page showed a stuck carrier as confirmed |
 | [267](bug-267-rollback-gives-no-time.md) | After a rollback, `kestrel recover` gives no time to replay from |
 | [268](bug-268-endpoints-that-take-no-arrays.md) | Sends stop at an endpoint that takes no JSON arrays |
 | [269](bug-269-margin-over-the-cap.md) | A margin took a gas limit over the chain's cap |
 | [270](bug-270-no-suggested-tip.md) | Without `eth_maxPriorityFeePerGas`, the first orders wait many blocks |
+| [271](bug-271-false-warnings.md) | Five false warnings |
 | [272](bug-272-seeds-that-failed.md) | Seeds that failed at the release of version 6 |
 | [273](bug-273-old-block-after-a-pause.md) | Executors that woke signed on a block that was 8 s old |
 | [274](bug-274-a-repeated-flag.md) | A flag that was given twice lost its first value |
@@ -308,3 +311,10 @@ Each has who found it, its cause, its fix and what that cost. The manual lists [
 | [297](bug-297-new-webhook-hears-of-no-loss.md) | A webhook that was newer than the restored state got no `events.lost` |
 | [298](bug-298-lost-noop-as-nonce-taken.md) | After a restore, Kestrel's own no-op was reported as an outsider's |
 | [299](bug-299-steady-source.md) | A steady source kept a failing order alive |
+| [301](bug-301-older-client-reruns.md) | Version 6's client repeats a job that a newer one ran |
+| [302](bug-302-wait-for-a-taken-nonce.md) | The provider's wait for a call whose nonce was taken does not end |
+| [303](bug-303-clients-in-a-recovery.md) | Three faults of the clients |
+| [310](bug-310-included-on-one-endpoints-word.md) | An `included` order can show one endpoint's false outcome |
+| [311](bug-311-resend-beside-a-very-slow-endpoint.md) | A lost call waits beside a very slow endpoint |
+| [320](bug-320-undone-order-ends-as-delayed.md) | After a final block's reorg, an order without `once` can end as `delayed` |
+| [321](bug-321-dead-endpoint-after-a-restart.md) | After a total restart, one dead endpoint of three stops a shard |
