@@ -182,9 +182,12 @@ func TestEveryStoreIsDestroyedAndRestored(t *testing.T) {
 	}
 }
 
+// openKeys returns those that the stores know of, in a recovery too.
 func (b *backedUp) openKeys() (keys []string) {
 	for o, err := range b.api.Orders(b.ctx(), "") {
-		keys = append(keys, must.Get(o, err).Key)
+		if !errors.Is(err, client.ErrIncomplete) {
+			keys = append(keys, must.Get(o, err).Key)
+		}
 	}
 	return keys
 }
