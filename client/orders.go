@@ -52,7 +52,7 @@ type Request struct {
 	// GasLimit is the allow entry's if it is left out, or else Kestrel chooses it. It must cover the chain's floor for the calldata
 	// (EIP-7623).
 	GasLimit uint64 `json:"gas_limit,omitzero" jsonschema:"minimum=21000" jsonschema_extras:"x-bigint=true"`
-	// MaxFee is the most wei that the call may spend on gas, over all its tries. Under the guard it covers update fees too. It is refused if it cannot pay the chain's least price.
+	// MaxFee is the most wei that the call may spend on gas, over all its tries. It is refused if it cannot pay the chain's least price.
 	// The order waits until it would cover a base fee an eighth higher than the present one.
 	MaxFee Amount `json:"max_fee,omitzero" jsonschema:"format=fee-limit"`
 	// Preconditions must all hold immediately before signing.

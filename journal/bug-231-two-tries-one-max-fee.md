@@ -11,7 +11,6 @@
 - A try that is given up unmined keeps a part: half of what is left, or what it is already signed for. The ledger lowers its carrier's limit to match, and the next try gets the rest.
 - An order leaves a stuck carrier only if the rest pays for a try at the market's price. Otherwise it keeps everything for bumps, and goes again as soon as the no-op is mined.
 - If a reorg, a revision or the upgrade leaves more signed than the order can pay, the try that was given up gets a no-op.
-- An order's own skips and update fees count. One that they leave too little stops as `fee_limit`, and a revision can still save it until that is final. An order from before version 7 keeps its free skips, since its client chose the limit by the old rule.
 
 **Options.**
 
@@ -38,7 +37,22 @@ The 3% is the guard's own gas. `max_fee` sets the price by the call's gas limit,
 
 **Why no judge saw it.** They held each try against the limit, and never the sum. `auditBudgets` now adds up what all tries have cost and can cost, at every signature.
 
-**Cost.** An order whose limit cannot pay for two tries waits in a stuck lane until its no-op is mined. In a lane without funds it waits until its carrier's time has passed in a final block. A stop with a tight limit can now fail after a few skips.
+**Cost.** An order whose limit cannot pay for two tries waits in a stuck lane until its no-op is mined. In a lane without funds it waits until its carrier's time has passed in a final block.
 
 **Still open: the guard's own gas.** With a small gas limit it weighs more. A lone call that burnt its limit, after bumps up to its whole `max_fee`, cost its carrier 159% of that: `TestOpenBug231TheGuardsOwnGasStaysWithinTheMaxFee`.
 The fix is to price a member by its limit and a lone carrier's overhead together. It was not built. By the gas rules, it would about double the `max_fee` that a small order needs, so orders that are signed today would wait until they expire.
+
+## What a second tester found
+
+An independent tester, a model, found three ways in which this fix lost a stop that the release traded.
+
+| Case | Cause | Now |
+|---|---|---|
+| After a 3 s fee spike, a stop split its limit, and neither half could pay. It expired at a price that it could afford. | The next try was priced no higher than the first had offered, so an order left just when the market held its carrier. | It is priced by the market. `TestAnOrderKeepsItsWholeMaxFeeWhileTheMarketHoldsItsCarrier` failed before. |
+| A short reorg took a skip back, and the stop still failed as `fee_limit`. | The failure was recorded before the skip was final. | Undone |
+| Skips left too little, and the stop neither traded nor failed. | A revision dropped the reason, and the ledger's price for a try was below a lane's. | Undone |
+
+**Still open: skips and update fees.** Commit b72d6917 counted them against `max_fee`. That half is undone, since a lost stop is worse than a fee that the manual states. The two judges' excuses for such an end went with it. `TestOpenBug231ItsOwnSkipsSpendAnOrdersMaxFee` and `TestOpenBug231AnUpdateFeeComesOutOfTheMaxFee` show the bug. The tester's three cases now pass on real processes.
+The next attempt should end an order only by final skips, and on the verdict of the lane that cannot price it.
+
+The tester also saw once that an order stayed queued for a minute after a no-op had freed its reserved part. That is not traced.

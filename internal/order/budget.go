@@ -7,7 +7,7 @@ import (
 )
 
 // All of an order's tries are paid from one MaxFee. No-ops do not count, since a nonce must be filled whatever that costs.
-// Nor does what other orders, a source or a delay have caused.
+// Nor do skips, update fees, and what other orders have caused.
 
 // IsOwnDoing reports whether a call, or its order's own terms, caused an outcome.
 func (in *Inclusion) IsOwnDoing(runsFirst bool) bool {
@@ -25,25 +25,20 @@ func (in *Inclusion) IsOwnDoing(runsFirst bool) bool {
 	}
 }
 
-// Spent returns what an outcome takes of its order's MaxFee. paysExtras is as in a Seat.
-func (in *Inclusion) Spent(runsFirst, paysExtras bool) *uint256.Int {
-	switch {
-	case paysExtras && in.IsOwnDoing(runsFirst):
-		return plus(&in.Fee, in.UpdateFee)
-	case runsFirst && in.RanInVain():
+// Spent returns what an outcome takes of its order's MaxFee.
+func (in *Inclusion) Spent(runsFirst bool) *uint256.Int {
+	if runsFirst && in.RanInVain() {
 		return in.Fee.Clone()
 	}
 	return new(uint256.Int)
 }
 
 // Spent is that of the try's Inclusion.
-func (t *Try) Spent() *uint256.Int {
-	return t.Inclusion.Spent(t.Seat.RunsFirst(), t.Seat != nil && t.Seat.PaysExtras)
-}
+func (t *Try) Spent() *uint256.Int { return t.Inclusion.Spent(t.Seat.RunsFirst()) }
 
 // CostAt returns the most that a guarded try can take of its order's MaxFee, at a price for gas.
 func (t *Try) CostAt(price uint64) *uint256.Int {
-	return plus(new(Fees{Gas: t.Seat.Gas, MarkGas: t.Attempts[0].Fees.MarkGas, Cap: price}.MaxFee()), t.Seat.UpdateFee)
+	return new(Fees{Gas: t.Seat.Gas, MarkGas: t.Attempts[0].Fees.MarkGas, Cap: price}.MaxFee())
 }
 
 // SignedCost is CostAt the highest price that its carrier has offered.
@@ -53,8 +48,7 @@ func (t *Try) SignedCost() *uint256.Int {
 
 // PriceWithin returns the highest price at which a guarded try costs no more than an amount.
 func (t *Try) PriceWithin(amount *uint256.Int) *uint256.Int {
-	forGas := Less(amount, t.Seat.UpdateFee)
-	return forGas.Div(forGas, uint256.NewInt(t.Seat.Gas+t.Attempts[0].Fees.MarkGas))
+	return new(uint256.Int).Div(amount, uint256.NewInt(t.Seat.Gas+t.Attempts[0].Fees.MarkGas))
 }
 
 // Unspent returns what the earlier tries that are mined have left of Spec.MaxFee.
@@ -122,11 +116,4 @@ func Less(a, b *uint256.Int) *uint256.Int {
 		return new(uint256.Int)
 	}
 	return new(uint256.Int).Sub(a, b)
-}
-
-func plus(a, orNil *uint256.Int) *uint256.Int {
-	if orNil == nil {
-		return a.Clone()
-	}
-	return new(uint256.Int).Add(a, orNil)
 }

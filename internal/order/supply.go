@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/holiman/uint256"
-
 	"github.com/kestrel-perps/kestrel/internal/contracts"
 )
 
@@ -35,16 +33,6 @@ func (m *Manifest) SuppliesOf(specs ...*Spec) (named []Supply) {
 		}
 	}
 	return named
-}
-
-// UpdateFee returns the value of the update calls that an order needs, or nil if they take none. It pays all of that if it rides alone.
-func (m *Manifest) UpdateFee(spec *Spec) (fee *uint256.Int) {
-	for _, supply := range m.SuppliesOf(spec) {
-		if supply.Update != nil && !supply.Update.Call.Value.IsZero() {
-			fee = plus(&supply.Update.Call.Value, fee)
-		}
-	}
-	return fee
 }
 
 // Names reports whether the order's call or any of its conditions appends a feed.

@@ -90,9 +90,6 @@ func (t *Try) CountsAsRevert() bool { return t.Inclusion.RanInVain() && t.Seat.R
 // one like it to be signed, or the order would wait for that for ever. mined is its whole transaction.
 func (o *Order) MayTryAfterRevert(mined *Inclusion) bool {
 	needed := o.feeToSignAgain(mined)
-	if o.IsMember() && o.Seat.UpdateFee != nil { // It has paid that, and would again.
-		needed = plus(plus(needed, o.Inclusion.UpdateFee), o.Seat.UpdateFee)
-	}
 	return o.Reverts() < int(o.Spec.RetryReverts) && (o.Spec.MaxFee.IsZero() || !o.Unspent().Lt(needed.Add(needed, &o.Inclusion.Fee)))
 }
 

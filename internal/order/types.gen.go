@@ -4699,8 +4699,8 @@ func (z *Record) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Seat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendUint64(o, uint64(z.Carrier))
 	o = msgp.AppendInt(o, z.Place)
 	o = msgp.AppendInt(o, z.Members)
@@ -4720,16 +4720,6 @@ func (z *Seat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Ends)
 	o = msgp.AppendBool(o, z.Excused)
 	o = msgp.AppendBool(o, z.Lapsed)
-	o = msgp.AppendBool(o, z.PaysExtras)
-	if z.UpdateFee == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = (*packedAmount)(z.UpdateFee).MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "UpdateFee")
-			return
-		}
-	}
 	if z.Reserved == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -4847,33 +4837,6 @@ func (z *Seat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.PaysExtras, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "PaysExtras")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		if msgp.IsNil(bts) {
-			bts, err = msgp.ReadNilBytes(bts)
-			if err != nil {
-				return
-			}
-			z.UpdateFee = nil
-		} else {
-			if z.UpdateFee == nil {
-				z.UpdateFee = new(uint256.Int)
-			}
-			bts, err = (*packedAmount)(z.UpdateFee).UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "UpdateFee")
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		if msgp.IsNil(bts) {
 			bts, err = msgp.ReadNilBytes(bts)
 			if err != nil {
@@ -4907,12 +4870,7 @@ func (z *Seat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Seat) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.IntSize + msgp.IntSize + (*packedAddress)(&z.Guard).Msgsize() + z.Tickets.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
-	if z.UpdateFee == nil {
-		s += msgp.NilSize
-	} else {
-		s += (*packedAmount)(z.UpdateFee).Msgsize()
-	}
+	s = 1 + msgp.Uint64Size + msgp.IntSize + msgp.IntSize + (*packedAddress)(&z.Guard).Msgsize() + z.Tickets.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	if z.Reserved == nil {
 		s += msgp.NilSize
 	} else {

@@ -353,10 +353,6 @@ type Seat struct {
 	Excused bool
 	// Lapsed means that a final block showed that the try cannot run, before its slot was final. It shows no outcome, and pays no share.
 	Lapsed bool
-	// PaysExtras means that its order's MaxFee covers skips and update fees too, as it does if that was accepted from version 7.
-	PaysExtras bool
-	// UpdateFee is then the value of the update calls that it needs, if they take any.
-	UpdateFee *uint256.Int
 	// Reserved is the part of its order's MaxFee that is kept for it, while it is given up and not mined.
 	Reserved *uint256.Int
 }

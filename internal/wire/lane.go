@@ -161,9 +161,8 @@ type Item struct {
 	Leads bool
 	// Unread is that of the order's last verdict that had one. The check is to find out why.
 	Unread int
-	// PaysExtras and Deadline are those of a guarded order's order.Seat and order.Member.
-	PaysExtras bool
-	Deadline   order.Time
+	// Deadline is that of a guarded order's order.Member.
+	Deadline order.Time
 }
 
 // Sign asks a signer to sign transactions and hand them to the journal.

@@ -3594,8 +3594,8 @@ func (z *Heartbeat) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Item) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o, err = z.Order.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Order")
@@ -3637,7 +3637,6 @@ func (z *Item) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.Leads)
 	o = msgp.AppendInt(o, z.Unread)
-	o = msgp.AppendBool(o, z.PaysExtras)
 	o, err = z.Deadline.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Deadline")
@@ -3811,14 +3810,6 @@ func (z *Item) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.PaysExtras, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "PaysExtras")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		bts, err = z.Deadline.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Deadline")
@@ -3841,7 +3832,7 @@ func (z *Item) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Item) Msgsize() (s int) {
-	s = 3 + z.Order.Msgsize()
+	s = 1 + z.Order.Msgsize()
 	if z.Spec == nil {
 		s += msgp.NilSize
 	} else {
@@ -3851,7 +3842,7 @@ func (z *Item) Msgsize() (s int) {
 	for za0001 := range z.After {
 		s += z.After[za0001].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + (*packedAddress)(&z.OtherSender).Msgsize() + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Accepted) + z.Tickets.Msgsize() + msgp.BoolSize + msgp.IntSize + msgp.BoolSize + z.Deadline.Msgsize()
+	s += msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + (*packedAddress)(&z.OtherSender).Msgsize() + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Accepted) + z.Tickets.Msgsize() + msgp.BoolSize + msgp.IntSize + z.Deadline.Msgsize()
 	return
 }
 

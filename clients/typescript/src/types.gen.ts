@@ -35,7 +35,7 @@ export interface NewOrder {
    */
   gasLimit?: bigint;
   /**
-   * `maxFee` is the most wei that the call may spend on gas, over all its tries. Under the guard it covers update fees too. It is refused if it cannot pay the chain's least price. The order waits until it would cover a base fee an eighth higher than the present one.
+   * `maxFee` is the most wei that the call may spend on gas, over all its tries. It is refused if it cannot pay the chain's least price. The order waits until it would cover a base fee an eighth higher than the present one.
    */
   maxFee?: bigint;
   /**
@@ -372,7 +372,7 @@ export interface Order {
    */
   gasLimit?: bigint;
   /**
-   * `maxFee` is the most wei that the call may spend on gas, over all its tries. Under the guard it covers update fees too. It is refused if it cannot pay the chain's least price. The order waits until it would cover a base fee an eighth higher than the present one.
+   * `maxFee` is the most wei that the call may spend on gas, over all its tries. It is refused if it cannot pay the chain's least price. The order waits until it would cover a base fee an eighth higher than the present one.
    */
   maxFee?: bigint;
   /**

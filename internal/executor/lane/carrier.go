@@ -173,7 +173,7 @@ func (c *carrying) admits(p *check.Passage) bool {
 	case !c.mayRestOn(&p.Result):
 		c.delay(p.Item, &slot.Delay{Detail: oneEndpoint})
 	default:
-		_, pricedOut := c.view.First(lessUpdateFees(c.terms, p.Item), p.Result.Gas, math.MaxUint64)
+		_, pricedOut := c.view.First(p.Item, p.Result.Gas, math.MaxUint64)
 		if pricedOut == nil {
 			return true
 		}
@@ -234,7 +234,7 @@ func (c *carrying) asOneOrder(members []check.Passage, call order.Call, gas uint
 		if m.Spec.MaxFee.IsZero() {
 			continue
 		}
-		fee := uint256.NewInt(saturated(&lessUpdateFees(c.terms, m.Item).Spec.MaxFee) / (m.Result.Gas + c.view.MarkGas))
+		fee := uint256.NewInt(saturated(&m.Spec.MaxFee) / (m.Result.Gas + c.view.MarkGas))
 		fee.Mul(fee, uint256.NewInt(gas+c.view.MarkGas))
 		if whole.Spec.MaxFee.IsZero() || fee.Lt(&whole.Spec.MaxFee) {
 			whole.Spec.MaxFee = *fee

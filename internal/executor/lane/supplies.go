@@ -76,14 +76,3 @@ func valueToJoin(terms *check.Carriage, spec *order.Spec, riders []*check.Rider)
 	}
 	return &value
 }
-
-// lessUpdateFees returns an item with the max_fee that its update calls leave for gas.
-func lessUpdateFees(terms *check.Carriage, item *wire.Item) *wire.Item {
-	if !item.PaysExtras || item.Spec.MaxFee.IsZero() {
-		return item
-	}
-	forGas := *item
-	forGas.Spec = new(*item.Spec)
-	forGas.Spec.MaxFee = order.AsLimit(order.Less(&item.Spec.MaxFee, terms.Manifest.UpdateFee(item.Spec)))
-	return &forGas
-}

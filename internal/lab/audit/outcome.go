@@ -276,9 +276,6 @@ func (j *judge) objectToReason(s *story, tag []*story) string {
 	case "fenced":
 		return unless(s.signed() && j.metRecovery(s), "it was open in no recovery")
 	case "fee_limit":
-		if !s.signed() && s.skipsSpentItsMaxFee() {
-			return ""
-		}
 		return j.objectToGivingUp(s)
 	case "policy":
 		// The audit knows the policy only for the perps contract.

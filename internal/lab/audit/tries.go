@@ -228,21 +228,6 @@ func (s *story) spentItsMaxFee() bool {
 	return limit.Sign() > 0 && limit.IsUint64() && s.paidForCalls()+s.gas()*r.price*9/8 > limit.Uint64()
 }
 
-// skipsSpentItsMaxFee reports whether an order's shares have left too little for a try like one that was skipped.
-func (s *story) skipsSpentItsMaxFee() bool {
-	var paid, needed uint64
-	for _, try := range s.earlier {
-		if r, isNoop, own := try.mined(); own && !isNoop && try.isMember() {
-			paid += try.last.Seat.Share
-			if !r.calledInVain() {
-				needed = max(needed, try.mostCost())
-			}
-		}
-	}
-	limit := s.spec.MaxFee.Big()
-	return needed > 0 && limit.Sign() > 0 && limit.IsUint64() && paid+needed > limit.Uint64()
-}
-
 // barredByAnotherTry reports whether a carried try has lost its order's leave to run to those that were signed by a time:
 // by more reverts than it may retry, or for their one max_fee.
 func (s *story) barredByAnotherTry(by int64) bool {

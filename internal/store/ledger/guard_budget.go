@@ -12,13 +12,6 @@ import (
 // An order's unmined tries are in the hands of several lanes, which all bump them. So each gets a part of its max_fee, and its carrier
 // a limit to match. See journal/bug-231-two-tries-one-max-fee.md.
 
-var feeSpent = &order.Failure{Reason: order.FeeLimit, Detail: "its skips have left too little of its max_fee for another try"}
-
-// paysExtras reports whether an order's max_fee covers its skips and update fees. One from before version 7 keeps the meaning that it had.
-func (l *Ledger) paysExtras(o *order.Order) bool {
-	return l.sumsTries() && (o.ID == 0 || o.ID > l.meta.LastBefore7)
-}
-
 // reserveFees edits an order, so that just its earlier tries that are unmined have a part of its max_fee.
 func reserveFees(o *order.Order) {
 	for i := range o.Tries {
@@ -79,10 +72,10 @@ func (l *Ledger) keepWithinMaxFee(o *order.Order, try *order.Try, carrier *order
 	}
 }
 
-// costOfAnother returns what must be left for a try like this one to be signed now. A market above what that one first offered is taken to pass.
+// costOfAnother returns what must be left for a try like this one to be signed now.
 func (l *Ledger) costOfAnother(try *order.Try) *uint256.Int {
 	market, offered := &l.chains[try.Slot.Lane.ChainID].Debt, try.Attempts[0].Fees.Cap
-	return try.CostAt(min(cmp.Or(market.BaseFee+market.BaseFee/8+market.Tip, offered), offered))
+	return try.CostAt(cmp.Or(market.BaseFee+market.BaseFee/8+market.Tip, offered))
 }
 
 // affordsToLeave reports whether an order could pay for another try beside its current one. If not, it keeps all its max_fee for that one's bumps.
@@ -94,15 +87,6 @@ func (l *Ledger) affordsToLeave(o *order.Order) bool {
 	return !order.Less(left, partFor(try, left)).Lt(l.costOfAnother(try))
 }
 
-// stopIfSpent edits an order that has gone on from a try. If that was a skip which has left it too little, it is stopped as by a failed check.
-func (l *Ledger) stopIfSpent(o *order.Order, try *order.Try) {
-	goesOn := !o.HasSlot() && !o.Ended() && o.Failure == nil && o.Hold == 0
-	paid := try.Open && try.Terms == nil && !try.CountsAsRevert() && !try.Spent().IsZero()
-	if goesOn && paid && !o.Spec.MaxFee.IsZero() && o.Unspent().Lt(l.costOfAnother(try)) {
-		o.Failure = feeSpent
-	}
-}
-
 // mostToPay returns the largest share of a carrier's fee that an order with a max_fee takes for an outcome.
 func (l *Ledger) mostToPay(o *order.Order, part *order.Inclusion, place int) uint256.Int {
 	switch {
@@ -110,8 +94,6 @@ func (l *Ledger) mostToPay(o *order.Order, part *order.Inclusion, place int) uin
 		return o.MaxFee()
 	case !part.IsOwnDoing(place == 0):
 		return o.Spec.MaxFee
-	case l.paysExtras(o):
-		return *order.Less(o.Unspent(), part.UpdateFee)
 	}
 	return *o.Unspent()
 }

@@ -100,12 +100,6 @@ func (l *Ledger) admitMember(c *chain, ln *lane, o *order.Order, tx *wire.Unsign
 	}
 	seat := &order.Seat{Place: place, Members: len(manifest.Members), Guard: manifest.Guard, Tickets: m.Tickets, Gas: m.Gas, Follows: follows}
 	fees := order.Fees{Gas: m.Gas, Cap: tx.Fees.Cap}
-	if item.PaysExtras {
-		seat.PaysExtras, seat.UpdateFee = true, manifest.UpdateFee(o.Spec)
-	}
-	if seat.UpdateFee != nil && !o.Spec.MaxFee.IsZero() && order.Less(o.Unreserved(), seat.UpdateFee).Lt(new(fees.MaxFee())) {
-		return nil, ErrFees
-	}
 	return seat, l.admitCall(c, ln, o, &wire.Unsigned{Fees: fees}, checked)
 }
 

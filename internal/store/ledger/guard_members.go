@@ -45,9 +45,6 @@ func (l *Ledger) changeTry(old, carrier *order.Order, edit func(*order.Try)) {
 			l.judgeTry(o, i, carrier)
 		}
 		l.derive(old, o)
-		if i = tryIn(o, carrier.ID); i >= 0 {
-			l.stopIfSpent(o, &o.Tries[i])
-		}
 		if !old.Ended() && l.ticketStolen(o, carrier) {
 			l.haltForTicket(o, carrier)
 		}

@@ -43,7 +43,7 @@ func (l *Ledger) ItemThrough(o *order.Order, guard common.Address) (item wire.It
 func (l *Ledger) guardedItem(o *order.Order, guard common.Address) (item wire.Item, follows order.ID, blockedBy string) {
 	spec, r := o.Spec, route{o.Spec.ChainID, guard}
 	item = wire.Item{Order: o.ID, Spec: o.SpecToSign(), Tickets: order.Tickets{Own: o.Ticket}, Leads: mustLead(o)}
-	item.PaysExtras, item.Deadline = l.paysExtras(o), l.deadlineToCarry(o)
+	item.Deadline = l.deadlineToCarry(o)
 	if findTry(o, func(t *order.Try) bool { return t.Open && !r.has(t.Slot, t.Seat) }) >= 0 {
 		return item, 0, ForFinality
 	}
