@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
-import { root, startDevnet } from "../clients/typescript/test/devnet.ts";
+import { root, startDevnet, until } from "../clients/typescript/test/devnet.ts";
 
 const rules = readFileSync(`${root}/deploy/alerts.yml`, "utf8");
 const invented = readFileSync(`${root}/deploy/alerts_test.yml`, "utf8");
@@ -22,7 +22,11 @@ function shapes(text: string): string[] {
 
 test("the rules, their tests, the runbook and the dashboard name only series that the nodes export", async () => {
   const scraped = dev.nodes.filter(({ ops }) => ops);
-  const real = (await Promise.all(scraped.map(async ({ ops }) => (await fetch(`${ops}/metrics`)).text()))).join("");
+  let real = "";
+  await until("the leader to know its treasury", async () => {
+    real = (await Promise.all(scraped.map(async ({ ops }) => (await fetch(`${ops}/metrics`)).text()))).join("");
+    return real.includes("kestrel_treasury_paid_wei{");
+  });
   for (const name of all(rules + runbook + dashboard, /(kestrel_\w+)/g))
     assert(real.search(`\\b${name}\\b`) >= 0, name);
   for (const shape of shapes(invented)) assert(shapes(real).includes(shape), shape);
