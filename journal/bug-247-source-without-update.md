@@ -1,7 +1,6 @@
-# Bug 247: beside a source with no update call, a refused order trades later
+# Bug 247: beside a source with no update call, a refused order traded later
 
-**Open.** An independent tester, a model, gave ten buys a limit under the signed price. All ten were still `queued` after 45 s, and traded when the price fell. With an update call they fail in seconds.
-`TestOpenBug247ARefusedOrderEndsBesideASourceWithNoUpdateCall` shows it.
+**Found** by an independent tester, a model, which gave ten buys a limit under the signed price. All ten were still `queued` after 45 s, and traded when the price fell. With an update call they fail in seconds.
 
 **Cause.** A revert with bytes that nothing verifies never counts, since the source may be at fault. That is how [bug 38](bug-38-source-fails-orders.md) was closed.
 
@@ -23,7 +22,23 @@ The order must fail in the first and trade in the second. Only a call that takes
 | Experiments with spoilt bytes, later blocks and other times | **Built for version 5.** Testers broke each, as bug 38's page tells. |
 | Run the feed's last good call with the new bytes | Not built. Many venues refuse a call that has run. And where a close takes older prices than an open, it would fail sound orders. |
 | See whether the revert changes as the same bytes age | Not built. It takes the venue's whole limit on age, in which the order can trade. A venue that tests age before the signature would fail sound orders. |
-| Refuse new orders whose feed has no update call | Not built. It ends the bug, but breaks every program that uses such a source, and some venues would need a wrapper. |
+| Count the revert once another order of that function passes with the same bytes | Not built. The tester's ten buys have no such neighbour, and nor does any order in a quiet market. |
+| **Refuse new orders without a trigger whose feed has no update call** | **Chosen.** |
 | Refuse only those with no trigger and no `expires_at` | Not built. Stops lose nothing, since they rest and fire again anyway. Any other order could then trade late only until a time that its client chose, and not for an hour. But a far expiry keeps the bug, and it still breaks programs. |
 
-Only the refusal of all such orders is whole. Until then, give every source an update call.
+## The fix
+
+Only a refusal is whole. The API answers 422 `policy`, and names the source, the `id` and the table to add. That holds for the feed of the call and of each condition, plain or guarded.
+An order with a trigger is still accepted. A revert never ends a stop, so it stays armed with or without an update call.
+
+The rule is the API's, and not the policy's. As policy it would stop sound orders that are open at the upgrade. A repeat of a saved order still gets 200.
+
+**Tests.** Three new cases of `TestAnOrderThatCannotGoItsWayIsRefusedByName` are accepted without the fix. `TestASourcesFaultEndsNoOrder` shows the refusal on real processes, and that a stop outlasts bad bytes.
+The expected failure is deleted: the simulation submits to the stores, so it cannot meet the API's refusal. The scenario `sources` and two tests of whole clusters now give their source an update call, since their orders would be refused.
+
+**On real processes** the tester's script now has its first order refused. With an update call its ten buys fail, and beside five kinds of bad bytes all 40 sound orders confirm.
+
+**Why no judge saw it.** The manual allowed it, and the judges demand only that an order ends by its deadline.
+
+**Cost.** A program that sends such orders stops until the operator adds an update call. For plain orders any view that verifies the bytes will do, and a venue without one needs a wrapper.
+An order that an older build accepted, or a plain one whose update call is deleted later, still waits as before.

@@ -7,7 +7,7 @@
 **Fix.** A condition that is false behind an update call that passed counts at once. Nothing has refused the bytes.
 
 I first built more: no failure with verified bytes waited, reverts included. That broke `TestAdaptersThatFrozeOnDifferentPricesFailNoOrder`.
-An oracle's own update function may take a price of any age, and a frozen source would then fail every sound order. So reverts still wait.
+An oracle's own update function may take a price of any age, and a frozen source would then fail every sound order. So reverts went on waiting, until [the second fix](#reverts).
 
 **Tests.** `TestASteadySourceKeepsNoOrderWithAFalseConditionAlive` has preconditions with and without a feed, plain and guarded, and a postcondition. Its guarded precondition failed first. The tester's case now ends `precondition_failed` in under 3 s.
 
@@ -15,5 +15,35 @@ An oracle's own update function may take a price of any age, and a frozen source
 
 **Cost.** If neither the update call nor the condition looks at a price's age, a frozen price can fail an order that a fresh one would pass.
 
-**What is left.** An order that reverts stays live until its source's next bytes, and trades if it passes by then. The manual says so.
-Without an update call, so does one whose condition is false with its own bytes. That belongs to [bug 247](bug-247-source-without-update.md).
+## Reverts
+
+An order that reverted still stayed live until its source's next bytes, and traded if it passed by then.
+
+The wait protects only against an update call that ignores age. Whether it does can be tested. The cross-check now simulates the update call twice with the same bytes: in a coming block, and in one 30 days on.
+If it takes them now and refuses them then, it looks at their age. The bytes are then fresh, and the revert counts without new ones.
+
+[Bug 38](bug-38-source-fails-orders.md)'s experiment with time failed because it guessed a time from the bytes, and ran the order's own call there, whose terms may depend on time too. This one runs only the update call, and guesses nothing.
+
+| Option | Result |
+|---|---|
+| Count every revert with verified bytes | Built first, as above. An oracle's unwrapped update function and a frozen source would fail every sound order. |
+| Count it once another order passes with the same bytes | Not built. It needs other traffic on that feed and function. |
+| **Test the update call's sense of time** | Chosen |
+
+**Tests.** `TestARefusedOrderEndsBesideASteadySource` was the expected failure, and now runs plain and guarded. `TestAdaptersThatFrozeOnDifferentPricesFailNoOrder` is unchanged.
+On real processes, a source repeated one price that was dated a minute ahead, so that it stayed good. RERUN299
+
+**Cost.** Two simulations for each feed, in the cross-check of an order that reverts with unchanged bytes. While they show nothing they thin out, to one pair a minute.
+If the update call allows older prices than the venue does, a frozen source can now fail sound orders in between. The manual forbids such an update call.
+
+## What is left
+
+This part is **open**, as `TestOpenBug299ARefusedOrderEndsBesideASteadySourceWhoseBytesNeverAge` shows. If the update call takes bytes of any age, or no endpoint serves `eth_simulateV1`, a revert still waits for other bytes.
+
+For the first, no rule gets both of these right. The source repeats itself for a minute, the update call passes at every time, and the venue reverts without a reason.
+
+- The venue ignores age too, and the price is past the order's limit.
+- The venue finds the price too old, and the order is sound.
+
+Every call that Kestrel can make gives the same in both, now and at any later time, and the order passes with the next bytes. It must fail in the first and trade in the second.
+The manual forbids the second set-up, so counting the revert would be defensible. It is not counted, because an oracle's own update function is the likeliest one to be configured, and a frozen source would then fail all of its orders.

@@ -32,6 +32,8 @@ func priceSource(t *testing.T) string {
 	return server.URL
 }
 
+var readsPrice = config.UpdateFile{To: config.Address(perps.PullAddress), Data: hexutil.Encode(perps.Price(0))}
+
 func allowPull(f *config.File) {
 	f.Chains[0].Allow = append(f.Chains[0].Allow, config.AllowFile{To: config.Address(perps.PullAddress)})
 }
@@ -53,6 +55,7 @@ func TestASourceIsAddedWithoutARestartAndUsedFromTheCommandLine(t *testing.T) {
 
 	must.Do(t, textfile.Replace(c.Paths().Resolve("executor/prices.url"), []byte(priceSource(t)+"\r\n")))
 	file := fmt.Append(must.Get(os.ReadFile(c.Paths().Config())), "\n[[source]]\nname = \"prices\"\nurl = \"file:executor/prices.url\"\n")
+	file = fmt.Appendf(file, "[[source.update]]\nto = %q\ndata = %q\n", perps.PullAddress.Hex(), readsPrice.Data)
 	must.Do(t, textfile.Replace(c.Paths().Config(), file))
 	eventually(t, "the source is known", func() bool { _, err := c.api.Submit(c.ctx(), &trade); return err == nil })
 
@@ -72,7 +75,7 @@ func TestAKeyWhosePriceWasLostWithItsJournalDoesNotRunAgain(t *testing.T) {
 	url := priceSource(t)
 	c := startCluster(t, devnet.Options{Configure: func(f *config.File) {
 		allowPull(f)
-		f.Chains[0].MaxInFlightPerSigner, f.Sources = new(16), []config.SourceFile{{Name: "prices", URL: url}}
+		f.Chains[0].MaxInFlightPerSigner, f.Sources = new(16), []config.SourceFile{{Name: "prices", URL: url, Updates: []config.UpdateFile{readsPrice}}}
 	}})
 	c.confirm(c.trade("before"))
 	rollBack := c.snapshot()

@@ -8,15 +8,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common/hexutil"
-
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/lab/devnet"
 	"github.com/kestrel-perps/kestrel/internal/lab/perps"
 	"github.com/kestrel-perps/kestrel/internal/node/config"
 )
 
-// Bug 38: the source's prices move, and are all too old. Only a source with an update call lets an order's own revert end it.
+// Bug 38: the source's prices move, and are all too old. A source with no update call serves only stops, which is bug 247.
 func TestASourcesFaultEndsNoOrder(t *testing.T) {
 	t.Parallel()
 	var age atomic.Int64
@@ -27,11 +25,12 @@ func TestASourcesFaultEndsNoOrder(t *testing.T) {
 	t.Cleanup(server.Close)
 	c := startCluster(t, devnet.Options{Configure: func(f *config.File) {
 		allowPull(f)
-		update := config.UpdateFile{To: config.Address(perps.PullAddress), Data: hexutil.Encode(perps.Price(0))}
-		f.Sources = []config.SourceFile{{Name: "prices", URL: server.URL, Updates: []config.UpdateFile{update}}, {Name: "bare", URL: server.URL}}
+		f.Sources = []config.SourceFile{{Name: "prices", URL: server.URL, Updates: []config.UpdateFile{readsPrice}}, {Name: "bare", URL: server.URL}}
 	}})
 	verified, bare, pastLimit := pulled(c.trade("verified")), pulled(c.trade("bare")), pulled(c.trade("past-limit"))
 	bare.Append.Source, pastLimit.Data = "bare", perps.Execute(perps.KeyHash(pastLimit.Key), trader, 0, 1, 1)
+	c.refused(bare, http.StatusUnprocessableEntity, client.CodePolicy)
+	bare.Trigger = &client.Condition{To: perps.Address, Data: perps.Price(0), Op: client.Gt, Value: "0"}
 	c.submit(verified, bare, pastLimit)
 	for key, cause := range map[string]string{"verified": "its update call refuses", "bare": "names no update call", "past-limit": "its update call refuses"} {
 		c.awaitCause(key, "price too old", cause)

@@ -17,6 +17,8 @@ type Series struct {
 	AllGas uint64
 	// Capped means that no run may have more gas than a transaction can, so nothing is added to measure it.
 	Capped bool
+	// Aside means that it is no part of a gas trial.
+	Aside bool
 }
 
 // Run is what one call of a Series did.

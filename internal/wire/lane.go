@@ -106,6 +106,8 @@ type Verdict struct {
 	Displaced bool
 	// Unread, unless zero, is the condition that the guard could not read, counting Spec.Conditions from 1.
 	Unread int
+	// Fresh means that its update calls refuse bytes that are old, so those that are Verified are not.
+	Fresh bool
 }
 
 // Unaffordable is the detail of a verdict that only its lane's balance has caused.
@@ -163,6 +165,8 @@ type Item struct {
 	Unread int
 	// Deadline is that of a guarded order's order.Member.
 	Deadline order.Time
+	// TestsAge asks a cross-check for its verdict's Fresh.
+	TestsAge bool
 }
 
 // Sign asks a signer to sign transactions and hand them to the journal.

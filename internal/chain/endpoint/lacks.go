@@ -92,7 +92,7 @@ func (s *Set) noteRuns(queries []chain.Query, answers []chain.Answer, now time.T
 		series, a := queries[i].Series, &answers[i]
 		lone := a.Status == chain.Answered && a.Alone && len(s.all) > 1
 		switch {
-		case series == nil || len(series.Calls) == 0:
+		case series == nil || len(series.Calls) == 0 || series.Aside:
 		case len(a.Runs) > 0 && a.Runs[0].Floored && a.Runs[0].Succeeded && series.Calls[0].Gas > series.BlockGas/largeShare:
 			s.flooredUntil = now.Add(unsizedLasts)
 		case a.Status == chain.Answered && !lone:

@@ -27,7 +27,7 @@ const (
 	Lone Strength = iota + 1
 	// Old is on a block that may have been made before the order fell due.
 	Old
-	// Frozen rests on appended bytes that are not known to have changed, so their source may have stopped.
+	// Frozen rests on appended bytes that are not known to have changed or to be fresh, so their source may have stopped.
 	Frozen
 	// Unconfirmed rests on one endpoint or one address, and needs a cross-check.
 	Unconfirmed
@@ -114,7 +114,7 @@ func (f *Failures) runOf(v *wire.Verdict, began time.Duration) run {
 }
 
 // Weigh is the one rule for when a failed check counts: the same part has failed again on a later block, that block
-// was made after the order fell due, any appended bytes have changed, and a cross-check has confirmed it.
+// was made after the order fell due, any appended bytes have changed or are fresh, and a cross-check has confirmed it.
 // Where no block comes, the same one a block time later is a later one. began is no later than the start of the check.
 func (f *Failures) Weigh(v *wire.Verdict, due Due, began, now time.Duration) Strength {
 	first := f.runOf(v, began)

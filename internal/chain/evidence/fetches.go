@@ -3,6 +3,7 @@ package evidence
 import (
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -11,11 +12,13 @@ import (
 // fetches tells whether a source has moved while the checks with its bytes failed. Each executor may have an adapter of its
 // own, and each part of an order a feed of its own, so only two answers to one executor for one part can show that.
 type fetches struct {
-	// firsts are the first such answers. moved, if set, is the part that has since had another.
+	// firsts are the first such answers. moved, if set, is the part that has since had another, or whose bytes are known to be fresh.
 	firsts []fetch
 	moved  *part
 	// frozen means that the latest failure rests on bytes that are not known to have moved.
 	frozen bool
+	// testAt is when their age may next be tested.
+	testAt time.Duration
 }
 
 type fetch struct {
@@ -45,5 +48,18 @@ func (f *Failures) Fetched(v *wire.Verdict, executor string) {
 	} else if seen.firsts[i] != now {
 		seen.moved = &now.part
 	}
+	if v.Verified && v.Fresh { // Its source is only steady.
+		seen.moved = &now.part
+	}
 	seen.frozen = seen.moved == nil || *seen.moved != now.part
+}
+
+// WantsAgeTest reports whether it is time to ask if a Frozen failure's bytes are fresh. The tests thin out, since a second
+// helps only if the first was lost.
+func (f *Failures) WantsAgeTest(v *wire.Verdict, now time.Duration) bool {
+	if !v.Verified || now < f.fetches.testAt {
+		return false
+	}
+	f.fetches.testAt = now + min((now-f.Since)/2, time.Minute)
+	return true
 }

@@ -26,23 +26,29 @@ var guardAddress = common.Address{0x6a}
 func TestAnOrderThatCannotGoItsWayIsRefusedByName(t *testing.T) {
 	rules := policy.Rules{Guard: guardAddress, MaxGas: 1 << 24, Allow: []policy.Allow{
 		{To: common.HexToAddress(contract)}, {To: common.HexToAddress(contract), Selectors: [][4]byte{{1, 2, 3, 4}}, Guarded: true},
-	}}
+	}, Updates: []policy.Update{{Feed: order.Feed{Source: "prices", ID: "ETH"}}}}
 	cluster := &config.Cluster{
 		Shards: 1, Keys: []config.Key{{Address: signerAddress}}, Sources: []config.Source{{Name: "prices"}},
 		Chains: []config.Chain{{Profile: chain.Profile{ID: 9001}, Policy: rules}},
 	}
 	const guarded, appends = `"data":"0x01020304",`, `"append":{"source":"prices","id":"ETH"}`
 	const after = `"postconditions":[{"to":"` + contract + `","op":"eq","value":1}]`
+	const bare, unverified = `"append":{"source":"prices","id":"BTC"}`, `append: source "prices" has no update call for id "BTC"` // Bug 247.
+	const bareCondition = `{"to":"` + contract + `","op":"eq","value":1,` + guarded + bare + `}`
 	named := `"signer":"` + signerAddress.Hex() + `",`
 	large := strings.Repeat(`{"to":"`+contract+`","op":"eq","value":1,"data":"0x`+strings.Repeat("00", 16<<10)+`"},`, 8)
 	for members, want := range map[string]string{
-		guarded + after:                  "",
-		guarded + `"gas_limit":16777216`: "gas_limit: 16777216 is above the limit of 16252928 for a guarded order",
-		guarded + named + appends:        "",
-		`"data":"0x04030201",` + appends: "",
-		after:                            "postconditions: only the guard checks them, and no allow entry",
-		guarded + named + after:          "postconditions: only the guard checks them, and an order that names its signer",
-		guarded + appends:                "",
+		guarded + bare:                                 unverified,
+		`"data":"0x04030201",` + bare:                  unverified,
+		`"preconditions":[` + bareCondition + `]`:      unverified,
+		guarded + bare + `,"trigger":` + bareCondition: "",
+		guarded + after:                                "",
+		guarded + `"gas_limit":16777216`:               "gas_limit: 16777216 is above the limit of 16252928 for a guarded order",
+		guarded + named + appends:                      "",
+		`"data":"0x04030201",` + appends:               "",
+		after:                                          "postconditions: only the guard checks them, and no allow entry",
+		guarded + named + after:                        "postconditions: only the guard checks them, and an order that names its signer",
+		guarded + appends:                              "",
 		guarded + `"preconditions":[` + strings.TrimSuffix(large, ",") + `]`: "data: a guarded order's conditions travel with its call",
 	} {
 		refusal := forbids(cluster, parsed(parseOrder([]byte(orderJSON("k", members)))))

@@ -170,6 +170,11 @@ func forbids(cluster *config.Cluster, spec *order.Spec) *client.Problem {
 		if cluster.Source(feed.Source) == nil {
 			return fieldProblem(client.CodeUnknownSource, "append", "no source is named %q; the configuration has %s", feed.Source, cluster.SourceNames())
 		}
+		// A stop that reverts stays armed either way.
+		if spec.Trigger == nil && chain.Policy.Update(feed) == nil {
+			return fieldProblem(client.CodePolicy, "append", "source %q has no update call for id %q on this chain, so an order that its contract refuses "+
+				"could not be told from one with bad bytes, and might trade much later; add a [[source.update]]", feed.Source, feed.ID)
+		}
 	}
 	err := chain.Policy.Order(spec)
 	if err == nil {

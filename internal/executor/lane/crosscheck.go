@@ -23,6 +23,8 @@ const (
 	// stopGrace is how long a signed stop's check may fail before it gets a no-op. It cannot go back to rest, as an
 	// unsigned one does, but its lane stands still meanwhile. Any call in a line gets as long for a failure that does not count yet.
 	stopGrace = 5 * time.Second
+	// ageTestGas is for an update call that states none.
+	ageTestGas = 2_000_000
 )
 
 // crossChecks confirm failed checks. They wait for a second endpoint, so nothing else waits for them. A lane has two lines of them.
@@ -49,6 +51,7 @@ type crossCheckCase struct {
 	// failedAt is the block of the failed check. No older one may confirm it.
 	failedAt   uint64
 	crossCheck check.CrossCheck
+	ageTest    check.AgeTest
 	// nonce is the index of the signer's nonce, for a slot.
 	nonce int
 }
@@ -92,6 +95,11 @@ func (l *Lane) stepCrossChecks(h *crossChecks) {
 		}
 		c.crossCheck = plan.CrossCheck(c.item.Spec, signer, otherSenders)
 		h.open = append(h.open, c)
+	}
+	for i := range h.open {
+		if c := &h.open[i]; c.item.TestsAge {
+			c.ageTest = l.sizing(&l.head).TestAge(&plan, signer, c.item.Spec, func(feed order.Feed) *order.Update { return l.cfg.Policy.UpdateWith(feed, ageTestGas) })
+		}
 	}
 	h.supplies = fetching{}
 	h.waiting = slices.Delete(h.waiting, 0, count)
@@ -143,6 +151,7 @@ func (l *Lane) heard(h *crossChecks, answers []chain.Answer) {
 		case result.Failure.Reason == order.Undecided:
 		case c.slot == nil:
 			findings = append(findings, l.verdictOn(&c.item, &result, &h.head))
+			findings[len(findings)-1].Fresh = c.ageTest.Passed(answers)
 		case c.slot.failures.Strength < evidence.Unconfirmed: // It has passed a check since.
 		case answers[c.nonce].Status == chain.Answered && order.Nonce(answers[c.nonce].Number.Uint64()) <= c.slot.Order.Nonce:
 			l.weigh(c.slot, &result, &h.head, l.now)

@@ -85,10 +85,9 @@ func (t *trial) startSources() (stop func()) {
 }
 
 func (t *trial) configureSources(f *config.File) {
-	// The source that fails names no update call, as by default.
 	update := config.UpdateFile{To: config.Address(perps.PullAddress), Data: hexutil.Encode(perps.Price(pulledMarket))}
 	f.Sources = append(f.Sources,
-		config.SourceFile{Name: shakySource, URL: t.sources[shakySource].url},
+		config.SourceFile{Name: shakySource, URL: t.sources[shakySource].url, Updates: []config.UpdateFile{update}},
 		config.SourceFile{Name: soundSource, URL: t.sources[soundSource].url, Updates: []config.UpdateFile{update}})
 	onEveryChain(func(c *config.ChainFile) {
 		c.Allow = append(c.Allow, config.AllowFile{To: config.Address(perps.PullAddress)})

@@ -63,7 +63,7 @@ func (h *heldLane) completeCalls(answers []chain.Answer, at order.BlockRef, quer
 		case q.Kind == chain.SlotPrice:
 			answers[i].Number.SetUint64(params.SstoreSetGas)
 		case q.Kind == chain.Simulate:
-			answers[i].Runs = b.simulate(q.Series.Calls)
+			answers[i].Runs = h.chain.simulate(b, q.Series)
 		case trades && h.chain.unreadable:
 			answers[i] = chain.Answer{Detail: "contract not allowed"}
 		case trades && h.chain.gasCapped:
@@ -76,8 +76,12 @@ func (h *heldLane) completeCalls(answers []chain.Answer, at order.BlockRef, quer
 	return answers
 }
 
-func (b *block) simulate(calls []chain.Query) (runs []chain.Run) {
-	for _, q := range calls {
+func (c *modelChain) simulate(b *block, series *chain.Series) (runs []chain.Run) {
+	for _, q := range series.Calls {
+		if q.Call.To == updates[0].Call.To && series.Start > b.Time+priceLasts && !c.source.takesAnyAge {
+			runs = append(runs, chain.Run{})
+			continue
+		}
 		if q.Call.To == guard {
 			run, used := b.carry(q.From, q.Call, q.Gas, false)
 			runs = append(runs, chain.Run{Succeeded: !run.reverted, GasUsed: used})

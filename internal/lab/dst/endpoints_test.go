@@ -321,7 +321,7 @@ func (r *rpcClient) tryPart(purpose endpoint.Purpose, part *endpoint.Part, try *
 			if q.Kind == chain.Fingerprint {
 				truth = n.fingerprint(b, q)
 			} else if q.Kind == chain.Simulate && !q.Carrier {
-				truth.Runs = b.simulate(q.Series.Calls)
+				truth.Runs = c.simulate(b, q.Series)
 			}
 			if answers[k], result = n.falsify(b, q, truth), endpoint.Answered; !accounts && !alike(&answers[k], &truth) {
 				c.liedAt = r.w.now

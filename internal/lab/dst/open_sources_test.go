@@ -8,29 +8,36 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
-// TestEverNewBytesThatTheContractRefusesEndNoOrder is the other side, which a fix must keep.
-func TestOpenBug247ARefusedOrderEndsBesideASourceWithNoUpdateCall(t *testing.T) {
-	knownbug.Expect(t, 247, `it trades after the venue has refused it for a minute`)
-	scenario(t, publicPool, func(w *world, c *modelChain) {
-		w.refuseForAMinute(c, "others")
-	})
+// Bug 299.
+func TestARefusedOrderEndsBesideASteadySource(t *testing.T) {
+	for name, route := range map[string]func(*world){"plain": func(*world) {}, "guarded": guarded} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, publicPool, func(w *world, c *modelChain) {
+				c.addNode()
+				c.source.steady = true
+				o := w.refuseForAMinute(c)
+				require(o.EndedAt.Sub(o.AcceptedAt) < 5*time.Second, "it ended after %s", o.EndedAt.Sub(o.AcceptedAt))
+			}, route)
+		})
+	}
 }
 
 // TestAdaptersThatFrozeOnDifferentPricesFailNoOrder, in package schedule, is the other side.
-func TestOpenBug299ARefusedOrderEndsBesideASteadySource(t *testing.T) {
+func TestOpenBug299ARefusedOrderEndsBesideASteadySourceWhoseBytesNeverAge(t *testing.T) {
 	knownbug.Expect(t, 299, `it trades after the venue has refused it for a minute`)
 	scenario(t, publicPool, func(w *world, c *modelChain) {
-		c.source.steady = true
-		w.refuseForAMinute(c, "prices")
+		c.source.steady, c.source.takesAnyAge = true, true
+		w.refuseForAMinute(c)
 	})
 }
 
-func (w *world) refuseForAMinute(c *modelChain, source string) {
-	spec := fed(w.newOrder(c, 0), source, "a")
+func (w *world) refuseForAMinute(c *modelChain) *order.Order {
+	spec := fed(w.newOrder(c, 0), "prices", "a")
 	spec.Call = w.call(trade, 0, 1)
 	w.submit(spec)
 	w.run(time.Minute)
 	c.price = 1
 	w.awaitState(order.Confirmed, spec)
 	require(w.order(spec).State == order.Failed, "it trades after the venue has refused it for a minute")
+	return w.order(spec)
 }

@@ -24,6 +24,9 @@ const spoiltMark = "-spoilt"
 // updates verify the source's bytes.
 var updates = []policy.Update{{Feed: order.Feed{Source: "prices"}, Call: order.Call{To: common.Address{0x0a}, Value: uint256.Int{updateFee}, Data: []byte("verify")}}}
 
+// priceLasts is in seconds.
+const priceLasts = 3600
+
 // unknownID is one that no source has.
 const unknownID = "mistyped"
 
@@ -45,6 +48,8 @@ type source struct {
 	delay time.Duration
 	// steady means that it gives the same bytes each time.
 	steady bool
+	// takesAnyAge means that its update call does not refuse bytes that are older than priceLasts.
+	takesAnyAge bool
 	// mark ends the bytes that it gives while it is up.
 	mark string
 }

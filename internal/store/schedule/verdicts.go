@@ -230,6 +230,9 @@ func (s *Scheduler) counts(ln *Lane, t *Ticket, item *wire.Item, verdict *wire.V
 		if t.frozenOn = cmp.Or(t.frozenOn, ln); ln != t.frozenOn {
 			t.backTo = t.frozenOn
 		}
+		if t.failures.WantsAgeTest(verdict, now) {
+			s.askCrossCheck(t, item, verdict, r)
+		}
 		s.awaitSource(ln, t, item, verdict, noNewBytes+verdict.Failure.Detail, r)
 		return false
 	case standing == evidence.Own:
@@ -248,7 +251,7 @@ func (s *Scheduler) counts(ln *Lane, t *Ticket, item *wire.Item, verdict *wire.V
 
 // askCrossCheck has a failure confirmed.
 func (s *Scheduler) askCrossCheck(t *Ticket, checked *wire.Item, verdict *wire.Verdict, r *rulings) {
-	item := wire.Item{Order: t.order.ID, Spec: t.order.Spec, Turn: checked.Turn, Unread: t.unread}
+	item := wire.Item{Order: t.order.ID, Spec: t.order.Spec, Turn: checked.Turn, Unread: t.unread, TestsAge: t.failures.Strength == evidence.Frozen}
 	if len(r.crossChecks) == 0 || r.crossChecks[len(r.crossChecks)-1].Guard != t.guard {
 		r.crossChecks = append(r.crossChecks, &wire.Work{CrossCheck: true, Guard: t.guard})
 	}
@@ -306,7 +309,7 @@ func (s *Scheduler) takeFinding(t *Ticket, r *rulings) {
 		return
 	}
 	t.finding = nil
-	if t.state != ready && t.state != asleep || t.nap.doom != nil || t.failures.Strength < evidence.Unconfirmed || t.order.Spec.Revision != finding.Revision {
+	if t.state != ready && t.state != asleep || t.nap.doom != nil || t.failures.Strength < evidence.Frozen || t.order.Spec.Revision != finding.Revision {
 		return
 	}
 	ofEarlierTry := len(t.order.Tries) > 0 && finding.Block < t.order.MinBlock
