@@ -31,7 +31,7 @@ If it takes them now and refuses them then, it looks at their age. The bytes are
 | **Test the update call's sense of time** | Chosen |
 
 **Tests.** `TestARefusedOrderEndsBesideASteadySource` was the expected failure, and now runs plain and guarded. `TestAdaptersThatFrozeOnDifferentPricesFailNoOrder` is unchanged.
-On real processes, a source repeated one price that was dated a minute ahead, so that it stayed good. RERUN299
+On real processes, a source repeated one price that was dated 90 s ahead, so that it stayed good. Ten buys past their limit all traded when it fell. Now all ten fail first, plain and guarded.
 
 **Cost.** Two simulations for each feed, in the cross-check of an order that reverts with unchanged bytes. While they show nothing they thin out, to one pair a minute.
 If the update call allows older prices than the venue does, a frozen source can now fail sound orders in between. The manual forbids such an update call.
