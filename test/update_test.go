@@ -29,7 +29,9 @@ func TestASourcesFaultEndsNoOrder(t *testing.T) {
 	}})
 	verified, bare, pastLimit := pulled(c.trade("verified")), pulled(c.trade("bare")), pulled(c.trade("past-limit"))
 	bare.Append.Source, pastLimit.Data = "bare", perps.Execute(perps.KeyHash(pastLimit.Key), trader, 0, 1, 1)
-	c.refused(bare, http.StatusUnprocessableEntity, client.CodePolicy)
+	if got := c.post(bare); got.status != http.StatusUnprocessableEntity || got.code != client.CodePolicy {
+		t.Fatalf("it is answered %+v", got)
+	}
 	bare.Trigger = &client.Condition{To: perps.Address, Data: perps.Price(0), Op: client.Gt, Value: "0"}
 	c.submit(verified, bare, pastLimit)
 	for key, cause := range map[string]string{"verified": "its update call refuses", "bare": "names no update call", "past-limit": "its update call refuses"} {
