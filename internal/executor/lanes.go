@@ -175,6 +175,8 @@ func (h *heldLane) askServedApart(id uint64) {
 
 func (h *heldLane) RoundTrip() time.Duration { return h.chain.RoundTrip() }
 
+func (h *heldLane) Since(at time.Time) (uint64, bool) { return h.chain.Since(at) }
+
 func (h *heldLane) Missed() { h.chain.Missed(h.id.Signer) }
 
 func (h *heldLane) Send(id uint64, raws [][]byte, again bool) {

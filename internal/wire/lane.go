@@ -108,6 +108,8 @@ type Verdict struct {
 	Unread int
 	// Fresh means that its update calls refuse bytes that are old, so those that are Verified are not.
 	Fresh bool
+	// Early means that the endpoints have no block yet that is as new as the item's Came.
+	Early bool
 }
 
 // Unaffordable is the detail of a verdict that only its lane's balance has caused.
@@ -167,6 +169,8 @@ type Item struct {
 	Deadline order.Time
 	// TestsAge asks a cross-check for its verdict's Fresh.
 	TestsAge bool
+	// Came is when this revision was accepted.
+	Came order.Time
 }
 
 // Sign asks a signer to sign transactions and hand them to the journal.

@@ -83,7 +83,7 @@ const (
 	ForPolicy Obstacle = "policy"
 	// ForSibling means that an exclusive order of its tag, or a member of its oco set, has the turn.
 	ForSibling Obstacle = "sibling"
-	// ForBlock means that the chain has not reached its min_block.
+	// ForBlock means that the chain has not reached its min_block, or that no two endpoints have a block as new as the order.
 	ForBlock Obstacle = "block"
 	// ForSource means that the source of bytes that it appends gives none, or no new ones.
 	ForSource Obstacle = "source"

@@ -3594,8 +3594,8 @@ func (z *Heartbeat) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Item) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	o, err = z.Order.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Order")
@@ -3643,6 +3643,11 @@ func (z *Item) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.TestsAge)
+	o, err = z.Came.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Came")
+		return
+	}
 	return
 }
 
@@ -3827,6 +3832,14 @@ func (z *Item) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Came.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Came")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3851,7 +3864,7 @@ func (z *Item) Msgsize() (s int) {
 	for za0001 := range z.After {
 		s += z.After[za0001].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + (*packedAddress)(&z.OtherSender).Msgsize() + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Accepted) + z.Tickets.Msgsize() + msgp.BoolSize + msgp.IntSize + z.Deadline.Msgsize() + msgp.BoolSize
+	s += msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + (*packedAddress)(&z.OtherSender).Msgsize() + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Accepted) + z.Tickets.Msgsize() + msgp.BoolSize + msgp.IntSize + z.Deadline.Msgsize() + msgp.BoolSize + z.Came.Msgsize()
 	return
 }
 
@@ -16469,8 +16482,8 @@ func (z *Use) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Verdict) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 22
-	o = append(o, 0xdc, 0x0, 0x16)
+	// array header, size 23
+	o = append(o, 0xdc, 0x0, 0x17)
 	o, err = z.Order.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Order")
@@ -16501,6 +16514,7 @@ func (z *Verdict) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Displaced)
 	o = msgp.AppendInt(o, z.Unread)
 	o = msgp.AppendBool(o, z.Fresh)
+	o = msgp.AppendBool(o, z.Early)
 	return
 }
 
@@ -16693,6 +16707,14 @@ func (z *Verdict) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Early, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Early")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -16707,7 +16729,7 @@ func (z *Verdict) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Verdict) Msgsize() (s int) {
-	s = 3 + z.Order.Msgsize() + z.Failure.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.DurationSize + msgp.DurationSize + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.IntSize + msgp.BoolSize
+	s = 3 + z.Order.Msgsize() + z.Failure.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.DurationSize + msgp.DurationSize + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.IntSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

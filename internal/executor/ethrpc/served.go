@@ -36,3 +36,9 @@ func (c *Client) RoundTrip() (trip time.Duration) {
 	c.locked(func(time.Time) { trip = c.set.RoundTrip() })
 	return trip
 }
+
+// Since is that of endpoint.Set.
+func (c *Client) Since(at time.Time) (number uint64, found bool) {
+	c.locked(func(time.Time) { number, found = c.set.Since(at) })
+	return number, found
+}

@@ -13,6 +13,7 @@ type distantRig struct {
 	trip time.Duration
 }
 
+func (*rig) Since(time.Time) (uint64, bool)    { return 0, true }
 func (*rig) RoundTrip() time.Duration          { return 0 }
 func (r *distantRig) RoundTrip() time.Duration { return r.trip }
 

@@ -80,6 +80,34 @@ func (l *Lane) staleness(j *job, c *check.Check, result *check.Result, told chai
 	return ""
 }
 
+// predates reports whether a block may lack a change that an order's client had seen. Past max_head_age no current block does.
+// A client that gives min_block has named what it saw, and the guard reads a member's conditions again.
+func (l *Lane) predates(block uint64, item *wire.Item) bool {
+	spec := item.Spec
+	if len(spec.Preconditions) == 0 && spec.Trigger == nil || spec.MinBlock != 0 || item.Came == 0 || l.stamp.Wall > item.Came.Add(l.cfg.Profile.MaxHeadAge+time.Second) {
+		return false
+	}
+	since, found := l.world.Since(item.Came.Std())
+	return !found || block < since
+}
+
+func (l *Lane) early(item *wire.Item) wire.Verdict {
+	return wire.Verdict{Order: item.Order, Block: l.head.Number, Early: true, Failure: order.Failure{Detail: "no two RPC endpoints have a block yet that is as new as the order"}}
+}
+
+// withoutEarly gives verdicts on the items that the head predates, which spares their checks, and returns the others.
+func (l *Lane) withoutEarly(b *batch, items []wire.Item) []wire.Item {
+	kept := make([]wire.Item, 0, len(items))
+	for i := range items {
+		if l.predates(l.head.Number, &items[i]) {
+			b.verdicts = append(b.verdicts, l.early(&items[i]))
+		} else {
+			kept = append(kept, items[i])
+		}
+	}
+	return kept
+}
+
 // again is the verdict on an order that is to be checked once more.
 func (j *job) again(item *wire.Item, gas uint64, why string) wire.Verdict {
 	var told chain.Served

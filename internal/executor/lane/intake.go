@@ -211,6 +211,10 @@ func (l *Lane) beginIntake(b *batch, items []wire.Item, slots int) *job {
 
 // check begins on some of a plain batch's items.
 func (l *Lane) check(b *batch, items []wire.Item) {
+	if items = l.withoutEarly(b, items); len(items) == 0 {
+		l.intake.finish(b)
+		return
+	}
 	in, j := &l.intake, l.beginIntake(b, items, len(items))
 	in.checks = make([]check.Check, len(items))
 	in.sizing, in.runs = l.sizing(&j.head), make([]*check.Pair, len(items))
@@ -320,6 +324,10 @@ func (l *Lane) checked(j *job, answers []chain.Answer) {
 		}
 		if why := l.staleness(j, &in.checks[i], &result, chain.Served{Block: item.Served, Shown: item.Shown}); why != "" {
 			in.checkAgain(j.again(item, 0, why))
+			continue
+		}
+		if l.predates(cmp.Or(result.Agreed, j.head.BlockRef).Number, item) {
+			in.active.verdicts = append(in.active.verdicts, l.early(item))
 			continue
 		}
 		funds := budget

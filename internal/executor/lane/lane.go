@@ -57,6 +57,8 @@ type World interface {
 	AskServed(id uint64)
 	// RoundTrip returns how long that usually takes.
 	RoundTrip() time.Duration
+	// Since returns the oldest block that enough endpoints have shown, and that no other had followed by a time.
+	Since(at time.Time) (number uint64, found bool)
 	// Confirm is Read from two endpoints that agree, and may take much longer.
 	Confirm(id uint64, kind quota.Kind, at order.BlockRef, queries []chain.Query)
 	// Addresses returns the cluster's signer addresses, in a slice of the caller's own.

@@ -25,9 +25,8 @@ func TestOpenBug53ExclusiveStopsDoNotStarveOneThatWaitsForFinality(t *testing.T)
 	}, threeKeys)
 }
 
-// One endpoint is behind, and the other keeps quiet about its newer blocks.
-func TestOpenBug24NoChangeIsHiddenWhileTheOtherEndpointIsBehind(t *testing.T) {
-	knownbug.Expect(t, 24, `it is signed on a precondition that was false`)
+// Bug 24. One endpoint is behind, and the other keeps quiet about its newer blocks.
+func TestNoChangeIsHiddenWhileTheOtherEndpointIsBehind(t *testing.T) {
 	scenario(t, publicPool, func(w *world, c *modelChain) {
 		c.addNode()
 		w.movePrice(c, 5)

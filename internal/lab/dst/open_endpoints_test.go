@@ -28,9 +28,8 @@ func (w *world) failsItsPreconditionUnsigned(c *modelChain, spec *order.Spec) {
 	w.fails(order.PreconditionFailed, spec)
 }
 
-// Unlike that of bug 24, this wrong endpoint shows its newer blocks.
-func TestOpenBug223AWrongEndpointThatIsAheadGetsNoCallSigned(t *testing.T) {
-	knownbug.Expect(t, 223, `it is signed on a precondition that was false`)
+// Bug 223. Unlike that of bug 24, this wrong endpoint shows its newer blocks.
+func TestAWrongEndpointThatIsAheadGetsNoCallSigned(t *testing.T) {
 	scenario(t, publicPool, func(w *world, c *modelChain) {
 		w.failsItsPreconditionUnsigned(c, w.justAfterAChange(c, zeroPrice))
 	})

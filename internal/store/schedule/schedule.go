@@ -78,12 +78,15 @@ type Scheduler struct {
 	// aliases and batches count those given out.
 	aliases order.ID
 	batches uint64
+	// began is when the term did.
+	began     order.Time
+	revisions revisions
 }
 
 // New begins a term with the ledger's queued orders, which keep their ages.
 func New(tuning config.Tuning, shards int, state Ledger, host Host, queued []*order.Order, now Clock) *Scheduler {
 	s := &Scheduler{
-		tuning: tuning, shards: shards, ledger: state, host: host, now: now,
+		tuning: tuning, shards: shards, ledger: state, host: host, now: now, began: now.Wall,
 		chains: map[uint64]*Chain{}, tickets: map[order.ID]*Ticket{}, groups: map[string]*group{}, doomed: map[order.ID][]*Ticket{},
 		asleep: ledger.NewTree(by(func(t *Ticket) time.Duration { return t.nap.until })),
 	}
@@ -120,6 +123,9 @@ func (s *Scheduler) Changed(change ledger.Change, now Clock) {
 	s.now = now
 	old, o := change.Old, change.New
 	due, rank := now.Monotonic, o.ID
+	if old != nil && old.Spec.Revision < o.Spec.Revision {
+		s.revisions.note(o.ID, now)
+	}
 	if old != nil && old.State == order.Queued {
 		t := s.tickets[old.ID]
 		if o.State == order.Queued && o.Spec == old.Spec {

@@ -48,15 +48,19 @@ func (s *Scheduler) end(ln *Lane, b *batch, verdicts []wire.Verdict) {
 	span := s.now.Monotonic - b.handedAt
 	took := cmp.Or(b.took, span)
 	late := took > s.tuning.MaxCheckAge*9/10
-	if !late && !b.aside { // One slow order or source must not space out everyone's batches.
+	unchecked := len(verdicts) == len(b.items) && !slices.ContainsFunc(verdicts, func(v wire.Verdict) bool { return !v.Early }) // Its time says nothing.
+	if !late && !b.aside && !unchecked { // One slow order or source must not space out everyone's batches.
 		c.cycle += (span - c.cycle) / cycleSmoothing
 	}
 	if late && !b.aside {
 		ln.ranOutAt = s.now.Monotonic
 	}
 	b.suspect = b.suspect || b.aside && !slices.ContainsFunc(verdicts, passes) && len(verdicts) == len(b.items) // Its source may be slow, and nothing was to be signed.
+	b.suspect = b.suspect || unchecked
 	c.finished(b, len(c.lanes), took, s.tuning.MaxCheckAge)
-	c.vanguard.ended(b, s.now.Monotonic)
+	if !unchecked {
+		c.vanguard.ended(b, s.now.Monotonic)
+	}
 	c.meter.spend(-b.gas)
 	verdictOf := make(map[order.ID]*wire.Verdict, len(verdicts))
 	for i := range verdicts {
@@ -83,6 +87,8 @@ func (s *Scheduler) end(ln *Lane, b *batch, verdicts []wire.Verdict) {
 			s.enter(t, ready)
 		case verdict != nil && (verdict.InCompany || verdict.Displaced): // Neither says anything of the order itself.
 			s.enter(t, ready)
+		case verdict != nil && verdict.Early:
+			s.awaitBlock(t)
 		case t.unsaved(): // No ruling can name it yet.
 			s.noteRevert(ln, t, verdict)
 			s.enter(t, ready)
