@@ -15,7 +15,7 @@ import (
 func (o *Order) Ended() bool { return o.State >= Confirmed }
 
 // Reached reports whether the order has come as far as a state, or ended.
-func (o *Order) Reached(state State) bool { return o.State >= state || o.Ended() }
+func (o *Order) Reached(state State) bool { return o.Seconded().State >= state || o.Ended() }
 
 // HasSlot reports whether the order has a current try. One that has none may have had earlier ones.
 func (o *Order) HasSlot() bool { return len(o.Attempts) > 0 }

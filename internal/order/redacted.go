@@ -11,11 +11,12 @@ import (
 // The zero Redacted is no order.
 type Redacted struct{ order *Order }
 
-// Redact blanks the signatures in a copy of an order. One that is nil or unsigned needs no copy.
+// Redact blanks the signatures in a copy of an order, as far as it is Seconded. One that is nil or unsigned needs no copy.
 func Redact(o *Order) Redacted {
 	if o == nil || !o.HasSlot() && len(o.Tries) == 0 {
 		return Redacted{o}
 	}
+	o = o.Seconded()
 	blanked := *o
 	blanked.Attempts, blanked.Tries = WithoutSignatures(o.Attempts), slices.Clone(o.Tries)
 	for i := range blanked.Tries {

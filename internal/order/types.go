@@ -266,6 +266,8 @@ type Order struct {
 	Revised *Terms
 	// Forgotten sums up the oldest skips, once Tries would hold too many.
 	Forgotten *Forgotten
+	// LoneFrom, unless zero, is the first block with a try of it that only one endpoint has given. It is set from version 7.
+	LoneFrom uint64
 }
 
 // Forgotten counts tries that are no longer listed, and the wei that they paid.

@@ -1,11 +1,13 @@
 package dst
 
 import (
+	"reflect"
+	"slices"
 	"testing"
 	"time"
 
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
 // threeEndpoints returns the nearest.
@@ -138,35 +140,6 @@ func TestAnEndpointsOldBalanceCausesNoSecondTopUp(t *testing.T) {
 	}, withTreasury(5000*milli))
 }
 
-func TestOpenBug310NoOrderShowsAnOutcomeOrFeeThatOnlyOneEndpointGives(t *testing.T) {
-	knownbug.Expect(t, 310, `it showed .*, and ends with`)
-	for name, hamper := range map[string]func(*node){
-		"the others are down":   outages["it is down"],
-		"the others are slow":   func(n *node) { n.slowBy(300 * time.Millisecond) },
-		"the others are behind": func(n *node) { n.lag = 4 * blockTime },
-	} {
-		for _, l := range []lie{wrongStatus, wrongFee} {
-			variant(t, string(l)+"/"+name, func(w *world, c *modelChain) {
-				liar := w.threeEndpoints(c)
-				c.shunned = calls
-				spec := w.send(c)
-				hamper(c.nodes[1])
-				hamper(c.nodes[2])
-				w.run(3 * time.Second)
-				liar.tell(l)
-				c.shunned = nil
-				w.run(20 * time.Second)
-				c.calm()
-				w.confirms(spec)
-				end := w.order(spec).Inclusion
-				for _, o := range w.checker.record(spec.Key).versions {
-					require(o.Inclusion == nil || *o.Inclusion == *end, "it showed %+v, and ends with %+v", o.Inclusion, end)
-				}
-			})
-		}
-	}
-}
-
 // Bug 223.
 func TestNoCallIsSentAgainOnOneEndpointsWordThatItsConditionHolds(t *testing.T) {
 	for name, hamper := range map[string]func(*node){
@@ -192,5 +165,59 @@ func TestNoCallIsSentAgainOnOneEndpointsWordThatItsConditionHolds(t *testing.T) 
 			c.calm()
 			w.fails(order.PreconditionFailed, spec)
 		})
+	}
+}
+
+// Bug 310.
+func TestNoOrderShowsAnOutcomeOrFeeThatOnlyOneEndpointGives(t *testing.T) {
+	for name, hamper := range map[string]func(*node){
+		"the others are down":   outages["it is down"],
+		"the others are slow":   func(n *node) { n.slowBy(300 * time.Millisecond) },
+		"the others are behind": func(n *node) { n.lag = 4 * blockTime },
+	} {
+		for _, l := range []lie{wrongStatus, wrongFee} {
+			story := func(w *world, c *modelChain) {
+				liar := w.threeEndpoints(c)
+				c.shunned = calls
+				spec := w.send(c)
+				hamper(c.nodes[1])
+				hamper(c.nodes[2])
+				w.run(3 * time.Second)
+				liar.tell(l)
+				c.shunned = nil
+				var read []*order.Order
+				for range 200 {
+					w.ask(wire.Request{Get: &wire.Get{Key: spec.Key}}, func(reply *wire.Reply) bool {
+						read = append(read, reply.Page()...)
+						return true
+					})
+					w.run(100 * time.Millisecond)
+				}
+				c.calm()
+				w.confirms(spec)
+				w.settle()
+				w.requireOnlyTruthsTold(w.order(spec), read)
+			}
+			variant(t, string(l)+"/"+name, story)
+			throughGuard(t, "guarded/"+string(l)+"/"+name, story)
+		}
+	}
+}
+
+// requireOnlyTruthsTold holds what was read and streamed of an order against its end, on a chain without reorgs.
+func (w *world) requireOnlyTruthsTold(end *order.Order, read []*order.Order) {
+	paid := end.PaidBefore()
+	isTrue := func(in *order.Inclusion) bool {
+		isATry := slices.ContainsFunc(end.Tries, func(try order.Try) bool { return reflect.DeepEqual(in, &try.Inclusion) })
+		return in == nil || in.Outcome == 0 || isATry || reflect.DeepEqual(in, end.Inclusion)
+	}
+	for _, o := range read {
+		require(isTrue(o.Inclusion) && !paid.Lt(new(o.PaidBefore())), "it showed %+v, and ends with %+v", o.Inclusion, end.Inclusion)
+		for _, try := range o.Tries {
+			require(isTrue(&try.Inclusion), "a try showed %+v", try.Inclusion)
+		}
+	}
+	for _, e := range w.clients.events {
+		require(e.Key != end.Spec.Key || isTrue(e.Mined), "an event showed %+v, and it ends with %+v", e.Mined, end.Inclusion)
 	}
 }

@@ -109,7 +109,7 @@ func (k *checker) auditChange(o *order.Order, now order.Time) {
 		k.w.counts["orders"]++
 		k.open++
 	}
-	if isEvent(old, o) {
+	if isEvent(old.Seconded(), o.Seconded()) {
 		k.events++
 	}
 	require(o.ID == old.ID, "%s is saved twice", r.key)

@@ -323,7 +323,7 @@ func (k *checker) auditEvents() {
 				require(len(events) > 0 && events[0].State == order.Sent, "the events miss that a reorg undid %s", r.key)
 				events = events[1:]
 			}
-			if isEvent(old, o) && i >= r.eventsFrom {
+			if o = o.Seconded(); isEvent(old, o) && i >= r.eventsFrom {
 				require(len(events) > 0 && events[0].State == o.State && events[0].Revision == o.Spec.Revision, "the events miss that %s became %s", r.key, o.State)
 				require(events[0].Moved == (hasMoved(old, o) && old.Dependency == o.Dependency && old.Successor == o.Successor), "an event of %s is wrong on whether its end is new", r.key)
 				events = events[1:]

@@ -29,7 +29,7 @@ func (r *record) barred() bool {
 // auditSumOfTries takes each change of a client's order.
 func (k *checker) auditSumOfTries(r *record, old *order.Order) {
 	o := r.order()
-	if k.version >= sumsTriesFrom && passesThroughSent(old, o) {
+	if k.version >= sumsTriesFrom && passesThroughSent(old.Seconded(), o.Seconded()) {
 		k.events++
 		r.throughSent = append(r.throughSent, o)
 	}

@@ -46,10 +46,10 @@ func (l *Leader) Absorb(outcomes []ledger.Outcome, changes []ledger.Change, now 
 	a.changes = len(changes)
 }
 
-// mined reports whether a change only follows its slot into a block, or to finality. A reorg makes another change.
+// mined reports whether a change only follows its slot into a block, to its agreement, or to finality. A reorg makes another change.
 func mined(change ledger.Change) bool {
 	old, o := change.Old, change.New
-	return old != nil && (old.State == order.Sent && o.State == order.Included || old.State == order.Included && o.Ended())
+	return old != nil && (old.State == order.Sent && o.State == order.Included || old.State == order.Included && (o.Ended() || o.State == old.State && o.LoneFrom < old.LoneFrom))
 }
 
 // Applied takes what the ledger returned for this term's oldest outstanding proposal.

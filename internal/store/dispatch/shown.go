@@ -32,7 +32,7 @@ func delayed(o *order.Order, at order.Time, why string) *order.Order {
 
 // prerequisiteNote says what an order with an unmet dependency waits for.
 func (l *Leader) prerequisiteNote(o *order.Order) string {
-	switch p := l.ledger.Prerequisite(o); {
+	switch p := l.ledger.Prerequisite(o).Seconded(); {
 	case p == nil:
 		return fmt.Sprintf("it waits for %s, which has not been submitted", o.Spec.After)
 	case p.State == order.Included:
@@ -65,7 +65,7 @@ func (l *Leader) withSibling(o *order.Order) *order.Order {
 		return delayed(o, l.now.Wall, fmt.Sprintf("it waits for %s, of its oco set, which is held because it may already have run", sibling.Spec.Key))
 	case sibling.HasOpenTry() && !sibling.HasSlot(), sibling.IsMember() && sibling.Seat.Guard != guard:
 		return delayed(o, l.now.Wall, fmt.Sprintf("it waits until the carriers of %s, with which it takes turns, are final", sibling.Spec.Key))
-	case !ofOCO && sibling.Inclusion != nil && sibling.Inclusion.Outcome != order.CallSucceeded:
+	case !ofOCO && sibling.Seconded().Inclusion != nil && sibling.Inclusion.Outcome != order.CallSucceeded:
 		return delayed(o, l.now.Wall, fmt.Sprintf("%s, an exclusive order of its tag, %s", sibling.Spec.Key, missNote(sibling)))
 	case !ofOCO && sibling.State == order.Included && l.ledger.Unagreed(o.Spec):
 		return delayed(o, l.now.Wall, fmt.Sprintf("it waits for a second endpoint to report %s, an exclusive order of its tag", sibling.Spec.Key))
@@ -73,7 +73,7 @@ func (l *Leader) withSibling(o *order.Order) *order.Order {
 		return delayed(o, l.now.Wall, fmt.Sprintf("it waits for %s, an exclusive order of its tag from another address, to be final", sibling.Spec.Key))
 	case !ofOCO:
 		return delayed(o, l.now.Wall, fmt.Sprintf("it waits for %s, an exclusive order of its tag, to be mined", sibling.Spec.Key))
-	case sibling.State == order.Included && sibling.Inclusion.Outcome != order.CallSucceeded:
+	case sibling.Seconded().State == order.Included && sibling.Inclusion.Outcome != order.CallSucceeded:
 		return delayed(o, l.now.Wall, fmt.Sprintf("%s, of its oco set, %s", sibling.Spec.Key, missNote(sibling)))
 	default:
 		return delayed(o, l.now.Wall, fmt.Sprintf("it waits for %s, of its oco set, to end", sibling.Spec.Key))

@@ -70,6 +70,8 @@ type chain struct {
 	// savedFrom and savedTo bound the block numbers that checkpoints hold.
 	savedFrom, savedTo uint64
 	triggers           triggers
+	// takingAgreed is set only while the receipts of a block that came agreed are applied.
+	takingAgreed order.BlockRef
 	following
 }
 

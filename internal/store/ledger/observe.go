@@ -6,11 +6,12 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
 // One endpoint's word moves the cursor and includes orders, since that can be undone as a reorg is.
-// Whatever cannot be undone waits until the blocks under it are agreed.
+// Whatever cannot be undone, and what clients see, waits until the blocks under it are agreed.
 
 // Wanted is what a chain's follower must read besides new blocks. See wire.ChainState.
 type Wanted struct {
@@ -184,7 +185,10 @@ func (l *Ledger) agree(c *chain, agreed wire.AgreedBlock) *Followed {
 
 // agreed takes a block, or as much of it as has come, as agreed.
 func (l *Ledger) agreed(c *chain, b *block, reached uint64) {
-	c.changed(b).Tentative = false
+	wasLone := c.isLone(b.Ref)
+	if c.changed(b).Tentative = false; wasLone && l.version >= SecondedFrom {
+		l.showSeconded(c, b)
+	}
 	if l.version >= 6 {
 		b.Reached = max(b.Reached, reached)
 	}
@@ -249,6 +253,10 @@ func (l *Ledger) follow(c *chain, b *wire.Block) *Followed {
 
 // take applies a part to the newest block.
 func (l *Ledger) take(c *chain, b *wire.Block, uses []use) {
+	if !b.Tentative {
+		c.takingAgreed = b.Ref
+		defer func() { c.takingAgreed = order.BlockRef{} }()
+	}
 	var outside []*wire.Receipt
 	adopted := l.adoptedHashes(c)
 	for _, u := range uses {

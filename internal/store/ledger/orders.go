@@ -43,12 +43,15 @@ func (l *Ledger) put(old, fresh *order.Order) *order.Order {
 	if l.version >= 4 && fresh.State <= order.Queued {
 		fresh.DueAt = l.dueAt(old, fresh)
 	}
+	if l.version >= SecondedFrom {
+		fresh.LoneFrom = l.loneFrom(fresh)
+	}
 	l.orders.replace(old, fresh, l.checkpoints+1)
 	if fresh.Ended() && fresh.EndedAt == 0 {
 		fresh.EndedAt = l.now
 	}
 	if !fresh.IsCarrier() {
-		l.showClients(old, fresh)
+		l.showClients(old.Seconded(), fresh.Seconded())
 	}
 	l.reindex(old, fresh)
 	l.report(old, fresh)

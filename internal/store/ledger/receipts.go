@@ -151,7 +151,7 @@ func (l *Ledger) consume(c *chain, u use) (outside bool) {
 		}
 		l.alarm(c, raised)
 	}
-	ln.debit(&receipt.Fee)
+	ln.debit(l.feeToDebit(c, u))
 	l.includeBy(ln, u.nonce, &inclusion, receipt)
 	l.advance(c, ln, u.nonce+1)
 	ln.Receipts = u.position + 1

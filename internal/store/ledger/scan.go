@@ -140,6 +140,6 @@ func readPage(view Disk, ids iter.Seq[order.ID], list *wire.List, reply *wire.Re
 }
 
 func chosen(list *wire.List, o *order.Order) bool {
-	return list.State == 0 || o.State == list.State && !o.IsCarrier() && strings.HasPrefix(o.Spec.Key, list.Prefix) &&
+	return list.State == 0 || o.Seconded().State == list.State && !o.IsCarrier() && strings.HasPrefix(o.Spec.Key, list.Prefix) &&
 		(list.Reason == "" || o.Failure != nil && o.Failure.Reason == list.Reason)
 }

@@ -49,7 +49,7 @@ func (s *Scheduler) end(ln *Lane, b *batch, verdicts []wire.Verdict) {
 	took := cmp.Or(b.took, span)
 	late := took > s.tuning.MaxCheckAge*9/10
 	unchecked := len(verdicts) == len(b.items) && !slices.ContainsFunc(verdicts, func(v wire.Verdict) bool { return !v.Early }) // Its time says nothing.
-	if !late && !b.aside && !unchecked { // One slow order or source must not space out everyone's batches.
+	if !late && !b.aside && !unchecked {                                                                                        // One slow order or source must not space out everyone's batches.
 		c.cycle += (span - c.cycle) / cycleSmoothing
 	}
 	if late && !b.aside {
