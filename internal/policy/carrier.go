@@ -23,7 +23,10 @@ type MemberError struct {
 
 func (e *MemberError) Error() string { return e.Rule.Error() }
 
-// CarrierGas returns the highest gas limit of a carrier, with its mark. A chain's cap is EIP-7825's, unless max_gas is higher.
+// CarriersHeldFrom is the version from which signers hold carriers to max_gas. Until then a lane may be of a build that does not.
+const CarriersHeldFrom = 7
+
+// CarrierGas returns the most gas of a carrier's check, and of any carrier, with its mark. A chain's cap is EIP-7825's, unless max_gas is higher.
 func (r *Rules) CarrierGas() uint64 { return max(r.MaxGas, params.MaxTxGas) }
 
 // carrier returns the rule that forbids a call to the guard, or nil. It reads the bytes that are to be signed, and takes nobody's word for them.
@@ -43,6 +46,8 @@ func (r *Rules) carrier(call order.Call, fees order.Fees) error {
 	switch {
 	case call.Value != carrier.Value():
 		return &Violation{"value", "a carrier's must be the sum of its members' and its updates'"}
+	case r.HoldsCarriers && r.limit(fees) != nil:
+		return r.limit(fees)
 	case fees.Limit() > r.CarrierGas():
 		return &Violation{"gas_limit", fmt.Sprintf("%d is above the limit of %d for a carrier", fees.Limit(), r.CarrierGas())}
 	}

@@ -82,5 +82,10 @@ func TestACarrierIsSignedOnlyIfThePolicyPermitsAllThatItsBytesDo(t *testing.T) {
 		if signed := journal != nil; signed != (c.refusal == "") || !signed && !strings.Contains(refusal.Detail, c.refusal) {
 			t.Errorf("%s: signed is %t, and the refusal is %+v", name, signed, refusal)
 		}
+		held := *rules // Bug 245.
+		held.HoldsCarriers = true
+		if journal, _ := Decide(t.Context(), sign, keys.Local(private), &held); journal != nil {
+			t.Errorf("%s: it is signed with four times max_gas", name)
+		}
 	}
 }

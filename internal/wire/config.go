@@ -130,6 +130,8 @@ type Standing struct {
 	NamedOnly []common.Address
 	// OddTokens has the digests of the executors' token files that most executors do not share.
 	OddTokens []uint64
+	// Version is the shard's. Leaders of version 6 leave it zero.
+	Version uint8
 }
 
 // The parts of a configuration.

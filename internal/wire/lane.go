@@ -136,6 +136,8 @@ type Work struct {
 	// Guard, unless zero, is where all its items go, in carriers of the sizes in Carriers.
 	Guard    common.Address
 	Carriers []int
+	// Version is the shard's. Leaders of version 6 leave it zero.
+	Version uint8
 }
 
 // Item is one due order.

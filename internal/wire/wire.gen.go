@@ -14688,8 +14688,8 @@ func (z *Stamp) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Standing) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Placement.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Placement")
@@ -14715,6 +14715,7 @@ func (z *Standing) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0003 := range z.OddTokens {
 		o = msgp.AppendUint64(o, z.OddTokens[za0003])
 	}
+	o = msgp.AppendUint8(o, z.Version)
 	return
 }
 
@@ -14844,6 +14845,14 @@ func (z *Standing) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Version, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -14866,7 +14875,7 @@ func (z *Standing) Msgsize() (s int) {
 	for za0002 := range z.NamedOnly {
 		s += (*packedAddress)(&z.NamedOnly[za0002]).Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (len(z.OddTokens) * (msgp.Uint64Size))
+	s += msgp.ArrayHeaderSize + (len(z.OddTokens) * (msgp.Uint64Size)) + msgp.Uint8Size
 	return
 }
 
@@ -17219,8 +17228,8 @@ func (z *Watch) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Work) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o, err = z.Lane.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Lane")
@@ -17268,6 +17277,7 @@ func (z *Work) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0002 := range z.Carriers {
 		o = msgp.AppendInt(o, z.Carriers[za0002])
 	}
+	o = msgp.AppendUint8(o, z.Version)
 	return
 }
 
@@ -17418,6 +17428,14 @@ func (z *Work) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Version, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -17436,7 +17454,7 @@ func (z *Work) Msgsize() (s int) {
 	for za0001 := range z.Items {
 		s += z.Items[za0001].Msgsize()
 	}
-	s += msgp.BoolSize + z.Prices.Msgsize() + msgp.BoolSize + msgp.Uint64Size + z.Cursor.Msgsize() + (*packedAddress)(&z.Guard).Msgsize() + msgp.ArrayHeaderSize + (len(z.Carriers) * (msgp.IntSize))
+	s += msgp.BoolSize + z.Prices.Msgsize() + msgp.BoolSize + msgp.Uint64Size + z.Cursor.Msgsize() + (*packedAddress)(&z.Guard).Msgsize() + msgp.ArrayHeaderSize + (len(z.Carriers) * (msgp.IntSize)) + msgp.Uint8Size
 	return
 }
 

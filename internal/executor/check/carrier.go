@@ -28,7 +28,8 @@ type CarrierCheck struct {
 	// ample is limited if every member gives its limit.
 	limited, ample *simulation
 	// alone has, by their places, where the members that give no limit run with nobody ahead.
-	alone map[int]seat
+	alone    map[int]seat
+	squeezes []squeeze
 }
 
 // Passage is what a carrier's check has shown of one member.
@@ -45,6 +46,8 @@ type Passage struct {
 	Untried bool
 	// Unreached means that those before it left it no gas, and Shared that the whole carrier got no answer. Neither is its fault.
 	Unreached, Shared bool
+	// Squeezed, unless nil, is the terms on which it rides alone.
+	Squeezed *Carriage
 }
 
 // Carrier adds the reads that check some riders as one carrier from signer.
@@ -73,6 +76,9 @@ func (p *Plan) Carrier(terms *Carriage, signer common.Address, riders []*Rider) 
 	}
 	if !riders[0].needsTrial() {
 		c.checks[0].ladder = p.ladder(terms, signer, riders[0])
+	}
+	if len(riders) == 1 {
+		c.squeezes = p.squeezes(terms, signer, riders[0])
 	}
 	return c
 }
@@ -127,7 +133,7 @@ func (p *Plan) addRun(s *simulation, terms *Carriage, signer common.Address, gas
 func (c *CarrierCheck) Passages(answers []chain.Answer) []Passage {
 	passages := make([]Passage, len(c.riders))
 	var before uint64
-	capped := c.riders[0].mayMeetCap() && seat{c.ample, 0}.unreached(&answers[c.ample.query])
+	capped := !c.riders[0].cramped && seat{c.ample, 0}.unreached(&answers[c.ample.query])
 	for i, r := range c.riders {
 		at, p := c.checks[i].seat, &passages[i]
 		run := at.asRun(&answers[at.query])
@@ -139,15 +145,19 @@ func (c *CarrierCheck) Passages(answers []chain.Answer) []Passage {
 		// The first member has nobody to blame, and so always gets a verdict.
 		p.Unreached = i > 0 && (at.unreached(&answers[at.query]) || p.Result.Passed && seat{c.limited, i}.unreached(&answers[c.limited.query]))
 		switch {
-		case capped && i == 0 && r.needsTrial(): // Its next check has the ladder.
-			p.Result, p.Untried = Result{Passed: true, Gas: r.most}, true
+		case capped && i == 0 && c.checks[0].ladder == nil: // Its next check has one.
+			p.Result, p.Untried = Result{Passed: true, Gas: r.fullLimit()}, true
 		case capped && i == 0:
-			p.Result.Gas = r.most
+			p.Result.Gas = r.fullLimit()
+			c.allowForCap(p, answers)
 		case capped && r.Spec.GasLimit == 0: // It will need a whole carrier's gas too.
 			p.Result, p.Unreached = unknown("a node's cap on gas allows it no trial behind another order"), false
 			p.Result.InCompany = true
 		case p.Result.Passed && !p.Unreached && r.Spec.GasLimit == 0:
 			c.size(p, i, answers)
+		}
+		if p.Result.Passed && !p.Unreached && !p.Untried {
+			c.fit(p, capped, answers)
 		}
 		before += p.Uses
 	}

@@ -1,17 +1,19 @@
 package check
 
 import (
+	"cmp"
+
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/contracts"
 )
 
-// A node cuts a simulation's gas to its own cap, and the guard then makes no call that is to have all the gas. No trial is possible there.
-// So the first member is judged with as much gas as the node allows, and is then given all the gas, as a plain call is.
+// A node cuts a simulation's gas to its own cap, and the guard then makes no call whose limit is higher. No trial is possible there.
+// So the first member is judged with as much gas as the node allows, and is then given its whole limit, as a plain call is.
 
-// ladder adds a run of one rider again and again, with ever more gas. It returns nil if the rider gives its limit, or if its own
-// conditions may be what leaves it too little.
+// ladder adds a run of one rider again and again, with ever more gas. It returns nil if the rider gives a limit that has met no cap yet,
+// or if its own conditions may be what leaves it too little.
 func (p *Plan) ladder(terms *Carriage, signer common.Address, r *Rider) *simulation {
 	if !r.mayMeetCap() {
 		return nil
@@ -25,18 +27,34 @@ func (p *Plan) ladder(terms *Carriage, signer common.Address, r *Rider) *simulat
 	return p.simulate(terms, signer, rungs, false)
 }
 
-// risingLimits returns those of a ladder, or only the one that the rider gives.
+// risingLimits returns those of a ladder, or only one that the rider gives and that has met no cap.
 func (c *Carriage) risingLimits(r *Rider) (limits []uint64) {
-	if r.Spec.GasLimit != 0 {
+	if r.Spec.GasLimit != 0 && !r.OwnGas {
 		return []uint64{r.Spec.GasLimit}
 	}
-	for gas := min(c.Generous(), r.most); gas <= r.most; gas += gas/2 + 1 {
+	for gas := c.Generous(); gas < r.fullLimit(); gas += gas/2 + 1 {
 		limits = append(limits, gas)
 	}
-	return limits
+	return append(limits, r.fullLimit())
 }
 
-func (r *Rider) mayMeetCap() bool { return r.Spec.GasLimit == 0 && !r.cramped }
+func (r *Rider) mayMeetCap() bool { return (r.Spec.GasLimit == 0 || r.OwnGas) && !r.cramped }
+
+// fullLimit returns what a rider's call gets without a trial.
+func (r *Rider) fullLimit() uint64 { return cmp.Or(r.Spec.GasLimit, r.most) }
+
+// allowForCap measures by its ladder a first member that its own run did not reach.
+func (c *CarrierCheck) allowForCap(p *Passage, answers []chain.Answer) {
+	ladder := c.checks[0].ladder
+	answer := &answers[ladder.query]
+	for place := range ladder.riders {
+		p.Uses = max(p.Uses, seat{ladder, place}.asRun(answer).Runs[0].GasUsed)
+	}
+	p.updateGas = seat{ladder, 0}.updateGas(answer)
+	if p.Result.Passed && p.Spec.GasLimit != 0 && c.terms.need([]Passage{*p}) > c.terms.Cap { // A block would not reach it either.
+		p.Result = Unfit(answer, tooLittleGas)
+	}
+}
 
 // cappedResult judges the member by the first rung of its ladder on which more gas could change nothing, or else by the last that was reached.
 func (c *Check) cappedResult(answers func(at int) *chain.Answer) Result {

@@ -28,14 +28,22 @@ type Carriage struct {
 	Gas
 	// Manifest has no members.
 	Manifest order.Manifest
-	// Cap is the most gas that a carrier may have, and ByteGas what a rollup takes of that for each byte.
+	// Cap is the most gas that a carrier may have in a check, and ByteGas what a rollup takes of that for each byte.
 	Cap, ByteGas uint64
 	// Bytes is the most that a carrier's members may have.
 	Bytes int
+	// Signable is as much of Cap as max_gas allows. Unless Strict, a member that fits in no way gets more.
+	Signable uint64
+	Strict   bool
+	// Update is policy.Rules.UpdateWith.
+	Update func(feed order.Feed, usualGas uint64) *order.Update
 }
 
 // Generous returns the gas for a call or a view of which nothing is known.
 func (c *Carriage) Generous() uint64 { return min(generousGas, c.Cap/generousPart) }
+
+// Modest returns as much of that as leaves room for company under max_gas.
+func (c *Carriage) Modest() uint64 { return min(c.Generous(), c.Most/2) }
 
 // Rider is an order that fits a carrier.
 type Rider struct {
@@ -103,7 +111,7 @@ func (c *Carriage) firstLimit(item *wire.Item) uint64 {
 	if item.OwnGas || item.Gas != 0 && !item.Spec.MaxFee.IsZero() {
 		return item.Gas
 	}
-	return max(item.Gas, c.Generous())
+	return max(item.Gas, c.Modest())
 }
 
 // estimate returns the gas to allow for, given the most that a member has used.
@@ -111,7 +119,7 @@ func (c *Carriage) estimate(spec *order.Spec, used uint64) uint64 {
 	if !spec.MaxFee.IsZero() { // That must cover its whole limit.
 		return used
 	}
-	return max(used, c.Generous()/maxSlack)
+	return max(used, c.Modest()/maxSlack)
 }
 
 // need returns the gas that reaches each of some members.

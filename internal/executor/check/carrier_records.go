@@ -86,7 +86,7 @@ func (s seat) result(spec *order.Spec, view *viewRun, answers func(at int) *chai
 	case all == nil:
 		return unknown("its carrier could not be simulated: %s", cmp.Or(answer.Detail, contracts.ErrMalformed.Error()))
 	case s.unreached(answer):
-		return Unfit(answer, "a carrier has too little gas to read its conditions and give its call the whole limit")
+		return Unfit(answer, tooLittleGas)
 	}
 	report := &all[0][s.place]
 	switch {
@@ -110,7 +110,10 @@ func (s seat) result(spec *order.Spec, view *viewRun, answers func(at int) *chai
 	return s.riders[s.place].withSource(result, report)
 }
 
-const bareRevert = "execution reverted"
+const (
+	bareRevert   = "execution reverted"
+	tooLittleGas = "a carrier has too little gas to read its conditions and give its call the whole limit"
+)
 
 // wholeRevertData returns a record's data, unless the guard may have cut it. A part would not decode.
 func wholeRevertData(data []byte) string {

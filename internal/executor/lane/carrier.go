@@ -14,6 +14,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/executor/check"
 	"github.com/kestrel-perps/kestrel/internal/executor/slot"
 	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/policy"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
@@ -36,8 +37,10 @@ const (
 // carriage returns the terms of the carriers that are checked on a head.
 func (l *Lane) carriage(head *chain.Head) *check.Carriage {
 	profile, prices := &l.cfg.Profile, l.cfg.Profile.GasPrices()
-	whole := min(l.cfg.Policy.CarrierGas(), head.GasLimit)
+	whole := min(l.cfg.Policy.CarrierGas(), head.GasLimit, l.chainsCap())
 	terms := &check.Carriage{Gas: l.gas(head), Cap: whole - min(l.view.MarkGas, whole), Bytes: poolBytes}
+	signable := min(l.cfg.Policy.MaxGas, whole)
+	terms.Signable, terms.Update = signable-min(l.view.MarkGas, signable), l.cfg.Policy.UpdateWith
 	if profile.DataCostsGas {
 		terms.Bytes = rollupBytes
 	}
@@ -81,7 +84,10 @@ func (l *Lane) checkCarriers(b *batch, room int) {
 	sizes := b.Carriers[:min(room, len(b.Carriers))]
 	j := l.beginIntake(b, b.Items, len(sizes))
 	c := &carrying{Lane: l, job: j, batch: b, terms: l.suppliedCarriage(&j.head, &b.fetching), funds: l.spare()}
-	j.carrying = c
+	j.carrying, c.terms.Strict = c, b.Version >= policy.CarriersHeldFrom
+	if l.cfg.Profile.ViewGas == 0 && !slices.ContainsFunc(b.Items, func(item wire.Item) bool { return item.Unread != 0 }) { // A view that lacks more gets it in its next check.
+		c.terms.Manifest.ViewGas = uint32(max(c.terms.Modest(), order.MinViewGas))
+	}
 	items, bytes := b.Items, 0
 	for _, size := range sizes {
 		riders, taken := c.terms.Fitting(c.board(items[:size]))
@@ -182,9 +188,12 @@ func (c *carrying) admits(p *check.Passage) bool {
 	return false
 }
 
-// add makes a carrier of as many of some members as the lane can pay for. The rest return to the queue.
+// add makes a carrier of as many of some members as max_gas allows, and the lane can pay for. The rest return to the queue.
 func (c *carrying) add(members []check.Passage) {
 	for ; len(members) > 0; members = members[:len(members)/2] {
+		for len(members) > 1 && c.terms.Limit(members) > c.terms.Signable {
+			members = members[:len(members)-1]
+		}
 		tx, nextTicket, delay := c.build(members)
 		if delay == nil {
 			c.txs, c.ticket, c.funds = append(c.txs, tx), nextTicket, less(c.funds, c.cost(order.Tx{Call: tx.Call, Fees: tx.Fees}))
@@ -199,7 +208,8 @@ func (c *carrying) add(members []check.Passage) {
 
 // build returns the next carrier and the first ticket that it leaves, or why it cannot be signed.
 func (c *carrying) build(members []check.Passage) (tx wire.Unsigned, nextTicket order.Ticket, _ *slot.Delay) {
-	manifest, specs := c.terms.Manifest, make([]*order.Spec, len(members))
+	terms := cmp.Or(members[0].Squeezed, c.terms)
+	manifest, specs := terms.Manifest, make([]*order.Spec, len(members))
 	manifest.Members = make([]order.Member, len(members))
 	for i := range members {
 		m := &members[i]
@@ -212,7 +222,10 @@ func (c *carrying) build(members []check.Passage) (tx wire.Unsigned, nextTicket 
 	if err != nil {
 		return tx, nextTicket, &slot.Delay{Detail: err.Error()}
 	}
-	gas, funds := c.terms.Limit(members), c.funds
+	gas, funds := terms.Limit(members), c.funds
+	if terms.Strict { // Only its slack for members that were left out can be over.
+		gas = min(gas, terms.Signable)
+	}
 	if len(c.slots)+len(c.txs) > 0 {
 		funds = less(funds, c.forBumps())
 	}

@@ -68,10 +68,10 @@ func (l *Leader) namedOnly(address common.Address) bool {
 	return l.files.byName[l.cfg.Name] == nil && slices.Contains(l.cfg.NamedOnly, address)
 }
 
-// compareFiles does little unless a report has changed, come or gone.
+// compareFiles does little unless a report has changed, come or gone, or the version has risen.
 func (l *Leader) compareFiles() {
 	f := &l.files
-	if !f.takeReports(l.reports) && f.settled {
+	if !f.takeReports(l.reports) && f.settled && f.standing.Version == l.ledger.Version() {
 		return
 	}
 	l.schedule.PolicyChanged()
@@ -92,7 +92,7 @@ func (l *Leader) compareFiles() {
 		}
 	}
 	voting := slices.DeleteFunc(slices.Clone(f.live), func(node *file) bool { return node.misplaced != nil })
-	standing := &wire.Standing{Placement: placement, Parts: prevailing(voting)}
+	standing := &wire.Standing{Placement: placement, Parts: prevailing(voting), Version: l.ledger.Version()}
 	var tokenWarnings []wire.Warning
 	for _, node := range oddTokens(voting) {
 		standing.OddTokens = append(standing.OddTokens, node.Tokens)

@@ -95,7 +95,7 @@ func (l *Ledger) admitMember(c *chain, ln *lane, o *order.Order, tx *wire.Unsign
 		return nil, ErrOrder
 	case !b.givesTickets(o.Spec, item.Tickets, m.Tickets):
 		return nil, ErrTicket
-	case o.Spec.GasLimit != 0 && m.Gas != o.Spec.GasLimit:
+	case o.Spec.GasLimit != 0 && m.Gas != o.Spec.GasLimit && !l.squeezed(manifest, o):
 		return nil, ErrCall
 	}
 	seat := &order.Seat{Place: place, Members: len(manifest.Members), Guard: manifest.Guard, Tickets: m.Tickets, Gas: m.Gas, Follows: follows}
@@ -289,4 +289,11 @@ func (l *Ledger) mayLeave(o, carrier *order.Order) bool {
 
 func waitsFor(o, carrier *order.Order) bool {
 	return o.State == order.Sent && shows(o, carrier.ID)
+}
+
+// squeezedFrom is the version from which a member that rides alone may get less than its gas_limit, so that its carrier fits max_gas.
+const squeezedFrom = 7
+
+func (l *Ledger) squeezed(manifest *order.Manifest, o *order.Order) bool {
+	return l.version >= squeezedFrom && len(manifest.Members) == 1 && manifest.Members[0].Gas < o.Spec.GasLimit
 }

@@ -294,7 +294,7 @@ func (s *Scheduler) hand(ln *Lane, b *batch) *batch {
 	c.vanguard.handed(b)
 	s.host.Hand(&wire.Work{
 		Lane: ln.state.ID, Epoch: ln.state.Epoch, Batch: b.id, MinBlock: c.state.Cursor.Number, Items: b.items, Prices: c.offered,
-		Aside: b.aside, Final: c.state.Final, Cursor: c.state.Cursor, Guard: b.guard, Carriers: b.carriers,
+		Aside: b.aside, Final: c.state.Final, Cursor: c.state.Cursor, Guard: b.guard, Carriers: b.carriers, Version: s.ledger.Version(),
 	})
 	return b
 }
