@@ -19,4 +19,9 @@ I first judged it by its one run with 1,000,000 gas. Another independent tester,
 
 **Cost.** No further call for a plain order, and one in the cross-check of a guarded order without a limit. Behind a cap, that order can take a second check. Behind caps under `max_gas`, such orders reserve all of it, so a block takes few of them.
 
-**What is left.** A cap that is only just above `max_gas` can still take the price of a run's access list from it. A guarded order whose own `gas_limit` is above the cap waits, as `TestOpenBug222AMemberWhoseOwnLimitIsAboveTheNodesCapIsSigned` shows. One without a limit can fail if its venue demands over two thirds of the cap. `status` does not warn of a cap that only guarded orders meet.
+**A member's own limit.** A guarded order whose `gas_limit` was above the cap still waited, where a plain one trades. It now gets the same ladder, up to its own limit, and is signed with that limit.
+The guard also fails to reach a member whose own conditions leave too little, and that must not pass for a cap. So the ladder measures what it uses, and it is signed only if a whole carrier has room.
+`TestAMemberWhoseOwnLimitIsAboveTheNodesCapIsJudged` was the expected failure. It allows the second check that a ladder takes.
+On real processes, with a cap of 10,000,000 and limits of 12,000,000, three of three trade, where none did.
+
+**What is left.** A cap that is only just above `max_gas` can still take the price of a run's access list from it. A guarded order can fail if its venue demands over two thirds of the cap. `status` does not warn of a cap that only guarded orders meet.

@@ -1,6 +1,6 @@
 # Bug 223: one wrong endpoint had calls sent again on a false precondition
 
-**Found** on real processes by an independent tester, a model. Two of its three cases are fixed. [The third](#the-third-case) is **open**, with a fix left to try.
+**Found** on real processes by an independent tester, a model. [Its third case](#the-third-case) took a fix of its own.
 
 **How it showed.** One endpoint of three answered zero for every contract, and ten orders had the precondition `eq 0`. They were signed, the precondition turned false, and the pool lost them.
 With the other two endpoints down, all ten were sent again and traded. With those 600 ms slow, three did.
@@ -19,19 +19,17 @@ Two tests demanded a resend on one opinion. `TestNoCallIsSentAgainOnOneEndpoints
 
 ## The third case
 
-The two honest endpoints are four blocks behind. New orders come just after the change, pass on those endpoints' block, and pass on the newest by the wrong one's word. All ten trade, as before.
+The two honest endpoints are four blocks behind. New orders come just after the change, pass on those endpoints' block, and pass on the newest by the wrong one's word. All ten still traded.
 
-`TestOpenBug223AWrongEndpointThatIsAheadGetsNoCallSigned` shows it, and `TestAChangeThatOnlyOneEndpointHasStopsACall` has its controls. A first version of the test passed, because its endpoint gave a price that was wrong on the older block too. The wrong answer must be the old true one.
+`TestAWrongEndpointThatIsAheadGetsNoCallSigned` shows it, and `TestAChangeThatOnlyOneEndpointHasStopsACall` has its controls. A first version of the test passed, because its endpoint gave a price that was wrong on the older block too. The wrong answer must be the old true one.
 
 I first argued that no fix is possible, from two histories. In one, all three endpoints are honest, and the chain has made no block for a second. In the other, it has made four, two endpoints lack them, and the third keeps them to itself.
 Kestrel gets the same answers in both, and must sign in the first. I ran the second on real processes, with the third endpoint frozen just before the change: 10 of 10 traded.
 
 [A second reader](judges-read-again.md#is-no-fix-possible) showed that this proves nothing about the tester's case. It is about an endpoint that hides its blocks, which is [bug 24](bug-24-one-endpoint-believed-alone.md). The tester's endpoint shows them, so Kestrel can tell it from a quiet chain. One that is merely broken has no reason to hide them.
 
-**Left to try:** if one endpoint showed a higher block when the order arrived, hold the order until a second has that block. The wait needs a bound, or one false head stops all orders.
-Orders would wait for the second endpoint's lag, and a stop for twice that, so the cost must be measured. A change during the wait would still be hidden, but not one from before the order.
-
-A client that has seen the change can say so: with `min_block`, the tester's case traded 0 of 10. The guard lifts it too.
+**Fix.** An order is checked on [no block from before it](blocks-since-an-order.md). That page has the cost. `TestNoEndpointHidesAChangeFromBeforeAnOrder` adds a revision, and a chain without empty blocks.
+On real processes the tester's case now trades 0 of 10, as do its three variants and its control. No judge saw it, because each allows a check any block within `max_head_age`.
 
 ## The fix left a gap beside a slow endpoint
 

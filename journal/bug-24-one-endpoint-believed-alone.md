@@ -58,3 +58,19 @@ What is left is a limit of any sender, and stands in the [guarantees](../docs/gu
 ## Open again
 
 Stating a fault in the manual does not fix it. So the expected failure is back, and the bug is a known issue again. See [the judges without their excuses](judges-without-excuses.md#tests-that-came-back).
+
+## Fixed where the chain makes empty blocks
+
+The argument above assumed that Kestrel must sign at once. It may wait, and timestamps show when the wait is over. So an order is now checked on [no block from before it](blocks-since-an-order.md).
+`TestNoChangeIsHiddenWhileTheOtherEndpointIsBehind` was the expected failure, and passes unchanged.
+On real processes, with one endpoint frozen and two four blocks behind, 10 of 10 orders traded on a false precondition. Now none does.
+
+## No fix is possible where it does not
+
+This part is **open**, as `TestOpenBug24NoChangeIsHiddenOnAChainWithoutEmptyBlocks` shows. Take two runs in which every endpoint shows block N, and answers truly about it.
+
+1. N is the head, the precondition holds, and nobody else sends anything.
+2. Block N+1 has made it false. One endpoint hides that, and the others get it only after a time T.
+
+In the first run no further block ever comes, so the order must be signed after some wait W. Choose T above W. Until W Kestrel gets the same answers at the same times in both, so it signs in both.
+A sender could escape this only by paying for a transaction of its own before each order, and waiting to see it mined. That doubles the nonces and was not built. `min_block` and the guard each end it.

@@ -4,8 +4,7 @@
 
 **Cause.** A carrier has a limit of its own, the larger of `max_gas` and 16,777,216.
 
-**Eased.** The leader cuts batches so that their members use at most about half of `max_gas`. The tester's case passes. But a member's own headroom can still take a carrier over, and signers allow that.
-`TestOpenBug245NoCarrierHasMoreThanMaxGas` shows it.
+**Eased.** The leader cuts batches so that their members use at most about half of `max_gas`. The tester's case passes. But a member's own headroom could still take a carrier over, and signers allowed that.
 
 **Tried and undone.** The commit "Hold carriers to max_gas" also made signers and lanes enforce it. Another independent tester, a model, broke that twice, with `max_gas = 2000000`.
 
@@ -13,3 +12,22 @@
 - In a rolling upgrade, new signers refused the carriers of old lanes, and 0 of 60 orders ran in 45 s.
 
 A disarmed stop is worse than a late carrier. A whole fix must keep open orders' allowances, fit calls that need nearly all of `max_gas`, and have signers wait until no old lane is left.
+
+## The fix
+
+The first fix lowered the gas with which members are *judged*. That is now left alone, so every order has the allowances that it had. `max_gas` bounds only what is signed.
+
+- A batch is cut until it fits. Calls and views first try half of `max_gas`, so that a low one leaves room for company. One that needs more gets it in its next check.
+- A member that does not fit by itself rides alone. Its next check runs it within `max_gas` in nine ways, from all the gas for its call to an eighth, with the rest for its conditions. It is signed in the first way that uses the same gas as with its whole limits.
+- If none does, it needs more than `max_gas`. It waits and says so, as a plain call would.
+
+Signers enforce the limit from version 7, which the leader tells them, since no old lane is left then. Until then an order that fits in no way is signed as before.
+From version 7 the ledger also lets a lone member have less than its `gas_limit`. Refusing such a limit at the API was the other way, but it would disarm stops that are open.
+
+**Tests.** `TestNoCarrierHasMoreThanMaxGas` was the expected failure, and has five more cases on the real guard. `TestABatchIsCutToMaxGas` and `TestAMemberThatWouldSkipItsWorkWithinMaxGasWaitsAndSaysWhy` are new, and the signer's test has the limit.
+On real processes the first case's largest carrier has 776,574 gas. The stop with a dear view trades, also with a `gas_limit` of all of `max_gas`, and so do 60 of 60 orders beside old lanes.
+
+**Why no judge saw it.** No simulation lowers `max_gas`, and the signer's own test took a carrier of four times as much for sound.
+
+**Cost.** None by default. Under a lowered `max_gas`, a lone member's second check takes nine or ten more calls. The guard takes about 3% and 100,000 gas, so a call that needs more than the rest runs only without it.
+So does an order whose stated `view_gas` does not fit. Under about 1,200,000, members with an update call ride alone unless that has a `gas_limit`. A larger carrier that is unmined when the version is raised gets no fee bump.

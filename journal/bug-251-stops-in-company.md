@@ -17,3 +17,16 @@ It could have led a carrier instead, with others behind it. But each such order 
 As with plain orders, several that each pass alone can all be signed, and the later ones can then revert on chain.
 Another independent tester, a model, measured that on 40 batched stops with a limit price. In four runs 11, 21, 21 and 21 ended `reverted`. Before, it was 1, 10, 10 and 1, since more of them rested and traded later.
 During an upgrade an old lane does not report company, so its orders do not ride alone for it.
+
+## Is that worse than without the guard?
+
+No. The tester's case was run three times on each route. Ten of the 40 stops fit their limit at once. These ended `reverted`:
+
+| Route | The last release | With the fix |
+|---|---|---|
+| Plain | 30, 30, 30 | 30, 30, 30 |
+| Guarded, each alone | 30, 30, 30 | 30, 30, 30 |
+| Batched | 1, 1, 1 | 21, 21, 21 |
+
+Each stop passes its own check, so on any route it is signed, and its own revert ends it. The last release spared batched stops only through this bug: it let them rest for what another member had done.
+So nothing is changed. A stop that should outlast such a revert needs `retry_reverts`, or under the guard its limit as a precondition.

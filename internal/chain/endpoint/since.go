@@ -38,10 +38,11 @@ func (s *Set) stoodFor(block *sighting, span time.Duration) bool {
 	})
 }
 
+// vouched reports whether a quorum has come as far as a block. Endpoints that are polled may never show the same ones.
 func (s *Set) vouched(block *sighting) bool {
 	count := 0
 	for _, e := range s.all {
-		if !e.wrong() && slices.Contains(e.shown, block.BlockRef) {
+		if !e.wrong() && e.Has(block.BlockRef) && !e.contradicts(block.BlockRef) {
 			count++
 		}
 	}

@@ -27,20 +27,22 @@ func TestOpenBug53ExclusiveStopsDoNotStarveOneThatWaitsForFinality(t *testing.T)
 
 // Bug 24. One endpoint is behind, and the other keeps quiet about its newer blocks.
 func TestNoChangeIsHiddenWhileTheOtherEndpointIsBehind(t *testing.T) {
-	scenario(t, publicPool, func(w *world, c *modelChain) {
-		c.addNode()
-		w.movePrice(c, 5)
-		w.confirms(w.send(c))
-		c.nodes[0].frozen, c.nodes[1].lag = true, time.Second
-		c.price = 4
-		w.await("the price moves", func() bool { return c.head.market.price == 4 })
-		spec := w.newOrder(c, 0)
-		spec.Preconditions, spec.MinBlock = []order.Condition{*priceIs(order.Eq, 5)}, 0
-		w.submit(spec)
-		w.run(time.Second)
-		require(w.attempts(spec) == 0, "it is signed on a precondition that was false before it was submitted")
-		c.calm()
-	})
+	scenario(t, publicPool, hideAChange)
+}
+
+func hideAChange(w *world, c *modelChain) {
+	c.addNode()
+	w.movePrice(c, 5)
+	w.confirms(w.send(c))
+	c.nodes[0].frozen, c.nodes[1].lag = true, time.Second
+	c.price = 4
+	w.await("the price moves", func() bool { return c.head.market.price == 4 })
+	spec := w.newOrder(c, 0)
+	spec.Preconditions, spec.MinBlock = []order.Condition{*priceIs(order.Eq, 5)}, 0
+	w.submit(spec)
+	w.run(time.Second)
+	require(w.attempts(spec) == 0, "it is signed on a precondition that was false before it was submitted")
+	c.calm()
 }
 
 func TestOpenBug78ARevertedAlternativeHoldsNoOther(t *testing.T) {
@@ -84,4 +86,9 @@ func TestOpenBug80ASoleEndpointsInventedRevertIsNotBelieved(t *testing.T) {
 		require(w.order(spec).State != order.Failed, "a sound order has failed: %+v", w.order(spec).Failure)
 		c.nodes[0].lie = ""
 	})
+}
+
+func TestOpenBug24NoChangeIsHiddenOnAChainWithoutEmptyBlocks(t *testing.T) {
+	knownbug.Expect(t, 24, `it is signed on a precondition that was false`)
+	scenario(t, idlePool, hideAChange)
 }

@@ -23,11 +23,14 @@ type revisions struct {
 	turnAt       time.Duration
 }
 
-func (r *revisions) note(id order.ID, now Clock) {
+func (r *revisions) note(old, o *order.Order, now Clock) {
+	if old == nil || old.Spec.Revision >= o.Spec.Revision {
+		return
+	}
 	if r.newer == nil || now.Monotonic >= r.turnAt {
 		*r = revisions{map[order.ID]order.Time{}, r.newer, now.Monotonic + revisionsKept}
 	}
-	r.newer[id] = now.Wall
+	r.newer[o.ID] = now.Wall
 }
 
 // came returns when a ticket's revision was accepted.

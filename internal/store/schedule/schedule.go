@@ -123,9 +123,7 @@ func (s *Scheduler) Changed(change ledger.Change, now Clock) {
 	s.now = now
 	old, o := change.Old, change.New
 	due, rank := now.Monotonic, o.ID
-	if old != nil && old.Spec.Revision < o.Spec.Revision {
-		s.revisions.note(o.ID, now)
-	}
+	s.revisions.note(old, o, now)
 	if old != nil && old.State == order.Queued {
 		t := s.tickets[old.ID]
 		if o.State == order.Queued && o.Spec == old.Spec {

@@ -1,0 +1,42 @@
+package dst
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+// Bugs 223 and 24, beyond their first cases.
+func TestNoEndpointHidesAChangeFromBeforeAnOrder(t *testing.T) {
+	t.Run("where blocks come on demand", func(t *testing.T) {
+		scenario(t, idlePool, func(w *world, c *modelChain) {
+			w.failsItsPreconditionUnsigned(c, w.justAfterAChange(c, zeroPrice))
+		})
+	})
+	variant(t, "or from before its revision", func(w *world, c *modelChain) {
+		first := w.submitTimed(c, time.Hour, 2*time.Hour)
+		w.run(10 * time.Second)
+		terms, revised := w.justAfterAChange(c, zeroPrice), *first
+		revised.Revision, revised.NotBefore, revised.GasLimit, revised.Preconditions = 1, 0, terms.GasLimit, terms.Preconditions
+		w.failsItsPreconditionUnsigned(c, &revised)
+	})
+}
+
+func TestANewOrderWaitsOnlyForTheSecondEndpointsLag(t *testing.T) {
+	for _, lag := range []time.Duration{0, 4 * blockTime} {
+		variant(t, lag.String(), func(w *world, c *modelChain) {
+			w.threeEndpoints(c)
+			c.nodes[1].lag, c.nodes[2].lag = lag, lag
+			w.run(3 * time.Second)
+			for range 20 {
+				spec, since := w.newOrder(c, 0), w.now
+				spec.GasLimit, spec.Preconditions = 100_000, []order.Condition{*priceIs(order.Eq, 0)}
+				w.submit(spec)
+				w.awaitAttempts(spec, 1)
+				require(w.now-since < lag+2*blockTime, "it waited %s", w.now-since)
+				w.run(137 * time.Millisecond)
+			}
+		})
+	}
+}

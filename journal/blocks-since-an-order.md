@@ -1,0 +1,45 @@
+# No block from before the order
+
+This closes the third case of [bug 223](bug-223-resend-on-one-endpoints-word.md), and [bug 24](bug-24-one-endpoint-believed-alone.md) on chains that make empty blocks.
+
+**The problem.** A client sees a change, and sends an order whose precondition that change has made false. The honest endpoints lag, so the check passes on their block. The one that has the change gives a wrong answer, or hides its block.
+
+**The rule.** A plain order with a condition is signed only on a block that two endpoints have, and that no other had followed when its revision was accepted.
+
+| Option | Verdict |
+|---|---|
+| Wait for the highest block that any endpoint has shown | It does nothing against a hidden block. Kept for chains whose blocks come on demand, where nothing else can be known. |
+| Demand a timestamp over a second after the acceptance, as a failure does | Not built. By arithmetic every such order would wait 1 to 2 s and part of a block, and always miss a block on Ethereum. |
+| **Demand that the next block was not yet due at the acceptance** | Chosen. A block stands for `block_time` from its timestamp. Blocks that share a timestamp are counted, so 250 ms blocks cost no whole second. |
+| Have the leader hold the order until its cursor has such a block | Not built. Every new order would then wait out a follower's failover, or its lag behind a quota. |
+
+The lane knows the heads anyway, so it gives an early order back without any RPC call. It asks again after the check, which may have rested on an older block than it expected.
+The leader offers the order again after a quarter of its age, from 20 to 250 ms. An `exclusive` order keeps its turn meanwhile.
+The rule ends `max_head_age` and a second after the acceptance, since no current block is older than that. So one false head delays nothing for longer.
+
+The ledger keeps no time for a revision. The leader remembers those of the last minute or two, and takes any earlier one to be from the start of its term.
+
+## Cost
+
+In the simulation, with 250 ms blocks that begin on the second, twenty orders each took this long until they were signed:
+
+| Two endpoints of three are | Wait |
+|---|---|
+| Prompt | 6 to 9 ms |
+| 1 s behind | 0.83 to 1.08 s |
+
+On real processes the cost is higher, because a timestamp is rounded down. A block that is made 0.7 s into its second is taken to be followed 0.7 s too soon, and orders that come in that time wait for the next.
+These are `T1` at 200 orders a second on the small cluster, run in turn on three cores of a machine that was overloaded. Every order has preconditions.
+
+| Build | Ready, p50 | Ready, p99 |
+|---|---|---|
+| Before | 51, 48, 66 ms | 168, 104, 214 ms |
+| After | 88, 112, 80 ms | 489, 1,007, 355 ms |
+
+So **the p99 of a new order with a precondition is now up to a block,** and the targets of `T1` and `T10` cannot be met without `min_block`. A cascade of resting stops pays nothing, and nor does the guard.
+
+## What is left
+
+- **A change after the acceptance** can be hidden for as long as the endpoints lag. Whatever block a check waits for, the next may hold the change.
+- **The rule trusts the clocks and `block_time`.** A chain whose timestamps run ahead, or whose blocks come sooner, can hide a change for that much time.
+- **A chain without empty blocks,** as bug 24's page shows.
