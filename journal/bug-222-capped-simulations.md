@@ -24,4 +24,4 @@ The guard also fails to reach a member whose own conditions leave too little, an
 `TestAMemberWhoseOwnLimitIsAboveTheNodesCapIsJudged` was the expected failure. It allows the second check that a ladder takes.
 On real processes, with a cap of 10,000,000 and limits of 12,000,000, three of three trade, where none did.
 
-**What is left.** A cap that is only just above `max_gas` can still take the price of a run's access list from it. A guarded order can fail if its venue demands over two thirds of the cap. `status` does not warn of a cap that only guarded orders meet.
+**What is left.** A cap that is only just above `max_gas` can still take the price of a run's access list from it. A guarded order can fail if its venue demands over two thirds of the cap. That part is **open**, as `TestOpenBug222AMemberThatWantsMostOfTheNodesCapIsSigned` shows. Left to try: measure the cap in one check, and give the next all of it. `status` does not warn of a cap that only guarded orders meet.

@@ -23,3 +23,13 @@ func TestOpenBug226ARefusedRefundOnChainCostsNoOtherMemberItsTry(t *testing.T) {
 		t.Errorf("the whole carrier fails: %v", err)
 	}
 }
+
+func TestOpenBug222AMemberThatWantsMostOfTheNodesCapIsSigned(t *testing.T) {
+	knownbug.Expect(t, 222, `it fails: postconditions`)
+	r := newGuardRig(t)
+	r.gasCap = 10_000_000
+	spec := with(r.spec(0, "tradeWithGas", 1, 8_500_000), func(s *order.Spec) { s.Postconditions = []order.Condition{r.cellIs(1)} })
+	if r.expectSigned(r.carry(spec)); len(r.carry(spec)) == 0 {
+		t.Errorf("it fails: %s", r.verdicts[1].Failure.Detail)
+	}
+}
