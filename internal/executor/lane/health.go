@@ -45,7 +45,7 @@ func (l *Lane) room(promised int) (int, wire.Health, string) {
 		return 0, wire.Unfunded, fmt.Sprintf("a slot needs at least %s coins", order.Coins(new(big.Int).SetUint64(v.Reserve()+least)))
 	case v.TooHigh() || l.line.Standing == slot.PricedOut:
 		return 0, wire.FeesTooHigh, fmt.Sprintf("the base fee is %s and the tip %s, and the ceiling is %s", order.Gwei(l.head.BaseFee), order.Gwei(v.Tip(order.Normal)), order.Gwei(v.Ceilings.Call))
-	case l.line.Stuck(v):
+	case l.line.Stuck(v) || l.jam.Lasts():
 		return 0, wire.Stuck, l.trouble(l.state.Mined)
 	case l.unsent():
 		return 0, wire.Stuck, l.trouble(b.pooled)

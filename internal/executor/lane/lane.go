@@ -116,6 +116,7 @@ type Lane struct {
 	// view and line are what package slot decides by. following means that line has been given the slots found open.
 	view      slot.View
 	line      slot.Line
+	jam       slot.Jam
 	following bool
 	// stall is what earlier holders counted.
 	stall wire.Stall
@@ -251,6 +252,7 @@ func (l *Lane) followLine() {
 		l.suspectDrop(slow)
 		l.repair.hurry(l.now)
 	}
+	l.jam.Follow(&l.line, &l.view)
 }
 
 // State takes the next message of the journal's stream.

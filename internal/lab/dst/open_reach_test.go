@@ -54,24 +54,3 @@ func TestOpenBug272NoTopUpIsBegunThatTheSignersWillRefuse(t *testing.T) {
 		}
 	}, withTreasury(dailyCap))
 }
-
-func TestOpenBug261AStuckLaneTakesNoOrdersAfterAPause(t *testing.T) {
-	knownbug.Expect(t, 261, `orders are signed behind the stuck nonce`)
-	scenario(t, publicPool, func(w *world, c *modelChain) {
-		c.shunned = func(tx *transaction) bool { return tx.from == keyAddress(0) && !tx.noop() }
-		first := w.newOrder(c, 0)
-		first.Signer = new(keyAddress(0))
-		w.submit(first)
-		w.await("a stuck lane", func() bool { return w.laneView(0).Health == wire.Stuck })
-		w.run(3 * time.Second)
-		w.configure(wire.Configure{Lane: c.laneOf(-1), Mode: order.Paused})
-		w.run(time.Second)
-		w.submitPlain(c, 200)
-		w.run(time.Second)
-		w.configure(wire.Configure{Lane: c.laneOf(-1), Mode: order.Active})
-		w.run(3 * time.Second)
-		behind := new(w.laneView(0).Lane).Unmined() - 1
-		require(behind == 0, "%d orders are signed behind the stuck nonce", behind)
-		c.shunned = nil
-	}, threeKeys)
-}
