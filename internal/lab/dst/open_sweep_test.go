@@ -4,8 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/holiman/uint256"
-
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/node/pki"
 )
@@ -25,17 +23,4 @@ func TestOpenBug212AnUrgentOrderGoesFirstAfterAnOutage(t *testing.T) {
 	defer func(was bool) { *ofEndpoints = was }(*ofEndpoints)
 	*ofEndpoints = true
 	playSeed(t, 7231)
-}
-
-func TestOpenBug213AMaxFeeUnderTheTipFloorBlocksItsLaneOnlyOnce(t *testing.T) {
-	knownbug.Expect(t, 213, `it has blocked its lane \d+ times`)
-	scenario(t, publicPool, func(w *world, c *modelChain) {
-		c.tipFloor = 100 * usualTip
-		spec := w.newOrder(c, 0)
-		spec.MaxFee = uint256.Int{6 * usualBaseFee * tradeGas}
-		w.submit(spec)
-		w.run(70 * time.Second)
-		require(len(w.order(spec).Tries) <= 1, "it has blocked its lane %d times", len(w.order(spec).Tries))
-		w.cancel(spec.Key)
-	})
 }

@@ -36,6 +36,7 @@ func (k *checker) auditSumOfTries(r *record, old *order.Order) {
 	if o.State == order.Failed && o.Failure.Reason == order.Delayed && !k.w.chain(o.Spec.ChainID).finalReorged() {
 		require(o.Spec.Once, "%s fails for a delay, though it has no once: %v", r.key, *o.Failure)
 	}
+	k.auditDelays(o)
 	for _, s := range r.seats {
 		knownToGuard := o.Failure != nil && o.Failure.Reason == order.Expired && s.spec.ExpiresAt == o.Deadline
 		s.wasBarred = s.wasBarred || r.barred() && !knownToGuard || k.isOverdrawn(o)

@@ -211,7 +211,7 @@ func (t *Ticket) ridesAlone() bool {
 		}
 	}
 	isLastTry := !t.order.MayTryAfterNoop()
-	return lost >= aloneAfter || isLastTry || t.failedInCompany || t.survived < 0
+	return lost >= aloneAfter || isLastTry || t.isSuspect() || t.failedInCompany || t.survived < 0
 }
 
 // cut orders a guarded batch by priority, class, feed and book, and divides it into carriers of about equal gas. It is the filling's own, or was split off that.

@@ -41,6 +41,8 @@ type batch struct {
 	gas float64
 	// slow means that not all of them are urgent, and suspect that one may be to blame for an earlier batch's lateness.
 	slow, suspect bool
+	// endsInSuspect means that its last order has blocked a lane before.
+	endsInSuspect bool
 	// spoilt means that one of its orders has been revised or has ended, so the ledger takes none after that one.
 	spoilt bool
 	// aside means that its orders wait for a source first, and kind is then the first one's asideKind.
@@ -194,6 +196,9 @@ type filling struct {
 	leftOne bool
 	// borrowing means that the ticket on offer is ahead of its turn.
 	borrowing bool
+	// last is the suspect that is to end the batch, or nil. closing means that it is on offer.
+	last    *Ticket
+	closing bool
 }
 
 func (f *filling) hasRoom() bool {
@@ -225,7 +230,7 @@ func (s *Scheduler) fill(ln *Lane, limit int, u *usage) bool {
 			}
 		}
 		s.putBack(f)
-		if f.leftOne || c.backlog && slices.ContainsFunc(f.tickets, (*Ticket).urgentlyFetches) {
+		if f.leftOne || f.last != nil || c.backlog && slices.ContainsFunc(f.tickets, (*Ticket).urgentlyFetches) {
 			f.limit = len(f.items)
 		}
 	}
@@ -234,8 +239,9 @@ func (s *Scheduler) fill(ln *Lane, limit int, u *usage) bool {
 			break
 		}
 	}
-	ln.retrying = 0
 	s.putBack(f)
+	s.offerLast(f)
+	ln.retrying = 0
 	if len(f.items) == 0 {
 		return false
 	}
@@ -307,7 +313,7 @@ func (s *Scheduler) offer(f *filling, t *Ticket, charged bool) bool {
 		return false
 	}
 	t.reroute()
-	if len(f.items) > 0 && t.guard != f.guard || len(f.items) == 0 && c.awaitsCompany(t, s.now) {
+	if len(f.items) > 0 && t.guard != f.guard || f.last != nil && t.guard != f.last.guard || len(f.items) == 0 && c.awaitsCompany(t, s.now) {
 		return s.leave(f, t)
 	}
 	item, waitsAt, waits := s.turnOf(t)
@@ -341,8 +347,12 @@ func (s *Scheduler) offer(f *filling, t *Ticket, charged bool) bool {
 		s.standBy(t)
 	case only != nil && (only != f.lane || only.swamped(t)):
 		s.tie(t, only)
+	case s.rests(t, f.lane):
+		s.rest(t)
 	case only == nil && s.betterLane(f.lane, t) != nil:
 		return s.passOver(f, t)
+	case t.isSuspect() && !f.closing:
+		s.keepForLast(f, t)
 	case t.makesWay(f.limit - len(f.items)):
 		s.awaitTurn(t)
 	default:
@@ -354,7 +364,7 @@ func (s *Scheduler) offer(f *filling, t *Ticket, charged bool) bool {
 // passOver leaves a ticket for a lane that suits it better, and reports whether those behind it may be offered.
 // They may have no other lane, unless this one is wrong for their whole priority.
 func (s *Scheduler) passOver(f *filling, t *Ticket) bool {
-	if t.state == ready && (len(f.passed) >= maxPassed || s.prospect(f.lane, t) == misplaced) {
+	if t.state == ready && (len(f.passed) >= maxPassed || s.prospect(f.lane, t) == misplaced || s.prospect(f.lane, t) == risky) {
 		return false
 	}
 	s.setApart(f, t)

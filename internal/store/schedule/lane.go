@@ -55,8 +55,8 @@ type Lane struct {
 	gas      [order.Priorities]float64
 	// unfed has the feeds for which it should try another executor, until a little after their orders' next tries.
 	unfed map[order.Feed]time.Duration
-	// slowUntil is the nonce after its last order that is not urgent.
-	slowUntil order.Nonce
+	// slowUntil is the nonce after its last order that is not urgent, and suspectUntil that after its last suspect.
+	slowUntil, suspectUntil order.Nonce
 	// usedAt is when it last signed a call, or was chosen for a trial.
 	usedAt time.Duration
 	// movedIn is the block since which its first open slot has been that, and flowing means that the block mined the one before.
@@ -225,6 +225,8 @@ const (
 	suited prospect = iota
 	// misplaced would put an urgent order behind slower ones, another tag's behind a flood, or any order in a lane that is kept for others.
 	misplaced
+	// risky would put it behind a suspect.
+	risky
 	// unable cannot pay for an urgent or exclusive order, or does not get an urgent one signed in time.
 	unable
 	// shunned lacks rights on the order's function, and reverted has failed this very order.
@@ -251,6 +253,8 @@ func (s *Scheduler) prospect(ln *Lane, t *Ticket) prospect {
 		return shunned
 	case urgent && ln.Health == wire.SlowChecks, (urgent || t.order.Spec.Exclusive) && slices.Contains(t.tooPoor, ln):
 		return unable
+	case ln.holdsSuspect():
+		return risky
 	case urgent && ln.urgentHasBetter(), !urgent && ln == c.reserved, c.offer.trial.keeps(ln):
 		return misplaced
 	case urgent && ln.longerThanReserved():
@@ -261,10 +265,10 @@ func (s *Scheduler) prospect(ln *Lane, t *Ticket) prospect {
 	return suited
 }
 
-// betterLane returns a working lane that suits an order better, a free one if it can, or nil. A lane that is swamped is itself better later,
+// betterLane returns a working lane that suits an order better, a free one if it can, or nil. A lane that is swamped or holds a suspect is itself better later,
 // and one that bars the order never takes it.
 func (s *Scheduler) betterLane(ln *Lane, t *Ticket) (better *Lane) {
-	if ln.bars(t) || t.order.Spec.Signer == nil && ln.swamped(t) {
+	if ln.bars(t) || t.order.Spec.Signer == nil && (ln.swamped(t) || ln.holdsSuspect() && t.priority() != order.Urgent) {
 		return ln
 	}
 	own := s.prospect(ln, t)

@@ -189,6 +189,9 @@ func (s *Scheduler) signed(t *Ticket, o *order.Order) {
 			c.meter.spend(gas - t.expected)
 		}
 	}
+	if ln := c.lane(o.Signer); ln != nil && t.isSuspect() {
+		ln.suspectUntil = o.Nonce + 1
+	}
 	if ln := c.lane(o.Signer); ln != nil && o.OwnsSlot() {
 		ln.signed(o, gas, s.now.Monotonic)
 		if t.unfedAt != 0 {
