@@ -59,6 +59,7 @@ type Chain struct {
 	timer   blockTimer
 	offer   offer
 	meter   meter
+	uptake  uptake
 	// offered are the prices for the next block. They have only risen since pricedAt.
 	offered  wire.Prices
 	pricedAt time.Duration
@@ -113,6 +114,9 @@ func (c *Chain) Empty() bool { return c.ready()+c.out+c.forBlock.Len()+c.forPric
 // mined learns from a slot that a new block has used.
 func (c *Chain) mined(o *order.Order, now time.Duration) {
 	c.meter.ownGas += float64(o.Inclusion.GasUsed)
+	if o.Inclusion.Outcome != order.NoopMined {
+		c.uptake.fresh++
+	}
 	if ln := c.lane(o.Signer); ln != nil {
 		ln.movedIn, ln.flowing = o.Inclusion.Block.Number, true
 	}
@@ -163,6 +167,7 @@ func (s *Scheduler) Followed(c *Chain, loads []wire.Load, from uint64, now Clock
 	})
 	if seen > 0 {
 		c.meter.ownGas = 0
+		c.measureUptake(seen, now.Monotonic)
 		c.priceAnew(now.Monotonic)
 	}
 	s.wakeForBlock(c)

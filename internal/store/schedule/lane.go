@@ -108,14 +108,18 @@ func (ln *Lane) signed(o *order.Order, gas float64, now time.Duration) {
 	}
 }
 
-// unminedGas returns what the lane's slots are expected to use. Those that a reorg has reopened count as typical.
-func (ln *Lane) unminedGas() (all, urgent float64) {
+func (ln *Lane) forgetMined() {
 	for ; len(ln.expected) > 0 && ln.expected[0].nonce < ln.state.Mined; ln.expected = ln.expected[1:] {
 		ln.gas[ln.expected[0].priority] -= ln.expected[0].gas
 	}
 	if len(ln.expected) == 0 {
 		clear(ln.gas[:]) // Rounding must leave nothing behind.
 	}
+}
+
+// unminedGas returns what the lane's slots are expected to use. Those that a reorg has reopened count as typical.
+func (ln *Lane) unminedGas() (all, urgent float64) {
+	ln.forgetMined()
 	reopened := float64(ln.state.Unmined()-len(ln.expected)) * ln.chain.functions.typical()
 	return ln.gas[order.Urgent] + ln.gas[order.Normal] + ln.gas[order.Low] + reopened, ln.gas[order.Urgent]
 }

@@ -57,8 +57,8 @@ func (t *meter) spend(gas float64) {
 type usage struct {
 	// gas leaves out the lanes that are blocked, since none of theirs is about to be mined, unless a pool is only being refilled.
 	gas, urgentGas float64
-	// orders counts a carrier as one.
-	orders int
+	// orders counts a carrier as one. blocked are those of them whose gas is left out.
+	orders, blocked int
 	// working counts lanes, and faltering those that soon will again.
 	working, faltering int
 }
@@ -76,6 +76,8 @@ func (c *Chain) survey() usage {
 		u.orders += ln.state.Unmined()
 		if all, urgent := ln.unminedGas(); (ln.Health != wire.Stuck || ln.flowing && ln.falters()) && ln.Health != wire.FeesTooHigh && ln.Health != wire.Unfunded {
 			u.gas, u.urgentGas = u.gas+all, u.urgentGas+urgent
+		} else {
+			u.blocked += ln.state.Unmined()
 		}
 		if ln.batch != nil {
 			u.add(ln.batch.gas, !ln.batch.slow)
@@ -108,7 +110,7 @@ func (c *Chain) depth(perBlock float64) float64 {
 
 // admits reports whether the budget lets a priority have another order, if it may go over by loan.
 func (c *Chain) admits(p order.Priority, u usage, loan float64) bool {
-	if c.OnlyUrgent && p != order.Urgent {
+	if c.OnlyUrgent && p != order.Urgent || !c.takesInTime(p, u) {
 		return false
 	}
 	if !c.market.known() {
@@ -139,7 +141,7 @@ func (c *Chain) exception(u usage) (t *Ticket, charged bool) {
 	if t := c.lines[order.Normal].newcomer(); t != nil && c.admits(order.Normal, u, loan) {
 		return t, true
 	}
-	if first, ok := c.deadlines.Min(); ok && first.at <= c.meter.pressedUntil && u.gas < c.depth(c.market.Limit) {
+	if first, ok := c.deadlines.Min(); ok && first.at <= c.meter.pressedUntil && u.gas < c.depth(c.market.Limit) && c.takesInTime(order.Normal, u) {
 		return first.ticket, false
 	}
 	return nil, false

@@ -1,0 +1,75 @@
+package schedule
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// The budget goes by gas, but blocks may take far fewer of our calls: they can be full of bytes, or of better bids. A signed call has
+// 60 s, so once calls queue on the chain, no more are signed than blocks have shown that they take in time. See journal/uptake.md.
+
+const (
+	// A healthy lane's call that has waited for queuedAfter, and for a block and a half, shows a queue.
+	queuedAfter = 8 * time.Second
+	// What blocks take of a queue is measured over sampleSpan. As much may be signed as they take in signedAhead. Each is at least leastBlocks.
+	sampleSpan, signedAhead = 4 * time.Second, 20 * time.Second
+	leastBlocks             = 2
+	// urgentPart is the part of that which urgent orders may add.
+	urgentPart = 0.5
+	// uptakeLasts is how long a measure is kept after the queue has gone.
+	uptakeLasts = 2 * time.Minute
+)
+
+// uptake is how many of the shard's calls a chain's blocks take.
+type uptake struct {
+	// perBlock is zero unless a queue has shown it. One was last seen at queuedAt.
+	perBlock float64
+	queuedAt time.Duration
+	// fresh calls were mined in the blocks that are being applied.
+	fresh int
+	// The present sample has so many calls in so many blocks.
+	calls, blocks int
+}
+
+// measureUptake takes so many blocks that have just been applied.
+func (c *Chain) measureUptake(blocks int, now time.Duration) {
+	u := &c.uptake
+	u.calls, u.blocks, u.fresh = u.calls+u.fresh, u.blocks+blocks, 0
+	taken := float64(u.calls) / float64(u.blocks)
+	switch queued := c.hasQueue(now); {
+	case queued && (u.calls == 0 || float64(u.blocks) < c.blocksIn(sampleSpan)):
+		return
+	case queued:
+		u.perBlock, u.queuedAt = taken, now
+	case u.perBlock != 0 && now-u.queuedAt < uptakeLasts:
+		u.perBlock = max(u.perBlock, taken)
+	default:
+		u.perBlock = 0
+	}
+	u.calls, u.blocks = 0, 0
+}
+
+func (c *Chain) hasQueue(now time.Duration) bool {
+	return slices.ContainsFunc(c.lanes, func(ln *Lane) bool {
+		ln.forgetMined()
+		return ln.Health == wire.Healthy && len(ln.expected) > 0 && now-ln.expected[0].signedAt > max(queuedAfter, c.profile.BlockTime*3/2)
+	})
+}
+
+func (c *Chain) blocksIn(span time.Duration) float64 {
+	return max(float64(span)/float64(c.profile.BlockTime), leastBlocks)
+}
+
+// takesInTime reports whether blocks would reach one more order of a priority soon enough.
+func (c *Chain) takesInTime(p order.Priority, u usage) bool {
+	most := math.Ceil(c.uptake.perBlock * c.blocksIn(signedAhead))
+	ahead := float64(u.orders - u.blocked)
+	if p == order.Urgent { // It passes the others, however many of those are signed.
+		most, ahead = most*urgentPart, ahead*u.urgentGas/max(u.gas, 1)
+	}
+	return most == 0 || ahead < most
+}
