@@ -88,17 +88,6 @@ func TestOpenBug87ALineIsClearedInTimeAtABaseFeeBetweenTheCeilings(t *testing.T)
 	})
 }
 
-// The orders need 100 s of blocks.
-func TestOpenBug87AFullChainQueuesOrdersAndNotNonces(t *testing.T) {
-	knownbug.Expect(t, 87, overAMinute)
-	pacedScenario(t, publicPool, 2*time.Second, func(w *world, c *modelChain) {
-		c.mostMined = 2
-		w.confirms(w.submitPlain(c, 20)...) // The blocks show how little they take.
-		w.submitPlain(c, 100)
-		w.run(2 * gapLimit)
-	})
-}
-
 func TestOpenBug260ARefusedCallIsClearedInTimeOnAChainThatIsSlowerThanItsPreset(t *testing.T) {
 	knownbug.Expect(t, 260, overAMinute)
 	w := tracedWorld(*firstSeed)

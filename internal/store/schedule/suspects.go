@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -12,9 +13,11 @@ import (
 
 const (
 	// suspectsRest is how long after its no-op a suspect leaves the lanes to others, unless one is spare. It has blocked its own for about as long.
-	suspectsRest = 30 * time.Second
+	suspectsRest = 25 * time.Second
 	// sparePeriod is how often it looks for a spare lane meanwhile.
 	sparePeriod = time.Second
+	// yieldsFor is how long it then waits for a batch of its own, since others of a batch may come back for a second check.
+	yieldsFor = time.Second
 	// blamesFrom is the first version whose tries are unincludable only for their own call.
 	blamesFrom = 7
 )
@@ -47,7 +50,7 @@ func (s *Scheduler) rests(t *Ticket, ln *Lane) bool {
 }
 
 func (s *Scheduler) rest(t *Ticket) {
-	s.sleep(t, nap{reason: wire.ForLane, until: s.now.Monotonic + sparePeriod})
+	s.sleep(t, nap{reason: wire.ForLane, until: s.now.Monotonic + min(sparePeriod, blockedAt(t.order).Add(suspectsRest).Sub(s.now.Wall))})
 }
 
 // isSpare reports whether half of the lanes that any order may use would go on without this one.
@@ -77,7 +80,12 @@ func (s *Scheduler) keepForLast(f *filling, t *Ticket) {
 
 // offerLast gives it the place that was kept.
 func (s *Scheduler) offerLast(f *filling) {
-	if t := f.last; t != nil && (t.state == ready || t.nap.lane == f.lane) {
+	t := f.last
+	if t == nil || t.state != ready && t.nap.lane != f.lane {
+		return
+	}
+	t.yieldsUntil = cmp.Or(t.yieldsUntil, s.now.Monotonic+yieldsFor)
+	if len(f.items) == 0 || s.now.Monotonic >= t.yieldsUntil {
 		f.limit, f.closing = len(f.items)+1, true
 		s.offer(f, t, true)
 		f.endsInSuspect = t.state == inHand

@@ -84,6 +84,8 @@ type Ticket struct {
 	lateInCompany int
 	// slow counts its checks in a row that ran out of time although it was alone, and lateAlone those that were excused too.
 	slow, lateAlone int
+	// yieldsUntil, unless zero, is when a suspect ceases to wait for a batch of its own.
+	yieldsUntil time.Duration
 	// let means that it is failing, and its turn has come.
 	let bool
 	// inStreak means that a failure of its has been counted for its kind.

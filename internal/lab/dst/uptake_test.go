@@ -1,0 +1,51 @@
+package dst
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+// showsLittleRoom has blocks take two transactions each, and sends what half a minute of them can take.
+func (w *world) showsLittleRoom(c *modelChain) {
+	c.mostMined = 2
+	w.awaitState(order.Included, w.submitPlain(c, 2*max(int(20*time.Second/c.BlockTime), 3))...)
+}
+
+// Bug 87. The orders need 100 s of blocks.
+func TestAFullChainQueuesOrdersAndNotNonces(t *testing.T) {
+	for _, test := range []struct {
+		period   time.Duration
+		lanes    int
+		priority order.Priority
+	}{{2 * time.Second, 1, order.Normal}, {time.Second, 4, order.Normal}, {2 * time.Second, 4, order.Urgent}, {slowBlockTime, 1, order.Normal}} {
+		t.Run(fmt.Sprint(test.period, test.lanes, test.priority), func(t *testing.T) {
+			pacedScenario(t, publicPool, test.period, func(w *world, c *modelChain) {
+				w.showsLittleRoom(c)
+				blocks := int(100 * time.Second / test.period)
+				specs := make([]*order.Spec, 2*blocks)
+				for i := range specs {
+					specs[i] = w.newOrder(c, 0)
+					specs[i].Priority = test.priority
+				}
+				w.submit(specs...)
+				w.run(time.Duration(blocks+2) * test.period)
+				left := count(specs, func(spec *order.Spec) bool { return w.order(spec).State < order.Included })
+				require(left == 0, "room was left unused, and %d orders still wait", left)
+				w.runsWithoutNoop(specs...)
+			}, func(w *world) { w.keys = test.lanes })
+		})
+	}
+}
+
+func TestRoomThatComesBackIsSoonUsed(t *testing.T) {
+	pacedScenario(t, publicPool, 2*time.Second, func(w *world, c *modelChain) {
+		w.showsLittleRoom(c)
+		c.mostMined = 0
+		began := c.head.Number
+		w.awaitState(order.Included, w.submitPlain(c, 200)...)
+		require(c.head.Number-began <= 3, "it took %d blocks", c.head.Number-began)
+	})
+}
