@@ -8,10 +8,10 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
-// showsLittleRoom has blocks take two transactions each, and sends what half a minute of them can take.
+// showsLittleRoom has blocks take two transactions each, and sends enough for a queue to show that.
 func (w *world) showsLittleRoom(c *modelChain) {
 	c.mostMined = 2
-	w.awaitState(order.Included, w.submitPlain(c, 2*max(int(20*time.Second/c.BlockTime), 3))...)
+	w.awaitState(order.Included, w.submitPlain(c, 2*max(int(20*time.Second/c.BlockTime), 4))...)
 }
 
 // Bug 87. The orders need 100 s of blocks.
