@@ -25,6 +25,8 @@ const (
 	probePeriod = 250 * time.Millisecond
 	// unsentPatience is how long the first slot may stay out of the pool before the lane is stuck.
 	unsentPatience = 150 * time.Millisecond
+	// unluckyPeriod is how often a send is repeated while its lack of an answer may be only chance.
+	unluckyPeriod = 200 * time.Millisecond
 	// checkLifetime is how long after its last check a call may be sent again without another, once the head has changed.
 	checkLifetime = time.Second
 	// blindAfter is how often a pending nonce must have missed a transaction that is then mined, to show that it omits our sends.
@@ -109,16 +111,22 @@ func (l *Lane) backOff() time.Duration {
 	const undelayed, step = 2, 25 * time.Millisecond
 	most := time.Second
 	if l.unlucky() {
-		most /= 5
+		most = unluckyPeriod
 	}
 	return min(step<<min(max(l.broadcast.setbacks-undelayed, 0), 8)-step, most)
 }
 
-// unlucky reports whether the first slot, or the read that must come before it, gets no answer, and that may be only chance.
+// unlucky reports whether sends, or the read that must come before them, get no answer, and that may be only chance.
 func (l *Lane) unlucky() bool {
 	first := l.slots[l.state.Mined]
-	return first != nil && (first.Unanswered() || !l.broadcast.probed) && first.IsFresh(l.now)
+	if first != nil && first.Unanswered() && first.Attempt.Kind != order.Noop {
+		return first.IsFresh(l.now) || !first.Ignored && l.line.MayBeUnlucky(&l.view)
+	}
+	isSilent := !l.broadcast.answering || l.broadcast.silence.first != 0
+	return first != nil && (first.Unanswered() || !l.broadcast.probed || isSilent && l.hasQuotaToSpare()) && l.line.MayBeUnlucky(&l.view)
 }
+
+func (l *Lane) hasQuotaToSpare() bool { return l.world.SendRoom()/repeatShare > len(l.slots) }
 
 // sendable reports whether a slot may go out as it is. A call that has waited is checked again
 // first, and one that is to be stopped waits for its no-op.
@@ -164,7 +172,7 @@ func (l *Lane) stepBroadcast() {
 	next := &send{at: l.now}
 	var raws [][]byte
 	insists := l.unlucky() && !l.cfg.Profile.HoldsSends() // It goes alone, so a read in its place would spare the node little.
-	if b.probed && (insists || !b.probesInstead()) {
+	if b.probed && (insists && l.slots[l.state.Mined].Unanswered() || !b.probesInstead()) {
 		next.txs, raws = l.dueSlots()
 	}
 	settled := b.probed && len(l.slots) == 0 && b.pending <= max(l.state.Next, l.state.Mined)
@@ -172,6 +180,9 @@ func (l *Lane) stepBroadcast() {
 		return
 	}
 	next.id, next.patience = l.nextID(), min(l.sendPatience(len(raws))+l.backOff(), b.hedge.Most)
+	if insists && l.hasQuotaToSpare() { // While sends hang, holders change, and each needs an answer to its read first.
+		next.patience = min(next.patience, max(unluckyPeriod/2, 3*l.world.RoundTrip()))
+	}
 	again := b.overdue || b.elsewhere
 	b.sends, b.overdue, b.elsewhere = append(b.sends[max(len(b.sends)+1-sendsRemembered, 0):], next), false, false
 	l.dispatch(next, raws, again)
@@ -234,7 +245,7 @@ func (l *Lane) dueSlots() (txs []sentTx, raws [][]byte) {
 			break
 		}
 		goesElsewhere := b.private && len(txs) > 0 && s.forRelay() != txs[0].forRelay()
-		if len(txs) == l.sendLimit() || size > maxSendBytes || goesElsewhere {
+		if len(txs) >= l.limitWith(s) || size > maxSendBytes || goesElsewhere {
 			break
 		}
 		raw := s.Order.Raw(s.Attempt)
@@ -250,6 +261,14 @@ func (l *Lane) sendLimit() int {
 		return 1
 	}
 	return min(l.broadcast.window, max(l.cfg.Profile.MaxBatch-1, 1))
+}
+
+// limitWith is sendLimit for a send that is to take a slot too. No-ops spoil no request, and a line of them has no time for many.
+func (l *Lane) limitWith(s *openSlot) int {
+	if first := l.slots[l.state.Mined]; s.Attempt.Kind == order.Noop && first != nil && first.Attempt.Kind == order.Noop && l.unlucky() && l.hasQuotaToSpare() {
+		return max(min(maxWindow, l.cfg.Profile.MaxBatch-1), 1)
+	}
+	return l.sendLimit()
 }
 
 // Sent takes the reply to a Send.

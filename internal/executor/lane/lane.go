@@ -262,7 +262,7 @@ func (l *Lane) State(m *wire.LaneState, now time.Duration) {
 			l.line.Mined(s.Order)
 			l.reserved.Sub(&l.reserved, &s.cost)
 			delete(l.slots, nonce)
-			l.broadcast.silence = silence{} // Only the replies are lost.
+			l.broadcast.silence, l.broadcast.setbacks = silence{}, 0 // Only the replies are lost.
 		}
 	}
 	if m.Lane.Mined < l.state.Mined { // The pending nonce may count what a reorg has removed.

@@ -43,8 +43,8 @@ func TestAStopWhosePinnedPriceHasAgedDoesNotWaitForItsTrigger(t *testing.T) {
 		"both revert":                   {true, chain.Reverted, chain.Reverted, order.SimulationReverted},
 		"only its trigger reverts":      {true, chain.Reverted, chain.Answered, order.PreconditionFailed},
 		"its on-chain trigger is false": {false, chain.Answered, chain.Reverted, order.SimulationReverted},
-		"its pinned trigger is false":   {true, chain.Answered, chain.Answered, order.Undecided},
-		"its on-chain trigger reverts":  {false, chain.Reverted, chain.Answered, order.Undecided},
+		"its pinned trigger is false":   {true, chain.Answered, chain.Answered, order.Unincludable},
+		"its on-chain trigger reverts":  {false, chain.Reverted, chain.Answered, order.Unincludable},
 	} {
 		r := unfiredStop(c.trigger, c.call)
 		spec := r.orders[0].Spec

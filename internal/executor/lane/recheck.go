@@ -188,6 +188,9 @@ func (l *Lane) judgeRecheck(j *job, c repairCase, result check.Result) (passed b
 	case result.TriggerFalse:
 		s.failures = evidence.Failures{}
 		l.putOff(s, &j.head, "it cannot be sent again while its "+result.Failure.Detail)
+		if result.Support == wire.Confirmed {
+			s.Confirm()
+		}
 		return false
 	case result.Failure.Reason == order.SimulationReverted && spec.GasLimit == 0 && !c.resizing:
 		s.starved, s.checkedAt, s.checkedOn = true, 0, order.BlockRef{}

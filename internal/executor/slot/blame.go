@@ -26,7 +26,7 @@ func (l *Line) whyOverdue(s *Slot, v *View) *order.Failure {
 	if s != l.first {
 		what = "it waited behind a stuck nonce"
 	}
-	why.Detail = fmt.Sprintf("%s for %s (%s)", what, l.blocked(s, v).Round(time.Second), cause.Detail)
+	why.Detail = fmt.Sprintf("%s for %s (%s)", what, l.age(s, v).Round(time.Second), cause.Detail)
 	switch {
 	case !why.Reason.IsForTime():
 	case s.Order.SignedIn < delaysVersion:

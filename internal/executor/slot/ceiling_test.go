@@ -27,33 +27,22 @@ func (r *rig) wants(tip uint64, takeovers time.Duration) (noops int) {
 	return noops
 }
 
-func TestATipOverTheCeilingCostsOnlyTheFirstNonce(t *testing.T) {
+func TestATipOverTheCeilingClearsALineInTimeAndChargesNoOrder(t *testing.T) {
 	for _, tip := range []uint64{50 * gwei, 52 * gwei, 70 * gwei, 99 * gwei} {
 		for _, hint := range []uint64{0, 20 * gwei, tip} {
 			for _, takeovers := range []time.Duration{time.Hour, 31 * time.Second} {
 				onEachPace(t, fmt.Sprint(order.Gwei(tip), "/", order.Gwei(hint), " suggested/takeovers every ", takeovers), func(t *testing.T, r *rig) {
-					r.hint = hint
-					if noops := r.wants(tip, takeovers); noops > 1 {
-						t.Fatalf("%d no-ops were mined", noops)
+					r.hint, r.version = hint, delaysVersion
+					if r.wants(tip, takeovers); len(r.slots) > 0 || r.minedAt > promise {
+						t.Fatalf("%d are left after %s", len(r.slots), r.minedAt)
 					}
-					r.takes = func(*order.Order) bool { return true }
-					if r.block(); len(r.slots) > 0 || slices.ContainsFunc(r.mined[2:], isNoop) {
-						t.Errorf("once it had passed, %d were left, or the line had been cleared", len(r.slots))
+					if i := slices.IndexFunc(r.mined, func(o *order.Order) bool { return o.Failure.Reason != order.Delayed }); i >= 0 {
+						t.Errorf("nonce %d ends with %v", i, r.mined[i].Failure)
 					}
 				})
 			}
 		}
 	}
-}
-
-func TestATipOverTheCeilingDoesNotUseUpAnOrdersTriesLaneByLane(t *testing.T) {
-	onEachPace(t, "a second try", func(t *testing.T, r *rig) {
-		r.takes = func(o *order.Order) bool { return o.Newest().Fees.Tip >= 70*gwei }
-		r.open(order.Spec{}).Order.Tries = make([]order.Try, 1)
-		if r.run(10 * promise); len(r.mined) > 0 {
-			t.Errorf("it ended after %s", r.minedAt)
-		}
-	})
 }
 
 func TestATipJustUnderTheCeilingIsPaid(t *testing.T) {
@@ -67,28 +56,16 @@ func TestATipJustUnderTheCeilingIsPaid(t *testing.T) {
 	}
 }
 
-// Near the ceiling a first attempt offers all of it, so its no-op could only pay more.
-func TestAnOfferOverTheCeilingStopsTheClock(t *testing.T) {
-	onEachPace(t, "with a base fee near it", func(t *testing.T, r *rig) {
-		r.Head.BaseFee, r.Prices.Suggested = 46*gwei, 6*gwei
-		if noops := r.wants(6*gwei, time.Hour); noops > 0 {
-			t.Errorf("%d calls got no-ops", noops)
-		}
-	})
-}
-
-func TestACancellationPaysOverTheCeilingAndClearsNoLine(t *testing.T) {
-	onEachPace(t, "miners want 70 gwei", func(t *testing.T, r *rig) {
-		r.shun(0, 16)
-		r.slots[0].Order.Failure = &order.Failure{Reason: order.Cancelled}
-		r.takes = func(o *order.Order) bool { return o.Newest().Fees.Tip >= 70*gwei }
-		if r.run(promise); len(r.mined) != 1 {
-			t.Fatalf("%d were mined", len(r.mined))
-		}
-		if r.run(2 * promise); len(r.mined) != 1 || isNoop(r.slots[1].Order) {
-			t.Errorf("%d were mined, or the line was cleared", len(r.mined))
-		}
-	})
+// Near the ceiling a first attempt offers all of it.
+func TestOnlyAnOfferOverTheNoopsCeilingStopsTheClock(t *testing.T) {
+	for tip, want := range map[uint64]int{6 * gwei: 16, 60 * gwei: 0} {
+		onEachPace(t, order.Gwei(tip), func(t *testing.T, r *rig) {
+			r.Head.BaseFee, r.Prices.Suggested = 46*gwei, tip
+			if noops := r.wants(tip, time.Hour); noops != want || r.minedAt > promise || want == 0 && isNoop(r.slots[0].Order) {
+				t.Errorf("%d calls got no-ops, the last after %s", noops, r.minedAt)
+			}
+		})
+	}
 }
 
 func TestACallThatNeedsManyRaisesTipsAtMostTwiceWhatIsWanted(t *testing.T) {

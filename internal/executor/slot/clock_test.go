@@ -107,28 +107,8 @@ func TestABlockCountsAlthoughTheBumpThatItCausedIsStillOnItsWay(t *testing.T) {
 	r.sign(s, *s.Order, order.FeeBump, s.Attempt.Fees)
 	s.Sent, s.Complaint = false, chain.Unanswered
 	r.Cursor++
-	if r.line.Follow(s, &r.View); r.line.blocked(s, &r.View) != slow {
-		t.Fatalf("it stands at %d, and has blocked for %s", r.line.Standing, r.line.blocked(s, &r.View))
-	}
-}
-
-// News of a block may come after a call that was checked on it has been signed.
-func TestABlockThatWasMadeBeforeACallDoesNotCountAgainstIt(t *testing.T) {
-	r := newRig(2 * time.Second)
-	r.open(order.Spec{})
-	r.block()
-	r.wait(r.Profile.BlockTime)
-	r.Head.Number++
-	later := r.open(order.Spec{})
-	r.Cursor++
-	r.wait(time.Second / 2)
-	r.line.Follow(r.slots[0], &r.View)
-	if blocked := r.line.blocked(later, &r.View); blocked != 0 {
-		t.Errorf("it has blocked its lane for %s, though no block could have taken it", blocked)
-	}
-	r.block()
-	if blocked := r.line.blocked(later, &r.View); blocked != r.Profile.BlockTime {
-		t.Errorf("after one block it has blocked its lane for %s", blocked)
+	if r.line.Follow(s, &r.View); r.line.age(s, &r.View) != slow {
+		t.Fatalf("it stands at %d, and has blocked for %s", r.line.Standing, r.line.age(s, &r.View))
 	}
 }
 
@@ -157,22 +137,17 @@ func TestCallsThatWaitForOneAnotherAreClearedWithinThePromise(t *testing.T) {
 	}
 }
 
-func TestALineIsClearedOnlyOnceANoopIsMined(t *testing.T) {
+func TestAChainThatStopsCostsAtMostTheFirstNonce(t *testing.T) {
 	for _, idles := range []bool{false, true} {
 		onEachPace(t, fmt.Sprint("idles ", idles), func(t *testing.T, r *rig) {
+			r.block()
 			r.shun(0, 10)
-			r.takes, r.Profile.EmptyBlocks = func(*order.Order) bool { return false }, !idles
-			for r.Now < 5*promise {
-				if r.wait(r.Profile.BlockTime); !idles {
-					r.Head.Number, r.Cursor = r.Head.Number+1, r.Cursor+1
-				}
-				r.act()
+			for r.Profile.EmptyBlocks = !idles; r.Now < 5*promise; r.act() {
+				r.wait(fast)
 			}
-			// The chain comes back with a backlog, so each takes a while.
-			r.takes = func(*order.Order) bool { return r.Now-r.minedAt > 8*time.Second }
-			r.run(3 * promise)
+			r.run(promise)
 			for _, o := range r.mined {
-				if isNoop(o) != (o.Nonce == 0) || len(r.slots) > 0 {
+				if isNoop(o) != (idles && o.Nonce == 0) || len(r.slots) > 0 {
 					t.Fatalf("nonce %d ends with a %s, and %d are open", o.Nonce, o.Newest().Kind, len(r.slots))
 				}
 			}
@@ -180,17 +155,18 @@ func TestALineIsClearedOnlyOnceANoopIsMined(t *testing.T) {
 	}
 }
 
-// Bug 87.
-func TestANewHolderDoesNotCountABlockThatTheLastOneExcused(t *testing.T) {
-	r := newRig(slow)
-	s, usual := r.open(order.Spec{}), r.Head.BaseFee
-	r.Head.BaseFee = 200 * gwei
-	r.block()
-	r.Head.BaseFee = usual
-	r.takeOver()
-	if r.block(); r.line.blocked(r.slots[0], &r.View) != slow {
-		t.Errorf("with %d attempts it has blocked its lane for %s", len(s.Order.Attempts), r.line.blocked(r.slots[0], &r.View))
-	}
+func TestACallThatJoinsALineLateHasItsOwnTime(t *testing.T) {
+	onEachPace(t, "blocks take nothing", func(t *testing.T, r *rig) {
+		r.open(order.Spec{})
+		r.run(2 * slow)
+		later := r.open(order.Spec{})
+		if r.run(3 * slow); isNoop(later.Order) {
+			t.Fatal(later.Order.Failure.Detail)
+		}
+		if r.run(slow); !isNoop(later.Order) {
+			t.Error("its no-op would come too late")
+		}
+	})
 }
 
 func TestACallThatWasPricedAheadOfAFollowerThatCatchesUpIsStillRaised(t *testing.T) {
@@ -221,30 +197,21 @@ func TestANoopThatWaitedBehindAnotherDoesNotStartTheClockAgain(t *testing.T) {
 	}
 }
 
-// Bug 87. The chain halts for one slot.
-func TestTwoSlowBlocksAreNotACallsWholePatience(t *testing.T) {
+// Bug 87. The chain misses two slots.
+func TestACallHasTwoSlowBlocksThoughSomeAreMissed(t *testing.T) {
 	r := newRig(slow)
+	r.block()
 	r.shun(1, 1)
-	r.block()
-	r.wait(slow)
-	if r.block(); isNoop(r.slots[0].Order) {
-		t.Fatal("it has its no-op after two blocks")
+	for blocks := range 2 {
+		for range slow / fast {
+			r.wait(fast)
+			if r.act(); isNoop(r.slots[0].Order) {
+				t.Fatalf("it has its no-op after %d blocks", blocks)
+			}
+		}
+		r.block()
 	}
-	if r.block(); !isNoop(r.slots[0].Order) {
-		t.Error("it has none after three")
-	}
-}
-
-// Bug 87. A block that took an earlier call of ours counts once the next has skipped the first slot.
-func TestABlockThatCountsLateIsNotHeldAgainstACallSignedAfterIt(t *testing.T) {
-	r := newRig(slow)
-	r.open(order.Spec{})
-	r.takesEarlier()
-	r.block()
-	later := r.open(order.Spec{})
-	r.block()
-	r.wait(slow / 2)
-	if blocked := r.line.blocked(later, &r.View); blocked != slow {
-		t.Errorf("after one block it has blocked its lane for %s", blocked)
+	if r.run(3 * slow); len(r.slots) > 0 {
+		t.Error("it is open after five blocks")
 	}
 }

@@ -68,7 +68,7 @@ func Decide(s *Slot, l *Line, v *View) Action {
 	return Action{}
 }
 
-// reasonToCancel returns why a call is to be replaced by a no-op, or nil. Price alone is no reason.
+// reasonToCancel returns why a call is to be replaced by a no-op, or nil.
 func (l *Line) reasonToCancel(s *Slot, v *View) *order.Failure {
 	switch o := s.Order; {
 	case s.Stopping():
@@ -83,11 +83,11 @@ func (l *Line) reasonToCancel(s *Slot, v *View) *order.Failure {
 
 // cancel prices a slot's first no-op. It is signed whatever the funds, since it also stops the call from being sent.
 func (l *Line) cancel(s *Slot, why *order.Failure, v *View) Action {
-	if !l.replaceable(s, v) && l.blocked(s, v) < v.inTime(patience) || len(s.Order.Attempts) >= order.MaxAttempts {
+	if !l.replaceable(s, v) && !l.isDue(s, v) || len(s.Order.Attempts) >= order.MaxAttempts {
 		return Action{}
 	}
 	last, limit := s.highest(), s.noopLimit(v.NoopGas, v)
-	want := order.Fees{Gas: v.NoopGas, Tip: l.tipFor(s, v)}
+	want := order.Fees{Gas: v.NoopGas, Tip: l.noopTip(s, v)}
 	fees, ok := v.replacement(last, want, limit)
 	if !ok && fees.Cap < outbid(last.Cap) {
 		fees, ok = v.reissue(s.Order, want, limit)
@@ -96,6 +96,9 @@ func (l *Line) cancel(s *Slot, why *order.Failure, v *View) Action {
 		return Action{}
 	}
 	fees, _ = s.afford(order.Noop, fees, v)
+	if why.Reason == order.Unincludable && s.Order.SignedIn >= delaysVersion && add(v.Head.BaseFee, want.Tip) > v.Ceilings.Call {
+		why = &order.Failure{Reason: order.Delayed, Detail: "miners want more than any call may pay"}
+	}
 	return Action{Verb: Cancel, Fees: fees, Why: why}
 }
 
@@ -133,12 +136,15 @@ func (l *Line) bump(s *Slot, v *View) Action {
 		action.Verb, kind, most, limit = Cancel, order.Noop, order.MaxAttempts, s.noopLimit(want.Gas, v)
 	}
 	market := v.tipAt(s.Order)
-	follows := s.behind(market, v) || want.Gas != last.Gas || l.needsOtherBytes(s, v)
+	follows := s.behind(market, v) || want.Gas != last.Gas || l.needsOtherBytes(s, v) || l.trailsNoop(s, v)
 	if !action.Raise && !follows && !s.behind(want.Tip, v) || !l.replaceable(s, v) || len(s.Order.Attempts) >= most {
 		return Action{}
 	}
 	if action.Raise {
 		want.Tip, want.Cap = max(want.Tip, v.raised(last.Tip)), s.raisedCap(limit)
+	}
+	if action.Raise && s.isCall() && l.isLastRaise(s, v) {
+		want.Tip = max(want.Tip, times(max(last.Tip, market), farAbove))
 	}
 	if l.doubts(s, v) {
 		want.Tip = max(want.Tip, times(v.tipAt(s.Order), farAbove+1))
@@ -148,8 +154,8 @@ func (l *Line) bump(s *Slot, v *View) Action {
 	case !action.Raise || kind != order.Noop:
 	case s.Order.FillsFence() && len(s.Order.Attempts) == 1 && outbid(last.Tip) <= offer: // It has only tried a lower tip.
 		want.Tip = max(want.Tip, offer)
-	case !s.Order.FillsFence() || l.blocked(s, v) >= turn:
-		rounds := int((v.inTime(lastResort)-l.blocked(s, v))/v.blockTimes(uint64(l.spacing(s, v)))) + 1
+	case !s.Order.FillsFence() || l.age(s, v) >= turn:
+		rounds := (l.spareBlocks(s, v)-1)/l.spacing(s, v) + 1
 		want.Tip = max(want.Tip, towards(want.Tip/2, limit, replacementsLeft(last.Cap, limit, rounds)))
 	}
 	mostTip := l.mostTip(s, v)
@@ -166,7 +172,9 @@ func (l *Line) bump(s *Slot, v *View) Action {
 		fees, ok = v.reissue(s.Order, want, limit)
 	}
 	fees, funded := s.afford(kind, fees, v)
-	action.Fees = fees
+	if action.Fees = fees; kind == order.Noop && v.paid(fees) > v.Ceilings.Call {
+		action.Why = s.acquittal()
+	}
 	if !ok || !funded {
 		return Action{}
 	}
@@ -228,7 +236,7 @@ func (l *Line) replaceable(s *Slot, v *View) bool {
 	case state == Taken:
 		return v.ShowsPool || s.Attempt.Fees.Cap < v.Head.BaseFee || s == l.first && l.seenPasses >= v.round()
 	}
-	return s == l.first && !s.isCall() && l.blocked(s, v) >= v.inTime(patience)
+	return s == l.first && !s.isCall() && l.isDue(s, v)
 }
 
 func (s *Slot) mayBump(v *View) bool { return !s.Order.Ended() && !v.Paused }

@@ -35,6 +35,6 @@ func (l *Line) needsOtherBytes(s *Slot, v *View) bool {
 	if s.Complaint != chain.Doubtful || !s.isCall() || len(s.Order.Attempts) >= order.MaxCallAttempts-spareAttempts {
 		return false
 	}
-	isDue := s == l.first && l.blocked(s, v) >= v.inTime(patience)
+	isDue := s == l.first && l.isDue(s, v)
 	return s.doubtful.at < l.movedAt || isDue && s.doubtful.at < l.dueAt
 }

@@ -15,10 +15,35 @@ type floor struct {
 
 // tipFor returns the tip that the market asks of a slot.
 func (l *Line) tipFor(s *Slot, v *View) uint64 {
-	if f := l.floor; s.Order.Nonce < f.below && (!f.noopsOnly || !s.isCall()) {
+	if !s.isCall() {
+		return l.noopTip(s, v)
+	}
+	if f := l.floor; s.Order.Nonce < f.below && !f.noopsOnly {
 		return max(v.tipAt(s.Order), min(f.tip, l.mostTip(s, v)))
 	}
 	return v.tipAt(s.Order)
+}
+
+// noopTip is tipFor for a slot's no-op. One that has a single block cannot find out for itself, so it offers what a no-op ahead of it came to.
+func (l *Line) noopTip(s *Slot, v *View) uint64 {
+	var shown uint64
+	if s.Order.Nonce < l.floor.below {
+		shown = l.floor.tip
+	}
+	if l.first != nil && l.beat.isScarce(v) && l.isLastTurn(s, v) {
+		if s != l.first && !l.first.isCall() {
+			shown = max(shown, l.first.Attempt.Fees.Tip)
+		}
+		if l.behindNoop() && l.previous.Newest().Checked.Number > s.Order.Attempts[0].Checked.Number {
+			shown = max(shown, l.previous.Newest().Fees.Tip)
+		}
+	}
+	return max(v.tipAt(s.Order), min(shown, above(s.funds(order.Noop, v)/v.withMark(v.NoopGas), v.Head.BaseFee)))
+}
+
+// trailsNoop reports whether a no-op offers less than one ahead of it, and has no block to spare for being left out.
+func (l *Line) trailsNoop(s *Slot, v *View) bool {
+	return !s.isCall() && l.beat.isScarce(v) && l.noopTip(s, v) > outbid(max(s.Attempt.Fees.Tip, v.tipAt(s.Order)))
 }
 
 // belowFloor reports whether a call offers less than the chain has shown that it wants.
@@ -52,7 +77,7 @@ func (l *Line) learnFloor(before *order.Order, s *Slot, v *View) {
 	case len(before.Attempts) == 1 || before.Nonce+1 != s.Order.Nonce || last.Fees.Tip <= s.Attempt.Fees.Tip:
 	case last.Kind != order.Noop || !s.isCall():
 		l.floor = floor{tip: last.Fees.Tip, below: v.Next, noopsOnly: last.Kind == order.Noop}
-	case noopWasRaised(before) && l.blocked(s, v)+v.blockTimes(uint64(v.round())) >= v.inTime(patience):
+	case noopWasRaised(before) && l.age(s, v)+v.blockTimes(uint64(v.round())) >= patience:
 		// A no-op's tip may be far more than it needed, so a call offers as much only when it would otherwise be given up.
 		l.floor = floor{tip: last.Fees.Tip, below: s.Order.Nonce + 1}
 	}

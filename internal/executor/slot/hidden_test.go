@@ -35,7 +35,7 @@ func TestACallThatCannotOfferMoreWaitsItsTurnInFullBlocks(t *testing.T) {
 	onEachPace(t, "at its max_fee", func(t *testing.T, r *rig) {
 		r.Head.GasUsed, r.Prices.Tip[order.Normal] = blockGas, gwei/10
 		s := r.open(withMaxFee(gwei / 4))
-		for r.Now < 3*promise {
+		for r.Now < queueLimit {
 			r.Progress.Mined = r.Cursor + 1
 			r.block()
 		}

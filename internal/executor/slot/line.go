@@ -15,6 +15,7 @@ type Line struct {
 	Standing Standing
 	front
 	clock
+	beat beat
 
 	// passes counts the blocks in which the lane was passed over.
 	passes int
@@ -33,21 +34,17 @@ type front struct {
 	skips, seenPasses int
 	// misjudged is 1 if the block before those was taken for a queue, and the next showed that it was none.
 	misjudged int
-	// resumed means that this holder has yet to judge it, and that nobody judged the last unseen blocks.
-	resumed bool
-	unseen  uint64
-	// excused is the time of the last block, if that had gas to spare and took an earlier call of ours. younger were signed after it.
-	excused time.Duration
-	younger []*Slot
-	// doubted are the latest blocks, if they have not counted since sends got no answer.
-	doubted uint64
-	// dueAt is when the last block came that found some of its patience left.
+	// queued means that the last block had gas to spare, and took an earlier call of ours.
+	queued bool
+	// settlesAt is when a new holder has had time to send it.
+	settlesAt time.Duration
+	// dueAt is when it last had some of its patience left.
 	dueAt time.Duration
 	debt  debt
-	// cursor is the last block judged, at a time that was interval after the one before. idle means that it did not come.
-	cursor       uint64
-	at, interval time.Duration
-	idle         bool
+	// cursor is the last block judged, at a time. idle means that it did not come.
+	cursor uint64
+	at     time.Duration
+	idle   bool
 }
 
 // signedWithin is the most that an attempt is taken to have needed from its block to the journal. A new holder learns of it much later.
@@ -59,19 +56,13 @@ func (l *Line) Take(s *Slot, o *order.Order, v *View) bool {
 	attempt := attemptToSend(o)
 	switch {
 	case s.Order == nil:
-		s.signedAt, s.lost = v.Now, l.lost
-		if l.first != nil && attempt.Checked.Number > l.cursor {
-			l.early = append(l.early, s)
-		}
-		if l.excused > 0 {
-			l.younger = append(l.younger, s)
-		}
+		s.signedAt = v.Now
 	case s.Attempt.Hash == attempt.Hash:
 		s.Order = o
 		return false
 	}
 	was := *s
-	*s = Slot{Order: o, Attempt: attempt, AnsweredAt: was.AnsweredAt, raisedAt: was.raisedAt, AwaitedTag: was.AwaitedTag, signedAt: was.signedAt, lost: was.lost}
+	*s = Slot{Order: o, Attempt: attempt, AnsweredAt: was.AnsweredAt, raisedAt: was.raisedAt, AwaitedTag: was.AwaitedTag, signedAt: was.signedAt}
 	s.clock, s.doubtful = &l.clock, was.doubtful
 	s.Gas, s.passes = s.Call().Fees.Gas, l.passes+int(int64(attempt.Checked.Number-v.Cursor))
 	s.tooLateFor = attempt.Checked.Number
@@ -80,9 +71,6 @@ func (l *Line) Take(s *Slot, o *order.Order, v *View) bool {
 	}
 	if s.isCall() {
 		s.unanswered = was.unanswered
-	} else {
-		s.failedCheck = was.failedCheck || was.Barred != nil && was.GraceUntil != 0
-		s.keptBack = was.keptBack || s.failedCheck && was.obstacle(v) != nil
 	}
 	return true
 }
@@ -94,16 +82,17 @@ func (l *Line) Mined(o *order.Order) { l.previous = o }
 func (l *Line) Previous() *order.Order { return l.previous }
 
 func (l *Line) begin(first *Slot, v *View) {
-	l.Standing, l.front = Moving, front{first: first, since: v.Cursor, sinceAt: v.Now, cursor: v.Cursor, at: v.Now, interval: l.interval}
+	l.Standing, l.front = Moving, front{first: first, since: v.Cursor, sinceAt: v.Now, cursor: v.Cursor, at: v.Now}
 }
 
 // Follow takes the lane's first open slot, or nil, at any time. It reports whether another block has left that slot out,
 // and whether it is time to send again what nodes may have dropped.
 func (l *Line) Follow(first *Slot, v *View) (leftOut, slow bool) {
+	l.beat.follow(v)
 	if first != l.first && !l.move(first, v) || first == nil {
 		return false, false
 	}
-	l.watchDebt(v)
+	l.tick(v)
 	if l.awaitsFirstAnswer(v) {
 		return false, false
 	}
@@ -121,12 +110,8 @@ func (l *Line) Follow(first *Slot, v *View) (leftOut, slow bool) {
 	if idle || blocks >= chain.LeastLeap/2 { // The follower has leapt an outage, in which nobody could have raised a fee.
 		blocks = 1
 	}
-	// If news of a block is late, either the chain took nothing meanwhile, or the lane could not know that it had to act.
-	open := min(max(elapsed-l.debt.waived, 0), max(pace, l.interval)+v.lateness())
-	l.cursor, l.at, l.interval, l.idle, l.debt.waived = v.Cursor, v.Now, elapsed, idle, 0
-	if idle {
-		open = min(open, pace)
-	} else {
+	l.cursor, l.at, l.idle = v.Cursor, v.Now, idle
+	if !idle {
 		blocks = min(blocks, above(v.Cursor, first.Order.Attempts[0].Checked.Number))
 	}
 	if blocks == 0 {
@@ -143,18 +128,27 @@ func (l *Line) Follow(first *Slot, v *View) (leftOut, slow bool) {
 	if !idle {
 		acted = min(blocks, above(v.Cursor, l.debt.until))
 	}
-	l.count(blocks, acted, open, v)
-	l.spareEarly(v)
+	l.count(int(acted), v)
 	if hadRoom := idle || !v.full(); hadRoom && l.passedOver(v) && l.previous != nil {
 		l.learnFloor(l.previous, first, v)
 	}
 	return true, l.resends(v) > resends
 }
 
+// count takes so many blocks that have just been judged, and for which the lane could act.
+func (l *Line) count(blocks int, v *View) {
+	if l.Standing.counts() && !l.debt.overdue {
+		if l.skips += blocks; l.queued { // On a busy chain a call's first block always takes earlier ones of ours.
+			l.misjudged = 1
+		}
+	}
+	l.queued = l.Standing == Queued && l.skips == 0 && l.first.fits(v)
+}
+
 // awaitsFirstAnswer reports whether a new holder has yet to hear of its first slot. It would take a block for an outage meanwhile.
 func (l *Line) awaitsFirstAnswer(v *View) bool {
 	answered := v.Answering && (l.first.Sent || l.first.AnsweredAt != 0)
-	return !answered && v.Now < l.settlesAt && v.blocksAreScarce()
+	return !answered && v.Now < l.settlesAt
 }
 
 // move takes a new first slot, and reports whether the block that moved the lane is to be judged for it too. It is if that block mined a
@@ -162,22 +156,22 @@ func (l *Line) awaitsFirstAnswer(v *View) bool {
 func (l *Line) move(first *Slot, v *View) bool {
 	const smallRaises = 2
 	before := l.front
-	// The block that took the last slot could have taken this one too. One that took it for a small raise wanted that.
-	if first != nil && before.first != nil && before.first.Order == l.previous && l.passedOver(v) && l.raises(before.first) <= smallRaises && !v.full() {
+	// The block that took the last slot could have taken this one too. One that took it for a small raise wanted that, and slow
+	// blocks leave no time to try less.
+	if first != nil && before.first != nil && before.first.Order == l.previous && l.passedOver(v) && !v.full() &&
+		(l.raises(before.first) <= smallRaises || before.first.isCall() && l.beat.isScarce(v)) {
 		l.learnFloor(l.previous, first, v)
 	}
 	if before.first != nil {
-		l.noteMined(before.first, v)
+		l.movedAt, l.takenAt = v.Now, v.Now
 	}
 	l.begin(first, v)
+	l.inTouch, l.heard = l.moment(v), l.moment(v)
 	if first == nil || before.first == nil || before.first.isCall() {
-		l.forgetEarly(v.Cursor)
 		return false
 	}
 	l.cursor, l.at = before.cursor, before.at
-	if l.clearing() { // Its sends may only have waited for that no-op.
-		first.outlasted = false
-	}
+	first.outlasted = false // Its sends may only have waited for that no-op.
 	return true
 }
 
@@ -206,7 +200,7 @@ func (l *Line) Stuck(v *View) bool {
 		return false
 	case !l.first.Sent && l.first.AnsweredAt == 0 && v.Now-l.first.signedAt > actsWithin: // So a new holder adds nothing in an outage.
 		return true
-	case l.debt.overdue || l.behindNoop() && l.blocked(l.first, v) >= turn: // No-ops may move it, but new calls would only join the line.
+	case l.debt.overdue || l.behindNoop() && l.age(l.first, v) >= turn: // No-ops may move it, but new calls would only join the line.
 		return true
 	}
 	return l.skips >= usual && (l.seenPasses >= usual || l.skips >= v.turnBlocks())
@@ -234,17 +228,6 @@ func noopWasRaised(o *order.Order) bool {
 }
 
 func (v *View) mayIdle() bool { return !v.Profile.EmptyBlocks && v.Profile.Idling != chain.NeverIdles }
-
-// blocksAreScarce reports whether a lane that waits for one more block may miss the promise.
-func (v *View) blocksAreScarce() bool { return v.Profile.BlockTime > turn }
-
-// lateness is how much longer than its time a block may count. Two slow ones must not add up to a call's patience.
-func (v *View) lateness() time.Duration {
-	if v.blockTimes(patientRounds) > patience {
-		return time.Second / 4
-	}
-	return time.Second
-}
 
 // round returns how many blocks an attempt gets before it counts as slow.
 func (v *View) round() int {

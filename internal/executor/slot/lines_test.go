@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
@@ -46,8 +45,8 @@ func TestALineIsClearedInTimeAtEveryPace(t *testing.T) {
 }
 
 // Another lane signs a call just before the first block, on the same head, and only the second block takes it.
-func TestOpenBug33ALineIsClearedInTimeOnSlowBlocksThatTakeCallsOfItsOwnHead(t *testing.T) {
-	knownbug.Expect(t, 33, `\d+ are left`)
+// Bug 33.
+func TestALineIsClearedInTimeOnSlowBlocksThatTakeCallsOfItsOwnHead(t *testing.T) {
 	r := newRig(slow)
 	r.shun(16, 16)
 	for range 2 {
@@ -60,8 +59,8 @@ func TestOpenBug33ALineIsClearedInTimeOnSlowBlocksThatTakeCallsOfItsOwnHead(t *t
 }
 
 // The holder dies before the stores have heard that fees were over the ceiling.
-func TestOpenBug87ANewHolderCountsNoBlockThatTheLastHadExcused(t *testing.T) {
-	knownbug.Expect(t, 87, `it has its no-op after two blocks with room`)
+// Bug 87.
+func TestANewHolderCountsNoBlockThatTheLastHadExcused(t *testing.T) {
 	r := newRig(slow)
 	r.shun(1, 1)
 	usual, saved := r.Head.BaseFee, r.stall
@@ -74,15 +73,15 @@ func TestOpenBug87ANewHolderCountsNoBlockThatTheLastHadExcused(t *testing.T) {
 	}
 }
 
-// Each call is mined 8 s after the one before.
-func TestACancellationDoesNotTurnASlowLaneIntoAStuckLine(t *testing.T) {
+// Each call is mined 4 s after the one before.
+func TestALaneThatStillMovesKeepsItsCallsForLonger(t *testing.T) {
 	r := newRig(fast)
-	r.shun(0, 12)
+	r.shun(0, 20)
 	r.slots[0].Order.Failure = &order.Failure{Reason: order.Cancelled}
-	r.takes = func(*order.Order) bool { return r.Now-r.minedAt > 8*time.Second }
-	r.run(2 * promise)
-	if i := slices.IndexFunc(r.mined[1:], isNoop); i >= 0 {
-		t.Errorf("nonce %d got a no-op", i+1)
+	r.takes = func(o *order.Order) bool { return isNoop(o) || r.Now-r.minedAt >= 4*time.Second }
+	r.run(promise)
+	if i := slices.IndexFunc(r.mined[1:], isNoop); i != 12 || len(r.slots) > 0 {
+		t.Errorf("nonce %d was the first with a no-op, and %d are left", i+1, len(r.slots))
 	}
 }
 
@@ -98,7 +97,7 @@ func TestTheWaitsThatShowACallToBeIgnoredCount(t *testing.T) {
 		}
 		r.block()
 	}
-	if len(r.slots) > 0 || r.minedAt > lastResort+turn {
+	if len(r.slots) > 0 || r.minedAt > promise-clearing+turn {
 		t.Errorf("%d are left after %s", len(r.slots), r.minedAt)
 	}
 }
@@ -117,14 +116,14 @@ func TestTheWaitsForARefusalCount(t *testing.T) {
 	}
 }
 
-func TestAnOutageBehindAnOldNoopCostsOnlyTheFirstNonce(t *testing.T) {
+func TestAnOldNoopBringsNoLinesDeadlineForward(t *testing.T) {
 	onEachPace(t, "after a cancellation", func(t *testing.T, r *rig) {
 		r.takes = isNoop
 		r.open(order.Spec{}).Order.Failure = &order.Failure{Reason: order.Cancelled}
 		r.run(promise)
 		r.shun(0, 10)
 		r.takes = func(*order.Order) bool { return false }
-		r.run(2 * promise)
+		r.run(3 * slow)
 		if i := slices.IndexFunc(r.slots[1:], func(s *Slot) bool { return isNoop(s.Order) }); i >= 0 {
 			t.Errorf("nonce %d got a no-op", r.slots[i+1].Order.Nonce)
 		}

@@ -22,7 +22,7 @@ func (r *rig) crowded(d time.Duration) *Slot {
 func TestACallThatOurEarlierOnesLeaveNoRoomForIsNotGivenUp(t *testing.T) {
 	onEachPace(t, "with a whole block's gas", func(t *testing.T, r *rig) {
 		s := r.crowded(0)
-		for len(r.slots) > 0 && r.Now < 3*promise {
+		for len(r.slots) > 0 && r.Now < queueLimit {
 			r.takesEarlier()
 			r.block()
 		}
@@ -39,7 +39,7 @@ func TestACallThatOurEarlierOnesLeaveNoRoomForIsNotGivenUp(t *testing.T) {
 func TestACallThatAnotherShardLeavesNoRoomForDoesNotOutbidIt(t *testing.T) {
 	onEachPace(t, "with a whole block's gas", func(t *testing.T, r *rig) {
 		s := r.crowded(0)
-		for len(r.slots) > 0 && r.Now < 3*promise {
+		for len(r.slots) > 0 && r.Now < queueLimit {
 			r.Prices.Block, r.Prices.Shared, r.Prices.SharedTop = r.Cursor+1, true, s.Attempt.Fees.Tip // Its large calls are raised alike.
 			r.block()
 		}

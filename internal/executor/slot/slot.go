@@ -1,7 +1,7 @@
 // Package slot decides what becomes of a signed nonce that is not mined yet: it waits, is sent again, is
 // replaced at a higher price, or is cancelled by a no-op.
 //
-// Line follows a lane's blocks, and keeps the clock of a first nonce that is not moving. Decide is a pure function of a slot,
+// Line follows a lane's blocks, and keeps the clock of its open nonces. Decide is a pure function of a slot,
 // that line and the lane's view. The stores keep what a Line counts, so a new holder goes on
 // where the last one stopped. Prices are in wei per gas.
 package slot
@@ -81,10 +81,10 @@ type Slot struct {
 	// AwaitedTag means that its check has failed while an earlier call of its tag was not mined.
 	AwaitedTag bool
 
-	// failedCheck means that Attempt is a no-op for a call that was failing its check, and keptBack that this is what kept it from the chain.
-	failedCheck, keptBack bool
-	unanswered            unanswered
-	doubtful              doubtful
+	// verdict is Barred, if two endpoints have borne that out.
+	verdict    *order.Failure
+	unanswered unanswered
+	doubtful   doubtful
 	// spurned means that Attempt is a no-op for which nodes have given no known answer either. outlasted means that a node has just
 	// taken it after a long run of those.
 	spurned, outlasted bool
@@ -92,8 +92,8 @@ type Slot struct {
 	clock *clock
 	// raisedAt is lastRaise, as this holder found it.
 	raisedAt time.Duration
-	// signedAt is when the slot was opened, and lost the line's count then.
-	signedAt, lost time.Duration
+	// signedAt is when the slot was opened.
+	signedAt time.Duration
 	// passes is the line's count at the block on which Attempt was priced.
 	passes int
 	// tooLateFor is the newest block that says nothing against Attempt's tip, since it was made before that could be sent.

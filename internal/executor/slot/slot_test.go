@@ -23,7 +23,9 @@ const (
 	blockGas = 30_000_000
 	fast     = 250 * time.Millisecond
 	slow     = 12 * time.Second
-	origin   = order.Time(1_800_000_000_000_000)
+	// queueLimit is how long a call may surely wait for room.
+	queueLimit = 3 * slow
+	origin     = order.Time(1_800_000_000_000_000)
 )
 
 // rig is a lane on a chain that mines what takes says. It signs and sends whatever Decide asks for at once.
@@ -114,7 +116,7 @@ func (r *rig) act() {
 		case Replace:
 			r.sign(s, o, order.FeeBump, action.Fees)
 		case Cancel:
-			if o.Failure == nil {
+			if o.Failure == nil || action.Why != nil {
 				o.Failure = action.Why
 			}
 			r.sign(s, o, order.Noop, action.Fees)
@@ -275,10 +277,10 @@ func onEachPace(t *testing.T, name string, test func(t *testing.T, r *rig)) {
 	}
 }
 
-func TestWaitingIsNoReasonForANoop(t *testing.T) {
+func TestWaitingIsNoReasonForANoopBeforeTheDeadline(t *testing.T) {
 	for name, c := range map[string]struct {
-		pass   func(r *rig)
-		bumped bool
+		pass            func(r *rig)
+		bumped, excused bool
 	}{
 		"its turn": {bumped: true, pass: func(r *rig) {
 			r.takes = func(o *order.Order) bool { return o.Newest().Fees.Tip > r.Tip(order.Normal) }
@@ -288,19 +290,29 @@ func TestWaitingIsNoReasonForANoop(t *testing.T) {
 		"its turn at a sequencer":       {pass: func(r *rig) { r.Profile.Replacement = false; r.takesEarlier(); r.block() }},
 		"ours, in blocks full of bytes": {pass: func(r *rig) { r.takesEarlier(); r.block() }},
 		"ours, in full blocks":          {pass: func(r *rig) { r.Head.GasUsed = blockGas; r.takesEarlier(); r.block() }},
-		"an outage":                     {pass: func(r *rig) { r.wait(r.Profile.BlockTime); r.line.Follow(r.slots[0], &r.View) }},
-		"no endpoint":                   {pass: func(r *rig) { r.Answering = false; r.block() }},
-		"past the ceiling":              {pass: func(r *rig) { r.Head.BaseFee = 200 * gwei; r.block() }},
-		"no funds":                      {pass: func(r *rig) { r.Balance, r.Spare = 0, 0; r.block() }},
+		"an outage":                     {excused: true, pass: func(r *rig) { r.wait(r.Profile.BlockTime); r.line.Follow(r.slots[0], &r.View) }},
+		"no endpoint":                   {excused: true, pass: func(r *rig) { r.Answering = false; r.block() }},
+		"past the ceiling":              {excused: true, pass: func(r *rig) { r.Head.BaseFee = 200 * gwei; r.block() }},
+		"no funds":                      {excused: true, pass: func(r *rig) { r.Balance, r.Spare = 0, 0; r.block() }},
 		"others' great tips":            {pass: func(r *rig) { r.Head.GasUsed, r.Prices.Tip = blockGas, [3]uint64{60 * gwei}; r.block() }, bumped: true},
 	} {
 		onEachPace(t, name, func(t *testing.T, r *rig) {
+			r.Head.Hash = common.Hash{1}
 			s, calm := r.open(order.Spec{}), r.View
-			for r.Now < 3*promise {
+			for r.Now < queueLimit || c.excused && r.Now < 3*promise {
 				c.pass(r)
 			}
 			if bumped := len(s.Order.Attempts) > 1; isNoop(s.Order) || bumped != c.bumped {
 				t.Fatalf("its attempts are %+v", s.Order.Attempts)
+			}
+			if !c.excused {
+				for r.Now < queueLimit+slow {
+					c.pass(r)
+				}
+				if len(r.slots) > 0 && !isNoop(s.Order) {
+					t.Fatal("it waits on past its deadline")
+				}
+				return
 			}
 			calm.Now, calm.Wall, calm.Cursor, calm.Head.BlockRef = r.Now, r.Wall, r.Cursor, r.Head.BlockRef
 			r.View = calm
@@ -482,8 +494,8 @@ func TestANewHolderCountsNoBlocksThatAFollowerOnlyCatchesUpWith(t *testing.T) {
 		r.takeOver()
 		r.Head.Number += uint64(promise / r.Profile.BlockTime)
 		r.Cursor = r.Head.Number
-		if r.line.Follow(r.slots[0], &r.View); r.line.blocked(r.slots[0], &r.View) >= patience {
-			t.Fatalf("it has blocked its lane for %s", r.line.blocked(r.slots[0], &r.View))
+		if r.line.Follow(r.slots[0], &r.View); r.line.age(r.slots[0], &r.View) >= patience {
+			t.Fatalf("it has blocked its lane for %s", r.line.age(r.slots[0], &r.View))
 		}
 	})
 }
@@ -523,11 +535,12 @@ func TestACallOffersWhatANoopBeforeItPaidOnlyToAvoidOneOfItsOwn(t *testing.T) {
 			r.open(order.Spec{}).Order.Failure = &order.Failure{Reason: order.Cancelled}
 		}
 		calls := []*Slot{r.open(order.Spec{}), r.open(order.Spec{}), r.open(order.Spec{})}
-		if r.run(2 * promise); len(r.slots) > 0 {
+		r.act()
+		if r.run(promise); len(r.slots) > 0 {
 			t.Fatalf("with blocks of %s, %d are open", blockTime, len(r.slots))
 		}
 		for _, call := range calls {
-			if paid := call.Attempt.Fees.Tip; isNoop(call.Order) || paid > 2*gwei != atStake {
+			if paid := call.Attempt.Fees.Tip; isNoop(call.Order) && !atStake || paid > 2*gwei != atStake {
 				t.Errorf("with blocks of %s, a %s paid a tip of %d", blockTime, call.Attempt.Kind, paid)
 			}
 		}

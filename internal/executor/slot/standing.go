@@ -10,7 +10,7 @@ import (
 // Standing is why the last block did not mine a lane's first open slot.
 type Standing uint8
 
-// The standings. Only Skipped and its two kinds count towards a no-op, and only while the lane can act.
+// The standings. Only Skipped and its two kinds count towards a turn, and only while the lane can act.
 const (
 	// Moving means that no block has left the slot out yet.
 	Moving Standing = iota
@@ -26,7 +26,7 @@ const (
 	Squeezed
 	// Unreachable means that no node is answering sends, or that none has had this one yet.
 	Unreachable
-	// PricedOut is under the market because of the ceiling, as every other call would be. It and the rest restart the count.
+	// PricedOut is under the market because of the ceiling, as every other call would be.
 	PricedOut
 	Unfunded
 	Paused
@@ -70,7 +70,7 @@ func (l *Line) judgeRoom(s *Slot, v *View) Standing {
 		return Queued
 	case v.full():
 		return Outbid
-	case l.blocked(s, v) >= v.doubtAfter():
+	case l.age(s, v) >= v.doubtAfter():
 	case v.minedOurs() && (!fits || s.yieldsTo(v.Progress.MinedTip, v)):
 		return Yielded
 	case !fits:

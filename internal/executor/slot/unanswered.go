@@ -29,6 +29,9 @@ func (s *Slot) Heard(class chain.Class, now time.Duration) {
 	wasSilence := s.Unanswered() && now-s.unanswered.since >= actsWithin
 	s.outlasted = (class == chain.Acknowledged && (wasSilence || s.doubtful.lasts()) || class == chain.Doubtful && wasSilence) && s.hadNoChance(now)
 	s.unanswered, s.Ignored = unanswered{}, false
+	if class == chain.Acknowledged {
+		s.clock.takenAt = now
+	}
 	if s.doubtful.note(class, s.Attempt, now); class != chain.Doubtful {
 		s.AnsweredAt = now
 	}
@@ -43,12 +46,12 @@ func (s *Slot) Unheard(now time.Duration) {
 	s.spurned = s.spurned || !s.isCall() && !s.Sent && isOutage
 }
 
-// hadNoChance reports whether nodes have taken nothing of the slot, and blocks no no-op ahead of it, for nearly all of its patience.
+// hadNoChance reports whether nodes have said nothing of the slot, and taken nothing of its lane, for nearly all of its patience.
 // Sends that only fail often have shorter runs, and must not start the clock again.
 func (s *Slot) hadNoChance(now time.Duration) bool {
 	takenAt := cmp.Or(s.AnsweredAt, s.raisedAt)
 	lately := func(at time.Duration) bool { return at != 0 && now-at < patience-turn }
-	return !lately(takenAt) && !lately(s.clock.clearedAt)
+	return !lately(takenAt) && !lately(s.clock.takenAt)
 }
 
 // lastRaise returns when an earlier holder last raised the call, which it does only to one that nodes had. It is zero if none did.
@@ -65,7 +68,7 @@ func (s *Slot) lastRaise(v *View) (at time.Duration) {
 func (s *Slot) Passed() { s.unanswered.passed = true }
 
 // singledOut reports whether nodes keep refusing the slot in unknown words, though they take what is behind it.
-func (s *Slot) singledOut() bool { return s.Unanswered() && s.unanswered.passed }
+func (s *Slot) singledOut() bool { return s.Unanswered() && s.unanswered.passed && s.AnsweredAt == 0 }
 
 // Unanswered reports whether nodes keep giving no known answer for the slot.
 func (s *Slot) Unanswered() bool { return !s.Sent && s.unanswered.count >= unansweredAfter }

@@ -11,6 +11,8 @@ import (
 const (
 	// leastStuck is how long a lane must have stood still before a call may be given up, as the manual has it.
 	leastStuck = 25 * time.Second
+	// leastUnfired is that time for a stop whose trigger is false again, and leastDeadline for a sent call, whatever has kept it.
+	leastUnfired, leastDeadline = 5 * time.Second, 36 * time.Second
 	// journalLag is how long after its signature an attempt may be dated.
 	journalLag = 500 * time.Millisecond
 	// leastShunned is how many blocks must leave a call out, or nodes reject it. Anything may be skipped once.
@@ -35,7 +37,12 @@ func (j *judge) objectToGivingUp(s *story) string {
 	objection := fmt.Sprintf("its lane had never stood still for %s when it was given up", leastStuck)
 	first, reopened := s.chain.openBetween(s.last.Signer, signed-slack, gaveUp)
 	stood := time.Duration(slack) + journalLag
-	withheld := j.reasonOf(s) != "unincludable" && (j.stayedUnfired(s, gaveUp) || j.awaitedTag(s, gaveUp))
+	withheld := j.reasonOf(s) != "unincludable" && j.awaitedTag(s, gaveUp)
+	outOfTime := s.wasSent() && stood+time.Duration(gaveUp-signed) >= leastDeadline
+	if j.reasonOf(s) != "unincludable" && (outOfTime || j.stayedUnfired(s, gaveUp)) {
+		return ""
+	}
+	least := min(leastStuck, max(GapLimit-3*s.chain.Slot, leastStuck-time.Second)) // Three blocks of 12 s may come in just over 24 s.
 	for nonce := first; nonce <= s.last.Nonce; nonce++ {
 		from, until := signed, gaveUp
 		for _, seen := range lane.sent[nonce] {
@@ -57,7 +64,7 @@ func (j *judge) objectToGivingUp(s *story) string {
 			limit = s.priceLimit()
 		}
 		if waited := time.Duration(until - from); withheld || s.chain.hopeless(lane.sent[nonce], limit, from, until) {
-			if stood += waited; stood >= leastStuck {
+			if stood += waited; stood >= least || nonce == s.last.Nonce && time.Duration(gaveUp-max(signed, reopened[nonce])) >= least {
 				return j.objectToItsPlace(s, signed, gaveUp)
 			}
 		} else if waited >= leastStuck {
@@ -72,11 +79,14 @@ func (j *judge) objectToItsPlace(s *story, signed, gaveUp int64) string {
 	slack := j.slack(gaveUp) + j.slack(signed)
 	hadItsTurn := s.hadItsTurn(signed, gaveUp+j.slack(gaveUp))
 	if j.reasonOf(s) == "unincludable" {
-		wasSent := slices.ContainsFunc(s.sightings, func(seen sighting) bool { return !seen.noop })
-		return unless(hadItsTurn && wasSent, "no miner could have taken it")
+		return unless(hadItsTurn && s.wasSent(), "no miner could have taken it")
 	}
 	return unless(hadItsTurn || s.hadAnObstacle(signed-slack, gaveUp+slack) || s.stoodInALine(signed, gaveUp+slack),
 		"no block could have taken it, and it had no obstacle of its own")
+}
+
+func (s *story) wasSent() bool {
+	return slices.ContainsFunc(s.sightings, func(seen sighting) bool { return !seen.noop })
 }
 
 // priceLimit is the most that an order's call may pay for gas.

@@ -87,9 +87,10 @@ func TestAStopGoesUnsentOnlyIfAReorgUnfiredIt(t *testing.T) {
 			removed, excused               bool
 		}{
 			"its trigger stays false":       {2, 102, 0, 1, true, true},
-			"it is given up too soon":       {2, 90, 0, 1, true, false},
+			"it is given up too soon":       {2, 16, 0, 1, true, false},
+			"its grace is over":             {2, 24, 0, 1, true, true},
 			"its trigger holds again":       {150, 250, 0, 1, true, false},
-			"its trigger held a moment ago": {2, 130, 110, 1, true, false},
+			"its trigger held a moment ago": {2, 130, 120, 1, true, false},
 			"its trigger held long ago":     {2, 130, 20, 1, true, true},
 			"it held for 10 s, long ago":    {2, 170, 20, 40, true, false},
 			"the block that fired it stays": {2, 102, 2, 1, false, false},

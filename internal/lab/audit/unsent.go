@@ -16,18 +16,18 @@ const sendsWithin = 2 * time.Second
 const failsFor = 5 * time.Second
 
 // unsentSince reports whether a call was never sent, and had been signed for as long as it may block its lane. It returns when that time began.
-func (j *judge) unsentSince(s *story, gaveUp int64) (since int64, ok bool) {
+func (j *judge) unsentSince(s *story, gaveUp int64, least time.Duration) (since int64, ok bool) {
 	signed := s.last.Attempts[0].SignedAt
-	since = min(gaveUp+j.slack(gaveUp)+j.slack(signed)-int64(leastStuck-journalLag), gaveUp)
-	return since, since >= signed && !slices.ContainsFunc(s.sightings, func(seen sighting) bool { return !seen.noop })
+	since = min(gaveUp+j.slack(gaveUp)+j.slack(signed)-int64(least-journalLag), gaveUp)
+	return since, since >= signed && !s.wasSent()
 }
 
 // stayedUnfired reports whether a stop was rightly never sent: a reorg removed the block that fired it while its check was still
-// fresh. Since then it would never have passed a check for long, and not at all in the last 25 s.
+// fresh. Since then it would never have passed a check for long, and not at all in the last 5 s.
 func (j *judge) stayedUnfired(s *story, gaveUp int64) bool {
 	first := s.last.Attempts[0]
 	fired, exists := s.chain.byHash[first.CheckedHash]
-	since, unsent := j.unsentSince(s, gaveUp)
+	since, unsent := j.unsentSince(s, gaveUp, leastUnfired)
 	if len(s.spec.Trigger) == 0 || !exists || !unsent {
 		return false
 	}
@@ -51,7 +51,7 @@ func (j *judge) stayedUnfired(s *story, gaveUp int64) bool {
 // the last 5 s. An earlier call of its tag, which might have mended that, stayed unmined for its first 25 s.
 func (j *judge) awaitedTag(s *story, gaveUp int64) bool {
 	signed, last := s.last.Attempts[0].SignedAt, s.chain.headAt(gaveUp)
-	since, unsent := j.unsentSince(s, gaveUp)
+	since, unsent := j.unsentSince(s, gaveUp, leastStuck)
 	if !unsent {
 		return false
 	}

@@ -70,7 +70,7 @@ func TestUrgentOrdersThatFillEveryBlocksBytesCostNoNoop(t *testing.T) {
 				specs := []*order.Spec{w.submitFrom(c, 0, order.Normal), w.submitFrom(c, 0, order.Normal), w.submitFrom(c, 0, order.Normal)}
 				w.run(gapLimit)
 				w.runsWithoutNoop(specs...)
-			}, withKeys(2), knownToBeLateIf(pace == slowBlockTime))
+			}, withKeys(2))
 		})
 	}
 }

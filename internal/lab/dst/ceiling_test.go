@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// Bug 165.
+// Bug 165. No-ops can pay such a tip, so every line must be cleared in time.
 func TestATipBetweenTheTwoCeilingsEndsNoOrder(t *testing.T) {
 	for _, pace := range []time.Duration{time.Second, 12 * time.Second} {
 		for _, percent := range []uint64{104, 140} {
@@ -19,14 +19,9 @@ func TestATipBetweenTheTwoCeilingsEndsNoOrder(t *testing.T) {
 						}
 						specs := w.submitPlain(c, 14)
 						w.run(10 * time.Minute)
-						tries := 0
-						for _, spec := range specs {
-							tries += len(w.order(spec).Tries)
-						}
-						require(tries <= maxKeys, "%d lanes have lost %d tries", maxKeys, tries)
 						c.tipFloor, c.suggestedTip = 0, usualTip
 						w.confirms(specs...)
-					}, withKeys(maxKeys), knownToBeLate)
+					}, withKeys(maxKeys))
 				})
 			}
 		}
@@ -42,7 +37,7 @@ func TestATipBetweenTheTwoCeilingsEndsNoGuardedOrder(t *testing.T) {
 				w.run(10 * time.Minute)
 				c.tipFloor = 0
 				w.confirms(specs...)
-			}, withKeys(maxKeys), guarded, knownToBeLate)
+			}, withKeys(maxKeys), guarded)
 		})
 	}
 }

@@ -203,9 +203,9 @@ type modelChain struct {
 	// period is the time between its blocks, whatever its profile says. missedSlot means that the last did not come.
 	period     time.Duration
 	missedSlot bool
-	// minutes and standstills are the checker's.
-	minutes     [keyRoom]minute
-	standstills [keyRoom]standstill
+	// minutes and lowestCeilings are the checker's.
+	minutes        [keyRoom]minute
+	lowestCeilings [keyRoom]uint64
 	// trials are the checker's too: the no-ops that have tried a lower tip in trialTerm.
 	trials    []audit.Trial
 	trialTerm uint64
@@ -322,18 +322,16 @@ func (c *modelChain) seal(b *block) *block {
 
 func (c *modelChain) tick() {
 	if c.halted {
-		c.timeHalt()
 		return
 	}
 	c.judgeLines()
-	before := c.head
 	if c.missedSlot = c.BlockTime >= slowBlockTime && c.w.chance(c.w.rates.missedSlot); !c.missedSlot {
 		c.mine(c.EmptyBlocks || c.conditions != c.head.conditions || c.feeAfter(c.head) != c.head.BaseFee)
 		c.finalize()
 		c.publish()
 	}
 	for _, shard := range c.w.shards {
-		shard.checker.timeGaps(c, before)
+		shard.checker.noteCeilings(c)
 	}
 }
 
@@ -381,6 +379,7 @@ func (c *modelChain) choose(b *block, key int) (best *transaction) {
 	w, nonce := c.w, b.nonces[key]
 	seen := c.seen[order.Slot{Lane: order.LaneID{ChainID: c.ID, Signer: keyAddress(key)}, Nonce: nonce}]
 	if len(seen) == 0 || !c.sequencer && w.chance(w.rates.slowInclusion) {
+		c.passOver(b, key)
 		return nil
 	}
 	if c.favoured != nil {
@@ -414,12 +413,6 @@ func (c *modelChain) reorg(depth uint64, kept bool) {
 func (c *modelChain) fork(number uint64, kept bool) {
 	c.w.logf("chain %d forks after block %d", c.ID, number)
 	height, used := c.head.Number, c.head.nonces
-	for key := range c.standstills { // What the lanes gained in these blocks is lost.
-		clock := &c.standstills[key]
-		if clock.total += time.Duration(height-number) * c.BlockTime; !c.w.healed { // The 60 s start at a reorg.
-			clock.healthyAt = clock.total
-		}
-	}
 	for ; c.head.Number > number; c.head = c.head.parent {
 		for _, r := range c.head.receipts {
 			c.w.counts["transactions reorged"]++

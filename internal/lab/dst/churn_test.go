@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
@@ -89,11 +88,10 @@ func TestAFirstNonceThatGetsNoAnswerIsSentOftenOnlyForAWhile(t *testing.T) {
 	})
 }
 
-func TestOpenBug169AShunnedCallIsClearedWhileNineSendsInTenHang(t *testing.T) {
+// Bug 169.
+func TestAShunnedCallIsClearedWhileNineSendsInTenHang(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, 169, `leaves a gap for 1m0s|the gap at 1 is open after 1m0s`)
-	sweep(t, 200, func(w *world) { // About one run in ten is late, and a sweep ends at its fifth.
-		w.bearsLateness = false
+	sweep(t, 200, func(w *world) {
 		w.addChain(pick(w, publicPool, privatePool, idlePool), pick(w, blockTime, 2*time.Second), 1, true)
 		c := w.chains[0]
 		w.found()

@@ -266,7 +266,9 @@ func TestField15FeesDoNotRunAway(t *testing.T) {
 		w.awaitState(order.Sent, specs...)
 		w.run(5 * time.Minute)
 		for _, spec := range specs[1:] {
-			require(w.attempts(spec) == 1, "%s was bumped for waiting behind another", spec.Key)
+			attempts := w.order(spec).Attempts
+			onlyCleared := !c.halted && len(attempts) == 2 && attempts[1].Kind == order.Noop && attempts[1].Fees.Tip <= usualTip*6/5
+			require(len(attempts) == 1 || onlyCleared, "%s was bumped for waiting behind another", spec.Key)
 		}
 		return specs
 	}

@@ -8,30 +8,6 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
-// hampers reports whether a fault leaves a lane without something that it needs to fill a gap. The 60 s begin when none does.
-// A part that has a sound spare is no such thing, nor is a fault of another chain or key.
-func (w *world) hampers(c *modelChain, key int) bool {
-	if w.healed || w.beyondRemedy {
-		return !w.healed
-	}
-	id := c.laneOf(key)
-	for _, lane := range []*laneRecord{w.checker.lane(id), w.checker.lane(order.LaneID{ChainID: c.ID})} {
-		if lane.Halt != "" || max(lane.mode, lane.Mode) == order.Paused || lane.Ceilings != (order.Ceilings{}) {
-			return true
-		}
-	}
-	unfunded := c.funds[key] != usualFunds
-	return unfunded || c.halted || c.gasLimit != c.capacity || c.lacksEndpoints() || c.lacksRelays() || w.lacksNodes(c)
-}
-
-func (c *modelChain) lacksEndpoints() bool {
-	sound := count(c.nodes, func(n *node) bool {
-		return n.lie == "" && n.lag == 0 && n.delay == 0 && !n.hangs && !n.frozen && !n.swallows && n != c.feeCapped &&
-			!slices.ContainsFunc(c.clients, func(r *rpcClient) bool { return r.hidden == n })
-	})
-	return sound < min(2, len(c.nodes)) || c.gasCapped || c.unreadable || c.w.rates.hungSend == 1 || c.w.rates.droppedSend == 1
-}
-
 // lacksNodes is false if a majority of the stores, a signer and an executor are sound, and all reach each other.
 func (w *world) lacksNodes(c *modelChain) bool {
 	var stores []*host

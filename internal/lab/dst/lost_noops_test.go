@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
@@ -49,9 +48,8 @@ func TestANoopThatMissesASlowBlockIsStillInTime(t *testing.T) {
 	pacedScenario(t, publicPool, slowBlockTime, func(w *world, c *modelChain) { w.loseNoopAtTheLastMoment(c, 1) })
 }
 
-// It has none for a line.
-func TestOpenBug33ALineWhoseFirstNoopMissesASlowBlockIsClearedInTime(t *testing.T) {
-	knownbug.Expect(t, 33, `leaves a gap for 1m0s`)
+// Bug 33.
+func TestALineWhoseFirstNoopMissesASlowBlockIsClearedInTime(t *testing.T) {
 	pacedScenario(t, publicPool, slowBlockTime, func(w *world, c *modelChain) { w.loseNoopAtTheLastMoment(c, 3) })
 }
 

@@ -100,7 +100,9 @@ func (k *checker) auditMember(r *record, old *order.Order, now order.Time) {
 	o := r.order()
 	require(!old.OwnsSlot() && !o.OwnsSlot() || k.w.chain(o.Spec.ChainID).finalReorged(), "%s changes its route within a try", r.key)
 	for _, slot := range slotsOf(old) {
-		require(slices.Contains(slotsOf(o), slot), "%s forgets its try at %v", r.key, slot)
+		// A long list sums up its oldest tries, once those are final.
+		summed := o.Forgotten != nil && o.Forgotten != old.Forgotten && len(o.Tries) >= 32 && k.w.chain(slot.Lane.ChainID).final.nonces[keyOf(slot.Lane.Signer)] > slot.Nonce
+		require(summed || slices.Contains(slotsOf(o), slot), "%s forgets its try at %v", r.key, slot)
 	}
 	if o.IsMember() && !slices.Contains(slotsOf(old), o.Slot()) {
 		k.auditCarried(r, old, now)
@@ -323,7 +325,8 @@ func (k *checker) auditShares(o *order.Order, carrier *carrierRecord) {
 	for place, s := range carrier.seats {
 		require(s != nil, "no order has place %d of %s", place, o.Spec.Key)
 		m := k.record(s.spec.Key).order()
-		if m.Adoption != nil { // It shows the transaction of a lost history instead.
+		summed := m.Forgotten != nil && !slices.Contains(slotsOf(m), carrier.slot)
+		if m.Adoption != nil || summed { // It shows the transaction of a lost history instead, or only a sum of its oldest tries.
 			adopted = true
 			continue
 		}

@@ -33,6 +33,9 @@ func TestAnOutageWhileALineIsClearedCostsNoSoundCall(t *testing.T) {
 		t.Run(outage.String(), func(t *testing.T) {
 			scenario(t, publicPool, func(w *world, c *modelChain) {
 				w.shunThree(c)
+				if outage < 20*time.Second { // So short an outage is not taken off the clock, and costs the line a turn.
+					c.shunned = func(tx *transaction) bool { return tx.nonce <= 2 && calls(tx) }
+				}
 				c.refuses, w.beyondRemedy = everything, true
 				w.run(outage)
 				c.refuses, w.beyondRemedy = nil, false

@@ -59,7 +59,7 @@ func TestTheMinuteIsCountedForAWholeLine(t *testing.T) {
 		borne, fails, late bool
 	}{{calls: 3}, {calls: 5, fails: true}, {calls: 5, borne: true, late: true}} {
 		w := tracedWorld(*firstSeed)
-		w.bearsLateness = test.borne
+		w.measuresLines = test.borne
 		failure := w.play(func() {
 			w.addChain(publicPool, blockTime, 1, true)
 			c := w.chains[0]
@@ -73,12 +73,5 @@ func TestTheMinuteIsCountedForAWholeLine(t *testing.T) {
 		if strings.Contains(failure, overAMinute) != test.fails || !test.fails && failure != "" || (w.counts[string(lateLine)] > 0) != test.late {
 			t.Errorf("%+v: the checker says %.200q, and counts %d", test, failure, w.counts[string(lateLine)])
 		}
-	}
-}
-
-func TestARunThatIsKnownToBeLateStillFailsAtALaneThatStandsStill(t *testing.T) {
-	t.Parallel()
-	if failure := plantedGap(knownToBeLate); !strings.Contains(failure, "leaves a gap") {
-		t.Errorf("the checker says %.200q", failure)
 	}
 }

@@ -21,16 +21,43 @@ type minute struct {
 	// restarted is when the count last started afresh, and stopped has each glance since at which it stood still.
 	restarted time.Duration
 	stopped   []time.Duration
+	// passedOver is when a block last left out a no-op by chance, and forced has each such block for which no spare one was owed.
+	passedOver time.Duration
+	forced     []time.Duration
+	period     time.Duration
 }
 
 // counted is how much of the time between a signing and now counts.
 func (m *minute) counted(signed, now time.Duration) time.Duration {
 	since := max(signed, m.restarted)
 	earlier, _ := slices.BinarySearch(m.stopped, since)
-	return now - since - time.Duration(len(m.stopped)-earlier)*glance
+	older, _ := slices.BinarySearch(m.forced, since)
+	return now - since - time.Duration(len(m.stopped)-earlier)*glance - time.Duration(len(m.forced)-older)*m.period
 }
 
 func (c *modelChain) restartMinute(key int) { c.minutes[key] = minute{restarted: c.w.now} }
+
+// passOver takes a block that leaves out the rest of a lane by chance. Nothing forces miners to take a no-op that they hold. A line must
+// have a block to spare for one, and on slow blocks only for its first.
+func (c *modelChain) passOver(b *block, key int) {
+	w, m, nonce := c.w.ownerOf(keyAddress(key)), &c.minutes[key], b.nonces[key]
+	holdsNoop := func(n *node) bool { return n.pool[key][nonce] != nil && n.pool[key][nonce].noop() }
+	if !slices.ContainsFunc(c.nodes, holdsNoop) {
+		return
+	}
+	o := w.checker.at(order.Slot{Lane: c.laneOf(key), Nonce: nonce})
+	if o == nil {
+		return
+	}
+	signed := w.signatureAt(o.Attempts[0].Signature[:]).proposed
+	spareIsUsed := m.passedOver > signed
+	for ahead := b; c.period >= slowBlockTime && ahead != nil && ahead.minedAt > signed; ahead = ahead.parent {
+		spareIsUsed = spareIsUsed || slices.ContainsFunc(ahead.receipts, func(r *receipt) bool { return r.from == o.Signer && r.noop() })
+	}
+	if m.passedOver, m.period = w.now, c.period; spareIsUsed {
+		m.forced = append(m.forced, w.now)
+	}
+}
 
 // openLines yields each lane's first nonce that is signed and unused. No other of its line is older.
 func (c *modelChain) openLines(yield func(*world, *order.Order) bool) {

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
@@ -205,9 +204,6 @@ func (cost *toll) timeLines(c *modelChain) {
 		cost.gap = max(cost.gap, c.minutes[keyOf(first.Signer)].counted(signed, w.now))
 		cost.wall = max(cost.wall, w.now-signed)
 	}
-	for key := range c.standstills { // timeGaps would end a late run before its gap is measured.
-		c.standstills[key].healthyAt = c.standstills[key].total
-	}
 }
 
 func (cost *toll) countTries(w *world, sound []*order.Spec) {
@@ -223,7 +219,7 @@ func (m mix) judge(t *testing.T) {
 	t.Helper()
 	var cost toll
 	w := tracedWorld(*firstSeed + uint64(crc32.ChecksumIEEE([]byte(m.String()))))
-	w.bearsLateness = true
+	w.measuresLines = true
 	failure := w.play(func() { m.play(w, &cost) })
 	verdict := "ok"
 	switch {
@@ -256,8 +252,8 @@ func TestEveryMix(t *testing.T) {
 	judgeMixes(t, everyMix())
 }
 
-func TestOpenBug33ASampleOfMixesIsClearedInTime(t *testing.T) {
-	knownbug.Expect(t, 33, overAMinute)
+// Bug 33.
+func TestASampleOfMixesIsClearedInTime(t *testing.T) {
 	for _, m := range []mix{
 		{slowTempo, twoStuck, 1, false, noTrouble, holderDies},
 		{slowTempo, sixteenStuck, keyRoom, true, smallQuota, nobodyDies},

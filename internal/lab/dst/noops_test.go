@@ -37,6 +37,16 @@ func (w *world) runsWithoutNoop(specs ...*order.Spec) {
 	}
 }
 
+// runsUncharged requires orders to confirm, with no try held against them.
+func (w *world) runsUncharged(specs ...*order.Spec) {
+	w.confirms(specs...)
+	for _, spec := range specs {
+		for _, try := range w.order(spec).Tries {
+			require(try.Failure.Reason == order.Delayed, "%s is charged: %v", spec.Key, try.Failure)
+		}
+	}
+}
+
 func TestAGapIsFilledWithin60SecondsThroughRepeatedTakeovers(t *testing.T) {
 	for name, takeOver := range map[string]func(*world){
 		"holders": func(w *world) { w.holder().kill() },
@@ -119,7 +129,6 @@ func TestAnOutageThatShowsCostsNoNoop(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			onEachPace(t, func(w *world, c *modelChain) {
-				knownToBeLateIf(name == "no funds" && c.BlockTime == slowBlockTime)(w)
 				w.confirms(w.send(c))
 				c.tipFloor = 3 * usualTip // So they need a bump.
 				specs := w.submitPlain(c, 10)
@@ -149,14 +158,20 @@ func TestAFeePastTheCeilingCostsNoOrder(t *testing.T) {
 	for name, fee := range map[string]uint64{"for calls": 60 * gwei, "for no-ops too": 200 * gwei} {
 		t.Run(name, func(t *testing.T) {
 			onEachPace(t, func(w *world, c *modelChain) {
-				knownToBeLateIf(fee < w.policy.Ceilings.Noop)(w)
 				c.baseFee = fee // Lanes know only the last block's.
 				specs := w.submitPlain(c, 10)
 				w.awaitState(order.Sent, specs...)
 				w.run(3 * gapLimit)
 				require(w.health() == wire.FeesTooHigh, "the lane is %s", w.health())
 				c.baseFee = usualBaseFee
-				w.runsWithoutNoop(specs...)
+				if fee > w.policy.Ceilings.Noop {
+					w.runsWithoutNoop(specs...)
+					return
+				}
+				w.runsUncharged(specs...)
+				for _, spec := range specs {
+					require(len(w.order(spec).Tries) == 1, "%s lost %d tries", spec.Key, len(w.order(spec).Tries))
+				}
 			})
 		})
 	}

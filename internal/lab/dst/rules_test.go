@@ -86,7 +86,7 @@ func (k *checker) auditWrite(write *wire.Journal, outcome ledger.Outcome) {
 	for _, tx := range write.Txs[:outcome.Committed] {
 		signed := k.w.signatureAt(tx.Signature[:])
 		k.byHash[tx.Hash] = tx.Signature
-		signed.committed, signed.revision, signed.standstill = true, tx.Tx.Revision, k.w.standstill(write.Lane).total
+		signed.committed, signed.revision = true, tx.Tx.Revision
 		require(write.Epoch == lane.epoch, "lane %s commits a write of epoch %d in epoch %d", write.Lane, write.Epoch, lane.epoch)
 		if tx.Tx.Kind == order.Noop {
 			continue

@@ -29,8 +29,6 @@ type signature struct {
 	// arrived is when it reached a store, and proposed when it entered the log. The leader may hold it back between.
 	arrived, proposed time.Duration
 	committed         bool
-	// standstill is its lane's clock when it was committed.
-	standstill time.Duration
 	// revision is that of the order when it was checked.
 	revision uint64
 	// order is as the journal had it with this signature.

@@ -88,10 +88,8 @@ func sweep(t *testing.T, count uint64, story func(*world)) *tally {
 	}
 	workers.Wait()
 	_, _ = fmt.Fprintf(t.Output(), "%d of %d seeds failed; %s simulated; the longest recovery took %s (seed %d)\n", all.failures, all.runs, all.simulated.Round(time.Second), all.recovery, all.slowest)
-	for _, kind := range []lateness{lateLine, lateBehindATrap} {
-		if runs := all.counts[string(kind)]; runs > 0 {
-			_, _ = fmt.Fprintf(t.Output(), "%d %s, which -strict shows\n", runs, kind)
-		}
+	if runs := all.counts[string(lateBehindATrap)]; runs > 0 {
+		_, _ = fmt.Fprintf(t.Output(), "%d %s, which -strict shows\n", runs, lateBehindATrap)
 	}
 	return all
 }

@@ -74,6 +74,8 @@ type universe struct {
 	// healed means that no fault is to come, and that the promises of progress hold. They have since healedAt.
 	healed   bool
 	healedAt time.Duration
+	// measuresLines lets a run go on past a late line, so that its length is known. Its test then fails it.
+	measuresLines bool
 	// beyondRemedy means that a script has miners take no transaction at all, so that nothing could fill a gap.
 	beyondRemedy bool
 	// bearsLateness means that the run goes on past what open bugs make late. See open_lateness_test.go.
