@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
@@ -72,6 +73,16 @@ func TestNoLineIsClearedBeforeVersion6(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestOpenBug33ALineIsClearedInTimeBeforeVersion6(t *testing.T) {
+	knownbug.Expect(t, 33, `\d+ are left`)
+	r := newRig(fast)
+	r.version = 0
+	r.shun(16, 16)
+	if r.run(promise); len(r.slots) > 0 {
+		t.Errorf("%d are left", len(r.slots))
 	}
 }
 
