@@ -106,7 +106,8 @@ func (l *Line) hadTwoBlocks(s *Slot, v *View) bool {
 // mustMakeWay reports whether the first call's no-op is the last hope of those behind it. It is none if they too lack room, or a lower fee.
 func (l *Line) mustMakeWay(v *View) bool {
 	// Slow blocks leave no time to tell a queue from calls of ours that only happen to be as old.
-	inQueue := l.Standing == Queued && !(l.beat.isScarce(v) && l.first.fits(v) && v.Next > l.first.Order.Nonce+1)
+	mayBeShunned := l.beat.isScarce(v) && l.first.fits(v) && v.Next > l.first.Order.Nonce+1
+	inQueue := l.Standing == Queued && !mayBeShunned
 	allWait := l.Standing == PricedOut || l.Standing == Outbid || inQueue || l.needsOtherBytes(l.first, v)
 	return l.isLastTurn(l.first, v) && l.Standing != Moving && !allWait && v.Now-l.sinceAt >= turn-v.Profile.BlockTime
 }

@@ -58,7 +58,7 @@ func (k *checker) auditPatience(o *order.Order) {
 	case o.Spec.Trigger != nil && c.wasUnfired(o):
 		least = leastGrace
 	case isPlain(o.Spec) && !c.stoodFirst(o) && !slices.ContainsFunc(c.nodes, lacksIt):
-		least = gapLimit - (max(mostClearing/c.period, 1)+1)*c.period
+		least = gapLimit - max(mostClearing.Truncate(c.period), c.period) - c.period
 	}
 	require(waited >= least, "%s gets a no-op after only %s of its %s: %v", o.Spec.Key, waited, least, *o.Failure)
 }

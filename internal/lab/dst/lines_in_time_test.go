@@ -84,24 +84,24 @@ func TestOneStuckCallCostsNoSoundOneItsTry(t *testing.T) {
 	for _, pace := range []struct{ period, preset time.Duration }{
 		{200 * time.Millisecond, 200 * time.Millisecond}, {7 * time.Second, 7 * time.Second}, {slowBlockTime, slowBlockTime}, {slowBlockTime, 4 * time.Second},
 	} {
-		for _, percent := range []time.Duration{0, 50, 99} {
+		for _, phase := range []time.Duration{0, pace.period / 2, pace.period * 99 / 100} {
 			w := tracedWorld(*firstSeed)
 			if failure := w.play(func() {
 				w.addChain(publicPool, pace.period, 1, true, func(c *modelChain) { c.BlockTime = pace.preset })
 				c := w.chains[0]
 				w.found()
 				w.confirms(w.send(c))
-				w.run(pace.period * percent / 100)
+				w.run(phase)
 				c.shunned = func(tx *transaction) bool { return tx.nonce == 1 && calls(tx) }
 				sound := w.submitPlain(c, 6)[1:]
 				w.run(gapLimit)
 				w.runsWithoutNoop(sound...)
 				c.shunned = calls
-				w.run(pace.period * percent / 100)
+				w.run(phase)
 				w.submitPlain(c, 6)
 				w.run(gapLimit + time.Second)
 			}); failure != "" {
-				t.Errorf("%+v, %d%% into a block: %s", pace, percent, failure)
+				t.Errorf("%+v, %s into a block: %s", pace, phase, failure)
 			}
 		}
 	}
