@@ -200,12 +200,13 @@ func (l *Line) Resume(slots []*Slot, saved wire.Stall, v *View) {
 		l.since = max(l.since, l.previous.Inclusion.Block.Number)
 	}
 	l.sinceAt = v.Now - v.blockTimes(above(v.Cursor, l.since))
-	if l.behindNoop() {
+	if l.since > first.Attempts[0].Checked.Number {
 		l.takenAt = l.sinceAt
 	}
-	l.heard.at = v.Now - doubtfulAfter // Holders change faster than that in an outage.
-	if at := cmp.Or(l.first.raisedAt, l.takenAt); at != 0 {
-		l.heard.age = max(at-l.from, 0)
+	// In an outage, holders change sooner than any would suspect one. That ends once a call has been ignored for a while.
+	l.heard = moment{v.Now - doubtfulAfter, l.inTouch.age}
+	if !l.first.isCall() || l.inTouch.age < patience/2 {
+		l.heard.age = max(cmp.Or(l.first.raisedAt, l.from), cmp.Or(l.takenAt, l.from), l.from) - l.from
 	}
 	if first.Nonce == saved.Nonce {
 		l.skips = saved.Skips
