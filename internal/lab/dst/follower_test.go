@@ -212,7 +212,7 @@ func (f *follower) blocks(from uint64, count int, signers map[common.Address]boo
 		}
 	}
 	ballot := f.set.Blocks(from, last, strict, f.clock())
-	return fetchDear(f, ballot, receiptsCalls*int(last+1-from), func(n *node, _ *endpoint.Try) func() ([]endpoint.Block, bool) {
+	return fetchDear(f, ballot, f.callsFor(from, last), func(n *node, _ *endpoint.Try) func() ([]endpoint.Block, bool) {
 		var list []endpoint.Block
 		for _, b := range n.blocks(from, last, signers, others) {
 			b.Load = n.falseLoad(b.Load)
@@ -222,6 +222,27 @@ func (f *follower) blocks(from uint64, count int, signers map[common.Address]boo
 			return list, len(list) > 0 && !f.failsBlocks && !f.w.chance(f.w.rates.failedBlocks)
 		}
 	})
+}
+
+// callsFor returns what some blocks cost. Where a quota could not pay for all receipts, ethrpc picks ours.
+func (f *follower) callsFor(from, last uint64) (calls int) {
+	starved := func(l *rpcLink) bool { return l.Budget.Starved(f.chain.BlockTime) }
+	if !slices.ContainsFunc(f.links, starved) {
+		return receiptsCalls * int(last+1-from)
+	}
+	for b := f.chain.head.ancestor(last); b != nil && b.Number >= from; b = b.parent {
+		picks := false
+		for _, l := range f.links {
+			l.Budget.Followed(len(b.receipts))
+			picks = l.Budget.ChoosePicking(f.chain.BlockTime) || picks
+		}
+		if picks {
+			calls += 1 + len(b.receipts)
+		} else {
+			calls += receiptsCalls
+		}
+	}
+	return max(calls, 1)
 }
 
 func (f *follower) Read(_ context.Context, at order.BlockRef, queries []chain.Query) []chain.Answer {
