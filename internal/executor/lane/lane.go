@@ -241,7 +241,7 @@ func (l *Lane) followLine() {
 		if len(l.slots) < l.state.Unmined() || len(l.slots) > 0 && !l.stamped {
 			return
 		}
-		l.following = true
+		l.following, l.repair.recheckedAt = true, l.now
 		l.line.Resume(slices.Collect(l.openSlots), l.stall, &l.view)
 	}
 	var first *slot.Slot

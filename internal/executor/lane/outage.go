@@ -102,7 +102,7 @@ func (l *Lane) noteUnread(s *openSlot, answers []chain.Answer) {
 	if p.served(l.now) {
 		s.Barred = unreadable
 	}
-	if p.due(l.now) && l.head.BlockRef != (order.BlockRef{}) { // The head may have ceased to be current meanwhile.
+	if p.due(l.now) && !l.lacksCredit() && l.head.BlockRef != (order.BlockRef{}) { // The head may have ceased to be current meanwhile.
 		var plan check.Plan
 		signer := l.state.ID.Signer
 		plan.Order(&order.Spec{Call: order.Call{To: signer}}, signer, l.view.NoopGas, nil)

@@ -14,7 +14,7 @@ import (
 // recheckRoom returns how many calls to check now. Without credit it is one now and then, or the checks would use up what their sends need.
 func (l *Lane) recheckRoom() int {
 	room := l.world.SendRoom()
-	if room == 0 && l.now-l.repair.recheckedAt < restPeriod {
+	if room == 0 && l.now-l.repair.recheckedAt < l.unpaidPeriod() {
 		return 0
 	}
 	return room/recheckRuns + 1
@@ -130,7 +130,7 @@ func (l *Lane) rechecked(j *job, answers []chain.Answer) {
 	if r.consumed, r.consumedAt = l.state.Mined, j.head.Number; r.nonce >= 0 {
 		r.consumed = order.Nonce(answers[r.nonce].Number.Uint64())
 	}
-	if r.cancelling {
+	if r.noopGas >= 0 {
 		l.noteNoopGas(&answers[r.noopGas])
 	}
 	l.look()

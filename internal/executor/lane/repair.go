@@ -100,6 +100,10 @@ func (l *Lane) stepRepair() {
 	}
 	signer := l.state.ID.Signer
 	r.job, r.nonce, r.noopGas, r.hint = j, -1, -1, -1
+	if r.cancelling && l.lacksCredit() { // Those reads only refine a no-op, and cost several times what it does.
+		l.rechecked(j, nil)
+		return
+	}
 	// The store has said which slots this block has used. Only a call that fails there needs the chain's own word.
 	if r.wary || l.head.Number != l.view.Cursor || slices.ContainsFunc(r.cases, func(c repairCase) bool { return !c.routine }) {
 		r.nonce = j.plan.Nonce(signer)

@@ -36,3 +36,14 @@ func (l *Lane) dropWithheld(id uint64, result *chain.Sent) (all bool) {
 	}
 	return left == 0
 }
+
+// unpaidPart bounds what lanes without credit spend on rechecks, at one part in so many of the quota.
+const unpaidPart = 8
+
+// unpaidPeriod is how often a lane without credit may check one call. Every lane of the chain may be doing the same.
+func (l *Lane) unpaidPeriod() time.Duration {
+	return max(restPeriod, unpaidPart*time.Duration(len(l.world.Addresses()))*l.world.OrderTime())
+}
+
+// lacksCredit reports whether a read that is not needed would take the place of a send.
+func (l *Lane) lacksCredit() bool { return l.world.SendRoom() == 0 }

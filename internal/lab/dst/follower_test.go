@@ -251,7 +251,11 @@ func (f *follower) Read(_ context.Context, at order.BlockRef, queries []chain.Qu
 	if whole == nil {
 		return merge(nil)
 	}
-	return merge(f.awaitRead(endpoint.Watch, at, whole, followTimeout))
+	timeout := followTimeout
+	if len(queries) > 0 && queries[0].Kind == chain.Nonce && f.chain.nodes[0].quota != nil { // An executor gives accounts that long, and a quota may need it.
+		timeout = f.chain.AgreementTimeout()
+	}
+	return merge(f.awaitRead(endpoint.Watch, at, whole, timeout))
 }
 
 func (f *follower) Confirm(_ context.Context, at order.BlockRef, queries []chain.Query) []chain.Answer {

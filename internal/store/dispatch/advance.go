@@ -104,13 +104,19 @@ func (l *Leader) reviewAdvance(c *chainState) {
 	if !c.matched { // That read has every account and pool too, and often a reorg.
 		c.patience = max(c.patience, 2*leastPatience)
 	}
-	a.owedSince = cmp.Or(a.owedSince, now)
+	a.owedSince, c.patience = cmp.Or(a.owedSince, now), max(c.patience, c.quotaTime())
 	if c.othersAreSlow() {
 		c.patience = max(c.patience, crowdedPatience)
 	}
 	if !a.applying {
 		l.rotate(&c.lease, func(s *session) bool { return l.knowsMore(s, c) })
 	}
+}
+
+// quotaTime is about how long the endpoints' quotas take to pay for a read of every account, beside other work. It is zero without a quota.
+func (c *chainState) quotaTime() time.Duration {
+	const ordersWorth = 3
+	return ordersWorth * time.Duration(len(c.lanes)) * c.queue.OrderTime()
 }
 
 // othersAreSlow reports whether another executor's checks have run out of time while the follower has owed a block.

@@ -81,7 +81,7 @@ func (l *Leader) askForLook(c *chainState) {
 	if l.othersLag(c) {
 		last = min(last, k.askedAt)
 	}
-	if wanted := now-last >= lookPeriod || k.owed != nil && k.owed.nonces == nil && k.owed.block > c.state.Cursor.Number; !wanted || now-k.askedAt < lookRetry {
+	if wanted := now-last >= lookPeriod || k.owed != nil && k.owed.nonces == nil && k.owed.block > c.state.Cursor.Number; !wanted || now-k.askedAt < max(lookRetry, c.quotaTime()) {
 		return
 	}
 	able := slices.DeleteFunc(slices.Clone(l.sessions), func(s *session) bool { return !l.fit(s, &c.lease) || l.lags(s, c.state.ID) })

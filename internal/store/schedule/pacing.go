@@ -81,6 +81,9 @@ func (c *Chain) pacedUntil() (until time.Duration) {
 // Cycle returns how long a lane usually takes over a batch.
 func (p *pacing) Cycle() time.Duration { return p.cycle }
 
+// OrderTime is as in wire.Ready.
+func (p *pacing) OrderTime() time.Duration { return p.orderTime }
+
 func parts(lanes int) int { return min(max(lanes, 1), windowParts) }
 
 // room returns the largest batch that the window allows.
