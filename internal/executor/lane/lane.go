@@ -150,6 +150,7 @@ type openSlot struct {
 	checkedOn order.BlockRef
 	// newestAlone means that only one endpoint had that block, so another check of it may find more.
 	newestAlone bool
+	seconded    seconded
 	// failures follows its failed rechecks, and starved means that the last may have failed for want of gas.
 	failures evidence.Failures
 	starved  bool

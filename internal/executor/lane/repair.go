@@ -33,7 +33,7 @@ type repair struct {
 	cases []repairCase
 	// cancelling means that the last cases were no-ops.
 	cancelling bool
-	// patient means that the last recheck waited for a second endpoint, however slow. That is too late for a signature, but not for a resend.
+	// patient means that the last recheck waited for a second endpoint, however slow. That is too late for a signature, but not for a resend. See seconded.go.
 	patient bool
 	// wary means that some call did not pass the last recheck, so the next reads the chain's nonce too.
 	wary bool
@@ -122,7 +122,7 @@ func (l *Lane) stepRepair() {
 	r.recheckedAt = l.now
 	l.beginRecheck()
 	// The two kinds take turns, unless a patient one has only fallen short of a block.
-	lacksOpinion := slices.ContainsFunc(calls, func(c repairCase) bool { return c.OneOpinion && !c.Sent })
+	lacksOpinion := slices.ContainsFunc(calls, func(c repairCase) bool { return c.OneOpinion && (!c.Sent || c.bump) })
 	if r.patient = lacksOpinion && (!r.patient || r.told != 0); r.patient {
 		l.askServed(j)
 		l.world.Confirm(j.id, quota.Send, j.head.BlockRef, j.plan.Queries)
@@ -196,11 +196,18 @@ func (l *Lane) remedy(j *job, c repairCase, answers []chain.Answer, view *slot.V
 		s.Sent, s.takenAt = true, l.now
 		return tx, false
 	}
-	var passed bool
+	var passed, borneOut bool
 	var result check.Result
 	if c.check != nil {
 		result = c.result(answers)
-		passed = l.judgeRecheck(j, c, result) && l.judgeLimit(j, &c, &result, answers) && l.mayRestOn(&result)
+		if borneOut = l.bearsOut(s.seconded, j, &result); borneOut {
+			result.Alone, result.Agreed = false, s.seconded.on
+		}
+		passed = l.judgeRecheck(j, c, result) && (borneOut || l.judgeLimit(j, &c, &result, answers) && l.mayRestOn(&result))
+		if s.seconded = (seconded{}); passed && l.repair.patient && c.bump {
+			s.seconded, s.restUntil = seconded{l.now, cmp.Or(result.Agreed, j.head.BlockRef)}, 0
+			l.repair.hurry(l.now)
+		}
 		if l.lacksSecondOpinion(s, &result) {
 			l.noteUnread(s, nil)
 		}
@@ -214,7 +221,7 @@ func (l *Lane) remedy(j *job, c repairCase, answers []chain.Answer, view *slot.V
 	action := slot.Decide(&s.Slot, &l.line, view)
 	tx = wire.Unsigned{Order: o.ID, Revision: o.Spec.Revision, Nonce: o.Nonce, Position: len(o.Attempts), Fees: action.Fees}
 	switch {
-	case action.Verb == slot.Replace && passed && !l.repair.patient && l.mayBump(j, c.check, &result):
+	case action.Verb == slot.Replace && passed && !l.repair.patient && (borneOut || l.mayBump(j, c.check, &result)):
 		tx.Kind, tx.Call, tx.Agreed = order.FeeBump, o.Call(), result.Agreed
 	case action.Verb == slot.Resend && passed && s.checkedAt == 0: // It has passed only with more gas than it was signed with.
 		s.Barred = unaffordable

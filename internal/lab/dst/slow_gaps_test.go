@@ -105,3 +105,32 @@ func TestAStuckLineIsClearedWhileOneEndpointOfTwoIsLateWithReceipts(t *testing.T
 		})
 	}
 }
+
+// Bug 333.
+func TestABumpBesideASlowEndpoint(t *testing.T) {
+	for _, delay := range []time.Duration{600 * time.Millisecond, 1500 * time.Millisecond} {
+		underpriced := func(w *world, c *modelChain) *order.Spec {
+			c.addNode()
+			w.confirms(w.send(c))
+			spec := w.newOrder(c, 0)
+			spec.Preconditions, c.tipFloor = []order.Condition{*priceIs(order.Gte, c.price)}, 10*usualTip
+			w.submit(spec)
+			w.awaitAttempts(spec, 1)
+			c.nodes[1].slowBy(delay)
+			return spec
+		}
+		variant(t, "is signed, with "+delay.String(), func(w *world, c *modelChain) {
+			spec := underpriced(w, c)
+			w.fills(c, 2, w.now)
+			c.calm()
+			w.runsWithoutNoop(spec)
+		})
+		variant(t, "is not signed on the quick one's word, with "+delay.String(), func(w *world, c *modelChain) {
+			underpriced(w, c)
+			c.price--
+			c.nodes[0].tell(wrongPrice)
+			w.run(20 * time.Second)
+			require(count(c.seen[order.Slot{Lane: c.laneOf(0), Nonce: 1}], calls) == 1, "it was bumped on a false precondition")
+		})
+	}
+}
