@@ -224,10 +224,12 @@ func (f *follower) blocks(from uint64, count int, signers map[common.Address]boo
 	})
 }
 
-// callsFor returns what some blocks cost. Where a quota could not pay for all receipts, ethrpc picks ours.
+// callsFor returns what some blocks cost. Behind a quota ethrpc picks our receipts. This does so only where whole blocks would take a third of it.
 func (f *follower) callsFor(from, last uint64) (calls int) {
-	starved := func(l *rpcLink) bool { return l.Budget.Starved(f.chain.BlockTime) }
-	if !slices.ContainsFunc(f.links, starved) {
+	starved := func(span time.Duration) bool {
+		return slices.ContainsFunc(f.links, func(l *rpcLink) bool { return l.Budget.Starved(span) })
+	}
+	if !starved(f.chain.BlockTime / 3) {
 		return receiptsCalls * int(last+1-from)
 	}
 	for b := f.chain.head.ancestor(last); b != nil && b.Number >= from; b = b.parent {
@@ -236,7 +238,7 @@ func (f *follower) callsFor(from, last uint64) (calls int) {
 			l.Budget.Followed(len(b.receipts))
 			picks = l.Budget.ChoosePicking(f.chain.BlockTime) || picks
 		}
-		if picks {
+		if setsPrice := b.Number == last && !starved(f.chain.BlockTime); picks && !setsPrice {
 			calls += 1 + len(b.receipts)
 		} else {
 			calls += receiptsCalls

@@ -3,16 +3,12 @@ package dst
 import (
 	"testing"
 	"time"
-
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 )
 
 func TestLinesAreClearedInTimeBehindAQuota(t *testing.T) { clearLinesBehind(t, 400) }
 
-func TestOpenBug214LinesAreClearedInTimeBehindASmallQuota(t *testing.T) {
-	knownbug.Expect(t, 214, `\d+ of 96 nonces are mined after 1m0s|`+overAMinute)
-	clearLinesBehind(t, 25)
-}
+// Bug 214.
+func TestLinesAreClearedInTimeBehindASmallQuota(t *testing.T) { clearLinesBehind(t, 25) }
 
 // clearLinesBehind signs 96 calls that miners shun, and then lets each of three providers take so many calls a second.
 func clearLinesBehind(t *testing.T, perSecond float64) {
