@@ -11,7 +11,15 @@ The same holds for an undone order that gets a no-op while it waits for an undon
 | Option | Verdict |
 |---|---|
 | Another reason | The order would still be lost. `unincludable` blames miners without evidence, and a new word would only rename the bug. |
-| Void the try, and open the order again | The real fix, **not built**. Its `oco` siblings and its dependents have acted on its end, and its client may have too. Each needs a rule, so the change is neither small nor sure. |
+| Void the try, and open the order again | Tried in the simulation, and **undone**. See below. |
+
+That took a dozen lines in `endAgain`, and a plain or guarded order then confirmed on its second try. But it made worse bugs:
+
+- An order that was cancelled while it showed `undone` was signed again. A cancellation of an ended order is answered as too late, and leaves no record.
+- A member of an `oco` set failed as `superseded` by itself, since its set stays won. Most stops are in such a set.
+- A dependent failed as `dependency_failed`, and its prerequisite then confirmed.
+
+So the fix must also record such a cancellation, take back a set's win, and keep dependents waiting. Clients would have to learn that an order can open again. All that is left to try.
 
 **Test.** `TestOpenBug320AnUndoneOrderWithoutOnceDoesNotEndAsDelayed` shows the first case. The prerequisite's case comes from reading the code.
 

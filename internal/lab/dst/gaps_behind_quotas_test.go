@@ -32,3 +32,11 @@ func clearLinesBehind(t *testing.T, perSecond float64) {
 		c.shunned = nil
 	})
 }
+
+// Bug 214.
+func TestASmallQuotaIsNotSpentOnReadsAlone(t *testing.T) {
+	judgeMixes(t, []mix{
+		{slowTempo, sixteenStuck, keyRoom, false, smallQuota, leaderDies},
+		{usualTempo, sixteenStuck, keyRoom, false, smallQuota, leaderDies},
+	})
+}
