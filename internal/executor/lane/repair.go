@@ -122,7 +122,8 @@ func (l *Lane) stepRepair() {
 	r.recheckedAt = l.now
 	l.beginRecheck()
 	// The two kinds take turns, unless a patient one has only fallen short of a block.
-	lacksOpinion := slices.ContainsFunc(calls, func(c repairCase) bool { return c.OneOpinion && (!c.Sent || c.bump) })
+	mayBeSlow := !l.checkPing.served(l.now)
+	lacksOpinion := slices.ContainsFunc(calls, func(c repairCase) bool { return c.OneOpinion && (!c.Sent || c.bump && mayBeSlow) })
 	if r.patient = lacksOpinion && (!r.patient || r.told != 0); r.patient {
 		l.askServed(j)
 		l.world.Confirm(j.id, quota.Send, j.head.BlockRef, j.plan.Queries)
