@@ -43,3 +43,13 @@ No wait covers those. `TestOpenBug215ALostCallInAPoolThatNoEndpointShowsIsNotice
 
 The one complete fix that I see is the recovery's fence: a window of no-ops on each lane after every such restart. It would replace both waits. It is **not built**.
 It needs a new rule in the ledger, costs 16 no-ops for each lane on Ethereum, 128 on Base and 5,000 on the simulator, and needs an answer for lanes that are paused or have no funds.
+
+## The fence
+
+[That fence](restart-fence.md) is now built, from version 7, and replaces both waits. The tests named above went with them.
+
+**Tests.** `TestALostCallThatNoEndpointShowsIsNoticedIfItIsMined` has the sequencer and the relay. `TestALostCallBehindAMissingNonceDoesNotRunBesideItsRepeat` failed before. `TestAfterATotalRestartNoCallIsSignedWhileAnUnreadPoolMayHoldALostOne` and `TestALostCallThatTheFenceReplacesRunsOnceWhenItIsRepeated` have the dead endpoint, with each winner.
+
+**Rerun.** On real processes the tester's case trades no key twice: plain, with the slow endpoint, with `once` and guarded.
+
+**Still open** for a window of over 256, and for a reorg of the fence. That page says what was tried.

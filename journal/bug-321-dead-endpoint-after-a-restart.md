@@ -1,6 +1,6 @@
 # Bug 321: after a total restart, one dead endpoint of three stops a shard
 
-**Open.** [A second reader of the judges](judges-read-again.md), a model, **found** that this cost of [bug 215's fix](bug-215-rollback-beside-a-down-endpoint.md) breaks a promise: that of three endpoints, one can fail at no cost.
+[A second reader of the judges](judges-read-again.md), a model, **found** that this cost of [bug 215's fix](bug-215-rollback-beside-a-down-endpoint.md) breaks a promise: that of three endpoints, one can fail at no cost.
 
 **How it shows.** One endpoint of three is down, and orders confirm as usual. Then the stores and the executors all restart, with their disks whole. No order gets a nonce after that, on any chain of the shard. `chain_not_compared` names the endpoint.
 Nothing runs twice, but stops do not trade and orders can expire.
@@ -27,3 +27,9 @@ I ran each of these once on real processes, with five orders on each of three ch
 **Test.** `TestOpenBug321OneDeadEndpointOfThreeStopsNoOrderAfterARestart`.
 
 **Why no judge saw it.** The wait was meant, and bug 215's test demands it after a rollback. No test asked for progress after a plain restart while the endpoint stayed down.
+
+## Fixed
+
+From version 7, [a window of no-ops](restart-fence.md) takes the place of the wait, so an operator has nothing to do. That page has the cost. Below version 7 only that endpoint's chain waits, and `kestrel upgrade` ends it.
+
+The open test passes as `TestOneDeadEndpointOfThreeStopsNoOrderAfterARestart`. `TestAChainWithRelaysSignsWithinTenBlocksOfARestart` also failed before. On real processes the first case above now sends all 15 orders.

@@ -1,4 +1,4 @@
-# Bug 66: one dead chain after a restart, and a reorg to a shorter chain (partly open)
+# Bug 66: one dead chain after a restart, and a reorg to a shorter chain
 
 **Found** in earlier work.
 
@@ -32,7 +32,7 @@ But a signer hears of a commit only afterwards, and nothing waits for that. In `
 and a call is sent on the other chain. The disks then go back, the executors restart, and that chain dies. With the change the cancelled stop was signed. Without it the stop waits, and the chain's return halts the shard.
 A wrong trade is worse than a wait that an operator can end, so only the test stays. That was in the simulation only.
 
-## What is left
+## What was left
 
 In each case all chains wait, under an urgent warning, until the dead one returns or is paused. `TestOpenBug66ADeadChainStopsNoOtherAfterAPowerCut` shows it.
 
@@ -40,3 +40,17 @@ In each case all chains wait, under an urgent warning, until the dead one return
 |---|---|
 | The executors and the signers restart with the stores | **No fix is possible.** Take a power cut, and a rollback of every disk whose lost history signed only on the dead chain. Every disk, every memory and every live chain is the same in both. Going on in the first is going on in the second, with lost cancellations undone. Only the dead chain or an operator can tell them apart. |
 | Some executor restarts, or there is a pool, while every signer runs on | **Tried and failed,** as above. **No fix is possible** from the commits that nodes remember: in that test they are the same as after a plain restart. Signers could also say that they have signed nothing for the dead chain, which then has nothing to tell. That needs a new message and a memory of lanes in the signer, and was **not tried**. |
+
+## Fixed: the others wait only a moment
+
+That proof shows that the two cases cannot be told apart. It does not show that waiting is right. A power cut beside a dead chain is inside the fault model, and a rollback of every disk is not. The wait also protected little: a rollback that signed nothing goes unnoticed anyway.
+A lost call can only run on its own chain, and [that chain still waits](restart-fence.md).
+
+So after a total restart, a chain waits at most 5 s for the others. That is enough for a live chain to show a rollback. A later leader does not wait again.
+
+**Test.** `TestADeadChainStopsOnlyItsOwnOrdersAfterAPowerCut` failed before. On real processes the other chains signed 5.4 s after every node was started.
+
+**Why no judge saw it.** Three tests demanded the wait, and so contradicted the open one. `TestAfterATotalRestartEveryChainWaitsForEachThatIsNotPaused` is replaced by the new test, and a second now demands the 5 s.
+`TestSignersAloneDoNotVouchForARestartBesideADeadChain` still demands that the dead chain's return halts the shard, but no longer that a cancelled stop is held until then.
+
+**Cost.** If no witness remembers a rollback, and only the dead chain could show it, the others trade on the old state until it returns. A stop whose cancellation was lost can then fire. So can one whose `oco` sibling, or whose own later revision, ran on the dead chain.

@@ -5,7 +5,7 @@ So I listed every read of a chain, with what rests on it.
 
 | Read | What rests on it | It now takes | Test with one endpoint wrong |
 |---|---|---|---|
-| Pending nonces, after every store restarts | Whether the journal has lost data | Every endpoint: [bug 215](bug-215-rollback-beside-a-down-endpoint.md) | `TestAfterATotalRestartNoCallIsSignedUntilEveryPoolIsRead` |
+| Pending nonces, after every store restarts | Whether the journal has lost data | Every endpoint, or [a fence](restart-fence.md) | `TestAfterATotalRestartNoCallIsSignedWhileAnUnreadPoolMayHoldALostOne` |
 | Pending nonces, at other times | A halt that lifts by itself, and when to resend | One. It only delays. | `TestAFalsePendingNonceStopsALaneOnlyUntilItsEndpointIsTested` |
 | The highest head | No check is made below it | One, until that block is gone: [bug 256](bug-256-lone-block-stops-an-idle-chain.md) | `TestABlockThatOneEndpointShowedIsForgottenOnceItIsGone` |
 | The second endpoint's head | The block that a check rests on | One, within `max_head_age`: [bug 273](bug-273-old-block-after-a-pause.md) | `TestAnExecutorThatWakesSignsNothingOnTheBlockOfAnEndpointThatFrozeMeanwhile` |

@@ -648,7 +648,7 @@ type Lane struct {
 	Balance uint256.Int
 	// SettingsVersion rises with each change of settings, and with each halt.
 	SettingsVersion uint64
-	// Fence, during a recovery, is the nonce up to which the lane's holder signs no-ops.
+	// Fence, during a recovery or after a restart of every store, is the nonce up to which the lane's holder signs no-ops.
 	Fence Nonce
 	// Key is Usable before version 6.
 	Key KeyStanding

@@ -12,7 +12,7 @@ import (
 
 //msgp:vartuple Transaction Balances AgreedBlock Nonces Fingerprint Leap MemberReceipt UpdateReceipt UpdateBill
 
-// ChainNotCompared means that every store has restarted, and a chain that cannot be read holds up the others.
+// ChainNotCompared means that every store has restarted, and a chain has yet to show that the journal lost no call.
 const ChainNotCompared WarningKind = "chain_not_compared"
 
 // ChainState is what a chain's follower needs for its next Observation. It is sent with the lease

@@ -37,7 +37,7 @@ func (j *judge) checkLane(lane Lane, claims []claim) {
 		}
 		journal[c.nonce] = c
 		signed := c.attempts[0].SignedAt
-		fences := c.probe && j.inRecovery(signed-j.slack(signed), signed+j.slack(signed))
+		fences := c.probe && (j.inRecovery(signed-j.slack(signed), signed+j.slack(signed)) || j.fencesRestart(claims[:i+1]))
 		j.checkKinds(lane, c, fences || j.mayProbe(lane, journal, c))
 	}
 	sent := chain.lanes[lane.Signer].sent

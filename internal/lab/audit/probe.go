@@ -179,3 +179,16 @@ func (j *judge) shortLivedNear(chainID uint64, at int64) bool {
 	near := func(deadline int64) bool { return at-span-j.staleLimit(chain) <= deadline && deadline <= at+span }
 	return slices.ContainsFunc(j.keyJudges, func(k *judge) bool { return slices.ContainsFunc(k.deadlines[chainID], near) })
 }
+
+// fencesRestart reports whether the last of a lane's slots follows a restart of the whole cluster, since which the lane has signed no new call.
+func (j *judge) fencesRestart(claims []claim) bool {
+	var calledAt int64
+	for _, c := range slices.Backward(claims) {
+		if !c.probe {
+			calledAt = c.attempts[0].SignedAt
+			break
+		}
+	}
+	at := claims[len(claims)-1].attempts[0].SignedAt
+	return slices.ContainsFunc(j.Faults, func(f Fault) bool { return f.Restarts && calledAt <= f.End.UnixNano() && f.Start.UnixNano() <= at })
+}

@@ -104,6 +104,8 @@ type Fault struct {
 	Endpoint *int `json:"endpoint,omitempty"`
 	// Upgrades means that the cluster was at version 6 until End, and so called every delay unincludable.
 	Upgrades bool `json:"upgrades,omitempty"`
+	// Restarts means that every store and executor restarted, so that a fence may follow.
+	Restarts bool `json:"restarts,omitempty"`
 	// Forbids means that the policy in force forbade the load's calls meanwhile, on ChainID or on every chain.
 	Forbids bool `json:"forbids,omitempty"`
 	// Skew is how far it moved a node's clock.

@@ -3,6 +3,7 @@ package chaos
 import (
 	"encoding/binary"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -105,7 +106,9 @@ func (t *trial) restartMany(d dice) {
 
 func (t *trial) restartRoles(gracefully bool, down time.Duration, roles ...string) {
 	names := t.cluster.Names(roles...)
-	t.fault(blocking("%s every %v for %s", stopName(gracefully), roles, down), func() {
+	fault := blocking("%s every %v for %s", stopName(gracefully), roles, down)
+	fault.Restarts = slices.Contains(roles, devnet.RoleStore) && slices.Contains(roles, devnet.RoleExecutor)
+	t.fault(fault, func() {
 		t.restart(gracefully, down, names...)
 		for chainID, chain := range t.chains {
 			t.await(devnet.Endpoint(chainID, 0)+" serves", chain.Heal)

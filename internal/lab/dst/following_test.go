@@ -1,7 +1,6 @@
 package dst
 
 import (
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -79,26 +78,6 @@ func TestADeadChainStopsNoOtherAfterAnElection(t *testing.T) {
 		w.cutOff(w.chains[1])
 		w.leader().kill()
 		w.confirms(w.send(c))
-	}, twoChains)
-}
-
-func TestAfterATotalRestartEveryChainWaitsForEachThatIsNotPaused(t *testing.T) {
-	scenario(t, publicPool, func(w *world, c *modelChain) {
-		dead := w.chains[1]
-		w.cutOff(dead)
-		w.restartStores()
-		w.restartExecutors()
-		spec := w.submitPlain(c, 1)[0]
-		w.run(5 * time.Second)
-		w.leader().kill() // The next leader must know of the restart too.
-		w.run(10 * time.Second)
-		require(w.order(spec).State == order.Queued, "the order is %s", w.order(spec).State)
-		named := func(warning wire.Warning) bool {
-			return warning.Kind == wire.ChainNotCompared && warning.ChainID == dead.ID
-		}
-		require(slices.ContainsFunc(w.leader().running.leader.Warnings(), named), "no warning names the chain")
-		w.configure(wire.Configure{Lane: order.LaneID{ChainID: dead.ID}, Mode: order.Paused})
-		w.confirms(spec)
 	}, twoChains)
 }
 

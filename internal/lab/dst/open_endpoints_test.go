@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
@@ -43,19 +42,5 @@ func TestAChangeThatOnlyOneEndpointHasStopsACall(t *testing.T) {
 		spec := w.justAfterAChange(c, zeroPrice)
 		spec.MinBlock = c.head.Number
 		w.failsItsPreconditionUnsigned(c, spec)
-	})
-}
-
-func TestOpenBug321OneDeadEndpointOfThreeStopsNoOrderAfterARestart(t *testing.T) {
-	knownbug.Expect(t, 321, `nothing is signed for a minute`)
-	scenario(t, publicPool, func(w *world, c *modelChain) {
-		w.threeEndpoints(c).tell(silence)
-		w.confirms(w.send(c))
-		w.restartStores()
-		w.restartExecutors()
-		spec := w.submitPlain(c, 1)[0]
-		require(w.until(time.Minute, func() bool { return w.attempts(spec) > 0 }), "nothing is signed for a minute, though two endpoints agree")
-		c.calm()
-		w.confirms(spec)
 	})
 }

@@ -1,13 +1,10 @@
 package dst
 
 import (
-	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -52,7 +49,7 @@ func (w *world) loseInOnePool(c *modelChain) (*order.Spec, *node) {
 }
 
 // Bug 215.
-func TestAfterATotalRestartNoCallIsSignedUntilEveryPoolIsRead(t *testing.T) {
+func TestAfterATotalRestartNoCallIsSignedWhileAnUnreadPoolMayHoldALostOne(t *testing.T) {
 	for _, name := range []string{"it is down", "it hangs", "its nonces are false"} {
 		t.Run(name, func(t *testing.T) {
 			scenario(t, publicPool, func(w *world, c *modelChain) {
@@ -64,22 +61,43 @@ func TestAfterATotalRestartNoCallIsSignedUntilEveryPoolIsRead(t *testing.T) {
 				w.leader().kill() // The next leader must wait too.
 				w.run(20 * time.Second)
 				require(w.attempts(fresh) == 0, "a call is signed")
-				named := func(warning wire.Warning) bool {
-					return warning.Kind == wire.ChainNotCompared && strings.Contains(warning.Detail, fmt.Sprint("RPC endpoint ", slices.Index(c.nodes, holder)))
-				}
-				require(slices.ContainsFunc(w.leader().running.leader.Warnings(), named), "no warning names the endpoint")
-				holder.hangs = false
-				holder.tell("")
-				w.await("the halt", func() bool { return w.health() == wire.Halted })
-				outages[name](holder)
-				w.run(30 * time.Second)
-				require(w.health() == wire.Halted, "the halt ends when its only witness is gone")
+				require(w.warns(wire.ChainNotCompared), "no warning says what it waits for")
 				c.calm()
-				w.recoverByHand()
+				c.favoured = firstAttempt
+				w.await("the halt", func() bool { return w.health() == wire.Halted })
+				w.replayAndRecover()
+				w.awaitResumed()
 				w.confirms(lost, fresh)
 			}, smallWindow)
 		})
 	}
+}
+
+func TestAHaltForALostCallInAPoolOutlastsThatPoolsEndpoint(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		lost, holder := w.loseInOnePool(c)
+		w.startAll()
+		w.await("the halt", func() bool { return w.health() == wire.Halted })
+		holder.tell(silence)
+		w.run(30 * time.Second)
+		require(w.health() == wire.Halted && w.lane().Next == 1, "the halt ends, or is fenced, when its only witness is gone")
+		c.calm()
+		w.recoverByHand()
+		w.confirms(lost)
+	}, smallWindow)
+}
+
+func TestALostCallThatTheFenceReplacesRunsOnceWhenItIsRepeated(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		lost, holder := w.loseInOnePool(c)
+		holder.tell(silence)
+		c.shunned = calls
+		w.startAll()
+		w.submit(lost)
+		w.await("the repeat's signature", func() bool { return w.lane().Next > 1+maxFence })
+		c.calm()
+		w.confirms(lost)
+	}, smallWindow)
 }
 
 func TestARecoveryEndsTheWaitForAPool(t *testing.T) {
@@ -116,18 +134,14 @@ func minedUnseen(w *world, c *modelChain) {
 	w.startAll()
 	fresh := w.submitPlain(c, 1)[0]
 	w.run(5 * time.Second)
-	c.shunned = nil
+	c.shunned, c.favoured = nil, firstAttempt
 	w.await("the halt", func() bool { return w.health() == wire.Halted })
 	w.replayAndRecover()
 	w.awaitResumed()
 	w.confirms(lost, fresh)
 }
 
-func TestAfterATotalRestartNoCallIsSignedWhileARelayMayHoldALostOne(t *testing.T) {
-	scenario(t, publicPool, minedUnseen, smallWindow, relays(1))
-}
-
-func TestOpenBug215ALostCallInAPoolThatNoEndpointShowsIsNoticed(t *testing.T) {
-	knownbug.Expect(t, 215, `carries two calls`)
-	scenario(t, privatePool, minedUnseen, smallWindow)
+func TestALostCallThatNoEndpointShowsIsNoticedIfItIsMined(t *testing.T) {
+	t.Run("at a relay", func(t *testing.T) { scenario(t, publicPool, minedUnseen, smallWindow, relays(1)) })
+	t.Run("in a sequencer", func(t *testing.T) { scenario(t, privatePool, minedUnseen, smallWindow) })
 }

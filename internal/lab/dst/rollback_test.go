@@ -21,6 +21,8 @@ type pasts struct {
 	rollbacks int
 	// unaware means that the stores have gone back and have not noticed, and recovering that they have.
 	unaware, recovering bool
+	// restarted are the chains that have yet to clear a restart of every store, and fencing those that had before the last command.
+	restarted, fencing map[uint64]bool
 	// commits are the signatures of the present history, and lost those of the others.
 	commits []*signature
 	lost    map[*signature]bool
@@ -169,6 +171,10 @@ func (k *checker) auditRecovery(state *ledger.Ledger, command *ledger.Command, o
 		}
 	}
 	k.recovering = state.Recovering()
+	k.fencing, k.restarted = k.restarted, map[uint64]bool{}
+	for _, c := range k.w.chains {
+		k.restarted[c.ID] = state.Chain(c.ID) != nil && state.Restarted(c.ID)
+	}
 }
 
 // noteReplays follows which orders a recovery must hold until their clients submit them again.
@@ -216,7 +222,7 @@ func (k *checker) auditRecovered(r *record, old *order.Order) bool {
 		behindCall := old.HasSlot() || before != nil && !before.FillsFence() && before.Inclusion == nil
 		witness := k.w.chain(o.Spec.ChainID).refuses != nil
 		vacated := k.w.chain(o.Spec.ChainID).undidOutside(o.Slot())
-		require((k.rollbacks > 0 || !k.w.chain(o.Spec.ChainID).emptyBlocks || behindCall || vacated || witness || k.triesTip(o)) && len(r.sent) == 0 && o.Newest().Kind == order.Noop && o.State != order.Confirmed, "%s is neither a no-op of a fence nor a probe", r.key)
+		require((k.rollbacks > 0 || k.fencing[o.Spec.ChainID] || !k.w.chain(o.Spec.ChainID).emptyBlocks || behindCall || vacated || witness || k.triesTip(o)) && len(r.sent) == 0 && o.Newest().Kind == order.Noop && o.State != order.Confirmed, "%s is neither a no-op of a fence nor a probe", r.key)
 		require(k.slots[o.Slot()] == nil || k.slots[o.Slot()] == r, "slot %v has two orders", o.Slot())
 		if k.slots[o.Slot()] = r; o.Ended() && !old.Ended() {
 			k.w.counts["ended: no-op of a fence"]++

@@ -8,7 +8,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-func TestADeadChainStopsNoOtherUnderALaterLeaderUntilThePowerIsCut(t *testing.T) {
+func TestADeadChainStopsNoOtherUnderALaterLeader(t *testing.T) {
 	scenario(t, publicPool, func(w *world, c *modelChain) {
 		dead := w.chains[1]
 		w.cutOff(dead)
@@ -19,12 +19,10 @@ func TestADeadChainStopsNoOtherUnderALaterLeaderUntilThePowerIsCut(t *testing.T)
 			w.confirms(w.send(c))
 			w.startAll()
 		}
-		w.restartStores()
-		w.restartExecutors()
+		w.cutThePower() // That takes the witnesses' word back.
 		spec := w.submitPlain(c, 1)[0]
-		w.run(15 * time.Second)
-		require(w.order(spec).State == order.Queued, "the order is %s", w.order(spec).State)
-		w.configure(wire.Configure{Lane: order.WholeChain(dead.ID), Mode: order.Paused})
+		w.run(5 * time.Second)
+		require(w.attempts(spec) == 0, "the order does not wait a moment for the other chain")
 		w.confirms(spec)
 	}, twoChains)
 }
@@ -55,11 +53,9 @@ func TestSignersAloneDoNotVouchForARestartBesideADeadChain(t *testing.T) {
 		w.run(2 * silenceLimit * time.Second) // Those messages go with their connections.
 		w.mendNetwork()
 		w.cutOff(dead)
-		c.price = -10
 		w.restartExecutors()
 		w.run(15 * time.Second)
-		require(!w.order(stop).HasSlot(), "a cancelled stop is signed")
-		require(w.warns(wire.ChainNotCompared), "no warning says what the shard waits for")
+		require(w.warns(wire.ChainNotCompared), "the dead chain is taken to have lost nothing")
 		w.mendNetwork()
 		clear(dead.cutFrom)
 		w.await("the halt", func() bool { return w.health() == wire.Halted })

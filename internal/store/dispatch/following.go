@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -18,7 +19,7 @@ import (
 // what the log takes. An entry that it refused would end the term, and then the next leader's.
 const maxObservationBytes = 3 << 20
 
-// comparisonPatience is how long a chain may hold up the others without a warning.
+// comparisonPatience is how long a chain may hold up the others after a restart, and its own orders without a warning.
 const comparisonPatience = 5 * time.Second
 
 type following struct {
@@ -26,9 +27,7 @@ type following struct {
 	// the journal has lost data since the last. compared means that no other chain is awaited either.
 	// No order gets a nonce before that. Those that have one may be repaired once the chain is repairable.
 	matched, compared, repairable bool
-	// unheard are the endpoints that the last reading of the pools lacked.
-	unheard   []int
-	relayWait relayWait
+	fence                         restartFence
 	// outliving means that a proposal to take back the chain's restart is on its way.
 	outliving bool
 	// vouching means that the witnesses' word for that restart has been proposed.
@@ -51,6 +50,7 @@ type following struct {
 }
 
 func (l *Leader) reviewFollowing() {
+	l.reviewComparisons()
 	for _, c := range l.chains {
 		l.reviewRestart(c)
 		l.reviewAdvance(c)
@@ -196,6 +196,7 @@ func (l *Leader) reviewRestart(c *chainState) {
 			c.outliving = true
 			l.propose(ledger.Op{Outlived: r.WarmFrom}, func(ledger.Outcome) {
 				c.outliving = false
+				l.streamChains()
 				l.reviewComparisons()
 			})
 		}
@@ -203,22 +204,26 @@ func (l *Leader) reviewRestart(c *chainState) {
 }
 
 // reviewComparisons lets chains sign. After every store has restarted, any chain may hold the only
-// sign that the journal has lost data, so all wait for each that an operator has not paused, unless the witnesses vouch for it.
+// sign that the journal has lost data, so all wait a moment for each, unless the witnesses vouch for it.
+// No longer wait is needed against a double, since a key runs only on its own chain.
 func (l *Leader) reviewComparisons() {
-	var awaited []wire.Warning
+	var warnings []wire.Warning
+	patient, awaited := l.cfg.Cold && l.now.Monotonic-cmp.Or(l.firstMatchAt, l.now.Monotonic) < comparisonPatience, false
 	for _, c := range l.chains {
 		if l.restartUnproved(c) && c.state.Mode != order.Paused && slices.ContainsFunc(c.lanes, func(ln *laneState) bool { return ln.configured }) {
-			awaited = append(awaited, c.notCompared())
+			warnings, awaited = append(warnings, c.notCompared()), patient
 		}
 	}
 	for _, c := range l.chains {
-		c.compared = c.compared || c.matched && len(awaited) == 0 && !l.restartUnproved(c)
-		c.repairable = c.matched
+		c.compared = c.compared || c.matched && !awaited && !l.restartUnproved(c)
+		if c.repairable = c.matched; c.matched {
+			l.firstMatchAt = cmp.Or(l.firstMatchAt, l.now.Monotonic)
+		}
 	}
 	if l.now.Monotonic-l.began.Monotonic < comparisonPatience {
-		awaited = nil
+		warnings = nil
 	}
-	l.warnings.Set("comparisons", awaited...)
+	l.warnings.Set("comparisons", warnings...)
 }
 
 // vouchedFor reports whether every executor and signer remembers a commit from before the stores restarted, and the ledger has them all.

@@ -81,6 +81,8 @@ type Host interface {
 type Leader struct {
 	// restartNoted means that the ledger has been told that this leader began cold.
 	restartNoted bool
+	// firstMatchAt is when the first chain was matched, or zero.
+	firstMatchAt time.Duration
 
 	cfg    Config
 	ledger *ledger.Ledger

@@ -75,6 +75,8 @@ type laneState struct {
 	overtaking overtaking
 	// reviewedIn is the last block in which it was found to hold up carriers.
 	reviewedIn uint64
+	// unfundedAt is since when it has lacked the funds for its fence, or zero.
+	unfundedAt time.Duration
 	stream
 	queue *schedule.Lane
 	pace  treasury.Pace

@@ -1,33 +1,41 @@
 package dispatch
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
 
-	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-// If every disk has gone back, a transaction that waits in a pool may be the only sign of it. An address's all go to one endpoint,
-// so the others' word that nothing waits proves nothing. See journal/bug-215-rollback-beside-a-down-endpoint.md.
+// A restart for which no witness vouches may be a rollback of every disk, whose lost calls wait where nobody sees them. So a chain
+// gives no order a nonce until no-ops have used all that those calls can have. Each has then been mined, which halts the shard,
+// or can never be. See journal/restart-fence.md.
 
-// relayBlocks is for how many blocks a relay is taken to try a transaction, as Flashbots Protect does.
-const relayBlocks = 25
+const (
+	// cheapFence is the widest window that is always fenced. The preset of every public chain is within it.
+	cheapFence = 256
+	// fencePatience is how long a store that has outlived the restart, a late endpoint or a poor lane has to show itself.
+	fencePatience = 2 * time.Second
+	// endpointPatience takes its place before a fence that is not cheap.
+	endpointPatience = 10 * time.Second
+	// stragglerPatience outlasts the clearing of a stuck line.
+	stragglerPatience = 90 * time.Second
+)
 
-// relayWait outlasts what relays hold, since none shows its pool. A lost call has been mined or dropped by its end.
-type relayWait struct {
-	lasts bool
-	// It ends once both a time and a block have come. Both are zero until it begins.
-	until time.Duration
-	block uint64
-}
-
-func (w *relayWait) review(wanted bool, profile chain.Profile, head uint64, now time.Duration) {
-	if wanted && w.until == 0 {
-		w.until, w.block = now+relayBlocks*profile.BlockTime, head+relayBlocks
-	}
-	w.lasts = wanted && (now < w.until || profile.EmptyBlocks && head < w.block)
+// restartFence is what a leader knows of the nonces that a chain's lost calls may have.
+type restartFence struct {
+	// unheard are the endpoints that the last reading of the pools lacked.
+	unheard []int
+	// neededAt is when a reading first left the need for a fence, or zero.
+	neededAt time.Duration
+	// passedAt is when a lane was first past it, or zero.
+	passedAt time.Duration
+	// awaited is the first lane that is not past it, or nil.
+	awaited *laneState
 }
 
 // restartUnproved reports whether every store has restarted, and neither the witnesses nor a chain have yet shown that nothing was lost.
@@ -35,35 +43,101 @@ func (l *Leader) restartUnproved(c *chainState) bool {
 	return l.ledger.Restarted(c.state.ID) && !l.ledger.RestartVouched(c.state.ID) && !l.vouchedFor(c)
 }
 
-// weighPools lets a reading that lacks an endpoint's or a relay's pool raise a doubt about a restart, but not end one.
-// A recovery needs no pool, since its fence outlasts whatever they hold.
+// weighPools lets a reading raise a doubt about a restart, but end one only if no lost call can be hidden from it.
+// A recovery needs no pool, since its own fence outlasts whatever they hold.
 func (l *Leader) weighPools(c *chainState, seen *wire.Observation) {
 	if !seen.Pools {
 		return
 	}
 	id := c.state.ID
-	c.unheard, seen.Unheard = seen.Unheard, nil
-	unproved := l.restartUnproved(c) || l.cfg.Cold && !l.restartNoted
-	c.relayWait.review(c.state.Private && unproved, l.cfg.Chains[id], seen.At.Number, l.now.Monotonic)
-	if len(c.unheard) == 0 && !c.relayWait.lasts || l.ledger.Recovering() || !unproved && !l.ledger.DoubtsRestart(id) {
+	c.fence.unheard, c.fence.awaited, seen.Unheard = seen.Unheard, nil, nil
+	if l.ledger.Recovering() || !l.mayHideLostCalls(c) {
 		seen.Compared = seen.Compared || l.ledger.Restarted(id) && len(seen.Accounts) == len(c.lanes)-len(c.omitted)
 		return
 	}
 	seen.Compared, seen.Accounts = false, slices.Clone(seen.Accounts)
 	for i := range seen.Accounts {
-		account := &seen.Accounts[i]
-		account.Pending = max(account.Pending, l.ledger.Pending(id, account.Signer))
+		if account := &seen.Accounts[i]; len(c.fence.unheard) > 0 {
+			account.Pending = max(account.Pending, l.ledger.Pending(id, account.Signer))
+		}
 	}
 }
 
-// notCompared says what a chain that holds up the others waits for.
+// mayHideLostCalls also starts the fences that will end that.
+func (l *Leader) mayHideLostCalls(c *chainState) bool {
+	unheard := len(c.fence.unheard) > 0
+	switch {
+	case l.cfg.Cold && !l.restartNoted:
+		return slices.ContainsFunc(c.lanes, func(ln *laneState) bool { return ln.state.Started })
+	case unheard && l.ledger.DoubtsRestart(c.state.ID):
+		return true
+	case !l.restartUnproved(c):
+		return false
+	case l.ledger.Version() < ledger.RestartFenceFrom:
+		return unheard
+	case l.fenceLength(c) > 0:
+		l.reviewFence(c, l.fenceLength(c))
+	}
+	return c.fence.awaited != nil
+}
+
+// fenceLength is the window, since no pool shows a call behind a missing nonce. But thousands of no-ops can spend a key's funds. So a wider
+// window relies on the pools that can be read. One that is hidden, but is mined from, shows its next call once those before it are gone.
+func (l *Leader) fenceLength(c *chainState) uint64 {
+	switch window := l.windowToFence(c); {
+	case window <= cheapFence || len(c.fence.unheard) > 0:
+		return window
+	case c.state.Private || !c.profile.PendingNonce:
+		return cheapFence
+	}
+	return 0
+}
+
+// reviewFence fences the lanes that can have signed, once the chain has shown nothing against the journal, and finds one to wait for.
+func (l *Leader) reviewFence(c *chainState, length uint64) {
+	f, now := &c.fence, l.now.Monotonic
+	f.neededAt = cmp.Or(f.neededAt, now)
+	var unfenced []wire.LaneWindow
+	for _, ln := range c.lanes {
+		if !ln.configured || !ln.state.Started || ln.state.Mode == order.Paused || ln.state.Halt != "" && c.state.Halt == "" {
+			continue
+		}
+		if ln.state.Fence == 0 {
+			unfenced = append(unfenced, wire.LaneWindow{Lane: ln.id, Window: length})
+		}
+		if l.ledger.PastFence(ln.id) {
+			f.passedAt = cmp.Or(f.passedAt, now)
+		} else if !ln.cannotPayFence(now) {
+			f.awaited = cmp.Or(f.awaited, ln)
+		}
+	}
+	// Blocks take the others' no-ops, and neither they nor any pool show a lost call of this lane. Its key is dead, or its address refused.
+	if f.passedAt != 0 && now-f.passedAt >= stragglerPatience && len(f.unheard) == 0 {
+		f.awaited = nil
+	}
+	due := now-f.neededAt >= endpointPatience || length <= cheapFence && now-f.neededAt >= fencePatience
+	if len(unfenced) > 0 && c.matched && due && c.state.Halt == "" && c.state.Mode != order.Paused {
+		l.propose(ledger.Op{FenceRestart: unfenced}, func(ledger.Outcome) { l.streamChain(c) })
+	}
+}
+
+// cannotPayFence reports whether a lane has run out of funds for its no-ops. It cannot pay for a lost call either.
+func (ln *laneState) cannotPayFence(now time.Duration) bool {
+	if ln.state.Fence == 0 || ln.queue.Health != wire.Unfunded {
+		ln.unfundedAt = 0
+		return false
+	}
+	ln.unfundedAt = cmp.Or(ln.unfundedAt, now)
+	return now-ln.unfundedAt >= fencePatience
+}
+
+// notCompared says what a chain waits for after a restart.
 func (c *chainState) notCompared() wire.Warning {
-	detail := fmt.Sprintf("Every store has restarted, and no chain signs until chain %d has been compared with the journal.", c.state.ID)
-	if len(c.unheard) > 0 {
-		detail += fmt.Sprintf(" RPC endpoint %d has not said what waits in its pool.", c.unheard[0])
+	until := "it has been compared with the journal"
+	if ln := c.fence.awaited; ln != nil && ln.state.Fence != 0 {
+		until = fmt.Sprintf("no-ops have used each lane's next nonces. Lane %s is at nonce %d of %d", ln.id, ln.state.Mined, ln.state.Fence)
+	} else if len(c.fence.unheard) > 0 {
+		until += fmt.Sprintf(". RPC endpoint %d has not said what waits in its pool", c.fence.unheard[0])
 	}
-	if c.relayWait.lasts {
-		detail += fmt.Sprintf(" Its relays may hold calls that the journal lacks until block %d.", c.relayWait.block)
-	}
-	return wire.Warning{Kind: wire.ChainNotCompared, ChainID: c.state.ID, Detail: detail}
+	return wire.Warning{Kind: wire.ChainNotCompared, ChainID: c.state.ID, Detail: fmt.Sprintf("Every store has restarted, and chain %d signs no new order until %s.", c.state.ID, until)}
 }

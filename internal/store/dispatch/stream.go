@@ -101,7 +101,9 @@ func (l *Leader) journal(write *wire.Journal) {
 func (l *Leader) refuseLate(ln *laneState, write *wire.Journal) bool {
 	movesMoney := slices.ContainsFunc(write.Txs, func(s wire.Signed) bool { return s.Tx.Kind != order.Noop })
 	stale := write.Stamp.Term != l.term || l.now.Monotonic-write.Stamp.Monotonic > l.cfg.Tuning.MaxCheckAge
-	repairs := !slices.ContainsFunc(write.Txs, func(s wire.Signed) bool { return s.Tx.Kind == order.Original || s.Tx.Nonce >= ln.state.Next })
+	repairs := !slices.ContainsFunc(write.Txs, func(s wire.Signed) bool {
+		return s.Tx.Kind == order.Original || s.Tx.Nonce >= max(ln.state.Next, ln.state.Fence)
+	})
 	if stale = stale && movesMoney; !stale && l.trusted() && (ln.chain.compared || repairs && ln.chain.repairable) {
 		return false
 	}

@@ -157,6 +157,8 @@ func (l *Ledger) apply(op *Op) (out Outcome) {
 		l.restarted(op.RestartedIn)
 	case op.VouchedRestart != 0:
 		l.vouchForRestart(op.VouchedRestart)
+	case op.FenceRestart != nil:
+		l.fenceRestart(op.FenceRestart)
 	case op.Outlived != 0:
 		l.outlived(op.Outlived)
 	case op.Term != 0:

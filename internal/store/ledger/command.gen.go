@@ -284,8 +284,8 @@ func (z *KeyMove) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Op) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 33
-	o = append(o, 0xdc, 0x0, 0x21)
+	// array header, size 34
+	o = append(o, 0xdc, 0x0, 0x22)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Submit)))
 	for za0001 := range z.Submit {
 		o, err = z.Submit[za0001].MarshalMsg(o)
@@ -500,6 +500,14 @@ func (z *Op) MarshalMsg(b []byte) (o []byte, err error) {
 		o = append(o, 0x92)
 		o = msgp.AppendUint64(o, z.Privacy.ChainID)
 		o = msgp.AppendBool(o, z.Privacy.Private)
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.FenceRestart)))
+	for za0008 := range z.FenceRestart {
+		o, err = z.FenceRestart[za0008].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "FenceRestart", za0008)
+			return
+		}
 	}
 	return
 }
@@ -1194,6 +1202,27 @@ func (z *Op) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0015 uint32
+		zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FenceRestart")
+			return
+		}
+		if cap(z.FenceRestart) >= int(zb0015) {
+			z.FenceRestart = (z.FenceRestart)[:zb0015]
+		} else {
+			z.FenceRestart = make([]wire.LaneWindow, zb0015)
+		}
+		for za0008 := range z.FenceRestart {
+			bts, err = z.FenceRestart[za0008].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FenceRestart", za0008)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1315,6 +1344,10 @@ func (z *Op) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += 1 + msgp.Uint64Size + msgp.BoolSize
+	}
+	s += msgp.ArrayHeaderSize
+	for za0008 := range z.FenceRestart {
+		s += z.FenceRestart[za0008].Msgsize()
 	}
 	return
 }

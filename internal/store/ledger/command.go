@@ -81,6 +81,8 @@ type Op struct {
 	Stuck []order.ID
 	// Privacy counts from version 6.
 	Privacy *Privacy
+	// FenceRestart counts from version 7.
+	FenceRestart []wire.LaneWindow
 
 	// proven may hold a proof for each transaction of Journal. It is not in the log.
 	proven []proof

@@ -77,6 +77,7 @@ func (l *Ledger) observe(seen *wire.Observation) *Followed {
 	l.lapseCarriers(c)
 	if followed.Compared && c.Restarted {
 		c.Restarted, c.RestartWindowEnd = false, c.Cursor.Number+restartWindowBlocks
+		l.dropRestartFence(c)
 	}
 	return followed
 }

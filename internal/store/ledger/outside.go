@@ -164,6 +164,7 @@ func (l *Ledger) restarted(term uint64) {
 			c.RestartedIn, c.RestartVouched = term, false
 		}
 		c.Restarted = c.Restarted || slices.ContainsFunc(c.lanes, func(ln *lane) bool { return ln.Started })
+		l.dropRestartFence(c)
 	}
 }
 
@@ -178,7 +179,10 @@ func (l *Ledger) RestartVouched(chainID uint64) bool { return l.chains[chainID].
 
 func (l *Ledger) outlived(since uint64) {
 	for id, c := range l.chains {
-		c.Restarted = c.Restarted && !l.RestartedAfter(id, since)
+		if l.RestartedAfter(id, since) {
+			c.Restarted = false
+			l.dropRestartFence(c)
+		}
 	}
 }
 

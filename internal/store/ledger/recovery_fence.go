@@ -130,13 +130,16 @@ func (l *Ledger) mayProbeBehind(ln *lane) bool {
 func (l *Ledger) fill(ln *lane, signed *wire.Signed, checked order.BlockRef) error {
 	tx, spec := &signed.Tx, &order.Spec{ChainID: ln.ID.ChainID}
 	why, vacant := fenceNoop, l.version >= 5 && ln.vacant(tx.Nonce)
-	if vacant {
+	switch {
+	case vacant:
 		why = vacancyNoop
-	} else if tx.Nonce >= ln.Fence {
+	case tx.Nonce >= ln.Fence:
 		why = probeNoop
 		if l.mayProbeBehind(ln) {
 			why = sendsNoop
 		}
+	case l.version >= RestartFenceFrom && !l.Recovering():
+		why = restartNoop
 	}
 	switch {
 	case l.version >= 5 && tx.Nonce < ln.Next && !vacant:
@@ -182,6 +185,7 @@ func (l *Ledger) Vacant(id order.LaneID, most int) (nonces []order.Nonce) {
 
 var (
 	fenceNoop   = &order.Failure{Reason: order.Fenced, Detail: "no client's order, but a no-op that uses up a nonce after the store went back in time"}
+	restartNoop = &order.Failure{Reason: order.Fenced, Detail: "no client's order, but a no-op that uses up a nonce after every store restarted"}
 	vacancyNoop = &order.Failure{Reason: order.Fenced, Detail: "no client's order, but a no-op that uses the nonce of an outside transaction which a reorg has undone"}
 	probeNoop   = &order.Failure{Reason: order.Fenced, Detail: "no client's order, but a no-op that tests whether the chain makes blocks, or what tip it takes"}
 	sendsNoop   = &order.Failure{Reason: order.Fenced, Detail: "no client's order, but a no-op that tests whether nodes take its lane's transactions"}

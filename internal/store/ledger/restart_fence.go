@@ -1,0 +1,33 @@
+package ledger
+
+import (
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// RestartFenceFrom is the first version in which a restart of every store can be fenced, as a recovery is.
+const RestartFenceFrom = 7
+
+// fenceRestart has no-ops use a window of each lane's next nonces. A lost history whose transactions are all unmined signed no further.
+func (l *Ledger) fenceRestart(lanes []wire.LaneWindow) {
+	for _, fence := range lanes {
+		if c, ln := l.lane(fence.Lane); l.version >= RestartFenceFrom && ln != nil && c.Restarted && !l.Recovering() && ln.Started && ln.Fence == 0 {
+			ln.Fence = max(ln.Next, ln.Mined) + order.Nonce(fence.Window)
+		}
+	}
+}
+
+// dropRestartFence follows the end of a restart, or another: a history that was lost since may have gone past the fence.
+func (l *Ledger) dropRestartFence(c *chain) {
+	for _, ln := range c.lanes {
+		if l.version >= RestartFenceFrom && !l.Recovering() {
+			ln.Fence = 0
+		}
+	}
+}
+
+// PastFence reports whether a lane has a fence, and blocks on which the endpoints agree have used all of its nonces.
+func (l *Ledger) PastFence(id order.LaneID) bool {
+	c, ln := l.lane(id)
+	return ln.Fence != 0 && len(c.blocks) > 0 && c.minedAt(ln, max(c.agreedTo(), c.blocks[0].Ref.Number)) >= ln.Fence
+}
