@@ -30,7 +30,7 @@ func (s *store) findHeir() (heir, why string) {
 	if hangs { // Listings, events and cancellations by prefix all wait for the disk, so it serves no better than one that nobody reaches.
 		own = wire.Unreached
 	}
-	s.notes.setHandicap(own)
+	s.notes.setStanding(own, dispatch.Reaches(s.reaching))
 	if s.leader == nil {
 		return "", ""
 	}

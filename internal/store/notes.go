@@ -23,17 +23,18 @@ type notes struct {
 	// reports holds each store's latest, and unread those that the dispatcher has yet to see.
 	reports, unread map[string]*wire.Report
 	heardAt         map[string]time.Duration
-	// checksum and handicap are recent ones of this store's.
+	// checksum, handicap and reaches are recent ones of this store's.
 	checksum wire.Checksum
 	handicap wire.Handicap
+	reaches  int
 	// news has the report sent before its time.
 	news chan struct{}
 }
 
-func (n *notes) setHandicap(handicap wire.Handicap) {
+func (n *notes) setStanding(handicap wire.Handicap, reaches int) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if handicap != n.handicap {
+	if n.reaches = reaches; handicap != n.handicap {
 		n.handicap = handicap
 		select {
 		case n.news <- struct{}{}:
@@ -91,7 +92,7 @@ func (s *store) report() *wire.Report {
 	report.WarmFrom, report.WarmTo, report.Stuck = s.warmFrom.Load(), s.warmTo.Load(), s.stuck()
 	s.notes.mu.Lock()
 	defer s.notes.mu.Unlock()
-	report.Checksum, report.Handicap = s.notes.checksum, s.notes.handicap
+	report.Checksum, report.Handicap, report.Reaches = s.notes.checksum, s.notes.handicap, s.notes.reaches
 	return report
 }
 

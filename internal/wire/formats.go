@@ -57,6 +57,8 @@ type Commit struct {
 	Reached []order.Slot
 	// MarkSecret is the fingerprint of the shard's, in this history or a lost one. Builds of version 5 drop it, so it is not signed: a false one only makes an upgrade ask.
 	MarkSecret uint64
+	// At is no later than the commit, and zero before version 7. Builds of version 6 drop it, so it is not signed.
+	At order.Time
 }
 
 // LogPlace is an index in the log of one generation of a shard's stores.

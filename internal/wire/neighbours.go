@@ -39,6 +39,8 @@ type SharedTx struct {
 	Start    *order.Call
 	// For is the key of another shard that has adopted it, if one has.
 	For string
+	// Mark is only in a follower's Cover, as in Transaction. The leader keeps it out of the log.
+	Mark *order.Mark
 }
 
 // Follows reports whether the news is later than other news of its shard, which may be nil.

@@ -26,6 +26,8 @@ type Report struct {
 	WarmFrom, WarmTo uint64
 	// Stuck means that a store's state hangs, though its log may keep up.
 	Stuck bool
+	// Reaches counts the executors and signers that are connected to a store.
+	Reaches int
 }
 
 // Handicap is what would keep a store from serving if it led. A greater one is worse.

@@ -2013,8 +2013,8 @@ func (z *ClockReading) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Commit) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendUint64(o, z.Generation)
 	o = msgp.AppendUint64(o, z.Term)
 	o = msgp.AppendUint64(o, z.TermID)
@@ -2057,6 +2057,11 @@ func (z *Commit) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint64(o, z.MarkSecret)
+	o, err = z.At.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "At")
+		return
+	}
 	return
 }
 
@@ -2317,6 +2322,14 @@ func (z *Commit) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.At.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "At")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2343,7 +2356,7 @@ func (z *Commit) Msgsize() (s int) {
 	for za0004 := range z.Reached {
 		s += z.Reached[za0004].Msgsize()
 	}
-	s += msgp.Uint64Size
+	s += msgp.Uint64Size + z.At.Msgsize()
 	return
 }
 
@@ -12549,8 +12562,8 @@ func (z *Reply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o, err = z.Wall.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Wall")
@@ -12582,6 +12595,7 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.WarmFrom)
 	o = msgp.AppendUint64(o, z.WarmTo)
 	o = msgp.AppendBool(o, z.Stuck)
+	o = msgp.AppendInt(o, z.Reaches)
 	return
 }
 
@@ -12724,6 +12738,14 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Reaches, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Reaches")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -12747,7 +12769,7 @@ func (z *Report) Msgsize() (s int) {
 	} else {
 		s += z.Config.Msgsize()
 	}
-	s += msgp.Uint8Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
+	s += msgp.Uint8Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.IntSize
 	return
 }
 
@@ -13962,8 +13984,8 @@ func (z *Share) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SharedTx) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Slot.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Slot")
@@ -13992,6 +14014,15 @@ func (z *SharedTx) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendString(o, z.For)
+	if z.Mark == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Mark.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Mark")
+			return
+		}
+	}
 	return
 }
 
@@ -14079,6 +14110,25 @@ func (z *SharedTx) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Mark = nil
+		} else {
+			if z.Mark == nil {
+				z.Mark = new(order.Mark)
+			}
+			bts, err = z.Mark.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Mark")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -14100,6 +14150,11 @@ func (z *SharedTx) Msgsize() (s int) {
 		s += z.Start.Msgsize()
 	}
 	s += msgp.StringPrefixSize + len(z.For)
+	if z.Mark == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Mark.Msgsize()
+	}
 	return
 }
 

@@ -44,13 +44,15 @@ func (s *store) startNotes() {
 	s.every(250*time.Millisecond, s.yieldIfHandicapped)
 }
 
-func (s *store) handicap() wire.Handicap {
-	var peers []pki.Identity
+func (s *store) reaching(yield func(pki.Identity) bool) {
 	for _, e := range s.peers {
-		peers = append(peers, e.other.owner.Identity)
+		if !yield(e.other.owner.Identity) {
+			return
+		}
 	}
-	return dispatch.HandicapOf(slices.Values(peers), s.DiskFull())
 }
+
+func (s *store) handicap() wire.Handicap { return dispatch.HandicapOf(s.reaching, s.DiskFull()) }
 
 func (s *store) yieldIfHandicapped() {
 	if s.leader == nil {
@@ -66,6 +68,7 @@ func (s *store) askVoters() {
 	var voters []string
 	report := s.report()
 	report.Handicap, report.WarmFrom, report.WarmTo = s.handicap(), s.warmFrom, s.warmTo
+	report.Reaches = dispatch.Reaches(s.reaching)
 	for _, m := range s.core.Status().Members {
 		if m.Voter {
 			voters = append(voters, m.Name)

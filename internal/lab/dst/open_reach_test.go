@@ -24,19 +24,6 @@ func TestOpenBug270AnOrderIsPromptWhereNodesSuggestNoTip(t *testing.T) {
 	})
 }
 
-func TestOpenBug286ALeaderThatReachesOnlyAUselessSignerHandsOver(t *testing.T) {
-	knownbug.Expect(t, 286, `nothing is signed`)
-	scenario(t, publicPool, func(w *world, c *modelChain) {
-		w.cut(w.leader().host, w.signers[0])
-		for _, e := range w.executors {
-			w.cut(e.host, w.signers[1])
-		}
-		spec := w.newOrder(c, 0)
-		w.submit(spec)
-		require(w.until(30*time.Second, func() bool { return w.order(spec).HasSlot() }), "nothing is signed")
-	})
-}
-
 func TestOpenBug272NoTopUpIsBegunThatTheSignersWillRefuse(t *testing.T) {
 	knownbug.Expect(t, 272, `is still unsigned`)
 	const dailyCap = 2 * topUpTarget

@@ -34,6 +34,17 @@ func HandicapOf(peers iter.Seq[pki.Identity], diskFull bool) wire.Handicap {
 	return wire.NoHandicap
 }
 
+// Reaches counts the executors and signers among the nodes that are connected to a store.
+func Reaches(peers iter.Seq[pki.Identity]) int {
+	names := map[string]bool{}
+	for peer := range peers {
+		if peer.Role == pki.Executor || peer.Role == pki.Signer {
+			names[peer.Name] = true
+		}
+	}
+	return len(names)
+}
+
 // cutFrom counts the connected nodes of a role, if each has been silent for a lease or cannot hear this leader. Their connections
 // would take seconds more to close. If they have failed themselves, the other voters have said that they do not hear them either.
 func (l *Leader) cutFrom(role pki.Role) (lost int) {
@@ -51,8 +62,44 @@ func (l *Leader) cutFrom(role pki.Role) (lost int) {
 	return lost
 }
 
+// lacksHolders reports whether no executor that reaches this leader could work some chain's lanes.
+func (l *Leader) lacksHolders() bool {
+	return slices.ContainsFunc(l.chains, func(c *chainState) bool {
+		i := slices.IndexFunc(c.lanes, func(ln *laneState) bool { return ln.configured })
+		return i >= 0 && !slices.ContainsFunc(l.sessions, func(s *session) bool { return l.fit(s, &c.lanes[i].lease) })
+	})
+}
+
+// heirs returns the fresh reports of the other voters that could lead at once.
+func (l *Leader) heirs(now Clock) []*report {
+	stores := l.stores(heirLag)
+	return slices.DeleteFunc(slices.Clone(l.reports), func(r *report) bool {
+		votes := slices.ContainsFunc(stores, func(s wire.StoreView) bool { return s.Member.Name == r.Name && s.Healthy && !s.Learner })
+		return !votes || r.Name == l.cfg.Name || now.Monotonic-r.at > wire.ReportPeriod
+	})
+}
+
+// betterConnected names a voter that reaches more nodes, once this leader has lacked holders for a while beside one, or returns "".
+// In an outage that all share, the lead so comes to rest with one that reaches the most.
+func (l *Leader) betterConnected(own wire.Handicap, now Clock) string {
+	self := slices.IndexFunc(l.reports, func(r *report) bool { return r.Name == l.cfg.Name })
+	better := func(r *report) bool { return r.Handicap <= own && r.Reaches > l.reports[self].Reaches }
+	if self < 0 || !slices.ContainsFunc(l.reports, better) || !l.lacksHolders() {
+		l.outreachedAt = 0
+		return ""
+	}
+	if l.outreachedAt = cmp.Or(l.outreachedAt, now.Monotonic); now.Monotonic-l.outreachedAt < handOverAfter {
+		return ""
+	}
+	heirs := slices.DeleteFunc(l.heirs(now), func(r *report) bool { return !better(r) })
+	if len(heirs) == 0 {
+		return ""
+	}
+	return slices.MaxFunc(heirs, func(a, b *report) int { return cmp.Compare(a.Reaches, b.Reaches) }).Name
+}
+
 // Heir names the voter that should lead instead, and says why, or returns "". The host asks many times a
-// second. Leadership only ever moves to a lesser handicap, so voters that are as badly off do not pass it around.
+// second. Leadership only ever moves to a lesser handicap, or to more nodes with no greater one, so voters that are as badly off do not pass it around.
 func (l *Leader) Heir(own wire.Handicap, now Clock) (heir, why string) {
 	lost := max(l.cutFrom(pki.Executor), l.cutFrom(pki.Signer))
 	if own != wire.Unreached && lost == 0 {
@@ -63,14 +110,13 @@ func (l *Leader) Heir(own wire.Handicap, now Clock) (heir, why string) {
 	if lost > 1 || lost == 1 && unreachedFor >= l.cfg.Tuning.Lease { // One that wakes from a pause says at first that it hears nothing.
 		own, sure = wire.Unreached, true
 	}
-	if !sure || now.Monotonic-l.began.Monotonic < handOverAfter {
+	if now.Monotonic-l.began.Monotonic < handOverAfter {
 		return "", ""
 	}
-	stores := l.stores(heirLag)
-	fitter := slices.DeleteFunc(slices.Clone(l.reports), func(r *report) bool {
-		votes := slices.ContainsFunc(stores, func(s wire.StoreView) bool { return s.Member.Name == r.Name && s.Healthy && !s.Learner })
-		return !votes || r.Name == l.cfg.Name || r.Handicap >= own || now.Monotonic-r.at > wire.ReportPeriod
-	})
+	if !sure {
+		return l.betterConnected(own, now), "none of the executors that reach it can work one of its chains"
+	}
+	fitter := slices.DeleteFunc(l.heirs(now), func(r *report) bool { return r.Handicap >= own })
 	if len(fitter) == 0 {
 		return "", ""
 	}

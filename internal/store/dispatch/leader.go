@@ -98,6 +98,8 @@ type Leader struct {
 	symptomsAt time.Duration
 	// reachedAt is when an executor and a signer were last both connected.
 	reachedAt time.Duration
+	// outreachedAt is since when it has lacked holders beside a voter that reaches more nodes, or zero.
+	outreachedAt time.Duration
 	// wokeAt is when this leader last ran again, after long enough for others to have missed it.
 	wokeAt time.Duration
 
