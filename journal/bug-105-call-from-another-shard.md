@@ -146,3 +146,11 @@ The open tests of those two rows were removed, since each asked for what is not 
 ## Open again
 
 Stating a fault in the manual does not fix it. So the expected failure for a call that is sent by hand is back, and the bug is a known issue again. See [the judges without their excuses](judges-without-excuses.md#tests-that-came-back).
+
+## Marks tell a silent shard's orders
+
+All shards have the cluster's secret. So a follower now passes on each call's mark, and the leader drops those that it can open. They are orders of the other shard's own keys, and hold nothing. A mark is bound to its nonce, so a person's copy of one still holds.
+
+`TestASilentShardsOwnOrderHoldsNoneButACopyOfItsMarkDoes` tests the new function. `TestAnOrderIsNotHeldByTheSameCallOfAShardThatIsDown` runs on real processes. It costs one check of a mark for each call that is read.
+
+The wait while an outage's blocks are read is still open. Ending it would let an order trade again that a person had sent by hand in that outage.

@@ -58,6 +58,24 @@ func TestACallSentFromTheAddressOfAShardThatIsDownHoldsItsOrder(t *testing.T) {
 	}
 }
 
+func TestAnOrderIsNotHeldByTheSameCallOfAShardThatIsDown(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devnet.Options{Layout: devnet.Layout{Shards: 2, Stores: 1, Keys: 2}})
+	ours := c.stopAtZero("{a}ours")
+	own, theirs, shards := order.ShardOf(ours.Key, 2), ours, must.Get(c.api.Status(c.ctx())).Shards
+	for theirs.Key = "theirs"; order.ShardOf(theirs.Key, 2) == own; {
+		theirs.Key += "s"
+	}
+	c.submit(theirs)
+	must.Do(t, c.Kill(shards[own].Leader))
+	c.crashPrice()
+	c.reach(client.Confirmed, theirs.Key)
+	must.Do(t, c.Kill(shards[1-own].Leader))
+	must.Do(t, c.Restart(shards[own].Leader))
+	c.submit(ours)
+	c.reach(client.Confirmed, ours.Key)
+}
+
 // Triggers are read ahead of a follower that is catching up, and so is the stop's check.
 func TestACallSentByHandDuringAnOutageHoldsItsOrder(t *testing.T) {
 	t.Parallel()

@@ -207,7 +207,7 @@ func sight(cover *wire.Cover, b *wire.Block) bool {
 		if !r.Reverted && !r.Tx.Noop {
 			tx := wire.SharedTx{
 				Slot: slot, Inclusion: order.Inclusion{Block: b.Ref, Hash: r.Hash, GasUsed: r.GasUsed, Fee: r.Fee, Outcome: order.CallSucceeded},
-				Call: r.Tx.Call, Checksum: r.Tx.Checksum, Summed: true, Start: r.Tx.Start,
+				Call: r.Tx.Call, Checksum: r.Tx.Checksum, Summed: true, Start: r.Tx.Start, Mark: r.Tx.Mark,
 			}
 			if size += tx.Msgsize(); size > maxCoverBytes {
 				return false

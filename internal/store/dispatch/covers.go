@@ -176,7 +176,7 @@ func (l *Leader) takeCovers(c *chainState, seen *wire.Observation) {
 	c.covers.saw(seen.Blocks)
 	for i := range seen.Covers {
 		if cover := &seen.Covers[i]; cover.ChainID == c.state.ID && cover.From != 0 && cover.Msgsize() <= maxObservationBytes {
-			l.propose(ledger.Op{Cover: cover}, func(ledger.Outcome) {})
+			l.propose(ledger.Op{Cover: l.ledger.WithoutOrders(*cover)}, func(ledger.Outcome) {})
 		}
 	}
 }
@@ -215,7 +215,7 @@ func (l *Leader) reviewCovers() {
 		why := l.waitsForCover(c)
 		for _, coverage := range l.ledger.Coverages(c.state.ID) {
 			if why == "" && l.unvouched(c, &coverage) > coverWarning && !l.ledger.Recovering() && l.ledger.HasSighted(c.state.ID, coverage.Shard) {
-				why = fmt.Sprintf("shard %d has yet to say which of its addresses' last transactions were its own orders, so an order with the same call as one of them is held", coverage.Shard)
+				why = fmt.Sprintf("shard %d has yet to say what some transactions of its addresses were, which have no mark, so an order with the same call as one of them is held", coverage.Shard)
 			}
 		}
 		if why != "" {

@@ -12,7 +12,7 @@ import (
 
 // Every block must be accounted for, as to each other shard's addresses. That shard vouches for it once it has told of the
 // outside transactions so far. Where it does not, because it is down, behind or recovering, this shard reads those addresses itself.
-// Without the other's journal it cannot tell an order from a person, so each call that it sights holds orders until the other vouches.
+// A call without a mark may be a person's, so each that it sights holds orders until the other vouches.
 
 // maxSighted bounds what is kept of one shard. Past it no more blocks are read, so the chain waits for that shard.
 const maxSighted = 100_000
@@ -68,6 +68,18 @@ func (l *Ledger) Follows(chainID uint64, ref order.BlockRef) bool {
 	c := l.chains[chainID]
 	b := c.block(ref.Number)
 	return ref.Number <= c.Cursor.Number && (b == nil || b.Ref == ref || ref.Hash == common.Hash{})
+}
+
+// WithoutOrders returns what a follower has read, less the calls that have the cluster's mark. Those are orders of the other shard's own keys.
+func (l *Ledger) WithoutOrders(cover wire.Cover) *wire.Cover {
+	cover.Txs = without(cover.Txs, func(tx wire.SharedTx) bool {
+		_, ours := l.MarkSecret().Open(tx.Mark, tx.Slot, tx.Call)
+		return ours
+	})
+	for i := range cover.Txs {
+		cover.Txs[i].Mark = nil
+	}
+	return &cover
 }
 
 // cover takes another shard's word, or what the follower has read in its place.
