@@ -54,7 +54,7 @@ type Recovery struct {
 type ShardRecovery struct {
 	Shard int    `json:"shard"`
 	Cause string `json:"cause"`
-	// KnownUntil is when the newest order that it kept was accepted. Later orders are lost.
+	// KnownUntil is a time up to which it has kept everything, if one is known. Later orders and cancellations may be lost.
 	KnownUntil time.Time      `json:"known_until,omitzero"`
 	Lanes      []LaneRecovery `json:"lanes"`
 	// Generation changes if the shard goes back in time again. Clients must then replay again.

@@ -16,3 +16,10 @@
 
 **Cost.** None. Two fees are still in no order's sum. One is a lost no-op's, since a carrier's no-op names no member. The other is a lost skip's, if a try that the kept state had then confirms the order.
 That part stays open: `TestOpenBug295ARecoveredOrderHasPaidForItsLostNoop`.
+
+## Later
+
+A plain order's no-op has its order's mark, so the ledger now keeps it, and adds its fee. It counts against no limit. The sum is also taken whenever an order ends, so one that is cancelled, expires or confirms by a kept try has its lost skips, if those are final by then.
+`TestARecoveredPlainOrderHasPaidForItsLostNoop` and `TestAnOrderThatIsCancelledInARecoveryHasPaidForItsLostSkip` failed before. Neither was run on processes. After a recovery that found lost calls, each order's end costs two more reads of the state.
+
+**No fix is possible** for a carrier's no-op with today's marks. Take two lost histories whose carriers had different members, and were each replaced. The carriers were never mined, and the no-ops have the same bytes. A mark has room for one name.

@@ -116,7 +116,7 @@ type ListOutside struct {
 
 // Recovery answers a Recover.
 type Recovery struct {
-	// Active means that the shard is recovering, since BeganAt. KnownUntil, if known, is when its newest kept order was accepted.
+	// Active means that the shard is recovering, since BeganAt. KnownUntil, if known, is a time up to which it has kept everything.
 	Active     bool
 	Cause      string
 	BeganAt    order.Time

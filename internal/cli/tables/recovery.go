@@ -17,7 +17,9 @@ func Recovery(w io.Writer, r *client.Recovery) error {
 			t.row(fmt.Sprintf("Shard %d is halted: %s.", shard.Shard, shard.Cause))
 			t.row("Orders and cancellations newer than the state that it went back to are lost, until clients send them again.")
 			if !shard.KnownUntil.IsZero() {
-				t.row("The newest order of that state was accepted at " + text(shard.KnownUntil) + ".")
+				t.row("That state has everything up to " + text(shard.KnownUntil) + ".")
+			} else {
+				t.row("Nothing shows how old that state is. Have clients replay from before its snapshot or backup.")
 			}
 			t.row()
 			t.header("CHAIN SIGNER WINDOW FINAL FENCE UNWATCHED")

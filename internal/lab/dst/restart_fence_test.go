@@ -124,3 +124,22 @@ func TestARestartForWhichTheWitnessesVouchCostsNoNoop(t *testing.T) {
 		require(w.lane().Next == 1, "the lane is at nonce %d", w.lane().Next)
 	}, smallWindow)
 }
+
+func TestALaneThatCannotHaveSignedDoesNotHoldUpARestart(t *testing.T) {
+	for name, disable := range map[string]func(*world, *modelChain){
+		"it has no funds":                 func(_ *world, c *modelChain) { c.funds[1] = 0 },
+		"it can pay for only some no-ops": func(_ *world, c *modelChain) { c.funds[1] = 5 * 30_000 * (usualBaseFee + usualTip) },
+		"it is paused":                    func(w *world, _ *modelChain) { w.configure(wire.Configure{Lane: w.lanes[1], Mode: order.Paused}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, privatePool, func(w *world, c *modelChain) {
+				disable(w, c)
+				w.run(5 * time.Second)
+				w.cutThePower()
+				w.confirms(w.signsWithin(20*time.Second, c))
+				c.funds[1] = usualFunds
+				w.configure(wire.Configure{Lane: w.lanes[1], Mode: order.Active})
+			}, smallWindow, func(w *world) { w.keys = 2 })
+		})
+	}
+}

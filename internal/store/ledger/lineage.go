@@ -45,6 +45,7 @@ func (l *Ledger) extendLineage() {
 	}
 	if terms := l.lineage.Terms; len(terms) > 0 {
 		terms[len(terms)-1].Last = l.meta.Applied
+		l.date(&terms[len(terms)-1])
 	}
 	l.sumChanges()
 }

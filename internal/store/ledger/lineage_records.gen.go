@@ -15,10 +15,15 @@ func (z *lineage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Checksum)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Terms)))
 	for za0001 := range z.Terms {
-		// array header, size 2
-		o = append(o, 0x92)
+		// array header, size 3
+		o = append(o, 0x93)
 		o = msgp.AppendUint64(o, z.Terms[za0001].ID)
 		o = msgp.AppendUint64(o, z.Terms[za0001].Last)
+		o, err = z.Terms[za0001].At.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Terms", za0001, "At")
+			return
+		}
 	}
 	return
 }
@@ -83,6 +88,14 @@ func (z *lineage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if zb0003--; zb0003 == 0 {
 					break
 				}
+				bts, err = z.Terms[za0001].At.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Terms", za0001, "At")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
 				for ; zb0003 > 0; zb0003-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
@@ -109,17 +122,25 @@ func (z *lineage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *lineage) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Terms) * (9 + msgp.Uint64Size + msgp.Uint64Size))
+	s = 1 + msgp.Uint8Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Terms {
+		s += 1 + msgp.Uint64Size + msgp.Uint64Size + z.Terms[za0001].At.Msgsize()
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z term) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *term) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, z.ID)
 	o = msgp.AppendUint64(o, z.Last)
+	o, err = z.At.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "At")
+		return
+	}
 	return
 }
 
@@ -148,6 +169,14 @@ func (z *term) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.At.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "At")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -161,7 +190,7 @@ func (z *term) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z term) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size
+func (z *term) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + z.At.Msgsize()
 	return
 }

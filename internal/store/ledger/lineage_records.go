@@ -1,6 +1,9 @@
 package ledger
 
-import "github.com/kestrel-perps/kestrel/internal/wire"
+import (
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
 
 //go:generate go tool msgp -io=false -tests=false -unexported -o lineage_records.gen.go
 //msgp:vartuple lineage term
@@ -20,6 +23,8 @@ type term struct {
 	ID uint64
 	// Last is the index of the term's last command.
 	Last uint64
+	// At is no later than that command. It counts from version 7.
+	At order.Time
 }
 
 // sums holds the latest checksums, each at its index modulo sumsKept.

@@ -47,6 +47,10 @@ func (l *Ledger) compare(c *chain, account *wire.Account, pools bool) {
 		}
 		return
 	}
+	if l.onlyMarksCount(ln) {
+		ln.Odd, ln.Pending, ln.Ahead = false, 0, 0
+		return
+	}
 	ln.Odd = account.Nonce != ln.Mined
 	if pools {
 		ln.Pending = max(account.Pending, account.Nonce)

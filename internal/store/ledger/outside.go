@@ -161,7 +161,7 @@ func (l *Ledger) loadFollowing(c *chain) {
 func (l *Ledger) restarted(term uint64) {
 	for _, c := range l.chains {
 		if (!c.Restarted || c.RestartVouched) && l.version >= 4 {
-			c.RestartedIn, c.RestartVouched = term, false
+			c.RestartedIn, c.RestartVouched, c.BeforeRestart = term, false, l.endOfEarlierTerms()
 		}
 		c.Restarted = c.Restarted || slices.ContainsFunc(c.lanes, func(ln *lane) bool { return ln.Started })
 		l.dropRestartFence(c)

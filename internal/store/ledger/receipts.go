@@ -119,6 +119,10 @@ func (l *Ledger) consume(c *chain, u use) (outside bool) {
 	case !ln.canSkipTo(u.nonce):
 		l.alarm(c, alarm{Signer: ln.ID.Signer, Why: outsideUse(u)})
 		return false
+	case u.attempt == nil && l.onlyMarksCount(ln) && l.openMark(ln, receipt.Tx) == nil:
+		l.advance(c, ln, u.nonce+1)
+		ln.Receipts = u.position + 1
+		return false
 	case u.nonce > ln.Mined:
 		l.alarm(c, alarm{Signer: ln.ID.Signer, Why: unseenUse(ln.Mined), End: u.nonce, Unseen: true})
 		l.consumeUnseen(c, ln, u.nonce)

@@ -84,6 +84,8 @@ type chainRecord struct {
 	LostHistory cause
 	// Reached is the latest of its final blocks' Reached.
 	Reached uint64
+	// BeforeRestart is the time to which the state reached when Restarted was last set. It counts from version 7.
+	BeforeRestart order.Time
 }
 
 // Coverage is how far the blocks of a chain are accounted for, as to one other shard.

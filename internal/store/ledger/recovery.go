@@ -88,7 +88,7 @@ func (l *Ledger) moveRecovery(step *wire.Recover, out *wire.Recovery) {
 	case !l.passPosition(step.At):
 		out.Refused = l.refuseLate(step)
 	case step.Begin != nil:
-		l.beginRecovery(*step.Begin)
+		l.beginRecovery(*step.Begin, l.sharedUntil(step.Lost))
 		if step.Lost != nil {
 			l.noteLost(step.Lost)
 		}
@@ -141,7 +141,7 @@ func (l *Ledger) refuseLate(step *wire.Recover) string {
 }
 
 // beginRecovery starts afresh even during a recovery, which the lost history may have ended.
-func (l *Ledger) beginRecovery(rollback wire.Rollback) {
+func (l *Ledger) beginRecovery(rollback wire.Rollback, sharedUntil order.Time) {
 	r := &l.recovery
 	floor := firstEventAfter(l.meta.LastEvent, rollback.Generation)
 	rollback.Generation = max(rollback.Generation, l.Generation()+1)
@@ -174,6 +174,9 @@ func (l *Ledger) beginRecovery(rollback wire.Rollback) {
 	}
 	if newest := l.order(l.meta.LastOrder); newest != nil && rollback.ServedSince == 0 {
 		r.KnownUntil = newest.AcceptedAt
+	}
+	if rollback.ServedSince != 0 {
+		r.KnownUntil = sharedUntil
 	}
 	if unfinished.Active && l.version >= 4 { // Its newer orders are that recovery's own.
 		r.KnownUntil = min(r.KnownUntil, unfinished.KnownUntil)
@@ -232,6 +235,9 @@ func (l *Ledger) progress(configured []wire.LaneWindow) wire.Recovery {
 	}
 	if !r.Active {
 		return view
+	}
+	if view.Outside -= len(l.usedSinceLeaving(configured)); view.Outside == 0 {
+		view.Next = wire.StepNone
 	}
 	view.Generation, view.Marked = l.Generation(), r.Marked
 	view.Cause, view.BeganAt, view.KnownUntil, view.Next = r.Rollback.Cause, r.BeganAt, r.KnownUntil, min(view.Next, wire.StepResume)

@@ -63,6 +63,10 @@ func (l *Ledger) resume(step *wire.Recover) (refused string) {
 	if step.Revised == wire.KeepRevised {
 		l.keepRevised()
 	}
+	for _, tx := range l.usedSinceLeaving(step.Lanes) {
+		_, ln := l.lane(tx.Slot.Lane)
+		l.keepHalted(ln, cause{Kind: usedOutside, Nonce: tx.Slot.Nonce, Hash: tx.Inclusion.Hash})
+	}
 	for _, c := range l.chains {
 		l.liftRecovery(c, step.By)
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
 // A recovery must know of every lane that the lost history can have used. So a lane takes orders only once the backup has it,
@@ -48,4 +49,29 @@ func (l *Ledger) RetiredForGood(id order.LaneID) bool {
 	usedAgain := slices.ContainsFunc(lost.Reached, func(next order.Slot) bool { return next.Lane == id && next.Nonce > ln.Next })
 	unwitnessed := l.recovery.Rollback.ServedSince != 0 && lost.Index == 0
 	return !l.Recovering() || !putBack && !usedAgain && !unwitnessed
+}
+
+// passesFormerKeysFrom is the first version in which others' use of a key that has left the configuration cannot keep a recovery from ending.
+const passesFormerKeysFrom = 7
+
+// onlyMarksCount reports whether a lane's owner may use it. A recovery still watches it, and a lost history that put it back marked what it signed.
+func (l *Ledger) onlyMarksCount(ln *lane) bool {
+	return l.version >= passesFormerKeysFrom && l.RetiredForGood(ln.ID)
+}
+
+// usedSinceLeaving returns the outside transactions that have been mined during a recovery, from keys that are not configured. A thief may
+// never stop, so they do not keep it from ending. They hold their orders afterwards, as any outside transaction does.
+func (l *Ledger) usedSinceLeaving(configured []wire.LaneWindow) (txs []*Outside) {
+	if max(l.version, l.Version()) < passesFormerKeysFrom {
+		return nil
+	}
+	for _, c := range l.chains {
+		for _, tx := range c.outside {
+			if tx.MinedAt >= l.recovery.BeganAt && findWindow(configured, tx.Slot.Lane) < 0 {
+				txs = append(txs, tx)
+			}
+		}
+	}
+	slices.SortFunc(txs, slotOrder)
+	return txs
 }
