@@ -49,6 +49,7 @@ func (l *Ledger) put(old, fresh *order.Order) *order.Order {
 	l.orders.replace(old, fresh, l.checkpoints+1)
 	if fresh.Ended() && fresh.EndedAt == 0 {
 		fresh.EndedAt = l.now
+		l.addLostFees(fresh)
 	}
 	if !fresh.IsCarrier() {
 		l.showClients(old.Seconded(), fresh.Seconded())

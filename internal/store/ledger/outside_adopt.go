@@ -115,7 +115,7 @@ func (l *Ledger) adopt(a wire.Adopt, by string, others *rivals) wire.Resolution 
 // endAs ends a key as an outside transaction did. saved may be nil.
 func (l *Ledger) endAs(saved *order.Order, spec *order.Spec, adoption *order.Adoption, tx *Outside, outOfTurn bool) *order.Order {
 	adopted := &order.Order{Spec: spec, State: order.Confirmed, Inclusion: new(tx.Inclusion), Adoption: adoption}
-	amend(adopted, func(a *order.Amends) { a.LostPaid = l.lostPaid(l.callsOf(spec.Key), tx) })
+	amend(adopted, func(a *order.Amends) { a.LostPaid = l.lostPaid(spec.Key, tx) })
 	if !tx.succeeded() {
 		adopted.State, adopted.Failure = order.Failed, callFailure(&tx.Inclusion)
 	} else if outOfTurn {

@@ -186,6 +186,7 @@ func (l *Ledger) recordUse(c *chain, u use, inclusion order.Inclusion, name *ord
 		if l.version == 5 && l.Recovering() {
 			u.lane.SelfSend = outsideUse(u)
 		}
+		l.noteLostNoop(c, inclusion, name)
 		return false
 	}
 	record := &Outside{Slot: order.Slot{Lane: u.lane.ID, Nonce: u.nonce}, Inclusion: inclusion, To: tx.To, Call: tx.Call}

@@ -54,6 +54,9 @@ func (cp *Checkpoint) takeLostCalls(rows map[string]*cachedCalls) {
 
 // rows returns those that list a call.
 func (call *lostCall) rows() []string {
+	if call.isNoop() {
+		return []string{noopsKey(call.Name.Key)}
+	}
 	if call.Name.Set == (order.SetMark{}) || !call.Tx.succeeded() {
 		return []string{ranKey(call.Name.Key)}
 	}
@@ -91,7 +94,9 @@ func (l *Ledger) keepLostCalls(calls []lostCall) {
 		for _, row := range call.rows() {
 			l.putLostCalls(row, append(slices.DeleteFunc(l.lostCalls(row), call.is), call))
 		}
-		l.recovery.Marked++
+		if !call.isNoop() {
+			l.recovery.Marked++
+		}
 		l.meta.LostCalls++
 	}
 }
@@ -99,14 +104,15 @@ func (l *Ledger) keepLostCalls(calls []lostCall) {
 // undoLostCalls takes the reorg of a block. If it was final, each of its calls holds what it may yet run, until its nonce is final again.
 func (l *Ledger) undoLostCalls(c *chain, b *block) {
 	for _, call := range b.Lost {
-		if !slices.ContainsFunc(l.lostCalls(ranKey(call.Name.Key)), call.is) {
+		if !slices.ContainsFunc(l.lostCalls(call.rows()[0]), call.is) {
 			continue
 		}
 		for _, row := range call.rows() {
 			l.putLostCalls(row, slices.DeleteFunc(l.lostCalls(row), call.is))
 		}
-		call.Tx.Undone = true
-		c.setOutside(call.Tx.Inclusion.Hash, &call.Tx)
+		if call.Tx.Undone = true; !call.isNoop() {
+			c.setOutside(call.Tx.Inclusion.Hash, &call.Tx)
+		}
 	}
 }
 
@@ -217,12 +223,12 @@ func (l *Ledger) lastLostTry(calls []lostCall, saved *order.Order, terms *order.
 
 // countLostReverts edits an order that goes on, so that its lost calls count against its limits as earlier tries do.
 func (l *Ledger) countLostReverts(o *order.Order) {
-	calls := l.callsOf(o.Spec.Key)
-	if len(calls) == 0 {
+	calls, paid := l.callsOf(o.Spec.Key), l.lostPaid(o.Spec.Key, nil)
+	if len(calls) == 0 && paid.IsZero() {
 		return
 	}
 	amend(o, func(a *order.Amends) {
-		a.LostReverts, a.LostFees, a.LostPaid = 0, uint256.Int{}, l.lostPaid(calls, nil)
+		a.LostReverts, a.LostFees, a.LostPaid = 0, uint256.Int{}, paid
 		for i := range calls {
 			if calls[i].countsAsRevert() {
 				a.LostReverts++
@@ -230,16 +236,6 @@ func (l *Ledger) countLostReverts(o *order.Order) {
 			a.LostFees.Add(&a.LostFees, calls[i].Tx.Inclusion.Spent(!calls[i].Behind))
 		}
 	})
-}
-
-// lostPaid sums the fees of a key's lost calls, but for the transaction that it shows, which may be nil.
-func (l *Ledger) lostPaid(calls []lostCall, shown *Outside) (paid uint256.Int) {
-	for i := range calls {
-		if in := &calls[i].Tx.Inclusion; l.version >= sumsTriesFrom && (shown == nil || in.Hash != shown.Inclusion.Hash) {
-			paid.Add(&paid, &in.Fee)
-		}
-	}
-	return paid
 }
 
 // ranAs reports whether a lost call was signed for a spec, as far as its mark and its bytes show.
