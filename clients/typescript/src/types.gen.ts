@@ -1174,7 +1174,7 @@ export interface ShardRecovery {
   shard: number;
   cause: string;
   /**
-   * `knownUntil` is when the newest order that it kept was accepted. Later orders are lost.
+   * `knownUntil` is a time up to which it has kept everything, if one is known. Later orders and cancellations may be lost.
    */
   knownUntil?: Date;
   lanes: LaneRecovery[];
