@@ -151,6 +151,6 @@ Stating a fault in the manual does not fix it. So the expected failure for a cal
 
 All shards have the cluster's secret. So a follower now passes on each call's mark, and the leader drops those that it can open. They are orders of the other shard's own keys, and hold nothing. A mark is bound to its nonce, so a person's copy of one still holds.
 
-`TestASilentShardsOwnOrderHoldsNoneButACopyOfItsMarkDoes` tests the new function. `TestAnOrderIsNotHeldByTheSameCallOfAShardThatIsDown` runs on real processes. It costs one check of a mark for each call that is read.
+`TestASilentShardsOwnOrderHoldsNoneButACopyOfItsMarkDoes` tests the new function. `TestAnOrderIsNotHeldByTheSameCallOfAShardThatIsDown` runs on real processes, and fails without the marks. It costs one check of a mark for each call that is read.
 
 The wait while an outage's blocks are read is still open. Ending it would let an order trade again that a person had sent by hand in that outage.

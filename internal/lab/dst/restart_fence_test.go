@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -92,12 +94,12 @@ func TestOpenBug215AWindowOfThousandsIsFencedToo(t *testing.T) {
 	scenario(t, publicPool, lostBehindAMissingNonce)
 }
 
-func TestALaneThatMinersRefuseHoldsUpARestartOnlyForAWhile(t *testing.T) {
+func TestALaneWithADeadKeyHoldsUpARestartOnlyForAWhile(t *testing.T) {
 	scenario(t, privatePool, func(w *world, c *modelChain) {
-		c.shunned = func(tx *transaction) bool { return tx.from == w.lanes[1].Signer }
+		w.deadKey = w.lanes[1].Signer
 		w.cutThePower()
 		spec := w.signsWithin(2*time.Minute, c)
-		c.shunned = nil
+		w.deadKey = common.Address{}
 		w.confirms(spec)
 	}, smallWindow, func(w *world) { w.keys = 2 })
 }

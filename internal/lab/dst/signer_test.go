@@ -50,7 +50,7 @@ type fakeKey struct {
 }
 
 func (k fakeKey) Sign(_ context.Context, digests []common.Hash) ([]keys.Signature, error) {
-	if k.failsToSign || k.w.chance(k.w.rates.keyFailure) {
+	if k.failsToSign || k.address == k.w.deadKey || k.w.chance(k.w.rates.keyFailure) {
 		return nil, errors.New("unavailable")
 	}
 	signatures := make([]keys.Signature, len(digests))

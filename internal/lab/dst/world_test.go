@@ -86,6 +86,9 @@ type universe struct {
 
 // world is one shard, and in most runs the only one. See shards_test.go.
 type world struct {
+	// deadKey is one with which no signer can sign.
+	deadKey common.Address
+
 	*universe
 	shard int
 
