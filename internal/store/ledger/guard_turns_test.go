@@ -24,7 +24,10 @@ func TestAMemberIsHeldToItsOrdersTerms(t *testing.T) {
 			spec("fee", func(s *order.Spec) { s.MaxFee.SetUint64(99) }),
 			spec("undone", func(s *order.Spec) { s.Postconditions = []order.Condition{{Probe: price, Op: order.Eq}} }),
 		)
-		r.refuses(r.try(laneA, guardA, "gas"), ledger.ErrCall)
+		r.refuses(r.try(laneA, guardA, "gas", "undone"), ledger.ErrCall) // Only one that rides alone may have less.
+		m, specs := r.manifest(laneA, guardA, "gas")
+		m.Members[0].Gas = 5001
+		r.refuses(r.offerCarrier(laneA, m, specs).Refusal, ledger.ErrCall)
 		r.refuses(r.try(laneA, guardA, "fee"), ledger.ErrFees)
 		r.refuses(r.try(laneA, noGuard, "undone"), ledger.ErrOrder)
 	})
