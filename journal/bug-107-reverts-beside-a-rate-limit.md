@@ -94,3 +94,8 @@ Each is worse than the release, and was chosen over the wrong answers of bugs 27
   *Fixed in version 6:* a check [waits for a block that is due](calls-of-a-cascade.md). The open test could not see when a lane begins its checks, so `TestChecksBesideDistantEndpointsAreMadeOnce` counts the repeats in a lane. They remain where the wait would not fit in `max_check_age`.
 
 **In version 6,** [the budget](one-budget.md) replaced the pace of confirmations and its test. They are now sweeps, which get what checks leave, and failing orders get a quarter of the checks. What an order costs in calls is unchanged. The rates above were not measured again.
+
+## A figure, and no longer a known issue
+
+**Nothing was made faster.** Both expected failures counted the calls of a first check, which is a matter of speed. The count now stands [in the manual](../docs/chains.md#how-many-orders-a-quota-carries), and `TestAnOrderWithoutAGasLimitTakesThreeCallsOfAnEndpoint` keeps it true.
+As for who waits for whom, a burst of reverts makes way for other kinds of order, and since [bug 194](bug-194-sound-order-in-a-failing-burst.md) for other tags of its own kind.

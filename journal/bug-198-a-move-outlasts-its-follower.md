@@ -37,10 +37,15 @@ On real processes the parts were not measured apart.
 **The cost.** Up to 128 KB every 2 s from the follower to the leader, and none of it in the log. A move costs one or two reads of 1,000 views, which share the endpoints with the first checks.
 The shortlist is in the leader's memory alone. If the leader and the follower are lost together, the next still reads the whole book.
 
-## Still open: bug 200
+## Bug 200
 
-A pass reports its readings only together with its blocks. In two traces the follower had read 366 and 554 crossed positions, and was replaced before it could report them. The next found the first 250 within 0.25 s of its start, but had blocks to catch up with too.
-So a move that takes more than two passes is due after 3 to 4 s. Reporting readings apart from blocks would mend it, and is not built. `TestOpenBug200CrossedTriggersWaitForTheirPassesBlocks` shows the wait.
+A pass reported its readings only together with its blocks. In two traces the follower had read 366 and 554 crossed positions, and was replaced before it could report them. The next found the first 250 within 0.25 s of its start, but had blocks to catch up with too.
+So a move that takes more than two passes is due after 3 to 4 s.
+
+**Fix.** A pass whose blocks cannot be read now reports its readings all the same, as one does that is far behind. While blocks keep failing, triggers are read once a second. Their orders are checked at the head, like any others.
+`TestCrossedTriggersWaitForNoBlocks` was the expected failure, and passes unchanged. The benchmarks above were not run again. A pass still waits for blocks that are only slow.
+
+**Cost.** One read of the triggers in each second in which blocks fail.
 
 ## The one stop of `r3-room`
 

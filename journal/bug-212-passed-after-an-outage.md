@@ -1,8 +1,20 @@
-# Bug 212: an urgent order is passed after an outage
+# Bug 212: an urgent order was passed after an outage
 
-**Open.** Found by seed 7231 of `TestSeeds -endpoints`, which `TestOpenBug212AnUrgentOrderGoesFirstAfterAnOutage` plays.
+**Found** by seed 7231 of `TestSeeds -endpoints`. An urgent order and a normal one fell due while the endpoints were failing. The normal one was signed 17 s later, and the urgent one was still queued.
 
-An urgent order and a normal one fell due while the endpoints were failing. The normal one was signed 17 s later, and the urgent one was still queued.
+**Cause.** An order whose checks give no verdict rests between them, and then takes turns with the failing orders of every priority. Nothing told it that the outage was over.
+That seed now draws another run, so it cannot confirm this. A test of the scheduler shows the same symptom from this cause.
 
-The likely cause is that orders whose checks had no verdict come back in turns, and each priority gets its turn. That keeps urgent orders that fail for ever from starving the rest. No experiment has confirmed it.
-More turns for urgent orders would shorten the wait. Strict priority would bring the starving back. Neither was built.
+**Fix.** A signature shows that checks get answers. So each order that is signed calls back one silent order of a higher priority, and each of those that gets through calls back two more (`schedule/recall.go`).
+
+| Other option | Why it was not built |
+|---|---|
+| Strict priority among silent orders | Urgent orders that never get a verdict would starve the rest. |
+| Count a silence only once another order has had a verdict | In a burst of such orders, no other would ever be checked. |
+| Call all of them back at the first signature | 3,000 that never get a verdict would then take over a minute of a small quota, each time. |
+
+**Test.** `TestUrgentOrdersGoFirstAfterAnOutage` fails without the fix. It was not tried on real processes.
+
+**Why the judges rarely saw it.** The rule on priorities begins 10 s after the last fault.
+
+**Cost.** The first checks after an outage can still be of normal orders, since they are what shows that it is over. An order that never gets a verdict has up to eight more checks, at most one for each order that passes it.

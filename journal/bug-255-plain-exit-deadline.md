@@ -12,4 +12,11 @@
 
 **Cost.** An order that was accepted as plain, and then moved to the guard, waits for its prerequisite's finality.
 
-**What is left.** One that was accepted as guarded, and then moved back, still keeps its deadline. The ledger does not know the routes.
+## An order that moves back
+
+One that was accepted as guarded, and then moved off the guard, still kept its deadline. The ledger does not know the routes, and need not: from version 7 it lifts the default deadline of every order whose guarded prerequisite has succeeded and is not final.
+That is what the manual says. It is a new kind of dependency, `Ticketed`, so that a log of version 6 replays as before. Orders that follow such an unsigned one lose their deadlines too.
+
+`TestAnOrderThatMovedOffTheGuardHasNoDeadlineWhileItsPrerequisiteSettles` fails without it. The first case passes again on real processes. The move itself was tested only in the simulation.
+
+**Cost.** A guarded exit without `expires_at` can live for a finality longer, and shows no deadline meanwhile.

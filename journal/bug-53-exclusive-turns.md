@@ -67,3 +67,10 @@ What is left is a limit of any sender, and stands in the [guarantees](../docs/gu
 ## Open again
 
 Stating a fault in the manual does not fix it. So the expected failure is back, and the bug is a known issue again. See [the judges without their excuses](judges-without-excuses.md#tests-that-came-back).
+
+## A stop that names another address
+
+The argument above prefers a stop to an order that has a deadline. But the named order may be a stop itself, and then nothing ended its wait. Once such a stop has been passed for two finalities, later stops of its priority now wait with it, unless they might expire meanwhile.
+So each waits for at most one finality on its account. `TestAStopThatNamesAnotherAddressIsNotStarvedByLaterStops` fails without that.
+
+The rest stays open, and has no fix. Its test and `TestAnOverdueExclusiveOrderHoldsNoStopAndNoOrderThatWouldExpire` cannot both pass, by the three steps above. That order's wait ends at its deadline.

@@ -44,3 +44,8 @@ What is left limits any sender, and stands in the [guarantees](../docs/guarantee
 ## Open again
 
 Stating a fault in the manual does not fix it. So the expected failure for a reverted member of an `oco` set is back, and the bug is a known issue again. See [the judges without their excuses](judges-without-excuses.md#tests-that-came-back).
+
+## Looked at again, with the rule that every wait ends
+
+This wait does end, after one finality, and the order says truly what it waits for. [The judge of waits](every-wait-ends.md) checks both.
+To shorten it, the second call would have to become invalid if the first succeeds. A chain tests only a transaction's nonce and its sender's balance, and a revert uses the nonce as a success does. So only a contract can do it, and nothing was built.

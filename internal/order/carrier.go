@@ -93,6 +93,21 @@ func (s *Spec) Carriable(guard common.Address) error {
 	return nil
 }
 
+// usedGas is ample for the guard's view of a ticket, which reads one storage slot.
+const usedGas = 30_000
+
+// Meaning returns what a member's record says. The condition after the client's own is that on Tickets.Second.
+func (s *Spec) Meaning(outcome contracts.Outcome, condition int) contracts.Outcome {
+	own := len(s.Preconditions)
+	if s.Trigger != nil {
+		own++
+	}
+	if outcome == contracts.ConditionFalse && condition == own {
+		return contracts.PrerequisiteUnmet
+	}
+	return outcome
+}
+
 // Carrier returns what the guard is sent in a slot. specs are the members', in their order.
 func (m *Manifest) Carrier(specs []*Spec, secret *MarkSecret, slot Slot) (*contracts.Carrier, error) {
 	carrier := &contracts.Carrier{Reserve: m.Reserve, Members: make([]contracts.Member, len(m.Members))}
@@ -116,6 +131,10 @@ func (m *Manifest) Carrier(specs []*Spec, secret *MarkSecret, slot Slot) (*contr
 			member.Conditions = m.appendViews(make([]contracts.Condition, 0, 1+len(spec.Preconditions)), *spec.Trigger)
 		}
 		member.Conditions = m.appendViews(member.Conditions, spec.Preconditions...)
+		if !tickets.Second.IsZero() { // It comes last, so that the client's conditions keep their places.
+			used := contracts.Call{To: m.Guard, Gas: usedGas, Data: contracts.Used(contracts.Ticket(tickets.Second))}
+			member.Conditions = append(member.Conditions, contracts.Condition{Call: used, Accepts: contracts.Greater})
+		}
 		member.Postconditions = m.appendViews(nil, spec.Postconditions...)
 	}
 	return carrier, nil

@@ -5830,8 +5830,8 @@ func (z Ticket) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Tickets) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Own.Series)
@@ -5844,6 +5844,10 @@ func (z *Tickets) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Prerequisite.Series)
 	o = msgp.AppendUint32(o, z.Prerequisite.Number)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Second.Series)
+	o = msgp.AppendUint32(o, z.Second.Number)
 	return
 }
 
@@ -5958,6 +5962,40 @@ func (z *Tickets) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Second")
+			return
+		}
+		for zb0005 > 0 {
+			z.Second.Series, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Second", "Series")
+				return
+			}
+			if zb0005--; zb0005 == 0 {
+				break
+			}
+			z.Second.Number, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Second", "Number")
+				return
+			}
+			if zb0005--; zb0005 == 0 {
+				break
+			}
+			for ; zb0005 > 0; zb0005-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5972,7 +6010,7 @@ func (z *Tickets) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Tickets) Msgsize() (s int) {
-	s = 1 + 1 + msgp.Uint64Size + msgp.Uint32Size + 1 + msgp.Uint64Size + msgp.Uint32Size + 1 + msgp.Uint64Size + msgp.Uint32Size
+	s = 1 + 1 + msgp.Uint64Size + msgp.Uint32Size + 1 + msgp.Uint64Size + msgp.Uint32Size + 1 + msgp.Uint64Size + msgp.Uint32Size + 1 + msgp.Uint64Size + msgp.Uint32Size
 	return
 }
 

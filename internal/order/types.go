@@ -287,7 +287,8 @@ type Ticket struct {
 }
 
 // Tickets are those that a member names. Its success uses Own and Set. It is skipped if either is used, or if Prerequisite is not.
-type Tickets struct{ Own, Set, Prerequisite Ticket }
+// From version 7, one that must follow two orders names Second too, as a condition on the guard's own view.
+type Tickets struct{ Own, Set, Prerequisite, Second Ticket }
 
 // Manifest is all that a carrier's calldata holds besides its members' specs.
 type Manifest struct {
@@ -415,6 +416,9 @@ const (
 	// Settling is Unmet while the prerequisite, or an order ahead of that, has succeeded, and only its block's finality is awaited. The order has
 	// no default deadline meanwhile. It is used from version 5.
 	Settling
+	// Ticketed is Provisional behind a member of a carrier, from version 7. The order has no default deadline meanwhile, since it
+	// waits for finality after all if its route has changed, which the ledger cannot know.
+	Ticketed
 )
 
 // Waits reports whether the order may not go on yet.

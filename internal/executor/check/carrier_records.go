@@ -89,6 +89,7 @@ func (s seat) result(spec *order.Spec, view *viewRun, answers func(at int) *chai
 		return Unfit(answer, tooLittleGas)
 	}
 	report := &all[0][s.place]
+	report.Outcome = spec.Meaning(report.Outcome, report.Index)
 	switch {
 	case report.Outcome == contracts.Succeeded, report.Outcome == contracts.Reverted && spec.SkipSimulate && spec.GasLimit != 0:
 		return Result{Passed: true, Gas: spec.GasLimit}

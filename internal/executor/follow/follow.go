@@ -194,10 +194,7 @@ func (f *Follower) Observe(ctx context.Context, head chain.Head, now time.Durati
 	}
 	f.source.Together(reads...)
 	if f.failed = err != nil; f.failed {
-		if errors.Is(err, errUnconfirmed) {
-			f.state = goingOn(f.state)
-		}
-		return nil, err
+		return f.withoutBlocks(seen, state, err)
 	}
 	if !f.begun() && f.finality.err != nil {
 		f.rest = nil
@@ -226,10 +223,21 @@ func (f *Follower) Observe(ctx context.Context, head chain.Head, now time.Durati
 	return seen, nil
 }
 
-// planState sets stateless. Stops must not wait for a long way of blocks, so it reports whether their triggers are read at the head all the same.
+// withoutBlocks returns what is left to report once blocks could not be read. Stops do not wait for those.
+func (f *Follower) withoutBlocks(seen, state *wire.Observation, err error) (*wire.Observation, error) {
+	if errors.Is(err, errUnconfirmed) {
+		f.state = goingOn(f.state)
+	} else if len(state.Readings) > 0 && f.begun() && state.At.Number > f.state.Chain.Cursor.Number {
+		seen.At, seen.Readings, seen.Unreadable, seen.Book = state.At, state.Readings, state.Unreadable, state.Book
+		return seen, nil
+	}
+	return nil, err
+}
+
+// planState sets stateless. Stops must not wait for blocks that are many or cannot be read, so it reports whether their triggers are read at the head all the same.
 func (f *Follower) planState(head chain.Head, now time.Duration) (ahead bool) {
 	far := f.begun() && head.Number >= f.state.Next+chain.MaxBlocks
-	f.stateless, ahead = f.failed || far, far && !f.failed && now >= f.aheadAt
+	f.stateless, ahead = f.failed || far, (far || f.failed && f.begun()) && now >= f.aheadAt
 	if ahead {
 		f.aheadAt = now + idlePeriod
 	}

@@ -12,7 +12,6 @@ import (
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/executor/follow"
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -118,8 +117,7 @@ func TestShortlistedCallsThatRevertKeepNoNearPlace(t *testing.T) {
 }
 
 // The checks of a move's first orders have used up the quotas, so blocks are refused for a while. The lens is still answered.
-func TestOpenBug200CrossedTriggersWaitForTheirPassesBlocks(t *testing.T) {
-	knownbug.Expect(t, 200, `no trigger has been reported in 2 s`)
+func TestCrossedTriggersWaitForNoBlocks(t *testing.T) {
 	r := newMoveRig(t, 1000)
 	r.move()
 	r.refusesBlocks = true

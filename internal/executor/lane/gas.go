@@ -143,7 +143,7 @@ func (l *Lane) size(i int, result *check.Result, answers []chain.Answer) (again 
 // doubtPrice keeps an order that is priced out only with all the gas there is from sleeping until prices fall. A lower limit may be shown to do first.
 func (in *intake) doubtPrice(verdict *wire.Verdict, item *wire.Item, gas uint64) {
 	if verdict.Needs != 0 && item.Spec.GasLimit == 0 && in.sizing.IsAll(gas) {
-		verdict.Needs = 0
+		verdict.Needs = wire.NoKnownPrice
 		verdict.Failure.Detail = "nothing shows that less gas than max_gas is enough, so give gas_limit or a higher max_fee: " + verdict.Failure.Detail
 	}
 }

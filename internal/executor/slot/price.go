@@ -128,7 +128,7 @@ func underbid(limit uint64) uint64 { return limit - limit/11 - min(limit, 1) }
 // Delay is why an order cannot be signed now.
 type Delay struct {
 	Detail string
-	// Needs, unless zero, means that the order's own limit is the cause, and is the highest price that it can meet.
+	// Needs, unless zero, means that the order's own limit is the cause, and is the highest price that it can meet, or wire.NoKnownPrice.
 	Needs uint64
 }
 
@@ -145,7 +145,7 @@ func (v *View) First(item *wire.Item, gas, funds uint64) (order.Fees, *Delay) {
 	}
 	switch {
 	case gas > v.Head.GasLimit:
-		return order.Fees{}, &Delay{Detail: fmt.Sprintf("it needs %d gas, and a block holds %d", gas, v.Head.GasLimit)}
+		return order.Fees{}, &Delay{Detail: fmt.Sprintf("it needs %d gas, and a block holds %d", gas, v.Head.GasLimit), Needs: wire.NoKnownPrice}
 	case price > v.Ceilings.Call:
 		return order.Fees{}, &Delay{Detail: v.describe(least, limit)}
 	case v.Surcharge.Unread && !spec.MaxFee.IsZero():
@@ -155,7 +155,7 @@ func (v *View) First(item *wire.Item, gas, funds uint64) (order.Fees, *Delay) {
 		needs := min(forGas-(forGas-min(least, forGas))/9, price-1)
 		return order.Fees{}, &Delay{Detail: v.describe(least, limit) + ", where it may meet " + order.Gwei(mayMeet), Needs: max(needs, 1)}
 	case own < v.Ceilings.Call && mayMeet > own: // It names no price to wake at, since the leader does not see those fees fall.
-		return order.Fees{}, &Delay{Detail: fmt.Sprintf("%s, since %s of its max_fee is kept for the L1 and operator fees", v.describe(least, limit), order.Gwei(v.Surcharge.of(spec, v.withMark(gas))))}
+		return order.Fees{}, &Delay{Detail: fmt.Sprintf("%s, since %s of its max_fee is kept for the L1 and operator fees", v.describe(least, limit), order.Gwei(v.Surcharge.of(spec, v.withMark(gas)))), Needs: wire.NoKnownPrice}
 	}
 	offer := v.offer(spec.Priority, item.Order, spec, gas)
 	if item.Ahead { // Blocks take equal tips as they came, so it would be left out before any of the flood.

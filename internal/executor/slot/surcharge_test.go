@@ -53,7 +53,7 @@ func TestAnOrderDoesNotSleepOnTheGasPriceForAnL1Fee(t *testing.T) {
 		_, delay := r.First(item, callGas, params.Ether)
 		return delay.Needs
 	}
-	if price := needs(4*callGas*r.Price(), params.Ether); price != 0 {
+	if price := needs(4*callGas*r.Price(), params.Ether); price != wire.NoKnownPrice {
 		t.Errorf("its max_fee covers its gas, and it sleeps until a price of %d", price)
 	}
 	if short := callGas * r.Price() / 2; needs(short, params.Ether) != needs(short, 0) {

@@ -93,7 +93,7 @@ func (j *judge) checkTerms(s *story, m *carried.Member) {
 	switch {
 	case identify(m.Call.To, m.Call.Value, m.Call.Data) != s.call() || q.GasLimit != 0 && m.Call.Gas != q.GasLimit:
 		j.violate(wrongCall, s.key, "its carrier at %s does not hold the call of revision %d", s.last.slot(), q.Revision)
-	case !slices.EqualFunc(m.Conditions, slices.Concat(q.Trigger, q.Preconditions), same) || !slices.EqualFunc(m.Postconditions, q.Postconditions, same):
+	case !slices.EqualFunc(s.ownConditions(m), slices.Concat(q.Trigger, q.Preconditions), same) || !slices.EqualFunc(m.Postconditions, q.Postconditions, same):
 		j.violate(notGuarded, s.key, "its carrier at %s does not hold its conditions", s.last.slot())
 	case m.Needs != 0 && !q.fetches():
 		j.violate(wrongCall, s.key, "it names no source, and its carrier at %s makes it depend on an update call", s.last.slot())
@@ -147,7 +147,19 @@ func neededTicket(m *carried.Member) carried.Ticket { return m.Prerequisite }
 
 // needs reports whether the guard skips a try unless another order, which may be nil, has run.
 func (s *story) needs(other *story) bool {
-	return other != nil && slices.ContainsFunc(other.allTries(), func(try *story) bool { return sharesTicket(s, try, neededTicket, ownTicket) })
+	return other != nil && slices.ContainsFunc(other.allTries(), func(try *story) bool {
+		return sharesTicket(s, try, neededTicket, ownTicket) || sharesTicket(s, try, s.secondTicket, ownTicket)
+	})
+}
+
+func (s *story) ownConditions(m *carried.Member) []carried.Condition {
+	own, _ := m.Split(s.last.Seat.Guard)
+	return own
+}
+
+func (s *story) secondTicket(m *carried.Member) carried.Ticket {
+	_, second := m.Split(s.last.Seat.Guard)
+	return second
 }
 
 // checkCarriedTries is checkTries for an order that has been in a carrier, whose tries need not come one after another.

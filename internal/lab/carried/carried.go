@@ -70,6 +70,27 @@ type Member struct {
 	Conditions, Postconditions []Condition
 }
 
+var used = crypto.Keccak256([]byte("used(uint256)"))[:4]
+
+// Ticket returns the ticket that a condition needs a guard to have used, if that is what it does.
+func (c *Condition) Ticket(guard common.Address) (ticket Ticket, ok bool) {
+	argument, calls := bytes.CutPrefix(c.Data, slices.Concat(used, make([]byte, common.HashLength-len(ticket))))
+	if c.To != guard || !calls || len(argument) != len(ticket) || c.Word != 0 || c.Accepts(common.Hash{}) || !c.Accepts(common.Hash{31: 1}) {
+		return ticket, false
+	}
+	return Ticket(argument), true
+}
+
+// Split parts a member's conditions into its client's, and a last one on a second prerequisite, whose ticket may be zero.
+func (m *Member) Split(guard common.Address) (own []Condition, second Ticket) {
+	if last := len(m.Conditions) - 1; last >= 0 {
+		if ticket, ok := m.Conditions[last].Ticket(guard); ok {
+			return m.Conditions[:last], ticket
+		}
+	}
+	return m.Conditions, second
+}
+
 // Carrier is one call of a guard's carry.
 type Carrier struct {
 	Reserve uint64

@@ -308,6 +308,11 @@ func (c *carriage) check(conditions []carried.Condition, ifFalse, ifUnread carri
 			record.Outcome = carried.NotReached
 			return record
 		}
+		if ticket, ok := condition.Ticket(guard); ok && c.isUsed(ticket) {
+			continue
+		} else if ok {
+			return carried.Record{Index: record.Index, Outcome: ifFalse, Data: make([]byte, common.HashLength)}
+		}
 		result, ok := c.call(&condition.Call, true)
 		read := word(result)
 		switch {

@@ -206,7 +206,7 @@ func (k *checker) auditCarriedAfter(r *record, checked *block, s *seat) {
 	if s.spec.After == "" {
 		return
 	}
-	if k.ticketOwners[s.Prerequisite] == s.spec.After {
+	if k.ticketOwners[s.Prerequisite] == s.spec.After || k.ticketOwners[s.second()] == s.spec.After {
 		k.w.counts["carried on a prerequisite's ticket"]++
 		return
 	}
@@ -244,7 +244,7 @@ func faultOfSeat(s *seat, shown *order.Inclusion, final *block) string {
 	case (shown.Outcome == order.CallSucceeded) != (outcome == carried.Succeeded), (shown.Outcome == order.NoopMined) != mined.noop(),
 		(shown.Outcome == order.CallReverted) != (outcome == carried.Reverted):
 		return "against the chain, where its outcome is " + outcome.String()
-	case outcome != carried.None && (shown.Record == nil || carried.Outcome(shown.Record.Outcome) != outcome):
+	case outcome != carried.None && (shown.Record == nil || carried.Outcome(shown.Record.Outcome) != s.meaningOf(mined.served[s.place].Record)):
 		return "with another record than the guard's"
 	case outcome != carried.None && shown.GasUsed != mined.served[s.place].GasUsed:
 		return "with gas that it cannot have used"

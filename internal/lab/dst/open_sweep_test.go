@@ -16,11 +16,3 @@ func TestOpenBug211AKeyIsToppedUpThoughTheLeadersFileLacksItsChain(t *testing.T)
 		require(w.until(time.Minute, func() bool { return c.head.paid() > 0 }), "the key has had no top-up")
 	}, withTreasury(1000*milli))
 }
-
-// A change to the code may make the seed draw another run.
-func TestOpenBug212AnUrgentOrderGoesFirstAfterAnOutage(t *testing.T) {
-	knownbug.Rare(t, 212)
-	defer func(was bool) { *ofEndpoints = was }(*ofEndpoints)
-	*ofEndpoints = true
-	playSeed(t, 7231)
-}

@@ -150,12 +150,26 @@ func (s *seat) auditBytes() {
 			sent.Signed == c.Signed && sent.Bound == c.Value.Bytes32() && (c.Probe.ViewGas == 0 || sent.Gas == uint64(c.Probe.ViewGas))
 	}
 	require(makes(spec, s.call()), "%s is carried with another call", spec.Key)
-	require(slices.EqualFunc(s.Conditions, conditionsOf(spec), same) && slices.EqualFunc(s.Postconditions, spec.Postconditions, same), "%s is carried with other conditions", spec.Key)
+	own, _ := s.Split(guard)
+	require(slices.EqualFunc(own, conditionsOf(spec), same) && slices.EqualFunc(s.Postconditions, spec.Postconditions, same), "%s is carried with other conditions", spec.Key)
 	require(spec.ExpiresAt == 0 || s.Until <= uint64(spec.ExpiresAt.Std().Unix()), "%s is carried past its expiry", spec.Key)
 	require(spec.GasLimit == 0 || s.Call.Gas == spec.GasLimit, "%s has a gas_limit of %d, and is carried with %d", spec.Key, spec.GasLimit, s.Call.Gas)
 	require(spec.OCO != "" || s.Set == noTicket, "%s is carried in a set", spec.Key)
 	require(spec.Signer == nil, "%s names its signer, and is carried", spec.Key)
 	require(bytes.Equal(s.Mark[:], markOf(slot, s.call(), nameOf(spec))), "%s is carried with another's mark", spec.Key)
+}
+
+func (s *seat) second() carried.Ticket {
+	_, second := s.Split(guard)
+	return second
+}
+
+// meaningOf returns what a client must be told of a record. A second ticket is none of its own conditions.
+func (s *seat) meaningOf(record carried.Record) carried.Outcome {
+	if own, _ := s.Split(guard); record.Outcome == carried.ConditionFalse && record.Index == uint64(len(own)) {
+		return carried.PrerequisiteUnmet
+	}
+	return record.Outcome
 }
 
 func (s *seat) call() order.Call { return callOf(&s.Call) }
@@ -205,7 +219,7 @@ func (k *checker) auditTrade(s *seat, b *block, met market) {
 	}
 	require(!slices.ContainsFunc(k.record(spec.Key).seats, ranToo), "%s runs twice on the branch of block %d", spec.Key, b.Number)
 	require(spec.OCO == "" || !slices.ContainsFunc(k.groupSeats[setOf(spec)], ranToo), "%s runs against its oco set in block %d", spec.Key, b.Number)
-	if spec.After != "" && s.Prerequisite != noTicket && !spec.Exclusive {
+	if s.second() != noTicket || spec.After != "" && s.Prerequisite != noTicket && !spec.Exclusive {
 		ran := slices.ContainsFunc(k.record(spec.After).seats, func(p *seat) bool { return p.carrier.chain == c && p.ranIn(b) })
 		require(ran, "%s runs in block %d without %s", spec.Key, b.Number, spec.After)
 	}

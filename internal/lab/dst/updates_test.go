@@ -67,7 +67,8 @@ func (s *seat) auditSources() {
 		needs |= 1 << slices.IndexFunc(c.Updates, isOwn)
 	}
 	note(spec.Append, s.Call.Data)
-	sent := slices.Concat(s.Conditions, s.Postconditions)
+	own, _ := s.Split(guard)
+	sent := slices.Concat(own, s.Postconditions)
 	for i, condition := range slices.Concat(conditionsOf(spec), spec.Postconditions) {
 		note(condition.Probe.Append, sent[i].Data)
 	}

@@ -69,7 +69,11 @@ func (l *Leader) leapt(c *chainState, head uint64) bool {
 
 // readAhead must come before an observation is applied. One that is far behind has its triggers read at the head.
 func (l *Leader) readAhead(c *chainState, seen *wire.Observation) {
-	if k, n := &c.looks, len(seen.Blocks); n > 0 && seen.At.Number > seen.Blocks[n-1].Ref.Number && l.leapt(c, seen.At.Number) {
+	reached := c.state.Cursor.Number
+	if n := len(seen.Blocks); n > 0 {
+		reached = seen.Blocks[n-1].Ref.Number
+	}
+	if k := &c.looks; seen.At.Number > reached && l.leapt(c, seen.At.Number) {
 		k.owed, k.seenBlock = &look{at: l.now.Monotonic, block: seen.At.Number}, seen.At.Number
 	}
 }

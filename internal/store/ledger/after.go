@@ -25,8 +25,8 @@ type dependents struct {
 	byPrerequisite map[string]map[order.ID]struct{}
 	// stale holds all that a review would change. It may hold more, and does after a restart, so only changes count against the limit.
 	stale btree.Set[order.ID]
-	// unagreed have a prerequisite in a block that is not agreed yet, and go stale with the next observation.
-	unagreed map[order.ID]struct{}
+	// unagreed has the prerequisites that are in a block which is not agreed yet. Their dependents go stale once it is.
+	unagreed map[string]struct{}
 	// revoked means that this command has changed an order whose end is undone. Those that were to follow it have left the index.
 	revoked bool
 }
@@ -37,7 +37,10 @@ func succeeded(o *order.Order) bool {
 	return o.Inclusion != nil && o.Inclusion.Outcome == order.CallSucceeded
 }
 
-func settling(o *order.Order) bool { return depends(o) && o.Dependency == order.Settling }
+// settling reports whether an order may be waiting for its prerequisite's finality.
+func settling(o *order.Order) bool {
+	return depends(o) && (o.Dependency == order.Settling || o.Dependency == order.Ticketed && !o.HasSlot() && o.Spec.Trigger == nil)
+}
 
 // changed takes any change of an order. old may be nil.
 func (d *dependents) changed(old, fresh *order.Order) {
@@ -80,9 +83,15 @@ func (l *Ledger) setAfterRule(rule *AfterRule) {
 	}
 }
 
-func (d *dependents) observed() {
-	d.spoil(d.unagreed)
-	clear(d.unagreed)
+// spoilAgreed follows an observation.
+func (l *Ledger) spoilAgreed() {
+	d := &l.dependents
+	for key := range d.unagreed {
+		if !l.inUnagreedBlock(l.newest(key)) {
+			d.spoil(d.byPrerequisite[key])
+			delete(d.unagreed, key)
+		}
+	}
 }
 
 // prerequisite returns the order that a spec depends on, or nil, and how far that has come.
@@ -98,7 +107,10 @@ func (l *Ledger) prerequisite(spec *order.Spec) (*order.Order, order.Dependency)
 	case p.State == order.Confirmed:
 		return p, order.Met
 	case p.IsMember() && p.Spec.ChainID == spec.ChainID && spec.Carriable(p.Seat.Guard) == nil && (spec.Guarded || l.version < plainSettlesFrom):
-		return p, order.Provisional
+		if l.version < plainSettlesFrom {
+			return p, order.Provisional
+		}
+		return p, order.Ticketed
 	case !p.IsMember() && p.Spec.ChainID == spec.ChainID && spec.Allows(p.Signer) && (l.version < 5 || l.chains[spec.ChainID].AfterIncluded):
 		return p, order.Provisional
 	case l.version < 5:
@@ -191,7 +203,7 @@ func (l *Ledger) review(o *order.Order) *order.Order {
 	p, dependency := l.prerequisite(o.Spec)
 	unagreed := l.inUnagreedBlock(p)
 	if unagreed {
-		l.dependents.unagreed[o.ID] = struct{}{}
+		l.dependents.unagreed[o.Spec.After] = struct{}{}
 	}
 	switch failure := l.dependencyFailure(p); {
 	case o.IsMember(): // The guard skips it.
@@ -206,10 +218,19 @@ func (l *Ledger) review(o *order.Order) *order.Order {
 	case dependency.Waits() || o.Dependency.Waits():
 		return l.update(o, l.start)
 	default:
-		return l.update(o, func(o *order.Order) { o.Dependency = dependency })
+		return l.update(o, func(o *order.Order) { depend(o, dependency) })
 	}
 	return o
 }
+
+// depend edits an unsigned order's dependency.
+func depend(o *order.Order, dependency order.Dependency) {
+	if o.Dependency = dependency; liftsDeadline(dependency) {
+		o.Deadline = o.Spec.ExpiresAt
+	}
+}
+
+func liftsDeadline(d order.Dependency) bool { return d == order.Settling || d == order.Ticketed }
 
 func prerequisiteUndone(o *order.Order) *order.Failure {
 	return &order.Failure{Reason: order.DependencyFailed, Detail: "a reorg undid " + o.Spec.After + ", which then failed or was stopped"}
@@ -290,7 +311,7 @@ func (l *Ledger) followsPrerequisite(o *order.Order, ln *lane, checked order.Blo
 	if p != nil && l.version >= 5 && l.mayBeUndone(p) {
 		return false
 	}
-	return dependency == order.Met || dependency == order.Provisional &&
+	return dependency == order.Met || !dependency.Waits() &&
 		p.Signer == ln.ID.Signer && checked.Number >= p.Inclusion.Block.Number && !l.Orphaned(ln.ID.ChainID, checked)
 }
 

@@ -128,7 +128,7 @@ func (l *Ledger) apply(op *Op) (out Outcome) {
 		if c := l.chains[op.Observation.ChainID]; c != nil && !l.legallyWithin(&c.Halts, func() { out.Followed = l.observe(op.Observation) }) {
 			out.Followed = stopAt(c.Cursor.Number + 1)
 		}
-		l.dependents.observed()
+		l.spoilAgreed()
 	case op.AddLanes != nil:
 		l.addLanes(op.AddLanes, op.HasBackup)
 	case op.KeyMove != nil:

@@ -107,7 +107,7 @@ func (w *watch) restingBy(updated bool) int {
 // bounds returns the threshold of each comparison that is passed first, or nil if one has no such threshold.
 func (w *watch) bounds() (bounds []wire.Bound) {
 	for least, more := w.orders.Min(); more; {
-		end := threshold{Condition: &order.Condition{Op: least.Op, Signed: least.Signed}, id: ^order.ID(0), early: least.early}
+		end := threshold{Condition: &order.Condition{Op: least.Op, Signed: least.Signed}, id: ^order.ID(0), early: least.early, updated: least.updated}
 		end.Value.SetAllOne()
 		if end.Signed {
 			end.Value.Rsh(&end.Value, 1)
@@ -136,17 +136,17 @@ func (l *Ledger) Firing(chainID uint64, readings []wire.Reading) (firing []wire.
 		if w == nil {
 			continue
 		}
-		if name := wire.WatchName(reading.Probe, reading.Updated); !taken[name] && l.firesAny(w, &reading) {
+		if name := wire.WatchName(reading.Probe, reading.Updated); !taken[name] && w.firesAny(&reading) {
 			taken[name], firing = true, append(firing, reading)
 		}
 	}
 	return firing
 }
 
-func (l *Ledger) firesAny(w *watch, reading *wire.Reading) (found bool) {
-	w.passed(&reading.Value, func(id order.ID) bool {
-		found = l.order(id).Spec.RestsBehindUpdate() == reading.Updated
-		return !found
+func (w *watch) firesAny(reading *wire.Reading) (found bool) {
+	w.passed(reading, func(order.ID) bool {
+		found = true
+		return false
 	})
 	return found
 }

@@ -93,7 +93,7 @@ func (l *Ledger) admitMember(c *chain, ln *lane, o *order.Order, tx *wire.Unsign
 		return nil, ErrGroup
 	case m.Deadline != item.Deadline:
 		return nil, ErrOrder
-	case !b.givesTickets(o.Spec, item.Tickets, m.Tickets):
+	case !b.givesTickets(o.Spec, item.Tickets, m.Tickets), l.version < secondTicketFrom && !m.Tickets.Second.IsZero():
 		return nil, ErrTicket
 	case o.Spec.GasLimit != 0 && m.Gas != o.Spec.GasLimit && !l.squeezed(manifest, o):
 		return nil, ErrCall
@@ -166,7 +166,7 @@ func (l *Ledger) includeCarrier(ln *lane, carrier *order.Order, in *order.Inclus
 	members := l.members(carrier)
 	parts := make([]order.Inclusion, len(members))
 	if in != nil {
-		parts = splitInclusion(in, receipt, billsOf(carrier, receipt), len(members))
+		parts = splitInclusion(in, withMeanings(receipt, carrier, members), billsOf(carrier, receipt), len(members))
 		in = new(*in)
 		in.Unshared = l.capShares(parts, members, carrier.ID)
 	}

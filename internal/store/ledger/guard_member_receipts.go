@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/holiman/uint256"
 
@@ -47,6 +48,26 @@ func (l *Ledger) membersRun(u use) int {
 func tellsOfAll(records []wire.MemberReceipt, members int) bool {
 	stopped := len(records) > 0 && records[len(records)-1].Record.Outcome == contracts.NotReached
 	return len(records) == members || len(records) < members && stopped
+}
+
+// withMeanings returns a receipt in which no member's own conditions are blamed for a second ticket that was unused.
+func withMeanings(receipt *wire.Receipt, carrier *order.Order, members []*order.Order) *wire.Receipt {
+	meant := receipt
+	for place, o := range members[:min(len(members), len(receipt.Members))] {
+		if carrier.Manifest.Members[place].Tickets.Second.IsZero() {
+			continue
+		}
+		if meant == receipt {
+			meant = new(*receipt)
+			meant.Members = slices.Clone(receipt.Members)
+		}
+		spec, record := o.Spec, &meant.Members[place].Record
+		if i := tryIn(o, carrier.ID); i >= 0 {
+			spec = termsOf(o, &o.Tries[i])
+		}
+		record.Outcome = spec.Meaning(record.Outcome, record.Condition)
+	}
+	return meant
 }
 
 // splitInclusion returns what a block did with each member of a carrier. A member's share of the fee follows the gas that it used,

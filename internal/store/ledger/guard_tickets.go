@@ -31,8 +31,9 @@ func (l *Ledger) drawSeries(ln *lane) {
 // givesTickets reports whether a member names the tickets that its order has, and a new one for each that it lacks.
 // A prerequisite that has become final since the check may still be named. A wrong one could only have the member skipped.
 func (b *boarding) givesTickets(spec *order.Spec, has, named order.Tickets) bool {
-	followsInTurn := has.Prerequisite.IsZero() || named.Prerequisite == has.Prerequisite
-	if !followsInTurn || !b.gives(has.Own, named.Own) {
+	followsInTurn := has.Prerequisite.IsZero() || named.Prerequisite == has.Prerequisite || named.Second == has.Prerequisite
+	followsBoth := has.Second.IsZero() || named.Second == has.Second
+	if !followsInTurn || !followsBoth || !b.gives(has.Own, named.Own) {
 		return false
 	}
 	if spec.OCO == "" {

@@ -20,6 +20,9 @@ const ForFinality = "finality"
 // of which one may be a call that no miner takes.
 const leadsAfterNoops = 2
 
+// secondTicketFrom is the version from which a member can follow both its prerequisite and the order ahead in its tag.
+const secondTicketFrom = 7
+
 // route is one guard.
 type route struct {
 	chainID uint64
@@ -68,14 +71,17 @@ func (l *Ledger) guardedItem(o *order.Order, guard common.Address) (item wire.It
 		case !itsTurn:
 			return item, 0, tagGroup(spec)
 		case ahead == nil:
-		case before != nil && before.ID != ahead.ID: // A member names one prerequisite.
+		case before == nil || before.ID == ahead.ID:
+			before, follows = ahead, ahead.ID
+		case max(l.version, l.Version()) < secondTicketFrom:
 			return item, 0, ForFinality
 		default:
+			item.Tickets.Second, item.After = before.Ticket, []order.Slot{before.Slot()}
 			before, follows = ahead, ahead.ID
 		}
 	}
 	if before != nil {
-		item.Tickets.Prerequisite, item.After = before.Ticket, []order.Slot{before.Slot()}
+		item.Tickets.Prerequisite, item.After = before.Ticket, append(item.After, before.Slot())
 	}
 	return item, follows, ""
 }
@@ -190,5 +196,5 @@ func (g *group) noteRoute(name string, o *order.Order) {
 // followsMember reports whether an order's prerequisite is in a carrier that is not final.
 func (l *Ledger) followsMember(spec *order.Spec) bool {
 	p, dependency := l.prerequisite(spec)
-	return dependency == order.Provisional && p.IsMember()
+	return dependency == order.Ticketed || dependency == order.Provisional && p.IsMember()
 }

@@ -22,7 +22,7 @@ func Open(disk Disk, shard, shards int) (*Ledger, error) {
 		timers:     NewTree(timer.before),
 		ocoSets:    setIndex{},
 		ocoDoubts:  setIndex{},
-		dependents: dependents{byPrerequisite: map[string]map[order.ID]struct{}{}, unagreed: map[order.ID]struct{}{}},
+		dependents: dependents{byPrerequisite: map[string]map[order.ID]struct{}{}, unagreed: map[string]struct{}{}},
 	}
 	if value := disk.Get([]byte{tableMeta}); value != nil {
 		if value[0] > Format {

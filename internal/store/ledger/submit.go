@@ -160,11 +160,9 @@ func (l *Ledger) accept(spec *order.Spec) *order.Order {
 func (l *Ledger) start(o *order.Order) {
 	o.State, o.Scheduled, o.Hold = startState(o.Spec), false, 0
 	l.countLostReverts(o)
-	if _, o.Dependency = l.prerequisite(o.Spec); o.Dependency.Waits() || o.Spec.NotBefore > l.time.Earliest {
+	_, dependency := l.prerequisite(o.Spec)
+	if depend(o, dependency); dependency.Waits() || o.Spec.NotBefore > l.time.Earliest {
 		o.State, o.Scheduled = order.Waiting, true
-	}
-	if o.Dependency == order.Settling {
-		o.Deadline = o.Spec.ExpiresAt
 	}
 }
 

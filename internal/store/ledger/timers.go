@@ -37,7 +37,7 @@ func timerOf(o *order.Order) timer {
 func lacksDeadline(o *order.Order) bool { return o.Deadline == 0 && getsDefaultDeadline(o) }
 
 func getsDefaultDeadline(o *order.Order) bool {
-	return o.Spec.ExpiresAt == 0 && o.Spec.Trigger == nil && o.Dependency != order.Settling && !o.IsCarrier()
+	return o.Spec.ExpiresAt == 0 && o.Spec.Trigger == nil && !liftsDeadline(o.Dependency) && !o.IsCarrier()
 }
 
 // defaultDeadline returns zero while the time is disputed.

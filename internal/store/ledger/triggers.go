@@ -68,12 +68,17 @@ type threshold struct {
 	id order.ID
 	// early puts it where no reading looks.
 	early bool
+	// updated puts it where only a reading behind its source's update call looks.
+	updated bool
 }
 
 func (a threshold) class() int {
 	class := int(a.Op)
 	if a.early {
 		class += int(order.Gte)
+	}
+	if a.updated {
+		class += 2 * int(order.Gte)
 	}
 	if a.Signed {
 		return -class
@@ -142,12 +147,12 @@ func (t *triggers) remove(o *order.Order) {
 
 // rest puts an order among those that a reading can fire, or takes it out.
 func (t *triggers) rest(w *watch, o *order.Order, rests bool) {
-	before, place := w.orders.Len(), threshold{o.Spec.Trigger, o.ID, o.Spec.MinBlock > t.armedTo}
+	before, place := w.orders.Len(), threshold{o.Spec.Trigger, o.ID, o.Spec.MinBlock > t.armedTo, o.Spec.RestsBehindUpdate()}
 	keep(w.orders, place, rests)
 	if place.early {
 		keep(t.early, earlyOrder{o.Spec.MinBlock, place, w}, rests)
 	}
-	if o.Spec.RestsBehindUpdate() {
+	if place.updated {
 		w.behindUpdate += w.orders.Len() - before
 	}
 	t.changed(w)
@@ -161,12 +166,13 @@ func NewTree[T any](before func(a, b T) bool) *btree.BTreeG[T] {
 	return btree.NewBTreeGOptions(before, btree.Options{NoLocks: true})
 }
 
-// passed visits the orders whose trigger is true of word, until visit returns false.
-func (w *watch) passed(word *uint256.Int, visit func(order.ID) bool) {
+// passed visits the orders whose trigger a reading shows to be true, until visit returns false.
+func (w *watch) passed(reading *wire.Reading, visit func(order.ID) bool) {
+	word := &reading.Value
 	for op := order.Eq; op <= order.Gte; op++ {
 		for _, signed := range []bool{false, true} {
 			// The true thresholds start at the word for these, and at the lowest value for the rest.
-			from := threshold{Condition: &order.Condition{Op: op, Signed: signed}}
+			from := threshold{Condition: &order.Condition{Op: op, Signed: signed}, updated: reading.Updated}
 			if op == order.Eq || op == order.Lt || op == order.Lte {
 				from.Value = *word
 			} else if signed {
@@ -194,9 +200,9 @@ func (l *Ledger) fire(c *chain, readings []wire.Reading, block uint64) {
 		if w == nil {
 			continue
 		}
-		w.passed(&readings[i].Value, func(id order.ID) bool {
+		w.passed(&readings[i], func(id order.ID) bool {
 			o := l.order(id)
-			if len(fired) < firingsPerBlock && block >= o.Spec.MinBlock && !l.restsAfter(o.LastCheck, block) && o.Spec.RestsBehindUpdate() == readings[i].Updated {
+			if len(fired) < firingsPerBlock && block >= o.Spec.MinBlock && !l.restsAfter(o.LastCheck, block) {
 				fired = append(fired, o)
 			}
 			return len(fired) < firingsPerBlock

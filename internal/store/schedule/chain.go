@@ -31,6 +31,8 @@ type Chain struct {
 	// deadlines holds the ready tickets that have one. forBlock, forPrice and forKeeper hold sleepers.
 	deadlines                     *btree.BTreeG[deadline]
 	forBlock, forPrice, forKeeper *btree.BTreeG[*Ticket]
+	// silent holds the tickets that may be recalled.
+	silent *tickets
 	// standby holds the sleepers whose retries are due.
 	standby standby
 	// named holds the exclusive orders that name their signer. They are next looked at when it is namedAt.
@@ -39,6 +41,7 @@ type Chain struct {
 	sleeping   map[wire.Obstacle]int
 	quarantine quarantine
 	failing    failingLine
+	holding    holding
 	vanguard   vanguard
 	// mendedAt is when the orders of a source that had mended were last woken.
 	mendedAt time.Duration
@@ -73,6 +76,7 @@ func (s *Scheduler) Chain(id uint64) *Chain {
 		c = &Chain{
 			id: id, ledger: s.ledger, shards: s.shards, byKey: map[common.Address]*Lane{}, sleeping: map[wire.Obstacle]int{}, unfedOf: unfedCounts{}, pacing: pacing{window: firstWindow},
 			named:     ledger.NewTree((*Ticket).older),
+			silent:    ledger.NewTree((*Ticket).recalledSooner),
 			deadlines: ledger.NewTree(deadline.before),
 			forBlock:  ledger.NewTree(by(func(t *Ticket) uint64 { return t.nap.block })),
 			forKeeper: ledger.NewTree((*Ticket).older),

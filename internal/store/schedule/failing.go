@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -50,15 +51,19 @@ func (d doubt) file(priority order.Priority) int {
 
 // failingPlace is a ticket's place among the failing. The zero value is none.
 type failingPlace struct {
-	file   int
+	file int
+	// round lets a file's tags take turns, as those of a line do.
+	round  uint64
 	number uint64
 }
 
 // failingLine holds a chain's failing orders that wait for their turn.
 type failingLine struct {
-	// waiting is by file, and then by when they left their lines. served is the file that had the last turn.
+	// waiting is by file, by round, and then by when they left their lines. served is the file that had the last turn.
 	waiting *tickets
 	served  int
+	// rounds has the round that each file is in.
+	rounds [failingFiles]uint64
 	// earned is how many may come back now. let holds the last of each priority that did.
 	earned  float64
 	let     [order.Priorities]*Ticket
@@ -69,7 +74,7 @@ type failingLine struct {
 func newFailingLine() failingLine {
 	return failingLine{streaks: map[orderKind]streak{}, waiting: ledger.NewTree(func(t, u *Ticket) bool {
 		own, other := t.nap.failing, u.nap.failing
-		return own.file < other.file || own.file == other.file && own.number < other.number
+		return cmp.Or(cmp.Compare(own.file, other.file), cmp.Compare(own.round, other.round), cmp.Compare(own.number, other.number)) < 0
 	})}
 }
 
@@ -103,6 +108,9 @@ func (s *Scheduler) awaitTurn(t *Ticket) {
 	line, why := &t.chain.failing, t.doubt()
 	line.count++
 	place := failingPlace{file: why.file(t.priority()), number: line.count}
+	last := &t.tag.failingRounds[place.file/int(order.Priorities)]
+	place.round = max(*last, line.rounds[place.file]) + 1
+	*last = place.round
 	s.sleep(t, nap{reason: wire.ForCheck, until: never, failing: place, keepsTurn: why == ofFailingKind})
 	line.waiting.Set(t)
 }
@@ -172,6 +180,7 @@ func (s *Scheduler) letIdle(c *Chain) bool {
 
 func (s *Scheduler) let(t *Ticket) {
 	line := &t.chain.failing
+	line.rounds[t.nap.failing.file] = t.nap.failing.round
 	t.let, line.let[t.priority()], line.served = true, t, t.nap.failing.file
 	s.enter(t, ready)
 }

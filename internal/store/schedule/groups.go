@@ -73,12 +73,21 @@ func (t *Ticket) outranks(u *Ticket) bool {
 }
 
 // staysBehind reports whether a ticket must wait with one that is stayed. Each order that passes that one begins its wait
-// anew, so only those may that cannot bear so long a wait themselves.
+// anew, so only those may that cannot bear so long a wait themselves. A stop has no deadline to end its wait, so once it is overdue it holds the stops of its priority too.
 func (t *Ticket) staysBehind(u *Ticket, now order.Time) bool {
 	expires := t.order.Deadline != 0 && t.order.Deadline.Sub(now) < overdueAfter*t.chain.finalityTime()
-	pressing := t.order.Spec.Trigger != nil || t.priority() == order.Urgent && (!u.overdue || expires)
+	passesAsStop := t.order.Spec.Trigger != nil && (!u.overdue || u.order.Spec.Trigger == nil || t.outranks(u) || expires)
+	pressing := passesAsStop || t.priority() == order.Urgent && (!u.overdue || expires)
 	asPressing := u.priority() == order.Urgent || u.order.Spec.Trigger != nil
 	return u.aheadInRow(t) && (u.outranks(t) || !pressing || asPressing && u.soonBack())
+}
+
+// tookTurnBefore reports whether a ticket has an open try that one which is stayed may need it to repeat: one that is not
+// mined, or that the other's own try follows. Any other ends by itself, and each repeat would begin the other's wait anew.
+func (t *Ticket) tookTurnBefore(u *Ticket) bool {
+	return slices.ContainsFunc(t.order.Tries, func(try order.Try) bool {
+		return try.Open && (try.Inclusion.Outcome == 0 || u.order.HasOpenTry())
+	})
 }
 
 // joinGroups gives a new ticket its seats. That of its oco set is first, so that it does not hold its tag while it waits for the set.
@@ -193,7 +202,6 @@ func (s *Scheduler) markOut(t *Ticket, out bool) {
 }
 
 // turnOf returns what a lane needs to check an order whose turn it is. Otherwise it returns in what state the order waits, and in which group, if any.
-// One with an open try has taken its turn already. It stays behind nobody, since those that are stayed may be waiting for it.
 func (s *Scheduler) turnOf(t *Ticket) (item wire.Item, at *seat, waits state) {
 	item, blockedBy := s.ledger.ItemThrough(t.order, t.guard)
 	if blockedBy == ledger.ForFinality {
@@ -209,7 +217,7 @@ func (s *Scheduler) turnOf(t *Ticket) (item wire.Item, at *seat, waits state) {
 			return item, at, parked
 		case blocked && s.ledger.Unagreed(t.order.Spec):
 			return item, at, asleep
-		case blocked, at.stayed.Len() > 0 && !t.order.HasOpenTry() && t.staysBehind(first(at.stayed), s.now.Wall):
+		case blocked, at.stayed.Len() > 0 && !t.tookTurnBefore(first(at.stayed)) && t.staysBehind(first(at.stayed), s.now.Wall):
 			return item, at, stayed
 		}
 	}
@@ -225,6 +233,7 @@ func (s *Scheduler) park(t *Ticket, at *seat, waits state) {
 	s.move(t, waits)
 	t.parkedAt = at
 	s.reseat(t)
+	t.chain.holding.note(first(at.stayed))
 }
 
 // Ahead returns the key of the unsigned order whose turn a queued one waits for, or "".

@@ -36,6 +36,8 @@ type tag struct {
 	turn  turn
 	// borrowed counts its coming turns that its orders have used early, to share a carrier.
 	borrowed int
+	// failingRounds has, for each doubt, the last round in which it has put an order among the failing.
+	failingRounds [doubts]uint64
 	// gas is what its last signed order was expected to use, or zero.
 	gas float64
 }

@@ -17,8 +17,11 @@ const (
 )
 
 // napUndecided delays an order whose check gave no verdict, and reports whether it is time to show why.
-func (s *Scheduler) napUndecided(t *Ticket) (shown bool) {
+func (s *Scheduler) napUndecided(t *Ticket, verdict *wire.Verdict) (shown bool) {
 	s.nap(t)
+	if verdict.Needs == wire.NoKnownPrice && !t.order.Spec.MaxFee.IsZero() {
+		s.sleep(t, nap{reason: wire.ForFees, until: t.nap.until})
+	}
 	return t.naps > napsUntilShown
 }
 

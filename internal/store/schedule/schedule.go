@@ -128,7 +128,7 @@ func (s *Scheduler) Changed(change ledger.Change, now Clock) {
 		t := s.tickets[old.ID]
 		if o.State == order.Queued && o.Spec == old.Spec {
 			t.order = o
-			if o.Dependency != old.Dependency && (t.nap.lane != nil || t.parkedAt != nil) {
+			if t.mayWaitNoLonger(old) {
 				s.enter(t, ready)
 			}
 			if old.HasOpenTry() {
@@ -164,6 +164,14 @@ func (s *Scheduler) Changed(change ledger.Change, now Clock) {
 	}
 	s.reviewDoomed(old, o)
 	s.groupsChanged(old, o)
+}
+
+// mayWaitNoLonger reports whether what a ticket waits for has changed since an old version of its order.
+func (t *Ticket) mayWaitNoLonger(old *order.Order) bool {
+	if t.nap.reason == wire.ForFees {
+		return t.order.MaxFee() != old.MaxFee()
+	}
+	return t.order.Dependency != old.Dependency && (t.nap.lane != nil || t.parkedAt != nil)
 }
 
 func (s *Scheduler) signed(t *Ticket, o *order.Order) {

@@ -44,6 +44,8 @@ type Ticket struct {
 	// passedAt, unless zero, is the block since which later orders of its tag have passed it from another address. overdue means that this has lasted too long.
 	passedAt uint64
 	overdue  bool
+	// holds means that its chain's holding lists it.
+	holds bool
 	// forLane means that it is stayed until the lane that it names takes orders again.
 	forLane bool
 
@@ -86,6 +88,8 @@ type Ticket struct {
 	slow, lateAlone int
 	// yieldsUntil, unless zero, is when a suspect ceases to wait for a batch of its own.
 	yieldsUntil time.Duration
+	// recalls counts the times that it was called back because a lower priority had passed it.
+	recalls int
 	// let means that it is failing, and its turn has come.
 	let bool
 	// inStreak means that a failure of its has been counted for its kind.
@@ -177,6 +181,9 @@ func (s *Scheduler) enter(t *Ticket, next state) {
 // move is the only way in which a ticket changes its state. The caller then reseats it.
 func (s *Scheduler) move(t *Ticket, next state) {
 	c := t.chain
+	if t.awaitsCheck() {
+		c.silent.Delete(t)
+	}
 	switch t.countReady(-1); t.state {
 	case gone:
 		return
@@ -213,6 +220,7 @@ func (s *Scheduler) move(t *Ticket, next state) {
 		}
 	case quarantined:
 		c.quarantine.count++
+		t.noteSilent()
 	case gone:
 		t.line().leave(t)
 		t.leaveBook()
@@ -231,6 +239,7 @@ func (s *Scheduler) sleep(t *Ticket, n nap) {
 	s.move(t, asleep)
 	t.nap = n
 	s.asleep.Set(t)
+	t.noteSilent()
 	t.chain.sleeping[n.reason]++
 	t.chain.unfedOf.add(&n, 1)
 	if n.block != 0 {

@@ -131,6 +131,7 @@ func (s *Scheduler) leftUnfaulted(t *Ticket) {
 		t.chain.failing.earn(mendedEarns)
 	}
 	s.gotThrough(t)
+	s.recallAhead(t)
 }
 
 // passes reports whether a verdict only asks for another check.
@@ -162,7 +163,7 @@ func (s *Scheduler) judge(ln *Lane, t *Ticket, item *wire.Item, verdict *wire.Ve
 				t.gasLimit = 0
 			}
 			s.sleep(t, nap{reason: wire.ForFees, until: s.now.Monotonic + setAsideFor, price: verdict.Needs})
-		} else if !s.napUndecided(t) {
+		} else if !s.napUndecided(t, verdict) {
 			return
 		}
 		s.show(t, verdict.Block, verdict.Failure, r)
@@ -316,6 +317,10 @@ func (s *Scheduler) takeFinding(t *Ticket, r *rulings) {
 		return
 	}
 	t.finding = nil
+	if t.showsTriggerFalse(finding) {
+		s.rule(t, finding, r)
+		return
+	}
 	if t.state != ready && t.state != asleep || t.nap.doom != nil || t.failures.Strength < evidence.Frozen || t.order.Spec.Revision != finding.Revision {
 		return
 	}

@@ -1,0 +1,28 @@
+package ledger
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// Bug 356.
+func TestAReadingVisitsNoStopThatIsReadInAnotherWay(t *testing.T) {
+	var book triggers
+	trigger := &order.Condition{Probe: order.Probe{Append: &order.Feed{Source: "prices"}}, Op: order.Lte}
+	for id, guarded := range []bool{false, true} {
+		book.add(&order.Order{ID: order.ID(id + 1), State: order.Waiting, Spec: &order.Spec{Trigger: trigger, Guarded: guarded}})
+	}
+	for updated, want := range map[bool]order.ID{false: 1, true: 2} {
+		var visited []order.ID
+		book.watches[trigger.Probe.Digest()].passed(&wire.Reading{Updated: updated}, func(id order.ID) bool {
+			visited = append(visited, id)
+			return true
+		})
+		if !slices.Equal(visited, []order.ID{want}) {
+			t.Errorf("a reading for order %d visits %v", want, visited)
+		}
+	}
+}

@@ -1,0 +1,86 @@
+package schedule
+
+import (
+	"testing"
+
+	"github.com/holiman/uint256"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// failAllBut makes every other order revert, and counts each key's checks until that one has had its own.
+func (r *rig) failAllBut(key string) map[string]int {
+	checks := map[string]int{}
+	r.verdict = func(spec *order.Spec) *wire.Verdict {
+		if checks[key] == 0 {
+			checks[spec.Key]++
+		}
+		if spec.Key == key {
+			return nil
+		}
+		return failure(order.SimulationReverted, "paused", 0)
+	}
+	return checks
+}
+
+// Bug 194.
+func TestASoundStopPassesAnotherTagsBurstOfItsKindThatFails(t *testing.T) {
+	r, stop := newRig(1), order.Spec{Key: "sound", Trigger: &order.Condition{}, Priority: order.Urgent}
+	r.failAllBut(stop.Key)
+	r.flood("broken", 2000, stop)
+	r.scarceRounds(20)
+	id := r.submit(stop)
+	if r.scarceRounds(3); r.orders[id].State != order.Sent {
+		t.Error("it is unsigned")
+	}
+}
+
+func TestASoundStopInABurstOfManyTagsWaitsForOneCheckOfEachAhead(t *testing.T) {
+	r, stop := newRig(1), order.Spec{Key: "sound", Trigger: &order.Condition{}, Priority: order.Urgent}
+	checks := r.failAllBut(stop.Key)
+	r.burst(200, stop)
+	id := r.submit(stop)
+	r.flood("later", 200, stop)
+	if r.scarceRounds(200/minBatch + 3); r.orders[id].State != order.Sent || len(checks) != 201 {
+		t.Errorf("it is %s after checks of %d orders", r.orders[id].State, len(checks))
+	}
+}
+
+// Bug 212.
+func TestUrgentOrdersGoFirstAfterAnOutage(t *testing.T) {
+	r := newRig(1)
+	r.verdict = func(*order.Spec) *wire.Verdict { return new(wire.Verdict) }
+	r.flood("urgent", 50, order.Spec{Priority: order.Urgent})
+	r.flood("normal", 100, order.Spec{})
+	r.scarceRounds(400)
+	urgent, passed := 0, 0
+	r.verdict = func(spec *order.Spec) *wire.Verdict {
+		if spec.Priority == order.Urgent {
+			urgent++
+		} else if urgent < 50 {
+			passed++
+		}
+		return nil
+	}
+	r.flood("new", 300, order.Spec{})
+	if r.scarceRounds(150); urgent < 50 || passed > 2*minBatch { // The first checks show that the outage is over.
+		t.Errorf("%d normal orders passed, and %d urgent ones are signed", passed, urgent)
+	}
+}
+
+// Bug 335.
+func TestAnOrderThatWaitsForFeesWakesWhenItsReserveComesBack(t *testing.T) {
+	r := newRig(1)
+	r.verdict = func(*order.Spec) *wire.Verdict { return &wire.Verdict{Needs: 1} }
+	id := r.submit(order.Spec{Key: "stop", MaxFee: uint256.Int{100}})
+	reserve := func(part *uint256.Int) {
+		r.change(id, func(o *order.Order) { o.Tries = []order.Try{{Open: true, Seat: &order.Seat{Reserved: part}}} })
+	}
+	reserve(uint256.NewInt(90))
+	r.sign()
+	r.verdict = nil
+	if reserve(nil); len(r.sign()) != 1 {
+		t.Errorf("it waits for %s", r.Place(id).WaitingFor)
+	}
+}
