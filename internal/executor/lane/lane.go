@@ -133,6 +133,8 @@ type Lane struct {
 	fence                        fence
 	// sendPing and checkPing tell an outage from a call's own trouble.
 	sendPing, checkPing ping
+	// agreement tells endpoints that are slow from ones that do not agree.
+	agreement ping
 	// repeat is the last of repeatNoops.
 	repeat ping
 	// testLimitsUntil is how long given gas limits are tested before they are signed.
@@ -203,6 +205,7 @@ func (l *Lane) Step(now time.Duration) time.Duration {
 	l.stepSendPing()
 	l.followLine()
 	l.repeatNoops()
+	l.stepAgreement()
 	l.stepBroadcast()
 	l.stepSigning()
 	l.stepRepair()
@@ -229,7 +232,7 @@ func (l *Lane) look() {
 	v.Ceilings, v.Configured, v.MaxGas = rules.Ceilings.Lower(l.chain.Ceilings).Lower(l.state.Ceilings), rules.Ceilings, l.mostGas()
 	v.Answering, v.Pending, v.ShowsPool = b.answering && l.abreast && l.stamped, b.pending, b.showsPool
 	v.Balance, v.Spare = saturated(&l.state.Balance), saturated(new(l.spare()))
-	v.Share, v.Private = l.share(), b.private
+	v.Share, v.Private, v.OnlySlow = l.share(), b.private, l.isOnlySlow()
 	v.Paused = l.state.ModeOn(&l.chain) == order.Paused
 }
 
@@ -356,6 +359,10 @@ func (l *Lane) openSlots(yield func(*slot.Slot) bool) {
 func (l *Lane) Answered(id uint64, answers []chain.Answer, now time.Duration) {
 	l.now = now
 	if l.intake.fetched(id, answers, now) || l.noteGuard(id, answers) {
+		return
+	}
+	if id == l.agreement.id {
+		l.agreed(answers)
 		return
 	}
 	l.noteMarkPrice(id, answers)

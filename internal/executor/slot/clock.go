@@ -63,7 +63,7 @@ func (l *Line) tick(v *View) {
 	if !l.isDue(s, v) {
 		l.dueAt = v.Now
 	}
-	if s.Withheld || s.Barred != nil || s.Stopping() || s.Complaint != chain.Doubtful && (s.Sent || s.Complaint != chain.Unanswered) {
+	if s.awaitsSlowCheck(v) || s.Withheld || s.Barred != nil || s.Stopping() || s.Complaint != chain.Doubtful && (s.Sent || s.Complaint != chain.Unanswered) {
 		l.heard = l.moment(v)
 	}
 	if l.watchDebt(v); !l.isCutOff(v) {
@@ -92,7 +92,12 @@ func (l *Line) isCutOff(v *View) bool {
 	// Some chains make no block for a call that they shun. Only its no-op can tell that from a stop.
 	stopped := l.beat.isMissing(v) && (!v.mayIdle() || !l.first.isCall())
 	unheard := l.heard.at < v.Now && !l.first.Sent && (!l.first.Ignored || !l.first.isCall())
-	return stopped || unheard || (!v.Answering || l.debt.paidAt < v.Now) && !l.first.Withheld
+	return stopped || unheard || (!v.Answering || l.debt.paidAt < v.Now && !l.first.awaitsSlowCheck(v)) && !l.first.Withheld
+}
+
+// awaitsSlowCheck reports whether no outage keeps a call back. One whose no-op would end its order has the benefit of the doubt.
+func (s *Slot) awaitsSlowCheck(v *View) bool {
+	return v.OnlySlow && s.isCall() && s.unanswered.count == 0 && s.MayBeRecalled()
 }
 
 // suspectsOutage reports whether the lane has been cut off for longer than chance usually does that. If nodes only ignore its first
@@ -202,6 +207,9 @@ func (l *Line) Resume(slots []*Slot, saved wire.Stall, v *View) {
 	l.sinceAt = v.Now - v.blockTimes(above(v.Cursor, l.since))
 	if l.since > first.Attempts[0].Checked.Number {
 		l.takenAt = l.sinceAt
+	}
+	if !l.first.isCall() && l.first.raisedAt != 0 { // Nodes had its call, so the last holder counted only what they answered.
+		l.takenAt = l.inTouch.at
 	}
 	// In an outage, holders change sooner than any would suspect one. That ends once a call has been ignored for a while.
 	l.heard = moment{v.Now - doubtfulAfter, l.inTouch.age}

@@ -19,10 +19,6 @@ const (
 	turn = 5 * time.Second
 )
 
-// flatDeadline gives every call its no-op once it has used up its patience, wherever it stands. It clears a line 15 s sooner, and is
-// off since one stuck call then costs all behind it their tries. See journal/wall-clock.md.
-const flatDeadline = false
-
 // spareBlocks returns how many more blocks a slot's call may wait for, before those that are kept for its no-op.
 func (l *Line) spareBlocks(s *Slot, v *View) int {
 	pace, kept := l.beat.pace(v), clearing
@@ -75,7 +71,7 @@ func (l *Line) overdue(s *Slot, v *View) bool {
 		return true
 	case l.suspectsOutage(s, v):
 		return false
-	case s.mayBeCleared() && (flatDeadline || l.spareBlocks(s, v) <= 0 || s == l.first && l.mustMakeWay(v)):
+	case s.mayBeCleared() && (l.spareBlocks(s, v) <= 0 || s == l.first && l.mustMakeWay(v)):
 		return true
 	}
 	// It needs no turn to show that it would block as soon as the first's no-op is mined.

@@ -28,10 +28,12 @@ func (s *Slot) Heard(class chain.Class, now time.Duration) {
 	}
 	wasSilence := s.Unanswered() && now-s.unanswered.since >= actsWithin
 	s.outlasted = (class == chain.Acknowledged && (wasSilence || s.doubtful.lasts()) || class == chain.Doubtful && wasSilence) && s.hadNoChance(now)
-	s.unanswered, s.Ignored = unanswered{}, false
-	if class == chain.Acknowledged {
+	// A relay that refuses some repeats too errs by chance. One in an outage acknowledges them all.
+	errsByChance := class == chain.Doubtful && s.Attempt == s.doubtful.last && s.unanswered.count > 0
+	if class == chain.Acknowledged || errsByChance {
 		s.clock.takenAt = now
 	}
+	s.unanswered, s.Ignored = unanswered{}, false
 	if s.doubtful.note(class, s.Attempt, now); class != chain.Doubtful {
 		s.AnsweredAt = now
 	}

@@ -125,3 +125,41 @@ func TestAStopThatIsNotSentAgainGetsItsNoopAfterItsGrace(t *testing.T) {
 		})
 	}
 }
+
+// shunFirst signs a call that miners shun, and so many sound ones behind it, which it returns.
+func (w *world) shunFirst(c *modelChain, sound int) []*order.Spec {
+	w.confirms(w.send(c))
+	c.shunned = func(tx *transaction) bool { return tx.nonce == 1 && calls(tx) }
+	specs := w.submitPlain(c, 1+sound)
+	w.awaitState(order.Sent, specs...)
+	return specs[1:]
+}
+
+// Bug 331.
+func TestBriefFeeSpikesDoNotRestartTheClock(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		sound := w.shunFirst(c, 5)
+		for at := 18 * time.Second; at < gapLimit; at += 18 * time.Second {
+			w.after(at, func() { c.baseFee = 60 * gwei })
+			w.after(at+1500*time.Millisecond, func() { c.baseFee = usualBaseFee })
+		}
+		w.run(gapLimit + time.Second)
+		w.runsWithoutNoop(sound...)
+	})
+}
+
+// Bug 333.
+func TestACallThatSlowEndpointsKeepFromItsBumpGetsItsNoop(t *testing.T) {
+	for _, slow := range []int{1, 2} {
+		variant(t, fmt.Sprint(slow, " of 2"), func(w *world, c *modelChain) {
+			c.addNode()
+			sound := w.shunFirst(c, 5)
+			for _, n := range c.nodes[:slow] {
+				n.slowBy(600 * time.Millisecond)
+			}
+			w.fills(c, 7, w.now)
+			c.calm()
+			w.runsWithoutNoop(sound...)
+		})
+	}
+}

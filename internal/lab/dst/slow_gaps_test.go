@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
@@ -13,18 +12,18 @@ import (
 func TestLostCallsAreSentAgainBesideSlowEndpoints(t *testing.T) {
 	for _, slow := range []int{1, 2} {
 		for _, delay := range []time.Duration{600 * time.Millisecond, 1500 * time.Millisecond} {
-			variant(t, fmt.Sprintf("%d of %d take %s", slow, slow+1, delay), lostBesideSlow(slow, delay))
+			variant(t, fmt.Sprintf("%d of %d take %s", slow, slow+1, delay), lostBesideSlow(slow, delay, (*world).runsWithoutNoop))
 		}
 	}
 }
 
-func TestOpenBug311LostCallsAreSentAgainBesideAVerySlowEndpoint(t *testing.T) {
-	knownbug.Expect(t, 311, `the gap at 1 is open`)
-	scenario(t, publicPool, lostBesideSlow(1, 4*time.Second))
+// Bug 311. No check is quick enough for a resend, so they get no-ops.
+func TestLostCallsLeaveNoGapBesideAVerySlowEndpoint(t *testing.T) {
+	scenario(t, publicPool, lostBesideSlow(1, 4*time.Second, (*world).runsUncharged))
 }
 
 // lostBesideSlow has the pools lose ten sound calls, while all endpoints but one are slow.
-func lostBesideSlow(slow int, delay time.Duration) func(*world, *modelChain) {
+func lostBesideSlow(slow int, delay time.Duration, run func(*world, ...*order.Spec)) func(*world, *modelChain) {
 	return func(w *world, c *modelChain) {
 		for range slow {
 			c.addNode()
@@ -41,7 +40,7 @@ func lostBesideSlow(slow int, delay time.Duration) func(*world, *modelChain) {
 		c.shunned = nil
 		w.fills(c, 11, w.now)
 		c.calm()
-		w.runsWithoutNoop(specs...)
+		run(w, specs...)
 	}
 }
 

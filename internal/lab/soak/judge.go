@@ -21,6 +21,8 @@ const (
 	fetchLimit  = maxCheckAge / 2
 	// blockedFor is how long a call must block its lane before a no-op may replace it, less a block.
 	blockedFor = 23 * time.Second
+	// unfiredFor is that time for a stop whose trigger is false again, and deadline for any call, whatever has kept it.
+	unfiredFor, deadline = 5 * time.Second, 38 * time.Second
 
 	// clockSlack is how far the stores' agreed time may be from the true one.
 	clockSlack = 20 * time.Millisecond
@@ -460,7 +462,7 @@ func (c *court) isTrue(o *Order, e End) bool {
 		return o.Kind == untrue || c.lapsed(o, o.Born, e.Seen)
 	case "unincludable", "delayed":
 		mayBeUnsent := e.Reason == "delayed" || !o.Modern // Version 6 had one word for both.
-		return replaced(c.shunned) || mayBeUnsent && slices.ContainsFunc(s.calls, func(t *tx) bool { return c.keptBack(o, t) })
+		return replaced(c.shunned) || mayBeUnsent && slices.ContainsFunc(s.calls, func(t *tx) bool { return c.keptBack(o, t) || c.held(t) >= deadline })
 	case "policy":
 		return replaced(func(t *tx, f Fault) bool { return f.Forbids && c.blocked(t) })
 	case "fenced", "nonce_taken":
@@ -470,7 +472,9 @@ func (c *court) isTrue(o *Order, e End) bool {
 }
 
 // blocked reports whether a call kept its nonce for as long as one may, before it got a no-op.
-func (c *court) blocked(t *tx) bool { return c.noops[t.slot]-c.signed[t.slot] >= int64(blockedFor) }
+func (c *court) blocked(t *tx) bool { return c.held(t) >= blockedFor }
+
+func (c *court) held(t *tx) time.Duration { return time.Duration(c.noops[t.slot] - c.signed[t.slot]) }
 
 // shunned reports whether a fault had miners ignore a call, and its lane was blocked for as long as it may be.
 func (c *court) shunned(t *tx, f Fault) bool {
@@ -494,13 +498,13 @@ func (c *court) lapsed(o *Order, from, to int64) bool {
 // a trigger that no longer counts as fired, or a failed check that an unmined earlier call of its tag might explain.
 func (c *court) keptBack(o *Order, t *tx) bool {
 	signed, replaced := c.signed[t.slot], c.noops[t.slot]
-	if !c.blocked(t) {
-		return false
-	}
 	checked := c.blocks[c.Journal[t.hash].CheckedBlock]
 	unfired := checked != nil && c.canonical[checked.Number] != checked || replaced-signed > int64(firedFor-2*time.Second)
 	if o.isStop() && unfired {
-		return true
+		return c.held(t) >= unfiredFor
+	}
+	if !c.blocked(t) {
+		return false
 	}
 	failedCheck := c.lapsed(o, signed, replaced) || o.Kind == pulled && c.outlivedPrice(t)
 	for pair := o.N / 2 % traders; 2*pair+1 < len(c.stories) && failedCheck; pair += traders {
