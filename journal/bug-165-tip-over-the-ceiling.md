@@ -2,6 +2,8 @@
 
 **Found** by an independent tester, a model, on real processes. **Fixed.**
 
+Since [the 60 s are wall time](wall-clock.md), no-ops clear such lines again. Those tries are not charged, so no order fails. The fix below is version 6's.
+
 **How it showed.** Blocks had room, and miners wanted a tip of 70 gwei for 70 s. Calls could offer 50 gwei, and no-ops 100. All 14 sound calls had no-ops after 42 s, and the next round began. The last release failed all 14.
 
 **Cause.** Only the base fee, or a full block, showed a price over the ceiling. Here each call was left out and its no-op was mined, just as if miners shunned it.

@@ -1,12 +1,10 @@
 # Bug 33: sound calls were given up with no trial of their own
 
-**Fixed** in version 6, by [one clock](one-clock.md) and [the rules for slow blocks](five-blocks.md), but for four parts that are **open**:
+**Fixed** by [counting wall time](wall-clock.md), which has the figures and the costs. Version 6 had left lines on 12 s blocks late by a block or more: when a no-op missed its block, when sound calls stood among stuck ones, or when blocks took other calls of the same head.
+Their tests are in `lines_in_time_test.go` and `lost_noops_test.go` of the simulation, and in `slot/lines_test.go`. All had been expected to fail.
 
-- With 12 s blocks, a line has [no block to spare](five-blocks.md#a-block-to-spare). Each block that leaves out one of its no-ops makes it a block late. If that is the first no-op, its raise goes to the ceiling, which passes for a market that no call can pay, and the clock starts again.
-  On real processes such a line took 106 s. `TestOpenBug33ALineWhoseFirstNoopMissesASlowBlockIsClearedInTime` shows it.
-- Calls that were checked on the same block pass for earlier ones, so two blocks that take such calls make a line a block late. `TestOpenBug33ALineIsClearedInTimeOnSlowBlocksThatTakeCallsOfItsOwnHead` shows it.
-- A line that is signed in the last second before a block takes up to 61 s. `TestOpenBug33ALineThatIsSignedJustBeforeASlowBlockIsClearedInTime` shows it.
-- Calls that were signed before version 6 take turns, since a no-op ends their orders. On real processes ten shunned ones took 70 s, where the last release took 33 s. Three refused ones took 62 s, against 26 s.
+One part is **open**. Calls that were signed before version 6 take turns without a deadline, since a no-op ends their orders. On real processes ten shunned ones took 70 s.
+The test is `TestOpenBug33ALineIsClearedInTimeBeforeVersion6`.
 
 The rest of this page tells of earlier versions.
 

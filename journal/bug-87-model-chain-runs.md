@@ -122,3 +122,8 @@ With most of those mends, none of 6,000 seeds from 80000000 failed with `-full 1
 - **82001804 and 82003170** signed another order before an urgent one. They were not traced.
 
 One of 80 seeds of `TestGuardedMarkets` from 730001 left a gap at 013f2c06, and is open. In 730030, with 12 s blocks of 960,000 gas, a carrier with a limit of 420,000 was raised only once. Six blocks left it out, while they took other lanes' calls. Its lane took it to be [queued behind our own calls](release-6-seeds.md#older-seeds). That page also has two no-ops that came early after a change of holders.
+
+## With a wall clock
+
+The gaps and early no-ops above were of a clock that [has been replaced](wall-clock.md). A price between the two ceilings now leaves no gap, as `TestALineIsClearedInTimeAtATipBetweenTheCeilings` and its sibling show.
+The two seeds in which an order passed an urgent one were never traced, and draw other runs now. That showed in none of 1,200 new seeds, which is too few to rule it out.

@@ -1,5 +1,7 @@
 # One clock for a stuck nonce
 
+Version 7 [counts wall time instead](wall-clock.md).
+
 ## The problem
 
 While a no-op ended its order, every guess between an outage and a bad call either lost an order or broke the 60 s. So the lane gathered evidence: it compared a refused call with probes, had other lanes send

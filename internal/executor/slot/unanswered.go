@@ -27,7 +27,7 @@ func (s *Slot) Heard(class chain.Class, now time.Duration) {
 		return
 	}
 	wasSilence := s.Unanswered() && now-s.unanswered.since >= actsWithin
-	s.outlasted = (class == chain.Acknowledged && (wasSilence || s.doubtful.lasts()) || class == chain.Doubtful && wasSilence) && s.hadNoChance(now)
+	s.outlasted = (class == chain.Acknowledged && (wasSilence || s.doubtful.lasts()) || class == chain.Doubtful && wasSilence) && s.HadNoChance(now)
 	// A relay that refuses some repeats too errs by chance. One in an outage acknowledges them all.
 	errsByChance := class == chain.Doubtful && s.Attempt == s.doubtful.last && s.unanswered.count > 0
 	if class == chain.Acknowledged || errsByChance {
@@ -44,13 +44,13 @@ func (s *Slot) Unheard(now time.Duration) {
 	run := &s.unanswered
 	run.count, run.since, run.last = run.count+1, cmp.Or(run.since, now), now
 	// In between, starting again would break the promise if it were only bad luck.
-	isOutage := run.count == spurnedAfter && s.hadNoChance(now) || run.count > spurnedAfter && now-run.since >= promise-patience
+	isOutage := run.count == spurnedAfter && s.HadNoChance(now) || run.count > spurnedAfter && now-run.since >= promise-patience
 	s.spurned = s.spurned || !s.isCall() && !s.Sent && isOutage
 }
 
-// hadNoChance reports whether nodes have said nothing of the slot, and taken nothing of its lane, for nearly all of its patience.
+// HadNoChance reports whether nodes have said nothing of the slot, and taken nothing of its lane, for nearly all of its patience.
 // Sends that only fail often have shorter runs, and must not start the clock again.
-func (s *Slot) hadNoChance(now time.Duration) bool {
+func (s *Slot) HadNoChance(now time.Duration) bool {
 	takenAt := cmp.Or(s.AnsweredAt, s.raisedAt)
 	lately := func(at time.Duration) bool { return at != 0 && now-at < patience-turn }
 	return !lately(takenAt) && !lately(s.clock.takenAt)
