@@ -19,7 +19,7 @@ const agreementLifetime = 10 * time.Second
 func (l *Lane) stepAgreement() {
 	p := &l.agreement
 	isAwaited := p.id != 0 && l.now-p.askedAt < agreementLifetime
-	if !l.line.Hindered() || !l.current || isAwaited || l.now-p.askedAt < pingLifetime || l.lacksSigner() || l.world.SendRoom() == 0 {
+	if !l.line.Hindered() && !l.reads.lasts(l.now) || !l.current || isAwaited || l.now-p.askedAt < pingLifetime || l.lacksSigner() || l.world.SendRoom() == 0 {
 		return
 	}
 	var plan check.Plan

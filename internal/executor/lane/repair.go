@@ -100,7 +100,7 @@ func (l *Lane) stepRepair() {
 	}
 	signer := l.state.ID.Signer
 	r.job, r.nonce, r.noopGas, r.hint = j, -1, -1, -1
-	if r.cancelling && (l.lacksCredit() || l.isOnlySlow() || l.reads.lasts(l.now)) { // Those reads only refine a no-op. They cost more than it does, and may come too late.
+	if r.cancelling && (l.lacksCredit() || l.isOnlySlow()) { // Those reads only refine a no-op. They cost more than it does, and may come too late.
 		l.rechecked(j, nil)
 		return
 	}
