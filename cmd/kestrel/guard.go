@@ -153,14 +153,7 @@ func (f *senderFlags) send(ctx context.Context, site guardSite, to *common.Addre
 	}
 	ctx, cancel := context.WithTimeout(ctx, f.Timeout)
 	defer cancel()
-	via, err := guardctl.Quickest(ctx, site.urls, site.guard, to != nil)
-	if err != nil {
-		return nil, fmt.Errorf("nothing was sent, since %w", err)
-	}
-	receipt, err := guardctl.SendNext(ctx, site.urls[via], site.id, key, to, data)
-	if err == nil {
-		err = guardctl.Confirm(ctx, slices.Delete(slices.Clone(site.urls), via, via+1), receipt)
-	}
+	receipt, err := guardctl.Request{ChainID: site.id, Key: key, Guard: to, Data: data}.Broadcast(ctx, site.urls)
 	if err == nil {
 		fmt.Printf("Transaction %s is in block %d.\n", receipt.TxHash, receipt.BlockNumber)
 	}

@@ -32,19 +32,9 @@ type Sender struct {
 // Address is the key's.
 func (s Sender) Address() common.Address { return crypto.PubkeyToAddress(s.Key.PublicKey) }
 
-// SendNext sends a transaction at the key's next nonce, and returns its receipt if it succeeds. No error repeats the URL.
-func SendNext(ctx context.Context, url string, chainID uint64, key *ecdsa.PrivateKey, to *common.Address, data []byte) (*types.Receipt, error) {
-	chain, err := ethclient.DialContext(ctx, url)
-	if err != nil {
-		return nil, errors.New(WithoutURL(err))
-	}
-	defer chain.Close()
-	sender := Sender{Chain: chain, ChainID: chainID, Key: key}
-	nonce, err := chain.NonceAt(ctx, sender.Address(), nil)
-	if err != nil {
-		return nil, errors.New(WithoutURL(err))
-	}
-	return sender.Send(ctx, nonce, to, data)
+// SendNext is Broadcast through one endpoint.
+func SendNext(ctx context.Context, url string, chainID uint64, key *ecdsa.PrivateKey, guard *common.Address, data []byte) (*types.Receipt, error) {
+	return Request{ChainID: chainID, Key: key, Guard: guard, Data: data}.Broadcast(ctx, []string{url})
 }
 
 // Send returns a transaction's receipt once it has succeeded. Without an address, it creates a contract. No error repeats the URL.
@@ -79,7 +69,7 @@ func (s Sender) sign(ctx context.Context, nonce uint64, to *common.Address, data
 	}
 	gas, err := s.Chain.EstimateGas(ctx, ethereum.CallMsg{From: s.Address(), To: to, Data: data})
 	if err != nil {
-		return nil, fmt.Errorf("nothing was sent, since a simulation from %s failed: %s", s.Address(), describeRevert(err))
+		return nil, fmt.Errorf("a simulation from %s failed: %s", s.Address(), describeRevert(err))
 	}
 	price, priceErr := s.Chain.SuggestGasPrice(ctx)
 	tip, tipErr := s.Chain.SuggestGasTipCap(ctx)
