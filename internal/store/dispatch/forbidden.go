@@ -40,6 +40,8 @@ type permit struct {
 	retired []common.Address
 	// gone means that they all have.
 	gone bool
+	// namedOnly means that all the others are kept for the orders which name them.
+	namedOnly bool
 }
 
 type chainCensus struct {
@@ -63,6 +65,8 @@ func (p permit) broken(spec *order.Spec) error {
 		return &policy.Violation{Field: "signer", Rule: spec.Signer.Hex() + " has left the configuration"}
 	case p.gone:
 		return &policy.Violation{Field: "chain_id", Rule: fmt.Sprintf("chain %d has left the configuration", spec.ChainID)}
+	case p.namedOnly && spec.Signer == nil:
+		return &policy.Violation{Field: "signer", Rule: "must be given, since every address of this order's shard is named_only"}
 	case p.rules == nil || order.IsTopUpKey(spec.Key):
 		return nil
 	}
@@ -117,6 +121,7 @@ func (l *Leader) permit(c *chainState) (p permit) {
 		}
 	}
 	p.gone = len(p.retired) == len(c.lanes) && len(c.lanes) > 0
+	p.namedOnly = len(c.lanes) > 0 && !slices.ContainsFunc(c.lanes, func(ln *laneState) bool { return ln.configured && !ln.queue.NamedOnly })
 	return p
 }
 
@@ -125,7 +130,8 @@ func (l *Leader) reviewPolicy() {
 	c := &l.census
 	if slices.ContainsFunc(l.chains, func(chain *chainState) bool {
 		counted, now := c.chains[chain.state.ID], l.permit(chain)
-		return counted == nil || counted.rules != now.rules || counted.gone != now.gone || !slices.Equal(counted.retired, now.retired)
+		return counted == nil || counted.rules != now.rules || counted.gone != now.gone || counted.namedOnly != now.namedOnly ||
+			!slices.Equal(counted.retired, now.retired)
 	}) {
 		*c = census{chains: map[uint64]*chainCensus{}}
 		for _, chain := range l.chains {

@@ -132,3 +132,22 @@ func BenchmarkCensus(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*ticks), "µs/tick")
 }
+
+func TestAStopWithoutASignerIsForbiddenOnceEveryKeyIsNamedOnly(t *testing.T) {
+	s := startedShard(t)
+	named := restingStop("named", 1)
+	named.Signer = &lane.Signer
+	s.answer(t, wire.Request{Submit: []wire.Submission{{Spec: named}}})
+	s.rest(t, 2, 1)
+	s.expectForbidden(t, "")
+	executor := pki.Identity{Name: "executor-2", Role: pki.Executor}
+	s.join(executor, wire.Part{Name: wire.PartNamedOnly + lane.Signer.Hex(), Digest: 1})
+	s.pass(t, time.Millisecond)
+	s.expectForbidden(t, "forbids 2 ")
+	if check := s.answer(t, wire.Request{Get: &wire.Get{Key: "1-0"}}).Page()[0].LastCheck; check == nil || !strings.Contains(check.Failure.Detail, "named_only") {
+		t.Errorf("its last check is %+v", check)
+	}
+	s.join(executor)
+	s.pass(t, time.Millisecond)
+	s.expectForbidden(t, "")
+}
