@@ -70,6 +70,11 @@ export class Job {
     this.#unsaved.add(handle);
   }
 
+  /** Returns the keys of the failures that the script was shown, and that the stores have had. */
+  savedFailures(): Promise<string[]> {
+    return Promise.all([...this.#told].filter((told) => !this.#unsaved.has(told)).map((told) => this.keyOf(told)));
+  }
+
   /**
    * Must precede each new order, which the script may be sending because of a failure that a rerun has to meet too.
    * A script that dies of such a failure leaves none behind, so its rerun can finish the job.

@@ -5,6 +5,7 @@ import { ConflictError, KestrelError, NotSavedError } from "./errors.ts";
 import { type Call, Job, lower, neverRuns } from "./job.ts";
 import { codes, failureError, ProviderError, providerError, unknownError } from "./provider-errors.ts";
 import { failedReceipt, lastAttempt, memberReceipt, type NodeReceipt, quantity, transactionOf } from "./receipts.ts";
+import { Saved } from "./saved.ts";
 import { pause } from "./time.ts";
 import { type Turn, Turns } from "./turns.ts";
 import type { Address, Hex, NewOrder, Order } from "./types.ts";
@@ -62,6 +63,7 @@ export class KestrelProvider {
   readonly #account: Address;
   readonly #endpoint: Endpoint;
   readonly #job: Job;
+  readonly #saved: Saved;
   readonly #turns: Turns;
   /** The steps that are taken, each with its handle, which is undefined while its send is under way. */
   readonly #steps = new Map<Hex, Hex | undefined>();
@@ -77,7 +79,8 @@ export class KestrelProvider {
     if (!config.job || !this.#account) throw new TypeError("a KestrelProvider needs a job, and a signer or a guard");
     this.#endpoint = new Endpoint(config.rpc, config.chainId);
     this.#job = new Job(kestrel, config);
-    this.#turns = new Turns(kestrel);
+    this.#saved = new Saved(kestrel, this.#job);
+    this.#turns = new Turns(this.#saved);
   }
 
   readonly request = async ({ method, params }: { method: string; params?: unknown }): Promise<unknown> => {
@@ -197,12 +200,15 @@ export class KestrelProvider {
       const prerequisite = await turn.come();
       if (!met && !(await this.#job.claim(step))) throw sentByAnother(handle);
       const after = met ? met.after : prerequisite;
-      const refusal = met?.failure ? undefined : await this.#save({ key, oco, after, ...call }, met);
+      const request = { key, oco, after, ...call };
+      const refusal = met?.failure ? undefined : await this.#save(request, met);
       if (refusal) {
         this.#job.toldOfUnsavedFailure(handle);
         return { handle, failure: refusal };
       }
-      const order = await this.#kestrel.wait(key, { state: "sent" }).catch((cause) => {
+      this.#saved.add(request);
+      if (met) this.#saved.saw(key, met);
+      const order = await this.#saved.wait(key, { state: "sent" }).catch((cause) => {
         throw unknownError(cause);
       });
       const { failure } = order;
@@ -300,6 +306,7 @@ export class KestrelProvider {
     const handle = this.#handleOf(hash);
     try {
       const order = await this.#job.find(handle);
+      this.#saved.saw(order?.key ?? (await this.#job.keyOf(handle)), order);
       if (!order) return await this.#endpoint.read("eth_getTransactionReceipt", [hash]);
       return await (neverRuns(order) ? this.#failure(handle, order) : this.#success(handle, order));
     } catch (cause) {

@@ -1,8 +1,6 @@
 // Keeps a script's sends in order, as a wallet's nonces do. Kestrel's own do not: an order can get a later nonce, or another key.
-import type { Kestrel } from "./client.ts";
-import { unlessUnknown } from "./job.ts";
 import { pause } from "./time.ts";
-import type { Order } from "./types.ts";
+import type { Order, State } from "./types.ts";
 
 /** How often an order is read while a block holds a try that did not decide it. */
 const pollMs = 250;
@@ -14,15 +12,23 @@ export interface Turn {
   taken(key: string): void;
 }
 
+interface Orders {
+  wait(key: string, options: { state: State }): Promise<Order>;
+}
+
+/** A no-op, a skip and a revert behind other members each lead to another try, and an open try may yet run. */
+export const failedItsTurn = ({ state, outcome, carrier, tries }: Order): boolean =>
+  state === "failed" || (outcome === "reverted" && !carrier?.place && !tries?.some(({ open }) => open));
+
 /** A send follows those that had returned when it began. Sends that overlap have no order, and can share a carrier. */
 export class Turns {
-  readonly #kestrel: Kestrel;
+  readonly #orders: Orders;
   /** The keys of the sends that no other follows yet. */
   readonly #last = new Set<string>();
   readonly #waits = new Map<string, Promise<Order | undefined>>();
 
-  constructor(kestrel: Kestrel) {
-    this.#kestrel = kestrel;
+  constructor(orders: Orders) {
+    this.#orders = orders;
   }
 
   next(): Turn {
@@ -50,12 +56,9 @@ export class Turns {
   /** Waits until an order has had its turn. Returns it if it succeeded, and otherwise the success that it followed. */
   async #lastSuccess(key: string): Promise<Order | undefined> {
     for (; ; await pause(pollMs)) {
-      const order = await unlessUnknown(this.#kestrel.wait(key, { state: "included" }));
-      if (!order) throw new Error(`the stores have lost ${key}, which this call follows: run the job again`);
+      const order = await this.#orders.wait(key, { state: "included" });
       if (order.state === "confirmed" || order.outcome === "succeeded") return order;
-      // A no-op, a skip and a revert behind other members each lead to another try, and an open try may yet run.
-      const reverted = order.outcome === "reverted" && !order.carrier?.place && !order.tries?.some(({ open }) => open);
-      if (order.state === "failed" || reverted) return order.after ? this.#shared(order.after) : undefined;
+      if (failedItsTurn(order)) return order.after ? this.#shared(order.after) : undefined;
     }
   }
 }

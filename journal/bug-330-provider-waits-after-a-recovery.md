@@ -1,0 +1,21 @@
+# Bug 330: after a recovery, a running script waited for ever
+
+**Found by** an independent tester, a model.
+
+**How it showed.** A script's call was signed and not mined when the stores were restored, and the fence used its nonce. Its receipt never came. If the backup had the order, the next send hung too.
+
+**Cause.** A recovery needs each client to replay. The provider hides its keys from the script, and did not replay them itself.
+
+**Fix.** It remembers the orders that it has saved (`saved.ts`). When a receipt's poll or a send finds one lost or held, it calls `replay` with all of them, and with every failure that it knows. An order that is now refused is cancelled, so that its wait ends.
+
+| Option | Verdict |
+|---|---|
+| Throw, and say to rerun the job | An error in ethers' poll ends the process, and the rerun meets [bug 329](bug-329-rerun-after-a-restore.md). |
+| Submit only the awaited order | Earlier failures would stay forgotten, or held. |
+| Replay the whole run | Chosen |
+
+**Tests.** Four in `restore.test.ts`, against scripted stores. RERUNS
+
+**Why no judge saw it.** The provider's tests had no restore, and the recovery's had no provider.
+
+**Cost.** A send that waits reads its order once more every 3 s. While an order stays held, the run is replayed as often. As with any replay, an operator's cancellation that was lost, and that the script never saw, is undone.
