@@ -23,10 +23,15 @@ Under the guard it also names the last success as `after`, so that the guard kee
 
 **Cost.** Sends in a row take an inclusion each: the tester's 20 pairs took 82 s against 55 s. After a no-op from `signer`, the next send waits a finality. If a reorg makes a guarded call fail, those that followed it fail too.
 
-**Still open.** Three cases after a reorg, which the client's README names. An order has one `after`, and that demands a success, so closing them would cost a finality for each send.
+**Still open.** Two cases after a reorg, which the client's README names. An order has one `after`, and that demands a success, so closing them would cost a finality for each send.
 That was not built. "Open bug 221", in `turns.test.ts`, shows one of them with scripted orders. None has been run on a chain.
 
 ## A try that was still open
 
 The tester of this fix, a model, reversed two guarded sends with no reorg, once in 1,278 under load. The first call's second carrier reverted, which ended its turn, and its first carrier was then mined.
 A revert now ends a turn only if no earlier try is open. "A revert ends no turn while an earlier try can still run" failed first, and the tester's case runs in order. The next send waits until that try is closed.
+
+## A guarded revert that a reorg undoes
+
+A third case was open: a later call cannot name a reverted one as `after`, so a reorg could run the two in reverse. A guarded revert now ends its turn only once it is final, as its receipt already did.
+"A guarded call whose revert a reorg undoes still runs first" was the expected failure. It scripts the orders, and the case was not run on a chain. The cost is a finality for the send after such a revert.

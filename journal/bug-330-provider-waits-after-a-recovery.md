@@ -14,7 +14,7 @@
 | Submit only the awaited order | Earlier failures would stay forgotten, or held. |
 | Replay the whole run | Chosen |
 
-**Tests.** Four in `restore.test.ts`, against scripted stores. RERUNS
+**Tests.** Four in `restore.test.ts`, against scripted stores. On real processes, the tester's script now gets its receipt, and runs each call once and in order. That was run with a lost plain order, and with a held guarded one.
 
 **Why no judge saw it.** The provider's tests had no restore, and the recovery's had no provider.
 

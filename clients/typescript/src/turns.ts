@@ -16,9 +16,12 @@ interface Orders {
   wait(key: string, options: { state: State }): Promise<Order>;
 }
 
-/** A no-op, a skip and a revert behind other members each lead to another try, and an open try may yet run. */
+/**
+ * A no-op leads to another try, and an open try may yet run. A reorg can undo a revert: one key's nonces then still keep
+ * the order, but nothing ties a later carrier to one that failed, so its revert must be final.
+ */
 export const failedItsTurn = ({ state, outcome, carrier, tries }: Order): boolean =>
-  state === "failed" || (outcome === "reverted" && !carrier?.place && !tries?.some(({ open }) => open));
+  state === "failed" || (outcome === "reverted" && !carrier && !tries?.some(({ open }) => open));
 
 /** A send follows those that had returned when it began. Sends that overlap have no order, and can share a carrier. */
 export class Turns {

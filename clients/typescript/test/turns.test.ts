@@ -18,8 +18,26 @@ const succeeded = { ...reverted, outcome: "succeeded" };
 
 test("a revert ends no turn while an earlier try can still run", async () => {
   assert.deepEqual(await statesAfterTheTurn({ ...reverted, tries: [{ open: true }] }, succeeded), []);
+  assert.deepEqual(
+    await statesAfterTheTurn({ ...reverted, carrier: undefined, tries: [{ open: true }] }, succeeded),
+    [],
+  );
 });
 
-openBug(221, "a call whose revert a reorg undoes still runs first", /the later call went first/, async () => {
+test("a guarded call whose revert a reorg undoes still runs first", async () => {
   assert.deepEqual(await statesAfterTheTurn(reverted, succeeded), [], "the later call went first");
+});
+
+openBug(221, "a guarded call follows each of several that overlapped", /nothing keeps it behind/, async () => {
+  const final: string[] = [];
+  const wait = async (key: string, { state }: { state: string }) => {
+    if (state === "confirmed") final.push(key);
+    return { ...succeeded, key, state };
+  };
+  const turns = new Turns({ wait } as unknown as Kestrel);
+  const [a, b] = [turns.next(), turns.next()];
+  a.taken("a");
+  b.taken("b");
+  const after = await turns.next().come();
+  for (const key of ["a", "b"]) assert(key === after || final.includes(key), `nothing keeps it behind ${key}`);
 });
