@@ -40,3 +40,23 @@ func TestVerifyPassesOnlyIfARestoreWould(t *testing.T) {
 		t.Errorf("it has left %v", left)
 	}
 }
+
+func TestVerifyNoticesThatTheNewestObjectsAreGone(t *testing.T) {
+	t.Parallel()
+	b := startBackedUp(t, devnet.Layout{Stores: 1})
+	b.awaitBackup()
+	var logs []string
+	eventually(t, "the backup has reported a log, and written another", func() bool {
+		logs = must.Get(filepath.Glob(filepath.Join(b.target, "*", "*", "*", "log-*")))
+		return len(logs) > 2
+	})
+	b.killBackup()
+	b.expect(true, "log index", "backup", "verify", "--key-file", b.keyFile)
+	for _, log := range must.Get(filepath.Glob(filepath.Join(filepath.Dir(logs[0]), "log-*"))) {
+		must.Do(t, os.Remove(log))
+	}
+	eventually(t, "verify hears the store, and fails", func() bool {
+		output, err := b.command("backup", "verify", "--key-file", b.keyFile).Output()
+		return err != nil && bytes.Contains(output, []byte("DAMAGED: the newest objects are missing"))
+	})
+}

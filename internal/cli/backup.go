@@ -102,6 +102,18 @@ func (f *readingFlags) reading(configFile string, cluster *config.Cluster, shard
 	return reading, err
 }
 
+// expect makes a reading demand the place that was witnessed. asked names the kind of node that could have told.
+func (f *readingFlags) expect(ctx context.Context, reading *backup.Reading, place backup.Witnessed, asked string) {
+	if reading.Witnessed = place; place.By == "" {
+		fmt.Printf("No %s has said how far the backup reached, so the loss of its newest objects would not show.\n", asked)
+	} else if f.From != "" { // A copy is rightly behind the target.
+		if missing, _ := reading.Missing(ctx); missing != "" { // The reading reports a failure to list.
+			fmt.Printf("In this copy, %s.\n", missing)
+		}
+		reading.Witnessed = backup.Witnessed{}
+	}
+}
+
 func printReached(shard int, reached *backup.Reached) {
 	for _, name := range reached.Foreign {
 		fmt.Printf("Ignored a foreign object: %s\n", tables.Escape(name))
@@ -130,12 +142,21 @@ func (c *backupVerifyCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	operator, err := config.LoadNode(c.Config, config.Operator, slog.New(slog.DiscardHandler))
+	if err != nil {
+		fmt.Printf("The stores cannot be asked from here: %v\n", err)
+	}
 	var failures []error
 	for shard := range cluster.Shards {
 		reading, err := c.reading(c.Config, cluster, shard)
 		if err != nil {
 			return err
 		}
+		var witnessed backup.Witnessed
+		if operator != nil {
+			witnessed = store.AskWitnessed(ctx, operator, shard)
+		}
+		c.expect(ctx, &reading, witnessed, "store")
 		if err := c.verify(ctx, cluster, shard, reading); err != nil {
 			failures = append(failures, fmt.Errorf("shard %d: %w", shard, err))
 		}

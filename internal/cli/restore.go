@@ -26,14 +26,7 @@ func (c *restoreCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if reading.Witnessed = store.HearWitnesses(ctx, node); reading.Witnessed.By == "" {
-		fmt.Println("No signer or executor has said how far the backup reached, so the loss of its newest objects would not show.")
-	} else if c.From != "" { // A copy is rightly behind the target.
-		if missing, _ := reading.Missing(ctx); missing != "" { // The restore reports a failure to list.
-			fmt.Printf("In this copy, %s.\n", missing)
-		}
-		reading.Witnessed = backup.Witnessed{}
-	}
+	c.expect(ctx, &reading, store.HearWitnesses(ctx, node), "signer or executor")
 	restored, err := store.Restore(ctx, node, reading, c.Partial)
 	if restored != nil && restored.Reached != nil {
 		printReached(shard, restored.Reached)

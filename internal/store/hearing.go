@@ -8,6 +8,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/node/config"
 	"github.com/kestrel-perps/kestrel/internal/node/link"
 	"github.com/kestrel-perps/kestrel/internal/node/pki"
+	"github.com/kestrel-perps/kestrel/internal/node/storeclient"
 	"github.com/kestrel-perps/kestrel/internal/node/tcp"
 	"github.com/kestrel-perps/kestrel/internal/store/backup"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -15,6 +16,22 @@ import (
 
 // hearingPeriod lets each witness dial several times.
 const hearingPeriod = 1500 * time.Millisecond
+
+// AskWitnessed is HearWitnesses for an operator, while a shard's stores run. Its leader knows what the witnesses remember.
+func AskWitnessed(ctx context.Context, operator *config.Node, shard int) backup.Witnessed {
+	stores := storeclient.New(operator, nil)
+	var connected sync.WaitGroup
+	defer connected.Wait()
+	ctx, cancel := context.WithTimeout(ctx, hearingPeriod)
+	defer cancel()
+	connected.Go(func() { stores.Run(ctx) })
+	// This is the one question that a store takes from an operator, and it changes nothing.
+	reply, _, err := stores.Shards[shard].Do(ctx, wire.Request{Upgrade: &wire.Upgrade{DryRun: true}})
+	if err != nil || reply.Overview == nil || reply.Overview.BackedUp.Index == 0 {
+		return backup.Witnessed{}
+	}
+	return backup.Witnessed{LogPlace: reply.Overview.BackedUp, By: reply.Overview.Leader}
+}
 
 // HearWitnesses returns the furthest that any witness knows a stopped store's shard to have been backed up. A target alone cannot show
 // that its newest objects are gone. Witnesses keep dialling every store, and begin with their last commit, so this only listens in its place.

@@ -248,6 +248,8 @@ type Overview struct {
 	Versions Versions
 	// Recovering means that the shard has gone back in time and has not resumed.
 	Recovering bool
+	// BackedUp is how far the witnesses are told that the backup reaches. Builds of version 6 leave it out.
+	BackedUp LogPlace
 }
 
 // StoreView is one voter.

@@ -8315,8 +8315,8 @@ func (z *OutsideTx) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Overview) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o = msgp.AppendInt(o, z.Shard)
 	o = msgp.AppendString(o, z.Leader)
 	o = msgp.AppendUint64(o, z.Term)
@@ -8384,6 +8384,10 @@ func (z *Overview) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.Recovering)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.BackedUp.Generation)
+	o = msgp.AppendUint64(o, z.BackedUp.Index)
 	return
 }
 
@@ -8652,6 +8656,40 @@ func (z *Overview) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0010 uint32
+		zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "BackedUp")
+			return
+		}
+		for zb0010 > 0 {
+			z.BackedUp.Generation, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "BackedUp", "Generation")
+				return
+			}
+			if zb0010--; zb0010 == 0 {
+				break
+			}
+			z.BackedUp.Index, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "BackedUp", "Index")
+				return
+			}
+			if zb0010--; zb0010 == 0 {
+				break
+			}
+			for ; zb0010 > 0; zb0010-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -8666,7 +8704,7 @@ func (z *Overview) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Overview) Msgsize() (s int) {
-	s = 1 + msgp.IntSize + msgp.StringPrefixSize + len(z.Leader) + msgp.Uint64Size + msgp.Uint64Size + z.Now.Msgsize() + msgp.ArrayHeaderSize
+	s = 3 + msgp.IntSize + msgp.StringPrefixSize + len(z.Leader) + msgp.Uint64Size + msgp.Uint64Size + z.Now.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Stores {
 		s += z.Stores[za0001].Msgsize()
 	}
@@ -8694,7 +8732,7 @@ func (z *Overview) Msgsize() (s int) {
 	for za0008 := range z.Warnings {
 		s += z.Warnings[za0008].Msgsize()
 	}
-	s += z.Versions.Msgsize() + msgp.BoolSize
+	s += z.Versions.Msgsize() + msgp.BoolSize + 1 + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

@@ -33,6 +33,15 @@ func (l *Leader) witnessedSecret() uint64 {
 	return fingerprint
 }
 
+// witnessedBackup is how far witnesses are shown that the backup reaches.
+func (l *Leader) witnessedBackup() wire.LogPlace {
+	shown := wire.Commit{Index: l.ledger.Applied()}
+	if panel := l.cfg.Witnesses; panel != nil && panel.Finish != nil {
+		panel.Finish(&shown)
+	}
+	return shown.BackedUp
+}
+
 // raiseByItself comes before all else that a leader proposes, and every answer takes a place in the log. So
 // nothing is served at a version that is older than any node that can connect. A blank shard starts at the newest
 // version. That takes the secret of the marks, and without it the shard waits for an upgrade to bring one.
