@@ -84,7 +84,21 @@ func (b *Book) Paid(before order.Slot, rules *policy.Treasury) (sum uint256.Int,
 	return sum, count
 }
 
-// Left returns what those payments leave of the daily cap.
+// Room returns the most that Charge would take at a slot. With alone, the book has a payment there or later already, as when one was
+// signed in vain, and the room holds for that slot only.
+func (b *Book) Room(slot order.Slot, rules *policy.Treasury) (room uint256.Int, alone bool) {
+	room = b.Left(order.Slot{Lane: slot.Lane, Nonce: afterAll}, rules)
+	i, found := slices.BinarySearchFunc(b.payments, slot, bySlot)
+	if found {
+		room = plus(room, b.payments[i].Value)
+	}
+	if left := b.Left(slot, rules); left.Lt(&room) { // The cap may have been lowered since.
+		room = left
+	}
+	return room, i < len(b.payments) && b.payments[i].Slot.Lane == slot.Lane
+}
+
+// Left returns what the payments before a slot leave of the daily cap.
 func (b *Book) Left(before order.Slot, rules *policy.Treasury) uint256.Int {
 	paid, count := b.Paid(before, rules)
 	if count >= maxPayments {

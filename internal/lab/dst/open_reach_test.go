@@ -24,8 +24,7 @@ func TestOpenBug270AnOrderIsPromptWhereNodesSuggestNoTip(t *testing.T) {
 	})
 }
 
-func TestOpenBug272NoTopUpIsBegunThatTheSignersWillRefuse(t *testing.T) {
-	knownbug.Expect(t, 272, `is still unsigned`)
+func TestNoTopUpIsBegunThatTheSignersWillRefuse(t *testing.T) {
 	const dailyCap = 2 * topUpTarget
 	scenario(t, publicPool, func(w *world, c *modelChain) {
 		inVain := wire.Payment{Slot: order.Slot{Lane: c.laneOf(2), Nonce: c.head.nonces[2]}, Value: uint256.Int{dailyCap}, At: w.wall()}
@@ -39,5 +38,6 @@ func TestOpenBug272NoTopUpIsBegunThatTheSignersWillRefuse(t *testing.T) {
 		for _, o := range w.checker.topUps() {
 			require(o.HasSlot() || o.Ended(), "%s is still unsigned", o.Spec.Key)
 		}
+		require(c.head.paid() > 0, "the nonce that was signed in vain has paid nothing")
 	}, withTreasury(dailyCap))
 }

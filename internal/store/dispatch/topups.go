@@ -176,7 +176,8 @@ func (l *Leader) lostTopUps(c *chainState) []string {
 // planTopUps returns the transfers that a chain's treasury should begin now, or that fall due within some time at its keys' pace.
 func (l *Leader) planTopUps(c *chainState, within time.Duration) ([]order.Call, treasury.Shortage) {
 	t := &c.topUps
-	purse := treasury.Purse{Balance: t.payer.state.Balance, CapLeft: l.payments.Left(t.payer.nextSlot(), t.rules)}
+	room, _ := l.payments.Room(t.payer.nextSlot(), t.rules)
+	purse := treasury.Purse{Balance: t.payer.state.Balance, CapLeft: room}
 	awaited := map[*laneState]bool{}
 	for _, o := range t.open {
 		purse.Promise(o.Order)
@@ -228,10 +229,21 @@ func (l *Leader) reviewTopUps(c *chainState) string {
 	}
 	transfers, short := l.planTopUps(c, 0)
 	able := t.payer.inService() && t.payer.queue.Health == wire.Healthy && l.payments.heard && !l.catchesUp(c)
-	if able && len(transfers) > 0 {
-		l.proposeTopUps(t, l.submitTopUps(c, transfers))
+	if now := l.signableNow(t, transfers); able && len(now) > 0 {
+		l.proposeTopUps(t, l.submitTopUps(c, now))
 	}
 	return l.whyUnpaid(c, short, len(transfers) > 0 && !able)
+}
+
+// signableNow lets top-ups go one at a time over the nonces that were signed in vain. Each has a room of its own.
+func (l *Leader) signableNow(t *topUps, transfers []order.Call) []order.Call {
+	switch _, alone := l.payments.Room(t.payer.nextSlot(), t.rules); {
+	case !alone:
+		return transfers
+	case slices.ContainsFunc(t.open, func(o *topUp) bool { return unsigned(o.Order) }):
+		return nil
+	}
+	return transfers[:min(len(transfers), 1)]
 }
 
 func (l *Leader) submitTopUps(c *chainState, transfers []order.Call) (op ledger.Op) {
