@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -32,6 +33,8 @@ type files struct {
 	finality map[uint64]wire.Finality
 	// routes has the chains on which the leader's own are outvoted.
 	routes map[uint64]*policy.Rules
+	// outvotedAt is since when its own file has been outvoted in a treasury, or zero.
+	outvotedAt time.Duration
 	service
 }
 

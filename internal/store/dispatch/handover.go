@@ -98,8 +98,33 @@ func (l *Leader) betterConnected(own wire.Handicap, now Clock) string {
 	return slices.MaxFunc(heirs, func(a, b *report) int { return cmp.Compare(a.Reaches, b.Reaches) }).Name
 }
 
+// outvotedPatience lets an edit that is on its way to every host arrive without an election.
+const outvotedPatience = 20 * time.Second
+
+// betterConfigured names a voter with the prevailing file, once this leader's has for a while been outvoted in a treasury, or returns "".
+// Top-ups are planned from the leader's own file.
+func (l *Leader) betterConfigured(own wire.Handicap, now Clock) string {
+	f := &l.files
+	self, mine := slices.IndexFunc(l.reports, func(r *report) bool { return r.Name == l.cfg.Name }), f.byName[l.cfg.Name]
+	if self < 0 || mine == nil || !slices.ContainsFunc(mine.odd, func(p wire.Part) bool { return p.Name == wire.PartTreasury }) {
+		f.outvotedAt = 0
+		return ""
+	}
+	if f.outvotedAt = cmp.Or(f.outvotedAt, now.Monotonic); now.Monotonic-f.outvotedAt < outvotedPatience {
+		return ""
+	}
+	for _, r := range l.heirs(now) {
+		theirs := f.byName[r.Name]
+		if theirs != nil && theirs.misplaced == nil && len(theirs.odd) == 0 && r.Handicap <= own && r.Reaches >= l.reports[self].Reaches {
+			return r.Name
+		}
+	}
+	return ""
+}
+
 // Heir names the voter that should lead instead, and says why, or returns "". The host asks many times a
-// second. Leadership only ever moves to a lesser handicap, or to more nodes with no greater one, so voters that are as badly off do not pass it around.
+// second. Leadership only ever moves to a lesser handicap, or else to more nodes, or else to the prevailing file, so voters
+// that are as badly off do not pass it around.
 func (l *Leader) Heir(own wire.Handicap, now Clock) (heir, why string) {
 	lost := max(l.cutFrom(pki.Executor), l.cutFrom(pki.Signer))
 	if own != wire.Unreached && lost == 0 {
@@ -114,6 +139,9 @@ func (l *Leader) Heir(own wire.Handicap, now Clock) (heir, why string) {
 		return "", ""
 	}
 	if !sure {
+		if heir := l.betterConfigured(own, now); heir != "" {
+			return heir, "its configuration differs from most nodes' in a treasury"
+		}
 		return l.betterConnected(own, now), "none of the executors that reach it can work one of its chains"
 	}
 	fitter := slices.DeleteFunc(l.heirs(now), func(r *report) bool { return r.Handicap >= own })
