@@ -18,6 +18,9 @@ interface JobConfig {
   signer?: Address;
 }
 
+/** Ends the key that withdraws a mark. */
+const released = "-x";
+
 export const lower = (hex: Hex) => hex.toLowerCase() as Hex;
 
 /** Whether an order's call is known never to run. Whoever took its nonce may have made the call, and an end that is undone may change. */
@@ -92,30 +95,50 @@ export class Job {
    * first leaves a mark in one that they share, and the oldest mark wins. Of two that are equally old, neither does.
    */
   async claim(step: Hex): Promise<boolean> {
-    const markOf = (tag: string) => `${this.#config.job}:${tagIn(0, 1)}claim-${step}-for-${tag.slice(1, -1)}`;
-    const [own, ...others] = (await this.#allTags()).map(markOf);
+    const [own, ...others] = await this.#allTags();
     if (!own || others.length === 0) return true;
-    const { endedAt } = await this.#kestrel.cancel(own);
-    const rivals = await Promise.all(others.map((mark) => unlessUnknown(this.#kestrel.get(mark))));
-    return rivals.every((rival) => !rival || Number(endedAt) < Number(rival.endedAt));
+    const { endedAt } = await this.#kestrel.cancel(await this.#markOf(step, own));
+    const rivals = await Promise.all(
+      others.map(async (tag) => unlessUnknown(this.#kestrel.get(await this.#markOf(step, tag)))),
+    );
+    const won = rivals.every((rival) => !rival || Number(endedAt) < Number(rival.endedAt));
+    if (!won) await this.release(step);
+    return won;
   }
 
-  /** Returns the handle that a send of this step meets, and its order if there is one. */
-  async current(step: Hex): Promise<Met> {
+  /** Withdraws this sender's mark, once it is known to have saved no order. A mark that stays only keeps others out. */
+  async release(step: Hex): Promise<void> {
+    const [own, ...others] = await this.#allTags();
+    if (!own || others.length === 0) return;
+    await this.#markOf(step, own)
+      .then((mark) => this.#kestrel.cancel(mark + released))
+      .catch(() => {});
+  }
+
+  /** Returns the key of a shard's first mark on a step that is not withdrawn. */
+  async #markOf(step: Hex, tag: string): Promise<string> {
+    for (let number = 0; ; number++) {
+      const mark = `${this.#config.job}:${tagIn(0, 1)}claim-${step}-for-${tag.slice(1, -1)}-${number}`;
+      if (!(await unlessUnknown(this.#kestrel.get(mark + released)))) return mark;
+    }
+  }
+
+  /** Returns the handle that a send of this step meets, and its order if there is one. It passes the failures of `passed` too. */
+  async current(step: Hex, passed: Hex[] = []): Promise<Met> {
     const former = this.#formerNames.get(step);
     const begun = former && (await unlessUnknown(this.#kestrel.get(await this.keyOf(await digest(former, 0)))));
-    return this.#current(begun ? former : step);
+    return this.#current(begun ? former : step, passed);
   }
 
-  async #current(step: Hex, rereadFailures = false): Promise<Met> {
+  async #current(step: Hex, passed: Hex[], rereadFailures = false): Promise<Met> {
     for (let number = 0; ; number++) {
       const handle = await digest(step, number);
-      const told = this.#told.has(handle);
+      const told = this.#told.has(handle) || passed.includes(handle);
       if (told && !rereadFailures) continue;
       const order = await this.find(handle);
       if (order?.failure?.reason === "superseded") {
         // Another of the step's orders has run. After the reorg of a final block, that can be one which had failed.
-        if (!rereadFailures) return this.#current(step, true);
+        if (!rereadFailures) return this.#current(step, passed, true);
       } else if (!(told && order && neverRuns(order))) return { handle, oco: step.slice(2), order };
     }
   }

@@ -203,6 +203,7 @@ export class KestrelProvider {
       const request = { key, oco, after, ...call };
       const refusal = met?.failure ? undefined : await this.#save(request, met);
       if (refusal) {
+        await this.#job.release(step);
         this.#job.toldOfUnsavedFailure(handle);
         return { handle, failure: refusal };
       }
@@ -246,13 +247,24 @@ export class KestrelProvider {
     return this.#nextStep(this.#callOf(request as TransactionRequest));
   }
 
+  /** The key that carries a guarded call brings its value, so the guard need not hold that. */
+  async #rehearse(method: string, params: unknown[]): Promise<unknown> {
+    const [request, block = "latest", ...overrides] = params;
+    const { from, value } = (request ?? {}) as TransactionRequest;
+    const { guard } = this.#config;
+    const brought = guard && lower(from ?? "0x") === lower(guard) && overrides.length === 0 && BigInt(value ?? 0);
+    if (!brought) return this.#endpoint.read(method, params);
+    const held = BigInt(await this.#endpoint.read<Hex>("eth_getBalance", [guard, block]));
+    return this.#endpoint.read(method, [request, block, { [guard]: { balance: quantity(held + brought) } }]);
+  }
+
   /**
    * ethers estimates before each send, and calls any error of that a revert. So the error counts as a failure
    * that a rerun meets, and the estimate of a call that has an order never fails.
    */
   async #estimate(params: unknown[]): Promise<unknown> {
     const step = await this.#stepOf(params[0]);
-    const estimate = this.#endpoint.read("eth_estimateGas", params);
+    const estimate = this.#rehearse("eth_estimateGas", params);
     if (!step) return estimate;
     const error = await estimate.then(() => undefined, providerError);
     const met = error
@@ -276,44 +288,76 @@ export class KestrelProvider {
     return { handle };
   }
 
-  /** viem's scripts simulate before they send. A call that an earlier run made is simulated as it was then. */
+  /**
+   * viem's scripts simulate before they send. Like an estimate, that reports no new revert of a call which the job has
+   * made or may yet make. Such a call is simulated as it was when it was signed.
+   */
   async #simulate(params: unknown[]): Promise<unknown> {
     const [request, block = "latest", ...overrides] = params;
     try {
-      return await this.#endpoint.read("eth_call", params);
+      return await this.#rehearse("eth_call", params);
     } catch (error) {
       const step = isRevert(error) && block === "latest" && overrides.length === 0 && (await this.#stepOf(request));
       if (!step || this.#steps.has(step)) throw error;
-      const { order } = await this.#job.current(step);
-      const attempt = order && lastAttempt(order);
-      if (!attempt) throw error;
-      return this.#endpoint.read("eth_call", [request, quantity(attempt.checkedBlock)]).catch(() => {
+      const order = await this.#signedOrder(this.#callOf(request as TransactionRequest));
+      if (!order) throw error;
+      return this.#rehearse("eth_call", [request, quantity(lastAttempt(order)?.checkedBlock)]).catch(() => {
         throw unknownError(`an earlier run made this call as ${order.key}, and it can no longer be simulated`);
       });
     }
   }
 
-  async #transaction(hash: Hex): Promise<unknown> {
-    const order = await this.#job.find(hash);
-    return order ? transactionOf(hash, this.#account, order) : this.#endpoint.read("eth_getTransactionByHash", [hash]);
+  /** Returns the first signed order that sends of a call would meet, however many fail first. It waits for one that is open. */
+  async #signedOrder(call: Call): Promise<Order | undefined> {
+    for (let number = 0; number === 0 || this.#config.repeats; number++) {
+      const step = await this.#job.step(call, number);
+      if (this.#steps.has(step)) continue;
+      const failed: Hex[] = [];
+      for (;;) {
+        let { handle, order } = await this.#job.current(step, failed);
+        if (!order && this.#unanswered.has(await this.#job.keyOf(handle))) order = await this.#job.bar(handle);
+        if (!order) break;
+        if (!order.held) order = await this.#kestrel.wait(order.key, { state: "sent" });
+        if (lastAttempt(order)) return order;
+        if (!neverRuns(order)) throw unknownError(`this call has run or may run as ${order.key}: send it to find out`);
+        failed.push(handle);
+      }
+      if (failed.length === 0) break;
+    }
+    return undefined;
+  }
+
+  #transaction(hash: Hex): Promise<unknown> {
+    return this.#throughOutages(hash, async () => {
+      const order = await this.#job.find(hash);
+      return order
+        ? transactionOf(hash, this.#account, order)
+        : this.#endpoint.read("eth_getTransactionByHash", [hash]);
+    });
+  }
+
+  /** The wait for a call that was sent goes on through an outage. An error would end viem's wait, or ethers' process. */
+  async #throughOutages(hash: Hex, read: () => Promise<unknown>): Promise<unknown> {
+    try {
+      return await read();
+    } catch (cause) {
+      if (this.#handles.has(lower(hash)) && providerError(cause).code !== codes.unauthorized) return null;
+      throw cause;
+    }
   }
 
   #handleOf(hash: Hex): Hex {
     return this.#handles.get(lower(hash)) ?? lower(hash);
   }
 
-  async #receipt(hash: Hex): Promise<unknown> {
+  #receipt(hash: Hex): Promise<unknown> {
     const handle = this.#handleOf(hash);
-    try {
+    return this.#throughOutages(hash, async () => {
       const order = await this.#job.find(handle);
       this.#saved.saw(order?.key ?? (await this.#job.keyOf(handle)), order);
-      if (!order) return await this.#endpoint.read("eth_getTransactionReceipt", [hash]);
-      return await (neverRuns(order) ? this.#failure(handle, order) : this.#success(handle, order));
-    } catch (cause) {
-      // The wait for a call that was sent goes on through an outage. An error in ethers' poll would end the process.
-      if (this.#handles.has(handle) && providerError(cause).code !== codes.unauthorized) return null;
-      throw cause;
-    }
+      if (!order) return this.#endpoint.read("eth_getTransactionReceipt", [hash]);
+      return neverRuns(order) ? this.#failure(handle, order) : this.#success(handle, order);
+    });
   }
 
   async #failure(handle: Hex, order: Order): Promise<unknown> {

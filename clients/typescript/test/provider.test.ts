@@ -25,6 +25,7 @@ import {
   UnknownOutcomeError,
 } from "../src/index.ts";
 import { tagIn } from "../src/shards.ts";
+import { pause } from "../src/time.ts";
 import { rpcOf, sim, startDevnet, until } from "./devnet.ts";
 import { openBug } from "./knownbug.ts";
 import { startEndpoint } from "./players.ts";
@@ -416,6 +417,90 @@ test("of two senders in different shards, only the first makes a call, though it
   await run(signer);
   await allEnded(job({ signer }).job);
   assert.equal(await fills(), 1n);
+});
+
+test("a send that was refused leaves its call to a sender in another shard", async (t) => {
+  const { trade, fills, job } = newTrader();
+  const lanes = await Promise.all(dev.addresses.map((address) => kestrel.lane(chain.chain_id, address)));
+  const other = dev.addresses[lanes.findIndex(({ shard }) => shard !== lanes[0]?.shard)] ?? assert.fail();
+  const run = (from: Hex) => new KestrelProvider(kestrel, job({ signer: from })).request(sendOf(trade(1n)));
+  const refusal = new NotSavedError({ problem: { status: 403, code: "forbidden", detail: "not this signer" } });
+  t.mock.method(kestrel, "submit", () => Promise.reject(refusal), { times: 1 });
+  await assert.rejects(run(signer), { code: -32003 });
+  t.mock.method(kestrel, "submit", () => Promise.reject(new UnknownOutcomeError({ cause: "delayed" })), { times: 1 });
+  await assert.rejects(run(other), { code: 4900 });
+  await assert.rejects(run(signer), { code: -32002 });
+  await run(other);
+  await allEnded(job({ signer }).job);
+  assert.equal(await fills(), 1n);
+});
+
+/** Returns a buy that needs a price of at most 100, as a send and as a simulation. */
+function limitBuy(market: bigint) {
+  const { trade, job } = newTrader();
+  const [keyHash, trader] = trade(1n);
+  const send = sendOf([keyHash, trader, market, 1n, 100n]);
+  const simulate = { method: "eth_call", params: [{ ...send.params[0], from: signer }, "latest"] };
+  return { send, simulate, config: job({ signer }) };
+}
+
+for (const repeats of [false, true]) {
+  test(`a rerun's simulation passes if the call ran on its second send, with repeats ${repeats}`, async () => {
+    const { send, simulate, config } = limitBuy(91n);
+    const run = () => new KestrelProvider(kestrel, { ...config, repeats }).request;
+    const [first, rerun] = [run(), run()];
+    await setPrice(91n, 101n);
+    await assert.rejects(first(send), { code: 3 });
+    await assert.rejects(run()(simulate), { code: 3 });
+    await setPrice(91n, 100n);
+    const handle = await first(send);
+    await allEnded(config.job);
+    await setPrice(91n, 101n);
+    await rerun(simulate);
+    await assert.rejects(rerun(send), { code: 3 });
+    await rerun(simulate);
+    assert.equal(await rerun(send), handle);
+  });
+}
+
+test("a simulation reports no revert while the call's order may run", async (t) => {
+  const { send, simulate, config } = limitBuy(92n);
+  const run = () => new KestrelProvider(kestrel, config).request;
+  await setPrice(92n, 101n);
+  await kestrel.setChain(chain.chain_id, { mode: "paused" });
+  t.mock.method(kestrel, "wait", () => Promise.reject(new Error("the script dies")), { times: 1 });
+  await assert.rejects(run()(send), { code: 4900 });
+  const simulated = run()(simulate).then(() => "passed", String);
+  await pause(500);
+  await setPrice(92n, 100n);
+  await kestrel.setChain(chain.chain_id, { mode: "active" });
+  assert.equal(await simulated, "passed");
+});
+
+test("a simulation that reverts bars an order which may still be on its way", async (t) => {
+  const { send, simulate, config } = limitBuy(93n);
+  const { request } = new KestrelProvider(kestrel, config);
+  await setPrice(93n, 101n);
+  const delay = () => Promise.reject(new UnknownOutcomeError({ cause: "delayed" }));
+  const submit = t.mock.method(kestrel, "submit", delay, { times: 1 });
+  await assert.rejects(request(send), { code: 4900 });
+  await assert.rejects(request(simulate), { code: 3 });
+  await assert.rejects(kestrel.submit(submit.mock.calls[0]?.arguments[0] ?? assert.fail()), { name: "ConflictError" });
+});
+
+test("a call through the guard is rehearsed with the value that a key will bring", async () => {
+  const { trade, job } = newTrader();
+  const { request } = new KestrelProvider(kestrel, job({ guard }));
+  for (const method of ["eth_estimateGas", "eth_call"])
+    await request({ method, params: [{ from: guard, to: trade(1n)[1], value: "0x100" }] });
+});
+
+test("a sent call's transaction is only not found while Kestrel is away", async (t) => {
+  const { trade, job } = newTrader();
+  const { request } = new KestrelProvider(kestrel, job({ signer }));
+  const handle = await request(sendOf(trade(1n)));
+  t.mock.method(kestrel, "get", () => Promise.reject(new Error("away")));
+  assert.equal(await request({ method: "eth_getTransactionByHash", params: [handle] }), null);
 });
 
 test("an endpoint's error is no verdict on a send", async (t) => {
