@@ -6,7 +6,7 @@
 
 **Cause.** Its estimate ran from the guard, which holds nothing until a carrier brings the value.
 
-**Fix.** Estimates and simulations from the guard add the value to its balance, by a state override.
+**Fix.** Estimates and simulations from the guard add the value to its balance, by a state override. The simulated chain refused those in estimates, and now takes them as geth does.
 
 **Test.** "A call through the guard is rehearsed with the value that a key will bring" failed first. The tester's case now succeeds.
 

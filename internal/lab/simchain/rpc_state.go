@@ -208,15 +208,17 @@ func (x *exchange) estimateGas(p *ethjson.Params, out []byte) ([]byte, error) {
 	overrides, block := p.Overrides(2), p.BlockOverrides(3)
 	if overrides != nil && x.fault.Dialect == DialectNoOverrides {
 		return nil, p.Expect(1, 2)
-	} else if len(overrides) > 0 {
-		return nil, ethjson.InvalidParams("an estimate takes no state overrides")
 	}
 	machine, msg, err := x.beginCall(p, block)
 	if err != nil {
 		return nil, err
 	}
 	defer x.retire(machine)
-	gas, failed, err := machine.Estimate(msg)
+	gas, failed, err := machine.Estimate(msg, func() {
+		for address, override := range overrides {
+			machine.Override(address, (*[]byte)(override.Code), (*uint256.Int)(override.Balance))
+		}
+	})
 	if failed != nil {
 		return nil, executionError(failed)
 	}

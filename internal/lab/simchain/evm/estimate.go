@@ -16,7 +16,9 @@ const estimateSlack = 0.015
 
 // Estimate returns a gas limit at which msg succeeds. If msg fails with all the gas it may have, for a reason other
 // than gas, Estimate returns that result instead.
-func (m *Machine) Estimate(msg *core.Message) (gas uint64, failed *core.ExecutionResult, err error) {
+// It calls override before each run, since a run forgets what was overridden.
+func (m *Machine) Estimate(msg *core.Message, override func()) (gas uint64, failed *core.ExecutionResult, err error) {
+	override()
 	enough, err := m.allowance(msg)
 	if err != nil {
 		return 0, nil, err
@@ -39,6 +41,7 @@ func (m *Machine) Estimate(msg *core.Message) (gas uint64, failed *core.Executio
 	guess := min((result.MaxUsedGas+params.CallStipend)*64/63, enough)
 	for float64(enough-tooLittle) >= estimateSlack*float64(enough) {
 		msg.GasLimit = guess
+		override()
 		if result, err := m.Call(msg); err != nil || result.Failed() {
 			tooLittle = guess
 		} else {
