@@ -587,3 +587,15 @@ openBug(302, "the wait for a call whose nonce was taken ends", /it is shown as p
   const answer = await provider.request({ method: "eth_getTransactionReceipt", params: [handle] }).catch(String);
   assert.notEqual(answer, null, "it is shown as pending");
 });
+
+openBug(365, "a call whose simulation reverted fails in a rerun", /it is sent/, async () => {
+  const { send, simulate, config } = limitBuy(94n);
+  const run = () => new KestrelProvider(kestrel, config).request;
+  const [first, rerun] = [run(), run()];
+  await setPrice(94n, 101n);
+  await assert.rejects(first(simulate), { code: 3 });
+  await first(sendOf(newTrader().trade(1n)));
+  await setPrice(94n, 100n);
+  const sent = rerun(simulate).then(() => rerun(send));
+  await assert.rejects(sent, Error, "it is sent as well");
+});

@@ -40,7 +40,7 @@ type endpoint struct {
 	ended <-chan struct{}
 }
 
-func (endpoint) ChainId() hexutil.Uint64                          { return 1 } //nolint:revive,staticcheck // It names the RPC method.
+func (endpoint) ChainId() hexutil.Uint64                          { return 1 } //nolint:revive // It names the RPC method.
 func (endpoint) GasPrice() hexutil.Uint64                         { return 1 }
 func (endpoint) MaxPriorityFeePerGas() hexutil.Uint64             { return 1 }
 func (endpoint) GetBalance(common.Address, string) hexutil.Uint64 { return 1e18 }

@@ -84,7 +84,7 @@ var Meanings = map[wire.WarningKind]Meaning{
 	},
 	wire.OrdersForbidden: {
 		Urgent: true,
-		Why:    "The allow list has come to forbid orders that were accepted. They cannot be sent, so a stop among them protects nobody.",
+		Why:    "The configuration has come to forbid orders that were accepted. They cannot be sent, so a stop among them protects nobody.",
 		Advice: "If that is a slip, mend cluster.toml on every host, and the orders go on. Otherwise cancel them.",
 	},
 	wire.AddressLacksRights: {
