@@ -20,6 +20,16 @@ func (r *Rules) Guards(call order.Call) bool {
 	})
 }
 
+// Through returns the same rules, but with every allowed call going through this guard.
+func (r *Rules) Through(guard common.Address) *Rules {
+	routed := *r
+	routed.Guard, routed.Allow = guard, slices.Clone(r.Allow)
+	for i := range routed.Allow {
+		routed.Allow[i].Guarded = true
+	}
+	return &routed
+}
+
 // Batches reports whether a guarded call may share a carrier, which takes the word of every entry that names its function.
 // If none does, it takes that of every entry for any data.
 func (r *Rules) Batches(call order.Call) bool {

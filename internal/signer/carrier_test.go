@@ -89,3 +89,35 @@ func TestACarrierIsSignedOnlyIfThePolicyPermitsAllThatItsBytesDo(t *testing.T) {
 		}
 	}
 }
+
+// Bug 324.
+func TestOnlyTheKeysOwnCarrierIsBumpedOnAFormerRoute(t *testing.T) {
+	former := &policy.Rules{Guard: common.Address{7}, Ceilings: rules.Ceilings, MaxGas: 1e6, Allow: []policy.Allow{{To: contract, Guarded: true}}}
+	carrier := contracts.Carrier{Members: []contracts.Member{{Call: contracts.Call{To: contract, Gas: 100_000}}}}
+	for name, c := range map[string]struct {
+		change func(*policy.Rules, *wire.Unsigned)
+		signed bool
+	}{
+		"a new guard": {func(*policy.Rules, *wire.Unsigned) {}, true},
+		"off the guard": {func(r *policy.Rules, _ *wire.Unsigned) {
+			r.Guard, r.Allow = former.Guard, []policy.Allow{{To: contract}}
+		}, true},
+		"a forbidden call": {func(r *policy.Rules, _ *wire.Unsigned) { r.Allow = nil }, false},
+		"over the ceiling": {func(r *policy.Rules, tx *wire.Unsigned) { tx.Fees.Cap = r.Ceilings.Call + 1 }, false},
+		"no proof":         {func(_ *policy.Rules, tx *wire.Unsigned) { tx.Replaces = nil }, false},
+		"another nonce":    {func(_ *policy.Rules, tx *wire.Unsigned) { tx.Nonce++ }, false},
+		"another address":  {func(_ *policy.Rules, tx *wire.Unsigned) { tx.Call.To[1]++ }, false},
+	} {
+		sign := request(1, 1)
+		tx := &sign.Txs[0]
+		tx.Call, tx.Fees.Gas = order.Call{To: former.Guard, Data: must.Get(carrier.Encode())}, 400_000
+		first, _ := Decide(t.Context(), sign, keys.Local(private), former)
+		tx.Kind, tx.Replaces = order.FeeBump, &wire.Replaced{Fees: tx.Fees, Signature: first.Txs[0].Signature, Mark: tx.Mark}
+		now := *former
+		now.Guard = common.Address{8}
+		c.change(&now, tx)
+		if bump, refusal := Decide(t.Context(), sign, keys.Local(private), &now); (bump != nil) != c.signed {
+			t.Errorf("%s: the refusal is %+v", name, refusal)
+		}
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
 
+	"github.com/kestrel-perps/kestrel/internal/contracts"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/policy"
 	"github.com/kestrel-perps/kestrel/internal/signer/keys"
@@ -60,6 +61,9 @@ func permit(request *wire.Sign, rules *policy.Rules) ([]wire.Unsigned, *wire.Ref
 	for i := range request.Txs {
 		tx := &request.Txs[i]
 		err := rules.TxFrom(request.Lane.Signer, tx.Kind, tx.Call, tx.Fees)
+		if err != nil && bumpsOwnCarrier(request.Lane, tx) {
+			err = rules.Through(tx.Call.To).TxFrom(request.Lane.Signer, tx.Kind, tx.Call, tx.Fees)
+		}
 		if errors.Is(err, policy.ErrFees) && outbidsOwnCall(request.Lane, tx, rules) {
 			continue
 		}
@@ -87,7 +91,20 @@ func outbidsOwnCall(lane order.LaneID, tx *wire.Unsigned, rules *policy.Rules) b
 	if tx.Fees.Cap > order.ReplacementCeiling(old.Fees.Cap) || tx.Fees.Tip > mostTip {
 		return false
 	}
-	digest := order.Tx{Slot: order.Slot{Lane: lane, Nonce: tx.Nonce}, Call: old.Call, Fees: old.Fees, Mark: old.Mark}.Digest()
+	return hasSigned(lane, tx, old.Call)
+}
+
+// bumpsOwnCarrier reports whether a transaction only raises the fees of a carrier that the key has signed for its nonce.
+// Its members may have moved off that guard since, and a signed try finishes on its old route.
+func bumpsOwnCarrier(lane order.LaneID, tx *wire.Unsigned) bool {
+	_, err := contracts.DecodeCarrier(tx.Call.Data)
+	return err == nil && tx.Kind == order.FeeBump && tx.Replaces != nil && hasSigned(lane, tx, tx.Call)
+}
+
+// hasSigned reports whether what tx replaces bears the key's signature of this call, for the same nonce.
+func hasSigned(lane order.LaneID, tx *wire.Unsigned, call order.Call) bool {
+	old := tx.Replaces
+	digest := order.Tx{Slot: order.Slot{Lane: lane, Nonce: tx.Nonce}, Call: call, Fees: old.Fees, Mark: old.Mark}.Digest()
 	key, err := crypto.SigToPub(digest[:], old.Signature[:])
 	return err == nil && crypto.PubkeyToAddress(*key) == lane.Signer
 }

@@ -203,7 +203,7 @@ type Unsigned struct {
 	Call order.Call
 	// Why is the reason for a slot's first no-op.
 	Why *order.Failure
-	// Replaces lets a no-op outbid a call that was signed under a higher ceiling. It is blank in a Journal.
+	// Replaces lets a no-op outbid a call that was signed under a higher ceiling, and a carrier be bumped on a former route. It is blank in a Journal.
 	Replaces *Replaced
 	// Appended, in an original, is the end of Call.Data that was fetched. A Journal keeps it.
 	Appended []byte

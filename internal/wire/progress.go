@@ -102,7 +102,7 @@ type Stall struct {
 	Ignored bool
 }
 
-// Replaced is the signed call that a no-op is to replace.
+// Replaced is the signed call that a no-op or a bump is to replace. A bump leaves out Call, which is its own.
 type Replaced struct {
 	Call      order.Call
 	Fees      order.Fees

@@ -124,6 +124,10 @@ type Check struct {
 // Order adds the reads that check an order as sent by signer. If gas is zero, it is estimated. The
 // block must have consumed every slot in after.
 func (p *Plan) Order(spec *order.Spec, signer common.Address, gas uint64, after []order.Slot) Check {
+	return p.order(spec, signer, gas, after, !spec.SkipSimulate || p.Private && !order.IsCarrierKey(spec.Key)) // A member's revert is not its carrier's.
+}
+
+func (p *Plan) order(spec *order.Spec, signer common.Address, gas uint64, after []order.Slot, simulates bool) Check {
 	c := Check{spec: spec, after: after, gas: gas, minBlock: max(spec.MinBlock, p.Final), run: -1, fetch: -1, reads: make([]int, 0, len(after)+len(spec.Preconditions)+2)}
 	for _, slot := range after {
 		c.reads = append(c.reads, p.Nonce(slot.Lane.Signer))
@@ -141,7 +145,7 @@ func (p *Plan) Order(spec *order.Spec, signer common.Address, gas uint64, after 
 	switch {
 	case gas == 0: // An estimate simulates the call too.
 		c.run = p.Add(chain.Query{Kind: chain.Estimate, From: signer, Call: spec.Call, Append: spec.Append})
-	case !spec.SkipSimulate, p.Private && !order.IsCarrierKey(spec.Key): // A member's revert is not its carrier's.
+	case simulates:
 		c.run = p.Add(chain.Query{Kind: chain.Call, From: signer, Call: spec.Call, Append: spec.Append, Gas: gas})
 	}
 	if c.idle = c.run < 0 && len(c.reads) == 0 && len(c.updates) == 0; c.idle {

@@ -18,8 +18,8 @@ func (p *Plan) moved(spec *order.Spec, signer common.Address) *movedCheck {
 		return nil
 	}
 	const anyGas = 1 // Its call is not run.
-	conditions := &order.Spec{Trigger: spec.Trigger, Preconditions: spec.Preconditions, MinBlock: spec.MinBlock, SkipSimulate: true}
-	return &movedCheck{p.Order(conditions, signer, anyGas, nil)}
+	conditions := &order.Spec{Trigger: spec.Trigger, Preconditions: spec.Preconditions, MinBlock: spec.MinBlock}
+	return &movedCheck{p.order(conditions, signer, anyGas, nil, false)}
 }
 
 // amend returns the member's result, given the guard's. isOwn means that no other member can have caused that. m may be nil.

@@ -44,7 +44,7 @@ func (l *Lane) carriage(head *chain.Head) *check.Carriage {
 	if profile.DataCostsGas {
 		terms.Bytes = rollupBytes
 	}
-	terms.ByteGas = (max(l.marking.selfSend, prices.SelfSend) - prices.SelfSend) / bareTransferBytes
+	terms.ByteGas = l.byteGas()
 	terms.Manifest = order.Manifest{
 		Guard:   l.guarding.verified,
 		Reserve: guards.ReserveFor(max(prices.NewSlot, min(l.slotPrice, dearestSlot)+params.ColdSloadCostEIP2929)),

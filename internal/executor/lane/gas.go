@@ -1,10 +1,12 @@
 package lane
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/params"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
@@ -70,22 +72,42 @@ func (g *gasFacts) noteSlotPrice(answer *chain.Answer, now time.Duration) {
 	}
 }
 
-// withGasLimits returns some work in which each order without a gas limit has that of its allow entry, if that gives one.
+// withGasLimits returns some work in which each order has the gas limit that it is to be signed with, if that is given.
 func (l *Lane) withGasLimits(work *wire.Work) *wire.Work {
 	given := work
 	for i, item := range work.Items {
-		limit := l.cfg.Policy.GasLimit(item.Spec.Call)
-		if item.Spec.GasLimit != 0 || limit == 0 {
+		spec := l.withGasLimit(item.Spec, work.Guard)
+		if spec == item.Spec {
 			continue
 		}
 		if given == work {
 			given = new(*work)
 			given.Items = slices.Clone(work.Items)
 		}
-		given.Items[i].Spec = new(*item.Spec)
-		given.Items[i].Spec.GasLimit = limit
+		given.Items[i].Spec = spec
 	}
 	return given
+}
+
+// withGasLimit gives an order its own limit, or else its allow entry's. guard is zero for a plain try.
+// The limit of an order that was accepted for the guard is that of its call alone, so a plain try adds the transaction's own gas.
+func (l *Lane) withGasLimit(spec *order.Spec, guard common.Address) *order.Spec {
+	limit := cmp.Or(spec.GasLimit, l.cfg.Policy.GasLimit(spec.Call))
+	if limit != 0 && spec.Guarded && guard == (common.Address{}) {
+		own := params.TxGas + uint64(len(spec.Call.Data))*(check.DearestByte+l.byteGas()) + bareTransferBytes*l.byteGas()
+		limit = max(limit, min(limit+own, l.cfg.Policy.MaxGas))
+	}
+	if limit != spec.GasLimit {
+		spec = new(*spec)
+		spec.GasLimit = limit
+	}
+	return spec
+}
+
+// byteGas returns what a rollup takes of a transaction's gas for each of its bytes.
+func (l *Lane) byteGas() uint64 {
+	bare := l.cfg.Profile.GasPrices().SelfSend
+	return (max(l.marking.selfSend, bare) - bare) / bareTransferBytes
 }
 
 // planRuns adds the reads that try a limit for an order without one. It returns nil if there are none.

@@ -224,6 +224,9 @@ func (l *Lane) remedy(j *job, c repairCase, answers []chain.Answer, view *slot.V
 	switch {
 	case action.Verb == slot.Replace && passed && !l.repair.patient && (borneOut || l.mayBump(j, c.check, &result)):
 		tx.Kind, tx.Call, tx.Agreed = order.FeeBump, o.Call(), result.Agreed
+		if call := o.DearestCall(); o.IsCarrier() {
+			tx.Replaces = &wire.Replaced{Fees: call.Fees, Signature: call.Signature, Mark: call.Mark}
+		}
 	case action.Verb == slot.Resend && passed && s.checkedAt == 0: // It has passed only with more gas than it was signed with.
 		s.Barred = unaffordable
 	case action.Verb == slot.Cancel:

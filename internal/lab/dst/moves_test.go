@@ -95,3 +95,17 @@ func TestAGuardedOrderWaitsWhileItsUpdateCallIsDeleted(t *testing.T) {
 		w.confirms(stop)
 	})
 }
+
+// Bug 323.
+func TestAGasLimitLeavesItsCallAsMuchOffTheGuard(t *testing.T) {
+	throughGuard(t, "a stop and a timed order", func(w *world, c *modelChain) {
+		stop, timed := w.newOrder(c, 0), w.newOrder(c, 0)
+		stop.Trigger, stop.GasLimit = priceIs(order.Lte, lowPrice), workGas
+		timed.MinBlock, timed.GasLimit = c.head.Number+uint64(3*time.Second/c.BlockTime), workGas
+		w.submit(stop, timed)
+		w.run(time.Second)
+		w.move(false)
+		c.price = lowPrice
+		w.confirms(stop, timed)
+	})
+}

@@ -101,6 +101,9 @@ func (s *signerProcess) tellReach(e *end) {
 
 func (s *signerProcess) decide(request *wire.Sign, key fakeKey) (*wire.Journal, *wire.Refusal) {
 	rules := s.rules(request.Lane.ChainID, &s.w.signerPolicy)
+	for _, tx := range request.Txs {
+		require(tx.Kind != order.FeeBump || tx.Call.To != guard || tx.Replaces != nil, "a carrier's bump lacks the signature that it replaces")
+	}
 	if signer.Pays(request, rules) {
 		prefix, refusal := signer.Charge(request, rules, s.book(), s.counted, s.w.wall())
 		if refusal != nil {
