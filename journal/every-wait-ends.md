@@ -13,9 +13,9 @@
 | Run | Failures | Cause |
 |---|---|---|
 | 800 seeds | 16 | [Bug 355](bug-355-holder-that-could-not-go.md) |
-| 1,500 seeds, with that fixed | 1 | [Bug 357](bug-357-turn-after-a-reorg.md), which is open. A long run can still meet it. |
+| 3,500 seeds, with that fixed | 3 | [Bug 357](bug-357-turn-after-a-reorg.md), in which an order said that it waited for itself |
 
-It found no circle. CI plays 10 seeds.
+CI plays 10 seeds.
 
 I chose a story of its own over a judge in every storm. Storms have halts, restores and full chains, and each would need an excuse.
 

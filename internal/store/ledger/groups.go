@@ -137,8 +137,10 @@ func (l *Ledger) Sibling(o *order.Order, guard common.Address) (sibling *order.O
 	if name == "" || name == ForFinality {
 		return nil, false
 	}
-	if last := l.lastCarried(l.group(name)); last != nil {
-		return last, name != tagGroup(o.Spec)
+	if last := l.lastCarried(l.group(name)); last != nil && name != tagGroup(o.Spec) {
+		return last, true
+	} else if last != nil {
+		return l.lastInTurn(l.group(name)), false
 	}
 	sibling = l.missed(l.group(name))
 	for _, slot := range l.notFinal(l.group(name).Slots) {

@@ -118,6 +118,34 @@ func (l *Ledger) lastCarried(g group) *order.Order {
 	return l.order(g.Last)
 }
 
+// lastInTurn is lastCarried for a tag. From version 7 it goes back past those with no try left, to an earlier one that has tried again.
+func (l *Ledger) lastInTurn(g group) *order.Order {
+	const mostPassed = 256
+	last := l.lastCarried(g)
+	for i := 0; i < mostPassed && last != nil && max(l.version, l.Version()) >= secondTicketFrom; i++ {
+		seat := vacatedSeat(last)
+		if seat == nil || seat.Follows == 0 {
+			break
+		}
+		last = l.order(seat.Follows)
+	}
+	return last
+}
+
+// vacatedSeat returns an order's newest seat if none of its tries has run or can, and otherwise nil.
+func vacatedSeat(o *order.Order) *order.Seat {
+	if o.HasOpenTry() || o.State == order.Confirmed || o.HasSlot() && !o.Ended() {
+		return nil
+	}
+	newest := o.Seat
+	for i := range o.Tries {
+		if seat := o.Tries[i].Seat; seat != nil && (newest == nil || seat.Carrier > newest.Carrier) {
+			newest = seat
+		}
+	}
+	return newest
+}
+
 // onRoute reports whether all of a group's slots that are not final are carriers to one guard.
 func (l *Ledger) onRoute(g group, r route) bool {
 	return !slices.ContainsFunc(l.notFinal(g.Slots), func(slot order.Slot) bool { return r != route{slot.Lane.ChainID, g.Guard} })
@@ -139,7 +167,7 @@ func (l *Ledger) aheadInTag(g group, o *order.Order, r route) (ahead *order.Orde
 	if !l.onRoute(g, r) {
 		return nil, false
 	}
-	ahead = l.lastCarried(g)
+	ahead = l.lastInTurn(g)
 	if kept := turnKept(o); kept != nil {
 		ahead = l.order(kept.Follows)
 	}
