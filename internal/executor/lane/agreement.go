@@ -29,9 +29,10 @@ func (l *Lane) stepAgreement() {
 	l.world.Confirm(p.id, quota.Send, l.chain.Cursor, plan.Queries)
 }
 
+// agreed takes any answer that both give. On a rollup that may be that the no-op lacks gas.
 func (l *Lane) agreed(answers []chain.Answer) {
 	p := &l.agreement
-	if p.id = 0; !slices.ContainsFunc(answers, func(a chain.Answer) bool { return a.Status == chain.Unknown || !a.Agreed }) {
+	if p.id = 0; !slices.ContainsFunc(answers, func(a chain.Answer) bool { return !a.Agreed }) {
 		p.servedAt = l.now
 	}
 }
