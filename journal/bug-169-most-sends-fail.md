@@ -1,10 +1,10 @@
 # Bug 169: a gap can pass 60 s while most sends fail
 
-**Found** in the simulation, and on real processes by an independent tester, a model. **Open in part.** Lost messages are inside the fault model.
+**Found** in the simulation, and on real processes by an independent tester, a model. **Fixed.** Lost messages are inside the fault model.
 
 **How it shows.** Miners shun a call, and most sends hang or are refused. Each run of failures looks like an outage, so the clock stands, or starts again.
 
-**Mended so far.** A lane slowed to one send a second, where nine failures in ten give 20 silent seconds one time in eight. A first nonce now goes every 200 ms, until nodes have said nothing of it for 25 s.
+**Mended in version 6.** A lane slowed to one send a second, where nine failures in ten give 20 silent seconds one time in eight. A first nonce now goes every 200 ms, until nodes have said nothing of it for 25 s.
 That costs a lane at most 100 more sends of one transaction as a true outage begins.
 
 | Sends | Runs over 60 s, of 200 simulated: before | After | Longest gap of four lanes on real processes: version 5 | Before | After |
@@ -26,8 +26,9 @@ The first nonce now goes each time, and a new holder goes by the journal's last 
 | 90% hang | 105 | 94 | 53 |
 | 90% refused | 1 | 1 | 0 |
 
-**What is left.** The clock stands from 2 s after each bump until a node answers it, though nodes hold the attempt before. The lane also changes its holder, and each new one waits for a pending nonce.
+**Cause of the rest.** The clock stood from 2 s after each bump until a node answered it. The lane also changes its holder, and each new one waits for a pending nonce.
 
-**Not tried.** Counting that time. A bump that nodes never got may be all that the call needs, so an outage that shows would then cost no-ops.
+**Fix.** [The wall clock](wall-clock.md) counts any silence of under 20 s. Meanwhile a send that hangs is repeated every 100 ms, and a line's no-ops go in one request. That page has the figures, the costs, and what chance can still do.
+At 200 ms, one run of 200 was still late. A new holder needs about three answers, and 20 s then hold only 100 requests.
 
-**Tests.** `TestOpenBug169AShunnedCallIsClearedWhileNineSendsInTenHang`, and `TestAFirstNonceThatGetsNoAnswerIsSentOftenOnlyForAWhile`.
+**Tests.** `TestAShunnedCallIsClearedWhileNineSendsInTenHang` has 200 seeds, of which about one in ten was late before. `TestAFirstNonceThatGetsNoAnswerIsSentOftenOnlyForAWhile` bounds the sends.

@@ -12,9 +12,10 @@
 | Case, on three chains | Before | After |
 |---|---|---|
 | One endpoint takes 600 ms | Over 100 s on two | 26 to 28 s, or 26 to 36 s without that bump |
-| Both do | Over 100 s | 28 to 36 s |
+| Both do | Over 100 s | 36 to 42 s for the whole line |
 
-The second row stayed over 100 s until the reads were left out.
+The second row stayed over 100 s until the reads were left out. On the chain with a sequencer it did even then: both endpoints said that the no-op lacked gas, and I had not taken that for agreement.
+There, the five sound calls that the sequencer had dropped lose a try.
 
 **Cost.** One simulation on two endpoints every 3 s, while a lane is hindered. A sound call that no check is quick enough for loses its try, and ends if it has `once`.
 

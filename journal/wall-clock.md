@@ -37,6 +37,9 @@ Five sound calls behind one stuck call ran with all three. The flat deadline spa
 
 I kept turns. The flat deadline has a block more to spare, but one stuck call costs sound ones their tries, and a plain stop is then unarmed for a finality.
 
+The five late runs came of a new holder that took a run of hung sends for an outage. With that mended, none of 168 such runs with 2 or 16 stuck calls was late, over seven seeds.
+Chance can still do it: one of 48 took 96 s with a draft of that mend, and was not traced. In one run with hanging sends and a killed holder, one stuck call cost two sound ones a try.
+
 ## Five blocks
 
 With 12 s blocks the first call has three, its no-op the fourth, and the rest of the line the fifth. If the fourth leaves that no-op out, the whole line gets no-ops with its raise.
@@ -63,13 +66,14 @@ I had expected to delete the call that outbids its own no-op, the pings and the 
 - If miners take nothing for 40 s, or a price lies between the two ceilings that long, every signed call loses a try, and an order with `once` ends as `delayed`. Version 6 lost one or two a lane, and left the gap.
 - A least tip between the ceilings that Kestrel does not believe is paid again each round. In ten minutes, 14 orders lost 70 tries on 12 s blocks and 195 on 1 s blocks, with a finality of four blocks. Each no-op paid up to its ceiling. [Bug 165's bound](bug-165-tip-over-the-ceiling.md) is gone.
 - An outage of under 20 s uses up turns, so it can cost sound calls their tries behind stuck ones.
+- A no-op must stay in a pool until a block takes it. With pools emptied every 1.5 s on a chain that is slow to include, a line took 78 s on real processes. That was not traced.
 - While sends hang, a lane with quota to spare repeats them ten times a second, for up to 25 s.
 - Each lane whose first nonce is over a second old writes its count to the stores once a second.
 
 ## The judges
 
 The simulation fails every late line, and the older bound with its excuses is gone. It adds one thing that the guarantees state: a block that passes over a held no-op by chance does not count once the line's spare block is used.
-None of 900 new seeds failed, nor of 300 with `-full 1 -slow 0.4`, where the old code failed one.
+None of 900 new seeds failed, nor of 300 with `-full 1 -slow 0.4`, where the old code failed one. Guarded cascades showed [bug 340](bug-340-carriers-without-room.md).
 
 A no-op needed 25 s of standstill before. It now needs 25 s of wall time, or 24 s on slow blocks. A sound, pooled call that never stood first must have reached its deadline. An unfired stop needs 5 s.
 The audit and the soak's judge have the same times.
