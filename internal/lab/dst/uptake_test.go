@@ -8,10 +8,10 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
-// showsLittleRoom has blocks take two transactions each, and sends enough for a queue to show that.
+// showsLittleRoom has blocks take about a transaction a second, and sends enough for a queue to show that.
 func (w *world) showsLittleRoom(c *modelChain) {
-	c.mostMined = 2
-	w.awaitState(order.Included, w.submitPlain(c, 2*max(int(20*time.Second/c.BlockTime), 4))...)
+	c.mostMined = max(int(c.BlockTime/time.Second), 2)
+	w.awaitState(order.Included, w.submitPlain(c, c.mostMined*max(int(20*time.Second/c.BlockTime), 4))...)
 }
 
 // Bug 87. The orders need 100 s of blocks.
@@ -25,7 +25,7 @@ func TestAFullChainQueuesOrdersAndNotNonces(t *testing.T) {
 			pacedScenario(t, publicPool, test.period, func(w *world, c *modelChain) {
 				w.showsLittleRoom(c)
 				blocks := int(100 * time.Second / test.period)
-				specs := make([]*order.Spec, 2*blocks)
+				specs := make([]*order.Spec, c.mostMined*blocks)
 				for i := range specs {
 					specs[i] = w.newOrder(c, 0)
 					specs[i].Priority = test.priority
@@ -47,5 +47,20 @@ func TestRoomThatComesBackIsSoonUsed(t *testing.T) {
 		began := c.head.Number
 		w.awaitState(order.Included, w.submitPlain(c, 200)...)
 		require(c.head.Number-began <= 3, "it took %d blocks", c.head.Number-began)
+	})
+}
+
+func TestUrgentOrdersSoonUseRoomThatComesBackOnSlowBlocks(t *testing.T) {
+	pacedScenario(t, publicPool, slowBlockTime, func(w *world, c *modelChain) {
+		w.showsLittleRoom(c)
+		c.mostMined = 0
+		stops := make([]*order.Spec, 100)
+		for i := range stops {
+			stops[i] = w.newOrder(c, 0)
+			stops[i].Priority = order.Urgent
+		}
+		w.submit(stops...)
+		w.run(2*slowBlockTime + time.Second)
+		require(w.signed(stops) == len(stops), "only %d are signed", w.signed(stops))
 	})
 }

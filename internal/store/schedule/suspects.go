@@ -37,7 +37,7 @@ func blockedAt(o *order.Order) (at order.Time) {
 func (t *Ticket) isSuspect() bool { return blockedAt(t.order) != 0 }
 
 // holdsSuspect reports whether such a call is unmined in the lane.
-func (ln *Lane) holdsSuspect() bool { return ln.state.Mined < ln.suspectUntil }
+func (ln *Lane) holdsSuspect() bool { return ln.state.Mined < min(ln.suspectUntil, ln.state.Next) }
 
 // rests reports whether an order is a suspect that is not to block a lane yet. The scheduler's own clock bounds that, should the stores' be wrong.
 func (s *Scheduler) rests(t *Ticket, ln *Lane) bool {

@@ -2,7 +2,6 @@ package schedule
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -13,13 +12,13 @@ import (
 // 60 s, so once calls queue on the chain, no more are signed than blocks have shown that they take in time. See journal/uptake.md.
 
 const (
-	// A healthy lane's call that has waited for queuedAfter, and for a block and a half, shows a queue.
+	// A healthy lane's call that has waited for queuedAfter, and for a block and a half, shows a queue. It begins with leastQueue
+	// calls, since a few stragglers say nothing of what blocks would take.
 	queuedAfter = 8 * time.Second
+	leastQueue  = 8
 	// What blocks take of a queue is measured over sampleSpan. As much may be signed as they take in signedAhead. Each is at least leastBlocks.
 	sampleSpan, signedAhead = 4 * time.Second, 20 * time.Second
 	leastBlocks             = 2
-	// urgentPart is the part of that which urgent orders may add.
-	urgentPart = 0.5
 	// uptakeLasts is how long a measure is kept after the queue has gone.
 	uptakeLasts = 2 * time.Minute
 )
@@ -40,7 +39,8 @@ func (c *Chain) measureUptake(blocks int, now time.Duration) {
 	u := &c.uptake
 	u.calls, u.blocks, u.fresh = u.calls+u.fresh, u.blocks+blocks, 0
 	taken := float64(u.calls) / float64(u.blocks)
-	switch queued := c.hasQueue(now); {
+	length := c.queueOnChain(now)
+	switch queued := length >= leastQueue || length > 0 && u.perBlock != 0; {
 	case queued && (u.calls == 0 || float64(u.blocks) < c.blocksIn(sampleSpan)):
 		return
 	case queued:
@@ -53,23 +53,32 @@ func (c *Chain) measureUptake(blocks int, now time.Duration) {
 	u.calls, u.blocks = 0, 0
 }
 
-func (c *Chain) hasQueue(now time.Duration) bool {
-	return slices.ContainsFunc(c.lanes, func(ln *Lane) bool {
-		ln.forgetMined()
-		return ln.Health == wire.Healthy && len(ln.expected) > 0 && now-ln.expected[0].signedAt > max(queuedAfter, c.profile.BlockTime*3/2)
-	})
-}
-
 func (c *Chain) blocksIn(span time.Duration) float64 {
 	return max(float64(span)/float64(c.profile.BlockTime), leastBlocks)
 }
 
+// queueOnChain returns how many slots are unmined, if a healthy lane shows that they queue.
+func (c *Chain) queueOnChain(now time.Duration) int {
+	length, shown := 0, false
+	for _, ln := range c.lanes {
+		ln.forgetMined()
+		length += len(ln.expected)
+		shown = shown || ln.Health == wire.Healthy && len(ln.expected) > 0 && now-ln.expected[0].signedAt > max(queuedAfter, c.profile.BlockTime*3/2)
+	}
+	if !shown {
+		return 0
+	}
+	return length
+}
+
 // takesInTime reports whether blocks would reach one more order of a priority soon enough.
 func (c *Chain) takesInTime(p order.Priority, u usage) bool {
-	most := math.Ceil(c.uptake.perBlock * c.blocksIn(signedAhead))
+	if c.uptake.perBlock == 0 || p == order.Urgent && c.market.full() { // It may outbid those who kept the others out.
+		return true
+	}
 	ahead := float64(u.orders - u.blocked)
 	if p == order.Urgent { // It passes the others, however many of those are signed.
-		most, ahead = most*urgentPart, ahead*u.urgentGas/max(u.gas, 1)
+		ahead *= u.urgentGas / max(u.gas, 1)
 	}
-	return most == 0 || ahead < most
+	return ahead < math.Ceil(c.uptake.perBlock*c.blocksIn(signedAhead))
 }
