@@ -7,7 +7,7 @@ Version 6 called every no-op for time `unincludable`, and counted it against `re
 The [clock](one-clock.md) still says when a call gets its no-op. `slot/blame.go` says why. A try is `unincludable` only if it stood first in its lane, and one of these holds:
 
 - Nodes refused it for its content, or no block can hold it.
-- Nodes left it unanswered and answered other sends, and have not refused a no-op of that slot too.
+- Nodes left it unanswered for a whole turn and answered other sends, and have not refused a no-op of that slot too.
 - Nodes took it, and two blocks with room left it out. Behind relays, another call must have been mined meanwhile.
 
 Any other is `delayed`. That counts against nothing, teaches no price, and ends only an order with `once`. `fee_limit` and `policy` name the order's own obstacle, and count as before.

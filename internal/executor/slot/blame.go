@@ -45,7 +45,7 @@ func (l *Line) wasShunned(s *Slot, v *View) bool {
 	case s.obstacle(v) != nil:
 		return true
 	case s.Ignored: // Nodes that have refused its no-op too were in an outage.
-		return !s.hadNoop()
+		return !s.hadNoop() && (s.singledOut() || v.Now-l.sinceAt >= turn-v.Profile.BlockTime)
 	case s.Withheld, !s.Sent && s.AnsweredAt == 0, l.skips < leastSkips:
 		return false
 	case s.Complaint == chain.NonceGap, s.Complaint == chain.Delegated, s.Complaint == chain.Doubtful:
