@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
 // A send that the quota keeps back says nothing of its transaction or of any endpoint. See journal/finish-first.md.
@@ -12,10 +13,13 @@ import (
 // quotaPoll is how soon such a send is offered again.
 const quotaPoll = 50 * time.Millisecond
 
-// withhold notes that a slot waits for quota.
+// withhold notes that a slot waits for quota. New orders wait for it only if more of that would get it mined.
 func (l *Lane) withhold(s *openSlot) {
 	s.Withheld = true
-	l.world.AwaitQuota()
+	waitsAnyway := s.Order.Nonce > l.state.Mined && s.Attempt.Kind != order.Noop && l.line.IsHeldUp(&l.view)
+	if !waitsAnyway && !l.line.AwaitsFunds(&l.view) {
+		l.world.AwaitQuota()
+	}
 }
 
 // dropWithheld takes what reached no node out of a send and its result. It reports whether that was all of it.

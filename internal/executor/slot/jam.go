@@ -46,3 +46,12 @@ func (l *Line) hasWaited(v *View) bool {
 func (l *Line) bringsNoBlock(v *View) bool {
 	return v.mayIdle() && v.Now-l.first.signedAt >= v.blockTimes(v.Profile.InclusionBlocks)
 }
+
+// AwaitsFunds reports whether nothing of the line can be mined before a top-up.
+func (l *Line) AwaitsFunds(v *View) bool { return l.first != nil && l.first.unfunded(v) }
+
+// IsHeldUp reports whether the first slot is a call that nodes, miners or its check keep from the chain, as opposed to a quota.
+func (l *Line) IsHeldUp(v *View) bool {
+	s := l.first
+	return s != nil && s.isCall() && (s.obstacle(v) != nil || s.Unanswered() || s.pricedOut(v) || s.Sent && l.Stuck(v))
+}

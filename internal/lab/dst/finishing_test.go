@@ -65,3 +65,37 @@ func TestWhatIsSignedIsFinishedBeforeMoreIsSigned(t *testing.T) {
 		})
 	}
 }
+
+// Bug 337.
+func TestALaneThatNoQuotaWouldMoveHoldsNoOtherBack(t *testing.T) {
+	for name, block := range map[string]func(*modelChain){
+		"its key is dry":            func(c *modelChain) { c.funds[0] = 0 },
+		"its first call is refused": func(c *modelChain) { c.refuses = func(tx *transaction) bool { return tx.nonce == 0 && calls(tx) } },
+	} {
+		t.Run(name, func(t *testing.T) {
+			behindProviders(t, 1e6, func(w *world, c *modelChain) {
+				c.shunned = everything
+				line := make([]*order.Spec, 48)
+				for i := range line {
+					line[i] = w.newOrder(c, 0)
+					line[i].Signer = new(keyAddress(0))
+				}
+				w.submit(line...)
+				w.awaitState(order.Sent, line...)
+				for _, n := range c.nodes {
+					n.quota.perSecond, n.quota.sendCalls = 200, 10
+				}
+				block(c)
+				w.run(time.Second)
+				c.emptyPools()
+				c.shunned = nil
+				w.run(2 * time.Second)
+				for range 15 {
+					sound := w.submitPlain(c, 2)
+					require(w.until(2*time.Second, func() bool { return w.signed(sound) == 2 }), "sound orders wait for it")
+					w.run(time.Second)
+				}
+			})
+		})
+	}
+}
