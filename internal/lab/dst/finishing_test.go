@@ -83,7 +83,7 @@ func TestALaneThatNoQuotaWouldMoveHoldsNoOtherBack(t *testing.T) {
 				w.submit(line...)
 				w.awaitState(order.Sent, line...)
 				for _, n := range c.nodes {
-					n.quota.perSecond, n.quota.sendCalls = 200, 10
+					n.quota.perSecond, n.quota.sendCalls = 120, 10
 				}
 				block(c)
 				w.run(time.Second)
