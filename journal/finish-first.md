@@ -41,4 +41,4 @@ The gate also hid a backlog at first. Its time did not count as waiting, so `ord
 
 ## What stays
 
-A lane without credit still rechecks one call a second, and still sends one every 2 s. Those were to go with this rule. But lanes of one executor share a purse, and whichever asks first takes it, so they are what keeps one lane from starving another.
+A lane without credit still rechecks one call a second, or [fewer behind a small quota](bug-214-lines-behind-a-small-quota.md), and still sends one every 2 s. Those were to go with this rule. But lanes of one executor share a purse, and whichever asks first takes it, so they are what keeps one lane from starving another.
