@@ -19,6 +19,14 @@ The rule ends `max_head_age` and a second after the acceptance, since no current
 
 The ledger keeps no time for a revision. The leader remembers those of the last minute or two, and takes any earlier one to be from the start of its term.
 
+## Two faults of the first version
+
+An independent tester, a model, found both on real processes.
+
+- **`min_block` lifted the rule,** since I took it for the newest block that the client had seen. With an older one, 10 of 10 traded. Both floors now hold.
+- **Each revision began the wait anew.** A stop that was revised every 500 ms, beside a lag of 1 s, was unsigned after 30 s. An order that has been held now keeps the time that it waited for, until `max_head_age` has passed.
+  So a change from just before such a later revision can be hidden. `TestRevisionsThatOutrunTheEndpointsHoldNoOrderForEver` has the case.
+
 ## Cost
 
 In the simulation, with 250 ms blocks that begin on the second, twenty orders each took this long until they were signed:
@@ -36,7 +44,7 @@ These are `T1` at 200 orders a second on the small cluster, run in turn on three
 | Before | 51, 48, 66 ms | 168, 104, 214 ms |
 | After | 88, 112, 80 ms | 489, 1,007, 355 ms |
 
-So **the p99 of a new order with a precondition is now up to a block,** and the targets of `T1` and `T10` cannot be met without `min_block`. A cascade of resting stops pays nothing, and nor does the guard.
+So **the p99 of a new order with a precondition is now up to a block,** and the targets of `T1` and `T10` cannot be met by such orders. A cascade of resting stops pays nothing, and nor does the guard.
 
 ## What is left
 

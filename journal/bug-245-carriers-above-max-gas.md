@@ -27,6 +27,9 @@ From version 7 the ledger also lets a lone member have less than its `gas_limit`
 **Tests.** `TestNoCarrierHasMoreThanMaxGas` was the expected failure, and has five more cases on the real guard. `TestABatchIsCutToMaxGas` and `TestAMemberThatWouldSkipItsWorkWithinMaxGasWaitsAndSaysWhy` are new, and the signer's test has the limit.
 On real processes the first case's largest carrier has 776,574 gas. The stop with a dear view trades, also with a `gas_limit` of all of `max_gas`, and so do 60 of 60 orders beside old lanes.
 
+**A fault of this fix.** Behind a node's cap no run reaches the call, so I gave it three quarters unseen. An independent tester, a model, had a stop `confirmed` with no trade that way.
+It now gets the first way in which its conditions can be read, as `TestBehindANodesCapASqueezedCallGetsAllThatItsConditionsLeave` shows. A venue that wants more than that still skips its work, as it would for a plain call that wants more than `max_gas`.
+
 **Why no judge saw it.** No simulation lowers `max_gas`, and the signer's own test took a carrier of four times as much for sound.
 
 **Cost.** None by default. Under a lowered `max_gas`, a lone member's second check takes nine or ten more calls. The guard takes about 3% and 100,000 gas, so a call that needs more than the rest runs only without it.

@@ -36,6 +36,9 @@ On real processes, a source repeated one price that was dated 90 s ahead, so tha
 **Cost.** Two simulations for each feed, in the cross-check of an order that reverts with unchanged bytes. While they show nothing they thin out, to one pair a minute.
 If the update call allows older prices than the venue does, a frozen source can now fail sound orders in between. The manual forbids such an update call.
 
+An independent tester, a model, found a cost that no update call can avoid. Its venue wants a price that was published after each order, and its source publishes every 10 s. Seven of ten orders now fail, where all waited for the next price and traded.
+That is the very same history as a limit that the next price meets, so no rule can wait for one and fail the other. The fix stays, since an explicit failure moves no money and a late trade does. Such orders need `not_before`.
+
 ## What is left
 
 This part is **open**, as `TestOpenBug299ARefusedOrderEndsBesideASteadySourceWhoseBytesNeverAge` shows. If the update call takes bytes of any age, or no endpoint serves `eth_simulateV1`, a revert still waits for other bytes.

@@ -71,10 +71,8 @@ func (c *CarrierCheck) fit(p *Passage, capped bool, answers []chain.Answer) {
 		run, roomy := s.run.asRun(&answers[s.run.query]), c.checks[0].seat.asRun(&answers[c.checks[0].run])
 		return run.Status == chain.Answered && !run.Short && run.Runs[0] == roomy.Runs[0] && eachAlike(roomy.Voices, run.Voices)
 	})
-	if onlyCalls := len(p.member.Conditions)+len(p.member.Postconditions)+len(p.supplies) == 0; capped && onlyCalls {
-		way = 0
-	} else if capped {
-		way = slices.Index(callShares, usualShare)
+	if capped {
+		way = slices.IndexFunc(c.squeezes, func(s squeeze) bool { return s.comesToCall(&answers[s.run.query]) })
 	}
 	switch {
 	case len(c.riders) > 1:
@@ -85,7 +83,18 @@ func (c *CarrierCheck) fit(p *Passage, capped bool, answers []chain.Answer) {
 	case way >= 0 && c.squeezes != nil:
 		p.Rider, p.Squeezed = c.squeezes[way].run.riders[0], c.squeezes[way].terms
 		p.Result.Gas = p.member.Call.Gas
+		if capped { // No run has shown that its postconditions can do with less.
+			p.Squeezed.Manifest.ViewGas = c.terms.Manifest.ViewGas
+		}
 	case c.terms.Strict:
 		p.Result = Unfit(&answers[c.checks[0].run], "no carrier within max_gas, which is %d, has room for its call and its conditions, which use %d", c.terms.Most, p.Uses)
 	}
+}
+
+// comesToCall reports whether the member's updates and conditions have enough, though a node's cap may then keep it from its call.
+func (s squeeze) comesToCall(answer *chain.Answer) bool {
+	all := s.run.reports(answer)
+	return all != nil && !slices.ContainsFunc(all, func(reports []contracts.Report) bool {
+		return reports[0].Outcome != contracts.NotReached && reports[0].Outcome != contracts.Succeeded
+	})
 }

@@ -81,10 +81,10 @@ func (l *Lane) staleness(j *job, c *check.Check, result *check.Result, told chai
 }
 
 // predates reports whether a block may lack a change that an order's client had seen. Past max_head_age no current block does.
-// A client that gives min_block has named what it saw, and the guard reads a member's conditions again.
+// The guard needs no such rule, since it reads a member's conditions again.
 func (l *Lane) predates(block uint64, item *wire.Item) bool {
 	spec := item.Spec
-	if len(spec.Preconditions) == 0 && spec.Trigger == nil || spec.MinBlock != 0 || item.Came == 0 || l.stamp.Wall > item.Came.Add(l.cfg.Profile.MaxHeadAge+time.Second) {
+	if len(spec.Preconditions) == 0 && spec.Trigger == nil || item.Came == 0 || l.stamp.Wall > item.Came.Add(l.cfg.Profile.MaxHeadAge+time.Second) {
 		return false
 	}
 	since, found := l.world.Since(item.Came.Std())

@@ -85,6 +85,18 @@ func TestAMemberThatWouldSkipItsWorkWithinMaxGasWaitsAndSaysWhy(t *testing.T) {
 	r.expect(1, order.Undecided, wire.Confirmed, "no carrier within max_gas")
 }
 
+func TestBehindANodesCapASqueezedCallGetsAllThatItsConditionsLeave(t *testing.T) {
+	for view, needs := range map[int]uint64{2_000: 3_500_000, 300_000: 3_000_000, 900_000: 2_200_000} {
+		r := newGuardRig(t)
+		r.gasCap = 2_500_000
+		spec := r.spec(0, "tradeWithGas", 1, int64(needs))
+		spec.Trigger = r.dearView(view)
+		if r.expectSigned(r.carryHeld(4_000_000, spec), 1); r.signed[0].Manifest.Members[0].Gas < needs {
+			t.Errorf("behind a view of %d gas, its call has %d", view, r.signed[0].Manifest.Members[0].Gas)
+		}
+	}
+}
+
 // Bug 222.
 func TestAMemberWhoseOwnLimitIsAboveTheNodesCapIsJudged(t *testing.T) {
 	r := newGuardRig(t)

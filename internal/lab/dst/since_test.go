@@ -14,6 +14,11 @@ func TestNoEndpointHidesAChangeFromBeforeAnOrder(t *testing.T) {
 			w.failsItsPreconditionUnsigned(c, w.justAfterAChange(c, zeroPrice))
 		})
 	})
+	variant(t, "whose min_block is older", func(w *world, c *modelChain) {
+		spec := w.justAfterAChange(c, zeroPrice)
+		spec.MinBlock = c.head.Number - 4
+		w.failsItsPreconditionUnsigned(c, spec)
+	})
 	variant(t, "or from before its revision", func(w *world, c *modelChain) {
 		first := w.submitTimed(c, time.Hour, 2*time.Hour)
 		w.run(10 * time.Second)
@@ -39,4 +44,21 @@ func TestANewOrderWaitsOnlyForTheSecondEndpointsLag(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestRevisionsThatOutrunTheEndpointsHoldNoOrderForEver(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		w.threeEndpoints(c)
+		c.nodes[1].lag, c.nodes[2].lag = 4*blockTime, 4*blockTime
+		w.run(3 * time.Second)
+		spec := w.newOrder(c, 0)
+		spec.GasLimit, spec.Preconditions = 100_000, []order.Condition{*priceIs(order.Eq, 0)}
+		for w.attempts(spec) == 0 {
+			require(spec.Revision < 5, "it is still unsigned")
+			spec = new(*spec)
+			spec.Revision++
+			w.submit(spec)
+			w.run(2 * blockTime)
+		}
+	})
 }

@@ -19,18 +19,32 @@ const (
 
 // revisions has the times of the latest, which the ledger does not keep.
 type revisions struct {
-	newer, older map[order.ID]order.Time
+	newer, older map[order.ID]revision
 	turnAt       time.Duration
 }
+
+// revision says when one came. heldAt, unless zero, is when its order last waited for a block as new as heldFor.
+type revision struct {
+	came, heldFor order.Time
+	heldAt        time.Duration
+}
+
+func (r *revisions) of(id order.ID) revision { return cmp.Or(r.newer[id], r.older[id]) }
 
 func (r *revisions) note(old, o *order.Order, now Clock) {
 	if old == nil || old.Spec.Revision >= o.Spec.Revision {
 		return
 	}
+	known := r.of(o.ID)
+	known.came = now.Wall
+	r.set(o.ID, known, now)
+}
+
+func (r *revisions) set(id order.ID, known revision, now Clock) {
 	if r.newer == nil || now.Monotonic >= r.turnAt {
-		*r = revisions{map[order.ID]order.Time{}, r.newer, now.Monotonic + revisionsKept}
+		*r = revisions{map[order.ID]revision{}, r.newer, now.Monotonic + revisionsKept}
 	}
-	r.newer[o.ID] = now.Wall
+	r.newer[id] = known
 }
 
 // came returns when a ticket's revision was accepted.
@@ -42,11 +56,20 @@ func (s *Scheduler) came(t *Ticket) order.Time {
 	case o.Spec.Revision == 0:
 		return min(issued, o.AcceptedAt)
 	}
-	return min(issued, cmp.Or(s.revisions.newer[o.ID], s.revisions.older[o.ID], max(o.AcceptedAt, s.began)))
+	known := s.revisions.of(o.ID)
+	if known.heldAt != 0 && s.now.Monotonic-known.heldAt <= t.chain.profile.MaxHeadAge { // Revisions that outrun the endpoints must not hold it for ever.
+		return min(issued, known.heldFor)
+	}
+	return min(issued, cmp.Or(known.came, max(o.AcceptedAt, s.began)))
 }
 
 // awaitBlock sets an order aside that has come too early for its lane.
 func (s *Scheduler) awaitBlock(t *Ticket) {
+	if t.order.Spec.Revision > 0 {
+		known := s.revisions.of(t.order.ID)
+		known.heldFor, known.heldAt = s.came(t), s.now.Monotonic
+		s.revisions.set(t.order.ID, known, s.now)
+	}
 	span := min(max((s.now.Monotonic-t.checkableSince)/earlyNapShare, leastEarlyNap), mostEarlyNap)
 	s.sleep(t, nap{reason: wire.ForBlock, until: s.now.Monotonic + span, keepsTurn: t.order.Spec.Exclusive})
 }
