@@ -34,11 +34,11 @@ An order with a trigger is still accepted. A revert never ends a stop, so it sta
 The rule is the API's, and not the policy's. As policy it would stop sound orders that are open at the upgrade. A repeat of a saved order still gets 200.
 
 **Tests.** Three new cases of `TestAnOrderThatCannotGoItsWayIsRefusedByName` are accepted without the fix. `TestASourcesFaultEndsNoOrder` shows the refusal on real processes, and that a stop outlasts bad bytes.
-The expected failure is deleted: the simulation submits to the stores, so it cannot meet the API's refusal. The scenario `sources` and two tests of whole clusters now give their source an update call, since their orders would be refused.
+The scenario `sources` and two tests of whole clusters now give their source an update call, since their orders would be refused.
 
 **On real processes** the tester's script now has its first order refused. With an update call its ten buys fail, and beside five kinds of bad bytes all 40 sound orders confirm.
 
 **Why no judge saw it.** The manual allowed it, and the judges demand only that an order ends by its deadline.
 
 **Cost.** A program that sends such orders stops until the operator adds an update call. For plain orders any view that verifies the bytes will do, and a venue without one needs a wrapper.
-An order that an older build accepted, or a plain one whose update call is deleted later, still waits as before.
+An order that an older build accepted, or a plain one whose update call is deleted later, still waits as before. That part is **open**, as `TestOpenBug247ARefusedOrderEndsBesideASourceWithNoUpdateCall` shows.

@@ -12,12 +12,12 @@
 
 ## Calls that get all of `max_gas`
 
-A call without a gas trial, or one that outgrows its limit, still got what the operator wrote. Nodes refused it until it had a no-op, on every try.
+This part is **open**, as `TestOpenBug269ACallWithoutATrialStaysUnderTheChainsCap` shows. A call without a gas trial, or one that outgrows its limit, gets what the operator wrote. Nodes refuse it until it has a no-op, on every try.
 
-Holding those to 16,777,216 everywhere was the plain way, and the expected failure asked for it. But on a chain with a higher cap, a call that skips its work with less would then be `confirmed` with no trade.
-So the lane learns the cap. When nodes refuse the gas of a limit above 16,777,216 that a block could hold, it keeps to that for ten minutes. The refused call is signed again under it, in a fee bump.
+Holding those to 16,777,216 everywhere was not built. On a chain with a higher cap, a call that skips its work with less would be `confirmed` with no trade.
 
-**Test.** `TestACallThatNodesRefuseForTheChainsCapIsSignedAgainUnderIt` replaces the expected failure, which had no node to refuse anything.
-On real processes, a call with 30,000,000 gas was still unmined after 20 s and nine bumps. It now trades in 0.4 s.
+**Tried and undone.** In b81af8cf a lane learnt the cap from a refusal, kept to it for ten minutes, and signed the refused call again under it. On real processes that call traded in 0.4 s, where it had been unmined after 20 s.
+An independent tester, a model, then had one endpoint of three refuse one send, on a chain with no such cap. Its venue skips its work under 18,000,000 gas, and eight orders were `confirmed` with no trade.
+I had let one endpoint's word decide, and had lowered the trial's "all the gas" too, so both runs skipped alike. That is worse than a blocked lane under a wrong setting.
 
-**Cost.** One refusal and one bump in ten minutes, for each lane. A refused carrier gets a no-op instead, and its members go in the next. A chain with a cap of another size is not learnt.
+**Left to try:** believe the cap only once every endpoint has refused the same bytes. Keep the trial's ample run at `max_gas`, and let a call wait if it does otherwise under the cap. A lane does not yet know which endpoint has answered a send.

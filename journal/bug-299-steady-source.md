@@ -36,12 +36,13 @@ On real processes, a source repeated one price that was dated 90 s ahead, so tha
 **Cost.** Two simulations for each feed, in the cross-check of an order that reverts with unchanged bytes. While they show nothing they thin out, to one pair a minute.
 If the update call allows older prices than the venue does, a frozen source can now fail sound orders in between. The manual forbids such an update call.
 
-An independent tester, a model, found a cost that no update call can avoid. Its venue wants a price that was published after each order, and its source publishes every 10 s. Seven of ten orders now fail, where all waited for the next price and traded.
-That is the very same history as a limit that the next price meets, so no rule can wait for one and fail the other. The fix stays, since an explicit failure moves no money and a late trade does. Such orders need `not_before`.
+An independent tester, a model, broke that. Its venue wants a price that was published after each order, and its source publishes every 10 s. Seven of ten orders failed, where all had waited for the next price and traded.
+That is the very same history as a limit that the next price meets, so no rule can wait for one and fail the other. So the wait is bounded, and not removed: fresh bytes count after 30 s.
+A refused order can still trade in that time, and a sound one fails if its price takes longer. `TestAnOrderThatWantsItsSourcesNextPriceGetsIt` has the case.
 
 ## What is left
 
-This part is **open**, as `TestOpenBug299ARefusedOrderEndsBesideASteadySourceWhoseBytesNeverAge` shows. If the update call takes bytes of any age, or no endpoint serves `eth_simulateV1`, a revert still waits for other bytes.
+Besides those 30 s, this part is **open**, as `TestOpenBug299ARefusedOrderEndsBesideASteadySourceWhoseBytesNeverAge` shows. If the update call takes bytes of any age, or no endpoint serves `eth_simulateV1`, a revert still waits for other bytes.
 
 For the first, no rule gets both of these right. The source repeats itself for a minute, the update call passes at every time, and the venue reverts without a reason.
 
@@ -49,4 +50,5 @@ For the first, no rule gets both of these right. The source repeats itself for a
 - The venue finds the price too old, and the order is sound.
 
 Every call that Kestrel can make gives the same in both, now and at any later time, and the order passes with the next bytes. It must fail in the first and trade in the second.
+Refusing such a source, and an override of the time in `eth_call` where the method is missing, are left to try.
 The manual forbids the second set-up, so counting the revert would be defensible. It is not counted, because an oracle's own update function is the likeliest one to be configured, and a frozen source would then fail all of its orders.

@@ -21,6 +21,9 @@ type fetches struct {
 	testAt time.Duration
 }
 
+// nextBytesPatience is how long even fresh bytes fail no order. A venue may want a price that was published after the order.
+const nextBytesPatience = 30 * time.Second
+
 type fetch struct {
 	executor string
 	part     part
@@ -57,9 +60,9 @@ func (f *Failures) Fetched(v *wire.Verdict, executor string) {
 // WantsAgeTest reports whether it is time to ask if a Frozen failure's bytes are fresh. The tests thin out, since a second
 // helps only if the first was lost.
 func (f *Failures) WantsAgeTest(v *wire.Verdict, now time.Duration) bool {
-	if !v.Verified || now < f.fetches.testAt {
+	if !v.Verified || now < f.Since+nextBytesPatience || now < f.fetches.testAt {
 		return false
 	}
-	f.fetches.testAt = now + min((now-f.Since)/2, time.Minute)
+	f.fetches.testAt = now + min((now-f.Since-nextBytesPatience)/2, time.Minute)
 	return true
 }

@@ -2,7 +2,6 @@ package lane
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -33,8 +32,6 @@ type gasFacts struct {
 	simulations simulations
 	// unsized means that too few endpoints made the last call's simulations, so it got all the gas.
 	unsized bool
-	// Until cappedUntil the chain is believed to have EIP-7825's cap, whatever max_gas says.
-	cappedUntil time.Duration
 }
 
 // simulations is what is known of the endpoints' eth_simulateV1.
@@ -46,18 +43,8 @@ type simulations struct {
 	firstMiss, lastMiss time.Duration
 }
 
-// chainsCap returns the most gas that nodes are believed to take in a transaction.
-func (l *Lane) chainsCap() uint64 {
-	if l.now < l.cappedUntil {
-		return params.MaxTxGas
-	}
-	return math.MaxUint64
-}
-
-func (l *Lane) mostGas() uint64 { return min(l.cfg.Policy.MaxGas, l.chainsCap()) }
-
 func (l *Lane) gas(head *chain.Head) check.Gas {
-	return check.Gas{Head: head, Most: l.mostGas(), SlotPrice: l.slotPrice, CallPrice: l.cfg.Profile.GasPrices().Call}
+	return check.Gas{Head: head, Most: l.cfg.Policy.MaxGas, SlotPrice: l.slotPrice, CallPrice: l.cfg.Profile.GasPrices().Call}
 }
 
 func (l *Lane) sizing(head *chain.Head) *check.Sizing {

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/params"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/executor/check"
@@ -14,9 +13,6 @@ import (
 
 // noteBadGas takes a node's refusal of a slot's gas limit.
 func (l *Lane) noteBadGas(s *openSlot) {
-	if limit := s.Attempt.Fees.Limit(); limit > params.MaxTxGas && limit <= l.head.GasLimit {
-		l.cappedUntil = l.now + capBelievedFor
-	}
 	if s.Order.Spec.GasLimit == 0 || s.Attempt.Kind == order.Noop {
 		return
 	}
@@ -26,9 +22,6 @@ func (l *Lane) noteBadGas(s *openSlot) {
 		s.Lapsed = &order.Failure{Reason: order.Unincludable, Detail: fmt.Sprintf("its gas_limit is below the %d gas that nodes ask of any transaction with its data", least)}
 	}
 }
-
-// capBelievedFor is how long a lane keeps to the usual cap after nodes have refused more.
-const capBelievedFor = 10 * time.Minute
 
 // limitsTestedFor is how long after a refused gas limit the lane tests those of orders that are not simulated, on a chain where that is not always done.
 const limitsTestedFor = 10 * time.Minute

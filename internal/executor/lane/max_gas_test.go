@@ -4,13 +4,10 @@ import (
 	"cmp"
 	"fmt"
 	"testing"
-	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/tracing"
-	"github.com/ethereum/go-ethereum/params"
 
-	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/policy"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -110,24 +107,4 @@ func TestAMemberWhoseOwnLimitIsAboveTheNodesCapIsJudged(t *testing.T) {
 	r.expectSigned(r.carry(hopeless))
 	r.expectSigned(r.carry(hopeless))
 	r.expect(1, order.SimulationReverted, wire.OneView, "0xffffffff")
-}
-
-// Bug 269.
-func TestACallThatNodesRefuseForTheChainsCapIsSignedAgainUnderIt(t *testing.T) {
-	r := gatedRig(chain.Unanswered, callGas+1)
-	r.cfg.Policy.MaxGas, r.head.GasLimit = 30_000_000, 60_000_000
-	for range 500 {
-		if r.run(tick); r.orders[0].Newest().Fees.Limit() > params.MaxTxGas {
-			r.node = r.answering(chain.BadGas)
-			break
-		}
-	}
-	refused := len(r.orders[0].Attempts)
-	r.run(3 * time.Second)
-	if attempts := r.orders[0].Attempts; len(attempts) == refused || attempts[refused].Kind != order.FeeBump || attempts[refused].Fees.Limit() != params.MaxTxGas {
-		t.Errorf("its attempts are %+v", attempts)
-	}
-	if most := r.carriage(&r.Lane.head).Cap; most > params.MaxTxGas {
-		t.Errorf("its next carrier may have %d gas", most)
-	}
 }

@@ -6,7 +6,10 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/tracing"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/params"
 
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/executor/check"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
@@ -31,5 +34,13 @@ func TestOpenBug222AMemberThatWantsMostOfTheNodesCapIsSigned(t *testing.T) {
 	spec := with(r.spec(0, "tradeWithGas", 1, 8_500_000), func(s *order.Spec) { s.Postconditions = []order.Condition{r.cellIs(1)} })
 	if r.expectSigned(r.carry(spec)); len(r.carry(spec)) == 0 {
 		t.Errorf("it fails: %s", r.verdicts[1].Failure.Detail)
+	}
+}
+
+func TestOpenBug269ACallWithoutATrialStaysUnderTheChainsCap(t *testing.T) {
+	knownbug.Expect(t, 269, `it gets 30000000 gas`)
+	gas := check.Gas{Head: &chain.Head{GasLimit: 60_000_000}, Most: 30_000_000}
+	if limit, _ := gas.Limit(check.Trial{Data: []byte{1}, Estimate: 100_000}); limit > params.MaxTxGas {
+		t.Errorf("it gets %d gas", limit)
 	}
 }

@@ -221,3 +221,22 @@ func (w *world) requireOnlyTruthsTold(end *order.Order, read []*order.Order) {
 		require(e.Key != end.Spec.Key || isTrue(e.Mined), "an event showed %+v, and it ends with %+v", e.Mined, end.Inclusion)
 	}
 }
+
+func TestAnOrderShowsAsIncludedOnceASecondEndpointGivesItsReceipt(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		w.threeEndpoints(c)
+		c.nodes[1].lag, c.nodes[2].lag = 4*blockTime, 4*blockTime
+		w.run(3 * time.Second)
+		spec := w.send(c)
+		w.awaitState(order.Included, spec)
+		for _, want := range []order.State{order.Sent, order.Included} {
+			var shown order.State
+			w.ask(wire.Request{Get: &wire.Get{Key: spec.Key}}, func(reply *wire.Reply) bool {
+				shown = reply.Page()[0].State
+				return true
+			})
+			w.run(6 * blockTime)
+			require(shown == want, "it shows as %s, and not %s", shown, want)
+		}
+	}, farFromFinal)
+}

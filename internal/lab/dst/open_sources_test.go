@@ -15,8 +15,8 @@ func TestARefusedOrderEndsBesideASteadySource(t *testing.T) {
 			scenario(t, publicPool, func(w *world, c *modelChain) {
 				c.addNode()
 				c.source.steady = true
-				o := w.refuseForAMinute(c)
-				require(o.EndedAt.Sub(o.AcceptedAt) < 5*time.Second, "it ended after %s", o.EndedAt.Sub(o.AcceptedAt))
+				o := w.refuseForAMinute(c, "prices")
+				require(o.EndedAt.Sub(o.AcceptedAt) < 35*time.Second, "it ended after %s", o.EndedAt.Sub(o.AcceptedAt))
 			}, route)
 		})
 	}
@@ -27,12 +27,12 @@ func TestOpenBug299ARefusedOrderEndsBesideASteadySourceWhoseBytesNeverAge(t *tes
 	knownbug.Expect(t, 299, `it trades after the venue has refused it for a minute`)
 	scenario(t, publicPool, func(w *world, c *modelChain) {
 		c.source.steady, c.source.takesAnyAge = true, true
-		w.refuseForAMinute(c)
+		w.refuseForAMinute(c, "prices")
 	})
 }
 
-func (w *world) refuseForAMinute(c *modelChain) *order.Order {
-	spec := fed(w.newOrder(c, 0), "prices", "a")
+func (w *world) refuseForAMinute(c *modelChain, source string) *order.Order {
+	spec := fed(w.newOrder(c, 0), source, "a")
 	spec.Call = w.call(trade, 0, 1)
 	w.submit(spec)
 	w.run(time.Minute)
@@ -40,4 +40,25 @@ func (w *world) refuseForAMinute(c *modelChain) *order.Order {
 	w.awaitState(order.Confirmed, spec)
 	require(w.order(spec).State == order.Failed, "it trades after the venue has refused it for a minute")
 	return w.order(spec)
+}
+
+// The API now refuses such an order, but an older build may have accepted it. TestEverNewBytesThatTheContractRefusesEndNoOrder is the other side.
+func TestOpenBug247ARefusedOrderEndsBesideASourceWithNoUpdateCall(t *testing.T) {
+	knownbug.Expect(t, 247, `it trades after the venue has refused it for a minute`)
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		w.refuseForAMinute(c, "others")
+	})
+}
+
+func TestAnOrderThatWantsItsSourcesNextPriceGetsIt(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		spec := fed(w.newOrder(c, 0), "prices", "a")
+		spec.Call, c.source.steady = w.call(trade, 0, 1), true
+		w.submit(spec)
+		w.run(20 * time.Second)
+		c.price = 1
+		w.run(blockTime)
+		c.source.fetches++
+		w.confirms(spec)
+	})
 }
