@@ -19,4 +19,4 @@ There, the five sound calls that the sequencer had dropped lose a try.
 
 **Cost.** One simulation on two endpoints every 3 s, while a lane is hindered. A sound call that no check is quick enough for loses its try, and ends if it has `once`.
 
-**Test.** `TestACallThatSlowEndpointsKeepFromItsBumpGetsItsNoop`. The simulation's judge counts an endpoint that is slower than `max_check_age` as down, so that test demands the 60 s itself.
+**Test.** `TestACallThatSlowEndpointsKeepFromItsBumpGetsItsNoop`. The simulation's judge had counted an endpoint that is slower than `max_check_age` as down. It now does so only for one whose sends all time out.

@@ -64,7 +64,8 @@ I had expected to delete the call that outbids its own no-op, the pings and the 
 ## What it costs
 
 - If miners take nothing for 40 s, or a price lies between the two ceilings that long, every signed call loses a try, and an order with `once` ends as `delayed`. Version 6 lost one or two a lane, and left the gap.
-- A least tip between the ceilings that Kestrel does not believe is paid again each round. In ten minutes, 14 orders lost 70 tries on 12 s blocks and 195 on 1 s blocks, with a finality of four blocks. Each no-op paid up to its ceiling. [Bug 165's bound](bug-165-tip-over-the-ceiling.md) is gone.
+- A least tip between the ceilings costs each lane its line, and then one no-op at up to its ceiling every 25 to 60 s. [Version 6](bug-165-tip-over-the-ceiling.md) paid for two in all, and left the gap.
+  My first version signed the whole line again each round, and I had dropped the test's bound. An independent tester, a model, saw 204 no-ops for 100 orders in 150 s. A lane now signs one call at a time behind such a no-op. A holder that takes over an empty lane does not know of it, and risks one more line.
 - An outage of under 20 s uses up turns, so it can cost sound calls their tries behind stuck ones.
 - A no-op must stay in a pool until a block takes it. With pools emptied every 1.5 s on a chain that is slow to include, a line took 78 s on real processes. That was not traced.
 - While sends hang, a lane with quota to spare repeats them ten times a second, for up to 25 s.

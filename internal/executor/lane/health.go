@@ -59,7 +59,11 @@ func (l *Lane) room(promised int) (int, wire.Health, string) {
 	if len(l.slots) == 0 {
 		affordable = max(affordable, 1)
 	}
-	room := max(min(min(int(min(affordable, math.MaxInt32)), l.window()-len(l.slots), max(l.world.CheckRoom(), l.intake.halfway))-promised, maxBatch), 0)
+	window := l.window()
+	if l.line.Outpriced(v) { // One call finds out whether that has passed.
+		window = 1
+	}
+	room := max(min(min(int(min(affordable, math.MaxInt32)), window-len(l.slots), max(l.world.CheckRoom(), l.intake.halfway))-promised, maxBatch), 0)
 	if usual := l.intake.usualGas*(v.Price()+v.Head.BaseFee/4) + l.cfg.Profile.L1FeeReserve; v.Spare < usual && len(l.slots) == 0 {
 		// It keeps its room, for a smaller order.
 		return room, wire.Unfunded, fmt.Sprintf("an order like its last needs %s coins", order.Coins(new(big.Int).SetUint64(v.Reserve()+usual)))

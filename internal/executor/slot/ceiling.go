@@ -36,3 +36,14 @@ func (s *Slot) underTheOffer(v *View) bool {
 	paid := v.paid(s.Attempt.Fees)
 	return paid >= v.Ceilings.Call && add(v.Head.BaseFee, v.Prices.Suggested) > paid && !v.minedOurs()
 }
+
+// Outpriced reports whether the lane's last nonce took a no-op that tipped more than any call may. Miners may still want that much.
+// See journal/bug-165-tip-over-the-ceiling.md.
+func (l *Line) Outpriced(v *View) bool {
+	o := l.previous
+	if o == nil || o.Newest().Kind != order.Noop {
+		return false
+	}
+	wasShunned := o.SignedIn >= delaysVersion && o.Failure != nil && o.Failure.Reason == order.Unincludable // It only had to outbid its call.
+	return !wasShunned && v.paid(o.Newest().Fees) > v.Ceilings.Call
+}

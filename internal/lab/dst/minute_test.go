@@ -104,7 +104,7 @@ func (w *world) isUnhealthy(c *modelChain, first *order.Order) bool {
 func (c *modelChain) isOut() bool {
 	w := c.w
 	usable := count(c.nodes, func(n *node) bool {
-		return n.lie == "" && !n.hangs && !n.frozen && n.lag+c.BlockTime < c.MaxHeadAge && n.delay < w.tuning.MaxCheckAge &&
+		return n.lie == "" && !n.hangs && !n.frozen && n.lag+c.BlockTime < c.MaxHeadAge && n.delay < sendTimeout &&
 			slices.ContainsFunc(c.clients, func(r *rpcClient) bool { return r.hidden != n })
 	})
 	return c.halted || c.missedSlot || w.beyondRemedy && !w.healed || w.rates.hungSend == 1 || c.lacksRelays() || usable < min(2, len(c.nodes))
