@@ -58,6 +58,7 @@ Blocks of 15 to 20 s leave a line no turns. Slower ones cannot be in time, since
 | It doubled a tip once in each slow block. | After an outage, sound calls ran out of blocks a raise short. | The last raise is fourfold, and the line follows the tip that got one mined. |
 | It cleared every line at 40 s. | Behind a quota, 400 undone calls needed 41 s, and the last got no-ops that cost as much to send. | A line that quick blocks are still taking has until 50 s. |
 | A new holder knew of no answer, so one silence set the clock back to zero. | Nine sends in ten hung, and a gap took 80 s. | It trusts the last holder's count, where the journal shows that nodes had the call. |
+| It noticed a lost signer only once a signature was owed, and forgave that only after 20 s more. | An independent tester, a model, stopped the signer for 27 s on 12 s blocks, and a whole line lost its tries. | Three seconds without any signature start the count afresh. |
 
 I had expected to delete the call that outbids its own no-op, the pings and the repeats. All three stay. Without them an outage of sends costs every order in flight its try, and ends those with `once`.
 
@@ -65,8 +66,9 @@ I had expected to delete the call that outbids its own no-op, the pings and the 
 
 - If miners take nothing for 40 s, or a price lies between the two ceilings that long, every signed call loses a try, and an order with `once` ends as `delayed`. Version 6 lost one or two a lane, and left the gap.
 - A least tip between the ceilings costs each lane its line, and then one no-op at up to its ceiling every 25 to 60 s. [Version 6](bug-165-tip-over-the-ceiling.md) paid for two in all, and left the gap.
-  My first version signed the whole line again each round, and I had dropped the test's bound. An independent tester, a model, saw 204 no-ops for 100 orders in 150 s. A lane now signs one call at a time behind such a no-op. A holder that takes over an empty lane does not know of it, and risks one more line.
-- An outage of under 20 s uses up turns, so it can cost sound calls their tries behind stuck ones.
+  My first version signed the whole line again each round, and I had dropped the test's bound. An independent tester, a model, saw 204 no-ops for 100 orders in 150 s. A lane now signs one call at a time behind such a no-op, which made it 104. On slow blocks that begins a round later. A holder that takes over an empty lane does not know of it, and risks one more line.
+- An outage of under 20 s uses up turns, so it can cost sound calls their tries behind stuck ones. That holds for a lost majority too, which a new holder cannot tell from a failover.
+- Slow turns no longer stretch the deadline. The same tester saw sound calls lose their tries behind two stuck ones on Arbitrum's model, and behind three where a no-op takes three blocks. Version 6 had mined them after 57 and 41 s.
 - A no-op must stay in a pool until a block takes it. With pools emptied every 1.5 s on a chain that is slow to include, a line took 78 s on real processes. That was not traced.
 - While sends hang, a lane with quota to spare repeats them ten times a second, for up to 25 s.
 - Each lane whose first nonce is over a second old writes its count to the stores once a second.

@@ -38,7 +38,7 @@ func (l *Lane) agreed(answers []chain.Answer) {
 }
 
 func (l *Lane) lacksSigner() bool {
-	return l.signing.missedAt != 0 && l.now-l.signing.missedAt < agreementLifetime
+	return l.signing.silence.last != 0 && l.now-l.signing.silence.last < agreementLifetime
 }
 
 // isOnlySlow is slot.View.OnlySlow.

@@ -233,6 +233,7 @@ func (l *Lane) look() {
 	v.Answering, v.Pending, v.ShowsPool = b.answering && l.abreast && l.stamped, b.pending, b.showsPool
 	v.Balance, v.Spare = saturated(&l.state.Balance), saturated(new(l.spare()))
 	v.Share, v.Private, v.OnlySlow = l.share(), b.private, l.isOnlySlow()
+	v.NoSigner = l.signing.silence.lasts(l.now)
 	v.Paused = l.state.ModeOn(&l.chain) == order.Paused
 }
 
@@ -298,6 +299,7 @@ func (l *Lane) State(m *wire.LaneState, now time.Duration) {
 		l.fence.probeUntil = now + probePatience
 	}
 	if m.Write != 0 {
+		l.signing.silence.note(true, now)
 		l.written(m.Write, m.Stale)
 	}
 }

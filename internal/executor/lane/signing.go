@@ -51,8 +51,8 @@ type signing struct {
 	hedge hedge.Policy
 	// staleWrites counts the writes in a row that came too late.
 	staleWrites int
-	// missedAt is when a write was last given up for want of a signer.
-	missedAt time.Duration
+	// silence follows the writes that were given up for want of a signer.
+	silence silence
 	// trouble is why a signer last could not sign, since the last write that was in time.
 	trouble string
 }
@@ -96,7 +96,7 @@ func (l *Lane) stepSigning() {
 	for _, j := range slices.Backward(l.signing.jobs) {
 		switch {
 		case l.now-j.askedAt > l.cfg.MaxCheckAge+l.signing.hedge.Least:
-			l.signing.missedAt = l.now
+			l.signing.silence.missed(l.now)
 			l.written(j.id, true)
 		case l.now >= j.hedgeAt && j.hedges < maxHedges:
 			j.hedges++
@@ -144,7 +144,7 @@ func (l *Lane) Refused(refusal *wire.Refusal) {
 		case refusal.Working:
 			j.hedgeAt = math.MaxInt64
 		case refusal.Throttled:
-			l.signing.missedAt = l.now
+			l.signing.silence.missed(l.now)
 			l.written(j.id, true)
 		default:
 			j.hedgeAt = 0

@@ -45,5 +45,7 @@ func (l *Line) Outpriced(v *View) bool {
 		return false
 	}
 	wasShunned := o.SignedIn >= delaysVersion && o.Failure != nil && o.Failure.Reason == order.Unincludable // It only had to outbid its call.
-	return !wasShunned && v.paid(o.Newest().Fees) > v.Ceilings.Call
+	// One slow block that passes over a no-op sends it to its ceiling, so that shows nothing until it happens again.
+	mayBeChance := l.beat.isScarce(v) && !o.IsLaterTry() && !o.IsCarrier() // A carrier does not show delayed tries.
+	return !wasShunned && !mayBeChance && v.paid(o.Newest().Fees) > v.Ceilings.Call
 }

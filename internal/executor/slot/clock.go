@@ -80,11 +80,11 @@ func (l *Line) goBack(age time.Duration, v *View) {
 
 func (l *Line) forgetTurn() { l.skips, l.seenPasses, l.misjudged = 0, 0, 0 }
 
-// isUnhealthy reports a pause, a lack of funds, or a market that no no-op could pay. The 60 s begin when those end.
+// isUnhealthy reports a pause, a lack of funds or signers, or a market that no no-op could pay. The 60 s begin when those end.
 func (l *Line) isUnhealthy(v *View) bool {
 	s := l.first
 	tooDear := s.pricedOut(v) && max(v.Price(), add(v.Head.BaseFee, v.Prices.Suggested)) > s.noopLimit(v.NoopGas, v)
-	return v.Paused && s.isLive() && !s.Order.Ended() || tooDear || s.unfunded(v)
+	return v.Paused && s.isLive() && !s.Order.Ended() || v.NoSigner || tooDear || s.unfunded(v)
 }
 
 // isCutOff reports whether the lane lacks blocks, a node that answers sends, an agreed check or a signer. A lack of quota is none of those.

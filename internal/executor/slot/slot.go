@@ -40,6 +40,8 @@ type View struct {
 	Ends        [order.Priorities]order.Nonce
 	// Answering means that nodes are answering sends.
 	Answering bool
+	// NoSigner means that every request for a signature has gone unanswered for some seconds.
+	NoSigner bool
 	// OnlySlow means that signers work and two endpoints agree, though perhaps too slowly for a check.
 	OnlySlow bool
 	// Pending is a node's pending nonce, if that is known to count the lane's sends, as ShowsPool says.

@@ -527,7 +527,7 @@ func TestALaneFindsTheTipThatAChainWants(t *testing.T) {
 	}
 }
 
-func TestACallOffersWhatANoopBeforeItPaidOnlyToAvoidOneOfItsOwn(t *testing.T) {
+func TestALineOffersWhatANoopBeforeItPaidOnlyIfItsTimeIsShort(t *testing.T) {
 	for blockTime, atStake := range map[time.Duration]bool{fast: false, slow: true} {
 		r := newRig(blockTime)
 		r.takes = func(o *order.Order) bool { return o.Newest().Fees.Tip >= gwei }

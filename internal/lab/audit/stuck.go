@@ -12,7 +12,7 @@ const (
 	// leastStuck is how long a lane must have stood still before a call may be given up, as the manual has it.
 	leastStuck = 25 * time.Second
 	// leastUnfired is that time for a stop whose trigger is false again, and leastDeadline for a sent call, whatever has kept it.
-	leastUnfired, leastDeadline = 5 * time.Second, 36 * time.Second
+	leastUnfired, leastDeadline = 5 * time.Second, 38 * time.Second
 	// journalLag is how long after its signature an attempt may be dated.
 	journalLag = 500 * time.Millisecond
 	// leastShunned is how many blocks must leave a call out, or nodes reject it. Anything may be skipped once.
@@ -38,7 +38,7 @@ func (j *judge) objectToGivingUp(s *story) string {
 	first, reopened := s.chain.openBetween(s.last.Signer, signed-slack, gaveUp)
 	stood := time.Duration(slack) + journalLag
 	withheld := j.reasonOf(s) != "unincludable" && j.awaitedTag(s, gaveUp)
-	outOfTime := s.wasSent() && stood+time.Duration(gaveUp-signed) >= leastDeadline
+	outOfTime := s.wasSent() && stood+time.Duration(gaveUp-signed) >= min(leastDeadline, GapLimit-2*s.chain.Slot)
 	if j.reasonOf(s) != "unincludable" && (outOfTime || j.stayedUnfired(s, gaveUp)) {
 		return ""
 	}

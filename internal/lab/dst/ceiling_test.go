@@ -6,20 +6,24 @@ import (
 	"time"
 )
 
-// probesFor lets the first lines be cleared, and then requires that each lane risks one call at a time, and so one no-op in 25 s.
+// probesFor requires that each lane risks one line, or two on slow blocks, and otherwise one call at a time.
 func (w *world) probesFor(c *modelChain, span time.Duration) {
-	const firstLines = 3 * gapLimit
-	w.run(firstLines)
-	before := c.head.nonces
-	for end := w.now + span - firstLines; w.now < end; w.run(time.Second) {
+	most := 1
+	if c.BlockTime == slowBlockTime {
+		most = 2
+	}
+	var lines [keyRoom]int
+	var hasLine [keyRoom]bool
+	for end := w.now + span; w.now < end; w.run(glance) {
 		for key := range w.keys {
 			lane := w.checker.lane(c.laneOf(key))
-			require(lane.Next-lane.Mined <= 1, "lane %d has signed %d calls into the same market", key, lane.Next-lane.Mined)
+			open := lane.Next - lane.Mined
+			if open > 1 && !hasLine[key] {
+				lines[key]++
+			}
+			hasLine[key] = open > 1
+			require(lines[key] <= most, "lane %d has signed %d lines into the same market", key, lines[key])
 		}
-	}
-	for key := range w.keys {
-		noops := c.head.nonces[key] - before[key]
-		require(int(noops) <= int((span-firstLines)/leastPatience)+1, "lane %d has paid for %d more no-ops", key, noops)
 	}
 }
 

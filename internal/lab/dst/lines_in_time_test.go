@@ -163,3 +163,15 @@ func TestACallThatSlowEndpointsKeepFromItsBumpGetsItsNoop(t *testing.T) {
 		})
 	}
 }
+
+func TestTheCountStartsAfreshOnceASignerIsBack(t *testing.T) {
+	pacedScenario(t, publicPool, slowBlockTime, func(w *world, c *modelChain) {
+		sound := w.shunFirst(c, 5)
+		w.run(25 * time.Second)
+		w.rates.keyFailure = 1
+		w.run(27 * time.Second)
+		w.rates.keyFailure = 0
+		w.run(gapLimit)
+		w.runsWithoutNoop(sound...)
+	})
+}
