@@ -1,6 +1,6 @@
 # Bug 169: a gap can pass 60 s while most sends fail
 
-**Found** in the simulation, and on real processes by an independent tester, a model. **Fixed.** Lost messages are inside the fault model.
+**Found** in the simulation, and on real processes by an independent tester, a model. **Open in part.** Lost messages are inside the fault model.
 
 **How it shows.** Miners shun a call, and most sends hang or are refused. Each run of failures looks like an outage, so the clock stands, or starts again.
 
@@ -32,3 +32,6 @@ The first nonce now goes each time, and a new holder goes by the journal's last 
 At 200 ms, one run of 200 was still late. A new holder needs about three answers, and 20 s then hold only 100 requests.
 
 **Tests.** `TestAShunnedCallIsClearedWhileNineSendsInTenHang` has 200 seeds, of which about one in ten was late before. `TestAFirstNonceThatGetsNoAnswerIsSentOftenOnlyForAWhile` bounds the sends.
+
+**What is left.** Twenty seconds without an answer pass for an outage, even if they are chance. Of 192 mixes with hanging sends, one took 68 s. That run was not traced.
+`TestOpenBug169ALineIsInTimeThroughALongRunOfHungSends` plants such a silence. Counting it would let every real outage of that length cost whole lines their tries.
