@@ -1,6 +1,10 @@
 package chain
 
-import "bytes"
+import (
+	"bytes"
+
+	"github.com/ethereum/go-ethereum/params"
+)
 
 // GasPrices are what a chain charges for the parts of a transaction that do not depend on a contract's code. Each is in gas.
 type GasPrices struct {
@@ -40,6 +44,12 @@ func (g GasPrices) Mark() uint64 { return g.AccessList(1, 1) }
 func (g GasPrices) Floor(data []byte) uint64 {
 	zeros := uint64(bytes.Count(data, []byte{0}))
 	return g.Call + zeros*g.ZeroByteFloor + (uint64(len(data))-zeros)*g.ByteFloor
+}
+
+// IntrinsicGas is the least that every chain charges a transaction with this data, besides its call. Some charge more, which only a node can tell.
+func IntrinsicGas(data []byte) uint64 {
+	zeros := uint64(bytes.Count(data, []byte{0}))
+	return params.TxGas + zeros*params.TxDataZeroGas + (uint64(len(data))-zeros)*params.TxDataNonZeroGasEIP2028
 }
 
 // MarkGas returns what a mark adds to a transaction's limit, given what a node asks of a bare transfer to oneself, or zero if that is unknown.

@@ -4,11 +4,11 @@ import (
 	"bytes"
 	"io"
 
-	"github.com/ethereum/go-ethereum/params"
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
@@ -101,16 +101,10 @@ func checkOrder(r *client.Request) error {
 		return blame("data", client.CodeInvalidField, needsSelector)
 	case r.Append != nil && len(r.Data) > order.MaxStem:
 		return blame("data", client.CodeTooLarge, "is over the limit of %d bytes for a call with append", order.MaxStem)
-	case r.GasLimit != 0 && r.GasLimit < intrinsicGas(r.Data):
-		return blame("gas_limit", client.CodeInvalidField, "is below the %d gas that any transaction with this data needs", intrinsicGas(r.Data))
+	case r.GasLimit != 0 && r.GasLimit < chain.IntrinsicGas(r.Data):
+		return blame("gas_limit", client.CodeInvalidField, "is below the %d gas that any transaction with this data needs", chain.IntrinsicGas(r.Data))
 	}
 	return nil
-}
-
-// intrinsicGas is the least that every chain charges. Some charge more, which only a node can tell.
-func intrinsicGas(data []byte) uint64 {
-	zeros := uint64(bytes.Count(data, []byte{0}))
-	return params.TxGas + zeros*params.TxDataZeroGas + (uint64(len(data))-zeros)*params.TxDataNonZeroGasEIP2028
 }
 
 func checkCondition(c *client.Condition, signedGiven bool) error {

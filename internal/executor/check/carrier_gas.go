@@ -21,8 +21,8 @@ const (
 	generousGas, generousPart = 1_000_000, 8
 	// A carrier's limit allows its members one part in growthPart more than they used.
 	growthPart = 32
-	// DearestByte is the most gas that a byte of calldata takes.
-	DearestByte = params.TxCostFloorPerToken7976 * params.TxTokenPerNonZeroByte
+	// dearestByte is the most gas that a byte of calldata takes.
+	dearestByte = params.TxCostFloorPerToken7976 * params.TxTokenPerNonZeroByte
 )
 
 // Carriage is the terms on which a lane builds carriers for the block after Head.
@@ -146,7 +146,7 @@ func (c *Carriage) need(members []Passage) uint64 {
 		kept, spent = kept+m.Uses, spent+m.Uses+m.Uses/growthPart+ownGasEach
 		peak = max(peak, spent+leftOut+spareSlots*params.SstoreSetGas+m.member.Headroom(size))
 	}
-	return params.TxGas + size*c.ByteGas + max(size*params.TxDataNonZeroGasEIP2028+peak+c.Manifest.Reserve, size*DearestByte)
+	return params.TxGas + size*c.ByteGas + max(size*params.TxDataNonZeroGasEIP2028+peak+c.Manifest.Reserve, size*dearestByte)
 }
 
 // Limit returns the gas limit of a carrier whose members have passed together.

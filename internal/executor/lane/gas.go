@@ -81,8 +81,9 @@ func (l *Lane) withGasLimits(work *wire.Work) *wire.Work {
 func (l *Lane) withGasLimit(spec *order.Spec, guard common.Address) *order.Spec {
 	limit := cmp.Or(spec.GasLimit, l.cfg.Policy.GasLimit(spec.Call))
 	if limit != 0 && spec.Guarded && guard == (common.Address{}) {
-		own := params.TxGas + uint64(len(spec.Call.Data))*(check.DearestByte+l.byteGas()) + bareTransferBytes*l.byteGas()
-		limit = max(limit, min(limit+own, l.cfg.Policy.MaxGas))
+		data := spec.Call.Data
+		whole := max(limit+chain.IntrinsicGas(data), l.cfg.Profile.GasPrices().Floor(data)) + uint64(bareTransferBytes+len(data))*l.byteGas()
+		limit = max(limit, min(whole, l.cfg.Policy.MaxGas))
 	}
 	if limit != spec.GasLimit {
 		spec = new(*spec)

@@ -86,12 +86,12 @@ func auditMarked(c *modelChain, signed *signature) {
 	auditMark(c.ID, tx, spec)
 	if spec != nil && spec.GasLimit != 0 && !tx.noop() {
 		allThereIs := spec.GasLimit+markGas > c.blocks[signed.order.Newest().Checked.Hash].GasLimit
-		least, most := spec.GasLimit+markGas, spec.GasLimit+markGas
+		want := spec.GasLimit + markGas
 		if spec.Guarded { // Its limit is that of its call alone.
 			forData, _ := dataGas(spec.Call.Data)
-			least, most = least+plainGas+forData, most+2*plainGas
+			want += plainGas + forData
 		}
-		require(least <= tx.fees.Gas && tx.fees.Gas <= most || allThereIs, "%s has a gas_limit of %d, and is signed with %d", spec.Key, spec.GasLimit, tx.fees.Gas)
+		require(tx.fees.Gas == want || allThereIs, "%s has a gas_limit of %d, and is signed with %d", spec.Key, spec.GasLimit, tx.fees.Gas)
 	}
 }
 

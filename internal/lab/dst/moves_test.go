@@ -7,6 +7,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
@@ -108,4 +109,22 @@ func TestAGasLimitLeavesItsCallAsMuchOffTheGuard(t *testing.T) {
 		c.price = lowPrice
 		w.confirms(stop, timed)
 	})
+}
+
+func TestOpenBug323AStopKeepsItsGasIfItIsRevisedOffTheGuard(t *testing.T) {
+	knownbug.Expect(t, 323, `the revised stop has not run`)
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		stop := w.newOrder(c, 0)
+		stop.Trigger, stop.GasLimit = priceIs(order.Lte, lowPrice), workGas
+		w.submit(stop)
+		w.run(time.Second)
+		w.move(false)
+		revised := *stop
+		revised.Revision, revised.Guarded = 1, false
+		w.submit(&revised)
+		w.run(time.Second)
+		require(w.order(stop).Spec.Revision == 1, "the revision is not saved")
+		c.price = lowPrice
+		require(w.until(10*time.Second, func() bool { return w.order(stop).State >= order.Included }), "the revised stop has not run")
+	}, guarded)
 }
