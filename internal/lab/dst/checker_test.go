@@ -355,6 +355,7 @@ func (k *checker) got(key string, since int, orders []*order.Order) {
 		return
 	}
 	require(slices.ContainsFunc(k.record(key).versions[max(since-1, 0):], func(o *order.Order) bool {
-		return o.Seconded().State == orders[0].State && len(o.Attempts) == len(orders[0].Attempts) && o.Spec.Equal(orders[0].Spec)
+		o = o.Seconded()
+		return o.State == orders[0].State && len(o.Attempts) == len(orders[0].Attempts) && o.Spec.Equal(orders[0].Spec)
 	}), "a read of %s is stale", key)
 }
