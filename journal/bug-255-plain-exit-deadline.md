@@ -15,7 +15,10 @@
 ## An order that moves back
 
 One that was accepted as guarded, and then moved off the guard, still kept its deadline. The ledger does not know the routes, and need not: from version 7 it lifts the default deadline of every order whose guarded prerequisite has succeeded and is not final.
-That is what the manual says. It is a new kind of dependency, `Ticketed`, so that a log of version 6 replays as before. Orders that follow such an unsigned one lose their deadlines too.
+That is what the manual says. It is a new kind of dependency, `Ticketed`, so that a log of version 6 replays as before.
+
+At first the orders behind such an unsigned one lost their deadlines too. An independent tester, a model, showed that each step of a chain then rewrote its whole tail twice: 100 chains of 1,000 saturated the store.
+Those orders' own prerequisites have not run, so they now keep their deadlines, as the manual says. `TestAStepOfAGuardedChainOfOrdersLeavesItsTailAlone` failed before.
 
 `TestAnOrderThatMovedOffTheGuardHasNoDeadlineWhileItsPrerequisiteSettles` fails without it. The first case passes again on real processes. The move itself was tested only in the simulation.
 

@@ -68,9 +68,10 @@ What is left is a limit of any sender, and stands in the [guarantees](../docs/gu
 
 Stating a fault in the manual does not fix it. So the expected failure is back, and the bug is a known issue again. See [the judges without their excuses](judges-without-excuses.md#tests-that-came-back).
 
-## A stop that names another address
+## Tried and undone: a named stop holds later stops
 
-The argument above prefers a stop to an order that has a deadline. But the named order may be a stop itself, and then nothing ended its wait. Once such a stop has been passed for two finalities, later stops of its priority now wait with it, unless they might expire meanwhile.
-So each waits for at most one finality on its account. `TestAStopThatNamesAnotherAddressIsNotStarvedByLaterStops` fails without that.
+The named order may be a stop itself, and then no deadline ends its wait. In commit d264a28c, later stops of its priority waited with it once it had been passed for two finalities. I expected each to wait for at most one more.
+An independent tester, a model, added an urgent order every 2 s. Those still passed, and began the finality anew for all. The tag's stop-loss was unsigned after 30 s, where it had taken 0.16 s.
 
-The rest stays open, and has no fix. Its test and `TestAnOverdueExclusiveOrderHoldsNoStopAndNoOrderThatWouldExpire` cannot both pass, by the three steps above. That order's wait ends at its deadline.
+That is worse than the bug, so it was undone. `TestAStopLossDoesNotWaitWithAStopThatNamesAnotherAddress` keeps the case.
+Releasing the held stops at each such pass was not built. The named stop would still starve, and a stop-loss could still wait for a finality.

@@ -15,7 +15,7 @@
 | 800 seeds | 16 | [Bug 355](bug-355-holder-that-could-not-go.md) |
 | 3,500 seeds, with that fixed | 3 | [Bug 357](bug-357-turn-after-a-reorg.md), in which an order said that it waited for itself |
 
-CI plays 10 seeds.
+Part of the first fix was then undone, so a long run still fails on what is left of bug 355. CI plays 10 seeds.
 
 I chose a story of its own over a judge in every storm. Storms have halts, restores and full chains, and each would need an excuse.
 

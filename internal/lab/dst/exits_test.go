@@ -30,33 +30,61 @@ func TestASecondExclusiveExitWaitsForNoFinality(t *testing.T) {
 func TestAnOrderThatMovedOffTheGuardHasNoDeadlineWhileItsPrerequisiteSettles(t *testing.T) {
 	scenario(t, publicPool, func(w *world, c *modelChain) {
 		entry, exit := w.guardedPair(c)
-		last := w.newOrder(c, 0)
-		exit.MinBlock, last.After = c.head.Number+20, exit.Key
-		w.submit(entry, exit, last)
+		exit.MinBlock = c.head.Number + 20
+		w.submit(entry, exit)
 		w.runsWithin(3*time.Second, c, entry)
 		w.move(false)
 		w.run(10 * time.Second)
-		require(w.order(exit).Deadline == 0 && w.order(last).Deadline == 0, "its deadline is not lifted")
-		w.confirms(exit, last)
+		require(w.order(exit).Deadline == 0, "its deadline is not lifted")
+		w.confirms(exit)
 		require(w.order(exit).Deadline != 0, "it gets no new hour")
 	}, guarded, farFromFinal)
 }
 
-// Bug 53.
-func TestAStopThatNamesAnotherAddressIsNotStarvedByLaterStops(t *testing.T) {
+func TestAStepOfAGuardedChainOfOrdersLeavesItsTailAlone(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		specs := []*order.Spec{w.newOrder(c, 0)}
+		for i := range 10 {
+			specs = append(specs, w.newOrder(c, 0))
+			specs[i+1].After = specs[i].Key
+		}
+		w.submit(specs...)
+		w.awaitState(order.Included, specs[8])
+		versions := len(w.checker.record(specs[10].Key).versions)
+		require(versions == 1, "the last order has been written %d times", versions)
+	}, guarded, farFromFinal)
+}
+
+// Urgent stops keep the tag from being final, so whatever waited with the named stop would wait for ever.
+func TestAStopLossDoesNotWaitWithAStopThatNamesAnotherAddress(t *testing.T) {
 	scenario(t, publicPool, func(w *world, c *modelChain) {
 		first := w.twap(c, 1)[0]
 		w.awaitState(order.Sent, first)
-		pinned := w.elsewhere(c, first)
-		pinned.Trigger = priceIs(order.Eq, 0)
+		pinned, stopLoss := w.elsewhere(c, first), w.exclusive(c)
+		pinned.Trigger, stopLoss.Trigger = priceIs(order.Eq, 0), priceIs(order.Eq, 0)
 		w.submit(pinned)
-		for range 8 * c.finality {
-			stop := w.exclusive(c)
-			stop.Trigger = pinned.Trigger
-			w.submit(stop)
-			w.run(blockTime)
+		w.after(12*time.Second, func() { w.submit(stopLoss) })
+		for range 15 {
+			urgent := w.exclusive(c)
+			urgent.Trigger, urgent.Priority = pinned.Trigger, order.Urgent
+			w.submit(urgent)
+			w.run(time.Second)
 		}
-		require(w.order(pinned).HasSlot(), "it is still %s", w.order(pinned).State)
+		require(w.order(stopLoss).HasSlot(), "the stop-loss is still %s", w.order(stopLoss).State)
+	}, threeKeys)
+}
+
+func TestAnOrderIsNotPricedOutOfItsTurnByOtherOrdersGas(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		first := w.exclusive(c)
+		first.GasLimit = 10_000_000
+		w.submit(first)
+		w.awaitState(order.Included, first)
+		pinned, next := w.elsewhere(c, first), w.exclusive(c)
+		pinned.MaxFee[0] = 3 * tradeGas * usualBaseFee
+		w.submit(pinned, next)
+		w.awaitState(order.Sent, next)
+		require(w.order(pinned).HasSlot(), "it was passed")
 	}, threeKeys)
 }
 
@@ -107,7 +135,7 @@ func TestAnUrgentOrderGoesFirstAfterAnOutage(t *testing.T) {
 func TestAnOrderThatCouldNotGoAnywayDoesNotHoldItsTagUntilFinality(t *testing.T) {
 	for name, hinder := range map[string]func(*order.Spec){
 		"its trigger is false again": func(s *order.Spec) { s.Trigger = priceIs(order.Eq, 0) },
-		"its max_fee is short":       func(s *order.Spec) { s.MaxFee[0] = tradeGas * usualBaseFee / 2 },
+		"its max_fee is short":       func(s *order.Spec) { s.GasLimit, s.MaxFee[0] = tradeGas, tradeGas*usualBaseFee/2 },
 	} {
 		t.Run(name, func(t *testing.T) {
 			scenario(t, publicPool, func(w *world, c *modelChain) {

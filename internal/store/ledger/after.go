@@ -37,10 +37,7 @@ func succeeded(o *order.Order) bool {
 	return o.Inclusion != nil && o.Inclusion.Outcome == order.CallSucceeded
 }
 
-// settling reports whether an order may be waiting for its prerequisite's finality.
-func settling(o *order.Order) bool {
-	return depends(o) && (o.Dependency == order.Settling || o.Dependency == order.Ticketed && !o.HasSlot() && o.Spec.Trigger == nil)
-}
+func settling(o *order.Order) bool { return depends(o) && o.Dependency == order.Settling }
 
 // changed takes any change of an order. old may be nil.
 func (d *dependents) changed(old, fresh *order.Order) {

@@ -73,11 +73,10 @@ func (t *Ticket) outranks(u *Ticket) bool {
 }
 
 // staysBehind reports whether a ticket must wait with one that is stayed. Each order that passes that one begins its wait
-// anew, so only those may that cannot bear so long a wait themselves. A stop has no deadline to end its wait, so once it is overdue it holds the stops of its priority too.
+// anew, so only those may that cannot bear so long a wait themselves.
 func (t *Ticket) staysBehind(u *Ticket, now order.Time) bool {
 	expires := t.order.Deadline != 0 && t.order.Deadline.Sub(now) < overdueAfter*t.chain.finalityTime()
-	passesAsStop := t.order.Spec.Trigger != nil && (!u.overdue || u.order.Spec.Trigger == nil || t.outranks(u) || expires)
-	pressing := passesAsStop || t.priority() == order.Urgent && (!u.overdue || expires)
+	pressing := t.order.Spec.Trigger != nil || t.priority() == order.Urgent && (!u.overdue || expires)
 	asPressing := u.priority() == order.Urgent || u.order.Spec.Trigger != nil
 	return u.aheadInRow(t) && (u.outranks(t) || !pressing || asPressing && u.soonBack())
 }

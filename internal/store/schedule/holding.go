@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/ethereum/go-ethereum/params"
+
 	"github.com/kestrel-perps/kestrel/internal/chain/evidence"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -20,11 +22,10 @@ type holding struct {
 	nextAt time.Duration
 }
 
-// seemsPricedOut reports whether an order's max_fee is short of what it will likely use. Only a check can be sure.
-func (t *Ticket) seemsPricedOut() bool {
-	c, spec := t.chain, t.order.SpecToSign()
-	gas := cmp.Or(float64(spec.GasLimit), min(c.expected(t), c.functions.typical()))
-	return !spec.MaxFee.IsZero() && spec.MaxFee.Float64() < gas*float64(c.price())
+// isPricedOut reports whether an order's max_fee is short even of the least gas that it could be signed with. Other orders' gas says nothing of that.
+func (t *Ticket) isPricedOut() bool {
+	spec := t.order.SpecToSign()
+	return !spec.MaxFee.IsZero() && spec.MaxFee.Float64() < float64(cmp.Or(spec.GasLimit, params.TxGas))*float64(t.chain.price())
 }
 
 func (t *Ticket) isHoldingStop() bool {
