@@ -13,7 +13,7 @@ That seed now draws another run, so it cannot confirm this. A test of the schedu
 | Count a silence only once another order has had a verdict | In a burst of such orders, no other would ever be checked. |
 | Call all of them back at the first signature | 3,000 that never get a verdict would then take over a minute of a small quota, each time. |
 
-**Test.** `TestUrgentOrdersGoFirstAfterAnOutage` fails without the fix. It was not tried on real processes.
+**Test.** `TestUrgentOrdersGoFirstAfterAnOutage` fails without the fix. On real processes, an independent tester's runs were inconclusive: 49 and 71 of 500 normal orders passed an urgent one, by up to 1.5 s, and before the fix 93 did, by 2.1 s. That tester was a model.
 
 **Why the judges rarely saw it.** The rule on priorities begins 10 s after the last fault.
 

@@ -17,3 +17,6 @@ The simulation and the audit allow exactly that one further condition, and take 
 **Why no judge saw it.** Finality took 8 blocks, and no judge asked why an order waits. [One now does](every-wait-ends.md).
 
 **Cost.** About 110 bytes and one read of the guard's storage, only for such a member.
+
+**A fault in the fix.** An independent tester, a model, gave such a member a postcondition whose view reverts. The added condition shifted the numbers by which a check runs a view alone, so the check had no verdict.
+`TestAPostconditionThatRevertsFailsTheCheckOfASecondExit` failed before that was mended. The same tester ran 600 such orders through reorgs and kills, and found nothing else.

@@ -24,7 +24,11 @@ type viewRun struct {
 
 // runView adds the run of the view that a rider's last check left unread, or returns nil if there is none.
 func (p *Plan) runView(terms *Carriage, signer common.Address, r *Rider) *viewRun {
-	if r.Unread < 1 || r.Unread > len(r.member.Conditions)+len(r.member.Postconditions) {
+	conditions := r.member.Conditions
+	if !r.Tickets.Second.IsZero() { // The last is not the client's.
+		conditions = conditions[:len(conditions)-1]
+	}
+	if r.Unread < 1 || r.Unread > len(conditions)+len(r.member.Postconditions) {
 		return nil
 	}
 	s := &simulation{carrier: contracts.Carrier{Reserve: terms.Manifest.Reserve}}
@@ -32,14 +36,14 @@ func (p *Plan) runView(terms *Carriage, signer common.Address, r *Rider) *viewRu
 		m.Ticket, m.Until, m.Needs = contracts.Ticket{Series: unusedSeries, Number: ticket}, r.member.Until, r.needs(&s.carrier)
 		s.carrier.Members = append(s.carrier.Members, m)
 	}
-	if r.Unread > len(r.member.Conditions) { // A postcondition is read after the call.
+	if r.Unread > len(conditions) { // A postcondition is read after the call.
 		for _, gas := range terms.risingLimits(r) { // A node's cap may not allow all the gas. They share a ticket, so only one runs.
 			call := r.member.Call
 			call.Gas = gas
 			add(0, contracts.Member{Call: call, Value: r.member.Value})
 		}
 	}
-	add(1, contracts.Member{Call: slices.Concat(r.member.Conditions, r.member.Postconditions)[r.Unread-1].Call})
+	add(1, contracts.Member{Call: slices.Concat(conditions, r.member.Postconditions)[r.Unread-1].Call})
 	p.addRun(s, terms, signer, terms.Cap)
 	return &viewRun{s, r.Unread}
 }

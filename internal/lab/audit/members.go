@@ -153,6 +153,9 @@ func (s *story) needs(other *story) bool {
 }
 
 func (s *story) ownConditions(m *carried.Member) []carried.Condition {
+	if s.spec.After == "" || !s.spec.Exclusive {
+		return m.Conditions
+	}
 	own, _ := m.Split(s.last.Seat.Guard)
 	return own
 }

@@ -194,3 +194,18 @@ func TestAnExclusiveOrderFollowsOneThatRanAgainAfterAReorg(t *testing.T) {
 		require(w.until(5*time.Second, func() bool { return w.ran(c, second) }), "it waits for the finality of a success")
 	}, guarded, farFromFinal)
 }
+
+func TestAPostconditionThatRevertsFailsTheCheckOfASecondExit(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		entry, exit := w.guardedPair(c)
+		ahead := w.exclusive(c)
+		exit.Exclusive, exit.Postconditions = true, []order.Condition{*condition(readPrice, whileOpen, order.Eq, 0)}
+		w.submit(entry, ahead)
+		w.runsWithin(3*time.Second, c, entry, ahead)
+		w.movePrice(c, -1)
+		w.submit(exit)
+		w.run(10 * time.Second)
+		check := w.order(exit).LastCheck
+		require(check != nil && check.Doom != nil, "its check has not failed: %+v", check)
+	}, guarded, farFromFinal)
+}

@@ -110,6 +110,7 @@ func (k *checker) takeSeat(r *record, c *carrierRecord, place int) *seat {
 	s := &seat{Member: &c.Members[place], carrier: c, place: place, spec: r.order().Spec}
 	s.auditBytes()
 	s.auditSources()
+	require(s.second() == noTicket || s.spec.After != "" && k.ticketOwners[s.second()] == s.spec.After, "%s needs a ticket that is not its prerequisite's", r.key)
 	k.claimTicket(s.Ticket, r.key)
 	for _, other := range r.seats {
 		excluded := other.carrier.chain == c.chain && other.Ticket == s.Ticket

@@ -36,6 +36,7 @@ const (
 	// awaitsConfirmation has failed a check, and the next may end it.
 	awaitsConfirmation
 	firedAgain
+	keptOutByItsLimits
 	doubts
 
 	failingFiles = int(doubts) * int(order.Priorities)
@@ -89,6 +90,8 @@ func (t *Ticket) doubt() doubt {
 		return firedAgain
 	case t.failures.Strength != 0:
 		return awaitsConfirmation
+	case t.naps >= failingNaps && t.keptOut:
+		return keptOutByItsLimits
 	case t.naps >= failingNaps:
 		return hadNoVerdict
 	case t.chain.failing.ofFailingKind(t):
@@ -111,7 +114,7 @@ func (s *Scheduler) awaitTurn(t *Ticket) {
 	last := &t.tag.failingRounds[place.file/int(order.Priorities)]
 	place.round = max(*last, line.rounds[place.file]) + 1
 	*last = place.round
-	s.sleep(t, nap{reason: wire.ForCheck, until: never, failing: place, keepsTurn: why == ofFailingKind})
+	s.sleep(t, nap{reason: t.obstacle(), until: never, failing: place, keepsTurn: why == ofFailingKind})
 	line.waiting.Set(t)
 }
 

@@ -17,11 +17,8 @@ const (
 )
 
 // napUndecided delays an order whose check gave no verdict, and reports whether it is time to show why.
-func (s *Scheduler) napUndecided(t *Ticket, verdict *wire.Verdict) (shown bool) {
+func (s *Scheduler) napUndecided(t *Ticket) (shown bool) {
 	s.nap(t)
-	if verdict.Needs == wire.NoKnownPrice && !t.order.Spec.MaxFee.IsZero() {
-		s.sleep(t, nap{reason: wire.ForFees, until: t.nap.until})
-	}
 	return t.naps > napsUntilShown
 }
 
@@ -31,8 +28,16 @@ func (s *Scheduler) nap(t *Ticket) {
 	if t.naps > napsUntilShown && !t.silence.keepsPlace {
 		span = max(span, t.tagNap())
 	}
-	s.sleep(t, nap{reason: wire.ForCheck, until: s.now.Monotonic + span})
+	s.sleep(t, nap{reason: t.obstacle(), until: s.now.Monotonic + span})
 	t.naps++
+}
+
+// obstacle returns what an order waits for between two checks.
+func (t *Ticket) obstacle() wire.Obstacle {
+	if t.keptOut && !t.silence.keepsPlace && !t.order.Spec.MaxFee.IsZero() {
+		return wire.ForFees
+	}
+	return wire.ForCheck
 }
 
 // tagNap keeps the tries of an exclusive order's tag, whose orders are checked one at a time, to a part of one lane's time.

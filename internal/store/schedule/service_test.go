@@ -84,3 +84,25 @@ func TestAnOrderThatWaitsForFeesWakesWhenItsReserveComesBack(t *testing.T) {
 		t.Errorf("it waits for %s", r.Place(id).WaitingFor)
 	}
 }
+
+// Bug 358.
+func TestAnOrderThatMetAnOutageDoesNotStandBehindThoseThatTheirOwnLimitsKeepOut(t *testing.T) {
+	r, checks := newRig(1), 0
+	r.verdict = func(spec *order.Spec) *wire.Verdict {
+		if spec.Key != "sound" {
+			return &wire.Verdict{Needs: wire.NoKnownPrice}
+		} else if checks++; checks <= failingNaps {
+			return new(wire.Verdict)
+		}
+		return nil
+	}
+	crowd := r.burst(500, order.Spec{MaxFee: uint256.Int{1}})
+	r.scarceRounds(400)
+	id := r.submit(order.Spec{Key: "sound"})
+	if r.scarceRounds(15); r.orders[id].State != order.Sent {
+		t.Errorf("it is unsigned after %d checks", checks)
+	}
+	if shown := r.queue.View().PricedOut; shown < len(crowd)*9/10 {
+		t.Errorf("only %d say that they wait for fees", shown)
+	}
+}

@@ -88,6 +88,8 @@ type Ticket struct {
 	slow, lateAlone int
 	// yieldsUntil, unless zero, is when a suspect ceases to wait for a batch of its own.
 	yieldsUntil time.Duration
+	// keptOut means that its last verdict blamed its own limits.
+	keptOut bool
 	// recalls counts the times that it was called back because a lower priority had passed it.
 	recalls int
 	// let means that it is failing, and its turn has come.

@@ -146,7 +146,7 @@ func (s *Scheduler) judge(ln *Lane, t *Ticket, item *wire.Item, verdict *wire.Ve
 	if unpaid := t.noteFunds(ln, verdict); isSilence(verdict) && !unpaid {
 		t.gotNoVerdict(s.now.Monotonic)
 	} else {
-		t.silence = silence{}
+		t.silence, t.keptOut = silence{}, verdict.Needs != 0
 	}
 	if verdict.Support == wire.Confirmed || verdict.Failure.Reason == order.SimulationReverted {
 		t.chain.failing.failed(t, s.now.Monotonic)
@@ -163,7 +163,7 @@ func (s *Scheduler) judge(ln *Lane, t *Ticket, item *wire.Item, verdict *wire.Ve
 				t.gasLimit = 0
 			}
 			s.sleep(t, nap{reason: wire.ForFees, until: s.now.Monotonic + setAsideFor, price: verdict.Needs})
-		} else if !s.napUndecided(t, verdict) {
+		} else if !s.napUndecided(t) {
 			return
 		}
 		s.show(t, verdict.Block, verdict.Failure, r)
