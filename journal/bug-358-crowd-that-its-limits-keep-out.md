@@ -7,4 +7,4 @@
 **Fix of that.** They have a file of their own, and show `fees` there. `TestAnOrderThatMetAnOutageDoesNotStandBehindThoseThatTheirOwnLimitsKeepOut` failed before. It costs no calls.
 
 **What is left.** In three runs of the tester's case, the longest waits were then 3, 11 and 15 s. That was not traced. The crowd's checks may keep the quota spent while it is being learnt.
-The simulation does not show it. `TestOpenBug358OrdersThatTheirMaxFeeKeepsOutDelayNoOtherBehindAQuota` plays the case on a whole cluster.
+The simulation does not show it. `TestOpenBug358OrdersThatTheirMaxFeeKeepsOutDelayNoOtherBehindAQuota` plays the case on a whole cluster. It failed in two runs of three on busy cores, with waits of up to 62 s.
