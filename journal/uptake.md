@@ -10,6 +10,7 @@ A block that takes more raises the measure at once. It is forgotten two minutes 
 | Measure whenever a block leaves a call out | Not built. Where inclusion takes up to three blocks, a light load would be taken for the chain's limit, and slow the next cascade. |
 | A measure from one slow block | Not built. A stuck lane still shows healthy when its second block is applied, so one stuck call would throttle Ethereum. It needs two blocks, so on 12 s blocks a queue must be four blocks long to show. |
 | Let urgent orders add half as much | My first rule. On 12 s blocks that was one block's worth, which could never grow: after a queue of normal calls, 12 of 100 stops were signed. |
+| Two blocks, whatever they took | I thought that enough. An independent tester, a model, showed that a lane may stay healthy for three blocks. A trickle on another lane was then taken for the chain's limit, and 100 urgent orders went two a block. Most of a sample's calls must now have queued themselves: `TestAStuckLineBesideATrickleIsNoQueue`. |
 | Start low and double, as TCP does | Not built. It would cover the first cascade too, but cost every cascade on a roomy chain several blocks. |
 | A window for each lane | Not built. Lanes share the blocks, and only the leader sees them all. |
 

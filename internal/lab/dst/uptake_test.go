@@ -64,3 +64,24 @@ func TestUrgentOrdersSoonUseRoomThatComesBackOnSlowBlocks(t *testing.T) {
 		require(w.signed(stops) == len(stops), "only %d are signed", w.signed(stops))
 	})
 }
+
+func TestAStuckLineBesideATrickleIsNoQueue(t *testing.T) {
+	pacedScenario(t, publicPool, slowBlockTime, func(w *world, c *modelChain) {
+		sendBy := func(key int) *order.Spec {
+			spec := w.newOrder(c, 0)
+			spec.Signer = new(keyAddress(key))
+			w.submit(spec)
+			return spec
+		}
+		c.shunned = func(tx *transaction) bool { return tx.from == keyAddress(0) && calls(tx) && c.head.Number < 3 }
+		for range 10 {
+			sendBy(0)
+		}
+		for range 3 {
+			w.awaitState(order.Included, sendBy(1))
+		}
+		cascade := w.submitPlain(c, 100)
+		w.run(time.Second)
+		require(w.signed(cascade) == len(cascade), "only %d are signed", w.signed(cascade))
+	}, threeKeys)
+}

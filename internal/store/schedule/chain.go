@@ -118,9 +118,7 @@ func (c *Chain) Empty() bool { return c.ready()+c.out+c.forBlock.Len()+c.forPric
 // mined learns from a slot that a new block has used.
 func (c *Chain) mined(o *order.Order, now time.Duration) {
 	c.meter.ownGas += float64(o.Inclusion.GasUsed)
-	if o.Inclusion.Outcome != order.NoopMined {
-		c.uptake.fresh++
-	}
+	c.noteUptake(o)
 	if ln := c.lane(o.Signer); ln != nil {
 		ln.movedIn, ln.flowing = o.Inclusion.Block.Number, true
 	}

@@ -28,29 +28,38 @@ type uptake struct {
 	// perBlock is zero unless a queue has shown it. One was last seen at queuedAt.
 	perBlock float64
 	queuedAt time.Duration
-	// fresh calls were mined in the blocks that are being applied.
-	fresh int
-	// The present sample has so many calls in so many blocks.
-	calls, blocks int
+	// The present sample has so many calls in so many blocks. slow of those calls had queued themselves.
+	calls, slow, blocks int
+}
+
+// noteUptake takes a slot that a new block has used.
+func (c *Chain) noteUptake(o *order.Order) {
+	if o.Inclusion.Outcome == order.NoopMined {
+		return
+	}
+	c.uptake.calls++
+	if float64(o.Inclusion.Block.Number) >= float64(o.Attempts[0].Checked.Number)+c.blocksIn(queuedAfter) {
+		c.uptake.slow++
+	}
 }
 
 // measureUptake takes so many blocks that have just been applied.
 func (c *Chain) measureUptake(blocks int, now time.Duration) {
 	u := &c.uptake
-	u.calls, u.blocks, u.fresh = u.calls+u.fresh, u.blocks+blocks, 0
+	u.blocks += blocks
 	taken := float64(u.calls) / float64(u.blocks)
 	length := c.queueOnChain(now)
 	switch queued := length >= leastQueue || length > 0 && u.perBlock != 0; {
 	case queued && (u.calls == 0 || float64(u.blocks) < c.blocksIn(sampleSpan)):
 		return
-	case queued:
+	case queued && 2*u.slow > u.calls: // Blocks that take new calls at once have room, and the one that waits is stuck.
 		u.perBlock, u.queuedAt = taken, now
 	case u.perBlock != 0 && now-u.queuedAt < uptakeLasts:
 		u.perBlock = max(u.perBlock, taken)
 	default:
 		u.perBlock = 0
 	}
-	u.calls, u.blocks = 0, 0
+	u.calls, u.slow, u.blocks = 0, 0, 0
 }
 
 func (c *Chain) blocksIn(span time.Duration) float64 {
