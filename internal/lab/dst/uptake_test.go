@@ -73,7 +73,9 @@ func TestAStuckLineBesideATrickleIsNoQueue(t *testing.T) {
 			w.submit(spec)
 			return spec
 		}
-		c.shunned = func(tx *transaction) bool { return tx.from == keyAddress(0) && calls(tx) && c.head.Number < 3 }
+		w.run(slowBlockTime)
+		until := c.head.Number + 3
+		c.shunned = func(tx *transaction) bool { return tx.from == keyAddress(0) && calls(tx) && c.head.Number < until }
 		for range 10 {
 			sendBy(0)
 		}
