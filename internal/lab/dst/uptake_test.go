@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
@@ -86,4 +87,13 @@ func TestAStuckLineBesideATrickleIsNoQueue(t *testing.T) {
 		w.run(time.Second)
 		require(w.signed(cascade) == len(cascade), "only %d are signed", w.signed(cascade))
 	}, threeKeys)
+}
+
+func TestOpenBug346AFirstCascadeQueuesOrdersAndNotNonces(t *testing.T) {
+	knownbug.Expect(t, 346, overAMinute)
+	pacedScenario(t, publicPool, 2*time.Second, func(w *world, c *modelChain) {
+		c.mostMined = 2
+		w.submitPlain(c, 100)
+		w.run(2 * gapLimit)
+	})
 }
