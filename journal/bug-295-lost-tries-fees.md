@@ -23,3 +23,5 @@ A plain order's no-op has its order's mark, so the ledger now keeps it, and adds
 `TestARecoveredPlainOrderHasPaidForItsLostNoop` and `TestAnOrderThatIsCancelledInARecoveryHasPaidForItsLostSkip` failed before. Neither was run on processes. After a recovery that found lost calls, each order's end costs two more reads of the state.
 
 **No fix is possible** for a carrier's no-op with today's marks. Take two lost histories whose carriers had different members, and were each replaced. The carriers were never mined, and the no-ops have the same bytes. A mark has room for one name.
+
+Another tester then found that reads left the sum out if the order had no try. The tests had read only the ledger. `TestAnOrderWithNoTryShowsWhatALostOnePaid` reads the API's answer, and failed before.

@@ -134,6 +134,9 @@ func appendOrder(b []byte, saved *order.Order) []byte {
 	case !saved.CancelledInAdvance():
 		o.spec(saved.Spec)
 	}
+	if paid := saved.PaidBefore(); !saved.Inclusion.Ours() && (len(saved.Tries) > 0 || !paid.IsZero()) { // Otherwise slot has counted it in.
+		o.amount("fee_paid", new(paid), false)
+	}
 	if len(saved.Tries) > 0 {
 		o.tries(saved)
 	}
@@ -147,9 +150,6 @@ func appendOrder(b []byte, saved *order.Order) []byte {
 }
 
 func (o *object) tries(saved *order.Order) {
-	if !saved.Inclusion.Ours() { // Otherwise slot has counted it in.
-		o.amount("fee_paid", new(saved.PaidBefore()), false)
-	}
 	o.raw("tries", "[")
 	for i := range saved.Tries {
 		try := &saved.Tries[i]
