@@ -11,11 +11,11 @@ The first fix read every endpoint's pool, and waited 25 blocks for relays. It mi
 A lane signs at most one *window* of nonces past the last that is mined. If the chain shows no lost transaction, they all lie within a window of the journal's end. So each lane fills those nonces with no-ops, and the chain's orders wait until two endpoints agree that all are mined.
 A lost call has then won its nonce, which halts the shard, or can never run.
 
-The ledger only records where each fence ends, from version 7. Holders sign it as they do a recovery's. Another restart begins it anew, since a history that was lost meanwhile may have gone past it.
+The ledger only records where each fence ends, from version 7. Holders sign it as they do a recovery's. Another restart begins it anew, [as it does a recovery's](bug-352-rollback-into-a-recovery.md), since a history that was lost meanwhile may have gone past it.
 
 | Option | Verdict |
 |---|---|
-| Wait for every pool | Incomplete, and a dead endpoint stops the stops. It remains below version 7. |
+| Wait for every pool | Incomplete, and a dead endpoint stops the stops. It remains below version 7, [with the wait for relays](bug-351-version-6-behind-relays.md). |
 | One no-op on each lane | It draws the next lost call out of a sequencer, but not out of a dead endpoint. Not built. |
 | Let orders fill the fence | A repeat on one lane can run before its lost call on another. Not built. |
 | Wait until the fence is final, as a recovery does | That is a quarter of an hour without stops, after any power cut. Not built. |
@@ -35,13 +35,13 @@ So a wider window gets 256 no-ops where the pool is hidden, and none where every
 | Lane | The chain | Why that is safe enough |
 |---|---|---|
 | Paused, halted, or not configured | Does not wait, and the lane gets no no-op | It signs no call, and a person may be using its key. |
-| Out of funds for 2 s | Does not wait | A call costs more than a no-op. A top-up is an order, so it would wait for ever. |
-| Stuck for 90 s after another lane is through | Goes on, if every endpoint has shown its pool | Its key is dead or its address refused, and a pool that is mined from has had that long to show a call. |
+| [Half of its funds spent](bug-353-fence-drains-keys.md), for 2 s | Does not wait | A call costs more than a no-op. A top-up is an order, so it would wait for ever. |
+| Stuck for 90 s after another lane is through | Goes on. The wait is [bug 350](bug-350-one-lane-holds-up-a-restart.md). | Its key is dead or its address refused, and a pool that is mined from has had that long to show a call. |
 
 ## What it costs
 
 After each restart for which no witness vouches, each lane pays for one window of no-ops: 16 on Ethereum, 128 on Base. With a pool of executors, that is any restart of every store.
-Orders wait 2 s, in which a store that has outlived the restart can say so, and then for the fence's blocks. A stuck call ahead of the fence makes the whole chain wait until it is cleared.
+Orders wait 2 s, in which a store that has outlived the restart can say so, and then for the fence's blocks. A stuck call ahead of the fence makes the whole chain wait for its turn of 5 s.
 
 These are the times from starting every node to the first order that was sent, on processes with four keys. Each is one run on a busy machine.
 
@@ -67,3 +67,6 @@ All of these need a rollback of every disk, and no lost call that shows.
 
 The simulation and the audit forbade a no-op that nothing called for. The simulation now allows one while its chain has a restart to clear. The audit allows one after the harness has restarted everything, until that lane signs a call.
 `TestARestartsFenceOutlastsItsLeaderAndIsSentOnce` and `TestARestartForWhichTheWitnessesVouchCostsNoNoop` bound their number.
+
+A tester, a model, saw that the audit's allowance never ended on an idle lane. It now also needs a fault within the last 60 s. Neither judge counts the no-ops.
+`TestTheCheckerAllowsAFencesNoopOnlyDuringARestart`, `TestARestartExplainsNoopsOnlyUntilTheLanesNextCall` and `TestARestartExplainsNoNoopAMinuteLater` plant no-ops outside each allowance.

@@ -134,12 +134,7 @@ func appendOrder(b []byte, saved *order.Order) []byte {
 	case !saved.CancelledInAdvance():
 		o.spec(saved.Spec)
 	}
-	if paid := saved.PaidBefore(); !saved.Inclusion.Ours() && (len(saved.Tries) > 0 || !paid.IsZero()) { // Otherwise slot has counted it in.
-		o.amount("fee_paid", new(paid), false)
-	}
-	if len(saved.Tries) > 0 {
-		o.tries(saved)
-	}
+	o.tries(saved)
 	if saved.Void != nil {
 		o.raw("void", "true")
 	}
@@ -150,6 +145,12 @@ func appendOrder(b []byte, saved *order.Order) []byte {
 }
 
 func (o *object) tries(saved *order.Order) {
+	if paid := saved.PaidBefore(); !saved.Inclusion.Ours() && (len(saved.Tries) > 0 || !paid.IsZero()) { // Otherwise slot has counted it in.
+		o.amount("fee_paid", new(paid), false)
+	}
+	if len(saved.Tries) == 0 {
+		return
+	}
 	o.raw("tries", "[")
 	for i := range saved.Tries {
 		try := &saved.Tries[i]

@@ -21,6 +21,38 @@ type fence struct {
 	refusal string
 	// probeUntil is when the leader's request for a probe lapses.
 	probeUntil time.Duration
+	allowance  allowance
+}
+
+// allowance keeps a restart's fence to half of what a lane has beyond its reserve, so that it can still trade. An open call
+// reserves about twice a no-op's price or more, so those no-ops cover as many as the lane could have had.
+type allowance struct {
+	// The holder first saw the fence that ends at end while the lane was at the nonce from. balance is its highest since.
+	from, end order.Nonce
+	balance   uint64
+	// spent means that the last pricing found no open slot, and no funds for a no-op.
+	spent bool
+}
+
+// inRestartFence reports whether the lane has a restart's fence to get through. A recovery's has its chain halted.
+func (l *Lane) inRestartFence() bool { return l.state.Fence > l.state.Mined && l.chain.Halt == "" }
+
+// isFenceCutShort reports whether all is mined that the lane can afford of a restart's fence.
+func (l *Lane) isFenceCutShort() bool {
+	a := &l.fence.allowance
+	return l.inRestartFence() && a.end == l.state.Fence && a.spent && len(l.slots) == 0
+}
+
+// left returns how many more no-ops it allows at the market's price.
+func (a *allowance) left(l *Lane) int {
+	v := &l.view
+	if a.end != l.state.Fence {
+		*a = allowance{from: l.state.Next, end: l.state.Fence}
+	}
+	a.balance = max(a.balance, v.Balance)
+	each := saturated(new(l.cost(order.Tx{Fees: order.Fees{Gas: v.NoopGas, MarkGas: v.MarkGas, Cap: v.Price()}})))
+	most := min((a.balance-min(v.Reserve(), a.balance))/2/max(each, 1), uint64(a.end-a.from))
+	return max(int(most), 1) - int(l.state.Next-a.from)
 }
 
 // fenceRoom returns how many no-ops to sign now. The nonces of outside transactions must be final first.
@@ -48,6 +80,7 @@ func (l *Lane) vacant() (nonces []order.Nonce) {
 }
 
 func (f *fence) step(l *Lane) {
+	l.view.HoldsUpChain = l.inRestartFence()
 	if f.job != nil || l.fenceRoom() <= 0 || l.now < f.nextAt || !l.current || !l.stamped {
 		return
 	}
@@ -70,7 +103,12 @@ func (f *fence) priced(l *Lane, answers []chain.Answer) {
 	l.noteNoopGas(&answers[f.gas])
 	var txs []wire.Unsigned
 	vacant := l.vacant()
-	for budget, room := less(l.state.Balance, l.reserved), l.fenceRoom(); len(txs) < room; {
+	budget, room := less(l.state.Balance, l.reserved), l.fenceRoom()
+	thrifty := vacant == nil && room > 0 && l.inRestartFence()
+	if thrifty {
+		budget, room = l.spare(), min(room, f.allowance.left(l))
+	}
+	for len(txs) < room {
 		fees, ok := l.view.FirstNoop(l.forGas(budget, order.Call{}))
 		if !ok {
 			break
@@ -82,6 +120,6 @@ func (f *fence) priced(l *Lane, answers []chain.Answer) {
 		}
 		txs = append(txs, wire.Unsigned{Kind: order.Noop, Nonce: nonce, Fees: fees})
 	}
-	f.probeUntil = 0
+	f.probeUntil, f.allowance.spent = 0, thrifty && len(txs)+len(l.slots) == 0 && !l.view.TooHigh()
 	l.sign(f.job, txs)
 }

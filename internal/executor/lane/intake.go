@@ -120,6 +120,9 @@ func (l *Lane) stepIntake() {
 		return
 	}
 	room, health, detail := l.room(in.promised(nil))
+	if l.isFenceCutShort() {
+		health, detail = wire.Unfunded, "it cannot pay for the rest of the restart's no-ops and still trade"
+	}
 	ready := wire.Ready{Lane: l.state.ID, Epoch: l.state.Epoch, Batch: in.told.Batch, Room: room, Health: health, Detail: detail, Stall: l.line.Stall(&l.view)}
 	ready.Guard, ready.GuardTrouble = l.guarding.verified, l.guarding.trouble
 	guardChanged := in.told.Guard != ready.Guard || in.told.GuardTrouble != ready.GuardTrouble

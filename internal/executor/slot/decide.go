@@ -99,6 +99,9 @@ func (l *Line) cancel(s *Slot, why *order.Failure, v *View) Action {
 	if why.Reason == order.Unincludable && s.Order.SignedIn >= delaysVersion && add(v.Head.BaseFee, want.Tip) > v.Ceilings.Call {
 		why = &order.Failure{Reason: order.Delayed, Detail: "miners want more than any call may pay"}
 	}
+	if why.Reason == order.Unincludable && s.Order.SignedIn >= delaysVersion && v.HoldsUpChain && !l.hadPatience(s, v) {
+		why = &order.Failure{Reason: order.Delayed, Detail: "after a restart, " + why.Detail}
+	}
 	return Action{Verb: Cancel, Fees: fees, Why: why}
 }
 

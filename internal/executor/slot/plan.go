@@ -51,8 +51,12 @@ func (l *Line) isLastRaise(s *Slot, v *View) bool {
 	return l.beat.isScarce(v) && l.spareBlocks(s, v) <= 2
 }
 
-// isDue reports whether a slot has used up its patience.
+// isDue reports whether a slot has used up its patience. A call that holds up its whole chain has none, and gets only its turn.
 func (l *Line) isDue(s *Slot, v *View) bool {
+	return l.hadPatience(s, v) || v.HoldsUpChain && s == l.first && s.isCall() && s.mayBeCleared() && l.ageAtBlock(s, v) >= turn
+}
+
+func (l *Line) hadPatience(s *Slot, v *View) bool {
 	return l.ageAtBlock(s, v) >= patience || l.isLastTurn(s, v)
 }
 

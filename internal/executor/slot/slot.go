@@ -51,6 +51,8 @@ type View struct {
 	Private bool
 	// Paused keeps back every call that no node is known to hold.
 	Paused bool
+	// HoldsUpChain means that every lane waits for this one to get through a restart's fence.
+	HoldsUpChain bool
 	// Balance is the lane's, of which Spare is not reserved, and Share falls to each slot of a full window. Each is in wei, and saturates.
 	Balance, Spare, Share uint64
 }

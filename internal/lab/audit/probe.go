@@ -181,6 +181,7 @@ func (j *judge) shortLivedNear(chainID uint64, at int64) bool {
 }
 
 // fencesRestart reports whether the last of a lane's slots follows a restart of the whole cluster, since which the lane has signed no new call.
+// Only faults can put a fence off for longer than a gap may last.
 func (j *judge) fencesRestart(claims []claim) bool {
 	var calledAt int64
 	for _, c := range slices.Backward(claims) {
@@ -190,5 +191,10 @@ func (j *judge) fencesRestart(claims []claim) bool {
 		}
 	}
 	at := claims[len(claims)-1].attempts[0].SignedAt
-	return slices.ContainsFunc(j.Faults, func(f Fault) bool { return f.Restarts && calledAt <= f.End.UnixNano() && f.Start.UnixNano() <= at })
+	delayed := slices.ContainsFunc(j.Faults, func(f Fault) bool { return f.Start.UnixNano() <= at && at <= f.End.Add(GapLimit).UnixNano() })
+	return delayed && j.restartedBetween(calledAt, at)
+}
+
+func (j *judge) restartedBetween(from, until int64) bool {
+	return slices.ContainsFunc(j.Faults, func(f Fault) bool { return f.Restarts && from <= f.End.UnixNano() && f.Start.UnixNano() <= until })
 }

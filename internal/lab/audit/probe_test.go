@@ -195,3 +195,36 @@ func TestATrialFollowsAtOnceOnlyWithALowerTipOrAfterALeap(t *testing.T) {
 		}
 	}
 }
+
+func TestARestartExplainsNoNoopAMinuteLater(t *testing.T) {
+	w := &world{faults: []Fault{{Start: moment(1, 0).Add(-2 * GapLimit), End: moment(1, 0).Add(-GapLimit), Restarts: true}}}
+	w.probe("fence-a-0", 30, 31)
+	if report := must.Get(Check(w.record(t))); report.ByRule[wrongKind.name] != 1 {
+		t.Error(report)
+	}
+}
+
+func TestARestartExplainsNoopsOnlyUntilTheLanesNextCall(t *testing.T) {
+	fault := func(block uint64, restarts bool) []Fault {
+		return []Fault{{Start: moment(block, 0), End: moment(block+2, 0), Restarts: restarts}}
+	}
+	for name, c := range map[string]struct {
+		faults []Fault
+		wrong  int
+	}{
+		"after a restart":     {fault(20, true), 0},
+		"after another fault": {fault(20, false), 2},
+		"before the restart":  {fault(40, true), 2},
+		"after the next call": {fault(2, true), 2},
+	} {
+		w := &world{faults: c.faults}
+		o := w.accept("k", 10)
+		w.sign(o, original, 10)
+		o.mine(11, client.Confirmed, "")
+		w.probe("fence-a-0", 30, 31)
+		w.probe("fence-b-0", 30, 31)
+		if report := must.Get(Check(w.record(t))); report.ByRule[wrongKind.name] != c.wrong {
+			t.Errorf("%s:\n%s", name, report)
+		}
+	}
+}

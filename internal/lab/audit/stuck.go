@@ -13,6 +13,8 @@ const (
 	leastStuck = 25 * time.Second
 	// leastUnfired is that time for a stop whose trigger is false again, and leastDeadline for a sent call, whatever has kept it.
 	leastUnfired, leastDeadline = 5 * time.Second, 38 * time.Second
+	// leastAheadOfFence is that time for a call that was open at a restart of the whole cluster.
+	leastAheadOfFence = 5 * time.Second
 	// journalLag is how long after its signature an attempt may be dated.
 	journalLag = 500 * time.Millisecond
 	// leastShunned is how many blocks must leave a call out, or nodes reject it. Anything may be skipped once.
@@ -42,7 +44,7 @@ func (j *judge) objectToGivingUp(s *story) string {
 	if j.reasonOf(s) != "unincludable" && (outOfTime || j.stayedUnfired(s, gaveUp)) {
 		return ""
 	}
-	least := min(leastStuck, max(GapLimit-3*s.chain.Slot, leastStuck-time.Second)) // Three blocks of 12 s may come in just over 24 s.
+	least := j.leastWait(s, signed, gaveUp)
 	for nonce := first; nonce <= s.last.Nonce; nonce++ {
 		from, until := signed, gaveUp
 		for _, seen := range lane.sent[nonce] {
@@ -72,6 +74,14 @@ func (j *judge) objectToGivingUp(s *story) string {
 		}
 	}
 	return objection
+}
+
+// leastWait returns how long a call's lane must have stood still.
+func (j *judge) leastWait(s *story, signed, gaveUp int64) time.Duration {
+	if j.reasonOf(s) != "unincludable" && j.restartedBetween(signed, gaveUp) { // It held up its whole chain.
+		return leastAheadOfFence
+	}
+	return min(leastStuck, max(GapLimit-3*s.chain.Slot, leastStuck-time.Second)) // Three blocks of 12 s may come in just over 24 s.
 }
 
 // objectToItsPlace is objectToGivingUp for a call whose lane has stood still for long enough.

@@ -258,3 +258,26 @@ func onlyAsADelay(t *testing.T, cases func(t *testing.T, reason string, mayBeTru
 	t.Run("delayed", func(t *testing.T) { cases(t, "delayed", true) })
 	t.Run("never unincludable", func(t *testing.T) { cases(t, "unincludable", false) })
 }
+
+func TestACallThatIsOpenAtARestartHasOneTurnAndNoBlame(t *testing.T) {
+	for name, c := range map[string]struct {
+		restarts bool
+		noopIn   uint64
+		reason   string
+		excused  bool
+	}{
+		"after its turn":  {true, 40, "delayed", true},
+		"before its turn": {true, 8, "delayed", false},
+		"with the blame":  {true, 40, "unincludable", false},
+		"with no restart": {false, 40, "delayed", false},
+	} {
+		w := &world{faults: []Fault{{Start: moment(3, 0), End: moment(4, 0), Restarts: c.restarts}}}
+		o := w.accept("k", 2, func(q *client.Request) { q.Once = true })
+		w.sign(o, original, 2).FeeCap = 200
+		w.sign(o, noop, c.noopIn)
+		o.mine(c.noopIn+1, client.Failed, c.reason)
+		if report := must.Get(Check(w.record(t))); report.OK() != c.excused || report.Violations != report.ByRule[falseReason.name] {
+			t.Errorf("%s:\n%s", name, report)
+		}
+	}
+}

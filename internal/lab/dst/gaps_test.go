@@ -57,6 +57,8 @@ func (k *checker) auditPatience(o *order.Order) {
 	switch {
 	case o.Spec.Trigger != nil && c.wasUnfired(o):
 		least = leastGrace
+	case k.fencing[c.ID] && c.stoodFirst(o) && o.Failure.Reason != order.Unincludable: // Its whole chain waits.
+		least = leastGrace
 	case isPlain(o.Spec) && !c.stoodFirst(o) && !slices.ContainsFunc(c.nodes, lacksIt):
 		least = gapLimit - max(mostClearing.Truncate(c.period), c.period) - c.period
 	}

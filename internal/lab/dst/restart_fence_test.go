@@ -2,6 +2,7 @@ package dst
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -144,4 +145,163 @@ func TestALaneThatCannotHaveSignedDoesNotHoldUpARestart(t *testing.T) {
 			}, smallWindow, func(w *world) { w.keys = 2 })
 		})
 	}
+}
+
+// Bug 351.
+func TestAVersion6StateOutwaitsWhatRelaysHold(t *testing.T) {
+	scenario(t, publicPool, minedUnseen, smallWindow, relays(1), func(w *world) { w.foundedAt = 6 })
+}
+
+// Bug 352.
+func TestARollbackIntoAFencedRecoveryIsFencedAnew(t *testing.T) { rollBackIntoARecovery(t, true) }
+
+func TestOpenBug354ARollbackIntoARecoveryVoidsItsCursors(t *testing.T) {
+	knownbug.Expect(t, 354, `the events miss`)
+	rollBackIntoARecovery(t, false)
+}
+
+func rollBackIntoARecovery(t *testing.T, subscribeAnew bool) {
+	scenario(t, privatePool, func(w *world, c *modelChain) {
+		step := func(step wire.Recover) { w.ask(wire.Request{Recover: &step}, func(*wire.Reply) bool { return true }) }
+		w.confirms(w.send(c))
+		w.run(3 * w.savePeriod)
+		w.rollBackEveryDisk(w.mark())
+		w.startAll()
+		step(wire.Recover{Begin: &wire.Rollback{}})
+		w.await("the recovery", func() bool { return w.checker.recovering })
+		step(wire.Recover{Fence: true})
+		w.await("the fence", func() bool { return w.lane().Fence != 0 && w.lane().Final >= w.lane().Fence })
+		w.run(3 * w.savePeriod)
+		m := w.mark()
+		step(wire.Recover{Resume: true})
+		w.await("its end", func() bool { return !w.checker.recovering })
+		w.unpause()
+		c.shunned = everything
+		first, lost := w.send(c), w.send(c)
+		w.run(50 * time.Millisecond)
+		w.rollBackEveryDisk(m)
+		w.checker.unaware, w.checker.generation = false, m.checker.generation // The recovery is back.
+		if w.run(time.Second); subscribeAnew {
+			w.clients.events, w.clients.cursor = nil, wire.Oldest
+			w.run(2 * clientTimeout)
+		}
+		w.startAll()
+		w.replayAndRecover()
+		w.run(10 * time.Second)
+		require(w.checker.recovering, "the recovery ends while lost calls can be mined")
+		c.shunned, c.favoured = nil, firstAttempt
+		w.awaitResumed()
+		w.confirms(first, lost)
+	}, smallWindow)
+}
+
+func twoKeysToFence(w *world) { w.keys, w.inFlight = 2, maxFence }
+
+// cutThePowerBesideADeadKey returns an order that the other key can take.
+func (w *world) cutThePowerBesideADeadKey(c *modelChain) *order.Spec {
+	w.deadKey = w.lanes[1].Signer
+	w.cutThePower()
+	return w.submitPlain(c, 1)[0]
+}
+
+// Bug 350.
+func TestARestartsWaitForADeadKeyIsBounded(t *testing.T) {
+	for name, trouble := range map[string]func(*world, *modelChain){
+		"beside a dead endpoint": func(w *world, c *modelChain) { w.threeEndpoints(c).tell(silence) },
+		"across an election":     func(w *world, _ *modelChain) { w.after(70*time.Second, func() { w.leader().kill() }) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, publicPool, func(w *world, c *modelChain) {
+				trouble(w, c)
+				spec := w.cutThePowerBesideADeadKey(c)
+				require(w.until(110*time.Second, func() bool { return w.attempts(spec) > 0 }), "nothing is signed")
+				w.deadKey = common.Address{}
+				c.calm()
+				w.confirms(spec)
+			}, twoKeysToFence)
+		})
+	}
+}
+
+func TestOpenBug350ADeadKeyHoldsUpNoOtherAfterARestart(t *testing.T) {
+	knownbug.Expect(t, 350, `nothing is signed`)
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		spec := w.cutThePowerBesideADeadKey(c)
+		require(w.until(20*time.Second, func() bool { return w.attempts(spec) > 0 }), "nothing is signed")
+	}, twoKeysToFence)
+}
+
+func TestACallThatIsStuckAheadOfARestartsFenceGetsOneTurn(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		c.shunned = func(tx *transaction) bool { return tx.nonce == 0 && calls(tx) }
+		stuck := w.send(c)
+		w.cutThePower()
+		w.confirms(w.signsWithin(15*time.Second, c), stuck)
+		why := w.order(stuck).Tries[0].Failure.Reason
+		require(why == order.Delayed, "its short try is held against it, as %s", why)
+	}, smallWindow)
+}
+
+func TestASoundCallAheadOfARestartsFenceKeepsItsTry(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		c.shunned = everything
+		first, second := w.send(c), w.send(c)
+		w.cutThePower()
+		w.await("the fence", func() bool { return w.lane().Next > 2 })
+		c.shunned = nil
+		w.confirms(first, second)
+		require(len(w.order(first).Tries)+len(w.order(second).Tries) == 0, "a sound call has got a no-op")
+	}, smallWindow)
+}
+
+// Bug 353.
+func TestARestartsFenceLeavesAPoorKeyAbleToTrade(t *testing.T) {
+	scenario(t, privatePool, func(w *world, c *modelChain) {
+		const noop = 21_000 * (usualBaseFee + usualTip)
+		c.funds[0] = 0
+		w.await("an unfunded lane", func() bool { return w.health() == wire.Unfunded })
+		w.configure(wire.Configure{Lane: w.lanes[0], CallCeiling: new(uint64(2 * (usualBaseFee + usualTip))), NoopCeiling: new(uint64(4 * (usualBaseFee + usualTip)))})
+		c.funds[0] = 100 * noop
+		w.confirms(w.send(c))
+		w.cutThePower()
+		w.confirms(w.signsWithin(20*time.Second, c))
+	}, func(w *world) { w.inFlight = 128 })
+}
+
+// objects requires that a judge finds a violation which has been planted.
+func objects(with string, judge func()) {
+	defer func() {
+		found, _ := recover().(violation)
+		require(strings.Contains(string(found), with), "the judge says %q, and not %q", found, with)
+	}()
+	judge()
+}
+
+func TestTheCheckerAllowsAShortTryOnlyDuringARestart(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		c.shunned = calls
+		spec, k := w.send(c), w.checker
+		plant := func(fencing bool, why order.Reason) {
+			o := *w.order(spec)
+			o.Failure, k.fencing[c.ID] = &order.Failure{Reason: why}, fencing
+			objects("gets a no-op after only", func() { k.auditPatience(&o) })
+		}
+		w.run(2 * time.Second)
+		plant(true, order.Delayed)
+		w.run(5 * time.Second)
+		plant(true, order.Unincludable)
+		plant(false, order.Delayed)
+		c.shunned = nil
+	})
+}
+
+func TestTheCheckerAllowsAFencesNoopOnlyDuringARestart(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		w.cutThePower()
+		w.confirms(w.signsWithin(20*time.Second, c))
+		k := w.checker
+		noop := *k.slots[order.Slot{Lane: w.lanes[0], Nonce: 1}]
+		noop.versions = noop.versions[:1]
+		objects("neither a no-op of a fence nor a probe", func() { k.auditRecovered(&noop, &order.Order{}) })
+	}, smallWindow)
 }

@@ -363,6 +363,11 @@ func (s *store) Restore(dir string, index uint64) error {
 }
 
 func (s *store) Propose(command *ledger.Command) {
+	for i := range command.Ops {
+		if op := &command.Ops[i]; op.Raise != 0 && s.w.foundedAt != 0 {
+			op.Raise = s.w.foundedAt
+		}
+	}
 	s.w.checker.proposed(command)
 	s.with(func(c *consensus.Core) { _ = c.Propose(s.term, ledger.Encode(command)) }) // After an error, Follow ends the term.
 	if slices.ContainsFunc(command.Ops, func(op ledger.Op) bool { return op.Journal != nil }) {

@@ -88,6 +88,8 @@ type universe struct {
 type world struct {
 	// deadKey is one with which no signer can sign.
 	deadKey common.Address
+	// foundedAt, unless zero, is the ledger's version.
+	foundedAt uint8
 
 	*universe
 	shard int

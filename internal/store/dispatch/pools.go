@@ -24,6 +24,8 @@ const (
 	endpointPatience = 10 * time.Second
 	// stragglerPatience outlasts the clearing of a stuck line.
 	stragglerPatience = 90 * time.Second
+	// relayBlocks is for how many blocks a relay is taken to try a transaction, as Flashbots Protect does.
+	relayBlocks = 25
 )
 
 // restartFence is what a leader knows of the nonces that a chain's lost calls may have.
@@ -32,10 +34,27 @@ type restartFence struct {
 	unheard []int
 	// neededAt is when a reading first left the need for a fence, or zero.
 	neededAt time.Duration
-	// passedAt is when a lane was first past it, or zero.
-	passedAt time.Duration
+	// patientUntil is when the lanes that are not past it are given up, or zero until one is.
+	patientUntil time.Duration
 	// awaited is the first lane that is not past it, or nil.
 	awaited *laneState
+	// relays takes its place in a version that has none.
+	relays relayWait
+}
+
+// relayWait outlasts what relays hold, since none shows its pool. A lost call has been mined or dropped by its end.
+type relayWait struct {
+	lasts bool
+	// It ends once both a time and a block have come. Both are zero until it begins.
+	until time.Duration
+	block uint64
+}
+
+func (w *relayWait) review(c *chainState, head uint64, now time.Duration) {
+	if w.until == 0 {
+		w.until, w.block = now+relayBlocks*c.profile.BlockTime, head+relayBlocks
+	}
+	w.lasts = c.state.Private && (now < w.until || c.profile.EmptyBlocks && head < w.block)
 }
 
 // restartUnproved reports whether every store has restarted, and neither the witnesses nor a chain have yet shown that nothing was lost.
@@ -44,14 +63,14 @@ func (l *Leader) restartUnproved(c *chainState) bool {
 }
 
 // weighPools lets a reading raise a doubt about a restart, but end one only if no lost call can be hidden from it.
-// A recovery needs no pool, since its own fence outlasts whatever they hold.
+// A recovery needs no pool, since its own fence, which each restart begins anew, outlasts whatever they hold.
 func (l *Leader) weighPools(c *chainState, seen *wire.Observation) {
 	if !seen.Pools {
 		return
 	}
 	id := c.state.ID
-	c.fence.unheard, c.fence.awaited, seen.Unheard = seen.Unheard, nil, nil
-	if l.ledger.Recovering() || !l.mayHideLostCalls(c) {
+	c.fence.unheard, c.fence.awaited, c.fence.relays.lasts, seen.Unheard = seen.Unheard, nil, false, nil
+	if l.ledger.Recovering() || !l.mayHideLostCalls(c, seen.At.Number) {
 		seen.Compared = seen.Compared || l.ledger.Restarted(id) && len(seen.Accounts) == len(c.lanes)-len(c.omitted)
 		return
 	}
@@ -64,7 +83,7 @@ func (l *Leader) weighPools(c *chainState, seen *wire.Observation) {
 }
 
 // mayHideLostCalls also starts the fences that will end that.
-func (l *Leader) mayHideLostCalls(c *chainState) bool {
+func (l *Leader) mayHideLostCalls(c *chainState, head uint64) bool {
 	unheard := len(c.fence.unheard) > 0
 	switch {
 	case l.cfg.Cold && !l.restartNoted:
@@ -74,7 +93,8 @@ func (l *Leader) mayHideLostCalls(c *chainState) bool {
 	case !l.restartUnproved(c):
 		return false
 	case l.ledger.Version() < ledger.RestartFenceFrom:
-		return unheard
+		c.fence.relays.review(c, head, l.now.Monotonic)
+		return unheard || c.fence.relays.lasts
 	case l.fenceLength(c) > 0:
 		l.reviewFence(c, l.fenceLength(c))
 	}
@@ -98,6 +118,7 @@ func (l *Leader) reviewFence(c *chainState, length uint64) {
 	f, now := &c.fence, l.now.Monotonic
 	f.neededAt = cmp.Or(f.neededAt, now)
 	var unfenced []wire.LaneWindow
+	var passed bool
 	for _, ln := range c.lanes {
 		if !ln.configured || !ln.state.Started || ln.state.Mode == order.Paused || ln.state.Halt != "" && c.state.Halt == "" {
 			continue
@@ -105,14 +126,22 @@ func (l *Leader) reviewFence(c *chainState, length uint64) {
 		if ln.state.Fence == 0 {
 			unfenced = append(unfenced, wire.LaneWindow{Lane: ln.id, Window: length})
 		}
-		if l.ledger.PastFence(ln.id) {
-			f.passedAt = cmp.Or(f.passedAt, now)
-		} else if !ln.cannotPayFence(now) {
+		switch {
+		case l.ledger.PastFence(ln.id):
+			passed = true
+		case ln.cannotPayFence(now):
+			passed = passed || ln.state.Mined+order.Nonce(length) > ln.state.Fence // Blocks have taken all that it could pay for.
+		default:
 			f.awaited = cmp.Or(f.awaited, ln)
 		}
 	}
-	// Blocks take the others' no-ops, and neither they nor any pool show a lost call of this lane. Its key is dead, or its address refused.
-	if f.passedAt != 0 && now-f.passedAt >= stragglerPatience && len(f.unheard) == 0 {
+	if at := l.ledger.FencePassedAt(c.state.ID); at != 0 {
+		f.patientUntil = cmp.Or(f.patientUntil, now+stragglerPatience-min(max(l.now.Wall.Sub(at), 0), stragglerPatience))
+	} else if passed {
+		l.propose(ledger.Op{FencePassed: c.state.ID}, func(ledger.Outcome) {})
+	}
+	// Blocks take the others' no-ops, and nothing shows a lost call of this lane. Its key is dead, or its address refused.
+	if f.patientUntil != 0 && now >= f.patientUntil {
 		f.awaited = nil
 	}
 	due := now-f.neededAt >= endpointPatience || length <= cheapFence && now-f.neededAt >= fencePatience
@@ -121,7 +150,7 @@ func (l *Leader) reviewFence(c *chainState, length uint64) {
 	}
 }
 
-// cannotPayFence reports whether a lane has run out of funds for its no-ops. It cannot pay for a lost call either.
+// cannotPayFence reports whether a lane has spent what it can on its no-ops. It could not have paid for more lost calls either.
 func (ln *laneState) cannotPayFence(now time.Duration) bool {
 	if ln.state.Fence == 0 || ln.queue.Health != wire.Unfunded {
 		ln.unfundedAt = 0
@@ -136,6 +165,8 @@ func (c *chainState) notCompared() wire.Warning {
 	until := "it has been compared with the journal"
 	if ln := c.fence.awaited; ln != nil && ln.state.Fence != 0 {
 		until = fmt.Sprintf("no-ops have used each lane's next nonces. Lane %s is at nonce %d of %d", ln.id, ln.state.Mined, ln.state.Fence)
+	} else if c.fence.relays.lasts {
+		until = fmt.Sprintf("block %d, since its relays may hold calls that the journal lacks", c.fence.relays.block)
 	} else if len(c.fence.unheard) > 0 {
 		until += fmt.Sprintf(". RPC endpoint %d has not said what waits in its pool", c.fence.unheard[0])
 	}

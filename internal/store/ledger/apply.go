@@ -159,6 +159,8 @@ func (l *Ledger) apply(op *Op) (out Outcome) {
 		l.vouchForRestart(op.VouchedRestart)
 	case op.FenceRestart != nil:
 		l.fenceRestart(op.FenceRestart)
+	case op.FencePassed != 0:
+		l.passFence(op.FencePassed)
 	case op.Outlived != 0:
 		l.outlived(op.Outlived)
 	case op.Term != 0:

@@ -284,8 +284,8 @@ func (z *KeyMove) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Op) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 34
-	o = append(o, 0xdc, 0x0, 0x22)
+	// array header, size 35
+	o = append(o, 0xdc, 0x0, 0x23)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Submit)))
 	for za0001 := range z.Submit {
 		o, err = z.Submit[za0001].MarshalMsg(o)
@@ -509,6 +509,7 @@ func (z *Op) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint64(o, z.FencePassed)
 	return
 }
 
@@ -1223,6 +1224,14 @@ func (z *Op) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.FencePassed, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FencePassed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1349,6 +1358,7 @@ func (z *Op) Msgsize() (s int) {
 	for za0008 := range z.FenceRestart {
 		s += z.FenceRestart[za0008].Msgsize()
 	}
+	s += msgp.Uint64Size
 	return
 }
 

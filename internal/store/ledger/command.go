@@ -83,6 +83,8 @@ type Op struct {
 	Privacy *Privacy
 	// FenceRestart counts from version 7.
 	FenceRestart []wire.LaneWindow
+	// FencePassed is a chain on which a lane is through that fence.
+	FencePassed uint64
 
 	// proven may hold a proof for each transaction of Journal. It is not in the log.
 	proven []proof

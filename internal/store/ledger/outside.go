@@ -164,7 +164,7 @@ func (l *Ledger) restarted(term uint64) {
 			c.RestartedIn, c.RestartVouched, c.BeforeRestart = term, false, l.endOfEarlierTerms()
 		}
 		c.Restarted = c.Restarted || slices.ContainsFunc(c.lanes, func(ln *lane) bool { return ln.Started })
-		l.dropRestartFence(c)
+		l.dropFence(c) // A history that was lost since may have gone past it. A recovery's begins anew at once.
 	}
 }
 

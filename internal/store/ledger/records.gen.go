@@ -809,8 +809,8 @@ func (z *causeRecord) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *chainRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 22
-	o = append(o, 0xdc, 0x0, 0x16)
+	// array header, size 23
+	o = append(o, 0xdc, 0x0, 0x17)
 	o = msgp.AppendBool(o, z.Restarted)
 	o = msgp.AppendUint64(o, z.RestartWindowEnd)
 	o = msgp.AppendUint64(o, z.Fork)
@@ -879,6 +879,11 @@ func (z *chainRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.BeforeRestart.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "BeforeRestart")
+		return
+	}
+	o, err = z.FencePassedAt.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "FencePassedAt")
 		return
 	}
 	return
@@ -1134,6 +1139,14 @@ func (z *chainRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.FencePassedAt.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FencePassedAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1160,7 +1173,7 @@ func (z *chainRecord) Msgsize() (s int) {
 	for za0003 := range z.Unjudged {
 		s += z.Unjudged[za0003].Msgsize()
 	}
-	s += z.LostHistory.Msgsize() + msgp.Uint64Size + z.BeforeRestart.Msgsize()
+	s += z.LostHistory.Msgsize() + msgp.Uint64Size + z.BeforeRestart.Msgsize() + z.FencePassedAt.Msgsize()
 	return
 }
 

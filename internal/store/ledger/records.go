@@ -86,6 +86,8 @@ type chainRecord struct {
 	Reached uint64
 	// BeforeRestart is the time to which the state reached when Restarted was last set. It counts from version 7.
 	BeforeRestart order.Time
+	// FencePassedAt is when a lane was first through the restart's fence, or zero. It counts from version 7.
+	FencePassedAt order.Time
 }
 
 // Coverage is how far the blocks of a chain are accounted for, as to one other shard.

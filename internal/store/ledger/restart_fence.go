@@ -17,14 +17,31 @@ func (l *Ledger) fenceRestart(lanes []wire.LaneWindow) {
 	}
 }
 
-// dropRestartFence follows the end of a restart, or another: a history that was lost since may have gone past the fence.
+// dropRestartFence follows the end of a restart.
 func (l *Ledger) dropRestartFence(c *chain) {
-	for _, ln := range c.lanes {
-		if l.version >= RestartFenceFrom && !l.Recovering() {
-			ln.Fence = 0
-		}
+	if !l.Recovering() {
+		l.dropFence(c)
 	}
 }
+
+func (l *Ledger) dropFence(c *chain) {
+	if l.version < RestartFenceFrom {
+		return
+	}
+	c.FencePassedAt = 0
+	for _, ln := range c.lanes {
+		ln.Fence = 0
+	}
+}
+
+func (l *Ledger) passFence(chainID uint64) {
+	if c := l.chains[chainID]; l.version >= RestartFenceFrom && c != nil && c.Restarted && c.FencePassedAt == 0 {
+		c.FencePassedAt = l.now
+	}
+}
+
+// FencePassedAt returns when a lane of a chain was first through its restart's fence, or zero.
+func (l *Ledger) FencePassedAt(chainID uint64) order.Time { return l.chains[chainID].FencePassedAt }
 
 // PastFence reports whether a lane has a fence, and blocks on which the endpoints agree have used all of its nonces.
 func (l *Ledger) PastFence(id order.LaneID) bool {
