@@ -38,7 +38,7 @@ Five sound calls behind one stuck call ran with all three. The flat deadline spa
 I kept turns. The flat deadline has a block more to spare, but one stuck call costs sound ones their tries, and a plain stop is then unarmed for a finality.
 
 The five late runs came of a new holder that took a run of hung sends for an outage. With that mended, none of 168 such runs with 2 or 16 stuck calls was late, over seven seeds.
-Chance can still do it: one of 48 took 96 s with a draft of that mend, and was not traced. In one run with hanging sends and a killed holder, one stuck call cost two sound ones a try.
+Chance can still do it: one of 48 took 96 s with a draft of that mend, and was not traced. In one run with hanging sends and a killed holder, one stuck call cost two sound ones a try: [bug 344](bug-344-a-new-holder-clears-too-soon.md).
 
 ## Five blocks
 
@@ -67,9 +67,9 @@ I had expected to delete the call that outbids its own no-op, the pings and the 
 - If miners take nothing for 40 s, or a price lies between the two ceilings that long, every signed call loses a try, and an order with `once` ends as `delayed`. Version 6 lost one or two a lane, and left the gap.
 - A least tip between the ceilings costs each lane its line, and then one no-op at up to its ceiling every 25 to 60 s. [Version 6](bug-165-tip-over-the-ceiling.md) paid for two in all, and left the gap.
   My first version signed the whole line again each round, and I had dropped the test's bound. An independent tester, a model, saw 204 no-ops for 100 orders in 150 s. A lane now signs one call at a time behind such a no-op, which made it 104. On slow blocks that begins a round later. A holder that takes over an empty lane does not know of it, and risks one more line.
-- An outage of under 20 s uses up turns, so it can cost sound calls their tries behind stuck ones. That holds for a lost majority too, which a new holder cannot tell from a failover.
-- Slow turns no longer stretch the deadline. The same tester saw sound calls lose their tries behind two stuck ones on Arbitrum's model, and behind three where a no-op takes three blocks. Version 6 had mined them after 57 and 41 s.
-- A no-op must stay in a pool until a block takes it. With pools emptied every 1.5 s on a chain that is slow to include, a line took 78 s on real processes. That was not traced.
+- An outage of under 20 s uses up turns, so it can cost sound calls their tries behind stuck ones. That holds for a lost majority too, which a new holder cannot tell from a failover. That is [bug 341](bug-341-brief-outages-count.md).
+- Slow turns no longer stretch the deadline. The same tester saw sound calls lose their tries behind two stuck ones on Arbitrum's model, and behind three where a no-op takes three blocks. Version 6 had mined them after 57 and 41 s. That is [bug 342](bug-342-a-few-stuck-calls-cost-a-line.md).
+- A no-op must stay in a pool until a block takes it. With pools emptied every 1.5 s on a chain that is slow to include, a line took 78 s on real processes. That is [bug 343](bug-343-pools-that-keep-forgetting.md).
 - While sends hang, a lane with quota to spare repeats them ten times a second, for up to 25 s.
 - Each lane whose first nonce is over a second old writes its count to the stores once a second.
 
@@ -79,4 +79,4 @@ The simulation fails every late line, and the older bound with its excuses is go
 None of 900 new seeds failed, nor of 300 with `-full 1 -slow 0.4`, where the old code failed one. Guarded cascades showed [bug 340](bug-340-carriers-without-room.md).
 
 A no-op needed 25 s of standstill before. It now needs 25 s of wall time, or 24 s on slow blocks. A sound, pooled call that never stood first must have reached its deadline. An unfired stop needs 5 s.
-The audit and the soak's judge have the same times.
+The audit and the soak's judge have the same times. [A second reader checked the weaker tests](wall-clock-read-again.md).

@@ -13,6 +13,7 @@ import (
 	"github.com/holiman/uint256"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -527,22 +528,38 @@ func TestALaneFindsTheTipThatAChainWants(t *testing.T) {
 	}
 }
 
+// behindTwoDearNoops returns three calls that stood behind two cancelled ones, on a chain with a hidden least tip.
+func behindTwoDearNoops(t *testing.T, blockTime time.Duration) []*Slot {
+	t.Helper()
+	r := newRig(blockTime)
+	r.takes = func(o *order.Order) bool { return o.Newest().Fees.Tip >= gwei }
+	for range 2 {
+		r.open(order.Spec{}).Order.Failure = &order.Failure{Reason: order.Cancelled}
+	}
+	calls := []*Slot{r.open(order.Spec{}), r.open(order.Spec{}), r.open(order.Spec{})}
+	r.act()
+	if r.run(promise); len(r.slots) > 0 {
+		t.Fatalf("with blocks of %s, %d are open", blockTime, len(r.slots))
+	}
+	return calls
+}
+
 func TestALineOffersWhatANoopBeforeItPaidOnlyIfItsTimeIsShort(t *testing.T) {
 	for blockTime, atStake := range map[time.Duration]bool{fast: false, slow: true} {
-		r := newRig(blockTime)
-		r.takes = func(o *order.Order) bool { return o.Newest().Fees.Tip >= gwei }
-		for range 2 {
-			r.open(order.Spec{}).Order.Failure = &order.Failure{Reason: order.Cancelled}
-		}
-		calls := []*Slot{r.open(order.Spec{}), r.open(order.Spec{}), r.open(order.Spec{})}
-		r.act()
-		if r.run(promise); len(r.slots) > 0 {
-			t.Fatalf("with blocks of %s, %d are open", blockTime, len(r.slots))
-		}
-		for _, call := range calls {
+		for _, call := range behindTwoDearNoops(t, blockTime) {
+			// The next test forbids the no-op on slow blocks.
 			if paid := call.Attempt.Fees.Tip; isNoop(call.Order) && !atStake || paid > 2*gwei != atStake {
 				t.Errorf("with blocks of %s, a %s paid a tip of %d", blockTime, call.Attempt.Kind, paid)
 			}
+		}
+	}
+}
+
+func TestOpenBug342ACallOffersWhatANoopBeforeItPaidToAvoidOneOfItsOwn(t *testing.T) {
+	knownbug.Expect(t, 342, `the sound call at nonce \d got a no-op`)
+	for _, call := range behindTwoDearNoops(t, slow) {
+		if isNoop(call.Order) {
+			t.Errorf("the sound call at nonce %d got a no-op", call.Order.Nonce)
 		}
 	}
 }

@@ -102,11 +102,17 @@ func (k *checker) auditTurn(c *modelChain, o *order.Order) {
 	})
 	if o.Dependency == order.OutOfTurn {
 		k.w.counts["ran out of turn"]++
-		// Only a later try can have succeeded since.
+		// Only a later try, or a call that was mined again, can have succeeded since.
 		p := k.record(o.Spec.After).order()
-		inTurn = p.State != order.Confirmed || len(p.Tries) > 0
+		inTurn = p.State != order.Confirmed || len(p.Tries) > 0 || k.ranAgainAfter(p, o)
 	}
 	require(inTurn, "%s says wrongly whether it ran out of turn: %d", o.Spec.Key, o.Dependency)
+}
+
+// ranAgainAfter reports whether the reorg of a final block undid p, and its own chain had not mined it again before o ran.
+func (k *checker) ranAgainAfter(p, o *order.Order) bool {
+	its, head := k.w.chain(p.Spec.ChainID), k.w.chain(o.Spec.ChainID).head
+	return its.undid(p) && consumed(head, o) && (!consumed(its.head, p) || its.head.consumer(p).minedAt >= head.consumer(o).minedAt)
 }
 
 func goingEarly(w *world) { w.afterIncluded = true }

@@ -28,22 +28,25 @@ func TestSendsThatFailBrieflyWhileALineIsClearedDoNotRestartItsClock(t *testing.
 	})
 }
 
+// With three stuck calls, the brief outage is open bug 341.
 func TestAnOutageWhileALineIsClearedCostsNoSoundCall(t *testing.T) {
-	for _, outage := range []time.Duration{10 * time.Second, 30 * time.Second, 70 * time.Second} {
-		t.Run(outage.String(), func(t *testing.T) {
-			scenario(t, publicPool, func(w *world, c *modelChain) {
-				w.shunThree(c)
-				if outage < 20*time.Second { // So short an outage is not taken off the clock, and costs the line a turn.
-					c.shunned = func(tx *transaction) bool { return tx.nonce <= 2 && calls(tx) }
-				}
-				c.refuses, w.beyondRemedy = everything, true
-				w.run(outage)
-				c.refuses, w.beyondRemedy = nil, false
-				w.fills(c, 7, w.now)
-				for nonce := order.Nonce(4); nonce < 7; nonce++ {
-					require(!slices.ContainsFunc(c.seen[order.Slot{Lane: c.laneOf(0), Nonce: nonce}], (*transaction).noop), "nonce %d got a no-op", nonce)
-				}
-			})
-		})
+	t.Run("10s behind two", func(t *testing.T) { sendsFailMidline(t, 2, 10*time.Second) })
+	for _, outage := range []time.Duration{30 * time.Second, 70 * time.Second} {
+		t.Run(outage.String(), func(t *testing.T) { sendsFailMidline(t, 3, outage) })
 	}
+}
+
+func sendsFailMidline(t *testing.T, stuck order.Nonce, outage time.Duration) {
+	t.Helper()
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		w.shunThree(c)
+		c.shunned = func(tx *transaction) bool { return tx.nonce <= stuck && calls(tx) }
+		c.refuses, w.beyondRemedy = everything, true
+		w.run(outage)
+		c.refuses, w.beyondRemedy = nil, false
+		w.fills(c, 7, w.now)
+		for nonce := order.Nonce(4); nonce < 7; nonce++ {
+			require(!slices.ContainsFunc(c.seen[order.Slot{Lane: c.laneOf(0), Nonce: nonce}], (*transaction).noop), "nonce %d got a no-op", nonce)
+		}
+	})
 }

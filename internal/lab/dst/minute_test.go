@@ -46,7 +46,7 @@ func (c *modelChain) passOver(b *block, key int) {
 		return
 	}
 	o := w.checker.at(order.Slot{Lane: c.laneOf(key), Nonce: nonce})
-	if o == nil {
+	if o == nil || m.passedOver == w.now { // A fork makes all its blocks at once.
 		return
 	}
 	signed := w.signatureAt(o.Attempts[0].Signature[:]).proposed

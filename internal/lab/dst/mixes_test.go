@@ -214,12 +214,17 @@ func (cost *toll) countTries(w *world, sound []*order.Spec) {
 	}
 }
 
+func (m mix) world(seed uint64) *world {
+	w := tracedWorld(seed + uint64(crc32.ChecksumIEEE([]byte(m.String()))))
+	w.measuresLines = true
+	return w
+}
+
 // judge plays a mix to its end, however late, so that its figures are whole.
 func (m mix) judge(t *testing.T) {
 	t.Helper()
 	var cost toll
-	w := tracedWorld(*firstSeed + uint64(crc32.ChecksumIEEE([]byte(m.String()))))
-	w.measuresLines = true
+	w := m.world(*firstSeed)
 	failure := w.play(func() { m.play(w, &cost) })
 	verdict := "ok"
 	switch {
