@@ -9,7 +9,7 @@ These ten explain most of the design. Read [the architecture](../docs/architectu
 
 1. [The fence in front of the signature](fence-before-signature.md): why a paused executor cannot use a nonce twice.
 2. [Tries](tries.md): how an order outlives a no-op, and still trades at most once.
-3. [One clock](one-clock.md): how a stuck nonce is cleared within 60 s.
+3. [The wall clock](wall-clock.md): how a stuck nonce is cleared within 60 s.
 4. [The store](store.md): why Kestrel has its own.
 5. [The restart gate](restart-gate.md): why a store with an old disk loses no order.
 6. [Two endpoints agree](endpoints-agree.md): why no RPC provider is believed alone.
@@ -34,7 +34,7 @@ These ten explain most of the design. Read [the architecture](../docs/architectu
 | On chain | [The guard's contract, and the lens](guard-contract.md), [how clients see guarded orders](guarded-orders-in-the-api.md), [filling, checking and signing carriers](carriers.md), [carriers in the ledger](carriers-in-the-ledger.md), [fewer bytes, less gas and fuller blocks](filling-blocks-with-carriers.md), [how far a cascade is from its floor](distance-from-the-floor.md), [the guard in use](guard-in-use.md), [sources in carriers, and bugs 184 to 186](carried-sources.md), [tries that lapse, and bugs 178 to 181](lapsed-tries.md) |
 | Adoption | [A provider for viem and ethers](eip-1193-provider.md), [the page and the dashboard](bug-164-the-page.md), [a manual that can be read](manual.md) |
 | Evidence | [The audit](audit.md), [fault runs](fault-runs.md), [simulation](simulation.md), [judging carriers](judging-carriers.md), [a sweep of version 6](version-6-sweep.md) and [of its release](release-6-seeds.md), [simulating full chains and lasting faults](simulating-full-chains.md), [the model check](model-check.md), [the gate's model check](gate-model-check.md), [the independent check](independent-check.md), [the record of version 6](version-6-record.md) and [of its release](release-6-record.md), [checking changed judges](judges-checked.md) and [a second reading](second-reading-of-judges.md), [the soak](soak.md) and [its runs for version 6](release-6-soak.md), [the testers' old cases on version 6](release-6-cases.md), [separate machines](separate-machines.md), [a new user's trial of version 6](release-6-new-user.md) |
-| The rules of version 7 | [Finish what is signed first](finish-first.md), [which tries are charged](blame.md), [an order is the sum of its tries](the-sum-of-tries.md), [one story on every route](routes-compared.md), [one endpoint's word](one-endpoints-word.md), [the provider against a wallet](provider-against-a-wallet.md), [the judges without their excuses](judges-without-excuses.md), [their second reading](judges-read-again.md), [the testers and the cost](version-7-checks.md) |
+| The rules of version 7 | [Finish what is signed first](finish-first.md), [which tries are charged](blame.md), [an order is the sum of its tries](the-sum-of-tries.md), [one story on every route](routes-compared.md), [one endpoint's word](one-endpoints-word.md), [the provider against a wallet](provider-against-a-wallet.md), [the judges without their excuses](judges-without-excuses.md), [their second reading](judges-read-again.md), [the wall clock](wall-clock.md), [its second reading](wall-clock-read-again.md), [the mixes of faults](mixes.md), [how much a full chain takes](uptake.md), [where a charged call goes](suspects.md), [bumps beside slow endpoints](bumps-beside-slow-endpoints.md), [every wait ends](every-wait-ends.md), [no block from before the order](blocks-since-an-order.md), [the fence after a restart](restart-fence.md), [fuzzing the ledger](odd-logs.md), [the testers and the cost](version-7-checks.md) |
 | The code | [The tree, its layers, and invariants in types](tree.md), [the store's layers](store-layers.md), [the product's size at version 4](size.md) and [at version 6](version-6-size.md) |
 | Measuring | [The first release's figures](first-release-figures.md), [those of version 3](version-3-figures.md), [of version 4](version-4-figures.md) and [of version 5](version-5-figures.md), [those of version 6's release](release-6-figures.md), [those of the other interfaces](interface-figures.md), [whether it is slower than version 3](no-worse-than-before.md), [the baseline](baseline.md), [real conditions](real-conditions.md), [Aave behind quotas](published-behind-quotas.md), [the other cases before the release](release-6-survey.md), [version 6 under them](guard-figures.md), [a cascade on a full chain](full-chain-figures.md), [what distrust costs](cost-of-distrust.md), [the roofline](roofline.md), [the benchmark's rig](benchmark-rig.md), [a cluster on one machine](local-cluster.md) |
 
@@ -258,7 +258,7 @@ Each has who found it, its cause, its fix and what that cost. The manual lists [
 | [244](bug-244-undone-fill-not-told.md) | A webhook heard of a guarded fill, and never that a reorg undid it |
 | [245](bug-245-carriers-above-max-gas.md) | Signers signed carriers above `max_gas` |
 | [246](bug-246-blip-behind-a-stuck-call.md) | Stops behind a stuck call were given up on one false reading |
-| [247](bug-247-source-without-update.md) | Beside a source with no update call, a refused order trades later |
+| [247](bug-247-source-without-update.md) | Beside a source with no update call, a refused order traded later |
 | [248](bug-248-imported-key-serves-all.md) | An imported key lent its rights to every submit token |
 | [249](bug-249-teams-share-a-tag.md) | A confined token's stops made another token's exclusive order expire |
 | [250](bug-250-one-feed-lost.md) | A stop did not fire beside one bad adapter |
@@ -272,7 +272,7 @@ Each has who found it, its cause, its fix and what that cost. The manual lists [
 | [258](bug-258-retired-key-blocks-recovery.md) | A recovery cannot end while a retired key is in use elsewhere |
 | [259](bug-259-min-block-stalls-the-shard.md) | Stops that waited for `min_block` stalled every chain of their shard |
 | [260](bug-260-slower-than-its-preset.md) | A chain that is slower than its preset breaks the 60 s |
-| [261](bug-261-a-stuck-lane-shows-healthy.md) | After a failover, a pause or a fee spike, a stuck lane takes new orders |
+| [261](bug-261-a-stuck-lane-shows-healthy.md) | After a failover, a pause or a fee spike, a stuck lane took new orders |
 | [262](bug-262-stream-with-a-shard-down.md) | While one shard was down, no stream showed the other's fills |
 | [263](bug-263-reads-without-retries.md) | One lost read hung viem, and one 429 killed ethers |
 | [264](bug-264-learnt-limit-shown.md) | A full endpoint was shown as 1% used |
@@ -314,7 +314,45 @@ Each has who found it, its cause, its fix and what that cost. The manual lists [
 | [301](bug-301-older-client-reruns.md) | Version 6's client repeats a job that a newer one ran |
 | [302](bug-302-wait-for-a-taken-nonce.md) | The provider's wait for a call whose nonce was taken does not end |
 | [303](bug-303-clients-in-a-recovery.md) | Three faults of the clients |
-| [310](bug-310-included-on-one-endpoints-word.md) | An `included` order can show one endpoint's false outcome |
+| [310](bug-310-included-on-one-endpoints-word.md) | An `included` order could show one endpoint's false outcome |
 | [311](bug-311-resend-beside-a-very-slow-endpoint.md) | A lost call waits beside a very slow endpoint |
 | [320](bug-320-undone-order-ends-as-delayed.md) | After a final block's reorg, an order without `once` can end as `delayed` |
 | [321](bug-321-dead-endpoint-after-a-restart.md) | After a total restart, one dead endpoint of three stops a shard |
+| [322](bug-322-moved-behind-relays.md) | Behind relays, a move to the guard disarmed every resting stop |
+| [323](bug-323-gas-limit-off-the-guard.md) | A move off the guard took 21,000 gas from an open order's call |
+| [324](bug-324-bump-after-a-move.md) | After a move, signers refused to bump a signed carrier |
+| [325](bug-325-guard-exits-1-after-paying.md) | `guard call` exited 1 for a payment that it had made |
+| [326](bug-326-guard-sends-to-one-endpoint.md) | One bad endpoint of three kept a stolen key a keeper |
+| [327](bug-327-only-named-keys.md) | `status` was healthy while no resting stop could be sent |
+| [328](bug-328-verify-misses-lost-objects.md) | `backup verify` passed a backup that `restore` refused |
+| [329](bug-329-rerun-after-a-restore.md) | After a restore, a job's rerun makes a call that had failed |
+| [330](bug-330-provider-waits-after-a-recovery.md) | After a recovery, a running script waited for ever |
+| [331](bug-331-brief-spikes.md) | Brief fee spikes restarted a stuck nonce's clock |
+| [332](bug-332-flaky-relays.md) | A relay's stray errors passed for an outage |
+| [333](bug-333-no-bump-and-no-noop.md) | Beside a slow endpoint, a call got neither a bump nor a no-op |
+| [334](bug-334-skipped-stop-passes-urgent.md) | A skipped stop kept passing its tag's urgent order |
+| [335](bug-335-reserve-that-came-back.md) | A stop slept though its max_fee was free again |
+| [336](bug-336-thrifty-order-holds-its-tag.md) | An order that its own limits kept out held its tag |
+| [337](bug-337-one-dry-key-stops-the-chain.md) | Behind a quota, one dry key stopped its chain's normal orders |
+| [340](bug-340-carriers-without-room.md) | A large carrier may find no room on a full chain |
+| [341](bug-341-brief-outages-count.md) | An outage uses up a line's time, and costs sound calls their tries |
+| [342](bug-342-a-few-stuck-calls-cost-a-line.md) | Two or three stuck calls cost the sound ones behind them their tries |
+| [343](bug-343-pools-that-keep-forgetting.md) | A line is late while pools keep losing its no-ops |
+| [344](bug-344-a-new-holder-clears-too-soon.md) | After a change of holder, one stuck call costs sound ones their tries |
+| [345](bug-345-blamed-without-a-turn.md) | A call whose sends hung was blamed after a second as the first |
+| [346](bug-346-a-first-cascade.md) | A first cascade can sign more than blocks take in 60 s |
+| [350](bug-350-one-lane-holds-up-a-restart.md) | After a power cut, one bad lane holds up its chain |
+| [351](bug-351-version-6-behind-relays.md) | A rollback to a version 6 state doubled keys behind relays |
+| [352](bug-352-rollback-into-a-recovery.md) | A rollback into a fenced recovery doubled keys |
+| [353](bug-353-fence-drains-keys.md) | A restart's fence drained healthy keys |
+| [354](bug-354-cursors-after-a-rollback-into-a-recovery.md) | A rollback into a recovery leaves old cursors valid |
+| [355](bug-355-holder-that-could-not-go.md) | An order that could not go held its tag for a finality |
+| [356](bug-356-work-by-the-size-of-the-book.md) | More work that grew with the book |
+| [357](bug-357-turn-after-a-reorg.md) | After a reorg, a guarded tag waits for the finality of a success |
+| [358](bug-358-crowd-that-its-limits-keep-out.md) | Orders that their own limits keep out delay sound ones behind a quota |
+| [365](bug-365-a-simulation-is-not-remembered.md) | A rerun makes a call whose simulation had reverted |
+| [370](bug-370-simulation-of-a-second-send.md) | A rerun traded again, if a call had run on its second send |
+| [371](bug-371-simulation-of-a-live-order.md) | A simulation said "reverted" of a call whose order was live |
+| [372](bug-372-claim-of-a-refused-send.md) | A call that was never saved was "already sent" for good |
+| [373](bug-373-value-through-the-guard.md) | ethers could not make a payable call through the guard |
+| [374](bug-374-wait-ends-in-an-outage.md) | viem's wait threw while Kestrel was away |

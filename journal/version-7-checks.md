@@ -43,19 +43,64 @@ Three runs each, in turn, on 32 cores. Every run passed its audit. The commands 
 
 The one undisturbed pair of the second table shows no cost. The two slow runs came on a busy host, but so did two of the release's, which were not slow. So that needs measuring again.
 
-The larger costs are in availability, and stand on their bugs' pages. The worst is [bug 215's](../docs/known-issues.md): after every node restarts, orders wait for every endpoint (bug 321), and behind relays for 25 blocks.
+| | 2262fc80 | 5d382113 |
+|---|---|---|
+| 3,000 orders a second for 10 s: p99 in ms | 39.3, 22.8, 25.4 | **1,110, 204, 1,138** |
+| Its cores | 5.6, 4.4, 4.4 | 4.4, 4.4, 4.4 |
+| Its RPC calls an order | 8.5 | 6.9, 8.0, 7.0 |
+| Transactions for 11,279 guarded stops | 316, 314, 316 | 372, 407, 407 |
 
-## Not run
+The host was calm in all six of those runs. The wait is the cost of [checking an order on no older block](blocks-since-an-order.md), by that page's own runs. Why the stops take more carriers is not traced.
 
-No full soak has run on this code.
+The costs in availability stand on their bugs' pages. The worst is that of [the fence after a restart](restart-fence.md).
+
+## Testers of 23cca879
+
+| Part | Record | New bugs |
+|---|---|---|
+| The core, with two shards, quotas and relays | 58,775 orders and 1,190 faults, with no loss or double | 322, 323, 331 to 337 |
+| Clients and connectors | About 12,000 orders, by earlier testers' checks. Its own cases were all of the provider. | 370 to 374 |
+| The operator's tools | About 15,000 keys through upgrades, restores and changed files, with none lost or doubled | 324 to 330 |
+
+## Testers of the fixes after 23cca879
+
+| Fixes | Finds | New with a fix | What became of them |
+|---|---|---|---|
+| Checks and endpoints | 5 | 4 | Four are mended. Bug 269's fix is undone. |
+| The 60 s | 5 | 4 | Two are mended, and two in part. Bugs 341 and 342 are open. |
+| Restarts | 5 | 3 | Four are mended. Bug 350 is bounded, and open. |
+| Waits and moves | 7 | 5 | Two are mended. Bug 53's fix is undone, and parts of 255's and 355's. Bugs 323 and 358 are open. |
+
+## Soaks
+
+Each ran for 30 minutes on five cores of its own, at 200 orders a second behind quotas, from 2262fc80 through an upgrade and a restore. Neither lost or doubled an order.
+
+| Code | Seed | Orders | Faults | Longest gap | Longest wait unsigned | Judge | Audit |
+|---|---|---|---|---|---|---|---|
+| 23cca879 | 351104412 | 348,526 | 456 | 158 s | 35 s | **`long_gap` 13** | **`long_gap` 13** |
+| c6dff9c7 | 351104412 | 346,992 | 454 | 41 s | 12 s | **`untrue_reason` 525** | **`untrue_reason` 159** |
+
+**The gaps** were on Base's model. Two were traced. In both, the base fee stood between the two ceilings for over two minutes, and the old clock stood still. That is bug 87's, and [the wall clock](wall-clock.md) ends it.
+
+**The untrue reasons** are tries that ended as `delayed` before 25 s. An unfired stop now gets its no-op after 5 s, which the soak's judge did not yet know. With that rule, at eb2bff30, it passes the same record.
+The audit has that rule only for a stop that was never sent. Three of its 159 were traced on the chain's log. Each was mined, removed by a reorg, and given a no-op 6 to 16 s later. That fits the same rule, but their triggers were not read. The audit is unchanged, so **this soak still fails**.
+
+Seed 2685829775, a guarded soak and a mixed one have not run on version 7.
 
 ## Leads that nobody has settled
 
 - In one seed of the simulation, an `oco` member failed as `superseded` after a restore, though no member ran. It seems to need one key with two contents, and an unmarked transaction that is adopted by hand. At 08835e73: `go test ./internal/lab/dst -run 'TestSeeds$' -full 1 -slow 0.4 -seed 40 -seeds 1`. The number 300 is kept for it.
 - Bug 281's fix goes by a shard's clock, so a step back may admit both senders.
-- No judge bounds an order's `delayed` tries. A flaky source or a quota may give a shunned call endless ones.
+- No judge bounds an order's `delayed` tries while faults last. A flaky source or a quota may give a shunned call endless ones.
 - Beside executors of version 6, an order that fails only in company may no longer ride alone.
 - A signer whose clock jumps a day may forget the treasury's payments.
 - A PKCS#11 call that never returns keeps its place and a lock for ever.
 - A new key that a signer cannot read blocks its whole reload, a narrower policy included.
 - `backup verify` asks no witness, so it may pass where `restore` refuses.
+- `TestGuardedShardedSeeds` failed on seeds 46 and 129 at 20e0399c. The first left a recovery's no-op unmined for 60 s, and the second gave a carrier a no-op without cause. Neither is traced.
+- Since bug 200's fix, stops are signed while their chain shows `not_followed`. They are still checked at the head.
+- Nothing bounds what a lane signs by its quota, so one that collapses under thousands of signed calls may leave a late gap.
+- A bystander rests after 16 `delayed` tries.
+- `feeToSignAgain` leaves out the mark's gas, so a stop may get a retry that it cannot pay for.
+- One member's `max_fee` caps its whole carrier's bumps.
+- A lane that is paused through a total restart may later be activated with no fence.
