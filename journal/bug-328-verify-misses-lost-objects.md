@@ -10,6 +10,8 @@
 
 **Test.** `TestVerifyNoticesThatTheNewestObjectsAreGone`. In the tester's case both commands now exit 1, and in its control both exit 0.
 
+The test's first set-up was wrong. It killed the backup at its third log, which may not yet be reported, while the base often covers the first two. Deleting the logs then lost nothing that any store had heard of, in 4 of 24 runs on two busy cores. It now waits until a log past the base has been reported, and asserts the same.
+
 **Why no judge saw it.** The test that compares the two commands damaged an object, and deleted none.
 
 **Cost.** One request for each shard, or 1.5 s if its stores are down. The leader's overview has one more field, which older builds ignore.

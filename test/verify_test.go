@@ -2,6 +2,7 @@ package test_test
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -45,14 +46,24 @@ func TestVerifyNoticesThatTheNewestObjectsAreGone(t *testing.T) {
 	t.Parallel()
 	b := startBackedUp(t, devnet.Layout{Stores: 1})
 	b.awaitBackup()
-	var logs []string
-	eventually(t, "the backup has reported a log, and written another", func() bool {
-		logs = must.Get(filepath.Glob(filepath.Join(b.target, "*", "*", "*", "log-*")))
-		return len(logs) > 2
-	})
+	objects := func(kind string) []string {
+		return must.Get(filepath.Glob(filepath.Join(b.target, "*", "*", "*", kind+"-*.age")))
+	}
+	// Logs that a base covers are no loss. The backup reports each log before it writes the next.
+	reportedPastTheBase := func() bool {
+		logs, bases := objects("log"), objects("base")
+		if len(logs) < 2 {
+			return false
+		}
+		var base, first, last uint64
+		must.Get(fmt.Sscanf(filepath.Base(bases[len(bases)-1]), "base-%d", &base))
+		must.Get(fmt.Sscanf(filepath.Base(logs[len(logs)-2]), "log-%d-%d", &first, &last))
+		return last > base
+	}
+	eventually(t, "the backup has reported a log past its base", reportedPastTheBase)
 	b.killBackup()
 	b.expect(true, "log index", "backup", "verify", "--key-file", b.keyFile)
-	for _, log := range must.Get(filepath.Glob(filepath.Join(filepath.Dir(logs[0]), "log-*"))) {
+	for _, log := range objects("log") {
 		must.Do(t, os.Remove(log))
 	}
 	eventually(t, "verify hears the store, and fails", func() bool {
