@@ -13,4 +13,14 @@ Sending the quickest endpoint's draft to all would have passed the tester's case
 
 **Why no judge saw it.** Its tests had endpoints that were down or wrong in reads, and none that failed only sends.
 
-**Cost.** Each endpoint gets about ten requests and the polls. Without a second opinion the command waits 2 s, and takes the highest nonce. Gas and fees are still one endpoint's estimate.
+**Cost.** Each endpoint gets about ten requests and the polls. Without a second opinion the command waits 2 s, and takes the highest nonce.
+
+## Gas and fees
+
+**Found by** another independent tester, a model. The nearest of three endpoints suggested fees of 1 wei, and the removal failed in every run. The first fix compared only nonces, and kept the quickest draft's gas and fees. Its test's chain mined at any price.
+
+**Fix.** Unless two drafts are the same, the gas, the tip and the fee cap are each the median of the drafts. The higher of the first two would be quicker, but would let one endpoint of three spend the owner's funds on a tip.
+
+**Test.** Five more cases of the same test, which failed first: fees and gas, too low and too high, and low fees from one of two. On real processes the tester's case, its variant for gas and its control remove the key.
+
+**Cost and limit.** If drafts differ, the command waits up to 2 s for each further one. If only two answer, nothing shows which is right. The higher is taken, so a wrong one can make the owner overpay, or ask more than the chain accepts.

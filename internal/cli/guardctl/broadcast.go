@@ -1,10 +1,12 @@
 package guardctl
 
 import (
+	"cmp"
 	"context"
 	"crypto/ecdsa"
 	"errors"
 	"fmt"
+	"math/big"
 	"slices"
 	"strings"
 	"time"
@@ -16,7 +18,7 @@ import (
 	"github.com/kestrel-perps/kestrel/client"
 )
 
-// secondOpinionWait is how long a transaction that is ready waits for another endpoint to agree on its nonce.
+// secondOpinionWait is how long a transaction that is ready waits for another endpoint's nonce, gas and fees.
 // The removal of a stolen key cannot wait for one that hangs.
 const secondOpinionWait = 2 * time.Second
 
@@ -61,30 +63,53 @@ func (r Request) Broadcast(ctx context.Context, urls []string) (*types.Receipt, 
 	return nil, unknownError{tx.Hash(), errors.Join(said...)}
 }
 
-// prepare returns a transaction whose nonce two endpoints give. Failing that it takes the highest, since an endpoint may be behind.
+// prepare returns the transaction that two endpoints draft alike, or else one made from the drafts of all that answer in time.
 func (r Request) prepare(ctx context.Context, urls []string) (*types.Transaction, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	patience := time.AfterFunc(inspectLimit, cancel)
 	defer patience.Stop()
 	answers := askEach(ctx, urls, func(chain *ethclient.Client) (*types.Transaction, error) { return r.draft(ctx, chain) })
-	byNonce, highest := map[uint64]*types.Transaction{}, uint64(0)
+	var drafts []*types.Transaction
 	failures := make([]error, len(urls))
 	for range urls {
 		a := <-answers
 		if failures[a.endpoint] = a.err; a.err != nil {
 			continue
 		}
-		if first := byNonce[a.value.Nonce()]; first != nil {
-			return first, nil
+		if slices.ContainsFunc(drafts, func(other *types.Transaction) bool { return other.Hash() == a.value.Hash() }) {
+			return a.value, nil
 		}
-		byNonce[a.value.Nonce()], highest = a.value, max(highest, a.value.Nonce())
+		drafts = append(drafts, a.value)
 		patience.Reset(secondOpinionWait)
 	}
-	if len(byNonce) == 0 {
+	if len(drafts) == 0 {
 		return nil, errors.Join(failures...)
 	}
-	return byNonce[highest], nil
+	id := new(big.Int).SetUint64(r.ChainID)
+	return types.SignNewTx(r.Key, types.LatestSignerForChainID(id), &types.DynamicFeeTx{
+		ChainID: id, Nonce: agreedNonce(drafts), To: r.Guard, Data: r.Data,
+		GasTipCap: median(drafts, (*types.Transaction).GasTipCapCmp).GasTipCap(),
+		GasFeeCap: median(drafts, (*types.Transaction).GasFeeCapCmp).GasFeeCap(),
+		Gas:       median(drafts, func(a, b *types.Transaction) int { return cmp.Compare(a.Gas(), b.Gas()) }).Gas(),
+	})
+}
+
+// agreedNonce is the first that two drafts have. Failing that it is the highest, since an endpoint may be behind.
+func agreedNonce(drafts []*types.Transaction) uint64 {
+	var seen []uint64
+	for _, draft := range drafts {
+		if slices.Contains(seen, draft.Nonce()) {
+			return draft.Nonce()
+		}
+		seen = append(seen, draft.Nonce())
+	}
+	return slices.Max(seen)
+}
+
+// median takes the higher of two in the middle, since too little would leave a stolen key a keeper.
+func median(drafts []*types.Transaction, compare func(a, b *types.Transaction) int) *types.Transaction {
+	return slices.SortedFunc(slices.Values(drafts), compare)[len(drafts)/2]
 }
 
 // draft signs the request as one endpoint sees the chain.

@@ -1,6 +1,7 @@
 package guardctl_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http/httptest"
@@ -18,7 +19,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/cli/guardctl"
 )
 
-const nextNonce = 5
+const nextNonce, fairFee, neededGas = 5, 100, 60_000
 
 type fault int
 
@@ -31,20 +32,34 @@ const (
 	behind
 	inventsNonce
 	showsReverts
+	lowFees
+	highFees
+	lowGas
+	highGas
 )
 
-// endpoint is one view of a chain that mines, at once, whatever has the next nonce.
+// endpoint is one view of a chain that mines, at once, whatever has the next nonce, and fees and gas near the right ones.
 type endpoint struct {
-	fault fault
-	mined *sync.Map
-	ended <-chan struct{}
+	number int
+	fault  fault
+	mined  *sync.Map
+	ended  <-chan struct{}
 }
 
 func (endpoint) ChainId() hexutil.Uint64                          { return 1 } //nolint:revive // It names the RPC method.
-func (endpoint) GasPrice() hexutil.Uint64                         { return 1 }
-func (endpoint) MaxPriorityFeePerGas() hexutil.Uint64             { return 1 }
+func (e endpoint) MaxPriorityFeePerGas() hexutil.Uint64           { return e.GasPrice() }
 func (endpoint) GetBalance(common.Address, string) hexutil.Uint64 { return 1e18 }
-func (e endpoint) EstimateGas(map[string]any) hexutil.Uint64      { return 60_000 + hexutil.Uint64(e.fault) }
+
+func (e endpoint) GasPrice() hexutil.Uint64 {
+	return cmp.Or(map[fault]hexutil.Uint64{lowFees: 1, highFees: 1000 * fairFee}[e.fault], fairFee)
+}
+
+func (e endpoint) EstimateGas(map[string]any) hexutil.Uint64 {
+	if e.fault == sound {
+		time.Sleep(50 * time.Millisecond) // The bad one answers first.
+	}
+	return cmp.Or(map[fault]hexutil.Uint64{lowGas: neededGas / 2, highGas: 1000 * neededGas}[e.fault], neededGas+hexutil.Uint64(e.number))
+}
 
 func (e endpoint) GetTransactionCount(common.Address, string) hexutil.Uint64 {
 	return hexutil.Uint64(nextNonce + map[fault]int{behind: -1, inventsNonce: 1}[e.fault])
@@ -55,6 +70,8 @@ func (e endpoint) SendRawTransaction(raw hexutil.Bytes) error {
 	switch err := tx.UnmarshalBinary(raw); {
 	case err != nil || e.fault == refusesSends:
 		return errors.New("refused")
+	case tx.GasTipCap().Uint64() != fairFee || tx.GasFeeCap().Uint64() < 2*fairFee || tx.Gas() < neededGas || tx.Gas() > 2*neededGas:
+		return errors.New("wrong fees or gas")
 	case e.fault == hangsOnSends:
 		<-e.ended
 	case e.fault != losesSends && tx.Nonce() == nextNonce:
@@ -85,6 +102,11 @@ func TestOneBadEndpointNeitherStopsATransactionNorDecidesItsOutcome(t *testing.T
 		"one is behind":           {[]fault{behind, sound, sound}, 0, 1},
 		"one invents a nonce":     {[]fault{inventsNonce, sound, sound}, 0, 1},
 		"one invents a revert":    {[]fault{showsReverts, sound, sound}, 0, 1},
+		"one's fees are low":      {[]fault{lowFees, sound, sound}, 0, 1},
+		"one's fees are high":     {[]fault{highFees, sound, sound}, 0, 1},
+		"one's gas is low":        {[]fault{lowGas, sound, sound}, 0, 1},
+		"one's gas is high":       {[]fault{highGas, sound, sound}, 0, 1},
+		"one of two has low fees": {[]fault{lowFees, sound}, 0, 1},
 		"two disagree":            {[]fault{showsReverts, sound}, 2, 1},
 		"one of two is down":      {[]fault{down, sound}, 2, 1},
 		"no send is acknowledged": {[]fault{refusesSends, hangsOnSends}, 2, 0},
@@ -95,10 +117,10 @@ func TestOneBadEndpointNeitherStopsATransactionNorDecidesItsOutcome(t *testing.T
 			t.Parallel()
 			var mined sync.Map
 			var urls []string
-			for _, fault := range c.faults {
+			for number, fault := range c.faults {
 				node := rpc.NewServer()
 				if fault != down {
-					if err := node.RegisterName("eth", endpoint{fault, &mined, t.Context().Done()}); err != nil {
+					if err := node.RegisterName("eth", endpoint{number, fault, &mined, t.Context().Done()}); err != nil {
 						t.Fatal(err)
 					}
 				}
