@@ -30,6 +30,14 @@ On real processes the first case's largest carrier has 776,574 gas. The stop wit
 **A fault of this fix.** Behind a node's cap no run reaches the call, so I gave it three quarters unseen. An independent tester, a model, had a stop `confirmed` with no trade that way.
 It now gets the first way in which its conditions can be read, as `TestBehindANodesCapASqueezedCallGetsAllThatItsConditionsLeave` shows. A venue that wants more than that still skips its work, as it would for a plain call that wants more than `max_gas`.
 
+**A fault of that mend.** It asked only whether each condition fits its own limit, and not what they use together. Another independent tester, a model, gave a stop four preconditions of 150,000 gas, with `max_gas = 4000000` and a cap of 2,500,000.
+The guard then had less than the call's limit, so the stop paid for 9 skips in 25 s and never traded. My test had only one condition, whose limit was what the call left.
+
+The guard's record of the capped run says what the conditions used. The call is now cut to what they and the updates leave. If that is less than the call was seen to use, the order waits and says why; no test covers that branch.
+I did not subtract all that the member uses, since that counts the call twice. Nor did I step to the next of the nine ways, which takes more from the call than it must. The cut costs no further call.
+
+`TestBehindANodesCapASqueezedCallLeavesWhatAllItsConditionsUse` failed in all three cases before. On real processes the stop trades at its first try, with 3,078,587 gas at the venue. The earlier tester's case and its variants still trade.
+
 **Why no judge saw it.** No simulation lowers `max_gas`, and the signer's own test took a carrier of four times as much for sound.
 
 **Cost.** None by default. Under a lowered `max_gas`, a lone member's second check takes nine or ten more calls. The guard takes about 3% and 100,000 gas, so a call that needs more than the rest runs only without it.

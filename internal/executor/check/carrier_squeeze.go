@@ -74,14 +74,20 @@ func (c *CarrierCheck) fit(p *Passage, capped bool, answers []chain.Answer) {
 	if capped {
 		way = slices.IndexFunc(c.squeezes, func(s squeeze) bool { return s.comesToCall(&answers[s.run.query]) })
 	}
+	var rider *Rider
+	if way >= 0 {
+		if rider = c.squeezes[way].run.riders[0]; capped {
+			rider = c.withWhatIsLeft(*rider, p, &answers[c.ample.query])
+		}
+	}
 	switch {
 	case len(c.riders) > 1:
 		p.Result = unknown("max_gas leaves it no room beside another order")
 		p.Result.InCompany = true
 	case !p.OwnGas:
 		p.Untried = true
-	case way >= 0 && c.squeezes != nil:
-		p.Rider, p.Squeezed = c.squeezes[way].run.riders[0], c.squeezes[way].terms
+	case rider != nil:
+		p.Rider, p.Squeezed = rider, c.squeezes[way].terms
 		p.Result.Gas = p.member.Call.Gas
 		if capped { // No run has shown that its postconditions can do with less.
 			p.Squeezed.Manifest.ViewGas = c.terms.Manifest.ViewGas
@@ -97,4 +103,23 @@ func (s squeeze) comesToCall(answer *chain.Answer) bool {
 	return all != nil && !slices.ContainsFunc(all, func(reports []contracts.Report) bool {
 		return reports[0].Outcome != contracts.NotReached && reports[0].Outcome != contracts.Succeeded
 	})
+}
+
+// withWhatIsLeft cuts a squeezed call to what all the member's updates and conditions leave. The conditions have used
+// what the ample run did where a cap kept it from the call. It returns nil if that leaves less than the call was seen to use.
+func (c *CarrierCheck) withWhatIsLeft(r Rider, p *Passage, ample *chain.Answer) *Rider {
+	atCall := Passage{Rider: new(r), updateGas: p.updateGas}
+	atCall.member.Conditions = withoutGas(r.member.Conditions)
+	for _, reports := range c.ample.reports(ample) {
+		if reports[0].Outcome == contracts.NotReached {
+			atCall.Uses = max(atCall.Uses, reports[0].GasUsed)
+		}
+	}
+	if need := c.terms.need([]Passage{atCall}); need > c.terms.Signable {
+		r.member.Call.Gas -= min(need-c.terms.Signable, r.member.Call.Gas)
+		if atCall.Uses+r.member.Call.Gas <= p.Uses {
+			return nil
+		}
+	}
+	return &r
 }

@@ -94,6 +94,33 @@ func TestBehindANodesCapASqueezedCallGetsAllThatItsConditionsLeave(t *testing.T)
 	}
 }
 
+func TestBehindANodesCapASqueezedCallLeavesWhatAllItsConditionsUse(t *testing.T) {
+	for name, c := range map[string]struct {
+		views, each int
+		viewGas     uint32
+		limit       uint64
+	}{
+		"four":                     {views: 4, each: 150_000},
+		"four and a gas_limit":     {views: 4, each: 150_000, limit: 4_000_000},
+		"one that states view_gas": {views: 1, each: 500_000, viewGas: 700_000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			const needs = 3_000_000
+			r := newGuardRig(t)
+			r.gasCap = 2_500_000
+			spec := r.spec(c.limit, "tradeWithGas", 1, needs)
+			for i := range c.views {
+				view := r.dearView(c.each)
+				view.Probe.Data, view.Probe.ViewGas = fmt.Append(nil, "view", i), c.viewGas // The guard would make equal calls only once.
+				spec.Preconditions = append(spec.Preconditions, *view)
+			}
+			if r.expectSigned(r.carryHeld(4_000_000, spec), 1); r.signed[0].Manifest.Members[0].Gas < needs {
+				t.Errorf("its call has %d", r.signed[0].Manifest.Members[0].Gas)
+			}
+		})
+	}
+}
+
 // Bug 222.
 func TestAMemberWhoseOwnLimitIsAboveTheNodesCapIsJudged(t *testing.T) {
 	r := newGuardRig(t)
