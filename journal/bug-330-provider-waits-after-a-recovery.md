@@ -19,3 +19,15 @@
 **Why no judge saw it.** The provider's tests had no restore, and the recovery's had no provider.
 
 **Cost.** A send that waits reads its order once more every 3 s. While an order stays held, the run is replayed as often. As with any replay, an operator's cancellation that was lost, and that the script never saw, is undone.
+
+## The fix was incomplete: a wait that asks for no receipt
+
+Another independent tester, a model, began viem's wait while the stores were away. 40 s after the recovery there was no order, and the wait was still pending.
+
+**Cause.** viem polls `eth_getTransactionByHash` until it finds the transaction, and only a receipt's poll began a replay. The tests had polled only receipts.
+
+**Fix.** Both methods now read the order through one function, which replays a lost or held one. It adds no read.
+
+**Tests.** Two more in `restore.test.ts`, for a lost and a held call, fail without the fix. The tester's case now gets its receipt within 2 s of the recovery, with one trade, plain and guarded. Its control still passes.
+
+**Not tried.** The tester also read that a replay leaves out the `claim-` marks of a job on several shards. No case has been run for that.

@@ -298,11 +298,11 @@ export class KestrelProvider {
       return await this.#rehearse("eth_call", params);
     } catch (error) {
       const step = isRevert(error) && block === "latest" && overrides.length === 0 && (await this.#stepOf(request));
-      if (!step || this.#steps.has(step)) throw error;
+      if (!step) throw error;
       const order = await this.#signedOrder(this.#callOf(request as TransactionRequest));
       if (!order) throw error;
       return this.#rehearse("eth_call", [request, quantity(lastAttempt(order)?.checkedBlock)]).catch(() => {
-        throw unknownError(`an earlier run made this call as ${order.key}, and it can no longer be simulated`);
+        throw unknownError(`this job made this call as ${order.key}, and it can no longer be simulated`);
       });
     }
   }
@@ -311,10 +311,11 @@ export class KestrelProvider {
   async #signedOrder(call: Call): Promise<Order | undefined> {
     for (let number = 0; number === 0 || this.#config.repeats; number++) {
       const step = await this.#job.step(call, number);
-      if (this.#steps.has(step)) continue;
+      if (this.#config.repeats && this.#steps.has(step)) continue;
       const failed: Hex[] = [];
       for (;;) {
         let { handle, order } = await this.#job.current(step, failed);
+        if (!order && this.#steps.has(step)) throw unknownError("this call is being sent, and may yet run");
         if (!order && this.#unanswered.has(await this.#job.keyOf(handle))) order = await this.#job.bar(handle);
         if (!order) break;
         if (!order.held) order = await this.#kestrel.wait(order.key, { state: "sent" });
@@ -329,11 +330,18 @@ export class KestrelProvider {
 
   #transaction(hash: Hex): Promise<unknown> {
     return this.#throughOutages(hash, async () => {
-      const order = await this.#job.find(hash);
+      const order = await this.#poll(hash);
       return order
         ? transactionOf(hash, this.#account, order)
         : this.#endpoint.read("eth_getTransactionByHash", [hash]);
     });
+  }
+
+  /** Reads an order for a script's wait. Whichever method that polls, a lost or held order is replayed. */
+  async #poll(handle: Hex): Promise<Order | undefined> {
+    const order = await this.#job.find(handle);
+    this.#saved.saw(order?.key ?? (await this.#job.keyOf(handle)), order);
+    return order;
   }
 
   /** The wait for a call that was sent goes on through an outage. An error would end viem's wait, or ethers' process. */
@@ -353,8 +361,7 @@ export class KestrelProvider {
   #receipt(hash: Hex): Promise<unknown> {
     const handle = this.#handleOf(hash);
     return this.#throughOutages(hash, async () => {
-      const order = await this.#job.find(handle);
-      this.#saved.saw(order?.key ?? (await this.#job.keyOf(handle)), order);
+      const order = await this.#poll(handle);
       if (!order) return this.#endpoint.read("eth_getTransactionReceipt", [hash]);
       return neverRuns(order) ? this.#failure(handle, order) : this.#success(handle, order);
     });

@@ -477,6 +477,33 @@ test("a simulation reports no revert while the call's order may run", async (t) 
   assert.equal(await simulated, "passed");
 });
 
+test("a retry's simulation reports no revert of a call that this run has sent", async () => {
+  const { send, simulate, config } = limitBuy(191n);
+  const { request } = new KestrelProvider(kestrel, config);
+  await setPrice(191n, 100n);
+  await request(send);
+  await allEnded(config.job);
+  await setPrice(191n, 101n);
+  await request(simulate);
+  await assert.rejects(request(send), { code: -32002 });
+});
+
+test("a retry's simulation reports no revert of a call that this run is still saving", async (t) => {
+  const { send, simulate, config } = limitBuy(192n);
+  const { request } = new KestrelProvider(kestrel, config);
+  await setPrice(192n, 101n);
+  const submit = kestrel.submit.bind(kestrel);
+  let meanwhile: unknown;
+  const simulateFirst = async (order: NewOrder) => {
+    meanwhile = await request(simulate).catch(({ code }) => code);
+    return submit(order);
+  };
+  t.mock.method(kestrel, "submit", simulateFirst, { times: 1 });
+  await assert.rejects(request(send), { code: 3 });
+  assert.equal(meanwhile, 4900);
+  await assert.rejects(request(simulate), { code: 3 });
+});
+
 test("a simulation that reverts bars an order which may still be on its way", async (t) => {
   const { send, simulate, config } = limitBuy(93n);
   const { request } = new KestrelProvider(kestrel, config);

@@ -72,6 +72,16 @@ for (const kept of [false, true]) {
     assert.deepEqual(stores.ran, [market], "a rerun takes another path");
   });
 
+  test(`a wait that polls only for the transaction of a ${fate} call replays it`, async (t) => {
+    const stores = new Stores();
+    const { request, buy } = run(t, stores);
+    const handle = await buy();
+    stores.restore(kept);
+    await request({ method: "eth_getTransactionByHash", params: [handle] });
+    await pause(50);
+    assert.deepEqual(stores.ran, [market]);
+  });
+
   test(`a send that follows a ${fate} call runs after it`, async (t) => {
     const stores = new Stores();
     const { send, buy } = run(t, stores);
