@@ -70,6 +70,20 @@ The costs in availability stand on their bugs' pages. The worst is that of [the 
 | The 60 s | 5 | 4 | Two are mended, and two in part. Bugs 341 and 342 are open. |
 | Restarts | 5 | 3 | Four are mended. Bug 350 is bounded, and open. |
 | Waits and moves | 7 | 5 | Two are mended. Bug 53's fix is undone, and parts of 255's and 355's. Bugs 323 and 358 are open. |
+| The provider, the commands, and the mends of the checks | 4 | 1 | All are mended. Nobody else has tested those mends. |
+| The other mends | 3 | 2 | All are open: bugs 338, 352 and 353. |
+
+The last tester found three judges looser than before, and they still are. `ranAgainAfter` excuses a prerequisite in the same block. `isTrapped` stops every order's clock while one trap rests. The audit allows a no-op after 5 s following any restart, with or without a fence.
+
+## The first cases, run again
+
+At ae24b4ea, 46 of the 52 scripts that first showed a loss, a wrong answer or a hang pass as they were written. Their controls and variants were not run.
+
+| Bug | Its script |
+|---|---|
+| 233 | **Fails,** which is bug 339. |
+| 215 | No longer gets its 30 orders signed while blocks take none. Without its pauses between them it does, and none trades twice. |
+| 228, 231, 247, 249 | Expects a try or an acceptance that the fix has done away with. |
 
 ## Soaks
 
@@ -96,7 +110,6 @@ Seed 2685829775, a guarded soak and a mixed one have not run on version 7.
 - A signer whose clock jumps a day may forget the treasury's payments.
 - A PKCS#11 call that never returns keeps its place and a lock for ever.
 - A new key that a signer cannot read blocks its whole reload, a narrower policy included.
-- `backup verify` asks no witness, so it may pass where `restore` refuses.
 - `TestGuardedShardedSeeds` failed on seeds 46 and 129 at 20e0399c. The first left a recovery's no-op unmined for 60 s, and the second gave a carrier a no-op without cause. Neither is traced.
 - Since bug 200's fix, stops are signed while their chain shows `not_followed`. They are still checked at the head.
 - Nothing bounds what a lane signs by its quota, so one that collapses under thousands of signed calls may leave a late gap.
@@ -104,3 +117,6 @@ Seed 2685829775, a guarded soak and a mixed one have not run on version 7.
 - `feeToSignAgain` leaves out the mark's gas, so a stop may get a retry that it cannot pay for.
 - One member's `max_fee` caps its whole carrier's bumps.
 - A lane that is paused through a total restart may later be activated with no fence.
+- If only two endpoints answer `kestrel guard`, it takes the higher one's fees, with no cap.
+- Bug 372's fix may let three runs of one job, at once and from two shards, repeat a call.
+- `backup verify` once reported damage just after the backup restarted on restored stores.
