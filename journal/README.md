@@ -334,6 +334,8 @@ Each has who found it, its cause, its fix and what that cost. The manual lists [
 | [335](bug-335-reserve-that-came-back.md) | A stop slept though its max_fee was free again |
 | [336](bug-336-thrifty-order-holds-its-tag.md) | An order that its own limits kept out held its tag |
 | [337](bug-337-one-dry-key-stops-the-chain.md) | Behind a quota, one dry key stopped its chain's normal orders |
+| [338](bug-338-fence-behind-a-quota.md) | Behind a small quota, a restart's fence stops its chain for minutes |
+| [339](bug-339-a-relays-outage-costs-a-try.md) | A relay's outage can still cost a sound order its try |
 | [340](bug-340-carriers-without-room.md) | A large carrier may find no room on a full chain |
 | [341](bug-341-brief-outages-count.md) | An outage uses up a line's time, and costs sound calls their tries |
 | [342](bug-342-a-few-stuck-calls-cost-a-line.md) | Two or three stuck calls cost the sound ones behind them their tries |

@@ -15,3 +15,5 @@
 **Why no judge saw it.** The simulation's random rollbacks always leave a witness, which begins a new recovery.
 
 **Cost.** Each lane pays for its fence again if the stores restart during a recovery. So it does if one store restarts, and is elected before it has followed another leader.
+
+**Still open below version 7.** A second tester, a model, ran the case on a version 6 cluster with relays, and all 15 repeated keys traded twice. That version renews no fence, and `weighPools` skips the wait for relays during a recovery. Keeping that wait is left to try. `TestOpenBug352ARollbackIntoAVersion6RecoveryOutwaitsRelays` shows it.

@@ -17,3 +17,5 @@ An open call reserves about twice a no-op's price or more, so a lost history had
 
 **Cost.** The chain waits 2 s more for such a lane. Each restart, or change of holder during one, can halve what is left, so a key that could pay for only one order may still be left short.
 If the key was richer or fees were lower in a lost history, a lost call may lie beyond the shorter fence. That is within [bug 215](bug-215-rollback-beside-a-down-endpoint.md).
+
+**Still open: bumps.** A second tester, a model, had blocks skip the fence for 10 to 25 s. Its bumps are not held to the half, and left every poor key `unfunded`. `TestOpenBug353BumpsOfAFenceLeaveAPoorKeyAbleToTrade` shows it.

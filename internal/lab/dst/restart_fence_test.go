@@ -160,39 +160,54 @@ func TestOpenBug354ARollbackIntoARecoveryVoidsItsCursors(t *testing.T) {
 	rollBackIntoARecovery(t, false)
 }
 
+// loseCallsAfterARecovery takes every disk back to before its end. Clients then repeat their keys.
+func (w *world) loseCallsAfterARecovery(c *modelChain, subscribeAnew bool) (first, lost *order.Spec) {
+	step := func(step wire.Recover) { w.ask(wire.Request{Recover: &step}, func(*wire.Reply) bool { return true }) }
+	w.confirms(w.send(c))
+	w.run(3 * w.savePeriod)
+	w.rollBackEveryDisk(w.mark())
+	w.startAll()
+	step(wire.Recover{Begin: &wire.Rollback{}})
+	w.await("the recovery", func() bool { return w.checker.recovering })
+	step(wire.Recover{Fence: true})
+	w.await("the fence", func() bool { return w.lane().Fence != 0 && w.lane().Final >= w.lane().Fence })
+	w.run(3 * w.savePeriod)
+	m := w.mark()
+	step(wire.Recover{Resume: true})
+	w.await("its end", func() bool { return !w.checker.recovering })
+	w.unpause()
+	c.shunned = everything
+	first, lost = w.send(c), w.send(c)
+	w.run(50 * time.Millisecond)
+	w.rollBackEveryDisk(m)
+	w.checker.unaware, w.checker.generation = false, m.checker.generation // The recovery is back.
+	if w.run(time.Second); subscribeAnew {
+		w.clients.events, w.clients.cursor = nil, wire.Oldest
+		w.run(2 * clientTimeout)
+	}
+	w.startAll()
+	w.replayAndRecover()
+	return first, lost
+}
+
 func rollBackIntoARecovery(t *testing.T, subscribeAnew bool) {
 	scenario(t, privatePool, func(w *world, c *modelChain) {
-		step := func(step wire.Recover) { w.ask(wire.Request{Recover: &step}, func(*wire.Reply) bool { return true }) }
-		w.confirms(w.send(c))
-		w.run(3 * w.savePeriod)
-		w.rollBackEveryDisk(w.mark())
-		w.startAll()
-		step(wire.Recover{Begin: &wire.Rollback{}})
-		w.await("the recovery", func() bool { return w.checker.recovering })
-		step(wire.Recover{Fence: true})
-		w.await("the fence", func() bool { return w.lane().Fence != 0 && w.lane().Final >= w.lane().Fence })
-		w.run(3 * w.savePeriod)
-		m := w.mark()
-		step(wire.Recover{Resume: true})
-		w.await("its end", func() bool { return !w.checker.recovering })
-		w.unpause()
-		c.shunned = everything
-		first, lost := w.send(c), w.send(c)
-		w.run(50 * time.Millisecond)
-		w.rollBackEveryDisk(m)
-		w.checker.unaware, w.checker.generation = false, m.checker.generation // The recovery is back.
-		if w.run(time.Second); subscribeAnew {
-			w.clients.events, w.clients.cursor = nil, wire.Oldest
-			w.run(2 * clientTimeout)
-		}
-		w.startAll()
-		w.replayAndRecover()
+		first, lost := w.loseCallsAfterARecovery(c, subscribeAnew)
 		w.run(10 * time.Second)
 		require(w.checker.recovering, "the recovery ends while lost calls can be mined")
 		c.shunned, c.favoured = nil, firstAttempt
 		w.awaitResumed()
 		w.confirms(first, lost)
 	}, smallWindow)
+}
+
+func TestOpenBug352ARollbackIntoAVersion6RecoveryOutwaitsRelays(t *testing.T) {
+	knownbug.Expect(t, 352, `a repeat is signed while a relay holds its lost call`)
+	pacedScenario(t, publicPool, time.Second, func(w *world, c *modelChain) {
+		first, lost := w.loseCallsAfterARecovery(c, true)
+		signed := w.until(15*c.BlockTime, func() bool { return w.attempts(first)+w.attempts(lost) > 0 })
+		require(!signed, "a repeat is signed while a relay holds its lost call")
+	}, smallWindow, relays(1), func(w *world) { w.foundedAt = 6 })
 }
 
 func twoKeysToFence(w *world) { w.keys, w.inFlight = 2, maxFence }
@@ -266,6 +281,39 @@ func TestARestartsFenceLeavesAPoorKeyAbleToTrade(t *testing.T) {
 		w.cutThePower()
 		w.confirms(w.signsWithin(20*time.Second, c))
 	}, func(w *world) { w.inFlight = 128 })
+}
+
+func TestOpenBug353BumpsOfAFenceLeaveAPoorKeyAbleToTrade(t *testing.T) {
+	knownbug.Expect(t, 353, `nothing is signed`)
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		const price = usualBaseFee + usualTip
+		c.funds[0] = 0
+		w.await("an unfunded lane", func() bool { return w.health() == wire.Unfunded })
+		w.configure(wire.Configure{Lane: w.lanes[0], CallCeiling: new(uint64(2 * price)), NoopCeiling: new(uint64(4 * price))})
+		c.funds[0] = 100 * 21_000 * price
+		w.confirms(w.send(c))
+		c.shunned = everything
+		w.cutThePower()
+		w.run(25 * time.Second)
+		c.shunned = nil
+		w.confirms(w.signsWithin(45*time.Second, c))
+	}, func(w *world) { w.inFlight = 128 })
+}
+
+func TestOpenBug338AFenceBehindAQuotaLeavesNoGap(t *testing.T) {
+	knownbug.Expect(t, 338, `leaves a gap for 1m0s`)
+	pacedScenario(t, privatePool, 2*time.Second, func(w *world, c *modelChain) {
+		c.shunned = everything
+		specs := w.submitPlain(c, 100)
+		w.awaitState(order.Sent, specs...)
+		w.cutThePower()
+		n := c.nodes[0]
+		for _, pool := range n.pool {
+			clear(pool)
+		}
+		c.shunned, n.quota = nil, &providerQuota{perSecond: 60, sendCalls: sendCalls}
+		w.confirms(specs...)
+	}, func(w *world) { w.keys, w.inFlight = 4, 128 })
 }
 
 // objects requires that a judge finds a violation which has been planted.
