@@ -289,7 +289,7 @@ func TestOpenBug353BumpsOfAFenceLeaveAPoorKeyAbleToTrade(t *testing.T) {
 		const price = usualBaseFee + usualTip
 		c.funds[0] = 0
 		w.await("an unfunded lane", func() bool { return w.health() == wire.Unfunded })
-		w.configure(wire.Configure{Lane: w.lanes[0], CallCeiling: new(uint64(2 * price)), NoopCeiling: new(uint64(4 * price))})
+		w.configure(wire.Configure{Lane: w.lanes[0], CallCeiling: new(uint64(2 * price)), NoopCeiling: new(uint64(40 * price))})
 		c.funds[0] = 100 * 21_000 * price
 		w.confirms(w.send(c))
 		c.shunned = everything
@@ -313,7 +313,7 @@ func TestOpenBug338AFenceBehindAQuotaLeavesNoGap(t *testing.T) {
 		}
 		c.shunned, n.quota = nil, &providerQuota{perSecond: 60, sendCalls: sendCalls}
 		w.confirms(specs...)
-	}, func(w *world) { w.keys, w.inFlight = 4, 128 })
+	}, func(w *world) { w.keys, w.inFlight = 8, 256 })
 }
 
 // objects requires that a judge finds a violation which has been planted.
