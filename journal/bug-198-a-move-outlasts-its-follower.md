@@ -47,6 +47,16 @@ So a move that takes more than two passes is due after 3 to 4 s.
 
 **Cost.** One read of the triggers in each second in which blocks fail.
 
+### Is that a guess?
+
+Stops are now signed while their chain shows `not_followed`, and orders must wait when a chain's health is unknown. A second reader, a model, checked the one against the other.
+
+Orders without a trigger were signed then already. What is unknown is how the signed calls ended, and nothing that depends on that goes on: no try ends, so no key, set or tag gets its next turn.
+A signature needs a recent head that two endpoints agree on, and nonces there that the journal explains. `TestAnUnfollowedChainSignsOnlyOnWhatIsKnown` takes each of those away, and neither a stop nor a new order is signed.
+It passed with no change to the product. Only the text of `not_followed` was wrong, since it said that no trigger fires.
+
+A person's call that takes the very nonce of a journal's transaction is the exception, and is [bug 105](bug-105-call-from-another-shard.md).
+
 ## The one stop of `r3-room`
 
 Its wait is not the sweep's. It has the same priority as the 1,249 positions that cross with it, and the quotas pass 50 to 70 orders a second.

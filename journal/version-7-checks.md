@@ -111,7 +111,6 @@ Seed 2685829775, a guarded soak and a mixed one have not run on version 7.
 - A PKCS#11 call that never returns keeps its place and a lock for ever.
 - A new key that a signer cannot read blocks its whole reload, a narrower policy included.
 - `TestGuardedShardedSeeds` failed on seeds 46 and 129 at 20e0399c. The first left a recovery's no-op unmined for 60 s, and the second gave a carrier a no-op without cause. Neither is traced.
-- Since bug 200's fix, stops are signed while their chain shows `not_followed`. They are still checked at the head.
 - Nothing bounds what a lane signs by its quota, so one that collapses under thousands of signed calls may leave a late gap.
 - A bystander rests after 16 `delayed` tries.
 - `feeToSignAgain` leaves out the mark's gas, so a stop may get a retry that it cannot pay for.

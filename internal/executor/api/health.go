@@ -51,7 +51,7 @@ var diagnoses = map[wire.Health]struct{ why, advice string }{
 		"Correct `guard` in the chain's table, or have the guard's owner list the address. Work resumes by itself.",
 	},
 	wire.NotFollowed: {
-		"Executors see new blocks, but none can read them, so no trigger fires and no order ends.",
+		"Executors see new blocks, but none can read them, so no signed order ends. Orders are still checked at the head and sent, until the lanes are full.",
 		"Read the log of the chain's follower, and check that the RPC endpoints serve blocks and their receipts.",
 	},
 	wire.Halted: {
