@@ -14,4 +14,14 @@
 
 **A wrong guess.** I first priced each byte at its dearest, since unused gas is not paid for. A second tester, a model, showed that this tripled the limit of a stop with 4 KB of zeros, and so priced it out. The gas is now exact, and so is the simulation's judge of it.
 
-**Still open.** That tester also revised the stop after the move. A revision takes the present route's meaning, so its limit is the whole transaction's again: `TestOpenBug323AStopKeepsItsGasIfItIsRevisedOffTheGuard`. The likeliest fix is for a revision with an unchanged `gas_limit` to keep its meaning, which needs a field of its own. It is not built.
+## A revision after the move
+
+That tester also revised the stop after the move. A revision took the present route's meaning, so its limit was the whole transaction's again, and the stop never traded.
+
+**Fix.** From version 7 the ledger marks such a revision as `LeftGuard`, and later ones inherit that. One that names a signer or another contract does not, since its client has chosen the route.
+It holds even if the limit changes. A client that computes it afresh for each revision knows no more of the move than one that repeats it.
+I first put the mark in the spec. That took every spec from 320 bytes of memory to 352, which a test of the ledger's bounds caught, so it is in the order.
+
+**Test.** `TestAStopKeepsItsGasIfItIsRevisedOffTheGuard` was the expected failure. It now also has a second revision with another limit, repeats of both, and one that names a signer.
+
+**Cost.** One byte in each saved order. A client that adds the transaction's gas itself gets it twice, which lowers the price that its `max_fee` allows. At version 6 a revision still takes the present route's meaning.

@@ -268,6 +268,8 @@ type Order struct {
 	Forgotten *Forgotten
 	// LoneFrom, unless zero, is the first block with a try of it that only one endpoint has given. It is set from version 7.
 	LoneFrom uint64
+	// LeftGuard means that Spec revises one that was Guarded, so its gas limit is still that of the call alone. It is set from version 7.
+	LeftGuard bool
 }
 
 // Forgotten counts tries that are no longer listed, and the wei that they paid.

@@ -173,6 +173,8 @@ type Item struct {
 	TestsAge bool
 	// Came is when this revision was accepted.
 	Came order.Time
+	// LeftGuard is the order's.
+	LeftGuard bool
 }
 
 // Sign asks a signer to sign transactions and hand them to the journal.

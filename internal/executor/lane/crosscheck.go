@@ -182,7 +182,7 @@ func (l *Lane) weigh(s *openSlot, result *check.Result, head *chain.Head, began 
 		l.putOff(s, head, "an earlier call of its tag is not mined, and "+result.Failure.Detail)
 		return
 	}
-	item := wire.Item{Order: s.Order.ID, Spec: l.withGasLimit(withoutTrigger(asSigned(s.Order)), common.Address{})}
+	item := wire.Item{Order: s.Order.ID, Spec: l.withGasLimit(withoutTrigger(asSigned(s.Order)), s.Order.LeftGuard, common.Address{})}
 	// It has passed on a block no newer than this, so the view is not one from before the order. A leader that does not
 	// say which slots are behind leaves only time to show that.
 	due := evidence.Due{Named: true}

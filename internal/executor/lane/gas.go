@@ -63,7 +63,7 @@ func (g *gasFacts) noteSlotPrice(answer *chain.Answer, now time.Duration) {
 func (l *Lane) withGasLimits(work *wire.Work) *wire.Work {
 	given := work
 	for i, item := range work.Items {
-		spec := l.withGasLimit(item.Spec, work.Guard)
+		spec := l.withGasLimit(item.Spec, item.LeftGuard, work.Guard)
 		if spec == item.Spec {
 			continue
 		}
@@ -78,9 +78,9 @@ func (l *Lane) withGasLimits(work *wire.Work) *wire.Work {
 
 // withGasLimit gives an order its own limit, or else its allow entry's. guard is zero for a plain try.
 // The limit of an order that was accepted for the guard is that of its call alone, so a plain try adds the transaction's own gas.
-func (l *Lane) withGasLimit(spec *order.Spec, guard common.Address) *order.Spec {
+func (l *Lane) withGasLimit(spec *order.Spec, leftGuard bool, guard common.Address) *order.Spec {
 	limit := cmp.Or(spec.GasLimit, l.cfg.Policy.GasLimit(spec.Call))
-	if limit != 0 && spec.Guarded && guard == (common.Address{}) {
+	if limit != 0 && (spec.Guarded || leftGuard) && guard == (common.Address{}) {
 		data := spec.Call.Data
 		whole := max(limit+chain.IntrinsicGas(data), l.cfg.Profile.GasPrices().Floor(data)) + uint64(bareTransferBytes+len(data))*l.byteGas()
 		limit = max(limit, min(whole, l.cfg.Policy.MaxGas))

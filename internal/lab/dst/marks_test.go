@@ -87,7 +87,7 @@ func auditMarked(c *modelChain, signed *signature) {
 	if spec != nil && spec.GasLimit != 0 && !tx.noop() {
 		allThereIs := spec.GasLimit+markGas > c.blocks[signed.order.Newest().Checked.Hash].GasLimit
 		want := spec.GasLimit + markGas
-		if spec.Guarded { // Its limit is that of its call alone.
+		if spec.Guarded || signed.order.LeftGuard { // Its limit is that of its call alone.
 			forData, _ := dataGas(spec.Call.Data)
 			want += plainGas + forData
 		}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
@@ -111,20 +110,30 @@ func TestAGasLimitLeavesItsCallAsMuchOffTheGuard(t *testing.T) {
 	})
 }
 
-func TestOpenBug323AStopKeepsItsGasIfItIsRevisedOffTheGuard(t *testing.T) {
-	knownbug.Expect(t, 323, `the revised stop has not run`)
+func TestAStopKeepsItsGasIfItIsRevisedOffTheGuard(t *testing.T) {
 	scenario(t, publicPool, func(w *world, c *modelChain) {
-		stop := w.newOrder(c, 0)
-		stop.Trigger, stop.GasLimit = priceIs(order.Lte, lowPrice), workGas
-		w.submit(stop)
+		stop, named := w.newOrder(c, 0), w.newOrder(c, 0)
+		for _, spec := range []*order.Spec{stop, named} {
+			spec.Trigger, spec.GasLimit = priceIs(order.Lte, lowPrice), workGas
+			w.submit(spec)
+		}
 		w.run(time.Second)
 		w.move(false)
-		revised := *stop
-		revised.Revision, revised.Guarded = 1, false
-		w.submit(&revised)
+		for n := range uint64(2) {
+			revised := *stop
+			revised.Revision, revised.GasLimit = n+1, workGas+n
+			w.submit(&revised)
+			w.run(time.Second)
+			w.submit(&revised)
+			w.run(time.Second)
+		}
+		require(w.order(stop).Spec.Revision == 2, "the revisions are not saved")
+		plain := *named
+		plain.Revision, plain.GasLimit, plain.Signer = 1, tradeGas, &w.lanes[0].Signer
+		w.submit(&plain)
 		w.run(time.Second)
-		require(w.order(stop).Spec.Revision == 1, "the revision is not saved")
 		c.price = lowPrice
-		require(w.until(10*time.Second, func() bool { return w.order(stop).State >= order.Included }), "the revised stop has not run")
+		w.confirms(stop, named)
+		require(w.order(named).Newest().Fees.Gas == tradeGas, "one that names a signer gets %d gas", w.order(named).Newest().Fees.Gas)
 	}, guarded)
 }

@@ -43,6 +43,9 @@ func (l *Ledger) report(old, fresh *order.Order) {
 	if l.version >= 6 {
 		s.changes = s.changes.numbers(uint64(len(fresh.Tries)), uint64(fresh.Rearms()), uint64(fresh.Spec.RetryReverts))
 	}
+	if fresh.LeftGuard {
+		s.changes = s.changes.numbers(1)
+	}
 	if !fresh.Ticket.IsZero() {
 		s.changes = s.changes.carried(fresh)
 	}

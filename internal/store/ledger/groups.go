@@ -53,7 +53,7 @@ func (l *Ledger) putGroup(name string, g group) {
 
 // Item returns what a lane needs to check a queued order's plain try, or else what it must wait for: a group, or ForFinality.
 func (l *Ledger) Item(o *order.Order) (item wire.Item, blockedBy string) {
-	item = wire.Item{Order: o.ID, Spec: o.SpecToSign()}
+	item = wire.Item{Order: o.ID, Spec: o.SpecToSign(), LeftGuard: o.LeftGuard}
 	if o.HasOpenTry() || l.followsMember(o.Spec) {
 		return item, ForFinality
 	}

@@ -46,6 +46,7 @@ func (l *Ledger) put(old, fresh *order.Order) *order.Order {
 	if l.version >= SecondedFrom {
 		fresh.LoneFrom = l.loneFrom(fresh)
 	}
+	fresh.LeftGuard = l.version >= 7 && leftGuard(old, fresh.Spec)
 	l.orders.replace(old, fresh, l.checkpoints+1)
 	if fresh.Ended() && fresh.EndedAt == 0 {
 		fresh.EndedAt = l.now
@@ -64,6 +65,15 @@ func (l *Ledger) put(old, fresh *order.Order) *order.Order {
 		l.restrainCarriers(fresh)
 	}
 	return fresh
+}
+
+// leftGuard reports whether an order's gas limit keeps the guard's meaning under a plain spec. A client that revises it may not
+// know that its contract has moved. One that names a signer or another contract has chosen the route.
+func leftGuard(old *order.Order, spec *order.Spec) bool {
+	if old == nil || !old.Spec.Guarded && !old.LeftGuard {
+		return false
+	}
+	return !spec.Guarded && spec.Signer == nil && spec.ChainID == old.Spec.ChainID && spec.Call.To == old.Spec.Call.To
 }
 
 // showClients counts a change of an order, and tells of it.

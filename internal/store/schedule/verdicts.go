@@ -259,6 +259,7 @@ func (s *Scheduler) counts(ln *Lane, t *Ticket, item *wire.Item, verdict *wire.V
 // askCrossCheck has a failure confirmed.
 func (s *Scheduler) askCrossCheck(t *Ticket, checked *wire.Item, verdict *wire.Verdict, r *rulings) {
 	item := wire.Item{Order: t.order.ID, Spec: t.order.Spec, Turn: checked.Turn, Unread: t.unread, TestsAge: t.failures.Strength == evidence.Frozen}
+	item.LeftGuard = t.order.LeftGuard
 	item.OwnGas = item.Spec.GasLimit != 0 && t.gasLimit != 0 // Its own limit may have met a node's cap.
 	if len(r.crossChecks) == 0 || r.crossChecks[len(r.crossChecks)-1].Guard != t.guard {
 		r.crossChecks = append(r.crossChecks, &wire.Work{CrossCheck: true, Guard: t.guard})
