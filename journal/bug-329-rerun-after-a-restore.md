@@ -1,18 +1,29 @@
 # Bug 329: after a restore, a job's rerun makes a call that had failed
 
-**Open. Found by** an independent tester, a model. It needs a restore, which is beyond the fault model.
+**Narrowed, and still open. Found by** an independent tester, a model. It needs a restore, which is beyond the fault model.
 
-**How it shows.** A job buys with a limit, and at market if that reverts. The limit fails, and the market order trades. The stores are restored from a backup that lacks both. The price falls, and a rerun of the job trades the limit too.
+**How it showed.** A job buys with a limit, and at market if that reverts. The limit fails, and the market order trades. The stores are restored from a backup that lacks both. The price falls, and a rerun of the job traded the limit too.
 
 **Cause.** A success leaves a mark on chain, and a call that was never signed leaves none. Other clients keep their own record of failures, and replay it. A script that has ended keeps nothing.
 
-**What is done.** A script that still waits for a lost call [replays its failures](bug-330-provider-waits-after-a-recovery.md), and the provider no longer advises a rerun after a loss. The client's README says to look first. The tester's case, in which the job has ended, is not helped.
+**Fix.** A mark also names its order's `oco` set. So the next order after a failure joins the failed call's set (`places.ts`). After the restore, the rerun's limit is `superseded`, and the script is shown that as its failure.
 
-| Option, none of them built | Verdict |
+| Option | Verdict |
 |---|---|
-| Save the stores' history with each job, and refuse a rerun in another | That record is lost with the rest. The job then looks like a new one. |
-| Ask whether a later call of the job has run | A key is a digest of its call, which is not known until the script makes it. |
-| Number a job's calls, so that their keys can be asked for | The likeliest fix. It changes every key, as in [bug 301](bug-301-older-client-reruns.md), and sends that overlap have no stable numbers. |
+| Save the stores' history with each job, and refuse a rerun in another | That record is lost with the rest. |
 | Keep a file of failures beside the script | It needs a setting, and a disk that outlasts the script. |
+| One set for each position in the script | A rerun that skips a finished step, such as an approval, would have its next call superseded. |
+| One set for a failure and what follows it | Chosen. The others were not built. |
 
-**Test.** "Open bug 329", in `restore.test.ts`, is expected to fail.
+A call's own tries used to share one set, and now may not. So a new order is first checked against its next three tries, and fails if one of those exists.
+
+**Tests.** "A job that ended before a restore takes the same path in each rerun", and the one after it in `restore.test.ts`, failed first.
+On real processes, a job with two failing limits and a market order was rerun twice after a restore. It has one fill under viem and ethers, with `signer` and with `guard`.
+One older test changed. Where a call had failed and then run, a rerun after a restore used to see only the success. It now sees both, as the first run did.
+
+**Cost.** A new order takes three more reads for each shard. If a rerun sends other calls after a failure than the first run did, one may join a set that is taken. It then waits until the winner is final, and goes as a new order.
+
+## What is left
+
+- **A call of which only a simulation failed.** The same real run with `simulateContract` has two fills. Such a call opens no set, since the script may well send it later.
+- **Several failures at once, or sends that overlap.** A mark names one set, so a success stands for one line of failures. "Open bug 329", in `restore.test.ts`, is expected to fail.

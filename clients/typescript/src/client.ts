@@ -177,6 +177,11 @@ export class Kestrel {
     return this.#look("/v1/status", options);
   }
 
+  /** With `partial`, it leaves out the lanes of a shard that is down. */
+  async lanes(options: CallOptions & { partial?: boolean } = {}): Promise<Lane[]> {
+    return (await this.#look<{ lanes: Lane[] }>(`/v1/lanes${options.partial ? "?partial=true" : ""}`, options)).lanes;
+  }
+
   lane(chainId: number, signer: Address, options?: CallOptions): Promise<Lane> {
     return this.#look(`/v1/lanes/${chainId}/${signer}`, options);
   }

@@ -1,16 +1,25 @@
 // Names a job's orders, so that each run of a script meets the same ones, and sees them end in the same way.
 import type { Kestrel } from "./client.ts";
 import { ConflictError, KestrelError } from "./errors.ts";
+import { Places, type Try } from "./places.ts";
+import { lastAttempt } from "./receipts.ts";
 import { tagIn } from "./shards.ts";
-import type { Address, Hex, NewOrder, Order } from "./types.ts";
+import { pause } from "./time.ts";
+import type { Address, Hex, Lane, NewOrder, Order } from "./types.ts";
 
 export type Call = Required<Pick<NewOrder, "chainId" | "to" | "data" | "value">> & Pick<NewOrder, "signer">;
 
-export interface Met {
-  handle: Hex;
-  oco: string;
+export interface Met extends Try {
   order?: Order;
 }
+
+interface Found {
+  order?: Order;
+  withdrawn?: "partly" | "wholly";
+}
+
+/** Gives a step's name. Version 6's client put the signer in it. */
+type Namer = (signer?: Address) => Promise<Hex>;
 
 interface JobConfig {
   job: string;
@@ -18,8 +27,12 @@ interface JobConfig {
   signer?: Address;
 }
 
-/** Ends the key that withdraws a mark. */
-const released = "-x";
+/** Ends the key of the note that another key is about to be withdrawn. */
+const withdrawal = "-x";
+/** The stores show times in milliseconds. */
+const tickMs = 2;
+/** How many later tries are looked for before a new order, in case its set does not show that one has run. */
+const triesAhead = 3;
 
 export const lower = (hex: Hex) => hex.toLowerCase() as Hex;
 
@@ -27,16 +40,21 @@ export const lower = (hex: Hex) => hex.toLowerCase() as Hex;
 export const neverRuns = ({ failure, undone }: Order): boolean =>
   failure !== undefined && failure.reason !== "nonce_taken" && !undone;
 
+const unless =
+  (code: string) =>
+  <T>(read: Promise<T>): Promise<T | undefined> =>
+    read.catch((error) => {
+      if (error instanceof KestrelError && error.problem?.code === code) return undefined;
+      throw error;
+    });
+
 /** Gives undefined if the key names no order. */
-export const unlessUnknown = (read: Promise<Order>): Promise<Order | undefined> =>
-  read.catch((error) => {
-    if (error instanceof KestrelError && error.problem?.code === "not_found") return undefined;
-    throw error;
-  });
+export const unlessUnknown = unless("not_found");
+const unlessForbidden = unless("forbidden");
 
 /**
  * A step is one call that the script means to run. It gets a new order only once this run has told the script that the
- * last one failed. They form an `oco` set, so only one runs even if the stores forget a failure.
+ * last one failed.
  */
 export class Job {
   readonly #kestrel: Kestrel;
@@ -45,10 +63,13 @@ export class Job {
   readonly #told = new Set<Hex>();
   /** Those of them for which the stores have no failure yet. */
   readonly #unsaved = new Set<Hex>();
-  /** The name that each step had while names held the signer. A job that began then keeps it. */
-  readonly #formerNames = new Map<Hex, Hex>();
-  /** Sends that start together share one choice. */
-  #tags?: Promise<string[]>;
+  readonly #namers = new Map<Hex, Namer>();
+  /** The steps that no other sender had begun under version 6's names. */
+  readonly #searched = new Set<Hex>();
+  readonly #tries = new Map<Hex, Try & { name: Hex; number: number }>();
+  readonly #places = new Places();
+  readonly #allTags = shared(() => this.#chooseTags());
+  readonly #otherLanes = shared(() => this.#listOtherLanes());
 
   constructor(kestrel: Kestrel, config: JobConfig) {
     if (!/^[^{]*($|\{[^}]+\})/.test(config.job)) throw new TypeError("the job's first { must open a tag, as in {desk}");
@@ -57,20 +78,39 @@ export class Job {
   }
 
   /** `number` counts equal calls. The name leaves the sender out, so that a rerun from another meets the same orders. */
-  async step({ chainId, signer, to, data, value }: Call, number: number): Promise<Hex> {
-    const name = (sender?: Hex) => digest(this.#config.job, chainId, sender, to, data, String(value), number);
-    const step = await name();
-    if (signer) this.#formerNames.set(step, await name(lower(signer)));
+  async step({ chainId, to, data, value }: Call, number: number): Promise<Hex> {
+    const namer: Namer = (signer) =>
+      digest(this.#config.job, chainId, signer && lower(signer), to, data, String(value), number);
+    const step = await namer();
+    this.#namers.set(step, namer);
     return step;
   }
 
   toldOfFailure(handle: Hex): void {
+    if (!this.#told.has(handle)) this.#vacate(handle);
     this.#told.add(handle);
   }
 
   toldOfUnsavedFailure(handle: Hex): void {
     this.#told.add(handle);
     this.#unsaved.add(handle);
+  }
+
+  /** Only a saved failure gives up its place, since a rerun makes any other call. */
+  #vacate(handle: Hex): void {
+    const failed = this.#tries.get(handle);
+    if (failed) this.#places.vacate(failed);
+  }
+
+  /** `set` is the place that the refused order was to have. */
+  toldOfRefusal(refused: Try, set: string): void {
+    this.#places.take(refused, set);
+    this.toldOfUnsavedFailure(refused.handle);
+  }
+
+  /** Returns the `oco` set for a send's order. */
+  place(met: Met): string {
+    return this.#places.take(met, met.order?.oco);
   }
 
   /** Returns the keys of the failures that the script was shown, and that the stores have had. */
@@ -86,79 +126,143 @@ export class Job {
     for (const handle of this.#unsaved) {
       const order = await this.bar(handle);
       if (!neverRuns(order)) throw new Error(`an earlier run's ${order.key} has arrived late: run the job again`);
-      this.#unsaved.delete(handle);
+      if (this.#unsaved.delete(handle)) this.#vacate(handle);
     }
+  }
+
+  /** Reports whether a try without an order has been followed by another. The stores have then forgotten its failure. */
+  async wasFollowed(handle: Hex): Promise<boolean> {
+    const { name, number = 0 } = this.#tries.get(handle) ?? {};
+    const later = Array.from({ length: triesAhead }, async (_, i) => this.find(await digest(name, number + 1 + i)));
+    return (await Promise.all(later)).some(Boolean);
   }
 
   /**
-   * Reports whether a step belongs to this sender's shard. Keys exclude each other only within a shard, so each sender
-   * first leaves a mark in one that they share, and the oldest mark wins. Of two that are equally old, neither does.
+   * Asks that a try belong to this sender's shard. Keys exclude each other only within a shard, so each sender first
+   * leaves a mark in one that they share, and the oldest mark wins for good. Of two that are equally old, neither does.
    */
-  async claim(step: Hex): Promise<boolean> {
+  async claim(handle: Hex): Promise<"won" | "lost" | "tied"> {
     const [own, ...others] = await this.#allTags();
-    if (!own || others.length === 0) return true;
-    const { endedAt } = await this.#kestrel.cancel(await this.#markOf(step, own));
-    const rivals = await Promise.all(
-      others.map(async (tag) => unlessUnknown(this.#kestrel.get(await this.#markOf(step, tag)))),
-    );
-    const won = rivals.every((rival) => !rival || Number(endedAt) < Number(rival.endedAt));
-    if (!won) await this.release(step);
-    return won;
+    if (!own || others.length === 0) return "won";
+    const mark = (tag: string) => this.noteKey(`claim-${handle}-for-${tag.slice(1, -1)}`);
+    const at = Number((await this.#kestrel.cancel(mark(own))).endedAt);
+    const rivals = await Promise.all(others.map((tag) => this.#get(mark(tag))));
+    const oldest = Math.min(...rivals.map((rival) => (rival ? Number(rival.endedAt) : Infinity)));
+    return at < oldest ? "won" : at === oldest ? "tied" : "lost";
   }
 
-  /** Withdraws this sender's mark, once it is known to have saved no order. A mark that stays only keeps others out. */
-  async release(step: Hex): Promise<void> {
-    const [own, ...others] = await this.#allTags();
-    if (!own || others.length === 0) return;
-    await this.#markOf(step, own)
-      .then((mark) => this.#kestrel.cancel(mark + released))
-      .catch(() => {});
+  /**
+   * Gives up a claimed try without failing it, so that any sender may claim the next. Its keys are cancelled, since
+   * another run's submission may be on its way. A note that is older than the cancellation tells that from a failure.
+   */
+  async withdraw(handle: Hex): Promise<void> {
+    const keys = await this.#keysOf(handle);
+    if (keys.length === 1 || (await this.find(handle))) return;
+    await Promise.all(keys.map((key) => this.#kestrel.cancel(key + withdrawal)));
+    await pause(tickMs);
+    await Promise.all(keys.map((key) => this.#cancel(key)));
   }
 
-  /** Returns the key of a shard's first mark on a step that is not withdrawn. */
-  async #markOf(step: Hex, tag: string): Promise<string> {
-    for (let number = 0; ; number++) {
-      const mark = `${this.#config.job}:${tagIn(0, 1)}claim-${step}-for-${tag.slice(1, -1)}-${number}`;
-      if (!(await unlessUnknown(this.#kestrel.get(mark + released)))) return mark;
-    }
-  }
-
-  /** Returns the handle that a send of this step meets, and its order if there is one. It passes the failures of `passed` too. */
+  /** Returns the try that a send of this step meets, and its order if there is one. It passes the failures of `passed` too. */
   async current(step: Hex, passed: Hex[] = []): Promise<Met> {
-    const former = this.#formerNames.get(step);
-    const begun = former && (await unlessUnknown(this.#kestrel.get(await this.keyOf(await digest(former, 0)))));
-    return this.#current(begun ? former : step, passed);
+    const namer = this.#namers.get(step) as Namer;
+    return this.#current((await this.#formerName(step, namer)) ?? step, namer, passed);
   }
 
-  async #current(step: Hex, passed: Hex[], rereadFailures = false): Promise<Met> {
-    for (let number = 0; ; number++) {
-      const handle = await digest(step, number);
+  async #current(name: Hex, namer: Namer, passed: Hex[], rereadFailures = false): Promise<Met> {
+    for (let number = 0, previous: Hex | undefined; ; number++) {
+      const handle = await digest(name, number);
+      // A first try opens the set that version 6's client would join, so that one cannot repeat the call under its own key.
+      const setOf = async (signer?: Address) => (number === 0 ? await namer(signer) : handle).slice(2);
+      const one: Try = { handle, ownSet: await setOf(this.#config.signer), previous };
+      this.#tries.set(handle, { ...one, name, number });
       const told = this.#told.has(handle) || passed.includes(handle);
+      if (told) previous = handle;
       if (told && !rereadFailures) continue;
-      const order = await this.find(handle);
+      const { order, withdrawn } = await this.#settled(handle);
+      if (withdrawn) continue;
       if (order?.failure?.reason === "superseded") {
-        // Another of the step's orders has run. After the reorg of a final block, that can be one which had failed.
-        if (!rereadFailures) return this.#current(step, passed, true);
-      } else if (!(told && order && neverRuns(order))) return { handle, oco: step.slice(2), order };
+        // Another order of its set has run. After the reorg of a final block, that can be a try which had failed.
+        if (!rereadFailures) return this.#current(name, namer, passed, true);
+        const opened = await setOf(order.signerNamed ? order.signer : undefined);
+        if (!this.#places.hadFailed(order, opened) && !lastAttempt(order)) continue;
+      }
+      if (!(told && order && neverRuns(order))) return { ...one, order };
     }
+  }
+
+  /** Returns the name under which version 6's client began a step, if it did. The step keeps that name. */
+  async #formerName(step: Hex, namer: Namer): Promise<Hex | undefined> {
+    const { job, signer } = this.#config;
+    const tags = await this.#allTags();
+    const begun = async (sender: Address, tag = tags[0]) => {
+      const name = await namer(sender);
+      const order = await this.#get(`${job}:${tag}${await digest(name, 0)}`);
+      return order && order.failure?.reason !== "superseded" ? name : undefined;
+    };
+    const own = signer && (await begun(signer));
+    if (own || this.#searched.has(step)) return own;
+    const tagOf = (shard: number) => (tags.length > 1 ? tagIn(shard, tags.length) : tags[0]);
+    const names = await Promise.all((await this.#otherLanes()).map((lane) => begun(lane.signer, tagOf(lane.shard))));
+    const other = names.find(Boolean);
+    if (!other) this.#searched.add(step);
+    return other;
+  }
+
+  async #listOtherLanes(): Promise<Lane[]> {
+    const { job, chainId, signer = "0x" } = this.#config;
+    // A job with a tag goes on while another shard is down.
+    const lanes = (await unlessForbidden(this.#kestrel.lanes({ partial: job.includes("{") }))) ?? [];
+    return lanes.filter((lane) => Number(lane.chainId) === Number(chainId) && lower(lane.signer) !== lower(signer));
   }
 
   async find(handle: Hex): Promise<Order | undefined> {
-    for (const key of await this.#keysOf(handle)) {
-      const order = await unlessUnknown(this.#kestrel.get(key));
-      if (order) return order;
+    return (await this.#look(handle)).order;
+  }
+
+  /** Like `#look`, but it finishes a withdrawal that has reached only some of the shards. */
+  async #settled(handle: Hex): Promise<Found> {
+    const found = await this.#look(handle);
+    if (found.withdrawn !== "partly") return found;
+    await this.withdraw(handle);
+    return this.#settled(handle);
+  }
+
+  async #look(handle: Hex): Promise<Found> {
+    const keys = await this.#keysOf(handle);
+    let withdrawn = 0;
+    for (const key of keys) {
+      const order = await this.#get(key);
+      if (!order) continue;
+      const note = order.unknownKey && keys.length > 1 && (await this.#get(key + withdrawal));
+      if (!note || Number(note.endedAt) >= Number(order.endedAt)) return { order };
+      withdrawn++;
     }
-    return undefined;
+    return withdrawn ? { withdrawn: withdrawn < keys.length ? "partly" : "wholly" } : {};
+  }
+
+  #get(key: string): Promise<Order | undefined> {
+    return unlessUnknown(this.#kestrel.get(key));
   }
 
   /** Saves a failure under a handle that has no order. It returns any order that got there first. */
   async bar(handle: Hex): Promise<Order> {
+    return this.#cancel(await this.keyOf(handle));
+  }
+
+  async #cancel(key: string): Promise<Order> {
     try {
-      return await this.#kestrel.cancel(await this.keyOf(handle));
+      return await this.#kestrel.cancel(key);
     } catch (error) {
       if (error instanceof ConflictError && error.problem?.order) return error.problem.order;
       throw error;
     }
+  }
+
+  /** Returns the key of a note that all of the job's senders share. A note is a cancelled key. */
+  noteKey(name: string): string {
+    const { job } = this.#config;
+    return `${job}:${job.includes("{") ? "" : tagIn(0, 1)}${name}`;
   }
 
   async keyOf(handle: Hex): Promise<string> {
@@ -169,14 +273,6 @@ export class Job {
     return (await this.#allTags()).map((tag) => `${this.#config.job}:${tag}${lower(handle)}`);
   }
 
-  #allTags(): Promise<string[]> {
-    this.#tags ??= this.#chooseTags().catch((error) => {
-      this.#tags = undefined;
-      throw error;
-    });
-    return this.#tags;
-  }
-
   /**
    * Returns the tag for new orders, and then those that a run from another sender may have used. An order that names its
    * signer must be in that signer's shard. A job with a tag has chosen its own.
@@ -185,14 +281,23 @@ export class Job {
     const { job, chainId, signer } = this.#config;
     if (job.includes("{")) return [""];
     const own = signer ? (await this.#kestrel.lane(chainId, signer)).shard : 0;
-    const { shards } = await this.#kestrel.status().catch((error) => {
-      // A confined token cannot learn a signer's shard either, so its runs have all used the guard.
-      if (!signer && error instanceof KestrelError && error.problem?.code === "forbidden") return { shards: [] };
-      throw error;
-    });
+    // A confined token cannot learn a signer's shard either, so its runs have all used the guard.
+    const shards = (await unlessForbidden(this.#kestrel.status()))?.shards ?? [];
     const first = tagIn(own, signer ? shards.length : 1);
     return [...new Set([first, ...shards.map(({ shard }) => tagIn(shard, shards.length))])];
   }
+}
+
+/** Sends that start together share one answer. It is asked for again only after an error. */
+function shared<T>(ask: () => Promise<T>): () => Promise<T> {
+  let answer: Promise<T> | undefined;
+  return () => {
+    answer ??= ask().catch((error) => {
+      answer = undefined;
+      throw error;
+    });
+    return answer;
+  };
 }
 
 async function digest(...parts: unknown[]): Promise<Hex> {

@@ -6,6 +6,7 @@ import { type Call, Job, lower, neverRuns } from "./job.ts";
 import { codes, failureError, ProviderError, providerError, unknownError } from "./provider-errors.ts";
 import { failedReceipt, lastAttempt, memberReceipt, type NodeReceipt, quantity, transactionOf } from "./receipts.ts";
 import { Saved } from "./saved.ts";
+import { Simulations } from "./simulations.ts";
 import { pause } from "./time.ts";
 import { type Turn, Turns } from "./turns.ts";
 import type { Address, Hex, NewOrder, Order } from "./types.ts";
@@ -64,6 +65,7 @@ export class KestrelProvider {
   readonly #endpoint: Endpoint;
   readonly #job: Job;
   readonly #saved: Saved;
+  readonly #simulations: Simulations;
   readonly #turns: Turns;
   /** The steps that are taken, each with its handle, which is undefined while its send is under way. */
   readonly #steps = new Map<Hex, Hex | undefined>();
@@ -79,7 +81,11 @@ export class KestrelProvider {
     if (!config.job || !this.#account) throw new TypeError("a KestrelProvider needs a job, and a signer or a guard");
     this.#endpoint = new Endpoint(config.rpc, config.chainId);
     this.#job = new Job(kestrel, config);
-    this.#saved = new Saved(kestrel, this.#job);
+    this.#simulations = new Simulations(kestrel, this.#job);
+    this.#saved = new Saved(kestrel, async () => [
+      ...(await this.#job.savedFailures()),
+      ...this.#simulations.savedKeys(),
+    ]);
     this.#turns = new Turns(this.#saved);
   }
 
@@ -161,6 +167,7 @@ export class KestrelProvider {
       this.#steps.delete(step);
       throw error;
     });
+    this.#simulations.sendEnded();
     this.#handles.set(handle, handle);
     this.#steps.set(step, handle);
     if (!failure) return handle;
@@ -192,20 +199,33 @@ export class KestrelProvider {
   async #submit(step: Hex, call: Call, turn: Turn): Promise<{ handle: Hex; failure?: ProviderError }> {
     await this.#endpoint.verify();
     await this.#job.saveFailures();
+    await this.#simulations.save();
     for (;;) {
-      const { handle, oco, order: met } = await this.#job.current(step);
+      const current = await this.#job.current(step);
+      const { handle, order: met } = current;
       const ownKey = await this.#job.keyOf(handle);
       const key = met?.key ?? ownKey;
       if (key !== ownKey && !met?.failure) throw sentByAnother(key);
+      if (!met && (await this.#job.wasFollowed(handle))) {
+        await this.#job.bar(handle);
+        continue;
+      }
       const prerequisite = await turn.come();
-      if (!met && !(await this.#job.claim(step))) throw sentByAnother(handle);
-      const after = met ? met.after : prerequisite;
-      const request = { key, oco, after, ...call };
-      const refusal = met?.failure ? undefined : await this.#save(request, met);
-      if (refusal) {
-        await this.#job.release(step);
-        this.#job.toldOfUnsavedFailure(handle);
-        return { handle, failure: refusal };
+      const claim = met ? "won" : await this.#job.claim(handle);
+      if (claim === "lost") throw sentByAnother(handle);
+      if (claim === "tied") {
+        await this.#job.withdraw(handle);
+        continue;
+      }
+      const request = { key, oco: this.#job.place(current), after: met ? met.after : prerequisite, ...call };
+      const saved = met?.failure ? "saved" : await this.#save(request, met);
+      if (saved === "forestalled" && !met) continue;
+      if (saved instanceof ProviderError) {
+        await this.#job.withdraw(handle);
+        const next = await this.#job.current(step);
+        if (next.order) continue;
+        this.#job.toldOfRefusal(next, request.oco);
+        return { handle: next.handle, failure: saved };
       }
       this.#saved.add(request);
       if (met) this.#saved.saw(key, met);
@@ -213,7 +233,7 @@ export class KestrelProvider {
         throw unknownError(cause);
       });
       const { failure } = order;
-      if (failure?.reason === "superseded") continue;
+      if (failure?.reason === "superseded" && !met?.failure) continue;
       if (failure && !neverRuns(order))
         throw unknownError(`${key} failed as ${failure.reason}, but its call may have run: ask Kestrel's operator`);
       if (failure && !lastAttempt(order)) return { handle, failure: failureError(failure) };
@@ -223,16 +243,17 @@ export class KestrelProvider {
   }
 
   /** Returns the refusal of an order that is known not to be saved. */
-  async #save(order: NewOrder, met?: Order): Promise<ProviderError | undefined> {
+  async #save(order: NewOrder, met?: Order): Promise<"saved" | "forestalled" | ProviderError> {
     try {
       await this.#kestrel.submit(order);
+      return "saved";
     } catch (cause) {
       const first = cause instanceof ConflictError ? cause.problem?.order : undefined;
       const named = first?.signerNamed ? first.signer : undefined;
       if (first && !first.failure && named?.toLowerCase() !== order.signer?.toLowerCase())
         throw sentByAnother(first.key);
       // A cancellation came first, or another try of this send that followed another order.
-      if (first && (first.failure || first.after !== order.after)) return;
+      if (first && (first.failure || first.after !== order.after || first.oco !== order.oco)) return "forestalled";
       if (!(cause instanceof NotSavedError)) this.#unanswered.add(order.key);
       const refused = cause instanceof NotSavedError && cause.refused;
       if (met || !refused || this.#unanswered.has(order.key)) throw unknownError(cause);
@@ -288,17 +309,36 @@ export class KestrelProvider {
     return { handle };
   }
 
-  /**
-   * viem's scripts simulate before they send. Like an estimate, that reports no new revert of a call which the job has
-   * made or may yet make. Such a call is simulated as it was when it was signed.
-   */
+  /** viem's scripts simulate before they send, and may make another call if that fails. So it fails in a rerun too. */
   async #simulate(params: unknown[]): Promise<unknown> {
     const [request, block = "latest", ...overrides] = params;
+    const step = (block === "latest" || block === "pending") && overrides.length === 0 && (await this.#stepOf(request));
+    if (!step) return this.#rehearse("eth_call", params);
+    const simulation = this.#simulations.begin(step);
+    try {
+      const result = await this.#simulateUnlessMade(params);
+      if (await simulation.failedBefore()) {
+        const message = "this simulation reverted or failed in an earlier run of this job, which then sent a call";
+        throw new ProviderError({ code: codes.reverted, message, data: "0x" });
+      }
+      simulation.passed();
+      return result;
+    } catch (error) {
+      simulation.failed();
+      throw error;
+    }
+  }
+
+  /**
+   * Like an estimate, a simulation reports no new revert of a call which the job has made or may yet make. Such a call
+   * is simulated as it was when it was signed.
+   */
+  async #simulateUnlessMade(params: unknown[]): Promise<unknown> {
+    const [request] = params;
     try {
       return await this.#rehearse("eth_call", params);
     } catch (error) {
-      const step = isRevert(error) && block === "latest" && overrides.length === 0 && (await this.#stepOf(request));
-      if (!step) throw error;
+      if (!isRevert(error)) throw error;
       const order = await this.#signedOrder(this.#callOf(request as TransactionRequest));
       if (!order) throw error;
       return this.#rehearse("eth_call", [request, quantity(lastAttempt(order)?.checkedBlock)]).catch(() => {

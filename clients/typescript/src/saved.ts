@@ -1,6 +1,6 @@
 // The provider's part in a recovery. A script has no keys to replay, so this run remembers them.
 import type { Kestrel } from "./client.ts";
-import { type Job, unlessUnknown } from "./job.ts";
+import { unlessUnknown } from "./job.ts";
 import { pause } from "./time.ts";
 import { failedItsTurn } from "./turns.ts";
 import type { NewOrder, Order, State } from "./types.ts";
@@ -13,15 +13,15 @@ const replayMs = 60_000;
 /** The orders that this run has saved. Once it sees one lost or held, it replays them all, with the failures that it knows. */
 export class Saved {
   readonly #kestrel: Kestrel;
-  readonly #job: Job;
+  readonly #shownFailures: () => Promise<string[]>;
   readonly #orders = new Map<string, NewOrder>();
   /** Later calls may have gone in their place, so a replay must not let them run. */
   readonly #failed = new Set<string>();
   #replayAt = 0;
 
-  constructor(kestrel: Kestrel, job: Job) {
+  constructor(kestrel: Kestrel, shownFailures: () => Promise<string[]>) {
     this.#kestrel = kestrel;
-    this.#job = job;
+    this.#shownFailures = shownFailures;
   }
 
   add(order: NewOrder): void {
@@ -63,7 +63,7 @@ export class Saved {
   }
 
   async #replay(): Promise<void> {
-    const failed = [...this.#failed, ...(await this.#job.savedFailures())];
+    const failed = [...this.#failed, ...(await this.#shownFailures())];
     const options = { signal: AbortSignal.timeout(replayMs) };
     const results = await this.#kestrel.replay({ orders: [...this.#orders.values()], cancelled: [], failed }, options);
     // One that is no longer allowed would stay lost, and its wait would never end.

@@ -35,6 +35,9 @@ const kestrel = new Kestrel(dev);
 const [chain] = dev.chains;
 const [signer] = dev.addresses;
 const guard = chain.guard ?? assert.fail("no guard");
+const lanes = await Promise.all(dev.addresses.map((address) => kestrel.lane(chain.chain_id, address)));
+/** An address of the shard that `signer` is not in. */
+const other = dev.addresses[lanes.findIndex(({ shard }) => shard !== lanes[0]?.shard)] ?? assert.fail();
 
 const signatures = [
   "function execute(bytes32 keyHash, address trader, uint256 market, int128 size, uint256 limit)",
@@ -227,6 +230,10 @@ class Restored extends Kestrel {
     return super.submit({ ...order, key: this.#anew(order.key) });
   }
 
+  override cancel(key: string) {
+    return super.cancel(this.#anew(key));
+  }
+
   override wait(...[key, options]: Parameters<Kestrel["wait"]>) {
     return super.wait(this.#anew(key), options);
   }
@@ -251,7 +258,9 @@ test("a rerun has the same receipt after the stores have forgotten that a call's
   await kestrel.setChain(chain.chain_id, { mode: "active" });
 
   const receipt = await (await send(trade(1n))).mined();
-  const rerun = await (await connect(restored))(trade(1n));
+  const again = await connect(restored);
+  await assert.rejects(again(trade(1n)), /cancelled/);
+  const rerun = await again(trade(1n));
   assert.deepEqual([await rerun.mined(), await fills()], [receipt, 1n]);
 });
 
@@ -386,10 +395,8 @@ const formerStep = (job: string, trade: Trade) =>
 test("a rerun finds a call under the name that the last release gave it", async () => {
   const { trade, fills, job } = newTrader();
   const config = job({ signer });
-  const [{ to, data } = assert.fail()] = sendOf(trade(1n)).params;
   const step = formerStep(config.job, trade(1n));
-  const key = `${config.job}:${tagIn((await kestrel.lane(chain.chain_id, signer)).shard, 2)}${digest(step, 0)}`;
-  await kestrel.submit({ key, oco: step.slice(2), chainId: chain.chain_id, signer, to, data });
+  await sendAsVersion6(config.job, trade(1n));
   const sent = await (await viem(new KestrelProvider(kestrel, config)))(trade(1n));
   assert.deepEqual([sent.hash, (await sent.mined()).succeeded, await fills()], [digest(step, 0), true, 1n]);
 });
@@ -397,7 +404,6 @@ test("a rerun finds a call under the name that the last release gave it", async 
 test("a rerun from another sender is refused a call that was made, in any shard", async () => {
   const { trade, fills, job } = newTrader();
   const run = async (sender: Sender) => (await viem(new KestrelProvider(kestrel, job(sender))))(trade(1n));
-  const lanes = await Promise.all(dev.addresses.map((address) => kestrel.lane(chain.chain_id, address)));
   assert.equal(new Set(lanes.map(({ shard }) => shard)).size, 2);
   await (await run({ signer })).mined();
   for (const sender of [{ guard }, ...dev.addresses.slice(1).map((other) => ({ signer: other }))])
@@ -408,8 +414,6 @@ test("a rerun from another sender is refused a call that was made, in any shard"
 
 test("of two senders in different shards, only the first makes a call, though its order arrives last", async (t) => {
   const { trade, fills, job } = newTrader();
-  const lanes = await Promise.all(dev.addresses.map((address) => kestrel.lane(chain.chain_id, address)));
-  const other = dev.addresses[lanes.findIndex(({ shard }) => shard !== lanes[0]?.shard)] ?? assert.fail();
   const run = (from: Hex) => new KestrelProvider(kestrel, job({ signer: from })).request(sendOf(trade(1n)));
   t.mock.method(kestrel, "submit", () => Promise.reject(new UnknownOutcomeError({ cause: "delayed" })), { times: 1 });
   await assert.rejects(run(signer), { code: 4900 });
@@ -421,8 +425,6 @@ test("of two senders in different shards, only the first makes a call, though it
 
 test("a send that was refused leaves its call to a sender in another shard", async (t) => {
   const { trade, fills, job } = newTrader();
-  const lanes = await Promise.all(dev.addresses.map((address) => kestrel.lane(chain.chain_id, address)));
-  const other = dev.addresses[lanes.findIndex(({ shard }) => shard !== lanes[0]?.shard)] ?? assert.fail();
   const run = (from: Hex) => new KestrelProvider(kestrel, job({ signer: from })).request(sendOf(trade(1n)));
   const refusal = new NotSavedError({ problem: { status: 403, code: "forbidden", detail: "not this signer" } });
   t.mock.method(kestrel, "submit", () => Promise.reject(refusal), { times: 1 });
@@ -433,6 +435,39 @@ test("a send that was refused leaves its call to a sender in another shard", asy
   await run(other);
   await allEnded(job({ signer }).job);
   assert.equal(await fills(), 1n);
+});
+
+test("a refusal lets no other shard's sender run beside a submission that is on its way", async (t) => {
+  const { trade, fills, job } = newTrader();
+  const run = (from: Hex) => new KestrelProvider(kestrel, job({ signer: from })).request(sendOf(trade(1n)));
+  const delay = () => Promise.reject(new UnknownOutcomeError({ cause: "delayed" }));
+  const late = t.mock.method(kestrel, "submit", delay, { times: 1 });
+  await assert.rejects(run(signer), { code: 4900 });
+  const refusal = new NotSavedError({ problem: { status: 403, code: "forbidden", detail: "not this token" } });
+  t.mock.method(kestrel, "submit", () => Promise.reject(refusal), { times: 1 });
+  await assert.rejects(run(signer), { code: -32003 });
+  await run(other);
+  await kestrel.submit(late.mock.calls[0]?.arguments[0] ?? assert.fail()).catch(String);
+  await allEnded(job({ signer }).job);
+  assert.equal(await fills(), 1n);
+});
+
+test("of two senders in different shards that start together, one makes the call", async () => {
+  const race = async () => {
+    const { trade, fills, job } = newTrader();
+    const run = (from: Hex) => new KestrelProvider(kestrel, job({ signer: from })).request(sendOf(trade(1n)));
+    const ends = await Promise.all(
+      [signer, other].map((from) =>
+        run(from).then(
+          () => "sent",
+          ({ code }) => code,
+        ),
+      ),
+    );
+    await allEnded(job({ signer }).job);
+    assert.deepEqual([ends.sort(), await fills()], [[-32002, "sent"], 1n]);
+  };
+  await Promise.all(Array.from({ length: 10 }, race));
 });
 
 /** Returns a buy that needs a price of at most 100, as a send and as a simulation. */
@@ -597,11 +632,38 @@ test("a refusal is no verdict on a call that may be saved, or is", async (t) => 
   }
 });
 
-openBug(301, "version 6's client would find a call that this one made", /it looks under another key/, async () => {
-  const { trade, job } = newTrader();
+/** Submits a call as version 6's client does. */
+async function sendAsVersion6(job: string, trade: Trade): Promise<Order> {
+  const [{ to, data } = assert.fail()] = sendOf(trade).params;
+  const step = formerStep(job, trade);
+  const key = `${job}:${tagIn(lanes[0]?.shard ?? 0, 2)}${digest(step, 0)}`;
+  return kestrel.submit({ key, oco: step.slice(2), chainId: chain.chain_id, signer, to, data });
+}
+
+test("version 6's client cannot repeat a call that this one made", async () => {
+  const { trade, fills, job } = newTrader();
   const config = job({ signer });
-  const handle = await new KestrelProvider(kestrel, config).request(sendOf(trade(1n)));
-  assert.equal(handle, digest(formerStep(config.job, trade(1n)), 0), "it looks under another key");
+  await new KestrelProvider(kestrel, config).request(sendOf(trade(1n)));
+  await sendAsVersion6(config.job, trade(1n));
+  await allEnded(config.job);
+  assert.equal(await fills(), 1n);
+});
+
+test("a rerun from another sender is refused a call that version 6's client made", async () => {
+  const { trade, job } = newTrader();
+  await sendAsVersion6(job({ signer }).job, trade(1n));
+  for (const sender of [{ guard }, ...dev.addresses.slice(1).map((from) => ({ signer: from }))])
+    await assert.rejects(new KestrelProvider(kestrel, job(sender)).request(sendOf(trade(1n))), { code: -32002 });
+});
+
+openBug(301, "version 6's client cannot repeat a call that followed a failure", /it has run twice/, async () => {
+  const { trade, fills, job } = newTrader();
+  const config = job({ signer });
+  const send = await ethers(new KestrelProvider(kestrel, config));
+  await send(trade(0n)).catch(() => send(trade(1n)));
+  await sendAsVersion6(config.job, trade(1n));
+  await allEnded(config.job);
+  assert.equal(await fills(), 1n, "it has run twice");
 });
 
 openBug(302, "the wait for a call whose nonce was taken ends", /it is shown as pending/, async (t) => {
@@ -615,14 +677,46 @@ openBug(302, "the wait for a call whose nonce was taken ends", /it is shown as p
   assert.notEqual(answer, null, "it is shown as pending");
 });
 
-openBug(365, "a call whose simulation reverted fails in a rerun", /it is sent/, async () => {
+test("a rerun's simulations fail up to the send that followed their failure, however many there are", async () => {
   const { send, simulate, config } = limitBuy(94n);
+  const fallback = sendOf(newTrader().trade(1n));
   const run = () => new KestrelProvider(kestrel, config).request;
   const [first, rerun] = [run(), run()];
   await setPrice(94n, 101n);
   await assert.rejects(first(simulate), { code: 3 });
-  await first(sendOf(newTrader().trade(1n)));
+  const handle = await first(fallback);
   await setPrice(94n, 100n);
-  const sent = rerun(simulate).then(() => rerun(send));
-  await assert.rejects(sent, Error, "it is sent as well");
+  await first(simulate);
+  for (const _ of [1, 2])
+    await assert.rejects(
+      rerun(simulate).then(() => rerun(send)),
+      { code: 3 },
+    );
+  assert.equal(await rerun(fallback), handle);
+  await rerun(simulate);
+});
+
+test("a simulation that failed does so in a rerun whose other sends come sooner", async () => {
+  const { simulate, config } = limitBuy(95n);
+  const beside = sendOf(newTrader().trade(1n));
+  const run = () => new KestrelProvider(kestrel, config).request;
+  const [first, rerun] = [run(), run()];
+  await setPrice(95n, 101n);
+  await assert.rejects(first(simulate), { code: 3 });
+  await first(beside);
+  await setPrice(95n, 100n);
+  await rerun(beside);
+  await assert.rejects(rerun(simulate), { code: 3 });
+});
+
+test("a simulation's failure is not kept if the script ended there, or polled until it passed", async () => {
+  const { simulate, config } = limitBuy(96n);
+  const run = () => new KestrelProvider(kestrel, config).request;
+  const polling = run();
+  await setPrice(96n, 101n);
+  for (const request of [run(), polling]) await assert.rejects(request(simulate), { code: 3 });
+  await setPrice(96n, 100n);
+  await polling(simulate);
+  await polling(sendOf(newTrader().trade(1n)));
+  await run()(simulate);
 });

@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
 import { Endpoint } from "../src/endpoint.ts";
-import { type Kestrel, KestrelError, KestrelProvider, type NewOrder } from "../src/index.ts";
+import { type Address, type Kestrel, KestrelError, KestrelProvider, type NewOrder } from "../src/index.ts";
 import type { History } from "../src/replay.ts";
 import { pause } from "../src/time.ts";
 import { openBug } from "./knownbug.ts";
@@ -13,8 +13,10 @@ const failure = (reason: string) => ({ state: "failed", failure: { reason, detai
 
 /** Until the restore, the call `limit` reverts and no other is mined. After it, every call that is submitted succeeds. */
 class Stores {
-  readonly orders = new Map<string, { key: string; state: string; held?: boolean }>();
+  readonly orders = new Map<string, { key: string; state: string; held?: boolean; oco?: string }>();
+  readonly #won = new Set<string | undefined>();
   readonly ran: unknown[] = [];
+  readonly reverting = new Set<unknown>([limit]);
   #restored = false;
 
   restore(kept: boolean) {
@@ -23,11 +25,32 @@ class Stores {
     for (const [key, order] of this.orders) this.orders.set(key, { key: order.key, state: "queued", held: true });
   }
 
-  async submit({ key, data }: NewOrder) {
+  /** The signed calls are mined first. Their marks name their keys and sets, and nothing else is left. */
+  restoreAfterTheEnd() {
+    const mined = [...this.orders.values()].filter(({ state }) => state === "sent");
+    this.restore(false);
+    for (const { key, oco } of mined) {
+      this.orders.set(key, { key, state: "confirmed" });
+      this.#won.add(oco);
+    }
+  }
+
+  async lanes() {
+    return [];
+  }
+
+  async cancel(key: string) {
+    if (!this.orders.has(key)) this.orders.set(key, { key, ...failure("cancelled") });
+    return this.get(key);
+  }
+
+  async submit({ key, data, oco, signer }: NewOrder) {
     if (this.orders.has(key) && !this.orders.get(key)?.held) return;
+    const superseded = { key, oco, signer, signerNamed: true, ...failure("superseded") };
+    if (this.#won.has(oco)) return void this.orders.set(key, superseded);
     if (this.#restored) this.ran.push(data);
-    const before = data === limit ? failure("simulation_reverted") : { state: "sent" };
-    this.orders.set(key, { key, ...(this.#restored ? { state: "confirmed", outcome: "succeeded" } : before) });
+    const before = this.reverting.has(data) ? failure("simulation_reverted") : { state: "sent" };
+    this.orders.set(key, { key, oco, ...(this.#restored ? { state: "confirmed", outcome: "succeeded" } : before) });
   }
 
   async get(key: string) {
@@ -48,10 +71,10 @@ class Stores {
   }
 }
 
-function run(t: TestContext, stores: Stores) {
+function run(t: TestContext, stores: Stores, signer: Address = address) {
   t.mock.method(Endpoint.prototype, "verify", async () => {});
   t.mock.method(Endpoint.prototype, "read", async () => null);
-  const config = { chainId: 1, rpc: "http://127.0.0.1:1", job: "{desk}", signer: address };
+  const config = { chainId: 1, rpc: "http://127.0.0.1:1", job: "{desk}", signer };
   const { request } = new KestrelProvider(stores as unknown as Kestrel, config);
   const send = (data?: string) => request({ method: "eth_sendTransaction", params: [{ to: address, data }] });
   return { request, send, buy: () => send(limit).catch(() => send(market)) };
@@ -92,10 +115,46 @@ for (const kept of [false, true]) {
   });
 }
 
-openBug(329, "a job that ended before a restore takes the same path in a rerun", /it has run/, async (t) => {
+test("a job that ended before a restore takes the same path in each rerun, and can go on", async (t) => {
   const stores = new Stores();
-  await run(t, stores).buy();
-  stores.restore(false);
-  await run(t, stores).buy();
-  assert(!stores.ran.includes(limit), "the limit had failed, and it has run");
+  const wider = "0x04";
+  stores.reverting.add(wider);
+  const script = async () => {
+    const { send } = run(t, stores);
+    const last = await send(limit)
+      .catch(() => send(limit))
+      .catch(() => send(wider))
+      .catch(() => send(market));
+    return { send, last };
+  };
+  const { last } = await script();
+  stores.restoreAfterTheEnd();
+  assert.equal((await script()).last, last);
+  const rerun = await script();
+  await rerun.send(next);
+  assert.deepEqual([rerun.last, stores.ran], [last, [next]]);
+});
+
+test("after a restore, another sender does not repeat a call that ran on a later try", async (t) => {
+  const stores = new Stores();
+  const { send } = run(t, stores);
+  await assert.rejects(send(limit));
+  stores.reverting.clear();
+  await send(limit);
+  stores.restoreAfterTheEnd();
+  await assert.rejects(run(t, stores, `0x${"22".repeat(20)}`).send(limit), { code: -32003 });
+  assert.deepEqual(stores.ran, []);
+});
+
+openBug(329, "a restore revives neither of two calls that failed together", /it has run/, async (t) => {
+  const stores = new Stores();
+  stores.reverting.add(next);
+  const script = () => {
+    const { send } = run(t, stores);
+    return Promise.any([send(limit), send(next)]).catch(() => send(market));
+  };
+  await script();
+  stores.restoreAfterTheEnd();
+  await script();
+  assert.deepEqual(stores.ran, [], "one had failed, and it has run");
 });

@@ -1,0 +1,88 @@
+// Remembers the simulations that failed before a send, since the script may have sent that in their place.
+import type { Kestrel } from "./client.ts";
+import { type Job, unlessUnknown } from "./job.ts";
+import { cancelAll } from "./replay.ts";
+import type { Hex } from "./types.ts";
+
+/** A script that simulates one call more often than this is polling. viem asks four times for each that fails. */
+const maxNumbered = 32;
+/** Names the note that a job has some. Without it, a run looks for no others. */
+const any = "any";
+
+export interface Simulation {
+  /** Reports whether it failed in an earlier run. */
+  failedBefore(): Promise<boolean>;
+  failed(): void;
+  passed(): void;
+}
+
+/**
+ * A rerun knows a simulation by either of two names. How many sends had ended before it is stable in a script that
+ * polls. How many simulations of its step came before it is stable in one whose sends overlap.
+ */
+export class Simulations {
+  readonly #kestrel: Kestrel;
+  readonly #job: Job;
+  readonly #counts = new Map<Hex, number>();
+  /** The names of each step's failures since it last passed, until a send saves them. */
+  readonly #unsaved = new Map<Hex, Set<string>>();
+  /** The keys that this run has saved, or is saving. */
+  readonly #keys = new Set<string>();
+  #saving = Promise.resolve();
+  #sends = 0;
+  #anyBefore?: boolean;
+
+  constructor(kestrel: Kestrel, job: Job) {
+    this.#kestrel = kestrel;
+    this.#job = job;
+  }
+
+  begin(step: Hex): Simulation {
+    const number = this.#counts.get(step) ?? 0;
+    this.#counts.set(step, number + 1);
+    const names = [`${step}-after-${this.#sends}`, ...(number < maxNumbered ? [`${step}-number-${number}`] : [])];
+    return {
+      failedBefore: async () => {
+        this.#anyBefore ??= await this.#savedBefore(any);
+        return this.#anyBefore && (await Promise.all(names.map((name) => this.#savedBefore(name)))).includes(true);
+      },
+      failed: () => void this.#unsaved.set(step, new Set([...(this.#unsaved.get(step) ?? []), ...names])),
+      passed: () => void this.#unsaved.delete(step),
+    };
+  }
+
+  sendEnded(): void {
+    this.#sends++;
+  }
+
+  /** Must precede each order. A script that dies of a failed simulation leaves nothing behind. */
+  save(): Promise<void> {
+    // Sends that overlap take turns, or each would write all of the others' failures.
+    const save = () => this.#save();
+    this.#saving = this.#saving.then(save, save);
+    return this.#saving;
+  }
+
+  async #save(): Promise<void> {
+    const unsaved = [...this.#unsaved];
+    if (unsaved.length === 0) return;
+    const keys = [any, ...unsaved.flatMap(([, names]) => [...names])].map((name) => this.#key(name));
+    for (const key of keys) this.#keys.add(key);
+    await cancelAll(this.#kestrel, new Set(keys));
+    for (const [step, names] of unsaved) if (this.#unsaved.get(step) === names) this.#unsaved.delete(step);
+  }
+
+  savedKeys(): string[] {
+    return [...this.#keys];
+  }
+
+  async #savedBefore(name: string): Promise<boolean> {
+    const key = this.#key(name);
+    const own = name !== any && this.#keys.has(key);
+    return !own && (await unlessUnknown(this.#kestrel.get(key))) !== undefined;
+  }
+
+  #key(name: string): string {
+    return this.#job.noteKey(`simulation-${name}`);
+  }
+}
