@@ -1,11 +1,15 @@
-# Bug 163: a hopeless `max_fee` waits
+# Bug 163: a hopeless `max_fee` waited
 
-**Open.** The API [refuses](todays-chains.md#two-small-faults-of-bug-163) a `max_fee` that the chain's least price would pass. Without a `gas_limit` it knows only the gas of the data, so a fee between that and the call's true need is accepted.
-The order then waits until it expires, and its `last_check` shows the price that it allows. A stop shows nothing until it fires.
+The API [refuses](todays-chains.md#two-small-faults-of-bug-163) a `max_fee` that the chain's least price would pass. Without a `gas_limit` it knows only the gas of the data, so a fee between that and the call's true need is accepted.
+The order then waited until it expired, or for ever if it was a stop.
 
-| Option | Verdict |
-|---|---|
-| Estimate the gas in the API | Acceptance would depend on endpoints, and a stop's call may revert until it is due. Not built. |
-| Fail it as `fee_limit` after its first trial | A passing fault can inflate a trial's limit, and a call can get cheaper. It needs the evidence that a revert needs. Not built. |
+**Fix.** A lane that cannot price an order reports its gas, by the endpoint that asks for the least. If the `max_fee` is short of that at the chain's least price, and still is a minute later, the order fails as `fee_limit`.
+The least price is the lower of the holder's and the leader's, since one node's `min_tip` may be wrong.
+On Arbitrum an estimate includes the price of data, so a spike there would look like a hopeless order. That part is left out, at twice what a bare transfer shows for each byte.
 
-The test is `TestOpenBug163AnOrderEndsIfNoPriceCouldFitItsMaxFee`.
+Estimating in the API was not built. Acceptance would depend on endpoints, and a stop's call may revert until it is due.
+
+**Test.** `TestAnOrderEndsIfNoPriceCouldFitItsMaxFee` was the expected failure. It now runs plain and guarded, beside an order that a lower price would fit and that must go on waiting.
+On real processes such an order had failed after 70 s.
+
+**Cost.** No further call. An order fails even if its call would have become cheaper after that minute.

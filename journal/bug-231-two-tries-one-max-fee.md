@@ -52,7 +52,32 @@ An independent tester, a model, found three ways in which this fix lost a stop t
 | A short reorg took a skip back, and the stop still failed as `fee_limit`. | The failure was recorded before the skip was final. | Undone |
 | Skips left too little, and the stop neither traded nor failed. | A revision dropped the reason, and the ledger's price for a try was below a lane's. | Undone |
 
-**Still open: skips and update fees.** Commit b72d6917 counted them against `max_fee`. That half is undone, since a lost stop is worse than a fee that the manual states. The two judges' excuses for such an end went with it. `TestOpenBug231ItsOwnSkipsSpendAnOrdersMaxFee` and `TestOpenBug231AnUpdateFeeComesOutOfTheMaxFee` show the bug. The tester's three cases now pass on real processes.
-The next attempt should end an order only by final skips, and on the verdict of the lane that cannot price it.
+Commit b72d6917 had counted skips and update fees against `max_fee`, and that half was undone.
 
-The tester also saw once that an order stayed queued for a minute after a no-op had freed its reserved part. That is not traced.
+## Skips, a second time
+
+An order that is accepted from version 7 pays for its own skips. A mined skip lowers what its next try may offer, and a reorg gives that back. The ledger records no failure for it.
+The leader ends the order as `fee_limit` only when all of these hold. Each answers one of the tester's cases.
+
+- A lane has passed its check, and cannot price it. So the ledger's idea of a price plays no part, and a revision is judged afresh.
+- It has no open try, so its skips are final.
+- What is left is short even at the lowest price at which one of its skips was signed. So a later spike only makes it wait.
+
+| Option | Why not |
+|---|---|
+| Count a skip only once it is final | In Ethereum's 13 minutes, a stop could be skipped some twenty times for free. |
+| End it on any such verdict, if its whole `max_fee` would have done | A spike into that band would end a stop that can pay a minute later. |
+| Never end it | It would stay queued in a calm market, with no event to tell its client. |
+
+Those were reasoned, and not built.
+
+**Tests.** `TestOnlyItsOwnSkipsSpendAnOrdersMaxFee` was the expected failure. It now asks what the order may still spend, since the ledger ends nothing. `TestAStopPaysForItsSkipsFromItsMaxFee` asks for the end, and has a spike and a revision before finality.
+Both judges now take `fee_limit` for an unsigned order, if their own sum shows that it could not pay.
+On real processes, a stop with twice the base fee for its gas met one wick after another. The release had paid 109% of its `max_fee` after ten skips, and went on. It now fails after four, at 44%, since the rest is short of its whole gas limit.
+
+**Cost.** Wicks can use up a stop with a tight `max_fee`, which version 6 would have traded at a cost past that limit.
+
+**Still open: update fees,** as `TestOpenBug231AnUpdateFeeComesOutOfTheMaxFee` shows. An oracle's fee can be several times a rollup's gas, so a limit that was sized for gas would never trade, and the API would have to refuse it.
+A plain order pays that fee from its `value`, which is outside `max_fee` too.
+
+The second tester also saw once that an order stayed queued for a minute after a no-op had freed its reserved part. That is not traced.

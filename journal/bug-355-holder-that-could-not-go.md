@@ -16,7 +16,12 @@ A stop that holds up others has its trigger cross-checked every 2 s, or every bl
 At first an order without a `gas_limit` was judged by the gas of the chain's other orders, and all 16 seeds passed. An independent tester, a model, put a small call among large ones. It lost its turn despite an ample `max_fee`, was passed by 20 younger orders, and expired.
 Only an order's own terms now count. `TestAnOrderIsNotPricedOutOfItsTurnByOtherOrdersGas` failed before.
 
+## An order without a `gas_limit`
+
+One whose `max_fee` covered 21,000 gas but not its call still held its row. While it holds up others, the same periodic cross-check now estimates its own call, and signs nothing.
+The lowest endpoint's estimate counts, with its margin, and for a minute. That is the third case of the test above, and was the expected failure. It costs up to two estimates in each of those cross-checks.
+
 ## What is left
 
-An order without a `gas_limit`, whose `max_fee` covers 21,000 gas but not its call, holds its row for a finality. `TestOpenBug355AnOrderWithNoGasLimitAndTooLowAMaxFeeHoldsNoOther` shows it, and so does a long run of `TestEveryWaitEnds`.
-Left to try: a whole check of the row's first order, with its gas and price, that signs nothing.
+An order whose precondition or call would fail now still holds its row, as `TestOpenBug355AnOrderWhosePreconditionIsFalseHoldsNoOther` shows. So does one that will be given all of `max_gas`, and cannot pay for that.
+Left to try: let a failed cross-check take it out of the row. That needs the block to show the orders that it follows, or a sound order would lose its turn to an endpoint that lags.

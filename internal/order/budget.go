@@ -1,13 +1,15 @@
 package order
 
 import (
+	"cmp"
+
 	"github.com/holiman/uint256"
 
 	"github.com/kestrel-perps/kestrel/internal/contracts"
 )
 
 // All of an order's tries are paid from one MaxFee. No-ops do not count, since a nonce must be filled whatever that costs.
-// Nor do skips, update fees, and what other orders have caused.
+// Nor do update fees, and what other orders, a source or a delay have caused.
 
 // IsOwnDoing reports whether a call, or its order's own terms, caused an outcome.
 func (in *Inclusion) IsOwnDoing(runsFirst bool) bool {
@@ -25,16 +27,30 @@ func (in *Inclusion) IsOwnDoing(runsFirst bool) bool {
 	}
 }
 
-// Spent returns what an outcome takes of its order's MaxFee.
-func (in *Inclusion) Spent(runsFirst bool) *uint256.Int {
-	if runsFirst && in.RanInVain() {
+func (in *Inclusion) isOwnSkip() bool { return in.Outcome == Skipped && in.IsOwnDoing(false) }
+
+// Spent returns what an outcome takes of its order's MaxFee. paysSkips is as in a Seat.
+func (in *Inclusion) Spent(runsFirst, paysSkips bool) *uint256.Int {
+	if runsFirst && in.RanInVain() || paysSkips && in.isOwnSkip() {
 		return in.Fee.Clone()
 	}
 	return new(uint256.Int)
 }
 
 // Spent is that of the try's Inclusion.
-func (t *Try) Spent() *uint256.Int { return t.Inclusion.Spent(t.Seat.RunsFirst()) }
+func (t *Try) Spent() *uint256.Int {
+	return t.Inclusion.Spent(t.Seat.RunsFirst(), t.Seat != nil && t.Seat.PaysSkips)
+}
+
+// PriceOfSkips returns the lowest Price of the skips that an order's MaxFee has paid for, or zero.
+func (o *Order) PriceOfSkips() (lowest uint64) {
+	for i := range o.Tries {
+		if try := &o.Tries[i]; try.Seat != nil && try.Seat.Price != 0 && try.Inclusion.isOwnSkip() {
+			lowest = min(cmp.Or(lowest, try.Seat.Price), try.Seat.Price)
+		}
+	}
+	return lowest
+}
 
 // CostAt returns the most that a guarded try can take of its order's MaxFee, at a price for gas.
 func (t *Try) CostAt(price uint64) *uint256.Int {

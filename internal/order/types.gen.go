@@ -3287,8 +3287,8 @@ func (z *MarkSecret) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Member) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendUint64(o, uint64(z.Order))
 	o = msgp.AppendUint64(o, z.Revision)
 	o = msgp.AppendUint64(o, z.Turn)
@@ -3303,6 +3303,7 @@ func (z *Member) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Later)
 	o = msgp.AppendBool(o, z.Last)
 	o = msgp.AppendInt64(o, int64(z.Deadline))
+	o = msgp.AppendUint64(o, z.Price)
 	return
 }
 
@@ -3403,6 +3404,14 @@ func (z *Member) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Price, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Price")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3417,7 +3426,7 @@ func (z *Member) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Member) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.Tickets.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Key) + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.Tickets.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Key) + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.Uint64Size
 	return
 }
 
@@ -4718,8 +4727,8 @@ func (z *Record) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Seat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o = msgp.AppendUint64(o, uint64(z.Carrier))
 	o = msgp.AppendInt(o, z.Place)
 	o = msgp.AppendInt(o, z.Members)
@@ -4748,6 +4757,8 @@ func (z *Seat) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.PaysSkips)
+	o = msgp.AppendUint64(o, z.Price)
 	return
 }
 
@@ -4875,6 +4886,22 @@ func (z *Seat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.PaysSkips, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PaysSkips")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Price, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Price")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4895,6 +4922,7 @@ func (z *Seat) Msgsize() (s int) {
 	} else {
 		s += (*packedAmount)(z.Reserved).Msgsize()
 	}
+	s += msgp.BoolSize + msgp.Uint64Size
 	return
 }
 

@@ -337,6 +337,8 @@ type Member struct {
 	Later, Last bool
 	// Deadline, unless zero, is its order's default one. It is set from version 7.
 	Deadline Time
+	// Price is what its MaxFee had to allow for a gas when it was signed, or zero if it has none. It is not in the calldata.
+	Price uint64
 }
 
 // Seat is a try's place in a carrier.
@@ -360,6 +362,9 @@ type Seat struct {
 	Lapsed bool
 	// Reserved is the part of its order's MaxFee that is kept for it, while it is given up and not mined.
 	Reserved *uint256.Int
+	// PaysSkips means that its order's MaxFee covers its own skips, as it does if that was accepted from version 7. Price is then its Member's.
+	PaysSkips bool
+	Price     uint64
 }
 
 // Record is what a guard logged of one member.

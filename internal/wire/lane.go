@@ -110,6 +110,9 @@ type Verdict struct {
 	Fresh bool
 	// Early means that the endpoints have no block yet that is as new as the item's Came.
 	Early bool
+	// LeastGas, unless zero, is the gas that its max_fee must cover, by the endpoint that asks for the least.
+	// LeastPrice, unless zero, is the holder's for the chain.
+	LeastGas, LeastPrice uint64
 }
 
 // Unaffordable is the detail of a verdict that only its lane's balance has caused.
@@ -175,6 +178,8 @@ type Item struct {
 	Came order.Time
 	// LeftGuard is the order's.
 	LeftGuard bool
+	// Measures asks a cross-check only for its verdict's LeastGas, or whether its trigger is false.
+	Measures bool
 }
 
 // Sign asks a signer to sign transactions and hand them to the journal.

@@ -3607,8 +3607,8 @@ func (z *Heartbeat) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Item) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 18
-	o = append(o, 0xdc, 0x0, 0x12)
+	// array header, size 19
+	o = append(o, 0xdc, 0x0, 0x13)
 	o, err = z.Order.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Order")
@@ -3662,6 +3662,7 @@ func (z *Item) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.LeftGuard)
+	o = msgp.AppendBool(o, z.Measures)
 	return
 }
 
@@ -3862,6 +3863,14 @@ func (z *Item) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Measures, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Measures")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3886,7 +3895,7 @@ func (z *Item) Msgsize() (s int) {
 	for za0001 := range z.After {
 		s += z.After[za0001].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + (*packedAddress)(&z.OtherSender).Msgsize() + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Accepted) + z.Tickets.Msgsize() + msgp.BoolSize + msgp.IntSize + z.Deadline.Msgsize() + msgp.BoolSize + z.Came.Msgsize() + msgp.BoolSize
+	s += msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + (*packedAddress)(&z.OtherSender).Msgsize() + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Accepted) + z.Tickets.Msgsize() + msgp.BoolSize + msgp.IntSize + z.Deadline.Msgsize() + msgp.BoolSize + z.Came.Msgsize() + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -16593,8 +16602,8 @@ func (z *Use) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Verdict) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 23
-	o = append(o, 0xdc, 0x0, 0x17)
+	// array header, size 25
+	o = append(o, 0xdc, 0x0, 0x19)
 	o, err = z.Order.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Order")
@@ -16626,6 +16635,8 @@ func (z *Verdict) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt(o, z.Unread)
 	o = msgp.AppendBool(o, z.Fresh)
 	o = msgp.AppendBool(o, z.Early)
+	o = msgp.AppendUint64(o, z.LeastGas)
+	o = msgp.AppendUint64(o, z.LeastPrice)
 	return
 }
 
@@ -16826,6 +16837,22 @@ func (z *Verdict) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.LeastGas, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LeastGas")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.LeastPrice, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LeastPrice")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -16840,7 +16867,7 @@ func (z *Verdict) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Verdict) Msgsize() (s int) {
-	s = 3 + z.Order.Msgsize() + z.Failure.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.DurationSize + msgp.DurationSize + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.IntSize + msgp.BoolSize + msgp.BoolSize
+	s = 3 + z.Order.Msgsize() + z.Failure.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.DurationSize + msgp.DurationSize + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.IntSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

@@ -92,7 +92,8 @@ func (s seat) result(spec *order.Spec, view *viewRun, answers func(at int) *chai
 	report.Outcome = spec.Meaning(report.Outcome, report.Index)
 	switch {
 	case report.Outcome == contracts.Succeeded, report.Outcome == contracts.Reverted && spec.SkipSimulate && spec.GasLimit != 0:
-		return Result{Passed: true, Gas: spec.GasLimit}
+		cheapest := slices.MinFunc(all, func(a, b []contracts.Report) int { return cmp.Compare(a[s.place].GasUsed, b[s.place].GasUsed) })
+		return Result{Passed: true, Gas: spec.GasLimit, LeastGas: cheapest[s.place].GasUsed}
 	case report.Outcome == contracts.UpdateFailed:
 		return s.updateFailed(answer)
 	}

@@ -173,7 +173,7 @@ type Result struct {
 	Passed bool
 	// Gas is the given gas limit, or else the bare estimate.
 	Gas uint64
-	// LeastGas is the lowest estimate that an endpoint gave, or zero.
+	// LeastGas is the lowest estimate that an endpoint gave, or the least that a member used on any, or zero.
 	LeastGas uint64
 	// Failure says why the order did not pass. It has no reason if the cause is unknown.
 	Failure order.Failure

@@ -130,8 +130,10 @@ func (c *carrying) rule(item *wire.Item, result *check.Result) *wire.Verdict {
 	return &c.batch.verdicts[len(c.batch.verdicts)-1]
 }
 
-func (c *carrying) delay(item *wire.Item, why *slot.Delay) {
-	c.rule(item, &check.Result{Failure: order.Failure{Reason: order.Undecided, Detail: why.Detail}}).Needs = why.Needs
+func (c *carrying) delay(item *wire.Item, why *slot.Delay) *wire.Verdict {
+	verdict := c.rule(item, &check.Result{Failure: order.Failure{Reason: order.Undecided, Detail: why.Detail}})
+	verdict.Needs = why.Needs
+	return verdict
 }
 
 // checked takes the answers, and asks for the carriers' signatures.
@@ -183,7 +185,7 @@ func (c *carrying) admits(p *check.Passage) bool {
 		if pricedOut == nil {
 			return true
 		}
-		c.delay(p.Item, pricedOut)
+		c.addLeastCost(c.delay(p.Item, pricedOut), p.Item, &p.Result, &c.job.head)
 	}
 	return false
 }
@@ -214,6 +216,9 @@ func (c *carrying) build(members []check.Passage) (tx wire.Unsigned, nextTicket 
 	for i := range members {
 		m := &members[i]
 		specs[i], manifest.Members[i] = m.Spec, m.Member(m.Result.Gas, m.Uses)
+		if !m.Spec.MaxFee.IsZero() && c.batch.Version >= 7 {
+			manifest.Members[i].Price = c.view.PriceToMeet()
+		}
 	}
 	manifest.Supplies = manifest.SuppliesOf(specs...)
 	nextTicket = manifest.GiveTickets(specs, c.ticket)

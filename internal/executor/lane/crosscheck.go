@@ -148,7 +148,10 @@ func (l *Lane) heard(h *crossChecks, answers []chain.Answer) {
 	for _, c := range h.open {
 		delete(h.listed, c.item.Order)
 		switch result := c.crossCheck.Result(answers); {
-		case result.Failure.Reason == order.Undecided:
+		case c.item.Measures && result.Passed:
+			findings = append(findings, l.verdictOn(&c.item, &result, &h.head))
+			findings[len(findings)-1].LeastGas = l.leastGas(&c.item, &result, &h.head)
+		case result.Failure.Reason == order.Undecided, c.item.Measures && !result.TriggerFalse:
 		case c.slot == nil:
 			findings = append(findings, l.verdictOn(&c.item, &result, &h.head))
 			findings[len(findings)-1].Fresh = c.ageTest.Passed(answers)

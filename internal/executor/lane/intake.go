@@ -343,6 +343,7 @@ func (l *Lane) checked(j *job, answers []chain.Answer) {
 			result.Failure = order.Failure{Reason: order.Undecided, Detail: delay.Detail}
 			verdict := l.verdictOn(item, &result, &j.head)
 			verdict.Needs = delay.Needs
+			l.addLeastCost(&verdict, item, l.lessData(result, item.Spec), &j.head)
 			in.doubtPrice(&verdict, item, result.Gas)
 			in.active.verdicts = append(in.active.verdicts, verdict)
 			continue

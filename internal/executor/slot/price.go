@@ -55,6 +55,9 @@ func (v *View) tipAt(o *order.Order) uint64 {
 // Price returns the least that a normal order must be able to pay now.
 func (v *View) Price() uint64 { return add(v.Head.BaseFee, v.Tip(order.Normal)) }
 
+// PriceToMeet returns what a normal order's max_fee must allow for a gas now, unless there is a backlog.
+func (v *View) PriceToMeet() uint64 { return add(v.nextBaseFee(), v.Tip(order.Normal)) }
+
 // TooHigh reports whether the ceiling prices every call out.
 func (v *View) TooHigh() bool { return v.Price() > v.Ceilings.Call }
 

@@ -144,10 +144,20 @@ func TestCarriers(t *testing.T) {
 		late.encode().lapse(failsAt, 40)
 		o.become(client.Failed, "cancelled", moment(failsAt, 5))
 	}
+	spent := func(maxFee int64) func(*world) {
+		return func(w *world) {
+			o := w.accept("a", 10, func(q *client.Request) { q.Once, q.MaxFee = false, client.Int(maxFee) })
+			w.carry(10, o).run(11, skipped)
+			o.leave().become(client.Failed, "fee_limit", moment(11+finalAfter, 5))
+		}
+	}
 	for name, tc := range map[string]struct {
 		broken rule
 		play   func(*world)
 	}{
+		"a skip spends its max_fee": {rule{}, spent(fakeGas*fakePrice + 1)},
+		"or is only said to":        {falseReason, spent(1e18)},
+
 		"both run":                   {rule{}, falsified(func(*fakeOrder, *fakeCarrier) {})},
 		"a skip is followed at once": {rule{}, func(w *world) { retried(w) }},
 		"both lapse":                 {rule{}, func(w *world) { lapsed(w).become(client.Failed, "precondition_failed", moment(crashBlock+20, 0)) }},

@@ -276,6 +276,9 @@ func (j *judge) objectToReason(s *story, tag []*story) string {
 	case "fenced":
 		return unless(s.signed() && j.metRecovery(s), "it was open in no recovery")
 	case "fee_limit":
+		if !s.signed() {
+			return unless(j.cannotPay(s, decided), "what was left of its max_fee covered a try")
+		}
 		return j.objectToGivingUp(s)
 	case "policy":
 		// The audit knows the policy only for the perps contract.

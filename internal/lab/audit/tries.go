@@ -228,6 +228,27 @@ func (s *story) spentItsMaxFee() bool {
 	return limit.Sign() > 0 && limit.IsUint64() && s.paidForCalls()+s.gas()*r.price*9/8 > limit.Uint64()
 }
 
+// cannotPay reports whether what is left of an unsigned order's max_fee is short of a try at the price of each of its skips, or of every block that it met.
+func (j *judge) cannotPay(s *story, decided int64) bool {
+	var paid, likeASkip uint64
+	for _, try := range s.earlier {
+		r, isNoop, own := try.mined()
+		if !own || isNoop || !try.isMember() {
+			continue
+		}
+		if paid += try.last.Seat.Share; !r.calledInVain() {
+			then := try.chain.blocks[try.chain.headAt(try.last.Attempts[0].SignedAt)].baseFee + r.price - try.chain.blocks[r.at].baseFee
+			cost := (try.member().Call.Gas + dearestMark) * max(then, r.price) * 9 / 8
+			likeASkip = min(cmp.Or(likeASkip, cost), cost)
+		}
+	}
+	limit := s.spec.MaxFee.Big()
+	affords := func(b block) bool { return paid+(s.gas()+dearestMark)*b.least <= limit.Uint64() }
+	return limit.Sign() > 0 && limit.IsUint64() && (paid+likeASkip > limit.Uint64() || !j.inSight(s, decided, affords))
+}
+
+const dearestMark = 8228
+
 // barredByAnotherTry reports whether a carried try has lost its order's leave to run to those that were signed by a time:
 // by more reverts than it may retry, or for their one max_fee.
 func (s *story) barredByAnotherTry(by int64) bool {
@@ -247,7 +268,6 @@ func (s *story) barredByAnotherTry(by int64) bool {
 
 // mostCost returns what a member's gas limit and a mark come to, at the highest price at which its carrier was sent.
 func (s *story) mostCost() (cost uint64) {
-	const dearestMark = 8228
 	for _, seen := range s.sightings {
 		if m := s.member(); m != nil && !seen.noop {
 			cost = max(cost, (m.Call.Gas+dearestMark)*seen.feeCap)

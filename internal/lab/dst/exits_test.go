@@ -136,6 +136,7 @@ func TestAnOrderThatCouldNotGoAnywayDoesNotHoldItsTagUntilFinality(t *testing.T)
 	for name, hinder := range map[string]func(*order.Spec){
 		"its trigger is false again": func(s *order.Spec) { s.Trigger = priceIs(order.Eq, 0) },
 		"its max_fee is short":       func(s *order.Spec) { s.GasLimit, s.MaxFee[0] = tradeGas, tradeGas*usualBaseFee/2 },
+		"and it has no gas_limit":    func(s *order.Spec) { s.MaxFee[0] = tradeGas * usualBaseFee / 2 },
 	} {
 		t.Run(name, func(t *testing.T) {
 			scenario(t, publicPool, func(w *world, c *modelChain) {

@@ -2,24 +2,9 @@ package dst
 
 import (
 	"testing"
-	"time"
 
-	"github.com/holiman/uint256"
-
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
-
-func TestOpenBug163AnOrderEndsIfNoPriceCouldFitItsMaxFee(t *testing.T) {
-	knownbug.Expect(t, 163, `it still waits: .* its limit allows`)
-	scenario(t, publicPool, func(w *world, c *modelChain) {
-		spec := w.newOrder(c, 0)
-		spec.MaxFee = uint256.Int{tradeGas / 2 * c.LeastPrice()} // That covers its data, so the API takes it.
-		w.submit(spec)
-		w.run(2 * time.Minute)
-		require(w.order(spec).Ended(), "it still waits: %+v", w.order(spec).LastCheck)
-	})
-}
 
 // signedFirst requires an urgent order to get a nonce no later than a low one that comes with it.
 func (w *world) signedFirst(urgent, low *order.Spec, ahead ...*order.Spec) {

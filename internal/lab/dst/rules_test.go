@@ -373,7 +373,7 @@ func (k *checker) justified(r *record, now order.Time) bool {
 	case order.Policy:
 		return k.w.tradesForbidden && o.HasSlot()
 	case order.FeeLimit:
-		return o.HasSlot() && k.atALimit(k.at(o.Slot()))
+		return o.HasSlot() && k.atALimit(k.at(o.Slot())) || !o.HasSlot() && k.cannotPay(o)
 	case order.PreconditionFailed, order.SimulationReverted:
 		return k.checkWasFalse(r)
 	default:

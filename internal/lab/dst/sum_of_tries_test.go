@@ -72,7 +72,7 @@ func costBeside(o *order.Order, slot order.Slot) (cost uint64) {
 		case try.Open && in.Outcome == 0:
 			fees := (&order.Order{Attempts: try.Attempts}).DearestCall().Fees
 			cost += (try.Seat.Gas + fees.MarkGas) * fees.Cap
-		case in.RanInVain() && try.Seat.RunsFirst():
+		case in.RanInVain() && try.Seat.RunsFirst(), paidForSkip(try):
 			cost += in.Fee.Uint64()
 		}
 	}

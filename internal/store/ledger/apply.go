@@ -70,6 +70,7 @@ func (l *Ledger) ApplyInSteps(index uint64, command *Command, soFar func([]Outco
 		l.legally(l.leaveClaims)
 	}
 	if l.version >= sumsTriesFrom && l.lineage.Raised < sumsTriesFrom {
+		l.meta.LastBefore7 = l.meta.LastOrder
 		l.legally(l.restrainAllCarriers)
 	}
 	outcomes, before := make([]Outcome, len(command.Ops)), l.meta.LastOrder

@@ -12,6 +12,11 @@ import (
 // An order's unmined tries are in the hands of several lanes, which all bump them. So each gets a part of its max_fee, and its carrier
 // a limit to match. See journal/bug-231-two-tries-one-max-fee.md.
 
+// paysSkips reports whether an order's max_fee covers its own skips. One from before version 7 keeps the meaning that it had.
+func (l *Ledger) paysSkips(o *order.Order) bool {
+	return l.sumsTries() && (o.ID == 0 || o.ID > l.meta.LastBefore7)
+}
+
 // reserveFees edits an order, so that just its earlier tries that are unmined have a part of its max_fee.
 func reserveFees(o *order.Order) {
 	for i := range o.Tries {

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/contracts"
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -64,8 +63,7 @@ func TestTheUpgradeStopsATryThatItsOrderCannotAfford(t *testing.T) {
 	})
 }
 
-func TestOpenBug231ItsOwnSkipsSpendAnOrdersMaxFee(t *testing.T) {
-	knownbug.Expect(t, 231, `it may go on after skips that have spent its max_fee`)
+func TestOnlyItsOwnSkipsSpendAnOrdersMaxFee(t *testing.T) {
 	const skips = 40
 	runGuarded(t, func(r *guardRig) {
 		r.accept(spec("a", r.lastsADay, maySpend(skips*guardedFee+50)))
@@ -75,9 +73,19 @@ func TestOpenBug231ItsOwnSkipsSpendAnOrdersMaxFee(t *testing.T) {
 			r.meets([]contracts.Outcome{contracts.NotReached, contracts.TimePassed, contracts.UpdateFailed}[n%3])
 			r.meets(contracts.ConditionFalse)
 		}
-		if r.finalize(); r.Order("a").Failure == nil {
-			r.Error("it may go on after skips that have spent its max_fee")
+		if r.finalize(); r.Order("a").SpecToSign().MaxFee.Uint64() != 50 {
+			r.Errorf("it may still spend %s wei", &r.Order("a").SpecToSign().MaxFee)
 		}
+	})
+}
+
+func TestSkipsStayFreeForAnOrderFromBeforeTheUpgrade(t *testing.T) {
+	runGuardedAt6(t, func(r *guardRig) {
+		r.accept(spec("a", maySpend(guardedFee)))
+		r.do(ledger.Op{Raise: ledger.Format})
+		r.meets(contracts.ConditionFalse)
+		r.meets(contracts.Succeeded)
+		r.expect("a", order.Included, "")
 	})
 }
 

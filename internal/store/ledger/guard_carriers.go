@@ -99,6 +99,9 @@ func (l *Ledger) admitMember(c *chain, ln *lane, o *order.Order, tx *wire.Unsign
 		return nil, ErrCall
 	}
 	seat := &order.Seat{Place: place, Members: len(manifest.Members), Guard: manifest.Guard, Tickets: m.Tickets, Gas: m.Gas, Follows: follows}
+	if l.paysSkips(o) && !o.Spec.MaxFee.IsZero() {
+		seat.PaysSkips, seat.Price = true, m.Price
+	}
 	fees := order.Fees{Gas: m.Gas, Cap: tx.Fees.Cap}
 	return seat, l.admitCall(c, ln, o, &wire.Unsigned{Fees: fees}, checked)
 }

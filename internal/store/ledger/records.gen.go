@@ -1828,8 +1828,8 @@ func (z *lostCall) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *meta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendUint64(o, z.Applied)
 	o, err = z.LastOrder.MarshalMsg(o)
 	if err != nil {
@@ -1876,6 +1876,11 @@ func (z *meta) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.LastBefore6.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "LastBefore6")
+		return
+	}
+	o, err = z.LastBefore7.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "LastBefore7")
 		return
 	}
 	return
@@ -2037,6 +2042,14 @@ func (z *meta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.LastBefore7.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LastBefore7")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2063,7 +2076,7 @@ func (z *meta) Msgsize() (s int) {
 	for za0004 := range z.Superseding {
 		s += msgp.StringPrefixSize + len(z.Superseding[za0004])
 	}
-	s += z.LastBefore5.Msgsize() + z.MarkSecret.Msgsize() + msgp.Uint64Size + z.LastBefore6.Msgsize()
+	s += z.LastBefore5.Msgsize() + z.MarkSecret.Msgsize() + msgp.Uint64Size + z.LastBefore6.Msgsize() + z.LastBefore7.Msgsize()
 	return
 }
 

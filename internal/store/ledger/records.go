@@ -40,6 +40,8 @@ type meta struct {
 	LostCalls uint64
 	// LastBefore6 is the last order that was accepted before version 6.
 	LastBefore6 order.ID
+	// LastBefore7 is the last order that was accepted before version 7.
+	LastBefore7 order.ID
 }
 
 // chainRecord is what the ledger keeps of a chain besides order.Chain.

@@ -233,7 +233,7 @@ func (l *Ledger) countLostReverts(o *order.Order) {
 			if calls[i].countsAsRevert() {
 				a.LostReverts++
 			}
-			a.LostFees.Add(&a.LostFees, calls[i].Tx.Inclusion.Spent(!calls[i].Behind))
+			a.LostFees.Add(&a.LostFees, calls[i].Tx.Inclusion.Spent(!calls[i].Behind, l.paysSkips(o)))
 		}
 	})
 }

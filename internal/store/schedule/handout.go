@@ -336,7 +336,7 @@ func (s *Scheduler) offer(f *filling, t *Ticket, charged bool) bool {
 		if t.blame != "" {
 			t.noteUnfed(t.blame, s.now.Monotonic)
 		}
-	case waits == stayed && t.isPricedOut():
+	case waits == stayed && t.isPricedOut(s.now.Monotonic):
 		s.sleep(t, nap{reason: wire.ForFees, until: s.now.Monotonic + namedPeriod})
 	case waitsAt != nil && (waits != stayed || spec.Signer == nil || only == f.lane || only != nil && only.working()): // One whose named lane takes no orders must not hold its row until finality.
 		s.park(t, waitsAt, waits)
@@ -482,7 +482,7 @@ func (s *Scheduler) Tick(c *Chain, now Clock) (repriced bool) {
 		}
 		s.releaseAside(ln, nil, func(b *batch) bool { return now.Monotonic > b.reclaimAt })
 	}
-	s.rereadTriggers(c)
+	s.rereadHolders(c)
 	c.reviewDeadlines(now.Wall)
 	c.sampleThroughput(now.Monotonic)
 	return s.noteIdling(c)

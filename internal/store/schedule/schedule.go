@@ -169,7 +169,7 @@ func (s *Scheduler) Changed(change ledger.Change, now Clock) {
 // mayWaitNoLonger reports whether what a ticket waits for has changed since an old version of its order.
 func (t *Ticket) mayWaitNoLonger(old *order.Order) bool {
 	if t.nap.reason == wire.ForFees {
-		return t.order.MaxFee() != old.MaxFee()
+		return t.order.MaxFee() != old.MaxFee() || old.HasOpenTry() && !t.order.HasOpenTry()
 	}
 	return t.order.Dependency != old.Dependency && (t.nap.lane != nil || t.parkedAt != nil)
 }

@@ -90,6 +90,11 @@ type Ticket struct {
 	yieldsUntil time.Duration
 	// keptOut means that its last verdict blamed its own limits.
 	keptOut bool
+	// shortSince, unless zero, is since when its verdicts have shown its max_fee to be too low for good.
+	shortSince time.Duration
+	// leastGas is that of a finding, and counts until measuredUntil.
+	leastGas      uint64
+	measuredUntil time.Duration
 	// recalls counts the times that it was called back because a lower priority had passed it.
 	recalls int
 	// let means that it is failing, and its turn has come.

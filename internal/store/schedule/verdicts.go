@@ -151,7 +151,9 @@ func (s *Scheduler) judge(ln *Lane, t *Ticket, item *wire.Item, verdict *wire.Ve
 	if verdict.Support == wire.Confirmed || verdict.Failure.Reason == order.SimulationReverted {
 		t.chain.failing.failed(t, s.now.Monotonic)
 	}
-	switch reason := verdict.Failure.Reason; {
+	switch reason, spent := verdict.Failure.Reason, s.outOfFees(t, verdict); {
+	case spent != nil:
+		verdict = &wire.Verdict{Block: verdict.Block, Failure: *spent}
 	case verdict.Unfed:
 		t.failures = evidence.Failures{}
 		s.awaitSource(ln, t, item, verdict, verdict.Failure.Detail, r)
@@ -318,6 +320,10 @@ func (s *Scheduler) takeFinding(t *Ticket, r *rulings) {
 		return
 	}
 	t.finding = nil
+	if finding.Failure.Reason == order.Undecided {
+		s.measured(t, finding)
+		return
+	}
 	if t.showsTriggerFalse(finding) {
 		s.rule(t, finding, r)
 		return
