@@ -19,6 +19,7 @@ type soakCommand struct {
 	Rate     uint16  `default:"3000" help:"Orders a second."`
 	Released string  `type:"existingfile" xor:"start" help:"The last release's kestrel, to start on and upgrade from."`
 	Guard    bool    `xor:"start" help:"Send the orders through a guard."`
+	Mixed    bool    `xor:"start" help:"Mix plain and guarded orders, on two shards, with relays and a treasury."`
 	Quota    uint32  `placeholder:"UNITS" help:"Reach each chain through three distant providers, which each give so many units a second. A call is 26."`
 	Judge    bool    `help:"Run nothing: judge the directory's record again."`
 }
@@ -37,6 +38,6 @@ func (c *soakCommand) Run(ctx context.Context) error {
 	fmt.Println("seed", *c.Seed)
 	return soak.Run(ctx, soak.Options{
 		Dir: c.Dir, Seed: uint64(*c.Seed), Duration: time.Duration(c.Minutes * float64(time.Minute)), Rate: int(c.Rate),
-		Released: c.Released, Guard: c.Guard, Quota: int(c.Quota), Log: os.Stdout,
+		Released: c.Released, Guard: c.Guard, Mixed: c.Mixed, Quota: int(c.Quota), Log: os.Stdout,
 	})
 }

@@ -83,12 +83,16 @@ func (r *run) some(d dice, role string) (name string) {
 		return pick(d, r.cluster.Names(role)...)
 	}
 	name = r.cluster.Names(devnet.RoleStore)[0]
+	shard := 0
+	if r.Mixed { // A draw of one from one would change what the other soaks' seeds mean.
+		shard = d.IntN(r.layout().Shards)
+	}
 	r.await("a leader", func(ctx context.Context) error {
 		status, err := r.api.Status(ctx)
-		if err != nil || status.Shards[0].Leader == "" {
+		if err != nil || status.Shards[shard].Leader == "" {
 			return errors.Join(errors.New("there is none"), err)
 		}
-		name = status.Shards[0].Leader
+		name = status.Shards[shard].Leader
 		return nil
 	})
 	return name
@@ -125,6 +129,11 @@ func (r *run) wrongParts() (deck []card) {
 	deck = append(deck, r.outage("source", r.source), r.outage("receiver", r.receiver))
 	for _, c := range r.record.Chains {
 		deck = append(deck, r.poorEndpoint(c.ID), r.poorEndpoint(c.ID), r.lyingEndpoint(c.ID), r.lyingEndpoint(c.ID))
+	}
+	for _, c := range r.configs() {
+		for _, relay := range c.Relays() {
+			deck = append(deck, r.poorRelay(c.ChainID, relay))
+		}
 	}
 	return deck
 }
@@ -170,6 +179,17 @@ func (r *run) poorEndpoint(id uint64) card {
 			{FinalStuck: true}, {Send: simchain.SendFaults{Drop: 1}}, {NullReceipts: 0.5, PartialBatches: 0.3}, {SuggestedTip: 1e12},
 		}...)
 		r.harmEndpoint(onChain(id, false, "%s", describe(faults)), faults, last)
+	}
+}
+
+func (r *run) poorRelay(id uint64, relay int) card {
+	return func(d dice, last func()) {
+		faults := pick(d, []simchain.EndpointFaults{{Down: true}, {Paused: true}, {RateLimit: 20}, {Send: simchain.SendFaults{Drop: 1}}}...)
+		r.fault(onChain(id, false, "%s, on relay %d", describe(faults), relay), func() {
+			r.check(r.chains[id].SetEndpointFaults(r.ctx, relay, faults))
+			last()
+			r.check(r.chains[id].SetEndpointFaults(r.ctx, relay, simchain.EndpointFaults{}))
+		})
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -12,6 +13,8 @@ import (
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/lab/simchain/history"
 )
+
+const topUpPrefix = "kestrel-top-up-"
 
 // followJournals reads the slots that have become final. After an error, the next call goes on from the same place.
 func (r *run) followJournals() {
@@ -59,6 +62,9 @@ func (r *run) readJournal(ctx context.Context, lane client.Lane, next *uint64, e
 }
 
 func (r *Record) noteSlot(lane client.Lane, slot *client.Order) {
+	if strings.HasPrefix(slot.Key, topUpPrefix) && slot.State == client.Confirmed {
+		r.TopUps++
+	}
 	for _, a := range slot.Attempts {
 		r.Journal[shortHash(a.TxHash)] = Attempt{a.Kind, shortHash(a.CheckedBlockHash), a.At.UnixNano()}
 		if a.Kind == "noop" || a.TxHash == slot.TxHash {

@@ -98,11 +98,16 @@ type court struct {
 
 func judge(record *Record, logs []*chainLog) *verdict {
 	v := &verdict{broken: map[string]int{}, counts: map[string]int{"faults": len(record.Faults), "orders": len(record.Orders)}, longest: map[string]time.Duration{}}
+	v.counts["top-ups"] = record.TopUps
 	for _, finding := range record.Findings {
 		v.breaks("finding", "%s", finding)
 	}
-	if lost := record.HooksLost; len(lost) > 1 || len(lost) == 1 && (record.Lost.To == 0 || lost[0] < record.Lost.From) {
-		v.breaks("webhooks_lost", "the receiver was told so %d times, first at %s", len(lost), clock(lost[0]))
+	told := map[int]bool{}
+	for _, loss := range record.HooksLost {
+		if told[loss.Shard] || record.Lost.To == 0 || loss.At < record.Lost.From {
+			v.breaks("webhooks_lost", "the receiver was told so of shard %d at %s", loss.Shard, clock(loss.At))
+		}
+		told[loss.Shard] = true
 	}
 	for _, log := range logs {
 		c := &court{verdict: v, Record: record, chainLog: log, stories: make([]story, len(record.Orders))}

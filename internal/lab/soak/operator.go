@@ -119,15 +119,25 @@ func (r *run) restore(killBackup func()) {
 		for _, name := range stores {
 			r.check(os.RemoveAll(r.cluster.Paths().Data(name)))
 		}
-		r.kestrel("restore", "--name", stores[0], "--key-file", r.keyFile())
+		restored := map[int]bool{}
+		for _, name := range stores {
+			if node, _ := r.cluster.Info().Node(name); !restored[node.Shard] {
+				restored[node.Shard] = true
+				r.kestrel("restore", "--name", name, "--key-file", r.keyFile())
+			}
+		}
 		r.check(r.cluster.Restart(stores...))
 		var keptUntil time.Time
 		r.await("the recovery to begin", func(ctx context.Context) error {
 			recovery, err := r.api.Recovery(ctx)
-			if err != nil || len(recovery.Shards) == 0 {
+			if err != nil || len(recovery.Shards) < len(restored) {
 				return cmp.Or(err, errors.New("it has not"))
 			}
-			keptUntil = recovery.Shards[0].KnownUntil
+			for i, shard := range recovery.Shards {
+				if i == 0 || shard.KnownUntil.Before(keptUntil) {
+					keptUntil = shard.KnownUntil
+				}
+			}
 			return nil
 		})
 		r.trading.Lock()

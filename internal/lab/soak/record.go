@@ -71,8 +71,11 @@ type Record struct {
 	// Trading is when the load ran, and Lost is the history that the restore lost, up to the end of the recovery.
 	Trading, Lost Span
 	Chains        []Chain
-	// Served holds when the source gave each price, from 1 up, and HooksLost when the receiver was told that events are lost.
-	Served, HooksLost []int64
+	// Served holds when the source gave each price, from 1 up.
+	Served    []int64
+	HooksLost []Loss
+	// TopUps counts those that confirmed. The audit judges them.
+	TopUps int
 	// Findings are what went wrong outside the record, such as a node that crashed.
 	Findings []string
 }
@@ -82,6 +85,12 @@ type Chain struct {
 	ID, FinalityDepth, Ceiling uint64
 	MaxHeadAge                 time.Duration
 	Dir                        string
+}
+
+// Loss is when the receiver was told that a shard's events are lost.
+type Loss struct {
+	Shard int
+	At    int64
 }
 
 // Span is a stretch of time.

@@ -65,6 +65,7 @@ func (r *run) addServices() {
 	file.Sources = []config.SourceFile{{Name: sourceName, URL: r.source.URL, Updates: []config.UpdateFile{update}}}
 	file.Webhooks = []config.WebhookFile{{Name: "books", URL: r.receiver.URL, Secret: "file:" + secret, Prefix: new("")}}
 	r.stateQuotas(&file)
+	r.mix(&file)
 	r.check(config.WriteTOML(path, &file))
 	for _, name := range r.nodes() {
 		r.check(r.cluster.SetApart(name, nil))
@@ -90,17 +91,20 @@ func (r *run) receive(_ http.ResponseWriter, request *http.Request) {
 	}
 	var message struct {
 		Type string
-		Data client.Event
+		Data struct {
+			client.Event
+			Shard int
+		}
 	}
 	verifier, _ := standardwebhooks.NewWebhookRaw(hookKey) // The key is not empty.
 	// A sender's clock may be wrong.
 	r.check(cmp.Or(verifier.VerifyIgnoringTimestamp(body, request.Header), json.Unmarshal(body, &message)))
-	id, e := maphash.String(callSeed, request.Header.Get(standardwebhooks.HeaderWebhookID)), &message.Data
+	id, e := maphash.String(callSeed, request.Header.Get(standardwebhooks.HeaderWebhookID)), &message.Data.Event
 	r.locked(func() {
 		switch n, try, ours := parseKey(e.Key); {
 		case r.hookIDs[id]:
 		case message.Type == "events.lost":
-			r.record.HooksLost = append(r.record.HooksLost, now())
+			r.record.HooksLost = append(r.record.HooksLost, Loss{message.Data.Shard, now()})
 		case ours:
 			o := r.record.Orders[n]
 			o.noteEnd(endOf(try, e))

@@ -50,6 +50,8 @@ type Options struct {
 	Released string
 	// Guard sends orders through a guard.
 	Guard bool
+	// Mixed has plain and guarded orders, two shards with a treasury each, and private relays on the roomy chains.
+	Mixed bool
 	// Quota, unless zero, puts each endpoint behind an ordinary provider that gives so many units a second.
 	Quota int
 	Log   io.Writer
@@ -186,8 +188,11 @@ func (r *run) configs() (chains []simchain.Config) {
 	full, _ := simchain.Model("base") // It exists.
 	full.Market, full.FinalityDepth, full.GasLimit = market.Spec{Seed: r.Seed, Shape: market.Steady}, 80, fullChainGas
 	for _, c := range []simchain.Config{simchain.Default(roomyChains[0]), simchain.Default(roomyChains[1]), full} {
-		c.Seed, c.FundCoins = c.Seed+r.Seed, 100_000
-		chains = append(chains, c.WithSpareEndpoint())
+		c.Seed, c.FundCoins = c.Seed+r.Seed, fundCoins
+		if c = c.WithSpareEndpoint(); r.Mixed && c.ChainID != fullChain {
+			c = c.WithRelay().WithRelay()
+		}
+		chains = append(chains, c)
 	}
 	return chains
 }
@@ -201,7 +206,7 @@ func (r *run) start() (err error) {
 	}
 	r.cluster, err = devnet.Start(r.ctx, devnet.Options{
 		Dir: r.Dir, Binary: r.link(), ChainBinary: r.binary, Chains: r.configs(), Route: r.network.Route,
-		Layout: devnet.Layout{Shape: "brief", Executors: 6, Guard: r.Guard},
+		Layout: r.layout(),
 		OnExit: func(_ string, err error) { r.check(err) },
 		Configure: func(f *config.File) {
 			for i := range roomyChains {
@@ -219,13 +224,13 @@ func (r *run) connect() (err error) {
 		if r.chains[c.ChainID], err = simchain.NewControl(info.Chains[i].Control); err != nil {
 			return err
 		}
-		for endpoint := range c.Endpoints {
+		known := audit.ChainOf(c, info.Chains[i].DataDir)
+		known.Endpoints = len(c.Endpoints) - len(c.Relays())
+		for endpoint := range known.Endpoints {
 			if err := r.setEndpoint(c.ChainID, endpoint, simchain.EndpointFaults{}); err != nil {
 				return err
 			}
 		}
-		known := audit.ChainOf(c, info.Chains[i].DataDir)
-		known.Endpoints = len(c.Endpoints)
 		r.auditSetup.Chains = append(r.auditSetup.Chains, known)
 		r.record.Chains = append(r.record.Chains, Chain{known.ID, known.FinalityDepth, known.Ceiling, known.MaxHeadAge, known.Dir})
 	}
