@@ -33,7 +33,7 @@ func (o Options) mix(file *config.File) {
 	}
 	for i, plain := range []common.Address{perps.PullAddress, perps.Address} {
 		chain := &file.Chains[i]
-		chain.TopUp = &config.TopUpFile{Below: cents(100*fundCoins - 1), Target: cents(100 * fundCoins), DailyCap: cents(10 * fundCoins)}
+		chain.TopUp = &config.TopUpFile{Below: cents(100*fundCoins - 1), Target: cents(100 * fundCoins), DailyCap: cents(1000 * fundCoins)}
 		for j := range chain.Allow {
 			if allow := &chain.Allow[j]; allow.To == config.Address(plain) {
 				allow.Guarded, allow.Batched = false, false
