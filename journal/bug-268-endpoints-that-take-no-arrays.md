@@ -12,7 +12,13 @@
 
 **Cost.** Two refused requests whenever the learnt limit lapses, which comes to be once a minute.
 
-## What is left
+## A socket that ignores arrays
 
-A WebSocket endpoint that ignores an array without any answer serves nothing, though the manual calls batches optional. `TestOpenBug268ASendReachesASocketThatIgnoresArrays` shows it. No fix has been tried.
-Silence is also what a dead connection gives, so the likely fix is to poll without an array after a poll that timed out.
+The same tester found that a WebSocket endpoint which ignores an array, with no answer at all, served nothing.
+
+**Fix.** A socket gets single calls until it has answered an array (`arrays.go`). After each poll it is sent one for which nothing waits. A poll that meets silence puts it back on single calls.
+The other option was to begin with arrays, and fall back after a silent poll. That would cost such an endpoint 10 s at each start of an executor, and was not built.
+
+**Tests.** `TestASocketThatIgnoresArraysServesSingleCalls` begins with the send that was expected to fail. Its socket then takes arrays, and ignores them again. This was not run on a cluster.
+
+**Cost.** A sound socket gets single calls for two round trips after a start or a silence. One that ignores arrays has one more connection open.

@@ -1,9 +1,16 @@
-# Bug 270: without `eth_maxPriorityFeePerGas`, the first orders wait many blocks
+# Bug 270: without `eth_maxPriorityFeePerGas`, the first orders waited many blocks
 
-**Open.** An independent tester, a model, had the endpoints refuse that method. Orders waited up to 19 blocks, with no warning. The manual never asks for it.
+**Found by** an independent tester, a model, who had the endpoints refuse that method. Orders waited up to 19 blocks, with no warning.
 
 **Cause.** With no suggestion the first offer is `min_tip`, and only fee bumps find what miners want.
 
-**Test.** `TestOpenBug270AnOrderIsPromptWhereNodesSuggestNoTip` takes 36 blocks, and 6 with a suggestion. No judge saw it, since every test's node has the method.
+**Fix.** Such an endpoint's suggestion is its `eth_gasPrice` less the base fee of its own head, read in one request (`tip.go`). It then counts like any other.
+`eth_feeHistory` was the other option, and was not built. An endpoint with few methods may lack that too, and empty blocks show no tip.
+The `guard` commands had the same fault, and sent nothing at all. They now tip the gas price there.
 
-**No fix has been tried.** The tips that recent blocks took could stand in for it.
+**Tests.** `TestATipIsSuggestedWhereNodesHaveNoMethodForIt` failed first. It replaces the open bug's test in the simulation, which has no RPC methods and so cannot see this fix. The guard's case is "none suggests a tip".
+On real processes, with miners that want 100 times the usual tip, the first order took 12 blocks and five attempts before. It now takes one of each.
+
+**Why no judge saw it.** Where a test's node lacked the method, `min_tip` was enough.
+
+**Cost.** Such an endpoint gets one more request, of two calls, for each suggestion. That is every 2 s, and at each fee bump.

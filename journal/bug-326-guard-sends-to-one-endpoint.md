@@ -23,4 +23,15 @@ Sending the quickest endpoint's draft to all would have passed the tester's case
 
 **Test.** Five more cases of the same test, which failed first: fees and gas, too low and too high, and low fees from one of two. On real processes the tester's case, its variant for gas and its control remove the key.
 
-**Cost and limit.** If drafts differ, the command waits up to 2 s for each further one. If only two answer, nothing shows which is right. The higher is taken, so a wrong one can make the owner overpay, or ask more than the chain accepts.
+**Cost.** If drafts differ, the command waits up to 2 s for each further one.
+
+## Only two drafts
+
+The developer of that fix, a model, noted what it left. Of two drafts the higher was taken, so one endpoint's word could spend the owner's funds on a tip, or ask more gas than a block has.
+
+**Fix.** If one of two fee caps is over twice the other, the lower fees go first. The higher replace them, at the same nonce, only if no block has taken them in 30 s, or half of `--timeout`.
+Of two gas limits that far apart the higher goes first, since the lower could be mined and revert. A cap on the ratio would have let an endpoint that says 1 wei keep a stolen key a keeper, and was not built.
+
+**Tests.** The same test now judges the tip that was mined. In two new cases that was 1,000 times too high before, and with high gas nothing was mined. They were not run on a cluster.
+
+**Cost.** If the lower fees are the wrong ones, the command takes 30 s more.

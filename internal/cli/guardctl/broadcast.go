@@ -22,6 +22,9 @@ import (
 // The removal of a stolen key cannot wait for one that hangs.
 const secondOpinionWait = 2 * time.Second
 
+// replaceAfter is how long the lower of two endpoints' fees gets, if they are far apart. It holds two of Ethereum's blocks.
+const replaceAfter = 30 * time.Second
+
 // Request is a call to a guard, or without Guard the creation of one.
 type Request struct {
 	ChainID uint64
@@ -30,16 +33,16 @@ type Request struct {
 	Data    []byte
 }
 
-// Broadcast sends one transaction to every endpoint, and returns its receipt once two show that it succeeded, or the only one does.
+// Broadcast sends a transaction to every endpoint, and returns its receipt once two show that it succeeded, or the only one does.
 // An error is client.ErrUnknown unless nothing was sent, or as many show a revert. No error repeats a URL.
 func (r Request) Broadcast(ctx context.Context, urls []string) (*types.Receipt, error) {
-	tx, err := r.prepare(ctx, urls)
+	offers, err := r.prepare(ctx, urls)
 	if err != nil {
 		return nil, fmt.Errorf("nothing was sent:\n%w", err)
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	answers := askEach(ctx, urls, func(chain *ethclient.Client) (*types.Receipt, error) { return deliver(ctx, chain, tx) })
+	answers := askEach(ctx, urls, func(chain *ethclient.Client) (*types.Receipt, error) { return deliver(ctx, chain, offers) })
 	var shown []*types.Receipt
 	said := make([]error, len(urls))
 	for range urls {
@@ -48,7 +51,7 @@ func (r Request) Broadcast(ctx context.Context, urls []string) (*types.Receipt, 
 			continue
 		}
 		agreed := len(urls) == 1 || slices.ContainsFunc(shown, func(other *types.Receipt) bool {
-			return other.Status == a.value.Status && other.ContractAddress == a.value.ContractAddress
+			return other.TxHash == a.value.TxHash && other.Status == a.value.Status && other.ContractAddress == a.value.ContractAddress
 		})
 		switch {
 		case !agreed:
@@ -57,14 +60,15 @@ func (r Request) Broadcast(ctx context.Context, urls []string) (*types.Receipt, 
 		case a.value.Status == types.ReceiptStatusSuccessful:
 			return a.value, nil
 		default:
-			return nil, fmt.Errorf("transaction %s reverted", tx.Hash())
+			return nil, fmt.Errorf("transaction %s reverted", a.value.TxHash)
 		}
 	}
-	return nil, unknownError{tx.Hash(), errors.Join(said...)}
+	return nil, unknownError{offers, errors.Join(said...)}
 }
 
 // prepare returns the transaction that two endpoints draft alike, or else one made from the drafts of all that answer in time.
-func (r Request) prepare(ctx context.Context, urls []string) (*types.Transaction, error) {
+// A second, if any, has the same nonce, and replaces the first if that is not mined.
+func (r Request) prepare(ctx context.Context, urls []string) ([]*types.Transaction, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	patience := time.AfterFunc(inspectLimit, cancel)
@@ -78,7 +82,7 @@ func (r Request) prepare(ctx context.Context, urls []string) (*types.Transaction
 			continue
 		}
 		if slices.ContainsFunc(drafts, func(other *types.Transaction) bool { return other.Hash() == a.value.Hash() }) {
-			return a.value, nil
+			return []*types.Transaction{a.value}, nil
 		}
 		drafts = append(drafts, a.value)
 		patience.Reset(secondOpinionWait)
@@ -87,12 +91,35 @@ func (r Request) prepare(ctx context.Context, urls []string) (*types.Transaction
 		return nil, errors.Join(failures...)
 	}
 	id := new(big.Int).SetUint64(r.ChainID)
-	return types.SignNewTx(r.Key, types.LatestSignerForChainID(id), &types.DynamicFeeTx{
-		ChainID: id, Nonce: agreedNonce(drafts), To: r.Guard, Data: r.Data,
-		GasTipCap: median(drafts, (*types.Transaction).GasTipCapCmp).GasTipCap(),
-		GasFeeCap: median(drafts, (*types.Transaction).GasFeeCapCmp).GasFeeCap(),
-		Gas:       median(drafts, func(a, b *types.Transaction) int { return cmp.Compare(a.Gas(), b.Gas()) }).Gas(),
-	})
+	var offers []*types.Transaction
+	for _, terms := range termsOf(drafts) {
+		terms.ChainID, terms.Nonce, terms.To, terms.Data = id, agreedNonce(drafts), r.Guard, r.Data
+		tx, err := types.SignNewTx(r.Key, types.LatestSignerForChainID(id), &terms)
+		if err != nil {
+			return nil, err
+		}
+		offers = append(offers, tx)
+	}
+	return offers, nil
+}
+
+// termsOf returns the drafts' median gas and fees. If there are only two and they are far apart, nothing shows which is right, so the
+// chain decides. What costs nothing if it is wrong goes first: the lower fees, or the higher gas limit.
+func termsOf(drafts []*types.Transaction) []types.DynamicFeeTx {
+	byTip, byFeeCap := (*types.Transaction).GasTipCapCmp, (*types.Transaction).GasFeeCapCmp
+	byGas := func(a, b *types.Transaction) int { return cmp.Compare(a.Gas(), b.Gas()) }
+	middle := types.DynamicFeeTx{GasTipCap: median(drafts, byTip).GasTipCap(), GasFeeCap: median(drafts, byFeeCap).GasFeeCap(), Gas: median(drafts, byGas).Gas()}
+	cheap, small := middle, middle
+	cheap.GasTipCap, cheap.GasFeeCap = slices.MinFunc(drafts, byTip).GasTipCap(), slices.MinFunc(drafts, byFeeCap).GasFeeCap()
+	small.Gas = slices.MinFunc(drafts, byGas).Gas()
+	switch {
+	case len(drafts) > 2:
+	case middle.GasFeeCap.Cmp(new(big.Int).Lsh(cheap.GasFeeCap, 1)) > 0:
+		return []types.DynamicFeeTx{cheap, middle}
+	case middle.Gas > 2*small.Gas:
+		return []types.DynamicFeeTx{middle, small}
+	}
+	return []types.DynamicFeeTx{middle}
 }
 
 // agreedNonce is the first that two drafts have. Failing that it is the highest, since an endpoint may be behind.
@@ -130,17 +157,34 @@ func (r Request) draft(ctx context.Context, chain *ethclient.Client) (*types.Tra
 	return sender.sign(ctx, nonce, r.Guard, r.Data)
 }
 
-// deliver awaits the receipt whatever becomes of the send, since another endpoint may take the transaction.
-func deliver(ctx context.Context, chain *ethclient.Client, tx *types.Transaction) (*types.Receipt, error) {
-	sent := make(chan error, 1)
-	go func() { sent <- chain.SendTransaction(ctx, tx) }()
-	if receipt, err := (Sender{Chain: chain}).await(ctx, tx.Hash()); err == nil {
-		return receipt, nil
+// deliver sends each offer in its turn. It awaits a receipt whatever becomes of a send, since another endpoint may take the transaction.
+func deliver(ctx context.Context, chain *ethclient.Client, offers []*types.Transaction) (*types.Receipt, error) {
+	var hashes []common.Hash
+	var sent chan error
+	for i, tx := range offers {
+		hashes, sent = append(hashes, tx.Hash()), make(chan error, 1)
+		go func(sent chan<- error) { sent <- chain.SendTransaction(ctx, tx) }(sent)
+		turn, end := ctx, func() {}
+		if i < len(offers)-1 {
+			turn, end = context.WithTimeout(ctx, firstTurn(ctx))
+		}
+		receipt, err := Sender{Chain: chain}.await(turn, hashes...)
+		if end(); err == nil {
+			return receipt, nil
+		}
 	}
 	if err := <-sent; err != nil {
 		return nil, fmt.Errorf("it did not acknowledge it: %s", WithoutURL(err))
 	}
 	return nil, errors.New("it took it, but shows it in no block")
+}
+
+// firstTurn leaves half of a short timeout for the replacement.
+func firstTurn(ctx context.Context) time.Duration {
+	if deadline, has := ctx.Deadline(); has {
+		return min(replaceAfter, time.Until(deadline)/2)
+	}
+	return replaceAfter
 }
 
 type answer[T any] struct {
@@ -172,12 +216,16 @@ func askEach[T any](ctx context.Context, urls []string, ask func(*ethclient.Clie
 
 // unknownError is client.ErrUnknown without its advice to repeat, which here would send a second transaction.
 type unknownError struct {
-	tx   common.Hash
-	said error
+	offers []*types.Transaction
+	said   error
 }
 
 func (e unknownError) Error() string {
-	return fmt.Sprintf("transaction %s has left, but its outcome is unknown. Look it up before you send another:\n%v", e.tx, e.said)
+	name := e.offers[0].Hash().Hex()
+	if len(e.offers) > 1 {
+		name += fmt.Sprintf(", or %s in its place,", e.offers[1].Hash())
+	}
+	return fmt.Sprintf("transaction %s has left, but its outcome is unknown. Look it up before you send another:\n%v", name, e.said)
 }
 
 func (unknownError) Is(target error) bool { return target == client.ErrUnknown }

@@ -36,9 +36,12 @@ const (
 	highFees
 	lowGas
 	highGas
+	noTipMethod
+	// keepsCheap acknowledges a transaction that pays too little, and never mines it.
+	keepsCheap
 )
 
-// endpoint is one view of a chain that mines, at once, whatever has the next nonce, and fees and gas near the right ones.
+// endpoint is one view of a chain that mines, at once, whatever has the next nonce, enough fees, and gas near the right amount.
 type endpoint struct {
 	number int
 	fault  fault
@@ -47,8 +50,14 @@ type endpoint struct {
 }
 
 func (endpoint) ChainId() hexutil.Uint64                          { return 1 } //nolint:revive // It names the RPC method.
-func (e endpoint) MaxPriorityFeePerGas() hexutil.Uint64           { return e.GasPrice() }
 func (endpoint) GetBalance(common.Address, string) hexutil.Uint64 { return 1e18 }
+
+func (e endpoint) MaxPriorityFeePerGas() (hexutil.Uint64, error) {
+	if e.fault == noTipMethod {
+		return 0, errors.New("no such method")
+	}
+	return e.GasPrice(), nil
+}
 
 func (e endpoint) GasPrice() hexutil.Uint64 {
 	return cmp.Or(map[fault]hexutil.Uint64{lowFees: 1, highFees: 1000 * fairFee}[e.fault], fairFee)
@@ -70,12 +79,13 @@ func (e endpoint) SendRawTransaction(raw hexutil.Bytes) error {
 	switch err := tx.UnmarshalBinary(raw); {
 	case err != nil || e.fault == refusesSends:
 		return errors.New("refused")
-	case tx.GasTipCap().Uint64() != fairFee || tx.GasFeeCap().Uint64() < 2*fairFee || tx.Gas() < neededGas || tx.Gas() > 2*neededGas:
+	case tx.GasTipCap().Uint64() < fairFee && e.fault == keepsCheap:
+	case tx.GasTipCap().Uint64() < fairFee || tx.GasFeeCap().Uint64() < 2*fairFee || tx.Gas() < neededGas || tx.Gas() > 2*neededGas:
 		return errors.New("wrong fees or gas")
 	case e.fault == hangsOnSends:
 		<-e.ended
 	case e.fault != losesSends && tx.Nonce() == nextNonce:
-		e.mined.Store(tx.Hash(), true)
+		e.mined.Store(tx.Hash(), tx.GasTipCap().Uint64())
 	}
 	return nil
 }
@@ -96,22 +106,28 @@ func TestOneBadEndpointNeitherStopsATransactionNorDecidesItsOutcome(t *testing.T
 		faults        []fault
 		status, mined int
 	}{
-		"one refuses sends":       {[]fault{refusesSends, sound, sound}, 0, 1},
-		"only one takes sends":    {[]fault{losesSends, hangsOnSends, sound}, 0, 1},
-		"a send of two hangs":     {[]fault{hangsOnSends, sound}, 0, 1},
-		"one is behind":           {[]fault{behind, sound, sound}, 0, 1},
-		"one invents a nonce":     {[]fault{inventsNonce, sound, sound}, 0, 1},
-		"one invents a revert":    {[]fault{showsReverts, sound, sound}, 0, 1},
-		"one's fees are low":      {[]fault{lowFees, sound, sound}, 0, 1},
-		"one's fees are high":     {[]fault{highFees, sound, sound}, 0, 1},
-		"one's gas is low":        {[]fault{lowGas, sound, sound}, 0, 1},
-		"one's gas is high":       {[]fault{highGas, sound, sound}, 0, 1},
-		"one of two has low fees": {[]fault{lowFees, sound}, 0, 1},
-		"two disagree":            {[]fault{showsReverts, sound}, 2, 1},
-		"one of two is down":      {[]fault{down, sound}, 2, 1},
-		"no send is acknowledged": {[]fault{refusesSends, hangsOnSends}, 2, 0},
-		"two show a revert":       {[]fault{showsReverts, showsReverts}, 1, 1},
-		"all are down":            {[]fault{down, down}, 1, 0},
+		"one refuses sends":              {[]fault{refusesSends, sound, sound}, 0, 1},
+		"only one takes sends":           {[]fault{losesSends, hangsOnSends, sound}, 0, 1},
+		"a send of two hangs":            {[]fault{hangsOnSends, sound}, 0, 1},
+		"one is behind":                  {[]fault{behind, sound, sound}, 0, 1},
+		"one invents a nonce":            {[]fault{inventsNonce, sound, sound}, 0, 1},
+		"one invents a revert":           {[]fault{showsReverts, sound, sound}, 0, 1},
+		"one's fees are low":             {[]fault{lowFees, sound, sound}, 0, 1},
+		"one's fees are high":            {[]fault{highFees, sound, sound}, 0, 1},
+		"one's gas is low":               {[]fault{lowGas, sound, sound}, 0, 1},
+		"one's gas is high":              {[]fault{highGas, sound, sound}, 0, 1},
+		"one of two has low fees":        {[]fault{lowFees, sound}, 0, 1},
+		"one of two has high fees":       {[]fault{highFees, sound}, 0, 1},
+		"so it has, and a third is down": {[]fault{highFees, down, sound}, 0, 1},
+		"one of two has high gas":        {[]fault{highGas, sound}, 0, 1},
+		"one of two has low gas":         {[]fault{lowGas, sound}, 0, 1},
+		"a pool keeps the low fees":      {[]fault{lowFees, keepsCheap}, 0, 1},
+		"none suggests a tip":            {[]fault{noTipMethod, noTipMethod}, 0, 1},
+		"two disagree":                   {[]fault{showsReverts, sound}, 2, 1},
+		"one of two is down":             {[]fault{down, sound}, 2, 1},
+		"no send is acknowledged":        {[]fault{refusesSends, hangsOnSends}, 2, 0},
+		"two show a revert":              {[]fault{showsReverts, showsReverts}, 1, 1},
+		"all are down":                   {[]fault{down, down}, 1, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -129,12 +145,18 @@ func TestOneBadEndpointNeitherStopsATransactionNorDecidesItsOutcome(t *testing.T
 				urls = append(urls, server.URL)
 			}
 			key, _ := crypto.GenerateKey()
-			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+			timeout := 5 * time.Second
+			if c.status == 0 {
+				timeout *= 2 // A replacement gets the second half.
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), timeout)
 			defer cancel()
 			_, err := guardctl.Request{ChainID: 1, Key: key}.Broadcast(ctx, urls)
 			count := 0
-			for range mined.Range {
-				count++
+			for _, tip := range mined.Range {
+				if count++; tip != uint64(fairFee) {
+					t.Errorf("it has tipped %d, where %d would do", tip, fairFee)
+				}
 			}
 			if status := cli.ExitStatus(err); status != c.status || count != c.mined {
 				t.Errorf("%d mined and status %d, want %d and %d: %v", count, status, c.mined, c.status, err)

@@ -71,10 +71,13 @@ func (s Sender) sign(ctx context.Context, nonce uint64, to *common.Address, data
 	if err != nil {
 		return nil, fmt.Errorf("a simulation from %s failed: %s", s.Address(), describeRevert(err))
 	}
-	price, priceErr := s.Chain.SuggestGasPrice(ctx)
-	tip, tipErr := s.Chain.SuggestGasTipCap(ctx)
-	if err := cmp.Or(priceErr, tipErr); err != nil {
+	price, err := s.Chain.SuggestGasPrice(ctx)
+	if err != nil {
 		return nil, errors.New(WithoutURL(err))
+	}
+	tip, err := s.Chain.SuggestGasTipCap(ctx)
+	if err != nil {
+		tip = new(big.Int).Set(price) // Some endpoints lack that method. The price holds a tip, and the base fee too.
 	}
 	feeCap := new(big.Int).Add(tip, price.Lsh(price, 1))
 	tx, err := types.SignNewTx(s.Key, types.LatestSignerForChainID(id), &types.DynamicFeeTx{
@@ -86,12 +89,14 @@ func (s Sender) sign(ctx context.Context, nonce uint64, to *common.Address, data
 	return tx, err
 }
 
-// await asks again after any error, until ctx ends.
-func (s Sender) await(ctx context.Context, hash common.Hash) (*types.Receipt, error) {
+// await returns the receipt of any of the transactions. It asks again after any error, until ctx ends.
+func (s Sender) await(ctx context.Context, hashes ...common.Hash) (*types.Receipt, error) {
 	for {
-		receipt, err := s.Chain.TransactionReceipt(ctx, hash)
-		if err == nil && receipt.TxHash == hash {
-			return receipt, nil
+		for _, hash := range hashes {
+			receipt, err := s.Chain.TransactionReceipt(ctx, hash)
+			if err == nil && receipt.TxHash == hash {
+				return receipt, nil
+			}
 		}
 		select {
 		case <-ctx.Done():

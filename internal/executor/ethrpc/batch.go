@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -146,6 +147,9 @@ func (c *Client) exchange(ctx context.Context, e *remote, b batch) (failure erro
 
 // awaitTurn waits out a short hold, and returns the most calls for a request.
 func (c *Client) awaitTurn(ctx context.Context, e *remote, b batch, most int) (int, error) {
+	if !e.answersArrays() {
+		most = 1
+	}
 	var wait time.Duration
 	c.locked(func(now time.Time) {
 		most, wait = e.Budget.Batch(min(most, e.Budget.MostCalls(quota.KindOf(ctx))), now), e.Budget.Rest(now)
@@ -176,6 +180,9 @@ func (c *Client) post(ctx context.Context, e *remote, b batch, calls []int, bare
 	s.open = append(s.open[:0], slices.Repeat([]bool{true}, len(calls))...)
 	s.reply.Reset()
 	if err = e.carry(ctx, s.request.buf, &s.reply, cmp.Or(b.most, maxReply)); err == nil {
+		if !bare && !e.answersArrays() {
+			e.arrays.answered.Store(true)
+		}
 		if err = e.deliver(s, b, calls); e.httpURL == "" && errors.Is(err, errMalformed) {
 			e.closeIdle() // Its socket may be a reply behind.
 		}
@@ -188,6 +195,8 @@ func (c *Client) post(ctx context.Context, e *remote, b batch, calls []int, bare
 				err = inner
 			} else if status == http.StatusBadRequest && (b.sure || b.sends) && !bare {
 				err = errBatchLimit
+			} else if said, is := errors.AsType[*refusal](inner); is {
+				err = fmt.Errorf("%w: %s", status, said.Error())
 			}
 		}
 	}
@@ -254,7 +263,7 @@ func (e *remote) deliver(s *scratch, b batch, calls []int) (err error) {
 		k, result := reply.GetInt("id")-s.request.afterID-1, reply.Get("result")
 		own := k >= 0 && k < len(calls) && s.open[k]
 		var refused *refusal
-		if field := reply.Get("error"); !isNull(field) {
+		if field := errorIn(reply); !isNull(field) {
 			refused = newRefusal(field, e.redact)
 			// One error for several calls, or for none of them, is about the request.
 			met := limitMet(refused, len(replies) == 1 && (len(calls) > 1 || !own))
@@ -280,6 +289,17 @@ func (e *remote) deliver(s *scratch, b batch, calls []int) (err error) {
 		failure = errMalformed
 	}
 	return cmp.Or(limit, failure)
+}
+
+// errorIn returns a reply's error, if any. Infura puts a bare one in the place of each reply that its rate limit refuses.
+func errorIn(reply *fastjson.Value) *fastjson.Value {
+	if field := reply.Get("error"); field != nil || reply.Exists("result") || !reply.Exists("code") {
+		return field
+	}
+	if errors.Is(newRefusal(reply, strings.NewReplacer()).limit(), errRateLimited) {
+		return reply
+	}
+	return nil
 }
 
 // limitMet returns the limit that a refusal shows, if any. whole means that it is about the request, and not one call.

@@ -106,7 +106,7 @@ func (c *Client) tryPart(part *endpoint.Part, try *endpoint.Try) attempt {
 		if try.Leads {
 			canaries = canariesFor(queries, part.Strict)
 		}
-		answers, err := c.queryAsAnyKeeper(ctx, e, part.Block(), queries, canaries)
+		answers, err := c.queryWithAnyTip(ctx, e, part.Block(), queries, canaries)
 		if errors.Is(err, errNoBlock) || !slices.ContainsFunc(answers, func(a chain.Answer) bool { return a.Status != chain.Unknown || a.Limit != 0 }) {
 			return nil, err
 		}

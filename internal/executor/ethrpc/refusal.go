@@ -90,7 +90,7 @@ func (r *refusal) limit() error {
 // rateLimitWords are how providers and gateways refuse a call for its rate under HTTP 200. Their codes also have other meanings.
 var rateLimitWords = []string{
 	"rate limit", "rate-limit", "ratelimit", "too many requests", "request limit", "request rate", "request count exceeded",
-	"requests per", "per second", "compute units", "quota", "throttl", "credit limit", "usage limit",
+	"requests per", "per second", "compute units", "quota", "throttl", "credit limit", "credits limited", "usage limit",
 }
 
 // lacksBlock reports whether a query was refused because the node does not know its block.
@@ -139,7 +139,7 @@ func (r *refusal) allowance() (gas uint64) {
 // meaning translates the refusal of a query.
 func (r *refusal) meaning(q *chain.Query) (chain.Status, chain.Limit) {
 	switch runs := q.Kind == chain.Call || q.Kind == chain.Estimate; {
-	case r.code == codeNoMethod, q.Kind == chain.Simulate && r.says("method") && r.code != codeInternal && r.limit() == nil:
+	case r.code == codeNoMethod, (q.Kind == chain.Simulate || q.Kind == chain.Tip) && r.says("method") && r.code != codeInternal && r.limit() == nil:
 		return chain.Unknown, chain.NoMethod
 	case runs && r.reverted(), q.Kind == chain.Estimate && r.allowance() >= cmp.Or(q.Gas, params.MaxTxGas):
 		return chain.Reverted, 0

@@ -56,6 +56,7 @@ func (c *Client) watchRelay(e *remote) {
 			result := resultOf(ctx, c.pollRelay(ctx, e))
 			c.locked(func(now time.Time) {
 				c.relays.Polled(e.Endpoint, result, began, now)
+				e.spawn(func(ctx context.Context) { c.tryArray(ctx, e, now.Sub(began) >= endpoint.RelayPollPeriod) })
 				setFlag(e.metrics.up, result <= endpoint.Limited)
 				setFlag(e.metrics.well, c.relays.Set.Well(e.Endpoint, now))
 			})

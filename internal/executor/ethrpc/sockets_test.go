@@ -123,6 +123,7 @@ func TestARepeatedReplyIsNoAnswerToTheNextRequest(t *testing.T) {
 	defer server.Close()
 	c := New(profileOf(scriptedID), []string{strings.Replace(server.URL, "http", "ws", 1), s.serve(t).URL}, slog.New(slog.DiscardHandler), prometheus.NewRegistry(), func() {})
 	defer c.remotes[0].closeIdle()
+	c.remotes[0].arrays.answered.Store(true)
 	for asked := range 4 {
 		got := -1
 		err := c.exchange(t.Context(), c.remotes[0], batch{

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/valyala/fastjson"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/contracts"
@@ -180,7 +179,12 @@ func (c *Client) try(ctx context.Context, e *remote) (found []Finding) {
 	note("eth_simulateV1", err, Costs, "gas limits are tried before they are signed", "unless two endpoints serve it, a call without gas_limit is given all of max_gas")
 
 	most := c.profile().MaxBatch
-	err = c.exchange(ctx, e, batch{size: most, write: func(r *request, _ int) { r.method("eth_chainId") }, read: decoding(func(*decoder, int, *fastjson.Value) {})})
+	brief, stop := context.WithTimeout(ctx, chain.SilenceLimit/4)
+	defer stop()
+	if c.postArray(brief, e); !e.answersArrays() {
+		most = 1
+	}
+	err = c.exchange(ctx, e, chainIDs(most))
 	c.locked(func(now time.Time) { most = e.Budget.Batch(most, now) })
 	note("batches", err, Costs, fmt.Sprint(most, " calls in a request"), "a burst of orders will meet this too")
 	conn, err := e.dial(ctx)

@@ -42,6 +42,7 @@ func (c *Client) poll(ctx context.Context, e *remote, poll endpoint.Poll) {
 	settle := e.beginPoll(poll.Repeats)
 	header, err := c.askHead(limited, e, poll.Identify)
 	settle(err == nil)
+	defer c.tryArray(ctx, e, limited.Err() != nil)
 	var before, after error
 	c.update(func(now time.Time) {
 		if c.set.Polled(e.Endpoint, poll, header, resultOf(ctx, err), now, failpoint.Wall()) && e.unsubscribe != nil {

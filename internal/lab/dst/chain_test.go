@@ -242,8 +242,6 @@ type modelChain struct {
 	meddled bool
 	// onceFinal is empty inside the fault model. It holds the blocks that passed for final around each reorg of one.
 	onceFinal []*block
-	// suggestsNoTip means that its nodes lack eth_maxPriorityFeePerGas.
-	suggestsNoTip bool
 }
 
 func (w *world) addChain(f flavour, blockTime time.Duration, nodes int, byDepth bool, reshape ...func(*modelChain)) {

@@ -6,23 +6,9 @@ import (
 
 	"github.com/holiman/uint256"
 
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
-
-func TestOpenBug270AnOrderIsPromptWhereNodesSuggestNoTip(t *testing.T) {
-	knownbug.Expect(t, 270, `it took \d+ blocks`)
-	scenario(t, publicPool, func(w *world, c *modelChain) {
-		c.tipFloor, c.suggestedTip, c.suggestsNoTip = 100*usualTip, 100*usualTip, true
-		w.crash(w.leader().host)
-		w.restartExecutors()
-		w.run(20 * time.Second)
-		before := c.head.Number
-		w.awaitState(order.Included, w.send(c))
-		require(c.head.Number-before <= 10, "it took %d blocks, and takes 6 with a suggestion", c.head.Number-before)
-	})
-}
 
 func TestNoTopUpIsBegunThatTheSignersWillRefuse(t *testing.T) {
 	const dailyCap = 2 * topUpTarget

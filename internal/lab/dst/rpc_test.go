@@ -216,9 +216,6 @@ func (c *modelChain) answer(b *block, q *chain.Query) chain.Answer {
 		}
 		number = 0
 	case chain.Tip:
-		if c.suggestsNoTip {
-			return chain.Answer{}
-		}
 		number = c.suggestedTip
 	case chain.Call, chain.Estimate:
 		if q.Call.To == guard {
