@@ -130,6 +130,14 @@ export class Job {
     }
   }
 
+  /** Is `saveFailures` before another provider's order. It leaves alone a call that one has made, or is `sending`. */
+  async saveFailuresBeside(sending: Hex): Promise<void> {
+    for (const handle of this.#unsaved) {
+      if (this.#tries.get(handle)?.name === sending || (await this.find(handle))) continue;
+      if (neverRuns(await this.bar(handle)) && this.#unsaved.delete(handle)) this.#vacate(handle);
+    }
+  }
+
   /** Reports whether a try without an order has been followed by another. The stores have then forgotten its failure. */
   async wasFollowed(handle: Hex): Promise<boolean> {
     const { name, number = 0 } = this.#tries.get(handle) ?? {};

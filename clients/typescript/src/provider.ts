@@ -6,6 +6,7 @@ import { type Call, Job, lower, neverRuns } from "./job.ts";
 import { codes, failureError, ProviderError, providerError, unknownError } from "./provider-errors.ts";
 import { failedReceipt, lastAttempt, memberReceipt, type NodeReceipt, quantity, transactionOf } from "./receipts.ts";
 import { Saved } from "./saved.ts";
+import { Siblings } from "./siblings.ts";
 import { Simulations } from "./simulations.ts";
 import { pause } from "./time.ts";
 import { type Turn, Turns } from "./turns.ts";
@@ -36,7 +37,7 @@ export type ProviderConfig = {
 );
 
 const askAgainMs = 500;
-/** For 250 ms ethers repeats an estimate's answer. A rerun is quick, and its retry of a call would get the old revert. */
+/** For 250 ms ethers repeats an estimate's answer. A quick retry would get the old failure, and the job would not count it. */
 const pastEthersCacheMs = 300;
 const needsAKey = /^(eth_sign|eth_sendRaw|eth_fill|personal_|wallet_)/;
 
@@ -66,6 +67,7 @@ export class KestrelProvider {
   readonly #job: Job;
   readonly #saved: Saved;
   readonly #simulations: Simulations;
+  readonly #siblings: Siblings;
   readonly #turns: Turns;
   /** The steps that are taken, each with its handle, which is undefined while its send is under way. */
   readonly #steps = new Map<Hex, Hex | undefined>();
@@ -86,6 +88,7 @@ export class KestrelProvider {
       ...(await this.#job.savedFailures()),
       ...this.#simulations.savedKeys(),
     ]);
+    this.#siblings = new Siblings(kestrel, [config.job, config.chainId, lower(this.#account)].join());
     this.#turns = new Turns(this.#saved);
   }
 
@@ -200,6 +203,7 @@ export class KestrelProvider {
     await this.#endpoint.verify();
     await this.#job.saveFailures();
     await this.#simulations.save();
+    await this.#siblings.save(step);
     for (;;) {
       const current = await this.#job.current(step);
       const { handle, order: met } = current;
@@ -225,6 +229,7 @@ export class KestrelProvider {
         const next = await this.#job.current(step);
         if (next.order) continue;
         this.#job.toldOfRefusal(next, request.oco);
+        this.#oweFailures();
         return { handle: next.handle, failure: saved };
       }
       this.#saved.add(request);
@@ -240,6 +245,14 @@ export class KestrelProvider {
       turn.taken(key);
       return { handle };
     }
+  }
+
+  #oweFailures(): void {
+    this.#siblings.owe(async (sending) => {
+      await this.#job.saveFailuresBeside(sending);
+      this.#simulations.forget(sending);
+      await this.#simulations.save();
+    });
   }
 
   /** Returns the refusal of an order that is known not to be saved. */
@@ -306,6 +319,8 @@ export class KestrelProvider {
     if (order || this.#steps.has(step)) return { handle, order };
     if (isRevert(error)) return { handle, order: await this.#job.bar(handle) };
     this.#job.toldOfUnsavedFailure(handle);
+    this.#oweFailures();
+    await pause(pastEthersCacheMs);
     return { handle };
   }
 
@@ -325,6 +340,7 @@ export class KestrelProvider {
       return result;
     } catch (error) {
       simulation.failed();
+      this.#oweFailures();
       throw error;
     }
   }

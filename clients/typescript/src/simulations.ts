@@ -47,8 +47,12 @@ export class Simulations {
         return this.#anyBefore && (await Promise.all(names.map((name) => this.#savedBefore(name)))).includes(true);
       },
       failed: () => void this.#unsaved.set(step, new Set([...(this.#unsaved.get(step) ?? []), ...names])),
-      passed: () => void this.#unsaved.delete(step),
+      passed: () => this.forget(step),
     };
+  }
+
+  forget(step: Hex): void {
+    this.#unsaved.delete(step);
   }
 
   sendEnded(): void {

@@ -618,6 +618,28 @@ for (const fallsBack of [true, false]) {
   });
 }
 
+test("each of ethers' quick tries asks for an estimate of its own", async (t) => {
+  const { trade, job } = newTrader();
+  const endpoint = await startEndpoint(t, chain.rpc[0]);
+  let estimates = 0;
+  const busy = '{"error":{"code":-32000,"message":"busy"}}';
+  endpoint.relay = (response, method, reply) =>
+    response.end(method === "eth_estimateGas" && ++estimates ? busy : reply);
+  const send = await ethers(new KestrelProvider(kestrel, { ...job({ signer }), rpc: endpoint.rpc }));
+  for (const _ of [1, 2, 3]) await assert.rejects(send(trade(1n)), { code: "CALL_EXCEPTION" });
+  assert.equal(estimates, 3, "the script has seen a failure that the job has not");
+});
+
+test("a refused call fails in a rerun, if the script went on through another provider", async (t) => {
+  const { trade, job } = newTrader();
+  const run = () => new KestrelProvider(kestrel, job({ signer })).request(sendOf(trade(1n)));
+  const refusal = new NotSavedError({ problem: { status: 403, code: "forbidden", detail: "not allowed" } });
+  t.mock.method(kestrel, "submit", () => Promise.reject(refusal), { times: 1 });
+  await assert.rejects(run(), { code: -32003 });
+  await new KestrelProvider(kestrel, newTrader().job({ guard })).request(sendOf(trade(2n)));
+  await assert.rejects(run(), { code: -32003 });
+});
+
 test("a refusal is no verdict on a call that may be saved, or is", async (t) => {
   const { trade, job } = newTrader();
   const { request } = new KestrelProvider(kestrel, job({ signer }));
