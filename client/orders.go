@@ -182,7 +182,7 @@ const (
 )
 
 // Moved is the State of an Event, and never of an order. After the reorg of a final block the order has ended as before,
-// in the event's block and with its hash and fee. It is no new fill.
+// in the event's block and with its hash and fee, and perhaps out of turn. It is no new fill.
 const Moved = "moved"
 
 // Ended reports whether the state is Confirmed or Failed.

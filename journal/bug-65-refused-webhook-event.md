@@ -88,9 +88,24 @@ An independent tester, a model, found two faults in those rules on real processe
 On simulated time, the sound events beside one to four hanging keys a second now come exactly as they do with no doubling at all.
 On real processes, receivers that turn to 8 to 10 s now keep up with four events a second. The cost is one dip, in which events are up to 11 s later, while the window halves and recovers.
 
-## What is left
+## Two to four keys a second that hang
 
-**Keys whose posts hang, at two to four a second. Not tried.** The window shrinks at each post that hangs, so few of the 64 are used. At 2.7 a second, about half of the sound events came in 150 s.
+The window halved at each post that hung, so few of the 64 places were used. Now a post that hangs is its key's own fault if a later one was taken within a second, since no queue does that.
+Beyond four at once, such keys are tried again only while half of the places are free.
+
+`TestSoundEventsAreTakenBesideAsManyHangingKeysAsThereIsRoomFor` failed first. It counts the sound events that are posted within 20 s, on simulated time:
+
+| Keys that hang, a second | Sound events | Before | Now |
+|---|---|---|---|
+| 2.0 | 150 | 39 | All |
+| 2.7 | 45 | 19 | All |
+| 3.0 | 150 | 73 | All |
+| 3.6 | 535 | 140 | All |
+| 3.8 | 142 | 44 | All |
+
+This was not run on real processes. The cost is that such a receiver has up to 64 posts open, and the keys that hung are retried less often while that lasts.
+
+## What is left
 
 **Over four a second. No fix is possible.** The manual promises a receiver 15 s for each post and no more than 64 at once, so at most 64 posts that hang can be tried in 15 s. Nothing tells a sound event before it is posted.
 So if they come faster, some untried events must wait ever longer, and in any order of trying, those can be the sound ones. Only breaking one of the two promises helps, and that moves the rate without removing it.

@@ -745,7 +745,7 @@ type Event struct {
 	// Reason says why the last was given up.
 	Tries      int
 	PaidBefore *uint256.Int
-	// Moved means that the end stands as it was told, but in another block or by another attempt.
+	// Moved means that the end stands as it was told, but in another block, by another attempt or, from version 7, out of turn.
 	Moved bool
 	// OpenTries counts those of the Tries that can still run.
 	OpenTries int

@@ -7,6 +7,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/node/storeclient"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
@@ -18,6 +19,17 @@ func TestAChangeFromOneFailureToAnotherHasItsOwnWebhookID(t *testing.T) {
 	second.Reason, second.Outcome, second.Corrects = order.Reverted, order.CallReverted, true
 	if c := (&courier{shard: &storeclient.Shard{}}); c.eventID(&first, 1) == c.eventID(&second, 2) {
 		t.Error("both have one ID, so a receiver drops the second as a repeat")
+	}
+}
+
+// The reorg of a final block turns a failure into a fill. A restore then loses that, and the recovery finds the fill again.
+func TestOpenBug407ACorrectedFillKeepsItsIDAfterARestore(t *testing.T) {
+	knownbug.Expect(t, 407, `it has two IDs`)
+	found := order.Event{Key: "k", Owner: order.OfClient, State: order.Confirmed}
+	corrected := found
+	corrected.Corrects = true
+	if c := (&courier{shard: &storeclient.Shard{}}); c.eventID(&corrected, 1) != c.eventID(&found, 2) {
+		t.Error("it has two IDs")
 	}
 }
 

@@ -11,6 +11,8 @@ import (
 const (
 	// postsAtOnce bounds one shard's requests to one receiver.
 	postsAtOnce = 64
+	// A post that hung keeps its place for long when it is tried again. So beyond a few, those go only while half of the places are free.
+	fewHanging = 4
 	// maxOwed bounds the messages that a courier keeps while their keys are refused.
 	maxOwed = 100_000
 	// A refused message is tried again after retryPause, and then after twice as long each time, up to maxBackoff.
@@ -43,6 +45,8 @@ type line struct {
 	// failure is the first letter's last. own means that the receiver has since been shown to work.
 	failure error
 	own     bool
+	// hung means that the failure was no answer in time.
+	hung bool
 	// takenThen is the outbox's count of letters taken, at that failure.
 	takenThen int
 	// apart means that it is being posted outside the window, since its post may hang.
@@ -86,6 +90,8 @@ type outbox struct {
 	quietUntil, retryAt time.Time
 	// takenAt is when a letter was last taken, and scoutAt when the newest untried one may pass a full window.
 	takenAt, scoutAt time.Time
+	// promptAt is when the newest post began that was taken with no sign of a queue.
+	promptAt time.Time
 	// scoutGap is the wait for that. It is no less than the last answer took, and doubles while none is taken for long, or scouts alone could keep a receiver's queue full.
 	scoutGap time.Duration
 	// failure is the last that may be the receiver's, which has taken nothing since failingSince.
@@ -143,7 +149,7 @@ func (o *outbox) next(now time.Time) (l letter, ok bool) {
 		o.testing = !o.hopeless
 		return o.lastTaken, o.testing
 	}
-	mayRetry := len(o.failed) > 0 && !now.Before(o.failed[0].due) && !now.Before(o.retryAt)
+	mayRetry := len(o.failed) > 0 && !now.Before(o.failed[0].due) && !now.Before(o.retryAt) && o.hasPlaceFor(o.failed[0])
 	var first *line
 	switch {
 	case o.posting == postsAtOnce, !o.pacer.allows(now, len(o.fresh) > 0):
@@ -178,6 +184,10 @@ func (o *outbox) next(now time.Time) (l letter, ok bool) {
 		o.postingOwn, first.apart = o.postingOwn+1, true
 	}
 	return first.letters[0], true
+}
+
+func (o *outbox) hasPlaceFor(retry *line) bool {
+	return !retry.own || !retry.hung || o.postingOwn < fewHanging || o.posting < postsAtOnce/2
 }
 
 // outOfPatience is for a receiver that is failing. One that does not answer, or whose gateway does for it, gets only retryFor.
@@ -221,6 +231,9 @@ func (o *outbox) note(r receipt, now time.Time) {
 		o.works(now)
 		if l.scout {
 			o.scoutAt = now // The next newest is likely to be taken too.
+		}
+		if now.Sub(l.postedAt) < scoutAfter && l.postedAt.After(o.promptAt) {
+			o.promptAt = l.postedAt
 		}
 		most := o.queue.took(now.Sub(l.postedAt), l.behind, now)
 		o.taken(l, r)
@@ -280,7 +293,9 @@ func (o *outbox) refused(l *line, r receipt, now time.Time) {
 	}
 	o.reopened = o.reopened && l.failure == nil
 	limited := r.status == http.StatusTooManyRequests // That says little about this key.
-	l.own = l.own || l.failure != nil && o.takenCount > l.takenThen && !limited
+	l.hung = r.status == 0 && now.Sub(l.postedAt) >= postTimeout
+	overtaken := l.hung && o.promptAt.After(l.postedAt)
+	l.own = l.own || overtaken || l.failure != nil && o.takenCount > l.takenThen && !limited
 	l.failure, l.takenThen = fmt.Errorf("the event of %q: %w", r.key, r.err), o.takenCount
 	l.backoff = min(cmp.Or(2*l.backoff, retryPause), maxBackoff)
 	if limited {

@@ -206,6 +206,32 @@ func TestSoundEventsAreTakenBesideManyKeysWhosePostsHang(t *testing.T) {
 	}
 }
 
+func TestSoundEventsAreTakenBesideAsManyHangingKeysAsThereIsRoomFor(t *testing.T) {
+	const period, within = 150 * time.Second, 20 * time.Second
+	for _, c := range []struct {
+		every time.Duration
+		// One event in so many is sound.
+		sound uint64
+	}{{333 * time.Millisecond, 3}, {333 * time.Millisecond, 10}, {250 * time.Millisecond, 4}, {140 * time.Millisecond, 2}, {210 * time.Millisecond, 5}} {
+		arrivals, prompt, retries := steadily(int(period/c.every), 0, c.every), map[uint64]bool{}, -1
+		courierFor(period+within, arrivals, func(l letter, at time.Duration) (int, time.Duration) {
+			if l.number == 1 {
+				retries++
+			}
+			if l.number%c.sound != 0 {
+				return 0, postTimeout
+			}
+			if at-arrivals[l.number-1] < within {
+				prompt[l.number] = true
+			}
+			return http.StatusOK, time.Millisecond
+		})
+		if want := len(arrivals) / int(c.sound); len(prompt) < want || retries < 1 {
+			t.Errorf("%+v: %d of %d were posted within %s, and the first that hung was tried again %d times", c, len(prompt), want, within, retries)
+		}
+	}
+}
+
 func TestOpenBug65SoundEventsAreTakenBesideASteadyFlowOfKeysWhosePostsHang(t *testing.T) {
 	knownbug.Expect(t, 65, `event \d+ was not taken within`)
 	taken := courierFor(100*time.Second, steadily(3000, 0, 20*time.Millisecond), func(l letter, _ time.Duration) (int, time.Duration) {

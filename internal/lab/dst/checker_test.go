@@ -107,6 +107,8 @@ type record struct {
 	replacing []*order.Spec
 	// throughSent are the versions that followed a reorg of its block, and are not sent. Each is owed that event first.
 	throughSent []*order.Order
+	// stillConfirmed are the versions that followed a confirmed one, from version 7. None may be told as a new fill.
+	stillConfirmed []*order.Order
 	// triesShown is how many of its tries showThatRelaysWork has answered.
 	triesShown int
 }

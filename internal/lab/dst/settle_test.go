@@ -325,7 +325,7 @@ func (k *checker) auditEvents() {
 			}
 			if o = o.Seconded(); isEvent(old, o) && i >= r.eventsFrom {
 				require(len(events) > 0 && events[0].State == o.State && events[0].Revision == o.Spec.Revision, "the events miss that %s became %s", r.key, o.State)
-				require(events[0].Moved == (hasMoved(old, o) && old.Dependency == o.Dependency && old.Successor == o.Successor), "an event of %s is wrong on whether its end is new", r.key)
+				require(events[0].Moved == (slices.Contains(r.stillConfirmed, r.versions[i]) || hasMoved(old, o) && old.Dependency == o.Dependency && old.Successor == o.Successor), "an event of %s is wrong on whether its end is new", r.key)
 				events = events[1:]
 			}
 			old = o

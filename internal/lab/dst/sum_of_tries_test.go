@@ -33,6 +33,9 @@ func (k *checker) auditSumOfTries(r *record, old *order.Order) {
 		k.events++
 		r.throughSent = append(r.throughSent, o)
 	}
+	if k.version >= sumsTriesFrom && old != nil && old.State == order.Confirmed && o.State == order.Confirmed {
+		r.stillConfirmed = append(r.stillConfirmed, o)
+	}
 	if o.State == order.Failed && o.Failure.Reason == order.Delayed && !k.w.chain(o.Spec.ChainID).finalReorged() {
 		require(o.Spec.Once, "%s fails for a delay, though it has no once: %v", r.key, *o.Failure)
 	}

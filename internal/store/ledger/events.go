@@ -42,7 +42,7 @@ func (p eventPage) decode() (events []order.Event) {
 func (l *Ledger) emit(old, o *order.Order) {
 	corrects := old != nil && (amends(old).Undone || old.Ended() && old.HasUndoneTry()) || judgedLate(old, o)
 	event := order.Event{Key: o.Spec.Key, State: o.State, Revision: o.Spec.Revision, At: l.now, OutOfTurn: o.Dependency == order.OutOfTurn, Corrects: corrects}
-	event.Moved = l.onlyMoves(old, o)
+	event.Moved = l.onlyMoves(old, o) || l.version >= 7 && old != nil && old.State == order.Confirmed && o.State == order.Confirmed
 	switch {
 	case l.version < 5:
 	case o.FillsFence():

@@ -211,6 +211,9 @@ func TestAnUndoneOrderSaysIfItRanAgainWithoutItsPrerequisite(t *testing.T) {
 			if (r.Order(exit).Dependency == order.OutOfTurn) == inTurn || told == inTurn {
 				r.Errorf("in turn is %t, and it is %+v", inTurn, r.Order(exit))
 			}
+			if slices.ContainsFunc(events, func(e order.Event) bool { return e.Key == exit && !e.Moved }) { // Bug 406.
+				r.Errorf("its fill is told twice: %+v", events)
+			}
 		})
 	}
 }
@@ -595,8 +598,9 @@ func TestAnExitIsJudgedOnceAnotherShardTellsOfItsAdoptedEntry(t *testing.T) {
 				r.hear(other.news())
 				r.observe(wire.Observation{})
 				r.finalize()
-				events := map[string]int{"first": 0, "second": 1, "lost": 2}[entryIs]
-				if o := r.Order(exit); o.Amends != nil || r.Order(first.Key).Amends != nil || (o.Dependency == order.OutOfTurn) == (entryIs == "first") || r.toldSince(cursor) != events {
+				events, newEnds := map[string]uint64{"first": 1, "second": 2, "lost": 2}[entryIs], map[string]int{"lost": 1}[entryIs]
+				if o := r.Order(exit); o.Amends != nil || r.Order(first.Key).Amends != nil || (o.Dependency == order.OutOfTurn) == (entryIs == "first") ||
+					r.LastEvent()-cursor != events || r.toldSince(cursor) != newEnds {
 					r.Errorf("the entry is %s, and after %d events the exit is %+v", entryIs, r.LastEvent()-cursor, o)
 				}
 			})
