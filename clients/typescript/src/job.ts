@@ -2,7 +2,7 @@
 import type { Kestrel } from "./client.ts";
 import { ConflictError, KestrelError } from "./errors.ts";
 import { Places, type Try } from "./places.ts";
-import { lastAttempt } from "./receipts.ts";
+import { wasSigned } from "./receipts.ts";
 import { tagIn } from "./shards.ts";
 import { pause } from "./time.ts";
 import type { Address, Hex, Lane, NewOrder, Order } from "./types.ts";
@@ -36,9 +36,12 @@ const triesAhead = 3;
 
 export const lower = (hex: Hex) => hex.toLowerCase() as Hex;
 
+/** `explained` means that an operator has accounted for whatever took the order's nonce. */
+type Judged = Order & { explained?: boolean };
+
 /** Whether an order's call is known never to run. Whoever took its nonce may have made the call, and an end that is undone may change. */
-export const neverRuns = ({ failure, undone }: Order): boolean =>
-  failure !== undefined && failure.reason !== "nonce_taken" && !undone;
+export const neverRuns = ({ failure, undone, explained = false }: Judged): boolean =>
+  failure !== undefined && (failure.reason !== "nonce_taken" || explained) && !undone;
 
 const unless =
   (code: string) =>
@@ -193,7 +196,7 @@ export class Job {
         // Another order of its set has run. After the reorg of a final block, that can be a try which had failed.
         if (!rereadFailures) return this.#current(name, namer, passed, true);
         const opened = await setOf(order.signerNamed ? order.signer : undefined);
-        if (!this.#places.hadFailed(order, opened) && !lastAttempt(order)) continue;
+        if (!this.#places.hadFailed(order, opened) && !wasSigned(order)) continue;
       }
       if (!(told && order && neverRuns(order))) return { ...one, order };
     }
@@ -249,9 +252,21 @@ export class Job {
     return withdrawn ? { withdrawn: withdrawn < keys.length ? "partly" : "wholly" } : {};
   }
 
-  #get(key: string): Promise<Order | undefined> {
-    return unlessUnknown(this.#kestrel.get(key));
+  async #get(key: string): Promise<Judged | undefined> {
+    const order = await unlessUnknown(this.#kestrel.get(key));
+    return order && this.judge(order);
   }
+
+  /** A taken nonce halts its lane, or its chain, until an operator has explained it. That may have confirmed the order, so it is read again. */
+  readonly judge = async (order: Order): Promise<Judged> => {
+    if (order.failure?.reason !== "nonce_taken" || !order.signer) return order;
+    const { chainId } = this.#config;
+    const places = await unlessForbidden(
+      Promise.all([this.#kestrel.lane(chainId, order.signer), this.#kestrel.chain(chainId)]),
+    );
+    if (!places || places.some(({ halt }) => halt)) return order;
+    return { ...(await this.#kestrel.get(order.key)), explained: true };
+  };
 
   /** Saves a failure under a handle that has no order. It returns any order that got there first. */
   async bar(handle: Hex): Promise<Order> {

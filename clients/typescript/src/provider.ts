@@ -4,7 +4,16 @@ import { Endpoint, isRevert } from "./endpoint.ts";
 import { ConflictError, KestrelError, NotSavedError } from "./errors.ts";
 import { type Call, Job, lower, neverRuns } from "./job.ts";
 import { codes, failureError, ProviderError, providerError, unknownError } from "./provider-errors.ts";
-import { failedReceipt, lastAttempt, memberReceipt, type NodeReceipt, quantity, transactionOf } from "./receipts.ts";
+import {
+  failedReceipt,
+  lastAttempt,
+  memberReceipt,
+  type NodeReceipt,
+  quantity,
+  signedAt,
+  transactionOf,
+  wasSigned,
+} from "./receipts.ts";
 import { Saved } from "./saved.ts";
 import { Siblings } from "./siblings.ts";
 import { Simulations } from "./simulations.ts";
@@ -234,14 +243,17 @@ export class KestrelProvider {
       }
       this.#saved.add(request);
       if (met) this.#saved.saw(key, met);
-      const order = await this.#saved.wait(key, { state: "sent" }).catch((cause) => {
-        throw unknownError(cause);
-      });
+      const order = await this.#saved
+        .wait(key, { state: "sent" })
+        .then(this.#job.judge)
+        .catch((cause) => {
+          throw unknownError(cause);
+        });
       const { failure } = order;
       if (failure?.reason === "superseded" && !met?.failure) continue;
       if (failure && !neverRuns(order))
         throw unknownError(`${key} failed as ${failure.reason}, but its call may have run: ask Kestrel's operator`);
-      if (failure && !lastAttempt(order)) return { handle, failure: failureError(failure) };
+      if (failure && !wasSigned(order)) return { handle, failure: failureError(failure) };
       turn.taken(key);
       return { handle };
     }
@@ -357,7 +369,7 @@ export class KestrelProvider {
       if (!isRevert(error)) throw error;
       const order = await this.#signedOrder(this.#callOf(request as TransactionRequest));
       if (!order) throw error;
-      return this.#rehearse("eth_call", [request, quantity(lastAttempt(order)?.checkedBlock)]).catch(() => {
+      return this.#rehearse("eth_call", [request, quantity(signedAt(order))]).catch(() => {
         throw unknownError(`this job made this call as ${order.key}, and it can no longer be simulated`);
       });
     }
@@ -375,7 +387,7 @@ export class KestrelProvider {
         if (!order && this.#unanswered.has(await this.#job.keyOf(handle))) order = await this.#job.bar(handle);
         if (!order) break;
         if (!order.held) order = await this.#kestrel.wait(order.key, { state: "sent" });
-        if (lastAttempt(order)) return order;
+        if (wasSigned(order)) return order;
         if (!neverRuns(order)) throw unknownError(`this call has run or may run as ${order.key}: send it to find out`);
         failed.push(handle);
       }

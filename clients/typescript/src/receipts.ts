@@ -18,6 +18,12 @@ export const quantity = (value: bigint | number = 0): Hex => `0x${value.toString
 /** Returns the newest attempt of any try, or undefined if the order was never signed. */
 export const lastAttempt = ({ attempts, tries }: Order) => attempts.at(-1) ?? tries?.at(-1)?.attempts.at(-1);
 
+/** Returns the block on whose state an order was signed. One that a recovery has found has no attempts, but was mined. */
+export const signedAt = (order: Order): bigint | undefined =>
+  lastAttempt(order)?.checkedBlock ?? (order.blockNumber === undefined ? undefined : order.blockNumber - 1n);
+
+export const wasSigned = (order: Order): boolean => signedAt(order) !== undefined;
+
 /**
  * viem and ethers take any mined transaction with the same sender and nonce for a replacement, and stop waiting.
  * A no-op or a carrier says nothing of how the order ends, so they are shown a nonce that is never reached.

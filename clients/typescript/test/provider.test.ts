@@ -335,7 +335,7 @@ const sendOf = (args: Trade) => ({
   params: [{ to: chain.perps, data: encodeFunctionData({ abi: perps.abi, functionName: "execute", args }) }],
 });
 
-test("a call whose nonce was taken is not shown as failed, and is not sent again", async (t) => {
+test("a call whose nonce was taken is neither shown as failed nor sent again until its lane resumes", async (t) => {
   const { trade, job } = newTrader();
   const run = () => new KestrelProvider(kestrel, job({ signer }));
   const first = run();
@@ -351,11 +351,18 @@ test("a call whose nonce was taken is not shown as failed, and is not sent again
   t.mock.method(kestrel, "get", async (key: string) => (key === order.key ? taken : get(key)));
   t.mock.method(kestrel, "submit", () => assert.fail("it was sent again"));
   t.mock.method(kestrel, "wait", async () => taken);
+  const lane = t.mock.method(kestrel, "lane", async () => ({ ...lanes[0], halt: "an outside transaction" }));
   assert.equal(await first.request({ method: "eth_getTransactionReceipt", params: [handle] }), null);
   await assert.rejects(first.request(sendOf(trade(1n))), { code: -32002 });
   const rerun = run();
   for (const _ of [1, 2])
     await assert.rejects(rerun.request(sendOf(trade(1n))), { code: 4900, message: /nonce_taken/ });
+
+  lane.mock.restore();
+  for (const { request } of [first, rerun]) {
+    const receipt = await request({ method: "eth_getTransactionReceipt", params: [handle] });
+    assert.equal((receipt as { status: Hex } | null)?.status, "0x0", "its lane has resumed, and it is still pending");
+  }
 });
 
 test("ethers' wait outlasts an outage of Kestrel", async (t) => {
@@ -688,15 +695,30 @@ openBug(301, "version 6's client cannot repeat a call that followed a failure", 
   assert.equal(await fills(), 1n, "it has run twice");
 });
 
-openBug(302, "the wait for a call whose nonce was taken ends", /it is shown as pending/, async (t) => {
+openBug(302, "a confined token's wait for a call whose nonce was taken ends", /it is shown as pending/, async (t) => {
   const { trade, job } = newTrader();
   const provider = new KestrelProvider(kestrel, job({ signer }));
   const handle = (await provider.request(sendOf(trade(1n)))) as Hex;
   const failure = { reason: "nonce_taken", detail: "" };
   const taken = { ...(await provider.order(handle)), state: "failed", outcome: undefined, failure };
   t.mock.method(kestrel, "get", async () => taken);
+  const refusal = new NotSavedError({ problem: { status: 403, code: "forbidden", detail: "confined" } });
+  t.mock.method(kestrel, "lane", () => Promise.reject(refusal));
   const answer = await provider.request({ method: "eth_getTransactionReceipt", params: [handle] }).catch(String);
   assert.notEqual(answer, null, "it is shown as pending");
+});
+
+test("a simulation passes for a call that a recovery has found, which shows no attempts", async (t) => {
+  const { send, simulate, config } = limitBuy(97n);
+  const run = () => new KestrelProvider(kestrel, config).request;
+  await setPrice(97n, 100n);
+  await run()(send);
+  await allEnded(config.job);
+  await setPrice(97n, 101n);
+  const get = kestrel.get.bind(kestrel);
+  for (const method of ["get", "wait"] as const)
+    t.mock.method(kestrel, method, async (key: string) => ({ ...(await get(key)), attempts: [] }));
+  await run()(simulate);
 });
 
 test("a rerun's simulations fail up to the send that followed their failure, however many there are", async () => {
