@@ -41,11 +41,7 @@ export class Turns {
         const successes = await Promise.all(earlier.map((key) => this.#shared(key)));
         // A reorg can swap two keys' carriers, unless the guard is told their order. One key's nonces keep theirs.
         const swappable = successes.flatMap((order) => (order?.carrier && order.state === "included" ? order : []));
-        const last = swappable.sort((a, b) => Number(a.blockNumber) - Number(b.blockNumber)).at(-1);
-        // An order has one `after`, so the others must be final.
-        const untied = swappable.filter(({ key }) => key !== last?.key && key !== last?.after);
-        await Promise.all(untied.map(({ key }) => this.#orders.wait(key, { state: "confirmed" })));
-        return last?.key;
+        return swappable.sort((a, b) => Number(a.blockNumber) - Number(b.blockNumber)).at(-1)?.key;
       },
       taken: (key) => {
         for (const followed of earlier) this.#last.delete(followed);
