@@ -24,7 +24,7 @@ Under the guard it also names the last success as `after`, so that the guard kee
 **Cost.** Sends in a row take an inclusion each: the tester's 20 pairs took 82 s against 55 s. After a no-op from `signer`, the next send waits a finality. If a reorg makes a guarded call fail, those that followed it fail too.
 
 **Still open.** Two cases after a reorg, which the client's README names. An order has one `after`, and that demands a success, so closing them would cost a finality for each send.
-That was not built. "Open bug 221", in `turns.test.ts`, shows one of them with scripted orders. None has been run on a chain.
+"Open bug 221", in `turns.test.ts`, shows one of them with scripted orders. None has been run on a chain.
 
 ## A try that was still open
 
@@ -35,3 +35,9 @@ A revert now ends a turn only if no earlier try is open. "A revert ends no turn 
 
 A third case was open: a later call cannot name a reverted one as `after`, so a reorg could run the two in reverse. A guarded revert now ends its turn only once it is final, as its receipt already did.
 "A guarded call whose revert a reorg undoes still runs first" was the expected failure. It scripts the orders, and the case was not run on a chain. The cost is a finality for the send after such a revert.
+
+## An attempt on the overlapping sends, undone
+
+In commit LOSER, a guarded send waits until each earlier one that its `after` does not cover is final. The open bug's test then passes.
+But every send follows all that have returned, so concurrent workers pay at nearly each one. Four workers with eight sends each took 16.4 s in two runs, against 5.4 and 5.9 s. That is about one finality for each send, which is 13 minutes on Ethereum, and it was judged worse than the bug.
+A fix needs an order that can follow several others, whether they succeed or not. The guard has no such rule.
