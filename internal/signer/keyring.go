@@ -6,21 +6,23 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/kestrel-perps/kestrel/internal/node/config"
+	"github.com/kestrel-perps/kestrel/internal/node/threads"
 	"github.com/kestrel-perps/kestrel/internal/signer/keys"
 	"github.com/kestrel-perps/kestrel/internal/signer/keys/remote"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
 const (
-	// startSilence is how long a silent key store may hold up a signer's other keys at its start.
-	startSilence = 3 * time.Second
-	// rereadPeriod is how often a key that was away at the start is asked for.
+	// storeSilence is how long a silent key store may hold up a signer's other keys, or the rest of its file.
+	storeSilence = 3 * time.Second
+	// rereadPeriod is how often a key that is away is asked for.
 	rereadPeriod = 2 * time.Second
 )
 
@@ -36,7 +38,9 @@ type keyring struct {
 	backend Backend
 	stores  remote.Stores
 	held    atomic.Pointer[map[common.Address]heldKey]
-	// away says why each key that was not read at the start still is not. After the start, only reread uses it.
+	// mu guards away, and changes to held.
+	mu sync.Mutex
+	// away says why each key that has never been read was not.
 	away map[*remote.Key]error
 }
 
@@ -45,6 +49,8 @@ type heldKey struct {
 	shard int
 	// uri is empty for a key of the keystore.
 	uri string
+	// named is the key at uri. One that has moved there signs from its old place until this has been read.
+	named *remote.Key
 }
 
 // find returns no key for an address that is not held.
@@ -57,48 +63,65 @@ func (r *keyring) find(address common.Address) heldKey {
 
 // load opens the keys that are new or have moved, and forgets those that are retired. After an error nothing has changed.
 func (r *keyring) load(cluster *config.Cluster) error {
-	fresh := map[common.Address]keys.Key{}
+	held := make(map[common.Address]heldKey, len(cluster.Keys))
 	var encrypted []common.Address
 	var named []*remote.Key
-	for _, address := range cluster.Addresses() {
-		switch held, uri := r.find(address), cluster.KeyURIs[address]; {
-		case held.key != nil && held.uri == uri:
-			fresh[address] = held.key
+	for _, listed := range cluster.Keys {
+		h, uri := r.find(listed.Address), cluster.KeyURIs[listed.Address]
+		switch {
+		case h.key != nil && h.uri == uri:
 		case uri == "":
-			encrypted = append(encrypted, address)
+			encrypted = append(encrypted, listed.Address)
 		default:
-			key, err := r.stores.Name(context.Background(), uri, address)
+			key, err := r.stores.Name(context.Background(), uri, listed.Address)
 			if err != nil {
-				return fmt.Errorf("[[key]] %s: %w", address, err)
+				return fmt.Errorf("[[key]] %s: %w", listed.Address, err)
 			}
-			fresh[address], named = key, append(named, key)
+			if h.named, named = key, append(named, key); h.key == nil {
+				h.key = key
+			}
 		}
+		h.shard, h.uri = listed.Shard, uri
+		held[listed.Address] = h
 	}
-	unread, err := r.verify(named, len(encrypted) > 0)
+	hasKey := len(encrypted) > 0 || r.held.Load() != nil
+	unread, err := r.verify(named, hasKey)
 	if err != nil {
 		return err
 	}
-	// A key that is away at the start must not stop the others, and signs once it is back. A reload can wait for it.
-	if len(unread) > 0 && (r.held.Load() != nil || len(unread) == len(cluster.Keys)) {
+	// A key that is away must stop neither the others nor the file's other changes. It signs once it is back.
+	if !hasKey && len(unread) > 0 && len(unread) == len(named) {
 		return causes(unread)[0]
-	} else if len(unread) > 0 {
-		r.away = unread
-		r.warn()
 	}
 	decrypted, err := r.decrypt(encrypted)
 	if err != nil {
 		return err
 	}
-	maps.Copy(fresh, decrypted)
-	held := make(map[common.Address]heldKey, len(cluster.Keys))
-	for _, listed := range cluster.Keys {
-		held[listed.Address] = heldKey{fresh[listed.Address], listed.Shard, cluster.KeyURIs[listed.Address]}
+	for address, key := range decrypted {
+		held[address] = heldKey{key: key, shard: held[address].shard}
 	}
-	r.held.Store(&held)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	maps.Copy(unread, r.away)
+	r.adopt(held, unread)
 	return nil
 }
 
-// verify asks the keys' stores whose they are, and says why any could not be read. A start that has a key to serve
+// adopt puts keys in force, and warns of those that are away. It needs mu.
+func (r *keyring) adopt(held map[common.Address]heldKey, away map[*remote.Key]error) {
+	maps.DeleteFunc(away, func(key *remote.Key, err error) bool { return err == nil || held[key.Address].named != key })
+	for address, h := range held {
+		if h.named != nil && away[h.named] == nil {
+			h.key = h.named
+			held[address] = h
+		}
+	}
+	r.held.Store(&held)
+	r.away = away
+	r.warn()
+}
+
+// verify asks the keys' stores whose they are, and says why any could not be read. A signer that has a key to serve
 // waits only while answers keep coming.
 func (r *keyring) verify(named []*remote.Key, hasKey bool) (unread map[*remote.Key]error, err error) {
 	unread = map[*remote.Key]error{}
@@ -107,13 +130,13 @@ func (r *keyring) verify(named []*remote.Key, hasKey bool) (unread map[*remote.K
 	readings := remote.ReadAddresses(ctx, named)
 	for len(named) > 0 {
 		var silence <-chan time.Time
-		if hasKey && r.held.Load() == nil {
-			silence = time.After(startSilence)
+		if hasKey {
+			silence = time.After(storeSilence)
 		}
 		select {
 		case <-silence:
 			for _, key := range named {
-				unread[key] = fmt.Errorf("its store gave no answer for %s", startSilence)
+				unread[key] = fmt.Errorf("its store gave no answer for %s", storeSilence)
 			}
 			return unread, nil
 		case read := <-readings:
@@ -147,35 +170,32 @@ func (r *keyring) warn() {
 	r.node.Warnings.Set("keys", warnings...)
 }
 
-// keepRereading shows the keys that were away at the start, until each is back. Nothing else would while no order needs one.
+// keepRereading shows the keys that are away, until each is back. Nothing else would while no order needs one.
 func (r *keyring) keepRereading(ctx context.Context) {
-	for len(r.away) > 0 {
-		select {
-		case <-time.After(rereadPeriod):
-			r.reread(ctx)
-		case <-ctx.Done():
-			return
-		}
+	for range threads.Ticks(ctx, rereadPeriod) {
+		r.reread(ctx)
 	}
 }
 
 func (r *keyring) reread(ctx context.Context) {
-	maps.DeleteFunc(r.away, func(key *remote.Key, _ error) bool { return r.find(key.Address).key != key }) // A reload has retired or moved it.
-	readings := remote.ReadAddresses(ctx, slices.Collect(maps.Keys(r.away)))
-	for range len(r.away) {
+	r.mu.Lock()
+	away := slices.Collect(maps.Keys(r.away))
+	r.mu.Unlock()
+	readings := remote.ReadAddresses(ctx, away)
+	for range away {
 		select {
 		case read := <-readings:
-			r.away[read.Key] = read.Err
-			if read.Err == nil && read.Found == read.Key.Address {
-				delete(r.away, read.Key)
-			} else if read.Err == nil {
-				r.away[read.Key] = fmt.Errorf("its uri names the key of %s", read.Found)
+			if read.Err == nil && read.Found != read.Key.Address {
+				read.Err = fmt.Errorf("its uri names the key of %s", read.Found)
 			}
+			r.mu.Lock()
+			r.away[read.Key] = read.Err
+			r.adopt(maps.Clone(*r.held.Load()), r.away)
+			r.mu.Unlock()
 		case <-ctx.Done():
 			return
 		}
 	}
-	r.warn()
 }
 
 // decrypt needs the passphrase only if there is something to decrypt.

@@ -3,6 +3,7 @@ package signer
 import (
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -80,5 +81,47 @@ func TestAKeyStoreThatHangsAtTheStartHoldsUpNoOtherKey(t *testing.T) {
 	}
 	if _, err := ring.find(cluster.Keys[2].Address).key.Sign(t.Context(), []common.Hash{{1}}); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestAKeyThatCannotBeReadHoldsUpNoReload(t *testing.T) {
+	fakekms.UseTestCredentials(t)
+	kms := fakekms.Start(t)
+	oldURI, moved := kms.NewKey("old")
+	retiredURI, retired := kms.NewKey("retired")
+	newURI, added := kms.NewKey("new")
+	ring := &keyring{node: &config.Node{Log: quiet, Warnings: warning.NewBoard(nil)}}
+	ring.stores.MaxCheckAge = time.Minute
+	load := func(uris map[common.Address]string) {
+		cluster := &config.Cluster{KeyURIs: uris}
+		for address := range uris {
+			cluster.Keys = append(cluster.Keys, config.Key{Address: address})
+		}
+		if err := ring.load(cluster); err != nil {
+			t.Fatal(err)
+		}
+	}
+	signs := func(address common.Address) bool {
+		_, err := ring.find(address).key.Sign(t.Context(), []common.Hash{{1}})
+		return err == nil
+	}
+	load(map[common.Address]string{moved: oldURI, retired: retiredURI})
+	enable := kms.Disable("new")
+	for range 2 {
+		load(map[common.Address]string{moved: strings.Replace(oldURI, "old", "mistyped", 1), added: newURI})
+	}
+	if ring.reread(t.Context()); ring.find(retired).key != nil || !signs(moved) || signs(added) || len(ring.node.Warnings.List()) != 2 {
+		t.Fatalf("the wrong keys sign, or the warnings are wrong: %v", ring.node.Warnings.List())
+	}
+	enable()
+	if ring.reread(t.Context()); !signs(added) || len(ring.node.Warnings.List()) != 1 {
+		t.Errorf("the new key does not sign once it is enabled, or the warnings are wrong: %v", ring.node.Warnings.List())
+	}
+
+	before, enable := ring.find(moved).key, kms.Disable("old")
+	load(map[common.Address]string{moved: oldURI + "/", added: newURI})
+	enable()
+	if ring.reread(t.Context()); ring.find(moved).key == before || !signs(moved) || len(ring.node.Warnings.List()) != 0 {
+		t.Errorf("a key does not move once it can be read, or the warnings are wrong: %v", ring.node.Warnings.List())
 	}
 }

@@ -96,6 +96,6 @@ const (
 	NotAVoter WarningKind = "not_a_voter"
 	// WitnessUnsaved means that a signer cannot keep its file, so after a restart it would notice no rollback.
 	WitnessUnsaved WarningKind = "witness_unsaved"
-	// KeyUnread means that a signer has started without a key, which its store has not given since.
+	// KeyUnread means that a signer has not been able to read a key.
 	KeyUnread WarningKind = "key_unread"
 )

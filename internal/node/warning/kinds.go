@@ -60,7 +60,7 @@ var Meanings = map[wire.WarningKind]Meaning{
 		Advice: "Give it a writable directory with --data-dir.",
 	},
 	wire.KeyUnread: {
-		Why:    "A signer has started without a key of a KMS or an HSM, and still cannot read it. Unless another signer has that key, its lanes can sign nothing.",
+		Why:    "A signer has not been able to read a key of a KMS or an HSM. If the key was moved there, the signer uses the old place until it restarts. Otherwise its lanes need another signer.",
 		Advice: "Mend what the detail names, such as the PIN's file. No restart is needed.",
 	},
 	wire.AwaitingWitness: {
