@@ -84,7 +84,7 @@ type sighting struct {
 	gas, tipCap, feeCap uint64
 	listed              listed
 	carrier             *carrier
-	arrived             int64
+	arrived, lastKept   int64
 	includable          int64
 }
 
@@ -224,7 +224,7 @@ func (f *chainFacts) addArrival(a *history.Arrival) error {
 	seen[i].arrived = min(seen[i].arrived, a.At)
 	seen[i].public = seen[i].public || !slices.Contains(f.Relays, a.Endpoint)
 	if a.Verdict == history.Pooled || a.Verdict == history.Known {
-		seen[i].kept = true
+		seen[i].kept, seen[i].lastKept = true, max(seen[i].lastKept, a.At)
 	} else {
 		seen[i].rejections++
 	}

@@ -3,6 +3,7 @@ package audit
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/lab/perps"
@@ -107,6 +108,37 @@ func TestAStopGoesUnsentOnlyIfAReorgUnfiredIt(t *testing.T) {
 			}
 			w.sign(o, noop, c.noopIn)
 			w.txs = w.txs[1:] // The chain never has its call.
+			o.mine(c.noopIn+1, client.Failed, reason)
+			if report := must.Get(Check(w.record(t))); (report.ByRule[falseReason.name] == 0) != (c.excused && mayBeTrue) {
+				t.Errorf("%s, excused should be %t:\n%s", name, c.excused, report)
+			}
+		}
+	})
+}
+
+func TestAnUnfiredStopIsGivenUpEarlyOnlyIfNoNodeHoldsIt(t *testing.T) {
+	onlyAsADelay(t, func(t *testing.T, reason string, mayBeTrue bool) {
+		for name, c := range map[string]struct {
+			noopIn                               uint64
+			orphaned, second, sequencer, excused bool
+		}{
+			"a pool holds it":                    {noopIn: 24},
+			"a reorg has undone it":              {noopIn: 24, orphaned: true, excused: true},
+			"that was a moment ago":              {noopIn: 16, orphaned: true},
+			"a pool holds it behind a gap":       {noopIn: 24, orphaned: true, second: true},
+			"a sequencer had it behind a gap":    {noopIn: 24, orphaned: true, second: true, sequencer: true, excused: true},
+			"a sequencer holds it behind a call": {noopIn: 24, second: true, sequencer: true},
+		} {
+			w := &world{crashIn: 200, wickIn: 2, sequencer: c.sequencer}
+			if c.second {
+				ahead := w.accept("ahead", 1, unguarded)
+				w.sign(ahead, original, 1)
+				ahead.mine(c.noopIn+1, client.Confirmed, "")
+			}
+			o := w.accept("k", 1, unguarded, func(q *client.Request) { q.Trigger = new(priceIs(client.Lt, 2000)) })
+			w.sign(o, original, 2)
+			o.final.Attempts[0].CheckedBlockHash, w.txs[0].orphaned, w.wickFor = orphanHash, c.orphaned, 100*time.Millisecond
+			w.sign(o, noop, c.noopIn)
 			o.mine(c.noopIn+1, client.Failed, reason)
 			if report := must.Get(Check(w.record(t))); (report.ByRule[falseReason.name] == 0) != (c.excused && mayBeTrue) {
 				t.Errorf("%s, excused should be %t:\n%s", name, c.excused, report)

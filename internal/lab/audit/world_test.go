@@ -51,13 +51,15 @@ func blockHash(n uint64) common.Hash { return numbered('b', n) }
 
 // world is a made-up run that a test can falsify in any of its three accounts.
 type world struct {
-	orders []*fakeOrder
-	txs    []*fakeTx
-	faults []Fault
-	relays []int
-	nonce  uint64
-	// wickIn is the height of a block that halves the price and is replaced at once, or 0.
-	wickIn uint64
+	orders    []*fakeOrder
+	txs       []*fakeTx
+	faults    []Fault
+	relays    []int
+	sequencer bool
+	nonce     uint64
+	// wickIn is the height of a block that halves the price and is replaced after wickFor, or 0.
+	wickIn  uint64
+	wickFor time.Duration
 	// dipIn, unless 0, halves the price for dipFor blocks that stay. crashIn, unless 0, replaces crashBlock.
 	dipIn, dipFor, crashIn uint64
 	// change alters every block.
@@ -79,6 +81,8 @@ type fakeTx struct {
 	arrived  time.Time
 	minedIn  uint64 // 0 for never
 	reverted bool
+	// orphaned means that the block of wickIn mined it.
+	orphaned bool
 	// logs are a carrier's.
 	logs []history.Log
 }
@@ -226,7 +230,13 @@ func (w *world) writeChain(dir string) {
 	}
 	if w.wickIn > 0 {
 		orphan := *blocks[w.wickIn]
+		blocks[w.wickIn].Time += int64(w.wickFor)
 		orphan.Hash, orphan.Writes = orphanHash, crash.Writes
+		for _, tx := range w.txs {
+			if tx.orphaned {
+				orphan.Writes = append(slices.Clip(orphan.Writes), history.Write{Address: tx.From, Field: history.Nonce, Value: numbered(0, tx.Nonce+1)})
+			}
+		}
 		blocks = slices.Insert(blocks, int(w.wickIn), &orphan)
 	}
 	log, _, err := history.OpenBlockLog(dir)
@@ -241,7 +251,7 @@ func (w *world) record(tb testing.TB) *Record {
 	dir := tb.TempDir()
 	w.writeChain(dir)
 	chain := ChainOf(simchain.Default(testChain), dir)
-	chain.Relays = w.relays
+	chain.Relays, chain.Sequencer = w.relays, w.sequencer
 	r := NewRecord(Setup{Chains: []Chain{chain}})
 	end := moment(lastBlock, 0)
 	r.run.Lanes, r.run.CollectedAt, r.run.Followed, r.run.Faults = []Lane{{testChain, testSigner}}, end.UnixNano(), true, w.faults
