@@ -97,7 +97,7 @@ type Lane struct {
 	NextNonce uint64    `json:"next_nonce"`
 	Balance   Amount    `json:"balance"`
 	Blocking  *Blocking `json:"blocking,omitzero"`
-	// LastsMS is how long the balance lasts at its present pace, without top-ups. It is absent while nothing is being spent.
+	// LastsMS is how long the balance lasts at its present pace, without top-ups. It is absent while no pace is known.
 	LastsMS int64 `json:"lasts_ms,omitzero"`
 	// Treasury is present if the key is one.
 	Treasury *Treasury `json:"treasury,omitzero"`

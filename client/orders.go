@@ -348,7 +348,7 @@ func (o *Order) UnmarshalJSONFrom(from *jsontext.Decoder) error {
 type Place struct {
 	// Ahead is how many orders will be served first, as things stand.
 	Ahead uint64 `json:"ahead"`
-	// ETA is when it should be signed. It is left out while the order waits for something that takes an unknown time.
+	// ETA is when it should be signed. It is left out while that is not known, as in a backlog's first seconds.
 	ETA time.Time `json:"eta,omitzero"`
 	// WaitingFor is "room", "lane", "check", "fees", "policy", "sibling", "source" or "block". Expect others.
 	WaitingFor string `json:"waiting_for"`

@@ -276,7 +276,7 @@ Each has who found it, its cause, its fix and what that cost. The manual lists [
 | [262](bug-262-stream-with-a-shard-down.md) | While one shard was down, no stream showed the other's fills |
 | [263](bug-263-reads-without-retries.md) | One lost read hung viem, and one 429 killed ethers |
 | [264](bug-264-learnt-limit-shown.md) | A full endpoint was shown as 1% used |
-| [265](bug-265-funds-and-health-lag.md) | The figures for funds and health can be too hopeful |
+| [265](bug-265-funds-and-health-lag.md) | The figures for funds and health were too hopeful |
 | [266](bug-266-earlier-carrier-on-the-page.md) | The page showed a stuck carrier as confirmed |
 | [267](bug-267-rollback-gives-no-time.md) | After a rollback, `kestrel recover` gives no time to replay from |
 | [268](bug-268-endpoints-that-take-no-arrays.md) | Sends stop at an endpoint that takes no JSON arrays |

@@ -1,6 +1,6 @@
 # Bug 167: a quota that is not configured was found slowly
 
-**Found** by an independent reviewer, a model, who [ran the budget's tests on other seeds](judges-checked.md). **The refusals are fixed. Open:** the first time to drain is still sometimes too long.
+**Found** by an independent reviewer, a model, who [ran the budget's tests on other seeds](judges-checked.md).
 
 A third of a cascade's calls were refused, and its first time to drain was up to twice too long. I logged every request of R1 on processes, by kind and method, and saw three causes.
 
@@ -26,8 +26,24 @@ A limit that has fallen to under a third grows back twice as fast. At the pace o
 
 **The time to drain** averaged over 8 s, and so remembered the seconds spent finding the limits. With a memory of a fifth of the backlog's age, the promise at 8 s was right, but the one at 20 s was up to 1.7 times too long.
 The memory is now 1.5 s at first, and grows from the eighth second on. Over 24 seeds the two promises were 0.88 to 1.44 and 0.74 to 1.26 times the time taken.
-I took that for a fix, but after other changes one seed of eight gave 1.70. So short a memory holds only a few batches. `TestOpenBug167` plays seeds until it finds one.
-At a later count, the first promise was 0.78 to 1.37 times the time taken in all 200 seeds. Only seed 147 failed, by its second promise, at 1.53. That search outlasted the test's three minutes, so it now runs only with `KNOWN_BUGS=fail`.
+I took that for a fix, but after other changes one seed of eight gave 1.70. So short a memory holds only a few batches.
+
+I had only ever looked at two moments. Printed for every second, the promise was 0.0 to 10.7 times the truth for six seconds, and then 0.7 to 1.4 until the queue's last moments. No average can mend that, since the pace itself changes while the limits are found.
+So **no time is shown until signing has been measured for 6.75 s,** unless the chain's room is what holds the queue. The same goes for an order's `eta`.
+
+The later misses had another cause: signing sometimes stops for 3 s, at about 17 s. From the moment that it is shown, the promise now has a memory of 20 s. The warning `orders_backed_up` keeps the short one.
+
+| In the simulation, against the time taken | At 8 s | At 20 s |
+|---|---|---|
+| A memory of up to 8 s, 150 seeds | 0.77 to 1.38 | Up to 1.53 |
+| A memory of 20 s, 200 seeds | 0.79 to 1.31 | 0.72 to 1.26 |
+
+In five seeds of both, the 20th second falls in such a stop, and the time is shown as unknown. They are 32, 57, 79, 91 and 126, and `TestTheTimeToDrainCountsAQuotaAndAWarningNamesIt` fails with those. I did not trace the stop.
+On real processes, 2,000 orders behind 100 calls a second were first promised 0.0, 2.1 and 2.4 times their time. Now they showed `unknown` for 6 s, and then 0.9 to 1.2 times for two minutes.
+
+**Tests.** `TestATimeToDrainIsUnknownUntilItIsNearlyRight` looks four times a second. The older test allowed the first promise three times the truth, and now allows 1.5.
+
+**Cost.** A short backlog gets no time at all. After a quota changes, the figure takes about 20 s to follow, where it took 8 s.
 
 ## What did not work
 

@@ -15,3 +15,6 @@
 **Cost.** None.
 
 `kestrel order --tx` had the same fault. Its table now says first that the hash is an earlier try's, which has not made the call (`TestAnEarlierTrysHashIsNotShownAsTheOneThatRan`).
+
+**Replaced hashes.** That fix looked only at tries. Within one try, the hash of a call that a fee bump had replaced still opened on "confirmed, succeeded", with the bump's block, and so did a no-op that had lost.
+The page and the command now say that it was not mined. "a transaction that a fee bump has replaced is not shown as the one that ran" failed first, in Chromium. `TestAReplacedHashIsNotShownAsTheOneThatRan` covers the command.

@@ -247,6 +247,7 @@ func TestWithTwoEndpointsRequiredNoCallIsSignedOnOne(t *testing.T) {
 	must.Do(t, c.control().SetEndpointFaults(c.ctx(), 0, simchain.EndpointFaults{Down: true}))
 	during := c.submit(c.trade("during"))
 	c.awaitEndpointWarning("degraded")
+	c.awaitEndpointWarning("endpoints_too_few")
 	if o := c.order("during"); len(o.Attempts) > 0 || o.LastCheck == nil {
 		t.Fatalf("it does not wait: %+v", o)
 	}

@@ -55,15 +55,30 @@ func (c *orderCommand) run(ctx context.Context) error {
 	})
 }
 
-// table keeps an earlier try's hash from passing for the transaction that the order's state describes.
+// table keeps another hash from passing for the transaction that the order's state describes.
 func (c *orderCommand) table(w io.Writer, order *client.Order) error {
+	var err error
+	if note := c.txNote(order); note != "" {
+		_, err = fmt.Fprintf(w, "That transaction %s. This is its order now.\n\n", note)
+	}
+	return cmp.Or(err, tables.Order(w, order))
+}
+
+func (c *orderCommand) txNote(order *client.Order) string {
+	isAsked := func(a client.Attempt) bool { return c.Tx != nil && a.TxHash == *c.Tx }
 	for i, try := range order.Tries {
-		if c.Tx != nil && slices.ContainsFunc(try.Attempts, func(a client.Attempt) bool { return a.TxHash == *c.Tx }) {
-			_, err := fmt.Fprintf(w, "That transaction is of earlier try %d, which has not made the call. This is its order now.\n\n", i+1)
-			return cmp.Or(err, tables.Order(w, order))
+		if slices.ContainsFunc(try.Attempts, isAsked) {
+			return fmt.Sprintf("is of earlier try %d, which has not made the call", int(order.Omitted.Tries)+i+1)
 		}
 	}
-	return tables.Order(w, order)
+	switch {
+	case c.Tx == nil || *c.Tx == order.TxHash:
+	case !slices.ContainsFunc(order.Attempts, isAsked):
+		return "is of an earlier try, which has not made the call"
+	case order.Outcome != "":
+		return "was not mined, since another has used its nonce"
+	}
+	return ""
 }
 
 func (c *orderCommand) find(ctx context.Context, api *client.Client) (*client.Order, error) {

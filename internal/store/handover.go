@@ -31,6 +31,7 @@ func (s *store) findHeir() (heir, why string) {
 		own = wire.Unreached
 	}
 	s.notes.setStanding(own, dispatch.Reaches(s.reaching))
+	s.notes.setLegacy(s.leader)
 	if s.leader == nil {
 		return "", ""
 	}

@@ -28,7 +28,7 @@ var (
 	chainQueued  = describe("chain_queued", "Due orders that have no slot yet.", "chain")
 	chainHealthy = describe("chain_healthy", "1 if the chain's health is healthy.", "chain")
 	chainQueue   = describe("chain_queue_orders", "Due orders that have no slot yet, by priority.", "chain", "priority")
-	chainDrain   = describe("chain_queue_drain_seconds", "How long the queue should take to be signed.", "chain")
+	chainDrain   = describe("chain_queue_drain_seconds", "How long the queue should take to be signed. It is NaN while that is not known.", "chain")
 	chainBaseFee = describe("chain_base_fee_wei", "The newest block's base fee.", "chain")
 	chainOwnFee  = describe("chain_own_fee_wei", "The part of the base fee that Kestrel's gas has caused.", "chain")
 	chainTip     = describe("chain_tip_wei", "The tip that normal orders offer.", "chain")
@@ -36,7 +36,7 @@ var (
 	rpcBudget    = describe("rpc_budget_units", "An endpoint's stated or learnt limit in units a second, or 0 if none is known.", "chain", "endpoint")
 	rpcUse       = describe("rpc_use_units", "The units a second that the cluster uses of an endpoint.", "chain", "endpoint", "kind")
 	laneGap      = describe("lane_gap_seconds", "How long the first unmined nonce has been the first.", "chain", "signer")
-	laneLasts    = describe("lane_balance_lasts_seconds", "How long the signer's balance lasts at its present pace. It is +Inf while nothing is being spent.", "chain", "signer")
+	laneLasts    = describe("lane_balance_lasts_seconds", "How long the signer's balance lasts at its present pace. It is +Inf while no pace is known.", "chain", "signer")
 	treasuryPaid = describe("treasury_paid_wei", "The top-ups that a treasury has signed in the last 24 hours.", "chain", "signer")
 	treasuryCap  = describe("treasury_daily_cap_wei", "The most that it may sign in that time.", "chain", "signer")
 	laneBalance  = describe("lane_balance_wei", "The signer's balance.", "chain", "signer")
@@ -133,7 +133,11 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 			gauge(chainQueue, float64(count), id, order.Priority(priority).String())
 		}
 		gauge(triggerAge, c.TriggerAge.Seconds(), id)
-		gauge(chainDrain, c.Queue.Drain.Seconds(), id)
+		drain := c.Queue.Drain.Seconds()
+		if drain == 0 && c.Queued > 0 {
+			drain = math.NaN()
+		}
+		gauge(chainDrain, drain, id)
 		gauge(chainBaseFee, float64(c.Queue.BaseFee), id)
 		gauge(chainOwnFee, float64(c.Queue.OwnFee), id)
 		gauge(chainTip, float64(c.Queue.Tip), id)

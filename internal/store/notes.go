@@ -27,6 +27,9 @@ type notes struct {
 	checksum wire.Checksum
 	handicap wire.Handicap
 	reaches  int
+	// legacy is the newest that any leader has left, and leads says whether it is of this store's present term.
+	legacy wire.Legacy
+	leads  bool
 	// news has the report sent before its time.
 	news chan struct{}
 }
@@ -36,11 +39,35 @@ func (n *notes) setStanding(handicap wire.Handicap, reaches int) {
 	defer n.mu.Unlock()
 	if n.reaches = reaches; handicap != n.handicap {
 		n.handicap = handicap
-		select {
-		case n.news <- struct{}{}:
-		default:
-		}
+		n.sendSoon()
 	}
+}
+
+func (n *notes) sendSoon() {
+	select {
+	case n.news <- struct{}{}:
+	default:
+	}
+}
+
+// setLegacy takes the store's dispatcher, which is nil unless it leads.
+func (n *notes) setLegacy(leader *dispatch.Leader) {
+	var own wire.Legacy
+	if leader != nil {
+		own = leader.Legacy()
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.leads = leader != nil; n.leads && own.Term >= n.legacy.Term && len(own.Warnings) != len(n.legacy.Warnings) {
+		n.sendSoon()
+	}
+	n.legacy.Keep(own)
+}
+
+func (n *notes) lastLegacy() wire.Legacy {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.legacy
 }
 
 func newNotes(self string) notes {
@@ -93,6 +120,9 @@ func (s *store) report() *wire.Report {
 	s.notes.mu.Lock()
 	defer s.notes.mu.Unlock()
 	report.Checksum, report.Handicap, report.Reaches = s.notes.checksum, s.notes.handicap, s.notes.reaches
+	if s.notes.leads {
+		report.Legacy = s.notes.legacy
+	}
 	return report
 }
 
@@ -130,6 +160,7 @@ func (n *notes) keep(from string, report *wire.Report, now time.Duration) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.reports[from], n.unread[from], n.heardAt[from] = report, report, now
+	n.legacy.Keep(report.Legacy)
 }
 
 // take returns the reports that still stand: all of them, or only the new.

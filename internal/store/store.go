@@ -213,7 +213,7 @@ func (s *store) dispatchConfig() dispatch.Config {
 	cluster := s.node.Current()
 	cfg := dispatch.Config{Name: s.node.Name, Shard: s.shard, Shards: cluster.Shards, Tuning: cluster.Tuning, Log: s.node.Log, Chains: map[uint64]chain.Profile{}}
 	cfg.Policy, cfg.MarkSecret, cfg.NamedOnly = s.policy, s.node.MarkSecret, cluster.NamedOnly
-	cfg.Backup = s.backupReach
+	cfg.Backup, cfg.Legacy = s.backupReach, s.notes.lastLegacy()
 	cfg.Cold, cfg.Witnesses = s.warmFrom.Load() == 0, s.witnesses
 	for _, c := range cluster.Chains {
 		cfg.Chains[c.ID] = c.Profile

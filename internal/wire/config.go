@@ -59,6 +59,8 @@ type ChainRules struct {
 	Guarded []GuardedEntry
 	// Updated lists the feeds that have an update call. One without an ID stands for all of its source's.
 	Updated []order.Feed
+	// Policy is a policy.Rules as JSON. Builds of version 6 leave it out.
+	Policy []byte
 }
 
 // GuardedEntry is the functions of an allow entry. Without selectors it stands for all.

@@ -3,10 +3,12 @@ package wire
 import (
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
-//msgp:vartuple Report Warning Note ClockReading
+//msgp:vartuple Report Warning Legacy Note ClockReading
 
 // ReportPeriod is how often a node repeats its Report.
 const ReportPeriod = time.Second
@@ -28,6 +30,21 @@ type Report struct {
 	Stuck bool
 	// Reaches counts the executors and signers that are connected to a store.
 	Reaches int
+	// Legacy is zero unless a store leads.
+	Legacy Legacy
+}
+
+// Legacy is the warnings that the leader of a term has raised itself, for the next leader.
+type Legacy struct {
+	Term     uint64
+	Warnings []Warning
+}
+
+// Keep replaces it with another, unless that is of an earlier term.
+func (l *Legacy) Keep(other Legacy) {
+	if other.Term >= l.Term {
+		*l = other
+	}
 }
 
 // Handicap is what would keep a store from serving if it led. A greater one is worse.
@@ -50,6 +67,13 @@ type Warning struct {
 	ChainID uint64
 	// Detail is a sentence for people. It holds no secret.
 	Detail string
+	// Signer is the address that lacks rights.
+	Signer common.Address
+}
+
+// Alike ignores details, which may change while a fault lasts.
+func (w *Warning) Alike(other Warning) bool {
+	return other.Kind == w.Kind && other.Node == w.Node && other.ChainID == w.ChainID && other.Signer == w.Signer
 }
 
 // WarningKind names a kind of fault in the API, metrics and alerts.

@@ -1015,8 +1015,8 @@ func (z *Bound) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ChainRules) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint64(o, z.ID)
 	// array header, size 2
 	o = append(o, 0x92)
@@ -1044,6 +1044,7 @@ func (z *ChainRules) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBytes(o, z.Policy)
 	return
 }
 
@@ -1180,6 +1181,30 @@ func (z *ChainRules) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadBytesHeader(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Policy")
+			return
+		}
+		if zb0006 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if z.Policy == nil || uint32(cap(z.Policy)) < zb0006 {
+			z.Policy = make([]byte, zb0006)
+		} else {
+			z.Policy = z.Policy[:zb0006]
+		}
+		if uint32(len(bts)) < zb0006 {
+			err = msgp.ErrShortBytes
+			return
+		}
+		copy(z.Policy, bts[:zb0006])
+		bts = bts[zb0006:]
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1202,6 +1227,7 @@ func (z *ChainRules) Msgsize() (s int) {
 	for za0002 := range z.Updated {
 		s += z.Updated[za0002].Msgsize()
 	}
+	s += msgp.BytesPrefixSize + len(z.Policy)
 	return
 }
 
@@ -4823,6 +4849,86 @@ func (z *Leap) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Leap) Msgsize() (s int) {
 	s = 1 + z.To.Msgsize() + z.Final.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Legacy) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Term)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Warnings)))
+	for za0001 := range z.Warnings {
+		o, err = z.Warnings[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Warnings", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Legacy) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Term, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Term")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Warnings")
+			return
+		}
+		if zb0002 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Warnings) >= int(zb0002) {
+			z.Warnings = (z.Warnings)[:zb0002]
+		} else {
+			z.Warnings = make([]Warning, zb0002)
+		}
+		for za0001 := range z.Warnings {
+			bts, err = z.Warnings[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Warnings", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Legacy) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Warnings {
+		s += z.Warnings[za0001].Msgsize()
+	}
 	return
 }
 
@@ -12618,8 +12724,8 @@ func (z *Reply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o, err = z.Wall.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Wall")
@@ -12652,6 +12758,17 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.WarmTo)
 	o = msgp.AppendBool(o, z.Stuck)
 	o = msgp.AppendInt(o, z.Reaches)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Legacy.Term)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Legacy.Warnings)))
+	for za0002 := range z.Legacy.Warnings {
+		o, err = z.Legacy.Warnings[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Legacy", "Warnings", za0002)
+			return
+		}
+	}
 	return
 }
 
@@ -12802,6 +12919,57 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Legacy")
+			return
+		}
+		for zb0005 > 0 {
+			z.Legacy.Term, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Legacy", "Term")
+				return
+			}
+			if zb0005--; zb0005 == 0 {
+				break
+			}
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Legacy", "Warnings")
+				return
+			}
+			if zb0006 > z120873c7limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Legacy.Warnings) >= int(zb0006) {
+				z.Legacy.Warnings = (z.Legacy.Warnings)[:zb0006]
+			} else {
+				z.Legacy.Warnings = make([]Warning, zb0006)
+			}
+			for za0002 := range z.Legacy.Warnings {
+				bts, err = z.Legacy.Warnings[za0002].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Legacy", "Warnings", za0002)
+					return
+				}
+			}
+			if zb0005--; zb0005 == 0 {
+				break
+			}
+			for ; zb0005 > 0; zb0005-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -12825,7 +12993,10 @@ func (z *Report) Msgsize() (s int) {
 	} else {
 		s += z.Config.Msgsize()
 	}
-	s += msgp.Uint8Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.IntSize
+	s += msgp.Uint8Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.IntSize + 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0002 := range z.Legacy.Warnings {
+		s += z.Legacy.Warnings[za0002].Msgsize()
+	}
 	return
 }
 
@@ -17109,12 +17280,17 @@ func (z *Vouch) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Warning) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendString(o, string(z.Kind))
 	o = msgp.AppendString(o, z.Node)
 	o = msgp.AppendUint64(o, z.ChainID)
 	o = msgp.AppendString(o, z.Detail)
+	o, err = (*packedAddress)(&z.Signer).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Signer")
+		return
+	}
 	return
 }
 
@@ -17163,6 +17339,14 @@ func (z *Warning) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = (*packedAddress)(&z.Signer).UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Signer")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -17177,7 +17361,7 @@ func (z *Warning) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Warning) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(string(z.Kind)) + msgp.StringPrefixSize + len(z.Node) + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Detail)
+	s = 1 + msgp.StringPrefixSize + len(string(z.Kind)) + msgp.StringPrefixSize + len(z.Node) + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Detail) + (*packedAddress)(&z.Signer).Msgsize()
 	return
 }
 

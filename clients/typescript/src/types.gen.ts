@@ -212,7 +212,7 @@ export interface Place {
    */
   ahead: number;
   /**
-   * `eta` is when it should be signed. It is left out while the order waits for something that takes an unknown time.
+   * `eta` is when it should be signed. It is left out while that is not known, as in a backlog's first seconds.
    */
   eta?: Date;
   /**
@@ -840,7 +840,7 @@ export interface Lane {
   balance: bigint;
   blocking?: Blocking;
   /**
-   * `lastsMs` is how long the balance lasts at its present pace, without top-ups. It is absent while nothing is being spent.
+   * `lastsMs` is how long the balance lasts at its present pace, without top-ups. It is absent while no pace is known.
    */
   lastsMs?: number;
   /**

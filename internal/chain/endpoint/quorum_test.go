@@ -50,6 +50,24 @@ func TestOneEndpointOfTwoDecidesNothingWhateverBecomesOfTheOther(t *testing.T) {
 	}
 }
 
+// Bug 265.
+func TestADeadEndpointIsReportedWithinSecondsAndABlipIsNot(t *testing.T) {
+	for name, limit := range map[string]time.Duration{"refuses": 2000 * ms, "hangs": 2500 * ms} {
+		r := newRig(t, &node{trip: ms}, &node{trip: 20 * ms})
+		for _, length := range []time.Duration{500 * ms, limit} {
+			outages[name](r, r.all[1])
+			outages["freezes"](r, r.all[1]) // It pushes no heads either.
+			if r.pass(length); r.warns("RPC endpoint 1 ") != (length == limit) {
+				t.Errorf("it %s for %s, and the warnings are %v", name, length, r.Warnings(r.now))
+			}
+			*r.nodes[1] = node{trip: 20 * ms}
+			if r.pass(1500 * ms); len(r.Warnings(r.now)) > 0 {
+				t.Errorf("it no longer %s, and the warnings are %v", name, r.Warnings(r.now))
+			}
+		}
+	}
+}
+
 func TestOfThreeEndpointsOneIsNotMissed(t *testing.T) {
 	for name, strike := range outages {
 		r := newRig(t, &node{trip: ms}, &node{trip: 10 * ms}, &node{trip: 20 * ms})

@@ -14,6 +14,9 @@ import (
 // finalitySlack is by how many blocks two endpoints' final blocks may differ, since each is asked at its own moment.
 const finalitySlack = 2
 
+// doubtAfter is how long an endpoint's heads may fail without a warning. Orders may already be waiting for it.
+const doubtAfter = time.Second
+
 // Warnings names endpoints by their place in the list. It must be called at least once a second.
 func (s *Set) Warnings(now time.Time) (all []wire.Warning) {
 	warn := func(kind wire.WarningKind, format string, args ...any) {
@@ -96,6 +99,8 @@ func (s *Set) trouble(e *Endpoint, now time.Time) string {
 		return fmt.Sprintf("has given no receipts of block %d for %s", e.unread, chain.SilenceLimit)
 	case e.losesSends(now):
 		return "loses or refuses transactions that another endpoint gets mined, so it is sent none"
+	case e.records[Heads].late && e.records[Heads].length >= doubtAfter:
+		return "has stopped giving recent heads"
 	}
 	return ""
 }

@@ -179,6 +179,8 @@ func drain(q client.Queue) string {
 	var parts []string
 	if q.DrainMS > 0 {
 		parts = append(parts, (time.Duration(q.DrainMS) * time.Millisecond).Round(100*time.Millisecond).String())
+	} else if q.Urgent+q.Normal+q.Low > q.PricedOut+q.Forbidden {
+		parts = append(parts, "unknown")
 	}
 	if q.PricedOut > 0 {
 		parts = append(parts, fmt.Sprintf("%d priced out", q.PricedOut))

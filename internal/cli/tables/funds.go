@@ -52,7 +52,7 @@ func lasts(ms int64) string {
 	const day = 24 * time.Hour
 	switch d := time.Duration(ms) * time.Millisecond; {
 	case d == 0:
-		return "-"
+		return "unknown"
 	case d >= 2*day:
 		return fmt.Sprintf("%dd", d/day)
 	case d >= 2*time.Hour:

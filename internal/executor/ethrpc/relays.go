@@ -34,11 +34,12 @@ func (c *Client) SetRelays(first int, urls []string) {
 		for i, url := range urls {
 			e := kept[i]
 			if e == nil {
-				e = c.enlist(first+i, fmt.Sprint("relay-", i), url, c.watchRelay)
+				if e = c.enlist(first+i, fmt.Sprint("relay-", i), url, c.watchRelay); e == nil {
+					continue
+				}
+				e.isRelay = true
 			}
-			if e != nil {
-				c.relayRemotes, relays = append(c.relayRemotes, e), append(relays, e.Endpoint)
-			}
+			c.relayRemotes, relays = append(c.relayRemotes, e), append(relays, e.Endpoint)
 		}
 		c.relays.Configure(*c.profile(), relays)
 		c.hasRelays.Store(len(urls) > 0)

@@ -30,6 +30,7 @@ type remote struct {
 	// bids are from the last block of which it gave others' receipts.
 	bids chain.Sample
 
+	isRelay bool
 	*transport
 	url     string
 	log     *slog.Logger

@@ -101,7 +101,7 @@ func (c *Client) offer(ctx context.Context, e *remote, signer common.Address, ra
 		failpoint.Reach(failpoint.InBroadcast)
 	}
 	if !c.profile().HoldsSends() || len(raws) < 2 {
-		return c.exchange(ctx, e, sendBatch(signer, raws, sent, readPending || len(raws) == 0))
+		return c.exchange(ctx, e, e.sendBatch(signer, raws, sent, readPending || len(raws) == 0))
 	}
 	// A sequencer may answer each send only once it is in a block, and run a batch's calls in turn. It
 	// holds a nonce that comes early for long enough that requests side by side need not keep their order.
@@ -115,7 +115,7 @@ func (c *Client) offer(ctx context.Context, e *remote, signer common.Address, ra
 		if i > 0 {
 			one = &chain.Sent{Classes: sent.Classes[i:]}
 		}
-		sends.Go(func() error { return c.sendHeld(ctx, e, sendBatch(signer, raws[i:i+1], one, false), out[i:]) })
+		sends.Go(func() error { return c.sendHeld(ctx, e, e.sendBatch(signer, raws[i:i+1], one, false), out[i:]) })
 	}
 	return sends.Wait()
 }
@@ -142,7 +142,7 @@ func (c *Client) sendHeld(ctx context.Context, e *remote, send batch, out []atom
 	}
 }
 
-func sendBatch(signer common.Address, raws [][]byte, sent *chain.Sent, readPending bool) batch {
+func (e *remote) sendBatch(signer common.Address, raws [][]byte, sent *chain.Sent, readPending bool) batch {
 	size := len(raws)
 	if readPending {
 		size++
@@ -164,6 +164,8 @@ func sendBatch(signer common.Address, raws [][]byte, sent *chain.Sent, readPendi
 				sent.Classes[i] = refused.class()
 				sent.Refused = sent.Refused || i == 0 && sent.Classes[0] == chain.Unanswered
 				sent.Known = sent.Known || i == 0 && (sent.Classes[0] == chain.Acknowledged || sent.Classes[0] == chain.NonceLow)
+			case i < len(raws) && e.isRelay && result != nil && isNull(result): // Its hash would prove no more.
+				sent.Classes[i] = chain.Acknowledged
 			case i < len(raws):
 				d.hash(result)
 				if d.err == nil {

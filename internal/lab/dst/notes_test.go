@@ -17,6 +17,7 @@ import (
 type notes struct {
 	agreement *clock.Agreement
 	reports   map[string]*wire.Report
+	legacy    wire.Legacy
 }
 
 // wall reads the host's own clock, right or wrong.
@@ -36,7 +37,7 @@ func (s *store) clock() dispatch.Clock {
 }
 
 func (s *store) startNotes() {
-	s.notes = notes{clock.New(s.Name), map[string]*wire.Report{}}
+	s.notes = notes{agreement: clock.New(s.Name), reports: map[string]*wire.Report{}}
 	for _, c := range s.w.chains {
 		c.unlisted = c.unlisted || s.file().Chain(c.ID) == nil
 	}
@@ -69,6 +70,9 @@ func (s *store) askVoters() {
 	report := s.report()
 	report.Handicap, report.WarmFrom, report.WarmTo = s.handicap(), s.warmFrom, s.warmTo
 	report.Reaches = dispatch.Reaches(s.reaching)
+	if s.leader != nil {
+		report.Legacy = s.leader.Legacy()
+	}
 	for _, m := range s.core.Status().Members {
 		if m.Voter {
 			voters = append(voters, m.Name)
@@ -96,6 +100,7 @@ func (s *store) receiveNote(from *end, note *wire.Note) {
 
 func (s *store) keepReport(from string, report *wire.Report) {
 	s.reports[from] = report
+	s.legacy.Keep(report.Legacy)
 	s.lead(func(now dispatch.Clock) { s.leader.Reported(pki.Identity{Name: from, Role: pki.Store}, report, now) })
 }
 

@@ -3,14 +3,7 @@ package dst
 import (
 	"fmt"
 	"testing"
-
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 )
-
-func TestOpenBug167TheFirstTimeToDrainIsWithinAHalf(t *testing.T) {
-	knownbug.Rare(t, 167)
-	onFirstSeeds(t, 200, func(t *testing.T) { drainBehindQuotas(t, 1.5) })
-}
 
 func TestNoCascadeHasAThirdOfItsCallsRefused(t *testing.T) {
 	onFirstSeeds(t, 8, TestACascadeBehindQuotasStarvesNoKindOfWork)

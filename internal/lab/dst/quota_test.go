@@ -222,12 +222,7 @@ func TestACascadeBehindQuotasStarvesNoKindOfWork(t *testing.T) {
 	})
 }
 
-// Bug 167 makes the first promise too long. This keeps it from getting worse.
-func TestTheTimeToDrainCountsAQuotaAndAWarningNamesIt(t *testing.T) { drainBehindQuotas(t, 3) }
-
-// drainBehindQuotas lets the first promise be so many times the time taken.
-func drainBehindQuotas(t *testing.T, firstFactor float64) {
-	t.Helper()
+func TestTheTimeToDrainCountsAQuotaAndAWarningNamesIt(t *testing.T) {
 	behindProviders(t, 300, func(w *world, c *modelChain) {
 		specs := slices.Concat(w.submitPlain(c, 1000), w.submitPlain(c, 1000), w.submitPlain(c, 1000))
 		w.run(8 * time.Second)
@@ -245,7 +240,7 @@ func drainBehindQuotas(t *testing.T, firstFactor float64) {
 		t.Logf("promised %.2f and %.2f times the time taken", early.Seconds()/(took.Seconds()+12), promised.Seconds()/took.Seconds())
 		require(promised > took*2/3 && promised < took*3/2, "the queue was to drain in %s, and took %s", promised, took)
 		took += 12 * time.Second
-		require(early > took*2/3 && early.Seconds() < firstFactor*took.Seconds(), "at first it was to drain in %s, and took %s", early, took)
+		require(early > took*2/3 && early < took*3/2, "at first it was to drain in %s, and took %s", early, took)
 		w.run(2 * time.Second)
 		require(!w.warns(wire.OrdersBackedUp), "the warning has not ended")
 	})

@@ -329,7 +329,7 @@ func (s *store) Lead(term uint64) {
 		cfg.Chains[c.ID] = c.Profile
 	}
 	cfg.MarkSecret = &clusterSecret
-	cfg.NamedOnly = w.namedOnly
+	cfg.NamedOnly, cfg.Legacy = w.namedOnly, s.legacy
 	if w.policy.HasGuard() || w.treasury != nil {
 		cfg.Policy = func(chainID uint64) *policy.Rules { return s.rules(chainID, &w.policy) }
 	}

@@ -35,6 +35,7 @@ func (c *Cluster) Describe() wire.Configuration {
 		chain := &c.Chains[i]
 		whole, _ := json.Marshal(chain.Profile) // Plain values always encode.
 		rules := wire.ChainRules{ID: chain.ID, Finality: chain.Finality(), Profile: whole, Guard: chain.Policy.Guard, Guarded: guardedEntries(&chain.Policy)}
+		rules.Policy, _ = json.Marshal(&chain.Policy)
 		for _, update := range chain.Policy.Updates {
 			rules.Updated = append(rules.Updated, update.Feed)
 		}

@@ -31,12 +31,12 @@ func (b *Board) Set(topic string, warnings ...wire.Warning) {
 	defer b.mu.Unlock()
 	former := b.topics[topic]
 	for _, w := range warnings {
-		if !holds(former, w) {
+		if !slices.ContainsFunc(former, w.Alike) {
 			b.log.Warn(w.Detail, "warning", w.Kind, "about", w.Node, "chain", w.ChainID)
 		}
 	}
 	for _, w := range former {
-		if !holds(warnings, w) {
+		if !slices.ContainsFunc(warnings, w.Alike) {
 			b.log.Info("a warning has ended", "warning", w.Kind, "about", w.Node, "chain", w.ChainID)
 		}
 	}
@@ -44,13 +44,6 @@ func (b *Board) Set(topic string, warnings ...wire.Warning) {
 	if len(warnings) == 0 {
 		delete(b.topics, topic)
 	}
-}
-
-// holds ignores details, which may change while a fault lasts.
-func holds(warnings []wire.Warning, w wire.Warning) bool {
-	return slices.ContainsFunc(warnings, func(other wire.Warning) bool {
-		return other.Kind == w.Kind && other.Node == w.Node && other.ChainID == w.ChainID
-	})
 }
 
 // List returns the standing warnings, sorted.

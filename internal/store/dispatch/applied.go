@@ -28,7 +28,7 @@ func (l *Leader) Absorb(outcomes []ledger.Outcome, changes []ledger.Change, now 
 		}
 		l.history.count(change)
 		l.census.changed(change)
-		l.noteSpending(change)
+		l.noteQueuedValue(change)
 		if c := l.chain(change.New.Spec.ChainID); c != nil {
 			c.symptoms.count(change, now.Monotonic)
 			c.progress.note(change.New)

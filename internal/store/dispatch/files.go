@@ -31,8 +31,8 @@ type files struct {
 	// told holds the sessions that have the standing.
 	told     map[*session]bool
 	finality map[uint64]wire.Finality
-	// routes has the chains on which the leader's own are outvoted.
-	routes map[uint64]*policy.Rules
+	// routes and policies have the chains on which the leader's own are outvoted.
+	routes, policies map[uint64]*policy.Rules
 	// outvotedAt is since when its own file has been outvoted in a treasury, or zero.
 	outvotedAt time.Duration
 	service
@@ -47,6 +47,8 @@ type file struct {
 	odd       []wire.Part
 	// oddReceivers names the webhooks for which most nodes have another URL.
 	oddReceivers []string
+	// policies are those of its chains that have been decoded.
+	policies map[uint64]*policy.Rules
 }
 
 // finality returns the strictest rule that any node has for a chain. No block may become final
@@ -113,7 +115,7 @@ func (l *Leader) compareFiles() {
 	for _, node := range f.live {
 		node.odd = differences(node.Parts, standing.Parts)
 	}
-	f.routes = f.routesInPlaceOf(l.cfg.Name)
+	f.routes, f.policies = f.routesInPlaceOf(l.cfg.Name), f.policiesInPlaceOf(l.cfg.Name)
 	l.warnings.Set("files", slices.Concat(f.warnings(), tokenWarnings, compareReceivers(voting))...)
 	if quorate {
 		l.serve(voting, placement)
@@ -135,7 +137,7 @@ func (f *files) takeReports(reports []*report) bool {
 		}
 		node := f.byName[r.Name]
 		if node == nil || !reflect.DeepEqual(node.Configuration, r.Config) {
-			node = &file{Identity: r.Identity}
+			node = &file{Identity: r.Identity, policies: map[uint64]*policy.Rules{}}
 			f.byName[r.Name] = node
 		}
 		node.Configuration, live = r.Config, append(live, node)

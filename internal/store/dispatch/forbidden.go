@@ -15,7 +15,7 @@ import (
 )
 
 // Signers judge an order only when it is due, which for a stop is too late to mend a slip in the allow list. So
-// after each reload the leader tests every unsigned order against its own file, and then keeps the count up to date.
+// after each reload the leader tests every unsigned order against the policy of most nodes, and then keeps the count up to date.
 
 const (
 	// censusSteps is how many orders a tick looks at, which takes a few milliseconds.
@@ -32,9 +32,11 @@ type census struct {
 	next order.ID
 }
 
+func (c *census) isWhole() bool { return c.next == math.MaxUint64 }
+
 // permit is what a chain's orders are tested against. It never changes.
 type permit struct {
-	// rules is nil for a chain that this node's file lacks.
+	// rules is nil where they are not known.
 	rules *policy.Rules
 	// retired are the addresses that have left the configuration.
 	retired []common.Address
@@ -111,9 +113,18 @@ func (c *census) count(o *order.Order, times int) {
 	}
 }
 
+// ownRules returns those of this store's file, or nil.
+func (l *Leader) ownRules(c *chainState) *policy.Rules {
+	if l.cfg.Policy == nil {
+		return nil
+	}
+	return l.cfg.Policy(c.state.ID)
+}
+
 func (l *Leader) permit(c *chainState) (p permit) {
-	if l.cfg.Policy != nil {
-		p.rules = l.cfg.Policy(c.state.ID)
+	p.rules = l.ownRules(c)
+	if rules, outvoted := l.files.policies[c.state.ID]; outvoted {
+		p.rules = rules
 	}
 	for _, ln := range c.lanes {
 		if !ln.configured {
@@ -138,10 +149,13 @@ func (l *Leader) reviewPolicy() {
 			c.chains[chain.state.ID] = &chainCensus{permit: l.permit(chain)}
 		}
 	}
+	wasWhole := c.isWhole()
 	if c.next = l.ledger.WalkUnsigned(c.next, censusSteps, func(o *order.Order) { c.count(o, 1) }); uint64(c.next) <= l.ledger.Keys() {
 		return
 	}
-	c.next = math.MaxUint64
+	if c.next = math.MaxUint64; !wasWhole {
+		l.symptomsAt = 0 // They read the count of held orders.
+	}
 	var warnings []wire.Warning
 	for _, chain := range l.chains {
 		if counted := c.chains[chain.state.ID]; counted.forbidden > 0 {

@@ -1,6 +1,7 @@
 package dispatch_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,7 +10,6 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/node/pki"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/policy"
@@ -97,24 +97,34 @@ func TestAReloadThatForbidsRestingOrdersIsWarnedOfAtOnce(t *testing.T) {
 	}
 }
 
-func TestOpenBug271AnOutvotedLeaderCallsNoOrderForbidden(t *testing.T) {
-	knownbug.Expect(t, 271, `the warning is "the policy forbids 1 .*selector`)
+// Bug 271.
+func TestAnOutvotedLeaderJudgesOrdersByThePolicyOfMostNodes(t *testing.T) {
 	s := startedShard(t)
 	s.rules = allowing([4]byte{1})
 	s.rest(t, 1, 1)
+	var most []node
 	for _, name := range []string{"executor-1", "executor-2"} {
-		s.join(pki.Identity{Name: name, Role: pki.Executor}, wire.Part{Name: wire.PartAllow, ChainID: 1, Digest: 1})
+		most = append(most, s.join(pki.Identity{Name: name, Role: pki.Executor}, wire.Part{Name: wire.PartAllow, ChainID: 1, Digest: 1}))
 	}
 	s.rules = allowing([4]byte{2})
-	s.Reported(pki.Identity{Name: "store", Role: pki.Store}, &wire.Report{Wall: s.now.Wall, Config: &wire.Configuration{
+	s.Reported(pki.Identity{Role: pki.Store}, &wire.Report{Wall: s.now.Wall, Config: &wire.Configuration{
 		Placement: wire.Placement{Shards: 1, Keys: []wire.KeyPlace{{Address: lane.Signer}}}, Chains: []wire.ChainRules{{ID: 1}},
 		Parts: []wire.Part{{Name: wire.PartAllow, ChainID: 1, Digest: 2}},
 	}}, s.now)
 	s.receive(t, &wire.Message{})
-	if odd := s.warned(wire.ConfigDiffers); !slices.Contains(odd, "store") {
+	if odd := s.warned(wire.ConfigDiffers); !slices.Contains(odd, "") { // This leader has no name.
 		t.Fatalf("the odd ones are %q", odd)
 	}
 	s.expectForbidden(t, "")
+
+	s.rest(t, 2, 2) // Only the leader's file allows these.
+	told, _ := json.Marshal(allowing([4]byte{1}))
+	for _, n := range most {
+		n.file = new(*n.file)
+		n.file.Chains = []wire.ChainRules{{ID: 1, Policy: told}}
+		s.report(n)
+	}
+	s.expectForbidden(t, "forbids 2 of shard 0's accepted orders, of which 2 call function 0x02000000")
 }
 
 // BenchmarkCensus times the ticks that follow a reload, with a million resting orders.

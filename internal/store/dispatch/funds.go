@@ -21,26 +21,11 @@ const (
 	unpaidPatience = 5 * time.Second
 )
 
-// noteSpending counts a transaction that has been mined, and the values in the queue. A top-up only moves money between the cluster's keys.
-func (l *Leader) noteSpending(change ledger.Change) {
-	old, o := change.Old, change.New
-	if order.IsTopUpKey(o.Spec.Key) {
-		return
-	}
-	l.queuedValues.count(old, (*uint256.Int).Sub)
-	l.queuedValues.count(o, (*uint256.Int).Add)
-	if old == nil || old.Inclusion != nil || o.Inclusion == nil || !o.OwnsSlot() {
-		return
-	}
-	spent := treasury.Spending{Transactions: 1, Orders: 1, Fees: o.Inclusion.Fee.Float64()}
-	if o.IsCarrier() {
-		spent.Orders = float64(len(o.Manifest.Members))
-	}
-	if o.Inclusion.Outcome == order.CallSucceeded {
-		spent.Value = o.Spec.Call.Value.Float64()
-	}
-	if ln := l.lanes[o.Slot().Lane]; ln != nil {
-		ln.pace.Spend(spent)
+// noteQueuedValue leaves out a top-up, which only moves money between the cluster's keys.
+func (l *Leader) noteQueuedValue(change ledger.Change) {
+	if !order.IsTopUpKey(change.New.Spec.Key) {
+		l.queuedValues.count(change.Old, (*uint256.Int).Sub)
+		l.queuedValues.count(change.New, (*uint256.Int).Add)
 	}
 }
 
@@ -76,9 +61,7 @@ func (l *Leader) reviewFunds() {
 	l.fundsAt = l.now.Monotonic
 	var warnings []wire.Warning
 	for _, c := range l.chains {
-		for _, ln := range c.lanes {
-			ln.pace.Pass(passed)
-		}
+		l.readPaces(c, passed)
 		why := l.reviewTopUps(c)
 		c.unpaidFor += passed
 		if why == "" {
@@ -94,15 +77,29 @@ func (l *Leader) reviewFunds() {
 	l.warnings.Set("funds", warnings...)
 }
 
-// lasts returns how long a lane's balance lasts, or zero if nothing is being spent. A treasury's goes at the pace of all its keys.
-func (ln *laneState) lasts() time.Duration {
+func (l *Leader) readPaces(c *chainState, passed time.Duration) {
+	paces, open := make([]treasury.Pace, len(c.lanes)), c.queue.Movable()
+	for i, ln := range c.lanes {
+		paces[i] = l.ledger.Pace(ln.id)
+		ln.pace = paces[i]
+		ln.pace.PassTo(l.now.Wall)
+		open += ln.state.Unmined()
+	}
+	c.rush.Review(paces, open, l.now.Wall, passed, c.profile.BlockTime)
+}
+
+// lasts returns how long a lane's balance lasts as things go now, or zero if nothing shows that.
+func (ln *laneState) lasts() time.Duration { return ln.lastsAt(ln.chain.rush.Times) }
+
+// lastsAt is for so many times the lane's pace. A treasury's balance goes at the pace of all its keys.
+func (ln *laneState) lastsAt(times float64) time.Duration {
 	perSecond := 0.0
 	for _, other := range ln.chain.lanes {
 		if t := &ln.chain.topUps; other == ln || t.pays() && t.payer == ln {
 			perSecond += other.pace.PerSecond()
 		}
 	}
-	return treasury.Lasts(ln.state.Balance, perSecond)
+	return treasury.Lasts(ln.state.Balance, times*perSecond)
 }
 
 // lowFunds names the balance that runs out first, if that is soon. A key that the treasury keeps funded does not run out.
@@ -111,7 +108,7 @@ func (c *chainState) lowFunds() string {
 	soonest, low := lowFunds, 0
 	for _, ln := range c.lanes {
 		keptFunded := c.topUps.pays() && c.unpaidFor < unpaidPatience && ln != c.topUps.payer
-		lasts := ln.lasts()
+		lasts := ln.lastsAt(1)
 		if lasts == 0 || lasts >= lowFunds || keptFunded || !ln.inService() {
 			continue
 		}
@@ -127,7 +124,11 @@ func (c *chainState) lowFunds() string {
 	if first == c.topUps.payer {
 		whose = "the treasury " + whose
 	}
-	text := fmt.Sprintf("%s has %s coins, which last about %s", whose, order.Coins(first.state.Balance.ToBig()), soonest)
+	span := fmt.Sprint("at most ", soonest)
+	if lasts := first.lasts(); lasts != 0 {
+		span = fmt.Sprint("about ", lasts)
+	}
+	text := fmt.Sprintf("%s has %s coins, which last %s", whose, order.Coins(first.state.Balance.ToBig()), span)
 	if low > 1 {
 		text += fmt.Sprintf(", and is the first of %d to run out within an hour", low)
 	}

@@ -56,6 +56,8 @@ type Config struct {
 	MarkSecret *order.MarkSecret
 	// Backup, if set, returns the log index that the backup has reached, and whether the shard has one.
 	Backup func() (saved uint64, expected bool)
+	// Legacy is the newest that this store has heard of.
+	Legacy wire.Legacy
 }
 
 // Peer is a connection. Send must not block, and may lose messages only by ending the connection.
@@ -133,6 +135,9 @@ type Leader struct {
 	warnings *warning.Board
 	files    files
 	webhooks []*webhook
+	// inherited are the last leader's warnings that still stand. firstEvent was the newest event as this term began.
+	inherited  []wire.Warning
+	firstEvent uint64
 
 	neighbours neighbours
 	leap       leap
@@ -170,11 +175,12 @@ func New(cfg Config, state *ledger.Ledger, host Host, term uint64, now Clock) *L
 		cfg: cfg, ledger: state, host: host, term: term, now: now, began: now, lastTick: now.Monotonic, agreedAt: now.Monotonic,
 		byPeer: map[Peer]*session{}, lanes: map[order.LaneID]*laneState{}, queuedValues: queuedValues{},
 		early: early{keys: map[string]struct{}{}}, waits: newWaits(), warnings: warning.NewBoard(cfg.Log),
+		inherited: cfg.Legacy.Warnings, firstEvent: state.LastEvent(),
 	}
 	l.raiseByItself()
 	queued := state.Queued()
 	for _, o := range queued {
-		l.noteSpending(ledger.Change{New: o})
+		l.noteQueuedValue(ledger.Change{New: o})
 	}
 	l.schedule = schedule.New(cfg.Tuning, cfg.Shards, state, scheduleHost{l}, queued, now)
 	l.trackLanes()
@@ -319,6 +325,7 @@ func (l *Leader) tick() {
 	l.reviewUndone()
 	l.reviewCarriers()
 	l.reviewFunds()
+	l.reviewInherited()
 	l.showCommit(false)
 	l.history.roll(l.now)
 }

@@ -61,6 +61,7 @@ type chainState struct {
 	topUps topUps
 	// unpaidFor is how long a top-up that is due has been held up.
 	unpaidFor time.Duration
+	rush      treasury.Rush
 }
 
 type laneState struct {

@@ -12,6 +12,9 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
+// quotaPatience is how long a quota may hold back following or sends without a warning.
+const quotaPatience = 10 * time.Second
+
 // quotas holds the budget of each RPC endpoint, by its chain and its place in that chain's list.
 type quotas map[uint64]map[int]*quota.Pool
 
@@ -86,12 +89,11 @@ func (l *Leader) backedUpOrders(c *chainState) string {
 
 // shortQuota is about the work that comes first, which a cascade cannot hold back.
 func (l *Leader) shortQuota(c *chainState) string {
-	const patience = 10 * time.Second
 	s, now, holding := &c.symptoms, l.now.Monotonic, l.holding(c, quota.Follow, quota.Send)
 	if s.quotaAt == 0 || holding == "" {
 		s.quotaAt = now
 	}
-	if now-s.quotaAt < patience {
+	if now-s.quotaAt < quotaPatience {
 		return ""
 	}
 	return "blocks, triggers or sends wait for their turn: " + holding

@@ -43,6 +43,10 @@ func (l *Leader) forgetSilentNodes() {
 // no node is about itself.
 func (l *Leader) Warnings() []wire.Warning {
 	all := l.warnings.List()
+	for _, w := range l.inheritedBeside(all) {
+		w.Detail = inheritedNote + w.Detail
+		all = append(all, w)
+	}
 	for _, r := range l.reports {
 		for _, w := range r.Warnings {
 			w.Node = cmp.Or(w.Node, r.Name)

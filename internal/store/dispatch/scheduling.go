@@ -65,7 +65,7 @@ func (l *Leader) ready(s *session, r *wire.Ready) {
 func (l *Leader) reviewQueues() {
 	var warnings []wire.Warning
 	for _, c := range l.chains {
-		if rules := l.permit(c).rules; rules != nil {
+		if rules := l.ownRules(c); rules != nil {
 			c.queue.Ceiling = rules.Ceilings.Call
 		}
 		if l.schedule.Tick(c.queue, l.now) {

@@ -41,13 +41,15 @@ type symptoms struct {
 	// final became the final block at finalAt, with the cursor at finalCursor.
 	final, finalCursor uint64
 	finalAt            time.Duration
+	// signedAny and finalMoved are of this term.
+	signedAny, finalMoved bool
 	// overload is of the orders that max_queued refuses.
 	overload overload
 }
 
 func (s *symptoms) count(change ledger.Change, now time.Duration) {
 	if old, o := change.Old, change.New; old != nil && o.HasSlot() && !old.HasSlot() {
-		s.flowingAt = now
+		s.flowingAt, s.signedAny = now, true
 	}
 }
 
@@ -150,7 +152,7 @@ func (l *Leader) sourceFault(c *chainState) string {
 	s, found, saved := &c.symptoms, c.unfedOrders(l.now.Monotonic), l.ledger.SourceFault(c.state.ID)
 	s.unfedFound = s.unfedFound || found != ""
 	if saved != "" && !s.unfedFound && l.now.Monotonic-l.began.Monotonic < stallPatience+stallBlocks*c.profile.BlockTime {
-		return "before the last election, " + saved
+		return inheritedNote + saved
 	}
 	if (found == "") != (saved == "") && !s.savingFault {
 		s.savingFault = true
@@ -177,6 +179,7 @@ func (c *chainState) unfedOrders(now time.Duration) string {
 // since some chains finalize in steps of many minutes. A young chain has no final block yet.
 func (c *chainState) stalledFinality(now time.Duration) string {
 	s, cursor := &c.symptoms, c.state.Cursor.Number
+	s.finalMoved = s.finalMoved || s.final != 0 && c.state.Final != s.final
 	if c.state.Final != s.final || c.state.Final == 0 || c.state.Halt != "" {
 		s.final, s.finalCursor, s.finalAt = c.state.Final, cursor, now
 	}

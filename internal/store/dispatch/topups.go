@@ -57,7 +57,7 @@ func (t *topUp) rests(now order.Time) bool {
 // findTreasury takes a chain's treasury from this store's file.
 func (l *Leader) findTreasury(c *chainState) {
 	c.topUps.payer, c.topUps.rules = nil, nil
-	rules := l.permit(c).rules
+	rules := l.ownRules(c)
 	for _, ln := range c.lanes {
 		ln.queue.Treasury = rules != nil && rules.Treasury.Has(ln.id.Signer)
 		if ln.queue.Treasury && l.ledger.Version() >= 6 {

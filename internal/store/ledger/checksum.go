@@ -35,6 +35,7 @@ func (l *Ledger) ChecksumAt(index uint64) (sum uint64, known bool) {
 // after room for the sum of all before it.
 func (l *Ledger) report(old, fresh *order.Order) {
 	l.tally(old, fresh)
+	l.notePace(old, fresh)
 	s := &l.sums
 	s.changes = s.changes.numbers(0).order(fresh)
 	if l.version >= 4 {

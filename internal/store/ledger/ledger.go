@@ -9,6 +9,7 @@ import (
 	"github.com/tidwall/btree"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/treasury"
 )
 
 // Ledger is one shard's state.
@@ -80,6 +81,8 @@ type lane struct {
 	laneRecord
 	// ids[i] is the order at nonce Base+i, or zero where an outside transaction had the nonce. It ends at Next.
 	ids []order.ID
+	// pace is SavedPace with what this process has applied before version 7.
+	pace treasury.Pace
 }
 
 func (l *lane) orderAt(nonce order.Nonce) order.ID {

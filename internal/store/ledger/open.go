@@ -67,6 +67,7 @@ func (l *Ledger) loadLanes() (included []order.ID) {
 	for _, value := range scanTable(l.disk, tableLane) {
 		ln := new(lane)
 		mustDecode(value, &ln.laneRecord)
+		ln.pace = ln.SavedPace
 		c := l.chains[ln.ID.ChainID]
 		c.lanes = append(c.lanes, ln)
 		l.unsettled = l.unsettled || ln.Final < ln.SettleTo

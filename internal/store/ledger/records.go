@@ -4,6 +4,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/treasury"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
@@ -180,6 +181,8 @@ type laneRecord struct {
 	Kept order.Nonce
 	// LapsedTo says that every carrier from Final up to it has lapsed.
 	LapsedTo order.Nonce
+	// SavedPace counts from version 7.
+	SavedPace treasury.Pace
 }
 
 // block is a canonical block and the nonces that it used. That is enough to undo or finalize it.

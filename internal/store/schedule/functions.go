@@ -2,27 +2,17 @@ package schedule
 
 import (
 	"cmp"
-	"fmt"
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/order"
-	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
 const (
 	// maxFunctions bounds what is remembered of a chain, since policy may allow any selector.
 	maxFunctions = 1024
-	// An address lacks rights once calls have reverted from it at proofBlocks blocks, or at the very block
-	// where they passed from another.
-	proofBlocks = 3
-	// shunFor is how long such an address is passed over before it is tried again, and warnFor how long it is named.
-	shunFor, warnFor = 10 * time.Second, 10 * time.Minute
 	// gasSmoothing is how many orders an estimate of their gas spans.
 	gasSmoothing = 16
 	// guessedGas stands in until an order of the chain has had a gas limit.
@@ -47,7 +37,8 @@ func functionOf(spec *order.Spec) (id functionID) {
 type functions struct {
 	known map[functionID]*function
 	// suspects holds the addresses from which a function has reverted while it passed from others.
-	suspects map[caller]*suspicion
+	suspects     map[caller]*suspicion
+	rightsChecks []rightsCheck
 	// mean is the gas that recent orders were expected to use, or zero.
 	mean float64
 }
@@ -81,17 +72,6 @@ func (f *function) part(spec *order.Spec) *usedPart {
 		return &f.given
 	}
 	return &f.chosen
-}
-
-type caller struct {
-	functionID
-	from common.Address
-}
-
-type suspicion struct {
-	// blocks counts those with such a revert. last is the latest.
-	blocks int
-	last   revert
 }
 
 // revert is an order's simulation that failed from one address.
@@ -136,34 +116,10 @@ func (f *functions) signed(o *order.Order, reverts []revert, now time.Duration) 
 		// Other bytes, or the same on another block, may be all the difference.
 		sameBlock := r.block == attempt.Checked.Number
 		if known.signedAt[r.from] < r.at && (r.fetched == 0 || sameBlock && r.fetched == chain.HashFetched(o.Appended)) {
-			f.suspect(id, r, sameBlock)
+			f.suspect(o, r, sameBlock)
 		}
 	}
 	return gas
-}
-
-func (f *functions) suspect(id functionID, r revert, proven bool) {
-	s := f.suspects[caller{id, r.from}]
-	if s == nil {
-		s = new(suspicion)
-		f.suspects[caller{id, r.from}] = s
-	}
-	if proven {
-		s.blocks = proofBlocks
-	} else if r.block > s.last.block {
-		s.blocks++
-	}
-	if r.at > s.last.at {
-		s.last = r
-	}
-}
-
-func (f *functions) shuns(spec *order.Spec, from common.Address, now time.Duration) bool {
-	if len(f.suspects) == 0 {
-		return false
-	}
-	s := f.suspects[caller{functionOf(spec), from}]
-	return s != nil && s.blocks >= proofBlocks && now-s.last.at < shunFor
 }
 
 // mined learns the gas of a call from its receipt.
@@ -219,17 +175,3 @@ func (f *functions) expected(t *Ticket) float64 {
 
 // typical is the gas of an order on this chain.
 func (f *functions) typical() float64 { return max(cmp.Or(f.mean, guessedGas), 1) }
-
-// LackingRights names the addresses from which a function reverts while it runs from others.
-func (c *Chain) LackingRights(now time.Duration) (warnings []wire.Warning) {
-	suspects := c.functions.suspects
-	maps.DeleteFunc(suspects, func(_ caller, s *suspicion) bool { return now-s.last.at > warnFor })
-	for who, s := range suspects {
-		if s.blocks >= proofBlocks {
-			warnings = append(warnings, wire.Warning{Kind: wire.AddressLacksRights, ChainID: c.id, Detail: fmt.Sprintf(
-				"calls of %s on %s revert from %s, and run from other addresses", hexutil.Encode(who.selector[:]), who.to, who.from)})
-		}
-	}
-	slices.SortFunc(warnings, func(a, b wire.Warning) int { return cmp.Compare(a.Detail, b.Detail) })
-	return warnings
-}

@@ -56,6 +56,7 @@ type batch struct {
 // HandOut gives a chain's due orders to lanes that have room, and returns when it could next.
 func (s *Scheduler) HandOut(c *Chain, now Clock) time.Duration {
 	s.now = now
+	s.askRightsChecks(c)
 	s.releaseQuarantine(c)
 	s.wakeForKeeper(c)
 	s.letEarned(c)

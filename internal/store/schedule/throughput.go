@@ -16,6 +16,9 @@ const (
 	throughputMemory, shortestSample = 8 * time.Second, 500 * time.Millisecond
 	// findingTime is how long a backlog may take to find the endpoints' quotas. What is measured until then is soon forgotten.
 	findingTime = 6 * time.Second
+	// learningTime is when that has faded enough for a time to be promised.
+	learningTime = findingTime + 3*shortestSample/2
+	steadyMemory = 20 * time.Second
 	// longestDry is how long orders may wait with none signed before no time is promised.
 	longestDry = 3 * time.Second
 	// A queue is backed up once it has waited backedUpAfter for checks and signatures, and would take backedUpFor to drain.
@@ -25,14 +28,26 @@ const (
 // throughput is how a chain's orders have been signed since its queue was last empty.
 type throughput struct {
 	sampledAt time.Duration
-	// signed orders took so many seconds of waiting for lanes. Both fade.
-	signed, seconds float64
+	// steady is recent until learningTime, and then has steadyMemory, so that one lull does not swing a promise.
+	recent, steady signing
 	// waited is all such waiting, and dry that since the last order was signed.
 	waited, dry time.Duration
+	// age counts all time, and busy that in which orders waited for lanes or were with them.
+	age, busy time.Duration
+}
+
+// signing is how many orders took how many seconds of waiting for lanes. Both fade.
+type signing struct{ orders, seconds float64 }
+
+func (s *signing) pass(elapsed, waited, memory time.Duration) {
+	fade := math.Exp(-elapsed.Seconds() / memory.Seconds())
+	s.orders, s.seconds = fade*s.orders, fade*s.seconds+waited.Seconds()
 }
 
 // note counts an order that has been signed.
-func (f *throughput) note() { f.signed, f.dry = f.signed+1, 0 }
+func (f *throughput) note() {
+	f.recent.orders, f.steady.orders, f.dry = f.recent.orders+1, f.steady.orders+1, 0
+}
 
 func (f *throughput) memory() time.Duration {
 	return min(max(f.waited-findingTime, 3*shortestSample), throughputMemory)
@@ -45,11 +60,18 @@ func (c *Chain) sampleThroughput(now time.Duration) {
 		*f = throughput{sampledAt: now}
 		return
 	}
-	fade := math.Exp(-elapsed.Seconds() / f.memory().Seconds())
-	f.sampledAt, f.signed, f.seconds = now, fade*f.signed, fade*f.seconds
+	var waited time.Duration
 	if c.quarantine.count > 0 || c.ready() > 0 && (c.OnlyUrgent || c.waitsForLanes()) {
-		f.seconds, f.waited, f.dry = f.seconds+elapsed.Seconds(), f.waited+elapsed, f.dry+elapsed
+		waited = elapsed
 	}
+	if waited > 0 || c.out > 0 {
+		f.busy += elapsed
+	}
+	f.recent.pass(elapsed, waited, f.memory())
+	if f.steady.pass(elapsed, waited, steadyMemory); f.waited < learningTime {
+		f.steady = f.recent
+	}
+	f.sampledAt, f.age, f.waited, f.dry = now, f.age+elapsed, f.waited+waited, f.dry+waited
 }
 
 func (c *Chain) waitsForLanes() bool {
@@ -57,25 +79,37 @@ func (c *Chain) waitsForLanes() bool {
 	return slices.ContainsFunc(serviceOrder[:], func(p order.Priority) bool { return c.lines[p].ready > 0 && c.serves(p, u) })
 }
 
-// timeFor returns how long so many orders take to be checked and signed. It reports false while none is.
-func (f *throughput) timeFor(orders int) (_ time.Duration, known bool) {
-	switch {
-	case f.seconds < shortestSample.Seconds():
-		return 0, true
-	case f.dry >= longestDry || f.signed == 0:
-		return 0, false
+// flows reports false while orders wait and none is signed.
+func (f *throughput) flows() bool {
+	return f.recent.seconds < shortestSample.Seconds() || f.dry < longestDry && f.recent.orders > 0
+}
+
+// timeFor returns how long so many orders take to be checked and signed, or zero if too little has been measured.
+func (s *signing) timeFor(orders int) time.Duration {
+	if s.seconds < shortestSample.Seconds() || s.orders == 0 {
+		return 0
 	}
-	return time.Duration(float64(orders) * f.seconds / f.signed * float64(time.Second)), true
+	return time.Duration(float64(orders) * s.seconds / s.orders * float64(time.Second))
+}
+
+// promise returns how long so many orders take, if gas alone would need byGas. It reports false while that is not known: a pace
+// that is measured as quotas are being found can be ten times off.
+func (f *throughput) promise(orders int, byGas time.Duration) (_ time.Duration, known bool) {
+	bySigning := f.steady.timeFor(orders)
+	boundBySigning := bySigning > byGas || f.age < learningTime && f.busy > f.age/2
+	return max(byGas, bySigning), f.flows() && (f.waited >= learningTime || !boundBySigning)
 }
 
 // BackedUp reports whether orders pile up because they cannot be checked and signed as fast as the chain would take
 // them. It also returns how many wait, and how many are signed in a second.
 func (c *Chain) BackedUp() (backedUp bool, orders int, perSecond float64) {
 	f, orders := &c.throughput, c.ready()+c.quarantine.count
-	mostly := f.seconds >= f.memory().Seconds()/4
+	mostly := f.recent.seconds >= f.memory().Seconds()/4
 	if f.waited < backedUpAfter || !mostly || !c.sharedLaneWorks() {
 		return false, 0, 0
 	}
-	drain, known := f.timeFor(orders)
-	return drain >= backedUpFor || !known && orders >= cheapBatch, orders, f.signed / f.seconds
+	if perSecond = f.recent.orders / f.recent.seconds; !f.flows() {
+		return orders >= cheapBatch, orders, perSecond
+	}
+	return f.recent.timeFor(orders) >= backedUpFor, orders, perSecond
 }

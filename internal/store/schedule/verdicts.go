@@ -305,6 +305,7 @@ func (t *Ticket) passed(ln *Lane) {
 func (s *Scheduler) heard(ln *Lane, findings []wire.Verdict) {
 	var r rulings
 	for i := range findings {
+		ln.chain.functions.noteFinding(ln.state.ID.Signer, &findings[i])
 		if t := s.tickets[findings[i].Order]; t != nil {
 			t.finding, t.findingFrom = &findings[i], ln
 			s.takeFinding(t, &r)

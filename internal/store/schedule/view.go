@@ -51,8 +51,7 @@ func (s *Scheduler) Place(id order.ID) *wire.Place {
 		return &wire.Place{WaitingFor: wire.ForSibling, Ahead: rankIn(t.parkedAt.waiting, t) + rankIn(t.parkedAt.stayed, t)}
 	case ready:
 	default:
-		_, flows := c.throughput.timeFor(0)
-		return &wire.Place{WaitingFor: wire.ForCheck, Untimed: !flows || t.naps > 0 || t.company != 0}
+		return &wire.Place{WaitingFor: wire.ForCheck, Untimed: !c.throughput.flows() || t.naps > 0 || t.company != 0}
 	}
 	place := &wire.Place{Ahead: t.line().ahead(t), WaitingFor: wire.ForLane}
 	ofItsPriority := place.Ahead
@@ -61,9 +60,8 @@ func (s *Scheduler) Place(id order.ID) *wire.Place {
 	}
 	switch {
 	case slices.ContainsFunc(c.lanes, func(ln *Lane) bool { return ln.working() && !ln.bars(t) }):
-		signing, known := c.throughput.timeFor(place.Ahead)
-		place.WaitingFor, place.Untimed = wire.ForRoom, !known || t.naps > 0
-		place.ETA = max(c.timeBehind(t.priority(), ofItsPriority), signing)
+		eta, known := c.throughput.promise(place.Ahead, c.timeBehind(t.priority(), ofItsPriority))
+		place.WaitingFor, place.ETA, place.Untimed = wire.ForRoom, eta, !known || t.naps > 0
 	case slices.ContainsFunc(c.lanes, func(ln *Lane) bool { return ln.Health == wire.FeesTooHigh }):
 		place.WaitingFor = wire.ForFees
 	}
@@ -88,18 +86,28 @@ func (c *Chain) timeBehind(priority order.Priority, orders int) (total time.Dura
 	return total
 }
 
+// timeToDrain returns zero while nothing shows it.
+func (c *Chain) timeToDrain() time.Duration {
+	var byGas time.Duration
+	for _, p := range serviceOrder {
+		if c.lines[p].ready > 0 {
+			byGas = c.timeBehind(p, c.lines[p].ready)
+		}
+	}
+	if drain, known := c.throughput.promise(c.ready()+c.quarantine.count, byGas); known && c.ready() > 0 && c.sharedLaneWorks() {
+		return drain
+	}
+	return 0
+}
+
 // View describes the queue and its market.
 func (c *Chain) View() wire.QueueView {
 	m := &c.market
 	view := wire.QueueView{Forbidden: c.sleeping[wire.ForPolicy], PricedOut: c.sleeping[wire.ForFees]}
-	signing, known := c.throughput.timeFor(c.ready() + c.quarantine.count)
-	served := known && c.sharedLaneWorks()
 	for _, p := range serviceOrder {
 		view.Orders[p] = c.lines[p].tickets
-		if served && c.lines[p].ready > 0 {
-			view.Drain = max(c.timeBehind(p, c.lines[p].ready), signing)
-		}
 	}
+	view.Drain = c.timeToDrain()
 	if m.known() {
 		view.BaseFee, view.OwnFee, view.Tip = m.shownFee(), m.ownFee(), c.offered.Tip[order.Normal]
 		view.Budget, view.GasLimit = uint64(m.budget(order.Normal)), uint64(m.Limit)

@@ -29,6 +29,8 @@ const mode = ({ mode, changed, halt }: Operated) => [
   note(!halt && changed?.modeBy && `set by ${changed.modeBy}, ${instant(changed.modeAt)}`),
 ];
 
+const unknown = () => h("span", { class: "muted" }, "unknown");
+
 const chainColumns: Column<Chain>[] = [
   ["Chain", (chain) => String(chain.chainId)],
   ["Health", (chain) => [health(chain), chain.detail && h("div", { class: "muted" }, chain.detail)], "prose"],
@@ -52,8 +54,8 @@ const queueColumns: Column<Chain>[] = [
   ["Low", ({ queue }) => queued(queue.low), "number"],
   [
     "Drains in",
-    ({ queue: { drainMs, pricedOut, forbidden } }) => [
-      drainMs > 0 ? duration(drainMs) : "–",
+    ({ queue: { urgent, normal, low, drainMs, pricedOut, forbidden } }) => [
+      drainMs > 0 ? duration(drainMs) : urgent + normal + low > pricedOut + forbidden ? unknown() : "–",
       note(pricedOut > 0 && `${count(pricedOut)} wait for lower fees`),
       note(forbidden > 0 && `${count(forbidden)} forbidden`),
     ],
@@ -110,7 +112,7 @@ const laneColumns: Column<Lane>[] = [
   ["Holder", (lane) => [lane.holder || "none", h("span", { class: "muted" }, ` epoch ${lane.epoch}`)]],
   ["Mode", mode],
   ["Balance, coins", (lane) => coins(lane.balance), "number"],
-  ["Lasts", (lane) => (lane.lastsMs ? duration(lane.lastsMs) : ""), "number"],
+  ["Lasts", (lane) => (lane.lastsMs ? duration(lane.lastsMs) : unknown()), "number"],
   ["Next nonce", (lane) => String(lane.nextNonce), "number"],
   ["Unmined", (lane) => count(Math.max(lane.nextNonce - lane.minedNonce, 0)), "number"],
   ["Blocked by", (lane) => [...blocking(lane), lane.detail && h("div", { class: "muted" }, lane.detail)], "prose"],

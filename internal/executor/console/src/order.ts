@@ -109,13 +109,16 @@ export function drawMembers(members: Member[]): Child[] {
   return [h("h3", {}, "Members of this carrier"), h("ol", {}, ...links), h("h3", {}, "The first member")];
 }
 
-/** Draws what a lookup asked for. The hash of a try that was given up says nothing of how its order has fared since. */
+/** Draws what a lookup asked for. A hash that was replaced or given up says nothing of how its order has fared since. */
 export function drawFound(query: string, order: Order): Child[] {
   const hash = query.trim() !== order.key.trim() && /[\da-f]{64}$/.exec(query.trim().toLowerCase())?.[0];
   const holds = ({ txHash, attempts }: Order | EarlierTry) =>
     [{ txHash }, ...attempts].some((a) => a.txHash === `0x${hash}`);
-  if (!hash || holds(order)) return drawOrder(order);
+  if (!hash) return drawOrder(order);
   const earlier = order.tries?.find(holds);
+  const own = holds(order) ? order : earlier;
+  if (own?.outcome && own.txHash !== `0x${hash}`) return drawReplaced(order.key, own);
+  if (own === order) return drawOrder(order);
   const summary = facts([
     ["An earlier try of", link(order.key)],
     [
@@ -128,6 +131,16 @@ export function drawFound(query: string, order: Order): Child[] {
     h("dl", { class: "facts" }, ...summary),
     earlier && h("div", { class: "scroll" }, table(tryColumns, [earlier])),
   ];
+}
+
+function drawReplaced(key: string, { nonce, signer, txHash }: Order | EarlierTry): Child[] {
+  const summary = facts([
+    ["An attempt of", link(key)],
+    ["Outcome", "not mined"],
+    ["Slot", h("span", {}, `nonce ${nonce} of `, code(signer))],
+    ["Mined in its place", code(txHash)],
+  ]);
+  return [h("dl", { class: "facts" }, ...summary)];
 }
 
 function drawOrder(order: Order): Child[] {

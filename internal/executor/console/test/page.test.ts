@@ -66,6 +66,21 @@ test("an order is found by key or hash, and a key made of HTML stays text", asyn
   assert.match((await page.locator("#wait path").first().getAttribute("d")) ?? "", /^M[\d.]+ [\d.]+h0$/);
 });
 
+test("a transaction that a fee bump has replaced is not shown as the one that ran", async (t) => {
+  const [sender] = dev.addresses;
+  await sim(chain, "sim_hold", { sender });
+  await kestrel.submit({ ...buy("bumped", chain), signer: sender });
+  await until("a bump", async () => (await kestrel.get("bumped")).attempts[1]);
+  await sim(chain, "sim_release", sender);
+  const { txHash, attempts } = await kestrel.wait("bumped");
+  const replaced = attempts.find((attempt) => attempt.txHash !== txHash)?.txHash ?? assert.fail();
+  const page = await open(t, `#token=${dev.token}&order=${replaced}`);
+  await sees(page, "#history", "bumped");
+  const shown = await page.locator("#history").innerText();
+  assert.doesNotMatch(shown, /confirmed|succeeded/);
+  assert.match(shown, new RegExp(`not mined.*${txHash}`, "s"));
+});
+
 test("a link to an order outlasts the sign-in, and its key keeps its spaces", async (t) => {
   const key = "two  spaces";
   await kestrel.submit(buy(key, chain));
