@@ -86,3 +86,5 @@ func (h *heldLane) OrderTime() time.Duration { return h.chain.OrderTime() }
 func (h *heldLane) SendRoom() int { return h.chain.RepairRoom() }
 
 func (h *heldLane) AwaitQuota() { h.chain.AwaitQuota() }
+
+func (h *heldLane) IsQuotaAwaited() bool { return h.chain.IsQuotaAwaited() }

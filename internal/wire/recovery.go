@@ -210,3 +210,6 @@ type Resolution struct {
 	// Hearsay goes with Unknown, if only OwnOnly kept it from the transaction.
 	Hearsay bool
 }
+
+// CheapFence is the widest window that is always fenced after a restart. The preset of every public chain is within it.
+const CheapFence = 256

@@ -143,6 +143,11 @@ func (s *Set) AwaitQuota(now time.Time) {
 	}
 }
 
+// IsQuotaAwaited reports whether any executor has just noted that.
+func (s *Set) IsQuotaAwaited(now time.Time) bool {
+	return slices.ContainsFunc(s.all, func(e *Endpoint) bool { return e.Budget.SignedWait(now) })
+}
+
 // MaySweep reports whether a quorum has credit for what can wait.
 func (s *Set) MaySweep(now time.Time) bool { return s.room(quota.Sweep, 0, now) > 0 }
 

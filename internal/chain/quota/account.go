@@ -171,6 +171,11 @@ func (a *Account) Hold(kind Kind, now time.Time) { a.heldAt[purse(kind)] = now }
 // HoldSigned notes that a signed transaction is held back, here and at every other endpoint.
 func (a *Account) HoldSigned(now time.Time) { a.signedHeldAt = now }
 
+// SignedWait reports whether one has just been, by this executor or another.
+func (a *Account) SignedWait(now time.Time) bool {
+	return a.share.SignedWait || now.Sub(a.signedHeldAt) < heldLasts
+}
+
 // ClearAt returns when a kind will be out of debt, or the zero time if it has none.
 func (a *Account) ClearAt(kind Kind) time.Time {
 	debt := -a.credit[purse(kind)]

@@ -65,6 +65,12 @@ func (c *Client) RepairRoom() (room int) {
 // AwaitQuota notes that a signed transaction waits for quota.
 func (c *Client) AwaitQuota() { c.locked(c.set.AwaitQuota) }
 
+// IsQuotaAwaited reports whether any executor has just noted that.
+func (c *Client) IsQuotaAwaited() (awaited bool) {
+	c.locked(func(now time.Time) { awaited = c.set.IsQuotaAwaited(now) })
+	return awaited
+}
+
 func (c *Client) isRationed(e *remote) (rationed bool) {
 	c.locked(func(now time.Time) { rationed = e.Budget.Rationed(now) })
 	return rationed

@@ -8,15 +8,26 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-// probePatience is how long the leader's request for a no-op that tries a tip stands.
-const probePatience = 1500 * time.Millisecond
+const (
+	// probePatience is how long the leader's request for a no-op that tries a tip stands.
+	probePatience = 1500 * time.Millisecond
+	// firstStride is how many no-ops a fence begins with. A quota that nobody has stated shows only once sends have met it.
+	firstStride = 16
+	// clearWithin is how much of the quota's time the open slots of all lanes may need, if each has to go again.
+	clearWithin = 20 * time.Second
+	// estimateLasts is how long a fence goes on without reading a no-op's gas again. That read can cost as much as the sends.
+	estimateLasts = 5 * time.Second
+)
 
 // fence signs the no-ops that use up a lane's nonces after a rollback or fill its vacant ones, and those that try a lower tip. Once journaled, each is a slot like any other.
 type fence struct {
 	job *job
-	// gas is the index of the estimate's answer.
-	gas    int
-	nextAt time.Duration
+	// gas is the index of the estimate's answer, which serves until estimateUntil.
+	gas           int
+	estimateUntil time.Duration
+	nextAt        time.Duration
+	// stride is how many no-ops the last write had.
+	stride int
 	// refusal is why the signers forbade the last no-ops, if they did.
 	refusal string
 	// probeUntil is when the leader's request for a probe lapses.
@@ -24,38 +35,7 @@ type fence struct {
 	allowance  allowance
 }
 
-// allowance keeps a restart's fence to half of what a lane has beyond its reserve, so that it can still trade. An open call
-// reserves about twice a no-op's price or more, so those no-ops cover as many as the lane could have had.
-type allowance struct {
-	// The holder first saw the fence that ends at end while the lane was at the nonce from. balance is its highest since.
-	from, end order.Nonce
-	balance   uint64
-	// spent means that the last pricing found no open slot, and no funds for a no-op.
-	spent bool
-}
-
-// inRestartFence reports whether the lane has a restart's fence to get through. A recovery's has its chain halted.
-func (l *Lane) inRestartFence() bool { return l.state.Fence > l.state.Mined && l.chain.Halt == "" }
-
-// isFenceCutShort reports whether all is mined that the lane can afford of a restart's fence.
-func (l *Lane) isFenceCutShort() bool {
-	a := &l.fence.allowance
-	return l.inRestartFence() && a.end == l.state.Fence && a.spent && len(l.slots) == 0
-}
-
-// left returns how many more no-ops it allows at the market's price.
-func (a *allowance) left(l *Lane) int {
-	v := &l.view
-	if a.end != l.state.Fence {
-		*a = allowance{from: l.state.Next, end: l.state.Fence}
-	}
-	a.balance = max(a.balance, v.Balance)
-	each := saturated(new(l.cost(order.Tx{Fees: order.Fees{Gas: v.NoopGas, MarkGas: v.MarkGas, Cap: v.Price()}})))
-	most := min((a.balance-min(v.Reserve(), a.balance))/2/max(each, 1), uint64(a.end-a.from))
-	return max(int(most), 1) - int(l.state.Next-a.from)
-}
-
-// fenceRoom returns how many no-ops to sign now. The nonces of outside transactions must be final first.
+// fenceRoom returns how many no-ops are called for. The nonces of outside transactions must be final first.
 func (l *Lane) fenceRoom() int {
 	if vacant := l.vacant(); vacant != nil {
 		return len(vacant)
@@ -69,6 +49,27 @@ func (l *Lane) fenceRoom() int {
 	return min(int(l.state.Fence-l.state.Next), maxBatch, l.window()-len(l.slots))
 }
 
+// pace returns how many of those to sign now. A lane signs only what it can send at once and clear in time, and only once
+// everything that is signed has been sent. See journal/fence-within-means.md.
+func (f *fence) pace(l *Lane) int {
+	room := l.fenceRoom()
+	if room <= 0 || l.state.Fence <= l.state.Next || l.vacant() != nil {
+		return room
+	}
+	for s := range l.unmined(l.state.Mined) {
+		if !s.Sent {
+			return 0
+		}
+	}
+	if l.world.IsQuotaAwaited() {
+		return 0
+	}
+	if each := l.world.OrderTime() * time.Duration(len(l.world.Addresses())); each > 0 {
+		room = min(room, max(int(clearWithin/each), 1)-len(l.slots))
+	}
+	return min(room, max(firstStride, 2*f.stride), max(l.world.SendRoom(), 1-len(l.slots)))
+}
+
 // vacant returns the first nonces below the lane's next that nothing fills.
 func (l *Lane) vacant() (nonces []order.Nonce) {
 	for _, nonce := range l.view.Progress.Vacant {
@@ -80,8 +81,12 @@ func (l *Lane) vacant() (nonces []order.Nonce) {
 }
 
 func (f *fence) step(l *Lane) {
-	l.view.HoldsUpChain = l.inRestartFence()
-	if f.job != nil || l.fenceRoom() <= 0 || l.now < f.nextAt || !l.current || !l.stamped {
+	if l.view.HoldsUpChain = l.inRestartFence(); l.view.HoldsUpChain {
+		l.view.RestartFence = l.state.Fence
+	} else if l.state.Fence > l.state.Mined { // A recovery must get through, whatever it costs.
+		l.view.RestartFence = 0
+	}
+	if f.job != nil || l.now < f.nextAt || !l.current || !l.stamped || f.pace(l) <= 0 {
 		return
 	}
 	from, signer := l.state.Next, l.state.ID.Signer
@@ -94,6 +99,10 @@ func (f *fence) step(l *Lane) {
 		}
 	})
 	f.job.refused = func(refusal *wire.Refusal) { f.refusal = refusal.Detail }
+	if l.now < f.estimateUntil && l.state.Fence > from {
+		f.sign(l)
+		return
+	}
 	f.job.plan.Nonce(signer) // Any node that is there answers this.
 	f.gas = f.job.plan.Add(chain.Query{Kind: chain.Estimate, From: signer, Call: order.Call{To: signer}})
 	l.world.Read(f.job.id, f.job.head.BlockRef, f.job.plan.Queries)
@@ -101,15 +110,24 @@ func (f *fence) step(l *Lane) {
 
 func (f *fence) priced(l *Lane, answers []chain.Answer) {
 	l.noteNoopGas(&answers[f.gas])
+	f.estimateUntil = l.now + estimateLasts
+	f.sign(l)
+}
+
+func (f *fence) sign(l *Lane) {
 	var txs []wire.Unsigned
 	vacant := l.vacant()
-	budget, room := less(l.state.Balance, l.reserved), l.fenceRoom()
+	budget, room := less(l.state.Balance, l.reserved), f.pace(l)
 	thrifty := vacant == nil && room > 0 && l.inRestartFence()
+	view := l.view
 	if thrifty {
-		budget, room = l.spare(), min(room, f.allowance.left(l))
+		if l.halfSpare(view.Balance)/l.noopCost(&view) < uint64(l.state.Fence-l.state.Mined) {
+			view.Prices.Suggested = 0 // Its fence gets further on the least tip.
+		}
+		budget, room = l.spare(), min(room, f.allowance.room(l, l.noopCost(&view)))
 	}
 	for len(txs) < room {
-		fees, ok := l.view.FirstNoop(l.forGas(budget, order.Call{}))
+		fees, ok := view.FirstNoop(l.forGas(budget, order.Call{}))
 		if !ok {
 			break
 		}
@@ -121,5 +139,6 @@ func (f *fence) priced(l *Lane, answers []chain.Answer) {
 		txs = append(txs, wire.Unsigned{Kind: order.Noop, Nonce: nonce, Fees: fees})
 	}
 	f.probeUntil, f.allowance.spent = 0, thrifty && len(txs)+len(l.slots) == 0 && !l.view.TooHigh()
+	f.stride = len(txs)
 	l.sign(f.job, txs)
 }

@@ -72,6 +72,8 @@ type World interface {
 	SendRoom() int
 	// AwaitQuota says that those limits have just kept back a signed transaction, or its check.
 	AwaitQuota()
+	// IsQuotaAwaited reports whether any lane of the chain has just said so, on any executor.
+	IsQuotaAwaited() bool
 	// CheckRoom returns how many new orders those limits would let the lane check. ReserveChecks keeps some of that for a Read that follows.
 	CheckRoom() int
 	ReserveChecks(id uint64, count int, urgent bool)

@@ -154,6 +154,7 @@ func (*rig) CheckRoom() int                  { return maxWindow }
 func (*rig) ReserveChecks(uint64, int, bool) {}
 func (*rig) OrderTime() time.Duration        { return 0 }
 func (*rig) AwaitQuota()                     {}
+func (*rig) IsQuotaAwaited() bool            { return false }
 func (*rig) SendRoom() int                   { return maxWindow }
 func (*rig) HasRelays() bool                 { return false }
 func (*rig) Relay(uint64, [][]byte, bool)    { panic("the chain has no relay") }

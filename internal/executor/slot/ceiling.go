@@ -1,8 +1,6 @@
 package slot
 
 import (
-	"math"
-
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
@@ -15,7 +13,7 @@ func (l *Line) mostTip(s *Slot, v *View) uint64 {
 	case s.isCall():
 		return whole
 	}
-	return math.MaxUint64
+	return l.affordableTip(s, v)
 }
 
 // wantsLastTenth reports whether the endpoints, or a no-op that was mined, point to a tip that takes nearly all that a call may offer.

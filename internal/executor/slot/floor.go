@@ -38,7 +38,7 @@ func (l *Line) noopTip(s *Slot, v *View) uint64 {
 			shown = max(shown, l.previous.Newest().Fees.Tip)
 		}
 	}
-	return max(v.tipAt(s.Order), min(shown, above(s.funds(order.Noop, v)/v.withMark(v.NoopGas), v.Head.BaseFee)))
+	return max(v.tipAt(s.Order), min(shown, l.affordableTip(s, v), above(s.funds(order.Noop, v)/v.withMark(v.NoopGas), v.Head.BaseFee)))
 }
 
 // trailsNoop reports whether a no-op offers less than one ahead of it, and has no block to spare for being left out.

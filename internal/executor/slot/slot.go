@@ -53,6 +53,8 @@ type View struct {
 	Paused bool
 	// HoldsUpChain means that every lane waits for this one to get through a restart's fence.
 	HoldsUpChain bool
+	// RestartFence is where the last such fence ends. Its no-ops may outlast the wait.
+	RestartFence order.Nonce
 	// Balance is the lane's, of which Spare is not reserved, and Share falls to each slot of a full window. Each is in wei, and saturates.
 	Balance, Spare, Share uint64
 }

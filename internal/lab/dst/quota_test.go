@@ -153,6 +153,8 @@ func (h *heldLane) SendRoom() int { return h.set.RepairRoom(h.clock()) }
 
 func (h *heldLane) AwaitQuota() { h.set.AwaitQuota(h.clock()) }
 
+func (h *heldLane) IsQuotaAwaited() bool { return h.set.IsQuotaAwaited(h.clock()) }
+
 // behindProviders has eight executors and four keys share three providers, each with a quota that nobody has configured.
 func behindProviders(t *testing.T, perSecond float64, script func(w *world, c *modelChain), reshape ...func(*world)) {
 	t.Helper()

@@ -238,8 +238,8 @@ func TestARestartsWaitForADeadKeyIsBounded(t *testing.T) {
 	}
 }
 
-func TestOpenBug350ADeadKeyHoldsUpNoOtherAfterARestart(t *testing.T) {
-	knownbug.Expect(t, 350, `nothing is signed`)
+// Bug 350.
+func TestADeadKeyHoldsUpNoOtherAfterARestart(t *testing.T) {
 	scenario(t, publicPool, func(w *world, c *modelChain) {
 		spec := w.cutThePowerBesideADeadKey(c)
 		require(w.until(20*time.Second, func() bool { return w.attempts(spec) > 0 }), "nothing is signed")
@@ -283,8 +283,8 @@ func TestARestartsFenceLeavesAPoorKeyAbleToTrade(t *testing.T) {
 	}, func(w *world) { w.inFlight = 128 })
 }
 
-func TestOpenBug353BumpsOfAFenceLeaveAPoorKeyAbleToTrade(t *testing.T) {
-	knownbug.Expect(t, 353, `nothing is signed`)
+// Bug 353.
+func TestBumpsOfAFenceLeaveAPoorKeyAbleToTrade(t *testing.T) {
 	scenario(t, publicPool, func(w *world, c *modelChain) {
 		const price = usualBaseFee + usualTip
 		c.funds[0] = 0
@@ -300,8 +300,8 @@ func TestOpenBug353BumpsOfAFenceLeaveAPoorKeyAbleToTrade(t *testing.T) {
 	}, func(w *world) { w.inFlight = 128 })
 }
 
-func TestOpenBug338AFenceBehindAQuotaLeavesNoGap(t *testing.T) {
-	knownbug.Expect(t, 338, `leaves a gap for 1m0s`)
+// Bug 338.
+func TestAFenceBehindAQuotaLeavesNoGap(t *testing.T) {
 	pacedScenario(t, privatePool, 2*time.Second, func(w *world, c *modelChain) {
 		c.shunned = everything
 		specs := w.submitPlain(c, 100)
@@ -312,7 +312,15 @@ func TestOpenBug338AFenceBehindAQuotaLeavesNoGap(t *testing.T) {
 			clear(pool)
 		}
 		c.shunned, n.quota = nil, &providerQuota{perSecond: 60, sendCalls: sendCalls}
+		began := w.now
 		w.confirms(specs...)
+		for _, spec := range specs {
+			require(len(w.order(spec).Tries) == 0, "%s has lost a try", spec.Key)
+		}
+		// The fence's sends alone take this long, which is more than a scenario has to settle.
+		const least = 8 * 256 * sendCalls * time.Second / 60
+		w.signsWithin(began+2*least-w.now, c)
+		t.Logf("the fence took %s, and the node took %d calls and refused %d", w.now-began, n.quota.taken, n.quota.refused)
 	}, func(w *world) { w.keys, w.inFlight = 8, 256 })
 }
 

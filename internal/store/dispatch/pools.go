@@ -16,14 +16,14 @@ import (
 // or can never be. See journal/restart-fence.md.
 
 const (
-	// cheapFence is the widest window that is always fenced. The preset of every public chain is within it.
-	cheapFence = 256
 	// fencePatience is how long a store that has outlived the restart, a late endpoint or a poor lane has to show itself.
 	fencePatience = 2 * time.Second
 	// endpointPatience takes its place before a fence that is not cheap.
 	endpointPatience = 10 * time.Second
 	// stragglerPatience outlasts the clearing of a stuck line.
 	stragglerPatience = 90 * time.Second
+	// A lane that works has a no-op mined within stillPatience and stillBlocks.
+	stillPatience, stillBlocks = 10 * time.Second, 2
 	// relayBlocks is for how many blocks a relay is taken to try a transaction, as Flashbots Protect does.
 	relayBlocks = 25
 )
@@ -34,8 +34,11 @@ type restartFence struct {
 	unheard []int
 	// neededAt is when a reading first left the need for a fence, or zero.
 	neededAt time.Duration
-	// patientUntil is when the lanes that are not past it are given up, or zero until one is.
-	patientUntil time.Duration
+	// passedAt is when a lane was first past it, or zero.
+	passedAt time.Duration
+	// mined is the highest sum of the lanes' mined nonces, which it reached at movedAt.
+	mined   order.Nonce
+	movedAt time.Duration
 	// awaited is the first lane that is not past it, or nil.
 	awaited *laneState
 	// relays takes its place in a version that has none.
@@ -63,14 +66,13 @@ func (l *Leader) restartUnproved(c *chainState) bool {
 }
 
 // weighPools lets a reading raise a doubt about a restart, but end one only if no lost call can be hidden from it.
-// A recovery needs no pool, since its own fence, which each restart begins anew, outlasts whatever they hold.
 func (l *Leader) weighPools(c *chainState, seen *wire.Observation) {
 	if !seen.Pools {
 		return
 	}
 	id := c.state.ID
 	c.fence.unheard, c.fence.awaited, c.fence.relays.lasts, seen.Unheard = seen.Unheard, nil, false, nil
-	if l.ledger.Recovering() || !l.mayHideLostCalls(c, seen.At.Number) {
+	if !l.mayHideLostCalls(c, seen.At.Number) {
 		seen.Compared = seen.Compared || l.ledger.Restarted(id) && len(seen.Accounts) == len(c.lanes)-len(c.omitted)
 		return
 	}
@@ -86,6 +88,8 @@ func (l *Leader) weighPools(c *chainState, seen *wire.Observation) {
 func (l *Leader) mayHideLostCalls(c *chainState, head uint64) bool {
 	unheard := len(c.fence.unheard) > 0
 	switch {
+	case l.ledger.Recovering(): // Its own fence, which each restart begins anew, outlasts whatever pools hold.
+		return false
 	case l.cfg.Cold && !l.restartNoted:
 		return slices.ContainsFunc(c.lanes, func(ln *laneState) bool { return ln.state.Started })
 	case unheard && l.ledger.DoubtsRestart(c.state.ID):
@@ -105,10 +109,10 @@ func (l *Leader) mayHideLostCalls(c *chainState, head uint64) bool {
 // window relies on the pools that can be read. One that is hidden, but is mined from, shows its next call once those before it are gone.
 func (l *Leader) fenceLength(c *chainState) uint64 {
 	switch window := l.windowToFence(c); {
-	case window <= cheapFence || len(c.fence.unheard) > 0:
+	case window <= wire.CheapFence || len(c.fence.unheard) > 0:
 		return window
-	case c.state.Private || !c.profile.PendingNonce:
-		return cheapFence
+	case c.hidesPool():
+		return wire.CheapFence
 	}
 	return 0
 }
@@ -119,6 +123,7 @@ func (l *Leader) reviewFence(c *chainState, length uint64) {
 	f.neededAt = cmp.Or(f.neededAt, now)
 	var unfenced []wire.LaneWindow
 	var passed bool
+	var mined order.Nonce
 	for _, ln := range c.lanes {
 		if !ln.configured || !ln.state.Started || ln.state.Mode == order.Paused || ln.state.Halt != "" && c.state.Halt == "" {
 			continue
@@ -126,33 +131,55 @@ func (l *Leader) reviewFence(c *chainState, length uint64) {
 		if ln.state.Fence == 0 {
 			unfenced = append(unfenced, wire.LaneWindow{Lane: ln.id, Window: length})
 		}
-		switch {
+		switch mined += ln.state.Mined; {
 		case l.ledger.PastFence(ln.id):
 			passed = true
-		case ln.cannotPayFence(now):
+		case l.cannotPayFence(ln):
 			passed = passed || ln.state.Mined+order.Nonce(length) > ln.state.Fence // Blocks have taken all that it could pay for.
 		default:
 			f.awaited = cmp.Or(f.awaited, ln)
 		}
 	}
+	if mined > f.mined {
+		f.mined, f.movedAt = mined, now
+	}
 	if at := l.ledger.FencePassedAt(c.state.ID); at != 0 {
-		f.patientUntil = cmp.Or(f.patientUntil, now+stragglerPatience-min(max(l.now.Wall.Sub(at), 0), stragglerPatience))
+		f.passedAt = cmp.Or(f.passedAt, now-min(max(l.now.Wall.Sub(at), 0), stragglerPatience))
 	} else if passed {
 		l.propose(ledger.Op{FencePassed: c.state.ID}, func(ledger.Outcome) {})
 	}
-	// Blocks take the others' no-ops, and nothing shows a lost call of this lane. Its key is dead, or its address refused.
-	if f.patientUntil != 0 && now >= f.patientUntil {
+	if f.passedAt != 0 && l.hasFenceStalled(c) {
 		f.awaited = nil
 	}
-	due := now-f.neededAt >= endpointPatience || length <= cheapFence && now-f.neededAt >= fencePatience
+	due := now-f.neededAt >= endpointPatience || length <= wire.CheapFence && now-f.neededAt >= fencePatience
 	if len(unfenced) > 0 && c.matched && due && c.state.Halt == "" && c.state.Mode != order.Paused {
 		l.propose(ledger.Op{FenceRestart: unfenced}, func(ledger.Outcome) { l.streamChain(c) })
 	}
 }
 
+// hasFenceStalled reports whether to give up the lanes that are not past their fence, once another is. Their keys are dead, or
+// their addresses refused. If every pool is read, none holds a lost call that could be mined, or the chain would be halted.
+// A pool that is hidden has to show one by mining it.
+func (l *Leader) hasFenceStalled(c *chainState) bool {
+	f, now := &c.fence, l.now.Monotonic
+	if now-max(f.movedAt, f.neededAt) < stillPatience+stillBlocks*c.profile.BlockTime {
+		return false
+	}
+	since := f.passedAt
+	if f.movedAt > f.neededAt { // A new leader's first reading is no move.
+		since = max(since, f.movedAt)
+	}
+	isShown := !c.hidesPool() && len(f.unheard) == 0 && c.state.Halt == ""
+	return isShown && !l.signedWait(c.state.ID) || now-since >= stragglerPatience
+}
+
+func (c *chainState) hidesPool() bool { return c.state.Private || !c.profile.PendingNonce }
+
 // cannotPayFence reports whether a lane has spent what it can on its no-ops. It could not have paid for more lost calls either.
-func (ln *laneState) cannotPayFence(now time.Duration) bool {
-	if ln.state.Fence == 0 || ln.queue.Health != wire.Unfunded {
+// One that only cannot raise a no-op's tip shows no such thing.
+func (l *Leader) cannotPayFence(ln *laneState) bool {
+	now, first := l.now.Monotonic, l.ledger.At(order.Slot{Lane: ln.id, Nonce: ln.state.Mined})
+	if ln.state.Fence == 0 || ln.queue.Health != wire.Unfunded || first != nil && first.FillsFence() {
 		ln.unfundedAt = 0
 		return false
 	}
