@@ -14,9 +14,12 @@ const openPart = 4
 // allowance keeps a restart's fence to half of what a lane has beyond its reserve, so that it can still trade. An open call
 // reserves about twice a no-op's price or more, so those no-ops cover as many as the lane could have had.
 type allowance struct {
-	// The fence has the nonces between from and end. balance is the lane's highest since it began.
-	from, end order.Nonce
-	balance   uint64
+	// end is where the fence ends, and balance the lane's highest since it began.
+	end     order.Nonce
+	balance uint64
+	// Its no-ops below counted were priced at cost in all, and those from there on at each.
+	counted    order.Nonce
+	cost, each uint64
 	// spent means that the last pricing found no open slot, and no funds for a no-op.
 	spent bool
 }
@@ -34,7 +37,8 @@ func (l *Lane) isFenceCutShort() bool {
 func (a *allowance) begin(l *Lane, each uint64) {
 	end := l.state.Fence
 	from := min(l.state.Next, end-min(end, order.Nonce(min(l.window(), wire.CheapFence))))
-	*a = allowance{from: from, end: end, balance: l.view.Balance + each*uint64(max(l.state.Mined, from)-from)}
+	*a = allowance{counted: from, each: each, end: end, balance: l.balanceBehindCalls()}
+	a.balance += min(each*uint64(max(l.state.Mined, from)-from), math.MaxUint64-a.balance)
 }
 
 // noopCost returns the wei that a new no-op would pay, which is never zero.
@@ -42,6 +46,17 @@ func (l *Lane) noopCost(v *slot.View) uint64 {
 	fees, _ := v.FirstNoop(math.MaxUint64)
 	fees.Cap = min(fees.Cap, v.Head.BaseFee+fees.Tip)
 	return max(saturated(new(l.cost(order.Tx{Fees: fees}))), 1)
+}
+
+// balanceBehindCalls returns the least that is left once the calls ahead of the fence are mined.
+func (l *Lane) balanceBehindCalls() uint64 {
+	left := l.state.Balance
+	for s := range l.unmined(l.state.Mined) {
+		if !s.Order.FillsFence() {
+			left = less(left, s.cost)
+		}
+	}
+	return saturated(&left)
 }
 
 func (l *Lane) halfSpare(balance uint64) uint64 { return (balance - min(l.view.Reserve(), balance)) / 2 }
@@ -52,11 +67,20 @@ func (a *allowance) room(l *Lane, each uint64) int {
 	if a.end != l.state.Fence {
 		a.begin(l, each)
 	}
-	a.balance = max(a.balance, v.Balance)
-	count := func(wei uint64) int { return int(min(wei/each, openPart*uint64(a.end-a.from))) }
-	half := l.halfSpare(a.balance)
-	signed, open := int(l.state.Next-a.from), int(l.state.Next-max(a.from, l.state.Mined))
+	a.balance = max(a.balance, l.balanceBehindCalls())
+	a.cost += a.each * uint64(l.state.Next-a.counted)
+	a.counted, a.each = l.state.Next, each
+	var open int
+	for s := range l.unmined(l.state.Mined) {
+		if s.Order.FillsFence() {
+			open++
+		}
+	}
+	count := func(wei uint64) int { return int(min(wei/each, math.MaxInt32)) }
 	// The balance shows what bumps have cost, but may be older than the last block.
-	left := min(count(half)-signed, count(half-min(a.balance-v.Balance, half))-open)
-	return min(max(left, 1-signed), max(count(half/openPart), 1)-open)
+	half, spent := l.halfSpare(a.balance), max(a.cost, a.balance-min(v.Balance, a.balance)+each*uint64(open))
+	if a.cost == 0 {
+		return max(count(half/openPart), 1)
+	}
+	return min(count(half-min(spent, half)), max(count(half/openPart), 1)-open)
 }

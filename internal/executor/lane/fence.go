@@ -16,7 +16,7 @@ const (
 	// clearWithin is how much of the quota's time the open slots of all lanes may need, if each has to go again.
 	clearWithin = 20 * time.Second
 	// estimateLasts is how long a fence goes on without reading a no-op's gas again. That read can cost as much as the sends.
-	estimateLasts = 5 * time.Second
+	estimateLasts = 30 * time.Second
 )
 
 // fence signs the no-ops that use up a lane's nonces after a rollback or fill its vacant ones, and those that try a lower tip. Once journaled, each is a slot like any other.

@@ -304,7 +304,7 @@ func (l *Leader) tellFollower(c *chainState, followed ledger.Followed) {
 	rule, _ := l.finality(c.state.ID)
 	m := &wire.ChainState{
 		Chain: *c.state, Next: followed.Next, Explain: followed.Explain, Stopped: followed.Stopped, Compare: !c.matched,
-		Confirm: followed.Next == wanted.Confirm && (followed.Stopped || l.disproved(c) != 0), AgreedTo: wanted.AgreedTo, Tag: rule.Tag, Pools: wanted.Pools || l.ledger.Restarted(c.state.ID),
+		Confirm: followed.Next == wanted.Confirm && (followed.Stopped || l.disproved(c) != 0), AgreedTo: wanted.AgreedTo, Tag: rule.Tag, Pools: wanted.Pools || l.ledger.Restarted(c.state.ID) && !c.fence.isUnderWay,
 		Uncovered: l.uncovered(c), InOrder: wanted.InOrder, Intact: !l.mayHaveGoneBack(c), LinksFrom: wanted.LinksFrom,
 	}
 	if wanted.Base {

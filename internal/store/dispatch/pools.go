@@ -41,6 +41,8 @@ type restartFence struct {
 	movedAt time.Duration
 	// awaited is the first lane that is not past it, or nil.
 	awaited *laneState
+	// isUnderWay means that only blocks can end the wait, so no pool need be read. Reading them all can take most of a small quota.
+	isUnderWay bool
 	// relays takes its place in a version that has none.
 	relays relayWait
 }
@@ -68,10 +70,13 @@ func (l *Leader) restartUnproved(c *chainState) bool {
 // weighPools lets a reading raise a doubt about a restart, but end one only if no lost call can be hidden from it.
 func (l *Leader) weighPools(c *chainState, seen *wire.Observation) {
 	if !seen.Pools {
+		if c.fence.isUnderWay {
+			l.mayHideLostCalls(c, c.state.Cursor.Number)
+		}
 		return
 	}
 	id := c.state.ID
-	c.fence.unheard, c.fence.awaited, c.fence.relays.lasts, seen.Unheard = seen.Unheard, nil, false, nil
+	c.fence.unheard, seen.Unheard = seen.Unheard, nil
 	if !l.mayHideLostCalls(c, seen.At.Number) {
 		seen.Compared = seen.Compared || l.ledger.Restarted(id) && len(seen.Accounts) == len(c.lanes)-len(c.omitted)
 		return
@@ -87,6 +92,7 @@ func (l *Leader) weighPools(c *chainState, seen *wire.Observation) {
 // mayHideLostCalls also starts the fences that will end that.
 func (l *Leader) mayHideLostCalls(c *chainState, head uint64) bool {
 	unheard := len(c.fence.unheard) > 0
+	c.fence.awaited, c.fence.relays.lasts, c.fence.isUnderWay = nil, false, false
 	switch {
 	case l.ledger.Recovering(): // Its own fence, which each restart begins anew, outlasts whatever pools hold.
 		return false
@@ -98,6 +104,7 @@ func (l *Leader) mayHideLostCalls(c *chainState, head uint64) bool {
 		return false
 	case l.ledger.Version() < ledger.RestartFenceFrom:
 		c.fence.relays.review(c, head, l.now.Monotonic)
+		c.fence.isUnderWay = c.fence.relays.lasts
 		return unheard || c.fence.relays.lasts
 	case l.fenceLength(c) > 0:
 		l.reviewFence(c, l.fenceLength(c))
@@ -151,6 +158,7 @@ func (l *Leader) reviewFence(c *chainState, length uint64) {
 	if f.passedAt != 0 && l.hasFenceStalled(c) {
 		f.awaited = nil
 	}
+	f.isUnderWay = f.awaited != nil && len(unfenced) == 0 && length <= wire.CheapFence
 	due := now-f.neededAt >= endpointPatience || length <= wire.CheapFence && now-f.neededAt >= fencePatience
 	if len(unfenced) > 0 && c.matched && due && c.state.Halt == "" && c.state.Mode != order.Paused {
 		l.propose(ledger.Op{FenceRestart: unfenced}, func(ledger.Outcome) { l.streamChain(c) })
