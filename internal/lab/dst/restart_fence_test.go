@@ -155,10 +155,8 @@ func TestAVersion6StateOutwaitsWhatRelaysHold(t *testing.T) {
 // Bug 352.
 func TestARollbackIntoAFencedRecoveryIsFencedAnew(t *testing.T) { rollBackIntoARecovery(t, true) }
 
-func TestOpenBug354ARollbackIntoARecoveryVoidsItsCursors(t *testing.T) {
-	knownbug.Expect(t, 354, `the events miss`)
-	rollBackIntoARecovery(t, false)
-}
+// Bug 354.
+func TestARollbackIntoARecoveryVoidsItsCursors(t *testing.T) { rollBackIntoARecovery(t, false) }
 
 // loseCallsAfterARecovery takes every disk back to before its end. Clients then repeat their keys.
 func (w *world) loseCallsAfterARecovery(c *modelChain, subscribeAnew bool) (first, lost *order.Spec) {
@@ -195,18 +193,23 @@ func rollBackIntoARecovery(t *testing.T, subscribeAnew bool) {
 		first, lost := w.loseCallsAfterARecovery(c, subscribeAnew)
 		w.run(10 * time.Second)
 		require(w.checker.recovering, "the recovery ends while lost calls can be mined")
+		floor := w.checker.eventFloor
 		c.shunned, c.favoured = nil, firstAttempt
 		w.awaitResumed()
+		require(w.checker.eventFloor > floor, "the cursors of the lost history stay valid")
 		w.confirms(first, lost)
 	}, smallWindow)
 }
 
-func TestOpenBug352ARollbackIntoAVersion6RecoveryOutwaitsRelays(t *testing.T) {
-	knownbug.Expect(t, 352, `a repeat is signed while a relay holds its lost call`)
+// Bug 352.
+func TestARollbackIntoAVersion6RecoveryIsFencedAnew(t *testing.T) {
 	pacedScenario(t, publicPool, time.Second, func(w *world, c *modelChain) {
 		first, lost := w.loseCallsAfterARecovery(c, true)
 		signed := w.until(15*c.BlockTime, func() bool { return w.attempts(first)+w.attempts(lost) > 0 })
 		require(!signed, "a repeat is signed while a relay holds its lost call")
+		c.shunned, c.favoured = nil, firstAttempt
+		w.awaitResumed()
+		w.confirms(first, lost)
 	}, smallWindow, relays(1), func(w *world) { w.foundedAt = 6 })
 }
 

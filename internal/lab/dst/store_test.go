@@ -367,6 +367,7 @@ func (s *store) Propose(command *ledger.Command) {
 		if op := &command.Ops[i]; op.Raise != 0 && s.w.foundedAt != 0 {
 			op.Raise = s.w.foundedAt
 		}
+		s.w.keepNewKeyOut(command.Ops[i].Observation)
 	}
 	s.w.checker.proposed(command)
 	s.with(func(c *consensus.Core) { _ = c.Propose(s.term, ledger.Encode(command)) }) // After an error, Follow ends the term.

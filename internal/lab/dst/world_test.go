@@ -90,6 +90,8 @@ type world struct {
 	deadKey common.Address
 	// foundedAt, unless zero, is the ledger's version.
 	foundedAt uint8
+	// newKey, unless zero, is a key whose lanes do not start, as if it were yet to be added.
+	newKey common.Address
 
 	*universe
 	shard int

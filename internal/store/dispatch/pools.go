@@ -102,6 +102,8 @@ func (l *Leader) mayHideLostCalls(c *chainState, head uint64) bool {
 		return true
 	case !l.restartUnproved(c):
 		return false
+	case slices.ContainsFunc(c.lanes, (*laneState).awaitsStart):
+		c.fence.awaited = c.lanes[slices.IndexFunc(c.lanes, (*laneState).awaitsStart)]
 	case l.ledger.Version() < ledger.RestartFenceFrom:
 		c.fence.relays.review(c, head, l.now.Monotonic)
 		c.fence.isUnderWay = c.fence.relays.lasts
@@ -110,6 +112,12 @@ func (l *Leader) mayHideLostCalls(c *chainState, head uint64) bool {
 		l.reviewFence(c, l.fenceLength(c))
 	}
 	return c.fence.awaited != nil
+}
+
+// awaitsStart reports whether a lane has no first nonce to fence from. A lost history may have added its key, and then it is
+// the lost calls that keep it from starting.
+func (ln *laneState) awaitsStart() bool {
+	return ln.configured && !ln.state.Started && ln.state.Mode != order.Paused
 }
 
 // fenceLength is the window, since no pool shows a call behind a missing nonce. But thousands of no-ops can spend a key's funds. So a wider
@@ -200,6 +208,8 @@ func (c *chainState) notCompared() wire.Warning {
 	until := "it has been compared with the journal"
 	if ln := c.fence.awaited; ln != nil && ln.state.Fence != 0 {
 		until = fmt.Sprintf("no-ops have used each lane's next nonces. Lane %s is at nonce %d of %d", ln.id, ln.state.Mined, ln.state.Fence)
+	} else if ln != nil && !ln.state.Started {
+		until = fmt.Sprintf("lane %s has started, which it does once none of its transactions is pending", ln.id)
 	} else if c.fence.relays.lasts {
 		until = fmt.Sprintf("block %d, since its relays may hold calls that the journal lacks", c.fence.relays.block)
 	} else if len(c.fence.unheard) > 0 {

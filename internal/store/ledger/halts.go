@@ -158,7 +158,7 @@ func (l *Ledger) proveSigners(c *chain, b *block) {
 		if !a.Proved || a.Lost == none && a.SelfSend == none {
 			continue
 		}
-		if !l.Recovering() {
+		if !l.Recovering() || c.Interrupted { // The disks may have gone back into the recovery.
 			c.LostHistory = cmp.Or(c.LostHistory, a.Lost)
 		}
 		if ln := c.lane(a.Signer); ln.Halts.Proved != none {

@@ -44,6 +44,7 @@ func (l *Ledger) compare(c *chain, account *wire.Account, pools bool) {
 	if !ln.Started {
 		if account.Quiet {
 			ln.startAt(account.Nonce)
+			l.weighStart(c, ln)
 		}
 		return
 	}

@@ -75,6 +75,7 @@ func (l *Ledger) observe(seen *wire.Observation) *Followed {
 	l.endAdoptedAgain(c)
 	l.reviewDoubts(c)
 	l.lapseCarriers(c)
+	c.CaughtUp = c.CaughtUp || followed.Compared && l.Recovering() && l.version >= RestartFenceFrom
 	if followed.Compared && c.Restarted {
 		c.Restarted, c.RestartWindowEnd = false, c.Cursor.Number+restartWindowBlocks
 		l.dropRestartFence(c)

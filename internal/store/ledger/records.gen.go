@@ -809,8 +809,8 @@ func (z *causeRecord) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *chainRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 23
-	o = append(o, 0xdc, 0x0, 0x17)
+	// array header, size 26
+	o = append(o, 0xdc, 0x0, 0x1a)
 	o = msgp.AppendBool(o, z.Restarted)
 	o = msgp.AppendUint64(o, z.RestartWindowEnd)
 	o = msgp.AppendUint64(o, z.Fork)
@@ -886,6 +886,9 @@ func (z *chainRecord) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "FencePassedAt")
 		return
 	}
+	o = msgp.AppendBool(o, z.FoundInRestart)
+	o = msgp.AppendBool(o, z.CaughtUp)
+	o = msgp.AppendBool(o, z.Interrupted)
 	return
 }
 
@@ -1147,6 +1150,30 @@ func (z *chainRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.FoundInRestart, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FoundInRestart")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.CaughtUp, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CaughtUp")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Interrupted, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Interrupted")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1173,7 +1200,7 @@ func (z *chainRecord) Msgsize() (s int) {
 	for za0003 := range z.Unjudged {
 		s += z.Unjudged[za0003].Msgsize()
 	}
-	s += z.LostHistory.Msgsize() + msgp.Uint64Size + z.BeforeRestart.Msgsize() + z.FencePassedAt.Msgsize()
+	s += z.LostHistory.Msgsize() + msgp.Uint64Size + z.BeforeRestart.Msgsize() + z.FencePassedAt.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -150,7 +150,7 @@ func (l *Ledger) beginRecovery(rollback wire.Rollback, sharedUntil order.Time) {
 	}
 	started := r.Started // A lane that started during a recovery has still missed what came before.
 	for _, c := range l.sortedChains() {
-		c.LostHistory = none
+		c.LostHistory, c.CaughtUp, c.Interrupted = none, false, false
 		for _, ln := range c.lanes {
 			ln.Fence = 0
 			if r.Active {

@@ -19,7 +19,7 @@ func (l *Ledger) fenceRestart(lanes []wire.LaneWindow) {
 
 // dropRestartFence follows the end of a restart.
 func (l *Ledger) dropRestartFence(c *chain) {
-	if !l.Recovering() {
+	if c.FoundInRestart = false; !l.Recovering() {
 		l.dropFence(c)
 	}
 }

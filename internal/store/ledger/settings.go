@@ -16,6 +16,7 @@ func (l *Ledger) addLanes(ids []order.LaneID, hasBackup bool) {
 			l.drawSeries(c.lanes[i])
 		}
 	}
+	l.extendRestart()
 }
 
 func (l *Ledger) setWindow(w *wire.ChainWindow) {
