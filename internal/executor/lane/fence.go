@@ -26,7 +26,7 @@ type fence struct {
 	gas           int
 	estimateUntil time.Duration
 	nextAt        time.Duration
-	// stride is how many no-ops the last write had.
+	// stride is how many no-ops the last write added.
 	stride int
 	// refusal is why the signers forbade the last no-ops, if they did.
 	refusal string
@@ -91,7 +91,7 @@ func (f *fence) step(l *Lane) {
 	}
 	from, signer := l.state.Next, l.state.ID.Signer
 	f.job = l.newJob(l.stamp, func() {
-		f.job = nil
+		f.job, f.stride = nil, int(l.state.Next-from)
 		if l.state.Next == from {
 			f.nextAt = l.now + reviewPeriod
 		} else {
@@ -139,6 +139,5 @@ func (f *fence) sign(l *Lane) {
 		txs = append(txs, wire.Unsigned{Kind: order.Noop, Nonce: nonce, Fees: fees})
 	}
 	f.probeUntil, f.allowance.spent = 0, thrifty && len(txs)+len(l.slots) == 0 && !l.view.TooHigh()
-	f.stride = len(txs)
 	l.sign(f.job, txs)
 }

@@ -275,12 +275,7 @@ func TestASoundCallAheadOfARestartsFenceKeepsItsTry(t *testing.T) {
 // Bug 353.
 func TestARestartsFenceLeavesAPoorKeyAbleToTrade(t *testing.T) {
 	scenario(t, privatePool, func(w *world, c *modelChain) {
-		const noop = 21_000 * (usualBaseFee + usualTip)
-		c.funds[0] = 0
-		w.await("an unfunded lane", func() bool { return w.health() == wire.Unfunded })
-		w.configure(wire.Configure{Lane: w.lanes[0], CallCeiling: new(uint64(2 * (usualBaseFee + usualTip))), NoopCeiling: new(uint64(4 * (usualBaseFee + usualTip)))})
-		c.funds[0] = 100 * noop
-		w.confirms(w.send(c))
+		w.makePoor(c)
 		w.cutThePower()
 		w.confirms(w.signsWithin(20*time.Second, c))
 	}, func(w *world) { w.inFlight = 128 })
@@ -289,12 +284,7 @@ func TestARestartsFenceLeavesAPoorKeyAbleToTrade(t *testing.T) {
 // Bug 353.
 func TestBumpsOfAFenceLeaveAPoorKeyAbleToTrade(t *testing.T) {
 	scenario(t, publicPool, func(w *world, c *modelChain) {
-		const price = usualBaseFee + usualTip
-		c.funds[0] = 0
-		w.await("an unfunded lane", func() bool { return w.health() == wire.Unfunded })
-		w.configure(wire.Configure{Lane: w.lanes[0], CallCeiling: new(uint64(2 * price)), NoopCeiling: new(uint64(40 * price))})
-		c.funds[0] = 100 * 21_000 * price
-		w.confirms(w.send(c))
+		w.makePoor(c)
 		c.shunned = everything
 		w.cutThePower()
 		w.run(25 * time.Second)

@@ -208,6 +208,9 @@ func (c *chainState) notCompared() wire.Warning {
 	until := "it has been compared with the journal"
 	if ln := c.fence.awaited; ln != nil && ln.state.Fence != 0 {
 		until = fmt.Sprintf("no-ops have used each lane's next nonces. Lane %s is at nonce %d of %d", ln.id, ln.state.Mined, ln.state.Fence)
+		if ln.queue.Health == wire.Unfunded {
+			until += ", and needs more funds"
+		}
 	} else if ln != nil && !ln.state.Started {
 		until = fmt.Sprintf("lane %s has started, which it does once none of its transactions is pending", ln.id)
 	} else if c.fence.relays.lasts {
