@@ -16,4 +16,10 @@
 
 **Cost.** Each lane pays for its fence again if the stores restart during a recovery. So it does if one store restarts, and is elected before it has followed another leader.
 
-**Still open below version 7.** A second tester, a model, ran the case on a version 6 cluster with relays, and all 15 repeated keys traded twice. That version renews no fence, and `weighPools` skips the wait for relays during a recovery. Keeping that wait is left to try. `TestOpenBug352ARollbackIntoAVersion6RecoveryOutwaitsRelays` shows it.
+## Below version 7
+
+A second tester, a model, ran the case on a version 6 cluster with relays, and all 15 repeated keys traded twice. That version renews no fence, and the wait for relays is skipped during a recovery.
+
+**Fix.** Version 6 can lengthen a fence. So a leader that follows such a restart first has each end two windows past its journal. Keeping the wait for relays would have left a sequencer's pool and a dead endpoint's.
+
+**Test.** `TestARollbackIntoAVersion6RecoveryIsFencedAnew` failed before. I did not run it on processes. The cost is that of version 7.

@@ -54,3 +54,4 @@ So after a total restart, a chain waits at most 5 s for the others. That is enou
 `TestSignersAloneDoNotVouchForARestartBesideADeadChain` still demands that the dead chain's return halts the shard, but no longer that a cancelled stop is held until then.
 
 **Cost.** If no witness remembers a rollback, and only the dead chain could show it, the others trade on the old state until it returns. A stop whose cancellation was lost can then fire. So can one whose `oco` sibling, or whose own later revision, ran on the dead chain.
+That is open as [bug 375](bug-375-rollback-that-no-chain-shows.md).

@@ -167,7 +167,7 @@ func (l *Ledger) restarted(term uint64) {
 		c.Interrupted = c.CaughtUp
 		l.dropFence(c) // A history that was lost since may have gone past it. A recovery's begins anew at once.
 	}
-	l.extendRestart()
+	l.extendRestart(nil)
 }
 
 func (l *Ledger) vouchForRestart(chainID uint64) {

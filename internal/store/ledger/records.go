@@ -91,7 +91,7 @@ type chainRecord struct {
 	BeforeRestart order.Time
 	// FencePassedAt is when a lane was first through the restart's fence, or zero. It counts from version 7.
 	FencePassedAt order.Time
-	// FoundInRestart means that none of its lanes had started at the restart that it has yet to clear. It counts from version 7.
+	// FoundInRestart means that it was added after the restart that it has yet to clear. It counts from version 7.
 	FoundInRestart bool
 	// CaughtUp means that it has been compared since the recovery began, and Interrupted that every store has restarted since
 	// then. Both count from version 7.

@@ -9,7 +9,8 @@ func (c *chain) hasStarted() bool {
 }
 
 // extendRestart has such a chain share a restart that another has yet to clear, so that it is fenced too.
-func (l *Ledger) extendRestart() {
+// So does one whose lanes were added, but had yet to start. added are the chains that the ledger has just heard of.
+func (l *Ledger) extendRestart(added []uint64) {
 	chains := l.sortedChains()
 	i := slices.IndexFunc(chains, func(c *chain) bool { return c.Restarted && !c.RestartVouched && c.hasStarted() })
 	if i < 0 || l.version < RestartFenceFrom {
@@ -17,7 +18,7 @@ func (l *Ledger) extendRestart() {
 	}
 	for _, c := range chains {
 		if !c.hasStarted() {
-			c.Restarted, c.FoundInRestart, c.RestartVouched = true, true, false
+			c.Restarted, c.RestartVouched, c.FoundInRestart = true, false, c.FoundInRestart || slices.Contains(added, c.ID)
 			c.RestartedIn, c.BeforeRestart = chains[i].RestartedIn, chains[i].BeforeRestart
 		}
 	}

@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"testing"
 
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -32,5 +33,15 @@ func TestAChainThatIsNewerThanARestartsStateIsFencedOrHalted(t *testing.T) {
 				t.Errorf("restart: %t, %d nonces used: it is to be fenced: %t, and its halt is %q", restarts, used, r.Restarted(2), halt)
 			}
 		}
+	}
+}
+
+// The snapshot may be from between the two, or the power may only have failed then.
+func TestOpenBug376AChainThatWasAddedButNotStartedIsHaltedToo(t *testing.T) {
+	knownbug.Expect(t, 376, `it trades past nonces that nothing explains`)
+	r := newRig(t, ledger.Format, false)
+	r.restartEveryStore()
+	if r.startSecondChain(3); r.Chain(2).Halt == "" {
+		t.Error("it trades past nonces that nothing explains")
 	}
 }

@@ -8,7 +8,11 @@ import (
 )
 
 func (l *Ledger) addLanes(ids []order.LaneID, hasBackup bool) {
+	var added []uint64
 	for _, id := range ids {
+		if l.chains[id.ChainID] == nil {
+			added = append(added, id.ChainID)
+		}
 		c := l.chain(id.ChainID)
 		if i, exists := c.findLane(id.Signer); !exists {
 			c.lanes = slices.Insert(c.lanes, i, &lane{laneRecord: laneRecord{Lane: order.Lane{ID: id, Mode: order.Active, Key: l.newLanesStanding(hasBackup)}}})
@@ -16,7 +20,7 @@ func (l *Ledger) addLanes(ids []order.LaneID, hasBackup bool) {
 			l.drawSeries(c.lanes[i])
 		}
 	}
-	l.extendRestart()
+	l.extendRestart(added)
 }
 
 func (l *Ledger) setWindow(w *wire.ChainWindow) {

@@ -1,0 +1,13 @@
+# Bug 375: until a chain shows a rollback of every disk, a cancelled stop can fire
+
+**Open.** It was stated as the cost of [bug 66's fix](bug-66-dead-chain-and-shorter-chain.md), which weakened a promise.
+
+**How it shows.** A stop is cancelled, and an order trades on another chain. Every disk goes back, the signers' too, and that other chain is down. After 5 s the shard trades on its old state, and the stop fires. Old cursors stay valid too.
+
+**Cause.** Only a witness or a lost transaction can show a rollback.
+
+**No fix is possible** that also keeps bug 66 fixed. Take a second history, in which the power fails at the snapshot and nothing is cancelled. Every disk, every memory and every live chain is the same in both, so Kestrel acts alike. In the second it must fire the stop, since one dead chain may stop no other. Waiting for that chain would not help where the lost history signed nothing.
+
+Something outside those disks has to remember. Signers do, if their directories are not rolled back with the stores'.
+
+**Test.** `TestOpenBug375AStopWhoseCancellationIsLostWaitsForADeadChain` is expected to fail.

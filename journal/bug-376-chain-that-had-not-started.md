@@ -1,0 +1,11 @@
+# Bug 376: a rollback to before a known chain had started goes unnoticed
+
+**Open.** It is what remains of [bug 426](bug-426-chain-newer-than-the-snapshot.md).
+
+**How it shows.** Every disk goes back to a moment when no lane of a chain had started: in the cluster's first second, or while that chain had never answered. Following begins at the head, past the lost calls, so repeated keys trade again. Below version 7, that holds for any chain that is newer than the snapshot.
+
+**Tried and undone.** I halted every such chain whose keys had been used. In two seeds of the simulation the power failed in the first seconds, and the judge called that halt a false alarm. It is one: an imported key may have been used before.
+
+**Left to try.** Finding each key's last transaction, and looking for the cluster's mark. That needs old state, which most endpoints lack.
+
+**Test.** `TestOpenBug376AChainThatWasAddedButNotStartedIsHaltedToo` is expected to fail.
