@@ -59,7 +59,9 @@ func (l *Lane) balanceBehindCalls() uint64 {
 	return saturated(&left)
 }
 
-func (l *Lane) halfSpare(balance uint64) uint64 { return (balance - min(l.view.Reserve(), balance)) / 2 }
+func (l *Lane) halfSpare(balance uint64) uint64 {
+	return (balance - min(l.view.Reserve(), balance)) / 2
+}
 
 // room returns how many more no-ops may be opened now, at so many wei for each.
 func (a *allowance) room(l *Lane, each uint64) int {

@@ -206,16 +206,17 @@ func (l *Leader) cannotPayFence(ln *laneState) bool {
 // notCompared says what a chain waits for after a restart.
 func (c *chainState) notCompared() wire.Warning {
 	until := "it has been compared with the journal"
-	if ln := c.fence.awaited; ln != nil && ln.state.Fence != 0 {
+	switch ln := c.fence.awaited; {
+	case ln != nil && ln.state.Fence != 0:
 		until = fmt.Sprintf("no-ops have used each lane's next nonces. Lane %s is at nonce %d of %d", ln.id, ln.state.Mined, ln.state.Fence)
 		if ln.queue.Health == wire.Unfunded {
 			until += ", and needs more funds"
 		}
-	} else if ln != nil && !ln.state.Started {
+	case ln != nil && !ln.state.Started:
 		until = fmt.Sprintf("lane %s has started, which it does once none of its transactions is pending", ln.id)
-	} else if c.fence.relays.lasts {
+	case c.fence.relays.lasts:
 		until = fmt.Sprintf("block %d, since its relays may hold calls that the journal lacks", c.fence.relays.block)
-	} else if len(c.fence.unheard) > 0 {
+	case len(c.fence.unheard) > 0:
 		until += fmt.Sprintf(". RPC endpoint %d has not said what waits in its pool", c.fence.unheard[0])
 	}
 	return wire.Warning{Kind: wire.ChainNotCompared, ChainID: c.state.ID, Detail: fmt.Sprintf("Every store has restarted, and chain %d signs no new order until %s.", c.state.ID, until)}
