@@ -38,6 +38,6 @@ A third case was open: a later call cannot name a reverted one as `after`, so a 
 
 ## An attempt on the overlapping sends, undone
 
-In commit LOSER, a guarded send waits until each earlier one that its `after` does not cover is final. The open bug's test then passes.
+In commit bf6e92b2, a guarded send waits until each earlier one that its `after` does not cover is final. The open bug's test then passes.
 But every send follows all that have returned, so concurrent workers pay at nearly each one. Four workers with eight sends each took 16.4 s in two runs, against 5.4 and 5.9 s. That is about one finality for each send, which is 13 minutes on Ethereum, and it was judged worse than the bug.
 A fix needs an order that can follow several others, whether they succeed or not. The guard has no such rule.
