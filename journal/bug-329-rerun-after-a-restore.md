@@ -23,6 +23,11 @@ One older test changed. Where a call had failed and then run, a rerun after a re
 
 **Cost.** A new order takes three more reads for each shard. If a rerun sends other calls after a failure than the first run did, one may join a set that is taken. It then waits until the winner is final, and goes as a new order.
 
+## A script that lives through the restore
+
+Another independent tester, a model, had the script go on after the recovery. Its last success had been found by its mark, so it saw no lost order, and replayed nothing. The sets now give that case one fill.
+An order of the run that a recovery has found also begins a replay now, which saves the failures that no set covers. "A script that lives through a restore replays its failures" failed first.
+
 ## What is left
 
 - **A call of which only a simulation failed.** The same real run with `simulateContract` has two fills. Such a call opens no set, since the script may well send it later.

@@ -22,6 +22,15 @@ On real processes, the script above has one fill after its rerun, with `signer` 
 
 **Why no judge saw it.** The stories of reruns took a simulation for a read, which may change.
 
-**Cost.** A run's first `eth_call` from the account also reads Kestrel, and fails with 4900 while that is away. In a job that has notes, each such call takes two reads.
+**Cost.** A run's first `eth_call` from the account also reads Kestrel, and fails with 4900 while that is away. In a job that has notes, each such call takes three reads, and its send one more write.
 viem asks four times for a simulation that fails, so one leaves five cancelled keys. A note has no revert data, so a script that needs the reason cannot get past a revert that is only remembered.
 A view that failed just before a send fails there in each rerun too. A restore can lose the notes, which is part of [bug 329](bug-329-rerun-after-a-restore.md).
+
+## The fix first caused another double
+
+Its developer ran 24 jobs of six concurrent sales each on real processes, stopped each at a random moment, and reran it twice at other prices. In four of eight runs, one of the 144 sales traded twice.
+Another sale's send had saved a failure on which the script never acted, since viem's retry passed and the limit was made. A later rerun met that note, and sold at market.
+
+Now no note counts against a call that the job has made. With `repeats` that would be wrong, since a later slice may have made it. So a send also notes which simulation passed, and that one passes in every rerun.
+Both cases of "a simulation that passed on its retry does so in a slower rerun" failed first.
+Ten more runs had one fill for each of 1,440 sales. In six of them every job simulated, and half had `repeats`.

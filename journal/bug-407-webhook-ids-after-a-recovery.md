@@ -2,7 +2,7 @@
 
 **Open. Found by** a model that read the manual, which admitted it. It needs a restore.
 
-**How it shows.** A receiver that drops repeats by `webhook-id` alone can book twice.
+**How it shows.** A receiver that drops repeats by `webhook-id` alone can book twice. An independent tester, a model, also saw `waiting` as the last word on a confirmed order. Its replay got a new ID, and its second end was dropped as a repeat.
 
 **Cause.** An order's end is named by its key and state, and keeps that ID. Any other event is named by its number, which a restore changes. So is an end that corrects an earlier one, or is from before version 5.
 

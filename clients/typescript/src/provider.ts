@@ -212,6 +212,7 @@ export class KestrelProvider {
     await this.#endpoint.verify();
     await this.#job.saveFailures();
     await this.#simulations.save();
+    await this.#simulations.savePass(step);
     await this.#siblings.save(step);
     for (;;) {
       const current = await this.#job.current(step);
@@ -344,7 +345,9 @@ export class KestrelProvider {
     const simulation = this.#simulations.begin(step);
     try {
       const result = await this.#simulateUnlessMade(params);
-      if (await simulation.failedBefore()) {
+      // With `repeats`, the script may have made the call for another of its turns.
+      const made = () => !this.#config.repeats && this.#signedOrder(this.#callOf(request as TransactionRequest));
+      if ((await simulation.failedBefore()) && !(await made())) {
         const message = "this simulation reverted or failed in an earlier run of this job, which then sent a call";
         throw new ProviderError({ code: codes.reverted, message, data: "0x" });
       }

@@ -10,13 +10,15 @@ const lookMs = 3000;
 /** A replay that nothing waits for any more must not keep the script alive. The next look begins another. */
 const replayMs = 60_000;
 
-/** The orders that this run has saved. Once it sees one lost or held, it replays them all, with the failures that it knows. */
+/** The orders that this run has saved. Once it sees one lost, held or found by a recovery, it replays them all, with the failures that it knows. */
 export class Saved {
   readonly #kestrel: Kestrel;
   readonly #shownFailures: () => Promise<string[]>;
   readonly #orders = new Map<string, NewOrder>();
   /** Later calls may have gone in their place, so a replay must not let them run. */
   readonly #failed = new Set<string>();
+  /** The keys that a recovery has found, and for which a replay has begun. */
+  readonly #found = new Set<string>();
   #replayAt = 0;
 
   constructor(kestrel: Kestrel, shownFailures: () => Promise<string[]>) {
@@ -32,7 +34,9 @@ export class Saved {
   saw(key: string, order?: Order): void {
     if (order && (order.failure || failedItsTurn(order))) this.#failed.add(key);
     if (order?.outcome === "succeeded") this.#failed.delete(key);
-    if (!this.#orders.has(key) || (order && !order.held) || performance.now() < this.#replayAt) return;
+    const showsLoss = !order || order.held || (order.adoptedBy && !this.#found.has(key));
+    if (!this.#orders.has(key) || !showsLoss || performance.now() < this.#replayAt) return;
+    if (order?.adoptedBy) this.#found.add(key);
     this.#replayAt = Infinity;
     const rest = () => {
       this.#replayAt = performance.now() + lookMs;

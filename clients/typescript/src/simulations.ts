@@ -26,6 +26,8 @@ export class Simulations {
   readonly #counts = new Map<Hex, number>();
   /** The names of each step's failures since it last passed, until a send saves them. */
   readonly #unsaved = new Map<Hex, Set<string>>();
+  /** The name of each step's last simulation, if that passed. */
+  readonly #passes = new Map<Hex, string>();
   /** The keys that this run has saved, or is saving. */
   readonly #keys = new Set<string>();
   #saving = Promise.resolve();
@@ -41,14 +43,31 @@ export class Simulations {
     const number = this.#counts.get(step) ?? 0;
     this.#counts.set(step, number + 1);
     const names = [`${step}-after-${this.#sends}`, ...(number < maxNumbered ? [`${step}-number-${number}`] : [])];
+    const pass = `${step}-passed-${number}`;
     return {
       failedBefore: async () => {
         this.#anyBefore ??= await this.#savedBefore(any);
-        return this.#anyBefore && (await Promise.all(names.map((name) => this.#savedBefore(name)))).includes(true);
+        if (!this.#anyBefore) return false;
+        const [passed, ...failed] = await Promise.all([pass, ...names].map((name) => this.#savedBefore(name)));
+        return !passed && failed.includes(true);
       },
-      failed: () => void this.#unsaved.set(step, new Set([...(this.#unsaved.get(step) ?? []), ...names])),
-      passed: () => this.forget(step),
+      failed: () => {
+        this.#unsaved.set(step, new Set([...(this.#unsaved.get(step) ?? []), ...names]));
+        this.#passes.delete(step);
+      },
+      passed: () => {
+        this.forget(step);
+        this.#passes.set(step, pass);
+      },
     };
+  }
+
+  /** Must precede a step's order. Another's send may have saved a failure of it on which the script never acted. */
+  async savePass(step: Hex): Promise<void> {
+    const pass = this.#passes.get(step);
+    if (!pass || !(this.#anyBefore || this.#keys.size > 0)) return;
+    this.#keys.add(this.#key(pass));
+    await this.#kestrel.cancel(this.#key(pass));
   }
 
   forget(step: Hex): void {

@@ -753,6 +753,22 @@ test("a simulation that failed does so in a rerun whose other sends come sooner"
   await assert.rejects(rerun(simulate), { code: 3 });
 });
 
+for (const repeats of [false, true]) {
+  test(`a simulation that passed on its retry does so in a slower rerun, with repeats ${repeats}`, async () => {
+    const { send, simulate, config } = limitBuy(98n);
+    const run = () => new KestrelProvider(kestrel, { ...config, repeats }).request;
+    const first = run();
+    await setPrice(98n, 101n);
+    await assert.rejects(first(simulate), { code: 3 });
+    await first(sendOf(newTrader().trade(1n)));
+    await setPrice(98n, 100n);
+    await first(simulate);
+    await first(send);
+    const rerun = run();
+    await rerun(simulate).catch(() => rerun(simulate));
+  });
+}
+
 test("a simulation's failure is not kept if the script ended there, or polled until it passed", async () => {
   const { simulate, config } = limitBuy(96n);
   const run = () => new KestrelProvider(kestrel, config).request;

@@ -13,7 +13,7 @@ const failure = (reason: string) => ({ state: "failed", failure: { reason, detai
 
 /** Until the restore, the call `limit` reverts and no other is mined. After it, every call that is submitted succeeds. */
 class Stores {
-  readonly orders = new Map<string, { key: string; state: string; held?: boolean; oco?: string }>();
+  readonly orders = new Map<string, { key: string; state: string; held?: boolean; oco?: string; adoptedBy?: string }>();
   readonly #won = new Set<string | undefined>();
   readonly ran: unknown[] = [];
   readonly reverting = new Set<unknown>([limit]);
@@ -30,7 +30,7 @@ class Stores {
     const mined = [...this.orders.values()].filter(({ state }) => state === "sent");
     this.restore(false);
     for (const { key, oco } of mined) {
-      this.orders.set(key, { key, state: "confirmed" });
+      this.orders.set(key, { key, state: "confirmed", adoptedBy: "the recovery" });
       this.#won.add(oco);
     }
   }
@@ -133,6 +133,23 @@ test("a job that ended before a restore takes the same path in each rerun, and c
   const rerun = await script();
   await rerun.send(next);
   assert.deepEqual([rerun.last, stores.ran], [last, [next]]);
+});
+
+test("a script that lives through a restore replays its failures, though none of its orders is lost", async (t) => {
+  const stores = new Stores();
+  const wider = "0x04";
+  stores.reverting.add(wider);
+  const script = async () => {
+    const { send } = run(t, stores);
+    await Promise.any([send(limit), send(wider)]).catch(() => send(market));
+    return send;
+  };
+  const send = await script();
+  stores.restoreAfterTheEnd();
+  await send(next);
+  await pause(50);
+  await script();
+  assert.deepEqual(stores.ran, [next]);
 });
 
 test("after a restore, another sender does not repeat a call that ran on a later try", async (t) => {
