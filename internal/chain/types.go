@@ -266,7 +266,7 @@ const (
 	NodeLimit
 	// Reverts means that the node runs what it is sent, and refuses a call that fails.
 	Reverts
-	// Doubtful means that a relay has acknowledged bytes which it had refused. It may never pass them on.
+	// Doubtful means that a relay has acknowledged bytes which it may have refused before. It may never pass them on.
 	Doubtful
 )
 

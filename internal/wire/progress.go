@@ -100,6 +100,10 @@ type Stall struct {
 	Clearing time.Duration
 	// Ignored is set only by version 5.
 	Ignored bool
+	// Doubtful is how many of that slot's attempts in a row a relay has acknowledged only as repeats.
+	Doubtful int
+	// Taken is how old the slot was when a relay last took anything. It is set only with Doubtful.
+	Taken time.Duration
 }
 
 // Replaced is the signed call that a no-op or a bump is to replace. A bump leaves out Call, which is its own.

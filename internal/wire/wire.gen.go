@@ -14785,8 +14785,8 @@ func (z *Slots) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Stall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Nonce.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Nonce")
@@ -14802,6 +14802,8 @@ func (z *Stall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendDuration(o, z.Lost)
 	o = msgp.AppendDuration(o, z.Clearing)
 	o = msgp.AppendBool(o, z.Ignored)
+	o = msgp.AppendInt(o, z.Doubtful)
+	o = msgp.AppendDuration(o, z.Taken)
 	return
 }
 
@@ -14870,6 +14872,22 @@ func (z *Stall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Doubtful, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Doubtful")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Taken, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Taken")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -14884,7 +14902,7 @@ func (z *Stall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Stall) Msgsize() (s int) {
-	s = 1 + z.Nonce.Msgsize() + z.Next.Msgsize() + msgp.Uint64Size + msgp.IntSize + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize
+	s = 1 + z.Nonce.Msgsize() + z.Next.Msgsize() + msgp.Uint64Size + msgp.IntSize + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize + msgp.IntSize + msgp.DurationSize
 	return
 }
 

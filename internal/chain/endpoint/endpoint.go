@@ -82,6 +82,8 @@ type Endpoint struct {
 	// overtaken means that a hedge has beaten it since its last answer, so it is the last choice to lead.
 	overtaken bool
 	tip       suggestion
+	// isRefusing means that it is a relay, and has surely taken nothing since it last refused a transaction in unknown words.
+	isRefusing bool
 
 	// evidence is why it is wrong, or empty.
 	evidence     string

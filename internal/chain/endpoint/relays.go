@@ -21,21 +21,28 @@ const RelayPollPeriod = chain.SilenceLimit / 2
 type Relays struct {
 	// Set routes and budgets their sends, as it does those of any endpoints. It is asked nothing else.
 	Set *Set
-	// refused has the latest transactions that a relay answered in unknown words.
-	refused *lru.BasicLRU[refusedTx, struct{}]
+	// offers has the latest transactions that each relay was sent.
+	offers *lru.BasicLRU[relayedTx, *offer]
 }
 
-type refusedTx struct {
-	by   *Endpoint
+type relayedTx struct {
+	to   *Endpoint
 	hash common.Hash
 }
 
-// refusalsKept bounds those.
-const refusalsKept = 1 << 16
+// offer is what has become of the sends of one transaction to one relay.
+type offer struct {
+	// out counts those that have not ended.
+	out int
+	// refused means that one was answered in unknown words.
+	refused bool
+}
+
+const offersKept = 1 << 16
 
 // NewRelays returns an empty list.
 func NewRelays() Relays {
-	return Relays{NewSet(func(*Endpoint) {}), new(lru.NewBasicLRU[refusedTx, struct{}](refusalsKept))}
+	return Relays{NewSet(func(*Endpoint) {}), new(lru.NewBasicLRU[relayedTx, *offer](offersKept))}
 }
 
 // Configure sets the profile and the relays.
@@ -58,14 +65,39 @@ func (r Relays) Polled(e *Endpoint, result Result, began, now time.Time) {
 	polls.late = polls.owing
 }
 
-// Replied takes a relay's reply to a send. An acknowledgement wipes out no refusal of the same bytes, and becomes Doubtful.
-func (r Relays) Replied(e *Endpoint, raws [][]byte, classes []chain.Class) {
-	for i, raw := range raws {
-		switch {
-		case classes[i] == chain.Unanswered:
-			r.refused.Add(refusedTx{e, crypto.Keccak256Hash(raw)}, struct{}{})
-		case classes[i] == chain.Acknowledged && r.refused.Len() > 0 && r.refused.Contains(refusedTx{e, crypto.Keccak256Hash(raw)}):
+// RelaySend is a send to a relay that has yet to end.
+type RelaySend struct {
+	to     *Endpoint
+	offers []*offer
+}
+
+// Begin notes that transactions go to a relay.
+func (r Relays) Begin(e *Endpoint, raws [][]byte) RelaySend {
+	send := RelaySend{to: e}
+	for _, raw := range raws {
+		tx := relayedTx{e, crypto.Keccak256Hash(raw)}
+		o, known := r.offers.Get(tx)
+		if !known {
+			o = &offer{}
+			r.offers.Add(tx, o)
+		}
+		o.out, send.offers = o.out+1, append(send.offers, o)
+	}
+	return send
+}
+
+// End takes the relay's reply, if there was one. An acknowledgement becomes Doubtful if another send of the same bytes
+// has been refused, or is likely to be.
+func (s RelaySend) End(classes []chain.Class, replied bool) {
+	for i, o := range s.offers {
+		switch o.out--; {
+		case classes[i] == chain.Unanswered && replied:
+			o.refused, s.to.isRefusing = true, true
+		case classes[i] != chain.Acknowledged:
+		case o.refused || o.out > 0 && s.to.isRefusing:
 			classes[i] = chain.Doubtful
+		default:
+			s.to.isRefusing = false
 		}
 	}
 }

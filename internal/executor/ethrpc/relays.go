@@ -92,15 +92,15 @@ func (c *Client) Relay(ctx context.Context, signer common.Address, raws [][]byte
 
 func (c *Client) relayTo(ctx context.Context, e *remote, signer common.Address, raws [][]byte, sent *chain.Sent) error {
 	began := time.Now()
+	var send endpoint.RelaySend
+	c.locked(func(time.Time) { send = c.relays.Begin(e.Endpoint, raws) })
 	err := c.offer(ctx, e, signer, raws, sent, false)
 	if len(raws) == 0 {
 		sent.Refused = !sent.HasPending && (responded(err) || forbidden(err))
 		return err
 	}
 	c.locked(func(now time.Time) {
-		if responded(err) {
-			c.relays.Replied(e.Endpoint, raws, sent.Classes)
-		}
+		send.End(sent.Classes, responded(err))
 		c.relays.Took(e.Endpoint, sent.Classes[:len(raws)], began, now)
 	})
 	return err

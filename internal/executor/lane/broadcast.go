@@ -341,6 +341,9 @@ func (l *Lane) noteClasses(sent *send, result *chain.Sent) (refused bool) {
 			continue
 		}
 		class := result.Classes[i]
+		if sent.relayed {
+			class = s.FromRelay(class)
+		}
 		if sent.relayed && s.Attempt.Kind == order.Noop {
 			if l.vet(s.openSlot, class) {
 				continue
@@ -372,6 +375,9 @@ func (l *Lane) noteClasses(sent *send, result *chain.Sent) (refused bool) {
 
 // noteClass takes what a node has just said of a slot's attempt.
 func (l *Lane) noteClass(s *openSlot, class chain.Class) {
+	if class == chain.Unanswered && s.Sent && s.Complaint == chain.Doubtful { // This is the refusal that was feared.
+		return
+	}
 	s.Heard(class, l.now)
 	switch class {
 	case chain.Acknowledged, chain.Doubtful, chain.NonceLow, chain.SlotHeld:

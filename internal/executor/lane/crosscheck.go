@@ -190,7 +190,7 @@ func (l *Lane) weigh(s *openSlot, result *check.Result, head *chain.Head, began 
 	// say which slots are behind leaves only time to show that.
 	due := evidence.Due{Named: true}
 	if l.view.Progress.Cursor == 0 {
-		due = evidence.DueAt(item.Spec, s.learntAt, l.now, order.AnyTime)
+		due = evidence.DueAt(item.Spec, s.LearntAt, l.now, order.AnyTime)
 	}
 	s.checkedAt, s.checkedOn = 0, order.BlockRef{}
 	verdict := l.verdictOn(&item, result, head)

@@ -51,7 +51,7 @@ func (l *Lane) room(promised int) (int, wire.Health, string) {
 		return 0, wire.Stuck, l.trouble(b.pooled)
 	}
 	// Behind a rate limit, more would only wait signed, and need checking again.
-	if s := l.slots[l.broadcast.reached]; s != nil && l.now-s.learntAt > checkLifetime {
+	if s := l.slots[l.broadcast.reached]; s != nil && l.now-s.LearntAt > checkLifetime {
 		return 0, wire.Healthy, ""
 	}
 	// What is mined gives its reserve back, so a lane that is short of funds only keeps fewer slots open.

@@ -168,9 +168,7 @@ type openSlot struct {
 	noopAt, restUntil time.Duration
 	waitsPast         order.BlockRef
 	wasBehind         bool
-	// learntAt is when this holder learnt of its attempt.
-	learntAt     time.Duration
-	displacement displacement
+	displacement      displacement
 	// vetted means that a relay has answered for its no-op, or for the attempt that this replaces.
 	vetted bool
 }
@@ -336,7 +334,7 @@ func (l *Lane) learn(o *order.Order) {
 		l.broadcast.setbacks, l.broadcast.nextAt = 0, 0
 	}
 	l.reserved.Sub(&l.reserved, &s.cost)
-	*s = openSlot{Slot: s.Slot, learntAt: l.now, checkedAt: l.signing.checkedAt(s.Attempt), checkedOn: s.Attempt.Checked, displacement: s.displacement, vetted: vetted}
+	*s = openSlot{Slot: s.Slot, checkedAt: l.signing.checkedAt(s.Attempt), checkedOn: s.Attempt.Checked, displacement: s.displacement, vetted: vetted}
 	s.newestAlone = s.Attempt.RestsOn() != s.Attempt.Checked
 	s.cost = l.cost(order.NewTx(o.Slot(), s.Attempt.Kind, o.Call(), s.Attempt.Fees))
 	l.reserved.Add(&l.reserved, &s.cost)

@@ -60,7 +60,7 @@ const recallsWithin = 5 * time.Second
 
 // vet takes a relay's answer for a no-op, and reports whether that may now go to the nodes.
 func (l *Lane) vet(s *openSlot, class chain.Class) bool {
-	if class == chain.Unanswered || class == chain.Doubtful && l.now-s.learntAt < recallsWithin && s.HadNoChance(l.now) {
+	if class == chain.Unanswered || class == chain.Doubtful && l.now-s.LearntAt < recallsWithin && s.HadNoChance(l.now) {
 		return false
 	}
 	s.Heard(chain.Acknowledged, l.now)

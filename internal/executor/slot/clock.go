@@ -162,8 +162,9 @@ func (l *Line) Stall(v *View) *wire.Stall {
 	var stall wire.Stall
 	if l.first != nil && l.inTouch.age >= time.Second {
 		stall = wire.Stall{Nonce: l.first.Order.Nonce, Next: v.Next, Block: l.cursor, Skips: l.skips, Lost: l.inTouch.age}
+		l.saveDoubts(&stall, v)
 	}
-	if (stall.Lost-l.saved.Lost).Abs() < time.Second && stall.Nonce < max(l.saved.Next, 1) {
+	if (stall.Lost-l.saved.Lost).Abs() < time.Second && stall.Nonce < max(l.saved.Next, 1) && stall.Doubtful == l.saved.Doubtful {
 		return nil
 	}
 	l.saved = stall
@@ -218,6 +219,9 @@ func (l *Line) Resume(slots []*Slot, saved wire.Stall, v *View) {
 	}
 	if first.Nonce == saved.Nonce {
 		l.skips = saved.Skips
+	}
+	if first.Nonce == saved.Nonce && saved.Doubtful > 0 {
+		l.inheritDoubts(slots, &saved, v)
 	}
 	if v.mayIdle() { // Holders may change sooner than any can see a slow block missing.
 		l.sinceAt = min(l.sinceAt, v.Now-v.blockTimes(uint64(l.skips)))

@@ -5,6 +5,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
 // A relay that has refused some bytes may acknowledge them ever after, and never pass them on. Only other bytes can ask it again.
@@ -16,6 +17,46 @@ type doubtful struct {
 	// last is the newest of them, which was first acknowledged at a time.
 	last *order.Attempt
 	at   time.Duration
+	// inherited is the attempt that this holder found, if the last one was in such a run.
+	inherited *order.Attempt
+}
+
+// saveDoubts adds the first slot's run to what the stores keep.
+func (l *Line) saveDoubts(stall *wire.Stall, v *View) {
+	if stall.Doubtful = l.first.doubtful.attempts; stall.Doubtful == 0 {
+		return
+	}
+	taken := l.heard.age
+	if l.takenAt != 0 {
+		taken = max(taken, l.age(l.first, v)-(v.Now-l.takenAt))
+	}
+	stall.Taken = taken.Truncate(time.Second)
+}
+
+// inheritDoubts goes on with the last holder's run. Only that one knew which bytes the relays had refused.
+func (l *Line) inheritDoubts(slots []*Slot, saved *wire.Stall, v *View) {
+	for _, s := range slots {
+		s.doubtful = doubtful{attempts: saved.Doubtful, last: s.Attempt, at: v.Now, inherited: s.Attempt}
+		s.Complaint, s.raisedAt = chain.Doubtful, 0 // A doubtful call is raised too.
+	}
+	l.heard.age, l.dueAt, l.takenAt = min(saved.Taken, l.inTouch.age), v.Now, 0
+	if saved.Taken > 0 {
+		l.takenAt = l.from + l.heard.age
+	}
+}
+
+// asksAgain reports whether the first call has just been signed anew, and the relays have yet to say whether they take that.
+func (l *Line) asksAgain(v *View) bool {
+	s := l.first
+	return s.doubtful.attempts > 0 && s.Attempt != s.doubtful.last && s.isCall() && v.Now-s.LearntAt < actsWithin
+}
+
+// FromRelay returns what a relay's answer for the slot's attempt is worth.
+func (s *Slot) FromRelay(class chain.Class) chain.Class {
+	if class == chain.Acknowledged && s.Attempt == s.doubtful.inherited {
+		return chain.Doubtful
+	}
+	return class
 }
 
 func (d *doubtful) note(class chain.Class, attempt *order.Attempt, now time.Duration) {
@@ -23,7 +64,7 @@ func (d *doubtful) note(class chain.Class, attempt *order.Attempt, now time.Dura
 	case class != chain.Doubtful:
 		*d = doubtful{}
 	case attempt != d.last:
-		*d = doubtful{d.attempts + 1, attempt, now}
+		*d = doubtful{attempts: d.attempts + 1, last: attempt, at: now}
 	}
 }
 
@@ -36,5 +77,5 @@ func (l *Line) needsOtherBytes(s *Slot, v *View) bool {
 		return false
 	}
 	isDue := s == l.first && l.isDue(s, v)
-	return s.doubtful.at < l.movedAt || isDue && s.doubtful.at < l.dueAt
+	return s.doubtful.at < l.movedAt || isDue && s.doubtful.at <= l.dueAt
 }

@@ -67,7 +67,7 @@ func (l *Line) overdue(s *Slot, v *View) bool {
 		return false
 	case s.isKeptBack(v) && s.mayBeCleared():
 		return true
-	case !l.isDue(s, v) || !l.hadTwoBlocks(s, v):
+	case !l.isDue(s, v) || !l.hadTwoBlocks(s, v) || l.asksAgain(v):
 		return false
 	case s.Ignored && s.unanswered.last < l.dueAt: // An outage may have just ended, so it is sent once more.
 		return false

@@ -100,8 +100,8 @@ type Slot struct {
 	clock *clock
 	// raisedAt is lastRaise, as this holder found it.
 	raisedAt time.Duration
-	// signedAt is when the slot was opened.
-	signedAt time.Duration
+	// signedAt is when the slot was opened, and LearntAt when this holder learnt of Attempt.
+	signedAt, LearntAt time.Duration
 	// passes is the line's count at the block on which Attempt was priced.
 	passes int
 	// tooLateFor is the newest block that says nothing against Attempt's tip, since it was made before that could be sent.

@@ -143,7 +143,7 @@ var complaints = map[chain.Class]string{
 	chain.BadGas:    "the node refuses its gas limit",
 	chain.NodeLimit: "the node's own cap on a transaction's fee or size refuses it",
 	chain.Reverts:   "the node says that it reverts",
-	chain.Doubtful:  "the relay has refused it, and then only acknowledged it",
+	chain.Doubtful:  "the relay has acknowledged only a repeat of it",
 	chain.Delegated: "the signer has an EIP-7702 delegation, so nodes take few of its transactions",
 }
 

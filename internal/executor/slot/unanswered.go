@@ -21,15 +21,16 @@ type unanswered struct {
 
 // Heard takes what a node has just said of the slot's attempt.
 func (s *Slot) Heard(class chain.Class, now time.Duration) {
+	before := s.Complaint
 	s.Complaint, s.Withheld = class, false
 	if class == chain.Unanswered {
 		s.Unheard(now)
 		return
 	}
 	wasSilence := s.Unanswered() && now-s.unanswered.since >= actsWithin
-	s.outlasted = (class == chain.Acknowledged && (wasSilence || s.doubtful.lasts()) || class == chain.Doubtful && wasSilence) && s.HadNoChance(now)
-	// A relay that refuses some repeats too errs by chance. One in an outage acknowledges them all.
-	errsByChance := class == chain.Doubtful && s.Attempt == s.doubtful.last && s.unanswered.count > 0
+	s.outlasted = (class == chain.Acknowledged && (wasSilence || s.doubtful.lasts() && s.Attempt != s.doubtful.last) || class == chain.Doubtful && wasSilence) && s.HadNoChance(now)
+	// A relay that refuses some repeats too errs by chance. One in an outage acknowledges them all, however slowly.
+	errsByChance := class == chain.Doubtful && s.Attempt == s.doubtful.last && before == chain.Unanswered
 	if class == chain.Acknowledged || errsByChance {
 		s.clock.takenAt = now
 	}

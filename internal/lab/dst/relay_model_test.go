@@ -22,6 +22,8 @@ type relay struct {
 	state relayState
 	// marked are the bytes that it acknowledges, whatever its state, and never passes on.
 	marked map[string]bool
+	// refusesAfter is how much longer a refusal takes than any other answer.
+	refusesAfter time.Duration
 }
 
 type relayState string
@@ -165,12 +167,12 @@ func (h *heldLane) Relay(id uint64, raws [][]byte, again bool) {
 			return
 		}
 		to, sent := h.chain.relays[e.Place], chain.Sent{}
-		h.call(to.node, deadline-h.w.now, h.w.rates.hungSend, func() { sent = to.take(raws) }, func(answered bool) {
-			if answered {
-				h.relays.Replied(e, raws, sent.Classes)
-			} else {
-				sent.Classes = nil
+		send := h.relays.Begin(e, raws)
+		ended := func(answered bool) {
+			if !answered {
+				sent.Classes = make([]chain.Class, len(raws))
 			}
+			send.End(sent.Classes, answered)
 			if len(raws) > 0 {
 				h.relays.Took(e, sent.Classes, began, h.clock())
 			}
@@ -179,6 +181,13 @@ func (h *heldLane) Relay(id uint64, raws [][]byte, again bool) {
 				done(sent)
 			} else {
 				next(append(tried, e))
+			}
+		}
+		h.call(to.node, deadline-h.w.now, h.w.rates.hungSend, func() { sent = to.take(raws) }, func(answered bool) {
+			if answered && sent.Refused && to.refusesAfter > 0 {
+				h.after(to.refusesAfter, func() { ended(true) })
+			} else {
+				ended(answered)
 			}
 		})
 	}
