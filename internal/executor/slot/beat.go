@@ -15,6 +15,8 @@ type beat struct {
 	heads []arrival
 	// measured is the usual time between them, and lastAt when the newest would have come had its news been as quick as any.
 	measured, lastAt time.Duration
+	// early is how long before the end of its timestamp's second a block is known to have come.
+	early time.Duration
 }
 
 type arrival struct {
@@ -29,7 +31,7 @@ func (b *beat) follow(v *View) {
 		return
 	}
 	if len(b.heads) == 0 && head.stamp != 0 && v.Wall != 0 { // It came before this holder did. Timestamps are whole seconds.
-		head.at -= max(v.Wall.Std().Sub(time.Unix(int64(head.stamp)+1, 0)), 0)
+		head.at -= max(v.Wall.Std().Sub(time.Unix(int64(head.stamp)+1, 0))+b.early, 0)
 	}
 	b.heads = slices.DeleteFunc(b.heads, func(h arrival) bool { return h.number >= head.number })
 	b.heads = append(b.heads[max(len(b.heads)+1-beatsKept, 0):], head)
@@ -38,6 +40,13 @@ func (b *beat) follow(v *View) {
 		if due := h.at + time.Duration(min(head.number-h.number, beatsKept))*b.pace(v); head.at-due < b.pace(v)/2 {
 			b.lastAt = min(b.lastAt, due)
 		}
+	}
+}
+
+// learn takes an earlier holder's attempt. The block on which that was checked had come by the time that it was signed.
+func (b *beat) learn(a *order.Attempt) {
+	if a.Made != 0 {
+		b.early = max(b.early, min(time.Unix(int64(a.Made)+1, 0).Sub(a.At.Std()), time.Second))
 	}
 }
 

@@ -190,6 +190,7 @@ func (l *Line) Resume(slots []*Slot, saved wire.Stall, v *View) {
 	}
 	for _, s := range slots {
 		s.signedAt, s.raisedAt = v.Now-v.sinceSigned(s.Order)-short, s.lastRaise(v)
+		l.beat.learn(&s.Order.Attempts[0])
 	}
 	l.from = slots[0].signedAt
 	if made := first.Attempts[0].Made; made != 0 && v.Head.Time >= made && !v.mayIdle() {

@@ -109,8 +109,8 @@ func poolsKeepForgetting(w *world, c *modelChain) {
 	}
 }
 
-func TestOpenBug344OneStuckCallCostsNoSoundOneItsTryThroughAFailover(t *testing.T) {
-	knownbug.Expect(t, 344, lostItsTry)
+// Bug 344.
+func TestOneStuckCallCostsNoSoundOneItsTryThroughAFailover(t *testing.T) {
 	holderDiesAfter(t, 37*time.Second)
 }
 
@@ -129,9 +129,11 @@ func holderDiesAfter(t *testing.T, age time.Duration) {
 	})
 }
 
-// About one run in thirty shows it.
-func TestOpenBug344OneStuckCallCostsNoSoundOneItsTryInAMixWithHungSends(t *testing.T) {
-	knownbug.Rare(t, 344)
+// Bug 344 showed in about one run in thirty.
+func TestOneStuckCallCostsNoSoundOneItsTryInAMixWithHungSends(t *testing.T) {
+	if !*allMixes {
+		t.Skip("it searches 200 seeds: ask for it with -mixes")
+	}
 	m := mix{slowTempo, oneStuck, 1, false, sendsHang, holderDies}
 	for seed := uint64(1); seed <= 200 && !t.Failed(); seed++ {
 		var cost toll
