@@ -41,6 +41,10 @@ type Progress struct {
 	MinedTip uint64
 	// MinedCall is the newest block that mined a slot without a no-op.
 	MinedCall uint64
+	// BackAt, unless zero, is when the shard last got back a majority or its first executor.
+	BackAt order.Time
+	// Wall is as in a Stamp. Only a new holder is told.
+	Wall order.Time
 }
 
 // NoteMined takes account of an order that is in a block.
@@ -102,8 +106,10 @@ type Stall struct {
 	Ignored bool
 	// Doubtful is how many of that slot's attempts in a row a relay has acknowledged only as repeats.
 	Doubtful int
-	// Taken is how old the slot was when a relay last took anything. It is set only with Doubtful.
+	// Taken is how old the slot was when a node or a relay last took anything of its lane, or zero.
 	Taken time.Duration
+	// At is when the count stood at Lost. The lane has been cut off since. It is zero from a holder of version 6.
+	At order.Time
 }
 
 // Replaced is the signed call that a no-op or a bump is to replace. A bump leaves out Call, which is its own.

@@ -9519,8 +9519,8 @@ func (z Problem) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Progress) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	o = msgp.AppendUint64(o, z.Cursor)
 	o = msgp.AppendUint64(o, z.Mined)
 	o = msgp.AppendArrayHeader(o, uint32(3))
@@ -9609,6 +9609,16 @@ func (z *Progress) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.MinedTip)
 	o = msgp.AppendUint64(o, z.MinedCall)
+	o, err = z.BackAt.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "BackAt")
+		return
+	}
+	o, err = z.Wall.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Wall")
+		return
+	}
 	return
 }
 
@@ -9923,6 +9933,22 @@ func (z *Progress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.BackAt.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "BackAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Wall.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Wall")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -9973,7 +9999,7 @@ func (z *Progress) Msgsize() (s int) {
 	for za0005 := range z.Vacant {
 		s += z.Vacant[za0005].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.ArrayHeaderSize + (3 * (10 + msgp.Uint64Size + msgp.IntSize)) + msgp.ArrayHeaderSize + (3 * (msgp.Uint64Size)) + msgp.Uint64Size + msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.ArrayHeaderSize + (3 * (10 + msgp.Uint64Size + msgp.IntSize)) + msgp.ArrayHeaderSize + (3 * (msgp.Uint64Size)) + msgp.Uint64Size + msgp.Uint64Size + z.BackAt.Msgsize() + z.Wall.Msgsize()
 	return
 }
 
@@ -14785,8 +14811,8 @@ func (z *Slots) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Stall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o, err = z.Nonce.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Nonce")
@@ -14804,6 +14830,11 @@ func (z *Stall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Ignored)
 	o = msgp.AppendInt(o, z.Doubtful)
 	o = msgp.AppendDuration(o, z.Taken)
+	o, err = z.At.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "At")
+		return
+	}
 	return
 }
 
@@ -14888,6 +14919,14 @@ func (z *Stall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.At.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "At")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -14902,7 +14941,7 @@ func (z *Stall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Stall) Msgsize() (s int) {
-	s = 1 + z.Nonce.Msgsize() + z.Next.Msgsize() + msgp.Uint64Size + msgp.IntSize + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize + msgp.IntSize + msgp.DurationSize
+	s = 1 + z.Nonce.Msgsize() + z.Next.Msgsize() + msgp.Uint64Size + msgp.IntSize + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize + msgp.IntSize + msgp.DurationSize + z.At.Msgsize()
 	return
 }
 

@@ -233,7 +233,7 @@ func (l *Lane) look() {
 	v.Answering, v.Pending, v.ShowsPool = b.answering && l.abreast && l.stamped, b.pending, b.showsPool
 	v.Balance, v.Spare = saturated(&l.state.Balance), saturated(new(l.spare()))
 	v.Share, v.Private, v.OnlySlow = l.share(), b.private, l.isOnlySlow()
-	v.NoSigner = l.signing.silence.lasts(l.now)
+	v.NoSigner, v.QuotaTime = l.signing.silence.lasts(l.now), l.quotaTime()
 	v.Paused = l.state.ModeOn(&l.chain) == order.Paused
 }
 

@@ -63,6 +63,9 @@ func (l *Lane) vet(s *openSlot, class chain.Class) bool {
 	if class == chain.Unanswered || class == chain.Doubtful && l.now-s.LearntAt < recallsWithin && s.HadNoChance(l.now) {
 		return false
 	}
+	if class == chain.Acknowledged && l.now-s.LearntAt < recallsWithin && s.AwaitsRecall(l.now) {
+		return false
+	}
 	s.Heard(chain.Acknowledged, l.now)
 	s.vetted = true
 	return true

@@ -51,3 +51,10 @@ func (l *Lane) unpaidPeriod() time.Duration {
 
 // lacksCredit reports whether a read that is not needed would take the place of a send.
 func (l *Lane) lacksCredit() bool { return l.world.SendRoom() == 0 }
+
+func (l *Lane) quotaTime() time.Duration {
+	if len(l.slots) == 0 || l.world.OrderTime() == 0 {
+		return 0
+	}
+	return time.Duration(len(l.slots)*len(l.world.Addresses())) * l.world.OrderTime()
+}

@@ -14,14 +14,12 @@ import (
 // See journal/wall-clock.md.
 
 const (
-	// outageAfter is how long a lane must be cut off before that time is taken off its clock. Sends that only fail often have shorter runs.
-	outageAfter = 20 * time.Second
-	// doubtfulAfter is how long it must be cut off before it gives up no more calls. If this is an outage, they would be lost for nothing.
-	doubtfulAfter = 6 * time.Second
+	// outageAfter is how long a lane must be cut off before it gives up no more calls, and that time is taken off its clock.
+	outageAfter = 6 * time.Second
+	// unluckyFor is how long sends may go unanswered by chance. So short a silence stays on the clock.
+	unluckyFor = 10 * time.Second
 	// actsWithin is how long a lane that works may take to bump or resend a call: a back-off, a check and a signature.
 	actsWithin = 2 * time.Second
-	// takeover is how much counts of an outage that a new holder finds.
-	takeover = 3 * time.Second
 )
 
 // moment is a time, and the age that the first slot then had.
@@ -32,11 +30,20 @@ type clock struct {
 	from time.Duration
 	// inTouch is when the lane was last not cut off, and heard when no send of its first slot was waiting for a known answer.
 	inTouch, heard moment
+	// wasCutOff is what the last look found. cutOffIn is the newest block that came while that was more than a moment.
+	wasCutOff bool
+	cutOffIn  uint64
 	// movedAt is when this holder last saw a slot mined, and takenAt when a node or a block last took any transaction of the lane.
 	movedAt, takenAt time.Duration
-	// saved is what the stores last had of it.
-	saved wire.Stall
+	// saved is what the stores last had of it, which this holder gave them at savedAt.
+	saved   wire.Stall
+	savedAt time.Duration
+	// backAt is the last wire.Progress.BackAt that it has taken account of.
+	backAt order.Time
 }
+
+// hasTaken reports whether a node or a block has taken anything of the lane since the count last began.
+func (c *clock) hasTaken() bool { return c.takenAt != 0 && c.takenAt > c.from-time.Second }
 
 // age returns how much of a slot's 60 s is gone. Those behind a nonce that a reorg has reopened are no older than that.
 func (l *Line) age(s *Slot, v *View) time.Duration {
@@ -49,6 +56,7 @@ func (l *Line) age(s *Slot, v *View) time.Duration {
 // tick brings the clock up to date.
 func (l *Line) tick(v *View) {
 	s := l.first
+	l.noteBreak(v)
 	switch {
 	case l.isUnhealthy(v):
 		l.goBack(0, v)
@@ -56,7 +64,7 @@ func (l *Line) tick(v *View) {
 	case s.spurned && s.Unanswered(), s.outlasted: // So the trouble was not the call's.
 		l.goBack(l.heard.age, v)
 		l.forgetTurn()
-	case v.Now-l.inTouch.at >= outageAfter:
+	case l.isInOutage(v):
 		l.goBack(l.inTouch.age, v)
 	}
 	s.outlasted = false
@@ -66,9 +74,21 @@ func (l *Line) tick(v *View) {
 	if s.awaitsSlowCheck(v) || s.Withheld || s.Barred != nil || s.Stopping() || s.Complaint != chain.Doubtful && (s.Sent || s.Complaint != chain.Unanswered) {
 		l.heard = l.moment(v)
 	}
-	if l.watchDebt(v); !l.isCutOff(v) {
+	if l.watchDebt(v); l.wasCutOff && v.Now-l.inTouch.at > actsWithin {
+		l.cutOffIn = max(v.Head.Number, v.Cursor)
+	}
+	if l.wasCutOff = l.isCutOff(v); !l.wasCutOff {
 		l.inTouch = l.moment(v)
 	}
+}
+
+// isInOutage reports whether the lane has been cut off for too long to count that time.
+func (l *Line) isInOutage(v *View) bool {
+	least := outageAfter
+	if sendsAreSilent := l.heard.at < v.Now-actsWithin || !v.Answering; sendsAreSilent {
+		least = max(unluckyFor, l.beat.pace(v)-time.Second) // One that ends between two blocks has cost nothing.
+	}
+	return l.wasCutOff && v.Now-l.inTouch.at >= least
 }
 
 func (l *Line) moment(v *View) moment { return moment{v.Now, l.age(l.first, v)} }
@@ -76,6 +96,14 @@ func (l *Line) moment(v *View) moment { return moment{v.Now, l.age(l.first, v)} 
 // goBack sets the clock back to an age of the first slot.
 func (l *Line) goBack(age time.Duration, v *View) {
 	l.from, l.inTouch.age, l.heard.age = max(l.from, v.Now-age), min(l.inTouch.age, age), min(l.heard.age, age)
+}
+
+// noteBreak starts the count afresh from the end of a time without a majority or an executor.
+func (l *Line) noteBreak(v *View) {
+	if back := v.Progress.BackAt; back != l.backAt && v.Wall != 0 {
+		l.backAt = back
+		l.goBack(v.since(back), v)
+	}
 }
 
 func (l *Line) forgetTurn() { l.skips, l.seenPasses, l.misjudged = 0, 0, 0 }
@@ -103,11 +131,11 @@ func (s *Slot) awaitsSlowCheck(v *View) bool {
 // suspectsOutage reports whether the lane has been cut off for longer than chance usually does that. If nodes only ignore its first
 // call, that one's no-op has to find out.
 func (l *Line) suspectsOutage(s *Slot, v *View) bool {
-	return v.Now-l.inTouch.at >= doubtfulAfter || s != l.first && v.Now-l.heard.at >= doubtfulAfter
+	return v.Now-l.inTouch.at >= outageAfter || s != l.first && v.Now-l.heard.at >= outageAfter
 }
 
-// MayBeUnlucky reports whether the lane has been cut off so briefly, if at all, that its clock still runs.
-func (l *Line) MayBeUnlucky(v *View) bool { return l.first == nil || v.Now-l.inTouch.at < outageAfter }
+// MayBeUnlucky reports whether the lane has been cut off so briefly, if at all, that more sends may well end it.
+func (l *Line) MayBeUnlucky(v *View) bool { return l.first == nil || v.Now-l.inTouch.at < 2*unluckyFor }
 
 // debt is what a lane has yet to do for its first slot. It is overdue in every outage that shows: no head, no signer, no node that
 // answers sends, or checks that are slow, unanswered or disputed.
@@ -157,21 +185,30 @@ func (l *Line) SuspectsNodes(v *View) bool {
 	return s != nil && s.Unanswered() && v.Now-s.unanswered.since >= actsWithin && (!s.isCall() || l.age(s, v) < patience/2)
 }
 
-// Stall returns the clock for the stores to keep, if it has changed by a second since the last time. It leaves out what may be an outage.
+// Stall returns the clock for the stores to keep, once a second while a slot has been open for that long. It leaves out what may be an outage.
 func (l *Line) Stall(v *View) *wire.Stall {
 	var stall wire.Stall
-	if l.first != nil && l.inTouch.age >= time.Second {
-		stall = wire.Stall{Nonce: l.first.Order.Nonce, Next: v.Next, Block: l.cursor, Skips: l.skips, Lost: l.inTouch.age}
-		l.saveDoubts(&stall, v)
+	isOpen := l.first != nil && v.Now-l.first.signedAt >= time.Second
+	if isOpen {
+		stall = wire.Stall{Nonce: l.first.Order.Nonce, Next: v.Next, Block: l.cursor, Skips: l.skips, Lost: l.inTouch.age, Doubtful: l.first.doubtful.attempts}
 	}
-	if (stall.Lost-l.saved.Lost).Abs() < time.Second && stall.Nonce < max(l.saved.Next, 1) && stall.Doubtful == l.saved.Doubtful {
+	if isOpen && l.hasTaken() {
+		stall.Taken = max(l.age(l.first, v)-(v.Now-l.takenAt), 1)
+	}
+	if isOpen && v.Wall != 0 {
+		stall.At = v.Wall.Add(l.inTouch.at - v.Now)
+	}
+	isNews := stall.Nonce >= l.saved.Next || stall.Doubtful != l.saved.Doubtful || v.Now-l.savedAt >= time.Second
+	if isOpen && !isNews || stall == l.saved && !isOpen {
 		return nil
 	}
-	l.saved = stall
+	l.saved, l.savedAt = stall, v.Now
 	return new(stall)
 }
 
-func (v *View) sinceSigned(o *order.Order) time.Duration { return max(v.Wall.Sub(o.Attempts[0].At), 0) }
+func (v *View) since(t order.Time) time.Duration { return max(v.Wall.Sub(t), 0) }
+
+func (v *View) sinceSigned(o *order.Order) time.Duration { return v.since(o.Attempts[0].At) }
 
 // Resume takes the slots that a new holder finds open. Their age is the journal's, unless the stores' count is short of that by an outage.
 func (l *Line) Resume(slots []*Slot, saved wire.Stall, v *View) {
@@ -179,6 +216,8 @@ func (l *Line) Resume(slots []*Slot, saved wire.Stall, v *View) {
 	if len(slots) == 0 {
 		return
 	}
+	v = new(*v)
+	v.Wall = max(v.Wall, v.Progress.Wall) // A stamp's age would be taken off the line's, which may have no such time to spare.
 	first := slots[0].Order
 	if first.Nonce < saved.Nonce || first.Nonce >= saved.Next {
 		saved = wire.Stall{}
@@ -197,8 +236,11 @@ func (l *Line) Resume(slots []*Slot, saved wire.Stall, v *View) {
 		l.from = max(l.from, v.Now-time.Duration(min(v.Head.Time-made+1, math.MaxInt32))*time.Second-v.Profile.BlockTime)
 	}
 	l.begin(slots[0], v)
-	if l.age(l.first, v)-saved.Lost >= outageAfter {
-		l.from = v.Now - saved.Lost - takeover
+	switch from := v.Now - v.since(saved.At) - saved.Lost; {
+	case saved.At != 0 && from > l.from+time.Second: // The journal's time is the more exact.
+		l.from = from
+	case saved.At == 0 && l.age(l.first, v)-saved.Lost >= unluckyFor:
+		l.from = v.Now - saved.Lost
 	}
 	l.inTouch.age = min(l.age(l.first, v), saved.Lost)
 	l.inTouch.at = l.from + l.inTouch.age
@@ -209,12 +251,13 @@ func (l *Line) Resume(slots []*Slot, saved wire.Stall, v *View) {
 	l.sinceAt = v.Now - v.blockTimes(above(v.Cursor, l.since))
 	if l.since > first.Attempts[0].Checked.Number {
 		l.takenAt = l.sinceAt
+		l.noteCleared(l.since)
 	}
 	if !l.first.isCall() && l.first.raisedAt != 0 { // Nodes had its call, so the last holder counted only what they answered.
 		l.takenAt = l.inTouch.at
 	}
 	// In an outage, holders change sooner than any would suspect one. That ends once a call has been ignored for a while.
-	l.heard = moment{v.Now - doubtfulAfter, l.inTouch.age}
+	l.heard = moment{v.Now - outageAfter, l.inTouch.age}
 	if !l.first.isCall() || l.inTouch.age < patience/2 {
 		l.heard.age = max(cmp.Or(l.first.raisedAt, l.from), cmp.Or(l.takenAt, l.from), l.from) - l.from
 	}
@@ -223,6 +266,9 @@ func (l *Line) Resume(slots []*Slot, saved wire.Stall, v *View) {
 	}
 	if first.Nonce == saved.Nonce && saved.Doubtful > 0 {
 		l.inheritDoubts(slots, &saved, v)
+	}
+	if saved.Taken > 0 {
+		l.takenAt = max(cmp.Or(l.takenAt, l.from), l.from+saved.Taken)
 	}
 	if v.mayIdle() { // Holders may change sooner than any can see a slow block missing.
 		l.sinceAt = min(l.sinceAt, v.Now-v.blockTimes(uint64(l.skips)))

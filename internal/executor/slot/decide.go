@@ -158,7 +158,7 @@ func (l *Line) bump(s *Slot, v *View) Action {
 	case s.Order.FillsFence() && len(s.Order.Attempts) == 1 && outbid(last.Tip) <= offer: // It has only tried a lower tip.
 		want.Tip = max(want.Tip, offer)
 	case !s.Order.FillsFence() || l.age(s, v) >= turn:
-		rounds := (l.spareBlocks(s, v)-1)/l.spacing(s, v) + 1
+		rounds := (l.plannedBlocks(s, v)-1)/l.spacing(s, v) + 1
 		want.Tip = max(want.Tip, towards(want.Tip/2, limit, replacementsLeft(last.Cap, limit, rounds)))
 	}
 	mostTip := l.mostTip(s, v)

@@ -21,18 +21,6 @@ type doubtful struct {
 	inherited *order.Attempt
 }
 
-// saveDoubts adds the first slot's run to what the stores keep.
-func (l *Line) saveDoubts(stall *wire.Stall, v *View) {
-	if stall.Doubtful = l.first.doubtful.attempts; stall.Doubtful == 0 {
-		return
-	}
-	taken := l.heard.age
-	if l.takenAt != 0 {
-		taken = max(taken, l.age(l.first, v)-(v.Now-l.takenAt))
-	}
-	stall.Taken = taken.Truncate(time.Second)
-}
-
 // inheritDoubts goes on with the last holder's run. Only that one knew which bytes the relays had refused.
 func (l *Line) inheritDoubts(slots []*Slot, saved *wire.Stall, v *View) {
 	for _, s := range slots {
@@ -40,9 +28,6 @@ func (l *Line) inheritDoubts(slots []*Slot, saved *wire.Stall, v *View) {
 		s.Complaint, s.raisedAt = chain.Doubtful, 0 // A doubtful call is raised too.
 	}
 	l.heard.age, l.dueAt, l.takenAt = min(saved.Taken, l.inTouch.age), v.Now, 0
-	if saved.Taken > 0 {
-		l.takenAt = l.from + l.heard.age
-	}
 }
 
 // asksAgain reports whether the first call has just been signed anew, and the relays have yet to say whether they take that.

@@ -73,12 +73,15 @@ func (l *Line) Refused(s, before *Slot, v *View) bool {
 // wants more than the market shows. So every open slot offers as much, and does not have to find out for itself.
 func (l *Line) learnFloor(before *order.Order, s *Slot, v *View) {
 	last := before.Newest()
+	// A no-op's tip may be far more than it needed, so a call offers as much only when it would otherwise be given up.
+	isLastChance := noopWasRaised(before) && l.age(s, v)+v.blockTimes(uint64(v.round())) >= patience
 	switch {
 	case len(before.Attempts) == 1 || before.Nonce+1 != s.Order.Nonce || last.Fees.Tip <= s.Attempt.Fees.Tip:
-	case last.Kind != order.Noop || !s.isCall():
-		l.floor = floor{tip: last.Fees.Tip, below: v.Next, noopsOnly: last.Kind == order.Noop}
-	case noopWasRaised(before) && l.age(s, v)+v.blockTimes(uint64(v.round())) >= patience:
-		// A no-op's tip may be far more than it needed, so a call offers as much only when it would otherwise be given up.
+	case last.Kind != order.Noop, isLastChance && l.beat.isScarce(v): // Slow blocks leave those behind it no chance of their own.
+		l.floor = floor{tip: last.Fees.Tip, below: v.Next}
+	case !s.isCall():
+		l.floor = floor{tip: last.Fees.Tip, below: v.Next, noopsOnly: true}
+	case isLastChance:
 		l.floor = floor{tip: last.Fees.Tip, below: s.Order.Nonce + 1}
 	}
 }

@@ -22,6 +22,9 @@ type Line struct {
 	// previous is the last slot that was mined, if that is known.
 	previous *order.Order
 	floor    floor
+	// cleared counts the no-ops that were mined since the oldest open slot was signed. The last of them took noopBlocks, and is in clearedIn.
+	cleared               int
+	noopBlocks, clearedIn uint64
 }
 
 // front is what is known of the first open slot.
@@ -77,6 +80,17 @@ func (l *Line) Take(s *Slot, o *order.Order, v *View) bool {
 
 // Mined takes the last slot that a block has mined.
 func (l *Line) Mined(o *order.Order) { l.previous = o }
+
+// noteCleared takes the block in which the last slot was mined.
+func (l *Line) noteCleared(block uint64) {
+	if l.first == nil || l.first.Order.Attempts[0].Checked.Number >= l.clearedIn {
+		l.cleared, l.noopBlocks = 0, 0
+	}
+	if l.first != nil && l.behindNoop() && l.first.Order.Attempts[0].Checked.Number < block {
+		noop := &l.previous.Attempts[firstNoop(l.previous)]
+		l.cleared, l.noopBlocks, l.clearedIn = l.cleared+1, max(above(block, max(noop.Checked.Number, l.cutOffIn)), 1), block
+	}
+}
 
 // Previous returns the last slot that was mined, or nil.
 func (l *Line) Previous() *order.Order { return l.previous }
@@ -166,6 +180,7 @@ func (l *Line) move(first *Slot, v *View) bool {
 		l.movedAt, l.takenAt = v.Now, v.Now
 	}
 	l.begin(first, v)
+	l.noteCleared(v.Cursor)
 	l.inTouch, l.heard = l.moment(v), l.moment(v)
 	if first == nil || before.first == nil || before.first.isCall() {
 		return false
@@ -221,9 +236,13 @@ func (l *Line) behindNoop() bool {
 	return l.previous != nil && l.previous.Nonce+1 == l.first.Order.Nonce && l.previous.Newest().Kind == order.Noop
 }
 
+func firstNoop(o *order.Order) int {
+	return slices.IndexFunc(o.Attempts, func(a order.Attempt) bool { return a.Kind == order.Noop })
+}
+
 // noopWasRaised reports whether an order's no-op came to offer twice the tip that it began with.
 func noopWasRaised(o *order.Order) bool {
-	first := slices.IndexFunc(o.Attempts, func(a order.Attempt) bool { return a.Kind == order.Noop })
+	first := firstNoop(o)
 	return first >= 0 && o.Newest().Fees.Tip/2 >= max(o.Attempts[first].Fees.Tip, 1)
 }
 

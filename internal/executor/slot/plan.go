@@ -17,20 +17,42 @@ const (
 	patientRounds = 3
 	// turn is how long a call that has used up its patience behind others gets as the first, if that holds two blocks.
 	turn = 5 * time.Second
+	// owedTurns is how many stuck calls must cost the sound ones behind them nothing, on quick blocks.
+	owedTurns = 3
 )
 
 // spareBlocks returns how many more blocks a slot's call may wait for, before those that are kept for its no-op.
 func (l *Line) spareBlocks(s *Slot, v *View) int {
-	pace, kept := l.beat.pace(v), clearing
-	if l.isFlowing(v) || l.first != nil && l.first.Unanswered() && !l.first.MayBeRecalled() { // Its no-op would outlast an outage.
-		kept /= 2
+	if l.isTakingTurns(v) {
+		return l.blocksBefore(clearing/2, s, v)
 	}
+	return l.plannedBlocks(s, v)
+}
+
+// plannedBlocks is spareBlocks without the time that turns may borrow.
+func (l *Line) plannedBlocks(s *Slot, v *View) int {
+	if l.isFlowing(v) || l.first != nil && l.first.Unanswered() && !l.first.MayBeRecalled() { // Its no-op would outlast an outage.
+		return l.blocksBefore(clearing/2, s, v)
+	}
+	return l.blocksBefore(clearing, s, v)
+}
+
+// blocksBefore returns how many blocks come before only so much of a slot's 60 s is left, and at least a block.
+func (l *Line) blocksBefore(kept time.Duration, s *Slot, v *View) int {
+	pace := l.beat.pace(v)
 	return int((promise-l.ageAtBlock(s, v))/pace - max(kept/pace, 1))
 }
 
 // isFlowing reports whether quick blocks are still taking the lane's calls, which are then only in a queue.
 func (l *Line) isFlowing(v *View) bool {
 	return l.first != nil && l.first.isCall() && !l.behindNoop() && l.movedAt != 0 && v.Now-l.movedAt < turn && !l.beat.isScarce(v)
+}
+
+// isTakingTurns reports whether a line is still owed turns, and its last no-op has shown that half of the clearing is enough for the rest.
+func (l *Line) isTakingTurns(v *View) bool {
+	pace := l.beat.pace(v)
+	isOwed := l.cleared < owedTurns || l.cleared == owedTurns && l.skips < max(v.round(), leastSkips)
+	return l.first != nil && isOwed && v.QuotaTime <= turn && l.noopBlocks != 0 && time.Duration(l.noopBlocks+1)*pace < clearing/2
 }
 
 // ageAtBlock returns a slot's age at the newest block. Nothing is gained by giving a call up between two.
@@ -43,7 +65,7 @@ func (l *Line) ageAtBlock(s *Slot, v *View) time.Duration {
 
 // isLastTurn reports whether a slot's no-op must go now, if it is to be mined before the calls behind it run out of time.
 func (l *Line) isLastTurn(s *Slot, v *View) bool {
-	return l.spareBlocks(s, v) <= int(max(turn/l.beat.pace(v), 1))
+	return l.plannedBlocks(s, v) <= int(max(turn/l.beat.pace(v), 1))
 }
 
 // isLastRaise reports whether slow blocks leave a call time for no raise after this one.
@@ -131,8 +153,12 @@ func (l *Line) hadTurn(v *View) bool {
 	return hadChance && !mayOfferMore && turnIsOver
 }
 
-// Pressed reports whether the promise can spare no block: they are slow, and the first slot has used up its patience. It ends once the
-// promise is past saving, so a long outage does not keep it up.
+// Pressed reports whether the promise can spare no block: the first slot has used up its patience, and blocks are slow or have left out its
+// no-op. It ends once the promise is past saving, so a long outage does not keep it up.
 func (l *Line) Pressed(v *View) bool {
-	return l.first != nil && l.isDue(l.first, v) && l.beat.isScarce(v) && v.Now-max(l.dueAt, l.sinceAt) < promise
+	s := l.first
+	if s == nil || !l.isDue(s, v) || v.Now-max(l.dueAt, l.sinceAt) >= promise {
+		return false
+	}
+	return l.beat.isScarce(v) || !s.isCall() && above(v.Cursor, s.Order.Attempts[firstNoop(s.Order)].Checked.Number) >= uint64(v.round())
 }

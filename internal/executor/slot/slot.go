@@ -47,6 +47,8 @@ type View struct {
 	// Pending is a node's pending nonce, if that is known to count the lane's sends, as ShowsPool says.
 	Pending   order.Nonce
 	ShowsPool bool
+	// QuotaTime is how long the quota would take to pay for as many orders as the lane has open, if every lane had as many.
+	QuotaTime time.Duration
 	// Private means that calls go only to relays.
 	Private bool
 	// Paused keeps back every call that no node is known to hold.

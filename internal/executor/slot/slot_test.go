@@ -13,7 +13,6 @@ import (
 	"github.com/holiman/uint256"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -547,16 +546,15 @@ func behindTwoDearNoops(t *testing.T, blockTime time.Duration) []*Slot {
 func TestALineOffersWhatANoopBeforeItPaidOnlyIfItsTimeIsShort(t *testing.T) {
 	for blockTime, atStake := range map[time.Duration]bool{fast: false, slow: true} {
 		for _, call := range behindTwoDearNoops(t, blockTime) {
-			// The next test forbids the no-op on slow blocks.
-			if paid := call.Attempt.Fees.Tip; isNoop(call.Order) && !atStake || paid > 2*gwei != atStake {
+			if paid := call.Attempt.Fees.Tip; isNoop(call.Order) || paid > 2*gwei != atStake {
 				t.Errorf("with blocks of %s, a %s paid a tip of %d", blockTime, call.Attempt.Kind, paid)
 			}
 		}
 	}
 }
 
-func TestOpenBug342ACallOffersWhatANoopBeforeItPaidToAvoidOneOfItsOwn(t *testing.T) {
-	knownbug.Expect(t, 342, `the sound call at nonce \d got a no-op`)
+// Bug 342.
+func TestACallOffersWhatANoopBeforeItPaidToAvoidOneOfItsOwn(t *testing.T) {
 	for _, call := range behindTwoDearNoops(t, slow) {
 		if isNoop(call.Order) {
 			t.Errorf("the sound call at nonce %d got a no-op", call.Order.Nonce)

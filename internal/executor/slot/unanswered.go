@@ -2,6 +2,7 @@ package slot
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
@@ -55,6 +56,16 @@ func (s *Slot) HadNoChance(now time.Duration) bool {
 	takenAt := cmp.Or(s.AnsweredAt, s.raisedAt)
 	lately := func(at time.Duration) bool { return at != 0 && now-at < patience-turn }
 	return !lately(takenAt) && !lately(s.clock.takenAt)
+}
+
+// AwaitsRecall takes a relay's acknowledgement of the slot's no-op, and reports whether its call is to outbid that all the same.
+// It is if relays refused an earlier no-op too and have taken nothing since: their outage has only just ended.
+func (s *Slot) AwaitsRecall(now time.Duration) bool {
+	wasRecalled := slices.ContainsFunc(s.Order.Attempts[firstNoop(s.Order):], func(a order.Attempt) bool { return a.Kind != order.Noop })
+	if wasRecalled && !s.clock.hasTaken() {
+		s.spurned, s.outlasted, s.clock.takenAt = true, true, now
+	}
+	return s.spurned
 }
 
 // lastRaise returns when an earlier holder last raised the call, which it does only to one that nodes had. It is zero if none did.

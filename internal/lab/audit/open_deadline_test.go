@@ -8,7 +8,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 )
 
-// The audit accepts these no-ops, since runs of real processes would meet them by chance while their bugs are open.
+// The audit accepts these no-ops, since runs of real processes would meet them by chance while their bug is open.
 // See journal/wall-clock-read-again.md.
 
 const acceptsTheNoop = "the audit accepts the sound call's no-op"
@@ -18,8 +18,8 @@ func TestOpenBug341TheAuditStartsACallsTimeAfreshAfterAnOutage(t *testing.T) {
 	objectsToClearing(t, 4, Fault{Start: moment(100, 0), End: moment(160, 0), Blocking: true})
 }
 
-func TestOpenBug344TheAuditLetsOneStuckCallCostNoOtherItsTry(t *testing.T) {
-	knownbug.Expect(t, 344, acceptsTheNoop)
+func TestOpenBug341TheAuditLetsOneStuckCallCostNoOtherItsTry(t *testing.T) {
+	knownbug.Expect(t, 341, acceptsTheNoop)
 	objectsToClearing(t, 1)
 }
 

@@ -28,7 +28,6 @@ func TestSendsThatFailBrieflyWhileALineIsClearedDoNotRestartItsClock(t *testing.
 	})
 }
 
-// With three stuck calls, the brief outage is open bug 341.
 func TestAnOutageWhileALineIsClearedCostsNoSoundCall(t *testing.T) {
 	t.Run("10s behind two", func(t *testing.T) { sendsFailMidline(t, 2, 10*time.Second) })
 	for _, outage := range []time.Duration{30 * time.Second, 70 * time.Second} {

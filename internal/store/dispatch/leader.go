@@ -141,6 +141,7 @@ type Leader struct {
 
 	neighbours neighbours
 	leap       leap
+	breaks     breaks
 	// undoneAt is when undone orders are next looked for.
 	undoneAt time.Duration
 	// fundsAt is when balances were last reviewed.
@@ -177,6 +178,7 @@ func New(cfg Config, state *ledger.Ledger, host Host, term uint64, now Clock) *L
 		early: early{keys: map[string]struct{}{}}, waits: newWaits(), warnings: warning.NewBoard(cfg.Log),
 		inherited: cfg.Legacy.Warnings, firstEvent: state.LastEvent(),
 	}
+	l.breaks = newBreaks(state.LastCommandAt(), now)
 	l.raiseByItself()
 	queued := state.Queued()
 	for _, o := range queued {
@@ -303,6 +305,7 @@ func (l *Leader) tick() {
 		}
 	}
 	l.lastTick = l.now.Monotonic
+	l.reviewBreaks()
 	l.reviewSilences()
 	l.reviewLeases()
 	l.reviewFollowing()

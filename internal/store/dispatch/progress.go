@@ -108,12 +108,13 @@ func (l *Leader) progressOf(ln *laneState) *wire.Progress {
 		return nil
 	}
 	p := new(c.progress.blocks)
-	p.Cursor = c.state.Cursor.Number
+	l.reviewBreaks() // A holder may attach before the next tick.
+	p.Cursor, p.BackAt = c.state.Cursor.Number, l.breaks.endedAt
 	if ln.attached && ln.state.Mined > ln.state.First {
 		p.Previous = l.ledger.At(order.Slot{Lane: ln.id, Nonce: ln.state.Mined - 1})
 	}
 	if ln.attached {
-		p.Stall = new(l.ledger.Stall(ln.id))
+		p.Stall, p.Wall = new(l.ledger.Stall(ln.id)), l.stamp().Wall
 	}
 	p.Vacant = l.ledger.Vacant(ln.id, maxVacant)
 	earliest, reopened := l.earliestCalls(c), sync.OnceValue(func() bool { return l.ledger.Reopened(c.state.ID) })

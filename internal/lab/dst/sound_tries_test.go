@@ -8,14 +8,11 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
-const lostItsTry = `\{p0\}\d+ got a no-op`
-
-func TestOpenBug341TheCountStartsAfreshOnceAMajorityIsBack(t *testing.T) {
-	knownbug.Expect(t, 341, lostItsTry)
+// Bug 341.
+func TestTheCountStartsAfreshOnceAMajorityIsBack(t *testing.T) {
 	majorityIsLostFor(t, 15*time.Second)
 }
 
@@ -38,13 +35,13 @@ func majorityIsLostFor(t *testing.T, outage time.Duration) {
 	})
 }
 
-func TestOpenBug341ABriefOutageWhileALineIsClearedCostsNoSoundCall(t *testing.T) {
-	knownbug.Expect(t, 341, `nonce 4 got a no-op`)
+// Bug 341.
+func TestABriefOutageWhileALineIsClearedCostsNoSoundCall(t *testing.T) {
 	sendsFailMidline(t, 3, 10*time.Second)
 }
 
-func TestOpenBug342ThreeStuckCallsCostNoSoundOneItsTryWhereNoopsTakeThreeBlocks(t *testing.T) {
-	knownbug.Expect(t, 342, lostItsTry)
+// Bug 342.
+func TestThreeStuckCallsCostNoSoundOneItsTryWhereNoopsTakeThreeBlocks(t *testing.T) {
 	noopsTakeThreeBlocks(t, 3)
 }
 
@@ -71,8 +68,8 @@ func firstNoopAt(c *modelChain, noop *transaction) time.Duration {
 	return seen[slices.IndexFunc(seen, (*transaction).noop)].arrived
 }
 
-func TestOpenBug343ALineIsClearedInTimeWhilePoolsKeepForgetting(t *testing.T) {
-	knownbug.Expect(t, 343, overAMinute)
+// Bug 343.
+func TestALineIsClearedInTimeWhilePoolsKeepForgetting(t *testing.T) {
 	pacedScenario(t, publicPool, 2*time.Second, poolsKeepForgetting)
 }
 
