@@ -1,6 +1,6 @@
 # Bug 428: a script with two providers traded twice in a rerun
 
-**Found by** an independent tester, a model.
+**Narrowed, and still open. Found by** an independent tester, a model.
 
 **How it showed.** An estimate on one chain got an endpoint's error, and the script sold on another chain instead. Its rerun sold on the first too.
 
@@ -20,4 +20,5 @@ A new provider with the same job, chain and sender is a rerun, and drops what th
 **Why no judge saw it.** Every story had one provider for each run.
 
 **Cost.** If one client runs unrelated jobs, one's send saves the failure that another died of. That job's rerun must then send the call twice.
-A script's providers must share a client, as the README now says, since nothing else shows that they belong together.
+
+**What is left.** Providers with separate clients share nothing. Sharing across the process would let one cluster's outage stop another's sends. "Open bug 428" is expected to fail.

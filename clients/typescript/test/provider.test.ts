@@ -647,6 +647,16 @@ test("a refused call fails in a rerun, if the script went on through another pro
   await assert.rejects(run(), { code: -32003 });
 });
 
+openBug(428, "so it does if that provider has another client", /it is sent/, async (t) => {
+  const { trade, job } = newTrader();
+  const run = () => new KestrelProvider(kestrel, job({ signer })).request(sendOf(trade(1n)));
+  const refusal = new NotSavedError({ problem: { status: 403, code: "forbidden", detail: "not allowed" } });
+  t.mock.method(kestrel, "submit", () => Promise.reject(refusal), { times: 1 });
+  await assert.rejects(run(), { code: -32003 });
+  await new KestrelProvider(new Kestrel(dev), newTrader().job({ guard })).request(sendOf(trade(2n)));
+  await assert.rejects(run(), Error, "it is sent as well");
+});
+
 test("a refusal is no verdict on a call that may be saved, or is", async (t) => {
   const { trade, job } = newTrader();
   const { request } = new KestrelProvider(kestrel, job({ signer }));
