@@ -3579,8 +3579,8 @@ func (z Op) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 35
-	o = append(o, 0xdc, 0x0, 0x23)
+	// array header, size 36
+	o = append(o, 0xdc, 0x0, 0x24)
 	o = msgp.AppendUint64(o, uint64(z.ID))
 	if z.Spec == nil {
 		o = msgp.AppendNil(o)
@@ -3720,6 +3720,14 @@ func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.LoneFrom)
 	o = msgp.AppendBool(o, z.LeftGuard)
+	if z.Refused == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, z.Refused.Revision)
+		o = msgp.AppendInt64(o, int64(z.Refused.Expiry))
+	}
 	return
 }
 
@@ -4231,6 +4239,55 @@ func (z *Order) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Refused = nil
+		} else {
+			if z.Refused == nil {
+				z.Refused = new(Refused)
+			}
+			var zb0017 uint32
+			zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Refused")
+				return
+			}
+			for zb0017 > 0 {
+				z.Refused.Revision, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Refused", "Revision")
+					return
+				}
+				if zb0017--; zb0017 == 0 {
+					break
+				}
+				{
+					var zb0018 int64
+					zb0018, bts, err = msgp.ReadInt64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Refused", "Expiry")
+						return
+					}
+					z.Refused.Expiry = Time(zb0018)
+				}
+				if zb0017--; zb0017 == 0 {
+					break
+				}
+				for ; zb0017 > 0; zb0017-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4310,6 +4367,11 @@ func (z *Order) Msgsize() (s int) {
 		s += z.Forgotten.Msgsize()
 	}
 	s += msgp.Uint64Size + msgp.BoolSize
+	if z.Refused == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.Uint64Size + msgp.Int64Size
+	}
 	return
 }
 
@@ -4721,6 +4783,63 @@ func (z *Record) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Record) Msgsize() (s int) {
 	s = 1 + msgp.Uint8Size + msgp.IntSize + msgp.IntSize + msgp.IntSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Refused) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Revision)
+	o = msgp.AppendInt64(o, int64(z.Expiry))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Refused) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Revision, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Revision")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 int64
+			zb0002, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Expiry")
+				return
+			}
+			z.Expiry = Time(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Refused) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Int64Size
 	return
 }
 

@@ -24,7 +24,7 @@ import (
 //msgp:replace uint256.Int with:packedAmount
 //msgp:vartuple Amends Adoption Spec Condition Order Attempt Inclusion Failure LastCheck Lane Chain Ceilings Change Event Margin
 //msgp:vartuple Debt LaneID Slot BlockRef Fees Call Probe Feed Doom Predecessor Try Name
-//msgp:vartuple Ticket Tickets Manifest Member Seat Record Forgotten Supply Update FeedSet Terms
+//msgp:vartuple Ticket Tickets Manifest Member Seat Record Forgotten Supply Update FeedSet Terms Refused
 //msgp:replace contracts.Outcome with:uint8
 
 type (
@@ -270,6 +270,22 @@ type Order struct {
 	LoneFrom uint64
 	// LeftGuard means that Spec revises one that was Guarded, so its gas limit is still that of the call alone. It is set from version 7.
 	LeftGuard bool
+	// Refused is nil until a revision has been refused for good. It is set from version 7.
+	Refused *Refused
+}
+
+// Refused has the highest revision of an order that came too late, and the latest expiry that had passed when a revision named it.
+type Refused struct {
+	Revision uint64
+	Expiry   Time
+}
+
+// RefusedSoFar returns what Refused points to, or zero.
+func (o *Order) RefusedSoFar() Refused {
+	if o.Refused == nil {
+		return Refused{}
+	}
+	return *o.Refused
 }
 
 // Forgotten counts tries that are no longer listed, and the wei that they paid.

@@ -249,6 +249,8 @@ func conflict(status wire.Status, saved *order.Order) *client.Problem {
 		return problem(client.CodeCancelled, "the key was cancelled before any order was saved under it")
 	case status == wire.StaleRevision:
 		return fieldProblem(client.CodeStaleRevision, "revision", "the key is already saved at a higher revision")
+	case status == wire.TooLate && saved != nil && !saved.Ended() && saved.RefusedSoFar().Revision > saved.NewestSpec().Revision:
+		return problem(client.CodeTooLate, "revision %d came while the order was signed or cancelled; only a higher one can replace it, and only while it waits for another try", saved.Refused.Revision)
 	case status == wire.TooLate:
 		return problem(client.CodeTooLate, "the order is signed, was cancelled or has ended, and can no longer be replaced")
 	}

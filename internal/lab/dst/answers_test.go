@@ -34,7 +34,12 @@ func auditLastWords(o *order.Order) {
 }
 
 // auditTooLate takes the refusal of a revision. Outside a recovery, only a cancellation closes an unsigned order to those.
-func auditTooLate(r *record, shown *order.Order) {
+// A refusal stands, so it is judged by the order as it was when it first refused a revision as high.
+func auditTooLate(r *record, spec *order.Spec, shown *order.Order) {
+	if i := slices.IndexFunc(r.versions, func(o *order.Order) bool { return o.RefusedSoFar().Revision >= max(spec.Revision, 1) }); i >= 0 {
+		shown = r.versions[i]
+		require(slices.ContainsFunc(r.sent, func(s *order.Spec) bool { return s.Revision == shown.Refused.Revision }), "%s refuses a revision that nobody sent", r.key)
+	}
 	require(shown.State > order.Queued || r.cancelling || shown.Hold != 0, "%s is %s, and refuses a revision", r.key, shown.State)
 }
 

@@ -92,6 +92,8 @@ type record struct {
 	firstSent time.Duration
 	// triesWhenSent is how many tries had ended when each of sent first went out.
 	triesWhenSent map[*order.Spec]int
+	// sentBefore7 means that one went to a ledger which forgets, once a try is void, what came too late for it.
+	sentBefore7 bool
 	// overtakenAt is when an order of a lower priority was first signed while its present revision was queued.
 	overtakenAt time.Duration
 	// queuedAt is when it last joined the queue.
@@ -290,7 +292,7 @@ func (k *checker) proposed(command *ledger.Command) {
 func (k *checker) submitting(spec *order.Spec) {
 	r := k.record(spec.Key)
 	r.firstSent = cmp.Or(r.firstSent, k.w.now)
-	r.sent = append(r.sent, spec)
+	r.sent, r.sentBefore7 = append(r.sent, spec), r.sentBefore7 || k.version < 7
 	if r.triesWhenSent == nil {
 		r.triesWhenSent = map[*order.Spec]int{}
 	}
@@ -315,7 +317,7 @@ func (k *checker) submitted(spec *order.Spec, result wire.Result) {
 	case wire.Saved, wire.AlreadySaved:
 		r.saved = append(r.saved, spec)
 		k.auditReplacement(r, spec, result.Order.Order())
-		if len(result.Order.Order().Tries) > 0 { // A revision that was too late for one try may be sent again once that is void.
+		if len(result.Order.Order().Tries) > 0 && r.sentBefore7 {
 			r.refused = slices.DeleteFunc(slices.Clone(r.refused), spec.Equal)
 		}
 		require(slices.ContainsFunc(r.versions, func(o *order.Order) bool { return o.Spec.Equal(spec) }), "%s is acknowledged but not saved", r.key)
@@ -324,8 +326,8 @@ func (k *checker) submitted(spec *order.Spec, result wire.Result) {
 			return
 		}
 		if result.Status == wire.TooLate {
-			auditTooLate(r, result.Order.Order())
-			if r.overtookRefusal(spec, result.Order.Order()) {
+			auditTooLate(r, spec, result.Order.Order())
+			if r.sentBefore7 && r.overtookRefusal(spec, result.Order.Order()) {
 				return
 			}
 		}

@@ -356,7 +356,7 @@ func TestNoRelayIsBlamedForCallsThatRevert(t *testing.T) {
 	}, relays(2), threeKeys)
 }
 
-func TestARefusalMayArriveAfterItsRepeatIsSaved(t *testing.T) {
+func TestACopyOfARefusedRevisionMayArriveAfterTheTryIsVoid(t *testing.T) {
 	scenario(t, publicPool, func(w *world, c *modelChain) {
 		c.shunned = calls
 		spec := w.send(c)
@@ -372,7 +372,8 @@ func TestARefusalMayArriveAfterItsRepeatIsSaved(t *testing.T) {
 		w.pause(c.laneOf(0))
 		w.await("a void try", func() bool { return len(w.order(spec).Tries) == 1 })
 		w.submit(new(revised))
-		w.await("the revision", func() bool { return w.order(spec).Spec.Revision == 1 })
+		w.run(5 * time.Second)
+		require(w.order(spec).Spec.Revision == 0, "the refused revision is saved")
 		require(delayed.Status == wire.TooLate, "the first answer was %d", delayed.Status)
 		w.checker.submitted(&revised, delayed)
 	})

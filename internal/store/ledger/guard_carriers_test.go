@@ -179,17 +179,18 @@ func TestNoopsOfItsCarriersEndAnOrder(t *testing.T) {
 
 func TestASkippedStopTrailsAtOnceAndReportsTheRevisionThatRan(t *testing.T) {
 	runGuarded(t, func(r *guardRig) {
-		newer := spec("stop", stopAtFive, revisedOnce)
+		refused, newer := spec("stop", stopAtFive, revisedOnce), spec("stop", stopAtFive, revision(2))
 		r.accept(spec("stop", stopAtFive))
 		r.fall()
 		slot := r.carry(laneA, "stop")
-		r.submit(newer, wire.TooLate)
+		r.submit(refused, wire.TooLate)
 		r.fates(outcomes{"stop": contracts.ConditionFalse})
 		r.include(laneA)
 		r.expect("stop", order.Waiting, "")
+		r.submit(refused, wire.TooLate)
 		r.accept(newer)
 		r.cancel("stop", wire.MayExecute)
-		r.submit(spec("stop", revision(2)), wire.TooLate)
+		r.submit(spec("stop", revision(3)), wire.TooLate)
 		r.reorg(1)
 		r.fates(nil)
 		r.include(laneA)

@@ -29,6 +29,9 @@ func (l *Ledger) put(old, fresh *order.Order) *order.Order {
 	if old != nil && fresh.Tries == nil { // A revision or an adoption keeps them.
 		fresh.Tries = old.Tries
 	}
+	if old != nil && fresh.Refused == nil {
+		fresh.Refused = old.Refused
+	}
 	if old != nil && !old.Ticket.IsZero() {
 		keepOpenTries(old, fresh)
 		if l.version >= sumsTriesFrom {

@@ -26,7 +26,7 @@ func (l *Ledger) replay(saved *order.Order, s Submission) wire.Result {
 	// A transaction without a mark may have made the saved call, and only that call ties it to the order.
 	hidesCall := saved != nil && !saved.CancelledInAdvance() && status == wire.Saved && callOf(saved.Spec) != callOf(spec)
 	switch {
-	case saved != nil && saved.Ended():
+	case saved != nil && (saved.Ended() || wasTooLate(saved, spec) || hadExpired(saved, spec)):
 	case status == wire.AlreadySaved:
 		return l.replaySaved(saved)
 	case status == wire.Saved && hasRoom && canWatch && !hidesCall && l.Recovering():

@@ -33,7 +33,7 @@ func (l *Ledger) submit(s Submission) wire.Result {
 	if spent || result.Status == wire.Forbidden || result.Status == wire.SetTaken || result.Status == wire.AlreadyExpired {
 		l.stopAwaiting(spec)
 	}
-	return result
+	return l.noteRefusal(spec, result)
 }
 
 // takes reports whether a spec is one that a client can have, at the command's version.
@@ -77,7 +77,7 @@ func (l *Ledger) save(saved *order.Order, s Submission) wire.Result {
 	switch {
 	case s.Refusal == wire.Forbidden, s.Refusal != 0 && l.needsRoom(saved, spec):
 		return wire.Result{Status: s.Refusal}
-	case spec.ExpiresAt != 0 && l.time.Earliest > spec.ExpiresAt && !l.mayBeReplayed(saved, spec):
+	case l.hasExpired(saved, spec):
 		return wire.Result{Status: wire.AlreadyExpired}
 	case !l.canWatchFor(saved, spec):
 		// The leader asked too, but before the submissions ahead of this one were applied.
@@ -129,7 +129,7 @@ func (l *Ledger) compareSaved(saved *order.Order, spec *order.Spec) wire.Status 
 		return wire.AlreadySaved
 	case spec.Revision == terms.Revision:
 		return wire.Conflict
-	case saved.HasSlot() || saved.Ended() || l.keepsItsFailure(saved) || hadItsOnlyTry(saved):
+	case saved.HasSlot() || saved.Ended() || l.keepsItsFailure(saved) || hadItsOnlyTry(saved) || wasTooLate(saved, spec):
 		return wire.TooLate
 	}
 	return wire.Saved
