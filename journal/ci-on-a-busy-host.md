@@ -1,6 +1,6 @@
 # CI on a busy host
 
-**The problem.** CI failed on 27875349 after 37 minutes, in the race step. `geth/hides_its_pool` of the faulty providers' test confirmed no order in 150 s. Its logs show the node making 30 blocks where 450 were due, and Kestrel reporting both endpoints as too slow for `max_check_age`. Orders must wait then.
+**The problem.** CI failed on 27875349 after 37 minutes, in the race step. `geth/hides_its_pool` of the faulty providers' test did not confirm its first order in 150 s. Its logs show a head of block 30 where about 450 were due, and Kestrel reporting both endpoints as too slow for `max_check_age`. Orders must wait then.
 
 **The cause, as far as it is known.** That node is go-ethereum inside the test, so the race detector instruments it too. Its ten cases took 458 s of processor time under the detector. They passed here, alone and five at once, so the failure was not reproduced.
 The simulation ran beside them under the detector for 34 minutes, at the lowest priority. A priority counts only inside one machine, and we have seen a host take 60% of the processor time from a guest that used every core.
