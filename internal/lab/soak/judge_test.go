@@ -313,7 +313,9 @@ func TestTheJudgeFindsEachPlantedViolationAndNothingElse(t *testing.T) {
 		{"a no-op that is not journaled", "not_journaled", func(w *world) { w.sign(nil, 0, 109, 0); clear(w.Journal) }},
 		{"a no-op after the journals were read", "", func(w *world) { w.sign(nil, 0, 111, 0); clear(w.Journal) }},
 		{"no webhook", "no_webhook", func(w *world) { w.run(plain).Hooked = false }},
-		{"a webhook that a restore lost", "", func(w *world) { w.run(plain).Hooked, w.Lost, w.HooksLost = false, Span{at(9), at(15)}, []Loss{{0, at(14)}} }},
+		{"a webhook that a restore lost", "", func(w *world) {
+			w.run(plain).Hooked, w.Lost, w.HooksLost = false, Span{at(9), at(15)}, []Loss{{0, at(14)}}
+		}},
 		{"a loss that is not told", "no_webhook", func(w *world) { w.run(plain).Hooked, w.Lost = false, Span{at(9), at(15)} }},
 		{"two losses of one shard", "webhooks_lost", func(w *world) { w.Lost, w.HooksLost = Span{at(9), at(15)}, []Loss{{1, at(14)}, {1, at(16)}} }},
 		{"a loss with no restore", "webhooks_lost", func(w *world) { w.HooksLost = []Loss{{0, at(14)}} }},
