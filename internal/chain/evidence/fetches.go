@@ -32,18 +32,18 @@ type fetch struct {
 
 // MayBeTheSources reports whether a failure is a revert with bytes that no update call has verified. Nothing else tells a source's
 // fault from the order's own, so it never counts. A condition that is only false has taken its bytes.
-func MayBeTheSources(v *wire.Verdict) bool { return reverted(v) && v.Fetched != 0 && !v.Verified }
+func MayBeTheSources(v *wire.Verdict) bool { return IsRevert(&v.Failure) && v.Fetched != 0 && !v.Verified }
 
-func reverted(v *wire.Verdict) bool {
-	return v.Failure.Reason == order.SimulationReverted ||
-		v.Failure.Reason == order.PreconditionFailed && strings.Contains(v.Failure.Detail, ": its call reverted")
+// IsRevert reports whether a failure is a revert of the call, or of a condition.
+func IsRevert(f *order.Failure) bool {
+	return f.Reason == order.SimulationReverted || f.Reason == order.PreconditionFailed && strings.Contains(f.Detail, ": its call reverted")
 }
 
 // Fetched notes the bytes with which an executor's check failed. It comes before Weigh, unless the owner cannot wait for a source.
 func (f *Failures) Fetched(v *wire.Verdict, executor string) {
 	seen, now := &f.fetches, fetch{executor, partOf(&v.Failure), v.Fetched}
 	seen.frozen = false
-	if now.hash == 0 || v.Verified && !reverted(v) { // Both the update call and the condition have taken the bytes.
+	if now.hash == 0 || v.Verified && !IsRevert(&v.Failure) { // Both the update call and the condition have taken the bytes.
 		return
 	}
 	if i := slices.IndexFunc(seen.firsts, func(first fetch) bool { return first.executor == executor && first.part == now.part }); i < 0 {

@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -52,8 +53,8 @@ type crossCheckCase struct {
 	failedAt   uint64
 	crossCheck check.CrossCheck
 	ageTest    check.AgeTest
-	// nonce is the index of the signer's nonce, for a slot.
-	nonce int
+	// For a slot, nonce is the index of the signer's nonce, and ownBytes what planOwnBytes returned.
+	nonce, ownBytes int
 }
 
 func newCrossChecks(kind quota.Kind) crossChecks {
@@ -90,6 +91,7 @@ func (l *Lane) stepCrossChecks(h *crossChecks) {
 			continue
 		case c.slot != nil:
 			c.nonce, otherSenders = plan.Nonce(signer), others[:min(len(others), slotOtherSenders)]
+			c.ownBytes = l.planOwnBytes(&plan, c.slot.Order)
 		case c.item.OtherSender != common.Address{}:
 			otherSenders = []common.Address{c.item.OtherSender}
 		}
@@ -157,7 +159,7 @@ func (l *Lane) heard(h *crossChecks, answers []chain.Answer) {
 			findings[len(findings)-1].Fresh = c.ageTest.Passed(answers)
 		case c.slot.failures.Strength < evidence.Unconfirmed: // It has passed a check since.
 		case answers[c.nonce].Status == chain.Answered && order.Nonce(answers[c.nonce].Number.Uint64()) <= c.slot.Order.Nonce:
-			l.weigh(c.slot, &result, &h.head, l.now)
+			l.weigh(c.slot, &result, c.excuseForBytes(&result, answers), &h.head, l.now)
 		}
 	}
 	h.open = nil
@@ -179,7 +181,8 @@ func (l *Lane) verdictOn(item *wire.Item, result *check.Result, head *chain.Head
 }
 
 // weigh takes a signed order's failed check, which began at a time. Until it counts, the call is neither sent nor stopped.
-func (l *Lane) weigh(s *openSlot, result *check.Result, head *chain.Head, began time.Duration) {
+// excuse, unless nil, is then the reason for its no-op.
+func (l *Lane) weigh(s *openSlot, result *check.Result, excuse *order.Failure, head *chain.Head, began time.Duration) {
 	if l.behind(s) {
 		s.failures, s.AwaitedTag = evidence.Failures{}, s.Order.Spec.Append == nil // Appended bytes would only grow older.
 		l.putOff(s, head, "an earlier call of its tag is not mined, and "+result.Failure.Detail)
@@ -208,7 +211,7 @@ func (l *Lane) weigh(s *openSlot, result *check.Result, head *chain.Head, began 
 	switch {
 	case standing == evidence.Own && s.Order.Spec.Trigger != nil && l.now < graceUntil:
 	case standing == evidence.Own:
-		s.lapse, s.lapsedAt, l.repair.nextAt = &result.Failure, head.Number, 0
+		s.lapse, s.lapsedAt, l.repair.nextAt = cmp.Or(excuse, &result.Failure), head.Number, 0
 	case standing >= evidence.Unconfirmed && result.Support == wire.OneView:
 		l.slotCrossChecks.ask(crossCheckCase{item: item, slot: s, failedAt: head.Number})
 	}

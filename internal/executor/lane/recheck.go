@@ -197,7 +197,10 @@ func (l *Lane) judgeRecheck(j *job, c repairCase, result check.Result) (passed b
 		l.repair.hurry(l.now)
 		return false
 	case result.Failure.Reason != order.Undecided:
-		l.weigh(s, &result, &j.head, j.began)
+		if mayBeAged(s.Order, &result) { // Only a cross-check tests its bytes.
+			result.Support = wire.OneView
+		}
+		l.weigh(s, &result, nil, &j.head, j.began)
 		return false
 	case result.Unfed:
 		l.awaitSource(s, result.Failure.Detail)

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/lab/perps"
 	"github.com/kestrel-perps/kestrel/internal/lab/simchain/history"
@@ -310,6 +312,22 @@ func TestACallThatIsOpenAtARestartHasOneTurnAndNoBlame(t *testing.T) {
 		o.mine(c.noopIn+1, client.Failed, c.reason)
 		if report := must.Get(Check(w.record(t))); report.OK() != c.excused || report.Violations != report.ByRule[falseReason.name] {
 			t.Errorf("%s:\n%s", name, report)
+		}
+	}
+}
+
+// Bug 429.
+func TestOnlyAnOldPriceExcusesAnEarlyNoop(t *testing.T) {
+	const published = 1_000
+	s := &story{
+		spec:  &spec{To: perps.PullAddress, Data: perps.Execute(common.Hash{}, common.Address{}, 1, 1, 0), Append: feed{Source: "prices"}},
+		last:  &view{Appended: perps.Update{Market: 1, Price: 1, Time: published}.Signed()},
+		chain: &chainFacts{},
+	}
+	for age, want := range map[time.Duration]bool{perps.MaxPriceAge - time.Second: false, 2 * perps.MaxPriceAge: true} {
+		now := int64(published*time.Second + age)
+		if s.chain.blocks = []block{{made: now}}; s.outlivedItsPrice(now) != want {
+			t.Errorf("at an age of %s, that should be %t", age, want)
 		}
 	}
 }

@@ -55,6 +55,8 @@ func (k *checker) auditPatience(o *order.Order) {
 	waited, least := k.w.now-k.w.signatureAt(o.Attempts[0].Signature[:]).proposed, min(leastPatience, gapLimit-3*c.period)
 	lacksIt := func(n *node) bool { return n.pool[key][o.Nonce] == nil || !c.head.affords(n.pool[key][o.Nonce]) }
 	switch {
+	case o.Failure.Reason == order.Delayed && c.source.isRefused(o.Appended): // It can never run.
+		least = 0
 	case o.Spec.Trigger != nil && c.wasUnfired(o):
 		least = leastGrace
 	case k.fencing[c.ID] && c.stoodFirst(o) && o.Failure.Reason != order.Unincludable: // Its whole chain waits.

@@ -52,6 +52,8 @@ type source struct {
 	takesAnyAge bool
 	// mark ends the bytes that it gives while it is up.
 	mark string
+	// tooOld, if set, ends bytes that every check now refuses.
+	tooOld string
 }
 
 var sourceFault = fault{"source is down or slow", 3, onChain(func(w *world, c *modelChain) {
@@ -103,12 +105,16 @@ func (s *source) fetch(w *world, asker *host, queries []chain.Query) (whole []ch
 	whole, complete := chain.Complete(queries, fetched)
 	return whole, func(answers []chain.Answer) []chain.Answer {
 		for i, q := range whole {
-			if a := &answers[i]; a.Status == chain.Answered && !q.Carrier && bytes.HasSuffix(q.Call.Data, []byte(spoiltMark)) {
+			if a := &answers[i]; a.Status == chain.Answered && !q.Carrier && s.isRefused(q.Call.Data) {
 				*a = chain.Answer{Status: chain.Reverted, Detail: "price not signed", Agreed: a.Agreed, UpdateFailed: q.Update != nil}
 			}
 		}
 		return complete(answers)
 	}
+}
+
+func (s *source) isRefused(data []byte) bool {
+	return bytes.HasSuffix(data, []byte(spoiltMark)) || s.tooOld != "" && bytes.HasSuffix(data, []byte(s.tooOld))
 }
 
 // afterFetch calls read once a lane has fetched what its queries append. If nothing is left to ask a node, it answers the lane itself.

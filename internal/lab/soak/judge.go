@@ -458,7 +458,7 @@ func (c *court) isTrue(o *Order, e End) bool {
 	case "superseded":
 		return o.Kind == paired && c.ran(o.N^1)
 	case "simulation_reverted":
-		return o.Kind == unsound || o.Kind == pulled && slices.ContainsFunc(s.calls, c.outlivedPrice)
+		return o.Kind == unsound || o.Kind == pulled && !o.Modern && slices.ContainsFunc(s.calls, c.outlivedPrice)
 	case "reverted":
 		return o.Kind == pulled && len(s.mined) > 0 && s.mined[0].block.Time-c.served(s.mined[0].tx) > int64(oldPrice)
 	case "dependency_failed":
@@ -466,6 +466,9 @@ func (c *court) isTrue(o *Order, e End) bool {
 	case "precondition_failed":
 		return o.Kind == untrue || c.lapsed(o, o.Born, e.Seen)
 	case "unincludable", "delayed":
+		if e.Reason == "delayed" && o.Kind == pulled && slices.ContainsFunc(s.calls, c.outlivedPrice) {
+			return true
+		}
 		mayBeUnsent := e.Reason == "delayed" || !o.Modern // Version 6 had one word for both.
 		return replaced(c.shunned) || mayBeUnsent && slices.ContainsFunc(s.calls, func(t *tx) bool { return c.keptBack(o, t) || c.held(t) >= deadline })
 	case "policy":

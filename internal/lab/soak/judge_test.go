@@ -83,7 +83,9 @@ func (w *world) keep() {
 // outlive has a call with a price wait unsent, and get a no-op. The nonce before it is mined in some block.
 func (w *world) outlive(block int) {
 	w.sign(w.order(plain, ended("", 30)), 0, 5, block)
-	w.sign(w.order(pulled, ended("simulation_reverted", 30)), 1, 5, 0)
+	o := w.order(pulled, ended("simulation_reverted", 30))
+	o.Modern = false
+	w.sign(o, 1, 5, 0)
 	w.keep()
 	w.sign(nil, 1, 12, 13)
 }
@@ -295,8 +297,9 @@ func TestTheJudgeFindsEachPlantedViolationAndNothingElse(t *testing.T) {
 			w.outwait(30, 30)
 			w.Orders[0].Modern, w.Orders[0].Ends[0].Reason = true, "unincludable"
 		}},
-		{"an old price whose tag has nothing unmined", "untrue_reason", func(w *world) { w.outwait(30, 6) }},
-		{"an old price that does not wait for its tag", "untrue_reason", func(w *world) { w.outwait(15, 30) }},
+		{"an old price whose tag has nothing unmined", "", func(w *world) { w.outwait(30, 6) }},
+		{"a fresh price that is called delayed", "untrue_reason", func(w *world) { w.outwait(6, 30) }},
+		{"an old price that counts against its order", "untrue_reason", func(w *world) { w.replaced(pulled, "simulation_reverted", 12).Modern = true }},
 		{"a price that grew old behind a gap", "", func(w *world) { w.outlive(11) }},
 		{"a price that grew old because its call was not sent", "untrue_reason", func(w *world) { w.outlive(6) }},
 		{"a false check of a call that was never sent", "false_check", func(w *world) {
