@@ -151,9 +151,10 @@ func (s *Scheduler) letEarned(c *Chain) {
 	}
 }
 
-// letIdle readies a batch of them if lanes have nothing else to do, and reports whether it did.
+// letIdle readies a batch of them if lanes have nothing else to do, and reports whether it did. Lanes that wait for the next
+// batch's time are not idle: failing orders are the oldest, and would fill every batch ahead of those that are ready.
 func (s *Scheduler) letIdle(c *Chain) bool {
-	if c.failing.waiting.Len() == 0 {
+	if c.failing.waiting.Len() == 0 || c.ready() > 0 && c.pacedUntil() > s.now.Monotonic {
 		return false
 	}
 	busy, room := 0, 0
@@ -173,7 +174,8 @@ func (s *Scheduler) letIdle(c *Chain) bool {
 	}
 	for count := range room {
 		t := c.failing.next(untaken)
-		if t == nil {
+		// All that are let stand ahead of any new order, so the quota must soon have paid for them.
+		if t == nil || !t.batched && count >= cheapBatch && time.Duration(count)*c.orderTime > quotaAhead {
 			return count > 0
 		}
 		s.let(t)

@@ -2,6 +2,7 @@ package schedule
 
 import (
 	"testing"
+	"time"
 
 	"github.com/holiman/uint256"
 
@@ -104,5 +105,42 @@ func TestAnOrderThatMetAnOutageDoesNotStandBehindThoseThatTheirOwnLimitsKeepOut(
 	}
 	if shown := r.queue.View().PricedOut; shown < len(crowd)*9/10 {
 		t.Errorf("only %d say that they wait for fees", shown)
+	}
+}
+
+// Bug 358.
+func TestFailingOrdersDoNotFillEveryBatchThatAQuotaAllows(t *testing.T) {
+	r := newRig(4)
+	r.verdict = func(spec *order.Spec) *wire.Verdict {
+		if spec.Key != "sound" {
+			return &wire.Verdict{Needs: wire.NoKnownPrice}
+		}
+		return nil
+	}
+	r.burst(500, order.Spec{MaxFee: uint256.Int{1}})
+	behindAQuota := func(rounds int) {
+		for range rounds {
+			r.queue.orderTime = 100 * time.Millisecond
+			r.scarceRounds(1)
+		}
+	}
+	r.rounds(50)
+	behindAQuota(100)
+	id := r.submit(order.Spec{Key: "sound"})
+	if behindAQuota(20); r.orders[id].State != order.Sent {
+		t.Error("it is unsigned after 2 s")
+	}
+}
+
+func TestIdleLanesTakeNoMoreFailingOrdersThanAQuotaSoonPaysFor(t *testing.T) {
+	r := newRig(4)
+	r.verdict = func(*order.Spec) *wire.Verdict { return &wire.Verdict{Needs: wire.NoKnownPrice} }
+	r.burst(500, order.Spec{MaxFee: uint256.Int{1}})
+	r.rounds(50)
+	r.scarceRounds(30)
+	r.queue.window, r.queue.orderTime = firstWindow, 25*time.Millisecond
+	before := r.queue.ready()
+	if !r.letIdle(r.queue) || r.queue.ready()-before > cheapBatch {
+		t.Errorf("%d more stand ahead of any new order", r.queue.ready()-before)
 	}
 }
