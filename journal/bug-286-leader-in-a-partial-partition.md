@@ -11,4 +11,12 @@ Comparing names in place of counts was rejected: two stores that each lack anoth
 
 **Rerun.** On real processes, all three pairs of cuts signed every order during the cut: 240 of 240.
 
-**Cost.** A chain's outage can cause one needless handover, if the leader also lacks a node. A store of version 6 reports no count, and is not chosen. If the other voters are cut from as many nodes as the leader, it stays, and must be restarted.
+**Cost.** A chain's outage can cause one needless handover, if the leader also lacks a node. A store of version 6 reports no count, and is not chosen.
+
+## Voters that reach as many
+
+If the other voters were cut from as many nodes as the leader, it stayed, though theirs were of use and its own were not. So stores now report names after all.
+After 10 s without holders, the lead goes to the next voter by name that reaches an executor which this one does not. A signer counts too, while an executor here cannot sign.
+
+That is the swap that was rejected above, but slow. It now needs a dead chain, and every voter cut from an executor that another reaches. It then costs a handover every 10 s, which is less than a shard that signs nothing.
+Two more cases of `TestALeaderThatReachesOnlyUselessNodesHandsOver` failed before. They were not run on real processes.

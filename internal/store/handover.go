@@ -30,7 +30,7 @@ func (s *store) findHeir() (heir, why string) {
 	if hangs { // Listings, events and cancellations by prefix all wait for the disk, so it serves no better than one that nobody reaches.
 		own = wire.Unreached
 	}
-	s.notes.setStanding(own, dispatch.Reaches(s.reaching))
+	s.notes.setStanding(own, dispatch.Reached(s.reaching, pki.Executor), dispatch.Reached(s.reaching, pki.Signer))
 	s.notes.setLegacy(s.leader)
 	if s.leader == nil {
 		return "", ""

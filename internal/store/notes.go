@@ -23,10 +23,10 @@ type notes struct {
 	// reports holds each store's latest, and unread those that the dispatcher has yet to see.
 	reports, unread map[string]*wire.Report
 	heardAt         map[string]time.Duration
-	// checksum, handicap and reaches are recent ones of this store's.
-	checksum wire.Checksum
-	handicap wire.Handicap
-	reaches  int
+	// checksum, handicap, executors and signers are recent ones of this store's.
+	checksum           wire.Checksum
+	handicap           wire.Handicap
+	executors, signers []string
 	// legacy is the newest that any leader has left, and leads says whether it is of this store's present term.
 	legacy wire.Legacy
 	leads  bool
@@ -34,10 +34,10 @@ type notes struct {
 	news chan struct{}
 }
 
-func (n *notes) setStanding(handicap wire.Handicap, reaches int) {
+func (n *notes) setStanding(handicap wire.Handicap, executors, signers []string) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.reaches = reaches; handicap != n.handicap {
+	if n.executors, n.signers = executors, signers; handicap != n.handicap {
 		n.handicap = handicap
 		n.sendSoon()
 	}
@@ -119,7 +119,8 @@ func (s *store) report() *wire.Report {
 	report.WarmFrom, report.WarmTo, report.Stuck = s.warmFrom.Load(), s.warmTo.Load(), s.stuck()
 	s.notes.mu.Lock()
 	defer s.notes.mu.Unlock()
-	report.Checksum, report.Handicap, report.Reaches = s.notes.checksum, s.notes.handicap, s.notes.reaches
+	report.Checksum, report.Handicap = s.notes.checksum, s.notes.handicap
+	report.Executors, report.Signers = s.notes.executors, s.notes.signers
 	if s.notes.leads {
 		report.Legacy = s.notes.legacy
 	}

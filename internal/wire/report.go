@@ -28,8 +28,8 @@ type Report struct {
 	WarmFrom, WarmTo uint64
 	// Stuck means that a store's state hangs, though its log may keep up.
 	Stuck bool
-	// Reaches counts the executors and signers that are connected to a store.
-	Reaches int
+	// Executors and Signers name those that are connected to a store, in order.
+	Executors, Signers []string
 	// Legacy is zero unless a store leads.
 	Legacy Legacy
 }

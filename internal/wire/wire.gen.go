@@ -12750,8 +12750,8 @@ func (z *Reply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o, err = z.Wall.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Wall")
@@ -12783,15 +12783,22 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.WarmFrom)
 	o = msgp.AppendUint64(o, z.WarmTo)
 	o = msgp.AppendBool(o, z.Stuck)
-	o = msgp.AppendInt(o, z.Reaches)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Executors)))
+	for za0002 := range z.Executors {
+		o = msgp.AppendString(o, z.Executors[za0002])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Signers)))
+	for za0003 := range z.Signers {
+		o = msgp.AppendString(o, z.Signers[za0003])
+	}
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Legacy.Term)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Legacy.Warnings)))
-	for za0002 := range z.Legacy.Warnings {
-		o, err = z.Legacy.Warnings[za0002].MarshalMsg(o)
+	for za0004 := range z.Legacy.Warnings {
+		o, err = z.Legacy.Warnings[za0004].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Legacy", "Warnings", za0002)
+			err = msgp.WrapError(err, "Legacy", "Warnings", za0004)
 			return
 		}
 	}
@@ -12937,55 +12944,97 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Reaches, bts, err = msgp.ReadIntBytes(bts)
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Reaches")
+			err = msgp.WrapError(err, "Executors")
 			return
+		}
+		if zb0005 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Executors) >= int(zb0005) {
+			z.Executors = (z.Executors)[:zb0005]
+		} else {
+			z.Executors = make([]string, zb0005)
+		}
+		for za0002 := range z.Executors {
+			z.Executors[za0002], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Executors", za0002)
+				return
+			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0005 uint32
-		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Signers")
+			return
+		}
+		if zb0006 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Signers) >= int(zb0006) {
+			z.Signers = (z.Signers)[:zb0006]
+		} else {
+			z.Signers = make([]string, zb0006)
+		}
+		for za0003 := range z.Signers {
+			z.Signers[za0003], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Signers", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Legacy")
 			return
 		}
-		for zb0005 > 0 {
+		for zb0007 > 0 {
 			z.Legacy.Term, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Legacy", "Term")
 				return
 			}
-			if zb0005--; zb0005 == 0 {
+			if zb0007--; zb0007 == 0 {
 				break
 			}
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Legacy", "Warnings")
 				return
 			}
-			if zb0006 > z120873c7limitArrays {
+			if zb0008 > z120873c7limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Legacy.Warnings) >= int(zb0006) {
-				z.Legacy.Warnings = (z.Legacy.Warnings)[:zb0006]
+			if cap(z.Legacy.Warnings) >= int(zb0008) {
+				z.Legacy.Warnings = (z.Legacy.Warnings)[:zb0008]
 			} else {
-				z.Legacy.Warnings = make([]Warning, zb0006)
+				z.Legacy.Warnings = make([]Warning, zb0008)
 			}
-			for za0002 := range z.Legacy.Warnings {
-				bts, err = z.Legacy.Warnings[za0002].UnmarshalMsg(bts)
+			for za0004 := range z.Legacy.Warnings {
+				bts, err = z.Legacy.Warnings[za0004].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Legacy", "Warnings", za0002)
+					err = msgp.WrapError(err, "Legacy", "Warnings", za0004)
 					return
 				}
 			}
-			if zb0005--; zb0005 == 0 {
+			if zb0007--; zb0007 == 0 {
 				break
 			}
-			for ; zb0005 > 0; zb0005-- {
+			for ; zb0007 > 0; zb0007-- {
 				bts, err = msgp.Skip(bts)
 				if err != nil {
 					err = msgp.WrapError(err)
@@ -13019,9 +13068,17 @@ func (z *Report) Msgsize() (s int) {
 	} else {
 		s += z.Config.Msgsize()
 	}
-	s += msgp.Uint8Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.IntSize + 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
-	for za0002 := range z.Legacy.Warnings {
-		s += z.Legacy.Warnings[za0002].Msgsize()
+	s += msgp.Uint8Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0002 := range z.Executors {
+		s += msgp.StringPrefixSize + len(z.Executors[za0002])
+	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.Signers {
+		s += msgp.StringPrefixSize + len(z.Signers[za0003])
+	}
+	s += 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0004 := range z.Legacy.Warnings {
+		s += z.Legacy.Warnings[za0004].Msgsize()
 	}
 	return
 }

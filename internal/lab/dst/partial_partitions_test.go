@@ -20,6 +20,22 @@ func TestALeaderThatReachesOnlyUselessNodesHandsOver(t *testing.T) {
 				w.cut(w.executors[1].host, signer)
 			}
 		},
+		"and the others lack as many signers": func(w *world) {
+			w.cut(w.leader().host, w.signers[0])
+			for _, s := range w.followers() {
+				w.cut(s.host, w.signers[1])
+			}
+			for _, e := range w.executors {
+				w.cut(e.host, w.signers[1])
+			}
+		},
+		"and the others lack as many executors": func(w *world) {
+			w.cut(w.leader().host, w.executors[0].host)
+			for _, s := range w.followers() {
+				w.cut(s.host, w.executors[1].host)
+			}
+			w.cut(w.chains[0].host, w.executors[1].host)
+		},
 	} {
 		variant(t, name, func(w *world, c *modelChain) {
 			partition(w)

@@ -34,16 +34,18 @@ func HandicapOf(peers iter.Seq[pki.Identity], diskFull bool) wire.Handicap {
 	return wire.NoHandicap
 }
 
-// Reaches counts the executors and signers among the nodes that are connected to a store.
-func Reaches(peers iter.Seq[pki.Identity]) int {
-	names := map[string]bool{}
+// Reached names the nodes of a role among those that are connected to a store.
+func Reached(peers iter.Seq[pki.Identity], role pki.Role) (names []string) {
 	for peer := range peers {
-		if peer.Role == pki.Executor || peer.Role == pki.Signer {
-			names[peer.Name] = true
+		if peer.Role == role {
+			names = append(names, peer.Name)
 		}
 	}
-	return len(names)
+	slices.Sort(names)
+	return slices.Compact(names)
 }
+
+func (r *report) reaches() int { return len(r.Executors) + len(r.Signers) }
 
 // cutFrom counts the connected nodes of a role, if each has been silent for a lease or cannot hear this leader. Their connections
 // would take seconds more to close. If they have failed themselves, the other voters have said that they do not hear them either.
@@ -79,23 +81,42 @@ func (l *Leader) heirs(now Clock) []*report {
 	})
 }
 
+// turnAfter is how long a leader lacks holders before a voter that only reaches other nodes, and no more, gets its turn.
+const turnAfter = 10 * time.Second
+
 // betterConnected names a voter that reaches more nodes, once this leader has lacked holders for a while beside one, or returns "".
-// In an outage that all share, the lead so comes to rest with one that reaches the most.
+// In an outage that all share, the lead so comes to rest with one that reaches them all. If none does, those that may do better take turns.
 func (l *Leader) betterConnected(own wire.Handicap, now Clock) string {
 	self := slices.IndexFunc(l.reports, func(r *report) bool { return r.Name == l.cfg.Name })
-	better := func(r *report) bool { return r.Handicap <= own && r.Reaches > l.reports[self].Reaches }
-	if self < 0 || !slices.ContainsFunc(l.reports, better) || !l.lacksHolders() {
+	better := func(r *report) bool { return r.reaches() > l.reports[self].reaches() }
+	hopeful := func(r *report) bool {
+		return r.Handicap <= own && (better(r) || l.reachesWhatLacks(r, l.reports[self]))
+	}
+	if self < 0 || !slices.ContainsFunc(l.reports, hopeful) || !l.lacksHolders() {
 		l.outreachedAt = 0
 		return ""
 	}
 	if l.outreachedAt = cmp.Or(l.outreachedAt, now.Monotonic); now.Monotonic-l.outreachedAt < handOverAfter {
 		return ""
 	}
-	heirs := slices.DeleteFunc(l.heirs(now), func(r *report) bool { return !better(r) })
-	if len(heirs) == 0 {
+	heirs := slices.DeleteFunc(l.heirs(now), func(r *report) bool { return !hopeful(r) })
+	if slices.ContainsFunc(heirs, better) {
+		return slices.MaxFunc(heirs, func(a, b *report) int { return cmp.Compare(a.reaches(), b.reaches()) }).Name
+	}
+	if len(heirs) == 0 || now.Monotonic-l.outreachedAt < turnAfter {
 		return ""
 	}
-	return slices.MaxFunc(heirs, func(a, b *report) int { return cmp.Compare(a.Reaches, b.Reaches) }).Name
+	slices.SortFunc(heirs, func(a, b *report) int { return cmp.Compare(a.Name, b.Name) })
+	return heirs[max(slices.IndexFunc(heirs, func(r *report) bool { return r.Name > l.cfg.Name }), 0)].Name
+}
+
+// reachesWhatLacks reports whether a store reaches an executor that this one does not, or a signer while an executor here has none.
+func (l *Leader) reachesWhatLacks(other, self *report) bool {
+	beyond := func(theirs, ours []string) bool {
+		return slices.ContainsFunc(theirs, func(name string) bool { return !slices.Contains(ours, name) })
+	}
+	cannotSign := func(s *session) bool { return s.Role == pki.Executor && l.alive(s) && !s.beat.CanSign }
+	return beyond(other.Executors, self.Executors) || beyond(other.Signers, self.Signers) && slices.ContainsFunc(l.sessions, cannotSign)
 }
 
 // outvotedPatience lets an edit that is on its way to every host arrive without an election.
@@ -115,7 +136,7 @@ func (l *Leader) betterConfigured(own wire.Handicap, now Clock) string {
 	}
 	for _, r := range l.heirs(now) {
 		theirs := f.byName[r.Name]
-		if theirs != nil && theirs.misplaced == nil && len(theirs.odd) == 0 && r.Handicap <= own && r.Reaches >= l.reports[self].Reaches {
+		if theirs != nil && theirs.misplaced == nil && len(theirs.odd) == 0 && r.Handicap <= own && r.reaches() >= l.reports[self].reaches() {
 			return r.Name
 		}
 	}
@@ -124,7 +145,7 @@ func (l *Leader) betterConfigured(own wire.Handicap, now Clock) string {
 
 // Heir names the voter that should lead instead, and says why, or returns "". The host asks many times a
 // second. Leadership only ever moves to a lesser handicap, or else to more nodes, or else to the prevailing file, so voters
-// that are as badly off do not pass it around.
+// that are as badly off do not pass it around. Only those that each reach other nodes may take turns.
 func (l *Leader) Heir(own wire.Handicap, now Clock) (heir, why string) {
 	lost := max(l.cutFrom(pki.Executor), l.cutFrom(pki.Signer))
 	if own != wire.Unreached && lost == 0 {
