@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
@@ -25,6 +26,40 @@ func TestNoEndpointHidesAChangeFromBeforeAnOrder(t *testing.T) {
 		terms, revised := w.justAfterAChange(c, zeroPrice), *first
 		revised.Revision, revised.NotBefore, revised.GasLimit, revised.Preconditions = 1, 0, terms.GasLimit, terms.Preconditions
 		w.failsItsPreconditionUnsigned(c, &revised)
+	})
+	variant(t, "though the last one was held", func(w *world, c *modelChain) {
+		w.failsItsPreconditionUnsigned(c, w.revisionOfAHeldOrder(c, nil))
+	})
+}
+
+// revisionOfAHeldOrder returns that of an order which waits for endpoints that lag. Its new precondition has just turned false.
+func (w *world) revisionOfAHeldOrder(c *modelChain, trigger *order.Condition) *order.Spec {
+	w.threeEndpoints(c)
+	for _, n := range c.nodes {
+		n.lag = 6 * blockTime
+	}
+	w.run(3 * time.Second)
+	first := w.newOrder(c, 0)
+	first.GasLimit, first.Trigger, first.Preconditions = 100_000, trigger, []order.Condition{*priceIs(order.Gte, 0)}
+	first.Revision = 1
+	w.submit(first)
+	w.awaitState(order.Queued, first)
+	w.run(blockTime)
+	c.price = 1
+	w.run(2 * blockTime)
+	revised := *first
+	revised.Revision, revised.Preconditions = 2, []order.Condition{*priceIs(order.Eq, 0)}
+	return &revised
+}
+
+func TestOpenBug395NoChangeIsHiddenFromAHeldStopsRevision(t *testing.T) {
+	knownbug.Expect(t, 395, `it is signed on a precondition that was false`)
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		revised := w.revisionOfAHeldOrder(c, priceIs(order.Gte, 0))
+		w.submit(revised)
+		w.run(3 * time.Second)
+		require(w.order(revised).Spec.Revision == 2, "the revision came too late")
+		require(w.attempts(revised) == 0, "it is signed on a precondition that was false before its revision")
 	})
 }
 

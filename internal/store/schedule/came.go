@@ -37,6 +37,10 @@ func (r *revisions) note(old, o *order.Order, now Clock) {
 	}
 	known := r.of(o.ID)
 	known.came = now.Wall
+	// Only a stop, which no deadline frees, has new preconditions checked on a block from before them.
+	if o.Spec.Trigger == nil && known.heldAt != 0 && !(&order.Spec{Preconditions: o.Spec.Preconditions}).Equal(&order.Spec{Preconditions: old.Spec.Preconditions}) {
+		known.heldAt = 0
+	}
 	r.set(o.ID, known, now)
 }
 
