@@ -32,7 +32,9 @@ type fetch struct {
 
 // MayBeTheSources reports whether a failure is a revert with bytes that no update call has verified. Nothing else tells a source's
 // fault from the order's own, so it never counts. A condition that is only false has taken its bytes.
-func MayBeTheSources(v *wire.Verdict) bool { return IsRevert(&v.Failure) && v.Fetched != 0 && !v.Verified }
+func MayBeTheSources(v *wire.Verdict) bool {
+	return IsRevert(&v.Failure) && v.Fetched != 0 && !v.Verified
+}
 
 // IsRevert reports whether a failure is a revert of the call, or of a condition.
 func IsRevert(f *order.Failure) bool {

@@ -43,7 +43,7 @@ func (j *judge) objectToGivingUp(s *story) string {
 	stood := time.Duration(slack) + journalLag
 	withheld := j.reasonOf(s) != "unincludable" && j.awaitedTag(s, gaveUp)
 	outOfTime := s.wasSent() && stood+time.Duration(gaveUp-signed) >= min(leastDeadline, GapLimit-2*s.chain.Slot)
-	if j.reasonOf(s) != "unincludable" && (outOfTime || j.stayedUnfired(s, gaveUp)) || s.last.Reason == "delayed" && s.outlivedItsPrice(gaveUp+slack) {
+	if j.reasonOf(s) != "unincludable" && (outOfTime || j.stayedUnfired(s, gaveUp) || s.outlivedItsPrice(gaveUp+slack)) {
 		return ""
 	}
 	least := j.leastWait(s, signed, gaveUp)
@@ -78,9 +78,9 @@ func (j *judge) objectToGivingUp(s *story) string {
 	return objection
 }
 
-// outlivedItsPrice reports whether a plain call's appended bytes may have been refused by a time. Only the pull-oracle contract's limit is known.
+// outlivedItsPrice reports whether a delayed plain call's appended bytes may have been refused by a time. Only the pull-oracle contract's limit is known.
 func (s *story) outlivedItsPrice(by int64) bool {
-	if s.isMember() || len(s.last.Appended) == 0 {
+	if s.last.Reason != "delayed" || s.isMember() || len(s.last.Appended) == 0 {
 		return false
 	}
 	if s.spec.To != perps.PullAddress || !s.spec.trades() {

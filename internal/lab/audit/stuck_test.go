@@ -321,12 +321,12 @@ func TestOnlyAnOldPriceExcusesAnEarlyNoop(t *testing.T) {
 	const published = 1_000
 	s := &story{
 		spec:  &spec{To: perps.PullAddress, Data: perps.Execute(common.Hash{}, common.Address{}, 1, 1, 0), Append: feed{Source: "prices"}},
-		last:  &view{Appended: perps.Update{Market: 1, Price: 1, Time: published}.Signed()},
+		last:  &view{Reason: "delayed", Appended: perps.Update{Market: 1, Price: 1, Time: published}.Signed()},
 		chain: &chainFacts{},
 	}
 	for age, want := range map[time.Duration]bool{perps.MaxPriceAge - time.Second: false, 2 * perps.MaxPriceAge: true} {
 		now := int64(published*time.Second + age)
-		if s.chain.blocks = []block{{made: now}}; s.outlivedItsPrice(now) != want {
+		if s.chain.blocks = []block{{made: now, outdated: never}}; s.outlivedItsPrice(now) != want {
 			t.Errorf("at an age of %s, that should be %t", age, want)
 		}
 	}
