@@ -4,10 +4,11 @@
 
 **Cause.** A recheck runs the call with the bytes that were signed. It ran no update call with them, so their age passed for the order's own revert.
 
-**Fix.** Such a failure now always gets a cross-check, which also runs the update call with those bytes. Only if that passes does the no-op count against the order. Otherwise its reason is `delayed`.
+**Fix.** Such a failure now always gets a cross-check, which also runs the update call with those bytes. Only if that passes does the no-op count against the order. If it reverts, the reason is `delayed`.
 That holds too for a precondition that reads the same bytes, and for a revert whose source has no update call.
 
 Calling every such no-op `delayed` would need no further call. It was not built, since an order with a `rearm` of 0 could then outlive its own revert, and trade later.
+I first excused a call whose update call got no answer. Seed 85 of the simulation showed that this excuses a false precondition, so such a cross-check is now repeated.
 
 **Test.** `TestAPriceThatAgesInAnOutageCostsNoTry` failed before, for a call, a stop and a precondition. Its fourth case holds the other side. On real processes the tester's 20 orders and 20 stops now all confirm.
 

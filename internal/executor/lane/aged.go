@@ -33,6 +33,11 @@ func (l *Lane) planOwnBytes(plan *check.Plan, o *order.Order) int {
 	return plan.Add(chain.Query{Kind: chain.Call, From: l.state.ID.Signer, Call: update.Extended(o.Appended)})
 }
 
+// lacksWordOnBytes reports whether a signed call's cross-check settles nothing, since its update call got no answer.
+func (c *crossCheckCase) lacksWordOnBytes(result *check.Result, answers []chain.Answer) bool {
+	return c.ownBytes >= 0 && answers[c.ownBytes].Status == chain.Unknown && mayBeAged(c.slot.Order, result)
+}
+
 // excuseForBytes takes the result of a signed call's cross-check. It returns why its no-op does not count against it, or nil.
 func (c *crossCheckCase) excuseForBytes(result *check.Result, answers []chain.Answer) *order.Failure {
 	inDoubt := evidence.IsRevert(&result.Failure)

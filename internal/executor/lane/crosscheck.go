@@ -158,6 +158,7 @@ func (l *Lane) heard(h *crossChecks, answers []chain.Answer) {
 			findings = append(findings, l.verdictOn(&c.item, &result, &h.head))
 			findings[len(findings)-1].Fresh = c.ageTest.Passed(answers)
 		case c.slot.failures.Strength < evidence.Unconfirmed: // It has passed a check since.
+		case c.lacksWordOnBytes(&result, answers):
 		case answers[c.nonce].Status == chain.Answered && order.Nonce(answers[c.nonce].Number.Uint64()) <= c.slot.Order.Nonce:
 			l.weigh(c.slot, &result, c.excuseForBytes(&result, answers), &h.head, l.now)
 		}
