@@ -182,7 +182,10 @@ func (j *judge) explainsNoop(s *story) bool {
 	at, whole := s.last.Attempts[i].SignedAt, cmp.Or(s.whole, s)
 	stopped := whole.last.State == failed && !slices.Contains(carriersTroubles, whole.last.Reason) || j.cancelAsked(whole) || s.deadline() <= at+j.slack(at)
 	tooLarge := j.inSight(s, at, func(b block) bool { return b.gasLimit < s.gas() })
-	return stopped || s.barredByAnotherTry(at+j.slack(at)) || tooLarge || s.last.Reason == "fenced" || j.forbidden(s, s.sentAt, at) || j.objectToGivingUp(s) == ""
+	replaced := slices.ContainsFunc(whole.replies, func(e *entry) bool {
+		return e.Spec != nil && e.Spec.Revision > s.spec.Revision && (succeeded(e.Status) || e.unknown()) && e.Start <= at+j.slack(at)
+	})
+	return stopped || replaced || s.barredByAnotherTry(at+j.slack(at)) || tooLarge || s.last.Reason == "fenced" || j.forbidden(s, s.sentAt, at) || j.objectToGivingUp(s) == ""
 }
 
 func (j *judge) checkCarriersNoop(lane Lane, c claim, bookings []booking) {

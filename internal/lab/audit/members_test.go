@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -261,4 +262,33 @@ func (w *world) bracket(prerequisite contracts.Ticket) {
 	next := w.carry(12, w.accept("{t}exit", 10, func(q *client.Request) { q.After = entry.final.Key }))
 	next.Members[0].Prerequisite = prerequisite
 	next.encode().run(13, carried.Succeeded)
+}
+
+func TestOnlyARevisionBeforeItExplainsACarriersNoop(t *testing.T) {
+	for revisedIn, unexplained := range map[uint64]int{11: 0, 14: 1} {
+		w := new(world)
+		w.revisedBesideANoop(revisedIn)
+		if report := must.Get(Check(w.record(t))); report.ByRule[falseReason.name] != unexplained {
+			t.Errorf("revised in block %d:\n%s", revisedIn, report)
+		}
+	}
+}
+
+// revisedBesideANoop has a carrier get its no-op just after block 11, and its order's next revision run in block 16.
+func (w *world) revisedBesideANoop(revisedIn uint64) {
+	o := w.accept("a", 10, mayTryAgain)
+	first := w.carry(10, o)
+	w.sign(first.fakeOrder, noop, 11)
+	first.mine(12, client.Failed, "delayed").events = nil
+	o.final.Attempts, o.final.TxHash, o.final.BlockNumber = first.final.Attempts, first.final.TxHash, 12
+	o.leave().final.Tries[0].Failure.Reason = "delayed"
+	o.events = o.events[:len(o.events)-1]
+	o.become(client.Queued, "delayed", moment(10, 90))
+	o.final.Revision = 1
+	shown := o.in(client.Queued)
+	shown.Tries = slices.Clone(o.final.Tries)
+	shown.Tries[0].Open, shown.Tries[0].EndedAt = true, time.Time{}
+	o.submit(o.final.Request, moment(revisedIn, 0), http.StatusAccepted, shown)
+	o.become(client.Queued, "", moment(revisedIn, 2))
+	w.carry(15, o).run(16, carried.Succeeded)
 }

@@ -26,6 +26,9 @@ func (r *record) barred() bool {
 	return o.Failure != nil || o.Disarmed == order.Cancelled || reverts > int(o.NewestSpec().RetryReverts)
 }
 
+// replaces reports whether the order has a later revision than a seat carries.
+func (r *record) replaces(s *seat) bool { return s.spec.Revision < r.order().NewestSpec().Revision }
+
 // auditSumOfTries takes each change of a client's order.
 func (k *checker) auditSumOfTries(r *record, old *order.Order) {
 	o := r.order()
@@ -42,7 +45,7 @@ func (k *checker) auditSumOfTries(r *record, old *order.Order) {
 	k.auditDelays(o)
 	for _, s := range r.seats {
 		knownToGuard := o.Failure != nil && o.Failure.Reason == order.Expired && s.spec.ExpiresAt == o.Deadline
-		s.wasBarred = s.wasBarred || r.barred() && !knownToGuard || k.isOverdrawn(o)
+		s.wasBarred = s.wasBarred || r.barred() && !knownToGuard || r.replaces(s) || k.isOverdrawn(o)
 	}
 	for try := range o.AllTries {
 		ran := try.Inclusion.Outcome == order.CallSucceeded && !try.Undone
@@ -88,7 +91,7 @@ func (k *checker) auditCarriersBump(o *order.Order) {
 	for _, s := range carrier.seats {
 		member := k.record(s.spec.Key)
 		tooLate := k.w.maybePast(order.TimeOf(time.Unix(int64(s.Until), 0)))
-		require(k.version < sumsTriesFrom || !member.barred() || tooLate || s.void(), "%s is bumped, and could run %s, which should not run", o.Spec.Key, member.key)
+		require(k.version < sumsTriesFrom || !member.barred() && !member.replaces(s) || tooLate || s.void(), "%s is bumped, and could run %s, which should not run", o.Spec.Key, member.key)
 	}
 }
 
@@ -100,6 +103,11 @@ func TestALostCarrierIsNotSentAgainForAnOrderThatMayNotRun(t *testing.T) {
 			w.await("its second try", func() bool { return len(w.seats(stop)) == 2 })
 			c.price, c.shunned = -2, stuck
 			w.await("its last revert", w.checker.record(stop.Key).barred)
+		},
+		"after its revision": func(w *world, _ *modelChain, stop *order.Spec) { // Bug 415.
+			moved := *stop
+			moved.Revision, moved.Trigger, moved.ExpiresAt = 1, priceIs(order.Lt, -5), w.wall().Add(30*time.Second)
+			w.submit(&moved)
 		},
 		"after its expiry and cancellation": func(w *world, _ *modelChain, stop *order.Spec) {
 			brief := *stop

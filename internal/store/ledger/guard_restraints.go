@@ -10,7 +10,7 @@ import (
 // A carrier's holder bumps and resends it until the ledger stops it. So every change of a guarded order ends here, where all its
 // tries decide which of its unmined carriers may still go. See journal/the-sum-of-tries.md.
 
-// restrainCarriers stops each unmined carrier that could run an order which may not run, and keeps the others within its max_fee.
+// restrainCarriers stops each unmined carrier that could run an order or a revision which may not run, and keeps the others within its max_fee.
 func (l *Ledger) restrainCarriers(o *order.Order) {
 	if len(o.Tries) == 0 && o.Failure == nil {
 		return
@@ -23,7 +23,7 @@ func (l *Ledger) restrainCarriers(o *order.Order) {
 		}
 		switch carrier := l.order(try.Seat.Carrier); {
 		case standing(carrier) != nil || isStopped(carrier):
-		case !barred && !isUndoneRival(o, try):
+		case !barred && !isUndoneRival(o, try) && !isReplaced(o, try):
 			l.keepWithinMaxFee(o, try, carrier)
 		case !pastItsDeadline(o, try, carrier) || !l.hasWantedMember(carrier):
 			l.stopUnmined(carrier, carrierStopped)
@@ -40,6 +40,11 @@ func mayNotRun(o *order.Order) bool {
 		}
 	}
 	return o.Failure != nil || o.Disarmed == order.Cancelled
+}
+
+// isReplaced reports whether a later revision has taken the place of a try's. One that a final block had confirmed must run again all the same.
+func isReplaced(o *order.Order, try *order.Try) bool {
+	return !try.Undone && try.Revision < o.NewestSpec().Revision
 }
 
 // isStopped reports whether only a no-op may fill a carrier's slot, whatever its holder finds.
