@@ -52,7 +52,7 @@ type Request struct {
 	// GasLimit is the allow entry's if it is left out, or else Kestrel chooses it. It must cover the chain's floor for the calldata
 	// (EIP-7623).
 	GasLimit uint64 `json:"gas_limit,omitzero" jsonschema:"minimum=21000" jsonschema_extras:"x-bigint=true"`
-	// MaxFee is the most wei that the call may spend on gas, over all its tries. It is refused if it cannot pay the chain's least price.
+	// MaxFee is the most wei that the call may spend on gas, over all its tries. It is refused, or without a gas limit may fail unsigned, if it cannot pay the chain's least price.
 	// The order waits until it would cover a base fee an eighth higher than the present one.
 	MaxFee Amount `json:"max_fee,omitzero" jsonschema:"format=fee-limit"`
 	// Preconditions must all hold immediately before signing.
@@ -67,7 +67,7 @@ type Request struct {
 	Exclusive bool `json:"exclusive,omitzero" jsonschema:"default=false"`
 	// OCO names a set of alternatives within the tag, of which at most one takes effect. It needs a tag.
 	OCO string `json:"oco,omitzero" jsonschema:"format=name"`
-	// Revision replaces a saved order that has a lower one, if that order is unsigned and open.
+	// Revision replaces a saved order that has a lower one, if that order is waiting or queued.
 	Revision uint64 `json:"revision,omitzero" jsonschema:"default=0"`
 	// NotBefore is when the order becomes due. It requires ExpiresAt.
 	NotBefore time.Time `json:"not_before,omitzero"`

@@ -40,6 +40,7 @@ The later misses had another cause: signing sometimes stops for 3 s, at about 17
 
 In five seeds of both, the 20th second falls in such a stop, and the time is shown as unknown. They are 32, 57, 79, 91 and 126, and `TestTheTimeToDrainCountsAQuotaAndAWarningNamesIt` fails with those. I did not trace the stop.
 On real processes, 2,000 orders behind 100 calls a second were first promised 0.0, 2.1 and 2.4 times their time. Now they showed `unknown` for 6 s, and then 0.9 to 1.2 times for two minutes.
+Where the chain's room sets the pace, a time is still shown within a second. On the models of Base and Ethereum it was at most about 2 s and a block short, in one run each.
 
 **Tests.** `TestATimeToDrainIsUnknownUntilItIsNearlyRight` looks four times a second. The older test allowed the first promise three times the truth, and now allows 1.5.
 

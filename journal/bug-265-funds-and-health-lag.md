@@ -31,7 +31,7 @@ A warning that began in a leader's last moment, or under a build of version 6, i
 
 Warnings and top-ups keep the minute's pace. A short burst looks like a cascade, so a warning would come and go with each slice of a TWAP. By arithmetic, the minute's pace already warns within 6 s of a balance that will last five minutes.
 
-I first counted a rush only while orders were open. On a quick chain none are for a moment after each block, and the figure leapt to 29 and 3.1 times.
+I first counted a rush only while orders were open. On a quick chain none are for a moment after each block, and the figure leapt to 29 and 3.1 times. Without that condition it was 2.3 times after one second, and at most 1.4 from then on.
 
 ## A dead endpoint
 

@@ -35,7 +35,7 @@ export interface NewOrder {
    */
   gasLimit?: bigint;
   /**
-   * `maxFee` is the most wei that the call may spend on gas, over all its tries. It is refused if it cannot pay the chain's least price. The order waits until it would cover a base fee an eighth higher than the present one.
+   * `maxFee` is the most wei that the call may spend on gas, over all its tries. It is refused, or without a gas limit may fail unsigned, if it cannot pay the chain's least price. The order waits until it would cover a base fee an eighth higher than the present one.
    */
   maxFee?: bigint;
   /**
@@ -63,7 +63,7 @@ export interface NewOrder {
    */
   oco?: string;
   /**
-   * `revision` replaces a saved order that has a lower one, if that order is unsigned and open.
+   * `revision` replaces a saved order that has a lower one, if that order is waiting or queued.
    */
   revision?: number;
   /**
@@ -372,7 +372,7 @@ export interface Order {
    */
   gasLimit?: bigint;
   /**
-   * `maxFee` is the most wei that the call may spend on gas, over all its tries. It is refused if it cannot pay the chain's least price. The order waits until it would cover a base fee an eighth higher than the present one.
+   * `maxFee` is the most wei that the call may spend on gas, over all its tries. It is refused, or without a gas limit may fail unsigned, if it cannot pay the chain's least price. The order waits until it would cover a base fee an eighth higher than the present one.
    */
   maxFee?: bigint;
   /**
@@ -400,7 +400,7 @@ export interface Order {
    */
   oco?: string;
   /**
-   * `revision` replaces a saved order that has a lower one, if that order is unsigned and open.
+   * `revision` replaces a saved order that has a lower one, if that order is waiting or queued.
    */
   revision?: number;
   /**

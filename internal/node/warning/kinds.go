@@ -103,7 +103,7 @@ var Meanings = map[wire.WarningKind]Meaning{
 	wire.EndpointsTooFew: {
 		Urgent: true,
 		Why:    "Only one RPC endpoint of a chain works, and it is not believed alone. No stop fires, no new call is signed and no order ends.",
-		Advice: "Mend the endpoint that the detail names, or add another to the chain's rpc list. No restart is needed. With three, one outage costs nothing.",
+		Advice: "Mend the endpoint that the detail names, or add another to the chain's rpc list. No restart is needed. With three, orders go on through one outage.",
 	},
 	wire.NoRelay: {
 		Urgent: true,

@@ -6,6 +6,7 @@ import (
 
 	"github.com/holiman/uint256"
 
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -49,7 +50,14 @@ func TestASoundStopInABurstOfManyTagsWaitsForOneCheckOfEachAhead(t *testing.T) {
 }
 
 // Bug 212.
-func TestUrgentOrdersGoFirstAfterAnOutage(t *testing.T) {
+func TestUrgentOrdersGoFirstAfterAnOutage(t *testing.T) { serveAfterAnOutage(t, 2*minBatch) } // Bug 416 lets those pass.
+
+func TestOpenBug416NoOrderPassesAnUrgentOneAfterAnOutage(t *testing.T) {
+	knownbug.Expect(t, 416, `\d+ normal orders passed, and 50 urgent ones are signed`)
+	serveAfterAnOutage(t, 0)
+}
+
+func serveAfterAnOutage(t *testing.T, mayPass int) {
 	r := newRig(1)
 	r.verdict = func(*order.Spec) *wire.Verdict { return new(wire.Verdict) }
 	r.flood("urgent", 50, order.Spec{Priority: order.Urgent})
@@ -65,7 +73,7 @@ func TestUrgentOrdersGoFirstAfterAnOutage(t *testing.T) {
 		return nil
 	}
 	r.flood("new", 300, order.Spec{})
-	if r.scarceRounds(150); urgent < 50 || passed > 2*minBatch { // The first checks show that the outage is over.
+	if r.scarceRounds(150); urgent < 50 || passed > mayPass {
 		t.Errorf("%d normal orders passed, and %d urgent ones are signed", passed, urgent)
 	}
 }
