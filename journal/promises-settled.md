@@ -16,12 +16,12 @@ Bugs are named as they stood at this reading. The [known issues](../docs/known-i
 | With `batched = true`, a venue that ignores a call leaves its order `confirmed` with no trade. | No sender knows what a venue's success means. The setting is [off by default](bug-177-second-call-ignored.md), and a postcondition detects the case. |
 | A key can trade twice after a final block's reorg, with two wrong endpoints, or with a compromised executor. | All are beyond the fault model. Any [second try](tries.md) rests on the word that the first is void, a client's own too. `once` or the guard removes the risk. |
 | A recovery can double a trade through a flag, a wrong adoption or a forgotten signing key. | Beyond the fault model. The first two are an operator's explicit word. No program can watch an address of which nothing has a record. Bug 215 needs no such mistake. |
-| "Just before signing" means 500 ms, on a block up to 41 s old, or of any age on a chain without empty blocks. | The promise stands. A check now reads [no block from before its order](blocks-since-an-order.md). No sender sees a block that no endpoint shows. One endpoint that hides a block is bug 24. |
+| "Just before signing" means 500 ms, on a block up to 41 s old, or of any age on a chain without empty blocks. | The promise stands. A check now reads [no block from before its order](blocks-since-an-order.md). No sender sees a block that no endpoint shows. One endpoint that hides a block is bug 24, and an older block for a revision is bug 395. |
 | A plain stop is bumped without its trigger for 60 s, and a carrier without its conditions. | Preconditions are still checked, by Kestrel or on chain by the guard. The strict rule for triggers [lost 100 of 100 stops](bug-78-after-the-signature.md), and prevented no trade where pools kept the call. It stays, as a choice. |
 | A lost or adopted transaction is not in the journal, and a bump may raise the gas limit. | The promise is kept. A call is its address, value and data, which no bump changes. The journal has every replacement that its own history signed. |
 | The 60 s can stand still, or start afresh. | The promise runs from when the signer is healthy. In each listed case the lane is stopped, nothing can be signed, paid for or mined, the chain's health is unknown, or a reorg opens a new gap. Failovers and quotas [now count](wall-clock.md). |
 | A gap has no bound where a sequencer allows no replacement, or a no-op is at its ceiling. | No sender can force either. The ceiling is the operator's own limit. A carrier of Kestrel's making that a sequencer keeps is bug 340. |
-| Several bugs break the 60 s. | The promise stands. Bug 214 is fixed. Bugs 33, 169, 340, 343 and 346 break it, 188 delays other orders, and 87 is a lack of tests. |
+| Several bugs break the 60 s. | The promise stands. Bugs 214 and 343 are fixed. Bugs 33, 169, 340 and 346 break it, 188 delays other orders, and 87 is a lack of tests. |
 | With one URL, one public host or `min_endpoints = 1`, one endpoint is believed. | Beyond the fault model, since there is nothing to compare with, or the operator has asked for it. It is part of bug 80. |
 | After every store restarts, one dead chain or shard holds up the others. | The promise stands. A dead chain now [costs them 5 s](bug-66-dead-chain-and-shorter-chain.md). A dead shard is bug 105, and a bad lane 350. |
 | Model chains take 17 to 667 plain orders a second, not 3,000. Nothing has run on a public chain, and no person has audited the guard. | All true, and stated. Those rates are the chains' gas. Kestrel takes 3,000 a second where a chain has room. |
