@@ -24,4 +24,9 @@ The guard also fails to reach a member whose own conditions leave too little, an
 `TestAMemberWhoseOwnLimitIsAboveTheNodesCapIsJudged` was the expected failure. It allows the second check that a ladder takes.
 On real processes, with a cap of 10,000,000 and limits of 12,000,000, three of three trade, where none did.
 
-**What is left.** A cap that is only just above `max_gas` can still take the price of a run's access list from it. A guarded order can fail if its venue demands over two thirds of the cap. That part is **open**, as `TestOpenBug222AMemberThatWantsMostOfTheNodesCapIsSigned` shows. Left to try: measure the cap in one check, and give the next all of it. `status` does not warn of a cap that only guarded orders meet.
+**A finer ladder.** A sound order still failed if its venue demanded over two thirds of the cap. A failure on the last rung that the node reaches is now no verdict. The next check splits the following step into eight.
+Reading the cap itself was not built, since endpoints with different caps would disagree on it.
+`TestAMemberThatWantsMostOfTheNodesCapIsSigned` was the expected failure, and now goes up to nine tenths of a cap of 10,000,000. It was not run on real processes.
+Behind a cap, an order that truly fails takes one more check, which two older tests now allow.
+
+**What is left.** A cap that is only just above `max_gas` can still take the price of a run's access list from it. A guarded order can fail if its venue demands nearly all of the cap, since the guard and each failed rung use some. That part is **open**, as `TestOpenBug222AMemberThatWantsNearlyAllOfTheNodesCapIsSigned` shows. `status` does not warn of a cap that only guarded orders meet.

@@ -42,7 +42,7 @@ type Passage struct {
 	updateGas map[order.Feed]uint64
 	// trace is what it may have left for those behind it.
 	trace trace
-	// Untried means that it has passed, and that Result.Gas is a limit to try next.
+	// Untried means that nothing is known against it, and that Result.Gas is a limit to try next.
 	Untried bool
 	// Unreached means that those before it left it no gas, and Shared that the whole carrier got no answer. Neither is its fault.
 	Unreached, Shared bool
@@ -75,7 +75,7 @@ func (p *Plan) Carrier(terms *Carriage, signer common.Address, riders []*Rider) 
 		c.alone[i] = seat{run, 0}
 	}
 	if !riders[0].needsTrial() {
-		c.checks[0].ladder = p.ladder(terms, signer, riders[0])
+		c.checks[0].ladder, c.checks[0].refines = p.ladder(terms, signer, riders[0]), true
 	}
 	if len(riders) == 1 {
 		c.squeezes = p.squeezes(terms, signer, riders[0])

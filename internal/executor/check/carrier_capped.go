@@ -32,11 +32,27 @@ func (c *Carriage) risingLimits(r *Rider) (limits []uint64) {
 	if r.Spec.GasLimit != 0 && !r.OwnGas {
 		return []uint64{r.Spec.GasLimit}
 	}
-	for gas := c.Generous(); gas < r.fullLimit(); gas += gas/2 + 1 {
+	for gas := c.Generous(); gas < r.fullLimit(); gas = r.rungAfter(gas) {
 		limits = append(limits, gas)
 	}
 	return append(limits, r.fullLimit())
 }
+
+// fineRungs is into how many the step is split in which the cap lies. Each that fails uses up some of the cap.
+const fineRungs = 8
+
+// rungAfter rises by half, but finely from the last rung that an earlier ladder reached.
+func (r *Rider) rungAfter(gas uint64) uint64 {
+	switch {
+	case gas < r.Reached:
+		return r.Reached
+	case r.isFine(gas):
+		return gas + r.Reached/2/fineRungs + 1
+	}
+	return gas + gas/2 + 1
+}
+
+func (r *Rider) isFine(rung uint64) bool { return rung >= r.Reached && rung < r.Reached+r.Reached/2 }
 
 func (r *Rider) mayMeetCap() bool { return (r.Spec.GasLimit == 0 || r.OwnGas) && !r.cramped }
 
@@ -45,6 +61,9 @@ func (r *Rider) fullLimit() uint64 { return cmp.Or(r.Spec.GasLimit, r.most) }
 
 // allowForCap measures by its ladder a first member that its own run did not reach.
 func (c *CarrierCheck) allowForCap(p *Passage, answers []chain.Answer) {
+	if p.Untried = p.Result.Reached != 0; p.Untried {
+		return
+	}
 	ladder := c.checks[0].ladder
 	answer := &answers[ladder.query]
 	for place := range ladder.riders {
@@ -62,6 +81,11 @@ func (c *Check) cappedResult(answers func(at int) *chain.Answer) Result {
 	for all := rung.reports(answer); all != nil && mayWantGas(all[0][rung.place].Outcome); rung.place++ {
 		if next := (seat{c.ladder, rung.place + 1}); next.place < len(c.ladder.riders) && !next.unreached(answer) {
 			continue
+		}
+		if gas := rung.carrier.Members[rung.place].Call.Gas; c.refines && rung.place+1 < len(rung.riders) && !rung.riders[0].isFine(gas) {
+			result := unknown("it fails with %d gas, and a node's cap may allow it more", gas)
+			result.Reached = gas
+			return result
 		}
 		if rung.carrier.Members[rung.place].Call.MayHaveRunOut(all[0][rung.place].GasUsed) {
 			return unknown("the call ran out of gas, perhaps at a node's own limit")

@@ -119,6 +119,8 @@ type Check struct {
 	view *viewRun
 	// ladder, if set, stands for seat where a node's cap on gas keeps that run from reaching the member.
 	ladder *simulation
+	// refines means that a finer ladder can follow. None follows a cross-check, whose endpoints may have other caps.
+	refines bool
 }
 
 // Order adds the reads that check an order as sent by signer. If gas is zero, it is estimated. The
@@ -175,6 +177,8 @@ type Result struct {
 	Gas uint64
 	// LeastGas is the lowest estimate that an endpoint gave, or the least that a member used on any, or zero.
 	LeastGas uint64
+	// Reached, unless zero, asks for a finer ladder from this limit.
+	Reached uint64
 	// Failure says why the order did not pass. It has no reason if the cause is unknown.
 	Failure order.Failure
 	// TriggerFalse means that it is the trigger that no longer holds, as after a brief move in price.

@@ -175,7 +175,9 @@ func (c *carrying) admits(p *check.Passage) bool {
 	switch {
 	case p.Unreached:
 	case p.Untried:
-		c.batch.verdicts = append(c.batch.verdicts, c.job.again(p.Item, p.Result.Gas, ""))
+		again := c.job.again(p.Item, p.Result.Gas, "")
+		again.Reached = p.Result.Reached
+		c.batch.verdicts = append(c.batch.verdicts, again)
 	case !p.Result.Passed:
 		c.rule(p.Item, &p.Result).Shared = p.Shared
 	case !c.mayRestOn(&p.Result):

@@ -83,15 +83,18 @@ func TestANodesCapOnGasChangesNoMembersEnd(t *testing.T) {
 		}
 	}
 	hopeless := r.spec(0, "fail", 3, 4)
-	r.expectSigned(r.carry(hopeless))
-	r.expectSigned(r.carry(hopeless))
+	for range 3 {
+		r.expectSigned(r.carry(hopeless))
+	}
 	r.expect(1, order.SimulationReverted, wire.OneView, "0xffffffff")
 	r.hand(&wire.Work{CrossCheck: true}, []*order.Spec{hopeless})
 	r.expect(1, order.SimulationReverted, wire.Confirmed, "0xffffffff")
 	unread := with(r.spec(0, "idle"), func(s *order.Spec) {
 		s.Postconditions = []order.Condition{{Probe: order.Probe{To: r.puppet, Data: []byte("none")}, Op: order.Eq}}
 	})
-	r.verdicts[1] = wire.Verdict{Gas: params.MaxTxGas, Unread: 1} // The leader keeps both from its earlier checks.
-	r.expectSigned(r.carry(unread))
+	for range 2 {
+		r.verdicts[1] = wire.Verdict{Gas: params.MaxTxGas, Unread: 1} // The leader keeps both from its earlier checks.
+		r.expectSigned(r.carry(unread))
+	}
 	r.expect(1, order.PreconditionFailed, wire.Confirmed, "postconditions[0]: its call reverted")
 }

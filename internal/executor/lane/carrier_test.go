@@ -43,10 +43,13 @@ type guardRig struct {
 	carried int
 	// gasCap, unless zero, is the most that the node gives a simulation.
 	gasCap uint64
+	// reached is kept as the leader keeps it.
+	reached map[*order.Spec]uint64
 }
 
 func newGuardRig(t *testing.T) *guardRig {
 	r := &guardRig{rig: newRig(ethereumID), t: t, keeper: common.Address{0xee}, evm: must.Get(state.New(types.EmptyRootHash, state.NewDatabaseForTesting()))}
+	r.reached = map[*order.Spec]uint64{}
 	r.evm.SetBalance(r.keeper, uint256.NewInt(params.Ether), tracing.BalanceChangeUnspecified)
 	r.puppet = r.deploy(common.FromHex(strings.TrimSpace(string(must.Get(os.ReadFile("../../contracts/testdata/puppet.hex"))))))
 	r.world, r.alter, r.confirms, r.head.Time = r, r.answer, true, 1_800_000_000
@@ -152,11 +155,14 @@ func (r *guardRig) hand(work *wire.Work, specs []*order.Spec) (members []order.I
 	for i, spec := range specs {
 		id := order.ID(i + 1)
 		spec.Key = strconv.Itoa(i)
-		work.Items = append(work.Items, wire.Item{Order: id, Spec: spec, Gas: r.verdicts[id].Gas, OwnGas: r.verdicts[id].Gas != 0, Unread: r.verdicts[id].Unread})
+		work.Items = append(work.Items, wire.Item{Order: id, Spec: spec, Gas: r.verdicts[id].Gas, OwnGas: r.verdicts[id].Gas != 0, Unread: r.verdicts[id].Unread, Reached: r.reached[spec]})
 	}
 	r.signed, r.verdicts, r.carried = nil, map[order.ID]wire.Verdict{}, 0
 	r.Work(work, r.clock)
 	r.run(10 * tick)
+	for i, spec := range specs {
+		r.reached[spec] = cmp.Or(r.verdicts[order.ID(i+1)].Reached, r.reached[spec])
+	}
 	for _, tx := range r.signed {
 		must.Do(r.t, r.cfg.Policy.Tx(tx.Kind, tx.Call, tx.Fees))
 		reports := must.Get(guards.ReportsOfCall(must.Get(r.call(r.keeper, tx.Call, tx.Fees.Gas))))

@@ -131,7 +131,8 @@ func TestAMemberWhoseOwnLimitIsAboveTheNodesCapIsJudged(t *testing.T) {
 	if r.expectSigned(r.carry(sound), 1); r.signed[0].Manifest.Members[0].Gas != sound.GasLimit {
 		t.Errorf("it is signed as %+v", r.signed[0].Manifest.Members[0])
 	}
-	r.expectSigned(r.carry(hopeless))
-	r.expectSigned(r.carry(hopeless))
+	for range 3 {
+		r.expectSigned(r.carry(hopeless))
+	}
 	r.expect(1, order.SimulationReverted, wire.OneView, "0xffffffff")
 }

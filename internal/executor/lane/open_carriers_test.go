@@ -27,14 +27,28 @@ func TestOpenBug226ARefusedRefundOnChainCostsNoOtherMemberItsTry(t *testing.T) {
 	}
 }
 
-func TestOpenBug222AMemberThatWantsMostOfTheNodesCapIsSigned(t *testing.T) {
-	knownbug.Expect(t, 222, `it fails: postconditions`)
+func signsBehindACap(t *testing.T, demand int64) {
+	t.Helper()
 	r := newGuardRig(t)
 	r.gasCap = 10_000_000
-	spec := with(r.spec(0, "tradeWithGas", 1, 8_500_000), func(s *order.Spec) { s.Postconditions = []order.Condition{r.cellIs(1)} })
-	if r.expectSigned(r.carry(spec)); len(r.carry(spec)) == 0 {
-		t.Errorf("it fails: %s", r.verdicts[1].Failure.Detail)
+	spec := with(r.spec(0, "tradeWithGas", 1, demand), func(s *order.Spec) { s.Postconditions = []order.Condition{r.cellIs(1)} })
+	for checks := 1; len(r.carry(spec)) == 0; checks++ {
+		if checks == 3 || r.verdicts[1].Failure.Reason != order.Undecided {
+			t.Fatalf("it fails: %s", r.verdicts[1].Failure.Detail)
+		}
 	}
+}
+
+// Bug 222.
+func TestAMemberThatWantsMostOfTheNodesCapIsSigned(t *testing.T) {
+	for demand := int64(7_000_000); demand <= 9_000_000; demand += 500_000 {
+		signsBehindACap(t, demand)
+	}
+}
+
+func TestOpenBug222AMemberThatWantsNearlyAllOfTheNodesCapIsSigned(t *testing.T) {
+	knownbug.Expect(t, 222, `it fails: postconditions`)
+	signsBehindACap(t, 9_700_000)
 }
 
 func TestOpenBug269ACallWithoutATrialStaysUnderTheChainsCap(t *testing.T) {
