@@ -74,3 +74,4 @@ This part is **open**, as `TestOpenBug24NoChangeIsHiddenOnAChainWithoutEmptyBloc
 
 In the first run no further block ever comes, so the order must be signed after some wait W. Choose T above W. Until W Kestrel gets the same answers at the same times in both, so it signs in both.
 A sender could escape this only by paying for a transaction of its own before each order, and waiting to see it mined. That doubles the nonces and was not built. `min_block` and the guard each end it.
+A second reader, a model, checked this. It needs only one wrong endpoint and late messages, which the fault model allows.

@@ -42,3 +42,4 @@ The scenario `sources` and two tests of whole clusters now give their source an 
 
 **Cost.** A program that sends such orders stops until the operator adds an update call. For plain orders any view that verifies the bytes will do, and a venue without one needs a wrapper.
 An order that an older build accepted, or a plain one whose update call is deleted later, still waits as before. That part is **open**, as `TestOpenBug247ARefusedOrderEndsBesideASourceWithNoUpdateCall` shows.
+A second reader, a model, checked the argument, which covers those orders too. Holding them until an update call is added would only make their trade later.

@@ -52,3 +52,6 @@ For the first, no rule gets both of these right. The source repeats itself for a
 Every call that Kestrel can make gives the same in both, now and at any later time, and the order passes with the next bytes. It must fail in the first and trade in the second.
 Refusing such a source, and an override of the time in `eth_call` where the method is missing, are left to try.
 The manual forbids the second set-up, so counting the revert would be defensible. It is not counted, because an oracle's own update function is the likeliest one to be configured, and a frozen source would then fail all of its orders.
+
+A second reader, a model, checked both arguments and found no rule that escapes them. Nor does waiting in real time help: bytes that still pass may be fresh, or never age.
+The override in `eth_call` is still unbuilt. It must not let an endpoint that ignores it seem to disagree with one that obeys.

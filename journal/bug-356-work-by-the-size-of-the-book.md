@@ -11,7 +11,7 @@ Neither changes an entry's effect, so neither needs a version. Neither costs any
 
 ## Read, and left
 
-None of these was measured.
+These are **open**, and none was measured. `TestOpenBug356AReadingVisitsNoStopThatRestsAfterItsCheck` shows the third.
 
 - A block with an outside transaction scans the open orders once, as does such news from another shard, and the reorg of a final block. Those are beyond the fault model.
 - Each change of a prerequisite's block marks all its dependents, which happens a few times in its life.

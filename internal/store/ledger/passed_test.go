@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -25,4 +26,15 @@ func TestAReadingVisitsNoStopThatIsReadInAnotherWay(t *testing.T) {
 			t.Errorf("a reading for order %d visits %v", want, visited)
 		}
 	}
+}
+
+func TestOpenBug356AReadingVisitsNoStopThatRestsAfterItsCheck(t *testing.T) {
+	knownbug.Expect(t, 356, `it visits a stop that it cannot fire`)
+	var book triggers
+	trigger := &order.Condition{Op: order.Lte}
+	book.add(&order.Order{ID: 1, State: order.Waiting, Spec: &order.Spec{Trigger: trigger}, LastCheck: &order.LastCheck{RestUntil: order.Time(0).Add(maxRest)}})
+	book.watches[trigger.Probe.Digest()].passed(&wire.Reading{}, func(order.ID) bool {
+		t.Error("it visits a stop that it cannot fire")
+		return true
+	})
 }
