@@ -120,15 +120,33 @@ func TestAKeyThatIsAddedAfterASnapshotRevealsTheRollback(t *testing.T) {
 	c := startToRollBack(t, 1)
 	putBack := c.snapshotStores()
 	lost, ran := c.tradeWithANewKey()
-	nodes := c.Names(devnet.RoleStore, devnet.RoleSigner, devnet.RoleExecutor)
-	must.Do(t, c.Kill(nodes...))
-	for _, name := range nodes {
-		must.Do(t, os.RemoveAll(c.Paths().Data(name)))
-	}
-	putBack()
-	must.Do(t, c.Restart(nodes...))
+	c.loseEveryWitness(putBack)
 	c.awaitAdvice("gone back in time")
 	c.recoverAndFind(lost, ran)
+}
+
+// loseEveryWitness restarts all nodes on empty disks, but for what putBack restores.
+func (c *cluster) loseEveryWitness(putBack func()) {
+	nodes := c.Names(devnet.RoleStore, devnet.RoleSigner, devnet.RoleExecutor)
+	must.Do(c.t, c.Kill(nodes...))
+	for _, name := range nodes {
+		must.Do(c.t, os.RemoveAll(c.Paths().Data(name)))
+	}
+	putBack()
+	must.Do(c.t, c.Restart(nodes...))
+}
+
+// Bug 435.
+func TestAKeyThatIsRetiredAfterASnapshotRevealsTheRollback(t *testing.T) {
+	t.Parallel()
+	c := startToRollBack(t, 1)
+	kept, _ := c.tradeWithANewKey()
+	putBack, lost := c.snapshotStores(), c.trade("later")
+	lost.Signer = kept.Signer
+	c.confirm(lost)
+	c.removeKey(lost.Signer)
+	c.loseEveryWitness(putBack)
+	c.awaitAdvice("gone back in time")
 }
 
 // One key is retired before the backup ends. Another trades after that and is deleted, and then every witness is lost with the stores.
