@@ -33,5 +33,8 @@ At 200 ms, one run of 200 was still late. A new holder needs about three answers
 
 **Tests.** `TestAShunnedCallIsClearedWhileNineSendsInTenHang` has 200 seeds, of which about one in ten was late before. `TestAFirstNonceThatGetsNoAnswerIsSentOftenOnlyForAWhile` bounds the sends.
 
-**What is left.** Twenty seconds without an answer pass for an outage, even if they are chance. Of 192 mixes with hanging sends, one took 68 s. That run was not traced.
-`TestOpenBug169ALineIsInTimeThroughALongRunOfHungSends` plants such a silence. Counting it would let every real outage of that length cost whole lines their tries.
+**A further cause.** A new holder did not know that nodes had taken the call. A silence of 5 s then set the clock back, if the line was young. The saved clock now says when nodes last took anything.
+
+**What is left.** Ten seconds without an answer pass for an outage, even if they are chance. That was twenty until [bug 341](bug-341-brief-outages-count.md).
+`TestOpenBug169ALineIsInTimeThroughALongRunOfHungSends` plants such a silence. No sender can tell it from an outage, for which the count must stand still: both are sends without an answer. Counting it would let every real outage of that length cost whole lines their tries.
+At ten sends a second, such a silence follows one first send in 38,000. A change of holder slows the sends, so it is commoner than that.

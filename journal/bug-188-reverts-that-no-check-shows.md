@@ -32,3 +32,5 @@ The growing rest slows that to about 80 in a day, but a stop with no expiry neve
 | Rest until another call is mined through the relays | A bound, but a sound stop on a quiet chain would never wake. |
 | Send an empty transfer through the relays alone, and count the try if that is mined | It gives no evidence. A relay takes an empty transfer to oneself for a [cancellation](private-sending.md), and never has it mined, as both of our models do. |
 | The same with some bytes of data, so that it is no cancellation | Left to try. Signers, the journal, the recovery and the audit all know a no-op by its lack of data, so it is a new kind of attempt. On 12 s blocks the 60 s have no block for it, so it needs a nonce of its own. |
+
+A rest that doubles from the 17th try would still allow about 27 no-ops in the first hour, by arithmetic. And no rule that goes by time alone passes both the test above and `TestAnOrderThatIsDelayedForEverRestsEverLonger`, whose sound stop looks the same and must get its 20th try.

@@ -5,8 +5,14 @@
 **How it shows.** Blocks hold 960,000 gas, and a cascade fills them. In 4 of 40 runs a lane's first carrier waited until its deadline, and its line got no-ops. In a fifth, a sequencer kept the carriers and the gap passed 60 s. No order was lost in the four.
 Before [the wall clock](wall-clock.md), four of those 40 seeds had a line over 60 s.
 
-**Cause.** Not traced in full. [One such run](bug-87-model-chain-runs.md#with-one-clock) had a carrier of nearly half a block, which other lanes' calls kept passing.
+**Cause.** Of 150 seeds, 11 failed. Nine had a base fee between the two ceilings, which is [bug 385](bug-385-a-price-between-the-ceilings.md), and no lack of room. In one of those nine, a sequencer's carriers were then late as the queue drained.
+That one and the other two have 12 s blocks of 960,000 gas. The scheduler counts a carrier by the gas that it will use, but a block needs room for its limit, which there is 39 to 49% of it. Other lanes' smaller calls keep passing it.
 
-**Left to try.** Signing nothing new on a chain while an older carrier has lacked room for some blocks. Or smaller carriers, once one has.
+| Tried, and undone | Outcome |
+|---|---|
+| Sign only urgent orders while our own calls have kept a large first carrier out for 8 s | All three seeds still failed. |
+| Have such a carrier offer five times the market's tip | All three still failed. In one, it was mined, and the large carrier behind it ran out of time. |
 
-**Test.** `TestOpenBug340ACarrierFindsRoomOnAFullChain` is expected to fail.
+**Left to try.** Count a lane's carriers by their limits, and sign no more than its blocks can take in time.
+
+**Test.** `TestOpenBug340ACarrierFindsRoomOnAFullChain` is expected to fail. It may meet a seed of bug 385 first.

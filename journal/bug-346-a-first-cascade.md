@@ -7,4 +7,8 @@ There a no-op takes as much room as a call. On a chain that is full of bytes it 
 
 **Cause.** The bound rests on a measure, which takes a queue. It is forgotten after two minutes, and at an election.
 
-**Left to try.** Keep the measure in the ledger, or count bytes in the budget where a preset knows the chain's limit. Starting every cascade low would slow all those on roomy chains.
+**Tried.** I started every chain at two calls a block, and let each block raise that for good. The test passed, and three of the few others that I ran failed. On 12 s blocks, 8 orders of a cascade of 100 were signed at once, and that only doubles with each block. So stops on a roomy chain would wait for three more blocks, which is worse. I undid it.
+
+**Why a bound cannot be free.** These blocks take 60 transactions in 60 s, calls or no-ops. So the 61st that is signed is late, whatever follows. Until a block has left one out, this chain shows nothing that a roomy one does not.
+
+**Left to try.** Keep the measure in the ledger, or count bytes in the budget where a preset knows the chain's limit. Either only narrows it.

@@ -110,7 +110,7 @@ Seed 2685829775, a guarded soak and a mixed one have not run on version 7.
 - A signer whose clock jumps a day may forget the treasury's payments.
 - A PKCS#11 call that never returns keeps its place and a lock for ever.
 - A new key that a signer cannot read blocks its whole reload, a narrower policy included.
-- `TestGuardedShardedSeeds` failed on seeds 46 and 129 at 20e0399c. The first left a recovery's no-op unmined for 60 s, and the second gave a carrier a no-op without cause. Neither is traced.
+- `TestGuardedShardedSeeds` failed on seeds 46 and 129 at 20e0399c. The first left a recovery's no-op unmined for 60 s, and the second gave a carrier a no-op without cause. [Both are traced now](bug-387-a-fence-larger-than-its-blocks.md).
 - Nothing bounds what a lane signs by its quota, so one that collapses under thousands of signed calls may leave a late gap.
 - A bystander rests after 16 `delayed` tries.
 - `feeToSignAgain` leaves out the mark's gas, so a stop may get a retry that it cannot pay for.

@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"math"
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
@@ -13,7 +14,7 @@ const (
 	probePatience = 1500 * time.Millisecond
 	// firstStride is how many no-ops a fence begins with. A quota that nobody has stated shows only once sends have met it.
 	firstStride = 16
-	// clearWithin is how much of the quota's time the open slots of all lanes may need, if each has to go again.
+	// clearWithin is how much of the blocks' time the open slots of all lanes may need, and of the quota's if each has to go again.
 	clearWithin = 20 * time.Second
 	// estimateLasts is how long a fence goes on without reading a no-op's gas again. That read can cost as much as the sends.
 	estimateLasts = 30 * time.Second
@@ -67,6 +68,9 @@ func (f *fence) pace(l *Lane) int {
 	if each := l.world.OrderTime() * time.Duration(len(l.world.Addresses())); each > 0 {
 		room = min(room, max(int(clearWithin/each), 1)-len(l.slots))
 	}
+	perBlock := min(l.head.GasLimit/(l.view.NoopGas+l.view.MarkGas), math.MaxInt32)
+	inBlocks := int(perBlock) * max(int(clearWithin/l.cfg.Profile.BlockTime), 1)
+	room = min(room, max(inBlocks/max(len(l.world.Addresses()), 1), 1)-len(l.slots))
 	return min(room, max(firstStride, 2*f.stride), max(l.world.SendRoom(), 1-len(l.slots)))
 }
 

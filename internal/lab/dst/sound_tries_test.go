@@ -140,3 +140,15 @@ func TestOneStuckCallCostsNoSoundOneItsTryInAMixWithHungSends(t *testing.T) {
 		}
 	}
 }
+
+// Bug 342, as on Arbitrum. The first call's turn is long, since its no-op would end its order.
+func TestCallsThatASequencerRefusesCostNoSoundOneItsTry(t *testing.T) {
+	scenario(t, sequencer, func(w *world, c *modelChain) {
+		const stuck = 3
+		w.confirms(w.send(c))
+		w.once, c.refuses = true, func(tx *transaction) bool { return tx.nonce > 0 && tx.nonce <= stuck && calls(tx) }
+		sound := w.submitPlain(c, stuck+5)[stuck:]
+		w.run(gapLimit)
+		w.runsWithoutNoop(sound...)
+	})
+}

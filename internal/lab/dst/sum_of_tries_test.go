@@ -15,6 +15,9 @@ const sumsTriesFrom = 7
 // barred reports whether what a client can read of an order says that it should not run.
 func (r *record) barred() bool {
 	o, reverts := r.order(), 0
+	if o.Amends != nil { // A recovery has found these on chain.
+		reverts = o.Amends.LostReverts
+	}
 	for try := range o.AllTries {
 		if try.Seat != nil && try.Seat.Place == 0 && try.Inclusion.RanInVain() && try.Revision == o.NewestSpec().Revision {
 			reverts++
