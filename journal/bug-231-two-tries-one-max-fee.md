@@ -62,6 +62,9 @@ The leader ends the order as `fee_limit` only when all of these hold. Each answe
 - A lane has passed its check, and cannot price it. So the ledger's idea of a price plays no part, and a revision is judged afresh.
 - It has no open try, so its skips are final.
 - What is left is short even at the lowest price at which one of its skips was signed. So a later spike only makes it wait.
+- That has lasted for an hour in which it was due, or for a minute if it cannot pay the chain's least price either. A revision, an election or an unanswered check begins the count anew.
+
+I first left the last one out. An independent tester, a model, put a wick inside a spike of 20 s, and the stop failed with 79% of its `max_fee` left. Both judges had copied my rule, and took that end. They now look at the last hour's blocks.
 
 | Option | Why not |
 |---|---|
@@ -71,11 +74,11 @@ The leader ends the order as `fee_limit` only when all of these hold. Each answe
 
 Those were reasoned, and not built.
 
-**Tests.** `TestOnlyItsOwnSkipsSpendAnOrdersMaxFee` was the expected failure. It now asks what the order may still spend, since the ledger ends nothing. `TestAStopPaysForItsSkipsFromItsMaxFee` asks for the end, and has a spike and a revision before finality.
+**Tests.** `TestOnlyItsOwnSkipsSpendAnOrdersMaxFee` was the expected failure. It now asks what the order may still spend, since the ledger ends nothing. `TestAStopPaysForItsSkipsFromItsMaxFee` asks for the end, and has a spike after a skip, one around it, and a revision before finality.
 Both judges now take `fee_limit` for an unsigned order, if their own sum shows that it could not pay.
-On real processes, a stop with twice the base fee for its gas met one wick after another. The release had paid 109% of its `max_fee` after ten skips, and went on. It now fails after four, at 44%, since the rest is short of its whole gas limit.
+On real processes, a stop with twice the base fee for its gas met one wick after another. The release had paid 109% of its `max_fee` after ten skips, and went on. It now signs no more after four, at 44%, since the rest is short of its whole gas limit.
 
-**Cost.** Wicks can use up a stop with a tight `max_fee`, which version 6 would have traded at a cost past that limit.
+**Cost.** Wicks can use up a stop with a tight `max_fee`, or make it wait out a spike, where version 6 would have traded it. A try needs its whole gas limit covered, so that can be so even if the trade would have stayed within the limit.
 
 **Still open: update fees,** as `TestOpenBug231AnUpdateFeeComesOutOfTheMaxFee` shows. An oracle's fee can be several times a rollup's gas, so a limit that was sized for gas would never trade, and the API would have to refuse it.
 A plain order pays that fee from its `value`, which is outside `max_fee` too.

@@ -228,23 +228,19 @@ func (s *story) spentItsMaxFee() bool {
 	return limit.Sign() > 0 && limit.IsUint64() && s.paidForCalls()+s.gas()*r.price*9/8 > limit.Uint64()
 }
 
-// cannotPay reports whether what is left of an unsigned order's max_fee is short of a try at the price of each of its skips, or of every block that it met.
+// cannotPay reports whether what is left of an unsigned order's max_fee was short of a try at every block of its last hour.
 func (j *judge) cannotPay(s *story, decided int64) bool {
-	var paid, likeASkip uint64
+	var paid, tip uint64
 	for _, try := range s.earlier {
-		r, isNoop, own := try.mined()
-		if !own || isNoop || !try.isMember() {
-			continue
-		}
-		if paid += try.last.Seat.Share; !r.calledInVain() {
-			then := try.chain.blocks[try.chain.headAt(try.last.Attempts[0].SignedAt)].baseFee + r.price - try.chain.blocks[r.at].baseFee
-			cost := (try.member().Call.Gas + dearestMark) * max(then, r.price) * 9 / 8
-			likeASkip = min(cmp.Or(likeASkip, cost), cost)
+		if r, isNoop, own := try.mined(); own && !isNoop && try.isMember() {
+			paid, tip = paid+try.last.Seat.Share, r.price-min(r.price, try.chain.blocks[r.at].baseFee)
 		}
 	}
 	limit := s.spec.MaxFee.Big()
-	affords := func(b block) bool { return paid+(s.gas()+dearestMark)*b.least <= limit.Uint64() }
-	return limit.Sign() > 0 && limit.IsUint64() && (paid+likeASkip > limit.Uint64() || !j.inSight(s, decided, affords))
+	affords := func(b block) bool {
+		return b.outdated > decided-int64(defaultLife) && paid+(s.gas()+dearestMark)*max(b.least, b.baseFee*9/8+tip) <= limit.Uint64()
+	}
+	return limit.Sign() > 0 && limit.IsUint64() && !j.inSight(s, decided, affords)
 }
 
 const dearestMark = 8228

@@ -14,14 +14,19 @@ func paidForSkip(try *order.Try) bool {
 	return record != nil && try.Seat != nil && try.Seat.PaysSkips && carried.Outcome(record.Outcome) == carried.ConditionFalse
 }
 
-// cannotPay reports whether what is left of an order's max_fee is short of a try at the chain's least price, or at that of each of its skips.
+// cannotPay reports whether what is left of an order's max_fee is short of a try at the chain's least price. After a skip, the
+// least in an hour for which it was due will do.
 func (k *checker) cannotPay(o *order.Order) bool {
 	c, price := k.w.chain(o.Spec.ChainID), uint64(0)
 	for try := range o.AllTries {
-		if first := &try.Attempts[0]; paidForSkip(try) {
-			then := min(c.blocks[first.Checked.Hash].BaseFee*9/8+first.Fees.Tip, first.Fees.Cap)
-			price = min(cmp.Or(price, then), then)
+		if !paidForSkip(try) || o.EndedAt.Sub(o.DueAt) < time.Hour {
+			continue
 		}
+		lowest := c.head.BaseFee
+		for back := range min(uint64(time.Hour/c.BlockTime), c.head.Number) {
+			lowest = min(lowest, c.atHeight[c.head.Number-back][0].BaseFee)
+		}
+		price = lowest*9/8 + max(c.tipFloor, usualTip)
 	}
 	another := (cmp.Or(o.Spec.GasLimit, 2*tradeGas) + markGas) * max(price, c.LeastPrice())
 	return !o.Spec.MaxFee.IsZero() && o.Spec.MaxFee.LtUint64(costBeside(o, order.Slot{})+another)
@@ -80,11 +85,13 @@ func (w *world) spendOnWicks(c *modelChain, stop *order.Spec) {
 // Bug 231.
 func TestAStopPaysForItsSkipsFromItsMaxFee(t *testing.T) {
 	for name, gasLimit := range map[string]uint64{"with a gas_limit": tradeGas, "without one": 0} {
-		throughGuard(t, name, func(w *world, c *modelChain) {
-			stop := w.thriftyStop(c, gasLimit)
-			w.spendOnWicks(c, stop)
-			w.run(time.Minute)
-			w.fails(order.FeeLimit, stop)
+		t.Run(name, func(t *testing.T) {
+			pacedScenario(t, publicPool, time.Second, func(w *world, c *modelChain) {
+				stop := w.thriftyStop(c, gasLimit)
+				w.spendOnWicks(c, stop)
+				w.run(time.Hour + time.Minute)
+				w.fails(order.FeeLimit, stop)
+			}, guarded)
 		})
 	}
 	throughGuard(t, "and outlasts a spike", func(w *world, c *modelChain) {
@@ -95,6 +102,15 @@ func TestAStopPaysForItsSkipsFromItsMaxFee(t *testing.T) {
 		w.run(3 * time.Minute)
 		require(w.order(stop).State == order.Queued, "it is %s", w.order(stop).State)
 		c.baseFee = usualBaseFee
+		w.confirms(stop)
+	})
+	throughGuard(t, "and one in which it was skipped", func(w *world, c *modelChain) {
+		c.baseFee = 2 * usualBaseFee
+		w.run(time.Second)
+		stop := w.thriftyStop(c, tradeGas)
+		w.spendOnWicks(c, stop)
+		w.run(3 * time.Minute)
+		c.baseFee = usualBaseFee / 4
 		w.confirms(stop)
 	})
 	throughGuard(t, "and takes a higher one until they are final", func(w *world, c *modelChain) {
