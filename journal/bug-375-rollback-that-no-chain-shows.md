@@ -11,3 +11,10 @@
 Something outside those disks has to remember. Signers do, if their directories are not rolled back with the stores'.
 
 **Test.** `TestOpenBug375AStopWhoseCancellationIsLostWaitsForADeadChain` is expected to fail.
+
+## Two limits of the same kind
+
+These stand in the [guarantees](../docs/guarantees.md#where-an-answer-can-be-wrong). Each is an argument, and nothing was run.
+
+- **A late retry of an order whose cancellation was lost.** The stores have neither, and get the order's bytes. They get the same from a client that never cancelled, whose order must run. Only the client knows which it is.
+- **A signing key that neither the state, the configuration nor a signer knows.** Nothing holds its address, so every node has the same bytes as if it had never been added. With a backup, such a key takes no order until the backup has it.

@@ -13,3 +13,5 @@
 **Why no judge saw it.** The simulation retires no key, and the test on processes kept its witnesses.
 
 **Cost.** A few more reads after a power cut for each former key.
+
+**Rerun.** The tester's case trades no key twice.

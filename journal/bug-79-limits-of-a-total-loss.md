@@ -104,3 +104,13 @@ The other open tests were removed, since each asked for what is not promised. Co
 ## Open again
 
 Stating a fault in the manual does not fix it. So the expected failure for `store open` beside an old disk is back, and the bug is a known issue again. See [the judges without their excuses](judges-without-excuses.md#tests-that-came-back).
+
+## Tried: the executor that answers as a witness
+
+I had the leader show an executor the commit before the reply that accepts an order, as it does for a cancellation. `store open` should then refuse to lose an order for as long as that executor runs and is heard. A test of the messages' order failed before the change, and passed with it.
+
+For 20,000 single orders from 16 clients, the leader used 7.2, 5.9 and 7.4 s of CPU, against 6.5, 5.9 and 6.6 s. The runs alternated on a busy machine.
+
+**It is not in the product.** Its messages shift the simulation's random draws, and seed 9 of `TestGuardedMarkets` then fails, because calls get no-ops. About one seed in ten fails so without the change, and that has to be mended first.
+
+Beginning a recovery at each `store open` would have clients replay what was lost. It was not built: it holds every stop for two or three finalities after an outage that lost nothing.
