@@ -14,3 +14,13 @@ func TestTheCommandReadsNumbersAsDecimal(t *testing.T) {
 		t.Errorf("%v: %s", err, output)
 	}
 }
+
+// A script takes status 1 of a wait for an order that has failed.
+func TestEveryUsageErrorHasTheSameExitStatus(t *testing.T) {
+	for _, wrong := range [][]string{{"--timeout", "5s", "--timeout", "9s"}, {"--timeout", "soon"}, {"--unknown"}} {
+		command := exec.CommandContext(t.Context(), devnettest.Binary(t), append([]string{"order", "k", "--wait", "confirmed"}, wrong...)...)
+		if output, err := command.CombinedOutput(); command.ProcessState.ExitCode() != 80 {
+			t.Errorf("%v: %v: %s", wrong, err, output)
+		}
+	}
+}

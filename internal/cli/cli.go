@@ -79,13 +79,23 @@ func Main(program, description string, commands []Command) {
 		args = append(args[min(len(args), 1):], "--help")
 	}
 	command, err := parser.Parse(args)
-	parser.FatalIfErrorf(err)
-	parser.FatalIfErrorf(repeatedFlag(command))
+	if err == nil {
+		err = repeatedFlag(command)
+	}
+	if err != nil {
+		parser.FatalIfErrorf(usageError{err})
+	}
 	if err := command.Run(); err != nil {
 		sayLast(os.Stderr, program, err)
 		os.Exit(ExitStatus(err))
 	}
 }
+
+// usageError is a command line that is refused before anything is done. The parser would exit 1 for some, as for a failure.
+type usageError struct{ error }
+
+func (usageError) ExitCode() int   { return 80 }
+func (e usageError) Unwrap() error { return e.error }
 
 // repeatedFlag refuses a second value for a flag that takes one. The parser would drop the first without a word.
 func repeatedFlag(command *kong.Context) error {
