@@ -2210,8 +2210,8 @@ func (z ID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Inclusion) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Block.Number)
@@ -2258,6 +2258,15 @@ func (z *Inclusion) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = (*packedAmount)(z.UpdateFee).MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "UpdateFee")
+			return
+		}
+	}
+	if z.Refunded == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = (*packedAmount)(z.Refunded).MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Refunded")
 			return
 		}
 	}
@@ -2416,6 +2425,25 @@ func (z *Inclusion) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Refunded = nil
+		} else {
+			if z.Refunded == nil {
+				z.Refunded = new(uint256.Int)
+			}
+			bts, err = (*packedAmount)(z.Refunded).UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Refunded")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2445,6 +2473,11 @@ func (z *Inclusion) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += (*packedAmount)(z.UpdateFee).Msgsize()
+	}
+	if z.Refunded == nil {
+		s += msgp.NilSize
+	} else {
+		s += (*packedAmount)(z.Refunded).Msgsize()
 	}
 	return
 }

@@ -614,6 +614,19 @@ type Inclusion struct {
 	// UpdateFee is a member's share of the value that its carrier paid to update calls, if it has any. It is no part of Fee.
 	// A carrier's own is the shares of its lapsed tries.
 	UpdateFee *uint256.Int
+	// Refunded is the part of a carrier's value that the guard gave back, if there is any. It is set from version 7.
+	Refunded *uint256.Int
+}
+
+// ValueSpent returns how much of its transaction's value has left the sender.
+func (in *Inclusion) ValueSpent(value uint256.Int) *uint256.Int {
+	switch {
+	case in.Outcome != CallSucceeded:
+		value.Clear()
+	case in.Refunded != nil:
+		return Less(&value, in.Refunded)
+	}
+	return &value
 }
 
 // LaneID is one signer address on one chain. Leases and settings also take a WholeChain.

@@ -61,13 +61,18 @@ func withMeanings(receipt *wire.Receipt, carrier *order.Order, members []*order.
 			meant = new(*receipt)
 			meant.Members = slices.Clone(receipt.Members)
 		}
-		spec, record := o.Spec, &meant.Members[place].Record
-		if i := tryIn(o, carrier.ID); i >= 0 {
-			spec = termsOf(o, &o.Tries[i])
-		}
-		record.Outcome = spec.Meaning(record.Outcome, record.Condition)
+		record := &meant.Members[place].Record
+		record.Outcome = termsIn(o, carrier.ID).Meaning(record.Outcome, record.Condition)
 	}
 	return meant
+}
+
+// termsIn returns the revision of an order that a carrier holds.
+func termsIn(o *order.Order, carrier order.ID) *order.Spec {
+	if i := tryIn(o, carrier); i >= 0 {
+		return termsOf(o, &o.Tries[i])
+	}
+	return o.Spec
 }
 
 // splitInclusion returns what a block did with each member of a carrier. A member's share of the fee follows the gas that it used,
@@ -116,6 +121,25 @@ func memberInclusion(whole *order.Inclusion, records []wire.MemberReceipt, place
 		part.Outcome, part.Revert = order.Skipped, whySkipped(&receipt)
 	}
 	return part
+}
+
+// refunded returns the value of a successful carrier that none of its calls and updates has kept, or nil. It takes any order.
+func (l *Ledger) refunded(carrier *order.Order, whole *order.Inclusion, receipt *wire.Receipt) *uint256.Int {
+	left := new(carrier.Spec.Call.Value)
+	if l.version < 7 || !carrier.IsCarrier() || left.IsZero() {
+		return nil
+	}
+	members := l.members(carrier)
+	for place, part := range splitInclusion(whole, receipt, billsOf(carrier, receipt), len(members)) {
+		left = order.Less(left, part.ValueSpent(termsIn(members[place], carrier.ID).Call.Value))
+		if part.UpdateFee != nil {
+			left = order.Less(left, part.UpdateFee)
+		}
+	}
+	if left.IsZero() {
+		return nil
+	}
+	return left
 }
 
 // capShares cuts each member's share to its max_fee. It returns the excess, or nil.

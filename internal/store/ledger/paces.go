@@ -26,9 +26,7 @@ func (l *Ledger) notePace(old, o *order.Order) {
 	if o.IsCarrier() {
 		spent.Orders = float64(len(o.Manifest.Members))
 	}
-	if o.Inclusion.Outcome == order.CallSucceeded {
-		spent.Value = o.Spec.Call.Value.Float64()
-	}
+	spent.Value = o.Inclusion.ValueSpent(o.Spec.Call.Value).Float64()
 	ln.pace.PassTo(l.now)
 	ln.pace.Spend(spent)
 	if l.version >= 7 {

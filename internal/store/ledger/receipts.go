@@ -140,7 +140,8 @@ func (l *Ledger) consume(c *chain, u use) (outside bool) {
 		outside = l.recordUse(c, u, inclusion, name)
 		inclusion = order.Inclusion{Block: inclusion.Block, Hash: receipt.Hash, Outcome: order.TakenByOutsideTx}
 	case !receipt.Reverted: // The order's own call has run, even if a wallet signed it again.
-		ln.debit(&o.Spec.Call.Value)
+		inclusion.Refunded = l.refunded(o, &inclusion, receipt)
+		ln.debit(inclusion.ValueSpent(o.Spec.Call.Value))
 	}
 	if u.attempt == nil && !u.adopted {
 		raised := alarm{Signer: ln.ID.Signer, Why: outsideUse(u), End: u.nonce + 1}

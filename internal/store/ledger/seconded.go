@@ -34,9 +34,8 @@ func (l *Ledger) takeBalances(c *chain, agreed *wire.Balances) {
 		ln.Balance = account.Balance
 		for nonce := c.minedAt(ln, agreed.At.Number); nonce < min(ln.Mined, ln.Next); nonce++ {
 			if o := l.inSlot(ln, nonce); o != nil && o.Inclusion != nil {
-				if ln.debit(&o.Inclusion.Fee); o.Inclusion.Outcome == order.CallSucceeded {
-					ln.debit(&o.Spec.Call.Value)
-				}
+				ln.debit(&o.Inclusion.Fee)
+				ln.debit(o.Inclusion.ValueSpent(o.Spec.Call.Value))
 			}
 		}
 	}
