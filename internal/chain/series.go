@@ -42,6 +42,19 @@ func (p *Profile) NextTime(timestamp uint64) uint64 {
 	return timestamp + uint64(max(p.BlockTime/time.Second, 1))
 }
 
+// ComingTime is NextTime for a transaction that is sent now, after any slots that were missed.
+// A head that is current though it looks older than MaxHeadAge shows nothing of those.
+func (p *Profile) ComingTime(timestamp uint64, now time.Time) uint64 {
+	next := p.NextTime(timestamp)
+	if now.Sub(time.Unix(int64(timestamp), 0)) > p.MaxHeadAge {
+		return next
+	}
+	for int64(next) < now.Unix() {
+		next = p.NextTime(next)
+	}
+	return next
+}
+
 // Limit is what kept one node from answering. Another node may not have it.
 type Limit uint8
 

@@ -34,6 +34,9 @@ type intake struct {
 	// sizing chooses gas limits. runs holds each item's part in it.
 	sizing *check.Sizing
 	runs   []*check.Pair
+	// lasting has each item's test of its appended bytes, or nil, and lastingRuns what is known of the endpoints' answers to those.
+	lasting     []*check.LastingTest
+	lastingRuns simulations
 	// limitTests holds the index of the answer on each item's own gas limit, or -1.
 	limitTests []int
 	// contracts says which addresses have code.
@@ -226,7 +229,7 @@ func (l *Lane) check(b *batch, items []wire.Item) {
 		in.slotPrice = j.plan.Add(chain.Query{Kind: chain.SlotPrice})
 	}
 	l.planContracts(&j.plan, items)
-	in.limitTests = make([]int, len(items))
+	in.limitTests, in.lasting = make([]int, len(items)), make([]*check.LastingTest, len(items))
 	for i, item := range items {
 		if !item.Spec.Call.Value.IsZero() { // Nodes may refuse to simulate it for want of funds, which alone would look like their silence.
 			j.plan.Nonce(l.state.ID.Signer)
@@ -237,7 +240,7 @@ func (l *Lane) check(b *batch, items []wire.Item) {
 		in.limitTests[i] = l.planLimitTest(&j.plan, item.Spec)
 		in.checks[i] = j.plan.Order(item.Spec, l.state.ID.Signer, item.Spec.GasLimit, item.After)
 		j.plan.Reprice(&in.checks[i], item.Gas)
-		in.runs[i] = l.planRuns(j, &item)
+		in.runs[i], in.lasting[i] = l.planRuns(j, &item), l.planLasting(j, item.Spec)
 	}
 	queries := j.plan.Queries
 	if b.fetched != nil {
@@ -312,6 +315,7 @@ func (l *Lane) checked(j *job, answers []chain.Answer) {
 		l.blameRuns()
 	}
 	in.contracts.note(answers, l.now)
+	l.noteLasting(answers)
 	txs, budget := make([]wire.Unsigned, 0, len(in.checks)), l.spare()
 	for i := range in.checks {
 		item, result := &in.items[i], l.resultOf(j, i, answers)
@@ -376,6 +380,11 @@ func (l *Lane) resultOf(j *job, i int, answers []chain.Answer) check.Result {
 	}
 	if lack := l.awaitsCode(item.Spec, &result, answers); lack != nil {
 		result = *lack
+	}
+	if test := in.lasting[i]; result.Passed && test != nil {
+		if verdict := test.Result(answers); !verdict.Passed {
+			result = verdict
+		}
 	}
 	if at := in.limitTests[i]; result.Passed && at >= 0 && answers[at].Limit == chain.OutOfGas {
 		l.testLimitsUntil = l.now + limitsTestedFor

@@ -2,6 +2,7 @@ package lane
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"strings"
 	"testing"
@@ -30,6 +31,9 @@ type oracleRig struct {
 	// undeployed means that there is no code at the verifier.
 	undeployed bool
 	findings   []wire.Verdict
+	// chainID is simulatedID if zero. simulation, if set, answers each series.
+	chainID    uint64
+	simulation func(*chain.Series) chain.Answer
 }
 
 func (r *oracleRig) Ready(ready *wire.Ready) {
@@ -41,6 +45,8 @@ func (r *oracleRig) answer(q *chain.Query) chain.Answer {
 	a := chain.Answer{Status: chain.Answered, Agreed: true, Data: make([]byte, 32)}
 	revert := func(why string) chain.Answer { return chain.Answer{Status: chain.Reverted, Agreed: true, Detail: why} }
 	switch {
+	case q.Kind == chain.Simulate && r.simulation != nil:
+		return r.simulation(q.Series)
 	case q.Call.To == verifier && r.undeployed:
 		a.Number.SetOne()
 	case !bytes.Contains(q.Call.Data, []byte("signature")):
@@ -72,7 +78,7 @@ func (r *oracleRig) Confirm(id uint64, _ quota.Kind, at order.BlockRef, queries 
 }
 
 func (r *oracleRig) start(withUpdate bool) {
-	r.rig = newRig(simulatedID)
+	r.rig = newRig(cmp.Or(r.chainID, simulatedID))
 	r.world = r
 	r.run(r.cfg.Profile.BlockTime)
 	if withUpdate {
