@@ -38,3 +38,7 @@ At 200 ms, one run of 200 was still late. A new holder needs about three answers
 **What is left.** Ten seconds without an answer pass for an outage, even if they are chance. That was twenty until [bug 341](bug-341-brief-outages-count.md).
 `TestOpenBug169ALineIsInTimeThroughALongRunOfHungSends` plants such a silence. No sender can tell it from an outage, for which the count must stand still: both are sends without an answer. Counting it would let every real outage of that length cost whole lines their tries.
 At ten sends a second, such a silence follows one first send in 38,000. A change of holder slows the sends, so it is commoner than that.
+After these changes, none of the 576 mixes was late on one seed. Of 2,400 single lines with half or nine tenths of their sends hanging, two were.
+
+Chance can also pass for a refusal. With a draft of these changes, one mix charged a sound call as `unincludable`, since its sends hung while it stood first and a ping was answered. That rule is unchanged.
+Demanding 10 s of silence before blame would acquit calls that nodes truly ignore for a whole turn, and broke `TestAnUnansweredCallIsBlamedOnlyAfterAWholeTurn`. I undid it.

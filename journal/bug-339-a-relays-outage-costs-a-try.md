@@ -22,6 +22,6 @@ And an outage that ended between a call's last send and its no-op cost the try. 
 
 **A mend that failed.** I first doubted every acknowledgement that overtook another send. Hung sends then looked like an outage: 29 of 300 simulated lines behind a relay were late, against 1 before and after.
 
-**Tests.** `relay_failover_test.go` has one for each cause, and each failed first. Bug 233's test had no kill and no slow answer.
+**Tests.** `relay_failover_test.go` has one for each cause, and each failed first. Bug 233's test had no kill and no slow answer. On real processes the case failed two runs of four before, and none of eight after.
 
 **Cost.** An executor hashes each transaction that it relays, and remembers the last 65,536.
