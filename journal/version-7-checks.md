@@ -101,21 +101,6 @@ The audit has that rule only for a stop that was never sent. Three of its 159 we
 
 Seed 2685829775, a guarded soak and a mixed one have not run on version 7.
 
-## Leads that nobody has settled
+## Leads
 
-- In one seed of the simulation, an `oco` member failed as `superseded` after a restore, though no member ran. It seems to need one key with two contents, and an unmarked transaction that is adopted by hand. At 08835e73: `go test ./internal/lab/dst -run 'TestSeeds$' -full 1 -slow 0.4 -seed 40 -seeds 1`. The number 300 is kept for it.
-- Bug 281's fix goes by a shard's clock, so a step back may admit both senders.
-- No judge bounds an order's `delayed` tries while faults last. A flaky source or a quota may give a shunned call endless ones.
-- Beside executors of version 6, an order that fails only in company may no longer ride alone.
-- A signer whose clock jumps a day may forget the treasury's payments.
-- A PKCS#11 call that never returns keeps its place and a lock for ever.
-- A new key that a signer cannot read blocks its whole reload, a narrower policy included.
-- `TestGuardedShardedSeeds` failed on seeds 46 and 129 at 20e0399c. The first left a recovery's no-op unmined for 60 s, and the second gave a carrier a no-op without cause. [Both are traced now](bug-387-a-fence-larger-than-its-blocks.md).
-- Nothing bounds what a lane signs by its quota, so one that collapses under thousands of signed calls may leave a late gap.
-- A bystander rests after 16 `delayed` tries.
-- `feeToSignAgain` leaves out the mark's gas, so a stop may get a retry that it cannot pay for.
-- One member's `max_fee` caps its whole carrier's bumps.
-- A lane that is paused through a total restart may later be activated with no fence.
-- If only two endpoints answer `kestrel guard`, it takes the higher one's fees, with no cap.
-- Bug 372's fix may let three runs of one job, at once and from two shards, repeat a call.
-- `backup verify` once reported damage just after the backup restarted on restored stores.
+Each has a verdict in [Suspicions](suspicions.md).

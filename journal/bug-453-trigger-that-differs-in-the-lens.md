@@ -1,0 +1,15 @@
+# Bug 453: a trigger that begins to differ in the lens fires a minute late
+
+**Open. Found by** an independent tester, a model. The manual had stated it as a wait.
+
+**How it shows.** A direct trigger reads alike both ways while it is false, and is true only in a direct call. In the follower's test, it was misread for 60 s. I did not run it on real processes.
+
+**Cause.** Resting triggers are read through the lens, which is another sender. Each is compared with a direct call once a minute.
+
+| Option, none of them built here | Verdict |
+|---|---|
+| Read a trigger directly until the lens agrees | One of each function is compared at once already. This one agrees then. |
+| Read every direct trigger directly | That was [bug 140](bug-140-triggers-use-up-the-quota.md). |
+| Compare a small book every 4 s | Left to try. It costs up to eight comparisons a second, and helps no large book. |
+
+**Test.** `TestOpenBug453ATriggerThatBeginsToDifferInTheLensIsSoonReadRightly` is expected to fail. An older test allows the minute.
