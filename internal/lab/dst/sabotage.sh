@@ -74,7 +74,7 @@ without "a witness that never goes back" node/witness/memory.go 'm.shown && Prec
 without "waiting out a fee past the ceiling" executor/slot/standing.go 'return PricedOut' 'return Skipped'
 without "a gap's age across takeovers" executor/slot/clock.go 'l.from = slots[0].signedAt' 'l.from = v.Now'
 without "clearing a line" executor/slot/plan.go 'l.spareBlocks(s, v) <= 0 ||' 'false ||'
-without "stopping the clock in an outage" executor/slot/clock.go '!l.isCutOff(v)' 'true'
+without "stopping the clock in an outage" executor/slot/clock.go '= l.isCutOff(v)' '= false'
 without "a call that outbids its no-op" executor/slot/decide.go 'if !s.spurned ||' 'if true ||'
 without "the trigger after a reorg" executor/slot/slot.go 'return !unfired &&' 'return (unfired || true) &&'
 without "the trigger after a minute" executor/slot/slot.go 'lasts = firedFor - margin' 'lasts = 60*firedFor - margin'
