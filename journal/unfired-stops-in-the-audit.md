@@ -1,22 +1,26 @@
 # The audit's rule for a stop that has unfired
 
-**The problem.** Three soaks behind quotas failed their audit, on 159, 190 and 216 tries that ended as `delayed` before 25 s. The manual gives a no-op after 5 s to a stop that no node holds, if its trigger is false. The audit knew that rule only for a call that had never been sent. Either Kestrel gave up calls that miners could still take, or the audit was wrong.
+**The problem.** Every soak with plain stops failed its audit, on tries that ended as `delayed` before 25 s. [The clock](wall-clock.md) gives a no-op after 5 s to a stop that Kestrel would have to send again, if its trigger is false. The audit knew that rule only for a call that had never been sent. Either Kestrel gave up calls without cause, or the audit was wrong.
 
-**The trace.** All 216 of the last run were looked up in the chains' own logs of arrivals and blocks. In each, a reorg had removed the block that fired the stop, and its check failed in every block of the last 5 s.
+**The trace.** All 216 of one run were looked up in the chains' own logs of arrivals and blocks. In each, a reorg had removed the block that fired the stop, and its check failed in every block of the last 5 s.
 
-| Tries | Why no node held the call |
+| Tries | Where the call was |
 |---|---|
 | 188 | It was mined, and a reorg forgot it. Or its only send was lost. |
-| 19 | A sequencer had it behind such a call, and keeps nothing behind a gap. |
-| 9 | The same, but Kestrel closed the gap within a second. The sequencer had dropped them by then. |
+| 9 | A sequencer had it when a reorg opened a gap ahead of it, and a sequencer keeps nothing behind a gap. |
+| 19 | Base's pool had it behind such a gap, **and may well have kept it**. |
 
-Our first guess, from three tries, covered only the first row.
+A run at 3,000 orders a second added a fourth kind. A pool kept exactly 64 calls behind a gap, and dropped the next ones.
 
-**The options.**
+**Our wrong guesses.** The first, from three tries, covered only the first row. Then we took Base's model for a sequencer, and allowed the others only on those. Two records passed once we had marked Base so, which showed nothing.
 
-- Allow any unfired stop its no-op after 5 s, as the soak's own judge does. That would not notice a no-op for a call that a pool still holds.
-- Work out from the logs whether a node held it. We chose this.
+**Is the third row a bug?** The manual said "a stop that no node holds". But no sender can tell whether a pool has kept a call behind a gap, since pending nonces do not count it. Waiting to find out would cost the calls behind it a turn for each such stop. If the pool had kept it, the stop would trade on a price that the chain no longer has in its history. So we left the product alone, and **the manual now says "is known to hold"**.
 
-`TestAnUnfiredStopIsGivenUpEarlyOnlyIfNoNodeHoldsIt` plants four violations. With the new rule, the same record passes.
+**The options for the audit.**
+
+- Allow any unfired stop its no-op after 5 s, as the soak's own judge does. That would not notice a no-op for a call that a pool shows.
+- Work out from the logs whether a node could show it. We chose this.
+
+`TestAnUnfiredStopIsGivenUpEarlyOnlyIfNoNodeShowsIt` plants three violations. **This widens the audit after failing runs.** [The soaks](version-7-checks.md#soaks) give each run's verdict before and after.
 
 **What it cannot see.** The chain's log does not say whether a reorg put a call back in the pool. The audit assumes that it did not, if the call then stays unmined for 5 s. On a full chain that can be wrong.

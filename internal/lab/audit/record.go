@@ -51,8 +51,6 @@ type Chain struct {
 	Slot time.Duration `json:"slot,omitempty"`
 	// L1FeePerByte is what a transaction pays for each of its bytes, beside its gas.
 	L1FeePerByte uint64 `json:"l1_fee_per_byte,omitempty"`
-	// Sequencer means that it keeps a transaction behind a missing nonce only for a moment.
-	Sequencer bool `json:"sequencer,omitempty"`
 	// Relays, if there are any, are the only endpoints that may be sent a call.
 	Relays []int `json:"relays,omitempty"`
 }
@@ -68,7 +66,7 @@ func ChainOf(c simchain.Config, dir string) Chain {
 	}
 	return Chain{
 		ID: c.ChainID, Dir: dir, FinalityDepth: c.FinalityDepth, Ceiling: cmp.Or(c.Rules().Ceiling, defaultCeiling), Slot: slot, L1FeePerByte: c.L1FeePerByte,
-		MaxHeadAge: cmp.Or(realHeadAges[c.ChainID], 2*time.Second+3*time.Duration(c.BlockTime)), Relays: c.Relays(), Sequencer: c.Pool.Sequencer,
+		MaxHeadAge: cmp.Or(realHeadAges[c.ChainID], 2*time.Second+3*time.Duration(c.BlockTime)), Relays: c.Relays(),
 	}
 }
 

@@ -118,20 +118,19 @@ func TestAStopGoesUnsentOnlyIfAReorgUnfiredIt(t *testing.T) {
 	})
 }
 
-func TestAnUnfiredStopIsGivenUpEarlyOnlyIfNoNodeHoldsIt(t *testing.T) {
+func TestAnUnfiredStopIsGivenUpEarlyOnlyIfNoNodeShowsIt(t *testing.T) {
 	onlyAsADelay(t, func(t *testing.T, reason string, mayBeTrue bool) {
 		for name, c := range map[string]struct {
-			noopIn                               uint64
-			orphaned, second, sequencer, excused bool
+			noopIn                    uint64
+			orphaned, second, excused bool
 		}{
-			"a pool holds it":                    {noopIn: 24},
-			"a reorg has undone it":              {noopIn: 24, orphaned: true, excused: true},
-			"that was a moment ago":              {noopIn: 16, orphaned: true},
-			"a pool holds it behind a gap":       {noopIn: 24, orphaned: true, second: true},
-			"a sequencer had it behind a gap":    {noopIn: 24, orphaned: true, second: true, sequencer: true, excused: true},
-			"a sequencer holds it behind a call": {noopIn: 24, second: true, sequencer: true},
+			"a pool holds it":               {noopIn: 24},
+			"a reorg has undone it":         {noopIn: 24, orphaned: true, excused: true},
+			"that was a moment ago":         {noopIn: 16, orphaned: true},
+			"it is behind a gap":            {noopIn: 24, orphaned: true, second: true, excused: true},
+			"a pool holds it behind a call": {noopIn: 24, second: true},
 		} {
-			w := &world{crashIn: 200, wickIn: 2, sequencer: c.sequencer}
+			w := &world{crashIn: 200, wickIn: 2}
 			if c.second {
 				ahead := w.accept("ahead", 1, unguarded)
 				w.sign(ahead, original, 1)

@@ -47,12 +47,13 @@ func (f *chainFacts) missingSince(signer common.Address, nonce uint64, from, unt
 	return max(from, reopened)
 }
 
-// unheldSince returns since when before a time no node had a call, or never. A sequencer also forgets one that waits behind a missing one.
+// unheldSince returns since when before a time no node could show that it had a call, or never. Behind a missing one, none can:
+// pending nonces do not count it, a sequencer forgets it, and a pool keeps only some.
 func (s *story) unheldSince(until int64) int64 {
 	signer, signed := s.last.Signer, s.last.Attempts[0].SignedAt
 	since := s.chain.missingSince(signer, s.last.Nonce, signed, until)
 	kept := s.chain.lanes[signer].lastKept(s.last.Nonce)
-	if !s.chain.Sequencer || since != never {
+	if since != never {
 		return since
 	}
 	for ahead := s.chain.nonceAt(signer, s.chain.headAt(until)); ahead < s.last.Nonce; ahead++ {
@@ -66,7 +67,7 @@ func (s *story) unheldSince(until int64) int64 {
 }
 
 // stayedUnfired reports whether a stop was rightly not sent: a reorg removed the block that fired it, by the time that it had to be.
-// Since then it would never have passed a check for long, and not at all in the last 5 s, in which no node had it.
+// Since then it would never have passed a check for long, and not at all in the last 5 s, in which no node showed it.
 func (j *judge) stayedUnfired(s *story, gaveUp int64) bool {
 	fired, exists := s.chain.byHash[s.last.Attempts[0].CheckedHash]
 	since := j.waitBegan(s, gaveUp, leastUnfired)

@@ -51,12 +51,11 @@ func blockHash(n uint64) common.Hash { return numbered('b', n) }
 
 // world is a made-up run that a test can falsify in any of its three accounts.
 type world struct {
-	orders    []*fakeOrder
-	txs       []*fakeTx
-	faults    []Fault
-	relays    []int
-	sequencer bool
-	nonce     uint64
+	orders []*fakeOrder
+	txs    []*fakeTx
+	faults []Fault
+	relays []int
+	nonce  uint64
 	// wickIn is the height of a block that halves the price and is replaced after wickFor, or 0.
 	wickIn  uint64
 	wickFor time.Duration
@@ -251,7 +250,7 @@ func (w *world) record(tb testing.TB) *Record {
 	dir := tb.TempDir()
 	w.writeChain(dir)
 	chain := ChainOf(simchain.Default(testChain), dir)
-	chain.Relays, chain.Sequencer = w.relays, w.sequencer
+	chain.Relays = w.relays
 	r := NewRecord(Setup{Chains: []Chain{chain}})
 	end := moment(lastBlock, 0)
 	r.run.Lanes, r.run.CollectedAt, r.run.Followed, r.run.Faults = []Lane{{testChain, testSigner}}, end.UnixNano(), true, w.faults
