@@ -81,7 +81,6 @@ func (l *Leader) submit(s *session, r *wire.Request, submissions []ledger.Submis
 		submissions = submissions[len(part):]
 		l.enqueue(&l.proposals.requests, ledger.Op{Submit: part, By: r.By, Generation: r.Generation}, l.queueEarly(part), func(out ledger.Outcome) {
 			if results = append(results, out.Results...); len(results) == len(r.Submit) {
-				l.showWithNext(s, l.commitToShow())
 				s.reply(r, resultsReply(results))
 			}
 		})

@@ -129,7 +129,7 @@ func (l *Leader) reviewWitnesses() {
 }
 
 // showBeforeReplies shows an entry before anyone is told of it, if it cancels, changes a setting or comes after a lull.
-// Others wait for the next tick, but for the executor that is to say that an order is accepted.
+// Others wait for the next tick, since each showing takes a signature.
 func (l *Leader) showBeforeReplies(applied []proposal) {
 	stops := slices.ContainsFunc(applied, func(p proposal) bool { return p.op.Cancel != nil || p.op.Configure != nil })
 	if stops || l.now.Monotonic-l.witnessing.shownAt >= tickPeriod {
@@ -137,16 +137,17 @@ func (l *Leader) showBeforeReplies(applied []proposal) {
 	}
 }
 
-// commitToShow returns the newest commit, or nil. It replaces what witnesses knew, so it waits until that has been judged.
-func (l *Leader) commitToShow() *wire.Commit {
+// showCommit tells witnesses of the newest commit. It replaces what they knew, so it waits until that has been judged.
+// Unless toAll is set, an executor that sends heartbeats is told only with its next message, since waking them all would be a fifth of the leader's writes.
+func (l *Leader) showCommit(toAll bool) {
 	w, panel := &l.witnessing, l.cfg.Witnesses
 	l.hearWitnesses()
 	if panel == nil || !l.witnessesAgree() {
-		return nil
+		return
 	}
 	termID, index := l.ledger.LastCommand()
 	if termID != l.termID() {
-		return nil
+		return
 	}
 	if w.shown == nil || w.shown.Index != index {
 		w.shown = &wire.Commit{Generation: l.ledger.Generation(), Term: l.term, TermID: termID, Index: index, At: l.ledger.LastCommandAt()}
@@ -154,24 +155,13 @@ func (l *Leader) commitToShow() *wire.Commit {
 		w.shown.Reached, w.shown.MarkSecret, w.shownAt = l.reached(), l.witnessedSecret(), l.now.Monotonic
 		panel.Finish(w.shown)
 	}
-	return w.shown
-}
-
-// showCommit tells witnesses of the newest commit.
-// Unless toAll is set, an executor that sends heartbeats is told only with its next message, since waking them all would be a fifth of the leader's writes.
-func (l *Leader) showCommit(toAll bool) {
-	commit := l.commitToShow()
 	for _, s := range l.sessions {
-		if l.showWithNext(s, commit); commit != nil && (toAll || s.beat == nil) {
+		if s.commit != w.shown && panel.Heard(s.Name) {
+			s.commit, s.unshown = w.shown, true
+		}
+		if toAll || s.beat == nil {
 			s.show()
 		}
-	}
-}
-
-// showWithNext has a node's next message follow a commit, which may be nil.
-func (l *Leader) showWithNext(s *session, commit *wire.Commit) {
-	if commit != nil && s.commit != commit && l.cfg.Witnesses.Heard(s.Name) {
-		s.commit, s.unshown = commit, true
 	}
 }
 

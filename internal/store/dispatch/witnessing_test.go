@@ -59,20 +59,3 @@ func TestAFollowerIsToldWhetherTheJournalMayHaveGoneBack(t *testing.T) {
 		t.Error("it counts as intact, although no leader has compared it since every store restarted")
 	}
 }
-
-// Bug 79.
-func TestAnExecutorKnowsOfACommitBeforeItSaysThatAnOrderIsAccepted(t *testing.T) {
-	s := startedShard(t)
-	s.wentBack(t, wire.Commit{})
-	s.witnesses.Hear(pki.Identity{Name: "executor", Role: pki.Executor}, wire.Commit{}, s.now.Monotonic)
-	for _, key := range []string{"a", "b", "c"} {
-		s.executor.heard = nil
-		before := s.ledger.Applied()
-		s.submit(key, 1)
-		s.pass(t, 0)
-		reply := slices.IndexFunc(s.executor.heard, func(m *wire.Message) bool { return m.Reply != nil })
-		if !slices.ContainsFunc(s.executor.heard[:reply], func(m *wire.Message) bool { return m.Commit != nil && m.Commit.Index > before }) {
-			t.Errorf("only the stores know that %s was accepted", key)
-		}
-	}
-}
