@@ -35,6 +35,8 @@ type register struct {
 	phase    phase
 	content  uint64
 	revision uint64
+	// refused is the highest revision that came too late. None up to it may be saved.
+	refused uint64
 	// tries counts the void ones.
 	tries int
 	// carried means that it has been in a carrier. begun then counts all its tries, since it may show any open one as the current.
@@ -48,6 +50,8 @@ type operation struct {
 	content uint64 // of Spec
 	// recovering means that a recovery may have served it.
 	recovering bool
+	// binding means that its too_late is final. mayEcho means that an unanswered revision as high may have been refused before it.
+	binding, mayEcho bool
 }
 
 var keyModel = porcupine.Model{
@@ -97,7 +101,7 @@ func (r *register) submit(op operation) bool {
 	higher := op.Spec.Revision > r.revision
 	if op.unknown() || op.Status == http.StatusAccepted {
 		learns := op.recovering && op.unknown() && r.phase == unsigned && r.content == 0
-		saves := r.phase == unsaved || learns || r.phase <= signed && higher
+		saves := r.phase == unsaved || learns || r.phase <= signed && higher && op.Spec.Revision > r.refused
 		if saves && r.phase == signed { // That try must have been void by then.
 			r.tries++
 		}
@@ -112,7 +116,11 @@ func (r *register) submit(op operation) bool {
 	case tombstone:
 		return true
 	case op.Code == client.CodeTooLate:
-		return higher && (phases[op.View.State] != unsigned || op.View.Cancelling && op.View.hasOpenTry())
+		stands := op.Spec.Revision <= r.refused || op.mayEcho && op.View.triesBegun() > 0
+		if op.binding {
+			r.refused = max(r.refused, op.Spec.Revision)
+		}
+		return higher && (stands || phases[op.View.State] != unsigned || op.View.Cancelling && op.View.hasOpenTry())
 	case op.Code == client.CodeStaleRevision:
 		return !higher && r.content != op.content
 	}
@@ -135,6 +143,11 @@ func (r *register) cancel(op operation) bool {
 	return phases[op.View.State] == want[op.Status] || awaitsATry
 }
 
+// isBinding reports whether the stores must remember a refusal. Version 6 does not, and a restore can lose one.
+func (j *judge) isBinding(s *story, refusal *entry) bool {
+	return refusal.Start >= j.upgradedAt && s.lost == nil
+}
+
 // checkHistory checks that one key's replies could have come from a single copy of the order.
 func (j *judge) checkHistory(s *story) {
 	var ops []operation
@@ -142,6 +155,13 @@ func (j *judge) checkHistory(s *story) {
 		op := operation{entry: e, recovering: s.lost != nil && e.Start < j.Setup.RecoveredAt && (e.unknown() || e.Start >= j.Loss.At)}
 		if e.Spec != nil {
 			op.content = e.Spec.fingerprint()
+		}
+		if e.Spec != nil && e.Code == client.CodeTooLate {
+			op.binding = j.isBinding(s, e)
+			op.mayEcho = slices.ContainsFunc(s.replies, func(first *entry) bool {
+				unmodelled := first.unknown() || first.Code == client.CodeTooLate && !j.isBinding(s, first)
+				return unmodelled && first != e && first.Spec != nil && first.Spec.Revision >= e.Spec.Revision && first.Start <= e.End
+			})
 		}
 		write := e.Kind == cancelled || e.Spec != nil
 		// Of equal tries without a reply, only the first can matter.

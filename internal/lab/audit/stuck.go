@@ -78,13 +78,10 @@ func (j *judge) objectToGivingUp(s *story) string {
 	return objection
 }
 
-// outlivedItsPrice reports whether a delayed plain call's appended bytes may have been refused by a time. Only the pull-oracle contract's limit is known.
+// outlivedItsPrice reports whether a delayed plain call's appended bytes may have been refused by a time. It knows only the pull-oracle contract's limit.
 func (s *story) outlivedItsPrice(by int64) bool {
-	if s.last.Reason != "delayed" || s.isMember() || len(s.last.Appended) == 0 {
+	if s.last.Reason != "delayed" || s.isMember() || len(s.last.Appended) == 0 || s.spec.To != perps.PullAddress || !s.spec.trades() {
 		return false
-	}
-	if s.spec.To != perps.PullAddress || !s.spec.trades() {
-		return true
 	}
 	_, taken := s.pulledPrice(s.spec.Append, argument(s.spec.Data, 2), s.chain.headAt(by))
 	return taken != isTrue

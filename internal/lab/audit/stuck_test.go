@@ -329,4 +329,7 @@ func TestOnlyAnOldPriceExcusesAnEarlyNoop(t *testing.T) {
 			t.Errorf("at an age of %s, that should be %t", age, want)
 		}
 	}
+	if s.spec.To = perps.Address; s.outlivedItsPrice(s.chain.blocks[0].made) {
+		t.Error("bytes that their contract does not read are said to be too old")
+	}
 }

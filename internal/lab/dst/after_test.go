@@ -97,6 +97,10 @@ func (k *checker) auditTurn(c *modelChain, o *order.Order) {
 		slices.ContainsFunc(k.line(k.record(o.Spec.After)), func(p *record) bool { return c.undid(p.order()) }) {
 		return
 	}
+	k.auditItsTurn(o)
+}
+
+func (k *checker) auditItsTurn(o *order.Order) {
 	inTurn := slices.ContainsFunc(k.line(k.record(o.Spec.After)), func(p *record) bool {
 		return p.order().State == order.Confirmed || hadSucceeded(p.order())
 	})
@@ -112,7 +116,18 @@ func (k *checker) auditTurn(c *modelChain, o *order.Order) {
 // ranAgainAfter reports whether the reorg of a final block undid p, and its own chain had not mined it again before o ran.
 func (k *checker) ranAgainAfter(p, o *order.Order) bool {
 	its, head := k.w.chain(p.Spec.ChainID), k.w.chain(o.Spec.ChainID).head
-	return its.undid(p) && consumed(head, o) && (!consumed(its.head, p) || its.head.consumer(p).minedAt >= head.consumer(o).minedAt)
+	return its.undid(p) && consumed(head, o) && (!consumed(its.head, p) || !ranBefore(its.head.consumer(p), p, head.consumer(o), o))
+}
+
+// ranBefore takes two orders and their blocks. A fork mines all its blocks at one time, so only two chains are compared by that.
+func ranBefore(its *block, p *order.Order, others *block, o *order.Order) bool {
+	if p.Spec.ChainID != o.Spec.ChainID {
+		return its.minedAt < others.minedAt
+	}
+	place := func(b *block, o *order.Order) int {
+		return slices.IndexFunc(b.receipts, func(r *receipt) bool { return r.from == o.Signer && r.nonce == o.Nonce })
+	}
+	return its.Number < others.Number || its == others && place(its, p) < place(others, o)
 }
 
 func goingEarly(w *world) { w.afterIncluded = true }

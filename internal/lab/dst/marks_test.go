@@ -95,6 +95,14 @@ func auditMarked(c *modelChain, signed *signature) {
 	}
 }
 
+// auditLeftGuard holds the flag that auditMarked reads to the specs of an order's versions.
+func (k *checker) auditLeftGuard(old, o *order.Order) {
+	was, is := old.Spec, o.Spec
+	choseItsRoute := is.Signer != nil || is.ChainID != was.ChainID || is.Call.To != was.Call.To
+	want := k.version >= 7 && (was.Guarded || old.LeftGuard) && !is.Guarded && !choseItsRoute
+	require(o.LeftGuard == want, "%s is wrong on whether its gas_limit keeps the guard's meaning", is.Key)
+}
+
 func (k *checker) noteSigned(o *order.Order) {
 	if o.OwnsSlot() {
 		signed := k.w.signatureAt(o.Newest().Signature[:])

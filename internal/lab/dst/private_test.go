@@ -299,28 +299,6 @@ func (c *modelChain) asChecked(spec *order.Spec) *order.Spec {
 	return &simulated
 }
 
-// isTrapped reports whether a private lane stands at a call that passes every check and reverts in every block, which is bug 188. The checker
-// allows it no no-op for leastPatience on any of its tries, so that time cannot count towards recoveryLimit. It does towards gapLimit.
-func (w *world) isTrapped() bool {
-	return w.aTrapRests() || slices.ContainsFunc(w.lanes, func(id order.LaneID) bool {
-		c := w.chain(id.ChainID)
-		o := w.checker.at(order.Slot{Lane: id, Nonce: c.head.nonces[keyOf(id.Signer)]})
-		return len(c.relays) > 0 && o != nil && o.Newest().Kind != order.Noop && o.Spec.Call.To == exchange && o.Spec.Call.Data[0] == trap
-	})
-}
-
-// aTrapRests reports whether such a call is within the rest that follows a charged try.
-func (w *world) aTrapRests() bool {
-	return slices.ContainsFunc(w.checker.records, func(r *record) bool {
-		o := r.order()
-		if o == nil || o.State != order.Queued || len(o.Tries) == 0 || o.Spec.Call.To != exchange || o.Spec.Call.Data[0] != trap {
-			return false
-		}
-		last := &o.Tries[len(o.Tries)-1]
-		return len(w.chain(o.Spec.ChainID).relays) > 0 && last.Failure.Reason == order.Unincludable && w.wall().Sub(last.EndedAt) < 25*time.Second
-	})
-}
-
 func (w *world) goesByGuard(spec *order.Spec) bool {
 	return w.policy.Guard == guard && isGuarded(spec.Call) && spec.Signer == nil
 }

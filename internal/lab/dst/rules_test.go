@@ -120,6 +120,7 @@ func (k *checker) auditChange(o *order.Order, now order.Time) {
 	k.auditTreasury(r, old)
 	k.auditTerms(r, old)
 	k.auditSumOfTries(r, old)
+	k.auditLeftGuard(old, o)
 	if k.auditRecovered(r, old) {
 		return
 	}

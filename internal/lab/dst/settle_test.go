@@ -96,7 +96,7 @@ func (w *world) drainTime() (most time.Duration) {
 func (w *world) recover(grace time.Duration) {
 	healed, limit := w.now, recoveryLimit+grace+w.drainTime()
 	const overtime, step = 5 * time.Minute, 250 * time.Millisecond
-	late, trapped := "", time.Duration(0)
+	late, trapped, ownTimes := "", time.Duration(0), ownTimes{}
 	for slices.ContainsFunc(w.shards, func(shard *world) bool { return !shard.recovered() }) {
 		if w.now-healed >= limit+trapped && late == "" {
 			late = w.describe()
@@ -104,6 +104,9 @@ func (w *world) recover(grace time.Duration) {
 		require(w.now-healed < limit+overtime, "stuck: no recovery within %s of healing:%s", limit+overtime, lazy(w.describe))
 		inEveryShard((*world).operate)(w)
 		w.run(step)
+		if key, longest := ownTimes.advance(w, step); longest > limit && late == "" {
+			late = " " + key + ", which no trap holds up," + w.describe()
+		}
 		if w.isTrapped() {
 			trapped += step
 			w.showThatRelaysWork()

@@ -104,7 +104,7 @@ func judge(record *Record, logs []*chainLog) *verdict {
 	}
 	told := map[int]bool{}
 	for _, loss := range record.HooksLost {
-		if told[loss.Shard] || record.Lost.To == 0 || loss.At < record.Lost.From {
+		if told[loss.Shard] || loss.Shard >= max(record.Shards, 1) || record.Lost.To == 0 || loss.At < record.Lost.From {
 			v.breaks("webhooks_lost", "the receiver was told so of shard %d at %s", loss.Shard, clock(loss.At))
 		}
 		told[loss.Shard] = true

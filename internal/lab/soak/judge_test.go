@@ -320,7 +320,8 @@ func TestTheJudgeFindsEachPlantedViolationAndNothingElse(t *testing.T) {
 			w.run(plain).Hooked, w.Lost, w.HooksLost = false, Span{at(9), at(15)}, []Loss{{0, at(14)}}
 		}},
 		{"a loss that is not told", "no_webhook", func(w *world) { w.run(plain).Hooked, w.Lost = false, Span{at(9), at(15)} }},
-		{"two losses of one shard", "webhooks_lost", func(w *world) { w.Lost, w.HooksLost = Span{at(9), at(15)}, []Loss{{1, at(14)}, {1, at(16)}} }},
+		{"two losses of one shard", "webhooks_lost", func(w *world) { w.Lost, w.HooksLost = Span{at(9), at(15)}, []Loss{{0, at(14)}, {0, at(16)}} }},
+		{"a loss of no shard", "webhooks_lost", func(w *world) { w.Lost, w.HooksLost = Span{at(9), at(15)}, []Loss{{0, at(14)}, {1, at(16)}} }},
 		{"a loss with no restore", "webhooks_lost", func(w *world) { w.HooksLost = []Loss{{0, at(14)}} }},
 		{"a crash", "finding", func(w *world) { w.Findings = []string{"store-1 ended"} }},
 	} {

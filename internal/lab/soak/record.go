@@ -74,6 +74,7 @@ type Record struct {
 	// Served holds when the source gave each price, from 1 up.
 	Served    []int64
 	HooksLost []Loss
+	Shards    int
 	// TopUps counts those that confirmed. The audit judges them.
 	TopUps int
 	// Findings are what went wrong outside the record, such as a node that crashed.

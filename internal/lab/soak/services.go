@@ -66,6 +66,7 @@ func (r *run) addServices() {
 	file.Webhooks = []config.WebhookFile{{Name: "books", URL: r.receiver.URL, Secret: "file:" + secret, Prefix: new("")}}
 	r.stateQuotas(&file)
 	r.mix(&file)
+	r.locked(func() { r.record.Shards = r.layout().Shards })
 	r.check(config.WriteTOML(path, &file))
 	for _, name := range r.nodes() {
 		r.check(r.cluster.SetApart(name, nil))
