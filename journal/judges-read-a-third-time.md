@@ -1,12 +1,13 @@
 # The judges, read a third time
 
-A model that wrote none of them read the changes to judges, existing fault tests and the manual from 27875349 to af3bc891. An independent tester, also a model, had read those for the provider and for bugs 163, 231, 270 and 406. The verdicts come from reading, except where a test is named.
+A model that wrote none of them read the changes to judges, existing fault tests and the manual from 27875349 to af3bc891, and the later widening of the audit's rule for unfired stops. An independent tester, also a model, had read those for the provider and for bugs 163, 231, 270 and 406. The verdicts come from reading, except where a test is named.
 
 ## Verdicts
 
 | Change | Verdict |
 |---|---|
 | The audit's [unfired stops](unfired-stops-in-the-audit.md) | Follows a rule that the manual had. It assumes that no reorg puts a call back in a pool. |
+| Its widening to any call behind a gap | Looser. One planted violation is now accepted, and the manual was reworded to match. |
 | The soak's `webhooks_lost`, once for each shard | Looser: it took any shard's number. Tightened. |
 | The soak's restore of two shards | As strict with one. With two, the earlier loss excuses orders of both. |
 | [`.ci/run`](ci-on-a-busy-host.md) | Looser under the race detector. Every test still runs without it, unchanged. |
@@ -34,6 +35,8 @@ A model that wrote none of them read the changes to judges, existing fault tests
 | The limit on settling | Each order has a clock of its own. A trap that rests stops only its own, and those of orders that wait for others. | `TestATrapThatRestsStopsNoOtherOrdersClock` |
 | `auditMarked` | `LeftGuard` is held to the order's specs at every change. | `TestTheCheckerKnowsWhichOrdersHaveLeftTheGuard` |
 
+The whole simulation passed with these, so they showed no new bug. The audit's and the soak's changes were tried only on made-up records.
+
 The register was also too strict. Since the fix of bug 433, a repeat rightly gets `too_late` while its stop rests, and the register called that not linearizable. It now accepts that behind a refusal, or an unanswered request, of a revision as high.
 
 ## Still looser
@@ -41,7 +44,7 @@ The register was also too strict. Since the fix of bug 433, a repeat rightly get
 - All three judges let a call with an old price get its no-op while an earlier call of its tag is unmined. The manual and the lane have it wait. The soak had refused that, and needs a whole run before it does again.
 - A lane that stands at a trap stops the clock of every order on its chain.
 - The audit allows a no-op after 5 s following any restart, with or without a fence. It also accepts the two no-ops of `TestOpenBug341...`, though one of them was bug 344, which is fixed.
-- The audit cannot see that a reorg put an unfired stop back in a pool.
+- The audit cannot see that a reorg put an unfired stop back in a pool. It excuses one that a pool holds behind a gap. After a reorg it does so even if the gap has closed again, when nodes would show the call.
 - Neither the register nor the simulation's checker holds an `expired` revision to stay refused.
 - `TestTheTimeToDrainCountsAQuotaAndAWarningNamesIt` fails on [five seeds of 200](bug-167-quota-not-configured.md), in a stop of signing that nobody has traced. No test searches for them.
 - No cluster's test shows bug 358, and none times an order for bug 270.
@@ -55,6 +58,7 @@ No promise was reworded to close a listed bug. These say less than they did:
 | Page | Change | Verdict |
 |---|---|---|
 | Guarantees | A guarded try can run after its order was revised. | The guard's page said so already, and bug 415's fix narrows it. |
+| Mechanisms | An unfired stop gets its early no-op if no node "is known to hold" it. That was "holds". | Weaker, and written after soaks had failed. The guarantees already let such a stop go unsent, and the other outcome is a trade on an orphaned price. The journal names no attempt to ask nodes for the call by its hash. |
 | Guard | `max_fee` pays for an order's own skips, so a stop can end as `fee_limit`. | A real change of a promise, made by bug 231's fix. |
 | Operations, treasury | The time to drain, and how long a balance lasts, can be `unknown`. | The figures were false there. |
 | Guarantees | Slow blocks and a price between the ceilings break promises. | Listed, as bugs 386 and 385 |
