@@ -111,8 +111,17 @@ func (l *Line) forgetTurn() { l.skips, l.seenPasses, l.misjudged = 0, 0, 0 }
 // isUnhealthy reports a pause, a lack of funds or signers, or a market that no no-op could pay. The 60 s begin when those end.
 func (l *Line) isUnhealthy(v *View) bool {
 	s := l.first
-	tooDear := s.pricedOut(v) && max(v.Price(), add(v.Head.BaseFee, v.Prices.Suggested)) > s.noopLimit(v.NoopGas, v)
+	tooDear := s.pricedOut(v) && v.blockCost() > s.noopLimit(v.NoopGas, v)
 	return v.Paused && s.isLive() && !s.Order.Ended() || v.NoSigner || tooDear || s.unfunded(v)
+}
+
+// blockCost returns what blocks are taken to want for a gas. The market's tips are only estimates.
+// Blocks that still mine transactions of ours show that a no-op could pay.
+func (v *View) blockCost() uint64 {
+	if v.Progress.Mined != 0 && above(v.Cursor, v.Progress.Mined) < uint64(v.turnBlocks()) {
+		return v.Head.BaseFee
+	}
+	return max(v.Price(), add(v.Head.BaseFee, v.Prices.Suggested))
 }
 
 // isCutOff reports whether the lane lacks blocks, a node that answers sends, an agreed check or a signer. A lack of quota is none of those.

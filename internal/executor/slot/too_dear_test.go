@@ -1,0 +1,64 @@
+package slot
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+// atTheCeiling opens a line of shunned calls that offer all of fee_ceiling, on a chain that mines any no-op.
+func atTheCeiling() *rig {
+	r := newRig(200 * time.Millisecond)
+	r.Ceilings = order.Ceilings{Call: 20 * gwei, Noop: 50 * gwei}
+	r.Configured, r.version, r.takes, r.Head.BaseFee = r.Ceilings, delaysVersion, isNoop, 19_990*gwei/1000
+	for range 10 {
+		r.open(order.Spec{})
+	}
+	return r
+}
+
+// flood holds the base fee at fee_ceiling: every sixth block is just under it, and mines other lanes' calls.
+func (r *rig) flood(d time.Duration) {
+	for end := r.Now + d; r.Now < end && len(r.slots) > 0; r.block() {
+		if r.Head.BaseFee = 20_050 * gwei / 1000; r.Cursor%6 == 0 {
+			r.Head.BaseFee = 19_990 * gwei / 1000
+			r.takesEarlier()
+		}
+	}
+}
+
+// Bug 436.
+func TestAnEstimateRestartsNoCountWhileBlocksMineOurs(t *testing.T) {
+	for name, prices := range map[string]struct{ suggested, learnt uint64 }{
+		"neither": {}, "a suggested tip": {suggested: 33 * gwei}, "a learnt tip": {learnt: 33 * gwei},
+	} {
+		r := atTheCeiling()
+		r.Prices.Suggested, r.Prices.Tip[order.Normal] = prices.suggested, prices.learnt
+		if r.flood(promise); len(r.slots) > 0 {
+			t.Errorf("%s: %d nonces are open, and the first has %d attempts", name, len(r.slots), len(r.slots[0].Order.Attempts))
+		}
+	}
+}
+
+func TestATipThatNoNoopCouldPayCostsNoTry(t *testing.T) {
+	r := atTheCeiling()
+	r.flood(3 * turn)
+	r.Prices.Suggested, r.takes = 33*gwei, func(*order.Order) bool { return false }
+	r.run(2 * promise)
+	for _, s := range r.slots {
+		if isNoop(s.Order) {
+			t.Errorf("nonce %d has a no-op", s.Order.Nonce)
+		}
+	}
+}
+
+func TestOpenBug436AWrongSuggestionLeavesNoGapOnAQuietChain(t *testing.T) {
+	knownbug.Expect(t, 436, "nonces are open")
+	r := atTheCeiling()
+	r.Prices.Suggested = 33 * gwei
+	if r.run(promise); len(r.slots) > 0 {
+		t.Errorf("%d nonces are open", len(r.slots))
+	}
+}

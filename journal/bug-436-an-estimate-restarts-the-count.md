@@ -1,0 +1,21 @@
+# Bug 436: a shunned call at the ceiling got no no-op for 114 s
+
+**Narrowed, and open.** The soak of seed 2685829775 found it on 8f758f96. One cause of such a gap is proved and partly mended. That it was the soak's cause is not proved.
+
+**How it showed.** On Base's model, with ceilings of 20 and 50 gwei, our own flood held the base fee at 19.99 to 20.08 gwei. A shunned call had a cap and a tip of 20 gwei, and nine calls behind it. It kept its nonce for 114 s under three holders, while blocks mined other lanes' no-ops at 42 gwei.
+
+**What the record shows.** The first holder sent the call once and then nothing for 84 s. The third reissued it 25 s after the first handover. It was mined when the chain stopped shunning it, 29 s after that handover. So a count that stood near zero at the first handover would explain the later holders. The logs show neither the clock nor the prices that the lane saw.
+
+**Proved, in the slot's core.** `isUnhealthy` restarted the count whenever a call was priced out and the base fee plus a suggested or learnt tip passed `noop_fee_ceiling`. The guarantees allow that only if blocks cost that much. With the soak's ceilings, a base fee like its own and either tip at 33 gwei, all ten nonces were open after 60 s, and the first had one attempt. With neither tip, the line was cleared in time. So that base fee alone does not keep a no-op from being priced, or the debt from being paid.
+
+**Not proved.** Nothing shows that the lane saw a tip above 30 gwei. Two facts speak against a lasting one. Other lanes' no-ops tipped 22 gwei, and a mined transaction of ours lowers the offer to its own tip. A brief one every half minute would be enough, since one look restarts the count. The other suspect is a state of the first holder alone that counts as being cut off, such as a head that trails the store's cursor. It was not tested. The case was not rerun in the simulation or on real processes.
+
+**Fix.** While a block of the last 5 s (or the last round, if longer) has mined a transaction of the shard, only the base fee can show that blocks are too dear. No transaction of ours pays more than a no-op may.
+
+**Cost.** If tips really leap past `noop_fee_ceiling`, the count restarts up to that much later. A line that falls due meanwhile gets its no-ops, and loses those tries. There are no new calls or waits.
+
+**Still open.** If blocks mine nothing of the shard, a wrong estimate still restarts the count, for as long as it lasts.
+
+**Left to try.** Give the first call alone a no-op, and believe the estimate only once blocks leave that out. That costs each lane one try in a real spike. Read the lane's saved `Stall` and the offer from a soak's stores, to tell the two suspects apart.
+
+**Tests.** `TestAnEstimateRestartsNoCountWhileBlocksMineOurs` failed before the fix. `TestATipThatNoNoopCouldPayCostsNoTry` passes before and after. `TestOpenBug436AWrongSuggestionLeavesNoGapOnAQuietChain` is expected to fail. The soak's judge and the audit both saw the gap. The simulation's tests pass with the fix, and none of them had shown it.
