@@ -24,12 +24,12 @@ A changed simulation draws other runs, so an old seed that passes now would sett
 | `store open` beside an old disk loses 100 ms. A lost cancellation lets a late retry run. | The first is reproduced: [bug 79](bug-79-limits-of-a-total-loss.md). The second is caveat 9. |
 | A call that is sent by hand trades again. | Reproduced: [bug 105](bug-105-call-from-another-shard.md). |
 | A leader's altered precondition goes unnoticed. A fork is deeper than 256 blocks. Most clocks are wrong. | Reproduced: [bug 80](bug-80-beyond-the-fault-model.md). |
-| After a second loss, the time to replay from is too late. | Reproduced on real processes, run here. It is not fixed yet, and the number 447 is kept for it. |
-| `kestrel recover` has "nothing to recover" while lost calls halt every chain. | Reproduced in a test, run here. It is not fixed yet, and the number 445 is kept for it. |
-| During a recovery, `kestrel orders` exits 0, and `kestrel cancel` calls an unsigned order signed. | Reproduced on real processes, run here. It is not fixed yet, and the number 446 is kept for it. |
-| A signer whose clock leaps a day forgets the treasury's payments. | Reproduced in a test, run here. It is not fixed yet, and the number 448 is kept for it. |
-| On a socket, a lone call takes another request's error. | Reproduced in a test, run here. It is not fixed yet, and the number 450 is kept for it. |
-| `feeToSignAgain` leaves out the mark's gas. | Reproduced in a test, run here. It is not fixed yet, and the number 451 is kept for it. |
+| After a second loss, the time to replay from is too late. | Reproduced on real processes, run here: [bug 447](bug-447-second-loss-hides-the-first.md). |
+| `kestrel recover` has "nothing to recover" while lost calls halt every chain. | Reproduced in a test, run here: [bug 445](bug-445-nothing-to-recover.md). |
+| During a recovery, `kestrel orders` exits 0, and `kestrel cancel` calls an unsigned order signed. | Reproduced on real processes, run here: [bug 446](bug-446-partial-listing-exits-0.md). |
+| A signer whose clock leaps a day forgets the treasury's payments. | Reproduced in a test, run here: [bug 448](bug-448-signers-clock-renews-the-cap.md). |
+| On a socket, a lone call takes another request's error. | Reproduced in a test, run here: [bug 450](bug-450-repeated-error-on-a-socket.md). |
+| `feeToSignAgain` leaves out the mark's gas. | Reproduced in a test, run here: [bug 451](bug-451-retry-without-the-marks-gas.md). |
 | An `oco` member is `superseded` after a restore, though no member ran. The number 300 is kept for it. | **Not settled.** Run here at 08835e73: `go test ./internal/lab/dst -run 'TestSeeds$' -full 1 -slow 0.4 -seed 40 -seeds 1 -story`. Another key of that tag is confirmed by an adopted transaction 0.2 s before. An adoption wins the set of every content that may have run. I did not find which content did. |
 | Listings show other teams' keys. | Refuted on real processes, run here. A token for `{t}a` listed an order that waited for `{t}hidden`, and saw no note. A read by key hid the name. By reading, only that read gets such notes, so a write's reply has none. |
 | One endpoint changes an ended order's revert reason. | Fixed, with [two tests](one-endpoints-word.md). |
@@ -77,7 +77,7 @@ A changed simulation draws other runs, so an old seed that passes now would sett
 | Nothing bounds what a lane signs by its quota. | Refuted for a steady quota, in [twelve runs](fence-within-means.md#orders-need-no-further-bound). One that collapses is not settled. |
 | A direct trigger that differs in the lens fires a minute late. | Reproduced in a test, run here: [bug 453](bug-453-trigger-that-differs-in-the-lens.md). |
 | An order whose check hangs holds its tag. | Reproduced in a test, run here: [bug 454](bug-454-unanswered-order-holds-its-tag.md). |
-| A PKCS#11 call that never returns keeps its place. | Reproduced on a wrapped SoftHSM, run here. It is not fixed yet, and the number 449 is kept for it. |
+| A PKCS#11 call that never returns keeps its place. | Reproduced on a wrapped SoftHSM, run here: [bug 449](bug-449-hung-pkcs11-call.md). |
 | A key that a signer cannot read blocks its reload. | Reproduced: [bug 430](bug-430-unread-key-holds-up-a-reload.md). |
 | A stolen key blocks a recovery. | Reproduced: [bug 258](bug-258-retired-key-blocks-recovery.md). |
 | Urgent orders are passed after an outage. | Reproduced: [bug 212](bug-212-passed-after-an-outage.md). The seeds on full 12 s blocks are not settled. |

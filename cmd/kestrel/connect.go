@@ -10,7 +10,7 @@ import (
 	"net/http"
 	"os"
 	"strings"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -141,7 +141,7 @@ func askAPI[T any](ctx context.Context, f *apiFlags, table func(io.Writer, T) er
 func listAPI(ctx context.Context, f *apiFlags, limit uint, table func(io.Writer, []*client.Order) error, call func(context.Context, *client.Client) iter.Seq2[*client.Order, error]) error {
 	ctx, renew, done := f.whileAnswered(ctx)
 	defer done()
-	warn := sync.OnceFunc(func() { fmt.Fprintln(os.Stderr, "kestrel:", client.ErrIncomplete) })
+	var incomplete atomic.Bool
 	answered := func(try *client.Try) {
 		var page struct {
 			Recovering bool `json:"recovering"`
@@ -149,14 +149,14 @@ func listAPI(ctx context.Context, f *apiFlags, limit uint, table func(io.Writer,
 		if try.Status == http.StatusOK { // A page may be empty.
 			renew()
 			if json.Unmarshal(try.Reply, &page) == nil && page.Recovering {
-				warn()
+				incomplete.Store(true)
 			}
 		}
 	}
 	return f.withWatchedClient(answered, func(api *client.Client) error {
 		var orders []*client.Order
 		for order, err := range call(ctx, api) {
-			if errors.Is(err, client.ErrIncomplete) { // It has been warned of.
+			if errors.Is(err, client.ErrIncomplete) { // That has been noted.
 				break
 			} else if err != nil {
 				return err
@@ -167,7 +167,10 @@ func listAPI(ctx context.Context, f *apiFlags, limit uint, table func(io.Writer,
 			}
 			orders = append(orders, order)
 		}
-		return printAnswers(f, table, orders)
+		if err := printAnswers(f, table, orders); err != nil || !incomplete.Load() {
+			return err
+		}
+		return undecided("%v", client.ErrIncomplete)
 	})
 }
 

@@ -89,3 +89,20 @@ func TestAWaitExitsOneOnlyForAnEndThatItSaw(t *testing.T) {
 		}
 	}
 }
+
+// Bug 446.
+func TestAListingThatMayLackOrdersIsNoSuccess(t *testing.T) {
+	t.Setenv("KESTREL_TOKEN", "token")
+	for recovering, want := range map[bool]int{false: 0, true: 2} {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			_, _ = fmt.Fprintf(w, `{"orders":[{"key":"a"},{"key":"b"}],"recovering":%t}`, recovering)
+		}))
+		for _, limit := range []uint{0, 1} {
+			err := (&ordersCommand{Limit: limit, apiFlags: apiFlags{API: []string{server.URL}, JSON: true}}).Run(t.Context())
+			if got := cli.ExitStatus(err); got != want {
+				t.Errorf("with recovering %t and a limit of %d it exits %d: %v", recovering, limit, got, err)
+			}
+		}
+		server.Close()
+	}
+}

@@ -99,6 +99,9 @@ func (o *Order) feeToSignAgain(mined *Inclusion) *uint256.Int {
 	if o.IsMember() {
 		gas = o.Seat.Gas
 	}
+	if o.SignedIn >= 7 {
+		gas += o.Attempts[0].Fees.MarkGas
+	}
 	fee, _ := new(uint256.Int).MulDivOverflow(&mined.Fee, uint256.NewInt(9*gas), uint256.NewInt(8*mined.GasUsed))
 	return fee
 }

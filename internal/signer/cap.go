@@ -29,6 +29,22 @@ func (c Counted) reaches(slot order.Slot) bool {
 	return false
 }
 
+// beside returns a copy of a book with the payments that a lane's leader still counts, however old they are by this signer's clock.
+func (c Counted) beside(book *treasury.Book, lane order.LaneID, now order.Time) (both treasury.Book) {
+	both.Merge(now, book.Payments()...)
+	for _, told := range c {
+		if !slices.ContainsFunc(told.Counted, func(next order.Slot) bool { return next.Lane == lane }) {
+			continue
+		}
+		recent := slices.Clone(told.List)
+		for i := range recent {
+			recent[i].At = now
+		}
+		both.Merge(now, recent...)
+	}
+	return both
+}
+
 // Charge enters a treasury's permitted transfers in a book, and returns the longest prefix of the request that keeps to the
 // daily cap. If that is empty, it returns a refusal instead. The book must be on disk before anything is signed.
 func Charge(request *wire.Sign, rules *policy.Rules, book *treasury.Book, counted Counted, now order.Time) (*wire.Sign, *wire.Refusal) {
@@ -37,9 +53,10 @@ func Charge(request *wire.Sign, rules *policy.Rules, book *treasury.Book, counte
 	if first >= 0 && !counted.reaches(order.Slot{Lane: request.Lane, Nonce: permitted[first].Nonce}) {
 		return nil, decline(request, "this signer has not heard yet what the treasury has paid")
 	}
+	both := counted.beside(book, request.Lane, now)
 	for i, tx := range permitted {
 		payment := wire.Payment{Slot: order.Slot{Lane: request.Lane, Nonce: tx.Nonce}, Value: tx.Call.Value, At: now}
-		if tx.Kind == order.Noop || book.Charge(payment, &rules.Treasury) {
+		if tx.Kind == order.Noop || both.Charge(payment, &rules.Treasury) && book.Charge(payment, &rules.Treasury) {
 			continue
 		}
 		if i == 0 {

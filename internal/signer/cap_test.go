@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/policy"
 	"github.com/kestrel-perps/kestrel/internal/signer/keys"
+	"github.com/kestrel-perps/kestrel/internal/treasury"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
@@ -98,5 +99,27 @@ func TestNoTransferIsSignedBeforeTheEarlierOnesAreKnown(t *testing.T) {
 	}
 	if tellUpTo(p, 3); passes(4) || !passes(3) {
 		t.Error("it does not sign just as far as it has been told")
+	}
+}
+
+// Bug 448.
+func TestASignersClockAloneDoesNotRenewTheCap(t *testing.T) {
+	var book treasury.Book
+	told := &wire.Payments{Counts: true, Counted: []order.Slot{{Lane: lane, Nonce: 2}}}
+	passes := func(request *wire.Sign, now order.Time) bool {
+		prefix, _ := Charge(request, asTreasury(), &book, Counted{0: told}, now)
+		return prefix == request
+	}
+	const paidAt = order.Time(1)
+	if !passes(transfers(0, 2), paidAt) {
+		t.Fatal("it does not pay the cap")
+	}
+	told.List = book.Payments()
+	leapt := paidAt.Add(2 * treasury.Day)
+	if passes(transfers(2, 1), leapt) {
+		t.Error("it pays beyond the cap, though the stores still count the earlier payments")
+	}
+	if told.List = nil; !passes(transfers(2, 1), leapt) {
+		t.Error("it does not pay once they are a day old for the stores too")
 	}
 }

@@ -148,6 +148,8 @@ type Recovery struct {
 	Unused5 uint64
 	// Marked counts the lost calls that have been found by their marks.
 	Marked uint64
+	// Doubt, outside a recovery, says why the shard is halted as one that may have lost data.
+	Doubt string
 }
 
 // RecoveryStep is what a recovery waits for. Later steps are greater.

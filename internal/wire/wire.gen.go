@@ -11554,8 +11554,8 @@ func (z *Recover) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Recovery) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 22
-	o = append(o, 0xdc, 0x0, 0x16)
+	// array header, size 23
+	o = append(o, 0xdc, 0x0, 0x17)
 	o = msgp.AppendBool(o, z.Active)
 	o = msgp.AppendString(o, z.Cause)
 	o, err = z.BeganAt.MarshalMsg(o)
@@ -11624,6 +11624,7 @@ func (z *Recovery) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt(o, z.Unused4)
 	o = msgp.AppendUint64(o, z.Unused5)
 	o = msgp.AppendUint64(o, z.Marked)
+	o = msgp.AppendString(o, z.Doubt)
 	return
 }
 
@@ -11938,6 +11939,14 @@ func (z *Recovery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Doubt, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Doubt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -11977,7 +11986,7 @@ func (z *Recovery) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.Uint64Size + msgp.Uint64Size
 	}
-	s += msgp.IntSize + msgp.Uint64Size + msgp.Uint64Size
+	s += msgp.IntSize + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Doubt)
 	return
 }
 

@@ -262,7 +262,7 @@ func Submitted(w io.Writer, results []client.Result) error {
 
 // Cancelled does the same for cancellations.
 func Cancelled(w io.Writer, results []client.Result) error {
-	return outcomes(w, results, "will never execute", "signed, may still execute", "not cancelled")
+	return outcomes(w, results, "will never execute", "may still execute", "not cancelled")
 }
 
 func outcomes(w io.Writer, results []client.Result, ok, accepted, refused string) error {
@@ -291,7 +291,7 @@ func outcomes(w io.Writer, results []client.Result, ok, accepted, refused string
 func CancelSummary(w io.Writer, s *client.CancelSummary) error {
 	return write(w, func(t table) {
 		t.row("will never execute", s.Cancelled)
-		t.row("signed, may still execute", s.MayExecute)
+		t.row("may still execute", s.MayExecute)
 		t.row("already confirmed", s.Confirmed)
 	})
 }

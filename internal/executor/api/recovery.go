@@ -51,6 +51,9 @@ var steps = map[wire.RecoveryStep]struct {
 const outsideAdvice = "If the stores' disks may have been rolled back, run `kestrel recover begin`. Otherwise find out who used the keys; `kestrel recover list` shows the transactions. " +
 	"Before you resume a halted lane or chain, use `kestrel recover adopt KEY HASH` for each that ran an order, and `kestrel recover dismiss` for the others."
 
+const doubtAdvice = "Shard %d is halted: %s. If its stores' disks may have been rolled back, run `kestrel recover begin`. " +
+	"Otherwise ask again once that transaction is mined or dropped."
+
 const unwatchedAdvice = "Some lanes are unwatched, so `kestrel recover resume` is refused: their lost transactions may not be listed, or may still be mined. " +
 	"If a key or chain that the lost history may have used is missing from the configuration, put it back, with funds for its fence, and ask again. " +
 	"Leave out a key that was retired before the kept state and not used since. For any other lane that stays unwatched, find on the chain which keys ran from its address, " +
@@ -119,7 +122,9 @@ func (s *server) answerStep(x *exchange, take func(*exchange, wire.Recover) ([]*
 		}
 	}
 	all.Next, all.Advice = steps[next].name, steps[next].advice
-	switch {
+	switch doubted := slices.IndexFunc(views, func(view *wire.Recovery) bool { return view.Doubt != "" }); {
+	case next >= wire.StepRelease && doubted >= 0:
+		all.Next, all.Advice = client.StepSettle, fmt.Sprintf(doubtAdvice, doubted, views[doubted].Doubt)
 	case next == wire.StepAdopt && len(all.Shards) == 0:
 		all.Advice = outsideAdvice
 	case next == wire.StepAdopt && slices.ContainsFunc(views, hasUnwatched):

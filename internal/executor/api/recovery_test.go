@@ -188,3 +188,15 @@ func TestAPlainResumeIsNotAdvisedBesideAnUnwatchedLane(t *testing.T) {
 		}
 	}
 }
+
+// Bug 445.
+func TestAShardThatMayHaveLostDataIsNotSaidToHaveNothingToRecover(t *testing.T) {
+	r := newRig(t, 2)
+	r.play(func(shard int, _ *wire.Request) *wire.Reply {
+		return &wire.Reply{Recovery: &wire.Recovery{Next: wire.StepNone, Doubt: []string{"", "a nonce is unexplained"}[shard], At: new(wire.RecoveryPosition)}}
+	})
+	got := as[client.Recovery](t, r.expect("GET /v1/recovery", "", http.StatusOK, ""))
+	if got.Next != client.StepSettle || len(got.Shards) > 0 || !strings.Contains(got.Advice, "Shard 1 is halted: a nonce is unexplained") {
+		t.Errorf("got %+v", got)
+	}
+}

@@ -250,13 +250,9 @@ func (e *remote) deliver(s *scratch, b batch, calls []int) (err error) {
 			return err
 		}
 	}
-	root, err := s.parse(text)
+	replies, err := s.replies(text)
 	if err != nil {
 		return err
-	}
-	replies := root.GetArray()
-	if root.Type() == fastjson.TypeObject {
-		replies = []*fastjson.Value{root}
 	}
 	var limit, failure error
 	for place, reply := range replies {
@@ -289,6 +285,24 @@ func (e *remote) deliver(s *scratch, b batch, calls []int) (err error) {
 		failure = errMalformed
 	}
 	return cmp.Or(limit, failure)
+}
+
+// replies parses one reply or an array of them. One to an earlier request shows that its socket is behind.
+func (s *scratch) replies(text []byte) ([]*fastjson.Value, error) {
+	root, err := s.parse(text)
+	if err != nil {
+		return nil, err
+	}
+	replies := root.GetArray()
+	if root.Type() == fastjson.TypeObject {
+		replies = []*fastjson.Value{root}
+	}
+	for _, reply := range replies {
+		if id := reply.GetInt("id"); 0 < id && id <= s.request.afterID {
+			return nil, errMalformed
+		}
+	}
+	return replies, nil
 }
 
 // errorIn returns a reply's error, if any. Infura puts a bare one in the place of each reply that its rate limit refuses.

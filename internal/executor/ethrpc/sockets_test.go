@@ -136,3 +136,42 @@ func TestARepeatedReplyIsNoAnswerToTheNextRequest(t *testing.T) {
 		}
 	}
 }
+
+// Bug 450.
+func TestARepeatedErrorIsNoAnswerToTheNextRequest(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		conn, err := new(websocket.Upgrader).Upgrade(w, r, nil)
+		if err != nil {
+			return
+		}
+		defer func() { _ = conn.Close() }()
+		for calls := new([]scriptedCall); conn.ReadJSON(calls) == nil; {
+			call := (*calls)[0]
+			reply := fmt.Appendf(nil, `[{"id":%d,"result":1}]`, call.ID)
+			if string(call.Params[0]) == "0" {
+				reply = fmt.Appendf(nil, `[{"id":%d,"error":{"code":-32000,"message":"insufficient funds"}}]`, call.ID)
+				_ = conn.WriteMessage(websocket.TextMessage, reply)
+			}
+			_ = conn.WriteMessage(websocket.TextMessage, reply)
+		}
+	}))
+	defer server.Close()
+	c := New(profileOf(scriptedID), []string{strings.Replace(server.URL, "http", "ws", 1), new(script).serve(t).URL}, slog.New(slog.DiscardHandler), prometheus.NewRegistry(), func() {})
+	defer c.remotes[0].closeIdle()
+	c.remotes[0].arrays.answered.Store(true)
+	for asked := range 4 {
+		err := c.exchange(t.Context(), c.remotes[0], batch{
+			size:  1,
+			write: func(r *request, _ int) { r.method("eth_call").text(fmt.Sprint(asked)) },
+			read: func(_ int, _ *fastjson.Value, refused *refusal) error {
+				if (refused != nil) != (asked == 0) {
+					t.Errorf("request %d got the refusal %v", asked, refused)
+				}
+				return nil
+			},
+		})
+		if err != nil && asked != 1 {
+			t.Errorf("request %d got %v", asked, err)
+		}
+	}
+}

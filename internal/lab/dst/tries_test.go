@@ -84,7 +84,11 @@ func (k *checker) termsAllowAnother(o *order.Order) bool {
 	spec := o.Spec
 	if o.Inclusion.Outcome == order.CallReverted {
 		price := o.Inclusion.Fee.Uint64() / o.Inclusion.GasUsed
-		paid.AddUint64(&paid, o.Attempts[0].Fees.Gas*price*9/8)
+		gas := o.Attempts[0].Fees.Gas
+		if o.SignedIn >= 7 {
+			gas = o.Attempts[0].Fees.Limit()
+		}
+		paid.AddUint64(&paid, gas*price*9/8)
 		return reverts < int(spec.RetryReverts) && (spec.MaxFee.IsZero() || !spec.MaxFee.Lt(&paid))
 	}
 	outbidItsNoop := o.Failure == nil && o.Inclusion.Outcome == order.NoopMined && o.SignedIn >= 7

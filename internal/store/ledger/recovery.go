@@ -178,7 +178,8 @@ func (l *Ledger) beginRecovery(rollback wire.Rollback, sharedUntil order.Time) {
 	if rollback.ServedSince != 0 {
 		r.KnownUntil = sharedUntil
 	}
-	if unfinished.Active && l.version >= 4 { // Its newer orders are that recovery's own.
+	// The newer orders of an unfinished recovery are its own. And a held order's client has yet to replay the last loss.
+	if unfinished.Active && l.version >= 4 || l.version >= 7 && unfinished.EndedAt != 0 && l.Held("") > 0 {
 		r.KnownUntil = min(r.KnownUntil, unfinished.KnownUntil)
 	}
 	r.KeptGeneration, r.BeganIn = unfinished.KeptGeneration, unfinished.BeganIn
@@ -254,6 +255,11 @@ func (l *Ledger) progress(configured []wire.LaneWindow) wire.Recovery {
 // Recovery says where the recovery stands. configured are the lanes that can sign.
 func (l *Ledger) Recovery(configured []wire.LaneWindow) *wire.Recovery {
 	view := l.progress(configured)
+	for _, c := range l.sortedChains() {
+		if !view.Active && c.Suspicion != none && c.Halts.standing() != none {
+			view.Doubt = cmp.Or(view.Doubt, c.Suspicion.String())
+		}
+	}
 	if l.Generation() == 0 {
 		return &view
 	}

@@ -3,6 +3,7 @@
 package remote
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,6 +26,9 @@ import (
 
 // childVariable turns a copy of this program into that child, before it reads its arguments.
 const childVariable = "KESTREL_PKCS11_CHILD"
+
+// hungAfter is how long a call may take before its child is killed. Nothing else frees its place and its locks.
+const hungAfter = time.Minute
 
 func init() {
 	if os.Getenv(childVariable) != "" {
@@ -109,19 +113,36 @@ func (t *token) refusedPIN(earlier []string) []string {
 
 // moduleProcess is the parent's side of one module's child.
 type moduleProcess struct {
-	path string
+	path      string
+	hungAfter time.Duration
 	// refused has the Refused of each token, by its label.
 	refused sync.Map
 
 	mu        sync.Mutex
-	client    *rpc.Client
+	child     *moduleChild
 	startedAt time.Time
 	// ended says how the last child did, and is nil while one runs.
 	ended error
 }
 
+// moduleChild is one start of that process.
+type moduleChild struct {
+	client  *rpc.Client
+	process *os.Process
+}
+
+// call kills the child if it has not answered within a limit, even if nobody waits for that any more.
+func (c *moduleChild) call(call ModuleCall, answer *ModuleAnswer, limit time.Duration) <-chan error {
+	ended := make(chan error, 1)
+	go func() {
+		defer time.AfterFunc(limit, func() { _ = c.process.Kill() }).Stop() // It may have ended already.
+		ended <- c.client.Call("Module.Call", call, answer)
+	}()
+	return ended
+}
+
 // running starts a child if there is none. One that keeps crashing is started once in a restartPeriod.
-func (p *moduleProcess) running() (*rpc.Client, error) {
+func (p *moduleProcess) running() (*moduleChild, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.startedAt.IsZero() || p.ended != nil && time.Since(p.startedAt) >= restartPeriod {
@@ -129,7 +150,7 @@ func (p *moduleProcess) running() (*rpc.Client, error) {
 			p.ended = fmt.Errorf("starting a process for %s: %w", p.path, p.ended)
 		}
 	}
-	return p.client, p.ended
+	return p.child, p.ended
 }
 
 func (p *moduleProcess) start() error {
@@ -157,7 +178,7 @@ func (p *moduleProcess) start() error {
 		return err
 	}
 	client := rpc.NewClient(pipes{fromChild, toChild})
-	p.client = client
+	p.child = &moduleChild{client, child.Process}
 	go func() {
 		_ = child.Wait()                         // Its state says how it ended.
 		_, _ = client.Close(), fromChild.Close() // Calls end even if a process of the library's has inherited the pipes.
@@ -181,12 +202,12 @@ func (s *Stores) openPKCS11(uri *url.URL) (device, string, error) {
 	if err != nil {
 		return nil, "", err
 	}
-	process, _ := s.modules.LoadOrStore(module, &moduleProcess{path: module})
+	process, _ := s.modules.LoadOrStore(module, &moduleProcess{path: module, hungAfter: cmp.Or(s.hungAfter, hungAfter)})
 	return &childKey{process.(*moduleProcess), label, ModuleCall{URI: uri.String(), Paths: s.Paths}}, module + " " + label, nil
 }
 
 func (k *childKey) call(ctx context.Context, digest []byte) (ModuleAnswer, error) {
-	client, err := k.process.running()
+	child, err := k.process.running()
 	if err != nil {
 		return ModuleAnswer{}, err
 	}
@@ -197,8 +218,7 @@ func (k *childKey) call(ctx context.Context, digest []byte) (ModuleAnswer, error
 	select {
 	case <-ctx.Done():
 		return ModuleAnswer{}, fmt.Errorf("%s does not answer: %w", k.process.path, ctx.Err())
-	case ended := <-client.Go("Module.Call", call, answer, nil).Done:
-		err = ended.Error
+	case err = <-child.call(call, answer, k.process.hungAfter):
 	}
 	if _, answered := errors.AsType[rpc.ServerError](err); err != nil && !answered {
 		err = fmt.Errorf("the process of %s has ended: %w", k.process.path, err)
@@ -218,7 +238,7 @@ func (k *childKey) public(ctx context.Context) ([]byte, error) {
 	return answer.Point, err
 }
 
-// sign cannot be interrupted. A token that hangs keeps its places in the queue, so the threads that wait for it are bounded.
+// sign cannot be interrupted. A token that hangs keeps its places in the queue until its child is killed, so the threads that wait for it are bounded.
 func (k *childKey) sign(ctx context.Context, digest common.Hash) (r, s *big.Int, err error) {
 	answer, err := k.call(context.WithoutCancel(ctx), digest[:])
 	return answer.R, answer.S, err

@@ -69,7 +69,7 @@ func useSoftHSM(t *testing.T) (dir, tokens string) {
 	return dir, tokens
 }
 
-// crashing passes every call on to SoftHSM, but C_Sign crashes while the file CRASH exists.
+// crashing passes every call on to SoftHSM, but C_Sign evaluates FAULT while the file CRASH exists.
 const crashing = `
 #include <dlfcn.h>
 #include <string.h>
@@ -78,7 +78,7 @@ typedef unsigned long call(void*, void*, void*, void*, void*);
 enum { sign = 44, entries = 69 };
 static call **real, *own[entries];
 static unsigned long crash(void *a, void *b, void *c, void *d, void *e) {
-	return access(CRASH, F_OK) ? real[sign](a, b, c, d, e) : *(volatile int*)0;
+	return access(CRASH, F_OK) ? real[sign](a, b, c, d, e) : FAULT;
 }
 unsigned long C_GetFunctionList(call ***list) {
 	((unsigned long (*)(call***))dlsym(dlopen(REAL, RTLD_NOW), "C_GetFunctionList"))(&real);
@@ -87,13 +87,14 @@ unsigned long C_GetFunctionList(call ***list) {
 	return 0;
 }`
 
-func TestAModulesCrashOnlyFailsItsCalls(t *testing.T) {
+// outlastsFault fails unless a call that meets a fault in its module ends, and the key then signs again.
+func outlastsFault(t *testing.T, stores *Stores, fault string) {
 	dir, _ := useSoftHSM(t)
 	module, crash := filepath.Join(dir, "crashing.so"), filepath.Join(dir, "crash")
-	compile := exec.Command("cc", "-shared", "-fPIC", fmt.Sprintf("-DREAL=%q", softHSM), fmt.Sprintf("-DCRASH=%q", crash), "-o", module, "-xc", "-", "-ldl")
+	compile := exec.Command("cc", "-shared", "-fPIC", "-DFAULT="+fault, fmt.Sprintf("-DREAL=%q", softHSM), fmt.Sprintf("-DCRASH=%q", crash), "-o", module, "-xc", "-", "-ldl")
 	compile.Stdin, compile.Stderr = strings.NewReader(crashing), t.Output()
 	must.Do(t, compile.Run())
-	key := addToken(t, &Stores{MaxCheckAge: time.Minute}, dir, "crashing", module)
+	key := addToken(t, stores, dir, "crashing", module)
 	must.Get(key.Sign(t.Context(), digests(1)))
 	must.Do(t, os.WriteFile(crash, nil, 0o600))
 	if _, err := key.Sign(t.Context(), digests(3)); err == nil || !strings.Contains(err.Error(), "crashing.so has ended") {
@@ -106,13 +107,22 @@ func TestAModulesCrashOnlyFailsItsCalls(t *testing.T) {
 	})
 }
 
+func TestAModulesCrashOnlyFailsItsCalls(t *testing.T) {
+	outlastsFault(t, &Stores{MaxCheckAge: time.Minute}, "*(volatile int*)0")
+}
+
+// Bug 449.
+func TestAModuleThatHangsIsStartedAgain(t *testing.T) {
+	outlastsFault(t, &Stores{MaxCheckAge: time.Minute, hungAfter: 8 * time.Second}, "({ for (;;) pause(); 0; })")
+}
+
 func TestAModulesNextProcessDoesNotTryARefusedPIN(t *testing.T) {
 	dir, _ := useSoftHSM(t)
 	key := addToken(t, &Stores{MaxCheckAge: time.Minute}, dir, "guarded", softHSM)
 	must.Do(t, os.WriteFile(filepath.Join(dir, "pin"), []byte("wrong"), 0o600))
 	process := key.device.(*childKey).process
 	for _, want := range []string{"CKR_PIN_INCORRECT", "has refused the PIN"} {
-		must.Do(t, must.Get(process.running()).Close())
+		must.Do(t, must.Get(process.running()).client.Close())
 		var err error
 		soon(t, "another process answers", func() error {
 			if _, err = key.ReadAddress(t.Context()); err != nil && strings.Contains(err.Error(), "has ended") {

@@ -43,6 +43,8 @@ type Stores struct {
 	queues map[string]*queue
 	// modules has the process of each PKCS#11 module, by its path.
 	modules sync.Map
+	// hungAfter, unless zero, replaces the constant of that name.
+	hungAfter time.Duration
 }
 
 // Key is a keys.Key.
