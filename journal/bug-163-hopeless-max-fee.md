@@ -13,3 +13,15 @@ Estimating in the API was not built. Acceptance would depend on endpoints, and a
 On real processes such an order had failed after 70 s.
 
 **Cost.** No further call. An order fails even if its call would have become cheaper after that minute.
+
+## The first fix lost stops
+
+**Found** by an independent tester, a model, on real processes. Arbitrum's price of data spiked for 72 s. Guarded stops with a `max_fee` of two and three times their usual cost failed unsigned.
+
+**Cause.** The price of data was left out of the call's gas, but not out of the mark's, which rises with it. A plain call's gas also kept the spike if the estimate of a bare transfer had begun to fail.
+
+**Fix.** The least cost takes the mark at its fixed gas. A lane whose latest estimate of a bare transfer failed calls no order hopeless, so such an order waits meanwhile.
+
+**Test.** `TestNoPriceOfDataRaisesAnOrdersLeastCost` failed before for both causes. No judge saw it, since no scenario of the simulation had such a spike.
+
+The tester also suspected that the minute's clock survives a rest or a revision. It does not, since each gives the order a new ticket. `TestAShortMaxFeeGetsItsWholeWaitAfterARestOrARevision` passes with no change to the scheduler.

@@ -152,7 +152,7 @@ func (l *Lane) heard(h *crossChecks, answers []chain.Answer) {
 		switch result := c.crossCheck.Result(answers); {
 		case c.item.Measures && result.Passed:
 			findings = append(findings, l.verdictOn(&c.item, &result, &h.head))
-			findings[len(findings)-1].LeastGas = l.leastGas(&c.item, &result, &h.head)
+			findings[len(findings)-1].LeastGas = l.leastGas(&c.item, &result, &h.head, l.view.MarkGas)
 		case result.Failure.Reason == order.Undecided, c.item.Measures && !result.TriggerFalse:
 		case c.slot == nil:
 			findings = append(findings, l.verdictOn(&c.item, &result, &h.head))

@@ -8,23 +8,25 @@ import (
 )
 
 // leastGas returns the gas that the max_fee of an order which has passed must cover, whichever endpoint is right, or zero if that is not known.
-func (l *Lane) leastGas(item *wire.Item, result *check.Result, head *chain.Head) uint64 {
+func (l *Lane) leastGas(item *wire.Item, result *check.Result, head *chain.Head, markGas uint64) uint64 {
 	switch {
 	case item.Spec.GasLimit != 0:
-		return min(item.Spec.GasLimit, result.Gas) + l.view.MarkGas
+		return min(item.Spec.GasLimit, result.Gas) + markGas
 	case result.LeastGas != 0:
-		return l.gas(head).Margin(result.LeastGas, item.Spec.Call.Data) + l.view.MarkGas
+		return l.gas(head).Margin(result.LeastGas, item.Spec.Call.Data) + markGas
 	}
 	return 0
 }
 
 // addLeastCost completes the verdict on an order that has passed, if its own limits keep it out.
+// The order may fail for this cost, so no part of it may rise with a price.
 func (l *Lane) addLeastCost(verdict *wire.Verdict, item *wire.Item, result *check.Result, head *chain.Head) {
 	if verdict.Needs == 0 {
 		return
 	}
-	verdict.LeastGas = min(l.leastGas(item, result, head), result.Gas+l.view.MarkGas)
-	if !l.cfg.Profile.DataCostsGas || l.marking.selfSend != 0 {
+	markGas := min(l.view.MarkGas, l.cfg.Profile.GasPrices().Mark())
+	verdict.LeastGas = min(l.leastGas(item, result, head, markGas), result.Gas+markGas)
+	if !l.cfg.Profile.DataCostsGas || l.marking.answered {
 		verdict.LeastPrice = l.cfg.Profile.LeastPrice()
 	}
 }

@@ -22,6 +22,8 @@ type marking struct {
 	askAt    time.Duration
 	job      uint64
 	answer   int
+	// answered means that the latest of those estimates succeeded.
+	answered bool
 }
 
 // noteSecret takes the secret with which the ledger wants transactions marked.
@@ -49,7 +51,11 @@ func (l *Lane) withMarkPrice(j *job, queries []chain.Query) []chain.Query {
 
 // noteMarkPrice takes the answers to any read.
 func (l *Lane) noteMarkPrice(id uint64, answers []chain.Answer) {
-	if m := &l.marking; m.job == id && answers[m.answer].Status == chain.Answered {
+	m := &l.marking
+	if m.job != id {
+		return
+	}
+	if m.answered = answers[m.answer].Status == chain.Answered; m.answered {
 		m.selfSend = saturated(&answers[m.answer].Number)
 		l.priceMark()
 	}
