@@ -23,3 +23,9 @@
 **Tests.** `TestARevisionThatWasTooLateStaysSo`, `TestARevisionThatHadExpiredStaysSoWhileTheTimeIsDisputed`, `TestARecoveryAwaitsNoRevisionThatWasTooLate` and `TestACopyOfARefusedRevisionMayArriveAfterTheTryIsVoid` all failed before.
 
 **Why no judge saw it.** The simulation did, and had been given two excuses for it. They now hold only below version 7.
+
+## The first fix remembered forbidden revisions
+
+An independent tester, a model, saw this in the code. The ledger answered `too_late` before it looked at the executor's refusal. So a revision that policy or its token's rights forbade still barred every sound one up to its number.
+Such a revision now gets its own refusal wherever `too_late` would have to be remembered, and changes nothing. `TestAForbiddenRevisionBarsNoOther` failed before.
+Answering `too_late` without remembering it would bring this bug back after a change of policy.

@@ -58,7 +58,7 @@ const (
 type Submission struct {
 	Spec *order.Spec
 	// Refused means that a rule forbids the order. The key is still looked up, since an earlier
-	// request may have saved it; only if it would be saved now is the answer Forbidden.
+	// request may have saved it; only if it would make or change an order now is the answer Forbidden.
 	Refused bool
 	// Confined means that the order is refused, and that its token may not use the oco set that it names.
 	Confined bool

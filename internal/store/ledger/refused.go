@@ -9,22 +9,25 @@ import (
 // a try becomes void, or the time is disputed. So an open order remembers them. See journal/bug-433-too-late-was-not-final.md.
 
 // noteRefusal takes the answer to a submission, and returns it with the order as it now is.
-func (l *Ledger) noteRefusal(spec *order.Spec, result wire.Result) wire.Result {
+func (l *Ledger) noteRefusal(s Submission, result wire.Result) wire.Result {
 	if l.version < 7 || result.Status != wire.TooLate && result.Status != wire.AlreadyExpired {
 		return result
 	}
-	o := l.Order(spec.Key)
+	o := l.Order(s.Spec.Key)
 	if o == nil || o.Ended() {
 		return result
 	}
 	refused := o.RefusedSoFar()
 	if result.Status == wire.AlreadyExpired {
-		refused.Expiry = max(refused.Expiry, spec.ExpiresAt)
+		refused.Expiry = max(refused.Expiry, s.Spec.ExpiresAt)
 	} else if !l.mayLackRevision(o) {
-		refused.Revision = max(refused.Revision, spec.Revision)
+		refused.Revision = max(refused.Revision, s.Spec.Revision)
 	}
 	if refused == o.RefusedSoFar() {
 		return result
+	}
+	if s.Refusal == wire.Forbidden { // It may not change the order, and so gets no answer that must be remembered.
+		return wire.Result{Status: wire.Forbidden}
 	}
 	o = l.update(o, func(o *order.Order) { o.Refused = &refused })
 	if result.Status == wire.TooLate {

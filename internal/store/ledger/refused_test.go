@@ -35,6 +35,25 @@ func TestARevisionThatWasTooLateStaysSo(t *testing.T) {
 	})
 }
 
+func TestAForbiddenRevisionBarsNoOther(t *testing.T) {
+	run(t, func(r *rig) {
+		forbidden := func(number uint64, want wire.Status) {
+			op := ledger.Op{Submit: []ledger.Submission{{Spec: spec("a", revision(number)), Refusal: wire.Forbidden}}}
+			if got := r.do(op).Results[0].Status; got != want {
+				r.Errorf("revision %d: status %d, want %d", number, got, want)
+			}
+		}
+		r.submit(spec("a"), wire.Saved)
+		_, noop := r.giveUp("a", order.FeeLimit)
+		r.submit(spec("a", revision(1)), wire.TooLate)
+		forbidden(1, wire.TooLate)
+		forbidden(9, wire.Forbidden)
+		r.mine(noop)
+		r.finalize()
+		r.submit(spec("a", revision(2)), wire.Saved)
+	})
+}
+
 // Its client never heard the refusal, and so replays it.
 func TestARecoveryAwaitsNoRevisionThatWasTooLate(t *testing.T) {
 	run(t, func(r *rig) {

@@ -33,7 +33,7 @@ func (l *Ledger) submit(s Submission) wire.Result {
 	if spent || result.Status == wire.Forbidden || result.Status == wire.SetTaken || result.Status == wire.AlreadyExpired {
 		l.stopAwaiting(spec)
 	}
-	return l.noteRefusal(spec, result)
+	return l.noteRefusal(s, result)
 }
 
 // takes reports whether a spec is one that a client can have, at the command's version.
