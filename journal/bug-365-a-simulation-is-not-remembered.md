@@ -15,7 +15,7 @@ Any error counts, since a script that catches one may take it for a revert.
 | One note for the call | It would revert for ever, also after the approval that it lacked. |
 | Number the call's simulations | A script that polls until a deadline can poll once more in its rerun. |
 | Name it by how many sends had ended | That varies when sends overlap. |
-| Both names | Chosen. The others were not built. Only a call's first 32 are numbered, so a long poll costs no more. |
+| Both names | Chosen. The others were not built. Only about 32 of a call's failures between two sends are numbered, so a long poll costs no more. |
 
 **Tests.** "A rerun's simulations fail up to the send that followed" and "a simulation that failed does so in a rerun whose other sends come sooner" failed first. A third shows that nothing is kept if the script died there, or polled until the call passed.
 On real processes, the script above has one fill after its rerun, with `signer` and with `guard`.

@@ -6,7 +6,7 @@
 
 **Cause.** Such a failure is saved only before the next send, and each provider knew only of its own sends. The same held for refusals and failed simulations.
 
-**Fix.** A send first saves the failures of every provider that shares its `Kestrel` (`siblings.ts`). It leaves out those of the very call that it makes, since another sender may take that over.
+**Fix.** A send that makes a new order first saves the failures of every provider that shares its `Kestrel` (`siblings.ts`). It leaves out those of the very call that it makes, since another sender may take that over.
 A new provider with the same job, chain and sender is a rerun, and drops what the earlier one had not saved.
 
 | Option | Verdict |
@@ -22,3 +22,17 @@ A new provider with the same job, chain and sender is a rerun, and drops what th
 **Cost.** If one client runs unrelated jobs, one's send saves the failure that another died of. That job's rerun must then send the call twice.
 
 **What is left.** Providers with separate clients share nothing. Sharing across the process would let one cluster's outage stop another's sends. "Open bug 428" is expected to fail.
+
+## What a second tester found in the fix
+
+An independent tester, a model, found three faults. Each came of treating all of a client's providers as one run in some ways and not in others. One is [bug 409](bug-409-a-dead-runs-failure.md).
+
+**A rerun still traded twice.** A simulation was named by its own provider's sends alone. So one that passed before another provider's send shared a name with one that failed after it. A long loop also ran out of numbers.
+The name now also counts the sends of the job's other providers, and the limit on numbers starts again at each send.
+Counting all of a client's sends was not built: an unrelated job's sends do not recur, so a rerun would miss its notes.
+That leaves the shared name where the providers have separate jobs, and a second "open bug 428" test shows it.
+
+**One misnamed job stopped all others.** Its failure could never be saved, and each send tried that first. A failure whose keys get a 400 or 403 is now dropped, since that job can make no call in a rerun either.
+Any other error still stops the send, so a job's failure in a shard that is down holds up the client's other new orders.
+
+The five passing tests whose names start with "siblings:" failed first. The tester's scripts and their controls pass on real processes.

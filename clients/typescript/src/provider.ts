@@ -97,7 +97,7 @@ export class KestrelProvider {
       ...(await this.#job.savedFailures()),
       ...this.#simulations.savedKeys(),
     ]);
-    this.#siblings = new Siblings(kestrel, [config.job, config.chainId, lower(this.#account)].join());
+    this.#siblings = new Siblings(kestrel, config.job, config.chainId, lower(this.#account));
     this.#turns = new Turns(this.#saved);
   }
 
@@ -180,6 +180,7 @@ export class KestrelProvider {
       throw error;
     });
     this.#simulations.sendEnded();
+    this.#siblings.sendEnded();
     this.#handles.set(handle, handle);
     this.#steps.set(step, handle);
     if (!failure) return handle;
@@ -213,7 +214,7 @@ export class KestrelProvider {
     await this.#job.saveFailures();
     await this.#simulations.save();
     await this.#simulations.savePass(step);
-    await this.#siblings.save(step);
+    this.#siblings.leaveBehind();
     for (;;) {
       const current = await this.#job.current(step);
       const { handle, order: met } = current;
@@ -224,6 +225,7 @@ export class KestrelProvider {
         await this.#job.bar(handle);
         continue;
       }
+      if (!met) await this.#siblings.save(step);
       const prerequisite = await turn.come();
       const claim = met ? "won" : await this.#job.claim(handle);
       if (claim === "lost") throw sentByAnother(handle);
@@ -261,10 +263,13 @@ export class KestrelProvider {
   }
 
   #oweFailures(): void {
-    this.#siblings.owe(async (sending) => {
-      await this.#job.saveFailuresBeside(sending);
-      this.#simulations.forget(sending);
-      await this.#simulations.save();
+    this.#siblings.owe({
+      save: async (sending) => {
+        await this.#job.saveFailuresBeside(sending);
+        this.#simulations.forget(sending);
+        await this.#simulations.save();
+      },
+      leaveBehind: () => this.#simulations.leaveBehind(),
     });
   }
 
@@ -342,7 +347,7 @@ export class KestrelProvider {
     const [request, block = "latest", ...overrides] = params;
     const step = (block === "latest" || block === "pending") && overrides.length === 0 && (await this.#stepOf(request));
     if (!step) return this.#rehearse("eth_call", params);
-    const simulation = this.#simulations.begin(step);
+    const simulation = this.#simulations.begin(step, this.#siblings.sends());
     try {
       const result = await this.#simulateUnlessMade(params);
       // With `repeats`, the script may have made the call for another of its turns.

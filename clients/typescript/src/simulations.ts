@@ -4,7 +4,7 @@ import { type Job, unlessUnknown } from "./job.ts";
 import { cancelAll } from "./replay.ts";
 import type { Hex } from "./types.ts";
 
-/** A script that simulates one call more often than this is polling. viem asks four times for each that fails. */
+/** A script that simulates one call more often than this between two sends is polling. viem asks four times for each that fails. */
 const maxNumbered = 32;
 /** Names the note that a job has some. Without it, a run looks for no others. */
 const any = "any";
@@ -30,6 +30,8 @@ export class Simulations {
   readonly #passes = new Map<Hex, string>();
   /** The keys that this run has saved, or is saving. */
   readonly #keys = new Set<string>();
+  /** The names of the failures that this run has gone on from. Their notes apply to no later simulation. */
+  readonly #behind = new Set<string>();
   #saving = Promise.resolve();
   #sends = 0;
   #anyBefore?: boolean;
@@ -39,20 +41,24 @@ export class Simulations {
     this.#job = job;
   }
 
-  begin(step: Hex): Simulation {
+  /** `sendsBeside` counts the sends of the job's other providers. */
+  begin(step: Hex, sendsBeside: number): Simulation {
     const number = this.#counts.get(step) ?? 0;
     this.#counts.set(step, number + 1);
-    const names = [`${step}-after-${this.#sends}`, ...(number < maxNumbered ? [`${step}-number-${number}`] : [])];
+    const bySends = `${step}-after-${this.#sends}-${sendsBeside}`;
+    const byNumber = `${step}-number-${number}`;
     const pass = `${step}-passed-${number}`;
     return {
       failedBefore: async () => {
         this.#anyBefore ??= await this.#savedBefore(any);
         if (!this.#anyBefore) return false;
-        const [passed, ...failed] = await Promise.all([pass, ...names].map((name) => this.#savedBefore(name)));
+        const [passed, ...failed] = await Promise.all([pass, bySends, byNumber].map((name) => this.#savedBefore(name)));
         return !passed && failed.includes(true);
       },
       failed: () => {
-        this.#unsaved.set(step, new Set([...(this.#unsaved.get(step) ?? []), ...names]));
+        const names = new Set(this.#unsaved.get(step)).add(bySends);
+        if ([...names].filter((name) => !this.#behind.has(name)).length <= maxNumbered) names.add(byNumber);
+        this.#unsaved.set(step, names);
         this.#passes.delete(step);
       },
       passed: () => {
@@ -74,6 +80,10 @@ export class Simulations {
     this.#unsaved.delete(step);
   }
 
+  leaveBehind(): void {
+    for (const names of this.#unsaved.values()) for (const name of names) this.#behind.add(name);
+  }
+
   sendEnded(): void {
     this.#sends++;
   }
@@ -90,6 +100,7 @@ export class Simulations {
     const unsaved = [...this.#unsaved];
     if (unsaved.length === 0) return;
     const keys = [any, ...unsaved.flatMap(([, names]) => [...names])].map((name) => this.#key(name));
+    this.leaveBehind();
     for (const key of keys) this.#keys.add(key);
     await cancelAll(this.#kestrel, new Set(keys));
     for (const [step, names] of unsaved) if (this.#unsaved.get(step) === names) this.#unsaved.delete(step);
@@ -100,9 +111,7 @@ export class Simulations {
   }
 
   async #savedBefore(name: string): Promise<boolean> {
-    const key = this.#key(name);
-    const own = name !== any && this.#keys.has(key);
-    return !own && (await unlessUnknown(this.#kestrel.get(key))) !== undefined;
+    return !this.#behind.has(name) && (await unlessUnknown(this.#kestrel.get(this.#key(name)))) !== undefined;
   }
 
   #key(name: string): string {

@@ -1,6 +1,6 @@
 // Stock viem and ethers send through the provider, to a real cluster.
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { type TestContext, test } from "node:test";
 import { inspect } from "node:util";
 import { BrowserProvider, Contract, isError } from "ethers";
 import {
@@ -789,4 +789,82 @@ test("a simulation's failure is not kept if the script ended there, or polled un
   await polling(simulate);
   await polling(sendOf(newTrader().trade(1n)));
   await run()(simulate);
+});
+
+/** Two providers of one new client. The second has a job of its own if `suffix` is given. */
+function twoProviders(config: ProviderConfig, suffix = "") {
+  const client = new Kestrel(dev);
+  const { chainId, rpc, job } = config;
+  const second = new KestrelProvider(client, { chainId, rpc, job: job + suffix, signer: other });
+  return [new KestrelProvider(client, config).request, second.request] as const;
+}
+
+async function passesThenFails(market: bigint, suffix: string): Promise<void> {
+  const { simulate, config } = limitBuy(market);
+  const { trade } = newTrader();
+  for (const price of [101n, 100n]) {
+    const [a, b] = twoProviders(config, suffix);
+    await setPrice(market, 100n);
+    await assert.doesNotReject(a(simulate), "the first simulation fails");
+    await b(sendOf(trade(1n)));
+    await setPrice(market, price);
+    await assert.rejects(a(simulate), { code: 3 });
+    await b(sendOf(trade(2n)));
+  }
+}
+
+test("siblings: a simulation that passed before another's send and failed after it does both in a rerun", () =>
+  passesThenFails(180n, ""));
+
+openBug(428, "siblings: so it does if the other has a job of its own", /the first simulation fails/, () =>
+  passesThenFails(181n, "-b"),
+);
+
+for (const suffix of ["", "-b"]) {
+  test(`siblings: a rerun's simulations fail for as many rounds as they did, with the job's suffix "${suffix}"`, async () => {
+    const { simulate, config } = limitBuy(182n);
+    const { trade } = newTrader();
+    for (const price of [101n, 100n]) {
+      const [a, b] = twoProviders(config, suffix);
+      await setPrice(182n, price);
+      for (const size of [1n, 2n]) {
+        for (let i = 0; i < 20; i++) await assert.rejects(a(simulate), { code: 3 });
+        await b(sendOf(trade(size)));
+      }
+      await setPrice(182n, 100n);
+      await a(simulate);
+    }
+  });
+}
+
+/** A job's second leg dies of a refusal, and the job is run again on the same client. */
+async function rerunsInProcess(t: TestContext, between: (client: Kestrel) => unknown): Promise<void> {
+  const { trade, job } = newTrader();
+  const client = new Kestrel(dev);
+  const leg = (sender: Sender, size: bigint) => new KestrelProvider(client, job(sender)).request(sendOf(trade(size)));
+  const refusal = new NotSavedError({ problem: { status: 403, code: "forbidden", detail: "not allowed" } });
+  await leg({ guard }, 1n);
+  t.mock.method(client, "submit", () => Promise.reject(refusal), { times: 1 });
+  await assert.rejects(leg({ signer }, 2n), { code: -32003 });
+  await between(client);
+  await leg({ guard }, 1n);
+  await assert.doesNotReject(leg({ signer }, 2n), "the refusal is kept");
+}
+
+test("siblings: a rerun on the same client finishes a job that died of a refusal", (t) => rerunsInProcess(t, () => {}));
+
+openBug(409, "siblings: so it does after an unrelated job's send", /the refusal is kept/, (t) => {
+  const { trade, job } = newTrader();
+  return rerunsInProcess(t, (client) => new KestrelProvider(client, job({ guard })).request(sendOf(trade(1n))));
+});
+
+test("siblings: a job whose keys are refused stops no other job", async () => {
+  const { simulate, config } = limitBuy(183n);
+  const { trade, job } = newTrader();
+  const client = new Kestrel(dev);
+  for (const price of [100n, 101n]) {
+    await setPrice(183n, price);
+    await assert.rejects(new KestrelProvider(client, { ...config, job: "{desk}ETH/USD" }).request(simulate));
+    await new KestrelProvider(client, job({ guard })).request(sendOf(trade(price)));
+  }
 });
