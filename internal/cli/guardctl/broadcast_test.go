@@ -145,11 +145,7 @@ func TestOneBadEndpointNeitherStopsATransactionNorDecidesItsOutcome(t *testing.T
 				urls = append(urls, server.URL)
 			}
 			key, _ := crypto.GenerateKey()
-			timeout := 5 * time.Second
-			if c.status == 0 {
-				timeout *= 2 // A replacement gets the second half.
-			}
-			ctx, cancel := context.WithTimeout(t.Context(), timeout)
+			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 			defer cancel()
 			_, err := guardctl.Request{ChainID: 1, Key: key}.Broadcast(ctx, urls)
 			count := 0
