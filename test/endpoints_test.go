@@ -299,6 +299,23 @@ func TestOrdersEndThroughEveryDialect(t *testing.T) {
 	}
 }
 
+// Bug 270. Blocks are slow, so that their count does not depend on the machine's speed.
+func TestAnOrderIsPromptWhereNodesSuggestNoTip(t *testing.T) {
+	t.Parallel()
+	chain := simchain.Default(simulatedID)
+	chain.TipFloor *= 10_000
+	chain.BlockTime = simchain.Duration(time.Second)
+	c := startOnChainInDialect(t, chain, simchain.EndpointFaults{Dialect: simchain.DialectFewMethods})
+	c.lanesSay("healthy")
+	keys := c.submit(c.trade("first"))
+	before := must.Get(c.control().Status(c.ctx())).Head
+	c.reach(client.Included, keys...)
+	o := c.order("first")
+	if o.BlockNumber > before+10 {
+		t.Errorf("it took %d blocks, and may take 10", o.BlockNumber-before)
+	}
+}
+
 func TestAChainWithoutABaseFeeIsNamed(t *testing.T) {
 	t.Parallel()
 	c := startInDialect(t, simchain.EndpointFaults{})
@@ -310,7 +327,10 @@ func TestAChainWithoutABaseFeeIsNamed(t *testing.T) {
 
 // startInDialect gives both endpoints the same faults from the start.
 func startInDialect(t *testing.T, faults simchain.EndpointFaults) *cluster {
-	chain := simchain.Default(simulatedID)
+	return startOnChainInDialect(t, simchain.Default(simulatedID), faults)
+}
+
+func startOnChainInDialect(t *testing.T, chain simchain.Config, faults simchain.EndpointFaults) *cluster {
 	chain.Endpoints[0].Faults, chain.Endpoints[1].Faults = faults, faults
 	started := devnettest.Start(t, devnet.Options{Layout: devnet.Layout{Stores: 1, Signers: 1, Executors: 1, Keys: 8}, Chains: []simchain.Config{chain}})
 	return &cluster{started, newUser(t, started.Info())}
