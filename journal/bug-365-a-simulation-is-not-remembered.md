@@ -1,6 +1,6 @@
 # Bug 365: a rerun made a call whose simulation had reverted
 
-**Found by** a developer, a model, while fixing [bug 370](bug-370-simulation-of-a-second-send.md).
+**Narrowed, and still open. Found by** a developer, a model, while fixing [bug 370](bug-370-simulation-of-a-second-send.md).
 
 **How it showed.** A viem script simulates a limit order, sees it revert, and trades at market. The price moves, and the job is run again. The simulation passed, and the limit was sent too.
 
@@ -34,3 +34,12 @@ Another sale's send had saved a failure on which the script never acted, since v
 Now no note counts against a call that the job has made. With `repeats` that would be wrong, since a later slice may have made it. So a send also notes which simulation passed, and that one passes in every rerun.
 Both cases of "a simulation that passed on its retry does so in a slower rerun" failed first.
 Ten more runs had one fill for each of 1,440 sales. In six of them every job simulated, and half had `repeats`.
+
+## What is left
+
+An independent tester, a model, showed two more doubles on real processes. Each needs only a price that moves, and a rerun.
+
+- A simulation passes and then fails, with no send between. Both have the same count of sends, so the rerun fails the first too. That false revert came with the fix, though the script also traded twice before it. "Open bug 365" shows it, and is expected to fail.
+- A script polls a simulation while the job's other provider sends. The rerun's eighth poll passed. By reading, the other's sends end sooner in a rerun, so their count differs, and numbers cover only eight of viem's polls. Before the name had that count, the ninth passed. This case has no test.
+
+No fix has been tried for either. The tester suggests saving a note for each earlier pass with a failure, and a name without the other providers' count.

@@ -868,3 +868,16 @@ test("siblings: a job whose keys are refused stops no other job", async () => {
     await new KestrelProvider(client, job({ guard })).request(sendOf(trade(price)));
   }
 });
+
+openBug(365, "a simulation that passed and then failed does both in a rerun", /the first one fails/, async () => {
+  const { simulate, config } = limitBuy(184n);
+  const fallback = sendOf(newTrader().trade(1n));
+  for (const price of [101n, 100n]) {
+    const { request } = new KestrelProvider(kestrel, config);
+    await setPrice(184n, 100n);
+    await assert.doesNotReject(request(simulate), "the first one fails");
+    await setPrice(184n, price);
+    await assert.rejects(request(simulate), { code: 3 });
+    await request(fallback);
+  }
+});
