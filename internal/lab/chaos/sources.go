@@ -178,7 +178,7 @@ func (t *trial) outlastPrice() {
 		t.check(t.chains[chainID].SetFaults(t.ctx, simchain.Faults{}))
 	})
 	t.awaitOrder(key, "tries again", func(o *client.Order) bool {
-		return len(o.Tries) == 1 && o.Tries[0].Failure.Reason == "simulation_reverted"
+		return len(o.Tries) == 1 && o.Tries[0].Failure.Reason == "delayed"
 	})
 	t.awaitOrder(key, "is mined with a new price", succeeded)
 	t.awaitRecovery()
