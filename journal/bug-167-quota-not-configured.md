@@ -38,7 +38,7 @@ The later misses had another cause: signing sometimes stops for 3 s, at about 17
 | A memory of up to 8 s, 150 seeds | 0.77 to 1.38 | Up to 1.53 |
 | A memory of 20 s, 200 seeds | 0.79 to 1.31 | 0.72 to 1.26 |
 
-In five seeds of both, the 20th second falls in such a stop, and the time is shown as unknown. They are 32, 57, 79, 91 and 126, and `TestTheTimeToDrainCountsAQuotaAndAWarningNamesIt` fails with those. I did not trace the stop.
+In five seeds of both, the 20th second falls in such a stop, and the time is shown as unknown. They are 32, 57, 79, 91 and 126, and `TestTheTimeToDrainCountsAQuotaAndAWarningNamesIt` fails with those. I did not trace the stop, which is listed as [bug 438](bug-438-signing-stops-behind-a-quota.md).
 On real processes, 2,000 orders behind 100 calls a second were first promised 0.0, 2.1 and 2.4 times their time. Now they showed `unknown` for 6 s, and then 0.9 to 1.2 times for two minutes.
 Where the chain's room sets the pace, a time is still shown within a second. On the models of Base and Ethereum it was at most about 2 s and a block short, in one run each.
 

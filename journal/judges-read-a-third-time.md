@@ -7,7 +7,7 @@ A model that wrote none of them read the changes to judges, existing fault tests
 | Change | Verdict |
 |---|---|
 | The audit's [unfired stops](unfired-stops-in-the-audit.md) | Follows a rule that the manual had. It assumes that no reorg puts a call back in a pool. |
-| Its widening to any call behind a gap | Looser. One planted violation is now accepted, and the manual was reworded to match. |
+| Its widening to any call behind a gap | Looser. One planted violation is now accepted, and the manual was reworded to match. The manual is restored, and the case is listed as [bug 437](bug-437-a-pooled-stop-behind-a-gap.md). |
 | The soak's `webhooks_lost`, once for each shard | Looser: it took any shard's number. Tightened. |
 | The soak's restore of two shards | As strict with one. With two, the earlier loss excuses orders of both. |
 | [`.ci/run`](ci-on-a-busy-host.md) | Looser under the race detector. Every test still runs without it, unchanged. |
@@ -46,7 +46,7 @@ The register was also too strict. Since the fix of bug 433, a repeat rightly get
 - The audit allows a no-op after 5 s following any restart, with or without a fence. It also accepts the two no-ops of `TestOpenBug341...`, though one of them was bug 344, which is fixed.
 - The audit cannot see that a reorg put an unfired stop back in a pool. It excuses one that a pool holds behind a gap. After a reorg it does so even if the gap has closed again, when nodes would show the call.
 - Neither the register nor the simulation's checker holds an `expired` revision to stay refused.
-- `TestTheTimeToDrainCountsAQuotaAndAWarningNamesIt` fails on [five seeds of 200](bug-167-quota-not-configured.md), in a stop of signing that nobody has traced. No test searches for them.
+- `TestTheTimeToDrainCountsAQuotaAndAWarningNamesIt` fails on [five seeds of 200](bug-167-quota-not-configured.md), in a stop of signing that nobody has traced. It is listed as [bug 438](bug-438-signing-stops-behind-a-quota.md).
 - No cluster's test shows bug 358, and none times an order for bug 270.
 - Both `cannotPay` judges follow the product's own sums.
 - The race detector sees only the simulation's storms, and no subtest named `geth`.
@@ -58,7 +58,7 @@ No promise was reworded to close a listed bug. These say less than they did:
 | Page | Change | Verdict |
 |---|---|---|
 | Guarantees | A guarded try can run after its order was revised. | The guard's page said so already, and bug 415's fix narrows it. |
-| Mechanisms | An unfired stop gets its early no-op if no node "is known to hold" it. That was "holds". | Weaker, and written after soaks had failed. The guarantees already let such a stop go unsent, and the other outcome is a trade on an orphaned price. The journal names no attempt to ask nodes for the call by its hash. |
+| Mechanisms | An unfired stop gets its early no-op if no node "is known to hold" it. That was "holds". | Weaker, and written after soaks had failed. The guarantees already let such a stop go unsent, and the other outcome is a trade on an orphaned price. The journal names no attempt to ask nodes for the call by its hash. The old words are back, and the case is listed as [bug 437](bug-437-a-pooled-stop-behind-a-gap.md). |
 | Guard | `max_fee` pays for an order's own skips, so a stop can end as `fee_limit`. | A real change of a promise, made by bug 231's fix. |
 | Operations, treasury | The time to drain, and how long a balance lasts, can be `unknown`. | The figures were false there. |
 | Guarantees | Slow blocks and a price between the ceilings break promises. | Listed, as bugs 386 and 385 |

@@ -14,7 +14,7 @@ A run at 3,000 orders a second added a fourth kind. A pool kept exactly 64 calls
 
 **Our wrong guesses.** The first, from three tries, covered only the first row. Then we took Base's model for a sequencer, and allowed the others only on those. Two records passed once we had marked Base so, which showed nothing.
 
-**Is the third row a bug?** The manual said "a stop that no node holds". But no sender can tell whether a pool has kept a call behind a gap, since pending nonces do not count it. Waiting to find out would cost the calls behind it a turn for each such stop. If the pool had kept it, the stop would trade on a price that the chain no longer has in its history. So we left the product alone, and **the manual now says "is known to hold"**.
+**Is the third row a bug?** Yes: it is listed as [bug 437](bug-437-a-pooled-stop-behind-a-gap.md). The manual says "a stop that no node holds". We first argued that no sender can tell whether a pool has kept a call behind a gap, since pending nonces do not count it. Waiting to find out would cost the calls behind it a turn for each such stop. If the pool had kept it, the stop would trade on a price that the chain no longer has in its history. So we left the product alone, and reworded the manual to "is known to hold". That only weakened the promise, and we had not tried asking nodes for the call by its hash. **The manual has its words back.** The audit still excuses the case.
 
 **The options for the audit.**
 

@@ -1,7 +1,9 @@
 package lane
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
@@ -57,5 +59,32 @@ func TestOpenBug441APriceIsTestedForTheNextBlockWithoutSimulations(t *testing.T)
 	knownbug.Expect(t, 441, "signed with an untested price")
 	if slowOracleRig().signs(pulledCall) {
 		t.Error("it is signed with an untested price")
+	}
+}
+
+// slowRuns is a world in which no read with a simulation is answered within max_check_age.
+type slowRuns struct{ *oracleRig }
+
+func (r slowRuns) Read(id uint64, at order.BlockRef, queries []chain.Query) {
+	r.slowQuery = func(q chain.Query) bool { return q.Kind == chain.Simulate }
+	if slices.ContainsFunc(queries, r.slowQuery) {
+		r.rig.Read(id, at, queries)
+	} else {
+		r.oracleRig.Read(id, at, queries)
+	}
+}
+
+func TestOpenBug442SlowSimulationsHoldUpNoOrderWithAGasLimit(t *testing.T) {
+	knownbug.Expect(t, 442, `a sound order waits \S+ to be signed`)
+	r := slowOracleRig(12, 12)
+	r.world = slowRuns{r}
+	offered := r.clock
+	for !r.signs(pulledCall) {
+		if r.clock-offered > time.Minute {
+			t.Fatalf("it is never signed: %+v", r.ready.Verdicts)
+		}
+	}
+	if waited := r.clock - offered; waited > 2*time.Second {
+		t.Errorf("a sound order waits %s to be signed", waited)
 	}
 }
