@@ -14,4 +14,4 @@
 
 **Cost.** A chain that is truly added by restarting everything pays for a fence, and has to be resumed if a key was used there before.
 
-**What is left** is [bug 376](bug-376-chain-that-had-not-started.md).
+**What is left** is [bug 376](bug-376-chain-that-had-not-started.md). The fix caused [bug 377](bug-377-false-halt-of-a-new-chain.md).

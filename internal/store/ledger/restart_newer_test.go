@@ -9,13 +9,13 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-// startSecondChain adds a chain on which a key has used so many nonces.
-func (r *rig) startSecondChain(used order.Nonce) {
-	r.do(ledger.Op{AddLanes: []order.LaneID{{ChainID: 2, Signer: laneA.Signer}}})
-	r.do(ledger.Op{Grant: &ledger.Grant{Lane: order.WholeChain(2), Holder: "executor"}})
+// startChain adds a chain on which a key has used so many nonces.
+func (r *rig) startChain(id uint64, used order.Nonce) {
+	r.do(ledger.Op{AddLanes: []order.LaneID{{ChainID: id, Signer: laneA.Signer}}})
+	r.do(ledger.Op{Grant: &ledger.Grant{Lane: order.WholeChain(id), Holder: "executor"}})
 	first := r.block(firstBlock)
 	r.do(ledger.Op{Observation: &wire.Observation{
-		ChainID: 2, Epoch: r.Chain(2).Epoch, Blocks: []wire.Block{first}, At: first.Ref, Final: &order.BlockRef{Number: firstBlock - 8},
+		ChainID: id, Epoch: r.Chain(id).Epoch, Blocks: []wire.Block{first}, At: first.Ref, Final: &order.BlockRef{Number: firstBlock - 8},
 		Accounts: []wire.Account{{Signer: laneA.Signer, Nonce: used, Quiet: true}},
 	}})
 }
@@ -28,7 +28,7 @@ func TestAChainThatIsNewerThanARestartsStateIsFencedOrHalted(t *testing.T) {
 			if restarts {
 				r.do(ledger.Op{Restarted: true, RestartedIn: 2})
 			}
-			r.startSecondChain(used)
+			r.startChain(2, used)
 			if halt := r.Chain(2).Halt; r.Restarted(2) != restarts || (halt != "") != (restarts && used > 0) || r.Chain(1).Halt != "" {
 				t.Errorf("restart: %t, %d nonces used: it is to be fenced: %t, and its halt is %q", restarts, used, r.Restarted(2), halt)
 			}
@@ -41,7 +41,50 @@ func TestOpenBug376AChainThatWasAddedButNotStartedIsHaltedToo(t *testing.T) {
 	knownbug.Expect(t, 376, `it trades past nonces that nothing explains`)
 	r := newRig(t, ledger.Format, false)
 	r.restartEveryStore()
-	if r.startSecondChain(3); r.Chain(2).Halt == "" {
+	if r.startChain(2, 3); r.Chain(2).Halt == "" {
 		t.Error("it trades past nonces that nothing explains")
+	}
+}
+
+// restartBesideASilentChain leaves chain 1 alone with a restart to clear.
+func (r *rig) restartBesideASilentChain() {
+	r.startChain(3, 0)
+	r.do(ledger.Op{Restarted: true, RestartedIn: 2})
+	r.do(ledger.Op{VouchedRestart: 3})
+}
+
+func (r *rig) removeFirstChain() {
+	for _, ln := range r.Lanes() {
+		if ln.ID.ChainID == 1 {
+			r.do(ledger.Op{KeyMove: &ledger.KeyMove{Lane: ln.ID, To: order.Retired}})
+		}
+	}
+}
+
+// Bug 377.
+func TestARemovedChainPassesNoOldRestartToANewOne(t *testing.T) {
+	r := newRig(t, ledger.Format, true)
+	r.restartBesideASilentChain()
+	r.removeFirstChain()
+	if r.startChain(2, 3); r.Restarted(2) || r.Chain(2).Halt != "" {
+		t.Errorf("it is to be fenced: %t, and its halt is %q", r.Restarted(2), r.Chain(2).Halt)
+	}
+}
+
+func TestAChainThatReplacesEveryOtherInARestartIsHalted(t *testing.T) {
+	r := newRig(t, ledger.Format, true)
+	r.do(ledger.Op{Restarted: true, RestartedIn: 2})
+	r.removeFirstChain()
+	if r.startChain(2, 3); r.Chain(2).Halt == "" {
+		t.Error("it trades past nonces that nothing explains")
+	}
+}
+
+func TestOpenBug377ADeadChainPassesNoOldRestartToANewOne(t *testing.T) {
+	knownbug.Expect(t, 377, `the new chain is halted`)
+	r := newRig(t, ledger.Format, true)
+	r.restartBesideASilentChain()
+	if r.startChain(2, 3); r.Chain(2).Halt != "" {
+		t.Error("the new chain is halted")
 	}
 }
