@@ -53,3 +53,4 @@ It needs a new rule in the ledger, costs 16 no-ops for each lane on Ethereum, 12
 **Rerun.** On real processes the tester's case trades no key twice: plain, with the slow endpoint, with `once` and guarded.
 
 **Still open** for a window of over 256, and for a reorg of the fence. That page says what was tried.
+It is also open for a lane that gets no no-op mined for 90 s. [A shorter wait](bug-350-one-lane-holds-up-a-restart.md) doubled trades, and was undone.

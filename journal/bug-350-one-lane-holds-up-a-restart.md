@@ -23,13 +23,13 @@ With no other fault it takes 4.7 s.
 
 **Judges.** None timed a restart beside a second fault. Both demanded 25 s for each call. They now allow 5 s for one that is open at a restart and is not blamed. `TestTheCheckerAllowsAShortTryOnlyDuringARestart` and `TestACallThatIsOpenAtARestartHasOneTurnAndNoBlame` plant violations of that.
 
-**Where every pool is read,** the chain now goes on once no lane has moved for 10 s and two blocks. A lost call that could be mined would show in a pending nonce. One behind a missing nonce would not, and now escapes if its lane is stuck for that long, where it took 90 s. `TestADeadKeyHoldsUpNoOtherAfterARestart` failed before.
+**Tried and undone.** Where every pool is read, I let the chain go on once no lane had moved for 10 s and two blocks. But no pool shows a lost call behind a missing nonce. An independent tester, a model, rolled every disk back and kept such a lane's key away for 25 s. All ten repeats confirmed meanwhile, where the build before held them. That script never signed its lost calls. With them signed, 9 of 10 keys traded twice on processes. So the wait is 90 s everywhere again, and none did. Each number is from one run. `TestARepeatWaitsForAKeyThatIsAwayWithItsLostCallBehindAMissingNonce` failed with the shorter wait.
 
-Both bounds now count from the last move. The old one gave up a lane that was only slow, as one behind a quota is: `TestTheChainWaitsForAFenceForAsLongAsItMoves`.
+The bound now counts from the last move. The old one gave up a lane that was only slow, as one behind a quota is: `TestTheChainWaitsForAFenceForAsLongAsItMoves`.
 
 **What is left.**
 
-- The 90 s, where a pool is hidden. A lane that is stuck looks the same there with a lost call as without. `TestOpenBug350ADeadKeyHoldsUpNoOtherWhereThePoolIsHidden` is expected to fail.
+- The 90 s. A lane that is stuck looks the same with a lost call as without. `TestOpenBug350ADeadKeyHoldsUpNoOtherWhereThePoolIsHidden` and `TestOpenBug350ADeadKeyHoldsUpNoOtherAfterARestart` are expected to fail.
 - A quota [paces the no-ops](fence-within-means.md). Several stuck calls in a lane take 5 s each, until their line is cleared at 40 s.
 - A store that restarts, and is elected before it has followed another leader, counts as another restart. The fence and its bound then begin anew. I read this, and did not run it.
 - Below version 7, a chain waits for every endpoint, and for 25 blocks if it has relays.

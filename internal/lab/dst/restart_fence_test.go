@@ -241,8 +241,8 @@ func TestARestartsWaitForADeadKeyIsBounded(t *testing.T) {
 	}
 }
 
-// Bug 350.
-func TestADeadKeyHoldsUpNoOtherAfterARestart(t *testing.T) {
+func TestOpenBug350ADeadKeyHoldsUpNoOtherAfterARestart(t *testing.T) {
+	knownbug.Expect(t, 350, `nothing is signed`)
 	scenario(t, publicPool, func(w *world, c *modelChain) {
 		spec := w.cutThePowerBesideADeadKey(c)
 		require(w.until(20*time.Second, func() bool { return w.attempts(spec) > 0 }), "nothing is signed")

@@ -109,3 +109,36 @@ func TestAPoorKeysFenceMeetsAHiddenPriceOrSaysThatItLacksFunds(t *testing.T) {
 		})
 	}
 }
+
+// Bug 215. Every pool is read, but none shows a call behind a missing nonce.
+func TestARepeatWaitsForAKeyThatIsAwayWithItsLostCallBehindAMissingNonce(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		w.confirms(w.send(c))
+		w.run(3 * w.savePeriod)
+		m := w.mark()
+		c.shunned = everything
+		sent := []*order.Spec{w.send(c), w.send(c), w.send(c)}
+		w.run(50 * time.Millisecond)
+		var lost *order.Spec
+		for _, spec := range sent {
+			if o := w.order(spec); o.Nonce == c.head.nonces[keyOf(o.Signer)] {
+				delete(c.nodes[0].pool[keyOf(o.Signer)], o.Nonce)
+			} else {
+				lost, w.deadKey = spec, o.Signer
+			}
+		}
+		w.rollBackEveryDisk(m)
+		c.shunned = nil
+		w.startAll()
+		w.submit(lost)
+		w.run(45 * time.Second)
+		require(w.attempts(lost) == 0, "a repeat is signed while a pool holds its lost call")
+		w.deadKey = common.Address{}
+		w.await("the halt", func() bool { return w.health() == wire.Halted })
+		w.replayAndRecover()
+		w.run(30 * time.Second)
+		// The second key was used before its lane started, which the operator has to accept.
+		w.ask(wire.Request{Recover: &wire.Recover{Resume: true, AcceptUnwatched: true}}, func(*wire.Reply) bool { return true })
+		w.confirms(sent...)
+	}, twoKeysToFence)
+}

@@ -174,8 +174,7 @@ func (l *Leader) reviewFence(c *chainState, length uint64) {
 }
 
 // hasFenceStalled reports whether to give up the lanes that are not past their fence, once another is. Their keys are dead, or
-// their addresses refused. If every pool is read, none holds a lost call that could be mined, or the chain would be halted.
-// A pool that is hidden has to show one by mining it.
+// their addresses refused. Reading every pool does not shorten the wait, since none shows a lost call behind a missing nonce.
 func (l *Leader) hasFenceStalled(c *chainState) bool {
 	f, now := &c.fence, l.now.Monotonic
 	if now-max(f.movedAt, f.neededAt) < stillPatience+stillBlocks*c.profile.BlockTime {
@@ -185,8 +184,7 @@ func (l *Leader) hasFenceStalled(c *chainState) bool {
 	if f.movedAt > f.neededAt { // A new leader's first reading is no move.
 		since = max(since, f.movedAt)
 	}
-	isShown := !c.hidesPool() && len(f.unheard) == 0 && c.state.Halt == ""
-	return isShown && !l.signedWait(c.state.ID) || now-since >= stragglerPatience
+	return now-since >= stragglerPatience
 }
 
 func (c *chainState) hidesPool() bool { return c.state.Private || !c.profile.PendingNonce }
