@@ -70,7 +70,9 @@ type chainFacts struct {
 type laneFacts struct {
 	sent  map[uint64][]sighting // by nonce
 	mined map[uint64]receipt    // by nonce, in the last block that mined it
-	used  []int64               // when each nonce was first used up, in any branch
+	// undone holds, by nonce, what earlier blocks had mined there.
+	undone map[uint64][]receipt
+	used   []int64 // when each nonce was first used up, in any branch
 }
 
 // sighting is one transaction that reached an endpoint, however often.
@@ -125,7 +127,7 @@ func readChain(c Chain, signers []common.Address) (*chainFacts, error) {
 		effects: map[common.Hash][]place{}, lanes: map[common.Address]*laneFacts{},
 	}
 	for _, signer := range signers {
-		f.lanes[signer] = &laneFacts{sent: map[uint64][]sighting{}, mined: map[uint64]receipt{}}
+		f.lanes[signer] = &laneFacts{sent: map[uint64][]sighting{}, mined: map[uint64]receipt{}, undone: map[uint64][]receipt{}}
 	}
 	var readers errgroup.Group
 	readers.Go(func() error { return history.ReadBlocks(c.Dir, f.addBlock) })
@@ -186,6 +188,9 @@ func (f *chainFacts) addWrite(w history.Write, at place) {
 func (f *chainFacts) addReceipt(r *history.Receipt, at place) {
 	f.blocks[at].cheapest = min(cmp.Or(f.blocks[at].cheapest, r.Price), r.Price)
 	if lane := f.lanes[r.From]; lane != nil {
+		if earlier, mined := lane.mined[r.Nonce]; mined {
+			lane.undone[r.Nonce] = append(lane.undone[r.Nonce], earlier)
+		}
 		lane.mined[r.Nonce] = receipt{
 			hash: r.Hash, at: at, succeeded: r.Succeeded, reverted: !r.Succeeded, gasUsed: r.GasUsed, price: r.Price,
 			paid: r.GasUsed*r.Price + f.L1FeePerByte*uint64(len(r.Raw)), records: recordsIn(r, false), updates: recordsIn(r, true),

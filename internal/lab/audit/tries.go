@@ -253,12 +253,20 @@ func (s *story) barredByAnotherTry(by int64) bool {
 		if other.last == s.last || !other.signed() || other.last.Attempts[0].SignedAt > by {
 			return false
 		}
-		if r, _, _ := other.mined(); r.calledInVain() && (!other.isMember() || other.last.Seat.Place == 0) {
+		if r, _, _ := other.mined(); (r.calledInVain() || other.revertedInAnOrphan(by)) && (!other.isMember() || other.last.Seat.Place == 0) {
 			reverts++
 		}
 		limit := other.spec.MaxFee.Big()
 		overdrawn := other.isMember() && limit.Sign() > 0 && limit.IsUint64() && s.mostCost()+other.mostCost() > limit.Uint64()
 		return reverts > int(other.spec.RetryReverts) || overdrawn
+	})
+}
+
+// revertedInAnOrphan reports whether a carried try had reverted by a time, in a block that a reorg has removed. A revert counts before it is final.
+func (s *story) revertedInAnOrphan(by int64) bool {
+	return s.isMember() && slices.ContainsFunc(s.chain.lanes[s.last.Signer].undone[s.last.Nonce], func(r receipt) bool {
+		isCall := slices.ContainsFunc(s.sightings, func(seen sighting) bool { return !seen.noop && seen.hash == r.hash })
+		return isCall && s.chain.blocks[r.at].made <= by && r.asMember(s.last.Seat).calledInVain()
 	})
 }
 
