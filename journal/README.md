@@ -35,6 +35,7 @@ These ten explain most of the design. Read [the architecture](../docs/architectu
 | Adoption | [A provider for viem and ethers](eip-1193-provider.md), [the page and the dashboard](bug-164-the-page.md), [a manual that can be read](manual.md) |
 | Evidence | [The audit](audit.md), [fault runs](fault-runs.md), [simulation](simulation.md), [judging carriers](judging-carriers.md), [a sweep of version 6](version-6-sweep.md) and [of its release](release-6-seeds.md), [simulating full chains and lasting faults](simulating-full-chains.md), [the model check](model-check.md), [the gate's model check](gate-model-check.md), [the independent check](independent-check.md), [the record of version 6](version-6-record.md) and [of its release](release-6-record.md), [checking changed judges](judges-checked.md) and [a second reading](second-reading-of-judges.md), [the soak](soak.md) and [its runs for version 6](release-6-soak.md), [the testers' old cases on version 6](release-6-cases.md), [separate machines](separate-machines.md), [a new user's trial of version 6](release-6-new-user.md) |
 | The rules of version 7 | [Finish what is signed first](finish-first.md), [which tries are charged](blame.md), [an order is the sum of its tries](the-sum-of-tries.md), [one story on every route](routes-compared.md), [one endpoint's word](one-endpoints-word.md), [the provider against a wallet](provider-against-a-wallet.md), [the judges without their excuses](judges-without-excuses.md), [their second reading](judges-read-again.md), [the wall clock](wall-clock.md), [its second reading](wall-clock-read-again.md), [the mixes of faults](mixes.md), [how much a full chain takes](uptake.md), [where a charged call goes](suspects.md), [bumps beside slow endpoints](bumps-beside-slow-endpoints.md), [every wait ends](every-wait-ends.md), [no block from before the order](blocks-since-an-order.md), [the fence after a restart](restart-fence.md), [fuzzing the ledger](odd-logs.md), [promises that the manual contradicted](promises-settled.md), [the testers and the cost](version-7-checks.md) |
+| Checks of version 7 | [The caveats of version 6's manual](caveats.md), [CI on a busy host](ci-on-a-busy-host.md), [a fence within its lane's means](fence-within-means.md), [the judges, read a third time](judges-read-a-third-time.md), [what Kestrel assumes of providers, checked](providers-checked.md), [suspicions and their verdicts](suspicions.md), [the audit's rule for a stop that has unfired](unfired-stops-in-the-audit.md), [urgent orders through faults, and bugs 204 and 205](urgent-orders-through-faults.md) |
 | The code | [The tree, its layers, and invariants in types](tree.md), [the store's layers](store-layers.md), [the product's size at version 4](size.md) and [at version 6](version-6-size.md) |
 | Measuring | [The first release's figures](first-release-figures.md), [those of version 3](version-3-figures.md), [of version 4](version-4-figures.md) and [of version 5](version-5-figures.md), [those of version 6's release](release-6-figures.md), [those of the other interfaces](interface-figures.md), [whether it is slower than version 3](no-worse-than-before.md), [the baseline](baseline.md), [real conditions](real-conditions.md), [Aave behind quotas](published-behind-quotas.md), [the other cases before the release](release-6-survey.md), [version 6 under them](guard-figures.md), [a cascade on a full chain](full-chain-figures.md), [what distrust costs](cost-of-distrust.md), [the roofline](roofline.md), [the benchmark's rig](benchmark-rig.md), [a cluster on one machine](local-cluster.md) |
 
@@ -190,6 +191,7 @@ Each has who found it, its cause, its fix and what that cost. The manual lists [
 | [148](bug-148-outage-reorders-a-tag.md) | An outage swapped a tag's exclusive orders |
 | [153](bug-153-what-a-token-may-send.md) | A bot's token used an owner key, and malformed signatures loaded as other selectors |
 | [163](bug-163-hopeless-max-fee.md) | A hopeless `max_fee` waits |
+| [164](bug-164-the-page.md) | What the page lost or never showed |
 | [165](bug-165-tip-over-the-ceiling.md) | A least tip between the two ceilings costs sound calls their tries |
 | [166](bug-166-bidding-for-bytes.md) | Lanes outbid each other for blocks that are full of bytes |
 | [167](bug-167-quota-not-configured.md) | A quota that is not configured was found slowly |
@@ -358,3 +360,45 @@ Each has who found it, its cause, its fix and what that cost. The manual lists [
 | [372](bug-372-claim-of-a-refused-send.md) | A call that was never saved was "already sent" for good |
 | [373](bug-373-value-through-the-guard.md) | ethers could not make a payable call through the guard |
 | [374](bug-374-wait-ends-in-an-outage.md) | viem's wait threw while Kestrel was away |
+| [375](bug-375-rollback-that-no-chain-shows.md) | Until a chain shows a rollback of every disk, a cancelled stop can fire |
+| [376](bug-376-chain-that-had-not-started.md) | A rollback to before a known chain had started goes unnoticed |
+| [377](bug-377-false-halt-of-a-new-chain.md) | A new chain halts for a restart that is long over |
+| [385](bug-385-a-price-between-the-ceilings.md) | A price between the two ceilings costs every signed call its try |
+| [386](bug-386-blocks-slower-than-20-seconds.md) | With blocks slower than 20 s, a gap can pass 60 s |
+| [387](bug-387-a-fence-larger-than-its-blocks.md) | A fence signed more no-ops than blocks take in 60 s |
+| [395](bug-395-a-held-stops-revision.md) | A held order's revision was checked on a block from before it |
+| [405](bug-405-rate-limits-in-other-forms.md) | Two providers' rate limits were not known as such |
+| [406](bug-406-a-fill-told-twice.md) | A fill was told twice, under two webhook IDs |
+| [407](bug-407-webhook-ids-after-a-recovery.md) | After a recovery, some webhook events get new IDs |
+| [408](bug-408-simulation-after-a-restore.md) | After a restore, a job that simulates could not be finished |
+| [409](bug-409-a-dead-runs-failure.md) | A dead run's passing error became permanent |
+| [415](bug-415-a-replaced-revision-was-bumped.md) | A guarded stop traded at a price that it had been moved from |
+| [416](bug-416-first-checks-after-an-outage.md) | The first orders after an outage can pass urgent ones |
+| [417](bug-417-a-lost-carriers-hash.md) | A lost carrier's hash finds no order |
+| [425](bug-425-key-newer-than-the-snapshot.md) | The restart's fence skipped a key that was newer than the snapshot |
+| [426](bug-426-chain-newer-than-the-snapshot.md) | Keys traded twice on a chain that was newer than the snapshot |
+| [427](bug-427-cached-estimate-error.md) | Ethers showed one estimate's error twice, so a rerun traded again |
+| [428](bug-428-two-providers.md) | A script with two providers traded twice in a rerun |
+| [429](bug-429-a-price-that-aged-in-an-outage.md) | A price that aged in an outage cost its order a try |
+| [430](bug-430-unread-key-holds-up-a-reload.md) | A key that a signer cannot read holds up its whole file |
+| [431](bug-431-refunds-counted-as-spent.md) | Value that the guard refunded counted as spent |
+| [432](bug-432-a-price-too-old-for-the-next-block.md) | On slow blocks, a late source used up plain stops |
+| [433](bug-433-too-late-was-not-final.md) | A revision that was answered `too_late` was saved later, and traded |
+| [434](bug-434-usage-errors-exit-status.md) | A repeated flag made a wait exit 1 |
+| [435](bug-435-key-retired-after-the-snapshot.md) | Keys traded twice after a rollback to before their signing key was retired |
+| [436](bug-436-an-estimate-restarts-the-count.md) | A shunned call at the ceiling got no no-op for 114 s |
+| [437](bug-437-a-pooled-stop-behind-a-gap.md) | A stop that a pool holds behind a gap gets an early no-op |
+| [438](bug-438-signing-stops-behind-a-quota.md) | Signing stops for 3 s in a cascade behind a learnt quota |
+| [440](bug-440-too-late-after-a-recovery.md) | `too_late` is not final for a try that outlasts a recovery |
+| [441](bug-441-prices-without-simulations.md) | Without `eth_simulateV1`, a late price is judged at the head's time |
+| [442](bug-442-slow-simulations-hold-orders.md) | A slow `eth_simulateV1` holds up orders that have a gas limit |
+| [445](bug-445-nothing-to-recover.md) | `kestrel recover` had "nothing to recover" while lost calls halted every chain |
+| [446](bug-446-partial-listing-exits-0.md) | `kestrel orders` exited 0 with a partial list |
+| [447](bug-447-second-loss-hides-the-first.md) | After a second loss, the time to replay from leaves out the first |
+| [448](bug-448-signers-clock-renews-the-cap.md) | A signer whose clock leapt a day forgot the treasury's payments |
+| [449](bug-449-hung-pkcs11-call.md) | A PKCS#11 call that never returned kept its place for ever |
+| [450](bug-450-repeated-error-on-a-socket.md) | A repeated error on a socket answered the next request |
+| [451](bug-451-retry-without-the-marks-gas.md) | A revert got a retry that its `max_fee` could not pay for |
+| [452](bug-452-swept-trigger-misses-a-move.md) | A swept trigger misses a short move |
+| [453](bug-453-trigger-that-differs-in-the-lens.md) | A trigger that begins to differ in the lens fires a minute late |
+| [454](bug-454-unanswered-order-holds-its-tag.md) | An exclusive order whose check is never answered holds up its tag |

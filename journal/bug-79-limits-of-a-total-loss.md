@@ -111,6 +111,6 @@ I had the leader show an executor the commit before the reply that accepts an or
 
 For 20,000 single orders from 16 clients, the leader used 7.2, 5.9 and 7.4 s of CPU, against 6.5, 5.9 and 6.6 s. The runs alternated on a busy machine.
 
-**It is not in the product.** Its messages shift the simulation's random draws, and seed 9 of `TestGuardedMarkets` then fails, because calls get no-ops. About one seed in ten fails so without the change, and that has to be mended first.
+**It is not in the product,** and 1d5399ca has it. Its messages shift the simulation's random draws, and seed 9 of `TestGuardedMarkets` then fails, because calls get no-ops. About one seed in ten fails so without the change, and that has to be mended first.
 
 Beginning a recovery at each `store open` would have clients replay what was lost. It was not built: it holds every stop for two or three finalities after an outage that lost nothing.

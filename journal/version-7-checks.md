@@ -52,6 +52,15 @@ The one undisturbed pair of the second table shows no cost. The two slow runs ca
 
 The host was calm in all six of those runs. The wait is the cost of [checking an order on no older block](blocks-since-an-order.md), by that page's own runs. Why the stops take more carriers is not traced.
 
+| | 2262fc80 | 0d2bcfda |
+|---|---|---|
+| 3,000 orders a second for 10 s: p99 in ms | 42.9, 20.9, 28.4 | **923, 326**, 49.3 |
+| Its cores | 6.1, 4.0, 4.7 | 4.4, 4.7, 4.2 |
+| Its RPC calls an order | 8.5 to 8.6 | 7.8, 8.2, 8.4 |
+| Transactions for 11,279 guarded stops | 354, 357, 325 | 337, 354, 390 |
+
+Each of those cascades drew a market of its own, so they show no difference. The plain cascade was not timed again.
+
 The costs in availability stand on their bugs' pages. The worst is that of [the fence after a restart](restart-fence.md).
 
 ## Testers of 23cca879
@@ -75,6 +84,26 @@ The costs in availability stand on their bugs' pages. The worst is that of [the 
 
 The last tester found three judges looser than before, and they still are. `ranAgainAfter` excuses a prerequisite in the same block. `isTrapped` stops every order's clock while one trap rests. The audit allows a no-op after 5 s following any restart, with or without a fence.
 
+## Testers of 27875349
+
+| Part | Record | New bugs |
+|---|---|---|
+| The core, with 12 s blocks, wrong clocks, sources, a treasury and WebSockets | 19,248 keys and 1,359 faults, by a checker of its own, with no loss or double | 429, 431 to 433 |
+| Clients and connectors | About 3,750 keys and 243 jobs, through the upgrade and restores | 408, 427, 428, 434, and more of 329 and 407 |
+| The operator's tools | 20,172 keys, by earlier testers' checks | 425, 426, 430, 435 |
+
+## Testers of the fixes after 27875349
+
+| Fixes | Finds | New with a fix | What became of them |
+|---|---|---|---|
+| The provider and `max_fee` | 4 | 3 | Two are mended. Bugs 409 and 428 are narrowed. |
+| The fence | 1 | 1 | Bug 377 is what is left. Its lead on bug 350's shorter wait was a real double, so that is undone. |
+| The clock, revisions and prices | 2 | 2 | Both are mended. One repeats a find of the first row. |
+| Prices, endpoints and the provider's mends | 4 | 1 | All are open: bugs 365, 441 and 442. |
+| Bugs 445 to 451 | 2 | 1 | One is mended. Bug 445 is open. |
+
+No tester aimed a case at the fixes of 167, 265, 266, 271, 326, 338, 344, 352, 354, 355, 358, 387, 395, 425, 430, 434 to 436, 447 or 449. Nor did one at the last mends of 163, 426, 433 and 445.
+
 ## The first cases, run again
 
 At ae24b4ea, 46 of the 52 scripts that first showed a loss, a wrong answer or a hang pass as they were written. Their controls and variants were not run.
@@ -97,9 +126,21 @@ Each ran for 30 minutes on five cores of its own, at 200 orders a second behind 
 **The gaps** were on Base's model. Two were traced. In both, the base fee stood between the two ceilings for over two minutes, and the old clock stood still. That is bug 87's, and [the wall clock](wall-clock.md) ends it.
 
 **The untrue reasons** are tries that ended as `delayed` before 25 s. An unfired stop now gets its no-op after 5 s, which the soak's judge did not yet know. With that rule, at eb2bff30, it passes the same record.
-The audit has that rule only for a stop that was never sent. Three of its 159 were traced on the chain's log. Each was mined, removed by a reorg, and given a no-op 6 to 16 s later. That fits the same rule, but their triggers were not read. The audit is unchanged, so **this soak still fails**.
 
-Seed 2685829775, a guarded soak and a mixed one have not run on version 7.
+The later runs also lasted 30 minutes, and none lost or doubled an order. The audit [has since learnt that rule too](unfired-stops-in-the-audit.md), which also excuses bug 437. So the table has both of its verdicts.
+
+| Code | Seed | Kind | Cores | Orders | Faults | Longest gap | Judge | Audit, as run | Audit, with that rule |
+|---|---|---|---|---|---|---|---|---|---|
+| eb2bff30 | 3727483896 | Quotas | 5 | 347,770 | 440 | 41 s | Passes | **`untrue_reason` 190** | Not kept |
+| 27875349 | 351104412 | Quotas | 5 | 347,530 | 460 | 42 s | Passes | **`untrue_reason` 216** | Passes |
+| 8f758f96 | 1109 | `--mixed`, 300 a second | 6 | 530,054 | 416 | 40 s | Passes | **`untrue_reason` 31** | Passes |
+| 8f758f96 | 1708751686 | `--guard`, quotas | 5 | 348,396 | 470 | 41 s | Passes | Passes | |
+| 8f758f96 | 2685829775 | 3,000 a second | 9 | 5,310,278 | 448 | **114 s** | **`long_gap` 1** | **`long_gap` 1, `untrue_reason` 3,881** | **`long_gap` 1** |
+| 62ce1312 | 3727483896 | Quotas | 5 | 345,344 | 453 | 50 s | Passes | **`untrue_reason` 16** | Passes |
+
+The long gap is [bug 436](bug-436-an-estimate-restarts-the-count.md), whose cause is not proved. The mixed and guarded soaks have no upgrade. Other work shared three of the mixed one's cores at its start.
+
+**A lead.** Two short mixed soaks on three cores took 170 s to recover. Every repeat of a fence's no-op also goes to every relay, which came to 950,000 calls on one chain, and starved its simulator. On six cores the recovery took 30 s.
 
 ## Leads
 

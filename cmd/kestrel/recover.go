@@ -60,7 +60,7 @@ func (c *recoverFenceCommand) Run(ctx context.Context) error {
 		for {
 			try, cancel := c.trying(ctx)
 			r, err := plainly(api.Fence(try, c.Window))
-			for cancel(); err == nil && c.Wait && r.Next == client.StepSettle; {
+			for cancel(); err == nil && c.Wait && r.Next == client.StepSettle && len(r.Shards) > 0; {
 				time.Sleep(fencePoll)
 				r, err = api.Recovery(ctx) // It outlasts an election, or a restart of the cluster.
 			}

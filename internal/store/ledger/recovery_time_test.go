@@ -49,3 +49,12 @@ func TestOpenBug447ASecondLossKeepsTheFirstsTimeThoughNoOrderIsHeld(t *testing.T
 	r.cancel("ended", wire.NeverExecutes)
 	r.restoreTwice()
 }
+
+func TestOpenBug445ARecoverysViewClaimsNothingBeforeTheChainsAreRead(t *testing.T) {
+	knownbug.Expect(t, 445, "it has nothing to recover")
+	r := newRig(t, ledger.Format, false)
+	r.restartEveryStore()
+	if view := r.Recovery(fencedLanes); view.Next == wire.StepNone && view.Doubt == "" {
+		t.Error("it has nothing to recover, though no chain has been read since the restart")
+	}
+}
