@@ -14,6 +14,6 @@
 
 **Cost.** One more field in that answer, which a leader of version 6 leaves out.
 
-**The fix hung `recover fence --wait`,** as another tester found. It waited for a `settle` that belongs to no recovery. It now waits only while a shard recovers. That has no test.
+**The fix hung `recover fence --wait`,** as another tester found. It waited for a `settle` that belongs to no recovery. It now waits only while a shard recovers. The tester's script passes, but that has no test.
 
 **Still open.** Until the chains have been read there is no doubt yet, so the command still has nothing to recover. That tester saw it in two of three runs. `TestOpenBug445ARecoverysViewClaimsNothingBeforeTheChainsAreRead` shows it. No fix was tried.

@@ -137,6 +137,10 @@ The later runs also lasted 30 minutes, and none lost or doubled an order. The au
 | 8f758f96 | 1708751686 | `--guard`, quotas | 5 | 348,396 | 470 | 41 s | Passes | Passes | |
 | 8f758f96 | 2685829775 | 3,000 a second | 9 | 5,310,278 | 448 | **114 s** | **`long_gap` 1** | **`long_gap` 1, `untrue_reason` 3,881** | **`long_gap` 1** |
 | 62ce1312 | 3727483896 | Quotas | 5 | 345,344 | 453 | 50 s | Passes | **`untrue_reason` 16** | Passes |
+| b84b08e3 | 351104412 | Quotas | 5 | 347,214 | 455 | 50 s | Passes | | **`untrue_reason` 10** |
+
+Five of the last run's ten were traced, and are bug 437. A pool held them behind a gap. The calls ahead were sent again just after their no-ops were signed, so the audit's rule does not cover them. Other work shared that run's cores for its first five minutes.
+The second and third records passed a narrower form of the rule, and were not kept.
 
 The long gap is [bug 436](bug-436-an-estimate-restarts-the-count.md), whose cause is not proved. The mixed and guarded soaks have no upgrade. Other work shared three of the mixed one's cores at its start.
 
