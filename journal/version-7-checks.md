@@ -127,7 +127,7 @@ Each ran for 30 minutes on five cores of its own, at 200 orders a second behind 
 
 **The untrue reasons** are tries that ended as `delayed` before 25 s. An unfired stop now gets its no-op after 5 s, which the soak's judge did not yet know. With that rule, at eb2bff30, it passes the same record.
 
-The later runs also lasted 30 minutes, and none lost or doubled an order. The audit [has since learnt that rule too](unfired-stops-in-the-audit.md), which also excuses bug 437. So the table has both of its verdicts.
+The later runs also lasted 30 minutes, and none lost or doubled an order. The audit [has since learnt that rule too](unfired-stops-in-the-audit.md), which also excused bug 437. So the table has both of its verdicts.
 
 | Code | Seed | Kind | Cores | Orders | Faults | Longest gap | Judge | Audit, as run | Audit, with that rule |
 |---|---|---|---|---|---|---|---|---|---|

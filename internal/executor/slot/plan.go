@@ -107,7 +107,13 @@ func (l *Line) overdue(s *Slot, v *View) bool {
 
 // isKeptBack reports whether no node holds a call, and a verdict that has outlasted its grace keeps it from being sent.
 func (s *Slot) isKeptBack(v *View) bool {
-	return s.hasVerdict() && s.State(v) == Unsent && v.Now >= s.GraceUntil
+	return s.hasVerdict() && s.State(v) == Unsent && s.isMissing(v) && v.Now >= s.GraceUntil
+}
+
+// isMissing reports whether a pending nonce shows that nodes lack the slot's call. It says nothing of one behind a gap,
+// which only a sequencer is sure to drop. Nothing shows what a private pool holds.
+func (s *Slot) isMissing(v *View) bool {
+	return v.ShowsPool && (s.Order.Nonce == v.Pending || s.Order.Nonce > v.Pending && !v.Profile.Replacement)
 }
 
 func (s *Slot) hasVerdict() bool { return s.Barred != nil && s.Barred == s.verdict }

@@ -72,7 +72,9 @@ type laneFacts struct {
 	mined map[uint64]receipt    // by nonce, in the last block that mined it
 	// undone holds, by nonce, what earlier blocks had mined there.
 	undone map[uint64][]receipt
-	used   []int64 // when each nonce was first used up, in any branch
+	// stays holds, by nonce, what the pool dropped or replaced.
+	stays map[uint64][]history.Stay
+	used  []int64 // when each nonce was first used up, in any branch
 }
 
 // sighting is one transaction that reached an endpoint, however often.
@@ -127,11 +129,12 @@ func readChain(c Chain, signers []common.Address) (*chainFacts, error) {
 		effects: map[common.Hash][]place{}, lanes: map[common.Address]*laneFacts{},
 	}
 	for _, signer := range signers {
-		f.lanes[signer] = &laneFacts{sent: map[uint64][]sighting{}, mined: map[uint64]receipt{}, undone: map[uint64][]receipt{}}
+		f.lanes[signer] = &laneFacts{sent: map[uint64][]sighting{}, mined: map[uint64]receipt{}, undone: map[uint64][]receipt{}, stays: map[uint64][]history.Stay{}}
 	}
 	var readers errgroup.Group
 	readers.Go(func() error { return history.ReadBlocks(c.Dir, f.addBlock) })
 	readers.Go(func() error { return history.ReadWitness(c.Dir, f.addArrival) })
+	readers.Go(func() error { return history.ReadStays(c.Dir, f.addStay) })
 	if err := readers.Wait(); err != nil {
 		return nil, fmt.Errorf("chain %d: %w", c.ID, err)
 	}
@@ -234,6 +237,12 @@ func (f *chainFacts) addArrival(a *history.Arrival) error {
 		seen[i].rejections++
 	}
 	return nil
+}
+
+func (f *chainFacts) addStay(stay history.Stay) {
+	if lane := f.lanes[stay.Sender]; lane != nil {
+		lane.stays[stay.Nonce] = append(lane.stays[stay.Nonce], stay)
+	}
 }
 
 func (f *chainFacts) head() place { return place(len(f.blocks) - 1) }

@@ -118,17 +118,22 @@ func TestAStopGoesUnsentOnlyIfAReorgUnfiredIt(t *testing.T) {
 	})
 }
 
-func TestAnUnfiredStopIsGivenUpEarlyOnlyIfNoNodeShowsIt(t *testing.T) {
+func TestAnUnfiredStopIsGivenUpEarlyOnlyIfNoNodeHoldsIt(t *testing.T) {
 	onlyAsADelay(t, func(t *testing.T, reason string, mayBeTrue bool) {
 		for name, c := range map[string]struct {
-			noopIn                    uint64
+			noopIn, droppedIn         uint64
 			orphaned, second, excused bool
 		}{
-			"a pool holds it":               {noopIn: 24},
-			"a reorg has undone it":         {noopIn: 24, orphaned: true, excused: true},
-			"that was a moment ago":         {noopIn: 16, orphaned: true},
-			"it is behind a gap":            {noopIn: 24, orphaned: true, second: true, excused: true},
-			"a pool holds it behind a call": {noopIn: 24, second: true},
+			"a pool holds it":                  {noopIn: 24},
+			"only its no-op displaces it":      {noopIn: 24, droppedIn: 25},
+			"the pool has dropped it":          {noopIn: 24, droppedIn: 20, excused: true},
+			"it is dropped and given up early": {noopIn: 16, droppedIn: 4},
+			"a reorg has undone it":            {noopIn: 24, orphaned: true, excused: true},
+			"that put it back in the pool":     {noopIn: 24, orphaned: true, droppedIn: 25},
+			"that was a moment ago":            {noopIn: 16, orphaned: true},
+			"a pool holds it behind a gap":     {noopIn: 24, orphaned: true, second: true},
+			"it was dropped behind a gap":      {noopIn: 24, orphaned: true, second: true, droppedIn: 4, excused: true},
+			"a pool holds it behind a call":    {noopIn: 24, second: true},
 		} {
 			w := &world{crashIn: 200, wickIn: 2}
 			if c.second {
@@ -139,6 +144,7 @@ func TestAnUnfiredStopIsGivenUpEarlyOnlyIfNoNodeShowsIt(t *testing.T) {
 			o := w.accept("k", 1, unguarded, func(q *client.Request) { q.Trigger = new(priceIs(client.Lt, 2000)) })
 			w.sign(o, original, 2)
 			o.final.Attempts[0].CheckedBlockHash, w.txs[0].orphaned, w.wickFor = orphanHash, c.orphaned, 100*time.Millisecond
+			w.txs[len(w.txs)-1].droppedIn = c.droppedIn
 			w.sign(o, noop, c.noopIn)
 			o.mine(c.noopIn+1, client.Failed, reason)
 			if report := must.Get(Check(w.record(t))); (report.ByRule[falseReason.name] == 0) != (c.excused && mayBeTrue) {

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"time"
-
-	"github.com/ethereum/go-ethereum/common"
 )
 
 // A call whose check has gone out of date is checked again before its first send. So one may block its lane although no node ever had it.
@@ -22,61 +20,40 @@ func (j *judge) waitBegan(s *story, gaveUp int64, least time.Duration) int64 {
 	return min(gaveUp+j.slack(gaveUp)+j.slack(s.last.Attempts[0].SignedAt)-int64(least-journalLag), gaveUp)
 }
 
-// lastKept returns when a pool last took a call at a nonce, or zero.
-func (l *laneFacts) lastKept(nonce uint64) (at int64) {
-	for _, seen := range l.sent[nonce] {
-		if !seen.noop {
-			at = max(at, seen.lastKept)
-		}
-	}
-	return at
-}
-
-// missingSince returns since when in a span no pool had the call at a nonce, or never. Either none ever took it, or a block took it
-// from them and a reorg removed that block.
-func (f *chainFacts) missingSince(signer common.Address, nonce uint64, from, until int64) int64 {
-	var reopened int64
-	for at := f.headAt(from); at <= f.headAt(until); at++ {
+// unheldSince returns since when neither a block nor the pool had a call at a time, or never. One that the pool took is held
+// until the chain's logs show that it was dropped, or that a reorg removed its block.
+func (s *story) unheldSince(until int64) int64 {
+	f, signer, nonce, since := s.chain, s.last.Signer, s.last.Nonce, s.last.Attempts[0].SignedAt
+	var left int64
+	for at := f.headAt(since); at <= f.headAt(until); at++ {
 		if f.nonceAt(signer, at) > nonce {
-			reopened = f.blocks[at].outdated
+			left = f.blocks[at].outdated
 		}
 	}
-	if f.lanes[signer].lastKept(nonce) > reopened {
+	calls := slices.DeleteFunc(slices.Clone(f.lanes[signer].sent[nonce]), func(seen sighting) bool { return seen.noop })
+	for _, stay := range f.lanes[signer].stays[nonce] {
+		if stay.From <= until && slices.ContainsFunc(calls, func(seen sighting) bool { return seen.hash == stay.Hash }) {
+			left = max(left, stay.Until)
+		}
+	}
+	if left > until || slices.ContainsFunc(calls, func(seen sighting) bool { return seen.lastKept > left }) {
 		return never
 	}
-	return max(from, reopened)
+	return max(since, left)
 }
 
-// unheldSince returns since when before a time no node could show that it had a call, or never. Behind a missing one, none can:
-// pending nonces do not count it, a sequencer forgets it, and a pool keeps only some.
-func (s *story) unheldSince(until int64) int64 {
-	signer, signed := s.last.Signer, s.last.Attempts[0].SignedAt
-	since := s.chain.missingSince(signer, s.last.Nonce, signed, until)
-	kept := s.chain.lanes[signer].lastKept(s.last.Nonce)
-	if since != never {
-		return since
-	}
-	for ahead := s.chain.nonceAt(signer, s.chain.headAt(until)); ahead < s.last.Nonce; ahead++ {
-		since = min(since, max(s.chain.missingSince(signer, ahead, signed, until), kept))
-	}
-	_, reopened := s.chain.openBetween(signer, kept, until)
-	for _, at := range reopened {
-		since = min(since, at)
-	}
-	return since
-}
-
-// stayedUnfired reports whether a stop was rightly not sent: a reorg removed the block that fired it, by the time that it had to be.
-// Since then it would never have passed a check for long, and not at all in the last 5 s, in which no node showed it.
+// stayedUnfired reports whether a stop that no node held was rightly not sent: a reorg removed the block that fired it, by the time that
+// it had to be. Since then it would never have passed a check for long, and not at all in the last 5 s.
 func (j *judge) stayedUnfired(s *story, gaveUp int64) bool {
 	fired, exists := s.chain.byHash[s.last.Attempts[0].CheckedHash]
 	since := j.waitBegan(s, gaveUp, leastUnfired)
-	unheld := s.unheldSince(since)
-	if len(s.spec.Trigger) == 0 || !exists || since < unheld {
+	unheld := s.unheldSince(gaveUp + j.slack(gaveUp))
+	if len(s.spec.Trigger) == 0 || !exists || unheld == never || since < s.last.Attempts[0].SignedAt {
 		return false
 	}
+	unheld = min(unheld, since)
 	removed := max(s.chain.blocks[fired].orphanedBy, s.chain.headAt(unheld))
-	if removed > s.chain.headAt(unheld+int64(j.Setup.MaxCheckAge)) {
+	if removed > s.chain.headAt(min(unheld+int64(j.Setup.MaxCheckAge), since)) {
 		return false
 	}
 	failedUntil := s.chain.blocks[removed].made

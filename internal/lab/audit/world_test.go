@@ -82,6 +82,8 @@ type fakeTx struct {
 	reverted bool
 	// orphaned means that the block of wickIn mined it.
 	orphaned bool
+	// droppedIn, unless 0, is the block by which the pool had dropped or replaced it.
+	droppedIn uint64
 	// logs are a carrier's.
 	logs []history.Log
 }
@@ -215,6 +217,9 @@ func (w *world) writeChain(dir string) {
 	for _, tx := range w.txs {
 		at := tx.arrived.UnixNano()
 		witness.Add([]history.Arrival{{Tx: tx.Tx, At: at}}, []history.Includable{{Hash: tx.Hash, At: at}})
+		if tx.droppedIn != 0 {
+			witness.Add(nil, nil, history.Stay{Sender: tx.From, Nonce: tx.Nonce, Hash: tx.Hash, From: at, Until: blocks[tx.droppedIn].Time})
+		}
 		must.Get(0, witness.Flush())
 		if tx.minedIn == 0 {
 			continue

@@ -58,7 +58,9 @@ func (k *checker) auditPatience(o *order.Order) {
 	case o.Failure.Reason == order.Delayed && c.source.isRefused(o.Appended): // It can never run.
 		least = 0
 	case o.Spec.Trigger != nil && c.wasUnfired(o):
-		least = leastGrace
+		if slices.ContainsFunc(c.nodes, func(n *node) bool { return n.pool[key][o.Nonce] == nil }) {
+			least = leastGrace
+		}
 	case k.fencing[c.ID] && c.stoodFirst(o) && o.Failure.Reason != order.Unincludable: // Its whole chain waits.
 		least = leastGrace
 	case isPlain(o.Spec) && !c.stoodFirst(o) && !slices.ContainsFunc(c.nodes, lacksIt):

@@ -253,11 +253,12 @@ func (c *Chain) fatal(err error) error {
 	return err
 }
 
-// changePool runs change under the pool's lock, then logs the arrivals that it returns and all that became includable.
+// changePool runs change under the pool's lock, then logs the arrivals that it returns, all that became includable and all that it dropped.
 func (c *Chain) changePool(change func(now int64) []history.Arrival) error {
 	c.mu.Lock()
-	arrivals := change(time.Now().UnixNano())
-	c.witness.Add(arrivals, c.pool.TakeIncludables())
+	now := time.Now().UnixNano()
+	arrivals := change(now)
+	c.witness.Add(arrivals, c.pool.TakeIncludables(), c.pool.TakeStays(now)...)
 	c.mu.Unlock()
 	return c.fatal(c.witness.Flush())
 }

@@ -542,6 +542,74 @@ func (z *Receipt) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Stay) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o, err = (*addressBytes)(&z.Sender).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Sender")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Nonce)
+	o, err = (*hashBytes)(&z.Hash).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Hash")
+		return
+	}
+	o = msgp.AppendInt64(o, z.From)
+	o = msgp.AppendInt64(o, z.Until)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Stay) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+		return
+	}
+	bts, err = (*addressBytes)(&z.Sender).UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Sender")
+		return
+	}
+	z.Nonce, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Nonce")
+		return
+	}
+	bts, err = (*hashBytes)(&z.Hash).UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Hash")
+		return
+	}
+	z.From, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "From")
+		return
+	}
+	z.Until, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Until")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Stay) Msgsize() (s int) {
+	s = 1 + (*addressBytes)(&z.Sender).Msgsize() + msgp.Uint64Size + (*hashBytes)(&z.Hash).Msgsize() + msgp.Int64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Tx) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 12
@@ -808,8 +876,8 @@ func (z *hashBytes) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *witnessRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Includables)))
 	for za0001 := range z.Includables {
 		// array header, size 2
@@ -829,6 +897,14 @@ func (z *witnessRecord) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Stays)))
+	for za0003 := range z.Stays {
+		o, err = z.Stays[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Stays", za0003)
+			return
+		}
+	}
 	return
 }
 
@@ -840,59 +916,91 @@ func (z *witnessRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Includables")
-		return
-	}
-	if cap(z.Includables) >= int(zb0002) {
-		z.Includables = (z.Includables)[:zb0002]
-	} else {
-		z.Includables = make([]Includable, zb0002)
-	}
-	for za0001 := range z.Includables {
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Includables", za0001)
+			err = msgp.WrapError(err, "Includables")
 			return
 		}
-		if zb0003 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+		if cap(z.Includables) >= int(zb0002) {
+			z.Includables = (z.Includables)[:zb0002]
+		} else {
+			z.Includables = make([]Includable, zb0002)
+		}
+		for za0001 := range z.Includables {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Includables", za0001)
+				return
+			}
+			if zb0003 != 2 {
+				err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+				return
+			}
+			bts, err = (*hashBytes)(&z.Includables[za0001].Hash).UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Includables", za0001, "Hash")
+				return
+			}
+			z.Includables[za0001].At, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Includables", za0001, "At")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Arrivals")
 			return
 		}
-		bts, err = (*hashBytes)(&z.Includables[za0001].Hash).UnmarshalMsg(bts)
+		if cap(z.Arrivals) >= int(zb0004) {
+			z.Arrivals = (z.Arrivals)[:zb0004]
+		} else {
+			z.Arrivals = make([]Arrival, zb0004)
+		}
+		for za0002 := range z.Arrivals {
+			bts, err = z.Arrivals[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Arrivals", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Includables", za0001, "Hash")
+			err = msgp.WrapError(err, "Stays")
 			return
 		}
-		z.Includables[za0001].At, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Includables", za0001, "At")
-			return
+		if cap(z.Stays) >= int(zb0005) {
+			z.Stays = (z.Stays)[:zb0005]
+		} else {
+			z.Stays = make([]Stay, zb0005)
 		}
-	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Arrivals")
-		return
-	}
-	if cap(z.Arrivals) >= int(zb0004) {
-		z.Arrivals = (z.Arrivals)[:zb0004]
-	} else {
-		z.Arrivals = make([]Arrival, zb0004)
-	}
-	for za0002 := range z.Arrivals {
-		bts, err = z.Arrivals[za0002].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Arrivals", za0002)
-			return
+		for za0003 := range z.Stays {
+			bts, err = z.Stays[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Stays", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts
@@ -908,6 +1016,10 @@ func (z *witnessRecord) Msgsize() (s int) {
 	s += msgp.ArrayHeaderSize
 	for za0002 := range z.Arrivals {
 		s += z.Arrivals[za0002].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.Stays {
+		s += z.Stays[za0003].Msgsize()
 	}
 	return
 }

@@ -9,7 +9,8 @@ import "github.com/ethereum/go-ethereum/common"
 
 //go:generate go tool msgp -file records.go -o records.gen.go -io=false -tests=false -unexported
 
-//msgp:tuple Tx Arrival Includable Header Block Receipt Log Write witnessRecord
+//msgp:tuple Tx Arrival Includable Stay Header Block Receipt Log Write
+//msgp:vartuple witnessRecord
 //msgp:replace common.Hash with:hashBytes
 //msgp:replace common.Address with:addressBytes
 
@@ -74,10 +75,19 @@ type Includable struct {
 	At   int64
 }
 
+// Stay is a time for which the pool held a transaction, before it dropped or replaced it.
+type Stay struct {
+	Sender      common.Address
+	Nonce       uint64
+	Hash        common.Hash
+	From, Until int64
+}
+
 // witnessRecord is one frame of the witness log.
 type witnessRecord struct {
 	Includables []Includable
 	Arrivals    []Arrival
+	Stays       []Stay
 }
 
 // Header describes a block.

@@ -45,6 +45,25 @@ func ReadWitness(dir string, visit func(*Arrival) error) error {
 	return err
 }
 
+// ReadStays visits every stay in the order logged.
+func ReadStays(dir string, visit func(Stay)) error {
+	file, err := os.Open(filepath.Join(dir, witnessFile))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Close() }()
+
+	var record witnessRecord
+	_, err = scan(file, func(_ int64, payload []byte) error {
+		_, err := record.UnmarshalMsg(payload)
+		for _, stay := range record.Stays {
+			visit(stay)
+		}
+		return err
+	})
+	return err
+}
+
 // collectIncludables decodes only the first field of a witnessRecord.
 func collectIncludables(payload []byte, first map[common.Hash]int64) error {
 	_, payload, err := msgp.ReadArrayHeaderBytes(payload)
@@ -81,12 +100,13 @@ func OpenWitnessLog(dir string) (*WitnessLog, error) {
 	return &WitnessLog{out: out}, nil
 }
 
-// Add notes arrivals, and transactions that have become includable, for the next Flush. It never waits for the disk.
-func (w *WitnessLog) Add(arrivals []Arrival, includables []Includable) {
+// Add notes arrivals, transactions that have become includable and stays that have ended, for the next Flush. It never waits for the disk.
+func (w *WitnessLog) Add(arrivals []Arrival, includables []Includable, stays ...Stay) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.added.Arrivals = append(w.added.Arrivals, arrivals...)
 	w.added.Includables = append(w.added.Includables, includables...)
+	w.added.Stays = append(w.added.Stays, stays...)
 }
 
 // Flush writes all that was added before it was called.
@@ -94,9 +114,9 @@ func (w *WitnessLog) Flush() error {
 	w.flushing.Lock()
 	defer w.flushing.Unlock()
 	w.mu.Lock()
-	w.writing, w.added = w.added, witnessRecord{w.writing.Includables[:0], w.writing.Arrivals[:0]}
+	w.writing, w.added = w.added, witnessRecord{w.writing.Includables[:0], w.writing.Arrivals[:0], w.writing.Stays[:0]}
 	w.mu.Unlock()
-	if len(w.writing.Arrivals)+len(w.writing.Includables) == 0 {
+	if len(w.writing.Arrivals)+len(w.writing.Includables)+len(w.writing.Stays) == 0 {
 		return nil
 	}
 	_, err := w.out.append(w.writing.MarshalMsg)

@@ -62,6 +62,7 @@ func (p *Pool) Add(tx *Tx, endpoint uint64, fate Fate, now int64) Result {
 		return Result{Verdict: history.Dropped}
 	}
 
+	tx.enteredAt = now
 	p.insert(s, tx)
 	p.advance(s, now)
 	p.trimGapped(s, p.rules.GappedPerSender)

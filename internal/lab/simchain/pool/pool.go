@@ -64,6 +64,7 @@ type Pool struct {
 	rivals lru.BasicLRU[slot, []*Tx]
 
 	includables []history.Includable
+	stays       []history.Stay
 }
 
 // sender is one account's transactions.
@@ -187,6 +188,16 @@ func (p *Pool) TakeIncludables() []history.Includable {
 	return taken
 }
 
+// TakeStays returns the stays that have ended since it was last called, as ending now. The slice is valid until the pool next changes.
+func (p *Pool) TakeStays(now int64) []history.Stay {
+	taken := p.stays
+	for i := range taken {
+		taken[i].Until = now
+	}
+	p.stays = p.stays[:0]
+	return taken
+}
+
 // Reset moves the pool to a new head, or to new terms. Orphans that the new state still lacks join it.
 func (p *Pool) Reset(state State, terms Terms, mined, orphans []*Tx, now int64) {
 	p.terms.Number = terms.Number
@@ -202,7 +213,7 @@ func (p *Pool) Reset(state State, terms Terms, mined, orphans []*Tx, now int64) 
 	}
 	for _, tx := range orphans {
 		s := p.sender(tx.From)
-		tx.seenBy, s.gapped = Everywhere, append(s.gapped, tx)
+		tx.seenBy, tx.enteredAt, s.gapped = Everywhere, now, append(s.gapped, tx)
 		p.enter(tx)
 	}
 	p.pending = 0
@@ -348,6 +359,7 @@ func (p *Pool) evict(tx *Tx) {
 	if tx.pooled {
 		p.leave(tx)
 		p.rememberRival(tx)
+		p.stays = append(p.stays, history.Stay{Sender: tx.From, Nonce: tx.Nonce, Hash: tx.Hash, From: tx.enteredAt})
 	}
 }
 

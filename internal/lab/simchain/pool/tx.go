@@ -41,6 +41,7 @@ type Tx struct {
 
 	// The pool owns these.
 	arrival   uint64 // rank among all arrivals
+	enteredAt int64  // when it last joined the pool
 	notBefore uint64 // the first block that may include it
 	seenBy    uint64 // one bit for each endpoint
 	pooled    bool   // it is counted in the pool's size
