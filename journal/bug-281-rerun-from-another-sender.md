@@ -36,6 +36,6 @@ A sender now first cancels a key that names the call and its shard, under a tag 
 
 "Of two senders in different shards, only the first makes a call" failed first. Neither of the tester's cases trades twice now.
 
-**Cost.** With several shards, each call of a job without a tag takes one more write, which shows as a cancelled key, and a read for each other shard. If two marks are of the same millisecond, both senders are refused, and the call needs a new job.
-Age is by the shard's clock. If an election sets that back by more than the time between two marks, both senders can still go on.
+**Cost.** With several shards, each call of a job without a tag takes one more write, which shows as a cancelled key, and a read for each other shard.
+Age was first taken from the shard's clock, which caused [bug 461](bug-461-claims-by-the-clock.md).
 The new keys also caused [bug 301](bug-301-older-client-reruns.md).

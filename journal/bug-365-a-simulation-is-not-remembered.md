@@ -35,11 +35,16 @@ Now no note counts against a call that the job has made. With `repeats` that wou
 Both cases of "a simulation that passed on its retry does so in a slower rerun" failed first.
 Ten more runs had one fill for each of 1,440 sales. In six of them every job simulated, and half had `repeats`.
 
-## What is left
+## Two more doubles
 
 An independent tester, a model, showed two more doubles on real processes. Each needs only a price that moves, and a rerun.
 
-- A simulation passes and then fails, with no send between. Both have the same count of sends, so the rerun fails the first too. That false revert came with the fix, though the script also traded twice before it. "Open bug 365" shows it, and is expected to fail.
-- A script polls a simulation while the job's other provider sends. The rerun's eighth poll passed. By reading, the other's sends end sooner in a rerun, so their count differs, and numbers cover only eight of viem's polls. Before the name had that count, the ninth passed. This case has no test.
+- A simulation passes and then fails, with no send between. Both have the same count of sends, so the rerun fails the first too. That false revert came with the fix, though the script also traded twice before it.
+- A script polls a simulation while the job's other provider sends. The rerun's eighth poll passed. By reading, the other's sends end sooner in a rerun, so their count differs, and numbers cover only eight of viem's polls. Before the name had that count, the ninth passed.
 
-No fix has been tried for either. The tester suggests saving a note for each earlier pass with a failure, and a name without the other providers' count.
+Both are fixed by [a rule for reruns](rerun-rule.md), which replaced the names above. "A simulation that passed and then failed does both in a rerun" and "a poll fails in a rerun until the send that followed it" failed first.
+
+## What is left
+
+A simulation that only ever passed leaves no note, unless the job made that very call. If it fails in a rerun, the script can make another call. "Open bug 365" is expected to fail.
+ethers sends each view call in the same form, so noting passes would cost a write for each distinct read. A script that chooses by a view's value has the same fault, and only the strictest rule on that page ends it.

@@ -19,3 +19,5 @@
 **Why no judge saw it.** No story reran a job of several providers on one client.
 
 **What is left.** Another provider's new order still saves the dead run's failure, also if its job is unrelated. Nothing tells that from a fallback by a sender with a job of its own. "Open bug 409" is expected to fail.
+
+[The rule for reruns](rerun-rule.md) does not help. In both stories the client sees one job fail and another send, and then the first job's call again. It must fail in one story and run in the other. Failing is the safe answer.

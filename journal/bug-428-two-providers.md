@@ -21,8 +21,6 @@ A new provider with the same job, chain and sender is a rerun, and drops what th
 
 **Cost.** If one client runs unrelated jobs, one's send saves the failure that another died of. That job's rerun must then send the call twice.
 
-**What is left.** Providers with separate clients share nothing. Sharing across the process would let one cluster's outage stop another's sends. "Open bug 428" is expected to fail.
-
 ## What a second tester found in the fix
 
 An independent tester, a model, found three faults. Each came of treating all of a client's providers as one run in some ways and not in others. One is [bug 409](bug-409-a-dead-runs-failure.md).
@@ -30,9 +28,18 @@ An independent tester, a model, found three faults. Each came of treating all of
 **A rerun still traded twice.** A simulation was named by its own provider's sends alone. So one that passed before another provider's send shared a name with one that failed after it. A long loop also ran out of numbers.
 The name now also counts the sends of the job's other providers, and the limit on numbers starts again at each send.
 Counting all of a client's sends was not built: an unrelated job's sends do not recur, so a rerun would miss its notes.
-That leaves the shared name where the providers have separate jobs, and a second "open bug 428" test shows it.
+That leaves the shared name where the providers have separate jobs.
 
 **One misnamed job stopped all others.** Its failure could never be saved, and each send tried that first. A failure whose keys get a 400 or 403 is now dropped, since that job can make no call in a rerun either.
 Any other error still stops the send, so a job's failure in a shard that is down holds up the client's other new orders.
 
 The five passing tests whose names start with "siblings:" failed first. The tester's scripts and their controls pass on real processes.
+
+## With the rule for reruns
+
+[That rule](rerun-rule.md) replaced the counts of sends. Providers of one job now share their failures whatever their clients, and a simulation that passed before another job's send and failed after it does both in a rerun.
+"So it does if that provider has another client" and "so it does if the other has a job of its own" failed first.
+
+**What is left.** Providers with neither a job nor a client in common share nothing. "Open bug 428" is expected to fail.
+Sharing across the process would end that, but it would give [bug 409](bug-409-a-dead-runs-failure.md) to every process that runs several jobs, with no way around it. One cluster's outage would also stop another's sends.
+Nor is a rerun made to meet another job's order, since an unrelated job's never recurs. Across jobs, outcomes are only repeated by their count.

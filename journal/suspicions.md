@@ -56,8 +56,8 @@ A changed simulation draws other runs, so an old seed that passes now would sett
 | Three runs of one job repeat a call. | Reproduced: [bug 372](bug-372-claim-of-a-refused-send.md). |
 | `token add` keeps only its last `--prefix`. | Reproduced: [bug 274](bug-274-a-repeated-flag.md). |
 | ethers mistakes a replaced call. | Refuted by its tester, with two bumps and with a no-op. |
-| A step back of a shard's clock admits two senders. | **Not settled.** The page of [bug 281](bug-281-rerun-from-another-sender.md) admits it, and it would be a double. |
-| A replay leaves out a job's `claim-` marks. | Not settled. |
+| A step back of a shard's clock admits two senders. | Reproduced in a test, and fixed: [bug 461](bug-461-claims-by-the-clock.md). |
+| A replay leaves out a job's `claim-` marks. | Reproduced on real processes, and fixed: [bug 462](bug-462-replay-without-claims.md). |
 | The new client shows a first failure that version 6's client had retried. | Not settled. |
 | After a restore, a receipt's `gasUsed` changes, or a failed receipt comes as a thrown send. | Seen, and not traced. |
 | A tag's stream gets 410 when only another shard is restored. | Not settled. |

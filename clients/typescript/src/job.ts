@@ -1,8 +1,10 @@
 // Names a job's orders, so that each run of a script meets the same ones, and sees them end in the same way.
+import { Claims } from "./claims.ts";
 import type { Kestrel } from "./client.ts";
 import { ConflictError, KestrelError } from "./errors.ts";
 import { Places, type Try } from "./places.ts";
 import { wasSigned } from "./receipts.ts";
+import { cancelAll } from "./replay.ts";
 import { tagIn } from "./shards.ts";
 import { pause } from "./time.ts";
 import type { Address, Hex, Lane, NewOrder, Order } from "./types.ts";
@@ -70,6 +72,7 @@ export class Job {
   /** The steps that no other sender had begun under version 6's names. */
   readonly #searched = new Set<Hex>();
   readonly #tries = new Map<Hex, Try & { name: Hex; number: number }>();
+  readonly #claims: Claims;
   readonly #places = new Places();
   readonly #allTags = shared(() => this.#chooseTags());
   readonly #otherLanes = shared(() => this.#listOtherLanes());
@@ -78,6 +81,7 @@ export class Job {
     if (!/^[^{]*($|\{[^}]+\})/.test(config.job)) throw new TypeError("the job's first { must open a tag, as in {desk}");
     this.#kestrel = kestrel;
     this.#config = config;
+    this.#claims = new Claims(kestrel, this.noteKey("claim-"));
   }
 
   /** `number` counts equal calls. The name leaves the sender out, so that a rerun from another meets the same orders. */
@@ -148,18 +152,33 @@ export class Job {
     return (await Promise.all(later)).some(Boolean);
   }
 
-  /**
-   * Asks that a try belong to this sender's shard. Keys exclude each other only within a shard, so each sender first
-   * leaves a mark in one that they share, and the oldest mark wins for good. Of two that are equally old, neither does.
-   */
-  async claim(handle: Hex): Promise<"won" | "lost" | "tied"> {
-    const [own, ...others] = await this.#allTags();
-    if (!own || others.length === 0) return "won";
-    const mark = (tag: string) => this.noteKey(`claim-${handle}-for-${tag.slice(1, -1)}`);
-    const at = Number((await this.#kestrel.cancel(mark(own))).endedAt);
-    const rivals = await Promise.all(others.map((tag) => this.#get(mark(tag))));
-    const oldest = Math.min(...rivals.map((rival) => (rival ? Number(rival.endedAt) : Infinity)));
-    return at < oldest ? "won" : at === oldest ? "tied" : "lost";
+  /** Asks that a try belong to this sender's shard, and reports whether it does. */
+  async claim(handle: Hex): Promise<boolean> {
+    const [own, ...rivals] = (await this.#allTags()).map((tag) => this.#claims.mark(handle, tag));
+    if (!own || rivals.length === 0) return true;
+    await this.#kestrel.cancel(own);
+    const marked = await Promise.all(rivals.map((rival) => this.#get(rival)));
+    return !marked.some(Boolean) || (await this.#claims.winners(handle)).get(handle) === own;
+  }
+
+  /** Claims these keys' tries again after a restore. It returns the keys of the calls that another sender has taken since. */
+  async reclaim(keys: string[]): Promise<string[]> {
+    const [tag, ...others] = await this.#allTags();
+    if (!tag || others.length === 0) return [];
+    const handleOf = (key: string) => key.slice(key.lastIndexOf("}") + 1) as Hex;
+    await cancelAll(this.#kestrel, new Set(keys.map((key) => this.#claims.mark(handleOf(key), tag))));
+    const winners = await this.#claims.winners();
+    const taken: string[] = [];
+    for (const key of keys) {
+      const { name, number = 0 } = this.#tries.get(handleOf(key)) ?? {};
+      // The restore may have lost the ends of the earlier tries too, and the other sender then began with those.
+      for (let i = 0; i <= number; i++) {
+        const handle = await digest(name, i);
+        const own = this.#claims.mark(handle, tag);
+        if ((winners.get(handle) ?? own) !== own && (i === number || (await this.mayRun(handle)))) taken.push(key);
+      }
+    }
+    return taken;
   }
 
   /**
@@ -229,6 +248,21 @@ export class Job {
 
   async find(handle: Hex): Promise<Order | undefined> {
     return (await this.#look(handle)).order;
+  }
+
+  /** Returns the try of a step whose order has run or may, however many failed first. */
+  async live(step: Hex): Promise<Hex | undefined> {
+    for (const failed: Hex[] = []; ; ) {
+      const { handle, order } = await this.current(step, failed);
+      if (!order || !neverRuns(order)) return order && handle;
+      failed.push(handle);
+    }
+  }
+
+  /** A try without an order may yet get one. */
+  async mayRun(handle: Hex): Promise<boolean> {
+    const { order, withdrawn } = await this.#settled(handle);
+    return !withdrawn && !(order && neverRuns(order));
   }
 
   /** Like `#look`, but it finishes a withdrawal that has reached only some of the shards. */
@@ -312,7 +346,7 @@ export class Job {
 }
 
 /** Sends that start together share one answer. It is asked for again only after an error. */
-function shared<T>(ask: () => Promise<T>): () => Promise<T> {
+export function shared<T>(ask: () => Promise<T>): () => Promise<T> {
   let answer: Promise<T> | undefined;
   return () => {
     answer ??= ask().catch((error) => {

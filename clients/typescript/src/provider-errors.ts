@@ -41,3 +41,9 @@ export function failureError({ reason, detail, revertData }: Failure): ProviderE
   const code = revertData || reason === "simulation_reverted" ? codes.reverted : codes.rejected;
   return new ProviderError({ code, message: `the order failed as ${reason}: ${detail}`, data: revertData });
 }
+
+/** A script may mean each sender to make the call, so the other's order is neither repeated nor passed off as this one's. */
+export function sentByAnother(key: string): ProviderError {
+  const message = `this call was already sent as ${key} by another sender: finish the job with that one, or give each sender a job of its own`;
+  return new ProviderError({ code: codes.alreadySent, message });
+}

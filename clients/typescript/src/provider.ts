@@ -3,7 +3,7 @@ import type { Kestrel } from "./client.ts";
 import { Endpoint, isRevert } from "./endpoint.ts";
 import { ConflictError, KestrelError, NotSavedError } from "./errors.ts";
 import { type Call, Job, lower, neverRuns } from "./job.ts";
-import { codes, failureError, ProviderError, providerError, unknownError } from "./provider-errors.ts";
+import { codes, failureError, ProviderError, providerError, sentByAnother, unknownError } from "./provider-errors.ts";
 import {
   failedReceipt,
   lastAttempt,
@@ -16,7 +16,7 @@ import {
 } from "./receipts.ts";
 import { Saved } from "./saved.ts";
 import { Siblings } from "./siblings.ts";
-import { Simulations } from "./simulations.ts";
+import { type Sending, Simulations } from "./simulations.ts";
 import { pause } from "./time.ts";
 import { type Turn, Turns } from "./turns.ts";
 import type { Address, Hex, NewOrder, Order } from "./types.ts";
@@ -92,12 +92,12 @@ export class KestrelProvider {
     if (!config.job || !this.#account) throw new TypeError("a KestrelProvider needs a job, and a signer or a guard");
     this.#endpoint = new Endpoint(config.rpc, config.chainId);
     this.#job = new Job(kestrel, config);
-    this.#simulations = new Simulations(kestrel, this.#job);
-    this.#saved = new Saved(kestrel, async () => [
-      ...(await this.#job.savedFailures()),
-      ...this.#simulations.savedKeys(),
-    ]);
     this.#siblings = new Siblings(kestrel, config.job, config.chainId, lower(this.#account));
+    this.#simulations = new Simulations(kestrel, this.#job, config.chainId, this.#siblings.met);
+    this.#saved = new Saved(kestrel, {
+      failures: async () => [...(await this.#job.savedFailures()), ...this.#simulations.savedKeys()],
+      reclaim: (keys) => this.#job.reclaim(keys),
+    });
     this.#turns = new Turns(this.#saved);
   }
 
@@ -166,6 +166,8 @@ export class KestrelProvider {
 
   async #send(call: Call): Promise<Hex> {
     const turn = this.#turns.next();
+    this.#simulations.sendBegins();
+    this.#siblings.sendBegins();
     let step = await this.#nextStep(call);
     while (this.#config.repeats && this.#steps.has(step)) step = await this.#nextStep(call);
     if (this.#steps.has(step)) {
@@ -179,8 +181,6 @@ export class KestrelProvider {
       this.#steps.delete(step);
       throw error;
     });
-    this.#simulations.sendEnded();
-    this.#siblings.sendEnded();
     this.#handles.set(handle, handle);
     this.#steps.set(step, handle);
     if (!failure) return handle;
@@ -212,9 +212,6 @@ export class KestrelProvider {
   async #submit(step: Hex, call: Call, turn: Turn): Promise<{ handle: Hex; failure?: ProviderError }> {
     await this.#endpoint.verify();
     await this.#job.saveFailures();
-    await this.#simulations.save();
-    await this.#simulations.savePass(step);
-    this.#siblings.leaveBehind();
     for (;;) {
       const current = await this.#job.current(step);
       const { handle, order: met } = current;
@@ -225,14 +222,10 @@ export class KestrelProvider {
         await this.#job.bar(handle);
         continue;
       }
-      if (!met) await this.#siblings.save(step);
+      this.#siblings.meet(handle);
       const prerequisite = await turn.come();
-      const claim = met ? "won" : await this.#job.claim(handle);
-      if (claim === "lost") throw sentByAnother(handle);
-      if (claim === "tied") {
-        await this.#job.withdraw(handle);
-        continue;
-      }
+      if (!met) await this.#prepare({ step, handle });
+      if (!met && !(await this.#job.claim(handle))) throw sentByAnother(handle);
       const request = { key, oco: this.#job.place(current), after: met ? met.after : prerequisite, ...call };
       const saved = met?.failure ? "saved" : await this.#save(request, met);
       if (saved === "forestalled" && !met) continue;
@@ -262,14 +255,22 @@ export class KestrelProvider {
     }
   }
 
+  async #prepare(sending: Sending): Promise<void> {
+    await this.#simulations.admit(sending);
+    await this.#siblings.admit(sending);
+    await this.#simulations.save(sending.handle);
+    await this.#siblings.save(sending);
+  }
+
   #oweFailures(): void {
     this.#siblings.owe({
-      save: async (sending) => {
-        await this.#job.saveFailuresBeside(sending);
-        this.#simulations.forget(sending);
-        await this.#simulations.save();
+      sendBegins: () => this.#simulations.sendBegins(),
+      admit: (sending) => this.#simulations.admit(sending),
+      save: async ({ step, handle }, sameJob) => {
+        await this.#job.saveFailuresBeside(step);
+        this.#simulations.handOver(step);
+        await this.#simulations.save(sameJob ? handle : undefined);
       },
-      leaveBehind: () => this.#simulations.leaveBehind(),
     });
   }
 
@@ -347,22 +348,14 @@ export class KestrelProvider {
     const [request, block = "latest", ...overrides] = params;
     const step = (block === "latest" || block === "pending") && overrides.length === 0 && (await this.#stepOf(request));
     if (!step) return this.#rehearse("eth_call", params);
-    const simulation = this.#simulations.begin(step, this.#siblings.sends());
-    try {
-      const result = await this.#simulateUnlessMade(params);
-      // With `repeats`, the script may have made the call for another of its turns.
-      const made = () => !this.#config.repeats && this.#signedOrder(this.#callOf(request as TransactionRequest));
-      if ((await simulation.failedBefore()) && !(await made())) {
-        const message = "this simulation reverted or failed in an earlier run of this job, which then sent a call";
-        throw new ProviderError({ code: codes.reverted, message, data: "0x" });
-      }
-      simulation.passed();
-      return result;
-    } catch (error) {
-      simulation.failed();
-      this.#oweFailures();
-      throw error;
-    }
+    const [answer] = await Promise.allSettled([this.#simulateUnlessMade(params)]);
+    const passes = await this.#simulations.show(step, answer.status === "fulfilled").finally(() => {
+      if (this.#simulations.matter) this.#oweFailures();
+    });
+    if (answer.status === "rejected") throw answer.reason;
+    if (passes) return answer.value;
+    const message = "this simulation reverted or failed in an earlier run of this job, which then sent a call";
+    throw new ProviderError({ code: codes.reverted, message, data: "0x" });
   }
 
   /**
@@ -468,12 +461,6 @@ export class KestrelProvider {
     const agreed = member.outcome === "succeeded" && member.blockHash === receipt.blockHash;
     return agreed ? memberReceipt(handle, member, receipt) : null;
   }
-}
-
-/** A script may mean each sender to make the call, so the other's order is neither repeated nor passed off as this one's. */
-function sentByAnother(key: string): ProviderError {
-  const message = `this call was already sent as ${key} by another sender: finish the job with that one, or give each sender a job of its own`;
-  return new ProviderError({ code: codes.alreadySent, message });
 }
 
 /** ethers takes any error of an estimate for a revert, so one that depends on Kestrel waits for it. */

@@ -1,90 +1,100 @@
 // A script with several chains or senders has a provider for each, and may send through one because of a failure in another.
 import type { Kestrel } from "./client.ts";
 import { KestrelError } from "./errors.ts";
+import type { Sending } from "./simulations.ts";
 import type { Hex } from "./types.ts";
 
-/** The failures that a provider has shown, and may not have saved. */
-interface Owed {
-  /** Saves them, but for those of the step that another provider is about to send. */
-  save(sending: Hex): Promise<void>;
-  /** Notes that the script has gone on from them. It writes nothing. */
-  leaveBehind(): void;
+/** A provider that has shown a failure. */
+interface Failed {
+  sendBegins(): void;
+  /** Refuses a new order of its job, if that may be in place of an earlier run's. */
+  admit(sending: Sending): Promise<void>;
+  /** Saves its failures before another provider's new order. */
+  save(sending: Sending, sameJob: boolean): Promise<void>;
 }
 
-/** How many of a job's sends have ended, by the provider's name. */
-type Sends = Map<string, number>;
-
-/** What the providers of one client share. A job's counts last only as long as its providers. */
-class Family {
-  readonly owed = new Map<string, Owed>();
-  readonly #sends = new Map<string, WeakRef<Sends>>();
-  readonly #unused = new FinalizationRegistry<string>((job) => {
-    if (!this.#sends.get(job)?.deref()) this.#sends.delete(job);
-  });
-
-  sendsOf(job: string): Sends {
-    const known = this.#sends.get(job)?.deref();
-    if (known) return known;
-    const sends: Sends = new Map();
-    this.#sends.set(job, new WeakRef(sends));
-    this.#unused.register(sends, job);
-    return sends;
-  }
+/** What the providers of one job share, whatever their clients. */
+class Team {
+  readonly failed = new Map<string, Failed>();
+  /** For each provider's name and each order, the `count` at which it was last met. */
+  readonly met = new Map<string, Map<Hex, number>>();
+  count = 0;
 }
 
-const families = new WeakMap<Kestrel, Family>();
+/** A script may drop one provider before it makes the next, so the newest jobs are kept without any. */
+const maxTeams = 1000;
+const teams = new Map<string, Team>();
+/** The providers of each client whose failures may be unsaved. */
+const owing = new WeakMap<Kestrel, Map<string, Failed>>();
 
-/** The other providers of one client. A new provider with an earlier one's name is its rerun, and takes its place. */
+function teamOf(job: string): Team {
+  const team = teams.get(job) ?? new Team();
+  teams.delete(job);
+  teams.set(job, team);
+  const [oldest = job] = teams.keys();
+  if (teams.size > maxTeams) teams.delete(oldest);
+  return team;
+}
+
+/** The other providers of one job or one client. A new provider with an earlier one's name is its rerun, and takes its place. */
 export class Siblings {
-  readonly #owed: Map<string, Owed>;
   readonly #name: string;
-  readonly #sends: Sends;
-  readonly #sendsAtStart: number;
+  readonly #team: Team;
+  readonly #owing: Map<string, Failed>;
+  readonly #countAtStart: number;
+  readonly #ownMet = new Set<Hex>();
 
   constructor(kestrel: Kestrel, job: string, chainId: number, account: Hex) {
-    const family = families.get(kestrel) ?? new Family();
-    families.set(kestrel, family);
     this.#name = [job, chainId, account].join();
-    this.#owed = family.owed;
-    this.#owed.delete(this.#name);
-    this.#sends = family.sendsOf(job);
-    this.#sendsAtStart = this.#allSends();
+    this.#team = teamOf(job);
+    this.#owing = owing.get(kestrel) ?? new Map();
+    owing.set(kestrel, this.#owing);
+    for (const failed of [this.#team.failed, this.#owing]) failed.delete(this.#name);
+    this.#countAtStart = this.#team.count;
   }
 
-  sendEnded(): void {
-    this.#sends.set(this.#name, (this.#sends.get(this.#name) ?? 0) + 1);
+  meet(handle: Hex): void {
+    const { met } = this.#team;
+    met.set(this.#name, (met.get(this.#name) ?? new Map()).set(handle, ++this.#team.count));
+    this.#ownMet.add(handle);
   }
 
-  /** Counts the sends that the job's other providers have ended since this one was made. Another job's may not recur in a rerun. */
-  sends(): number {
-    return this.#allSends() - this.#sendsAtStart;
+  /** The orders that this provider has met, or the job's others since it was made. Any before that may be another run's. */
+  readonly met = {
+    has: (handle: Hex) =>
+      this.#ownMet.has(handle) ||
+      [...this.#team.met].some(([name, met]) => name !== this.#name && (met.get(handle) ?? 0) > this.#countAtStart),
+    count: () => this.#team.count,
+  };
+
+  owe(failures: Failed): void {
+    for (const failed of [this.#team.failed, this.#owing]) failed.set(this.#name, failures);
   }
 
-  #allSends(): number {
-    return [...this.#sends].reduce((sum, [name, count]) => (name === this.#name ? sum : sum + count), 0);
+  sendBegins(): void {
+    for (const [, failures] of this.#others()) failures.sendBegins();
   }
 
-  owe(failures: Owed): void {
-    this.#owed.set(this.#name, failures);
-  }
-
-  /** Must precede each send. */
-  leaveBehind(): void {
-    for (const [name, failures] of this.#owed) if (name !== this.#name) failures.leaveBehind();
+  /** Must precede each new order, and its `save`. */
+  async admit(sending: Sending): Promise<void> {
+    for (const [name, failures] of this.#others())
+      if (this.#team.failed.has(name)) await failures.admit(sending).catch(unlessKeysAreRefused);
   }
 
   /** Must precede each new order. An order that exists already was not made because of these failures. */
-  async save(sending: Hex): Promise<void> {
-    for (const [name, failures] of [...this.#owed]) {
-      if (name === this.#name) continue;
-      await failures.save(sending).catch((error) => {
-        if (!refusesKeys(error)) throw error;
-      });
-      if (this.#owed.get(name) === failures) this.#owed.delete(name);
+  async save(sending: Sending): Promise<void> {
+    for (const [name, failures] of this.#others()) {
+      await failures.save(sending, this.#team.failed.has(name)).catch(unlessKeysAreRefused);
+      if (this.#owing.get(name) === failures) this.#owing.delete(name);
     }
+  }
+
+  #others(): [string, Failed][] {
+    return [...new Map([...this.#owing, ...this.#team.failed])].filter(([name]) => name !== this.#name);
   }
 }
 
 /** A job whose keys are invalid, or not the token's, can make no call in a rerun either. So it has nothing to save. */
-const refusesKeys = (error: unknown) =>
-  error instanceof KestrelError && (error.problem?.status === 400 || error.problem?.status === 403);
+function unlessKeysAreRefused(error: unknown): void {
+  if (!(error instanceof KestrelError && (error.problem?.status === 400 || error.problem?.status === 403))) throw error;
+}

@@ -1,120 +1,176 @@
-// Remembers the simulations that failed before a send, since the script may have sent that in their place.
+// A script may send one call because another's simulation failed. Its rerun must not send both.
 import type { Kestrel } from "./client.ts";
-import { type Job, unlessUnknown } from "./job.ts";
+import { type Job, shared, unlessUnknown } from "./job.ts";
+import { type Outcome, Outcomes, type Streak } from "./outcomes.ts";
+import { codes, ProviderError } from "./provider-errors.ts";
 import { cancelAll } from "./replay.ts";
+import { pause } from "./time.ts";
 import type { Hex } from "./types.ts";
 
-/** A script that simulates one call more often than this between two sends is polling. viem asks four times for each that fails. */
-const maxNumbered = 32;
-/** Names the note that a job has some. Without it, a run looks for no others. */
+/** How long a new order waits for the script's other sends to meet one more of the earlier orders. */
+const patienceMs = 10_000;
+const lookMs = 250;
+/** Names the note that a job has some. Without it, a run lists none. */
 const any = "any";
 
-export interface Simulation {
-  /** Reports whether it failed in an earlier run. */
-  failedBefore(): Promise<boolean>;
-  failed(): void;
-  passed(): void;
+/** An order that is about to be made. */
+export interface Sending {
+  step: Hex;
+  handle: Hex;
 }
 
+/** The orders that the script has met or made. */
+interface Met {
+  has(handle: Hex): boolean;
+  count(): number;
+}
+
+const nameOf = (step: Hex) => step.slice(2, 34);
+
 /**
- * A rerun knows a simulation by either of two names. How many sends had ended before it is stable in a script that
- * polls. How many simulations of its step came before it is stable in one whose sends overlap.
+ * Once a simulation has failed, each new order first saves notes of that call's outcomes, and of itself. A rerun is
+ * shown those outcomes until it has met those orders. Where it may have acted on another outcome than an earlier run
+ * did, it makes no new order until it has met that run's.
  */
 export class Simulations {
   readonly #kestrel: Kestrel;
   readonly #job: Job;
-  readonly #counts = new Map<Hex, number>();
-  /** The names of each step's failures since it last passed, until a send saves them. */
-  readonly #unsaved = new Map<Hex, Set<string>>();
-  /** The name of each step's last simulation, if that passed. */
-  readonly #passes = new Map<Hex, string>();
-  /** The keys that this run has saved, or is saving. */
+  readonly #met: Met;
+  readonly #prefix: string;
+  readonly #outcomes = new Map<string, Outcomes>();
+  /** Those of the calls that this run has simulated, and that have failed in any run. */
+  readonly #noted = new Map<string, Outcomes>();
+  /** The steps whose simulations have failed in this run, until it has looked for their orders. */
+  readonly #failed = new Set<Hex>();
+  /** The orders that it found for them. */
+  readonly #madeYetFailed = new Set<Hex>();
+  readonly #earlier = shared(() => this.#readNotes());
+  /** The keys that this run has saved, or is to save. */
   readonly #keys = new Set<string>();
-  /** The names of the failures that this run has gone on from. Their notes apply to no later simulation. */
-  readonly #behind = new Set<string>();
+  readonly #unsaved = new Set<string>();
   #saving = Promise.resolve();
   #sends = 0;
-  #anyBefore?: boolean;
 
-  constructor(kestrel: Kestrel, job: Job) {
+  constructor(kestrel: Kestrel, job: Job, chainId: number, met: Met) {
     this.#kestrel = kestrel;
     this.#job = job;
+    this.#met = met;
+    this.#prefix = job.noteKey(`path-${chainId}-`);
   }
 
-  /** `sendsBeside` counts the sends of the job's other providers. */
-  begin(step: Hex, sendsBeside: number): Simulation {
-    const number = this.#counts.get(step) ?? 0;
-    this.#counts.set(step, number + 1);
-    const bySends = `${step}-after-${this.#sends}-${sendsBeside}`;
-    const byNumber = `${step}-number-${number}`;
-    const pass = `${step}-passed-${number}`;
-    return {
-      failedBefore: async () => {
-        this.#anyBefore ??= await this.#savedBefore(any);
-        if (!this.#anyBefore) return false;
-        const [passed, ...failed] = await Promise.all([pass, bySends, byNumber].map((name) => this.#savedBefore(name)));
-        return !passed && failed.includes(true);
-      },
-      failed: () => {
-        const names = new Set(this.#unsaved.get(step)).add(bySends);
-        if ([...names].filter((name) => !this.#behind.has(name)).length <= maxNumbered) names.add(byNumber);
-        this.#unsaved.set(step, names);
-        this.#passes.delete(step);
-      },
-      passed: () => {
-        this.forget(step);
-        this.#passes.set(step, pass);
-      },
-    };
+  /** Whether the script's later orders may follow from a failure. */
+  get matter(): boolean {
+    return this.#noted.size > 0;
   }
 
-  /** Must precede a step's order. Another's send may have saved a failure of it on which the script never acted. */
-  async savePass(step: Hex): Promise<void> {
-    const pass = this.#passes.get(step);
-    if (!pass || !(this.#anyBefore || this.#keys.size > 0)) return;
-    this.#keys.add(this.#key(pass));
-    await this.#kestrel.cancel(this.#key(pass));
+  /** Takes the chain's answer, and returns whether the script is to see a pass. If it throws, the script sees a failure. */
+  async show(step: Hex, passed: boolean): Promise<boolean> {
+    const name = nameOf(step);
+    const outcomes = this.#outcomes.get(name) ?? new Outcomes();
+    this.#outcomes.set(name, outcomes);
+    if (!passed) this.#failed.add(step);
+    try {
+      const { handles, streaks } = await this.#earlier();
+      const earlier = streaks.get(name);
+      if (earlier) outcomes.recall(earlier);
+      if (earlier || !passed) this.#noted.set(name, outcomes);
+      const behind = outcomes.hadFailed && (await this.#unmet(handles)) !== undefined;
+      return outcomes.show(passed, { behind, sends: this.#sends });
+    } catch (error) {
+      this.#noted.set(name, outcomes);
+      this.#failed.add(step);
+      outcomes.add(false, this.#sends);
+      if (passed) throw error;
+      return false;
+    }
   }
 
-  forget(step: Hex): void {
-    this.#unsaved.delete(step);
+  handOver(step: Hex): void {
+    this.#noted.get(nameOf(step))?.handOver(this.#sends);
   }
 
-  leaveBehind(): void {
-    for (const names of this.#unsaved.values()) for (const name of names) this.#behind.add(name);
-  }
-
-  sendEnded(): void {
+  sendBegins(): void {
     this.#sends++;
   }
 
-  /** Must precede each order. A script that dies of a failed simulation leaves nothing behind. */
-  save(): Promise<void> {
-    // Sends that overlap take turns, or each would write all of the others' failures.
-    const save = () => this.#save();
-    this.#saving = this.#saving.then(save, save);
-    return this.#saving;
+  /** Must precede each new order of the job. It refuses one that may be in place of an earlier run's. */
+  async admit({ step }: Sending): Promise<void> {
+    if (!this.matter) return;
+    await this.#recall();
+    await Promise.all([...this.#failed].map((failed) => this.#lookForOrder(failed)));
+    // Nothing says on which of a call's outcomes a script has acted, if it has had both.
+    const wavers = ([name, { hadPassed, hadFailed }]: [string, Outcomes]) =>
+      hadPassed && (hadFailed || name === nameOf(step));
+    const followers = [...this.#noted].some(wavers) ? (await this.#earlier()).handles : new Set<Hex>();
+    for (let met = -1, deadline = 0; ; await pause(lookMs)) {
+      const unmet = (await this.#unmet(this.#madeYetFailed)) ?? (await this.#unmet(followers));
+      if (!unmet) return;
+      if (met !== this.#met.count()) [met, deadline] = [this.#met.count(), performance.now() + patienceMs];
+      if (performance.now() < deadline) continue;
+      const message = `this run may have taken another path, since a simulation has both passed and failed: the job already sent ${unmet}, and this run has not. Rerun it, or look at what it did and give the rest a new name`;
+      throw new ProviderError({ code: codes.alreadySent, message });
+    }
   }
 
-  async #save(): Promise<void> {
-    const unsaved = [...this.#unsaved];
-    if (unsaved.length === 0) return;
-    const keys = [any, ...unsaved.flatMap(([, names]) => [...names])].map((name) => this.#key(name));
-    this.leaveBehind();
-    for (const key of keys) this.#keys.add(key);
-    await cancelAll(this.#kestrel, new Set(keys));
-    for (const [step, names] of unsaved) if (this.#unsaved.get(step) === names) this.#unsaved.delete(step);
+  /**
+   * Must precede each new order, whose handle is given if it is this job's. A script that dies of a failed simulation
+   * leaves nothing behind.
+   */
+  save(handle?: Hex): Promise<void> {
+    // Sends that overlap take turns, or each would write all of the others' notes.
+    const save = () => this.#save(handle);
+    this.#saving = this.#saving.then(save, save);
+    return this.#saving;
   }
 
   savedKeys(): string[] {
     return [...this.#keys];
   }
 
-  async #savedBefore(name: string): Promise<boolean> {
-    return !this.#behind.has(name) && (await unlessUnknown(this.#kestrel.get(this.#key(name)))) !== undefined;
+  async #save(handle?: Hex): Promise<void> {
+    if (!this.matter) return;
+    await this.#recall();
+    for (const [name, outcomes] of this.#noted)
+      for (const { from, to, outcome } of outcomes.take(handle ? "failed" : "beside"))
+        this.#unsaved.add(`${this.#prefix}${name}-${from}-${to}-${outcome}`);
+    if (handle) this.#unsaved.add(this.#prefix + handle);
+    const first = this.#prefix + any;
+    if (!this.#keys.has(first)) await this.#kestrel.cancel(first);
+    for (const key of [first, ...this.#unsaved]) this.#keys.add(key);
+    await cancelAll(this.#kestrel, this.#unsaved);
+    this.#unsaved.clear();
   }
 
-  #key(name: string): string {
-    return this.#job.noteKey(`simulation-${name}`);
+  /** A simulation may have failed because the notes could not be read. */
+  async #recall(): Promise<void> {
+    for (const [name, outcomes] of this.#noted) outcomes.recall((await this.#earlier()).streaks.get(name) ?? []);
+  }
+
+  async #lookForOrder(step: Hex): Promise<void> {
+    const handle = await this.#job.live(step);
+    if (handle) this.#madeYetFailed.add(handle);
+    this.#failed.delete(step);
+  }
+
+  /** Returns one of these orders that has run or may, and that this run has not met. It drops the others that it passes. */
+  async #unmet(handles: Set<Hex>): Promise<Hex | undefined> {
+    for (const handle of handles) {
+      if (!this.#met.has(handle) && (await this.#job.mayRun(handle))) return handle;
+      handles.delete(handle);
+    }
+    return undefined;
+  }
+
+  async #readNotes() {
+    const notes = { handles: new Set<Hex>(), streaks: new Map<string, Streak[]>() };
+    if (!(await unlessUnknown(this.#kestrel.get(this.#prefix + any)))) return notes;
+    for await (const { key } of this.#kestrel.list(this.#prefix, { state: "failed" })) {
+      const [name = "", from, to, outcome] = key.slice(this.#prefix.length).split("-");
+      if (name.startsWith("0x")) notes.handles.add(name as Hex);
+      if (!outcome) continue;
+      const streak = { from: Number(from), to: Number(to), outcome: outcome as Outcome };
+      notes.streaks.set(name, [...(notes.streaks.get(name) ?? []), streak]);
+    }
+    return notes;
   }
 }

@@ -647,15 +647,20 @@ test("a refused call fails in a rerun, if the script went on through another pro
   await assert.rejects(run(), { code: -32003 });
 });
 
-openBug(428, "so it does if that provider has another client", /it is sent/, async (t) => {
+async function goesOnThroughAnotherClient(t: TestContext, suffix: string): Promise<void> {
   const { trade, job } = newTrader();
+  const second = { ...job({ guard }), job: job({ guard }).job + suffix };
   const run = () => new KestrelProvider(kestrel, job({ signer })).request(sendOf(trade(1n)));
   const refusal = new NotSavedError({ problem: { status: 403, code: "forbidden", detail: "not allowed" } });
   t.mock.method(kestrel, "submit", () => Promise.reject(refusal), { times: 1 });
   await assert.rejects(run(), { code: -32003 });
-  await new KestrelProvider(new Kestrel(dev), newTrader().job({ guard })).request(sendOf(trade(2n)));
+  await new KestrelProvider(new Kestrel(dev), second).request(sendOf(trade(2n)));
   await assert.rejects(run(), Error, "it is sent as well");
-});
+}
+
+test("so it does if that provider has another client", (t) => goesOnThroughAnotherClient(t, ""));
+
+openBug(428, "so it does if it has another job too", /it is sent/, (t) => goesOnThroughAnotherClient(t, "-b"));
 
 test("a refusal is no verdict on a call that may be saved, or is", async (t) => {
   const { trade, job } = newTrader();
@@ -816,9 +821,7 @@ async function passesThenFails(market: bigint, suffix: string): Promise<void> {
 test("siblings: a simulation that passed before another's send and failed after it does both in a rerun", () =>
   passesThenFails(180n, ""));
 
-openBug(428, "siblings: so it does if the other has a job of its own", /the first simulation fails/, () =>
-  passesThenFails(181n, "-b"),
-);
+test("siblings: so it does if the other has a job of its own", () => passesThenFails(181n, "-b"));
 
 for (const suffix of ["", "-b"]) {
   test(`siblings: a rerun's simulations fail for as many rounds as they did, with the job's suffix "${suffix}"`, async () => {
@@ -869,7 +872,7 @@ test("siblings: a job whose keys are refused stops no other job", async () => {
   }
 });
 
-openBug(365, "a simulation that passed and then failed does both in a rerun", /the first one fails/, async () => {
+test("a simulation that passed and then failed does both in a rerun", async () => {
   const { simulate, config } = limitBuy(184n);
   const fallback = sendOf(newTrader().trade(1n));
   for (const price of [101n, 100n]) {
@@ -880,4 +883,126 @@ openBug(365, "a simulation that passed and then failed does both in a rerun", /t
     await assert.rejects(request(simulate), { code: 3 });
     await request(fallback);
   }
+});
+
+test("a poll fails in a rerun until the send that followed it, whenever another provider's sends come", async () => {
+  const { simulate, config } = limitBuy(185n);
+  const { trade } = newTrader();
+  const [a, b] = twoProviders(config);
+  await setPrice(185n, 101n);
+  for (const size of [1n, 2n]) {
+    for (let i = 0; i < 20; i++) await assert.rejects(a(simulate), { code: 3 });
+    await b(sendOf(trade(size)));
+  }
+  const fallback = await a(sendOf(trade(3n)));
+  await setPrice(185n, 100n);
+  const [again, beside] = twoProviders(config);
+  for (const size of [1n, 2n]) await beside(sendOf(trade(size)));
+  for (let i = 0; i < 45; i++) await assert.rejects(again(simulate), { code: 3 }, "the poll passes");
+  assert.equal(await again(sendOf(trade(3n))), fallback);
+  await again(simulate);
+});
+
+/** A script samples a limit twice, and sends the limit only if both pass. Its first run saw a failure and a pass. */
+async function wavered(market: bigint) {
+  const { send, simulate, config } = limitBuy(market);
+  const run = () => new KestrelProvider(kestrel, config).request;
+  const [first, fallback] = [run(), sendOf(newTrader().trade(1n))];
+  await setPrice(market, 101n);
+  await assert.rejects(first(simulate), { code: 3 });
+  await setPrice(market, 100n);
+  await first(simulate);
+  await first(fallback);
+  const rerun = run();
+  for (const _ of [1, 2]) await rerun(simulate);
+  return { rerun, send, fallback };
+}
+
+test("a rerun that takes another path is refused", async () => {
+  const { rerun, send } = await wavered(186n);
+  await assert.rejects(rerun(send), { code: -32002, message: /another path/ });
+});
+
+test("a rerun's new order waits for its other sends to meet the earlier ones", async () => {
+  const { rerun, send, fallback } = await wavered(187n);
+  await Promise.all([rerun(send), pause(300).then(() => rerun(fallback))]);
+});
+
+test("a rerun that sees a failure too soon makes no other call for it", async () => {
+  const { simulate, config } = limitBuy(188n);
+  const { trade } = newTrader();
+  const run = () => new KestrelProvider(kestrel, config).request;
+  const first = run();
+  await setPrice(188n, 100n);
+  await first(simulate);
+  await setPrice(188n, 101n);
+  await assert.rejects(first(simulate), { code: 3 });
+  await first(sendOf(trade(1n)));
+  const rerun = run();
+  await assert.rejects(rerun(simulate), { code: 3 });
+  await assert.rejects(rerun(sendOf(trade(2n))), { code: -32002, message: /another path/ });
+});
+
+test("a rerun may pass over a call that it finds done, also after a simulation that fails", async () => {
+  const { simulate, config } = limitBuy(189n);
+  const { trade, fills } = newTrader();
+  await setPrice(189n, 101n);
+  for (const size of [1n, 2n]) {
+    const { request } = new KestrelProvider(kestrel, config);
+    await assert.rejects(request(simulate), { code: 3 });
+    await request(sendOf(trade(size)));
+  }
+  await allEnded(config.job);
+  assert.equal(await fills(), 2n);
+});
+
+test("of two senders in different shards, the first makes a call though the clock has gone back since", async (t) => {
+  const { trade, job } = newTrader();
+  const run = (from: Hex) => new KestrelProvider(kestrel, job({ signer: from })).request(sendOf(trade(1n)));
+  t.mock.method(kestrel, "submit", () => Promise.reject(new UnknownOutcomeError({ cause: "delayed" })), { times: 1 });
+  await assert.rejects(run(signer), { code: 4900 });
+  const cancel = kestrel.cancel.bind(kestrel);
+  t.mock.method(kestrel, "cancel", async (key: string) => ({ ...(await cancel(key)), endedAt: new Date(0) }));
+  await assert.rejects(run(other), { code: -32002 });
+});
+
+test("a replay leaves out a lost call that a sender in another shard has made since", async (t) => {
+  const { trade, fills, job } = newTrader();
+  const client = new Kestrel(dev);
+  const run = (through: Kestrel, from: Hex) =>
+    new KestrelProvider(through, job({ signer: from })).request(sendOf(trade(1n)));
+  // The stores lose both the claim and the order.
+  t.mock.method(client, "cancel", async () => ({}), { times: 1 });
+  t.mock.method(client, "submit", () => run(kestrel, other), { times: 1 });
+  await assert.rejects(run(client, signer), /by another sender/);
+  await allEnded(job({ signer }).job);
+  assert.equal(await fills(), 1n);
+});
+
+test("a rerun makes no call in place of one that was made, and whose simulation now gets an error", async (t) => {
+  const { send, simulate, config } = limitBuy(190n);
+  const endpoint = await startEndpoint(t, chain.rpc[0]);
+  await setPrice(190n, 100n);
+  await new KestrelProvider(kestrel, config).request(send);
+  const { request } = new KestrelProvider(kestrel, { ...config, rpc: endpoint.rpc });
+  const busy = '{"error":{"code":-32000,"message":"busy"}}';
+  endpoint.relay = (response, method, reply) => response.end(method === "eth_call" ? busy : reply);
+  await assert.rejects(request(simulate));
+  await assert.rejects(request(sendOf(newTrader().trade(1n))), { code: -32002, message: /another path/ });
+});
+
+openBug(365, "a rerun makes no call for the failure of a simulation that only ever passed", /it is sent/, async () => {
+  const { simulate, config } = limitBuy(193n);
+  const { trade } = newTrader();
+  const runAt = async (price: bigint) => {
+    await setPrice(193n, price);
+    const { request } = new KestrelProvider(kestrel, config);
+    const size = await request(simulate).then(
+      () => 1n,
+      () => 2n,
+    );
+    return request(sendOf(trade(size)));
+  };
+  const first = await runAt(100n);
+  assert.equal(await runAt(101n).catch(() => first), first, "it is sent as well");
 });

@@ -1,0 +1,15 @@
+# Bug 460: a late rerun took a call that it had made for a failure
+
+**Found by** a developer, a model, in [runs of the rule for reruns](rerun-rule.md).
+
+**How it showed.** A viem script simulates a limit, and sells at market on any error. The limit traded. The job was rerun 30 s later at another price, and sold at market too: 54 of 144 sales traded twice.
+
+**Cause.** A call that was made is simulated on the block of its signing. A node drops that state, so the script got an error. Any other error of the endpoint did the same.
+
+**Fix.** If a simulation fails for a call that the job has made, the run makes no new order until it has met that one.
+
+**Test.** "A rerun makes no call in place of one that was made, and whose simulation now gets an error" failed first. The same run on real processes has no double.
+
+**Why no judge saw it.** Every story reran its job at once, through a sound endpoint.
+
+**Cost.** Such a rerun is refused: 19 of those 24 late ones were. It needs an endpoint that keeps old state, or a price at which the call passes.
