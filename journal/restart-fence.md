@@ -34,7 +34,7 @@ So a wider window gets 256 no-ops where the pool is hidden, and none where every
 
 | Lane | The chain | Why that is safe enough |
 |---|---|---|
-| Paused, halted, or not configured | Does not wait, and the lane gets no no-op | It signs no call, and a person may be using its key. |
+| Not configured, or paused before it started | Does not wait, and the lane gets no no-op | It signs no call. Any paused or halted lane was exempt at first, which was [bug 470](bug-470-paused-through-a-rollback.md). |
 | [Half of its funds spent](bug-353-fence-drains-keys.md), for 2 s | Does not wait | A call costs more than a no-op. A top-up is an order, so it would wait for ever. |
 | Stuck for 90 s after another lane is through, or [less where every pool is read](fence-within-means.md) | Goes on. The wait is [bug 350](bug-350-one-lane-holds-up-a-restart.md). | Its key is dead or its address refused, and a pool that is mined from has had that long to show a call. |
 

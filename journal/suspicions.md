@@ -20,7 +20,7 @@ A changed simulation draws other runs, so an old seed that passes now would sett
 | After a rollback, lost calls in an unread pool or at a relay run twice, guarded ones too. | Reproduced: [bug 215](bug-215-rollback-beside-a-down-endpoint.md), [bug 351](bug-351-version-6-behind-relays.md). |
 | After a rollback, repeats with `once` ended `nonce_taken`, though their twins may have traded. | Not settled key by key. Bug 215's case now doubles none. |
 | A key or a chain is newer than the kept state. | Reproduced: [bug 425](bug-425-key-newer-than-the-snapshot.md), [bug 426](bug-426-chain-newer-than-the-snapshot.md), [bug 376](bug-376-chain-that-had-not-started.md). A key that no file or signer knows is caveat 10. |
-| A lane that is paused through a rollback is later used with no fence. | **Not settled.** [The fence](restart-fence.md#what-is-left) does pass it over, so this is the likeliest double left here. |
+| A lane that is paused through a rollback is later used with no fence. | Reproduced on real processes, and fixed: [bug 470](bug-470-paused-through-a-rollback.md). |
 | `store open` beside an old disk loses 100 ms. A lost cancellation lets a late retry run. | The first is reproduced: [bug 79](bug-79-limits-of-a-total-loss.md). The second is caveat 9. |
 | A call that is sent by hand trades again. | Reproduced: [bug 105](bug-105-call-from-another-shard.md). |
 | A leader's altered precondition goes unnoticed. A fork is deeper than 256 blocks. Most clocks are wrong. | Reproduced: [bug 80](bug-80-beyond-the-fault-model.md). |
@@ -30,7 +30,7 @@ A changed simulation draws other runs, so an old seed that passes now would sett
 | A signer whose clock leaps a day forgets the treasury's payments. | Reproduced in a test, run here: [bug 448](bug-448-signers-clock-renews-the-cap.md). |
 | On a socket, a lone call takes another request's error. | Reproduced in a test, run here: [bug 450](bug-450-repeated-error-on-a-socket.md). |
 | `feeToSignAgain` leaves out the mark's gas. | Reproduced in a test, run here: [bug 451](bug-451-retry-without-the-marks-gas.md). |
-| An `oco` member is `superseded` after a restore, though no member ran. The number 300 is kept for it. | **Not settled.** Run here at 08835e73: `go test ./internal/lab/dst -run 'TestSeeds$' -full 1 -slow 0.4 -seed 40 -seeds 1 -story`. Another key of that tag is confirmed by an adopted transaction 0.2 s before. An adoption wins the set of every content that may have run. I did not find which content did. |
+| An `oco` member is `superseded` after a restore, though no member ran. | Refuted, by a trace of `go test ./internal/lab/dst -run 'TestSeeds$' -full 1 -slow 0.4 -seed 40 -seeds 1` at 08835e73. A member did run. Its client had used one key and revision for two contents, and only the second was in the set. A wallet ran the first, without a mark, and the stores lost it. The operator adopted that with `--other-call`, which confirmed the key that the stores held in the set. A lost revision that was in the set looks the same, and sparing the others would then close a position twice: `TestAKeyThatRanWithAnotherCallWinsItsSet`. |
 | Listings show other teams' keys. | Refuted on real processes, run here. A token for `{t}a` listed an order that waited for `{t}hidden`, and saw no note. A read by key hid the name. By reading, only that read gets such notes, so a write's reply has none. |
 | One endpoint changes an ended order's revert reason. | Fixed, with [two tests](one-endpoints-word.md). |
 | One endpoint's fee or outcome shows while an order is `included`. | Reproduced: [bug 310](bug-310-included-on-one-endpoints-word.md). Whether it can still raise `orders_reverting` is not settled. |

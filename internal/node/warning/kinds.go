@@ -71,7 +71,7 @@ var Meanings = map[wire.WarningKind]Meaning{
 	wire.ChainNotCompared: {
 		Urgent: true,
 		Why:    "Every store has restarted, and the journal may have lost calls. This chain signs no new order until it has been read, and no-ops have used the nonces that such calls could have.",
-		Advice: "This should end within a few blocks. If not, mend the chain's endpoints, or the lane that is named. If no store was restored from an old disk, you may instead pause that lane. Below version 7, run `kestrel upgrade`.",
+		Advice: "This should end within a few blocks. If not, mend the chain's endpoints, or the lane that is named. If no store was restored from an old disk, you may instead pause a lane that has not started. Below version 7, run `kestrel upgrade`.",
 	},
 	wire.ShardSilent: {
 		Why:    "Another shard is down, behind or recovering. A person may have sent an order's call from one of its addresses, so some orders wait.",

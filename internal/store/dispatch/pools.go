@@ -133,6 +133,7 @@ func (l *Leader) fenceLength(c *chainState) uint64 {
 }
 
 // reviewFence fences the lanes that can have signed, once the chain has shown nothing against the journal, and finds one to wait for.
+// A pause or a halt exempts none, since a lost history may have ended it.
 func (l *Leader) reviewFence(c *chainState, length uint64) {
 	f, now := &c.fence, l.now.Monotonic
 	f.neededAt = cmp.Or(f.neededAt, now)
@@ -140,7 +141,7 @@ func (l *Leader) reviewFence(c *chainState, length uint64) {
 	var passed bool
 	var mined order.Nonce
 	for _, ln := range c.lanes {
-		if !ln.configured || !ln.state.Started || ln.state.Mode == order.Paused || ln.state.Halt != "" && c.state.Halt == "" {
+		if !ln.configured || !ln.state.Started {
 			continue
 		}
 		if ln.state.Fence == 0 {
