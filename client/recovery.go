@@ -55,8 +55,10 @@ type ShardRecovery struct {
 	Shard int    `json:"shard"`
 	Cause string `json:"cause"`
 	// KnownUntil is a time up to which it has kept everything, if one is known. Later orders and cancellations may be lost.
-	KnownUntil time.Time      `json:"known_until,omitzero"`
-	Lanes      []LaneRecovery `json:"lanes"`
+	KnownUntil time.Time `json:"known_until,omitzero"`
+	// LastLossAfter is set if the shard has recovered before. A client that had replayed the earlier losses by this time need go back no further.
+	LastLossAfter time.Time      `json:"last_loss_after,omitzero"`
+	Lanes         []LaneRecovery `json:"lanes"`
 	// Generation changes if the shard goes back in time again. Clients must then replay again.
 	Generation uint64 `json:"generation"`
 }

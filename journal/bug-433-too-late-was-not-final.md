@@ -1,6 +1,6 @@
 # Bug 433: a revision that was answered `too_late` was saved later, and traded
 
-**Found** by an independent tester, a model, on real processes. Version 6 has it too. **Fixed** from version 7, but for [bug 440](bug-440-too-late-after-a-recovery.md).
+**Found** by an independent tester, a model, on real processes. Version 6 has it too. **Fixed** from version 7, as is its remainder, [bug 440](bug-440-too-late-after-a-recovery.md).
 
 **How it showed.** A revision went to a paused executor, and its client gave up waiting. The stop fired, and the retry got 409 `too_late`. The try then ended without effect, and the stop rested again. The executor woke, and its copy of the revision was saved. All 10 guarded stops and all 4 plain ones traded on terms that their client knew as refused.
 

@@ -14,6 +14,9 @@
 
 **Cost.** One more field in that answer, which a leader of version 6 leaves out.
 
-**The fix hung `recover fence --wait`,** as another tester found. It waited for a `settle` that belongs to no recovery. It now waits only while a shard recovers. The tester's script passes, but that has no test.
+**The fix hung `recover fence --wait`,** as another tester found. It waited for a `settle` that belongs to no recovery. It now waits only while a shard recovers. `TestAWaitForTheFenceLastsOnlyWhileAShardRecovers` fails without that.
 
-**Still open.** Until the chains have been read there is no doubt yet, so the command still has nothing to recover. That tester saw it in two of three runs. `TestOpenBug445ARecoverysViewClaimsNothingBeforeTheChainsAreRead` shows it. No fix was tried.
+**The rest.** Until the chains had been read there was no doubt yet, so the command still had nothing to recover. That tester saw it in two of three runs.
+A shard's answer now also names a configured chain that has yet to clear a restart, and the step is `settle` until none has. `TestARecoverysViewNamesAChainThatHasYetToBeCompared` and `TestAChainThatIsNotComparedIsNotSaidToHaveNothingToRecover` failed first.
+
+A chain that is dead or paused keeps that answer up, which is true. A rollback that no chain shows is still [bug 375](bug-375-rollback-that-no-chain-shows.md).

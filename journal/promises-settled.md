@@ -40,7 +40,7 @@ Bugs are named as they stood at this reading. The [known issues](../docs/known-i
 | Clients cannot cancel a top-up. | They cannot "one by one". | The first stands, and is kept since bug 237. The other is the changelog of version 6, of which it is true. |
 | A replacement is a fee bump or a no-op, and a no-op ends a try. | A call can replace its own no-op. | That is the same call at a higher fee, and is recorded as a bump. The README now uses those words, and only a mined no-op is said to end a try. |
 | A guarded order runs only while its conditions hold. | A source's price is read from the signed bytes. | No contract can read a price that is not on chain. The carrier's time and the update call bound its age. The guard's page now says so at its start. |
-| An order is found by any of its hashes. | A recovered guarded one is not. | The first stands, and is not kept: bug 417. |
+| An order is found by any of its hashes. | A recovered guarded one is not. | The first stands. Bug 417 is now fixed. |
 | A hopeless `max_fee` is refused. | Without a `gas_limit` it may be accepted. | The API [cannot know a resting call's gas](bug-163-hopeless-max-fee.md). Such an order now fails unsigned, which the field's text says. |
 | A dead chain holds the others only if the executors restarted too. | One executor is enough, or none with a pool. | It now holds them for 5 s at most, in every case. The guarantees now name the true condition for the restart's waits. |
 | Urgent orders go first. | Normal ones can pass them after an outage. | The first stands. Bug 212 was closed, though its test lets a few pass: bug 416. |

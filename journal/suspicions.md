@@ -107,8 +107,8 @@ A changed simulation draws other runs, so an old seed that passes now would sett
 | With two endpoints, `kestrel guard` takes the higher fees. | Reproduced: [bug 326](bug-326-guard-sends-to-one-endpoint.md). |
 | An `eta` is too long. | Reproduced: [bug 167](bug-167-quota-not-configured.md). |
 | A `value` above the balance makes endpoints seem to lack `eth_simulateV1`. | Not settled. My one run showed nothing, since its policy refused the values. |
-| `backup verify` reports damage just after a restore. | Reproduced on real processes, run here. It says truly that the new series has no finished base, and other tries in those 5 s passed. I gave it no number. |
-| A repeated `recover resume` says that active chains are paused. | Reproduced on real processes, run here. Only its advice is wrong. It has no number or fix. |
+| `backup verify` reports damage just after a restore. | Reproduced on real processes, run here. Fixed: [bug 471](bug-471-verify-beside-a-new-base.md). |
+| A repeated `recover resume` says that active chains are paused. | Reproduced on real processes, run here. Fixed: [bug 472](bug-472-repeated-resume.md). |
 | Deleting the newest key takes 10 s. A second `guard` command fails beside an unmined one. `store replace` waits on a survivor's disk. | Each was seen once. Not settled. |
 
 Blind spots of the judges are in [their own record](judges-without-excuses.md). Things that were merely never tried are not listed here.

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -51,4 +52,25 @@ func TestASubmissionsTimeoutIsForEachPart(t *testing.T) {
 	file := filepath.Join(t.TempDir(), "orders")
 	must.Do(t, os.WriteFile(file, orders, 0o600))
 	must.Do(t, (&submitCommand{File: file, apiFlags: flags}).Run(t.Context()))
+}
+
+// Bug 445.
+func TestAWaitForTheFenceLastsOnlyWhileAShardRecovers(t *testing.T) {
+	for _, recovering := range []int32{0, 2} {
+		var asked atomic.Int32
+		flags := slowExecutor(t, func(*http.Request) any {
+			view := client.Recovery{Next: client.StepSettle}
+			if n := asked.Add(1); n <= recovering {
+				view.Shards = []client.ShardRecovery{{}}
+			} else if n > recovering+1 {
+				view.Next = client.StepNone // It has asked too often, and is let go.
+			}
+			return view
+		})
+		flags.Timeout = time.Minute
+		must.Do(t, (&recoverFenceCommand{Wait: true, apiFlags: flags}).Run(t.Context()))
+		if asked.Load() != recovering+1 {
+			t.Errorf("it asked %d times, and a shard was recovering for %d of them", asked.Load(), recovering)
+		}
+	}
 }

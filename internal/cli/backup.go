@@ -152,6 +152,9 @@ func (c *backupVerifyCmd) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		reading.OnWait = func(series uint64) {
+			fmt.Printf("Waiting for the first base of shard %d's series %d.\n", shard, series)
+		}
 		var witnessed backup.Witnessed
 		if operator != nil {
 			witnessed = store.AskWitnessed(ctx, operator, shard)

@@ -12,8 +12,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Adoption) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendString(o, z.By)
 	o, err = z.Slot.MarshalMsg(o)
 	if err != nil {
@@ -47,6 +47,7 @@ func (z *Adoption) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Named)
 	o = msgp.AppendBool(o, z.Listed)
 	o = msgp.AppendBool(o, z.Marked)
+	o = msgp.AppendBool(o, z.Shared)
 	return
 }
 
@@ -176,6 +177,14 @@ func (z *Adoption) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Shared, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Shared")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -196,7 +205,7 @@ func (z *Adoption) Msgsize() (s int) {
 	} else {
 		s += 1 + (*packedAddress)(&z.Start.To).Msgsize() + (*packedAmount)(&z.Start.Value).Msgsize() + msgp.BytesPrefixSize + len(z.Start.Data)
 	}
-	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -481,6 +481,8 @@ type Adoption struct {
 	Listed bool
 	// Marked means that the transaction's mark named the key, and the revision that Spec has.
 	Marked bool
+	// Shared means that the transaction is a carrier, by whose hash the disk finds this order among others, as it does from version 7.
+	Shared bool
 }
 
 // LastCheck is a failed check that did not end its order.

@@ -150,6 +150,12 @@ type Recovery struct {
 	Marked uint64
 	// Doubt, outside a recovery, says why the shard is halted as one that may have lost data.
 	Doubt string
+	// Uncompared, unless zero, is a chain that may yet show such a loss, since every store has restarted.
+	Uncompared uint64
+	// Paused are the chains that are paused in a shard which has been through a recovery.
+	Paused []uint64
+	// LastLossAfter is what KnownUntil would be without the shard's earlier losses. It is set from version 7.
+	LastLossAfter order.Time
 }
 
 // RecoveryStep is what a recovery waits for. Later steps are greater.

@@ -11554,8 +11554,8 @@ func (z *Recover) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Recovery) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 23
-	o = append(o, 0xdc, 0x0, 0x17)
+	// array header, size 26
+	o = append(o, 0xdc, 0x0, 0x1a)
 	o = msgp.AppendBool(o, z.Active)
 	o = msgp.AppendString(o, z.Cause)
 	o, err = z.BeganAt.MarshalMsg(o)
@@ -11625,6 +11625,16 @@ func (z *Recovery) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Unused5)
 	o = msgp.AppendUint64(o, z.Marked)
 	o = msgp.AppendString(o, z.Doubt)
+	o = msgp.AppendUint64(o, z.Uncompared)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Paused)))
+	for za0006 := range z.Paused {
+		o = msgp.AppendUint64(o, z.Paused[za0006])
+	}
+	o, err = z.LastLossAfter.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "LastLossAfter")
+		return
+	}
 	return
 }
 
@@ -11947,6 +11957,47 @@ func (z *Recovery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Uncompared, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Uncompared")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0009 uint32
+		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Paused")
+			return
+		}
+		if zb0009 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Paused) >= int(zb0009) {
+			z.Paused = (z.Paused)[:zb0009]
+		} else {
+			z.Paused = make([]uint64, zb0009)
+		}
+		for za0006 := range z.Paused {
+			z.Paused[za0006], bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Paused", za0006)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.LastLossAfter.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LastLossAfter")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -11986,7 +12037,7 @@ func (z *Recovery) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.Uint64Size + msgp.Uint64Size
 	}
-	s += msgp.IntSize + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Doubt)
+	s += msgp.IntSize + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Doubt) + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Paused) * (msgp.Uint64Size)) + z.LastLossAfter.Msgsize()
 	return
 }
 

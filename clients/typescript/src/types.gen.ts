@@ -1177,6 +1177,10 @@ export interface ShardRecovery {
    * `knownUntil` is a time up to which it has kept everything, if one is known. Later orders and cancellations may be lost.
    */
   knownUntil?: Date;
+  /**
+   * `lastLossAfter` is set if the shard has recovered before. A client that had replayed the earlier losses by this time need go back no further.
+   */
+  lastLossAfter?: Date;
   lanes: LaneRecovery[];
   /**
    * `generation` changes if the shard goes back in time again. Clients must then replay again.

@@ -19,7 +19,10 @@ func Recovery(w io.Writer, r *client.Recovery) error {
 			if !shard.KnownUntil.IsZero() {
 				t.row("That state has everything up to " + text(shard.KnownUntil) + ".")
 			} else {
-				t.row("Nothing shows how old that state is. Have clients replay from before its snapshot or backup.")
+				t.row("Nothing shows up to when that state has everything. Have clients replay from before each snapshot or backup that it came from.")
+			}
+			if !shard.LastLossAfter.IsZero() {
+				t.row("That allows for an earlier loss. A client that had replayed it by " + text(shard.LastLossAfter) + " need go back only to then.")
 			}
 			t.row()
 			t.header("CHAIN SIGNER WINDOW FINAL FENCE UNWATCHED")

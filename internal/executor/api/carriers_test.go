@@ -120,6 +120,16 @@ func TestACarriersHashFindsTheFirstMemberThatATokenMayRead(t *testing.T) {
 	if !slices.Equal(journal.Slots[0].Members, all) {
 		t.Errorf("the journal has %+v", journal.Slots)
 	}
+	// Bug 417: a lost carrier has no record, and only some of its members may be known.
+	r.always(wire.Reply{Orders: []order.Redacted{order.Redact(openOrder("a1")), order.Redact(openOrder("b2"))}})
+	for prefix, want := range map[string]string{"": "a1", "b": "b2"} {
+		if found := as[client.Order](t, lookUp(prefix)); found.Key != want || found.Members != nil {
+			t.Errorf("with the prefix %q a lost carrier's hash finds %s, among %v", prefix, found.Key, found.Members)
+		}
+	}
+	if got := lookUp("c"); got.status != http.StatusForbidden {
+		t.Errorf("a stranger gets %d for a lost carrier: %s", got.status, got.body)
+	}
 }
 
 func TestFeesThatNoListedTryPaidAreShown(t *testing.T) {

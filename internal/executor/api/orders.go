@@ -193,7 +193,9 @@ func (s *server) findInStore(x *exchange, hash common.Hash) (*order.Order, *clie
 	refusals := onEach(s.Store.Shards, func(shard *storeclient.Shard) *client.Problem {
 		reply, refusal := read(x.request.Context(), shard, wire.Request{Find: &hash, By: x.reader()})
 		if refusal == nil {
-			found[shard.Number] = cmp.Or(reply.Page()...)
+			orders := reply.Page()
+			first := slices.IndexFunc(orders, func(o *order.Order) bool { return x.mayUse(o.Spec.Key) }) // A lost carrier's members may be several teams'.
+			found[shard.Number] = cmp.Or(orders[max(first, 0):]...)
 		}
 		return refusal
 	})

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -29,7 +30,18 @@ var (
 const pausedAdvice = "That leaves every chain paused, since pauses and ceilings of the lost history are lost too. " +
 	"Set those again, and then run `kestrel set chain ID --mode active` for each chain."
 
-const resumedAdvice = "Each chain of a shard that has recovered is paused. Set pauses and ceilings as they should be, and run `kestrel set chain ID --mode active`. "
+// resumedAdvice names the chains that a recovery has left paused, and nobody has made active since.
+func resumedAdvice(views []*wire.Recovery) string {
+	var paused []uint64
+	for _, view := range views {
+		paused = append(paused, view.Paused...)
+	}
+	if slices.Sort(paused); paused == nil {
+		return ""
+	}
+	names := convertEach(slices.Compact(paused), func(id *uint64) string { return fmt.Sprintf("Chain %d is paused. ", *id) })
+	return strings.Join(names, "") + "Set pauses and ceilings as they should be, and run `kestrel set chain ID --mode active`. "
+}
 
 var steps = map[wire.RecoveryStep]struct {
 	name   client.Step
@@ -53,6 +65,9 @@ const outsideAdvice = "If the stores' disks may have been rolled back, run `kest
 
 const doubtAdvice = "Shard %d is halted: %s. If its stores' disks may have been rolled back, run `kestrel recover begin`. " +
 	"Otherwise ask again once that transaction is mined or dropped."
+
+const uncomparedAdvice = "Every store of shard %d has restarted, and chain %d has yet to show whether they lost data. If their disks may have been rolled back, run `kestrel recover begin`. " +
+	"Otherwise ask again in a few blocks. The chain must be reachable and not paused for that."
 
 const unwatchedAdvice = "Some lanes are unwatched, so `kestrel recover resume` is refused: their lost transactions may not be listed, or may still be mined. " +
 	"If a key or chain that the lost history may have used is missing from the configuration, put it back, with funds for its fence, and ask again. " +
@@ -122,9 +137,12 @@ func (s *server) answerStep(x *exchange, take func(*exchange, wire.Recover) ([]*
 		}
 	}
 	all.Next, all.Advice = steps[next].name, steps[next].advice
+	uncompared := slices.IndexFunc(views, func(view *wire.Recovery) bool { return view.Uncompared != 0 })
 	switch doubted := slices.IndexFunc(views, func(view *wire.Recovery) bool { return view.Doubt != "" }); {
 	case next >= wire.StepRelease && doubted >= 0:
 		all.Next, all.Advice = client.StepSettle, fmt.Sprintf(doubtAdvice, doubted, views[doubted].Doubt)
+	case next == wire.StepNone && uncompared >= 0:
+		all.Next, all.Advice = client.StepSettle, fmt.Sprintf(uncomparedAdvice, uncompared, views[uncompared].Uncompared)
 	case next == wire.StepAdopt && len(all.Shards) == 0:
 		all.Advice = outsideAdvice
 	case next == wire.StepAdopt && slices.ContainsFunc(views, hasUnwatched):
@@ -133,7 +151,7 @@ func (s *server) answerStep(x *exchange, take func(*exchange, wire.Recover) ([]*
 		all.Advice = unwatchedAdvice
 	}
 	if step.Resume {
-		all.Advice = resumedAdvice + all.Advice
+		all.Advice = resumedAdvice(views) + all.Advice
 	}
 	all.History, all.Position = s.nameStanding(views)
 	if all.Partial = slices.Contains(views, absent); all.Partial {
@@ -158,6 +176,9 @@ func shardRecoveryOf(shard int, view *wire.Recovery) client.ShardRecovery {
 	r := client.ShardRecovery{Shard: shard, Cause: view.Cause, Generation: view.Generation}
 	if view.KnownUntil != 0 {
 		r.KnownUntil = view.KnownUntil.Std()
+	}
+	if view.LastLossAfter > view.KnownUntil {
+		r.LastLossAfter = view.LastLossAfter.Std()
 	}
 	for _, ln := range view.Lanes {
 		r.Lanes = append(r.Lanes, client.LaneRecovery{

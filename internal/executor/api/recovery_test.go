@@ -200,3 +200,28 @@ func TestAShardThatMayHaveLostDataIsNotSaidToHaveNothingToRecover(t *testing.T) 
 		t.Errorf("got %+v", got)
 	}
 }
+
+func TestAChainThatIsNotComparedIsNotSaidToHaveNothingToRecover(t *testing.T) {
+	r := newRig(t, 2)
+	r.play(func(shard int, _ *wire.Request) *wire.Reply {
+		return &wire.Reply{Recovery: &wire.Recovery{Next: wire.StepNone, Uncompared: uint64(shard) * 9001, At: new(wire.RecoveryPosition)}}
+	})
+	got := as[client.Recovery](t, r.expect("GET /v1/recovery", "", http.StatusOK, ""))
+	if got.Next != client.StepSettle || !strings.Contains(got.Advice, "shard 1 has restarted, and chain 9001") {
+		t.Errorf("got %+v", got)
+	}
+}
+
+// Bug 472.
+func TestAResumeCallsOnlyPausedChainsPaused(t *testing.T) {
+	for want, paused := range map[string][][]uint64{"There is nothing": {nil, nil}, "Chain 1 is paused. Chain 9001 is paused. Set": {{9001}, {1, 9001}}} {
+		r := newRig(t, 2)
+		r.play(func(shard int, _ *wire.Request) *wire.Reply {
+			return &wire.Reply{Recovery: &wire.Recovery{Next: wire.StepNone, Paused: paused[shard], At: new(wire.RecoveryPosition)}}
+		})
+		position := as[client.Recovery](t, r.expect("GET /v1/recovery", "", http.StatusOK, "")).Position
+		if got := as[client.Recovery](t, r.expect("POST /v1/recovery/resume?position="+position, "{}", http.StatusOK, "")); !strings.HasPrefix(got.Advice, want) {
+			t.Errorf("with %v paused, the advice is: %s", paused, got.Advice)
+		}
+	}
+}

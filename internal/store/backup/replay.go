@@ -43,6 +43,8 @@ type Reading struct {
 	Authors *Authors
 	// Witnessed, unless zero, is a place that the shelf must reach.
 	Witnessed Witnessed
+	// OnWait, unless nil, makes Replay wait for a first base that is being written, and is told of that.
+	OnWait func(series uint64)
 }
 
 // Witnessed is how far a witness, By, was told that the backup reached.
@@ -89,7 +91,7 @@ type Reached struct {
 // Replay reads a series into sink: its newest sound base, and the log from there on. With ErrDamaged,
 // sink has been given everything up to the damage, and the result says how far that is.
 func (r Reading) Replay(ctx context.Context, sink Sink) (*Reached, error) {
-	found, err := r.Shelf.catalog(ctx)
+	found, err := r.awaitBase(ctx)
 	if err != nil {
 		return nil, err
 	}

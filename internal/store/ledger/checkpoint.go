@@ -206,6 +206,9 @@ func (cp *Checkpoint) index(written, o *order.Order) {
 	for hash := range unjournaledHashes(o) {
 		cp.set(attemptKey(hash), id)
 	}
+	if o.Adoption != nil && o.Adoption.Shared {
+		cp.set(sharedKey(o.Inclusion.Hash, o.ID), id)
+	}
 	cp.listAdopted(written, o)
 	switch listed := written != nil && !written.Ended(); {
 	case !listed && !o.Ended():

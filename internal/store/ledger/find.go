@@ -1,7 +1,9 @@
 package ledger
 
 import (
+	"encoding/binary"
 	"iter"
+	"math"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -13,13 +15,23 @@ import (
 
 func attemptKey(hash common.Hash) []byte { return append([]byte{tableAttempt}, hash[:]...) }
 
+// sharedKey is one member's row under a lost carrier's hash. No record lists that carrier's members, and each is known only once its key is used again.
+func sharedKey(hash common.Hash, id order.ID) []byte {
+	return binary.BigEndian.AppendUint64(attemptKey(hash), uint64(id))
+}
+
+// findByHash returns the one order or carrier that has a hash, or else the known members of a lost carrier, oldest first.
+func findByHash(view Disk, hash common.Hash) []order.ID {
+	return slices.Collect(idsOf(view.Scan(attemptKey(hash), sharedKey(hash, math.MaxInt64))))
+}
+
 // indexedAttempts returns those that the disk finds by hash. They only ever grow. o may be nil. Only an order that
 // fell due from version 4 on has any, so that older entries leave the disk as older builds did.
 func indexedAttempts(o *order.Order) []order.Attempt {
 	if o == nil || o.IsMember() { // A member's attempts are its carrier's.
 		return nil
 	}
-	// No slot leads from an outside transaction to its order. A lost carrier's hash is no one member's.
+	// No slot leads from an outside transaction to its order. A lost carrier's hash is no one member's: see sharedKey.
 	if o.Adoption != nil && o.Adoption.Indexed && o.Inclusion.Record == nil {
 		return append(slices.Clip(o.Attempts), order.Attempt{Hash: o.Inclusion.Hash})
 	}

@@ -178,10 +178,7 @@ func (l *Ledger) beginRecovery(rollback wire.Rollback, sharedUntil order.Time) {
 	if rollback.ServedSince != 0 {
 		r.KnownUntil = sharedUntil
 	}
-	// The newer orders of an unfinished recovery are its own. And a held order's client has yet to replay the last loss.
-	if unfinished.Active && l.version >= 4 || l.version >= 7 && unfinished.EndedAt != 0 && l.Held("") > 0 {
-		r.KnownUntil = min(r.KnownUntil, unfinished.KnownUntil)
-	}
+	l.recallEarlierLosses(&unfinished)
 	r.KeptGeneration, r.BeganIn = unfinished.KeptGeneration, unfinished.BeganIn
 	if !unfinished.Active && l.version >= 5 {
 		r.KeptGeneration, r.BeganIn = unfinished.Rollback.Generation, l.meta.Applied
@@ -240,7 +237,7 @@ func (l *Ledger) progress(configured []wire.LaneWindow) wire.Recovery {
 	if view.Outside -= len(l.usedSinceLeaving(configured)); view.Outside == 0 {
 		view.Next = wire.StepNone
 	}
-	view.Generation, view.Marked = l.Generation(), r.Marked
+	view.Generation, view.Marked, view.LastLossAfter = l.Generation(), r.Marked, r.LastLossAfter
 	view.Cause, view.BeganAt, view.KnownUntil, view.Next = r.Rollback.Cause, r.BeganAt, r.KnownUntil, min(view.Next, wire.StepResume)
 	if l.sweeping(holding) || l.awaitsMarked() {
 		view.Next = min(view.Next, wire.StepSettle)
@@ -256,8 +253,20 @@ func (l *Ledger) progress(configured []wire.LaneWindow) wire.Recovery {
 func (l *Ledger) Recovery(configured []wire.LaneWindow) *wire.Recovery {
 	view := l.progress(configured)
 	for _, c := range l.sortedChains() {
-		if !view.Active && c.Suspicion != none && c.Halts.standing() != none {
+		if view.Active {
+			break
+		}
+		if c.Suspicion != none && c.Halts.standing() != none {
 			view.Doubt = cmp.Or(view.Doubt, c.Suspicion.String())
+		}
+		if !slices.ContainsFunc(configured, func(w wire.LaneWindow) bool { return w.Lane.ChainID == c.ID }) {
+			continue
+		}
+		if c.isInRestart() {
+			view.Uncompared = cmp.Or(view.Uncompared, c.ID)
+		}
+		if c.Mode == order.Paused && l.Generation() != 0 {
+			view.Paused = append(view.Paused, c.ID)
 		}
 	}
 	if l.Generation() == 0 {

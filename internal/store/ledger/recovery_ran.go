@@ -248,6 +248,7 @@ func (l *Ledger) ranAs(call *lostCall, spec *order.Spec) bool {
 func (l *Ledger) endAsLost(key string, call *lostCall, offered *order.Spec) *order.Order {
 	tx, saved := &call.Tx, l.newest(key)
 	adoption := &order.Adoption{By: byRecovery, Slot: tx.Slot, Call: tx.Call, Start: tx.Start, Indexed: true, Listed: true, Marked: true}
+	adoption.Shared = tx.Inclusion.Record != nil && l.version >= sumsTriesFrom
 	var spec *order.Spec
 	key = order.FirstKey(key)
 	switch {

@@ -125,8 +125,8 @@ func (z *neighbour) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *recoveryRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 20
-	o = append(o, 0xdc, 0x0, 0x14)
+	// array header, size 21
+	o = append(o, 0xdc, 0x0, 0x15)
 	o, err = z.Rollback.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Rollback")
@@ -204,6 +204,11 @@ func (z *recoveryRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.Forgot)
 	o = msgp.AppendUint64(o, z.Marked)
+	o, err = z.LastLossAfter.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "LastLossAfter")
+		return
+	}
 	return
 }
 
@@ -467,6 +472,14 @@ func (z *recoveryRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.LastLossAfter.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LastLossAfter")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -505,7 +518,7 @@ func (z *recoveryRecord) Msgsize() (s int) {
 	for za0006 := range z.Replays {
 		s += msgp.StringPrefixSize + len(z.Replays[za0006])
 	}
-	s += z.NewestLost.Msgsize() + msgp.ArrayHeaderSize + (len(z.Saw) * (msgp.Uint64Size)) + msgp.BoolSize + msgp.Uint64Size
+	s += z.NewestLost.Msgsize() + msgp.ArrayHeaderSize + (len(z.Saw) * (msgp.Uint64Size)) + msgp.BoolSize + msgp.Uint64Size + z.LastLossAfter.Msgsize()
 	return
 }
 

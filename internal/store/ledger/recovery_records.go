@@ -49,6 +49,8 @@ type recoveryRecord struct {
 	Forgot bool
 	// Marked counts the lost calls that have been found by their marks, from version 6. Heard, Replays, Saw and Overflowed are not set from then on.
 	Marked uint64
+	// LastLossAfter is what KnownUntil would be without the losses whose recoveries have ended, from version 7.
+	LastLossAfter order.Time
 }
 
 // neighbour is what is known of another shard's outside transactions.

@@ -49,3 +49,17 @@ func (l *Ledger) sharedUntil(lost *wire.Commit) (until order.Time) {
 	}
 	return until
 }
+
+// recallEarlierLosses edits the times of a recovery that has just begun. The stores cannot know whether every client has replayed an earlier loss.
+func (l *Ledger) recallEarlierLosses(earlier *recoveryRecord) {
+	r := &l.recovery
+	if l.version >= datesTermsFrom {
+		r.LastLossAfter = r.KnownUntil
+	}
+	if earlier.Active { // The newer orders of an unfinished recovery are its own.
+		r.LastLossAfter = min(r.LastLossAfter, earlier.LastLossAfter)
+	}
+	if earlier.Active && l.version >= 4 || earlier.Rollback.Generation != 0 && l.version >= datesTermsFrom {
+		r.KnownUntil = min(r.KnownUntil, earlier.KnownUntil)
+	}
+}

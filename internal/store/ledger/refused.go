@@ -17,6 +17,12 @@ func (l *Ledger) noteRefusal(s Submission, result wire.Result) wire.Result {
 	if o == nil || o.Ended() {
 		return result
 	}
+	if result.Status == wire.TooLate && l.awaitsUnfencedTry(o, s.Spec) {
+		if s.Refusal == wire.Forbidden {
+			return wire.Result{Status: wire.Forbidden}
+		}
+		return wire.Result{Status: wire.Recovering}
+	}
 	refused := o.RefusedSoFar()
 	if result.Status == wire.AlreadyExpired {
 		refused.Expiry = max(refused.Expiry, s.Spec.ExpiresAt)
@@ -34,6 +40,11 @@ func (l *Ledger) noteRefusal(s Submission, result wire.Result) wire.Result {
 		result.Order = order.Redact(o)
 	}
 	return result
+}
+
+// awaitsUnfencedTry reports whether a revision's fate hangs on a try that has outlasted a recovery. If that turns out void, the revision is saved.
+func (l *Ledger) awaitsUnfencedTry(o *order.Order, spec *order.Spec) bool {
+	return o.HasSlot() && l.holdAfterTry(o) != 0 && !wasTooLate(o, spec) && !hadItsOnlyTry(o)
 }
 
 // mayLackRevision reports whether a lost history may have accepted a revision of an open order. Only its replay frees that order.

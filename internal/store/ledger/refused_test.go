@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -81,8 +80,8 @@ func TestARevisionThatHadExpiredStaysSoWhileTheTimeIsDisputed(t *testing.T) {
 	})
 }
 
-func TestOpenBug440TooLateIsFinalForATryThatOutlastsARecovery(t *testing.T) {
-	knownbug.Expect(t, 440, `submit a: status 1, want 5`)
+// Bug 440.
+func TestARevisionHasNoVerdictWhileATryOutlastsARecovery(t *testing.T) {
 	r := newRig(t, ledger.Format, false)
 	r.submit(spec("a"), wire.Saved)
 	_, noop := r.giveUp("a", order.FeeLimit)
@@ -97,9 +96,10 @@ func TestOpenBug440TooLateIsFinalForATryThatOutlastsARecovery(t *testing.T) {
 	}
 	r.finalize()
 	r.says(r.step(wire.Recover{Resume: true, Lanes: fencedLanes[:1], AcceptUnwatched: true}).Refused, "")
-	r.submit(spec("a", revisedOnce), wire.TooLate)
+	r.submit(spec("a", revisedOnce), wire.Recovering)
 	r.mine(noop)
 	r.finalize()
 	r.expect("a", order.Waiting, "")
-	r.submit(spec("a", revisedOnce), wire.TooLate)
+	r.submit(spec("a", revisedOnce), wire.Saved)
+	r.expect("a", order.Queued, "")
 }

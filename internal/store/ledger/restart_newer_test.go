@@ -80,8 +80,7 @@ func TestAChainThatReplacesEveryOtherInARestartIsHalted(t *testing.T) {
 	}
 }
 
-func TestOpenBug377ADeadChainPassesNoOldRestartToANewOne(t *testing.T) {
-	knownbug.Expect(t, 377, `the new chain is halted`)
+func TestADeadChainPassesNoOldRestartToANewOne(t *testing.T) {
 	r := newRig(t, ledger.Format, true)
 	r.restartBesideASilentChain()
 	if r.startChain(2, 3); r.Chain(2).Halt != "" {

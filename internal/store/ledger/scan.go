@@ -40,9 +40,7 @@ func Scan(view Disk, request *wire.Request) *wire.Reply {
 		end := append(slotKey(order.Slot{Lane: from.Lane, Nonce: math.MaxUint64}), 0)
 		readPage(view, idsOf(view.Scan(slotKey(from), end)), &wire.List{Limit: request.Slots.Limit}, reply)
 	case request.Find != nil:
-		if id := view.Get(attemptKey(*request.Find)); id != nil {
-			reply.Orders = []order.Redacted{order.Redact(readOrders(view, []order.ID{decodeID(id)})[0])}
-		}
+		readPage(view, slices.Values(findByHash(view, *request.Find)), &wire.List{Limit: MaxPage}, reply)
 	case request.Events != nil:
 		scanEvents(view, request.Events, reply)
 	}

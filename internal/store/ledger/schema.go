@@ -29,7 +29,7 @@ type Batch interface {
 // The first byte of a key names its table. The bulk of the data is written in order; only the small
 // indexes have scattered keys.
 const (
-	tableAttempt = 'a' // hash → order ID; see indexedAttempts
+	tableAttempt = 'a' // hash → order ID; see indexedAttempts and sharedKey
 	tableBlock   = 'b' // chain, number → block
 	tableChain   = 'c' // chain → order.Chain
 	tableEvents  = 'e' // number of the last event → events

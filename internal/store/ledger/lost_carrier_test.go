@@ -1,9 +1,9 @@
 package ledger_test
 
 import (
+	"slices"
 	"testing"
 
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -15,8 +15,8 @@ func latestGuardRig(t *testing.T) *guardRig {
 	return r
 }
 
-func TestOpenBug417ALostCarriersHashFindsAMember(t *testing.T) {
-	knownbug.Expect(t, 417, `its own hash finds no order`)
+// Bug 417.
+func TestALostCarriersHashFindsEachMemberThatIsKnown(t *testing.T) {
 	r, lost := latestGuardRig(t), latestGuardRig(t)
 	lost.accept(spec("a"), spec("b"))
 	slot := lost.carry(laneA, "a", "b")
@@ -24,10 +24,18 @@ func TestOpenBug417ALostCarriersHashFindsAMember(t *testing.T) {
 	r.restore()
 	r.include(laneA)
 	r.fenceAndResume()
-	r.submit(spec("a"), wire.AlreadySaved)
 	hash := r.signed[slot][0].hash
-	r.expectRan("a", 0, hash)
-	if r.save(); len(ledger.Scan(r.disk, &wire.Request{Find: &hash}).Orders) == 0 {
-		t.Error("its own hash finds no order")
+	var known []string
+	for _, key := range []string{"b", "a"} {
+		r.submit(spec(key), wire.AlreadySaved)
+		r.expectRan(key, 0, hash)
+		r.save()
+		var found []string
+		for _, o := range ledger.Scan(r.disk, &wire.Request{Find: &hash}).Page() {
+			found = append(found, o.Spec.Key)
+		}
+		if known = append(known, key); !slices.Equal(found, known) {
+			t.Errorf("its hash finds %v, not %v", found, known)
+		}
 	}
 }
