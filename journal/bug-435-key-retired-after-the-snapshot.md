@@ -12,6 +12,6 @@
 
 **Why no judge saw it.** The simulation retires no key, and the test on processes kept its witnesses.
 
-**Cost.** A few more reads after a power cut for each former key.
+**Cost.** A few more reads after a power cut for each former key. That was wrong: see [bug 473](bug-473-retired-key-slows-a-restart.md).
 
 **Rerun.** The tester's case trades no key twice.

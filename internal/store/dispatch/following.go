@@ -288,15 +288,16 @@ func (ln *laneState) retired() bool { return !ln.configured && ln.state.Final >=
 // unwatched reports whether a follower may leave a lane out. A block is read only once, so one node's
 // file that lists the key is enough to watch it, and so is a lost history that may have used it, or a fork that may mine its transactions again.
 func (l *Leader) unwatched(ln *laneState) bool {
-	return ln.retired() && !l.seeksLostCalls(ln.chain) && !l.ledger.Forked(ln.id.ChainID) && !slices.ContainsFunc(l.files.live, func(node *file) bool {
+	return ln.retired() && !l.seeksLostCalls(ln) && !l.ledger.Forked(ln.id.ChainID) && !slices.ContainsFunc(l.files.live, func(node *file) bool {
 		return slices.ContainsFunc(node.Placement.Keys, func(key wire.KeyPlace) bool { return key.Address == ln.id.Signer })
 	})
 }
 
-// seeksLostCalls reports whether the lanes of retired keys are read for marks. Before version 7, their owners' use of them would halt a restart.
-func (l *Leader) seeksLostCalls(c *chainState) bool {
-	restarted := l.cfg.Cold && !l.restartNoted || l.ledger.Restarted(c.state.ID)
-	return l.ledger.Recovering() || restarted && l.ledger.Version() >= ledger.RestartFenceFrom
+// seeksLostCalls reports whether a retired key's lane is read for marks. Before version 7, its owner's use of it would halt a restart.
+// The nonce of one that was retired before the restart is not known, and without it no block of the outage could be leapt.
+func (l *Leader) seeksLostCalls(ln *laneState) bool {
+	restarted := l.cfg.Cold && !l.restartNoted || l.ledger.Restarted(ln.id.ChainID)
+	return l.ledger.Recovering() || restarted && l.ledger.Version() >= ledger.RestartFenceFrom && !l.ledger.RetiredBeforeRestart(ln.id)
 }
 
 // mayLackReceipts reports whether the follower left out a lane that is not surely unwatched.

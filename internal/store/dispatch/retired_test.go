@@ -67,3 +67,41 @@ func TestARetiredKeyIsWatchedInTheBlocksOfANewFork(t *testing.T) {
 		t.Errorf("the chain is %+v", s.ledger.Chain(1))
 	}
 }
+
+// Bug 473.
+func TestARestartReadsOnlyTheKeysThatItsStateHadNotRetired(t *testing.T) {
+	retired := order.LaneID{ChainID: lane.ChainID, Signer: common.Address{7}}
+	for _, retiredBefore := range []bool{true, false} {
+		s := &shard{now: dispatch.Clock{Monotonic: time.Second, Wall: 1}, otherLanes: []order.LaneID{retired}}
+		restart := func(cold bool) {
+			s.save()
+			s.otherLanes, s.cold = nil, cold
+			s.restart(t)
+			s.Reported(pki.Identity{Name: "store", Role: pki.Store}, &wire.Report{Wall: s.now.Wall, Config: &wire.Configuration{
+				Placement: wire.Placement{Shards: 1, Keys: []wire.KeyPlace{{Address: lane.Signer}}}, Chains: []wire.ChainRules{{ID: 1}},
+			}}, s.now)
+			s.pass(t, 100*time.Millisecond)
+		}
+		s.restart(t)
+		s.receive(t, story()[0])
+		if retiredBefore {
+			restart(false)
+		}
+		for _, cold := range []bool{true, false, true} { // An election, and then another power cut.
+			restart(cold)
+			seen := story()[0]
+			seen.Observation.Epoch, seen.Observation.Accounts, seen.Observation.Compared = s.ledger.Chain(1).Epoch, nil, false
+			s.receive(t, seen)
+			var told *wire.ChainState
+			for _, m := range s.executor.heard {
+				told = cmp.Or(m.ChainState, told)
+			}
+			if !s.ledger.Restarted(1) || !s.ledger.RetiredForGood(retired) {
+				t.Fatalf("the restart stands: %t, and the key has its tombstone: %t", s.ledger.Restarted(1), s.ledger.RetiredForGood(retired))
+			}
+			if watched := slices.Contains(told.Signers, retired.Signer); watched == retiredBefore {
+				t.Errorf("retired before the restart: %t, and watched: %t", retiredBefore, watched)
+			}
+		}
+	}
+}

@@ -19,9 +19,15 @@ func (l *Ledger) newLanesStanding(hasBackup bool) order.KeyStanding {
 }
 
 func (l *Ledger) moveKey(move *KeyMove) {
-	if _, ln := l.lane(move.Lane); ln != nil && l.version >= 6 && l.MayMoveKey(&ln.Lane, move.To) {
-		ln.Key = move.To
+	if c, ln := l.lane(move.Lane); ln != nil && l.version >= 6 && l.MayMoveKey(&ln.Lane, move.To) {
+		ln.Key, ln.RetiredInRestart = move.To, move.To == order.Retired && c.Restarted && l.version >= RestartFenceFrom
 	}
+}
+
+// RetiredBeforeRestart reports whether the state with which the stores came back already had a lane's tombstone.
+func (l *Ledger) RetiredBeforeRestart(id order.LaneID) bool {
+	_, ln := l.lane(id)
+	return ln.Key == order.Retired && !ln.RetiredInRestart
 }
 
 // MayMoveKey reports whether a lane's key can take a step from Unrecorded to Usable, from either to Retired, or from there back to Unrecorded.
