@@ -21,4 +21,4 @@ The simulation ran beside them under the detector for 34 minutes, at the lowest 
 `price-source` still expected `simulation_reverted` for a price that grew old, which [bug 429](bug-429-a-price-that-aged-in-an-outage.md) made `delayed`.
 
 The guarded `mixed` scenario failed its audit, on two carriers that got a no-op with no cause. That run's record was not kept, and 19 more runs passed. With five times the reorgs, one of 14 runs failed with the same message.
-There, another try of a member had reverted in a block that a reorg then removed. Such a revert stops an order's other carriers at once, but the audit remembered only a nonce's last receipt. It now remembers them all, and passes that record. That change has no planted violation yet, and no second reader.
+There, another try of a member had reverted in a block that a reorg then removed. Such a revert stops an order's other carriers at once, but the audit remembered only a nonce's last receipt. It now remembers them all, and passes that record. A second reader, a model, has since [narrowed that rule](judges-read-a-fourth-time.md) and planted its violations.

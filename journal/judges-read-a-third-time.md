@@ -41,6 +41,8 @@ The register was also too strict. Since the fix of bug 433, a repeat rightly get
 
 ## Still looser
 
+[A fourth reading](judges-read-a-fourth-time.md) has tightened some of these.
+
 - All three judges let a call with an old price get its no-op while an earlier call of its tag is unmined. The manual and the lane have it wait. The soak had refused that, and needs a whole run before it does again.
 - A lane that stands at a trap stops the clock of every order on its chain.
 - The audit allows a no-op after 5 s following any restart, with or without a fence. It also accepts the two no-ops of `TestOpenBug341...`, though one of them was bug 344, which is fixed.

@@ -185,7 +185,7 @@ func (j *judge) explainsNoop(s *story) bool {
 	replaced := slices.ContainsFunc(whole.replies, func(e *entry) bool {
 		return e.Spec != nil && e.Spec.Revision > s.spec.Revision && (succeeded(e.Status) || e.unknown()) && e.Start <= at+j.slack(at)
 	})
-	return stopped || replaced || s.barredByAnotherTry(at+j.slack(at)) || tooLarge || s.last.Reason == "fenced" || j.forbidden(s, s.sentAt, at) || j.objectToGivingUp(s) == ""
+	return stopped || replaced || j.barredByAnotherTry(s, at+j.slack(at)) || tooLarge || s.last.Reason == "fenced" || j.forbidden(s, s.sentAt, at) || j.objectToGivingUp(s) == ""
 }
 
 func (j *judge) checkCarriersNoop(lane Lane, c claim, bookings []booking) {

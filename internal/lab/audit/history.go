@@ -37,6 +37,8 @@ type register struct {
 	revision uint64
 	// refused is the highest revision that came too late. None up to it may be saved.
 	refused uint64
+	// expired is the latest expiry for which a revision was refused. None up to it may be saved.
+	expired int64
 	// tries counts the void ones.
 	tries int
 	// carried means that it has been in a carrier. begun then counts all its tries, since it may show any open one as the current.
@@ -50,7 +52,7 @@ type operation struct {
 	content uint64 // of Spec
 	// recovering means that a recovery may have served it.
 	recovering bool
-	// binding means that its too_late is final. mayEcho means that an unanswered revision as high may have been refused before it.
+	// binding means that its refusal is final. mayEcho means that an unanswered revision as high may have been refused before it.
 	binding, mayEcho bool
 }
 
@@ -67,6 +69,11 @@ var keyModel = porcupine.Model{
 // if it can; that it never did is the same as its coming last.
 func (r *register) step(op operation) bool {
 	switch {
+	case op.Code == client.CodeExpired && op.Spec != nil:
+		if r.phase != unsaved {
+			r.expired = max(r.expired, op.Spec.ExpiresAt)
+		}
+		return true
 	case op.Kind == submitted && !r.submit(op), op.Kind == cancelled && !r.cancel(op):
 		return false
 	case op.unknown():
@@ -101,7 +108,8 @@ func (r *register) submit(op operation) bool {
 	higher := op.Spec.Revision > r.revision
 	if op.unknown() || op.Status == http.StatusAccepted {
 		learns := op.recovering && op.unknown() && r.phase == unsigned && r.content == 0
-		saves := r.phase == unsaved || learns || r.phase <= signed && higher && op.Spec.Revision > r.refused
+		wasRefused := op.Spec.Revision <= r.refused || op.Spec.ExpiresAt != 0 && op.Spec.ExpiresAt <= r.expired
+		saves := r.phase == unsaved || learns || r.phase <= signed && higher && !wasRefused
 		if saves && r.phase == signed { // That try must have been void by then.
 			r.tries++
 		}
@@ -148,6 +156,11 @@ func (j *judge) isBinding(s *story, refusal *entry) bool {
 	return refusal.Start >= j.upgradedAt && s.lost == nil
 }
 
+// tellsOfTheOrder reports whether a reply shows it, shows that there is none, or refuses an expiry for good.
+func (j *judge) tellsOfTheOrder(s *story, e *entry) bool {
+	return e.View != nil || e.Code == client.CodeNotFound && e.Kind == fetched || e.Code == client.CodeExpired && e.Spec != nil && j.isBinding(s, e)
+}
+
 // checkHistory checks that one key's replies could have come from a single copy of the order.
 func (j *judge) checkHistory(s *story) {
 	var ops []operation
@@ -169,7 +182,7 @@ func (j *judge) checkHistory(s *story) {
 		if e.Kind == submitted && !write {
 			continue
 		}
-		if e.View != nil || e.Code == client.CodeNotFound && e.Kind == fetched || write && e.unknown() && !repeat {
+		if j.tellsOfTheOrder(s, e) || write && e.unknown() && !repeat {
 			ops = append(ops, op)
 		}
 	}

@@ -47,3 +47,31 @@ func TestARevisionThatCameTooLateStaysRefused(t *testing.T) {
 		}
 	}
 }
+
+// Bug 433. An open order's revision is refused for its expiry, and then another is saved.
+func TestARevisionThatHadExpiredStaysRefused(t *testing.T) {
+	for name, c := range map[string]struct {
+		expiresIn       uint64
+		version6, legal bool
+	}{
+		"it is saved":        {expiresIn: 20},
+		"an earlier one is":  {expiresIn: 15},
+		"a later one is":     {expiresIn: 25, legal: true},
+		"version 6 saves it": {expiresIn: 20, version6: true, legal: true},
+	} {
+		w := new(world)
+		if c.version6 {
+			w.faults = []Fault{{Start: moment(1, 0), End: moment(118, 0), Upgrades: true}}
+		}
+		o := w.accept("k", 10)
+		o.final.Revision, o.final.ExpiresAt = 1, moment(20, 0)
+		o.submit(o.final.Request, moment(21, 0), http.StatusUnprocessableEntity, client.Problem{Code: client.CodeExpired})
+		o.final.ExpiresAt = moment(c.expiresIn, 0)
+		o.submit(o.final.Request, moment(22, 0), http.StatusAccepted, o.in(client.Queued))
+		o.become(client.Queued, "", moment(22, 2))
+		o.become(client.Failed, "expired", moment(26, 0))
+		if report := must.Get(Check(w.record(t))); report.OK() != c.legal || report.Violations != report.ByRule[notLinearizable.name] {
+			t.Errorf("%s, legal should be %t:\n%s", name, c.legal, report)
+		}
+	}
+}

@@ -89,10 +89,20 @@ func (s *story) outlivedItsPrice(by int64) bool {
 
 // leastWait returns how long a call's lane must have stood still.
 func (j *judge) leastWait(s *story, signed, gaveUp int64) time.Duration {
-	if j.reasonOf(s) != "unincludable" && j.restartedBetween(signed, gaveUp) { // It held up its whole chain.
+	if j.reasonOf(s) != "unincludable" && j.restartedBetween(signed, gaveUp) && s.isAheadOfAFence() { // It held up its whole chain.
 		return leastAheadOfFence
 	}
 	return min(leastStuck, max(GapLimit-3*s.chain.Slot, leastStuck-time.Second)) // Three blocks of 12 s may come in just over 24 s.
+}
+
+// isAheadOfAFence reports whether a later nonce of a try's lane has had no-ops and no call.
+func (s *story) isAheadOfAFence() bool {
+	for nonce, sent := range s.chain.lanes[s.last.Signer].sent {
+		if nonce > s.last.Nonce && !slices.ContainsFunc(sent, func(seen sighting) bool { return !seen.noop }) {
+			return true
+		}
+	}
+	return false
 }
 
 // objectToItsPlace is objectToGivingUp for a call whose lane has stood still for long enough.

@@ -300,21 +300,25 @@ func onlyAsADelay(t *testing.T, cases func(t *testing.T, reason string, mayBeTru
 
 func TestACallThatIsOpenAtARestartHasOneTurnAndNoBlame(t *testing.T) {
 	for name, c := range map[string]struct {
-		restarts bool
-		noopIn   uint64
-		reason   string
-		excused  bool
+		restarts, fenced bool
+		noopIn           uint64
+		reason           string
+		excused          bool
 	}{
-		"after its turn":  {true, 40, "delayed", true},
-		"before its turn": {true, 8, "delayed", false},
-		"with the blame":  {true, 40, "unincludable", false},
-		"with no restart": {false, 40, "delayed", false},
+		"after its turn":  {true, true, 40, "delayed", true},
+		"before its turn": {true, true, 8, "delayed", false},
+		"with the blame":  {true, true, 40, "unincludable", false},
+		"with no restart": {false, false, 40, "delayed", false},
+		"with no fence":   {true, false, 40, "delayed", false},
 	} {
 		w := &world{faults: []Fault{{Start: moment(3, 0), End: moment(4, 0), Restarts: c.restarts}}}
 		o := w.accept("k", 2, func(q *client.Request) { q.Once = true })
 		w.sign(o, original, 2).FeeCap = 200
 		w.sign(o, noop, c.noopIn)
 		o.mine(c.noopIn+1, client.Failed, c.reason)
+		if c.fenced {
+			w.probe("fence-a-0", 5, c.noopIn+1)
+		}
 		if report := must.Get(Check(w.record(t))); report.OK() != c.excused || report.Violations != report.ByRule[falseReason.name] {
 			t.Errorf("%s:\n%s", name, report)
 		}

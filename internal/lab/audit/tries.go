@@ -246,14 +246,15 @@ func (j *judge) cannotPay(s *story, decided int64) bool {
 const dearestMark = 8228
 
 // barredByAnotherTry reports whether a carried try has lost its order's leave to run to those that were signed by a time:
-// by more reverts than it may retry, or for their one max_fee.
-func (s *story) barredByAnotherTry(by int64) bool {
-	reverts := 0
+// by more reverts than it may retry, or for their one max_fee. A revert that was out of sight when the try was signed does not count.
+func (j *judge) barredByAnotherTry(s *story, by int64) bool {
+	signed, reverts := s.last.Attempts[0].SignedAt, 0
+	since := signed - j.slack(signed) - j.staleLimit(s.chain)
 	return slices.ContainsFunc(cmp.Or(s.whole, s).allTries(), func(other *story) bool {
 		if other.last == s.last || !other.signed() || other.last.Attempts[0].SignedAt > by {
 			return false
 		}
-		if r, _, _ := other.mined(); (r.calledInVain() || other.revertedInAnOrphan(by)) && (!other.isMember() || other.last.Seat.Place == 0) {
+		if other.showedARevert(since, by) && (!other.isMember() || other.last.Seat.Place == 0) {
 			reverts++
 		}
 		limit := other.spec.MaxFee.Big()
@@ -262,11 +263,18 @@ func (s *story) barredByAnotherTry(by int64) bool {
 	})
 }
 
-// revertedInAnOrphan reports whether a carried try had reverted by a time, in a block that a reorg has removed. A revert counts before it is final.
-func (s *story) revertedInAnOrphan(by int64) bool {
-	return s.isMember() && slices.ContainsFunc(s.chain.lanes[s.last.Signer].undone[s.last.Nonce], func(r receipt) bool {
+// showedARevert reports whether a block that stood at some time in a span held a revert of a try's call. A revert counts before it is final,
+// and a carrier that it has stopped stays stopped after a reorg.
+func (s *story) showedARevert(from, until int64) bool {
+	lane := s.chain.lanes[s.last.Signer]
+	last, mined := lane.mined[s.last.Nonce]
+	return mined && slices.ContainsFunc(append(slices.Clip(lane.undone[s.last.Nonce]), last), func(r receipt) bool {
 		isCall := slices.ContainsFunc(s.sightings, func(seen sighting) bool { return !seen.noop && seen.hash == r.hash })
-		return isCall && s.chain.blocks[r.at].made <= by && r.asMember(s.last.Seat).calledInVain()
+		if isCall && s.isMember() {
+			r = r.asMember(s.last.Seat)
+		}
+		b := s.chain.blocks[r.at]
+		return isCall && r.calledInVain() && b.made <= until && b.orphanedBy > s.chain.headAt(from)
 	})
 }
 

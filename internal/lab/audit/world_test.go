@@ -86,6 +86,8 @@ type fakeTx struct {
 	droppedIn uint64
 	// logs are a carrier's.
 	logs []history.Log
+	// orphanLogs, unless nil, are those that it had in the block of wickIn.
+	orphanLogs []history.Log
 }
 
 func priceIs(op client.Op, value int64) client.Condition {
@@ -237,6 +239,9 @@ func (w *world) writeChain(dir string) {
 		blocks[w.wickIn].Time += int64(w.wickFor)
 		orphan.Hash, orphan.Writes = orphanHash, crash.Writes
 		for _, tx := range w.txs {
+			if tx.orphanLogs != nil {
+				orphan.Txs = append(slices.Clip(orphan.Txs), history.Receipt{Tx: tx.Tx, Succeeded: true, GasUsed: fakeGas, Price: fakePrice, Logs: tx.orphanLogs})
+			}
 			if tx.orphaned {
 				orphan.Writes = append(slices.Clip(orphan.Writes), history.Write{Address: tx.From, Field: history.Nonce, Value: numbered(0, tx.Nonce+1)})
 			}

@@ -43,6 +43,11 @@ func auditTooLate(r *record, spec *order.Spec, shown *order.Order) {
 	require(shown.State > order.Queued || r.cancelling || shown.Hold != 0, "%s is %s, and refuses a revision", r.key, shown.State)
 }
 
+// auditExpiredStayRefused requires that no copy of a revision which was answered as expired is saved. A rollback can lose that answer.
+func (k *checker) auditExpiredStayRefused(r *record) {
+	require(k.rollbacks > 0 || !slices.ContainsFunc(r.expired, r.order().Spec.Equal), "%s saves a revision that had expired", r.key)
+}
+
 // auditOpenTriesTold takes a key's events. An order may return to an earlier try only if its last event said that one could run,
 // or a final block has been undone.
 func (k *checker) auditOpenTriesTold(r *record, events []order.Event) {

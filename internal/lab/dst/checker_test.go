@@ -81,8 +81,10 @@ type record struct {
 	key string
 	// sent are the specs that clients sent. Some were acknowledged as saved, and some refused for good.
 	sent, saved, refused []*order.Spec
-	cancelling           bool
-	cancelAnswers        []wire.Status
+	// revising were first sent when it was saved already, and expired are those of them that were refused for their expiry.
+	revising, expired []*order.Spec
+	cancelling        bool
+	cancelAnswers     []wire.Status
 	// versions are the order as the log has had it, oldest first.
 	versions []*order.Order
 	// ruledAt is the number of the block of the last ruling against it.
@@ -292,6 +294,9 @@ func (k *checker) proposed(command *ledger.Command) {
 func (k *checker) submitting(spec *order.Spec) {
 	r := k.record(spec.Key)
 	r.firstSent = cmp.Or(r.firstSent, k.w.now)
+	if r.order() != nil && !slices.Contains(r.sent, spec) {
+		r.revising = append(r.revising, spec)
+	}
 	r.sent, r.sentBefore7 = append(r.sent, spec), r.sentBefore7 || k.version < 7
 	if r.triesWhenSent == nil {
 		r.triesWhenSent = map[*order.Spec]int{}
@@ -336,7 +341,12 @@ func (k *checker) submitted(spec *order.Spec, result wire.Result) {
 	case wire.Forbidden: // The API answers 503, since the executor itself has refused nothing.
 		c := k.w.chain(spec.ChainID)
 		require(c.unlisted && r.firstSent <= cmp.Or(k.lane(order.LaneID{ChainID: c.ID}).added, k.w.now), "%s is refused, though its chain is in service", r.key)
-	case wire.AlreadyExpired, wire.Overloaded, wire.DiskFull:
+	case wire.AlreadyExpired:
+		if slices.Contains(r.revising, spec) && !r.sentBefore7 {
+			r.expired = append(r.expired, spec)
+			k.auditExpiredStayRefused(r)
+		}
+	case wire.Overloaded, wire.DiskFull:
 	default:
 		require(false, "%s is answered with status %d", r.key, result.Status)
 	}

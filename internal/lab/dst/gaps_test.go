@@ -52,12 +52,12 @@ func (k *checker) auditNoop(r *record, now order.Time) {
 // until only the clearing of its line is left.
 func (k *checker) auditPatience(o *order.Order) {
 	c, key := k.w.chain(o.Spec.ChainID), keyOf(o.Signer)
-	waited, least := k.w.now-k.w.signatureAt(o.Attempts[0].Signature[:]).proposed, min(leastPatience, gapLimit-3*c.period)
+	waited, least := k.w.now-k.w.signatureAt(o.Attempts[0].Signature[:]).proposed, max(min(leastPatience, gapLimit-3*c.period), c.period)
 	lacksIt := func(n *node) bool { return n.pool[key][o.Nonce] == nil || !c.head.affords(n.pool[key][o.Nonce]) }
 	switch {
-	case o.Failure.Reason == order.Delayed && c.source.isRefused(o.Appended): // It can never run.
+	case o.Failure.Reason == order.Delayed && c.source.isRefused(o.Appended) && !k.awaitsItsTag(c, o): // It can never run.
 		least = 0
-	case o.Spec.Trigger != nil && c.wasUnfired(o):
+	case o.Failure.Reason == order.Delayed && o.Spec.Trigger != nil && c.wasUnfired(o):
 		if slices.ContainsFunc(c.nodes, func(n *node) bool { return n.pool[key][o.Nonce] == nil }) {
 			least = leastGrace
 		}
@@ -83,8 +83,20 @@ func (c *modelChain) stoodFirst(o *order.Order) bool {
 	return c.since(o, func(b *block) bool { return b.nonces[keyOf(o.Signer)] >= o.Nonce })
 }
 
+// awaitsItsTag reports whether a call of an order's tag, which was checked and signed before its own, is still wanted and was never mined.
+func (k *checker) awaitsItsTag(c *modelChain, o *order.Order) bool {
+	signedAt := func(o *order.Order) time.Duration { return k.w.signatureAt(o.Attempts[0].Signature[:]).proposed }
+	return tagOf(o.Spec) != "" && slices.ContainsFunc(k.records, func(r *record) bool {
+		e := r.order()
+		return e != nil && e.OwnsSlot() && e.Failure == nil && len(e.Attempts) > 0 && e.Spec.ChainID == c.ID && tagOf(e.Spec) == tagOf(o.Spec) &&
+			e.Attempts[0].Checked.Number < o.Attempts[0].Checked.Number && signedAt(e) < signedAt(o) &&
+			!c.since(e, func(b *block) bool { return consumed(b, e) })
+	})
+}
+
+// wasUnfired reports whether a reorg has replaced the block that fired a stop, and its check has failed since.
 func (c *modelChain) wasUnfired(stop *order.Order) bool {
-	return c.since(stop, func(b *block) bool { return !b.market.permits(c.asChecked(stop.Spec)) })
+	return len(c.atHeight[stop.Attempts[0].Checked.Number]) > 1 && c.since(stop, func(b *block) bool { return !b.market.permits(c.asChecked(stop.Spec)) })
 }
 
 // atALimit reports whether a limit on fees can have kept an order's call from a higher bid.

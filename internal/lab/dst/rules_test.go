@@ -121,6 +121,7 @@ func (k *checker) auditChange(o *order.Order, now order.Time) {
 	k.auditTerms(r, old)
 	k.auditSumOfTries(r, old)
 	k.auditLeftGuard(old, o)
+	k.auditExpiredStayRefused(r)
 	if k.auditRecovered(r, old) {
 		return
 	}

@@ -40,8 +40,9 @@ func (w *world) isTrapped() bool {
 // ownTimes holds how long each order has stayed open, while a run settles, with no trap in its way.
 type ownTimes map[*record]time.Duration
 
-// advance returns the open order with the longest. A lane that stands at a trap excuses its chain, whose orders may need
-// that lane. A trap that rests excuses itself. Either excuses an order that waits for others.
+// advance returns the open order with the longest. A lane that stands at a trap excuses the orders of its chain that may
+// need it, which are all but those signed plain in another. A trap that rests excuses itself.
+// Either excuses an order that waits for others.
 func (times ownTimes) advance(w *world, step time.Duration) (key string, longest time.Duration) {
 	lanes, anyTrap := w.trappedLanes(), w.isTrapped()
 	for _, r := range w.checker.records {
@@ -50,7 +51,9 @@ func (times ownTimes) advance(w *world, step time.Duration) (key string, longest
 			continue
 		}
 		tied := o.Spec.After != "" || o.Spec.OCO != "" || o.Spec.Exclusive
-		behindOne := slices.ContainsFunc(lanes, func(id order.LaneID) bool { return id.ChainID == o.Spec.ChainID })
+		behindOne := slices.ContainsFunc(lanes, func(id order.LaneID) bool {
+			return id.ChainID == o.Spec.ChainID && (!o.HasSlot() || o.IsMember() || id.Signer == o.Signer)
+		})
 		if behindOne || anyTrap && tied || w.isRestingTrap(r) {
 			continue
 		}
