@@ -33,6 +33,8 @@ Each planted test failed on the judge as it was, but for the checker's on `expir
 The simulation's existing tests passed with these, and so did `mixed`, `mixed-guarded`, `full-restart` and `price-source` on real processes, once each. No soak has run with them, and the record that led to 7d097c35 was not judged again.
 With `-seeds 800`, `TestPrivateSeeds` passed, and `TestSeeds` failed on seed 701 alone. That run takes 62 s to settle after 12 rollbacks, where the limit is 60 s. It fails alike with the earlier judges, at b6f5b43e, and was not traced.
 
+The simulation's case for a restart now comes before that for an unfired stop. Since bug 437's fix, the latter would have demanded 25 s for a pooled stop ahead of a fence, where the manual gives 5 s. No run had shown that.
+
 ## Still looser
 
 - The audit takes any failure of a guarded order for a cause of its own, or any cancellation, to explain its carriers' no-ops, even earlier ones. It also adds up reverts that never stood on one branch.
