@@ -18,10 +18,6 @@ import (
 	"github.com/kestrel-perps/kestrel/client"
 )
 
-// secondOpinionWait is how long a transaction that is ready waits for another endpoint's nonce, gas and fees.
-// The removal of a stolen key cannot wait for one that hangs.
-const secondOpinionWait = 2 * time.Second
-
 // replaceAfter is how long the lower of two endpoints' fees gets, if they are far apart. It holds two of Ethereum's blocks.
 const replaceAfter = 30 * time.Second
 
@@ -69,10 +65,8 @@ func (r Request) Broadcast(ctx context.Context, urls []string) (*types.Receipt, 
 // prepare returns the transaction that two endpoints draft alike, or else one made from the drafts of all that answer in time.
 // A second, if any, has the same nonce, and replaces the first if that is not mined.
 func (r Request) prepare(ctx context.Context, urls []string) ([]*types.Transaction, error) {
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithTimeout(ctx, halfAtMost(ctx, inspectLimit))
 	defer cancel()
-	patience := time.AfterFunc(inspectLimit, cancel)
-	defer patience.Stop()
 	answers := askEach(ctx, urls, func(chain *ethclient.Client) (*types.Transaction, error) { return r.draft(ctx, chain) })
 	var drafts []*types.Transaction
 	failures := make([]error, len(urls))
@@ -85,7 +79,6 @@ func (r Request) prepare(ctx context.Context, urls []string) ([]*types.Transacti
 			return []*types.Transaction{a.value}, nil
 		}
 		drafts = append(drafts, a.value)
-		patience.Reset(secondOpinionWait)
 	}
 	if len(drafts) == 0 {
 		return nil, errors.Join(failures...)
@@ -166,7 +159,7 @@ func deliver(ctx context.Context, chain *ethclient.Client, offers []*types.Trans
 		go func(sent chan<- error) { sent <- chain.SendTransaction(ctx, tx) }(sent)
 		turn, end := ctx, func() {}
 		if i < len(offers)-1 {
-			turn, end = context.WithTimeout(ctx, firstTurn(ctx))
+			turn, end = context.WithTimeout(ctx, halfAtMost(ctx, replaceAfter))
 		}
 		receipt, err := Sender{Chain: chain}.await(turn, hashes...)
 		if end(); err == nil {
@@ -179,12 +172,12 @@ func deliver(ctx context.Context, chain *ethclient.Client, offers []*types.Trans
 	return nil, errors.New("it took it, but shows it in no block")
 }
 
-// firstTurn leaves half of a short timeout for the replacement.
-func firstTurn(ctx context.Context) time.Duration {
+// halfAtMost shortens a wait, so that it leaves half of a short timeout for what follows.
+func halfAtMost(ctx context.Context, wait time.Duration) time.Duration {
 	if deadline, has := ctx.Deadline(); has {
-		return min(replaceAfter, time.Until(deadline)/2)
+		return min(wait, time.Until(deadline)/2)
 	}
-	return replaceAfter
+	return wait
 }
 
 type answer[T any] struct {

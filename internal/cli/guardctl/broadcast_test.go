@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net/http/httptest"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -37,6 +38,9 @@ const (
 	lowGas
 	highGas
 	noTipMethod
+	// far is sound, and takes 3 s over its draft. silent never finishes one.
+	far
+	silent
 	// keepsCheap acknowledges a transaction that pays too little, and never mines it.
 	keepsCheap
 )
@@ -64,8 +68,13 @@ func (e endpoint) GasPrice() hexutil.Uint64 {
 }
 
 func (e endpoint) EstimateGas(map[string]any) hexutil.Uint64 {
-	if e.fault == sound {
-		time.Sleep(50 * time.Millisecond) // The bad one answers first.
+	switch e.fault { //nolint:exhaustive // The bad ones answer first.
+	case sound:
+		time.Sleep(50 * time.Millisecond)
+	case far:
+		time.Sleep(3 * time.Second)
+	case silent:
+		<-e.ended
 	}
 	return cmp.Or(map[fault]hexutil.Uint64{lowGas: neededGas / 2, highGas: 1000 * neededGas}[e.fault], neededGas+hexutil.Uint64(e.number))
 }
@@ -114,6 +123,11 @@ func TestOneBadEndpointNeitherStopsATransactionNorDecidesItsOutcome(t *testing.T
 		"one invents a revert":           {[]fault{showsReverts, sound, sound}, 0, 1},
 		"one's fees are low":             {[]fault{lowFees, sound, sound}, 0, 1},
 		"one's fees are high":            {[]fault{highFees, sound, sound}, 0, 1},
+		"the near one's fees are low":    {[]fault{lowFees, far, far}, 0, 1},
+		"the near one's fees are high":   {[]fault{highFees, far, far}, 0, 1},
+		"the near one is behind":         {[]fault{behind, far, far}, 0, 1},
+		"one of three is far":            {[]fault{inventsNonce, sound, far}, 0, 1},
+		"one never finishes a draft":     {[]fault{silent, sound, sound}, 0, 1},
 		"one's gas is low":               {[]fault{lowGas, sound, sound}, 0, 1},
 		"one's gas is high":              {[]fault{highGas, sound, sound}, 0, 1},
 		"one of two has low fees":        {[]fault{lowFees, sound}, 0, 1},
@@ -145,7 +159,11 @@ func TestOneBadEndpointNeitherStopsATransactionNorDecidesItsOutcome(t *testing.T
 				urls = append(urls, server.URL)
 			}
 			key, _ := crypto.GenerateKey()
-			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+			timeout := 5 * time.Second
+			if slices.Contains(c.faults, far) {
+				timeout = 20 * time.Second
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), timeout)
 			defer cancel()
 			_, err := guardctl.Request{ChainID: 1, Key: key}.Broadcast(ctx, urls)
 			count := 0
