@@ -405,3 +405,5 @@ Each has who found it, its cause, its fix and what that cost. The manual lists [
 | [460](bug-460-late-rerun-falls-back.md) | A late rerun took a call that it had made for a failure, and traded again |
 | [461](bug-461-claims-by-the-clock.md) | A step back of the clock let two senders make one call |
 | [462](bug-462-replay-without-claims.md) | A replay repeated a call that another sender had made |
+| [475](bug-475-replacing-a-treasury.md) | The manual had no steps to replace a treasury's key |
+| [476](bug-476-far-endpoints-did-not-count.md) | One near endpoint chose the fees of a guard's transaction |

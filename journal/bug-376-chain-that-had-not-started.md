@@ -4,7 +4,7 @@
 
 **How it shows.** Every disk goes back to a moment when no lane of a chain had started: in the cluster's first second, or while that chain had never answered. Following begins at the head, past the lost calls, so repeated keys trade again. Below version 7, that holds for any chain that is newer than the snapshot.
 
-A signing key that the lost history both added, or put back, and removed is not read either: see [bug 473](bug-473-retired-key-slows-a-restart.md).
+A signing key that the lost history both added and removed is not read either, once every witness has gone back too.
 
 **Tried and undone.** I halted every such chain whose keys had been used. In some seeds of the simulation the power failed in the first seconds, and the judge called that halt a false alarm. It is one: an imported key may have been used before.
 

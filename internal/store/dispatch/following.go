@@ -22,6 +22,9 @@ const maxObservationBytes = 3 << 20
 // comparisonPatience is how long a chain may hold up the others after a restart, and its own orders without a warning.
 const comparisonPatience = 5 * time.Second
 
+// ownersPeriod is how often the nonces of retired keys are read. A restart can pass over unread blocks only if it knows those.
+const ownersPeriod = time.Minute
+
 type following struct {
 	// matched means that every lane has been held against the chain's nonces in this term, in case
 	// the journal has lost data since the last. compared means that no other chain is awaited either.
@@ -38,6 +41,8 @@ type following struct {
 	looks    looks
 	// omitted are the lanes that the follower was last told to leave out of its blocks.
 	omitted []*laneState
+	// ownersDue is when their nonces are next read.
+	ownersDue time.Duration
 	// deferred means that the follower is not told to begin until the witnesses agree. A recovery has to
 	// see all that the chain shows of a lost history, and know which lanes had started before it.
 	deferred bool
@@ -88,6 +93,9 @@ func (l *Leader) observation(s *session, seen *wire.Observation) {
 	}
 	if seen.Suggested != 0 {
 		c.queue.Suggest(seen.Suggested)
+	}
+	if seen.Nonces != nil && slices.ContainsFunc(seen.Nonces.Slots, func(s order.Slot) bool { return c.omits(s.Lane) }) {
+		c.ownersDue = l.now.Monotonic + ownersPeriod
 	}
 	l.takeCovers(c, seen)
 	ruled, from := l.underFinality(seen), c.state.Cursor.Number
@@ -288,16 +296,19 @@ func (ln *laneState) retired() bool { return !ln.configured && ln.state.Final >=
 // unwatched reports whether a follower may leave a lane out. A block is read only once, so one node's
 // file that lists the key is enough to watch it, and so is a lost history that may have used it, or a fork that may mine its transactions again.
 func (l *Leader) unwatched(ln *laneState) bool {
-	return ln.retired() && !l.seeksLostCalls(ln) && !l.ledger.Forked(ln.id.ChainID) && !slices.ContainsFunc(l.files.live, func(node *file) bool {
+	return ln.retired() && !l.seeksLostCalls(ln.chain) && !l.ledger.Forked(ln.id.ChainID) && !slices.ContainsFunc(l.files.live, func(node *file) bool {
 		return slices.ContainsFunc(node.Placement.Keys, func(key wire.KeyPlace) bool { return key.Address == ln.id.Signer })
 	})
 }
 
-// seeksLostCalls reports whether a retired key's lane is read for marks. Before version 7, its owner's use of it would halt a restart.
-// The nonce of one that was retired before the restart is not known, and without it no block of the outage could be leapt.
-func (l *Leader) seeksLostCalls(ln *laneState) bool {
-	restarted := l.cfg.Cold && !l.restartNoted || l.ledger.Restarted(ln.id.ChainID)
-	return l.ledger.Recovering() || restarted && l.ledger.Version() >= ledger.RestartFenceFrom && !l.ledger.RetiredBeforeRestart(ln.id)
+// seeksLostCalls reports whether the lanes of retired keys are read for marks. Before version 7, their owners' use of them would halt a restart.
+func (l *Leader) seeksLostCalls(c *chainState) bool {
+	restarted := l.cfg.Cold && !l.restartNoted || l.ledger.Restarted(c.state.ID)
+	return l.ledger.Recovering() || restarted && l.ledger.Version() >= ledger.RestartFenceFrom
+}
+
+func (c *chainState) omits(id order.LaneID) bool {
+	return slices.ContainsFunc(c.omitted, func(ln *laneState) bool { return ln.id == id })
 }
 
 // mayLackReceipts reports whether the follower left out a lane that is not surely unwatched.
@@ -321,10 +332,13 @@ func (l *Leader) tellFollower(c *chainState, followed ledger.Followed) {
 	for _, ln := range c.lanes {
 		if l.unwatched(ln) {
 			c.omitted = append(c.omitted, ln)
+			if l.now.Monotonic >= c.ownersDue && l.ledger.LeftToOwner(ln.id) {
+				m.Doubted = append(m.Doubted, ln.id.Signer)
+			}
 			continue
 		}
 		m.Signers = append(m.Signers, ln.id.Signer)
-		chain.AddAccount(&m.Accounts, ln.id.Signer, ln.state.Mined, &ln.state.Balance)
+		chain.AddAccount(&m.Accounts, ln.id.Signer, l.ledger.AccountedNonce(ln.id), &ln.state.Balance)
 		m.Clear = m.Clear && ln.state.Mined >= ln.state.Next
 		m.Idle = m.Idle && ln.state.Final >= max(ln.state.Next, ln.state.Mined)
 		if !ln.state.Started {

@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
 
+	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/node/pki"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/store/dispatch"
@@ -68,40 +70,56 @@ func TestARetiredKeyIsWatchedInTheBlocksOfANewFork(t *testing.T) {
 	}
 }
 
-// Bug 473.
-func TestARestartReadsOnlyTheKeysThatItsStateHadNotRetired(t *testing.T) {
+// Bug 473. A follower leaps over an outage's blocks only if the chain has the nonces that it is told.
+func TestARestartExpectsTheNonceThatARetiredKeysOwnerHadReached(t *testing.T) {
 	retired := order.LaneID{ChainID: lane.ChainID, Signer: common.Address{7}}
-	for _, retiredBefore := range []bool{true, false} {
-		s := &shard{now: dispatch.Clock{Monotonic: time.Second, Wall: 1}, otherLanes: []order.LaneID{retired}}
-		restart := func(cold bool) {
-			s.save()
-			s.otherLanes, s.cold = nil, cold
-			s.restart(t)
-			s.Reported(pki.Identity{Name: "store", Role: pki.Store}, &wire.Report{Wall: s.now.Wall, Config: &wire.Configuration{
-				Placement: wire.Placement{Shards: 1, Keys: []wire.KeyPlace{{Address: lane.Signer}}}, Chains: []wire.ChainRules{{ID: 1}},
-			}}, s.now)
-			s.pass(t, 100*time.Millisecond)
+	s := &shard{now: dispatch.Clock{Monotonic: time.Second, Wall: 1}, otherLanes: []order.LaneID{retired}}
+	told := func() (last *wire.ChainState) {
+		for _, m := range s.executor.heard {
+			last = cmp.Or(m.ChainState, last)
 		}
+		return last
+	}
+	follow := func(nonce order.Nonce) {
+		b := block(max(s.ledger.Chain(1).Cursor.Number+1, 2))
+		seen := &wire.Observation{ChainID: 1, Epoch: s.ledger.Chain(1).Epoch, Blocks: []wire.Block{b}, At: b.Ref, Final: &b.Ref, Compared: true}
+		for _, signer := range told().Signers {
+			seen.Accounts = append(seen.Accounts, wire.Account{Signer: signer, Quiet: true})
+		}
+		if slices.Contains(told().Doubted, retired.Signer) {
+			seen.Nonces = &wire.Nonces{At: b.Ref, Slots: []order.Slot{{Lane: retired, Nonce: nonce}}}
+		}
+		s.receive(t, &wire.Message{Observation: seen})
+	}
+	restart := func() {
+		s.save()
 		s.restart(t)
-		s.receive(t, story()[0])
-		if retiredBefore {
-			restart(false)
+		s.Reported(pki.Identity{Name: "store", Role: pki.Store}, &wire.Report{Wall: s.now.Wall, Config: &wire.Configuration{
+			Placement: wire.Placement{Shards: 1, Keys: []wire.KeyPlace{{Address: lane.Signer}}}, Chains: []wire.ChainRules{{ID: 1}},
+		}}, s.now)
+	}
+	s.restart(t)
+	follow(0)
+	s.otherLanes = nil
+	restart()
+	for _, nonce := range []order.Nonce{0, 3} {
+		for range 3 {
+			follow(nonce)
 		}
-		for _, cold := range []bool{true, false, true} { // An election, and then another power cut.
-			restart(cold)
-			seen := story()[0]
-			seen.Observation.Epoch, seen.Observation.Accounts, seen.Observation.Compared = s.ledger.Chain(1).Epoch, nil, false
-			s.receive(t, seen)
-			var told *wire.ChainState
-			for _, m := range s.executor.heard {
-				told = cmp.Or(m.ChainState, told)
-			}
-			if !s.ledger.Restarted(1) || !s.ledger.RetiredForGood(retired) {
-				t.Fatalf("the restart stands: %t, and the key has its tombstone: %t", s.ledger.Restarted(1), s.ledger.RetiredForGood(retired))
-			}
-			if watched := slices.Contains(told.Signers, retired.Signer); watched == retiredBefore {
-				t.Errorf("retired before the restart: %t, and watched: %t", retiredBefore, watched)
-			}
+		if len(told().Doubted) > 0 {
+			t.Error("its nonce is read at every block")
 		}
+		s.pass(t, time.Minute)
+	}
+	s.cold = true
+	restart()
+	s.receive(t, &wire.Message{Observation: &wire.Observation{
+		ChainID: 1, Epoch: s.ledger.Chain(1).Epoch, Blocks: []wire.Block{block(s.ledger.Chain(1).Cursor.Number + 1)},
+	}})
+	var want wire.Fingerprint
+	chain.AddAccount(&want, lane.Signer, 0, new(uint256.Int))
+	chain.AddAccount(&want, retired.Signer, 3, new(uint256.Int))
+	if got := told(); got.Accounts.Nonces != want.Nonces || !slices.Contains(got.Signers, retired.Signer) {
+		t.Errorf("the follower is told %+v", got)
 	}
 }

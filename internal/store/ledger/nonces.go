@@ -77,7 +77,11 @@ func (l *Ledger) weighNonces(c *chain, nonces *wire.Nonces) {
 		if b := c.block(nonces.At.Number); b == nil || b.Ref != nonces.At || b.Ref.Number > c.agreedTo() {
 			return
 		}
-		if ln := c.lane(slot.Lane.Signer); ln != nil && ln.Started {
+		switch ln := c.lane(slot.Lane.Signer); {
+		case ln == nil || !ln.Started:
+		case l.onlyMarksCount(ln) && !ln.doubted():
+			l.noteOwnersNonce(c, ln, slot.Nonce)
+		default:
 			ln.Odd = false
 			l.weighLow(c, ln, slot.Nonce, c.minedAt(ln, nonces.At.Number))
 			l.weighHigh(c, ln, slot.Nonce)

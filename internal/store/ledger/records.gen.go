@@ -1571,7 +1571,11 @@ func (z *laneRecord) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "SavedPace")
 		return
 	}
-	o = msgp.AppendBool(o, z.RetiredInRestart)
+	o, err = z.OwnersNonce.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "OwnersNonce")
+		return
+	}
 	return
 }
 
@@ -1778,9 +1782,9 @@ func (z *laneRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.RetiredInRestart, bts, err = msgp.ReadBoolBytes(bts)
+		bts, err = z.OwnersNonce.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "RetiredInRestart")
+			err = msgp.WrapError(err, "OwnersNonce")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -1800,7 +1804,7 @@ func (z *laneRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *laneRecord) Msgsize() (s int) {
-	s = 3 + z.Lane.Msgsize() + z.Base.Msgsize() + z.SettleTo.Msgsize() + z.TakenBelow.Msgsize() + z.Ahead.Msgsize() + z.AheadAt.Msgsize() + msgp.IntSize + z.Behind.Msgsize() + z.Pending.Msgsize() + msgp.BoolSize + 1 + msgp.StringPrefixSize + len(z.Doubt.Why) + msgp.BoolSize + msgp.IntSize + z.Outside.Msgsize() + z.Halts.Msgsize() + z.Stall.Msgsize() + z.Foreign.Msgsize() + z.Adopted.Msgsize() + z.SelfSend.Msgsize() + z.Kept.Msgsize() + z.LapsedTo.Msgsize() + z.SavedPace.Msgsize() + msgp.BoolSize
+	s = 3 + z.Lane.Msgsize() + z.Base.Msgsize() + z.SettleTo.Msgsize() + z.TakenBelow.Msgsize() + z.Ahead.Msgsize() + z.AheadAt.Msgsize() + msgp.IntSize + z.Behind.Msgsize() + z.Pending.Msgsize() + msgp.BoolSize + 1 + msgp.StringPrefixSize + len(z.Doubt.Why) + msgp.BoolSize + msgp.IntSize + z.Outside.Msgsize() + z.Halts.Msgsize() + z.Stall.Msgsize() + z.Foreign.Msgsize() + z.Adopted.Msgsize() + z.SelfSend.Msgsize() + z.Kept.Msgsize() + z.LapsedTo.Msgsize() + z.SavedPace.Msgsize() + z.OwnersNonce.Msgsize()
 	return
 }
 

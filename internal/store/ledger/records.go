@@ -188,8 +188,8 @@ type laneRecord struct {
 	LapsedTo order.Nonce
 	// SavedPace counts from version 7.
 	SavedPace treasury.Pace
-	// RetiredInRestart means that its tombstone is newer than a restart that its chain has yet to clear, from version 7.
-	RetiredInRestart bool
+	// OwnersNonce is the last agreed nonce of a key with a tombstone, from version 7.
+	OwnersNonce order.Nonce
 }
 
 // block is a canonical block and the nonces that it used. That is enough to undo or finalize it.

@@ -19,15 +19,9 @@ func (l *Ledger) newLanesStanding(hasBackup bool) order.KeyStanding {
 }
 
 func (l *Ledger) moveKey(move *KeyMove) {
-	if c, ln := l.lane(move.Lane); ln != nil && l.version >= 6 && l.MayMoveKey(&ln.Lane, move.To) {
-		ln.Key, ln.RetiredInRestart = move.To, move.To == order.Retired && c.Restarted && l.version >= RestartFenceFrom
+	if _, ln := l.lane(move.Lane); ln != nil && l.version >= 6 && l.MayMoveKey(&ln.Lane, move.To) {
+		ln.Key = move.To
 	}
-}
-
-// RetiredBeforeRestart reports whether the state with which the stores came back already had a lane's tombstone.
-func (l *Ledger) RetiredBeforeRestart(id order.LaneID) bool {
-	_, ln := l.lane(id)
-	return ln.Key == order.Retired && !ln.RetiredInRestart
 }
 
 // MayMoveKey reports whether a lane's key can take a step from Unrecorded to Usable, from either to Retired, or from there back to Unrecorded.
@@ -63,6 +57,28 @@ const passesFormerKeysFrom = 7
 // onlyMarksCount reports whether a lane's owner may use it. A recovery still watches it, and a lost history that put it back marked what it signed.
 func (l *Ledger) onlyMarksCount(ln *lane) bool {
 	return l.version >= passesFormerKeysFrom && l.RetiredForGood(ln.ID)
+}
+
+// noteOwnersNonce takes the nonce of a key with a tombstone, unless a lost history may have used some of those below it.
+func (l *Ledger) noteOwnersNonce(c *chain, ln *lane, nonce order.Nonce) {
+	if !c.Restarted && !l.Recovering() {
+		ln.OwnersNonce = nonce
+	}
+}
+
+// LeftToOwner reports whether a lane's owner may use it, and so move its nonce in blocks that nobody reads.
+func (l *Ledger) LeftToOwner(id order.LaneID) bool {
+	_, ln := l.lane(id)
+	return ln != nil && l.onlyMarksCount(ln) && !ln.doubted()
+}
+
+// AccountedNonce returns a lane's first nonce that neither its receipts nor its owner's use account for.
+func (l *Ledger) AccountedNonce(id order.LaneID) order.Nonce {
+	_, ln := l.lane(id)
+	if l.onlyMarksCount(ln) {
+		return max(ln.Mined, ln.OwnersNonce)
+	}
+	return ln.Mined
 }
 
 // usedSinceLeaving returns the outside transactions that have been mined during a recovery, from keys that are not configured. A thief may

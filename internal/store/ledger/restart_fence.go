@@ -19,9 +19,6 @@ func (l *Ledger) fenceRestart(lanes []wire.LaneWindow) {
 
 // dropRestartFence follows the end of a restart.
 func (l *Ledger) dropRestartFence(c *chain) {
-	for _, ln := range c.lanes {
-		ln.RetiredInRestart = false
-	}
 	if c.FoundInRestart = false; !l.Recovering() {
 		l.dropFence(c)
 	}

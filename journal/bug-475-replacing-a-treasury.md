@@ -1,4 +1,4 @@
-# Bug 477: the manual had no steps to replace a treasury's key
+# Bug 475: the manual had no steps to replace a treasury's key
 
 **Found by** an independent tester, a model.
 
