@@ -209,6 +209,9 @@ type Order struct {
 	Held bool `json:"held,omitzero"`
 	// Queue is where a Queued order stands. Only a read of that one order shows it.
 	Queue *Place `json:"queue,omitzero"`
+	// Explained means that the order failed as `nonce_taken`, and an operator has since resumed its lane. Only a read of that one order
+	// shows it.
+	Explained bool `json:"explained,omitzero"`
 	// Successor is the key of the order that took over when this one failed. Only an order that ended before version 6 has one.
 	Successor string `json:"successor,omitzero"`
 	// OutOfTurn means that its call ran although the order that After names had not succeeded. Only a reorg can cause that.

@@ -1,6 +1,6 @@
 # Bug 302: the provider's wait for a call whose nonce was taken does not end
 
-**Narrowed, and still open. Found by** a developer, a model, by reading.
+**Found by** a developer, a model, by reading.
 
 **How it showed.** An order failed as `nonce_taken`, and the provider showed its call as pending. viem waited until its timeout, and ethers by default for ever. The job could never be finished.
 
@@ -16,4 +16,10 @@ On real processes, viem's and ethers' waits went on during the halt, and ended w
 
 **Cost.** Each read of such an order takes up to three more.
 
-**What is left.** A confined token may not read a lane, so its wait still has no end. "Open bug 302", in `provider.test.ts`, is expected to fail. The order itself would have to say that its halt is over.
+## A confined token
+
+Such a token may not read a lane, so its wait still had no end. The executor now makes the same check when the order is read, and shows `explained`. The provider keeps its own check for version 6's executors.
+Letting a confined token read its order's lane was not built, since a lane shows other teams' keys.
+
+"A confined token's wait for a call whose nonce was taken ends once the lane has resumed" failed first. It has a real token and halt, and replaces the open bug's test, which scripted both.
+A read of such an order now asks each shard for an overview, and waits up to 1 s for one that is down.

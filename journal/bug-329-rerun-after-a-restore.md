@@ -32,3 +32,10 @@ An order of the run that a recovery has found also begins a replay now, which sa
 
 - **A call of which only a simulation failed.** The same real run with `simulateContract` has two fills. Such a call opens no set, since the script may well send it later.
 - **Several failures at once, or sends that overlap.** A mark names one set, so a success stands for one line of failures. "Open bug 329", in `restore.test.ts`, is expected to fail.
+
+[The rule for reruns](rerun-rule.md) does not reach these. A restore loses its notes, and a lost order is in no listing until its key is used. So the rerun looks like a first run. Two more ways were weighed, and not built:
+
+| Option | Verdict |
+|---|---|
+| A failed simulation opens a set too | With no restore, a rerun that skips an approval would see the later call superseded, and fall back. That is a wrong answer within the fault model. It also widens [bug 301](bug-301-older-client-reruns.md). |
+| Each fallback joins one set of the job, which each new order first probes | Only an order can probe a set. Every call would take a second, allowed order that must never run. |

@@ -38,11 +38,8 @@ const triesAhead = 3;
 
 export const lower = (hex: Hex) => hex.toLowerCase() as Hex;
 
-/** `explained` means that an operator has accounted for whatever took the order's nonce. */
-type Judged = Order & { explained?: boolean };
-
 /** Whether an order's call is known never to run. Whoever took its nonce may have made the call, and an end that is undone may change. */
-export const neverRuns = ({ failure, undone, explained = false }: Judged): boolean =>
+export const neverRuns = ({ failure, undone, explained = false }: Order): boolean =>
   failure !== undefined && (failure.reason !== "nonce_taken" || explained) && !undone;
 
 const unless =
@@ -69,6 +66,7 @@ export class Job {
   /** Those of them for which the stores have no failure yet. */
   readonly #unsaved = new Set<Hex>();
   readonly #namers = new Map<Hex, Namer>();
+  readonly #nextEqual = new Map<Hex, () => Promise<Hex>>();
   /** The steps that no other sender had begun under version 6's names. */
   readonly #searched = new Set<Hex>();
   readonly #tries = new Map<Hex, Try & { name: Hex; number: number }>();
@@ -85,11 +83,13 @@ export class Job {
   }
 
   /** `number` counts equal calls. The name leaves the sender out, so that a rerun from another meets the same orders. */
-  async step({ chainId, to, data, value }: Call, number: number): Promise<Hex> {
+  async step(call: Call, number: number): Promise<Hex> {
+    const { chainId, to, data, value } = call;
     const namer: Namer = (signer) =>
       digest(this.#config.job, chainId, signer && lower(signer), to, data, String(value), number);
     const step = await namer();
     this.#namers.set(step, namer);
+    this.#nextEqual.set(step, () => this.step(call, number + 1));
     return step;
   }
 
@@ -250,13 +250,17 @@ export class Job {
     return (await this.#look(handle)).order;
   }
 
-  /** Returns the try of a step whose order has run or may, however many failed first. */
+  /** Returns the try whose order has run or may, of a step or of the equal ones that followed its failure. */
   async live(step: Hex): Promise<Hex | undefined> {
-    for (const failed: Hex[] = []; ; ) {
+    const failed: Hex[] = [];
+    for (;;) {
       const { handle, order } = await this.current(step, failed);
-      if (!order || !neverRuns(order)) return order && handle;
+      if (!order) break;
+      if (!neverRuns(order)) return handle;
       failed.push(handle);
     }
+    const next = failed.length > 0 && this.#nextEqual.get(step);
+    return next ? this.live(await next()) : undefined;
   }
 
   /** A try without an order may yet get one. */
@@ -286,14 +290,14 @@ export class Job {
     return withdrawn ? { withdrawn: withdrawn < keys.length ? "partly" : "wholly" } : {};
   }
 
-  async #get(key: string): Promise<Judged | undefined> {
+  async #get(key: string): Promise<Order | undefined> {
     const order = await unlessUnknown(this.#kestrel.get(key));
     return order && this.judge(order);
   }
 
-  /** A taken nonce halts its lane, or its chain, until an operator has explained it. That may have confirmed the order, so it is read again. */
-  readonly judge = async (order: Order): Promise<Judged> => {
-    if (order.failure?.reason !== "nonce_taken" || !order.signer) return order;
+  /** Version 6's executors do not show `explained`, so it looks for the halt itself. Ending that may have confirmed the order. */
+  readonly judge = async (order: Order): Promise<Order> => {
+    if (order.failure?.reason !== "nonce_taken" || order.explained || !order.signer) return order;
     const { chainId } = this.#config;
     const places = await unlessForbidden(
       Promise.all([this.#kestrel.lane(chainId, order.signer), this.#kestrel.chain(chainId)]),

@@ -97,7 +97,7 @@ export class Simulations {
   async admit({ step }: Sending): Promise<void> {
     if (!this.matter) return;
     await this.#recall();
-    await Promise.all([...this.#failed].map((failed) => this.#lookForOrder(failed)));
+    for (const failed of this.#failed) await this.#lookForOrder(failed);
     // Nothing says on which of a call's outcomes a script has acted, if it has had both.
     const wavers = ([name, { hadPassed, hadFailed }]: [string, Outcomes]) =>
       hadPassed && (hadFailed || name === nameOf(step));

@@ -476,6 +476,10 @@ export interface Order {
    */
   queue?: Place;
   /**
+   * `explained` means that the order failed as `nonce_taken`, and an operator has since resumed its lane. Only a read of that one order shows it.
+   */
+  explained?: boolean;
+  /**
    * `successor` is the key of the order that took over when this one failed. Only an order that ended before version 6 has one.
    */
   successor?: string;

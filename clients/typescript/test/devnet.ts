@@ -37,6 +37,7 @@ interface Chain {
 interface ClusterFile {
   api: [string, ...string[]];
   token: string;
+  config: string;
   addresses: [Address, Address, Address, ...Address[]];
   chains: [Chain, ...Chain[]];
   nodes: Node[];

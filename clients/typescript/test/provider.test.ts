@@ -710,19 +710,6 @@ openBug(301, "version 6's client cannot repeat a call that followed a failure", 
   assert.equal(await fills(), 1n, "it has run twice");
 });
 
-openBug(302, "a confined token's wait for a call whose nonce was taken ends", /it is shown as pending/, async (t) => {
-  const { trade, job } = newTrader();
-  const provider = new KestrelProvider(kestrel, job({ signer }));
-  const handle = (await provider.request(sendOf(trade(1n)))) as Hex;
-  const failure = { reason: "nonce_taken", detail: "" };
-  const taken = { ...(await provider.order(handle)), state: "failed", outcome: undefined, failure };
-  t.mock.method(kestrel, "get", async () => taken);
-  const refusal = new NotSavedError({ problem: { status: 403, code: "forbidden", detail: "confined" } });
-  t.mock.method(kestrel, "lane", () => Promise.reject(refusal));
-  const answer = await provider.request({ method: "eth_getTransactionReceipt", params: [handle] }).catch(String);
-  assert.notEqual(answer, null, "it is shown as pending");
-});
-
 test("a simulation passes for a call that a recovery has found, which shows no attempts", async (t) => {
   const { send, simulate, config } = limitBuy(97n);
   const run = () => new KestrelProvider(kestrel, config).request;
@@ -979,17 +966,22 @@ test("a replay leaves out a lost call that a sender in another shard has made si
   assert.equal(await fills(), 1n);
 });
 
-test("a rerun makes no call in place of one that was made, and whose simulation now gets an error", async (t) => {
-  const { send, simulate, config } = limitBuy(190n);
-  const endpoint = await startEndpoint(t, chain.rpc[0]);
-  await setPrice(190n, 100n);
-  await new KestrelProvider(kestrel, config).request(send);
-  const { request } = new KestrelProvider(kestrel, { ...config, rpc: endpoint.rpc });
-  const busy = '{"error":{"code":-32000,"message":"busy"}}';
-  endpoint.relay = (response, method, reply) => response.end(method === "eth_call" ? busy : reply);
-  await assert.rejects(request(simulate));
-  await assert.rejects(request(sendOf(newTrader().trade(1n))), { code: -32002, message: /another path/ });
-});
+for (const repeats of [false, true]) {
+  test(`a rerun makes no call in place of one that was made, and whose simulation now gets an error, with repeats ${repeats}`, async (t) => {
+    const { send, simulate, config } = limitBuy(190n);
+    const endpoint = await startEndpoint(t, chain.rpc[0]);
+    const first = new KestrelProvider(kestrel, { ...config, repeats }).request;
+    await setPrice(190n, 101n);
+    await assert.rejects(first(send), { code: 3 });
+    await setPrice(190n, 100n);
+    await first(send);
+    const { request } = new KestrelProvider(kestrel, { ...config, repeats, rpc: endpoint.rpc });
+    const busy = '{"error":{"code":-32000,"message":"busy"}}';
+    endpoint.relay = (response, method, reply) => response.end(method === "eth_call" ? busy : reply);
+    await assert.rejects(request(simulate));
+    await assert.rejects(request(sendOf(newTrader().trade(1n))), { code: -32002, message: /another path/ });
+  });
+}
 
 openBug(365, "a rerun makes no call for the failure of a simulation that only ever passed", /it is sent/, async () => {
   const { simulate, config } = limitBuy(193n);

@@ -1,8 +1,9 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { createWalletClient, custom, publicActions } from "viem";
+import { createWalletClient, custom, type Hex, publicActions, zeroAddress } from "viem";
 import { Kestrel, KestrelProvider } from "../src/index.ts";
-import { buy, startDevnet } from "./devnet.ts";
+import { tagIn } from "../src/shards.ts";
+import { buy, run, sim, startDevnet, until } from "./devnet.ts";
 
 const dev = await startDevnet("--shards", "2");
 const [chain] = dev.chains;
@@ -17,4 +18,33 @@ test("the provider sends from a signer of any shard", async () => {
     const { status, from } = await wallet.waitForTransactionReceipt({ hash });
     assert.deepEqual([status, from], ["success", signer]);
   }
+});
+
+test("a confined token's wait for a call whose nonce was taken ends once the lane has resumed", async () => {
+  const admin = new Kestrel(dev);
+  const [signer] = dev.addresses;
+  const { chainId, to, data } = buy("taken", chain);
+  const job = tagIn((await admin.lane(chainId, signer)).shard, 2);
+  const flags = ["--config", dev.config, "--scope", "submit", "--prefix", job];
+  const [token = ""] = /kst_\w+/.exec((await run(dev.binary, ["token", "add", "desk", ...flags])).stdout) ?? [];
+  const connect = (url: string) => new Kestrel({ api: [url], token });
+  for (const url of dev.api)
+    await until("the token", () =>
+      connect(url)
+        .cancel(`${job}unused`)
+        .catch(() => false),
+    );
+  const provider = new KestrelProvider(connect(dev.api[0]), { chainId, rpc: chain.rpc[0], job, signer });
+
+  await sim(chain, "sim_setFaults", { halt_inclusion: true });
+  const handle = (await provider.request({ method: "eth_sendTransaction", params: [{ to, data }] })) as Hex;
+  await sim(chain, "sim_delegate", signer, zeroAddress);
+  await sim(chain, "sim_heal");
+  const receipt = () => provider.request({ method: "eth_getTransactionReceipt", params: [handle] });
+  const failure = await until("the failure", async () => (await provider.order(handle))?.failure);
+  assert.deepEqual([failure.reason, await receipt()], ["nonce_taken", null]);
+
+  const { settingsVersion } = await admin.lane(chainId, signer);
+  await admin.setLane(chainId, signer, { mode: "active", settingsVersion });
+  assert.equal(((await until("the receipt", receipt)) as { status: Hex }).status, "0x0");
 });

@@ -63,7 +63,44 @@ func (s *server) get(x *exchange) *client.Problem {
 	if include != "" && o.Inclusion != nil && o.Inclusion.Outcome != order.TakenByOutsideTx {
 		return s.sendWithLogs(x, o)
 	}
+	if nonceWasTaken(o) && s.isUnhalted(x, o) {
+		return s.sendExplained(x, key)
+	}
 	x.send(http.StatusOK, jsonType, func(b []byte) []byte { return appendPlace(appendOrder(b, o), reply.Place, time.Now()) })
+	return nil
+}
+
+func nonceWasTaken(o *order.Order) bool {
+	return o.State == order.Failed && o.Failure.Reason == order.NonceTaken
+}
+
+// isUnhalted reports whether an order's lane and chain are known to have no halt. A confined token cannot ask that itself.
+func (s *server) isUnhalted(x *exchange, o *order.Order) bool {
+	overviews, _ := overviewsOf(x.request.Context(), s.Store.Shards)
+	own := overviews[s.Store.Owner(o.Spec.Key).Number]
+	if own == nil {
+		return false
+	}
+	i := findLane(own, o.Slot().Lane)
+	return i >= 0 && own.Lanes[i].Lane.Halt == "" && s.chainOf(o.Spec.ChainID, overviews).Halt == ""
+}
+
+// sendExplained reads the order again, since the operator may have confirmed it before ending the halt.
+func (s *server) sendExplained(x *exchange, key string) *client.Problem {
+	reply, refusal := s.await(x, s.Store.Owner(key), wire.Get{Key: key})
+	if refusal != nil {
+		return refusal
+	}
+	if len(reply.Orders) == 0 {
+		return problem(client.CodeUnavailable, "the store has gone back in time during this read")
+	}
+	o := x.withoutOthersKeys(reply.Orders[0].Order())
+	x.send(http.StatusOK, jsonType, func(b []byte) []byte {
+		if b = appendOrder(b, o); nonceWasTaken(o) {
+			b = appendField(b, "explained", true)
+		}
+		return b
+	})
 	return nil
 }
 
