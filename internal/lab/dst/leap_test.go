@@ -64,3 +64,29 @@ func TestAReorgOfTheBlockThatALeapLandsOnIsFollowed(t *testing.T) {
 		require(w.chainHalt(c) == "", "it halted")
 	}, func(w *world) { w.addChain(publicPool, blockTime, 1, false, func(c *modelChain) { c.finality = 64 }) })
 }
+
+// Bug 474.
+func TestAHaltedLaneKeepsNoOutageFromBeingLeapt(t *testing.T) {
+	stolen := func(usedAgain bool) func(*world, *modelChain) {
+		return func(w *world, c *modelChain) {
+			steal := func() { c.meddle(1, order.Call{Data: []byte{1}}) }
+			steal()
+			w.run(10 * time.Second)
+			require(w.checker.lane(w.lanes[1]).Halt != "", "the lane has not halted")
+			w.longOutage(c, func() {
+				if usedAgain {
+					w.after(chain.LeastLeap*blockTime/2, steal)
+				}
+			})
+			if usedAgain {
+				require(w.catchesUp(c, time.Minute) && len(w.leader().running.ledger.Outside(c.ID)) == 2, "the second theft was leapt")
+			} else {
+				require(w.catchesUp(c, 5*time.Second), "it has not caught up")
+			}
+			w.confirms(w.send(c))
+		}
+	}
+	twoKeys := func(w *world) { w.keys = 2 }
+	t.Run("the key lies idle", func(t *testing.T) { scenario(t, publicPool, stolen(false), twoKeys) })
+	t.Run("the key is used again", func(t *testing.T) { scenario(t, publicPool, stolen(true), twoKeys) })
+}

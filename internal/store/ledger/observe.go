@@ -44,10 +44,13 @@ func (l *Ledger) Wanted(chainID uint64) Wanted {
 	return w
 }
 
+// leapsHaltsFrom is the first version in which a lane's proved halt is no doubt. A stolen key's stays for ever.
+const leapsHaltsFrom = 7
+
 // certain reports whether nothing of a chain is in doubt, so that its lanes' nonces rest on receipts or on an operator's word.
 func (l *Ledger) certain(c *chain) bool {
 	return l.version >= 4 && !l.Recovering() && c.Halt == "" && c.Fork == 0 && c.Confirm == 0 && len(c.blocks) > 0 && c.newest().Ref == c.Cursor &&
-		!slices.ContainsFunc(c.lanes, func(ln *lane) bool { return ln.doubted() || ln.Halt != "" || ln.Halts.Doubt != none })
+		!slices.ContainsFunc(c.lanes, func(ln *lane) bool { return ln.doubted() || ln.Halts.Doubt != none || ln.Halt != "" && l.version < leapsHaltsFrom })
 }
 
 func (ln *lane) doubted() bool { return ln.Odd || ln.Ahead != 0 || ln.Behind != none }
