@@ -22,6 +22,8 @@ That part stays open: `TestOpenBug295ARecoveredOrderHasPaidForItsLostNoop`.
 A plain order's no-op has its order's mark, so the ledger now keeps it, and adds its fee. It counts against no limit. The sum is also taken whenever an order ends, so one that is cancelled, expires or confirms by a kept try has its lost skips, if those are final by then.
 `TestARecoveredPlainOrderHasPaidForItsLostNoop` and `TestAnOrderThatIsCancelledInARecoveryHasPaidForItsLostSkip` failed before. Neither was run on processes. After a recovery that found lost calls, each order's end costs two more reads of the state.
 
-**No fix is possible** for a carrier's no-op with today's marks. Take two lost histories whose carriers had different members, and were each replaced. The carriers were never mined, and the no-ops have the same bytes. A mark has room for one name.
+**No fix is possible** for a carrier's no-op with today's marks. Take two lost histories whose carriers had different members, and were each replaced. The carriers were never mined, and the no-ops have the same bytes. A mark has room for one name. A second reader, a model, confirmed that in the code.
+
+For a lost skip that becomes final after its order has ended, nothing was built. The end's event has gone by then. A read could add the fee, but the stores cannot turn a mark back into a key, so listings would still differ from it.
 
 Another tester then found that reads left the sum out if the order had no try. The tests had read only the ledger. `TestAnOrderWithNoTryShowsWhatALostOnePaid` reads the API's answer, and failed before.

@@ -10,4 +10,7 @@ A signing key that the lost history both added and removed is not read either, o
 
 **Left to try.** Finding each key's last transaction, and looking for the cluster's mark. That needs old state, which most endpoints lack.
 
+A second reader, a model, found no sound fix either, and built nothing. The kept state, the head and every nonce are the same whether a lost history used the key or its owner did before. So any rule that reads only those either halts both or neither.
+Recording a lane's first nonce before it trades is no help, since the snapshot is from before that record too.
+
 **Test.** `TestOpenBug376AChainThatWasAddedButNotStartedIsHaltedToo` is expected to fail.

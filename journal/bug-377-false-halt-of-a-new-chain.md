@@ -17,3 +17,5 @@ I had feared that a quick chain might clear it before the leader had added the n
 **Why no judge saw it.** The simulation adds no chain.
 
 **Cost.** None.
+
+**Rerun.** On processes, bug 426's case still halts, and trades no key twice.

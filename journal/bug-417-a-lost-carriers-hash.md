@@ -16,3 +16,5 @@ As for a plain order, nothing is found until a key has been replayed or read. Or
 **Cost.** One row for each such order, and a lookup by hash is a short scan.
 
 **Why no judge saw it.** None looks an order up by its hash after a recovery.
+
+**Rerun.** On processes, the hash gives 404 until the key is read, and then its order.

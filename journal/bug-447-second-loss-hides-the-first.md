@@ -17,3 +17,5 @@ A client that replayed later than that has lost its replay too, and needs the fi
 **Why no judge saw it.** The simulation's clients replay everything, whatever the time.
 
 **Cost.** A program that reads only `known_until` replays more than it needs. A new key that expired since the first loss is saved as `expired`, where it got 422.
+
+**Rerun.** After two restores on processes, `kestrel recover` prints both times.

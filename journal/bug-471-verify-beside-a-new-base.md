@@ -15,3 +15,5 @@ Passing with the older series was not built: a restore at that moment would be r
 **Cost.** A base that is truly lost is reported 15 s later.
 
 **Why no judge saw it.** The tests ran `verify` again until it passed.
+
+**Rerun.** Of 25 runs in the 3 s after a restore, on processes, three waited and none failed.

@@ -13,3 +13,5 @@
 **Cost.** One more field in a shard's answer.
 
 **Why no judge saw it.** None reads advice.
+
+**Rerun.** On processes, the repeat says only that there is nothing to recover.

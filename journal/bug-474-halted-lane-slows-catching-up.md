@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Why no judge saw it.** No test had both a halt and an outage long enough for a leap.
+
+**Rerun.** The tester's case signs after 5.4 s.
