@@ -50,7 +50,9 @@ const leapsHaltsFrom = 7
 // certain reports whether nothing of a chain is in doubt, so that its lanes' nonces rest on receipts or on an operator's word.
 func (l *Ledger) certain(c *chain) bool {
 	return l.version >= 4 && !l.Recovering() && c.Halt == "" && c.Fork == 0 && c.Confirm == 0 && len(c.blocks) > 0 && c.newest().Ref == c.Cursor &&
-		!slices.ContainsFunc(c.lanes, func(ln *lane) bool { return ln.doubted() || ln.Halts.Doubt != none || ln.Halt != "" && l.version < leapsHaltsFrom })
+		!slices.ContainsFunc(c.lanes, func(ln *lane) bool {
+			return ln.doubted() || ln.Halts.Doubt != none || ln.Halt != "" && l.version < leapsHaltsFrom
+		})
 }
 
 func (ln *lane) doubted() bool { return ln.Odd || ln.Ahead != 0 || ln.Behind != none }
