@@ -407,3 +407,4 @@ Each has who found it, its cause, its fix and what that cost. The manual lists [
 | [462](bug-462-replay-without-claims.md) | A replay repeated a call that another sender had made |
 | [475](bug-475-replacing-a-treasury.md) | The manual had no steps to replace a treasury's key |
 | [476](bug-476-far-endpoints-did-not-count.md) | One near endpoint chose the fees of a guard's transaction |
+| [463](bug-463-stale-pass.md) | A pass that led to no order made a later rerun trade twice |

@@ -49,6 +49,7 @@ export class Outcomes {
       const fails = streak.from <= this.#next && streak.outcome !== "passed";
       if (fails) this.#repeatedAt = sends;
       if (fails || passed) this.#next++;
+      else this.add(false, sends); // The earlier pass may have led to no order, and this failure may lead to one.
       return passed && !fails;
     }
     this.#next = Infinity;

@@ -998,3 +998,33 @@ openBug(365, "a rerun makes no call for the failure of a simulation that only ev
   const first = await runAt(100n);
   assert.equal(await runAt(101n).catch(() => first), first, "it is sent as well");
 });
+
+for (const sendsIt of [true, false]) {
+  const call = sendsIt ? "that call" : "another";
+
+  test(`a pass that led to no order does not let a later rerun add ${call} to the fallback`, async (t) => {
+    const { send, simulate, config } = limitBuy(194n);
+    const { trade } = newTrader();
+    const run = () => new KestrelProvider(kestrel, config).request;
+    const [chosen, fallback] = [sendsIt ? send : sendOf(trade(1n)), sendOf(trade(2n))];
+    const first = run();
+    await setPrice(194n, 101n);
+    await assert.rejects(first(simulate), { code: 3 });
+    await setPrice(194n, 100n);
+    await first(simulate);
+    t.mock.method(kestrel, "submit", () => Promise.reject(new Error("the script dies")), { times: 1 });
+    await assert.rejects(first(chosen), { code: 4900 });
+    const runAt = async (price: bigint) => {
+      await setPrice(194n, price);
+      const request = run();
+      return request(
+        await request(simulate).then(
+          () => chosen,
+          () => fallback,
+        ),
+      ).catch(({ code }) => code);
+    };
+    const fellBack = await runAt(101n);
+    assert([fellBack, -32002].includes(await runAt(100n)), "both are sent");
+  });
+}
