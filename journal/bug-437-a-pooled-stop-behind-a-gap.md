@@ -32,4 +32,7 @@ The pending nonce is the word of the endpoint that takes the lane's sends, which
 It asks that no pool held the stop when it was given up, and no longer that none did for 5 s, which the manual never said. The simulation allows the early no-op only if a node lacks the call.
 
 **Tests.** `TestAnUnfiredStopThatAPoolHoldsKeepsItsTry` failed before in three of its four cases. `TestUnfiredStopsThatNodesHaveLostCostNoSoundCallItsTry` bounds the cost. `TestAnUnfiredStopIsGivenUpEarlyOnlyIfNoNodeHoldsIt` plants seven violations for the audit.
-The soak of seed 351104412, with quotas, ran for 8 minutes with the fix. Its 81,656 orders passed the judge and the strict audit, and the longest gap was 46 s.
+The soak of seed 351104412, with quotas, ran for 8 minutes with the fix. Its 81,656 orders passed the judge and the strict audit, and the longest gap was 46 s. But only one stop unfired in it.
+
+So it ran again for 6 minutes on a starved host, with a reorg after most falls of the price, before and after the fix. Before, the strict audit found four early no-ops on Base's model. After, it found none, and 45 rightful ones on the other chains. Behind providers, those of one lane came 0.15 to 0.45 s apart.
+The soak's own judge failed that second run. It found [bug 455](bug-455-a-stop-that-fires-again.md), and replayed orders that waited unsigned for up to 98 s after the recovery, against 57 s before the fix. The first of those had passed its limit before any stop got a no-op. They were not traced further.

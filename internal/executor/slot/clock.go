@@ -106,7 +106,7 @@ func (l *Line) noteBreak(v *View) {
 	}
 }
 
-func (l *Line) forgetTurn() { l.skips, l.seenPasses, l.misjudged = 0, 0, 0 }
+func (l *Line) forgetTurn() { l.skips, l.unsentSkips, l.seenPasses, l.misjudged = 0, 0, 0, 0 }
 
 // isUnhealthy reports a pause, a lack of funds or signers, or a market that no no-op could pay. The 60 s begin when those end.
 func (l *Line) isUnhealthy(v *View) bool {
@@ -199,7 +199,7 @@ func (l *Line) Stall(v *View) *wire.Stall {
 	var stall wire.Stall
 	isOpen := l.first != nil && v.Now-l.first.signedAt >= time.Second
 	if isOpen {
-		stall = wire.Stall{Nonce: l.first.Order.Nonce, Next: v.Next, Block: l.cursor, Skips: l.skips, Lost: l.inTouch.age, Doubtful: l.first.doubtful.attempts}
+		stall = wire.Stall{Nonce: l.first.Order.Nonce, Next: v.Next, Block: l.cursor, Skips: l.offeredSkips(), Lost: l.inTouch.age, Doubtful: l.first.doubtful.attempts}
 	}
 	if isOpen && l.hasTaken() {
 		stall.Taken = max(l.age(l.first, v)-(v.Now-l.takenAt), 1)

@@ -35,6 +35,8 @@ type front struct {
 	sinceAt time.Duration
 	// skips are the blocks for which it has been Skipped since then. seenPasses counts only what this holder has seen.
 	skips, seenPasses int
+	// unsentSkips are those of its skips for which a failed check kept it from nodes.
+	unsentSkips int
 	// misjudged is 1 if the block before those was taken for a queue, and the next showed that it was none.
 	misjudged int
 	// queued means that the last block had gas to spare, and took an earlier call of ours.
@@ -155,9 +157,15 @@ func (l *Line) count(blocks int, v *View) {
 		if l.skips += blocks; l.queued { // On a busy chain a call's first block always takes earlier ones of ours.
 			l.misjudged = 1
 		}
+		if l.first.Barred != nil && l.first.State(v) == Unsent {
+			l.unsentSkips += blocks
+		}
 	}
 	l.queued = l.Standing == Queued && l.skips == 0 && l.first.fits(v)
 }
+
+// offeredSkips returns the skips that say something of what miners think of the first slot.
+func (l *Line) offeredSkips() int { return max(l.skips-l.unsentSkips, 0) }
 
 // awaitsFirstAnswer reports whether a new holder has yet to hear of its first slot. It would take a block for an outage meanwhile.
 func (l *Line) awaitsFirstAnswer(v *View) bool {

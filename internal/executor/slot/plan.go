@@ -152,7 +152,11 @@ func (l *Line) hadTurn(v *View) bool {
 	hadChance := l.Standing == Skipped && (!l.debt.overdue || l.debt.isNoop) && (l.passes > s.passes || s.Complaint == chain.Doubtful)
 	owedRaise := !s.mayBeCleared() && len(s.Order.Attempts) == 1 && outbid(s.Attempt.Fees.Tip) <= l.mostTip(s, v)
 	mayOfferMore := s.canRaise(v) && !s.Ignored && (s.underpriced(v) || l.belowFloor(s, v) || owedRaise || l.needsOtherBytes(s, v))
-	turnIsOver := l.skips >= max(int(turn/l.beat.pace(v)), v.round(), 2) && v.Now-l.sinceAt >= turn-v.Profile.BlockTime
+	skips := l.skips
+	if s.Barred == nil {
+		skips = l.offeredSkips()
+	}
+	turnIsOver := skips >= max(int(turn/l.beat.pace(v)), v.round(), 2) && v.Now-l.sinceAt >= turn-v.Profile.BlockTime
 	if s.hasVerdict() || s.AwaitedTag && s.obstacle(v) != nil { // A turn is time for raises, and it can have none.
 		turnIsOver = l.skips >= v.round()
 	}

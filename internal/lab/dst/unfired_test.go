@@ -66,3 +66,37 @@ func TestUnfiredStopsThatNodesHaveLostCostNoSoundCallItsTry(t *testing.T) {
 		})
 	}
 }
+
+// refires has the pool lose an unfired stop, whose trigger holds again just before its 25 s are over. Miners still shun it.
+func (w *world) refires(c *modelChain) *order.Spec {
+	stops, _ := w.unfires(c, 1, 2)
+	w.after(24*time.Second, func() { c.price = -1 })
+	return stops[0]
+}
+
+// Bug 455.
+func TestAStopThatFiresAgainGetsItsTurn(t *testing.T) {
+	for name, killsHolder := range map[string]bool{"one holder": false, "two holders": true} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, privatePool, func(w *world, c *modelChain) {
+				stop := w.refires(c)
+				if w.run(20 * time.Second); killsHolder {
+					w.holder().kill()
+				}
+				w.run(7 * time.Second)
+				c.shunned = nil
+				w.runsWithoutNoop(stop)
+			})
+		})
+	}
+}
+
+func TestAStopIsNotChargedForBlocksThatNeverHadIt(t *testing.T) {
+	scenario(t, privatePool, func(w *world, c *modelChain) {
+		stop := w.refires(c)
+		w.await("its no-op", func() bool { return w.order(stop).Newest().Kind == order.Noop })
+		require(w.order(stop).Failure.Reason == order.Delayed, "it fails as %v", *w.order(stop).Failure)
+		c.shunned = nil
+		w.confirms(stop)
+	})
+}
