@@ -61,7 +61,7 @@ func TestOnlyAnOfferOverTheNoopsCeilingStopsTheClock(t *testing.T) {
 	for tip, want := range map[uint64]int{6 * gwei: 16, 60 * gwei: 0} {
 		onEachPace(t, order.Gwei(tip), func(t *testing.T, r *rig) {
 			r.Head.BaseFee, r.Prices.Suggested = 46*gwei, tip
-			if noops := r.wants(tip, time.Hour); noops != want || r.minedAt > promise || want == 0 && isNoop(r.slots[0].Order) {
+			if noops := r.wants(tip, time.Hour); noops != want || r.minedAt > promise || want == 0 && isNoop(r.slots[1].Order) {
 				t.Errorf("%d calls got no-ops, the last after %s", noops, r.minedAt)
 			}
 		})

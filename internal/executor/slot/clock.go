@@ -28,6 +28,8 @@ type moment struct{ at, age time.Duration }
 type clock struct {
 	// No slot's time is counted from before from.
 	from time.Duration
+	// surelyFrom is that time, were every estimate of the tip that has moved it wrong.
+	surelyFrom time.Duration
 	// inTouch is when the lane was last not cut off, and heard when no send of its first slot was waiting for a known answer.
 	inTouch, heard moment
 	// wasCutOff is what the last look found. cutOffIn is the newest block that came while that was more than a moment.
@@ -57,10 +59,16 @@ func (l *Line) age(s *Slot, v *View) time.Duration {
 func (l *Line) tick(v *View) {
 	s := l.first
 	l.noteBreak(v)
+	l.testing = l.seemsTooDear(v) && s.offersAll(v) || l.mustTest(s, v)
 	switch {
 	case l.isUnhealthy(v):
 		l.goBack(0, v)
 		l.forgetTurn()
+	case l.seemsTooDear(v):
+		surelyFrom := l.surelyFrom
+		l.goBack(0, v)
+		l.forgetTurn()
+		l.surelyFrom = surelyFrom
 	case s.spurned && s.Unanswered(), s.outlasted: // So the trouble was not the call's.
 		l.goBack(l.heard.age, v)
 		l.forgetTurn()
@@ -96,6 +104,7 @@ func (l *Line) moment(v *View) moment { return moment{v.Now, l.age(l.first, v)} 
 // goBack sets the clock back to an age of the first slot.
 func (l *Line) goBack(age time.Duration, v *View) {
 	l.from, l.inTouch.age, l.heard.age = max(l.from, v.Now-age), min(l.inTouch.age, age), min(l.heard.age, age)
+	l.surelyFrom = l.from
 }
 
 // noteBreak starts the count afresh from the end of a time without a majority or an executor.
@@ -111,7 +120,7 @@ func (l *Line) forgetTurn() { l.skips, l.unsentSkips, l.seenPasses, l.misjudged 
 // isUnhealthy reports a pause, a lack of funds or signers, or a market that no no-op could pay. The 60 s begin when those end.
 func (l *Line) isUnhealthy(v *View) bool {
 	s := l.first
-	tooDear := s.pricedOut(v) && v.blockCost() > s.noopLimit(v.NoopGas, v)
+	tooDear := s.pricedOut(v) && v.Head.BaseFee > s.noopLimit(v.NoopGas, v) || l.seemsTooDear(v) && s.hasFailedTest(v)
 	return v.Paused && s.isLive() && !s.Order.Ended() || v.NoSigner || tooDear || s.unfunded(v)
 }
 
@@ -269,6 +278,9 @@ func (l *Line) Resume(slots []*Slot, saved wire.Stall, v *View) {
 	l.heard = moment{v.Now - outageAfter, l.inTouch.age}
 	if !l.first.isCall() || l.inTouch.age < patience/2 {
 		l.heard.age = max(cmp.Or(l.first.raisedAt, l.from), cmp.Or(l.takenAt, l.from), l.from) - l.from
+	}
+	if l.surelyFrom = l.from; l.seemsTooDear(v) { // That would explain a count that is short of the journal's.
+		l.surelyFrom = slots[0].signedAt
 	}
 	if first.Nonce == saved.Nonce {
 		l.skips = saved.Skips

@@ -42,23 +42,54 @@ func TestAnEstimateRestartsNoCountWhileBlocksMineOurs(t *testing.T) {
 	}
 }
 
-func TestATipThatNoNoopCouldPayCostsNoTry(t *testing.T) {
-	r := atTheCeiling()
-	r.flood(3 * turn)
-	r.Prices.Suggested, r.takes = 33*gwei, func(*order.Order) bool { return false }
-	r.run(2 * promise)
-	for _, s := range r.slots {
-		if isNoop(s.Order) {
-			t.Errorf("nonce %d has a no-op", s.Order.Nonce)
+// quietly runs a chain that mines nothing of the shard but this lane's no-ops.
+func (r *rig) quietly(d time.Duration) {
+	for end := r.Now + d; r.Now < end && len(r.slots) > 0; r.block() {
+		if r.takes(r.slots[0].Order) {
+			r.Progress.Mined = r.Cursor + 1
 		}
 	}
 }
 
-func TestOpenBug436AWrongSuggestionLeavesNoGapOnAQuietChain(t *testing.T) {
+func TestATipThatNoNoopCouldPayCostsOnlyTheFirstCallItsTry(t *testing.T) {
+	for _, pace := range []time.Duration{fast, slow} {
+		r := atTheCeiling()
+		r.flood(3 * turn)
+		r.Profile.BlockTime, r.Prices.Suggested, r.takes = pace, 33*gwei, func(*order.Order) bool { return false }
+		r.run(promise)
+		r.takeOver()
+		r.run(promise)
+		for _, s := range r.slots[1:] {
+			if isNoop(s.Order) {
+				t.Errorf("with blocks of %s, nonce %d has a no-op", pace, s.Order.Nonce)
+			}
+		}
+	}
+}
+
+func TestAWrongSuggestionLeavesNoGapOnAQuietChain(t *testing.T) {
+	for _, pace := range []time.Duration{fast, slow} {
+		for _, handover := range []bool{false, true} {
+			r := atTheCeiling()
+			r.Profile.BlockTime, r.Prices.Suggested = pace, 33*gwei
+			if r.quietly(2 * slow); handover {
+				r.takeOver()
+				r.act()
+			}
+			if r.quietly(promise - r.Now); len(r.slots) > 0 {
+				t.Errorf("with blocks of %s and handover %t, %d nonces are open", pace, handover, len(r.slots))
+			}
+		}
+	}
+}
+
+func TestOpenBug436ABriefWrongSuggestionLeavesNoGapOnAQuietChain(t *testing.T) {
 	knownbug.Expect(t, 436, "nonces are open")
 	r := atTheCeiling()
 	r.Prices.Suggested = 33 * gwei
-	if r.run(promise); len(r.slots) > 0 {
+	r.quietly(35 * time.Second)
+	r.Prices.Suggested = 0
+	if r.quietly(promise - r.Now); len(r.slots) > 0 {
 		t.Errorf("%d nonces are open", len(r.slots))
 	}
 }
