@@ -232,6 +232,7 @@ func (l *Lane) look() {
 	v.Ceilings, v.Configured, v.MaxGas = rules.Ceilings.Lower(l.chain.Ceilings).Lower(l.state.Ceilings), rules.Ceilings, rules.MaxGas
 	v.Answering, v.Pending, v.ShowsPool = b.answering && l.abreast && l.stamped, b.pending, b.showsPool
 	v.Balance, v.Spare = saturated(&l.state.Balance), saturated(new(l.spare()))
+	v.Overdrawn = l.reserved.Gt(&l.state.Balance)
 	v.Share, v.Private, v.OnlySlow = l.share(), b.private, l.isOnlySlow()
 	v.NoSigner, v.QuotaTime = l.signing.silence.lasts(l.now), l.quotaTime()
 	v.Paused = l.state.ModeOn(&l.chain) == order.Paused

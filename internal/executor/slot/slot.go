@@ -59,6 +59,8 @@ type View struct {
 	RestartFence order.Nonce
 	// Balance is the lane's, of which Spare is not reserved, and Share falls to each slot of a full window. Each is in wei, and saturates.
 	Balance, Spare, Share uint64
+	// Overdrawn means that the open slots together reserve more than the balance on which two endpoints agree.
+	Overdrawn bool
 }
 
 // Spend takes from Spare what an attempt reserves beyond the one that it replaces.

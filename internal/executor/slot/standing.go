@@ -110,8 +110,8 @@ func (s *Slot) pricedOut(v *View) bool {
 
 // unfunded reports whether the slot waits for a top-up, as any other would.
 func (s *Slot) unfunded(v *View) bool {
-	// A barred call is not sent again, so no node can take its complaint back.
-	if s.Complaint == chain.NoFunds && s.Barred == nil || s.reserved() > v.Balance {
+	// A node's complaint counts only if the agreed balance bears it out. A barred call is not sent again, so no node can take that back.
+	if s.Complaint == chain.NoFunds && s.Barred == nil && v.Overdrawn || s.reserved() > v.Balance {
 		return !s.isCall() || s.Order.Spec.Call.Value.IsZero() || v.Balance < times(v.NoopGas, outbid(s.Attempt.Fees.Cap))
 	}
 	return s.isCall() && s.underpriced(v) && s.hasRoom(v) && !s.affordsBump(v)
