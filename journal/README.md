@@ -389,6 +389,8 @@ Each has who found it, its cause, its fix and what that cost. The manual lists [
 | [436](bug-436-an-estimate-restarts-the-count.md) | A shunned call at the ceiling got no no-op for 114 s |
 | [437](bug-437-a-pooled-stop-behind-a-gap.md) | A stop that a pool holds behind a gap gets an early no-op |
 | [455](bug-455-a-stop-that-fires-again.md) | A stop that fired again was given up at once, as `unincludable` |
+| [456](bug-456-one-nodes-word-on-funds.md) | One endpoint's "insufficient funds" restarted the 60 s |
+| [457](bug-457-endpoints-that-fall-behind.md) | Endpoints that all fall behind stop the count |
 | [438](bug-438-signing-stops-behind-a-quota.md) | Signing stops for 3 s in a cascade behind a learnt quota |
 | [440](bug-440-too-late-after-a-recovery.md) | `too_late` is not final for a try that outlasts a recovery |
 | [441](bug-441-prices-without-simulations.md) | Without `eth_simulateV1`, a late price is judged at the head's time |

@@ -8,14 +8,23 @@
 
 **Proved, in the slot's core.** `isUnhealthy` restarted the count whenever a call was priced out and the base fee plus a suggested or learnt tip passed `noop_fee_ceiling`. The guarantees allow that only if blocks cost that much. With the soak's ceilings, a base fee like its own and either tip at 33 gwei, all ten nonces were open after 60 s, and the first had one attempt. With neither tip, the line was cleared in time. So that base fee alone does not keep a no-op from being priced, or the debt from being paid.
 
-**Not proved.** Nothing shows that the lane saw a tip above 30 gwei. Two facts speak against a lasting one. Other lanes' no-ops tipped 22 gwei, and a mined transaction of ours lowers the offer to its own tip. A brief one every half minute would be enough, since one look restarts the count. The other suspect is a state of the first holder alone that counts as being cut off, such as a head that trails the store's cursor. It was not tested. The case was not rerun in the simulation or on real processes.
+**Not proved.** Nothing shows that the lane saw a tip above 30 gwei. Two facts speak against a lasting one. Other lanes' no-ops tipped 22 gwei, and a mined transaction of ours lowers the offer to its own tip. A brief one every half minute would be enough, since one look restarts the count. The other suspect is a state of the first holder alone that counts as being cut off, such as a head that trails the store's cursor. It was not tested.
 
 **Fix.** While a block of the last 5 s (or the last round, if longer) has mined a transaction of the shard, only the base fee can show that blocks are too dear. No transaction of ours pays more than a no-op may.
 
 **Cost.** If tips really leap past `noop_fee_ceiling`, the count restarts up to that much later. A line that falls due meanwhile gets its no-ops, and loses those tries. There are no new calls or waits.
 
-**Still open.** If blocks mine nothing of the shard, a wrong estimate still restarts the count, for as long as it lasts.
+**A second fix.** If blocks mined nothing of the shard, a wrong estimate still restarted the count for as long as it lasted. The simulation showed that with a suggested tip and six shunned calls.
+The clock now also keeps the count as it would be without any estimate. When that reaches 40 s, or 24 s on 12 s blocks, the first call gets a no-op that offers all of `noop_fee_ceiling`. If the next blocks mine it, that count holds and the line is cleared. If they leave it out, the estimate is believed. A new holder that finds such an estimate goes by the journal's time.
 
-**Left to try.** Give the first call alone a no-op, and believe the estimate only once blocks leave that out. That costs each lane one try in a real spike. Read the lane's saved `Stall` and the offer from a soak's stores, to tell the two suspects apart.
+**Its cost.** A true estimate that lasts so long costs each busy lane its first call's try, which fails an order with `once`, and one no-op at the ceiling. The guarantees allow that much. Two tests that had allowed no lost try now allow that one.
+On 12 s blocks the audit would call that try's reason untrue, since it allows such a no-op only from 36 s. No fault test has such a spike, and the audit is unchanged.
 
-**Tests.** `TestAnEstimateRestartsNoCountWhileBlocksMineOurs` failed before the fix. `TestATipThatNoNoopCouldPayCostsNoTry` passes before and after. `TestOpenBug436AWrongSuggestionLeavesNoGapOnAQuietChain` is expected to fail. The soak's judge and the audit both saw the gap. The simulation's tests pass with the fix, and none of them had shown it.
+**Still open.** An estimate that ends before it is tested is believed. One of 39 s so gives a line about 80 s. Testing sooner would cost a try in every brief spike. Not believing it would cost a whole line its tries when a true spike falls through the prices between the ceilings.
+
+**Seen on the way.** A suggestion of over 64 times any tip that was needed is ignored, so it restarts no count even if it is true. The line then gets its no-ops at 40 s, as when miners take nothing.
+
+**Left to try.** Have an idle lane send the no-op that tests the estimate, which costs no try. Read the lane's saved `Stall` and the offer from a soak's stores, to tell the two suspects apart.
+
+**Tests.** `TestAnEstimateRestartsNoCountWhileBlocksMineOurs` failed before the first fix, and `TestAWrongEstimateLeavesNoGapOnAQuietChain` before the second. `TestATrueEstimateCostsOnlyTheFirstCallItsTry` bounds the cost. `TestOpenBug436ABriefWrongSuggestionLeavesNoGapOnAQuietChain` is expected to fail.
+The soak's judge and the audit both saw the gap. Neither fix was shown on real processes.
