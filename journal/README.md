@@ -411,3 +411,4 @@ Each has who found it, its cause, its fix and what that cost. The manual lists [
 | [475](bug-475-replacing-a-treasury.md) | The manual had no steps to replace a treasury's key |
 | [476](bug-476-far-endpoints-did-not-count.md) | One near endpoint chose the fees of a guard's transaction |
 | [463](bug-463-stale-pass.md) | A pass that led to no order made a later rerun trade twice |
+| [477](bug-477-small-quota-never-learnt.md) | A quota of under 15 calls a second was never learnt |

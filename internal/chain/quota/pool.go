@@ -16,7 +16,7 @@ const (
 	// absence is how long an executor keeps its share without a report.
 	absence = 2 * time.Second
 	// leastCalls is the lowest limit that is ever learnt, in calls of eth_call a second.
-	leastCalls = 15
+	leastCalls = 2
 )
 
 // Pool is one endpoint's budget for a whole cluster.

@@ -249,3 +249,14 @@ func TestRefusalsAtTheLimitAreNotTakenForRandomOnes(t *testing.T) {
 		}
 	}
 }
+
+// Bug 477.
+func TestAQuotaOfAFewCallsASecondIsLearnt(t *testing.T) {
+	for _, calls := range []float64{5, 10, 14} {
+		c := newCluster(26 * calls)
+		c.run(10 * time.Second)
+		if through, _, refused := c.run(time.Minute); refused > 2*c.perSecond || through[Send] == 0 {
+			t.Errorf("of %.0f calls a second, %.0f units got through, and %.0f were refused", calls, through, refused)
+		}
+	}
+}
