@@ -412,3 +412,4 @@ Each has who found it, its cause, its fix and what that cost. The manual lists [
 | [476](bug-476-far-endpoints-did-not-count.md) | One near endpoint chose the fees of a guard's transaction |
 | [463](bug-463-stale-pass.md) | A pass that led to no order made a later rerun trade twice |
 | [477](bug-477-small-quota-never-learnt.md) | A quota of under 15 calls a second was never learnt |
+| [464](bug-464-viem-retries-an-estimate.md) | viem's hidden retry passed over a remembered failure |

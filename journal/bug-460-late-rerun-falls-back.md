@@ -1,6 +1,6 @@
 # Bug 460: a late rerun took a call that it had made for a failure
 
-**Found by** a developer, a model, in [runs of the rule for reruns](rerun-rule.md).
+**Narrowed, and still open. Found by** a developer, a model, in [runs of the rule for reruns](rerun-rule.md). An independent tester, a model, found it too, also with ethers and with an outage of Kestrel.
 
 **How it showed.** A viem script simulates a limit, and sells at market on any error. The limit traded. The job was rerun 30 s later at another price, and sold at market too: 54 of 144 sales traded twice.
 
@@ -12,4 +12,7 @@
 
 **Why no judge saw it.** Every story reran its job at once, through a sound endpoint.
 
-**Cost.** Such a rerun is refused: 19 of those 24 late ones were. It needs an endpoint that keeps old state, or a price at which the call passes.
+**Cost.** Such a rerun is refused: 19 of those 24 late ones were.
+
+**What is left.** To finish, it needs an endpoint that keeps old state, or a price at which the call passes. "Open bug 460" is expected to fail.
+No receipt holds what a call returned, and a script may use that, so the provider does not invent it.

@@ -24,6 +24,7 @@ export const codes = {
   unsupported: 4200,
   unknown: 4900,
   wrongChain: 4901,
+  unclassified: -1,
 };
 
 export const unknownError = (cause: unknown) =>

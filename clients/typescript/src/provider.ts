@@ -323,6 +323,7 @@ export class KestrelProvider {
     const met = error
       ? await untilAnswered(() => this.#failEstimate(step, error))
       : await this.#job.current(step).catch(() => undefined); // The send will report that.
+    if (error && !met?.order) throw countedError(error);
     if (!met?.order) return estimate;
     const { handle, order } = met;
     if (!order.unknownKey) return error ? quantity(order.gasUsed ?? lastAttempt(order)?.gasLimit) : estimate;
@@ -330,7 +331,8 @@ export class KestrelProvider {
     this.#job.toldOfFailure(handle);
     const message =
       "this call reverted or was refused in an earlier run of this job: send the call again to give it another try";
-    throw isRevert(error) ? error : new ProviderError({ code: codes.reverted, message, data: "0x" });
+    if (error && isRevert(error)) throw countedError(error);
+    throw new ProviderError({ code: codes.reverted, message, data: "0x" });
   }
 
   async #failEstimate(step: Hex, error: ProviderError): Promise<{ handle: Hex; order?: Order }> {
@@ -461,6 +463,15 @@ export class KestrelProvider {
     const agreed = member.outcome === "succeeded" && member.blockHash === receipt.blockHash;
     return agreed ? memberReceipt(handle, member, receipt) : null;
   }
+}
+
+/** Each failed estimate uses up a try, and viem asks again after some codes only. So all get one of those, and every run asks as often. */
+function countedError(error: ProviderError): ProviderError {
+  const { message, data } = error;
+  const code = isRevert(error) ? codes.reverted : codes.unclassified;
+  return [code, codes.wrongChain].includes(error.code)
+    ? error
+    : new ProviderError({ code, message, data }, { cause: error });
 }
 
 /** ethers takes any error of an estimate for a revert, so one that depends on Kestrel waits for it. */

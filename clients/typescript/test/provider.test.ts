@@ -1028,3 +1028,33 @@ for (const sendsIt of [true, false]) {
     assert([fellBack, -32002].includes(await runAt(100n)), "both are sent");
   });
 }
+
+for (const message of ["header not found", "execution reverted"]) {
+  test(`viem's estimate fails in a rerun, if the script went on after "${message}"`, async (t) => {
+    const { trade, job } = newTrader();
+    const endpoint = await startEndpoint(t, chain.rpc[0]);
+    const run = async () => {
+      const provider = new KestrelProvider(kestrel, { ...job({ signer }), rpc: endpoint.rpc });
+      const wallet = createWalletClient({ account: signer, transport: custom(provider) }).extend(publicActions);
+      await assert.rejects(wallet.estimateContractGas({ ...perps, functionName: "execute", args: trade(1n) }));
+      return provider.request(sendOf(trade(2n)));
+    };
+    const { relay } = endpoint;
+    const error = JSON.stringify({ error: { code: -32000, message } });
+    endpoint.relay = (response, method, reply) => response.end(method === "eth_estimateGas" ? error : reply);
+    const fallback = await run();
+    endpoint.relay = relay;
+    assert.equal(await run(), fallback);
+  });
+}
+
+openBug(460, "a made call is simulated on a pruned node", /no longer be simulated/, async (t) => {
+  const { send, simulate, config } = limitBuy(195n);
+  const endpoint = await startEndpoint(t, chain.rpc[0]);
+  await setPrice(195n, 100n);
+  await new KestrelProvider(kestrel, config).request(send);
+  const errors = ["missing trie node", "execution reverted"];
+  endpoint.relay = (response, method, reply) =>
+    response.end(method === "eth_call" ? JSON.stringify({ error: { code: -32000, message: errors.pop() } }) : reply);
+  await new KestrelProvider(kestrel, { ...config, rpc: endpoint.rpc }).request(simulate);
+});
