@@ -17,7 +17,7 @@ type Series struct {
 	AllGas uint64
 	// Capped means that no run may have more gas than a transaction can, so nothing is added to measure it.
 	Capped bool
-	// Aside means that it is no part of a gas trial.
+	// Aside means that it is no part of a gas trial. It has one call, of which only the success matters.
 	Aside bool
 }
 

@@ -114,6 +114,8 @@ type Query struct {
 	Price uint64
 	// Code, unless nil, is put at the address that a condition calls, by a state override.
 	Code []byte
+	// Time, unless zero, is the timestamp that a Call finds, by a block override.
+	Time uint64
 	// Decisive means that this read of accounts is compared, with an endpoint that is prompt. Calls always are.
 	Decisive bool
 	// FirstWord is where the part of a Call's result begins that its answer keeps, which is at most WindowWords long.

@@ -38,13 +38,12 @@ func (s *Sizing) TestLasting(p *Plan, from common.Address, feed *order.Feed, tim
 	return &LastingTest{update{*feed, at}, timestamp - s.Head.Time}
 }
 
-// Answer returns the run's.
-func (t *LastingTest) Answer(answers []chain.Answer) *chain.Answer { return &answers[t.at] }
-
-// Result passes unless the run failed on every endpoint that made it.
+// Result passes if the run did on some endpoint, or if the endpoints say that they cannot make it. Silence is no pass, and nor is a rate limit.
 func (t *LastingTest) Result(answers []chain.Answer) Result {
-	run := t.Answer(answers)
-	if run.Status != chain.Answered || run.Runs[0].Succeeded || slices.ContainsFunc(run.Voices, func(v chain.Voice) bool { return v.Succeeded }) {
+	switch run := &answers[t.at]; {
+	case run.Status != chain.Answered && run.Limit == 0:
+		return unknown("the update call of source %q could not be run at the next block's time: %s", t.feed.Source, run.Detail)
+	case run.Status != chain.Answered, run.Runs[0].Succeeded, slices.ContainsFunc(run.Voices, func(v chain.Voice) bool { return v.Succeeded }):
 		return Result{Passed: true}
 	}
 	return Unfed(chain.UpdateRefuses(t.feed, fmt.Sprintf("it would fail in the next block, %d s after the newest", t.ahead)))

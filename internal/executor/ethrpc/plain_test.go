@@ -74,6 +74,7 @@ var witnesses = []string{
 	`GASPRICE ISZERO @work JUMPI 200 200 MUL 40 MUL GAS LT @skip JUMPI work: 1 BALANCE 200 200 MUL MLOAD skip: ; is gated, unless gas is free`,
 	`BASEFEE ISZERO @work JUMPI 200 200 MUL 40 MUL GAS LT @skip JUMPI work: 1 BALANCE 200 200 MUL MLOAD skip: ; is gated, unless there is no base fee`,
 	`CALLDATASIZE @inner JUMPI 0 0 1 0 ADDRESS GAS DELEGATECALL @yes JUMPI 0 0 REVERT inner: 1 0 SSTORE yes: ; writes, as from behind a proxy`,
+	`0 CALLDATALOAD TIMESTAMP LT @yes JUMPI 0 0 REVERT yes: ; reverts from the time that it is given`,
 }
 
 const (
@@ -99,6 +100,7 @@ const (
 	gatedIfPaid
 	gatedIfBaseFee
 	proxiedWriter
+	expiring
 )
 
 func witness(i int) common.Address { return crypto.CreateAddress(testSigner, uint64(i)) }

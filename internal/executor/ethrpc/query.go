@@ -16,7 +16,9 @@ type dialect struct{ estimatesByNumber, validatesRuns bool }
 func (r *request) query(q *chain.Query, at order.BlockRef, in dialect) {
 	switch q.Kind {
 	case chain.Call:
-		if isCondition(q) {
+		if q.Time != 0 {
+			r.timed(q, at)
+		} else if isCondition(q) {
 			r.direct(&q.Call, q.Code, at)
 		} else {
 			r.method("eth_call").call(q).pin(at.Hash)

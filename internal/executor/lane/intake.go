@@ -34,9 +34,8 @@ type intake struct {
 	// sizing chooses gas limits. runs holds each item's part in it.
 	sizing *check.Sizing
 	runs   []*check.Pair
-	// lasting has each item's test of its appended bytes, or nil, and lastingRuns what is known of the endpoints' answers to those.
-	lasting     []*check.LastingTest
-	lastingRuns simulations
+	// lasting has each item's test of its appended bytes, or nil.
+	lasting []*check.LastingTest
 	// limitTests holds the index of the answer on each item's own gas limit, or -1.
 	limitTests []int
 	// contracts says which addresses have code.
@@ -240,7 +239,8 @@ func (l *Lane) check(b *batch, items []wire.Item) {
 		in.limitTests[i] = l.planLimitTest(&j.plan, item.Spec)
 		in.checks[i] = j.plan.Order(item.Spec, l.state.ID.Signer, item.Spec.GasLimit, item.After)
 		j.plan.Reprice(&in.checks[i], item.Gas)
-		in.runs[i], in.lasting[i] = l.planRuns(j, &item), l.planLasting(j, item.Spec)
+		in.runs[i] = l.planRuns(j, &item)
+		in.lasting[i] = in.sizing.TestLasting(&j.plan, l.state.ID.Signer, item.Spec.Append, l.cfg.Profile.ComingTime(j.head.Time, j.stamp.Wall.Std()))
 	}
 	queries := j.plan.Queries
 	if b.fetched != nil {
@@ -315,7 +315,6 @@ func (l *Lane) checked(j *job, answers []chain.Answer) {
 		l.blameRuns()
 	}
 	in.contracts.note(answers, l.now)
-	l.noteLasting(answers)
 	txs, budget := make([]wire.Unsigned, 0, len(in.checks)), l.spare()
 	for i := range in.checks {
 		item, result := &in.items[i], l.resultOf(j, i, answers)

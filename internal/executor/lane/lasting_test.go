@@ -1,7 +1,6 @@
 package lane
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -55,36 +54,26 @@ func TestNoCallIsSignedWithAPriceThatTheNextBlockWouldRefuse(t *testing.T) {
 	}
 }
 
-func TestOpenBug441APriceIsTestedForTheNextBlockWithoutSimulations(t *testing.T) {
+// Bug 441.
+func TestNoCallIsSignedWhileItsPriceGoesUntestedForWantOfAnAnswer(t *testing.T) {
+	for name, silence := range map[string]chain.Answer{"a rate limit": {Rationed: true}, "an outage": {}} {
+		r := slowOracleRig(12, 12)
+		answers := r.simulation
+		r.simulation = func(*chain.Series) chain.Answer { return silence }
+		for offered := r.clock; r.clock-offered < time.Minute; r.run(time.Second) {
+			if r.signs(pulledCall) {
+				t.Fatalf("after %s of %s it is signed with an untested price", r.clock-offered, name)
+			}
+		}
+		if r.simulation = answers; !r.signs(pulledCall) {
+			t.Errorf("after %s the verdicts are %+v", name, r.ready.Verdicts)
+		}
+	}
+}
+
+func TestOpenBug441APriceIsTestedForTheNextBlockThoughNoEndpointRunsACallThere(t *testing.T) {
 	knownbug.Expect(t, 441, "signed with an untested price")
 	if slowOracleRig().signs(pulledCall) {
 		t.Error("it is signed with an untested price")
-	}
-}
-
-// slowRuns is a world in which no read with a simulation is answered within max_check_age.
-type slowRuns struct{ *oracleRig }
-
-func (r slowRuns) Read(id uint64, at order.BlockRef, queries []chain.Query) {
-	r.slowQuery = func(q chain.Query) bool { return q.Kind == chain.Simulate }
-	if slices.ContainsFunc(queries, r.slowQuery) {
-		r.rig.Read(id, at, queries)
-	} else {
-		r.oracleRig.Read(id, at, queries)
-	}
-}
-
-func TestOpenBug442SlowSimulationsHoldUpNoOrderWithAGasLimit(t *testing.T) {
-	knownbug.Expect(t, 442, `a sound order waits \S+ to be signed`)
-	r := slowOracleRig(12, 12)
-	r.world = slowRuns{r}
-	offered := r.clock
-	for !r.signs(pulledCall) {
-		if r.clock-offered > time.Minute {
-			t.Fatalf("it is never signed: %+v", r.ready.Verdicts)
-		}
-	}
-	if waited := r.clock - offered; waited > 2*time.Second {
-		t.Errorf("a sound order waits %s to be signed", waited)
 	}
 }
