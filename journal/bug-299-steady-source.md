@@ -54,4 +54,6 @@ Refusing such a source, and an override of the time in `eth_call` where the meth
 The manual forbids the second set-up, so counting the revert would be defensible. It is not counted, because an oracle's own update function is the likeliest one to be configured, and a frozen source would then fail all of its orders.
 
 A second reader, a model, checked both arguments and found no rule that escapes them. Nor does waiting in real time help: bytes that still pass may be fresh, or never age.
-The override in `eth_call` is still unbuilt. It must not let an endpoint that ignores it seem to disagree with one that obeys.
+
+The override in `eth_call` has since been built, for [bug 441](bug-441-prices-without-simulations.md#the-fix). So the lack of `eth_simulateV1` matters only on an endpoint that obeys no override either.
+`TestEitherWayRunsACallAtALaterTime` shows that for the transport. No order with a steady source was run without the method.

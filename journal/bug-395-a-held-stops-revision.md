@@ -1,6 +1,6 @@
 # Bug 395: a held order's revision was checked on a block from before it
 
-**Partly open.** It was known as a price of [the rule that no check uses such a block](blocks-since-an-order.md#two-faults-of-the-first-version), and had no test.
+**Fixed**, from version 7. It was known as a price of [the rule that no check uses such a block](blocks-since-an-order.md#two-faults-of-the-first-version), and had no test.
 
 **How it shows.** A revised order waits for endpoints that lag. The chain changes, and a further revision brings a precondition that the change has made false. The order is signed on a block from before the change.
 
@@ -14,6 +14,21 @@
 
 ## Stops
 
-This part is **open**, as `TestOpenBug395NoChangeIsHiddenFromAHeldStopsRevision` shows. The first version of the rule began a stop's wait anew too, and a trailing stop was unsigned after 30 s.
+The first version of the rule began a stop's wait anew too, and a trailing stop was unsigned after 30 s.
 While revisions come faster than the lag, no block from after the newest is ever at hand. So such a stop is signed on an older block, or never, or its revisions are refused.
-The last is left to try: answer `too_late` once a fired stop has been held, as if it were signed.
+
+**Fix.** A stop's revision with another trigger or other preconditions begins the wait anew. After that has happened once, the leader refuses further ones while the stop is queued and has lately waited for a block.
+They get 429 `overloaded`, and nothing is saved. A revision that keeps the conditions, such as a higher `max_fee`, still passes, and so does a cancellation.
+
+| Option | Verdict |
+|---|---|
+| Answer `too_late` | Not built. That is final for the revision, and the stop may yet go back to rest unsigned. |
+| Keep the request waiting in the leader | Not built. It would hold up the other orders of its batch. |
+| **Refuse it for now** | Chosen. With prompt endpoints the stop would have been signed by then, so the client loses nothing that it could count on. |
+
+The ledger learns the refusal from the leader's command, so the fix needs version 7. Until then the old rule holds.
+
+**Tests.** `TestNoChangeIsHiddenFromAHeldStopsRevision` was the expected failure, and passes unchanged. In `TestATrailingStopIsSignedSoonAndOnNoBlockFromBeforeItsRevision`, a revision of block 29 was checked on block 24 before the fix.
+The simulation's client now repeats this refusal as it does `Overloaded`, and its checker knows the status.
+
+**Cost.** A fired stop that is revised can wait out the lag once more. No call and no gas is added.

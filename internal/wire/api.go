@@ -222,6 +222,8 @@ const (
 	SetTaken
 	// TriggersFull is Overloaded for want of room for a distinct trigger call. It is from version 6.
 	TriggersFull
+	// Firing refuses a revision of a stop that has fired, and waits for its check. It saved nothing, and may pass. It is from version 7.
+	Firing
 )
 
 // Accepted reports whether a submission is saved as it was sent.

@@ -232,6 +232,8 @@ func answerTo(result wire.Result, unsure bool) answer {
 		return answer{refusal: problem(client.CodeOverloaded, "the store holds as many open orders, or distinct trigger calls, as it may, or is busy with the start of a recovery")}
 	case wire.TriggersFull:
 		return answer{refusal: problem(client.CodeOverloaded, "the shard has no room for another distinct trigger call on this chain; cancel some stops, or use a call that another order rests on")}
+	case wire.Firing:
+		return answer{refusal: problem(client.CodeOverloaded, "the stop has fired, and waits for the RPC endpoints to get a block that is as new as its last revision; send this one again")}
 	case wire.DiskFull:
 		return answer{refusal: problem(client.CodeDiskFull, "the store's disk is nearly full, so it only settles the orders that it has")}
 	case wire.WrongShard:

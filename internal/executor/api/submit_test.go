@@ -38,6 +38,7 @@ func TestEachVerdictHasItsStatus(t *testing.T) {
 		{submit, verdict(wire.TooLate, saved), 409, client.CodeTooLate},
 		{submit, verdict(wire.AlreadyExpired, nil), 422, client.CodeExpired},
 		{submit, verdict(wire.Overloaded, nil), 429, client.CodeOverloaded},
+		{submit, verdict(wire.Firing, nil), 429, client.CodeOverloaded},
 		{submit, verdict(wire.DiskFull, nil), 503, client.CodeDiskFull},
 		{submit, verdict(wire.WrongShard, nil), 503, client.CodeUnavailable},
 		{submit, verdict(200, nil), 504, client.CodeOutcomeUnknown},

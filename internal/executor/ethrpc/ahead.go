@@ -17,14 +17,14 @@ import (
 )
 
 // A run ahead asks only whether one call succeeds at a later time. It goes as eth_call with that time as a block override, beside
-// a call that shows whether the endpoint obeyed. Where it does not, the run goes as eth_simulateV1, and holds up no check for long.
+// a call that shows whether the endpoint obeyed. Where it does not, the run goes as eth_simulateV1, in a request of its own.
 // A rate limit never counts as the lack of either. See journal/bug-441-prices-without-simulations.md.
 
 const (
 	// wayLacksFor is how long an endpoint is believed to lack one of the two ways.
 	wayLacksFor = 10 * time.Second
 	// An endpoint lacks eth_simulateV1 once its runs have been late for lateFor, with no gap of lateGap between them.
-	lateFor, lateGap = time.Second, time.Minute
+	lateFor, lateGap = 10 * time.Second, time.Minute
 	// runsGrace is how long after the rest of its check a run is never late.
 	runsGrace = 50 * time.Millisecond
 )
@@ -65,13 +65,12 @@ func (f *foresight) noteNoOverride(now time.Time) {
 	f.noOverride = now.Add(wayLacksFor)
 }
 
-func (f *foresight) noteInTime(run *chain.Answer, now time.Time) {
+// noteNotLate takes a run that was answered, refused or rationed.
+func (f *foresight) noteNotLate(run *chain.Answer, now time.Time) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if run.Limit == chain.NoMethod {
+	if f.lastLate = (time.Time{}); run.Limit == chain.NoMethod {
 		f.noSeries = now.Add(wayLacksFor)
-	} else if run.Status == chain.Answered {
-		f.lastLate = time.Time{}
 	}
 }
 
@@ -183,12 +182,14 @@ func (c *Client) queryBesideSeries(ctx context.Context, e *remote, at order.Bloc
 		case made = <-replies:
 		case <-time.After(max(time.Until(due), runsGrace)):
 		}
-		if run := &made[0]; run.Status != chain.Unknown || run.Limit != 0 {
-			e.foresight.noteInTime(run, time.Now())
-		} else if side.rationed.Load() || side.waited.Load() {
+		switch run := &made[0]; {
+		case run.Status != chain.Unknown || run.Limit != 0:
+			e.foresight.noteNotLate(run, time.Now())
+		case side.rationed.Load() || side.waited.Load():
+			e.foresight.noteNotLate(run, time.Now())
 			noteRationed(ctx)
 			err = cmp.Or(err, errRateLimited)
-		} else {
+		default:
 			e.foresight.noteLate(time.Now())
 		}
 	}

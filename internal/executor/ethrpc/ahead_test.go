@@ -13,6 +13,7 @@ import (
 	"github.com/holiman/uint256"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
@@ -111,6 +112,7 @@ func TestEitherWayRunsACallAtALaterTime(t *testing.T) {
 
 // Bug 442.
 func TestAnEndpointWithNeitherWayInGoodTimeSaysSoAndAnswersTheRest(t *testing.T) {
+	t.Parallel()
 	for name, treat := range map[string]treatment{"lacking": lacksSeries, "silent": stops(seriesMethod, 0)} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -129,6 +131,7 @@ func TestAnEndpointWithNeitherWayInGoodTimeSaysSoAndAnswersTheRest(t *testing.T)
 
 // Bug 441.
 func TestARateLimitIsNotTakenForTheLackOfARunAhead(t *testing.T) {
+	t.Parallel()
 	for name, treatments := range map[string][]treatment{
 		"on the override":   {stops(timeOverride, http.StatusTooManyRequests), lacksSeries},
 		"on eth_simulateV1": {ignoresTime, stops(seriesMethod, http.StatusTooManyRequests)},
@@ -137,11 +140,21 @@ func TestARateLimitIsNotTakenForTheLackOfARunAhead(t *testing.T) {
 			t.Parallel()
 			n := gethTreated(t, treatments...)
 			head := n.headAt(t, n.head.Number)
-			for checks, began := 0, time.Now(); checks < 3 || time.Since(began) < 3*lateFor; checks++ {
+			for checks, began := 0, time.Now(); checks < 3 || time.Since(began) < lateFor+2*time.Second; checks++ {
 				if _, _, old := n.ahead(t, &head, 3*time.Second); old.Status != chain.Unknown || old.Limit != 0 {
 					t.Fatalf("the run gives %+v", old)
 				}
+				time.Sleep(100 * time.Millisecond)
 			}
 		})
+	}
+}
+
+func TestOpenBug442ASilentSimulationHoldsUpNoOrderThoughTheOverrideIsIgnored(t *testing.T) {
+	knownbug.Expect(t, 442, "its orders wait for the run")
+	n := gethTreated(t, ignoresTime, stops(seriesMethod, 0))
+	head := n.headAt(t, n.head.Number)
+	if _, _, old := n.ahead(t, &head, time.Second); old.Status == chain.Unknown && old.Limit == 0 {
+		t.Error("its orders wait for the run")
 	}
 }

@@ -346,7 +346,7 @@ func (k *checker) submitted(spec *order.Spec, result wire.Result) {
 			r.expired = append(r.expired, spec)
 			k.auditExpiredStayRefused(r)
 		}
-	case wire.Overloaded, wire.DiskFull:
+	case wire.Overloaded, wire.DiskFull, wire.Firing:
 	default:
 		require(false, "%s is answered with status %d", r.key, result.Status)
 	}

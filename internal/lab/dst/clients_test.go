@@ -79,7 +79,7 @@ func (w *world) submit(specs ...*order.Spec) {
 			w.checker.submitted(specs[i], result)
 		}
 		return !slices.ContainsFunc(reply.Results, func(r wire.Result) bool {
-			return r.Status == wire.Overloaded || r.Status == wire.DiskFull || r.Status == wire.Recovering || r.Status == wire.Forbidden
+			return r.Status == wire.Overloaded || r.Status == wire.DiskFull || r.Status == wire.Recovering || r.Status == wire.Forbidden || r.Status == wire.Firing
 		})
 	})
 }

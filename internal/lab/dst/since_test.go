@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
@@ -52,8 +51,8 @@ func (w *world) revisionOfAHeldOrder(c *modelChain, trigger *order.Condition) *o
 	return &revised
 }
 
-func TestOpenBug395NoChangeIsHiddenFromAHeldStopsRevision(t *testing.T) {
-	knownbug.Expect(t, 395, `it is signed on a precondition that was false`)
+// Bug 395.
+func TestNoChangeIsHiddenFromAHeldStopsRevision(t *testing.T) {
 	scenario(t, publicPool, func(w *world, c *modelChain) {
 		revised := w.revisionOfAHeldOrder(c, priceIs(order.Gte, 0))
 		w.submit(revised)
@@ -95,5 +94,27 @@ func TestRevisionsThatOutrunTheEndpointsHoldNoOrderForEver(t *testing.T) {
 			w.submit(spec)
 			w.run(2 * blockTime)
 		}
+	})
+}
+
+// Bug 395. Each revision moves the trigger, sooner than the endpoints get the block of the last.
+func TestATrailingStopIsSignedSoonAndOnNoBlockFromBeforeItsRevision(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		w.threeEndpoints(c)
+		c.nodes[1].lag, c.nodes[2].lag = 6*blockTime, 6*blockTime
+		w.run(3 * time.Second)
+		spec, sentAt := w.newOrder(c, 0), map[uint64]uint64{}
+		spec.GasLimit = 100_000
+		for w.attempts(spec) == 0 {
+			require(spec.Revision < 10, "it is still unsigned")
+			spec = new(*spec)
+			spec.Revision++
+			spec.Trigger, sentAt[spec.Revision] = priceIs(order.Lte, 100+int64(spec.Revision)), c.head.Number
+			w.submit(spec)
+			w.run(2 * blockTime)
+		}
+		signed := w.order(spec)
+		checked, since := signed.Attempts[0].RestsOn().Number, sentAt[signed.Spec.Revision]
+		require(checked >= since, "revision %d came at block %d, and is checked on block %d", signed.Spec.Revision, since, checked)
 	})
 }

@@ -102,6 +102,9 @@ func (l *Leader) admit(in []wire.Submission, token string) (out []ledger.Submiss
 		if i%prefetch.Run == 0 {
 			l.ledger.Fetch(out[i:])
 		}
+		if out[i].Refusal == 0 && l.defersRevision(out[i].Spec) {
+			out[i].Refusal = wire.Firing
+		}
 		if out[i].Refusal != 0 {
 			continue
 		}
@@ -113,6 +116,14 @@ func (l *Leader) admit(in []wire.Submission, token string) (out []ledger.Submiss
 		return out, nil
 	}
 	return nil, refused
+}
+
+func (l *Leader) defersRevision(spec *order.Spec) bool {
+	if spec.Revision == 0 || l.ledger.Recovering() {
+		return false
+	}
+	saved := l.ledger.Order(spec.Key)
+	return saved != nil && l.schedule.DefersRevision(saved, spec)
 }
 
 func (l *Leader) ranInLostHistory(in []wire.Submission) bool {

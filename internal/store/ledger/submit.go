@@ -75,7 +75,7 @@ func (l *Ledger) save(saved *order.Order, s Submission) wire.Result {
 		}
 	}
 	switch {
-	case s.Refusal == wire.Forbidden, s.Refusal != 0 && l.needsRoom(saved, spec):
+	case s.Refusal == wire.Forbidden, l.version >= 7 && s.Refusal == wire.Firing, s.Refusal != 0 && l.needsRoom(saved, spec):
 		return wire.Result{Status: s.Refusal}
 	case l.hasExpired(saved, spec):
 		return wire.Result{Status: wire.AlreadyExpired}

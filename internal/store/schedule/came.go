@@ -13,6 +13,8 @@ import (
 const (
 	// revisionsKept outlasts every preset's max_head_age.
 	revisionsKept = time.Minute
+	// defersRevisionsFrom is the version from which the ledger knows wire.Firing.
+	defersRevisionsFrom = 7
 	// An order that has come too early for its lane waits for a share of its age, within bounds.
 	earlyNapShare, leastEarlyNap, mostEarlyNap = 4, 20 * time.Millisecond, 250 * time.Millisecond
 )
@@ -27,6 +29,8 @@ type revisions struct {
 type revision struct {
 	came, heldFor order.Time
 	heldAt        time.Duration
+	// anew means that a held stop has got other conditions since heldAt. restarted means that this has ever happened.
+	anew, restarted bool
 }
 
 func (r *revisions) of(id order.ID) revision { return cmp.Or(r.newer[id], r.older[id]) }
@@ -37,11 +41,39 @@ func (r *revisions) note(old, o *order.Order, now Clock) {
 	}
 	known := r.of(o.ID)
 	known.came = now.Wall
-	// Only a stop, which no deadline frees, has new preconditions checked on a block from before them.
-	if o.Spec.Trigger == nil && known.heldAt != 0 && !(&order.Spec{Preconditions: o.Spec.Preconditions}).Equal(&order.Spec{Preconditions: old.Spec.Preconditions}) {
+	switch {
+	case known.heldAt == 0 || sameConditions(old.Spec, o.Spec):
+	case o.Spec.Trigger == nil: // Its deadline frees it from revisions that outrun the endpoints.
 		known.heldAt = 0
+	default:
+		known.anew, known.restarted = true, true
 	}
 	r.set(o.ID, known, now)
+}
+
+// sameConditions reports whether a revision brings no condition that a block from before it could hide a change from.
+func sameConditions(old, revised *order.Spec) bool {
+	was, is := order.Spec{Preconditions: old.Preconditions}, order.Spec{Preconditions: revised.Preconditions}
+	if revised.Trigger != nil {
+		was.Trigger, is.Trigger = old.Trigger, revised.Trigger
+	}
+	return is.Equal(&was)
+}
+
+// isHeld reports whether a ticket's order has lately waited for a block.
+func (s *Scheduler) isHeld(t *Ticket, known revision) bool {
+	return known.heldAt != 0 && s.now.Monotonic-known.heldAt <= t.chain.profile.MaxHeadAge
+}
+
+// DefersRevision reports whether a revision must come again later, so that a fired stop gets its check. Each new condition
+// begins the stop's wait for a block anew, and a trailing stop could otherwise wait for ever.
+func (s *Scheduler) DefersRevision(saved *order.Order, revised *order.Spec) bool {
+	t := s.tickets[saved.ID]
+	if t == nil || saved.Spec.Trigger == nil || s.ledger.Version() < defersRevisionsFrom {
+		return false
+	}
+	known := s.revisions.of(saved.ID)
+	return known.restarted && s.isHeld(t, known) && !sameConditions(saved.Spec, revised)
 }
 
 func (r *revisions) set(id order.ID, known revision, now Clock) {
@@ -61,7 +93,7 @@ func (s *Scheduler) came(t *Ticket) order.Time {
 		return min(issued, o.AcceptedAt)
 	}
 	known := s.revisions.of(o.ID)
-	if known.heldAt != 0 && s.now.Monotonic-known.heldAt <= t.chain.profile.MaxHeadAge { // Revisions that outrun the endpoints must not hold it for ever.
+	if s.isHeld(t, known) && (!known.anew || s.ledger.Version() < defersRevisionsFrom) { // Revisions that outrun the endpoints must not hold it for ever.
 		return min(issued, known.heldFor)
 	}
 	return min(issued, cmp.Or(known.came, max(o.AcceptedAt, s.began)))
@@ -71,7 +103,7 @@ func (s *Scheduler) came(t *Ticket) order.Time {
 func (s *Scheduler) awaitBlock(t *Ticket) {
 	if t.order.Spec.Revision > 0 {
 		known := s.revisions.of(t.order.ID)
-		known.heldFor, known.heldAt = s.came(t), s.now.Monotonic
+		known.heldFor, known.heldAt, known.anew = s.came(t), s.now.Monotonic, false
 		s.revisions.set(t.order.ID, known, s.now)
 	}
 	span := min(max((s.now.Monotonic-t.checkableSince)/earlyNapShare, leastEarlyNap), mostEarlyNap)
