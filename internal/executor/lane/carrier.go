@@ -37,7 +37,7 @@ const (
 // carriage returns the terms of the carriers that are checked on a head.
 func (l *Lane) carriage(head *chain.Head) *check.Carriage {
 	profile, prices := &l.cfg.Profile, l.cfg.Profile.GasPrices()
-	whole := l.withinCap(min(l.cfg.Policy.CarrierGas(), head.GasLimit))
+	whole := min(l.cfg.Policy.CarrierGas(), head.GasLimit)
 	terms := &check.Carriage{Gas: l.gas(head), Cap: whole - min(l.view.MarkGas, whole), Bytes: poolBytes}
 	signable := min(l.cfg.Policy.MaxGas, whole)
 	terms.Signable, terms.Update = signable-min(l.view.MarkGas, signable), l.cfg.Policy.UpdateWith

@@ -44,7 +44,7 @@ type simulations struct {
 }
 
 func (l *Lane) gas(head *chain.Head) check.Gas {
-	return check.Gas{Head: head, Most: l.withinCap(l.cfg.Policy.MaxGas), SlotPrice: l.slotPrice, CallPrice: l.cfg.Profile.GasPrices().Call}
+	return check.Gas{Head: head, Most: l.cfg.Policy.MaxGas, SlotPrice: l.slotPrice, CallPrice: l.cfg.Profile.GasPrices().Call}
 }
 
 func (l *Lane) sizing(head *chain.Head) *check.Sizing {

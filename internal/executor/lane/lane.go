@@ -128,7 +128,6 @@ type Lane struct {
 	signing                      signing
 	marking                      marking
 	guarding                     guarding
-	gasCap                       gasCap
 	intake                       intake
 	repair                       repair
 	broadcast                    broadcast
@@ -212,7 +211,6 @@ func (l *Lane) Step(now time.Duration) time.Duration {
 	l.stepRepair()
 	l.fence.step(l)
 	l.stepGuard()
-	l.stepGasCap()
 	l.stepIntake()
 	l.stepCrossChecks(&l.slotCrossChecks)
 	l.stepCrossChecks(&l.crossChecks)
@@ -231,7 +229,7 @@ func (l *Lane) Step(now time.Duration) time.Duration {
 func (l *Lane) look() {
 	v, b, rules := &l.view, &l.broadcast, l.cfg.Policy
 	v.Now, v.Wall, v.Head, v.Mined, v.Next = l.now, l.stamp.Wall, l.head, l.state.Mined, l.state.Next
-	v.Ceilings, v.Configured, v.MaxGas = rules.Ceilings.Lower(l.chain.Ceilings).Lower(l.state.Ceilings), rules.Ceilings, l.withinCap(rules.MaxGas)
+	v.Ceilings, v.Configured, v.MaxGas = rules.Ceilings.Lower(l.chain.Ceilings).Lower(l.state.Ceilings), rules.Ceilings, rules.MaxGas
 	v.Answering, v.Pending, v.ShowsPool = b.answering && l.abreast && l.stamped, b.pending, b.showsPool
 	v.Balance, v.Spare = saturated(&l.state.Balance), saturated(new(l.spare()))
 	v.Overdrawn = l.reserved.Gt(&l.state.Balance)
@@ -363,7 +361,7 @@ func (l *Lane) openSlots(yield func(*slot.Slot) bool) {
 // Answered takes the answers to a Read or a Confirm.
 func (l *Lane) Answered(id uint64, answers []chain.Answer, now time.Duration) {
 	l.now = now
-	if l.intake.fetched(id, answers, now) || l.noteGuard(id, answers) || l.noteGasCap(id, answers) {
+	if l.intake.fetched(id, answers, now) || l.noteGuard(id, answers) {
 		return
 	}
 	if id == l.agreement.id {

@@ -64,7 +64,7 @@ func (l *Lane) awaitSource(s *openSlot, why string) {
 
 // missized reports whether the gas limit that we chose for a call may no longer suit it.
 func (l *Lane) missized(s *openSlot) bool {
-	return s.Order.Spec.GasLimit == 0 && (s.starved || s.Complaint == chain.BadGas || s.Call().Fees.Gas > l.withinCap(l.head.GasLimit))
+	return s.Order.Spec.GasLimit == 0 && (s.starved || s.Complaint == chain.BadGas || s.Call().Fees.Gas > l.head.GasLimit)
 }
 
 func (l *Lane) planRecheck(j *job, c *repairCase) {
@@ -220,7 +220,7 @@ func (l *Lane) judgeLimit(j *job, c *repairCase, result *check.Result, answers [
 	s := c.openSlot
 	gas, need, fit := s.Call().Fees.Gas, l.gas(&j.head).Estimate(result), l.fit(j, c, answers)
 	switch {
-	case fit == outgrown, c.resizing && (need > gas || gas > l.withinCap(j.head.GasLimit)):
+	case fit == outgrown, c.resizing && (need > gas || gas > j.head.GasLimit):
 		s.checkedAt, s.checkedOn = 0, order.BlockRef{}
 	case fit == fits:
 		s.checkedAt, s.checkedOn, s.starved, s.Gas, s.restUntil = j.began, j.head.BlockRef, false, gas, 0
@@ -234,7 +234,7 @@ func (l *Lane) judgeLimit(j *job, c *repairCase, result *check.Result, answers [
 	case fit == unanswered:
 		return false
 	}
-	all := l.withinCap(min(j.head.GasLimit, l.cfg.Policy.MaxGas))
+	all := min(j.head.GasLimit, l.cfg.Policy.MaxGas)
 	s.starved, s.restUntil = true, l.now+restPeriod
 	if need > all {
 		s.Barred = &order.Failure{Reason: order.Delayed, Detail: "it has come to need more gas than a transaction may have"}
