@@ -31,4 +31,6 @@ The ledger learns the refusal from the leader's command, so the fix needs versio
 **Tests.** `TestNoChangeIsHiddenFromAHeldStopsRevision` was the expected failure, and passes unchanged. In `TestATrailingStopIsSignedSoonAndOnNoBlockFromBeforeItsRevision`, a revision of block 29 was checked on block 24 before the fix.
 The simulation's client now repeats this refusal as it does `Overloaded`, and its checker knows the status.
 
+On real processes, both endpoints lagged by six blocks and ten stops got a new trigger every 500 ms. All ten were checked five blocks before their revision, and now none is. They were signed after 2.0 to 3.6 s, where they had been after 1.7 to 2.7 s.
+
 **Cost.** A fired stop that is revised can wait out the lag once more. No call and no gas is added.

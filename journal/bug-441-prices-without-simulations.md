@@ -1,12 +1,8 @@
 # Bug 441: without `eth_simulateV1`, a late price is judged at the head's time
 
-**Found** while fixing [bug 432](bug-432-a-price-too-old-for-the-next-block.md), of which it is the remainder. **Open.**
+**Found** while fixing [bug 432](bug-432-a-price-too-old-for-the-next-block.md), of which it is the remainder. **Narrowed** by [a later fix](#the-fix), and still open.
 
-If the endpoints do not answer the run of an update call in the next block, a plain order is signed on the check at the head alone. A source that is late by up to a block more than the venue allows then makes it revert.
-
-Waiting instead would stop every such order on a chain that lacks the method. **Left to try:** `eth_call` with a block override of the time, where endpoints honour one.
-
-`TestOpenBug441APriceIsTestedForTheNextBlockWithoutSimulations` shows it, for endpoints that lack the method.
+If the endpoints did not answer the run of an update call in the next block, a plain order was signed on the check at the head alone. A source that was late by up to a block more than the venue allows then made it revert.
 
 ## A rate limit is enough
 
@@ -18,6 +14,37 @@ An independent tester, a model, showed it on real processes whose endpoints serv
 | A stated quota of 30, with no refusals | 4 | 0 |
 | No limit | 0 | 0 |
 
-By reading, `LastingTest.Result` passes any run that is not answered, and so one that was refused for its rate. The other failures are not explained. They may be sends that the quota delayed. No run had the limit without the lag.
+`LastingTest.Result` passed any run that was not answered, and so one that was refused for its rate. After 10 s of misses, as in any outage, a lane also left the run out.
 
-**Left to try:** wait if the run met a rate limit, and pass only where the method is lacking.
+## The fix
+
+- The run goes as `eth_call` with the time as a block override. A second call in the same request returns its timestamp, and so shows whether the endpoint obeyed.
+- An endpoint that refuses or ignores the override gets `eth_simulateV1` for the next 10 s, in a request of its own. Both ways give the same kind of answer, so such endpoints never seem to disagree.
+- An unanswered run is no pass. The order waits, unless the endpoints have shown that they cannot make it. A rate limit never shows that.
+
+These ran on real processes, on Ethereum's model with the same lag. A proxy stood before each endpoint, and the machine was overloaded.
+
+| Run | Failed before | Failed after |
+|---|---|---|
+| No `eth_simulateV1` | 20 of 20 | 0 |
+| Every `eth_simulateV1` refused for its rate | 16 of 20 | 0 |
+| Seven in ten refused so, and the override ignored | Not run | 1 of 20 |
+| A learnt limit of 30 requests a second | 10 of 120, then 1 of 120 | 3 of 120 |
+| The same, and the override ignored | Not run | 0 of 120 |
+
+The four that failed after the fix were signed with prices about a second old, which aged once they were signed. So were the eight that I examined in the first old run under the limit. The one in the second was 25 s old.
+
+**A wrong guess.** At first one second of late runs counted as the lack of `eth_simulateV1`, to end [bug 442](bug-442-slow-simulations-hold-orders.md) wholly. In the third row, 12 of 20 orders then failed with old prices.
+It now takes 10 s, and a rate limit restarts that count.
+
+**Tests.** `TestNoCallIsSignedWhileItsPriceGoesUntestedForWantOfAnAnswer` failed first. So did cases of `TestEitherWayRunsACallAtALaterTime` and `TestARateLimitIsNotTakenForTheLackOfARunAhead`, which run on geth. Anvil was not run.
+
+**Why no judge saw it.** As for bug 432: on chain it looks like a price that aged after its signature.
+
+**Cost.** A check has one `eth_call` for each feed and one more, in place of an `eth_simulateV1` for each feed. An endpoint without the override is asked for it again every 10 s, which costs that check a second round trip.
+Orders wait for as long as a rate limit keeps the run out, or an endpoint that they need hangs on every request with the override.
+
+## What is left
+
+If no endpoint obeys the override, and each lacks `eth_simulateV1` or has been late with it for 10 s, the order is signed untested. Waiting instead would stop every such order on that chain for good.
+`TestOpenBug441APriceIsTestedForTheNextBlockThoughNoEndpointRunsACallThere` shows it.
