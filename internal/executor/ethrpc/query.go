@@ -16,11 +16,12 @@ type dialect struct{ estimatesByNumber, validatesRuns bool }
 func (r *request) query(q *chain.Query, at order.BlockRef, in dialect) {
 	switch q.Kind {
 	case chain.Call:
-		if q.Time != 0 {
+		switch {
+		case q.Time != 0:
 			r.timed(q, at)
-		} else if isCondition(q) {
+		case isCondition(q):
 			r.direct(&q.Call, q.Code, at)
-		} else {
+		default:
 			r.method("eth_call").call(q).pin(at.Hash)
 		}
 		if q.Undelegated {
