@@ -20,4 +20,8 @@ Holding those to 16,777,216 everywhere was not built. On a chain with a higher c
 An independent tester, a model, then had one endpoint of three refuse one send, on a chain with no such cap. Its venue skips its work under 18,000,000 gas, and eight orders were `confirmed` with no trade.
 I had let one endpoint's word decide, and had lowered the trial's "all the gas" too, so both runs skipped alike. That is worse than a blocked lane under a wrong setting.
 
-**Left to try:** believe the cap only once every endpoint has refused the same bytes. Keep the trial's ample run at `max_gas`, and let a call wait if it does otherwise under the cap. A lane does not yet know which endpoint has answered a send.
+**Tried again, and undone.** In 85413b90 a lane tested for the cap without a send. Two endpoints had to agree that an estimate passes just under 16,777,216 and reverts over it, while a call gets more.
+That matched what geth and the simulated chain do with a send over the cap. But geth under Amsterdam gives the same three answers, and takes such a transaction.
+So a call there would have had less gas than the chain allows, which is the first attempt's fault again. It was not run on a whole cluster.
+
+**Left to try:** tell Amsterdam apart in that test. Or believe the cap only once every endpoint has refused the same bytes. Keep the trial's ample run at `max_gas`, and let a call wait if it does otherwise under the cap. A lane does not yet know which endpoint has answered a send.

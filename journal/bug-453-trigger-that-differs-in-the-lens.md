@@ -6,10 +6,10 @@
 
 **Cause.** Resting triggers are read through the lens, which is another sender. Each is compared with a direct call once a minute.
 
-| Option, none of them built here | Verdict |
+| Option | Verdict |
 |---|---|
-| Read a trigger directly until the lens agrees | One of each function is compared at once already. This one agrees then. |
+| Read a trigger directly until the lens agrees | Not built. One of each function is compared at once already. This one agrees then. |
 | Read every direct trigger directly | That was [bug 140](bug-140-triggers-use-up-the-quota.md). |
-| Compare a small book every 4 s | Left to try. It costs up to eight comparisons a second, and helps no large book. |
+| Compare a small book every 4 s | Built and undone. The bug's test passed. In four minutes of the follower's rig, direct calls rose from 4 to 48 for one trigger, and from 128 to 1,536 for 32. A book of 1,000 gets 1,920 either way, so it gains nothing. It was not run behind a quota, where those calls would compete with checks. |
 
 **Test.** `TestOpenBug453ATriggerThatBeginsToDifferInTheLensIsSoonReadRightly` is expected to fail. An older test allows the minute.

@@ -6,6 +6,9 @@
 
 **Cause.** An order keeps its place through an outage, and its own silence looks the same. [Bug 148](bug-148-outage-reorders-a-tag.md) chose that, since outages had reordered tags.
 
-**Left to try.** Check the next order without signing it. Let it pass once its checks have been answered for a minute, while the first one's were not. Nothing was built.
+**Tried and undone.** Every silent order stepped aside after a minute, as a stop does. This bug's test then passed. But in the scheduler's rig, four orders of a tag came seven blocks apart in an outage of over 90 s.
+They were reordered in 20 of 20 runs, and in none without the change. That can fail a sound order, which is worse than this wait.
+
+**Left to try.** Check the next order without signing it. Let it pass once its checks have been answered for a minute, while the first one's were not. That was not built.
 
 **Test.** `TestOpenBug454AnOrderWhoseCheckIsNeverAnsweredIsPassed` is expected to fail. [The judge of waits](every-wait-ends.md) draws no such order.
