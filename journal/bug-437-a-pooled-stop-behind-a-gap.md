@@ -36,3 +36,4 @@ The soak of seed 351104412, with quotas, ran for 8 minutes with the fix. Its 81,
 
 So it ran again for 6 minutes on a starved host, with a reorg after most falls of the price, before and after the fix. Before, the strict audit found four early no-ops on Base's model. After, it found none, and 45 rightful ones on the other chains. Behind providers, those of one lane came 0.15 to 0.45 s apart.
 The soak's own judge failed that second run. It found [bug 455](bug-455-a-stop-that-fires-again.md), and replayed orders that waited unsigned for up to 98 s after the recovery, against 57 s before the fix. The first of those had passed its limit before any stop got a no-op. They were not traced further.
+With bug 455 fixed, a third such run of 7 minutes passed the judge and the audit. It had 37 unfired stops on the three chains. The longest gap was 52 s, and the longest wait unsigned 59.7 s.
