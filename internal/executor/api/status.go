@@ -207,6 +207,7 @@ func (s *server) chainOf(id uint64, overviews []*wire.Overview) client.Chain {
 			market, newest = view.Queue, chain.Cursor.Number
 		}
 	}
+	merged.Queue.DrainMS = views.timeToDrain(overviews).Milliseconds()
 	mode, set := views.limits()
 	ceilings := set
 	if configured := s.Node.Current().Chain(id); configured != nil {
@@ -222,14 +223,12 @@ func (s *server) chainOf(id uint64, overviews []*wire.Overview) client.Chain {
 	return merged
 }
 
-// addQueue takes the longest time to drain, since each shard's allows for the others' share of the chain.
 func addQueue(total *client.Queue, view *wire.QueueView) {
 	total.Urgent += view.Orders[order.Urgent]
 	total.Normal += view.Orders[order.Normal]
 	total.Low += view.Orders[order.Low]
 	total.Forbidden += view.Forbidden
 	total.PricedOut += view.PricedOut
-	total.DrainMS = max(total.DrainMS, view.Drain.Milliseconds())
 }
 
 func historyOf(overviews []*wire.Overview) []client.Second {
