@@ -59,6 +59,8 @@ type subscription struct {
 	// yield is nil if only a cursor is wanted.
 	yield   func(*Event, error) bool
 	stopped bool
+	// opened means that a stream has shown the URLs to be right.
+	opened bool
 }
 
 func (s *subscription) run(ctx context.Context) error {
@@ -75,7 +77,8 @@ func (s *subscription) run(ctx context.Context) error {
 			t.Path += "&prefix=" + url.QueryEscape(s.prefix)
 		}
 		s.follow(ctx, t)
-		if settles(t.Status) {
+		// Kestrel never answers 404 here. A gateway does while it has no route to an executor.
+		if unrouted := s.opened && t.Status == http.StatusNotFound; settles(t.Status) && !unrouted {
 			return t.problem
 		}
 		if !s.stopped && ctx.Err() == nil {
@@ -102,6 +105,7 @@ func (s *subscription) follow(ctx context.Context, t *Try) {
 		t.read(response)
 		return
 	}
+	s.opened = true
 	s.consume(response.Body, silence)
 	t.Err = io.ErrUnexpectedEOF
 }

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strconv"
 	"testing"
 
 	"github.com/kestrel-perps/kestrel/client"
@@ -93,6 +94,33 @@ func TestAGatewaysOwnRetryHidesNoSavedOrder(t *testing.T) {
 			if _, err := c.SubmitBatch(c.ctx, []client.Request{{Key: "k " + code}}); !errors.Is(err, want) {
 				t.Errorf("%s in a batch: want %v, got %v", code, want, err)
 			}
+		}
+	}
+}
+
+// Bug 487.
+func TestAGatewaysNotFoundEndsOnlyAStreamThatNeverOpened(t *testing.T) {
+	events := func(key string) http.HandlerFunc {
+		return page(200, "text/event-stream", "id: "+key+"\ndata: {\"key\":\""+key+"\"}\n\n")
+	}
+	for want, turns := range map[string][]http.HandlerFunc{
+		"a b 410": {events("a"), proxyPage(404), events("b"), refuse(client.CodeCursorGone)},
+		"b 410":   {page(200, "text/event-stream", "id: 0\n\n"), proxyPage(404), events("b"), refuse(client.CodeCursorGone)},
+		"404":     {proxyPage(404)},
+		"a 401":   {events("a"), proxyPage(401)},
+		"a 410":   {events("a"), unmarked(client.CodeCursorGone)},
+	} {
+		c := newCluster(t, patience, inTurn(turns...))
+		var got string
+		for event, err := range c.Events(c.ctx, client.FromNow) {
+			if problem, ok := errors.AsType[*client.Problem](err); ok {
+				got += strconv.Itoa(problem.Status)
+			} else if err == nil {
+				got += event.Key + " "
+			}
+		}
+		if got != want {
+			t.Errorf("got %q, want %q", got, want)
 		}
 	}
 }

@@ -16,6 +16,8 @@ export async function* follow(
   signal?: AbortSignal,
 ): AsyncGenerator<OrderEvent> {
   let failures = 0;
+  // Whether a stream has shown the URLs to be right.
+  let opened = false;
   while (!signal?.aborted) {
     const executor = executors.pick();
     const silence = new Deadline(maxSilenceMs, signal);
@@ -25,6 +27,7 @@ export async function* follow(
       const response = await executors.open(executor, { method: "GET", path }, silence.signal);
       if (!response.ok) ending = await refusal(response);
       else if (response.body) {
+        opened = true;
         for await (const { id, data } of messages(response.body, silence)) {
           const event = data && decode<OrderEvent>(data);
           // The cursor moves only with a whole message, so one that is cut short comes again.
@@ -38,7 +41,9 @@ export async function* follow(
     } finally {
       silence.end();
     }
-    if (isFinal(ending.problem)) throw new KestrelError(ending);
+    // Kestrel never answers 404 here. A gateway does while it has no route to an executor.
+    const unrouted = opened && ending.problem?.status === 404;
+    if (isFinal(ending.problem) && !unrouted) throw new KestrelError(ending);
     executors.avoid(executor);
     await pause(executors.backoffMs(++failures, ending.retryAfterMs), signal);
   }
