@@ -3,7 +3,7 @@
 import { readFileSync, writeFileSync } from "node:fs";
 import { basename } from "node:path";
 import { compile, type JSONSchema } from "json-schema-to-typescript";
-import { camelCase } from "../src/names.ts";
+import { camelCase, revisions } from "../src/names.ts";
 
 const described: Record<string, JSONSchema> = JSON.parse(readFileSync("internal/executor/api/openapi.gen.json", "utf8"))
   .components.schemas;
@@ -73,7 +73,10 @@ function typeOf(schema: JSONSchema): JSONSchema {
   }
   if (!schema.properties) return { type: schema.type, ...(schema.enum && { enum: schema.enum }) };
   const fields = Object.entries(schema.properties).map(([name, field]) => [camelCase(name), translate(field)] as const);
-  for (const [name, { tsType }] of fields) noteType(name, tsType);
+  for (const [name, field] of fields) {
+    if (revisions.has(name)) field.tsType = "number | bigint";
+    noteType(name, field.tsType);
+  }
   const required = ((schema.required ?? []) as string[]).map(camelCase);
   return { type: "object", properties: Object.fromEntries(fields), required };
 }

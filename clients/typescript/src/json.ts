@@ -1,7 +1,7 @@
 // Converts between the API's JSON and the client's types. Every field is passed on, known or not, so that the
 // server refuses a misspelt `preconditions` and the order does not run unguarded.
 import { bigints, dates, inputs } from "./fields.gen.ts";
-import { camelCase, snakeCase } from "./names.ts";
+import { camelCase, revisions, snakeCase } from "./names.ts";
 
 function toWire(value: unknown): unknown {
   // JSON.stringify would turn NaN and an invalid Date into null, and so drop a limit or an expiry.
@@ -39,9 +39,14 @@ function fromWire(value: unknown, name = ""): unknown {
     }
     return fields;
   }
+  if (revisions.has(name) && typeof value === "string")
+    return Number.isSafeInteger(Number(value)) ? Number(value) : BigInt(value);
   if (bigints.has(name)) return BigInt(value as string);
   return dates.has(name) ? new Date(value as string) : value;
 }
 
 export const encode = (value: unknown): string => JSON.stringify(toWire(value));
-export const decode = <T>(text: string): T => fromWire(JSON.parse(text)) as T;
+
+/** JSON.parse would round these, so they are quoted first. Within a string, their names' quotes would be escaped. */
+const longRevisions = new RegExp(`([{,]"(?:${[...revisions].map(snakeCase).join("|")})":)(\\d{16,})`, "g");
+export const decode = <T>(text: string): T => fromWire(JSON.parse(text.replace(longRevisions, '$1"$2"'))) as T;

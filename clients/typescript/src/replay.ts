@@ -84,9 +84,14 @@ async function newestFirst(calls: Calls, orders: readonly NewOrder[], began?: st
   const turns = orders.map((order, i) => {
     const place = places.get(order.key) ?? i;
     places.set(order.key, place);
-    return { order, i, place, revision: Number(order.revision ?? 0) };
+    return {
+      order,
+      i,
+      place,
+      revision: typeof order.revision === "bigint" ? order.revision : Number(order.revision ?? 0),
+    };
   });
-  turns.sort((a, b) => a.place - b.place || b.revision - a.revision);
+  turns.sort((a, b) => a.place - b.place || Number(b.revision > a.revision) - Number(b.revision < a.revision));
   const answers = await calls.submitBatch(
     turns.map(({ order }) => order),
     began,

@@ -65,7 +65,7 @@ export interface NewOrder {
   /**
    * `revision` replaces a saved order that has a lower one, if that order is waiting or queued.
    */
-  revision?: number;
+  revision?: number | bigint;
   /**
    * `notBefore` is when the order becomes due. It requires `expiresAt`.
    */
@@ -279,7 +279,7 @@ export interface EarlierTry {
    * `failure` is why it was given up.
    */
   failure: Failure;
-  revision: number;
+  revision: number | bigint;
   chainId: number;
   signer: Address;
   nonce: number;
@@ -328,7 +328,7 @@ export interface Log {
  */
 export interface Member {
   key: string;
-  revision: number;
+  revision: number | bigint;
 }
 
 /**
@@ -402,7 +402,7 @@ export interface Order {
   /**
    * `revision` replaces a saved order that has a lower one, if that order is waiting or queued.
    */
-  revision?: number;
+  revision?: number | bigint;
   /**
    * `notBefore` is when the order becomes due. It requires `expiresAt`.
    */
@@ -594,7 +594,7 @@ export interface Order {
   /**
    * `newestRevision` is set while an earlier revision has run in a block that is not final. A reorg would put the newest back.
    */
-  newestRevision?: number;
+  newestRevision?: number | bigint;
   /**
    * `omitted` sums up the oldest skips of an order that has had more than 32. `tries` leaves those out.
    */
@@ -629,7 +629,7 @@ export interface Problem {
 export interface OrderEvent {
   key: string;
   state: "waiting" | "queued" | "sent" | "included" | "confirmed" | "failed" | "moved";
-  revision: number;
+  revision: number | bigint;
   at: Date;
   /**
    * `reason` is why a `failed` order failed, or why an order that is `waiting` or `queued` again gave up its last try.

@@ -76,6 +76,8 @@ test("every field comes back as it was sent", async () => {
   await kestrel.submit(full);
   const saved = await kestrel.get(full.key);
   assert.deepEqual({ ...saved, ...full }, saved);
+  const revision = 2n ** 64n - 1n;
+  assert.equal((await kestrel.submit({ ...full, revision })).revision, revision);
 });
 
 test("refusals name their cause", async () => {

@@ -10,6 +10,7 @@ import {
   ConflictError,
   Kestrel,
   type KestrelConfig,
+  type KestrelError,
   type NewOrder,
   NotSavedError,
   UnknownOutcomeError,
@@ -247,6 +248,42 @@ test("events resume after the last whole message, from a cut or a silent stream"
   );
 });
 
+test("a gateway's 404 ends only a stream that never opened", async (t) => {
+  const says = (text: string) => stream(text, (response) => response.end());
+  const events = (key: string) => says(`id: ${key}\ndata: {"key":"${key}"}\n\n`);
+  const [noRoute, gone] = [unmarked(404, "not_found"), refuse(410, "cursor_gone")];
+  for (const [want, steps] of Object.entries({
+    "a b 410": [events("a"), noRoute, events("b"), gone],
+    "b 410": [says("id: 0\n\n"), noRoute, events("b"), gone],
+    "404": [noRoute],
+    "a 401": [events("a"), unmarked(401, "unauthorized")],
+    "a 410": [events("a"), unmarked(410, "cursor_gone")],
+  })) {
+    const { kestrel } = await cluster(t, steps);
+    let got = "";
+    try {
+      for await (const event of kestrel.events()) got += `${event.key} `;
+    } catch (error) {
+      got += (error as KestrelError).problem?.status;
+    }
+    assert.equal(got, want);
+  }
+});
+
+test("a revision above 2^53 is read and sent exactly", async (t) => {
+  const revision = 1_799_521_860_000_000_001n;
+  const detail = `{"revision":${revision}}`;
+  const shown = `{"key":"${order.key}","revision":${revision},"newest_revision":${revision + 1n},"detail":${JSON.stringify(detail)},"tries":[{"revision":9007199254740991}]}`;
+  const { kestrel, seen } = await cluster(t, [(response) => response.end(shown), stream(`data: ${shown}\n\n`, hang)]);
+  const want = { key: order.key, revision, newestRevision: revision + 1n, detail, tries: [{ revision: 2 ** 53 - 1 }] };
+  assert.deepEqual(await kestrel.submit({ ...order, revision }), want);
+  assert.match(seen[0]?.body ?? "", new RegExp(`"revision":"${revision}"`));
+  for await (const event of kestrel.events()) {
+    assert.deepEqual(event, want);
+    break;
+  }
+});
+
 const many = Array.from({ length: 1200 }, (_, i) => ({ ...order, key: `k${i}` }));
 const keysOf = ({ body }: Seen): string[] => JSON.parse(body).orders.map(({ key }: NewOrder) => key);
 const answerEach =
@@ -371,6 +408,18 @@ test("two tries of a large request get the time that a slow link needs", () => {
   const large = { method: "POST", path: "/v1/orders/batch", body: "x".repeat(512 << 10) } as const;
   const executors = new Executors(["http://127.0.0.1:1"], "t");
   assert.deepEqual([executors.hedgeDelayMs(large, 1), executors.hedgeDelayMs(large, 2)], [250, 8250]);
+});
+
+test("a replay tells neighbouring revisions above 2^53 apart", async (t) => {
+  const none = reply(200, { shards: [] });
+  const { kestrel, seen } = await cluster(t, [none, answerEach(() => ({ order: saved })), none]);
+  const [older, newer] = [2n ** 60n, 2n ** 60n + 1n];
+  await kestrel.replay({
+    orders: [older, newer].map((revision) => ({ ...order, revision })),
+    cancelled: [],
+    failed: [],
+  });
+  assert.match(seen[1]?.body ?? "", new RegExp(`${newer}.*${older}`));
 });
 
 test("a replay gives each key's newest revision first, and its results in the history's order", async (t) => {

@@ -29,8 +29,7 @@ export async function get<T>(url: string, token: string): Promise<T> {
       headers: { authorization: `Bearer ${token}` },
       signal: AbortSignal.timeout(timeoutMs),
     });
-    // A revision may have more digits than a number holds. The page only shows it, so it stays text.
-    body = decode((await response.text()).replace(/(?<=[{,]"revision":)\d{16,}/g, '"$&"'));
+    body = decode(await response.text());
   } catch {
     throw new ApiError(0, "This executor's API is unreachable. Any other executor serves the same page.");
   }
