@@ -413,3 +413,7 @@ Each has who found it, its cause, its fix and what that cost. The manual lists [
 | [463](bug-463-stale-pass.md) | A pass that led to no order made a later rerun trade twice |
 | [477](bug-477-small-quota-never-learnt.md) | A quota of under 15 calls a second was never learnt |
 | [464](bug-464-viem-retries-an-estimate.md) | viem's hidden retry passed over a remembered failure |
+| [485](bug-485-time-to-drain-of-two-shards.md) | Two shards behind one quota showed nine times their time to drain |
+| [486](bug-486-a-crowd-that-names-its-signers.md) | A failing crowd that names its signers delays sound orders |
+| [487](bug-487-a-gateways-404-ends-a-stream.md) | A gateway's 404 ended an event stream |
+| [488](bug-488-rounded-revision.md) | The TypeScript client rounded a large revision |
