@@ -8,7 +8,7 @@
 
 **Fix.** If a simulation fails for a call that the job has made, the run makes no new order until it has met that one.
 
-**Test.** "A rerun makes no call in place of one that was made, and whose simulation now gets an error" failed first. My first fix missed a call that ran on its second send with `repeats`, and that case failed first too. The same run on real processes has no double.
+**Test.** "A rerun makes no call in place of one that was made, and whose simulation now gets an error" failed first. My first fix missed a call that ran on its second send with `repeats`, and that case failed first too. So did one whose failure the rerun had already been shown, which the tester's random load found. The same run on real processes has no double.
 
 **Why no judge saw it.** Every story reran its job at once, through a sound endpoint.
 

@@ -252,15 +252,13 @@ export class Job {
 
   /** Returns the try whose order has run or may, of a step or of the equal ones that followed its failure. */
   async live(step: Hex): Promise<Hex | undefined> {
-    const failed: Hex[] = [];
-    for (;;) {
-      const { handle, order } = await this.current(step, failed);
-      if (!order) break;
-      if (!neverRuns(order)) return handle;
+    for (const failed: Hex[] = []; ; ) {
+      const { handle, order, previous } = await this.current(step, failed);
+      if (order && !neverRuns(order)) return handle;
+      const next = !order && previous && this.#nextEqual.get(step);
+      if (!order) return next ? this.live(await next()) : undefined;
       failed.push(handle);
     }
-    const next = failed.length > 0 && this.#nextEqual.get(step);
-    return next ? this.live(await next()) : undefined;
   }
 
   /** A try without an order may yet get one. */

@@ -1058,3 +1058,19 @@ openBug(460, "a made call is simulated on a pruned node", /no longer be simulate
     response.end(method === "eth_call" ? JSON.stringify({ error: { code: -32000, message: errors.pop() } }) : reply);
   await new KestrelProvider(kestrel, { ...config, rpc: endpoint.rpc }).request(simulate);
 });
+
+test("with repeats, a rerun that loses a try to an endpoint's error makes no call in place of the retry", async (t) => {
+  const { send, simulate, config } = limitBuy(196n);
+  const endpoint = await startEndpoint(t, chain.rpc[0]);
+  const run = () => new KestrelProvider(kestrel, { ...config, repeats: true, rpc: endpoint.rpc }).request;
+  const [first, rerun] = [run(), run()];
+  await setPrice(196n, 101n);
+  await assert.rejects(first(send), { code: 3 });
+  await setPrice(196n, 100n);
+  await first(send);
+  const busy = '{"error":{"code":-32000,"message":"busy"}}';
+  endpoint.relay = (response, method, reply) => response.end(method === "eth_call" ? busy : reply);
+  await assert.rejects(rerun(simulate));
+  await assert.rejects(rerun(send), { code: 3 });
+  await assert.rejects(rerun(sendOf(newTrader().trade(1n))), { code: -32002, message: /another path/ });
+});
