@@ -13,3 +13,8 @@
 **Why no judge saw it.** The stories of estimates all used ethers, which does not retry.
 
 **Cost.** viem takes about 2 s to report such an error, which uses four tries. All runs of a job must keep one `retryCount`.
+
+## The same mistake with `repeats`
+
+The tester's random load then doubled one ethers job of 237. With `repeats`, the retry of a failed send was the next equal call, and that of a failed estimate was the same call's next try. ethers can answer an estimate from its cache, so two runs can meet one failure in different ways.
+Both now move on to the next call. "With repeats, a retry is the same call whether a failure came from its estimate or its send" failed first. The load's trace fits this cause, and I did not prove that it had no other.

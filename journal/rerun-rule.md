@@ -34,5 +34,7 @@ Failures that end in a pass before any send are not repeated, or a rerun would s
 Each row is one run. My first rule lacked the doubt about a call that was made, and these runs found that: [bug 460](bug-460-late-rerun-falls-back.md).
 I also first ended the repeating as soon as all orders were met. An older test showed that another flow may not have simulated yet.
 
+A tester's random load of viem and ethers jobs, each cut off and rerun, had 2 of 196 simulating jobs refused with no other fault. With an error for one simulation or estimate in twelve, 60 of 161 ended in a refusal or another error.
+
 **Cost.** After a failed simulation, each new order takes one more write, and each failed call some reads. A rerun lists the job's notes once. Above 10,000 notes, that listing goes through all of a shard's orders.
 A script in doubt cannot skip a finished call, and one whose other flows sleep for over 10 s can be refused. A process keeps the handles and failures of its last 1,000 jobs.

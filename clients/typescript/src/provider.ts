@@ -329,6 +329,7 @@ export class KestrelProvider {
     if (!order.unknownKey) return error ? quantity(order.gasUsed ?? lastAttempt(order)?.gasLimit) : estimate;
     await pause(pastEthersCacheMs);
     this.#job.toldOfFailure(handle);
+    await this.#useUp(step, handle);
     const message =
       "this call reverted or was refused in an earlier run of this job: send the call again to give it another try";
     if (error && isRevert(error)) throw countedError(error);
@@ -341,8 +342,16 @@ export class KestrelProvider {
     if (isRevert(error)) return { handle, order: await this.#job.bar(handle) };
     this.#job.toldOfUnsavedFailure(handle);
     this.#oweFailures();
+    await this.#useUp(step, handle);
     await pause(pastEthersCacheMs);
     return { handle };
+  }
+
+  /** A failed estimate must move on to the same step as a failed send, since another run may meet it in either. */
+  async #useUp(step: Hex, handle: Hex): Promise<void> {
+    if (!this.#config.repeats || this.#steps.has(step)) return;
+    this.#steps.set(step, handle);
+    await this.#tellOfFailure(handle);
   }
 
   /** viem's scripts simulate before they send, and may make another call if that fails. So it fails in a rerun too. */

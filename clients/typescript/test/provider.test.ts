@@ -1074,3 +1074,19 @@ test("with repeats, a rerun that loses a try to an endpoint's error makes no cal
   await assert.rejects(rerun(send), { code: 3 });
   await assert.rejects(rerun(sendOf(newTrader().trade(1n))), { code: -32002, message: /another path/ });
 });
+
+test("with repeats, a retry is the same call whether a failure came from its estimate or its send", async () => {
+  const { send, simulate, config } = limitBuy(197n);
+  const estimate = { ...simulate, method: "eth_estimateGas" };
+  const run = () => new KestrelProvider(kestrel, { ...config, repeats: true }).request;
+  await setPrice(197n, 101n);
+  await assert.rejects(run()(estimate), { code: 3 });
+  await setPrice(197n, 100n);
+  // ethers makes no estimate if it has just made an equal one.
+  const [cached, rerun] = [run(), run()];
+  await assert.rejects(cached(send), { code: -32003 });
+  const retried = await cached(send);
+  await assert.rejects(rerun(estimate), { code: 3 });
+  await rerun(estimate);
+  assert.equal(await rerun(send), retried);
+});
