@@ -417,3 +417,12 @@ Each has who found it, its cause, its fix and what that cost. The manual lists [
 | [486](bug-486-a-crowd-that-names-its-signers.md) | A failing crowd that names its signers delays sound orders |
 | [487](bug-487-a-gateways-404-ends-a-stream.md) | A gateway's 404 ended an event stream |
 | [488](bug-488-rounded-revision.md) | The TypeScript client rounded a large revision |
+| [470](bug-470-paused-through-a-rollback.md) | Keys traded twice if a lane was paused or halted in the snapshot |
+| [471](bug-471-verify-beside-a-new-base.md) | `backup verify` reported damage while a first base was being written |
+| [472](bug-472-repeated-resume.md) | A repeated `recover resume` called active chains paused |
+| [473](bug-473-retired-key-slows-a-restart.md) | A retired key made a restart read every missed block |
+| [474](bug-474-halted-lane-slows-catching-up.md) | One halted lane made every long outage end with a reading of all missed blocks |
+| [490](bug-490-halted-lane-past-its-journal.md) | A halted lane that was past its journal got no fence, but was awaited |
+| [491](bug-491-chain-put-back-late.md) | A chain that was put back late after a rollback traded its keys twice |
+| [492](bug-492-held-order-hides-a-restart.md) | A held order hid that the stores may have lost data |
+| [493](bug-493-retired-keys-doubt.md) | A retired key kept its doubt, so no outage could be leapt |

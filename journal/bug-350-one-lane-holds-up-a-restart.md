@@ -30,6 +30,7 @@ The bound now counts from the last move. The old one gave up a lane that was onl
 **What is left.**
 
 - The 90 s. A lane that is stuck looks the same with a lost call as without. `TestOpenBug350ADeadKeyHoldsUpNoOtherWhereThePoolIsHidden` and `TestOpenBug350ADeadKeyHoldsUpNoOtherAfterARestart` are expected to fail.
+- A delegated key's no-ops are mined [one in each block](bug-490-halted-lane-past-its-journal.md).
 - A quota [paces the no-ops](fence-within-means.md). Several stuck calls in a lane take 5 s each, until their line is cleared at 40 s.
 - A store that restarts, and is elected before it has followed another leader, counts as another restart. The fence and its bound then begin anew. I read this, and did not run it.
 - Below version 7, a chain waits for every endpoint, and for 25 blocks if it has relays.

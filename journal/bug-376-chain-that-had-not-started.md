@@ -6,6 +6,9 @@
 
 A signing key that the lost history both added and removed is not read either, once every witness has gone back too.
 
+The same goes for a chain that the lost history added, if the configuration goes back with the disks, and the chain is put back only after every other has cleared the restart. An independent tester, a model, saw 10 of 10 keys trade twice that way, in one run.
+The ledger then sees just what it sees when a chain is added on any day after a power cut. To halt it, every chain that is ever added with a used key would have to halt. I did not build that.
+
 **Tried and undone.** I halted every such chain whose keys had been used. In some seeds of the simulation the power failed in the first seconds, and the judge called that halt a false alarm. It is one: an imported key may have been used before.
 
 **Left to try.** Finding each key's last transaction, and looking for the cluster's mark. That needs old state, which most endpoints lack.
@@ -13,4 +16,4 @@ A signing key that the lost history both added and removed is not read either, o
 A second reader, a model, found no sound fix either, and built nothing. The kept state, the head and every nonce are the same whether a lost history used the key or its owner did before. So any rule that reads only those either halts both or neither.
 Recording a lane's first nonce before it trades is no help, since the snapshot is from before that record too.
 
-**Test.** `TestOpenBug376AChainThatWasAddedButNotStartedIsHaltedToo` is expected to fail.
+**Tests.** `TestOpenBug376AChainThatWasAddedButNotStartedIsHaltedToo` and `TestOpenBug376AChainThatIsPutBackAfterTheRestartHasClearedIsHalted` are expected to fail.

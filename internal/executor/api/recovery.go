@@ -141,7 +141,7 @@ func (s *server) answerStep(x *exchange, take func(*exchange, wire.Recover) ([]*
 	switch doubted := slices.IndexFunc(views, func(view *wire.Recovery) bool { return view.Doubt != "" }); {
 	case next >= wire.StepRelease && doubted >= 0:
 		all.Next, all.Advice = client.StepSettle, fmt.Sprintf(doubtAdvice, doubted, views[doubted].Doubt)
-	case next == wire.StepNone && uncompared >= 0:
+	case next >= wire.StepRelease && uncompared >= 0:
 		all.Next, all.Advice = client.StepSettle, fmt.Sprintf(uncomparedAdvice, uncompared, views[uncompared].Uncompared)
 	case next == wire.StepAdopt && len(all.Shards) == 0:
 		all.Advice = outsideAdvice

@@ -202,13 +202,15 @@ func TestAShardThatMayHaveLostDataIsNotSaidToHaveNothingToRecover(t *testing.T) 
 }
 
 func TestAChainThatIsNotComparedIsNotSaidToHaveNothingToRecover(t *testing.T) {
-	r := newRig(t, 2)
-	r.play(func(shard int, _ *wire.Request) *wire.Reply {
-		return &wire.Reply{Recovery: &wire.Recovery{Next: wire.StepNone, Uncompared: uint64(shard) * 9001, At: new(wire.RecoveryPosition)}}
-	})
-	got := as[client.Recovery](t, r.expect("GET /v1/recovery", "", http.StatusOK, ""))
-	if got.Next != client.StepSettle || !strings.Contains(got.Advice, "shard 1 has restarted, and chain 9001") {
-		t.Errorf("got %+v", got)
+	for _, next := range []wire.RecoveryStep{wire.StepNone, wire.StepRelease} {
+		r := newRig(t, 2)
+		r.play(func(shard int, _ *wire.Request) *wire.Reply {
+			return &wire.Reply{Recovery: &wire.Recovery{Next: next, Uncompared: uint64(shard) * 9001, At: new(wire.RecoveryPosition)}}
+		})
+		got := as[client.Recovery](t, r.expect("GET /v1/recovery", "", http.StatusOK, ""))
+		if got.Next != client.StepSettle || !strings.Contains(got.Advice, "shard 1 has restarted, and chain 9001") {
+			t.Errorf("got %+v", got)
+		}
 	}
 }
 

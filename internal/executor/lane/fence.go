@@ -36,7 +36,7 @@ type fence struct {
 	allowance  allowance
 }
 
-// fenceRoom returns how many no-ops are called for. The nonces of outside transactions must be final first.
+// fenceRoom returns how many no-ops are called for. The ledger must have moved the lane past outside transactions first.
 func (l *Lane) fenceRoom() int {
 	if vacant := l.vacant(); vacant != nil {
 		return len(vacant)

@@ -1,6 +1,7 @@
 package dst
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -56,6 +57,69 @@ func TestALostCallOfAStoppedLaneDoesNotRunBesideItsRepeat(t *testing.T) {
 	t.Run("the only lane is paused", func(t *testing.T) { scenario(t, publicPool, paused, smallWindow) })
 	t.Run("one of two is paused", func(t *testing.T) { scenario(t, publicPool, paused, twoKeysToFence) })
 	t.Run("the only lane is halted", func(t *testing.T) { scenario(t, publicPool, halted, smallWindow) })
+}
+
+// delegate uses the last key's next nonce without a receipt, and waits until that is believed.
+func (w *world) delegate(c *modelChain) {
+	c.delegating[len(w.lanes)-1], c.meddled = true, true
+	w.run(30 * time.Second)
+}
+
+// Bug 490.
+func TestALostCallOfADelegatedLaneDoesNotRunBesideItsRepeat(t *testing.T) {
+	scenario(t, publicPool, loseCallsOfAStoppedLane(func(w *world, c *modelChain, _ order.LaneID) {
+		w.delegate(c)
+		c.delegated[1] = false // The authorization names no code, so pools take more than one call.
+	}), twoKeysToFence)
+}
+
+// Bug 490.
+func TestALaneThatIsPastItsJournalIsFencedFromTheChainsNonce(t *testing.T) {
+	steal := func(w *world, c *modelChain) {
+		c.meddle(1, order.Call{Data: []byte{1}})
+		w.run(5 * time.Second)
+	}
+	for name, use := range map[string]func(*world, *modelChain){
+		"a delegation":             (*world).delegate,
+		"two delegations":          func(w *world, c *modelChain) { w.delegate(c); w.delegate(c) },
+		"a theft":                  steal,
+		"a theft and a delegation": func(w *world, c *modelChain) { steal(w, c); w.delegate(c) },
+	} {
+		for _, finality := range []uint64{4, 200} {
+			t.Run(fmt.Sprint(name, ", final after ", finality), func(t *testing.T) {
+				scenario(t, publicPool, func(w *world, c *modelChain) {
+					w.send(c)
+					use(w, c)
+					for range 2 {
+						from := c.head.nonces[1]
+						w.cutThePower()
+						w.signsWithin(30*time.Second, c)
+						require(c.head.nonces[1] == from+maxFence, "the fence from nonce %d ended at %d", from, c.head.nonces[1])
+						w.run(10 * time.Second)
+						require(w.chainHalt(c) == "" && w.checker.lane(w.lanes[1]).Halt != "", "more or less than the lane is halted:%s", lazy(w.describe))
+					}
+					w.run(time.Duration(finality) * c.BlockTime)
+					w.setMode(w.lanes[0], order.Draining)
+					w.setMode(w.lanes[1], order.Active)
+					w.confirms(w.send(c))
+				}, twoKeysToFence, func(w *world) { w.confirmations = finality })
+			})
+		}
+	}
+}
+
+func TestAReorgOfTheTheftBeforeAFenceLeavesNoGap(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		before, from := c.head.Number, c.head.nonces[1]
+		theft := c.meddle(1, order.Call{Data: []byte{1}})
+		w.run(5 * time.Second)
+		w.cutThePower()
+		spec := w.signsWithin(30*time.Second, c)
+		c.shunned = func(tx *transaction) bool { return tx == theft }
+		c.fork(before, false)
+		w.confirms(spec)
+		w.await("the fence", func() bool { return c.head.nonces[1] == from+1+maxFence })
+	}, twoKeysToFence, func(w *world) { w.confirmations = 100 })
 }
 
 func TestAPausedLanesCallIsKeptBackThroughARestartsFence(t *testing.T) {

@@ -221,7 +221,7 @@ func (k *checker) auditRecovered(r *record, old *order.Order) bool {
 		before := k.at(order.Slot{Lane: o.Slot().Lane, Nonce: o.Nonce - 1})
 		behindCall := old.HasSlot() || before != nil && !before.FillsFence() && before.Inclusion == nil
 		witness := k.w.chain(o.Spec.ChainID).refuses != nil
-		vacated := k.w.chain(o.Spec.ChainID).undidOutside(o.Slot())
+		vacated := k.w.chain(o.Spec.ChainID).undidOutside(o.Slot()) || k.isGapBelowFence(o.Slot())
 		require((k.rollbacks > 0 || k.fencing[o.Spec.ChainID] || !k.w.chain(o.Spec.ChainID).emptyBlocks || behindCall || vacated || witness || k.triesTip(o)) && len(r.sent) == 0 && o.Newest().Kind == order.Noop && o.State != order.Confirmed, "%s is neither a no-op of a fence nor a probe", r.key)
 		require(k.slots[o.Slot()] == nil || k.slots[o.Slot()] == r, "slot %v has two orders", o.Slot())
 		if k.slots[o.Slot()] = r; o.Ended() && !old.Ended() {

@@ -16,6 +16,19 @@ func (c *modelChain) undidOutside(slot order.Slot) bool {
 	})
 }
 
+// isGapBelowFence reports whether a fence began past a slot that has no order, on a chain where somebody else has used a key.
+func (k *checker) isGapBelowFence(gap order.Slot) bool {
+	if !k.w.chain(gap.Lane.ChainID).meddled || k.slots[gap] != nil {
+		return false
+	}
+	for slot := range k.slots {
+		if slot.Lane == gap.Lane && slot.Nonce > gap.Nonce && k.at(slot) != nil && k.at(slot).FillsFence() {
+			return true
+		}
+	}
+	return false
+}
+
 func TestALaneGoesOnAfterAFinalReorgDropsAnOutsideTransaction(t *testing.T) {
 	for name, restarts := range map[string]bool{"one holder": false, "a new holder": true} {
 		variant(t, name, func(w *world, c *modelChain) {

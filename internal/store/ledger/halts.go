@@ -107,6 +107,10 @@ func (l *Ledger) alarm(c *chain, raised alarm) {
 	if c.Restarted || c.Suspicion == l.kept(c.lostInRestart()) {
 		raised.Shard = cmp.Or(raised.Shard, c.lostInRestart())
 	}
+	l.noteAlarm(c, raised)
+}
+
+func (l *Ledger) noteAlarm(c *chain, raised alarm) {
 	raised.Why, raised.Shard = l.kept(raised.Why), l.kept(raised.Shard)
 	b := c.changed(c.newest())
 	i := slices.IndexFunc(b.Alarms, func(a alarm) bool { return a.Signer == raised.Signer && a.Inferred == raised.Inferred })

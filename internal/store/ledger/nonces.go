@@ -49,7 +49,7 @@ func (l *Ledger) compare(c *chain, account *wire.Account, pools bool) {
 		return
 	}
 	if l.onlyMarksCount(ln) {
-		ln.Odd, ln.Pending, ln.Ahead = false, 0, 0
+		ln.leaveToOwner()
 		return
 	}
 	ln.Odd = account.Nonce != ln.Mined
@@ -79,7 +79,7 @@ func (l *Ledger) weighNonces(c *chain, nonces *wire.Nonces) {
 		}
 		switch ln := c.lane(slot.Lane.Signer); {
 		case ln == nil || !ln.Started:
-		case l.onlyMarksCount(ln) && !ln.doubted():
+		case l.LeftToOwner(ln.ID):
 			l.noteOwnersNonce(c, ln, slot.Nonce)
 		default:
 			ln.Odd = false
@@ -125,6 +125,10 @@ func (l *Ledger) weighHigh(c *chain, ln *lane, nonce order.Nonce) {
 		ln.Ahead, ln.Sightings = min(ln.Ahead, nonce), min(ln.Sightings+1, sightingsToBelieve)
 	}
 	if ln.Sightings < sightingsToBelieve || c.newest().Ref != c.Cursor || !ln.canSkipTo(ln.Ahead) {
+		return
+	}
+	if l.isKeptFromFence(c, ln) && ln.canSkipTo(nonce) {
+		l.fenceFrom(c, ln, nonce)
 		return
 	}
 	// An order must end, so its slot is given up. Past the journal, nothing is lost by waiting for an operator.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
@@ -52,4 +53,25 @@ func TestARemovedKeysTransactionFromBeforeTheRecoveryMustStillBeResolved(t *test
 		r.mineOutsideAt(r.now.Add(-time.Second), spec("lost"))
 		r.says(r.step(wire.Recover{Resume: true, Lanes: fencedLanes[:1], AcceptUnwatched: true}).Refused, "neither adopted nor dismissed")
 	})
+}
+
+// Bug 493.
+func TestADoubtFromBeforeAKeysRetirementEndsWithItsOwnersNonce(t *testing.T) {
+	r := newRig(t, ledger.Format, false)
+	read := func(nonce order.Nonce) {
+		r.do(ledger.Op{Observation: &wire.Observation{
+			ChainID: 1, Epoch: r.Chain(1).Epoch, At: r.Chain(1).Cursor, Nonces: &wire.Nonces{At: r.Chain(1).Cursor, Slots: []order.Slot{{Lane: laneA, Nonce: nonce}}},
+		}})
+	}
+	used := r.AccountedNonce(laneA) + 1
+	if read(used); r.Wanted(1).Certain {
+		t.Fatal("the nonce raised no doubt")
+	}
+	r.retire(laneA)
+	if !r.LeftToOwner(laneA) {
+		t.Error("its nonce is never read again")
+	}
+	if read(used); r.AccountedNonce(laneA) != used || !r.Wanted(1).Certain {
+		t.Errorf("nonce %d of %d is accounted for, and the follower is told %+v", r.AccountedNonce(laneA), used, r.Wanted(1))
+	}
 }

@@ -59,8 +59,12 @@ func (l *Ledger) onlyMarksCount(ln *lane) bool {
 	return l.version >= passesFormerKeysFrom && l.RetiredForGood(ln.ID)
 }
 
+// leaveToOwner ends the doubts that others' use of a key has raised.
+func (ln *lane) leaveToOwner() { ln.Odd, ln.Pending, ln.Ahead = false, 0, 0 }
+
 // noteOwnersNonce takes the nonce of a key with a tombstone, unless a lost history may have used some of those below it.
 func (l *Ledger) noteOwnersNonce(c *chain, ln *lane, nonce order.Nonce) {
+	ln.leaveToOwner()
 	if !c.Restarted && !l.Recovering() {
 		ln.OwnersNonce = nonce
 	}
@@ -69,7 +73,7 @@ func (l *Ledger) noteOwnersNonce(c *chain, ln *lane, nonce order.Nonce) {
 // LeftToOwner reports whether a lane's owner may use it, and so move its nonce in blocks that nobody reads.
 func (l *Ledger) LeftToOwner(id order.LaneID) bool {
 	_, ln := l.lane(id)
-	return ln != nil && l.onlyMarksCount(ln) && !ln.doubted()
+	return ln != nil && l.onlyMarksCount(ln) && ln.Behind == none
 }
 
 // AccountedNonce returns a lane's first nonce that neither its receipts nor its owner's use account for.

@@ -12,9 +12,35 @@ const RestartFenceFrom = 7
 func (l *Ledger) fenceRestart(lanes []wire.LaneWindow) {
 	for _, fence := range lanes {
 		if c, ln := l.lane(fence.Lane); l.version >= RestartFenceFrom && ln != nil && c.Restarted && !l.Recovering() && ln.Started && ln.Fence == 0 {
-			ln.Fence = max(ln.Next, ln.Mined) + order.Nonce(fence.Window)
+			ln.passUsed()
+			ln.Fence = ln.Next + order.Nonce(fence.Window)
 		}
 	}
+}
+
+// passUsed moves a lane past the nonces that others have used, since a restart's fence cannot wait until those are final.
+// A reorg leaves them vacant, and no-ops then fill them.
+func (ln *lane) passUsed() {
+	if ln.Mined > ln.Next {
+		ln.ids = append(ln.ids, make([]order.ID, ln.Mined-ln.Next)...)
+		ln.Next, ln.Outside = ln.Mined, max(ln.Outside, ln.Mined)
+	}
+}
+
+// isKeptFromFence reports whether only nonces that were used without a receipt keep a lane from its restart's fence.
+// Had they first shown since the restart, they would have put the whole chain in doubt.
+func (l *Ledger) isKeptFromFence(c *chain, ln *lane) bool {
+	return l.version >= RestartFenceFrom && !l.Recovering() && c.Halt == "" && ln.Halt != "" && ln.Fence > ln.Next && ln.Mined >= ln.Next
+}
+
+// fenceFrom moves such a lane and its fence up to the chain's nonce. A lost history that resumed the lane signed from there.
+// The lane stays halted. Its alarm says nothing of the journal, which knew of the doubt.
+func (l *Ledger) fenceFrom(c *chain, ln *lane, nonce order.Nonce) {
+	l.noteAlarm(c, alarm{Signer: ln.ID.Signer, Why: unseenUse(ln.Mined), End: nonce, Inferred: true, Unseen: true})
+	l.consumeUnseen(c, ln, nonce)
+	l.proveInferred(c, c.Final)
+	ln.Fence += nonce - ln.Next
+	ln.passUsed()
 }
 
 // dropRestartFence follows the end of a restart.

@@ -1,6 +1,10 @@
 package ledger
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
 
 // A chain that the stores first hear of as they all restart may have been added, and traded on, by a history that they have lost.
 
@@ -10,14 +14,18 @@ func (c *chain) hasStarted() bool {
 
 func (c *chain) isInRestart() bool { return c.Restarted && !c.RestartVouched }
 
-// extendRestart has such a chain share a restart that no chain has cleared yet, so that it is fenced too.
+func (c *chain) isRemoved() bool {
+	return !slices.ContainsFunc(c.lanes, func(ln *lane) bool { return ln.Key != order.Retired })
+}
+
+// extendRestart has such a chain share a restart that another has yet to clear, so that it is fenced too.
 // So does one whose lanes were added, but had yet to start. added are the chains that the ledger has just heard of.
-// A leader adds the chains that it finds configured before it reads a block, so one that comes after a clearing is new.
+// A removed chain never clears a restart, so it counts only until another has.
 func (l *Ledger) extendRestart(added []uint64) {
 	chains := l.sortedChains()
 	cleared := slices.ContainsFunc(chains, func(c *chain) bool { return c.hasStarted() && !c.isInRestart() })
-	i := slices.IndexFunc(chains, func(c *chain) bool { return c.hasStarted() && c.isInRestart() })
-	if i < 0 || cleared || l.version < RestartFenceFrom {
+	i := slices.IndexFunc(chains, func(c *chain) bool { return c.hasStarted() && c.isInRestart() && (!cleared || !c.isRemoved()) })
+	if i < 0 || l.version < RestartFenceFrom {
 		return
 	}
 	for _, c := range chains {

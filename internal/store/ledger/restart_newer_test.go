@@ -80,10 +80,33 @@ func TestAChainThatReplacesEveryOtherInARestartIsHalted(t *testing.T) {
 	}
 }
 
-func TestADeadChainPassesNoOldRestartToANewOne(t *testing.T) {
+func TestOpenBug377ADeadChainPassesNoOldRestartToANewOne(t *testing.T) {
+	knownbug.Expect(t, 377, `the new chain is halted`)
 	r := newRig(t, ledger.Format, true)
 	r.restartBesideASilentChain()
 	if r.startChain(2, 3); r.Chain(2).Halt != "" {
 		t.Error("the new chain is halted")
+	}
+}
+
+// Bug 491. The configuration may have gone back with the disks.
+func TestAChainThatIsPutBackWhileAnotherIsUncomparedIsHalted(t *testing.T) {
+	r := newRig(t, ledger.Format, true)
+	r.restartBesideASilentChain()
+	if r.startChain(2, 3); r.Chain(2).Halt == "" {
+		t.Error("it trades past nonces that nothing explains")
+	}
+}
+
+func TestOpenBug376AChainThatIsPutBackAfterTheRestartHasClearedIsHalted(t *testing.T) {
+	knownbug.Expect(t, 376, `it trades past nonces that nothing explains`)
+	r := newRig(t, ledger.Format, true)
+	r.do(ledger.Op{Restarted: true, RestartedIn: 2})
+	r.do(ledger.Op{Observation: &wire.Observation{ChainID: 1, Epoch: r.Chain(1).Epoch, At: r.Chain(1).Cursor, Compared: true}})
+	if r.Restarted(1) {
+		t.Fatal("the restart has not cleared")
+	}
+	if r.startChain(2, 3); r.Chain(2).Halt == "" {
+		t.Error("it trades past nonces that nothing explains")
 	}
 }
