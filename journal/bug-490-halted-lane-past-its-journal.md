@@ -19,7 +19,7 @@ If a lost history had resumed the delegated lane, 6 of 6 keys traded twice after
 
 **Judge.** The simulation allowed a no-op in a freed nonce only after the reorg of a final block. It now also allows one in an empty slot below a fence's no-op, on a chain where others have used a key.
 
-**Cost.** A window of no-ops from that key. While the key has a delegate's code, nodes take one at a time. In the simulation 16 took 16 blocks, which on Ethereum would be three minutes, and longer than the 97 s. That is listed under [bug 350](bug-350-one-lane-holds-up-a-restart.md).
+**Cost.** A window of no-ops from that key. While the key has a delegate's code, nodes take one at a time. In the simulation, a fence of 16 then held the chain for 37 s with 2 s blocks, and for 196 s with 12 s blocks, which is longer than the 97 s. The tester's authorization named no code. That is listed under [bug 350](bug-350-one-lane-holds-up-a-restart.md).
 
 **What is left.** With 12 s blocks, the 15 readings take three minutes. If the kept state is from their first half, the chain can give the lane up after 90 s, which is within [bug 215](bug-215-rollback-beside-a-down-endpoint.md). I read this, and did not run it.
 
