@@ -27,6 +27,7 @@ var (
 )
 
 func TestMain(m *testing.M) {
+	giveWay()
 	debug.SetGCPercent(1000) // Worlds are small and make much garbage.
 	debug.SetMemoryLimit(4 << 30)
 	m.Run()
