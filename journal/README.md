@@ -411,7 +411,8 @@ Each has who found it, its cause, its fix and what that cost. The manual lists [
 | [475](bug-475-replacing-a-treasury.md) | The manual had no steps to replace a treasury's key |
 | [476](bug-476-far-endpoints-did-not-count.md) | One near endpoint chose the fees of a guard's transaction |
 | [463](bug-463-stale-pass.md) | A pass that led to no order made a later rerun trade twice |
-| [477](bug-477-small-quota-never-learnt.md) | A quota of under 15 calls a second was never learnt |
+| [477](bug-477-small-quota-never-learnt.md) | A quota of under 15 calls a second is never learnt |
+| [478](bug-478-refusals-outlast-their-cause.md) | Refusals that have ended still slow a burst of stops |
 | [464](bug-464-viem-retries-an-estimate.md) | viem's hidden retry passed over a remembered failure |
 | [485](bug-485-time-to-drain-of-two-shards.md) | Two shards behind one quota showed nine times their time to drain |
 | [486](bug-486-a-crowd-that-names-its-signers.md) | A failing crowd that names its signers delays sound orders |

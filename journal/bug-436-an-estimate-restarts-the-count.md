@@ -28,3 +28,8 @@ On 12 s blocks the audit would call that try's reason untrue, since it allows su
 
 **Tests.** `TestAnEstimateRestartsNoCountWhileBlocksMineOurs` failed before the first fix, and `TestAWrongEstimateLeavesNoGapOnAQuietChain` before the second. `TestATrueEstimateCostsOnlyTheFirstCallItsTry` bounds the cost. `TestOpenBug436ABriefWrongSuggestionLeavesNoGapOnAQuietChain` is expected to fail.
 The soak's judge and the audit both saw the gap. Neither fix was shown on real processes.
+
+## What its tester found
+
+An independent tester, a model, held true tips above both ceilings for 27 s on 12 s blocks. Each lane's first call got its no-op at 24 s, and 4 of 24 `once` orders failed, where none had before. That is this fix's cost. The manual had said "after the third block", and now says 24 s.
+The failure's detail said "for 0s", by the count that the estimate had restarted. It now gives the true time, and `TestATipThatNoNoopCouldPayCostsOnlyTheFirstCallItsTry` failed first.

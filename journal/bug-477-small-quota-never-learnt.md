@@ -1,15 +1,24 @@
-# Bug 477: a quota of under 15 calls a second was never learnt
+# Bug 477: a quota of under 15 calls a second is never learnt
 
-**Found by** an independent tester, a model, on real processes. Version 6 has it too.
+**Found by** an independent tester, a model, on real processes. Version 6 has it too. **Open.**
 
-**How it showed.** Three endpoints each fell to 10 calls a second, beside lines of stuck calls. Kestrel went on offering each of them 60 to 150, and few sends got through. Gaps lasted 88 s to over 100 s. With the same limit stated, they lasted 41 s.
+**How it shows.** Three endpoints each fall to 10 calls a second, beside lines of stuck calls. Kestrel goes on offering each of them 60 to 150, and few sends get through. Gaps last 88 s to over 100 s. With the same limit stated, they last 41 s.
 
-**Cause.** An endpoint that takes next to nothing is taken to be in trouble, and not to have a limit. That bound was 15 calls a second, and providers sell less.
+**Cause.** A flow of under 15 calls a second is never taken for a limit.
 
-**Fix.** It is now 2. A limit that is wrongly learnt so low is dropped within 45 s, like any other.
+## Tried and undone
 
-**Test.** `TestAQuotaOfAFewCallsASecondIsLearnt` failed first, with over 2,000 units refused for each that got through. The tester's case now has gaps of 40 and 42 s at 10 calls a second, and 52 s at 12 on 250 ms blocks.
+I took that bound for an arbitrary one. It is not: a quiet cluster asks for 5 to 12 calls a second, so the bound keeps its calm traffic from being learnt as a limit. Another independent tester, a model, showed that.
+In its case, 100 urgent stops rest. The endpoints refuse requests for 20 s, and a second after that ends the price dips for 4 s.
+
+| Rule | Longest gap at 10 calls a second | Stops signed, after one request in five was refused | After a limit of 6 calls a second |
+|---|---|---|---|
+| The bound is 15, as now | Over 100 s | 100 | 100 |
+| It is 2 (c96630c6) | 42 s | **4 to 6** | Not run |
+| It is 5, if over 70% are refused or so small a limit is known (SECOND) | 42 s | 100 | **3** |
+
+A missed stop after a passing trouble is worse than a gap that a setting prevents. So both are undone. The second rule would be sound once [bug 478](bug-478-refusals-outlast-their-cause.md) is fixed.
+
+**Tests.** `TestOpenBug477AQuotaOfAFewCallsASecondIsLearnt`. `TestStrayRefusalsOfAFewCallsSlowNoLaterBurst` keeps the other case.
 
 **Why no judge saw it.** The smallest quota in any test was 25 calls a second.
-
-**Cost.** After a brown-out that let 2 to 15 calls a second through, an endpoint is used sparingly for up to 45 s. In those three runs, 1 to 13 sound calls behind the stuck ones lost a try.

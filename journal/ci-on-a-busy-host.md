@@ -22,3 +22,7 @@ The simulation ran beside them under the detector for 34 minutes, at the lowest 
 
 The guarded `mixed` scenario failed its audit, on two carriers that got a no-op with no cause. That run's record was not kept, and 19 more runs passed. With five times the reorgs, one of 14 runs failed with the same message.
 There, another try of a member had reverted in a block that a reorg then removed. Such a revert stops an order's other carriers at once, but the audit remembered only a nonce's last receipt. It now remembers them all, and passes that record. A second reader, a model, has since [narrowed that rule](judges-read-a-fourth-time.md) and planted its violations.
+
+## Two more causes
+
+**`TestConformanceOfPoolLimits` failed once with "already known".** go-ethereum puts back what its pool has dropped, 10 s after it starts. The test's node starts before the test waits for its turn, so that moment can fall between two of its steps. A pause of 11 s there repeats it. That node now runs without the feature, which the simulator lacks too.

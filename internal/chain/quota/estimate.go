@@ -155,9 +155,6 @@ func (e *estimate) measured(least float64, now time.Time) (next phase) {
 	if outgrown && e.flow == 0 {
 		e.flow = e.usual // Easing has ended the refusals before they showed a rate.
 	}
-	if share > mostBorne || known && e.found < least {
-		least /= 3
-	}
 	switch {
 	case share <= max(fewRefused, e.borne), e.flow < least:
 		return watching // A moment of refusals shows nothing of a rate, and nor does an endpoint that takes next to nothing.

@@ -15,7 +15,7 @@ const (
 	smoothing = time.Second
 	// absence is how long an executor keeps its share without a report.
 	absence = 2 * time.Second
-	// leastCalls is the lowest limit that a few refusals can show, in calls of eth_call a second. A quiet cluster asks for less.
+	// leastCalls is the lowest limit that is ever learnt, in calls of eth_call a second.
 	leastCalls = 15
 )
 

@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 )
 
 const step = 10 * time.Millisecond
@@ -250,13 +252,41 @@ func TestRefusalsAtTheLimitAreNotTakenForRandomOnes(t *testing.T) {
 	}
 }
 
-// Bug 477.
-func TestAQuotaOfAFewCallsASecondIsLearnt(t *testing.T) {
+func TestOpenBug477AQuotaOfAFewCallsASecondIsLearnt(t *testing.T) {
+	knownbug.Expect(t, 477, "were refused")
 	for _, calls := range []float64{5, 10, 14} {
 		c := newCluster(26 * calls)
 		c.run(10 * time.Second)
 		if through, _, refused := c.run(time.Minute); refused > 2*c.perSecond || through[Send] == 0 {
 			t.Errorf("of %.0f calls a second, %.0f units got through, and %.0f were refused", calls, through, refused)
 		}
+	}
+}
+
+// burstAfterStrays has a quiet cluster's endpoint refuse a share of its requests for 20 s, and then none. It returns the units a second that a burst of urgent orders then gets.
+func burstAfterStrays(follows, share float64) float64 {
+	c := newCluster(1e6)
+	c.follows, c.mostOrders = follows, 0
+	c.run(10 * time.Second)
+	c.strays = share
+	c.run(20 * time.Second)
+	c.strays = 0
+	c.run(time.Second)
+	c.mostOrders, c.urgent = 6, 16
+	through, _, _ := c.run(2 * time.Second)
+	return through[Urgent]
+}
+
+// The first fix of bug 477 broke this.
+func TestStrayRefusalsOfAFewCallsSlowNoLaterBurst(t *testing.T) {
+	if got, usual := burstAfterStrays(260, 0.5), burstAfterStrays(260, 0); got < usual/2 {
+		t.Errorf("a burst gets %.0f units a second, and not %.0f", got, usual)
+	}
+}
+
+func TestOpenBug478RefusalsThatHaveEndedSlowNoBurst(t *testing.T) {
+	knownbug.Expect(t, 478, "a burst gets")
+	if got, usual := burstAfterStrays(1000, 0.65), burstAfterStrays(1000, 0); got < usual/2 {
+		t.Errorf("a burst gets %.0f units a second, and not %.0f", got, usual)
 	}
 }

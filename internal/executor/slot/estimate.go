@@ -1,5 +1,7 @@
 package slot
 
+import "time"
+
 // An estimate of the tip may put blocks above what a no-op can pay. That restarts the count, until the line's time would otherwise be up.
 // The first call's no-op then tests it.
 
@@ -24,6 +26,8 @@ func (l *Line) mustTest(s *Slot, v *View) bool {
 	if s != l.first || !s.mayBeCleared() || !v.Answering || !l.seemsTooDear(v) {
 		return false
 	}
-	pace := l.beat.pace(v)
-	return v.Now-max(s.signedAt, l.surelyFrom) >= promise-max(clearing, 3*pace)
+	return l.sureAge(s, v) >= promise-max(clearing, 3*l.beat.pace(v))
 }
+
+// sureAge is the first slot's age, if the estimate is wrong.
+func (l *Line) sureAge(s *Slot, v *View) time.Duration { return v.Now - max(s.signedAt, l.surelyFrom) }

@@ -1,6 +1,7 @@
 package slot
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -57,6 +58,9 @@ func TestATipThatNoNoopCouldPayCostsOnlyTheFirstCallItsTry(t *testing.T) {
 		r.flood(3 * turn)
 		r.Profile.BlockTime, r.Prices.Suggested, r.takes = pace, 33*gwei, func(*order.Order) bool { return false }
 		r.run(promise)
+		if why := r.slots[0].Order.Failure; why == nil || strings.Contains(why.Detail, "for 0s") {
+			t.Errorf("with blocks of %s, the first call was given up with %+v", pace, why)
+		}
 		r.takeOver()
 		r.run(promise)
 		for _, s := range r.slots[1:] {

@@ -346,7 +346,11 @@ func (k *checker) submitted(spec *order.Spec, result wire.Result) {
 			r.expired = append(r.expired, spec)
 			k.auditExpiredStayRefused(r)
 		}
-	case wire.Overloaded, wire.DiskFull, wire.Firing:
+	case wire.Firing:
+		require(slices.ContainsFunc(r.versions, func(o *order.Order) bool {
+			return o.State == order.Queued && o.Spec.Trigger != nil && o.Spec.Revision < spec.Revision
+		}), "%s is told to wait, though it revises no stop that has fired", r.key)
+	case wire.Overloaded, wire.DiskFull:
 	default:
 		require(false, "%s is answered with status %d", r.key, result.Status)
 	}

@@ -37,8 +37,11 @@ type twins struct {
 // highCap covers the base fee of both.
 var highCap = fees(params.GWei, 10*params.GWei)
 
-func newTwins(t *testing.T) *twins {
+func newTwins(t *testing.T) *twins { return newTwinsWith(t, false) }
+
+func newTwinsWith(t *testing.T, noLocals bool) *twins {
 	geth := gethtest.Start(t, gethtest.Options{
+		NoLocals:  noLocals,
 		Funded:    []common.Address{alice.address, bob.address},
 		Contracts: types.GenesisAlloc{perps.Address: {Nonce: 1, Code: perps.Code(), Storage: perps.Storage(), Balance: common.Big0}},
 	})
@@ -160,7 +163,7 @@ func TestConformanceOfSends(t *testing.T) {
 }
 
 func TestConformanceOfPoolLimits(t *testing.T) {
-	w := newTwins(t)
+	w := newTwinsWith(t, true)
 	send := func(txs []*types.Transaction, pending, gapped int) {
 		for _, client := range w.clients {
 			for batch := range slices.Chunk(sends(txs), 1000) {
