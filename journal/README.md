@@ -414,6 +414,11 @@ Each has who found it, its cause, its fix and what that cost. The manual lists [
 | [477](bug-477-small-quota-never-learnt.md) | A quota of under 15 calls a second is never learnt |
 | [478](bug-478-refusals-outlast-their-cause.md) | Refusals that have ended still slow a burst of stops |
 | [464](bug-464-viem-retries-an-estimate.md) | viem's hidden retry passed over a remembered failure |
+| [495](bug-495-a-second-sender.md) | A first run's second sender was shown false reverts |
+| [496](bug-496-one-name-on-two-clusters.md) | A job's name on a stopped cluster blocked its sends on another |
+| [497](bug-497-a-poll-until-a-deadline.md) | A rerun that polled until a deadline could not finish |
+| [498](bug-498-a-dropped-failure.md) | A failure that ended in a pass gave a rerun no doubt |
+| [499](bug-499-overlapping-estimates.md) | Overlapping equal estimates used up failures differently in a rerun |
 | [485](bug-485-time-to-drain-of-two-shards.md) | Two shards behind one quota showed nine times their time to drain |
 | [486](bug-486-a-crowd-that-names-its-signers.md) | A failing crowd that names its signers delays sound orders |
 | [487](bug-487-a-gateways-404-ends-a-stream.md) | A gateway's 404 ended an event stream |

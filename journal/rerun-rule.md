@@ -7,7 +7,7 @@ Testers broke each new name: see [bug 365](bug-365-a-simulation-is-not-remembere
 
 - Once a simulation has failed, each new order first saves a note of itself, and of that call's outcomes in their order (`simulations.ts`).
 - A rerun is shown those outcomes by their count. If the last was a failure, it lasts until the noted orders are met (`outcomes.ts`). So a call that only ever failed gives no doubt.
-- There is doubt if a call has had both outcomes, or if one that the job has made now fails.
+- There is doubt if a call has had both outcomes, or if one that the job has made now fails. Later finds added [another sender's failure](bug-495-a-second-sender.md), and [a failed estimate with `repeats`](bug-499-overlapping-estimates.md).
 
 | Option | Verdict |
 |---|---|
@@ -17,7 +17,7 @@ Testers broke each new name: see [bug 365](bug-365-a-simulation-is-not-remembere
 | Refuse at once | Not built. Overlapping flows meet their orders in any order, so a new one waits while others are being met, and for 10 s more. |
 | Repeat outcomes, and refuse in doubt | Chosen |
 
-Failures that end in a pass before any send are not repeated, or a rerun would sit through each old poll. They put only that call's own order in doubt.
+Failures that end in a pass before any send are not repeated, or a rerun would sit through each old poll. At first they put only that call's own order in doubt, which was [bug 498](bug-498-a-dropped-failure.md). A count alone did not fit a poll with a deadline: [bug 497](bug-497-a-poll-until-a-deadline.md).
 
 **What it replaced.** Three names for each simulation, the limit of 32 on numbered ones, the counts of other providers' sends, and the exception for a call that was made.
 

@@ -8,12 +8,16 @@ export interface Streak {
   from: number;
   to: number;
   outcome: Outcome;
+  /** Marks the order that followed a poll, which is several failures in a row. */
+  until?: string;
 }
 
 /** Where the script stands. */
 export interface Progress {
   /** It has yet to meet an order that followed a failure. */
   behind: boolean;
+  /** It has yet to meet the `awaited` order. */
+  polling: boolean;
   /** How many sends it has begun. */
   sends: number;
 }
@@ -25,6 +29,8 @@ export class Outcomes {
   #savedTo = 0;
   /** How many sends had begun when it last repeated a failure. */
   #repeatedAt?: number;
+  /** The streak of that failure. */
+  #repeated?: Streak;
   readonly #unsaved: { passed: boolean; count: number; sends: number }[] = [];
 
   recall(earlier: Streak[]): void {
@@ -40,20 +46,28 @@ export class Outcomes {
     return this.#earlier.some(({ outcome }) => outcome !== "passed");
   }
 
+  /** Marks the order that ends the poll which is being repeated. */
+  get awaited(): string | undefined {
+    return this.#repeated?.until;
+  }
+
   /** Takes the chain's answer, and returns whether the script is to see a pass. */
-  show(passed: boolean, { behind, sends }: Progress): boolean {
+  show(passed: boolean, { behind, polling, sends }: Progress): boolean {
+    // A script that polls until a deadline polls more or less often in each run.
+    const poll = this.#repeated?.until ? this.#repeated : undefined;
+    if (poll && polling && this.#next === poll.to) return false;
+    if (poll && !polling && this.#repeatedAt !== sends) this.#next = Math.max(this.#next, poll.to);
     const left = this.#earlier.filter(({ to }) => to > this.#next);
     const [streak] = left;
     const wentOn = !behind && (this.#repeatedAt ?? sends) !== sends;
     if (streak && (!wentOn || left.some(({ outcome }) => outcome === "beside"))) {
       const fails = streak.from <= this.#next && streak.outcome !== "passed";
-      if (fails) this.#repeatedAt = sends;
+      if (fails) [this.#repeated, this.#repeatedAt] = [streak, sends];
       if (fails || passed) this.#next++;
       else this.add(false, sends); // The earlier pass may have led to no order, and this failure may lead to one.
       return passed && !fails;
     }
     this.#next = Infinity;
-    // A script that polls until a deadline can poll more often than it did.
     const last = this.#earlier.at(-1)?.outcome ?? "passed";
     if ((last !== "passed" && behind) || (last === "beside" && this.#repeatedAt === sends)) return false;
     this.add(passed, sends);
@@ -75,11 +89,14 @@ export class Outcomes {
     this.add(true, sends);
   }
 
-  /** Returns the new outcomes once, numbered after the saved ones. */
-  take(failure: Exclude<Outcome, "passed">): Streak[] {
-    return this.#unsaved.splice(0).map(({ passed, count }) => {
+  /** Returns the new outcomes once, numbered after the saved ones. `order` marks the new order, if it is this job's. */
+  take(order?: string): Streak[] {
+    const failure = order ? "failed" : "beside";
+    return this.#unsaved.splice(0).map(({ passed, count }, i, all) => {
       this.#savedTo += count;
-      return { from: this.#savedTo - count, to: this.#savedTo, outcome: passed ? "passed" : failure };
+      // The order may have come of any later outcome, and a rerun that awaited it first would never get there.
+      const until = !passed && count > 1 && i === all.length - 1 ? order : undefined;
+      return { from: this.#savedTo - count, to: this.#savedTo, outcome: passed ? "passed" : failure, until };
     });
   }
 }

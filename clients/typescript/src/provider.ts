@@ -93,7 +93,7 @@ export class KestrelProvider {
     this.#endpoint = new Endpoint(config.rpc, config.chainId);
     this.#job = new Job(kestrel, config);
     this.#siblings = new Siblings(kestrel, config.job, config.chainId, lower(this.#account));
-    this.#simulations = new Simulations(kestrel, this.#job, config.chainId, this.#siblings.met);
+    this.#simulations = new Simulations(kestrel, this.#job, config.chainId, lower(this.#account), this.#siblings.met);
     this.#saved = new Saved(kestrel, {
       failures: async () => [...(await this.#job.savedFailures()), ...this.#simulations.savedKeys()],
       reclaim: (keys) => this.#job.reclaim(keys),
@@ -256,16 +256,17 @@ export class KestrelProvider {
   }
 
   async #prepare(sending: Sending): Promise<void> {
-    await this.#simulations.admit(sending);
-    await this.#siblings.admit(sending);
+    await this.#simulations.admit();
+    await this.#siblings.admit();
     await this.#simulations.save(sending.handle);
     await this.#siblings.save(sending);
   }
 
   #oweFailures(): void {
     this.#siblings.owe({
+      api: this.#kestrel.api,
       sendBegins: () => this.#simulations.sendBegins(),
-      admit: (sending) => this.#simulations.admit(sending),
+      admit: () => this.#simulations.admit(),
       save: async ({ step, handle }, sameJob) => {
         await this.#job.saveFailuresBeside(step);
         this.#simulations.handOver(step);
@@ -323,6 +324,7 @@ export class KestrelProvider {
     const met = error
       ? await untilAnswered(() => this.#failEstimate(step, error))
       : await this.#job.current(step).catch(() => undefined); // The send will report that.
+    if (met === "taken") return this.#estimate(params);
     if (error && !met?.order) throw countedError(error);
     if (!met?.order) return estimate;
     const { handle, order } = met;
@@ -336,8 +338,10 @@ export class KestrelProvider {
     throw new ProviderError({ code: codes.reverted, message, data: "0x" });
   }
 
-  async #failEstimate(step: Hex, error: ProviderError): Promise<{ handle: Hex; order?: Order }> {
+  async #failEstimate(step: Hex, error: ProviderError): Promise<{ handle: Hex; order?: Order } | "taken"> {
     const { handle, order } = await this.#job.current(step);
+    // An equal send has begun meanwhile, so the failure belongs to a later step.
+    if (!order && this.#config.repeats && this.#steps.has(step)) return "taken";
     if (order || this.#steps.has(step)) return { handle, order };
     if (isRevert(error)) return { handle, order: await this.#job.bar(handle) };
     this.#job.toldOfUnsavedFailure(handle);
@@ -349,7 +353,11 @@ export class KestrelProvider {
 
   /** A failed estimate must move on to the same step as a failed send, since another run may meet it in either. */
   async #useUp(step: Hex, handle: Hex): Promise<void> {
-    if (!this.#config.repeats || this.#steps.has(step)) return;
+    if (!this.#config.repeats) return;
+    // Equal estimates that overlap share one failure, so the number of steps that they use up depends on timing.
+    this.#simulations.doubt();
+    this.#oweFailures();
+    if (this.#steps.has(step)) return;
     this.#steps.set(step, handle);
     await this.#tellOfFailure(handle);
   }

@@ -6,9 +6,11 @@ import type { Hex } from "./types.ts";
 
 /** A provider that has shown a failure. */
 interface Failed {
+  /** Its client's URLs. */
+  api: readonly string[];
   sendBegins(): void;
   /** Refuses a new order of its job, if that may be in place of an earlier run's. */
-  admit(sending: Sending): Promise<void>;
+  admit(): Promise<void>;
   /** Saves its failures before another provider's new order. */
   save(sending: Sending, sameJob: boolean): Promise<void>;
 }
@@ -19,6 +21,15 @@ class Team {
   /** For each provider's name and each order, the `count` at which it was last met. */
   readonly met = new Map<string, Map<Hex, number>>();
   count = 0;
+  /** The newest run's providers, and the `count` at its start. */
+  #run = { names: new Set<string>(), start: 0 };
+
+  /** Returns the `count` at the start of a new provider's run. A name that comes again starts another. */
+  join(name: string): number {
+    if (this.#run.names.has(name)) this.#run = { names: new Set(), start: this.count };
+    this.#run.names.add(name);
+    return this.#run.start;
+  }
 }
 
 /** A script may drop one provider before it makes the next, so the newest jobs are kept without any. */
@@ -39,6 +50,7 @@ function teamOf(job: string): Team {
 /** The other providers of one job or one client. A new provider with an earlier one's name is its rerun, and takes its place. */
 export class Siblings {
   readonly #name: string;
+  readonly #api: readonly string[];
   readonly #team: Team;
   readonly #owing: Map<string, Failed>;
   readonly #countAtStart: number;
@@ -46,11 +58,12 @@ export class Siblings {
 
   constructor(kestrel: Kestrel, job: string, chainId: number, account: Hex) {
     this.#name = [job, chainId, account].join();
+    this.#api = kestrel.api;
     this.#team = teamOf(job);
     this.#owing = owing.get(kestrel) ?? new Map();
     owing.set(kestrel, this.#owing);
     for (const failed of [this.#team.failed, this.#owing]) failed.delete(this.#name);
-    this.#countAtStart = this.#team.count;
+    this.#countAtStart = this.#team.join(this.#name);
   }
 
   meet(handle: Hex): void {
@@ -59,7 +72,7 @@ export class Siblings {
     this.#ownMet.add(handle);
   }
 
-  /** The orders that this provider has met, or the job's others since it was made. Any before that may be another run's. */
+  /** The orders that this provider has met, or the job's others since its run began. */
   readonly met = {
     has: (handle: Hex) =>
       this.#ownMet.has(handle) ||
@@ -76,17 +89,22 @@ export class Siblings {
   }
 
   /** Must precede each new order, and its `save`. */
-  async admit(sending: Sending): Promise<void> {
+  async admit(): Promise<void> {
     for (const [name, failures] of this.#others())
-      if (this.#team.failed.has(name)) await failures.admit(sending).catch(unlessKeysAreRefused);
+      if (this.#sameJob(name)) await failures.admit().catch(unlessKeysAreRefused);
   }
 
   /** Must precede each new order. An order that exists already was not made because of these failures. */
   async save(sending: Sending): Promise<void> {
     for (const [name, failures] of this.#others()) {
-      await failures.save(sending, this.#team.failed.has(name)).catch(unlessKeysAreRefused);
+      await failures.save(sending, this.#sameJob(name)).catch(unlessKeysAreRefused);
       if (this.#owing.get(name) === failures) this.#owing.delete(name);
     }
+  }
+
+  /** On another cluster the name is another job's, whose stores never hold this one's orders. */
+  #sameJob(name: string): boolean {
+    return this.#team.failed.get(name)?.api.some((url) => this.#api.includes(url)) ?? false;
   }
 
   #others(): [string, Failed][] {

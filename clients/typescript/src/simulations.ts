@@ -26,6 +26,8 @@ interface Met {
 }
 
 const nameOf = (step: Hex) => step.slice(2, 34);
+/** Stands for a sender or an order in a note, whose key must stay short. */
+const markOf = (hex: Hex) => hex.slice(-8);
 
 /**
  * Once a simulation has failed, each new order first saves notes of that call's outcomes, and of itself. A rerun is
@@ -37,6 +39,7 @@ export class Simulations {
   readonly #job: Job;
   readonly #met: Met;
   readonly #prefix: string;
+  readonly #sender: string;
   readonly #outcomes = new Map<string, Outcomes>();
   /** Those of the calls that this run has simulated, and that have failed in any run. */
   readonly #noted = new Map<string, Outcomes>();
@@ -50,17 +53,24 @@ export class Simulations {
   readonly #unsaved = new Set<string>();
   #saving = Promise.resolve();
   #sends = 0;
+  #doubted = false;
 
-  constructor(kestrel: Kestrel, job: Job, chainId: number, met: Met) {
+  constructor(kestrel: Kestrel, job: Job, chainId: number, sender: Hex, met: Met) {
     this.#kestrel = kestrel;
     this.#job = job;
     this.#met = met;
+    this.#sender = markOf(sender);
     this.#prefix = job.noteKey(`path-${chainId}-`);
   }
 
   /** Whether the script's later orders may follow from a failure. */
   get matter(): boolean {
-    return this.#noted.size > 0;
+    return this.#doubted || this.#noted.size > 0;
+  }
+
+  /** The script was shown a failure that another run may not be shown at the same place. */
+  doubt(): void {
+    this.#doubted = true;
   }
 
   /** Takes the chain's answer, and returns whether the script is to see a pass. If it throws, the script sees a failure. */
@@ -70,12 +80,14 @@ export class Simulations {
     this.#outcomes.set(name, outcomes);
     if (!passed) this.#failed.add(step);
     try {
-      const { handles, streaks } = await this.#earlier();
+      const { handles, streaks, ofOthers } = await this.#earlier();
       const earlier = streaks.get(name);
       if (earlier) outcomes.recall(earlier);
-      if (earlier || !passed) this.#noted.set(name, outcomes);
+      if (earlier || ofOthers.has(name) || !passed) this.#noted.set(name, outcomes);
       const behind = outcomes.hadFailed && (await this.#unmet(handles)) !== undefined;
-      return outcomes.show(passed, { behind, sends: this.#sends });
+      const { awaited } = outcomes;
+      const polling = behind && awaited !== undefined && (await this.#isUnmet(awaited));
+      return outcomes.show(passed, { behind, polling, sends: this.#sends });
     } catch (error) {
       this.#noted.set(name, outcomes);
       this.#failed.add(step);
@@ -94,20 +106,20 @@ export class Simulations {
   }
 
   /** Must precede each new order of the job. It refuses one that may be in place of an earlier run's. */
-  async admit({ step }: Sending): Promise<void> {
+  async admit(): Promise<void> {
     if (!this.matter) return;
     await this.#recall();
     for (const failed of this.#failed) await this.#lookForOrder(failed);
-    // Nothing says on which of a call's outcomes a script has acted, if it has had both.
-    const wavers = ([name, { hadPassed, hadFailed }]: [string, Outcomes]) =>
-      hadPassed && (hadFailed || name === nameOf(step));
-    const followers = [...this.#noted].some(wavers) ? (await this.#earlier()).handles : new Set<Hex>();
+    const { handles, ofOthers } = await this.#earlier();
+    // Only a call that has failed has notes, so a noted pass means both outcomes. Another sender's are not repeated.
+    const wavers = ([name, { hadPassed }]: [string, Outcomes]) => hadPassed || ofOthers.has(name);
+    const followers = this.#doubted || [...this.#noted].some(wavers) ? handles : new Set<Hex>();
     for (let met = -1, deadline = 0; ; await pause(lookMs)) {
       const unmet = (await this.#unmet(this.#madeYetFailed)) ?? (await this.#unmet(followers));
       if (!unmet) return;
       if (met !== this.#met.count()) [met, deadline] = [this.#met.count(), performance.now() + patienceMs];
       if (performance.now() < deadline) continue;
-      const message = `this run may have taken another path, since a simulation has both passed and failed: the job already sent ${unmet}, and this run has not. Rerun it, or look at what it did and give the rest a new name`;
+      const message = `this run may have taken another path, since a simulation or an estimate has failed: the job already sent ${unmet}, and this run has not. Rerun it, or look at what it did and give the rest a new name`;
       throw new ProviderError({ code: codes.alreadySent, message });
     }
   }
@@ -131,9 +143,10 @@ export class Simulations {
     if (!this.matter) return;
     await this.#recall();
     for (const [name, outcomes] of this.#noted)
-      for (const { from, to, outcome } of outcomes.take(handle ? "failed" : "beside"))
-        this.#unsaved.add(`${this.#prefix}${name}-${from}-${to}-${outcome}`);
+      for (const { from, to, outcome, until = "" } of outcomes.take(handle && markOf(handle)))
+        this.#unsaved.add(this.#prefix + [name, from, to, outcome, this.#sender, until].join("-"));
     if (handle) this.#unsaved.add(this.#prefix + handle);
+    if (this.#unsaved.size === 0) return;
     const first = this.#prefix + any;
     if (!this.#keys.has(first)) await this.#kestrel.cancel(first);
     for (const key of [first, ...this.#unsaved]) this.#keys.add(key);
@@ -161,15 +174,22 @@ export class Simulations {
     return undefined;
   }
 
+  async #isUnmet(mark: string): Promise<boolean> {
+    const marked = [...(await this.#earlier()).handles].filter((handle) => markOf(handle) === mark);
+    return (await this.#unmet(new Set(marked))) !== undefined;
+  }
+
+  /** `streaks` are this sender's, and `ofOthers` names the calls of which another has some. */
   async #readNotes() {
-    const notes = { handles: new Set<Hex>(), streaks: new Map<string, Streak[]>() };
+    const notes = { handles: new Set<Hex>(), streaks: new Map<string, Streak[]>(), ofOthers: new Set<string>() };
     if (!(await unlessUnknown(this.#kestrel.get(this.#prefix + any)))) return notes;
     for await (const { key } of this.#kestrel.list(this.#prefix, { state: "failed" })) {
-      const [name = "", from, to, outcome] = key.slice(this.#prefix.length).split("-");
+      const [name = "", from, to, outcome, sender, until] = key.slice(this.#prefix.length).split("-");
       if (name.startsWith("0x")) notes.handles.add(name as Hex);
       if (!outcome) continue;
-      const streak = { from: Number(from), to: Number(to), outcome: outcome as Outcome };
-      notes.streaks.set(name, [...(notes.streaks.get(name) ?? []), streak]);
+      const streak = { from: Number(from), to: Number(to), outcome: outcome as Outcome, until: until || undefined };
+      if (sender !== this.#sender) notes.ofOthers.add(name);
+      else notes.streaks.set(name, [...(notes.streaks.get(name) ?? []), streak]);
     }
     return notes;
   }

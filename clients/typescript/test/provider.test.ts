@@ -1024,8 +1024,9 @@ for (const sendsIt of [true, false]) {
         ),
       ).catch(({ code }) => code);
     };
-    const fellBack = await runAt(101n);
-    assert([fellBack, -32002].includes(await runAt(100n)), "both are sent");
+    const sent = new Set([await runAt(101n), await runAt(100n)].filter((end) => end !== -32002));
+    assert.equal(sent.size, 1, "both are sent, or neither");
+    assert.match(String([...sent]), /^0x/);
   });
 }
 
@@ -1089,4 +1090,165 @@ test("with repeats, a retry is the same call whether a failure came from its est
   await assert.rejects(rerun(estimate), { code: 3 });
   await rerun(estimate);
   assert.equal(await rerun(send), retried);
+});
+
+const anotherPath = { code: -32002, message: /another path/ };
+
+test("a second sender of a first run is shown the chain's answer, and its call is made", async () => {
+  const { simulate, config } = limitBuy(200n);
+  const { trade } = newTrader();
+  const first = new KestrelProvider(kestrel, config).request;
+  await setPrice(200n, 101n);
+  await assert.rejects(first(simulate), { code: 3 });
+  await first(sendOf(trade(1n)));
+  await setPrice(200n, 100n);
+  await first(simulate);
+  await first(sendOf(trade(2n)));
+  const second = new KestrelProvider(kestrel, { ...config, signer: other, guard: undefined }).request;
+  await second(simulatedBy(other, simulate));
+  await second(sendOf(trade(3n)));
+});
+
+function simulatedBy(from: Hex, { method, params }: ReturnType<typeof limitBuy>["simulate"]) {
+  return { method, params: [{ ...(params[0] as object), from }, "latest"] };
+}
+
+/** A limit fails, and a fallback is sent. Then another sender's rerun finds that the limit passes, and sends it. */
+async function rerunsFromAnotherSender(market: bigint, begin: (config: ProviderConfig) => unknown): Promise<unknown> {
+  const { send, simulate, config } = limitBuy(market);
+  const first = new KestrelProvider(kestrel, config).request;
+  await setPrice(market, 101n);
+  await assert.rejects(first(simulate), { code: 3 });
+  await first(sendOf(newTrader().trade(1n)));
+  await setPrice(market, 100n);
+  begin(config);
+  const { request } = new KestrelProvider(kestrel, { ...config, signer: other, guard: undefined });
+  await request(simulatedBy(other, simulate));
+  return request(send);
+}
+
+test("a rerun from another sender makes no call in place of the first one's fallback", () =>
+  assert.rejects(
+    rerunsFromAnotherSender(201n, (config) => new KestrelProvider(kestrel, config)),
+    anotherPath,
+  ));
+
+openBug(495, "nor does one in the first run's process", /rejection: it is sent/, () =>
+  assert.rejects(
+    rerunsFromAnotherSender(202n, () => {}),
+    anotherPath,
+    "it is sent as well",
+  ),
+);
+
+/** A job sees a failure through a client with other URLs, which then stops answering. The job starts anew from another sender. */
+async function movesOn(t: TestContext, market: bigint, fallsBack: boolean): Promise<void> {
+  const { simulate, config } = limitBuy(market);
+  const { trade } = newTrader();
+  const gone = new Kestrel({ ...dev, api: dev.api.map((url) => `${url}/`) });
+  const { request } = new KestrelProvider(gone, config);
+  await setPrice(market, 101n);
+  await assert.rejects(request(simulate), { code: 3 });
+  if (fallsBack) await request(sendOf(trade(1n)));
+  for (const method of ["get", "cancel"] as const)
+    t.mock.method(gone, method, () => Promise.reject(new Error("the cluster is gone")));
+  await new KestrelProvider(kestrel, { ...config, signer: other, guard: undefined }).request(sendOf(trade(2n)));
+}
+
+test("a job's new order does not need another cluster on which that name was used", (t) => movesOn(t, 203n, true));
+
+openBug(496, "nor does it if the work there ended with a failure", /is gone/, (t) => movesOn(t, 204n, false));
+
+/** A limit's simulation fails `polls` times, and passes after a hedge. Returns a rerun, which has not begun. */
+async function hedged(market: bigint, polls: number) {
+  const { send, simulate, config } = limitBuy(market);
+  const [first, hedge] = [new KestrelProvider(kestrel, config).request, sendOf(newTrader().trade(1n))];
+  await setPrice(market, 101n);
+  for (let i = 0; i < polls; i++) await assert.rejects(first(simulate), { code: 3 });
+  await first(hedge);
+  await setPrice(market, 100n);
+  await first(simulate);
+  await first(send);
+  return async (again: number) => {
+    const { request } = new KestrelProvider(kestrel, config);
+    for (let i = 0; i < again; i++) await assert.rejects(request(simulate), { code: 3 }, "the poll passes");
+    for (const asked of [hedge, simulate, send]) await request(asked);
+  };
+}
+
+for (const polls of [2, 6]) {
+  test(`a poll that failed 4 times ends with the send that followed it, in a rerun that polls ${polls} times`, async () =>
+    (await hedged(205n, 4))(polls));
+}
+
+openBug(497, "so does a poll that failed once", /the poll passes/, async () => (await hedged(206n, 1))(2));
+
+test("with repeats, a rerun does not make a slice that was skipped, and bought by another call", async () => {
+  const { send, simulate, config } = limitBuy(207n);
+  const run = () => new KestrelProvider(kestrel, { ...config, repeats: true }).request;
+  const first = run();
+  await setPrice(207n, 101n);
+  await assert.rejects(first(simulate), { code: 3 });
+  await setPrice(207n, 100n);
+  for (const asked of [simulate, send, sendOf(newTrader().trade(1n))]) await first(asked);
+  const rerun = run();
+  for (const asked of [simulate, send, simulate]) await rerun(asked);
+  await assert.rejects(rerun(send), anotherPath);
+});
+
+test("a rerun makes no call for the failure of a probe that had failed and then passed", async () => {
+  const { simulate, config } = limitBuy(208n);
+  const { trade } = newTrader();
+  const first = new KestrelProvider(kestrel, config).request;
+  await setPrice(208n, 101n);
+  await assert.rejects(first(simulate), { code: 3 });
+  await setPrice(208n, 100n);
+  for (const asked of [simulate, sendOf(trade(1n))]) await first(asked);
+  await setPrice(208n, 101n);
+  const rerun = new KestrelProvider(kestrel, config).request;
+  await assert.rejects(rerun(simulate), { code: 3 });
+  await assert.rejects(rerun(sendOf(trade(2n))), anotherPath);
+});
+
+test("with repeats, a rerun whose flows share a failed estimate makes no call for the one left over", async () => {
+  const { send, simulate, config } = limitBuy(209n);
+  const [estimate, fallback] = [{ ...simulate, method: "eth_estimateGas" }, sendOf(newTrader().trade(1n))];
+  const run = () => new KestrelProvider(kestrel, { ...config, repeats: true }).request;
+  const first = run();
+  await setPrice(209n, 101n);
+  for (const _ of [1, 2]) {
+    await assert.rejects(first(estimate), { code: 3 });
+    await first(fallback);
+  }
+  await setPrice(209n, 100n);
+  await first(send);
+  const rerun = run();
+  await assert.rejects(rerun(estimate), { code: 3 }); // ethers gives this answer to both flows.
+  for (const _ of [1, 2]) await rerun(fallback);
+  await assert.rejects(rerun(estimate), { code: 3 });
+  await assert.rejects(rerun(fallback), anotherPath);
+});
+
+test("with repeats, an estimate's failure is kept though an equal send has taken its step meanwhile", async (t) => {
+  const { send, simulate, config } = limitBuy(210n);
+  const endpoint = await startEndpoint(t, chain.rpc[0]);
+  const run = () => new KestrelProvider(kestrel, { ...config, repeats: true, rpc: endpoint.rpc }).request;
+  await setPrice(210n, 100n);
+  let saving = false;
+  const reverted = '{"error":{"code":3,"message":"execution reverted"}}';
+  endpoint.relay = async (response, method, reply) =>
+    response.end(method === "eth_estimateGas" && (await until("the send", () => saving)) ? reverted : reply);
+  const first = run();
+  const failed = assert.rejects(first({ ...simulate, method: "eth_estimateGas" }), { code: 3 });
+  const submit = kestrel.submit.bind(kestrel);
+  const afterTheEstimate = async (order: NewOrder) => {
+    saving = true;
+    await failed;
+    return submit(order);
+  };
+  t.mock.method(kestrel, "submit", afterTheEstimate, { times: 1 });
+  await first(send);
+  const rerun = run();
+  await rerun(send);
+  await assert.rejects(rerun(send), { code: -32003 });
 });
