@@ -15,7 +15,7 @@ In its case, 100 urgent stops rest. The endpoints refuse requests for 20 s, and 
 |---|---|---|---|
 | The bound is 15, as now | Over 100 s | 100 | 100 |
 | It is 2 (c96630c6) | 42 s | **4 to 6** | Not run |
-| It is 5, if over 70% are refused or so small a limit is known (SECOND) | 42 s | 100 | **3** |
+| It is 5, if over 70% are refused or so small a limit is known (7cecbf4e) | 42 s | 100 | **3** |
 
 A missed stop after a passing trouble is worse than a gap that a setting prevents. So both are undone. The second rule would be sound once [bug 478](bug-478-refusals-outlast-their-cause.md) is fixed.
 

@@ -279,7 +279,7 @@ func burstAfterStrays(follows, share float64) float64 {
 
 // The first fix of bug 477 broke this.
 func TestStrayRefusalsOfAFewCallsSlowNoLaterBurst(t *testing.T) {
-	if got, usual := burstAfterStrays(260, 0.5), burstAfterStrays(260, 0); got < usual/2 {
+	if got, usual := burstAfterStrays(260, 0.65), burstAfterStrays(260, 0); got < usual/2 {
 		t.Errorf("a burst gets %.0f units a second, and not %.0f", got, usual)
 	}
 }
