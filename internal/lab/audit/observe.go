@@ -71,6 +71,9 @@ func (r *Record) observeOne(e entry, t *client.Try) {
 		result.Order = result.Problem.Order
 	}
 	e.Key = t.Keys[0]
+	if o := result.Order; e.Kind == fetched && o != nil && e.Key == "carrier/"+o.TxHash.Hex() {
+		return // A carrier's key is a lookup by its hash, and a member that ran in it has answered.
+	}
 	r.addResult(e, &result)
 }
 
