@@ -419,6 +419,9 @@ Each has who found it, its cause, its fix and what that cost. The manual lists [
 | [497](bug-497-a-poll-until-a-deadline.md) | A rerun that polled until a deadline could not finish |
 | [498](bug-498-a-dropped-failure.md) | A failure that ended in a pass gave a rerun no doubt |
 | [499](bug-499-overlapping-estimates.md) | Overlapping equal estimates used up failures differently in a rerun |
+| [500](bug-500-overlapping-simulations.md) | Overlapping equal simulations hid a failure from a rerun |
+| [501](bug-501-sends-before-the-first-failure.md) | A rerun in doubt need not repeat the sends from before the first failure |
+| [502](bug-502-a-poll-that-never-passes.md) | A rerun's poll never passes if the script skips the send that followed it |
 | [485](bug-485-time-to-drain-of-two-shards.md) | Two shards behind one quota showed nine times their time to drain |
 | [486](bug-486-a-crowd-that-names-its-signers.md) | A failing crowd that names its signers delays sound orders |
 | [487](bug-487-a-gateways-404-ends-a-stream.md) | A gateway's 404 ended an event stream |

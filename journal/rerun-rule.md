@@ -7,7 +7,8 @@ Testers broke each new name: see [bug 365](bug-365-a-simulation-is-not-remembere
 
 - Once a simulation has failed, each new order first saves a note of itself, and of that call's outcomes in their order (`simulations.ts`).
 - A rerun is shown those outcomes by their count. If the last was a failure, it lasts until the noted orders are met (`outcomes.ts`). So a call that only ever failed gives no doubt.
-- There is doubt if a call has had both outcomes, or if one that the job has made now fails. Later finds added [another sender's failure](bug-495-a-second-sender.md), and [a failed estimate with `repeats`](bug-499-overlapping-estimates.md).
+- There is doubt if a call has had both outcomes, or if one that the job has made now fails. Later finds added [another sender's failure](bug-495-a-second-sender.md), [a failed estimate with `repeats`](bug-499-overlapping-estimates.md), and [a noted step that the rerun did not simulate](bug-500-overlapping-simulations.md).
+- Bugs [501](bug-501-sends-before-the-first-failure.md) and [502](bug-502-a-poll-that-never-passes.md) are open gaps in the rule.
 
 | Option | Verdict |
 |---|---|

@@ -256,7 +256,7 @@ export class KestrelProvider {
   }
 
   async #prepare(sending: Sending): Promise<void> {
-    await this.#simulations.admit();
+    await this.#simulations.admit(this.#config.repeats ? sending.step : undefined);
     await this.#siblings.admit();
     await this.#simulations.save(sending.handle);
     await this.#siblings.save(sending);

@@ -105,8 +105,12 @@ export class Simulations {
     this.#sends++;
   }
 
-  /** Must precede each new order of the job. It refuses one that may be in place of an earlier run's. */
-  async admit(): Promise<void> {
+  /**
+   * Must precede each new order of the job, whose step is given if it is this provider's. It refuses one that may be in
+   * place of an earlier run's.
+   */
+  async admit(step?: Hex): Promise<void> {
+    if (step && (await this.#missedFailure(step))) this.doubt();
     if (!this.matter) return;
     await this.#recall();
     for (const failed of this.#failed) await this.#lookForOrder(failed);
@@ -152,6 +156,12 @@ export class Simulations {
     for (const key of [first, ...this.#unsaved]) this.#keys.add(key);
     await cancelAll(this.#kestrel, this.#unsaved);
     this.#unsaved.clear();
+  }
+
+  /** With `repeats`, flows that simulate an equal call together are all shown one step, and then send several. */
+  async #missedFailure(step: Hex): Promise<boolean> {
+    const name = nameOf(step);
+    return this.#outcomes.size > 0 && !this.#outcomes.has(name) && (await this.#earlier()).streaks.has(name);
   }
 
   /** A simulation may have failed because the notes could not be read. */

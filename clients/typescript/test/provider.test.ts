@@ -1252,3 +1252,48 @@ test("with repeats, an estimate's failure is kept though an equal send has taken
   await rerun(send);
   await assert.rejects(rerun(send), { code: -32003 });
 });
+
+test("with repeats, a rerun whose flows simulate one slice together does not make the one that had failed", async () => {
+  const { send, simulate, config } = limitBuy(211n);
+  const run = () => new KestrelProvider(kestrel, { ...config, repeats: true }).request;
+  const first = run();
+  await setPrice(211n, 100n);
+  for (const asked of [simulate, send]) await first(asked);
+  await allEnded(config.job);
+  await setPrice(211n, 101n);
+  await assert.rejects(first(simulate), { code: 3 });
+  await first(sendOf(newTrader().trade(1n)));
+  await setPrice(211n, 100n);
+  const rerun = run();
+  for (const asked of [simulate, simulate, send]) await rerun(asked);
+  await assert.rejects(rerun(send), anotherPath);
+});
+
+openBug(501, "a rerun in doubt must repeat a send from before the first failure", /it trades again/, async () => {
+  const { simulate, config } = limitBuy(212n);
+  const { trade } = newTrader();
+  const [first, hedge] = [new KestrelProvider(kestrel, config).request, sendOf(trade(2n))];
+  await setPrice(212n, 100n);
+  for (const asked of [simulate, sendOf(trade(1n))]) await first(asked);
+  await setPrice(212n, 101n);
+  await assert.rejects(first(simulate), { code: 3 });
+  await first(hedge);
+  const rerun = new KestrelProvider(kestrel, config).request;
+  for (const _ of [1, 2]) await assert.rejects(rerun(simulate), { code: 3 });
+  await rerun(hedge);
+  await assert.rejects(rerun(sendOf(trade(3n))), anotherPath, "it trades again");
+});
+
+openBug(502, "a rerun's poll ends though the script skips the send that followed it", /it still reverts/, async () => {
+  const { send, simulate, config } = limitBuy(213n);
+  const first = new KestrelProvider(kestrel, config).request;
+  await setPrice(213n, 101n);
+  for (const _ of [1, 2]) await assert.rejects(first(simulate), { code: 3 });
+  await first(sendOf(newTrader().trade(1n)));
+  await setPrice(213n, 100n);
+  for (const asked of [simulate, send]) await first(asked);
+  const rerun = new KestrelProvider(kestrel, config).request;
+  for (const _ of [1, 2, 3]) await rerun(simulate).catch(() => {});
+  await pause(11_000); // A rerun waits 10 s for the script's other sends.
+  await rerun(simulate).catch(({ code }) => assert.notEqual(code, 3, "it still reverts"));
+});
