@@ -26,3 +26,11 @@ There, another try of a member had reverted in a block that a reorg then removed
 ## Two more causes
 
 **`TestConformanceOfPoolLimits` failed once with "already known".** go-ethereum puts back what its pool has dropped, 10 s after it starts. The test's node starts before the test waits for its turn, so that moment can fall between two of its steps. A pause of 11 s there repeats it. That node now runs without the feature, which the simulator lacks too.
+
+**On two cores, the README's command failed in the chaos scenarios.** `go test` ran the simulation beside them, which now takes both cores for 12 to 15 minutes. Orders waited a minute, and one run had gaps of over 100 s. No other package failed, but for one test whose ports another program had taken.
+
+| Tried, on two cores of a busy host | Scenarios that were starved |
+|---|---|
+| As it was, at b6f5b43e | 5 |
+| The simulation at the lowest priority (69d117dd) | 3, all while it ran. Why they still starved is not traced. |
+| The two packages take turns, on four cores or fewer | Chosen. Its run had not ended when this was written. |

@@ -43,3 +43,18 @@ The simulation's case for a restart now comes before that for an unfired stop. S
 - The simulation's `ranBefore` cannot order two members of one carrier.
 - A lane at a trap still stops the clocks of its chain's unsigned and guarded orders.
 - These are as the third reading left them: the two no-ops of `TestOpenBug341...`, bugs 358 and 438, `cannotPay` and the race detector's reach. Its rule for unfired stops belongs to [bug 437](bug-437-a-pooled-stop-behind-a-gap.md), and was not read.
+
+## Later changes
+
+Independent testers, which were models, read these. None ran a case on them.
+
+| Change | Verdict |
+|---|---|
+| Bug 437's rule in the audit | Stricter than before. But under a clock's fault it excuses a pooled stop that its own no-op displaces within the slack. |
+| A restart's 5 s, in the simulation | Follows the manual, but does not ask for its two blocks. |
+| Bug 395's answer, in the simulation | Was accepted for any submission. Now only a higher revision of a stop that has fired may get it. That has no planted test. |
+| Bug 442's test | Weaker. It gives the transport a minute, where the old one wanted a signature in 2 s. |
+| Bug 436's two tests of a dear tip | Weaker. They now allow the first call's no-op, as the guarantees do. Only their author has said so. |
+| `isGapBelowFence`, for bug 490 | Looser than the manual. It does not check that an outsider had used that nonce. |
+| The audit, on a lookup of a carrier's key | Changed after two chaos scenarios failed, since bug 417's fix answers a lost carrier's key with a member. It accepts any order with that hash, and does not judge the reply further. Another hash is planted. |
+| The replaced tests of bugs 302, 365, 428, 440, 445 and 463 | As strict |

@@ -61,6 +61,25 @@ The host was calm in all six of those runs. The wait is the cost of [checking an
 
 Each of those cascades drew a market of its own, so they show no difference. The plain cascade was not timed again.
 
+### The cost of the final code
+
+The commands were `kestrel bench --case T1 --seconds 10`, and then `--case R2` beside `--case R1 --only direct`. The two builds ran in turn on 32 cores, with seeds 7101 to 7103. Every audit passed.
+
+| | 2262fc80 | a840f80d |
+|---|---|---|
+| 3,000 orders a second: p99 in ms | 44.5, 28.1, 26.9 | **454, 643, 761** |
+| Its cores | 6.3, 4.3, 4.4 | 4.9, 4.2, 4.5 |
+| Its RPC calls an order | 8.6, 8.5, 8.5 | 7.6, 7.7, 7.4 |
+| 11,279 guarded stops on Base: p99 in s | 10.7, 11.5, 10.5 | 10.5, 11.5, 10.7 |
+| 1,500 on Ethereum | 60, 72, 72 | 60, 72, 72 |
+| 11,279 plain stops on Base: p99 in s | 120, 125, 118 | 119, 123, 120 |
+| 1,500 on Ethereum | 108, 120, 120 | 108, 108, 120 |
+| Plain stops on Arbitrum: share of the allowed rate | 81, 81, 76% | 80, 82, 78% |
+
+So the cascades cost nothing more, and a new order with a precondition waits up to 28 times as long. My filter dropped Arbitrum's waits, so those are not compared.
+
+`--case R4 --chain-model base --orders 3000 --seconds 20` is a cascade behind quotas while a region, a provider and four blocks are lost. At b6f5b43e it passed its audit three times, plain and guarded. The plain one took 50 to 53 s, against the release's 50 to 54, and the guarded one 2.9 to 3.0 s, against 2.8 to 3.0.
+
 The costs in availability stand on their bugs' pages. The worst is that of [the fence after a restart](restart-fence.md).
 
 ## Testers of 23cca879
@@ -104,14 +123,33 @@ The last tester found three judges looser than before, and they still are. `ranA
 
 No tester aimed a case at the fixes of 167, 265, 266, 271, 326, 338, 344, 352, 354, 355, 358, 387, 395, 425, 430, 434 to 436, 447 or 449. Nor did one at the last mends of 163, 426, 433 and 445.
 
+## Testers of b6f5b43e
+
+| Part | Record | New bugs |
+|---|---|---|
+| The core | 16,942 keys and 452 faults, by a checker of its own, with no loss or double | 456, 457, 477 |
+| Clients and connectors | About 22,000 keys and 396 jobs. The examples of 2262fc80 all ran. | 460, 463, 464, 487, 488 |
+| The operator's tools | 21,267 keys, with the demo, upgrades and restores | 473 to 476, 485, 486 |
+
+## Testers of the fixes after b6f5b43e
+
+| Fixes | Finds | New with a fix | What became of them |
+|---|---|---|---|
+| Restarts and recoveries | 4 | 2 | Three are mended, as bugs 490 and 492. The fix of 377 is undone. |
+| The clock, prices and quotas | 2 | 2 | The fix of 477 is undone. Bug 436's page has the other. |
+| The provider. The examples of 2262fc80 ran again. | 6 | 3 | Bugs 495 to 499 |
+| Those mends, and a new record of a840f80d | 3 | 1 | Bugs 500 to 502 |
+
+That last record has 5,477 keys and 190 faults, with 15 power cuts, and no loss or double. Its checkers were earlier testers'. They leave out restores, upgrades, clocks, security, the treasury, sources and relays.
+No tester ran a case on the fixes of 299, 461's clock, 462, 475, 491, 492, 495, 496 or 500 to 502.
+
 ## The first cases, run again
 
-At ae24b4ea, 46 of the 52 scripts that first showed a loss, a wrong answer or a hang pass as they were written. Their controls and variants were not run.
+At c96630c6, 47 of the 52 scripts that first showed a loss, a wrong answer or a hang pass as they were written, and so do their controls. Their variants were not run.
 
 | Bug | Its script |
 |---|---|
-| 233 | **Fails,** which is bug 339. |
-| 215 | No longer gets its 30 orders signed while blocks take none. Without its pauses between them it does, and none trades twice. |
+| 215 | No longer gets its 30 orders signed while blocks take none. At ae24b4ea it did without its pauses between them, and none traded twice. |
 | 228, 231, 247, 249 | Expects a try or an acceptance that the fix has done away with. |
 
 ## Soaks

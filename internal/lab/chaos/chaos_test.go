@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/internal/lab/devnet"
 	"github.com/kestrel-perps/kestrel/internal/lab/devnet/devnettest"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/turns"
 )
 
 // These keep clusters from starving each other, and the tests of other packages.
@@ -28,6 +29,7 @@ func TestScenarios(t *testing.T) {
 	if testing.Short() {
 		t.Skip("starts clusters")
 	}
+	t.Cleanup(turns.Take())
 	binary := devnettest.Binary(t)
 	room := make(chan struct{}, min(max(fewestClusters, runtime.GOMAXPROCS(0)/coresPerCluster), mostClusters))
 	deadline, limited := t.Deadline()

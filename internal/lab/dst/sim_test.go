@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/turns"
 )
 
 var (
@@ -27,7 +29,7 @@ var (
 )
 
 func TestMain(m *testing.M) {
-	giveWay()
+	defer turns.Take()()
 	debug.SetGCPercent(1000) // Worlds are small and make much garbage.
 	debug.SetMemoryLimit(4 << 30)
 	m.Run()
