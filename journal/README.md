@@ -388,9 +388,6 @@ Each has who found it, its cause, its fix and what that cost. The manual lists [
 | [435](bug-435-key-retired-after-the-snapshot.md) | Keys traded twice after a rollback to before their signing key was retired |
 | [436](bug-436-an-estimate-restarts-the-count.md) | A shunned call at the ceiling got no no-op for 114 s |
 | [437](bug-437-a-pooled-stop-behind-a-gap.md) | A stop that a pool holds behind a gap gets an early no-op |
-| [455](bug-455-a-stop-that-fires-again.md) | A stop that fired again was given up at once, as `unincludable` |
-| [456](bug-456-one-nodes-word-on-funds.md) | One endpoint's "insufficient funds" restarted the 60 s |
-| [457](bug-457-endpoints-that-fall-behind.md) | Endpoints that all fall behind stop the count |
 | [438](bug-438-signing-stops-behind-a-quota.md) | Signing stops for 3 s in a cascade behind a learnt quota |
 | [440](bug-440-too-late-after-a-recovery.md) | `too_late` is not final for a try that outlasts a recovery |
 | [441](bug-441-prices-without-simulations.md) | Without `eth_simulateV1`, a late price is judged at the head's time |
@@ -405,15 +402,32 @@ Each has who found it, its cause, its fix and what that cost. The manual lists [
 | [452](bug-452-swept-trigger-misses-a-move.md) | A swept trigger misses a short move |
 | [453](bug-453-trigger-that-differs-in-the-lens.md) | A trigger that begins to differ in the lens fires a minute late |
 | [454](bug-454-unanswered-order-holds-its-tag.md) | An exclusive order whose check is never answered holds up its tag |
+| [455](bug-455-a-stop-that-fires-again.md) | A stop that fired again was given up at once, as `unincludable` |
+| [456](bug-456-one-nodes-word-on-funds.md) | One endpoint's "insufficient funds" restarted the 60 s |
+| [457](bug-457-endpoints-that-fall-behind.md) | Endpoints that all fall behind stop the count |
 | [460](bug-460-late-rerun-falls-back.md) | A late rerun took a call that it had made for a failure, and traded again |
 | [461](bug-461-claims-by-the-clock.md) | A step back of the clock let two senders make one call |
 | [462](bug-462-replay-without-claims.md) | A replay repeated a call that another sender had made |
+| [463](bug-463-stale-pass.md) | A pass that led to no order made a later rerun trade twice |
+| [464](bug-464-viem-retries-an-estimate.md) | viem's hidden retry passed over a remembered failure |
+| [470](bug-470-paused-through-a-rollback.md) | Keys traded twice if a lane was paused or halted in the snapshot |
+| [471](bug-471-verify-beside-a-new-base.md) | `backup verify` reported damage while a first base was being written |
+| [472](bug-472-repeated-resume.md) | A repeated `recover resume` called active chains paused |
+| [473](bug-473-retired-key-slows-a-restart.md) | A retired key made a restart read every missed block |
+| [474](bug-474-halted-lane-slows-catching-up.md) | One halted lane made every long outage end with a reading of all missed blocks |
 | [475](bug-475-replacing-a-treasury.md) | The manual had no steps to replace a treasury's key |
 | [476](bug-476-far-endpoints-did-not-count.md) | One near endpoint chose the fees of a guard's transaction |
-| [463](bug-463-stale-pass.md) | A pass that led to no order made a later rerun trade twice |
 | [477](bug-477-small-quota-never-learnt.md) | A quota of under 15 calls a second is never learnt |
 | [478](bug-478-refusals-outlast-their-cause.md) | Refusals that have ended still slow a burst of stops |
-| [464](bug-464-viem-retries-an-estimate.md) | viem's hidden retry passed over a remembered failure |
+| [479](bug-479-early-noop-after-a-passing-failure.md) | A stop whose check had failed for a moment gets an early no-op |
+| [485](bug-485-time-to-drain-of-two-shards.md) | Two shards behind one quota showed nine times their time to drain |
+| [486](bug-486-a-crowd-that-names-its-signers.md) | A failing crowd that names its signers delays sound orders |
+| [487](bug-487-a-gateways-404-ends-a-stream.md) | A gateway's 404 ended an event stream |
+| [488](bug-488-rounded-revision.md) | The TypeScript client rounded a large revision |
+| [490](bug-490-halted-lane-past-its-journal.md) | A halted lane that was past its journal got no fence, but was awaited |
+| [491](bug-491-chain-put-back-late.md) | A chain that was put back late after a rollback traded its keys twice |
+| [492](bug-492-held-order-hides-a-restart.md) | A held order hid that the stores may have lost data |
+| [493](bug-493-retired-keys-doubt.md) | A retired key kept its doubt, so no outage could be leapt |
 | [495](bug-495-a-second-sender.md) | A first run's second sender was shown false reverts |
 | [496](bug-496-one-name-on-two-clusters.md) | A job's name on a stopped cluster blocked its sends on another |
 | [497](bug-497-a-poll-until-a-deadline.md) | A rerun that polled until a deadline could not finish |
@@ -422,16 +436,3 @@ Each has who found it, its cause, its fix and what that cost. The manual lists [
 | [500](bug-500-overlapping-simulations.md) | Overlapping equal simulations hid a failure from a rerun |
 | [501](bug-501-sends-before-the-first-failure.md) | A rerun in doubt need not repeat the sends from before the first failure |
 | [502](bug-502-a-poll-that-never-passes.md) | A rerun's poll never passes if the script skips the send that followed it |
-| [485](bug-485-time-to-drain-of-two-shards.md) | Two shards behind one quota showed nine times their time to drain |
-| [486](bug-486-a-crowd-that-names-its-signers.md) | A failing crowd that names its signers delays sound orders |
-| [487](bug-487-a-gateways-404-ends-a-stream.md) | A gateway's 404 ended an event stream |
-| [488](bug-488-rounded-revision.md) | The TypeScript client rounded a large revision |
-| [470](bug-470-paused-through-a-rollback.md) | Keys traded twice if a lane was paused or halted in the snapshot |
-| [471](bug-471-verify-beside-a-new-base.md) | `backup verify` reported damage while a first base was being written |
-| [472](bug-472-repeated-resume.md) | A repeated `recover resume` called active chains paused |
-| [473](bug-473-retired-key-slows-a-restart.md) | A retired key made a restart read every missed block |
-| [474](bug-474-halted-lane-slows-catching-up.md) | One halted lane made every long outage end with a reading of all missed blocks |
-| [490](bug-490-halted-lane-past-its-journal.md) | A halted lane that was past its journal got no fence, but was awaited |
-| [491](bug-491-chain-put-back-late.md) | A chain that was put back late after a rollback traded its keys twice |
-| [492](bug-492-held-order-hides-a-restart.md) | A held order hid that the stores may have lost data |
-| [493](bug-493-retired-keys-doubt.md) | A retired key kept its doubt, so no outage could be leapt |

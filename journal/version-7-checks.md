@@ -182,6 +182,22 @@ The second and third records passed a narrower form of the rule, and were not ke
 
 The long gap is [bug 436](bug-436-an-estimate-restarts-the-count.md), whose cause is not proved. The mixed and guarded soaks have no upgrade. Other work shared three of the mixed one's cores at its start.
 
+### The soaks of the final code
+
+These ran side by side at a840f80d, for 30 minutes on cores of their own, with the audit's excuse for bug 437 gone. Only the TypeScript client has changed since. None lost or doubled an order, and each passed the soak's own judge.
+
+| Seed | Kind | Cores | Orders | Faults | Longest gap | Audit |
+|---|---|---|---|---|---|---|
+| 2685829775 | 3,000 a second, from 2262fc80 | 9 | 5,292,158 | 427 | 50 s | **`untrue_reason` 118** |
+| 351104412 | Quotas, from 2262fc80 | 5 | 347,056 | 458 | 50 s | **`untrue_reason` 10** |
+| 3727483896 | Quotas, from 2262fc80 | 5 | 345,370 | 440 | 46 s | Passes |
+| 1109 | `--mixed`, 300 a second | 6 | 534,176 | 424 | 59 s | Passes |
+| 86668908, a new one | `--guard`, quotas | 5 | 348,058 | 448 | 50 s | Passes |
+
+The two failures are [bug 479](bug-479-early-noop-after-a-passing-failure.md). Before those, 3727483896 passed at 4d011700. At b6f5b43e, 2685829775 had a longest gap of 51 s and 311 untrue reasons. I traced one, which was a stop that a pool held. So the gap of 114 s did not come again in two runs.
+
+The README's demo passed in a fresh clone.
+
 **A lead.** Two short mixed soaks on three cores took 170 s to recover. Every repeat of a fence's no-op also goes to every relay, which came to 950,000 calls on one chain, and starved its simulator. On six cores the recovery took 30 s.
 
 ## Leads
