@@ -33,4 +33,4 @@ There, another try of a member had reverted in a block that a reorg then removed
 |---|---|
 | As it was, at b6f5b43e | 5 |
 | The simulation at the lowest priority (69d117dd) | 3, all while it ran. Why they still starved is not traced. |
-| The two packages take turns, on four cores or fewer | Chosen. Its run had not ended when this was written. |
+| The two packages take turns, on four cores or fewer | None. Chosen. But the simulation then hung, since an expected failure runs in a child process, which waited for its parent's turn. Children now share it. Only one such test was run again on two cores. |
