@@ -40,7 +40,7 @@ func releasedData(format int) string {
 }
 
 // lastReleased is the newest format that has such a file.
-const lastReleased = 6
+const lastReleased = 7
 
 var makeReleasedData = flag.Bool("make-released-data", false, "overwrite "+releasedData(ledger.Format))
 
@@ -199,9 +199,10 @@ func TestMakeReleasedData(t *testing.T) {
 
 	c.reach(client.Included, submit("included"))
 	c.addMinedMembers("{logged}", loggedWick)
-	must.Do(t, c.control().SetFaults(c.ctx(), simchain.Faults{Halt: true}))
+	must.Do(t, c.control().SetFaults(c.ctx(), simchain.Faults{HaltInclusion: true})) // A new order waits for a block.
 	c.addSentMembers()
 	c.reach(client.Sent, submit("sent"), submit("stopping"))
+	must.Do(t, c.control().SetFaults(c.ctx(), simchain.Faults{Halt: true}))
 	must.Get(c.api.Cancel(c.ctx(), "stopping"))
 	eventually(t, "the no-op is journaled", func() bool { return len(c.order("stopping").Attempts) > 1 })
 	c.setMode(client.Draining)
