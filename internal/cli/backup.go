@@ -90,7 +90,7 @@ type readingFlags struct {
 }
 
 func (f *readingFlags) reading(configFile string, cluster *config.Cluster, shard int) (backup.Reading, error) {
-	target, badTarget := backup.OpenTarget(cmp.Or(asTarget(f.From), cluster.Backup.Target), config.PathsOf(configFile))
+	target, badTarget := backup.OpenToRead(cmp.Or(asTarget(f.From), cluster.Backup.Target), config.PathsOf(configFile))
 	keys, badKey := backup.LoadKeys(f.KeyFile)
 	reading, err := backup.Reading{Shelf: backup.ShelfOf(target, cluster.ID, shard), Keys: keys, Series: f.Series}, cmp.Or(badTarget, badKey)
 	if err != nil || f.Unauthenticated {

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net"
+	"net/http"
 	"net/url"
 	"os"
 	"strings"
@@ -14,20 +16,25 @@ import (
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+
+	"github.com/kestrel-perps/kestrel/internal/node/awskeys"
 )
 
 const (
-	// bucketTries is low, because the writer tries again itself, and says why meanwhile. readTries last about half a
-	// minute, because one read that fails ends a restore.
-	bucketTries, readTries = 3, 60
+	// bucketTries is low, because the writer tries again itself, and says why meanwhile. readTries last about
+	// readPatience, because one call that fails ends a restore.
+	bucketTries, readTries  = 3, 60
+	readPatience, readPause = 30 * time.Second, 500 * time.Millisecond
 	// pageTimeout bounds each page of a listing. The whole of days of log may take any time.
 	pageTimeout = time.Minute
 )
 
 // bucket is a Target in a store that speaks S3.
 type bucket struct {
-	client, reader *minio.Client
-	name, prefix   string
+	client       *minio.Client
+	name, prefix string
+	// reading means that it was opened for a Reading.
+	reading bool
 	// silence, unless zero, replaces downloadSilence.
 	silence time.Duration
 }
@@ -43,8 +50,16 @@ func (s *signed) RetrieveWithCredContext(with *credentials.CredContext) (credent
 	return found, err
 }
 
+// writtenKeys is for another provider. Like the library's own, it looks for them at the first request.
+type writtenKeys struct{ credentials.Static }
+
+func (*writtenKeys) RetrieveWithCredContext(*credentials.CredContext) (credentials.Value, error) {
+	found, err := awskeys.Written(context.Background())
+	return credentials.Value{AccessKeyID: found.AccessKeyID, SecretAccessKey: found.SecretAccessKey, SessionToken: found.SessionToken, SignerType: credentials.SignatureV4}, err
+}
+
 // openBucket repeats none of text in an error, in case it holds a secret.
-func openBucket(text string) (*bucket, error) {
+func openBucket(text string, reading bool) (*bucket, error) {
 	address, err := url.Parse(text)
 	if err != nil || address.Host == "" || address.User != nil {
 		return nil, errors.New("write an object store as s3://BUCKET/PREFIX, and put its credentials in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
@@ -59,21 +74,42 @@ func openBucket(text string) (*bucket, error) {
 	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || endpoint.User != nil || strings.Trim(endpoint.Path, "/") != "" {
 		return nil, errors.New("write an s3:// target's endpoint as https://HOST or http://HOST:PORT")
 	}
-	sources := []credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}}
+	var source credentials.Provider = &writtenKeys{}
 	if query.Get("endpoint") == "" {
-		sources = append(sources, &credentials.IAM{})
+		source = &signed{credentials.Chain{Providers: []credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}, &credentials.IAM{}}}}
 	}
-	b := &bucket{name: address.Host, prefix: strings.TrimPrefix(strings.Trim(address.Path, "/")+"/", "/")}
-	options := minio.Options{
-		Creds: credentials.New(&signed{credentials.Chain{Providers: sources}}), Secure: endpoint.Scheme == "https",
-		Region: cmp.Or(query.Get("region"), os.Getenv("AWS_REGION")), MaxRetries: bucketTries,
+	b := &bucket{reading: reading, name: address.Host, prefix: strings.TrimPrefix(strings.Trim(address.Path, "/")+"/", "/")}
+	tries := bucketTries
+	if reading {
+		tries = readTries
 	}
-	if b.client, err = minio.New(endpoint.Host, &options); err != nil {
-		return nil, err
-	}
-	options.MaxRetries = readTries
-	b.reader, err = minio.New(endpoint.Host, &options)
+	b.client, err = minio.New(endpoint.Host, &minio.Options{
+		Creds: credentials.New(source), Secure: endpoint.Scheme == "https",
+		Region: cmp.Or(query.Get("region"), os.Getenv("AWS_REGION")), MaxRetries: tries,
+	})
 	return b, err
+}
+
+// patiently repeats a reading's call where the library's tries do not: for a reply that is cut, and for its question of the bucket's region.
+func (b *bucket) patiently(ctx context.Context, call func() error) error {
+	for try, began := 1, time.Now(); ; try++ {
+		err := call()
+		if !b.reading || !mayPass(err) || try > 1 && time.Since(began) >= readPatience {
+			return err
+		}
+		select {
+		case <-time.After(readPause):
+		case <-ctx.Done():
+			return err
+		}
+	}
+}
+
+// mayPass reports whether an error is that of a bucket which is busy or away.
+func mayPass(err error) bool {
+	_, away := errors.AsType[net.Error](err)
+	status := minio.ToErrorResponse(err).StatusCode
+	return away || errors.Is(err, io.ErrUnexpectedEOF) || status/100 == 5 || status == http.StatusTooManyRequests || status == http.StatusRequestTimeout
 }
 
 var errRefused = errors.New("the bucket refuses it")
@@ -103,6 +139,14 @@ func (b *bucket) Size(ctx context.Context, name string) (int64, error) {
 }
 
 func (b *bucket) List(ctx context.Context, prefix string) (listed []Stored, err error) {
+	err = b.patiently(ctx, func() (err error) {
+		listed, err = b.list(ctx, prefix)
+		return err
+	})
+	return listed, err
+}
+
+func (b *bucket) list(ctx context.Context, prefix string) (listed []Stored, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	stalled := time.AfterFunc(pageTimeout, func() { cancel(context.DeadlineExceeded) })

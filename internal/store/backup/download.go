@@ -31,7 +31,9 @@ type download struct {
 	offset, size int64
 }
 
-func (d *download) open() error {
+func (d *download) open() error { return d.bucket.patiently(d.ctx, d.request) }
+
+func (d *download) request() error {
 	var options minio.GetObjectOptions
 	if d.offset > 0 {
 		if err := errors.Join(options.SetRange(d.offset, 0), options.SetMatchETag(d.etag)); err != nil {
@@ -39,7 +41,7 @@ func (d *download) open() error {
 		}
 	}
 	ctx, cancel := context.WithCancel(d.ctx)
-	body, info, _, err := minio.Core{Client: d.bucket.reader}.GetObject(ctx, d.bucket.name, d.bucket.prefix+d.name, options)
+	body, info, _, err := minio.Core{Client: d.bucket.client}.GetObject(ctx, d.bucket.name, d.bucket.prefix+d.name, options)
 	if err != nil {
 		cancel()
 		if minio.ToErrorResponse(err).Code == minio.NoSuchKey {

@@ -52,7 +52,7 @@ func TestADownloadThatStallsOrIsCutGoesOn(t *testing.T) {
 			}
 			store.ServeHTTP(w, r)
 		}))
-		b := must.Get(openBucket("s3://backups?region=test&endpoint=" + server.URL))
+		b := must.Get(openBucket("s3://backups?region=test&endpoint="+server.URL, true))
 		b.silence = time.Second
 		must.Do(t, b.Put(t.Context(), "object", io.NewSectionReader(strings.NewReader(content), 0, int64(len(content)))))
 		body := must.Get(b.Get(t.Context(), "object"))

@@ -98,7 +98,7 @@ func TestAnObjectStore(t *testing.T) {
 	defer server.Close()
 	t.Setenv("AWS_ACCESS_KEY_ID", "test")
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "test")
-	target := must.Get(OpenTarget("s3://backups/a prefix/?region=test&endpoint="+server.URL, ""))
+	target := must.Get(OpenToRead("s3://backups/a prefix/?region=test&endpoint="+server.URL, ""))
 	r := newRig(t, target)
 	for range 3 {
 		r.seconds(2)

@@ -39,14 +39,19 @@ type Stored struct {
 }
 
 // OpenTarget takes a directory, or s3://BUCKET/PREFIX with an optional endpoint and region. It reaches nothing yet.
-func OpenTarget(text string, paths config.Paths) (Target, error) {
+func OpenTarget(text string, paths config.Paths) (Target, error) { return open(text, paths, false) }
+
+// OpenToRead is OpenTarget for a Reading, whose calls outlast a bucket that is busy or away for half a minute.
+func OpenToRead(text string, paths config.Paths) (Target, error) { return open(text, paths, true) }
+
+func open(text string, paths config.Paths, reading bool) (Target, error) {
 	switch scheme, _, isURL := strings.Cut(text, "://"); {
 	case text == "":
 		return nil, errors.New("the configuration names no target for backups: run `kestrel backup init`")
 	case !isURL:
 		return directory(paths.Resolve(text)), nil
 	case strings.EqualFold(scheme, "s3"):
-		return openBucket(text)
+		return openBucket(text, reading)
 	default:
 		return nil, fmt.Errorf("a backup's target is a directory or s3://BUCKET/PREFIX, and cannot start with %s://", scheme)
 	}

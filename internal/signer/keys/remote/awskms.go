@@ -17,11 +17,12 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws/retry"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	awsconfig "github.com/aws/aws-sdk-go-v2/config"
-	"github.com/aws/aws-sdk-go-v2/feature/ec2/imds"
+	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/kms"
 	"github.com/aws/aws-sdk-go-v2/service/kms/types"
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/kestrel-perps/kestrel/internal/node/awskeys"
 	"github.com/kestrel-perps/kestrel/internal/signer/keys"
 )
 
@@ -59,8 +60,12 @@ func openKMS(ctx context.Context, uri *url.URL) (device, string, error) {
 		})),
 	}
 	endpoint := query.Get("endpoint")
-	if endpoint != "" { // Something that is not AWS is not given the host's role.
-		options = append(options, awsconfig.WithEC2IMDSClientEnableState(imds.ClientDisabled))
+	if endpoint != "" {
+		written, err := awskeys.Written(ctx)
+		if err != nil {
+			return nil, "", err
+		}
+		options = append(options, awsconfig.WithCredentialsProvider(credentials.StaticCredentialsProvider{Value: written}))
 	}
 	settings, err := awsconfig.LoadDefaultConfig(ctx, options...)
 	if err != nil {
