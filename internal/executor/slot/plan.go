@@ -105,22 +105,6 @@ func (l *Line) overdue(s *Slot, v *View) bool {
 	return wouldBlock && (!l.first.isCall() && !l.first.spurned || l.behindNoop() && s.singledOut())
 }
 
-// isKeptBack reports whether no node holds a call, and a verdict that has outlasted its grace keeps it from being sent.
-func (s *Slot) isKeptBack(v *View) bool {
-	return s.hasVerdict() && s.State(v) == Unsent && s.isMissing(v) && v.Now >= s.GraceUntil
-}
-
-// isMissing reports whether a pending nonce shows that nodes lack the slot's call. It says nothing of one behind a gap,
-// which only a sequencer is sure to drop. Nothing shows what a private pool holds.
-func (s *Slot) isMissing(v *View) bool {
-	return v.ShowsPool && (s.Order.Nonce == v.Pending || s.Order.Nonce > v.Pending && !v.Profile.Replacement)
-}
-
-func (s *Slot) hasVerdict() bool { return s.Barred != nil && s.Barred == s.verdict }
-
-// Confirm says that two endpoints bear out the failed check that has just barred the call.
-func (s *Slot) Confirm() { s.verdict = s.Barred }
-
 // mayBeCleared reports whether the slot may get a no-op without a turn. One from before version 6 would lose its order.
 func (s *Slot) mayBeCleared() bool { return s.Order.SignedIn != 0 }
 
@@ -157,7 +141,7 @@ func (l *Line) hadTurn(v *View) bool {
 		skips = l.offeredSkips()
 	}
 	turnIsOver := skips >= max(int(turn/l.beat.pace(v)), v.round(), 2) && v.Now-l.sinceAt >= turn-v.Profile.BlockTime
-	if s.hasVerdict() || s.AwaitedTag && s.obstacle(v) != nil { // A turn is time for raises, and it can have none.
+	if s.hasVerdict(v) || s.AwaitedTag && s.obstacle(v) != nil { // A turn is time for raises, and it can have none.
 		turnIsOver = l.skips >= v.round()
 	}
 	return hadChance && !mayOfferMore && turnIsOver

@@ -7,7 +7,6 @@
 package slot
 
 import (
-	"slices"
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
@@ -93,8 +92,7 @@ type Slot struct {
 	// AwaitedTag means that its check has failed while an earlier call of its tag was not mined.
 	AwaitedTag bool
 
-	// verdict is Barred, if two endpoints have borne that out.
-	verdict    *order.Failure
+	verdict    verdict
 	unanswered unanswered
 	doubtful   doubtful
 	// spurned means that Attempt is a no-op for which nodes have given no known answer either. outlasted means that a node has just
@@ -170,21 +168,4 @@ func attemptToSend(o *order.Order) *order.Attempt {
 		}
 	}
 	return o.Newest()
-}
-
-// firedFor is how long a signed order's trigger is taken to hold.
-const firedFor = time.Minute
-
-// HasFired reports whether the slot's call may be signed or sent again whatever its trigger reads now.
-func (s *Slot) HasFired(v *View, now order.Interval) bool {
-	first := &s.Order.Attempts[0]
-	_, unfired := slices.BinarySearch(v.Progress.Unfired, s.Order.Nonce)
-	// The margin is for the check and the write, so that the signature too is within the minute.
-	const margin = 2 * time.Second
-	const lasts = firedFor - margin
-	// While the time is disputed, a signature is dated by the leader's own clock, which may be hours ahead. The chain's time is not,
-	// but it stands still between blocks.
-	byChain := first.Made == 0 || above(v.Head.Time, first.Made) < uint64(lasts/time.Second)
-	byStores := first.At.Add(-margin) <= now.Latest && now.Latest < first.At.Add(lasts)
-	return !unfired && first.Checked.Number <= v.Progress.Cursor && byChain && byStores && v.Now-s.signedAt < lasts
 }

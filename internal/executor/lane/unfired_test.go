@@ -1,0 +1,86 @@
+package lane
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// signedStop is the story of a stop whose trigger is false from its signature on. Each time counts from then.
+type signedStop struct {
+	// The follower is short of the stop's block until lag, and takes that block for a removed one until orphaned.
+	lag, orphaned time.Duration
+	// pooled, unless zero, is when nodes drop it. A fee spike has it checked before that. Otherwise no node ever takes it.
+	pooled time.Duration
+	// Its trigger holds again from refires until unfires.
+	refires, unfires time.Duration
+}
+
+// noopAfter plays the story until just before any call may be given up, and returns when the stop got its no-op, or zero.
+func (s signedStop) noopAfter() time.Duration {
+	r := newRig(simulatedID)
+	r.confirms = true
+	r.run(time.Second)
+	at := order.Nonce(1)
+	if s.pooled == 0 {
+		r.node, at = r.answering(chain.NonceGap), 0
+	}
+	r.offer(2)
+	signed, first, base := r.clock, r.orders[at].Attempts[0], r.head.BaseFee
+	r.orders[at].Spec.Trigger = &order.Condition{Probe: order.Probe{To: oracle}, Op: order.Gt}
+	r.alter = func(q *chain.Query, a *chain.Answer) {
+		if q.Call.To != oracle {
+			return
+		}
+		*a = chain.Answer{Status: chain.Answered, Data: make([]byte, common.HashLength), Agreed: true}
+		if age := r.clock - signed; s.refires <= age && age < s.unfires {
+			a.Data[common.HashLength-1] = 1
+		}
+	}
+	for age := time.Duration(0); age < 24*time.Second; age = r.clock - signed {
+		r.state.Progress = &wire.Progress{Cursor: r.head.Number}
+		if age < s.lag {
+			r.state.Progress.Cursor = first.Checked.Number - 1
+		} else if age < s.orphaned {
+			r.state.Progress.Unfired = []order.Nonce{at}
+		}
+		if r.head.BaseFee = base; s.pooled != 0 && age < 800*time.Millisecond {
+			r.head.BaseFee = first.Fees.Cap + 1
+		}
+		if s.pooled != 0 && age > s.pooled && r.state.Lane.Mined == 0 {
+			r.state.Lane.Mined = 1
+			r.node = r.answering(chain.NonceGap)
+		}
+		r.tell()
+		if r.run(50 * time.Millisecond); r.hasNoop(at) {
+			return r.clock - signed
+		}
+	}
+	return 0
+}
+
+// Bug 479.
+func TestAStopGetsAnEarlyNoopOnlyAfterItHasBeenSeenUnfiredForItsGrace(t *testing.T) {
+	const s, always = time.Second, time.Hour
+	for name, c := range map[string]struct {
+		story signedStop
+		want  time.Duration
+	}{
+		"it has fired":                              {signedStop{}, 0},
+		"the follower is behind":                    {signedStop{lag: 6 * s}, 0},
+		"the follower was behind while it was held": {signedStop{lag: s, pooled: 12 * s}, 0},
+		"the follower was on another branch":        {signedStop{orphaned: s, pooled: 12 * s}, 0},
+		"it has unfired":                            {signedStop{orphaned: always}, stopGrace},
+		"it unfired, and fired again while held":    {signedStop{orphaned: always, pooled: 12 * s, refires: 2 * s, unfires: always}, 0},
+		"it was unfired at two checks, far between": {signedStop{orphaned: always, pooled: 12 * s, refires: 2 * s, unfires: 11 * s}, 12*s + stopGrace},
+	} {
+		if got := c.story.noopAfter(); got < c.want || got > c.want+time.Second {
+			t.Errorf("%s: its no-op came after %s, want %s", name, got, c.want)
+		}
+	}
+}
