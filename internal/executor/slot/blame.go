@@ -50,7 +50,7 @@ func (l *Line) wasShunned(s *Slot, v *View) bool {
 		return true
 	case s.Ignored: // Nodes that have refused its no-op too were in an outage.
 		return !s.hadNoop() && (s.singledOut() || v.Now-l.sinceAt >= turn-v.Profile.BlockTime)
-	case s.Withheld, !s.Sent && s.AnsweredAt == 0, l.offeredSkips() < leastSkips, l.unsentSkips >= v.turnBlocks():
+	case s.Withheld, !s.Sent && s.AnsweredAt == 0, l.offeredSkips() < l.turnSkips(v), l.unsentSkips >= v.turnBlocks():
 		return false
 	case s.Complaint == chain.NonceGap, s.Complaint == chain.Delegated, s.Complaint == chain.Doubtful:
 		return false

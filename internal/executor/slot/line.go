@@ -30,7 +30,7 @@ type Line struct {
 // front is what is known of the first open slot.
 type front struct {
 	first *Slot
-	// since is the block from which it has been the first, and sinceAt that block's time.
+	// since is the block from which it has been the first, and sinceAt that block's time, plus the time for which it was priced out.
 	since   uint64
 	sinceAt time.Duration
 	// skips are the blocks for which it has been Skipped since then. seenPasses counts only what this holder has seen.
@@ -136,7 +136,9 @@ func (l *Line) Follow(first *Slot, v *View) (leftOut, slow bool) {
 		return false, false
 	}
 	resends := l.resends(v)
-	l.Standing = l.judge(first, idle, v)
+	if l.Standing = l.judge(first, idle, v); l.Standing == PricedOut {
+		l.sinceAt = min(l.sinceAt+elapsed, v.Now)
+	}
 	if l.Standing.passedOver() || l.Standing == Yielded {
 		l.passes, l.seenPasses = l.passes+int(blocks), l.seenPasses+int(blocks)
 	}

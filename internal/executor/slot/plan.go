@@ -140,12 +140,15 @@ func (l *Line) hadTurn(v *View) bool {
 	if s.Barred == nil {
 		skips = l.offeredSkips()
 	}
-	turnIsOver := skips >= max(int(turn/l.beat.pace(v)), v.round(), 2) && v.Now-l.sinceAt >= turn-v.Profile.BlockTime
+	turnIsOver := skips >= l.turnSkips(v) && v.Now-l.sinceAt >= turn-v.Profile.BlockTime
 	if s.hasVerdict(v) || s.AwaitedTag && s.obstacle(v) != nil { // A turn is time for raises, and it can have none.
 		turnIsOver = l.skips >= v.round()
 	}
 	return hadChance && !mayOfferMore && turnIsOver
 }
+
+// turnSkips returns how many blocks make a turn.
+func (l *Line) turnSkips(v *View) int { return max(int(turn/l.beat.pace(v)), v.round(), leastSkips) }
 
 // Pressed reports whether the promise can spare no block: the first slot has used up its patience, and blocks are slow or have left out its
 // no-op. It ends once the promise is past saving, so a long outage does not keep it up.
