@@ -26,11 +26,7 @@ func (l *Line) whyOverdue(s *Slot, v *View) *order.Failure {
 	if s != l.first {
 		what = "it waited behind a stuck nonce"
 	}
-	age := l.age(s, v)
-	if l.mustTest(s, v) {
-		age = l.sureAge(s, v)
-	}
-	why.Detail = fmt.Sprintf("%s for %s (%s)", what, age.Round(time.Second), cause.Detail)
+	why.Detail = fmt.Sprintf("%s for %s (%s)", what, l.age(s, v).Round(time.Second), cause.Detail)
 	switch {
 	case !why.Reason.IsForTime():
 	case s.Order.SignedIn < delaysVersion:

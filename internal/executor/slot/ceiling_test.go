@@ -57,12 +57,25 @@ func TestATipJustUnderTheCeilingIsPaid(t *testing.T) {
 }
 
 // Near the ceiling a first attempt offers all of it.
-func TestOnlyAnOfferOverTheNoopsCeilingStopsTheClock(t *testing.T) {
-	for tip, want := range map[uint64]int{6 * gwei: 16, 60 * gwei: 0} {
-		onEachPace(t, order.Gwei(tip), func(t *testing.T, r *rig) {
-			r.Head.BaseFee, r.Prices.Suggested = 46*gwei, tip
-			if noops := r.wants(tip, time.Hour); noops != want || r.minedAt > promise || want == 0 && isNoop(r.slots[1].Order) {
-				t.Errorf("%d calls got no-ops, the last after %s", noops, r.minedAt)
+func TestOnlyABaseFeeOverTheNoopsCeilingStopsTheClock(t *testing.T) {
+	for name, c := range map[string]struct {
+		baseFee, tip  uint64
+		signed, mined int
+	}{
+		"a tip that no-ops can pay": {46 * gwei, 6 * gwei, 16, 16},
+		"a tip that they cannot":    {46 * gwei, 60 * gwei, 16, 0},
+		"a base fee":                {106 * gwei, 6 * gwei, 0, 0},
+	} {
+		onEachPace(t, name, func(t *testing.T, r *rig) {
+			r.Head.BaseFee, r.Prices.Suggested = 46*gwei, c.tip
+			r.shun(0, 16)
+			line := slices.Clone(r.slots)
+			r.Head.BaseFee = c.baseFee
+			r.takes = func(o *order.Order) bool { return r.paid(o.Newest().Fees) >= c.baseFee+c.tip }
+			r.run(3 * promise)
+			signed := len(slices.DeleteFunc(line, (*Slot).isCall))
+			if signed != c.signed || len(r.mined) != c.mined || r.minedAt > promise {
+				t.Errorf("%d calls got no-ops, and %d were mined, the last after %s", signed, len(r.mined), r.minedAt)
 			}
 		})
 	}

@@ -28,8 +28,6 @@ type moment struct{ at, age time.Duration }
 type clock struct {
 	// No slot's time is counted from before from.
 	from time.Duration
-	// surelyFrom is that time, were every estimate of the tip that has moved it wrong.
-	surelyFrom time.Duration
 	// inTouch is when the lane was last not cut off, and heard when no send of its first slot was waiting for a known answer.
 	inTouch, heard moment
 	// wasCutOff is what the last look found. cutOffIn is the newest block that came while that was more than a moment.
@@ -59,16 +57,10 @@ func (l *Line) age(s *Slot, v *View) time.Duration {
 func (l *Line) tick(v *View) {
 	s := l.first
 	l.noteBreak(v)
-	l.testing = l.seemsTooDear(v) && s.offersAll(v) || l.mustTest(s, v)
 	switch {
 	case l.isUnhealthy(v):
 		l.goBack(0, v)
 		l.forgetTurn()
-	case l.seemsTooDear(v):
-		surelyFrom := l.surelyFrom
-		l.goBack(0, v)
-		l.forgetTurn()
-		l.surelyFrom = surelyFrom
 	case s.spurned && s.Unanswered(), s.outlasted: // So the trouble was not the call's.
 		l.goBack(l.heard.age, v)
 		l.forgetTurn()
@@ -104,7 +96,6 @@ func (l *Line) moment(v *View) moment { return moment{v.Now, l.age(l.first, v)} 
 // goBack sets the clock back to an age of the first slot.
 func (l *Line) goBack(age time.Duration, v *View) {
 	l.from, l.inTouch.age, l.heard.age = max(l.from, v.Now-age), min(l.inTouch.age, age), min(l.heard.age, age)
-	l.surelyFrom = l.from
 }
 
 // noteBreak starts the count afresh from the end of a time without a majority or an executor.
@@ -117,20 +108,12 @@ func (l *Line) noteBreak(v *View) {
 
 func (l *Line) forgetTurn() { l.skips, l.unsentSkips, l.seenPasses, l.misjudged = 0, 0, 0, 0 }
 
-// isUnhealthy reports a pause, a lack of funds or signers, or a market that no no-op could pay. The 60 s begin when those end.
+// isUnhealthy reports a pause, a lack of funds or signers, or a base fee that no no-op could pay. The 60 s begin when those end.
+// What miners want beyond the base fee is only estimated, so it restarts no count.
 func (l *Line) isUnhealthy(v *View) bool {
 	s := l.first
-	tooDear := s.pricedOut(v) && v.Head.BaseFee > s.noopLimit(v.NoopGas, v) || l.seemsTooDear(v) && s.hasFailedTest(v)
+	tooDear := s.pricedOut(v) && v.Head.BaseFee > s.noopLimit(v.NoopGas, v)
 	return v.Paused && s.isLive() && !s.Order.Ended() || v.NoSigner || tooDear || s.unfunded(v)
-}
-
-// blockCost returns what blocks are taken to want for a gas. The market's tips are only estimates.
-// Blocks that still mine transactions of ours show that a no-op could pay.
-func (v *View) blockCost() uint64 {
-	if v.Progress.Mined != 0 && above(v.Cursor, v.Progress.Mined) < uint64(v.turnBlocks()) {
-		return v.Head.BaseFee
-	}
-	return max(v.Price(), add(v.Head.BaseFee, v.Prices.Suggested))
 }
 
 // isCutOff reports whether the lane lacks blocks, a node that answers sends, an agreed check or a signer. A lack of quota is none of those.
@@ -278,9 +261,6 @@ func (l *Line) Resume(slots []*Slot, saved wire.Stall, v *View) {
 	l.heard = moment{v.Now - outageAfter, l.inTouch.age}
 	if !l.first.isCall() || l.inTouch.age < patience/2 {
 		l.heard.age = max(cmp.Or(l.first.raisedAt, l.from), cmp.Or(l.takenAt, l.from), l.from) - l.from
-	}
-	if l.surelyFrom = l.from; l.seemsTooDear(v) { // That would explain a count that is short of the journal's.
-		l.surelyFrom = slots[0].signedAt
 	}
 	if first.Nonce == saved.Nonce {
 		l.skips = saved.Skips

@@ -88,9 +88,6 @@ func (l *Line) cancel(s *Slot, why *order.Failure, v *View) Action {
 	}
 	last, limit := s.highest(), s.noopLimit(v.NoopGas, v)
 	want := order.Fees{Gas: v.NoopGas, Tip: l.noopTip(s, v)}
-	if l.mustTest(s, v) {
-		want.Tip = limit
-	}
 	fees, ok := v.replacement(last, want, limit)
 	if !ok && fees.Cap < outbid(last.Cap) {
 		fees, ok = v.reissue(s.Order, want, limit)

@@ -46,8 +46,6 @@ type front struct {
 	// dueAt is when it last had some of its patience left.
 	dueAt time.Duration
 	debt  debt
-	// testing means that it has, or is due, a no-op which the estimate of the tip says no block will take.
-	testing bool
 	// cursor is the last block judged, at a time. idle means that it did not come.
 	cursor uint64
 	at     time.Duration
@@ -190,9 +188,6 @@ func (l *Line) move(first *Slot, v *View) bool {
 	}
 	if before.first != nil {
 		l.movedAt, l.takenAt = v.Now, v.Now
-	}
-	if before.testing { // Blocks have refuted the estimate.
-		l.from = l.surelyFrom
 	}
 	l.begin(first, v)
 	l.noteCleared(v.Cursor)

@@ -87,7 +87,7 @@ func (l *Line) overdue(s *Slot, v *View) bool {
 	switch {
 	case l.first == nil || v.Paused && !s.Order.Ended():
 		return false
-	case s.isKeptBack(v) && s.mayBeCleared(), l.mustTest(s, v):
+	case s.isKeptBack(v) && s.mayBeCleared():
 		return true
 	case !l.isDue(s, v) || !l.hadTwoBlocks(s, v) || l.asksAgain(v):
 		return false

@@ -1,11 +1,9 @@
 package slot
 
 import (
-	"strings"
 	"testing"
 	"time"
 
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
@@ -52,21 +50,22 @@ func (r *rig) quietly(d time.Duration) {
 	}
 }
 
-func TestATipThatNoNoopCouldPayCostsOnlyTheFirstCallItsTry(t *testing.T) {
+func TestATipThatNoNoopCouldPayChargesNoOrder(t *testing.T) {
 	for _, pace := range []time.Duration{fast, slow} {
 		r := atTheCeiling()
 		r.flood(3 * turn)
 		r.Profile.BlockTime, r.Prices.Suggested, r.takes = pace, 33*gwei, func(*order.Order) bool { return false }
 		r.run(promise)
-		if why := r.slots[0].Order.Failure; why == nil || strings.Contains(why.Detail, "for 0s") {
-			t.Errorf("with blocks of %s, the first call was given up with %+v", pace, why)
-		}
 		r.takeOver()
 		r.run(promise)
-		for _, s := range r.slots[1:] {
-			if isNoop(s.Order) {
-				t.Errorf("with blocks of %s, nonce %d has a no-op", pace, s.Order.Nonce)
+		for _, s := range r.slots {
+			if why := s.Order.Failure; why == nil || why.Reason != order.Delayed {
+				t.Errorf("with blocks of %s, nonce %d was given up with %+v", pace, s.Order.Nonce, why)
 			}
+		}
+		r.takes = isNoop
+		if r.block(); len(r.slots) > 0 {
+			t.Errorf("with blocks of %s, %d nonces outlast the tip", pace, len(r.slots))
 		}
 	}
 }
@@ -87,8 +86,7 @@ func TestAWrongSuggestionLeavesNoGapOnAQuietChain(t *testing.T) {
 	}
 }
 
-func TestOpenBug436ABriefWrongSuggestionLeavesNoGapOnAQuietChain(t *testing.T) {
-	knownbug.Expect(t, 436, "nonces are open")
+func TestABriefWrongSuggestionLeavesNoGapOnAQuietChain(t *testing.T) {
 	r := atTheCeiling()
 	r.Prices.Suggested = 33 * gwei
 	r.quietly(35 * time.Second)

@@ -45,16 +45,18 @@ func TestAWrongEstimateLeavesNoGapOnAQuietChain(t *testing.T) {
 	}
 }
 
-func TestATrueEstimateCostsOnlyTheFirstCallItsTry(t *testing.T) {
+func TestATipThatNoNoopCouldPayEndsNoOrder(t *testing.T) {
 	scenario(t, publicPool, func(w *world, c *modelChain) {
 		usual := c.baseFee
 		line := w.underAnEstimate(c)
 		c.tipFloor, c.shunned = c.suggestedTip, nil
 		w.run(3 * time.Minute)
 		c.baseFee, c.suggestedTip, c.tipFloor = usual, 0, 0
-		for _, spec := range line[1:] {
-			w.runsWithoutNoop(spec)
-		}
 		w.confirms(line...)
+		for _, spec := range line {
+			for _, try := range w.order(spec).Tries {
+				require(try.Failure.Reason == order.Delayed, "a try of %s ended as %s", spec.Key, try.Failure.Reason)
+			}
+		}
 	})
 }
