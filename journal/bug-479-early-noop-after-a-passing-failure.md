@@ -1,6 +1,6 @@
 # Bug 479: a stop whose check had failed for a moment gets an early no-op
 
-**Found by** the audits of two soaks at a840f80d. **Open.** The cause is not proved, no fix was tried, and no test shows it.
+**Found by** the audits of two soaks at a840f80d. **Fixed in version 8.**
 
 **How it shows.** With seed 351104412 and quotas, ten of 347,056 orders lost a try as `delayed`, though their lane had not stood still for 25 s. The audit calls that `untrue_reason`. Nothing was lost or doubled. The two that I followed were confirmed on a later try, and one with `once` would have failed.
 
@@ -16,6 +16,30 @@ All ten were stops in one lane of a chain with a public pool, with a dozen or mo
 
 With seed 2685829775, 118 of 5,292,158 orders did. The two that I followed look the same, on a public pool and on a sequencer. So do over a hundred stops of that record whose no-ops came after 5 to 13 s, but I did not match those to the 118 key by key. Ninety-two of them were signed in one second, and never sent.
 
-**A guess.** `isKeptBack` gives a no-op at once to a first call that has a failed verdict and seems missing from the pool. The failures in the table had been over for 5 s or more by then. Either nothing had checked the calls again, or a new check asked for the trigger, which a fired stop should be spared for 60 s.
+**The first guess.** `isKeptBack` gives a no-op at once to a first call that has a failed verdict and seems missing from the pool. The failures in the table had been over for 5 s or more by then. Either nothing had checked the calls again, or a new check asked for the trigger, which a fired stop should be spared for 60 s.
 
 **To see it,** run `kestrel soak DIR --seed 351104412 --quota 10000 --rate 200`. The same seed had ten such tries at b84b08e3 too, but the five that were traced then were bug 437. A soak runs in real time, so a seed does not repeat it exactly.
+
+## The cause
+
+A reviewer, a model, found it. A stop's trigger is left out of its rechecks only once the follower has reached the block that fired it. Until then the lane reads the trigger, which is right, since that block may be on a lost branch. But a false trigger then became a *verdict*, as if the stop were known to have unfired. So the failed precondition in the table was a coincidence, and the fee spike mattered only because it had the stop rechecked at once.
+
+Nothing ended a verdict but a later check, and a call that a pool holds gets none. So the nine stops kept theirs for 15 s, and were given up as each came to be missing.
+
+**That was not the whole cause.** The reviewer's fix was one line: no verdict while the follower is short of the block. I played five stories in the lane's rig.
+
+| The stop's trigger is false, and | No-op at, in version 7 | Now |
+|---|---|---|
+| The follower is 6 s behind, and no node takes the call | 5.45 s | None in 24 s |
+| It is 1 s behind, and a pool drops the call at 12 s | 12.2 s | None |
+| It is on another branch for 1 s, and the same | 12.2 s | None |
+| A reorg did unfire the stop, but its trigger holds again when the pool drops it | 12.2 s | None |
+| The same, but the trigger fails again a second before the drop | 12.2 s | 5 s after the drop |
+
+By reading, the one line mends the first two only, since the follower has reached the block in the others. They share one fault: a verdict was a flag that outlived what it rested on.
+
+**Fix.** A stop has fired, has unfired, or is not known to have done either (`slot/unfired.go`). A verdict counts only while the stop has unfired: the store says now that its block was removed, or its minute is over by the holder's own clock. It is also a run of checks, which ends if none has come for 2 s and a block. Its 5 s count from the start of that run.
+
+**Cost.** Where a small quota spaces a stop's rechecks by over 2 s, on quick blocks, it gets no early no-op and waits the usual 25 s. So does a stop whose minute is over only by a disputed time.
+
+**Test.** `TestAStopGetsAnEarlyNoopOnlyAfterItHasBeenSeenUnfiredForItsGrace` failed in those five stories.
