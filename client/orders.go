@@ -88,31 +88,41 @@ type Request struct {
 	// Once gives the order a single try, and so a single nonce.
 	Once bool `json:"once,omitzero" jsonschema:"default=false"`
 	// RetryReverts is how many further tries the order may have after calls that revert on chain. Each of those is paid for.
-	RetryReverts uint8 `json:"retry_reverts,omitzero" jsonschema:"maximum=100,default=0"`
+	// It defaults to 3 with a trigger, and otherwise to 0. An order that was accepted before version 8 keeps a default of 0.
+	RetryReverts Retries `json:"retry_reverts,omitzero" jsonschema:"maximum=100"`
 	// Postconditions must all hold just after the call, or it is undone. Only an order that goes through the guard may have them.
 	Postconditions []Condition `json:"postconditions,omitzero" jsonschema:"maxItems=64"`
 }
 
-// Rearm is a number of further tries. Zero leaves the field out, and so asks for its default.
-type Rearm uint8
+// Retries is a number of further tries. Zero leaves the field out, and so asks for its default.
+type Retries uint8
 
-// NoRearm asks for none. It is 0 in JSON.
-const NoRearm Rearm = math.MaxUint8
+// Rearm is the type of that field.
+type Rearm = Retries
 
-// MarshalJSON implements json.Marshaler.
-func (r Rearm) MarshalJSON() ([]byte, error) {
-	if r == NoRearm {
-		r = 0
+// NoRetries and NoRearm ask for none. They are 0 in JSON.
+const (
+	NoRetries Retries = math.MaxUint8
+	NoRearm           = NoRetries
+)
+
+// Count returns the number that is written in JSON, or zero if none is.
+func (r Retries) Count() uint8 {
+	if r == NoRetries {
+		return 0
 	}
-	return json.Marshal(uint8(r))
+	return uint8(r)
 }
 
+// MarshalJSON implements json.Marshaler.
+func (r Retries) MarshalJSON() ([]byte, error) { return json.Marshal(r.Count()) }
+
 // UnmarshalJSON implements json.Unmarshaler.
-func (r *Rearm) UnmarshalJSON(text []byte) error {
+func (r *Retries) UnmarshalJSON(text []byte) error {
 	var given *uint8
 	err := json.Unmarshal(text, &given)
 	if given != nil {
-		*r = cmp.Or(Rearm(*given), NoRearm)
+		*r = cmp.Or(Retries(*given), NoRetries)
 	}
 	return err
 }

@@ -36,7 +36,7 @@ type orderFlags struct {
 	Priority     *string `json:"priority,omitzero" placeholder:"CLASS" help:"urgent, normal or low: which orders go first when the chain is full."`
 	Rearm        *string `json:"rearm,omitzero" placeholder:"N" help:"How many further tries the order may have after no-ops. The default is 3."`
 	Once         bool    `json:"once,omitzero" help:"Give the order a single try."`
-	RetryReverts *string `json:"retry_reverts,omitzero" placeholder:"N" help:"How many further tries it may have after calls that revert on chain."`
+	RetryReverts *string `json:"retry_reverts,omitzero" placeholder:"N" help:"How many further tries it may have after calls that revert on chain. The default is 3 for a stop, and otherwise 0."`
 	Signer       *string `json:"signer,omitzero" placeholder:"ADDRESS" help:"The address that must send it."`
 	After        *string `json:"after,omitzero" placeholder:"KEY" help:"A key with the same tag, whose order must succeed first."`
 

@@ -1,11 +1,13 @@
 package order
 
-// SpeltAs returns a spec with its rearm written as in another, if the two mean the same by it.
+// SpeltAs returns a spec with its rearm and its retry_reverts written as in another, where the two mean the same by them.
 func (s *Spec) SpeltAs(other *Spec) *Spec {
-	if s.Rearm == other.Rearm && s.NoRearm == other.NoRearm || (&Order{Spec: s}).Rearms() != (&Order{Spec: other}).Rearms() {
-		return s
-	}
 	respelt := *s
-	respelt.Rearm, respelt.NoRearm = other.Rearm, other.NoRearm
+	if (&Order{Spec: s}).Rearms() == (&Order{Spec: other}).Rearms() {
+		respelt.Rearm, respelt.NoRearm = other.Rearm, other.NoRearm
+	}
+	if s.Retries() == other.Retries() {
+		respelt.RetryReverts, respelt.RetriesByDefault = other.RetryReverts, other.RetriesByDefault
+	}
 	return &respelt
 }

@@ -14,6 +14,9 @@ import (
 // no miner takes must not come back for ever.
 const DefaultRearm = 3
 
+// DefaultRetries is how many further tries reverts on chain may cost a stop that does not say. Each is paid for.
+const DefaultRetries = 3
+
 // outlastsFencesFrom is the first version whose tries leave an order with no Rearms another after a recovery.
 const outlastsFencesFrom = 7
 
@@ -40,6 +43,14 @@ func (o *Order) Rearms() int {
 		return 0
 	}
 	return DefaultRearm
+}
+
+// Retries returns how many further tries may follow calls that revert on chain.
+func (s *Spec) Retries() int {
+	if s.RetriesByDefault {
+		return DefaultRetries
+	}
+	return int(s.RetryReverts)
 }
 
 // MayTryAfterNoop reports whether a no-op in the order's slot would leave it another try.
@@ -83,14 +94,14 @@ func (t *Try) CountsAsNoop() bool {
 	return outcome != CallReverted && outcome != Skipped && !excused && !delayed
 }
 
-// CountsAsRevert reports whether a try counts against its order's RetryReverts and MaxFee.
+// CountsAsRevert reports whether a try counts against its order's Retries and MaxFee.
 func (t *Try) CountsAsRevert() bool { return t.Inclusion.RanInVain() && t.Seat.RunsFirst() }
 
 // MayTryAfterRevert reports whether an order whose call has reverted may have another try. What its max_fee leaves must allow
 // one like it to be signed, or the order would wait for that for ever. mined is its whole transaction.
 func (o *Order) MayTryAfterRevert(mined *Inclusion) bool {
 	needed := o.feeToSignAgain(mined)
-	return o.Reverts() < int(o.Spec.RetryReverts) && (o.Spec.MaxFee.IsZero() || !o.Unspent().Lt(needed.Add(needed, &o.Inclusion.Fee)))
+	return o.Reverts() < o.Spec.Retries() && (o.Spec.MaxFee.IsZero() || !o.Unspent().Lt(needed.Add(needed, &o.Inclusion.Fee)))
 }
 
 // feeToSignAgain returns what a max_fee must cover for a call like the one that was mined: its whole gas limit, at a price an eighth higher.

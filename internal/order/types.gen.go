@@ -5204,8 +5204,8 @@ func (z *Slot) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Spec) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 25
-	o = append(o, 0xdc, 0x0, 0x19)
+	// array header, size 26
+	o = append(o, 0xdc, 0x0, 0x1a)
 	o = msgp.AppendString(o, z.Key)
 	o = msgp.AppendUint64(o, z.ChainID)
 	// array header, size 3
@@ -5293,6 +5293,7 @@ func (z *Spec) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.Updated.Has[za0003])
 		}
 	}
+	o = msgp.AppendBool(o, z.RetriesByDefault)
 	return
 }
 
@@ -5678,6 +5679,14 @@ func (z *Spec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RetriesByDefault, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RetriesByDefault")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5722,6 +5731,7 @@ func (z *Spec) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.ArrayHeaderSize + (len(z.Updated.Has) * (msgp.BoolSize))
 	}
+	s += msgp.BoolSize
 	return
 }
 

@@ -87,7 +87,7 @@ type Spec struct {
 	Once bool
 	// NoRearm means that the client wrote a Rearm of zero, and did not leave it out.
 	NoRearm bool
-	// RetryReverts is how many further tries may follow calls that revert on chain.
+	// RetryReverts is how many further tries may follow calls that revert on chain. Spec.Retries applies its default.
 	RetryReverts uint8
 	// Postconditions undo the call unless they all hold after it. Only a guard checks them, from version 6.
 	Postconditions []Condition
@@ -95,6 +95,8 @@ type Spec struct {
 	Guarded bool
 	// Updated, unless nil, has those of a Guarded order's feeds that had an update call then. It never runs without one for each.
 	Updated *FeedSet
+	// RetriesByDefault means that a stop without Once left RetryReverts out. The ledger clears it for a key from before version 8, whose default is none.
+	RetriesByDefault bool
 }
 
 // FeedSet is some of an order's feeds.

@@ -99,7 +99,7 @@ export interface NewOrder {
    */
   once?: boolean;
   /**
-   * `retryReverts` is how many further tries the order may have after calls that revert on chain. Each of those is paid for.
+   * `retryReverts` is how many further tries the order may have after calls that revert on chain. Each of those is paid for. It defaults to 3 with a trigger, and otherwise to 0. An order that was accepted before version 8 keeps a default of 0.
    */
   retryReverts?: number;
   /**
@@ -436,7 +436,7 @@ export interface Order {
    */
   once?: boolean;
   /**
-   * `retryReverts` is how many further tries the order may have after calls that revert on chain. Each of those is paid for.
+   * `retryReverts` is how many further tries the order may have after calls that revert on chain. Each of those is paid for. It defaults to 3 with a trigger, and otherwise to 0. An order that was accepted before version 8 keeps a default of 0.
    */
   retryReverts?: number;
   /**

@@ -149,7 +149,7 @@ func (t table) request(r *client.Request) {
 		t.field("rearm", uint8(r.Rearm))
 	}
 	if r.RetryReverts != 0 {
-		t.field("retry reverts", r.RetryReverts)
+		t.field("retry reverts", fmt.Sprint(r.RetryReverts.Count()))
 	}
 	t.field("after", r.After)
 	t.field("oco", r.OCO)

@@ -32,12 +32,13 @@ func specOf(r *client.Request) *order.Spec {
 		NotBefore:      storedTime(r.NotBefore),
 		ExpiresAt:      storedTime(r.ExpiresAt),
 		Once:           r.Once,
-		RetryReverts:   r.RetryReverts,
+		RetryReverts:   r.RetryReverts.Count(),
 		Append:         (*order.Feed)(r.Append),
 		After:          r.After,
 		Postconditions: convertEach(r.Postconditions, storedCondition),
 	}
 	s.Priority, _ = order.ParsePriority(string(r.Priority))
+	s.RetriesByDefault = r.RetryReverts == 0 && r.Trigger != nil && !r.Once
 	s.NoRearm = r.Rearm == client.NoRearm
 	if !s.NoRearm && !r.Once { // A client may spell out the default beside once.
 		s.Rearm = uint8(r.Rearm)
@@ -90,7 +91,7 @@ func (o *object) spec(s *order.Spec) {
 	if s.Once {
 		o.raw("once", "true")
 	}
-	if s.RetryReverts != 0 {
+	if s.RetryReverts != 0 || s.Trigger != nil && !s.Once && !s.RetriesByDefault {
 		o.number("retry_reverts", uint64(s.RetryReverts))
 	}
 	if s.Signer != nil { // appendOrder writes the address.

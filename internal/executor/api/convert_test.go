@@ -15,7 +15,7 @@ import (
 // A field that is described but not converted would be accepted and then ignored.
 func TestEveryFieldOfAnOrderIsSavedAndShown(t *testing.T) {
 	filled := map[string]bool{}
-	for _, text := range []string{fullOrder, singleTryOrder} {
+	for _, text := range []string{fullOrder, singleTryOrder, orderJSON("k", trigger)} {
 		spec := parsed(parseOrder([]byte(text)))
 		shown := as[client.Order](t, reply{body: appendOrder(nil, &order.Order{Spec: spec, State: order.Queued})})
 		for _, whole := range []any{*spec, shown.Request} {
@@ -46,13 +46,28 @@ func TestARearmOfZeroIsKeptApartFromTheDefault(t *testing.T) {
 	}
 }
 
+const trigger = `"trigger":{"to":"` + contract + `","op":"eq","value":1}`
+
+func TestAStopsRetryRevertsOfZeroIsKeptApartFromTheDefault(t *testing.T) {
+	for members, want := range map[string]int{
+		`"value":0`: 0, trigger: 3, trigger + `,"retry_reverts":null`: 3, trigger + `,"retry_reverts":0`: 0, trigger + `,"retry_reverts":"0"`: 0,
+		trigger + `,"once":true`: 0, trigger + `,"once":true,"retry_reverts":0`: 0, trigger + `,"retry_reverts":7`: 7,
+	} {
+		saved := parsed(parseOrder([]byte(orderJSON("k", members))))
+		shown := as[client.Order](t, reply{body: appendOrder(nil, &order.Order{Spec: saved, State: order.Queued})})
+		if replayed := parsed(parseOrder(appendValue(nil, shown.Request))); saved.Retries() != want || !replayed.Equal(saved) {
+			t.Errorf("%s gives %d further tries, and %d once the Go client has sent it back; want %d", members, saved.Retries(), replayed.Retries(), want)
+		}
+	}
+}
+
 // ExpiresAt is the last field that version 3 has.
 func TestEveryLaterFieldWaitsForItsVersion(t *testing.T) {
 	full := reflect.ValueOf(*parsed(parseOrder([]byte(fullOrder))))
 	last, _ := full.Type().FieldByName("ExpiresAt")
 	for i := last.Index[0] + 1; i < full.NumField(); i++ {
 		var spec order.Spec
-		if full.Type().Field(i).Name == "NoRearm" { // Version 5 accepts it, and its ledger drops it.
+		if name := full.Type().Field(i).Name; name == "NoRearm" || name == "RetriesByDefault" { // An older version accepts it, and its ledger drops it.
 			continue
 		}
 		reflect.ValueOf(&spec).Elem().Field(i).Set(full.Field(i))

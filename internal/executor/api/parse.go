@@ -91,7 +91,7 @@ func checkOrder(r *client.Request) error {
 		return blame("after", client.CodeInvalidField, "is a successor's key; name the key that was submitted, which stands for its successors too")
 	case r.Once && r.Rearm != 0 && r.Rearm != client.NoRearm && r.Rearm != order.DefaultRearm:
 		return blame("rearm", client.CodeInvalidField, asksForTries)
-	case r.Once && r.RetryReverts != 0:
+	case r.Once && r.RetryReverts.Count() != 0:
 		return blame("retry_reverts", client.CodeInvalidField, asksForTries)
 	case scheduled && r.ExpiresAt.IsZero():
 		return blame("expires_at", client.CodeMissingField, "is required with not_before, so that an outage cannot fire the order long after its time")

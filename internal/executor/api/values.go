@@ -34,9 +34,9 @@ func readValue(raw jsontext.Value, target any, r *rule) (err error) {
 	case *client.Amount:
 		*target, err = readAmount(raw, r)
 		return err
-	case *client.Rearm:
+	case *client.Retries:
 		n, err := readCount(raw, r.Minimum, r.Maximum)
-		*target = cmp.Or(client.Rearm(n), client.NoRearm)
+		*target = cmp.Or(client.Retries(n), client.NoRetries)
 		return err
 	case *time.Time:
 		*target, err = readTime(raw)

@@ -125,6 +125,8 @@ type view struct {
 	TopUp *spec
 	// Logs is a digest of those shown, or 0 if the read did not ask for them.
 	Logs uint64
+	// NoRetries means that it shows a retry_reverts of 0.
+	NoRetries bool
 }
 
 // seat is what a try shows of its part in a carrier.

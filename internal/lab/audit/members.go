@@ -214,7 +214,7 @@ func (j *judge) allowsAnother(later *story, tries []*story) bool {
 		}
 	}
 	spent := q.Once && tries[len(tries)-1].spec.Once
-	return !spent && reverts <= int(q.RetryReverts) && noops <= q.rearms()
+	return !spent && reverts <= later.retries() && noops <= q.rearms()
 }
 
 // checkAnswer checks that no try followed the answer to a cancellation, and that none of an earlier revision ran unless the answer to a later one said that it might.
@@ -270,7 +270,7 @@ func (j *judge) checkMembersCause(s *story, tag []*story) {
 	case reason == "dependency_failed" && s.prerequisite.failedBy(s.endedBy+j.slack(s.endedBy)):
 	case reason == "reverted" && s.last.Seat.Place > 0:
 		j.violate(harmed, s.key, "it ended by a revert behind %d other members", s.last.Seat.Place)
-	case reason == "reverted" && (reverts > int(s.spec.RetryReverts) || j.barredFromRetry(s, tag)):
+	case reason == "reverted" && (reverts > s.retries() || j.barredFromRetry(s, tag)):
 	case slices.Contains(carriersTroubles, reason) && s.last.Seat.Size > 1:
 		j.violate(harmed, s.key, "it ended with %s in a carrier of %d", reason, s.last.Seat.Size)
 	case reason != "reverted" && noops > s.spec.rearms():

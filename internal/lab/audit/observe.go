@@ -173,7 +173,7 @@ func specOf(q *client.Request) *spec {
 		MinBlock: q.MinBlock, Simulate: q.Simulate == nil || *q.Simulate, Exclusive: q.Exclusive, OCO: q.OCO, Revision: q.Revision,
 		NotBefore: nanos(q.NotBefore.Truncate(time.Microsecond)), ExpiresAt: nanos(q.ExpiresAt.Truncate(time.Microsecond)),
 		Priority: string(cmp.Or(q.Priority, client.Normal)), Rearm: uint8(q.Rearm), Signer: q.Signer, After: q.After,
-		Once: q.Once, RetryReverts: q.RetryReverts,
+		Once: q.Once, RetryReverts: uint8(q.RetryReverts),
 	}
 	for i := range q.Preconditions {
 		s.Preconditions = append(s.Preconditions, conditionOf(&q.Preconditions[i]))
@@ -215,6 +215,10 @@ func nanos(t time.Time) int64 {
 
 // fingerprint is never 0.
 func (s *spec) fingerprint() uint64 {
+	if s.RetryReverts == uint8(client.NoRetries) { // A stop from version 7 shows that 0 without having been sent it.
+		s = new(*s)
+		s.RetryReverts = 0
+	}
 	var buf [512]byte
 	packed, _ := s.MarshalMsg(buf[:0]) // Every field has an encoding.
 	return cmp.Or(xxhash.Sum64(packed), 1)
@@ -228,6 +232,7 @@ func viewOf(o *client.Order) *view {
 	if o.ChainID != 0 {
 		v.Content, v.TopUp = specOf(&o.Request).fingerprint(), topUpOf(&o.Request)
 	}
+	v.NoRetries = o.RetryReverts == client.NoRetries
 	if o.Failure != nil {
 		v.Reason = o.Failure.Reason
 	}

@@ -17,7 +17,7 @@ func TestOnlyALastRevertInSightExplainsACarriersNoop(t *testing.T) {
 	for name, c := range map[string]struct {
 		orphanIn, signedIn, noopIn uint64
 		outcome                    carried.Outcome
-		retries                    uint8
+		retries                    client.Retries
 		behind, explained          bool
 	}{
 		"its last revert":                {orphanIn: 13, signedIn: 12, noopIn: 13, outcome: reverted, explained: true},

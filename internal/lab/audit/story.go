@@ -24,6 +24,8 @@ type story struct {
 	// cancelled in advance or that nobody sent.
 	spec   *spec
 	sentAt int64
+	// mayBeFrom7 means that the key was first sent before the cluster was surely at version 8.
+	mayBeFrom7 bool
 	// endedBy is a time by which the order had ended.
 	endedBy int64
 	chain   *chainFacts
@@ -110,7 +112,7 @@ func (s *story) add(e *entry) {
 // piece works out what became of a key, before anything is judged.
 func (j *judge) piece(s *story) {
 	slices.SortStableFunc(s.replies, func(a, b *entry) int { return cmp.Compare(a.Start, b.Start) })
-	s.endedBy = never
+	s.endedBy, s.mayBeFrom7 = never, len(s.replies) > 0 && s.replies[0].Start < j.upgradedAt
 	for _, e := range slices.Concat(s.replies, s.events) {
 		if e.View == nil {
 			continue

@@ -10,8 +10,8 @@ import (
 
 // Each earlier try of an order gets a story of its own, in which it has failed, so that every rule for a slot holds it too.
 
-// defaultRearm is what the manual promises.
-const defaultRearm = 3
+// defaultRearm and a stop's defaultRetries are what the manual promises.
+const defaultRearm, defaultRetries = 3, 3
 
 var (
 	// ownCauses end an order, whatever tries it has left.
@@ -162,13 +162,22 @@ func (s *story) owedAnother() bool {
 	q := s.spec
 	switch {
 	case s.last.Reason == "reverted":
-		return reverts <= int(q.RetryReverts)
+		return reverts <= s.retries()
 	case s.last.Reason == "delayed", s.last.Reason == "fenced":
 		return !q.Once
 	case q.rearms() == 0:
 		return false
 	}
 	return noops <= q.rearms()
+}
+
+// retries returns how many further tries may follow reverts. Of a stop that may be from version 7, only its replies can tell.
+func (s *story) retries() int {
+	q, whole := s.spec, cmp.Or(s.whole, s)
+	if q.RetryReverts != 0 || q.Trigger == nil || q.Once || whole.mayBeFrom7 && whole.last.NoRetries {
+		return int(client.Retries(q.RetryReverts).Count())
+	}
+	return defaultRetries
 }
 
 func (s *spec) rearms() int {
@@ -259,7 +268,7 @@ func (j *judge) barredByAnotherTry(s *story, by int64) bool {
 		}
 		limit := other.spec.MaxFee.Big()
 		overdrawn := other.isMember() && limit.Sign() > 0 && limit.IsUint64() && s.mostCost()+other.mostCost() > limit.Uint64()
-		return reverts > int(other.spec.RetryReverts) || overdrawn
+		return reverts > other.retries() || overdrawn
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/lab/perps"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 )
 
@@ -38,8 +39,16 @@ func (w *world) run(o *fakeOrder, block uint64) {
 }
 
 func TestTries(t *testing.T) {
-	reverts := func(w *world, retries uint8) *fakeOrder {
+	reverts := func(w *world, retries client.Retries) *fakeOrder {
 		o := w.accept("k", 2, mayTryAgain, func(q *client.Request) { q.RetryReverts = retries })
+		w.sign(o, original, 2).reverted = true
+		return o
+	}
+	stopReverts := func(w *world, sent, shown client.Retries) *fakeOrder {
+		o := w.accept("k", 2, mayTryAgain, func(q *client.Request) {
+			q.RetryReverts, q.Trigger = sent, &client.Condition{To: perps.Address, Data: perps.Price(0), Op: client.Gte, Value: "0"}
+		})
+		o.final.RetryReverts = shown
 		w.sign(o, original, 2).reverted = true
 		return o
 	}
@@ -74,7 +83,14 @@ func TestTries(t *testing.T) {
 			w.givenUp(func(q *client.Request) { q.ExpiresAt = moment(106, 0) }).mine(102, client.Failed, "expired")
 		}},
 		{"a revert is tried again as asked", rule{}, func(w *world) { w.run(reverts(w, 1).void(3, "reverted"), 20) }},
+		{"and a stop's unasked", rule{}, func(w *world) { w.run(stopReverts(w, 0, 0).void(3, "reverted"), 20) }},
+		{"unless it is from version 7", rule{}, func(w *world) {
+			w.faults = []Fault{{Start: moment(1, 0), End: moment(3, 0), Upgrades: true}}
+			stopReverts(w, 0, client.NoRetries).mine(3, client.Failed, "reverted")
+		}},
 
+		{"one revert uses up a stop", lostOrder, func(w *world) { stopReverts(w, 0, client.NoRetries).mine(3, client.Failed, "reverted") }},
+		{"a stop's 0 is dropped", secondSlot, func(w *world) { w.run(stopReverts(w, client.NoRetries, 0).void(3, "reverted"), 20) }},
 		{"there is no second", lostOrder, func(w *world) { w.givenUp().mine(102, client.Failed, "unincludable") }},
 		{"nor after a delay, with no rearm", lostOrder, func(w *world) {
 			w.givenUp(func(q *client.Request) { q.Rearm = client.NoRearm }).mine(102, client.Failed, "delayed")

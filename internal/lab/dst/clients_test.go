@@ -212,6 +212,7 @@ func (w *world) addConditions(spec *order.Spec, position byte, seen market) {
 	if w.chance(0.15) {
 		spec.OCO = fmt.Sprint("set", len(w.clients.specs)/20)
 	}
+	spec.RetriesByDefault = spec.Trigger != nil && spec.RetryReverts == 0 && !spec.Once && w.foundedAt == 0 && len(w.clients.specs)%5 != 2
 }
 
 func (w *world) addLimits(spec *order.Spec) {

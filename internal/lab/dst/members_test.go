@@ -292,7 +292,7 @@ func (k *checker) auditMembersCause(r *record) {
 		require(slices.ContainsFunc(c.finals(), s.failedByItself) || o.Spec.Once && s.outcomeIn(c.final).Called(), "%s ends by a revert that is not its own", r.key)
 		reverts := count(r.seats, func(s *seat) bool { return s.failedByItself(s.carrier.chain.final) })
 		barred := r.cancelling || o.Deadline != 0 && k.w.maybePast(o.Deadline) || k.setIsWon(o.Spec) || !o.Spec.MaxFee.IsZero() || c.finalReorged()
-		require(reverts > int(o.Spec.RetryReverts) || barred, "%s ends by a revert, though it may try again", r.key)
+		require(reverts > retriesOf(o.Spec) || barred, "%s ends by a revert, though it may try again", r.key)
 	default:
 		unmined := count(r.seats, func(s *seat) bool { return s.carrier.receiptIn(s.carrier.chain.final) == nil })
 		require(o.Spec.Once || unmined > rearmsOf(o.Spec) || c.finalReorged(), "%s fails for no cause of its own: %v", r.key, o.Failure)

@@ -26,7 +26,7 @@ func (r *record) barred() bool {
 			return true
 		}
 	}
-	return o.Failure != nil || o.Disarmed == order.Cancelled || reverts > int(o.NewestSpec().RetryReverts)
+	return o.Failure != nil || o.Disarmed == order.Cancelled || reverts > retriesOf(o.NewestSpec())
 }
 
 // replaces reports whether the order has a later revision than a seat carries.

@@ -89,7 +89,7 @@ func (k *checker) termsAllowAnother(o *order.Order) bool {
 			gas = o.Attempts[0].Fees.Limit()
 		}
 		paid.AddUint64(&paid, gas*price*9/8)
-		return reverts < int(spec.RetryReverts) && (spec.MaxFee.IsZero() || !spec.MaxFee.Lt(&paid))
+		return reverts < retriesOf(spec) && (spec.MaxFee.IsZero() || !spec.MaxFee.Lt(&paid))
 	}
 	outbidItsNoop := o.Failure == nil && o.Inclusion.Outcome == order.NoopMined && o.SignedIn >= 7
 	if outbidItsNoop || o.Failure != nil && o.Failure.Reason == order.Delayed {

@@ -73,6 +73,9 @@ func (l *Ledger) ApplyInSteps(index uint64, command *Command, soFar func([]Outco
 		l.meta.LastBefore7 = l.meta.LastOrder
 		l.legally(l.restrainAllCarriers)
 	}
+	if l.version >= newTermsFrom && l.lineage.Raised < newTermsFrom {
+		l.meta.LastBefore8 = l.meta.LastOrder
+	}
 	outcomes, before := make([]Outcome, len(command.Ops)), l.meta.LastOrder
 	for i := range command.Ops {
 		outcomes[i] = l.apply(&command.Ops[i])

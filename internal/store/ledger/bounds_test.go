@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"fmt"
+	"reflect"
 	"runtime"
 	"testing"
 
@@ -56,7 +57,9 @@ func TestClaimsAreCountedByTheirMemory(t *testing.T) {
 				}
 				r.do(ledger.Op{Submit: submissions})
 			}
-			taken, counted := liveHeap()-before, r.ClaimMemory()
+			// The count is fixed by version 5, which a shard now only replays. A spec then took 320 bytes, and the heap rounds it up to 32.
+			addedSince := (int(reflect.TypeFor[order.Spec]().Size())+31)&^31 - 320
+			taken, counted := liveHeap()-before-batches*perBatch*addedSince, r.ClaimMemory()
 			if taken > counted*5/4 || counted > taken*2 {
 				r.Errorf("the claims take %d bytes, and count as %d", taken, counted)
 			}

@@ -42,7 +42,7 @@ func (l *Ledger) report(old, fresh *order.Order) {
 		s.changes = s.changes.orderSince4(fresh)
 	}
 	if l.version >= 6 {
-		s.changes = s.changes.numbers(uint64(len(fresh.Tries)), uint64(fresh.Rearms()), uint64(fresh.Spec.RetryReverts))
+		s.changes = s.changes.numbers(uint64(len(fresh.Tries)), uint64(fresh.Rearms()), uint64(fresh.Spec.Retries()))
 	}
 	if fresh.LeftGuard {
 		s.changes = s.changes.numbers(1)

@@ -468,19 +468,11 @@ func (z *block) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Lost)))
 	for za0003 := range z.Lost {
-		// array header, size 3
-		o = append(o, 0x93)
-		o, err = z.Lost[za0003].Tx.MarshalMsg(o)
+		o, err = z.Lost[za0003].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Lost", za0003, "Tx")
+			err = msgp.WrapError(err, "Lost", za0003)
 			return
 		}
-		o, err = z.Lost[za0003].Name.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Lost", za0003, "Name")
-			return
-		}
-		o = msgp.AppendBool(o, z.Lost[za0003].Behind)
 	}
 	o = msgp.AppendUint64(o, z.Reached)
 	return
@@ -615,44 +607,10 @@ func (z *block) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Lost = make([]lostCall, zb0005)
 		}
 		for za0003 := range z.Lost {
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Lost[za0003].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Lost", za0003)
 				return
-			}
-			for zb0006 > 0 {
-				bts, err = z.Lost[za0003].Tx.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Lost", za0003, "Tx")
-					return
-				}
-				if zb0006--; zb0006 == 0 {
-					break
-				}
-				bts, err = z.Lost[za0003].Name.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Lost", za0003, "Name")
-					return
-				}
-				if zb0006--; zb0006 == 0 {
-					break
-				}
-				z.Lost[za0003].Behind, bts, err = msgp.ReadBoolBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Lost", za0003, "Behind")
-					return
-				}
-				if zb0006--; zb0006 == 0 {
-					break
-				}
-				for ; zb0006 > 0; zb0006-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -690,7 +648,7 @@ func (z *block) Msgsize() (s int) {
 	}
 	s += msgp.ArrayHeaderSize
 	for za0003 := range z.Lost {
-		s += 1 + z.Lost[za0003].Tx.Msgsize() + z.Lost[za0003].Name.Msgsize() + msgp.BoolSize
+		s += z.Lost[za0003].Msgsize()
 	}
 	s += msgp.Uint64Size
 	return
@@ -1811,8 +1769,8 @@ func (z *laneRecord) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *lostCall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Tx.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Tx")
@@ -1824,6 +1782,7 @@ func (z *lostCall) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.Behind)
+	o = msgp.AppendBool(o, z.Since8)
 	return
 }
 
@@ -1860,6 +1819,14 @@ func (z *lostCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Since8, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Since8")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1874,15 +1841,15 @@ func (z *lostCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *lostCall) Msgsize() (s int) {
-	s = 1 + z.Tx.Msgsize() + z.Name.Msgsize() + msgp.BoolSize
+	s = 1 + z.Tx.Msgsize() + z.Name.Msgsize() + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *meta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o = msgp.AppendUint64(o, z.Applied)
 	o, err = z.LastOrder.MarshalMsg(o)
 	if err != nil {
@@ -1934,6 +1901,11 @@ func (z *meta) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.LastBefore7.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "LastBefore7")
+		return
+	}
+	o, err = z.LastBefore8.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "LastBefore8")
 		return
 	}
 	return
@@ -2103,6 +2075,14 @@ func (z *meta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.LastBefore8.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LastBefore8")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2129,7 +2109,7 @@ func (z *meta) Msgsize() (s int) {
 	for za0004 := range z.Superseding {
 		s += msgp.StringPrefixSize + len(z.Superseding[za0004])
 	}
-	s += z.LastBefore5.Msgsize() + z.MarkSecret.Msgsize() + msgp.Uint64Size + z.LastBefore6.Msgsize() + z.LastBefore7.Msgsize()
+	s += z.LastBefore5.Msgsize() + z.MarkSecret.Msgsize() + msgp.Uint64Size + z.LastBefore6.Msgsize() + z.LastBefore7.Msgsize() + z.LastBefore8.Msgsize()
 	return
 }
 

@@ -43,6 +43,8 @@ type meta struct {
 	LastBefore6 order.ID
 	// LastBefore7 is the last order that was accepted before version 7.
 	LastBefore7 order.ID
+	// LastBefore8 is the last order that was accepted before version 8, or replayed in a recovery that began before it.
+	LastBefore8 order.ID
 }
 
 // chainRecord is what the ledger keeps of a chain besides order.Chain.
@@ -214,6 +216,8 @@ type lostCall struct {
 	Name order.Name
 	// Behind means that other members of its carrier came first. It is set from version 7.
 	Behind bool
+	// Since8 means that the state which was kept was at version 8, so that the history which was lost was too.
+	Since8 bool
 }
 
 // alarm is the first thing that a block did to a lane which the journal does not explain.

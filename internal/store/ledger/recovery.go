@@ -178,6 +178,7 @@ func (l *Ledger) beginRecovery(rollback wire.Rollback, sharedUntil order.Time) {
 	if rollback.ServedSince != 0 {
 		r.KnownUntil = sharedUntil
 	}
+	r.Since8 = l.version >= newTermsFrom && (!unfinished.Active || unfinished.Since8)
 	l.recallEarlierLosses(&unfinished)
 	r.KeptGeneration, r.BeganIn = unfinished.KeptGeneration, unfinished.BeganIn
 	if !unfinished.Active && l.version >= 5 {

@@ -81,6 +81,7 @@ func (l *Ledger) openMark(ln *lane, tx *wire.Transaction) *order.Name {
 
 // noteLostCall adds one to the newest block, with which a reorg takes it away.
 func (l *Ledger) noteLostCall(c *chain, call lostCall) {
+	call.Since8 = l.givesNewTerms()
 	b := c.changed(c.newest())
 	b.Lost = append(b.Lost, call)
 	if b.Ref.Number <= c.Final {
@@ -214,7 +215,7 @@ func (l *Ledger) lastLostTry(calls []lostCall, saved *order.Order, terms *order.
 		}
 		// A guarded order takes a revision beside an open try, and the fate of an earlier revision does not end a later one.
 		revisedSince := l.version >= sumsTriesFrom && call.Tx.Inclusion.Record != nil && call.Name.Revision < terms.Revision
-		if call.countsAsRevert() && reverts > int(terms.RetryReverts) && !revisedSince || terms.Once && call.Name.Revision == terms.Revision {
+		if call.countsAsRevert() && reverts > terms.Retries() && !revisedSince || terms.Once && call.Name.Revision == terms.Revision {
 			last = call
 		}
 	}

@@ -125,8 +125,8 @@ func (z *neighbour) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *recoveryRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 21
-	o = append(o, 0xdc, 0x0, 0x15)
+	// array header, size 22
+	o = append(o, 0xdc, 0x0, 0x16)
 	o, err = z.Rollback.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Rollback")
@@ -209,6 +209,7 @@ func (z *recoveryRecord) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "LastLossAfter")
 		return
 	}
+	o = msgp.AppendBool(o, z.Since8)
 	return
 }
 
@@ -480,6 +481,14 @@ func (z *recoveryRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Since8, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Since8")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -518,7 +527,7 @@ func (z *recoveryRecord) Msgsize() (s int) {
 	for za0006 := range z.Replays {
 		s += msgp.StringPrefixSize + len(z.Replays[za0006])
 	}
-	s += z.NewestLost.Msgsize() + msgp.ArrayHeaderSize + (len(z.Saw) * (msgp.Uint64Size)) + msgp.BoolSize + msgp.Uint64Size + z.LastLossAfter.Msgsize()
+	s += z.NewestLost.Msgsize() + msgp.ArrayHeaderSize + (len(z.Saw) * (msgp.Uint64Size)) + msgp.BoolSize + msgp.Uint64Size + z.LastLossAfter.Msgsize() + msgp.BoolSize
 	return
 }
 

@@ -51,6 +51,8 @@ type recoveryRecord struct {
 	Marked uint64
 	// LastLossAfter is what KnownUntil would be without the losses whose recoveries have ended, from version 7.
 	LastLossAfter order.Time
+	// Since8 means that the state which was kept was at version 8.
+	Since8 bool
 }
 
 // neighbour is what is known of another shard's outside transactions.

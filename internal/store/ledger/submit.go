@@ -23,12 +23,15 @@ func (l *Ledger) submit(s Submission) wire.Result {
 	if !l.owns(spec.Key) {
 		return wire.Result{Status: wire.WrongShard}
 	}
+	spec = l.AsAccepted(spec)
+	s.Spec = spec
 	if spec.NoRearm && l.version < 6 { // The replicas of an older build drop it too.
 		s.Spec = new(*spec)
 		s.Spec.NoRearm = false
 	}
 	l.lookUpFor(spec)
 	result := l.saveApart(l.catchUp(l.Order(spec.Key)), s)
+	l.noteOldTerms()
 	spent := result.Status == wire.TooLate && l.version >= 6 && hadItsOnlyTry(l.Order(spec.Key))
 	if spent || result.Status == wire.Forbidden || result.Status == wire.SetTaken || result.Status == wire.AlreadyExpired {
 		l.stopAwaiting(spec)
