@@ -49,8 +49,10 @@ type Options struct {
 	// Requests is Separate or Gathered.
 	Requests string
 	// Bare sends orders without preconditions or simulation.
-	Bare   bool
-	Layout devnet.Layout
+	Bare bool
+	// GasLimits gives each order of an R case a gas limit.
+	GasLimits bool
+	Layout    devnet.Layout
 	// CPUs is the threads of each node, by role.
 	CPUs map[string]int
 	// Set changes cluster.toml. Its keys are "tuning.NAME" and "chain.NAME".

@@ -42,8 +42,9 @@ type contest struct {
 	spareBlocks int
 	// overFloor holds the cost against the lowest base fee, and the time of the last order against the ideal's.
 	overFloor bool
-	// goals judge each chain's Standing.
-	goals []goal
+	// goals judge each chain's Standing, and so do those of goalsOn, which depend on the chain or the options.
+	goals   []goal
+	goalsOn func(*race) []goal
 }
 
 const (

@@ -104,6 +104,8 @@ func (p *plan) accepts(o Options) error {
 		return fmt.Errorf("%s has no burst for --orders, or no book for --resting", p.caseName)
 	case p.contest == nil && (len(o.Models) > 0 || o.Elasticity != 0 || o.Market != ""):
 		return errors.New("--chain-model, --elasticity and --market go with the cases on full chains, C1 to C7 and the R cases")
+	case o.GasLimits && (p.contest == nil || p.contest.real == nil):
+		return errors.New("--gas-limits goes with the R cases, since the others' orders have limits anyway")
 	case p.outside != (len(l.RPC) > 0):
 		return errors.New("--rpc goes with --case anvil, which needs it")
 	case o.Cluster == "" && len(o.Witnesses)+len(o.Loaders) > 0:
@@ -142,6 +144,7 @@ func (p *plan) listChanges() {
 	note(p.Batch > 1, "orders arrive and are submitted in batches of %d", p.Batch)
 	note(p.Requests == Gathered, "the client gathers each millisecond's orders into one request")
 	note(p.Bare, "no preconditions or simulation")
+	note(p.GasLimits, "every order gives a gas limit")
 	note(!maps.Equal(p.mix, load.Standard()), "no doomed or exclusive orders")
 	note(p.patience > 0, "clients give up after %s", p.patience)
 	note(p.Orders > 0, "a burst of %d orders", p.Orders)

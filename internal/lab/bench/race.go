@@ -117,9 +117,10 @@ func (c *race) restart(ctx context.Context, after time.Time) error {
 // load describes orders for this chain alone.
 func (c *race) load() load.Config {
 	config := c.run.load([]uint64{c.config.ChainID})
-	config.Stages, config.Mix, config.Unranked = nil, nil, c.run.Nodes != ""
+	config.Stages, config.Mix = nil, nil
 	if s := c.run.contest.real; s != nil {
-		config.Venue, config.Pools, config.Troubled, config.Unranked = !s.pools, s.pools, s.troubled, false
+		config.Venue, config.Pools, config.Troubled = !s.pools, s.pools, s.troubled
+		config.GasLimits, config.MaxFee = c.run.GasLimits, generosity*c.rules.OrderGas*c.rules.Ceiling
 	}
 	return config
 }

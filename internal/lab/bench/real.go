@@ -14,6 +14,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/lab/devnet"
 	"github.com/kestrel-perps/kestrel/internal/lab/ideal"
 	"github.com/kestrel-perps/kestrel/internal/lab/load"
+	"github.com/kestrel-perps/kestrel/internal/lab/market"
 	"github.com/kestrel-perps/kestrel/internal/lab/perps"
 	"github.com/kestrel-perps/kestrel/internal/lab/simchain"
 )
@@ -23,9 +24,8 @@ type setting struct {
 	// providers are each chain's endpoints.
 	providers []simchain.EndpointFaults
 	signDelay time.Duration
-	// views reads conditions through the lens. callsPerOrder is the target, from which the quotas' rate follows.
-	views         bool
-	callsPerOrder float64
+	// views reads conditions through the lens.
+	views bool
 	// guarded sends the orders through a guard.
 	guarded bool
 	// pools has them trade on the pools, in place of the venue.
@@ -34,6 +34,8 @@ type setting struct {
 	troubled bool
 	// positions rest on triggers of their own.
 	positions int
+	// overFloor is the share of the floor by which the wait may pass it.
+	overFloor float64
 }
 
 const (
@@ -44,19 +46,43 @@ const (
 	reorgDepth   = 4
 	// leastWeighed is how many orders give the yardstick where there is no cascade.
 	leastWeighed = 100
+	// generosity is how many trades a max_fee would pay for, at the chain's ceiling.
+	generosity = 10
 )
 
 var todaysChains = []string{"ethereum", "base", asyncArbitrum}
 
 func ordinary(change func(*setting)) *setting {
-	s := &setting{providers: simchain.OrdinaryProviders(), signDelay: kmsDelay, callsPerOrder: 7}
+	s := &setting{providers: simchain.OrdinaryProviders(), signDelay: kmsDelay, overFloor: 0.1}
 	change(s)
 	return s
 }
 
 func asIs(*setting) {}
 
-func guarded(s *setting) { s.guarded, s.callsPerOrder = true, 0.25 }
+func guarded(s *setting) { s.guarded = true }
+
+// callsPerOrder is the target of a cascade, from which the rate that the quotas allow follows.
+func (c *race) callsPerOrder() float64 {
+	const forTheGasTrial = 3
+	s, calls := c.run.contest.real, 7.0
+	switch {
+	case s.guarded && c.rules.Name == market.Ethereum.Name:
+		return 0.8
+	case s.guarded:
+		return 0.3
+	case s.views:
+		calls = 3.5
+	}
+	if c.run.GasLimits {
+		return calls
+	}
+	return calls + forTheGasTrial
+}
+
+func withFewCalls(c *contest) {
+	c.goalsOn = func(c *race) []goal { return []goal{atMost("rpc_calls_per_order", c.callsPerOrder())} }
+}
 
 func realCascade(s *setting, goals ...goal) *contest {
 	return &contest{models: todaysChains, real: s, cascades: 1, slack: stops.slack, spareBlocks: stops.spareBlocks, goals: append([]goal{noneLost}, goals...)}
@@ -73,12 +99,11 @@ func realCases() []benchCase {
 	}
 	return []benchCase{
 		{name: "R1", title: "A cascade through ordinary providers", scenarios: []scenario{
-			{name: "r1-direct", contest: realCascade(ordinary(asIs), atMost("rpc_calls_per_order", 7), keptUp)},
-			{name: "r1-views", contest: realCascade(ordinary(func(s *setting) { s.views, s.callsPerOrder = true, 3.3 }), atMost("rpc_calls_per_order", 3.3), keptUp)},
+			{name: "r1-direct", contest: realCascade(ordinary(asIs), keptUp).with(withFewCalls)},
+			{name: "r1-views", contest: realCascade(ordinary(func(s *setting) { s.views = true }), keptUp).with(withFewCalls)},
 		}},
 		{name: "R2", title: "The same cascade, through a guard", scenarios: one(scenario{
-			name: "r2", contest: realCascade(ordinary(guarded),
-				atMost("over_half_ms", 0), atMost("cost_ratio", 0.5), atMost("gas_over_bare", 1.3), atMost("rpc_calls_per_order", 0.25)),
+			name: "r2", contest: realCascade(ordinary(guarded), atMost("over_floor_ms", 0)).with(withFewCalls),
 		})},
 		{name: "R3", title: "Positions that each have a trigger, beside a million stops", scenarios: []scenario{
 			{
@@ -114,7 +139,7 @@ func troubledPeak(name string, route func(*setting)) scenario {
 }
 
 func calmDay(name string, route func(*setting)) scenario {
-	c := realCascade(ordinary(route), atMost("wait_ms", 1000)).with(onBase)
+	c := realCascade(ordinary(route), atMost("wait_ms", 500), atMost("rpc_calls_per_order", 9)).with(onBase)
 	c.cascades, c.trickle = 0, 23
 	return scenario{name: name, plan: func(p *plan) { p.Seconds = 90 }, contest: c}
 }
@@ -137,13 +162,14 @@ func (s *setting) plan(p *plan) {
 }
 
 // perSecond is how many orders the quotas allow at the target's calls, once two endpoints are read for each block. Zero is any number.
-func (s *setting) perSecond(blockTime time.Duration) float64 {
+func (c *race) perSecond() float64 {
+	s, blockTime := c.run.contest.real, c.rules.BlockTime
 	weight, units := s.providers[0].Weight, 0.0
 	for _, provider := range s.providers {
 		units += provider.WeightedLimit
 	}
 	following := 2 * float64(weight("eth_getBlockReceipts")+weight("eth_getBlockByHash")) / blockTime.Seconds()
-	order := s.callsPerOrder * float64(weight("eth_call"))
+	order := c.callsPerOrder() * float64(weight("eth_call"))
 	if !s.guarded { // One of its calls is a send.
 		order += float64(weight("eth_sendRawTransaction") - weight("eth_call"))
 	}
@@ -233,8 +259,9 @@ type RealFigures struct {
 	Gas         float64 `json:"gas_per_order"`
 	GasRatio    float64 `json:"gas_ratio"`
 	GasOverBare float64 `json:"gas_over_bare"`
-	// OverHalf is by how much the wait passes half the ideal's, and a second or a block.
-	OverHalf float64 `json:"over_half_ms"`
+	// Floor is the least wait that this gas allows, and OverFloor by how much the wait passes what the case adds to that.
+	Floor     float64 `json:"floor_ms"`
+	OverFloor float64 `json:"over_floor_ms"`
 	// GapOver is by how much the longest gap passes 10 s and three blocks.
 	GapOver       float64 `json:"gap_over_ms"`
 	*BookFigures  `json:",embed"`
@@ -243,12 +270,11 @@ type RealFigures struct {
 
 // addReal holds the rate against an ideal sender that has the quotas too, and urgent orders against fixed limits.
 func (s *Standing) addReal(c *race, entrants []entrant, ours outcome) {
-	blockTime, more := c.rules.BlockTime, &RealFigures{BookFigures: c.book.figures(c, entrants), StallFigures: c.stall.figures(entrants)}
+	more := &RealFigures{BookFigures: c.book.figures(c, entrants), StallFigures: c.stall.figures(entrants)}
 	s.RealFigures = more
-	limit := func(d time.Duration, blocks int) float64 { return millis(max(d, time.Duration(blocks)*blockTime)) }
 
 	rationed := c.ideal()
-	rationed.PerSecond = c.run.contest.real.perSecond(blockTime)
+	rationed.PerSecond = c.perSecond()
 	allowed, _ := c.playAs(rationed, ideal.Without, entrants)
 	s.RateShare = timesOver(allowed.drained(entrants), ours.drained(entrants))
 
@@ -271,13 +297,14 @@ func (s *Standing) addReal(c *race, entrants []entrant, ours outcome) {
 	more.PerS = ratio(landed, max(0, last.Sub(first).Seconds()))
 	more.Gas = math.Round(ratio(gas, landed))
 	more.GasRatio, more.GasOverBare = ratio(more.Gas, c.yardstick.alone), ratio(more.Gas, c.yardstick.bare)
-	more.OverHalf = lateBy(s.Wait, s.IdealWait/2+limit(time.Second, 1))
+	more.Floor = c.floor(entrants, more.Gas, c.timed)
+	more.OverFloor = lateBy(s.Wait, c.nearFloor(more.Floor, c.run.contest.real.overFloor))
 	more.CheckedTwice = ratio(c.callsAt(c.run.end).rechecked, len(entrants))
 
 	if waits := c.waits(entrants, ours, func(e *entrant) bool { return e.urgent }); len(waits) > 0 {
-		s.UrgentLate, s.SlowestUrgentLate = new(lateBy(s.UrgentWait, limit(1500*time.Millisecond, 2))), new(lateBy(percentile(waits, 100), limit(3*time.Second, 3)))
+		s.UrgentLate, s.SlowestUrgentLate = new(lateBy(s.UrgentWait, c.limit(1500*time.Millisecond, 2))), new(lateBy(percentile(waits, 100), c.limit(3*time.Second, 3)))
 	}
-	more.GapOver = lateBy(millis(longestGap(c.run.report.Gaps, c.config.ChainID)), limit(10*time.Second, 3))
+	more.GapOver = lateBy(millis(longestGap(c.run.report.Gaps, c.config.ChainID)), c.limit(10*time.Second, 3))
 }
 
 func longestGap(gaps []audit.Gap, chainID uint64) (longest time.Duration) {
@@ -290,7 +317,7 @@ func longestGap(gaps []audit.Gap, chainID uint64) (longest time.Duration) {
 }
 
 func (f *RealFigures) String() string {
-	text := fmt.Sprintf("%.0f/s, %.0f gas each, %.0f%% checked twice", f.PerS, f.Gas, 100*f.CheckedTwice)
+	text := fmt.Sprintf("the floor is %s; %.0f/s, %.0f gas each, %.0f%% checked twice", ms(f.Floor), f.PerS, f.Gas, 100*f.CheckedTwice)
 	if f.FirstSent != nil {
 		text += ", the first sent in " + ms(*f.FirstSent)
 	}

@@ -86,7 +86,11 @@ type outcome struct {
 func (result *Result) addStandings(r *run) {
 	for _, c := range r.races {
 		s := c.standing(c.entrants(r.orders()))
-		s.goals = judge(s.Run+" "+s.Model, s, r.contest.goals)
+		goals := r.contest.goals
+		if r.contest.goalsOn != nil {
+			goals = slices.Concat(goals, r.contest.goalsOn(c))
+		}
+		s.goals = judge(s.Run+" "+s.Model, s, goals)
 		result.Standings, result.Goals = append(result.Standings, s), append(result.Goals, s.goals...)
 	}
 }
@@ -134,8 +138,7 @@ func (c *race) standing(entrants []entrant) *Standing {
 		}
 	}
 
-	timed := func(e *entrant) bool { return !e.urgent && (!contest.flood || load.KindOf(e.Key) != load.Near) }
-	wait := func(o outcome) float64 { return percentile(c.waits(entrants, o, timed), 99) }
+	wait := func(o outcome) float64 { return percentile(c.waits(entrants, o, c.timed), 99) }
 	drained := func(o outcome) float64 { return o.drained(entrants) }
 	if contest.overFloor {
 		wait = drained
@@ -164,6 +167,11 @@ func (c *race) standing(entrants []entrant) *Standing {
 		s.addReal(c, entrants, ours)
 	}
 	return s
+}
+
+// timed reports whether an entrant counts in the case's wait.
+func (c *race) timed(e *entrant) bool {
+	return !e.urgent && (!c.run.contest.flood || load.KindOf(e.Key) != load.Near)
 }
 
 func (c *race) fill(entrants []entrant) float64 {

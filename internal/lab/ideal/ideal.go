@@ -59,6 +59,9 @@ type Sender struct {
 	PerSecond float64
 	// Barred, if it is set, reports the slots for which no order passes its check.
 	Barred func(slot int) bool
+	// Packed lets a transaction hold any number of orders, and an order use the room that the block before has left.
+	// So no gas is lost at a block's end, which no real sender can do.
+	Packed bool
 }
 
 // Send returns each order's landing.
@@ -66,7 +69,7 @@ func (s Sender) Send(from Reference, orders []Order) []Landing {
 	landings, waiting := make([]Landing, len(orders)), newQueue(orders)
 	w := market.New(s.Rules, s.Spec)
 	alone := w
-	var before uint64
+	var before, unused uint64
 	var sends float64
 	for begun := false; !waiting.done() && time.Duration(w.Slot)*s.Rules.BlockTime < horizon; {
 		slot := w.Slot
@@ -85,13 +88,22 @@ func (s Sender) Send(from Reference, orders []Order) []Landing {
 		if from == Before {
 			reference = before
 		}
+		if s.Packed {
+			most = len(orders)
+		}
 		if s.PerSecond > 0 {
 			most = min(most, int(sends))
 		}
 		if s.Barred != nil && s.Barred(slot) {
 			most = 0
 		}
-		taken, gas := s.fill(&w, waiting, most, s.Lift*float64(reference))
+		room := s.room(&w) + unused
+		taken, gas := s.fill(&w, waiting, most, room, s.Lift*float64(reference))
+		if next := waiting.peek(); s.Packed && next != nil && gas+next.Gas > room {
+			unused, gas = room-gas, room-unused
+		} else {
+			unused, gas = 0, gas-min(gas, unused)
+		}
 		for _, i := range taken {
 			landings[i] = Landing{slot, w.BaseFee + s.tip(&w, gas)}
 		}
@@ -102,8 +114,8 @@ func (s Sender) Send(from Reference, orders []Order) []Landing {
 }
 
 // fill takes the orders for the open block. Beyond its share, only urgent ones may push the next base fee past highest.
-func (s Sender) fill(w *market.World, waiting *queue, most int, highest float64) (taken []int, gas uint64) {
-	for room := s.room(w); len(taken) < most; {
+func (s Sender) fill(w *market.World, waiting *queue, most int, room uint64, highest float64) (taken []int, gas uint64) {
+	for len(taken) < most {
 		o := waiting.peek()
 		if o == nil || gas+o.Gas > room {
 			break

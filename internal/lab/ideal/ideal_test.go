@@ -78,3 +78,14 @@ func TestAQuotaAndAFalseTriggerHoldItBack(t *testing.T) {
 		t.Errorf("got %v, want %v", got, want)
 	}
 }
+
+func TestPackedOrdersFillEveryBlockToItsEnd(t *testing.T) {
+	rules := market.Ethereum
+	rules.Missed = 0
+	sender := Sender{Rules: rules, Spec: alone, Lift: 64, Packed: true}
+	// A block holds 342.86 of them, which is more than 16 keys could send alone.
+	orders := slices.Repeat([]Order{{Due: -rules.BlockTime, Gas: 175_000}}, 2400)
+	if got, want := perSlot(sender.Send(Without, orders)), []int{342, 343, 343, 343, 343, 343, 343}; !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}

@@ -49,8 +49,10 @@ type Config struct {
 	Venue, Troubled bool
 	// Pools sends each trade to the pools instead, also for a trader of its own.
 	Pools bool
-	// Unranked leaves out the priority of Urgent orders, for builds that have none.
-	Unranked bool
+	// GasLimits gives each trade on the venue or the pools a gas limit, which by default none has.
+	GasLimits bool
+	// MaxFee, if it is set, is the wei that a tenth of those trades give as their max_fee.
+	MaxFee uint64
 	// UrgentStops makes the resting stops urgent.
 	UrgentStops bool
 	// Life is how long a Slice stays valid.

@@ -132,8 +132,10 @@ func (t *ticket) orderNamed(key string) *client.Request {
 	switch gas := t.config.Gas; {
 	case t.config.Venue:
 		t.onVenue(order)
+		t.asUsersDo(order, perps.VenueGas)
 	case t.config.Pools: // A swap checks no position.
-		order.To, order.GasLimit, order.Preconditions = perps.PoolsAddress, perps.PoolsGas, order.Preconditions[:1]
+		order.To, order.Preconditions = perps.PoolsAddress, order.Preconditions[:1]
+		t.asUsersDo(order, perps.PoolsGas)
 	case gas != 0:
 		order.Data, order.GasLimit = perps.Heavy(order.Data, gas), gas+gas/25
 	}

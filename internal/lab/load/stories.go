@@ -163,9 +163,7 @@ func (s *story) stop(ctx context.Context) {
 
 func (s *story) liquidate(ctx context.Context) {
 	order := s.begin("")
-	if !s.g.config.Unranked {
-		order.Priority = client.Urgent
-	}
+	order.Priority = client.Urgent
 	s.g.submit(ctx, order)
 }
 

@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"math"
+	"math/big"
 	"slices"
 	"time"
 
@@ -44,13 +45,26 @@ func SoundOf(positions int) int { return positions - (positions+exposedEvery-1)/
 
 // onVenue moves a trade to the venue. Its preconditions read the price and the position's health, as a liquidation's would.
 func (t *ticket) onVenue(order *client.Request) {
-	order.To, order.GasLimit = perps.VenueAddress, perps.VenueGas
+	order.To = perps.VenueAddress
 	order.Preconditions[1] = t.health(client.Gte, t.between(0.3, 0.5))
 	switch t.kind {
 	case Taken:
 		order.Preconditions[1].Op = client.Lt
 	case Hostile:
 		order.Data, order.Simulate = perps.Trap(perps.KeyHash(order.Key), t.IntN(2) == 0), new(false)
+	}
+}
+
+// cappedEvery is how many trades there are for each that has a max_fee.
+const cappedEvery = 10
+
+// asUsersDo leaves the gas limit to Kestrel, unless the load asks for limits.
+func (t *ticket) asUsersDo(order *client.Request, gas uint64) {
+	if order.GasLimit = 0; t.config.GasLimits {
+		order.GasLimit = gas
+	}
+	if t.IntN(cappedEvery) == 0 && t.config.MaxFee > 0 {
+		order.MaxFee = client.Big(new(big.Int).SetUint64(t.config.MaxFee))
 	}
 }
 
