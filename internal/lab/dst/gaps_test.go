@@ -57,6 +57,8 @@ func (k *checker) auditPatience(o *order.Order) {
 	switch {
 	case o.Failure.Reason == order.Delayed && c.source.isRefused(o.Appended) && !k.awaitsItsTag(c, o): // It can never run.
 		least = 0
+	case o.Failure.Reason == order.Delayed && k.mayBeTooLarge(c, o):
+		least = 0
 	case k.fencing[c.ID] && c.stoodFirst(o) && o.Failure.Reason != order.Unincludable: // Its whole chain waits.
 		least = leastGrace
 	case o.Failure.Reason == order.Delayed && o.Spec.Trigger != nil && c.wasUnfired(o):

@@ -21,6 +21,7 @@ const (
 // reviewCarriers lets the members of a stuck lane's carriers go on, if another lane could take them.
 func (l *Leader) reviewCarriers() {
 	for _, c := range l.chains {
+		l.reviewSizes(c) // Before any member goes on.
 		cursor := c.state.Cursor.Number
 		for _, ln := range c.lanes {
 			heldUp := ln.queue.Health == wire.Stuck || ln.queue.Health == wire.Unfunded

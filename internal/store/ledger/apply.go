@@ -182,6 +182,8 @@ func (l *Ledger) apply(op *Op) (out Outcome) {
 		l.legally(func() { l.stopOvertaking(op.Overtaking) })
 	case op.Stuck != nil:
 		l.legally(func() { l.leaveCarriers(op.Stuck) })
+	case op.Oversized != nil:
+		l.legally(func() { l.stopOversized(op.Oversized) })
 	case op.HaltAll != "":
 		l.haltInWords(op.HaltAll)
 	}

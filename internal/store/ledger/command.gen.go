@@ -284,8 +284,8 @@ func (z *KeyMove) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Op) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 35
-	o = append(o, 0xdc, 0x0, 0x23)
+	// array header, size 36
+	o = append(o, 0xdc, 0x0, 0x24)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Submit)))
 	for za0001 := range z.Submit {
 		o, err = z.Submit[za0001].MarshalMsg(o)
@@ -510,6 +510,14 @@ func (z *Op) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint64(o, z.FencePassed)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Oversized)))
+	for za0009 := range z.Oversized {
+		o, err = z.Oversized[za0009].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Oversized", za0009)
+			return
+		}
+	}
 	return
 }
 
@@ -1232,6 +1240,27 @@ func (z *Op) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0016 uint32
+		zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Oversized")
+			return
+		}
+		if cap(z.Oversized) >= int(zb0016) {
+			z.Oversized = (z.Oversized)[:zb0016]
+		} else {
+			z.Oversized = make([]order.ID, zb0016)
+		}
+		for za0009 := range z.Oversized {
+			bts, err = z.Oversized[za0009].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Oversized", za0009)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1358,7 +1387,10 @@ func (z *Op) Msgsize() (s int) {
 	for za0008 := range z.FenceRestart {
 		s += z.FenceRestart[za0008].Msgsize()
 	}
-	s += msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0009 := range z.Oversized {
+		s += z.Oversized[za0009].Msgsize()
+	}
 	return
 }
 

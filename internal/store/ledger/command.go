@@ -85,6 +85,8 @@ type Op struct {
 	FenceRestart []wire.LaneWindow
 	// FencePassed is a chain on which a lane is through that fence.
 	FencePassed uint64
+	// Oversized are carriers that are to get no-ops, since their chain may take only smaller ones. It counts from version 8.
+	Oversized []order.ID
 
 	// proven may hold a proof for each transaction of Journal. It is not in the log.
 	proven []proof

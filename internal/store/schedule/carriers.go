@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-perps/kestrel/internal/chain/halving"
 	"github.com/kestrel-perps/kestrel/internal/contracts"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -47,6 +48,7 @@ type carrying struct {
 	last *order.Order
 	// receipts is what mined carriers have used, against what their members did in simulation.
 	receipts usedPart
+	sizes    sizes
 }
 
 // carrierGas returns what the members of a full carrier use.
@@ -154,9 +156,10 @@ func (c *Chain) memberSigned(o *order.Order) float64 {
 	return gas
 }
 
-// mined learns from a carrier's receipt.
-func (k *carrying) mined(o *order.Order) {
-	simulated := float64(simulatedGas(o.Manifest))
+// carrierMined learns from a carrier's receipt.
+func (c *Chain) carrierMined(o *order.Order, now time.Duration) {
+	k, simulated := &c.carrying, float64(simulatedGas(o.Manifest))
+	k.sizes.mined(o.Manifest.Members, c.sizeOf(o), now)
 	smooth(&k.receipts.used, max(float64(o.Inclusion.GasUsed), simulated/2)) // One that came too late says nothing of the next.
 	smooth(&k.receipts.limit, simulated)
 }
@@ -206,7 +209,7 @@ func (t *Ticket) class() class {
 func (t *Ticket) ridesAlone() bool {
 	lost := 0
 	for i := range t.order.Tries {
-		if try := &t.order.Tries[i]; try.Seat != nil && try.Inclusion.Record == nil {
+		if wasLost(&t.order.Tries[i]) {
 			lost++
 		}
 	}
@@ -237,17 +240,19 @@ func (f *filling) cut(b *batch, now time.Duration) *batch {
 			cmp.Compare(a.feeds, b.feeds), cmp.Compare(a.book, b.book))
 	})
 	each := b.gas / max(math.Round(b.gas/f.carrierGas), 1)
-	gas, size := 0.0, 0
+	most := f.lane.chain.carrying.sizes.most(now)
+	gas, data, seats := 0.0, 0, 0
 	for i, r := range riders {
 		bytes := memberBytes(r.order.Spec)
 		if r.feeds != "" && (i == 0 || r.feeds != riders[i-1].feeds) {
 			bytes += usualFeedBytes
 		}
-		full := gas >= each || size+bytes > carrierBytes
+		full := gas >= each || data+bytes > carrierBytes || size{inBytes: data + bytes, inGas: int(gas + r.expected)}.exceeds(most) ||
+			i > 0 && b.carriers[len(b.carriers)-1] >= min(seats, r.mostCompany())
 		if i == 0 || full || r.item.Leads || r.class == solitary || r.class != riders[i-1].class {
-			b.carriers, gas, size = append(b.carriers, 0), 0, 0
+			b.carriers, gas, data, seats = append(b.carriers, 0), 0, 0, halving.None
 		}
-		b.tickets[i], b.items[i], gas, size = r.Ticket, r.item, gas+r.expected, size+bytes
+		b.tickets[i], b.items[i], gas, data, seats = r.Ticket, r.item, gas+r.expected, data+bytes, min(seats, r.mostCompany())
 		b.carriers[len(b.carriers)-1]++
 	}
 	f.usage.orders -= b.sharing()

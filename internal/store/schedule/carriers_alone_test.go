@@ -9,7 +9,7 @@ import (
 
 func TestAnOrderRidesAloneOnceCompanyMustCostItNoMore(t *testing.T) {
 	noop := order.Inclusion{Outcome: order.NoopMined}
-	stuck, excused := order.Try{Seat: &order.Seat{}, Inclusion: noop}, order.Try{Seat: &order.Seat{Excused: true}, Inclusion: noop}
+	stuck, excused := order.Try{Seat: &order.Seat{Members: 10}, Inclusion: noop}, order.Try{Seat: &order.Seat{Members: 10, Excused: true}, Inclusion: noop}
 	skipped := order.Try{Seat: &order.Seat{}, Inclusion: order.Inclusion{Outcome: order.Skipped, Record: &order.Record{}}}
 	for name, c := range map[string]struct {
 		spec     order.Spec
@@ -40,5 +40,16 @@ func TestAnOrderRidesAloneOnceCompanyMustCostItNoMore(t *testing.T) {
 				t.Fatalf("%d orders ride in %d carriers", len(signed), len(carriersOf(signed)))
 			}
 		})
+	}
+}
+
+func TestALostCarriersMembersGoOnInHalves(t *testing.T) {
+	r := newGuardedRig(1)
+	r.flood("", 9, order.Spec{Call: guarded.Call})
+	for id := order.ID(1); id <= 9; id++ {
+		r.change(id, func(o *order.Order) { o.Tries = []order.Try{{Seat: &order.Seat{Members: 9}, Open: true}} })
+	}
+	if signed := r.sign(); len(signed) != 9 || len(carriersOf(signed)) != 2 {
+		t.Fatalf("%d orders ride in %d carriers", len(signed), len(carriersOf(signed)))
 	}
 }

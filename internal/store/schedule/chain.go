@@ -80,7 +80,7 @@ func (s *Scheduler) Chain(id uint64) *Chain {
 			deadlines: ledger.NewTree(deadline.before),
 			forBlock:  ledger.NewTree(by(func(t *Ticket) uint64 { return t.nap.block })),
 			forKeeper: ledger.NewTree((*Ticket).older),
-			carrying:  carrying{books: map[bookID]*book{}},
+			carrying:  carrying{books: map[bookID]*book{}, sizes: newSizes()},
 			failing:   newFailingLine(),
 			standby:   newStandby(),
 			forPrice:  ledger.NewTree(by(func(t *Ticket) uint64 { return ^t.nap.price })),
@@ -123,7 +123,7 @@ func (c *Chain) mined(o *order.Order, now time.Duration) {
 		ln.movedIn, ln.flowing = o.Inclusion.Block.Number, true
 	}
 	if outcome := o.Inclusion.Outcome; o.IsCarrier() && outcome == order.CallSucceeded {
-		c.carrying.mined(o)
+		c.carrierMined(o, now)
 	} else if outcome == order.CallSucceeded || outcome == order.CallReverted {
 		c.functions.mined(o)
 	}

@@ -1,0 +1,38 @@
+package audit
+
+import (
+	"testing"
+
+	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/lab/carried"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
+)
+
+func TestOnlyAShunnedCarrierOfSeveralMayBeGivenUpForItsSize(t *testing.T) {
+	for name, tc := range map[string]struct {
+		keys        []string
+		givenUpIn   uint64
+		unexplained int
+	}{
+		"two members, left out of three blocks": {[]string{"a", "b"}, 13, 0},
+		"two members, left out of one":          {[]string{"a", "b"}, 11, 1},
+		"one member, left out of three":         {[]string{"a"}, 13, 1},
+	} {
+		w := new(world)
+		var members []*fakeOrder
+		for _, key := range tc.keys {
+			members = append(members, w.accept(key, 10, mayTryAgain))
+		}
+		whole := w.carry(10, members...)
+		w.sign(whole.fakeOrder, noop, tc.givenUpIn)
+		whole.mine(tc.givenUpIn+1, client.Failed, "delayed").events = nil
+		for _, o := range members {
+			o.final.Attempts, o.final.TxHash, o.final.BlockNumber = whole.final.Attempts, whole.final.TxHash, tc.givenUpIn+1
+			o.leave().final.Tries[0].Failure.Reason = "delayed"
+			w.carry(tc.givenUpIn+2, o).run(tc.givenUpIn+3, carried.Succeeded)
+		}
+		if report := must.Get(Check(w.record(t))); report.ByRule[falseReason.name] != tc.unexplained {
+			t.Errorf("%s:\n%s", name, report)
+		}
+	}
+}

@@ -1,0 +1,171 @@
+package dst
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/lab/carried"
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+// membersOf returns how many a transaction carries.
+func membersOf(tx *transaction) int {
+	carrier, err := carried.Decode(tx.call.Data)
+	if err != nil {
+		return 0
+	}
+	return len(carrier.Members)
+}
+
+// mayBeTooLarge reports whether an order is a carrier of several members, and blocks have lately ignored such a one: itself,
+// one ahead of it in its lane, or one that is not twice as large.
+func (k *checker) mayBeTooLarge(c *modelChain, o *order.Order) bool {
+	if !o.IsCarrier() || len(o.Manifest.Members) < 2 {
+		return false
+	}
+	for slot, carriers := range k.carriers {
+		for _, other := range carriers {
+			if other.chain != c || len(other.Members) < 2 || k.at(slot) == nil {
+				continue
+			}
+			isAhead := slot.Lane == o.Slot().Lane && slot.Nonce <= o.Nonce
+			isAlike := len(other.call.Data) < 2*len(o.Spec.Call.Data) || k.at(slot).Spec.GasLimit < 2*o.Spec.GasLimit
+			if (isAhead || isAlike) && c.latelyIgnored(k.at(slot)) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// latelyIgnored reports whether two blocks have left out a call that stood first in its lane, and one within two minutes had the gas for it.
+func (c *modelChain) latelyIgnored(o *order.Order) bool {
+	skips, hadRoom := 0, false
+	c.since(o, func(b *block) bool {
+		if b.Number > o.Attempts[0].Checked.Number && b.nonces[keyOf(o.Signer)] == o.Nonce {
+			skips++
+			hadRoom = hadRoom || b.GasUsed+o.Spec.GasLimit <= b.GasLimit && c.w.now-b.minedAt < 2*time.Minute
+		}
+		return false
+	})
+	return skips >= 2 && hadRoom
+}
+
+// roomy lets a lane take a whole burst.
+func roomy(w *world) { w.inFlight = 64 }
+
+// slicesOf submits orders that expire in 20 s.
+func (w *world) slicesOf(c *modelChain, count int) []*order.Spec {
+	specs := make([]*order.Spec, count)
+	for i := range specs {
+		specs[i] = w.newOrder(c, 0)
+		specs[i].ExpiresAt = w.wall().Add(20 * time.Second)
+	}
+	w.submit(specs...)
+	return specs
+}
+
+// largestCompany returns the most members of any carrier that was signed for some orders.
+func (w *world) largestCompany(specs []*order.Spec) (most int) {
+	for _, spec := range specs {
+		for _, s := range w.seats(spec) {
+			most = max(most, len(s.carrier.seats))
+		}
+	}
+	return most
+}
+
+// burst confirms 200 orders, and returns their largest company.
+func (w *world) burst(c *modelChain) int {
+	specs := w.submitPlain(c, 200)
+	w.confirms(specs...)
+	return w.largestCompany(specs)
+}
+
+// Bug 505.
+func TestOrdersDoNotExpireOnAChainThatTakesOnlySmallCarriers(t *testing.T) {
+	limits := map[string]func(*transaction) bool{
+		"bytes":        func(tx *transaction) bool { return len(tx.call.Data) > 2500 },
+		"fewer bytes":  func(tx *transaction) bool { return len(tx.call.Data) > 1000 },
+		"gas":          func(tx *transaction) bool { return tx.fees.Gas > 3_000_000 },
+		"lone members": func(tx *transaction) bool { return membersOf(tx) > 1 },
+	}
+	shows := map[string]func(*modelChain, func(*transaction) bool){
+		"never mined": func(c *modelChain, over func(*transaction) bool) { c.shunned = over },
+		"refused":     func(c *modelChain, over func(*transaction) bool) { c.refuses = over },
+	}
+	for limit, over := range limits {
+		for how, show := range shows {
+			for _, keys := range []int{1, maxKeys} {
+				if limit == "lone members" && how == "refused" && keys == 1 {
+					continue // Three refusals in a row on one lane take over 20 s. See journal/halving.md.
+				}
+				t.Run(fmt.Sprint(limit, "/", how, "/", keys, " keys"), func(t *testing.T) {
+					pacedScenario(t, publicPool, time.Second, func(w *world, c *modelChain) {
+						w.confirms(w.send(c))
+						show(c, over)
+						var specs []*order.Spec
+						for range 6 {
+							specs = append(specs, w.slicesOf(c, 100)...)
+							w.run(8 * time.Second)
+						}
+						w.confirms(specs...)
+						require(w.counts["carriers' attempts: noop"] > 0, "no carrier met the limit")
+					}, guarded, roomy, withKeys(keys))
+				})
+			}
+		}
+	}
+}
+
+func TestALearntSizeHoldsAndThenGrowsBack(t *testing.T) {
+	pacedScenario(t, publicPool, time.Second, func(w *world, c *modelChain) {
+		usual := w.burst(c)
+		c.shunned = func(tx *transaction) bool { return membersOf(tx) > usual*2/3 }
+		w.burst(c)
+		w.run(15 * time.Second) // Only what was learnt is left.
+		noops := w.counts["carriers' attempts: noop"]
+		require(w.burst(c) <= usual*2/3 && w.counts["carriers' attempts: noop"] == noops, "the limit was met again at once")
+		c.shunned = nil
+		w.run(time.Minute)
+		require(w.burst(c) > usual*2/3, "carriers have stayed small")
+	}, guarded, roomy, withKeys(maxKeys))
+}
+
+func TestOtherTroubleTeachesNoSize(t *testing.T) {
+	for name, trouble := range map[string]func(w *world, c *modelChain, specs []*order.Spec){
+		"empty blocks": func(_ *world, c *modelChain, _ []*order.Spec) { c.shunned = everything },
+		"no blocks":    func(_ *world, c *modelChain, _ []*order.Spec) { c.halted = true },
+		"a silent node": func(w *world, c *modelChain, specs []*order.Spec) {
+			w.awaitState(order.Sent, specs[0])
+			c.nodes[0].hangs = true
+		},
+		"a fee spike": func(_ *world, c *modelChain, _ []*order.Spec) { c.baseFee = 60 * gwei },
+		"dearer tips": func(_ *world, c *modelChain, _ []*order.Spec) { c.tipFloor = 3 * usualTip },
+		"full blocks": func(_ *world, c *modelChain, _ []*order.Spec) { c.mostMined = 1 },
+		"a hostile member": func(_ *world, c *modelChain, specs []*order.Spec) {
+			c.shunned = func(tx *transaction) bool { return carries(tx, specs[7]) }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			pacedScenario(t, publicPool, time.Second, func(w *world, c *modelChain) {
+				usual := w.burst(c)
+				specs := w.submitPlain(c, 400)
+				trouble(w, c, specs)
+				w.run(21 * time.Second)
+				c.calm()
+				c.mostMined = 0
+				w.confirms(specs...)
+				after := w.burst(c)
+				require(after > usual*2/3, "carriers had %d members, and now have %d", usual, after)
+			}, guarded, roomy, withKeys(maxKeys))
+		})
+	}
+}
+
+func carries(tx *transaction, spec *order.Spec) bool {
+	carrier, err := carried.Decode(tx.call.Data)
+	return err == nil && slices.ContainsFunc(carrier.Members, func(m carried.Member) bool { return slices.Equal(m.Call.Data, spec.Call.Data) })
+}

@@ -1,0 +1,94 @@
+package dispatch
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/store/ledger"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// A carrier that is too large for its chain would block its lane for 25 s, and many orders expire sooner. So it gets its no-op once
+// its halves have been mined, or if they have no other way to be. That costs its members no try. See journal/halving.md.
+
+// clearAfter is how long blocks must have ignored a carrier before it gets a no-op, while no half of it has been mined.
+const clearAfter = 3 * time.Second
+
+// reviewSizes looks for carriers that blocks have ignored, and for those that the chain is now known not to take.
+func (l *Leader) reviewSizes(c *chainState) {
+	if l.catchesUp(c) {
+		return
+	}
+	due, learnt := c.queue.ReviewSizes(l.now.Monotonic)
+	if !due {
+		return
+	}
+	if learnt && l.cfg.Log != nil {
+		l.cfg.Log.Info("the chain mined only the halves of a carrier, and gets smaller ones", "chain", c.state.ID)
+	}
+	// One lane is enough for the halves. Should the chain only have paused, the others' carriers show that.
+	hasWay := slices.ContainsFunc(c.lanes, func(ln *laneState) bool { return ln.sends() || l.isClearing(ln) })
+	var oversized []order.ID
+	for _, ln := range c.lanes {
+		carrier, blocks := l.ignoredIn(ln)
+		if carrier != nil {
+			c.queue.NoteMisfit(carrier, l.now.Monotonic)
+		}
+		hadItsTime := blocks >= leftAfterBlocks && time.Duration(blocks)*c.profile.BlockTime >= clearAfter
+		clears := hadItsTime && (!hasWay || l.holdsBack(ln))
+		if !clears && !learnt {
+			continue
+		}
+		hasWay = hasWay || clears
+		for o := range l.unmined(ln) {
+			if ledger.MayBeHalved(o) && (clears && o.ID == carrier.ID || c.queue.TooLarge(o, l.now.Monotonic)) {
+				oversized = append(oversized, o.ID)
+			}
+		}
+	}
+	if oversized != nil && l.ledger.Version() >= ledger.HalvesFrom {
+		l.propose(ledger.Op{Oversized: oversized}, func(ledger.Outcome) {})
+	}
+}
+
+// firstOpen returns the order in a lane's first unmined slot, or nil.
+func (l *Leader) firstOpen(ln *laneState) *order.Order {
+	for o := range l.unmined(ln) {
+		return o
+	}
+	return nil
+}
+
+// ignoredIn returns the carrier, or nil, that blocks a lane for no cause that is known, and how many blocks have skipped it.
+// A lane is also stuck while it waits for quota, but its holder counts no skips then.
+func (l *Leader) ignoredIn(ln *laneState) (carrier *order.Order, blocks int) {
+	if ln.queue.Health != wire.Stuck {
+		return nil, 0
+	}
+	first, stall := l.firstOpen(ln), l.ledger.Stall(ln.id)
+	blocks = min(stall.Skips, ln.queue.BlocksSinceMove()) // A block that does not come is a skip too, and says nothing of sizes.
+	if first == nil || !ledger.MayBeHalved(first) || stall.Nonce != first.Nonce || blocks == 0 || !ln.chain.queue.HadRoomFor(first.Newest()) {
+		return nil, 0
+	}
+	return first, blocks
+}
+
+// isClearing reports whether a stuck lane's first carrier is getting its no-op.
+func (l *Leader) isClearing(ln *laneState) bool {
+	if ln.queue.Health != wire.Stuck {
+		return false
+	}
+	first := l.firstOpen(ln)
+	return first != nil && first.IsCarrier() && first.Failure != nil
+}
+
+// holdsBack reports whether a member waits in a lane, and may not go on without its carrier.
+func (l *Leader) holdsBack(ln *laneState) bool {
+	for o := range l.unmined(ln) {
+		if o.IsCarrier() && l.ledger.HoldsBack(o) {
+			return true
+		}
+	}
+	return false
+}

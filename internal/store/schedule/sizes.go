@@ -1,0 +1,152 @@
+package schedule
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/internal/chain/halving"
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+// A chain may refuse or ignore a transaction over some size, and no header shows that. So a carrier that blocks leave out for no
+// known cause is taken for a misfit, and carriers are half its size meanwhile. The limit is learnt only if every one of its members then
+// gets mined, which one that no miner takes never does. See journal/halving.md.
+
+const (
+	// A misfit counts for misfitLasts, or for misfitBlocks if that is longer. Its members may have to be parted twice.
+	misfitLasts, misfitBlocks = 15 * time.Second, 6
+	// sizeStep is how long a new limit holds, and how long it then takes for each doubling.
+	sizeStep = 30 * time.Second
+	// reviewPeriod is how often the unmined carriers are looked at.
+	reviewPeriod = 100 * time.Millisecond
+)
+
+// The measures of a carrier. Nothing shows which of them a chain minds.
+const (
+	inBytes = iota
+	inGas
+	measures
+)
+
+// size is a carrier's calldata, and the gas that its members are expected to use.
+type size [measures]int
+
+func (s size) exceeds(most size) bool { return s[inBytes] > most[inBytes] || s[inGas] > most[inGas] }
+
+// sizes is what a chain has shown of how large a carrier it takes.
+type sizes struct {
+	limits  [measures]halving.Limit
+	misfits []misfit
+	// noted has each lane's last misfit, which counts only once.
+	noted map[common.Address]order.ID
+	// lowered means that a limit has fallen since the last review. The next is at reviewAt.
+	lowered  bool
+	reviewAt time.Duration
+}
+
+// misfit is a carrier that may be too large.
+type misfit struct {
+	size
+	since, until time.Duration
+	// unmined are its members that no smaller carrier has brought into a block yet.
+	unmined map[order.ID]bool
+}
+
+func newSizes() sizes {
+	return sizes{noted: map[common.Address]order.ID{}, limits: [measures]halving.Limit{halving.New(sizeStep), halving.New(sizeStep)}}
+}
+
+func (c *Chain) sizeOf(carrier *order.Order) size {
+	return size{inBytes: len(carrier.Spec.Call.Data), inGas: int(c.carrying.receipts.of(simulatedGas(carrier.Manifest)))}
+}
+
+// most returns the size of the largest carrier to make now.
+func (s *sizes) most(now time.Duration) (most size) {
+	for m := range most {
+		most[m] = s.limits[m].Most(now)
+		for i := range s.misfits {
+			if f := &s.misfits[i]; now < f.until && !s.limits[m].Took(f.size[m], f.since) {
+				most[m] = min(most[m], halving.Half(f.size[m]))
+			}
+		}
+	}
+	return most
+}
+
+// mined takes a carrier that a block has taken.
+func (s *sizes) mined(members []order.Member, mined size, now time.Duration) {
+	for m := range s.limits {
+		s.limits[m].Passed(mined[m], now)
+	}
+	s.misfits = slices.DeleteFunc(s.misfits, func(f misfit) bool {
+		if now >= f.until {
+			return true
+		}
+		for i := range members {
+			delete(f.unmined, members[i].Order)
+		}
+		if len(f.unmined) > 0 {
+			return false
+		}
+		for m := range s.limits {
+			s.lowered = s.limits[m].Halve(f.size[m], f.since, now) || s.lowered
+		}
+		return true
+	})
+}
+
+// HadRoomFor reports whether the newest block had the gas for a call, and its price met the market.
+func (c *Chain) HadRoomFor(call *order.Attempt) bool {
+	last := &c.market.last
+	return c.profile.Spare(last.GasUsed, last.GasLimit) >= call.Fees.Limit() && call.Fees.Cap >= last.BaseFee+min(call.Fees.Tip, c.offered.Tip[order.Normal])
+}
+
+// BlocksSinceMove returns how many have come since the lane's first open slot became that.
+func (ln *Lane) BlocksSinceMove() int {
+	return int(max(ln.chain.state.Cursor.Number, ln.movedIn) - ln.movedIn)
+}
+
+// NoteMisfit takes a carrier of several members, which blocks that had room for it have left out.
+func (c *Chain) NoteMisfit(carrier *order.Order, now time.Duration) {
+	s := &c.carrying.sizes
+	if s.noted[carrier.Signer] == carrier.ID {
+		return
+	}
+	s.noted[carrier.Signer] = carrier.ID
+	f := misfit{size: c.sizeOf(carrier), since: now, until: now + max(misfitLasts, misfitBlocks*c.profile.BlockTime), unmined: map[order.ID]bool{}}
+	for i := range carrier.Manifest.Members {
+		f.unmined[carrier.Manifest.Members[i].Order] = true
+	}
+	s.misfits = append(slices.DeleteFunc(s.misfits, func(old misfit) bool { return now >= old.until }), f)
+}
+
+// ReviewSizes reports whether it is time to look at the unmined carriers again, and whether a limit has fallen since the last look.
+func (c *Chain) ReviewSizes(now time.Duration) (due, lowered bool) {
+	s := &c.carrying.sizes
+	if now < s.reviewAt {
+		return false, false
+	}
+	s.reviewAt, s.lowered, lowered = now+reviewPeriod, false, s.lowered
+	return true, lowered
+}
+
+// TooLarge reports whether a carrier is nearer to a size that has failed than to its half. Its members' size was only estimated when it was made.
+func (c *Chain) TooLarge(carrier *order.Order, now time.Duration) bool {
+	s := c.sizeOf(carrier)
+	return size{s[inBytes] * 2 / 3, s[inGas] * 2 / 3}.exceeds(c.carrying.sizes.most(now))
+}
+
+// mostCompany returns how many members an order's next carrier may have: half as many as the last that never brought it into a block.
+func (t *Ticket) mostCompany() int {
+	most := halving.None
+	for i := range t.order.Tries {
+		if try := &t.order.Tries[i]; wasLost(try) {
+			most = min(most, halving.Half(try.Seat.Members))
+		}
+	}
+	return most
+}
+
+func wasLost(try *order.Try) bool { return try.Seat != nil && try.Inclusion.Record == nil }
