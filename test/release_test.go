@@ -120,6 +120,9 @@ func startOnReleasedData(t *testing.T, format int) *cluster {
 func finishReleasedData(t *testing.T, format int) {
 	t.Parallel()
 	c := startOnReleasedData(t, format)
+	if format < 6 {
+		c.upgradeOutdated()
+	}
 
 	// The chain was left draining, and its pool is gone.
 	c.unsigned("{tag}first", "{tag}other")
@@ -148,19 +151,40 @@ func finishReleasedData(t *testing.T, format int) {
 	}
 }
 
+// upgradeOutdated requires that data without a secret of the marks shows its orders, and trades only once an operator has raised it.
+func (c *cluster) upgradeOutdated() {
+	c.awaitStatus("status asks for an upgrade", func(s *client.Status) bool {
+		return slices.ContainsFunc(s.Warnings, func(w client.Warning) bool { return w.Kind == "upgrade_needed" })
+	})
+	for key, want := range releasedOrders {
+		if got := c.order(key).State; got != want.state {
+			c.t.Errorf("before the upgrade %s is %s, and was %s", key, got, want.state)
+		}
+	}
+	for _, lane := range must.Get(c.api.Lanes(c.ctx())) {
+		if lane.Holder != "" {
+			c.t.Errorf("before the upgrade %s holds a lane", lane.Holder)
+		}
+	}
+	c.upgradeNow()
+}
+
+func (c *cluster) upgradeNow() {
+	c.command("upgrade", "--timeout", patience.String(), "--config", c.Paths().Config())
+}
+
 func TestAnOrderRunsOnceThroughARollbackToBeforeTheUpgrade(t *testing.T) {
 	t.Parallel()
 	c := startOnReleasedData(t, 3)
 	c.setMode(client.Active)
-	c.reach(client.Confirmed, "included", "sent", "{tag}first")
-	upgrade := func() { c.command("upgrade", "--timeout", patience.String(), "--config", c.Paths().Config()) }
 	newer := c.trade("newer")
 	newer.Once = true
 	if got := c.post(newer); got.code != client.CodeNeedsUpgrade {
 		t.Fatalf("before the upgrade the order is answered %+v", got)
 	}
 	rollBack := c.snapshot()
-	upgrade()
+	c.upgradeNow()
+	c.reach(client.Confirmed, "included", "sent", "{tag}first")
 	c.confirm(newer)
 	fills := c.fills()
 	rollBack()
@@ -168,7 +192,7 @@ func TestAnOrderRunsOnceThroughARollbackToBeforeTheUpgrade(t *testing.T) {
 	c.awaitAdvice("is halted")
 	c.refused(newer, http.StatusGatewayTimeout, client.CodeRecovering)
 	c.step(false, "kestrel upgrade", "fence")
-	upgrade()
+	c.upgradeNow()
 	c.step(true, "recover resume", "fence", "--wait")
 	c.resume("recover release")
 	if again := c.post(newer); again.status != http.StatusOK {

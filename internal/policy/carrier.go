@@ -23,9 +23,6 @@ type MemberError struct {
 
 func (e *MemberError) Error() string { return e.Rule.Error() }
 
-// CarriersHeldFrom is the version from which signers hold carriers to max_gas. Until then a lane may be of a build that does not.
-const CarriersHeldFrom = 7
-
 // CarrierGas returns the most gas of a carrier's check, and of any carrier, with its mark. A chain's cap is EIP-7825's, unless max_gas is higher.
 func (r *Rules) CarrierGas() uint64 { return max(r.MaxGas, params.MaxTxGas) }
 
@@ -46,7 +43,7 @@ func (r *Rules) carrier(call order.Call, fees order.Fees) error {
 	switch {
 	case call.Value != carrier.Value():
 		return &Violation{"value", "a carrier's must be the sum of its members' and its updates'"}
-	case r.HoldsCarriers && r.limit(fees) != nil:
+	case r.limit(fees) != nil:
 		return r.limit(fees)
 	case fees.Limit() > r.CarrierGas():
 		return &Violation{"gas_limit", fmt.Sprintf("%d is above the limit of %d for a carrier", fees.Limit(), r.CarrierGas())}

@@ -47,8 +47,6 @@ type Rules struct {
 	// Guard is the contract through which the calls of guarded entries go, or zero.
 	Guard    common.Address
 	Treasury Treasury
-	// HoldsCarriers is no setting. A signer sets it from CarriersHeldFrom.
-	HoldsCarriers bool `json:"-"`
 }
 
 // Allow permits calls to one address.

@@ -45,13 +45,13 @@ func TestACarrierIsSignedOnlyIfThePolicyPermitsAllThatItsBytesDo(t *testing.T) {
 		"another function":        {carrier: func(c *contracts.Carrier) { c.Members[1].Call.Data = []byte{4, 3, 2, 1} }, refusal: "selector"},
 		"a function in a tail":    {carrier: func(c *contracts.Carrier) { c.Members[1].Call.Data, c.Members[1].Call.Tail = trade[:3], []byte{9} }, refusal: "selector"},
 		"a member's value":        {carrier: func(c *contracts.Carrier) { c.Members[1].Value = uint256.Int{6} }, refusal: "value"},
-		"a member's gas":          {carrier: func(c *contracts.Carrier) { c.Members[1].Call.Gas++ }, refusal: "gas_limit"},
+		"a member's gas":          {carrier: func(c *contracts.Carrier) { c.Members[1].Call.Gas = 4*rules.MaxGas + 1 }, refusal: "gas_limit"},
 		"an unlisted update":      {carrier: func(c *contracts.Carrier) { c.Updates = []contracts.Update{{Call: c.Members[0].Call}} }, refusal: "update"},
 		"a listed update":         {carrier: update(func(_ *contracts.Carrier, _ *contracts.Update) {})},
 		"an update to the guard":  {carrier: update(func(_ *contracts.Carrier, u *contracts.Update) { u.To = guard }), refusal: "addressed to the guard"},
 		"an update elsewhere":     {carrier: update(func(_ *contracts.Carrier, u *contracts.Update) { u.To = contract }), refusal: "[[source.update]]"},
 		"an update's value":       {carrier: update(func(_ *contracts.Carrier, u *contracts.Update) { u.Value[0]++ }), refusal: "[[source.update]]"},
-		"an update's gas":         {carrier: update(func(_ *contracts.Carrier, u *contracts.Update) { u.Gas++ }), refusal: "[[source.update]]"},
+		"an update's gas":         {carrier: update(func(_ *contracts.Carrier, u *contracts.Update) { u.Gas = 4*rules.MaxGas + 1 }), refusal: "[[source.update]]"},
 		"an update's function":    {carrier: update(func(_ *contracts.Carrier, u *contracts.Update) { u.Data = trade[:3] }), refusal: "[[source.update]]"},
 		"an update without bytes": {carrier: update(func(_ *contracts.Carrier, u *contracts.Update) { u.Tail = nil }), refusal: "bytes of its source"},
 		"an update for nobody":    {carrier: update(func(c *contracts.Carrier, _ *contracts.Update) { c.Members[1].Needs = 0 }), refusal: "needs it"},
@@ -78,13 +78,13 @@ func TestACarrierIsSignedOnlyIfThePolicyPermitsAllThatItsBytesDo(t *testing.T) {
 		if c.tx != nil {
 			c.tx(tx)
 		}
-		journal, refusal := Decide(t.Context(), sign, keys.Local(private), rules)
+		roomy := *rules
+		roomy.MaxGas = 4 * rules.MaxGas
+		journal, refusal := Decide(t.Context(), sign, keys.Local(private), &roomy)
 		if signed := journal != nil; signed != (c.refusal == "") || !signed && !strings.Contains(refusal.Detail, c.refusal) {
 			t.Errorf("%s: signed is %t, and the refusal is %+v", name, signed, refusal)
 		}
-		held := *rules // Bug 245.
-		held.HoldsCarriers = true
-		if journal, _ := Decide(t.Context(), sign, keys.Local(private), &held); journal != nil {
+		if journal, _ := Decide(t.Context(), sign, keys.Local(private), rules); journal != nil { // Bug 245.
 			t.Errorf("%s: it is signed with four times max_gas", name)
 		}
 	}

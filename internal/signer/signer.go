@@ -172,10 +172,6 @@ func (s *signer) sign(ctx context.Context, conn *link.Conn, request *wire.Sign) 
 		defer time.AfterFunc(workingAfter, func() { _ = conn.SendMessage(&wire.Message{Refusal: working}) }).Stop() // Like a refusal.
 	}
 	rules := s.rules(request.Lane.ChainID)
-	if rules != nil && s.node.ShardVersion(held.shard) >= policy.CarriersHeldFrom {
-		rules = new(*rules)
-		rules.HoldsCarriers = true
-	}
 	if Pays(request, rules) {
 		prefix, refusal := s.payments.charge(request, rules)
 		if refusal != nil {

@@ -7,5 +7,5 @@
 package version
 
 // Oldest is the version at which this build runs an existing cluster until an operator raises it. A new one
-// starts at Newest. A shard with older data raises itself to Oldest, and nodes of older builds cannot connect.
-const Oldest = 5
+// starts at Newest. Nothing trades below Oldest, and nodes of older builds cannot connect.
+const Oldest = 7

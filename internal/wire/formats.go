@@ -87,6 +87,8 @@ type ChainWindow struct {
 const (
 	// StateDiffers means that the same log has given a store another state than the others.
 	StateDiffers WarningKind = "state_differs"
+	// UpgradeNeeded means that a shard's data is too old to trade, and that only an operator can raise it.
+	UpgradeNeeded WarningKind = "upgrade_needed"
 	// DiskLow names a store under min_free_disk, and RefusingForDisk a leader that is.
 	DiskLow         WarningKind = "disk_low"
 	RefusingForDisk WarningKind = "disk_full"

@@ -34,9 +34,8 @@ type Carriage struct {
 	Cap, ByteGas uint64
 	// Bytes is the most that a carrier's members may have.
 	Bytes int
-	// Signable is as much of Cap as max_gas allows. Unless Strict, a member that fits in no way gets more.
+	// Signable is as much of Cap as max_gas allows.
 	Signable uint64
-	Strict   bool
 	// Update is policy.Rules.UpdateWith.
 	Update func(feed order.Feed, usualGas uint64) *order.Update
 }

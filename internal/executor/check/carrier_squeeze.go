@@ -92,7 +92,7 @@ func (c *CarrierCheck) fit(p *Passage, capped bool, answers []chain.Answer) {
 		if capped { // No run has shown that its postconditions can do with less.
 			p.Squeezed.Manifest.ViewGas = c.terms.Manifest.ViewGas
 		}
-	case c.terms.Strict:
+	default:
 		p.Result = Unfit(&answers[c.checks[0].run], "no carrier within max_gas, which is %d, has room for its call and its conditions, which use %d", c.terms.Most, p.Uses)
 	}
 }

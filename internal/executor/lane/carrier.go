@@ -14,7 +14,6 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/executor/check"
 	"github.com/kestrel-perps/kestrel/internal/executor/slot"
 	"github.com/kestrel-perps/kestrel/internal/order"
-	"github.com/kestrel-perps/kestrel/internal/policy"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
@@ -84,7 +83,7 @@ func (l *Lane) checkCarriers(b *batch, room int) {
 	sizes := b.Carriers[:min(room, len(b.Carriers))]
 	j := l.beginIntake(b, b.Items, len(sizes))
 	c := &carrying{Lane: l, job: j, batch: b, terms: l.suppliedCarriage(&j.head, &b.fetching), funds: l.spare()}
-	j.carrying, c.terms.Strict = c, b.Version >= policy.CarriersHeldFrom
+	j.carrying = c
 	if l.cfg.Profile.ViewGas == 0 && !slices.ContainsFunc(b.Items, func(item wire.Item) bool { return item.Unread != 0 }) { // A view that lacks more gets it in its next check.
 		c.terms.Manifest.ViewGas = uint32(max(c.terms.Modest(), order.MinViewGas))
 	}
@@ -218,7 +217,7 @@ func (c *carrying) build(members []check.Passage) (tx wire.Unsigned, nextTicket 
 	for i := range members {
 		m := &members[i]
 		specs[i], manifest.Members[i] = m.Spec, m.Member(m.Result.Gas, m.Uses)
-		if !m.Spec.MaxFee.IsZero() && c.batch.Version >= 7 {
+		if !m.Spec.MaxFee.IsZero() {
 			manifest.Members[i].Price = c.view.PriceToMeet()
 		}
 	}
@@ -229,10 +228,7 @@ func (c *carrying) build(members []check.Passage) (tx wire.Unsigned, nextTicket 
 	if err != nil {
 		return tx, nextTicket, &slot.Delay{Detail: err.Error()}
 	}
-	gas, funds := terms.Limit(members), c.funds
-	if terms.Strict { // Only its slack for members that were left out can be over.
-		gas = min(gas, terms.Signable)
-	}
+	gas, funds := min(terms.Limit(members), terms.Signable), c.funds // Only its slack for members that were left out can be over.
 	if len(c.slots)+len(c.txs) > 0 {
 		funds = less(funds, c.forBumps())
 	}

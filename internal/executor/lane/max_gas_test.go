@@ -9,16 +9,15 @@ import (
 	"github.com/ethereum/go-ethereum/core/tracing"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
-	"github.com/kestrel-perps/kestrel/internal/policy"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
 // carryHeld is carry at a version that holds carriers to max_gas, with as many checks as a lone member can need.
 func (r *guardRig) carryHeld(maxGas uint64, specs ...*order.Spec) (signed []order.ID) {
-	r.cfg.Policy.MaxGas, r.cfg.Policy.HoldsCarriers = maxGas, true
+	r.cfg.Policy.MaxGas = maxGas
 	var kept wire.Verdict
 	for range 5 {
-		if signed = r.hand(&wire.Work{Carriers: []int{len(specs)}, Version: policy.CarriersHeldFrom}, specs); len(signed) > 0 {
+		if signed = r.hand(&wire.Work{Carriers: []int{len(specs)}}, specs); len(signed) > 0 {
 			break
 		}
 		v := r.verdicts[1]

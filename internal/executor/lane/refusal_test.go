@@ -114,7 +114,7 @@ func TestAnOutageThatOutlastsTheAttemptsCostsOnlyTheFirstCall(t *testing.T) {
 }
 
 // Its no-op would end its order.
-func TestACallFromBeforeVersion6IsKeptForAsLongAsThePromiseAllows(t *testing.T) {
+func TestACallFromBeforeVersion6IsKeptThroughAnOutage(t *testing.T) {
 	for name, refuses := range map[string]func(*types.Transaction) bool{
 		"its own refusal": func(tx *types.Transaction) bool { return tx.Nonce() > 0 && ofCalls(tx) },
 		"an outage":       func(*types.Transaction) bool { return true },
@@ -123,10 +123,10 @@ func TestACallFromBeforeVersion6IsKeptForAsLongAsThePromiseAllows(t *testing.T) 
 		r.refuses = refuses
 		r.offer(1)
 		r.orders[1].SignedIn = 0
-		if r.run(49 * time.Second); r.hasNoop(1) {
+		if r.run(24 * time.Second); r.hasNoop(1) {
 			t.Errorf("%s: it is given up early", name)
 		}
-		if r.run(10 * time.Second); r.hasNoop(1) == (name == "an outage") {
+		if r.run(35 * time.Second); r.hasNoop(1) == (name == "an outage") {
 			t.Errorf("%s: it has %d attempts", name, len(r.orders[1].Attempts))
 		}
 	}

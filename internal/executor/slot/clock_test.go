@@ -2,12 +2,10 @@ package slot
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
@@ -51,33 +49,8 @@ func TestASoundCallInALongLineOutlastsOneBlockThatPassesItOver(t *testing.T) {
 	}
 }
 
-// There a no-op ends its order.
-func TestNoLineIsClearedBeforeVersion6(t *testing.T) {
-	for _, ignored := range []int{1, 2, 3, 15, 100} {
-		for _, takeovers := range []time.Duration{time.Hour, 9 * time.Second} {
-			onEachPace(t, fmt.Sprint(ignored, "/takeovers every ", takeovers), func(t *testing.T, r *rig) {
-				r.version = 0
-				for r.shun(ignored, 128); len(r.slots) > 0; r.block() {
-					if r.Now-r.minedAt >= promise {
-						t.Fatalf("nonce %d has blocked for %s", r.Mined, promise)
-					}
-					if r.Now%takeovers < r.Profile.BlockTime {
-						r.takeOver()
-					}
-				}
-				for _, o := range r.mined {
-					raised := slices.ContainsFunc(o.Attempts, func(a order.Attempt) bool { return a.Kind == order.FeeBump })
-					if isNoop(o) != (int(o.Nonce) < ignored) || isNoop(o) && !raised {
-						t.Fatalf("nonce %d ends with a %s, and raised is %v", o.Nonce, o.Newest().Kind, raised)
-					}
-				}
-			})
-		}
-	}
-}
-
-func TestOpenBug33ALineIsClearedInTimeBeforeVersion6(t *testing.T) {
-	knownbug.Expect(t, 33, `\d+ are left`)
+// Bug 33.
+func TestALineThatWasSignedBeforeVersion6IsClearedInTime(t *testing.T) {
 	r := newRig(fast)
 	r.version = 0
 	r.shun(16, 16)

@@ -75,7 +75,7 @@ func (l *Line) isLastRaise(s *Slot, v *View) bool {
 
 // isDue reports whether a slot has used up its patience. A call that holds up its whole chain has none, and gets only its turn.
 func (l *Line) isDue(s *Slot, v *View) bool {
-	return l.hadPatience(s, v) || v.HoldsUpChain && s == l.first && s.isCall() && s.mayBeCleared() && l.ageAtBlock(s, v) >= turn
+	return l.hadPatience(s, v) || v.HoldsUpChain && s == l.first && s.isCall() && l.ageAtBlock(s, v) >= turn
 }
 
 func (l *Line) hadPatience(s *Slot, v *View) bool {
@@ -87,7 +87,7 @@ func (l *Line) overdue(s *Slot, v *View) bool {
 	switch {
 	case l.first == nil || v.Paused && !s.Order.Ended():
 		return false
-	case s.isKeptBack(v) && s.mayBeCleared():
+	case s.isKeptBack(v):
 		return true
 	case !l.isDue(s, v) || !l.hadTwoBlocks(s, v) || l.asksAgain(v):
 		return false
@@ -97,16 +97,13 @@ func (l *Line) overdue(s *Slot, v *View) bool {
 		return true
 	case l.suspectsOutage(s, v):
 		return false
-	case s.mayBeCleared() && (l.spareBlocks(s, v) <= 0 || s == l.first && l.mustMakeWay(v)):
+	case l.spareBlocks(s, v) <= 0, s == l.first && l.mustMakeWay(v):
 		return true
 	}
 	// It needs no turn to show that it would block as soon as the first's no-op is mined.
-	wouldBlock := s.obstacle(v) != nil && v.Now >= s.GraceUntil && (!s.AwaitedTag || l.isLastTurn(s, v)) || s.mayBeCleared() && s.singledOut()
+	wouldBlock := s.obstacle(v) != nil && v.Now >= s.GraceUntil && (!s.AwaitedTag || l.isLastTurn(s, v)) || s.singledOut()
 	return wouldBlock && (!l.first.isCall() && !l.first.spurned || l.behindNoop() && s.singledOut())
 }
-
-// mayBeCleared reports whether the slot may get a no-op without a turn. One from before version 6 would lose its order.
-func (s *Slot) mayBeCleared() bool { return s.Order.SignedIn != 0 }
 
 // MayBeRecalled reports whether the slot's call could outbid a no-op. It cannot if it was signed before version 6, or has ended.
 func (s *Slot) MayBeRecalled() bool { return s.Order.SignedIn != 0 && !s.Order.Ended() }
@@ -134,8 +131,7 @@ func (l *Line) hadTurn(v *View) bool {
 		return false
 	}
 	hadChance := l.Standing == Skipped && (!l.debt.overdue || l.debt.isNoop) && (l.passes > s.passes || s.Complaint == chain.Doubtful)
-	owedRaise := !s.mayBeCleared() && len(s.Order.Attempts) == 1 && outbid(s.Attempt.Fees.Tip) <= l.mostTip(s, v)
-	mayOfferMore := s.canRaise(v) && !s.Ignored && (s.underpriced(v) || l.belowFloor(s, v) || owedRaise || l.needsOtherBytes(s, v))
+	mayOfferMore := s.canRaise(v) && !s.Ignored && (s.underpriced(v) || l.belowFloor(s, v) || l.needsOtherBytes(s, v))
 	skips := l.skips
 	if s.Barred == nil {
 		skips = l.offeredSkips()

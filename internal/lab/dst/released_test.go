@@ -113,14 +113,20 @@ func diskDifference(released [][]byte, replayed *memdisk.Disk) []byte {
 	return nil
 }
 
-// withTodaysFields encodes format 6's lost calls as this build would.
+// withTodaysFields encodes lost calls as this build would. Format 6's lack the last field.
 func withTodaysFields(row []byte) (canonical []byte) {
 	canonical = []byte{}
 	for len(row) > 0 {
 		var tx ledger.Outside
 		var name order.Name
-		row = must.Get(name.UnmarshalMsg(must.Get(tx.UnmarshalMsg(row[1:]))))
-		canonical = msgp.AppendBool(slices.Concat(msgp.AppendArrayHeader(canonical, 3), encoded(&tx), encoded(&name)), false)
+		fields, rest, err := msgp.ReadArrayHeaderBytes(row)
+		must.Succeed(err)
+		row = must.Get(name.UnmarshalMsg(must.Get(tx.UnmarshalMsg(rest))))
+		last := msgp.AppendBool(nil, false)
+		if fields > 2 {
+			last, row = row[:msgp.BoolSize], row[msgp.BoolSize:]
+		}
+		canonical = slices.Concat(msgp.AppendArrayHeader(canonical, 3), encoded(&tx), encoded(&name), last)
 	}
 	return canonical
 }

@@ -148,8 +148,8 @@ func TestALaneThatCannotHaveSignedDoesNotHoldUpARestart(t *testing.T) {
 }
 
 // Bug 351.
-func TestAVersion6StateOutwaitsWhatRelaysHold(t *testing.T) {
-	scenario(t, publicPool, minedUnseen, smallWindow, relays(1), func(w *world) { w.foundedAt = 6 })
+func TestAShardThatIsNotRaisedFencesWhatRelaysHold(t *testing.T) {
+	scenario(t, publicPool, minedUnseen, smallWindow, relays(1), func(w *world) { w.foundedAt = 7 })
 }
 
 // Bug 352.
@@ -202,7 +202,7 @@ func rollBackIntoARecovery(t *testing.T, subscribeAnew bool) {
 }
 
 // Bug 352.
-func TestARollbackIntoAVersion6RecoveryIsFencedAnew(t *testing.T) {
+func TestARollbackIntoARecoveryBehindRelaysIsFencedAnew(t *testing.T) {
 	pacedScenario(t, publicPool, time.Second, func(w *world, c *modelChain) {
 		first, lost := w.loseCallsAfterARecovery(c, true)
 		signed := w.until(15*c.BlockTime, func() bool { return w.attempts(first)+w.attempts(lost) > 0 })
@@ -210,7 +210,7 @@ func TestARollbackIntoAVersion6RecoveryIsFencedAnew(t *testing.T) {
 		c.shunned, c.favoured = nil, firstAttempt
 		w.awaitResumed()
 		w.confirms(first, lost)
-	}, smallWindow, relays(1), func(w *world) { w.foundedAt = 6 })
+	}, smallWindow, relays(1), func(w *world) { w.foundedAt = 7 })
 }
 
 func twoKeysToFence(w *world) { w.keys, w.inFlight = 2, maxFence }

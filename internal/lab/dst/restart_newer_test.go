@@ -46,7 +46,7 @@ func TestALostCallOfAKeyThatIsNewerThanTheSnapshotHoldsItsChain(t *testing.T) {
 	}
 	newKey := func(w *world) { w.keys, w.newKey = 2, keyAddress(1) }
 	t.Run("a public pool", func(t *testing.T) { scenario(t, publicPool, story, newKey, smallWindow) })
-	t.Run("version 6", func(t *testing.T) {
-		scenario(t, publicPool, story, newKey, smallWindow, func(w *world) { w.foundedAt = 6 })
+	t.Run("version 7", func(t *testing.T) {
+		scenario(t, publicPool, story, newKey, smallWindow, func(w *world) { w.foundedAt = 7 })
 	})
 }

@@ -153,13 +153,3 @@ func (n *Node) SharesPolicy(shard int, spec *order.Spec) bool {
 	}
 	return shares(wire.PartAllow, spec.ChainID) && shares(wire.PartCeilings, spec.ChainID) && shares(wire.PartGuard, spec.ChainID)
 }
-
-// ShardVersion returns the version that a shard's leader last told of, or zero.
-func (n *Node) ShardVersion(shard int) uint8 {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if standing := n.standings[shard]; standing != nil {
-		return standing.Version
-	}
-	return 0
-}

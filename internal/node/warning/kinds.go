@@ -42,6 +42,11 @@ var Meanings = map[wire.WarningKind]Meaning{
 		Why:    "The same log has given a store another state than the others. One that a majority outvotes stops itself. While no majority agrees, the shard serves nothing.",
 		Advice: "If a store has stopped itself, move its data directory aside and start it on an empty one. Otherwise follow Checksums in docs/upgrade.md. Report the bug.",
 	},
+	wire.UpgradeNeeded: {
+		Urgent: true,
+		Why:    "A shard's data is from version 5 or older. Its orders are kept, but it reads no chain and signs nothing.",
+		Advice: "Run `kestrel upgrade` in the cluster's directory.",
+	},
 	wire.RefusingForDisk: {
 		Urgent: true,
 		Why:    "A shard's leader has less than min_free_disk, so it refuses new orders. It still finishes the open ones.",
@@ -71,7 +76,7 @@ var Meanings = map[wire.WarningKind]Meaning{
 	wire.ChainNotCompared: {
 		Urgent: true,
 		Why:    "Every store has restarted, and the journal may have lost calls. This chain signs no new order until it has been read, and no-ops have used the nonces that such calls could have.",
-		Advice: "This should end within a few blocks. If not, mend the chain's endpoints, or the lane that is named. If no store was restored from an old disk, you may instead pause a lane that has not started. Below version 7, run `kestrel upgrade`.",
+		Advice: "This should end within a few blocks. If not, mend the chain's endpoints, or the lane that is named. If no store was restored from an old disk, you may instead pause a lane that has not started.",
 	},
 	wire.ShardSilent: {
 		Why:    "Another shard is down, behind or recovering. A person may have sent an order's call from one of its addresses, so some orders wait.",

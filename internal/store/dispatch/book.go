@@ -9,20 +9,14 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-const (
-	// bookChangesFrom is the version from which every follower takes changes of the trigger calls in place of their whole list.
-	bookChangesFrom = 6
-	// maxBookChanges and maxBookBytes bound the changes in one message.
-	maxBookChanges, maxBookBytes = 4000, 512 << 10
-)
+// maxBookChanges and maxBookBytes bound the changes in one message.
+const maxBookChanges, maxBookBytes = 4000, 512 << 10
 
 // book is what the leader knows of a follower's trigger calls.
 type book struct {
 	// since names the series of changes that it is told, and told counts their messages.
 	since order.Time
 	told  uint64
-	// toldWhole is the version of the whole list that it has, before bookChangesFrom.
-	toldWhole uint64
 	// oldestAt is when its oldest reading was made, and unlisted how many unreadable calls it has not named.
 	oldestAt time.Duration
 	unlisted int
@@ -31,7 +25,7 @@ type book struct {
 }
 
 // forget has the follower told everything again.
-func (b *book) forget() { b.told, b.toldWhole = 0, 0 }
+func (b *book) forget() { b.told = 0 }
 
 func (b *book) hear(report *wire.BookReport, now time.Duration) {
 	if !report.Inherited {
@@ -59,12 +53,6 @@ func (l *Leader) triggerAge(c *chainState) time.Duration {
 
 func (l *Leader) tellBook(c *chainState, m *wire.ChainState) {
 	b, id := &c.book, c.state.ID
-	if l.ledger.Version() < bookChangesFrom {
-		if version := l.ledger.ProbesVersion(id); version != b.toldWhole {
-			m.NewProbes, m.Probes, b.toldWhole = true, l.ledger.ListProbes(id, func(*order.Probe) bool { return true }), version
-		}
-		return
-	}
 	m.Book = &wire.BookChanges{}
 	if b.told == 0 || !l.ledger.TakeBookChanges(id, m.Book, maxBookChanges, maxBookBytes) {
 		b.since, b.told = l.now.Wall, 0

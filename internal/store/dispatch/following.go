@@ -145,9 +145,8 @@ func (l *Leader) repeatsDisproved(c *chainState, seen *wire.Observation) bool {
 
 // givesBalance reports whether an observation that has been applied gave the ledger an address's balance, as of a block or later.
 func (l *Leader) givesBalance(c *chainState, seen *wire.Observation, signer common.Address, block uint64) bool {
-	seconded := l.ledger.Version() >= ledger.SecondedFrom
-	gives := func(a wire.Account) bool { return a.Signer == signer && (!a.Lone || !seconded) }
-	if b := seen.Balances; seconded && b != nil && b.At.Number >= block && l.ledger.Holds(c.state.ID, b.At) && slices.ContainsFunc(b.Accounts, gives) {
+	gives := func(a wire.Account) bool { return a.Signer == signer && !a.Lone }
+	if b := seen.Balances; b != nil && b.At.Number >= block && l.ledger.Holds(c.state.ID, b.At) && slices.ContainsFunc(b.Accounts, gives) {
 		return true
 	}
 	return seen.At == c.state.Cursor && slices.ContainsFunc(seen.Accounts, gives)
@@ -301,10 +300,9 @@ func (l *Leader) unwatched(ln *laneState) bool {
 	})
 }
 
-// seeksLostCalls reports whether the lanes of retired keys are read for marks. Before version 7, their owners' use of them would halt a restart.
+// seeksLostCalls reports whether the lanes of retired keys are read for marks.
 func (l *Leader) seeksLostCalls(c *chainState) bool {
-	restarted := l.cfg.Cold && !l.restartNoted || l.ledger.Restarted(c.state.ID)
-	return l.ledger.Recovering() || restarted && l.ledger.Version() >= ledger.RestartFenceFrom
+	return l.ledger.Recovering() || l.cfg.Cold && !l.restartNoted || l.ledger.Restarted(c.state.ID)
 }
 
 func (c *chainState) omits(id order.LaneID) bool {

@@ -189,7 +189,6 @@ func New(cfg Config, state *ledger.Ledger, host Host, term uint64, now Clock) *L
 	l.beginWitnessing()
 	if cfg.Cold {
 		l.propose(ledger.Op{Restarted: true, RestartedIn: term}, func(ledger.Outcome) { l.restartNoted = true })
-		l.renewFences()
 	}
 	l.addOwnLanes()
 	l.fundsAt = now.Monotonic - fundsPeriod

@@ -143,7 +143,7 @@ func (l *Leader) heartbeat(s *session, beat *wire.Heartbeat) {
 // adopt gives an executor back the leases that it had under the last leader, with their epochs.
 func (l *Leader) adopt(s *session) {
 	for ls := range l.leases {
-		if ls.inherited && *ls.recorded == s.Name {
+		if ls.inherited && *ls.recorded == s.Name && !l.isOutdated() {
 			s.leases++
 			ls.inherited, ls.holder = false, s
 			ls.user.attach(l)
@@ -197,6 +197,9 @@ func (ls *lease) settleUnread() {
 }
 
 func (l *Leader) reviewLeases() {
+	if l.isOutdated() {
+		return
+	}
 	fewest := len(l.lanes)
 	for _, s := range l.sessions {
 		if l.alive(s) {

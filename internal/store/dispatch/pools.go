@@ -24,8 +24,6 @@ const (
 	stragglerPatience = 90 * time.Second
 	// A lane that works has a no-op mined within stillPatience and stillBlocks.
 	stillPatience, stillBlocks = 10 * time.Second, 2
-	// relayBlocks is for how many blocks a relay is taken to try a transaction, as Flashbots Protect does.
-	relayBlocks = 25
 )
 
 // restartFence is what a leader knows of the nonces that a chain's lost calls may have.
@@ -43,23 +41,6 @@ type restartFence struct {
 	awaited *laneState
 	// isUnderWay means that only blocks can end the wait, so no pool need be read. Reading them all can take most of a small quota.
 	isUnderWay bool
-	// relays takes its place in a version that has none.
-	relays relayWait
-}
-
-// relayWait outlasts what relays hold, since none shows its pool. A lost call has been mined or dropped by its end.
-type relayWait struct {
-	lasts bool
-	// It ends once both a time and a block have come. Both are zero until it begins.
-	until time.Duration
-	block uint64
-}
-
-func (w *relayWait) review(c *chainState, head uint64, now time.Duration) {
-	if w.until == 0 {
-		w.until, w.block = now+relayBlocks*c.profile.BlockTime, head+relayBlocks
-	}
-	w.lasts = c.state.Private && (now < w.until || c.profile.EmptyBlocks && head < w.block)
 }
 
 // restartUnproved reports whether every store has restarted, and neither the witnesses nor a chain have yet shown that nothing was lost.
@@ -71,13 +52,13 @@ func (l *Leader) restartUnproved(c *chainState) bool {
 func (l *Leader) weighPools(c *chainState, seen *wire.Observation) {
 	if !seen.Pools {
 		if c.fence.isUnderWay {
-			l.mayHideLostCalls(c, c.state.Cursor.Number)
+			l.mayHideLostCalls(c)
 		}
 		return
 	}
 	id := c.state.ID
 	c.fence.unheard, seen.Unheard = seen.Unheard, nil
-	if !l.mayHideLostCalls(c, seen.At.Number) {
+	if !l.mayHideLostCalls(c) {
 		seen.Compared = seen.Compared || l.ledger.Restarted(id) && len(seen.Accounts) == len(c.lanes)-len(c.omitted)
 		return
 	}
@@ -90,9 +71,9 @@ func (l *Leader) weighPools(c *chainState, seen *wire.Observation) {
 }
 
 // mayHideLostCalls also starts the fences that will end that.
-func (l *Leader) mayHideLostCalls(c *chainState, head uint64) bool {
+func (l *Leader) mayHideLostCalls(c *chainState) bool {
 	unheard := len(c.fence.unheard) > 0
-	c.fence.awaited, c.fence.relays.lasts, c.fence.isUnderWay = nil, false, false
+	c.fence.awaited, c.fence.isUnderWay = nil, false
 	switch {
 	case l.ledger.Recovering(): // Its own fence, which each restart begins anew, outlasts whatever pools hold.
 		return false
@@ -104,10 +85,6 @@ func (l *Leader) mayHideLostCalls(c *chainState, head uint64) bool {
 		return false
 	case slices.ContainsFunc(c.lanes, (*laneState).awaitsStart):
 		c.fence.awaited = c.lanes[slices.IndexFunc(c.lanes, (*laneState).awaitsStart)]
-	case l.ledger.Version() < ledger.RestartFenceFrom:
-		c.fence.relays.review(c, head, l.now.Monotonic)
-		c.fence.isUnderWay = c.fence.relays.lasts
-		return unheard || c.fence.relays.lasts
 	case l.fenceLength(c) > 0:
 		l.reviewFence(c, l.fenceLength(c))
 	}
@@ -213,8 +190,6 @@ func (c *chainState) notCompared() wire.Warning {
 		}
 	case ln != nil && !ln.state.Started:
 		until = fmt.Sprintf("lane %s has started, which it does once none of its transactions is pending", ln.id)
-	case c.fence.relays.lasts:
-		until = fmt.Sprintf("block %d, since its relays may hold calls that the journal lacks", c.fence.relays.block)
 	case len(c.fence.unheard) > 0:
 		until += fmt.Sprintf(". RPC endpoint %d has not said what waits in its pool", c.fence.unheard[0])
 	}

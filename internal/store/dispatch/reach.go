@@ -2,7 +2,6 @@ package dispatch
 
 import (
 	"github.com/kestrel-perps/kestrel/internal/order"
-	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
@@ -61,27 +60,5 @@ func (l *Leader) lengthenFences(step *wire.Recover) {
 				step.Lanes[i].Window = view.Window + short[view.Lane]
 			}
 		}
-	}
-}
-
-// renewFences follows a restart of every store during a recovery, which a lost history may have ended. From version 7 the ledger
-// begins its fences anew. An older one can only lengthen them.
-func (l *Leader) renewFences() {
-	if !l.ledger.Recovering() || l.ledger.Version() >= ledger.RestartFenceFrom || l.awaitsUpgrade() {
-		return
-	}
-	var fenced, longer []wire.LaneWindow
-	for _, ln := range l.ledger.Lanes() {
-		fenced = append(fenced, wire.LaneWindow{Lane: ln.ID})
-	}
-	for _, view := range l.ledger.Recovery(fenced).Lanes {
-		ln := l.lanes[view.Lane]
-		end := max(ln.state.Next, ln.state.Mined) + order.Nonce(windowsFenced*l.windowToFence(ln.chain))
-		if view.Fence != 0 && view.Fence < end {
-			longer = append(longer, wire.LaneWindow{Lane: view.Lane, Window: view.Window + uint64(end-view.Fence)})
-		}
-	}
-	if longer != nil {
-		l.propose(ledger.Op{Recover: &wire.Recover{Fence: true, Lanes: longer}}, func(ledger.Outcome) { l.streamChains() })
 	}
 }

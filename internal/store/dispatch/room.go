@@ -24,14 +24,14 @@ func (l *Leader) room(spec *order.Spec, token string) wire.Status {
 	switch {
 	case l.host.DiskFull():
 		return wire.DiskFull
-	case unwatched && l.ledger.Version() >= bookChangesFrom:
+	case unwatched:
 		return wire.TriggersFull
 	case !rests && !l.schedule.HasRoom(spec): // An order with after may be due at once.
 		if c := l.chain(spec.ChainID); c != nil {
 			c.symptoms.overload.noteRefusal(l.now.Monotonic)
 		}
 		return wire.Overloaded
-	case unwatched, !l.ration.Take(spec, used, l.now.Monotonic):
+	case !l.ration.Take(spec, used, l.now.Monotonic):
 		return wire.Overloaded
 	case spec.Trigger != nil:
 		l.ledger.Claim(spec, token, &l.proposals.claims)

@@ -56,7 +56,7 @@ func (l *Leader) ready(s *session, r *wire.Ready) {
 				l.reviewLeases()
 			}
 		}
-		if r.Stall != nil && l.ledger.Version() >= 4 {
+		if r.Stall != nil {
 			l.propose(ledger.Op{Stall: &ledger.Stall{Lane: r.Lane, Count: *r.Stall}}, func(ledger.Outcome) {})
 		}
 	}

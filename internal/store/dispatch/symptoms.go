@@ -82,6 +82,7 @@ func (l *Leader) reviewSymptoms() {
 	}
 	l.warnings.Set("symptoms", warnings...)
 	l.reviewRoom()
+	l.reviewVersion()
 	l.reviewOverload()
 }
 

@@ -42,16 +42,32 @@ func (l *Leader) witnessedBackup() wire.LogPlace {
 	return shown.BackedUp
 }
 
-// raiseByItself comes before all else that a leader proposes, and every answer takes a place in the log. So
-// nothing is served at a version that is older than any node that can connect. A blank shard starts at the newest
-// version. That takes the secret of the marks, and without it the shard waits for an upgrade to bring one.
+// lastUnmarked is the last version that needs no secret of the marks.
+const lastUnmarked = 5
+
+// raiseByItself comes before all else that a leader proposes, and every answer takes a place in the log. A blank shard starts
+// at the newest version, and older data goes as far towards the oldest as it can without being given the secret of the marks.
 func (l *Leader) raiseByItself() {
-	switch {
+	switch now := l.ledger.Version(); {
 	case l.ledger.Blank() && l.cfg.MarkSecret != nil:
 		l.propose(ledger.Op{Raise: ledger.Format, MarkSecret: l.cfg.MarkSecret}, func(ledger.Outcome) {})
-	case l.ledger.Version() < version.Oldest:
+	case now < lastUnmarked:
+		l.propose(ledger.Op{Raise: lastUnmarked}, func(ledger.Outcome) {})
+	case now > lastUnmarked && now < version.Oldest:
 		l.propose(ledger.Op{Raise: version.Oldest}, func(ledger.Outcome) {})
 	}
+}
+
+// isOutdated reports whether the shard is below the oldest version that trades. It keeps and answers for its orders, but gives
+// out no lease, so no block is read and nothing is signed or sent.
+func (l *Leader) isOutdated() bool { return l.ledger.Version() < version.Oldest }
+
+func (l *Leader) reviewVersion() {
+	var warnings []wire.Warning
+	if l.ledger.Version() == lastUnmarked {
+		warnings = []wire.Warning{{Kind: wire.UpgradeNeeded, Detail: fmt.Sprintf("shard %d is at version %d: run `kestrel upgrade`", l.cfg.Shard, lastUnmarked)}}
+	}
+	l.warnings.Set("version", warnings...)
 }
 
 // freshReportWait is how long an upgrade waits to hear from a node.

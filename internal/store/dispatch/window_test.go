@@ -91,12 +91,22 @@ func TestAFenceCoversEveryWindowOfTheLostHistory(t *testing.T) {
 	}
 }
 
-func TestANewShardStartsAtTheNewestVersionAndAnOldOneAtTheOldest(t *testing.T) {
-	for want, prepare := range map[uint8]func(*shard){version.Oldest: (*shard).atVersion3, ledger.Format: func(*shard) {}} {
+func TestAShardRaisesItselfAsFarAsItsSecretAllows(t *testing.T) {
+	at := func(version uint8) func(*shard) {
+		return func(s *shard) {
+			s.atVersion3()
+			s.ledger.Apply(2, &ledger.Command{Ops: []ledger.Op{{Raise: version, MarkSecret: &order.MarkSecret{1}}}})
+			s.save()
+		}
+	}
+	for name, c := range map[string]struct {
+		prepare func(*shard)
+		want    uint8
+	}{"blank": {func(*shard) {}, ledger.Format}, "3": {at(3), 5}, "5": {at(5), 5}, "6": {at(6), version.Oldest}, "7": {at(7), 7}} {
 		s := &shard{now: dispatch.Clock{Monotonic: time.Second, Wall: 1}}
-		prepare(s)
-		if s.restart(t); s.ledger.Version() != want {
-			t.Errorf("the shard runs at version %d, want %d", s.ledger.Version(), want)
+		c.prepare(s)
+		if s.restart(t); s.ledger.Version() != c.want {
+			t.Errorf("%s: the shard runs at version %d, want %d", name, s.ledger.Version(), c.want)
 		}
 	}
 }

@@ -151,7 +151,7 @@ func (l *Leader) showCommit(toAll bool) {
 	}
 	if w.shown == nil || w.shown.Index != index {
 		w.shown = &wire.Commit{Generation: l.ledger.Generation(), Term: l.term, TermID: termID, Index: index, At: l.ledger.LastCommandAt()}
-		w.shown.Widest, w.shown.Restraints, w.shown.Starts = l.widestWindows(), l.restraints(), l.starts()
+		w.shown.Widest, w.shown.Starts = l.widestWindows(), l.starts()
 		w.shown.Reached, w.shown.MarkSecret, w.shownAt = l.reached(), l.witnessedSecret(), l.now.Monotonic
 		panel.Finish(w.shown)
 	}

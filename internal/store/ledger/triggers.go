@@ -34,8 +34,6 @@ type triggers struct {
 	// watches has the probe of every order that rests or may come to rest, so that the room for it
 	// is taken when the order is accepted.
 	watches map[common.Hash]*watch
-	// version changes whenever the set of probes with resting orders does.
-	version uint64
 	// added counts the watches that there have been.
 	added  uint64
 	untold untold
@@ -156,9 +154,6 @@ func (t *triggers) rest(w *watch, o *order.Order, rests bool) {
 		w.behindUpdate += w.orders.Len() - before
 	}
 	t.changed(w)
-	if (before > 0) != (w.orders.Len() > 0) {
-		t.version++
-	}
 }
 
 // NewTree returns an ordered set for use by one goroutine.
@@ -229,9 +224,6 @@ func restUntil(last *order.LastCheck, now order.Time) order.Time {
 	}
 	return min(now+(last.RestUntil-last.At)+(now-last.At)/restShare, now.Add(maxRest))
 }
-
-// ProbesVersion returns a number that changes when a chain's distinct trigger calls do.
-func (l *Ledger) ProbesVersion(chainID uint64) uint64 { return l.chains[chainID].triggers.version }
 
 // CanWatch reports whether a probe is watched already, or there is room for it.
 func (l *Ledger) CanWatch(chainID uint64, probe *order.Probe) bool { return l.fits(chainID, probe, 1) }

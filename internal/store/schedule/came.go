@@ -13,8 +13,6 @@ import (
 const (
 	// revisionsKept outlasts every preset's max_head_age.
 	revisionsKept = time.Minute
-	// defersRevisionsFrom is the version from which the ledger knows wire.Firing.
-	defersRevisionsFrom = 7
 	// An order that has come too early for its lane waits for a share of its age, within bounds.
 	earlyNapShare, leastEarlyNap, mostEarlyNap = 4, 20 * time.Millisecond, 250 * time.Millisecond
 )
@@ -69,7 +67,7 @@ func (s *Scheduler) isHeld(t *Ticket, known revision) bool {
 // begins the stop's wait for a block anew, and a trailing stop could otherwise wait for ever.
 func (s *Scheduler) DefersRevision(saved *order.Order, revised *order.Spec) bool {
 	t := s.tickets[saved.ID]
-	if t == nil || saved.Spec.Trigger == nil || s.ledger.Version() < defersRevisionsFrom {
+	if t == nil || saved.Spec.Trigger == nil {
 		return false
 	}
 	known := s.revisions.of(saved.ID)
@@ -93,7 +91,7 @@ func (s *Scheduler) came(t *Ticket) order.Time {
 		return min(issued, o.AcceptedAt)
 	}
 	known := s.revisions.of(o.ID)
-	if s.isHeld(t, known) && (!known.anew || s.ledger.Version() < defersRevisionsFrom) { // Revisions that outrun the endpoints must not hold it for ever.
+	if s.isHeld(t, known) && !known.anew { // Revisions that outrun the endpoints must not hold it for ever.
 		return min(issued, known.heldFor)
 	}
 	return min(issued, cmp.Or(known.came, max(o.AcceptedAt, s.began)))

@@ -24,7 +24,7 @@ var (
 
 func newGuardedRig(lanes int) *rig {
 	r := newRig(lanes)
-	r.version, r.queue.Policy = carriersFrom, &policy.Rules{Guard: guard, Allow: []policy.Allow{{To: guarded.Call.To, Guarded: true, Batched: true}}}
+	r.queue.Policy = &policy.Rules{Guard: guard, Allow: []policy.Allow{{To: guarded.Call.To, Guarded: true, Batched: true}}}
 	r.guards = map[common.Address]common.Address{}
 	for _, ln := range r.queue.lanes {
 		r.guards[ln.state.ID.Signer] = guard
@@ -132,17 +132,17 @@ func TestPlainAndGuardedOrdersShareTheBudgetInTurn(t *testing.T) {
 	}
 }
 
-func TestAGuardedOrderWaitsForALaneThatHasVerifiedTheGuardAndForVersionSix(t *testing.T) {
+func TestAGuardedOrderWaitsForALaneThatHasVerifiedTheGuard(t *testing.T) {
 	r := newGuardedRig(3)
 	named := guarded
 	named.Signer = &r.lanes[0].ID.Signer
-	r.version = carriersFrom - 1
+	r.guards = map[common.Address]common.Address{}
+	r.block(wire.Load{BaseFee: baseFee})
 	r.flood("guarded", 100, guarded)
 	r.flood("named", 1, named)
 	if signed := r.sign(); len(signed) != 1 || signed[0].IsMember() {
-		t.Fatalf("before version 6 it signed %v", keysOf(signed))
+		t.Fatalf("with no keeper it signed %v", keysOf(signed))
 	}
-	r.version = carriersFrom
 	r.guards = map[common.Address]common.Address{r.lanes[1].ID.Signer: guard}
 	r.block(wire.Load{BaseFee: baseFee})
 	signed := r.sign()

@@ -62,7 +62,7 @@ func (r *rig) Hand(work *wire.Work)                        { r.handed = append(r
 func (r *rig) Rule(rulings []ledger.Ruling, _ func())      { r.ruled = append(r.ruled, rulings...) }
 
 func newRig(lanes int) *rig {
-	r := &rig{state: order.Chain{ID: 1, Window: laneRoom}, limits: config.DefaultTuning(), orders: map[order.ID]*order.Order{}, version: 4}
+	r := &rig{state: order.Chain{ID: 1, Window: laneRoom}, limits: config.DefaultTuning(), orders: map[order.ID]*order.Order{}, version: 7}
 	r.profile, _, _ = chain.DefaultProfile(1)
 	for i := range lanes {
 		r.lanes = append(r.lanes, &order.Lane{ID: order.LaneID{ChainID: 1, Signer: common.Address{byte(i)}}})

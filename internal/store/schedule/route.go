@@ -12,8 +12,6 @@ import (
 // Each try of an order goes plain or through a guard, as most nodes' files say when it is handed out. A batch has one route.
 
 const (
-	// carriersFrom is the first version that has them.
-	carriersFrom = 6
 	// routeRetry is how often an order looks again whose route is closed.
 	routeRetry = time.Second
 	// maxHidden is how many tags a batch may pass in its search for orders of its route.
@@ -50,7 +48,7 @@ func (t *Ticket) countReady(times int) {
 // awaitsKeeper reports whether a ticket is guarded, and no lane could carry it. It must then not stand before plain orders.
 func (s *Scheduler) awaitsKeeper(t *Ticket) bool {
 	keeps := func(ln *Lane) bool { return !ln.bars(t) && (ln.working() || ln.falters() || s.free(ln)) }
-	return t.guarded() && (s.ledger.Version() < carriersFrom || !slices.ContainsFunc(t.chain.lanes, keeps))
+	return t.guarded() && !slices.ContainsFunc(t.chain.lanes, keeps)
 }
 
 // wakeForKeeper gives such tickets their places again, before a lane that is back is offered anything else.

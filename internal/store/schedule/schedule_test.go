@@ -244,15 +244,6 @@ func TestALowOrderThatWaitsForTheReservedLaneHoldsUpNoOthers(t *testing.T) {
 	}
 }
 
-func TestBeforeVersion4APolicyEndsAnOrder(t *testing.T) {
-	r := newRig(1)
-	r.version, r.verdict = 3, func(*order.Spec) *wire.Verdict { return &wire.Verdict{Failure: order.Failure{Reason: order.Policy}} }
-	r.submit(order.Spec{Key: "forbidden"})
-	if r.sign(); len(r.ruled) != 1 || r.ruled[0].Failure.Reason != order.Policy {
-		t.Fatalf("the rulings are %+v", r.ruled)
-	}
-}
-
 func TestAnOrderThatIsSetAsideIsNotCheckedUntilItsCauseEnds(t *testing.T) {
 	for _, c := range []struct {
 		verdict wire.Verdict

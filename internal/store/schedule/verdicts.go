@@ -17,8 +17,6 @@ const (
 	// shownFor is how long the cause of a delay stands before another replaces it. Its text may hold
 	// prices, which would otherwise make a log entry of every check.
 	shownFor = 10 * time.Second
-	// policyWaitsFrom is the version from which an accepted order that a policy forbids waits, and does not end.
-	policyWaitsFrom = 4
 )
 
 // rulings are what one message of a lane leads to.
@@ -171,7 +169,7 @@ func (s *Scheduler) judge(ln *Lane, t *Ticket, item *wire.Item, verdict *wire.Ve
 		}
 		s.show(t, verdict.Block, verdict.Failure, r)
 		return
-	case reason == order.Policy && s.ledger.Version() >= policyWaitsFrom:
+	case reason == order.Policy:
 		s.awaitPolicy(t, verdict.Block, verdict.Failure.Detail, r)
 		return
 	case reason == order.PreconditionFailed, reason == order.SimulationReverted:
