@@ -113,7 +113,7 @@ func diskDifference(released [][]byte, replayed *memdisk.Disk) []byte {
 	return nil
 }
 
-// withTodaysFields encodes lost calls as this build would. Format 6's lack the last field.
+// withTodaysFields encodes lost calls as this build would. Each ends in flags, of which older formats have fewer.
 func withTodaysFields(row []byte) (canonical []byte) {
 	canonical = []byte{}
 	for len(row) > 0 {
@@ -122,11 +122,11 @@ func withTodaysFields(row []byte) (canonical []byte) {
 		fields, rest, err := msgp.ReadArrayHeaderBytes(row)
 		must.Succeed(err)
 		row = must.Get(name.UnmarshalMsg(must.Get(tx.UnmarshalMsg(rest))))
-		last := msgp.AppendBool(nil, false)
-		if fields > 2 {
-			last, row = row[:msgp.BoolSize], row[msgp.BoolSize:]
-		}
-		canonical = slices.Concat(msgp.AppendArrayHeader(canonical, 3), encoded(&tx), encoded(&name), last)
+		const fieldsToday = 4
+		flags := int(fields-2) * msgp.BoolSize
+		added := bytes.Repeat(msgp.AppendBool(nil, false), fieldsToday-int(fields))
+		canonical = slices.Concat(msgp.AppendArrayHeader(canonical, fieldsToday), encoded(&tx), encoded(&name), row[:flags], added)
+		row = row[flags:]
 	}
 	return canonical
 }
