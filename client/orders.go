@@ -260,6 +260,8 @@ type Order struct {
 	GasUsed uint64 `json:"gas_used,omitzero" jsonschema_extras:"x-bigint=true"`
 	// FeePaid is the wei paid for gas in all, by earlier tries too. Of a carrier, the order pays its share.
 	FeePaid Amount `json:"fee_paid,omitzero"`
+	// FeeIncomplete means that FeePaid may be too low. The stores have lost a history in which the order may have shared a carrier's fee.
+	FeeIncomplete bool `json:"fee_incomplete,omitzero"`
 	// RevertReason comes from running a reverted call again after its block, so it may be missing or differ. It is cut at 256 bytes.
 	RevertReason string `json:"revert_reason,omitzero"`
 	// RevertData is the bytes of RevertReason.
@@ -477,6 +479,8 @@ type Event struct {
 	UpdateFee    Amount        `json:"update_fee,omitzero"`
 	RevertReason string        `json:"revert_reason,omitzero"`
 	RevertData   hexutil.Bytes `json:"revert_data,omitzero"`
+	// FeeIncomplete is as in Order.
+	FeeIncomplete bool `json:"fee_incomplete,omitzero"`
 	// Cursor resumes the stream after this event.
 	Cursor string `json:"cursor"`
 }

@@ -27,3 +27,22 @@ A plain order's no-op has its order's mark, so the ledger now keeps it, and adds
 For a lost skip that becomes final after its order has ended, nothing was built. The end's event has gone by then. A read could add the fee, but the stores cannot turn a mark back into a key, so listings would still differ from it.
 
 Another tester then found that reads left the sum out if the order had no try. The tests had read only the ledger. `TestAnOrderWithNoTryShowsWhatALostOnePaid` reads the API's answer, and failed before.
+
+## Version 8: say so
+
+The sum cannot be made whole, so the order and its events now show `fee_incomplete` where it may not be. It is never taken back. A guarded order gets it in two cases:
+
+- It ends during a recovery, when a lost skip may not be final yet.
+- A recovery held it, or found it on chain, and the shard has seen a lost fee that names nobody. That is a carrier's no-op, a carrier that reverted whole, or one whose records stop early. The last two were not on this page before.
+
+| Option | Verdict |
+|---|---|
+| Flag every order that met a recovery | A million resting stops would doubt their fees for good, after a recovery that found no such transaction. Plain orders' sums are whole. |
+| Flag only on that evidence | An order that ends early in the recovery does so before the evidence is read. |
+| Keep the evidence for each recovery | A key can be looked up after a later one. One bit for the shard errs on the safe side. |
+
+A recovery from a state before version 8 may have passed such a transaction unnoted, so it counts as evidence.
+A key that never ran, and is replayed only after the recovery, is a new order to the ledger. Its fee is whole from its new `accepted_at`.
+
+**Tests.** `TestARecoveredOrderSaysIfALostNoopMayBeMissingFromItsFee` takes the place of the expected failure, and has the case without a no-op too. `TestAGuardedOrderThatEndsInARecoveryMayLackALostSkip` has the other rule.
+Both judges object to the flag in a run that lost no history. Neither checks that an unflagged sum is whole after a recovery.

@@ -1,6 +1,6 @@
 # Bug 320: after a final block's reorg, an order without `once` can end as `delayed`
 
-**Open,** and beyond the fault model. **Found** in the simulation by [a second reader of the judges](judges-read-again.md), a model. It has not been run on real processes.
+**Fixed** in version 8, by a true reason: see the end. It is beyond the fault model. **Found** in the simulation by [a second reader of the judges](judges-read-again.md), a model. It has not been run on real processes.
 
 **How it shows.** An order is confirmed, and its final block is reorganised away. The operator resumes the chain, and Kestrel sends the call again. If that is not mined in time, a no-op takes its nonce, and the order fails as `delayed`.
 Any other order without `once` would get a further try. The end is true in that the call has no effect, but a sound order is lost.
@@ -26,3 +26,15 @@ So the fix must also record such a cancellation, take back a set's win, and keep
 **Why no judge saw it.** None tied `delayed` to `once`. `auditSumOfTries` now does, but not on a chain whose final block was reorganised. The fix should delete that exception.
 
 **Until then,** the order's new event tells its client, which can send the call under a new key.
+
+## Version 8: a true reason
+
+The table above dismissed another reason as a renaming. But two things were wrong, and only one was the lost try. `delayed` is documented as the end of an order with `once`, so a client that had none was told something false about its own order.
+
+The rule is now stated: **an order that has ended gets no further try.** If its nonce is then used for nothing, and nothing is known against its call, it fails as `undone`. That covers its no-op, a no-op for its undone prerequisite, and a guard's skip for lateness.
+A revert, a false condition or a cancellation keeps its own reason. An earlier try that is undone keeps `delayed`, since that decides whether it counts against `rearm`.
+
+Reopening stays rejected, for the three bugs above. A client already has to act on this event, since it takes back a fill, and may send the call under a new key.
+
+**Tests.** `TestAnUndoneOrderThatIsNotMinedAgainSaysSo` was the expected failure. `auditSumOfTries` has lost its exception from version 8, and takes `undone` only after a final block's reorg. The audit objects to it in any run.
+`TestAnOrderWhoseFinalBlockWasUndoneIsNotConfirmed` expected `delayed`, and now expects `undone`.

@@ -1581,8 +1581,8 @@ func (z Epoch) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Event) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 19
+	o = append(o, 0xdc, 0x0, 0x13)
 	o = msgp.AppendString(o, z.Key)
 	o = msgp.AppendUint8(o, uint8(z.State))
 	o = msgp.AppendUint64(o, z.Revision)
@@ -1615,6 +1615,9 @@ func (z *Event) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.Moved)
 	o = msgp.AppendInt(o, z.OpenTries)
+	o = msgp.AppendUint16(o, z.Told)
+	o = msgp.AppendBool(o, z.InRecovery)
+	o = msgp.AppendBool(o, z.FeeIncomplete)
 	return
 }
 
@@ -1797,6 +1800,30 @@ func (z *Event) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Told, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Told")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.InRecovery, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "InRecovery")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.FeeIncomplete, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FeeIncomplete")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1823,7 +1850,7 @@ func (z *Event) Msgsize() (s int) {
 	} else {
 		s += (*packedAmount)(z.PaidBefore).Msgsize()
 	}
-	s += msgp.BoolSize + msgp.IntSize
+	s += msgp.BoolSize + msgp.IntSize + msgp.Uint16Size + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -3621,8 +3648,8 @@ func (z Op) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 36
-	o = append(o, 0xdc, 0x0, 0x24)
+	// array header, size 38
+	o = append(o, 0xdc, 0x0, 0x26)
 	o = msgp.AppendUint64(o, uint64(z.ID))
 	if z.Spec == nil {
 		o = msgp.AppendNil(o)
@@ -3770,6 +3797,11 @@ func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, z.Refused.Revision)
 		o = msgp.AppendInt64(o, int64(z.Refused.Expiry))
 	}
+	o = msgp.AppendBool(o, z.FeeIncomplete)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint16(o, z.Told.Confirmed)
+	o = msgp.AppendUint16(o, z.Told.Failed)
 	return
 }
 
@@ -4330,6 +4362,48 @@ func (z *Order) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.FeeIncomplete, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FeeIncomplete")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0019 uint32
+		zb0019, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Told")
+			return
+		}
+		for zb0019 > 0 {
+			z.Told.Confirmed, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Told", "Confirmed")
+				return
+			}
+			if zb0019--; zb0019 == 0 {
+				break
+			}
+			z.Told.Failed, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Told", "Failed")
+				return
+			}
+			if zb0019--; zb0019 == 0 {
+				break
+			}
+			for ; zb0019 > 0; zb0019-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4414,6 +4488,7 @@ func (z *Order) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.Uint64Size + msgp.Int64Size
 	}
+	s += msgp.BoolSize + 1 + msgp.Uint16Size + msgp.Uint16Size
 	return
 }
 
@@ -6247,6 +6322,59 @@ func (z *Time) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Time) Msgsize() (s int) {
 	s = msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Told) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint16(o, z.Confirmed)
+	o = msgp.AppendUint16(o, z.Failed)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Told) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Confirmed, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Confirmed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Failed, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Failed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Told) Msgsize() (s int) {
+	s = 1 + msgp.Uint16Size + msgp.Uint16Size
 	return
 }
 

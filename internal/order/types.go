@@ -24,7 +24,7 @@ import (
 //msgp:replace uint256.Int with:packedAmount
 //msgp:vartuple Amends Adoption Spec Condition Order Attempt Inclusion Failure LastCheck Lane Chain Ceilings Change Event Margin
 //msgp:vartuple Debt LaneID Slot BlockRef Fees Call Probe Feed Doom Predecessor Try Name
-//msgp:vartuple Ticket Tickets Manifest Member Seat Record Forgotten Supply Update FeedSet Terms Refused
+//msgp:vartuple Ticket Tickets Manifest Member Seat Record Forgotten Supply Update FeedSet Terms Refused Told
 //msgp:replace contracts.Outcome with:uint8
 
 type (
@@ -192,10 +192,12 @@ const (
 	DependencyFailed   Reason = "dependency_failed"
 	// Delayed is for a try that was given up with nothing known against its call. It does not count against Rearms. It is used from version 7.
 	Delayed Reason = "delayed"
+	// Undone is for an order whose end a final block's reorg took back, and whose nonce was then used for nothing. It is used from version 8.
+	Undone Reason = "undone"
 )
 
 // Reasons lists them.
-var Reasons = []Reason{PreconditionFailed, SimulationReverted, Reverted, Expired, Cancelled, Superseded, FeeLimit, Unincludable, Policy, NonceTaken, Fenced, DependencyFailed, Delayed}
+var Reasons = []Reason{PreconditionFailed, SimulationReverted, Reverted, Expired, Cancelled, Superseded, FeeLimit, Unincludable, Policy, NonceTaken, Fenced, DependencyFailed, Delayed, Undone}
 
 // Failure is a reason with its detail for people.
 type Failure struct {
@@ -274,7 +276,13 @@ type Order struct {
 	LeftGuard bool
 	// Refused is nil until a revision has been refused for good. It is set from version 7.
 	Refused *Refused
+	// FeeIncomplete means that a lost history may have paid more for it than it shows. It and Told are set from version 8.
+	FeeIncomplete bool
+	Told          Told
 }
+
+// Told counts the events that have shown an order in each of its ends. Only an adoption, or a final block's reorg, makes more than one.
+type Told struct{ Confirmed, Failed uint16 }
 
 // Refused has the highest revision of an order that came too late, and the latest expiry that had passed when a revision named it.
 type Refused struct {
@@ -782,6 +790,11 @@ type Event struct {
 	Moved bool
 	// OpenTries counts those of the Tries that can still run.
 	OpenTries int
+	// The rest is set from version 8. Told is the order's count for this end, with this event, or zero if it is open.
+	Told uint16
+	// InRecovery means that the order may have come further in a history that is lost.
+	InRecovery    bool
+	FeeIncomplete bool
 }
 
 // Owner says whose order an event is about. It is zero in events from before version 5.

@@ -189,6 +189,7 @@ export type Reason =
   | "fenced"
   | "dependency_failed"
   | "delayed"
+  | "undone"
   | (string & {});
 
 /**
@@ -552,6 +553,10 @@ export interface Order {
    */
   feePaid?: bigint;
   /**
+   * `feeIncomplete` means that `feePaid` may be too low. The stores have lost a history in which the order may have shared a carrier's fee.
+   */
+  feeIncomplete?: boolean;
+  /**
    * `revertReason` comes from running a reverted call again after its block, so it may be missing or differ. It is cut at 256 bytes.
    */
   revertReason?: string;
@@ -668,6 +673,10 @@ export interface OrderEvent {
   updateFee?: bigint;
   revertReason?: string;
   revertData?: Hex;
+  /**
+   * `feeIncomplete` is as in Order.
+   */
+  feeIncomplete?: boolean;
   /**
    * `cursor` resumes the stream after this event.
    */

@@ -34,6 +34,9 @@ func (t table) tries(o *client.Order) {
 	if len(o.Tries) > 0 {
 		t.field("paid in all", o.FeePaid+" wei")
 	}
+	if o.FeeIncomplete {
+		t.field("fee", "may be incomplete: it may have paid more in a history that the stores have lost")
+	}
 }
 
 func (t table) carrier(o *client.Order) {

@@ -135,6 +135,9 @@ func appendOrder(b []byte, saved *order.Order) []byte {
 		o.spec(saved.Spec)
 	}
 	o.tries(saved)
+	if saved.FeeIncomplete {
+		o.raw("fee_incomplete", "true")
+	}
 	if saved.Void != nil {
 		o.raw("void", "true")
 	}
@@ -326,6 +329,9 @@ func appendEvent(b []byte, e *order.Event, cursor string) []byte {
 		o.mined(e.Mined, e.PaidBefore)
 	} else if e.Outcome != 0 && e.Outcome != order.TakenByOutsideTx {
 		o.text("outcome", e.Outcome.String())
+	}
+	if e.FeeIncomplete {
+		o.raw("fee_incomplete", "true")
 	}
 	if e.OutOfTurn {
 		o.raw("out_of_turn", "true")

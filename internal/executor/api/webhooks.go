@@ -193,7 +193,7 @@ func (c *courier) keepReporting(ctx context.Context, reports <-chan wire.Deliver
 // letters returns the messages that the webhook is owed for the events that follow number after.
 func (c *courier) letters(after uint64, events []order.Event) (owed []letter) {
 	for i := range events {
-		if e, number := &events[i], after+1+uint64(i); strings.HasPrefix(e.Key, c.Prefix) && slices.Contains(c.States, e.State) && !ofFence(e) {
+		if e, number := &events[i], after+1+uint64(i); strings.HasPrefix(e.Key, c.Prefix) && slices.Contains(c.States, e.State) && !ofFence(e) && !mayBeOutdated(e) {
 			owed = append(owed, letter{number, e.Key, c.eventID(e, number), message("order."+stateOfEvent(e), e.At, appendEvent(nil, e, ""))})
 		}
 	}
@@ -220,14 +220,21 @@ func ofFence(e *order.Event) bool {
 	return e.Owner == order.OfFence || e.Owner == 0 && order.IsFenceKey(e.Key) && e.State != order.Confirmed
 }
 
+// mayBeOutdated reports whether an open state may follow an end that the receiver has. It would be the last word, since that end keeps its ID.
+func mayBeOutdated(e *order.Event) bool { return e.InRecovery && e.State < order.Confirmed }
+
 // eventID names an order's end by what happened, since a restore makes it happen again under another number, and
 // perhaps under another key of the same line. An event from before version 5 may have been posted under its number already.
-// A corrected end goes by its number too, since it may be the same as one that was told before.
+// So may a corrected end from before version 8. Since then, an end that is told once more is also named by its count and its block.
 func (c *courier) eventID(e *order.Event, number uint64) string {
-	if e.Owner == 0 || e.State < order.Confirmed || e.Corrects {
+	if e.Owner == 0 || e.State < order.Confirmed || e.Corrects && e.Told == 0 {
 		return c.id("evt_", number)
 	}
-	sum := sha256.Sum256(fmt.Appendf(nil, "%q %q %s %q", c.cluster, order.FirstKey(e.Key), e.State, e.Successor))
+	name := fmt.Appendf(nil, "%q %q %s %q", c.cluster, order.FirstKey(e.Key), e.State, e.Successor)
+	if e.Told > 1 {
+		name = fmt.Appendf(name, " %d %x", e.Told, cmp.Or(e.Mined, &order.Inclusion{}).Block.Hash)
+	}
+	sum := sha256.Sum256(name)
 	return fmt.Sprintf("end_%x", sum[:16])
 }
 

@@ -830,8 +830,8 @@ func (z state) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *view) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 23
-	o = append(o, 0xdc, 0x0, 0x17)
+	// array header, size 24
+	o = append(o, 0xdc, 0x0, 0x18)
 	o = msgp.AppendUint8(o, uint8(z.State))
 	o = msgp.AppendUint64(o, z.Revision)
 	o = msgp.AppendString(o, z.Reason)
@@ -896,6 +896,7 @@ func (z *view) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.Logs)
 	o = msgp.AppendBool(o, z.NoRetries)
+	o = msgp.AppendBool(o, z.FeeIncomplete)
 	return
 }
 
@@ -907,8 +908,8 @@ func (z *view) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 23 {
-		err = msgp.ArrayError{Wanted: 23, Got: zb0001}
+	if zb0001 != 24 {
+		err = msgp.ArrayError{Wanted: 24, Got: zb0001}
 		return
 	}
 	{
@@ -1091,6 +1092,11 @@ func (z *view) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "NoRetries")
 		return
 	}
+	z.FeeIncomplete, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "FeeIncomplete")
+		return
+	}
 	o = bts
 	return
 }
@@ -1121,6 +1127,6 @@ func (z *view) Msgsize() (s int) {
 	} else {
 		s += z.TopUp.Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.BoolSize
+	s += msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize
 	return
 }

@@ -127,6 +127,8 @@ type view struct {
 	Logs uint64
 	// NoRetries means that it shows a retry_reverts of 0.
 	NoRetries bool
+	// FeeIncomplete is as shown.
+	FeeIncomplete bool
 }
 
 // seat is what a try shows of its part in a carrier.

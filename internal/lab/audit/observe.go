@@ -232,7 +232,7 @@ func viewOf(o *client.Order) *view {
 	if o.ChainID != 0 {
 		v.Content, v.TopUp = specOf(&o.Request).fingerprint(), topUpOf(&o.Request)
 	}
-	v.NoRetries = o.RetryReverts == client.NoRetries
+	v.NoRetries, v.FeeIncomplete = o.RetryReverts == client.NoRetries, o.FeeIncomplete
 	if o.Failure != nil {
 		v.Reason = o.Failure.Reason
 	}

@@ -91,6 +91,14 @@ func TestTries(t *testing.T) {
 
 		{"one revert uses up a stop", lostOrder, func(w *world) { stopReverts(w, 0, client.NoRetries).mine(3, client.Failed, "reverted") }},
 		{"a stop's 0 is dropped", secondSlot, func(w *world) { w.run(stopReverts(w, client.NoRetries, 0).void(3, "reverted"), 20) }},
+		{"it is called undone, though no final block was", falseReason, func(w *world) {
+			w.givenUp(func(q *client.Request) { q.Once = true }).mine(102, client.Failed, "undone")
+		}},
+		{"it doubts its fee, though nothing was lost", wrongShares, func(w *world) {
+			o := w.accept("k", 2)
+			o.final.FeeIncomplete = true
+			w.run(o, 2)
+		}},
 		{"there is no second", lostOrder, func(w *world) { w.givenUp().mine(102, client.Failed, "unincludable") }},
 		{"nor after a delay, with no rearm", lostOrder, func(w *world) {
 			w.givenUp(func(q *client.Request) { q.Rearm = client.NoRearm }).mine(102, client.Failed, "delayed")

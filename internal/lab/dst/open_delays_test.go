@@ -8,25 +8,6 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
-func TestOpenBug320AnUndoneOrderWithoutOnceDoesNotEndAsDelayed(t *testing.T) {
-	knownbug.Expect(t, 320, `it has no once, and ends as delayed`)
-	scenario(t, idlePool, func(w *world, c *modelChain) {
-		first, second := w.send(c), w.send(c)
-		w.confirms(first, second)
-		for _, spec := range []*order.Spec{first, second} {
-			c.nodes[0].ghosts[c.seen[w.order(spec).Slot()][0]] = true
-		}
-		w.undo(c, first, false)
-		w.run(gapLimit)
-		w.await("finality", func() bool { return w.lane().Final == w.lane().Next })
-		for _, spec := range []*order.Spec{first, second} {
-			o := w.order(spec)
-			require(o.State != order.Failed || o.Failure.Reason != order.Delayed, "it has no once, and ends as delayed: %v", o.Failure)
-		}
-		w.confirms(first, second)
-	})
-}
-
 func TestOpenBug188ALoneStopThatTheRelayDropsPaysNoNoopsWithoutEnd(t *testing.T) {
 	knownbug.Expect(t, 188, `it has taken \d+ nonces in 15 minutes, and still takes more`)
 	pacedScenario(t, publicPool, 2*time.Second, func(w *world, c *modelChain) {

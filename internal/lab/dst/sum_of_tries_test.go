@@ -42,9 +42,13 @@ func (k *checker) auditSumOfTries(r *record, old *order.Order) {
 	if k.version >= sumsTriesFrom && old != nil && old.State == order.Confirmed && o.State == order.Confirmed {
 		r.stillConfirmed = append(r.stillConfirmed, o)
 	}
-	if o.State == order.Failed && o.Failure.Reason == order.Delayed && !k.w.chain(o.Spec.ChainID).finalReorged() {
+	if o.State == order.Failed && o.Failure.Reason == order.Delayed && (k.version >= 8 || !k.w.chain(o.Spec.ChainID).finalReorged()) {
 		require(o.Spec.Once, "%s fails for a delay, though it has no once: %v", r.key, *o.Failure)
 	}
+	if o.State == order.Failed && o.Failure.Reason == order.Undone {
+		require(k.w.chain(o.Spec.ChainID).finalReorged() && old.Ended(), "%s fails as undone, though no end of it was", r.key)
+	}
+	require(!o.FeeIncomplete || k.rollbacks > 0, "%s doubts its fee, though no history was lost", r.key)
 	k.auditDelays(o)
 	for _, s := range r.seats {
 		knownToGuard := o.Failure != nil && o.Failure.Reason == order.Expired && s.spec.ExpiresAt == o.Deadline

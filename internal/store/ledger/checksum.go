@@ -47,6 +47,9 @@ func (l *Ledger) report(old, fresh *order.Order) {
 	if fresh.LeftGuard {
 		s.changes = s.changes.numbers(1)
 	}
+	if fresh.FeeIncomplete {
+		s.changes = s.changes.numbers(2)
+	}
 	if r := fresh.Refused; r != nil {
 		s.changes = s.changes.numbers(r.Revision, uint64(r.Expiry))
 	}

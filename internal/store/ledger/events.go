@@ -38,7 +38,7 @@ func (p eventPage) decode() (events []order.Event) {
 	return events
 }
 
-// emit tells of a change of an order. old is nil for a new one.
+// emit tells of a change of an order, and counts that in it if it has ended. old is nil for a new one.
 func (l *Ledger) emit(old, o *order.Order) {
 	corrects := old != nil && (amends(old).Undone || old.Ended() && old.HasUndoneTry()) || judgedLate(old, o)
 	event := order.Event{Key: o.Spec.Key, State: o.State, Revision: o.Spec.Revision, At: l.now, OutOfTurn: o.Dependency == order.OutOfTurn, Corrects: corrects}
@@ -66,6 +66,9 @@ func (l *Ledger) emit(old, o *order.Order) {
 			event.Mined, event.ChainID = o.Inclusion, o.Spec.ChainID
 		}
 	}
+	if l.version >= 8 {
+		event.Told, event.InRecovery, event.FeeIncomplete = countEnd(old, o), l.Recovering(), o.FeeIncomplete
+	}
 	log := &l.events
 	if log.taken == l.meta.LastEvent || len(log.pages[len(log.pages)-1].data)+event.Msgsize() > eventPageBytes {
 		log.pages = append(log.pages, eventPage{data: make([]byte, 0, eventPageBytes)})
@@ -74,6 +77,23 @@ func (l *Ledger) emit(old, o *order.Order) {
 	page := &log.pages[len(log.pages)-1]
 	page.data, _ = event.MarshalMsg(page.data) // Encoding to memory cannot fail.
 	page.last = l.meta.LastEvent
+}
+
+// countEnd edits an order that an event tells of, and returns that event's Told. old may be nil.
+func countEnd(old, o *order.Order) uint16 {
+	if old != nil && old.Ended() && o.Told == (order.Told{}) { // It ended before version 8, and either may have been told.
+		o.Told = order.Told{Confirmed: 1, Failed: 1}
+	}
+	switch o.State {
+	case order.Confirmed:
+		o.Told.Confirmed++
+		return o.Told.Confirmed
+	case order.Failed:
+		o.Told.Failed++
+		return o.Told.Failed
+	default:
+		return 0
+	}
 }
 
 // unminedAgain returns an order as it is just after a reorg has taken its try out of a block, if the same change moves it on

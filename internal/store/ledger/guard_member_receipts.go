@@ -205,6 +205,9 @@ func skipFailure(in *order.Inclusion) *order.Failure {
 // noteLostMembers takes a carrier that a lost history signed. Each member is a lost call, since even a skip is a try.
 func (l *Ledger) noteLostMembers(c *chain, carrier *Outside, receipt *wire.Receipt) {
 	calls := receipt.Tx.Members
+	if receipt.Reverted || len(receipt.Members) < len(calls) {
+		l.noteUnnamedFees()
+	}
 	if receipt.Reverted || len(calls) == 0 {
 		return
 	}

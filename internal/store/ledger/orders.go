@@ -29,6 +29,9 @@ func (l *Ledger) put(old, fresh *order.Order) *order.Order {
 	if old != nil && fresh.Tries == nil { // A revision or an adoption keeps them.
 		fresh.Tries = old.Tries
 	}
+	if old != nil {
+		fresh.Told = old.Told
+	}
 	if old != nil && fresh.Refused == nil {
 		fresh.Refused = old.Refused
 	}
@@ -50,13 +53,16 @@ func (l *Ledger) put(old, fresh *order.Order) *order.Order {
 		fresh.LoneFrom = l.loneFrom(fresh)
 	}
 	fresh.LeftGuard = l.version >= 7 && leftGuard(old, fresh.Spec)
+	fresh.FeeIncomplete = l.mayLackFees(old, fresh)
 	l.orders.replace(old, fresh, l.checkpoints+1)
 	if fresh.Ended() && fresh.EndedAt == 0 {
 		fresh.EndedAt = l.now
 		l.addLostFees(fresh)
 	}
 	if !fresh.IsCarrier() {
-		l.showClients(old.Seconded(), fresh.Seconded())
+		shown := fresh.Seconded()
+		l.showClients(old.Seconded(), shown)
+		fresh.Told = shown.Told
 	}
 	l.reindex(old, fresh)
 	l.report(old, fresh)

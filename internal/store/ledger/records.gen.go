@@ -1848,8 +1848,8 @@ func (z *lostCall) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *meta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o = msgp.AppendUint64(o, z.Applied)
 	o, err = z.LastOrder.MarshalMsg(o)
 	if err != nil {
@@ -1908,6 +1908,7 @@ func (z *meta) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "LastBefore8")
 		return
 	}
+	o = msgp.AppendBool(o, z.UnnamedFees)
 	return
 }
 
@@ -2083,6 +2084,14 @@ func (z *meta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.UnnamedFees, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UnnamedFees")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2109,7 +2118,7 @@ func (z *meta) Msgsize() (s int) {
 	for za0004 := range z.Superseding {
 		s += msgp.StringPrefixSize + len(z.Superseding[za0004])
 	}
-	s += z.LastBefore5.Msgsize() + z.MarkSecret.Msgsize() + msgp.Uint64Size + z.LastBefore6.Msgsize() + z.LastBefore7.Msgsize() + z.LastBefore8.Msgsize()
+	s += z.LastBefore5.Msgsize() + z.MarkSecret.Msgsize() + msgp.Uint64Size + z.LastBefore6.Msgsize() + z.LastBefore7.Msgsize() + z.LastBefore8.Msgsize() + msgp.BoolSize
 	return
 }
 

@@ -45,6 +45,8 @@ type meta struct {
 	LastBefore7 order.ID
 	// LastBefore8 is the last order that was accepted before version 8, or replayed in a recovery that began before it.
 	LastBefore8 order.ID
+	// UnnamedFees means that a lost history has paid for a carrier whose receipt does not name every member. It is set from version 8.
+	UnnamedFees bool
 }
 
 // chainRecord is what the ledger keeps of a chain besides order.Chain.

@@ -15,6 +15,9 @@ func (call *lostCall) isNoop() bool { return call.Tx.Inclusion.Outcome == order.
 
 // noteLostNoop keeps one that names an order. A carrier's names none of its members.
 func (l *Ledger) noteLostNoop(c *chain, inclusion order.Inclusion, name *order.Name) {
+	if name != nil && *name == order.CarrierName {
+		l.noteUnnamedFees()
+	}
 	if l.version >= sumsTriesFrom && name != nil && *name != (order.Name{}) && *name != order.CarrierName {
 		inclusion.Outcome = order.NoopMined
 		l.noteLostCall(c, lostCall{Tx: Outside{Inclusion: inclusion}, Name: *name})
@@ -42,4 +45,26 @@ func (l *Ledger) addLostFees(o *order.Order) {
 	if paid := l.lostPaid(o.Spec.Key, nil); !paid.IsZero() {
 		amend(o, func(a *order.Amends) { a.LostPaid = paid })
 	}
+}
+
+// noteUnnamedFees takes a lost carrier, or its no-op, that was paid for by members which the chain does not name.
+func (l *Ledger) noteUnnamedFees() { l.meta.UnnamedFees = l.version >= 8 }
+
+// mayLackFees returns the FeeIncomplete of an order that is changing. old may be nil. See journal/bug-295-lost-tries-fees.md.
+func (l *Ledger) mayLackFees(old, o *order.Order) bool {
+	switch {
+	case l.version < 8 || l.Generation() == 0:
+		return false
+	case old != nil && (old.FeeIncomplete || old.Ended() && old.Adoption == o.Adoption):
+		return old.FeeIncomplete
+	case !o.Spec.Guarded && !o.LeftGuard && o.Ticket.IsZero() && (o.Inclusion == nil || o.Inclusion.Record == nil):
+		return false
+	case l.Recovering() && o.Ended(): // Its lost skips may not be final yet.
+		return true
+	case !l.meta.UnnamedFees && l.recovery.Since8:
+		return false
+	case old == nil:
+		return l.HasLostCalls(o.Spec.Key)
+	}
+	return old.Hold != 0 && old.Hold != order.Suspect || old.Adoption != o.Adoption
 }

@@ -166,7 +166,7 @@ func (l *Ledger) endAgain(o *order.Order) {
 		return
 	}
 	l.spendAnew(o)
-	failure := l.failureAnew(o)
+	failure := l.withoutFurtherTry(o, l.failureAnew(o))
 	o = l.update(o, func(o *order.Order) {
 		amend(o, func(a *order.Amends) { a.Undone, a.Anew, a.Early = false, nil, false })
 		o.Inclusion, o.Failure = in, failure
@@ -210,6 +210,16 @@ func (l *Ledger) failureAnew(o *order.Order) *order.Failure {
 		return o.Failure
 	}
 	return l.asKnown(order.Failure{Reason: order.Delayed, Detail: "the final block in which it had ended was reorganised away, and a no-op has used its nonce"})
+}
+
+// withoutFurtherTry returns the reason for an undone order's new end, given that of its try, which may be nil. A delay only ends a try,
+// but an order that has ended gets no other. See journal/bug-320-undone-order-ends-as-delayed.md.
+func (l *Ledger) withoutFurtherTry(o *order.Order, why *order.Failure) *order.Failure {
+	endsAsBefore := o.State == order.Failed && why == o.Failure
+	if l.version < 8 || why == nil || why.Reason != order.Delayed || endsAsBefore || o.Void != nil || !isClients(o) {
+		return why
+	}
+	return &order.Failure{Reason: order.Undone, Detail: why.Detail + "; an order that has ended gets no further try"}
 }
 
 // endChanges reports whether a change tells more of an ended order's end, though its state may stay.

@@ -35,7 +35,7 @@ func TestAnOrderWhoseFinalBlockWasUndoneIsNotConfirmed(t *testing.T) {
 			r.Fatalf("it names %q", keys)
 		}
 		r.finalize()
-		r.expect("k", order.Failed, order.Delayed)
+		r.expect("k", order.Failed, order.Undone)
 		if r.LastEvent() != cursor+1 || r.Undone(laneA) != nil || r.Order("k").Amends != nil || r.Counts()[order.Confirmed] != 0 {
 			r.Errorf("after %d events it is %+v", r.LastEvent()-cursor, r.Order("k"))
 		}

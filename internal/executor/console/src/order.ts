@@ -178,6 +178,7 @@ function drawOrder(order: Order): Child[] {
     ["Carrier", carrier && h("span", {}, seat(carrier, order.txHash), ", through the guard ", code(carrier.guard))],
     ["Block", order.blockNumber !== undefined && h("span", {}, `${count(order.blockNumber)} `, code(order.blockHash))],
     ["Gas paid", feePaid !== undefined && `${exact(feePaid, 18)} coins ${paidFor}`],
+    ["Fee incomplete", order.feeIncomplete && "It may have paid more in a history that the stores have lost."],
   ]);
   const request = facts([
     ["To", code(order.to)],
