@@ -41,5 +41,17 @@ The scenario `sources` and two tests of whole clusters now give their source an 
 **Why no judge saw it.** The manual allowed it, and the judges demand only that an order ends by its deadline.
 
 **Cost.** A program that sends such orders stops until the operator adds an update call. For plain orders any view that verifies the bytes will do, and a venue without one needs a wrapper.
-An order that an older build accepted, or a plain one whose update call is deleted later, still waits as before. That part is **open**, as `TestOpenBug247ARefusedOrderEndsBesideASourceWithNoUpdateCall` shows.
+An order that an older build accepted, or a plain one whose update call is deleted later, still waited as before, in version 7.
 A second reader, a model, checked the argument, which covers those orders too. Holding them until an update call is added would only make their trade later.
+
+## The rest, in version 8
+
+Such an order now falls under [bug 299's rule](bug-299-steady-source.md#the-fix-in-version-8-count-it): its revert counts after 30 s. New bytes do not shorten that, since nothing verifies them.
+The lane no longer withholds its confirmation of such a revert, and a guarded condition that reverts with those bytes is treated as a plain one is.
+A stop still waits under its warning. Counting its revert would only send it back to rest, from where it fires again.
+
+On real processes, ten buys past their limit were accepted, and then their update call was deleted. Before, all ten traded when the price fell 45 s later. Now all ten had failed after 31.3 s.
+
+**Cost.** With no update call, 30 s of bad bytes fail sound orders. Three tests demanded the opposite, and now demand the wait for just under 30 s:
+`TestEverNewBytesThatTheContractRefusesEndNoOrderWhoseUpdateCallRefusesThem` and `TestARevertWithBytesThatNothingVerifiesWaitsUnderASteadyWarning`, which also demand the end after it, and a case of `TestGuardedOrdersWithSources`.
+The simulation's checker accepts such a failure only for a feed with no update call, 30 s after both the order and the first bad bytes. Its random runs have no such feed.

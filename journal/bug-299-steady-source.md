@@ -40,9 +40,9 @@ An independent tester, a model, broke that. Its venue wants a price that was pub
 That is the very same history as a limit that the next price meets, so no rule can wait for one and fail the other. So the wait is bounded, and not removed: fresh bytes count after 30 s.
 A refused order can still trade in that time, and a sound one fails if its price takes longer. `TestAnOrderThatWantsItsSourcesNextPriceGetsIt` has the case.
 
-## What is left
+## What version 7 left
 
-Besides those 30 s, this part is **open**, as `TestOpenBug299ARefusedOrderEndsBesideASteadySourceWhoseBytesNeverAge` shows. If the update call takes bytes of any age, or no endpoint serves `eth_simulateV1`, a revert still waits for other bytes.
+If the update call took bytes of any age, or no endpoint served `eth_simulateV1`, a revert still waited for other bytes.
 
 For the first, no rule gets both of these right. The source repeats itself for a minute, the update call passes at every time, and the venue reverts without a reason.
 
@@ -56,4 +56,34 @@ The manual forbids the second set-up, so counting the revert would be defensible
 A second reader, a model, checked both arguments and found no rule that escapes them. Nor does waiting in real time help: bytes that still pass may be fresh, or never age.
 
 The override in `eth_call` has since been built, for [bug 441](bug-441-prices-without-simulations.md#the-fix). So the lack of `eth_simulateV1` matters only on an endpoint that obeys no override either.
-`TestEitherWayRunsACallAtALaterTime` shows that for the transport. No order with a steady source was run without the method.
+
+## The fix in version 8: count it
+
+Version 7 could not tell a steady source from a frozen one, and chose to wait. That is the wrong side. An order that fails is reported and can be sent again, and a late trade cannot be undone.
+So a failure with a source's bytes now waits for others for at most 30 s, whatever they are. Only an update call that refuses them keeps it from counting. The test of age is deleted, with its two simulations.
+
+**A second cause,** which I found by reading. Any check that showed nothing, such as one failed fetch, forgot the order's failures and so began the 30 s again. A source that erred once in every 30 s kept a refused order alive for good.
+The end of the wait now outlives such checks. The failure itself must still be seen again on two blocks, and confirmed.
+
+Ten buys were past their limit for 45 s on real processes, beside a source that repeated one price. Then it fell.
+
+| Source | Traded late, before | After | All had failed after |
+|---|---|---|---|
+| Its update call takes any bytes | 10 | 0 | 30.7 s |
+| The same, guarded | 10 | 0 | 30.6 s |
+| A sound update call, and 503 for 1.5 s in every 10 | 10 | 0 | 32.2 s |
+
+| Option | Result |
+|---|---|
+| Count at once | Not built again. It failed seven of ten sound orders, above. |
+| Wait 30 s even when new bytes revert too | Not built. It is simpler, but every refused order beside a quick source could then trade for 30 s, where it now ends in about two. |
+| **Count on new bytes, or else after 30 s** | Chosen |
+
+**The 30 s stay, as a limit in the guarantees.** I checked the argument again. A venue that wants a newer price and a limit that the next price meets give the same answers to every call until that price comes, and the same pass afterwards. Only the client knows which it meant.
+The leader keeps the time in memory, so an election begins it again.
+
+**Tests.** All eight cases of `TestARefusedOrderEndsWhateverItsSourcesBytes` failed first, with the model's update call taking bytes of any age. They test the bound from above, and `TestAnOrderThatWantsItsSourcesNextPriceGetsIt` from below, now at 27 s and on both routes.
+
+**While builds are mixed,** a leader of version 7's build still asks for the test of age after 30 s. A new executor says that it passed, which gives the new rule.
+
+**Cost.** Beside an update call that ignores age, a source that freezes for 30 s fails its sound orders. The manual forbids such an update call.

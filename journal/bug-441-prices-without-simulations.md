@@ -1,6 +1,6 @@
 # Bug 441: without `eth_simulateV1`, a late price is judged at the head's time
 
-**Found** while fixing [bug 432](bug-432-a-price-too-old-for-the-next-block.md), of which it is the remainder. **Narrowed** by [a later fix](#the-fix), and still open.
+**Found** while fixing [bug 432](bug-432-a-price-too-old-for-the-next-block.md), of which it is the remainder. Version 7 [narrowed it](#the-fix), and version 8 [fixed it](#version-8-require-the-override).
 
 If the endpoints did not answer the run of an update call in the next block, a plain order was signed on the check at the head alone. A source that was late by up to a block more than the venue allows then made it revert.
 
@@ -44,7 +44,24 @@ It now takes 10 s, and a rate limit restarts that count.
 **Cost.** A check has one `eth_call` for each feed and one more, in place of an `eth_simulateV1` for each feed. An endpoint without the override is asked for it again every 10 s, which costs that check a second round trip.
 Orders wait for as long as a rate limit keeps the run out, or an endpoint that they need hangs on every request with the override.
 
-## What is left
+## Version 8: require the override
 
-If no endpoint obeys the override, and each lacks `eth_simulateV1` or has been late with it for 10 s, the order is signed untested. Waiting instead would stop every such order on that chain for good.
-`TestOpenBug441APriceIsTestedForTheNextBlockThoughNoEndpointRunsACallThere` shows it.
+Version 7 signed the order untested if no endpoint obeyed the override, and each lacked `eth_simulateV1` or had been late with it for 10 s. It feared stopping every such order for good. But that can be named, and tested before an upgrade, where a revert on chain costs gas and the order.
+
+The run is now an ordinary `eth_call` with a time, and two endpoints must agree on it as on any other call. One that has not obeyed the override gives it no answer.
+The order waits. Its last check names the lack at once, and `status` after 10 s. `doctor` fails such an endpoint on any chain that has an update call.
+The second way, with its timers, its request of its own and its memory of what each endpoint lacks, is deleted.
+
+| Option | Result |
+|---|---|
+| Keep both ways, and only stop signing untested | Not built. It keeps bug 442, and the guess of when slow means lacking. |
+| Require `eth_simulateV1` | Not built. It is the slower and more often rationed method, as the runs above show. |
+| **Require the override** | Chosen. Geth and anvil 1.7.1 obey it. No other client was run. |
+
+**Tests.** `TestNoCallIsSignedWhileItsPriceGoesUntestedForWantOfAnAnswer` has the former expected failure as a case. `TestAnEndpointThatObeysNoOverrideOfTheTimeGivesNoAnswerAndIsNamed` puts five kinds of gateway before geth.
+`TestAPlainOrderWithAppendWaitsForTwoEndpointsThatRunACallAtALaterTime` runs real processes with three endpoints. The order waits while none or one obeys, and was mined within a block once two did.
+
+**A wrong guess.** I expected the warning to name an endpoint that hangs on the override too. But its try ends just as that of a slow endpoint which is no longer needed, so only `doctor` names that lack. The order waits all the same.
+
+**Cost.** An endpoint with `eth_simulateV1` and no override no longer serves these orders. A gateway that fails a whole request for the override also holds up the other orders in that check.
+Before, a run that passed on any one endpoint was enough. Now a disagreement makes the order wait.

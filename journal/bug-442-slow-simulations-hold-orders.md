@@ -1,6 +1,6 @@
 # Bug 442: a slow `eth_simulateV1` holds up orders that have a gas limit
 
-**Found** by an independent tester, a model, on real processes. **Narrowed**, and still open.
+**Found** by an independent tester, a model, on real processes. Version 7 narrowed it, and version 8 fixed it.
 
 On Ethereum's model, an urgent plain order with `append` and `gas_limit` came every 2 s. Its source was sound. A proxy added 600 ms to each request with `eth_simulateV1`. Nothing was lost or wrong.
 
@@ -22,7 +22,8 @@ On Ethereum's model, an urgent plain order with `append` and `gas_limit` came ev
 
 `TestEitherWayRunsACallAtALaterTime` has a method that never answers, and failed first. It replaces this bug's test in the lane, which no longer decides when to leave a run out.
 
-## What is left
+## Version 8
 
-That is the last row. An endpoint counts as unable only after 10 s of late runs. One second was tried, and lost orders, as bug 441's page tells.
-`TestOpenBug442ASilentSimulationHoldsUpNoOrderThoughTheOverrideIsIgnored` shows the wait.
+The last row was left: an endpoint counted as unable only after 10 s of late runs. One second was tried, and lost orders, as bug 441's page tells.
+[The override is now required](bug-441-prices-without-simulations.md#version-8-require-the-override), so this run never uses `eth_simulateV1`, as `TestACallAtALaterTimeNeedsNoSimulation` shows.
+The orders of that last row are not made quick. They wait until the endpoint is replaced, under a warning that says so.

@@ -17,8 +17,6 @@ type Series struct {
 	AllGas uint64
 	// Capped means that no run may have more gas than a transaction can, so nothing is added to measure it.
 	Capped bool
-	// Aside means that it is no part of a gas trial. It has one call, of which only the success matters.
-	Aside bool
 }
 
 // Run is what one call of a Series did.
@@ -54,6 +52,9 @@ func (p *Profile) ComingTime(timestamp uint64, now time.Time) uint64 {
 	}
 	return next
 }
+
+// TimeOverride names what an endpoint needs for a Query with a Time.
+const TimeOverride = "a block override of the time in eth_call"
 
 // Limit is what kept one node from answering. Another node may not have it.
 type Limit uint8

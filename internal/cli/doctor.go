@@ -52,6 +52,7 @@ func (c *doctorCmd) Run(ctx context.Context) error {
 		_, _ = fmt.Fprintf(out, "Chain %d\n", chain.ID)
 		for _, place := range slices.Sorted(maps.Keys(survey.Endpoints)) {
 			show(fmt.Sprint("endpoint ", place), append(survey.Endpoints[place], tryGuard(ctx, urls[place], &chain.Policy, cluster.Senders())...))
+			show(fmt.Sprint("endpoint ", place), trySources(ctx, urls[place], &chain))
 		}
 		relays, err := config.PathsOf(c.Config).Relays(&chain)
 		if err != nil {

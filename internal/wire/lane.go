@@ -106,7 +106,7 @@ type Verdict struct {
 	Displaced bool
 	// Unread, unless zero, is the condition that the guard could not read, counting Spec.Conditions from 1.
 	Unread int
-	// Fresh means that its update calls refuse bytes that are old, so those that are Verified are not.
+	// Fresh repeats the item's TestsAge.
 	Fresh bool
 	// Early means that the endpoints have no block yet that is as new as the item's Came.
 	Early bool
@@ -174,7 +174,7 @@ type Item struct {
 	Unread int
 	// Deadline is that of a guarded order's order.Member.
 	Deadline order.Time
-	// TestsAge asks a cross-check for its verdict's Fresh.
+	// TestsAge comes only from a leader of version 7's build, once a revert has waited 30 s. It counts that revert if the finding is Fresh.
 	TestsAge bool
 	// Came is when this revision was accepted.
 	Came order.Time

@@ -28,6 +28,8 @@ type lacks struct {
 	capped silence
 	// overrides is for how long it has answered no request that holds a condition.
 	overrides silence
+	// timeOverride is for how long it has run no call at a later time.
+	timeOverride silence
 }
 
 func (l *lacks) lacksReceipts() bool {
@@ -92,7 +94,7 @@ func (s *Set) noteRuns(queries []chain.Query, answers []chain.Answer, now time.T
 		series, a := queries[i].Series, &answers[i]
 		lone := a.Status == chain.Answered && a.Alone && len(s.all) > 1
 		switch {
-		case series == nil || len(series.Calls) == 0 || series.Aside:
+		case series == nil || len(series.Calls) == 0:
 		case len(a.Runs) > 0 && a.Runs[0].Floored && a.Runs[0].Succeeded && series.Calls[0].Gas > series.BlockGas/largeShare:
 			s.flooredUntil = now.Add(unsizedLasts)
 		case a.Status == chain.Answered && !lone:
@@ -131,16 +133,24 @@ func (u *gap) shows(now time.Time) bool {
 
 // NoteOverrides takes the end of a request that tested state overrides. A refusal, a rate limit and silence all count against them.
 func (e *Endpoint) NoteOverrides(obeyed bool, asked, now time.Time) {
-	if obeyed {
-		e.overrides.heard(now)
+	e.overrides.note(obeyed, asked, now)
+}
+
+// NoteTimeOverride takes the end of a request with a call at a later time.
+func (e *Endpoint) NoteTimeOverride(obeyed bool, asked, now time.Time) {
+	e.timeOverride.note(obeyed, asked, now)
+}
+
+func (s *silence) note(answered bool, asked, now time.Time) {
+	if answered {
+		s.heard(now)
 	} else {
-		e.overrides.missed(asked, now)
+		s.missed(asked, now)
 	}
 }
 
-func (l *lacks) lacksOverrides(now time.Time) bool {
-	return l.overrides.long() && now.Sub(l.overrides.until) < unsizedLasts
-}
+// showsLack reports whether a silence is long, and recent enough for a warning.
+func (s *silence) showsLack(now time.Time) bool { return s.long() && now.Sub(s.until) < unsizedLasts }
 
 // noteCode takes the answers to a check.
 func (s *Set) noteCode(queries []chain.Query, answers []chain.Answer, now time.Time) {

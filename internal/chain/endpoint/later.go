@@ -17,7 +17,7 @@ func (r *Reading) noteCatchUp(answers []chain.Answer) {
 	for i := range answers {
 		switch r.queries[i].Kind {
 		case chain.Call, chain.Estimate, chain.Nonce:
-			if answers[i].Status == chain.Answered && !answers[i].Short && !r.queries[i].ReadsSurcharge() && !r.queries[i].Carrier {
+			if answers[i].Status == chain.Answered && !answers[i].Short && !r.queries[i].ReadsSurcharge() && !r.queries[i].Carrier && r.queries[i].Time == 0 {
 				r.passed = append(r.passed, i)
 			}
 		default:

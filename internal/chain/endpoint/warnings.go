@@ -33,9 +33,13 @@ func (s *Set) Warnings(now time.Time) (all []wire.Warning) {
 		} else if trouble != "" && len(s.all) > 1 {
 			warn(wire.Degraded, "RPC endpoint %d %s%s", e.Place, trouble, s.without(e, now))
 		}
-		if e.lacksOverrides(now) && e.reachable {
+		if e.overrides.showsLack(now) && e.reachable {
 			warn(wire.Degraded, "RPC endpoint %d has obeyed no state override in eth_call for %s, so it gives no trigger or precondition a value. "+
 				"Replace it with one that serves overrides", e.Place, chain.SilenceLimit)
+		}
+		if e.timeOverride.showsLack(now) && e.reachable {
+			warn(wire.Degraded, "RPC endpoint %d has not obeyed %s for %s, so it cannot test a source's price for the next block. "+
+				"Plain orders with append wait unless enough others can. Replace it with one that serves block overrides", e.Place, chain.TimeOverride, chain.SilenceLimit)
 		}
 		if e.capped.long() {
 			warn(wire.EndpointsTooFew, "RPC endpoint %d runs out of gas on calls that another endpoint runs. That leaves one opinion on them, so their orders wait. "+

@@ -27,7 +27,7 @@ const (
 	Lone Strength = iota + 1
 	// Old is on a block that may have been made before the order fell due.
 	Old
-	// Frozen rests on appended bytes that are not known to have changed or to be fresh, so their source may have stopped.
+	// Frozen rests on appended bytes whose source may be at fault, and has yet to wait for others.
 	Frozen
 	// Unconfirmed rests on one endpoint or one address, and needs a cross-check.
 	Unconfirmed
@@ -114,7 +114,7 @@ func (f *Failures) runOf(v *wire.Verdict, began time.Duration) run {
 }
 
 // Weigh is the one rule for when a failed check counts: the same part has failed again on a later block, that block
-// was made after the order fell due, any appended bytes have changed or are fresh, and a cross-check has confirmed it.
+// was made after the order fell due, it has waited for other appended bytes, and a cross-check has confirmed it.
 // Where no block comes, the same one a block time later is a later one. began is no later than the start of the check.
 func (f *Failures) Weigh(v *wire.Verdict, due Due, began, now time.Duration) Strength {
 	first := f.runOf(v, began)
@@ -143,6 +143,9 @@ func (f *Failures) Weigh(v *wire.Verdict, due Due, began, now time.Duration) Str
 	}
 	return f.Strength
 }
+
+// Interrupt takes a check that showed nothing of the order. A failure must then be repeated afresh, but its wait for other bytes goes on.
+func (f *Failures) Interrupt() { *f = Failures{fetches: fetches{waitEnds: f.fetches.waitEnds}} }
 
 // Waits reports whether another check would come too soon.
 func (f *Failures) Waits(head uint64, now time.Duration) bool {

@@ -1,6 +1,7 @@
 package evidence
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -12,16 +13,17 @@ import (
 // fetches tells whether a source has moved while the checks with its bytes failed. Each executor may have an adapter of its
 // own, and each part of an order a feed of its own, so only two answers to one executor for one part can show that.
 type fetches struct {
-	// firsts are the first such answers. moved, if set, is the part that has since had another, or whose bytes are known to be fresh.
+	// firsts are the first such answers. moved, if set, is the part that has since had another.
 	firsts []fetch
 	moved  *part
-	// frozen means that the latest failure rests on bytes that are not known to have moved.
+	// frozen means that the latest failure is to wait for other bytes.
 	frozen bool
-	// testAt is when their age may next be tested.
-	testAt time.Duration
+	// waitEnds, unless zero, is when no failure waits any longer.
+	waitEnds time.Duration
 }
 
-// nextBytesPatience is how long even fresh bytes fail no order. A venue may want a price that was published after the order.
+// nextBytesPatience is how long an order may fail with a source's bytes, and wait for others. A venue may want a price that was
+// published after the order. But the longer it waits, the later it can trade. See journal/bug-299-steady-source.md.
 const nextBytesPatience = 30 * time.Second
 
 type fetch struct {
@@ -31,7 +33,7 @@ type fetch struct {
 }
 
 // MayBeTheSources reports whether a failure is a revert with bytes that no update call has verified. Nothing else tells a source's
-// fault from the order's own, so it never counts. A condition that is only false has taken its bytes.
+// fault from the order's own, so other bytes do not end its wait. A condition that is only false has taken its bytes.
 func MayBeTheSources(v *wire.Verdict) bool {
 	return IsRevert(&v.Failure) && v.Fetched != 0 && !v.Verified
 }
@@ -42,7 +44,7 @@ func IsRevert(f *order.Failure) bool {
 }
 
 // Fetched notes the bytes with which an executor's check failed. It comes before Weigh, unless the owner cannot wait for a source.
-func (f *Failures) Fetched(v *wire.Verdict, executor string) {
+func (f *Failures) Fetched(v *wire.Verdict, executor string, began time.Duration) {
 	seen, now := &f.fetches, fetch{executor, partOf(&v.Failure), v.Fetched}
 	seen.frozen = false
 	if now.hash == 0 || v.Verified && !IsRevert(&v.Failure) { // Both the update call and the condition have taken the bytes.
@@ -53,18 +55,7 @@ func (f *Failures) Fetched(v *wire.Verdict, executor string) {
 	} else if seen.firsts[i] != now {
 		seen.moved = &now.part
 	}
-	if v.Verified && v.Fresh { // Its source is only steady.
-		seen.moved = &now.part
-	}
-	seen.frozen = seen.moved == nil || *seen.moved != now.part
-}
-
-// WantsAgeTest reports whether it is time to ask if a Frozen failure's bytes are fresh. The tests thin out, since a second
-// helps only if the first was lost.
-func (f *Failures) WantsAgeTest(v *wire.Verdict, now time.Duration) bool {
-	if !v.Verified || now < f.Since+nextBytesPatience || now < f.fetches.testAt {
-		return false
-	}
-	f.fetches.testAt = now + min((now-f.Since-nextBytesPatience)/2, time.Minute)
-	return true
+	seen.waitEnds = cmp.Or(seen.waitEnds, began+nextBytesPatience)
+	moved := seen.moved != nil && *seen.moved == now.part && !MayBeTheSources(v)
+	seen.frozen = !moved && began < seen.waitEnds
 }

@@ -134,9 +134,6 @@ func (r *Rider) withSource(result Result, report *contracts.Report) Result {
 	if !failed || supply == nil {
 		return result
 	}
-	if result.Unread != 0 && supply.Update == nil {
-		return Unfed("its source names no update call to show whether its bytes are the cause, and " + result.Failure.Detail)
-	}
 	result.Fetched, result.Verified = chain.HashFetched(supply.Data), supply.Update != nil
 	return result
 }

@@ -2,7 +2,6 @@ package check
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -11,7 +10,7 @@ import (
 )
 
 // A check runs at its block's time, which has passed. Bytes that a call carries must also be good in the next block,
-// so their update call is run there too. See journal/bug-432-a-price-too-old-for-the-next-block.md.
+// so their update call is run at its time too. See journal/bug-432-a-price-too-old-for-the-next-block.md.
 
 // LastingTest is that run.
 type LastingTest struct {
@@ -21,30 +20,35 @@ type LastingTest struct {
 }
 
 // TestLasting adds the run for a block with this timestamp. It returns nil if there is none to make. feed may be nil.
-func (s *Sizing) TestLasting(p *Plan, from common.Address, feed *order.Feed, timestamp uint64) *LastingTest {
-	start := timestamp - 1 // A series has a block of its own before its call's.
-	if feed == nil || start <= s.Head.Time {
+func (p *Plan) TestLasting(from common.Address, feed *order.Feed, head *chain.Head, timestamp uint64) *LastingTest {
+	if feed == nil || timestamp <= head.Time+1 {
 		return nil
 	}
 	call := p.Update(*feed)
 	if call == nil {
 		return nil
 	}
-	series := chain.Series{
-		Calls: []chain.Query{{From: from, Call: *call, Append: feed, Gas: s.ample(), Price: s.Head.BaseFee}},
-		Start: start, BlockGas: s.Head.GasLimit, BaseFee: s.Head.BaseFee, Capped: true, Aside: true,
-	}
-	at := p.share(sharedRead{kind: chain.Simulate, update: true, feed: *feed}, chain.Query{Kind: chain.Simulate, Series: &series, Append: feed})
-	return &LastingTest{update{*feed, at}, timestamp - s.Head.Time}
+	run := chain.Query{Kind: chain.Call, From: from, Call: *call, Append: feed, Time: timestamp}
+	at := p.share(sharedRead{kind: chain.Call, update: true, feed: *feed}, run)
+	return &LastingTest{update{*feed, at}, timestamp - head.Time}
 }
 
-// Result passes if the run did on some endpoint, or if the endpoints say that they cannot make it. Silence is no pass, and nor is a rate limit.
-func (t *LastingTest) Result(answers []chain.Answer) Result {
-	switch run := &answers[t.at]; {
-	case run.Status != chain.Answered && run.Limit == 0:
-		return unknown("the update call of source %q could not be run at the next block's time: %s", t.feed.Source, run.Detail)
-	case run.Status != chain.Answered, run.Runs[0].Succeeded, slices.ContainsFunc(run.Voices, func(v chain.Voice) bool { return v.Succeeded }):
-		return Result{Passed: true}
+// Amend lets a check's pass stand only if the run has passed too, on as many endpoints. t may be nil.
+func (t *LastingTest) Amend(result Result, answers []chain.Answer) Result {
+	if t == nil || !result.Passed {
+		return result
 	}
-	return Unfed(chain.UpdateRefuses(t.feed, fmt.Sprintf("it would fail in the next block, %d s after the newest", t.ahead)))
+	run := &answers[t.at]
+	if run.Status == chain.Answered && run.Earlier != nil { // That is the block which two endpoints have.
+		run = &run.Earlier.Answer
+	}
+	switch {
+	case run.Status == chain.Reverted:
+		return Unfed(chain.UpdateRefuses(t.feed, fmt.Sprintf("it would fail in the next block, %d s after the newest", t.ahead)))
+	case run.Status != chain.Answered:
+		return unknown("the update call of source %q could not be run at the next block's time: %s", t.feed.Source, run.Detail)
+	case run.Short && !result.Alone:
+		return unknown("only one RPC endpoint has run the update call of source %q at the next block's time, which needs %s", t.feed.Source, chain.TimeOverride)
+	}
+	return result
 }

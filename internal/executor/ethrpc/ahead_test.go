@@ -7,23 +7,23 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"regexp"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/holiman/uint256"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
 // ahead checks a nonce, and a call that succeeds until a second before some time. That runs a second before it, and at it.
 func (n *witnessNode) ahead(t *testing.T, head *chain.Head, maxAge time.Duration) (nonce, good, old chain.Answer) {
 	end := head.Time + 12
 	run := func(at uint64) chain.Query {
-		call := chain.Query{From: testSigner, Call: order.Call{To: witness(expiring), Data: uint256.NewInt(end).PaddedBytes(32)}, Gas: 1_000_000, Price: head.BaseFee}
-		series := chain.Series{Calls: []chain.Query{call}, Start: at - 1, BlockGas: head.GasLimit, BaseFee: head.BaseFee, Capped: true, Aside: true}
-		return chain.Query{Kind: chain.Simulate, Series: &series}
+		return chain.Query{Kind: chain.Call, From: testSigner, Call: order.Call{To: witness(expiring), Data: uint256.NewInt(end).PaddedBytes(32)}, Time: at}
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), maxAge)
 	defer cancel()
@@ -33,11 +33,8 @@ func (n *witnessNode) ahead(t *testing.T, head *chain.Head, maxAge time.Duration
 
 func (n *witnessNode) seesAhead(t *testing.T) {
 	head := n.headAt(t, n.head.Number)
-	for range 2 { // The second knows the endpoint.
-		_, good, old := n.ahead(t, &head, time.Minute)
-		if good.Status != chain.Answered || old.Status != chain.Answered || !good.Runs[0].Succeeded || old.Runs[0].Succeeded {
-			t.Fatalf("before its end a call gives %+v, and then %+v", good, old)
-		}
+	if _, good, old := n.ahead(t, &head, time.Minute); good.Status != chain.Answered || old.Status != chain.Reverted {
+		t.Fatalf("before its end a call gives %+v, and then %+v", good, old)
 	}
 }
 
@@ -74,7 +71,8 @@ func stops(pattern *regexp.Regexp, status int) treatment {
 	}
 }
 
-func gethTreated(t *testing.T, treatments ...treatment) *witnessNode {
+// gethTreated also returns the URL of its gateway.
+func gethTreated(t *testing.T, treatments ...treatment) (*witnessNode, string) {
 	node := startGeth(t)
 	n := newWitnessNode(t, node)
 	gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -91,70 +89,54 @@ func gethTreated(t *testing.T, treatments ...treatment) *witnessNode {
 	}))
 	t.Cleanup(gateway.Close)
 	n.running = start(t, profileOf(node.chainID), gateway.URL)
-	return n
-}
-
-var ignoresTime, lacksSeries = rewrites(timeOverride, "]"), rewrites(seriesMethod, "eth_unknown")
-
-// Bugs 441, 442 and 299.
-func TestEitherWayRunsACallAtALaterTime(t *testing.T) {
-	for name, treat := range map[string]treatment{
-		"no eth_simulateV1":                lacksSeries,
-		"that never answers":               stops(seriesMethod, 0),
-		"that has a rate limit":            stops(seriesMethod, http.StatusTooManyRequests),
-		"an override that is ignored":      ignoresTime,
-		"one that is refused":              rewrites(timeOverride, ",{},{}]"),
-		"one that fails its whole request": stops(timeOverride, http.StatusBadGateway),
-	} {
-		t.Run(name, func(t *testing.T) { gethTreated(t, treat).seesAhead(t) })
-	}
+	return n, gateway.URL
 }
 
 // Bug 442.
-func TestAnEndpointWithNeitherWayInGoodTimeSaysSoAndAnswersTheRest(t *testing.T) {
-	t.Parallel()
-	for name, treat := range map[string]treatment{"lacking": lacksSeries, "silent": stops(seriesMethod, 0)} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			n := gethTreated(t, ignoresTime, treat)
-			head := n.headAt(t, n.head.Number)
-			eventually(t, "the check is answered", func() bool {
-				nonce, _, old := n.ahead(t, &head, time.Second)
-				if old.Status != chain.Unknown {
-					t.Fatalf("the run gives %+v", old)
-				}
-				return nonce.Status == chain.Answered && old.Limit == chain.NoMethod
-			})
-		})
+func TestACallAtALaterTimeNeedsNoSimulation(t *testing.T) {
+	n, url := gethTreated(t, stops(seriesMethod, 0))
+	if n.seesAhead(t); TryTimeOverride(t.Context(), *n.profile(), url) != nil {
+		t.Error("its trial fails")
 	}
 }
 
-// Bug 441.
-func TestARateLimitIsNotTakenForTheLackOfARunAhead(t *testing.T) {
+// Bugs 441 and 442.
+func TestAnEndpointThatObeysNoOverrideOfTheTimeGivesNoAnswerAndIsNamed(t *testing.T) {
 	t.Parallel()
-	for name, treatments := range map[string][]treatment{
-		"on the override":   {stops(timeOverride, http.StatusTooManyRequests), lacksSeries},
-		"on eth_simulateV1": {ignoresTime, stops(seriesMethod, http.StatusTooManyRequests)},
+	for name, c := range map[string]struct {
+		treat               treatment
+		answersRest, warned bool
+	}{
+		"it is ignored":              {rewrites(timeOverride, "]"), true, true},
+		"it is refused":              {rewrites(timeOverride, ",{},{}]"), true, true},
+		"it fails a whole request":   {stops(timeOverride, http.StatusBadGateway), false, true},
+		"it hangs a whole request":   {stops(timeOverride, 0), false, false},
+		"it has a limit on its rate": {stops(timeOverride, http.StatusTooManyRequests), false, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			n := gethTreated(t, treatments...)
-			head := n.headAt(t, n.head.Number)
-			for checks, began := 0, time.Now(); checks < 3 || time.Since(began) < lateFor+2*time.Second; checks++ {
-				if _, _, old := n.ahead(t, &head, 3*time.Second); old.Status != chain.Unknown || old.Limit != 0 {
-					t.Fatalf("the run gives %+v", old)
+			n, url := gethTreated(t, c.treat)
+			head, warned := n.headAt(t, n.head.Number), false
+			for began := time.Now(); !warned && time.Since(began) < chain.SilenceLimit*3/2; time.Sleep(100 * time.Millisecond) {
+				nonce, good, old := n.ahead(t, &head, 2*time.Second)
+				if good.Status != chain.Unknown || old.Status != chain.Unknown {
+					t.Fatalf("the runs give %+v and %+v", good, old)
 				}
-				time.Sleep(100 * time.Millisecond)
+				if c.answersRest && (nonce.Status != chain.Answered || !strings.Contains(old.Detail, chain.TimeOverride)) {
+					t.Fatalf("the nonce is %+v, and the run gives %+v", nonce, old)
+				}
+				n.locked(func(now time.Time) {
+					warned = slices.ContainsFunc(n.set.Warnings(now), func(w wire.Warning) bool { return strings.Contains(w.Detail, chain.TimeOverride) })
+				})
+			}
+			if warned != c.warned {
+				t.Errorf("it warns: %t", warned)
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			if TryTimeOverride(ctx, *n.profile(), url) == nil {
+				t.Error("its trial passes")
 			}
 		})
-	}
-}
-
-func TestOpenBug442ASilentSimulationHoldsUpNoOrderThoughTheOverrideIsIgnored(t *testing.T) {
-	knownbug.Expect(t, 442, "its orders wait for the run")
-	n := gethTreated(t, ignoresTime, stops(seriesMethod, 0))
-	head := n.headAt(t, n.head.Number)
-	if _, _, old := n.ahead(t, &head, time.Second); old.Status == chain.Unknown && old.Limit == 0 {
-		t.Error("its orders wait for the run")
 	}
 }

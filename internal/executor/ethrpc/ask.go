@@ -34,8 +34,6 @@ type asking struct {
 	// held counts the tries that wait for their budget. rationed means that one has met a rate limit, or that the request ended for want of budget.
 	held     atomic.Int32
 	rationed atomic.Bool
-	// waited means that one has waited for its budget.
-	waited atomic.Bool
 }
 
 // askingKey is that of a try's asking in its context.
@@ -66,7 +64,6 @@ func noteRationed(ctx context.Context) {
 // awaitBudget is sleep for a try that its budget holds back.
 func awaitBudget(ctx context.Context, wait time.Duration) bool {
 	if a, is := ctx.Value(askingKey{}).(*asking); is {
-		a.waited.Store(true)
 		a.held.Add(1)
 		defer a.held.Add(-1)
 	}

@@ -75,8 +75,7 @@ func (c *Client) inParts(ctx context.Context, purpose endpoint.Purpose, at order
 func (c *Client) carryOut(ctx context.Context, reading *endpoint.Reading, watched bool, answers []chain.Answer) (sequel *endpoint.Reading) {
 	var rationed atomic.Bool
 	run := func(part *endpoint.Part) error {
-		due := runsDue(ctx, !part.Strict)
-		a := asking{Client: c, request: &part.Request, patient: watched, prepare: func(try *endpoint.Try) attempt { return c.tryPart(part, try, due) }}
+		a := asking{Client: c, request: &part.Request, patient: watched, prepare: func(try *endpoint.Try) attempt { return c.tryPart(part, try) }}
 		err := a.run(ctx)
 		if a.rationed.Load() {
 			rationed.Store(true)
@@ -100,14 +99,14 @@ func (c *Client) carryOut(ctx context.Context, reading *endpoint.Reading, watche
 	return sequel
 }
 
-func (c *Client) tryPart(part *endpoint.Part, try *endpoint.Try, due time.Time) attempt {
+func (c *Client) tryPart(part *endpoint.Part, try *endpoint.Try) attempt {
 	queries, indexes := part.Asks(try)
 	return func(ctx context.Context, e *remote) (func(time.Time), error) {
 		var canaries []canary
 		if try.Leads {
 			canaries = canariesFor(queries, part.Strict)
 		}
-		answers, err := c.queryAhead(ctx, e, part.Block(), queries, canaries, due)
+		answers, err := c.queryAhead(ctx, e, part.Block(), queries, canaries)
 		if errors.Is(err, errNoBlock) || !slices.ContainsFunc(answers, func(a chain.Answer) bool { return a.Status != chain.Unknown || a.Limit != 0 }) {
 			return nil, err
 		}

@@ -24,8 +24,6 @@ const (
 	// stopGrace is how long a signed stop's check may fail before it gets a no-op. It cannot go back to rest, as an
 	// unsigned one does, but its lane stands still meanwhile. Any call in a line gets as long for a failure that does not count yet.
 	stopGrace = 5 * time.Second
-	// ageTestGas is for an update call that states none.
-	ageTestGas = 2_000_000
 )
 
 // crossChecks confirm failed checks. They wait for a second endpoint, so nothing else waits for them. A lane has two lines of them.
@@ -52,7 +50,6 @@ type crossCheckCase struct {
 	// failedAt is the block of the failed check. No older one may confirm it.
 	failedAt   uint64
 	crossCheck check.CrossCheck
-	ageTest    check.AgeTest
 	// For a slot, nonce is the index of the signer's nonce, and ownBytes what planOwnBytes returned.
 	nonce, ownBytes int
 }
@@ -97,11 +94,6 @@ func (l *Lane) stepCrossChecks(h *crossChecks) {
 		}
 		c.crossCheck = plan.CrossCheck(c.item.Spec, signer, otherSenders)
 		h.open = append(h.open, c)
-	}
-	for i := range h.open {
-		if c := &h.open[i]; c.item.TestsAge {
-			c.ageTest = l.sizing(&l.head).TestAge(&plan, signer, c.item.Spec, func(feed order.Feed) *order.Update { return l.cfg.Policy.UpdateWith(feed, ageTestGas) })
-		}
 	}
 	h.supplies = fetching{}
 	h.waiting = slices.Delete(h.waiting, 0, count)
@@ -156,7 +148,7 @@ func (l *Lane) heard(h *crossChecks, answers []chain.Answer) {
 		case result.Failure.Reason == order.Undecided, c.item.Measures && !result.TriggerFalse:
 		case c.slot == nil:
 			findings = append(findings, l.verdictOn(&c.item, &result, &h.head))
-			findings[len(findings)-1].Fresh = c.ageTest.Passed(answers)
+			findings[len(findings)-1].Fresh = c.item.TestsAge
 		case c.slot.failures.Strength < evidence.Unconfirmed: // It has passed a check since.
 		case c.lacksWordOnBytes(&result, answers):
 		case answers[c.nonce].Status == chain.Answered && order.Nonce(answers[c.nonce].Number.Uint64()) <= c.slot.Order.Nonce:
@@ -170,15 +162,11 @@ func (l *Lane) heard(h *crossChecks, answers []chain.Answer) {
 }
 
 func (l *Lane) verdictOn(item *wire.Item, result *check.Result, head *chain.Head) wire.Verdict {
-	verdict := wire.Verdict{
+	return wire.Verdict{
 		Order: item.Order, Revision: item.Spec.Revision, Turn: item.Turn, Block: head.Number, Made: head.Time,
 		Failure: result.Failure, TriggerFalse: result.TriggerFalse, Support: result.Support, Unfed: result.Unfed, Fetched: result.Fetched, Verified: result.Verified,
 		InCompany: result.InCompany, Unread: result.Unread, BlockTime: l.cfg.Profile.BlockTime, MaxHeadAge: l.cfg.Profile.MaxHeadAge,
 	}
-	if verdict.Support == wire.Confirmed && evidence.MayBeTheSources(&verdict) { // It is not shown to be the order's own.
-		verdict.Support = wire.OneView
-	}
-	return verdict
 }
 
 // weigh takes a signed order's failed check, which began at a time. Until it counts, the call is neither sent nor stopped.

@@ -240,7 +240,7 @@ func (l *Lane) check(b *batch, items []wire.Item) {
 		in.checks[i] = j.plan.Order(item.Spec, l.state.ID.Signer, item.Spec.GasLimit, item.After)
 		j.plan.Reprice(&in.checks[i], item.Gas)
 		in.runs[i] = l.planRuns(j, &item)
-		in.lasting[i] = in.sizing.TestLasting(&j.plan, l.state.ID.Signer, item.Spec.Append, l.cfg.Profile.ComingTime(j.head.Time, j.stamp.Wall.Std()))
+		in.lasting[i] = j.plan.TestLasting(l.state.ID.Signer, item.Spec.Append, &j.head, l.cfg.Profile.ComingTime(j.head.Time, j.stamp.Wall.Std()))
 	}
 	queries := j.plan.Queries
 	if b.fetched != nil {
@@ -380,11 +380,7 @@ func (l *Lane) resultOf(j *job, i int, answers []chain.Answer) check.Result {
 	if lack := l.awaitsCode(item.Spec, &result, answers); lack != nil {
 		result = *lack
 	}
-	if test := in.lasting[i]; result.Passed && test != nil {
-		if verdict := test.Result(answers); !verdict.Passed {
-			result = verdict
-		}
-	}
+	result = in.lasting[i].Amend(result, answers)
 	if at := in.limitTests[i]; result.Passed && at >= 0 && answers[at].Limit == chain.OutOfGas {
 		l.testLimitsUntil = l.now + limitsTestedFor
 		result = check.Unfit(&answers[at], "its gas_limit is too low for any transaction with its data: %s", answers[at].Detail)

@@ -31,9 +31,9 @@ type oracleRig struct {
 	// undeployed means that there is no code at the verifier.
 	undeployed bool
 	findings   []wire.Verdict
-	// chainID is simulatedID if zero. simulation, if set, answers each series.
-	chainID    uint64
-	simulation func(*chain.Series) chain.Answer
+	// chainID is simulatedID if zero. ahead, if set, answers each call at a later time.
+	chainID uint64
+	ahead   func(timestamp uint64) chain.Answer
 }
 
 func (r *oracleRig) Ready(ready *wire.Ready) {
@@ -45,8 +45,8 @@ func (r *oracleRig) answer(q *chain.Query) chain.Answer {
 	a := chain.Answer{Status: chain.Answered, Agreed: true, Data: make([]byte, 32)}
 	revert := func(why string) chain.Answer { return chain.Answer{Status: chain.Reverted, Agreed: true, Detail: why} }
 	switch {
-	case q.Kind == chain.Simulate && r.simulation != nil:
-		return r.simulation(q.Series)
+	case q.Time != 0 && r.ahead != nil:
+		return r.ahead(q.Time)
 	case q.Call.To == verifier && r.undeployed:
 		a.Number.SetOne()
 	case !bytes.Contains(q.Call.Data, []byte("signature")):
@@ -127,7 +127,7 @@ func TestASourcesFaultNeverCountsAgainstAnOrder(t *testing.T) {
 			}
 			r.start(false)
 			for _, got := range append(r.crossCheck(spec), r.check(t, spec)) {
-				if !evidence.MayBeTheSources(&got) || got.Support == wire.Confirmed {
+				if !evidence.MayBeTheSources(&got) {
 					t.Errorf("%s, with no update call: the verdict is %+v", name, got)
 				}
 			}

@@ -78,10 +78,6 @@ func (h *heldLane) completeCalls(answers []chain.Answer, at order.BlockRef, quer
 
 func (c *modelChain) simulate(b *block, series *chain.Series) (runs []chain.Run) {
 	for _, q := range series.Calls {
-		if q.Call.To == updates[0].Call.To && series.Start > b.Time+priceLasts && !c.source.takesAnyAge {
-			runs = append(runs, chain.Run{})
-			continue
-		}
 		if q.Call.To == guard {
 			run, used := b.carry(q.From, q.Call, q.Gas, false)
 			runs = append(runs, chain.Run{Succeeded: !run.reverted, GasUsed: used})

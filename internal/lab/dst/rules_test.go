@@ -312,7 +312,7 @@ func (k *checker) auditEnd(r *record, now order.Time) {
 		k.w.counts["ended: confirmed"]++
 	} else {
 		k.w.counts["ended: "+string(o.Failure.Reason)]++
-		require(k.justified(r, now) && k.ownFailure(r, r.firstSent), "%s fails without cause: %v", r.key, *o.Failure)
+		require(k.justified(r, now) && k.ownFailure(r, r.firstSent) || k.outwaitedUnverifiedBytes(r), "%s fails without cause: %v", r.key, *o.Failure)
 	}
 	if !o.HasSlot() {
 		require(o.State == order.Failed, "%s confirms without a slot", r.key)

@@ -2,6 +2,7 @@ package dst
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"testing"
@@ -24,9 +25,6 @@ const spoiltMark = "-spoilt"
 // updates verify the source's bytes.
 var updates = []policy.Update{{Feed: order.Feed{Source: "prices"}, Call: order.Call{To: common.Address{0x0a}, Value: uint256.Int{updateFee}, Data: []byte("verify")}}}
 
-// priceLasts is in seconds.
-const priceLasts = 3600
-
 // unknownID is one that no source has.
 const unknownID = "mistyped"
 
@@ -36,6 +34,8 @@ type source struct {
 	fetches int
 	// spoils means that while it is down it gives spoilt bytes, and not an error.
 	spoils bool
+	// spoiltAt is when it first did.
+	spoiltAt time.Duration
 	// ages means that while it is slow, its bytes are too old for the oracle by the time that they are mined.
 	ages bool
 	// downFor, if set, is an executor whose own adapter is dead.
@@ -48,8 +48,6 @@ type source struct {
 	delay time.Duration
 	// steady means that it gives the same bytes each time.
 	steady bool
-	// takesAnyAge means that its update call does not refuse bytes that are older than priceLasts.
-	takesAnyAge bool
 	// mark ends the bytes that it gives while it is up.
 	mark string
 	// tooOld, if set, ends bytes that every check now refuses.
@@ -98,6 +96,7 @@ func (s *source) fetch(w *world, asker *host, queries []chain.Query) (whole []ch
 			fetched[feed] = chain.Fetched{Err: errors.New("it is down")}
 			w.counts["failed fetches"]++
 			if s.down && s.spoils {
+				s.spoiltAt = cmp.Or(s.spoiltAt, w.now)
 				fetched[feed] = chain.Fetched{Data: fmt.Append(nil, fetchMark, s.fetches, spoiltMark)}
 			}
 		}
@@ -149,18 +148,18 @@ func sameCall(a, b *order.Spec) bool {
 	return a.Call.Equal(b.Call) && (a.Append == nil) == (b.Append == nil)
 }
 
-// Bug 38. Only one of the two sources has an update call.
-func TestEverNewBytesThatTheContractRefusesEndNoOrder(t *testing.T) {
+// Bugs 38 and 247. Only one of the two sources has an update call.
+func TestEverNewBytesThatTheContractRefusesEndNoOrderWhoseUpdateCallRefusesThem(t *testing.T) {
 	scenario(t, publicPool, func(w *world, c *modelChain) {
 		c.source.down, c.source.spoils = true, true
 		verified, bare := w.newOrder(c, 0), w.newOrder(c, 0)
 		verified.Append, bare.Append = &order.Feed{Source: "prices", ID: "a"}, &order.Feed{Source: "others", ID: "a"}
 		w.submit(verified, bare)
-		w.run(time.Minute)
-		for _, spec := range []*order.Spec{verified, bare} {
-			require(w.order(spec).State == order.Queued, "%s is %s", spec.Key, w.order(spec).State)
-		}
+		w.run(bytesPatience - time.Second)
+		require(w.order(bare).State == order.Queued, "with no update call it is %s at once", w.order(bare).State)
+		w.run(bytesPatience + time.Second)
+		require(w.order(verified).State == order.Queued && w.order(bare).State == order.Failed, "they are %s and %s", w.order(verified).State, w.order(bare).State)
 		c.source.down = false
-		require(w.until(30*time.Second, func() bool { return w.order(verified).HasSlot() && w.order(bare).HasSlot() }), "they are not signed")
+		require(w.until(30*time.Second, func() bool { return w.order(verified).HasSlot() }), "it is not signed")
 	})
 }

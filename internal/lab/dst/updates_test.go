@@ -135,7 +135,7 @@ func TestGuardedOrdersWithSources(t *testing.T) {
 		verified, bare, other := fed(w.newOrder(c, 0), "prices", "a"), fed(w.newOrder(c, 0), "others", "a"), w.newOrder(c, 0)
 		w.submit(verified, bare, other)
 		w.confirms(other)
-		w.run(30 * time.Second)
+		w.run(bytesPatience - 5*time.Second)
 		for spec, why := range map[*order.Spec]string{verified: "its update call refuses", bare: "names no update call"} {
 			o := w.order(spec)
 			require(o.State == order.Queued && strings.Contains(o.LastCheck.Failure.Detail, why), "%s is %s: %+v", spec.Key, o.State, o.LastCheck)

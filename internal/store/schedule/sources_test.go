@@ -131,7 +131,7 @@ func TestALaneTakesOtherOrdersWhileSomeWaitInItForASource(t *testing.T) {
 	}
 }
 
-// Bug 38: prices that moved, and were all too old, too new or wrongly signed, failed sound orders.
+// Bug 38: prices that moved, and were all too old, too new or wrongly signed, failed sound orders at once. Bug 247 ends the wait.
 func TestARevertWithBytesThatNothingVerifiesWaitsUnderASteadyWarning(t *testing.T) {
 	for reason, detail := range map[order.Reason]string{order.SimulationReverted: "too old", order.PreconditionFailed: "preconditions[0]: its call reverted: too old"} {
 		r, fetched := newRig(4), uint64(0)
@@ -140,7 +140,7 @@ func TestARevertWithBytesThatNothingVerifiesWaitsUnderASteadyWarning(t *testing.
 			fetched++
 			return failure(reason, detail, fetched)
 		}
-		for second := range 120 {
+		for second := range 29 {
 			r.signFor(1)
 			if why := r.queue.Unfed(r.clock.Monotonic); second > 10 && !strings.Contains(why, "names no update call") || r.ended() {
 				t.Fatalf("after %d s the warning is %q, and the rulings are %+v", second, why, r.ruled)
@@ -148,6 +148,11 @@ func TestARevertWithBytesThatNothingVerifiesWaitsUnderASteadyWarning(t *testing.
 		}
 		if r.verdict = nil; r.signFor(2) != 1 {
 			t.Error("it is not signed once the source has mended")
+		}
+		r.submit(order.Spec{Key: "second", Append: pulled.Append})
+		r.verdict = func(*order.Spec) *wire.Verdict { return failure(reason, detail, 1) }
+		if r.signFor(33); !r.ended() {
+			t.Errorf("a revert as %s does not count after 30 s", reason)
 		}
 	}
 }

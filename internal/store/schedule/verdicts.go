@@ -154,11 +154,11 @@ func (s *Scheduler) judge(ln *Lane, t *Ticket, item *wire.Item, verdict *wire.Ve
 	case spent != nil:
 		verdict = &wire.Verdict{Block: verdict.Block, Failure: *spent}
 	case verdict.Unfed:
-		t.failures = evidence.Failures{}
+		t.failures.Interrupt()
 		s.awaitSource(ln, t, item, verdict, verdict.Failure.Detail, r)
 		return
 	case reason == order.Undecided:
-		t.failures = evidence.Failures{}
+		t.failures.Interrupt()
 		if verdict.Needs != 0 && verdict.Needs < t.chain.price() {
 			if !t.order.Spec.MaxFee.IsZero() { // A passing fault may have raised its limit past what that can ever cover.
 				t.gasLimit = 0
@@ -218,9 +218,9 @@ func (s *Scheduler) show(t *Ticket, block uint64, delay order.Failure, r *ruling
 func (s *Scheduler) counts(ln *Lane, t *Ticket, item *wire.Item, verdict *wire.Verdict, began time.Duration, r *rulings) bool {
 	spec, now := t.order.Spec, s.now.Monotonic
 	if spec.Exclusive && t.failures.Since <= t.tagSeat().undoneAt { // Its failures so far may rest on what a reorg undid.
-		t.failures = evidence.Failures{}
+		t.failures.Interrupt()
 	}
-	t.failures.Fetched(verdict, ln.state.Holder)
+	t.failures.Fetched(verdict, ln.state.Holder, began)
 	standing := t.failures.Weigh(verdict, evidence.DueAt(spec, t.checkableSince, now, s.now.Interval()), began, now)
 	retry := s.noteRevert(ln, t, verdict) && (t.triesAnother(&verdict.Failure, now) || standing == evidence.Senders)
 	keepsTurn := false
@@ -228,7 +228,7 @@ func (s *Scheduler) counts(ln *Lane, t *Ticket, item *wire.Item, verdict *wire.V
 	case retry && standing != evidence.Own && len(item.After) == 0 && s.betterLane(ln, t) != nil:
 		s.enter(t, ready)
 		return false
-	case evidence.MayBeTheSources(verdict):
+	case evidence.MayBeTheSources(verdict) && (standing <= evidence.Frozen || spec.Trigger != nil):
 		s.awaitSource(ln, t, item, verdict, unverified+verdict.Failure.Detail, r)
 		return false
 	case spec.Trigger != nil: // It only goes back to rest.
@@ -237,9 +237,6 @@ func (s *Scheduler) counts(ln *Lane, t *Ticket, item *wire.Item, verdict *wire.V
 		// Only one executor's answers can show that the source moves, and only another's adapter may be sound. So they take turns.
 		if t.frozenOn = cmp.Or(t.frozenOn, ln); ln != t.frozenOn {
 			t.backTo = t.frozenOn
-		}
-		if t.failures.WantsAgeTest(verdict, now) {
-			s.askCrossCheck(t, item, verdict, r)
 		}
 		s.awaitSource(ln, t, item, verdict, noNewBytes+verdict.Failure.Detail, r)
 		return false
@@ -259,7 +256,7 @@ func (s *Scheduler) counts(ln *Lane, t *Ticket, item *wire.Item, verdict *wire.V
 
 // askCrossCheck has a failure confirmed.
 func (s *Scheduler) askCrossCheck(t *Ticket, checked *wire.Item, verdict *wire.Verdict, r *rulings) {
-	item := wire.Item{Order: t.order.ID, Spec: t.order.Spec, Turn: checked.Turn, Unread: t.unread, TestsAge: t.failures.Strength == evidence.Frozen}
+	item := wire.Item{Order: t.order.ID, Spec: t.order.Spec, Turn: checked.Turn, Unread: t.unread}
 	item.LeftGuard, item.Reached = t.order.LeftGuard, t.reached
 	item.OwnGas = item.Spec.GasLimit != 0 && t.gasLimit != 0 // Its own limit may have met a node's cap.
 	if len(r.crossChecks) == 0 || r.crossChecks[len(r.crossChecks)-1].Guard != t.guard {
@@ -328,7 +325,7 @@ func (s *Scheduler) takeFinding(t *Ticket, r *rulings) {
 		s.rule(t, finding, r)
 		return
 	}
-	if t.state != ready && t.state != asleep || t.nap.doom != nil || t.failures.Strength < evidence.Frozen || t.order.Spec.Revision != finding.Revision {
+	if t.state != ready && t.state != asleep || t.nap.doom != nil || t.failures.Strength < evidence.Unconfirmed || t.order.Spec.Revision != finding.Revision {
 		return
 	}
 	ofEarlierTry := len(t.order.Tries) > 0 && finding.Block < t.order.MinBlock
