@@ -156,14 +156,12 @@ func (c *cluster) upgradeOutdated() {
 	c.awaitStatus("status asks for an upgrade", func(s *client.Status) bool {
 		return slices.ContainsFunc(s.Warnings, func(w client.Warning) bool { return w.Kind == "upgrade_needed" })
 	})
+	eventually(c.t, "no lane has a holder", func() bool {
+		return !slices.ContainsFunc(must.Get(c.api.Lanes(c.ctx())), func(lane client.Lane) bool { return lane.Holder != "" })
+	})
 	for key, want := range releasedOrders {
 		if got := c.order(key).State; got != want.state {
 			c.t.Errorf("before the upgrade %s is %s, and was %s", key, got, want.state)
-		}
-	}
-	for _, lane := range must.Get(c.api.Lanes(c.ctx())) {
-		if lane.Holder != "" {
-			c.t.Errorf("before the upgrade %s holds a lane", lane.Holder)
 		}
 	}
 	c.upgradeNow()

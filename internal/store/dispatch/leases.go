@@ -159,7 +159,7 @@ func (l *Leader) alive(s *session) bool {
 // fit reports whether an executor can serve a lease. Following a chain needs no signer.
 func (l *Leader) fit(s *session, ls *lease) bool {
 	_, follows := ls.user.(*chainState)
-	return l.alive(s) && !s.beat.Leaving && !s.beat.Deaf && (follows || s.beat.CanSign) && slices.Contains(s.beat.Chains, ls.id.ChainID)
+	return !l.isOutdated() && l.alive(s) && !s.beat.Leaving && !s.beat.Deaf && (follows || s.beat.CanSign) && slices.Contains(s.beat.Chains, ls.id.ChainID)
 }
 
 // candidate returns the executor with the fewest leases of those that have been fit for a time, or nil. It passes over one that has
@@ -197,9 +197,6 @@ func (ls *lease) settleUnread() {
 }
 
 func (l *Leader) reviewLeases() {
-	if l.isOutdated() {
-		return
-	}
 	fewest := len(l.lanes)
 	for _, s := range l.sessions {
 		if l.alive(s) {
