@@ -9,4 +9,6 @@ type Nonces struct{ Lowest, Highest order.Nonce }
 type Pools struct {
 	Nonces  []Nonces
 	Unheard []int
+	// Seconded has, for each signer, the highest nonce that a quorum of them reaches, or zero.
+	Seconded []order.Nonce
 }

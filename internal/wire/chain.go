@@ -260,6 +260,8 @@ type Account struct {
 	Quiet bool
 	// Lone means that Balance rests on one endpoint, where two are needed.
 	Lone bool
+	// Unseconded is how far Pending is past what a quorum of the endpoints shows. The leader takes it off, and keeps it out of the log.
+	Unseconded order.Nonce
 }
 
 // Unreadable is why a trigger's probe has no value.

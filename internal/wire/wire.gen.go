@@ -16,8 +16,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Account) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = (*packedAddress)(&z.Signer).MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Signer")
@@ -40,6 +40,11 @@ func (z *Account) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.Quiet)
 	o = msgp.AppendBool(o, z.Lone)
+	o, err = z.Unseconded.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Unseconded")
+		return
+	}
 	return
 }
 
@@ -100,6 +105,14 @@ func (z *Account) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Unseconded.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unseconded")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -114,7 +127,7 @@ func (z *Account) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Account) Msgsize() (s int) {
-	s = 1 + (*packedAddress)(&z.Signer).Msgsize() + z.Nonce.Msgsize() + (*packedAmount)(&z.Balance).Msgsize() + z.Pending.Msgsize() + msgp.BoolSize + msgp.BoolSize
+	s = 1 + (*packedAddress)(&z.Signer).Msgsize() + z.Nonce.Msgsize() + (*packedAmount)(&z.Balance).Msgsize() + z.Pending.Msgsize() + msgp.BoolSize + msgp.BoolSize + z.Unseconded.Msgsize()
 	return
 }
 

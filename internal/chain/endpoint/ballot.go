@@ -57,17 +57,14 @@ func Any[T any](s *Set, number uint64, now time.Time) *Ballot[T, T] {
 func (s *Set) Nonces(thorough bool, now time.Time) *Ballot[[]chain.Nonces, chain.Pools] {
 	return newBallot(s, Queries, needSound, now, func(votes []vote[[]chain.Nonces], now time.Time) (pools chain.Pools, ok bool, _ progress) {
 		var heard panel
+		var lists [][]chain.Nonces
 		for _, v := range votes {
-			if v.by.wrong() {
-				continue
+			if !v.by.wrong() {
+				heard, lists = append(heard, v.by), append(lists, v.value)
 			}
-			heard = append(heard, v.by)
-			if !ok {
-				pools.Nonces, ok = slices.Clone(v.value), true
-			}
-			for i, own := range v.value {
-				pools.Nonces[i] = chain.Nonces{Lowest: min(pools.Nonces[i].Lowest, own.Lowest), Highest: max(pools.Nonces[i].Highest, own.Highest)}
-			}
+		}
+		if ok = len(heard) > 0; ok {
+			pools = joinPools(lists, s.quorum())
 		}
 		for _, e := range s.all {
 			if !slices.Contains(heard, e) {
@@ -77,6 +74,23 @@ func (s *Set) Nonces(thorough bool, now time.Time) *Ballot[[]chain.Nonces, chain
 		awaited := func(e *Endpoint) bool { return !slices.Contains(heard, e) && !e.Budget.overdrawn(now) }
 		return pools, ok, progress{wanting: thorough || len(heard) < 2 || slices.ContainsFunc(s.all, awaited)}
 	})
+}
+
+// joinPools takes one list from each endpoint.
+func joinPools(lists [][]chain.Nonces, quorum int) chain.Pools {
+	pools := chain.Pools{Nonces: slices.Clone(lists[0]), Seconded: make([]order.Nonce, len(lists[0]))}
+	highest := make([]order.Nonce, len(lists))
+	for i := range pools.Nonces {
+		joined := &pools.Nonces[i]
+		for j, list := range lists {
+			joined.Lowest, highest[j] = min(joined.Lowest, list[i].Lowest), list[i].Highest
+		}
+		slices.Sort(highest)
+		if joined.Highest = highest[len(highest)-1]; len(highest) >= quorum {
+			pools.Seconded[i] = highest[len(highest)-quorum]
+		}
+	}
+	return pools
 }
 
 // OutsideTxs finds the agreed contents of some of a block's transactions.

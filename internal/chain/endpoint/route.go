@@ -121,11 +121,15 @@ func (s *Set) Route(signer common.Address, nonces Span, retry bool, tried []*End
 		}
 	}
 	// A lane that only asks for its pending nonce may be stopped by a false one, and makes no read that would show it.
+	// No test can disprove one either, so the lane moves on, unless that would part it from transactions that wait there.
 	r.probes++
 	if !nonces.empty() {
 		r.probes = 0
 	} else if r.probes%probesPerExam == 0 {
 		s.examine(e)
+		if next := s.nextAfter(e, bad); next != nil && r.given.To <= r.mined {
+			*r = route{home: next, mined: r.mined}
+		}
 	}
 	r.last = e
 	return e

@@ -117,6 +117,7 @@ func (f *Follower) readAccounts(ctx context.Context, source Source, l *look, see
 		account := wire.Account{Signer: signer, Nonce: order.Nonce(nonce.Number.Uint64()), Balance: balance.Number, Lone: balance.Short}
 		if everywhere.Nonces != nil {
 			account.Pending = everywhere.Nonces[i].Highest
+			account.Unseconded = account.Pending - everywhere.Seconded[i]
 			account.Quiet = everywhere.Nonces[i] == chain.Nonces{Lowest: account.Nonce, Highest: account.Nonce}
 		}
 		seen.Accounts = append(seen.Accounts, account)

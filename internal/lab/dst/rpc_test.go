@@ -121,6 +121,9 @@ func (n *node) pending(key int) order.Nonce {
 }
 
 func (n *node) reportedPending(key int) order.Nonce {
+	if n.lie == stalePool {
+		return n.pending(key) + 1
+	}
 	if n.chain.PendingNonce {
 		return n.falseNonce(n.pending(key))
 	}

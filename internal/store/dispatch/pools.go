@@ -30,6 +30,8 @@ const (
 type restartFence struct {
 	// unheard are the endpoints that the last reading of the pools lacked.
 	unheard []int
+	// contested means that in that reading one endpoint alone showed a nonce that the journal lacks.
+	contested bool
 	// neededAt is when a reading first left the need for a fence, or zero.
 	neededAt time.Duration
 	// passedAt is when a lane was first past it, or zero.
@@ -58,17 +60,39 @@ func (l *Leader) weighPools(c *chainState, seen *wire.Observation) {
 	}
 	id := c.state.ID
 	c.fence.unheard, seen.Unheard = seen.Unheard, nil
+	seen.Accounts, c.fence.contested = c.seconded(seen.Accounts)
 	if !l.mayHideLostCalls(c) {
 		seen.Compared = seen.Compared || l.ledger.Restarted(id) && len(seen.Accounts) == len(c.lanes)-len(c.omitted)
 		return
 	}
-	seen.Compared, seen.Accounts = false, slices.Clone(seen.Accounts)
+	seen.Compared = false
 	for i := range seen.Accounts {
 		if account := &seen.Accounts[i]; len(c.fence.unheard) > 0 {
 			account.Pending = max(account.Pending, l.ledger.Pending(id, account.Signer))
 		}
 	}
 }
+
+// seconded returns accounts without the nonces past the journal that only one endpoint shows, and whether there were any.
+// Those may be a lost call's or false, and nothing that can be read tells which. So they halt nothing, and a fence settles them.
+func (c *chainState) seconded(shown []wire.Account) (accounts []wire.Account, contested bool) {
+	accounts = slices.Clone(shown)
+	for i := range accounts {
+		a := &accounts[i]
+		highest := max(a.Pending, a.Nonce)
+		a.Pending, a.Unseconded = a.Pending-a.Unseconded, 0
+		j := slices.IndexFunc(c.lanes, func(ln *laneState) bool { return ln.id.Signer == a.Signer })
+		if j < 0 || !c.lanes[j].state.Started {
+			continue
+		}
+		explained := max(a.Pending, c.lanes[j].state.Next, c.lanes[j].state.Mined)
+		a.Nonce, contested = min(a.Nonce, explained), contested || highest > explained
+	}
+	return accounts, contested
+}
+
+// hasUnsurePool reports whether the last reading leaves open what some endpoint's pool holds.
+func (f *restartFence) hasUnsurePool() bool { return len(f.unheard) > 0 || f.contested }
 
 // mayHideLostCalls also starts the fences that will end that.
 func (l *Leader) mayHideLostCalls(c *chainState) bool {
@@ -101,10 +125,12 @@ func (ln *laneState) awaitsStart() bool {
 // window relies on the pools that can be read. One that is hidden, but is mined from, shows its next call once those before it are gone.
 func (l *Leader) fenceLength(c *chainState) uint64 {
 	switch window := l.windowToFence(c); {
-	case window <= wire.CheapFence || len(c.fence.unheard) > 0:
+	case window <= wire.CheapFence || c.fence.hasUnsurePool():
 		return window
 	case c.hidesPool():
 		return wire.CheapFence
+	case slices.ContainsFunc(c.lanes, func(ln *laneState) bool { return ln.state.Fence != 0 }): // Its own no-ops now explain whatever a pool shows.
+		return window
 	}
 	return 0
 }
