@@ -89,6 +89,8 @@ type Lane struct {
 	Diagnosis
 	// FirstNonce is where the journal starts.
 	FirstNonce uint64 `json:"first_nonce"`
+	// UsedNonce is the next nonce of a key that was used before its lane. The lane starts once an operator has accepted it.
+	UsedNonce uint64 `json:"used_nonce,omitzero"`
 	// FinalNonce is the first nonce that is not final.
 	FinalNonce uint64 `json:"final_nonce"`
 	// MinedNonce is the first nonce that is not mined.

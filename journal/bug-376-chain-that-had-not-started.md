@@ -1,6 +1,6 @@
 # Bug 376: a rollback to before a known chain had started goes unnoticed
 
-**Open.** It is what remains of [bug 426](bug-426-chain-newer-than-the-snapshot.md).
+**Fixed in version 8.** It is what remains of [bug 426](bug-426-chain-newer-than-the-snapshot.md).
 
 **How it shows.** Every disk goes back to a moment when no lane of a chain had started: in the cluster's first second, or while that chain had never answered. Following begins at the head, past the lost calls, so repeated keys trade again. Below version 7, that holds for any chain that is newer than the snapshot.
 
@@ -17,3 +17,9 @@ A second reader, a model, found no sound fix either, and built nothing. The kept
 Recording a lane's first nonce before it trades is no help, since the snapshot is from before that record too.
 
 **Tests.** `TestOpenBug376AChainThatWasAddedButNotStartedIsHaltedToo` and `TestOpenBug376AChainThatIsPutBackAfterTheRestartHasClearedIsHalted` are expected to fail.
+
+## Fixed in version 8
+
+No rule that reads only the chain and the kept state can tell the two histories apart, so Kestrel now [asks the operator](used-keys.md). Both tests became cases of `TestAUsedKeyWaitsForAnOperatorWhateverCameBefore`.
+
+A key that the lost history both added and removed is still not read. That has no fix, since nothing that is left holds its address, and is a limit in the guarantees.

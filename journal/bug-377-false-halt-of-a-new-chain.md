@@ -1,6 +1,6 @@
 # Bug 377: a new chain halts for a restart that is long over
 
-**Open, but narrowed.** An independent tester, a model, found it. The fix of [bug 426](bug-426-chain-newer-than-the-snapshot.md) made it.
+**Fixed in version 8.** An independent tester, a model, found it. The fix of [bug 426](bug-426-chain-newer-than-the-snapshot.md) made it.
 
 **How it showed.** A chain was removed, and every node restarted. Later a rolling restart added another, on which a key had been used. It halted until an operator resumed it. Nothing was lost or doubled.
 
@@ -18,3 +18,8 @@
 The ledger sees the same in both cases: a chain that has yet to clear a restart, and a new one with a used key. So one rule halts both or neither, and a false halt is the smaller harm.
 
 **Left to try.** Looking for the cluster's mark in the key's last transaction, as for [bug 376](bug-376-chain-that-had-not-started.md).
+
+## Fixed in version 8
+
+Nothing halts for a used key any more. Its lane [waits for an operator](used-keys.md), whether or not a restart is unproved. Beside a dead chain, a new one still pays for a fence.
+The expected failure became a case of `TestAUsedKeyWaitsForAnOperatorWhateverCameBefore`.

@@ -5,8 +5,8 @@ So I listed every read of a chain, with what rests on it.
 
 | Read | What rests on it | It now takes | Test with one endpoint wrong |
 |---|---|---|---|
-| Pending nonces, after every store restarts | Whether the journal has lost data | Every endpoint, or [a fence](restart-fence.md) | `TestAfterATotalRestartNoCallIsSignedWhileAnUnreadPoolMayHoldALostOne` |
-| Pending nonces, at other times | A halt that lifts by itself, and when to resend | One. It only delays. | `TestAFalsePendingNonceStopsALaneOnlyUntilItsEndpointIsTested` |
+| Pending nonces, after every store restarts | Whether the journal has lost data | Two for a halt, and otherwise [a fence](restart-fence.md): [bug 507](bug-507-one-endpoint-halts-a-restart.md) | `TestAfterATotalRestartNoCallIsSignedWhileAnUnreadPoolMayHoldALostOne` |
+| Pending nonces, at other times | A halt that lifts by itself, and when to resend | Two for the halt. One delays a lane for 2 s: [bug 546](bug-546-stale-pool-stops-a-lane.md) | `TestAFalsePendingNonceStopsALaneOnlyUntilItsEndpointIsTested` |
 | The highest head | No check is made below it | One, until that block is gone: [bug 256](bug-256-lone-block-stops-an-idle-chain.md) | `TestABlockThatOneEndpointShowedIsForgottenOnceItIsGone` |
 | The second endpoint's head | The block that a check rests on | One, within `max_head_age`: [bug 273](bug-273-old-block-after-a-pause.md) | `TestAnExecutorThatWakesSignsNothingOnTheBlockOfAnEndpointThatFrozeMeanwhile` |
 | Triggers, conditions, simulations, estimates, code | A firing, a signature, a failure | Two, as before | `TestOneWrongEndpointChangesNoOrdersFate` |

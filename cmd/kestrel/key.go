@@ -4,12 +4,15 @@ import (
 	"context"
 	"crypto/ecdsa"
 	"fmt"
+	"io"
 	"os"
 	"slices"
 	"strings"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
 
+	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/cli"
 	"github.com/kestrel-perps/kestrel/internal/cli/setup"
 	"github.com/kestrel-perps/kestrel/internal/cli/tables"
@@ -22,6 +25,7 @@ type keyCmd struct {
 	cli.ConfigFlag
 	Add    keyAddCmd    `cmd:"" help:"Make a key, or name one in a KMS or an HSM, and print its address."`
 	Import keyImportCmd `cmd:"" help:"Take over an existing key, which nothing else may use from then on."`
+	Accept keyAcceptCmd `cmd:"" help:"Let the lane of a key that has been used before start. Never do this after the stores have lost data: run 'kestrel recover begin' then."`
 	List   keyListCmd   `cmd:"" help:"List the addresses and their shards."`
 }
 
@@ -87,7 +91,28 @@ func (c *keyImportCmd) Run(parent *keyCmd) error {
 	if err != nil {
 		return err
 	}
-	return c.add(parent.Config, private, c.options(false))
+	if err := c.add(parent.Config, private, c.options(false)); err != nil {
+		return err
+	}
+	fmt.Fprintln(os.Stderr, "On each chain where it has been used, its lane waits for `kestrel key accept`. `kestrel status` prints that command.")
+	return nil
+}
+
+type keyAcceptCmd struct {
+	laneArguments
+	Nonce uint64 `required:"" placeholder:"N" help:"The key's next nonce, as 'kestrel status' shows it. The lane starts at no other."`
+	apiFlags
+}
+
+func (c *keyAcceptCmd) Run(ctx context.Context) error {
+	return askAPI(ctx, &c.apiFlags, c.print, func(ctx context.Context, api *client.Client) (*client.Lane, error) {
+		return api.AcceptNonce(ctx, c.ChainID, common.Address(c.Signer), c.Nonce)
+	})
+}
+
+func (c *keyAcceptCmd) print(out io.Writer, lane *client.Lane) error {
+	_, err := fmt.Fprintf(out, "Accepted nonce %d of %#x on chain %d. `kestrel lanes` shows whether its lane has started.\n", c.Nonce, lane.Signer, lane.ChainID)
+	return err
 }
 
 func readKey(file, passphraseFile string) (*ecdsa.PrivateKey, error) {

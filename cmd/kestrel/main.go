@@ -22,7 +22,7 @@ func main() {
 		{Name: "guard", Group: cli.GroupSetup, Help: "Deploy a guard, verify it, or print its owner's calls.", Flags: &guardCmd{}},
 		{Name: "init", Group: cli.GroupSetup, Help: "Make a cluster's configuration, keys and certificates.", Flags: &initCmd{}},
 		{Name: "journal", Group: cli.GroupOrders, Help: "Show a lane's slots and their attempts.", Flags: &journalCommand{}},
-		{Name: "key", Group: cli.GroupSetup, Help: "Add, import or list signing keys.", Flags: &keyCmd{}},
+		{Name: "key", Group: cli.GroupSetup, Help: "Add, import or list signing keys, and accept one that has been used.", Flags: &keyCmd{}},
 		{Name: "lanes", Group: cli.GroupOrders, Help: "Show each lane, and what to do about any that is unhealthy.", Flags: &lanesCommand{}},
 		{Name: "order", Group: cli.GroupOrders, Help: "Show an order and its attempts.", Flags: &orderCommand{}},
 		{Name: "orders", Group: cli.GroupOrders, Help: "List open orders.", Flags: &ordersCommand{}},

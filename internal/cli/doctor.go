@@ -62,6 +62,7 @@ func (c *doctorCmd) Run(ctx context.Context) error {
 			show(fmt.Sprint("relay ", i), []ethrpc.Finding{ethrpc.TryRelay(ctx, chain.Profile, url)})
 		}
 		show("all", append(survey.Together, tryTreasury(ctx, urls, cluster.Keys, &chain.Policy.Treasury)...))
+		show("all", tryUsedKeys(ctx, urls, cluster.Keys))
 		show("all", unbatchedEntries(&chain.Policy))
 		if survey.GasLimit > 0 {
 			perBlock := min(survey.GasLimit/orderGas, uint64(min(len(cluster.Keys)*chain.Window, chain.MaxInFlight)))

@@ -141,6 +141,8 @@ type Configure struct {
 	// Version is that of the settings which the change was judged against. If they have another by now,
 	// the change is dropped. Entries of formats 1 and 2 have none.
 	Version *uint64
+	// AcceptNonce, unless zero, lets a lane whose key has been used start at that nonce. It counts from version 8.
+	AcceptNonce order.Nonce
 }
 
 // Replace swaps a dead voter for a new one. Only an operator's certificate may ask.
@@ -293,6 +295,8 @@ type LaneView struct {
 	Lasts time.Duration
 	// Treasury is set if its key is one.
 	Treasury *TreasuryView
+	// UsedNonce is its key's agreed nonce, until it starts.
+	UsedNonce order.Nonce
 }
 
 // Second counts what happened in one second. The waits run from due to journaled.
@@ -316,6 +320,8 @@ const (
 	NoHolder Health = "no_holder"
 	// Starting means that the first nonce is not set, as latest and pending do not agree yet.
 	Starting Health = "starting"
+	// UsedKey means that the key has been used outside the journal, and that an operator has yet to accept its nonce.
+	UsedKey Health = "used_key"
 	// Reconciling means that the journal is being compared with the chain.
 	Reconciling      Health = "reconciling"
 	ChainUnreachable Health = "chain_unreachable"

@@ -256,7 +256,7 @@ type Account struct {
 	Balance uint256.Int
 	// Pending is the highest pending nonce on any reachable endpoint, or zero if it was not read.
 	Pending order.Nonce
-	// Quiet means that latest and pending equal Nonce on every reachable endpoint.
+	// Quiet means that Nonce is agreed, and that no quorum of the endpoints shows a transaction pending.
 	Quiet bool
 	// Lone means that Balance rests on one endpoint, where two are needed.
 	Lone bool

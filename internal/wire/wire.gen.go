@@ -2729,8 +2729,8 @@ func (z *Configuration) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Configure) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Lane.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Lane")
@@ -2756,6 +2756,11 @@ func (z *Configure) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendNil(o)
 	} else {
 		o = msgp.AppendUint64(o, *z.Version)
+	}
+	o, err = z.AcceptNonce.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "AcceptNonce")
+		return
 	}
 	return
 }
@@ -2850,6 +2855,14 @@ func (z *Configure) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.AcceptNonce.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AcceptNonce")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2881,6 +2894,7 @@ func (z *Configure) Msgsize() (s int) {
 	} else {
 		s += msgp.Uint64Size
 	}
+	s += z.AcceptNonce.Msgsize()
 	return
 }
 
@@ -4482,8 +4496,8 @@ func (z *LaneState) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LaneView) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Lane.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Lane")
@@ -4510,6 +4524,11 @@ func (z *LaneView) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Treasury", "DailyCap")
 			return
 		}
+	}
+	o, err = z.UsedNonce.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "UsedNonce")
+		return
 	}
 	return
 }
@@ -4628,6 +4647,14 @@ func (z *LaneView) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.UsedNonce.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UsedNonce")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4648,6 +4675,7 @@ func (z *LaneView) Msgsize() (s int) {
 	} else {
 		s += 1 + (*packedAmount)(&z.Treasury.Paid).Msgsize() + (*packedAmount)(&z.Treasury.DailyCap).Msgsize()
 	}
+	s += z.UsedNonce.Msgsize()
 	return
 }
 

@@ -839,6 +839,10 @@ export interface Lane {
    */
   firstNonce: number;
   /**
+   * `usedNonce` is the next nonce of a key that was used before its lane. The lane starts once an operator has accepted it.
+   */
+  usedNonce?: number;
+  /**
    * `finalNonce` is the first nonce that is not final.
    */
   finalNonce: number;

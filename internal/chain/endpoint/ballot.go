@@ -52,12 +52,12 @@ func Any[T any](s *Set, number uint64, now time.Time) *Ballot[T, T] {
 	return b
 }
 
-// Nonces finds each signer's extremes over the Sound endpoints, and names the rest. One endpoint can move them.
+// Nonces finds each signer's pending nonce over the Sound endpoints, and names the rest.
 // Unless thorough is set, once two have answered, a third is not waited for while its quota holds it back.
-func (s *Set) Nonces(thorough bool, now time.Time) *Ballot[[]chain.Nonces, chain.Pools] {
-	return newBallot(s, Queries, needSound, now, func(votes []vote[[]chain.Nonces], now time.Time) (pools chain.Pools, ok bool, _ progress) {
+func (s *Set) Nonces(thorough bool, now time.Time) *Ballot[[]order.Nonce, chain.Pools] {
+	return newBallot(s, Queries, needSound, now, func(votes []vote[[]order.Nonce], now time.Time) (pools chain.Pools, ok bool, _ progress) {
 		var heard panel
-		var lists [][]chain.Nonces
+		var lists [][]order.Nonce
 		for _, v := range votes {
 			if !v.by.wrong() {
 				heard, lists = append(heard, v.by), append(lists, v.value)
@@ -77,17 +77,16 @@ func (s *Set) Nonces(thorough bool, now time.Time) *Ballot[[]chain.Nonces, chain
 }
 
 // joinPools takes one list from each endpoint.
-func joinPools(lists [][]chain.Nonces, quorum int) chain.Pools {
-	pools := chain.Pools{Nonces: slices.Clone(lists[0]), Seconded: make([]order.Nonce, len(lists[0]))}
-	highest := make([]order.Nonce, len(lists))
-	for i := range pools.Nonces {
-		joined := &pools.Nonces[i]
+func joinPools(lists [][]order.Nonce, quorum int) chain.Pools {
+	pools := chain.Pools{Highest: make([]order.Nonce, len(lists[0])), Seconded: make([]order.Nonce, len(lists[0]))}
+	shown := make([]order.Nonce, len(lists))
+	for i := range pools.Highest {
 		for j, list := range lists {
-			joined.Lowest, highest[j] = min(joined.Lowest, list[i].Lowest), list[i].Highest
+			shown[j] = list[i]
 		}
-		slices.Sort(highest)
-		if joined.Highest = highest[len(highest)-1]; len(highest) >= quorum {
-			pools.Seconded[i] = highest[len(highest)-quorum]
+		slices.Sort(shown)
+		if pools.Highest[i] = shown[len(shown)-1]; len(shown) >= quorum {
+			pools.Seconded[i] = shown[len(shown)-quorum]
 		}
 	}
 	return pools

@@ -51,8 +51,20 @@ type route struct {
 	overtaken int
 	// probes counts the sends in a row that held no transaction.
 	probes int
+	// fled outlasts each change of home.
+	fled flight
 	// refusedSince is zero unless no budget has had room for it since then.
 	refusedSince time.Time
+}
+
+// flight is when a signer left an endpoint whose pending nonce may have stopped its lane.
+type flight struct {
+	from *Endpoint
+	at   time.Time
+}
+
+func (f flight) avoids(e *Endpoint, now time.Time) bool {
+	return e == f.from && now.Sub(f.at) < lossLasts
 }
 
 // isClearFor reports whether some nonces are new, and all before them are mined. Any endpoint can then take them.
@@ -78,7 +90,8 @@ func (s *Set) Route(signer common.Address, nonces Span, retry bool, tried []*End
 		r = new(route)
 		s.routes[signer] = r
 	}
-	bad := func(e *Endpoint) bool { return !s.Well(e, now) || e.losesSends(now) }
+	fled := r.fled
+	bad := func(e *Endpoint) bool { return !s.Well(e, now) || e.losesSends(now) || fled.avoids(e, now) }
 	untried := func(e *Endpoint) bool { return !slices.Contains(tried, e) }
 	bestBut := func(bar *Endpoint) *Endpoint {
 		return s.all.best(func(e *Endpoint) bool { return e != bar && untried(e) }, func(a, b *Endpoint) int {
@@ -128,10 +141,10 @@ func (s *Set) Route(signer common.Address, nonces Span, retry bool, tried []*End
 	} else if r.probes%probesPerExam == 0 {
 		s.examine(e)
 		if next := s.nextAfter(e, bad); next != nil && r.given.To <= r.mined {
-			*r = route{home: next, mined: r.mined}
+			*r, fled = route{home: next, mined: r.mined}, flight{e, now}
 		}
 	}
-	r.last = e
+	r.last, r.fled = e, fled
 	return e
 }
 

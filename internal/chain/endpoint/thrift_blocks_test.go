@@ -3,7 +3,7 @@ package endpoint
 import (
 	"testing"
 
-	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
@@ -79,7 +79,7 @@ func TestPendingNoncesWaitForAThirdEndpointUnlessItsQuotaHoldsIt(t *testing.T) {
 			try.Budget.Took(Reply{Through: 20, Refused: c.refused}, r.now)
 		}
 		for i, try := range tries[:2] {
-			ballot.Enter(try, []chain.Nonces{{}})
+			ballot.Enter(try, []order.Nonce{0})
 			ballot.End(try, Answered, r.now)
 			if _, _, done := ballot.Step(r.now); done != (i == 1 && c.skips) {
 				t.Errorf("after %d answers, with %+v, done is %t", i+1, c, done)

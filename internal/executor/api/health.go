@@ -15,8 +15,13 @@ var diagnoses = map[wire.Health]struct{ why, advice string }{
 		"Start an executor, and check that it reaches the stores, a signer and the chain's RPC endpoints.",
 	},
 	wire.Starting: {
-		"The lane has not started. The backup does not know of its key yet, or the latest and pending nonces do not agree on every RPC endpoint.",
+		"The lane has not started. The backup does not know of its key yet, a transaction of that key is pending, the endpoints disagree on its nonce, or it waits for the chain's other first lanes.",
 		"Keep the backup running, wait for the key's pending transactions to be mined, and make sure that nothing else uses the key.",
+	},
+	wire.UsedKey: {
+		"The key has sent transactions that the journal does not hold, so its lane has not started. Orders that need the lane wait, and can expire.",
+		"If it was used before Kestrel had it, accept its nonce with `kestrel key accept`. That is unsafe if the stores may have lost data, as after a rollback of their disks: " +
+			"those transactions could be orders', which would trade again. Run `kestrel recover begin` then.",
 	},
 	wire.Reconciling: {
 		"The journal is being compared with the chain after a takeover or a restart.",

@@ -39,7 +39,7 @@ func laneOf(shard int, view *wire.LaneView) client.Lane {
 		ChainID: l.ID.ChainID, Signer: l.ID.Signer, Shard: shard, Holder: l.Holder, Epoch: uint64(l.Epoch),
 		Settings: settingsOf(l.Mode, l.Ceilings, version{&l.SettingsVersion}), Changed: changeOf(l.Changed), Halt: l.Halt,
 		Diagnosis:  diagnose(view.Health, cmp.Or(view.Detail, l.Halt)),
-		FirstNonce: uint64(l.First), FinalNonce: uint64(l.Final), MinedNonce: uint64(l.Mined), NextNonce: uint64(l.Next),
+		FirstNonce: uint64(l.First), FinalNonce: uint64(l.Final), MinedNonce: uint64(l.Mined), NextNonce: uint64(l.Next), UsedNonce: uint64(view.UsedNonce),
 		Balance: client.Amount(l.Balance.Dec()), LastsMS: view.Lasts.Milliseconds(),
 	}
 	if t := view.Treasury; t != nil {
@@ -152,21 +152,34 @@ func (s *server) lane(x *exchange) *client.Problem {
 	if refusal != nil {
 		return refusal
 	}
-	shard, refusal := s.ownerOf(x, lane)
+	_, overview, refusal := s.overviewWith(x, lane)
 	if refusal != nil {
 		return refusal
 	}
-	overviews, refusals := awaitOverviews(x.request.Context(), []*storeclient.Shard{shard})
-	if refusals[0] != nil {
-		return refusals[0]
+	return sendLane(x, overview, lane)
+}
+
+// overviewWith returns a lane's shard, and an overview that has the lane.
+func (s *server) overviewWith(x *exchange, lane order.LaneID) (*storeclient.Shard, *wire.Overview, *client.Problem) {
+	shard, refusal := s.ownerOf(x, lane)
+	if refusal != nil {
+		return nil, nil, refusal
 	}
-	return sendLane(x, overviews[0], lane)
+	overviews, refusals := awaitOverviews(x.request.Context(), []*storeclient.Shard{shard})
+	if refusals[0] == nil && findLane(overviews[0], lane) < 0 {
+		refusals[0] = noSuchLane(lane)
+	}
+	return shard, overviews[0], refusals[0]
+}
+
+func noSuchLane(lane order.LaneID) *client.Problem {
+	return problem(client.CodeNotFound, "the store has no lane %s", lane)
 }
 
 func sendLane(x *exchange, overview *wire.Overview, lane order.LaneID) *client.Problem {
 	i := findLane(overview, lane)
 	if i < 0 {
-		return problem(client.CodeNotFound, "the store has no lane %s", lane)
+		return noSuchLane(lane)
 	}
 	x.sendValue(laneOf(overview.Shard, &overview.Lanes[i]))
 	return nil

@@ -52,6 +52,7 @@ func (s *server) routes() []route {
 		{"POST /v1/recovery/resume", s.everywhere(s.resume), tokens.Admin, &l.admin, freeBody, []string{"position"}},
 		{"POST /v1/recovery/release", s.everywhere(s.release), tokens.Admin, &l.admin, freeBody, []string{"position"}},
 		{"PATCH /v1/lanes/{chain_id}/{signer}", s.setLane, tokens.Admin, &l.admin, freeBody, nil},
+		{"POST /v1/lanes/{chain_id}/{signer}/accept", s.acceptNonce, tokens.Admin, &l.admin, freeBody, nil},
 		{"PATCH /v1/chains/{chain_id}", s.setChain, tokens.Admin, &l.admin, freeBody, nil},
 	}
 }

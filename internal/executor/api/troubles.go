@@ -40,7 +40,7 @@ func troublesOf(status *client.Status, overviews []*wire.Overview) (troubles []c
 		for i := range overview.Lanes {
 			view := &overview.Lanes[i]
 			l := laneOf(overview.Shard, view)
-			saysMoreThanItsChain := l.Health != chainHealth[l.ChainID] || l.Halt != "" || view.Health == wire.GuardUnverified
+			saysMoreThanItsChain := l.Health != chainHealth[l.ChainID] || l.Halt != "" || view.Health == wire.GuardUnverified || view.Health == wire.UsedKey
 			if view.NeedsMending() && saysMoreThanItsChain {
 				trouble := troubleOf(l.ChainID, l.Diagnosis, l.Halt, l.Version, l.Changed)
 				trouble.Signer = l.Signer

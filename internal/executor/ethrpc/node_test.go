@@ -198,7 +198,7 @@ func TestRealNodeSends(t *testing.T) {
 			probe := c.Send(t.Context(), testSigner, nil, false)
 			return probe.HasPending && probe.Pending == 1
 		})
-		if nonces := must.Get(c.Nonces(t.Context(), []common.Address{testSigner, echo}, true)).Nonces; !slices.Equal(nonces, []chain.Nonces{{Lowest: 0, Highest: 1}, {Lowest: 0, Highest: 0}}) {
+		if nonces := must.Get(c.Nonces(t.Context(), []common.Address{testSigner, echo}, true)).Highest; !slices.Equal(nonces, []order.Nonce{1, 0}) {
 			t.Errorf("nonces %v", nonces)
 		}
 		node.mine()

@@ -12,17 +12,17 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
-// Nonces returns each signer's extremes over the sound endpoints. One endpoint can move them.
+// Nonces returns each signer's pending nonce over the sound endpoints.
 // Only a thorough read waits for a third that is out of quota.
 func (c *Client) Nonces(ctx context.Context, signers []common.Address, thorough bool) (chain.Pools, error) {
-	open := func(now time.Time) *endpoint.Ballot[[]chain.Nonces, chain.Pools] {
+	open := func(now time.Time) *endpoint.Ballot[[]order.Nonce, chain.Pools] {
 		return c.set.Nonces(thorough, now)
 	}
-	return hold(ctx, c, open, whole(func(ctx context.Context, e *remote) ([]chain.Nonces, error) { return c.noncesOn(ctx, e, signers) }))
+	return hold(ctx, c, open, whole(func(ctx context.Context, e *remote) ([]order.Nonce, error) { return c.noncesOn(ctx, e, signers) }))
 }
 
-// noncesOn reads each signer's latest and pending nonce, and those of an address that can have none.
-func (c *Client) noncesOn(ctx context.Context, e *remote, signers []common.Address) ([]chain.Nonces, error) {
+// noncesOn reads the higher of each signer's latest and pending nonces, and those of an address that can have none.
+func (c *Client) noncesOn(ctx context.Context, e *remote, signers []common.Address) ([]order.Nonce, error) {
 	accounts := append([]common.Address{keyless}, signers...)
 	read := make([]order.Nonce, 2*len(accounts))
 	err := c.exchange(ctx, e, batch{
@@ -34,10 +34,9 @@ func (c *Client) noncesOn(ctx context.Context, e *remote, signers []common.Addre
 		c.refute(e, keylessNonce)
 		return nil, errFailedCanary
 	}
-	nonces := make([]chain.Nonces, len(signers))
+	nonces := make([]order.Nonce, len(signers))
 	for i := range nonces {
-		latest, pending := read[2*i+2], read[2*i+3]
-		nonces[i] = chain.Nonces{Lowest: min(latest, pending), Highest: max(latest, pending)}
+		nonces[i] = max(read[2*i+2], read[2*i+3])
 	}
 	return nonces, err
 }

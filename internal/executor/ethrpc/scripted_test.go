@@ -415,8 +415,9 @@ func TestNoncesSpanEndpoints(t *testing.T) {
 		}}
 	}
 	c := startScripted(t, with(3, 4), with(4, 9), &script{intercept: hang})
-	eventually(t, "the extremes of the two that answer", func() bool {
-		return must.Get(c.Nonces(t.Context(), []common.Address{testSigner}, true)).Nonces[0] == chain.Nonces{Lowest: 3, Highest: 9}
+	eventually(t, "the pending nonces of the two that answer", func() bool {
+		pools := must.Get(c.Nonces(t.Context(), []common.Address{testSigner}, true))
+		return pools.Highest[0] == 9 && pools.Seconded[0] == 4
 	})
 }
 

@@ -115,14 +115,14 @@ func (f *Follower) readAccounts(ctx context.Context, source Source, l *look, see
 			continue
 		}
 		account := wire.Account{Signer: signer, Nonce: order.Nonce(nonce.Number.Uint64()), Balance: balance.Number, Lone: balance.Short}
-		if everywhere.Nonces != nil {
-			account.Pending = everywhere.Nonces[i].Highest
+		if everywhere.Highest != nil {
+			account.Pending = everywhere.Highest[i]
 			account.Unseconded = account.Pending - everywhere.Seconded[i]
-			account.Quiet = everywhere.Nonces[i] == chain.Nonces{Lowest: account.Nonce, Highest: account.Nonce}
+			account.Quiet = everywhere.Seconded[i] == account.Nonce
 		}
 		seen.Accounts = append(seen.Accounts, account)
 	}
-	seen.Pools, seen.Unheard = everywhere.Nonces != nil, everywhere.Unheard
+	seen.Pools, seen.Unheard = everywhere.Highest != nil, everywhere.Unheard
 	seen.Compared = f.state.Compare && seen.Pools && len(seen.Accounts) == len(signers)
 }
 

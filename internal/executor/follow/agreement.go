@@ -145,9 +145,9 @@ func (f *Follower) confirmFirstNonces(seen *wire.Observation, now time.Duration)
 	for i := range seen.Accounts {
 		account := &seen.Accounts[i]
 		slot := order.Slot{Lane: order.LaneID{ChainID: f.profile.ID, Signer: account.Signer}, Nonce: account.Nonce}
-		if account.Quiet && slices.Contains(f.state.Unstarted, account.Signer) && !slices.Contains(a.first, slot) {
-			account.Quiet, wanted = false, true
-		}
+		unstarted := slices.Contains(f.state.Unstarted, account.Signer)
+		account.Quiet = account.Quiet && unstarted && slices.Contains(a.first, slot)
+		wanted = wanted || unstarted && !account.Quiet // If Nonce is false, this exposes its endpoint.
 	}
 	if at, unstarted, chainID := seen.At, f.state.Unstarted, f.profile.ID; wanted && a.starting.idle(now) {
 		a.starting.start(f.source, func(ctx context.Context, source Source) *wire.Nonces {

@@ -341,7 +341,7 @@ func (b behind) Together(reads ...func(follow.Source)) {
 }
 
 func (behind) Nonces(_ context.Context, signers []common.Address, _ bool) (chain.Pools, error) {
-	return chain.Pools{Nonces: make([]chain.Nonces, len(signers)), Seconded: make([]order.Nonce, len(signers))}, nil
+	return chain.Pools{Highest: make([]order.Nonce, len(signers)), Seconded: make([]order.Nonce, len(signers))}, nil
 }
 
 func (b behind) Confirm(_ context.Context, at order.BlockRef, queries []chain.Query) []chain.Answer {

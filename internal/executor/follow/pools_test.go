@@ -23,9 +23,9 @@ func (p rationedPool) Together(reads ...func(follow.Source)) {
 
 func (rationedPool) Nonces(_ context.Context, _ []common.Address, thorough bool) (chain.Pools, error) {
 	if thorough {
-		return chain.Pools{Nonces: []chain.Nonces{{Highest: 1}}, Seconded: []order.Nonce{0}}, nil
+		return chain.Pools{Highest: []order.Nonce{1}, Seconded: []order.Nonce{0}}, nil
 	}
-	return chain.Pools{Nonces: []chain.Nonces{{}}, Seconded: []order.Nonce{0}}, nil
+	return chain.Pools{Highest: []order.Nonce{0}, Seconded: []order.Nonce{0}}, nil
 }
 
 // Bug 173.

@@ -99,8 +99,8 @@ type Cluster struct {
 	ports   *ports
 	keeper  *keeper
 	stop    func() error
-	// stopDeploying, unless nil, ends what deployGuards began.
-	stopDeploying func()
+	// These, unless nil, end what deployGuards and acceptUsedKeys began.
+	stopDeploying, stopAccepting func()
 	// apart holds, by name, the change that SetApart gave a node.
 	apart sync.Map
 
@@ -191,6 +191,9 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	if err := c.launch(c.Names(RoleExecutor)); err != nil {
 		return err
 	}
+	if err := c.acceptUsedKeys(); err != nil {
+		return err
+	}
 	if err := c.awaitService(ctx); err != nil {
 		return err
 	}
@@ -234,6 +237,9 @@ func (c *Cluster) shutDown() error {
 	c.mu.Unlock()
 	if c.stopDeploying != nil {
 		c.stopDeploying()
+	}
+	if c.stopAccepting != nil {
+		c.stopAccepting()
 	}
 	var err error
 	// Each role hands over to those that are still up, and the chains witness all of it.

@@ -263,7 +263,7 @@ func (w *world) addChain(f flavour, blockTime time.Duration, nodes int, byDepth 
 	c.calm()
 	genesis := c.open(nil)
 	for key := range w.keys {
-		genesis.nonces[key] = order.Nonce(7 * key)
+		genesis.nonces[key] = genesisNonce(key)
 		w.lanes = append(w.lanes, order.LaneID{ChainID: c.ID, Signer: keyAddress(key)})
 	}
 	c.head, c.final = c.seal(genesis), genesis

@@ -61,6 +61,8 @@ type laneRecord struct {
 	order.Lane
 	epoch order.Epoch
 	mode  order.Mode
+	// accepted is the last nonce that an operator has accepted.
+	accepted order.Nonce
 	// firstFollowed is a chain's first cursor.
 	firstFollowed uint64
 	// added is when a chain got its first lane.

@@ -303,13 +303,13 @@ func (f *follower) Finalized(context.Context) (order.BlockRef, error) {
 }
 
 func (f *follower) Nonces(_ context.Context, signers []common.Address, thorough bool) (chain.Pools, error) {
-	return fetch(f, f.set.Nonces(thorough, f.clock()), func(n *node, try *endpoint.Try) func() ([]chain.Nonces, bool) {
-		var list []chain.Nonces
+	return fetch(f, f.set.Nonces(thorough, f.clock()), func(n *node, try *endpoint.Try) func() ([]order.Nonce, bool) {
+		var list []order.Nonce
 		for _, signer := range signers {
-			list = append(list, chain.Nonces{Lowest: n.falseNonce(n.head.nonces[keyOf(signer)]), Highest: n.reportedPending(keyOf(signer))})
+			list = append(list, n.reportedPending(keyOf(signer)))
 		}
 		lied := n.lie == everyNonce
-		return func() ([]chain.Nonces, bool) {
+		return func() ([]order.Nonce, bool) {
 			if lied {
 				try.Refute(failedCanary, f.clock())
 			}

@@ -115,6 +115,8 @@ func TestAGapBelowALanesFirstNonceIsExplained(t *testing.T) {
 		c.meddle(0, order.Call{})
 		w.run(time.Second)
 		w.found()
+		w.awaitUsedKey(w.lanes[0])
+		w.acceptAndStart(w.lanes[0])
 		w.await("the first nonce", func() bool { return w.lane().First == 1 })
 		c.reorg(finalityBlocks, false)
 		w.await("the halt", func() bool { return w.lane().Halt != "" })

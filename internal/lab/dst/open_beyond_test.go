@@ -87,8 +87,3 @@ func TestOpenBug80ASoleEndpointsInventedRevertIsNotBelieved(t *testing.T) {
 		c.nodes[0].lie = ""
 	})
 }
-
-func TestOpenBug24NoChangeIsHiddenOnAChainWithoutEmptyBlocks(t *testing.T) {
-	knownbug.Expect(t, 24, `it is signed on a precondition that was false`)
-	scenario(t, idlePool, hideAChange)
-}

@@ -1,6 +1,7 @@
 package dst
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -73,14 +74,16 @@ func TestAfterATotalRestartNoCallIsSignedWhileAnUnreadPoolMayHoldALostOne(t *tes
 	}
 }
 
-func TestAHaltForALostCallInAPoolOutlastsThatPoolsEndpoint(t *testing.T) {
+func TestAHaltForALostCallInTwoPoolsOutlastsOneOfTheirEndpoints(t *testing.T) {
 	scenario(t, publicPool, func(w *world, c *modelChain) {
 		lost, holder := w.loseInOnePool(c)
+		second := c.nodes[(slices.Index(c.nodes, holder)+1)%len(c.nodes)]
+		maps.Copy(second.pool[0], holder.pool[0])
 		w.startAll()
 		w.await("the halt", func() bool { return w.health() == wire.Halted })
 		holder.tell(silence)
 		w.run(30 * time.Second)
-		require(w.health() == wire.Halted && w.lane().Next == 1, "the halt ends, or is fenced, when its only witness is gone")
+		require(w.health() == wire.Halted && w.lane().Next == 1, "the halt ends, or is fenced, when one of its witnesses is gone")
 		c.calm()
 		w.recoverByHand()
 		w.confirms(lost)

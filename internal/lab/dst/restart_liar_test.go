@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
 // stalePool is a lie that nothing can disprove, since a transaction may wait in one pool alone.
@@ -48,6 +46,23 @@ func TestOneWrongEndpointHaltsNothingAfterAPowerCut(t *testing.T) {
 	}
 }
 
+// Some of these can halt a lane for a moment, until the others have read the same block.
+func TestNoLieOfOneEndpointStopsAChainAfterAPowerCut(t *testing.T) {
+	for _, l := range allLies {
+		t.Run(string(l), func(t *testing.T) {
+			scenario(t, publicPool, func(w *world, c *modelChain) {
+				liar := w.threeEndpoints(c)
+				c.nodes[1].slowBy(30 * time.Millisecond)
+				c.nodes[2].slowBy(30 * time.Millisecond)
+				liar.tell(l)
+				w.cutThePower()
+				w.confirms(w.signsWithin(time.Minute, w.chains[1]), w.signsWithin(time.Minute, c))
+				c.calm()
+			}, twoChains, smallWindow)
+		})
+	}
+}
+
 // Bug 546.
 func TestOneStalePoolStopsNoLaneAfterAnElection(t *testing.T) {
 	scenario(t, publicPool, func(w *world, c *modelChain) {
@@ -59,9 +74,9 @@ func TestOneStalePoolStopsNoLaneAfterAnElection(t *testing.T) {
 	}, smallWindow)
 }
 
-// Only the fence can tell this from stalePool. A wide window is otherwise left unfenced where every pool is read.
+// Only the fence can tell this from stalePool. A development chain is otherwise left unfenced where every pool is read.
 func TestALostCallThatOnePoolShowsIsFenced(t *testing.T) {
-	for name, window := range map[string]func(*world){"a small window": smallWindow, "a wide one": func(w *world) { w.inFlight = 2 * wire.CheapFence }} {
+	for name, window := range map[string]func(*world){"a small window": smallWindow, "a development chain's": func(*world) {}} {
 		t.Run(name, func(t *testing.T) {
 			scenario(t, publicPool, func(w *world, c *modelChain) {
 				lost, _ := w.loseInOnePool(c)

@@ -72,27 +72,6 @@ func TestOpenBug350ADeadKeyHoldsUpNoOtherWhereThePoolIsHidden(t *testing.T) {
 	}, twoKeysToFence)
 }
 
-func TestOpenBug375AStopWhoseCancellationIsLostWaitsForADeadChain(t *testing.T) {
-	knownbug.Expect(t, 375, `a cancelled stop is signed`)
-	scenario(t, publicPool, func(w *world, c *modelChain) {
-		dead, stop := w.chains[1], w.newOrder(c, 0)
-		stop.Trigger = priceIs(order.Lt, -5)
-		w.submit(stop)
-		w.awaitState(order.Waiting, stop)
-		w.run(3 * w.savePeriod)
-		m := w.mark()
-		w.cancel(stop.Key)
-		w.fails(order.Cancelled, stop)
-		w.confirms(w.send(dead))
-		w.rollBackEveryDisk(m)
-		w.cutOff(dead)
-		c.price = -10
-		w.startAll()
-		w.run(20 * time.Second)
-		require(w.attempts(stop) == 0, "a cancelled stop is signed")
-	}, twoChains, smallWindow)
-}
-
 func TestAPoorKeysFenceMeetsAHiddenPriceOrSaysThatItLacksFunds(t *testing.T) {
 	for _, times := range []uint64{2, 20} {
 		t.Run(fmt.Sprint(times), func(t *testing.T) {

@@ -21,6 +21,7 @@ func (w *world) keepNewKeyOut(seen *wire.Observation) {
 // Bug 425.
 func TestALostCallOfAKeyThatIsNewerThanTheSnapshotHoldsItsChain(t *testing.T) {
 	story := func(w *world, c *modelChain) {
+		w.configure(wire.Configure{Lane: w.lanes[1], Mode: order.Active})
 		w.run(3 * w.savePeriod)
 		m, key := w.mark(), w.newKey
 		w.newKey = common.Address{}

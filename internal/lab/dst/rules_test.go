@@ -42,6 +42,7 @@ func (k *checker) audit(state *ledger.Ledger, command *ledger.Command, outcomes 
 	for _, lane := range state.Lanes() {
 		chain := state.Chain(lane.ID.ChainID)
 		whole := k.lane(order.LaneID{ChainID: chain.ID})
+		k.auditStart(lane, state)
 		k.lane(lane.ID).Lane, whole.Halt, whole.firstFollowed = *lane, chain.Halt, cmp.Or(whole.firstFollowed, chain.Cursor.Number)
 		model, alarm := k.w.chain(chain.ID), strings.HasPrefix(chain.Halt, "final block")
 		whole.SettingsVersion, whole.Mode = chain.SettingsVersion, chain.Mode
@@ -60,6 +61,7 @@ func (k *checker) audit(state *ledger.Ledger, command *ledger.Command, outcomes 
 // configured follows a change of settings. One that names a version is dropped if they have had another since.
 func (k *checker) configured(change *wire.Configure) {
 	settings := k.lane(change.Lane)
+	settings.accepted = cmp.Or(change.AcceptNonce, settings.accepted)
 	if change.Version == nil {
 		settings.mode = cmp.Or(change.Mode, settings.mode)
 	} else if *change.Version == settings.SettingsVersion {

@@ -143,6 +143,7 @@ func (w *world) operate() {
 			}
 		}
 	}
+	w.acceptUsedKeys()
 	for _, id := range w.lanes {
 		// A reorg has undone an outside transaction, and no slot has its nonce. Its sender sends another.
 		c, key := w.chain(id.ChainID), keyOf(id.Signer)

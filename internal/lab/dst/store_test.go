@@ -298,9 +298,10 @@ func (s *store) lead(event func(dispatch.Clock)) bool {
 func (s *store) Apply(entries []consensus.Entry) error {
 	for _, entry := range entries {
 		var steps []func(dispatch.Clock)
+		var command *ledger.Command
 		command, outcomes, changes := s.w.checker.apply(s.Name, s.ledger, entry, func(outcomes []ledger.Outcome, changes []ledger.Change) {
 			if entry.Index%2 == 0 { // A store has a large entry absorbed in steps, and a small one at once.
-				steps = append(steps, func(now dispatch.Clock) { s.leader.Absorb(outcomes, changes, now) })
+				steps = append(steps, func(now dispatch.Clock) { s.leader.Absorb(withoutFounders(command, outcomes), changes, now) })
 			}
 		})
 		if command != nil {
@@ -313,7 +314,7 @@ func (s *store) Apply(entries []consensus.Entry) error {
 				for _, step := range steps {
 					step(now)
 				}
-				s.leader.Applied(outcomes, changes, now)
+				s.leader.Applied(withoutFounders(command, outcomes), changes, now)
 			})
 		}
 	}
@@ -369,6 +370,7 @@ func (s *store) Propose(command *ledger.Command) {
 		}
 		s.w.keepNewKeyOut(command.Ops[i].Observation)
 	}
+	s.w.acceptGenesisNonces(command)
 	s.w.checker.proposed(command)
 	s.with(func(c *consensus.Core) { _ = c.Propose(s.term, ledger.Encode(command)) }) // After an error, Follow ends the term.
 	if slices.ContainsFunc(command.Ops, func(op ledger.Op) bool { return op.Journal != nil }) {

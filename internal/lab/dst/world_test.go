@@ -92,6 +92,8 @@ type world struct {
 	foundedAt uint8
 	// newKey, unless zero, is a key whose lanes do not start, as if it were yet to be added.
 	newKey common.Address
+	// unaccepted, unless zero, is a key whose earlier use no operator accepts unless a story does.
+	unaccepted common.Address
 
 	*universe
 	shard int

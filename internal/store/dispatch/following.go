@@ -339,9 +339,9 @@ func (l *Leader) tellFollower(c *chainState, followed ledger.Followed) {
 		chain.AddAccount(&m.Accounts, ln.id.Signer, l.ledger.AccountedNonce(ln.id), &ln.state.Balance)
 		m.Clear = m.Clear && ln.state.Mined >= ln.state.Next
 		m.Idle = m.Idle && ln.state.Final >= max(ln.state.Next, ln.state.Mined)
-		if !ln.state.Started {
+		if !ln.state.Started && !l.awaitsOperator(ln) {
 			m.Unstarted = append(m.Unstarted, ln.id.Signer)
-		} else if wanted.Base {
+		} else if ln.state.Started && wanted.Base {
 			m.Settled = append(m.Settled, order.Slot{Lane: ln.id, Nonce: l.ledger.Lasting(ln.id)})
 		}
 		if slices.Contains(wanted.Doubted, ln.id.Signer) {

@@ -99,7 +99,9 @@ func TestAnExecutorGetsNoLaneWhileItHasManySlotsToRead(t *testing.T) {
 	const slots = 512
 	s := &shard{now: dispatch.Clock{Monotonic: time.Second, Wall: 1}, window: slots, otherLanes: []order.LaneID{{ChainID: 1, Signer: common.Address{2}}}}
 	s.restart(t)
-	s.receive(t, story()[0])
+	start := story()[0]
+	start.Observation.Accounts = append(start.Observation.Accounts, wire.Account{Signer: s.otherLanes[0].Signer, Quiet: true})
+	s.receive(t, start)
 	deep, other := s.ledger.Lanes()[0], s.ledger.Lanes()[1]
 	work := &wire.Work{Epoch: deep.Epoch, Batch: 1, Stamp: wire.Stamp{Term: 1}}
 	for i := range slots {

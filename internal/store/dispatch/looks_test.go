@@ -103,3 +103,17 @@ func TestOrdersWaitWhileTheHeadIsUnseen(t *testing.T) {
 		t.Error("an order goes out")
 	}
 }
+
+// The limit of bug 105.
+func TestACallByHandStopsOrdersWithinThreeSecondsThoughItsBlockIsUnread(t *testing.T) {
+	for shards, sender := range map[int]common.Address{1: lane.Signer, 2: theirLane.Signer} {
+		for phase := time.Duration(0); phase < 2*time.Second; phase += 300 * time.Millisecond {
+			s := laggingShard(t, shards)
+			s.lag(t, 3*time.Second+phase, 0)
+			s.nonces[sender] = 2
+			if s.lag(t, 3*time.Second, 0); s.handsOut(t) {
+				t.Errorf("with %d shards, an order goes out 3 s after a call at %s", shards, phase)
+			}
+		}
+	}
+}

@@ -101,7 +101,7 @@ func (l *Leader) lanesHealth(c *chainState) wire.Health {
 
 func (l *Leader) laneView(ln *laneState) wire.LaneView {
 	state, chain := ln.state, ln.chain.state
-	view := wire.LaneView{Lane: *state, Detail: cmp.Or(state.Halt, chain.Halt), Lasts: ln.lasts(), Treasury: l.treasuryView(ln)}
+	view := wire.LaneView{Lane: *state, Detail: cmp.Or(state.Halt, chain.Halt), Lasts: ln.lasts(), Treasury: l.treasuryView(ln), UsedNonce: l.ledger.UsedNonce(ln.id)}
 	view.Health = cmp.Or(modeHealth(view.Detail, state.ModeOn(chain)), l.leaseHealth(&ln.lease))
 	switch view.Retired = ln.retired() && view.Detail == ""; {
 	case view.Retired:
@@ -112,7 +112,7 @@ func (l *Leader) laneView(ln *laneState) wire.LaneView {
 	case !ln.configured:
 		view.Health, view.Detail = wire.Draining, "the key or the chain is not in the leader's configuration"
 	case !state.Started:
-		view.Health = wire.Starting
+		view.Health, view.Detail = l.whyUnstarted(ln)
 	case state.Key != order.Usable:
 		view.Health, view.Detail = wire.Starting, whyUnrecorded
 	case !l.ledger.NextNonceFree(ln.id):

@@ -107,32 +107,45 @@ func (l *Leader) mayHideLostCalls(c *chainState) bool {
 		return true
 	case !l.restartUnproved(c):
 		return false
-	case slices.ContainsFunc(c.lanes, (*laneState).awaitsStart):
-		c.fence.awaited = c.lanes[slices.IndexFunc(c.lanes, (*laneState).awaitsStart)]
+	case slices.ContainsFunc(c.lanes, l.awaitsStart):
+		c.fence.awaited = c.lanes[slices.IndexFunc(c.lanes, l.awaitsStart)]
 	case l.fenceLength(c) > 0:
 		l.reviewFence(c, l.fenceLength(c))
+	case slices.ContainsFunc(c.lanes, func(ln *laneState) bool { return ln.state.Fence != 0 }):
+		l.shortenFence(c)
+		l.reviewFence(c, l.windowToFence(c))
 	}
 	return c.fence.awaited != nil
 }
 
-// awaitsStart reports whether a lane has no first nonce to fence from. A lost history may have added its key, and then it is
-// the lost calls that keep it from starting.
-func (ln *laneState) awaitsStart() bool {
-	return ln.configured && !ln.state.Started && ln.state.Mode != order.Paused
-}
-
-// fenceLength is the window, since no pool shows a call behind a missing nonce. But thousands of no-ops can spend a key's funds. So a wider
-// window relies on the pools that can be read. One that is hidden, but is mined from, shows its next call once those before it are gone.
+// fenceLength is the window, since no pool shows a call behind a missing nonce. But a development chain's can be thousands, which would spend a key's
+// funds. That relies on the pools that can be read. One that is hidden, but is mined from, shows its next call once those before it are gone.
 func (l *Leader) fenceLength(c *chainState) uint64 {
 	switch window := l.windowToFence(c); {
-	case window <= wire.CheapFence || c.fence.hasUnsurePool():
+	case c.fencesWhole(window) || c.fence.hasUnsurePool():
 		return window
 	case c.hidesPool():
 		return wire.CheapFence
-	case slices.ContainsFunc(c.lanes, func(ln *laneState) bool { return ln.state.Fence != 0 }): // Its own no-ops now explain whatever a pool shows.
-		return window
 	}
 	return 0
+}
+
+func (c *chainState) fencesWhole(window uint64) bool {
+	return window <= wire.CheapFence
+}
+
+// shortenFence ends a wide fence where it stands, once every pool has been read. It cannot be dropped, since a lost call in one
+// of them looks like the no-op that has its nonce.
+func (l *Leader) shortenFence(c *chainState) {
+	var ends []wire.LaneWindow
+	for _, ln := range c.lanes {
+		if ln.state.Fence > ln.state.Next {
+			ends = append(ends, wire.LaneWindow{Lane: ln.id})
+		}
+	}
+	if len(ends) > 0 && l.ledger.Version() >= ledger.ShortensFenceFrom {
+		l.propose(ledger.Op{FenceRestart: ends}, func(ledger.Outcome) { l.streamChain(c) })
+	}
 }
 
 // reviewFence fences the lanes that can have signed, once the chain has shown nothing against the journal, and finds one to wait for.
@@ -170,8 +183,8 @@ func (l *Leader) reviewFence(c *chainState, length uint64) {
 	if f.passedAt != 0 && l.hasFenceStalled(c) {
 		f.awaited = nil
 	}
-	f.isUnderWay = f.awaited != nil && len(unfenced) == 0 && length <= wire.CheapFence
-	due := now-f.neededAt >= endpointPatience || length <= wire.CheapFence && now-f.neededAt >= fencePatience
+	f.isUnderWay = f.awaited != nil && len(unfenced) == 0 && c.fencesWhole(length)
+	due := now-f.neededAt >= endpointPatience || c.fencesWhole(length) && now-f.neededAt >= fencePatience
 	if len(unfenced) > 0 && c.matched && due && c.state.Halt == "" && c.state.Mode != order.Paused {
 		l.propose(ledger.Op{FenceRestart: unfenced}, func(ledger.Outcome) { l.streamChain(c) })
 	}
@@ -215,7 +228,7 @@ func (c *chainState) notCompared() wire.Warning {
 			until += ", and needs more funds"
 		}
 	case ln != nil && !ln.state.Started:
-		until = fmt.Sprintf("lane %s has started, which it does once none of its transactions is pending", ln.id)
+		until = fmt.Sprintf("lane %s has started or is paused. `kestrel lanes` says what it waits for", ln.id)
 	case len(c.fence.unheard) > 0:
 		until += fmt.Sprintf(". RPC endpoint %d has not said what waits in its pool", c.fence.unheard[0])
 	}

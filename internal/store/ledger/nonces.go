@@ -28,11 +28,7 @@ func (ln *lane) canSkipTo(nonce order.Nonce) bool {
 	return nonce <= ln.Next+maxUnseen || nonce <= ln.Mined
 }
 
-func (ln *lane) startAt(n order.Nonce) {
-	ln.Started, ln.First, ln.Base, ln.Final, ln.SettleTo, ln.Mined, ln.Next = true, n, n, n, n, n, n
-}
-
-// compare sets a new lane's first nonce, or notes how one endpoint's account at the cursor differs from a lane.
+// compare notes how one endpoint's account at the cursor differs from a lane.
 func (l *Ledger) compare(c *chain, account *wire.Account, pools bool) {
 	ln := c.lane(account.Signer)
 	if ln == nil {
@@ -42,10 +38,6 @@ func (l *Ledger) compare(c *chain, account *wire.Account, pools bool) {
 		ln.Balance = account.Balance
 	}
 	if !ln.Started {
-		if account.Quiet {
-			ln.startAt(account.Nonce)
-			l.weighStart(c, ln)
-		}
 		return
 	}
 	if l.onlyMarksCount(ln) {
@@ -78,7 +70,9 @@ func (l *Ledger) weighNonces(c *chain, nonces *wire.Nonces) {
 			return
 		}
 		switch ln := c.lane(slot.Lane.Signer); {
-		case ln == nil || !ln.Started:
+		case ln == nil:
+		case !ln.Started:
+			ln.weighUse(slot.Nonce)
 		case l.LeftToOwner(ln.ID):
 			l.noteOwnersNonce(c, ln, slot.Nonce)
 		default:

@@ -137,6 +137,7 @@ func (l *Ledger) believe(c *chain, seen *wire.Observation) *Followed {
 		for i := range seen.Accounts {
 			l.compare(c, &seen.Accounts[i], seen.Pools)
 		}
+		l.startLanes(c, seen.Accounts)
 	}
 	// While the follower catches up, triggers are read ahead of it. Their orders are checked at the head, as any others are.
 	if atCursor || l.version >= 5 && seen.At.Number > c.Cursor.Number {

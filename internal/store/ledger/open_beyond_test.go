@@ -10,17 +10,6 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-// The other shard's word comes a moment after the block, and orders are handed out for up to three seconds without it.
-func TestOpenBug105AnOrderThatFallsDueBeforeItsBlockIsAccountedForIsHeld(t *testing.T) {
-	knownbug.Expect(t, 105, `journal: got <nil>`)
-	runCovered(t, func(r, _ *rig, tag string) {
-		stop := spec(tag + "stop")
-		r.submit(stop, wire.Saved)
-		r.mine(outsideTx(theirLane, 0, stop.Call))
-		r.journal(r.write(laneB, stop.Key, order.Original), ledger.ErrOrder)
-	})
-}
-
 // A leader doubts only a leap that it has seen. One that begins with such clocks gives the ledger their time.
 func TestOpenBug80ClocksThatAreADayAheadOfTheChainExpireNothing(t *testing.T) {
 	knownbug.Expect(t, 80, `k is failed \(expired\)`)

@@ -1435,8 +1435,8 @@ func (z *halts) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *laneRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 22
-	o = append(o, 0xdc, 0x0, 0x16)
+	// array header, size 23
+	o = append(o, 0xdc, 0x0, 0x17)
 	o, err = z.Lane.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Lane")
@@ -1532,6 +1532,11 @@ func (z *laneRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.OwnersNonce.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "OwnersNonce")
+		return
+	}
+	o, err = z.Start.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Start")
 		return
 	}
 	return
@@ -1748,6 +1753,14 @@ func (z *laneRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Start.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Start")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1762,7 +1775,86 @@ func (z *laneRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *laneRecord) Msgsize() (s int) {
-	s = 3 + z.Lane.Msgsize() + z.Base.Msgsize() + z.SettleTo.Msgsize() + z.TakenBelow.Msgsize() + z.Ahead.Msgsize() + z.AheadAt.Msgsize() + msgp.IntSize + z.Behind.Msgsize() + z.Pending.Msgsize() + msgp.BoolSize + 1 + msgp.StringPrefixSize + len(z.Doubt.Why) + msgp.BoolSize + msgp.IntSize + z.Outside.Msgsize() + z.Halts.Msgsize() + z.Stall.Msgsize() + z.Foreign.Msgsize() + z.Adopted.Msgsize() + z.SelfSend.Msgsize() + z.Kept.Msgsize() + z.LapsedTo.Msgsize() + z.SavedPace.Msgsize() + z.OwnersNonce.Msgsize()
+	s = 3 + z.Lane.Msgsize() + z.Base.Msgsize() + z.SettleTo.Msgsize() + z.TakenBelow.Msgsize() + z.Ahead.Msgsize() + z.AheadAt.Msgsize() + msgp.IntSize + z.Behind.Msgsize() + z.Pending.Msgsize() + msgp.BoolSize + 1 + msgp.StringPrefixSize + len(z.Doubt.Why) + msgp.BoolSize + msgp.IntSize + z.Outside.Msgsize() + z.Halts.Msgsize() + z.Stall.Msgsize() + z.Foreign.Msgsize() + z.Adopted.Msgsize() + z.SelfSend.Msgsize() + z.Kept.Msgsize() + z.LapsedTo.Msgsize() + z.SavedPace.Msgsize() + z.OwnersNonce.Msgsize() + z.Start.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *laneStart) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o, err = z.Used.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Used")
+		return
+	}
+	o, err = z.Accepted.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Accepted")
+		return
+	}
+	o = msgp.AppendBool(o, z.UsedInRestart)
+	o = msgp.AppendBool(o, z.Busy)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *laneStart) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Used.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Used")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Accepted.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Accepted")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.UsedInRestart, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UsedInRestart")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Busy, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Busy")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *laneStart) Msgsize() (s int) {
+	s = 1 + z.Used.Msgsize() + z.Accepted.Msgsize() + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

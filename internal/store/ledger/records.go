@@ -13,7 +13,7 @@ import (
 //go:generate go tool msgp -io=false -tests=false -unexported -o records.gen.go
 //msgp:replace common.Address with:packedAddress
 //msgp:replace common.Hash with:packedHash
-//msgp:vartuple lostCall meta laneRecord block group chainRecord Coverage Outside doubt alarm move halts causeRecord
+//msgp:vartuple lostCall meta laneRecord laneStart block group chainRecord Coverage Outside doubt alarm move halts causeRecord
 
 type (
 	packedAddress [20]byte
@@ -194,6 +194,18 @@ type laneRecord struct {
 	SavedPace treasury.Pace
 	// OwnersNonce is the last agreed nonce of a key with a tombstone, from version 7.
 	OwnersNonce order.Nonce
+	// Start counts from version 8.
+	Start laneStart
+}
+
+// laneStart is what is known of a lane's key until the lane starts.
+type laneStart struct {
+	// Used is its agreed nonce, or zero if that is unknown. Accepted is the last that an operator has accepted.
+	Used, Accepted order.Nonce
+	// UsedInRestart means that Used was found during the restart that its chain has yet to clear.
+	UsedInRestart bool
+	// Busy means that the last reading showed a transaction pending.
+	Busy bool
 }
 
 // block is a canonical block and the nonces that it used. That is enough to undo or finalize it.

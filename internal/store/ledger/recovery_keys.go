@@ -82,7 +82,7 @@ func (l *Ledger) AccountedNonce(id order.LaneID) order.Nonce {
 	if l.onlyMarksCount(ln) {
 		return max(ln.Mined, ln.OwnersNonce)
 	}
-	return ln.Mined
+	return max(ln.Mined, ln.Start.Used)
 }
 
 // usedSinceLeaving returns the outside transactions that have been mined during a recovery, from keys that are not configured. A thief may

@@ -8,10 +8,17 @@ import (
 // RestartFenceFrom is the first version in which a restart of every store can be fenced, as a recovery is.
 const RestartFenceFrom = 7
 
+// ShortensFenceFrom is the first version in which a window of zero ends a lane's fence at its next nonce.
+const ShortensFenceFrom = 8
+
 // fenceRestart has no-ops use a window of each lane's next nonces. A lost history whose transactions are all unmined signed no further.
 func (l *Ledger) fenceRestart(lanes []wire.LaneWindow) {
 	for _, fence := range lanes {
-		if c, ln := l.lane(fence.Lane); l.version >= RestartFenceFrom && ln != nil && c.Restarted && !l.Recovering() && ln.Started && ln.Fence == 0 {
+		switch c, ln := l.lane(fence.Lane); {
+		case l.version < RestartFenceFrom || ln == nil || !c.Restarted || l.Recovering() || !ln.Started:
+		case fence.Window == 0 && l.version >= ShortensFenceFrom:
+			ln.Fence = min(ln.Fence, max(ln.Next, 1)) // Zero would mean that it has none.
+		case ln.Fence == 0:
 			ln.passUsed()
 			ln.Fence = ln.Next + order.Nonce(fence.Window)
 		}
@@ -45,6 +52,9 @@ func (l *Ledger) fenceFrom(c *chain, ln *lane, nonce order.Nonce) {
 
 // dropRestartFence follows the end of a restart.
 func (l *Ledger) dropRestartFence(c *chain) {
+	for _, ln := range c.lanes {
+		ln.Start.UsedInRestart = false
+	}
 	if c.FoundInRestart = false; !l.Recovering() {
 		l.dropFence(c)
 	}

@@ -8,10 +8,6 @@ import (
 
 // A chain that the stores first hear of as they all restart may have been added, and traded on, by a history that they have lost.
 
-func (c *chain) hasStarted() bool {
-	return slices.ContainsFunc(c.lanes, func(ln *lane) bool { return ln.Started })
-}
-
 func (c *chain) isInRestart() bool { return c.Restarted && !c.RestartVouched }
 
 func (c *chain) isRemoved() bool {
@@ -30,13 +26,13 @@ func (l *Ledger) extendRestart(added []uint64) {
 	}
 	for _, c := range chains {
 		if !c.hasStarted() {
-			c.Restarted, c.RestartVouched, c.FoundInRestart = true, false, c.FoundInRestart || slices.Contains(added, c.ID)
+			c.Restarted, c.RestartVouched, c.FoundInRestart = true, false, c.FoundInRestart || l.version < acceptsNoncesFrom && slices.Contains(added, c.ID)
 			c.RestartedIn, c.BeforeRestart = chains[i].RestartedIn, chains[i].BeforeRestart
 		}
 	}
 }
 
-// weighStart halts such a chain if a lane's key has been used on it. Following begins at the head, so nothing will show by whom.
+// weighStart serves version 7, in which no operator is asked. It halts such a chain if a lane's key has been used on it.
 func (l *Ledger) weighStart(c *chain, ln *lane) {
 	if c.FoundInRestart && !c.RestartVouched && ln.First > 0 && !l.Recovering() {
 		c.Halts.prove(c.lostInRestart())

@@ -3,7 +3,6 @@ package ledger_test
 import (
 	"testing"
 
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -20,11 +19,11 @@ func (r *rig) startChain(id uint64, used order.Nonce) {
 	}})
 }
 
-// Bug 426.
+// Bug 426. Version 7 asks no operator.
 func TestAChainThatIsNewerThanARestartsStateIsFencedOrHalted(t *testing.T) {
 	for _, restarts := range []bool{false, true} {
 		for _, used := range []order.Nonce{0, 3} {
-			r := newRig(t, ledger.Format, true)
+			r := newRig(t, 7, true)
 			if restarts {
 				r.do(ledger.Op{Restarted: true, RestartedIn: 2})
 			}
@@ -33,16 +32,6 @@ func TestAChainThatIsNewerThanARestartsStateIsFencedOrHalted(t *testing.T) {
 				t.Errorf("restart: %t, %d nonces used: it is to be fenced: %t, and its halt is %q", restarts, used, r.Restarted(2), halt)
 			}
 		}
-	}
-}
-
-// The snapshot may be from between the two, or the power may only have failed then.
-func TestOpenBug376AChainThatWasAddedButNotStartedIsHaltedToo(t *testing.T) {
-	knownbug.Expect(t, 376, `it trades past nonces that nothing explains`)
-	r := newRig(t, ledger.Format, false)
-	r.restartEveryStore()
-	if r.startChain(2, 3); r.Chain(2).Halt == "" {
-		t.Error("it trades past nonces that nothing explains")
 	}
 }
 
@@ -63,7 +52,7 @@ func (r *rig) removeFirstChain() {
 
 // Bug 377.
 func TestARemovedChainPassesNoOldRestartToANewOne(t *testing.T) {
-	r := newRig(t, ledger.Format, true)
+	r := newRig(t, 7, true)
 	r.restartBesideASilentChain()
 	r.removeFirstChain()
 	if r.startChain(2, 3); r.Restarted(2) || r.Chain(2).Halt != "" {
@@ -72,7 +61,7 @@ func TestARemovedChainPassesNoOldRestartToANewOne(t *testing.T) {
 }
 
 func TestAChainThatReplacesEveryOtherInARestartIsHalted(t *testing.T) {
-	r := newRig(t, ledger.Format, true)
+	r := newRig(t, 7, true)
 	r.do(ledger.Op{Restarted: true, RestartedIn: 2})
 	r.removeFirstChain()
 	if r.startChain(2, 3); r.Chain(2).Halt == "" {
@@ -80,32 +69,10 @@ func TestAChainThatReplacesEveryOtherInARestartIsHalted(t *testing.T) {
 	}
 }
 
-func TestOpenBug377ADeadChainPassesNoOldRestartToANewOne(t *testing.T) {
-	knownbug.Expect(t, 377, `the new chain is halted`)
-	r := newRig(t, ledger.Format, true)
-	r.restartBesideASilentChain()
-	if r.startChain(2, 3); r.Chain(2).Halt != "" {
-		t.Error("the new chain is halted")
-	}
-}
-
 // Bug 491. The configuration may have gone back with the disks.
 func TestAChainThatIsPutBackWhileAnotherIsUncomparedIsHalted(t *testing.T) {
-	r := newRig(t, ledger.Format, true)
+	r := newRig(t, 7, true)
 	r.restartBesideASilentChain()
-	if r.startChain(2, 3); r.Chain(2).Halt == "" {
-		t.Error("it trades past nonces that nothing explains")
-	}
-}
-
-func TestOpenBug376AChainThatIsPutBackAfterTheRestartHasClearedIsHalted(t *testing.T) {
-	knownbug.Expect(t, 376, `it trades past nonces that nothing explains`)
-	r := newRig(t, ledger.Format, true)
-	r.do(ledger.Op{Restarted: true, RestartedIn: 2})
-	r.do(ledger.Op{Observation: &wire.Observation{ChainID: 1, Epoch: r.Chain(1).Epoch, At: r.Chain(1).Cursor, Compared: true}})
-	if r.Restarted(1) {
-		t.Fatal("the restart has not cleared")
-	}
 	if r.startChain(2, 3); r.Chain(2).Halt == "" {
 		t.Error("it trades past nonces that nothing explains")
 	}

@@ -26,6 +26,7 @@ func TestALaneThatMayHaveStartedAfterTheRollbackIsUnwatched(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			run(t, func(r *rig) {
 				r.do(ledger.Op{AddLanes: []order.LaneID{late}})
+				r.accept(late, 20)
 				r.observe(wire.Observation{At: r.Chain(1).Cursor, Accounts: []wire.Account{{Signer: late.Signer, Nonce: 20, Quiet: true}}})
 				r.step(wire.Recover{Begin: &c.rollback})
 				view := r.Recovery(append(slices.Clone(fencedLanes), wire.LaneWindow{Lane: late, Window: fenceWindow})).Lanes

@@ -66,6 +66,7 @@ func (l *Ledger) configure(change *wire.Configure) bool {
 	switch {
 	case ln != nil:
 		target = ln
+		l.acceptNonce(ln, change.AcceptNonce)
 	case c != nil && change.Lane.IsWholeChain():
 		target = c
 	default:

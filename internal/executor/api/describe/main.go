@@ -23,7 +23,7 @@ var operations []byte
 var (
 	inputs = []any{
 		client.BatchInput{}, client.CancelInput{}, client.Settings{},
-		client.FenceInput{}, client.AdoptInput{}, client.DismissInput{}, client.ResumeInput{}, client.ReleaseInput{},
+		client.AcceptInput{}, client.FenceInput{}, client.AdoptInput{}, client.DismissInput{}, client.ResumeInput{}, client.ReleaseInput{},
 	}
 	replies = []any{
 		client.BatchReply{}, client.OrderPage{}, client.Position{}, client.CancelSummary{}, client.Event{}, client.JournalPage{},

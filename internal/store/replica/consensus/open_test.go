@@ -33,3 +33,24 @@ func TestOpeningBesideAnOldDiskIsRefusedIfAWitnessKnowsMore(t *testing.T) {
 	})
 	w.busy(testAbsence) // The world fails the test if another entry takes a committed one's place.
 }
+
+// The limit of bug 79. Nothing that runs knows of the commit, so it is lost, but only until a store that has it returns.
+func TestACommitThatOpeningLosesUnnoticedIsReportedByAVoterThatReturns(t *testing.T) {
+	w, waiting, commit := besideAnOldDisk(t)
+	kept := uint64(0)
+	for _, n := range w.nodes {
+		if n.core != nil {
+			kept = max(kept, n.core.log.last)
+		}
+	}
+	w.beyondModel, w.history = true, w.history[:kept+1]
+	waiting.do(func(c *Core) { _, _ = c.OpenKeeping(Position{}) })
+	w.leadsAfter()
+	w.busy(50)
+	holder := w.nodes[slices.IndexFunc(w.nodes, func(n *node) bool { return n.core == nil && n.disk.State().Commit > kept })]
+	holder.state.index = holder.disk.State().Commit
+	holder.start()
+	if w.idle(50); commit.Index <= kept || w.leader().core.Status().Conflict != holder.name {
+		t.Errorf("entry %d was committed and %d kept, and the leader is at %+v", commit.Index, kept, w.leader().core.Status())
+	}
+}

@@ -1,0 +1,38 @@
+package dispatch
+
+import (
+	"fmt"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// awaitsOperator reports whether a lane cannot start before a nonce is accepted. That may take days, so its pools are not read meanwhile.
+func (l *Leader) awaitsOperator(ln *laneState) bool {
+	_, waits := l.ledger.AwaitedLane(ln.id)
+	return waits
+}
+
+// whyUnstarted returns the health of a lane that has no first nonce.
+func (l *Leader) whyUnstarted(ln *laneState) (_ wire.Health, detail string) {
+	const together = "a chain's first lanes start together, and lane %s %s"
+	awaited, waits := l.ledger.AwaitedLane(ln.id)
+	busy, isBusy := l.ledger.BusyLane(ln.id)
+	switch nonce := l.ledger.UsedNonce(ln.id); {
+	case waits && awaited == ln.id:
+		return wire.UsedKey, fmt.Sprintf("its nonce is %d. To accept that: kestrel key accept %d %#x --nonce %d", nonce, ln.id.ChainID, ln.id.Signer, nonce)
+	case waits:
+		return wire.Starting, fmt.Sprintf(together, awaited, "waits for an operator to accept its nonce")
+	case isBusy && busy == ln.id:
+		return wire.Starting, "a transaction of its key is pending"
+	case isBusy:
+		return wire.Starting, fmt.Sprintf(together, busy, "has a transaction pending")
+	}
+	return wire.Starting, ""
+}
+
+// awaitsStart reports whether a restart waits for a lane that has no first nonce to fence from. A lost history may have added its key, and
+// then it is the lost calls that keep it from starting. One that already waited for an operator holds up no lane that traded beside it.
+func (l *Leader) awaitsStart(ln *laneState) bool {
+	return ln.configured && !ln.state.Started && ln.state.Mode != order.Paused && !l.ledger.WaitedBeforeRestart(ln.id)
+}
