@@ -154,3 +154,12 @@ All shards have the cluster's secret. So a follower now passes on each call's ma
 `TestASilentShardsOwnOrderHoldsNoneButACopyOfItsMarkDoes` tests the new function. `TestAnOrderIsNotHeldByTheSameCallOfAShardThatIsDown` runs on real processes, and fails without the marks. It costs one check of a mark for each call that is read.
 
 The wait while an outage's blocks are read is still open. Ending it would let an order trade again that a person had sent by hand in that outage.
+
+## The double is a stated limit from version 8
+
+A review, by a model, said that no fix exists for a call that is not yet mined. That holds: a person's call may wait in a pool that no endpoint shows, so Kestrel gets the same answers as if there were none, and must sign. Once both are signed, on different nonces, nothing that Kestrel does can keep the first from being mined. The guard does not help, since a call by hand uses no ticket.
+
+**That argument does not cover the time after the call is mined.** Those 3 s could be closed, and [the attempt](#an-attempt-at-the-last-3-s) starved sound stops at a round trip of 200 ms. A call that takes a journal's nonce could be caught within the 3 s too, by holding every order while blocks are slow, which cost 13 s with no fault.
+Neither makes it safe to send a live order's call by hand, since the race before it is mined remains. So both would charge every user for a fault outside the model, and leave the same advice: cancel the order first. They are a choice, and not an impossibility.
+
+The [guarantees](../docs/guarantees.md#where-an-answer-can-be-wrong) state the limit. `TestACallByHandStopsOrdersWithinThreeSecondsThoughItsBlockIsUnread` and `TestACallByHandThatTakesAJournalsNonceHoldsItsOrderOnceItsBlockIsRead` replace the two expected failures. The wait beside a shard that is down stays open, with its own.

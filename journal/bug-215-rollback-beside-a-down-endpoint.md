@@ -54,3 +54,18 @@ It needs a new rule in the ledger, costs 16 no-ops for each lane on Ethereum, 12
 
 **Still open** for a window of over 256, and for a reorg of the fence. That page says what was tried.
 It is also open for a lane that gets no no-op mined for 90 s. [A shorter wait](bug-350-one-lane-holds-up-a-restart.md) doubled trades, and was undone.
+
+## From version 8
+
+A review, by a model, found no fix from the disks alone. I checked each way past the fence by itself. In all of them a power cut and a rollback leave the same disks and the same chain, so whatever is done after one is done after the other.
+
+| A lost call escapes through | Can that be closed? |
+|---|---|
+| A reorg of the fence | Only by waiting for finality after every power cut, which is a quarter of an hour without stops on Ethereum. Before that, no block shows that the call cannot run. |
+| A lane that cannot pay for its fence, or gets none of it mined | Only by letting one dead or poor key stop its chain for ever after a power cut. Its nonces cannot be used without it. |
+| A lane that was paused, or waited [to be accepted](used-keys.md), before it started | The same. Kestrel may not spend that key's nonces. |
+| A window of over 256 | **Yes,** so the review's argument does not hold here. It was only a choice of cost. |
+
+The guard could shut out a lost carrier if a ticket were derived from its order's key. Each order would then pay for a new word of storage, where tickets now share one. That was not built.
+
+The first three are stated in the [guarantees](../docs/guarantees.md#where-an-answer-can-be-wrong). `TestALostCallThatAReorgPutsInPlaceOfTheFenceHaltsTheShard` holds that such a call is noticed, and `TestARepeatWaitsForAKeyThatIsAwayWithItsLostCallBehindAMissingNonce` that a silent lane is waited for.

@@ -75,3 +75,18 @@ This part is **open**, as `TestOpenBug24NoChangeIsHiddenOnAChainWithoutEmptyBloc
 In the first run no further block ever comes, so the order must be signed after some wait W. Choose T above W. Until W Kestrel gets the same answers at the same times in both, so it signs in both.
 A sender could escape this only by paying for a transaction of its own before each order, and waiting to see it mined. That doubles the nonces and was not built. `min_block` and the guard each end it.
 A second reader, a model, checked this. It needs only one wrong endpoint and late messages, which the fault model allows.
+
+## A stated limit from version 8
+
+A review, by a model, found no fix where a chain can stand idle. I checked that against the two runs above, and looked for something else that could differ between them.
+
+| What might differ | Why it does not help |
+|---|---|
+| The head's age | An idle chain's head is as old as you like in the first run. |
+| The pending block, or the pool | The endpoint that lags truly lacks the change, and the other can hide it there too. |
+| A third endpoint | It can lag as well. Only one may be wrong, but any number may be late. |
+| A no-op of Kestrel's own, seen mined on two endpoints before each order | This does tell them apart, so the claim holds only for a sender that just reads. It costs a transaction and a block's wait for every order with a condition, which is more than the guard, and the guard closes the whole gap. Not built. |
+
+The limit is narrower than the known issues had it in one way, and wider in another. It covers only chains that can stand idle: anvil, go-ethereum's development chain, and an unknown chain until it has shown an empty block. Arbitrum makes no empty blocks, but never idles, and has the rule of timestamps. But `max_head_age` does not bound it, since an idle chain's head never grows too old.
+
+The [guarantees](../docs/guarantees.md#what-no-sender-can-do) state it. `TestOnAnIdleChainAChangeStaysHiddenOnlyWhileNobodyNamesItsBlock` replaces the expected failure: one endpoint that shows the block, or `min_block`, is enough.

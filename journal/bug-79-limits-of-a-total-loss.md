@@ -114,3 +114,13 @@ For 20,000 single orders from 16 clients, the leader used 7.2, 5.9 and 7.4 s of 
 **It is not in the product,** and 1d5399ca has it. Its messages shift the simulation's random draws, and seed 9 of `TestGuardedMarkets` then fails, because calls get no-ops. About one seed in ten fails so without the change, and that has to be mended first.
 
 Beginning a recovery at each `store open` would have clients replay what was lost. It was not built: it holds every stop for two or three finalities after an outage that lost nothing.
+
+## A stated limit from version 8
+
+I checked the argument for `store open` again. The commit is on three disks of five: two are away, and the third has gone back. If no witness has it either, everything that runs has the bytes that it would have had without it. So the command either opens in both cases or in neither, and in the second it is the only way to go on.
+
+That could be changed only by giving every commit a fourth copy before it is answered. A signer's disk would then be one more voter, and nothing could be cancelled while the signers are down. Showing the commit to the answering executor, as tried above, narrows it only where that executor outlives the outage, and cost about a tenth of the leader's processor. It stays out.
+
+**The stated bound was too small.** It said 20 ms, or 100 ms. But a signer syncs its file once a second, so if it loses power with the stores, the bound is a second. The [guarantees](../docs/guarantees.md#where-an-answer-can-be-wrong) now say so. That is from the code, and was not measured.
+
+`TestACommitThatOpeningLosesUnnoticedIsReportedByAVoterThatReturns` replaces the expected failure. `TestOpeningBesideAnOldDiskIsRefusedIfAWitnessKnowsMore` holds the other side of the bound.
