@@ -66,6 +66,10 @@ A review, by a model, found no fix from the disks alone. I checked each way past
 | A lane that was paused, or waited [to be accepted](used-keys.md), before it started | The same. Kestrel may not spend that key's nonces. |
 | A window of over 256 | **Yes,** so the review's argument does not hold here. It was only a choice of cost. |
 
+**That part is fixed.** The short fence was made for the simulator's window of 5,000, but applied to any chain on which an operator had set over 256. Now only anvil and the simulator have it.
+The cost is that such an operator's lanes each pay for a whole window of no-ops after a power cut, and orders wait for them. No public chain's preset is affected.
+`TestAWideWindowIsFencedWholeOnAChainThatIsNotForDevelopment` is the expected failure's story with a window of 1,024, and fails without the fix. With the simulator's own window that story still doubles a key, which the guarantees say.
+
 The guard could shut out a lost carrier if a ticket were derived from its order's key. Each order would then pay for a new word of storage, where tickets now share one. That was not built.
 
 The first three are stated in the [guarantees](../docs/guarantees.md#where-an-answer-can-be-wrong). `TestALostCallThatAReorgPutsInPlaceOfTheFenceHaltsTheShard` holds that such a call is noticed, and `TestARepeatWaitsForAKeyThatIsAwayWithItsLostCallBehindAMissingNonce` that a silent lane is waited for.

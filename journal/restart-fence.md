@@ -60,7 +60,7 @@ A fence that replaces every lost call also removes the only sign of the rollback
 All of these need a rollback of every disk, and no lost call that shows.
 
 - A reorg can remove the fence, and mine a lost call in its place.
-- A window of over 256 is not always fenced whole: `TestOpenBug215AWindowOfThousandsIsFencedToo`.
+- A window of over 256 is not always fenced whole. [From version 8](bug-215-rollback-beside-a-down-endpoint.md#from-version-8), that holds only for anvil and the simulator.
 - A lane that was passed over may hold a lost call after all.
 
 ## Judges

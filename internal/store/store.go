@@ -217,6 +217,9 @@ func (s *store) dispatchConfig() dispatch.Config {
 	cfg.Cold, cfg.Witnesses = s.warmFrom.Load() == 0, s.witnesses
 	for _, c := range cluster.Chains {
 		cfg.Chains[c.ID] = c.Profile
+		if chain.IsForDevelopment(c.ID) {
+			cfg.Development = append(cfg.Development, c.ID)
+		}
 		for _, key := range cluster.Keys {
 			if key.Shard == s.shard {
 				cfg.Lanes = append(cfg.Lanes, order.LaneID{ChainID: c.ID, Signer: key.Address})

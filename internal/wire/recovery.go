@@ -219,5 +219,5 @@ type Resolution struct {
 	Hearsay bool
 }
 
-// CheapFence is the widest window that is always fenced after a restart. The preset of every public chain is within it.
+// CheapFence is the widest window that a development chain always has fenced after a restart. The preset of every public chain is within it.
 const CheapFence = 256

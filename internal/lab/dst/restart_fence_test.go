@@ -90,9 +90,9 @@ func TestALostCallBehindAMissingNonceDoesNotRunBesideItsRepeat(t *testing.T) {
 	scenario(t, publicPool, lostBehindAMissingNonce, smallWindow)
 }
 
-func TestOpenBug215AWindowOfThousandsIsFencedToo(t *testing.T) {
-	knownbug.Expect(t, 215, `carries two calls`)
-	scenario(t, publicPool, lostBehindAMissingNonce)
+// Bug 215.
+func TestAWideWindowIsFencedWholeOnAChainThatIsNotForDevelopment(t *testing.T) {
+	scenario(t, publicPool, lostBehindAMissingNonce, func(w *world) { w.inFlight = 4 * wire.CheapFence })
 }
 
 func TestALaneWithADeadKeyHoldsUpARestartOnlyForAWhile(t *testing.T) {

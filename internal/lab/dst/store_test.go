@@ -328,6 +328,9 @@ func (s *store) Lead(term uint64) {
 	cfg := dispatch.Config{Name: s.Name, Cold: s.warmFrom == 0, Witnesses: s.witnesses, Shard: w.shard, Shards: len(w.shards), Lanes: w.lanes, Tuning: w.tuning, Chains: map[uint64]chain.Profile{}}
 	for _, c := range w.chains {
 		cfg.Chains[c.ID] = c.Profile
+		if c.Window >= 5000 { // As the simulator's preset has.
+			cfg.Development = append(cfg.Development, c.ID)
+		}
 	}
 	cfg.MarkSecret = &clusterSecret
 	cfg.NamedOnly, cfg.Legacy = w.namedOnly, s.legacy

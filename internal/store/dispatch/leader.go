@@ -58,6 +58,8 @@ type Config struct {
 	Backup func() (saved uint64, expected bool)
 	// Legacy is the newest that this store has heard of.
 	Legacy wire.Legacy
+	// Development are the chains whose coins are worthless, and whose windows may be too wide to fence after each restart.
+	Development []uint64
 }
 
 // Peer is a connection. Send must not block, and may lose messages only by ending the connection.

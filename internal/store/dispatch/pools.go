@@ -122,7 +122,7 @@ func (l *Leader) mayHideLostCalls(c *chainState) bool {
 // funds. That relies on the pools that can be read. One that is hidden, but is mined from, shows its next call once those before it are gone.
 func (l *Leader) fenceLength(c *chainState) uint64 {
 	switch window := l.windowToFence(c); {
-	case c.fencesWhole(window) || c.fence.hasUnsurePool():
+	case l.fencesWhole(c, window) || c.fence.hasUnsurePool():
 		return window
 	case c.hidesPool():
 		return wire.CheapFence
@@ -130,8 +130,8 @@ func (l *Leader) fenceLength(c *chainState) uint64 {
 	return 0
 }
 
-func (c *chainState) fencesWhole(window uint64) bool {
-	return window <= wire.CheapFence
+func (l *Leader) fencesWhole(c *chainState, window uint64) bool {
+	return window <= wire.CheapFence || !slices.Contains(l.cfg.Development, c.state.ID)
 }
 
 // shortenFence ends a wide fence where it stands, once every pool has been read. It cannot be dropped, since a lost call in one
@@ -183,8 +183,8 @@ func (l *Leader) reviewFence(c *chainState, length uint64) {
 	if f.passedAt != 0 && l.hasFenceStalled(c) {
 		f.awaited = nil
 	}
-	f.isUnderWay = f.awaited != nil && len(unfenced) == 0 && c.fencesWhole(length)
-	due := now-f.neededAt >= endpointPatience || c.fencesWhole(length) && now-f.neededAt >= fencePatience
+	f.isUnderWay = f.awaited != nil && len(unfenced) == 0 && l.fencesWhole(c, length)
+	due := now-f.neededAt >= endpointPatience || l.fencesWhole(c, length) && now-f.neededAt >= fencePatience
 	if len(unfenced) > 0 && c.matched && due && c.state.Halt == "" && c.state.Mode != order.Paused {
 		l.propose(ledger.Op{FenceRestart: unfenced}, func(ledger.Outcome) { l.streamChain(c) })
 	}
