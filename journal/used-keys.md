@@ -35,7 +35,7 @@ One command for each used key on each chain. A new chain signs nothing until tho
 Both need a rollback of every disk, and stand in the [guarantees](../docs/guarantees.md#where-an-answer-can-be-wrong).
 
 - A key that the lost history added, and that the configuration lacks when the nodes start, is not read. The chain's other lanes can repeat its orders. Nothing that is left holds its address.
-- A chain that is put back after the restart has cleared is not fenced. If none of its lost calls is mined or shown by two endpoints, its keys look unused.
+- A chain that is put back after the restart has cleared is not fenced, and nor is a shard of which no lane had started. If none of its lost calls is mined or shown by two endpoints, its keys look unused.
 
 ## Tests
 
@@ -43,3 +43,6 @@ Both need a rollback of every disk, and stand in the [guarantees](../docs/guaran
 Its keys have always begun at nonces above zero, so its operator accepts those. That rides on the entry which adds the lanes, since a request would have shifted every seed's random draws.
 
 `TestAUsedKeyWaitsForTheCommandThatTheStatusGives` runs the printed command on real processes.
+
+I also ran bug 376 on processes: one chain is down until after the snapshot, one order trades on it, every disk goes back, and the order is repeated. It traded twice on version 7. Now it stays queued, beside one `used_key` lane and three that wait for it.
+In another run, a chain with a waiting lane spent about 105 units a second on following, as did a chain beside it with the same keys and none waiting.

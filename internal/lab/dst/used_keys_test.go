@@ -1,6 +1,7 @@
 package dst
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -139,13 +140,14 @@ func TestARollbackToBeforeAChainStartedTradesNoKeyTwice(t *testing.T) {
 		w.keys = 2
 		smallWindow(w)
 		w.addChain(publicPool, blockTime, 1, true)
-		c, unused, used := w.chains[0], w.lanes[0], w.lanes[1]
+		w.addChain(publicPool, blockTime, 1, true)
+		c, unused, used := w.chains[1], w.lanes[2], w.lanes[3]
 		c.nodes[0].tell(silence)
 		w.found()
 		w.run(5*time.Second + 3*w.savePeriod)
 		m := w.mark()
 		c.nodes[0].tell("")
-		w.await("a healthy lane", func() bool { return w.health() == wire.Healthy })
+		w.await("a healthy lane", func() bool { return w.viewOf(used).Health == wire.Healthy })
 		w.configure(wire.Configure{Lane: unused, Mode: order.Draining})
 		w.run(time.Second)
 		lost := w.send(c)
@@ -156,6 +158,8 @@ func TestARollbackToBeforeAChainStartedTradesNoKeyTwice(t *testing.T) {
 		w.run(time.Minute)
 		require(w.attempts(lost) == 0, "a repeat is signed")
 		require(w.viewOf(used).Health == wire.UsedKey && strings.Contains(w.viewOf(unused).Detail, used.String()), "the lanes are:%s", lazy(w.describe))
+		view := w.leader().running.leader.Overview()
+		require(view.Chains[1].Health == wire.UsedKey && strings.Contains(fmt.Sprint(view.Warnings), used.String()), "the chain is %s: %v", view.Chains[1].Health, view.Warnings)
 	})
 	if failure != "" {
 		t.Error(failure)

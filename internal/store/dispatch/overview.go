@@ -73,7 +73,9 @@ func (l *Leader) leaseHealth(ls *lease) wire.Health {
 
 func (l *Leader) chainHealth(c *chainState) wire.Health {
 	var health wire.Health
-	if !c.compared {
+	if awaited := c.fence.awaited; awaited != nil && l.awaitsOperator(awaited) {
+		health = wire.UsedKey
+	} else if !c.compared {
 		health = wire.Reconciling
 	}
 	return cmp.Or(modeHealth(c.state.Halt, c.state.Mode), l.leaseHealth(&c.lease), l.followerHealth(c), health, l.lanesHealth(c))

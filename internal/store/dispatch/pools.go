@@ -109,6 +109,9 @@ func (l *Leader) mayHideLostCalls(c *chainState) bool {
 		return false
 	case slices.ContainsFunc(c.lanes, l.awaitsStart):
 		c.fence.awaited = c.lanes[slices.IndexFunc(c.lanes, l.awaitsStart)]
+		if id, waits := l.ledger.AwaitedLane(c.fence.awaited.id); waits {
+			c.fence.awaited = l.lanes[id]
+		}
 	case l.fenceLength(c) > 0:
 		l.reviewFence(c, l.fenceLength(c))
 	case slices.ContainsFunc(c.lanes, func(ln *laneState) bool { return ln.state.Fence != 0 }):
