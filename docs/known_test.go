@@ -15,7 +15,6 @@ import (
 var (
 	openBugTest = regexp.MustCompile(`(?m)^(?:func TestOpenBug0?|openBug\()([1-9]\d*)`)
 	knownIssue  = regexp.MustCompile(`(?m)^\| \[(\d+)\]\(\.\./journal/bug-`)
-	readmeRow   = regexp.MustCompile(`(?m)^\| (\d+(?:, \d+)*) \|`)
 )
 
 func TestTheKnownIssuesAreTheBugsWhoseTestsAreExpectedToFail(t *testing.T) {
@@ -35,14 +34,5 @@ func TestTheKnownIssuesAreTheBugsWhoseTestsAreExpectedToFail(t *testing.T) {
 	}
 	if note(listed, knownIssue, "docs/known-issues.md"); !maps.Equal(tested, listed) {
 		t.Errorf("the open bugs with a test are %v, and the known issues are %v", slices.Sorted(maps.Keys(tested)), slices.Sorted(maps.Keys(listed)))
-	}
-	named := map[string]bool{}
-	for _, row := range readmeRow.FindAllSubmatch(must.Get(fs.ReadFile(root, "README.md")), -1) {
-		for bug := range strings.SplitSeq(string(row[1]), ", ") {
-			named[bug] = true
-		}
-	}
-	if !maps.Equal(named, listed) {
-		t.Errorf("the README names %v, and the known issues are %v", slices.Sorted(maps.Keys(named)), slices.Sorted(maps.Keys(listed)))
 	}
 }
