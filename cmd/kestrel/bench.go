@@ -27,8 +27,8 @@ type benchCmd struct {
 	Rate       *int   `group:"Load" placeholder:"N" help:"Orders a second."`
 	Requests   string `group:"Load" enum:",separate,gathered" default:"" placeholder:"separate|gathered" help:"One HTTP request for each order, or for each millisecond's orders (the default from 30,000/s)."`
 	Batch      int    `group:"Load" placeholder:"N" help:"Orders arrive N at a time, in one request."`
-	Orders     *int   `group:"Load" placeholder:"N" help:"The size of the burst in T2, T6 and triggers, and of each chain's cascade in the C cases."`
-	Resting    *int   `group:"Load" placeholder:"N" help:"Resting orders in triggers."`
+	Orders     *int   `group:"Load" placeholder:"N" help:"The size of the burst in T2, T6 and triggers, and of each chain's cascade in the C and R cases."`
+	Resting    *int   `group:"Load" placeholder:"N" help:"Resting orders in triggers, R3 and R8."`
 	StoredKeys *int   `group:"Load" placeholder:"N" help:"Ended orders that the stores start with."`
 	Bare       bool   `group:"Load" help:"Send orders without preconditions or simulation."`
 	GasLimits  bool   `group:"Load" help:"Give each order of an R case a gas_limit, which by default none has."`
@@ -41,7 +41,7 @@ type benchCmd struct {
 	Nodes      string            `group:"Cluster" type:"existingfile" placeholder:"FILE" help:"Run the stores, signers and executors from another build."`
 	RPC        []string          `group:"Cluster" name:"rpc" sep:"none" placeholder:"URL" help:"A fresh anvil node for --case anvil. Repeat it for each chain."`
 
-	ChainModel []string `group:"Full chains" placeholder:"NAME" help:"The model chains of C1 to C7: ethereum, base, arbitrum or arbitrum-async (default: the first three). Repeatable."`
+	ChainModel []string `group:"Full chains" placeholder:"NAME" help:"Run only on this model chain: ethereum, base, arbitrum, arbitrum-async or nitro. Repeatable."`
 	Elasticity float64  `group:"Full chains" placeholder:"E" help:"How readily others leave as fees rise, such as 0.03 or 1.5 (default: drawn from the seed)."`
 	Market     string   `group:"Full chains" placeholder:"SHAPE" help:"The shape of outside demand, such as steady or surge (default: drawn from the seed)."`
 

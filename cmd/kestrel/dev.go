@@ -18,7 +18,7 @@ type devCmd struct {
 	Dir   string `type:"path" default:".kestrel" env:"KESTREL_DIR" placeholder:"DIR" help:"Where the cluster lives (default: ${default}). It resumes if it exists."`
 	Shape string `placeholder:"small|brief" help:"small (the default): 3 stores, 2 signers, 3 executors, 4 keys. brief: 5, 3, 24 and 16."`
 	countFlags
-	Models   []string         `name:"chain-model" placeholder:"NAME" help:"Run this model of a real chain, with its room and its other users, in place of the default three: ethereum, base, arbitrum, arbitrum-async, bsc or 9001-cut. Repeatable."`
+	Models   []string         `name:"chain-model" placeholder:"NAME" help:"Run this model of a real chain, with its room and its other users, in place of the default three: ethereum, base, arbitrum, arbitrum-async, nitro, bsc or 9001-cut. Repeatable."`
 	RPC      []string         `name:"rpc" sep:"none" placeholder:"URL[,URL…]" help:"Use this chain in place of the simulated ones, and fund the keys yourself. Repeat it for each chain. Write env:NAME or file:PATH to keep a URL's secret out of the process list."`
 	KeyURI   []string         `name:"key-uri" sep:"none" placeholder:"URI" help:"A key in a KMS or an HSM, as for 'kestrel init'. Give any file in it by its absolute path."`
 	Allow    []config.Address `placeholder:"ADDRESS" help:"Let orders call this address, with any data and any value. Repeatable."`

@@ -26,10 +26,11 @@ import (
 )
 
 var (
-	orders     = flag.Int("orders", 1000, "the size of each cascade")
+	orders     = flag.Int("orders", 4000, "the size of each cascade")
 	blockTime  = flag.Duration("block-time", 2*time.Second, "the time between blocks")
 	blockGas   = flag.Uint64("block-gas", 30_000_000, "each block's gas limit")
 	seed       = flag.Uint64("seed", uint64(rand.Uint32()), "decides the orders' sizes and markets")
+	nodes      = flag.String("nodes", "", "another build for the cluster's nodes, by its absolute path")
 	resultFile = flag.String("result", "", "where to write the JSON")
 )
 
@@ -42,8 +43,10 @@ type comparison struct {
 	BlocksOver float64 `json:"blocks_over"`
 }
 
-func BenchmarkR7(b *testing.B) {
-	venues := map[string]func(*node) venue{"aave": deployAave, "pools": deployUniswap}
+var venues = map[string]func(*node) venue{"aave": deployAave, "pools": deployUniswap}
+
+// BenchmarkGas sets a guarded cascade beside a plain one, with nothing between the cluster and the node.
+func BenchmarkGas(b *testing.B) {
 	onEachNode(b, func(b *testing.B, kind string, start func(*testing.B) *node) {
 		b.Run("guard", func(b *testing.B) { result[kind+"_guard"] = weighGuard(start(b)) })
 		for _, name := range slices.Sorted(maps.Keys(venues)) {
@@ -98,11 +101,19 @@ func cascade(n *node, deploy func(*node) venue, guarded bool) cost {
 	return paid
 }
 
+// One order in cappedEvery gives a max_fee, which would pay for ten liquidations at 500 gwei.
+const cappedEvery = 10
+
+var generousFee = units(15, 17)
+
 // rest submits a venue's orders, and returns once the cluster is ready for them to fire.
 func (n *node) rest(ctx context.Context, api *client.Client, v venue) {
 	var requests []client.Request
 	for trader, request := range v.orders {
 		request.Key, request.ChainID = keyOf(trader), n.chainID()
+		if len(requests)%cappedEvery == 0 {
+			request.MaxFee = client.Big(generousFee)
+		}
 		requests = append(requests, request)
 	}
 	must.Get(api.SubmitBatch(ctx, requests))
@@ -125,6 +136,7 @@ type route struct {
 func startCluster(ctx context.Context, n *node, v venue, r route) *client.Client {
 	guard := n.deployGuard()
 	info := devnettest.Start(n.b, devnet.Options{
+		Binary: *nodes,
 		Layout: devnet.Layout{RPC: [][]string{r.rpc}, Confirmations: new(uint64(1)), Allow: []common.Address{v.spender, v.token.address}},
 		Configure: func(file *config.File) {
 			chain := &file.Chains[0]

@@ -19,7 +19,7 @@ import (
 
 var (
 	positions = flag.Int("positions", 3000, "the loans that rest in R3")
-	gasLimit  = flag.Uint64("gas-limit", smallGas, "that of each order in R1 and R3. With 0, Kestrel chooses it.")
+	gasLimit  = flag.Uint64("gas-limit", 0, "that of each order in R1, R3 and R7. With 0, Kestrel chooses it.")
 )
 
 func BenchmarkR1(b *testing.B) {
@@ -57,7 +57,7 @@ func plainCascade(n *node, views bool) move {
 	}
 	ctx, cancel := context.WithTimeout(n.b.Context(), 2*patience)
 	defer cancel()
-	return restBehindQuotas(ctx, n, l.venue, views).follow(ctx, crash)
+	return restBehindQuotas(ctx, n, l.venue, route{views: views}).follow(ctx, crash)
 }
 
 type book struct {
@@ -74,7 +74,7 @@ func watchBook(n *node) book {
 	drift, crash := l.prepareFall(1, 1080), l.prepareFall(0, fallenPrice)
 	ctx, cancel := context.WithTimeout(n.b.Context(), 2*patience)
 	defer cancel()
-	w := restBehindQuotas(ctx, n, l.venue, false)
+	w := restBehindQuotas(ctx, n, l.venue, route{})
 
 	const leadBlocks, countedBlocks = 5, 12
 	var used usage
@@ -99,13 +99,14 @@ type watch struct {
 	crossed map[common.Address]bool
 }
 
-func restBehindQuotas(ctx context.Context, n *node, v venue, views bool) *watch {
+func restBehindQuotas(ctx context.Context, n *node, v venue, r route) *watch {
 	for trader, o := range v.orders {
 		o.GasLimit = *gasLimit
 		v.orders[trader] = o
 	}
 	p := n.startProviders()
-	api := startCluster(ctx, n, v, route{rpc: p.urls, views: views})
+	r.rpc = p.urls
+	api := startCluster(ctx, n, v, r)
 	w := &watch{node: n, venue: v, api: api, providers: p, begunIn: n.head(), crossed: map[common.Address]bool{}}
 	n.rest(ctx, api, v)
 	return w

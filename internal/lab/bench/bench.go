@@ -171,6 +171,7 @@ func (c benchCase) run(ctx context.Context, o Options) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
+	holdAgainstR2(runs)
 	top := combine(runs)
 	if c.compare != nil && len(runs) == len(c.scenarios) {
 		c.compare(top)
@@ -224,8 +225,21 @@ func (c benchCase) selected(only, models []string) (kept []scenario) {
 		whole := (len(s.episodes) == 0 || s.contest != nil) && wanted(s.name)
 		s.episodes = slices.DeleteFunc(slices.Clone(s.episodes), func(e episode) bool { return !whole && !wanted(e.name) })
 		if whole || len(s.episodes) > 0 {
-			kept = append(kept, s)
+			kept = append(kept, s.byCluster(models)...)
 		}
 	}
 	return kept
+}
+
+// byCluster returns the scenario once for each cluster that it needs.
+func (s scenario) byCluster(models []string) (each []scenario) {
+	if s.contest == nil || !s.contest.apart {
+		return one(s)
+	}
+	for _, name := range s.contest.chosen(models) {
+		alone := s
+		alone.contest = s.contest.with(func(c *contest) { c.models = []string{name} })
+		each = append(each, alone)
+	}
+	return each
 }

@@ -2,11 +2,10 @@ package bench
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/lab/load"
-	"github.com/kestrel-perps/kestrel/internal/lab/perps"
-	"github.com/kestrel-perps/kestrel/internal/lab/simchain"
 )
 
 const (
@@ -14,6 +13,7 @@ const (
 	bookLead, bookSpan = 5 * time.Second, 15 * time.Second
 	// driftLimit is how long a position that has drifted is waited for, and bookPatience how long a refused one is tried.
 	driftLimit, bookPatience = 30 * time.Second, 10 * time.Second
+	firedLimit               = 1500 * time.Millisecond
 )
 
 // BookFigures say what it takes to watch positions that each have a trigger.
@@ -21,9 +21,14 @@ type BookFigures struct {
 	Accepted int `json:"positions_accepted"`
 	// QuotaShare is the part of all providers' units that was used while nothing moved.
 	QuotaShare float64 `json:"resting_quota_share"`
+	CallsPerS  float64 `json:"resting_calls_per_s"`
 	// Due runs from the price move's block until the last position that it crossed is due. DriftDue is for one that crossed alone.
 	Due      float64 `json:"positions_due_ms"`
 	DriftDue float64 `json:"drift_due_ms"`
+	// FiredWait is the p99 from when an order that the move fired is due, until its block. FiredLate is by how much it
+	// passes firedLimit, or by how much the wait from the move passes R2's bound, if that is less.
+	FiredWait float64 `json:"fired_wait_ms"`
+	FiredLate float64 `json:"fired_late_ms"`
 }
 
 // book is one chain's resting positions.
@@ -53,18 +58,19 @@ func (c *race) watchBook(ctx context.Context) (err error) {
 	if err := c.book.due.follow(ctx, c.run); err != nil {
 		return err
 	}
-	var shares [2]float64
+	var shares, calls [2]float64
 	for i, wait := range []time.Duration{bookLead, bookSpan} {
 		if err := load.Sleep(ctx, wait); err != nil {
 			return err
 		}
-		if shares[i], err = c.quotaSeconds(ctx); err != nil {
+		if shares[i], calls[i], err = c.quotaSeconds(ctx); err != nil {
 			return err
 		}
 	}
 	c.book.QuotaShare, c.book.DriftDue = ratio(shares[1]-shares[0], bookSpan.Seconds()), Forever
+	c.book.CallsPerS = ratio(calls[1]-calls[0], bookSpan.Seconds())
 
-	if _, err := c.control.MineOutside(ctx, simchain.Outside{To: perps.Address, Data: c.book.generator.Drift(), InSlot: true}); err != nil {
+	if err := c.mineFirst(ctx, c.book.generator.Drift()); err != nil {
 		return err
 	}
 	crossed := time.Now()
@@ -77,17 +83,17 @@ func (c *race) watchBook(ctx context.Context) (err error) {
 	return ctx.Err()
 }
 
-// quotaSeconds is all the units that the providers have served, in seconds of their joint quota.
-func (c *race) quotaSeconds(ctx context.Context) (float64, error) {
+// quotaSeconds is all the units that the providers have served, in seconds of their joint quota, and all the calls.
+func (c *race) quotaSeconds(ctx context.Context) (seconds, served float64, err error) {
 	status, err := c.control.Status(ctx)
 	var used, quota float64
 	for _, e := range status.Endpoints {
 		quota += e.Faults.WeightedLimit
 		for method, calls := range e.Calls {
-			used += float64(calls) * float64(e.Faults.Weight(method))
+			used, served = used+float64(calls)*float64(e.Faults.Weight(method)), served+float64(calls)
 		}
 	}
-	return used / quota, err
+	return used / quota, served, err
 }
 
 func (b *book) noteDrift(key string, due time.Time) {
@@ -97,12 +103,17 @@ func (b *book) noteDrift(key string, due time.Time) {
 }
 
 // figures is nil without a book.
-func (b *book) figures(c *race, entrants []entrant) *BookFigures {
+func (b *book) figures(c *race, entrants []entrant, overFloor float64) *BookFigures {
 	if b == nil {
 		return nil
 	}
+	var waits []float64
 	for _, e := range entrants {
 		at, due := b.due.of(e.Key)
+		if !due { // Its event was missed, so the time since the move counts.
+			at = e.due
+		}
+		waits = append(waits, waited(e.Order, at.UnixNano(), e.Included))
 		switch {
 		case load.KindOf(e.Key) != load.Exposed:
 		case due:
@@ -111,5 +122,8 @@ func (b *book) figures(c *race, entrants []entrant) *BookFigures {
 			b.Due = Forever
 		}
 	}
+	slices.Sort(waits)
+	b.FiredWait = percentile(waits, 99)
+	b.FiredLate = min(lateBy(b.FiredWait, millis(firedLimit)), overFloor)
 	return &b.BookFigures
 }

@@ -3,6 +3,7 @@ package bench
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -15,6 +16,8 @@ import (
 // contest is a load that fills its chains, and the bounds that hold Kestrel to the ideal sender.
 type contest struct {
 	models []string
+	// apart gives each chain a cluster of its own.
+	apart bool
 	// lift replaces the presets' max_fee_lift.
 	lift int
 	// hasty halves Ethereum's block time.
@@ -45,11 +48,14 @@ type contest struct {
 	// goals judge each chain's Standing, and so do those of goalsOn, which depend on the chain or the options.
 	goals   []goal
 	goalsOn func(*race) []goal
+	// besideR2, if it is set, is the longest wait that is allowed where R2 has this one.
+	besideR2 func(c *race, r2 float64) float64
 }
 
 const (
 	cutChain      = "9001-cut"
 	asyncArbitrum = "arbitrum-async"
+	nitro         = "nitro"
 	// providerQuota is the units a second of a provider's pay-as-you-go plan.
 	providerQuota = 10_000
 )
@@ -84,6 +90,8 @@ func (c contest) with(change func(*contest)) *contest {
 	change(&c)
 	return &c
 }
+
+func onNitro(c *contest) { c.models = []string{nitro} }
 
 func (c contest) judgedBy(goals ...goal) *contest {
 	return c.with(func(c *contest) { c.goals = goals })
@@ -145,7 +153,7 @@ func fullCases() []benchCase {
 	// The longest runs start first.
 	slices.SortStableFunc(whole.scenarios, func(a, b scenario) int { return cmp.Compare(b.contest.length(), a.contest.length()) })
 	fill := contest{models: realModels, fills: true, cascades: 1, slack: stops.slack, spareBlocks: stops.spareBlocks, goals: []goal{noneLost, atLeast("fill", 0.9)}}
-	return append(all, whole, benchCase{name: "fill", title: "Urgent orders fill each chain", together: true, scenarios: fill.variants("fill")[:2]})
+	return append(all, whole, benchCase{name: "fill", title: "Urgent orders fill each chain", together: true, scenarios: append(fill.variants("fill")[:2], scenario{name: "fill-nitro", contest: fill.with(onNitro)})})
 }
 
 // length ranks contests by how long they take.
@@ -188,6 +196,13 @@ type model struct {
 	lift   float64
 }
 
+// span is how long a cascade takes in transactions of one order, in nine tenths of each block. Carriers need a little over half of that.
+// So a case times its events by it, and not by the sender that it measures. A quarter of it is the cascade's peak.
+func (m *model) span(orders int) time.Duration {
+	gas := float64(cmp.Or(orders, m.rules.Stops)) * float64(m.rules.OrderGas)
+	return time.Duration(gas / (0.9 * float64(m.rules.Limit)) * float64(m.rules.BlockTime))
+}
+
 func (p *plan) chooseModels() error {
 	if p.contest == nil {
 		return nil
@@ -219,7 +234,9 @@ func (p *plan) chooseModels() error {
 		if err := m.spec.Validate(); err != nil {
 			return err
 		}
-		p.models = append(p.models, m)
+		if p.models = append(p.models, m); p.contest.real != nil && p.contest.real.troubled {
+			p.Seconds = cmp.Or(p.Seconds, int(math.Ceil(m.span(p.Orders).Seconds())))
+		}
 	}
 	return nil
 }

@@ -35,7 +35,10 @@ type race struct {
 	model
 	run     *run
 	control *simchain.Control
-	dir     string
+	// controlURL also serves the chain's state. awaitTrades has read its logs up to the block readTo.
+	controlURL string
+	readTo     uint64
+	dir        string
 	// zero is when slot 0 is sealed, and firedIn the slot of the price move.
 	zero    time.Time
 	firedIn int
@@ -49,6 +52,11 @@ type race struct {
 	book *book
 	// stall is set if one of its lanes sticks.
 	stall *stall
+	// owed is the cascade's stops that have not traded, if the setting awaits trades.
+	owed owed
+	// stale is set if stops that cannot run rest on it, and churn if its cascade is disturbed.
+	stale *stale
+	churn *upset
 	// yardstick is set if the orders trade on the venue.
 	yardstick yardstick
 }
@@ -72,7 +80,7 @@ func (c *race) slotAt(t time.Time) int {
 // enter rests the stops, restarts every market so that their slots -1 fall together, and returns just before those.
 func (r *run) enter(ctx context.Context) error {
 	for i, m := range r.models {
-		r.races = append(r.races, &race{model: m, run: r, control: r.controls[i], dir: r.info.Chains[i].DataDir, firedIn: -1})
+		r.races = append(r.races, &race{model: m, run: r, control: r.controls[i], controlURL: r.info.Chains[i].Control, dir: r.info.Chains[i].DataDir, firedIn: -1})
 	}
 	if err := r.everyRace(ctx, (*race).rest); err != nil {
 		return err
@@ -119,7 +127,7 @@ func (c *race) load() load.Config {
 	config := c.run.load([]uint64{c.config.ChainID})
 	config.Stages, config.Mix = nil, nil
 	if s := c.run.contest.real; s != nil {
-		config.Venue, config.Pools, config.Troubled = !s.pools, s.pools, s.troubled
+		config.Venue, config.Pools, config.Troubled, config.Churned = !s.pools, s.pools, s.troubled, s.churned
 		config.GasLimits, config.MaxFee = c.run.GasLimits, generosity*c.rules.OrderGas*c.rules.Ceiling
 	}
 	return config
@@ -143,8 +151,12 @@ func (c *race) rest(ctx context.Context) error {
 	}
 	generator, err := c.run.generator(config)
 	if count := c.stops(); err == nil && count > 0 {
-		c.run.say("resting %d stops on %s", max(count, c.run.Resting), c.name)
-		err = generator.Rest(ctx, max(count, c.run.Resting), count)
+		total := max(count, c.run.Resting)
+		if contest.real != nil && contest.real.stale { // Those rest apart.
+			total = count
+		}
+		c.run.say("resting %d stops on %s", total, c.name)
+		err = generator.Rest(ctx, total, count)
 	}
 	if err == nil && contest.real != nil {
 		return c.makeReal(ctx, generator)
@@ -179,7 +191,7 @@ func (r *run) compete(ctx context.Context) error {
 			if err := c.fire(ctx); err != nil {
 				return err
 			}
-			if r.contest.spike {
+			if r.contest.spike || c.churn != nil {
 				aside.Go(func() { c.chop(running) })
 			}
 			return c.trade(ctx, played)
@@ -191,7 +203,8 @@ func (r *run) compete(ctx context.Context) error {
 	return r.awaitLanding(ctx)
 }
 
-func (c *race) movePrice(ctx context.Context, call []byte) error {
+// mineFirst has a call to the perps contract open the next slot's block.
+func (c *race) mineFirst(ctx context.Context, call []byte) error {
 	_, err := c.control.MineOutside(ctx, simchain.Outside{To: perps.Address, Data: call, InSlot: true})
 	return err
 }
@@ -205,16 +218,21 @@ func (c *race) fire(ctx context.Context) error {
 	if c.run.contest.cascades == 0 {
 		return nil
 	}
-	err := cmp.Or(c.during(ctx, -1), c.movePrice(ctx, load.Crash()))
+	err := cmp.Or(c.during(ctx, -1), c.mineFirst(ctx, load.Crash()))
 	c.firedIn = c.slotAt(time.Now())
 	return err
 }
 
 // wick reports whether a choppy price is above the stops once a slot is sealed.
 func (c *race) wick(slot int) bool {
-	span := max(1, int(time.Second/c.rules.BlockTime))
-	return c.run.contest.spike && slot >= 0 && slot/span%wickEvery == wickEvery-1
+	if c.churn != nil {
+		return c.swings().up(slot)
+	}
+	return c.run.contest.spike && slot >= 0 && slot/c.wickSlots()%wickEvery == wickEvery-1
 }
+
+// wickSlots is how long it stays there: a second, or a block.
+func (c *race) wickSlots() int { return max(1, int(time.Second/c.rules.BlockTime)) }
 
 func (c *race) chop(ctx context.Context) {
 	for slot, up := c.firedIn+1, false; c.during(ctx, slot) == nil; slot++ {
@@ -223,7 +241,7 @@ func (c *race) chop(ctx context.Context) {
 			call = load.Rebound()
 		}
 		// A move that fails is tried again in the next slot.
-		if c.wick(slot) != up && c.movePrice(ctx, call) == nil {
+		if c.wick(slot) != up && c.mineFirst(ctx, call) == nil {
 			up = !up
 		}
 	}
@@ -238,11 +256,17 @@ func (c *race) trade(ctx context.Context, played <-chan struct{}) error {
 	switch contest := c.run.contest; {
 	case contest.trickle > 0:
 		config.Stages = []load.Stage{{Duration: c.idleSpell()}, {Rate: contest.trickle, Duration: c.run.duration() - c.idleSpell()}}
+		if contest.real != nil && contest.real.halfFired {
+			config.Mix = load.Mix{load.Stop: 0.5}
+		}
+	case c.stale != nil:
+		return c.playStale(ctx)
+	case c.churn != nil:
+		return c.playChurn(ctx)
 	case contest.stalls:
 		return c.tradeAroundStall(ctx)
 	case contest.real != nil && contest.real.troubled:
-		rate := max(1, int(math.Round(urgentShare*float64(c.stops())/c.run.duration().Seconds())))
-		config.Mix, config.Stages = load.Mix{load.Urgent: 1}, []load.Stage{{Rate: rate, Duration: c.run.duration()}}
+		return c.playUrgent(ctx, played)
 	case contest.flood:
 		// They use 5 to 20% of the target.
 		part := 0.05 + 0.15*rand.New(rand.NewPCG(c.spec.Seed, 0)).Float64()
@@ -259,6 +283,11 @@ func (c *race) trade(ctx context.Context, played <-chan struct{}) error {
 		return err
 	}
 	return runUntil(ctx, generator, time.Now(), played)
+}
+
+// besideCascade is a load of 2% as many orders as the cascade in each span of it, and at least one a second.
+func (c *race) besideCascade() []load.Stage {
+	return []load.Stage{{Rate: max(1, int(math.Round(urgentShare*float64(c.stops())/c.span(c.run.Orders).Seconds()))), Duration: overtime}}
 }
 
 // liquidate sends one urgent order, so that every fault meets some.
@@ -296,12 +325,14 @@ func (r *run) awaitLanding(ctx context.Context) error {
 		allCounted := err == nil && !slices.ContainsFunc(status.Shards, func(s client.Shard) bool { return s.Leader == "" })
 		return load.Sleep(ctx, samplePeriod/4) == nil && allCounted && status.Counts.Waiting+status.Counts.Queued+status.Counts.Sent <= r.lingering()
 	}
-	if r.contest.flood {
+	switch {
+	case r.contest.flood:
 		await(ctx, floodLimit, r.othersLanded)
 		for _, c := range r.races {
 			c.withdrawn = time.Now()
 		}
-	} else if await(ctx, r.landingLimit(), landed) && (r.contest.real == nil || !r.contest.real.troubled) {
+	case r.contest.real.awaitsTrades(): // Each race has done so.
+	case await(ctx, r.landingLimit(), landed):
 		return nil
 	}
 	limited, cancel := context.WithTimeout(ctx, settleLimit)

@@ -34,6 +34,13 @@ type setting struct {
 	troubled bool
 	// positions rest on triggers of their own.
 	positions int
+	// stale adds stops that fire and cannot run, staleLead before the cascade.
+	stale     bool
+	staleLead time.Duration
+	// churned adds two rebounds, a rival that trades, and traders who change their minds.
+	churned bool
+	// halfFired gives half of a trickle's orders a trigger that is already true.
+	halfFired bool
 	// overFloor is the share of the floor by which the wait may pass it.
 	overFloor float64
 }
@@ -49,18 +56,6 @@ const (
 	// generosity is how many trades a max_fee would pay for, at the chain's ceiling.
 	generosity = 10
 )
-
-var todaysChains = []string{"ethereum", "base", asyncArbitrum}
-
-func ordinary(change func(*setting)) *setting {
-	s := &setting{providers: simchain.OrdinaryProviders(), signDelay: kmsDelay, overFloor: 0.1}
-	change(s)
-	return s
-}
-
-func asIs(*setting) {}
-
-func guarded(s *setting) { s.guarded = true }
 
 // callsPerOrder is the target of a cascade, from which the rate that the quotas allow follows.
 func (c *race) callsPerOrder() float64 {
@@ -78,70 +73,6 @@ func (c *race) callsPerOrder() float64 {
 		return calls
 	}
 	return calls + forTheGasTrial
-}
-
-func withFewCalls(c *contest) {
-	c.goalsOn = func(c *race) []goal { return []goal{atMost("rpc_calls_per_order", c.callsPerOrder())} }
-}
-
-func realCascade(s *setting, goals ...goal) *contest {
-	return &contest{models: todaysChains, real: s, cascades: 1, slack: stops.slack, spareBlocks: stops.spareBlocks, goals: append([]goal{noneLost}, goals...)}
-}
-
-func onBase(c *contest) { c.models = []string{"base"} }
-
-// realCases returns the R cases.
-func realCases() []benchCase {
-	keptUp := atLeast("rate_share", 0.85)
-	near := slices.Repeat([]simchain.EndpointFaults{{Delay: simchain.Duration(50 * time.Millisecond)}}, 3)
-	book := func(positions int, goals ...goal) *contest {
-		return realCascade(ordinary(func(s *setting) { s.positions = positions }), append(goals, atLeast("positions_accepted", float64(positions)))...).with(onBase)
-	}
-	return []benchCase{
-		{name: "R1", title: "A cascade through ordinary providers", scenarios: []scenario{
-			{name: "r1-direct", contest: realCascade(ordinary(asIs), keptUp).with(withFewCalls)},
-			{name: "r1-views", contest: realCascade(ordinary(func(s *setting) { s.views = true }), keptUp).with(withFewCalls)},
-		}},
-		{name: "R2", title: "The same cascade, through a guard", scenarios: one(scenario{
-			name: "r2", contest: realCascade(ordinary(guarded), atMost("over_floor_ms", 0)).with(withFewCalls),
-		})},
-		{name: "R3", title: "Positions that each have a trigger, beside a million stops", scenarios: []scenario{
-			{
-				name: "r3-book", plan: func(p *plan) { p.Orders, p.Resting = 200, 1_000_000 },
-				contest: book(40_000, atMost("resting_quota_share", 0.25), atMost("first_sent_ms", 200+300), atMost("positions_due_ms", 2000), atMost("drift_due_ms", 10_000)),
-			},
-			{name: "r3-room", plan: func(p *plan) { p.Orders = 1 }, contest: book(100_000)},
-		}},
-		{name: "R4", title: "A cascade with a rival, while a region, a provider and four blocks are lost", scenarios: []scenario{
-			troubledPeak("r4-plain", asIs), troubledPeak("r4-guarded", guarded),
-		}},
-		{name: "R5", title: "A calm day", scenarios: []scenario{
-			calmDay("r5-calm", asIs), calmDay("r5-guarded", guarded),
-			{name: "r5-stop", plan: func(p *plan) { p.Orders = 1 }, contest: realCascade(&setting{providers: near}, atMost("first_sent_ms", 125)).with(onBase)},
-		}},
-		{name: "R6", title: "Guarded orders leave a stuck lane, and brackets follow their entries", scenarios: one(scenario{
-			name: "r6", contest: realCascade(ordinary(guarded), atLeast("stuck_orders", 1), atMost("left_late", 0), atLeast("brackets", 1), atMost("armed_blocks", 2)).
-				with(func(c *contest) { c.cascades, c.stalls = 0, true }),
-		})},
-		{name: "pools", title: "R2 with light trades on 20 pools", scenarios: one(scenario{
-			name: "pools", contest: realCascade(ordinary(func(s *setting) { guarded(s); s.pools = true })),
-		})},
-	}
-}
-
-func troubledPeak(name string, route func(*setting)) scenario {
-	s := ordinary(route)
-	s.troubled = true
-	return scenario{
-		name: name, plan: func(p *plan) { p.Seconds = 60 }, episodes: []episode{{name: "peak", play: failAtThePeak}},
-		contest: realCascade(s, atMost("urgent_late_ms", 0), atMost("slowest_urgent_late_ms", 0), atMost("gap_over_ms", 0)),
-	}
-}
-
-func calmDay(name string, route func(*setting)) scenario {
-	c := realCascade(ordinary(route), atMost("wait_ms", 500), atMost("rpc_calls_per_order", 9)).with(onBase)
-	c.cascades, c.trickle = 0, 23
-	return scenario{name: name, plan: func(p *plan) { p.Seconds = 90 }, contest: c}
 }
 
 func (s *setting) venue() common.Address {
@@ -184,6 +115,15 @@ func (c *race) makeReal(ctx context.Context, generator *load.Generator) (err err
 	if _, err := c.control.Mine(ctx, reorgDepth); err != nil { // A slow chain is too young for the reorg otherwise.
 		return err
 	}
+	if c.run.contest.real.awaitsTrades() {
+		c.owed = owedBy(generator, load.Near, load.Revised)
+	}
+	if c.run.contest.real.stale {
+		return c.restStale(ctx)
+	}
+	if c.run.contest.real.churned {
+		c.planChurn(generator)
+	}
 	if c.run.contest.real.positions == 0 {
 		return c.rentProviders(ctx)
 	}
@@ -201,9 +141,6 @@ func (r *run) lingering() uint64 {
 		if c.book != nil {
 			orders += load.SoundOf(c.book.Accepted)
 		}
-		if r.contest.real != nil && r.contest.real.troubled {
-			orders += load.TakenOf(c.stops())
-		}
 	}
 	return uint64(orders)
 }
@@ -213,6 +150,26 @@ func (c *race) rentProviders(ctx context.Context) (err error) {
 		err = errors.Join(err, c.control.SetEndpointFaults(ctx, i, provider))
 	}
 	return err
+}
+
+// awaitsTrades reports whether some of its stops may never end, so that only the chain can tell when the others have landed.
+func (s *setting) awaitsTrades() bool { return s != nil && (s.troubled || s.stale || s.churned) }
+
+// playUrgent sends urgent orders until the faults are over, and then waits for those and the cascade.
+func (c *race) playUrgent(ctx context.Context, played <-chan struct{}) error {
+	config := c.load()
+	config.Mix, config.Stages = load.Mix{load.Urgent: 1}, c.besideCascade()
+	generator, err := c.run.generator(config)
+	if err != nil {
+		return err
+	}
+	if err := runUntil(ctx, generator, time.Now(), played); err != nil {
+		return err
+	}
+	for _, key := range generator.Arrived() {
+		c.owed[perps.KeyHash(key)] = true
+	}
+	return c.awaitTrades(ctx, c.owed, c.run.landingLimit())
 }
 
 // failAtThePeak kills the leader's region, cuts the nearest provider to a tenth, and replaces four blocks, all at once.
@@ -263,14 +220,18 @@ type RealFigures struct {
 	Floor     float64 `json:"floor_ms"`
 	OverFloor float64 `json:"over_floor_ms"`
 	// GapOver is by how much the longest gap passes 10 s and three blocks.
-	GapOver       float64 `json:"gap_over_ms"`
+	GapOver float64 `json:"gap_over_ms"`
+	// FiredRatio is the median wait of orders whose trigger was already true, over that of orders with only preconditions.
+	FiredRatio    *float64 `json:"true_trigger_ratio,omitzero"`
+	*StaleFigures `json:",embed"`
+	*ChurnFigures `json:",embed"`
 	*BookFigures  `json:",embed"`
 	*StallFigures `json:",embed"`
 }
 
 // addReal holds the rate against an ideal sender that has the quotas too, and urgent orders against fixed limits.
 func (s *Standing) addReal(c *race, entrants []entrant, ours outcome) {
-	more := &RealFigures{BookFigures: c.book.figures(c, entrants), StallFigures: c.stall.figures(entrants)}
+	more := &RealFigures{StallFigures: c.stall.figures(entrants), ChurnFigures: c.churn.figures(c)}
 	s.RealFigures = more
 
 	rationed := c.ideal()
@@ -299,6 +260,10 @@ func (s *Standing) addReal(c *race, entrants []entrant, ours outcome) {
 	more.GasRatio, more.GasOverBare = ratio(more.Gas, c.yardstick.alone), ratio(more.Gas, c.yardstick.bare)
 	more.Floor = c.floor(entrants, more.Gas, c.timed)
 	more.OverFloor = lateBy(s.Wait, c.nearFloor(more.Floor, c.run.contest.real.overFloor))
+	more.BookFigures, more.StaleFigures = c.book.figures(c, entrants, more.OverFloor), c.stale.figures(c, entrants, ours, more.Gas)
+	if median := func(kind load.Kind) float64 { return percentile(c.waits(entrants, ours, ofKind(kind)), 50) }; c.run.contest.real.halfFired {
+		more.FiredRatio = new(timesOver(median(load.Stop), median(load.Plain)))
+	}
 	more.CheckedTwice = ratio(c.callsAt(c.run.end).rechecked, len(entrants))
 
 	if waits := c.waits(entrants, ours, func(e *entrant) bool { return e.urgent }); len(waits) > 0 {
@@ -323,6 +288,13 @@ func (f *RealFigures) String() string {
 	}
 	if b := f.BookFigures; b != nil {
 		text += fmt.Sprintf("; %d positions rest on %.0f%% of the quotas, due in %s, or %s by drift", b.Accepted, 100*b.QuotaShare, ms(b.Due), ms(b.DriftDue))
+		text += fmt.Sprintf("; %.0f calls a second at rest; what fired landed %s after it was due", b.CallsPerS, ms(b.FiredWait))
+	}
+	if f.StaleFigures != nil {
+		text += "; " + f.StaleFigures.String()
+	}
+	if f.ChurnFigures != nil {
+		text += "; " + f.ChurnFigures.String()
 	}
 	if f.StallFigures != nil {
 		text += "; " + f.StallFigures.String()

@@ -54,6 +54,12 @@ func refused(t *client.Try) bool {
 	return t.Status == http.StatusTooManyRequests || t.Status == http.StatusServiceUnavailable
 }
 
+func (s *sender) refusalCount() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.refusals)
+}
+
 // tally may be called once the generators have returned.
 func (s *sender) tally(generators ...*load.Generator) tally {
 	total := tally{Refusals: s.refusals}

@@ -65,6 +65,10 @@ type Standing struct {
 
 	*RealFigures `json:",embed"`
 
+	// OverR2 is by how much Wait passes besideR2, which takes R2's wait on the same chain.
+	OverR2   *float64 `json:"over_r2_ms,omitzero"`
+	besideR2 func(float64) float64
+
 	goals []Goal
 }
 
@@ -100,11 +104,18 @@ func (c *race) entrants(all orders) (entrants []entrant) {
 	for i := range all {
 		o, kind := &all[i], load.KindOf(all[i].Key)
 		due := time.Unix(0, max(o.Meant, o.NotBefore))
-		if kind == load.Near || kind == load.Exposed {
+		meantToLand := true
+		switch kind {
+		case load.Far, load.Sound, load.Drifting, load.Taken, load.Hostile, load.Closed, load.Gapped:
+			meantToLand = false
+		case load.Near, load.Exposed, load.Revised:
 			due = c.sealed(c.firedIn)
+		case load.Contested, load.Withdrawn: // They count if they won their race.
+			due, meantToLand = c.sealed(c.firedIn), o.Verdict == audit.Confirmed
+		case load.Bounded, load.Limited:
+			due = c.stale.cameBack[kind]
 		}
 		withdrawn := c.run.contest.flood && kind == load.Near && (o.Reason == "cancelled" || o.Included > c.withdrawn.UnixNano())
-		meantToLand := !slices.Contains([]load.Kind{load.Far, load.Sound, load.Drifting, load.Taken, load.Hostile}, kind)
 		if o.ChainID == c.config.ChainID && meantToLand && !withdrawn {
 			entrants = append(entrants, entrant{o, due, kind == load.Urgent, c.idealGas(o)})
 		}
@@ -166,12 +177,22 @@ func (c *race) standing(entrants []entrant) *Standing {
 	if contest.real != nil {
 		s.addReal(c, entrants, ours)
 	}
+	if contest.besideR2 != nil {
+		s.besideR2 = func(r2 float64) float64 { return contest.besideR2(c, r2) }
+	}
 	return s
 }
 
 // timed reports whether an entrant counts in the case's wait.
 func (c *race) timed(e *entrant) bool {
+	if c.stale != nil {
+		return ofKind(load.Near)(e)
+	}
 	return !e.urgent && (!c.run.contest.flood || load.KindOf(e.Key) != load.Near)
+}
+
+func ofKind(kind load.Kind) func(*entrant) bool {
+	return func(e *entrant) bool { return load.KindOf(e.Key) == kind }
 }
 
 func (c *race) fill(entrants []entrant) float64 {
@@ -225,6 +246,9 @@ func (s *Standing) tally(entrants []entrant) outcome {
 
 func (c *race) ideal() ideal.Sender {
 	sender := ideal.Sender{Rules: c.rules, Spec: c.spec, Lift: c.lift, Barred: func(slot int) bool { return c.wick(slot - 1) }}
+	if c.churn != nil {
+		sender.Barred = c.swings().barred
+	}
 	if quota, endpoints := c.run.contest.quota, float64(len(c.config.Endpoints)); quota > 0 {
 		// An order takes one send, and one check on every endpoint.
 		weight := simchain.Provider(quota).Weight
@@ -252,7 +276,7 @@ func (c *race) playAs(sender ideal.Sender, from ideal.Reference, entrants []entr
 	}
 	result := outcome{landed: make([]time.Time, len(entrants))}
 	var fees, gas float64
-	landings := sender.Send(from, orders)
+	landings := sender.Send(from, append(orders, c.rivalsOrders()...))[:len(orders)]
 	for i, landing := range landings {
 		if landing.Price != 0 {
 			result.landed[i] = c.sealed(landing.Slot)

@@ -151,8 +151,10 @@ func (r *Result) writeRun(p page) {
 var shortNames = map[string]string{
 	"noops": "no-ops", "noop_fee_share": "no-op share", "urgent_late_ms": "late", "slowest_urgent_late_ms": "slowest",
 	"rate_share": "rate", "rpc_calls_per_order": "calls", "idle_rpc_calls_per_s": "idle",
-	"wait_ms": "wait", "first_sent_ms": "first", "gap_over_ms": "gap", "positions_accepted": "accepted", "resting_quota_share": "rest",
-	"positions_due_ms": "due", "drift_due_ms": "drift", "over_floor_ms": "over floor",
+	"wait_ms": "wait", "first_sent_ms": "first", "gap_over_ms": "gap", "positions_accepted": "accepted",
+	"positions_due_ms": "due", "drift_due_ms": "drift", "over_floor_ms": "over floor", "over_r2_ms": "over R2",
+	"resting_calls_per_s": "rest", "fired_late_ms": "fired", "true_trigger_ratio": "trigger", "new_refusals": "refusals",
+	"bounded.late_ms": "bounded", "limited.late_ms": "limited",
 }
 
 // standingsTable is one short line for each chain of each run. A star marks a figure that misses its goal.

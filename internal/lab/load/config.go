@@ -47,6 +47,8 @@ type Config struct {
 	Gas uint64
 	// Venue sends each trade to the venue whose gas is real work, for a trader of its own. Troubled makes some of its Near stops Taken or Hostile.
 	Venue, Troubled bool
+	// Churned makes some of its Near stops Contested, Withdrawn or Revised.
+	Churned bool
 	// Pools sends each trade to the pools instead, also for a trader of its own.
 	Pools bool
 	// GasLimits gives each trade on the venue or the pools a gas limit, which by default none has.

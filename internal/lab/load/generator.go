@@ -37,6 +37,9 @@ type Generator struct {
 	client   *client.Client
 	record   Recorder
 	finished atomic.Bool
+	// resting makes the nth of the rested stops that it has submitted.
+	resting func(n int) *client.Request
+	rested  int
 
 	mu       sync.Mutex
 	counts   Counts
@@ -157,6 +160,14 @@ func (g *Generator) update(change func()) {
 func (g *Generator) Counts() (counts Counts) {
 	g.update(func() { counts = g.counts })
 	return counts
+}
+
+// Arrived returns the key of each order that Run has offered, in a load whose arrivals are single submits.
+func (g *Generator) Arrived() (keys []string) {
+	for n := range uint64(g.Counts().Offered) {
+		keys = append(keys, g.exchange.draw(n).key())
+	}
+	return keys
 }
 
 // LastRefusal returns why the latest refused submit saved nothing, or nil.

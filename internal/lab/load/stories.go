@@ -157,7 +157,11 @@ func (s *story) schedule(ctx context.Context) {
 
 func (s *story) stop(ctx context.Context) {
 	order := s.begin("")
-	order.Trigger = new(s.price(client.Lte, s.between(1.1, 1.2)))
+	read := s.price
+	if s.config.Venue { // No other order reads this.
+		read = s.health
+	}
+	order.Trigger = new(read(client.Lte, s.between(1.1, 1.2)))
 	s.g.submit(ctx, order)
 }
 

@@ -37,9 +37,6 @@ func troubledKind(n int) Kind {
 	return Near
 }
 
-// TakenOf is how many of a troubled load's Near stops are Taken.
-func TakenOf(near int) int { return near / takenEvery }
-
 // SoundOf is how many of the first positions are Sound.
 func SoundOf(positions int) int { return positions - (positions+exposedEvery-1)/exposedEvery }
 
@@ -48,7 +45,7 @@ func (t *ticket) onVenue(order *client.Request) {
 	order.To = perps.VenueAddress
 	order.Preconditions[1] = t.health(client.Gte, t.between(0.3, 0.5))
 	switch t.kind {
-	case Taken:
+	case Taken, Closed:
 		order.Preconditions[1].Op = client.Lt
 	case Hostile:
 		order.Data, order.Simulate = perps.Trap(perps.KeyHash(order.Key), t.IntN(2) == 0), new(false)
@@ -58,9 +55,9 @@ func (t *ticket) onVenue(order *client.Request) {
 // cappedEvery is how many trades there are for each that has a max_fee.
 const cappedEvery = 10
 
-// asUsersDo leaves the gas limit to Kestrel, unless the load asks for limits.
+// asUsersDo leaves the gas limit to Kestrel, unless the load asks for limits. A Hostile call needs one to reach the chain.
 func (t *ticket) asUsersDo(order *client.Request, gas uint64) {
-	if order.GasLimit = 0; t.config.GasLimits {
+	if order.GasLimit = 0; t.config.GasLimits || t.kind == Hostile {
 		order.GasLimit = gas
 	}
 	if t.IntN(cappedEvery) == 0 && t.config.MaxFee > 0 {

@@ -23,6 +23,9 @@ type Rules struct {
 	Limit, Target uint64
 	// Bytes, unless zero, is the most that the transactions of a block may come to.
 	Bytes int
+	// Eager admits a transaction of any size while the least one would fit, so that a block may pass Limit.
+	// It also closes a block after one slot only if it is full, and otherwise after two.
+	Eager bool
 	// Denominator is EIP-1559's. Zero selects Arbitrum's backlogs.
 	Denominator uint64
 	// Floor is the lowest base fee, or zero if the chain has none, and MinTip the lowest tip that is mined.
@@ -54,6 +57,11 @@ var (
 	Arbitrum = Rules{
 		Name: "arbitrum", BlockTime: 250 * time.Millisecond, Limit: 32e6, Target: 15e6, Bytes: 95_000,
 		Floor: 0.02 * gwei, Ceiling: 20 * gwei, SpikeBlocks: 10, PerSender: 64, Stops: 11_279, OrderGas: 300_000,
+	}
+	// Nitro is Arbitrum as its sequencer's source has it: four blocks a second, or eight full ones.
+	Nitro = Rules{
+		Name: "nitro", BlockTime: 125 * time.Millisecond, Limit: 32e6, Target: 7.5e6, Bytes: 95_000, Eager: true,
+		Floor: 0.02 * gwei, Ceiling: 20 * gwei, SpikeBlocks: 20, PerSender: 64, Stops: 11_279, OrderGas: 300_000,
 	}
 	// BSC's limit is what is left of 55M once a twentieth is reserved for payments.
 	BSC = Rules{

@@ -15,7 +15,7 @@ const (
 )
 
 // World is a market during one run. A copy runs on by itself. Each slot takes one Open and then, if it has a block,
-// one Seal.
+// one Seal or Pass.
 type World struct {
 	Rules
 	Spec
@@ -32,6 +32,8 @@ type World struct {
 	waiting   [bands]float64
 	edge      float64 // the base fee, as a place among the bands
 	heat      float64 // others tip more while blocks leave them out
+	// rushed is the open block's gas that does not mind the price, and passed that which the last slot left to the next.
+	rushed, passed float64
 }
 
 // New returns a market that has run for a while without the sender, and is about to open slot -spec.Lead.
@@ -89,6 +91,9 @@ func (w *World) Open() bool {
 		gas = 1.5 * float64(w.Limit)
 	}
 
+	gas += w.passed
+	w.rushed, w.passed = gas, 0
+
 	w.edge = min(bands-1, math.Log(w.felt(w.BaseFee)/w.felt(w.Floor))/math.Log(bandRatio))
 	for i := range w.waiting {
 		w.waiting[i] = w.waiting[i]*w.keep + careful*w.mix[i]
@@ -126,6 +131,9 @@ func (w *World) Seal(ours uint64) (others uint64) {
 	w.price = w.after(&w.Rules, ours+others)
 	return others
 }
+
+// Pass leaves the open block's bids to the next slot.
+func (w *World) Pass() { w.passed, w.unpaid = w.rushed, w.unpaid+w.BlockTime }
 
 // FeeAfter is the base fee that would follow the open block, if it held this much gas in all.
 func (w *World) FeeAfter(used uint64) uint64 { return w.after(&w.Rules, used).BaseFee }

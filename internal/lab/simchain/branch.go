@@ -65,7 +65,7 @@ func (b *branch) include(tx *pool.Tx) error {
 	switch {
 	case !tx.Pays(b.terms):
 		return txpool.ErrUnderpriced
-	case tx.Gas > b.block.GasLimit-b.block.GasUsed:
+	case b.roomFor(tx) > b.block.GasLimit-min(b.block.GasUsed, b.block.GasLimit):
 		return core.ErrGasLimitReached
 	case tx.Protected && b.dropIfItReverts(tx):
 		return errWouldRevert

@@ -62,23 +62,37 @@ func (m *miner) openSlot() bool {
 	return m.world.Open()
 }
 
-// auction fills the block from the queue and the crowd, by tip, and moves the market past it.
-func (b *branch) auction(queue *pool.Queue) {
+// auction takes transactions from the queue by tip, with the crowd's that tip more. It reports whether the block will be full.
+func (b *branch) auction(queue *pool.Queue) (full bool) {
 	w := b.m.world
 	bytes := 0
 	queue.Drain(func(tx *pool.Tx) bool {
-		ahead := min(w.Bids.Ahead(tx.EffectiveTip(b.terms.BaseFee)), w.Limit-(b.block.GasUsed-b.crowdGas))
+		ours := min(b.block.GasUsed-b.crowdGas, w.Limit)
+		ahead := min(w.Bids.Ahead(tx.EffectiveTip(b.terms.BaseFee)), w.Limit-ours)
 		b.addCrowd(ahead - ahead%b.crowdTxGas())
-		hasGas := b.block.GasUsed-b.crowdGas+min(tx.Gas, w.OrderGas) <= w.Limit-max(ahead, b.crowdGas)
+		hasGas := ours+min(b.roomFor(tx), w.OrderGas) <= w.Limit-max(ahead, b.crowdGas)
 		hasBytes := w.Bytes == 0 || bytes+len(tx.Raw) <= w.Bytes
 		taken := hasGas && hasBytes && b.m.rand.Float64() >= w.PassOver && b.include(tx) == nil
-		if taken {
+		if full = full || !hasBytes; taken {
 			bytes += len(tx.Raw)
 		}
 		return taken
 	})
-	b.addCrowd(w.Seal(b.block.GasUsed - b.crowdGas))
+	return full || b.block.GasUsed-b.crowdGas+w.Bids.Gas+params.TxGas > w.Limit
+}
+
+// closeAuction fills the rest of the block from the crowd, and moves the market past it.
+func (b *branch) closeAuction() {
+	b.addCrowd(b.m.world.Seal(b.block.GasUsed - b.crowdGas))
 	b.m.suggestFrom(b.block)
+}
+
+// roomFor is the gas that a block must have left to admit a transaction.
+func (b *branch) roomFor(tx *pool.Tx) uint64 {
+	if w := b.m.world; w != nil && w.Eager {
+		return params.TxGas
+	}
+	return tx.Gas
 }
 
 // padTo adds outside gas until a model chain's block holds this much.

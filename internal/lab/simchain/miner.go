@@ -36,6 +36,8 @@ type miner struct {
 
 	world   *market.World // nil unless the chain has a model
 	lowTips [][]uint64    // of the last blocks
+	// early means that an eager chain made a block in the last slot, and so makes one in this only if it is full.
+	early bool
 }
 
 // edit changes the state with no transaction.
@@ -79,11 +81,11 @@ func (m *miner) tick() error {
 	if !m.openSlot() {
 		return nil
 	}
-	return m.mine(!m.cfg.NoEmptyBlocks)
+	return m.mine(!m.cfg.NoEmptyBlocks, m.early && len(m.openers) == 0)
 }
 
-// mine makes a block from the pool, in the slot that is open.
-func (m *miner) mine(evenEmpty bool) error {
+// mine makes a block from the pool, in the slot that is open. If it may wait, it does so unless the block is full.
+func (m *miner) mine(evenEmpty, mayWait bool) error {
 	b, terms, faults := m.extend(), *m.terms.Load(), m.faults.Load()
 	b.begin(terms)
 	defer b.open()()
@@ -97,7 +99,13 @@ func (m *miner) mine(evenEmpty bool) error {
 		m.world.Seal(b.block.GasUsed)
 	case faults.HaltInclusion:
 	case m.world != nil:
-		b.auction(queue)
+		if full := b.auction(queue); mayWait && !full {
+			m.world.Pass()
+			m.early = false
+			return nil
+		}
+		m.early = m.world.Eager
+		b.closeAuction()
 	default:
 		b.block.Txs = slices.Grow(b.block.Txs, min(queue.Len(), int(terms.GasLimit/params.TxGas)))
 		queue.Drain(func(tx *pool.Tx) bool { return b.include(tx) == nil })

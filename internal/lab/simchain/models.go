@@ -10,9 +10,9 @@ import (
 )
 
 // Models lists the names that Model takes.
-var Models = []string{"ethereum", "base", "arbitrum", "arbitrum-async", "bsc", "9001-cut"}
+var Models = []string{"ethereum", "base", "arbitrum", "arbitrum-async", "nitro", "bsc", "9001-cut"}
 
-var modelRules = []market.Rules{market.Ethereum, market.Base, market.Arbitrum, market.BSC, market.Cut9001}
+var modelRules = []market.Rules{market.Ethereum, market.Base, market.Arbitrum, market.Nitro, market.BSC, market.Cut9001}
 
 // arbitrumHeaderGas is the gas limit in Arbitrum's headers. It says nothing of what a block holds.
 const arbitrumHeaderGas = 1 << 50
@@ -29,14 +29,18 @@ func Model(name string) (Config, error) {
 	case "base":
 		c = modelOf(8453, market.Base, 6000)
 		c.Pool.PerSender, c.Pool.Private, c.L1FeePerByte = market.Base.PerSender, true, 20_000_000
-	case "arbitrum", "arbitrum-async":
-		c = modelOf(42161, market.Arbitrum, 3600)
+	case "arbitrum", "arbitrum-async", "nitro":
+		rules := market.Arbitrum
+		if name == "nitro" {
+			rules = market.Nitro
+		}
+		c = modelOf(42161, rules, 3600)
 		c.ExtraGas = 3000
 		c.Pool = PoolConfig{
 			Size: 1024, Gapped: 1024, GappedPerSender: 1024, Private: true,
 			Sequencer: true, Auction: true, GapWait: Duration(time.Second), Answer: AnswerMined,
 		}
-		if name == "arbitrum-async" {
+		if name != "arbitrum" {
 			c.Pool.Answer = AnswerAtOnce
 		}
 	case "bsc":
@@ -74,7 +78,7 @@ func (c Config) Rules() market.Rules {
 // headerGas is the gas limit that a block's header shows.
 func (c Config) headerGas(limit uint64) uint64 {
 	switch c.Model {
-	case market.Arbitrum.Name:
+	case market.Arbitrum.Name, market.Nitro.Name:
 		return arbitrumHeaderGas
 	case market.BSC.Name: // The twentieth that is reserved for payments goes unused.
 		return limit * 20 / 19

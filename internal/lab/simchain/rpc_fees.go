@@ -57,7 +57,7 @@ func (x *exchange) feeHistory(p *ethjson.Params, out []byte) ([]byte, error) {
 	for number := oldest; number <= newest.Number; number++ {
 		ref := x.blocks.ByNumber(number)
 		result.BaseFee = append(result.BaseFee, hexutil.Uint64(ref.BaseFee))
-		result.GasUsedRatio = append(result.GasUsedRatio, float64(ref.GasUsed)/float64(ref.GasLimit))
+		result.GasUsedRatio = append(result.GasUsedRatio, min(1, float64(ref.GasUsed)/float64(ref.GasLimit)))
 		if len(percentiles) > 0 {
 			tips, err := x.tipsAt(ref, percentiles)
 			if err != nil {

@@ -125,7 +125,7 @@ func (m *miner) mineNow(blocks int) (head uint64, err error) {
 		for made := false; !made; {
 			made = m.openSlot()
 		}
-		err = m.mine(true)
+		err = m.mine(true, false)
 	}
 	return m.blocks.Head(0).Number, err
 }
