@@ -29,4 +29,12 @@ Reading the cap itself was not built, since endpoints with different caps would 
 `TestAMemberThatWantsMostOfTheNodesCapIsSigned` was the expected failure, and now goes up to nine tenths of a cap of 10,000,000. It was not run on real processes.
 Behind a cap, an order that truly fails takes one more check, which two older tests now allow.
 
-**What is left.** A cap that is only just above `max_gas` can still take the price of a run's access list from it. A guarded order can fail if its venue demands nearly all of the cap, since the guard and each failed rung use some. That part is **open**, as `TestOpenBug222AMemberThatWantsNearlyAllOfTheNodesCapIsSigned` shows. `status` does not warn of a cap that only guarded orders meet.
+**What was left in version 7.** A guarded order could fail if its venue demanded nearly all of the cap, since the guard and each failed rung use some. With a cap of 10,000,000, a demand of 9,700,000 did. `status` did not warn of a cap that only guarded orders met.
+
+## Version 8: the cap is required
+
+The ladder had been mended three times, and each time a finer case failed. It is gone, and so is the squeezing of a call behind a cap. See [what the guard requires](guard-requirements.md).
+
+**Tests.** The expected failure is now a case of `TestARunThatANodeHasCutShortNeitherFailsNorSignsAMember`. The five tests of the ladder went with it, since they asked for trades behind a cap.
+
+**What is left.** For a plain order, a cap that is only just above `max_gas` can still take the price of a run's access list from it.

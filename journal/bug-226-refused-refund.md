@@ -14,4 +14,10 @@ A guard that keeps a refused refund would not help those that are deployed. Over
 
 **Cost.** One more round trip in such a check.
 
-**What is left.** If a member with a value passes its check and then fails on chain, such a key's whole carrier still reverts. Nothing trades, and its members are checked again, but that revert is not known to be the member's own. Only a new guard can mend that.
+**What was left in version 7.** If a member with a value passed its check and then failed on chain, such a key's whole carrier still reverted.
+
+## Version 8: such a key sends no carrier
+
+The second simulation is gone. See [what the guard requires](guard-requirements.md). The expected failure became `TestAKeeperThatComesToRefuseRefundsSignsNoCarrierWithAValue`.
+
+**What is left.** No check can see a delegate that begins to refuse between a carrier's check and its block. That carrier can revert, which trades nothing, and its members go through other keys.

@@ -12,7 +12,7 @@
 
 ## Calls that get all of `max_gas`
 
-This part is **open**, as `TestOpenBug269ACallWithoutATrialStaysUnderTheChainsCap` shows. A call without a gas trial, or one that outgrows its limit, gets what the operator wrote. Nodes refuse it until it has a no-op, on every try.
+This part stayed open in version 7. A call without a gas trial, or one that outgrows its limit, gets what the operator wrote. Nodes refuse it until it has a no-op, on every try.
 
 Holding those to 16,777,216 everywhere was not built. On a chain with a higher cap, a call that skips its work with less would be `confirmed` with no trade.
 
@@ -24,4 +24,23 @@ I had let one endpoint's word decide, and had lowered the trial's "all the gas" 
 That matched what geth and the simulated chain do with a send over the cap. But geth under Amsterdam gives the same three answers, and takes such a transaction.
 So a call there would have had less gas than the chain allows, which is the first attempt's fault again. It was not run on a whole cluster.
 
-**Left to try:** tell Amsterdam apart in that test. Or believe the cap only once every endpoint has refused the same bytes. Keep the trial's ample run at `max_gas`, and let a call wait if it does otherwise under the cap. A lane does not yet know which endpoint has answered a send.
+## Version 8: a `max_gas` over the cap is refused
+
+Both attempts inferred the cap from endpoints. Now the file is refused, at a start, in a reload and by `kestrel doctor`. A reload that is refused leaves the old limit in force.
+
+The cap is 16,777,216, but 32,000,000 on Arbitrum and 33,554,432 on Polygon. Those come from the chains' documentation and source, and no test has met them.
+
+| For a chain with no preset | Why, or why not |
+|---|---|
+| Believe `max_gas`, as before | It leaves the bug on every such chain that has taken EIP-7825. |
+| Refuse over 16,777,216, with no way out | A chain that takes more would lose its large calls. A fork could also outdate a preset. |
+| Test the endpoints | That was the second attempt. |
+| Assume 16,777,216, unless `tx_gas_cap` states another | Chosen. A wish (`max_gas`) and a fact about the chain are now two settings. |
+
+A lower `tx_gas_cap` lowers the default of `max_gas` with it. The margin's own stop at 16,777,216 is deleted, with its test, so a call on a chain with a higher cap has its whole margin again.
+
+**Tests.** `TestAMaxGasOverTheChainsCapIsRefused` replaces the expected failure.
+
+**Cost.** A cluster with a higher `max_gas` on such a chain must add `tx_gas_cap` to each host's file as it replaces that host's binary, since version 7 refuses a setting that it does not know.
+
+**What is left.** A `tx_gas_cap` that is stated too high brings the bug back. Nothing tests it.

@@ -32,6 +32,17 @@ func (p *Profile) GasPrices() GasPrices {
 	return osakaGas
 }
 
+// TxGasCap returns the most gas that the chain is known to let a transaction have. That is EIP-7825's cap, unless its preset has another.
+func (p *Profile) TxGasCap() uint64 {
+	switch p.ID {
+	case 42161, 421614: // Arbitrum
+		return 32_000_000
+	case 137, 80002: // Polygon
+		return 1 << 25
+	}
+	return params.MaxTxGas
+}
+
 // AccessList returns the gas of an access list.
 func (g GasPrices) AccessList(addresses, keys uint64) uint64 {
 	return addresses*g.ListedAddress + keys*g.ListedKey

@@ -67,4 +67,6 @@ const (
 	NoMethod
 	// BadSeries means that the node would not run a series, whether for a fault of its own or an invalid call.
 	BadSeries
+	// LowCap means that the node gives a simulation less gas than a carrier's NeedsCap.
+	LowCap
 )

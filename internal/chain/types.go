@@ -142,8 +142,8 @@ type Query struct {
 	Turn int
 	// Carrier means that a Call goes to a guard. Its answer keeps all the records, and has a Voice for each endpoint.
 	Carrier bool
-	// Undelegated means that a state override takes away the code of a carrier's sender.
-	Undelegated bool
+	// NeedsCap, unless zero, is the least cap on a simulation's gas with which an endpoint may answer for a Carrier. The query goes from a keeper to the guard.
+	NeedsCap uint64
 }
 
 // WindowWords is how many 32-byte words of a call's result are kept.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/cli/guardctl"
 	"github.com/kestrel-perps/kestrel/internal/executor/ethrpc"
 	"github.com/kestrel-perps/kestrel/internal/node/config"
@@ -51,7 +52,7 @@ func (c *doctorCmd) Run(ctx context.Context) error {
 		survey := ethrpc.Try(ctx, chain.Profile, urls, chain.Policy.Contracts())
 		_, _ = fmt.Fprintf(out, "Chain %d\n", chain.ID)
 		for _, place := range slices.Sorted(maps.Keys(survey.Endpoints)) {
-			show(fmt.Sprint("endpoint ", place), append(survey.Endpoints[place], tryGuard(ctx, urls[place], &chain.Policy, cluster.Senders())...))
+			show(fmt.Sprint("endpoint ", place), append(survey.Endpoints[place], tryGuard(ctx, place, urls[place], &chain.Policy, cluster.Senders())...))
 			show(fmt.Sprint("endpoint ", place), trySources(ctx, urls[place], &chain))
 		}
 		relays, err := config.PathsOf(c.Config).Relays(&chain)
@@ -75,7 +76,7 @@ func (c *doctorCmd) Run(ctx context.Context) error {
 		}
 	}
 	if failed {
-		return errors.New("some endpoints cannot do their job: see the lines marked FAIL")
+		return errors.New("some endpoints or keys cannot do their job: see the lines marked FAIL")
 	}
 	return nil
 }
@@ -90,7 +91,7 @@ func unbatchedEntries(rules *policy.Rules) (findings []ethrpc.Finding) {
 	return findings
 }
 
-func tryGuard(ctx context.Context, url string, rules *policy.Rules, keys []common.Address) (findings []ethrpc.Finding) {
+func tryGuard(ctx context.Context, place int, url string, rules *policy.Rules, keys []common.Address) (findings []ethrpc.Finding) {
 	if !rules.HasGuard() {
 		return nil
 	}
@@ -107,5 +108,21 @@ func tryGuard(ctx context.Context, url string, rules *policy.Rules, keys []commo
 	for _, fault := range found.Faults {
 		note(ethrpc.Prevents, fault+"; see `kestrel guard`")
 	}
+	if keeper := slices.IndexFunc(keys, found.Lists); keeper >= 0 {
+		findings = append(findings, tryGuardsGas(ctx, place, url, rules, keys[keeper]))
+	}
 	return findings
+}
+
+func tryGuardsGas(ctx context.Context, place int, url string, rules *policy.Rules, keeper common.Address) ethrpc.Finding {
+	finding := ethrpc.Finding{Grade: ethrpc.Prevents, Trial: "gas cap"}
+	switch needs, given, err := guardctl.TryGas(ctx, url, rules, keeper); {
+	case err != nil:
+		finding.Detail = fmt.Sprintf("it does not simulate a carrier, so it checks no guarded order: %v. Raise its cap on gas, or replace it", err)
+	case !given:
+		finding.Detail = chain.LowCapAt(place, needs)
+	default:
+		finding.Grade, finding.Detail = ethrpc.Works, fmt.Sprintf("a simulation gets the %d gas that the guard needs", needs)
+	}
+	return finding
 }

@@ -23,8 +23,15 @@ type MemberError struct {
 
 func (e *MemberError) Error() string { return e.Rule.Error() }
 
-// CarrierGas returns the most gas of a carrier's check, and of any carrier, with its mark. A chain's cap is EIP-7825's, unless max_gas is higher.
+// CarrierGas returns the most gas of a carrier's check, and of any carrier, with its mark.
 func (r *Rules) CarrierGas() uint64 { return max(r.MaxGas, params.MaxTxGas) }
+
+// NeedsCap returns the least cap on a simulation's gas with which an endpoint can check carriers, where a block holds so much.
+// That is a whole carrier's gas. Under a low max_gas, it is what a member's conditions can use and then its call be offered, with some to spare.
+func (r *Rules) NeedsCap(blockGas uint64) uint64 {
+	const spare = 2_000_000
+	return max(min(r.CarrierGas(), blockGas, 2*r.MaxGas+spare), contracts.LeastProbeGas)
+}
 
 // carrier returns the rule that forbids a call to the guard, or nil. It reads the bytes that are to be signed, and takes nobody's word for them.
 func (r *Rules) carrier(call order.Call, fees order.Fees) error {

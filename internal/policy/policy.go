@@ -44,6 +44,8 @@ type Rules struct {
 	Ceilings order.Ceilings
 	// MaxGas bounds the gas limit of calls and of no-ops, before their marks.
 	MaxGas uint64
+	// TxGasCap is the most gas that the chain lets a transaction have, which is at least MaxGas. Only a node's own lanes use it.
+	TxGasCap uint64 `json:"-"`
 	// Guard is the contract through which the calls of guarded entries go, or zero.
 	Guard    common.Address
 	Treasury Treasury

@@ -48,6 +48,9 @@ func countAnswers(p panel, quorum int, q *chain.Query, votes []vote[*chain.Answe
 	if winner == nil {
 		return unknown, outcome
 	}
+	if lack := lowCap(limited); lack != nil && quorum > 1 && !outcome.agreed() { // No carrier is signed on one word, so say why there is no second.
+		winner, full = lack, nil
+	}
 	answer := *winner
 	answer.Agreed, answer.Alone, answer.Lowest = outcome.agreed(), outcome != seconded, answer.Number
 	answer.Short = quorum > 1 && !answer.Agreed

@@ -11,7 +11,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/chain"
 )
 
-// An endpoint may answer nearly everything, and lack one thing that no silence shows. These records decide nothing. They name it in a warning.
+// An endpoint may answer nearly everything, and lack one thing that no silence shows. These records name it in a warning.
 
 // receiptsExamGap is the least time between tests of receipts, which are dear.
 const receiptsExamGap = 2 * time.Second
@@ -30,6 +30,8 @@ type lacks struct {
 	overrides silence
 	// timeOverride is for how long it has run no call at a later time.
 	timeOverride silence
+	// gas is its last test of the cap on a simulation's gas.
+	gas gasTest
 }
 
 func (l *lacks) lacksReceipts() bool {

@@ -41,6 +41,9 @@ func (s *Set) Warnings(now time.Time) (all []wire.Warning) {
 			warn(wire.Degraded, "RPC endpoint %d has not obeyed %s for %s, so it cannot test a source's price for the next block. "+
 				"Plain orders with append wait unless enough others can. Replace it with one that serves block overrides", e.Place, chain.TimeOverride, chain.SilenceLimit)
 		}
+		if e.lacksGas(now) {
+			warn(wire.Degraded, "%s", chain.LowCapAt(e.Place, e.gas.gas))
+		}
 		if e.capped.long() {
 			warn(wire.EndpointsTooFew, "RPC endpoint %d runs out of gas on calls that another endpoint runs. That leaves one opinion on them, so their orders wait. "+
 				"Raise its cap on gas, or add another endpoint to rpc", e.Place)

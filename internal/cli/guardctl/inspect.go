@@ -34,10 +34,10 @@ func Inspect(ctx context.Context, url string, guard common.Address, keys []commo
 	ctx, cancel := context.WithTimeout(ctx, inspectLimit)
 	defer cancel()
 	var found Inspection
-	chain, err := ethclient.DialContext(ctx, url)
+	node, err := ethclient.DialContext(ctx, url)
 	if err == nil {
-		defer chain.Close()
-		err = found.read(ctx, chain, guard, keys)
+		defer node.Close()
+		err = found.read(ctx, node, guard, keys)
 	}
 	if err != nil {
 		return Inspection{}, errors.New(WithoutURL(err))
@@ -45,8 +45,8 @@ func Inspect(ctx context.Context, url string, guard common.Address, keys []commo
 	return found, nil
 }
 
-func (in *Inspection) read(ctx context.Context, chain *ethclient.Client, guard common.Address, keys []common.Address) error {
-	switch code, err := chain.CodeAt(ctx, guard, nil); {
+func (in *Inspection) read(ctx context.Context, node *ethclient.Client, guard common.Address, keys []common.Address) error {
+	switch code, err := node.CodeAt(ctx, guard, nil); {
 	case err != nil:
 		return err
 	case len(code) == 0:
@@ -58,7 +58,7 @@ func (in *Inspection) read(ctx context.Context, chain *ethclient.Client, guard c
 	}
 	in.isGuard = true
 	view := func(data []byte) (common.Hash, error) {
-		word, err := chain.CallContract(ctx, ethereum.CallMsg{To: &guard, Data: data}, nil)
+		word, err := node.CallContract(ctx, ethereum.CallMsg{To: &guard, Data: data}, nil)
 		return common.BytesToHash(word), err
 	}
 	owner, err := view(contracts.Owner())
@@ -77,6 +77,8 @@ func (in *Inspection) read(ctx context.Context, chain *ethclient.Client, guard c
 		if listed == (common.Hash{}) {
 			in.Unlisted = append(in.Unlisted, key)
 			in.fault("%s is no keeper", key)
+		} else if err := in.tryRefund(ctx, node, guard, key); err != nil {
+			in.fault("it does not show whether %s takes refunds: %s", key, WithoutURL(err))
 		}
 	}
 	return nil

@@ -74,9 +74,6 @@ func (p *Plan) Carrier(terms *Carriage, signer common.Address, riders []*Rider) 
 		}
 		c.alone[i] = seat{run, 0}
 	}
-	if !riders[0].needsTrial() {
-		c.checks[0].ladder, c.checks[0].refines = p.ladder(terms, signer, riders[0]), true
-	}
 	if len(riders) == 1 {
 		c.squeezes = p.squeezes(terms, signer, riders[0])
 	}
@@ -120,9 +117,12 @@ func (p *Plan) simulate(terms *Carriage, signer common.Address, riders []*Rider,
 
 // addRun adds the query of a simulation whose carrier is complete.
 func (p *Plan) addRun(s *simulation, terms *Carriage, signer common.Address, gas uint64) {
-	query := chain.Query{Kind: chain.Call, Carrier: true, From: signer, Gas: gas}
+	query := chain.Query{Kind: chain.Call, Carrier: true, From: signer, Gas: gas, NeedsCap: terms.NeedsCap}
 	data, _ := s.carrier.Encode() // The guard refuses what is not whole, and the carrier is then split.
 	query.Call = (order.Call{To: terms.Manifest.Guard, Value: s.carrier.Value(), Data: data})
+	if !query.Call.Value.IsZero() { // A member that fails on chain leads to a refund. With one wei to spare, a keeper that would refuse it does so here.
+		query.Call.Value.AddUint64(&query.Call.Value, 1)
+	}
 	if p.Price != nil {
 		query.Price = p.Price(&order.Spec{}, 0)
 	}
@@ -133,7 +133,6 @@ func (p *Plan) addRun(s *simulation, terms *Carriage, signer common.Address, gas
 func (c *CarrierCheck) Passages(answers []chain.Answer) []Passage {
 	passages := make([]Passage, len(c.riders))
 	var before uint64
-	capped := !c.riders[0].cramped && seat{c.ample, 0}.unreached(&answers[c.ample.query])
 	for i, r := range c.riders {
 		at, p := c.checks[i].seat, &passages[i]
 		run := at.asRun(&answers[at.query])
@@ -144,20 +143,11 @@ func (c *CarrierCheck) Passages(answers []chain.Answer) []Passage {
 		p.updateGas = at.updateGas(&answers[at.query])
 		// The first member has nobody to blame, and so always gets a verdict.
 		p.Unreached = i > 0 && (at.unreached(&answers[at.query]) || p.Result.Passed && seat{c.limited, i}.unreached(&answers[c.limited.query]))
-		switch {
-		case capped && i == 0 && c.checks[0].ladder == nil: // Its next check has one.
-			p.Result, p.Untried = Result{Passed: true, Gas: r.fullLimit()}, true
-		case capped && i == 0:
-			p.Result.Gas = r.fullLimit()
-			c.allowForCap(p, answers)
-		case capped && r.Spec.GasLimit == 0: // It will need a whole carrier's gas too.
-			p.Result, p.Unreached = unknown("a node's cap on gas allows it no trial behind another order"), false
-			p.Result.InCompany = true
-		case p.Result.Passed && !p.Unreached && r.Spec.GasLimit == 0:
+		if p.Result.Passed && !p.Unreached && r.Spec.GasLimit == 0 {
 			c.size(p, i, answers)
 		}
 		if p.Result.Passed && !p.Unreached && !p.Untried {
-			c.fit(p, capped, answers)
+			c.fit(p, answers)
 		}
 		before += p.Uses
 	}
@@ -171,6 +161,10 @@ func (c *CarrierCheck) size(p *Passage, place int, answers []chain.Answer) {
 	alone := c.alone[place].asRun(&answers[c.alone[place].query])
 	if alone.Status != chain.Answered || alone.Short {
 		p.Result = unknown("too few RPC endpoints have tried its gas limit: %s", alone.Detail)
+		return
+	}
+	if c.alone[place].unreached(&answers[c.alone[place].query]) {
+		p.Result = Unfit(&answers[c.alone[place].query], tooLittleGas)
 		return
 	}
 	estimate := c.terms.estimate(p.Spec, max(p.Uses, alone.Runs[0].GasUsed))
@@ -194,7 +188,6 @@ func (c *CarrierCheck) size(p *Passage, place int, answers []chain.Answer) {
 func (p *Plan) CrossCheckAlone(terms *Carriage, signer common.Address, r *Rider) CrossCheck {
 	alone := p.member(r.Spec, nil, seat{p.simulate(terms, signer, []*Rider{r}, true), 0})
 	alone.view = p.runView(terms, signer, r)
-	alone.ladder = p.ladder(terms, signer, r)
 	return CrossCheck{check: alone, moved: p.moved(r.Spec, signer), estimate: -1}
 }
 

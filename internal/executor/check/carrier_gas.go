@@ -32,6 +32,8 @@ type Carriage struct {
 	Manifest order.Manifest
 	// Cap is the most gas that a carrier may have in a check, and ByteGas what a rollup takes of that for each byte.
 	Cap, ByteGas uint64
+	// NeedsCap is as in a chain.Query.
+	NeedsCap uint64
 	// Bytes is the most that a carrier's members may have.
 	Bytes int
 	// Signable is as much of Cap as max_gas allows.
@@ -53,8 +55,6 @@ type Rider struct {
 	member contracts.Member
 	// most is all the gas that its call could have.
 	most uint64
-	// cramped means that its updates and conditions may leave less than that.
-	cramped bool
 	// supplies are those of its feeds.
 	supplies []order.Supply
 }
@@ -78,9 +78,7 @@ func (c *Carriage) Board(item *wire.Item) (*Rider, error) {
 	r.member, r.supplies = alone.Members[0], manifest.SuppliesOf(item.Spec)
 	spare := c.Cap - min(c.need([]Passage{{Rider: r}}), c.Cap)
 	if item.Spec.GasLimit == 0 { // Its trial asks for all that is spare, after its updates and its conditions.
-		before := r.updateLimits() + r.furtherViews()
-		r.cramped = before > spare/2
-		spare -= min(before, spare/2)
+		spare -= min(r.updateLimits()+r.furtherViews(), spare/2)
 	}
 	r.most = spare - spare/64
 	if len(r.member.Postconditions) > 0 {

@@ -60,8 +60,8 @@ func withoutGas(conditions []contracts.Condition) []contracts.Condition {
 	return conditions
 }
 
-// fit holds a member that has passed to max_gas. capped means that a node's cap allows it no trial.
-func (c *CarrierCheck) fit(p *Passage, capped bool, answers []chain.Answer) {
+// fit holds a member that has passed to max_gas.
+func (c *CarrierCheck) fit(p *Passage, answers []chain.Answer) {
 	alone := *p
 	alone.before = 0
 	if c.terms.Limit([]Passage{alone}) <= c.terms.Signable {
@@ -71,55 +71,16 @@ func (c *CarrierCheck) fit(p *Passage, capped bool, answers []chain.Answer) {
 		run, roomy := s.run.asRun(&answers[s.run.query]), c.checks[0].seat.asRun(&answers[c.checks[0].run])
 		return run.Status == chain.Answered && !run.Short && run.Runs[0] == roomy.Runs[0] && eachAlike(roomy.Voices, run.Voices)
 	})
-	if capped {
-		way = slices.IndexFunc(c.squeezes, func(s squeeze) bool { return s.comesToCall(&answers[s.run.query]) })
-	}
-	var rider *Rider
-	if way >= 0 {
-		if rider = c.squeezes[way].run.riders[0]; capped {
-			rider = c.withWhatIsLeft(*rider, p, &answers[c.ample.query])
-		}
-	}
 	switch {
 	case len(c.riders) > 1:
 		p.Result = unknown("max_gas leaves it no room beside another order")
 		p.Result.InCompany = true
 	case !p.OwnGas:
 		p.Untried = true
-	case rider != nil:
-		p.Rider, p.Squeezed = rider, c.squeezes[way].terms
+	case way >= 0:
+		p.Rider, p.Squeezed = c.squeezes[way].run.riders[0], c.squeezes[way].terms
 		p.Result.Gas = p.member.Call.Gas
-		if capped { // No run has shown that its postconditions can do with less.
-			p.Squeezed.Manifest.ViewGas = c.terms.Manifest.ViewGas
-		}
 	default:
 		p.Result = Unfit(&answers[c.checks[0].run], "no carrier within max_gas, which is %d, has room for its call and its conditions, which use %d", c.terms.Most, p.Uses)
 	}
-}
-
-// comesToCall reports whether the member's updates and conditions have enough, though a node's cap may then keep it from its call.
-func (s squeeze) comesToCall(answer *chain.Answer) bool {
-	all := s.run.reports(answer)
-	return all != nil && !slices.ContainsFunc(all, func(reports []contracts.Report) bool {
-		return reports[0].Outcome != contracts.NotReached && reports[0].Outcome != contracts.Succeeded
-	})
-}
-
-// withWhatIsLeft cuts a squeezed call to what all the member's updates and conditions leave. The conditions have used
-// what the ample run did where a cap kept it from the call. It returns nil if that leaves less than the call was seen to use.
-func (c *CarrierCheck) withWhatIsLeft(r Rider, p *Passage, ample *chain.Answer) *Rider {
-	atCall := Passage{Rider: new(r), updateGas: p.updateGas}
-	atCall.member.Conditions = withoutGas(r.member.Conditions)
-	for _, reports := range c.ample.reports(ample) {
-		if reports[0].Outcome == contracts.NotReached {
-			atCall.Uses = max(atCall.Uses, reports[0].GasUsed)
-		}
-	}
-	if need := c.terms.need([]Passage{atCall}); need > c.terms.Signable {
-		r.member.Call.Gas -= min(need-c.terms.Signable, r.member.Call.Gas)
-		if atCall.Uses+r.member.Call.Gas <= p.Uses {
-			return nil
-		}
-	}
-	return &r
 }

@@ -37,11 +37,9 @@ func (p *Plan) runView(terms *Carriage, signer common.Address, r *Rider) *viewRu
 		s.carrier.Members = append(s.carrier.Members, m)
 	}
 	if r.Unread > len(conditions) { // A postcondition is read after the call.
-		for _, gas := range terms.risingLimits(r) { // A node's cap may not allow all the gas. They share a ticket, so only one runs.
-			call := r.member.Call
-			call.Gas = gas
-			add(0, contracts.Member{Call: call, Value: r.member.Value})
-		}
+		call := r.member.Call
+		call.Gas = cmp.Or(r.Spec.GasLimit, r.most)
+		add(0, contracts.Member{Call: call, Value: r.member.Value})
 	}
 	add(1, contracts.Member{Call: slices.Concat(conditions, r.member.Postconditions)[r.Unread-1].Call})
 	p.addRun(s, terms, signer, terms.Cap)

@@ -117,10 +117,6 @@ type Check struct {
 	// seat is set for a member of a carrier. run is then the carrier's, and stands for its conditions too.
 	seat *seat
 	view *viewRun
-	// ladder, if set, stands for seat where a node's cap on gas keeps that run from reaching the member.
-	ladder *simulation
-	// refines means that a finer ladder can follow. None follows a cross-check, whose endpoints may have other caps.
-	refines bool
 }
 
 // Order adds the reads that check an order as sent by signer. If gas is zero, it is estimated. The
@@ -177,7 +173,7 @@ type Result struct {
 	Gas uint64
 	// LeastGas is the lowest estimate that an endpoint gave, or the least that a member used on any, or zero.
 	LeastGas uint64
-	// Reached, unless zero, asks for a finer ladder from this limit.
+	// Reached is always zero.
 	Reached uint64
 	// Failure says why the order did not pass. It has no reason if the cause is unknown.
 	Failure order.Failure
@@ -295,9 +291,7 @@ func (c *Check) result(answer func(at int) *chain.Answer) Result {
 			return unknown("the checked block does not show the order that it must follow")
 		}
 	}
-	if c.ladder != nil && c.seat.unreached(answer(c.run)) {
-		return c.cappedResult(answer)
-	} else if c.seat != nil {
+	if c.seat != nil {
 		return c.seat.result(c.spec, c.view, answer)
 	}
 	result := Result{Passed: true, Gas: c.gas}

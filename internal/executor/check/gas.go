@@ -52,9 +52,6 @@ func (g Gas) Margin(need uint64, data []byte) uint64 {
 	if len(data) > 0 {
 		limit += spareSlots * slot
 	}
-	if need < params.MaxTxGas { // Most chains take no more, whatever max_gas says.
-		limit = min(limit, params.MaxTxGas)
-	}
 	return max(need, min(limit, g.ample()))
 }
 

@@ -95,17 +95,3 @@ func TestOneEndpointPutsNoCallPastMaxGas(t *testing.T) {
 		t.Errorf("after a run that used more than it was given, the limit is %d", limit)
 	}
 }
-
-// Bug 269.
-func TestNoMarginTakesALimitOverTheUsualCapOnATransaction(t *testing.T) {
-	const usualCap = 1 << 24
-	g := Gas{Head: &chain.Head{GasLimit: 60_000_000}, Most: 30_000_000}
-	for need, fits := range map[uint64]bool{14_000_000: true, 20_000_000: false} {
-		run := &chain.Run{Succeeded: true, GasUsed: need}
-		trial := Trial{Data: []byte{1}, Estimate: need, Ample: run, Limited: run, Own: true}
-		trial.Tried, _ = g.Limit(trial)
-		if limit, sign := g.Limit(trial); !sign || limit <= need || (limit <= usualCap) != fits {
-			t.Errorf("a call that needs %d gas gets %d, and signed is %t", need, limit, sign)
-		}
-	}
-}

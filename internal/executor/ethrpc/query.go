@@ -24,9 +24,6 @@ func (r *request) query(q *chain.Query, at order.BlockRef, in dialect) {
 		default:
 			r.method("eth_call").call(q).pin(at.Hash)
 		}
-		if q.Undelegated {
-			r.text(",{").hex(q.From[:]).text(`:{"code":"0x"}}`)
-		}
 	case chain.Estimate:
 		r.method("eth_estimateGas").call(q).block(at, in.estimatesByNumber)
 	case chain.Nonce:

@@ -10,9 +10,9 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
-// queryWithAnyTip is queryAsAnyKeeper, but works out the tip of an endpoint that lacks eth_maxPriorityFeePerGas.
+// queryWithAnyTip is queryWithGasTest, but works out the tip of an endpoint that lacks eth_maxPriorityFeePerGas.
 func (c *Client) queryWithAnyTip(ctx context.Context, e *remote, at order.BlockRef, queries []*chain.Query, canaries []canary) ([]chain.Answer, error) {
-	answers, err := c.queryAsAnyKeeper(ctx, e, at, queries, canaries)
+	answers, err := c.queryWithGasTest(ctx, e, at, queries, canaries)
 	i := slices.IndexFunc(queries, func(q *chain.Query) bool { return q.Kind == chain.Tip })
 	if i < 0 || answers[i].Limit != chain.NoMethod {
 		return answers, err

@@ -9,6 +9,8 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/holiman/uint256"
 
+	guards "github.com/kestrel-perps/kestrel/internal/contracts"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -70,31 +72,39 @@ func TestACarrierReachesAMemberWithPostconditionsWhateverOthersShare(t *testing.
 	}
 }
 
-// Bug 222. A plain call then gets all the gas too, and fails if it reverts. A second check comes with that limit, as does the function's next order.
-func TestANodesCapOnGasChangesNoMembersEnd(t *testing.T) {
+// Bug 222. Between two tests of its cap, an endpoint may cut a run's gas unseen.
+func TestARunThatANodeHasCutShortNeitherFailsNorSignsAMember(t *testing.T) {
 	r := newGuardRig(t)
-	r.gasCap = 10_000_000
-	noticed := with(r.spec(0, "tradeWithGas", 1, 2_000_000), func(s *order.Spec) { s.Postconditions = []order.Condition{r.cellIs(1)} })
-	for _, spec := range []*order.Spec{r.spec(0, "tradeWithGas", 2, 11_000_000), r.spec(0, "spew", 900_000), noticed} {
-		r.expectSigned(r.carry(spec))
-		r.expectSigned(r.carry(spec), 1)
-		if limit := r.signed[0].Manifest.Members[0].Gas; limit < 12_000_000 {
-			t.Errorf("it is signed with %d gas, which no trial has shown to be enough", limit)
+	for _, spec := range []*order.Spec{
+		with(r.spec(0, "tradeWithGas", 1, 9_700_000), func(s *order.Spec) { s.Postconditions = []order.Condition{r.cellIs(1)} }),
+		r.spec(0, "tradeWithGas", 2, 11_000_000),
+		r.spec(12_000_000, "idle"),
+	} {
+		r.gasCap, r.verdicts = 10_000_000, nil
+		for range 4 {
+			r.expectSigned(r.carry(spec))
+			r.expect(1, order.Undecided, wire.Confirmed, "too little gas")
 		}
+		r.gasCap = 0
+		r.expectSigned(r.carryHeld(params.MaxTxGas, spec), 1)
 	}
-	hopeless := r.spec(0, "fail", 3, 4)
-	for range 3 {
-		r.expectSigned(r.carry(hopeless))
+}
+
+// An endpoint that passes the test of its cap must reach every first member that max_gas has room for.
+func TestTheCapThatIsRequiredIsEnough(t *testing.T) {
+	for maxGas, view := range map[uint64]int{params.MaxTxGas: 900_000, 4_000_000: 900_000, 600_000: 320_000} {
+		r := newGuardRig(t)
+		r.cfg.Policy.MaxGas = maxGas
+		needs := r.cfg.Policy.NeedsCap(r.head.GasLimit)
+		passes := func(gas uint64) bool {
+			return guards.ProbeOutcome(must.Get(r.call(r.keeper, order.Call{To: r.guard, Data: guards.Probe(needs)}, gas))) == guards.NoCode
+		}
+		if !passes(needs) {
+			t.Fatalf("a cap of %d fails its own test", needs)
+		}
+		for r.gasCap = needs; passes(r.gasCap - 1000); {
+			r.gasCap -= 1000
+		}
+		r.expectSigned(r.carryHeld(maxGas, with(r.spec(0, "trade", 1, 1), func(s *order.Spec) { s.Trigger = r.dearView(view) })), 1)
 	}
-	r.expect(1, order.SimulationReverted, wire.OneView, "0xffffffff")
-	r.hand(&wire.Work{CrossCheck: true}, []*order.Spec{hopeless})
-	r.expect(1, order.SimulationReverted, wire.Confirmed, "0xffffffff")
-	unread := with(r.spec(0, "idle"), func(s *order.Spec) {
-		s.Postconditions = []order.Condition{{Probe: order.Probe{To: r.puppet, Data: []byte("none")}, Op: order.Eq}}
-	})
-	for range 2 {
-		r.verdicts[1] = wire.Verdict{Gas: params.MaxTxGas, Unread: 1} // The leader keeps both from its earlier checks.
-		r.expectSigned(r.carry(unread))
-	}
-	r.expect(1, order.PreconditionFailed, wire.Confirmed, "postconditions[0]: its call reverted")
 }

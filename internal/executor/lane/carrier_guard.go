@@ -23,12 +23,15 @@ type guarding struct {
 	// address is the configured one. verified is that too, or zero, and trouble then says why, if that is known.
 	address, verified common.Address
 	trouble           string
+	// refusesRefund means that the key has been seen to, and not seen to take one since.
+	refusesRefund bool
 	// read, unless zero, is the ID of the read that is out. The next begins at readAt.
 	read   uint64
 	readAt time.Duration
 }
 
-// stepGuard reads the guard's code, its list of keepers, and the price of the storage that its tickets fill.
+// stepGuard reads the guard's code, its list of keepers, and the price of the storage that its tickets fill. It also tries a refund,
+// with which the endpoints' caps on gas are tested, so that a warning comes before any order has to wait.
 func (l *Lane) stepGuard() {
 	g := &l.guarding
 	if l.cfg.Policy.Treasury.Has(l.state.ID.Signer) { // It sends no carrier, and need be no keeper.
@@ -41,11 +44,16 @@ func (l *Lane) stepGuard() {
 	if !l.cfg.Policy.HasGuard() || !l.abreast || g.read != 0 || l.now < g.readAt {
 		return
 	}
+	refund := order.Call{To: g.address, Data: guards.Probe(guards.LeastProbeGas)}
+	if !l.state.Balance.IsZero() { // Otherwise nodes refuse the call. Each check of a carrier with a value tries a refund too.
+		refund.Value.SetOne()
+	}
 	g.read = l.nextID()
 	l.world.Read(g.read, l.head.BlockRef, []chain.Query{
 		{Kind: chain.Codeless, Call: order.Call{To: g.address}, Guard: g.address},
 		{Kind: chain.Call, Call: order.Call{To: g.address, Data: guards.IsKeeper(l.state.ID.Signer)}},
 		{Kind: chain.SlotPrice},
+		{Kind: chain.Call, From: l.state.ID.Signer, Call: refund, Gas: guards.LeastProbeGas, NeedsCap: l.cfg.Policy.NeedsCap(l.head.GasLimit)},
 	})
 }
 
@@ -55,7 +63,7 @@ func (l *Lane) noteGuard(id uint64, answers []chain.Answer) bool {
 	if id != g.read {
 		return false
 	}
-	code, keeper := &answers[0], &answers[1]
+	code, keeper, refund := &answers[0], &answers[1], &answers[3]
 	l.noteSlotPrice(&answers[2], l.now)
 	wrong := func(format string, args ...any) {
 		g.verified, g.trouble, g.readAt = common.Address{}, fmt.Sprintf(format, args...), l.now+wrongGuardRetry
@@ -69,8 +77,12 @@ func (l *Lane) noteGuard(id uint64, answers []chain.Answer) bool {
 	case !settled(keeper):
 	case common.BytesToHash(keeper.Data) == common.Hash{}:
 		wrong("%s is no keeper of the guard at %s", l.state.ID.Signer, g.address)
+	case refund.Status == chain.Reverted && refund.Agreed && guards.RefundFailed(refund.RevertData):
+		g.refusesRefund = true
+		wrong("%s", chain.RefusesRefund(l.state.ID.Signer))
+	case g.refusesRefund && !settled(refund):
 	default:
-		g.verified, g.trouble, g.readAt = g.address, "", l.now+relearnAfter
+		g.verified, g.trouble, g.refusesRefund, g.readAt = g.address, "", false, l.now+relearnAfter
 	}
 	return true
 }

@@ -43,13 +43,10 @@ type guardRig struct {
 	carried int
 	// gasCap, unless zero, is the most that the node gives a simulation.
 	gasCap uint64
-	// reached is kept as the leader keeps it.
-	reached map[*order.Spec]uint64
 }
 
 func newGuardRig(t *testing.T) *guardRig {
 	r := &guardRig{rig: newRig(ethereumID), t: t, keeper: common.Address{0xee}, evm: must.Get(state.New(types.EmptyRootHash, state.NewDatabaseForTesting()))}
-	r.reached = map[*order.Spec]uint64{}
 	r.evm.SetBalance(r.keeper, uint256.NewInt(params.Ether), tracing.BalanceChangeUnspecified)
 	r.puppet = r.deploy(common.FromHex(strings.TrimSpace(string(must.Get(os.ReadFile("../../contracts/testdata/puppet.hex"))))))
 	r.world, r.alter, r.confirms, r.head.Time = r, r.answer, true, 1_800_000_000
@@ -67,7 +64,7 @@ func (r *guardRig) deploy(code []byte) common.Address {
 
 func (r *guardRig) useGuard(guard common.Address) {
 	r.guard = guard
-	r.SetPolicy(&policy.Rules{Ceilings: r.cfg.Policy.Ceilings, MaxGas: params.MaxTxGas, Guard: guard, Allow: []policy.Allow{
+	r.SetPolicy(&policy.Rules{Ceilings: r.cfg.Policy.Ceilings, MaxGas: params.MaxTxGas, TxGasCap: params.MaxTxGas, Guard: guard, Allow: []policy.Allow{
 		{To: r.puppet, Guarded: true, MaxValue: uint256.Int{0, 1}}, {To: nowhere, Guarded: true},
 	}})
 	r.run(3 * tick)
@@ -101,7 +98,7 @@ func (r *guardRig) answer(q *chain.Query, a *chain.Answer) {
 	}
 	var err error
 	if a.Data, err = r.call(q.From, q.Call, min(q.Gas, cmp.Or(r.gasCap, q.Gas))); err != nil {
-		*a = chain.Answer{Status: chain.Reverted, Detail: err.Error()}
+		*a = chain.Answer{Status: chain.Reverted, Detail: err.Error(), RevertData: string(a.Data), Agreed: true}
 	}
 }
 
@@ -155,14 +152,11 @@ func (r *guardRig) hand(work *wire.Work, specs []*order.Spec) (members []order.I
 	for i, spec := range specs {
 		id := order.ID(i + 1)
 		spec.Key = strconv.Itoa(i)
-		work.Items = append(work.Items, wire.Item{Order: id, Spec: spec, Gas: r.verdicts[id].Gas, OwnGas: r.verdicts[id].Gas != 0, Unread: r.verdicts[id].Unread, Reached: r.reached[spec]})
+		work.Items = append(work.Items, wire.Item{Order: id, Spec: spec, Gas: r.verdicts[id].Gas, OwnGas: r.verdicts[id].Gas != 0, Unread: r.verdicts[id].Unread})
 	}
 	r.signed, r.verdicts, r.carried = nil, map[order.ID]wire.Verdict{}, 0
 	r.Work(work, r.clock)
 	r.run(10 * tick)
-	for i, spec := range specs {
-		r.reached[spec] = cmp.Or(r.verdicts[order.ID(i+1)].Reached, r.reached[spec])
-	}
 	for _, tx := range r.signed {
 		must.Do(r.t, r.cfg.Policy.Tx(tx.Kind, tx.Call, tx.Fees))
 		reports := must.Get(guards.ReportsOfCall(must.Get(r.call(r.keeper, tx.Call, tx.Fees.Gas))))
@@ -253,7 +247,7 @@ func TestACrossCheckRunsEachMemberAloneFromTheGuard(t *testing.T) {
 	r.hand(&wire.Work{CrossCheck: true}, []*order.Spec{
 		r.trade(), with(r.trade(), func(s *order.Spec) { s.Preconditions = []order.Condition{r.cellIs(0)} }), r.spec(0, "fail", 3, 4),
 	})
-	if r.expect(3, order.SimulationReverted, wire.Confirmed, "0xffffffff"); len(r.verdicts) != 1 || r.carried != 4 {
+	if r.expect(3, order.SimulationReverted, wire.Confirmed, "0xffffffff"); len(r.verdicts) != 1 || r.carried != 3 {
 		t.Errorf("%d simulations have found %+v", r.carried, r.verdicts)
 	}
 }

@@ -57,6 +57,7 @@ func (f *fetching) lack(spec *order.Spec) error {
 // suppliedCarriage is carriage, with the bytes that have been fetched.
 func (l *Lane) suppliedCarriage(head *chain.Head, f *fetching) *check.Carriage {
 	terms := l.carriage(head)
+	terms.NeedsCap = l.cfg.Policy.NeedsCap(head.GasLimit)
 	for _, feed := range f.feeds {
 		if got := f.fetched[feed]; got.Err == nil {
 			terms.Manifest.Supplies = append(terms.Manifest.Supplies, order.Supply{Feed: feed, Data: got.Data, Update: l.cfg.Policy.UpdateWith(feed, terms.Generous())})

@@ -1,13 +1,10 @@
 package slot
 
-import "github.com/ethereum/go-ethereum/params"
-
 // markGas returns what a transaction's limit has for its mark, on top of the gas for its call. No node takes more than a
 // block holds, or than the chain's cap, so a call that fits only without its mark pays for that out of its own gas.
-// A chain's cap is EIP-7825's, unless max_gas is higher.
 func (v *View) markGas(gas uint64) uint64 {
 	extra := v.MarkGas
-	for _, most := range [...]uint64{v.Head.GasLimit, max(v.MaxGas, params.MaxTxGas)} {
+	for _, most := range [...]uint64{v.Head.GasLimit, v.TxGasCap} {
 		if gas <= most { // Otherwise it waits for that to rise, and then needs all its gas.
 			extra = min(extra, most-gas)
 		}

@@ -31,6 +31,8 @@ type View struct {
 	Ceilings, Configured order.Ceilings
 	NoopGas, MaxGas      uint64
 	Surcharge            Surcharge
+	// TxGasCap is the policy's.
+	TxGasCap uint64
 	// MarkGas is what a mark costs. It is zero before version 6.
 	MarkGas uint64
 

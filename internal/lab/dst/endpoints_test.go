@@ -19,6 +19,7 @@ const (
 
 // rpcClient carries the requests of package endpoint for one executor, as ethrpc.Client does. It decides nothing.
 type rpcClient struct {
+	lowCaps lowCaps
 	*process
 	chain   *modelChain
 	changed func(flipped bool)
@@ -318,9 +319,12 @@ func (r *rpcClient) tryPart(purpose endpoint.Purpose, part *endpoint.Part, try *
 				continue
 			}
 			truth := c.answer(b, q)
-			if q.Kind == chain.Fingerprint {
+			switch {
+			case q.Kind == chain.Fingerprint:
 				truth = n.fingerprint(b, q)
-			} else if q.Kind == chain.Simulate && !q.Carrier {
+			case q.Carrier && slices.Contains(r.lowCaps.nodes, n):
+				truth = r.cutShort(b, q)
+			case q.Kind == chain.Simulate && !q.Carrier:
 				truth.Runs = c.simulate(b, q.Series)
 			}
 			if answers[k], result = n.falsify(b, q, truth), endpoint.Answered; !accounts && !alike(&answers[k], &truth) {

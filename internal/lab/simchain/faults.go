@@ -104,6 +104,8 @@ type EndpointFaults struct {
 	TailChance float64  `json:"tail_chance,omitempty" toml:"tail_chance,omitempty"`
 	// GasPerSecond is the pace at which calls, estimates and simulations run: each of them, and all together.
 	GasPerSecond float64 `json:"gas_per_second,omitempty" toml:"gas_per_second,omitempty"`
+	// GasCap, unless zero, is the gas to which calls and simulations are cut in silence, as by geth's --rpc.gascap. It is otherwise 50,000,000.
+	GasCap uint64 `json:"gas_cap,omitempty" toml:"gas_cap,omitempty"`
 	// RateLimit is the calls a second, counting each in a batch, beyond which requests get HTTP 429.
 	RateLimit float64 `json:"rate_limit,omitempty" toml:"rate_limit,omitempty"`
 	// WeightedLimit is the units a second beyond which calls are refused one by one, under HTTP 200. See Weight.

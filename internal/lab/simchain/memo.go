@@ -32,7 +32,7 @@ func once(name string, run handler) handler {
 }
 
 func (x *exchange) runOnce(name string, run handler, p *ethjson.Params, out []byte) ([]byte, error) {
-	if ordinary := x.fault.Lie == "" && x.fault.Dialect == ""; !ordinary || !p.NamesHash(1) {
+	if ordinary := x.fault.Lie == "" && x.fault.Dialect == "" && x.fault.GasCap == 0; !ordinary || !p.NamesHash(1) {
 		return run(x, p, out)
 	}
 	probe := *p

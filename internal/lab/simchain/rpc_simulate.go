@@ -48,7 +48,7 @@ func (x *exchange) simulate(p *ethjson.Params, out []byte) ([]byte, error) {
 		Number: ref.Number, Seconds: ref.Seconds, GasLimit: ref.GasLimit, ExtraGas: x.terms.Load().ExtraGas, Random: ref.Parent, ShowsBaseFee: true,
 		HashOf: func(number uint64) common.Hash { return x.blocks.Ancestor(ref, min(number, ref.Number)) },
 	})
-	results, seconds, gasLeft := make([]simulatedBlock, len(blocks)), ref.Seconds, uint64(callGasCap)
+	results, seconds, gasLeft := make([]simulatedBlock, len(blocks)), ref.Seconds, x.gasCap()
 	for i, block := range blocks {
 		next := cmp.Or(uint64(block.Time), seconds+simulatedSlot)
 		if next <= seconds || block.Number != 0 && uint64(block.Number) != ref.Number+1+uint64(i) {

@@ -22,6 +22,8 @@ import (
 // callGasCap is geth's limit on the gas of an eth_call.
 const callGasCap = 50_000_000
 
+func (x *exchange) gasCap() uint64 { return cmp.Or(x.fault.GasCap, callGasCap) }
+
 var (
 	errNoHeader        = errors.New("header not found")
 	errNoHeaderForHash = errors.New("header for hash not found")
@@ -182,9 +184,7 @@ func (x *exchange) ethCall(p *ethjson.Params, out []byte) ([]byte, error) {
 		return nil, err
 	}
 	defer x.retire(machine)
-	if msg.GasLimit == 0 || msg.GasLimit > callGasCap {
-		msg.GasLimit = callGasCap
-	}
+	msg.GasLimit = min(cmp.Or(msg.GasLimit, x.gasCap()), x.gasCap())
 	if x.cfg.L1FeePerByte > 0 && msg.To != nil && *msg.To == feeOracle {
 		machine.Override(feeOracle, new(feeOracleCode(x.cfg.L1FeePerByte)), nil)
 	}

@@ -50,9 +50,8 @@ func (c *checker) chain(index int, f *ChainFile) Chain {
 	}
 	profile, ceilings, preset := chain.DefaultProfile(f.ID)
 	c.profile(place, &profile, f)
-	rules := policy.Rules{Ceilings: c.ceilings(place, ceilings, f), MaxGas: params.MaxTxGas, Guard: c.guard(place, f)}
-	set(&rules.MaxGas, f.MaxGas)
-	c.require(rules.MaxGas >= params.TxGas, place, "max_gas: must be at least %d, or not even a no-op fits", params.TxGas)
+	rules := policy.Rules{Ceilings: c.ceilings(place, ceilings, f), Guard: c.guard(place, f)}
+	rules.MaxGas, rules.TxGasCap = c.gas(place, &profile, f)
 	c.require(profile.MinTip <= rules.Ceilings.Call, place, "fee_ceiling: must be at least min_tip, which is %d wei", profile.MinTip)
 	var unlisted []int
 	for i, allow := range f.Allow {
@@ -62,6 +61,20 @@ func (c *checker) chain(index int, f *ChainFile) Chain {
 		rules.Allow = append(rules.Allow, c.allow(place+": "+table("chain.allow", i, ""), allow, rules.MaxGas))
 	}
 	return Chain{Profile: profile, Preset: preset, RPC: slices.Clone(f.RPC), Relays: c.relays(place, f), Quotas: c.quotas(place, f), Policy: rules, Unlisted: unlisted}
+}
+
+// gas returns max_gas and tx_gas_cap.
+func (c *checker) gas(place string, p *chain.Profile, f *ChainFile) (most, chainsCap uint64) {
+	chainsCap = p.TxGasCap()
+	set(&chainsCap, f.TxGasCap)
+	most = min(params.MaxTxGas, chainsCap)
+	set(&most, f.MaxGas)
+	if c.require(chainsCap >= params.TxGas, place, "tx_gas_cap: must be at least %d, or not even a no-op fits", params.TxGas) {
+		c.require(most >= params.TxGas, place, "max_gas: must be at least %d, or not even a no-op fits", params.TxGas)
+		c.require(most <= chainsCap, place, "max_gas: %d is above %d, which is taken to be the chain's cap on a transaction. Nodes would refuse such a call, and it would block its lane. "+
+			"Lower max_gas, or set tx_gas_cap if the chain allows more", most, chainsCap)
+	}
+	return most, chainsCap
 }
 
 func (c *checker) profile(place string, p *chain.Profile, f *ChainFile) {

@@ -37,7 +37,7 @@ func TestExample(t *testing.T) {
 			To:        common.HexToAddress("0x5aaeb6053f3e94c9b9a09f33669435e7ef1beaed"),
 			Selectors: [][4]byte{{0xa9, 0x05, 0x9c, 0xbb}, {0x12, 0x34, 0x56, 0x78}}, MaxValue: *uint256.NewInt(5e17),
 		}},
-		Ceilings: order.Ceilings{Call: 40e9, Noop: 80e9}, MaxGas: 1 << 24,
+		Ceilings: order.Ceilings{Call: 40e9, Noop: 80e9}, MaxGas: 1 << 24, TxGasCap: 1 << 24,
 	}
 	if !reflect.DeepEqual(cluster.Chains[0].Policy, rules) {
 		t.Errorf("policy: %+v", cluster.Chains[0].Policy)

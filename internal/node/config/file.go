@@ -110,8 +110,11 @@ type ChainFile struct {
 	// NoopFeeCeiling is the same for a no-op. It must be a quarter above `fee_ceiling`, so that a no-op can replace any call. If you
 	// raise only `fee_ceiling`, this rises to twice that.
 	NoopFeeCeiling *Amount `toml:"noop_fee_ceiling,omitempty"`
-	// MaxGas is the highest gas limit that is signed. The default is 16,777,216.
+	// MaxGas is the highest gas limit that is signed. The default is 16,777,216, and it may not be above `tx_gas_cap`.
 	MaxGas *uint64 `toml:"max_gas,omitempty"`
+	// TxGasCap is the most gas that the chain lets one transaction have. The default is 16,777,216, or 32,000,000 on Arbitrum and 33,554,432 on Polygon.
+	// Take it from the chain's documentation: a transaction over the true cap blocks its lane until it gets a no-op.
+	TxGasCap *uint64 `toml:"tx_gas_cap,omitempty"`
 	// MinTip is the least tip for a unit of gas.
 	MinTip *Amount `toml:"min_tip,omitempty"`
 	// FeeHeadroom is the highest multiple of the base fee that a fee cap covers. An address that is short of funds uses four.

@@ -1,0 +1,47 @@
+package ethrpc
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/params"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/contracts"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/gethtest"
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+// Bug 222.
+func TestANodeWhoseCapIsUnderAWholeCarriersGasAnswersForNone(t *testing.T) {
+	const keepersSlot = 2
+	guard, keeper := common.Address{0x9d}, common.Address{0xee}
+	listed := crypto.Keccak256Hash(common.LeftPadBytes(keeper[:], common.HashLength), common.LeftPadBytes([]byte{keepersSlot}, common.HashLength))
+	for name, c := range map[string]struct {
+		options gethtest.Options
+		answers bool
+	}{
+		"just under":      {gethtest.Options{GasCap: 16_700_000}, false},
+		"just enough":     {gethtest.Options{GasCap: params.MaxTxGas}, true},
+		"under Amsterdam": {gethtest.Options{Amsterdam: true}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c.options.Contracts = types.GenesisAlloc{guard: {Code: contracts.GuardCode(), Storage: map[common.Hash]common.Hash{listed: {31: 1}}}}
+			client := start(t, profileOf(gethtest.ChainID), gethtest.Start(t, c.options).URL)
+			small := order.Call{To: guard, Data: contracts.Probe(contracts.LeastProbeGas)}
+			for range 2 {
+				answers := client.Read(t.Context(), client.headAt(t, 0).BlockRef, []chain.Query{
+					{Kind: chain.Call, Carrier: true, From: keeper, Call: small, Gas: params.MaxTxGas, NeedsCap: params.MaxTxGas},
+					{Kind: chain.Call, Call: order.Call{To: guard, Data: contracts.IsKeeper(keeper)}},
+				})
+				named := answers[0].Limit == chain.LowCap && strings.Contains(answers[0].Detail, "endpoint 0 gives a simulation less than the 16777216 gas")
+				if answered := answers[0].Status == chain.Answered; answered != c.answers || named == c.answers || answers[1].Status != chain.Answered {
+					t.Errorf("the answers are %+v", answers)
+				}
+			}
+		})
+	}
+}
