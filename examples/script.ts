@@ -1,28 +1,33 @@
-// An ordinary viem script and an ordinary ethers script, which send through Kestrel. Start `kestrel dev` first.
-import { KestrelProvider } from "@kestrel-perps/client";
+// A script that sends through Kestrel with viem and with ethers, and names its steps. Start `kestrel dev` first.
+import assert from "node:assert/strict";
+import { type Eip1193Provider, KestrelProvider } from "@kestrel-perps/client";
 import { BrowserProvider, Contract, id } from "ethers";
-import { createWalletClient, custom, keccak256, publicActions, stringToHex } from "viem";
-import { abi, chainId, endpoint, expectOnChain, kestrel, market, perps, signer, trader } from "./venue.ts";
+import { createWalletClient, custom, keccak256, stringToHex } from "viem";
+import { abi, chainId, endpoint, expectOnChain, kestrel, market, perps, signer, tag, trader } from "./venue.ts";
 
-async function buyWithViem(provider: KestrelProvider): Promise<void> {
-  const wallet = createWalletClient({ account: signer, transport: custom(provider) }).extend(publicActions);
+async function buyWithViem(provider: Eip1193Provider): Promise<void> {
+  const wallet = createWalletClient({ account: signer, transport: custom(provider) });
   const args = [keccak256(stringToHex(`${trader} buy`)), trader, market, 10n, 0n] as const;
-  const hash = await wallet.writeContract({ address: perps, abi, functionName: "execute", args, chain: null });
-  const receipt = await wallet.waitForTransactionReceipt({ hash, pollingInterval: 200 });
-  console.log(`viem bought in ${receipt.transactionHash}`);
+  await wallet.writeContract({ address: perps, abi, functionName: "execute", args, chain: null });
 }
 
-async function sellWithEthers(provider: KestrelProvider): Promise<void> {
-  const wallet = await new BrowserProvider(provider, chainId, { pollingInterval: 200 }).getSigner();
-  const execute = new Contract(perps, abi, wallet).getFunction("execute");
-  const sent = await execute.send(id(`${trader} sell`), trader, market, -4n, 0n);
-  console.log(`ethers sold in ${(await sent.wait())?.hash}`);
+/** Sells half of what the chain shows, so each run of it would make another call. */
+async function sellHalfWithEthers(provider: Eip1193Provider): Promise<void> {
+  const venue = new Contract(perps, abi, await new BrowserProvider(provider, chainId).getSigner());
+  const position: bigint = await venue.getFunction("position")(trader, market);
+  await venue.getFunction("execute").send(id(`${trader} sell`), trader, market, -position / 2n, 0n);
 }
 
-// The second run stands for a restart after a crash. It has the same job, so it finds both trades and makes no more.
-for (let run = 0; run < 2; run++) {
-  const provider = new KestrelProvider(kestrel, { chainId, rpc: endpoint, signer, job: `rebalance-${trader}` });
-  await buyWithViem(provider);
-  await sellWithEthers(provider);
+const newRun = () => new KestrelProvider(kestrel, { chainId, rpc: endpoint, signer, job: `${tag}rebalance` });
+
+// The first run dies after one step. The second finishes the job, and the third finds nothing left to do.
+await newRun().step("buy", buyWithViem);
+for (const provider of [newRun(), newRun()]) {
+  const bought = await provider.step("buy", buyWithViem);
+  const sold = await provider.step("sell half", sellHalfWithEthers);
+  console.log(`viem bought in ${bought.txHash}, and ethers sold in ${sold.txHash}`);
 }
-await expectOnChain({ position: 6n, fills: 2n });
+
+// Outside a step, only a job's first run may send.
+await assert.rejects(buyWithViem(newRun()), /has run before/);
+await expectOnChain({ position: 5n, fills: 2n });

@@ -1,6 +1,6 @@
 # Bug 301: version 6's client repeats a job that a newer one ran
 
-**Narrowed, and still open. Found by** an independent tester, a model.
+**Fixed: see the last section. Found by** an independent tester, a model.
 
 **How it showed.** A job made one call with `signer`. Run again with version 6's client, it made a second fill. A job that version 6's client began was also repeated by a newer one with another sender.
 
@@ -27,3 +27,7 @@ On real processes, with the released client's own code, both cases give one fill
 - The older client never gets past such a call. It makes one superseded order after another, 63 in its first 15 s. The newer one still finishes the job afterwards.
 - A call that followed a failure is in that failure's set, for [bug 329](bug-329-rerun-after-a-restore.md), so the older client repeats it. "Open bug 301", in `provider.test.ts`, is expected to fail.
 - An older key is not found from another sender if the token is confined, or the address has no lane any more.
+
+## The fix
+
+[A job runs once](job-runs-once.md) replaced the code and the tests above. No client finishes another's job now. This one refuses a job that an older one began, with or without steps. An older client knows nothing of that rule, and no client can teach it, so the upgrade's steps say not to run it on a newer job. The test is "a job that version 7's client began is refused".

@@ -1,6 +1,6 @@
 # Bug 329: after a restore, a job's rerun makes a call that had failed
 
-**Narrowed, and still open. Found by** an independent tester, a model. It needs a restore, which is beyond the fault model.
+**Fixed: see the last section. Found by** an independent tester, a model. It needs a restore, which is beyond the fault model.
 
 **How it showed.** A job buys with a limit, and at market if that reverts. The limit fails, and the market order trades. The stores are restored from a backup that lacks both. The price falls, and a rerun of the job traded the limit too.
 
@@ -39,3 +39,7 @@ An order of the run that a recovery has found also begins a replay now, which sa
 |---|---|
 | A failed simulation opens a set too | With no restore, a rerun that skips an approval would see the later call superseded, and fall back. That is a wrong answer within the fault model. It also widens [bug 301](bug-301-older-client-reruns.md). |
 | Each fallback joins one set of the job, which each new order first probes | Only an order can probe a set. Every call would take a second, allowed order that must never run. |
+
+## The fix
+
+[A job runs once](job-runs-once.md) replaced the code and the tests above. A run's first success is in one of 16 sets that any later run asks about, so a restore does not make a rerun look like a first run. A step and its fallback share a set through `oco`. `reruns.test.ts` restores real stores, in place of the scripted ones of `restore.test.ts`. Two steps without `oco` are two names, and after a restore both can run.

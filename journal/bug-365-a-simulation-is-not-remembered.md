@@ -1,6 +1,6 @@
 # Bug 365: a rerun made a call whose simulation had reverted
 
-**Narrowed, and still open. Found by** a developer, a model, while fixing [bug 370](bug-370-simulation-of-a-second-send.md).
+**Fixed: see the last section. Found by** a developer, a model, while fixing [bug 370](bug-370-simulation-of-a-second-send.md).
 
 **How it showed.** A viem script simulates a limit order, sees it revert, and trades at market. The price moves, and the job is run again. The simulation passed, and the limit was sent too.
 
@@ -48,3 +48,7 @@ Both are fixed by [a rule for reruns](rerun-rule.md), which replaced the names a
 
 A simulation that only ever passed leaves no note, unless the job made that very call. If it fails in a rerun, the script can make another call. "Open bug 365" is expected to fail.
 ethers sends each view call in the same form, so noting passes would cost a write for each distinct read. A script that chooses by a view's value has the same fault, and only the strictest rule on that page ends it.
+
+## The fix
+
+[A job runs once](job-runs-once.md) replaced the code and the tests above. A second run makes no unnamed call, whatever its simulations say, and a step has one effect whatever its function chooses. The seeded scripts of `reruns.test.ts` choose by a simulation.

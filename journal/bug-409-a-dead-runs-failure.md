@@ -1,6 +1,6 @@
 # Bug 409: a dead run's passing error became permanent
 
-**Narrowed, and still open. Found by** an independent tester, a model. The fix of [bug 428](bug-428-two-providers.md) caused it.
+**Fixed: see the last section. Found by** an independent tester, a model. The fix of [bug 428](bug-428-two-providers.md) caused it.
 
 **How it showed.** A job's second leg died of one endpoint error. The process reran the job with new providers, and each rerun died at that leg.
 
@@ -21,3 +21,7 @@
 **What is left.** Another provider's new order still saves the dead run's failure, also if its job is unrelated. Nothing tells that from a fallback by a sender with a job of its own. "Open bug 409" is expected to fail.
 
 [The rule for reruns](rerun-rule.md) does not help. In both stories the client sees one job fail and another send, and then the first job's call again. It must fail in one story and run in the other. Failing is the safe answer.
+
+## The fix
+
+[A job runs once](job-runs-once.md) replaced the code and the tests above. No job saves another's failures any more. A step's failure is saved at once, and `tries` lets it go again. Without steps, the rest of the work takes a new name.

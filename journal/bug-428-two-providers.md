@@ -1,6 +1,6 @@
 # Bug 428: a script with two providers traded twice in a rerun
 
-**Narrowed, and still open. Found by** an independent tester, a model.
+**Fixed: see the last section. Found by** an independent tester, a model.
 
 **How it showed.** An estimate on one chain got an endpoint's error, and the script sold on another chain instead. Its rerun sold on the first too.
 
@@ -43,3 +43,7 @@ The five passing tests whose names start with "siblings:" failed first. The test
 **What is left.** Providers with neither a job nor a client in common share nothing. "Open bug 428" is expected to fail.
 Sharing across the process would end that, but it would give [bug 409](bug-409-a-dead-runs-failure.md) to every process that runs several jobs, with no way around it. One cluster's outage would also stop another's sends.
 Nor is a rerun made to meet another job's order, since an unrelated job's never recurs. Across jobs, outcomes are only repeated by their count.
+
+## The fix
+
+[A job runs once](job-runs-once.md) replaced the code and the tests above. A job's name is taken before the script sees a refusal, or a failed simulation or estimate. So the rerun is refused under each of its jobs, and providers need share nothing. My first version took the name only at a send, which left this bug for ethers. The test is "a job whose simulation or estimate has failed has had its run".

@@ -1,6 +1,6 @@
 # Bug 460: a late rerun took a call that it had made for a failure
 
-**Narrowed, and still open. Found by** a developer, a model, in [runs of the rule for reruns](rerun-rule.md). An independent tester, a model, found it too, also with ethers and with an outage of Kestrel.
+**Fixed: see the last section. Found by** a developer, a model, in [runs of the rule for reruns](rerun-rule.md). An independent tester, a model, found it too, also with ethers and with an outage of Kestrel.
 
 **How it showed.** A viem script simulates a limit, and sells at market on any error. The limit traded. The job was rerun 30 s later at another price, and sold at market too: 54 of 144 sales traded twice.
 
@@ -16,3 +16,7 @@
 
 **What is left.** To finish, it needs an endpoint that keeps old state, or a price at which the call passes. "Open bug 460" is expected to fail.
 No receipt holds what a call returned, and a script may use that, so the provider does not invent it.
+
+## The fix
+
+[A job runs once](job-runs-once.md) replaced the code and the tests above. A step that is made returns its end without running its function, so nothing is simulated on old state. Only a retry within one run still is, moments after the signing.

@@ -1,6 +1,6 @@
 # Bug 495: a first run's second sender was shown false reverts
 
-**Narrowed, and still open. Found by** an independent tester, a model.
+**Fixed: see the last section. Found by** an independent tester, a model.
 
 **How it showed.** A script had two signers in one job. The first one's probe failed, and it sent a hedge. The second then saw the probe revert though the chain passed it, or got -32002 for a send of its own run. Version 6's client finished.
 
@@ -22,3 +22,7 @@
 I kept the fix because the manual advises one job for a script's providers, and a false revert can send a first run to its fallback. "Open bug 495" is expected to fail.
 
 **Cost.** A rerun from another sender waits 10 s for its refusal.
+
+## The fix
+
+[A job runs once](job-runs-once.md) replaced the code and the tests above. A new provider is a new run, unless it is given the first one as its `job`. So the two cases no longer make the same requests. The tests are "a second run makes none, from any sender or shard" and "a provider that is given another as its job is of the same run".

@@ -1,6 +1,6 @@
 # Bug 497: a rerun that polled until a deadline could not finish
 
-**Narrowed, and still open. Found by** an independent tester, a model.
+**Fixed: see the last section. Found by** an independent tester, a model.
 
 **How it showed.** A script polled a simulation for 14 s, hedged, and later sent the call. With fewer polls, its rerun saw a revert after the hedge. With more, it saw a pass before the hedge, and was refused. Nothing traded twice.
 
@@ -17,3 +17,7 @@ The note names no order if a later outcome was saved with it. The order may have
 Other flows' sends split a poll, and can leave such a single failure. A wrong guess costs a refusal. "Open bug 497" is expected to fail.
 
 **Cost.** One more lookup of an order for each repeated poll. By reading, a script whose third try passed just after another flow's send can now be refused, if that flow is slower in the rerun.
+
+## The fix
+
+[A job runs once](job-runs-once.md) replaced the code and the tests above. Simulations are no longer remembered, so a poll sees the chain. A script that must be finished after a crash names its steps.

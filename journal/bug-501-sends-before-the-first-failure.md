@@ -1,6 +1,6 @@
 # Bug 501: a rerun in doubt need not repeat the sends from before the first failure
 
-**Open. Found by** an independent tester, a model.
+**Fixed: see the last section. Found by** an independent tester, a model.
 
 **How it showed.** One flow's probe passed, and it bought at a limit. Later another flow saw that probe fail, and hedged. In the rerun the first flow's probe failed, so it asked for a market order. That waited until the hedge was met, and was then made. The chain had both the limit and the market, with viem and with ethers.
 
@@ -19,3 +19,7 @@ It was not kept, because it changes first runs and no load or fault test has run
 **Test.** "Open bug 501" is expected to fail.
 
 **Why no judge saw it.** No test had one flow meet the noted orders while another replaced an earlier one.
+
+## The fix
+
+[A job runs once](job-runs-once.md) replaced the code and the tests above. No rerun is in doubt any more: it makes no unnamed call. The seeded scripts of `reruns.test.ts` have overlapping flows.

@@ -1,6 +1,6 @@
 # Bug 502: a rerun's poll never passes if the script skips the send that followed it
 
-**Open. Found by** an independent tester, a model. It came with the fix of [bug 497](bug-497-a-poll-until-a-deadline.md).
+**Fixed: see the last section. Found by** an independent tester, a model. It came with the fix of [bug 497](bug-497-a-poll-until-a-deadline.md).
 
 **How it showed.** A script polled a limit's simulation. After three failures it added margin, unless a read showed that done. The poll then passed, and it sent the limit. The rerun skipped the margin, and every poll got a false revert until the script gave up after 25 s. Nothing traded twice.
 
@@ -16,3 +16,7 @@ By reading, it would also refuse bug 497's script, which polls for 14 s before i
 **Test.** "Open bug 502" is expected to fail.
 
 **Why no judge saw it.** Bug 497's tests always repeat the send.
+
+## The fix
+
+[A job runs once](job-runs-once.md) replaced the code and the tests above. Simulations are no longer remembered, so a poll sees the chain, and passes when the call would.

@@ -1,5 +1,7 @@
 # A rule for a job's reruns
 
+**This rule was removed in version 8.** [A job runs once](job-runs-once.md) says why, and what replaced it. Its code is in commit 713c57ee.
+
 **Problem.** A script sends one call because another's simulation failed, and its rerun must not send both. The provider gave each simulation names, so as to repeat its outcome. A wrong guess traded twice.
 Testers broke each new name: see [bug 365](bug-365-a-simulation-is-not-remembered.md) and [bug 428](bug-428-two-providers.md).
 

@@ -12,10 +12,10 @@ test("a bracket runs through the guard on every chain", { timeout: 120_000 }, as
   for (const { stdout } of await Promise.all(runs)) assert.match(stdout, /position 0 after 2 fills/);
 });
 
-test("a script that names its signer trades once in two runs", { timeout: 120_000 }, async ({ signal }) => {
+test("a script that names its signer trades once in three runs", { timeout: 120_000 }, async ({ signal }) => {
   const args = ["--import=tsx", "examples/script.ts", `--dir=${dev.dir}`];
   const { stdout } = await run(process.execPath, args, { cwd: root, signal });
-  assert.match(stdout, /position 6 after 2 fills/);
+  assert.match(stdout, /position 5 after 2 fills/);
 });
 
 test("emptied keys trade again on the treasury's money", { timeout: 120_000 }, async ({ signal }) => {

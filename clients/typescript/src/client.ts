@@ -58,15 +58,12 @@ export interface Choice {
  * `NotSavedError`, `UnknownOutcomeError` or `ConflictError`.
  */
 export class Kestrel {
-  /** The executors' URLs, as they were given. */
-  readonly api: readonly string[];
   readonly #executors: Executors;
   readonly #timeoutMs: number;
 
   constructor({ api, token, hedgeAfterMs, timeoutMs = 30_000 }: KestrelConfig) {
     this.#executors = new Executors(api, token, hedgeAfterMs);
     this.#timeoutMs = timeoutMs;
-    this.api = [...api];
   }
 
   /** Resolves once the order is saved, by this call or an earlier one. */

@@ -1,6 +1,6 @@
 // The provider's errors. viem and ethers go by their codes, so a code must claim no more than is known.
 import { KestrelError, UnknownOutcomeError } from "./errors.ts";
-import type { Failure } from "./types.ts";
+import type { Failure, Order } from "./types.ts";
 
 /** An error as EIP-1193 has it. */
 export class ProviderError extends Error {
@@ -24,7 +24,6 @@ export const codes = {
   unsupported: 4200,
   unknown: 4900,
   wrongChain: 4901,
-  unclassified: -1,
 };
 
 export const unknownError = (cause: unknown) =>
@@ -43,8 +42,49 @@ export function failureError({ reason, detail, revertData }: Failure): ProviderE
   return new ProviderError({ code, message: `the order failed as ${reason}: ${detail}`, data: revertData });
 }
 
-/** A script may mean each sender to make the call, so the other's order is neither repeated nor passed off as this one's. */
-export function sentByAnother(key: string): ProviderError {
-  const message = `this call was already sent as ${key} by another sender: finish the job with that one, or give each sender a job of its own`;
-  return new ProviderError({ code: codes.alreadySent, message });
+/** How many orders a message lists. */
+const maxListed = 20;
+
+/** Refuses an unnamed call of a job that another run has begun. */
+export class JobHasRunError extends ProviderError {
+  override name = "JobHasRunError";
+  /** The job's orders, oldest first. */
+  declare readonly orders: readonly Order[];
+
+  constructor(job: string, orders: readonly Order[]) {
+    const lines = orders.slice(-maxListed).map(summary);
+    if (orders.length > maxListed) lines.unshift(`${orders.length - maxListed} earlier orders`);
+    const message = [
+      `the job "${job}" has run before or is running, so this call was not sent. Once that run has stopped, give what is left a new name.`,
+      "A script's second provider takes the first as its `job`.",
+      `Its orders, but for any that a restore has lost: ${orders.length || "none"}`,
+      ...lines,
+    ].join("\n");
+    super({ code: codes.alreadySent, message });
+    // ethers quotes an error's fields in its own message.
+    Object.defineProperty(this, "orders", { value: orders });
+  }
+}
+
+function summary({ key, state, failure, to, data = "0x", txHash }: Order): string {
+  const call = to ? `: ${data.slice(0, 10)} to ${to}` : "";
+  return `${key} ${failure ? `failed as ${failure.reason}` : `is ${state}`}${call}${txHash ? `, in ${txHash}` : ""}`;
+}
+
+/** A step has had all its tries, and none has had an effect or ever will. That is saved, so each run gets this error. */
+export class StepFailedError extends ProviderError {
+  override name = "StepFailedError";
+  /** Its last try. It has `unknownKey` if the function sent nothing that Kestrel saved. */
+  readonly order: Order;
+
+  constructor(step: string, tries: number, order: Order, cause?: unknown) {
+    const { code, message, data } = failureError(order.failure ?? { reason: "", detail: "" });
+    const unsent = cause ? `its function threw ${String(cause).split("\n")[0]}` : "its function sent no call";
+    const advice = order.failure?.reason === "superseded" ? "" : `. To try again, give it \`tries: ${tries + 1}\``;
+    super(
+      { code, data, message: `the step "${step}" has failed: ${order.unknownKey ? unsent : message}${advice}` },
+      { cause },
+    );
+    this.order = order;
+  }
 }

@@ -106,7 +106,7 @@ function stale() {
   return new UnknownOutcomeError({ cause });
 }
 
-export async function cancelAll(calls: Pick<Calls, "cancel">, keys: Set<string>): Promise<Map<string, BatchResult>> {
+async function cancelAll(calls: Pick<Calls, "cancel">, keys: Set<string>): Promise<Map<string, BatchResult>> {
   const [results, left] = [new Map<string, BatchResult>(), keys.values()];
   const work = async () => {
     for (const key of left) {

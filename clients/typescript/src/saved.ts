@@ -1,7 +1,8 @@
 // The provider's part in a recovery. A script has no keys to replay, so this run remembers them.
+import type { Claim } from "./claim.ts";
 import type { Kestrel } from "./client.ts";
-import { unlessUnknown } from "./job.ts";
-import { sentByAnother } from "./provider-errors.ts";
+import { unlessUnknown } from "./keys.ts";
+import { unknownError } from "./provider-errors.ts";
 import { pause } from "./time.ts";
 import { failedItsTurn } from "./turns.ts";
 import type { NewOrder, Order, State } from "./types.ts";
@@ -11,33 +12,37 @@ const lookMs = 3000;
 /** A replay that nothing waits for any more must not keep the script alive. The next look begins another. */
 const replayMs = 60_000;
 
-interface Run {
-  /** Returns the keys of the failures that the script was shown, and of its notes. */
-  failures(): Promise<string[]>;
-  /** Returns those of the keys whose calls another sender has taken. */
-  reclaim(keys: string[]): Promise<string[]>;
-}
-
 /** The orders that this run has saved. Once it sees one lost, held or found by a recovery, it replays them all, with the failures that it knows. */
 export class Saved {
   readonly #kestrel: Kestrel;
-  readonly #run: Run;
+  readonly #claim: Claim;
   readonly #orders = new Map<string, NewOrder>();
   /** Later calls may have gone in their place, so a replay must not let them run. */
   readonly #failed = new Set<string>();
   /** The keys that a recovery has found, and for which a replay has begun. */
   readonly #found = new Set<string>();
-  /** The keys whose calls another sender took while they were lost. They are never replayed. */
-  readonly #taken = new Set<string>();
+  /** The keys of the unnamed calls. They are not replayed if another run has taken the job's name since the loss. */
+  readonly #unnamed = new Set<string>();
   #replayAt = 0;
 
-  constructor(kestrel: Kestrel, run: Run) {
+  constructor(kestrel: Kestrel, claim: Claim) {
     this.#kestrel = kestrel;
-    this.#run = run;
+    this.#claim = claim;
   }
 
-  add(order: NewOrder): void {
-    this.#orders.set(order.key, order);
+  add(order: NewOrder, kind: "step" | "unnamed"): void {
+    if (!this.#orders.has(order.key)) this.#orders.set(order.key, order);
+    if (kind === "unnamed") this.#unnamed.add(order.key);
+  }
+
+  hadFailed(key: string): boolean {
+    return this.#failed.has(key);
+  }
+
+  async read(key: string): Promise<Order | undefined> {
+    const order = await unlessUnknown(this.#kestrel.get(key));
+    this.saw(key, order);
+    return order;
   }
 
   /** Takes what the stores show under a key. */
@@ -63,7 +68,8 @@ export class Saved {
         const order = await unlessUnknown(this.#kestrel.wait(key, { state }));
         this.saw(key, order);
         if (order) return order;
-        if (this.#taken.has(key)) throw sentByAnother(key);
+        if (!this.#orders.has(key) && this.#unnamed.has(key)) throw await this.#claim.refusal();
+        if (!this.#orders.has(key)) throw unknownError(`the stores have lost ${key}`);
       }
     } finally {
       ended.abort();
@@ -78,11 +84,8 @@ export class Saved {
   }
 
   async #replay(): Promise<void> {
-    for (const key of await this.#run.reclaim([...this.#orders.keys()].filter((key) => !this.#failed.has(key)))) {
-      this.#orders.delete(key);
-      this.#taken.add(key);
-    }
-    const failed = [...this.#failed, ...(await this.#run.failures())];
+    if (!(await this.#claim.save())) for (const key of this.#unnamed) this.#orders.delete(key);
+    const failed = [...this.#failed];
     const options = { signal: AbortSignal.timeout(replayMs) };
     const results = await this.#kestrel.replay({ orders: [...this.#orders.values()], cancelled: [], failed }, options);
     // One that is no longer allowed would stay lost, and its wait would never end.

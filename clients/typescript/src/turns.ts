@@ -1,6 +1,6 @@
 // Keeps a script's sends in order, as a wallet's nonces do. Kestrel's own do not: an order can get a later nonce, or another key.
 import { pause } from "./time.ts";
-import type { Order, State } from "./types.ts";
+import type { Address, Order, State } from "./types.ts";
 
 /** How often an order is read while a block holds a try that did not decide it. */
 const pollMs = 250;
@@ -14,40 +14,66 @@ export interface Turn {
 
 interface Orders {
   wait(key: string, options: { state: State }): Promise<Order>;
+  /** Is told that a later call may go. */
+  pass(key: string): void;
 }
+
+/** The turn of a script whose sends need no order. */
+export const anyTime: Turn = { come: async () => undefined, taken() {} };
 
 /**
  * A no-op leads to another try, and an open try may yet run. A reorg can undo a revert: one key's nonces then still keep
- * the order, but nothing ties a later carrier to one that failed, so its revert must be final.
+ * the order, but nothing ties a later call to one that failed from another key, so that revert must be final.
  */
-export const failedItsTurn = ({ state, outcome, carrier, tries }: Order): boolean =>
-  state === "failed" || (outcome === "reverted" && !carrier && !tries?.some(({ open }) => open));
+export const failedItsTurn = ({ state, outcome, signerNamed, tries }: Order): boolean =>
+  state === "failed" || (outcome === "reverted" && signerNamed === true && !tries?.some(({ open }) => open));
 
 /** A send follows those that had returned when it began. Sends that overlap have no order, and can share a carrier. */
 export class Turns {
   readonly #orders: Orders;
+  readonly #signer?: Address;
   /** The keys of the sends that no other follows yet. */
   readonly #last = new Set<string>();
   readonly #waits = new Map<string, Promise<Order | undefined>>();
 
-  constructor(orders: Orders) {
+  constructor(orders: Orders, signer?: Address) {
     this.#orders = orders;
+    this.#signer = signer;
   }
 
   next(): Turn {
     const earlier = [...this.#last];
+    let follows = false;
     return {
       come: async () => {
-        const successes = await Promise.all(earlier.map((key) => this.#shared(key)));
-        // A reorg can swap two keys' carriers, unless the guard is told their order. One key's nonces keep theirs.
-        const swappable = successes.flatMap((order) => (order?.carrier && order.state === "included" ? order : []));
-        return swappable.sort((a, b) => Number(a.blockNumber) - Number(b.blockNumber)).at(-1)?.key;
+        const after = await this.#follow(earlier);
+        follows = true;
+        return after;
       },
       taken: (key) => {
-        for (const followed of earlier) this.#last.delete(followed);
+        if (follows) for (const followed of earlier) this.#last.delete(followed);
         this.#last.add(key);
       },
     };
+  }
+
+  /** Waits until no reorg could put a new order ahead of these. It returns the one that the guard must be told of. */
+  async #follow(earlier: string[]): Promise<string | undefined> {
+    for (;;) {
+      const successes = await Promise.all(earlier.map((key) => this.#shared(key)));
+      // One key's nonces keep their order.
+      const swappable = successes.flatMap((order) => (order?.state === "included" && !this.#isOwn(order) ? order : []));
+      const members = swappable.filter(({ carrier }) => carrier && !this.#signer);
+      const last = members.sort((a, b) => Number(a.blockNumber) - Number(b.blockNumber)).at(-1);
+      // An order has one `after`, so the others must be final.
+      const untied = swappable.filter(({ key }) => key !== last?.key && key !== last?.after);
+      if (untied.length === 0) return last?.key;
+      await Promise.all(untied.map(({ key }) => this.#orders.wait(key, { state: "confirmed" })));
+    }
+  }
+
+  #isOwn({ signer, signerNamed }: Order): boolean {
+    return signerNamed === true && signer?.toLowerCase() === this.#signer?.toLowerCase();
   }
 
   #shared(key: string): Promise<Order | undefined> {
@@ -60,8 +86,11 @@ export class Turns {
   async #lastSuccess(key: string): Promise<Order | undefined> {
     for (; ; await pause(pollMs)) {
       const order = await this.#orders.wait(key, { state: "included" });
-      if (order.state === "confirmed" || order.outcome === "succeeded") return order;
-      if (failedItsTurn(order)) return order.after ? this.#shared(order.after) : undefined;
+      const succeeded = order.state === "confirmed" || order.outcome === "succeeded";
+      if (!succeeded && !failedItsTurn(order)) continue;
+      this.#orders.pass(key);
+      if (succeeded) return order;
+      return order.after ? this.#shared(order.after) : undefined;
     }
   }
 }

@@ -27,7 +27,7 @@ interface Node {
   argv: [string, ...string[]];
 }
 
-interface Chain {
+export interface Chain {
   chain_id: number;
   rpc: [string, ...string[]];
   perps: Address;

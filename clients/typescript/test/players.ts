@@ -18,7 +18,7 @@ import {
   type TransactionReceipt as ViemReceipt,
 } from "viem";
 import { privateKeyToAccount } from "viem/accounts";
-import type { KestrelProvider } from "../src/index.ts";
+import type { Eip1193Provider } from "../src/index.ts";
 
 const signatures = [
   "function execute(bytes32 keyHash, address trader, uint256 market, int128 size, uint256 limit)",
@@ -29,7 +29,7 @@ export const abi = parseAbi(signatures);
 const pollingInterval = 100;
 
 export type Trade = readonly [Hex, Hex, bigint, bigint, bigint];
-export type Sender = KestrelProvider | { key: Hex; rpc: string };
+export type Sender = Eip1193Provider | { key: Hex; rpc: string };
 
 export interface Receipt {
   hash: string;

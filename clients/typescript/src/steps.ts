@@ -1,0 +1,184 @@
+// A step is one call with a name. Its tries have keys that any run can derive, and share an `oco` set, so it has at most one effect.
+import { ConflictError, KestrelError } from "./errors.ts";
+import { handleOf, type Job, judged, sendError } from "./job.ts";
+import { type Call, digest } from "./keys.ts";
+import { codes, ProviderError, StepFailedError, unknownError } from "./provider-errors.ts";
+import { pause } from "./time.ts";
+import type { Turn } from "./turns.ts";
+import type { Condition, Hex, NewOrder, Order } from "./types.ts";
+
+export interface StepOptions {
+  /** How many tries the step may have, in all runs together. It is 1 if it is left out, and at most 16. */
+  tries?: number;
+  /** What must hold on chain when the call is signed. */
+  preconditions?: readonly Condition[];
+  /** Names a set of the job's steps, of which at most one takes effect. */
+  oco?: string;
+}
+
+/** What a provider lends to a step. */
+export interface StepSender {
+  /** Runs the script's function, whose sends go to `send`. */
+  run(send: (call: Call) => Promise<Hex>): unknown;
+  turn: Turn;
+  once: boolean;
+  final: boolean;
+}
+
+/** A restore can leave gaps among a step's tries, so all their keys are read before it is shown to have failed. */
+const maxTries = 16;
+const pollMs = 250;
+/** How much of its name a step's key shows. */
+const labelLength = 32;
+
+/** Spellings that look alike or name the same address are one name, since a second name would make the call again. */
+function normal(name: string): string {
+  if (typeof name !== "string" || !name.trim())
+    throw new TypeError("a step's name and `oco` are strings, and not empty");
+  if (name.includes("[object ")) throw new TypeError(`"${name}" has an object in it, so it would name other steps too`);
+  const spaced = name.normalize("NFC").trim().replace(/\s+/g, " ");
+  return spaced.replace(/(?<![a-z\d])0x[\da-f]+(?![a-z\d])/gi, (hex) => hex.toLowerCase());
+}
+
+export class Step {
+  readonly #job: Job;
+  readonly #name: string;
+  readonly #set: string[];
+  readonly #tries: number;
+  readonly #preconditions?: readonly Condition[];
+  readonly #sender: StepSender;
+  /** What this run's function threw last. */
+  #thrown?: { key: string; error: unknown };
+  #secondSend?: ProviderError;
+
+  constructor(job: Job, name: string, { tries = 1, preconditions, oco, ...rest }: StepOptions, sender: StepSender) {
+    const [unknown] = Object.keys(rest);
+    if (unknown)
+      throw new TypeError(`a step has no option \`${unknown}\`: it has \`tries\`, \`preconditions\` and \`oco\``);
+    if (!Number.isInteger(tries) || tries < 1 || tries > maxTries)
+      throw new TypeError(`\`tries\` must be a whole number from 1 to ${maxTries}`);
+    this.#job = job;
+    this.#name = normal(name);
+    this.#set = oco === undefined ? ["step", this.#name] : ["oco", normal(oco)];
+    this.#tries = tries;
+    this.#preconditions = preconditions;
+    this.#sender = sender;
+  }
+
+  /** Returns the order that succeeded. */
+  async make(): Promise<Order> {
+    const order = await this.#success();
+    this.#sender.turn.taken(order.key);
+    if (this.#secondSend) throw this.#secondSend;
+    return order;
+  }
+
+  async #success(): Promise<Order> {
+    const { claim, saved } = this.#job;
+    await claim.make();
+    for (let number = 0; ; ) {
+      const key = await this.#keyOf(number);
+      const order = await this.#end((await saved.read(key)) ?? (await this.#try(key)));
+      if (!order.failure) return order;
+      const all = await Promise.all(Array.from({ length: maxTries }, async (_, i) => saved.read(await this.#keyOf(i))));
+      const next = all.findIndex((one, i) => one && (one.state === "confirmed" || i > number));
+      if (next < 0 && (number + 1 >= this.#tries || order.failure.reason === "superseded")) {
+        const cause = this.#thrown?.key === key ? this.#thrown.error : undefined;
+        throw new StepFailedError(this.#name, number + 1, order, cause);
+      }
+      number = next < 0 ? number + 1 : next;
+    }
+  }
+
+  async #keyOf(number: number): Promise<string> {
+    const { home, job } = this.#job.keys;
+    const label = this.#name.replace(/[^\w.-]+/g, "_").slice(0, labelLength);
+    return `${home}step-${label}-${await digest(job, "step", this.#name, number)}`;
+  }
+
+  /** Runs the function, and returns what the key then holds. If nothing has been saved, that is a failure. */
+  async #try(key: string): Promise<Order> {
+    const { keys, saved, running } = this.#job;
+    if (saved.hadFailed(key)) return keys.bar(key);
+    const now = { open: true, saving: undefined as Promise<void> | undefined, unsure: undefined as unknown };
+    const send = async (call: Call) => {
+      if (!now.open) throw refusal(`the function of the step "${this.#name}" has returned: await its send`);
+      if (now.saving) throw this.#refuseSecondSend(key);
+      now.unsure = undefined;
+      now.saving = this.#save(key, call).catch((error) => {
+        // A retry goes under the same key.
+        if (!isRefusal(error)) [now.saving, now.unsure] = [undefined, error];
+        throw isRefusal(error) ? refusal(String(error)) : error;
+      });
+      await now.saving;
+      const failure = sendError(await this.#job.signed(key));
+      if (failure) throw failure;
+      this.#job.given.set(handleOf(key), key);
+      return handleOf(key);
+    };
+
+    running.push(this.#name);
+    try {
+      await this.#sender.run(send);
+    } catch (error) {
+      this.#thrown = { key, error };
+    }
+    running.splice(running.indexOf(this.#name), 1);
+    now.open = false;
+    await now.saving?.catch(() => {}); // The function was told.
+    // An outage is no reason to fail the step.
+    const order = now.unsure ? await saved.read(key) : await keys.bar(key);
+    if (!order) throw unknownError(now.unsure);
+    return order;
+  }
+
+  #refuseSecondSend(key: string): ProviderError {
+    const message = `the step "${this.#name}" has sent its one call as ${key}, and its second was not sent: give that a step of its own`;
+    this.#secondSend = new ProviderError({ code: codes.alreadySent, message });
+    return this.#secondSend;
+  }
+
+  async #save(key: string, call: Call): Promise<void> {
+    const { kestrel, keys, saved } = this.#job;
+    const { turn, once } = this.#sender;
+    const [oco, after] = await Promise.all([keys.set(...this.#set), turn.come().catch(notAVerdict)]);
+    const request = { ...call, key, oco, after, once, preconditions: this.#preconditions };
+    try {
+      await kestrel.submit(request);
+      saved.add(request, "step");
+    } catch (error) {
+      if (!(error instanceof ConflictError)) throw error;
+      // Another run has come first, and its call is the step's.
+      if (error.problem?.order) this.#adopt(error.problem.order);
+    }
+  }
+
+  /** Waits until an order has succeeded or failed. */
+  async #end(found: Order): Promise<Order> {
+    const { final } = this.#sender;
+    this.#adopt(found);
+    for (; ; await pause(pollMs)) {
+      const order = judged(await this.#job.saved.wait(found.key, { state: final ? "confirmed" : "included" }));
+      const succeeded = order.state === "confirmed" ? !(final && order.undone) : order.outcome === "succeeded";
+      if (order.failure || succeeded) return order;
+    }
+  }
+
+  /** The run that made an open order may be dead, so this one replays it after a restore. */
+  #adopt(order: Order): void {
+    const { key, chainId, to, data, value, oco, after, once, preconditions, signer, signerNamed, endedAt } = order;
+    if (!chainId || !to || endedAt) return;
+    const request: NewOrder = { key, chainId, to, data, value, oco, after, once, preconditions };
+    this.#job.saved.add(signerNamed ? { ...request, signer } : request, "step");
+    this.#job.saved.saw(key, order);
+  }
+}
+
+const refusal = (message: string) => new ProviderError({ code: codes.rejected, message });
+
+/** Whether the same order would be refused again. A wrong token says nothing against the call. */
+const isRefusal = (error: unknown) => error instanceof KestrelError && error.refused && error.problem?.status !== 401;
+
+function notAVerdict(cause: unknown): never {
+  throw unknownError(cause);
+}
