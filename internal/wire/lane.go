@@ -113,7 +113,7 @@ type Verdict struct {
 	// LeastGas, unless zero, is the gas that its max_fee must cover, by the endpoint that asks for the least.
 	// LeastPrice, unless zero, is the holder's for the chain.
 	LeastGas, LeastPrice uint64
-	// Reached, unless zero, is the most gas that a node's cap has let its call have. It failed with that, and its next check is to try a little more.
+	// Reached is unused from version 8, and keeps its place.
 	Reached uint64
 }
 
@@ -182,7 +182,7 @@ type Item struct {
 	LeftGuard bool
 	// Measures asks a cross-check only for its verdict's LeastGas, or whether its trigger is false.
 	Measures bool
-	// Reached is that of the order's last verdict that had one.
+	// Reached is unused from version 8, and keeps its place.
 	Reached uint64
 }
 

@@ -393,7 +393,7 @@ func (s *Scheduler) putBack(f *filling) {
 
 func (s *Scheduler) take(f *filling, t *Ticket, item wire.Item, charged bool) {
 	c, spec := t.chain, t.order.Spec
-	item.OwnGas, item.Unread, item.Came, item.Reached = t.gasLimit != 0, t.unread, s.came(t), t.reached
+	item.OwnGas, item.Unread, item.Came = t.gasLimit != 0, t.unread, s.came(t)
 	if spec.GasLimit == 0 {
 		item.Gas = cmp.Or(t.gasLimit, c.functions.gasLimit(t))
 	}

@@ -75,8 +75,6 @@ type Ticket struct {
 	unread          int
 	// gasLimit, unless zero, is the limit that its next check should try.
 	gasLimit uint64
-	// reached is for its item.
-	reached uint64
 	// served, unless zero, is the block that its last check was told of. That was of servedRevision, and ended at servedAt.
 	served, servedRevision uint64
 	servedAt               time.Duration

@@ -80,7 +80,6 @@ func (s *Scheduler) end(ln *Lane, b *batch, verdicts []wire.Verdict) {
 		case verdict != nil && passes(*verdict):
 			t.gasLimit, t.failures = cmp.Or(verdict.Gas, t.gasLimit), evidence.Failures{}
 			t.served, t.shown, t.servedRevision, t.servedAt = verdict.Served, verdict.Shown, verdict.Revision, s.now.Monotonic
-			t.reached = cmp.Or(verdict.Reached, t.reached)
 			t.passed(ln)
 			t.let = t.failing() // Its second check belongs to the same turn.
 			s.enter(t, ready)
@@ -257,7 +256,7 @@ func (s *Scheduler) counts(ln *Lane, t *Ticket, item *wire.Item, verdict *wire.V
 // askCrossCheck has a failure confirmed.
 func (s *Scheduler) askCrossCheck(t *Ticket, checked *wire.Item, verdict *wire.Verdict, r *rulings) {
 	item := wire.Item{Order: t.order.ID, Spec: t.order.Spec, Turn: checked.Turn, Unread: t.unread}
-	item.LeftGuard, item.Reached = t.order.LeftGuard, t.reached
+	item.LeftGuard = t.order.LeftGuard
 	item.OwnGas = item.Spec.GasLimit != 0 && t.gasLimit != 0 // Its own limit may have met a node's cap.
 	if len(r.crossChecks) == 0 || r.crossChecks[len(r.crossChecks)-1].Guard != t.guard {
 		r.crossChecks = append(r.crossChecks, &wire.Work{CrossCheck: true, Guard: t.guard})
