@@ -26,7 +26,7 @@ Each has a copy that tests the same harm, and passes, but see [the record's runs
 | A snapshot on low disks (60), and a million keys | The same | The same | Own |
 | A key is newer than the kept state (2). A revised stop has an `oco` partner (4). Equal calls come from two addresses (8). A fill is posted twice (11). | [A recovery looks up](looking-up.md), and ends paused | Adopts nothing, and lifts the pause. The verdicts are unchanged. | Checked |
 | Adopting 60,000 orders stalls the shard (62) | The same | Times the shard through the replay, the fence and the resume, and checks each order's hash. An earlier copy timed only the step that is gone, so it tested nothing. | Own |
-| An executor of version 3 misses the upgrade (15) | [This build runs only beside version 5](../docs/upgrade.md#from-version-5-or-older) | Also accepts the handshake's words for the refusal. With an executor of version 5, the case passes unchanged. | Own |
+| An executor of version 3 misses the upgrade (15) | [This build runs only beside version 5](../docs/upgrade.md#from-version-6-or-older) | Also accepts the handshake's words for the refusal. With an executor of version 5, the case passes unchanged. | Own |
 | A random mix of orders under faults | Tries, [marks](marks.md) and positions | Judges each void try as it judged a failed order, and expects the mark's 4,300 gas | Checked |
 | The whole system's record | The same | The same, with six new rules for tries | Checked, but for one story |
 
