@@ -72,10 +72,13 @@ func TestALostSecretLetsNoKeyRunAgain(t *testing.T) {
 	t.Parallel()
 	c := startOnReleasedData(t, 3)
 	c.setMode(client.Active)
-	c.reach(client.Confirmed, "included", "sent", "{tag}first")
+	for _, queued := range []string{"{tag}first", "{tag}other"} { // Only one call is to be lost.
+		must.Get(c.api.Cancel(c.ctx(), queued))
+	}
 	upgrade := []string{"upgrade", "--timeout", patience.String(), "--config", c.Paths().Config()}
 	rollBack := c.snapshot()
 	c.command(upgrade...)
+	c.reach(client.Confirmed, "included", "sent")
 	lost := c.trade("lost")
 	c.confirm(lost)
 	hash, fills := c.order(lost.Key).TxHash, c.fills()

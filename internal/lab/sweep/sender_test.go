@@ -101,7 +101,7 @@ func (*shard) Fate(*order.Doom) ([]order.ID, bool)           { return nil, false
 func (*shard) InFlight(*order.Spec) bool                     { return false }
 func (*shard) Unagreed(*order.Spec) bool                     { return false }
 func (*shard) NextNonceFree(order.LaneID) bool               { return true }
-func (*shard) Version() uint8                                { return 4 }
+func (*shard) Version() uint8                                { return ledger.Format }
 func (*shard) Waited(time.Duration)                          {}
 func (*shard) Rule(_ []ledger.Ruling, then func())           { then() }
 
@@ -222,7 +222,7 @@ func (h *shard) Hand(work *wire.Work) {
 			}
 			old := h.queued[item.Order]
 			o := ln.withAttempt(old, order.Original, fees)
-			o.State, o.Signer, o.Nonce = order.Sent, work.Lane.Signer, ln.state.Next
+			o.State, o.Signer, o.Nonce, o.SignedIn = order.Sent, work.Lane.Signer, ln.state.Next, ledger.Format
 			p := &pooled{arrival: h.now}
 			ln.line.Take(&p.Slot, o, v)
 			p.Sent, ln.state.Next, ln.slots = true, ln.state.Next+1, append(ln.slots, p)
