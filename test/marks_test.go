@@ -99,6 +99,9 @@ func TestALostSecretLetsNoKeyRunAgain(t *testing.T) {
 	c.step(false, "outside transactions", "resume")
 	c.step(true, "1 done", "adopt", lost.Key, hash.Hex())
 	c.resume("")
+	// The lost history began with a restart's fence. Without their secret, those no-ops could be anybody's.
+	halted := must.Get(c.api.Lanes(c.ctx()))[0]
+	must.Get(c.api.SetLane(c.ctx(), simulatedID, halted.Signer, client.Settings{Mode: client.Active, Version: halted.Version}))
 	if c.confirm(lost, c.trade("after")); c.order(lost.Key).TxHash != hash || c.fills() != fills+1 {
 		t.Errorf("%d trades followed the rollback", c.fills()-fills)
 	}
