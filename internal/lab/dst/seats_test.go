@@ -108,6 +108,7 @@ func (k *checker) takeSeat(r *record, c *carrierRecord, place int) *seat {
 		return s
 	}
 	s := &seat{Member: &c.Members[place], carrier: c, place: place, spec: r.order().Spec}
+	require(k.version < 8 || !r.barred(), "%s is carried again, though it should not run", r.key)
 	s.auditBytes()
 	s.auditSources()
 	require(s.second() == noTicket || s.spec.After != "" && k.ticketOwners[s.second()] == s.spec.After, "%s needs a ticket that is not its prerequisite's", r.key)

@@ -28,6 +28,8 @@ const (
 	skipRest  = 200 * time.Millisecond
 	// A skip is recent until it is final, and for skipMemory after that.
 	skipMemory = 10 * time.Minute
+	// Before keepsVerdictsFrom, a try that held part of a max_fee ended its order only once it was final. See journal/bug-561-a-lost-verdict.md.
+	keepsVerdictsFrom = 8
 )
 
 var (
@@ -121,6 +123,9 @@ func (l *Ledger) judgeTry(o *order.Order, i int, carrier *order.Order) {
 		shown.Tries = l.triesUpTo(o, i)
 		showTry(&shown, i)
 		why, owed := l.outcomeInCarrier(&shown, carrier)
+		if l.version >= keepsVerdictsFrom { // showTry may have given the try a new seat.
+			seat = try.Seat
+		}
 		try.Failure, seat.Ends = *why, !owed && try.Terms == nil // The fate of an earlier revision does not end a later one.
 	}
 }
