@@ -20,3 +20,6 @@ A role's credentials that someone has written into the variables or the profile 
 On real processes, the tester's script now sees no request at the endpoint.
 
 **Cost.** A signer that reached AWS's own KMS through `endpoint=` with a container's role cannot open its key until it is changed, and nor can a backup that used `credential_process` for another provider. Each says why.
+
+**Before an upgrade.** `kestrel doctor` warns if the configuration has such an address and its own host has no written keys. It does not fail, since it runs where the endpoints' secrets are, and a host that neither signs nor backs up should have no such keys.
+It asks no server. `awskeys.Written` could: with `defaults_mode = auto` the SDK asks the instance for its region, by its source. It now sets that mode itself.

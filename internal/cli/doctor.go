@@ -44,6 +44,10 @@ func (c *doctorCmd) Run(ctx context.Context) error {
 			_, _ = fmt.Fprintf(out, "  %s\t%s\t%s\t%s\n", name, f.Grade, f.Trial, f.Detail) // Flush reports errors.
 		}
 	}
+	if findings := tryCredentials(ctx, cluster); len(findings) > 0 {
+		_, _ = fmt.Fprintln(out, "Credentials")
+		show("this host", findings)
+	}
 	for _, chain := range cluster.Chains {
 		urls, err := config.PathsOf(c.Config).Endpoints(&chain)
 		if err != nil {

@@ -18,7 +18,7 @@ var errNoKeys = errors.New("with endpoint=, no role or credential_process is use
 
 // Written returns the keys that the AWS variables or profile hold. It asks no server for any.
 func Written(ctx context.Context) (aws.Credentials, error) {
-	settings, err := config.LoadDefaultConfig(ctx)
+	settings, err := config.LoadDefaultConfig(ctx, config.WithDefaultsMode(aws.DefaultsModeStandard)) // The mode "auto" would ask the instance.
 	if err != nil {
 		return aws.Credentials{}, err
 	}
