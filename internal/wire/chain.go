@@ -27,7 +27,7 @@ type ChainState struct {
 	Unstarted []common.Address
 	// Compare asks for the latest and pending nonce of every lane.
 	Compare bool
-	// Probes are the distinct trigger calls. They are sent only with NewProbes.
+	// NewProbes and Probes only keep their places. Version 5 listed the trigger calls in them.
 	NewProbes bool
 	Probes    []order.Probe
 	// Explain names a transaction of block Next that the journal does not hold. The block must be

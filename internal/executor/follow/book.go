@@ -58,8 +58,6 @@ type book struct {
 	since         order.Time
 	expected      uint64
 	lost, listing bool
-	// unranked means that the leader gives no bounds, so that every call is near.
-	unranked bool
 	// The first pass was at began, and the last at now.
 	began, now time.Duration
 	// shortlisted are the digests in the leader's shortlist. This follower's own is next due at shortlistAt.
@@ -99,7 +97,7 @@ func newProbes(viewGas uint32) probes {
 // change takes a leader's message. What is known of a call outlasts a new series.
 func (p *probes) change(changes *wire.BookChanges) {
 	if changes.Number == 0 {
-		p.since, p.expected, p.lost, p.listing, p.unranked = changes.Since, 0, false, true, false
+		p.since, p.expected, p.lost, p.listing = changes.Since, 0, false, true
 		p.series++
 		p.takeShortlist(changes.Shortlist)
 	}
@@ -282,10 +280,10 @@ func (p *probes) chooseNear(at order.BlockRef) {
 			if one.direct {
 				direct++
 			}
-			if p.unranked || !one.direct || direct <= mostDirect {
+			if !one.direct || direct <= mostDirect {
 				choose(one)
 			}
-			return p.unranked || others < places
+			return others < places
 		})
 	}
 	// Stops on closed positions hold for ever, and must not take the places of those that are about to.

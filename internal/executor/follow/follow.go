@@ -103,9 +103,6 @@ func (f *Follower) Tell(state *wire.ChainState) (stuck bool) {
 	if f.waiting && state.Clear {
 		f.cleared = f.observed.Number
 	}
-	if state.NewProbes {
-		f.probes.replace(state.Probes)
-	}
 	if state.Book != nil {
 		f.probes.change(state.Book)
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/executor/follow"
@@ -27,9 +28,16 @@ var (
 	valueless = common.Address{6}
 )
 
-const maxBatch = 100
+const (
+	maxBatch = 100
+	// A call with manyOrders is read at every block, however far it is.
+	manyOrders = 8
+)
 
 var errTimeout = errors.New("timed out")
+
+// A trigger that is read rightly is worth 1. So it has crossed one of these bounds, and not the other.
+var holding, resting = wire.Bound{Op: order.Eq, Value: uint256.Int{1}}, wire.Bound{Op: order.Gt, Value: uint256.Int{2}}
 
 // rig is a follower with its chain and its ledger. Each pass sees one new block.
 type rig struct {
@@ -37,8 +45,16 @@ type rig struct {
 	*follow.Follower
 	t     testing.TB
 	state wire.ChainState
-	head  uint64
-	now   time.Duration
+	// triggers are the calls on which orders rest. The follower has been told of those in told, by so many messages.
+	triggers []order.Probe
+	told     map[common.Hash]bool
+	messages uint64
+	// orders rest on each new trigger, with bound. heard has each one's newest reading.
+	orders int
+	bound  wire.Bound
+	heard  map[common.Hash]uint256.Int
+	head   uint64
+	now    time.Duration
 	// capacity is how many calls of one read are answered in time.
 	capacity int
 	// tentative blocks come from one endpoint, and errands wait for the other.
@@ -66,20 +82,38 @@ func rival(number uint64) order.BlockRef {
 func newRig(t testing.TB) *rig {
 	r := &rig{t: t, head: 1, capacity: 1 << 20, state: wire.ChainState{Chain: order.Chain{Cursor: ref(1)}, Next: 2, AgreedTo: 1, Tag: true}}
 	r.Follower = follow.New(chain.Profile{}, r, follow.PartSize)
+	r.orders, r.bound, r.heard = 1, resting, map[common.Hash]uint256.Int{}
 	return r
 }
 
 func (r *rig) watch(to common.Address, count int) {
 	for i := range count {
-		r.state.Probes = append(r.state.Probes, order.Probe{To: to, Data: binary.AppendUvarint(nil, uint64(i))})
+		r.triggers = append(r.triggers, order.Probe{To: to, Data: binary.AppendUvarint(nil, uint64(i))})
 	}
+}
+
+// tell gives the follower what a leader would: how the triggers have changed. Their orders rest on when they hold.
+func (r *rig) tell() {
+	state, book := r.state, map[common.Hash]bool{}
+	state.Book = &wire.BookChanges{Number: r.messages}
+	for _, probe := range r.triggers {
+		digest := probe.Digest()
+		if book[digest] = true; !r.told[digest] {
+			state.Book.Watches = append(state.Book.Watches, wire.Watch{Probe: probe, Orders: r.orders, Bounds: []wire.Bound{r.bound}})
+		}
+	}
+	for digest := range r.told {
+		if !book[digest] {
+			state.Book.Gone = append(state.Book.Gone, digest)
+		}
+	}
+	r.told, r.messages = book, r.messages+1
+	r.Tell(&state)
 }
 
 func (r *rig) observe() (*wire.Observation, error) {
 	r.head++
-	state := r.state
-	state.NewProbes = true
-	r.Tell(&state)
+	r.tell()
 	return r.Observe(r.t.Context(), chain.Head{BlockRef: ref(r.head)}, r.now)
 }
 
@@ -90,14 +124,26 @@ func (r *rig) passes(count int) (seen *wire.Observation) {
 			r.t.Fatal(err)
 		}
 		r.state.Chain.Cursor, r.state.Next = ref(r.head), r.head+1
+		for _, reading := range seen.Readings {
+			r.heard[reading.Probe] = reading.Value
+		}
+	}
+	return seen
+}
+
+// timedPasses lets time go by, as the sweep of a large book needs.
+func (r *rig) timedPasses(count int) (seen *wire.Observation) {
+	for range count {
+		r.now += passTime
+		seen = r.passes(1)
 	}
 	return seen
 }
 
 func (r *rig) expect(seen *wire.Observation, read, unreadable int) {
 	r.t.Helper()
-	if len(seen.Readings) != read || len(seen.Unreadable) != unreadable {
-		r.t.Fatalf("%d were read and %d were not, want %d and %d", len(seen.Readings), len(seen.Unreadable), read, unreadable)
+	if lacking := len(seen.Unreadable) + seen.Book.Unlisted; len(seen.Readings) != read || lacking != unreadable {
+		r.t.Fatalf("%d were read and %d were not, want %d and %d", len(seen.Readings), lacking, read, unreadable)
 	}
 }
 
@@ -150,7 +196,7 @@ func (r *rig) answer(queries []chain.Query) (answers []chain.Answer) {
 	for batch := range slices.Chunk(queries, maxBatch) {
 		late := len(answers) >= r.capacity || slices.ContainsFunc(batch, func(q chain.Query) bool { return q.Call.To == slow })
 		for _, q := range batch {
-			answer := chain.Answer{Status: chain.Answered, Data: make([]byte, common.HashLength)}
+			answer := chain.Answer{Status: chain.Answered, Data: common.Hash{31: 1}.Bytes()}
 			switch {
 			case late:
 				answer = chain.Answer{Detail: errTimeout.Error()}
@@ -189,7 +235,7 @@ func TestASlowTriggerHoldsUpNeitherOthersNorBlocks(t *testing.T) {
 	if r.expect(r.passes(20), 199, 1); r.held != 1 {
 		t.Fatalf("%d passes waited for it", r.held)
 	}
-	r.state.Probes = r.state.Probes[1:]
+	r.triggers = r.triggers[1:]
 	r.expect(r.passes(1), 199, 0)
 }
 
@@ -197,11 +243,11 @@ func TestManySlowTriggersDoNotDelayRecoveryFromAFault(t *testing.T) {
 	r := newRig(t)
 	r.watch(slow, 1000)
 	r.watch(prompt, 200)
-	r.passes(100)
+	r.expect(r.timedPasses(100), 200, 1000)
 	r.capacity = 0
-	r.expect(r.passes(1), 0, 1200)
+	r.expect(r.timedPasses(1), 0, 1200)
 	r.capacity = 1 << 20
-	r.expect(r.passes(3), 200, 1000)
+	r.expect(r.timedPasses(3), 200, 1000)
 }
 
 func TestManyTriggersWithoutAValueDoNotDelayRecoveryFromAFault(t *testing.T) {
@@ -210,35 +256,40 @@ func TestManyTriggersWithoutAValueDoNotDelayRecoveryFromAFault(t *testing.T) {
 			r := newRig(t)
 			r.watch(valueless, 2000)
 			r.watch(prompt, 20)
-			r.expect(r.passes(before), 20, 2000)
+			r.timedPasses(before)
 			r.capacity = 0
-			r.expect(r.passes(outage), 0, 2020)
+			if read := r.timedPasses(outage).Readings; len(read) > 0 {
+				t.Fatalf("%d were read in the outage", len(read))
+			}
 			r.capacity = 1 << 20
-			r.expect(r.passes(7), 20, 2000)
+			r.expect(r.timedPasses(7), 20, 2000)
 		}
 	}
 }
 
 func TestTriggersAreSoonReadAgainAfterAnOutage(t *testing.T) {
 	r := newRig(t)
+	r.bound = holding
 	r.watch(prompt, 10_000)
 	r.capacity = 0
-	r.expect(r.passes(50), 0, 10_000)
+	if seen := r.timedPasses(50); len(r.heard) > 0 || len(seen.Unreadable) == 0 {
+		t.Fatalf("in the outage %d were read, and %d are named as unreadable", len(r.heard), len(seen.Unreadable))
+	}
 	r.capacity = 1 << 20
-	r.expect(r.passes(8), 10_000, 0)
+	if seen := r.timedPasses(8); len(r.heard) != 10_000 || len(seen.Unreadable) > 0 {
+		t.Fatalf("%d were read, and %d are named as unreadable", len(r.heard), len(seen.Unreadable))
+	}
 }
 
 func TestAnEndpointTooSlowForAllTriggersReadsEachInTurn(t *testing.T) {
-	r, read := newRig(t), map[common.Hash]bool{}
-	r.watch(prompt, 1000)
-	r.capacity = 300
-	for range 4 {
-		for _, reading := range r.passes(1).Readings {
-			read[reading.Probe] = true
+	// The sweep reads a call that holds twice, so it takes a pass more.
+	for orders, passes := range map[int]int{manyOrders: 4, 1: 5} {
+		r := newRig(t)
+		r.orders, r.bound, r.capacity = orders, holding, 300
+		r.watch(prompt, 1000)
+		if r.timedPasses(passes); len(r.heard) != 1000 {
+			t.Errorf("with %d orders on each, %d were ever read", orders, len(r.heard))
 		}
-	}
-	if len(read) != 1000 {
-		t.Fatalf("%d were ever read", len(read))
 	}
 }
 
@@ -248,9 +299,9 @@ func TestATriggerWithoutAValueIsReported(t *testing.T) {
 	r.watch(empty, 1)
 	r.watch(valueless, 1)
 	want := []wire.Unreadable{
-		{Probe: r.state.Probes[0].Digest(), Detail: "its call reverted: paused"},
-		{Probe: r.state.Probes[1].Digest(), Detail: "its call returned 0 bytes, too few for word 0"},
-		{Probe: r.state.Probes[2].Digest(), Detail: "its call has no value: it reads the gas price"},
+		{Probe: r.triggers[0].Digest(), Detail: "its call reverted: paused"},
+		{Probe: r.triggers[1].Digest(), Detail: "its call returned 0 bytes, too few for word 0"},
+		{Probe: r.triggers[2].Digest(), Detail: "its call has no value: it reads the gas price"},
 	}
 	if got := r.passes(1).Unreadable; !slices.Equal(got, want) {
 		t.Fatalf("%+v", got)
@@ -446,9 +497,7 @@ func TestANewTriggerIsReadWithoutWaitingForABlockButOnceABlock(t *testing.T) {
 	head := chain.Head{BlockRef: ref(r.head)}
 	for i, want := range []bool{false, true, false} {
 		r.watch(common.Address{9, byte(i)}, i)
-		state := r.state
-		state.NewProbes = true
-		if r.Tell(&state); r.Due(head, 0) != want {
+		if r.tell(); r.Due(head, 0) != want {
 			t.Fatalf("after %d new triggers, due should be %t", i, want)
 		}
 		if want {

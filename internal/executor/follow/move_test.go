@@ -129,3 +129,15 @@ func TestCrossedTriggersWaitForNoBlocks(t *testing.T) {
 	}
 	t.Error("no trigger has been reported in 2 s")
 }
+
+// Bug 562. Each pass that saw a near call cross was taken for a move's first, to which the sweep yields.
+func TestTheSweepGoesOnWhilePassesTakeASecond(t *testing.T) {
+	r := newBookRig(t, 1, 8000)
+	r.run(8 * time.Second)
+	r.price = 1
+	for range 12 {
+		r.now += time.Second - passTime
+		r.run(passTime)
+	}
+	r.allFireWithin(0)
+}

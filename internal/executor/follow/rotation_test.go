@@ -37,7 +37,7 @@ func newLensRig(t *testing.T, profile chain.Profile, triggers int) *lensRig {
 	r := &lensRig{rig: newRig(t), inLens: func(*chain.Query, *chain.Answer) {}}
 	r.Follower = follow.New(profile, r, follow.PartSize)
 	for i := range triggers {
-		r.state.Probes = append(r.state.Probes, order.Probe{To: prompt, Data: []byte{1, 2, 3, 4, byte(i), byte(i >> 8)}})
+		r.triggers = append(r.triggers, order.Probe{To: prompt, Data: []byte{1, 2, 3, 4, byte(i), byte(i >> 8)}})
 	}
 	return r
 }
@@ -81,16 +81,40 @@ func (r *lensRig) seconds(count int) (right bool) {
 	for range count {
 		r.now += time.Second
 		seen := r.passes(1)
-		right = len(seen.Readings) == len(r.state.Probes) && !slices.ContainsFunc(seen.Readings, func(read wire.Reading) bool { return !read.Value.Eq(uint256.NewInt(1)) })
+		right = len(seen.Readings) == len(r.triggers) && !slices.ContainsFunc(seen.Readings, func(read wire.Reading) bool { return !read.Value.Eq(uint256.NewInt(1)) })
 	}
 	return right
+}
+
+// isSwept makes a pass, and reports whether every trigger of a large book has lately had a value, and the near ones their true one.
+func (r *lensRig) isSwept() bool {
+	r.now += time.Second
+	seen := r.passes(1)
+	return len(seen.Unreadable) == 0 && seen.Book.Oldest <= 8*time.Second && len(seen.Readings) > 0 && r.heardRightly() == len(r.heard)
+}
+
+func (r *lensRig) heardRightly() (count int) {
+	for _, value := range r.heard {
+		if value == holding.Value {
+			count++
+		}
+	}
+	return count
+}
+
+// newSharedLensRig has triggers that are all read at every block, even directly.
+func newSharedLensRig(t *testing.T, triggers int) *lensRig {
+	r := newLensRig(t, chain.Profile{}, triggers)
+	r.orders = manyOrders
+	return r
 }
 
 // Bug 140: each took a call a block.
 func TestRestingTriggersTakeFewDirectReads(t *testing.T) {
 	const seconds = 100
 	r := newLensRig(t, chain.Profile{}, 2000)
-	if right := r.seconds(seconds); !right || r.direct == 0 || r.direct > 9*seconds {
+	r.seconds(seconds - 1)
+	if right := r.isSwept(); !right || r.direct == 0 || r.direct > 9*seconds {
 		t.Errorf("right is %t, after %d direct reads", right, r.direct)
 	}
 }
@@ -103,13 +127,17 @@ func TestATriggerThatTheLensMisreadsIsReadDirectly(t *testing.T) {
 		"the lens cannot run": func(a *chain.Answer) { *a = chain.Answer{Limit: chain.OutOfGas} },
 		"it gives no sign":    func(a *chain.Answer) { a.Data = make([]byte, 32) },
 	} {
-		r := newLensRig(t, chain.Profile{}, triggers)
+		r, lone := newSharedLensRig(t, triggers), newLensRig(t, chain.Profile{}, triggers)
 		r.inLens = func(_ *chain.Query, a *chain.Answer) { misread(a) }
+		lone.inLens, lone.bound = r.inLens, holding
+		if lone.seconds(12); lone.heardRightly() != triggers {
+			t.Errorf("%s: with one order on each, %d have fired after 12 s", name, lone.heardRightly())
+		}
 		if !r.seconds(2) {
 			t.Errorf("%s: a whole function is still misread at the second block", name)
 		}
 		if name == "it gives no sign" { // That function stays out of the lens.
-			r = newLensRig(t, chain.Profile{}, triggers)
+			r = newSharedLensRig(t, triggers)
 		}
 		r.inLens = func(*chain.Query, *chain.Answer) {}
 		r.seconds(100)
@@ -129,7 +157,7 @@ func TestATriggerThatTheLensMisreadsIsReadDirectly(t *testing.T) {
 
 // A flag that is false for everyone looks the same both ways until the moment when it matters.
 func TestAFunctionThatHasDifferedWithNoSignStaysOutOfTheLens(t *testing.T) {
-	r := newLensRig(t, chain.Profile{}, 200)
+	r := newSharedLensRig(t, 200)
 	misread := byte(0)
 	r.inLens = func(q *chain.Query, a *chain.Answer) {
 		if q.Call.Data[4] == misread {
@@ -145,7 +173,9 @@ func TestAFunctionThatHasDifferedWithNoSignStaysOutOfTheLens(t *testing.T) {
 // Trailing stops and new positions bring new triggers all the time.
 func TestNewTriggersDoNotKeepOldOnesFromTheirTurn(t *testing.T) {
 	r := newLensRig(t, chain.Profile{}, 1)
+	r.bound = holding
 	r.seconds(2)
+	r.bound = resting
 	r.inLens = func(q *chain.Query, a *chain.Answer) {
 		if q.Call.Data[0] == 1 {
 			a.Data = make([]byte, 32)
@@ -154,11 +184,12 @@ func TestNewTriggersDoNotKeepOldOnesFromTheirTurn(t *testing.T) {
 	const eachSecond, seconds = 12, 100
 	for second := range seconds {
 		for i := range eachSecond {
-			r.state.Probes = append(r.state.Probes, order.Probe{To: prompt, Data: []byte{5, 6, 7, 8, byte(second), byte(i)}})
+			r.triggers = append(r.triggers, order.Probe{To: prompt, Data: []byte{5, 6, 7, 8, byte(second), byte(i)}})
 		}
 		r.seconds(1)
 	}
-	if !r.seconds(1) {
+	clear(r.heard)
+	if r.seconds(1); r.heard[r.triggers[0].Digest()] != holding.Value {
 		t.Errorf("after %d s the oldest trigger is still misread", seconds)
 	}
 }
@@ -177,13 +208,13 @@ func TestAStopThatTheLensFiresWronglyDoesNotFireAtEveryBlock(t *testing.T) {
 	for name, gasUsed := range map[string]uint64{"it catches a write": 990_000, "it gives no sign": 0} {
 		r := newLensRig(t, chain.Profile{}, 1)
 		r.inLens = func(_ *chain.Query, a *chain.Answer) { a.Data, a.GasUsed = make([]byte, 32), gasUsed }
-		trigger, fired := r.state.Probes, 0
+		trigger, fired := r.triggers, 0
 		for range 20 {
 			r.now += time.Second
 			if seen := r.passes(1); len(seen.Readings) > 0 && seen.Readings[0].Value.IsZero() {
-				fired, r.state.Probes = fired+1, nil
+				fired, r.triggers = fired+1, nil
 			} else {
-				r.state.Probes = trigger
+				r.triggers = trigger
 			}
 		}
 		if fired > 1 || !r.seconds(1) {
@@ -204,14 +235,16 @@ func TestTriggersThatRevertBothWaysStayInTheLens(t *testing.T) {
 			t.Fatalf("in second %d they take %d direct reads", second, r.direct)
 		}
 	}
-	if r.reverts = false; !r.seconds(1) {
+	r.reverts = false
+	if r.seconds(2); !r.isSwept() {
 		t.Error("they have no value once that has passed")
 	}
 }
 
 func TestATriggerThatRevertsOnlyInTheLensIsFoundBehindAStaleOracle(t *testing.T) {
 	r := newLensRig(t, chain.Profile{}, 2000)
-	r.state.Probes = append(r.state.Probes, order.Probe{To: prompt, Data: []byte{5, 6, 7, 8}})
+	r.seconds(1)
+	r.bound, r.triggers = holding, append(r.triggers, order.Probe{To: prompt, Data: []byte{5, 6, 7, 8}})
 	r.seconds(2)
 	r.reverts = true
 	r.inLens = func(_ *chain.Query, a *chain.Answer) { a.Status = chain.Reverted }
@@ -224,7 +257,7 @@ func TestATriggerThatRevertsOnlyInTheLensIsFoundBehindAStaleOracle(t *testing.T)
 
 func TestManyDirectCallsLeaveTheBudgetForFollowingToTheLens(t *testing.T) {
 	for triggers, want := range map[int]quota.Kind{3: quota.Follow, 2000: quota.Sweep} {
-		r := newLensRig(t, chain.Profile{}, triggers)
+		r := newSharedLensRig(t, triggers)
 		r.inLens = func(_ *chain.Query, a *chain.Answer) { a.GasUsed = 990_000 }
 		r.seconds(2)
 		r.Tell(&r.state)
@@ -238,7 +271,7 @@ func TestManyDirectCallsLeaveTheBudgetForFollowingToTheLens(t *testing.T) {
 
 func TestAViewIsNeverReadDirectly(t *testing.T) {
 	byChain, byTrigger := newLensRig(t, chain.Profile{ViewGas: 50_000}, 1), newLensRig(t, chain.Profile{}, 1)
-	byTrigger.state.Probes[0].ViewGas = 50_000
+	byTrigger.triggers[0].ViewGas = 50_000
 	for _, r := range []*lensRig{byChain, byTrigger} {
 		r.inLens = func(q *chain.Query, a *chain.Answer) {
 			if a.Status = chain.Reverted; q.ViewGas != 50_000 {
@@ -258,7 +291,7 @@ func TestATriggerIsReportedAgainAtOneBlockAndReadAgainOnlyIfThatCouldDiffer(t *t
 		behind bool
 	}{"plain": {}, "with a source's bytes": {feed: &order.Feed{}}, "read at an earlier block": {behind: true}} {
 		r := newLensRig(t, chain.Profile{ViewGas: 50_000}, 3)
-		r.behind, r.state.Probes[0].Append = c.behind, c.feed
+		r.behind, r.triggers[0].Append = c.behind, c.feed
 		r.seconds(1)
 		r.views = 0
 		r.Tell(&r.state)

@@ -17,7 +17,7 @@ const (
 
 // shortlist returns wire.BookReport's, if one is due. A book whose calls are all near needs none.
 func (p *probes) shortlist() (digests []common.Hash) {
-	allNear := p.unranked || len(p.byDigest) <= maxNearest
+	allNear := len(p.byDigest) <= maxNearest
 	if allNear || p.listing || p.now < p.shortlistAt {
 		return nil
 	}

@@ -42,7 +42,7 @@ type sweep struct {
 	rations rations
 	// third is the chain.Answer's Third that one of those last gave.
 	third bool
-	// yields means that the last pass left the endpoints to the checks of a move's first stops.
+	// yields means that the last pass left the endpoints to the checks of a move's first stops. The next does not, however late it comes.
 	yields bool
 	// movedAt is when a near probe last crossed, and reach the distance up to which others were then hurried.
 	movedAt time.Duration
@@ -249,7 +249,7 @@ func (p *probes) raiseAlarm() {
 
 // startSweep starts the reads that are due and have room.
 func (p *probes) startSweep(source Source, seen *wire.Observation) {
-	p.sweep.yields = p.sweep.alarm.near && p.now-p.sweep.movedAt >= idlePeriod
+	p.sweep.yields = !p.sweep.yields && p.sweep.alarm.near && p.now-p.sweep.movedAt >= idlePeriod
 	if p.raiseAlarm(); p.sweep.yields {
 		return
 	}
