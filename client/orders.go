@@ -53,7 +53,7 @@ type Request struct {
 	// (EIP-7623).
 	GasLimit uint64 `json:"gas_limit,omitzero" jsonschema:"minimum=21000" jsonschema_extras:"x-bigint=true"`
 	// MaxFee is the most wei that the call may spend on gas, over all its tries. It is refused, or without a gas limit may fail unsigned, if it cannot pay the chain's least price.
-	// The order waits until it would cover a base fee an eighth higher than the present one.
+	// The order waits until it would cover a base fee an eighth higher than the present one. Under the guard it also covers the guard's own gas and any update fee.
 	MaxFee Amount `json:"max_fee,omitzero" jsonschema:"format=fee-limit"`
 	// Preconditions must all hold immediately before signing.
 	Preconditions []Condition `json:"preconditions,omitzero" jsonschema:"maxItems=64"`

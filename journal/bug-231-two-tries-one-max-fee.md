@@ -39,7 +39,7 @@ The 3% is the guard's own gas. `max_fee` sets the price by the call's gas limit,
 
 **Cost.** An order whose limit cannot pay for two tries waits in a stuck lane until its no-op is mined. In a lane without funds it waits until its carrier's time has passed in a final block.
 
-**Still open: the guard's own gas.** With a small gas limit it weighs more. A lone call that burnt its limit, after bumps up to its whole `max_fee`, cost its carrier 159% of that: `TestOpenBug231TheGuardsOwnGasStaysWithinTheMaxFee`.
+**Open until version 8: the guard's own gas.** With a small gas limit it weighs more. A lone call that burnt its limit, after bumps up to its whole `max_fee`, cost its carrier 159% of that: `TestOpenBug231TheGuardsOwnGasStaysWithinTheMaxFee`.
 The fix is to price a member by its limit and a lone carrier's overhead together. It was not built. By the gas rules, it would about double the `max_fee` that a small order needs, so orders that are signed today would wait until they expire.
 
 ## What a second tester found
@@ -80,7 +80,43 @@ On real processes, a stop with twice the base fee for its gas met one wick after
 
 **Cost.** Wicks can use up a stop with a tight `max_fee`, or make it wait out a spike, where version 6 would have traded it. A try needs its whole gas limit covered, so that can be so even if the trade would have stayed within the limit.
 
-**Still open: update fees,** as `TestOpenBug231AnUpdateFeeComesOutOfTheMaxFee` shows. An oracle's fee can be several times a rollup's gas, so a limit that was sized for gas would never trade, and the API would have to refuse it.
+**Open until version 8: update fees,** as `TestOpenBug231AnUpdateFeeComesOutOfTheMaxFee` shows. An oracle's fee can be several times a rollup's gas, so a limit that was sized for gas would never trade, and the API would have to refuse it.
 A plain order pays that fee from its `value`, which is outside `max_fee` too.
 
 The second tester also saw once that an order stayed queued for a minute after a no-op had freed its reserved part. That is not traced.
+
+## Version 8: the guard's own gas and the update fee
+
+A member is now priced as if it rode alone. Its `max_fee` must cover its gas limit and an `Overhead`: gas for the transaction, its calldata, the guard, its tickets, its conditions and its updates, and wei for the updates' values and a rollup's fees.
+The lane works that out from the check, and the member and its seat keep it. So bumps, reserved parts and retries all use the same figure. An update fee that was paid counts as spent. The guard's own figures are in `internal/contracts/overhead.go` alone.
+
+Only a key that is first accepted from version 8 counts it, by [bug 504's rule](bug-504-a-wick-uses-up-a-stop.md#whose-default-it-is). That answers the objection above, that saved orders would wait until they expire.
+The API refuses a `max_fee` that is short of the least overhead at the chain's least price, and names the three parts. The leader drops that refusal for an older key, so its revisions still pass.
+
+**Conditions are the hard part.** A record gives a member's whole use, and not its call's.
+
+| Count for conditions | Verdict |
+|---|---|
+| Their allowances | Exact as a bound, but the default is up to a million gas each. A small stop would need ten times the limit. |
+| What the member used beyond its gas limit | Usually nothing, so a call that burns its limit passes `max_fee` again. |
+| All that the member used, or the allowances if they are less | Chosen. It counts the call twice unless conditions state `view_gas`. |
+
+The first two were reasoned, and not built.
+
+**On real processes,** a lone call was held while it was bumped, and then burnt its limit. Each was run once. *Covered* is `max_fee` over the last cap.
+
+| Gas limit | Conditions | Gas used | Covered, version 7 | Cost | Covered now | Cost |
+|---|---|---|---|---|---|---|
+| 60,000 | none | 98,762 | 64,300 | 154% | 156,144 | 63% |
+| 60,000 | one | 103,450 | 64,300 | 161% | 184,777 | 56% |
+| 1,000,000 | none | 1,038,774 | 1,004,300 | 103% | 1,111,065 | 93% |
+| 1,000,000 | one | 1,043,498 | 1,004,300 | 104% | 1,124,777 | 93% |
+
+Update fees and a rollup's fees were not run on processes.
+
+**Cost.** A small guarded order needs 2.4 to 2.9 times the `max_fee` to be signed at the same price. It pays no more than before. The tests that gave a guarded trade so many base fees for its gas limit now give as many for 2.5 times that.
+
+**What is left.** A condition or an update can use far more on chain than in its check, up to its allowance. The order's share is still cut to its `max_fee`, and the rest is `unshared_fee`. `view_gas` closes that for conditions only where their allowances are below the member's use.
+No-ops, and skips that others cause, stay outside the limit.
+
+**Tests.** `TestAGuardedOrderCostsNoMoreThanItsMaxFee` takes the place of both expected failures. `auditWholeCost` and the audit's `checkWholeCost` hold a lone carrier's whole fee and its update fee against the limit. Both judges allow for the overhead before they object to an end for want of fees.

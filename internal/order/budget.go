@@ -9,7 +9,7 @@ import (
 )
 
 // All of an order's tries are paid from one MaxFee. No-ops do not count, since a nonce must be filled whatever that costs.
-// Nor do update fees, and what other orders, a source or a delay have caused.
+// Nor does what other orders, a source or a delay have caused. An order from before version 8 also leaves out its Overhead.
 
 // IsOwnDoing reports whether a call, or its order's own terms, caused an outcome.
 func (in *Inclusion) IsOwnDoing(runsFirst bool) bool {
@@ -30,16 +30,45 @@ func (in *Inclusion) IsOwnDoing(runsFirst bool) bool {
 func (in *Inclusion) isOwnSkip() bool { return in.Outcome == Skipped && in.IsOwnDoing(false) }
 
 // Spent returns what an outcome takes of its order's MaxFee. paysSkips is as in a Seat.
-func (in *Inclusion) Spent(runsFirst, paysSkips bool) *uint256.Int {
+func (in *Inclusion) Spent(runsFirst, paysSkips, paysUpdates bool) *uint256.Int {
 	if runsFirst && in.RanInVain() || paysSkips && in.isOwnSkip() {
-		return in.Fee.Clone()
+		return in.cost(paysUpdates)
 	}
 	return new(uint256.Int)
 }
 
+func (in *Inclusion) cost(withUpdates bool) *uint256.Int {
+	if withUpdates && in.UpdateFee != nil {
+		return new(uint256.Int).Add(&in.Fee, in.UpdateFee)
+	}
+	return in.Fee.Clone()
+}
+
+// overhead takes any try's seat.
+func (s *Seat) overhead() *Overhead {
+	if s == nil {
+		return nil
+	}
+	return s.Overhead
+}
+
+// CostAt returns the most that a member with so much gas of its own can cost at a price.
+func (v *Overhead) CostAt(price, gas uint64) *uint256.Int {
+	v = cmp.Or(v, &Overhead{})
+	cost := Fees{Gas: gas + v.Gas, Cap: price}.MaxFee()
+	return cost.Add(&cost, &v.Fee)
+}
+
+// PriceWithin returns the highest price at which that is no more than an amount.
+func (v *Overhead) PriceWithin(amount *uint256.Int, gas uint64) *uint256.Int {
+	v = cmp.Or(v, &Overhead{})
+	forGas := Less(amount, &v.Fee)
+	return forGas.Div(forGas, uint256.NewInt(gas+v.Gas))
+}
+
 // Spent is that of the try's Inclusion.
 func (t *Try) Spent() *uint256.Int {
-	return t.Inclusion.Spent(t.Seat.RunsFirst(), t.Seat != nil && t.Seat.PaysSkips)
+	return t.Inclusion.Spent(t.Seat.RunsFirst(), t.Seat != nil && t.Seat.PaysSkips, t.Seat.overhead() != nil)
 }
 
 // PriceOfSkips returns the lowest Price of the skips that an order's MaxFee has paid for, or zero.
@@ -54,7 +83,7 @@ func (o *Order) PriceOfSkips() (lowest uint64) {
 
 // CostAt returns the most that a guarded try can take of its order's MaxFee, at a price for gas.
 func (t *Try) CostAt(price uint64) *uint256.Int {
-	return new(Fees{Gas: t.Seat.Gas, MarkGas: t.Attempts[0].Fees.MarkGas, Cap: price}.MaxFee())
+	return t.Seat.Overhead.CostAt(price, t.Seat.Gas+t.Attempts[0].Fees.MarkGas)
 }
 
 // SignedCost is CostAt the highest price that its carrier has offered.
@@ -64,7 +93,7 @@ func (t *Try) SignedCost() *uint256.Int {
 
 // PriceWithin returns the highest price at which a guarded try costs no more than an amount.
 func (t *Try) PriceWithin(amount *uint256.Int) *uint256.Int {
-	return new(uint256.Int).Div(amount, uint256.NewInt(t.Seat.Gas+t.Attempts[0].Fees.MarkGas))
+	return t.Seat.Overhead.PriceWithin(amount, t.Seat.Gas+t.Attempts[0].Fees.MarkGas)
 }
 
 // Unspent returns what the earlier tries that are mined have left of Spec.MaxFee.

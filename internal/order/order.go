@@ -80,7 +80,7 @@ func (s *Spec) Plain() *Spec {
 	plain := *s
 	plain.Priority, plain.Rearm, plain.Signer, plain.Append, plain.After = Normal, 0, nil, nil, ""
 	plain.Once, plain.NoRearm, plain.RetryReverts, plain.Postconditions = false, false, 0, nil
-	plain.Guarded, plain.Updated, plain.RetriesByDefault = false, nil, false
+	plain.Guarded, plain.Updated, plain.RetriesByDefault, plain.CountsOverhead = false, nil, false, false
 	plain.Preconditions = slices.Clone(s.Preconditions)
 	for i := range plain.Preconditions {
 		plain.Preconditions[i].Probe.Append, plain.Preconditions[i].Probe.ViewGas = nil, 0
@@ -123,11 +123,11 @@ func (in *Inclusion) Failure() *Failure {
 }
 
 // Equal reports whether two specs say the same. It overlooks NoRearm: before version 6 that was not saved, and an order from then
-// must still equal its own replay. It also overlooks Guarded and Updated, which no client writes.
+// must still equal its own replay. It also overlooks Guarded, Updated and CountsOverhead, which no client writes.
 func (s *Spec) Equal(t *Spec) bool {
-	if s.NoRearm != t.NoRearm || s.Guarded != t.Guarded || s.Updated != t.Updated {
+	if s.NoRearm != t.NoRearm || s.Guarded != t.Guarded || s.Updated != t.Updated || s.CountsOverhead != t.CountsOverhead {
 		t = new(*t)
-		t.NoRearm, t.Guarded, t.Updated = s.NoRearm, s.Guarded, s.Updated
+		t.NoRearm, t.Guarded, t.Updated, t.CountsOverhead = s.NoRearm, s.Guarded, s.Updated, s.CountsOverhead
 	}
 	a, _ := s.MarshalMsg(nil) // Encoding to memory cannot fail.
 	b, _ := t.MarshalMsg(nil)

@@ -1,6 +1,7 @@
 package order
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -101,10 +102,10 @@ func (t *Try) CountsAsRevert() bool { return t.Inclusion.RanInVain() && t.Seat.R
 // one like it to be signed, or the order would wait for that for ever. mined is its whole transaction.
 func (o *Order) MayTryAfterRevert(mined *Inclusion) bool {
 	needed := o.feeToSignAgain(mined)
-	return o.Reverts() < o.Spec.Retries() && (o.Spec.MaxFee.IsZero() || !o.Unspent().Lt(needed.Add(needed, &o.Inclusion.Fee)))
+	return o.Reverts() < o.Spec.Retries() && (o.Spec.MaxFee.IsZero() || !o.Unspent().Lt(needed.Add(needed, o.Inclusion.cost(o.Seat.overhead() != nil))))
 }
 
-// feeToSignAgain returns what a max_fee must cover for a call like the one that was mined: its whole gas limit, at a price an eighth higher.
+// feeToSignAgain returns what a max_fee must cover for a call like the one that was mined: its whole gas limit and any overhead, at a price an eighth higher.
 func (o *Order) feeToSignAgain(mined *Inclusion) *uint256.Int {
 	gas := o.Attempts[0].Fees.Gas
 	if o.IsMember() {
@@ -113,8 +114,9 @@ func (o *Order) feeToSignAgain(mined *Inclusion) *uint256.Int {
 	if o.SignedIn >= 7 {
 		gas += o.Attempts[0].Fees.MarkGas
 	}
-	fee, _ := new(uint256.Int).MulDivOverflow(&mined.Fee, uint256.NewInt(9*gas), uint256.NewInt(8*mined.GasUsed))
-	return fee
+	overhead := cmp.Or(o.Seat.overhead(), &Overhead{})
+	fee, _ := new(uint256.Int).MulDivOverflow(&mined.Fee, uint256.NewInt(9*(gas+overhead.Gas)), uint256.NewInt(8*mined.GasUsed))
+	return fee.Add(fee, &overhead.Fee)
 }
 
 // Reverts counts the earlier tries whose calls reverted, those of a lost history too.

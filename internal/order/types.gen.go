@@ -3356,8 +3356,8 @@ func (z *MarkSecret) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Member) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendUint64(o, uint64(z.Order))
 	o = msgp.AppendUint64(o, z.Revision)
 	o = msgp.AppendUint64(o, z.Turn)
@@ -3373,6 +3373,18 @@ func (z *Member) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Last)
 	o = msgp.AppendInt64(o, int64(z.Deadline))
 	o = msgp.AppendUint64(o, z.Price)
+	if z.Overhead == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, z.Overhead.Gas)
+		o, err = (*packedAmount)(&z.Overhead.Fee).MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Overhead", "Fee")
+			return
+		}
+	}
 	return
 }
 
@@ -3481,6 +3493,51 @@ func (z *Member) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Overhead = nil
+		} else {
+			if z.Overhead == nil {
+				z.Overhead = new(Overhead)
+			}
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Overhead")
+				return
+			}
+			for zb0004 > 0 {
+				z.Overhead.Gas, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Overhead", "Gas")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				bts, err = (*packedAmount)(&z.Overhead.Fee).UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Overhead", "Fee")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				for ; zb0004 > 0; zb0004-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3496,6 +3553,11 @@ func (z *Member) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Member) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.Tickets.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Key) + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.Uint64Size
+	if z.Overhead == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.Uint64Size + (*packedAmount)(&z.Overhead.Fee).Msgsize()
+	}
 	return
 }
 
@@ -4521,6 +4583,63 @@ func (z Outcome) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Overhead) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Gas)
+	o, err = (*packedAmount)(&z.Fee).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Fee")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Overhead) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Gas, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Gas")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = (*packedAmount)(&z.Fee).UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Fee")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Overhead) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + (*packedAmount)(&z.Fee).Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Owner) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint8(o, uint8(z))
@@ -4963,8 +5082,8 @@ func (z Refused) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Seat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o = msgp.AppendUint64(o, uint64(z.Carrier))
 	o = msgp.AppendInt(o, z.Place)
 	o = msgp.AppendInt(o, z.Members)
@@ -4995,6 +5114,18 @@ func (z *Seat) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.PaysSkips)
 	o = msgp.AppendUint64(o, z.Price)
+	if z.Overhead == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, z.Overhead.Gas)
+		o, err = (*packedAmount)(&z.Overhead.Fee).MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Overhead", "Fee")
+			return
+		}
+	}
 	return
 }
 
@@ -5138,6 +5269,51 @@ func (z *Seat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Overhead = nil
+		} else {
+			if z.Overhead == nil {
+				z.Overhead = new(Overhead)
+			}
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Overhead")
+				return
+			}
+			for zb0004 > 0 {
+				z.Overhead.Gas, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Overhead", "Gas")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				bts, err = (*packedAmount)(&z.Overhead.Fee).UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Overhead", "Fee")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				for ; zb0004 > 0; zb0004-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5159,6 +5335,11 @@ func (z *Seat) Msgsize() (s int) {
 		s += (*packedAmount)(z.Reserved).Msgsize()
 	}
 	s += msgp.BoolSize + msgp.Uint64Size
+	if z.Overhead == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.Uint64Size + (*packedAmount)(&z.Overhead.Fee).Msgsize()
+	}
 	return
 }
 
@@ -5279,8 +5460,8 @@ func (z *Slot) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Spec) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 26
-	o = append(o, 0xdc, 0x0, 0x1a)
+	// array header, size 27
+	o = append(o, 0xdc, 0x0, 0x1b)
 	o = msgp.AppendString(o, z.Key)
 	o = msgp.AppendUint64(o, z.ChainID)
 	// array header, size 3
@@ -5369,6 +5550,7 @@ func (z *Spec) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.RetriesByDefault)
+	o = msgp.AppendBool(o, z.CountsOverhead)
 	return
 }
 
@@ -5762,6 +5944,14 @@ func (z *Spec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.CountsOverhead, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CountsOverhead")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5806,7 +5996,7 @@ func (z *Spec) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.ArrayHeaderSize + (len(z.Updated.Has) * (msgp.BoolSize))
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -24,7 +24,7 @@ import (
 //msgp:replace uint256.Int with:packedAmount
 //msgp:vartuple Amends Adoption Spec Condition Order Attempt Inclusion Failure LastCheck Lane Chain Ceilings Change Event Margin
 //msgp:vartuple Debt LaneID Slot BlockRef Fees Call Probe Feed Doom Predecessor Try Name
-//msgp:vartuple Ticket Tickets Manifest Member Seat Record Forgotten Supply Update FeedSet Terms Refused Told
+//msgp:vartuple Ticket Tickets Manifest Member Seat Record Forgotten Supply Update FeedSet Terms Overhead Refused Told
 //msgp:replace contracts.Outcome with:uint8
 
 type (
@@ -97,6 +97,8 @@ type Spec struct {
 	Updated *FeedSet
 	// RetriesByDefault means that a stop without Once left RetryReverts out. The ledger clears it for a key from before version 8, whose default is none.
 	RetriesByDefault bool
+	// CountsOverhead means that under the guard, MaxFee also covers an Overhead. The ledger sets it with any MaxFee, unless the key is from before version 8.
+	CountsOverhead bool
 }
 
 // FeedSet is some of an order's feeds.
@@ -365,6 +367,8 @@ type Member struct {
 	Deadline Time
 	// Price is what its MaxFee had to allow for a gas when it was signed, or zero if it has none. It is not in the calldata.
 	Price uint64
+	// Overhead is nil unless its order counts one. It is not in the calldata either.
+	Overhead *Overhead
 }
 
 // Seat is a try's place in a carrier.
@@ -391,6 +395,15 @@ type Seat struct {
 	// PaysSkips means that its order's MaxFee covers its own skips, as it does if that was accepted from version 7. Price is then its Member's.
 	PaysSkips bool
 	Price     uint64
+	// Overhead is its Member's. Unless it is nil, its update fees count against its order's MaxFee too.
+	Overhead *Overhead
+}
+
+// Overhead is what a member would cost beside its call if it rode alone: Gas at the carrier's price, and Fee in wei, which goes
+// to update calls and to a rollup. A nil one is nothing.
+type Overhead struct {
+	Gas uint64
+	Fee uint256.Int
 }
 
 // Record is what a guard logged of one member.

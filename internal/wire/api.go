@@ -68,6 +68,8 @@ type Submission struct {
 	TeamsTag bool
 	// Meaning, unless nil, is the order's by the executor's file. It is refused unless the leader finds the same.
 	Meaning *Meaning
+	// ShortOfOverhead is Refused for a key whose max_fee covers the guard's overhead, as it does if that is first accepted from version 8.
+	ShortOfOverhead bool
 }
 
 // Meaning is the part of a spec that the configuration decides.

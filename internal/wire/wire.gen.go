@@ -15516,8 +15516,8 @@ func (z *StoreView) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Submission) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	if z.Spec == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -15547,6 +15547,7 @@ func (z *Submission) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 	}
+	o = msgp.AppendBool(o, z.ShortOfOverhead)
 	return
 }
 
@@ -15666,6 +15667,14 @@ func (z *Submission) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ShortOfOverhead, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ShortOfOverhead")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -15697,6 +15706,7 @@ func (z *Submission) Msgsize() (s int) {
 			s += z.Meaning.Updated.Msgsize()
 		}
 	}
+	s += msgp.BoolSize
 	return
 }
 

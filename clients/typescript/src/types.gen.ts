@@ -35,7 +35,7 @@ export interface NewOrder {
    */
   gasLimit?: bigint;
   /**
-   * `maxFee` is the most wei that the call may spend on gas, over all its tries. It is refused, or without a gas limit may fail unsigned, if it cannot pay the chain's least price. The order waits until it would cover a base fee an eighth higher than the present one.
+   * `maxFee` is the most wei that the call may spend on gas, over all its tries. It is refused, or without a gas limit may fail unsigned, if it cannot pay the chain's least price. The order waits until it would cover a base fee an eighth higher than the present one. Under the guard it also covers the guard's own gas and any update fee.
    */
   maxFee?: bigint;
   /**
@@ -373,7 +373,7 @@ export interface Order {
    */
   gasLimit?: bigint;
   /**
-   * `maxFee` is the most wei that the call may spend on gas, over all its tries. It is refused, or without a gas limit may fail unsigned, if it cannot pay the chain's least price. The order waits until it would cover a base fee an eighth higher than the present one.
+   * `maxFee` is the most wei that the call may spend on gas, over all its tries. It is refused, or without a gas limit may fail unsigned, if it cannot pay the chain's least price. The order waits until it would cover a base fee an eighth higher than the present one. Under the guard it also covers the guard's own gas and any update fee.
    */
   maxFee?: bigint;
   /**

@@ -26,7 +26,7 @@ func TestEveryFieldOfAnOrderIsSavedAndShown(t *testing.T) {
 		}
 	}
 	for name, ok := range filled {
-		if leadersOwn := name == "order.Spec.Guarded" || name == "order.Spec.Updated"; ok == leadersOwn {
+		if leadersOwn := name == "order.Spec.Guarded" || name == "order.Spec.Updated" || name == "order.Spec.CountsOverhead"; ok == leadersOwn {
 			t.Errorf("%s is empty: give it in fullOrder, and convert it in specOf and object.spec", name)
 		}
 	}
@@ -67,7 +67,7 @@ func TestEveryLaterFieldWaitsForItsVersion(t *testing.T) {
 	last, _ := full.Type().FieldByName("ExpiresAt")
 	for i := last.Index[0] + 1; i < full.NumField(); i++ {
 		var spec order.Spec
-		if name := full.Type().Field(i).Name; name == "NoRearm" || name == "RetriesByDefault" { // An older version accepts it, and its ledger drops it.
+		if name := full.Type().Field(i).Name; name == "NoRearm" || name == "RetriesByDefault" || name == "CountsOverhead" { // An older version accepts it, and its ledger drops it.
 			continue
 		}
 		reflect.ValueOf(&spec).Elem().Field(i).Set(full.Field(i))

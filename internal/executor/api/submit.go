@@ -122,6 +122,10 @@ func (s *server) save(x *exchange, shard *storeclient.Shard, entries []*entry) {
 		submissions[i] = wire.Submission{Spec: spec, Refused: e.refusal != nil, Confined: spec.OCO != "" && !x.mayUse(braced(spec.Key))}
 		submissions[i].ByTeam, submissions[i].TeamsTag = spec.OCO != "" && x.token.Prefix != "", spec.OCO != "" && s.hasTeamsTag(spec.Key)
 		submissions[i].Meaning = meaningOf(cluster, spec)
+		if e.refusal == nil {
+			e.refusal = shortOfOverhead(cluster, spec)
+			submissions[i].ShortOfOverhead = e.refusal != nil
+		}
 	}
 	var reply *wire.Reply
 	var unsure bool

@@ -2,7 +2,6 @@ package lane
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -182,7 +181,7 @@ func (c *carrying) admits(p *check.Passage) bool {
 	case !c.mayRestOn(&p.Result):
 		c.delay(p.Item, &slot.Delay{Detail: oneEndpoint})
 	default:
-		_, pricedOut := c.view.First(p.Item, p.Result.Gas, math.MaxUint64)
+		pricedOut := c.pricedOut(p)
 		if pricedOut == nil {
 			return true
 		}
@@ -218,7 +217,7 @@ func (c *carrying) build(members []check.Passage) (tx wire.Unsigned, nextTicket 
 		m := &members[i]
 		specs[i], manifest.Members[i] = m.Spec, m.Member(m.Result.Gas, m.Uses)
 		if !m.Spec.MaxFee.IsZero() {
-			manifest.Members[i].Price = c.view.PriceToMeet()
+			manifest.Members[i].Price, manifest.Members[i].Overhead = c.view.PriceToMeet(), c.overhead(m)
 		}
 	}
 	manifest.Supplies = manifest.SuppliesOf(specs...)
@@ -250,7 +249,7 @@ func (c *carrying) asOneOrder(members []check.Passage, call order.Call, gas uint
 		if m.Spec.MaxFee.IsZero() {
 			continue
 		}
-		fee := uint256.NewInt(saturated(&m.Spec.MaxFee) / (m.Result.Gas + c.view.MarkGas))
+		fee := uint256.NewInt(saturated(c.overhead(m).PriceWithin(&m.Spec.MaxFee, m.Result.Gas+c.view.MarkGas)))
 		fee.Mul(fee, uint256.NewInt(gas+c.view.MarkGas))
 		if whole.Spec.MaxFee.IsZero() || fee.Lt(&whole.Spec.MaxFee) {
 			whole.Spec.MaxFee = *fee

@@ -80,6 +80,7 @@ func (j *judge) checkMember(s *story) {
 	if s.last.State.ended() && !s.lapsed() {
 		j.checkRecord(s, &r)
 		j.checkFee(s, s.last.Seat.Share)
+		j.checkWholeCost(s)
 	}
 }
 

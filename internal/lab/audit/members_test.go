@@ -185,6 +185,17 @@ func TestCarriers(t *testing.T) {
 			w.carry(10, o).run(11, ran)
 			o.final.FeePaid = client.Int(fakeGas*fakePrice - 1)
 		}},
+		"the guard's own gas passes a max_fee": {overpaid, func(w *world) {
+			o := w.accept("a", 10, func(q *client.Request) { q.MaxFee = client.Int(fakeGas*fakePrice - 1) })
+			w.carry(10, o).run(11, ran).final.UnsharedFee = "1"
+			o.final.FeePaid = o.final.MaxFee
+		}},
+		"as it may for an order from version 7": {rule{}, func(w *world) {
+			w.faults = []Fault{{Start: moment(1, 0), End: moment(12, 0), Upgrades: true}}
+			o := w.accept("a", 10, func(q *client.Request) { q.MaxFee = client.Int(fakeGas*fakePrice - 1) })
+			w.carry(10, o).run(11, ran).final.UnsharedFee = "1"
+			o.final.FeePaid = o.final.MaxFee
+		}},
 		"a wei too many":    {wrongShares, falsified(func(b *fakeOrder, _ *fakeCarrier) { b.final.FeePaid = client.Int(fakeGas*fakePrice/2 + 1) })},
 		"a wei too few":     {wrongShares, falsified(func(b *fakeOrder, _ *fakeCarrier) { b.final.FeePaid = client.Int(fakeGas*fakePrice/2 - 1) })},
 		"the carrier's gas": {falseRecord, falsified(func(b *fakeOrder, _ *fakeCarrier) { b.final.GasUsed = fakeGas })},

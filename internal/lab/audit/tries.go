@@ -234,7 +234,7 @@ func (s *story) paidForCalls() (paid uint64) {
 func (s *story) spentItsMaxFee() bool {
 	r, _, _ := s.mined()
 	limit := s.spec.MaxFee.Big()
-	return limit.Sign() > 0 && limit.IsUint64() && s.paidForCalls()+s.gas()*r.price*9/8 > limit.Uint64()
+	return limit.Sign() > 0 && limit.IsUint64() && s.paidForCalls()+s.gas()*r.price*9/8+s.overhead(r.price*9/8) > limit.Uint64()
 }
 
 // cannotPay reports whether what is left of an unsigned order's max_fee was short of a try at every block of its last hour.
@@ -242,12 +242,13 @@ func (j *judge) cannotPay(s *story, decided int64) bool {
 	var paid, tip uint64
 	for _, try := range s.earlier {
 		if r, isNoop, own := try.mined(); own && !isNoop && try.isMember() {
-			paid, tip = paid+try.last.Seat.Share, r.price-min(r.price, try.chain.blocks[r.at].baseFee)
+			paid, tip = paid+try.last.Seat.Share+try.last.Seat.UpdateFee, r.price-min(r.price, try.chain.blocks[r.at].baseFee)
 		}
 	}
 	limit := s.spec.MaxFee.Big()
 	affords := func(b block) bool {
-		return b.outdated > decided-int64(defaultLife) && paid+(s.gas()+dearestMark)*max(b.least, b.baseFee*9/8+tip) <= limit.Uint64()
+		price := max(b.least, b.baseFee*9/8+tip)
+		return b.outdated > decided-int64(defaultLife) && paid+(s.gas()+dearestMark)*price+s.overhead(price) <= limit.Uint64()
 	}
 	return limit.Sign() > 0 && limit.IsUint64() && !j.inSight(s, decided, affords)
 }

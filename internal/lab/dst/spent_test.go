@@ -29,6 +29,9 @@ func (k *checker) cannotPay(o *order.Order) bool {
 		price = lowest*9/8 + max(c.tipFloor, usualTip)
 	}
 	another := (cmp.Or(o.Spec.GasLimit, 2*tradeGas) + markGas) * max(price, c.LeastPrice())
+	if o.Spec.CountsOverhead && o.Spec.Guarded {
+		another += overheadAtMost(o.Spec, max(price, c.LeastPrice()))
+	}
 	return !o.Spec.MaxFee.IsZero() && o.Spec.MaxFee.LtUint64(costBeside(o, order.Slot{})+another)
 }
 
@@ -68,7 +71,7 @@ func (w *world) wick(c *modelChain, stop *order.Spec) (skipped bool) {
 
 func (w *world) thriftyStop(c *modelChain, gasLimit uint64) *order.Spec {
 	stop := w.newOrder(c, 0)
-	stop.Trigger, stop.GasLimit, stop.MaxFee[0] = priceIs(order.Lt, 0), gasLimit, 3*usualBaseFee*tradeGas
+	stop.Trigger, stop.GasLimit, stop.MaxFee[0] = priceIs(order.Lt, 0), gasLimit, 3*usualBaseFee*guardedTradeGas
 	w.submit(stop)
 	w.awaitState(order.Waiting, stop)
 	require(w.wick(c, stop), "it has had no try")

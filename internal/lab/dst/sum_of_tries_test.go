@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
@@ -50,6 +49,7 @@ func (k *checker) auditSumOfTries(r *record, old *order.Order) {
 	}
 	require(!o.FeeIncomplete || k.rollbacks > 0, "%s doubts its fee, though no history was lost", r.key)
 	k.auditDelays(o)
+	k.auditWholeCost(r, o)
 	for _, s := range r.seats {
 		knownToGuard := o.Failure != nil && o.Failure.Reason == order.Expired && s.spec.ExpiresAt == o.Deadline
 		s.wasBarred = s.wasBarred || r.barred() && !knownToGuard || r.replaces(s) || k.isOverdrawn(o)
@@ -68,7 +68,7 @@ func (k *checker) auditBudgets(carrier *order.Order) {
 		if k.version < sumsTriesFrom || o.Spec.MaxFee.IsZero() || hadSucceeded(o) || o.Ended() || i >= 0 && !o.Tries[i].Open {
 			continue
 		}
-		cost := m.Gas*carrier.Newest().Fees.Cap + costBeside(o, carrier.Slot())
+		cost := m.Gas*carrier.Newest().Fees.Cap + keptForOverhead(m.Overhead, carrier.Newest().Fees.Cap) + costBeside(o, carrier.Slot())
 		require(!o.Spec.MaxFee.LtUint64(cost), "the tries of %s can cost %d wei, and its max_fee is %s", m.Key, cost, &o.Spec.MaxFee)
 	}
 }
@@ -84,9 +84,9 @@ func costBeside(o *order.Order, slot order.Slot) (cost uint64) {
 		case try.Slot == slot:
 		case try.Open && in.Outcome == 0:
 			fees := (&order.Order{Attempts: try.Attempts}).DearestCall().Fees
-			cost += (try.Seat.Gas + fees.MarkGas) * fees.Cap
+			cost += (try.Seat.Gas+fees.MarkGas)*fees.Cap + keptForOverhead(try.Seat.Overhead, fees.Cap)
 		case in.RanInVain() && try.Seat.RunsFirst(), paidForSkip(try):
-			cost += in.Fee.Uint64()
+			cost += in.Fee.Uint64() + updateFeeCounted(try)
 		}
 	}
 	return cost
@@ -211,25 +211,11 @@ func TestAGuardedOrdersTriesShareItsMaxFee(t *testing.T) {
 	for name, times := range map[string]uint64{"which pays for one at a time": 2, "which pays for two": 8} {
 		throughGuard(t, name, func(w *world, c *modelChain) {
 			spec := w.newOrder(c, 0)
-			spec.GasLimit, spec.MaxFee[0] = tradeGas, times*usualBaseFee*tradeGas
+			spec.GasLimit, spec.MaxFee[0] = tradeGas, times*usualBaseFee*guardedTradeGas
 			first := w.together(c, spec)
 			c.shunned = func(tx *transaction) bool { return tx.call.Equal(first.call) }
 			w.runsWithin(map[uint64]time.Duration{2: 29 * time.Second, 8: 5 * time.Second}[times], c, spec)
 			w.confirms(spec)
 		}, threeKeys, farFromFinal)
 	}
-}
-
-func TestOpenBug231AnUpdateFeeComesOutOfTheMaxFee(t *testing.T) {
-	knownbug.Expect(t, 231, `it offers \d+ a gas`)
-	throughGuard(t, "before the gas", func(w *world, c *modelChain) {
-		spec := fed(w.newOrder(c, 0), updates[0].Feed.Source, "a")
-		spec.GasLimit, spec.MaxFee[0] = tradeGas, 2*usualBaseFee*tradeGas
-		w.together(c, spec)
-		w.run(10 * time.Second)
-		fees := w.order(spec).DearestCall().Fees
-		require((tradeGas+fees.MarkGas)*fees.Cap+updateFee <= spec.MaxFee[0], "it offers %d a gas", fees.Cap)
-		c.shunned = nil
-		w.confirms(spec)
-	})
 }

@@ -28,7 +28,7 @@ func (l *Leader) queueEarly(submissions []ledger.Submission) []*schedule.Ticket 
 	for i, s := range submissions {
 		if s.Refusal == 0 && l.likelyDue(s.Spec) {
 			l.early.keys[s.Spec.Key] = struct{}{}
-			tickets[i] = l.schedule.QueueEarly(s.Spec, l.now)
+			tickets[i] = l.schedule.QueueEarly(l.ledger.AsAccepted(s.Spec), l.now)
 		}
 	}
 	return tickets

@@ -94,7 +94,8 @@ func (l *Leader) admit(in []wire.Submission, token string) (out []ledger.Submiss
 	for i, submission := range in {
 		spec, disputed := l.routed(&submission)
 		out[i] = ledger.Submission{Spec: spec, Confined: submission.Confined, ByTeam: submission.ByTeam, TeamsTag: submission.TeamsTag}
-		if submission.Refused || disputed || spec == nil || spec.Priority >= order.Priorities || order.IsTopUpKey(spec.Key) {
+		if submission.Refused || disputed || spec == nil || spec.Priority >= order.Priorities || order.IsTopUpKey(spec.Key) ||
+			submission.ShortOfOverhead && l.ledger.HasNewTerms(spec.Key) {
 			out[i].Refusal = wire.Forbidden
 		}
 	}

@@ -99,6 +99,8 @@ func (l *Ledger) mostToPay(o *order.Order, part *order.Inclusion, place int) uin
 		return o.MaxFee()
 	case !part.IsOwnDoing(place == 0):
 		return o.Spec.MaxFee
+	case o.Spec.CountsOverhead:
+		return *order.Less(o.Unspent(), part.UpdateFee)
 	}
 	return *o.Unspent()
 }

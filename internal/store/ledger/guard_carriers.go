@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -101,6 +102,12 @@ func (l *Ledger) admitMember(c *chain, ln *lane, o *order.Order, tx *wire.Unsign
 	seat := &order.Seat{Place: place, Members: len(manifest.Members), Guard: manifest.Guard, Tickets: m.Tickets, Gas: m.Gas, Follows: follows}
 	if l.paysSkips(o) && !o.Spec.MaxFee.IsZero() {
 		seat.PaysSkips, seat.Price = true, m.Price
+	}
+	if o.Spec.CountsOverhead {
+		seat.Overhead = cmp.Or(m.Overhead, &order.Overhead{})
+		if seat.Overhead.CostAt(tx.Fees.Cap, m.Gas).Gt(o.Unreserved()) {
+			return nil, ErrFees
+		}
 	}
 	fees := order.Fees{Gas: m.Gas, Cap: tx.Fees.Cap}
 	return seat, l.admitCall(c, ln, o, &wire.Unsigned{Fees: fees}, checked)

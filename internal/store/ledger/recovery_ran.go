@@ -234,7 +234,7 @@ func (l *Ledger) countLostReverts(o *order.Order) {
 			if calls[i].countsAsRevert() {
 				a.LostReverts++
 			}
-			a.LostFees.Add(&a.LostFees, calls[i].Tx.Inclusion.Spent(!calls[i].Behind, l.paysSkips(o)))
+			a.LostFees.Add(&a.LostFees, calls[i].Tx.Inclusion.Spent(!calls[i].Behind, l.paysSkips(o), o.Spec.CountsOverhead))
 		}
 	})
 }

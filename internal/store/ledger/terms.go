@@ -6,8 +6,8 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
-// Version 8 gave a stop further tries after reverts. A key keeps the terms under which it was first accepted, through
-// every repeat, revision and replay. See journal/bug-504-a-wick-uses-up-a-stop.md.
+// Version 8 gave a stop further tries after reverts, and made a max_fee cover the guard's overhead. A key keeps the terms under which it was
+// first accepted, through every repeat, revision and replay. See journal/bug-504-a-wick-uses-up-a-stop.md.
 
 const newTermsFrom = 8
 
@@ -17,7 +17,8 @@ func (l *Ledger) givesNewTerms() bool {
 	return max(l.version, l.Version()) >= newTermsFrom && (!l.Recovering() || l.recovery.Since8)
 }
 
-func (l *Ledger) hasNewTerms(key string) bool {
+// HasNewTerms reports whether a key has those terms, or would get them now.
+func (l *Ledger) HasNewTerms(key string) bool {
 	if !l.givesNewTerms() || slices.ContainsFunc(l.callsOf(key), func(call lostCall) bool { return !call.Since8 }) {
 		return false
 	}
@@ -37,10 +38,13 @@ func (l *Ledger) noteOldTerms() {
 
 // AsAccepted returns a submitted spec with the terms that its key has.
 func (l *Ledger) AsAccepted(spec *order.Spec) *order.Spec {
-	if !spec.RetriesByDefault || l.hasNewTerms(spec.Key) {
+	limited := !spec.MaxFee.IsZero()
+	isNew := (spec.RetriesByDefault || limited) && l.HasNewTerms(spec.Key)
+	retries, overhead := isNew && spec.RetriesByDefault, isNew && limited
+	if retries == spec.RetriesByDefault && overhead == spec.CountsOverhead {
 		return spec
 	}
 	accepted := *spec
-	accepted.RetriesByDefault = false
+	accepted.RetriesByDefault, accepted.CountsOverhead = retries, overhead
 	return &accepted
 }

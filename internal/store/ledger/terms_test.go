@@ -81,3 +81,17 @@ func TestAReplayedStopHasTheTermsOfTheStateThatWasKept(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyAKeyFromVersion8CountsTheGuardsOverhead(t *testing.T) {
+	runAt(t, 7, func(r *rig) {
+		r.submit(spec("old", maySpend(9)), wire.Saved)
+		r.raiseTo(8)
+		r.submit(spec("old", maySpend(9)), wire.AlreadySaved)
+		r.submit(spec("old", maySpend(9), revisedOnce), wire.Saved)
+		r.submit(spec("new", maySpend(9)), wire.Saved)
+		r.submit(spec("new", maySpend(9)), wire.AlreadySaved)
+		if r.Order("old").Spec.CountsOverhead || r.HasNewTerms("old") || !r.Order("new").Spec.CountsOverhead {
+			r.Errorf("they are %+v and %+v", r.Order("old").Spec, r.Order("new").Spec)
+		}
+	})
+}

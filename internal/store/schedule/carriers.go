@@ -193,12 +193,12 @@ const (
 
 func (t *Ticket) class() class {
 	spec := t.order.Spec
-	switch gas := float64(cmp.Or(spec.GasLimit, t.gasLimit, t.chain.functions.gasLimit(t))); {
+	switch gas := cmp.Or(spec.GasLimit, t.gasLimit, t.chain.functions.gasLimit(t)); {
 	case !t.batched || t.ridesAlone():
 		return solitary
 	case t.survived > 1:
 		return survivor
-	case !spec.MaxFee.IsZero() && spec.MaxFee.Float64() < thriftyRise*gas*float64(t.chain.price()):
+	case !spec.MaxFee.IsZero() && t.overhead().PriceWithin(&spec.MaxFee, max(gas, 1)).Float64() < thriftyRise*float64(t.chain.price()):
 		return thrifty
 	}
 	return ordinary

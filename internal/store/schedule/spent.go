@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/holiman/uint256"
-
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -39,7 +37,7 @@ func (t *Ticket) shortfall(verdict *wire.Verdict) (why string, patience time.Dur
 		return "", 0
 	}
 	left, ofSkips := o.Unspent(), o.PriceOfSkips()
-	switch most := new(uint256.Int).Div(left, uint256.NewInt(verdict.LeastGas)); {
+	switch most := t.overhead().PriceWithin(left, verdict.LeastGas); {
 	case (o.Spec.GasLimit == 0 || ofSkips != 0) && most.LtUint64(min(verdict.LeastPrice, t.chain.profile.LeastPrice())): // One node's file may be wrong.
 		return fmt.Sprintf("what is left of its max_fee does not cover its %d gas even at the chain's least price", verdict.LeastGas), setAsideFor
 	case most.LtUint64(ofSkips):
