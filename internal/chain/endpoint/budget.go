@@ -11,7 +11,7 @@ import (
 const (
 	// An endpoint that refuses everything is left alone for minRest, and twice as long at each repeat.
 	minRest, maxRest, maxRetryAfter = 20 * time.Millisecond, 2 * time.Second, 30 * time.Second
-	// A refusal shows strain for strainLasts, and a rate limit for limitLasts. So long is a limit on batches believed at most.
+	// A refusal shows strain for strainLasts, and a rate limit for limitLasts.
 	strainLasts, limitLasts = time.Second, time.Minute
 	// Limits that let no transaction through for shutAfter are an outage.
 	shutAfter = 10 * time.Second
@@ -28,10 +28,8 @@ type Budget struct {
 	// refusing means that no call has got through since the last refusal.
 	refusing bool
 
-	// batch is the most calls in a request, until batchEnd, which is batchLasts after it was learnt.
-	batch      int
-	batchEnd   time.Time
-	batchLasts time.Duration
+	// Calls is how many it takes in one request.
+	Calls Size
 }
 
 // Rest returns for how long the endpoint must be sent nothing.
@@ -84,24 +82,7 @@ func (b *Budget) Took(reply Reply, now time.Time) {
 }
 
 // Batch returns the most calls for one request.
-func (b *Budget) Batch(most int, now time.Time) int {
-	if now.Before(b.batchEnd) {
-		most = min(most, b.batch)
-	}
-	return max(most, 1)
-}
-
-// LearnBatch notes that a request of so many calls got through, after a larger one was refused whole. That may
-// have been a passing fault, so the limit is believed for longer each time that it is met again.
-func (b *Budget) LearnBatch(calls int, now time.Time) {
-	switch {
-	case now.Sub(b.batchEnd) > limitLasts:
-		b.batchLasts = time.Second
-	case !now.Before(b.batchEnd):
-		b.batchLasts = min(8*b.batchLasts, limitLasts)
-	}
-	b.batch, b.batchEnd = calls, now.Add(b.batchLasts)
-}
+func (b *Budget) Batch(most int, now time.Time) int { return max(min(most, b.Calls.Most(now)), 1) }
 
 // OnlyRations reports whether a send that has met a rate limit only has to wait its turn.
 func (s *Set) OnlyRations(now time.Time) bool {

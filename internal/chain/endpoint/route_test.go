@@ -90,9 +90,9 @@ func TestASendThatHangsNowAndThenDoesNotMoveItsSigner(t *testing.T) {
 func TestABatchLimitIsBelievedForLongerEachTime(t *testing.T) {
 	var b Budget
 	now := start
-	for _, lasts := range []time.Duration{time.Second, 8 * time.Second, time.Minute, time.Minute} {
-		b.LearnBatch(10, now)
-		if now = now.Add(lasts); b.Batch(100, now.Add(-ms)) != 10 || b.Batch(100, now) != 100 {
+	for _, lasts := range []time.Duration{time.Second, 4 * time.Second, 16 * time.Second} {
+		b.Calls.Halve(20, now, now)
+		if now = now.Add(lasts); b.Batch(100, now.Add(-ms)) != 10 || b.Batch(100, now) != 20 {
 			t.Fatalf("it did not last %s", lasts)
 		}
 	}

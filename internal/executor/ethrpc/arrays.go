@@ -4,8 +4,6 @@ import (
 	"context"
 	"sync/atomic"
 
-	"github.com/valyala/fastjson"
-
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/chain/quota"
 )
@@ -30,10 +28,5 @@ func (c *Client) tryArray(ctx context.Context, e *remote, afterSilence bool) {
 }
 
 func (c *Client) postArray(ctx context.Context, e *remote) {
-	_, _, _ = c.post(ctx, e, chainIDs(1), []int{0}, false) // It notes any answer, even a refusal.
-}
-
-// chainIDs is a batch of the cheapest calls, whose results do not matter.
-func chainIDs(size int) batch {
-	return batch{size: size, write: func(r *request, _ int) { r.method("eth_chainId") }, read: decoding(func(*decoder, int, *fastjson.Value) {})}
+	_, _, _ = c.post(ctx, e, soundingOf(1, 0), []int{0}, false) // It notes any answer, even a refusal.
 }

@@ -17,6 +17,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/chain/endpoint"
+	"github.com/kestrel-perps/kestrel/internal/chain/halving"
 	"github.com/kestrel-perps/kestrel/internal/chain/quota"
 )
 
@@ -45,6 +46,8 @@ type batch struct {
 	repeat bool
 	// sure means that its calls cannot fail on their own account, so a bad request can only be too large a batch.
 	sure bool
+	// sounds means that it only tests a size, which any failure of several calls is put down to.
+	sounds bool
 	// header means that it asks for a block, and reads none of its transactions.
 	header bool
 	size   int
@@ -64,6 +67,8 @@ type scratch struct {
 	parser  fastjson.Parser
 	// open marks the calls that have had no reply but a rate limit.
 	open []bool
+	// explained counts those that have had a result, or a refusal of their own.
+	explained int
 }
 
 // A block's receipts take a huge scratch. In one pool with the many small requests,
@@ -95,9 +100,9 @@ func (c *Client) exchange(ctx context.Context, e *remote, b batch) (failure erro
 	for i := range calls {
 		calls[i] = i
 	}
-	// halved is the size of a request that got through, after a larger one was refused whole.
-	most, halving, halved, rationed := c.profile().MaxBatch, false, 0, 0
-	refusedBefore := false
+	// refused is the size of the last request that was refused whole. It is tooMany once a half has got through.
+	most, refused, tooMany, rationed := c.profile().MaxBatch, 0, 0, 0
+	began, refusedBefore := time.Now(), false
 	for len(calls) > 0 {
 		limit, err := c.awaitTurn(ctx, e, b, most)
 		if err != nil {
@@ -110,8 +115,9 @@ func (c *Client) exchange(ctx context.Context, e *remote, b batch) (failure erro
 			refusedBefore = true // A limit would refuse it again, and a gateway's stray error would not.
 			continue
 		case errors.Is(err, errTooLarge) && (count > 1 || !bare && errors.Is(err, errBatchLimit)):
-			// A large reply is the fault of its calls, and says nothing of the next batch.
-			most, halving = max(count/2, 1), errors.Is(err, errBatchLimit)
+			if most, refused = halving.Half(count), 0; errors.Is(err, errBatchLimit) { // A large reply is the fault of its calls.
+				refused = count
+			}
 			continue
 		case errors.Is(err, errBatchLimit) && len(calls) == b.size:
 			return err
@@ -129,18 +135,23 @@ func (c *Client) exchange(ctx context.Context, e *remote, b batch) (failure erro
 			calls, b.repeat = append(again, calls[count:]...), true
 			continue
 		case errors.Is(err, errBatchLimit): // It is this call that is not wanted.
-			most, halving, halved = c.profile().MaxBatch, false, 0
+			most, refused, tooMany = c.profile().MaxBatch, 0, 0
 		case !responded(err) && !errors.Is(err, errMalformed):
 			return err
-		case halving:
-			halved = most
+		case b.sounds && err != nil:
+			return err
+		default:
+			tooMany = cmp.Or(refused, tooMany)
 		}
 		failure, calls, refusedBefore = cmp.Or(failure, err), calls[count:], false
 		b.repeat = false
 	}
-	if halved > 0 {
-		e.log.Info("RPC endpoint refused a batch as too large, and gets smaller ones", "calls", halved)
-		c.locked(func(now time.Time) { e.Budget.LearnBatch(halved, now) })
+	var lowered bool
+	if tooMany > 0 {
+		c.locked(func(now time.Time) { lowered = e.Budget.Calls.Halve(tooMany, began, now) })
+	}
+	if lowered {
+		e.log.Info("RPC endpoint took only the halves of a batch, and gets smaller ones", "calls", halving.Half(tooMany))
 	}
 	return failure
 }
@@ -176,10 +187,15 @@ func (c *Client) post(ctx context.Context, e *remote, b batch, calls []int, bare
 			return len(calls), calls, err
 		}
 	}
-	began := time.Now()
-	s.open = append(s.open[:0], slices.Repeat([]bool{true}, len(calls))...)
+	began, size, carrying := time.Now(), len(s.request.buf), ctx
+	if b.sounds {
+		var cancel context.CancelFunc
+		carrying, cancel = context.WithTimeout(ctx, soundingPatience)
+		defer cancel()
+	}
+	s.open, s.explained = append(s.open[:0], slices.Repeat([]bool{true}, len(calls))...), 0
 	s.reply.Reset()
-	if err = e.carry(ctx, s.request.buf, &s.reply, cmp.Or(b.most, maxReply)); err == nil {
+	if err = e.carry(carrying, s.request.buf, &s.reply, cmp.Or(b.most, maxReply)); err == nil {
 		if !bare && !e.answersArrays() {
 			e.arrays.answered.Store(true)
 		}
@@ -201,6 +217,12 @@ func (c *Client) post(ctx context.Context, e *remote, b batch, calls []int, bare
 		}
 	}
 	e.metrics.observe(ctx, len(calls), time.Since(began), err)
+	switch {
+	case b.sounds && err != nil && len(calls) > 1 && ctx.Err() == nil && !errors.Is(err, errRateLimited):
+		err = fmt.Errorf("%w: %s", errBatchLimit, err.Error())
+	case !b.sounds && mayBeForSize(ctx, err, len(calls)-s.explained, time.Since(began)):
+		c.locked(func(now time.Time) { c.sound(e, quota.KindOf(ctx), len(calls), size, began, now) })
+	}
 	var through, refused []string
 	for k, i := range calls {
 		if s.open[k] && errors.Is(err, errRateLimited) {
@@ -212,6 +234,9 @@ func (c *Client) post(ctx context.Context, e *remote, b batch, calls []int, bare
 	if responded(err) || len(rationed) > 0 {
 		asked, _ := errors.AsType[retryAfter](err)
 		c.locked(func(now time.Time) {
+			if !bare && s.explained == len(calls) {
+				e.Budget.Calls.Passed(len(calls), now)
+			}
 			e.Budget.Took(endpoint.Reply{
 				Kind: quota.KindOf(ctx), Through: e.weigh(through), Refused: e.weigh(refused), Sends: b.sends, Repeat: b.repeat, RetryAfter: time.Duration(asked),
 			}, now)
@@ -272,7 +297,9 @@ func (e *remote) deliver(s *scratch, b batch, calls []int) (err error) {
 			}
 		}
 		if own && (result != nil || refused != nil) {
-			s.open[k] = false
+			if s.open[k] = false; refused == nil || refused.isOwn() {
+				s.explained++
+			}
 			if b.items != nil {
 				*b.items = lists[place]
 			}

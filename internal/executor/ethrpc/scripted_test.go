@@ -277,7 +277,7 @@ func TestBatchLimitsAreLearntAndOrderKept(t *testing.T) {
 		// What was learnt is believed for only a second at first, which a busy machine may outlast.
 		c.locked(func(now time.Time) {
 			budget := &c.remotes[0].Budget
-			budget.LearnBatch(budget.Batch(100, began), now.Add(time.Hour))
+			budget.Calls.Halve(2*budget.Batch(100, began), now.Add(time.Hour), now.Add(time.Hour))
 		})
 		learning := refusals.Load()
 		var raws [][]byte

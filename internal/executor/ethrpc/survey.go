@@ -184,7 +184,7 @@ func (c *Client) try(ctx context.Context, e *remote) (found []Finding) {
 	if c.postArray(brief, e); !e.answersArrays() {
 		most = 1
 	}
-	err = c.exchange(ctx, e, chainIDs(most))
+	err = c.exchange(ctx, e, soundingOf(most, 0))
 	c.locked(func(now time.Time) { most = e.Budget.Batch(most, now) })
 	note("batches", err, Costs, fmt.Sprint(most, " calls in a request"), "a burst of orders will meet this too")
 	conn, err := e.dial(ctx)

@@ -41,6 +41,7 @@ type transport struct {
 	sockets            *idleSockets
 	ids                atomic.Uint64
 	arrays             arrayProof
+	sounding           sounding
 	// large holds a token for each large reply to queries that is being read.
 	large chan struct{}
 	// redact removes the URL's parts from text, since dial errors and providers both quote them.
