@@ -17,8 +17,6 @@ const (
 	leastUnfired, leastDeadline = 5 * time.Second, 38 * time.Second
 	// leastAheadOfFence is that time for a call that was open at a restart of the whole cluster.
 	leastAheadOfFence = 5 * time.Second
-	// sizeMemory is how long after blocks have shunned a carrier another may be given up for its size.
-	sizeMemory = 2 * time.Minute
 	// journalLag is how long after its signature an attempt may be dated.
 	journalLag = 500 * time.Millisecond
 	// leastShunned is how many blocks must leave a call out, or nodes reject it. Anything may be skipped once.
@@ -45,7 +43,7 @@ func (j *judge) objectToGivingUp(s *story) string {
 	stood := time.Duration(slack) + journalLag
 	withheld := j.reasonOf(s) != "unincludable" && j.awaitedTag(s, gaveUp)
 	outOfTime := s.wasSent() && stood+time.Duration(gaveUp-signed) >= min(leastDeadline, GapLimit-2*s.chain.Slot)
-	if j.reasonOf(s) != "unincludable" && (outOfTime || j.stayedUnfired(s, gaveUp) || s.mayBeTooLarge(gaveUp+slack) || s.outlivedItsPrice(gaveUp+slack)) {
+	if j.reasonOf(s) != "unincludable" && (outOfTime || j.stayedUnfired(s, gaveUp) || s.mayBeTooLarge(signed-slack, gaveUp+slack) || s.outlivedItsPrice(gaveUp+slack)) {
 		return ""
 	}
 	least := j.leastWait(s, signed, gaveUp)
@@ -80,30 +78,31 @@ func (j *judge) objectToGivingUp(s *story) string {
 	return objection
 }
 
-// mayBeTooLarge reports whether a delayed member has company, and blocks have lately shunned a carrier of several that stood first in its lane.
-// That one is its own, is ahead of its own, or has under twice the gas of its own.
-func (s *story) mayBeTooLarge(by int64) bool {
+// mayBeTooLarge reports whether a delayed member has company, and blocks have shunned a carrier of several that stood first in its lane:
+// its own, or one that was ahead of its own when that was signed.
+func (s *story) mayBeTooLarge(signed, by int64) bool {
 	if s.last.Reason != "delayed" || !s.isMember() || s.last.Seat.Size < 2 {
 		return false
 	}
-	for signer, lane := range s.chain.lanes {
-		for nonce, sent := range lane.sent {
-			i := slices.IndexFunc(sent, func(seen sighting) bool { return seen.carrier != nil && len(seen.carrier.Members) > 1 })
-			if i < 0 || sent[i].gas >= 2*s.gas() && (signer != s.last.Signer || nonce > s.last.Nonce) {
-				continue
+	signer := s.last.Signer
+	first, _ := s.chain.openBetween(signer, signed, by)
+	for nonce := first; nonce <= s.last.Nonce; nonce++ {
+		sent := s.chain.lanes[signer].sent[nonce]
+		i := slices.IndexFunc(sent, func(seen sighting) bool { return seen.carrier != nil && len(seen.carrier.Members) > 1 })
+		if i < 0 {
+			continue
+		}
+		from, until := sent[i].arrived, by
+		if b, used := s.chain.usedIn(signer, nonce); used {
+			until = min(until, b.made-1)
+		}
+		if nonce > 0 {
+			if b, used := s.chain.usedIn(signer, nonce-1); used {
+				from = max(from, b.made)
 			}
-			from, until := max(sent[i].arrived, by-int64(sizeMemory)), by
-			if b, used := s.chain.usedIn(signer, nonce); used {
-				until = min(until, b.made-1)
-			}
-			if nonce > 0 {
-				if b, used := s.chain.usedIn(signer, nonce-1); used {
-					from = max(from, b.made)
-				}
-			}
-			if from < until && s.chain.nonceAt(signer, s.chain.headAt(until)) == nonce && s.chain.hopeless(sent, s.chain.Ceiling, from, until) {
-				return true
-			}
+		}
+		if from < until && s.chain.hopeless(sent, s.chain.Ceiling, from, until) {
+			return true
 		}
 	}
 	return false

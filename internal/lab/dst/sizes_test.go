@@ -19,34 +19,24 @@ func membersOf(tx *transaction) int {
 	return len(carrier.Members)
 }
 
-// mayBeTooLarge reports whether an order is a carrier of several members, and blocks have lately ignored such a one: itself,
-// one ahead of it in its lane, or one that is not twice as large.
+// mayBeTooLarge reports whether an order is a carrier of several members, and blocks have lately ignored it, or such a one ahead of it in its lane.
 func (k *checker) mayBeTooLarge(c *modelChain, o *order.Order) bool {
-	if !o.IsCarrier() || len(o.Manifest.Members) < 2 {
-		return false
-	}
-	for slot, carriers := range k.carriers {
-		for _, other := range carriers {
-			if other.chain != c || len(other.Members) < 2 || k.at(slot) == nil {
-				continue
-			}
-			isAhead := slot.Lane == o.Slot().Lane && slot.Nonce <= o.Nonce
-			isAlike := len(other.call.Data) < 2*len(o.Spec.Call.Data) || k.at(slot).Spec.GasLimit < 2*o.Spec.GasLimit
-			if (isAhead || isAlike) && c.latelyIgnored(k.at(slot)) {
-				return true
-			}
+	hasCompany := func(o *order.Order) bool { return o != nil && o.IsCarrier() && len(o.Manifest.Members) > 1 }
+	for slot := o.Slot(); hasCompany(o) && k.at(slot) != nil; slot.Nonce-- {
+		if hasCompany(k.at(slot)) && c.latelyIgnored(k.at(slot)) {
+			return true
 		}
 	}
 	return false
 }
 
-// latelyIgnored reports whether two blocks have left out a call that stood first in its lane, and one within two minutes had the gas for it.
+// latelyIgnored reports whether two blocks have left out a call that stood first in its lane, and one within a minute had the gas for it.
 func (c *modelChain) latelyIgnored(o *order.Order) bool {
 	skips, hadRoom := 0, false
 	c.since(o, func(b *block) bool {
 		if b.Number > o.Attempts[0].Checked.Number && b.nonces[keyOf(o.Signer)] == o.Nonce {
 			skips++
-			hadRoom = hadRoom || b.GasUsed+o.Spec.GasLimit <= b.GasLimit && c.w.now-b.minedAt < 2*time.Minute
+			hadRoom = hadRoom || b.GasUsed+o.Spec.GasLimit <= b.GasLimit && c.w.now-b.minedAt < time.Minute
 		}
 		return false
 	})
@@ -168,4 +158,16 @@ func TestOtherTroubleTeachesNoSize(t *testing.T) {
 func carries(tx *transaction, spec *order.Spec) bool {
 	carrier, err := carried.Decode(tx.call.Data)
 	return err == nil && slices.ContainsFunc(carrier.Members, func(m carried.Member) bool { return slices.Equal(m.Call.Data, spec.Call.Data) })
+}
+
+// The halves of a carrier that blocks pass over by chance may be mined with it, after receipts have changed what carriers are expected to use.
+func TestACarrierThatIsMinedAfterAllTeachesNoSize(t *testing.T) {
+	pacedScenario(t, publicPool, time.Second, func(w *world, c *modelChain) {
+		specs, until := w.submitPlain(c, 400), c.head.Number+2
+		c.shunned = func(tx *transaction) bool { return tx.from == keyAddress(1) && c.head.Number < until }
+		w.confirms(specs...)
+		require(w.counts["members' tries given up"] > 0, "no carrier was left")
+		usual, after := w.largestCompany(specs), w.burst(c)
+		require(after > usual*2/3 && w.counts["carriers' attempts: noop"] == 0, "carriers had %d members, and now have %d", usual, after)
+	}, guarded, roomy, withKeys(maxKeys))
 }

@@ -15,41 +15,43 @@ import (
 // clearAfter is how long blocks must have ignored a carrier before it gets a no-op, while no half of it has been mined.
 const clearAfter = 3 * time.Second
 
-// reviewSizes looks for carriers that blocks have ignored, and for those that the chain is now known not to take.
+// reviewSizes notes the carriers that blocks ignore, and clears their lanes where that cannot wait.
 func (l *Leader) reviewSizes(c *chainState) {
-	if l.catchesUp(c) {
+	now := l.now.Monotonic
+	if l.catchesUp(c) || !c.queue.SizesDue(now) {
 		return
-	}
-	due, learnt := c.queue.ReviewSizes(l.now.Monotonic)
-	if !due {
-		return
-	}
-	if learnt && l.cfg.Log != nil {
-		l.cfg.Log.Info("the chain mined only the halves of a carrier, and gets smaller ones", "chain", c.state.ID)
 	}
 	// One lane is enough for the halves. Should the chain only have paused, the others' carriers show that.
 	hasWay := slices.ContainsFunc(c.lanes, func(ln *laneState) bool { return ln.sends() || l.isClearing(ln) })
-	var oversized []order.ID
 	for _, ln := range c.lanes {
 		carrier, blocks := l.ignoredIn(ln)
-		if carrier != nil {
-			c.queue.NoteMisfit(carrier, l.now.Monotonic)
-		}
-		hadItsTime := blocks >= leftAfterBlocks && time.Duration(blocks)*c.profile.BlockTime >= clearAfter
-		clears := hadItsTime && (!hasWay || l.holdsBack(ln))
-		if !clears && !learnt {
+		if carrier == nil {
 			continue
 		}
-		hasWay = hasWay || clears
-		for o := range l.unmined(ln) {
-			if ledger.MayBeHalved(o) && (clears && o.ID == carrier.ID || c.queue.TooLarge(o, l.now.Monotonic)) {
-				oversized = append(oversized, o.ID)
-			}
+		c.queue.NoteMisfit(carrier, now)
+		hadItsTime := time.Duration(blocks)*c.profile.BlockTime >= clearAfter
+		if blocks >= leftAfterBlocks && (c.queue.KnownTooLarge(carrier, now) || hadItsTime && (!hasWay || l.holdsBack(ln))) {
+			l.clear(ln, carrier)
+			hasWay = true
 		}
 	}
-	if oversized != nil && l.ledger.Version() >= ledger.HalvesFrom {
-		l.propose(ledger.Op{Oversized: oversized}, func(ledger.Outcome) {})
+}
+
+// clear asks for the no-ops of a lane's first carrier, and of those behind it that would block it next.
+func (l *Leader) clear(ln *laneState, first *order.Order) {
+	if l.ledger.Version() < ledger.HalvesFrom || l.ledger.Recovering() {
+		return
 	}
+	var oversized []order.ID
+	for o := range l.unmined(ln) {
+		if o.ID == first.ID || ledger.MayBeHalved(o) && ln.chain.queue.MayBeTooLarge(o, l.now.Monotonic) {
+			oversized = append(oversized, o.ID)
+		}
+	}
+	if l.cfg.Log != nil {
+		l.cfg.Log.Info("blocks ignore a carrier that may be too large, so it gets a no-op", "lane", ln.id, "nonce", first.Nonce, "bytes", len(first.Spec.Call.Data))
+	}
+	l.propose(ledger.Op{Oversized: oversized}, func(ledger.Outcome) {})
 }
 
 // firstOpen returns the order in a lane's first unmined slot, or nil.

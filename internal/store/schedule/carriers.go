@@ -156,10 +156,10 @@ func (c *Chain) memberSigned(o *order.Order) float64 {
 	return gas
 }
 
-// carrierMined learns from a carrier's receipt.
-func (c *Chain) carrierMined(o *order.Order, now time.Duration) {
-	k, simulated := &c.carrying, float64(simulatedGas(o.Manifest))
-	k.sizes.mined(o.Manifest.Members, c.sizeOf(o), now)
+// mined learns from a carrier's receipt.
+func (k *carrying) mined(o *order.Order, now time.Duration) {
+	k.sizes.mined(o, now)
+	simulated := float64(simulatedGas(o.Manifest))
 	smooth(&k.receipts.used, max(float64(o.Inclusion.GasUsed), simulated/2)) // One that came too late says nothing of the next.
 	smooth(&k.receipts.limit, simulated)
 }
@@ -241,18 +241,18 @@ func (f *filling) cut(b *batch, now time.Duration) *batch {
 	})
 	each := b.gas / max(math.Round(b.gas/f.carrierGas), 1)
 	most := f.lane.chain.carrying.sizes.most(now)
-	gas, data, seats := 0.0, 0, 0
+	most[inBytes] = min(most[inBytes], carrierBytes)
+	gas, load, seats := 0.0, size{}, 0
 	for i, r := range riders {
-		bytes := memberBytes(r.order.Spec)
+		adds := size{inBytes: memberBytes(r.order.Spec), inGas: int(f.lane.chain.functions.asMember(r.order.Spec))}
 		if r.feeds != "" && (i == 0 || r.feeds != riders[i-1].feeds) {
-			bytes += usualFeedBytes
+			adds[inBytes] += usualFeedBytes
 		}
-		full := gas >= each || data+bytes > carrierBytes || size{inBytes: data + bytes, inGas: int(gas + r.expected)}.exceeds(most) ||
-			i > 0 && b.carriers[len(b.carriers)-1] >= min(seats, r.mostCompany())
+		full := gas >= each || load.plus(adds).exceeds(most) || i > 0 && b.carriers[len(b.carriers)-1] >= min(seats, r.mostCompany())
 		if i == 0 || full || r.item.Leads || r.class == solitary || r.class != riders[i-1].class {
-			b.carriers, gas, data, seats = append(b.carriers, 0), 0, 0, halving.None
+			b.carriers, gas, load, seats = append(b.carriers, 0), 0, size{}, halving.None
 		}
-		b.tickets[i], b.items[i], gas, data, seats = r.Ticket, r.item, gas+r.expected, data+bytes, min(seats, r.mostCompany())
+		b.tickets[i], b.items[i], gas, load, seats = r.Ticket, r.item, gas+r.expected, load.plus(adds), min(seats, r.mostCompany())
 		b.carriers[len(b.carriers)-1]++
 	}
 	f.usage.orders -= b.sharing()

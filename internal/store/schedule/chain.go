@@ -123,7 +123,7 @@ func (c *Chain) mined(o *order.Order, now time.Duration) {
 		ln.movedIn, ln.flowing = o.Inclusion.Block.Number, true
 	}
 	if outcome := o.Inclusion.Outcome; o.IsCarrier() && outcome == order.CallSucceeded {
-		c.carrierMined(o, now)
+		c.carrying.mined(o, now)
 	} else if outcome == order.CallSucceeded || outcome == order.CallReverted {
 		c.functions.mined(o)
 	}

@@ -30,10 +30,17 @@ const (
 	measures
 )
 
-// size is a carrier's calldata, and the gas that its members are expected to use.
+// size is a carrier's calldata, and the gas that its members used in their check.
 type size [measures]int
 
+func (s size) plus(t size) size { return size{s[inBytes] + t[inBytes], s[inGas] + t[inGas]} }
+
 func (s size) exceeds(most size) bool { return s[inBytes] > most[inBytes] || s[inGas] > most[inGas] }
+
+// wellOver reports whether s is nearer to twice a limit than to the limit. A carrier's size is only estimated when it is made.
+func (s size) wellOver(most size) bool {
+	return size{s[inBytes] * 2 / 3, s[inGas] * 2 / 3}.exceeds(most)
+}
 
 // sizes is what a chain has shown of how large a carrier it takes.
 type sizes struct {
@@ -41,8 +48,7 @@ type sizes struct {
 	misfits []misfit
 	// noted has each lane's last misfit, which counts only once.
 	noted map[common.Address]order.ID
-	// lowered means that a limit has fallen since the last review. The next is at reviewAt.
-	lowered  bool
+	// reviewAt is when the unmined carriers are next looked at.
 	reviewAt time.Duration
 }
 
@@ -58,14 +64,18 @@ func newSizes() sizes {
 	return sizes{noted: map[common.Address]order.ID{}, limits: [measures]halving.Limit{halving.New(sizeStep), halving.New(sizeStep)}}
 }
 
-func (c *Chain) sizeOf(carrier *order.Order) size {
-	return size{inBytes: len(carrier.Spec.Call.Data), inGas: int(c.carrying.receipts.of(simulatedGas(carrier.Manifest)))}
+func sizeOf(carrier *order.Order) size {
+	return size{inBytes: len(carrier.Spec.Call.Data), inGas: int(simulatedGas(carrier.Manifest))}
+}
+
+func (s *sizes) learnt(now time.Duration) size {
+	return size{s.limits[inBytes].Most(now), s.limits[inGas].Most(now)}
 }
 
 // most returns the size of the largest carrier to make now.
-func (s *sizes) most(now time.Duration) (most size) {
+func (s *sizes) most(now time.Duration) size {
+	most := s.learnt(now)
 	for m := range most {
-		most[m] = s.limits[m].Most(now)
 		for i := range s.misfits {
 			if f := &s.misfits[i]; now < f.until && !s.limits[m].Took(f.size[m], f.since) {
 				most[m] = min(most[m], halving.Half(f.size[m]))
@@ -75,8 +85,9 @@ func (s *sizes) most(now time.Duration) (most size) {
 	return most
 }
 
-// mined takes a carrier that a block has taken.
-func (s *sizes) mined(members []order.Member, mined size, now time.Duration) {
+// mined takes a carrier that a block has taken. If that is a misfit, its own size refutes it.
+func (s *sizes) mined(carrier *order.Order, now time.Duration) {
+	members, mined := carrier.Manifest.Members, sizeOf(carrier)
 	for m := range s.limits {
 		s.limits[m].Passed(mined[m], now)
 	}
@@ -91,7 +102,7 @@ func (s *sizes) mined(members []order.Member, mined size, now time.Duration) {
 			return false
 		}
 		for m := range s.limits {
-			s.lowered = s.limits[m].Halve(f.size[m], f.since, now) || s.lowered
+			s.limits[m].Halve(f.size[m], f.since, now)
 		}
 		return true
 	})
@@ -115,27 +126,31 @@ func (c *Chain) NoteMisfit(carrier *order.Order, now time.Duration) {
 		return
 	}
 	s.noted[carrier.Signer] = carrier.ID
-	f := misfit{size: c.sizeOf(carrier), since: now, until: now + max(misfitLasts, misfitBlocks*c.profile.BlockTime), unmined: map[order.ID]bool{}}
+	f := misfit{size: sizeOf(carrier), since: now, until: now + max(misfitLasts, misfitBlocks*c.profile.BlockTime), unmined: map[order.ID]bool{}}
 	for i := range carrier.Manifest.Members {
 		f.unmined[carrier.Manifest.Members[i].Order] = true
 	}
 	s.misfits = append(slices.DeleteFunc(s.misfits, func(old misfit) bool { return now >= old.until }), f)
 }
 
-// ReviewSizes reports whether it is time to look at the unmined carriers again, and whether a limit has fallen since the last look.
-func (c *Chain) ReviewSizes(now time.Duration) (due, lowered bool) {
+// SizesDue reports whether it is time to look at the unmined carriers again.
+func (c *Chain) SizesDue(now time.Duration) bool {
 	s := &c.carrying.sizes
 	if now < s.reviewAt {
-		return false, false
+		return false
 	}
-	s.reviewAt, s.lowered, lowered = now+reviewPeriod, false, s.lowered
-	return true, lowered
+	s.reviewAt = now + reviewPeriod
+	return true
 }
 
-// TooLarge reports whether a carrier is nearer to a size that has failed than to its half. Its members' size was only estimated when it was made.
-func (c *Chain) TooLarge(carrier *order.Order, now time.Duration) bool {
-	s := c.sizeOf(carrier)
-	return size{s[inBytes] * 2 / 3, s[inGas] * 2 / 3}.exceeds(c.carrying.sizes.most(now))
+// KnownTooLarge reports whether a carrier is well over a limit that the chain has shown.
+func (c *Chain) KnownTooLarge(carrier *order.Order, now time.Duration) bool {
+	return sizeOf(carrier).wellOver(c.carrying.sizes.learnt(now))
+}
+
+// MayBeTooLarge is KnownTooLarge, but takes every misfit to show a limit.
+func (c *Chain) MayBeTooLarge(carrier *order.Order, now time.Duration) bool {
+	return sizeOf(carrier).wellOver(c.carrying.sizes.most(now))
 }
 
 // mostCompany returns how many members an order's next carrier may have: half as many as the last that never brought it into a block.
