@@ -1,6 +1,6 @@
 # Bug 479: a stop whose check had failed for a moment gets an early no-op
 
-**Found by** the audits of two soaks at a840f80d. **Fixed in version 8.**
+**Found by** the audits of two soaks at a840f80d. **Five causes are mended, but the soak still fails,** as the last section says.
 
 **How it shows.** With seed 351104412 and quotas, ten of 347,056 orders lost a try as `delayed`, though their lane had not stood still for 25 s. The audit calls that `untrue_reason`. Nothing was lost or doubled. The two that I followed were confirmed on a later try, and one with `once` would have failed.
 
@@ -43,3 +43,11 @@ By reading, the one line mends the first two only, since the follower has reache
 **Cost.** Where a small quota spaces a stop's rechecks by over 2 s, on quick blocks, it gets no early no-op and waits the usual 25 s. So does a stop whose minute is over only by a disputed time.
 
 **Test.** `TestAStopGetsAnEarlyNoopOnlyAfterItHasBeenSeenUnfiredForItsGrace` failed in those five stories.
+
+## The soak, run again
+
+Seed 2685829775 ran for 30 minutes on eight cores, at 3,000 orders a second, from 2262fc80. Its code was 713c57ee with the fixes of bugs 436, 479 and 503. **It failed.**
+Of 5,301,852 orders, through 445 faults, none was lost or doubled, and the longest gap was 50 s.
+
+- **The audit found `untrue_reason` 22 times,** where it had found 118. The five that it printed were tries on chain 9001 that ended as `delayed` before their lane had stood still for 25 s. None was traced, so it is not known that they were stops. The stores did not find each other when started again from the soak's folder, and the data was not kept.
+- **The soak's judge found `wrong_rearm` once.** An order on chain 8453, replayed after the restore, was rearmed after a try that ended as `expired`. That was not traced either.
