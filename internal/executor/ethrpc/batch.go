@@ -204,17 +204,7 @@ func (c *Client) post(ctx context.Context, e *remote, b batch, calls []int, bare
 		}
 	} else {
 		s.request.buf = nil // net/http may still be writing it.
-		if status, is := errors.AsType[statusError](err); is {
-			// Some nodes send a limit, or even a revert, with an error status.
-			inner := e.deliver(s, b, calls)
-			if inner == nil || errors.Is(inner, errTooLarge) || errors.Is(inner, errRateLimited) {
-				err = inner
-			} else if status == http.StatusBadRequest && (b.sure || b.sends) && !bare {
-				err = errBatchLimit
-			} else if said, is := errors.AsType[*refusal](inner); is {
-				err = fmt.Errorf("%w: %s", status, said.Error())
-			}
-		}
+		err = e.deliverFailed(s, b, calls, bare, err)
 	}
 	e.metrics.observe(ctx, len(calls), time.Since(began), err)
 	switch {
@@ -245,6 +235,25 @@ func (c *Client) post(ctx context.Context, e *remote, b batch, calls []int, bare
 	return len(calls), rationed, err
 }
 
+// deliverFailed reads the reply to a request that has failed, since some nodes send a limit, or even a revert, with an error status.
+func (e *remote) deliverFailed(s *scratch, b batch, calls []int, bare bool, err error) error {
+	status, is := errors.AsType[statusError](err)
+	if !is {
+		return err
+	}
+	inner := e.deliver(s, b, calls)
+	said, refused := errors.AsType[*refusal](inner)
+	switch {
+	case inner == nil || errors.Is(inner, errTooLarge) || errors.Is(inner, errRateLimited):
+		return inner
+	case status == http.StatusBadRequest && (b.sure || b.sends) && !bare:
+		return errBatchLimit
+	case refused:
+		return fmt.Errorf("%w: %s", status, said.Error())
+	}
+	return err
+}
+
 // encode replaces the request's text. Each call's id is afterID and its place in the request, from 1.
 func (r *request) encode(b batch, calls []int, bare bool) (count int) {
 	r.buf, r.methods = r.buf[:0], r.methods[:0]
@@ -264,18 +273,8 @@ func (r *request) encode(b batch, calls []int, bare bool) (count int) {
 }
 
 // deliver matches replies to calls by id, since they may come in any order or not at all.
-func (e *remote) deliver(s *scratch, b batch, calls []int) (err error) {
-	text := s.reply.Bytes()
-	if b.header {
-		text = dropHashes(text)
-	}
-	var lists map[int][][]byte
-	if b.items != nil {
-		if text, lists, err = liftLists(text); err != nil {
-			return err
-		}
-	}
-	replies, err := s.replies(text)
+func (e *remote) deliver(s *scratch, b batch, calls []int) error {
+	replies, lists, err := s.repliesTo(b)
 	if err != nil {
 		return err
 	}
@@ -312,6 +311,21 @@ func (e *remote) deliver(s *scratch, b batch, calls []int) (err error) {
 		failure = errMalformed
 	}
 	return cmp.Or(limit, failure)
+}
+
+// repliesTo is replies without the parts that a batch does not read, or reads apart as lists.
+func (s *scratch) repliesTo(b batch) (replies []*fastjson.Value, lists map[int][][]byte, err error) {
+	text := s.reply.Bytes()
+	if b.header {
+		text = dropHashes(text)
+	}
+	if b.items != nil {
+		if text, lists, err = liftLists(text); err != nil {
+			return nil, nil, err
+		}
+	}
+	replies, err = s.replies(text)
+	return replies, lists, err
 }
 
 // replies parses one reply or an array of them. One to an earlier request shows that its socket is behind.

@@ -276,7 +276,7 @@ func (c *race) playAs(sender ideal.Sender, from ideal.Reference, entrants []entr
 	}
 	result := outcome{landed: make([]time.Time, len(entrants))}
 	var fees, gas float64
-	landings := sender.Send(from, append(orders, c.rivalsOrders()...))[:len(orders)]
+	landings := sender.Send(from, slices.Concat(orders, c.rivalsOrders()))[:len(orders)]
 	for i, landing := range landings {
 		if landing.Price != 0 {
 			result.landed[i] = c.sealed(landing.Slot)

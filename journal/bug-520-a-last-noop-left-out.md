@@ -1,0 +1,11 @@
+# Bug 520: a line on 12 s blocks takes 72 s if its last block leaves out a no-op
+
+**Open.** An independent tester, a model, found it at 713c57ee.
+
+**How it shows.** Two shunned calls stand ahead of twelve sound ones. On real processes the line took 71 s, and no sound order failed.
+
+**Cause.** [Sixty seconds are five blocks](five-blocks.md). The first stuck call uses three and its no-op a fourth, so the no-ops of the rest go in the fifth. If that block leaves one out, no block is left.
+
+**Why it stays.** A block to spare would have to come out of the first call's three, and a sound call that builders pass over twice would then lose its try. No fix was tried.
+
+**Test.** `TestOpenBug520ALineOnSlowBlocksOutlastsOneNoopThatIsLeftOut` is expected to fail.

@@ -1,0 +1,74 @@
+# Version 8's formats
+
+**The problem.** Ten rules change what the ledger stores or does, and they are built one after another. Earlier versions took their fields as they came.
+That left `Amends` with 14 fields of four versions, and over 200 tests of the version inside the ledger's rules. So the changes were laid out together first.
+Version 8 may change until its release. A field enters the code only with the rule that uses it, so what this page marks as planned is in no build.
+
+## What holds for all of them
+
+1. **One gate.** Every new rule depends on `l.version >= 8`. A cluster runs this build at 7, beside the release, until an operator raises it.
+2. **An order keeps the terms under which it was accepted.** `meta.LastBefore8` tells the old ones by their ID, and costs an order no byte.
+3. **What few orders need stands behind a pointer.** A million resting stops pay eight bytes for it, and a nil is one byte on disk.
+4. **A fact rides on an entry that is written anyway.** No rule adds an entry for each order, or for each block that an order waits.
+5. **The ledger holds what must survive an election, and nothing that can be learnt again.** Learnt sizes and quotas are the leader's.
+6. **A field that a store of version 7 would drop is refused until the raise,** by `Spec.NeedsVersion`. A new operation is proposed only from 8, since an old store would skip it and fork.
+
+## Built
+
+| Rule | Stored | Operation |
+|---|---|---|
+| [A stop's default retries](bug-504-a-wick-uses-up-a-stop.md) | `Spec.RetriesByDefault`, which the ledger clears for an older key. `Since8` in a recovery's record and in a lost call. | None |
+| [The whole cost of a guarded order](bug-231-two-tries-one-max-fee.md) | `Spec.CountsOverhead`, `Member.Overhead`, `Seat.Overhead` | `Submission.ShortOfOverhead` |
+| True ends after a deep reorg or a recovery | The reason `undone`, `FeeIncomplete` and `Told` in orders and events, `Event.InRecovery`, `meta.UnnamedFees` | None |
+| [A used key](used-keys.md) | `laneRecord.Start` | `Configure.AcceptNonce` |
+| [Halving](halving.md) | Nothing | `Op.Oversized` |
+| [A given-up try's verdict](bug-561-a-lost-verdict.md) | `Seat.Ends`, set sooner | None |
+
+## Planned
+
+| Rule | Stored | Operation |
+|---|---|---|
+| The second guard | `Manifest.Layout` names the calldata's form, and zero is the first guard's. `Member.Uses` exists, and goes into the calldata. `Member.Raisable` is false for a stated `gas_limit`. | None. The ledger rebuilds a carrier from its manifest, so it must know both forms for as long as a first guard is deployed. |
+| Conditions that the venue enforces | `Condition.Enforced`. It is part of the order's content, so a repeat without it conflicts. | None. `Manifest.Carrier` leaves the condition out, and `Record.Condition` still counts among all of the order's. |
+| Blocked stops | `LastCheck.Blocked`: since when, and by which condition or that the call reverts. The state stays `Waiting`. The index of second triggers is rebuilt from the orders, like that of the first. | A `Ruling` blocks. A second ruling of the same kind changes nothing, and is not proposed. `Observation.Readings` wakes by a condition, and `Op.Wake` all of one kind of revert. |
+| One member's trouble | `Seat.Excused` exists. The halving of company is counted from `Tries`. | None |
+| An order's story | `Order.Story`: first firing (time, block, value), failed checks, inclusion time, time waited by cause, and when a suspended check first passed. | `fire` and the inclusion write their parts. The leader's waits go with `Journal` and `Ruling`. |
+| Suspensions | `chainRecord.Suspensions`: name, contract, selector, prefix, who and when. Each shard has its own copy. | `Op.Suspend` and `Op.Lift`, which releases or cancels in bounded steps like a prefix's cancellation. `journal` refuses a suspended order, so one place enforces it. |
+| Watches | Table `w`: a definition, its generation and its cursor. Table `x`: watch and subject, to the last version, its count of runs and its pause. A run is an ordinary order with `Spec.Watch` set, which no client can set. | `Op.Watch` defines or removes. `Op.Resolved` has the follower's epoch, the answers and the new cursor, and is applied through submit, revise and cancel. |
+| Retention | A shrunk order keeps its row in table `o`: key, a digest of its content, end, transaction and set. `meta.ShrunkThrough` is an event number. | `Op.Shrink` names how far the archive reaches, and each entry shrinks a bounded number. |
+
+## Choices
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Is *blocked* a state? | A mark on `Waiting` | A seventh state would change the API, the events and `meta.Counts`, and old clients switch on states. |
+| Where does a story live? | In the order | Events end after seven days, and a table of its own would double the writes of a cascade. |
+| Is a run a new kind of order? | No | Restores, marks and `oco` would each need a second rule. |
+| Is a suspension a hold on each order? | No, a rule that is matched when an order is handed out and journaled | Setting one would rewrite a million orders in one entry. |
+| Does a shrunk key leave the table of orders? | No | Every lookup of a new key would read two tables. |
+| Does the old build checkpoint before the new one runs, so that no old log is replayed? | No | Every old format must open whole, and a backup is a base and a log. So the ledger keeps its old rules, and only the ledger does. |
+
+These are arguments on paper. None of the planned rows has been measured.
+
+## Nothing trades below 7
+
+Data of version 6 has the secret of the marks, and raises itself to 7. Older data goes to 5, keeps and shows its orders, and gives out no lease until `kestrel upgrade` brings a secret.
+One test at the leases replaces the tests of the version in the leader, the scheduler, the lanes and the signers, the wait behind relays after a restart, and the second way to renew a fence. It ends [bug 33](bug-33-no-trial-of-its-own.md).
+
+Refusing new orders there too was considered. But a repeat of a saved key must still be answered truly, and an accepted order that waits breaks no promise.
+
+**Two suites had been testing versions that no cluster ran,** and only the removal showed it.
+
+- The follower's tests fed it a whole list of triggers, as a leader of version 5 did. Fed as today, they found [bug 562](bug-562-slow-passes-stop-the-sweep.md).
+- The sweep of markets signed its orders at version 4, whose calls never get a no-op for a price. Seven of its runs failed. I first blamed the fix of bug 436, which had just landed.
+  But 713c57ee fails the same seven, with the same counts, once its rig says version 7. That is [bug 385](bug-385-a-price-between-the-ceilings.md), and they are now its expected failure. In a spike like C3's, 1.7% of Base's orders lose a try and 10% of Ethereum's, in the first market.
+
+A wrong first try: the test was at the review of leases, so a lane kept the name of its last holder, and `status` showed a holder that held nothing.
+
+## The fixtures of format 7
+
+They were recorded with the release's code, before any change. Three things went wrong.
+
+- The release's constants had last been recorded in mid-development, and lacked 22.
+- The test that makes a store's data halted its chain and then submitted orders. Since version 7 a new order waits for a block, so it hung. It now halts only inclusion until they are signed.
+- Seed 1358 of the 1,500 failed on the release's own code, so the logs are of the first 1,350. That seed was a real unwanted trade, [bug 561](bug-561-a-lost-verdict.md).
