@@ -31,7 +31,7 @@ type evidence struct {
 	// sweepLengths holds the length of each prefix that was cancelled.
 	sweepLengths []int
 	skews        []Fault
-	// upgradedAt, unless zero, is when version 7 was surely in force.
+	// upgradedAt, unless zero, is when version 8 was surely in force.
 	upgradedAt int64
 }
 

@@ -151,14 +151,12 @@ func (r *register) cancel(op operation) bool {
 	return phases[op.View.State] == want[op.Status] || awaitsATry
 }
 
-// isBinding reports whether the stores must remember a refusal. Version 6 does not, and a restore can lose one.
-func (j *judge) isBinding(s *story, refusal *entry) bool {
-	return refusal.Start >= j.upgradedAt && s.lost == nil
-}
+// keepsRefusals reports whether the stores must remember a key's refusals. A restore can lose one.
+func (s *story) keepsRefusals() bool { return s.lost == nil }
 
 // tellsOfTheOrder reports whether a reply shows it, shows that there is none, or refuses an expiry for good.
 func (j *judge) tellsOfTheOrder(s *story, e *entry) bool {
-	return e.View != nil || e.Code == client.CodeNotFound && e.Kind == fetched || e.Code == client.CodeExpired && e.Spec != nil && j.isBinding(s, e)
+	return e.View != nil || e.Code == client.CodeNotFound && e.Kind == fetched || e.Code == client.CodeExpired && e.Spec != nil && s.keepsRefusals()
 }
 
 // checkHistory checks that one key's replies could have come from a single copy of the order.
@@ -170,9 +168,9 @@ func (j *judge) checkHistory(s *story) {
 			op.content = e.Spec.fingerprint()
 		}
 		if e.Spec != nil && e.Code == client.CodeTooLate {
-			op.binding = j.isBinding(s, e)
+			op.binding = s.keepsRefusals()
 			op.mayEcho = slices.ContainsFunc(s.replies, func(first *entry) bool {
-				unmodelled := first.unknown() || first.Code == client.CodeTooLate && !j.isBinding(s, first)
+				unmodelled := first.unknown() || first.Code == client.CodeTooLate && !s.keepsRefusals()
 				return unmodelled && first != e && first.Spec != nil && first.Spec.Revision >= e.Spec.Revision && first.Start <= e.End
 			})
 		}

@@ -14,7 +14,7 @@ func TestARevisionThatCameTooLateStaysRefused(t *testing.T) {
 	for name, c := range map[string]struct {
 		first, second   int
 		revision        uint64
-		version6, legal bool
+		version7, legal bool
 	}{
 		"it is saved":                {first: refused, second: saved, revision: 2},
 		"a lower one is saved":       {first: refused, second: saved, revision: 1},
@@ -23,10 +23,10 @@ func TestARevisionThatCameTooLateStaysRefused(t *testing.T) {
 		"a higher one is saved":      {first: refused, second: saved, revision: 3, legal: true},
 		"it is refused again":        {first: refused, second: refused, revision: 2, legal: true},
 		"its first refusal was lost": {first: unanswered, second: refused, revision: 2, legal: true},
-		"version 6 saves it":         {first: refused, second: saved, revision: 2, version6: true, legal: true},
+		"version 7 saves it":         {first: refused, second: saved, revision: 2, version7: true},
 	} {
 		w := new(world)
-		if c.version6 {
+		if c.version7 {
 			w.faults = []Fault{{Start: moment(1, 0), End: moment(118, 0), Upgrades: true}}
 		}
 		o := w.givenUp()
@@ -52,15 +52,15 @@ func TestARevisionThatCameTooLateStaysRefused(t *testing.T) {
 func TestARevisionThatHadExpiredStaysRefused(t *testing.T) {
 	for name, c := range map[string]struct {
 		expiresIn       uint64
-		version6, legal bool
+		version7, legal bool
 	}{
 		"it is saved":        {expiresIn: 20},
 		"an earlier one is":  {expiresIn: 15},
 		"a later one is":     {expiresIn: 25, legal: true},
-		"version 6 saves it": {expiresIn: 20, version6: true, legal: true},
+		"version 7 saves it": {expiresIn: 20, version7: true},
 	} {
 		w := new(world)
-		if c.version6 {
+		if c.version7 {
 			w.faults = []Fault{{Start: moment(1, 0), End: moment(118, 0), Upgrades: true}}
 		}
 		o := w.accept("k", 10)

@@ -295,17 +295,7 @@ func (j *judge) objectToReason(s *story, tag []*story) string {
 	return "the audit knows no such reason"
 }
 
-// reasonOf returns a try's reason as today's manual has it. Version 6 claimed no more by unincludable than a delay.
-func (j *judge) reasonOf(s *story) string {
-	began := s.sentAt
-	if s.signed() {
-		began = s.last.Attempts[0].SignedAt
-	}
-	if s.last.Reason == "unincludable" && began-j.slack(began) < j.upgradedAt {
-		return "delayed"
-	}
-	return s.last.Reason
-}
+func (*judge) reasonOf(s *story) string { return s.last.Reason }
 
 func unless(ok bool, objection string) string {
 	if ok {

@@ -102,7 +102,7 @@ type Fault struct {
 	// Hides means that an executor may not reach endpoints meanwhile. Endpoint narrows this, and Lags, to one.
 	Hides    bool `json:"hides,omitempty"`
 	Endpoint *int `json:"endpoint,omitempty"`
-	// Upgrades means that the cluster was at version 6 until End, and so called every delay unincludable.
+	// Upgrades means that the cluster was at version 7 until End.
 	Upgrades bool `json:"upgrades,omitempty"`
 	// Restarts means that every store and executor restarted, so that a fence may follow.
 	Restarts bool `json:"restarts,omitempty"`

@@ -175,6 +175,7 @@ func (j *judge) checkKey(s *story, tag []*story) {
 		return
 	}
 	j.checkViews(s)
+	j.checkRetriesShown(s)
 	if s.last != nil && s.last.FeeIncomplete && j.Loss.At == 0 && !j.Setup.Used && !j.metRecovery(s) {
 		j.violate(wrongShares, s.key, "it says that its fee may be incomplete, and no history was lost")
 	}

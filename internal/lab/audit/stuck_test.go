@@ -312,6 +312,7 @@ func TestACallThatIsOpenAtARestartHasOneTurnAndNoBlame(t *testing.T) {
 		"with no fence":   {true, false, 40, "delayed", false},
 	} {
 		w := &world{faults: []Fault{{Start: moment(3, 0), End: moment(4, 0), Restarts: c.restarts}}}
+		w.faults = append(w.faults, Fault{Start: moment(1, 0), End: moment(4, 0), Upgrades: true}) // Version 7 may blame no more than this one.
 		o := w.accept("k", 2, func(q *client.Request) { q.Once = true })
 		w.sign(o, original, 2).FeeCap = 200
 		w.sign(o, noop, c.noopIn)

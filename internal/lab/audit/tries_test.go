@@ -91,6 +91,8 @@ func TestTries(t *testing.T) {
 
 		{"one revert uses up a stop", lostOrder, func(w *world) { stopReverts(w, 0, client.NoRetries).mine(3, client.Failed, "reverted") }},
 		{"a stop's 0 is dropped", secondSlot, func(w *world) { w.run(stopReverts(w, client.NoRetries, 0).void(3, "reverted"), 20) }},
+		{"a stop shows a 0 that it was not sent", notLinearizable, func(w *world) { w.run(stopReverts(w, 0, client.NoRetries).void(3, "reverted"), 20) }},
+		{"a stop hides the 0 that it was sent", notLinearizable, func(w *world) { stopReverts(w, client.NoRetries, 0).mine(3, client.Failed, "reverted") }},
 		{"it is called undone, though no final block was", falseReason, func(w *world) {
 			w.givenUp(func(q *client.Request) { q.Once = true }).mine(102, client.Failed, "undone")
 		}},

@@ -22,6 +22,24 @@ func (k *checker) outwaitedUnverifiedBytes(r *record) bool {
 		source.down && source.spoiltAt != 0 && k.w.now >= max(source.spoiltAt, r.firstSent)+bytesPatience
 }
 
+func TestBadBytesThatHaveMendedExcuseNoLaterFailure(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		c.source.down, c.source.spoils = true, true
+		spec := fed(w.newOrder(c, 0), "others", "a")
+		w.submit(spec)
+		w.run(bytesPatience + 5*time.Second)
+		r := w.checker.record(spec.Key)
+		require(w.checker.outwaitedUnverifiedBytes(r), "30 s of bad bytes are no cause")
+		c.source.down = false
+		sound := fed(w.newOrder(c, 0), "others", "a")
+		w.submit(sound)
+		w.confirms(sound)
+		c.source.down = true
+		require(!w.checker.outwaitedUnverifiedBytes(r), "the checker would let the next bad bytes fail an order at once")
+		c.source.down = false
+	})
+}
+
 func onEitherRoute(t *testing.T, name string, run func(*world, *modelChain)) {
 	for route, option := range map[string]func(*world){"plain": func(*world) {}, "guarded": guarded} {
 		t.Run(name+"/"+route, func(t *testing.T) { scenario(t, publicPool, run, option) })

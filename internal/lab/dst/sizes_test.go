@@ -19,10 +19,13 @@ func membersOf(tx *transaction) int {
 	return len(carrier.Members)
 }
 
-// mayBeTooLarge reports whether an order is a carrier of several members, and blocks have lately ignored it, or such a one ahead of it in its lane.
+// mayBeTooLarge reports whether an order is a carrier of several members, and blocks have lately ignored it, or such a one that it has stood behind.
 func (k *checker) mayBeTooLarge(c *modelChain, o *order.Order) bool {
 	hasCompany := func(o *order.Order) bool { return o != nil && o.IsCarrier() && len(o.Manifest.Members) > 1 }
-	for slot := o.Slot(); hasCompany(o) && k.at(slot) != nil; slot.Nonce-- {
+	wasOpen := func(nonce order.Nonce) bool {
+		return c.since(o, func(b *block) bool { return b.nonces[keyOf(o.Signer)] <= nonce })
+	}
+	for slot := o.Slot(); hasCompany(o) && k.at(slot) != nil && wasOpen(slot.Nonce); slot.Nonce-- {
 		if hasCompany(k.at(slot)) && c.latelyIgnored(k.at(slot)) {
 			return true
 		}
@@ -158,6 +161,22 @@ func TestOtherTroubleTeachesNoSize(t *testing.T) {
 func carries(tx *transaction, spec *order.Spec) bool {
 	carrier, err := carried.Decode(tx.call.Data)
 	return err == nil && slices.ContainsFunc(carrier.Members, func(m carried.Member) bool { return slices.Equal(m.Call.Data, spec.Call.Data) })
+}
+
+func TestACarrierThatWasMinedLateExcusesNoLaterOnesEarlyNoop(t *testing.T) {
+	pacedScenario(t, publicPool, time.Second, func(w *world, c *modelChain) {
+		until := c.head.Number + 3
+		c.shunned = func(*transaction) bool { return c.head.Number < until }
+		carrierOf := func(specs []*order.Spec) *order.Order {
+			w.confirms(specs...)
+			return w.checker.at(w.seats(specs[len(specs)-1])[0].carrier.slot)
+		}
+		late := carrierOf(w.submitPlain(c, 10))
+		w.run(5 * time.Second)
+		prompt := carrierOf(w.submitPlain(c, 10))
+		require(len(prompt.Manifest.Members) > 1 && w.checker.mayBeTooLarge(c, late), "no carrier of several was ignored")
+		require(!w.checker.mayBeTooLarge(c, prompt), "the checker would let the later one have a no-op at once")
+	}, guarded, roomy, withKeys(1))
 }
 
 // The halves of a carrier that blocks pass over by chance may be mined with it, after receipts have changed what carriers are expected to use.

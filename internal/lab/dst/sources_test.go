@@ -34,7 +34,7 @@ type source struct {
 	fetches int
 	// spoils means that while it is down it gives spoilt bytes, and not an error.
 	spoils bool
-	// spoiltAt is when it first did.
+	// spoiltAt is since when it has given no good ones, or zero.
 	spoiltAt time.Duration
 	// ages means that while it is slow, its bytes are too old for the oracle by the time that they are mined.
 	ages bool
@@ -99,6 +99,8 @@ func (s *source) fetch(w *world, asker *host, queries []chain.Query) (whole []ch
 				s.spoiltAt = cmp.Or(s.spoiltAt, w.now)
 				fetched[feed] = chain.Fetched{Data: fmt.Append(nil, fetchMark, s.fetches, spoiltMark)}
 			}
+		} else {
+			s.spoiltAt = 0
 		}
 	}
 	whole, complete := chain.Complete(queries, fetched)

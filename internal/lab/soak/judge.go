@@ -365,7 +365,7 @@ func (c *court) judgeEnd(o *Order, e End) {
 		c.counts["stopped, and held for the recovery"]++
 	case e.Rearmed && (!c.allowsRearm(s, e) || o.noopsBefore(e) >= o.rearms() && e.isCharged()):
 		c.fails(o, "wrong_rearm", "%v", e)
-	case !e.Rearmed && o.Modern && o.failedInPassing(e) && (o.noopsBefore(e) < o.rearms() || e.Reason == "delayed"):
+	case !e.Rearmed && o.failedInPassing(e) && (o.noopsBefore(e) < o.rearms() || e.Reason == "delayed"):
 		c.fails(o, "not_tried_again", "%v", e)
 	}
 }
@@ -469,8 +469,7 @@ func (c *court) isTrue(o *Order, e End) bool {
 		if e.Reason == "delayed" && o.Kind == pulled && slices.ContainsFunc(s.calls, c.outlivedPrice) {
 			return true
 		}
-		mayBeUnsent := e.Reason == "delayed" || !o.Modern // Version 6 had one word for both.
-		return replaced(c.shunned) || mayBeUnsent && slices.ContainsFunc(s.calls, func(t *tx) bool { return c.keptBack(o, t) || c.held(t) >= deadline })
+		return replaced(c.shunned) || e.Reason == "delayed" && slices.ContainsFunc(s.calls, func(t *tx) bool { return c.keptBack(o, t) || c.held(t) >= deadline })
 	case "policy":
 		return replaced(func(t *tx, f Fault) bool { return f.Forbids && c.blocked(t) })
 	case "fenced", "nonce_taken":

@@ -92,7 +92,9 @@ func (w *world) outlive(block int) {
 
 // outwait has a call with a price block its lane until some second. An earlier call of its tag is mined in some block.
 func (w *world) outwait(second, block int) {
-	w.replaced(pulled, "delayed", second)
+	o := w.replaced(pulled, "delayed", second)
+	o.Ends[0].Rearmed, o.CancelSent = true, at(55)
+	o.Ends = append(o.Ends, End{Try: 1, Reason: "cancelled", Seen: at(56)})
 	w.sign(w.order(plain, ended("", 50)), 7, 4, block)
 	w.Faults = nil
 }
@@ -130,7 +132,7 @@ func (w *world) judge() []string {
 // replaced is an order whose call gave way to a no-op in some second, while miners shunned it.
 func (w *world) replaced(k kind, reason string, second int) *Order {
 	o := w.order(k, ended(reason, second+5))
-	o.Modern = false // At version 5 a no-op ends its order.
+	o.Modern = false // It is from before the upgrade.
 	w.Faults = append(w.Faults, Fault{Span: Span{at(4), at(60)}, Shunned: sender})
 	w.sign(o, 0, 5, 0)
 	w.sign(nil, 0, second, second+1)
@@ -147,7 +149,7 @@ func (w *world) wick(falseAt, upgraded int) {
 
 // behindShunned has the call behind those that miners ignore get a no-op in some second.
 func (w *world) behindShunned(second int) {
-	w.replaced(plain, "unincludable", 30)
+	w.replaced(plain, "unincludable", 30).Ends[0].Try = 3 // Its last.
 	w.sign(w.order(plain, ended("unincludable", 70)), shunnedCalls, 5, 0)
 	w.sign(nil, shunnedCalls, second, second+1)
 }
@@ -254,6 +256,8 @@ func TestTheJudgeFindsEachPlantedViolationAndNothingElse(t *testing.T) {
 		{"a try past its rearm", "wrong_rearm", func(w *world) { ends := w.rearmed().Ends; ends[0].Try, ends[1].Try = 2, 3 }},
 		{"a try before the last is final", "second_nonce", func(w *world) { w.triedAgainAt(31) }},
 		{"no second try", "not_tried_again", func(w *world) { w.replaced(plain, "unincludable", 30).Modern = true }},
+		{"nor before the upgrade", "not_tried_again", func(w *world) { w.replaced(plain, "unincludable", 30) }},
+		{"a call that no miner shunned is blamed before it", "untrue_reason", func(w *world) { w.replaced(plain, "unincludable", 55).Ends[0].Try, w.Faults = 3, nil }},
 		{"a false precondition", "false_check", func(w *world) { w.move(2, high, low); w.run(gated) }},
 		{"a false trigger", "false_check", func(w *world) { w.run(stop) }},
 		{"a call that reverts", "false_check", func(w *world) { w.run(unsound) }},

@@ -1,7 +1,6 @@
 package sweep
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -51,8 +50,8 @@ var nearTheMarket = []contest{
 	{name: "ceiling", cascades: 1, flood: true, ceiling: 2},
 }
 
-func (r run) requireFewNoops(t *testing.T, got tally) {
-	if got.noops > got.orders/1000 {
+func (r run) requireFewNoops(t *testing.T, got tally, known int) {
+	if got.noops > max(got.orders/1000, known) {
 		t.Errorf("%s: %d of %d orders were given up", r.title(), got.noops, got.orders)
 	}
 }
@@ -65,9 +64,7 @@ func TestLimitsNearTheMarket(t *testing.T) {
 				r := run{contest: c, rules: rules, lift: presetLifts[rules.Name], shards: *shards}
 				got := r.play()
 				t.Logf("%s %s: %+v", c.name, rules.Name, got)
-				if !slices.Contains(losesTries, r.title()) {
-					r.requireFewNoops(t, got)
-				}
+				r.requireFewNoops(t, got, losesTries[r.title()])
 				if got.landed < got.orders*3/4 || got.urgentSoon < got.urgent/2 {
 					t.Error("too few have landed")
 				}

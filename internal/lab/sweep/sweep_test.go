@@ -214,12 +214,13 @@ func TestMarkets(t *testing.T) {
 				r := run{contest: c, rules: rules, lift: cmp.Or(*lift, presetLifts[rules.Name]), shards: *shards}
 				trials := r.trials()
 				t.Log(r.report(trials))
-				if !slices.Contains(losesTries, r.title()) {
-					r.requireNoNoops(t, trials)
+				r.requireNoopsWithin(t, trials, losesTries[r.title()])
+				if slices.Contains(lateByLostTries, r.title()) { // Their other targets stand.
+					for i := range trials {
+						trials[i].noops, trials[i].time = 0, 0
+					}
 				}
-				if !slices.Contains(lateByLostTries, r.title()) {
-					r.requireTargets(t, trials)
-				}
+				r.requireTargets(t, trials)
 			})
 		}
 	}
@@ -227,8 +228,8 @@ func TestMarkets(t *testing.T) {
 
 func (r run) title() string { return r.name + "/" + r.rules.Name }
 
-func (r run) requireNoNoops(t *testing.T, trials []trial) {
-	if i := slices.IndexFunc(trials, func(t trial) bool { return t.noops > 0 }); i >= 0 {
+func (r run) requireNoopsWithin(t *testing.T, trials []trial, most int) {
+	if i := slices.IndexFunc(trials, func(t trial) bool { return t.noops > most }); i >= 0 {
 		t.Errorf("%s: in market %d, %d orders were given up", r.title(), trials[i].Seed, trials[i].noops)
 	}
 }
