@@ -1,0 +1,63 @@
+# The changed judges, read for version 8
+
+A changed fault test must be as strict as the old one, and someone who did not write it must check that. A second reader, a model, read the changes from 713c57ee to fe63e71e: the audit, the simulation, the sweep, the soak, most of the cores' tests, and the manual's promises.
+Of the TypeScript provider's tests it compared only the titles. It did not read the changes to `ahead_test.go` and `max_gas_test.go`.
+
+## Looser than the manual, and tightened
+
+Each of the first five has a planted violation, which the judge passed before.
+
+| Judge | What it let through | Now |
+|---|---|---|
+| The audit | Until an upgrade ended, a forgotten refusal and a false `unincludable`. Those were version 6's faults, and an upgrade now starts from 7. | Both excuses are gone. |
+| The soak | An order from before the upgrade could lack its further try, or be blamed for a delay. That was for versions 5 and 6 too. | The same rules hold for every order. |
+| The audit | A stop's `retry_reverts` of 0 could be shown unasked, or hidden, since fingerprints overlook it. | `checkRetriesShown` |
+| The simulation's `mayBeTooLarge` | It went back through the lane's whole past. One carrier that had been mined two blocks late excused every early no-op of that lane for a minute. | Only a carrier that this one has stood behind counts. |
+| The simulation's `outwaitedUnverifiedBytes` | Its 30 s ran from the source's first bad bytes ever, even if good ones had come since. | Good bytes end the count. |
+| The sweep | Seven runs had no bound on their no-ops, and two had none on cost. Bug 385's expected failure is content if any one of them fails. | Each is held to today's count, and to its cost. |
+
+## Still looser
+
+- **Early no-ops for size.** Both judges allow one after two blocks, which is 0.4 s on quick ones. The manual allows that only once a size has been learnt, and otherwise asks for 3 s. They also excuse any carrier of several behind the ignored one, whatever its size.
+  Both describe Kestrel's rule, and not a promise. The promise would be that a chain which takes every size gets no such no-op, and only `TestOtherTroubleTeachesNoSize` comes near that. The harm is bounded, since such a no-op is `delayed`, and an order with `once` rides alone.
+- **The audit's `overhead`** allows a member its gas limit and its used gas once more, even with no conditions, and even if it is from version 7. So it can miss a `fee_limit` that comes a try too soon.
+- **The soak sends no guarded, chained or appended order, and no priority, while builds are mixed.** It still treats the last release as version 5 there, and refuses `--guard` with `--released`.
+- **The sweep's C3 on Ethereum and Base has no bound on time.** Its rig gives an order one try. Dropping the assertions was honest, since they had run version 4's rules. But it shows that up to 237 orders lose a try to a spike under the presets' ceilings.
+- **A provider's wait that polls only for a lost call's transaction** has lost its test.
+
+## Rightly changed
+
+| Change | Why it is right |
+|---|---|
+| [Bug 507](bug-507-one-endpoint-halts-a-restart.md)'s halt needs two pools | The old test demanded the bug. It keeps its assertions for two pools, and a new one has the case of one. The promise is smaller, and the guarantees say so. |
+| [Bug 436](bug-436-an-estimate-restarts-the-count.md)'s three tests | They follow the decided rule. Every try must still end as `delayed`, the line must clear in one block, and the base fee has a case of its own. |
+| 30 s for a source with no update call | It is the decided rule, and is tested from both sides. |
+| Orders behind a low cap on gas, or an untested price, wait | The new tests ask that they are neither signed nor failed. |
+| `undone`, `fee_incomplete`, and tests of versions below 7 | They follow decided rules. The simulation is stricter about `delayed` than it was. |
+| The follower's tests | They had tested a path that only version 5 used. One allows three passes for one, which is within the sweep's stated time. |
+| The five testers' scripts that were copied for version 8 | Each still judges the same trades. |
+
+## The limits
+
+| Bug | Does the argument hold? | Does a test hold the bound? |
+|---|---|---|
+| 24 | Yes, for a sender that only reads. A no-op before each order would close it, as its page says. | Yes, both ways out |
+| 375 | Yes | Yes, for a lost call that is mined |
+| 215 | Yes for a reorg, and for a lane that cannot be fenced. **The short fence on anvil and the simulator is a choice,** and still doubles a key there. | For the reorg. The expected failure for the short fence is gone. |
+| 79 | Yes | **Not the times.** The 20 ms, 100 ms and one second come from the code. The tests hold the refusal and the later halt. |
+| 105 | Until the call is mined. **The 3 s after that are a choice,** as its page says. | Yes |
+| 299 | For a wait of some length. **That a new leader starts it again is a choice,** though the guarantees list it under what no sender can do. Elections under 30 s apart leave it with no bound. | Under one leader only |
+
+## The manual
+
+Beside those limits and the decided rules, the guarantees promise less than version 7's in two places. Both need a rollback of every disk.
+
+- A chain's orders can run again if the kept state is from before any lane had started. That is what is left of bug 376, which is called fixed.
+- So can those of a lane that was paused, or waited to be accepted, before it started.
+
+The fourth promise still says that a no-op comes after 25 s, where a carrier's can come after 3 s. No page says that carriers behind an ignored one get theirs with it. `docs/security.md` promises no less.
+
+## The ledger and mixed builds
+
+Every changed rule of the ledger that was read depends on version 8, or on a field that only version 8 sets. No message was found that a node of 713c57ee would misread. That is from reading alone.
+One guess was wrong: `Spec` and `Event` have grown, and the ledger uses their sizes, but only for a store's own caches and pages.
