@@ -61,3 +61,13 @@ The fourth promise still says that a no-op comes after 25 s, where a carrier's c
 
 Every changed rule of the ledger that was read depends on version 8, or on a field that only version 8 sets. No message was found that a node of 713c57ee would misread. That is from reading alone.
 One guess was wrong: `Spec` and `Event` have grown, and the ledger uses their sizes, but only for a store's own caches and pages.
+
+## Runs with the tightened judges
+
+The whole simulation and the sweep pass. So does a soak of two minutes from 713c57ee, at 100 orders a second.
+
+**The chaos scenario `mixed` failed once through a guard,** in its rollback, by a rule that was not changed. The audit said `ended_before_final` of seven tries, and the five that it listed were in one carrier. They were shown as void 19 s before that carrier's time had passed.
+Its record was not kept. Two more runs of that rollback passed, as did one of 713c57ee, so the cause is not proved.
+
+The audit is probably at fault. If a snapshot holds an open carrier and a lost no-op takes its nonce, its tries end as `fenced`, with no outcome. `view.lapsed` takes such a try for one that has lapsed, and `lapsedAt` does not count a used nonce, though the manual does.
+It was left as it is, since a judge should not be loosened on a guess.

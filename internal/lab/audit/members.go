@@ -249,7 +249,7 @@ func (j *judge) objectToSkip(s *story, outcome carried.Outcome) string {
 		carried.UpdateFailed: "precondition_failed", carried.ConditionFalse: "precondition_failed", carried.ConditionUnread: "precondition_failed",
 		carried.PostconditionFalse: "precondition_failed", carried.PostconditionUnread: "precondition_failed",
 	}[outcome]
-	return unless(j.reasonOf(s) == cmp.Or(reason, "delayed"), "the guard logged "+outcome.String())
+	return unless(s.last.Reason == cmp.Or(reason, "delayed"), "the guard logged "+outcome.String())
 }
 
 // checkMembersCause is checkOwnCause for an order that has failed in a carrier. Neither a skip nor another member may be the cause.

@@ -236,7 +236,7 @@ func (j *judge) objectToReason(s *story, tag []*story) string {
 	r, isNoop, own := s.mined()
 	// decided is the latest that the reason can have been found.
 	decided := s.endedBy
-	switch reason := j.reasonOf(s); {
+	switch reason := s.last.Reason; {
 	case reason == "reverted":
 		return unless(own && !isNoop && r.reverted, "no canonical block holds a reverted call of its own")
 	case reason == "nonce_taken":
@@ -260,7 +260,7 @@ func (j *judge) objectToReason(s *story, tag []*story) string {
 		}
 		decided = min(decided, s.chain.blocks[r.at].made)
 	}
-	switch j.reasonOf(s) {
+	switch s.last.Reason {
 	case "cancelled":
 		return unless(j.cancelAsked(s), "nobody had cancelled it")
 	case "expired":
@@ -294,8 +294,6 @@ func (j *judge) objectToReason(s *story, tag []*story) string {
 	}
 	return "the audit knows no such reason"
 }
-
-func (*judge) reasonOf(s *story) string { return s.last.Reason }
 
 func unless(ok bool, objection string) string {
 	if ok {

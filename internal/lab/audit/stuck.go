@@ -41,9 +41,9 @@ func (j *judge) objectToGivingUp(s *story) string {
 	objection := fmt.Sprintf("its lane had never stood still for %s when it was given up", leastStuck)
 	first, reopened := s.chain.openBetween(s.last.Signer, signed-slack, gaveUp)
 	stood := time.Duration(slack) + journalLag
-	withheld := j.reasonOf(s) != "unincludable" && j.awaitedTag(s, gaveUp)
+	withheld := s.last.Reason != "unincludable" && j.awaitedTag(s, gaveUp)
 	outOfTime := s.wasSent() && stood+time.Duration(gaveUp-signed) >= min(leastDeadline, GapLimit-2*s.chain.Slot)
-	if j.reasonOf(s) != "unincludable" && (outOfTime || j.stayedUnfired(s, gaveUp) || s.mayBeTooLarge(signed-slack, gaveUp+slack) || s.outlivedItsPrice(gaveUp+slack)) {
+	if s.last.Reason != "unincludable" && (outOfTime || j.stayedUnfired(s, gaveUp) || s.mayBeTooLarge(signed-slack, gaveUp+slack) || s.outlivedItsPrice(gaveUp+slack)) {
 		return ""
 	}
 	least := j.leastWait(s, signed, gaveUp)
@@ -119,7 +119,7 @@ func (s *story) outlivedItsPrice(by int64) bool {
 
 // leastWait returns how long a call's lane must have stood still.
 func (j *judge) leastWait(s *story, signed, gaveUp int64) time.Duration {
-	if j.reasonOf(s) != "unincludable" && j.restartedBetween(signed, gaveUp) && s.isAheadOfAFence() { // It held up its whole chain.
+	if s.last.Reason != "unincludable" && j.restartedBetween(signed, gaveUp) && s.isAheadOfAFence() { // It held up its whole chain.
 		return leastAheadOfFence
 	}
 	return min(leastStuck, max(GapLimit-3*s.chain.Slot, leastStuck-time.Second)) // Three blocks of 12 s may come in just over 24 s.
@@ -139,7 +139,7 @@ func (s *story) isAheadOfAFence() bool {
 func (j *judge) objectToItsPlace(s *story, signed, gaveUp int64) string {
 	slack := j.slack(gaveUp) + j.slack(signed)
 	hadItsTurn := s.hadItsTurn(signed, gaveUp+j.slack(gaveUp))
-	if j.reasonOf(s) == "unincludable" {
+	if s.last.Reason == "unincludable" {
 		return unless(hadItsTurn && s.wasSent(), "no miner could have taken it")
 	}
 	return unless(hadItsTurn || s.hadAnObstacle(signed-slack, gaveUp+slack) || s.stoodInALine(signed, gaveUp+slack),
