@@ -92,6 +92,9 @@ var build = sync.OnceValues(func() (string, error) {
 		}
 	}
 	built := filepath.Join(root, "bin", "kestrel-faults")
+	if strings.Contains(os.Getenv("GOFLAGS"), "-race") { // Plain tests may run at the same time.
+		built += "-race"
+	}
 	if err := os.MkdirAll(filepath.Dir(built), 0o755); err != nil {
 		return "", err
 	}
