@@ -71,3 +71,17 @@ The tests of remembered simulations, and those that expected a rerun to go on, w
 - A run's first send takes five listings, a cancellation, and a probe of two writes. Each further shard adds three listings and a probe, unless the job has a tag. A later send takes two requests before its wait.
 - A job leaves one or two cancelled keys, which show in events and webhooks.
 - The client lost 1,217 lines and gained 1,004. I had expected it to shrink by 900, but steps, the probe and [the fix of bug 221](bug-221-sends-out-of-order.md) are new.
+
+## What its tester found
+
+An independent tester, a model, found six faults in steps on real processes. No step ran twice through 35 kills, 16 reorgs and a rollback.
+
+| Fault | Mend |
+|---|---|
+| A step returned before the script's endpoint had its block. With that half a second behind, "buy 10, then trim to 4" ended at 14. | It waits for `eth_blockNumber` to get there, also if an earlier run made it. |
+| Two seconds of resets inside a function were saved as the step's failure, and a fallback then sold at market. | A function that throws has failed only if its last failed request through `via` was a revert or a refusal. Its own errors cannot be told from an outage, so they save nothing. |
+| One name on two chains returned the first chain's order. | Refused |
+| A mistyped field named three steps "pay undefined", and one payee was paid. | `undefined`, `null` and `NaN` are refused in a name. |
+| viem's words hid the cause of a refusal, and a bad job name got the code of a bad token. | The refusal is the cause, and names are checked first. |
+
+Its author had also noted that a cancelled try went again while the step had tries left. That undid an operator's cancellation, so it now ends the step.

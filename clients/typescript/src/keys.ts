@@ -41,6 +41,7 @@ export class Keys {
     if (!/^[^{]*($|\{[^}]+\})/.test(job)) throw new TypeError("the job's first { must open a tag, as in {desk}");
     if (job !== job.trim())
       throw new TypeError("the job's name starts or ends with a space, so it would be another job");
+    if (/[^ -.0-~]/.test(job)) throw new TypeError("a job's name starts its keys, so it is printable ASCII without /");
     this.#kestrel = kestrel;
     this.#tagged = job.includes("{");
     this.job = job;

@@ -107,7 +107,9 @@ export class KestrelProvider implements Eip1193Provider {
     if (typeof send !== "function") throw new TypeError("a step needs a function that sends its call");
     const { final = false } = this.#config;
     const step = new Step(this.#job, name, options, {
-      run: (sendCall) => send({ request: this.#serve(sendCall) }),
+      run: (sendCall, failed) => send({ request: this.#serve(sendCall, failed) }),
+      shows: async (block) => Number(await this.#endpoint.read<Hex>("eth_blockNumber", []).catch(() => -1)) >= block,
+      chainId: this.#config.chainId,
       turn: this.#nextTurn(),
       once: this.#sender.once && !final, // Nothing follows a step before it has returned.
       final,
@@ -138,11 +140,12 @@ export class KestrelProvider implements Eip1193Provider {
     return this;
   }
 
-  #serve(send: (call: Call) => Promise<Hex>): Eip1193Provider["request"] {
+  #serve(send: (call: Call) => Promise<Hex>, failed?: (error: unknown) => void): Eip1193Provider["request"] {
     return async ({ method, params }) => {
       try {
         return await this.#answer(method, Array.isArray(params) ? params : [], send);
       } catch (cause) {
+        failed?.(cause);
         throw providerError(cause);
       }
     };

@@ -1,8 +1,9 @@
 // A step is one call with a name. Its tries have keys that any run can derive, and share an `oco` set, so it has at most one effect.
+import { isRevert } from "./endpoint.ts";
 import { ConflictError, KestrelError } from "./errors.ts";
 import { handleOf, type Job, judged, sendError } from "./job.ts";
 import { type Call, digest } from "./keys.ts";
-import { codes, ProviderError, StepFailedError, unknownError } from "./provider-errors.ts";
+import { codes, isLastTry, ProviderError, StepFailedError, unknownError } from "./provider-errors.ts";
 import { pause } from "./time.ts";
 import type { Turn } from "./turns.ts";
 import type { Condition, Hex, NewOrder, Order } from "./types.ts";
@@ -18,8 +19,11 @@ export interface StepOptions {
 
 /** What a provider lends to a step. */
 export interface StepSender {
-  /** Runs the script's function, whose sends go to `send`. */
-  run(send: (call: Call) => Promise<Hex>): unknown;
+  /** Runs the script's function. Its sends go to `send`, and `failed` hears of each of its requests that fails. */
+  run(send: (call: Call) => Promise<Hex>, failed: (error: unknown) => void): unknown;
+  /** Whether the script's reads show a block yet. */
+  shows(block: number): Promise<boolean>;
+  chainId: number;
   turn: Turn;
   once: boolean;
   final: boolean;
@@ -30,12 +34,16 @@ const maxTries = 16;
 const pollMs = 250;
 /** How much of its name a step's key shows. */
 const labelLength = 32;
+/** This leaves room in a key for the rest of a step's. */
+const longestJob = 140;
 
 /** Spellings that look alike or name the same address are one name, since a second name would make the call again. */
 function normal(name: string): string {
   if (typeof name !== "string" || !name.trim())
     throw new TypeError("a step's name and `oco` are strings, and not empty");
-  if (name.includes("[object ")) throw new TypeError(`"${name}" has an object in it, so it would name other steps too`);
+  const [slip] = name.match(/\[object |\b(undefined|null|NaN)\b/) ?? [];
+  if (slip)
+    throw new TypeError(`"${name}" has "${slip}" in it, as a mistyped value gives, so it would name other steps too`);
   const spaced = name.normalize("NFC").trim().replace(/\s+/g, " ");
   return spaced.replace(/(?<![a-z\d])0x[\da-f]+(?![a-z\d])/gi, (hex) => hex.toLowerCase());
 }
@@ -57,6 +65,8 @@ export class Step {
       throw new TypeError(`a step has no option \`${unknown}\`: it has \`tries\`, \`preconditions\` and \`oco\``);
     if (!Number.isInteger(tries) || tries < 1 || tries > maxTries)
       throw new TypeError(`\`tries\` must be a whole number from 1 to ${maxTries}`);
+    if (job.keys.job.length > longestJob)
+      throw new TypeError(`a job that has steps needs a name of ${longestJob} characters at most`);
     this.#job = job;
     this.#name = normal(name);
     this.#set = oco === undefined ? ["step", this.#name] : ["oco", normal(oco)];
@@ -82,7 +92,7 @@ export class Step {
       if (!order.failure) return order;
       const all = await Promise.all(Array.from({ length: maxTries }, async (_, i) => saved.read(await this.#keyOf(i))));
       const next = all.findIndex((one, i) => one && (one.state === "confirmed" || i > number));
-      if (next < 0 && (number + 1 >= this.#tries || order.failure.reason === "superseded")) {
+      if (next < 0 && (number + 1 >= this.#tries || isLastTry(order))) {
         const cause = this.#thrown?.key === key ? this.#thrown.error : undefined;
         throw new StepFailedError(this.#name, number + 1, order, cause);
       }
@@ -96,7 +106,7 @@ export class Step {
     return `${home}step-${label}-${await digest(job, "step", this.#name, number)}`;
   }
 
-  /** Runs the function, and returns what the key then holds. If nothing has been saved, that is a failure. */
+  /** Runs the function, and returns what the key then holds. If nothing has been saved, and no outage can explain that, it is a failure. */
   async #try(key: string): Promise<Order> {
     const { keys, saved, running } = this.#job;
     if (saved.hadFailed(key)) return keys.bar(key);
@@ -117,11 +127,17 @@ export class Step {
       return handleOf(key);
     };
 
+    let lastError: unknown;
+
     running.push(this.#name);
     try {
-      await this.#sender.run(send);
+      await this.#sender.run(send, (error) => {
+        lastError = error;
+      });
     } catch (error) {
-      this.#thrown = { key, error };
+      const wasRefused = lastError instanceof ProviderError && lastError.code === codes.rejected;
+      this.#thrown = { key, error: wasRefused ? lastError : error }; // viem puts its own words on a refusal.
+      if (!wasRefused && !isRevert(lastError)) now.unsure ??= error ?? "its function threw";
     }
     running.splice(running.indexOf(this.#name), 1);
     now.open = false;
@@ -153,14 +169,16 @@ export class Step {
     }
   }
 
-  /** Waits until an order has succeeded or failed. */
+  /** Waits until an order has failed, or has succeeded in a block that the script's next read will see. */
   async #end(found: Order): Promise<Order> {
-    const { final } = this.#sender;
+    const { final, chainId } = this.#sender;
+    if (found.chainId && Number(found.chainId) !== Number(chainId))
+      throw refusal(`the job has a step "${this.#name}" on chain ${found.chainId}, so give this one another name`);
     this.#adopt(found);
     for (; ; await pause(pollMs)) {
       const order = judged(await this.#job.saved.wait(found.key, { state: final ? "confirmed" : "included" }));
       const succeeded = order.state === "confirmed" ? !(final && order.undone) : order.outcome === "succeeded";
-      if (order.failure || succeeded) return order;
+      if (order.failure || (succeeded && (await this.#sender.shows(Number(order.blockNumber))))) return order;
     }
   }
 

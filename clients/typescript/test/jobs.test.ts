@@ -1,5 +1,9 @@
 // A job runs once, and its steps have at most one effect each, on a real cluster with two shards.
 import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer } from "node:http";
+import type { AddressInfo } from "node:net";
+import { text } from "node:stream/consumers";
 import { describe, test } from "node:test";
 import { encodeFunctionData, type Hex, sha256, stringToHex } from "viem";
 import {
@@ -17,7 +21,8 @@ import { ethers, viem } from "./players.ts";
 
 const dev = await startDevnet("--guard", "--shards", "2");
 const kestrel = new Kestrel(dev);
-const [chain] = dev.chains;
+const [chain, otherChain = assert.fail()] = dev.chains;
+const json = { "content-type": "application/json" };
 const lanes = (await kestrel.lanes()).filter(({ chainId }) => Number(chainId) === chain.chain_id);
 const signerOf = (shard: number) => ({ signer: lanes.find((lane) => lane.shard === shard)?.signer ?? assert.fail() });
 const [signer, other, guard] = [signerOf(0), signerOf(1), { guard: chain.guard ?? assert.fail() }];
@@ -223,6 +228,61 @@ describe("steps", { concurrency: true }, () => {
     assert.deepEqual(await desk.trades(kestrel), []);
   });
 
+  test("a function that an outage stops has not failed", async () => {
+    const desk = await tagged();
+    const unread = () => Promise.reject(new Error("connection reset"));
+    await assert.rejects(desk.run(kestrel, signer).step("a", unread), { code: 4900, message: /connection reset/ });
+    await desk.run(kestrel, signer).step("a", desk.buy("a"));
+    assert.deepEqual(await desk.trades(kestrel), ["a"]);
+  });
+
+  test("a step returns only once the script's endpoint has its block", async (t) => {
+    const desk = await tagged();
+    let [lags, asked, returned] = [true, 0, false];
+    const lagging = createServer(async (request, response) => {
+      const body = await text(request);
+      if (lags && JSON.parse(body).method === "eth_blockNumber" && ++asked) response.end(`{"result":"0x1"}`);
+      else response.end(await (await fetch(chain.rpc[0], { method: "POST", body, headers: json })).text());
+    }).listen(0, "127.0.0.1");
+    t.after(() => lagging.close());
+    await once(lagging, "listening");
+    const rpc = `http://127.0.0.1:${(lagging.address() as AddressInfo).port}`;
+    const provider = new KestrelProvider(kestrel, { chainId: chain.chain_id, rpc, job: desk.job, ...signer });
+    const step = provider.step("a", desk.buy("a")).finally(() => {
+      returned = true;
+    });
+    await until("three readings of the head", () => returned || asked >= 3);
+    assert.equal(returned, false);
+    lags = false;
+    await step;
+  });
+
+  test("a step that somebody cancels does not go again", async () => {
+    const desk = await tagged();
+    const elsewhere = { chainId: otherChain.chain_id, rpc: otherChain.rpc[0], job: desk.job, ...signer };
+    await kestrel.setChain(otherChain.chain_id, { mode: "draining" });
+    const step = new KestrelProvider(kestrel, elsewhere).step("a", desk.buy("a"), { tries: 3 });
+    const ended = assert.rejects(step, { ...failed, message: /cancelled/ });
+    const queued = async () => (await kestrel.list(`${desk.job}:step-`, { state: "queued" }).next()).value;
+    await kestrel.cancel((await until("its order", queued)).key);
+    await kestrel.setChain(otherChain.chain_id, { mode: "active" });
+    await ended;
+    await assert.rejects(new KestrelProvider(kestrel, elsewhere).step("a", notRun, { tries: 4 }), failed);
+  });
+
+  test("a name that another chain's step has, or that a mistake has made, is refused", async () => {
+    const desk = await tagged();
+    const job = desk.run(kestrel, signer);
+    await job.step("a", desk.buy("a"));
+    const elsewhere = { chainId: otherChain.chain_id, rpc: otherChain.rpc[0], ...signer };
+    await assert.rejects(new KestrelProvider(kestrel, { ...elsewhere, job }).step("a", notRun), /another name/);
+    for (const slip of [undefined, null, Number.NaN]) await assert.rejects(job.step(`pay ${slip}`, notRun), /mistyped/);
+    for (const name of ["2027/03", "märz"])
+      assert.throws(() => new KestrelProvider(kestrel, { ...elsewhere, job: name }), /job's name/);
+    const long = new KestrelProvider(kestrel, { ...elsewhere, job: tag + "x".repeat(170) });
+    await assert.rejects(long.step("a", notRun), /140 characters/);
+  });
+
   test("a function's second send is refused, and the step says so", async () => {
     const desk = await tagged();
     const twice = (via: Eip1193Provider) => Promise.allSettled([desk.buy("a")(via), desk.buy("b")(via)]);
@@ -256,7 +316,7 @@ describe("steps", { concurrency: true }, () => {
   test("`tries` counts the tries of all runs", async () => {
     const desk = await tagged();
     let tries = 0;
-    const fail = () => Promise.reject(new Error(`try ${++tries}`));
+    const fail = () => ++tries;
     for (const most of [2, 2, 3, 1])
       await assert.rejects(desk.run(kestrel, signer).step("a", fail, { tries: most }), failed);
     assert.equal(tries, 3);
