@@ -17,13 +17,19 @@ func (v *view) lapsed() bool {
 
 func (s *story) lapsed() bool { return s.whole != nil && s.last.lapsed() }
 
-// lapsedAt returns when a final block first showed that the guard would skip a try: another had used its ticket, or its time had passed.
+// lapsedAt returns when a final block first showed that a try could not run: another had used its ticket, its time had passed,
+// or a transaction that its journal lacks had used its nonce.
 func (s *story) lapsedAt() int64 {
 	var at int64 = never
 	if r, _, own := s.whole.mined(); own && r.succeeded && sharesTicket(s, s.whole, ownTicket, ownTicket) {
 		at = s.whole.finalAt()
 	}
 	f := s.chain
+	if b, used := f.usedIn(s.last.Signer, s.last.Nonce); used {
+		if _, _, own := s.mined(); !own {
+			at = min(at, b.final)
+		}
+	}
 	until := f.blocks[f.byHash[s.last.Attempts[0].CheckedHash]].timestamp + shortestCarrier
 	if m := s.member(); m != nil {
 		until = m.Until
