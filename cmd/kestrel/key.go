@@ -76,7 +76,7 @@ func printAdded(key config.Key, options setup.KeyOptions, next string) {
 	if options.NamedOnly {
 		next += "\nIt sends only the orders that name it. To let it send any token's, delete named_only from its [[key]] table."
 	}
-	fmt.Fprintf(os.Stderr, "Added a key to shard %d. %s\nNodes take it up without a restart. If you use a guard, `kestrel guard` prints the call that lists it. Then fund this address:\n", key.Shard, next)
+	fmt.Fprintf(os.Stderr, "Added a key to shard %d. %s\nNodes take it up without a restart. Where the key has been used, its lane waits for `kestrel key accept`. If you use a guard, `kestrel guard` prints the call that lists it. Then fund this address:\n", key.Shard, next)
 	fmt.Println(key.Address)
 }
 
@@ -91,11 +91,7 @@ func (c *keyImportCmd) Run(parent *keyCmd) error {
 	if err != nil {
 		return err
 	}
-	if err := c.add(parent.Config, private, c.options(false)); err != nil {
-		return err
-	}
-	fmt.Fprintln(os.Stderr, "On each chain where it has been used, its lane waits for `kestrel key accept`. `kestrel status` prints that command.")
-	return nil
+	return c.add(parent.Config, private, c.options(false))
 }
 
 type keyAcceptCmd struct {

@@ -67,7 +67,7 @@ const doubtAdvice = "Shard %d is halted: %s. If its stores' disks may have been 
 	"Otherwise ask again once that transaction is mined or dropped."
 
 const uncomparedAdvice = "Every store of shard %d has restarted, and chain %d has yet to show whether they lost data. If their disks may have been rolled back, run `kestrel recover begin`. " +
-	"Otherwise ask again in a few blocks. The chain must be reachable and not paused for that."
+	"Otherwise ask again in a few blocks. The chain must be reachable and not paused for that, and no lane may wait as `used_key`: `kestrel status` names such a lane, and the `kestrel key accept` that ends its wait."
 
 const unwatchedAdvice = "Some lanes are unwatched, so `kestrel recover resume` is refused: their lost transactions may not be listed, or may still be mined. " +
 	"If a key or chain that the lost history may have used is missing from the configuration, put it back, with funds for its fence, and ask again. " +

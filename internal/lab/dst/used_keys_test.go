@@ -160,6 +160,9 @@ func TestARollbackToBeforeAChainStartedTradesNoKeyTwice(t *testing.T) {
 		require(w.viewOf(used).Health == wire.UsedKey && strings.Contains(w.viewOf(unused).Detail, used.String()), "the lanes are:%s", lazy(w.describe))
 		view := w.leader().running.leader.Overview()
 		require(view.Chains[1].Health == wire.UsedKey && strings.Contains(fmt.Sprint(view.Warnings), used.String()), "the chain is %s: %v", view.Chains[1].Health, view.Warnings)
+		w.configure(wire.Configure{Lane: used, Mode: order.Paused})
+		w.run(time.Minute)
+		require(w.attempts(lost) == 0, "a repeat is signed once the used lane is paused")
 	})
 	if failure != "" {
 		t.Error(failure)

@@ -76,7 +76,7 @@ var Meanings = map[wire.WarningKind]Meaning{
 	wire.ChainNotCompared: {
 		Urgent: true,
 		Why:    "Every store has restarted, and the journal may have lost calls. This chain signs no new order until it has been read, and no-ops have used the nonces that such calls could have.",
-		Advice: "This should end within a few blocks. If not, mend the chain's endpoints, or the lane that is named. If no store was restored from an old disk, you may instead pause a lane that has not started.",
+		Advice: "This should end within a few blocks. If not, mend the chain's endpoints, or the lane that is named. If no store was restored from an old disk, you may instead accept the nonce of a `used_key` lane, or pause another that has not started.",
 	},
 	wire.ShardSilent: {
 		Why:    "Another shard is down, behind or recovering. A person may have sent an order's call from one of its addresses, so some orders wait.",

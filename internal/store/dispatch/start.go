@@ -34,5 +34,6 @@ func (l *Leader) whyUnstarted(ln *laneState) (_ wire.Health, detail string) {
 // awaitsStart reports whether a restart waits for a lane that has no first nonce to fence from. A lost history may have added its key, and
 // then it is the lost calls that keep it from starting. One that already waited for an operator holds up no lane that traded beside it.
 func (l *Leader) awaitsStart(ln *laneState) bool {
-	return ln.configured && !ln.state.Started && ln.state.Mode != order.Paused && !l.ledger.WaitedBeforeRestart(ln.id)
+	passedOver := ln.state.Mode == order.Paused && l.ledger.UsedNonce(ln.id) == 0
+	return ln.configured && !ln.state.Started && !passedOver && !l.ledger.WaitedBeforeRestart(ln.id)
 }

@@ -81,13 +81,15 @@ func TestALaneStartsOnlyAtTheNonceThatWasAccepted(t *testing.T) {
 func TestAnUnusedKeyWaitsForAUsedOneOnlyOnANewChain(t *testing.T) {
 	for name, goOn := range map[string]func(*rig){
 		"it is accepted": func(r *rig) { r.accept(newB, 3) },
-		"it is paused":   func(r *rig) { r.do(ledger.Op{Configure: &wire.Configure{Lane: newB, Mode: order.Paused}}) },
 		"it is removed":  func(r *rig) { r.do(ledger.Op{KeyMove: &ledger.KeyMove{Lane: newB, To: order.Retired}}) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, ledger.Format, true)
 			r.do(ledger.Op{AddLanes: []order.LaneID{newB}})
 			r.startChain(2, 0)
+			r.readNewLanes(0, 3)
+			r.awaits(newA, newB)
+			r.do(ledger.Op{Configure: &wire.Configure{Lane: newB, Mode: order.Paused}}) // That is not enough.
 			r.readNewLanes(0, 3)
 			r.awaits(newA, newB)
 			goOn(r)
