@@ -11,8 +11,8 @@ import (
 // one for each core in every such package at once, and they would starve each other of heartbeats.
 // A small machine starts the fewest. -parallel still overrides this.
 func Main(m *testing.M, fewest int) {
-	const clustersPerEightCores = 5 // One mostly waits, and uses about a quarter of a core.
-	if err := flag.Set("test.parallel", strconv.Itoa(max(fewest, runtime.GOMAXPROCS(0)*clustersPerEightCores/8))); err != nil {
+	const coresPerCluster = 2 // One mostly waits, and uses about a quarter of a core.
+	if err := flag.Set("test.parallel", strconv.Itoa(max(fewest, runtime.GOMAXPROCS(0)/coresPerCluster))); err != nil {
 		panic(err)
 	}
 	m.Run()
