@@ -449,3 +449,4 @@ Each has who found it, its cause, its fix and what that cost. The manual lists [
 | [561](bug-561-a-lost-verdict.md) | A guarded order with a `max_fee` traded after its last try had failed |
 | [562](bug-562-slow-passes-stop-the-sweep.md) | While passes took a second, a move stopped the sweep |
 | [563](bug-563-rare-storms.md) | Storms that still fail on new seeds |
+| [591](bug-591-elections-prolong-a-refused-order.md) | Elections keep a refused order with `append` alive |

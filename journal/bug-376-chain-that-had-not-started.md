@@ -23,3 +23,8 @@ Recording a lane's first nonce before it trades is no help, since the snapshot i
 No rule that reads only the chain and the kept state can tell the two histories apart, so Kestrel now [asks the operator](used-keys.md). Both tests became cases of `TestAUsedKeyWaitsForAnOperatorWhateverCameBefore`.
 
 A key that the lost history both added and removed is still not read. That has no fix, since nothing that is left holds its address, and is a limit in the guarantees.
+
+## What is still open
+
+[Used keys](used-keys.md) end every case in which a lost call has been mined, or two endpoints show it. A second reader, a model, noted that the rest had been stated as a limit, though nothing shows that no fix exists.
+A shard of which no lane had started takes its restart for a first start, and sends no fence. `TestOpenBug376ARollbackToBeforeAnyLaneStartedIsFenced` is expected to fail. Fencing it would charge every new cluster whose stores restart before its first block is read, which may be the right price. That was not tried.

@@ -1,0 +1,21 @@
+# CI in half the time
+
+**The problem.** CI took 28 minutes on 32 cores, and mostly waited. Its steps ran one after another, and `./test` ran twice, with five or six clusters that each use about a quarter of a core.
+
+**The rule that had to stay.** [Simulations starve tests that run in real time](ci-on-a-busy-host.md). So steps that take every core run together first, and those that mostly wait run together after them. No test was dropped, shortened or given more time.
+
+| Change | Before | After |
+|---|---|---|
+| The TypeScript tests' files side by side | 607 s, on eight cores | 118 s |
+| `./test` with 20 clusters at once | 445 s with six | 194 s, on eight cores |
+| The linters, the simulation and the pure packages' race tests together | One after another | 227 s |
+| The race detector's other packages in three groups, beside each other | Three packages at a time | 315 s, but 523 s for `./test` |
+| The plain tests beside the last instrumented clusters | After them | About 200 s of overlap |
+
+These are single runs, on a machine that had other work.
+
+**What failed.**
+
+- With all the race tests in one group of eight, the demo's test failed. `cmd/kestrel`, `devnet` and `bench` start clusters too, and took 700, 1,330 and 630 s of processor time under the detector. They now run two at a time.
+- With 16 chaos scenarios and 20 clusters at once, the plain step's first minute had 300 to 520 threads waiting for a core. `stuck-noop` failed: a fifth of its requests had no answer, and its no-op came 11 s late. It passed three of three runs alone, as did the release's. So there are 12 and 16, and the three packages above run earlier.
+- The instrumented and the plain nodes were built to one path. Side by side, a test could have linked to the wrong ones, so each has its own.
