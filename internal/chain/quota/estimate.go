@@ -75,6 +75,9 @@ type estimate struct {
 	// A passing trouble is then as likely as a limit.
 	onTrial bool
 	episode episode
+	// lapsed means that found is only remembered.
+	lapsed bool
+	calm   calm
 
 	borne   float64
 	borneAt time.Time
@@ -104,7 +107,7 @@ func (e *estimate) limit(now time.Time) float64 {
 
 func (e *estimate) grown(now time.Time) float64 {
 	age := now.Sub(e.foundAt).Seconds() / e.growth().Seconds()
-	if age >= lifetime {
+	if age >= lifetime || e.lapsed {
 		return 0
 	}
 	return headroom * e.found * math.Exp(0.1*age+0.3*age*age*age)
@@ -120,7 +123,18 @@ func (e *estimate) growth() time.Duration {
 	return growthTime
 }
 
-// add takes what has happened since the last call. No limit is taken to be under least.
+// take takes a round, which began at a time. No limit is taken to be under least.
+func (e *estimate) take(round tally, held demand, least float64, began, now time.Time) {
+	if e.lapsed {
+		e.recall(round, now.Sub(began), now)
+	}
+	e.add(round, least, now)
+	if e.lapses(round, held, now) && e.grown(now) > 0 {
+		e.lapsed, e.phase, e.since, e.tally, e.flow = true, watching, now, tally{}, 0
+	}
+}
+
+// add judges the refusals of a round.
 func (e *estimate) add(round tally, least float64, now time.Time) {
 	lasted := now.Sub(e.since)
 	e.tally = e.tally.plus(round)
@@ -163,7 +177,7 @@ func (e *estimate) measured(least float64, now time.Time) (next phase) {
 	case !known:
 		e.best = 0
 	}
-	foundAgain := known && max(e.flow/e.found, e.found/e.flow) <= alike
+	foundAgain := known && (e.grown(e.since) > e.found || !e.onTrial) && max(e.flow/e.found, e.found/e.flow) <= alike
 	e.onTrial = !foundAgain && e.flow <= alike*e.usual
 	e.found, e.best, e.foundAt, e.episode = e.flow, max(e.best, e.flow), now, episode{refusedAt: now}
 	return easing

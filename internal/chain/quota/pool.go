@@ -16,11 +16,13 @@ const (
 	// absence is how long an executor keeps its share without a report.
 	absence = 2 * time.Second
 	// leastCalls is the lowest limit that is ever learnt, in calls of eth_call a second.
-	leastCalls = 15
+	leastCalls = 1
 )
 
 // Pool is one endpoint's budget for a whole cluster.
 type Pool struct {
+	// chain is nil for a pool that stands alone.
+	chain    Pools
 	members  []*member
 	estimate estimate
 	// The round began at roundAt, and has seen round.
@@ -47,7 +49,7 @@ func (p *Pool) Hear(name string, use *wire.Use, now time.Time) wire.Share {
 	joins := i < 0
 	if joins {
 		if p.roundAt.IsZero() { // A new leader goes on from the last one's limit.
-			p.estimate, p.roundAt = estimate{found: use.Learnt, best: use.Learnt, foundAt: now}, now
+			p.estimate, p.roundAt = estimate{found: use.Learnt, best: use.Learnt, foundAt: now, calm: calm{refusedAt: now}}, now
 		}
 		i, p.members = len(p.members), append(p.members, &member{name: name, last: *use})
 	}
@@ -73,13 +75,20 @@ func (p *Pool) Hear(name string, use *wire.Use, now time.Time) wire.Share {
 func (p *Pool) endRound(least float64, now time.Time) {
 	lasted := now.Sub(p.roundAt).Seconds()
 	p.members = slices.DeleteFunc(p.members, func(m *member) bool { return now.Sub(m.heardAt) > absence })
+	var held demand
 	for _, m := range p.members {
+		waits := &m.last.Held
+		held.orders = held.orders || waits[Send] || waits[Urgent] || waits[Check]
+		held.reads = held.reads || waits[Follow] || waits[Sweep]
 		for kind := range Kinds {
 			m.use[kind] += (m.spent[kind]/lasted - m.use[kind]) * min(lasted/smoothing.Seconds(), 1)
 		}
 		m.spent = [Kinds]float64{}
 	}
-	p.estimate.add(p.round, least, now)
+	if p.chain.probesAnother(p, now) {
+		p.estimate.levelOff(p.roundAt, now)
+	}
+	p.estimate.take(p.round, held, least, p.roundAt, now)
 	p.roundAt, p.round = now, tally{}
 }
 

@@ -5,8 +5,6 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
-
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 )
 
 const step = 10 * time.Millisecond
@@ -69,12 +67,15 @@ func (c *cluster) work(i int, a *Account) {
 		c.unsent[i] -= int(c.request(a, Send, float64(50*a.Sends(c.unsent[i], c.now))) / 50)
 		return
 	}
-	orders, kind := min(a.Room(Check, a.OrderCalls(), c.gatherings[i], c.now), c.mostOrders), Check
+	room := a.Room(Check, a.OrderCalls(), c.gatherings[i], c.now)
+	orders, kind := min(room, c.mostOrders), Check
 	if i < c.urgent {
 		kind = Urgent
 	}
-	if orders == 0 {
+	if room == 0 { // As a lane's endpoints do, whether or not it has orders.
 		a.Hold(Check, c.now)
+	}
+	if orders == 0 {
 		return
 	}
 	c.gatherings[i] = 0
@@ -252,8 +253,7 @@ func TestRefusalsAtTheLimitAreNotTakenForRandomOnes(t *testing.T) {
 	}
 }
 
-func TestOpenBug477AQuotaOfAFewCallsASecondIsLearnt(t *testing.T) {
-	knownbug.Expect(t, 477, "were refused")
+func TestAQuotaOfAFewCallsASecondIsLearnt(t *testing.T) {
 	for _, calls := range []float64{5, 10, 14} {
 		c := newCluster(26 * calls)
 		c.run(10 * time.Second)
@@ -284,8 +284,7 @@ func TestStrayRefusalsOfAFewCallsSlowNoLaterBurst(t *testing.T) {
 	}
 }
 
-func TestOpenBug478RefusalsThatHaveEndedSlowNoBurst(t *testing.T) {
-	knownbug.Expect(t, 478, "a burst gets")
+func TestRefusalsThatHaveEndedSlowNoBurst(t *testing.T) {
 	if got, usual := burstAfterStrays(1000, 0.65), burstAfterStrays(1000, 0); got < usual/2 {
 		t.Errorf("a burst gets %.0f units a second, and not %.0f", got, usual)
 	}

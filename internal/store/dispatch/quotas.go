@@ -16,7 +16,7 @@ import (
 const quotaPatience = 10 * time.Second
 
 // quotas holds the budget of each RPC endpoint, by its chain and its place in that chain's list.
-type quotas map[uint64]map[int]*quota.Pool
+type quotas map[uint64]quota.Pools
 
 func (l *Leader) quotaClock() time.Time { return time.Unix(0, 0).Add(l.now.Monotonic) }
 
@@ -37,13 +37,9 @@ func (l *Leader) shareQuotas(s *session, uses []wire.Use) {
 
 func (q quotas) pool(use *wire.Use) *quota.Pool {
 	if q[use.ChainID] == nil {
-		q[use.ChainID] = map[int]*quota.Pool{}
+		q[use.ChainID] = quota.Pools{}
 	}
-	pools := q[use.ChainID]
-	if pools[use.Place] == nil {
-		pools[use.Place] = new(quota.Pool)
-	}
-	return pools[use.Place]
+	return q[use.ChainID].Of(use.Place)
 }
 
 // signedWait reports whether a signed transaction of a chain waits for quota, in any shard.
