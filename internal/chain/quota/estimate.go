@@ -25,6 +25,8 @@ const (
 	// growthTime is how long a found limit takes to grow by half. After twice as long it is 13 times as high.
 	// One that is on trial takes only trialTime.
 	growthTime, trialTime = 15 * time.Second, 4 * time.Second
+	// A true limit refuses nothing for trueCalm while it is kept to.
+	trueCalm = 1500 * time.Millisecond
 	// Two flows are alike if neither is over alike times the other. One that is fallen times lower is a brown-out, and grows back twice as fast.
 	alike, fallen = 1.5, 3
 	// usualTime is the time over which the flow that is not refused is averaged.
@@ -71,13 +73,14 @@ type estimate struct {
 	foundAt     time.Time
 	// usual is the units a second that have lately got through with no refusal.
 	usual float64
-	// onTrial means that found is no more than that, and that the episode before found no such flow.
-	// A passing trouble is then as likely as a limit.
+	// refusedAt is when a call last was. afterCalm means that none had been for a while before the ones that are being measured.
+	refusedAt time.Time
+	afterCalm bool
+	// onTrial means that a passing trouble is as likely as a limit: refusals never ended before found was measured,
+	// or it is no more than usual, and the episode before found no such flow.
 	onTrial bool
 	episode episode
-	// lapsed means that found is only remembered.
-	lapsed bool
-	calm   calm
+	lapse   lapse
 
 	borne   float64
 	borneAt time.Time
@@ -107,10 +110,13 @@ func (e *estimate) limit(now time.Time) float64 {
 
 func (e *estimate) grown(now time.Time) float64 {
 	age := now.Sub(e.foundAt).Seconds() / e.growth().Seconds()
-	if age >= lifetime || e.lapsed {
+	if e.lapse.hasCome() && !e.onTrial && now.Sub(e.foundAt) < remembered {
+		age = 0
+	}
+	if age >= lifetime {
 		return 0
 	}
-	return headroom * e.found * math.Exp(0.1*age+0.3*age*age*age)
+	return headroom * e.found * math.Exp(0.1*age+0.3*age*age*age) * max(e.lapse.boost, 1)
 }
 
 func (e *estimate) growth() time.Duration {
@@ -123,18 +129,7 @@ func (e *estimate) growth() time.Duration {
 	return growthTime
 }
 
-// take takes a round, which began at a time. No limit is taken to be under least.
-func (e *estimate) take(round tally, held demand, least float64, began, now time.Time) {
-	if e.lapsed {
-		e.recall(round, now.Sub(began), now)
-	}
-	e.add(round, least, now)
-	if e.lapses(round, held, now) && e.grown(now) > 0 {
-		e.lapsed, e.phase, e.since, e.tally, e.flow = true, watching, now, tally{}, 0
-	}
-}
-
-// add judges the refusals of a round.
+// add takes what has happened since the last call. No limit is taken to be under least.
 func (e *estimate) add(round tally, least float64, now time.Time) {
 	lasted := now.Sub(e.since)
 	e.tally = e.tally.plus(round)
@@ -144,11 +139,16 @@ func (e *estimate) add(round tally, least float64, now time.Time) {
 	if now.Sub(e.borneAt) >= memory {
 		e.borne = 0
 	}
+	calm := now.Sub(e.refusedAt)
+	if round.refused > 0 {
+		e.refusedAt = now
+	}
 	next := e.phase
 	switch {
 	case e.phase == easing && e.hasSaved(round, now):
 		next = watching
 	case e.phase == watching && round.refused > 0:
+		e.afterCalm = calm >= trueCalm
 		next = measuring // This round may have spent the provider's credit, and so shows too much.
 	case lasted < window:
 		return
@@ -160,6 +160,11 @@ func (e *estimate) add(round tally, least float64, now time.Time) {
 	default:
 		next = e.judge(now)
 	}
+	e.begin(next, now)
+}
+
+// begin opens a window.
+func (e *estimate) begin(next phase, now time.Time) {
 	e.phase, e.since, e.tally, e.flow = next, now, tally{}, 0
 }
 
@@ -177,8 +182,8 @@ func (e *estimate) measured(least float64, now time.Time) (next phase) {
 	case !known:
 		e.best = 0
 	}
-	foundAgain := known && (e.grown(e.since) > e.found || !e.onTrial) && max(e.flow/e.found, e.found/e.flow) <= alike
-	e.onTrial = !foundAgain && e.flow <= alike*e.usual
+	foundAgain := known && max(e.flow/e.found, e.found/e.flow) <= alike
+	e.onTrial, e.afterCalm = !e.afterCalm || !foundAgain && e.flow <= alike*e.usual, false
 	e.found, e.best, e.foundAt, e.episode = e.flow, max(e.best, e.flow), now, episode{refusedAt: now}
 	return easing
 }

@@ -2,46 +2,63 @@ package quota
 
 import "time"
 
-// Refusals show a limit only while they last. So a learnt one lapses once no order waits for it, and is only remembered. If the provider
-// refuses the next burst where that limit says, the burst levels off there at once. See journal/learnt-quotas.md.
+// Refusals show a limit only while they last. So a learnt one lapses once they have ended and no order waits for it, and is then only
+// where the next burst begins. The budget doubles as fast as it is spent while work waits, until the provider refuses some or has taken more
+// than that limit would let it. See journal/learnt-quotas.md.
 
-// calmAfter is how long no call must have been refused, and no order have waited, for a limit to lapse.
-const calmAfter = 600 * time.Millisecond
+const (
+	// calmAfter is how long no call must have been refused, and no order have waited, for a limit to lapse.
+	calmAfter = 600 * time.Millisecond
+	// remembered is how long a limit that has lapsed is kept, unless it is on trial.
+	remembered = 10 * time.Minute
+)
 
-// demand is what the budget has just held back.
-type demand struct {
-	// orders are checks and sends, and reads are following and sweeps.
-	orders, reads bool
-}
+// demand says whether the budget has just held back checks or sends, and whether any work at all.
+type demand struct{ orders, any bool }
 
-// calm is since when nothing has borne a limit out.
-type calm struct {
-	refusedAt, awaitedAt time.Time
-	// excess is the units that have lately got through beyond what a lapsed limit allows.
+// lapse is what decides whether a found limit still holds.
+type lapse struct {
+	// neededAt is when a call was last refused, or an order last waited.
+	neededAt time.Time
+	// boost multiplies a limit that has lapsed. It is zero until then.
+	boost float64
+	// spent is the units that have got through while work waited, and have yet to earn a doubling.
+	spent float64
+	// excess is the units that have lately got through beyond any limit that is alike.
 	excess float64
 }
 
-// lapses takes a round under a limit. Reads may wait for ever, and would flood the provider without one. So while they wait it is kept,
-// until orders come.
-func (e *estimate) lapses(round tally, held demand, now time.Time) bool {
-	c := &e.calm
-	if round.refused > 0 {
-		c.refusedAt = now
+func (l *lapse) hasCome() bool { return l.boost > 0 }
+
+// raise doubles the budget once a round's worth of it has got through. Lanes save up before they check, so waiting alone shows too little.
+func (l *lapse) raise(through, worth float64) {
+	if l.spent += through; l.spent >= worth {
+		l.boost, l.spent = 2*l.boost, l.spent-worth
 	}
-	isCalm := now.Sub(c.refusedAt) >= calmAfter && now.Sub(c.awaitedAt) >= calmAfter
-	if held.orders {
-		c.awaitedAt = now
-	}
-	return isCalm && (held.orders || !held.reads)
 }
 
-// recall takes a round under a limit that has lapsed. It is forgotten if more gets through than a provider with that limit could have saved.
-func (e *estimate) recall(round tally, lasted time.Duration, now time.Time) {
-	c, most := &e.calm, alike*e.found
-	switch c.excess = max(c.excess+round.through-most*lasted.Seconds(), 0); {
-	case c.excess > most*window.Seconds():
-		e.lapsed, e.found, e.calm = false, 0, calm{}
-	case round.refused > 0:
-		e.lapsed, e.foundAt, e.calm = false, now, calm{refusedAt: now, awaitedAt: now}
+// review takes a round, before its refusals are judged.
+func (e *estimate) review(round tally, held demand, lasted time.Duration, now time.Time) {
+	l, most := &e.lapse, alike*e.found
+	l.excess = max(l.excess+round.through-most*lasted.Seconds(), 0)
+	if round.refused > 0 || held.orders {
+		l.neededAt = now
+	}
+	// A passing trouble leaves a backlog too, so one on trial is put to the test as soon as the provider has saved up again.
+	afterCalm := now.Sub(e.refusedAt) >= trueCalm
+	isDoubted := e.onTrial && afterCalm && e.phase == watching && round.refused == 0
+	switch {
+	case e.grown(now) == 0, l.hasCome() && l.excess > most*window.Seconds():
+		e.found, e.lapse = 0, lapse{}
+	case l.hasCome() && round.refused > 0:
+		isProved := afterCalm && l.boost > 1
+		e.foundAt, e.onTrial, l.boost = now, e.onTrial && !isProved, 0
+	case l.hasCome() && held.any:
+		l.raise(round.through, e.grown(now)*roundPeriod.Seconds())
+	case l.hasCome():
+		l.boost, l.spent = max(l.boost/2, 1), 0
+	case isDoubted || now.Sub(l.neededAt) >= calmAfter:
+		l.boost, l.spent = 1, 0
+		e.begin(watching, now)
 	}
 }

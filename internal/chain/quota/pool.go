@@ -49,7 +49,7 @@ func (p *Pool) Hear(name string, use *wire.Use, now time.Time) wire.Share {
 	joins := i < 0
 	if joins {
 		if p.roundAt.IsZero() { // A new leader goes on from the last one's limit.
-			p.estimate, p.roundAt = estimate{found: use.Learnt, best: use.Learnt, foundAt: now, calm: calm{refusedAt: now}}, now
+			p.estimate, p.roundAt = estimate{found: use.Learnt, best: use.Learnt, foundAt: now, lapse: lapse{neededAt: now}}, now
 		}
 		i, p.members = len(p.members), append(p.members, &member{name: name, last: *use})
 	}
@@ -79,7 +79,7 @@ func (p *Pool) endRound(least float64, now time.Time) {
 	for _, m := range p.members {
 		waits := &m.last.Held
 		held.orders = held.orders || waits[Send] || waits[Urgent] || waits[Check]
-		held.reads = held.reads || waits[Follow] || waits[Sweep]
+		held.any = held.any || slices.Contains(waits[:], true)
 		for kind := range Kinds {
 			m.use[kind] += (m.spent[kind]/lasted - m.use[kind]) * min(lasted/smoothing.Seconds(), 1)
 		}
@@ -88,7 +88,8 @@ func (p *Pool) endRound(least float64, now time.Time) {
 	if p.chain.probesAnother(p, now) {
 		p.estimate.levelOff(p.roundAt, now)
 	}
-	p.estimate.take(p.round, held, least, p.roundAt, now)
+	p.estimate.review(p.round, held, now.Sub(p.roundAt), now)
+	p.estimate.add(p.round, least, now)
 	p.roundAt, p.round = now, tally{}
 }
 

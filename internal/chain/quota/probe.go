@@ -24,15 +24,15 @@ func (p Pools) probesAnother(own *Pool, now time.Time) bool {
 	return false
 }
 
-// isProbing reports whether refusals are likely or have just come. A limit that has grown much further has passed its probe.
+// isProbing reports whether refusals are likely or have just come. A limit that has doubled has passed its probe.
 func (e *estimate) isProbing(now time.Time) bool {
 	grown := e.grown(now)
-	return grown > 0 && (e.phase != watching || e.found < grown && grown < alike*e.found)
+	return grown > 0 && (now.Sub(e.refusedAt) < trueCalm || e.found < grown && grown < 2*e.found)
 }
 
 // levelOff keeps a limit from beginning a probe, in a round that began at a time. One on trial is as likely as not to be no limit.
 func (e *estimate) levelOff(began, now time.Time) {
-	if !e.onTrial && e.grown(began) <= e.found && e.grown(now) > e.found {
+	if !e.onTrial && !e.lapse.hasCome() && e.grown(began) <= e.found && e.grown(now) > e.found {
 		e.foundAt = e.foundAt.Add(now.Sub(began))
 	}
 }
