@@ -71,6 +71,8 @@ type estimate struct {
 	// found is the flow with which the last episode began, and foundAt is when that did. best is the highest since there was no limit.
 	found, best float64
 	foundAt     time.Time
+	// rise is by how much found is above the one before, if that was alike.
+	rise float64
 	// usual is the units a second that have lately got through with no refusal.
 	usual float64
 	// refusedAt is when a call last was. afterCalm means that none had been for a while before the ones that are being measured.
@@ -184,6 +186,9 @@ func (e *estimate) measured(least float64, now time.Time) (next phase) {
 	}
 	foundAgain := known && max(e.flow/e.found, e.found/e.flow) <= alike
 	e.onTrial, e.afterCalm = !e.afterCalm || !foundAgain && e.flow <= alike*e.usual, false
+	if e.rise = 0; foundAgain {
+		e.rise = max(e.flow-e.found, 0)
+	}
 	e.found, e.best, e.foundAt, e.episode = e.flow, max(e.best, e.flow), now, episode{refusedAt: now}
 	return easing
 }

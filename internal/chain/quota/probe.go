@@ -24,15 +24,19 @@ func (p Pools) probesAnother(own *Pool, now time.Time) bool {
 	return false
 }
 
+// level returns the most that a limit is without being a probe. A flow is too high if it includes the last of the provider's credit,
+// so one that is higher than the flow before is itself unproved.
+func (e *estimate) level() float64 { return max(e.found-e.rise, headroom*e.found) }
+
 // isProbing reports whether refusals are likely or have just come. A limit that has doubled has passed its probe.
 func (e *estimate) isProbing(now time.Time) bool {
 	grown := e.grown(now)
-	return grown > 0 && (now.Sub(e.refusedAt) < trueCalm || e.found < grown && grown < 2*e.found)
+	return grown > 0 && (now.Sub(e.refusedAt) < trueCalm || e.level() < grown && grown < 2*e.found)
 }
 
 // levelOff keeps a limit from beginning a probe, in a round that began at a time. One on trial is as likely as not to be no limit.
 func (e *estimate) levelOff(began, now time.Time) {
-	if !e.onTrial && !e.lapse.hasCome() && e.grown(began) <= e.found && e.grown(now) > e.found {
+	if !e.onTrial && !e.lapse.hasCome() && e.grown(began) <= e.level() && e.grown(now) > e.level() {
 		e.foundAt = e.foundAt.Add(now.Sub(began))
 	}
 }
