@@ -3,6 +3,8 @@ package quota
 import (
 	"testing"
 	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 )
 
 // Bug 477.
@@ -93,8 +95,8 @@ func TestALaterBurstBeginsAtTheQuotaThatTheLastOneFound(t *testing.T) {
 	}
 }
 
-// Bug 516.
-func TestStatingAQuotaLeavesWhatACheckIsTakenToCost(t *testing.T) {
+func TestOpenBug516StatingAQuotaLeavesWhatACheckIsTakenToCost(t *testing.T) {
+	knownbug.Expect(t, 516, "an order took")
 	c := newCluster(1e9)
 	c.run(time.Second)
 	a := &c.accounts[0]

@@ -5,16 +5,14 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 )
 
 func TestNoCascadeHasAThirdOfItsCallsRefused(t *testing.T) {
 	onFirstSeeds(t, 8, TestACascadeBehindQuotasStarvesNoKindOfWork)
 }
 
-func TestOpenBug438SigningGoesOnBehindALearntQuota(t *testing.T) {
-	knownbug.Expect(t, 438, "signing has stopped")
+// Bug 438.
+func TestSigningGoesOnBehindALearntQuota(t *testing.T) {
 	defer func(was uint64) { *firstSeed = was }(*firstSeed)
 	for _, *firstSeed = range []uint64{32, 57, 79, 91, 126} {
 		if !t.Run(fmt.Sprint("seed ", *firstSeed), func(t *testing.T) { t.Run("scenario", keepsSigning) }) {
