@@ -21,14 +21,8 @@ func clearLinesBehind(t *testing.T, perSecond float64) {
 		for _, n := range c.nodes {
 			n.quota.perSecond = perSecond
 		}
-		mined := func() (sum int) {
-			for _, nonce := range c.head.nonces {
-				sum += int(nonce)
-			}
-			return sum
-		}
-		inTime := w.until(gapLimit, func() bool { return mined() >= count })
-		require(inTime, "%d of %d nonces are mined after %s", mined(), count, gapLimit)
+		inTime := w.until(gapLimit, func() bool { return minedNonces(c) >= count })
+		require(inTime, "%d of %d nonces are mined after %s", minedNonces(c), count, gapLimit)
 		c.shunned = nil
 	})
 }
