@@ -1,6 +1,6 @@
 # Bug 478: refusals that have ended still slow a burst of stops
 
-**Found** on real processes, by running the controls of [bug 477](bug-477-small-quota-never-learnt.md) with more refusals. The script is an independent tester's, a model. Version 6 has it too. **Open,** and no fix was tried.
+**Found** on real processes, by running the controls of [bug 477](bug-477-small-quota-never-learnt.md) with more refusals. The script is an independent tester's, a model. Version 6 has it too. **Fixed** in version 8.
 
 **How it shows.** 100 urgent stops rest on a quiet chain with 2 s blocks. For 20 s, both endpoints answer a share of requests with 429 at random. A second after the last, the price falls.
 
@@ -15,8 +15,8 @@ The stops that are not signed rest again, so they miss the move.
 
 **Cause,** by reading. The flow that gets through while calls are refused is taken for the limit, though here it is only what a calm cluster asks. A limit that is found twice grows back over 45 s, and nothing hastens that when urgent work waits and no call is refused.
 
-**Left to try.** Let a learnt budget double each round in which it holds urgent work back and meets no refusal. Every real quota would then be probed far more often, so that needs the cascades measured again.
+**Fix.** [A learnt limit lapses](learnt-quotas.md) once nothing is refused and no order waits, and then doubles as fast as it is spent. With 65% refused, 5 and 18 stops were signed in two runs before, and all 100 after.
 
-**Test.** `TestOpenBug478RefusalsThatHaveEndedSlowNoBurst`.
+**Test.** `TestRefusalsThatHaveEndedSlowNoBurst`.
 
 **Why no judge saw it.** One test asks that such a limit is outgrown within 11 s, and none lets stops fire meanwhile.

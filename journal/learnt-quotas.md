@@ -1,0 +1,49 @@
+# A learnt quota lapses, and endpoints are probed in turn
+
+Three bugs came from how a learnt limit aged. It outlasted the refusals that had shown it ([478](bug-478-refusals-outlast-their-cause.md)). So small ones could not safely be learnt ([477](bug-477-small-quota-never-learnt.md)). And all endpoints outgrew theirs at the same moment ([438](bug-438-signing-stops-behind-a-quota.md)).
+
+## The rules
+
+- A limit *lapses* after 600 ms in which no call was refused and no order waited. It is then only where the next burst begins, and is remembered for ten minutes.
+- From there the budget doubles as fast as it is spent, until the provider refuses calls or has taken more than that limit would let it.
+- A limit under which refusals never ceased may be a passing trouble. It is tested in that way even in a backlog.
+- The lowest limit that is learnt is one call a second. It was 15.
+- While one endpoint's budget grows past what was found, the others level off.
+
+## Options
+
+The simulation, with three providers of 300 calls a second, and means of 16 seeds. 3,000 orders come first, 600 more after 5 s, and 600 more after another minute. The first burst's refusals and stops count from its eighth second.
+
+| Rule | First burst, s | Longest stop of signing, s | Calls refused: first burst | Second | Third |
+|---|---|---|---|---|---|
+| Version 7 | 45.5 | 2.1 | 69,204 | 2,324 | 56,113 |
+| Lift the limit whole (the commit "Lift a learnt quota once no order waits for it") | 45.6 | 1.8 | 69,483 | **50,053** | 40,628 |
+| Begin at it, and double (kept) | 44.5 | 0.2 | 1,133 | 4,190 | 4,981 |
+
+Lifting whole is simpler, and had 20 times as many calls refused in the next burst as version 7. The kept rule has nearly twice as many there, and far fewer elsewhere.
+
+At first a waiting endpoint levelled off at the flow that was found. But a flow can include the last of the provider's credit: one of 11,375 was found under a quota of 10,000. That endpoint passed its quota while another was probed, and `TestOnlyOneEndpointIsProbedAtATime` failed. Now it levels off at the lower of its last two flows, if they are alike, but not under 90% of the last. The table, and the cost below, were measured before that change.
+
+## Real processes
+
+| Case | Before | After |
+|---|---|---|
+| Stops signed, of 100, after 20 s in which 65% of requests were refused | 5 and 18 | 100 |
+| The same, after a small limit that was lifted | 11 and 100 | 100 |
+| Four lines of six stuck calls, at 10 calls a second | Open after 102 s | Cleared in 47 s |
+
+**The cost.** A plain cascade was about 4% slower, in three pairs of runs with two bursts each. It was slower in five bursts of six, and why is not traced. These runs came before the last tuning of the rule.
+
+| Pair | Before, s | After, s |
+|---|---|---|
+| 1 | 25.5; 21.8 | 27.6; 22.8 |
+| 2 | 24.8; 20.8 | 26.1; 22.3 |
+| 3 | 26.0; 21.2 | 25.9; 21.5 |
+
+## The model's rig changed
+
+In the package's own model, a lane said that it was held back whenever it checked no order, even with room and nothing to do. So no limit could ever lapse there. It now says so only when it has no room, as the real endpoints do. No test's limit changed.
+
+## Left open
+
+Bugs [571](bug-571-lines-at-ten-calls-a-second.md) and [516](bug-516-quota-stated-later.md).
