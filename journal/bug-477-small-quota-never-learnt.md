@@ -25,4 +25,4 @@ A missed stop after a passing trouble is worse than a gap that a setting prevent
 
 ## The fix
 
-Now that [a learnt limit lapses](learnt-quotas.md), a small one that is learnt by mistake does little harm, so the bound is one call a second. Lines that were open after 102 s are cleared in 47 s, and all 100 stops are signed after a small limit has been lifted.
+Now that [a learnt limit lapses](learnt-quotas.md), a small one that is learnt by mistake does little harm, so the bound is one call a second. Lines that were open after 102 s are cleared in 47 to 56 s, and all 100 stops are signed after a small limit has been lifted.

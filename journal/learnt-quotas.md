@@ -32,6 +32,10 @@ At first a waiting endpoint levelled off at the flow that was found. But a flow 
 | The same, after a small limit that was lifted | 11 and 100 | 100 |
 | Four lines of six stuck calls, at 10 calls a second | Open after 102 s | Cleared in 47 s |
 
+Those runs had a fix of bug 516 too. The code as it stands was run once on the first case and once on the last: 100 stops, and 56 s.
+
+One run of a tester's script with a reorg reported four accepted orders as lost. They were the last four submitted, which is one tick of its load. The script stops the load and lists the orders at once, without waiting for requests in flight, and only then looks at which were accepted. So that is its race, by reading: the run's data was not looked at again. A copy that waits was clean in its one run.
+
 **The cost.** A plain cascade was about 4% slower, in three pairs of runs with two bursts each. It was slower in five bursts of six, and why is not traced. These runs came before the last tuning of the rule.
 
 | Pair | Before, s | After, s |
