@@ -17,7 +17,7 @@ The simulation, with three providers of 300 calls a second, and means of 16 seed
 | Rule | First burst, s | Longest stop of signing, s | Calls refused: first burst | Second | Third |
 |---|---|---|---|---|---|
 | Version 7 | 45.5 | 2.1 | 69,204 | 2,324 | 56,113 |
-| Lift the limit whole (the commit "Lift a learnt quota once no order waits for it") | 45.6 | 1.8 | 69,483 | **50,053** | 40,628 |
+| Lift the limit whole (0d10287a) | 45.6 | 1.8 | 69,483 | **50,053** | 40,628 |
 | Begin at it, and double (kept) | 44.5 | 0.2 | 1,133 | 4,190 | 4,981 |
 
 Lifting whole is simpler, and had 20 times as many calls refused in the next burst as version 7. The kept rule has nearly twice as many there, and far fewer elsewhere.
