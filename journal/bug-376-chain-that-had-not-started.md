@@ -1,6 +1,6 @@
 # Bug 376: a rollback to before a known chain had started goes unnoticed
 
-**Fixed in version 8.** It is what remains of [bug 426](bug-426-chain-newer-than-the-snapshot.md).
+**Mostly fixed in version 8.** [A part is open](#what-is-still-open). It is what remains of [bug 426](bug-426-chain-newer-than-the-snapshot.md).
 
 **How it shows.** Every disk goes back to a moment when no lane of a chain had started: in the cluster's first second, or while that chain had never answered. Following begins at the head, past the lost calls, so repeated keys trade again. Below version 7, that holds for any chain that is newer than the snapshot.
 
