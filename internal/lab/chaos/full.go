@@ -164,7 +164,7 @@ func (t *trial) tellQueue(ctx context.Context) {
 	for load.Sleep(ctx, pollInterval) == nil {
 		chain, err := t.chains[t.chainIDs[0]].Status(ctx)
 		status, _ := t.api.Status(ctx)
-		if err != nil || status == nil || status.Chains[0].HeadBlock == head {
+		if err != nil || status == nil || len(status.Chains) == 0 || status.Chains[0].HeadBlock == head { // In an election it may list none.
 			continue
 		}
 		waiting := status.Counts.Queued + status.Counts.Sent
