@@ -30,6 +30,8 @@ type Budget struct {
 
 	// Calls is how many it takes in one request.
 	Calls Size
+	// Surplus is how far past a block's gas it lets a carrier's simulation ask.
+	Surplus Size
 }
 
 // Rest returns for how long the endpoint must be sent nothing.

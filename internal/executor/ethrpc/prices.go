@@ -16,7 +16,7 @@ import (
 // endlessGas is more than any chain gives a transaction.
 const endlessGas = 1 << 31
 
-// queryAtAnyPrice is queryAtAnyCap, but asks again without its price each simulation whose verdict that may have taken. A node
+// queryAtAnyPrice is queryWithAnySurplus, but asks again without its price each simulation whose verdict that may have taken. A node
 // refuses one whose sender cannot pay, or whose price is under the block's base fee, and neither says anything of the call.
 // It gives one with no limit only the gas that the balance pays for, and a call whose inner call runs out of that reverts.
 func (c *Client) queryAtAnyPrice(ctx context.Context, e *remote, at order.BlockRef, queries []*chain.Query, canaries []canary) ([]chain.Answer, error) {
@@ -29,7 +29,7 @@ func (c *Client) queryAtAnyPrice(ctx context.Context, e *remote, at order.BlockR
 			}
 		}
 	}
-	answers, err := c.queryAtAnyCap(ctx, e, at, asked, canaries)
+	answers, err := c.queryWithAnySurplus(ctx, e, at, asked, canaries)
 	for i := len(queries); i < len(asked); i++ {
 		balances[asked[i].From] = &answers[i]
 		if c.isRationed(e) {
