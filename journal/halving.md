@@ -14,7 +14,7 @@ A carrier is a *misfit* when it has several members, stands first in a stuck lan
 | All new carriers are half its bytes and gas, for 15 s. | Otherwise the next orders block the very lanes that the halves need. |
 | After 3 s and two blocks, one lane gets its no-ops if none is free. So does a lane whose members may not leave. | A cascade fills every lane with large carriers at once. Only one is cleared, so that the others refute the limit if the chain had only paused. |
 | The limit is learnt when **every** member has been mined in another carrier. | A member that no miner takes never is, so it teaches nothing. |
-| Larger unmined carriers then get their no-ops. | Their lanes would stay blocked for 25 s. |
+| Larger carriers that two blocks have left out then get their no-ops, with those behind them. | Their lanes would stay blocked for 25 s. |
 
 Those no-ops need version 8, and their reason is `delayed`, so they cost no try. Nothing shows whether a chain minds bytes or gas, so both are halved, and each is refuted by itself. The gas is what the members use. No member's limit is touched.
 
@@ -27,4 +27,23 @@ Those no-ops need version 8, and their reason is `delayed`, so they cost no try.
 
 **What it does not do.** Each halving takes about 5 s. With one key, errors in unknown words, and a chain that takes no carrier of even two members, later orders need a third round, and some of 20 s expired. That case is left out of the test. With four keys, or with silence in place of the error, all confirm.
 
-**Judges.** The simulation and the audit required 25 s before any such no-op. They now also allow one for a carrier of several members, with the reason `delayed`, if two blocks have lately left out such a carrier: itself, one ahead of it, or one that is not twice as large. The audit's test plants two violations of that.
+**Judges.** The simulation and the audit required 25 s before any such no-op. They now also allow one for a carrier of several members, with the reason `delayed`, if two blocks have lately left out such a carrier: itself, or one ahead of it. The audit's test plants two violations of that.
+
+**A fault of the first build** (512c9875). It measured a carrier's gas by a rate that each receipt changes, so a misfit that was mined after all could fail to refute itself. Seed 172 of the guarded markets then gave no-ops to nine sound carriers. Gas is now what the check used, and only a lane whose own first carrier is left out is cleared.
+
+| Measured | Before | First build | Now |
+|---|---|---|---|
+| `R2` on Base, 4,000 orders, small shape, 2 cores, three seeds: wait in ms | 4,430, 4,412, 4,428 | 4,242, 4,251, 4,266 | Not run |
+| Its calls for an order | 0.16, 0.17, 0.15 | 0.15, 0.16, 0.18 | Not run |
+| Guarded markets, seeds 1 to 300: failed | 26 | 26 | 27 |
+| Their carriers, and no-ops | 13,254, 403 | 13,678, 408 | 13,698, 428 |
+
+The last column has other changes in it too. Seeds 164 and 180 fail there and not before, which was not traced.
+
+## Batches (bug 515)
+
+A provider that answered each call of a large batch with an error stopped all signing, since only a refusal of the whole request was halved. Halving the real calls on every failure would multiply requests in an outage. So after any failure of several calls the endpoint is sounded in the background: one `eth_chainId`, and then as many as failed, padded to the same bytes, and halved until they pass. The step is 1 s. The request that meets the limit is lost, also each time that the limit has grown back. `doctor` still fails such an endpoint, in the provider's own words.
+
+## A simulation's gas (bug 510)
+
+A carrier's ample run asks for a whole carrier's gas and one member's more, which can pass a block's. A node that refused that made every order ride alone. Fewer members ask for no less, so what is halved is the surplus over a block's gas. It only bounds how many members are reached. A refusal that shows as silence or a cut connection is not covered.
