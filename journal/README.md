@@ -36,7 +36,7 @@ These ten explain most of the design. Read [the architecture](../docs/architectu
 | Evidence | [The audit](audit.md), [fault runs](fault-runs.md), [simulation](simulation.md), [judging carriers](judging-carriers.md), [a sweep of version 6](version-6-sweep.md) and [of its release](release-6-seeds.md), [simulating full chains and lasting faults](simulating-full-chains.md), [the model check](model-check.md), [the gate's model check](gate-model-check.md), [the independent check](independent-check.md), [the record of version 6](version-6-record.md) and [of its release](release-6-record.md), [checking changed judges](judges-checked.md) and [a second reading](second-reading-of-judges.md), [the soak](soak.md) and [its runs for version 6](release-6-soak.md), [the testers' old cases on version 6](release-6-cases.md), [separate machines](separate-machines.md), [a new user's trial of version 6](release-6-new-user.md) |
 | The rules of version 7 | [Finish what is signed first](finish-first.md), [which tries are charged](blame.md), [an order is the sum of its tries](the-sum-of-tries.md), [one story on every route](routes-compared.md), [one endpoint's word](one-endpoints-word.md), [the provider against a wallet](provider-against-a-wallet.md), [the judges without their excuses](judges-without-excuses.md), [their second reading](judges-read-again.md), [the wall clock](wall-clock.md), [its second reading](wall-clock-read-again.md), [the mixes of faults](mixes.md), [how much a full chain takes](uptake.md), [where a charged call goes](suspects.md), [bumps beside slow endpoints](bumps-beside-slow-endpoints.md), [every wait ends](every-wait-ends.md), [no block from before the order](blocks-since-an-order.md), [the fence after a restart](restart-fence.md), [fuzzing the ledger](odd-logs.md), [promises that the manual contradicted](promises-settled.md), [the testers and the cost](version-7-checks.md), [a rule for reruns](rerun-rule.md) |
 | Checks of version 7 | [The caveats of version 6's manual](caveats.md), [CI on a busy host](ci-on-a-busy-host.md), [a fence within its lane's means](fence-within-means.md), [the judges, read a third time](judges-read-a-third-time.md) and [a fourth](judges-read-a-fourth-time.md), [what Kestrel assumes of providers, checked](providers-checked.md), [suspicions and their verdicts](suspicions.md), [the audit's rule for a stop that has unfired](unfired-stops-in-the-audit.md), [urgent orders through faults, and bugs 204 and 205](urgent-orders-through-faults.md) |
-| Version 8 | [Its formats](version-8.md), [a job runs once](job-runs-once.md), [a used key does not start unasked](used-keys.md), [what the guard requires](guard-requirements.md), [halving what is refused or ignored](halving.md), [benchmarks of orders as users send them](honest-benchmarks.md), [its judges, read by another](judges-read-for-version-8.md), [CI in half the time](ci-side-by-side.md) |
+| Version 8 | [Its formats](version-8.md), [a job runs once](job-runs-once.md), [a used key does not start unasked](used-keys.md), [what the guard requires](guard-requirements.md), [halving what is refused or ignored](halving.md), [learnt quotas](learnt-quotas.md), [benchmarks of orders as users send them](honest-benchmarks.md), [its judges, read by another](judges-read-for-version-8.md), [CI in half the time](ci-side-by-side.md) |
 | The code | [The tree, its layers, and invariants in types](tree.md), [the store's layers](store-layers.md), [the product's size at version 4](size.md) and [at version 6](version-6-size.md) |
 | Measuring | [The first release's figures](first-release-figures.md), [those of version 3](version-3-figures.md), [of version 4](version-4-figures.md) and [of version 5](version-5-figures.md), [those of version 6's release](release-6-figures.md), [those of the other interfaces](interface-figures.md), [whether it is slower than version 3](no-worse-than-before.md), [the baseline](baseline.md), [real conditions](real-conditions.md), [Aave behind quotas](published-behind-quotas.md), [the other cases before the release](release-6-survey.md), [version 6 under them](guard-figures.md), [a cascade on a full chain](full-chain-figures.md), [what distrust costs](cost-of-distrust.md), [the roofline](roofline.md), [the benchmark's rig](benchmark-rig.md), [a cluster on one machine](local-cluster.md) |
 
@@ -444,9 +444,18 @@ Each has who found it, its cause, its fix and what that cost. The manual lists [
 | [507](bug-507-one-endpoint-halts-a-restart.md) | One wrong endpoint and a power cut halted every chain of a shard |
 | [508](bug-508-mark-over-the-cap.md) | The mark's gas took a call over the chain's cap |
 | [509](bug-509-a-busy-bucket-ends-a-restore.md) | Two seconds of 503 on a listing ended a restore |
+| [511](bug-511-a-true-trigger-is-late.md) | A new trigger that is already true misses a block |
+| [512](bug-512-stale-stops-shut-out-orders.md) | Stops that cannot run make Kestrel refuse normal orders |
+| [513](bug-513-a-missed-window.md) | A stop-limit that can trade for three blocks is not checked in them |
+| [514](bug-514-silent-stops.md) | Fired stops revert while `status` says healthy |
+| [516](bug-516-quota-stated-later.md) | Stating a quota on a running cluster slows the next burst |
+| [517](bug-517-no-room-for-small-tags.md) | Small tags are refused at `max_queued` |
+| [518](bug-518-a-foreign-log.md) | A log at the head of a carrier's receipt is given to its first member |
+| [519](bug-519-a-misleading-page.md) | The operators' page and its figures mislead |
 | [520](bug-520-a-last-noop-left-out.md) | A line on 12 s blocks takes 72 s if its last block leaves out a no-op |
 | [546](bug-546-stale-pool-stops-a-lane.md) | One endpoint's stale pool stopped a lane |
 | [561](bug-561-a-lost-verdict.md) | A guarded order with a `max_fee` traded after its last try had failed |
 | [562](bug-562-slow-passes-stop-the-sweep.md) | While passes took a second, a move stopped the sweep |
 | [563](bug-563-rare-storms.md) | Storms that still fail on new seeds |
+| [571](bug-571-lines-at-ten-calls-a-second.md) | Lines still outlast 60 s at ten calls a second |
 | [591](bug-591-elections-prolong-a-refused-order.md) | Elections keep a refused order with `append` alive |
