@@ -19,3 +19,5 @@ These are single runs, on a machine that had other work.
 - With all the race tests in one group of eight, the demo's test failed. `cmd/kestrel`, `devnet` and `bench` start clusters too, and took 700, 1,330 and 630 s of processor time under the detector. They now run two at a time.
 - With 16 chaos scenarios and 20 clusters at once, the plain step's first minute had 300 to 520 threads waiting for a core. `stuck-noop` failed: a fifth of its requests had no answer, and its no-op came 11 s late. It passed three of three runs alone, as did the release's. So there are 12 and 16, and the three packages above run earlier.
 - The instrumented and the plain nodes were built to one path. Side by side, a test could have linked to the wrong ones, so each has its own.
+- The next run had a soak beside it, and two tests failed under the detector. The demo panicked on a status that listed no chain during an election, which was its own bug.
+  The test of mixed builds drops every send, and then needs two orders signed. Its lanes took a few of the load's backlog first, and a stuck lane rightly takes no more. Those two orders are now urgent, and all that is asked of them is the same.

@@ -29,9 +29,11 @@ func (u *upgradable) exercise(name string) {
 	u.reach(client.Included, stop.Key)
 	u.fails(untrue.Key, "precondition_failed")
 
-	// A lane whose sends are dropped soon takes no more orders, so these two are queued before the load meets that.
+	// A lane whose sends are dropped soon takes no more orders, so these two are queued before the load meets that, and ahead of its backlog.
 	u.setMode(client.Draining)
-	dropped, cancelled := u.submit(u.trade(name + " dropped"))[0], u.trade(name+" cancelled")
+	first, cancelled := u.trade(name+" dropped"), u.trade(name+" cancelled")
+	first.Priority, cancelled.Priority = client.Urgent, client.Urgent
+	dropped := u.submit(first)[0]
 	must.Get(u.api.Submit(u.ctx(), &cancelled))
 	must.Do(u.t, u.control().SetFaults(u.ctx(), simchain.Faults{Send: simchain.SendFaults{Drop: 1}}))
 	u.setMode(client.Active)
