@@ -16,6 +16,7 @@ From version 8, a lane starts by itself only at nonce zero. At any other, it sta
 | The command names the nonce, and the ledger starts the lane at no other. | A request that is delayed, or repeated after a rollback, then accepts nothing that its sender has not seen. It needs no settings version. |
 | **A chain's first lanes start together.** | The rule for single lanes is unsound. If the lost history used one key of two, the other is at nonce zero, starts, and takes the repeat. `TestARollbackToBeforeAChainStartedTradesNoKeyTwice` is that case. |
 | A pause does not let the others go. | At first it did, and the manual offered that. An independent tester, a model, followed it after a rollback, and a key traded twice in both runs. Only an acceptance says that the operator knows who used the key. |
+| Nor does a removal, or a pause before the key is read. | See [bug 581](bug-581-past-a-used-key.md). |
 | On a chain that trades, the other lanes go on. | An import must not stop production. |
 | A restart waits for a used key that it is the first to find, and not for one that already waited. | A lost history may have added and accepted the first, and signed calls that no pool shows. Waiting for the second would let a power cut stop a chain until someone came. |
 | A recovery starts such a lane by itself. | It must fence it. It calls the lane unwatched, so `resume` needs `--accept-unwatched`, which is the operator's word. |

@@ -34,10 +34,25 @@ func (w *world) acceptGenesisNonces(command *ledger.Command) {
 			if nonce := genesisNonce(keyOf(id.Signer)); nonce != 0 && id.Signer != w.unaccepted {
 				command.Ops = append(command.Ops, ledger.Op{Configure: &wire.Configure{Lane: id, AcceptNonce: nonce, By: founder}})
 			}
-			if id.Signer == w.newKey { // A chain's first lanes would wait for it.
+			if id.Signer == w.newKey { // A restart would wait for it.
 				command.Ops = append(command.Ops, ledger.Op{Configure: &wire.Configure{Lane: id, Mode: order.Paused, By: founder}})
 			}
 		}
+		command.Ops = append(command.Ops, w.withoutNewKey(op.Observation)...)
+	}
+}
+
+// withoutNewKey repeats a reading of the accounts while the new key is out of the configuration, since a chain's first lanes would wait for it.
+func (w *world) withoutNewKey(seen *wire.Observation) []ledger.Op {
+	if seen == nil || w.newKey == (common.Address{}) || !slices.ContainsFunc(seen.Accounts, func(a wire.Account) bool { return a.Quiet }) {
+		return nil
+	}
+	id := order.LaneID{ChainID: seen.ChainID, Signer: w.newKey}
+	return []ledger.Op{
+		{Configure: &wire.Configure{Lane: id, By: founder}},
+		{KeyMove: &ledger.KeyMove{Lane: id, To: order.Retired}},
+		{Observation: &wire.Observation{ChainID: seen.ChainID, Epoch: seen.Epoch, At: seen.At, Accounts: seen.Accounts}},
+		{KeyMove: &ledger.KeyMove{Lane: id, To: order.Unrecorded}},
 	}
 }
 

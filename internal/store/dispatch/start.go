@@ -18,17 +18,21 @@ func (l *Leader) whyUnstarted(ln *laneState) (_ wire.Health, detail string) {
 	const together = "a chain's first lanes start together, and lane %s %s"
 	awaited, waits := l.ledger.AwaitedLane(ln.id)
 	busy, isBusy := l.ledger.BusyLane(ln.id)
-	switch nonce := l.ledger.UsedNonce(ln.id); {
+	switch {
 	case waits && awaited == ln.id:
-		return wire.UsedKey, fmt.Sprintf("its nonce is %d. To accept that: kestrel key accept %d %#x --nonce %d", nonce, ln.id.ChainID, ln.id.Signer, nonce)
-	case waits:
-		return wire.Starting, fmt.Sprintf(together, awaited, "waits for an operator to accept its nonce")
+		return wire.UsedKey, fmt.Sprintf("its nonce is %d. To accept that: %s", l.ledger.UsedNonce(ln.id), l.acceptCommand(ln.id))
+	case waits: // That lane shows no command if it is paused or removed.
+		return wire.Starting, fmt.Sprintf(together, awaited, "waits for an operator to accept its nonce: "+l.acceptCommand(awaited))
 	case isBusy && busy == ln.id:
 		return wire.Starting, "a transaction of its key is pending"
 	case isBusy:
 		return wire.Starting, fmt.Sprintf(together, busy, "has a transaction pending")
 	}
 	return wire.Starting, ""
+}
+
+func (l *Leader) acceptCommand(id order.LaneID) string {
+	return fmt.Sprintf("kestrel key accept %d %#x --nonce %d", id.ChainID, id.Signer, l.ledger.UsedNonce(id))
 }
 
 // awaitsStart reports whether a restart waits for a lane that has no first nonce to fence from. A lost history may have added its key, and

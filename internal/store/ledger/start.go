@@ -26,10 +26,8 @@ func (c *chain) hasStarted() bool {
 	return slices.ContainsFunc(c.lanes, func(ln *lane) bool { return ln.Started })
 }
 
-// isSetAside reports whether other lanes start without this one. A pause is no word on who has used its key.
-func (ln *lane) isSetAside() bool {
-	return ln.Key == order.Retired || ln.Mode == order.Paused && !ln.isUnaccepted() && !ln.Start.Busy
-}
+// isSetAside reports whether other lanes start without this one. Neither a pause nor a removal is a word on who has used its key.
+func (ln *lane) isSetAside() bool { return ln.Key == order.Retired && !ln.isUnaccepted() }
 
 func (ln *lane) isUnaccepted() bool { return ln.Start.Used != 0 && ln.Start.Used != ln.Start.Accepted }
 

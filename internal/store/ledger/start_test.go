@@ -80,8 +80,17 @@ func TestALaneStartsOnlyAtTheNonceThatWasAccepted(t *testing.T) {
 
 func TestAnUnusedKeyWaitsForAUsedOneOnlyOnANewChain(t *testing.T) {
 	for name, goOn := range map[string]func(*rig){
-		"it is accepted": func(r *rig) { r.accept(newB, 3) },
-		"it is removed":  func(r *rig) { r.do(ledger.Op{KeyMove: &ledger.KeyMove{Lane: newB, To: order.Retired}}) },
+		"it is accepted": func(r *rig) {
+			r.accept(newB, 3)
+			r.readNewLanes(0, 3)
+		},
+		"it is removed, and then accepted": func(r *rig) {
+			r.do(ledger.Op{KeyMove: &ledger.KeyMove{Lane: newB, To: order.Retired}})
+			r.readNewLanes(0)
+			r.awaits(newA, newB)
+			r.accept(newB, 3)
+			r.readNewLanes(0)
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, ledger.Format, true)
@@ -93,13 +102,26 @@ func TestAnUnusedKeyWaitsForAUsedOneOnlyOnANewChain(t *testing.T) {
 			r.readNewLanes(0, 3)
 			r.awaits(newA, newB)
 			goOn(r)
-			r.readNewLanes(0, 3)
 			r.startedAt(newA, 0)
 			if r.newLane(newB).Started != (name == "it is accepted") {
 				t.Errorf("the used lane is %+v", r.newLane(newB))
 			}
 		})
 	}
+}
+
+// Bug 581.
+func TestAKeyThatIsPausedBeforeItIsReadHoldsANewChain(t *testing.T) {
+	r := newRig(t, ledger.Format, true)
+	r.do(ledger.Op{AddLanes: []order.LaneID{newB}})
+	r.do(ledger.Op{Configure: &wire.Configure{Lane: newB, Mode: order.Paused}})
+	r.startChain(2, 0)
+	r.readNewLanes(0)
+	r.readNewLanes(0, 3)
+	r.awaits(newA, newB)
+	r.accept(newB, 3)
+	r.readNewLanes(0, 3)
+	r.startedAt(newA, 0)
 }
 
 // A lost history may have added and accepted the key, and its calls may wait where no endpoint shows them.
