@@ -458,4 +458,6 @@ Each has who found it, its cause, its fix and what that cost. The manual lists [
 | [562](bug-562-slow-passes-stop-the-sweep.md) | While passes took a second, a move stopped the sweep |
 | [563](bug-563-rare-storms.md) | Storms that still fail on new seeds |
 | [571](bug-571-lines-at-ten-calls-a-second.md) | Lines still outlast 60 s at ten calls a second |
+| [581](bug-581-past-a-used-key.md) | Two more ways past a used key |
+| [582](bug-582-one-nodes-cap.md) | One node's cap is charged to a sound order |
 | [591](bug-591-elections-prolong-a-refused-order.md) | Elections keep a refused order with `append` alive |
