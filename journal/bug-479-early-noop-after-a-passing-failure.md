@@ -51,3 +51,14 @@ Of 5,301,852 orders, through 445 faults, none was lost or doubled, and the longe
 
 - **The audit found `untrue_reason` 22 times,** where it had found 118. The five that it printed were tries on chain 9001 that ended as `delayed` before their lane had stood still for 25 s. None was traced, so it is not known that they were stops. The stores did not find each other when started again from the soak's folder, and the data was not kept.
 - **The soak's judge found `wrong_rearm` once.** An order on chain 8453, replayed after the restore, was rearmed after a try that ended as `expired`. That was not traced either.
+
+## A second soak, with a log of each early no-op
+
+The same seed ran for ten minutes at 2d91acba, beside other work that starved it. Of 1,681,674 orders none was lost or doubled. **It failed too.**
+
+- **The audit found one such try, and it was traced.** A reorg had removed the block that fired the stop, and its trigger was false, so it had truly unfired. It stood eleventh behind a no-op. The lane had a pending nonce equal to the stop's own, took the call for missing, and `isKeptBack` gave it a no-op after 13.8 s.
+  But the chain's log shows that the pool had it all along. So what is left looks like [bug 437](bug-437-a-pooled-stop-behind-a-gap.md): `isMissing` believes a pending nonce that is old, or one endpoint's. Which of those it was is not known. Three tries of the first soak had the same timing, but were not shown to have unfired.
+- **The soak's judge found `untrue_reason` six times,** all for orders that were replayed after the restore. Five had been told `delayed` just before the loss, and the judge holds that against a call that was signed over a minute later. It may be matching the wrong history's try. That was not traced.
+- **The first soak's `wrong_rearm` is probably the judge's.** That order's try had expired, a recovery held it, and it ended as `cancelled`, with no further try that its record shows. `heldInDoubt` allows a held order only the end that its try had. The judge was left as it is, since nobody else had checked a change.
+
+`kestrel audit --key` shows no reorg that is not a listed fault, and nothing that a pool dropped. Both were needed here, and are in the chain's facts already.
