@@ -21,3 +21,4 @@ These are single runs, on a machine that had other work.
 - The instrumented and the plain nodes were built to one path. Side by side, a test could have linked to the wrong ones, so each has its own.
 - The next run had a soak beside it, and two tests failed under the detector. The demo panicked on a status that listed no chain during an election, which was its own bug.
   The test of mixed builds drops every send, and then needs two orders signed. Its lanes took a few of the load's backlog first, and a stuck lane rightly takes no more. Those two orders are now urgent, and all that is asked of them is the same.
+- In the run after that, a new TypeScript test hung. It halted inclusion and made three sends in turn, and on a busy machine its lane was stuck before the third. It now looks for their orders, and not their signatures. Those tests also left the race detector's busiest minutes.

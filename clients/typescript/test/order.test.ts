@@ -67,7 +67,15 @@ test("with `ordered` off, no send waits for a block", async () => {
   const desk = await newDesk(chain);
   const provider = desk.run(kestrel, { signer }, { ordered: false });
   await sim(chain, "sim_setFaults", { halt_inclusion: true });
-  for (const name of ["a", "b", "c"]) assert(!(await provider.order(await desk.buy(name)(provider)))?.once);
+  const first = await desk.buy("a")(provider);
+  // A lane that has become stuck signs no more, so it is their orders that show these to have gone ahead.
+  const later = Promise.all(["b", "c"].map((name) => desk.buy(name)(provider)));
+  await until("three open orders", async () => {
+    let open = 0;
+    for await (const { key } of kestrel.list(`${desk.job}:`)) if (!key.includes("probe-")) open++;
+    return open === 3;
+  });
   await sim(chain, "sim_heal");
+  for (const handle of [first, ...(await later)]) assert(!(await provider.order(handle))?.once);
   assert.equal((await desk.trades(kestrel)).length, 3);
 });
