@@ -1,4 +1,6 @@
-# CI in half the time
+# CI side by side
+
+**The aim of 15 minutes is not met.** That layout never passed whole, so most of it was taken back, as the last section says.
 
 **The problem.** CI took 28 minutes on 32 cores, and mostly waited. Its steps ran one after another, and `./test` ran twice, with five or six clusters that each use about a quarter of a core.
 
@@ -22,3 +24,18 @@ These are single runs, on a machine that had other work.
 - The next run had a soak beside it, and two tests failed under the detector. The demo panicked on a status that listed no chain during an election, which was its own bug.
   The test of mixed builds drops every send, and then needs two orders signed. Its lanes took a few of the load's backlog first, and a stuck lane rightly takes no more. Those two orders are now urgent, and all that is asked of them is the same.
 - In the run after that, a new TypeScript test hung. It halted inclusion and made three sends in turn, and on a busy machine its lane was stuck before the third. It now looks for their orders, and not their signatures. Those tests also left the race detector's busiest minutes.
+
+## What was taken back
+
+26b7c25d ran in 15.5 minutes on an otherwise nearly idle machine, and three tests failed.
+
+| Test | What happened |
+|---|---|
+| `TestANodesOwnLimitFailsNoOrder/cap_on_fees`, under the detector | Its endpoints were too slow for `max_check_age`, and an order lost a try. |
+| `stuck-noop` | A third of its requests had no answer, and its no-op came after 34 s. |
+| `mixed-guarded` | A restart took 33 s. The audit found two carriers that got no-ops though they were not stuck. **That may be a fault of [halving](halving.md), and not of the load.** Its record was not kept. |
+
+No test's limit was changed. The real-time tests are back near their old numbers: six instrumented clusters, eight plain ones, eight scenarios and two TypeScript files at once, and the plain step overlaps nothing. The steps that take every core still run together, which passed each time that the code was sound.
+This layout has not been timed whole. By its parts it should take about 25 minutes.
+
+**Left to try.** The processors were 70 to 85% busy, with up to 30% in the kernel, and dozens of threads waited for the disk. Find whether it is the shared disk's syncs that starve the clusters, and give each group of tests cores of its own.

@@ -6,6 +6,7 @@ This page is of 2027-01-10, before the work on speed. All testers and readers we
 
 - **The soaks fail their judges,** though they lost and doubled nothing in 7 million orders. See [bug 479](bug-479-early-noop-after-a-passing-failure.md).
 - [Bug 591](bug-591-elections-prolong-a-refused-order.md) is a late trade, and bugs 582 and [518](bug-518-a-foreign-log.md) are wrong answers, inside the fault model. [Part of 376](bug-376-chain-that-had-not-started.md#what-is-still-open) is a double beyond it.
+- [CI](ci-side-by-side.md) does not fit in 15 minutes. Under its load, the guarded `mixed` scenario once gave no-ops to two carriers that were not stuck.
 - Every cascade misses its target by the [baselines](honest-benchmarks.md). This build has not been timed in turn with 713c57ee.
 
 ## Shown on real processes
@@ -18,13 +19,21 @@ This page is of 2027-01-10, before the work on speed. All testers and readers we
 | A tester of used keys, the upgrade, stops' terms and `append` | One double, which is mended, and bug 591 |
 | A tester of steps, halving and `max_fee` | Six faults in steps, all mended |
 
-## Tried by no independent tester
+A third tester found that the mends of steps and of used keys hold, as does bug 561's fix.
 
-- Bugs 320, 295, 407, 561 and 562, which also have no script of their own.
-- The caps on gas, delegates, `doctor`, endpoints without a block override, and the learnt quotas.
-- The mends of steps, and bug 581's.
+## Shown by no independent tester
 
-No second reader has checked these changes to tests: the audit's rule for a nonce that another transaction has used, the urgent orders in the test of mixed builds, the test of unordered sends, the quota model's rig, and the two of bug 581.
+- Bug 320's reason `undone`. After the reorg of a final block, a held order still read `confirmed` 25 s after the chain was resumed, under the warning `ends_undone`. That wait may have been too short.
+- `fee_incomplete`, a corrected end's ID through a restore, and bug 562.
+- The caps on gas, delegates, the wait for endpoints without a block override, and the learnt quotas.
+
+## A second reader's objections, not yet mended
+
+- The audit now lets any transaction that a try's journal lacks make it void. It should ask for a recovery, or a no-op at that nonce.
+- The test of mixed builds now drops, cancels and replaces only urgent orders.
+- A step whose function catches a revert, and later throws for an outage, is saved as failed. And a step waits for ever beside a dead `rpc`. Both come from reading `steps.ts`.
+
+Nobody has checked the changes to the test of unordered sends, or to bug 581's two tests.
 
 ## Seen, and not traced
 

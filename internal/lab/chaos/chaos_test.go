@@ -12,7 +12,7 @@ import (
 )
 
 // These keep clusters from starving each other, and the tests of other packages.
-const coresPerCluster, fewestClusters, mostClusters = 2, 2, 12
+const coresPerCluster, fewestClusters, mostClusters = 2, 2, 8
 
 // selection is all that a machine with room for only fewestClusters runs, unless it is given timeForAll.
 // Every scenario would take it longer than the ten minutes that `go test` allows a package.

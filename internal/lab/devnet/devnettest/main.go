@@ -11,7 +11,7 @@ import (
 // one for each core in every such package at once, and they would starve each other of heartbeats.
 // A small machine starts the fewest. -parallel still overrides this.
 func Main(m *testing.M, fewest int) {
-	const coresPerCluster = 2 // One mostly waits, and uses about a quarter of a core.
+	const coresPerCluster = 4
 	if err := flag.Set("test.parallel", strconv.Itoa(max(fewest, runtime.GOMAXPROCS(0)/coresPerCluster))); err != nil {
 		panic(err)
 	}
