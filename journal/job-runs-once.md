@@ -84,4 +84,9 @@ An independent tester, a model, found six faults in steps on real processes. No 
 | A mistyped field named three steps "pay undefined", and one payee was paid. | `undefined`, `null` and `NaN` are refused in a name. |
 | viem's words hid the cause of a refusal, and a bad job name got the code of a bad token. | The refusal is the cause, and names are checked first. |
 
+A second reader, a model, found a fault in each of the first two mends. Both had a failing test first.
+
+- A function that caught a revert, and then threw because a quote service was down, was saved as failed: the *last failed request* need not be what it throws. A step now fails only if the thrown error holds that request's failure, as viem's cause or as ethers' copy. So a function that rewraps a revert without its cause saves nothing, which is the safe side.
+- A dead `rpc` looked like one that lags, and the step polled it for ever. It now throws the endpoint's error after the usual four tries.
+
 Its author had also noted that a cancelled try went again while the step had tries left. That undid an operator's cancellation, so it now ends the step.

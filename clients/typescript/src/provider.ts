@@ -108,7 +108,7 @@ export class KestrelProvider implements Eip1193Provider {
     const { final = false } = this.#config;
     const step = new Step(this.#job, name, options, {
       run: (sendCall, failed) => send({ request: this.#serve(sendCall, failed) }),
-      shows: async (block) => Number(await this.#endpoint.read<Hex>("eth_blockNumber", []).catch(() => -1)) >= block,
+      shows: async (block) => Number(await this.#endpoint.read<Hex>("eth_blockNumber", [])) >= block,
       chainId: this.#config.chainId,
       turn: this.#nextTurn(),
       once: this.#sender.once && !final, // Nothing follows a step before it has returned.
@@ -140,13 +140,14 @@ export class KestrelProvider implements Eip1193Provider {
     return this;
   }
 
-  #serve(send: (call: Call) => Promise<Hex>, failed?: (error: unknown) => void): Eip1193Provider["request"] {
+  #serve(send: (call: Call) => Promise<Hex>, failed?: (failure: ProviderError) => void): Eip1193Provider["request"] {
     return async ({ method, params }) => {
       try {
         return await this.#answer(method, Array.isArray(params) ? params : [], send);
       } catch (cause) {
-        failed?.(cause);
-        throw providerError(cause);
+        const failure = providerError(cause);
+        failed?.(failure);
+        throw failure;
       }
     };
   }

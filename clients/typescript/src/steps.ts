@@ -20,7 +20,7 @@ export interface StepOptions {
 /** What a provider lends to a step. */
 export interface StepSender {
   /** Runs the script's function. Its sends go to `send`, and `failed` hears of each of its requests that fails. */
-  run(send: (call: Call) => Promise<Hex>, failed: (error: unknown) => void): unknown;
+  run(send: (call: Call) => Promise<Hex>, failed: (failure: ProviderError) => void): unknown;
   /** Whether the script's reads show a block yet. */
   shows(block: number): Promise<boolean>;
   chainId: number;
@@ -32,6 +32,7 @@ export interface StepSender {
 /** A restore can leave gaps among a step's tries, so all their keys are read before it is shown to have failed. */
 const maxTries = 16;
 const pollMs = 250;
+const maxWrappers = 10;
 /** How much of its name a step's key shows. */
 const labelLength = 32;
 /** This leaves room in a key for the rest of a step's. */
@@ -127,17 +128,16 @@ export class Step {
       return handleOf(key);
     };
 
-    let lastError: unknown;
+    const failures: ProviderError[] = [];
 
     running.push(this.#name);
     try {
-      await this.#sender.run(send, (error) => {
-        lastError = error;
-      });
+      await this.#sender.run(send, (failure) => failures.push(failure));
     } catch (error) {
-      const wasRefused = lastError instanceof ProviderError && lastError.code === codes.rejected;
-      this.#thrown = { key, error: wasRefused ? lastError : error }; // viem puts its own words on a refusal.
-      if (!wasRefused && !isRevert(lastError)) now.unsure ??= error ?? "its function threw";
+      const behind = failures.findLast((failure) => reports(error, failure));
+      const wasRefused = behind?.code === codes.rejected;
+      this.#thrown = { key, error: wasRefused ? behind : error }; // viem puts its own words on a refusal.
+      if (!wasRefused && !isRevert(behind)) now.unsure ??= error ?? "its function threw";
     }
     running.splice(running.indexOf(this.#name), 1);
     now.open = false;
@@ -196,6 +196,14 @@ const refusal = (message: string) => new ProviderError({ code: codes.rejected, m
 
 /** Whether the same order would be refused again. A wrong token says nothing against the call. */
 const isRefusal = (error: unknown) => error instanceof KestrelError && error.refused && error.problem?.status !== 401;
+
+/** Whether what a function threw is a request's failure. viem wraps that in causes, and ethers keeps a copy. */
+function reports(thrown: unknown, failure: ProviderError, depth = maxWrappers): boolean {
+  if (typeof thrown !== "object" || !thrown || depth === 0) return false;
+  const { code, message, cause, error, info } = thrown as Record<string, unknown>;
+  if (code === failure.code && message === failure.message) return true;
+  return [cause, error, info].some((inner) => reports(inner, failure, depth - 1));
+}
 
 function notAVerdict(cause: unknown): never {
   throw unknownError(cause);

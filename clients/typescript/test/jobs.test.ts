@@ -5,7 +5,7 @@ import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { text } from "node:stream/consumers";
 import { describe, test } from "node:test";
-import { encodeFunctionData, type Hex, sha256, stringToHex } from "viem";
+import { createPublicClient, custom, encodeFunctionData, type Hex, sha256, stringToHex } from "viem";
 import {
   type Eip1193Provider,
   type JobHasRunError,
@@ -17,7 +17,7 @@ import {
 import { tagIn } from "../src/shards.ts";
 import { type Desk, newDesk, setPrice, views } from "./desk.ts";
 import { run, startDevnet, until } from "./devnet.ts";
-import { ethers, viem } from "./players.ts";
+import { abi, ethers, viem } from "./players.ts";
 
 const dev = await startDevnet("--guard", "--shards", "2");
 const kestrel = new Kestrel(dev);
@@ -185,6 +185,29 @@ describe("steps", { concurrency: true }, () => {
       assert.deepEqual([ran.join(""), (await desk.trades(kestrel)).join("")], ["abbc", "abc"]);
     });
 
+    test(`${library.name}: a revert that the function has caught does not make a later outage a failure`, async () => {
+      const market = 310n + BigInt(i);
+      const desk = await tagged(market);
+      await setPrice(chain, market, 101n);
+      const atLimit = async (via: Eip1193Provider) => {
+        const args = desk.trade("a", 1n, 100n);
+        if (library === ethers) return (await library(via, chain.perps)).send(args);
+        const client = createPublicClient({ transport: custom(via, { retryCount: 0 }) });
+        return client.simulateContract({
+          address: chain.perps,
+          abi,
+          functionName: "execute",
+          args,
+          account: signer.signer,
+        });
+      };
+      const fallsBack = (via: Eip1193Provider) => atLimit(via).catch(() => Promise.reject(new Error("no quote")));
+      await assert.rejects(desk.run(kestrel, signer).step("a", fallsBack), { code: 4900, message: /no quote/ });
+      await desk.run(kestrel, signer).step("a", desk.buy("a"));
+      await assert.rejects(desk.run(kestrel, signer).step("b", atLimit), failed);
+      assert.deepEqual(await desk.trades(kestrel), ["a"]);
+    });
+
     test(`${library.name}: steps that overlap each get their own call, though the calls are equal`, async () => {
       const desk = await tagged();
       const provider = desk.run(kestrel, guard);
@@ -236,12 +259,13 @@ describe("steps", { concurrency: true }, () => {
     assert.deepEqual(await desk.trades(kestrel), ["a"]);
   });
 
-  test("a step returns only once the script's endpoint has its block", async (t) => {
+  test("a step returns only once the script's endpoint has its block, and throws if that is dead", async (t) => {
     const desk = await tagged();
-    let [lags, asked, returned] = [true, 0, false];
+    let [lags, dead, asked, returned] = [true, false, 0, false];
     const lagging = createServer(async (request, response) => {
       const body = await text(request);
-      if (lags && JSON.parse(body).method === "eth_blockNumber" && ++asked) response.end(`{"result":"0x1"}`);
+      if (dead) response.destroy();
+      else if (lags && JSON.parse(body).method === "eth_blockNumber" && ++asked) response.end(`{"result":"0x1"}`);
       else response.end(await (await fetch(chain.rpc[0], { method: "POST", body, headers: json })).text());
     }).listen(0, "127.0.0.1");
     t.after(() => lagging.close());
@@ -255,6 +279,12 @@ describe("steps", { concurrency: true }, () => {
     assert.equal(returned, false);
     lags = false;
     await step;
+
+    dead = true;
+    await assert.rejects(provider.step("b", desk.buy("b")), { code: 4900, message: /eth_blockNumber/ });
+    dead = false;
+    await provider.step("b", notRun);
+    assert.deepEqual(await desk.trades(kestrel), ["a", "b"]);
   });
 
   test("a step that somebody cancels does not go again", async () => {
