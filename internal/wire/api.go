@@ -42,6 +42,9 @@ type Request struct {
 	Audience Audience
 	// Generation, if set, is the only one in which Submit counts. It needs version 5.
 	Generation *uint64
+	// Watch and Subjects need version 8.
+	Watch    *WatchChange
+	Subjects *WatchQuery
 }
 
 // Audience is what a webhook's table says of the keys that it gets.
@@ -175,6 +178,7 @@ type Reply struct {
 	For string `msg:"-"`
 	// Generation is the shard's, in the answer to a List. Orders' IDs are used again in the next.
 	Generation uint64
+	Subjects   []SubjectView
 }
 
 // Problem is why a whole request has no answer.
@@ -256,6 +260,8 @@ type Overview struct {
 	Recovering bool
 	// BackedUp is how far the witnesses are told that the backup reaches. Builds of version 6 leave it out.
 	BackedUp LogPlace
+	// Watches is sorted by name.
+	Watches []WatchView
 }
 
 // StoreView is one voter.

@@ -334,6 +334,243 @@ func (z *AgreedBlock) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 7
+	o = append(o, 0x97)
+	o, err = z.Subject.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Subject")
+		return
+	}
+	o = msgp.AppendUint8(o, uint8(z.Kind))
+	o, err = (*packedHash)(&z.Version).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Version")
+		return
+	}
+	if z.Spec == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Spec.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Spec")
+			return
+		}
+	}
+	o = msgp.AppendString(o, z.Detail)
+	if z.Meaning == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendBool(o, z.Meaning.Guarded)
+		if z.Meaning.Updated == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.Meaning.Updated.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Meaning", "Updated")
+				return
+			}
+		}
+	}
+	o = msgp.AppendBool(o, z.NoRoom)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Answer) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Subject.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Subject")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Kind")
+				return
+			}
+			z.Kind = AnswerKind(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = (*packedHash)(&z.Version).UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Spec = nil
+		} else {
+			if z.Spec == nil {
+				z.Spec = new(order.Spec)
+			}
+			bts, err = z.Spec.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Spec")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Detail, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Detail")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Meaning = nil
+		} else {
+			if z.Meaning == nil {
+				z.Meaning = new(Meaning)
+			}
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Meaning")
+				return
+			}
+			for zb0003 > 0 {
+				z.Meaning.Guarded, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Meaning", "Guarded")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				if msgp.IsNil(bts) {
+					bts, err = msgp.ReadNilBytes(bts)
+					if err != nil {
+						return
+					}
+					z.Meaning.Updated = nil
+				} else {
+					if z.Meaning.Updated == nil {
+						z.Meaning.Updated = new(order.FeedSet)
+					}
+					bts, err = z.Meaning.Updated.UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Meaning", "Updated")
+						return
+					}
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.NoRoom, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NoRoom")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Answer) Msgsize() (s int) {
+	s = 1 + z.Subject.Msgsize() + msgp.Uint8Size + (*packedHash)(&z.Version).Msgsize()
+	if z.Spec == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Spec.Msgsize()
+	}
+	s += msgp.StringPrefixSize + len(z.Detail)
+	if z.Meaning == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.BoolSize
+		if z.Meaning.Updated == nil {
+			s += msgp.NilSize
+		} else {
+			s += z.Meaning.Updated.Msgsize()
+		}
+	}
+	s += msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z AnswerKind) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *AnswerKind) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = AnswerKind(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z AnswerKind) Msgsize() (s int) {
+	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Audience) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint8(o, uint8(z))
@@ -3114,6 +3351,72 @@ func (z *Delivery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Delivery) Msgsize() (s int) {
 	s = 1 + msgp.StringPrefixSize + len(z.Webhook) + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Failure) + msgp.StringPrefixSize + len(z.Refused)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Due) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Subject.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Subject")
+		return
+	}
+	o = msgp.AppendUint64(o, z.MinBlock)
+	o = msgp.AppendBool(o, z.Urgent)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Due) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Subject.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Subject")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.MinBlock, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MinBlock")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Urgent, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Urgent")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Due) Msgsize() (s int) {
+	s = 1 + z.Subject.Msgsize() + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 
@@ -5960,8 +6263,8 @@ func (z *MemberReceipt) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Message) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 23
-	o = append(o, 0xdc, 0x0, 0x17)
+	// array header, size 25
+	o = append(o, 0xdc, 0x0, 0x19)
 	if z.Request == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -6169,6 +6472,24 @@ func (z *Message) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Payments.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Payments")
+			return
+		}
+	}
+	if z.Watching == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Watching.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Watching")
+			return
+		}
+	}
+	if z.Resolved == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Resolved.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Resolved")
 			return
 		}
 	}
@@ -6749,6 +7070,44 @@ func (z *Message) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Watching = nil
+		} else {
+			if z.Watching == nil {
+				z.Watching = new(Watching)
+			}
+			bts, err = z.Watching.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Watching")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Resolved = nil
+		} else {
+			if z.Resolved == nil {
+				z.Resolved = new(Resolved)
+			}
+			bts, err = z.Resolved.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Resolved")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -6880,6 +7239,16 @@ func (z *Message) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Payments.Msgsize()
+	}
+	if z.Watching == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Watching.Msgsize()
+	}
+	if z.Resolved == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Resolved.Msgsize()
 	}
 	return
 }
@@ -8489,8 +8858,8 @@ func (z *OutsideTx) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Overview) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	o = msgp.AppendInt(o, z.Shard)
 	o = msgp.AppendString(o, z.Leader)
 	o = msgp.AppendUint64(o, z.Term)
@@ -8562,6 +8931,14 @@ func (z *Overview) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.BackedUp.Generation)
 	o = msgp.AppendUint64(o, z.BackedUp.Index)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Watches)))
+	for za0009 := range z.Watches {
+		o, err = z.Watches[za0009].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Watches", za0009)
+			return
+		}
+	}
 	return
 }
 
@@ -8864,6 +9241,31 @@ func (z *Overview) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0011 uint32
+		zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Watches")
+			return
+		}
+		if zb0011 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Watches) >= int(zb0011) {
+			z.Watches = (z.Watches)[:zb0011]
+		} else {
+			z.Watches = make([]WatchView, zb0011)
+		}
+		for za0009 := range z.Watches {
+			bts, err = z.Watches[za0009].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Watches", za0009)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -8906,7 +9308,10 @@ func (z *Overview) Msgsize() (s int) {
 	for za0008 := range z.Warnings {
 		s += z.Warnings[za0008].Msgsize()
 	}
-	s += z.Versions.Msgsize() + msgp.BoolSize + 1 + msgp.Uint64Size + msgp.Uint64Size
+	s += z.Versions.Msgsize() + msgp.BoolSize + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0009 := range z.Watches {
+		s += z.Watches[za0009].Msgsize()
+	}
 	return
 }
 
@@ -12477,8 +12882,8 @@ func (z *Replaced) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o = msgp.AppendUint64(o, z.ID)
 	o = msgp.AppendUint8(o, uint8(z.Problem))
 	o = msgp.AppendString(o, z.Detail)
@@ -12548,6 +12953,14 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendString(o, z.Last)
 	o = msgp.AppendUint64(o, z.Generation)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Subjects)))
+	for za0005 := range z.Subjects {
+		o, err = z.Subjects[za0005].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Subjects", za0005)
+			return
+		}
+	}
 	return
 }
 
@@ -12807,6 +13220,31 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0009 uint32
+		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Subjects")
+			return
+		}
+		if zb0009 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Subjects) >= int(zb0009) {
+			z.Subjects = (z.Subjects)[:zb0009]
+		} else {
+			z.Subjects = make([]SubjectView, zb0009)
+		}
+		for za0005 := range z.Subjects {
+			bts, err = z.Subjects[za0005].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Subjects", za0005)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -12853,7 +13291,10 @@ func (z *Reply) Msgsize() (s int) {
 	} else {
 		s += z.Place.Msgsize()
 	}
-	s += msgp.StringPrefixSize + len(z.Last) + msgp.Uint64Size
+	s += msgp.StringPrefixSize + len(z.Last) + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0005 := range z.Subjects {
+		s += z.Subjects[za0005].Msgsize()
+	}
 	return
 }
 
@@ -13196,8 +13637,8 @@ func (z *Report) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 19
-	o = append(o, 0xdc, 0x0, 0x13)
+	// array header, size 21
+	o = append(o, 0xdc, 0x0, 0x15)
 	o = msgp.AppendUint64(o, z.ID)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Submit)))
 	for za0001 := range z.Submit {
@@ -13324,6 +13765,24 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendNil(o)
 	} else {
 		o = msgp.AppendUint64(o, *z.Generation)
+	}
+	if z.Watch == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Watch.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Watch")
+			return
+		}
+	}
+	if z.Subjects == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Subjects.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Subjects")
+			return
+		}
 	}
 	return
 }
@@ -13759,6 +14218,44 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Watch = nil
+		} else {
+			if z.Watch == nil {
+				z.Watch = new(WatchChange)
+			}
+			bts, err = z.Watch.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Watch")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Subjects = nil
+		} else {
+			if z.Subjects == nil {
+				z.Subjects = new(WatchQuery)
+			}
+			bts, err = z.Subjects.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Subjects")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -13843,6 +14340,16 @@ func (z *Request) Msgsize() (s int) {
 	} else {
 		s += msgp.Uint64Size
 	}
+	if z.Watch == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Watch.Msgsize()
+	}
+	if z.Subjects == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Subjects.Msgsize()
+	}
 	return
 }
 
@@ -13918,6 +14425,176 @@ func (z *Resolution) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Resolution) Msgsize() (s int) {
 	s = 1 + msgp.BoolSize + msgp.StringPrefixSize + len(z.Refused) + (*packedHash)(&z.Elsewhere).Msgsize() + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Resolved) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 11
+	o = append(o, 0x9b)
+	o = msgp.AppendUint64(o, z.ChainID)
+	o, err = z.Epoch.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Epoch")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Number)
+	o = msgp.AppendString(o, z.Watch)
+	o = msgp.AppendUint64(o, z.Generation)
+	o = msgp.AppendDuration(o, z.Stamp)
+	o, err = z.At.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "At")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Answers)))
+	for za0001 := range z.Answers {
+		o, err = z.Answers[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Answers", za0001)
+			return
+		}
+	}
+	o = msgp.AppendUint64(o, z.Next)
+	o = msgp.AppendUint64(o, z.ReadTo)
+	o = msgp.AppendString(o, z.Trouble)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Resolved) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.ChainID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ChainID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Epoch.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Epoch")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Number, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Number")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Watch, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Watch")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Generation, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Generation")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Stamp, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Stamp")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.At.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "At")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Answers")
+			return
+		}
+		if zb0002 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Answers) >= int(zb0002) {
+			z.Answers = (z.Answers)[:zb0002]
+		} else {
+			z.Answers = make([]Answer, zb0002)
+		}
+		for za0001 := range z.Answers {
+			bts, err = z.Answers[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Answers", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Next, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Next")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ReadTo, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ReadTo")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Trouble, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Trouble")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Resolved) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + z.Epoch.Msgsize() + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Watch) + msgp.Uint64Size + msgp.DurationSize + z.At.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Answers {
+		s += z.Answers[za0001].Msgsize()
+	}
+	s += msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Trouble)
 	return
 }
 
@@ -15510,6 +16187,120 @@ func (z *StoreView) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *StoreView) Msgsize() (s int) {
 	s = 1 + 1 + msgp.StringPrefixSize + len(z.Member.Name) + msgp.StringPrefixSize + len(z.Member.Address) + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *SubjectView) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 7
+	o = append(o, 0x97)
+	o, err = z.Subject.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Subject")
+		return
+	}
+	o, err = z.State.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "State")
+		return
+	}
+	o, err = (*packedHash)(&z.Version).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Version")
+		return
+	}
+	o = msgp.AppendString(o, z.Detail)
+	o = msgp.AppendUint64(o, z.Block)
+	o, err = z.Until.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Until")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Runs)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *SubjectView) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Subject.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Subject")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.State.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "State")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = (*packedHash)(&z.Version).UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Detail, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Detail")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Block, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Block")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Until.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Until")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Runs, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Runs")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *SubjectView) Msgsize() (s int) {
+	s = 1 + z.Subject.Msgsize() + z.State.Msgsize() + (*packedHash)(&z.Version).Msgsize() + msgp.StringPrefixSize + len(z.Detail) + msgp.Uint64Size + z.Until.Msgsize() + msgp.Uint64Size
 	return
 }
 
@@ -17778,6 +18569,701 @@ func (z *Watch) Msgsize() (s int) {
 		s += 1 + z.Bounds[za0001].Op.Msgsize() + msgp.BoolSize + (*packedAmount)(&z.Bounds[za0001].Value).Msgsize()
 	}
 	s += msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *WatchChange) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendString(o, z.Name)
+	if z.To == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.To.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "To")
+			return
+		}
+	}
+	o = msgp.AppendBool(o, z.Replaces)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *WatchChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Name, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Name")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.To = nil
+		} else {
+			if z.To == nil {
+				z.To = new(order.Watch)
+			}
+			bts, err = z.To.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "To")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Replaces, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Replaces")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *WatchChange) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Name)
+	if z.To == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.To.Msgsize()
+	}
+	s += msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *WatchQuery) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 6
+	o = append(o, 0x96)
+	o = msgp.AppendString(o, z.Name)
+	o, err = z.Subject.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Subject")
+		return
+	}
+	o, err = z.State.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "State")
+		return
+	}
+	o, err = z.After.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "After")
+		return
+	}
+	o = msgp.AppendInt(o, z.Limit)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Suppose)))
+	for za0001 := range z.Suppose {
+		o, err = z.Suppose[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Suppose", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *WatchQuery) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Name, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Name")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Subject.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Subject")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.State.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "State")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.After.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "After")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Limit, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Limit")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Suppose")
+			return
+		}
+		if zb0002 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Suppose) >= int(zb0002) {
+			z.Suppose = (z.Suppose)[:zb0002]
+		} else {
+			z.Suppose = make([]Answer, zb0002)
+		}
+		for za0001 := range z.Suppose {
+			bts, err = z.Suppose[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Suppose", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *WatchQuery) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Name) + z.Subject.Msgsize() + z.State.Msgsize() + z.After.Msgsize() + msgp.IntSize + msgp.ArrayHeaderSize
+	for za0001 := range z.Suppose {
+		s += z.Suppose[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *WatchView) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 11
+	o = append(o, 0x9b)
+	if z.Watch == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Watch.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Watch")
+			return
+		}
+	}
+	o, err = z.Changed.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Changed")
+		return
+	}
+	o = msgp.AppendBool(o, z.Removing)
+	o = msgp.AppendUint64(o, z.Next)
+	o = msgp.AppendUint64(o, z.ReadTo)
+	o = msgp.AppendUint64(o, z.Lag)
+	o = msgp.AppendString(o, z.Trouble)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Subjects)))
+	for za0001 := range z.Subjects {
+		o = msgp.AppendInt(o, z.Subjects[za0001])
+	}
+	o = msgp.AppendUint64(o, z.Dropped)
+	o = msgp.AppendInt(o, z.Runs)
+	if z.Bad == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Bad.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Bad")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *WatchView) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Watch = nil
+		} else {
+			if z.Watch == nil {
+				z.Watch = new(order.Watch)
+			}
+			bts, err = z.Watch.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Watch")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Changed.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Changed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Removing, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Removing")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Next, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Next")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ReadTo, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ReadTo")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Lag, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lag")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Trouble, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Trouble")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Subjects")
+			return
+		}
+		if zb0002 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Subjects) >= int(zb0002) {
+			z.Subjects = (z.Subjects)[:zb0002]
+		} else {
+			z.Subjects = make([]int, zb0002)
+		}
+		for za0001 := range z.Subjects {
+			z.Subjects[za0001], bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Subjects", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Dropped, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Dropped")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Runs, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Runs")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Bad = nil
+		} else {
+			if z.Bad == nil {
+				z.Bad = new(SubjectView)
+			}
+			bts, err = z.Bad.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Bad")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *WatchView) Msgsize() (s int) {
+	s = 1
+	if z.Watch == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Watch.Msgsize()
+	}
+	s += z.Changed.Msgsize() + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Trouble) + msgp.ArrayHeaderSize + (len(z.Subjects) * (msgp.IntSize)) + msgp.Uint64Size + msgp.IntSize
+	if z.Bad == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Bad.Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Watched) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	if z.Watch == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Watch.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Watch")
+			return
+		}
+	}
+	o = msgp.AppendUint64(o, z.Generation)
+	o = msgp.AppendUint64(o, z.Next)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Due)))
+	for za0001 := range z.Due {
+		// array header, size 3
+		o = append(o, 0x93)
+		o, err = z.Due[za0001].Subject.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Due", za0001, "Subject")
+			return
+		}
+		o = msgp.AppendUint64(o, z.Due[za0001].MinBlock)
+		o = msgp.AppendBool(o, z.Due[za0001].Urgent)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Watched) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Watch = nil
+		} else {
+			if z.Watch == nil {
+				z.Watch = new(order.Watch)
+			}
+			bts, err = z.Watch.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Watch")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Generation, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Generation")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Next, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Next")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Due")
+			return
+		}
+		if zb0002 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Due) >= int(zb0002) {
+			z.Due = (z.Due)[:zb0002]
+		} else {
+			z.Due = make([]Due, zb0002)
+		}
+		for za0001 := range z.Due {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Due", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				bts, err = z.Due[za0001].Subject.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Due", za0001, "Subject")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Due[za0001].MinBlock, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Due", za0001, "MinBlock")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Due[za0001].Urgent, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Due", za0001, "Urgent")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Watched) Msgsize() (s int) {
+	s = 1
+	if z.Watch == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Watch.Msgsize()
+	}
+	s += msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Due {
+		s += 1 + z.Due[za0001].Subject.Msgsize() + msgp.Uint64Size + msgp.BoolSize
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Watching) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o = msgp.AppendUint64(o, z.ChainID)
+	o, err = z.Epoch.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Epoch")
+		return
+	}
+	o = msgp.AppendDuration(o, z.Stamp)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Watches)))
+	for za0001 := range z.Watches {
+		o, err = z.Watches[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Watches", za0001)
+			return
+		}
+	}
+	o = msgp.AppendUint64(o, z.Taken)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Watching) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.ChainID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ChainID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Epoch.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Epoch")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Stamp, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Stamp")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Watches")
+			return
+		}
+		if zb0002 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Watches) >= int(zb0002) {
+			z.Watches = (z.Watches)[:zb0002]
+		} else {
+			z.Watches = make([]Watched, zb0002)
+		}
+		for za0001 := range z.Watches {
+			bts, err = z.Watches[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Watches", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Taken, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Taken")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Watching) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + z.Epoch.Msgsize() + msgp.DurationSize + msgp.ArrayHeaderSize
+	for za0001 := range z.Watches {
+		s += z.Watches[za0001].Msgsize()
+	}
+	s += msgp.Uint64Size
 	return
 }
 

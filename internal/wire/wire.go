@@ -78,6 +78,10 @@ type Message struct {
 
 	// From the leader of a shard that has a treasury to a signer, which answers with its own.
 	Payments *Payments
+
+	// From the leader to a chain's follower, and back.
+	Watching *Watching
+	Resolved *Resolved
 }
 
 // Member is a voter of a shard.
