@@ -27,16 +27,22 @@ var (
 	resolverJSON []byte
 )
 
-// FirstPrice is the price at genesis of each of the first Markets markets, which are numbered from 0.
-const FirstPrice, Markets = 2500, 8
+// So many markets, numbered from 0, have this price at genesis.
+const (
+	Markets    = 8
+	FirstPrice = 2500
+)
 
+// Where Genesis puts the contracts.
 var (
-	// Venue and Resolver are where Genesis puts the contracts.
 	Venue    = common.HexToAddress("0x0000000000000000000000000000000000009100")
 	Resolver = common.HexToAddress("0x0000000000000000000000000000000000009101")
+)
 
-	// VenueABI is that of StopVenue.sol, and ResolverABI that of every resolver.
-	VenueABI, ResolverABI = parse(venueJSON), parse(resolverJSON)
+// The ABIs of StopVenue.sol, and of every resolver.
+var (
+	VenueABI    = parse(venueJSON)
+	ResolverABI = parse(resolverJSON)
 )
 
 func parse(text []byte) abi.ABI {
