@@ -71,4 +71,4 @@ Its record was not kept. Two more runs of that rollback passed, as did one of 71
 
 The audit is probably at fault. If a snapshot holds an open carrier and a lost no-op takes its nonce, its tries end as `fenced`, with no outcome. `view.lapsed` takes such a try for one that has lapsed, and `lapsedAt` does not count a used nonce, though the manual does.
 The reader left it as it was, since a judge should not be loosened on a guess.
-The rule was then shown wrong by itself: `TestATryIsVoidOnceALostNoopHasUsedItsNonceForGood` builds that history, and the audit said that the try "could run until never". It now counts a nonce that another transaction has used for good, and still objects before that is final. That this was the failed run's cause is not proved.
+The rule was then shown wrong by itself: `TestATryIsVoidOnceALostNoopHasUsedItsNonceForGood` builds that history, and the audit said that the try "could run until never". It now counts a nonce that a no-op has used for good, and still objects before that is final. At first it counted any transaction there, which a second reader found too loose. That this was the failed run's cause is not proved.

@@ -29,7 +29,6 @@ A third tester found that the mends of steps and of used keys hold, as does bug 
 
 ## A second reader's objections, not yet mended
 
-- The audit now lets any transaction that a try's journal lacks make it void. It should ask for a recovery, or a no-op at that nonce.
 - The test of mixed builds now drops, cancels and replaces only urgent orders.
 
 Nobody has checked the changes to the test of unordered sends, or to bug 581's two tests.

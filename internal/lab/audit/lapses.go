@@ -18,16 +18,17 @@ func (v *view) lapsed() bool {
 func (s *story) lapsed() bool { return s.whole != nil && s.last.lapsed() }
 
 // lapsedAt returns when a final block first showed that a try could not run: another had used its ticket, its time had passed,
-// or a transaction that its journal lacks had used its nonce.
+// or a no-op that its journal lacks had used its nonce. Any other transaction there must be shown as `nonce_taken`.
 func (s *story) lapsedAt() int64 {
 	var at int64 = never
 	if r, _, own := s.whole.mined(); own && r.succeeded && sharesTicket(s, s.whole, ownTicket, ownTicket) {
 		at = s.whole.finalAt()
 	}
 	f := s.chain
-	if b, used := f.usedIn(s.last.Signer, s.last.Nonce); used {
-		if _, _, own := s.mined(); !own {
-			at = min(at, b.final)
+	if r, used := f.receipt(s.last.Signer, s.last.Nonce); used {
+		isNoop := slices.ContainsFunc(f.lanes[s.last.Signer].sent[s.last.Nonce], func(seen sighting) bool { return seen.hash == r.hash && seen.noop })
+		if _, _, own := s.mined(); !own && isNoop {
+			at = min(at, f.blocks[r.at].final)
 		}
 	}
 	until := f.blocks[f.byHash[s.last.Attempts[0].CheckedHash]].timestamp + shortestCarrier
