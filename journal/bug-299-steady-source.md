@@ -80,7 +80,7 @@ Ten buys were past their limit for 45 s on real processes, beside a source that 
 | **Count on new bytes, or else after 30 s** | Chosen |
 
 **The 30 s stay, as a limit in the guarantees.** I checked the argument again. A venue that wants a newer price and a limit that the next price meets give the same answers to every call until that price comes, and the same pass afterwards. Only the client knows which it meant.
-The leader keeps the time in memory, so an election begins it again.
+The leader kept the time in memory, so an election began it again, until [bug 591](bug-591-elections-prolong-a-refused-order.md) was fixed.
 
 **Tests.** All eight cases of `TestARefusedOrderEndsWhateverItsSourcesBytes` failed first, with the model's update call taking bytes of any age. They test the bound from above, and `TestAnOrderThatWantsItsSourcesNextPriceGetsIt` from below, now at 27 s and on both routes.
 

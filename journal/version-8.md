@@ -23,6 +23,7 @@ Version 8 may change until its release. A field enters the code only with the ru
 | [A used key](used-keys.md) | `laneRecord.Start` | `Configure.AcceptNonce` |
 | [Halving](halving.md) | Nothing | `Op.Oversized` |
 | [A given-up try's verdict](bug-561-a-lost-verdict.md) | `Seat.Ends`, set sooner | None |
+| [A refused order's 30 s](bug-591-elections-prolong-a-refused-order.md) | `LastCheck.RefusedSince` | `Ruling.RefusedSince` |
 
 ## Planned
 

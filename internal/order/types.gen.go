@@ -2977,8 +2977,8 @@ func (z *LaneID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LastCheck) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, z.Block)
 	o = msgp.AppendInt64(o, int64(z.At))
 	o, err = z.Failure.MarshalMsg(o)
@@ -2996,6 +2996,7 @@ func (z *LastCheck) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendInt64(o, int64(z.RefusedSince))
 	return
 }
 
@@ -3067,6 +3068,18 @@ func (z *LastCheck) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0004 int64
+			zb0004, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RefusedSince")
+				return
+			}
+			z.RefusedSince = Time(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3087,6 +3100,7 @@ func (z *LastCheck) Msgsize() (s int) {
 	} else {
 		s += z.Doom.Msgsize()
 	}
+	s += msgp.Int64Size
 	return
 }
 

@@ -517,6 +517,8 @@ type LastCheck struct {
 	RestUntil Time
 	// Doom is set from version 5, if the order only waits to be ended.
 	Doom *Doom
+	// RefusedSince, unless zero, is when a queued order first failed with a source's bytes, and began to wait for others. It is set from version 8.
+	RefusedSince Time
 }
 
 // Doom is an exclusive order's failure that counts, but that a reorg of the orders before it could still take back.

@@ -145,7 +145,7 @@ func (f *Failures) Weigh(v *wire.Verdict, due Due, began, now time.Duration) Str
 }
 
 // Interrupt takes a check that showed nothing of the order. A failure must then be repeated afresh, but its wait for other bytes goes on.
-func (f *Failures) Interrupt() { *f = Failures{fetches: fetches{waitEnds: f.fetches.waitEnds}} }
+func (f *Failures) Interrupt() { *f = Failures{fetches: fetches{wait: f.fetches.wait}} }
 
 // Waits reports whether another check would come too soon.
 func (f *Failures) Waits(head uint64, now time.Duration) bool {

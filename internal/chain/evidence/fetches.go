@@ -18,8 +18,14 @@ type fetches struct {
 	moved  *part
 	// frozen means that the latest failure is to wait for other bytes.
 	frozen bool
-	// waitEnds, unless zero, is when no failure waits any longer.
-	waitEnds time.Duration
+	wait   wait
+}
+
+// wait is an order's wait for other bytes. The zero value has not begun.
+type wait struct {
+	// since is on the agreed clock, for another leader. ends is when no failure waits any longer.
+	since order.Time
+	ends  time.Duration
 }
 
 // nextBytesPatience is how long an order may fail with a source's bytes, and wait for others. A venue may want a price that was
@@ -44,7 +50,8 @@ func IsRevert(f *order.Failure) bool {
 }
 
 // Fetched notes the bytes with which an executor's check failed. It comes before Weigh, unless the owner cannot wait for a source.
-func (f *Failures) Fetched(v *wire.Verdict, executor string, began time.Duration) {
+// beganAt is began on the agreed clock.
+func (f *Failures) Fetched(v *wire.Verdict, executor string, began time.Duration, beganAt order.Time) {
 	seen, now := &f.fetches, fetch{executor, partOf(&v.Failure), v.Fetched}
 	seen.frozen = false
 	if now.hash == 0 || v.Verified && !IsRevert(&v.Failure) { // Both the update call and the condition have taken the bytes.
@@ -55,7 +62,18 @@ func (f *Failures) Fetched(v *wire.Verdict, executor string, began time.Duration
 	} else if seen.firsts[i] != now {
 		seen.moved = &now.part
 	}
-	seen.waitEnds = cmp.Or(seen.waitEnds, began+nextBytesPatience)
+	seen.wait = cmp.Or(seen.wait, wait{beganAt, began + nextBytesPatience})
 	moved := seen.moved != nil && *seen.moved == now.part && !MayBeTheSources(v)
-	seen.frozen = !moved && began < seen.waitEnds
+	seen.frozen = !moved && began < seen.wait.ends
+}
+
+// RefusedSince returns when the wait for other bytes began, or zero if it has not. It is saved, so that an election does not prolong that wait.
+func (f *Failures) RefusedSince() order.Time { return f.fetches.wait.since }
+
+// Resumed returns the failures of an order whose saved wait goes on, from both clocks now.
+func Resumed(refusedSince order.Time, now time.Duration, wall order.Time) (f Failures) {
+	if refusedSince != 0 {
+		f.fetches.wait = wait{refusedSince, now + nextBytesPatience - max(wall.Sub(refusedSince), 0)}
+	}
+	return f
 }

@@ -110,6 +110,9 @@ func (b summand) order(o *order.Order) summand {
 	}
 	if check := o.LastCheck; check != nil {
 		b = b.numbers(check.Block, uint64(check.RestUntil))
+		if check.RefusedSince != 0 {
+			b = b.numbers(uint64(check.RefusedSince))
+		}
 	}
 	if o.HasSlot() {
 		b = append(append(b, o.Signer[:]...), o.Newest().Hash[:]...)

@@ -1450,8 +1450,8 @@ func (z Privacy) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Ruling) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Order.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Order")
@@ -1473,6 +1473,11 @@ func (z *Ruling) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Doom")
 			return
 		}
+	}
+	o, err = z.RefusedSince.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "RefusedSince")
+		return
 	}
 	return
 }
@@ -1545,6 +1550,14 @@ func (z *Ruling) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.RefusedSince.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RefusedSince")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1565,6 +1578,7 @@ func (z *Ruling) Msgsize() (s int) {
 	} else {
 		s += z.Doom.Msgsize()
 	}
+	s += z.RefusedSince.Msgsize()
 	return
 }
 

@@ -153,6 +153,8 @@ type Ruling struct {
 	TriggerFalse bool
 	// Doom goes with a delay. It counts from version 5.
 	Doom *order.Doom
+	// RefusedSince goes with a delay too. It counts from version 8.
+	RefusedSince order.Time
 }
 
 // Outcome is what came of one Op.

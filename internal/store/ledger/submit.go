@@ -249,6 +249,9 @@ func (l *Ledger) rule(r *Ruling) {
 		check.Failure.Reason = order.Undecided
 		fallthrough
 	case r.Failure.Reason == order.Undecided:
+		if l.version >= 8 {
+			check.RefusedSince = r.RefusedSince
+		}
 		l.update(o, func(o *order.Order) { o.LastCheck = check })
 	case mayPass && r.Block < o.MinBlock: // The check is older than the order's reason to act.
 	case mayPass && o.Spec.Trigger != nil:

@@ -18,6 +18,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/tidwall/btree"
 
+	"github.com/kestrel-perps/kestrel/internal/chain/evidence"
 	"github.com/kestrel-perps/kestrel/internal/node/config"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
@@ -109,7 +110,11 @@ func (s *Scheduler) issue(o *order.Order, due time.Duration, rank order.ID) *Tic
 	t.reroute()
 	t.line().join(t)
 	s.joinGroups(t)
-	if check := o.LastCheck; check != nil && check.Doom != nil {
+	check := o.LastCheck
+	if check != nil {
+		t.failures = evidence.Resumed(check.RefusedSince, s.now.Monotonic, s.now.Wall)
+	}
+	if check != nil && check.Doom != nil {
 		s.sentence(t, &doom{check.Doom, check.Block})
 	} else {
 		s.enter(t, ready)

@@ -28,7 +28,7 @@ type rulings struct {
 }
 
 func (r *rulings) add(t *Ticket, block uint64, failure order.Failure) *ledger.Ruling {
-	r.list = append(r.list, ledger.Ruling{Order: t.order.ID, Revision: t.order.Spec.Revision, Block: block, Failure: failure})
+	r.list = append(r.list, ledger.Ruling{Order: t.order.ID, Revision: t.order.Spec.Revision, Block: block, Failure: failure, RefusedSince: t.failures.RefusedSince()})
 	return &r.list[len(r.list)-1]
 }
 
@@ -205,10 +205,11 @@ func (s *Scheduler) awaitPolicy(t *Ticket, block uint64, rule string, r *rulings
 	}
 }
 
-// show makes the cause of a delay the order's last check, unless it has a recent one.
+// show makes the cause of a delay the order's last check, unless it has a recent one with the same wait for other bytes.
 func (s *Scheduler) show(t *Ticket, block uint64, delay order.Failure, r *rulings) {
 	shown := t.order.LastCheck
-	if shown == nil || shown.Failure.Reason != order.Undecided || shown.Failure != delay && s.now.Wall >= shown.At.Add(shownFor) {
+	if shown == nil || shown.Failure.Reason != order.Undecided || shown.Failure != delay && s.now.Wall >= shown.At.Add(shownFor) ||
+		shown.RefusedSince != t.failures.RefusedSince() && s.ledger.Version() >= 8 {
 		r.add(t, block, delay)
 	}
 }
@@ -219,7 +220,7 @@ func (s *Scheduler) counts(ln *Lane, t *Ticket, item *wire.Item, verdict *wire.V
 	if spec.Exclusive && t.failures.Since <= t.tagSeat().undoneAt { // Its failures so far may rest on what a reorg undid.
 		t.failures.Interrupt()
 	}
-	t.failures.Fetched(verdict, ln.state.Holder, began)
+	t.failures.Fetched(verdict, ln.state.Holder, began, s.now.Wall.Add(began-now))
 	standing := t.failures.Weigh(verdict, evidence.DueAt(spec, t.checkableSince, now, s.now.Interval()), began, now)
 	retry := s.noteRevert(ln, t, verdict) && (t.triesAnother(&verdict.Failure, now) || standing == evidence.Senders)
 	keepsTurn := false
