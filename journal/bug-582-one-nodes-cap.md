@@ -1,6 +1,6 @@
 # Bug 582: one node's cap is charged to a sound order
 
-**Open.** It was the last row of [bug 563](bug-563-rare-storms.md), whose seed passes now. `TestOpenBug582OneNodesCapBlamesNoCall` scripts it.
+**Fixed in version 8.** It was the last row of [bug 563](bug-563-rare-storms.md). `TestOneNodesCapBlamesNoCall` scripts it.
 
 One of two nodes refuses every send for its own cap. I scripted four states of the other, each with either node capped.
 
@@ -11,7 +11,17 @@ One of two nodes refuses every send for its own cap. I scripted four states of t
 | Falls silent once the call is signed | In one of the two, the try is `unincludable` after 35 s. |
 | Acknowledges sends and drops them | In both, it is `unincludable` after 25 s. In one the detail names the cap. |
 
-So one endpoint's word does decide it. A slot keeps only its last complaint, and not who made it. `obstacle` takes `NodeLimit` as the call's own fault, and `wasShunned` then blames it.
-The try counts against the order, which can fail for that reason though it is sound.
+So one endpoint's word decided it. A slot kept only its last complaint, and not who made it. `obstacle` took `NodeLimit` as the call's own fault, and `wasShunned` then blamed it.
+The try counted against the order, which could fail for that reason though it was sound.
 
-**Not tried.** Calling every such try `delayed` would also excuse a call that every node refuses for its size. The fix needs a send's result to say which endpoint refused, and blame only on a quorum's refusal.
+**The fix.** A send's result names the endpoint that answered for each transaction, and the slot keeps each one's last word, through bumps that leave the gas alone.
+Once any endpoint has refused a call for its content, it is `unincludable` only if a quorum refused it, or a quorum took it. Otherwise it is `delayed`. The no-op comes when it did before.
+
+| Not chosen | Why |
+|---|---|
+| Call every refused try `delayed` | A call that every node refuses for its size would never end. |
+| Count one refusal and one acknowledgement as two words | That is the table's last row. They do not agree on anything. |
+
+**What it costs.** With two endpoints, a call that one refuses and that miners also shun goes on until its deadline, with growing rests.
+
+**What is left.** The words are the holder's own, so a new holder starts without them. If it then hears only an endpoint that acknowledges and drops, it blames the call as it would with no cap at all.

@@ -272,10 +272,17 @@ const (
 	Doubtful
 )
 
+// Witness is an endpoint that has answered a send.
+type Witness struct {
+	// Place is its index in the configured list. Quorum is how many of its kind must say the same before that counts against an order.
+	Place, Quorum int
+}
+
 // Sent is the result of sending one signer's transactions.
 type Sent struct {
-	// Classes has one class for each transaction.
+	// Classes has one class for each transaction, and By the endpoint that gave it. By may be nil if none answered.
 	Classes []Class
+	By      []Witness
 	// Pending is the signer's pending nonce on that endpoint after the sends, if HasPending.
 	Pending    order.Nonce
 	HasPending bool
@@ -285,6 +292,14 @@ type Sent struct {
 	Refused bool
 	// Withheld counts the last transactions, which reached no node for want of quota. Their classes mean nothing.
 	Withheld int
+}
+
+// Witness returns the endpoint that answered for a transaction, or the zero one.
+func (s *Sent) Witness(i int) Witness {
+	if s.By == nil {
+		return Witness{}
+	}
+	return s.By[i]
 }
 
 // Log is one event in a receipt. Index is its place in the block.

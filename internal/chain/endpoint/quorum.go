@@ -11,6 +11,11 @@ import (
 // quorum returns how many endpoints must give an answer before anything that cannot be undone rests on it.
 func (s *Set) quorum() int { return cmp.Or(s.profile.MinEndpoints, min(len(s.all), 2)) }
 
+// Witness names an endpoint in the result of a send. There may be fewer relays than a quorum.
+func (s *Set) Witness(e *Endpoint) chain.Witness {
+	return chain.Witness{Place: e.Place, Quorum: min(s.quorum(), len(s.all))}
+}
+
 // Attested returns the number of the head when a quorum last served this process. It falls behind while
 // there is none, so the leader moves the chain's work to an executor that has one, if any does.
 func (s *Set) Attested() uint64 { return s.attested }

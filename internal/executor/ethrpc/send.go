@@ -29,7 +29,7 @@ func (c *Client) Send(ctx context.Context, signer common.Address, raws [][]byte,
 type sender func(ctx context.Context, e *remote, signer common.Address, raws [][]byte, sent *chain.Sent) error
 
 func (c *Client) sendBy(ctx context.Context, set *endpoint.Set, sendTo sender, signer common.Address, raws [][]byte, retry bool) chain.Sent {
-	sent := chain.Sent{Classes: make([]chain.Class, len(raws))}
+	sent := chain.Sent{Classes: make([]chain.Class, len(raws)), By: make([]chain.Witness, len(raws))}
 	for tried, rest := []*endpoint.Endpoint{}, sent.Classes; ctx.Err() == nil; {
 		var e *remote
 		var count int
@@ -37,6 +37,7 @@ func (c *Client) sendBy(ctx context.Context, set *endpoint.Set, sendTo sender, s
 		c.locked(func(now time.Time) {
 			if e = c.remoteOf(set.Route(signer, nonces, retry, tried, now)); e != nil {
 				count = set.Allow(signer, e.Endpoint, len(raws), now)
+				copy(sent.By[len(sent.By)-len(raws):], slices.Repeat([]chain.Witness{set.Witness(e.Endpoint)}, count))
 			}
 		})
 		if e == nil {

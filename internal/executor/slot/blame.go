@@ -40,7 +40,7 @@ func (l *Line) whyOverdue(s *Slot, v *View) *order.Failure {
 // wasShunned reports whether a call stood first in its lane, and nodes or miners had it and would not take it.
 func (l *Line) wasShunned(s *Slot, v *View) bool {
 	switch {
-	case s != l.first:
+	case s != l.first, s.witnesses.restOnOne() && s.Attempt.Fees.Limit() <= v.Head.GasLimit:
 		return false
 	case s.obstacle(v) != nil:
 		return true

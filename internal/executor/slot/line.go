@@ -77,6 +77,9 @@ func (l *Line) Take(s *Slot, o *order.Order, v *View) bool {
 	if s.isCall() {
 		s.unanswered = was.unanswered
 	}
+	if was.Attempt != nil && was.Attempt.Fees.Gas == attempt.Fees.Gas { // A higher price cures no refusal.
+		s.witnesses = was.witnesses
+	}
 	return true
 }
 

@@ -97,6 +97,7 @@ type Slot struct {
 	verdict    verdict
 	unanswered unanswered
 	doubtful   doubtful
+	witnesses  witnesses
 	// spurned means that Attempt is a no-op for which nodes have given no known answer either. outlasted means that a node has just
 	// taken it after a long run of those.
 	spurned, outlasted bool

@@ -124,7 +124,7 @@ func (s *Slot) obstacle(v *View) *order.Failure {
 	case !s.isCall() || v.Paused && !s.Order.Ended():
 	case fees.Limit() > v.Head.GasLimit:
 		return unincludable(fmt.Sprintf("its gas limit is %d, and a block holds %d", fees.Limit(), v.Head.GasLimit))
-	case state == Unsent && (s.Complaint == chain.BadGas || s.Complaint == chain.NodeLimit || s.Complaint == chain.Reverts || s.Complaint == chain.NoFunds):
+	case state == Unsent && isRefusal(s.Complaint):
 		return unincludable(s.Trouble())
 	case s.pricedOut(v):
 	case s.Barred != nil && (state == Unsent || s.underpriced(v)):

@@ -392,6 +392,7 @@ func (r *rpcClient) send(id order.LaneID, raws [][]byte, retry bool, done func(c
 			if r.set.Sent(id.Signer, e, endpoint.SpanOf(raws[:count]), resultOf(answered), r.clock()); answered {
 				sent.Withheld = len(raws) - count
 				sent.Classes = append(sent.Classes, make([]chain.Class, sent.Withheld)...)
+				sent.By = slices.Repeat([]chain.Witness{r.set.Witness(e)}, len(raws))
 				done(sent)
 			} else {
 				next(append(tried, e))

@@ -178,6 +178,7 @@ func (h *heldLane) Relay(id uint64, raws [][]byte, again bool) {
 			}
 			h.relays.Set.Sent(signer, e, nonces, resultOf(answered), h.clock())
 			if answered {
+				sent.By = slices.Repeat([]chain.Witness{h.relays.Set.Witness(e)}, len(raws))
 				done(sent)
 			} else {
 				next(append(tried, e))

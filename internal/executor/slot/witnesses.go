@@ -1,0 +1,36 @@
+package slot
+
+import (
+	"math/bits"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+)
+
+// witnesses is what each endpoint last said of a slot's call. See journal/bug-582-one-nodes-cap.md.
+type witnesses struct {
+	// took and refused have a bit for each endpoint's place.
+	took, refused uint64
+	quorum        int
+}
+
+// isRefusal reports whether a node has turned a transaction down for what it holds.
+func isRefusal(class chain.Class) bool {
+	return class == chain.BadGas || class == chain.NodeLimit || class == chain.Reverts || class == chain.NoFunds
+}
+
+// Witnessed takes what an endpoint has said of the slot's attempt.
+func (s *Slot) Witnessed(by chain.Witness, class chain.Class) {
+	w, bit := &s.witnesses, uint64(1)<<(by.Place%64)
+	switch {
+	case !s.isCall():
+	case isRefusal(class):
+		w.took, w.refused, w.quorum = w.took&^bit, w.refused|bit, by.Quorum
+	case class == chain.Acknowledged || class == chain.SlotHeld:
+		w.took, w.refused, w.quorum = w.took|bit, w.refused&^bit, by.Quorum
+	}
+}
+
+// restOnOne reports whether the call has been refused, and no quorum has either refused or taken it. So it may have met only one node's own limit.
+func (w witnesses) restOnOne() bool {
+	return w.refused != 0 && max(bits.OnesCount64(w.took), bits.OnesCount64(w.refused)) < w.quorum
+}
