@@ -1,6 +1,6 @@
 # Bug 437: a stop that a pool held behind a gap got an early no-op
 
-**Fixed.** It was found in [the trace of a soak's failed audit](unfired-stops-in-the-audit.md). We first reworded the manual and widened the audit, which [a second reader](judges-read-a-third-time.md), a model, judged a weaker promise.
+**Fixed,** and the early no-op has [since been deleted](bug-479-early-noop-after-a-passing-failure.md#the-early-no-op-is-deleted). It was found in [the trace of a soak's failed audit](unfired-stops-in-the-audit.md). We first reworded the manual and widened the audit, which [a second reader](judges-read-a-third-time.md), a model, judged a weaker promise.
 
 **How it showed.** The manual gives a no-op after 5 s of a false trigger only to "a stop that no node holds". But a stop whose firing block a reorg removed also got one while a pool held it, and lost a try by that. Three soaks failed their audit with `untrue_reason`.
 

@@ -1,6 +1,6 @@
 # Bug 479: a stop whose check had failed for a moment gets an early no-op
 
-**Found by** the audits of two soaks at a840f80d. **Five causes are mended, but the soak still fails,** as the last section says.
+**Found by** the audits of two soaks at a840f80d. **Fixed,** in the end [by deleting the early no-op](#the-early-no-op-is-deleted). The sections before that tell of a first fix, which was not enough.
 
 **How it shows.** With seed 351104412 and quotas, ten of 347,056 orders lost a try as `delayed`, though their lane had not stood still for 25 s. The audit calls that `untrue_reason`. Nothing was lost or doubled. The two that I followed were confirmed on a later try, and one with `once` would have failed.
 
@@ -62,3 +62,35 @@ The same seed ran for ten minutes at 2d91acba, beside other work that starved it
 - **The first soak's `wrong_rearm` is probably the judge's.** That order's try had expired, a recovery held it, and it ended as `cancelled`, with no further try that its record shows. `heldInDoubt` allows a held order only the end that its try had. The judge was left as it is, since nobody else had checked a change.
 
 `kestrel audit --key` shows no reorg that is not a listed fault, and nothing that a pool dropped. Both were needed here, and are in the chain's facts already.
+
+## The early no-op is deleted
+
+The traced case was played in the lane's rig: an unfired stop stands second, a pool holds it all along, and from the third second on the pending nonce stops at it. It got its no-op after 8.2 s.
+To the lane, that story is the same as one in which the pool has dropped the call. This was the third repair of one rule, after bug 437 and the five stories above, so we asked whether it could rest on direct evidence.
+
+| Option | Verdict |
+|---|---|
+| Believe only a pending nonce that was read after the verdict | Not built. That mends an old reading, and not an endpoint that lags, or that has another pool than the node which took the call. |
+| Ask two endpoints for the pending nonce | Not built. A lane's sends go to one endpoint, so any two others may lack a call that a miner holds. |
+| Only for a stop that stands first while blocks leave it out | Not built. A fee spike does that to a pooled call, and a stop with a false trigger cannot be bumped. |
+| Only for a call that this holder signed and never sent | Not built. That is direct, but 188 of [216 traced stops](unfired-stops-in-the-audit.md) had been mined or sent. It would keep the whole rule for the rest. |
+| **No early no-op** | Chosen. No reading shows that every pool lacks a call. |
+
+An unfired stop now waits its 25 s on every chain, as it already did on Base, on Arbitrum and behind relays. A verdict still spares it the turn after that, which is time for raises that it cannot have.
+The runs of checks, their grace and `isMissing` are gone.
+
+**Cost.** A reorg must remove the block that fired a stop, its trigger must stay false, and nodes must lose the call. That lane then stands for longer. These are the times until it was clear of 40 such stops, in the simulation.
+
+| Pool | Before | After |
+|---|---|---|
+| Public | 5.7 s | 25.5 s |
+| A sequencer with a pending nonce | 5.1 s | 25.5 s |
+| Private | 25 s | 25.5 s |
+
+Plain calls behind them wait too, and keep their tries. New orders go to other lanes.
+
+**The judges are stricter.** The simulation, the audit and the soak's judge each allowed such a stop a no-op after 5 s. All now ask for the usual wait, and the first two have a planted violation of that.
+`TestUnfiredStopsThatNodesHaveLostCostNoSoundCallItsTry` timed the deleted rule, with 10 s on a public pool and 7 s on a sequencer. **It now allows both the 30 s of a private pool.** `TestAStopThatIsNotSentAgainGetsItsNoopAfterItsPatience` likewise allows 25 s and a block, where it allowed 5.
+
+**Test.** `TestAStopWhoseTriggerIsFalseKeepsItsTryForAsLongAsAnyCall` has the seven stories and the traced one.
+The 22 tries of the long soak were never traced, so only another soak can show that they had this cause. The judge's doubts around a restore are not touched by this.

@@ -399,9 +399,6 @@ func (l *Lane) notePending(pending order.Nonce, askedAt time.Duration) (gap bool
 	b := &l.broadcast
 	if pending != b.pending {
 		b.misses = 0
-		if s := l.slots[pending]; s != nil && s.Barred != nil { // Its no-op may have waited to learn that.
-			l.repair.hurry(l.now)
-		}
 	}
 	b.probed, b.pending, b.probeAt = true, pending, never
 	b.reached = max(b.reached, min(pending, l.state.Next))

@@ -54,7 +54,13 @@ func TestAStopWhosePinnedPriceHasAgedDoesNotWaitForItsTrigger(t *testing.T) {
 		if r.run(stopGrace); r.hasNoop(0) {
 			t.Errorf("%s: it had no grace", name)
 		}
-		if r.run(5 * time.Second); r.whys[0] != c.want {
+		if r.run(5 * time.Second); c.want == order.Unincludable { // It waits for its trigger.
+			if r.run(14 * time.Second); r.hasNoop(0) {
+				t.Errorf("%s: it had no patience", name)
+			}
+			r.run(2 * time.Second)
+		}
+		if r.whys[0] != c.want {
 			t.Errorf("%s: its no-op's reason is %q", name, r.whys[0])
 		}
 	}

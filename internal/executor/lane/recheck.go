@@ -189,7 +189,7 @@ func (l *Lane) judgeRecheck(j *job, c repairCase, result check.Result) (passed b
 		s.failures = evidence.Failures{}
 		l.putOff(s, &j.head, "it cannot be sent again while its "+result.Failure.Detail)
 		if result.Support == wire.Confirmed {
-			s.Confirm(j.head.Number, l.now, l.now+stopGrace)
+			s.Confirm()
 		}
 		return false
 	case result.Failure.Reason == order.SimulationReverted && spec.GasLimit == 0 && !c.resizing:

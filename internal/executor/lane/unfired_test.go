@@ -19,19 +19,30 @@ type signedStop struct {
 	pooled time.Duration
 	// Its trigger holds again from refires until unfires.
 	refires, unfires time.Duration
+	// staleFrom, unless zero, is when the pending nonce stops counting it. The pool holds it all along.
+	staleFrom time.Duration
 }
 
-// noopAfter plays the story until just before any call may be given up, and returns when the stop got its no-op, or zero.
+// noopAfter plays the story until a turn after any call may be given up, and returns when the stop got its no-op, or zero.
 func (s signedStop) noopAfter() time.Duration {
 	r := newRig(simulatedID)
 	r.confirms = true
 	r.run(time.Second)
 	at := order.Nonce(1)
-	if s.pooled == 0 {
+	if s.pooled == 0 && s.staleFrom == 0 {
 		r.node, at = r.answering(chain.NonceGap), 0
 	}
 	r.offer(2)
 	signed, first, base := r.clock, r.orders[at].Attempts[0], r.head.BaseFee
+	if pool := r.node; s.staleFrom != 0 {
+		r.node = func(nonces []order.Nonce) (chain.Sent, bool) {
+			sent, hangs := pool(nonces)
+			if r.clock-signed > s.staleFrom {
+				sent.Pending = min(sent.Pending, at)
+			}
+			return sent, hangs
+		}
+	}
 	r.orders[at].Spec.Trigger = &order.Condition{Probe: order.Probe{To: oracle}, Op: order.Gt}
 	r.alter = func(q *chain.Query, a *chain.Answer) {
 		if q.Call.To != oracle {
@@ -42,7 +53,7 @@ func (s signedStop) noopAfter() time.Duration {
 			a.Data[common.HashLength-1] = 1
 		}
 	}
-	for age := time.Duration(0); age < 24*time.Second; age = r.clock - signed {
+	for age := time.Duration(0); age < 32*time.Second; age = r.clock - signed {
 		r.state.Progress = &wire.Progress{Cursor: r.head.Number}
 		if age < s.lag {
 			r.state.Progress.Cursor = first.Checked.Number - 1
@@ -64,23 +75,24 @@ func (s signedStop) noopAfter() time.Duration {
 	return 0
 }
 
-// Bug 479.
-func TestAStopGetsAnEarlyNoopOnlyAfterItHasBeenSeenUnfiredForItsGrace(t *testing.T) {
-	const s, always = time.Second, time.Hour
-	for name, c := range map[string]struct {
-		story signedStop
-		want  time.Duration
-	}{
-		"it has fired":                              {signedStop{}, 0},
-		"the follower is behind":                    {signedStop{lag: 6 * s}, 0},
-		"the follower was behind while it was held": {signedStop{lag: s, pooled: 12 * s}, 0},
-		"the follower was on another branch":        {signedStop{orphaned: s, pooled: 12 * s}, 0},
-		"it has unfired":                            {signedStop{orphaned: always}, stopGrace},
-		"it unfired, and fired again while held":    {signedStop{orphaned: always, pooled: 12 * s, refires: 2 * s, unfires: always}, 0},
-		"it was unfired at two checks, far between": {signedStop{orphaned: always, pooled: 12 * s, refires: 2 * s, unfires: 11 * s}, 12*s + stopGrace},
+// Bug 479. No reading shows that every pool lacks a call, so nothing shortens a stop's patience.
+func TestAStopWhoseTriggerIsFalseKeepsItsTryForAsLongAsAnyCall(t *testing.T) {
+	const s, always, patience = time.Second, time.Hour, 25 * time.Second
+	for name, story := range map[string]signedStop{
+		"it has fired":                              {},
+		"the follower is behind":                    {lag: 6 * s},
+		"the follower was behind while it was held": {lag: s, pooled: 12 * s},
+		"the follower was on another branch":        {orphaned: s, pooled: 12 * s},
+		"it has unfired":                            {orphaned: always},
+		"it unfired, and fired again while held":    {orphaned: always, pooled: 12 * s, refires: 2 * s, unfires: always},
+		"it was unfired at two checks, far between": {orphaned: always, pooled: 12 * s, refires: 2 * s, unfires: 11 * s},
+		"it has unfired, and a pending nonce lags":  {orphaned: always, staleFrom: 3 * s},
 	} {
-		if got := c.story.noopAfter(); got < c.want || got > c.want+time.Second {
-			t.Errorf("%s: its no-op came after %s, want %s", name, got, c.want)
+		if got := story.noopAfter(); got != 0 && got < patience-s/2 {
+			t.Errorf("%s: its no-op came after %s", name, got)
 		}
+	}
+	if got := (signedStop{orphaned: always}).noopAfter(); got == 0 || got > patience+s {
+		t.Errorf("an unfired stop that stood first got its no-op after %s, where 0 is never", got)
 	}
 }

@@ -87,8 +87,6 @@ func (l *Line) overdue(s *Slot, v *View) bool {
 	switch {
 	case l.first == nil || v.Paused && !s.Order.Ended():
 		return false
-	case s.isKeptBack(v):
-		return true
 	case !l.isDue(s, v) || !l.hadTwoBlocks(s, v) || l.asksAgain(v):
 		return false
 	case s.Ignored && s.unanswered.last < l.dueAt: // An outage may have just ended, so it is sent once more.

@@ -94,7 +94,8 @@ type Slot struct {
 	// AwaitedTag means that its check has failed while an earlier call of its tag was not mined.
 	AwaitedTag bool
 
-	verdict    verdict
+	// verdict is what Barred was when two endpoints last showed its trigger false.
+	verdict    *order.Failure
 	unanswered unanswered
 	doubtful   doubtful
 	witnesses  witnesses

@@ -34,41 +34,11 @@ func (s *Slot) hasUnfired(v *View) bool {
 	return removed || v.Now-s.signedAt >= firedFor-firedMargin
 }
 
-// verdict is a run of checks in which two endpoints have shown a stop's trigger false.
-type verdict struct {
-	// failure is what the last of them barred the call with. That ended at a time, and was on a block.
-	failure *order.Failure
-	at      time.Duration
-	block   uint64
-	// graceUntil is when the run is too long to be a passing matter.
-	graceUntil time.Duration
-}
+// Confirm says that two endpoints bear out the false trigger that has just barred the call.
+func (s *Slot) Confirm() { s.verdict = s.Barred }
 
-// reaches reports whether the run has gone on until now, or until a block. A call that nodes hold is not checked, so its run may end unseen.
-func (d *verdict) reaches(block uint64, now time.Duration) bool {
-	return d.failure != nil && (block <= d.block || now-d.at <= actsWithin)
-}
-
-// Confirm says that two endpoints bear out the false trigger that has just barred the call, on a block.
-func (s *Slot) Confirm(block uint64, now, graceUntil time.Duration) {
-	if s.verdict.reaches(above(block, 1), now) {
-		graceUntil = s.verdict.graceUntil
-	}
-	s.verdict = verdict{failure: s.Barred, at: now, block: block, graceUntil: max(graceUntil, s.GraceUntil)}
-}
-
+// hasVerdict reports whether that still bars a stop that has unfired. It has its patience all the same, since nothing can show that
+// no pool holds it. See journal/bug-479-early-noop-after-a-passing-failure.md.
 func (s *Slot) hasVerdict(v *View) bool {
-	return s.Barred != nil && s.Barred == s.verdict.failure && s.hasUnfired(v)
-}
-
-// isKeptBack reports whether no node holds a call, and a verdict that has outlasted its grace keeps it from being sent.
-func (s *Slot) isKeptBack(v *View) bool {
-	lasts := s.verdict.reaches(v.Head.Number, v.Now) && v.Now >= s.verdict.graceUntil
-	return s.hasVerdict(v) && lasts && s.State(v) == Unsent && s.isMissing(v)
-}
-
-// isMissing reports whether a pending nonce shows that nodes lack the slot's call. It says nothing of one behind a gap,
-// which only a sequencer is sure to drop. Nothing shows what a private pool holds.
-func (s *Slot) isMissing(v *View) bool {
-	return v.ShowsPool && (s.Order.Nonce == v.Pending || s.Order.Nonce > v.Pending && !v.Profile.Replacement)
+	return s.Barred != nil && s.Barred == s.verdict && s.hasUnfired(v)
 }

@@ -13,8 +13,8 @@ import (
 const (
 	// leastStuck is how long a lane must have stood still before a call may be given up, as the manual has it.
 	leastStuck = 25 * time.Second
-	// leastUnfired is that time for a stop whose trigger is false again, and leastDeadline for a sent call, whatever has kept it.
-	leastUnfired, leastDeadline = 5 * time.Second, 38 * time.Second
+	// leastDeadline is that time for a sent call, whatever has kept it.
+	leastDeadline = 38 * time.Second
 	// leastAheadOfFence is that time for a call that was open at a restart of the whole cluster.
 	leastAheadOfFence = 5 * time.Second
 	// journalLag is how long after its signature an attempt may be dated.

@@ -91,7 +91,7 @@ func TestAStopGoesUnsentOnlyIfAReorgUnfiredIt(t *testing.T) {
 		}{
 			"its trigger stays false":       {2, 102, 0, 1, true, true},
 			"it is given up too soon":       {2, 16, 0, 1, true, false},
-			"its grace is over":             {2, 24, 0, 1, true, true},
+			"it has not waited 25 s":        {2, 90, 0, 1, true, false},
 			"its trigger holds again":       {150, 250, 0, 1, true, false},
 			"its trigger held a moment ago": {2, 130, 120, 1, true, false},
 			"its trigger held long ago":     {2, 130, 20, 1, true, true},
@@ -118,24 +118,25 @@ func TestAStopGoesUnsentOnlyIfAReorgUnfiredIt(t *testing.T) {
 	})
 }
 
-func TestAnUnfiredStopIsGivenUpEarlyOnlyIfNoNodeHoldsIt(t *testing.T) {
+func TestAnUnfiredStopIsACauseOnlyAfter25sAndIfNoNodeHoldsIt(t *testing.T) {
 	onlyAsADelay(t, func(t *testing.T, reason string, mayBeTrue bool) {
 		for name, c := range map[string]struct {
 			noopIn, droppedIn         uint64
 			orphaned, second, excused bool
 		}{
-			"a pool holds it":                  {noopIn: 24},
-			"only its no-op displaces it":      {noopIn: 24, droppedIn: 25},
-			"the pool has dropped it":          {noopIn: 24, droppedIn: 20, excused: true},
-			"it is dropped and given up early": {noopIn: 16, droppedIn: 4},
-			"a reorg has undone it":            {noopIn: 24, orphaned: true, excused: true},
-			"that put it back in the pool":     {noopIn: 24, orphaned: true, droppedIn: 25},
-			"that was a moment ago":            {noopIn: 16, orphaned: true},
-			"a pool holds it behind a gap":     {noopIn: 24, orphaned: true, second: true},
-			"it was dropped behind a gap":      {noopIn: 24, orphaned: true, second: true, droppedIn: 4, excused: true},
-			"a pool holds it behind a call":    {noopIn: 24, second: true},
+			"a pool holds it":                  {noopIn: 104},
+			"only its no-op displaces it":      {noopIn: 104, droppedIn: 105},
+			"the pool has dropped it":          {noopIn: 104, droppedIn: 100, excused: true},
+			"it is dropped and given up early": {noopIn: 90, droppedIn: 4},
+			"a reorg has undone it":            {noopIn: 104, orphaned: true, excused: true},
+			"that put it back in the pool":     {noopIn: 104, orphaned: true, droppedIn: 105},
+			"that was a moment ago":            {noopIn: 24, orphaned: true},
+			"a pool holds it behind a gap":     {noopIn: 104, orphaned: true, second: true},
+			"it was dropped behind a gap":      {noopIn: 104, orphaned: true, second: true, droppedIn: 4, excused: true},
+			"a pool holds it behind a call":    {noopIn: 104, second: true},
 		} {
-			w := &world{crashIn: 200, wickIn: 2}
+			// Blocks are full of dearer gas, so leaving it out gives no cause by itself.
+			w := &world{change: full(150, c.noopIn+1), crashIn: 200, wickIn: 2}
 			if c.second {
 				ahead := w.accept("ahead", 1, unguarded)
 				w.sign(ahead, original, 1)

@@ -12,7 +12,7 @@ import (
 // sendsWithin is how long a lane may take to check and send a call whose check has come to pass again.
 const sendsWithin = 2 * time.Second
 
-// failsFor is how long the check of a call that waits for its tag must have failed when it is given up.
+// failsFor is how long the check of a call that is not sent must have failed when it is given up.
 const failsFor = 5 * time.Second
 
 // waitBegan returns when a call that was given up must have begun to wait, if it had to wait for so long.
@@ -43,12 +43,12 @@ func (s *story) unheldSince(until int64) int64 {
 }
 
 // stayedUnfired reports whether a stop that no node held was rightly not sent: a reorg removed the block that fired it, by the time that
-// it had to be. Since then it would never have passed a check for long, and not at all in the last 5 s.
+// it had to be. Since then it would never have passed a check for long, and not at all in the last 5 s. It has waited as long as any call.
 func (j *judge) stayedUnfired(s *story, gaveUp int64) bool {
 	fired, exists := s.chain.byHash[s.last.Attempts[0].CheckedHash]
-	since := j.waitBegan(s, gaveUp, leastUnfired)
+	signed, since := s.last.Attempts[0].SignedAt, j.waitBegan(s, gaveUp, failsFor)
 	unheld := s.unheldSince(gaveUp + j.slack(gaveUp))
-	if len(s.spec.Trigger) == 0 || !exists || unheld == never || since < s.last.Attempts[0].SignedAt {
+	if len(s.spec.Trigger) == 0 || !exists || unheld == never || j.waitBegan(s, gaveUp, j.leastWait(s, signed, gaveUp)) < signed {
 		return false
 	}
 	unheld = min(unheld, since)

@@ -61,10 +61,7 @@ func (k *checker) auditPatience(o *order.Order) {
 		least = 0
 	case k.fencing[c.ID] && c.stoodFirst(o) && o.Failure.Reason != order.Unincludable: // Its whole chain waits.
 		least = leastGrace
-	case o.Failure.Reason == order.Delayed && o.Spec.Trigger != nil && c.wasUnfired(o):
-		if slices.ContainsFunc(c.nodes, func(n *node) bool { return n.pool[key][o.Nonce] == nil }) {
-			least = leastGrace
-		}
+	case o.Failure.Reason == order.Delayed && o.Spec.Trigger != nil && c.wasUnfired(o): // It is not sound, so it need not stand first.
 	case isPlain(o.Spec) && !c.stoodFirst(o) && !slices.ContainsFunc(c.nodes, lacksIt):
 		least = gapLimit - max(mostClearing.Truncate(c.period), c.period) - c.period
 	}

@@ -107,7 +107,7 @@ func TestOneStuckCallCostsNoSoundOneItsTry(t *testing.T) {
 	}
 }
 
-func TestAStopThatIsNotSentAgainGetsItsNoopAfterItsGrace(t *testing.T) {
+func TestAStopThatIsNotSentAgainGetsItsNoopAfterItsPatience(t *testing.T) {
 	for _, pace := range []time.Duration{blockTime, slowBlockTime} {
 		t.Run(fmt.Sprint(pace), func(t *testing.T) {
 			pacedScenario(t, publicPool, pace, func(w *world, c *modelChain) {
@@ -117,7 +117,7 @@ func TestAStopThatIsNotSentAgainGetsItsNoopAfterItsGrace(t *testing.T) {
 				c.emptyPools()
 				c.reorg(finalityBlocks, false)
 				c.shunned = nil
-				require(w.until(pace+leastGrace+time.Second, func() bool { return w.order(stop).Newest().Kind == order.Noop }), "it still holds its nonce")
+				require(w.until(pace+leastPatience+time.Second, func() bool { return w.order(stop).Newest().Kind == order.Noop }), "it still holds its nonce")
 				w.runsWithoutNoop(behind)
 				c.price = -1
 				w.confirms(stop)

@@ -86,7 +86,7 @@ func (w *world) givesUp(spec *order.Spec, why order.Reason) func() {
 const tooSoon = "gets a no-op after only"
 
 func TestTheCheckerAllowsAnEarlyNoop(t *testing.T) {
-	variant(t, "to a stop only as a delay, after a reorg has unfired it", func(w *world, c *modelChain) {
+	variant(t, "to no stop, though a reorg has unfired it and no pool holds it", func(w *world, c *modelChain) {
 		stop := w.newOrder(c, 0)
 		stop.Trigger, c.shunned = priceIs(order.Lte, 0), calls
 		w.submit(stop)
@@ -98,7 +98,7 @@ func TestTheCheckerAllowsAnEarlyNoop(t *testing.T) {
 		number := w.order(stop).Attempts[0].Checked.Number
 		blocks := c.atHeight[number]
 		c.atHeight[number] = append(slices.Clip(blocks), c.head)
-		w.givesUp(stop, order.Delayed)()
+		objects(tooSoon, w.givesUp(stop, order.Delayed))
 		objects(tooSoon, w.givesUp(stop, order.Unincludable))
 		objects(tooSoon, w.givesUp(stop, order.FeeLimit))
 		c.atHeight[number], c.shunned = blocks, nil

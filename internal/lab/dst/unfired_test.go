@@ -50,10 +50,10 @@ func TestAnUnfiredStopThatAPoolHoldsKeepsItsTry(t *testing.T) {
 }
 
 func TestUnfiredStopsThatNodesHaveLostCostNoSoundCallItsTry(t *testing.T) {
-	for f, most := range map[flavour]time.Duration{publicPool: 10 * time.Second, sequencer: 7 * time.Second, privatePool: 30 * time.Second} {
+	for _, f := range []flavour{publicPool, sequencer, privatePool} {
 		t.Run(f.name, func(t *testing.T) {
 			scenario(t, f, func(w *world, c *modelChain) {
-				const count = 40
+				const count, most = 40, 30 * time.Second
 				stops, sound := w.unfires(c, count, count+1)
 				reorged := w.now
 				c.shunned = nil

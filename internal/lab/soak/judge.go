@@ -21,8 +21,8 @@ const (
 	fetchLimit  = maxCheckAge / 2
 	// blockedFor is how long a call must block its lane before a no-op may replace it, less a block.
 	blockedFor = 23 * time.Second
-	// unfiredFor is that time for a stop whose trigger is false again, and deadline for any call, whatever has kept it.
-	unfiredFor, deadline = 5 * time.Second, 38 * time.Second
+	// deadline is that time for any call, whatever has kept it.
+	deadline = 38 * time.Second
 
 	// clockSlack is how far the stores' agreed time may be from the true one.
 	clockSlack = 20 * time.Millisecond
@@ -507,11 +507,11 @@ func (c *court) keptBack(o *Order, t *tx) bool {
 	signed, replaced := c.signed[t.slot], c.noops[t.slot]
 	checked := c.blocks[c.Journal[t.hash].CheckedBlock]
 	unfired := checked != nil && c.canonical[checked.Number] != checked || replaced-signed > int64(firedFor-2*time.Second)
-	if o.isStop() && unfired {
-		return c.held(t) >= unfiredFor
-	}
 	if !c.blocked(t) {
 		return false
+	}
+	if o.isStop() && unfired {
+		return true
 	}
 	failedCheck := c.lapsed(o, signed, replaced) || o.Kind == pulled && c.outlivedPrice(t)
 	for pair := o.N / 2 % traders; 2*pair+1 < len(c.stories) && failedCheck; pair += traders {
