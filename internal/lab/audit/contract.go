@@ -50,12 +50,14 @@ var (
 	healthCall     = perps.Health(common.Address{}, 0)
 	executeCall    = perps.Execute(common.Hash{}, common.Address{}, 0, 0, 0)
 	heavyCall      = perps.Heavy(executeCall, 0)
+	ifHealthyCall  = perps.IfHealthy(executeCall, 0)
 )
 
-// trades reports whether an order executes a trade. Both calls that do begin with the same arguments.
+// trades reports whether an order executes a trade. All calls that do begin with the same arguments.
 func (s *spec) trades() bool {
 	return s.To == perps.PullAddress && s.Append != feed{} && shapedLike(s.Data, executeCall) ||
 		(s.To == perps.VenueAddress || s.To == perps.PoolsAddress) && shapedLike(s.Data, executeCall) ||
+		s.To == perps.VenueAddress && shapedLike(s.Data, ifHealthyCall) ||
 		s.To == perps.Address && (shapedLike(s.Data, executeCall) || shapedLike(s.Data, heavyCall))
 }
 
@@ -175,6 +177,11 @@ func (s *story) succeeds(at place) truth {
 		var taken truth
 		if mark, taken = s.pulledPrice(q.Append, argument(q.Data, 2), at); taken != isTrue {
 			return taken
+		}
+	}
+	if shapedLike(q.Data, ifHealthyCall) { // Its trader and market are one word further on than in the view's call.
+		if health := s.chain.health(q.Data[common.HashLength:], at); compareWords(health, argument(q.Data, 5), true) < 0 {
+			return isFalse
 		}
 	}
 	side := compareWords(size, zero, true)

@@ -107,6 +107,18 @@ contract Pool {
 
     function execute(bytes32 keyHash, address trader, uint256 market, int128 sizeDelta, uint256 limitPrice) external {
         health(trader, market);
+        trade(keyHash, trader, market, sizeDelta, limitPrice);
+    }
+
+    /// Enforces a bound on the health that every trade reads anyway, as Aave's liquidation does.
+    function executeIfHealthy(bytes32 keyHash, address trader, uint256 market, int128 sizeDelta, uint256 limitPrice, int256 least)
+        external
+    {
+        require(health(trader, market) >= least, "health is out of bounds");
+        trade(keyHash, trader, market, sizeDelta, limitPrice);
+    }
+
+    function trade(bytes32 keyHash, address trader, uint256 market, int128 sizeDelta, uint256 limitPrice) private {
         BOOKS.execute(keyHash, trader, market, sizeDelta, limitPrice);
         uint256 amount = uint128(sizeDelta < 0 ? -sizeDelta : sizeDelta);
         token(DEPOSITS).move(market, trader, TREASURY, amount);

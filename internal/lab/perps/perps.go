@@ -123,9 +123,10 @@ func Trap(keyHash common.Hash, burnGas bool) []byte {
 	return call(trapSelector, keyHash, unsigned(burn))
 }
 
-// KeyHashOf returns the key's hash from calldata that Execute, Heavy or Trap made.
+// KeyHashOf returns the key's hash from calldata that Execute, Heavy, IfHealthy or Trap made.
 func KeyHashOf(data []byte) (common.Hash, bool) {
-	isOrder := bytes.HasPrefix(data, executeSelector) || bytes.HasPrefix(data, heavySelector) || bytes.HasPrefix(data, trapSelector)
+	isOrder := bytes.HasPrefix(data, executeSelector) || bytes.HasPrefix(data, heavySelector) || bytes.HasPrefix(data, trapSelector) ||
+		bytes.HasPrefix(data, ifHealthySelector)
 	if !isOrder || len(data) < selectorSize+wordSize {
 		return common.Hash{}, false
 	}

@@ -3,6 +3,7 @@ package perps
 import (
 	_ "embed" // for the bytecode
 	"math/big"
+	"slices"
 	"strings"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -28,18 +29,25 @@ var (
 const VenueGas = 345_000
 
 var (
-	// VenueAddress is where the venue of Venue.sol lives. It takes the calldata of Execute, Price, Health and Trap.
+	// VenueAddress is where the venue of Venue.sol lives. It takes the calldata of Execute, IfHealthy, Price, Health and Trap.
 	VenueAddress = common.HexToAddress("0x9a00")
 
-	healthSelector = selector("health(address,uint256)")
-	codeSlot       = common.HexToHash("0x360894a13ba1a3210667c828492db98dca3e2076cc3735a920a3ca505d382bbc")
-	treasury       = common.HexToAddress("0x9aff")
-	ray            = common.BigToHash(new(big.Int).Exp(big.NewInt(10), big.NewInt(27), nil))
+	healthSelector    = selector("health(address,uint256)")
+	ifHealthySelector = selector("executeIfHealthy(bytes32,address,uint256,int128,uint256,int256)")
+	codeSlot          = common.HexToHash("0x360894a13ba1a3210667c828492db98dca3e2076cc3735a920a3ca505d382bbc")
+	treasury          = common.HexToAddress("0x9aff")
+	ray               = common.BigToHash(new(big.Int).Exp(big.NewInt(10), big.NewInt(27), nil))
 )
 
 // Health is the calldata that reads a position's health on the venue, signed: its market's price plus its trader's collateral.
 func Health(trader common.Address, market uint64) []byte {
 	return call(healthSelector, common.BytesToHash(trader[:]), unsigned(market))
+}
+
+// IfHealthy turns Execute's calldata into that of the same order on the venue, which reverts if the position's Health is under least.
+func IfHealthy(execute []byte, least int64) []byte {
+	bound := signed(least)
+	return slices.Concat(ifHealthySelector, execute[selectorSize:], bound[:])
 }
 
 // Contract is an account at genesis.

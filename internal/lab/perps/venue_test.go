@@ -126,3 +126,13 @@ func TestTheVenuesCostWhatPublishedOnesDoAloneAndInBatches(t *testing.T) {
 		}
 	}
 }
+
+func TestTheVenueEnforcesABoundOnHealth(t *testing.T) {
+	const market = 7
+	trade, health := perps.Execute(common.Hash{1}, common.Address{1}, market, -5, 0), int64(perps.InitialPrice(market))
+	for least, reverts := range map[int64]bool{health: false, health + 1: true} {
+		if _, err := perps.Weigh(perps.VenueAddress, [][]byte{perps.IfHealthy(trade, least)}, 0, 0); (err != nil) != reverts {
+			t.Errorf("at a health of %d, a bound of %d gives %v", health, least, err)
+		}
+	}
+}
