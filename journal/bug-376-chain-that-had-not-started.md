@@ -1,6 +1,6 @@
 # Bug 376: a rollback to before a known chain had started goes unnoticed
 
-**Mostly fixed in version 8.** [A part is open](#what-is-still-open). It is what remains of [bug 426](bug-426-chain-newer-than-the-snapshot.md).
+**Fixed in version 8,** but for [what looks like a first start](#what-no-sender-can-tell). It is what remains of [bug 426](bug-426-chain-newer-than-the-snapshot.md).
 
 **How it shows.** Every disk goes back to a moment when no lane of a chain had started: in the cluster's first second, or while that chain had never answered. Following begins at the head, past the lost calls, so repeated keys trade again. Below version 7, that holds for any chain that is newer than the snapshot.
 
@@ -24,7 +24,27 @@ No rule that reads only the chain and the kept state can tell the two histories 
 
 A key that the lost history both added and removed is still not read. That has no fix, since nothing that is left holds its address, and is a limit in the guarantees.
 
-## What is still open
+## Lost calls that nothing shows
 
-[Used keys](used-keys.md) end every case in which a lost call has been mined, or two endpoints show it. A second reader, a model, noted that the rest had been stated as a limit, though nothing shows that no fix exists.
-A shard of which no lane had started takes its restart for a first start, and sends no fence. `TestOpenBug376ARollbackToBeforeAnyLaneStartedIsFenced` is expected to fail. Fencing it would charge every new cluster whose stores restart before its first block is read, which may be the right price. That was not tried.
+[Used keys](used-keys.md) end every case in which a lost call has been mined, or two endpoints show it. A second reader, a model, noted that the rest had been stated as a limit, though nothing showed that no fix exists.
+There were three such ways. Each is now closed by the [restart's fence](restart-fence.md) as it was, or by a refusal. Only the choice of chains has changed.
+
+| The way | From version 8 | Cost | Test |
+|---|---|---|---|
+| No lane of the shard had started in the kept state, so it took its restart for a first start. | A restart marks every chain that the ledger knows. A first start knows none. | A new cluster whose stores all restart before its first block is read pays for one fence. | `TestARollbackToBeforeAnyLaneStartedIsFenced`, which was the expected failure |
+| A newer chain is put back after the others have cleared the restart. | Every chain that is added to a shard that has ever restarted is fenced. | One fence for each new chain, before its first order. No other chain waits. | `TestAChainIsFencedHoweverLongAfterARestartItIsAdded` |
+| A key is removed before its nonce has been read. | In a restart, a lane that has not started gets no tombstone, so it is read and waited for like any other. | If its key is used or busy, an operator accepts its nonce or pauses it. | `TestAKeyThatIsRemovedInARestartBeforeItIsReadHoldsUpItsChain` |
+
+I had argued above that a late chain looks like any chain that is added after a power cut, and stopped there. That is true, and matters only if the answer is a halt. A fence is cheap enough to give to both.
+The ledger does not keep whether witnesses vouched for a cleared restart, so those count too. That spares a stored field, and covers restarts from before the upgrade.
+
+The last two were tested in the ledger only, since the simulation adds no chain.
+
+## What no sender can tell
+
+Take two histories. In one, a cluster starts for the first time. In the other it starts and signs a call, which waits in a pool that no endpoint shows, and then every disk goes back to before the stores' first entry.
+In both the disks are empty, no witness remembers a commit, the files are the same, and every endpoint gives the same nonces and blocks. A sender's acts depend on nothing else, so it acts alike in both.
+It can only sign in both, or spend a window of nonces on every key of every new cluster. Kestrel signs. The second history is the founding of a new cluster on the keys of an old one, and the manual says so.
+
+A key or a chain that is still missing is the same case: the ledger and the files are those of a cluster that never had it, and nothing names an address to fence.
+A removed key whose nonce has been answered for cannot be fenced, since no signer has it. That is the limit of any [lane that cannot be fenced](restart-fence.md#lanes-that-cannot-be-fenced).

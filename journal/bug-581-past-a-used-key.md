@@ -12,4 +12,4 @@ A paused or removed lane does not show `used_key`, so the lanes that wait for it
 
 The simulation had stood in for a key that is yet to be imported with a lane that was paused and unread, which is the second way. It now also retires that key while the others start. No assertion changed.
 
-**What is left.** A key that is removed before it has been read is passed over, like one that the configuration never had. So is one that is removed while a transaction of it is pending.
+**What is left.** A key that is removed before it has been read is passed over, like one that the configuration never had. So is one that is removed while a transaction of it is pending. [Neither holds in a restart](bug-376-chain-that-had-not-started.md#lost-calls-that-nothing-shows), so both need stores that look new.

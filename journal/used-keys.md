@@ -37,7 +37,7 @@ One command for each used key on each chain. A new chain signs nothing until tho
 Both need a rollback of every disk, and stand in the [guarantees](../docs/guarantees.md#where-an-answer-can-be-wrong).
 
 - A key that the lost history added, and that the configuration lacks when the nodes start, is not read. The chain's other lanes can repeat its orders. Nothing that is left holds its address.
-- A chain that is put back after the restart has cleared is not fenced, and nor is a shard of which no lane had started. If none of its lost calls is mined or shown by two endpoints, its keys look unused.
+- Stores that go back to before their first entry [look new](bug-376-chain-that-had-not-started.md#what-no-sender-can-tell), and send no fence. If none of the lost calls is mined or shown by two endpoints, the keys look unused.
 
 ## Tests
 

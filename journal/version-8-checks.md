@@ -5,7 +5,7 @@ This page is of 2027-01-10, before the work on speed. All testers and readers we
 ## Still broken
 
 - **The soaks fail their judges,** though they lost and doubled nothing in 7 million orders. See [bug 479](bug-479-early-noop-after-a-passing-failure.md).
-- [Bug 591](bug-591-elections-prolong-a-refused-order.md) is a late trade, and bugs 582 and [518](bug-518-a-foreign-log.md) are wrong answers, inside the fault model. [Part of 376](bug-376-chain-that-had-not-started.md#what-is-still-open) is a double beyond it.
+- [Bug 591](bug-591-elections-prolong-a-refused-order.md) is a late trade, and bugs 582 and [518](bug-518-a-foreign-log.md) are wrong answers, inside the fault model. [Part of 376](bug-376-chain-that-had-not-started.md#lost-calls-that-nothing-shows) is a double beyond it.
 - [CI](ci-side-by-side.md) does not fit in 15 minutes. Under its load, the guarded `mixed` scenario once gave no-ops to two carriers that were not stuck.
 - Every cascade misses its target by the [baselines](honest-benchmarks.md). This build has not been timed in turn with 713c57ee.
 

@@ -102,7 +102,7 @@ func (l *Leader) mayHideLostCalls(c *chainState) bool {
 	case l.ledger.Recovering(): // Its own fence, which each restart begins anew, outlasts whatever pools hold.
 		return false
 	case l.cfg.Cold && !l.restartNoted:
-		return slices.ContainsFunc(c.lanes, func(ln *laneState) bool { return ln.state.Started })
+		return true
 	case unheard && l.ledger.DoubtsRestart(c.state.ID):
 		return true
 	case !l.restartUnproved(c):

@@ -35,9 +35,7 @@ func (l *Leader) acceptCommand(id order.LaneID) string {
 	return fmt.Sprintf("kestrel key accept %d %#x --nonce %d", id.ChainID, id.Signer, l.ledger.UsedNonce(id))
 }
 
-// awaitsStart reports whether a restart waits for a lane that has no first nonce to fence from. A lost history may have added its key, and
-// then it is the lost calls that keep it from starting. One that already waited for an operator holds up no lane that traded beside it.
+// awaitsStart reports whether a restart waits for a lane to start. A key that has been removed counts until it has its tombstone.
 func (l *Leader) awaitsStart(ln *laneState) bool {
-	passedOver := ln.state.Mode == order.Paused && l.ledger.UsedNonce(ln.id) == 0
-	return ln.configured && !ln.state.Started && !passedOver && !l.ledger.WaitedBeforeRestart(ln.id)
+	return (ln.configured || ln.state.Key != order.Retired) && l.ledger.HoldsUpRestart(ln.id)
 }

@@ -163,7 +163,7 @@ func (l *Ledger) restarted(term uint64) {
 		if (!c.Restarted || c.RestartVouched) && l.version >= 4 {
 			c.RestartedIn, c.RestartVouched, c.BeforeRestart = term, false, l.endOfEarlierTerms()
 		}
-		c.Restarted = c.Restarted || c.hasStarted()
+		c.Restarted = c.Restarted || c.hasStarted() || l.version >= fencesUnstartedFrom
 		c.Interrupted = c.CaughtUp
 		l.dropFence(c) // A history that was lost since may have gone past it. A recovery's begins anew at once.
 	}

@@ -30,7 +30,8 @@ func (l *Ledger) MayMoveKey(ln *order.Lane, to order.KeyStanding) bool {
 	case order.Usable:
 		return ln.Key == order.Unrecorded && ln.Started
 	case order.Retired: // In a recovery, the lost history may have signed more.
-		return ln.Key != order.Retired && ln.Final >= ln.Next && !l.Recovering()
+		unread := l.version >= fencesUnstartedFrom && l.HoldsUpRestart(ln.ID) // A removal is no word on who has used a key.
+		return ln.Key != order.Retired && ln.Final >= ln.Next && !l.Recovering() && !unread
 	case order.Unrecorded:
 		return ln.Key == order.Retired
 	}

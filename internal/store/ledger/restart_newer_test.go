@@ -77,3 +77,38 @@ func TestAChainThatIsPutBackWhileAnotherIsUncomparedIsHalted(t *testing.T) {
 		t.Error("it trades past nonces that nothing explains")
 	}
 }
+
+// Bug 376.
+func TestAChainIsFencedHoweverLongAfterARestartItIsAdded(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		r := newRig(t, ledger.Format, true)
+		if restarts {
+			r.do(ledger.Op{Restarted: true, RestartedIn: 2})
+		}
+		r.do(ledger.Op{Observation: &wire.Observation{ChainID: 1, Epoch: r.Chain(1).Epoch, At: r.Chain(1).Cursor, Compared: true}})
+		r.startChain(2, 0)
+		r.do(ledger.Op{Outlived: 1})
+		if r.Restarted(1) || r.Restarted(2) != restarts || r.Chain(2).Halt != "" {
+			t.Errorf("restart: %t. The old chain is to be fenced: %t, and the new one: %t", restarts, r.Restarted(1), r.Restarted(2))
+		}
+	}
+}
+
+// Bug 376.
+func TestAKeyThatIsRemovedInARestartBeforeItIsReadHoldsUpItsChain(t *testing.T) {
+	r := newRig(t, ledger.Format, true)
+	r.do(ledger.Op{AddLanes: []order.LaneID{newA, newB}})
+	r.do(ledger.Op{Restarted: true, RestartedIn: 2})
+	r.do(ledger.Op{KeyMove: &ledger.KeyMove{Lane: newB, To: order.Retired}})
+	if r.startChain(2, 0); r.newLane(newA).Started {
+		t.Fatal("the other lane starts before the removed key has been read")
+	}
+	r.readNewLanes(0, 3)
+	r.awaits(newA, newB)
+	r.accept(newB, 3)
+	r.readNewLanes(0, 3)
+	r.startedAt(newA, 0)
+	if r.do(ledger.Op{KeyMove: &ledger.KeyMove{Lane: newB, To: order.Retired}}); r.newLane(newB).Key != order.Retired {
+		t.Error("the key gets no tombstone once it has been answered for")
+	}
+}

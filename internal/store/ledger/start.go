@@ -117,6 +117,14 @@ func (c *chain) awaited(isOfKind func(*lane) bool) (_ order.LaneID, found bool) 
 	return order.LaneID{}, false
 }
 
+// HoldsUpRestart reports whether a restart waits for a lane that has no first nonce to fence from. A lost history may have used its key,
+// and then it is the lost calls that keep it from starting. One that already waited for an operator holds up no lane that traded beside it.
+func (l *Ledger) HoldsUpRestart(id order.LaneID) bool {
+	c, ln := l.lane(id)
+	passedOver := ln.Mode == order.Paused && ln.Start.Used == 0
+	return c.isInRestart() && !ln.Started && !passedOver && !l.WaitedBeforeRestart(id)
+}
+
 // WaitedBeforeRestart reports whether a lane already awaited an operator when every store restarted, beside others that traded.
 func (l *Ledger) WaitedBeforeRestart(id order.LaneID) bool {
 	c, ln := l.lane(id)

@@ -3,12 +3,11 @@ package dst
 import (
 	"testing"
 	"time"
-
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 )
 
-func TestOpenBug376ARollbackToBeforeAnyLaneStartedIsFenced(t *testing.T) {
-	knownbug.Expect(t, 376, "a repeat is signed")
+// Bug 376. The lost call waits where no endpoint shows it, so the key looks unused.
+func TestARollbackToBeforeAnyLaneStartedIsFenced(t *testing.T) {
+	t.Parallel()
 	w := tracedWorld(*firstSeed)
 	failure := w.play(func() {
 		w.keys = 1
@@ -29,6 +28,7 @@ func TestOpenBug376ARollbackToBeforeAnyLaneStartedIsFenced(t *testing.T) {
 		w.submit(lost)
 		w.run(10 * time.Second)
 		require(w.attempts(lost) == 0, "a repeat is signed while its lost call can be mined")
+		require(w.checker.lane(w.lanes[0]).Fence > 0, "the lane has no fence")
 	})
 	if failure != "" {
 		t.Error(failure)
