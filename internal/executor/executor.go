@@ -191,6 +191,8 @@ func (e *executor) fromLeader(shard int, m *wire.Message) {
 		}
 	case m.ChainState != nil:
 		e.chainState(shard, m.ChainState)
+	case m.Watching != nil:
+		e.watching(shard, m.Watching)
 	case m.Look != nil:
 		e.look(shard, m.Look)
 	}
@@ -222,6 +224,7 @@ func (e *executor) headChanged(link *chainLink) {
 	for _, f := range e.followers {
 		if f.chain == link {
 			signal(f.headChanged)
+			signal(f.watcher.headChanged)
 		}
 	}
 	for _, held := range e.lanes {

@@ -41,6 +41,7 @@ type follower struct {
 	stop        context.CancelFunc
 	told        chan *wire.ChainState
 	headChanged chan struct{}
+	watcher     *watcher
 	// noFinal times an unreadable final block.
 	noFinal trouble
 }
@@ -183,10 +184,12 @@ func (e *executor) chainState(shard int, m *wire.ChainState) {
 		}
 		e.node.Log.Info("following chain", "chain", id.chainID, "shard", shard, "epoch", m.Chain.Epoch)
 		ctx, stop := context.WithCancel(quota.With(e.life, quota.Follow))
-		f = &follower{epoch: m.Chain.Epoch, chain: link, stop: stop, told: make(chan *wire.ChainState, 1), headChanged: make(chan struct{}, 1)}
+		f = &follower{epoch: m.Chain.Epoch, chain: link, stop: stop, watcher: newWatcher(), told: make(chan *wire.ChainState, 1), headChanged: make(chan struct{}, 1)}
 		e.followers[id] = f
 		e.tasks.Go(func() { e.follow(ctx, id, f) })
+		e.tasks.Go(func() { e.watch(ctx, id, f) })
 	}
+	f.watcher.followed.Store(new(m.Chain))
 	select {
 	case f.told <- m:
 	default: // The leader answers each observation once, so there is always room.

@@ -32,11 +32,15 @@ func (c *Client) Logs(ctx context.Context, mined *order.Inclusion) ([]chain.Log,
 
 func (d *decoder) logs(receipt *fastjson.Value) (logs []chain.Log) {
 	for _, v := range receipt.GetArray("logs") {
-		log := chain.Log{Address: d.address(v.Get("address")), Data: d.bytes(v.Get("data")), Index: d.uint64(v.Get("logIndex"))}
-		for _, topic := range v.GetArray("topics") {
-			log.Topics = append(log.Topics, d.hash(topic))
-		}
-		logs = append(logs, log)
+		logs = append(logs, d.log(v))
 	}
 	return logs
+}
+
+func (d *decoder) log(v *fastjson.Value) chain.Log {
+	log := chain.Log{Address: d.address(v.Get("address")), Data: d.bytes(v.Get("data")), Index: d.uint64(v.Get("logIndex"))}
+	for _, topic := range v.GetArray("topics") {
+		log.Topics = append(log.Topics, d.hash(topic))
+	}
+	return log
 }

@@ -22,7 +22,7 @@ var (
 	// harmless is sorted.
 	harmless = slices.Sorted(slices.Values(append(strings.Fields(wordList),
 		"eth_blocknumber", "eth_call", "eth_chainid", "eth_estimategas", "eth_getbalance", "eth_getblockbyhash", "eth_getblockbynumber",
-		"eth_getblockreceipts", "eth_gettransactionbyhash", "eth_gettransactioncount", "eth_gettransactionreceipt",
+		"eth_getblockreceipts", "eth_getlogs", "eth_gettransactionbyhash", "eth_gettransactioncount", "eth_gettransactionreceipt",
 		"eth_maxpriorityfeepergas", "eth_sendrawtransaction", "eth_simulatev1", "eth_subscribe", "x509",
 	)))
 

@@ -1,0 +1,88 @@
+package ethrpc
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/valyala/fastjson"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/chain/endpoint"
+	"github.com/kestrel-perps/kestrel/internal/contracts"
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+// A watch chooses its endpoints and compares their words itself, so each call here goes to one. They share the quota with all others.
+
+// maxLensReply holds a full reply of the resolvers' lens, in hex.
+const maxLensReply = 1 << 20
+
+// Witnesses returns the endpoints that a watch may ask, and how many must agree.
+func (c *Client) Witnesses() (witnesses []endpoint.Witness, quorum int) {
+	c.locked(func(now time.Time) { witnesses, quorum = c.set.Witnesses(now) })
+	return witnesses, quorum
+}
+
+// LogsOn returns what one endpoint gives for a filter, which need not match it.
+func (c *Client) LogsOn(ctx context.Context, witness *endpoint.Endpoint, filter *chain.LogFilter) ([]chain.BlockLog, error) {
+	write := func(r *request) {
+		r.method("eth_getLogs").text(`{"address":`).hex(filter.Contract[:]).text(`,"topics":[[`)
+		for i := range filter.Topics {
+			if i > 0 {
+				r.text(",")
+			}
+			r.hex(filter.Topics[i][:])
+		}
+		r.text(`]],"fromBlock":`).quantity(filter.From).text(`,"toBlock":`).quantity(filter.To).text("}")
+	}
+	return askWitness(ctx, c, witness, func(e *remote) ([]chain.BlockLog, error) {
+		return fetchFrom(ctx, c, e, true, write, func(d *decoder, list *fastjson.Value) (logs []chain.BlockLog) {
+			d.require(list != nil && list.Type() == fastjson.TypeArray)
+			for _, v := range list.GetArray() {
+				logs = append(logs, chain.BlockLog{Log: d.log(v), Block: d.uint64(v.Get("blockNumber"))})
+			}
+			return logs
+		})
+	})
+}
+
+// BlockOn returns the block that one endpoint has at a height.
+func (c *Client) BlockOn(ctx context.Context, witness *endpoint.Endpoint, number uint64) (order.BlockRef, error) {
+	return askWitness(ctx, c, witness, func(e *remote) (order.BlockRef, error) { return c.blockNumbered(ctx, e, number) })
+}
+
+// LensOn has one endpoint run some code in the place of the lens, and returns the whole result.
+func (c *Client) LensOn(ctx context.Context, witness *endpoint.Endpoint, at order.BlockRef, code, data []byte) ([]byte, error) {
+	return askWitness(ctx, c, witness, func(e *remote) (result []byte, err error) {
+		err = c.exchange(ctx, e, batch{
+			size:  1,
+			most:  maxLensReply,
+			write: func(r *request, _ int) { r.direct(&order.Call{To: contracts.LensAddress, Data: data}, code, at) },
+			read:  decoding(func(d *decoder, _ int, v *fastjson.Value) { result = d.bytes(v) }),
+		})
+		return result, err
+	})
+}
+
+// askWitness marks as chain.ErrRefused each failure that the question's size may have caused.
+func askWitness[T any](ctx context.Context, c *Client, witness *endpoint.Endpoint, ask func(*remote) (T, error)) (none T, _ error) {
+	var e *remote
+	if c.locked(func(time.Time) { e = c.remoteOf(witness) }); e == nil {
+		return none, errNoEndpoint
+	}
+	value, err := ask(e)
+	refused, _ := errors.AsType[*refusal](err)
+	_, badStatus := errors.AsType[statusError](err)
+	_, broke := errors.AsType[networkError](err) // Time that ran out in the wait for quota is no such error.
+	switch {
+	case err == nil:
+		return value, nil
+	case errors.Is(err, errRateLimited), refused != nil && refused.lacksBlock():
+		return none, err
+	case refused != nil, badStatus, errors.Is(err, errTooLarge), broke && errors.Is(ctx.Err(), context.DeadlineExceeded):
+		return none, fmt.Errorf("%w: %w", chain.ErrRefused, err)
+	}
+	return none, err
+}
