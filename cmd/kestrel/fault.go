@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/kestrel-perps/kestrel/internal/lab/devnet"
 	"github.com/kestrel-perps/kestrel/internal/lab/market"
@@ -38,6 +39,7 @@ type faultCmd struct {
 	Outside   faultOutsideCmd   `cmd:"" help:"Use a signer's nonce behind Kestrel's back, which halts its lane."`
 	Balance   faultBalanceCmd   `cmd:"" help:"Drain or fund an address."`
 	Price     faultPriceCmd     `cmd:"" help:"Move a market's price in the perps contract."`
+	Call      faultCallCmd      `cmd:"" help:"Mine a call at once, as another user of the chain."`
 }
 
 // each acts on every chosen chain, and prints what each action reports.
@@ -147,6 +149,9 @@ type faultEndpointCmd struct {
 	NullReceipts   float64          `placeholder:"CHANCE" help:"From 0 to 1: a receipt comes back null."`
 	PartialBatches float64          `placeholder:"CHANCE" help:"A batch is answered in part."`
 	ShuffleBatches bool             `help:"Answer batches out of order."`
+	LogRange       uint64           `placeholder:"BLOCKS" help:"Refuse to give the logs of more blocks at once."`
+	DropLogs       bool             `help:"Find no logs."`
+	InventLogs     bool             `help:"Give each log a false twin."`
 	Lie            simchain.Lie     `placeholder:"HOW" help:"Answer wrongly: zero, double, revert, contracts, succeeds, estimate, final, next-nonce, used-nonce, huge-nonce, fork, ahead, base-fee, frozen, status, omit or unindexed. internal/lab/simchain/README.md explains them."`
 }
 
@@ -155,6 +160,7 @@ func (c *faultEndpointCmd) Run(ctx context.Context, on *faultCmd) error {
 		Down: c.Down, Paused: c.Paused, Delay: simchain.Duration(c.Delay), RateLimit: c.RateLimit, Lag: c.Lag,
 		NullReceipts: c.NullReceipts, PartialBatches: c.PartialBatches, ShuffleBatches: c.ShuffleBatches, Lie: c.Lie,
 		WeightedLimit: c.WeightedLimit, BatchLimit: c.BatchLimit, FinalStuck: c.FinalStuck, SuggestedTip: c.SuggestedTip, Dialect: c.Dialect,
+		LogRange: c.LogRange, DropLogs: c.DropLogs, InventLogs: c.InventLogs,
 	}
 	if c.SwallowSends {
 		faults.Send.Drop = 1
@@ -282,6 +288,15 @@ type faultPriceCmd struct {
 
 func (c *faultPriceCmd) Run(ctx context.Context, on *faultCmd) error {
 	return on.mine(ctx, simchain.Outside{To: perps.Address, Data: perps.SetPrice(c.Market, c.Price)})
+}
+
+type faultCallCmd struct {
+	To   config.Address `arg:"" help:"The contract."`
+	Data hexutil.Bytes  `arg:"" help:"The calldata, in hex."`
+}
+
+func (c *faultCallCmd) Run(ctx context.Context, on *faultCmd) error {
+	return on.mine(ctx, simchain.Outside{To: common.Address(c.To), Data: c.Data})
 }
 
 func (c *faultCmd) mine(ctx context.Context, tx simchain.Outside) error {

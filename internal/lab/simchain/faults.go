@@ -136,6 +136,11 @@ type EndpointFaults struct {
 	SuggestedTip uint64 `json:"suggested_tip,omitempty" toml:"suggested_tip,omitempty"`
 	// Dialect makes it differ from geth as some honest nodes do.
 	Dialect Dialect `json:"dialect,omitempty" toml:"dialect,omitempty"`
+	// LogRange, unless zero, is the most blocks that one eth_getLogs may cover.
+	LogRange uint64 `json:"log_range,omitempty" toml:"log_range,omitempty"`
+	// DropLogs makes eth_getLogs find nothing. InventLogs gives each log that it finds a twin, whose indexed arguments are false.
+	DropLogs   bool `json:"drop_logs,omitempty" toml:"drop_logs,omitempty"`
+	InventLogs bool `json:"invent_logs,omitempty" toml:"invent_logs,omitempty"`
 	// Lie makes some of its answers wrong.
 	Lie Lie `json:"lie,omitempty" toml:"lie,omitempty"`
 }

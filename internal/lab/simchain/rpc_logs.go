@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/rpc"
 
 	"github.com/kestrel-perps/kestrel/internal/lab/simchain/archive"
@@ -60,6 +61,9 @@ func (x *exchange) getLogs(p *ethjson.Params, out []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	if x.fault.DropLogs {
+		refs = nil
+	}
 	out = append(out, '[')
 	found := 0
 	for _, ref := range refs {
@@ -67,11 +71,34 @@ func (x *exchange) getLogs(p *ethjson.Params, out []byte) ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		if out, found, err = filter.appendLogs(out, found, block); err != nil {
-			return nil, err
+		blocks := []*history.Block{block}
+		if x.fault.InventLogs {
+			blocks = append(blocks, withFalseLogs(block))
+		}
+		for _, block := range blocks {
+			if out, found, err = filter.appendLogs(out, found, block); err != nil {
+				return nil, err
+			}
 		}
 	}
 	return append(out, ']'), nil
+}
+
+// withFalseLogs returns a copy of a block, in which each log's indexed arguments are their hashes.
+func withFalseLogs(block *history.Block) *history.Block {
+	twin := *block
+	twin.Txs = slices.Clone(block.Txs)
+	for i := range twin.Txs {
+		logs := slices.Clone(twin.Txs[i].Logs)
+		for j := range logs {
+			logs[j].Topics = slices.Clone(logs[j].Topics)
+			for k := 1; k < len(logs[j].Topics); k++ {
+				logs[j].Topics[k] = crypto.Keccak256Hash(logs[j].Topics[k][:])
+			}
+		}
+		twin.Txs[i].Logs = logs
+	}
+	return &twin
 }
 
 func (f *logFilter) appendLogs(out []byte, found int, block *history.Block) ([]byte, int, error) {
@@ -114,6 +141,8 @@ func (x *exchange) filteredBlocks(f *logFilter) (refs []*archive.Ref, err error)
 		return nil, ethjson.InvalidParams("block range extends beyond current head block")
 	case from.Number > to.Number:
 		return nil, ethjson.InvalidParams("invalid block range params")
+	case x.fault.LogRange != 0 && to.Number-from.Number >= x.fault.LogRange:
+		return nil, ethjson.InvalidParams("exceed maximum block range: %d", x.fault.LogRange)
 	}
 	for number := from.Number; number <= to.Number; number++ {
 		if ref := x.blocks.ByNumber(number); ref.TxCount > 0 {
