@@ -193,6 +193,8 @@ func (e *executor) fromLeader(shard int, m *wire.Message) {
 		e.chainState(shard, m.ChainState)
 	case m.Watching != nil:
 		e.watching(shard, m.Watching)
+	case m.NewTriggers != 0:
+		e.newTriggers(shard, m.NewTriggers)
 	case m.Look != nil:
 		e.look(shard, m.Look)
 	}

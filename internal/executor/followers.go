@@ -21,8 +21,6 @@ import (
 )
 
 const (
-	// followPoll is how often a follower looks again when no head has come, or a read has failed.
-	followPoll = 100 * time.Millisecond
 	// lookTimeout is how long a look at the nonces is of use.
 	lookTimeout = 2 * time.Second
 	// warnAfter is how long a follower's reads may fail before it says so, and then says so again.
@@ -42,6 +40,7 @@ type follower struct {
 	told        chan *wire.ChainState
 	headChanged chan struct{}
 	watcher     *watcher
+	announced   chan struct{}
 	// noFinal times an unreadable final block.
 	noFinal trouble
 }
@@ -184,15 +183,30 @@ func (e *executor) chainState(shard int, m *wire.ChainState) {
 		}
 		e.node.Log.Info("following chain", "chain", id.chainID, "shard", shard, "epoch", m.Chain.Epoch)
 		ctx, stop := context.WithCancel(quota.With(e.life, quota.Follow))
-		f = &follower{epoch: m.Chain.Epoch, chain: link, stop: stop, watcher: newWatcher(), told: make(chan *wire.ChainState, 1), headChanged: make(chan struct{}, 1)}
+		f = &follower{
+			epoch: m.Chain.Epoch, chain: link, stop: stop, watcher: newWatcher(),
+			told: make(chan *wire.ChainState, 1), headChanged: make(chan struct{}, 1), announced: make(chan struct{}, 1),
+		}
 		e.followers[id] = f
 		e.tasks.Go(func() { e.follow(ctx, id, f) })
 		e.tasks.Go(func() { e.watch(ctx, id, f) })
 	}
 	f.watcher.followed.Store(new(m.Chain))
 	select {
+	case <-f.announced: // This message has those triggers.
+	default:
+	}
+	select {
 	case f.told <- m:
 	default: // The leader answers each observation once, so there is always room.
+	}
+}
+
+func (e *executor) newTriggers(shard int, chainID uint64) {
+	e.mu.RLock()
+	defer e.mu.RUnlock()
+	if f := e.followers[followerID{shard, chainID}]; f != nil {
+		signal(f.announced)
 	}
 }
 
@@ -204,7 +218,7 @@ func (e *executor) follow(ctx context.Context, id followerID, f *follower) {
 		select {
 		case state := <-f.told:
 			if core.Tell(state) {
-				f.pause(ctx)
+				f.pause(ctx, core)
 			}
 		case <-ctx.Done():
 			return
@@ -223,7 +237,7 @@ func (e *executor) follow(ctx context.Context, id followerID, f *follower) {
 
 // observe waits until there is something to report. It returns nil if ctx ends first.
 func (e *executor) observe(ctx context.Context, f *follower, core *follow.Follower) *wire.Observation {
-	for quietUntil := e.now() + warnAfter; ctx.Err() == nil; f.pause(ctx) {
+	for quietUntil := e.now() + warnAfter; ctx.Err() == nil; f.pause(ctx, core) {
 		head, current := f.chain.Current()
 		if !current || !core.Due(head, e.now()) {
 			continue
@@ -260,10 +274,12 @@ func (e *executor) look(shard int, ask *wire.Look) {
 	})
 }
 
-func (f *follower) pause(ctx context.Context) {
+func (f *follower) pause(ctx context.Context, core *follow.Follower) {
 	select {
 	case <-f.headChanged:
-	case <-time.After(followPoll):
+	case <-f.announced:
+		core.Announce()
+	case <-time.After(core.Pause()):
 	case <-ctx.Done():
 	}
 }

@@ -12,6 +12,9 @@ import (
 
 //msgp:vartuple BookChanges Watch Bound BookReport
 
+// NewTriggersPeriod is the least time between two of a chain's announcements of new triggers, and between two reads for them.
+const NewTriggersPeriod = 25 * time.Millisecond
+
 // BookChanges is how a chain's distinct trigger calls have changed since the last ChainState.
 type BookChanges struct {
 	// Since names a series, and Number counts its messages from zero. A series begins by listing the whole book.
@@ -24,6 +27,8 @@ type BookChanges struct {
 	More bool
 	// Shortlist is the last BookReport's, in the first message of a series. Its calls are listed first.
 	Shortlist []common.Hash
+	// Submitted means that a client has given a trigger since the last message. It may be true already.
+	Submitted bool
 }
 
 // Watch is a trigger call on which orders rest.

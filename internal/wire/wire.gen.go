@@ -912,8 +912,8 @@ func (z *Block) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *BookChanges) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Since.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Since")
@@ -945,6 +945,7 @@ func (z *BookChanges) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.Submitted)
 	return
 }
 
@@ -1056,6 +1057,14 @@ func (z *BookChanges) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Submitted, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Submitted")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1082,6 +1091,7 @@ func (z *BookChanges) Msgsize() (s int) {
 	for za0003 := range z.Shortlist {
 		s += (*packedHash)(&z.Shortlist[za0003]).Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 
@@ -6263,8 +6273,8 @@ func (z *MemberReceipt) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Message) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 25
-	o = append(o, 0xdc, 0x0, 0x19)
+	// array header, size 26
+	o = append(o, 0xdc, 0x0, 0x1a)
 	if z.Request == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -6493,6 +6503,7 @@ func (z *Message) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint64(o, z.NewTriggers)
 	return
 }
 
@@ -7108,6 +7119,14 @@ func (z *Message) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.NewTriggers, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NewTriggers")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -7250,6 +7269,7 @@ func (z *Message) Msgsize() (s int) {
 	} else {
 		s += z.Resolved.Msgsize()
 	}
+	s += msgp.Uint64Size
 	return
 }
 

@@ -82,6 +82,9 @@ type Message struct {
 	// From the leader to a chain's follower, and back.
 	Watching *Watching
 	Resolved *Resolved
+
+	// From the leader to the follower of the chain with this ID, which then sends an Observation to learn of the triggers.
+	NewTriggers uint64
 }
 
 // Member is a voter of a shard.

@@ -65,6 +65,8 @@ type book struct {
 	shortlistAt time.Duration
 	// lastNear is what the near calls showed in the last pass.
 	lastNear nearPass
+	// submitted are read in the next pass, however far they are.
+	submitted []*probe
 }
 
 // nearPass counts the near calls that a pass read, and those of them that had just crossed.
@@ -109,7 +111,7 @@ func (p *probes) change(changes *wire.BookChanges) {
 		}
 	}
 	for i := range changes.Watches {
-		p.watch(&changes.Watches[i])
+		p.watch(&changes.Watches[i], changes.Submitted && !p.listing)
 	}
 	if p.listing && !changes.More {
 		p.listing = false
@@ -128,7 +130,7 @@ func (p *probes) removeUnlisted() {
 	}
 }
 
-func (p *probes) watch(w *wire.Watch) {
+func (p *probes) watch(w *wire.Watch, submitted bool) {
 	digest := w.Probe.Digest()
 	name, viewGas := wire.WatchName(digest, w.Updated), p.viewGas
 	if w.Updated { // The guard reads it as a view, and no direct call could see the update.
@@ -148,6 +150,9 @@ func (p *probes) watch(w *wire.Watch) {
 		p.nearest.Set(one)
 		p.rotation.add(one)
 	}
+	if submitted && w.Orders >= one.orders && len(p.submitted) < maxSubmitted {
+		p.submitted = append(p.submitted, one)
+	}
 	p.shared.Delete(one)
 	if one.series, one.orders, one.bounds = p.series, w.Orders, w.Bounds; one.orders >= sharedFrom {
 		p.shared.Set(one)
@@ -165,6 +170,7 @@ func (p *probes) remove(one *probe) {
 	}
 	one.leaveSweep()
 	one.removed = true
+	p.submitted = slices.DeleteFunc(p.submitted, (*probe).gone)
 	p.rotation.remove(one)
 }
 
@@ -289,6 +295,10 @@ func (p *probes) chooseNear(at order.BlockRef) {
 	// Stops on closed positions hold for ever, and must not take the places of those that are about to.
 	chooseNearest(0, math.Inf(1), p.lastNear.places(p.now))
 	chooseNearest(crossed, 0, maxNearest)
+	for _, one := range p.submitted {
+		choose(one)
+	}
+	p.submitted = nil
 	p.prompt = slices.DeleteFunc(p.prompt, func(one *probe) bool {
 		if one.near = chosen[one]; !one.near && !one.gone() {
 			p.sweep.await(one, p.now)

@@ -89,6 +89,8 @@ type Follower struct {
 	accounts accounts
 	balances balances
 	overhang overhang
+	// announced means that the leader has new triggers to tell of, and fetching that the last observation only asked for them.
+	announced, fetching bool
 }
 
 // New returns a follower, which must be told the chain's state before anything else.
@@ -98,8 +100,8 @@ func New(profile chain.Profile, source Source, partSize int) *Follower {
 
 // Tell takes the leader's answer to the last observation. It reports whether that got nowhere, so that the next should wait a moment.
 func (f *Follower) Tell(state *wire.ChainState) (stuck bool) {
-	stuck = !f.waiting && f.state != nil && state.Chain.Cursor == f.state.Chain.Cursor && state.Next == f.toldNext
-	f.state, f.toldNext = state, state.Next
+	stuck = !f.waiting && !f.fetching && f.state != nil && state.Chain.Cursor == f.state.Chain.Cursor && state.Next == f.toldNext
+	f.state, f.toldNext, f.announced = state, state.Next, false
 	if f.waiting && state.Clear {
 		f.cleared = f.observed.Number
 	}
@@ -128,12 +130,15 @@ func (f *Follower) Due(head chain.Head, now time.Duration) bool {
 	if head.Number < cursor.Number {
 		return f.mayBeShorter(head, now)
 	}
+	if f.announced || len(f.probes.submitted) > 0 {
+		return true
+	}
 	if f.waiting && head.BlockRef == f.observed && now-f.observedAt < f.profile.BlockTime {
 		if gathered := len(f.skippable(head)); gathered > 0 && f.mayGather(gathered+1) {
 			return false
 		}
 	}
-	// A new trigger may already be true. Each block is read again at most once for such.
+	// Each block is read again at most once for the triggers that no client has just given.
 	newTrigger := f.probes.unread && !f.repeated || f.probes.listing || f.probes.sweep.hasNews()
 	return head.BlockRef != cursor || newTrigger || f.state.Compare || f.state.Stopped || f.stateless || f.accounts.unexplained ||
 		f.agreement.ready() || len(f.covering.done)+len(f.balances.done) > 0 || now-f.observedAt >= idlePeriod
@@ -141,6 +146,9 @@ func (f *Follower) Due(head chain.Head, now time.Duration) bool {
 
 // Observe reads the chain up to head, or part of the way.
 func (f *Follower) Observe(ctx context.Context, head chain.Head, now time.Duration) (*wire.Observation, error) {
+	if f.fetching = f.fetchesFirst(head); f.fetching {
+		return &wire.Observation{ChainID: f.profile.ID, Epoch: f.state.Chain.Epoch}, nil
+	}
 	if head.Number < f.state.Chain.Cursor.Number {
 		return f.observeShorter(ctx, head, now)
 	}

@@ -139,6 +139,11 @@ func (e *executor) fromLeader(m *wire.Message) {
 		}
 	case m.ChainState != nil:
 		e.chainState(m.ChainState)
+	case m.NewTriggers != 0:
+		if f := e.followers[e.w.chain(m.NewTriggers).index]; f != nil {
+			f.announced = true
+			f.nudge()
+		}
 	case m.Look != nil:
 		e.look(m.Look)
 	}

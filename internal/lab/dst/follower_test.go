@@ -19,10 +19,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-const (
-	followPoll    = 100 * time.Millisecond
-	followTimeout = time.Second
-)
+const followTimeout = time.Second
 
 var errNoAnswer = errors.New("no answer")
 
@@ -41,6 +38,8 @@ type follower struct {
 	resume   func() (struct{}, bool)
 	yield    func(struct{}) bool
 	ended    bool
+	// announced means that the leader has announced triggers since it last told.
+	announced bool
 	// owner is set in one that does work for it in the background.
 	owner *follower
 }
@@ -58,7 +57,7 @@ func (e *executor) chainState(m *wire.ChainState) {
 		f.resume, stop = iter.Pull(f.follow)
 		e.followers[index], e.w.coroutines = f, append(e.w.coroutines, stop)
 	}
-	f.told = m
+	f.told, f.announced = m, false
 	f.wake()
 }
 
@@ -93,10 +92,13 @@ func (f *follower) await(done func() bool) bool {
 	return !f.ended
 }
 
-func (f *follower) rest() {
-	f.alarm.set(followPoll)
+func (f *follower) rest(core *follow.Follower) {
+	f.alarm.set(core.Pause())
 	f.await(func() bool { return f.nudged })
-	f.nudged = false
+	if f.announced {
+		core.Announce()
+	}
+	f.nudged, f.announced = false, false
 }
 
 func (f *follower) follow(yield func(struct{}) bool) {
@@ -105,10 +107,10 @@ func (f *follower) follow(yield func(struct{}) bool) {
 	for f.await(func() bool { return f.told != last }) {
 		state := f.told
 		if core.Tell(state) {
-			f.rest()
+			f.rest(core)
 		}
 		for last = state; !f.ended && !f.report(core); {
-			f.rest()
+			f.rest(core)
 		}
 	}
 }

@@ -20,21 +20,6 @@ func (w *world) gappedStops(c *modelChain, count int) []*order.Spec {
 	return stops
 }
 
-func TestOpenBug511ATriggerThatIsAlreadyTrueIsReadAtOnce(t *testing.T) {
-	knownbug.Expect(t, 511, "waits for the next block")
-	pacedScenario(t, publicPool, 12*time.Second, func(w *world, c *modelChain) {
-		head := c.head.Number
-		w.await("a block", func() bool { return c.head.Number > head })
-		for value := range int64(3) {
-			w.run(time.Second)
-			stop := w.newOrder(c, byte(value))
-			stop.Trigger, stop.MinBlock = condition(readPrice, byte(value), order.Gte, c.price), c.head.Number
-			w.submit(stop)
-			require(w.until(time.Second, func() bool { return w.attempts(stop) > 0 }), "%s waits for the next block", stop.Key)
-		}
-	})
-}
-
 func TestOpenBug512StopsThatCannotRunShutOutNoOtherTag(t *testing.T) {
 	knownbug.Expect(t, 512, "orders were refused")
 	scenario(t, publicPool, func(w *world, c *modelChain) {

@@ -32,6 +32,7 @@ func (l *Leader) Absorb(outcomes []ledger.Outcome, changes []ledger.Change, now 
 		if c := l.chain(change.New.Spec.ChainID); c != nil {
 			c.symptoms.count(change, now.Monotonic)
 			c.progress.note(change.New)
+			c.book.note(change)
 		}
 		l.schedule.Changed(change, now)
 		if change.New.OwnsSlot() && !mined(change) {

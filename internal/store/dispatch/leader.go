@@ -283,6 +283,7 @@ func (l *Leader) Step(now Clock) time.Duration {
 		if c.deferred && c.holder != nil {
 			c.attach(l)
 		}
+		next = min(next, l.announceTriggers(c))
 		l.schedule.Route(c.queue, l.routes(c.state.ID))
 		c.queue.OnlyUrgent = l.signedWait(c.state.ID)
 		if l.covered(c) && c.compared {
