@@ -68,6 +68,9 @@ func (l Layout) flags() map[string]string {
 	if l.Guard {
 		flags["guard"] = "true"
 	}
+	if l.Stops {
+		flags["watch"] = "true"
+	}
 	if l.Treasury {
 		flags["treasury"] = "true"
 	}

@@ -81,6 +81,8 @@ type Layout struct {
 	Guard bool
 	// Private gives each simulated chain two relays, which get all its calls.
 	Private bool
+	// Stops gives each simulated chain the venue and the resolver of package stops, and allows that venue.
+	Stops bool
 	// Treasury adds a key to each shard, which tops up the others. These come last.
 	Treasury bool
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/cli/setup"
 	"github.com/kestrel-perps/kestrel/internal/lab/perps"
 	"github.com/kestrel-perps/kestrel/internal/lab/simchain"
+	"github.com/kestrel-perps/kestrel/internal/lab/stops"
 	"github.com/kestrel-perps/kestrel/internal/node/config"
 )
 
@@ -44,6 +45,15 @@ func (o *Options) simulated() ([]simchain.Config, error) {
 	}
 	for i := 0; o.Private && i < len(chains); i++ {
 		chains[i] = chains[i].WithRelay().WithRelay()
+	}
+	if o.Stops && len(o.RPC) > 0 {
+		return nil, errors.New("--watch is for simulated chains: with --rpc, deploy a resolver and use `kestrel watch add`")
+	}
+	for i := 0; o.Stops && i < len(chains); i++ {
+		for _, address := range []common.Address{stops.Venue, stops.Resolver} {
+			account := stops.Genesis()[address]
+			chains[i].Accounts = append(slices.Clip(chains[i].Accounts), simchain.Account{Address: address, Code: account.Code, Storage: account.Storage})
+		}
 	}
 	return chains, nil
 }
@@ -79,6 +89,9 @@ func (s *simulator) Settings(signers []common.Address) any {
 // describe declares, as an operator would, the rules in which a simulated chain departs from its model or default.
 func describe(simulated *simchain.Config) config.ChainFile {
 	file := config.ChainFile{ID: simulated.ChainID, Allow: []config.AllowFile{{To: config.Address(perps.Address)}}}
+	if slices.ContainsFunc(simulated.Accounts, func(a simchain.Account) bool { return a.Address == stops.Venue }) {
+		file.Allow = append(file.Allow, config.AllowFile{To: config.Address(stops.Venue)})
+	}
 	usual, err := simchain.Model(simulated.Model)
 	if err != nil {
 		usual = simchain.Default(simulated.ChainID)
