@@ -461,3 +461,4 @@ Each has who found it, its cause, its fix and what that cost. The manual lists [
 | [581](bug-581-past-a-used-key.md) | Two more ways past a used key |
 | [582](bug-582-one-nodes-cap.md) | One node's cap is charged to a sound order |
 | [591](bug-591-elections-prolong-a-refused-order.md) | Elections keep a refused order with `append` alive |
+| [632](bug-632-pools-read-while-a-key-waits.md) | A restart that waited for an operator read every pool meanwhile |

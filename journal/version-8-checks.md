@@ -35,7 +35,6 @@ Nobody has checked the changes to the test of unordered sends, or to bug 581's t
 
 ## Seen, and not traced
 
-- A chain that waits for a used key after a restart spent 212 to 619 RPC units a second on each endpoint, where a like one spent 34 to 70.
 - A tenth of orders with a `max_fee` takes `R2` from 46 s to 68 s at 713c57ee.
 - Seeds 164 and 180 of the guarded markets fail since [halving](halving.md), and 26 others of 300 did before.
 - The soak sends no guarded, chained, appended or urgent order while builds are mixed.

@@ -305,6 +305,7 @@ func (f *follower) Finalized(context.Context) (order.BlockRef, error) {
 }
 
 func (f *follower) Nonces(_ context.Context, signers []common.Address, thorough bool) (chain.Pools, error) {
+	f.w.counts[poolReads]++
 	return fetch(f, f.set.Nonces(thorough, f.clock()), func(n *node, try *endpoint.Try) func() ([]order.Nonce, bool) {
 		var list []order.Nonce
 		for _, signer := range signers {

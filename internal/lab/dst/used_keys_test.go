@@ -17,6 +17,8 @@ import (
 // genesisNonce is how often a key was used before the cluster began.
 func genesisNonce(key int) order.Nonce { return order.Nonce(7 * key) }
 
+const poolReads = "reads of the pools"
+
 // founder is an operator who knows that. Its changes ride on the entry that adds a lane, so that they draw nothing from a seed.
 const founder = "founder"
 
@@ -176,8 +178,10 @@ func TestARollbackToBeforeAChainStartedTradesNoKeyTwice(t *testing.T) {
 		view := w.leader().running.leader.Overview()
 		require(view.Chains[1].Health == wire.UsedKey && strings.Contains(fmt.Sprint(view.Warnings), used.String()), "the chain is %s: %v", view.Chains[1].Health, view.Warnings)
 		w.configure(wire.Configure{Lane: used, Mode: order.Paused})
+		before := w.counts[poolReads]
 		w.run(time.Minute)
 		require(w.attempts(lost) == 0, "a repeat is signed once the used lane is paused")
+		require(w.counts[poolReads] == before, "a minute's wait for an operator took %d reads of the pools", w.counts[poolReads]-before) // Bug 632.
 	})
 	if failure != "" {
 		t.Error(failure)

@@ -41,7 +41,7 @@ type restartFence struct {
 	movedAt time.Duration
 	// awaited is the first lane that is not past it, or nil.
 	awaited *laneState
-	// isUnderWay means that only blocks can end the wait, so no pool need be read. Reading them all can take most of a small quota.
+	// isUnderWay means that only blocks or an operator can end the wait, so no pool need be read. Reading them all can take most of a small quota.
 	isUnderWay bool
 }
 
@@ -110,7 +110,7 @@ func (l *Leader) mayHideLostCalls(c *chainState) bool {
 	case slices.ContainsFunc(c.lanes, l.awaitsStart):
 		c.fence.awaited = c.lanes[slices.IndexFunc(c.lanes, l.awaitsStart)]
 		if id, waits := l.ledger.AwaitedLane(c.fence.awaited.id); waits {
-			c.fence.awaited = l.lanes[id]
+			c.fence.awaited, c.fence.isUnderWay = l.lanes[id], true
 		}
 	case l.fenceLength(c) > 0:
 		l.reviewFence(c, l.fenceLength(c))
