@@ -116,6 +116,7 @@ linters:
             - { pkg: github.com/kestrel-perps/kestrel/internal/store, desc: a layer of the store imports only those below it }
           allow:
             - github.com/kestrel-perps/kestrel/internal/store/ledger/keyindex
+            - github.com/kestrel-perps/kestrel/internal/store/ledger/subject
             - github.com/kestrel-perps/kestrel/internal/store/prefetch
         replica:
           files: ["**/internal/store/replica/**", "!$test"]

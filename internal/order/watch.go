@@ -170,9 +170,12 @@ func RunKey(watch string, subject Subject, number uint64) string {
 // HasWatchTag reports whether a key has a tag that is kept for runs. Any such key could take their turns, or win their sets.
 func HasWatchTag(key string) bool { return strings.HasPrefix(Tag(key), runTagPrefix) }
 
+// IsRunKey reports whether a key starts as a run's does.
+func IsRunKey(key string) bool { return strings.HasPrefix(key, "{"+runTagPrefix) }
+
 // RunOf returns the watch and the subject that a run's key names. The name is empty for any other key.
 func RunOf(key string) (watch string, subject Subject) {
-	if !strings.HasPrefix(key, "{"+runTagPrefix) {
+	if !IsRunKey(key) {
 		return "", ""
 	}
 	watch, words, _ := strings.Cut(strings.TrimPrefix(Tag(key), runTagPrefix), ":")
@@ -191,6 +194,11 @@ func (w *Watch) RunSpec(subject Subject, version common.Hash, resolved *Spec) *S
 	run.OCO = fmt.Sprintf("%d:%s", w.ChainID, new(uint256.Int).SetBytes32(version[:]).Hex())
 	run.Revision, run.MinBlock, run.RetryReverts, run.RetriesByDefault, run.After, run.Signer = 0, 0, 0, false, "", nil
 	return &run
+}
+
+// IsRunSpec reports whether a spec has all that RunSpec gives one.
+func (w *Watch) IsRunSpec(subject Subject, version common.Hash, spec *Spec) bool {
+	return spec.Equal(w.RunSpec(subject, version, spec))
 }
 
 // SubjectState is what a watch has made of its resolver's last answer. The values are stored.

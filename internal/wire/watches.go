@@ -105,8 +105,9 @@ type Answer struct {
 	Detail string
 	// Meaning is as in a Submission. api.VetAnswers sets it.
 	Meaning *Meaning
-	// NoRoom means that the shard cannot take a new order now. The leader sets it.
+	// NoRoom means that the shard cannot take a new order now, and Terms is the digest of Kind, Version and Spec. The leader sets both.
 	NoRoom bool
+	Terms  common.Hash
 }
 
 // WatchChange is an operator's command. It is answered with Overview, or with NotFound, or is Denied with the cause.
@@ -127,7 +128,8 @@ type WatchQuery struct {
 	State order.SubjectState
 	After order.Subject
 	Limit int
-	// Suppose asks instead what the shard would make of these answers, which have been vetted. The watch need not exist.
+	// Change asks instead what the shard would make of the answers in Suppose, which have been vetted. It is refused as the change would be.
+	Change  *WatchChange
 	Suppose []Answer
 }
 
@@ -162,4 +164,17 @@ type SubjectView struct {
 	Until order.Time
 	// Runs is the number of its last run.
 	Runs uint64
+	// Was is the state that it has now, or zero, where State is only supposed.
+	Was order.SubjectState
 }
+
+// ForAnswer means that a watch's run waits for its resolver to owe it, in an answer that is fresh.
+const ForAnswer Obstacle = "answer"
+
+// The warnings of watches.
+const (
+	// WatchBehind means that a watch's logs or answers cannot be had.
+	WatchBehind WarningKind = "watch_behind"
+	// WatchUnarmed means that some of a watch's subjects are Invalid, Unresolved or Crowded.
+	WatchUnarmed WarningKind = "watch_unarmed"
+)

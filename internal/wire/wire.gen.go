@@ -336,8 +336,8 @@ func (z *AgreedBlock) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Subject.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Subject")
@@ -376,6 +376,11 @@ func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.NoRoom)
+	o, err = (*packedHash)(&z.Terms).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Terms")
+		return
+	}
 	return
 }
 
@@ -507,6 +512,14 @@ func (z *Answer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = (*packedHash)(&z.Terms).UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Terms")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -538,7 +551,7 @@ func (z *Answer) Msgsize() (s int) {
 			s += z.Meaning.Updated.Msgsize()
 		}
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + (*packedHash)(&z.Terms).Msgsize()
 	return
 }
 
@@ -16213,8 +16226,8 @@ func (z *StoreView) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SubjectView) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Subject.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Subject")
@@ -16238,6 +16251,11 @@ func (z *SubjectView) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint64(o, z.Runs)
+	o, err = z.Was.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Was")
+		return
+	}
 	return
 }
 
@@ -16306,6 +16324,14 @@ func (z *SubjectView) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Was.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Was")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -16320,7 +16346,7 @@ func (z *SubjectView) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *SubjectView) Msgsize() (s int) {
-	s = 1 + z.Subject.Msgsize() + z.State.Msgsize() + (*packedHash)(&z.Version).Msgsize() + msgp.StringPrefixSize + len(z.Detail) + msgp.Uint64Size + z.Until.Msgsize() + msgp.Uint64Size
+	s = 1 + z.Subject.Msgsize() + z.State.Msgsize() + (*packedHash)(&z.Version).Msgsize() + msgp.StringPrefixSize + len(z.Detail) + msgp.Uint64Size + z.Until.Msgsize() + msgp.Uint64Size + z.Was.Msgsize()
 	return
 }
 
@@ -18682,8 +18708,8 @@ func (z *WatchChange) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *WatchQuery) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendString(o, z.Name)
 	o, err = z.Subject.MarshalMsg(o)
 	if err != nil {
@@ -18701,6 +18727,15 @@ func (z *WatchQuery) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendInt(o, z.Limit)
+	if z.Change == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Change.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Change")
+			return
+		}
+	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Suppose)))
 	for za0001 := range z.Suppose {
 		o, err = z.Suppose[za0001].MarshalMsg(o)
@@ -18761,6 +18796,25 @@ func (z *WatchQuery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Change = nil
+		} else {
+			if z.Change == nil {
+				z.Change = new(WatchChange)
+			}
+			bts, err = z.Change.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Change")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		var zb0002 uint32
 		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
@@ -18800,7 +18854,13 @@ func (z *WatchQuery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *WatchQuery) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Name) + z.Subject.Msgsize() + z.State.Msgsize() + z.After.Msgsize() + msgp.IntSize + msgp.ArrayHeaderSize
+	s = 1 + msgp.StringPrefixSize + len(z.Name) + z.Subject.Msgsize() + z.State.Msgsize() + z.After.Msgsize() + msgp.IntSize
+	if z.Change == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Change.Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
 	for za0001 := range z.Suppose {
 		s += z.Suppose[za0001].Msgsize()
 	}

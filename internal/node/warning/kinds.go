@@ -192,6 +192,15 @@ var Meanings = map[wire.WarningKind]Meaning{
 		Why:    "Blocks come but none becomes final, so included orders do not end.",
 		Advice: "Compare the endpoints' finalized block with a block explorer's, and replace one that is stuck. If the chain itself has stopped finalizing, wait.",
 	},
+	wire.WatchBehind: {
+		Urgent: true,
+		Why:    "A watch has read no new logs for 30 s, so new subjects get no runs.",
+		Advice: "See that two endpoints serve eth_getLogs from the watch's first block, and that its resolver has code.",
+	},
+	wire.WatchUnarmed: {
+		Why:    "Some of a watch's subjects have no run: the resolver fails on them, their orders are refused, or there is no room.",
+		Advice: "`kestrel watch show NAME` gives each one's cause. Mend the resolver or the allow list, or raise the watch's max_runs.",
+	},
 	wire.ShardFull: {
 		Urgent: true,
 		Why:    "A shard has used nine tenths of max_waiting, of its memory for orders, or of a chain's room for trigger calls. New orders are rationed, and those of the token or tag that holds most are refused first.",

@@ -11,6 +11,8 @@ type absorbed struct {
 	outcomes, changes int
 	// slots are the changed orders that their holders may have to hear of.
 	slots []*order.Order
+	// runs are the changes for which a watch may need an answer.
+	runs []ledger.Change
 }
 
 // Absorb takes the start of what Applied will be given, and so leaves that less to do. It reads nothing of the ledger, not
@@ -35,6 +37,9 @@ func (l *Leader) Absorb(outcomes []ledger.Outcome, changes []ledger.Change, now 
 			c.book.note(change)
 		}
 		l.schedule.Changed(change, now)
+		if movesRun(change) {
+			a.runs = append(a.runs, change)
+		}
 		if change.New.OwnsSlot() && !mined(change) {
 			a.slots = append(a.slots, change.New)
 		}
@@ -63,6 +68,10 @@ func (l *Leader) Applied(outcomes []ledger.Outcome, changes []ledger.Change, now
 		l.streamChange(o)
 	}
 	clear(slots)
+	l.trackWatches()
+	for _, change := range l.absorbed.runs {
+		l.runMoved(change)
+	}
 	l.absorbed = absorbed{slots: slots[:0]}
 	l.answerReached(changes)
 	for i := range applied {

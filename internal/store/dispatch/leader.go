@@ -137,6 +137,8 @@ type Leader struct {
 	warnings *warning.Board
 	files    files
 	webhooks []*webhook
+	// watches is sorted by name.
+	watches []*watchState
 	// inherited are the last leader's warnings that still stand. firstEvent was the newest event as this term began.
 	inherited  []wire.Warning
 	firstEvent uint64
@@ -187,7 +189,9 @@ func New(cfg Config, state *ledger.Ledger, host Host, term uint64, now Clock) *L
 		l.noteQueuedValue(ledger.Change{New: o})
 	}
 	l.schedule = schedule.New(cfg.Tuning, cfg.Shards, state, scheduleHost{l}, queued, now)
+	l.schedule.AwaitAnswers(l.answerWait)
 	l.trackLanes()
+	l.trackWatches()
 	l.beginWitnessing()
 	if cfg.Cold {
 		l.propose(ledger.Op{Restarted: true, RestartedIn: term}, func(ledger.Outcome) { l.restartNoted = true })
@@ -257,6 +261,8 @@ func (l *Leader) Receive(peer Peer, m *wire.Message, now Clock) {
 		l.ready(s, m.Ready)
 	case m.Observation != nil && executor:
 		l.observation(s, m.Observation)
+	case m.Resolved != nil && executor:
+		l.resolved(s, m.Resolved)
 	case m.OutsideNews != nil && executor:
 		l.hearNeighbour(m.OutsideNews)
 	case m.Vouch != nil && executor:
@@ -289,6 +295,7 @@ func (l *Leader) Step(now Clock) time.Duration {
 		if l.covered(c) && c.compared {
 			next = min(next, l.schedule.HandOut(c.queue, now))
 		}
+		l.tellWatches(c)
 	}
 	return min(next, l.sendProposal())
 }
@@ -323,6 +330,7 @@ func (l *Leader) tick() {
 	l.reviewOrphans()
 	l.reviewSymptoms()
 	l.reviewWebhooks()
+	l.reviewWatches()
 	l.reviewLeap()
 	l.reviewClocks()
 	l.reviewStores()

@@ -57,8 +57,9 @@ type chainState struct {
 	lanes    []*laneState
 	progress progress
 	following
-	queue  *schedule.Chain
-	topUps topUps
+	watchLink watchLink
+	queue     *schedule.Chain
+	topUps    topUps
 	// unpaidFor is how long a top-up that is due has been held up.
 	unpaidFor time.Duration
 	rush      treasury.Rush

@@ -40,6 +40,8 @@ func (l *Leader) request(s *session, r *wire.Request) {
 		l.deliver(s, r)
 	case r.Recover != nil:
 		l.stepRecovery(s, r)
+	case r.Watch != nil:
+		l.changeWatch(s, r)
 	case r.Configure != nil:
 		l.propose(ledger.Op{Configure: r.Configure}, func(out ledger.Outcome) { l.configured(s, r, out) })
 	case r.Overview: // A pause reads one first, and must not wait behind a flood of orders.
@@ -51,12 +53,12 @@ func (l *Leader) request(s *session, r *wire.Request) {
 	}
 }
 
-// cancel answers Forbidden for the keys of top-ups, and cancels the rest.
+// cancel answers Forbidden for the keys of top-ups and of runs, and cancels the rest.
 func (l *Leader) cancel(s *session, r *wire.Request) {
 	op, results := ledger.Op{By: r.By}, make([]wire.Result, len(r.Cancel))
 	var places []int
 	for i, key := range r.Cancel {
-		if l.isTreasurys(key) {
+		if l.isTreasurys(key) || l.isWatchs(key) {
 			results[i].Status = wire.Forbidden
 		} else {
 			op.Cancel, places = append(op.Cancel, key), append(places, i)
@@ -94,7 +96,7 @@ func (l *Leader) admit(in []wire.Submission, token string) (out []ledger.Submiss
 	for i, submission := range in {
 		spec, disputed := l.routed(&submission)
 		out[i] = ledger.Submission{Spec: spec, Confined: submission.Confined, ByTeam: submission.ByTeam, TeamsTag: submission.TeamsTag}
-		if submission.Refused || disputed || spec == nil || spec.Priority >= order.Priorities || order.IsTopUpKey(spec.Key) ||
+		if submission.Refused || disputed || spec == nil || spec.Priority >= order.Priorities || order.IsTopUpKey(spec.Key) || l.isWatchs(spec.Key) ||
 			submission.ShortOfOverhead && l.ledger.HasNewTerms(spec.Key) {
 			out[i].Refusal = wire.Forbidden
 		}
@@ -186,6 +188,8 @@ func (l *Leader) read(s *session, r *wire.Request) {
 		} else {
 			l.host.Scan(s.Peer, r)
 		}
+	case r.Subjects != nil:
+		s.reply(r, l.subjects(r.Subjects))
 	case r.Slots != nil:
 		l.host.Scan(s.Peer, r)
 	case r.Overview:

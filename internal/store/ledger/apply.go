@@ -88,6 +88,7 @@ func (l *Ledger) ApplyInSteps(index uint64, command *Command, soFar func([]Outco
 		l.legally(l.clearSuspects)
 	}
 	l.legally(l.keepRecovering)
+	l.legally(l.keepRemoving)
 	l.legally(l.runTimers)
 	created := int(l.meta.LastOrder - before)
 	l.settle(created)
@@ -184,6 +185,10 @@ func (l *Ledger) apply(op *Op) (out Outcome) {
 		l.legally(func() { l.leaveCarriers(op.Stuck) })
 	case op.Oversized != nil:
 		l.legally(func() { l.stopOversized(op.Oversized) })
+	case op.Watch != nil:
+		out.Refusal = l.changeWatch(op.Watch)
+	case op.Resolved != nil:
+		l.resolved(op.Resolved)
 	case op.HaltAll != "":
 		l.haltInWords(op.HaltAll)
 	}

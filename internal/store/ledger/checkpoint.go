@@ -63,6 +63,7 @@ func (l *Ledger) Checkpoint() *Checkpoint {
 	cp.takeRecovery(&l.recovery)
 	cp.takeLostCalls(l.ran)
 	cp.takeNeighbours(&l.neighbours)
+	cp.takeWatches(&l.watches)
 	for name, g := range l.groups {
 		cp.set(groupKey(name), encode(nil, &g.group))
 	}

@@ -284,8 +284,8 @@ func (z *KeyMove) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Op) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 36
-	o = append(o, 0xdc, 0x0, 0x24)
+	// array header, size 38
+	o = append(o, 0xdc, 0x0, 0x26)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Submit)))
 	for za0001 := range z.Submit {
 		o, err = z.Submit[za0001].MarshalMsg(o)
@@ -515,6 +515,24 @@ func (z *Op) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Oversized[za0009].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Oversized", za0009)
+			return
+		}
+	}
+	if z.Watch == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Watch.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Watch")
+			return
+		}
+	}
+	if z.Resolved == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Resolved.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Resolved")
 			return
 		}
 	}
@@ -1261,6 +1279,44 @@ func (z *Op) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Watch = nil
+		} else {
+			if z.Watch == nil {
+				z.Watch = new(wire.WatchChange)
+			}
+			bts, err = z.Watch.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Watch")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Resolved = nil
+		} else {
+			if z.Resolved == nil {
+				z.Resolved = new(wire.Resolved)
+			}
+			bts, err = z.Resolved.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Resolved")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1390,6 +1446,16 @@ func (z *Op) Msgsize() (s int) {
 	s += msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0009 := range z.Oversized {
 		s += z.Oversized[za0009].Msgsize()
+	}
+	if z.Watch == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Watch.Msgsize()
+	}
+	if z.Resolved == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Resolved.Msgsize()
 	}
 	return
 }

@@ -87,6 +87,9 @@ type Op struct {
 	FencePassed uint64
 	// Oversized are carriers that are to get no-ops, since their chain may take only smaller ones. It counts from version 8.
 	Oversized []order.ID
+	// Watch, which is in the name of By, and Resolved count from version 8.
+	Watch    *wire.WatchChange
+	Resolved *wire.Resolved
 
 	// proven may hold a proof for each transaction of Journal. It is not in the log.
 	proven []proof
@@ -163,7 +166,7 @@ type Outcome struct {
 	Results []wire.Result
 	// Missing means that Configure named no lane or chain of this shard.
 	Missing bool
-	// Committed is how many transactions of a Journal were committed, and Refusal why no more were.
+	// Committed is how many transactions of a Journal were committed, and Refusal why no more were, or why a Watch was not changed.
 	Committed int
 	Refusal   error
 	// Member is the place of the member for which a carrier was refused, if it was for one.

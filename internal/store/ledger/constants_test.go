@@ -83,7 +83,7 @@ func sampleChecksum(t *testing.T, version uint8, name string) (line string) {
 // Many of these look like tuning. But two builds run side by side in an upgrade, and would fork on
 // the first entry that reached a limit on which they differ.
 func TestWhatReplicasAgreeOnChangesOnlyWithTheVersion(t *testing.T) {
-	now := slices.Concat(constants("ledger", "."), constants("order", "../../order"), constants("wire", "../../wire"), []string{
+	now := slices.Concat(constants("ledger", "."), constants("subject", "subject"), constants("order", "../../order"), constants("wire", "../../wire"), []string{
 		sampleChecksum(t, 3, "the sample's checksum"), sampleChecksum(t, 4, "the sample's checksum at version 4"),
 		sampleChecksum(t, 5, "the sample's checksum at version 5"), sampleChecksum(t, 6, "the sample's checksum at version 6"),
 		sampleChecksum(t, 7, "the sample's checksum at version 7"),

@@ -29,6 +29,7 @@
 //   - Following a chain: observe, blocks, receipts, nonces, halts, causes. For the reorg of a final block: forks, undone.
 //   - Reading: scan*, find, events, book*, tallies.
 //   - guard_*: carriers, their members and their tickets.
+//   - watches*: definitions, subjects and runs. Package subject decides what an answer calls for.
 //   - outside*: transactions that the journal lacks, and their adoption.
 //   - recovery*: a store that has gone back in time.
 //   - formatN_*: rules that ended with version N, kept to replay old logs. Their effect must never change.

@@ -29,6 +29,7 @@ type Ledger struct {
 	// recovery is zero unless the store has ever gone back in time.
 	recovery   recovery
 	neighbours neighbours
+	watches    watches
 	// checkpoints counts those taken, and saved those written.
 	checkpoints, saved uint64
 	// sureTime is that of the last command of this process whose time was not disputed.

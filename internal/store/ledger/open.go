@@ -39,6 +39,7 @@ func Open(disk Disk, shard, shards int) (*Ledger, error) {
 	l.events.taken = l.meta.LastEvent
 	l.recovery.load(disk)
 	l.neighbours.load(disk)
+	l.watches.load(disk)
 	l.loadChains()
 	l.loadResidentOrders(l.loadLanes())
 	l.skipIdleReviews()

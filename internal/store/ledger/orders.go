@@ -143,6 +143,7 @@ func (l *Ledger) reindex(old, fresh *order.Order) {
 		}
 	}
 	l.rewatch(old, fresh)
+	l.countLive(old, fresh)
 	l.dependents.changed(old, fresh)
 	l.recovery.countHeld(old, fresh)
 	if holdsSet(old) {

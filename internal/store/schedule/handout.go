@@ -313,6 +313,9 @@ func (s *Scheduler) offer(f *filling, t *Ticket, charged bool) bool {
 	if t.company != 0 && t.company <= len(f.items) {
 		return false
 	}
+	if s.sleepsForAnswer(t) {
+		return true
+	}
 	t.reroute()
 	if len(f.items) > 0 && t.guard != f.guard || f.last != nil && t.guard != f.last.guard || len(f.items) == 0 && c.awaitsCompany(t, s.now) {
 		return s.leave(f, t)

@@ -82,6 +82,8 @@ type Scheduler struct {
 	// began is when the term did.
 	began     order.Time
 	revisions revisions
+	// answerWait is what AwaitAnswers was given.
+	answerWait func(*order.Order) time.Duration
 }
 
 // New begins a term with the ledger's queued orders, which keep their ages.

@@ -1,0 +1,296 @@
+package dispatch
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/store/ledger"
+	"github.com/kestrel-perps/kestrel/internal/store/ledger/subject"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// The leader stands between a chain's follower and the ledger's watches. It keeps answers that change nothing out of the log, and
+// lets a run be handed out only on a fresh one. watches_due.go has what it asks for.
+
+const (
+	// watchingPeriod is the longest between two messages to a follower that has watches. An answer may look older than it is by as much.
+	watchingPeriod = 200 * time.Millisecond
+	// cursorPeriod is how often a cursor is saved if no answer is.
+	cursorPeriod = 10 * time.Second
+	// answerRetry is how long a queued run sleeps if no answer wakes it, and unarmedRetry the same for one that its last answer did not arm.
+	answerRetry, unarmedRetry = time.Second, 5 * time.Second
+	maxTrouble                = 300
+)
+
+// watchLink is what a chain's follower has been told of watches, and has reported.
+type watchLink struct {
+	epoch  order.Epoch
+	toldAt time.Duration
+	// hasNews means that it is to be told at once, and hasWatches that it was last told of some.
+	hasNews, hasWatches bool
+	// received is the Number of its last report, and applying are those of the reports that are on their way through the log.
+	received uint64
+	applying []uint64
+}
+
+func (k *watchLink) taken() uint64 {
+	if len(k.applying) > 0 {
+		return k.applying[0] - 1
+	}
+	return k.received
+}
+
+// watchState is what the leader knows of one generation of a watch.
+type watchState struct {
+	*ledger.Watch
+	generation uint64
+	chain      *chainState
+	agenda
+	// heard has the newest answers. Each time that they have all grown too old to count, heardBefore is dropped for it.
+	heard, heardBefore map[order.Subject]heard
+	heardSince         time.Duration
+	// applying counts each subject's answers that are on their way through the log.
+	applying map[order.Subject]int
+	// next is the follower's cursor, which was last proposed at savedAt.
+	next    uint64
+	savedAt time.Duration
+	// readTo and trouble are from its last report. movedAt is when it last had no trouble, and read on or had nothing to read.
+	readTo  uint64
+	trouble string
+	movedAt time.Duration
+}
+
+// heard is an answer without its order.
+type heard struct {
+	terms common.Hash
+	at    order.BlockRef
+	stamp time.Duration
+}
+
+func (w *watchState) name() string { return w.Watch.Watch.Name }
+
+func (w *watchState) lastHeard(s order.Subject) heard { return cmp.Or(w.heard[s], w.heardBefore[s]) }
+
+func (l *Leader) watch(name string) *watchState {
+	if i := slices.IndexFunc(l.watches, func(w *watchState) bool { return w.name() == name }); i >= 0 {
+		return l.watches[i]
+	}
+	return nil
+}
+
+// trackWatches keeps the leader's watches equal to those of the ledger that take answers.
+func (l *Leader) trackWatches() {
+	if !l.ledger.HasWatches() && len(l.watches) == 0 {
+		return
+	}
+	var tracked []*watchState
+	for _, saved := range l.ledger.Watches() {
+		w, c := l.watch(saved.Watch.Name), l.chain(saved.Watch.ChainID)
+		if c == nil || saved.Removing || l.ledger.Recovering() {
+			continue
+		}
+		if w == nil || w.Watch != saved || w.generation != saved.Generation {
+			w = &watchState{
+				Watch: saved, generation: saved.Generation, chain: c, agenda: newAgenda(l.now.Monotonic),
+				heard: map[order.Subject]heard{}, applying: map[order.Subject]int{}, readTo: max(saved.Next, 1) - 1, movedAt: l.now.Monotonic,
+			}
+			c.watchLink.hasNews = true
+		}
+		tracked = append(tracked, w)
+	}
+	for _, w := range l.watches {
+		w.chain.watchLink.hasNews = w.chain.watchLink.hasNews || !slices.Contains(tracked, w)
+	}
+	l.watches = tracked
+}
+
+// link returns the link with a chain's present follower.
+func (c *chainState) link() *watchLink {
+	if c.watchLink.epoch != c.state.Epoch {
+		c.watchLink = watchLink{epoch: c.state.Epoch, hasNews: true}
+	}
+	return &c.watchLink
+}
+
+// tellWatches sends a chain's follower what it has to hear.
+func (l *Leader) tellWatches(c *chainState) {
+	if len(l.watches) == 0 && !c.watchLink.hasWatches || c.holder == nil || c.granting || c.deferred {
+		return
+	}
+	k := c.link()
+	if !k.hasNews && l.now.Monotonic < k.toldAt+watchingPeriod {
+		return
+	}
+	m := &wire.Watching{ChainID: c.state.ID, Epoch: k.epoch, Stamp: l.now.Monotonic, Taken: k.taken()}
+	k.hasNews, k.toldAt = false, l.now.Monotonic
+	for _, w := range l.watches {
+		if w.chain == c {
+			m.Watches = append(m.Watches, wire.Watched{Watch: w.Watch.Watch, Generation: w.generation, Next: w.Next, Due: w.takeDue(l.now.Monotonic)})
+			k.hasNews = k.hasNews || len(w.untold) > 0
+		}
+	}
+	if len(m.Watches) > 0 || k.hasWatches {
+		c.holder.Send(&wire.Message{Watching: m})
+	}
+	k.hasWatches = len(m.Watches) > 0
+}
+
+// resolved takes a follower's report.
+func (l *Leader) resolved(s *session, report *wire.Resolved) {
+	c := l.chain(report.ChainID)
+	if c == nil || c.holder != s || c.state.Epoch != report.Epoch {
+		return
+	}
+	k, w := c.link(), l.watch(report.Watch)
+	k.received, k.hasNews = report.Number, true
+	if w == nil || w.generation != report.Generation || l.ledger.TakesAnswers(report) != w.Watch {
+		return
+	}
+	w.noteProgress(report, l.now.Monotonic)
+	saved := &wire.Resolved{ChainID: report.ChainID, Epoch: report.Epoch, Watch: report.Watch, Generation: report.Generation, At: report.At, Next: w.next}
+	var claims []ledger.Submission
+	for _, a := range report.Answers {
+		if !l.ledger.IsAnswerFor(w.Watch.Watch, &a) || l.isOvertaken(w, a.Subject, report) {
+			continue
+		}
+		if l.hearAnswer(w, &a, report) {
+			saved.Answers, claims = append(saved.Answers, a), append(claims, ledger.Submission{Spec: a.Spec})
+			w.applying[a.Subject]++
+		} else {
+			l.wakeRuns(w, a.Subject)
+		}
+	}
+	if len(saved.Answers) == 0 && (w.next <= w.Next || l.now.Monotonic < w.savedAt+cursorPeriod) {
+		return
+	}
+	w.savedAt, k.applying = l.now.Monotonic, append(k.applying, report.Number)
+	l.proposeRequest(ledger.Op{Resolved: saved}, func(ledger.Outcome) {
+		l.proposals.claims.Release(claims)
+		if k.epoch == saved.Epoch {
+			k.applying, k.hasNews = k.applying[1:], true
+		}
+		l.answersApplied(w, saved.Answers)
+	})
+}
+
+func (w *watchState) noteProgress(report *wire.Resolved, now time.Duration) {
+	if report.Trouble == "" && report.ReadTo > w.readTo {
+		w.movedAt = now
+	}
+	w.next, w.readTo, w.trouble = max(w.next, report.Next), cmp.Or(report.ReadTo, w.readTo), report.Trouble[:min(len(report.Trouble), maxTrouble)]
+}
+
+// isOvertaken reports whether a subject has an answer from a later block than a report's, and no sign that a reorg has taken that away.
+func (l *Leader) isOvertaken(w *watchState, s order.Subject, report *wire.Resolved) bool {
+	world, last := l.ledger.World(report.ChainID), w.lastHeard(s)
+	stands := func(ref order.BlockRef) bool {
+		return ref.Number > report.At.Number && !world.Replaced(ref) && (ref.Number <= w.chain.state.Cursor.Number || report.Stamp <= last.stamp)
+	}
+	record := w.Subject(s)
+	return stands(last.at) || record != nil && record.Generation == w.generation && stands(record.Since)
+}
+
+// hearAnswer completes an answer as the log is to have it, and reports whether the log needs it.
+func (l *Leader) hearAnswer(w *watchState, a *wire.Answer, report *wire.Resolved) (needed bool) {
+	l.completeAnswer(a)
+	w.heard[a.Subject] = heard{a.Terms, report.At, min(report.Stamp, l.now.Monotonic)}
+	w.answered(a.Subject, report.At.Number)
+	plan := l.ledger.Plan(w.Watch, report.At, a, l.now.Wall)
+	if plan.Action != subject.None && l.room(a.Spec, ledger.WatchToken(w.name())) != 0 {
+		a.NoRoom = true
+		plan = l.ledger.Plan(w.Watch, report.At, a, l.now.Wall)
+	}
+	// The ledger does not yet show what an answer that is on its way will do.
+	return plan.Changes(w.Subject(a.Subject)) || w.applying[a.Subject] > 0
+}
+
+// completeAnswer gives an order its present meaning, and the answer its digest. Builds may differ in that, so the log carries it.
+func (l *Leader) completeAnswer(a *wire.Answer) {
+	if a.Kind == wire.OwesOrder {
+		var disputed bool
+		if a.Spec, disputed = l.routed(&wire.Submission{Spec: a.Spec, Meaning: a.Meaning}); disputed {
+			a.Kind, a.Detail = wire.OwesInvalid, "the follower's configuration differs from the leader's on this order's route"
+		}
+	}
+	if a.Kind != wire.OwesOrder {
+		a.Spec = nil
+	}
+	encoded, _ := (&wire.Answer{Kind: a.Kind, Version: a.Version, Spec: a.Spec}).MarshalMsg(nil) // Encoding to memory cannot fail.
+	a.Terms, a.Meaning, a.NoRoom = sha256.Sum256(encoded), nil, false
+}
+
+func (l *Leader) answersApplied(w *watchState, answers []wire.Answer) {
+	for i := range answers {
+		s := answers[i].Subject
+		if w.applying[s]--; w.applying[s] == 0 {
+			delete(w.applying, s)
+		}
+		if record := w.Subject(s); record != nil {
+			w.remember(s, record, l.ledger.World(w.chain.state.ID))
+		}
+		l.wakeRuns(w, s)
+	}
+}
+
+// wakeRuns readies a subject's queued run, if its last answer lets that go.
+func (l *Leader) wakeRuns(w *watchState, s order.Subject) {
+	record, world := w.Subject(s), l.ledger.World(w.chain.state.ID)
+	if record == nil {
+		return
+	}
+	for _, run := range record.Open {
+		if run.Terms != record.Terms {
+			continue
+		}
+		if o := world.Run(run.ID); o.State == order.Queued && l.isCleared(w, s, o) {
+			l.schedule.Answered(o.ID, l.now)
+		}
+	}
+}
+
+// isCleared reports whether a run is on the terms of an answer that is younger than max_head_age, and no older than the block that fired it.
+func (l *Leader) isCleared(w *watchState, s order.Subject, o *order.Order) bool {
+	record, last := w.Subject(s), w.lastHeard(s)
+	return record != nil && record.Arms(o, w.Generation) && last.terms == record.Terms && last.at.Number >= o.MinBlock &&
+		l.now.Monotonic-last.stamp < w.chain.profile.MaxHeadAge && !l.ledger.World(o.Spec.ChainID).Replaced(last.at)
+}
+
+// answerWait returns how long a queued order is to sleep for want of an answer, which it asks for. That is zero if it may be handed out.
+func (l *Leader) answerWait(o *order.Order) time.Duration {
+	name, s := l.ledger.RunOf(o)
+	if name == "" {
+		return 0
+	}
+	w := l.watch(name)
+	if w == nil || w.Subject(s) == nil {
+		return unarmedRetry
+	}
+	switch record := w.Subject(s); {
+	case l.isCleared(w, s, o):
+		return 0
+	case record.Arms(o, w.Generation):
+		w.ask(wire.Due{Subject: s, MinBlock: o.MinBlock, Urgent: true})
+		return answerRetry
+	case !record.HasLeft(o.ID): // Only a log, a reorg or the slow round can bring one back that has.
+		w.ask(wire.Due{Subject: s, MinBlock: o.MinBlock})
+	}
+	return unarmedRetry
+}
+
+// isWatchs reports whether a key is a run's, or is kept for one. Before version 8 a client could take such a key.
+func (l *Leader) isWatchs(key string) bool {
+	if !order.HasWatchTag(key) || l.ledger.Version() < order.WatchesFrom {
+		return false
+	}
+	o := l.ledger.Order(key)
+	if o == nil {
+		return true
+	}
+	name, _ := l.ledger.RunOf(o)
+	return name != ""
+}

@@ -1,0 +1,222 @@
+package dispatch
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/tidwall/btree"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/store/ledger"
+	"github.com/kestrel-perps/kestrel/internal/store/ledger/subject"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// A follower finds the subjects that logs name. The leader asks for every other answer that could change something.
+
+const (
+	// askPatience is how long a subject may go unanswered before it is listed again.
+	askPatience = 3 * time.Second
+	// duePerMessage bounds one watch's part of a message.
+	duePerMessage = 2048
+	// A walk through all subjects pauses while walkWindow are unanswered, and a tick looks at walkSteps at most.
+	walkWindow, walkSteps = 2000, 8192
+	// roundBatch is how many subjects the slow round saves up, so that they share their calls.
+	roundBatch = 200
+	// restsPeriod is how often the blocks that answers rest on are looked at while the chain stands still.
+	restsPeriod = time.Second
+)
+
+// agenda is what a watch's follower is to be asked. A subject is in asked once, so the table of subjects bounds it.
+type agenda struct {
+	// asked are the unanswered subjects. Each is in untold, or else in told, oldest first. Those lists may name others too.
+	asked  map[order.Subject]*asking
+	untold []*asking
+	told   []*asking
+	// rests are the blocks that are not final and on which stored answers rest, as of restsCursor and restsAt.
+	rests       []*rest
+	restsOn     map[order.BlockRef]*rest
+	restsCursor order.BlockRef
+	restsAt     time.Duration
+	pauses      *btree.BTreeG[pause]
+	// walked is the last subject that the walk has reached. The first walk finds what an earlier leader knew, and the rest are the slow round.
+	walked     order.Subject
+	isFirst    bool
+	credit     float64
+	creditedAt time.Duration
+}
+
+type asking struct {
+	wire.Due
+	toldAt time.Duration
+}
+
+// rest has the subjects to resolve if a block is replaced, and those of them to resolve once it is final.
+type rest struct {
+	block         order.BlockRef
+	subjects, due []order.Subject
+}
+
+type pause struct {
+	until   order.Time
+	subject order.Subject
+}
+
+func newAgenda(now time.Duration) agenda {
+	before := func(a, b pause) bool {
+		return cmp.Or(cmp.Compare(a.until, b.until), cmp.Compare(a.subject, b.subject)) < 0
+	}
+	return agenda{asked: map[order.Subject]*asking{}, restsOn: map[order.BlockRef]*rest{}, pauses: ledger.NewTree(before), isFirst: true, creditedAt: now}
+}
+
+// ask lists a subject, unless as much has been asked already.
+func (w *watchState) ask(due wire.Due) {
+	if was := w.asked[due.Subject]; was != nil {
+		if was.MinBlock >= due.MinBlock && (was.Urgent || !due.Urgent) {
+			return
+		}
+		due.MinBlock, due.Urgent = max(due.MinBlock, was.MinBlock), due.Urgent || was.Urgent
+		if was.toldAt == 0 {
+			was.Due = due
+			return
+		}
+	}
+	w.asked[due.Subject] = &asking{Due: due}
+	w.untold, w.chain.watchLink.hasNews = append(w.untold, w.asked[due.Subject]), true
+}
+
+func (w *watchState) answered(s order.Subject, block uint64) {
+	if was := w.asked[s]; was != nil && block >= was.MinBlock {
+		delete(w.asked, s)
+	}
+}
+
+func (w *watchState) takeDue(now time.Duration) (due []wire.Due) {
+	for ; len(w.untold) > 0 && len(due) < duePerMessage; w.untold = w.untold[1:] {
+		if next := w.untold[0]; w.asked[next.Subject] == next {
+			next.toldAt = max(now, 1)
+			due, w.told = append(due, next.Due), append(w.told, next)
+		}
+	}
+	return due
+}
+
+// askAgain covers a lost message and a new follower alike. A reorg may have left the chain below the block that was wanted.
+func (w *watchState) askAgain(now time.Duration) {
+	for ; len(w.told) > 0 && now-w.told[0].toldAt > askPatience; w.told = w.told[1:] {
+		if was := w.told[0]; w.asked[was.Subject] == was {
+			delete(w.asked, was.Subject)
+			w.ask(wire.Due{Subject: was.Subject, MinBlock: min(was.MinBlock, w.chain.state.Cursor.Number), Urgent: was.Urgent})
+		}
+	}
+}
+
+// remember notes what would call for a subject's next answer.
+func (w *watchState) remember(s order.Subject, record *subject.Record, world subject.World) {
+	if record.State == order.Cooling {
+		w.pauses.Set(pause{record.Until, s})
+	}
+	for block, left := range record.RestsOn {
+		if world.Final(block) && !world.Replaced(block) {
+			continue
+		}
+		r := w.restsOn[block]
+		if r == nil {
+			r = &rest{block: block}
+			w.restsOn[block], w.rests = r, append(w.rests, r)
+		}
+		if r.subjects = append(r.subjects, s); left {
+			r.due = append(r.due, s)
+		}
+	}
+}
+
+func (w *watchState) reviewRests(world subject.World, now time.Duration) {
+	cursor := w.chain.state.Cursor
+	if cursor == w.restsCursor && now-w.restsAt < restsPeriod {
+		return
+	}
+	w.restsCursor, w.restsAt = cursor, now
+	w.rests = slices.DeleteFunc(w.rests, func(r *rest) bool {
+		replaced, due := world.Replaced(r.block), r.due
+		if replaced {
+			due = r.subjects
+		} else if !world.Final(r.block) {
+			return false
+		}
+		for _, s := range due {
+			w.ask(wire.Due{Subject: s, MinBlock: cursor.Number, Urgent: replaced})
+		}
+		delete(w.restsOn, r.block)
+		return true
+	})
+}
+
+func (w *watchState) endPauses(now order.Time) {
+	for next, ok := w.pauses.Min(); ok && next.until <= now; next, ok = w.pauses.Min() {
+		w.pauses.Delete(next)
+		w.ask(wire.Due{Subject: next.subject, Urgent: true})
+	}
+}
+
+// walk goes on through the subjects. The slow round is spread over the watch's Round.
+func (w *watchState) walk(world subject.World, now time.Duration) {
+	all := float64(w.Subjects())
+	w.credit, w.creditedAt = min(w.credit+all*float64(now-w.creditedAt)/float64(w.Watch.Watch.Round), all), now
+	if !w.isFirst && w.credit < min(all, roundBatch) {
+		return
+	}
+	steps := 0
+	for s, record := range w.After(w.walked) {
+		if steps++; steps > walkSteps || len(w.asked) >= walkWindow || !w.isFirst && w.credit < 1 {
+			return
+		}
+		if w.walked = s; w.isFirst {
+			w.remember(s, record, world)
+		} else {
+			w.credit--
+		}
+		if !w.isFirst || !record.IsAtRest(w.generation, world) {
+			w.ask(wire.Due{Subject: s})
+		}
+	}
+	w.walked, w.isFirst = "", false
+}
+
+func (l *Leader) reviewWatches() {
+	now := l.now.Monotonic
+	for _, w := range l.watches {
+		world := l.ledger.World(w.chain.state.ID)
+		if now-w.heardSince > w.chain.profile.MaxHeadAge {
+			w.heard, w.heardBefore, w.heardSince = map[order.Subject]heard{}, w.heard, now
+		}
+		w.askAgain(now)
+		w.reviewRests(world, now)
+		w.endPauses(l.now.Wall)
+		w.walk(world, now)
+	}
+	l.warnOfWatches()
+}
+
+// movesRun reports whether a change may be one of a run that calls for an answer. It reads nothing of the ledger.
+func movesRun(change ledger.Change) bool {
+	old, o := change.Old, change.New
+	return old != nil && order.IsRunKey(o.Spec.Key) && (old.State != o.State || old.HasOpenTry() != o.HasOpenTry())
+}
+
+// runMoved asks for the answer that a run needs once it has fired, and that its subject needs once a try has been mined, undone or ended.
+func (l *Leader) runMoved(change ledger.Change) {
+	old, o := change.Old, change.New
+	name, s := l.ledger.RunOf(o)
+	w := l.watch(name)
+	switch wasSigned := old.HasSlot() || old.HasOpenTry(); {
+	case w == nil || w.Subject(s) == nil || !w.Subject(s).Lists(o.ID):
+	case o.Ended():
+		w.ask(wire.Due{Subject: s, MinBlock: w.chain.state.Cursor.Number, Urgent: o.State == order.Failed})
+	case wasSigned && (o.State != order.Sent || old.State == order.Included):
+		w.ask(wire.Due{Subject: s, MinBlock: w.chain.state.Cursor.Number, Urgent: true})
+	case o.State == order.Queued:
+		l.answerWait(o)
+	}
+}

@@ -1,0 +1,230 @@
+package subject
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+const (
+	// maxOpen bounds a subject's open runs. Anyone can change its version in every block, and each old run waits for finality.
+	maxOpen = 12
+	// keepClosed is how long a closed subject stays in the slow round. After that only a log brings it back.
+	keepClosed = 24 * time.Hour
+	maxDetail  = 300
+)
+
+// World is what a decision reads of the ledger.
+type World interface {
+	Run(order.ID) *order.Order
+	// Traded reports whether a run's set has been won, in this history or a lost one.
+	Traded(*order.Spec) bool
+	// Replaced reports whether the chain is known to have another block at that height.
+	Replaced(order.BlockRef) bool
+	Final(order.BlockRef) bool
+}
+
+// Occasion is an answer, with its circumstances.
+type Occasion struct {
+	wire.Answer
+	Generation uint64
+	At         order.BlockRef
+	Now        order.Time
+	// AtLimit means that the watch has as many live runs as it may, and Tight that the table of subjects is nearly full.
+	AtLimit, Tight bool
+}
+
+// Action is what an answer's order is submitted as.
+type Action uint8
+
+// The actions.
+const (
+	None Action = iota
+	// Create makes a new run.
+	Create
+	// Revise gives the Plan's Run the answer's terms. That also frees one which a recovery holds.
+	Revise
+)
+
+// Plan is what an answer calls for: first the cancellations, and then the action.
+type Plan struct {
+	// Record is the subject's new one, which Submitted completes if there is an action. It is nil if the subject is not kept.
+	Record *Record
+	Cancel []*order.Order
+	Action Action
+	Run    *order.Order
+}
+
+// Changes reports whether carrying the plan out would change anything. was is what Decide was given.
+func (p *Plan) Changes(was *Record) bool {
+	if was == nil || p.Record == nil {
+		return was != p.Record
+	}
+	return p.Action != None || !was.equal(p.Record)
+}
+
+// Decide returns the plan for an answer. was is nil for a new subject.
+func Decide(was *Record, on Occasion, world World) Plan {
+	r := new(Record)
+	if was != nil {
+		*r = *was
+		r.Open, r.Successes = slices.Clone(was.Open), slices.Clone(was.Successes)
+	}
+	if on.Kind == wire.OwesOrder && on.Spec.ExpiresAt != 0 && on.Now > on.Spec.ExpiresAt {
+		on.Kind, on.Detail = wire.OwesInvalid, "expires_at: has already passed"
+	}
+	r.dropEnded(world)
+	r.hear(on, world)
+	p := Plan{Record: r}
+	if on.Kind != wire.OwesUnknown {
+		p.leave(on, world)
+	}
+	switch on.Kind {
+	case wire.OwesOrder:
+		p.owe(on, world)
+	case wire.OwesNothing:
+		r.show(order.Closed, "")
+		if len(r.Open) == 0 && (on.Tight || on.Now.Sub(r.SinceAt) > keepClosed && world.Final(r.Since)) {
+			p.Record = nil
+		}
+	case wire.OwesInvalid:
+		r.show(order.Invalid, on.Detail)
+	default:
+		r.show(order.Unresolved, on.Detail)
+	}
+	return p
+}
+
+func (r *Record) show(state order.SubjectState, detail string) {
+	r.State, r.Detail, r.Until = state, strings.ToValidUTF8(detail[:min(len(detail), maxDetail)], ""), 0
+}
+
+func (r *Record) dropEnded(world World) {
+	r.Open = slices.DeleteFunc(r.Open, func(run Run) bool {
+		o := world.Run(run.ID)
+		if o.Ended() {
+			r.countEnd(run, o)
+		}
+		return o.Ended()
+	})
+}
+
+func (r *Record) hear(on Occasion, world World) {
+	if r.Terms != on.Terms || r.Generation != on.Generation || r.State == 0 || world.Replaced(r.Since) {
+		r.Generation, r.Terms, r.Since, r.SinceAt = on.Generation, on.Terms, on.At, on.Now
+	}
+	if (on.Kind == wire.OwesOrder || on.Kind == wire.OwesInvalid) && r.Version != on.Version {
+		r.Version, r.Failures = on.Version, 0
+	}
+}
+
+// signed reports whether a call of the order can still be mined, or has been.
+func signed(o *order.Order) bool { return o.HasSlot() || o.HasOpenTry() }
+
+// leave notes which runs the answer does not owe, and cancels those that no reorg can bring back. One that is signed is left to its try,
+// since a cancellation would cost it, and the rest of its carrier, a no-op.
+func (p *Plan) leave(on Occasion, world World) {
+	for i := range p.Record.Open {
+		switch run := &p.Record.Open[i]; {
+		case on.Kind == wire.OwesOrder && run.Version == on.Version:
+			run.Left = order.BlockRef{}
+		case run.Left == (order.BlockRef{}) || world.Replaced(run.Left):
+			run.Left = on.At
+		}
+	}
+	for p.cancelFirst(world, func(run Run) bool { return run.Left != (order.BlockRef{}) && world.Final(run.Left) }) {
+	}
+}
+
+// cancelFirst cancels the oldest chosen run that is unsigned, and reports whether there was one.
+func (p *Plan) cancelFirst(world World, chosen func(Run) bool) bool {
+	r := p.Record
+	i := slices.IndexFunc(r.Open, func(run Run) bool { return chosen(run) && !signed(world.Run(run.ID)) })
+	if i < 0 {
+		return false
+	}
+	o := world.Run(r.Open[i].ID)
+	p.Cancel, r.Open, r.Reverts = append(p.Cancel, o), slices.Delete(r.Open, i, i+1), r.Reverts+o.Reverts()
+	return true
+}
+
+func (r *Record) runOf(version common.Hash) *Run {
+	if i := slices.IndexFunc(r.Open, func(run Run) bool { return run.Version == version }); i >= 0 {
+		return &r.Open[i]
+	}
+	return nil
+}
+
+func (p *Plan) owe(on Occasion, world World) {
+	r := p.Record
+	run := r.runOf(on.Version)
+	if world.Traded(on.Spec) {
+		p.cancelFirst(world, func(run Run) bool { return run.Version == on.Version })
+		r.show(order.Traded, "the resolver still owes a version that has traded")
+		return
+	}
+	if run == nil {
+		p.create(on, world)
+		return
+	}
+	o := world.Run(run.ID)
+	switch r.show(order.Armed, ""); {
+	case run.Terms == on.Terms && o.Hold != order.Unreplayed:
+	case o.HasSlot():
+		r.show(order.Outdated, "its run was signed before the terms changed")
+	default:
+		p.Action, p.Run = Revise, o
+	}
+}
+
+func (p *Plan) create(on Occasion, world World) {
+	r, unfinal := p.Record, 0
+	for _, run := range r.Open {
+		if in := world.Run(run.ID).Inclusion; in != nil && in.Outcome == order.CallSucceeded {
+			unfinal++
+		}
+	}
+	if until, why := r.pause(unfinal, on.Now); on.Now < until {
+		r.show(order.Cooling, why)
+		r.Until = until
+		return
+	}
+	// A subject that has a run does not lose its place to others when its version changes.
+	full, anyRun := len(r.Open) >= maxOpen, func(Run) bool { return true }
+	switch {
+	case on.NoRoom:
+		r.show(order.Crowded, noRoom)
+	case on.AtLimit && len(r.Open) == 0 && len(p.Cancel) == 0:
+		r.show(order.Crowded, "its watch has as many runs as max_runs allows")
+	case (full || on.AtLimit) && !p.cancelFirst(world, anyRun) && full:
+		r.show(order.Crowded, "its earlier runs are signed, and not yet final")
+	default:
+		r.show(order.Armed, "")
+		p.Action = Create
+	}
+}
+
+const noRoom = "the shard has no room for another order"
+
+// Submitted completes the record with the ledger's answer to the plan's action. o is the order as it then is, and may be nil.
+func (p *Plan) Submitted(status wire.Status, o *order.Order) {
+	r := p.Record
+	switch {
+	case status == wire.AlreadyExpired:
+		r.show(order.Invalid, "expires_at: has already passed")
+	case status == wire.Overloaded || status == wire.DiskFull:
+		r.show(order.Crowded, noRoom)
+	case !status.Accepted():
+		r.show(order.Outdated, "its run cannot take the new terms yet")
+	case p.Action == Create:
+		r.Open = append(r.Open, Run{ID: o.ID, Version: r.Version, Terms: r.Terms})
+	default:
+		run := r.runOf(r.Version)
+		run.Terms, run.Revision = r.Terms, o.NewestSpec().Revision
+	}
+}

@@ -1,0 +1,91 @@
+// Package subject decides what a watch does about one subject, given its resolver's answer.
+//
+// It only says which runs are submitted, revised and cancelled. That a version trades at most once rests on no rule of this package:
+// all the runs of a version are in one oco set. Its decisions are part of the log's effect, so replicas must agree on them.
+package subject
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+//go:generate go tool msgp -io=false -tests=false -unexported -o record.gen.go
+//msgp:replace common.Hash with:packedHash
+//msgp:vartuple Record Run
+
+type packedHash [32]byte
+
+// Record is what the ledger stores of a subject. A field is only ever added at its end. It is immutable once stored.
+type Record struct {
+	State  order.SubjectState
+	Detail string
+	// Generation is the watch's, Terms the answer's digest and Version its version. They have been the same from block Since, and time SinceAt.
+	Generation     uint64
+	Terms, Version common.Hash
+	Since          order.BlockRef
+	SinceAt        order.Time
+	// Runs is the number of the last run. Open are those that had not ended at the last answer, oldest first.
+	Runs uint64
+	Open []Run
+	// Failures counts the failed runs of this version, and Reverts the calls that have reverted on chain since the last success.
+	Failures, Reverts int
+	// Successes are the times of the recent ones, and EndedAt is when the last run succeeded or failed.
+	Successes []order.Time
+	EndedAt   order.Time
+	// Until is the end of the pause, while it is Cooling.
+	Until order.Time
+}
+
+// Run is an open run.
+type Run struct {
+	ID order.ID
+	// Terms is the digest of the answer that its Revision was made from.
+	Version, Terms common.Hash
+	Revision       uint64
+	// Left, unless zero, is the block since which the resolver has not owed its version.
+	Left order.BlockRef
+}
+
+// Arms reports whether an order is on the terms of the last answer, which was given to a generation of its watch.
+func (r *Record) Arms(o *order.Order, generation uint64) bool {
+	return r.State == order.Armed && r.Generation == generation &&
+		slices.ContainsFunc(r.Open, func(run Run) bool { return run.ID == o.ID && run.Terms == r.Terms && run.Revision == o.Spec.Revision })
+}
+
+// Lists reports whether an order is one of the open runs.
+func (r *Record) Lists(id order.ID) bool {
+	return slices.ContainsFunc(r.Open, func(run Run) bool { return run.ID == id })
+}
+
+// HasLeft reports whether an order is an open run whose version is not owed.
+func (r *Record) HasLeft(id order.ID) bool {
+	return slices.ContainsFunc(r.Open, func(run Run) bool { return run.ID == id && run.Left != (order.BlockRef{}) })
+}
+
+// IsAtRest reports whether the same answer again would surely change nothing.
+func (r *Record) IsAtRest(generation uint64, world World) bool {
+	return r.Generation == generation && r.State != order.Outdated && !slices.ContainsFunc(r.Open, func(run Run) bool {
+		o := world.Run(run.ID)
+		return run.Left != (order.BlockRef{}) || o.State >= order.Included || o.Hold != 0
+	})
+}
+
+// RestsOn visits the blocks whose reorg calls for a new answer. So does the finality of one that a run has left in.
+func (r *Record) RestsOn(yield func(block order.BlockRef, left bool) bool) {
+	for _, run := range r.Open {
+		if run.Left != (order.BlockRef{}) && !yield(run.Left, true) {
+			return
+		}
+	}
+	yield(r.Since, false)
+}
+
+func (r *Record) equal(other *Record) bool {
+	a, _ := r.MarshalMsg(nil) // Encoding to memory cannot fail.
+	b, _ := other.MarshalMsg(nil)
+	return bytes.Equal(a, b)
+}

@@ -1,0 +1,58 @@
+package ledger
+
+import (
+	"bytes"
+	"strings"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/store/ledger/subject"
+)
+
+//go:generate go tool msgp -io=false -tests=false -unexported -o watches_records.gen.go
+//msgp:vartuple watchRecord
+
+// tableWatches holds a watch's name → its watchRecord, and that name, a zero byte and a subject → its subject.Record.
+const tableWatches = 'n'
+
+// watchRecord is stored on disk. A field is only ever added at its end.
+type watchRecord struct {
+	Watch   *order.Watch
+	Changed order.Change
+	// Generation is the index of the entry that last changed it, so a watch that is added again shares none with the one before.
+	Generation uint64
+	// Removing, Next and Dropped are as in wire.WatchView.
+	Removing      bool
+	Next, Dropped uint64
+}
+
+func subjectRow(name string, s order.Subject) string { return name + "\x00" + string(s) }
+
+func (ws *watches) load(disk Disk) {
+	*ws = watches{live: map[string]int{}, unsaved: map[string]struct{}{}}
+	for key, value := range scanTable(disk, tableWatches) {
+		name, s, isSubject := bytes.Cut(key[1:], []byte{0})
+		if !isSubject {
+			w := new(Watch)
+			mustDecode(value, &w.watchRecord)
+			ws.byName.Set(string(name), w)
+			continue
+		}
+		record := new(subject.Record)
+		mustDecode(value, record)
+		ws.index(ws.named(string(name)), order.Subject(s), record)
+	}
+}
+
+func (cp *Checkpoint) takeWatches(ws *watches) {
+	for row := range ws.unsaved {
+		var value []byte
+		name, s, isSubject := strings.Cut(row, "\x00")
+		if w := ws.named(name); w != nil && !isSubject {
+			value = encode(nil, &w.watchRecord)
+		} else if w != nil && w.Subject(order.Subject(s)) != nil {
+			value = encode(nil, w.Subject(order.Subject(s)))
+		}
+		cp.set(append([]byte{tableWatches}, row...), value)
+	}
+	clear(ws.unsaved)
+}

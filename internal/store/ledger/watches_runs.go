@@ -1,0 +1,169 @@
+package ledger
+
+import (
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/store/ledger/subject"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// WatchToken returns the name under which a watch submits and cancels. No token's name has a space.
+func WatchToken(name string) string { return "watch " + name }
+
+// RunOf returns the watch and the subject whose run an order is. The name is empty for any other, such as a client's from before watches.
+func (l *Ledger) RunOf(o *order.Order) (name string, s order.Subject) {
+	if name, s = order.RunOf(o.Spec.Key); name == "" || o.SubmittedBy != WatchToken(name) {
+		return "", ""
+	}
+	return name, s
+}
+
+// isOwed reports whether an order is no run, or is on the terms of its subject's last answer.
+func (l *Ledger) isOwed(o *order.Order) bool {
+	name, s := l.RunOf(o)
+	if name == "" {
+		return true
+	}
+	w := l.Watch(name)
+	return w != nil && w.Subject(s) != nil && w.Subject(s).Arms(o, w.Generation)
+}
+
+// countLive follows an order into memory or out of it. Either version may be nil.
+func (l *Ledger) countLive(old, fresh *order.Order) {
+	if resident(old) == resident(fresh) {
+		return
+	}
+	o, step := fresh, 1
+	if resident(old) {
+		o, step = old, -1
+	}
+	if name, _ := l.RunOf(o); name != "" {
+		if l.watches.live[name] += step; l.watches.live[name] == 0 {
+			delete(l.watches.live, name)
+		}
+	}
+}
+
+// chainWorld is the ledger as the subjects of one chain see it.
+type chainWorld struct {
+	*Ledger
+	id uint64
+}
+
+func (w chainWorld) Run(id order.ID) *order.Order { return w.order(id) }
+
+func (w chainWorld) Traded(spec *order.Spec) bool {
+	return w.group(ocoGroup(spec)).Won || w.meta.LostCalls > 0 && len(w.lostCalls(wonKey(w.MarkSecret().Set(spec)))) > 0
+}
+
+func (w chainWorld) Replaced(ref order.BlockRef) bool {
+	c := w.chains[w.id]
+	return c != nil && c.block(ref.Number) != nil && c.block(ref.Number).Ref != ref
+}
+
+func (w chainWorld) Final(ref order.BlockRef) bool {
+	c := w.chains[w.id]
+	return c != nil && ref.Number <= c.Final
+}
+
+// World returns what the subjects of a chain are decided by.
+func (l *Ledger) World(chainID uint64) subject.World { return chainWorld{l, chainID} }
+
+// TakesAnswers returns the watch whose answers a report has, or nil if they do not count. None does in a recovery, which cannot yet say what has traded.
+func (l *Ledger) TakesAnswers(report *wire.Resolved) *Watch {
+	w, c := l.Watch(report.Watch), l.chains[report.ChainID]
+	if w == nil || c == nil || w.Removing || w.Generation != report.Generation || w.Watch.ChainID != c.ID || c.Epoch != report.Epoch || l.Recovering() {
+		return nil
+	}
+	return w
+}
+
+// IsAnswerFor reports whether an answer has the form that one of a watch's must have in this shard.
+func (l *Ledger) IsAnswerFor(w *order.Watch, a *wire.Answer) bool {
+	return w.Owns(a.Subject, l.shard, l.shards) && (a.Kind != wire.OwesOrder || a.Spec != nil && w.IsRunSpec(a.Subject, a.Version, a.Spec))
+}
+
+// Plan returns what an answer at a block calls for.
+func (l *Ledger) Plan(w *Watch, at order.BlockRef, a *wire.Answer, now order.Time) subject.Plan {
+	return subject.Decide(w.Subject(a.Subject), subject.Occasion{
+		Answer: *a, Generation: w.Generation, At: at, Now: now,
+		AtLimit: l.LiveRuns(w.Watch.Name) >= w.Watch.MaxRuns, Tight: l.watches.subjects >= tightSubjects,
+	}, l.World(w.Watch.ChainID))
+}
+
+// Suppose returns a subject's state, which is zero for a new one, and what an answer would make of it under a definition.
+func (l *Ledger) Suppose(to *order.Watch, a *wire.Answer, now order.Time) (was order.SubjectState, would *subject.Record) {
+	var record *subject.Record
+	if w := l.Watch(to.Name); w != nil && w.Subject(a.Subject) != nil {
+		record, was = w.Subject(a.Subject), w.Subject(a.Subject).State
+	}
+	return was, subject.Decide(record, subject.Occasion{Answer: *a, Now: now}, l.World(to.ChainID)).Record
+}
+
+// resolved takes a follower's answers, and moves the cursor with them.
+func (l *Ledger) resolved(report *wire.Resolved) {
+	w := l.TakesAnswers(report)
+	if w == nil {
+		return
+	}
+	l.by = WatchToken(report.Watch)
+	for i := range report.Answers {
+		if a := &report.Answers[i]; l.IsAnswerFor(w.Watch, a) {
+			l.legally(func() { l.takeAnswer(w, report.At, a) })
+		}
+	}
+	if report.Next > w.Next {
+		w.Next = report.Next
+		l.putWatch(w)
+	}
+}
+
+func (l *Ledger) takeAnswer(w *Watch, at order.BlockRef, a *wire.Answer) {
+	was, plan := w.Subject(a.Subject), l.Plan(w, at, a, l.now)
+	switch {
+	case !plan.Changes(was):
+		return
+	case was == nil && l.watches.subjects >= maxSubjects:
+		w.Dropped++
+		l.putWatch(w)
+		return
+	}
+	for _, o := range plan.Cancel {
+		l.stop(o, &order.Failure{Reason: order.Cancelled, Detail: "its watch's resolver no longer owes it"})
+	}
+	if plan.Action != subject.None {
+		submission := Submission{Spec: l.runSpec(w, &plan, at, a)}
+		if a.NoRoom {
+			submission.Refusal = wire.Overloaded
+		}
+		status, o := l.submit(submission).Status, l.Order(submission.Spec.Key)
+		plan.Submitted(status, o)
+		if plan.Action == subject.Revise && status == wire.Saved {
+			l.keepFired(plan.Run, o)
+		}
+	}
+	l.putSubject(w, a.Subject, plan.Record)
+}
+
+// runSpec returns what a plan submits. No check of it may be older than its answer.
+func (l *Ledger) runSpec(w *Watch, plan *subject.Plan, at order.BlockRef, a *wire.Answer) *order.Spec {
+	spec := *a.Spec
+	spec.MinBlock = at.Number
+	if o := plan.Run; o != nil {
+		spec.Key, spec.Revision = o.Spec.Key, max(o.NewestSpec().Revision, o.RefusedSoFar().Revision)+1
+		return &spec
+	}
+	// A subject that was forgotten, or a lost history, may have used the next numbers.
+	for used := true; used; used = l.Order(spec.Key) != nil || l.HasLostCalls(spec.Key) {
+		plan.Record.Runs++
+		spec.Key = order.RunKey(w.Watch.Name, a.Subject, plan.Record.Runs)
+	}
+	return &spec
+}
+
+// keepFired leaves a revised stop in the queue, where its check reads its new trigger. A fired run is resolved again before it is signed,
+// so one whose terms change in every block, as with interest, would otherwise rest and fire for ever.
+func (l *Ledger) keepFired(old, o *order.Order) {
+	if old.State == order.Queued && old.Spec.Trigger != nil && resting(o) {
+		l.update(o, func(o *order.Order) { o.State, o.MinBlock = order.Queued, max(o.MinBlock, old.MinBlock) })
+	}
+}
