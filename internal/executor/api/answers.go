@@ -2,12 +2,16 @@ package api
 
 import (
 	"cmp"
+	"errors"
 
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/node/config"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
+
+// ErrUnfitWatch is in the error of a preview that failed for its definition, and not for the endpoints.
+var ErrUnfitWatch = errors.New("the definition does not fit the chain")
 
 // VetAnswers edits a resolver's answers, so that each order is a run's spec, or is invalid for the reason that a client would be given.
 func VetAnswers(cluster *config.Cluster, watch *order.Watch, answers []wire.Answer) {

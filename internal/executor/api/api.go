@@ -45,6 +45,8 @@ type Deps struct {
 	FindTx func(ctx context.Context, hash common.Hash) (order.Slot, error)
 	// Logs asks a chain for the logs of a mined transaction.
 	Logs func(ctx context.Context, chainID uint64, mined *order.Inclusion) ([]chain.Log, error)
+	// Preview resolves the known subjects of a definition, and up to so many more that its newest logs name. See ErrUnfitWatch.
+	Preview func(ctx context.Context, watch *order.Watch, known []order.Subject, most int) (order.BlockRef, []wire.Answer, error)
 }
 
 type server struct {
