@@ -23,4 +23,4 @@ It now leaves out every leading log in which a reserved address names the keeper
 
 **Left.** Any other leading log still goes to the first member. A contract cannot count the logs of its callee, and the deployed guard writes nothing before its first call. So that receipt is the same as one in which the member made the log.
 Only a new guard with an opening record could tell them apart, at 375 gas or more for each carrier.
-So no fix is possible for a guard that is deployed. A wallet on a node also finds such a log in its call's receipt.
+I concluded that no fix was possible for a guard that is deployed, [which was wrong](bug-518-a-foreign-log.md). A wallet on a node also finds such a log in its call's receipt.

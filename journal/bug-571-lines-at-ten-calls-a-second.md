@@ -8,4 +8,7 @@
 
 **Where to look.** In the stated run on real processes, the budgets were often cut to 6 or 8 calls a second, so the providers still refused calls. The last calls of two lines were first signed only after 53 and 76 s, and so began their own wait late. Neither is traced.
 
+**At 25 calls a second.** Sixteen lanes of stuck carriers on 12 s blocks are late in about one run in a hundred: one of 146 seeds with the first guard alone, at 70 s. Every executor is then in debt for sends, and a new no-op waited 13 s for its turn.
+The sample of mixes drew such a run, at 67.5 s, once it had the second guard. So it keeps the first for that mix, and `TestOpenBug571SixteenLinesAreClearedInTimeAt25CallsASecond` searches both.
+
 **Test.** `TestOpenBug571LinesAreClearedInTimeAtTenCallsASecond`. It shows the learnt case only.

@@ -21,6 +21,7 @@ Version 8 may change until its release. A field enters the code only with the ru
 | [The whole cost of a guarded order](bug-231-two-tries-one-max-fee.md) | `Spec.CountsOverhead`, `Member.Overhead`, `Seat.Overhead` | `Submission.ShortOfOverhead` |
 | True ends after a deep reorg or a recovery | The reason `undone`, `FeeIncomplete` and `Told` in orders and events, `Event.InRecovery`, `meta.UnnamedFees` | None |
 | [A used key](used-keys.md) | `laneRecord.Start` | `Configure.AcceptNonce` |
+| [The second guard](second-guard.md) | `Manifest.Layout` and `Raise`, `Member.Raisable`, `Supply.Uses`, `Overhead.Raise` | None. The ledger rebuilds a carrier from its manifest, so it knows every layout. |
 | [Halving](halving.md) | Nothing | `Op.Oversized` |
 | [A given-up try's verdict](bug-561-a-lost-verdict.md) | `Seat.Ends`, set sooner | None |
 | [A refused order's 30 s](bug-591-elections-prolong-a-refused-order.md) | `LastCheck.RefusedSince` | `Ruling.RefusedSince` |
@@ -29,7 +30,6 @@ Version 8 may change until its release. A field enters the code only with the ru
 
 | Rule | Stored | Operation |
 |---|---|---|
-| The second guard | `Manifest.Layout` names the calldata's form, and zero is the first guard's. `Member.Uses` exists, and goes into the calldata. `Member.Raisable` is false for a stated `gas_limit`. | None. The ledger rebuilds a carrier from its manifest, so it must know both forms for as long as a first guard is deployed. |
 | Conditions that the venue enforces | `Condition.Enforced`. It is part of the order's content, so a repeat without it conflicts. | None. `Manifest.Carrier` leaves the condition out, and `Record.Condition` still counts among all of the order's. |
 | Blocked stops | `LastCheck.Blocked`: since when, and by which condition or that the call reverts. The state stays `Waiting`. The index of second triggers is rebuilt from the orders, like that of the first. | A `Ruling` blocks. A second ruling of the same kind changes nothing, and is not proposed. `Observation.Readings` wakes by a condition, and `Op.Wake` all of one kind of revert. |
 | One member's trouble | `Seat.Excused` exists. The halving of company is counted from `Tries`. | None |

@@ -3,6 +3,7 @@ package contracts
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -18,6 +19,8 @@ const (
 	MaxConditions = 128
 	// ofUpdate is added to the index in an update's record.
 	ofUpdate = 128
+	// usesSize is that of a simulated use, and of a raise.
+	usesSize = 4
 )
 
 // Ticket is one bit in the guard, which a success uses up for good. The zero Ticket is none.
@@ -67,10 +70,17 @@ type Member struct {
 	Value      uint256.Int
 	// Postconditions undo the call unless they all hold after it.
 	Postconditions []Condition
+	// Uses is the gas that it took in its simulation. As far as it does less on chain, the second guard adds that to the limit of
+	// each Raisable member behind it. The first guard is sent neither.
+	Uses     uint64
+	Raisable bool
 }
 
 // Carrier is one transaction to the guard.
 type Carrier struct {
+	Layout Layout
+	// Raise is what the second guard adds to the limits of Raisable members from the start, beside the Uses of the updates.
+	Raise uint64
 	// Reserve is the gas that each call must leave. ReserveFor gives it.
 	Reserve uint64
 	Updates []Update
@@ -105,34 +115,63 @@ func (c *Carrier) Value() (sum uint256.Int) {
 
 // Encode returns the carrier's calldata. Equal carriers give equal bytes.
 func (c *Carrier) Encode() ([]byte, error) {
-	size, calls := CarrierBytes, 0
+	if c.Layout > Second {
+		return nil, fmt.Errorf("no guard takes layout %d", c.Layout)
+	}
+	size, calls := c.Layout.Bytes(), 0
 	for i := range c.Members {
 		size, calls = size+c.Members[i].Size(), calls+len(c.Members[i].Conditions)
 	}
-	p := packer{data: append(make([]byte, 0, min(size, MaxInput)), guardABI().Methods["carry"].ID...), views: make(map[string]int, calls)}
+	p := packer{data: append(make([]byte, 0, min(size, MaxInput)), c.Layout.selector()...), views: make(map[string]int, calls)}
 	if len(c.Updates) > MaxUpdates {
 		p.refuse("the number of updates", len(c.Updates))
 	}
 	p.number("the reserve", c.Reserve, 3)
+	if c.Layout == Second {
+		p.number("the raise", c.Raise+c.updatesUse(), usesSize)
+	}
 	var places []int
 	p.section(func() { places = c.share(&p) })
 	p.section(func() {
 		for i := range c.Updates {
 			p.value(&c.Updates[i].Value)
+			p.uses(c.Layout, c.Updates[i].Uses, false)
 			p.call(&c.Updates[i].Call)
 		}
 	})
+	if c.Layout == FirstOpened {
+		p.data = append(p.data, opener[:]...)
+	}
 	for i := range c.Members {
 		m := &c.Members[i]
 		if uint64(m.Needs)>>len(c.Updates) != 0 {
 			p.refuse("a member's set of updates", m.Needs)
 		}
-		p.section(func() { places = p.member(m, places) })
+		p.section(func() { places = p.member(c.Layout, m, places) })
 	}
 	if 2*len(p.data) < cap(p.data) { // Its members share much, and the result may be kept for long.
 		p.data = slices.Clone(p.data)
 	}
 	return slices.Clip(p.data), p.err
+}
+
+func (c *Carrier) updatesUse() (gas uint64) {
+	for i := range c.Updates {
+		gas += c.Updates[i].Uses
+	}
+	return gas
+}
+
+// uses writes the field that only the second guard has.
+func (p *packer) uses(layout Layout, gas uint64, raisable bool) {
+	if layout != Second {
+		return
+	}
+	field := 2 * gas
+	if raisable {
+		field++
+	}
+	p.number("twice the simulated gas", field, usesSize)
 }
 
 // share writes the shared bytes, and returns the place of each condition's call in them.
@@ -172,10 +211,11 @@ func (p *packer) short(number []byte) {
 }
 
 // member takes the places of its conditions' calls from the front of places, and returns the rest.
-func (p *packer) member(m *Member, places []int) []int {
+func (p *packer) member(layout Layout, m *Member, places []int) []int {
 	p.data = m.Ticket.appendTo(append(p.data, m.Mark[:]...))
 	p.number("a member's time", m.Until, 5)
 	p.number("the number of conditions", uint64(len(m.Conditions)), 1)
+	p.uses(layout, m.Uses, m.Raisable)
 	p.short(binary.BigEndian.AppendUint32(m.Set.appendTo(m.Prerequisite.appendTo(make([]byte, 0, wordSize))), m.Needs))
 	places = p.conditions(m.Conditions, places)
 	value := p.wei(&m.Value)
@@ -227,7 +267,7 @@ func cutReport(records []byte) (report Report, rest []byte, err error) {
 
 // ReportsOfCall reads what a simulation of a carrier returned.
 func ReportsOfCall(returned []byte) (reports []Report, err error) {
-	for len(returned) > 0 {
+	for returned = returned[openingSize(returned):]; len(returned) > 0; {
 		var report Report
 		if report, returned, err = cutReport(returned); err != nil {
 			return nil, err
@@ -247,6 +287,7 @@ func isPayment(log *types.Log, from common.Address) bool {
 }
 
 // ReportsOfLogs reads the receipt of a carrier that a keeper has sent. Only the guard can log under its address.
+// What comes before the opening record is no member's. A carrier of version 7 has none, so only the chain's known notes can be left out of it.
 func ReportsOfLogs(guard, keeper common.Address, logs []*types.Log) (reports []Report, err error) {
 	for len(logs) > 0 && isPayment(logs[0], keeper) { // It is the whole carrier's.
 		logs = logs[1:]
@@ -255,6 +296,10 @@ func ReportsOfLogs(guard, keeper common.Address, logs []*types.Log) (reports []R
 	for _, log := range logs {
 		if log.Address != guard || len(log.Topics) > 0 {
 			own = append(own, log)
+			continue
+		}
+		if reports == nil && openingSize(log.Data) == len(log.Data) {
+			own = nil
 			continue
 		}
 		report, rest, err := cutReport(log.Data)

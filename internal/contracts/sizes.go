@@ -1,12 +1,17 @@
 package contracts
 
-// The most bytes of a member, a condition and an update, beside their calls' data. A carrier adds CarrierBytes.
+// The most bytes of a member, a condition and an update, beside their calls' data. A carrier adds its layout's Bytes.
 const (
-	MemberBytes    = 151
+	MemberBytes    = 155
 	ConditionBytes = 71
-	UpdateBytes    = 48
-	CarrierBytes   = 13
+	UpdateBytes    = 52
 )
+
+// Bytes returns the size of a carrier without members.
+func (l Layout) Bytes() int {
+	const head = 13
+	return head + [...]int{FirstOpened: len(opener), Second: usesSize}[l]
+}
 
 // Size returns the most bytes that the member can take, whatever its tickets are.
 func (m *Member) Size() int {

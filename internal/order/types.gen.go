@@ -3107,8 +3107,8 @@ func (z *LastCheck) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Manifest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = (*packedAddress)(&z.Guard).MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Guard")
@@ -3138,6 +3138,8 @@ func (z *Manifest) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint8(o, uint8(z.Layout))
+	o = msgp.AppendUint64(o, z.Raise)
 	return
 }
 
@@ -3232,6 +3234,26 @@ func (z *Manifest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0004 uint8
+			zb0004, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Layout")
+				return
+			}
+			z.Layout = contracts.Layout(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Raise, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Raise")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3254,6 +3276,7 @@ func (z *Manifest) Msgsize() (s int) {
 	for za0002 := range z.Supplies {
 		s += z.Supplies[za0002].Msgsize()
 	}
+	s += msgp.Uint8Size + msgp.Uint64Size
 	return
 }
 
@@ -3370,8 +3393,8 @@ func (z *MarkSecret) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Member) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendUint64(o, uint64(z.Order))
 	o = msgp.AppendUint64(o, z.Revision)
 	o = msgp.AppendUint64(o, z.Turn)
@@ -3390,15 +3413,17 @@ func (z *Member) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Overhead == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 2
-		o = append(o, 0x92)
+		// array header, size 3
+		o = append(o, 0x93)
 		o = msgp.AppendUint64(o, z.Overhead.Gas)
 		o, err = (*packedAmount)(&z.Overhead.Fee).MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Overhead", "Fee")
 			return
 		}
+		o = msgp.AppendUint64(o, z.Overhead.Raise)
 	}
+	o = msgp.AppendBool(o, z.Raisable)
 	return
 }
 
@@ -3540,6 +3565,14 @@ func (z *Member) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if zb0004--; zb0004 == 0 {
 					break
 				}
+				z.Overhead.Raise, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Overhead", "Raise")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
 				for ; zb0004 > 0; zb0004-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
@@ -3548,6 +3581,14 @@ func (z *Member) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Raisable, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Raisable")
+			return
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -3570,8 +3611,9 @@ func (z *Member) Msgsize() (s int) {
 	if z.Overhead == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + msgp.Uint64Size + (*packedAmount)(&z.Overhead.Fee).Msgsize()
+		s += 1 + msgp.Uint64Size + (*packedAmount)(&z.Overhead.Fee).Msgsize() + msgp.Uint64Size
 	}
+	s += msgp.BoolSize
 	return
 }
 
@@ -4599,14 +4641,15 @@ func (z Outcome) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Overhead) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, z.Gas)
 	o, err = (*packedAmount)(&z.Fee).MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Fee")
 		return
 	}
+	o = msgp.AppendUint64(o, z.Raise)
 	return
 }
 
@@ -4635,6 +4678,14 @@ func (z *Overhead) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Raise, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Raise")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4649,7 +4700,7 @@ func (z *Overhead) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Overhead) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + (*packedAmount)(&z.Fee).Msgsize()
+	s = 1 + msgp.Uint64Size + (*packedAmount)(&z.Fee).Msgsize() + msgp.Uint64Size
 	return
 }
 
@@ -5131,14 +5182,15 @@ func (z *Seat) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Overhead == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 2
-		o = append(o, 0x92)
+		// array header, size 3
+		o = append(o, 0x93)
 		o = msgp.AppendUint64(o, z.Overhead.Gas)
 		o, err = (*packedAmount)(&z.Overhead.Fee).MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Overhead", "Fee")
 			return
 		}
+		o = msgp.AppendUint64(o, z.Overhead.Raise)
 	}
 	return
 }
@@ -5316,6 +5368,14 @@ func (z *Seat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if zb0004--; zb0004 == 0 {
 					break
 				}
+				z.Overhead.Raise, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Overhead", "Raise")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
 				for ; zb0004 > 0; zb0004-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
@@ -5352,7 +5412,7 @@ func (z *Seat) Msgsize() (s int) {
 	if z.Overhead == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + msgp.Uint64Size + (*packedAmount)(&z.Overhead.Fee).Msgsize()
+		s += 1 + msgp.Uint64Size + (*packedAmount)(&z.Overhead.Fee).Msgsize() + msgp.Uint64Size
 	}
 	return
 }
@@ -6045,8 +6105,8 @@ func (z State) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Supply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendString(o, z.Feed.Source)
@@ -6061,6 +6121,7 @@ func (z *Supply) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint64(o, z.Uses)
 	return
 }
 
@@ -6134,6 +6195,14 @@ func (z *Supply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Uses, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Uses")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -6154,6 +6223,7 @@ func (z *Supply) Msgsize() (s int) {
 	} else {
 		s += z.Update.Msgsize()
 	}
+	s += msgp.Uint64Size
 	return
 }
 

@@ -26,6 +26,7 @@ import (
 //msgp:vartuple Debt LaneID Slot BlockRef Fees Call Probe Feed Doom Predecessor Try Name
 //msgp:vartuple Ticket Tickets Manifest Member Seat Record Forgotten Supply Update FeedSet Terms Overhead Refused Told
 //msgp:replace contracts.Outcome with:uint8
+//msgp:replace contracts.Layout with:uint8
 
 type (
 	packedAddress [20]byte
@@ -334,6 +335,9 @@ type Manifest struct {
 	MaxFee uint256.Int
 	// Supplies has each feed that a member names. The ledger does not keep them, since the calldata has them.
 	Supplies []Supply
+	// Layout and Raise are those of the contracts.Carrier. Both are zero before version 8.
+	Layout contracts.Layout
+	Raise  uint64
 }
 
 // Supply is a feed's bytes, as one carrier takes them.
@@ -342,6 +346,8 @@ type Supply struct {
 	Data []byte
 	// Update, unless nil, must succeed before any member that names the feed.
 	Update *Update
+	// Uses is the gas that the update took in its simulation. Only the second guard is told.
+	Uses uint64
 }
 
 // Update is the call that verifies a source's bytes, which are appended to its data. It may store their price.
@@ -357,7 +363,7 @@ type Member struct {
 	// Revision and Turn are as they were when the order was checked.
 	Revision, Turn uint64
 	Tickets        Tickets
-	// Gas is the limit of its call. Uses is not in the calldata: it is all the gas that the member took in its simulation.
+	// Gas is the limit of its call. Uses is all the gas that the member took in its simulation. Only the second guard is told.
 	Gas, Uses uint64
 	// Key is the order's, for those who read a journal. The ledger fills it in, and the rest.
 	Key string
@@ -369,6 +375,8 @@ type Member struct {
 	Price uint64
 	// Overhead is nil unless its order counts one. It is not in the calldata either.
 	Overhead *Overhead
+	// Raisable lets the second guard add to Gas what the members ahead have spared. No stated gas_limit is.
+	Raisable bool
 }
 
 // Seat is a try's place in a carrier.
@@ -404,6 +412,8 @@ type Seat struct {
 type Overhead struct {
 	Gas uint64
 	Fee uint256.Int
+	// Raise is a part of Gas that only company can cost: the most that the guard may add to the member's limit.
+	Raise uint64
 }
 
 // Record is what a guard logged of one member.

@@ -43,6 +43,28 @@ contract Puppet {
         if (gasleft() >= least) cells[cell]++;
     }
 
+    function logGas() external payable {
+        emit Traded(0, gasleft());
+    }
+
+    /// Does the work that is due in a market, as a venue accrues funding, unless the cell `excused` is set. The market's cell says how much.
+    function accrue(uint256 market, uint256 excused) public {
+        if (cells[excused] != 0) return;
+        for (uint256 left = cells[market]; left > 0; left--) {}
+        cells[market] = 0;
+    }
+
+    /// Accrues and trades, and swallows any failure of that. It reverts if the cell `refused` is set.
+    function tradeQuietly(uint256 cell, uint256 market, uint256 excused, uint256 refused) external {
+        require(cells[refused] == 0);
+        try this.accrueAndTrade(cell, market, excused) {} catch {}
+    }
+
+    function accrueAndTrade(uint256 cell, uint256 market, uint256 excused) external {
+        accrue(market, excused);
+        cells[cell]++;
+    }
+
     /// Makes a call, and logs whether it succeeded and what it returned.
     function relay(address to, bytes calldata data) external payable {
         (bool ok, bytes memory returned) = to.call(data);

@@ -13,8 +13,7 @@ import (
 )
 
 // One simulation of a carrier checks all its members, since the guard returns a record of each. If some give no gas limit, a second
-// gives those all the gas there is. The two records of a member are then the two runs of its trial. Each of those also runs alone,
-// since the members ahead may be skipped on chain, and leave it work that they did in the check.
+// gives those all the gas there is. The two records of a member are then the two runs of its trial.
 
 // unusedSeries has the tickets that simulations give to members that have none yet.
 const unusedSeries = math.MaxUint64
@@ -27,7 +26,7 @@ type CarrierCheck struct {
 	moved  []*movedCheck
 	// ample is limited if every member gives its limit.
 	limited, ample *simulation
-	// alone has, by their places, where the members that give no limit run with nobody ahead.
+	// alone has, by their places, where members that give no limit run with nobody ahead. Those that trust the raise do not.
 	alone    map[int]seat
 	squeezes []squeeze
 }
@@ -38,6 +37,9 @@ type Passage struct {
 	Result Result
 	// Uses is the gas that it took, and before what all those ahead of it did.
 	Uses, before uint64
+	// Raise is the most that the guard may add to its limit, and zero unless it is raisable.
+	Raise    uint64
+	raisable bool
 	// updateGas is what the update of each of its feeds used.
 	updateGas map[order.Feed]uint64
 	// trace is what it may have left for those behind it.
@@ -66,7 +68,7 @@ func (p *Plan) Carrier(terms *Carriage, signer common.Address, riders []*Rider) 
 		c.checks[i] = p.member(r.Spec, r.After, seat{run, i})
 		c.checks[i].view = p.runView(terms, signer, r)
 		c.moved = append(c.moved, p.moved(r.Spec, signer))
-		if r.Spec.GasLimit != 0 {
+		if r.Spec.GasLimit != 0 || i > 0 && terms.trustsRaise(r, i) {
 			continue
 		}
 		if i > 0 {
@@ -92,7 +94,7 @@ func (p *Plan) member(spec *order.Spec, after []order.Slot, at seat) Check {
 // simulate adds a run of a carrier. If it is ample, each member that gives no limit has all the gas there is.
 func (p *Plan) simulate(terms *Carriage, signer common.Address, riders []*Rider, ample bool) *simulation {
 	s := &simulation{riders: riders, updates: map[*chain.Answer][]contracts.Report{}}
-	s.carrier = contracts.Carrier{Reserve: terms.Manifest.Reserve, Members: make([]contracts.Member, len(riders))}
+	s.carrier = contracts.Carrier{Layout: terms.Manifest.Layout, Reserve: terms.Manifest.Reserve, Members: make([]contracts.Member, len(riders))}
 	gas := terms.Cap
 	for i, r := range riders {
 		m := &s.carrier.Members[i]
@@ -143,13 +145,17 @@ func (c *CarrierCheck) Passages(answers []chain.Answer) []Passage {
 		p.updateGas = at.updateGas(&answers[at.query])
 		// The first member has nobody to blame, and so always gets a verdict.
 		p.Unreached = i > 0 && (at.unreached(&answers[at.query]) || p.Result.Passed && seat{c.limited, i}.unreached(&answers[c.limited.query]))
-		if p.Result.Passed && !p.Unreached && r.Spec.GasLimit == 0 {
+		before += p.Uses
+	}
+	c.terms.boundRaises(passages)
+	for i := range passages {
+		p := &passages[i]
+		if p.Result.Passed && !p.Unreached && p.Spec.GasLimit == 0 {
 			c.size(p, i, answers)
 		}
 		if p.Result.Passed && !p.Unreached && !p.Untried {
 			c.fit(p, answers)
 		}
-		before += p.Uses
 	}
 	return passages
 }
@@ -158,20 +164,29 @@ func (c *CarrierCheck) Passages(answers []chain.Answer) []Passage {
 func (c *CarrierCheck) size(p *Passage, place int, answers []chain.Answer) {
 	sizing := Sizing{Gas: c.terms.Gas}
 	sizing.Most = p.most
-	alone := c.alone[place].asRun(&answers[c.alone[place].query])
-	if alone.Status != chain.Answered || alone.Short {
-		p.Result = unknown("too few RPC endpoints have tried its gas limit: %s", alone.Detail)
-		return
+	estimate := p.Uses
+	at, ranAlone := c.alone[place]
+	if ranAlone {
+		alone := at.asRun(&answers[at.query])
+		if alone.Status != chain.Answered || alone.Short {
+			p.Result = unknown("too few RPC endpoints have tried its gas limit: %s", alone.Detail)
+			return
+		}
+		if at.unreached(&answers[at.query]) {
+			p.Result = Unfit(&answers[at.query], tooLittleGas)
+			return
+		}
+		estimate = max(estimate, alone.Runs[0].GasUsed)
 	}
-	if c.alone[place].unreached(&answers[c.alone[place].query]) {
-		p.Result = Unfit(&answers[c.alone[place].query], tooLittleGas)
-		return
+	if !c.terms.roomy(p, p.member.Call.Gas) {
+		p.forgoRaise()
 	}
-	estimate := c.terms.estimate(p.Spec, max(p.Uses, alone.Runs[0].GasUsed))
-	trial := Trial{
-		Data: p.Spec.Call.Data, Estimate: min(estimate, p.most),
-		Tried: p.member.Call.Gas, HasMaxFee: !p.Spec.MaxFee.IsZero(),
+	// A limit of its own was chosen to save gas, and stays.
+	roomy := p.Spec.MaxFee.IsZero() || !p.OwnGas && p.member.Call.Gas >= c.terms.Modest() && c.terms.roomy(p, p.member.Call.Gas)
+	if roomy {
+		estimate = max(estimate, c.terms.Modest()/maxSlack)
 	}
+	trial := Trial{Data: p.Spec.Call.Data, Estimate: min(estimate, p.most), Tried: p.member.Call.Gas, HasMaxFee: !roomy}
 	runs := []chain.Answer{seat{c.ample, place}.asRun(&answers[c.ample.query]), seat{c.limited, place}.asRun(&answers[c.limited.query])}
 	sizing.Fill(&trial, &Pair{ample: 0, limited: 1}, &Check{run: -1}, runs)
 	if trial.Unanswered != nil {
@@ -180,7 +195,10 @@ func (c *CarrierCheck) size(p *Passage, place int, answers []chain.Answer) {
 	}
 	trial.Own = p.OwnGas || runs[0].Runs[0] != runs[1].Runs[0] // If a generous limit is too little, no lower one is worth a try.
 	limit, sign := sizing.Limit(trial)
-	p.Result.Gas, p.member.Call.Gas, p.Untried = limit, limit, !sign
+	if limit+p.Raise > p.most {
+		p.forgoRaise()
+	}
+	p.Result.Gas, p.member.Call.Gas, p.Untried = limit, limit, !sign || !p.raisable && !ranAlone
 }
 
 // CrossCheckAlone is CrossCheck for a guarded order. It rides alone, so that no other member can be the cause. Its call comes

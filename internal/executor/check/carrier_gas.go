@@ -40,6 +40,10 @@ type Carriage struct {
 	Signable uint64
 	// Update is policy.Rules.UpdateWith.
 	Update func(feed order.Feed, usualGas uint64) *order.Update
+	// UsualUse is a guess at what a member takes.
+	UsualUse uint64
+	// AmplyPaid reports whether a member's max_fee covers its gas and its overhead at any price that its carrier is likely to offer.
+	AmplyPaid func(*Passage) bool
 }
 
 // Generous returns the gas for a call or a view of which nothing is known.
@@ -91,7 +95,7 @@ func (c *Carriage) Board(item *wire.Item) (*Rider, error) {
 		return nil, fmt.Errorf("a carrier has %d gas, which leaves only %d for its call", c.Cap, r.most)
 	}
 	r.most = min(r.most, c.Most)
-	r.member.Call.Gas = cmp.Or(item.Spec.GasLimit, min(c.firstLimit(item), r.most))
+	r.member.Call.Gas = cmp.Or(item.Spec.GasLimit, min(c.firstLimit(r), r.most))
 	return r, nil
 }
 
@@ -106,19 +110,12 @@ func (r *Rider) furtherViews() uint64 {
 }
 
 // firstLimit returns the limit to try for an order that gives none.
-func (c *Carriage) firstLimit(item *wire.Item) uint64 {
-	if item.OwnGas || item.Gas != 0 && !item.Spec.MaxFee.IsZero() {
-		return item.Gas
+func (c *Carriage) firstLimit(r *Rider) uint64 {
+	generous := max(r.Gas, c.Modest())
+	if r.OwnGas || r.Gas != 0 && !c.likelyRoomy(r, generous, 0) {
+		return r.Gas
 	}
-	return max(item.Gas, c.Modest())
-}
-
-// estimate returns the gas to allow for, given the most that a member has used.
-func (c *Carriage) estimate(spec *order.Spec, used uint64) uint64 {
-	if !spec.MaxFee.IsZero() { // That must cover its whole limit.
-		return used
-	}
-	return max(used, c.Modest()/maxSlack)
+	return generous
 }
 
 // need returns the gas that reaches each of some members.
@@ -128,20 +125,28 @@ func (c *Carriage) need(members []Passage) uint64 {
 	for i := range members {
 		whole.add(members[i].Rider)
 	}
-	size := uint64(contracts.CarrierBytes + whole.bytes)
-	var kept uint64
+	size := uint64(c.Manifest.Layout.Bytes() + whole.bytes)
+	// What is spared pays for a raise. That leaves the raise with which the carrier begins, and that for members which fail as they did here.
+	kept, unpaid := uint64(0), c.leftOut(members)+updatesUse(members)
 	for i := range members {
 		m := &members[i]
 		for _, supply := range load.add(m.Rider) {
 			if used, made := m.updateGas[supply.Feed]; made {
 				peak = max(peak, spent+ownGas+new(supply.Update.With(supply.Data)).Headroom())
 				spent += used + used/growthPart + ownGasEach + spareSlots*params.SstoreSetGas
+				unpaid -= min(used, unpaid)
 			}
 		}
 		// Members that have been left out may have done work that these must now do.
-		leftOut := min(m.before-kept, c.Generous())
+		more := min(m.before-kept, c.Generous())
+		if m.raisable {
+			more = unpaid + unpaid/63
+		}
+		if !m.trace.ran {
+			unpaid += m.Uses
+		}
 		kept, spent = kept+m.Uses, spent+m.Uses+m.Uses/growthPart+ownGasEach
-		peak = max(peak, spent+leftOut+spareSlots*params.SstoreSetGas+m.member.Headroom(size))
+		peak = max(peak, spent+more+spareSlots*params.SstoreSetGas+m.member.Headroom(size))
 	}
 	return params.TxGas + size*c.ByteGas + max(size*params.TxDataNonZeroGasEIP2028+peak+c.Manifest.Reserve, size*dearestByte)
 }

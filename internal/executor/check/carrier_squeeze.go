@@ -80,6 +80,7 @@ func (c *CarrierCheck) fit(p *Passage, answers []chain.Answer) {
 	case way >= 0:
 		p.Rider, p.Squeezed = c.squeezes[way].run.riders[0], c.squeezes[way].terms
 		p.Result.Gas = p.member.Call.Gas
+		p.forgoRaise()
 	default:
 		p.Result = Unfit(&answers[c.checks[0].run], "no carrier within max_gas, which is %d, has room for its call and its conditions, which use %d", c.terms.Most, p.Uses)
 	}

@@ -3,13 +3,13 @@ package check
 import (
 	"github.com/ethereum/go-ethereum/params"
 
-	"github.com/kestrel-perps/kestrel/internal/contracts"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
-// Overhead returns what a carrier of one member that has passed can cost beside that member's call, and that carrier's bytes.
+// Overhead returns what a carrier of one member that has passed can cost beside that member's call, with the raise that it may get in company.
+// It also returns that carrier's bytes.
 func (c *Carriage) Overhead(p *Passage) (overhead order.Overhead, bytes int) {
-	bytes = contracts.CarrierBytes + p.size()
+	bytes = c.Manifest.Layout.Bytes() + p.size()
 	size := uint64(bytes)
 	gas := p.member.Overhead(c.Manifest.Reserve, p.Uses, p.Spec.OCO != "") + size*params.TxDataNonZeroGasEIP2028
 	for _, supply := range p.supplies {
@@ -21,6 +21,8 @@ func (c *Carriage) Overhead(p *Passage) (overhead order.Overhead, bytes int) {
 	}
 	floor := params.TxGas + size*dearestByte
 	overhead.Gas = max(gas, floor-min(floor, p.Result.Gas)) + size*c.ByteGas
-	overhead.Gas = min(overhead.Gas, c.Signable-min(c.Signable, p.Result.Gas)) // No carrier has more.
+	most := c.Signable - min(c.Signable, p.Result.Gas) // No carrier has more.
+	overhead.Raise = min(p.Raise, most-min(overhead.Gas, most))
+	overhead.Gas = min(overhead.Gas+overhead.Raise, most)
 	return overhead, bytes
 }

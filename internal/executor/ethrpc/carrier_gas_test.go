@@ -29,9 +29,9 @@ func TestANodeWhoseCapIsUnderAWholeCarriersGasAnswersForNone(t *testing.T) {
 		"under Amsterdam": {gethtest.Options{Amsterdam: true}, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c.options.Contracts = types.GenesisAlloc{guard: {Code: contracts.GuardCode(), Storage: map[common.Hash]common.Hash{listed: {31: 1}}}}
+			c.options.Contracts = types.GenesisAlloc{guard: {Code: contracts.Second.GuardCode(), Storage: map[common.Hash]common.Hash{listed: {31: 1}}}}
 			client := start(t, profileOf(gethtest.ChainID), gethtest.Start(t, c.options).URL)
-			small := order.Call{To: guard, Data: contracts.Probe(contracts.LeastProbeGas)}
+			small := order.Call{To: guard, Data: contracts.Second.Probe(contracts.LeastProbeGas)}
 			for range 2 {
 				answers := client.Read(t.Context(), client.headAt(t, 0).BlockRef, []chain.Query{
 					{Kind: chain.Call, Carrier: true, From: keeper, Call: small, Gas: params.MaxTxGas, NeedsCap: params.MaxTxGas},

@@ -30,6 +30,8 @@ const (
 	maxWriteBytes = 2 << 20
 	// dearestSlot bounds what an endpoint can make us believe of a storage slot.
 	dearestSlot = 200_000
+	// guessedUse stands for what a member takes, until the lane has signed a carrier.
+	guessedUse = 200_000
 )
 
 // carriage returns the terms of the carriers that are checked on a head.
@@ -42,9 +44,11 @@ func (l *Lane) carriage(head *chain.Head) *check.Carriage {
 	if profile.DataCostsGas {
 		terms.Bytes = rollupBytes
 	}
-	terms.ByteGas = l.byteGas()
+	terms.ByteGas, terms.UsualUse = l.byteGas(), cmp.Or(l.guarding.usualUse, guessedUse)
+	terms.AmplyPaid = func(p *check.Passage) bool { return l.amplyPaid(terms, p) }
 	terms.Manifest = order.Manifest{
 		Guard:   l.guarding.verified,
+		Layout:  l.guarding.layout,
 		Reserve: guards.ReserveFor(max(prices.NewSlot, min(l.slotPrice, dearestSlot)+params.ColdSloadCostEIP2929)),
 		Until:   l.chainTime(head) + uint64(max(carrierLife, carrierBlocks*profile.BlockTime)/time.Second),
 		ViewGas: cmp.Or(profile.ViewGas, uint32(terms.Generous())),
@@ -83,6 +87,9 @@ func (l *Lane) checkCarriers(b *batch, room int) {
 	j := l.beginIntake(b, b.Items, len(sizes))
 	c := &carrying{Lane: l, job: j, batch: b, terms: l.suppliedCarriage(&j.head, &b.fetching), funds: l.spare()}
 	j.carrying = c
+	if c.terms.Manifest.Layout == guards.First && b.Version >= guards.LayoutsFrom {
+		c.terms.Manifest.Layout = guards.FirstOpened
+	}
 	if l.cfg.Profile.ViewGas == 0 && !slices.ContainsFunc(b.Items, func(item wire.Item) bool { return item.Unread != 0 }) { // A view that lacks more gets it in its next check.
 		c.terms.Manifest.ViewGas = uint32(max(c.terms.Modest(), order.MinViewGas))
 	}
@@ -93,7 +100,7 @@ func (l *Lane) checkCarriers(b *batch, room int) {
 			break
 		}
 		if len(riders) > 0 {
-			c.checks = append(c.checks, j.plan.Carrier(c.terms, l.state.ID.Signer, riders))
+			c.checks = append(c.checks, j.plan.Carrier(c.terms, l.state.ID.Signer, c.terms.Seated(riders)))
 		}
 		items = items[size:]
 	}
@@ -110,6 +117,8 @@ func (c *carrying) board(items []wire.Item) (riders []*check.Rider) {
 		item := &items[i]
 		lack, value := c.batch.lack(item.Spec), valueToJoin(c.terms, item.Spec, riders)
 		switch rider, err := c.terms.Board(item); {
+		case c.terms.Manifest.Layout == guards.Second && c.batch.Version < guards.LayoutsFrom:
+			c.delay(item, &slot.Delay{Detail: secondGuardTooSoon})
 		case lack != nil:
 			c.rule(item, new(check.Unfed(lack.Error())))
 		case err != nil:
@@ -200,6 +209,7 @@ func (c *carrying) add(members []check.Passage) {
 		if delay == nil {
 			c.txs, c.ticket, c.funds = append(c.txs, tx), nextTicket, less(c.funds, c.cost(order.Tx{Call: tx.Call, Fees: tx.Fees}))
 			c.intake.usualCost, c.intake.usualGas = tx.Fees.Gas*tx.Fees.Cap+c.cfg.Profile.L1FeeReserve, c.terms.Limit(members[:1])
+			c.guarding.noteUses(members)
 			return
 		}
 		if len(members) == 1 {
@@ -211,16 +221,12 @@ func (c *carrying) add(members []check.Passage) {
 // build returns the next carrier and the first ticket that it leaves, or why it cannot be signed.
 func (c *carrying) build(members []check.Passage) (tx wire.Unsigned, nextTicket order.Ticket, _ *slot.Delay) {
 	terms := cmp.Or(members[0].Squeezed, c.terms)
-	manifest, specs := terms.Manifest, make([]*order.Spec, len(members))
-	manifest.Members = make([]order.Member, len(members))
+	manifest, specs := terms.ManifestOf(members)
 	for i := range members {
-		m := &members[i]
-		specs[i], manifest.Members[i] = m.Spec, m.Member(m.Result.Gas, m.Uses)
-		if !m.Spec.MaxFee.IsZero() {
-			manifest.Members[i].Price, manifest.Members[i].Overhead = c.view.PriceToMeet(), c.overhead(m)
+		if m := &members[i]; !m.Spec.MaxFee.IsZero() {
+			manifest.Members[i].Price, manifest.Members[i].Overhead = c.view.PriceToMeet(), c.overhead(c.terms, m)
 		}
 	}
-	manifest.Supplies = manifest.SuppliesOf(specs...)
 	nextTicket = manifest.GiveTickets(specs, c.ticket)
 	tx = wire.Unsigned{Kind: order.Original, Nonce: c.state.Next + order.Nonce(len(c.txs)), Manifest: &manifest, Agreed: members[0].Result.Agreed, Made: c.job.head.Time}
 	call, err := manifest.Call(specs, &c.marking.secret, order.Slot{Lane: c.state.ID, Nonce: tx.Nonce})
@@ -249,7 +255,7 @@ func (c *carrying) asOneOrder(members []check.Passage, call order.Call, gas uint
 		if m.Spec.MaxFee.IsZero() {
 			continue
 		}
-		fee := uint256.NewInt(saturated(c.overhead(m).PriceWithin(&m.Spec.MaxFee, m.Result.Gas+c.view.MarkGas)))
+		fee := uint256.NewInt(saturated(c.overhead(c.terms, m).PriceWithin(&m.Spec.MaxFee, m.Result.Gas+c.view.MarkGas)))
 		fee.Mul(fee, uint256.NewInt(gas+c.view.MarkGas))
 		if whole.Spec.MaxFee.IsZero() || fee.Lt(&whole.Spec.MaxFee) {
 			whole.Spec.MaxFee = *fee

@@ -6,23 +6,27 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	guards "github.com/kestrel-perps/kestrel/internal/contracts"
+	"github.com/kestrel-perps/kestrel/internal/executor/check"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
 // A guard that could not be read is read again after guardRetry, one that is wrong after wrongGuardRetry, and a sound one after relearnAfter.
 const guardRetry, wrongGuardRetry = 250 * time.Millisecond, 2 * time.Second
 
-var guardCodeHash = crypto.Keccak256(guards.GuardCode())
+const secondGuardTooSoon = "its chain has the second guard, which needs a cluster of version 8; run `kestrel upgrade`, or name the first guard again"
 
 // guarding is what the lane knows of its chain's guard.
 type guarding struct {
 	// address is the configured one. verified is that too, or zero, and trouble then says why, if that is known.
 	address, verified common.Address
 	trouble           string
+	// layout is First or Second. It is a guess until the guard's code has been read.
+	layout guards.Layout
+	// usualUse is a little more than the members of the last carrier took on average.
+	usualUse uint64
 	// refusesRefund means that the key has been seen to, and not seen to take one since.
 	refusesRefund bool
 	// read, unless zero, is the ID of the read that is out. The next begins at readAt.
@@ -39,12 +43,12 @@ func (l *Lane) stepGuard() {
 		return
 	}
 	if g.address != l.cfg.Policy.Guard {
-		*g = guarding{address: l.cfg.Policy.Guard}
+		*g = guarding{address: l.cfg.Policy.Guard, layout: guards.Second}
 	}
 	if !l.cfg.Policy.HasGuard() || !l.abreast || g.read != 0 || l.now < g.readAt {
 		return
 	}
-	refund := order.Call{To: g.address, Data: guards.Probe(guards.LeastProbeGas)}
+	refund := order.Call{To: g.address, Data: g.layout.Probe(guards.LeastProbeGas)}
 	if !l.state.Balance.IsZero() { // Otherwise nodes refuse the call. Each check of a carrier with a value tries a refund too.
 		refund.Value.SetOne()
 	}
@@ -65,6 +69,7 @@ func (l *Lane) noteGuard(id uint64, answers []chain.Answer) bool {
 	}
 	code, keeper, refund := &answers[0], &answers[1], &answers[3]
 	l.noteSlotPrice(&answers[2], l.now)
+	layout, isGuard := guards.LayoutOfCode(common.BytesToHash(code.Data))
 	wrong := func(format string, args ...any) {
 		g.verified, g.trouble, g.readAt = common.Address{}, fmt.Sprintf(format, args...), l.now+wrongGuardRetry
 	}
@@ -72,8 +77,10 @@ func (l *Lane) noteGuard(id uint64, answers []chain.Answer) bool {
 	case !settled(code):
 	case !code.Number.IsZero():
 		wrong("there is no code at the guard's address, %s", g.address)
-	case !bytes.Equal(code.Data, guardCodeHash):
-		wrong("the code at %s is not the guard's: its hash is %#x, and should be %#x", g.address, code.Data, guardCodeHash)
+	case !isGuard:
+		wrong("the code at %s is not the guard's: its hash is %#x, and should be %#x", g.address, code.Data, guards.Second.CodeHash())
+	case layout != g.layout: // It has refused the probe.
+		g.layout, g.readAt = layout, l.now
 	case !settled(keeper):
 	case common.BytesToHash(keeper.Data) == common.Hash{}:
 		wrong("%s is no keeper of the guard at %s", l.state.ID.Signer, g.address)
@@ -85,6 +92,15 @@ func (l *Lane) noteGuard(id uint64, answers []chain.Answer) bool {
 		g.verified, g.trouble, g.refusesRefund, g.readAt = g.address, "", false, l.now+relearnAfter
 	}
 	return true
+}
+
+// noteUses takes the members of a carrier that is to be signed.
+func (g *guarding) noteUses(members []check.Passage) {
+	var sum uint64
+	for i := range members {
+		sum += members[i].Uses
+	}
+	g.usualUse = (sum + sum/4) / uint64(len(members))
 }
 
 // settled reports whether enough endpoints have given an answer.

@@ -52,8 +52,12 @@ func newGuardRig(t *testing.T) *guardRig {
 	r.world, r.alter, r.confirms, r.head.Time = r, r.answer, true, 1_800_000_000
 	r.state.Lane.ID.Signer, r.state.Lane.NextTicket, r.state.MarkSecret = r.keeper, order.Ticket{Series: 9}, &order.MarkSecret{1}
 	r.tell()
-	r.useGuard(r.deploy(guards.DeployGuard(common.Address{1}, []common.Address{r.keeper})))
+	r.deployGuard(guards.Second)
 	return r
+}
+
+func (r *guardRig) deployGuard(layout guards.Layout) {
+	r.useGuard(r.deploy(layout.DeployGuard(common.Address{1}, []common.Address{r.keeper})))
 }
 
 func (r *guardRig) deploy(code []byte) common.Address {
@@ -148,10 +152,10 @@ func (r *guardRig) carry(specs ...*order.Spec) []order.ID {
 
 func (r *guardRig) hand(work *wire.Work, specs []*order.Spec) (members []order.ID) {
 	r.t.Helper()
-	work.Batch, work.Guard = r.ready.Batch+1, r.guard
+	work.Batch, work.Guard, work.Version = r.ready.Batch+1, r.guard, cmp.Or(work.Version, guards.LayoutsFrom)
 	for i, spec := range specs {
 		id := order.ID(i + 1)
-		spec.Key = strconv.Itoa(i)
+		spec.Key, work.Aside = strconv.Itoa(i), work.Aside || spec.Fetches()
 		work.Items = append(work.Items, wire.Item{Order: id, Spec: spec, Gas: r.verdicts[id].Gas, OwnGas: r.verdicts[id].Gas != 0, Unread: r.verdicts[id].Unread})
 	}
 	r.signed, r.verdicts, r.carried = nil, map[order.ID]wire.Verdict{}, 0
@@ -280,7 +284,7 @@ func TestAMemberIsSignedOnlyWithAGasLimitThatDoesWhatAllTheGasDoes(t *testing.T)
 	r := newGuardRig(t)
 	const least = 3_000_000
 	specs := []*order.Spec{r.spec(0, "trade", 1, 1), r.spec(0, "tradeWithGas", 2, least)}
-	if r.expectSigned(r.carry(specs...), 1); r.carried != 3 {
+	if r.expectSigned(r.carry(specs...), 1); r.carried != 2 {
 		t.Errorf("the trial took %d simulations", r.carried)
 	}
 	for checks := 1; len(r.carry(specs...)) < 2; checks++ {
@@ -306,7 +310,7 @@ func TestNothingGoesToAGuardThatIsNotVerified(t *testing.T) {
 	r := newGuardRig(t)
 	sound := r.guard
 	for detail, guard := range map[string]common.Address{
-		"no code": {0xab}, "not the guard's": r.puppet, "no keeper": r.deploy(guards.DeployGuard(common.Address{1}, nil)),
+		"no code": {0xab}, "not the guard's": r.puppet, "no keeper": r.deploy(guards.Second.DeployGuard(common.Address{1}, nil)),
 	} {
 		if r.useGuard(guard); len(r.carry(r.trade())) > 0 || r.ready.Guard != (common.Address{}) || !strings.Contains(r.ready.GuardTrouble, detail) {
 			t.Errorf("%s: it signed %d, and says %+v", detail, len(r.signed), r.ready)

@@ -12,13 +12,21 @@ import (
 // A member is priced as if it rode alone, since all its company may be left out or skipped.
 
 // overhead returns what a member's max_fee must cover beside its call, with a rollup's fees, or nil if that covers only the call.
-func (c *carrying) overhead(p *check.Passage) *order.Overhead {
+func (l *Lane) overhead(terms *check.Carriage, p *check.Passage) *order.Overhead {
 	if !p.Spec.CountsOverhead {
 		return nil
 	}
-	overhead, bytes := c.terms.Overhead(p)
-	overhead.Fee.AddUint64(&overhead.Fee, c.view.Surcharge.Most(bytes, p.Result.Gas+overhead.Gas+c.view.MarkGas))
+	overhead, bytes := terms.Overhead(p)
+	overhead.Fee.AddUint64(&overhead.Fee, l.view.Surcharge.Most(bytes, p.Result.Gas+overhead.Gas+l.view.MarkGas))
 	return &overhead
+}
+
+// amplyPaid reports whether a member's max_fee would allow ampleRise times the price that it may meet, or else the chain's ceiling.
+func (l *Lane) amplyPaid(terms *check.Carriage, p *check.Passage) bool {
+	const ampleRise = 8
+	price, ceiling := max(l.view.PriceToMeet(), l.view.Prices.Foreseen), l.view.Ceilings.Call
+	allowed := l.overhead(terms, p).PriceWithin(&p.Spec.MaxFee, p.Result.Gas+l.view.MarkGas)
+	return !allowed.LtUint64(ceiling) || allowed.Uint64()/ampleRise >= price
 }
 
 // pricedOut returns why a member that has passed cannot be signed at the market's price, or nil.

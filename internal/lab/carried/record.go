@@ -50,7 +50,7 @@ type Record struct {
 	Data []byte
 }
 
-// DecodeRecord reads the data of one of the guard's logs without topics.
+// DecodeRecord reads the data of one of the guard's logs without topics. A carrier's opening record is of no member or update, and counts as malformed.
 func DecodeRecord(data []byte) (Record, error) {
 	r := &reader{rest: data, short: new(bool)}
 	record := Record{Outcome: Outcome(r.number(1)), Index: r.number(1), GasUsed: r.number(4)}
@@ -61,7 +61,8 @@ func DecodeRecord(data []byte) (Record, error) {
 	} else {
 		record.Mark = r.mark()
 	}
-	if *r.short || !whole || record.Outcome == None || record.Outcome > PostconditionUnread {
+	opens := record.Outcome == Refused && !record.OfUpdate && record.Mark == Mark{}
+	if *r.short || !whole || opens || record.Outcome == None || record.Outcome > PostconditionUnread {
 		return Record{}, ErrMalformed
 	}
 	record.Data = r.rest

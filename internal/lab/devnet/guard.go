@@ -1,12 +1,14 @@
 package devnet
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/ecdsa"
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -42,10 +44,20 @@ func newOwner() (string, common.Address, error) {
 	return hex.EncodeToString(crypto.FromECDSA(key)), crypto.PubkeyToAddress(key.PublicKey), nil
 }
 
+// GuardFor chooses the guard for the nodes of an executable, which is empty for this build's. That is the second, if it has its code to verify it by.
+func GuardFor(binary string) contracts.Layout {
+	executable, err := os.ReadFile(binary)
+	if err != nil || bytes.Contains(executable, hex.AppendEncode(nil, contracts.Second.GuardCode())) {
+		return contracts.Second
+	}
+	return contracts.First
+}
+
 // guardedSimulator has a genesis as if the owner's first transaction had created a guard, with every key as a keeper.
 type guardedSimulator struct {
 	*simulator
-	owner common.Address
+	owner  common.Address
+	layout contracts.Layout
 }
 
 func (s guardedSimulator) Settings(signers []common.Address) any {
@@ -54,7 +66,7 @@ func (s guardedSimulator) Settings(signers []common.Address) any {
 	for _, keeper := range signers {
 		storage[crypto.Keccak256Hash(common.BytesToHash(keeper[:]).Bytes(), keepersSlot[:])] = yes
 	}
-	guard := simchain.Account{Address: crypto.CreateAddress(s.owner, 0), Code: contracts.GuardCode(), Storage: storage}
+	guard := simchain.Account{Address: crypto.CreateAddress(s.owner, 0), Code: s.layout.GuardCode(), Storage: storage}
 	settings := s.config
 	settings.Fund = slices.Concat(signers, settings.Fund, []common.Address{s.owner})
 	settings.Accounts = slices.Concat(settings.Accounts, []simchain.Account{{Address: s.owner}, guard})
@@ -109,7 +121,7 @@ func (c *Cluster) deployGuards() error {
 
 // deployGuard tries the endpoints in turn until the guard is there.
 func (c *Cluster) deployGuard(ctx context.Context, chain Chain, key *ecdsa.PrivateKey) {
-	told := map[string]bool{}
+	told, creation := map[string]bool{}, GuardFor(c.options.Binary).DeployGuard(c.Info().GuardOwner, c.Info().Addresses)
 	tell := func(news string) {
 		if c.options.OnGuard != nil && !told[news] && ctx.Err() == nil {
 			told[news] = true
@@ -117,7 +129,7 @@ func (c *Cluster) deployGuard(ctx context.Context, chain Chain, key *ecdsa.Priva
 		}
 	}
 	for try := 0; load.Sleep(ctx, deployPeriod) == nil; try++ {
-		switch err := deployThrough(ctx, chain.RPC[try%len(chain.RPC)], chain, key, c.Info().Addresses); {
+		switch err := deployThrough(ctx, chain.RPC[try%len(chain.RPC)], chain, key, creation); {
 		case err == nil:
 			tell("is deployed at " + chain.Guard.Hex())
 			return
@@ -130,7 +142,7 @@ func (c *Cluster) deployGuard(ctx context.Context, chain Chain, key *ecdsa.Priva
 }
 
 // deployThrough returns nil if the guard is there when it ends. No error repeats the URL.
-func deployThrough(ctx context.Context, url string, chain Chain, key *ecdsa.PrivateKey, keepers []common.Address) error {
+func deployThrough(ctx context.Context, url string, chain Chain, key *ecdsa.PrivateKey, creation []byte) error {
 	ctx, cancel := context.WithTimeout(ctx, deployLimit)
 	defer cancel()
 	node, err := ethclient.DialContext(ctx, url)
@@ -149,7 +161,7 @@ func deployThrough(ctx context.Context, url string, chain Chain, key *ecdsa.Priv
 	case nonce > 0:
 		return errNonceUsed
 	}
-	_, err = owner.Send(ctx, 0, nil, contracts.DeployGuard(owner.Address(), keepers))
+	_, err = owner.Send(ctx, 0, nil, creation)
 	return err
 }
 

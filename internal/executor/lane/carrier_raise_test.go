@@ -1,0 +1,201 @@
+package lane
+
+import (
+	"math/big"
+	"math/rand/v2"
+	"strconv"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/state"
+	"github.com/ethereum/go-ethereum/core/vm/runtime"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/params"
+	"github.com/holiman/uint256"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	guards "github.com/kestrel-perps/kestrel/internal/contracts"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/policy"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+func cellOfPuppet(cell int64) common.Hash {
+	return crypto.Keccak256Hash(common.BigToHash(big.NewInt(cell)).Bytes(), make([]byte, common.HashLength))
+}
+
+func (r *guardRig) setCell(in *state.StateDB, cell, value int64) {
+	in.SetState(r.puppet, cellOfPuppet(cell), common.BigToHash(big.NewInt(value)))
+}
+
+func payingAtMost(wei uint64) func(*order.Spec) {
+	return func(s *order.Spec) { s.MaxFee, s.CountsOverhead = uint256.Int{wei}, wei != 0 }
+}
+
+// Each member of a quietVenue has these cells of the puppet, counted from its own base. All but the first spoil it if they are set.
+const (
+	cellTraded = iota
+	cellExcused
+	cellRefused
+	cellCondition
+	cellPostcondition
+	cellsEach
+	// The markets' cells come first, and then those that excuse their updates.
+	quietMarkets = 2
+)
+
+// quietVenue draws orders for a venue whose markets have work due, and which swallows a lack of gas.
+type quietVenue struct {
+	*guardRig
+	*rand.Rand
+}
+
+func baseOf(id order.ID) int64 { return 10 + cellsEach*int64(id) }
+
+func (v quietVenue) draw() (specs []*order.Spec) {
+	const gasPerRound = 55
+	for market := range int64(quietMarkets) {
+		v.setCell(v.evm, market, (800_000+v.Int64N(1_200_000))/gasPerRound)
+		feed := order.Feed{Source: strconv.Itoa(int(market))}
+		v.cfg.Policy.Updates = append(v.cfg.Policy.Updates, policy.Update{
+			Feed: feed, Call: order.Call{To: v.puppet, Data: v.data("accrue", market, quietMarkets+market)}, GasLimit: 3_000_000,
+		})
+	}
+	isZero := func(cell int64) []order.Condition {
+		return []order.Condition{{Probe: order.Probe{To: v.puppet, Data: v.data("cells", cell)}, Op: order.Eq}}
+	}
+	for id := range order.ID(4 + v.IntN(8)) {
+		base, market := baseOf(id+1), v.Int64N(quietMarkets)
+		spec := v.spec(0, "tradeQuietly", base+cellTraded, market, base+cellExcused, base+cellRefused)
+		spec.Preconditions = isZero(base + cellCondition)
+		if v.IntN(3) == 0 {
+			spec.Postconditions = isZero(base + cellPostcondition)
+		}
+		switch v.IntN(8) {
+		case 0:
+			spec.GasLimit = 3_000_000
+		case 1, 2:
+			spec.Append = &order.Feed{Source: strconv.Itoa(int(market))}
+		case 3, 4: // From one that only pays for a run alone to one that pays for any raise.
+			payingAtMost(params.Ether / 10_000 << v.IntN(5))(spec)
+		}
+		specs = append(specs, spec)
+	}
+	return specs
+}
+
+// checkUntilSigned hands a carrier out, until no member asks for another limit. Only the first that asks gets one each time,
+// so that those behind it keep limits which rest on its work.
+func (v quietVenue) checkUntilSigned(specs []*order.Spec) {
+	limits := map[order.ID]wire.Verdict{}
+	for asked := true; asked; {
+		v.verdicts, asked = limits, false
+		v.carry(specs...)
+		for id := range order.ID(len(specs) + 1) {
+			if verdict := v.verdicts[id]; verdict.Gas != 0 && !asked {
+				limits[id], asked = verdict, true
+			}
+		}
+	}
+}
+
+// mine runs a carrier on a state that differs at random from the checked one, and counts the members that succeed with and without their trade.
+func (v quietVenue) mine(tx *wire.Unsigned, data []byte) (traded, cheated int) {
+	onChain := v.evm.Copy()
+	for market := range int64(quietMarkets) {
+		v.setCell(onChain, quietMarkets+market, v.Int64N(2))
+	}
+	for _, m := range tx.Manifest.Members {
+		if v.IntN(2) == 0 {
+			v.setCell(onChain, baseOf(m.Order)+1+v.Int64N(cellsEach-1), 1)
+		}
+	}
+	onChain.Finalise(params.Rules{IsEIP158: true})
+	returned, _, err := runtime.Call(v.guard, data, &runtime.Config{State: onChain, Origin: v.keeper, Time: v.head.Time, GasLimit: tx.Fees.Gas - chain.IntrinsicGas(data)})
+	must.Do(v.t, err)
+	reports := must.Get(must.Get(guards.DecodeCarrier(data)).MemberReports(must.Get(guards.ReportsOfCall(returned))))
+	for i, m := range tx.Manifest.Members {
+		switch {
+		case reports[i].Outcome != guards.Succeeded:
+		case onChain.GetState(v.puppet, cellOfPuppet(baseOf(m.Order)+cellTraded)) == common.Hash{}:
+			cheated++
+		default:
+			traded++
+		}
+	}
+	return traded, cheated
+}
+
+// The lane checks and signs as always, on the guard's own bytecode. The same carriers without their raise show that the venue does cheat.
+func TestNoMemberSucceedsWithoutItsTradeWhateverThoseAheadDoOnChain(t *testing.T) {
+	t.Parallel()
+	var traded, cheatedUnraised, updates int
+	for seed := range uint64(40) {
+		v := quietVenue{newGuardRig(t), rand.New(rand.NewPCG(seed, 0))}
+		v.alter = func(q *chain.Query, a *chain.Answer) {
+			if v.answer(q, a); q.Kind == chain.Fetch {
+				a.Data = []byte("a price")
+			}
+		}
+		v.checkUntilSigned(v.draw())
+		for _, tx := range v.signed {
+			unraised := must.Get(guards.DecodeCarrier(tx.Call.Data))
+			updates += len(unraised.Updates)
+			for i := range unraised.Members {
+				unraised.Members[i].Raisable = false
+			}
+			for range 8 {
+				rightly, wrongly := v.mine(&tx, tx.Call.Data)
+				if traded += rightly; wrongly > 0 {
+					t.Fatalf("seed %d: %d members succeed without their trade, of %+v", seed, wrongly, tx.Manifest.Members)
+				}
+				_, wrongly = v.mine(&tx, must.Get(unraised.Encode()))
+				cheatedUnraised += wrongly
+			}
+		}
+	}
+	if t.Logf("%d traded, and without the raise %d did not", traded, cheatedUnraised); traded < 500 || updates < 20 || cheatedUnraised < 20 {
+		t.Error("too few to show anything")
+	}
+}
+
+func TestACarrierTakesTwoSimulationsAndOneMoreForEachMaxFeeThatCannotPayForTheRaise(t *testing.T) {
+	for _, c := range []struct {
+		layout      guards.Layout
+		maxFee      uint64
+		simulations int
+	}{{guards.Second, 0, 2}, {guards.Second, params.Ether, 2}, {guards.First, params.Ether, 41}} {
+		r := newGuardRig(t)
+		r.deployGuard(c.layout)
+		var specs []*order.Spec
+		for i := range int64(40) {
+			specs = append(specs, with(r.spec(0, "trade", i, 1), payingAtMost(c.maxFee*uint64(i%10/9))))
+		}
+		if signed := r.carry(specs...); len(signed) != len(specs) || len(r.signed) != 1 || r.carried != c.simulations {
+			t.Errorf("%+v: it signed %d in %d carriers, after %d simulations", c, len(signed), len(r.signed), r.carried)
+		}
+	}
+
+	r := newGuardRig(t)
+	tight := with(r.spec(0, "trade", 2, 1), payingAtMost(params.Ether/20_000))
+	heavy := r.spec(2_500_000, "spew", 900_000)
+	r.carry(heavy, tight)
+	if r.expectSigned(r.carry(heavy, tight), 1, 2); r.carried != 3 || r.signed[0].Manifest.Members[1].Raisable {
+		t.Errorf("after %d simulations it signed %+v", r.carried, r.signed[0].Manifest.Members)
+	}
+}
+
+func TestAClusterOfVersion7SendsTheSecondGuardNothingAndTheFirstNoOpener(t *testing.T) {
+	r := newGuardRig(t)
+	at7 := func() []order.ID { return r.hand(&wire.Work{Carriers: []int{1}, Version: 7}, []*order.Spec{r.trade()}) }
+	r.expectSigned(at7())
+	r.expect(1, order.Undecided, wire.OneView, "needs a cluster of version 8")
+	r.deployGuard(guards.First)
+	if r.expectSigned(at7(), 1); r.signed[0].Manifest.Layout != guards.First {
+		t.Errorf("it has layout %d", r.signed[0].Manifest.Layout)
+	}
+	if r.expectSigned(r.carry(r.trade()), 1); r.signed[0].Manifest.Layout != guards.FirstOpened {
+		t.Errorf("at version 8 it has layout %d", r.signed[0].Manifest.Layout)
+	}
+}
