@@ -104,7 +104,7 @@ func Run(ctx context.Context, node *config.Node) error {
 	e.tasks.Go(func() { node.Watch(life, e.reconfigure) })
 
 	defer context.AfterFunc(ctx, e.leave)()
-	err := api.Serve(ctx, api.Deps{Node: node, Store: e.store, Registry: registry, Ready: e.ready, FindTx: e.findTx, Logs: e.logs})
+	err := api.Serve(ctx, api.Deps{Node: node, Store: e.store, Registry: registry, Ready: e.ready, FindTx: e.findTx, Logs: e.logs, Preview: e.preview})
 	e.leave()
 	for deadline := time.Now().Add(handoverTimeout); e.leases() > 0 && time.Now().Before(deadline); {
 		time.Sleep(handoverPoll)

@@ -2,11 +2,15 @@ package executor
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/chain/quota"
 	"github.com/kestrel-perps/kestrel/internal/contracts/resolver"
 	"github.com/kestrel-perps/kestrel/internal/executor/api"
@@ -104,4 +108,46 @@ func (l *chainLink) serve(ctx context.Context, ask *watch.Ask) (result watch.Res
 		result.Block, result.Err = l.BlockOn(ctx, ask.Of, ask.At.Number)
 	}
 	return result
+}
+
+// preview reads what a definition would make of real subjects. It refuses one whose contract or resolver has no code.
+func (e *executor) preview(ctx context.Context, w *order.Watch, known []order.Subject, most int) (order.BlockRef, []wire.Answer, error) {
+	link := e.chains[w.ChainID]
+	if link == nil {
+		return order.BlockRef{}, nil, fmt.Errorf("chain %d is not configured", w.ChainID)
+	}
+	if head, current := link.Current(); current {
+		queries := []chain.Query{{Kind: chain.Codeless, Call: order.Call{To: w.Contract}}, {Kind: chain.Codeless, Call: order.Call{To: w.Resolver}}}
+		for i, answer := range link.Read(ctx, head.BlockRef, queries) {
+			if answer.Status == chain.Answered && !answer.Number.IsZero() {
+				return order.BlockRef{}, nil, fmt.Errorf("%w: the %s %s has no code on chain %d", api.ErrUnfitWatch, [...]string{"contract", "resolver"}[i], queries[i].Call.To, w.ChainID)
+			}
+		}
+	}
+	at, answers, err := watch.Preview(previewSource{ctx, e, link}, w, known, most)
+	if errors.Is(err, watch.ErrNoSubject) {
+		err = fmt.Errorf("%w: %w", api.ErrUnfitWatch, err)
+	}
+	return at, answers, err
+}
+
+type previewSource struct {
+	ctx      context.Context
+	executor *executor
+	link     *chainLink
+}
+
+func (s previewSource) View() watch.View   { return s.link.view() }
+func (s previewSource) Now() time.Duration { return s.executor.now() }
+
+func (s previewSource) Serve(asks []*watch.Ask) ([]watch.Result, error) {
+	results := make([]watch.Result, len(asks))
+	var calls sync.WaitGroup
+	for i, ask := range asks {
+		calls.Go(func() { results[i] = s.link.serve(s.ctx, ask) })
+	}
+	if calls.Wait(); len(asks) == 0 {
+		time.Sleep(watch.Poll)
+	}
+	return results, s.ctx.Err()
 }

@@ -29,6 +29,9 @@ const (
 	misfitShown = time.Minute
 )
 
+// ErrNoSubject means that a definition does not fit its contract's logs.
+var ErrNoSubject = errors.New("a log lacks its subject")
+
 // logs is how far a watch's logs have been read.
 type logs struct {
 	// old reads final blocks, from the cursor on. Once begun, tip reads those that were not final when it began.
@@ -254,7 +257,7 @@ func subjectsOf(w *order.Watch, filter *chain.LogFilter, log *chain.BlockLog) (s
 		if len(subject) == len(event.Subject)*common.HashLength {
 			subjects = append(subjects, order.Subject(subject))
 		} else {
-			err = fmt.Errorf("a log of %s lacks its subject: it has %d indexed arguments and %d words of data", event.Signature, len(log.Topics)-1, len(log.Data)/common.HashLength)
+			err = fmt.Errorf("%w: one of %s has %d indexed arguments and %d words of data", ErrNoSubject, event.Signature, len(log.Topics)-1, len(log.Data)/common.HashLength)
 		}
 	}
 	return subjects, err
