@@ -365,7 +365,7 @@ type Place struct {
 	Ahead uint64 `json:"ahead"`
 	// ETA is when it should be signed. It is left out while that is not known, as in a backlog's first seconds.
 	ETA time.Time `json:"eta,omitzero"`
-	// WaitingFor is "room", "lane", "check", "fees", "policy", "sibling", "source" or "block". Expect others.
+	// WaitingFor is "room", "lane", "check", "fees", "policy", "sibling", "source", "block" or "answer". Expect others.
 	WaitingFor string `json:"waiting_for"`
 }
 

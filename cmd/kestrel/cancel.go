@@ -66,10 +66,15 @@ func (c *cancelCommand) confirm(ctx context.Context, api *client.Client) error {
 	default:
 		fmt.Fprintf(os.Stderr, "kestrel: open orders under %q: %s\n", c.Prefix, count)
 	}
-	if !term.IsTerminal(int(os.Stdin.Fd())) {
+	if !term.IsTerminal(int(os.Stdin.Fd())) || agrees(ctx, "Cancel them all?") {
 		return nil
 	}
-	fmt.Fprint(os.Stderr, "Cancel them all? [y/N] ")
+	return errors.New("nothing was cancelled")
+}
+
+// agrees asks whoever is at the terminal.
+func agrees(ctx context.Context, question string) bool {
+	fmt.Fprint(os.Stderr, question, " [y/N] ")
 	answer := make(chan string, 1)
 	go func() { // An interrupt does not end a read.
 		line, _ := bufio.NewReader(os.Stdin).ReadString('\n')
@@ -77,12 +82,10 @@ func (c *cancelCommand) confirm(ctx context.Context, api *client.Client) error {
 	}()
 	select {
 	case word := <-answer:
-		if word == "y" || word == "yes" {
-			return nil
-		}
+		return word == "y" || word == "yes"
 	case <-ctx.Done():
+		return false
 	}
-	return errors.New("nothing was cancelled")
 }
 
 func (c *cancelCommand) count(ctx context.Context, api *client.Client) (string, error) {

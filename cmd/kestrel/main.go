@@ -32,5 +32,6 @@ func main() {
 		{Name: "submit", Group: cli.GroupOrders, Help: "Submit orders from a JSON file, or one from flags.", Flags: &submitCommand{}},
 		{Name: "token", Group: cli.GroupSetup, Help: "Add, remove or list API tokens. Executors follow the file without a restart.", Flags: &tokenCmd{}},
 		{Name: "upgrade", Group: cli.GroupSetup, Help: "Raise the cluster to this build's version, once every node runs it. Older builds can then never run again.", Flags: &upgradeCmd{}},
+		{Name: "watch", Group: cli.GroupOrders, Help: "Turn a contract's events into orders: add, list, show, change or remove a watch.", Flags: &watchCommand{}},
 	}...))
 }

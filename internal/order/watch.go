@@ -230,6 +230,9 @@ var subjectStates = [SubjectStates]string{"", "armed", "closed", "traded", "outd
 
 func (s SubjectState) String() string { return subjectStates[s%SubjectStates] }
 
+// SubjectStateNames lists them all.
+func SubjectStateNames() []string { return slices.Clone(subjectStates[Armed:]) }
+
 // ParseSubjectState returns zero for an unknown name.
 func ParseSubjectState(name string) SubjectState {
 	return SubjectState(max(slices.Index(subjectStates[:], name), 0))

@@ -217,7 +217,7 @@ export interface Place {
    */
   eta?: Date;
   /**
-   * `waitingFor` is "room", "lane", "check", "fees", "policy", "sibling", "source" or "block". Expect others.
+   * `waitingFor` is "room", "lane", "check", "fees", "policy", "sibling", "source", "block" or "answer". Expect others.
    */
   waitingFor: string;
 }

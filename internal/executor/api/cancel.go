@@ -30,6 +30,9 @@ func (s *server) cancel(x *exchange) *client.Problem {
 	if refusal != nil {
 		return refusal
 	}
+	if reply.Results[0].Status == wire.Forbidden && order.HasWatchTag(key) {
+		return keptForWatches()
+	}
 	a := answerTo(reply.Results[0], unsure)
 	if a.saved != nil && a.saved.CancelledInAdvance() {
 		if doubt != nil {

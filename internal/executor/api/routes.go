@@ -54,6 +54,14 @@ func (s *server) routes() []route {
 		{"PATCH /v1/lanes/{chain_id}/{signer}", s.setLane, tokens.Admin, &l.admin, freeBody, nil},
 		{"POST /v1/lanes/{chain_id}/{signer}/accept", s.acceptNonce, tokens.Admin, &l.admin, freeBody, nil},
 		{"PATCH /v1/chains/{chain_id}", s.setChain, tokens.Admin, &l.admin, freeBody, nil},
+		{"GET /v1/watches", s.watches, tokens.Read, &l.admin, 0, nil},
+		{"GET /v1/watches/{name}", s.watches, tokens.Read, &l.admin, 0, nil},
+		{"GET /v1/watches/{name}/subjects", s.subjects, tokens.Read, &l.pages, 0, []string{"state", "after", "limit"}},
+		{"GET /v1/watches/{name}/subjects/{subject}", s.subject, tokens.Read, &l.pages, 0, nil},
+		{"POST /v1/watches/preview", s.preview, tokens.Admin, &l.pages, maxOrderBody, nil},
+		{"POST /v1/watches/add", s.saveWatch(false), tokens.Admin, &l.admin, maxOrderBody, nil},
+		{"POST /v1/watches/change", s.saveWatch(true), tokens.Admin, &l.admin, maxOrderBody, nil},
+		{"POST /v1/watches/remove", s.removeWatch, tokens.Admin, &l.admin, freeBody, nil},
 	}
 }
 

@@ -140,6 +140,8 @@ func (s *server) save(x *exchange, shard *storeclient.Shard, entries []*entry) {
 			e.answer = answerToPlain(reply.Results[i], e.refusal)
 		case reply.Results[i].Status != wire.Forbidden:
 			e.answer = answerTo(reply.Results[i], unsure)
+		case e.refusal == nil && order.HasWatchTag(e.spec.Key):
+			e.refusal = keptForWatches()
 		case e.refusal != nil && s.Node.Current() == cluster && s.Node.SharesPolicy(shard.Number, e.spec): // The refusal stands.
 		case unsure:
 			e.refusal = outcomeUnknown()

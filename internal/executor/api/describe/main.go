@@ -24,15 +24,17 @@ var (
 	inputs = []any{
 		client.BatchInput{}, client.CancelInput{}, client.Settings{},
 		client.AcceptInput{}, client.FenceInput{}, client.AdoptInput{}, client.DismissInput{}, client.ResumeInput{}, client.ReleaseInput{},
+		client.PreviewInput{}, client.RemoveInput{},
 	}
 	replies = []any{
 		client.BatchReply{}, client.OrderPage{}, client.Position{}, client.CancelSummary{}, client.Event{}, client.JournalPage{},
 		client.LaneList{}, client.Status{}, client.Recovery{}, client.OutsidePage{}, client.Resolutions{},
+		client.WatchList{}, client.SubjectPage{}, client.SubjectRuns{}, client.Preview{},
 	}
 )
 
 // inputNames name the schemas of types that replies use too, where other fields are required.
-var inputNames = map[string]string{"Request": "OrderInput", "Condition": "ConditionInput", "Settings": "SettingsInput", "Feed": "FeedInput"}
+var inputNames = map[string]string{"Request": "OrderInput", "Condition": "ConditionInput", "Settings": "SettingsInput", "Feed": "FeedInput", "WatchDefinition": "WatchInput"}
 
 func main() {
 	if err := run(); err != nil {

@@ -1,0 +1,212 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/holiman/uint256"
+
+	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/node/storeclient"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+const (
+	// A preview resolves previewNewest subjects from the logs, and up to previewTraded of each shard's that have traded.
+	previewNewest, previewTraded = 20, 500
+	previewTimeout               = 7 * time.Second
+)
+
+var previewRule = ruleFor[client.PreviewInput]("PreviewInput")
+
+func subjectOf(watch string, view *wire.SubjectView) client.Subject {
+	s := client.Subject{
+		Subject: view.Subject.String(), State: view.State.String(), Detail: view.Detail, SinceBlock: view.Block,
+		Version: client.Amount(new(uint256.Int).SetBytes32(view.Version[:]).Dec()),
+	}
+	if view.Until != 0 {
+		s.Until = view.Until.Std()
+	}
+	if view.Runs != 0 {
+		s.LastRun = order.RunKey(watch, view.Subject, view.Runs)
+	}
+	return s
+}
+
+func (s *server) query(x *exchange, shard *storeclient.Shard, q wire.WatchQuery) (*wire.Reply, *client.Problem) {
+	return s.askOfWatch(shard, q.Name, func() (*wire.Reply, *client.Problem) {
+		return read(x.request.Context(), shard, wire.Request{Subjects: &q, By: x.reader()})
+	})
+}
+
+// queryAll returns each shard's reply to its own query.
+func (s *server) queryAll(x *exchange, q func(shard int) wire.WatchQuery) ([]*wire.Reply, *client.Problem) {
+	replies := make([]*wire.Reply, len(s.Store.Shards))
+	return replies, cmp.Or(onEach(s.Store.Shards, func(shard *storeclient.Shard) (refusal *client.Problem) {
+		replies[shard.Number], refusal = s.query(x, shard, q(shard.Number))
+		return refusal
+	})...)
+}
+
+func parseSubject(field, text string) (order.Subject, *client.Problem) {
+	subject, err := order.ParseSubject(text)
+	if err != nil {
+		return "", fieldProblem(client.CodeInvalidField, field, "%v", err)
+	}
+	return subject, nil
+}
+
+func (s *server) subject(x *exchange) *client.Problem {
+	name := x.request.PathValue("name")
+	subject, refusal := parseSubject("subject", x.request.PathValue("subject"))
+	if refusal != nil {
+		return refusal
+	}
+	reply, refusal := s.query(x, s.Store.Owner(order.RunPrefix(name, subject)), wire.WatchQuery{Name: name, Subject: subject})
+	if refusal != nil {
+		return refusal
+	} else if len(reply.Subjects) == 0 {
+		return problem(client.CodeNotFound, "the watch %s has no subject %s: no log that it has read names that, or it has been closed for a day", name, subject)
+	}
+	sendList(x, "runs", reply.Page(), appendOrder, `,"subject":`+string(appendValue(nil, subjectOf(name, &reply.Subjects[0]))))
+	return nil
+}
+
+// subjects merges the shards' pages, as far as all of them reach.
+func (s *server) subjects(x *exchange) *client.Problem {
+	q := wire.WatchQuery{Name: x.request.PathValue("name"), State: order.ParseSubjectState(x.query.Get("state"))}
+	var refusal, badAfter *client.Problem
+	if q.Limit, refusal = x.pageSize(); x.query.Has("after") {
+		q.After, badAfter = parseSubject("after", x.query.Get("after"))
+	}
+	if x.query.Has("state") && q.State == 0 {
+		return fieldProblem(client.CodeInvalidField, "state", "must be one of %s", strings.Join(order.SubjectStateNames(), ", "))
+	} else if refusal = cmp.Or(refusal, badAfter); refusal != nil {
+		return refusal
+	}
+	replies, refusal := s.queryAll(x, func(int) wire.WatchQuery { return q })
+	if refusal != nil {
+		return refusal
+	}
+	var views []wire.SubjectView
+	var last order.Subject
+	for _, reply := range replies {
+		if views = append(views, reply.Subjects...); reply.More {
+			last = min(cmp.Or(last, order.Subject(reply.Last)), order.Subject(reply.Last))
+		}
+	}
+	views = slices.DeleteFunc(views, func(view wire.SubjectView) bool { return last != "" && view.Subject > last })
+	slices.SortFunc(views, func(a, b wire.SubjectView) int { return cmp.Compare(a.Subject, b.Subject) })
+	if len(views) > q.Limit {
+		views, last = views[:q.Limit], views[q.Limit-1].Subject
+	}
+	x.sendValue(client.SubjectPage{Subjects: convertEach(views, func(view *wire.SubjectView) client.Subject { return subjectOf(q.Name, view) }), Next: last.String()})
+	return nil
+}
+
+// tradedSubjects returns some of a watch's subjects that have traded, and how many others have.
+func (s *server) tradedSubjects(x *exchange, name string) (traded []order.Subject, others int, refusal *client.Problem) {
+	overviews, refusals := awaitOverviews(x.request.Context(), s.Store.Shards)
+	for _, w := range watchesOf(overviews) {
+		if w.Definition.Name == name {
+			others = w.Subjects.Traded
+		}
+	}
+	if refusal = cmp.Or(refusals...); refusal != nil || others == 0 {
+		return nil, 0, refusal
+	}
+	for _, shard := range s.Store.Shards {
+		for q := (wire.WatchQuery{Name: name, State: order.Traded, Limit: previewTraded}); q.Limit > 0; {
+			reply, refusal := s.query(x, shard, q)
+			if refusal != nil {
+				return nil, 0, refusal
+			}
+			for _, view := range reply.Subjects {
+				traded = append(traded, view.Subject)
+			}
+			if q.After, q.Limit = order.Subject(reply.Last), q.Limit-len(reply.Subjects); !reply.More {
+				break
+			}
+		}
+	}
+	return traded, max(others-len(traded), 0), nil
+}
+
+// preview resolves real subjects under a definition, and has their shards say what they would make of the answers.
+func (s *server) preview(x *exchange) *client.Problem {
+	input, refusal := decode[client.PreviewInput](x.body, previewRule)
+	if refusal != nil {
+		return refusal
+	}
+	w, refusal := s.watchOf(&input.Definition)
+	if refusal != nil {
+		return refusal
+	}
+	suppose := func(answers []wire.Answer) ([]*wire.Reply, *client.Problem) {
+		return s.queryAll(x, func(int) wire.WatchQuery {
+			return wire.WatchQuery{Name: w.Name, Change: &wire.WatchChange{Name: w.Name, To: w, Replaces: input.Change}, Suppose: answers}
+		})
+	}
+	if _, refusal := suppose(nil); refusal != nil {
+		return refusal
+	}
+	traded, unexamined, refusal := s.tradedSubjects(x, w.Name)
+	if refusal != nil {
+		return refusal
+	}
+	ctx, cancel := context.WithTimeout(x.request.Context(), previewTimeout)
+	defer cancel()
+	at, answers, err := s.Preview(ctx, w, traded, previewNewest)
+	if errors.Is(err, ErrUnfitWatch) {
+		return problem(client.CodeInvalidField, "%v", err)
+	} else if err != nil {
+		return problem(client.CodeUnavailable, "chain %d gives no preview: %v", w.ChainID, err)
+	}
+	VetAnswers(s.Node.Current(), w, answers)
+	views := map[order.Subject]wire.SubjectView{}
+	for part := range slices.Chunk(answers, previewNewest) {
+		replies, refusal := suppose(part)
+		if refusal != nil {
+			return refusal
+		}
+		for _, reply := range replies {
+			for _, view := range reply.Subjects {
+				views[view.Subject] = view
+			}
+		}
+	}
+	x.send(http.StatusOK, jsonType, func(b []byte) []byte { return appendPreview(b, w.Name, at.Number, unexamined, answers, views) })
+	return nil
+}
+
+// appendPreview writes a client.Preview.
+func appendPreview(b []byte, watch string, block uint64, unexamined int, answers []wire.Answer, views map[order.Subject]wire.SubjectView) []byte {
+	o := object(b)
+	o.open()
+	o.number("block", block)
+	o.number("unexamined", uint64(unexamined))
+	o.raw("subjects", "[")
+	for i, a := range answers {
+		view := views[a.Subject]
+		o = separate(o, i)
+		o.open()
+		o = appendValue(o.name("subject"), subjectOf(watch, &view))
+		if view.Was == order.Traded && a.Kind == wire.OwesOrder && view.State != order.Traded {
+			o.raw("trades_again", "true")
+		}
+		if a.Kind == wire.OwesOrder {
+			o.raw("order", "{")
+			o.text("key", order.RunKey(watch, a.Subject, view.Runs+1))
+			o.spec(a.Spec)
+			o.close()
+		}
+		o.close()
+	}
+	return append(o, "]}"...)
+}
