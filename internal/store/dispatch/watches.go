@@ -203,6 +203,7 @@ func (l *Leader) hearAnswer(w *watchState, a *wire.Answer, report *wire.Resolved
 	plan := l.ledger.Plan(w.Watch, report.At, a, l.now.Wall)
 	if plan.Action != subject.None && l.room(a.Spec, ledger.WatchToken(w.name())) != 0 {
 		a.NoRoom = true
+		w.retryForRoom(a.Subject, l.now.Wall)
 		plan = l.ledger.Plan(w.Watch, report.At, a, l.now.Wall)
 	}
 	// The ledger does not yet show what an answer that is on its way will do.

@@ -153,10 +153,19 @@ func (w *watchState) reviewRests(world subject.World, now time.Duration) {
 	})
 }
 
+// retryForRoom spares a few subjects the wait for the slow round, since a full queue soon has room again.
+func (w *watchState) retryForRoom(s order.Subject, now order.Time) {
+	if w.pauses.Len() < walkWindow {
+		w.pauses.Set(pause{now.Add(unarmedRetry), s})
+	}
+}
+
 func (w *watchState) endPauses(now order.Time) {
 	for next, ok := w.pauses.Min(); ok && next.until <= now; next, ok = w.pauses.Min() {
 		w.pauses.Delete(next)
-		w.ask(wire.Due{Subject: next.subject, Urgent: true})
+		if record := w.Subject(next.subject); record != nil && record.State != order.Armed {
+			w.ask(wire.Due{Subject: next.subject, Urgent: record.State == order.Cooling})
+		}
 	}
 }
 

@@ -120,7 +120,11 @@ func (l *Leader) oneSubject(w *ledger.Watch, s order.Subject) *wire.Reply {
 		return reply
 	}
 	reply.Subjects = []wire.SubjectView{subjectView(s, record)}
-	for number := record.Runs; number > 0 && number+runsShown > record.Runs; number-- {
+	last := record.Runs
+	for last < record.Runs+ledger.MaxPage && l.ledger.Order(order.RunKey(w.Watch.Name, s, last+1)) != nil { // It was forgotten, and has had no run since.
+		last++
+	}
+	for number := last; number > 0 && number+runsShown > last; number-- {
 		if o := l.ledger.Order(order.RunKey(w.Watch.Name, s, number)); o != nil {
 			reply.Orders = append(reply.Orders, shown(o))
 		}

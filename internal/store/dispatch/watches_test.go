@@ -248,3 +248,31 @@ func TestAWatchWarnsOfBadAnswersAndOfASilentFollower(t *testing.T) {
 		t.Errorf("the watch is %+v, and the warnings are %v", view, s.Warnings())
 	}
 }
+
+func TestASubjectThatFindsTheShardFullIsAskedForAgainSoon(t *testing.T) {
+	s := newWatchedShard(t)
+	s.diskFull = true
+	s.resolve(owed(trader, "a", nil))
+	s.diskFull = false
+	s.expectDue(6*time.Second, false)
+	if state := s.ledger.Watch(stops.Name).Subject(trader).State; state != order.Crowded {
+		t.Errorf("it is %s", state)
+	}
+	s.resolve(owed(trader, "a", nil))
+	s.expectHanded(itsRun)
+}
+
+func TestASubjectShowsItsRunsFromBeforeItsWatchWasRemoved(t *testing.T) {
+	s := newWatchedShard(t)
+	s.resolve(stopOn("a"))
+	s.wait(100 * time.Millisecond)
+	s.request(wire.Request{Watch: &wire.WatchChange{Name: stops.Name}})
+	s.wait(100 * time.Millisecond)
+	s.request(wire.Request{Watch: &wire.WatchChange{Name: stops.Name, To: stops}})
+	s.wait(100 * time.Millisecond)
+	s.resolve(nothing)
+	s.wait(100 * time.Millisecond)
+	if runs := s.answer(t, wire.Request{Subjects: &wire.WatchQuery{Name: stops.Name, Subject: trader}}).Page(); len(runs) != 1 || runs[0].State != order.Failed {
+		t.Errorf("its runs are %+v", runs)
+	}
+}

@@ -173,7 +173,7 @@ func (l *Ledger) changeWatch(change *wire.WatchChange) error {
 		l.watches.byName.Set(to.Name, w)
 	case to == nil:
 		w.Removing = true
-	case to.Equal(w.Watch):
+	case to.Equal(w.Watch) && (w.Dropped == 0 || !change.Replaces):
 		return nil
 	case !to.ReadsAs(w.Watch) || w.Dropped > 0:
 		w.Watch, w.Next, w.Dropped = to, to.FromBlock, 0
