@@ -11,6 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/kestrel-perps/kestrel/internal/lab/devnet"
+	"github.com/kestrel-perps/kestrel/internal/lab/stops"
 	"github.com/kestrel-perps/kestrel/internal/node/config"
 )
 
@@ -25,6 +26,7 @@ type devCmd struct {
 	Guard    bool             `help:"Send every allowed contract's orders through a guard, and batch the toy exchange's. With --rpc the guard is deployed once guard_owner in cluster.json has funds."`
 	Treasury bool             `help:"Add a treasury key, which tops up every other key to 5 coins once it has under 2, up to 100 a day."`
 	Private  bool             `help:"Give each simulated chain two private relays, and send calls only to those."`
+	Watch    bool             `help:"Give each simulated chain a toy venue that keeps its stop orders on chain, and watch it on the first."`
 	policyFlags
 }
 
@@ -38,11 +40,16 @@ func (c *devCmd) Run(ctx context.Context) error {
 	}
 	options.Models, options.Confirmations, options.KeyURIs, options.Guard = c.Models, c.Confirmations, c.KeyURI, c.Guard
 	options.Treasury = c.Treasury
-	options.Private = c.Private
+	options.Private, options.Stops = c.Private, c.Watch
 	for _, address := range c.Allow {
 		options.Allow = append(options.Allow, common.Address(address))
 	}
 	cluster, err := devnet.Start(ctx, options)
+	if err == nil && c.Watch {
+		if err = cluster.WatchStops(ctx); err != nil {
+			_ = cluster.Stop() // The first error is the cause.
+		}
+	}
 	if errors.Is(err, context.Canceled) {
 		return nil // Asked to stop, and did.
 	}
@@ -72,6 +79,9 @@ func (c *devCmd) welcome(cluster *devnet.Cluster) {
 		len(cluster.Names(devnet.RoleSigner)), len(info.API), len(info.Addresses), strings.Join(chains, ", "))
 	fmt.Printf("  API       %s\n  Web page  %[1]s/ui/\n  Token     \"token\" in %s\n  Config    %s\n  Logs      %s\n\n",
 		info.API[0], filepath.Join(c.Dir, "cluster.json"), info.Config, filepath.Join(c.Dir, "logs"))
+	if c.Watch {
+		fmt.Printf("The watch %q keeps the stops of %s on chain %s.\n\n", devnet.StopsWatch, stops.Venue, chains[0])
+	}
 	if len(cluster.Names(devnet.RoleChain)) == 0 {
 		fmt.Println("Fund these addresses on each chain:")
 		for _, address := range info.Addresses {
