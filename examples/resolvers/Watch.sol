@@ -2,7 +2,7 @@
 pragma solidity ^0.8.4;
 
 // What a watch's resolver imports. The fields are those of an order, and one that is zero is left out.
-// docs/orders.md says what each means.
+// docs/watches.md has the rules, and docs/orders.md what each field means.
 
 /// `None` is only for a trigger, and means that the order has none.
 enum Op {
