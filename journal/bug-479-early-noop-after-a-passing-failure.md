@@ -94,3 +94,10 @@ Plain calls behind them wait too, and keep their tries. New orders go to other l
 
 **Test.** `TestAStopWhoseTriggerIsFalseKeepsItsTryForAsLongAsAnyCall` has the seven stories and the traced one.
 The 22 tries of the long soak were never traced, so only another soak can show that they had this cause. The judge's doubts around a restore are not touched by this.
+
+## The soak after that
+
+The same seed ran for ten minutes at 60f79470, from 713c57ee, at 1,500 orders a second on four cores. Of 831,408 orders, through 189 faults, none was lost or doubled, and the longest gap was 50 s. The audit was clean.
+
+**The judge failed it as run,** for six stops that got a no-op after 5 s. All six ended 14 s into the rolling upgrade, which took 29 s, and only the release has that rule. The judge had just been made to refuse it from any build.
+It now allows the release its own 5 s until the upgrade ends, as it did before, and the same record passes. The doubts around the restore did not recur, at half the rate, so they are not explained.

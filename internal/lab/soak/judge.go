@@ -23,6 +23,8 @@ const (
 	blockedFor = 23 * time.Second
 	// deadline is that time for any call, whatever has kept it.
 	deadline = 38 * time.Second
+	// releaseUnfiredFor is that time in the last release's manual, for a stop whose trigger is false again. It holds until the upgrade ends.
+	releaseUnfiredFor = 5 * time.Second
 
 	// clockSlack is how far the stores' agreed time may be from the true one.
 	clockSlack = 20 * time.Millisecond
@@ -507,11 +509,12 @@ func (c *court) keptBack(o *Order, t *tx) bool {
 	signed, replaced := c.signed[t.slot], c.noops[t.slot]
 	checked := c.blocks[c.Journal[t.hash].CheckedBlock]
 	unfired := checked != nil && c.canonical[checked.Number] != checked || replaced-signed > int64(firedFor-2*time.Second)
+	if o.isStop() && unfired {
+		byRelease := c.faulted(replaced, math.MaxInt64, func(f Fault) bool { return f.Name == upgrading })
+		return c.blocked(t) || byRelease && c.held(t) >= releaseUnfiredFor
+	}
 	if !c.blocked(t) {
 		return false
-	}
-	if o.isStop() && unfired {
-		return true
 	}
 	failedCheck := c.lapsed(o, signed, replaced) || o.Kind == pulled && c.outlivedPrice(t)
 	for pair := o.N / 2 % traders; 2*pair+1 < len(c.stories) && failedCheck; pair += traders {
