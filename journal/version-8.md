@@ -25,12 +25,12 @@ Version 8 may change until its release. A field enters the code only with the ru
 | [Halving](halving.md) | Nothing | `Op.Oversized` |
 | [A given-up try's verdict](bug-561-a-lost-verdict.md) | `Seat.Ends`, set sooner | None |
 | [A refused order's 30 s](bug-591-elections-prolong-a-refused-order.md) | `LastCheck.RefusedSince` | `Ruling.RefusedSince` |
+| [Conditions that the venue enforces](enforced-conditions.md) | `Condition.Enforced`, which is part of the order's content, and `Manifest.EnforcedReading`. `Record.Condition` counts among those that were carried. | `Manifest.EnforcedGas` |
 
 ## Planned
 
 | Rule | Stored | Operation |
 |---|---|---|
-| Conditions that the venue enforces | `Condition.Enforced`. It is part of the order's content, so a repeat without it conflicts. | None. `Manifest.Carrier` leaves the condition out, and `Record.Condition` still counts among all of the order's. |
 | Blocked stops | `LastCheck.Blocked`: since when, and by which condition or that the call reverts. The state stays `Waiting`. The index of second triggers is rebuilt from the orders, like that of the first. | A `Ruling` blocks. A second ruling of the same kind changes nothing, and is not proposed. `Observation.Readings` wakes by a condition, and `Op.Wake` all of one kind of revert. |
 | One member's trouble | `Seat.Excused` exists. The halving of company is counted from `Tries`. | None |
 | An order's story | `Order.Story`: first firing (time, block, value), failed checks, inclusion time, time waited by cause, and when a suspended check first passed. | `fire` and the inclusion write their parts. The leader's waits go with `Journal` and `Ruling`. |

@@ -102,7 +102,7 @@ func (s *Spec) Meaning(outcome contracts.Outcome, condition int) contracts.Outco
 	if s.Trigger != nil {
 		own++
 	}
-	if outcome == contracts.ConditionFalse && condition == own {
+	if outcome == contracts.ConditionFalse && s.Place(condition, false) == own {
 		return contracts.PrerequisiteUnmet
 	}
 	return outcome
@@ -156,20 +156,27 @@ var accepted = map[Op]contracts.Accepts{
 	Gt: contracts.Greater, Gte: contracts.Greater | contracts.Equal,
 }
 
+// appendViews leaves out the conditions that the venue enforces.
 func (m *Manifest) appendViews(views []contracts.Condition, conditions ...Condition) []contracts.Condition {
 	views = slices.Grow(views, len(conditions))
 	for i := range conditions {
-		c := &conditions[i]
-		view := contracts.Condition{
-			Call: contracts.Call{To: c.Probe.To, Gas: uint64(cmp.Or(c.Probe.ViewGas, m.ViewGas)), Data: c.Probe.Data, Tail: m.Bytes(c.Probe.Append)},
-			Word: c.Probe.Word, Accepts: accepted[c.Op], Bound: c.Value,
+		if c := &conditions[i]; !c.Enforced {
+			views = append(views, m.view(c, m.ViewGas))
 		}
-		if c.Signed {
-			view.Accepts |= contracts.Signed
-		}
-		views = append(views, view)
 	}
 	return views
+}
+
+// view returns a condition as the guard reads it, with an allowance for the case that it states none.
+func (m *Manifest) view(c *Condition, allowance uint32) contracts.Condition {
+	view := contracts.Condition{
+		Call: contracts.Call{To: c.Probe.To, Gas: uint64(cmp.Or(c.Probe.ViewGas, allowance)), Data: c.Probe.Data, Tail: m.Bytes(c.Probe.Append)},
+		Word: c.Probe.Word, Accepts: accepted[c.Op], Bound: c.Value,
+	}
+	if c.Signed {
+		view.Accepts |= contracts.Signed
+	}
+	return view
 }
 
 // MemberMark returns the mark of an order's try in the carrier that has a slot. It is the one that a plain call would have there.

@@ -51,6 +51,8 @@ func (s *Spec) IsTombstone() bool { return s.ChainID == 0 }
 // NeedsVersion returns the oldest version that can hold the spec, and a field that earlier ones lack.
 func (s *Spec) NeedsVersion() (version uint8, field string) {
 	switch {
+	case s.Enforces():
+		return 8, "enforced"
 	case len(s.Postconditions) > 0:
 		return 6, "postconditions"
 	case s.HasView():
@@ -83,11 +85,11 @@ func (s *Spec) Plain() *Spec {
 	plain.Guarded, plain.Updated, plain.RetriesByDefault, plain.CountsOverhead = false, nil, false, false
 	plain.Preconditions = slices.Clone(s.Preconditions)
 	for i := range plain.Preconditions {
-		plain.Preconditions[i].Probe.Append, plain.Preconditions[i].Probe.ViewGas = nil, 0
+		plain.Preconditions[i].Probe.Append, plain.Preconditions[i].Probe.ViewGas, plain.Preconditions[i].Enforced = nil, 0, false
 	}
 	if s.Trigger != nil {
 		plain.Trigger = new(*s.Trigger)
-		plain.Trigger.Probe.Append, plain.Trigger.Probe.ViewGas = nil, 0
+		plain.Trigger.Probe.Append, plain.Trigger.Probe.ViewGas, plain.Trigger.Enforced = nil, 0, false
 	}
 	return &plain
 }

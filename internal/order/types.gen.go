@@ -1190,8 +1190,8 @@ func (z *Change) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Condition) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Probe.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Probe")
@@ -1204,6 +1204,7 @@ func (z *Condition) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Value")
 		return
 	}
+	o = msgp.AppendBool(o, z.Enforced)
 	return
 }
 
@@ -1252,6 +1253,14 @@ func (z *Condition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Enforced, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Enforced")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1266,7 +1275,7 @@ func (z *Condition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Condition) Msgsize() (s int) {
-	s = 1 + z.Probe.Msgsize() + msgp.Uint8Size + msgp.BoolSize + (*packedAmount)(&z.Value).Msgsize()
+	s = 1 + z.Probe.Msgsize() + msgp.Uint8Size + msgp.BoolSize + (*packedAmount)(&z.Value).Msgsize() + msgp.BoolSize
 	return
 }
 
@@ -3107,8 +3116,8 @@ func (z *LastCheck) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Manifest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o, err = (*packedAddress)(&z.Guard).MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Guard")
@@ -3140,6 +3149,8 @@ func (z *Manifest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint8(o, uint8(z.Layout))
 	o = msgp.AppendUint64(o, z.Raise)
+	o = msgp.AppendUint32(o, z.EnforcedGas)
+	o = msgp.AppendBytes(o, z.EnforcedReading)
 	return
 }
 
@@ -3254,6 +3265,22 @@ func (z *Manifest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.EnforcedGas, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "EnforcedGas")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.EnforcedReading, bts, err = msgp.ReadBytesBytes(bts, z.EnforcedReading)
+		if err != nil {
+			err = msgp.WrapError(err, "EnforcedReading")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3276,7 +3303,7 @@ func (z *Manifest) Msgsize() (s int) {
 	for za0002 := range z.Supplies {
 		s += z.Supplies[za0002].Msgsize()
 	}
-	s += msgp.Uint8Size + msgp.Uint64Size
+	s += msgp.Uint8Size + msgp.Uint64Size + msgp.Uint32Size + msgp.BytesPrefixSize + len(z.EnforcedReading)
 	return
 }
 

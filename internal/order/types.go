@@ -144,6 +144,8 @@ type Condition struct {
 	Op     Op
 	Signed bool
 	Value  uint256.Int
+	// Enforced is the client's word that the call reverts whenever this is false, so no carrier holds it. No postcondition has it. It counts from version 8.
+	Enforced bool
 }
 
 // Op is a comparison.
@@ -338,6 +340,10 @@ type Manifest struct {
 	// Layout and Raise are those of the contracts.Carrier. Both are zero before version 8.
 	Layout contracts.Layout
 	Raise  uint64
+	// EnforcedGas is the allowance of each enforced condition that states none. The ledger keeps only EnforcedReading, which it makes
+	// by ReadingData, for the checks before fee bumps.
+	EnforcedGas     uint32
+	EnforcedReading []byte
 }
 
 // Supply is a feed's bytes, as one carrier takes them.
@@ -419,7 +425,7 @@ type Overhead struct {
 // Record is what a guard logged of one member.
 type Record struct {
 	Outcome contracts.Outcome
-	// Condition is the place of the one that stopped it: among the trigger and then the preconditions, or among the postconditions.
+	// Condition is the place of the one that stopped it: among the carried trigger and preconditions, or among the postconditions.
 	Condition int
 	// Its call's logs are so many of the receipt's, from place FirstLog on.
 	FirstLog, Logs int

@@ -76,6 +76,7 @@ func (p *Plan) Carrier(terms *Carriage, signer common.Address, riders []*Rider) 
 		}
 		c.alone[i] = seat{run, 0}
 	}
+	p.readEnforced(terms, signer, riders, c.checks)
 	if len(riders) == 1 {
 		c.squeezes = p.squeezes(terms, signer, riders[0])
 	}
@@ -145,6 +146,8 @@ func (c *CarrierCheck) Passages(answers []chain.Answer) []Passage {
 		p.updateGas = at.updateGas(&answers[at.query])
 		// The first member has nobody to blame, and so always gets a verdict.
 		p.Unreached = i > 0 && (at.unreached(&answers[at.query]) || p.Result.Passed && seat{c.limited, i}.unreached(&answers[c.limited.query]))
+		unreached, unanswered := c.checks[i].readingFell(answers)
+		p.Unreached, p.Shared = p.Unreached || unreached, p.Shared || unanswered
 		before += p.Uses
 	}
 	c.terms.boundRaises(passages)
@@ -204,9 +207,10 @@ func (c *CarrierCheck) size(p *Passage, place int, answers []chain.Answer) {
 // CrossCheckAlone is CrossCheck for a guarded order. It rides alone, so that no other member can be the cause. Its call comes
 // from the guard whichever keeper signs, so no other address is tried.
 func (p *Plan) CrossCheckAlone(terms *Carriage, signer common.Address, r *Rider) CrossCheck {
-	alone := p.member(r.Spec, nil, seat{p.simulate(terms, signer, []*Rider{r}, true), 0})
-	alone.view = p.runView(terms, signer, r)
-	return CrossCheck{check: alone, moved: p.moved(r.Spec, signer), estimate: -1}
+	alone := []Check{p.member(r.Spec, nil, seat{p.simulate(terms, signer, []*Rider{r}, true), 0})}
+	alone[0].view = p.runView(terms, signer, r)
+	p.readEnforced(terms, signer, []*Rider{r}, alone)
+	return CrossCheck{check: alone[0], moved: p.moved(r.Spec, signer), estimate: -1}
 }
 
 // Unboarded is the result for an order that Board has refused. No outage is the cause.

@@ -57,6 +57,8 @@ type Rider struct {
 	*wire.Item
 	// member has the gas limit that is given or to be tried.
 	member contracts.Member
+	// enforced are the conditions that it leaves to the venue.
+	enforced []contracts.Condition
 	// most is all the gas that its call could have.
 	most uint64
 	// supplies are those of its feeds.
@@ -79,7 +81,7 @@ func (c *Carriage) Board(item *wire.Item) (*Rider, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.member, r.supplies = alone.Members[0], manifest.SuppliesOf(item.Spec)
+	r.member, r.enforced, r.supplies = alone.Members[0], manifest.EnforcedViews(item.Spec), manifest.SuppliesOf(item.Spec)
 	spare := c.Cap - min(c.need([]Passage{{Rider: r}}), c.Cap)
 	if item.Spec.GasLimit == 0 { // Its trial asks for all that is spare, after its updates and its conditions.
 		spare -= min(r.updateLimits()+r.furtherViews(), spare/2)

@@ -22,6 +22,8 @@ type simulation struct {
 	riders  []*Rider
 	// updates has the records of those in each answer.
 	updates map[*chain.Answer][]contracts.Report
+	// isReading means that it only reads enforced conditions.
+	isReading bool
 }
 
 // reports returns the members' records in an answer, and then those in each of its voices. It returns nil if any is missing.
@@ -83,14 +85,15 @@ func (s seat) result(spec *order.Spec, view *viewRun, answers func(at int) *chai
 	answer := answers(s.query)
 	all := s.reports(answer)
 	switch {
-	case all == nil:
+	case all == nil || s.place >= len(all[0]):
 		return unknown("its carrier could not be simulated: %s", cmp.Or(answer.Detail, contracts.ErrMalformed.Error()))
 	case s.unreached(answer):
 		return Unfit(answer, tooLittleGas)
 	}
-	report := &all[0][s.place]
-	report.Outcome = spec.Meaning(report.Outcome, report.Index)
+	report := s.meaning(spec, all[0][s.place])
 	switch {
+	case s.isReading && report.Outcome == contracts.Refused:
+		return Result{Passed: true}
 	case report.Outcome == contracts.Succeeded, report.Outcome == contracts.Reverted && spec.SkipSimulate && spec.GasLimit != 0:
 		cheapest := slices.MinFunc(all, func(a, b []contracts.Report) int { return cmp.Compare(a[s.place].GasUsed, b[s.place].GasUsed) })
 		return Result{Passed: true, Gas: spec.GasLimit, LeastGas: cheapest[s.place].GasUsed}
@@ -110,6 +113,17 @@ func (s seat) result(spec *order.Spec, view *viewRun, answers func(at int) *chai
 		result.TriggerFalse = condition == spec.Trigger && result.Failure.Reason != order.Undecided
 	}
 	return s.riders[s.place].withSource(result, report)
+}
+
+// meaning returns a record as if the member had had all of its order's conditions, and no others.
+func (s seat) meaning(spec *order.Spec, report contracts.Report) *contracts.Report {
+	if !s.isReading {
+		report.Outcome = spec.Meaning(report.Outcome, report.Index)
+	}
+	if report.Outcome == contracts.ConditionFalse || report.Outcome == contracts.ConditionUnread {
+		report.Index = spec.Place(report.Index, s.isReading)
+	}
+	return &report
 }
 
 const (

@@ -24,11 +24,11 @@ type viewRun struct {
 
 // runView adds the run of the view that a rider's last check left unread, or returns nil if there is none.
 func (p *Plan) runView(terms *Carriage, signer common.Address, r *Rider) *viewRun {
-	conditions := r.member.Conditions
-	if !r.Tickets.Second.IsZero() { // The last is not the client's.
-		conditions = conditions[:len(conditions)-1]
+	if r.Unread < 1 {
+		return nil
 	}
-	if r.Unread < 1 || r.Unread > len(conditions)+len(r.member.Postconditions) {
+	conditions := r.views()
+	if r.Unread > len(conditions)+len(r.member.Postconditions) {
 		return nil
 	}
 	s := &simulation{carrier: contracts.Carrier{Layout: terms.Manifest.Layout, Reserve: terms.Manifest.Reserve}}

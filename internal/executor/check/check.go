@@ -117,6 +117,9 @@ type Check struct {
 	// seat is set for a member of a carrier. run is then the carrier's, and stands for its conditions too.
 	seat *seat
 	view *viewRun
+	// enforced is that member's seat in its carrier's reading, if it has one. signed is set for a whole carrier, whose run is then its reading.
+	enforced *seat
+	signed   *simulation
 }
 
 // Order adds the reads that check an order as sent by signer. If gas is zero, it is estimated. The
@@ -179,7 +182,9 @@ type Result struct {
 	Failure order.Failure
 	// TriggerFalse means that it is the trigger that no longer holds, as after a brief move in price.
 	TriggerFalse bool
-	Support      wire.Support
+	// EnforcedFalse means that a signed carrier has a member whose enforced condition does not hold.
+	EnforcedFalse bool
+	Support       wire.Support
 	// Alone means that some of it rests on one endpoint, where min_endpoints asks for two.
 	Alone bool
 	// Agreed, unless zero, is the earlier block on which a pass rests, since no second endpoint had the one that was asked about.
@@ -292,7 +297,10 @@ func (c *Check) result(answer func(at int) *chain.Answer) Result {
 		}
 	}
 	if c.seat != nil {
-		return c.seat.result(c.spec, c.view, answer)
+		return c.memberResult(answer)
+	}
+	if c.signed != nil {
+		return c.signedResult(answer(c.run))
 	}
 	result := Result{Passed: true, Gas: c.gas}
 	conditions := c.reads[len(c.after):]

@@ -29,6 +29,9 @@ func (c *cargo) add(r *Rider) (fresh []order.Supply) {
 	for feed := range r.Spec.Feeds() {
 		c.bytes -= len(r.supply(&feed).Data)
 	}
+	for i := range r.enforced { // The member's size never had these.
+		c.bytes += len(r.enforced[i].Tail)
+	}
 	for _, supply := range r.supplies {
 		if slices.Contains(c.feeds, supply.Feed) {
 			continue

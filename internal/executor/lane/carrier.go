@@ -53,6 +53,7 @@ func (l *Lane) carriage(head *chain.Head) *check.Carriage {
 		Until:   l.chainTime(head) + uint64(max(carrierLife, carrierBlocks*profile.BlockTime)/time.Second),
 		ViewGas: cmp.Or(profile.ViewGas, uint32(terms.Generous())),
 	}
+	terms.Manifest.EnforcedGas = terms.Manifest.ViewGas // No carrier needs room for it, so it is never lowered.
 	return terms
 }
 

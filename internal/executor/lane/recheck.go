@@ -68,6 +68,9 @@ func (l *Lane) missized(s *openSlot) bool {
 }
 
 func (l *Lane) planRecheck(j *job, c *repairCase) {
+	if l.planEnforced(j, c) {
+		return
+	}
 	plan, spec, gas := &j.plan, asSigned(c.Order), c.Call().Fees.Gas
 	fired := spec.Trigger != nil && c.HasFired(&l.view, l.stamp.Interval())
 	followed := (fired || c.Order.Dependency != order.Met) && (l.followed(c.openSlot, j) || l.askLink(j, l.chain.Cursor))
@@ -191,6 +194,9 @@ func (l *Lane) judgeRecheck(j *job, c repairCase, result check.Result) (passed b
 		if result.Support == wire.Confirmed {
 			s.Confirm()
 		}
+		return false
+	case result.EnforcedFalse:
+		l.putOff(s, &j.head, "its carrier cannot be signed again while "+result.Failure.Detail)
 		return false
 	case result.Failure.Reason == order.SimulationReverted && spec.GasLimit == 0 && !c.resizing:
 		s.starved, s.checkedAt, s.checkedOn = true, 0, order.BlockRef{}

@@ -71,6 +71,7 @@ func (w *world) route(spec *order.Spec) *order.Spec {
 		return spec
 	}
 	spec.Postconditions = nil
+	w.sometimesEnforce(spec)
 	if isGuarded(spec.Call) && w.chance(0.1) {
 		position := positionOf(spec.Call)
 		most := w.chain(spec.ChainID).head.market.positions[position] + w.rand.Int64N(4)
@@ -142,6 +143,9 @@ func (k *checker) checkOfCarrier(tx *wire.Unsigned, at order.BlockRef, h *heldLa
 	for _, member := range tx.Manifest.Members {
 		require(h.given[member.Order] != nil, "order %d is carried, though no lane was given it", member.Order)
 		check.members = append(check.members, h.given[member.Order])
+		for _, c := range enforcedConditions(h.given[member.Order]) {
+			check.began = min(check.began, h.sent(at, slices.Concat(c.Probe.Data, tx.Manifest.Bytes(c.Probe.Append))))
+		}
 	}
 	for _, data := range readsIn(tx.Call) {
 		check.began = min(check.began, h.sent(at, data))

@@ -101,6 +101,8 @@ without "one ticket for all tries" store/ledger/guard_turns.go 'order.Tickets{Ow
 without "a set's ticket" order/carrier.go ' Set: contracts.Ticket(tickets.Set),' ''
 without "a prerequisite's ticket" order/carrier.go ' Prerequisite: contracts.Ticket(tickets.Prerequisite),' ''
 without "a member's trigger" order/carrier.go 'member.Conditions = m.appendViews(make([]contracts.Condition, 0, 1+len(spec.Preconditions)), *spec.Trigger)' ''
+without "the reading of enforced conditions" executor/check/enforced.go '; !read.Passed {' '; !read.Passed && false {'
+without "that reading before a bump" executor/lane/enforced.go '!c.Order.IsCarrier() ||' 'true ||'
 without "a member's expiry" order/carrier.go 'deadline != 0 {' 'deadline != 0 && false {'
 without "a new series of tickets in each term" store/ledger/guard_tickets.go 'l.version < 6' 'l.version < 6 || !ln.NextTicket.IsZero()'
 without "waiting for a try that is still open" store/ledger/guard_members.go 'anyOpen := o.HasOpenTry()' 'anyOpen := false'

@@ -154,7 +154,7 @@ func (s *seat) auditBytes() {
 	}
 	require(makes(spec, s.call()), "%s is carried with another call", spec.Key)
 	own, _ := s.Split(guard)
-	require(slices.EqualFunc(own, conditionsOf(spec), same) && slices.EqualFunc(s.Postconditions, spec.Postconditions, same), "%s is carried with other conditions", spec.Key)
+	require(slices.EqualFunc(own, carriedConditions(spec), same) && slices.EqualFunc(s.Postconditions, spec.Postconditions, same), "%s is carried with other conditions", spec.Key)
 	require(spec.ExpiresAt == 0 || s.Until <= uint64(spec.ExpiresAt.Std().Unix()), "%s is carried past its expiry", spec.Key)
 	require(spec.GasLimit == 0 || s.Call.Gas == spec.GasLimit, "%s has a gas_limit of %d, and is carried with %d", spec.Key, spec.GasLimit, s.Call.Gas)
 	require(spec.GasLimit == 0 || !s.Call.Raisable, "%s has a gas_limit, which the guard may raise", spec.Key)

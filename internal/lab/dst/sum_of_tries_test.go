@@ -96,6 +96,7 @@ func costBeside(o *order.Order, slot order.Slot) (cost uint64) {
 func (k *checker) auditCarriersBump(o *order.Order) {
 	carrier := k.carrierOf(o.Slot(), &o.Attempts[0])
 	for _, s := range carrier.seats {
+		s.auditEnforced(carrier.chain.blocks[o.Newest().RestsOn().Hash])
 		member := k.record(s.spec.Key)
 		tooLate := k.w.maybePast(order.TimeOf(time.Unix(int64(s.Until), 0)))
 		require(k.version < sumsTriesFrom || !member.barred() && !member.replaces(s) || tooLate || s.void(), "%s is bumped, and could run %s, which should not run", o.Spec.Key, member.key)

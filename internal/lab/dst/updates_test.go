@@ -69,7 +69,7 @@ func (s *seat) auditSources() {
 	note(spec.Append, s.Call.Data)
 	own, _ := s.Split(guard)
 	sent := slices.Concat(own, s.Postconditions)
-	for i, condition := range slices.Concat(conditionsOf(spec), spec.Postconditions) {
+	for i, condition := range slices.Concat(carriedConditions(spec), spec.Postconditions) {
 		note(condition.Probe.Append, sent[i].Data)
 	}
 	require(s.Needs == needs, "%s needs the updates %b, and is carried with %b", spec.Key, needs, s.Needs)

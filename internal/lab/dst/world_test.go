@@ -88,6 +88,8 @@ type universe struct {
 type world struct {
 	// deadKey is one with which no signer can sign.
 	deadKey common.Address
+	// enforces makes clients declare conditions that the venue enforces.
+	enforces bool
 	// foundedAt, unless zero, is the ledger's version.
 	foundedAt uint8
 	// firstGuard gives the chains that guard, whatever the seed is.

@@ -48,13 +48,14 @@ func (l *Ledger) carry(c *chain, ln *lane, signed *wire.Signed, checked order.Bl
 		specs[place] = o.Spec
 	}
 	call := l.callOf(ln.ID, signed, specs, proven)
-	if call == nil {
+	reading, err := manifest.ReadingData(specs)
+	if call == nil || err != nil {
 		return ErrCall
 	}
 	spec.Call, spec.Priority = *call, mostUrgent(specs)
 	carrier.State, carrier.Attempts = order.Sent, []order.Attempt{l.attemptOf(ln, signed, checked)}
 	ln.NextTicket = b.next
-	if !l.legallyWithin(&ln.Halts, func() { l.recordCarrier(ln, carrier, members, seats) }) {
+	if !l.legallyWithin(&ln.Halts, func() { l.recordCarrier(ln, carrier, members, seats, reading) }) {
 		return ErrIllegal
 	}
 	return nil
@@ -125,10 +126,11 @@ func mostUrgent(specs []*order.Spec) order.Priority {
 	return order.Low
 }
 
-func (l *Ledger) recordCarrier(ln *lane, carrier *order.Order, members []*order.Order, seats []*order.Seat) {
+func (l *Ledger) recordCarrier(ln *lane, carrier *order.Order, members []*order.Order, seats []*order.Seat, reading []byte) {
 	signed := carrier.Manifest
 	carrier.Manifest = new(*signed)
 	carrier.Manifest.Members, carrier.Manifest.Supplies = slices.Clone(signed.Members), nil
+	carrier.Manifest.EnforcedGas, carrier.Manifest.EnforcedReading = 0, reading
 	for place, o := range members {
 		m := &carrier.Manifest.Members[place]
 		m.Key, m.Last = o.Spec.Key, !o.MayTryAfterNoop()

@@ -1,0 +1,107 @@
+package lane
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	guards "github.com/kestrel-perps/kestrel/internal/contracts"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/policy"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+func enforced(c order.Condition) order.Condition {
+	c.Enforced = true
+	return c
+}
+
+func (r *guardRig) servePrices() {
+	r.alter = func(q *chain.Query, a *chain.Answer) {
+		if r.answer(q, a); q.Kind == chain.Fetch {
+			a.Data = []byte("a price")
+		}
+	}
+}
+
+// Each condition reads storage that its call goes on to use, which a run with both would find warm.
+func TestEnforcedConditionsChangeNoByteAndNoGasOfWhatIsSigned(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(10) {
+		signed := func(enforces bool) []wire.Unsigned {
+			v := quietVenue{newGuardRig(t), rand.New(rand.NewPCG(seed, 0))}
+			v.servePrices()
+			specs := v.draw()
+			for i, spec := range specs {
+				for cell := int64(cellTraded); enforces && cell <= cellRefused; cell++ {
+					untouched := order.Condition{Probe: order.Probe{To: v.puppet, Data: v.data("cells", baseOf(order.ID(i+1))+cell), Append: spec.Append}, Op: order.Eq}
+					spec.Preconditions = slices.Insert(spec.Preconditions, int(cell%2), enforced(untouched))
+				}
+			}
+			v.checkUntilSigned(specs)
+			return v.signed
+		}
+		alike := func(a, b wire.Unsigned) bool { return bytes.Equal(a.Call.Data, b.Call.Data) && a.Fees == b.Fees }
+		if with, without := signed(true), signed(false); len(with) == 0 || !slices.EqualFunc(with, without, alike) {
+			t.Errorf("seed %d: it signed %+v with them, and %+v without", seed, with, without)
+		}
+	}
+}
+
+func TestAllOfACarriersEnforcedConditionsTakeOneSimulation(t *testing.T) {
+	r := newGuardRig(t)
+	var specs []*order.Spec
+	for i := range int64(40) {
+		specs = append(specs, with(r.spec(0, "trade", 2+i, 1), func(s *order.Spec) { s.Trigger = new(enforced(r.cellIs(0))) }))
+	}
+	if signed := r.carry(specs...); len(signed) != len(specs) || r.carried != 3 {
+		t.Errorf("it signed %d after %d simulations", len(signed), r.carried)
+	}
+}
+
+// The puppet enforces nothing, so only the reading can show that a condition is false.
+func TestAFalseConditionIsNamedByItsPlaceWhoeverEnforcesIt(t *testing.T) {
+	for _, layout := range []guards.Layout{guards.First, guards.Second} {
+		for enforcedBits := range 8 {
+			for untrue, name := range []string{"trigger", "preconditions[0]", "preconditions[1]"} {
+				r := newGuardRig(t)
+				r.deployGuard(layout)
+				conditions := []order.Condition{r.cellIs(0), r.cellIs(0), r.cellIs(0)}
+				conditions[untrue] = r.cellIs(7)
+				for i := range conditions {
+					conditions[i].Enforced = enforcedBits>>i&1 == 1
+				}
+				r.expectSigned(r.carry(with(r.trade(), func(s *order.Spec) { s.Trigger, s.Preconditions = &conditions[0], conditions[1:] })))
+				if r.expect(1, order.PreconditionFailed, wire.Confirmed, name+": read 0"); r.verdicts[1].TriggerFalse != (untrue == 0) {
+					t.Errorf("with %03b enforced, a false %s gives %+v", enforcedBits, name, r.verdicts[1])
+				}
+			}
+		}
+	}
+}
+
+func TestAnEnforcedConditionThatIsFalseBehindOthersIsItsMembersOwnFault(t *testing.T) {
+	r := newGuardRig(t)
+	r.setCell(r.evm, 7, 1)
+	refused := with(r.spec(0, "tradeQuietly", 5, 0, 6, 7), func(s *order.Spec) { s.Preconditions = []order.Condition{enforced(r.cellIs(9))} })
+	r.expectSigned(r.carry(r.trade(), refused, r.trade()), 1, 3)
+	if r.expect(2, order.PreconditionFailed, wire.Confirmed, "preconditions[0]: read 0"); r.verdicts[2].InCompany {
+		t.Error("it is to be checked again alone")
+	}
+}
+
+func TestAnUpdateThatOnlyAnEnforcedConditionNamesIsMadeInTheCheckAndOnChain(t *testing.T) {
+	r := newGuardRig(t)
+	r.servePrices()
+	feed := order.Feed{Source: "prices", ID: "a"}
+	r.cfg.Policy.Updates = append(r.cfg.Policy.Updates, policy.Update{Feed: feed, Call: order.Call{To: r.puppet, Data: r.data("trade", 1, 5)}})
+	stored := enforced(r.cellIs(5))
+	stored.Probe.Append = &feed
+	r.expectSigned(r.carry(with(r.trade(), func(s *order.Spec) { s.Trigger = &stored })), 1)
+	if carrier := must.Get(guards.DecodeCarrier(r.signed[0].Call.Data)); carrier.Members[0].Needs != 1 || len(carrier.Members[0].Conditions) != 0 {
+		t.Errorf("it signed %+v", carrier)
+	}
+}

@@ -1,0 +1,46 @@
+# Conditions that the venue enforces
+
+**The problem.** A guarded cascade's floor is 0.57 of the ideal sender's time, and the target is a half. Only less gas can move a floor.
+A precondition on the position's health takes [24,270 of a member's 161,780 gas](filling-blocks-with-carriers.md). A venue like Aave reads the same health again, and reverts on it.
+
+So a trigger or a precondition may be `enforced`: the client's word that the call reverts whenever it is false. Kestrel still reads it before every signature, and leaves it out of the carrier.
+
+## Where it is read
+
+A view warms the storage that its call goes on to use. If the gas trial had the condition, the call would look cheaper than it is on chain, and a venue that swallows a lack of gas could confirm with no trade.
+
+| Option | Calls for a carrier | Verdict |
+|---|---|---|
+| Keep the conditions in the two runs of the gas trial | No more | Unsound, as above |
+| Keep them in only the ample run | No more | The runs no longer use the same gas, which is all that the trial compares. |
+| Read each in a frame that reverts, within those runs | No more | A postcondition's frame could do it. But it needs a harmless call to a contract, and its records would move the gas of those behind. |
+| A third run of the whole carrier, with them | One more | Half as much gas again at the providers, where gas already binds. |
+| The lens | One more | Its updates and views do not come from the guard, so a value could differ from what `enforced: false` reads. |
+| **A third run of only those conditions** | One more | Chosen. It takes a sixth of a run's gas, and needs nothing new of either guard. |
+
+That run, the *reading*, has a member for each order that needs one, with the same tickets and updates. Its call is addressed to the guard, which refuses it after the conditions. So `Refused` means that they all held.
+
+No member's call runs in it, so each condition is read as if its order stood first. A false one is therefore its order's own fault at once, and takes no check alone.
+If a member ahead makes it false, the call reverts in the gas trial, which is what the client declared. **If that declaration is untrue, such a member is signed,** where a condition on chain would have stopped it. So is one whose condition turns false after signing.
+
+## Fee bumps
+
+A lane has only a carrier's calldata, which lacks the conditions and may lack their feeds' bytes. So the ledger makes the reading's calldata as it journals the carrier, and keeps it in the manifest. It is in no log entry.
+
+If a condition is false there, the carrier is not bumped. After 5 s it gets a no-op, as `delayed`, which costs no member a try. A member that the guard would skip anyway does not count, so an order's own success in another carrier stops no bump.
+
+A plain call is also checked before it is sent again. A carrier is not: that adds no signature, and one position that a rival has taken would hold up sixty others.
+
+## What it means elsewhere
+
+| | Meaning | Why |
+|---|---|---|
+| A trigger | The same as on a precondition | A liquidation's trigger is its loan's health. |
+| A postcondition | Refused | A call that reverts unless it holds needs none. |
+| A plain order | Nothing | It never pays for a condition on chain. Refusing it would break clients when a contract leaves the guard. |
+| It turns false after signing | The call reverts, and is not skipped | At a carrier's head that counts against `retry_reverts`. |
+
+## Evidence
+
+- `TestEnforcedConditionsChangeNoByteAndNoGasOfWhatIsSigned` has a lane check random carriers on the guard's bytecode, at a venue that swallows a lack of gas. With conditions that read the calls' own storage, it signs the very bytes and limits that it does without them.
+- The simulation's clients declare conditions in `TestEnforcedSeeds`. Its checker wants each left out, read before the first signature, and true at the block of each bump. The audit has the same three rules.
