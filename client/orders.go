@@ -163,6 +163,8 @@ type Condition struct {
 	Append *Feed `json:"append,omitzero"`
 	// ViewGas makes the call a view: a STATICCALL from the lens with this much gas, which shares one eth_call with many others.
 	ViewGas uint32 `json:"view_gas,omitzero" jsonschema:"minimum=10000,maximum=10000000"`
+	// Enforced declares that the order's call reverts whenever this trigger or precondition is false. Every check reads it, and the guard spends no gas on it.
+	Enforced bool `json:"enforced,omitzero"`
 }
 
 // Op is a comparison.

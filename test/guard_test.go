@@ -23,6 +23,7 @@ func TestGuardedOrdersOnChainsThatWeDidNotWrite(t *testing.T) {
 			stop := d.skippedStop()
 			n.keepMining()
 			d.mixedBurst()
+			d.enforcedLimits()
 			d.movePrice(stopPrice)
 			d.reach(client.Confirmed, stop)
 			d.auditMembers()

@@ -149,6 +149,10 @@ export interface ConditionInput {
    * `viewGas` makes the call a view: a STATICCALL from the lens with this much gas, which shares one eth_call with many others.
    */
   viewGas?: number;
+  /**
+   * `enforced` declares that the order's call reverts whenever this trigger or precondition is false. Every check reads it, and the guard spends no gas on it.
+   */
+  enforced?: boolean;
 }
 
 /**

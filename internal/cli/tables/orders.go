@@ -182,7 +182,11 @@ func condition(c *client.Condition) string {
 	if c.ViewGas != 0 {
 		data += fmt.Sprintf(" as a view with %d gas", c.ViewGas)
 	}
-	return fmt.Sprintf("word %d of %s(%s) %s %s", c.Word, c.To, data, c.Op, c.Value)
+	text := fmt.Sprintf("word %d of %s(%s) %s %s", c.Word, c.To, data, c.Op, c.Value)
+	if c.Enforced {
+		text += ", which the venue enforces"
+	}
+	return text
 }
 
 func feed(f *client.Feed) string { return fmt.Sprintf("%q from %s", f.ID, f.Source) }

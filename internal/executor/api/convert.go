@@ -54,7 +54,8 @@ func specOf(r *client.Request) *order.Spec {
 
 func storedCondition(c *client.Condition) order.Condition {
 	op, _ := order.ParseOp(string(c.Op))
-	return order.Condition{Probe: order.Probe{To: c.To, Data: c.Data, Word: c.Word, Append: (*order.Feed)(c.Append), ViewGas: c.ViewGas}, Op: op, Signed: c.Signed && isOrdering(c.Op), Value: wordOf(c.Value)}
+	probe := order.Probe{To: c.To, Data: c.Data, Word: c.Word, Append: (*order.Feed)(c.Append), ViewGas: c.ViewGas}
+	return order.Condition{Probe: probe, Op: op, Signed: c.Signed && isOrdering(c.Op), Value: wordOf(c.Value), Enforced: c.Enforced}
 }
 
 // spec writes the fields that client.Request describes.
@@ -134,6 +135,9 @@ func (o *object) condition(c *order.Condition) {
 	o.feed(c.Probe.Append)
 	if c.Probe.ViewGas != 0 {
 		o.number("view_gas", uint64(c.Probe.ViewGas))
+	}
+	if c.Enforced {
+		o.raw("enforced", "true")
 	}
 	o.close()
 }

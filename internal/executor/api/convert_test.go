@@ -143,3 +143,20 @@ func TestAViewIsSavedShownAndWaitsForItsVersion(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEnforcedConditionIsSavedShownAndWaitsForItsVersion(t *testing.T) {
+	const condition = `{"to":"` + contract + `","data":"0x01","op":"eq","value":1,"enforced":true}`
+	for _, members := range []string{`"trigger":` + condition, `"preconditions":[` + condition + `]`} {
+		spec := parsed(parseOrder([]byte(orderJSON("k", members))))
+		shown := string(appendOrder(nil, &order.Order{Spec: spec, State: order.Queued}))
+		if refusal := tooNew(spec, 7); refusal == nil || refusal.Field != "enforced" || tooNew(spec, 8) != nil || !strings.Contains(shown, `"enforced":true`) {
+			t.Errorf("version 7 says %v, and it shows as %s", refusal, shown)
+		}
+		if onChain := parsed(parseOrder([]byte(orderJSON("k", strings.Replace(members, "true", "false", 1))))); spec.Equal(onChain) || spec.Plain().Enforces() {
+			t.Error("it is no part of the order's content")
+		}
+	}
+	if _, refusal := parseOrder([]byte(orderJSON("k", `"postconditions":[`+condition+`]`))); refusal == nil || refusal.Field != "postconditions[0].enforced" {
+		t.Errorf("as a postcondition it gets %v", refusal)
+	}
+}

@@ -2,7 +2,9 @@ package api
 
 import (
 	"bytes"
+	"fmt"
 	"io"
+	"slices"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -74,6 +76,7 @@ func checkOrder(r *client.Request) error {
 	const needsTag = "needs a key with a tag, such as {account-17}stop-42"
 	const asksForTries = "asks for further tries, which once forbids"
 	tagged, scheduled := order.Tag(r.Key) != "", !r.NotBefore.IsZero()
+	enforcedAfter := slices.IndexFunc(r.Postconditions, func(c client.Condition) bool { return c.Enforced })
 	switch {
 	case order.IsSuccessor(r.Key):
 		return blame("key", client.CodeInvalidField, "holds '/', which marks a successor's key; only Kestrel makes those")
@@ -97,6 +100,8 @@ func checkOrder(r *client.Request) error {
 		return blame("expires_at", client.CodeMissingField, "is required with not_before, so that an outage cannot fire the order long after its time")
 	case scheduled && order.TimeOf(r.ExpiresAt) <= order.TimeOf(r.NotBefore):
 		return blame("expires_at", client.CodeInvalidField, "must be later than not_before")
+	case enforcedAfter >= 0:
+		return blame(fmt.Sprintf("postconditions[%d].enforced", enforcedAfter), client.CodeInvalidField, "is only for a trigger or a precondition; leave out a postcondition that the venue enforces")
 	case r.Append != nil && len(r.Data) < order.MinStem:
 		return blame("data", client.CodeInvalidField, needsSelector)
 	case r.Append != nil && len(r.Data) > order.MaxStem:

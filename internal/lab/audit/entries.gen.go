@@ -113,8 +113,8 @@ func (z *attempt) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *condition) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = (*addressBytes)(&z.To).MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "To")
@@ -134,6 +134,7 @@ func (z *condition) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, z.Append.Source)
 	o = msgp.AppendString(o, z.Append.ID)
 	o = msgp.AppendUint32(o, z.ViewGas)
+	o = msgp.AppendBool(o, z.Enforced)
 	return
 }
 
@@ -145,8 +146,8 @@ func (z *condition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
+	if zb0001 != 9 {
+		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
 		return
 	}
 	bts, err = (*addressBytes)(&z.To).UnmarshalMsg(bts)
@@ -204,13 +205,18 @@ func (z *condition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "ViewGas")
 		return
 	}
+	z.Enforced, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Enforced")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *condition) Msgsize() (s int) {
-	s = 1 + (*addressBytes)(&z.To).Msgsize() + msgp.BytesPrefixSize + len(z.Data) + msgp.Uint32Size + msgp.StringPrefixSize + len(z.Op) + msgp.BoolSize + (*hashBytes)(&z.Value).Msgsize() + 1 + msgp.StringPrefixSize + len(z.Append.Source) + msgp.StringPrefixSize + len(z.Append.ID) + msgp.Uint32Size
+	s = 1 + (*addressBytes)(&z.To).Msgsize() + msgp.BytesPrefixSize + len(z.Data) + msgp.Uint32Size + msgp.StringPrefixSize + len(z.Op) + msgp.BoolSize + (*hashBytes)(&z.Value).Msgsize() + 1 + msgp.StringPrefixSize + len(z.Append.Source) + msgp.StringPrefixSize + len(z.Append.ID) + msgp.Uint32Size + msgp.BoolSize
 	return
 }
 

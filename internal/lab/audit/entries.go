@@ -74,6 +74,8 @@ type condition struct {
 	Value   common.Hash
 	Append  feed
 	ViewGas uint32
+	// Enforced is the client's word that its call reverts whenever this is false.
+	Enforced bool
 }
 
 // feed is zero if nothing is appended.

@@ -94,7 +94,7 @@ func (j *judge) checkTerms(s *story, m *carried.Member) {
 	switch {
 	case identify(m.Call.To, m.Call.Value, m.Call.Data) != s.call() || q.GasLimit != 0 && m.Call.Gas != q.GasLimit:
 		j.violate(wrongCall, s.key, "its carrier at %s does not hold the call of revision %d", s.last.slot(), q.Revision)
-	case !slices.EqualFunc(s.ownConditions(m), slices.Concat(q.Trigger, q.Preconditions), same) || !slices.EqualFunc(m.Postconditions, q.Postconditions, same):
+	case !slices.EqualFunc(s.ownConditions(m), q.conditionsBefore(false), same) || !slices.EqualFunc(m.Postconditions, q.Postconditions, same):
 		j.violate(notGuarded, s.key, "its carrier at %s does not hold its conditions", s.last.slot())
 	case m.Needs != 0 && !q.fetches():
 		j.violate(wrongCall, s.key, "it names no source, and its carrier at %s makes it depend on an update call", s.last.slot())

@@ -114,6 +114,13 @@ func TestCarriers(t *testing.T) {
 			c.encode()
 		}
 	}
+	enforced := func(w *world, block uint64, leftOut bool) *fakeCarrier {
+		c := w.carry(block, w.accept("a", block, func(q *client.Request) { q.Preconditions[0].Enforced = true }))
+		if leftOut {
+			c.Members[0].Conditions = nil
+		}
+		return c.encode()
+	}
 	// lapsed has the crash skip both members, and fails one when that is final.
 	lapsed := func(w *world) *fakeOrder {
 		a, b, c := w.pair(crashBlock - 1)
@@ -172,8 +179,17 @@ func TestCarriers(t *testing.T) {
 		"another call":     {wrongCall, falsified(func(_ *fakeOrder, c *fakeCarrier) { c.Members[1].Value[0] = 1 })},
 		"a dropped check":  {notGuarded, falsified(func(_ *fakeOrder, c *fakeCarrier) { c.Members[1].Conditions = nil })},
 		"a loosened check": {notGuarded, falsified(func(_ *fakeOrder, c *fakeCarrier) { c.Members[1].Conditions[0].Bound[0]-- })},
-		"one ticket":       {sharedTicket, falsified(func(_ *fakeOrder, c *fakeCarrier) { c.Members[1].Ticket = c.Members[0].Ticket })},
-		"a stowaway":       {wrongCall, falsified(func(_ *fakeOrder, c *fakeCarrier) { c.Members = append(c.Members, contracts.Member{}) })},
+		"one that the venue enforces is left out": {rule{}, func(w *world) { enforced(w, 10, true).run(11, ran) }},
+		"or is paid for all the same":             {notGuarded, func(w *world) { enforced(w, 10, false).run(11, ran) }},
+		"or is false as it is signed":             {falseCondition, func(w *world) { enforced(w, crashBlock+2, true).run(crashBlock+3, reverted) }},
+		"or as it is bumped": {falseCondition, func(w *world) {
+			c := enforced(w, crashBlock-1, true)
+			w.sign(c.fakeOrder, feeBump, crashBlock+1)
+			c.members[0].final.Attempts, c.members[0].final.TxHash, c.members[0].tx = c.final.Attempts, c.tx.Hash, c.tx
+			c.encode().run(crashBlock+2, reverted)
+		}},
+		"one ticket": {sharedTicket, falsified(func(_ *fakeOrder, c *fakeCarrier) { c.Members[1].Ticket = c.Members[0].Ticket })},
+		"a stowaway": {wrongCall, falsified(func(_ *fakeOrder, c *fakeCarrier) { c.Members = append(c.Members, contracts.Member{}) })},
 		"a wei too many under a max_fee, in a carrier that was last seen open": {wrongShares, func(w *world) {
 			o := w.accept("a", 10, func(q *client.Request) { q.MaxFee = "1000000000000000000" })
 			c := w.carry(10, o)

@@ -189,7 +189,7 @@ func specOf(q *client.Request) *spec {
 
 func conditionOf(c *client.Condition) condition {
 	signed := c.Signed && c.Op != client.Eq && c.Op != client.Ne
-	return condition{To: c.To, Data: c.Data, Word: c.Word, Op: string(c.Op), Signed: signed, Value: wordOf(c.Value), Append: feedOf(c.Append), ViewGas: c.ViewGas}
+	return condition{To: c.To, Data: c.Data, Word: c.Word, Op: string(c.Op), Signed: signed, Value: wordOf(c.Value), Append: feedOf(c.Append), ViewGas: c.ViewGas, Enforced: c.Enforced}
 }
 
 func feedOf(f *client.Feed) feed {

@@ -51,8 +51,10 @@ func (j *judge) checkSlot(s *story, facts *Order) bool {
 		if a.Kind == feeBump {
 			facts.Bumps++
 		}
-		if a.Kind == original || !s.isMember() { // The guard itself checks a carrier's members again.
+		if a.Kind == original || !s.isMember() {
 			j.checkSignature(s, a)
+		} else { // The guard itself checks a member's other conditions again.
+			j.checkEnforced(s, a)
 		}
 	}
 	if s.isMember() {

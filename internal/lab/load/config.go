@@ -47,6 +47,8 @@ type Config struct {
 	Gas uint64
 	// Venue sends each trade to the venue whose gas is real work, for a trader of its own. Troubled makes some of its Near stops Taken or Hostile.
 	Venue, Troubled bool
+	// Enforced has the venue enforce each trade's precondition on its health, and declares that.
+	Enforced bool
 	// Churned makes some of its Near stops Contested, Withdrawn or Revised.
 	Churned bool
 	// Pools sends each trade to the pools instead, also for a trader of its own.

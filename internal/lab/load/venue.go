@@ -43,7 +43,10 @@ func SoundOf(positions int) int { return positions - (positions+exposedEvery-1)/
 // onVenue moves a trade to the venue. Its preconditions read the price and the position's health, as a liquidation's would.
 func (t *ticket) onVenue(order *client.Request) {
 	order.To = perps.VenueAddress
-	order.Preconditions[1] = t.health(client.Gte, t.between(0.3, 0.5))
+	least := t.between(0.3, 0.5)
+	if order.Preconditions[1] = t.health(client.Gte, least); t.config.Enforced {
+		order.Data, order.Preconditions[1].Enforced = perps.IfHealthy(order.Data, int64(least)), true
+	}
 	switch t.kind {
 	case Taken, Closed:
 		order.Preconditions[1].Op = client.Lt
@@ -74,7 +77,11 @@ func (g *Generator) Trades(count int) [][]byte {
 	var byMarket [perps.Markets][][]byte
 	for n := range uint64(count) {
 		t := g.exchange.draw(n)
-		byMarket[t.market] = append(byMarket[t.market], t.trade(t.key(), t.size(), 0))
+		trade := t.trade(t.key(), t.size(), 0)
+		if t.config.Enforced {
+			trade = t.order().Data
+		}
+		byMarket[t.market] = append(byMarket[t.market], trade)
 	}
 	return slices.Concat(byMarket[:]...)
 }

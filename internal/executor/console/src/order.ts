@@ -61,6 +61,7 @@ const condition = (c: Condition) =>
     h("div", { class: "muted" }, code(c.data)),
     c.append && h("div", { class: "muted" }, `followed by ${feed(c.append)}`),
     c.viewGas !== undefined && h("div", { class: "muted" }, `as a view with ${c.viewGas} gas`),
+    c.enforced && h("div", { class: "muted" }, "which the venue enforces"),
   );
 
 /** A lookup by a carrier's hash lists its members. */
